@@ -136,7 +136,7 @@ func (s *station) tendPulls(k *worker, now float64) {
 			s.scheduler.Unsourced(p.chunk, s.sources.WhyNot(now, p.chunk))
 			s.endPull(k, now, i)
 		} else if p.sourced && !p.flowing && p.ready <= now {
-			s.setFlowing(p, true)
+			s.beginFlow(k, p)
 		}
 	}
 	wanted := b.fillPace
@@ -176,6 +176,17 @@ func (s *station) dropSource(k *worker, now float64, p *pull) {
 	s.setFlowing(p, false)
 }
 
+// beginFlow tells the scheduler what the pull's source can give.
+func (s *station) beginFlow(k *worker, p *pull) {
+	most := math.Inf(1)
+	if p.fromNeighbour() {
+		most = k.uplinks[p.row.From].rate
+	}
+	s.scheduler.Sourced(p.chunk, most)
+	s.stale = s.stale || !serve.Fills(most, s.backhaul.told.Rate)
+	s.setFlowing(p, true)
+}
+
 func (s *station) setFlowing(p *pull, flowing bool) {
 	p.flowing = flowing
 	s.scheduler.Ready(p.chunk, flowing)
@@ -206,7 +217,7 @@ func (s *station) findSource(k *worker, now float64, p *pull) bool {
 			continue
 		}
 		s.askNeighbour(k, now, ap)
-		able := u.rate >= try.Least && k.neighbours.Offers(ap, p.chunk)
+		able := u.rate >= relay.Asked(try.Least) && k.neighbours.Offers(ap, p.chunk)
 		s.sources.Answered(able && u.busyUntil <= answered)
 		if p.sourced || !able {
 			continue

@@ -41,9 +41,23 @@ func (p Peers) Free(ctx context.Context, address string, id chunk.ID, least floa
 	return cmp.Or(refusalIn(resp.Header), wire.Check(resp))
 }
 
+// headerRate has the bytes a second at which a neighbour sends a relay.
+const headerRate = "Roadside-Rate"
+
+// TellRate puts that rate in an answer.
+func TellRate(w http.ResponseWriter, rate float64) {
+	w.Header().Set(headerRate, strconv.FormatInt(int64(rate), 10))
+}
+
+// Relayed is the bytes that a neighbour sends. Rate is the bytes a second that it has for them, or 0 if it does not say.
+type Relayed struct {
+	io.ReadCloser
+	Rate float64
+}
+
 // Relay asks on those terms for the bytes from an offset to the end of a chunk of the given size. The
 // caller must verify the whole.
-func (p Peers) Relay(ctx context.Context, address string, id chunk.ID, least float64, from, size int64) (io.ReadCloser, error) {
+func (p Peers) Relay(ctx context.Context, address string, id chunk.ID, least float64, from, size int64) (*Relayed, error) {
 	r, err := peerRequest(ctx, http.MethodGet, address, relayPath(id, least), nil)
 	if err != nil {
 		return nil, err
@@ -63,7 +77,11 @@ func (p Peers) Relay(ctx context.Context, address string, id chunk.ID, least flo
 		_ = resp.Body.Close()
 		return nil, fmt.Errorf("asked for %d bytes of a chunk, and was offered %d", size-from, resp.ContentLength)
 	}
-	return resp.Body, nil
+	rate, err := strconv.ParseUint(resp.Header.Get(headerRate), 10, 63)
+	if err != nil || float64(rate) < least { // It would have refused.
+		rate = 0
+	}
+	return &Relayed{resp.Body, float64(rate)}, nil
 }
 
 func relayPath(id chunk.ID, least float64) string {

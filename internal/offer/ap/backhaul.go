@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -31,6 +32,12 @@ type backhaul struct {
 	// that the outlook may have changed, and reliedOn that a relay has been promised.
 	alarm, doubted, measured, reliedOn signal
 
+	path path
+	// On a long path, whole holds all downloads together to the configured rate, and ungranted is what pulls
+	// without a grant have brought.
+	whole     valve
+	ungranted atomic.Int64
+
 	mu     sync.Mutex
 	gauge  serve.Gauge
 	origin relay.Health
@@ -43,7 +50,15 @@ type backhaul struct {
 }
 
 func newBackhaul(rate float64) *backhaul {
-	return &backhaul{alarm: newSignal(), doubted: newSignal(), measured: newSignal(), reliedOn: newSignal(), gauge: serve.NewGauge(rate)}
+	b := &backhaul{alarm: newSignal(), doubted: newSignal(), measured: newSignal(), reliedOn: newSignal(), gauge: serve.NewGauge(rate)}
+	b.whole.set(rate)
+	return b
+}
+
+// isLong reports whether the path is a long one.
+func (b *backhaul) isLong() bool {
+	trip := b.path.trip()
+	return trip >= shortestTrip && trip*b.outlook().gauge.Configured() > longPath
 }
 
 // An outlook is the backhaul at one moment.
@@ -62,6 +77,7 @@ func (b *backhaul) outlook() outlook {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	o := outlook{b.gauge.Backhaul(), b.gauge, b.origin}
+	o.Latency = max(o.Latency, b.path.trip())
 	switch {
 	case b.shutOut:
 		o.Rate = 0
@@ -111,7 +127,7 @@ func (b *backhaul) filled(fromOrigin bool) func(u serve.Usage, pace float64) {
 
 // expect starts the wait for an answer from the origin. Its result ends it.
 func (b *backhaul) expect() (answered func(error)) {
-	asked, timer := time.Now(), time.AfterFunc(answerWait, b.alarm.raise)
+	asked, timer := time.Now(), time.AfterFunc(b.path.allowTrips(answerWait), b.alarm.raise)
 	return func(err error) {
 		if timer.Stop(); err == nil {
 			b.mu.Lock()
@@ -128,6 +144,7 @@ func (b *backhaul) expect() (answered func(error)) {
 func (d *Daemon) SetBackhaul(rate float64) {
 	b := d.backhaul
 	b.change(func() { b.gauge = serve.NewGauge(rate) })
+	b.whole.set(rate)
 	d.update(d.followBackhaul)
 	d.uplink.configure(rate)
 	d.hangUp() // A window that has been offered can't be taken back.
@@ -145,6 +162,9 @@ func (d *Daemon) followBackhaul() {
 		d.scheduler.KeepSourced(func(id chunk.ID) bool { return d.sources.Has(d.now(), id) || !lost && d.pulls[id] != nil })
 	}
 	d.outlook.Search = d.sources.Lead(d.roundTrip())
+	if d.backhaul.isLong() {
+		d.outlook.Search += rampSeconds(d.outlook.Rate, d.backhaul.path.trip())
+	}
 	d.scheduler.Measured(d.outlook.Backhaul)
 	d.leaveSilentOrigin()
 }

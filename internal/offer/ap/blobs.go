@@ -185,8 +185,8 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 		return errNoBackhaul
 	}
 	answered := d.backhaul.expect()
-	var w window
-	resp, err := d.origin.Do(w.fit(d.life, d.backhaul.rate(), d.cfg.Links.BackhaulRTT), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + hash.String()})
+	w := &window{backhaul: d.backhaul, usualTrip: d.cfg.Links.BackhaulRTT}
+	resp, err := d.origin.Do(w.fit(d.life), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + hash.String()})
 	if answered(err); err != nil {
 		return err
 	}
@@ -204,7 +204,7 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 		return b.put(described, body)
 	}
 	defer d.claimBackhaul(serve.BulkFill, 0)()
-	return b.put(described, &intake{ctx: d.life, body: body, valve: &d.fillValve, piece: pieceFor(d.backhaul.rate()), window: &w, bulk: true})
+	return b.put(described, &intake{ctx: d.life, body: body, valve: &d.fillValve, piece: backhaulPiece(d.backhaul.rate()), window: w, bulk: true})
 }
 
 // lookup passes a title look-up to the origin. The answer is signed, and is never cached.

@@ -7,7 +7,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
-	"velmora.example/roadside.git/internal/offer/agent"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
@@ -31,6 +30,10 @@ type download struct {
 	// least is the bytes a second that a pull asks of the source.
 	least float64
 	valve *valve
+	// progress, unless nil, hears of each piece.
+	progress func(bytes int)
+	// turn is nil for a fill.
+	turn *pull
 }
 
 // A leg is an open download.
@@ -63,23 +66,24 @@ func (d *Daemon) download(ctx context.Context, dl *download) error {
 
 // openLeg returns when the source has begun its answer.
 func (d *Daemon) openLeg(ctx context.Context, dl *download) (*leg, error) {
-	from := &source{daemon: d, ctx: ctx, download: dl}
+	b := d.backhaul
+	from := &source{daemon: d, ctx: ctx, download: dl, piece: backhaulPiece(b.rate())}
+	from.window.backhaul, from.window.usualTrip = b, d.cfg.Links.BackhaulRTT
 	err := from.open()
 	if err != nil {
 		from.close()
 		return nil, err
 	}
-	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: pieceFor(d.backhaul.rate()), window: &from.window, bulk: dl.kind != store.Spare}
+	from.piece = backhaulPiece(min(b.rate(), from.most))
+	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: from.piece, window: &from.window, bulk: dl.kind != store.Spare, progress: dl.progress}
 	l := &leg{download: dl, daemon: d, source: from, intake: in, judged: relay.Pace{Least: dl.least}}
-	if in.bulk {
-		in.measure = d.backhaul.filled(dl.from == holder.Origin)
-		d.withAgent(func(a *agent.Agent) { in.progress = a.Filled })
-		return l, nil
-	}
 	in.measure = l.measure
-	if dl.from != holder.Origin {
-		in.longestPause = seconds(relay.PauseSeconds)
+	if in.bulk {
+		in.measure = b.filled(dl.from == holder.Origin)
+	} else if dl.from != holder.Origin {
+		in.longestPause = b.path.allowTrips(seconds(relay.PauseSeconds))
 	}
+	l.lengthen()
 	return l, nil
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/agent"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
@@ -16,15 +18,62 @@ import (
 const (
 	// fillPoll is how often the holder is asked again while it lacks copies but gives no fill.
 	fillPoll = 100 * time.Millisecond
+	// mostLongFills keep 100 Mbps busy at a round trip of 250 ms.
+	mostLongFills = 16
+	// fillTrips pass before a fill's first byte: one for its hash, one for the request, and one to spare.
+	fillTrips = 3
 )
+
+// fillsAhead decides how many fills run. Over a long round trip, the next must begin while the others still keep the link busy.
+type fillsAhead struct {
+	// bytes is what the running ones have yet to bring.
+	bytes atomic.Int64
+	// used is the valve's usage at usedAt.
+	used   serve.Usage
+	usedAt time.Time
+}
+
+// wantsMore reports whether to begin another fill beside so many.
+func (a *fillsAhead) wantsMore(running int, fills *valve, b *backhaul) bool {
+	if running < holder.MostFills {
+		return true
+	}
+	if running >= mostLongFills || !b.isLong() {
+		return false
+	}
+	used, pace := fills.usage()
+	trip := b.path.queuedTrip()
+	lead := fillTrips*trip + rampSeconds(pace, trip)
+	if float64(a.bytes.Load()) < pace*lead {
+		return true
+	}
+	if time.Since(a.usedAt).Seconds() < max(lead/2, serve.SampleTime) {
+		return false
+	}
+	idles := used.Moved-a.used.Moved < heldUp*(used.Allowed-a.used.Allowed) && !b.path.congested()
+	a.used, a.usedAt = used, time.Now()
+	return idles
+}
+
+// begin counts a fill of about the given size in. The caller reports its progress, and then its end.
+func (a *fillsAhead) begin(size int64) (progress func(int), end func()) {
+	a.bytes.Add(size)
+	take := func(bytes int64) {
+		bytes = min(bytes, size)
+		size -= bytes
+		a.bytes.Add(-bytes)
+	}
+	return func(bytes int) { take(int64(bytes)) }, func() { take(size) }
+}
 
 // fill runs the holder's fills, a few at a time.
 func (d *Daemon) fill(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	var ahead fillsAhead
 	for {
 		d.mu.Lock()
-		for d.filling < holder.MostFills && d.backhaul.up() && d.diskFault() == nil {
+		for ahead.wantsMore(d.filling, &d.fillValve, d.backhaul) && d.backhaul.up() && d.diskFault() == nil {
 			f, ok := d.holder.NextFill(d.now())
 			if !ok {
 				if d.filling == 0 && len(d.unsynced) > 0 {
@@ -36,7 +85,12 @@ func (d *Daemon) fill(ctx context.Context) {
 				f.From = holder.Origin
 			}
 			d.filling++
-			running.Go(func() { d.endFill(f, d.fetchFill(ctx, f)) })
+			progress, end := ahead.begin(f.Bytes)
+			running.Go(func() {
+				err := d.fetchFill(ctx, f, progress)
+				end()
+				d.endFill(f, err)
+			})
 		}
 		pause := time.Second
 		if r := d.holder.Report(0); r.ActiveMissing > 0 || r.PendingMissing > 0 || r.Ahead != (placement.Digest{}) {
@@ -49,7 +103,7 @@ func (d *Daemon) fill(ctx context.Context) {
 	}
 }
 
-func (d *Daemon) fetchFill(ctx context.Context, f holder.Fill) error {
+func (d *Daemon) fetchFill(ctx context.Context, f holder.Fill, progress func(int)) error {
 	if d.store.Kind(f.ID) != store.Absent {
 		if d.store.Keep(f.ID) {
 			return nil
@@ -68,7 +122,10 @@ func (d *Daemon) fetchFill(ctx context.Context, f holder.Fill) error {
 		class = serve.UrgentFill
 	}
 	defer d.claimBackhaul(class, int64(c.Size))()
-	return d.download(ctx, &download{chunk: c, kind: store.Written, from: f.From, valve: &d.fillValve})
+	return d.download(ctx, &download{chunk: c, kind: store.Written, from: f.From, valve: &d.fillValve, progress: func(bytes int) {
+		progress(bytes)
+		d.withAgent(func(a *agent.Agent) { a.Filled(bytes) })
+	}})
 }
 
 // claimBackhaul tells the scheduler that a transfer waits at the fill valve, and has it make room
@@ -92,7 +149,8 @@ func (d *Daemon) claimBackhaul(class serve.FillClass, room int64) (release func(
 func (d *Daemon) endFill(f holder.Fill, err error) {
 	d.update(func() {
 		d.recount(f.ID)
-		if d.filling--; err != nil {
+		d.filling--
+		if err != nil {
 			d.log.Debug("a fill failed", "chunk", f.ID, "peer", f.From, "error", err)
 			d.holder.Failed(d.now(), f)
 			switch {

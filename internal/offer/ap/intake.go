@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -9,7 +10,14 @@ import (
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
-// An intake reads a body through a valve.
+// backhaulPieceTime is the seconds of the link that move at once. Each piece costs a wake-up, and takes its time from windowSlack.
+const backhaulPieceTime = 0.015
+
+func backhaulPiece(rate float64) int64 {
+	return max(pieceFor(rate), int64(min(rate*backhaulPieceTime, largestPiece)))
+}
+
+// An intake reads a body through a valve, a piece at a time.
 type intake struct {
 	ctx    context.Context //nolint:containedctx // Read takes none.
 	body   io.Reader
@@ -17,24 +25,31 @@ type intake struct {
 	piece  int64
 	window *window
 	// bulk bytes are paid for even if they came without a grant.
-	bulk    bool
-	measure func(u serve.Usage, pace float64) // may be nil
+	bulk bool
 	// longestPause, unless it is 0, is how long the valve may stay shut.
 	longestPause time.Duration
-	progress     func(int) // may be nil
+
+	// The rest of the settings may be nil.
+	measure  func(u serve.Usage, pace float64)
+	progress func(int)
+	// free reports whether a piece needs no grant now. It is asked again after each recheck.
+	free    func() bool
+	recheck time.Duration
 
 	used  serve.Usage // by the valve, up to the last read
 	tally tally.Tally
 }
 
 func (in *intake) Read(p []byte) (int, error) {
-	paced := in.window.owed.Load() <= 0
-	if paced {
-		if err := in.valve.waitUnlessShut(in.ctx, in.longestPause); err != nil {
-			return 0, err
-		}
+	owed, paced := in.window.owed.Load() > 0, false
+	var err error
+	if !owed {
+		paced, err = in.awaitTurn()
 	}
-	n, err := in.body.Read(p[:min(int64(len(p)), in.piece)])
+	if err != nil {
+		return 0, err
+	}
+	n, err := in.readPiece(p[:min(int64(len(p)), in.piece)])
 	if n == 0 {
 		return 0, err
 	}
@@ -42,14 +57,43 @@ func (in *intake) Read(p []byte) (int, error) {
 		in.valve.pay(n)
 	}
 	used, pace := in.valve.usage()
-	if len(in.tally) > 0 && paced && in.measure != nil {
-		in.measure(serve.Usage{Allowed: used.Allowed - in.used.Allowed, Moved: used.Moved - in.used.Moved}, pace)
+	more := serve.Usage{Allowed: used.Allowed - in.used.Allowed, Moved: used.Moved - in.used.Moved}
+	if !paced {
+		more.Moved = float64(n)
+	}
+	in.window.follow(n, pace)
+	if len(in.tally) > 0 && !owed && in.measure != nil {
+		in.measure(more, pace)
 	}
 	in.used = used
 	in.tally.Count(n)
-	in.window.owed.Add(-int64(n))
 	if in.progress != nil {
 		in.progress(n)
+	}
+	return n, err
+}
+
+// awaitTurn returns when a piece may move, and reports whether that is by the valve's grant.
+func (in *intake) awaitTurn() (paced bool, err error) {
+	if in.free == nil {
+		return true, in.valve.waitUnlessShut(in.ctx, in.longestPause)
+	}
+	for began := time.Now(); !in.free(); {
+		err = in.valve.waitUnlessShut(in.ctx, in.recheck)
+		tooLong := in.longestPause > 0 && time.Since(began) >= in.longestPause
+		if !errors.Is(err, errPaused) || tooLong {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// readPiece is io.ReadFull, but leaves the body's error as it is, and ends early so that a trickle is measured too.
+func (in *intake) readPiece(p []byte) (n int, err error) {
+	for began := time.Now(); n < len(p) && err == nil && time.Since(began).Seconds() < pieceTime; {
+		var more int
+		more, err = in.body.Read(p[n:])
+		n += more
 	}
 	return n, err
 }

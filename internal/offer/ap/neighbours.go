@@ -46,7 +46,9 @@ func (d *Daemon) firstFree(ctx context.Context, id chunk.ID, try relay.Try) (nei
 	answers := make(chan answer, len(try.Ask))
 	for _, ap := range try.Ask {
 		go func() {
-			err := d.askNeighbour(ap, func(ctx context.Context, address string) error { return d.neighbours.Free(ctx, address, id, try.Least) })
+			err := d.askNeighbour(ap, func(ctx context.Context, address string) error {
+				return d.neighbours.Free(ctx, address, id, relay.Asked(try.Least))
+			})
 			if err == nil || refused(err) { // Silence may be our own overload, which asking more would feed.
 				d.mu.Lock()
 				d.sources.Answered(err == nil)

@@ -68,7 +68,7 @@ func (d *Daemon) testBackhaul(ctx context.Context) {
 	b := d.backhaul
 	for b.alarm.wait(ctx) {
 		slow := make(chan struct{})
-		timer := time.AfterFunc(promptTest, func() {
+		timer := time.AfterFunc(b.path.allowTrips(promptTest), func() {
 			b.change(func() { b.origin = max(b.origin, relay.Suspect) })
 			b.doubted.raise()
 			close(slow)
@@ -104,7 +104,7 @@ func (d *Daemon) testBackhaul(ctx context.Context) {
 func (d *Daemon) reachOrigin(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, testWait)
 	defer cancel()
-	resp, err := d.origin.Do(ctx, originapi.Request{Method: http.MethodGet, Path: originapi.PathChunks + "none", Wait: testWait / 3})
+	resp, err := d.origin.Do(ctx, originapi.Request{Method: http.MethodGet, Path: originapi.PathChunks + "none", Wait: d.backhaul.path.allowTrips(testWait / 3)})
 	if err == nil {
 		_ = resp.Body.Close()
 	} else if status := wire.Status(err); status != http.StatusBadRequest && status != http.StatusNotFound {

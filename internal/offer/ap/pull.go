@@ -228,11 +228,23 @@ func (p *pull) open(from int32, least float64) (err error) {
 		p.leaveOrigin = leave
 		d.mu.Unlock()
 	}
-	p.leg, err = d.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, valve: &p.valve})
-	if err == nil {
-		p.setReady(true)
+	p.leg, err = d.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, valve: &p.valve, turn: p})
+	if err != nil {
+		return err
 	}
-	return err
+	p.gives(p.leg.source.most)
+	p.setReady(true)
+	return nil
+}
+
+// gives tells the scheduler the bytes a second that the source can give.
+func (p *pull) gives(most float64) {
+	d := p.daemon
+	d.update(func() {
+		if d.pulls[p.chunk.ID] == p {
+			d.scheduler.Sourced(p.chunk.ID, most)
+		}
+	})
 }
 
 func (p *pull) setReady(ready bool) {

@@ -1,15 +1,18 @@
 package ap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"math"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -36,6 +39,10 @@ type source struct {
 	ctx    context.Context //nolint:containedctx // Read takes none.
 	*download
 	window window
+	// piece is what is read at once, and came what has come.
+	piece, came int64
+	// most is the bytes a second that the source can give.
+	most float64
 
 	body     io.ReadCloser
 	watchdog *time.Timer
@@ -63,7 +70,8 @@ func (s *source) try() (err error) {
 	s.watchdog = time.AfterFunc(readWait, func() { cancel(errSilentSource) })
 	defer s.watchdog.Stop()
 	s.attempts++
-	ctx = s.window.fit(ctx, d.backhaul.rate(), d.cfg.Links.BackhaulRTT)
+	ctx = s.window.fit(ctx)
+	s.most = math.Inf(1)
 	if s.from == holder.Origin {
 		if s.kind == store.Spare && len(d.origin.URLs) > 1 {
 			s.watchdog.Reset((answerWait + seconds(3*d.backhaul.outlook().Latency)) * time.Duration(s.attempts))
@@ -74,14 +82,17 @@ func (s *source) try() (err error) {
 		answered(err)
 		return err
 	}
-	s.watchdog.Reset(peerWait)
+	s.watchdog.Reset(d.backhaul.path.allowTrips(peerWait))
 	address, ok := d.peerAddress(ctx, s.from)
 	if !ok {
 		return errSilentSource
 	}
 	if s.kind == store.Spare {
 		s.watchdog.Reset(d.patience())
-		s.body, err = d.neighbours.Relay(ctx, address, s.chunk.ID, s.least, s.offset, int64(s.chunk.Size))
+		relayed, err := d.neighbours.Relay(ctx, address, s.chunk.ID, relay.Asked(s.least), s.offset, int64(s.chunk.Size))
+		if err == nil {
+			s.body, s.most = relayed, cmp.Or(relayed.Rate, serve.UsualUplink)
+		}
 		return err
 	}
 	if s.body, err = d.peers.Chunk(ctx, address, s.chunk.ID); err != nil {
@@ -92,11 +103,13 @@ func (s *source) try() (err error) {
 
 func (s *source) Read(p []byte) (int, error) {
 	s.watchdog.Reset(s.patience())
+	s.window.await(min(s.piece, s.came), int64(s.chunk.Size)-s.offset)
 	began := time.Now()
 	n, err := s.body.Read(p)
 	s.watchdog.Stop()
 	s.waited += time.Since(began)
 	s.offset += int64(n)
+	s.came += int64(n)
 	if err == nil || s.offset == int64(s.chunk.Size) || s.ctx.Err() != nil {
 		return n, err
 	}
@@ -124,7 +137,8 @@ func (s *source) patience() time.Duration {
 	if s.kind != store.Spare {
 		return readWait
 	}
-	return min(pullWait+seconds(float64(min(3*fullRecord, s.chunk.Size))/s.daemon.backhaul.rate()), readWait)
+	b := s.daemon.backhaul
+	return min(b.path.allowTrips(pullWait)+seconds(float64(min(3*fullRecord, s.chunk.Size))/min(b.rate(), s.most)), readWait)
 }
 
 func (s *source) close() {

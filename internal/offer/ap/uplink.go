@@ -3,6 +3,8 @@ package ap
 import (
 	"sync"
 	"time"
+
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	leastUplink           = 0.1
 	// An uplink that is taken to be slow is asked for nothing, and so is never measured. It is tried afresh after uplinkMemory.
 	uplinkMemory = time.Minute
+	// Any queue of the uploads' own has drained once the link has carried keptUp of their floor for drainTime.
+	drainTime, keptUp = 3 * time.Second, 0.9
 )
 
 // uplink paces uploads by the delay that they cause, since the link may be slower than configured.
@@ -26,6 +30,11 @@ type uplink struct {
 	// least is the shortest delay of any upload in this tick. The rest of a longer one is at its peer.
 	least float64
 	since time.Time
+	// standing is the delay that is none of the uploads' doing, as when the path has grown longer.
+	standing float64
+	// used is the valve's usage when the share was last above its floor, at aboveFloor.
+	used       serve.Usage
+	aboveFloor time.Time
 }
 
 func (u *uplink) configure(rate float64) {
@@ -50,14 +59,29 @@ func (u *uplink) carries() (part, rate float64) {
 func (u *uplink) hear(delay float64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.least = min(u.least, delay); time.Since(u.since) < uplinkTick {
+	u.least = min(u.least, delay)
+	if time.Since(u.since) < uplinkTick {
 		return
 	}
-	if u.least > uplinkQueue {
+	u.learnStanding()
+	if u.least-u.standing > uplinkQueue {
 		u.share = max(u.share*uplinkCut, leastUplink)
 	} else {
 		u.share = min(u.share*uplinkRise, 1)
 	}
 	u.least, u.since = delay, time.Now()
 	u.set(u.share * u.configured)
+}
+
+// learnStanding takes a delay that outlasts all cuts for the path's. The caller holds the lock.
+func (u *uplink) learnStanding() {
+	u.standing = min(u.standing, u.least)
+	used, _ := u.usage()
+	if u.share <= leastUplink && time.Since(u.aboveFloor) < drainTime {
+		return
+	}
+	if u.share <= leastUplink && used.Moved-u.used.Moved > keptUp*(used.Allowed-u.used.Allowed) {
+		u.standing = u.least
+	}
+	u.used, u.aboveFloor = used, time.Now()
 }

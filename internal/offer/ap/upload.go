@@ -80,6 +80,7 @@ func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.
 	size := float64(d.store.Size(request.Request.Chunk))
 	ctx, cancel := context.WithTimeout(r.Context(), relayStall+seconds(size/slowest))
 	defer cancel()
+	apapi.TellRate(w, rate*d.relaying.share(parts))
 	var own valve
 	d.sendUp(w, r.WithContext(ctx), request, stall, func(ctx context.Context, bytes int) error {
 		_, rate := d.uplink.usage()
@@ -113,6 +114,10 @@ func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.C
 		apapi.Refuse(w, serve.Malformed)
 		return
 	}
+	c, open := d.contacts.of(r)
+	if open { // Its send buffer was sized for a radio's round trip.
+		wire.OnSocket(c.socket, leaveBuffersToKernel)
+	}
 	request.Admit(w, apapi.Answer{}, size)
 	out := newStream(w, stall, func() {})
 	_ = d.pour(r, out, reader, request.Request.From, request.End(size), await) // If it fails, the peer sees a short body.
@@ -120,7 +125,7 @@ func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.C
 
 // pour writes a range of a chunk, a piece at each turn.
 func (d *Daemon) pour(r *http.Request, out *stream, reader *reading, from, to int64, await turn) error {
-	sent, most := d.metrics.sentBytes.WithLabelValues("peer"), pieceFor(d.backhaul.rate())
+	sent, most := d.metrics.sentBytes.WithLabelValues("peer"), backhaulPiece(d.backhaul.rate())
 	for from < to {
 		piece, err := reader.slice(r.Context(), from, min(most, to-from))
 		if err != nil {

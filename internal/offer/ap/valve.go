@@ -29,9 +29,11 @@ func pieceFor(rate float64) int64 {
 // A valve paces transfers at a rate that may change at any time. They pay for each piece. The
 // zero valve is shut.
 type valve struct {
-	mu      sync.Mutex
-	rate    float64
-	debt    float64 // bytes
+	mu   sync.Mutex
+	rate float64
+	debt float64 // bytes
+	// saves is the seconds of unused time that it saves up, if that is more than catchUp.
+	saves   float64
 	used    serve.Usage
 	at      time.Time
 	changed chan struct{} // closed when the rate changes; nil if nobody waits
@@ -40,7 +42,7 @@ type valve struct {
 func (v *valve) settle() {
 	now := time.Now()
 	allowed := now.Sub(v.at).Seconds() * v.rate
-	v.debt, v.used.Allowed, v.at = max(v.debt-allowed, -catchUp*v.rate), v.used.Allowed+allowed, now
+	v.debt, v.used.Allowed, v.at = max(v.debt-allowed, -max(catchUp, v.saves)*v.rate), v.used.Allowed+allowed, now
 }
 
 func (v *valve) set(rate float64) {
@@ -54,6 +56,12 @@ func (v *valve) set(rate float64) {
 		close(v.changed)
 		v.changed = nil
 	}
+}
+
+func (v *valve) saveFor(seconds float64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.saves = seconds
 }
 
 func (v *valve) pay(bytes int) {

@@ -35,12 +35,16 @@ const (
 	// PauseSeconds is how long a pull that has lost its turn may keep a neighbour's uplink waiting.
 	PauseSeconds = 0.3
 	// A source must give wanted of the backhaul's rate while the origin can stand in, and leastWanted
-	// otherwise. A pull has the backhaul to itself, so a slower one holds up all that wait.
+	// otherwise, or that share of the rate that it named. A slower one holds up all that wait.
 	wanted, leastWanted = 0.5, 0.125
 	// worthHaving is that last share of a usual backhaul, in bytes a second. A site on fibre that asked for
 	// more would have no source at all.
-	worthHaving = leastWanted * 2.5e6
+	worthHaving = leastWanted * serve.UsualUplink
 )
+
+// Asked gives the rate to ask a neighbour for, by a Try's Least. A site that is faster than its neighbours asks
+// no more than they would, and pulls from several at once.
+func Asked(least float64) float64 { return min(least, wanted*serve.UsualUplink) }
 
 // Intake gives the most that a site takes in, going by the Least that it asks for. Only one that is faster than a
 // usual backhaul, and has lost the origin, can take more.

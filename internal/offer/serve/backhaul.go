@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // repairWorth is what urgent repair bids against early relay and staging.
@@ -20,6 +19,8 @@ type pull struct {
 	passes     bool // through memory, and not to the disk
 	ready      bool // its source is waiting to send
 	opening    bool // of a view, for which a passenger is waiting
+	// most is the bytes a second that its source can give, or 0 while that is not known.
+	most float64
 
 	// From its jobs: the earliest deadline (+Inf without any), their worth, the last to leave.
 	deadline, worth, leave float64
@@ -179,8 +180,8 @@ func (s *Scheduler) endPull(p *pull, why Verdict) {
 	}
 }
 
-// grantBackhaul runs one pull at a time: by deadline while any is short of slack, and otherwise
-// the one that is worth most. Filling gets its floor and whatever is left.
+// grantBackhaul gives the link to one pull: by deadline while any is short of slack, and otherwise
+// the one that is worth most. Others get what its source can't use. Filling gets its floor and whatever is left.
 func (s *Scheduler) grantBackhaul(now float64) {
 	s.expireStaging(now)
 	s.pullStock()
@@ -207,61 +208,12 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	s.meter.backhaul, s.meter.price = 0, 0
 	rate := 0.0
 	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
-		best = s.standIn(now, best)
-		rate = s.pullRate(now, best)
-		s.grantPull(now, best, rate)
-		s.meter.backhaul, s.meter.price = 1, min(best.worth+best.stagedWorth, 1)
-		s.meter.backhauls.now.served[flow.Level(best.worth+best.stagedWorth)] = 1
-		s.openNext(now, best)
+		rate = s.grantPulls(now, best)
 	}
 	if s.fill != NoFill {
 		s.next.FillRate = s.cfg.BackhaulRate - rate
 	}
 	s.floor.grant(s.fill != NoFill && s.cfg.BackhaulRate > 0, s.next.FillRate/s.cfg.BackhaulRate, s.Floor())
-}
-
-// grantPull lists a pull, which has the link from the given time on.
-func (s *Scheduler) grantPull(from float64, p *pull, rate float64) {
-	s.start(p)
-	s.next.Pulls = append(s.next.Pulls, Pull{Chunk: p.chunk, Rate: rate, Slack: s.slack(from, p), Passes: p.passes})
-}
-
-// Ready reports that a pull has a source whose bytes can come at once, or that it has lost it.
-func (s *Scheduler) Ready(id chunk.ID, ready bool) {
-	p := s.pull(id)
-	if p != nil {
-		p.ready = ready
-	}
-}
-
-// standIn gives the pull that has the link while the best one looks for a source. That is one which has a source, if any.
-func (s *Scheduler) standIn(now float64, best *pull) *pull {
-	at := slices.IndexFunc(s.pulls, func(p *pull) bool { return p.ready })
-	if best.ready || at < 0 {
-		return best
-	}
-	s.grantPull(now, best, 0)
-	return s.pulls[at]
-}
-
-// openNext starts the next pull a round trip before the running one ends, so that the link never idles.
-func (s *Scheduler) openNext(now float64, running *pull) {
-	if len(s.pulls) < 2 || len(s.next.Pulls) > 1 {
-		return
-	}
-	if open := now + running.left/s.pullRate(now, running) - 1.5*s.latency() - s.link.search; open > now+1e-6 {
-		s.next.Wake = min(s.next.Wake, open)
-		return
-	}
-	var next *pull
-	for _, p := range s.pulls {
-		if p != running && (next == nil || s.bid(now, p) > s.bid(now, next)) {
-			next = p
-		}
-	}
-	if s.roomFor(next) == next {
-		s.grantPull(now+s.pullTime(running), next, 0)
-	}
 }
 
 // bid is a pull's worth for each byte that is left, less the chance that its tablets will be gone.

@@ -3,8 +3,8 @@ package serve
 import "math"
 
 const (
-	// sampleTime is the seconds of granted transfer that make one sample.
-	sampleTime = 0.5
+	// SampleTime is the seconds of granted transfer that make one sample.
+	SampleTime = 0.5
 	// mostUsed is over 1, since a sample may get bytes that the one before it waited for.
 	mostUsed = 1.1
 	// unsure is the doubt about a link that has not been measured lately, and leastDoubt about one
@@ -69,7 +69,7 @@ type Usage struct{ Allowed, Moved float64 }
 
 // sample adds more usage. Once that makes a whole sample, it gives the part that was used.
 func (u *Usage) sample(more Usage, rate float64) (used float64, whole bool) {
-	if u.Allowed, u.Moved = u.Allowed+more.Allowed, u.Moved+more.Moved; u.Allowed < sampleTime*rate {
+	if u.Allowed, u.Moved = u.Allowed+more.Allowed, u.Moved+more.Moved; u.Allowed < SampleTime*rate {
 		return 0, false
 	}
 	used, *u = min(u.Moved/u.Allowed, mostUsed), Usage{}

@@ -14,7 +14,7 @@ type Backhaul struct {
 	Doubt float64
 	// Latency is the seconds until the origin answers. It counts if it is over the configured round trip.
 	Latency float64
-	// Search is the seconds that it takes to find a neighbour, beyond that. The next pull is opened so much earlier.
+	// Search is the seconds that it takes to find a neighbour and for TCP to reach its rate, beyond that. The next pull is opened so much earlier.
 	Search float64
 }
 
@@ -24,6 +24,10 @@ const SuspectDoubt = 0.999
 // link is what a Config doesn't say of the backhaul.
 type link struct {
 	doubt, latency, search float64
+	// source is what the last source could give, or 0. The next is taken to be like it.
+	source float64
+	// listed is for reuse.
+	listed []*pull
 	// changed is set until the admitted relays have been held against a new measurement.
 	changed bool
 }
@@ -33,7 +37,9 @@ func (s *Scheduler) SetBackhaul(rate float64) { s.Measured(Backhaul{Rate: rate})
 
 // Measured gives the backhaul as far as it is known.
 func (s *Scheduler) Measured(b Backhaul) {
-	s.cfg.BackhaulRate, s.link = b.Rate, link{b.Doubt, b.Latency, b.Search, true}
+	s.cfg.BackhaulRate = b.Rate
+	s.link.doubt, s.link.latency, s.link.search = b.Doubt, b.Latency, b.Search
+	s.link.changed = true
 }
 
 // sureRate is the backhaul rate by which relays are admitted, and started in time.
@@ -41,9 +47,17 @@ func (s *Scheduler) sureRate() float64 { return s.viewerRate() * (1 - s.link.dou
 
 func (s *Scheduler) latency() float64 { return max(s.cfg.BackhaulRTT, s.link.latency) }
 
-// slack is the seconds by which a pull that goes on at the given time is early.
+// slack is the seconds by which a pull that goes on at the given time is early, even from a usual neighbour.
 func (s *Scheduler) slack(at float64, p *pull) float64 {
-	return p.deadline - at - s.pullTime(p) - s.latency()
+	slack := p.deadline - at - s.pullTime(p) - s.latency()
+	rate := s.cfg.BackhaulRate
+	switch {
+	case Fills(UsualUplink, rate):
+		return slack
+	case p.opening && rate > 2*UsualUplink: // A passenger would notice a neighbour's pace.
+		return min(slack, 0)
+	}
+	return slack - p.left/UsualUplink + p.left/rate
 }
 
 // Unsourced reports a pull that has ended for want of a source, with what its tablets are to be told if the backhaul works.

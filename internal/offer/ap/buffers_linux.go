@@ -1,0 +1,23 @@
+package ap
+
+import (
+	"golang.org/x/sys/unix"
+
+	"velmora.example/roadside.git/internal/base/thrift"
+)
+
+// receiving gives the present round trip of a socket that only receives, in seconds, and how many packets have come out
+// of order. Either is 0 if the kernel does not say.
+func receiving(fd int) (trip float64, outOfOrder uint32) {
+	info := thrift.TCPInfo(fd)
+	return float64(info.Rcv_rtt) / 1e6, info.Rcv_ooopack
+}
+
+// fixReceiveBuffer also lifts the bound on the window, which Linux set for the buffer that the connection began with.
+func fixReceiveBuffer(fd, size int) {
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, size)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, 2*size)
+}
+
+// leaveBuffersToKernel lets buffers that were fixed grow again. Before Linux 5.15 they stay as they are.
+func leaveBuffersToKernel(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) }

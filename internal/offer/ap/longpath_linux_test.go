@@ -1,0 +1,48 @@
+package ap
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/lab/delayline"
+	"velmora.example/roadside.git/internal/lab/netns/netnstest"
+	"velmora.example/roadside.git/internal/offer/holder"
+)
+
+// siteBeyond starts an access point that reaches the origin over a line, and is told its rate.
+func siteBeyond(t *testing.T, c delayline.Conditions) (*site, *delayline.Line) {
+	o, line := originBeyond(t, c)
+	return o.site(0, func(config *Config) {
+		config.Origins, config.Quota, config.Links.BackhaulRate = []string{line.Across(o.address)}, 1e9, c.Rate
+	}), line
+}
+
+func TestSlowStartIsNotTakenForASlowBackhaul(t *testing.T) {
+	netnstest.Run(t, func() {
+		const rate = 20 * mbps
+		s, _ := siteBeyond(t, delayline.Conditions{Rate: rate, RoundTrip: 200 * time.Millisecond, Queue: modemQueue})
+		f := s.origin.publish("a", 1, 1, fullChunk)
+		s.knows(f)
+		urgent := request(f.chunk(0), true)
+		urgent.Within = 12
+		got, _, err := s.visit(1, nil).get(urgent)
+		require.NoError(t, err)
+		require.Len(t, got, fullChunk)
+		require.Greater(t, s.backhaul.rate(), rate/3)
+	})
+}
+
+func TestTheWindowFollowsAPathThatHasGrownLonger(t *testing.T) {
+	netnstest.Run(t, func() {
+		link := delayline.Conditions{Rate: 20 * mbps, RoundTrip: 10 * time.Millisecond, Queue: modemQueue}
+		s, line := siteBeyond(t, link)
+		part := s.origin.part(holder.Origin, s.origin.publish("a", 1, 24, fullChunk))
+		s.origin.order(0, holder.Order{Record: *s.origin.record(1, part), Active: part})
+		eventually(t, func() bool { return s.origin.chunkGets.Load() >= holder.MostFills })
+		link.RoundTrip = 150 * time.Millisecond
+		line.Set(link)
+		eventually(t, func() bool { return s.backhaul.path.trip() >= link.RoundTrip.Seconds() })
+	})
+}

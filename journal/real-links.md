@@ -1,0 +1,79 @@
+# Backhauls with a real round trip
+
+## The problem
+
+All our links had been shaped by rate alone, with a round trip near zero, or simulated as fluids. Over a real delay:
+
+- At 20 Mbps and 150 ms, the gauge took TCP's slow start for the link's rate, and withdrew the relay. A first chunk took over 10 s, and a plain download 2.4.
+- When the round trip grew from 10 to 150 ms, fills fell to 7 Mbps of 19. The window went by the kernel's least round trip of five minutes.
+- A cellular gap ended a get, and its bytes were thrown away and paid for again.
+- In the simulator, sites with 40 Mbps idled while bids waited. They ran one pull at a time, and their neighbours have 20.
+
+The roofline is one plain TCP connection that brings as many bytes. It pays for one slow start. We pay for one each chunk, since a relay
+from a neighbour is a new connection, and a kept one starts again after a pause. At 100 Mbps and 250 ms the path holds a whole chunk, and a pull
+takes about 12 round trips. So it takes a dozen pulls at once to fill that link, however the window is set.
+
+`bench/backhaul.sh` measures this over `delayline`, with CUBIC. The figures below are single runs of 15 to 30 s of the link, on three cores
+of a machine whose load was about 100. The line's jitter there ends CUBIC's slow start early, so they differ by about a tenth from run to run.
+
+## What was tried for pulls
+
+| design | 20 Mbps, 60 ms: origin, neighbours | 20 Mbps, 250 ms | 100 Mbps, 250 ms: origin |
+| --- | --- | --- | --- |
+| a plain download | 19.1 | 18.3 | 72 |
+| one pull at a time, as before | 17.4, 16.0 | | |
+| 1. Open the next pulls early, let each take its slow start without a grant, and measure only after that | 15.7, 14.4 | 10.1, 7.6 | did not end |
+| 2. Measure only a congested link. Let the open pulls use an uncongested one, and open more when a connection is slow | 15.6, no figure | did not end in 27 s | 71 |
+| 3. As 2, for any pull with a source. A burst's queue is no congestion, and the link saves up two round trips | 17.3, about 17 | 16.0, no figure | |
+| 4. As 3, but open no more while the link is nearly full, and keep the least round trip for 20 s | 16.5, 14.8 | 16.1, 13.6 | |
+| 5. **As 4, with fixed windows up to 266 kB, and a second saved up** | 17.6, 16.4 | 15.9, 12.0 | |
+| 6. As 5, with no more pulls than end within a lead | no figure, 13.7 | 15.5, no figure | |
+
+The wrong guess was the first: that slow start has a known length, after which a connection has the link's rate. CUBIC leaves slow start at the first sign of a queue,
+and then creeps. One connection sat at 2 Mbps of 20 for ten seconds. The gauge believed it, the window shrank with the gauge, and so it stayed.
+A connection is a source of unknown speed. Only a queue or a loss shows that the link is the limit.
+
+Design 3 moved the most from neighbours, but ran five pulls at 3 Mbps each, and one took 25 s. That is no use to a deadline, so 4 gives some rate for order.
+Paths that hold under 100 kB keep the old rules. That includes the usual 20 Mbps at 30 ms, where a slow start is a few percent of a chunk.
+
+## The window
+
+- `SO_RCVBUF` is capped at 212,992 bytes on most kernels, and turns their own tuning off. Larger windows now go back to that tuning, by `SO_BUF_LOCK`.
+  The cap is a constant, so a machine with a higher one behaves the same. An upload's send buffer, which was sized for the radio, is freed too.
+- `TCP_WINDOW_CLAMP` alone was not built: it bounds what is in flight, but not what a paused reader lets pile up.
+- Sizing by the present round trip was not built. That includes our own queue, so on a slow link each step adds 25 ms.
+- Nor was a pause that drains the queue. The socket's buffer would swallow a short one.
+- So a longer round trip is tried, and taken back if it only adds delay. With one slow period as the trigger and one as the test, the case of a growing trip
+  gave 10.2 Mbps. With the rest of design 5 but for its last step, it gave 14.2, against a plain download's 18.8.
+
+The uplink had the same fault: a longer path looked like its own queue, and cut it to a tenth. A delay that outlasts 3 s at that floor is now the path's.
+
+## Several pulls in the scheduler
+
+A holder names its rate, and the scheduler gives the rest of the link to the next pulls. It opens one more whenever those that are open would run dry before a new one could send.
+With equal sites and whole chunks that is the old rule.
+
+| a street evening of 200 sites, seed 1 | loss | late | cellular |
+| --- | --- | --- | --- |
+| all at 20 Mbps, before | 0.0950 | 24.9% | 0.0228 |
+| after, with the cellular pieces below | 0.0943 | 24.8% | 0.0228 |
+| the busiest fifth at 40 Mbps, before | 0.0398 | 11.3% | 0.0156 |
+| after | 0.0347 | 9.8% | 0.0147 |
+
+The whole city, the rush, the power cut and the release were not run again.
+
+## Processor time
+
+Reads were 8 kB with a timer each, and the kernel woke the process for every packet. Pieces are now 15 ms of the link, and `SO_RCVLOWAT` wakes the reader once for each.
+At 20 Mbps and 60 ms, a filled megabyte went from 35 ms to 13, and a relayed one from 40 to 16. That includes the runtime's settings in package `thrift`, which were not measured apart.
+
+## Cellular
+
+Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s of signal in every 18, a chunk of 3 MB came in 20 s for 3.0 MB, as a plain download did.
+
+## What is left
+
+- Neighbours over a long round trip. Connections that are kept for a few chunks would spare most slow starts. A holder also hangs up on a pull that has shared the link for 11 s, and is then left alone as if it had failed.
+- The simulator has no slow start, and runs three fills at any rate.
+- Admission charges each queued pull a round trip, although they overlap.
+- The drills' links have no real round trip, so none of them runs the rules for long paths.
