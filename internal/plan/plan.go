@@ -75,7 +75,7 @@ type Result struct {
 	// Remaining splits Bytes by access point. It is nil for a repair, and for a plan from nothing.
 	Remaining []int64
 	// MissBefore and MissAfter are the expected placement miss shares, now and after the last link.
-	// They are zero for a repair, for the later links of a chain, and for a few titles under Change.TitlesOnly.
+	// They are zero for a repair, for the later links of a chain, and for a few titles unless Change.Judged is set.
 	MissBefore, MissAfter float64
 	// KeptCutOffs says that only levels have moved, so the plan is still for the traffic that the active one was made for.
 	KeptCutOffs bool
@@ -93,6 +93,8 @@ type Change struct {
 	// TitlesOnly says that the plan need not follow changes in traffic. In a large catalogue, on the disks that
 	// the active plan was made for, it then keeps the cut-offs and moves only levels, which is far quicker.
 	TitlesOnly bool
+	// Judged asks for the miss shares even of a few titles, where they take most of the time.
+	Judged bool
 	// Rest asks only for what an earlier change has deferred.
 	Rest bool
 	// Resized says that a disk is larger than the active plan was made for, or of another size than Back was.

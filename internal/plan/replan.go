@@ -59,6 +59,9 @@ func (s *start) towardLevels(r *relevelled, change Change) (result *Result, err 
 	if outdated && r.small && !s.renamed {
 		result = s.amend(r, change.SingleSwitch)
 	}
+	if result != nil && change.Judged {
+		result.MissBefore, result.MissAfter = s.missShare(s.now), s.missShare(result.Placement)
+	}
 	if result == nil {
 		now := option{Placement: s.now, miss: s.missShare(s.now)}
 		goal := s.optionOf(r.plan(s.model), true, change.SingleSwitch)

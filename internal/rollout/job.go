@@ -62,6 +62,9 @@ type Job struct {
 	// plansAnew says that it makes a new plan, which can take minutes, and no link of a chain that has begun.
 	plansAnew bool
 
+	// kept, if not nil, is the plan whose cut-offs it may keep.
+	kept *keptPlan
+
 	commanded, dryRun, singleSwitch bool
 	back                            *Entry
 	// again is the placement to be given a new number, in place of planning. In it, each key of
@@ -206,6 +209,7 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 		return j
 	}
 	j.plansAnew = true
+	j.kept = l.keptPlan(now, reason)
 	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
 	if reason == ReasonRest {
 		j.entry.Basis.At = l.basis().At // The next scheduled plan keeps its hour.

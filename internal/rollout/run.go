@@ -169,6 +169,7 @@ func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, er
 
 func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {
 	change := plan.Change{SingleSwitch: j.singleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest, Resized: j.resized}
+	change.TitlesOnly, change.Judged = j.titlesOnly(), j.commanded
 	if j.back != nil {
 		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
 			return nil, err
@@ -189,6 +190,9 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 		return nil, err
 	}
 	j.preview.MissBefore, j.preview.MissAfter = result.MissBefore, result.MissAfter
+	if result.KeptCutOffs {
+		j.entry.Basis.At = j.kept.at // The next scheduled plan keeps its hour, so that traffic is still followed.
+	}
 	return result, nil
 }
 

@@ -1,0 +1,64 @@
+# A change of titles moves only levels
+
+## The problem
+Every change of the catalogue ranked all lanes anew, two to six times over, to find how much inertia or discount it needed. Withdrawing one title cost minutes.
+But a lane is a random sample of its band, whatever the titles are, so its ranking follows only the roads and the disks.
+
+## The design
+Under fixed cut-offs, a chunk's level says how many copies it has. A level rises to the chunk's value less a price of backhaul, and falls to its value less a price of disk. Each price is found by bisection
+over the table's spans, with the mean lane of each band standing for all. The first spends the budget, and the second fills the disks. A smaller budget thus takes the most valuable bytes, and the next step the next.
+Last, each site's cut-offs move by sixteenths of a level until its own disk fits.
+
+A small change moves no price. It also skips the chain, whose cost is that of the whole placement, and which would drop every stand-in.
+
+## Against ranking anew
+The planner alone, with each link taken as filled, on a street release of 400 points with seed 2, and 2.1 MB/s of idle backhaul. The miss is 66.1% before, and 43.22% from nothing.
+
+| | ranked anew: GB a site | miss | levels only: GB a site | miss |
+| --- | --- | --- | --- | --- |
+| no deadline | 77.2 | 43.54% | 75.8 | 43.27% |
+| six hours | 37.0 | 45.36% | 38.5 | 45.18% |
+| then one hour of the rest | 6.7 | 44.72% | 6.3 | 44.52% |
+| then three more | 19.0 | 43.70% | 19.0 | 43.44% |
+
+I had expected to pay a few tenths of a point, and it gains two. The likely reason is that no byte goes on moving a copy to a site that only seems better.
+
+It does not seem to wear out, as the gap follows the backlog. These are seven nights on 200 points with no ranking between them, each of six hours and four more for the rest:
+
+| night | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| points of miss beyond a plan from nothing | 0.33 | 0.66 | 0.66 | 0.74 | 0.88 | 0.62 | 0.76 |
+| GB a site still put off | 0 | 13 | 10 | 16 | 20 | 14 | 15 |
+
+One street night was simulated, on 100 points with seed 1. Neither way had a violation, and both met the deadline of 21,600 s.
+
+| | release active after | its rest after | TB filled | late | `viewing_loss` |
+| --- | --- | --- | --- | --- | --- |
+| ranked anew | 20,639 s | 33,108 s | 6.0 | 1.70% | 0.0059 |
+| levels only | 21,304 s | 36,751 s | 6.8 | 1.83% | 0.0059 |
+
+So viewers lose as much, but its rest went on for an hour longer, with a quarter more bytes. I have not traced why, nor simulated the evening after.
+
+## Where it is worse
+A cut-off is rounded to the levels that its lane had, which matters in a thin lane. On 100 points:
+
+| titles, and their mean chunks | chunks in a lane, about | miss, beyond ranking anew |
+| --- | --- | --- |
+| 800, 60 | 120 | 0.59 points |
+| 2,000, 60 | 300 | 0.17 |
+| 2,000, 200 | 500 | -0.03 |
+| 800, 200 | 390 | -0.11 |
+| 800, 500 | 980 | -0.20 |
+
+So it needs 350 chunks in the mean lane, counting all rungs. The street city has 4,200.
+
+## Wrong at first
+- Raising cut-offs by a sixteenth always took the same lanes, which a long run of single publishes would have worn down. The turns now begin at a lane that depends on the site and the table.
+- A small change had to leave the disks within 1% of full. Withdrawing one popular title then lowered the prices, and moved other titles. Up to 3% now waits for the next plan.
+- A release used to count as the day's plan. With one every night, nothing would ever have followed the traffic again. So one that keeps the cut-offs leaves the scheduled plan its hour.
+
+## Left
+- The budget is met by the median site. A slower one is still paced by the links, and the few that would fetch most are held back.
+- Within a step, a chain still deals titles into batches evenly, and not by value. A release in steps of an hour would bring its best first.
+- Sites that are down keep their planned copies, so a release drops their stand-ins, and repair fetches those again.
+- A republished title goes through a chain, though with no ranking.
