@@ -7,7 +7,7 @@
 set -euo pipefail
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-export ROADSIDE_AP=${1:-$work/roadside-ap} LOG_LEVEL=${LOG_LEVEL:-error}
+export TMPDIR=$work ROADSIDE_AP=${1:-$work/roadside-ap} LOG_LEVEL=${LOG_LEVEL:-error}
 [ $# = 1 ] || CGO_ENABLED=0 go build -o "$ROADSIDE_AP" ./cmd/roadside-ap
 go test -c -o "$work/bench" ./internal/offer/ap
 

@@ -21,7 +21,7 @@ of a machine whose load was about 100. The line's jitter there ends CUBIC's slow
 | design | 20 Mbps, 60 ms: origin, neighbours | 20 Mbps, 250 ms | 100 Mbps, 250 ms: origin |
 | --- | --- | --- | --- |
 | a plain download | 19.1 | 18.3 | 72 |
-| one pull at a time, as before | 17.4, 16.0 | | |
+| one pull at a time, as before | 17.4, 16.0 | did not end in a minute | did not end in 42 s |
 | 1. Open the next pulls early, let each take its slow start without a grant, and measure only after that | 15.7, 14.4 | 10.1, 7.6 | did not end |
 | 2. Measure only a congested link. Let the open pulls use an uncongested one, and open more when a connection is slow | 15.6, no figure | did not end in 27 s | 71 |
 | 3. As 2, for any pull with a source. A burst's queue is no congestion, and the link saves up two round trips | 17.3, about 17 | 16.0, no figure | |
@@ -44,7 +44,7 @@ Paths that hold under 100 kB keep the old rules. That includes the usual 20 Mbps
 - Sizing by the present round trip was not built. That includes our own queue, so on a slow link each step adds 25 ms.
 - Nor was a pause that drains the queue. The socket's buffer would swallow a short one.
 - So a longer round trip is tried, and taken back if it only adds delay. With one slow period as the trigger and one as the test, the case of a growing trip
-  gave 10.2 Mbps. With the rest of design 5 but for its last step, it gave 14.2, against a plain download's 18.8.
+  gave 10.2 Mbps. With the rest of design 5 but for its last step, it gave 14.2, against a plain download's 18.8. The last run gave 10.1, while the machine's disk filled up.
 
 The uplink had the same fault: a longer path looked like its own queue, and cut it to a tenth. A delay that outlasts 3 s at that floor is now the path's.
 
@@ -73,6 +73,8 @@ Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s 
 
 ## What is left
 
+- Relays miss nine tenths of a plain download at 250 ms, and from neighbours at 60 ms too. [The grid](../docs/performance/access-point.md#the-backhaul) lacks 5 Mbps, and neighbours at 100.
+  Each neighbour of the benchmark stores the whole film, which took 5 GB a run until it was cut to 25 chunks. They should share it out.
 - Neighbours over a long round trip. Connections that are kept for a few chunks would spare most slow starts. A holder also hangs up on a pull that has shared the link for 11 s, and is then left alone as if it had failed.
 - The simulator has no slow start, and runs three fills at any rate.
 - Admission charges each queued pull a round trip, although they overlap.

@@ -33,6 +33,8 @@ const (
 	modemQueue = 200 * time.Millisecond
 	// gridNeighbours hold the film, each behind an uplink of 20 Mbps.
 	gridNeighbours = 30
+	// mostHeld is the chunks that each of them stores, which is 2.3 GB in all.
+	mostHeld = 25
 )
 
 // originBeyond gives an origin whose servers can also be reached over a line. The caller has a network namespace of its own.
@@ -138,7 +140,10 @@ func (c *cell) fill() {
 
 func (c *cell) fromOrigin() { c.relay(0) }
 
-func (c *cell) fromNeighbours() { c.relay(gridNeighbours) }
+func (c *cell) fromNeighbours() {
+	c.chunks = min(c.chunks, mostHeld)
+	c.relay(gridNeighbours)
+}
 
 // relay has eight tablets ask for two chunks each at a time, and again soon after a refusal.
 func (c *cell) relay(neighbours int) {
@@ -172,7 +177,7 @@ func (c *cell) relay(neighbours int) {
 	c.b.ReportMetric(float64(c.chunkGets.Load()), "from-origin")
 }
 
-// repeating publishes a film whose chunks have the same bytes, which its holders store once.
+// repeating publishes a film whose chunks have the same bytes.
 func (c *cell) repeating() film {
 	f := c.publish("a", 1, 1, fullChunk)
 	track := &f.manifest.Tracks[0]
