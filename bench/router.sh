@@ -1,8 +1,8 @@
 #!/bin/bash
-# Measures one access point on a router's processor, beside nginx, and prints one JSON object last.
-# It takes about six minutes, as root on Debian. docs/performance/access-point.md has the method.
+# Measures one access point on a router's processor, beside nginx, and then a tablet. It prints one JSON object last.
+# It takes about ten minutes, as root on Debian. docs/performance/access-point.md has the method.
 #
-#   ROADSIDE_SOURCE=DIR   measures the access point of another checkout under the same load
+#   ROADSIDE_SOURCE=DIR   measures the programs of another checkout under the same load
 #   ONLY=PATTERN          runs only the benchmarks that match, as go test -bench does
 set -euo pipefail
 cd "$(dirname "$0")/.."

@@ -85,10 +85,14 @@ func newCity(b *testing.B, shape cityShape) *city {
 	return c
 }
 
-// buildAP builds roadside-ap for a kind of processor. $ROADSIDE_SOURCE may name another checkout, to compare with.
-func buildAP(b *testing.B, architecture string) (binary string) {
-	binary = filepath.Join(b.TempDir(), "roadside-ap")
-	build := exec.CommandContext(b.Context(), "go", "build", "-buildvcs=false", "-o", binary, "./cmd/roadside-ap")
+func buildAP(b *testing.B, architecture string) string {
+	return buildProgram(b, "roadside-ap", architecture)
+}
+
+// buildProgram builds for a kind of processor. $ROADSIDE_SOURCE may name another checkout, to compare with.
+func buildProgram(b *testing.B, name, architecture string) (binary string) {
+	binary = filepath.Join(b.TempDir(), name)
+	build := exec.CommandContext(b.Context(), "go", "build", "-buildvcs=false", "-o", binary, "./cmd/"+name)
 	build.Dir = cmp.Or(os.Getenv("ROADSIDE_SOURCE"), "../../..")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOARCH="+architecture)
 	out, err := build.CombinedOutput()

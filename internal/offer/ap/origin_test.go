@@ -47,6 +47,8 @@ type testOrigin struct {
 	refusal atomic.Int32
 	// closed has the IDs of the tracks that are not open.
 	closed sync.Map
+	// live is the one title that a real tablet can look up, if any.
+	live atomic.Pointer[originapi.Lookup]
 
 	mu       sync.Mutex
 	objects  map[string][]byte       // by path
@@ -95,7 +97,7 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 			_, _ = w.Write(sample.Encode())
 		}
 	})
-	mux.HandleFunc(originapi.PathLookup, func(w http.ResponseWriter, r *http.Request) { _, _ = w.Write([]byte(r.URL.RawQuery)) })
+	mux.HandleFunc(originapi.PathLookup, o.lookUp)
 	mux.HandleFunc(originapi.PathGuide, func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }) // an echo
 	wire.Health(mux, func(context.Context) error { return nil })
 	o.address = o.serve(trust.RoleOrigin, "origin", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -166,6 +168,17 @@ func (o *testOrigin) object(w http.ResponseWriter, r *http.Request) {
 	default:
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
 	}
+}
+
+// lookUp echoes the question, unless a title is live.
+func (o *testOrigin) lookUp(w http.ResponseWriter, r *http.Request) {
+	answer := []byte(r.URL.RawQuery)
+	if live := o.live.Load(); live != nil {
+		lookup := *live
+		lookup.Nonce, lookup.At = r.FormValue("nonce"), time.Now().Unix()
+		answer, _ = lookup.Sign(o.authority)
+	}
+	_, _ = w.Write(answer)
 }
 
 func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
