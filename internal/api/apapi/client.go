@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/api/multiplex"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/guide"
 	"velmora.example/roadside.git/internal/offer/serve"
@@ -96,7 +97,7 @@ func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &watchedConn{raw, &c.watch, c.end}
+	socket := &watchedConn{thrift.Conn(raw), &c.watch, c.end}
 	c.socket.Store(socket)
 	c.watch.hear()
 	connected := time.Now()

@@ -39,7 +39,7 @@ func (c Config) Keep(ctx context.Context) {
 	runtime.GOMAXPROCS(cores)
 	debug.SetGCPercent(garbage)
 	used, at := cpuTime(), time.Now()
-	for pause.For(ctx, pause.OnGrid(reviewEvery, reviewEvery/5)) {
+	for pause.For(ctx, pause.OnGrid(reviewEvery, reviewEvery)) {
 		usedBefore, atBefore := used, at
 		used, at = cpuTime(), time.Now()
 		busy := (used - usedBefore).Seconds() / at.Sub(atBefore).Seconds()

@@ -16,11 +16,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/tablet"
 )
+
+// tabletRuntime leaves the other cores to the player, and has room for the garbage of some chunks.
+var tabletRuntime = thrift.Config{Cores: 2, Garbage: 32 << 20}
 
 type tabletFlags struct {
 	listen, bundle, gateway, spool, physics string
@@ -132,6 +136,7 @@ func linkOn(name string) tablet.Link {
 }
 
 func (f *tabletFlags) run(cmd *cobra.Command) error {
+	go tabletRuntime.Keep(cmd.Context())
 	listener, err := portkeep.Listen(cmd.Context(), f.listen)
 	if err != nil {
 		return err
