@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"container/list"
+	"math"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -35,6 +36,23 @@ type holding struct {
 	cameAs chunk.ID
 	keptAs Source
 	view   uint64
+}
+
+// recall moves the holdings to a folder, and gives the chunks that were in it, oldest first. They have yet to be checked.
+func (h *holdings) recall(dir string) (found []*holding, err error) {
+	files, err := spooled(dir, spoolSuffix)
+	if err != nil {
+		return nil, err
+	}
+	h.shelf = newCheckedShelf(diskShelf(dir))
+	for _, file := range files {
+		hash, err := title.ParseHash(file.stem)
+		if err == nil {
+			found = append(found, h.count(title.Chunk{Hash: hash, Size: int32(min(file.Size(), math.MaxInt32))}))
+		}
+	}
+	h.makeRoom(0)
+	return found, nil
 }
 
 // add stores a verified chunk, unpinned, unless it is there already.

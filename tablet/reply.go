@@ -50,6 +50,9 @@ type reply struct {
 	// chunks is how many the answer has had for ffmpeg.
 	chunks int
 
+	// inHand is the chunk that it is sending, whose bytes go back to the shelf afterwards.
+	inHand []byte
+
 	status int
 	sent   bool
 	// timeLeft gives the time over which to spread the rest of the chunk in hand. It is nil without one.
@@ -73,6 +76,7 @@ func isBrowser(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "
 // await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
 func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part, error) {
 	asked := time.Now()
+	w.putDown()
 	w.feed, w.index = f, index
 	if isBrowser(w.request) && (w.playerChooses || w.Header().Get("Content-Type") == typeMP4) {
 		f.expectProbes()
@@ -93,10 +97,18 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 		w.finishFiller()
 	}
 	if err == nil {
-		w.bytesLeft = len(b)
+		w.inHand, w.bytesLeft = b, len(b)
 		w.timeLeft = w.paceOf(f, part, asked)
 	}
 	return b, part, err
+}
+
+// putDown ends the use of the bytes that await gave last.
+func (w *reply) putDown() {
+	if w.inHand != nil {
+		w.feed.view.tablet.held.shelf.reuse(w.inHand)
+		w.inHand = nil
+	}
 }
 
 // serve waits for a chunk, and then ends what kept the player waiting.
@@ -254,6 +266,7 @@ func (w *reply) write(b []byte) (int, error) {
 
 // end finishes the answer, or tells the player why it can't be.
 func (w *reply) end(failure error) error {
+	w.putDown()
 	switch {
 	case failure == nil:
 		w.sendHeader()

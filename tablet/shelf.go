@@ -2,10 +2,10 @@ package tablet
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +20,9 @@ type shelf interface {
 	put(title.Hash, []byte) error
 	get(title.Chunk) ([]byte, error)
 	remove(title.Hash)
+	// buffer gives room for a chunk. Its caller, or that of get, may pass those bytes to reuse once it has done with them.
+	buffer(size int32) []byte
+	reuse([]byte)
 }
 
 var errNotHeld = errors.New("the chunk is not held")
@@ -66,8 +69,13 @@ func (s *memoryShelf) remove(hash title.Hash) {
 	}
 }
 
-// diskShelf keeps a file for each chunk, named by its hash. Nothing is synced, since every read is
-// verified, and a chunk that a power cut spoils can be fetched again.
+func (*memoryShelf) buffer(size int32) []byte { return make([]byte, size) }
+
+// reuse does nothing, since those may be the bytes that are held.
+func (*memoryShelf) reuse([]byte) {}
+
+// diskShelf keeps a file for each chunk, named by its hash. Nothing is synced, since a checkedShelf
+// verifies every read, and a chunk that a power cut spoils can be fetched again.
 type diskShelf string
 
 const spoolSuffix = ".chunk"
@@ -99,18 +107,10 @@ func (t *Tablet) openSpool() error {
 	if err != nil {
 		return err
 	}
-	files, err := spooled(dir, spoolSuffix)
+	t.unchecked, err = t.held.recall(dir)
 	if err != nil {
 		return err
 	}
-	t.held.shelf = diskShelf(dir)
-	for _, file := range files {
-		hash, err := title.ParseHash(file.stem)
-		if err == nil {
-			t.unchecked = append(t.unchecked, t.held.count(title.Chunk{Hash: hash, Size: int32(min(file.Size(), math.MaxInt32))}))
-		}
-	}
-	t.held.makeRoom(0)
 	t.recallRevocations()
 	t.recallPlacement()
 	return t.names.recall()
@@ -122,7 +122,8 @@ func (t *Tablet) checkSpool() {
 		if t.life.Err() != nil {
 			return
 		}
-		_, err := t.held.shelf.get(held.Chunk)
+		b, err := t.held.shelf.get(held.Chunk)
+		t.held.shelf.reuse(b)
 		t.mu.Lock()
 		if err != nil && t.held.chunks[held.Hash] == held {
 			t.held.remove(held)
@@ -154,11 +155,44 @@ func (s diskShelf) put(hash title.Hash, b []byte) error {
 }
 
 func (s diskShelf) get(c title.Chunk) ([]byte, error) {
-	b, err := os.ReadFile(s.path(c.Hash))
+	file, err := os.Open(s.path(c.Hash))
 	if err != nil {
 		return nil, err
 	}
-	return b, c.Verify(b)
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() != int64(c.Size) {
+		return nil, title.ErrWrongBytes
+	}
+	b := s.buffer(c.Size)
+	_, err = io.ReadFull(file, b)
+	return b, err
+}
+
+// spareBuffers saves the kernel from finding and clearing a chunk's pages anew.
+var spareBuffers sync.Pool
+
+// leastSpare leaves the large buffers to the picture, whose chunks need them.
+const leastSpare = 256 << 10
+
+func (diskShelf) buffer(size int32) []byte {
+	if size < leastSpare {
+		return make([]byte, size)
+	}
+	spare, _ := spareBuffers.Get().(*[]byte)
+	if spare == nil || cap(*spare) < int(size) {
+		return make([]byte, size)
+	}
+	return (*spare)[:size]
+}
+
+func (diskShelf) reuse(b []byte) {
+	if cap(b) >= leastSpare {
+		spareBuffers.Put(&b)
+	}
 }
 
 func (s diskShelf) remove(hash title.Hash) {

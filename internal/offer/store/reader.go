@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 
+	"velmora.example/roadside.git/internal/base/fingerprint"
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
@@ -29,7 +30,7 @@ type Reader struct {
 	check  checker
 	buf    *buffer
 	loaded int64 // which piece buf holds
-	tag    [tagBytes]byte
+	tag    [fingerprint.Bytes]byte
 }
 
 // Open verifies a chunk and returns a reader for it. A chunk whose bytes are wrong or missing is
@@ -76,7 +77,7 @@ func (r *Reader) Slice(off, n int64) ([]byte, error) {
 		if err := r.load(index); err != nil {
 			return nil, err
 		}
-		if !bytes.HasPrefix(r.check.tags[index*tagBytes:], appendTag(r.tag[:0], piece)) {
+		if !bytes.HasPrefix(r.check.tags[index*fingerprint.Bytes:], fingerprint.Append(r.tag[:0], piece)) {
 			return nil, r.condemn(ErrMismatch)
 		}
 	}

@@ -1,4 +1,4 @@
-package store
+package fingerprint
 
 import (
 	"testing"
@@ -7,12 +7,13 @@ import (
 )
 
 func TestEitherMACTellsPiecesApart(t *testing.T) {
+	const size = 64 << 10
 	for _, gmac := range []bool{true, false} {
-		aead, piece := newMAC(gmac), make([]byte, pieceBytes)
+		aead, piece := newMAC(gmac), make([]byte, size)
 		tag := aead.Seal(nil, macNonce, nil, piece)
-		require.Len(t, tag, tagBytes)
+		require.Len(t, tag, Bytes)
 		require.Equal(t, tag, aead.Seal(nil, macNonce, nil, piece))
-		piece[pieceBytes/2] ^= 1
+		piece[size/2] ^= 1
 		require.NotEqual(t, tag, aead.Seal(nil, macNonce, nil, piece))
 	}
 }
