@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"velmora.example/roadside.git/internal/api/apapi"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	// askEvery is how often a silent gateway is tried anew. The kernel would wait a second, which is
 	// much of a contact. Each try costs one small broadcast.
 	askEvery = 50 * time.Millisecond
+	// idleAskEvery is the same while nobody watches.
+	idleAskEvery = time.Second
 )
 
 // OnInterface gives a Link whose connections use only the named network interface, whatever the
@@ -71,27 +75,29 @@ func (d *roamingDialer) connect(ctx context.Context, network, address string) (n
 		err  error
 	}
 	first := make(chan answer)
-	for {
-		go func() {
-			conn, err := d.attempt(ctx, network, address)
-			if isUnanswered(err) {
-				return
-			}
-			select {
-			case first <- answer{conn, err}:
-			case <-ctx.Done():
-				if err == nil {
-					_ = conn.Close()
-				}
-			}
-		}()
-		select {
-		case a := <-first:
-			return a.conn, a.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(askEvery):
+	try := func() {
+		conn, err := d.attempt(ctx, network, address)
+		if isUnanswered(err) {
+			return
 		}
+		select {
+		case first <- answer{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = conn.Close()
+			}
+		}
+	}
+	go func() {
+		for again := true; again; again = apapi.Rest(ctx, askEvery, idleAskEvery) {
+			go try()
+		}
+	}()
+	select {
+	case a := <-first:
+		return a.conn, a.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

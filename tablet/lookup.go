@@ -188,6 +188,7 @@ func race[T any](ctx context.Context, t *Tablet, headStart time.Duration, call f
 
 // byRadio waits until an access point is in range, and calls it.
 func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, way) (T, error)) (answer T, err error) {
+	t.need.Renew(openTimeout)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for t.radio == nil {

@@ -153,12 +153,13 @@ func (t *Tablet) takeReport() *experience.Report {
 
 // keepAccounts brings up to date, once a second, what changes with time alone.
 func (t *Tablet) keepAccounts() {
-	for pause.For(t.life, time.Second) {
+	for pause.For(t.life, pause.OnGrid(time.Second, time.Second)) {
 		t.followAllowance()
 		t.mu.Lock()
 		t.reporter.expect(t.trip.Route())
 		for _, s := range t.streams {
 			s.feed.noteWait()
+			s.renewNeed()
 		}
 		overdue := t.reporter.hasViewer() && t.now() >= max(t.reporter.taken, t.reporter.dialled)+cellularReport
 		if overdue && t.hasCellular() {

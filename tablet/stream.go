@@ -90,6 +90,7 @@ func (f *feed) seek(index int32, asked float64) {
 	}
 	if !s.stopped { // One of those may have needed its room.
 		s.adoptHeld(room)
+		s.renewNeed()
 		s.step()
 	}
 }
@@ -147,6 +148,24 @@ func (s *stream) adoptHeld(room int64) {
 			t.cfg.Observer.transfers(kept)
 		}
 	}
+}
+
+// renewNeed keeps the tablet looking for the next access point, if that could bring the stream anything.
+func (s *stream) renewNeed() {
+	const lasts = 2 * time.Second // keepAccounts comes back sooner.
+	if s.lacksAny() {
+		s.view.tablet.need.Renew(lasts)
+	}
+}
+
+// lacksAny reports false once all the rest of the track is held in its best rung.
+func (s *stream) lacksAny() bool {
+	for i := s.next; int(i) < len(s.track.Chunks); i++ {
+		if s.pinned[fetch.Part{Index: i}] == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // bestHeld gives a chunk in the best rung that the tablet holds, or nil.

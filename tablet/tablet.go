@@ -46,6 +46,7 @@ type Tablet struct {
 	bookmarks bookmarks
 	allowance allowance
 	downloads downloads
+	need      apapi.Need
 	renewer   *renewer
 	// unsaved is the last number that could not be saved, so that the log says so once. It belongs to the save under way.
 	unsaved placement.Number
@@ -141,7 +142,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimViewing)
 	t.tasks.Go(t.watchForRoom)
-	t.cfg.Locator.Locate(ctx, t.visit)
+	t.cfg.Locator.Locate(t.need.Within(ctx), t.visit)
 	<-ctx.Done()
 
 	t.mu.Lock()

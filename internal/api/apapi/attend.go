@@ -33,9 +33,10 @@ func (c *Client) Attend(ctx context.Context, greet func()) {
 	for earlier && pause.For(ctx, earlierPulse) {
 		greet()
 	}
-	for count, began := 1, time.Now(); pause.For(ctx, c.pulseTime()-time.Since(began)); count++ {
+	for began, greeted := time.Now(), time.Now(); c.awaitPulse(ctx, began); {
 		began = time.Now()
-		if count%pulsesToHello == 0 {
+		if began.Sub(greeted) >= pulsesToHello*c.pulseTime() {
+			greeted = began
 			greet()
 		}
 		heard := c.watch.sound(c.pulseTime() / 2)
@@ -43,6 +44,12 @@ func (c *Client) Attend(ctx context.Context, greet func()) {
 			c.lookAround(ctx, heard)
 		}
 	}
+}
+
+// awaitPulse leaves out the pulses between two hellos while there is no Need.
+func (c *Client) awaitPulse(ctx context.Context, last time.Time) bool {
+	pulse, passed := c.pulseTime(), time.Since(last)
+	return Rest(ctx, pulse-passed, min(pulsesToHello*pulse, LongestPulse)-passed)
 }
 
 // doubts reports a ping that has not reached the access point's machine in time. One that is only busy has taken it.
