@@ -1,9 +1,12 @@
 package tablet
 
 import (
+	"bufio"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"sync/atomic"
 	"time"
@@ -44,6 +47,11 @@ type get struct {
 
 	// bytes starts as the piece that earlier gets brought.
 	bytes []byte
+	// buffer is the shelf's, and holds bytes once any have come.
+	buffer []byte
+	shelf  shelf
+	// digest takes the bytes as they come. All at the end, they would keep a core from the next verdict.
+	digest hash.Hash
 	// transfer says where the bytes come from, and tally when they came.
 	transfer Transfer
 	tally    tally.Tally
@@ -58,7 +66,7 @@ type get struct {
 
 // start carries out an order for a get.
 func (s *stream) start(order fetch.Get) {
-	t, g := s.view.tablet, &get{Get: order, stream: s}
+	t, g := s.view.tablet, &get{Get: order, stream: s, shelf: s.view.tablet.held.shelf}
 	part := g.part()
 	g.want, g.transfer = s.feed.chunk(part), s.transfer(part, Cellular)
 	g.sent, g.heard = time.Now(), time.Now()
@@ -80,12 +88,13 @@ func (s *stream) start(order fetch.Get) {
 		defer g.cancel()
 		err := g.run(ctx)
 		if err == nil {
-			err = g.want.Verify(g.bytes)
+			err = g.verify()
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.held.reserve(-coming)
 		s.ended(g, err)
+		g.shelf.reuse(g.buffer)
 	})
 }
 
@@ -120,7 +129,17 @@ func (s *stream) neglected(index int32) float64 {
 	return max(0, s.view.tablet.now()-max(s.due, s.lastGet))
 }
 
+// verify follows a run that has brought the whole chunk.
+func (g *get) verify() error {
+	if title.Hash(g.digest.Sum(nil)) != g.want.Hash {
+		return title.ErrWrongBytes
+	}
+	return nil
+}
+
 func (g *get) run(ctx context.Context) error {
+	g.digest = sha256.New()
+	g.digest.Write(g.bytes)
 	switch {
 	case int64(len(g.bytes)) != g.Request.From:
 		return fmt.Errorf("the start of the chunk is gone: %w", title.ErrWrongBytes)
@@ -193,19 +212,27 @@ func (g *get) admitted(answer apapi.Answer) error {
 // receive reads the rest of the chunk, and never more than that.
 func (g *get) receive(body io.ReadCloser, progress func()) error {
 	defer body.Close()
-	g.bytes = append(make([]byte, 0, g.want.Size), g.bytes...)
-	for len(g.bytes) < cap(g.bytes) {
-		n, err := body.Read(g.bytes[len(g.bytes):cap(g.bytes)])
+	size, coming := int(g.want.Size), bufio.NewReaderSize(body, 0) // Large reads pass its few bytes by.
+	// A chunk that waits for its turn takes no memory.
+	_, err := coming.Peek(1)
+	if err == nil && g.buffer == nil {
+		g.buffer = g.shelf.buffer(g.want.Size)
+		g.bytes = append(g.buffer[:0], g.bytes...)
+	}
+	for err == nil && len(g.bytes) < size {
+		var n int
+		n, err = coming.Read(g.bytes[len(g.bytes):size])
 		if n > 0 {
 			g.heard = time.Now()
 			g.bytes = g.bytes[:len(g.bytes)+n]
+			g.digest.Write(g.bytes[len(g.bytes)-n:])
 			g.tally.Count(n)
 			g.received.Add(int64(n))
 			progress()
 		}
-		if err != nil && len(g.bytes) < cap(g.bytes) {
-			return fmt.Errorf("the chunk ended after %d of %d bytes: %w", len(g.bytes), g.want.Size, err)
-		}
+	}
+	if len(g.bytes) < size {
+		return fmt.Errorf("the chunk ended after %d of %d bytes: %w", len(g.bytes), size, err)
 	}
 	return nil
 }
