@@ -13,6 +13,6 @@ at which another waited. A film then stood still for a chunk that the access poi
 The first guesses were wrong: a second's pause before the seek, which gives another error, and a descriptor closed twice.
 
 ## The fix
-A request by such a player takes the playhead from the chunk after its own. Taking its place before the header goes out would have closed this race alone: after a restart both requests are resumed at once, in any order.
+A request by such a player takes the playhead from the chunk after its own. [Taking its place before the header goes out](unsteady-tests.md#two-of-ffmpegs-requests-waited-for-each-other) closes only this race: after a restart both requests are resumed at once, in any order.
 
 `TestFFmpegsChunkDoesNotWaitForTheOneAfterIt` makes the requests in that order, and fails without the fix.
