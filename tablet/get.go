@@ -184,10 +184,13 @@ func (g *get) overRadio(ctx context.Context) error {
 			_ = delivery.Close()
 		}
 	}
-	if err != nil && errors.Is(context.Cause(ctx), errOverdue) {
-		return errOverdue
+	switch {
+	case err == nil || !errors.Is(context.Cause(ctx), errOverdue):
+		return err
+	case g.radio.client.Quiet() >= apapi.Patience: // On a busy machine both timers may fire at once.
+		return apapi.ErrSilent
 	}
-	return err
+	return errOverdue
 }
 
 // admitted accepts an answer, unless it is a placed copy under another placement than the tablet's.
