@@ -44,7 +44,7 @@ Paths that hold under 100 kB keep the old rules. That includes the usual 20 Mbps
 - Sizing by the present round trip was not built. That includes our own queue, so on a slow link each step adds 25 ms.
 - Nor was a pause that drains the queue. The socket's buffer would swallow a short one.
 - So a longer round trip is tried, and taken back if it only adds delay. With one slow period as the trigger and one as the test, the case of a growing trip
-  gave 10.2 Mbps. With the rest of design 5 but for its last step, it gave 14.2, against a plain download's 18.8. The last run gave 10.1, while the machine's disk filled up.
+  gave 10.2 Mbps. With the rest of design 5 but for its last step, it gave 14.2, against a plain download's 18.8. Design 5 itself gave 10.1 twice, and why it is lower was not traced.
 
 The uplink had the same fault: a longer path looked like its own queue, and cut it to a tenth. A delay that outlasts 3 s at that floor is now the path's.
 
@@ -73,8 +73,9 @@ Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s 
 
 ## What is left
 
-- Relays miss nine tenths of a plain download at 250 ms, and from neighbours at 60 ms too. [The grid](../docs/performance/access-point.md#the-backhaul) lacks 5 Mbps, and neighbours at 100.
+- Relays miss nine tenths of a plain download at 250 ms, and from neighbours at 60 ms too. [The grid](../docs/performance/access-point.md#the-backhaul) lacks 5 Mbps on short paths, and neighbours at 100.
   Each neighbour of the benchmark stores the whole film, which took 5 GB a run until it was cut to 25 chunks. They should share it out.
+- Fills on a path that has just grown get only half of a plain download in the next 30 s. A guess: the gauge lowers their pace first, so they no longer fall short of it, and no trial begins.
 - Neighbours over a long round trip. Connections that are kept for a few chunks would spare most slow starts. A holder also hangs up on a pull that has shared the link for 11 s, and is then left alone as if it had failed.
 - The simulator has no slow start, and runs three fills at any rate.
 - Admission charges each queued pull a round trip, although they overlap.
