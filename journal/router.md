@@ -1,0 +1,108 @@
+# A crowd on a router's processor
+
+## The problem
+
+The simulator charged no processor time, and the benchmarks sent no heartbeats. With both, an access point took seven times nginx's time for a byte. Held to a quarter of a core, which stands in for a router's few slow ones, it sent 250 tablets nothing at all.
+
+`bench/router.sh` is the measure: one real process, 3 MB chunks, 150 Mbps through `htb`, and tablets' own joins and signs of life. The figures at the end are from a quiet machine. Those on the way are from one run each, with two to three times as much work as cores.
+
+## The roofline
+
+For each MB, the cipher, two reads and two fingerprints take 0.9 ms, and the socket about 0.5. The rest is wake-ups: one costs 35 µs here, as much as 25 kB of real work. nginx has 400 a second, and we had 7,800. So the design counts wake-ups, and nothing else mattered much.
+
+## On the way
+
+| step, each on top of the last | 25 tablets, ms a MB | 250 on a quarter of a core, Mbps in time | 570 on a tenth |
+| --- | --- | --- | --- |
+| 04da27c | 24.4 | 10 | 0 |
+| frames of our own in place of HTTP/2 | 14.9 | 0: the radio stayed shut | |
+| large pieces, refilled together; the machine measured apart from the radio | 10.0 | 55: joins collapsed | |
+| pings in place of hellos; stale joins dropped | 8.2 | 145 | 53, and no join |
+| one core, slack timers, more garbage | 7.2 | | |
+| system calls that don't wake Go's monitor; fewer pings; a stand-in origin with a real one's heartbeat | 3.8 | 142 | 45 |
+| sends yield; tablets back off; the load shows passes as tablets do | | | 75, and 21 in another run |
+| joins paced by what the machine supplies | | | 91 |
+
+Much of the step to 3.8 was the benchmark's own fault: its stand-in origin sent news 50 times a second. 04da27c's figures below are with that mended too.
+
+## Each change alone
+
+The final code with one change taken out, as the median of three runs. All ran side by side on 32 cores, which adds a tenth.
+
+| without | 25 tablets, ms a MB | 250, ms a MB | 570 on a tenth of a core, Mbps in time |
+| --- | --- | --- | --- |
+| nothing | 3.05 | 5.8 | 100 |
+| the frames, and so pings and large pieces | 8.19 | 24.7, and only 67 Mbps | |
+| one core | 3.98 | 7.0 | |
+| fewer pings in a crowd | 3.80 | 10.5 | |
+| large pieces | 3.53 | 6.3 | |
+| slack timers | 3.42 | 6.4 | |
+| refills on one grid | 3.30 | 6.2 | |
+| 4 MB of garbage | 3.27 | 6.7 | |
+| quiet system calls | 3.24 | 6.1 | |
+| paced joins | | | 32 (23 to 68) |
+| measuring the supply, which also paces joins | | | 11 (6 to 57) |
+
+Dropping stale joins was not measured alone on the final code.
+
+## Frames of our own
+
+Go's HTTP/2 client acknowledges what it reads, which wakes the server, and each connection keeps a buffer as large as its largest frame. That held pieces to 8 kB, and a connection to 45 kB. Neither has a setting.
+The frames carry plain HTTP requests to the same handlers, so the guards, limits and drills' shapers exist once, and curl and earlier tablets go on over HTTP.
+I weighed HTTP/1.1 on several connections, which multiplies handshakes, and HTTP/1.1 over a general multiplexer, which has the same acknowledgements and more goroutines. Neither was built.
+
+The price is that only TCP holds an answer back. A client buffers 4 MB of each, as it did, and then stops reading all of them.
+
+## The radio that stayed shut
+
+Time without a processor was measured as a poor radio. That had every request refused, and a refusal measures nothing.
+
+**Invariant:** the radio's rate is learned only while the link has bytes to carry. The kernel says for how long it had (`tcpi_busy_time`). Idle time goes to a second measure, the supply, which limits admissions and expires in 1.5 s.
+A radio can be poor for other reasons and recover, so there is a second rule: an estimate that has only refused is forgotten. That used to happen only for a new tablet, and only below a sixteenth of the configured rate.
+
+I first meant to drop the samples whose socket was empty at the next look. But a pause can fall between a look and a write, and the socket is then full again. I also considered lateness of timers as the sign of a shortage. A control group's period and our own grid lock together, so that can read as nothing.
+
+The supply first set how many tablets were served at once. With a slow disk that is a trap: one send at a time measures one send's rate for good. In the simulator, sharing a short supply among two broke 60% of admissions, against 25% for a radio as slow. Adding a send only while it makes none late gave 32%. Going by each job's slack gave 30% at 30 Mbps, but 45% against 37% at 60.
+
+## Joins
+
+Handshakes queued for 2 s and tablets leave after 0.85, so under load every one that was served had gone. A shorter queue was not enough, since a refusal after reading the hello still costs a tenth of a handshake, 500 times a second. Callers now wait in the kernel, whose clock tells their age, and stale ones are closed unread.
+
+With that, 570 tablets still got no join, which I put down to the queue. The cause was Go's scheduler: a send that never fills its link hands over between two goroutines for ever, and sockets' readers wait in the global queue. Sends now yield.
+Then joins succeeded and took the processor from the sends, and 570 tablets got 21 Mbps. A site that can't serve the tablets it has gains nothing by more, so it takes one for each 2 MB that it supplies. **About half of the joins of such a jam are then made, and the rest of those tablets use cellular.**
+
+## Signs of life
+
+A hello every 300 ms was 0.5 ms of work each. Pings that only the kernel answers would cost the process nothing: a low-water mark on the socket can hide small frames from it. I didn't build that, since 570 tablets' pings would still take more airtime than the radio has, and a hung process would go unnoticed.
+So the site names the pulse, for 80 pings a second in all. The cost is in crowds: an idle tablet notices a roam up to 2 s late, and hears of revocations up to 20 s late. One that waits for an answer still gives up in 850 ms.
+
+A ping that TCP has not delivered makes the tablet dial beside its connection. Going by the missing answer would have had a busy site's tablets all dial it again.
+
+## Tried and taken out
+
+Reading cached pages with `RWF_NOWAIT` and without telling Go's scheduler spares one wake-up of its monitor. But such a read may start read-ahead, which can block on a hung disk with the only processor in hand. I removed it for that, before measuring it alone.
+
+## Where it stands
+
+Three runs of each, in turn, on a quiet machine.
+
+| | 04da27c | now | aim |
+| --- | --- | --- | --- |
+| 25 tablets, over nginx's time | 6.8 to 7.8 | 1.01 to 1.18 | 1.5 |
+| 250 on a quarter of a core: Mbps in time | 0 | 144 to 148 | 140 |
+| their verdicts' p99, ms | 850 to 1,381 | 41 to 43 | 100 |
+| a tenth of a core: 25 tablets; 570 | 0 to 62; 0 | 146 to 149; 96 to 103 | half |
+| back to nine tenths after 6 s on 2% of a core, s | 0.4 to 0.5 | 0 to 1.3 | 2 |
+| 32 bits, ms a MB | 68 to 75 | 34 to 37 | **a third: missed** |
+| the fullest share in releases, with 570 tablets: peak MB | 55 to 56, serving nobody | 55 | 64 |
+
+04da27c recovers from that shortage because it loses every tablet, so that row doesn't show the shut radio. The scheduler's tests do.
+
+On a busy machine, over a round trip of 10 ms, a first byte came 79 ms after a gap (worst of 21: 98) and 272 ms after a roam (305). A departure idled the radio for 114 ms (130). That is the tablet's dialling and protocol against real access points, without its choice of chunk, and without ARP, which adds a round trip.
+
+## What is left
+
+- **32 bits.** Half of the time is AES-GCM in software. Go's TLS picks it on x86 by the processor's flags, though it has no instructions for it in 32 bits, and offers no setting. ARM and MIPS get ChaCha20, which took 7 ms a MB here against 11. Poly1305 for the fingerprints took 2.3 in place of 8.4, twice. A hash of the NH kind took 0.6, but would be cryptography of our own.
+- **Releases.** With links back to back, the review of the fullest share takes most of a quarter core, under the daemon's lock. The crowd then gets 34 to 49 Mbps, and hardly a join.
+- **Drills.** A scaled one took as long as before, on a machine too busy to trust. Its pieces are 600 bytes, and its shaper sleeps for each.
+- `ap.Daemon` is not split.
