@@ -83,18 +83,30 @@ start_city() {
 	result plan_reach_s "$(since "$start")"
 }
 
+# repairs counts the urgent repairs that were planned without all the dark sites. A program that does not log
+# that number has all of its repairs counted, which can only flatter it.
+repairs() {
+	cat origin?.log | awk -F 'unconfirmed_aps=' -v dark="$dark" '
+		/placement pending.*reason="repair (approaches|early)".*given_up_aps=0/ && (NF == 1 || $2 + 0 >= dark) { n++ }
+		END { print n + 0 }'
+}
+
+repairs_over() { (($(repairs) > $1)); }
+
 # cut_power NAME DISTRICT [COMMAND...] silences a district, runs a command, and times the first repair.
 cut_power() {
-	local repair='placement pending.*reason="repair (approaches|early)".*given_up_aps=0' before start
-	before=$(logged "$repair")
+	local before start
+	dark=$((dark + cut_size))
+	before=$(repairs)
 	start=$EPOCHREALTIME
 	kill -STOP "${district[$2]}"
 	"${@:3}"
-	await logged_over "$repair" "$before"
+	await repairs_over "$before"
 	result "$1" "$(since "$start")"
 }
 
 restore_power() {
+	dark=0
 	kill -CONT "${district[@]}"
 	settle
 }

@@ -47,6 +47,8 @@ The whole status had held the lock for 14, 70 and 235 ms, in another test. A sur
 - **Counting a cut by the active placement** missed it whenever a step had only the lost to wait for. The step gave them up within the 4 s, and the next link went before their repair.
   The benchmark's log showed that. A loss is now remembered until a repair has been asked for. In `TestPowerReturns` that brings a round for the approaches which had been skipped by accident:
   it is active at 155 s, and the early chunks are whole at 219 s in place of 209.
+- **The benchmark first counted any urgent repair,** and once gave 0.6 s for a second cut: that was the first one's next round. It now wants a repair that does without all the dark sites,
+  and gave 11.7 s at that size. The figures above are from before that. None is under the 11 s that a loss needs to show.
 
 ## What is left
 

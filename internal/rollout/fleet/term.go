@@ -284,8 +284,12 @@ func (t *term) commit(write writer, next *rollout.Snapshot) error {
 		t.node.host.Log.Info("placement active", "number", e.Record.Number, "reason", e.Reason)
 	}
 	if e := next.State.Pending; e != nil && next.Pending != before.Pending {
+		unconfirmed := 0
+		for _, is := range next.Pending.Unconfirmed {
+			unconfirmed += int(flag(is))
+		}
 		t.node.host.Log.Info("placement pending", "number", e.Record.Number, "reason", e.Reason, "bytes", e.Bytes,
-			"link", e.Link, "links", e.Links, "given_up_aps", e.GivenUp.APs)
+			"link", e.Link, "links", e.Links, "given_up_aps", e.GivenUp.APs, "unconfirmed_aps", unconfirmed)
 	}
 	return nil
 }
