@@ -148,6 +148,14 @@ func (a *allowance) settle(after time.Duration) error {
 	return a.unsaved
 }
 
+// close saves the true figure for the last time. The spool may then be another tablet's.
+func (a *allowance) close() {
+	_ = a.settle(0) // Under a cap, the file has no less than was spent.
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.save = func(map[string]int64) error { return nil }
+}
+
 // read gives the month's bytes, and those since the last call.
 func (a *allowance) read() (month, fresh int64) {
 	a.mu.Lock()

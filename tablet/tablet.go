@@ -159,7 +159,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	if t.origin != nil {
 		t.hangUp()
 	}
-	_ = t.allowance.settle(0) // Under a cap, the file has no less than was spent.
+	t.allowance.close()
 	return nil
 }
 

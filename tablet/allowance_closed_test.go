@@ -1,0 +1,19 @@
+package tablet
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The next tablet may have the spool by the time that a closing connection's last bytes are counted.
+func TestATabletThatHasStoppedWritesNoMoreCounts(t *testing.T) {
+	spool := t.TempDir()
+	r := newWorld(t).rider(withSpool(spool), func(c *Config) { c.CellularCap = 1e6 })
+	r.halt()
+	require.NoError(t, os.RemoveAll(filepath.Join(spool, cellularFile)))
+	r.allowance.spend(100)
+	require.NoFileExists(t, filepath.Join(spool, cellularFile))
+}
