@@ -147,7 +147,7 @@ func TestThePageActsOnTheFirstRefusal(t *testing.T) {
 			s.Browser = openPage(t, s.site.url)
 			s.run(`Hls.DefaultConfig = { ...Hls.DefaultConfig, maxMaxBufferLength: 8 }; window.refusals = 0;
 				const trigger = Hls.prototype.trigger;
-				Hls.prototype.trigger = function (event, data) { refusals += data?.response?.code === 503; return trigger.call(this, event, data); };
+				Hls.prototype.trigger = function (event, data) { refusals += data?.response?.code === 503 && data.frag?.type !== "subtitle"; return trigger.call(this, event, data); };
 				location.hash = "play=film"`)
 			s.WaitFor(video + `.currentTime > 0`)
 			refusing.Store(true)
