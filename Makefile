@@ -6,7 +6,7 @@ LINT_VERSION := v2.16.0
 DAEMONS      := ./internal/offer/ap ./internal/rollout/fleet ./internal/keep/origin ./tablet
 TOWNS        := ./internal/lab/demo ./internal/lab/drill ./internal/lab/field ./test/outside ./test/players
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
-DAEMON_PARTS := $(addprefix ./internal/,offer/agent api/apapi keep/backup keep/blob rollout/console api/fleetapi api/multiplex api/originapi keep/origin/*/ offer/store base/thrift api/trust api/wire)
+DAEMON_PARTS := $(addprefix ./internal/,offer/agent api/apapi keep/backup keep/blob rollout/console api/fleetapi api/multiplex api/originapi keep/origin/*/ offer/store api/trust api/wire)
 # The tests that show open bugs run last, by themselves. See internal/base/known.
 KNOWN         = $(sort $(dir $(shell find ./cmd ./internal ./tablet ./test -name 'known*_test.go')))
 GO_TEST      := go test -timeout 20m -skip '^TestKnownIssue'

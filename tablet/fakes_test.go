@@ -303,7 +303,22 @@ type rider struct {
 	transfers []Transfer
 	verdicts  []time.Duration
 	joins     []int32
-	events    []history.Event
+
+	// Not every event is noted under that lock.
+	eventsMu sync.Mutex
+	events   []history.Event
+}
+
+func (r *rider) keepEvent(e history.Event) {
+	r.eventsMu.Lock()
+	defer r.eventsMu.Unlock()
+	r.events = append(r.events, e)
+}
+
+func (r *rider) eventsSoFar() []history.Event {
+	r.eventsMu.Lock()
+	defer r.eventsMu.Unlock()
+	return r.events
 }
 
 func withCellular(w *world) func(*Config) { return func(c *Config) { c.Origins = []string{w.origin} } }
@@ -316,7 +331,7 @@ func (w *world) rider(options ...func(*Config)) *rider {
 	r := &rider{w: w, moves: make(chan *fakeAP)}
 	cfg := Config{
 		Bundle: w.authority.Bundle, Locator: r, Physics: DefaultPhysics(),
-		History: func(e history.Event) { r.events = append(r.events, e) },
+		History: r.keepEvent,
 		Observer: Observer{
 			Transfer: func(t Transfer) { r.transfers = append(r.transfers, t) },
 			Verdict:  func(d time.Duration) { r.verdicts = append(r.verdicts, d) },
@@ -420,7 +435,7 @@ func (r *rider) brought() (bySource map[Source]int64, byAP map[int32]int64) {
 
 // noted counts the history's events of a kind. The caller holds the lock.
 func (r *rider) noted(kind history.Kind) (n int) {
-	for _, e := range r.events {
+	for _, e := range r.eventsSoFar() {
 		if e.Kind == kind {
 			n++
 		}

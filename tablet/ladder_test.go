@@ -120,7 +120,7 @@ func TestLadderIsLookedForInEveryRung(t *testing.T) {
 	require.Len(t, r.playLadder(film), 6)
 	offered := map[string]bool{}
 	r.locked(func() {
-		for _, e := range r.events {
+		for _, e := range r.eventsSoFar() {
 			if e.Chunks != nil {
 				offered[film.Manifest.Track(e.Track).Playlist] = true
 			}

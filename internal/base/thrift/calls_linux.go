@@ -16,7 +16,7 @@ import (
 // Conn gives a connection that reads and writes so, if it is TCP.
 func Conn(conn net.Conn) net.Conn {
 	tcp, isTCP := conn.(*net.TCPConn)
-	if !isTCP {
+	if !isTCP || detectsRaces {
 		return conn
 	}
 	raw, err := tcp.SyscallConn()
