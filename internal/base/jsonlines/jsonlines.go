@@ -4,19 +4,19 @@ package jsonlines
 import (
 	"encoding/json"
 	"errors"
-	"os"
+	"io"
 	"sync"
 )
 
 // Writer writes each value at once, so that killing the process loses none. It is safe for concurrent use.
 type Writer struct {
 	mu   sync.Mutex
-	file *os.File
+	file io.WriteCloser
 	err  error
 }
 
 // NewWriter takes over a file.
-func NewWriter(file *os.File) *Writer { return &Writer{file: file} }
+func NewWriter(file io.WriteCloser) *Writer { return &Writer{file: file} }
 
 // Write adds a line. Close reports any error.
 func (w *Writer) Write(value any) {

@@ -134,7 +134,7 @@ func (w *Writer) Add(e Entry) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err == nil {
-		w.err = w.encoder.Encode(e)
+		w.markLoss(w.encoder.Encode(e))
 	}
 }
 
@@ -143,7 +143,18 @@ func (w *Writer) Flush() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err == nil {
-		w.err = w.buffer.Flush()
+		w.markLoss(w.buffer.Flush())
+	}
+}
+
+// lostHeader is all that is left of a trace that has lost entries.
+const lostHeader = "roadside trace"
+
+// markLoss keeps an error, if there is one, and cuts the file down to lostHeader. That needs no room
+// on a full disk, and tells readers even if the process is killed before Close.
+func (w *Writer) markLoss(err error) {
+	if err != nil {
+		w.err = errors.Join(err, w.file.Truncate(int64(len(lostHeader))))
 	}
 }
 
@@ -164,6 +175,9 @@ func Read(path string, each func(*Entry)) error {
 	defer file.Close()
 	in := bufio.NewReader(file)
 	first, _ := in.ReadSlice('\n') // If it fails, the line is not the header.
+	if string(first) == lostHeader {
+		return fmt.Errorf("%s has lost records, as on a full disk, and can't be judged", path)
+	}
 	if len(first) > 0 && string(first) != header {
 		return fmt.Errorf("%s is not a trace that this version of roadside can read", path)
 	}

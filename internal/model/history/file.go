@@ -17,6 +17,7 @@ import (
 )
 
 // A file is JSON, one object a line. Each run of a writer begins with a line that gives the format.
+// A zero byte stands where records were lost.
 const format = 1
 
 type line struct {
@@ -43,11 +44,42 @@ func open(path string, mode int) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return begin(file)
+}
+
+// diskFile is what a writer needs of an os.File.
+type diskFile interface {
+	io.WriteCloser
+	Stat() (os.FileInfo, error)
+	Truncate(size int64) error
+}
+
+func begin(file diskFile) (*Writer, error) {
 	// The first newline ends a line that the last run may have left torn.
 	if _, err := fmt.Fprintf(file, "\n{\"roadside_history\":%d}\n", format); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Writer{lines: jsonlines.NewWriter(file)}, nil
+	return &Writer{lines: jsonlines.NewWriter(lossMarker{file})}, nil
+}
+
+// lossMarker ends a file with a zero byte when a write fails, so that readers know of the loss even if
+// the process is killed before it can tell. The byte is a hole, which needs no room on a full disk.
+type lossMarker struct{ diskFile }
+
+func (m lossMarker) Write(p []byte) (int, error) {
+	n, err := m.diskFile.Write(p)
+	if err != nil {
+		err = errors.Join(err, m.mark())
+	}
+	return n, err
+}
+
+func (m lossMarker) mark() error {
+	info, err := m.Stat()
+	if err != nil {
+		return err
+	}
+	return m.Truncate(info.Size() + 1)
 }
 
 // Record is a Sink. An event with no time gets the wall clock's.
@@ -84,7 +116,8 @@ func NewReader(r io.Reader) *Reader {
 	return &Reader{in: in}
 }
 
-// Next gives the next event, or io.EOF. It skips a line that was cut short at the end of a run.
+// Next gives the next event, or io.EOF. It skips a line that was cut short at the end of a run,
+// and refuses a file that has lost records.
 func (r *Reader) Next() (Event, error) {
 	var torn error
 	for r.in.Scan() {
@@ -101,6 +134,8 @@ func (r *Reader) Next() (Event, error) {
 			r.started, torn = true, nil
 		case !r.started:
 			return Event{}, errors.New("not a roadside history")
+		case bytes.IndexByte(text, 0) >= 0:
+			return Event{}, fmt.Errorf("line %d: the history has lost records here, as on a full disk, and can't be judged", r.lines)
 		case torn != nil:
 			return Event{}, torn
 		case err != nil:
