@@ -157,19 +157,24 @@ func (t *town) probe(ctx context.Context, rng *rand.Rand, as trust.Dialer, latel
 		if troubled := lately(); len(troubled) > 0 && rng.IntN(3) == 0 {
 			ap = pick(rng, troubled)
 		}
-		if v, err := t.visit(ctx, ap, as); err == nil {
-			v.sample(ctx, rng)
+		// No pass gets a purged version, so only the operator looks at the title that may be purged.
+		caller := pick(rng, []trust.Dialer{as, as, t.operator})
+		known := noted(t.recorder, &t.Manifests)
+		if caller != trust.Dialer(t.operator) {
+			known = slices.DeleteFunc(slices.Clone(known), func(m manifest) bool { return m.Title == titleName(0) })
+		}
+		if v, err := t.visit(ctx, ap, caller); err == nil {
+			v.sample(ctx, rng, known)
 			v.client.Close()
 		}
 	}
 }
 
 // sample takes offers, and then asks at once for some offered chunks and for some others.
-func (v *visit) sample(ctx context.Context, rng *rand.Rand) {
+func (v *visit) sample(ctx context.Context, rng *rand.Rand, known []manifest) {
 	if newest := v.newest.Load(); newest != nil && rng.IntN(2) == 0 {
 		v.hello.Record, v.hello.Proof = newest.record, newest.tree.Proof(int32(v.ap))
 	}
-	known := noted(v.recorder, &v.Manifests)
 	tracks := slices.Clone(known[max(0, len(known)-apapi.MaxLooks/2):])
 	for len(tracks) < apapi.MaxLooks {
 		tracks = append(tracks, pick(rng, known))

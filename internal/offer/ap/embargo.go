@@ -2,6 +2,7 @@ package ap
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -39,8 +40,9 @@ type clearance struct {
 	until map[chunk.TrackID]time.Time
 	// asking has the questions that the origin has yet to answer.
 	asking map[chunk.TrackID]*inquiry
-	// doubted is the last pass that only the origin can judge.
-	doubted doubtedPass
+	// doubted has the passes that only the origin can judge, by their tracks. lastDoubted may be one that names none.
+	doubted     map[chunk.TrackID]*doubtedPass
+	lastDoubted originapi.Pass
 	// lookedUp is the manifest that the origin named in the connection's last look-up, at lookedUpAt.
 	lookedUp   title.Hash
 	lookedUpAt time.Time
@@ -48,9 +50,10 @@ type clearance struct {
 
 type doubtedPass struct {
 	pass originapi.Pass
-	// tracks are given until a time while the origin can't judge. There are none if the pass is known to be out of date.
-	tracks []chunk.TrackID
-	until  time.Time
+	// Its tracks are given until then while the origin can't judge. That is zero if it is known to be out of date.
+	until time.Time
+	// isGood says that only a purge may have ended it. Its view had begun, so no verdict waits long for word of that.
+	isGood bool
 }
 
 // An inquiry asks the origin about one track. Its err is set before done is closed.
@@ -60,7 +63,7 @@ type inquiry struct {
 }
 
 func newClearance() *clearance {
-	return &clearance{until: map[chunk.TrackID]time.Time{}, asking: map[chunk.TrackID]*inquiry{}}
+	return &clearance{until: map[chunk.TrackID]time.Time{}, asking: map[chunk.TrackID]*inquiry{}, doubted: map[chunk.TrackID]*doubtedPass{}}
 }
 
 // lasts reports whether a track is cleared for longer than some time.
@@ -141,13 +144,23 @@ func (d *Daemon) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lo
 	clockIsBehind := !heard && lookup.IsAfter(now)
 	// Release 04da27c dated no look-up. The origin was upgraded before this program started.
 	mayBeRecent := lookup.At == 0 && time.Since(d.started) < originapi.PassLife
-	doubted := doubtedPass{pass: pass, until: time.Now().Add(clearanceLife)}
+	doubted := &doubtedPass{pass: pass, isGood: isGood}
 	if isGood || clockIsBehind || mayBeRecent {
-		doubted.tracks = tracks
+		doubted.until = time.Now().Add(clearanceLife)
 	}
+	c.doubt(doubted, tracks)
+}
+
+func (c *clearance) doubt(doubted *doubtedPass, tracks []chunk.TrackID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.doubted = doubted
+	if len(c.doubted)+len(tracks) > mostCleared {
+		clear(c.doubted)
+	}
+	c.lastDoubted = doubted.pass
+	for _, id := range tracks {
+		c.doubted[id] = doubted
+	}
 }
 
 // checkCleared returns nil if a request's connection may have a track. It gives errNotInCatalogue if the origin says no, and
@@ -157,16 +170,27 @@ func (d *Daemon) checkCleared(r *http.Request, id chunk.TrackID) error {
 	if c.lasts(id, 0) || d.isTrusted(r) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), wordWait)
+	ctx, cancel := context.WithTimeout(r.Context(), c.patience(id))
 	defer cancel()
 	return c.excuse(id, d.inquire(c, id).await(ctx))
+}
+
+// patience gives how long a request waits for the origin's word on a track.
+func (c *clearance) patience(id chunk.TrackID) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	doubted := c.doubted[id]
+	if doubted != nil && doubted.isGood && time.Now().Before(doubted.until) {
+		return 2 * verdictWait
+	}
+	return wordWait
 }
 
 // excuse lets a view with a doubted pass outlive the origin: it gives nil for any failure but the origin's no.
 func (c *clearance) excuse(id chunk.TrackID, failure error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	mayHaveBegun := slices.Contains(c.doubted.tracks, id) && time.Now().Before(c.doubted.until)
+	mayHaveBegun := c.doubted[id] != nil && time.Now().Before(c.doubted[id].until)
 	if mayHaveBegun && !errors.Is(failure, errNotInCatalogue) {
 		return nil
 	}
@@ -212,7 +236,8 @@ func (d *Daemon) inquire(c *clearance, id chunk.TrackID) *inquiry {
 	if c.asking[id] != nil {
 		return c.asking[id]
 	}
-	q, pass := &inquiry{done: make(chan struct{})}, c.doubted.pass
+	q := &inquiry{done: make(chan struct{})}
+	pass := cmp.Or(c.doubted[id], &doubtedPass{pass: c.lastDoubted}).pass
 	c.asking[id] = q
 	go func() {
 		defer close(q.done)
@@ -226,9 +251,10 @@ func (d *Daemon) inquire(c *clearance, id chunk.TrackID) *inquiry {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.asking, id)
-		wasRefused := wire.Status(q.err) == http.StatusNotFound && bytes.Equal(pass, c.doubted.pass)
-		if wasRefused && slices.Contains(c.doubted.tracks, id) {
-			c.doubted.tracks = nil
+		shown := c.doubted[id]
+		wasRefused := wire.Status(q.err) == http.StatusNotFound && shown != nil && bytes.Equal(pass, shown.pass)
+		if wasRefused {
+			shown.until = time.Time{}
 		}
 	}()
 	return q

@@ -49,7 +49,11 @@ func TestAPassThatIsUndatedOrFromBeforeAPurgeIsLeftToTheOriginWhileItAnswers(t *
 	for _, at := range []time.Time{time.Unix(0, 0), time.Now().Add(-time.Hour)} {
 		o, s, f := filledAhead(t)
 		s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
-		s.visitWith(f, o.pass(at, f.id)).mustBeRefused(f)
+		v := s.visitWith(f, o.pass(at, f.id))
+		if at.Unix() > 0 { // A good pass holds until the origin's answer has come.
+			eventually(t, func() bool { _, offer := v.lookWith(f, nil); return offer.Placed.Len() == 0 })
+		}
+		v.mustBeRefused(f)
 		o.refusal.Store(http.StatusServiceUnavailable)
 		s.visitWith(f, o.pass(at, f.id)).mustGet(f, 0)
 	}
@@ -91,4 +95,15 @@ func TestANeighbourThatKeepsNoEmbargoGetsOnlyOpenTitles(t *testing.T) {
 	require.NoError(t, fill(neighbour.peers))
 	o.closed.Delete(f.id)
 	require.NoError(t, fill(earlier))
+}
+
+func TestEachOfAConnectionsDoubtedPassesOutlivesTheOrigin(t *testing.T) {
+	t.Parallel()
+	o, s, f := filledAhead(t)
+	other, began := o.publish("other", 1, 1, 1000), time.Now().Add(-time.Hour)
+	s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
+	o.refusal.Store(http.StatusServiceUnavailable)
+	v := s.visitWith(f, o.pass(began, f.id))
+	v.lookWith(other, o.pass(began, other.id))
+	v.mustGet(f, 0)
 }
