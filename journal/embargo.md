@@ -113,3 +113,12 @@ A version that has been replaced or has closed gets none: its old pass can't be 
 - Sites of 04da27c hold up a release that has an embargoed title until they are given up as stragglers: 62 s against 5 s. The planner would have to know which sites keep embargoes.
 - An undated pass is bounded by a site's start, not by its upgrade. The rule can go with 04da27c.
 - The limits in [security.md](../docs/security.md#embargoes).
+
+## After a purge
+
+The outside check failed once, on a run with a purge, and did so every time once a purge was made to come first. It showed three things.
+
+- Its tablets expected a purged version to stay on offer until a placement dropped it. That is no longer so, and the operator now looks at that title.
+- A purge leaves every older pass to the origin, and a connection kept only the last such pass. A second view then lost the first its chunks: 26 offered chunks were refused in one run. There is now one for each track.
+- While the origin hung, each of those requests waited 750 ms for it, and the verdicts' p99 was 430 to 760 ms. A pass that is good but for a purge now waits 60 ms, and the p99 was 62 and 65 in two runs.
+  The price is that a view which had begun can get a purged version from a distant site until the origin's answer has come. A pass that may be out of date still waits 750 ms.
