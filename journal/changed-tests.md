@@ -156,3 +156,32 @@ These are as strict.
 | Tests of a contact | The client's run over both protocols, with the same limits. A tablet's stand-in access point speaks only the new one. The size of a pong is checked only as a divisor of what came |
 | Tests of nodes and agents from before 04da27c | They went with that code. Those of stored data stay |
 | The rest | Known issues that became ordinary tests or documented limits, new cases, new arguments, or only moved |
+
+## After the leader's queue, the backhaul and the passes
+
+A model that wrote none of these judged them by reading alone. It found four weaker.
+
+| test | what was done |
+| --- | --- |
+| The outside probes, which first left the title that may be purged to the operator | Mended as it proposed: tablets probe all as before, only a purged version is excused, and the operator probes on top. The mend has had no second reader |
+| `TestAPassThatIsUndatedOrFromBeforeAPurgeIsLeftToTheOriginWhileItAnswers` | It stays weaker, since [the promise was eased](embargo.md#after-a-purge) for a prompt verdict. A new test holds both waits |
+| That wait, since showing a refused pass again renewed it | Fixed, with that test |
+| The planner's test of memory, which lost its bound on bytes with the samples that it counted | Open |
+
+The rest are as strict, or the old one was wrong.
+
+| test | verdict and why |
+| --- | --- |
+| A doubted pass for each track | No way to a film under embargo. Only a verified pass's own tracks are entered, one that is out of date excuses nothing, and a refusal ends all of that pass's tracks. `lastDoubted` is only shown to the origin. A full table is emptied, which refuses |
+| faultsim's harness | As strict. The same draws in the same order, `planSeconds` is zero in every old test, and `Finished`'s error was ignored before too. The leader is told of the fleet only on a change, as a real one is, so it no longer gets a fresh census at each tick |
+| `TestPowerReturns` | Its text and limits are unchanged. The simulator's origin now runs several jobs and lets `ErrOvertaken` pass, which the product now gives by design. Any other error still fails it |
+| `TestKeepsItsRoomAndFinishesUnderRandomAnswers` | As strict. Its model keeps a cut cellular piece, as the tablet now does. That allows a later offset, and counts the same bytes against the room. The seeds and limits are the same |
+| `TestThePageActsOnTheFirstRefusal` | The old one was wrong: it counted a refusal of subtitles, on which the page rightly doesn't stop. The film must still be refused exactly once, with the same words |
+| `TestAChunkThatWasBegunStaysInItsRung` | The old last case asked for another rung, which could tear a chunk. It now asks for the exact bytes of the same one. The other four are unchanged |
+| `TestAnIsolatedNodeGivesNoStaleAnswer`, against 04da27c | As strict. The same isolation, refused look-up and verified bytes, with the pass that the embargo now needs |
+| `TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved` | changed-tests.md has a verdict, and its file has not changed since 422cd91 |
+| `TestTheWholeListIsAskedForAgainOfANodeThatLagged` | As strict. A gap now makes it want the whole list, and only the second answer ends that |
+| Two tests of a whole notice for old tablets, the ledger's case "a client asks for it", and a pair's case of a partner that keeps no links | They went with the code for programs from before 04da27c |
+| `TestGapsThatNoMarkSettlesNeedTheOperatorsWord`, `TestEveryMethodThatBrowsersDecryptIsChecked` | They follow the product: the right length with no flag and the old one with it, and a refusal for a warning |
+| `TestBroadcastMayChangeItsPictureAndChannels` | Stricter: it needs no `--drop-late-frames` |
+| The rest | The same assertions: a lock for a rider's events, new helpers, renamed calls and constants, and a comment |

@@ -118,7 +118,7 @@ A version that has been replaced or has closed gets none: its old pass can't be 
 
 The outside check failed once, on a run with a purge, and did so every time once a purge was made to come first. It showed three things.
 
-- Its tablets expected a purged version to stay on offer until a placement dropped it. That is no longer so, and the operator now looks at that title.
+- Its tablets expected a purged version to stay on offer until a placement dropped it. That is no longer so. The judge excuses just those versions for tablets, and a further probe, as the operator, is excused nothing.
 - A purge leaves every older pass to the origin, and a connection kept only the last such pass. A second view then lost the first its chunks: 26 offered chunks were refused in one run. There is now one for each track.
 - While the origin hung, each of those requests waited 750 ms for it, and the verdicts' p99 was 430 to 760 ms. A pass that is good but for a purge now waits 60 ms, and the p99 was 62 and 65 in two runs.
-  The price is that a view which had begun can get a purged version from a distant site until the origin's answer has come. A pass that may be out of date still waits 750 ms.
+  The price is that a view which had begun can get a purged version from a distant site until the origin's answer has come, on each new connection. A pass that may be out of date still waits 750 ms.

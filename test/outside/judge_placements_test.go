@@ -39,7 +39,7 @@ func (j *judge) placements() {
 		if p := known[a.Number]; a.Placed && p != nil {
 			j.check(onePlacement, "a placed chunk is of the placement that it names", !a.Number.Less(a.Sent) && p.Share(int32(a.AP)).Has(a.Chunk), a)
 		}
-		if a.Offered && !j.suffered(apName(a.AP), span{0, a.To}, flipped) {
+		if a.Offered && !j.mayWithhold(a.ByPass, a.Chunk.Track, a.To) && !j.suffered(apName(a.AP), span{0, a.To}, flipped) {
 			refused := slices.ContainsFunc([]string{"not-held", "no-backhaul", "backhaul-busy", "no-room"}, func(reason string) bool {
 				return a.Verdict == reason || a.Outcome == reason
 			})
@@ -84,7 +84,7 @@ func (j *judge) offer(o offer, p *placement.Placement) {
 			id := chunk.ID{Track: track, Index: index}
 			if due := p.Share(int32(o.AP)).Has(id); set.Has(index) && !due {
 				surplus = append(surplus, id)
-			} else if due && !set.Has(index) {
+			} else if due && !set.Has(index) && !j.mayWithhold(o.ByPass, track, o.To) {
 				lacking = append(lacking, id)
 			}
 		}
@@ -93,6 +93,12 @@ func (j *judge) offer(o offer, p *placement.Placement) {
 	if p.Requires(int32(o.AP)) && !j.damagedFor(o, p) {
 		j.check(onePlacement, "every required copy is on offer while its placement is served", lacking == nil, o.span, o.AP, o.Number, lacking)
 	}
+}
+
+// mayWithhold reports a track that no pass gets any more, since a purge may have taken its version. The operator still does.
+func (j *judge) mayWithhold(byPass bool, track chunk.TrackID, at float64) bool {
+	published, isKnown := j.tracks[track]
+	return byPass && isKnown && purged(j.Changes, published.Title, published.Edition, at)
 }
 
 // damagedFor reports whether an access point's disk may have lost copies after it verified them for

@@ -57,12 +57,13 @@ type visit struct {
 	client *apapi.Client
 	ap     int
 	hello  apapi.Hello
+	byPass bool
 }
 
 // visit comes as a tablet, which needs passes, or as the operator, who is given whatever the site holds.
 func (t *town) visit(ctx context.Context, ap int, as trust.Dialer) (*visit, error) {
 	client, err := apapi.Dial(ctx, apapi.Config{Address: t.aps[ap].address, Trust: as})
-	return &visit{t, client, ap, apapi.Hello{Tablet: serve.Tablet(rand.Uint64())}}, err
+	return &visit{t, client, ap, apapi.Hello{Tablet: serve.Tablet(rand.Uint64())}, as != trust.Dialer(t.operator)}, err
 }
 
 // showPasses shows that a view of each track began while it was open.
@@ -94,7 +95,7 @@ func (v *visit) look(ctx context.Context, tracks []manifest, round census) (offe
 	for _, m := range tracks {
 		hello.Looks = append(hello.Looks, serve.Look{Track: m.Track})
 	}
-	o := offer{span: span{From: v.now()}, AP: v.ap, Sent: v.sent(), Placed: map[chunk.TrackID]chunk.Set{}, Census: round}
+	o := offer{span: span{From: v.now()}, AP: v.ap, Sent: v.sent(), Placed: map[chunk.TrackID]chunk.Set{}, Census: round, ByPass: v.byPass}
 	welcome, err := v.client.Hello(ctx, hello)
 	if err != nil {
 		return o, err
@@ -112,6 +113,7 @@ func (v *visit) look(ctx context.Context, tracks []manifest, round census) (offe
 // which shows whether a switch came between.
 func (v *visit) request(ctx context.Context, r serve.Request, after offer) {
 	a := ask{AP: v.ap, Chunk: r.Chunk, Offset: r.From, Within: float64(r.Within), Sent: v.sent(), Offered: after.Placed[r.Chunk.Track].Has(r.Chunk.Index)}
+	a.ByPass = v.byPass
 	starved := v.starvation(v.aps[v.ap])
 	// The end of the run does not cut a request short, and only this limit shows one that hangs.
 	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Duration(r.Within+10)*time.Second)
@@ -157,24 +159,19 @@ func (t *town) probe(ctx context.Context, rng *rand.Rand, as trust.Dialer, latel
 		if troubled := lately(); len(troubled) > 0 && rng.IntN(3) == 0 {
 			ap = pick(rng, troubled)
 		}
-		// No pass gets a purged version, so only the operator looks at the title that may be purged.
-		caller := pick(rng, []trust.Dialer{as, as, t.operator})
-		known := noted(t.recorder, &t.Manifests)
-		if caller != trust.Dialer(t.operator) {
-			known = slices.DeleteFunc(slices.Clone(known), func(m manifest) bool { return m.Title == titleName(0) })
-		}
-		if v, err := t.visit(ctx, ap, caller); err == nil {
-			v.sample(ctx, rng, known)
+		if v, err := t.visit(ctx, ap, as); err == nil {
+			v.sample(ctx, rng)
 			v.client.Close()
 		}
 	}
 }
 
 // sample takes offers, and then asks at once for some offered chunks and for some others.
-func (v *visit) sample(ctx context.Context, rng *rand.Rand, known []manifest) {
+func (v *visit) sample(ctx context.Context, rng *rand.Rand) {
 	if newest := v.newest.Load(); newest != nil && rng.IntN(2) == 0 {
 		v.hello.Record, v.hello.Proof = newest.record, newest.tree.Proof(int32(v.ap))
 	}
+	known := noted(v.recorder, &v.Manifests)
 	tracks := slices.Clone(known[max(0, len(known)-apapi.MaxLooks/2):])
 	for len(tracks) < apapi.MaxLooks {
 		tracks = append(tracks, pick(rng, known))

@@ -85,6 +85,8 @@ type offer struct {
 	AP           int
 	Sent, Number placement.Number
 	Placed       map[chunk.TrackID]chunk.Set
+	// ByPass is set if the caller came as a tablet.
+	ByPass bool
 	// Census is set if the offer is part of one.
 	Census census
 }
@@ -115,6 +117,7 @@ type ask struct {
 	Got, Err string
 	// Offered is set if the chunk had just been offered, and the access point's number was still the same afterwards.
 	Offered bool
+	ByPass  bool
 	// Switched is set if it was not delivered, and the access point then had a newer number than in its answer.
 	Switched bool
 	Starved  float64

@@ -84,6 +84,9 @@ func (t *town) startClients(ctx context.Context, group *sync.WaitGroup, prober t
 			})
 		})
 	}
+	if prober != trust.Dialer(t.operator) { // Only the operator is offered the copies of a purged version.
+		group.Go(func() { t.probe(ctx, t.rng("operator's probe", 0), t.operator, func() []int { return nil }) })
+	}
 	// With several for each node, some are waiting at it when it comes out of a pause.
 	for i := range 2 * len(t.origins) {
 		group.Go(func() { t.question(ctx, t.rng("question", i), i%len(t.origins)) })

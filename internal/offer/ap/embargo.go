@@ -159,7 +159,11 @@ func (c *clearance) doubt(doubted *doubtedPass, tracks []chunk.TrackID) {
 	}
 	c.lastDoubted = doubted.pass
 	for _, id := range tracks {
-		c.doubted[id] = doubted
+		earlier := c.doubted[id]
+		staysRefused := earlier != nil && earlier.isGood && earlier.until.IsZero() && bytes.Equal(earlier.pass, doubted.pass)
+		if !staysRefused {
+			c.doubted[id] = doubted
+		}
 	}
 }
 
