@@ -28,7 +28,7 @@ These are its first 100 cities. The sums are over the 96 that ended in every for
 | the planner works out the next two rounds, and makes room only if they lower what is missing | 1 | 946 | 56,177 |
 | **three rounds may make room for each new low of what the active placement lacks** | 0 | 958 | 56,178 |
 
-Looking ahead needs no memory, and spares the fleet some useless switches. But it judges proposals, so it missed the second way, and it plans up to four times for one round. The branch `repair-lookahead` has it.
+Looking ahead needs no memory, and spares the fleet some useless switches. But it judges proposals, so it missed the second way, and it plans up to four times for one round. The commit 1666ac1 has it.
 Counting goes by what became active, and changed none of the sums. Building both would have saved about 1% of the placements.
 
 The count is kept by stage. With one for all, early chunks that can't be placed would use up the rounds that the bulk needs to drop its extra copies.
