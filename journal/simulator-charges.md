@@ -28,3 +28,16 @@ Between waves, an uplink that has over 4 s booked is closed for the rest of the 
 I first guessed at a crowd of 300, from the 1.77. The log of the second row showed 134 pulls in the first wave alone, so it is nearer 4,000. Holding bytes back to the next step would not have done: a first second at full rate for each asker is already too much.
 
 The real fault that this shows is not the simulator's: a holder is asked 100 times a second for two minutes, and the handshakes take 14% of its uplink.
+
+## The figures that moved
+
+The whole reference evenings, seed 1. The second column also has quicker joins and fades, several pulls at once, and the cheaper planner, which costs 0.2 points of expected miss. They were not told apart at this size.
+
+| | 04da27c, as published | now |
+| --- | --- | --- |
+| street: loss, late | 0.091, 22.0% | 0.092, 22.3% |
+| its best peer | 0.230, 30.6% | 0.223, 30.2% |
+| plain: late, stall | 3.18%, 0.48% | 3.30%, 0.57% |
+| its best peer | 12.41%, 5.82% | 12.26%, 5.73% |
+
+So ours got a little worse, and the peer, which has no planner, a little better. The rush, the power cut and the release were not run again at this size.
