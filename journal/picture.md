@@ -20,9 +20,19 @@ Changes that should do nothing move its loss by about 0.0002.
 | as built, with those rules in their final forms | 0.0692 | 18.3% |
 
 On a build from before today's charges, routes alone gave 0.0751. Staging and the constants together took that to 0.0734, calibration to 0.0725, and the weights to 0.0711.
-The three constants were not measured one by one. Nor do we know which of the final forms gave the last 0.001.
+The three constants were not measured one by one. Nor were the final forms, which gave the last 0.001.
 
-WHOLE
+The whole street evening, seed 1, went from 0.091 and 22.0% late to **0.0825 and 21.3%**, at a cellular load of 0.0299. The aim was 0.070 and 18%.
+
+| 400 points, seed 2 or 3: loss, late, cellular load | the last release | now |
+| --- | --- | --- |
+| rush | 0.120, 23.2%, 0.029 | 0.112, 21.8%, 0.029 |
+| power cut | 0.110, 27.6%, 0.0345 | 0.100, 26.3%, 0.0348 |
+| a jam that history never showed, from our own generator | 0.167, 26.4%, 0.031 | 0.159, 25.1%, 0.031 |
+| short rides, poor forecasts and a crowded centre | 0.245, 41.9%, 0.029 | 0.239, 41.2%, 0.030 |
+| two hours of a release's night | 0.0053, 1.5%, 0.009 | **0.0058, 1.9%, 0.013** |
+
+None of these stalls over 0.001%, so they say nothing of long stalls. The power cut's slowest starts went from 2.65 s to 2.84.
 
 ## Longer memory of routes
 A turn goes by the last two sites. The model now also counts turns after runs of 3, 5, 8, 14 and 24, and a guess goes by the longest that it knows. We judged
@@ -59,7 +69,10 @@ release lost a quarter of its gain. So only ladders have the new weights.
 Every copy ahead was missed one time in five. It is now 0.35 where a small bid would lose 0.4 of the radio, and 0.08 elsewhere or with a second copy.
 Trusting idle radios more, without doubting full ones more, gained nothing (0.0711).
 
-RELEASE
+## What it costs a release's night
+A relay now turns urgent at 25 s, not 35. On idle links that leaves more to cellular, and it is the cause: at 35 s the night is back at 0.0053 and 1.4%.
+We tried 25 s only where viewers fill the backhaul. The night was then 0.0055 and 1.7%, and the small evening 0.0702 for 0.0692. But over the 24 cities of
+`TestALadderLosesLessThanItsLargestRungOnAsMuchCellular` the ladder then lost 0.017 more in sum than its largest rung, and 0.002 more if a crowd was required too. So 25 s holds everywhere, and the night's cost is open.
 
 ## What failed
 Each is against 0.0711, but for the first two, which are against 0.0734.
