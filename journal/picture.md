@@ -71,8 +71,12 @@ Trusting idle radios more, without doubting full ones more, gained nothing (0.07
 
 ## What it costs a release's night
 A relay now turns urgent at 25 s, not 35. On idle links that leaves more to cellular, and it is the cause: at 35 s the night is back at 0.0053 and 1.4%.
-We tried 25 s only where viewers fill the backhaul. The night was then 0.0055 and 1.7%, and the small evening 0.0702 for 0.0692. But over the 24 cities of
-`TestALadderLosesLessThanItsLargestRungOnAsMuchCellular` the ladder then lost 0.017 more in sum than its largest rung, and 0.002 more if a crowd was required too. So 25 s holds everywhere, and the night's cost is open.
+We tried 25 s only where viewers fill the backhaul. The night was then 0.0055 and 1.7%, and the small evening 0.0702 for 0.0692. With a crowd required too, they were 0.0054 and 1.6%, and 0.0704.
+So far 25 s holds everywhere, and the night's cost is open.
+
+## The ladder's lead over its largest rung
+Over the 24 cities of `TestALadderLosesLessThanItsLargestRungOnAsMuchCellular`, the ladder lost 0.060 less in sum than its largest rung before these changes. It now loses 0.002 more, and the test fails.
+The two forms of urgency above gave 0.017 and 0.002 more, and a higher first price for a large budget 0.001. We don't know yet whether the ladder got worse there, or the single rung better.
 
 ## What failed
 Each is against 0.0711, but for the first two, which are against 0.0734.
