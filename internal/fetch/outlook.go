@@ -133,6 +133,10 @@ func (o *Outlook) question(t *Trip) *guide.Ask {
 	a := &o.ask
 	a.Before, a.From = t.before, t.from
 	a.AP, a.Route = t.ap, t.route[:min(len(t.route), guide.KnownHops)]
+	a.Earlier = a.Earlier[:0]
+	if len(a.Route) == 0 {
+		a.Earlier = append(a.Earlier, t.earlier...)
+	}
 	a.Seed++
 	a.Number = o.number
 	a.Kept = a.Kept[:0]
