@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -77,50 +76,6 @@ func fitViews(measured []View) *Demand {
 }
 
 func (t *Track) length() float64 { return float64(t.Count) * t.Seconds }
-
-// popularity blends forecasts with measured views. It takes a forecast to be off by a random
-// factor, whose spread it estimates from all tracks together, so good forecasts count for much
-// and bad ones for little.
-func popularity(tracks []Track) []float64 {
-	forecasts, known, least := 0.0, 0.0, math.Inf(1)
-	for _, t := range tracks {
-		if t.Forecast > 0 {
-			forecasts, known, least = forecasts+t.Forecast, known+1, min(least, t.Forecast)
-		}
-	}
-	expected := make([]float64, len(tracks))
-	var offered, views float64
-	for i, t := range tracks {
-		expected[i] = 1
-		// No factor makes views of a forecast of none, so one that views belie says nothing.
-		if t.Forecast > 0 || known > 0 && t.Views == 0 {
-			expected[i] = max(cmp.Or(t.Forecast, least/2)/forecasts*known, 1e-9)
-		}
-		if !t.New {
-			offered, views = offered+expected[i], views+t.Views
-		}
-	}
-	if views > 0 {
-		excess, weight := 0.1, 1.0
-		for i, t := range tracks {
-			expected[i] *= views / offered
-			if e, w := expected[i], math.Pow(min(expected[i], 10), 2); !t.New {
-				excess, weight = excess+w*((t.Views-e)*(t.Views-e)-t.Views)/(e*e), weight+w
-			}
-		}
-		trust := 1 / min(max(excess/weight, 0.02), 4)
-		for i, t := range tracks {
-			if !t.New {
-				expected[i] *= (trust + t.Views) / (trust + expected[i])
-			}
-		}
-	}
-	total := sum(expected)
-	for i := range expected {
-		expected[i] /= total
-	}
-	return expected
-}
 
 func sum[T int64 | float64](values []T) (total T) {
 	for _, v := range values {
