@@ -1,16 +1,16 @@
 package plan
 
-// What a miss costs. journal/planner.md and journal/ladder.md say how these were fitted.
+// What a miss costs. journal/planner.md, journal/ladder.md and journal/picture.md say how these were fitted.
 const (
 	// A radio serves all who pass while their bitrates sum to no more than easyRadio times its rate.
 	// Beyond, it serves fewer in proportion, down to leastServed. Less of either spends disk on second
 	// copies, and more leaves a chunk's only copy where there is no airtime for it.
-	easyRadio   = 0.7
+	easyRadio   = 0.55
 	leastServed = 0.4
 	// A miss that idle backhaul will make up for weighs relayedWeight of one that it won't. The two are
 	// equally likely where a tablet's share of the backhauls is enoughRelay of its bitrate.
-	relayedWeight = 0.2
-	enoughRelay   = 0.7
+	relayedWeight = 0.1
+	enoughRelay   = 1.1
 )
 
 // Which rungs are played where. journal/jam-placement.md says how these were fitted.
