@@ -98,8 +98,11 @@ func (b *bidder) list(in *Choices, p Part, bid float64) {
 // urgency is the bid for a chunk that is due soon. It nears what a hole would cost, or the price of
 // cellular as far as that can fill one.
 func (s *Situation) urgency(now float64, p Part, by way) float64 {
-	soon := urgentSeconds
-	if len(s.Ladder) == 1 && by == relay {
+	soon := relayUrgentSeconds
+	switch {
+	case by != relay:
+		soon = takeUrgentSeconds
+	case len(s.Ladder) == 1:
 		soon = oneRungSeconds
 	}
 	const negligible = 0.1

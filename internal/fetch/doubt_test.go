@@ -81,7 +81,7 @@ func TestAPromiseLeavesCellularTimeForALinkThatVaries(t *testing.T) {
 }
 
 func TestAStagedChunkBidsLessThereAndHere(t *testing.T) {
-	s := newScene([]*chunk.Track{track}, busy(1), 40)
+	s := newScene([]*chunk.Track{track}, busyWithFew(), 40)
 	orders := step(s.join(), 0, s.city)
 	there, here := orders.Stagings[0].Wants[0], orders.Gets[0].Request
 	require.Less(t, there.Worth, 0.7*here.Worth)
@@ -93,7 +93,7 @@ func TestAStagedChunkBidsLessThereAndHere(t *testing.T) {
 }
 
 func TestStagesNothingBeyondAFork(t *testing.T) {
-	s := newScene([]*chunk.Track{track}, busy(1), 40)
+	s := newScene([]*chunk.Track{track}, busyWithFew(), 40)
 	var vehicles []scenario.Vehicle
 	for to := range int32(3) {
 		vehicles = append(vehicles, scenario.Vehicle{Contacts: []scenario.Contact{{Leave: 16}, {AP: 1 + to, Enter: 20, Leave: 36}}})

@@ -209,14 +209,16 @@ func (r *route) extend(w *guide.Way, inRange int32, words, played int) {
 	}
 }
 
-// isDark reports whether the routes have an access point as dark.
-func (o *Outlook) isDark(ap int32) bool {
+// stagesAt reports whether an access point is neither dark nor full, as far as the routes know it.
+func (o *Outlook) stagesAt(ap int32) bool {
 	for _, r := range o.routes {
 		for _, h := range r.hops[:min(len(r.hops), guide.LikelyHops+1)] {
 			if h.ap == ap {
-				return h.load.State() == flow.Dark
+				load := h.load.Load()
+				full := load.Crowd > fullCrowd && load.Backhaul > fullBackhaul
+				return h.load.State() != flow.Dark && !full
 			}
 		}
 	}
-	return false
+	return true
 }

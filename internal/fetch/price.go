@@ -82,7 +82,7 @@ func (f *forecast) findShortages(ladder Ladder, link int) {
 			chance := shortage(need[k]+margin, have[k])
 			asHere := f.here[link][k] * b.ahead
 			if asHere < have[k] {
-				chance += staysAsHere * (shortage(need[k]+margin, asHere) - chance)
+				chance += f.staysAsHere * (shortage(need[k]+margin, asHere) - chance)
 			}
 			f.shortages[n][k] = b.watched * chance
 		}

@@ -1,7 +1,7 @@
 package fetch
 
 // The policy's fitted constants, with times in seconds and prices as in flow.Prices. journal/one-policy.md
-// has what each rule gains.
+// and journal/picture.md have what each rule gains.
 
 // The road ahead.
 const (
@@ -10,6 +10,9 @@ const (
 	// leaves more to be found missing late.
 	guessTrust = 0.7
 	copyDoubt  = 0.2
+	// Where a view goes by the density of copies, it counts freshSites of the access points ahead, since a vehicle comes
+	// back past some that it has had all from. More leaves chunks to be found missing late.
+	freshSites = 0.6
 	// discountSeconds weighs a chunk down with the time until it is played, beyond the chance that the
 	// passenger leaves. Without it the picture is a little better, but more bytes are fetched and never played.
 	discountSeconds = 1000.0
@@ -17,9 +20,9 @@ const (
 	oneRungDiscountSeconds = 1400.0
 	// Traffic crawls where tablets stay crawlFrom times as long as is usual. Less takes chance for a jam.
 	crawlFrom = 1.4
-	// staysAsHere is the chance that the road goes on as it is here, where the forecast is better. Routes leave a jam
-	// sooner than its vehicles do. More has views hoard small rungs at each busy corner.
-	staysAsHere float32 = 0.3
+	// staysAsHere is the chance that the road goes on as it is here, where the forecast is better. More has views hoard
+	// small rungs at each busy corner. In a jam it is jamStays, since routes leave one sooner than its vehicles do.
+	staysAsHere, jamStays float32 = 0.1, 0.3
 )
 
 // Prices and bids.
@@ -39,10 +42,12 @@ const (
 	stepWeight = 2.0
 	// leastRelay is the least bid for a chunk that may be needless. It stands for the source's bytes and the flash.
 	leastRelay float32 = 0.02
-	// A missing chunk's bid is half of what a hole would cost at urgentSeconds before it is due. With one rung
-	// no hole is worse than another, and sooner than oneRungSeconds only takes the link from a better bid.
-	urgentSeconds  = 35.0
-	oneRungSeconds = 3.0
+	// A missing chunk's bid is half of what a hole would cost at takeUrgentSeconds before it is due, or at relayUrgentSeconds
+	// if it must be relayed: sooner outbids others for a chunk that the next access point may have. With one rung no hole is
+	// worse than another, and a relay sooner than oneRungSeconds only takes the link from a better bid.
+	takeUrgentSeconds  = 35.0
+	relayUrgentSeconds = 25.0
+	oneRungSeconds     = 3.0
 	// lateBid is the part that is bid for a chunk that is late already, so that a view which has stalled gets
 	// ahead again. Less has it stall once more.
 	lateBid = 0.2
@@ -66,6 +71,9 @@ const (
 	stageWants  = 24.0
 	stageHops   = 3
 	stageLikely = 0.5
+	// Nothing is staged where over fullCrowd tablets use over fullBackhaul of the link. It has no idle moment, so a pull
+	// for a tablet that may not come would take the place of one for a tablet that is there.
+	fullCrowd, fullBackhaul = 8, 0.8
 	// A staged chunk bids stageBid of its worth, since its tablet may not come. It is missed with the chance stageDoubt.
 	stageBid           = 0.6
 	stageDoubt float32 = 0.16

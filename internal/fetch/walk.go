@@ -98,7 +98,7 @@ func (o *Outlook) missed(now float64, s *Situation, horizon float64, p Part, int
 		trust = guessTrust
 	}
 	due := s.Clock.Due(p.Index + guide.Block/2)
-	meetRate := o.densityOf(p.Rung, p.Index) / (o.usualHop * s.Trip.pace)
+	meetRate := freshSites * o.densityOf(p.Rung, p.Index) / (o.usualHop * s.Trip.pace)
 	near, far := decay(meetRate*(min(due, horizon)-now)), decay(meetRate*(due-horizon))
 	unmet := float32((trust + (1-trust)*near) * far)
 	perRoute := float32(trust * far * (1 - copyDoubt) / float64(len(o.routes)))
