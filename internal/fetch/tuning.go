@@ -9,7 +9,11 @@ const (
 	// a copy on the route is not got after all. More of the one or less of the other saves needless pulls, and
 	// leaves more to be found missing late.
 	guessTrust = 0.7
-	copyDoubt  = 0.2
+	copyDoubt  = 0.35
+	// The doubt is only secondDoubt for a chunk that is met twice, or where a tablet that bids usualTakeBid
+	// would lose under easyTaken of the radio to others. A full radio is the usual cause of a copy's being passed by.
+	secondDoubt             = 0.08
+	usualTakeBid, easyTaken = 0.2, 0.4
 	// Where a view goes by the density of copies, it counts freshSites of the access points ahead, since a vehicle comes
 	// back past some that it has had all from. More leaves chunks to be found missing late.
 	freshSites = 0.6
