@@ -10,7 +10,7 @@ import (
 )
 
 // Where a vehicle has come from says where it is heading: one that has kept to the quickest way for a
-// mile will hardly turn back. journal/route-memory.md has the trials.
+// mile will hardly turn back. journal/picture.md has the trials.
 const (
 	// LongestRun is the most access points of a vehicle's past that the model goes by.
 	LongestRun = 24
