@@ -5,6 +5,8 @@ import "math"
 // Poor forecasts are spread more widely than the truth, so the highest are too high on average, and the lowest
 // too low. journal/picture.md has the trials.
 const (
+	// With under leastViews in all, the curve would be mostly luck, and forecasts are taken as they are.
+	leastViews = 1000
 	// The curve from forecast to views is fitted at curvePoints.
 	curvePoints = 65
 	// Each point goes by the forecasts within a factor of about two. Less follows the luck of a few titles.
@@ -23,9 +25,8 @@ type calibration struct {
 	tracks, views [curvePoints]float64
 }
 
-// calibrate turns forecasts, which are above 0, into the views that tracks of about that forecast have had. Some
-// track that is not new must have views. A new track's forecast is only brought to the same unit, since it was made
-// in another way, and may lie beyond all that were measured.
+// calibrate turns forecasts, which are above 0, into the views that tracks of about that forecast have had.
+// A new track's forecast is only brought to the same unit, since it was made in another way, and may lie beyond all that were measured.
 func calibrate(tracks []Track, expected []float64) {
 	low, high := math.Inf(1), math.Inf(-1)
 	var offered, views float64
@@ -34,6 +35,9 @@ func calibrate(tracks []Track, expected []float64) {
 			low, high = min(low, math.Log(expected[i])), max(high, math.Log(expected[i]))
 			offered, views = offered+expected[i], views+t.Views
 		}
+	}
+	if views < leastViews {
+		return
 	}
 	c := calibration{low: low, step: max(high-low, 1e-9) / (curvePoints - 1)}
 	for i, t := range tracks {

@@ -55,15 +55,25 @@ func TestANewTitleKeepsItsForecastThoughOldOnesWereWorthless(t *testing.T) {
 	require.InEpsilon(t, popularity[2], popularity[101], 0.1)
 }
 
-func TestFewViewsAndWildForecastsStillGiveEveryTitleAShare(t *testing.T) {
+func TestWildForecastsStillGiveEveryTitleAShare(t *testing.T) {
 	for _, tracks := range [][]plan.Track{
-		{{Forecast: 1, Views: 1}},
-		{{Forecast: 5, Views: 3}, {Forecast: 5}},
+		{{Forecast: 1, Views: 1e4}},
+		{{Forecast: 5, Views: 3e4}, {Forecast: 5}},
 		{{Forecast: 1e-30, Views: 1e9}, {Forecast: 1e30}},
-		{{Forecast: 1e-30}, {Forecast: 1}, {Forecast: 1e30, Views: 1e-9}},
+		{{Forecast: 1e-30}, {Forecast: 1}, {Forecast: 1e30, Views: 1e4}},
 	} {
 		for _, share := range (&plan.Input{Tracks: tracks}).Demand().Popularity {
 			require.True(t, share > 0 && share <= 1, "%v of %+v", share, tracks)
 		}
 	}
+}
+
+func TestAHandfulOfViewsLeavesTheForecastsInOrder(t *testing.T) {
+	in := new(plan.Input)
+	for n := range 100 {
+		in.Tracks = append(in.Tracks, plan.Track{Forecast: math.Pow(1.05, float64(n))})
+	}
+	in.Tracks[10].Views, in.Tracks[20].Views, in.Tracks[30].Views = 1, 1, 1
+	popularity := in.Demand().Popularity
+	require.Greater(t, popularity[99], popularity[0])
 }
