@@ -98,12 +98,12 @@ func (b *bidder) list(in *Choices, p Part, bid float64) {
 // urgency is the bid for a chunk that is due soon. It nears what a hole would cost, or the price of
 // cellular as far as that can fill one.
 func (s *Situation) urgency(now float64, p Part, by way) float64 {
-	soon := relayUrgentSeconds
+	soon := urgentSeconds
 	switch {
-	case by != relay:
-		soon = takeUrgentSeconds
-	case len(s.Ladder) == 1:
+	case by == relay && len(s.Ladder) == 1:
 		soon = oneRungSeconds
+	case by == relay && s.Site.Load.Backhaul > fullBackhaul:
+		soon = fullLinkSeconds
 	}
 	const negligible = 0.1
 	ahead := max(s.Clock.Due(p.Index)-now, 0) / soon

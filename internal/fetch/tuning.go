@@ -46,12 +46,12 @@ const (
 	stepWeight = 2.0
 	// leastRelay is the least bid for a chunk that may be needless. It stands for the source's bytes and the flash.
 	leastRelay float32 = 0.02
-	// A missing chunk's bid is half of what a hole would cost at takeUrgentSeconds before it is due, or at relayUrgentSeconds
-	// if it must be relayed: sooner outbids others for a chunk that the next access point may have. With one rung no hole is
-	// worse than another, and a relay sooner than oneRungSeconds only takes the link from a better bid.
-	takeUrgentSeconds  = 35.0
-	relayUrgentSeconds = 25.0
-	oneRungSeconds     = 3.0
+	// A missing chunk's bid is half of what a hole would cost at urgentSeconds before it is due. On a full backhaul a relay
+	// waits until fullLinkSeconds, since sooner outbids others for a chunk that the next access point may have. With one rung
+	// no hole is worse than another, and sooner than oneRungSeconds only takes the link from a better bid.
+	urgentSeconds   = 35.0
+	fullLinkSeconds = 25.0
+	oneRungSeconds  = 3.0
 	// lateBid is the part that is bid for a chunk that is late already, so that a view which has stalled gets
 	// ahead again. Less has it stall once more.
 	lateBid = 0.2
