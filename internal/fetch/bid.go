@@ -102,7 +102,7 @@ func (s *Situation) urgency(now float64, p Part, by way) float64 {
 	switch {
 	case by == relay && len(s.Ladder) == 1:
 		soon = oneRungSeconds
-	case by == relay && s.Site.Load.Backhaul > fullBackhaul:
+	case by == relay && keptFull(&s.Site.Load):
 		soon = fullLinkSeconds
 	}
 	const negligible = 0.1

@@ -215,10 +215,12 @@ func (o *Outlook) stagesAt(ap int32) bool {
 		for _, h := range r.hops[:min(len(r.hops), guide.LikelyHops+1)] {
 			if h.ap == ap {
 				load := h.load.Load()
-				full := load.Crowd > fullCrowd && load.Backhaul > fullBackhaul
-				return h.load.State() != flow.Dark && !full
+				return h.load.State() != flow.Dark && !keptFull(&load)
 			}
 		}
 	}
 	return true
 }
+
+// keptFull reports a backhaul that its crowd leaves no idle moment.
+func keptFull(load *flow.Load) bool { return load.Crowd > fullCrowd && load.Backhaul > fullBackhaul }
