@@ -33,6 +33,8 @@ type repair struct {
 	able   int
 	// lastResort says that the able can take no more, so the exempt are asked too.
 	lastResort bool
+	// mayDisplace says that copies may be dropped or moved to make room.
+	mayDisplace bool
 
 	// These are by access point. limit bounds incoming, and freed is what it drops.
 	holdings               [][]*holding
@@ -44,6 +46,7 @@ type repair struct {
 // bytes in proportion to the budgets. It also makes good what superseding gave up. It keeps the
 // table and the targets, so an access point that gains and loses nothing keeps its share's digest.
 // Where other copies take the room that it needs, it first gives a placement that drops or moves them.
+// Called again on each of its placements, it ends by giving none: see deficit.
 func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	if fleet.Active == nil {
 		return nil, errors.New("there is no active placement to repair")
@@ -51,7 +54,7 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	if err := in.fits(fleet.Active); err != nil {
 		return nil, err
 	}
-	return newModel(in).start(fleet).repair(stage), nil
+	return newModel(in).start(fleet).nextRound(stage), nil
 }
 
 // RepairToward is Repair, but its placement also begins a chain to the plan that next is, or is a link of. No
@@ -69,13 +72,14 @@ func RepairToward(in *Input, fleet Fleet, stage Stage, next *placement.Placement
 	fleet.Active = opened
 	s := m.start(fleet)
 	s.used = before.used // Withdrawn titles leave with this placement, but take their room until it is active.
-	result := s.repair(stage)
+	result := s.nextRound(stage)
 	result.Placement = cmp.Or(result.Placement, opened)
 	return result, nil
 }
 
-func (s *start) repair(stage Stage) *Result {
-	r, fleet := newRepair(s, stage), s.fleet
+// run works out one round. It leaves the tallies as they are once that is active.
+func (r *repair) run() *Result {
+	stage, fleet := r.stage, r.fleet
 	r.shed()
 	if stage >= Early {
 		r.makeGood()
@@ -94,10 +98,12 @@ func (s *start) repair(stage Stage) *Result {
 	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Exempt: r.exempt, Links: 1, Bytes: sum(r.incoming)}
 }
 
-func newRepair(s *start, stage Stage) *repair {
+func newRepair(from *start, stage Stage, mayDisplace bool) *repair {
+	s := new(*from)
+	s.now = from.now.Clone()
 	aps := len(s.used)
 	r := &repair{
-		start: s, stage: stage, lean: s.now.Lean(), tallies: s.tallies(), holdings: make([][]*holding, aps),
+		start: s, stage: stage, mayDisplace: mayDisplace, lean: s.now.Lean(), tallies: s.tallies(), holdings: make([][]*holding, aps),
 		incoming: make([]int64, aps), limit: make([]int64, aps), freed: make([]int64, aps), changed: make([]atomic.Bool, aps),
 	}
 	disks := make([]int64, aps)
@@ -248,11 +254,13 @@ func (r *repair) replaceUpTo(stage Stage) bool {
 	if due <= 0 {
 		return false
 	}
-	if stage >= Early && r.makeRoom(r.cramped(due), stage) {
+	displaces := r.mayDisplace && stage >= Early
+	if displaces && r.makeRoom(r.cramped(due), stage) {
 		return true
 	}
 	a := r.newAssignment(stage)
-	if a.standIn(due); stage >= Early && r.due(stage) > 0 {
+	a.standIn(due)
+	if displaces && r.due(stage) > 0 {
 		a.makeWay()
 	}
 	return sum(r.incoming)+sum(r.freed) > before
