@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"flag"
+	"io/fs"
 	"net"
 	"net/http"
 	"slices"
@@ -304,10 +305,17 @@ type rider struct {
 	verdicts  []time.Duration
 	joins     []int32
 
+	// disk writes the tablet's small files, some of them outside that lock.
+	disk atomic.Pointer[writeFile]
+
 	// Not every event is noted under that lock.
 	eventsMu sync.Mutex
 	events   []history.Event
 }
+
+type writeFile func(path string, b []byte, mode fs.FileMode) error
+
+func (r *rider) replaceWrite(write writeFile) { r.disk.Store(&write) }
 
 func (r *rider) keepEvent(e history.Event) {
 	r.eventsMu.Lock()
@@ -345,6 +353,8 @@ func (w *world) rider(options ...func(*Config)) *rider {
 	var err error
 	r.Tablet, err = New(cfg)
 	require.NoError(w, err)
+	r.replaceWrite(r.write)
+	r.write = func(path string, b []byte, mode fs.FileMode) error { return (*r.disk.Load())(path, b, mode) }
 	ctx, cancel := context.WithCancel(w.Context())
 	stopped := make(chan error, 1)
 	go func() { stopped <- r.Run(ctx) }()

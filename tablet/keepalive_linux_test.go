@@ -23,12 +23,12 @@ func TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved(t *testing.T) {
 	r.chunkTimeout = 200 * time.Millisecond
 	var unwritable atomic.Bool
 	r.locked(func() {
-		r.write = func(path string, b []byte, mode fs.FileMode) error {
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
 			if unwritable.Load() {
 				return syscall.EROFS
 			}
 			return durable.WriteFile(path, b, mode)
-		}
+		})
 	})
 	address, _ := r.serveKept("127.0.0.1:0")
 	variants := w.call(http.MethodGet, "http://"+address+"/titles/film/published.m3u8", "").follow(t)

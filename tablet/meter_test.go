@@ -194,12 +194,12 @@ func TestAReportThatCantBeSavedIsNotRepeatedAfterARestart(t *testing.T) {
 	r := w.rider(withSpool(spool), withCellular(w))
 	var unwritable atomic.Bool
 	r.locked(func() {
-		r.write = func(path string, b []byte, mode fs.FileMode) error {
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
 			if unwritable.Load() {
 				return syscall.EROFS
 			}
 			return durable.WriteFile(path, b, mode)
-		}
+		})
 	})
 	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
 	report := func(body string) int { return w.call(http.MethodPut, r.address()+view, body).StatusCode }

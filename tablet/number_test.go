@@ -20,13 +20,13 @@ func TestATabletPlaysOnWhileAPlacementsRecordHangsOnItsDisk(t *testing.T) {
 	hang, wake := sync.OnceFunc(func() { close(hung) }), sync.OnceFunc(func() { close(woken) })
 	defer wake()
 	r.locked(func() {
-		r.write = func(path string, b []byte, mode fs.FileMode) error {
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
 			if filepath.Base(path) == placementFile {
 				hang()
 				<-woken
 			}
 			return durable.WriteFile(path, b, mode)
-		}
+		})
 	})
 	r.moves <- w.ap(&fakeAP{})
 	<-hung

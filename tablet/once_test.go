@@ -58,12 +58,12 @@ func TestAChunkIsNotGivenUntilItsTimeIsSaved(t *testing.T) {
 	var unwritable atomic.Bool
 	r.claimant.saving.Lock()
 	r.locked(func() {
-		r.write = func(path string, b []byte, mode fs.FileMode) error {
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
 			if unwritable.Load() {
 				return syscall.EROFS
 			}
 			return durable.WriteFile(path, b, mode)
-		}
+		})
 	})
 	r.claimant.saving.Unlock()
 	unwritable.Store(true)

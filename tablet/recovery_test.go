@@ -178,12 +178,12 @@ func TestReadinessFollowsWhatTheTabletLastLearned(t *testing.T) {
 	}
 	r := w.rider(withSpool(t.TempDir()), withCellular(w))
 	r.locked(func() {
-		r.write = func(path string, b []byte, mode fs.FileMode) error {
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
 			if unwritable.Load() {
 				return syscall.EROFS
 			}
 			return durable.WriteFile(path, b, mode)
-		}
+		})
 	})
 	open := func() int { return w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode }
 

@@ -49,7 +49,7 @@ func leavesDespiteAHang(t *testing.T, allHangs bool) {
 		changes, err = wire.CBOR.Marshal(w.authority.Notice(trust.RevocationList{From: before, Version: after, Only: only}))
 		require.NoError(t, err)
 		if allHangs {
-			r.write = func(string, []byte, fs.FileMode) error { <-woken; return nil }
+			r.replaceWrite(func(string, []byte, fs.FileMode) error { <-woken; return nil })
 		}
 		r.refreshRevocations(after)
 	})

@@ -22,12 +22,12 @@ func (r *rider) fillDisk() {
 	}
 	r.locked(func() {
 		full := chunks()
-		r.write = func(path string, b []byte, mode fs.FileMode) error {
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
 			if chunks() >= full {
 				return syscall.ENOSPC
 			}
 			return durable.WriteFile(path, b, mode)
-		}
+		})
 	})
 }
 
@@ -63,12 +63,12 @@ func TestWhatCannotBeSavedIsNotUsed(t *testing.T) {
 	r := w.rider(withSpool(t.TempDir()), withCellular(w))
 	var mended atomic.Bool
 	r.locked(func() {
-		r.write = func(path string, b []byte, mode fs.FileMode) error {
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
 			if !mended.Load() && !strings.Contains(path, meterSuffix) { // Without its meter, a tablet plays nothing.
 				return syscall.EIO
 			}
 			return durable.WriteFile(path, b, mode)
-		}
+		})
 	})
 	a := w.ap(&fakeAP{})
 	r.goTo(a).play(r.watch(0), film, 0, 2)
