@@ -83,4 +83,4 @@ Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s 
 
 ## The grown round trip is an underestimate
 
-`TestTheWindowFollowsAPathThatHasGrownLonger` first asked for the whole new round trip, 150 ms. Of 60 runs at once under `-race`, 10 had not reached it after 9 s. The six that were read stood at 90 to 149 ms, and five of them showed queues of over 100 ms, so the link was full. A trial takes a period's least round trip, which the kernel's smoothing still holds down, and no new trial begins while the fills together reach their pace. So the test now asks for half the trip, which is a weaker bound. A lone download after such a change may get too small a window until its next trial; that was not measured.
+`TestTheWindowFollowsAPathThatHasGrownLonger` first asked for the whole new round trip, 150 ms. Of 60 runs at once under `-race`, 10 had not reached it after 9 s. The six that were read stood at 90 to 149 ms, and five of them showed queues of over 100 ms, so the link was full. A trial takes a period's least round trip, which the kernel's smoothing still holds down, and no new trial begins while the fills together reach their pace. This is an open bug. `TestKnownIssueAGrownRoundTripIsUnderestimated` holds the whole bound, on a model of the smoothing, where it fails every time. The test on real sockets asks only for half the trip until the bug is fixed, and must then get its bound back. Raising the estimate again at a trial's end was weighed and not built, since that may take our own queue for the path. A lone download after such a change may get too small a window until its next trial; that was not measured.

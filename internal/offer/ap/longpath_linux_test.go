@@ -43,7 +43,7 @@ func TestTheWindowFollowsAPathThatHasGrownLonger(t *testing.T) {
 		eventually(t, func() bool { return s.origin.chunkGets.Load() >= holder.MostFills })
 		link.RoundTrip = 150 * time.Millisecond
 		line.Set(link)
-		// The estimate stops growing once the fills together reach their pace, which may be short of the whole trip.
+		// TestKnownIssueAGrownRoundTripIsUnderestimated asks for the whole trip.
 		eventually(t, func() bool { return s.backhaul.path.trip() >= link.RoundTrip.Seconds()/2 })
 	})
 }
