@@ -83,4 +83,8 @@ Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s 
 
 ## The grown round trip is an underestimate
 
-`TestTheWindowFollowsAPathThatHasGrownLonger` first asked for the whole new round trip, 150 ms. Of 60 runs at once under `-race`, 10 had not reached it after 9 s. The six that were read stood at 90 to 149 ms, and five of them showed queues of over 100 ms, so the link was full. A trial takes a period's least round trip, which the kernel's smoothing still holds down, and no new trial begins while the fills together reach their pace. This is an open bug. `TestKnownIssueAGrownRoundTripIsUnderestimated` holds the whole bound, on a model of the smoothing, where it fails every time. The test on real sockets asks only for half the trip until the bug is fixed, and must then get its bound back. Raising the estimate again at a trial's end was weighed and not built, since that may take our own queue for the path. A lone download after such a change may get too small a window until its next trial; that was not measured.
+This is an open bug. `TestTheWindowFollowsAPathThatHasGrownLonger` asks for the whole new round trip, 150 ms, within 30 s. It failed once in three runs on a busy machine. Of 60 runs at once under `-race`, 10 had not reached it after 9 s. The six that were read stood at 90 to 149 ms, and each showed a queue at times, so the fills had the link full. What a lone download then gets was not measured.
+
+The likely cause: a trial takes a period's least round trip, which the kernel's smoothing still holds down, and no new trial begins while the fills together reach their pace. `TestKnownIssueAGrownRoundTripIsUnderestimated` shows that on a model, which leaves out the gauge and settles lower, at 61 ms. Two more may add to it: any connection whose smoothing lags can lower the estimate, and a trial that is taken back blocks others for 20 s, as happened in one of the six.
+
+Halving the test's bound made 40 of 40 runs pass. A second reader refused that, since the product is at fault, so the bound stands. Raising the estimate at a trial's end was not built, since it may take our own queue for the path. The next to try: when the delay stays above the estimate, hold new fills until the queue drains, take a fresh handshake's round trip, and let no older connection lower it. Its test needs an upper bound too.

@@ -43,7 +43,6 @@ func TestTheWindowFollowsAPathThatHasGrownLonger(t *testing.T) {
 		eventually(t, func() bool { return s.origin.chunkGets.Load() >= holder.MostFills })
 		link.RoundTrip = 150 * time.Millisecond
 		line.Set(link)
-		// TestKnownIssueAGrownRoundTripIsUnderestimated asks for the whole trip.
-		eventually(t, func() bool { return s.backhaul.path.trip() >= link.RoundTrip.Seconds()/2 })
+		eventually(t, func() bool { return s.backhaul.path.trip() >= link.RoundTrip.Seconds() })
 	})
 }
