@@ -69,7 +69,7 @@ linters:
             - "**/internal/rollout/*.go"
             - "**/internal/base/{draw,geo,minheap,parallel,ranking,recent}/**"
             - "**/internal/media/chunk/**"
-            - "**/internal/model/{atlas,demand,experience,flow,guide,placement}/**"
+            - "**/internal/model/{atlas,bidding,demand,duty,experience,flow,guide,placement,whereabouts}/**"
             - "**/internal/offer/{holder,relay,serve}/**"
             - "**/internal/rollout/tariff/**"
             - "**/internal/sim/{airtime,floor}/**"
@@ -81,74 +81,103 @@ linters:
             - {pkg: log, desc: a pure package returns what happened}
             - {pkg: time, desc: a pure package is told the time}
             - {pkg: crypto/rand, desc: a pure package is given a seed}
+        # The layers, by folder. A shared folder imports only those before it, and a stage only shared
+        # ones. The rollout also uses keep and plan, and the tablet fetch and play. Tests may use any.
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test"]
+          deny: &others [{pkg: velmora.example/roadside.git/, desc: it is not below this folder (docs/architecture.md)}]
+          allow: [&base velmora.example/roadside.git/internal/base]
+        scenario:
+          list-mode: lax
+          files: ["**/internal/scenario/**", "!$test"]
+          deny: *others
+          allow: [*base, &scenario velmora.example/roadside.git/internal/scenario]
+        media:
+          list-mode: lax
+          files: ["**/internal/media/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, &media velmora.example/roadside.git/internal/media]
+        model:
+          list-mode: lax
+          files: ["**/internal/model/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, &model velmora.example/roadside.git/internal/model]
+        api:
+          list-mode: lax
+          files: ["**/internal/api/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, &api velmora.example/roadside.git/internal/api]
+        publish:
+          list-mode: lax
+          files: ["**/internal/publish/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, *api, &publish velmora.example/roadside.git/internal/publish]
+        keep:
+          list-mode: lax
+          files: ["**/internal/keep/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, *api, &keep velmora.example/roadside.git/internal/keep]
+        plan:
+          list-mode: lax
+          files: ["**/internal/plan/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, *api, &plan velmora.example/roadside.git/internal/plan]
+        rollout:
+          list-mode: lax
+          files: ["**/internal/rollout/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, *api, &rollout velmora.example/roadside.git/internal/rollout, *keep, *plan]
+        offer:
+          list-mode: lax
+          files: ["**/internal/offer/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, *api, &offer velmora.example/roadside.git/internal/offer]
+        fetch:
+          list-mode: lax
+          files: ["**/internal/fetch/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, *api, &fetch velmora.example/roadside.git/internal/fetch]
+        play:
+          list-mode: lax
+          files: ["**/internal/play/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, *api, &play velmora.example/roadside.git/internal/play]
+        tablet:
+          list-mode: lax
+          files: ["**/tablet/**", "!$test"]
+          deny: *others
+          allow: [*base, *scenario, *media, *model, *api, *fetch, *play, velmora.example/roadside.git/tablet]
         # Decisions, and the simulators that run them, know nothing of sockets and daemons.
         below-the-network:
           files:
-            - "**/internal/{fetch,plan}/**"
+            - "**/internal/{fetch,plan,scenario,sim}/**"
             - "**/internal/rollout/*.go"
-            - "**/internal/base/{draw,geo,minheap,parallel,ranking,recent}/**"
-            - "**/internal/media/chunk/**"
-            - "**/internal/model/{atlas,demand,experience,flow,guide,placement}/**"
-            - "**/internal/offer/{holder,relay,serve}/**"
             - "**/internal/rollout/tariff/**"
-            - "**/internal/sim/{airtime,floor}/**"
-            - "**/internal/base/{durable,pause}/**"
-            - "**/internal/model/history/**"
-            - "**/internal/offer/disk/**"
-            - "**/internal/scenario/{audience,citygen,gtfs,importer,osm}/**"
-            - "**/internal/sim/{check,compare,faultsim}/**"
-            - "**/internal/{scenario,sim}/**"
-            - "**/internal/base/table/**"
+            - "**/internal/base/{draw,durable,geo,minheap,parallel,pause,ranking,recent}/**"
+            - "**/internal/media/{chunk,title}/**"
+            - "**/internal/model/**"
+            - "**/internal/offer/{disk,holder,relay,serve,store}/**"
             - "**/internal/lab/trace/**"
-            - "**/internal/media/title/**"
-            - "**/internal/offer/store/**"
-            - "**/internal/scenario/traffic/**"
-            - "**/internal/sim/{report,score}/**"
             - "!$test"
           deny:
             - {pkg: net/http, desc: this layer has no sockets}
             - {pkg: go.etcd.io/etcd, desc: this layer has no sockets}
             - {pkg: velmora.example/roadside.git/internal/api/wire, desc: this layer has no sockets}
-            - {pkg: velmora.example/roadside.git/internal/offer/ap, desc: this layer knows no daemon or its protocol}
             - {pkg: velmora.example/roadside.git/internal/api/apapi, desc: this layer knows no daemon or its protocol}
-            - {pkg: velmora.example/roadside.git/internal/offer/agent, desc: this layer knows no daemon or its protocol}
-            - {pkg: velmora.example/roadside.git/internal/keep/origin, desc: this layer knows no daemon or its protocol}
-            - {pkg: velmora.example/roadside.git/internal/api/originapi, desc: this layer knows no daemon or its protocol}
-            - {pkg: velmora.example/roadside.git/internal/rollout/fleet, desc: this layer knows no daemon or its protocol}
             - {pkg: velmora.example/roadside.git/internal/api/fleetapi, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/api/originapi, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/keep/origin, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/offer/agent, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/offer/ap, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/rollout/fleet, desc: this layer knows no daemon or its protocol}
             - {pkg: velmora.example/roadside.git/internal/lab/fleetload, desc: this layer knows no daemon or its protocol}
             - {pkg: velmora.example/roadside.git/tablet, desc: this layer knows no daemon or its protocol}
-        # A daemon reaches the others through their protocols, and never depends on what tests it.
-        daemons:
-          files:
-            - "**/internal/publish/**"
-            - "**/internal/api/{apapi,fleetapi,multiplex,originapi,trust,wire}/**"
-            - "**/internal/keep/{backup,blob,origin}/**"
-            - "**/internal/offer/{ap,agent}/**"
-            - "**/internal/rollout/{console,fleet}/**"
-            - "**/tablet/*.go"
-            - "!$test"
-          deny:
-            - {pkg: velmora.example/roadside.git/internal/sim, desc: a daemon does not depend on the simulator}
-            - {pkg: velmora.example/roadside.git/internal/sim/faultsim, desc: a daemon does not depend on the simulator}
-            - {pkg: velmora.example/roadside.git/internal/lab/cluster, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/lab/drill, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/lab/shape, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/lab/netns, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/lab/trace, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/lab/fleetload, desc: a daemon does not depend on its load test}
-            - {pkg: velmora.example/roadside.git/internal/lab/demo, desc: a daemon does not depend on the demo}
-        # What runs in the street and in vehicles links no origin code.
+        # What runs in the street and in vehicles links no etcd.
         edge:
-          files:
-            - "**/internal/api/apapi/*.go"
-            - "**/internal/offer/{ap,agent}/*.go"
-            - "**/tablet/*.go"
-            - "!$test"
+          files: ["**/internal/{api,offer,play}/**", "**/tablet/**", "!$test"]
           deny:
             - {pkg: go.etcd.io/etcd, desc: only the origin talks to etcd}
-            - {pkg: velmora.example/roadside.git/internal/keep/origin$, desc: use originapi}
-            - {pkg: velmora.example/roadside.git/internal/rollout/fleet$, desc: use fleetapi}
         commands:
           files: ["!**/internal/cli/**", "!**/cmd/**", "!$test"]
           deny:

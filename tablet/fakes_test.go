@@ -22,11 +22,11 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/viewing"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/publish"
 )
 
@@ -226,7 +226,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 			for i := range n {
 				all.Add(i)
 			}
-			welcome.Offers = append(welcome.Offers, serve.Offer{Placed: all})
+			welcome.Offers = append(welcome.Offers, bidding.Offer{Placed: all})
 		}
 		return welcome, nil
 	}))
@@ -236,7 +236,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 			return err
 		}
 		if a.unasked != nil && a.unasked.Load() {
-			apapi.Refuse(rw, serve.NoBackhaul)
+			apapi.Refuse(rw, bidding.NoBackhaul)
 			return nil
 		}
 		b := w.bytesOf(trackOf(c.Request.Chunk.Track).Chunks[c.Request.Chunk.Index].Hash)

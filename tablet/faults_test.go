@@ -19,8 +19,8 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // endEarly answers with the first bytes only, as a server that died in mid-answer would. Each
@@ -166,7 +166,7 @@ func TestWithdrawnRequestFallsBack(t *testing.T) {
 	film := w.film(2, 0.2)
 	r := w.rider(withCellular(w)).goTo(w.ap(&fakeAP{send: func(w http.ResponseWriter, _ *http.Request, _ apapi.Ask, _ []byte) {
 		_ = http.NewResponseController(w).Flush()
-		apapi.Withdraw(w, serve.BackhaulBusy)
+		apapi.Withdraw(w, bidding.BackhaulBusy)
 	}}))
 	r.play(r.watch(0), film, 0, 2)
 	r.until(func() bool { return r.noted(history.Refused) > 0 && r.noted(history.FellBack) == 2 })

@@ -16,8 +16,8 @@ import (
 	"velmora.example/roadside.git/internal/base/tally"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -203,11 +203,11 @@ func (g *get) admitted(answer apapi.Answer) error {
 	g.answer, g.heard, g.transfer.Source = answer, time.Now(), Passed
 	if answer.Placed {
 		if g.transfer.Source = Placed; !t.worksUnder(answer.Number) {
-			return apapi.Refusal{Verdict: serve.NotHeld}
+			return apapi.Refusal{Verdict: bidding.NotHeld}
 		}
 	}
 	if !s.stopped {
-		s.fetch.Answered(t.now(), g.ID, serve.Admitted)
+		s.fetch.Answered(t.now(), g.ID, bidding.Admitted)
 	}
 	return nil
 }

@@ -13,8 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // piece is the start of a chunk, not yet verified, and the radio transfers that brought it.
@@ -85,7 +85,7 @@ func (s *stream) ended(g *get, err error) {
 		return
 	} else if refused && g.received.Load() == 0 {
 		s.fetch.Answered(t.now(), g.ID, verdict)
-		if verdict == serve.NoBackhaul && g.radio != nil { // The origin may have gone since the last look.
+		if verdict == bidding.NoBackhaul && g.radio != nil { // The origin may have gone since the last look.
 			t.sendManifest(g.radio, s.view.edition)
 		}
 	} else {

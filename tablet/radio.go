@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -69,7 +69,7 @@ func (t *Tablet) enter(r *radio, route []int32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if time.Since(t.aliased) > aliasLife {
-		t.alias, t.aliased = serve.Tablet(rand.Uint64()), time.Now()
+		t.alias, t.aliased = bidding.Tablet(rand.Uint64()), time.Now()
 	}
 	t.radio = r
 	t.trip.Enter(t.now(), r.ap)
@@ -121,7 +121,7 @@ func (t *Tablet) verdict(sent time.Time) {
 }
 
 // hello greets the access point in range, with a look on behalf of s unless that is nil.
-func (t *Tablet) hello(s *stream, looks []serve.Look) {
+func (t *Tablet) hello(s *stream, looks []bidding.Look) {
 	r, sent := t.radio, time.Now()
 	if r == nil {
 		return
@@ -214,7 +214,7 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 }
 
 // stage asks an access point ahead, through the one in range, to pull chunks.
-func (s *stream) stage(staging serve.Staging) {
+func (s *stream) stage(staging bidding.Staging) {
 	t := s.view.tablet
 	r, request := t.radio, apapi.Stage{Tablet: t.alias, Staging: staging}
 	t.spawn(func() {

@@ -9,9 +9,9 @@ import (
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Seconds by which a player may be late in asking for a chunk: before it counts as paused, and
@@ -186,9 +186,9 @@ func (s *stream) transfer(part fetch.Part, source Source) Transfer {
 }
 
 // looks asks what an access point has of each rung.
-func (s *stream) looks() (looks []serve.Look) {
+func (s *stream) looks() (looks []bidding.Look) {
 	for _, r := range s.feed.rungs {
-		looks = append(looks, serve.Look{Track: r.ID})
+		looks = append(looks, bidding.Look{Track: r.ID})
 	}
 	return looks
 }

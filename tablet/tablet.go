@@ -23,9 +23,9 @@ import (
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // ErrClosed means that a view was closed, or that its tablet has stopped.
@@ -71,7 +71,7 @@ type Tablet struct {
 	trip     *fetch.Trip
 	radio    *radio // nil out of range
 	joined   signal
-	alias    serve.Tablet
+	alias    bidding.Tablet
 	aliased  time.Time
 	record   *placement.Record
 	saving   *recordSave // nil unless a newer record is being saved

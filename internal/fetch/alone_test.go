@@ -9,7 +9,6 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 func TestATunnelCostsAViewThatIsAloneNothing(t *testing.T) {
@@ -133,7 +132,7 @@ func TestInAnOutageAViewLeavesMostOfCellularToTheOthers(t *testing.T) {
 
 func TestAViewThatIsAloneIsNotHeldToTheBudget(t *testing.T) {
 	city := guide.City{Bulletin: flow.NewBulletin(1)}
-	city.Bulletin.Set(0, serve.Load{CellularPrice: 6})
+	city.Bulletin.Set(0, flow.Load{CellularPrice: 6})
 	rungAt := func(now float64) int {
 		trip := fetch.NewTrip()
 		trip.Enter(0, 0)

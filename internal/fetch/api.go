@@ -9,8 +9,8 @@
 package fetch
 
 import (
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Config describes a tablet, in bytes, bytes a second and seconds.
@@ -52,7 +52,7 @@ type Get struct {
 	Rung int
 	// Cellular sends it to the origin, and not to the access point in range.
 	Cellular bool
-	Request  serve.Request
+	Request  bidding.Request
 }
 
 // Outcome is how a Get ended.
@@ -72,13 +72,13 @@ const (
 // cancelled one, with Answered (for a refusal) or Ended.
 type Orders struct {
 	// Looks, if there are any, go to the access point in range together. The answers go to Offered.
-	Looks []serve.Look
+	Looks []bidding.Look
 	// Guide, if not nil, goes through that access point to the origin. The answer goes to Guided.
 	Guide   *guide.Ask
 	Gets    []Get
 	Cancels []GetID
 	// Stagings go through the access point in range. An answer goes to Staged, and may be lost.
-	Stagings []serve.Staging
+	Stagings []bidding.Staging
 	// Drops are chunks, whole or in part, to delete.
 	Drops []Part
 	// Wake is the latest time for the next Step. It may be +Inf.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // firstAdmitted gives the time at which a view without cellular has a request for its first chunk admitted.
-func firstAdmitted(t *testing.T, verdict func(now float64, r serve.Request) serve.Verdict) (now float64) {
+func firstAdmitted(t *testing.T, verdict func(now float64, r bidding.Request) bidding.Verdict) (now float64) {
 	cfg, f := config, road(nil)
 	cfg.CellularRate = 0
 	v, _ := joined(t, cfg, f, 0, nil)
@@ -19,7 +19,7 @@ func firstAdmitted(t *testing.T, verdict func(now float64, r serve.Request) serv
 		gets, wake := slices.Clone(orders.Gets), orders.Wake
 		for _, g := range gets {
 			answer := verdict(now, g.Request)
-			if answer == serve.Admitted && g.Request.Chunk.Index == 0 {
+			if answer == bidding.Admitted && g.Request.Chunk.Index == 0 {
 				return now
 			}
 			v.Answered(now, g.ID, answer)
@@ -31,29 +31,29 @@ func firstAdmitted(t *testing.T, verdict func(now float64, r serve.Request) serv
 }
 
 func TestABackhaulThatIsBackIsAskedAgainSoon(t *testing.T) {
-	require.Less(t, firstAdmitted(t, func(now float64, _ serve.Request) serve.Verdict {
+	require.Less(t, firstAdmitted(t, func(now float64, _ bidding.Request) bidding.Verdict {
 		if now < 1.5 {
-			return serve.NoBackhaul
+			return bidding.NoBackhaul
 		}
-		return serve.Admitted
+		return bidding.Admitted
 	}), 4.0)
 }
 
 func TestAChunkWithNoOtherWayIsGivenTheTimeThatAWeakLinkNeeds(t *testing.T) {
-	require.Less(t, firstAdmitted(t, func(_ float64, r serve.Request) serve.Verdict {
+	require.Less(t, firstAdmitted(t, func(_ float64, r bidding.Request) bidding.Verdict {
 		if r.Within < 12 {
-			return serve.RadioBusy
+			return bidding.RadioBusy
 		}
-		return serve.Admitted
+		return bidding.Admitted
 	}), 1.0)
 }
 
 func TestAChunkWithNoOtherWayIsAskedForAgainSoonAfterAnyRefusal(t *testing.T) {
-	for _, refusal := range []serve.Verdict{serve.BackhaulBusy, serve.RadioBusy, serve.NotHeld} {
+	for _, refusal := range []bidding.Verdict{bidding.BackhaulBusy, bidding.RadioBusy, bidding.NotHeld} {
 		asked := 0
-		admitted := firstAdmitted(t, func(now float64, r serve.Request) serve.Verdict {
+		admitted := firstAdmitted(t, func(now float64, r bidding.Request) bidding.Verdict {
 			if now >= 3 {
-				return serve.Admitted
+				return bidding.Admitted
 			}
 			if r.Chunk.Index == 0 {
 				asked++

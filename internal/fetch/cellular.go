@@ -3,7 +3,7 @@ package fetch
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // cellular uses the link to the origin, for one chunk at a time. It brings what is missing at the last
@@ -236,7 +236,7 @@ func (c *cellular) tryOrder(now float64, p Part, free float64) bool {
 func (c *cellular) order(now float64, p Part) {
 	c.fetching = p
 	c.progress = progress{started: now, heard: now, checked: now + cellularRoundTrip, rate: c.cellularRate()}
-	c.desk.order(p, overCellular, serve.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1})
+	c.desk.order(p, overCellular, bidding.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1})
 	c.desk.wakeBy(now, c.progress.checked+watchEvery)
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // A way is the links that a chunk comes over.
@@ -38,7 +38,7 @@ type desk struct {
 	pending, sent Orders
 }
 
-func (d *desk) order(p Part, by way, r serve.Request) {
+func (d *desk) order(p Part, by way, r bidding.Request) {
 	d.lastID++
 	g := get{Part: p, id: d.lastID, way: by, from: d.stock.piece(p), bid: r.Worth}
 	d.open = append(d.open, g)

@@ -8,7 +8,6 @@ import (
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/flow"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -18,9 +17,9 @@ func bidForOne(index int32, known bool, at map[int32]chunk.Set) float32 {
 	s.city.Placement = &copies{at}
 	s.city.Flow.Audience = flow.NewAudience(func(float64) float64 { return 1 })
 	for ap := range int32(40) {
-		s.city.Bulletin.Set(ap, serve.Load{})
+		s.city.Bulletin.Set(ap, flow.Load{})
 	}
-	s.here = serve.Load{}
+	s.here = flow.Load{}
 	if known {
 		s.route = []int32{1, 2, 3, 4}
 	}

@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 func TestASiteThatFindsCellularSlowStopsTheBuyingOfPictureAtOnce(t *testing.T) {
@@ -38,11 +39,11 @@ func TestInAJamCellularBuildsACushionOfTheLowestRung(t *testing.T) {
 		more = false
 		orders := step(v, 0, s.city)
 		for _, staging := range orders.Stagings {
-			v.Staged(serve.Staged{AP: staging.AP})
+			v.Staged(bidding.Staged{AP: staging.AP})
 		}
 		for _, g := range slices.Clone(orders.Gets) {
 			if !g.Cellular {
-				v.Answered(0, g.ID, serve.Outbid)
+				v.Answered(0, g.ID, bidding.Outbid)
 				continue
 			}
 			require.Equal(t, 3, g.Rung)
@@ -70,7 +71,7 @@ func TestOnlyAViewThatCellularCannotHelpBidsForAStall(t *testing.T) {
 }
 
 func TestAJamMayGoOnThoughTheRoutesLeaveIt(t *testing.T) {
-	bid := func(here serve.Load) float32 {
+	bid := func(here flow.Load) float32 {
 		s := newScene(ladder(), idle, 60)
 		s.here = here
 		return s.first().Request.Worth
@@ -99,7 +100,7 @@ func TestAViewThatIsOutbidAgainWaitsLonger(t *testing.T) {
 	for now := 0.0; now < 14; now += 0.5 {
 		gets := slices.Clone(step(v, now, s.city).Gets)
 		for _, g := range gets {
-			v.Answered(now, g.ID, serve.Outbid)
+			v.Answered(now, g.ID, bidding.Outbid)
 		}
 		if len(gets) > 0 {
 			asked = append(asked, now)

@@ -8,8 +8,9 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 func ladder() (tracks []*chunk.Track) {
@@ -22,7 +23,7 @@ func ladder() (tracks []*chunk.Track) {
 // meanRung gives the mean rung of what a view relays at one access point, where every backhaul has the given rate.
 func meanRung(t *testing.T, backhaul float32) float64 {
 	t.Helper()
-	cfg, city, load := config, road(nil), serve.Load{BackhaulRate: backhaul}
+	cfg, city, load := config, road(nil), flow.Load{BackhaulRate: backhaul}
 	cfg.CellularRate = 0
 	for ap := range int32(40) {
 		city.Bulletin.Set(ap, load)
@@ -34,7 +35,7 @@ func meanRung(t *testing.T, backhaul float32) float64 {
 		v.Holds(fetch.Part{Index: i})
 	}
 	require.Len(t, step(v, 0, city).Looks, 4)
-	v.Offered([]serve.Offer{{Load: load}})
+	v.Offered([]bidding.Offer{{Load: load}})
 	asked, sum := drain(v, city), 0.0
 	for _, r := range asked {
 		sum += float64(r.Chunk.Track - track.ID)
@@ -141,7 +142,7 @@ func TestAGuideThatDoesNotFitIsIgnored(t *testing.T) {
 		city.Answer(v.Step(0).Guide, &answer)
 		spoil(&answer)
 		v.Guided(&answer)
-		v.Offered([]serve.Offer{{Load: idle}})
+		v.Offered([]bidding.Offer{{Load: idle}})
 		require.NotEmpty(t, v.Step(0.1).Gets)
 		require.False(t, v.Expects(30))
 	}

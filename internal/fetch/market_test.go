@@ -9,14 +9,14 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // busy is an access point at which no bid below the price gets anything, and a higher one a tenth of the backhaul.
-func busy(price float64) serve.Load {
-	load := serve.Load{BackhaulRate: 2.5e6, Backhaul: 1, Crowd: 10}
+func busy(price float64) flow.Load {
+	load := flow.Load{BackhaulRate: 2.5e6, Backhaul: 1, Crowd: 10}
 	for k := range flow.Levels {
 		load.BackhaulTaken[k] = 0.9
 		if k < flow.Level(price) {
@@ -31,7 +31,7 @@ type scene struct {
 	cfg    fetch.Config
 	tracks []*chunk.Track
 	city   guide.City
-	here   serve.Load
+	here   flow.Load
 	holds  int32
 	// placed is what the access point offers of the largest rung, and route is nil unless it is known.
 	placed chunk.Set
@@ -40,7 +40,7 @@ type scene struct {
 	now float64
 }
 
-func newScene(tracks []*chunk.Track, load serve.Load, holds int32) *scene {
+func newScene(tracks []*chunk.Track, load flow.Load, holds int32) *scene {
 	s := &scene{cfg: config, tracks: tracks, city: road(nil), here: load, holds: holds}
 	for ap := range int32(40) {
 		s.city.Bulletin.Set(ap, load)
@@ -57,7 +57,7 @@ func (s *scene) join() *fetch.View {
 		v.Holds(fetch.Part{Index: i})
 	}
 	step(v, s.now, s.city)
-	v.Offered([]serve.Offer{{Load: s.here, Placed: s.placed}})
+	v.Offered([]bidding.Offer{{Load: s.here, Placed: s.placed}})
 	return v
 }
 
@@ -147,7 +147,7 @@ func TestAFallbackStartsSoonerWhileCellularIsCheap(t *testing.T) {
 				if g.Cellular {
 					return now
 				}
-				v.Answered(now, g.ID, serve.NoBackhaul)
+				v.Answered(now, g.ID, bidding.NoBackhaul)
 			}
 		}
 		return now
@@ -174,7 +174,7 @@ func TestARefusedChunkThatIsDueSoonBecomesAFloor(t *testing.T) {
 		gets := step(v, 0, s.city).Gets
 		at := slices.IndexFunc(gets, func(g fetch.Get) bool { return g.Request.Chunk.Index == 1 })
 		asked = append(asked, gets[at])
-		v.Answered(0, gets[at].ID, serve.BackhaulBusy)
+		v.Answered(0, gets[at].ID, bidding.BackhaulBusy)
 	}
 	for rung, g := range asked {
 		require.Equal(t, rung, g.Rung)
@@ -237,7 +237,7 @@ func TestAViewThatIsOutbidTriesAgainShortly(t *testing.T) {
 	s := newScene(ladder(), idle, 30)
 	v := s.join()
 	gets := slices.Clone(step(v, 0, s.city).Gets)
-	v.Answered(0, gets[0].ID, serve.Outbid)
+	v.Answered(0, gets[0].ID, bidding.Outbid)
 	orders := v.Step(0)
 	require.Empty(t, orders.Gets)
 	require.Less(t, orders.Wake, 3.0)
@@ -278,7 +278,7 @@ func TestAHoleThatIsNearOutbidsTheRoadAhead(t *testing.T) {
 }
 
 func TestOneRungLeavesATightRelayToCellularOnlyOnABusyBackhaul(t *testing.T) {
-	relays := func(load serve.Load) bool {
+	relays := func(load flow.Load) bool {
 		s := newScene([]*chunk.Track{track}, load, 1)
 		v := s.join()
 		for _, g := range slices.Clone(v.Step(0).Gets) {

@@ -3,8 +3,8 @@ package fetch
 import (
 	"math"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -65,7 +65,7 @@ func (m *modem) learn(load flow.Load) {
 }
 
 // tell passes its news on, once.
-func (m *modem) tell(l *serve.Look) {
+func (m *modem) tell(l *bidding.Look) {
 	l.CellularRate = float32(m.measured)
 	l.Spent, l.Watched = float32(m.spent), float32(m.watched)
 	m.measured = 0

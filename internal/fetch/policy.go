@@ -43,7 +43,7 @@ func (c choice) part() Part { return Part{c.index, int(c.rung)} }
 // Choices are chunks that may be asked for. A contact uses few, so they are never sorted.
 type Choices []choice
 
-// Add lists a chunk with a bid, as serve.Request.Worth.
+// Add lists a chunk with a bid, as bidding.Request.Worth.
 func (c *Choices) Add(p Part, bid float64) {
 	*c = append(*c, choice{p.Index, uint8(p.Rung), float32(bid)})
 }

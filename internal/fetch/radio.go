@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -139,7 +139,7 @@ func (r *radio) outrun(now float64) bool {
 func (r *radio) look(now float64) {
 	orders := &r.desk.pending
 	for _, rung := range r.Ladder {
-		orders.Looks = append(orders.Looks, serve.Look{Track: rung.Track.ID})
+		orders.Looks = append(orders.Looks, bidding.Look{Track: rung.Track.ID})
 	}
 	first := &orders.Looks[0]
 	r.Trip.modem.tell(first)
@@ -163,7 +163,7 @@ func (r *radio) askGuide(now float64) {
 	}
 }
 
-func (r *radio) offered(offers []serve.Offer) {
+func (r *radio) offered(offers []bidding.Offer) {
 	if r.number != r.Trip.contacts {
 		return
 	}
@@ -190,12 +190,12 @@ func (r *radio) guided(a *guide.Answer) {
 
 // refused notes a refusal. The last chance for a chunk that the passenger awaits is asked for again at
 // once, with more time.
-func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
+func (r *radio) refused(now float64, g get, verdict bidding.Verdict) {
 	switch verdict {
-	case serve.NotHeld:
+	case bidding.NotHeld:
 		r.Site.retract(g.Part)
 		r.stepBelow(g)
-	case serve.NoBackhaul: // It may be back in a moment.
+	case bidding.NoBackhaul: // It may be back in a moment.
 		if now >= r.noRelay {
 			r.noRelayPause = min(max(2*r.noRelayPause, refusalPause), mostNoRelay)
 			r.noRelay = now + r.noRelayPause
@@ -204,9 +204,9 @@ func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
 			r.plan.Relays.Add(g.Part, float64(g.bid))
 			return
 		}
-	case serve.NoRoom:
+	case bidding.NoRoom:
 		r.noRelay = now + planEvery
-	case serve.OverQuota, serve.Outbid:
+	case bidding.OverQuota, bidding.Outbid:
 		r.backOff(now, g.way)
 		r.choices(g.way).Add(g.Part, float64(g.bid))
 		if r.Clock.Due(g.Index) > now+rescueLead {
@@ -302,7 +302,7 @@ func (r *radio) keepOpen(now float64, from *Choices, by way, open int) {
 		best := from.remove(at)
 		p := best.part()
 		if r.wants(now, p, by) && r.Stock.makeRoom(p, r.Clock.Next) {
-			r.ask(now, p, by, serve.Request{Worth: best.bid})
+			r.ask(now, p, by, bidding.Request{Worth: best.bid})
 		}
 	}
 }
@@ -326,7 +326,7 @@ func (r *radio) possible(now float64, p Part, by way) bool {
 	return !refused && (by == take || now >= r.noRelay)
 }
 
-func (r *radio) ask(now float64, p Part, by way, request serve.Request) {
+func (r *radio) ask(now float64, p Part, by way, request bidding.Request) {
 	request.Within = float32(r.within(now, p, by))
 	request.Stay = float32(r.Leave(now) - now)
 	r.desk.order(p, by, request)

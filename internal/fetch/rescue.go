@@ -1,6 +1,8 @@
 package fetch
 
-import "velmora.example/roadside.git/internal/offer/serve"
+import (
+	"velmora.example/roadside.git/internal/model/bidding"
+)
 
 // rescue sees to the chunks that are due soon and whole in no rung.
 func (r *radio) rescue(now float64) {
@@ -40,7 +42,7 @@ func (r *radio) rescueChunk(now float64, i int32) {
 			if opening && p.Rung == r.Ladder.Lowest() {
 				bid *= openingBid
 			}
-			r.ask(now, p, by, serve.Request{Worth: float32(bid), Opening: floor})
+			r.ask(now, p, by, bidding.Request{Worth: float32(bid), Opening: floor})
 			return
 		}
 		if !opening && r.cellular.wouldBring(now, p) {

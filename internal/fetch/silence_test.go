@@ -6,7 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 func TestAChunkThatCellularNeverBringsIsRelayed(t *testing.T) {
@@ -24,7 +25,7 @@ func TestAChunkThatCellularNeverBringsIsRelayed(t *testing.T) {
 				case now > 10 && g.Request.Chunk.Index == 1:
 					relayed = true
 				default:
-					v.Answered(now, g.ID, serve.NoBackhaul)
+					v.Answered(now, g.ID, bidding.NoBackhaul)
 				}
 			}
 		}
@@ -51,10 +52,10 @@ func TestAChunkWithNoSourceIsAskedForInASmallerRungWellAheadAndNotAgainInItsOwn(
 			v.Step(now)
 			v.Guided(nil)
 		}
-		v.Offered([]serve.Offer{{Load: serve.Load{BackhaulRate: 2.5e6}}})
+		v.Offered([]bidding.Offer{{Load: flow.Load{BackhaulRate: 2.5e6}}})
 		for gets := v.Step(now).Gets; len(gets) > 0; gets = v.Step(now).Gets {
 			rungs = append(rungs, gets[0].Rung)
-			v.Answered(now, gets[0].ID, serve.NotHeld)
+			v.Answered(now, gets[0].ID, bidding.NotHeld)
 		}
 		return rungs
 	}

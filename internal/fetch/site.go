@@ -3,22 +3,22 @@ package fetch
 import (
 	"cmp"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Site is what the access point in range has said.
 type Site struct {
 	Load flow.Load
 	// offers has one for each rung once offered is set.
-	offers  []serve.Offer
+	offers  []bidding.Offer
 	offered bool
 	// rate is what its radio could promise this tablet at the time rateAt.
 	rate, rateAt float64
 }
 
-func (s *Site) hear(offers []serve.Offer, rungs int, at float64) {
-	s.offers = append(s.offers[:0], make([]serve.Offer, rungs)...)
+func (s *Site) hear(offers []bidding.Offer, rungs int, at float64) {
+	s.offers = append(s.offers[:0], make([]bidding.Offer, rungs)...)
 	copy(s.offers, offers)
 	s.offered = true
 	if len(offers) > 0 {

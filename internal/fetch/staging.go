@@ -3,8 +3,8 @@ package fetch
 import (
 	"slices"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // stager hands the relays that the access point in range won't get to over to those next on the road.
@@ -22,7 +22,7 @@ type stagedChunk struct {
 	until float64
 }
 
-func (s *stager) answered(answer serve.Staged) {
+func (s *stager) answered(answer bidding.Staged) {
 	s.unstage(func(c stagedChunk) bool { return c.ap == answer.AP && !slices.Contains(answer.Accepted, c.Index) })
 }
 
@@ -75,11 +75,11 @@ func (s *stager) stage(now float64) {
 }
 
 func (s *stager) stageAt(now float64, ap int32, arrive, likely float64, open *Choices) {
-	st := serve.Staging{AP: ap, Arrive: float32(arrive - now)}
+	st := bidding.Staging{AP: ap, Arrive: float32(arrive - now)}
 	until := now + 1.5*(arrive-now)
 	first := s.Clock.DueAfter(until + s.behind() + rescueLead) // so that it can still be relayed if the staging fails
 	var others Choices                                         // A staging is for one track: that of its best chunk.
-	for size := 0.0; len(*open) > 0 && size < stageWants && len(st.Wants) < serve.MostStaged; {
+	for size := 0.0; len(*open) > 0 && size < stageWants && len(st.Wants) < bidding.MostStaged; {
 		best := open.remove(open.best())
 		rung := &s.Ladder[best.rung]
 		switch {
@@ -88,7 +88,7 @@ func (s *stager) stageAt(now float64, ap int32, arrive, likely float64, open *Ch
 			others = append(others, best)
 		default:
 			st.Track, size = rung.Track.ID, size+rung.Size
-			st.Wants = append(st.Wants, serve.Want{Index: best.index, Worth: best.bid * float32(likely*stageBid)})
+			st.Wants = append(st.Wants, bidding.Want{Index: best.index, Worth: best.bid * float32(likely*stageBid)})
 			s.Awaited.Add(best.index)
 			s.staged = append(s.staged, stagedChunk{best.part(), ap, until})
 		}
@@ -99,7 +99,7 @@ func (s *stager) stageAt(now float64, ap int32, arrive, likely float64, open *Ch
 	}
 	s.desk.pending.Stagings = append(s.desk.pending.Stagings, st)
 	for i, c := range s.plan.Relays {
-		if slices.ContainsFunc(st.Wants, func(w serve.Want) bool { return w.Index == c.index }) {
+		if slices.ContainsFunc(st.Wants, func(w bidding.Want) bool { return w.Index == c.index }) {
 			s.plan.Relays[i].bid *= stageDoubt
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // View is the fetching for one playback of one ladder. A seek starts another view.
@@ -72,14 +72,14 @@ func (v *View) Playing(index int32, due float64) {
 
 // Offered reports the answers to Orders.Looks. With none, it takes back the offers in hand. The view
 // keeps the offers' sets, and may change them.
-func (v *View) Offered(offers []serve.Offer) { v.radio.offered(offers) }
+func (v *View) Offered(offers []bidding.Offer) { v.radio.offered(offers) }
 
 // Guided reports the answer to Orders.Guide, or nil if there will be none. The view copies what it
 // keeps, and ignores an answer that doesn't fit its question.
 func (v *View) Guided(a *guide.Answer) { v.radio.guided(a) }
 
 // Staged reports the answer to a Staging.
-func (v *View) Staged(answer serve.Staged) { v.stager.answered(answer) }
+func (v *View) Staged(answer bidding.Staged) { v.stager.answered(answer) }
 
 // Received reports how many bytes the cellular Get under way has brought so far. The caller reports
 // this before each Step, so that a get which is too slow can give way to a smaller rung.
@@ -87,8 +87,8 @@ func (v *View) Received(bytes int64) { v.cellular.progress.received = bytes }
 
 // Answered reports an access point's verdict on a Get: when it is first given, and when an
 // admitted request is withdrawn before its first byte. A refusal ends the Get.
-func (v *View) Answered(now float64, id GetID, verdict serve.Verdict) {
-	if verdict == serve.Admitted {
+func (v *View) Answered(now float64, id GetID, verdict bidding.Verdict) {
+	if verdict == bidding.Admitted {
 		return
 	}
 	g, ok := v.desk.close(id)

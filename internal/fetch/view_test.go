@@ -8,9 +8,9 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/tablets"
 )
@@ -20,7 +20,7 @@ const size = 3_000_000
 var (
 	track  = &chunk.Track{ID: 9, Count: 200, Bytes: size, Seconds: 4}
 	config = fetch.Config{Room: 2e9, Startup: 2, LinkRate: 7.5e6, RadioRate: 18.75e6, CellularRate: 1.5e6, Join: 1}
-	idle   = serve.Load{BackhaulRate: 2.5e6}
+	idle   = flow.Load{BackhaulRate: 2.5e6}
 )
 
 func set(indexes ...int32) chunk.Set {
@@ -72,12 +72,12 @@ func joined(t *testing.T, cfg fetch.Config, f guide.City, has int32, placed chun
 		v.Holds(fetch.Part{Index: i})
 	}
 	require.NotEmpty(t, step(v, 0, f).Looks)
-	v.Offered([]serve.Offer{{Placed: placed, Load: idle}})
+	v.Offered([]bidding.Offer{{Placed: placed, Load: idle}})
 	return v, trip
 }
 
 // drain completes every radio get at once, and gives them in the order asked.
-func drain(v *fetch.View, f guide.City) (asked []serve.Request) {
+func drain(v *fetch.View, f guide.City) (asked []bidding.Request) {
 	for {
 		gets := step(v, 0, f).Gets
 		if len(gets) == 0 {
@@ -200,7 +200,7 @@ func TestAPieceContinuesElsewhereUnlessItFailsTheHash(t *testing.T) {
 
 	trip.Enter(3, 1)
 	step(v, 3, f)
-	v.Offered([]serve.Offer{{Placed: set(50), Load: idle}})
+	v.Offered([]bidding.Offer{{Placed: set(50), Load: idle}})
 	get = step(v, 3, f).Gets[0]
 	require.Equal(t, int64(1000), get.Request.From)
 	v.Ended(3.5, get.ID, size-1000, fetch.Corrupt)
@@ -242,7 +242,7 @@ func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
 				v.Ended(now, id, 0, fetch.Cut)
 			}
 			if len(orders.Looks) > 0 {
-				v.Offered([]serve.Offer{{Placed: chunk.Set{dice.Uint64(), dice.Uint64(), dice.Uint64(), 0}, Load: idle}})
+				v.Offered([]bidding.Offer{{Placed: chunk.Set{dice.Uint64(), dice.Uint64(), dice.Uint64(), 0}, Load: idle}})
 			}
 			answerOldest(v, now, dice, open, held)
 			total := int64(0)
@@ -268,7 +268,7 @@ func answerOldest(v *fetch.View, now float64, dice *rand.Rand, open map[fetch.Ge
 	i, left := g.Request.Chunk.Index, size-g.Request.From
 	switch roll := dice.IntN(10); {
 	case roll < 2 && !g.Cellular:
-		v.Answered(now, g.ID, serve.RadioBusy)
+		v.Answered(now, g.ID, bidding.RadioBusy)
 	case roll < 4:
 		held[i] = max(held[i], g.Request.From+left/2)
 		v.Ended(now, g.ID, left/2, fetch.Cut)

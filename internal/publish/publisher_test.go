@@ -15,7 +15,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -79,10 +78,10 @@ func (o *fakeOrigin) Missing(_ context.Context, hashes []title.Hash) ([]title.Ha
 	return slices.DeleteFunc(hashes, func(h title.Hash) bool { return o.chunks[h] != nil }), nil
 }
 
-func (o *fakeOrigin) Upload(_ context.Context, objects []blob.Object) error {
+func (o *fakeOrigin) Upload(_ context.Context, objects []title.Object) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if err := blob.Verify(objects...); err != nil {
+	if err := title.Verify(objects...); err != nil {
 		return err
 	}
 	for _, object := range objects {

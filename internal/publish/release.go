@@ -18,7 +18,6 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -204,7 +203,7 @@ func (r *sharing) unchanged(ctx context.Context, entry originapi.Title) (Result,
 	}
 	hashes := []title.Hash{entry.Manifest}
 	for _, t := range m.Tracks {
-		hashes = append(hashes, blob.Hashes(t.Chunks)...)
+		hashes = append(hashes, title.Hashes(t.Chunks)...)
 	}
 	missing, err := r.Origin.Missing(ctx, hashes)
 	if len(missing) > 0 {

@@ -7,7 +7,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/pause"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -25,7 +24,7 @@ const (
 // Store is the part of *originapi.Client that takes chunks.
 type Store interface {
 	Missing(ctx context.Context, hashes []title.Hash) ([]title.Hash, error)
-	Upload(ctx context.Context, chunks []blob.Object) error
+	Upload(ctx context.Context, chunks []title.Object) error
 }
 
 // Origin is the part of *originapi.Client that Send uses.
@@ -130,7 +129,7 @@ func bytesOf(chunks []place) (total int64) {
 func inBatches(chunks []place) (batches [][]place) {
 	for len(chunks) > 0 {
 		n, size := 1, int64(chunks[0].Size)
-		for ; n < len(chunks) && n < batchChunks && size+int64(chunks[n].Size) <= blob.GoodBatchBytes; n++ {
+		for ; n < len(chunks) && n < batchChunks && size+int64(chunks[n].Size) <= title.GoodBatchBytes; n++ {
 			size += int64(chunks[n].Size)
 		}
 		batches, chunks = append(batches, chunks[:n]), chunks[n:]
@@ -139,16 +138,16 @@ func inBatches(chunks []place) (batches [][]place) {
 }
 
 func (p *Package) uploadBatch(ctx context.Context, origin Store, batch []place) error {
-	objects := make([]blob.Object, len(batch))
+	objects := make([]title.Object, len(batch))
 	for i, c := range batch {
 		b, err := p.Chunk(c.track, c.index)
 		if err != nil {
 			return sourceError{err}
 		}
-		objects[i] = blob.Object{Hash: c.Hash, Data: b}
+		objects[i] = title.Object{Hash: c.Hash, Data: b}
 	}
 	err := origin.Upload(ctx, objects)
-	if err != nil && blob.Verify(objects...) != nil { // the origin checks them anyway, so this only explains
+	if err != nil && title.Verify(objects...) != nil { // the origin checks them anyway, so this only explains
 		return sourceError{fmt.Errorf("the package %w", errChanged)}
 	}
 	return err

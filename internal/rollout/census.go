@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/plan"
 )
 
@@ -75,16 +75,16 @@ func (l *Leader) reviewDisk(ap int32, m *member) {
 	m.refilling, m.blank = refilling, isNew || outdated && m.blank
 }
 
-func wiped(r *holder.Report) bool { return r.ActiveMissing > shareBytes(r)/10 }
+func wiped(r *duty.Report) bool { return r.ActiveMissing > shareBytes(r)/10 }
 
 // bare reports whether a wiped disk may be taken for empty, since it has little to keep and much to fetch.
-func bare(r *holder.Report) bool { return r.ActiveMissing > max(shareBytes(r)/2, r.Capacity/10) }
+func bare(r *duty.Report) bool { return r.ActiveMissing > max(shareBytes(r)/2, r.Capacity/10) }
 
 // tooLarge reports whether the active share is larger than the disk, so that its refilling would never end.
-func tooLarge(r *holder.Report) bool { return r.ActiveBytes > r.Capacity }
+func tooLarge(r *duty.Report) bool { return r.ActiveBytes > r.Capacity }
 
 // shareBytes gives the size of an access point's active share. For an earlier release, that of its disk stands in.
-func shareBytes(r *holder.Report) int64 { return cmp.Or(r.ActiveBytes, r.Capacity) }
+func shareBytes(r *duty.Report) int64 { return cmp.Or(r.ActiveBytes, r.Capacity) }
 
 // reviewOrders notes whether an access point takes orders. One with a read-only disk goes on reporting, and takes none.
 func (l *Leader) reviewOrders(now float64, m *member) {

@@ -4,15 +4,15 @@ import (
 	"bytes"
 	"slices"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const (
 	// SummarySeconds is the longest that a desk may go without sending its Summary.
 	SummarySeconds = 0.25
 	// SilentSeconds is how long an access point must be silent to be declared down.
-	SilentSeconds = 3.5 * holder.HeartbeatSeconds
+	SilentSeconds = 3.5 * duty.HeartbeatSeconds
 	// progressSeconds is how often a desk forwards an access point's mere progress.
 	progressSeconds = 10
 	// pausedSeconds is a gap between summaries which shows that the desk itself was not running.
@@ -40,7 +40,7 @@ type Summary struct {
 type Change struct {
 	_      struct{} `cbor:",toarray"`
 	AP     int32
-	Report *holder.Report
+	Report *duty.Report
 }
 
 // Ack answers a Summary.
@@ -50,7 +50,7 @@ type Ack struct {
 	// Ask lists, in rising order, the stragglers that are to say what they have verified.
 	Ask []int32 `cbor:"2,keyasint,omitempty"`
 	// Seq is that of the leader's state.
-	Seq holder.Seq `cbor:"3,keyasint"`
+	Seq duty.Seq `cbor:"3,keyasint"`
 }
 
 // Desk looks after the access points that are connected to one origin node. It is not safe for
@@ -73,14 +73,14 @@ type Desk struct {
 	ask            []int32
 	lastSummary    float64
 	// leaderSeq is the last Ack's, and currentAt when the desk last had that state.
-	leaderSeq holder.Seq
+	leaderSeq duty.Seq
 	currentAt float64
 	hearing   hearing
 }
 
 type row struct {
 	// report is nil while the access point is silent, and forwarded is the one that the leader gets.
-	report, forwarded *holder.Report
+	report, forwarded *duty.Report
 	heard, changed    float64
 	version           uint64
 	// host is where it has called from since the desk's version hostSince. It is empty while it is silent.
@@ -112,7 +112,7 @@ func recordActivation(sink history.Sink, s *Snapshot) {
 func (d *Desk) Snapshot() *Snapshot { return d.snapshot }
 
 // Report takes a report. The index must come from the access point's credential.
-func (d *Desk) Report(now float64, ap int32, report holder.Report) {
+func (d *Desk) Report(now float64, ap int32, report duty.Report) {
 	if short := int(ap) + 1 - len(d.rows); short > 0 {
 		d.rows = append(d.rows, make([]row, short)...)
 	}
@@ -129,13 +129,13 @@ func (d *Desk) Report(now float64, ap int32, report holder.Report) {
 	}
 }
 
-func sameState(a, b *holder.Report) bool {
+func sameState(a, b *duty.Report) bool {
 	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
 		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) && a.Behind == b.Behind && a.Denied == b.Denied &&
 		(a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
 }
 
-func sameProgress(a, b *holder.Report) bool {
+func sameProgress(a, b *duty.Report) bool {
 	return a.ActiveMissing == b.ActiveMissing && a.PendingMissing == b.PendingMissing && a.Filled == b.Filled &&
 		sameRate(a.Idle, b.Idle) && sameRate(a.Rate, b.Rate)
 }
@@ -158,20 +158,20 @@ func (d *Desk) Due(ap int32) bool {
 }
 
 // Order gives an access point's order, if one is due.
-func (d *Desk) Order(ap int32) (holder.Order, bool) {
+func (d *Desk) Order(ap int32) (duty.Order, bool) {
 	if build, due := d.Draft(ap); due {
 		return build(), true
 	}
-	return holder.Order{}, false
+	return duty.Order{}, false
 }
 
 // Draft is Order with the work left to a function, which may run beside other calls to the desk.
-func (d *Desk) Draft(ap int32) (func() holder.Order, bool) {
+func (d *Desk) Draft(ap int32) (func() duty.Order, bool) {
 	if !d.Due(ap) {
 		return nil, false
 	}
 	snapshot, has, ask := d.snapshot, d.rows[ap].report, d.asked(ap)
-	return func() holder.Order {
+	return func() duty.Order {
 		o := snapshot.Order(ap, has)
 		o.Ask = ask
 		return o

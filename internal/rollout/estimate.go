@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/plan"
 )
 
 // switchSeconds is what a link takes beyond its filling: one heartbeat says that all is ready, and orders follow.
-const switchSeconds = holder.HeartbeatSeconds
+const switchSeconds = duty.HeartbeatSeconds
 
 // A fill is what one access point lacks, and the time that it needs for that.
 type fill struct {

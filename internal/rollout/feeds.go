@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // Feeds names the peers from which an access point fills one lane of a share.
@@ -16,9 +16,9 @@ import (
 // much as it receives. The others are far up, so that a new chunk reaches the end of a long ranking
 // in a few steps. Only the first of a ranking has no feed, and takes the lane from the origin.
 // Where one can't feed, the next one up takes its place.
-func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) holder.Feeds {
+func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) duty.Feeds {
 	const near = 16
-	feeds := holder.Feeds{From: [...]int32{holder.Origin, holder.Origin, holder.Origin}}
+	feeds := duty.Feeds{From: [...]int32{duty.Origin, duty.Origin, duty.Origin}}
 	// An unconfirmed access point's share may be on an older table, whose lanes are not ranked.
 	if share.Table() != l.end && share.Table().Digest() != l.Table.Digest() {
 		return feeds

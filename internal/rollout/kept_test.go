@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 )
@@ -52,7 +52,7 @@ func TestAChangeOfTitlesKeepsTheCutOffsAndTheHourOfTheScheduledPlan(t *testing.T
 					require.NoError(t, l.Finished(now, job))
 				}
 				for ap := range int32(aps) {
-					d.Report(now, ap, holder.Report{Active: first.Shares[ap].Digest(), Capacity: disk, Idle: disk, TableVersion: placement.TableVersion})
+					d.Report(now, ap, duty.Report{Active: first.Shares[ap].Digest(), Capacity: disk, Idle: disk, TableVersion: placement.TableVersion})
 				}
 				exchange(now, d, l)
 				job = l.Step(now).Job

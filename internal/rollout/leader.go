@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // The defaults of Config.
@@ -186,9 +186,9 @@ func (l *Leader) allReady() bool {
 	return true
 }
 
-func (l *Leader) nextSeq() holder.Seq {
+func (l *Leader) nextSeq() duty.Seq {
 	seq := l.snapshot.State.Seq
-	return holder.Seq{Era: max(seq.Era, l.Era), Count: seq.Count + 1}
+	return duty.Seq{Era: max(seq.Era, l.Era), Count: seq.Count + 1}
 }
 
 func (l *Leader) nextNumber() placement.Number {

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const (
@@ -33,7 +33,7 @@ type Member struct {
 	// Desk is the desk that looks after it, while it is up.
 	Desk uint64
 	// Report is the last that this leader has had, or nil.
-	Report *holder.Report
+	Report *duty.Report
 }
 
 type member struct {
@@ -80,7 +80,7 @@ type member struct {
 
 type source struct {
 	desk   uint64
-	report *holder.Report
+	report *duty.Report
 }
 
 type deskView struct {

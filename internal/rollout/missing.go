@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // missing is the chunks that the origin has not been able to give. That is no fault of the access points
@@ -45,7 +45,7 @@ func (m *missing) add(now float64, ids map[chunk.ID]bool) {
 }
 
 // denied reports whether it is the origin's fault that a stuck access point is so.
-func denied(r *holder.Report) bool { return r != nil && r.Denied }
+func denied(r *duty.Report) bool { return r != nil && r.Denied }
 
 // findMissing takes the placement that supersedes the job's, and notes what the denied access points have been let off.
 func (j *Job) findMissing(reduced *placement.Placement) {

@@ -3,7 +3,7 @@ package rollout
 import (
 	"slices"
 
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // stuckSeconds is how long an access point may show no progress. That is a few of its desk's reports of it.
@@ -30,7 +30,7 @@ func (l *Leader) absent(ap int32) bool {
 
 // stuckAfter gives how long an access point may show no progress. Only whole chunks show, and a slow
 // backhaul brings a few side by side.
-func (l *Leader) stuckAfter(r *holder.Report) float64 {
+func (l *Leader) stuckAfter(r *duty.Report) float64 {
 	const chunks, most = 4, 300
 	if r == nil || r.Idle <= 0 {
 		return stuckSeconds
@@ -71,7 +71,7 @@ func (l *Leader) progress(now float64) (p progress) {
 }
 
 // secondsLeft estimates how long an access point needs for its pending share.
-func secondsLeft(r *holder.Report) float64 {
+func secondsLeft(r *duty.Report) float64 {
 	if r == nil {
 		return 0
 	}
@@ -94,6 +94,6 @@ func (l *Leader) bytesLeft(aps []int32) (left int64) {
 func (l *Leader) anyInDoubt(now float64, p *progress) bool {
 	return slices.ContainsFunc(slices.Concat(p.moving, p.stuck, p.down), func(ap int32) bool {
 		m := &l.members.all[ap]
-		return m.Health == Unheard || m.Health == Down && now-m.downAt < holder.HeartbeatSeconds
+		return m.Health == Unheard || m.Health == Down && now-m.downAt < duty.HeartbeatSeconds
 	})
 }

@@ -7,21 +7,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
 // Whole rollouts and repairs are tested in package faultsim.
 
 // prepared gives a state in which each access point is asked for the same share, from sequence 5 on.
-func prepared(tb testing.TB, aps int) (*rollout.Snapshot, holder.Report) {
+func prepared(tb testing.TB, aps int) (*rollout.Snapshot, duty.Report) {
 	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, []placement.Entry{{Track: 1, Bytes: 1, Spans: []placement.Span{{End: 1, Level: 1}}}})
 	require.NoError(tb, err)
 	share := placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil)
 	p := placement.New(table, slices.Repeat([]*placement.Share{share}, aps))
-	state := &rollout.State{Seq: holder.Seq{Count: 5}, Pending: &rollout.Entry{From: holder.Seq{Count: 5}}}
-	return &rollout.Snapshot{State: state, Pending: rollout.NewLayout(p, placement.Digest{})}, holder.Report{Seq: state.Seq, Pending: share.Digest()}
+	state := &rollout.State{Seq: duty.Seq{Count: 5}, Pending: &rollout.Entry{From: duty.Seq{Count: 5}}}
+	return &rollout.Snapshot{State: state, Pending: rollout.NewLayout(p, placement.Digest{})}, duty.Report{Seq: state.Seq, Pending: share.Digest()}
 }
 
 func newLeader(s *rollout.Snapshot) *rollout.Leader {
@@ -51,7 +51,7 @@ func TestOnlyFreshReadinessOfEveryoneActivates(t *testing.T) {
 	// It had this share ready for an earlier placement, and may have been told to collect it since.
 	stale, short, other := ready, ready, ready
 	stale.Seq.Count, short.PendingMissing, other.Pending = 4, 1, placement.Digest{1}
-	for _, report := range []holder.Report{stale, short, other} {
+	for _, report := range []duty.Report{stale, short, other} {
 		d.Report(100, 199, report)
 		exchange(100, d, l)
 		require.Zero(t, l.Step(100))
@@ -73,7 +73,7 @@ func TestAFleetThatQueuesForItsTablesIsNotSuperseded(t *testing.T) {
 			if ap < second*perSecond {
 				d.Report(now, int32(ap), ready)
 			} else {
-				d.Report(now, int32(ap), holder.Report{})
+				d.Report(now, int32(ap), duty.Report{})
 			}
 		}
 		exchange(now, d, l)

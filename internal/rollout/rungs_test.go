@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 )
@@ -52,7 +52,7 @@ func TestRungsWaitForEveryAccessPointToReadThem(t *testing.T) {
 				require.NoError(t, l.Finished(now, job))
 			}
 			for ap := range int32(aps) {
-				r := holder.Report{Active: first.Shares[ap].Digest(), Capacity: disk, Idle: disk, TableVersion: placement.TableVersion}
+				r := duty.Report{Active: first.Shares[ap].Digest(), Capacity: disk, Idle: disk, TableVersion: placement.TableVersion}
 				if ap == older && c.oneIsOlder {
 					r.TableVersion = 0
 				}

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // Silence shows that an access point is down only if the origin could have heard it. So each sign of
@@ -23,7 +23,7 @@ const (
 	// then turn anyone away, also an access point that has come back at a new address.
 	crowdHosts = 10
 	// lateSeconds between two reports is a whole beat missed, which a lossy link seldom does.
-	lateSeconds = 2 * holder.HeartbeatSeconds
+	lateSeconds = 2 * duty.HeartbeatSeconds
 )
 
 // judgeSilence sets the health of a member that no desk hears.
@@ -33,7 +33,7 @@ func (m *member) judgeSilence(now float64) {
 	}
 	m.Desk = 0
 	// A beat that was waiting in a socket during the fault is read just after it.
-	silentInDoubt := m.silentAt-SilentSeconds <= m.doubtedAt+holder.HeartbeatSeconds
+	silentInDoubt := m.silentAt-SilentSeconds <= m.doubtedAt+duty.HeartbeatSeconds
 	timeLeft := now < min(m.doubtedAt+reconnectSeconds, m.silentAt+longestDoubt)
 	switch {
 	case silentInDoubt && timeLeft:

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // Blobs is the origin's store of placements, by their SHA-256.
@@ -208,15 +208,15 @@ func (l *Layout) letOff(ap int32) bool {
 }
 
 // part puts a share in an order. It leaves out what the access point has reported.
-func (l *Layout) part(ap int32, share *placement.Share, has *holder.Report) holder.Part {
+func (l *Layout) part(ap int32, share *placement.Share, has *duty.Report) duty.Part {
 	if share == nil {
-		return holder.Part{}
+		return duty.Part{}
 	}
-	p := holder.Part{Digest: share.Digest()}
+	p := duty.Part{Digest: share.Digest()}
 	if p.Digest == has.Active || p.Digest == has.Pending || p.Digest == has.Ahead {
 		return p
 	}
-	p.Share, p.Feeds = share.Encode(), make([]holder.Feeds, len(share.Reach()))
+	p.Share, p.Feeds = share.Encode(), make([]duty.Feeds, len(share.Reach()))
 	for i, cut := range share.Reach() {
 		p.Feeds[i] = l.Feeds(ap, share, cut.Lane())
 	}
@@ -224,8 +224,8 @@ func (l *Layout) part(ap int32, share *placement.Share, has *holder.Report) hold
 }
 
 // Order gives the order for an access point that last made the given report.
-func (s *Snapshot) Order(ap int32, has *holder.Report) holder.Order {
-	o := holder.Order{Seq: s.State.Seq}
+func (s *Snapshot) Order(ap int32, has *duty.Report) duty.Order {
+	o := duty.Order{Seq: s.State.Seq}
 	if s.Active != nil {
 		o.Record, o.Active = s.State.Active.Record, s.Active.part(ap, s.Active.Share(ap), has)
 	}

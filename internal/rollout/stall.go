@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/plan"
 )
 
@@ -39,7 +39,7 @@ func (l *Leader) noteStalls(now float64, p *progress) {
 	if !link || !p.lateAreFew() {
 		return
 	}
-	underWay := holder.MostFills * pending.chunkBytes
+	underWay := duty.MostFills * pending.chunkBytes
 	for _, ap := range p.moving {
 		if m := &l.members.all[ap]; m.Report != nil && !denied(m.Report) && m.Report.Filled-m.filledBefore <= underWay {
 			mark(m, underWay)

@@ -16,8 +16,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 // State is all that a new leader needs to carry on. It is one small value in etcd. The zero State
 // is that of a new cluster. A State never changes once it has been given out.
 type State struct {
-	Seq holder.Seq `cbor:"1,keyasint"`
+	Seq duty.Seq `cbor:"1,keyasint"`
 	// Last is the highest number given to a placement.
 	Last    placement.Number `cbor:"2,keyasint"`
 	Active  *Entry           `cbor:"3,keyasint"`
@@ -75,7 +75,7 @@ type Entry struct {
 	Since float64 `cbor:"3,keyasint"`
 	// From is the state in which it became pending. Only reports from then on show readiness: before, an
 	// access point may have been told to collect the same share, or its disk may since have been wiped.
-	From holder.Seq `cbor:"4,keyasint"`
+	From duty.Seq `cbor:"4,keyasint"`
 	// Bytes is what the access points had to fill for it, and Later what the rest of its chain needs.
 	Bytes int64 `cbor:"5,keyasint"`
 	Later int64 `cbor:"6,keyasint"`

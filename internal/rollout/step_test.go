@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
 // repairing gives a state in which access point 0 of 100 is lost, and a bulk repair is pending.
-func repairing(t *testing.T) (*rollout.Snapshot, holder.Report) {
+func repairing(t *testing.T) (*rollout.Snapshot, duty.Report) {
 	s, ready := prepared(t, 100)
 	s.Pending.Unconfirmed[0] = true
 	s.Active, s.State.Active = rollout.NewLayout(s.Pending.Placement, placement.Digest{}), &rollout.Entry{}

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -37,7 +37,7 @@ func TestALastCopyStaysWhenItsNewHolderIsLetOff(t *testing.T) {
 		for ; job == nil; now++ {
 			require.Less(t, now, 200.0)
 			for ap := range int32(aps) {
-				r := holder.Report{Seq: s.State.Seq, Pending: s.Pending.Shares[ap].Digest(), Capacity: 100, ShareVersion: placement.ShareVersion}
+				r := duty.Report{Seq: s.State.Seq, Pending: s.Pending.Shares[ap].Digest(), Capacity: 100, ShareVersion: placement.ShareVersion}
 				if ap == newHolder {
 					r.PendingMissing, r.Verified = 1, table.Empty().Encode()
 				}

@@ -5,6 +5,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/whereabouts"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
@@ -133,12 +134,12 @@ func (s *station) followMap(k *worker) {
 	if k.index == nil || b.mapped == k.index || !s.reachesOrigin() {
 		return
 	}
-	if b.mapped != nil && !relay.Outdated(b.mapped.Table().Digest() == k.index.Table().Digest(), k.now-b.mappedAt) {
+	if b.mapped != nil && !whereabouts.Outdated(b.mapped.Table().Digest() == k.index.Table().Digest(), k.now-b.mappedAt) {
 		return
 	}
 	if k.now > 0 {
 		b.news += float64(k.mapBytes)
 	}
 	b.mapped, b.mappedAt = k.index, k.now
-	s.sources.Finder = relay.Sample{Index: k.index, AP: s.ap}
+	s.sources.Finder = whereabouts.Sample{Index: k.index, AP: s.ap}
 }

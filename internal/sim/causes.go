@@ -2,7 +2,7 @@ package sim
 
 import (
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/sim/score"
 )
 
@@ -56,7 +56,7 @@ func (v *vehicle) nominal(k *worker, index int32) float64 {
 	return view.Start + k.city.StartupS + float64(index-view.First)*k.city.ChunkS
 }
 
-func (v *vehicle) sawOffer(k *worker, now float64, offer *serve.Offer) {
+func (v *vehicle) sawOffer(k *worker, now float64, offer *bidding.Offer) {
 	const notice = 60 // seconds before a deadline at which a wrong guess is too late to mend
 	first := v.track.Before(now - v.nominal(k, 0))
 	for w := int(first / 64); w < len(offer.Placed); w++ {

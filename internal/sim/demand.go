@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/serve"
@@ -44,7 +45,7 @@ func (w *world) outline(id chunk.TrackID) demand.Outline {
 	return demand.Outline{Count: w.city.Titles[title].Chunks, Seconds: float32(w.city.ChunkS), Ladder: w.rungs > 1, ViewSeconds: float32(w.known.Flow.Audience.MeanSeconds())}
 }
 
-func (s *station) noteVisit(k *worker, now float64, look serve.Look) {
+func (s *station) noteVisit(k *worker, now float64, look bidding.Look) {
 	if !demand.IsVisit(look) {
 		return
 	}

@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
@@ -123,7 +123,7 @@ func (s *station) hearNews(k *worker) {
 		return
 	}
 	b, step := &s.backhaul, k.end-k.now
-	b.news += newsBytes*step/holder.HeartbeatSeconds + float64(k.plane.News(s.ap))
+	b.news += newsBytes*step/duty.HeartbeatSeconds + float64(k.plane.News(s.ap))
 	if b.news >= leastNews {
 		piece := math.Ceil(min(b.news, newsShare*b.rate*step/k.scale(), newsShare*realChunkBytes))
 		b.news -= piece

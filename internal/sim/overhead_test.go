@@ -17,8 +17,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/publish"
 )
 
@@ -131,7 +131,7 @@ func TestOverheadsAreWithinATenthOfTheRealMessages(t *testing.T) {
 	for i := range int32(8) { // what a disk has of a title, on average
 		sparse.Add(i * 97)
 	}
-	offer, err := wire.CBOR.Marshal(serve.Offer{Placed: sparse, Spare: sparse})
+	offer, err := wire.CBOR.Marshal(bidding.Offer{Placed: sparse, Spare: sparse})
 	require.NoError(t, err)
 	near(offerBytes, int64(len(offer)), "an offer")
 	manifest, err := film.Manifest.Encode()

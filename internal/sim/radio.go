@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
@@ -100,7 +101,7 @@ func (s *station) measure(k *worker, now float64, t *send, moved, seconds float6
 }
 
 // ask puts a tablet's request to the scheduler.
-func (s *station) ask(k *worker, now float64, v *vehicle, g fetch.Get) serve.Verdict {
+func (s *station) ask(k *worker, now float64, v *vehicle, g fetch.Get) bidding.Verdict {
 	r, kind := g.Request, score.Passed
 	if v.placedAt(k, s, g.Rung).Has(r.Chunk.Index) {
 		kind = score.Placed
@@ -108,8 +109,8 @@ func (s *station) ask(k *worker, now float64, v *vehicle, g fetch.Get) serve.Ver
 	r.Relay = r.Relay && (s.backhaul.told.Rate <= 0 || s.canRelay(now, r.Chunk))
 	s.lastTicket++
 	size := v.ladder[g.Rung].Size(r.Chunk.Index)
-	verdict := s.scheduler.Ask(now, s.lastTicket, serve.Tablet(v.index), r, size, kind == score.Placed)
-	if verdict != serve.Admitted {
+	verdict := s.scheduler.Ask(now, s.lastTicket, bidding.Tablet(v.index), r, size, kind == score.Placed)
+	if verdict != bidding.Admitted {
 		return verdict
 	}
 	if kind == score.Placed {
@@ -148,7 +149,7 @@ func (s *station) take(k *worker, at int) send {
 	return t
 }
 
-func (s *station) withdraw(k *worker, now float64, at int, why serve.Verdict) {
+func (s *station) withdraw(k *worker, now float64, at int, why bidding.Verdict) {
 	t := s.finish(k, at)
 	k.rows.Verdict(now - t.asked + s.cfg.RadioRTT)
 	k.admissions.count(true)

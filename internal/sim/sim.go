@@ -21,7 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/guide"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/model/whereabouts"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout/tariff"
 	"velmora.example/roadside.git/internal/scenario"
@@ -236,7 +236,7 @@ func (w *world) step() {
 		}
 		if w.neighbours != nil {
 			w.index = w.neighbours.Index()
-			w.mapBytes = len(relay.Sample{Index: w.index}.Encode())
+			w.mapBytes = len(whereabouts.Sample{Index: w.index}.Encode())
 		}
 	}
 	w.announce()

@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // A staging is on its way to the access point ahead. It arrives at the start of the next step,
 // and the answer a step later, which is slower than over a real backhaul.
 type staging struct {
-	serve.Staging
+	bidding.Staging
 	track  *chunk.Track
 	sentAt float64
 	sender stagingSender
@@ -23,7 +23,7 @@ type staging struct {
 type stagingSender struct{ vehicle, contact, view int32 }
 
 type stagingAnswer struct {
-	serve.Staged
+	bidding.Staged
 	sender stagingSender
 }
 
@@ -54,7 +54,7 @@ func (s *station) answerStaging(k *worker) {
 		if !s.borrowManifest(k, m.via, m.Track) {
 			m.Wants = nil
 		}
-		answer := s.scheduler.Stage(k.now, serve.Tablet(m.sender.vehicle), s.sources.Stageable(k.now, m.Staging), m.track, placed)
+		answer := s.scheduler.Stage(k.now, bidding.Tablet(m.sender.vehicle), s.sources.Stageable(k.now, m.Staging), m.track, placed)
 		k.answers, s.stale = append(k.answers, stagingAnswer{answer, m.sender}), true
 	}
 	clear(s.stagings)

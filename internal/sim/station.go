@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
@@ -143,7 +144,7 @@ func (s *station) begin(k *worker) {
 func (s *station) withdrawUnplaced(k *worker) {
 	for i := len(s.sends) - 1; i >= 0; i-- {
 		if t := &s.sends[i]; t.row.Kind == score.Placed && !t.vehicle.placedAt(k, s, int(t.row.Rendition)-k.firstRung).Has(t.row.Chunk) {
-			s.withdraw(k, k.now, i, serve.NotHeld)
+			s.withdraw(k, k.now, i, bidding.NotHeld)
 		}
 	}
 }

@@ -6,8 +6,8 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
 )
@@ -46,10 +46,10 @@ type vehicle struct {
 type mail struct {
 	at      float64
 	kind    mailKind
-	offers  []serve.Offer
+	offers  []bidding.Offer
 	guide   *guide.Ask
 	get     fetch.GetID
-	verdict serve.Verdict
+	verdict bidding.Verdict
 }
 
 type mailKind uint8
@@ -145,7 +145,7 @@ func (v *vehicle) drive(k *worker, s *station, now float64) float64 {
 		v.joined, v.lastInRange = false, now
 		v.trip.Leave()
 		if s != nil {
-			s.scheduler.Leave(now, serve.Tablet(v.index))
+			s.scheduler.Leave(now, bidding.Tablet(v.index))
 			s.orphanSends(k, now, v)
 		}
 		v.hangUp(k, s, now)
@@ -220,8 +220,8 @@ func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (new
 			v.startCellular(k, now, g)
 		} else if !heard {
 			v.leaveAt = min(v.leaveAt, now+silence)
-			v.post(mail{at: v.leaveAt, get: g.ID, verdict: serve.RadioBusy})
-		} else if verdict := s.ask(k, now, v, g); verdict != serve.Admitted {
+			v.post(mail{at: v.leaveAt, get: g.ID, verdict: bidding.RadioBusy})
+		} else if verdict := s.ask(k, now, v, g); verdict != bidding.Admitted {
 			k.rows.Verdict(s.cfg.RadioRTT)
 			v.post(mail{at: now + s.cfg.RadioRTT, get: g.ID, verdict: verdict})
 		}
@@ -234,10 +234,10 @@ func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (new
 	return news
 }
 
-func (v *vehicle) look(k *worker, s *station, now float64, looks []serve.Look) {
-	offers := make([]serve.Offer, len(looks))
+func (v *vehicle) look(k *worker, s *station, now float64, looks []bidding.Look) {
+	offers := make([]bidding.Offer, len(looks))
 	for rung, look := range looks {
-		offers[rung] = s.scheduler.Look(now, serve.Tablet(v.index), look, slices.Clone(v.placedAt(k, s, rung)))
+		offers[rung] = s.scheduler.Look(now, bidding.Tablet(v.index), look, slices.Clone(v.placedAt(k, s, rung)))
 	}
 	s.noteVisit(k, now, looks[0])
 	s.tell(k, now, v, welcomeBytes+offerBytes*len(looks))

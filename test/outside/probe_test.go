@@ -15,8 +15,8 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // What became of an ask, apart from the access point's own reasons.
@@ -63,7 +63,7 @@ type visit struct {
 // visit comes as a tablet, which needs passes, or as the operator, who is given whatever the site holds.
 func (t *town) visit(ctx context.Context, ap int, as trust.Dialer) (*visit, error) {
 	client, err := apapi.Dial(ctx, apapi.Config{Address: t.aps[ap].address, Trust: as})
-	return &visit{t, client, ap, apapi.Hello{Tablet: serve.Tablet(rand.Uint64())}, as != trust.Dialer(t.operator)}, err
+	return &visit{t, client, ap, apapi.Hello{Tablet: bidding.Tablet(rand.Uint64())}, as != trust.Dialer(t.operator)}, err
 }
 
 // showPasses shows that a view of each track began while it was open.
@@ -73,7 +73,7 @@ func (v *visit) showPasses(ctx context.Context, tracks []manifest) error {
 		if !has { // It is known from an earlier release's record.
 			continue
 		}
-		looks := []serve.Look{{Track: m.Track}, {Track: m.Track}} // A lone look would have the site prepare for relays.
+		looks := []bidding.Look{{Track: m.Track}, {Track: m.Track}} // A lone look would have the site prepare for relays.
 		_, err := v.client.Hello(ctx, apapi.Hello{Tablet: v.hello.Tablet, Looks: looks, Pass: pass.([]byte)})
 		if err != nil {
 			return err
@@ -93,7 +93,7 @@ func (v *visit) sent() (number placement.Number) {
 func (v *visit) look(ctx context.Context, tracks []manifest, round census) (offer, error) {
 	hello := v.hello
 	for _, m := range tracks {
-		hello.Looks = append(hello.Looks, serve.Look{Track: m.Track})
+		hello.Looks = append(hello.Looks, bidding.Look{Track: m.Track})
 	}
 	o := offer{span: span{From: v.now()}, AP: v.ap, Sent: v.sent(), Placed: map[chunk.TrackID]chunk.Set{}, Census: round, ByPass: v.byPass}
 	welcome, err := v.client.Hello(ctx, hello)
@@ -111,7 +111,7 @@ func (v *visit) look(ctx context.Context, tracks []manifest, round census) (offe
 
 // request asks for a chunk. One that follows an offer and is refused is followed by another look,
 // which shows whether a switch came between.
-func (v *visit) request(ctx context.Context, r serve.Request, after offer) {
+func (v *visit) request(ctx context.Context, r bidding.Request, after offer) {
 	a := ask{AP: v.ap, Chunk: r.Chunk, Offset: r.From, Within: float64(r.Within), Sent: v.sent(), Offered: after.Placed[r.Chunk.Track].Has(r.Chunk.Index)}
 	a.ByPass = v.byPass
 	starved := v.starvation(v.aps[v.ap])
@@ -186,7 +186,7 @@ func (v *visit) sample(ctx context.Context, rng *rand.Rand) {
 	var group sync.WaitGroup
 	for range pick(rng, []int{2, 2, 4, 16}) {
 		track := pick(rng, tracks).Track
-		r := serve.Request{
+		r := bidding.Request{
 			Chunk: chunk.ID{Track: track, Index: rng.Int32N(titleChunks)}, From: pick(rng, []int64{0, 0, rng.Int64N(chunkBytes / 2)}),
 			Within: pick(rng, []float32{0.3, 2, 2}), Stay: 10, Worth: 1, Relay: rng.IntN(3) == 0,
 		}

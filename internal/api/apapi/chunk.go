@@ -10,7 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 )
 
 // plainRequest is what a request without an Ask means, so that curl works.
-var plainRequest = serve.Request{Within: 10, Stay: 10, Worth: 1}
+var plainRequest = bidding.Request{Within: 10, Stay: 10, Worth: 1}
 
 // Answer comes with an admitted chunk.
 type Answer struct {
@@ -33,13 +33,13 @@ type Answer struct {
 }
 
 // Refusal is an access point's no, to a new request or to one that it had admitted.
-type Refusal struct{ Verdict serve.Verdict }
+type Refusal struct{ Verdict bidding.Verdict }
 
 // Error implements error.
 func (r Refusal) Error() string { return "the access point refused: " + r.Verdict.String() }
 
 // Refused gives the verdict of the Refusal in err's chain, if there is one.
-func Refused(err error) (serve.Verdict, bool) {
+func Refused(err error) (bidding.Verdict, bool) {
 	r, ok := errors.AsType[Refusal](err)
 	return r.Verdict, ok
 }
@@ -125,14 +125,14 @@ func (c *ChunkRequest) Admit(w http.ResponseWriter, a Answer, size int64) {
 	w.WriteHeader(status)
 }
 
-var refusalStatus = map[serve.Verdict]int{
-	serve.NotHeld:   http.StatusNotFound,
-	serve.OverQuota: http.StatusTooManyRequests,
-	serve.Malformed: http.StatusRequestedRangeNotSatisfiable,
+var refusalStatus = map[bidding.Verdict]int{
+	bidding.NotHeld:   http.StatusNotFound,
+	bidding.OverQuota: http.StatusTooManyRequests,
+	bidding.Malformed: http.StatusRequestedRangeNotSatisfiable,
 }
 
 // Refuse answers a request with a reason, and no body.
-func Refuse(w http.ResponseWriter, v serve.Verdict) {
+func Refuse(w http.ResponseWriter, v bidding.Verdict) {
 	status, ok := refusalStatus[v]
 	if !ok {
 		status = http.StatusServiceUnavailable
@@ -142,7 +142,7 @@ func Refuse(w http.ResponseWriter, v serve.Verdict) {
 }
 
 // Withdraw gives the reason why an admitted answer ends short of its length.
-func Withdraw(w http.ResponseWriter, v serve.Verdict) {
+func Withdraw(w http.ResponseWriter, v bidding.Verdict) {
 	w.Header().Set(headerRefusal, v.String())
 }
 
@@ -152,12 +152,12 @@ func refusalIn(h http.Header) error {
 	if reason == "" {
 		return nil
 	}
-	for v := serve.NotHeld; v.String() != serve.Verdict(255).String(); v++ {
+	for v := bidding.NotHeld; v.String() != bidding.Verdict(255).String(); v++ {
 		if v.String() == reason {
 			return Refusal{v}
 		}
 	}
-	return Refusal{serve.Malformed}
+	return Refusal{bidding.Malformed}
 }
 
 // checkChunk makes sure that a response holds the bytes from an offset to the chunk's end.

@@ -21,8 +21,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Config says how to reach an access point.
@@ -166,7 +166,7 @@ func (c *Client) Hello(ctx context.Context, h Hello) (w Welcome, err error) {
 }
 
 // Stage sends a staging request through this access point to the one that it names.
-func (c *Client) Stage(ctx context.Context, s Stage) (staged serve.Staged, err error) {
+func (c *Client) Stage(ctx context.Context, s Stage) (staged bidding.Staged, err error) {
 	err = c.post(ctx, PathStage, s, &staged, maxAnswerBytes)
 	return staged, err
 }

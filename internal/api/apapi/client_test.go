@@ -16,7 +16,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // A mutable connection loses what the server writes once it is muted, as a dead radio would.
@@ -86,7 +86,7 @@ func admitThenWait(wait time.Duration) http.HandlerFunc {
 		case <-time.After(wait):
 		case <-r.Context().Done():
 		}
-		Withdraw(w, serve.RadioBusy)
+		Withdraw(w, bidding.RadioBusy)
 	}
 }
 
@@ -99,7 +99,7 @@ func TestLiveAccessPointMayBeQuietAndThenWithdraw(t *testing.T) {
 		require.True(t, d.Placed)
 		b, err := io.ReadAll(d)
 		require.Equal(t, "ab", string(b))
-		require.Equal(t, Refusal{serve.RadioBusy}, err)
+		require.Equal(t, Refusal{bidding.RadioBusy}, err)
 		require.NoError(t, client.Err())
 	})
 }
@@ -174,14 +174,14 @@ func TestRangeAnsweredWithAWholeOrShortChunkIsRejected(t *testing.T) {
 				_, _ = io.WriteString(w, "abcd")
 			})
 			require.NoError(t, err)
-			_, err = client.Chunk(t.Context(), Ask{Request: serve.Request{From: 2}})
+			_, err = client.Chunk(t.Context(), Ask{Request: bidding.Request{From: 2}})
 			require.ErrorContains(t, err, "asked for a chunk from byte 2")
 		})
 	}
 }
 
 func FuzzChunkRequest(f *testing.F) {
-	f.Add(encodeHeader(Ask{Tablet: 1, Request: serve.Request{From: -5, Within: 3}}), "bytes=5-9", "7", "3")
+	f.Add(encodeHeader(Ask{Tablet: 1, Request: bidding.Request{From: -5, Within: 3}}), "bytes=5-9", "7", "3")
 	f.Add("", "bytes=9223372036854775807-", "18446744073709551615", "2147483648")
 	f.Add("oA", "bytes=1-2,4-5", "", "-1")
 	f.Fuzz(func(t *testing.T, ask, span, track, index string) {

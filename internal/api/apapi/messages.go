@@ -5,9 +5,9 @@ package apapi
 import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Paths. Those under /v1/peer/ need an access point's credential.
@@ -41,13 +41,13 @@ const (
 // Hello opens a contact, or looks again within one.
 type Hello struct {
 	// Tablet is a random number that the tablet keeps for one trip.
-	Tablet serve.Tablet
+	Tablet bidding.Tablet
 	// Record is the placement that the tablet works under, if it knows one.
 	Record *placement.Record
 	// Proof shows which share Record gives this access point. With it, one that has missed the news
 	// can switch even if it never prepared that placement. It is optional.
 	Proof placement.Proof
-	Looks []serve.Look
+	Looks []bidding.Look
 	// Pass is the originapi.Pass of the view that looks. Without one, the access point has to ask the origin.
 	Pass []byte `cbor:",omitempty"`
 	// Views are those that have ended since the tablet's last Welcome. The planner learns from them.
@@ -79,7 +79,7 @@ type Welcome struct {
 	AP int32
 	Standing
 	// Offers has one entry for each Look.
-	Offers []serve.Offer
+	Offers []bidding.Offer
 	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
 	Revocations trust.ListVersion `cbor:",omitzero"`
 	// PulseMs is the time that the tablet should leave between its pings while it waits for nothing.
@@ -96,9 +96,9 @@ type SignedManifest struct {
 
 // Ask is a request for a chunk.
 type Ask struct {
-	Tablet  serve.Tablet
+	Tablet  bidding.Tablet
 	Record  *placement.Record
-	Request serve.Request
+	Request bidding.Request
 	// Size is the whole chunk's. With it, an access point that has yet to learn the track can give its
 	// verdict on a relay at once. It is optional.
 	Size int32
@@ -106,8 +106,8 @@ type Ask struct {
 
 // Stage is a staging request, from a tablet or forwarded for one.
 type Stage struct {
-	Tablet  serve.Tablet
-	Staging serve.Staging
+	Tablet  bidding.Tablet
+	Staging bidding.Staging
 	// Via is the access point that forwarded it.
 	Via *int32 `cbor:",omitempty"`
 }

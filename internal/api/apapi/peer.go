@@ -12,7 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // Peers is an access point's client for the others. Its transport presents the credential.
@@ -122,7 +122,7 @@ func (p Peers) Manifest(ctx context.Context, address string, track chunk.TrackID
 }
 
 // Stage forwards a tablet's staging request.
-func (p Peers) Stage(ctx context.Context, address string, s Stage) (staged serve.Staged, err error) {
+func (p Peers) Stage(ctx context.Context, address string, s Stage) (staged bidding.Staged, err error) {
 	body, err := wire.CBOR.Marshal(s)
 	if err != nil {
 		return staged, err

@@ -9,10 +9,10 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // StatusNotRegistered refuses the stream of an access point whose credential is good. It then asks at PathAccess.
@@ -26,7 +26,7 @@ const (
 	PathStream = "/v1/agent/stream"
 	// PathAccess answers a POST of a trust.ListVersion with the News that says who may be let in.
 	PathAccess = "/v1/agent/access"
-	// PathHolders answers GET, with the digest of the active track table after it, with an encoded relay.Sample.
+	// PathHolders answers GET, with the digest of the active track table after it, with an encoded whereabouts.Sample.
 	PathHolders = "/v1/agent/holders/"
 	// PathDirectory answers GET, with a page number after it, with a Page.
 	PathDirectory = "/v1/agent/directory/"
@@ -41,10 +41,10 @@ const PageSize = 256
 // MaxObserved is the most contacts, views, visits or reports in one Beat.
 const MaxObserved = 256
 
-// Beat is what an agent sends, at least every holder.HeartbeatSeconds.
+// Beat is what an agent sends, at least every duty.HeartbeatSeconds.
 type Beat struct {
-	Report holder.Report `cbor:"1,keyasint"`
-	Load   flow.Load     `cbor:"2,keyasint,omitzero"`
+	Report duty.Report `cbor:"1,keyasint"`
+	Load   flow.Load   `cbor:"2,keyasint,omitzero"`
 	// Key 3 was a late share that did not age.
 	Contacts []Contact    `cbor:"4,keyasint,omitempty"`
 	Views    []apapi.View `cbor:"5,keyasint,omitempty"`
@@ -120,7 +120,7 @@ type Contact struct {
 // News is what an origin node sends an agent. It answers every Beat, so that silence means
 // failure, and has only the fields that changed. Released programs give keys 2 and 3 other meanings.
 type News struct {
-	Order *holder.Order `cbor:"1,keyasint,omitempty"`
+	Order *duty.Order `cbor:"1,keyasint,omitempty"`
 	// Pages has the version of each page of the directory.
 	Pages []uint32 `cbor:"4,keyasint,omitempty"`
 	// Table is the track table that the agent wants: its encoding, through Pack.

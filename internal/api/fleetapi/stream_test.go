@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) *httptest.Server {
@@ -47,7 +47,7 @@ func TestAStreamEndsWhenTheServerFallsSilent(t *testing.T) {
 
 func FuzzReadFrame(f *testing.F) {
 	var frame bytes.Buffer
-	require.NoError(f, WriteFrame(&frame, &Beat{Report: holder.Report{Capacity: 1}, Contacts: []Contact{{Trip: 1, Enter: 2}}}))
+	require.NoError(f, WriteFrame(&frame, &Beat{Report: duty.Report{Capacity: 1}, Contacts: []Contact{{Trip: 1, Enter: 2}}}))
 	f.Add(frame.Bytes())
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {

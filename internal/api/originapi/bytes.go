@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -42,8 +41,8 @@ func (c *Client) OpenChunk(ctx context.Context, want title.Chunk, offset int64, 
 
 // Blob fetches a manifest, a placement or a flow model by its digest, and checks it.
 func (c *Client) Blob(ctx context.Context, digest title.Hash) ([]byte, error) {
-	return c.read(ctx, Request{Method: http.MethodGet, Path: PathBlobs + digest.String()}, blob.MaxBatchBytes,
-		func(data []byte) error { return blob.Verify(blob.Object{Hash: digest, Data: data}) })
+	return c.read(ctx, Request{Method: http.MethodGet, Path: PathBlobs + digest.String()}, title.MaxBatchBytes,
+		func(data []byte) error { return title.Verify(title.Object{Hash: digest, Data: data}) })
 }
 
 // Manifest fetches, checks and decodes a manifest.

@@ -6,19 +6,19 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // probeEvery is how long a node that didn't answer is left alone.
 const probeEvery = 10 * time.Second
 
 // Upload returns once the chunks are synced on a majority of nodes. For speed, send about
-// blob.GoodBatchBytes in a call, and make several calls at once. A full disk is a 507.
+// title.GoodBatchBytes in a call, and make several calls at once. A full disk is a 507.
 //
 // The node that takes an upload sends it on to all the others. So uploads are spread over the nodes, where
 // other calls keep to one: otherwise its uplink would carry every byte twice, and the others' none.
-func (c *Client) Upload(ctx context.Context, chunks []blob.Object) error {
-	request := Request{Method: http.MethodPost, Path: PathUpload, Body: blob.EncodeBatch(chunks)}
+func (c *Client) Upload(ctx context.Context, chunks []title.Object) error {
+	request := Request{Method: http.MethodPost, Path: PathUpload, Body: title.EncodeBatch(chunks)}
 	for _, node := range c.uploads.unheard(len(c.URLs)) {
 		go c.probe(context.WithoutCancel(ctx), node)
 	}

@@ -6,8 +6,8 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/activity"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/ap"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // runLogged runs an access point that writes its transfers and its offers to log.
@@ -26,7 +26,7 @@ func runLogged(ctx context.Context, cfg ap.Config, log *activity.Writer) error {
 		return err
 	}
 	go offers.Follow(ctx, daemon, func(at time.Time, copies []chunk.ID) {
-		log.Add(activity.Entry{Kind: activity.Offers, End: at, AP: holder.Origin, Copies: copies})
+		log.Add(activity.Entry{Kind: activity.Offers, End: at, AP: duty.Origin, Copies: copies})
 	})
 	return daemon.Run(ctx)
 }

@@ -73,7 +73,7 @@ func (from source) copyOne(
 	} else if err != nil {
 		return nil, false, fmt.Errorf("object %s: %w", digest, err)
 	}
-	return data, true, to.Put(ctx, []blob.Object{{Hash: digest, Data: data}})
+	return data, true, to.Put(ctx, []title.Object{{Hash: digest, Data: data}})
 }
 
 func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Store, lost *losses) error {
@@ -91,7 +91,7 @@ func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Sto
 	}
 	for i := range manifest.Tracks {
 		chunks := manifest.Tracks[i].Chunks
-		_, err := blob.Check(ctx, to, blob.Hashes(chunks))
+		_, err := blob.Check(ctx, to, title.Hashes(chunks))
 		if err != nil {
 			return err
 		}
@@ -99,7 +99,7 @@ func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Sto
 		if err != nil {
 			return err
 		}
-		for batch := range blob.Batches(lacking) {
+		for batch := range title.Batches(lacking) {
 			copied, err := from.copyBatch(ctx, batch, to)
 			if err != nil {
 				return fmt.Errorf("%q: %w", manifest.Name, err)
@@ -113,11 +113,11 @@ func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Sto
 }
 
 func (from source) copyBatch(ctx context.Context, batch []title.Chunk, to blob.Store) (copied int, err error) {
-	var objects []blob.Object
+	var objects []title.Object
 	for _, c := range batch {
 		data, err := from.chunk(ctx, c)
 		if err == nil {
-			objects = append(objects, blob.Object{Hash: c.Hash, Data: data})
+			objects = append(objects, title.Object{Hash: c.Hash, Data: data})
 		} else if !from.lacks(err) {
 			return 0, fmt.Errorf("chunk %s: %w", c.Hash, err)
 		}

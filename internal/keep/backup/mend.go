@@ -46,7 +46,7 @@ func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int
 				continue
 			}
 			if err == nil {
-				err = client.Upload(ctx, []blob.Object{{Hash: hash, Data: data}})
+				err = client.Upload(ctx, []title.Object{{Hash: hash, Data: data}})
 			}
 			if err != nil {
 				return len(sent), fmt.Errorf("object %s: %w", hash, err)

@@ -240,8 +240,8 @@ func (d *Disk) isDeleted(e entry) bool {
 }
 
 // Put implements Store.
-func (d *Disk) Put(ctx context.Context, objects []Object) error {
-	if err := Verify(objects...); err != nil {
+func (d *Disk) Put(ctx context.Context, objects []title.Object) error {
+	if err := title.Verify(objects...); err != nil {
 		return err
 	}
 	hashes := make([]title.Hash, len(objects))
@@ -277,7 +277,7 @@ func (d *Disk) Put(ctx context.Context, objects []Object) error {
 }
 
 // fresh picks the objects that the store lacks, each once.
-func (d *Disk) fresh(objects []Object) (fresh []Object, bytes uint64) {
+func (d *Disk) fresh(objects []title.Object) (fresh []title.Object, bytes uint64) {
 	picked := make(map[title.Hash]bool, len(objects))
 	for _, object := range objects {
 		if d.index.size(object.Hash) == Absent && !picked[object.Hash] {

@@ -36,7 +36,7 @@ func onlyPack(t testing.TB, dir string) (string, []byte) {
 	return files[0], data
 }
 
-func flipLastByte(t *testing.T, dir string, object blob.Object) {
+func flipLastByte(t *testing.T, dir string, object title.Object) {
 	path, data := onlyPack(t, dir)
 	data[bytes.Index(data, object.Data)+len(object.Data)-1] ^= 1
 	require.NoError(t, os.WriteFile(path, data, 0o600))
@@ -47,7 +47,7 @@ func TestConformance(t *testing.T) {
 		dir := t.TempDir()
 		return blobtest.Subject{
 			Open:   func() blob.Store { return open(t, dir) },
-			Damage: func(object blob.Object) { flipLastByte(t, dir, object) },
+			Damage: func(object title.Object) { flipLastByte(t, dir, object) },
 		}
 	})
 }
@@ -143,13 +143,13 @@ func FuzzPack(f *testing.F) {
 }
 
 func FuzzBatch(f *testing.F) {
-	whole := bytes.Join(blob.EncodeBatch(blobtest.Objects(1, 0, 5, 40)), nil)
+	whole := bytes.Join(title.EncodeBatch(blobtest.Objects(1, 0, 5, 40)), nil)
 	for i := range whole {
 		f.Add(whole[:i+1])
 	}
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		if objects, err := blob.DecodeBatch(batch); err == nil {
-			require.True(t, bytes.Equal(batch, bytes.Join(blob.EncodeBatch(objects), nil)))
+		if objects, err := title.DecodeBatch(batch); err == nil {
+			require.True(t, bytes.Equal(batch, bytes.Join(title.EncodeBatch(objects), nil)))
 		}
 	})
 }
@@ -158,7 +158,7 @@ func FuzzBatch(f *testing.F) {
 func BenchmarkPut(b *testing.B) {
 	for name, size := range map[string]int{"12kB": 12_000, "3MB": 3_000_000} {
 		b.Run(name, func(b *testing.B) {
-			var batches [][]blob.Object
+			var batches [][]title.Object
 			for seed := range byte(8) {
 				batches = append(batches, blobtest.Objects(seed, slices.Repeat([]int{size}, 12_000_000/size)...))
 			}

@@ -59,7 +59,7 @@ func intact(record []byte) bool {
 }
 
 // writePack writes and syncs a new file.
-func writePack(path string, pack uint64, objects []Object) ([]entry, error) {
+func writePack(path string, pack uint64, objects []title.Object) ([]entry, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // badSector is a file whose second sector can't be read.
@@ -22,9 +24,9 @@ func (f badSector) ReadAt(into []byte, offset int64) (int, error) {
 }
 
 func TestAStartFindsEverySlotThatAReadFinds(t *testing.T) {
-	var objects []Object
+	var objects []title.Object
 	for i := range 250 {
-		objects = append(objects, NewObject([]byte{byte(i)}))
+		objects = append(objects, title.NewObject([]byte{byte(i)}))
 	}
 	path := filepath.Join(t.TempDir(), "pack")
 	written, err := writePack(path, 1, objects)

@@ -43,7 +43,7 @@ func startFailing(t *testing.T, dir string, pack uint64, from, to int64) *Disk {
 	return d
 }
 
-func requireGives(t *testing.T, d *Disk, object Object) {
+func requireGives(t *testing.T, d *Disk, object title.Object) {
 	data, err := ReadAll(d.Open(t.Context(), object.Hash))
 	require.NoError(t, err)
 	require.Equal(t, object.Data, data)
@@ -57,9 +57,9 @@ func restart(t *testing.T, dir string) *Disk {
 
 func TestADeletionSparesTheSlotsThatAStartCouldNotRead(t *testing.T) {
 	dir := t.TempDir()
-	var objects []Object
+	var objects []title.Object
 	for i := range 250 {
-		objects = append(objects, NewObject([]byte{byte(i)}))
+		objects = append(objects, title.NewObject([]byte{byte(i)}))
 	}
 	require.NoError(t, restart(t, dir).Put(t.Context(), objects))
 	d := startFailing(t, dir, 1, sectorBytes, 2*sectorBytes)
@@ -76,9 +76,9 @@ func TestADeletionSparesTheSlotsThatAStartCouldNotRead(t *testing.T) {
 
 func TestAStartErasesNoCopyInFavourOfOneThatItHasNotRead(t *testing.T) {
 	for _, good := range []uint64{2, 1} {
-		dir, object := t.TempDir(), NewObject([]byte("the only good copy"))
+		dir, object := t.TempDir(), title.NewObject([]byte("the only good copy"))
 		d := restart(t, dir)
-		require.NoError(t, d.Put(t.Context(), []Object{object}))
+		require.NoError(t, d.Put(t.Context(), []title.Object{object}))
 		whole, err := os.ReadFile(d.path(1))
 		require.NoError(t, err)
 		flipped := slices.Clone(whole)

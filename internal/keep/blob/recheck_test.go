@@ -13,7 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-func counted(t *testing.T, store blob.Store, objects []blob.Object) (whole []blob.Object) {
+func counted(t *testing.T, store blob.Store, objects []title.Object) (whole []title.Object) {
 	for _, object := range objects {
 		sizes, err := store.Sizes(t.Context(), []title.Hash{object.Hash})
 		require.NoError(t, err)
@@ -37,10 +37,10 @@ func TestOnceCheckedAStoreCountsWhatARestartWouldFind(t *testing.T) {
 			return os.Symlink(path, path)
 		},
 	}
-	checks := map[string]func(*blob.Disk, []blob.Object) ([]error, error){
-		"its table":  func(store *blob.Disk, _ []blob.Object) ([]error, error) { return store.CheckNewest() },
-		"all tables": func(store *blob.Disk, _ []blob.Object) ([]error, error) { return store.CheckAll() },
-		"each read": func(store *blob.Disk, objects []blob.Object) (damage []error, _ error) {
+	checks := map[string]func(*blob.Disk, []title.Object) ([]error, error){
+		"its table":  func(store *blob.Disk, _ []title.Object) ([]error, error) { return store.CheckNewest() },
+		"all tables": func(store *blob.Disk, _ []title.Object) ([]error, error) { return store.CheckAll() },
+		"each read": func(store *blob.Disk, objects []title.Object) (damage []error, _ error) {
 			for _, object := range objects {
 				if _, err := blob.ReadAll(store.Open(t.Context(), object.Hash)); err != nil {
 					require.ErrorIs(t, err, title.ErrWrongBytes)

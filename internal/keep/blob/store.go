@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"slices"
@@ -24,21 +23,12 @@ const checkers = 4
 // ErrNotFound means that a store does not hold an object.
 var ErrNotFound = errors.New("no such object")
 
-// Object is some bytes and the hash that names them.
-type Object struct {
-	Hash title.Hash
-	Data []byte
-}
-
-// NewObject names data by its hash.
-func NewObject(data []byte) Object { return Object{Hash: title.Sum(data), Data: data} }
-
 // Store is a content-addressed store. Its methods are safe for concurrent use.
 type Store interface {
 	// Put stores objects, which survive a power cut once it returns nil. If one does not match
 	// its hash, Put stores none and returns title.ErrWrongBytes. It replaces a copy that is damaged,
 	// whether or not a read has found that yet.
-	Put(ctx context.Context, objects []Object) error
+	Put(ctx context.Context, objects []title.Object) error
 	// Open checks an object against its hash, and returns a reader that gives only those bytes.
 	// Its errors include ErrNotFound and title.ErrWrongBytes. A damaged object is kept, but
 	// Sizes calls it Absent until it has been Put again, or reads well.
@@ -85,25 +75,6 @@ type memoryReader struct{ *bytes.Reader }
 
 func (memoryReader) Close() error { return nil }
 
-// Verify checks each object against its hash.
-func Verify(objects ...Object) error {
-	for _, object := range objects {
-		if title.Sum(object.Data) != object.Hash {
-			return fmt.Errorf("object %s: %w", object.Hash, title.ErrWrongBytes)
-		}
-	}
-	return nil
-}
-
-// Hashes gives the chunks' hashes.
-func Hashes(chunks []title.Chunk) []title.Hash {
-	hashes := make([]title.Hash, len(chunks))
-	for i, c := range chunks {
-		hashes[i] = c.Hash
-	}
-	return hashes
-}
-
 // Check reads those of the objects that a store holds, so that Sizes then calls the damaged ones
 // Absent. It returns the errors of those.
 func Check(ctx context.Context, store Store, hashes []title.Hash) (damage []error, err error) {
@@ -140,7 +111,7 @@ func Check(ctx context.Context, store Store, hashes []title.Hash) (damage []erro
 
 // Lacking picks the chunks that a store does not hold, each once.
 func Lacking(ctx context.Context, store Store, chunks []title.Chunk) (lacking []title.Chunk, err error) {
-	sizes, err := store.Sizes(ctx, Hashes(chunks))
+	sizes, err := store.Sizes(ctx, title.Hashes(chunks))
 	picked := map[title.Hash]bool{}
 	for i, size := range sizes {
 		if size == Absent && !picked[chunks[i].Hash] {

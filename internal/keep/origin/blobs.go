@@ -14,10 +14,10 @@ import (
 
 // PutBlob implements Services.
 func (s *service) PutBlob(ctx context.Context, data []byte) (title.Hash, error) {
-	if len(data) > blob.MaxObjectBytes {
-		return title.Hash{}, fmt.Errorf("the blob has %d bytes, and the limit is %d", len(data), blob.MaxObjectBytes)
+	if len(data) > title.MaxObjectBytes {
+		return title.Hash{}, fmt.Errorf("the blob has %d bytes, and the limit is %d", len(data), title.MaxObjectBytes)
 	}
-	object := blob.NewObject(data)
+	object := title.NewObject(data)
 	return object.Hash, s.catalogue.Update(ctx, func() error {
 		fence := s.catalogue.Fence(catalogue.Blobs)
 		if err := secure(ctx, s.blobs, fence, object); err != nil {

@@ -18,7 +18,6 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/backup"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -258,7 +257,7 @@ func TestASlowBucketIsNotTakenForASilentNode(t *testing.T) {
 		}
 		return 0
 	})
-	hashes, err := json.Marshal(blob.Hashes(draft.Tracks[0].Chunks))
+	hashes, err := json.Marshal(title.Hashes(draft.Tracks[0].Chunks))
 	require.NoError(t, err)
 	// A client of one address waits 20 s whatever it is told. The reads take 5 s.
 	answer, err := c.Client(c.Credential(trust.RoleOperator, "test"), 0, 0).Do(t.Context(), originapi.Request{

@@ -22,9 +22,9 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/memory"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
 )
 
@@ -109,7 +109,7 @@ func (c *Config) complete() error {
 		return fmt.Errorf("an origin has 1, 3 or 5 nodes: %d would survive no more failures than %d", nodes, nodes-1)
 	case c.Number < 1 || c.Number > nodes:
 		return fmt.Errorf("the node's number is %d, and must be its place among the peers: 1 to %d", c.Number, nodes)
-	case c.RequestMemory < blob.MaxBatchBytes:
+	case c.RequestMemory < title.MaxBatchBytes:
 		return errors.New("the memory for requests must hold the largest upload, which is 512 MiB")
 	case !(c.RequestsPerSecond >= 1 && c.ScrubBytesPerSecond > 0):
 		return errors.New("the request rate must be at least 1, and the scrub rate above 0")

@@ -23,7 +23,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
@@ -61,7 +60,7 @@ var (
 type stocked struct {
 	*origintest.Cluster
 	hosts []atomic.Pointer[origin.Host]
-	film  []blob.Object
+	film  []title.Object
 }
 
 func startStocked(t *testing.T, nodes int) *stocked {

@@ -21,7 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-func readChunk(t *testing.T, client *originapi.Client, object blob.Object, grounds originapi.Grounds) error {
+func readChunk(t *testing.T, client *originapi.Client, object title.Object, grounds originapi.Grounds) error {
 	body, err := client.OpenChunk(t.Context(), chunkOf(object), 0, grounds)
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func readManifest(t *testing.T, client *originapi.Client, manifest title.Hash, g
 	}
 	defer resp.Body.Close()
 	got, err := io.ReadAll(resp.Body)
-	return errors.Join(err, blob.Verify(blob.Object{Hash: manifest, Data: got}))
+	return errors.Join(err, title.Verify(title.Object{Hash: manifest, Data: got}))
 }
 
 func lookUpAsTablet(t *testing.T, c *origintest.Cluster, name string) (originapi.Lookup, originapi.Pass) {
@@ -61,10 +61,10 @@ type release struct {
 	c        *origintest.Cluster
 	manifest title.Hash
 	track    chunk.TrackID
-	objects  []blob.Object
+	objects  []title.Object
 }
 
-func releaseOf(t *testing.T, c *origintest.Cluster, name string, objects []blob.Object, licence originapi.Licence) release {
+func releaseOf(t *testing.T, c *origintest.Cluster, name string, objects []title.Object, licence originapi.Licence) release {
 	ctx := t.Context()
 	require.NoError(t, c.Operator.Upload(ctx, objects))
 	entry, err := c.Operator.Title(ctx, name)
@@ -77,7 +77,7 @@ func releaseOf(t *testing.T, c *origintest.Cluster, name string, objects []blob.
 	return release{t, c, entry.Manifest, m.Tracks[0].ID, objects}
 }
 
-func objectsOf(seed uint64) []blob.Object {
+func objectsOf(seed uint64) []title.Object {
 	_, objects := origintest.Draft("any", seed, 3, 1000)
 	return objects
 }
@@ -197,7 +197,7 @@ func TestANodeThatIsCutOffTellsNoSiteThatATitleIsOpen(t *testing.T) {
 }
 
 // purgeBesideALostManifest gives a purged chunk that the sweep can't delete.
-func purgeBesideALostManifest(t *testing.T) (*origintest.Cluster, blob.Object) {
+func purgeBesideALostManifest(t *testing.T) (*origintest.Cluster, title.Object) {
 	c, ctx := origintest.Start(t, 1, nil), t.Context()
 	publish(c, "lost", 1)
 	purged := publish(c, "purged", 2)

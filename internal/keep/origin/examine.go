@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
@@ -81,7 +80,7 @@ func (s *service) examine(ctx context.Context, entry originapi.Title) error {
 	if err != nil {
 		return err
 	}
-	err = s.amend(ctx, entry, blob.NewObject(encoded))
+	err = s.amend(ctx, entry, title.NewObject(encoded))
 	if err == nil {
 		s.config.Log.Info("examined a title's renditions", "title", entry.Name, "ladders", m.Ladders())
 	}
@@ -90,7 +89,7 @@ func (s *service) examine(ctx context.Context, entry originapi.Title) error {
 
 // amend keeps the version, and so its track IDs and its copies in the city. It leaves alone a title
 // that has been replaced meanwhile.
-func (s *service) amend(ctx context.Context, entry originapi.Title, manifest blob.Object) error {
+func (s *service) amend(ctx context.Context, entry originapi.Title, manifest title.Object) error {
 	return s.catalogue.Update(ctx, func() error {
 		current := s.catalogue.Title(entry.Name)
 		if current.Manifest != entry.Manifest {

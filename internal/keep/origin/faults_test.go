@@ -61,7 +61,7 @@ func awaitProblem(c *origintest.Cluster, node int, want string) {
 }
 
 // requireHolds looks into a stopped node's own store.
-func requireHolds(t *testing.T, dir string, objects []blob.Object) {
+func requireHolds(t *testing.T, dir string, objects []title.Object) {
 	store, err := blob.OpenDisk(filepath.Join(dir, "titles"), 0)
 	require.NoError(t, err)
 	for _, object := range objects {
@@ -73,7 +73,7 @@ func requireHolds(t *testing.T, dir string, objects []blob.Object) {
 func TestEveryDiskIsLostInTurn(t *testing.T) {
 	t.Parallel()
 	c := origintest.Start(t, 3, nil)
-	published := map[string][]blob.Object{}
+	published := map[string][]title.Object{}
 	for node := range 3 {
 		published[fmt.Sprint("before", node)] = publish(c, fmt.Sprint("before", node), uint64(node))
 		c.Stop(node)

@@ -112,7 +112,7 @@ func (k *keeper) readIfDamaged(ctx context.Context, chunks []title.Chunk) error 
 	if err != nil || len(lacking) == 0 {
 		return err
 	}
-	return k.shelf.CheckHere(ctx, blob.Hashes(chunks))
+	return k.shelf.CheckHere(ctx, title.Hashes(chunks))
 }
 
 // fetchLacking stores those of the objects that this node lacks, and returns the ones that it could not.
@@ -136,9 +136,9 @@ func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[t
 	// A batch that can't be stored, as on a full disk, stops the rest. One that can't be fetched doesn't.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchesAtOnce)
-	for batch := range blob.Batches(absent) {
+	for batch := range title.Batches(absent) {
 		group.Go(func() error {
-			found, err := k.shelf.Fetch(ctx, blob.Hashes(batch))
+			found, err := k.shelf.Fetch(ctx, title.Hashes(batch))
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}

@@ -70,7 +70,7 @@ func TestANodeIsNotHealedWithoutItsOldestPack(t *testing.T) {
 	var puts errgroup.Group
 	puts.SetLimit(32)
 	for i := range 2049 {
-		puts.Go(func() error { return store.Put(t.Context(), []blob.Object{blob.NewObject(fmt.Append(nil, i))}) })
+		puts.Go(func() error { return store.Put(t.Context(), []title.Object{title.NewObject(fmt.Append(nil, i))}) })
 	}
 	require.NoError(t, puts.Wait())
 	c.StartAll()

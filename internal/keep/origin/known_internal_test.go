@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 func TestKnownIssueAClientsReadWaitsForADiskThatHangs(t *testing.T) {
@@ -27,8 +28,8 @@ func TestKnownIssueAClientsReadWaitsForADiskThatHangs(t *testing.T) {
 	require.NoError(t, err)
 	disk, err := blob.OpenDisk(t.TempDir(), 0)
 	require.NoError(t, err)
-	object := blob.NewObject([]byte("a placement"))
-	require.NoError(t, disk.Put(t.Context(), []blob.Object{object}))
+	object := title.NewObject([]byte("a placement"))
+	require.NoError(t, disk.Put(t.Context(), []title.Object{object}))
 	mux := http.NewServeMux()
 	second := httptest.NewUnstartedServer(mux)
 	second.TLS = credential.ServerTLS()

@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // The third node gets its copies of an upload only after it has carried out the title's purge.
@@ -32,8 +33,8 @@ func TestAPurgeDeletesCopiesThatWereStillOnTheirWay(t *testing.T) {
 	}
 	third, err := blob.OpenDisk(filepath.Join(c.Configs[2].Dir, "titles"), 0)
 	require.NoError(t, err)
-	unnamed := blob.NewObject([]byte("the third node's sweep deletes this"))
-	require.NoError(t, third.Put(t.Context(), []blob.Object{unnamed}))
+	unnamed := title.NewObject([]byte("the third node's sweep deletes this"))
+	require.NoError(t, third.Put(t.Context(), []title.Object{unnamed}))
 	c.StartAll()
 	operator := c.Client(c.Credential(trust.RoleOperator, "second"), 0)
 	draft, objects := origintest.Draft("film", 1, 4, 5000)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
@@ -96,11 +95,11 @@ func purge(t *testing.T, c *origintest.Cluster, name string) {
 }
 
 // publishMissing sends only the chunks that the origin asks for, as a publisher does.
-func publishMissing(ctx context.Context, c *origintest.Cluster, name string, objects []blob.Object) error {
+func publishMissing(ctx context.Context, c *origintest.Cluster, name string, objects []title.Object) error {
 	for _, object := range objects {
 		missing, err := c.Operator.Missing(ctx, []title.Hash{object.Hash})
 		if err == nil && len(missing) > 0 {
-			err = c.Operator.Upload(ctx, []blob.Object{object})
+			err = c.Operator.Upload(ctx, []title.Object{object})
 		}
 		if err != nil {
 			return err

@@ -20,7 +20,7 @@ const keptLists = 8
 // makes the same one from the catalogue.
 type passengerLists struct {
 	mu        sync.Mutex
-	recent    []blob.Object // oldest first
+	recent    []title.Object // oldest first
 	stale     <-chan struct{}
 	forecasts *Forecasts
 	// until is when the next licence begins or ends, or zero.
@@ -28,7 +28,7 @@ type passengerLists struct {
 }
 
 // currentList makes the list anew if a title or a forecast has changed, or a licence has begun or ended.
-func (s *service) currentList(ctx context.Context) (blob.Object, error) {
+func (s *service) currentList(ctx context.Context) (title.Object, error) {
 	l, forecasts := &s.lists, s.lent.Forecasts.Recent(ctx)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -38,16 +38,16 @@ func (s *service) currentList(ctx context.Context) (blob.Object, error) {
 	}
 	listings, changed, err := s.Catalogue(ctx)
 	if err != nil {
-		return blob.Object{}, err
+		return title.Object{}, err
 	}
 	for i := range listings {
 		listings[i].ForecastOverride = forecasts.Of(listings[i].Name)
 	}
 	encoded, err := originapi.EncodeList(watchable(listings, now))
 	if err != nil {
-		return blob.Object{}, err
+		return title.Object{}, err
 	}
-	list := blob.NewObject(encoded)
+	list := title.NewObject(encoded)
 	l.recent = append(l.recent[max(0, len(l.recent)-keptLists+1):], list)
 	l.stale, l.until = changed, nextLicenceDate(listings, now)
 	l.forecasts = forecasts
@@ -83,7 +83,7 @@ func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, erro
 	l := &s.lists
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := slices.IndexFunc(l.recent, func(list blob.Object) bool { return list.Hash == digest })
+	at := slices.IndexFunc(l.recent, func(list title.Object) bool { return list.Hash == digest })
 	if at < 0 {
 		return nil, blob.ErrNotFound
 	}

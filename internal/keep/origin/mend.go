@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -43,7 +42,7 @@ func (k *keeper) mendFromCity(ctx context.Context) {
 		if !found {
 			continue
 		}
-		err := k.shelf.Store.Put(ctx, []blob.Object{{Hash: c.Hash, Data: data}})
+		err := k.shelf.Store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
 		if err != nil {
 			k.config.Log.Error("can't store a lost chunk that an access point has given", "error", err)
 			break

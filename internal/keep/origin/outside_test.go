@@ -16,7 +16,6 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
@@ -70,8 +69,8 @@ func TestWithS3AndAnOutsideEtcdANodeKeepsNothing(t *testing.T) {
 func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testing.T) {
 	t.Parallel()
 	c, ctx := startOutside(t), t.Context()
-	doomed := blob.NewObject([]byte("left by an abandoned upload"))
-	require.NoError(t, c.Operator.Upload(ctx, []blob.Object{doomed}))
+	doomed := title.NewObject([]byte("left by an abandoned upload"))
+	require.NoError(t, c.Operator.Upload(ctx, []title.Object{doomed}))
 
 	// Nobody knows of this node, so nobody relieves it of its step.
 	c.Stop(2)

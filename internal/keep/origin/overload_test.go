@@ -47,8 +47,8 @@ func TestAnOverloadedNodeShedsClientsAndStillHearsNodes(t *testing.T) {
 	defer stop()
 	running.Go(func() { _ = n.Run(ctx) })
 	require.Eventually(t, func() bool { return n.Ready(ctx) == nil }, time.Minute, 10*time.Millisecond)
-	object := blob.NewObject([]byte("a chunk"))
-	require.NoError(t, n.titles.Store.Put(ctx, []blob.Object{object}))
+	object := title.NewObject([]byte("a chunk"))
+	require.NoError(t, n.titles.Store.Put(ctx, []title.Object{object}))
 
 	viewer, err := authority.TabletBundle("bus")
 	require.NoError(t, err)

@@ -26,9 +26,9 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 var (
@@ -194,7 +194,7 @@ func TestARollbackThatNoMarkShowsUnderALeaderThatStays(t *testing.T) {
 	p := startProcesses(t, 3)
 	operator := p.client()
 	defer operator.Close()
-	var all []blob.Object
+	var all []title.Object
 	for node := range p.children {
 		p.copyAside(node)
 		draft, objects := origintest.Draft("film", uint64(node), 2, 2000)
@@ -225,7 +225,7 @@ func TestProcessesUnderFaults(t *testing.T) {
 	p := startProcesses(t, *faultNodes)
 	var done atomic.Bool
 	var group errgroup.Group
-	acknowledged := make([][]blob.Object, 4)
+	acknowledged := make([][]title.Object, 4)
 	for i := range acknowledged {
 		group.Go(func() (err error) {
 			acknowledged[i], err = republish(t.Context(), p.bundle, p.client(), p.client(), uint64(i), &done)
@@ -250,7 +250,7 @@ func TestProcessesUnderFaults(t *testing.T) {
 	}
 }
 
-func republish(ctx context.Context, bundle *trust.Bundle, writer, reader *originapi.Client, id uint64, done *atomic.Bool) (all []blob.Object, _ error) {
+func republish(ctx context.Context, bundle *trust.Bundle, writer, reader *originapi.Client, id uint64, done *atomic.Bool) (all []title.Object, _ error) {
 	name := fmt.Sprint("title ", id)
 	for version := uint64(1); !done.Load(); time.Sleep(20 * time.Millisecond) {
 		draft, objects := origintest.Draft(name, id<<32+version, 2, 2000)

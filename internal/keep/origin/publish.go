@@ -88,7 +88,7 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 		if err := secure(ctx, s.titles, fence, encoded); err != nil {
 			return err
 		}
-		fence, err = s.catalogue.Carry(ctx, fence, append(blob.Hashes(chunksOf(manifest.Tracks)), encoded.Hash))
+		fence, err = s.catalogue.Carry(ctx, fence, append(title.Hashes(chunksOf(manifest.Tracks)), encoded.Hash))
 		if err != nil {
 			return err
 		}
@@ -110,29 +110,29 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 
 // nextVersion gives the manifest its version and the entry that manifest. A draft with the content
 // of the current version keeps that version, and so its track IDs and its copies in the city.
-func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest) (blob.Object, error) {
+func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
 	if edit.State != originapi.Unknown {
 		encoded, err := s.titles.Read(ctx, edit.Manifest)
 		// A manifest that is lost beyond the fault budget must not keep the title from being published anew.
 		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, title.ErrWrongBytes) {
-			return blob.Object{}, err
+			return title.Object{}, err
 		}
 		if current, err := title.Decode(encoded); err == nil && current.Content() == manifest.Content() {
 			manifest.SetVersion(edit.Version)
-			return blob.Object{Hash: edit.Manifest, Data: encoded}, nil
+			return title.Object{Hash: edit.Manifest, Data: encoded}, nil
 		}
 		manifest.SetVersion(edit.Version)
 		if encoded, err := manifest.Encode(); err == nil && title.Sum(encoded) == edit.Manifest { // It is the lost one.
-			return blob.NewObject(encoded), nil
+			return title.NewObject(encoded), nil
 		}
 	}
 	edit.Version++
 	manifest.SetVersion(edit.Version)
 	encoded, err := manifest.Encode()
 	if err != nil {
-		return blob.Object{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+		return title.Object{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	object := blob.NewObject(encoded)
+	object := title.NewObject(encoded)
 	edit.Manifest, edit.Bytes, edit.Chunks = object.Hash, manifest.Bytes(), len(chunksOf(manifest.Tracks))
 	edit.Published = time.Now().UTC().Truncate(time.Second)
 	return object, nil
@@ -147,7 +147,7 @@ func chunksOf(tracks []title.Track) (chunks []title.Chunk) {
 
 func (s *service) checkChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) error {
 	chunks := chunksOf(manifest.Tracks)
-	hashes := blob.Hashes(chunks)
+	hashes := title.Hashes(chunks)
 	sizes, err := s.titles.Sizes(ctx, hashes, fence.Against(hashes))
 	if err != nil {
 		return duringSweep(fence, err)
@@ -176,8 +176,8 @@ func duringSweep(fence catalogue.Fence, err error) error {
 }
 
 // secure puts one object, and then finds it on a majority of the nodes that the fence counts.
-func secure(ctx context.Context, shelf *replica.Shelf, fence catalogue.Fence, object blob.Object) error {
-	if err := shelf.Put(ctx, []blob.Object{object}, func() {}); err != nil {
+func secure(ctx context.Context, shelf *replica.Shelf, fence catalogue.Fence, object title.Object) error {
+	if err := shelf.Put(ctx, []title.Object{object}, func() {}); err != nil {
 		return err
 	}
 	hashes := []title.Hash{object.Hash}

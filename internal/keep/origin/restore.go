@@ -19,10 +19,10 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/backup"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/member"
 	"velmora.example/roadside.git/internal/keep/origin/outside"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // eraEpoch is where the clock's eras start, so that they fit in 32 bits until the 2160s.
@@ -110,7 +110,7 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	if unpackErr != nil && !errors.Is(unpackErr, backup.ErrIncomplete) {
 		return 0, unpackErr
 	}
-	snapshot, err = catalogue.Archived(catalogue.Lasting(snapshot), func(part []byte) error { return stores.blobs.Put(ctx, []blob.Object{blob.NewObject(part)}) })
+	snapshot, err = catalogue.Archived(catalogue.Lasting(snapshot), func(part []byte) error { return stores.blobs.Put(ctx, []title.Object{title.NewObject(part)}) })
 	if err != nil {
 		return 0, err
 	}

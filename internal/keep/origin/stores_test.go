@@ -12,7 +12,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/backup"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin"
@@ -114,8 +113,8 @@ func TestARestartedNodeEndsItsOwnStepInABucket(t *testing.T) {
 	c, bucket, _ := onBucket(t, 1)
 	c.Configs[0].Etcd = outsideEtcd(t)
 	c.StartAll()
-	doomed := blob.NewObject([]byte("left by an abandoned upload"))
-	require.NoError(t, c.Operator.Upload(t.Context(), []blob.Object{doomed}))
+	doomed := title.NewObject([]byte("left by an abandoned upload"))
+	require.NoError(t, c.Operator.Upload(t.Context(), []title.Object{doomed}))
 	c.Stop(0)
 	step := []title.Hash{doomed.Hash}
 	require.NoError(t, mirrorOf(t, c).Sweep(catalogue.Titles, "origin1").Begin(t.Context(), step))

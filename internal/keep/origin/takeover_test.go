@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
@@ -90,8 +89,8 @@ func TestANodeThatWasKilledInMidPurgeFreesAFullBucket(t *testing.T) {
 	c.Configs[0].Etcd = outsideEtcd(t)
 	c.StartAll()
 	c.Publish(origintest.Draft("kept", 1, 1, 100))
-	deleted, left := blob.NewObject([]byte("of the step that was cut short")), blob.NewObject([]byte("of the next step"))
-	require.NoError(t, c.Operator.Upload(t.Context(), []blob.Object{left}))
+	deleted, left := title.NewObject([]byte("of the step that was cut short")), title.NewObject([]byte("of the next step"))
+	require.NoError(t, c.Operator.Upload(t.Context(), []title.Object{left}))
 	c.Stop(0)
 	mirror, step := mirrorOf(t, c), []title.Hash{deleted.Hash}
 	require.NoError(t, mirror.Sweep(catalogue.Titles, "origin1").Begin(t.Context(), step))
@@ -110,6 +109,6 @@ func TestANodeThatWasKilledInMidPurgeFreesAFullBucket(t *testing.T) {
 	require.NoError(t, mirror.Sync(t.Context()))
 	require.NotEmpty(t, mirror.Fence(catalogue.Titles).Against(step), "its keys are not yet retired")
 	room.Store(true)
-	c.Await(func() error { return publishMissing(t.Context(), c, "film", []blob.Object{deleted}) })
+	c.Await(func() error { return publishMissing(t.Context(), c, "film", []title.Object{deleted}) })
 	require.NotEmpty(t, bucket.Keys("v1/titles/"+deleted.Hash.String()+"."))
 }

@@ -17,7 +17,6 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -34,7 +33,7 @@ func lookUp(ctx context.Context, bundle *trust.Bundle, client *originapi.Client,
 }
 
 // requirePlays reads a title as a tablet would, from the given nodes or from any.
-func requirePlays(t *testing.T, c *origintest.Cluster, name string, want []blob.Object, only ...int) {
+func requirePlays(t *testing.T, c *origintest.Cluster, name string, want []title.Object, only ...int) {
 	t.Helper()
 	tablet := c.Client(c.Authority.Bundle, only...)
 	lookup, err := lookUp(t.Context(), c.Authority.Bundle, tablet, name)
@@ -52,13 +51,13 @@ func requirePlays(t *testing.T, c *origintest.Cluster, name string, want []blob.
 	}
 }
 
-func publish(c *origintest.Cluster, name string, seed uint64) []blob.Object {
+func publish(c *origintest.Cluster, name string, seed uint64) []title.Object {
 	draft, objects := origintest.Draft(name, seed, 8, 5000)
 	c.Publish(draft, objects)
 	return objects
 }
 
-func chunkOf(object blob.Object) title.Chunk {
+func chunkOf(object title.Object) title.Chunk {
 	return title.Chunk{Hash: object.Hash, Size: int32(len(object.Data))}
 }
 
@@ -68,7 +67,7 @@ func isWithheld(err error) bool {
 }
 
 // awaitGone waits until no node has the object.
-func awaitGone(ctx context.Context, c *origintest.Cluster, object blob.Object) {
+func awaitGone(ctx context.Context, c *origintest.Cluster, object title.Object) {
 	c.Await(func() error {
 		_, err := c.Operator.Chunk(ctx, chunkOf(object))
 		if wire.Status(err) != http.StatusNotFound || isWithheld(err) {
@@ -159,10 +158,10 @@ func TestBadPublishesLeaveNothing(t *testing.T) {
 	c, ctx := origintest.Start(t, 1, nil), t.Context()
 	draft, objects := origintest.Draft("film", 1, 4, 100)
 
-	err := c.Operator.Upload(ctx, []blob.Object{objects[0], {Hash: objects[1].Hash, Data: []byte("other")}})
+	err := c.Operator.Upload(ctx, []title.Object{objects[0], {Hash: objects[1].Hash, Data: []byte("other")}})
 	require.ErrorContains(t, err, "don't match their hash")
 	require.NoError(t, c.Operator.Upload(ctx, objects[1:]))
-	missing, err := c.Operator.Missing(ctx, blob.Hashes(draft.Tracks[0].Chunks))
+	missing, err := c.Operator.Missing(ctx, title.Hashes(draft.Tracks[0].Chunks))
 	require.NoError(t, err)
 	require.Equal(t, []title.Hash{objects[0].Hash}, missing)
 	_, err = c.Operator.Commit(ctx, draft, 1)
@@ -241,7 +240,7 @@ func TestPurgesRaceWithPublishesThatShareChunks(t *testing.T) {
 }
 
 // holdsAfterSweeps reads an acknowledged title's chunks, a few times over.
-func holdsAfterSweeps(ctx context.Context, c *origintest.Cluster, objects []blob.Object) error {
+func holdsAfterSweeps(ctx context.Context, c *origintest.Cluster, objects []title.Object) error {
 	for range 3 {
 		for _, object := range objects {
 			if _, err := c.Operator.Chunk(ctx, chunkOf(object)); err != nil {

@@ -13,7 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/lab/nginxcache"
 	"velmora.example/roadside.git/internal/lab/trace"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
 	"velmora.example/roadside.git/tablet"
@@ -162,7 +162,7 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 	}
 	if len(orders.Looks) > 0 {
 		go func() {
-			offer := serve.Offer{Placed: chunk.NewSet(v.track.Count)}
+			offer := bidding.Offer{Placed: chunk.NewSet(v.track.Count)}
 			for _, id := range r.contents(radio.AP) {
 				if id.Track == v.track.ID {
 					offer.Placed.Add(id.Index)
@@ -171,7 +171,7 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 			pause.For(ctx, duration(r.City.RadioRTTMs/1000))
 			r.tell(ctx, func() {
 				if r.radio == radio {
-					v.fetch.Offered([]serve.Offer{offer})
+					v.fetch.Offered([]bidding.Offer{offer})
 				}
 			})
 		}()
@@ -213,7 +213,7 @@ func (r *rider) get(ctx context.Context, view int32, radio *visit, get fetch.Get
 func (r *rider) ended(v *viewing, get fetch.Get, bytes int64, err error) {
 	delete(v.gets, get.ID)
 	if wire.Status(err) == http.StatusBadGateway {
-		v.fetch.Answered(r.now(), get.ID, serve.BackhaulBusy)
+		v.fetch.Answered(r.now(), get.ID, bidding.BackhaulBusy)
 		return
 	}
 	index, outcome := get.Request.Chunk.Index, fetch.Cut

@@ -21,9 +21,9 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/agent"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -77,7 +77,7 @@ func Enrol(ctx context.Context, operator *originapi.Client, bundle *trust.Bundle
 }
 
 func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client) *station {
-	s := &station{crowd: c, index: ap.Index, origin: origin, tables: map[placement.Digest]bool{}, report: holder.Report{
+	s := &station{crowd: c, index: ap.Index, origin: origin, tables: map[placement.Digest]bool{}, report: duty.Report{
 		Incarnation: rand.Uint64(), Capacity: int64(ap.StorageGB * 1e9), Idle: int64(scenario.BytesPerSecond(ap.BackhaulMbps)),
 		ShareVersion: placement.ShareVersion,
 		TableVersion: placement.TableVersion,

@@ -7,10 +7,10 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/agent"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // station stands in for an access point whose disk fills and syncs in no time.
@@ -21,7 +21,7 @@ type station struct {
 	agent  *agent.Agent
 
 	mu     sync.Mutex
-	report holder.Report
+	report duty.Report
 	tables map[placement.Digest]bool
 	// ways are what its tablets keep from one guide to the next, as told under waysNumber.
 	ways       [][]int32
@@ -30,17 +30,17 @@ type station struct {
 	unrenewed int64
 }
 
-func (s *station) State() (holder.Report, flow.Load, fleetapi.Service) {
+func (s *station) State() (duty.Report, flow.Load, fleetapi.Service) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	load := flow.Load{Crowd: 10 * rand.Float32(), Radio: rand.Float32(), Backhaul: rand.Float32(), BackhaulRate: float32(s.report.Idle)}
 	return s.report, load, fleetapi.Service{Tablets: load.Crowd, Asked: 100, Late: 10 * rand.Float32(), Radio: load.Radio, Backhaul: load.Backhaul}
 }
 
-func (s *station) Lacks(order *holder.Order) (digests []placement.Digest) {
+func (s *station) Lacks(order *duty.Order) (digests []placement.Digest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, part := range []holder.Part{order.Active, order.Pending, order.Ahead} {
+	for _, part := range []duty.Part{order.Active, order.Pending, order.Ahead} {
 		if digest, err := placement.TableOf(part.Share); err == nil && !s.tables[digest] {
 			digests = append(digests, digest)
 		}
@@ -51,7 +51,7 @@ func (s *station) Lacks(order *holder.Order) (digests []placement.Digest) {
 // Tables names none, since Lacks never asks for one twice.
 func (*station) Tables() []placement.Digest { return nil }
 
-func (s *station) Order(order *holder.Order, tables ...*placement.TableFile) error {
+func (s *station) Order(order *duty.Order, tables ...*placement.TableFile) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, table := range tables {

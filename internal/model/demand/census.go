@@ -11,8 +11,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -50,7 +50,7 @@ type Outline struct {
 }
 
 // IsVisit reports whether a look is a tablet's first at this access point, for the largest rung of what it plays.
-func IsVisit(look serve.Look) bool { return look.Stay > 0 }
+func IsVisit(look bidding.Look) bool { return look.Stay > 0 }
 
 // A Census counts the city's visits. The zero Census is ready. It is not safe for concurrent use.
 type Census struct {

@@ -7,8 +7,8 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 func TestOnlyWhatManySitesSeeAndWasNotPlacedForIsHot(t *testing.T) {
@@ -87,7 +87,7 @@ func TestLessIsStockedWhilePlayersStall(t *testing.T) {
 			s.Visit(999)
 		}
 		return len(s.Stock(1000, []demand.Hot{{Track: film.ID, Share: 0.02}}, demand.Shelf{
-			Room: 1e9, Load: serve.Load{Strain: strain},
+			Room: 1e9, Load: flow.Load{Strain: strain},
 			Shape:  func(chunk.TrackID) *chunk.Track { return film },
 			Spare:  func(chunk.TrackID) chunk.Set { return nil },
 			Placed: func(*chunk.Track) chunk.Set { return nil },
@@ -107,13 +107,13 @@ func TestWhatRelaysHaveLeftIsNotStockedAgain(t *testing.T) {
 var hotFilm = demand.Hot{Track: film.ID, Share: 0.02, Outline: demand.Outline{Count: film.Count, Seconds: 4}}
 
 // stocking gives the choice of access point 3, which is busy and holds nothing, with so fast a backhaul.
-func stocking(hot demand.Hot, room int64, backhaul float32) serve.Stocking {
+func stocking(hot demand.Hot, room int64, backhaul float32) demand.Stocking {
 	s := demand.NewStocker()
 	for range 300 {
 		s.Visit(999)
 	}
 	return s.Stock(1000, []demand.Hot{hot}, demand.Shelf{
-		AP: 3, Room: room, Load: serve.Load{BackhaulRate: backhaul},
+		AP: 3, Room: room, Load: flow.Load{BackhaulRate: backhaul},
 		Shape:  func(chunk.TrackID) *chunk.Track { return film },
 		Spare:  func(chunk.TrackID) chunk.Set { return nil },
 		Placed: func(*chunk.Track) chunk.Set { return nil },

@@ -7,7 +7,6 @@ import (
 
 	"velmora.example/roadside.git/internal/base/draw"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // The usual tablet meets an access point every hopSeconds. A view lasts usualViewSeconds until that is measured, and resumedShare of
@@ -59,7 +58,7 @@ func (h Hot) drawPicks(track *chunk.Track, ap int32) []pick {
 }
 
 // worthwhile gives the picks that save more pulls than they cost, if so many visitors come by.
-func (t *hotTrack) worthwhile(visitors float64, shelf *Shelf) (stock []serve.Stock) {
+func (t *hotTrack) worthwhile(visitors float64, shelf *Shelf) (stock []Stock) {
 	track, viewers := t.shape, visitors*float64(t.Share)
 	if viewers < leastHits { // A viewer is one hit at most.
 		return nil
@@ -79,7 +78,7 @@ func (t *hotTrack) worthwhile(visitors float64, shelf *Shelf) (stock []serve.Sto
 		hits := viewers * t.use(track, p.index, float64(p.density)+relayed)
 		if hits >= leastHits && !placed.Has(p.index) {
 			id := chunk.ID{Track: track.ID, Index: p.index}
-			stock = append(stock, serve.Stock{Chunk: id, Size: track.Size(p.index), Worth: float32(hitWorth * (hits - 1))})
+			stock = append(stock, Stock{Chunk: id, Size: track.Size(p.index), Worth: float32(hitWorth * (hits - 1))})
 		}
 	}
 	return stock

@@ -6,7 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/base/recent"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // journal/following-demand.md says how these were fitted.
@@ -41,7 +41,7 @@ type Shelf struct {
 	AP int32
 	// Room is the spare space, in bytes.
 	Room int64
-	Load serve.Load
+	Load flow.Load
 	// Shape gives nil for a track that is not at hand. Placed and Spare give the chunks that are offered of one.
 	Shape  func(chunk.TrackID) *chunk.Track
 	Placed func(*chunk.Track) chunk.Set
@@ -68,13 +68,13 @@ func NewStocker() Stocker { return Stocker{visits: recent.NewSum(visitSeconds)} 
 func (s *Stocker) Visit(now float64) { s.visits.Add(now, 1) }
 
 // Stock says what is worth having here.
-func (s *Stocker) Stock(now float64, hot []Hot, shelf Shelf) serve.Stocking {
+func (s *Stocker) Stock(now float64, hot []Hot, shelf Shelf) Stocking {
 	visitors := horizonSeconds * s.visits.Total(now) / min(max(now, WindowSeconds), visitSeconds)
 	// Of those, so many are worth a pull now.
 	counted := visitors / (1 + strainCost*float64(shelf.Load.Strain))
 	s.follow(hot, &shelf)
 	chunks := s.choose(counted, &shelf)
-	return serve.Stocking{Chunks: chunks, Depth: s.depth(visitors, chunks, &shelf), Reuse: s.reuse(counted, &shelf)}
+	return Stocking{Chunks: chunks, Depth: s.depth(visitors, chunks, &shelf), Reuse: s.reuse(counted, &shelf)}
 }
 
 // follow forgets the tracks that are no longer hot, or not at hand.
@@ -96,11 +96,11 @@ func (s *Stocker) follow(hot []Hot, shelf *Shelf) {
 }
 
 // choose gives the chunks that pay and fit, the best first.
-func (s *Stocker) choose(visitors float64, shelf *Shelf) (stock []serve.Stock) {
+func (s *Stocker) choose(visitors float64, shelf *Shelf) (stock []Stock) {
 	for _, t := range s.tracks {
 		stock = append(stock, t.worthwhile(visitors, shelf)...)
 	}
-	slices.SortStableFunc(stock, func(a, b serve.Stock) int { return cmp.Compare(b.Worth, a.Worth) })
+	slices.SortStableFunc(stock, func(a, b Stock) int { return cmp.Compare(b.Worth, a.Worth) })
 	room := shelf.stockRoom()
 	for i, st := range stock {
 		room -= st.Size
@@ -113,7 +113,7 @@ func (s *Stocker) choose(visitors float64, shelf *Shelf) (stock []serve.Stock) {
 }
 
 // depth gives the most visitors, up to so many, for whom every chunk that would save a pull is here or soon will be.
-func (s *Stocker) depth(visitors float64, stock []serve.Stock, shelf *Shelf) float32 {
+func (s *Stocker) depth(visitors float64, stock []Stock, shelf *Shelf) float32 {
 	if len(s.tracks) == 0 {
 		return 0
 	}
@@ -152,4 +152,22 @@ func (s *Stocker) reuse(visitors float64, shelf *Shelf) func(chunk.ID) float64 {
 		}
 		return reuseWorth * hits(id.Index)
 	}
+}
+
+// A Stock is a chunk that is worth having in spare space before any tablet has asked for it.
+type Stock struct {
+	Chunk chunk.ID
+	Size  int64
+	// Worth is its bid for the backhaul.
+	Worth float32
+}
+
+// A Stocking is what an access point does for the hot tracks.
+type Stocking struct {
+	// Chunks are those to have, the best first.
+	Chunks []Stock
+	// Depth is for Load.StockDepth.
+	Depth float32
+	// Reuse, if not nil, gives what a viewer's pull of a chunk bids besides, for the tablets that will find it spare.
+	Reuse func(chunk.ID) float64
 }

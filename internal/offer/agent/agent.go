@@ -19,10 +19,10 @@ import (
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // maxWaiting bounds the contacts, and the views, that wait while the origin is out of reach.
@@ -32,11 +32,11 @@ const maxWaiting = 8 * fleetapi.MaxObserved
 // goroutines. Only Order may wait for the disk, and none for the network.
 type Station interface {
 	// State gives holder.Holder.Report, and the recent load and service.
-	State() (holder.Report, flow.Load, fleetapi.Service)
+	State() (duty.Report, flow.Load, fleetapi.Service)
 	// Lacks names the tables of the shares that holder.Holder.Lacks gives.
-	Lacks(order *holder.Order) []placement.Digest
+	Lacks(order *duty.Order) []placement.Digest
 	// Order takes an order, with those tables. The agent has checked the record's signature.
-	Order(order *holder.Order, tables ...*placement.TableFile) error
+	Order(order *duty.Order, tables ...*placement.TableFile) error
 	// Tables names those that are in use. The agent keeps no others.
 	Tables() []placement.Digest
 }
@@ -75,7 +75,7 @@ type Agent struct {
 	tables    tables
 	inbox     inbox
 	// waiting is the newest order, until its tables are here. Only workOnDisk uses it.
-	waiting   *holder.Order
+	waiting   *duty.Order
 	connected atomic.Bool
 	// askAgain has the next beat say which revocations are wanted, though an earlier one has said the same.
 	askAgain atomic.Bool

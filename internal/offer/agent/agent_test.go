@@ -15,25 +15,25 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const patience, poll = time.Minute, 10 * time.Millisecond
 
 type station struct {
 	lacks []placement.Digest
-	taken []*holder.Order
+	taken []*duty.Order
 }
 
-func (*station) State() (holder.Report, flow.Load, fleetapi.Service) {
-	return holder.Report{}, flow.Load{}, fleetapi.Service{}
+func (*station) State() (duty.Report, flow.Load, fleetapi.Service) {
+	return duty.Report{}, flow.Load{}, fleetapi.Service{}
 }
-func (s *station) Lacks(*holder.Order) []placement.Digest { return s.lacks }
-func (s *station) Tables() []placement.Digest             { return s.lacks }
+func (s *station) Lacks(*duty.Order) []placement.Digest { return s.lacks }
+func (s *station) Tables() []placement.Digest           { return s.lacks }
 
-func (s *station) Order(order *holder.Order, tables ...*placement.TableFile) error {
+func (s *station) Order(order *duty.Order, tables ...*placement.TableFile) error {
 	for _, table := range tables {
 		_, err := table.Lists()
 		if err != nil {
@@ -59,7 +59,7 @@ func TestOnlyWhatTheOriginSignedReachesTheStation(t *testing.T) {
 	require.NoError(t, err)
 	s := &station{}
 	a := New(Config{Bundle: authority.Bundle, Station: s})
-	order := holder.Order{Record: placement.Record{Number: placement.Number{Era: 1, Serial: 1}}}
+	order := duty.Order{Record: placement.Record{Number: placement.Number{Era: 1, Serial: 1}}}
 	order.Record.Signature = authority.Sign(trust.DomainPlacement, order.Record.Message()).Signature
 	require.NoError(t, a.take(&fleetapi.News{Order: &order}))
 

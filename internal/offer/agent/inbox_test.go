@@ -15,8 +15,8 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
@@ -57,7 +57,7 @@ type hungStation struct {
 	hung, returned chan struct{}
 }
 
-func (s *hungStation) Order(*holder.Order, ...*placement.TableFile) error {
+func (s *hungStation) Order(*duty.Order, ...*placement.TableFile) error {
 	close(s.hung)
 	<-s.returned
 	return nil
@@ -72,7 +72,7 @@ func TestAnAgentHearsRevocationsWhileAnOrderHangs(t *testing.T) {
 	origin := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		first.Do(func() {
 			link := http.NewResponseController(w)
-			_, _, _ = link.EnableFullDuplex(), fleetapi.WriteFrame(w, fleetapi.News{Order: &holder.Order{}}), link.Flush()
+			_, _, _ = link.EnableFullDuplex(), fleetapi.WriteFrame(w, fleetapi.News{Order: &duty.Order{}}), link.Flush()
 			<-s.hung
 			_, _ = fleetapi.WriteFrame(w, fleetapi.News{Revocations: list}), link.Flush()
 		})

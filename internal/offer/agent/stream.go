@@ -18,11 +18,11 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/version"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 const (
-	heartbeat = holder.HeartbeatSeconds * time.Second
+	heartbeat = duty.HeartbeatSeconds * time.Second
 	// silence is two missed answers. It leaves time to reach another node before being declared dead.
 	silence = 2*heartbeat + heartbeat/4
 	// longestSilence ends a stream though no other node answers. TCP's retries are that far apart by then.

@@ -9,8 +9,8 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 func tableOf(t *testing.T, track chunk.TrackID) *placement.Table {
@@ -22,7 +22,7 @@ func tableOf(t *testing.T, track chunk.TrackID) *placement.Table {
 // downloads gives an order for a new share on a table, and reports whether the agent had to ask for it.
 func downloads(t *testing.T, a *Agent, s *station, table *placement.Table) bool {
 	s.lacks, s.taken = []placement.Digest{table.Digest()}, nil
-	require.NoError(t, a.take(&fleetapi.News{Order: &holder.Order{}}))
+	require.NoError(t, a.take(&fleetapi.News{Order: &duty.Order{}}))
 	asked := a.beat().Want == table.Digest()
 	if asked {
 		require.NoError(t, a.take(&fleetapi.News{Table: fleetapi.PackTable(table)}))
@@ -40,7 +40,7 @@ func TestATableIsDownloadedOnceAndAgainOnlyIfDamaged(t *testing.T) {
 
 	path := filepath.Join(config.TableFolder, first.Digest().String())
 	require.NoError(t, os.WriteFile(path, second.Encode(), 0o600))
-	require.ErrorIs(t, restarted.take(&fleetapi.News{Order: &holder.Order{}}), placement.ErrUnreadable)
+	require.ErrorIs(t, restarted.take(&fleetapi.News{Order: &duty.Order{}}), placement.ErrUnreadable)
 	require.True(t, downloads(t, restarted, s, first))
 
 	require.True(t, downloads(t, restarted, s, second))

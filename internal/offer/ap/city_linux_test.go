@@ -22,8 +22,8 @@ import (
 	"velmora.example/roadside.git/internal/base/draw"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // A share of the city's size and shape: about 67,000 chunks of 8,000 tracks. So that it fits any
@@ -75,11 +75,11 @@ func newCity(b *testing.B, shape cityShape) *city {
 			c.full = append(c.full, id)
 		}
 	}
-	part := o.partOf(share, holder.Origin)
+	part := o.partOf(share, duty.Origin)
 	c.record = o.record(1, part)
 	c.start(nil, "--backhaul-mbps", "100000")
 	b.Cleanup(c.kill)
-	o.order(0, holder.Order{Record: *c.record, Active: part})
+	o.order(0, duty.Order{Record: *c.record, Active: part})
 	require.Eventually(b, func() bool { return o.settled(0) }, 5*time.Minute, 100*time.Millisecond)
 	b.Logf("filled %d chunks with a peak of %.1f MB resident", len(slices.Collect(share.Chunks())), c.peakMB())
 	return c
@@ -170,7 +170,7 @@ func withLevels(spans []placement.Span, seed uint64) []placement.Span {
 }
 
 // link gives the share on the table of a chain's link, which has two plans for every track.
-func (c *city) link(number uint8) holder.Part {
+func (c *city) link(number uint8) duty.Part {
 	table := c.share.Table()
 	entries := slices.Clone(table.Entries())
 	for i := range entries {
@@ -178,14 +178,14 @@ func (c *city) link(number uint8) holder.Part {
 	}
 	chained, err := placement.NewTable(slices.Repeat(table.Layers(), 2), entries)
 	require.NoError(c.b, err)
-	return c.origin.partOf(placement.NewShare(chained, c.share.Cuts(), nil), holder.Origin)
+	return c.origin.partOf(placement.NewShare(chained, c.share.Cuts(), nil), duty.Origin)
 }
 
 // followChain takes the access point through some links, and back to a table of one plan.
 func (c *city) followChain() {
-	active, serial := c.origin.partOf(c.share, holder.Origin), c.record.Number.Serial
-	for _, pending := range []holder.Part{c.link(1), c.link(2), c.link(3), active} {
-		c.origin.order(0, holder.Order{Record: *c.origin.record(serial, active), Active: active, Pending: pending})
+	active, serial := c.origin.partOf(c.share, duty.Origin), c.record.Number.Serial
+	for _, pending := range []duty.Part{c.link(1), c.link(2), c.link(3), active} {
+		c.origin.order(0, duty.Order{Record: *c.origin.record(serial, active), Active: active, Pending: pending})
 		eventually(c.b, func() bool { return c.origin.settled(0) })
 		active, serial = pending, serial+1
 		c.origin.place(0, serial, active)

@@ -19,7 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/thrift"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 const (
@@ -44,9 +44,9 @@ type contacts struct {
 	linkRate   float64
 	radioRTT   float64
 	writesPace bool
-	ended      func(tablet serve.Tablet, enter, leave time.Time)
+	ended      func(tablet bidding.Tablet, enter, leave time.Time)
 	// left is called when a client has no connection any more.
-	left  func(tablet serve.Tablet, heard time.Time)
+	left  func(tablet bidding.Tablet, heard time.Time)
 	open  sync.Map // remote address to *contact
 	count atomic.Int64
 }
@@ -58,7 +58,7 @@ type contact struct {
 	limiter  *rate.Limiter
 	blobs    *blobAllowance
 	guides   *rate.Limiter
-	nameless serve.Tablet
+	nameless bidding.Tablet
 	link     *airlink
 	enter    time.Time
 	// clearance has the tracks that it may be given.
@@ -68,7 +68,7 @@ type contact struct {
 	hasAsked sync.Once
 
 	mu     sync.Mutex
-	tablet serve.Tablet // 0 until it has said who it is
+	tablet bidding.Tablet // 0 until it has said who it is
 	heard  time.Time
 }
 
@@ -86,7 +86,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	c.clearance = newClearance()
 	c.blobs = newBlobAllowance(cs.linkRate)
 	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
-	c.nameless = serve.Tablet(rand.Uint64())
+	c.nameless = bidding.Tablet(rand.Uint64())
 	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT, cs.writesPace)
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	cs.count.Add(1)
@@ -106,7 +106,7 @@ func (cs *contacts) of(r *http.Request) (*contact, bool) {
 
 // tablet gives the tablet that a request speaks for: the first that its connection named, so that
 // other names bring no new quota. Clients that name none each have a link of their own all the same.
-func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
+func (cs *contacts) tablet(r *http.Request, named bidding.Tablet) bidding.Tablet {
 	c, ok := cs.of(r)
 	if !ok {
 		return named
@@ -120,7 +120,7 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 	return cmp.Or(c.tablet, c.nameless)
 }
 
-func (cs *contacts) connected(tablet serve.Tablet) (found bool) {
+func (cs *contacts) connected(tablet bidding.Tablet) (found bool) {
 	cs.open.Range(func(_, value any) bool {
 		c, _ := value.(*contact)
 		c.mu.Lock()

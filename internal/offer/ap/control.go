@@ -11,11 +11,11 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/agent"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // eraPoll is how often the origin's era is looked at. It costs one lock, and a restore is rare.
@@ -133,7 +133,7 @@ func (d *Daemon) withAgent(use func(*agent.Agent)) {
 	}
 }
 
-func (d *Daemon) reportContact(tablet serve.Tablet, enter, leave time.Time) {
+func (d *Daemon) reportContact(tablet bidding.Tablet, enter, leave time.Time) {
 	d.withAgent(func(a *agent.Agent) { a.Contact(uint64(tablet), enter, leave) })
 }
 
@@ -155,7 +155,7 @@ func (d *Daemon) ready(context.Context) error {
 // station is the daemon as its agent sees it.
 type station struct{ *Daemon }
 
-func (s station) State() (holder.Report, flow.Load, fleetapi.Service) {
+func (s station) State() (duty.Report, flow.Load, fleetapi.Service) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	load := s.scheduler.Load(s.now())
@@ -164,13 +164,13 @@ func (s station) State() (holder.Report, flow.Load, fleetapi.Service) {
 	return report, load, s.serviceAt(s.now())
 }
 
-func (s station) lackedShares(order *holder.Order) [][]byte {
+func (s station) lackedShares(order *duty.Order) [][]byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.holder.Lacks(order)
 }
 
-func (s station) Lacks(order *holder.Order) (digests []placement.Digest) {
+func (s station) Lacks(order *duty.Order) (digests []placement.Digest) {
 	for _, share := range s.lackedShares(order) {
 		digest, err := placement.TableOf(share)
 		if err == nil && !slices.Contains(digests, digest) { // The holder refuses an order with such a share.
@@ -181,7 +181,7 @@ func (s station) Lacks(order *holder.Order) (digests []placement.Digest) {
 }
 
 // Order reads the tables without the lock, since that takes seconds with a large catalogue and a small processor.
-func (s station) Order(order *holder.Order, tables ...*placement.TableFile) error {
+func (s station) Order(order *duty.Order, tables ...*placement.TableFile) error {
 	var lists []*placement.List
 	for _, table := range tables {
 		more, err := table.Lists(s.lackedShares(order)...)

@@ -15,8 +15,8 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -75,7 +75,7 @@ func (l *load) run(b *testing.B, c *city, server *exec.Cmd, meanwhile func(conte
 		crowd.Go(func() {
 			pause.For(present, gathering*time.Duration(id)/time.Duration(l.viewers))
 			random := rand.New(rand.NewPCG(uint64(id), 1))
-			apapi.Visit(present, l.dialling(c), func(client *apapi.Client) { l.contact(present, c, client, serve.Tablet(id+1), random) })
+			apapi.Visit(present, l.dialling(c), func(client *apapi.Client) { l.contact(present, c, client, bidding.Tablet(id+1), random) })
 		})
 	}
 	time.Sleep(settling)
@@ -121,7 +121,7 @@ func (l *load) dialling(c *city) apapi.Config {
 	return apapi.Config{Address: cmp.Or(l.plain, c.address), Trust: c.origin.authority.Bundle, Dial: dial}
 }
 
-func (l *load) contact(present context.Context, c *city, client *apapi.Client, tablet serve.Tablet, random *rand.Rand) {
+func (l *load) contact(present context.Context, c *city, client *apapi.Client, tablet bidding.Tablet, random *rand.Rand) {
 	l.note(func(t *tallies) { t.joins++ })
 	leave := time.Now().Add(seconds(5 + 35*random.Float64()))
 	inRange, lose := context.WithDeadline(present, leave)
@@ -129,7 +129,7 @@ func (l *load) contact(present context.Context, c *city, client *apapi.Client, t
 	// A look at any track makes the access point fetch its hashes, as in a real crowd. Only a few have chunks of full size.
 	looked, played := c.tracks[random.IntN(len(c.tracks))], c.full[random.IntN(len(c.full))].Track
 	var calls sync.WaitGroup
-	greet := func(pass []byte, looks ...serve.Look) {
+	greet := func(pass []byte, looks ...bidding.Look) {
 		calls.Go(func() {
 			_, err := client.Hello(inRange, apapi.Hello{Tablet: tablet, Record: l.record, Looks: looks, Pass: pass})
 			if err != nil {
@@ -138,7 +138,7 @@ func (l *load) contact(present context.Context, c *city, client *apapi.Client, t
 		})
 	}
 	if l.plain == "" {
-		greet(c.origin.pass(time.Now(), looked, played), serve.Look{Track: looked, Stay: 20})
+		greet(c.origin.pass(time.Now(), looked, played), bidding.Look{Track: looked, Stay: 20})
 		calls.Go(func() {
 			client.Attend(inRange, func() { greet(nil) })
 			lose()
@@ -155,9 +155,9 @@ func (l *load) contact(present context.Context, c *city, client *apapi.Client, t
 	}
 }
 
-func (l *load) request(c *city, track chunk.TrackID, random *rand.Rand, leave time.Time) serve.Request {
+func (l *load) request(c *city, track chunk.TrackID, random *rand.Rand, leave time.Time) bidding.Request {
 	held := slices.DeleteFunc(slices.Clone(c.full), func(id chunk.ID) bool { return id.Track != track })
-	r := serve.Request{Chunk: held[random.IntN(len(held))], Stay: float32(time.Until(leave).Seconds())}
+	r := bidding.Request{Chunk: held[random.IntN(len(held))], Stay: float32(time.Until(leave).Seconds())}
 	r.Within, r.Worth = 1+(l.latest-1)*random.Float32(), random.Float32()
 	if l.relayShare > 0 && random.Float64() < l.relayShare {
 		r.Chunk.Index = random.Int32N(cityBands * bandChunks)

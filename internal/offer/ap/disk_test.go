@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 func stocked(t *testing.T) (*site, *disk.Model, film, *visitor) {
 	o, model := newOrigin(t), &disk.Model{}
 	s, f := o.site(0, on(model)), o.publish("a", 1, stockChunks, stockBytes)
-	return s, model, f, s.visit(1, o.place(0, 1, o.part(holder.Origin, f)))
+	return s, model, f, s.visit(1, o.place(0, 1, o.part(duty.Origin, f)))
 }
 
 func everyRead(string, int64, int) bool { return true }
@@ -34,7 +34,7 @@ func TestADiskThatFailsEveryReadLosesNoCopyHoweverLongItLasts(t *testing.T) {
 	gets := s.origin.chunkGets.Load()
 	model.FailReads(everyRead)
 	_, _, err := v.get(request(f.chunk(0), false))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 	s.retryReadsAt(time.Now())
 	_, offer := v.look(f)
 	require.Zero(t, offer.Placed.Len())
@@ -62,7 +62,7 @@ func TestABadSectorCostsOneCopyOnceItHasLasted(t *testing.T) {
 	for i := range int32(stockChunks) {
 		_, _, err := v.get(request(f.chunk(i), false))
 		if err != nil {
-			requireRefusal(t, serve.NotHeld, err)
+			requireRefusal(t, bidding.NotHeld, err)
 			bad = append(bad, i)
 		}
 	}
@@ -88,7 +88,7 @@ func TestTimeWithoutADiskDoesNotCountAgainstACopy(t *testing.T) {
 	s, model, f, v := stocked(t)
 	model.FailReads(everyRead)
 	_, _, err := v.get(request(f.chunk(0), false))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 	s.retryReadsAt(time.Now())
 	var reads atomic.Int32
 	model.FailReads(func(_ string, off int64, _ int) bool { return off > 0 && reads.Add(1) > witnesses/2 })
@@ -131,11 +131,11 @@ func TestADiskThatTurnsReadOnlyServesRefusesRelaysAndRecovers(t *testing.T) {
 	require.Error(t, err)
 	eventually(t, func() bool { return disk.ReadOnly(s.ready(t.Context())) })
 	_, err = v.ask(request(other.chunk(1), true))
-	requireRefusal(t, serve.NoRoom, err)
+	requireRefusal(t, bidding.NoRoom, err)
 	require.True(t, v.mustGet(f, 0))
 
-	both := s.origin.part(holder.Origin, f, other)
-	s.origin.order(0, holder.Order{Record: *v.record, Active: s.origin.part(holder.Origin, f), Pending: both})
+	both := s.origin.part(duty.Origin, f, other)
+	s.origin.order(0, duty.Order{Record: *v.record, Active: s.origin.part(duty.Origin, f), Pending: both})
 	model.SetReadOnly(false)
 	eventually(t, func() bool { return s.origin.settled(0) && s.ready(t.Context()) == nil })
 }

@@ -7,7 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
@@ -79,8 +79,8 @@ func (d *Daemon) openLeg(ctx context.Context, dl *download) (*leg, error) {
 	l := &leg{download: dl, daemon: d, source: from, intake: in, judged: relay.Pace{Least: dl.least}}
 	in.measure = l.measure
 	if in.bulk {
-		in.measure = b.filled(dl.from == holder.Origin)
-	} else if dl.from != holder.Origin {
+		in.measure = b.filled(dl.from == duty.Origin)
+	} else if dl.from != duty.Origin {
 		in.longestPause = b.path.allowTrips(seconds(relay.PauseSeconds))
 	}
 	l.lengthen()

@@ -16,8 +16,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/agent"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // An access point holds titles before their first day and after their last, and knows no dates. A connection is given a
@@ -108,16 +108,16 @@ func (d *Daemon) ifCleared(next wire.Handler) wire.Handler {
 			return err
 		}
 		if d.checkCleared(r, id.Track) != nil {
-			apapi.Refuse(w, serve.NotHeld)
+			apapi.Refuse(w, bidding.NotHeld)
 			return nil //nolint:nilerr // The refusal is the answer.
 		}
 		return next(w, r)
 	}
 }
 
-func (d *Daemon) stageForNeighbour(r *http.Request, s apapi.Stage) (serve.Staged, error) {
+func (d *Daemon) stageForNeighbour(r *http.Request, s apapi.Stage) (bidding.Staged, error) {
 	if d.checkCleared(r, s.Staging.Track) != nil {
-		return serve.Staged{AP: s.Staging.AP}, nil //nolint:nilerr // Nothing is accepted.
+		return bidding.Staged{AP: s.Staging.AP}, nil //nolint:nilerr // Nothing is accepted.
 	}
 	return d.stageHere(r, s)
 }

@@ -13,8 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // filledAhead gives a site that holds a film which is not open.
@@ -22,7 +22,7 @@ func filledAhead(t *testing.T) (*testOrigin, *site, film) {
 	o := newOrigin(t)
 	s, f := o.site(0), o.publish("a", 1, 2, 1000)
 	o.closed.Store(f.id, true)
-	o.place(0, 1, o.part(holder.Origin, f))
+	o.place(0, 1, o.part(duty.Origin, f))
 	return o, s, f
 }
 
@@ -44,7 +44,7 @@ func TestAFilmThatWasFilledAheadIsGivenOnlyOnceItOpens(t *testing.T) {
 	})
 	for _, closed := range []film{f, unplaced} {
 		v.mustBeRefused(closed)
-		staging := serve.Staging{Track: closed.id, Arrive: 60, Wants: []serve.Want{{Index: 1, Worth: 1}}}
+		staging := bidding.Staging{Track: closed.id, Arrive: 60, Wants: []bidding.Want{{Index: 1, Worth: 1}}}
 		staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: staging})
 		require.NoError(t, err)
 		require.Empty(t, staged.Accepted)

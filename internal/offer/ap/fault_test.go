@@ -15,10 +15,10 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/disk"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -29,7 +29,7 @@ func TestFillsComeFromAPeerThatHasThem(t *testing.T) {
 	o := newOrigin(t)
 	f := o.publish("a", 1, 30, 20_000)
 	o.site(1)
-	o.place(1, 1, o.part(holder.Origin, f))
+	o.place(1, 1, o.part(duty.Origin, f))
 	s := o.site(0)
 	record := o.place(0, 1, o.part(1, f))
 	require.GreaterOrEqual(t, s.received(1), int64(27*20_000))
@@ -60,14 +60,14 @@ func TestStolenCredentialGetsNoWrongBytesStored(t *testing.T) {
 		_, _ = w.Write(make([]byte, 5000))
 	})
 	require.Positive(t, asked)
-	require.LessOrEqual(t, asked, int64(holder.MostFills), "it is not asked again")
+	require.LessOrEqual(t, asked, int64(duty.MostFills), "it is not asked again")
 }
 
 func TestDeadPeerThatIsStillAdvertisedIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	asked := fillBeside(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	require.Positive(t, asked)
-	require.Less(t, asked, int64(3*holder.MostFills))
+	require.Less(t, asked, int64(3*duty.MostFills))
 }
 
 func TestPeerThatTricklesIsLeftForAnotherSource(t *testing.T) {
@@ -80,19 +80,19 @@ func TestPeerThatTricklesIsLeftForAnotherSource(t *testing.T) {
 		}
 	})
 	require.Positive(t, asked)
-	require.LessOrEqual(t, asked, int64(holder.MostFills), "it is not asked again")
+	require.LessOrEqual(t, asked, int64(duty.MostFills), "it is not asked again")
 }
 
 func TestFlippedBitIsRefusedWithdrawnAndFilledAgain(t *testing.T) {
 	t.Parallel()
 	o, model := newOrigin(t), &disk.Model{}
 	s, f := o.site(0, on(model)), o.publish("a", 1, 10, 100_000)
-	v := s.visit(1, o.place(0, 1, o.part(holder.Origin, f)))
+	v := s.visit(1, o.place(0, 1, o.part(duty.Origin, f)))
 	release := o.holdChunks()
 	damaged, err := store.Corrupt(model, 4, rand.New(rand.NewPCG(1, 1)))
 	require.NoError(t, err)
 	b, _, err := v.get(request(damaged[0], false))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 	require.Empty(t, b)
 	_, offer := v.look(f)
 	require.False(t, offer.Placed.Has(damaged[0].Index))
@@ -109,11 +109,11 @@ func TestFullDiskKeepsServingAndRecoversWithoutARestart(t *testing.T) {
 	t.Parallel()
 	o, model := newOrigin(t), &disk.Model{}
 	s, a, b := o.site(0, on(model)), o.publish("a", 1, 4, 8192), o.publish("b", 1, 4, 8192)
-	active, pending := o.part(holder.Origin, a), o.part(holder.Origin, b)
+	active, pending := o.part(duty.Origin, a), o.part(duty.Origin, b)
 	v := s.visit(1, o.place(0, 1, active))
 	model.Limit(0)
-	o.order(0, holder.Order{Record: *v.record, Active: active, Pending: pending})
-	eventually(t, func() bool { return o.chunkGets.Load() > 4+holder.MostFills && o.report(0).Pending == pending.Digest })
+	o.order(0, duty.Order{Record: *v.record, Active: active, Pending: pending})
+	eventually(t, func() bool { return o.chunkGets.Load() > 4+duty.MostFills && o.report(0).Pending == pending.Digest })
 	require.Equal(t, int64(4*8192), o.report(0).PendingMissing)
 	v.mustGet(a, 0)
 
@@ -125,7 +125,7 @@ func TestWipedDiskHasANewIncarnationAndIsRefilled(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	s, f := o.site(0), o.publish("a", 1, 4, 1000)
-	record := o.place(0, 1, o.part(holder.Origin, f))
+	record := o.place(0, 1, o.part(duty.Origin, f))
 	before := o.report(0).Incarnation
 	s.stop()
 	require.NoError(t, os.RemoveAll(s.config.Dir))
@@ -141,16 +141,16 @@ func TestPowerCutAtEveryStepOfARollout(t *testing.T) {
 	for n := 1; ; n++ {
 		o, model := newOrigin(t), &disk.Model{}
 		s, films := o.site(0, on(model)), []film{o.publish("a", 1, 3, 5000), o.publish("b", 1, 3, 5000)}
-		active, pending := o.part(holder.Origin, films[0]), o.part(holder.Origin, films[1])
+		active, pending := o.part(duty.Origin, films[0]), o.part(duty.Origin, films[1])
 		first := o.place(0, 1, active)
 		last := model.Calls() + n
 		model.Fail(n, math.MaxInt32)
 		cut := func() bool { return model.Calls() >= last }
-		o.order(0, holder.Order{Record: *first, Active: active, Pending: pending})
+		o.order(0, duty.Order{Record: *first, Active: active, Pending: pending})
 		eventually(t, func() bool { return cut() || o.settled(0) })
 		ready := o.settled(0)
 		if ready {
-			o.order(0, holder.Order{Record: *o.record(2, pending), Active: pending})
+			o.order(0, duty.Order{Record: *o.record(2, pending), Active: pending})
 			eventually(t, func() bool { return cut() || o.settled(0) && s.store.Usage().Used == 15_000 })
 		}
 		reached := cut()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/agent"
 	"velmora.example/roadside.git/internal/offer/holder"
@@ -35,7 +36,7 @@ type fillsAhead struct {
 
 // wantsMore reports whether to begin another fill beside so many.
 func (a *fillsAhead) wantsMore(running int, fills *valve, b *backhaul) bool {
-	if running < holder.MostFills {
+	if running < duty.MostFills {
 		return true
 	}
 	if running >= mostLongFills || !b.isLong() {
@@ -82,7 +83,7 @@ func (d *Daemon) fill(ctx context.Context) {
 				break
 			}
 			if d.cfg.Stocking != nil && d.cfg.Stocking() {
-				f.From = holder.Origin
+				f.From = duty.Origin
 			}
 			d.filling++
 			progress, end := ahead.begin(f.Bytes)
@@ -156,7 +157,7 @@ func (d *Daemon) endFill(f holder.Fill, err error) {
 			switch {
 			case errors.Is(err, store.ErrNoRoom):
 				d.holder.Cramped(f)
-			case f.From == holder.Origin && wire.Status(err) != 0:
+			case f.From == duty.Origin && wire.Status(err) != 0:
 				d.holder.Denied()
 			}
 			return

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // A folder is the contents of an access point's files, by their paths within it.
@@ -48,11 +48,11 @@ type life struct {
 func newLife(t *testing.T) *life {
 	o := newOrigin(t)
 	l := &life{site: o.site(0), films: [2]film{o.publish("a", 1, 6, 5000), o.publish("b", 1, 6, 5000)}}
-	o.place(0, 1, o.part(holder.Origin, l.films[0]))
+	o.place(0, 1, o.part(duty.Origin, l.films[0]))
 	l.stop()
 	l.young = readFolder(t, l.config.Dir)
 	l.start()
-	l.record = o.place(0, 2, o.part(holder.Origin, l.films[1]))
+	l.record = o.place(0, 2, o.part(duty.Origin, l.films[1]))
 	return l
 }
 

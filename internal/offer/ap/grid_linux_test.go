@@ -22,9 +22,9 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/lab/delayline"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -113,7 +113,7 @@ func (c *cell) plain() {
 }
 
 // start returns when the access point serves a part.
-func (c *cell) start(part holder.Part) {
+func (c *cell) start(part duty.Part) {
 	dir := c.b.TempDir()
 	require.NoError(c.b, c.issue(trust.RoleAP, "0").Save(filepath.Join(dir, "ap.pem")))
 	c.address = freeAddress(c.b)
@@ -127,11 +127,11 @@ func (c *cell) start(part holder.Part) {
 
 func (c *cell) fill() {
 	f := c.publish("a", 1, c.chunks, fullChunk)
-	part := c.part(holder.Origin, f)
+	part := c.part(duty.Origin, f)
 	share, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, nil)
 	require.NoError(c.b, err)
-	c.start(c.partOf(share.Empty(), holder.Origin))
-	c.order(0, holder.Order{Record: *c.record(2, part), Active: part})
+	c.start(c.partOf(share.Empty(), duty.Origin))
+	c.order(0, duty.Order{Record: *c.record(2, part), Active: part})
 	eventually(c.b, func() bool { return c.chunkGets.Load() > 0 })
 	c.measure(func() {
 		require.Eventually(c.b, func() bool { return c.settled(0) }, 10*time.Minute, 10*time.Millisecond)
@@ -152,9 +152,9 @@ func (c *cell) relay(neighbours int) {
 		[]placement.Entry{{Track: f.id, Bytes: fullChunk, Spans: []placement.Span{{End: int32(c.chunks), Level: 1}}}})
 	require.NoError(c.b, err)
 	c.openNeighbours(table, neighbours)
-	c.start(c.partOf(table.Empty(), holder.Origin))
+	c.start(c.partOf(table.Empty(), duty.Origin))
 	var visitors []*visitor
-	for id := range serve.Tablet(8) {
+	for id := range bidding.Tablet(8) {
 		client, err := apapi.Dial(c.b.Context(), apapi.Config{Address: c.address, Trust: c.authority.Bundle})
 		require.NoError(c.b, err)
 		defer client.Close()
@@ -198,7 +198,7 @@ func (c *cell) openNeighbours(table *placement.Table, count int) {
 		shares = append(shares, share)
 		opening.Go(func() {
 			neighbour := c.site(index, func(config *Config) { config.Quota = 1e10 })
-			c.place(index, 1, c.partOf(share, holder.Origin))
+			c.place(index, 1, c.partOf(share, duty.Origin))
 			neighbours[index-1] = neighbour
 			neighbour.SetBackhaul(20 * mbps)
 			c.announce(index, c.line.Across(neighbour.config.Address))
@@ -217,7 +217,7 @@ func (c *cell) openNeighbours(table *placement.Table, count int) {
 
 func (c *cell) insist(v *visitor, f film, index int32) {
 	for {
-		got, _, err := v.get(serve.Request{Chunk: f.chunk(index), Within: 40, Stay: 40, Worth: 1, Relay: true})
+		got, _, err := v.get(bidding.Request{Chunk: f.chunk(index), Within: 40, Stay: 40, Worth: 1, Relay: true})
 		if err == nil && bytes.Equal(got, f.chunks[index]) {
 			return
 		}

@@ -10,9 +10,9 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/agent"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
@@ -22,7 +22,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	if err := d.meet(r.Context(), h.Record, h.Proof); err != nil {
 		return apapi.Welcome{}, err
 	}
-	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks)), Revocations: d.revoked.NoticeVersion()}
+	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), Revocations: d.revoked.NoticeVersion()}
 	h.Tablet = d.contacts.tablet(r, h.Tablet)
 	d.contacts.greet(r)
 	w.PulseMs = uint16(d.contacts.pulse().Milliseconds())

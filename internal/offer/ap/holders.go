@@ -14,8 +14,8 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/whereabouts"
 	"velmora.example/roadside.git/internal/offer/agent"
-	"velmora.example/roadside.git/internal/offer/relay"
 )
 
 const (
@@ -72,7 +72,7 @@ func (d *Daemon) followMap(ctx context.Context) {
 		d.mu.Lock()
 		number, table := d.holder.Record().Number, d.holder.Table()
 		d.mu.Unlock()
-		due := table != (placement.Digest{}) && number != held.number && relay.Outdated(table == held.table, time.Since(held.at).Seconds())
+		due := table != (placement.Digest{}) && number != held.number && whereabouts.Outdated(table == held.table, time.Since(held.at).Seconds())
 		if !due || !d.connected() {
 			wait = mapPoll
 			continue
@@ -113,7 +113,7 @@ func (d *Daemon) takeMap(ctx context.Context, a *agent.Agent, table placement.Di
 
 // recallMap takes the map and the addresses of the last run.
 func (d *Daemon) recallMap(a *agent.Agent) error {
-	encoded, err := durable.ReadFile(filepath.Join(d.cfg.Dir, directoryFile), relay.MaxMapBytes)
+	encoded, err := durable.ReadFile(filepath.Join(d.cfg.Dir, directoryFile), whereabouts.MaxMapBytes)
 	if err != nil {
 		return err
 	}
@@ -123,20 +123,20 @@ func (d *Daemon) recallMap(a *agent.Agent) error {
 		return err
 	}
 	a.RecallDirectory(pages)
-	encoded, err = durable.ReadFile(filepath.Join(d.cfg.Dir, mapFile), relay.MaxMapBytes)
+	encoded, err = durable.ReadFile(filepath.Join(d.cfg.Dir, mapFile), whereabouts.MaxMapBytes)
 	if err != nil {
 		return err
 	}
-	file := a.KeptTable(relay.TableOf(encoded))
+	file := a.KeptTable(whereabouts.TableOf(encoded))
 	if file == nil {
-		return relay.ErrOtherTable
+		return whereabouts.ErrOtherTable
 	}
 	return d.useMap(file, encoded)
 }
 
 func (d *Daemon) useMap(table *placement.TableFile, encoded []byte) error {
 	locator := placement.NewLocator(table)
-	holders, err := relay.Decode(locator, encoded)
+	holders, err := whereabouts.Decode(locator, encoded)
 	if err != nil {
 		return err
 	}

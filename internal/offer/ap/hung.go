@@ -9,7 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/pause"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // hangLimit is how long the disk may take over one chunk before it counts as gone. A slow card that is busy
@@ -78,7 +78,7 @@ func (d *Daemon) watchDisk(ctx context.Context) {
 			now := time.Now()
 			d.diskGone(now.Add(-waited), now, errHung)
 			for _, s := range d.sends {
-				s.cancel(apapi.Refusal{Verdict: serve.NotHeld})
+				s.cancel(apapi.Refusal{Verdict: bidding.NotHeld})
 			}
 			d.step()
 		}

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // hangWhen has a disk hang at each read for which hangs is true, until it is woken.
@@ -54,9 +54,9 @@ func midSend(t *testing.T, o *testOrigin, within float32) (s *site, f film, rest
 	model := &disk.Model{}
 	var sending atomic.Bool
 	s, f = o.site(0, on(model), onFirstByte(func() { sending.Store(true) })), o.publish("a", 1, 1, 300_000)
-	v := s.visit(1, o.place(0, 1, o.part(holder.Origin, f)))
+	v := s.visit(1, o.place(0, 1, o.part(duty.Origin, f)))
 	wake = hangWhen(t, model, sending.Load)
-	rest, err := v.ask(serve.Request{Chunk: f.chunk(0), Within: within, Stay: within, Worth: 1})
+	rest, err := v.ask(bidding.Request{Chunk: f.chunk(0), Within: within, Stay: within, Worth: 1})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = rest.Close() })
 	return s, f, rest, wake
@@ -120,7 +120,7 @@ func TestADiskThatFailsAReadAndThenHangsCountsAsGone(t *testing.T) {
 	s.retrying.Lock()
 	model.FailReads(everyRead)
 	_, _, err := v.get(request(f.chunk(0), false))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 	wake := hangWhen(t, model, func() bool { return true })
 	s.retrying.Unlock()
 	eventually(t, func() bool { // The retry has begun, and can't end.

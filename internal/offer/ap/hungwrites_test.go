@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -46,18 +46,18 @@ func TestADiskWhoseWritesHangServesRefusesRelaysAndRecovers(t *testing.T) {
 	o, card := newOrigin(t), &freezer{FS: &disk.Model{}, thawed: make(chan struct{})}
 	s := o.site(0, func(c *Config) { c.Disk = card })
 	f, other := o.publish("a", 1, stockChunks, stockBytes), o.publish("b", 1, 4, stockBytes)
-	v := s.visit(1, o.place(0, 1, o.part(holder.Origin, f)))
+	v := s.visit(1, o.place(0, 1, o.part(duty.Origin, f)))
 	s.knows(other)
 	thaw := sync.OnceFunc(func() { close(card.thawed) })
 	t.Cleanup(thaw)
 
 	card.frozen.Store(true)
-	o.order(0, holder.Order{Record: *v.record, Active: o.part(holder.Origin, f), Pending: o.part(holder.Origin, f, other)})
+	o.order(0, duty.Order{Record: *v.record, Active: o.part(duty.Origin, f), Pending: o.part(duty.Origin, f, other)})
 	eventually(t, card.stuck.Load)
 	s.writes.age(hangLimit)
 	eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
 	_, err := v.ask(request(other.chunk(1), true))
-	requireRefusal(t, serve.NoRoom, err)
+	requireRefusal(t, bidding.NoRoom, err)
 	require.True(t, v.mustGet(f, 0))
 
 	thaw()

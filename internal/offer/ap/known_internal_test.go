@@ -12,9 +12,9 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/offer/disk"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -27,7 +27,7 @@ func TestKnownIssueAJoinWaitsForTheReviewOfAShare(t *testing.T) {
 	goOn := make(chan struct{})
 	defer close(goOn)
 	f := o.publish("a", 1, stockChunks, stockBytes)
-	part := o.part(holder.Origin, f)
+	part := o.part(duty.Origin, f)
 	s := o.site(0, func(c *Config) {
 		c.History = func(e history.Event) {
 			if e.Kind == history.Verified {
@@ -37,7 +37,7 @@ func TestKnownIssueAJoinWaitsForTheReviewOfAShare(t *testing.T) {
 		}
 	})
 	v := s.visit(1, o.place(0, 1, part))
-	o.order(0, holder.Order{Record: *v.record, Active: part, Pending: part})
+	o.order(0, duty.Order{Record: *v.record, Active: part, Pending: part})
 	eventually(t, reviewing.Load)
 	_, err := v.Hello(t.Context(), apapi.Hello{Tablet: 1})
 	known.Bug(t, err == nil, "a join failed while a share was reviewed: %v", err)

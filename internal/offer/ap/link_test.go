@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -66,7 +67,7 @@ func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, link := newBackhaul(configured), &slowLink{at: time.Now()}
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: func(u serve.Usage, _ float64) { b.pulled(holder.Origin, u) }}
+		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: func(u serve.Usage, _ float64) { b.pulled(duty.Origin, u) }}
 		pull := func(seconds int) { moveFor(t, b, in, seconds, func() float64 { return configured }) }
 		for _, phase := range []struct {
 			rate   float64

@@ -3,7 +3,7 @@ package ap
 import (
 	"time"
 
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -124,7 +124,7 @@ func (l *longLeg) tellGauge(atLimit bool, pace float64) {
 	weight := min(serve.SampleTime/(sampleTrips*l.trip), 1)
 	used = serve.Usage{Allowed: weight * used.Allowed, Moved: weight * used.Moved}
 	if l.intake.bulk {
-		b.filled(l.from == holder.Origin)(used, pace)
+		b.filled(l.from == duty.Origin)(used, pace)
 	} else {
 		b.pulled(l.from, used)
 	}

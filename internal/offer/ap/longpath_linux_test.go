@@ -8,7 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/lab/delayline"
 	"velmora.example/roadside.git/internal/lab/netns/netnstest"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // siteBeyond starts an access point that reaches the origin over a line, and is told its rate.
@@ -38,9 +38,9 @@ func TestTheWindowFollowsAPathThatHasGrownLonger(t *testing.T) {
 	netnstest.Run(t, func() {
 		link := delayline.Conditions{Rate: 20 * mbps, RoundTrip: 10 * time.Millisecond, Queue: modemQueue}
 		s, line := siteBeyond(t, link)
-		part := s.origin.part(holder.Origin, s.origin.publish("a", 1, 24, fullChunk))
-		s.origin.order(0, holder.Order{Record: *s.origin.record(1, part), Active: part})
-		eventually(t, func() bool { return s.origin.chunkGets.Load() >= holder.MostFills })
+		part := s.origin.part(duty.Origin, s.origin.publish("a", 1, 24, fullChunk))
+		s.origin.order(0, duty.Order{Record: *s.origin.record(1, part), Active: part})
+		eventually(t, func() bool { return s.origin.chunkGets.Load() >= duty.MostFills })
 		link.RoundTrip = 150 * time.Millisecond
 		line.Set(link)
 		eventually(t, func() bool { return s.backhaul.path.trip() >= link.RoundTrip.Seconds() })

@@ -14,8 +14,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/relay"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -31,9 +31,9 @@ const (
 
 // wantsManifest reports whether a tablet should send the manifest of the tracks that it looks at. It should at the
 // first doubt of the origin, since its next look may be half a minute away. The caller holds the lock.
-func (d *Daemon) wantsManifest(looks []serve.Look) bool {
+func (d *Daemon) wantsManifest(looks []bidding.Look) bool {
 	doubted := d.sources.Origin != relay.Up || !d.connected()
-	return doubted && d.sources.Finder != nil && slices.ContainsFunc(looks, func(l serve.Look) bool { return !d.signed.Contains(l.Track) })
+	return doubted && d.sources.Finder != nil && slices.ContainsFunc(looks, func(l bidding.Look) bool { return !d.signed.Contains(l.Track) })
 }
 
 func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
@@ -180,7 +180,7 @@ func (d *Daemon) lendManifest(w http.ResponseWriter, r *http.Request) error {
 	}
 	reader, err := d.openSigned(id.Track)
 	if err != nil {
-		apapi.Refuse(w, serve.NotHeld)
+		apapi.Refuse(w, bidding.NotHeld)
 		return nil //nolint:nilerr // The refusal is the answer.
 	}
 	defer reader.Close()
@@ -195,7 +195,7 @@ func (d *Daemon) lendManifest(w http.ResponseWriter, r *http.Request) error {
 // outlasts the staging, and serves the next.
 func (d *Daemon) borrowManifest(ctx context.Context, via int32, id chunk.TrackID) {
 	d.mu.Lock()
-	wanted := d.wantsManifest([]serve.Look{{Track: id}})
+	wanted := d.wantsManifest([]bidding.Look{{Track: id}})
 	d.mu.Unlock()
 	if !wanted || d.blobs.store.Kind(chunk.ID{Track: id}) != store.Absent {
 		return

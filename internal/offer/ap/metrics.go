@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 const metricPrefix = "roadside_ap_"
@@ -57,7 +57,7 @@ func (m *metrics) handler() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true})
 }
 
-func (m *metrics) verdict(v serve.Verdict, asked time.Time) {
+func (m *metrics) verdict(v bidding.Verdict, asked time.Time) {
 	m.verdicts.WithLabelValues(v.String()).Inc()
 	m.verdictTime.Observe(time.Since(asked).Seconds())
 }
@@ -74,7 +74,7 @@ func (m *metrics) received(t Transfer) {
 	if t.Fill {
 		kind = "fill"
 	}
-	if t.From == holder.Origin {
+	if t.From == duty.Origin {
 		from = "origin"
 	}
 	m.receivedBytes.WithLabelValues(kind, from).Add(float64(t.Bytes))

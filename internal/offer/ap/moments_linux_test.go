@@ -14,9 +14,9 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/lab/delayline"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -51,7 +51,7 @@ func BenchmarkRouterMoments(b *testing.B) {
 		})
 		s.sites[i].stop()
 		s.sites[i].startAt(listenEverywhere(b))
-		s.records[i] = o.place(i, 1, o.part(holder.Origin, s.film))
+		s.records[i] = o.place(i, 1, o.part(duty.Origin, s.film))
 	}
 	b.ReportMetric(0, "ns/op")
 	reportTimes(b, "gap_first_byte", s.arrivals(2*time.Second))
@@ -82,7 +82,7 @@ func (s *twoSites) mast(site int) *mast {
 
 // ride fetches the film's chunk again and again from the mast that it is at, with a tablet's gateway and signs of
 // life. It tells which site has sent bytes, unless nobody is listening.
-func (s *twoSites) ride(ctx context.Context, id serve.Tablet, at *atomic.Pointer[mast], received chan<- int32) {
+func (s *twoSites) ride(ctx context.Context, id bidding.Tablet, at *atomic.Pointer[mast], received chan<- int32) {
 	dial := func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, at.Load().address)
 	}
@@ -93,9 +93,9 @@ func (s *twoSites) ride(ctx context.Context, id serve.Tablet, at *atomic.Pointer
 	})
 }
 
-func (s *twoSites) stay(ctx context.Context, id serve.Tablet, client *apapi.Client, received chan<- int32) {
+func (s *twoSites) stay(ctx context.Context, id bidding.Tablet, client *apapi.Client, received chan<- int32) {
 	go client.Attend(ctx, func() {})
-	hello := apapi.Hello{Tablet: id, Looks: []serve.Look{{Track: s.film.id, Stay: 20}}, Pass: s.origin.pass(time.Now(), s.film.id)}
+	hello := apapi.Hello{Tablet: id, Looks: []bidding.Look{{Track: s.film.id, Stay: 20}}, Pass: s.origin.pass(time.Now(), s.film.id)}
 	welcome, err := client.Hello(ctx, hello)
 	for err == nil {
 		var delivery *apapi.Delivery

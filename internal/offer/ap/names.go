@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // nameWait is as long as a line of the log may hold up a transfer. What it names is nearly always at hand.
@@ -24,7 +24,7 @@ func (d *Daemon) sourceNames(sources ...int32) []string {
 }
 
 func (d *Daemon) sourceName(ctx context.Context, source int32) string {
-	if source == holder.Origin {
+	if source == duty.Origin {
 		return "the origin"
 	}
 	a := d.agent.Load()

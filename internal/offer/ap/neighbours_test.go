@@ -18,10 +18,10 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/relay"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // A street is a film that the placement puts on some of four access points.
@@ -51,7 +51,7 @@ func (s *street) open(index int, options ...func(*Config)) *site {
 }
 
 func (s *street) stock(index int, site *site) *site {
-	s.place(index, 1, s.partOf(s.shares[index], holder.Origin))
+	s.place(index, 1, s.partOf(s.shares[index], duty.Origin))
 	eventually(s.t, site.mapped)
 	return site
 }
@@ -121,11 +121,11 @@ func TestRelaysAndStagingComeFromANeighbourThatHoldsTheChunk(t *testing.T) {
 	v := here.visit(1, nil)
 	here.knows(s.film)
 	s.mustRelay(v, 0)
-	staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: serve.Staging{Track: s.film.id, Arrive: 60, Wants: []serve.Want{{Index: 3, Worth: 1}}}})
+	staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: bidding.Staging{Track: s.film.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}}}})
 	require.NoError(t, err)
 	require.Equal(t, []int32{3}, staged.Accepted)
 	eventually(t, func() bool { return here.received(1) == 200_000 })
-	require.Zero(t, here.received(holder.Origin))
+	require.Zero(t, here.received(duty.Origin))
 }
 
 func TestABadNeighbourCostsOnlyTimeAndIsThenLeftAlone(t *testing.T) {
@@ -184,7 +184,7 @@ func TestUnreachableNeighboursArePassedOver(t *testing.T) {
 
 	sound.stop()
 	s.mustRelay(here.visit(1, nil), 1)
-	require.Equal(t, int64(100_000), here.received(holder.Origin))
+	require.Equal(t, int64(100_000), here.received(duty.Origin))
 }
 
 func TestAnUplinkServesOneNeighboursViewersAtATime(t *testing.T) {
@@ -196,12 +196,12 @@ func TestAnUplinkServesOneNeighboursViewersAtATime(t *testing.T) {
 	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), nil)
 	defer transport.CloseIdleConnections()
 	peers, address := apapi.Peers{Transport: transport}, busy.config.Address
-	requireRefusal(t, serve.NotHeld, peers.Free(t.Context(), address, s.film.chunk(2), 0))
-	requireRefusal(t, serve.BackhaulBusy, peers.Free(t.Context(), address, s.film.chunk(0), 2*rate))
+	requireRefusal(t, bidding.NotHeld, peers.Free(t.Context(), address, s.film.chunk(2), 0))
+	requireRefusal(t, bidding.BackhaulBusy, peers.Free(t.Context(), address, s.film.chunk(0), 2*rate))
 	body, err := peers.Relay(t.Context(), address, s.film.chunk(0), rate/2, 10, size)
 	require.NoError(t, err)
 	defer body.Close()
-	requireRefusal(t, serve.BackhaulBusy, peers.Free(t.Context(), address, s.film.chunk(1), 0))
+	requireRefusal(t, bidding.BackhaulBusy, peers.Free(t.Context(), address, s.film.chunk(1), 0))
 	b, err := io.ReadAll(body)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(s.film.chunks[0][10:], b))
@@ -221,10 +221,10 @@ func TestAViewInProgressOutlivesTheOrigin(t *testing.T) {
 	v := here.visit(1, nil)
 	v.look(unplaced)
 	_, err := v.ask(request(unplaced.chunk(0), true))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 	v.look(s.film)
 	_, err = v.Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request(s.film.chunk(0), true), Size: 100_000})
-	requireRefusal(t, serve.NoBackhaul, err)
+	requireRefusal(t, bidding.NoBackhaul, err)
 
 	welcome, _ := v.look(s.film)
 	require.True(t, welcome.WantsManifest)
@@ -241,20 +241,20 @@ func TestAViewInProgressOutlivesTheOrigin(t *testing.T) {
 	here.knows(s.film)
 	s.mustRelay(v, 0)
 
-	staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: serve.Staging{AP: 2, Track: s.film.id, Arrive: 60, Wants: []serve.Want{{Index: 3, Worth: 1}}}})
+	staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: bidding.Staging{AP: 2, Track: s.film.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}}}})
 	require.NoError(t, err)
 	require.Equal(t, []int32{3}, staged.Accepted)
 	eventually(t, func() bool { return ahead.received(1) == 100_000 })
 
 	held.stop()
 	_, _, err = v.get(request(s.film.chunk(1), true))
-	if errors.Is(err, apapi.Refusal{Verdict: serve.NotHeld}) { // Right only if no source is left.
+	if errors.Is(err, apapi.Refusal{Verdict: bidding.NotHeld}) { // Right only if no source is left.
 		here.mu.Lock()
 		leftAlone := here.sources.Resting(here.now(), 1)
 		here.mu.Unlock()
 		require.True(t, leftAlone)
 	} else {
-		requireRefusal(t, serve.NoBackhaul, err)
+		requireRefusal(t, bidding.NoBackhaul, err)
 	}
 	_, err = v.ask(request(s.film.chunk(2), true))
 	require.True(t, refused(err))

@@ -23,9 +23,9 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/model/whereabouts"
 )
 
 // patience is how long a test waits for something that should happen.
@@ -54,8 +54,8 @@ type testOrigin struct {
 	objects  map[string][]byte       // by path
 	tracks   map[string]*title.Track // by ID
 	fault    func(w http.ResponseWriter, r *http.Request, chunk []byte)
-	orders   map[int]*holder.Order
-	reports  map[int]holder.Report
+	orders   map[int]*duty.Order
+	reports  map[int]duty.Report
 	wants    map[int]placement.Digest
 	tables   map[placement.Digest][]byte
 	contacts []fleetapi.Contact
@@ -74,7 +74,7 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 	authority.Bundle, err = authority.TabletBundle("test")
 	require.NoError(t, err)
 	o := &testOrigin{
-		t: t, network: on, authority: authority, objects: map[string][]byte{}, orders: map[int]*holder.Order{}, reports: map[int]holder.Report{},
+		t: t, network: on, authority: authority, objects: map[string][]byte{}, orders: map[int]*duty.Order{}, reports: map[int]duty.Report{},
 		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{}, tracks: map[string]*title.Track{},
 		peers: fleetapi.Page{Version: 1, Peers: make([]fleetapi.Peer, 4)},
 	}
@@ -89,7 +89,7 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 		return page, nil
 	}))
 	mux.HandleFunc(fleetapi.PathHolders, func(w http.ResponseWriter, r *http.Request) {
-		sample := relay.Sample{AP: int32(caller(r))}
+		sample := whereabouts.Sample{AP: int32(caller(r))}
 		o.with(func() { sample.Index = o.holders })
 		if sample.Index == nil {
 			http.NotFound(w, r)
@@ -209,7 +209,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 			}
 		})
 		empty := news.Revocations == nil && news.Order == nil && news.Table == nil
-		if empty && o.calm.Load() && time.Since(sent) < holder.HeartbeatSeconds*time.Second {
+		if empty && o.calm.Load() && time.Since(sent) < duty.HeartbeatSeconds*time.Second {
 			continue
 		}
 		sent = time.Now()
@@ -288,8 +288,8 @@ func (o *testOrigin) store(path string, content []byte) title.Hash {
 	return hash
 }
 
-// part is a share that holds the films whole, to be filled from a peer or from holder.Origin.
-func (o *testOrigin) part(feed int32, films ...film) holder.Part {
+// part is a share that holds the films whole, to be filled from a peer or from duty.Origin.
+func (o *testOrigin) part(feed int32, films ...film) duty.Part {
 	var entries []placement.Entry
 	for _, f := range slices.SortedFunc(slices.Values(films), func(a, b film) int { return int(int64(a.id>>1) - int64(b.id>>1)) }) {
 		entries = append(entries, placement.Entry{Track: f.id, Bytes: int64(len(f.chunks[0])), Spans: []placement.Span{{End: int32(len(f.chunks)), Level: 1}}})
@@ -299,30 +299,30 @@ func (o *testOrigin) part(feed int32, films ...film) holder.Part {
 	return o.partOf(placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil), feed)
 }
 
-func (o *testOrigin) partOf(share *placement.Share, feed int32) holder.Part {
+func (o *testOrigin) partOf(share *placement.Share, feed int32) duty.Part {
 	table := fleetapi.PackTable(share.Table())
 	o.with(func() { o.tables[share.Table().Digest()] = table })
-	feeds := slices.Repeat([]holder.Feeds{{From: [3]int32{feed, holder.Origin, holder.Origin}}}, len(share.Cuts()))
-	return holder.Part{Digest: share.Digest(), Share: share.Encode(), Feeds: feeds}
+	feeds := slices.Repeat([]duty.Feeds{{From: [3]int32{feed, duty.Origin, duty.Origin}}}, len(share.Cuts()))
+	return duty.Part{Digest: share.Digest(), Share: share.Encode(), Feeds: feeds}
 }
 
 // record signs the activation of a placement. A placement's digest is its part's here.
-func (o *testOrigin) record(serial uint64, p holder.Part) *placement.Record {
+func (o *testOrigin) record(serial uint64, p duty.Part) *placement.Record {
 	r := &placement.Record{Number: placement.Number{Era: 1, Serial: serial}, Placement: p.Digest}
 	r.Signature = o.authority.Sign(trust.DomainPlacement, r.Message()).Signature
 	return r
 }
 
 // order sets what an access point is told, with the record and parts of the given order.
-func (o *testOrigin) order(index int, order holder.Order) {
+func (o *testOrigin) order(index int, order duty.Order) {
 	o.with(func() {
 		o.seq++
-		order.Seq, order.PendingPlacement = holder.Seq{Era: 1, Count: o.seq}, order.Pending.Digest
+		order.Seq, order.PendingPlacement = duty.Seq{Era: 1, Count: o.seq}, order.Pending.Digest
 		o.orders[index] = &order
 	})
 }
 
-func (o *testOrigin) report(index int) (r holder.Report) {
+func (o *testOrigin) report(index int) (r duty.Report) {
 	o.with(func() { r = o.reports[index] })
 	return r
 }
@@ -337,9 +337,9 @@ func (o *testOrigin) settled(index int) (is bool) {
 }
 
 // place makes a part an access point's active one, and waits until it is filled.
-func (o *testOrigin) place(index int, serial uint64, p holder.Part) *placement.Record {
+func (o *testOrigin) place(index int, serial uint64, p duty.Part) *placement.Record {
 	record := o.record(serial, p)
-	o.order(index, holder.Order{Record: *record, Active: p})
+	o.order(index, duty.Order{Record: *record, Active: p})
 	eventually(o.t, func() bool { return o.settled(index) })
 	return record
 }

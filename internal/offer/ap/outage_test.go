@@ -18,8 +18,8 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/relay"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // mustRelayByManifest is a tablet that comes in an outage. It looks once, and asks until the site is sure of its link.
@@ -71,7 +71,7 @@ func TestASiteThatTheOriginRefusesAdmitsNoRelay(t *testing.T) {
 	})
 	for _, id := range []chunk.ID{unplaced.chunk(0), s.film.chunk(0)} {
 		_, err = v.ask(request(id, true))
-		requireRefusal(t, serve.NoBackhaul, err)
+		requireRefusal(t, bidding.NoBackhaul, err)
 	}
 }
 
@@ -167,15 +167,15 @@ func TestAQueuedRelayThatOnlyASilentOriginHasIsWithdrawnBeforeItsTurn(t *testing
 	here.knows(s.film)
 	here.knows(unplaced)
 	v := here.visit(1, nil)
-	ahead, err := v.ask(serve.Request{Chunk: s.film.chunk(0), Within: 300, Stay: 300, Worth: 1, Relay: true})
+	ahead, err := v.ask(bidding.Request{Chunk: s.film.chunk(0), Within: 300, Stay: 300, Worth: 1, Relay: true})
 	require.NoError(t, err)
 	defer ahead.Close()
-	waiting, err := v.ask(serve.Request{Chunk: unplaced.chunk(0), Within: 400, Stay: 400, Worth: 1, Relay: true})
+	waiting, err := v.ask(bidding.Request{Chunk: unplaced.chunk(0), Within: 400, Stay: 400, Worth: 1, Relay: true})
 	require.NoError(t, err)
 	s.silent.Store(true)
 	began := time.Now()
 	_, err = io.ReadAll(waiting)
-	requireRefusal(t, serve.NoBackhaul, err)
+	requireRefusal(t, bidding.NoBackhaul, err)
 	here.mu.Lock()
 	defer here.mu.Unlock()
 	require.Contains(t, here.pulls, s.film.chunk(0))

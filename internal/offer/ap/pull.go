@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/store"
 )
@@ -97,7 +97,7 @@ func (p *pull) run(id chunk.ID) (err error) {
 			return err
 		}
 		d.blame(id, p.senders)
-		onlyOrigin := slices.Equal(p.senders, []int32{holder.Origin})
+		onlyOrigin := slices.Equal(p.senders, []int32{duty.Origin})
 		if onlyOrigin || lies == mostLies {
 			return err
 		}
@@ -159,7 +159,7 @@ func (p *pull) recover(from int32, cause error) error {
 		return p.awaitTurn()
 	case errors.Is(cause, errSlowSource):
 		p.daemon.shun(from, relay.Slow)
-	case from != holder.Origin:
+	case from != duty.Origin:
 		p.daemon.peerFailed(from, cause)
 	case !p.daemon.hasHolder(p.chunk.ID):
 		return cause
@@ -194,7 +194,7 @@ func (p *pull) beginLeg() error {
 		d.mu.Lock()
 		try := d.sources.Next(d.now(), &search, p.latest-d.now(), d.outlook.Rate, d.roundTrip())
 		d.mu.Unlock()
-		from, found := holder.Origin, try.Origin
+		from, found := duty.Origin, try.Origin
 		if len(try.Ask) > 0 {
 			from, found = d.firstFree(p.ctx, p.chunk.ID, try)
 		} else if !found {
@@ -221,7 +221,7 @@ func (p *pull) beginLeg() error {
 // open asks a source for the rest of the chunk, at no less than the given rate.
 func (p *pull) open(from int32, least float64) (err error) {
 	d, ctx := p.daemon, p.ctx
-	if from == holder.Origin {
+	if from == duty.Origin {
 		var leave context.CancelCauseFunc
 		ctx, leave = context.WithCancelCause(ctx)
 		d.mu.Lock()

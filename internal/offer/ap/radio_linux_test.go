@@ -11,7 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/lab/netns/netnstest"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -39,7 +39,7 @@ func TestRadioIsMeasuredUnderKernelShaping(t *testing.T) {
 		f := o.publish("a", 1, 1, chunkBytes)
 		for index, guess := range []float64{actual / 2, actual * 2} {
 			s := o.site(index, func(c *Config) { c.Links.RadioRate, c.Links.LinkRate = guess, guess })
-			record := o.place(index, 1, o.part(holder.Origin, f))
+			record := o.place(index, 1, o.part(duty.Origin, f))
 			undo := shapeLoopback(t, s.config.Address, actual)
 			if index == 0 {
 				s.visit(1, record).mustGet(f, 0)

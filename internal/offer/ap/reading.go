@@ -5,7 +5,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -62,7 +62,7 @@ func (r *reading) await(ctx context.Context, read func() error) error {
 		err = d.doubts.calls.time(read)
 		if err != nil {
 			d.lost(r.id, err)
-			err = apapi.Refusal{Verdict: serve.NotHeld}
+			err = apapi.Refusal{Verdict: bidding.NotHeld}
 		}
 	}()
 	select {

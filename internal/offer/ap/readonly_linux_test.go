@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const ownMounts = "ROADSIDE_TEST_OWN_MOUNTS"
@@ -38,7 +38,7 @@ func TestAStartOnAReadOnlyMountServesAndFillsOnceItIsWritable(t *testing.T) {
 	o := newOrigin(t)
 	s := o.site(0, func(c *Config) { c.Dir = dir })
 	held, next := o.publish("a", 1, 4, 5000), o.publish("b", 1, 4, 5000)
-	record := o.place(0, 1, o.part(holder.Origin, held))
+	record := o.place(0, 1, o.part(duty.Origin, held))
 	s.stop()
 	require.NoError(t, os.RemoveAll(filepath.Join(dir, "blobs")))
 	require.NoError(t, os.Remove(filepath.Join(dir, "lock")))
@@ -54,7 +54,7 @@ func TestAStartOnAReadOnlyMountServesAndFillsOnceItIsWritable(t *testing.T) {
 	eventually(t, func() bool { return disk.ReadOnly(s.ready(t.Context())) })
 
 	require.NoError(t, syscall.Mount("", dir, "", syscall.MS_REMOUNT, ""))
-	record = o.place(0, 2, o.part(holder.Origin, next))
+	record = o.place(0, 2, o.part(duty.Origin, next))
 	s.stop()
 	s.start()
 	require.True(t, s.visit(1, record).mustGet(next, 3))

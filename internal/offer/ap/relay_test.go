@@ -10,8 +10,8 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // holdChunks makes the origin keep all chunks back until the result is called.
@@ -35,7 +35,7 @@ func TestSimultaneousMissesShareOnePullAndOutliveTheFirstAsker(t *testing.T) {
 	s, f := o.site(0), o.publish("a", 1, 2, 100_000)
 	s.knows(f)
 	var visitors []*visitor
-	for id := range serve.Tablet(8) { // They join first: an origin that holds a chunk back for long is rightly doubted.
+	for id := range bidding.Tablet(8) { // They join first: an origin that holds a chunk back for long is rightly doubted.
 		visitors = append(visitors, s.visit(id+1, nil))
 	}
 	release := o.holdChunks()
@@ -55,7 +55,7 @@ func TestSimultaneousMissesShareOnePullAndOutliveTheFirstAsker(t *testing.T) {
 	}
 	require.Equal(t, int64(1), o.chunkGets.Load())
 	_, offer := s.visit(9, nil).look(f)
-	require.Equal(t, serve.Offer{Spare: chunk.Set{2}, Load: offer.Load, Rate: offer.Rate}, offer, "spare is never offered as placed")
+	require.Equal(t, bidding.Offer{Spare: chunk.Set{2}, Load: offer.Load, Rate: offer.Rate}, offer, "spare is never offered as placed")
 }
 
 func TestUpstreamAnswerThatEndsEarlyOrIsWrongIsNeverKept(t *testing.T) {
@@ -74,7 +74,7 @@ func TestUpstreamAnswerThatEndsEarlyOrIsWrongIsNeverKept(t *testing.T) {
 		o.with(func() { o.fault = fault })
 		v := s.visit(1, nil)
 		b, _, err := v.get(request(f.chunk(0), true))
-		requireRefusal(t, serve.NoBackhaul, err)
+		requireRefusal(t, bidding.NoBackhaul, err)
 		require.Empty(t, b, name)
 		require.Zero(t, s.store.Usage().Used, name)
 
@@ -103,7 +103,7 @@ func TestAPullThatBreaksOffOrStallsGoesOnAndKeepsItsPromise(t *testing.T) {
 		b, _, err := s.visit(1, nil).get(request(f.chunk(0), true))
 		require.NoError(t, err)
 		require.Equal(t, f.chunks[0], b)
-		require.Equal(t, int64(len(b)), s.received(holder.Origin), "nothing came twice")
+		require.Equal(t, int64(len(b)), s.received(duty.Origin), "nothing came twice")
 	}
 }
 
@@ -130,7 +130,7 @@ func TestOnlyCatalogueChunksAreRelayedWithinATabletsQuota(t *testing.T) {
 	s.knows(f)
 	v := s.visit(1, nil)
 	_, err := v.ask(request(f.chunk(100), true))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 	_, err = v.ask(request(chunk.ID{Track: 5}, true))
 	require.ErrorAs(t, err, new(apapi.Refusal))
 	require.Zero(t, o.chunkGets.Load())
@@ -140,7 +140,7 @@ func TestOnlyCatalogueChunksAreRelayedWithinATabletsQuota(t *testing.T) {
 		v.id++ // Another name on the same connection brings no more.
 		_, err = v.ask(request(f.chunk(i), true))
 	}
-	requireRefusal(t, serve.OverQuota, err)
+	requireRefusal(t, bidding.OverQuota, err)
 }
 
 func TestARelayFromAnUnknownTrackIsAdmittedOnTheTabletsWordAndThenChecked(t *testing.T) {
@@ -155,7 +155,7 @@ func TestARelayFromAnUnknownTrackIsAdmittedOnTheTabletsWordAndThenChecked(t *tes
 		require.NoError(t, err)
 		b, err := io.ReadAll(d)
 		if !honest {
-			requireRefusal(t, serve.Malformed, err)
+			requireRefusal(t, bidding.Malformed, err)
 			require.Empty(t, b)
 			b, _, err = s.visit(2, nil).get(request(f.chunk(0), true))
 		}
@@ -169,7 +169,7 @@ func TestOfALadderOnlyTheRelayedRungsHashesAreFetched(t *testing.T) {
 	o := newOrigin(t)
 	s, large, small := o.site(0), o.publish("large", 1, 2, 2000), o.publish("small", 1, 2, 1000)
 	v := s.visit(1, nil)
-	_, err := v.Hello(t.Context(), apapi.Hello{Tablet: v.id, Looks: []serve.Look{{Track: large.id}, {Track: small.id}}})
+	_, err := v.Hello(t.Context(), apapi.Hello{Tablet: v.id, Looks: []bidding.Look{{Track: large.id}, {Track: small.id}}})
 	require.NoError(t, err)
 	// The tablet's word on the size spares it the wait for the hashes.
 	d, err := v.Chunk(t.Context(), apapi.Ask{Tablet: v.id, Request: request(small.chunk(1), true), Size: 1000})
@@ -195,9 +195,9 @@ func TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce(t *testing.T) {
 	patient.Within = 600
 	v.look(f)
 	_, _, err := v.get(patient)
-	requireRefusal(t, serve.NoBackhaul, err)
+	requireRefusal(t, bidding.NoBackhaul, err)
 	_, err = v.ask(patient)
-	requireRefusal(t, serve.NoBackhaul, err)
+	requireRefusal(t, bidding.NoBackhaul, err)
 
 	o.silent.Store(false)
 	eventually(t, func() bool { _, _, err := v.get(patient); return err == nil })
@@ -220,14 +220,14 @@ func TestStagingIsForwardedToTheAccessPointAhead(t *testing.T) {
 	o := newOrigin(t)
 	ahead, here, f := o.site(1), o.site(0), o.publish("a", 1, 9, 5000)
 	v := here.visit(1, nil)
-	stage := apapi.Stage{Tablet: 1, Staging: serve.Staging{AP: 1, Track: f.id, Arrive: 60, Wants: []serve.Want{{Index: 3, Worth: 1}, {Index: 99, Worth: 1}}}}
+	stage := apapi.Stage{Tablet: 1, Staging: bidding.Staging{AP: 1, Track: f.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}, {Index: 99, Worth: 1}}}}
 	staged, err := v.Stage(t.Context(), stage)
 	require.NoError(t, err)
-	require.Equal(t, serve.Staged{AP: 1, Accepted: []int32{3}}, staged)
+	require.Equal(t, bidding.Staged{AP: 1, Accepted: []int32{3}}, staged)
 	there := ahead.visit(2, nil)
 	eventually(t, func() bool { _, offer := there.look(f); return offer.Spare.Has(3) })
 	require.False(t, there.mustGet(f, 3))
-	require.Zero(t, here.received(holder.Origin))
+	require.Zero(t, here.received(duty.Origin))
 
 	stage.Staging.AP = 3
 	staged, err = v.Stage(t.Context(), stage)
@@ -249,9 +249,9 @@ func TestSpareChunksYieldToFillsAndSpareCopiesAreNotFetchedAgain(t *testing.T) {
 	}
 	_, _, err := v.get(request(placed.chunk(0), true))
 	require.NoError(t, err)
-	o.place(0, 1, o.part(holder.Origin, placed))
+	o.place(0, 1, o.part(duty.Origin, placed))
 	_, offer := v.look(relayed)
 	require.Zero(t, offer.Spare.Len())
 	require.Equal(t, int64(100_000), s.store.Usage().Used)
-	require.Equal(t, int64(300_000), s.received(holder.Origin))
+	require.Equal(t, int64(300_000), s.received(duty.Origin))
 }

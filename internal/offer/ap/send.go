@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/multiplex"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -53,7 +54,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	if err := d.meet(ctx, s.Record, nil); err != nil {
 		return err
 	}
-	var verdict serve.Verdict
+	var verdict bidding.Verdict
 	err = d.checkCleared(r, s.Request.Chunk.Track)
 	if err == nil {
 		verdict = d.admit(ctx, s, began)
@@ -61,7 +62,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		verdict = whyNotDescribed(err)
 	}
 	var reader *reading
-	if verdict == serve.Admitted {
+	if verdict == bidding.Admitted {
 		defer d.finish(s)
 		d.contacts.whenGone(ctx, r, func() { cancel(errGone) })
 		// If the chunk can go at once, damage is still in time for a plain refusal.
@@ -73,7 +74,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	d.metrics.verdict(verdict, began)
-	if verdict != serve.Admitted {
+	if verdict != bidding.Admitted {
 		apapi.Refuse(w, verdict)
 		d.noteOutcome(verdict)
 		return nil
@@ -82,7 +83,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	err = d.deliver(ctx, w, s, reader)
 	if errors.Is(err, errGone) { // Nobody is late for it, but a tablet that was only slow must be told.
 		d.metrics.withdrawn.WithLabelValues("gone").Inc()
-		apapi.Withdraw(w, serve.RadioBusy)
+		apapi.Withdraw(w, bidding.RadioBusy)
 		return nil
 	}
 	verdict, withdrawn := apapi.Refused(err)
@@ -94,27 +95,27 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 }
 
 // whyNotOpened gives the verdict on a request whose chunk failed, or that was withdrawn while it was read.
-func whyNotOpened(err error) serve.Verdict {
+func whyNotOpened(err error) bidding.Verdict {
 	if errors.Is(err, errGone) {
-		return serve.RadioBusy
+		return bidding.RadioBusy
 	}
 	verdict, withdrawn := apapi.Refused(err)
 	if !withdrawn {
-		return serve.NotHeld
+		return bidding.NotHeld
 	}
 	return verdict
 }
 
-func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verdict {
+func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) bidding.Verdict {
 	id := s.Request.Chunk
 	s.size = d.store.Size(id)
 	stored := s.size > 0
 	if !stored {
 		if !s.Request.Relay {
-			return serve.NotHeld
+			return bidding.NotHeld
 		}
 		if d.outOfTouch() {
-			return serve.BackhaulBusy
+			return bidding.BackhaulBusy
 		}
 		if err := d.sizeRelay(ctx, s, began); err != nil {
 			return whyNotDescribed(err)
@@ -125,17 +126,17 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.doubts.covers(id) {
-		return serve.NotHeld
+		return bidding.NotHeld
 	}
 	if !stored && d.outlook.Rate > 0 && !d.sources.Has(d.now(), id) {
-		return serve.NotHeld // Other chunks can still be relayed.
+		return bidding.NotHeld // Other chunks can still be relayed.
 	}
 	standing, current := d.standing(s.Record)
 	s.answer = apapi.Answer{Standing: standing, Placed: current && d.holder.Offers(id)}
 	d.tickets++
 	s.ticket = d.tickets
 	verdict := d.scheduler.Ask(d.now(), s.ticket, s.Tablet, s.Request, s.size, s.answer.Placed)
-	if verdict == serve.Admitted {
+	if verdict == bidding.Admitted {
 		d.sends[s.ticket] = s
 		if !stored {
 			d.backhaul.reliedOn.raise()
@@ -173,7 +174,7 @@ func (d *Daemon) checkSize(ctx context.Context, s *send) error {
 	case err != nil:
 		return apapi.Refusal{Verdict: whyNotDescribed(err)}
 	case int64(c.Size) != s.size:
-		return apapi.Refusal{Verdict: serve.Malformed}
+		return apapi.Refusal{Verdict: bidding.Malformed}
 	}
 	return nil
 }
@@ -182,7 +183,7 @@ func (d *Daemon) checkSize(ctx context.Context, s *send) error {
 func (d *Daemon) withdrawUnplaced() {
 	for _, s := range d.sends {
 		if s.answer.Placed && !d.holder.Offers(s.Request.Chunk) {
-			s.cancel(apapi.Refusal{Verdict: serve.NotHeld})
+			s.cancel(apapi.Refusal{Verdict: bidding.NotHeld})
 		}
 	}
 }

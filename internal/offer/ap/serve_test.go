@@ -16,8 +16,8 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // plain makes a request as curl would.
@@ -41,7 +41,7 @@ func TestFillsOffersAndServesThenDoesSoWithoutTheOrigin(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	s, f, other := o.site(2), o.publish("a", 1, 20, 150_000), o.publish("b", 1, 1, 100)
-	record := o.place(2, 1, o.part(holder.Origin, f))
+	record := o.place(2, 1, o.part(duty.Origin, f))
 
 	o.silent.Store(true)
 	s.stop()
@@ -56,7 +56,7 @@ func TestFillsOffersAndServesThenDoesSoWithoutTheOrigin(t *testing.T) {
 	}
 	v.look(other)
 	_, _, err := v.get(request(other.chunk(0), false))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 	require.Error(t, s.ready(t.Context()))
 }
 
@@ -64,7 +64,7 @@ func TestRangeRequestGetsExactlyItsBytes(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	s, f := o.site(0), o.publish("a", 1, 1, 200_000)
-	v := s.visit(1, o.place(0, 1, o.part(holder.Origin, f)))
+	v := s.visit(1, o.place(0, 1, o.part(duty.Origin, f)))
 	r := request(f.chunk(0), false)
 	for _, r.From = range []int64{1, 65_535, 65_536, 199_999} {
 		b, _, err := v.get(r)
@@ -73,7 +73,7 @@ func TestRangeRequestGetsExactlyItsBytes(t *testing.T) {
 	}
 	r.From = 200_000
 	_, _, err := v.get(r)
-	requireRefusal(t, serve.Malformed, err)
+	requireRefusal(t, bidding.Malformed, err)
 
 	path := fmt.Sprint(apapi.PathChunks, f.id, "/0")
 	resp, b := s.plain(s.config.Credential.Bundle, http.MethodGet, path, "", http.Header{"Range": {"bytes=10-70000"}})
@@ -85,15 +85,15 @@ func TestPendingCopiesAreNotOfferedUntilATabletBringsTheRecord(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	s, before, after := o.site(0), o.publish("a", 1, 5, 1000), o.publish("b", 1, 5, 1000)
-	active, pending := o.part(holder.Origin, before), o.part(holder.Origin, after)
+	active, pending := o.part(duty.Origin, before), o.part(duty.Origin, after)
 	first, second := o.place(0, 1, active), o.record(2, pending)
-	o.order(0, holder.Order{Record: *first, Active: active, Pending: pending})
+	o.order(0, duty.Order{Record: *first, Active: active, Pending: pending})
 	eventually(t, func() bool { return o.settled(0) })
 	old := s.visit(1, first)
 	_, offer := old.look(after)
 	require.Zero(t, offer.Placed.Len())
 	_, _, err := old.get(request(after.chunk(0), false))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 
 	o.silent.Store(true)
 	forged := *second
@@ -117,13 +117,13 @@ func TestAccessPointThatCannotSwitchServesNoPlacedCopies(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	s, f := o.site(0), o.publish("a", 1, 5, 1000)
-	first := o.place(0, 1, o.part(holder.Origin, f))
-	v := s.visit(1, o.record(2, holder.Part{Digest: [32]byte{1}}))
+	first := o.place(0, 1, o.part(duty.Origin, f))
+	v := s.visit(1, o.record(2, duty.Part{Digest: [32]byte{1}}))
 	w, offer := v.look(f)
 	require.Equal(t, apapi.Standing{Number: first.Number}, w.Standing)
 	require.Zero(t, offer.Placed.Len())
 	_, _, err := v.get(request(f.chunk(0), false))
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 	require.True(t, s.visit(2, first).mustGet(f, 0))
 }
 
@@ -134,19 +134,19 @@ func TestASwitchWithdrawsTheSendsOfCopiesThatItDrops(t *testing.T) {
 	dropped, next := o.publish("a", 1, 1, 30_000), o.publish("b", 1, 1, 1000)
 	r := request(dropped.chunk(0), false)
 	r.Within, r.Stay = 600, 600
-	delivery, err := s.visit(1, o.place(0, 1, o.part(holder.Origin, dropped))).ask(r)
+	delivery, err := s.visit(1, o.place(0, 1, o.part(duty.Origin, dropped))).ask(r)
 	require.NoError(t, err)
 	defer delivery.Close()
-	o.place(0, 2, o.part(holder.Origin, next))
+	o.place(0, 2, o.part(duty.Origin, next))
 	_, err = io.ReadAll(delivery)
-	requireRefusal(t, serve.NotHeld, err)
+	requireRefusal(t, bidding.NotHeld, err)
 }
 
 func TestReencodedTitleNeverMixesWithTheOldVersion(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	s, v1, v2 := o.site(0), o.publish("a", 1, 3, 1000), o.publish("a", 2, 3, 1000)
-	v := s.visit(1, o.place(0, 1, o.part(holder.Origin, v1)))
+	v := s.visit(1, o.place(0, 1, o.part(duty.Origin, v1)))
 	_, offer := v.look(v2)
 	require.Zero(t, offer.Placed.Len())
 	s.knows(v2)
@@ -161,14 +161,14 @@ func TestOverloadedRadioRefusesWithAReasonAndKeepsQueuedRequestsAlive(t *testing
 	o := newOrigin(t)
 	s := o.site(0, radioOf(10_000))
 	f := o.publish("a", 1, 3, 15_000)
-	record := o.place(0, 1, o.part(holder.Origin, f))
+	record := o.place(0, 1, o.part(duty.Origin, f))
 	first, err := s.visit(1, record).ask(request(f.chunk(0), false))
 	require.NoError(t, err)
 	defer first.Close()
 	hurried := request(f.chunk(1), false)
 	hurried.Within = 1
 	_, err = s.visit(2, record).ask(hurried)
-	requireRefusal(t, serve.RadioBusy, err)
+	requireRefusal(t, bidding.RadioBusy, err)
 	s.visit(3, record).mustGet(f, 2) // It waits for longer than apapi.Patience.
 }
 
@@ -176,7 +176,7 @@ func TestVerdictDoesNotWaitForTheFirstPiece(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	s, f := o.site(2, radioOf(50)), o.publish("a", 1, 1, smallestPiece)
-	record := o.place(2, 1, o.part(holder.Origin, f))
+	record := o.place(2, 1, o.part(duty.Origin, f))
 	r := request(f.chunk(0), false)
 	r.Within, r.Stay = 600, 600
 

@@ -5,7 +5,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/base/recent"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 const (
@@ -20,26 +20,26 @@ const (
 
 // service counts what an operator is shown of an access point's passengers.
 type service struct {
-	inRange     recent.Presence[serve.Tablet]
+	inRange     recent.Presence[bidding.Tablet]
 	asked, late recent.Sum
 }
 
 func newService() service {
 	return service{
-		inRange: recent.NewPresence[serve.Tablet](inRangeSpan, inRangePatience),
+		inRange: recent.NewPresence[bidding.Tablet](inRangeSpan, inRangePatience),
 		asked:   recent.NewSum(outcomeSpan),
 		late:    recent.NewSum(outcomeSpan),
 	}
 }
 
 // note counts a request that was served, or one that the links could not serve in time.
-func (s *service) note(now float64, v serve.Verdict) {
+func (s *service) note(now float64, v bidding.Verdict) {
 	switch v {
-	case serve.NotHeld, serve.Malformed, serve.OverQuota:
+	case bidding.NotHeld, bidding.Malformed, bidding.OverQuota:
 		return
-	case serve.RadioBusy, serve.BackhaulBusy, serve.NoBackhaul, serve.NoRoom, serve.Outbid:
+	case bidding.RadioBusy, bidding.BackhaulBusy, bidding.NoBackhaul, bidding.NoRoom, bidding.Outbid:
 		s.late.Add(now, 1)
-	case serve.Admitted:
+	case bidding.Admitted:
 	}
 	s.asked.Add(now, 1)
 }
@@ -53,14 +53,14 @@ func (d *Daemon) serviceAt(now float64) fleetapi.Service {
 	}
 }
 
-func (d *Daemon) noteOutcome(v serve.Verdict) {
+func (d *Daemon) noteOutcome(v bidding.Verdict) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.service.note(d.now(), v)
 }
 
 // noteDeparture books a tablet's leaving at the time when it was last heard.
-func (d *Daemon) noteDeparture(tablet serve.Tablet, heard time.Time) {
+func (d *Daemon) noteDeparture(tablet bidding.Tablet, heard time.Time) {
 	at := heard.Sub(d.started).Seconds()
 	d.mu.Lock()
 	defer d.mu.Unlock()

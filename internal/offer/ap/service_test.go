@@ -7,7 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // after gives what a site would report if nothing happened for some seconds.
@@ -26,12 +26,12 @@ func (s *site) connections() (n int) {
 func TestTabletsCountOnceEachWhileTheyAreConnected(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := o.site(0), o.publish("a", 1, 1, 100_000)
-		for tablet := range serve.Tablet(8) {
+		for tablet := range bidding.Tablet(8) {
 			s.visit(tablet+1, nil).look(f)
 		}
 		_, err := s.visit(9, nil).Hello(t.Context(), apapi.Hello{Tablet: 9})
 		require.NoError(t, err)
-		for _, tablet := range []serve.Tablet{1, 10} { // a second connection, and one that passes
+		for _, tablet := range []bidding.Tablet{1, 10} { // a second connection, and one that passes
 			v := s.visit(tablet, nil)
 			v.look(f)
 			v.Close()
@@ -69,7 +69,7 @@ func TestTheLateShareEndsWithTheLoad(t *testing.T) {
 
 func TestRequestsThatAreOutbidCountAsLate(t *testing.T) {
 	s := newService()
-	s.note(0, serve.Admitted)
-	s.note(0, serve.Outbid)
+	s.note(0, bidding.Admitted)
+	s.note(0, bidding.Outbid)
 	require.InDelta(t, 0.5, s.late.Total(0)/s.asked.Total(0), 1e-9)
 }

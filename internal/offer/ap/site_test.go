@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/lab/shape"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
@@ -107,12 +108,12 @@ func (s *site) received(from int32) (bytes int64) {
 type visitor struct {
 	*apapi.Client
 	t      testing.TB
-	id     serve.Tablet
+	id     bidding.Tablet
 	record *placement.Record
 	origin *testOrigin
 }
 
-func (s *site) visit(id serve.Tablet, record *placement.Record) *visitor {
+func (s *site) visit(id bidding.Tablet, record *placement.Record) *visitor {
 	client, err := apapi.Dial(s.t.Context(), apapi.Config{Address: s.config.Address, Trust: s.config.Credential.Bundle, Dial: s.origin.network.dial})
 	require.NoError(s.t, err)
 	s.t.Cleanup(client.Close)
@@ -120,25 +121,25 @@ func (s *site) visit(id serve.Tablet, record *placement.Record) *visitor {
 }
 
 // look is that of a view which has just begun.
-func (v *visitor) look(f film) (apapi.Welcome, serve.Offer) {
+func (v *visitor) look(f film) (apapi.Welcome, bidding.Offer) {
 	return v.lookWith(f, v.origin.pass(time.Now(), f.id))
 }
 
-func (v *visitor) lookWith(f film, pass []byte) (apapi.Welcome, serve.Offer) {
-	w, err := v.Hello(v.t.Context(), apapi.Hello{Tablet: v.id, Record: v.record, Looks: []serve.Look{{Track: f.id}}, Pass: pass})
+func (v *visitor) lookWith(f film, pass []byte) (apapi.Welcome, bidding.Offer) {
+	w, err := v.Hello(v.t.Context(), apapi.Hello{Tablet: v.id, Record: v.record, Looks: []bidding.Look{{Track: f.id}}, Pass: pass})
 	require.NoError(v.t, err)
 	return w, w.Offers[0]
 }
 
-func (v *visitor) ask(r serve.Request) (*apapi.Delivery, error) {
+func (v *visitor) ask(r bidding.Request) (*apapi.Delivery, error) {
 	return v.Chunk(v.t.Context(), apapi.Ask{Tablet: v.id, Record: v.record, Request: r})
 }
 
-func request(id chunk.ID, relay bool) serve.Request {
-	return serve.Request{Chunk: id, Within: 20, Stay: 20, Worth: 1, Relay: relay}
+func request(id chunk.ID, relay bool) bidding.Request {
+	return bidding.Request{Chunk: id, Within: 20, Stay: 20, Worth: 1, Relay: relay}
 }
 
-func (v *visitor) get(r serve.Request) ([]byte, apapi.Answer, error) {
+func (v *visitor) get(r bidding.Request) ([]byte, apapi.Answer, error) {
 	d, err := v.ask(r)
 	if err != nil {
 		return nil, apapi.Answer{}, err
@@ -162,7 +163,7 @@ func (s *site) knows(f film) {
 	require.NoError(s.t, err)
 }
 
-func requireRefusal(t testing.TB, want serve.Verdict, err error) {
+func requireRefusal(t testing.TB, want bidding.Verdict, err error) {
 	t.Helper()
 	require.ErrorIs(t, err, apapi.Refusal{Verdict: want})
 }

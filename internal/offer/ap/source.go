@@ -10,7 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
@@ -57,7 +57,7 @@ type source struct {
 func (s *source) open() error {
 	for {
 		err := s.try()
-		if err == nil || s.kind != store.Spare || s.from != holder.Origin || !s.silent() || s.attempts > mostResumes {
+		if err == nil || s.kind != store.Spare || s.from != duty.Origin || !s.silent() || s.attempts > mostResumes {
 			return err
 		}
 	}
@@ -72,7 +72,7 @@ func (s *source) try() (err error) {
 	s.attempts++
 	ctx = s.window.fit(ctx)
 	s.most = math.Inf(1)
-	if s.from == holder.Origin {
+	if s.from == duty.Origin {
 		if s.kind == store.Spare && len(d.origin.URLs) > 1 {
 			s.watchdog.Reset((answerWait + seconds(3*d.backhaul.outlook().Latency)) * time.Duration(s.attempts))
 		}
@@ -113,7 +113,7 @@ func (s *source) Read(p []byte) (int, error) {
 	if err == nil || s.offset == int64(s.chunk.Size) || s.ctx.Err() != nil {
 		return n, err
 	}
-	if s.from != holder.Origin {
+	if s.from != duty.Origin {
 		if s.silent() && s.kind != store.Spare {
 			s.daemon.shun(s.from, relay.Slow)
 		}
@@ -129,7 +129,7 @@ func (s *source) Read(p []byte) (int, error) {
 // patience is how long one read may take. Tablets wait for a pull, so it gets little more than a
 // TLS record needs. All reads of a fill from a peer have one limit together.
 func (s *source) patience() time.Duration {
-	if s.from != holder.Origin && s.kind != store.Spare {
+	if s.from != duty.Origin && s.kind != store.Spare {
 		// A backhaul that is taken to be down has no rate, and no fill lasts an hour.
 		alone := min(float64(s.chunk.Size)/s.daemon.backhaul.rate(), time.Hour.Seconds())
 		return min(peerWait+seconds(slowPeer*alone)-s.waited, readWait)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -49,7 +49,7 @@ func TestChunksThatAreRelayedWhileTheirCopiesAreDeletedCanStillBeEvicted(t *test
 	o, slow, dice := newOrigin(t), &slowDisk{}, rand.New(rand.NewPCG(1, 1))
 	s := o.site(0, func(c *Config) { c.Disk = slow })
 	v, old := s.visit(1, nil), o.publish("a", 1, chunks, 1000)
-	o.place(0, 1, o.part(holder.Origin, old))
+	o.place(0, 1, o.part(duty.Origin, old))
 	for round := uint64(2); round < 7; round++ {
 		s.knows(old)
 		syncing, resume := make(chan struct{}), make(chan struct{})
@@ -63,8 +63,8 @@ func TestChunksThatAreRelayedWhileTheirCopiesAreDeletedCanStillBeEvicted(t *test
 			}
 		}))
 		next := o.publish("a", round, chunks, 1000)
-		part := o.part(holder.Origin, next)
-		o.order(0, holder.Order{Record: *o.record(round, part), Active: part})
+		part := o.part(duty.Origin, next)
+		o.order(0, duty.Order{Record: *o.record(round, part), Active: part})
 		<-syncing
 		for _, i := range dice.Perm(chunks)[:1+dice.IntN(chunks)] {
 			b, _, err := v.get(request(old.chunk(int32(i)), true))

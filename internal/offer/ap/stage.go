@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // stagingWait is how long a staging may take, there and back.
@@ -14,8 +14,8 @@ const stagingWait = 2 * time.Second
 
 // stage takes a tablet's staging, and forwards it unless it is for this access point. If the one
 // ahead can't be reached, the answer is that it accepted nothing.
-func (d *Daemon) stage(r *http.Request, s apapi.Stage) (serve.Staged, error) {
-	staged := serve.Staged{AP: s.Staging.AP}
+func (d *Daemon) stage(r *http.Request, s apapi.Stage) (bidding.Staged, error) {
+	staged := bidding.Staged{AP: s.Staging.AP}
 	s.Tablet = d.contacts.tablet(r, s.Tablet)
 	if d.checkCleared(r, s.Staging.Track) != nil {
 		return staged, nil //nolint:nilerr // Nothing is accepted.
@@ -42,8 +42,8 @@ func (d *Daemon) stage(r *http.Request, s apapi.Stage) (serve.Staged, error) {
 	return staged, nil
 }
 
-func (d *Daemon) stageHere(r *http.Request, s apapi.Stage) (serve.Staged, error) {
-	staged := serve.Staged{AP: s.Staging.AP}
+func (d *Daemon) stageHere(r *http.Request, s apapi.Stage) (bidding.Staged, error) {
+	staged := bidding.Staged{AP: s.Staging.AP}
 	ctx, cancel := context.WithTimeout(r.Context(), stagingWait/2)
 	defer cancel()
 	if s.Via != nil {

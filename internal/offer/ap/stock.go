@@ -6,6 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/offer/agent"
 	"velmora.example/roadside.git/internal/offer/serve"
@@ -21,7 +22,7 @@ type following struct {
 
 var _ agent.Follower = station{}
 
-func (f *following) noteLook(now float64, look serve.Look) {
+func (f *following) noteLook(now float64, look bidding.Look) {
 	if !demand.IsVisit(look) {
 		return
 	}

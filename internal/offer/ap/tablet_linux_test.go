@@ -21,7 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 const (
@@ -120,7 +120,7 @@ func (o *testOrigin) release(f film) {
 func newSiteWith(b *testing.B, o *testOrigin, films ...film) *city {
 	c := &city{b: b, origin: o, dir: b.TempDir(), binary: buildAP(b, runtime.GOARCH), address: freeAddress(b), full: []chunk.ID{films[0].chunk(0)}}
 	require.NoError(b, o.issue(trust.RoleAP, "0").Save(filepath.Join(c.dir, "ap.pem")))
-	part := o.part(holder.Origin, films...)
+	part := o.part(duty.Origin, films...)
 	c.record = o.record(1, part)
 	c.start(nil, "--backhaul-mbps", "100000")
 	b.Cleanup(c.kill)

@@ -15,8 +15,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -197,12 +197,12 @@ func (d *Daemon) describeAlone(ctx context.Context, id chunk.ID) (store.Chunk, e
 	return store.Chunk{ID: id, Size: c.Size, Digest: c.Hash}, err
 }
 
-func whyNotDescribed(err error) serve.Verdict {
+func whyNotDescribed(err error) bidding.Verdict {
 	switch {
 	case errors.Is(err, errNotInCatalogue):
-		return serve.NotHeld
+		return bidding.NotHeld
 	case errors.Is(err, errTooManyFetches), errors.Is(err, context.DeadlineExceeded):
-		return serve.BackhaulBusy
+		return bidding.BackhaulBusy
 	}
-	return serve.NoBackhaul
+	return bidding.NoBackhaul
 }

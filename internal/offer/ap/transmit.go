@@ -6,7 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/pause"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 const (
@@ -63,7 +63,7 @@ func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *reading) (int64
 		pause.For(ctx, wait)
 		d.measure(s)
 		if s.link.stalled() {
-			return 0, apapi.Refusal{Verdict: serve.RadioBusy}
+			return 0, apapi.Refusal{Verdict: bidding.RadioBusy}
 		}
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/relay"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -32,7 +32,7 @@ func (d *Daemon) upload(w http.ResponseWriter, r *http.Request) error {
 	part, _ := d.uplink.carries()
 	defer d.uploads.Add(-1)
 	if d.uploads.Add(1) > holder.Uploads(part) {
-		apapi.Refuse(w, serve.BackhaulBusy)
+		apapi.Refuse(w, bidding.BackhaulBusy)
 		return nil
 	}
 	d.sendUp(w, r, &request, fillStall, func(ctx context.Context, bytes int) error {
@@ -53,15 +53,15 @@ func (d *Daemon) uploadRelay(w http.ResponseWriter, r *http.Request) error {
 	_, rate := d.uplink.carries()
 	switch {
 	case !d.offers(request.Request.Chunk):
-		apapi.Refuse(w, serve.NotHeld)
+		apapi.Refuse(w, bidding.NotHeld)
 	case !d.relaying.has(least, rate):
-		apapi.Refuse(w, serve.BackhaulBusy)
+		apapi.Refuse(w, bidding.BackhaulBusy)
 	case r.Method == http.MethodHead:
 		w.WriteHeader(http.StatusNoContent)
 	default:
 		parts := d.relaying.take(least, rate)
 		if parts == 0 {
-			apapi.Refuse(w, serve.BackhaulBusy)
+			apapi.Refuse(w, bidding.BackhaulBusy)
 			return nil
 		}
 		defer d.relaying.release(parts)
@@ -105,13 +105,13 @@ type turn func(ctx context.Context, bytes int) error
 func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, stall time.Duration, await turn) {
 	reader, err := d.open(r.Context(), request.Request.Chunk)
 	if err != nil {
-		apapi.Refuse(w, serve.NotHeld)
+		apapi.Refuse(w, bidding.NotHeld)
 		return
 	}
 	defer reader.close()
 	size := reader.size()
 	if request.Request.From >= size {
-		apapi.Refuse(w, serve.Malformed)
+		apapi.Refuse(w, bidding.Malformed)
 		return
 	}
 	c, open := d.contacts.of(r)

@@ -9,7 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -32,12 +32,12 @@ func TestAChunkThatTheOriginLacksHoldsUpNoOtherAndIsReported(t *testing.T) {
 	o := newOrigin(t)
 	s, f := o.site(0), o.publish("a", 1, stockChunks, stockBytes)
 	o.with(func() {
-		for _, c := range f.manifest.Tracks[0].Chunks[:holder.MostFills] {
+		for _, c := range f.manifest.Tracks[0].Chunks[:duty.MostFills] {
 			delete(o.objects, originapi.PathChunks+c.Hash.String())
 		}
 	})
-	o.order(0, holder.Order{Pending: o.part(holder.Origin, f)})
-	eventually(t, func() bool { return len(s.store.Copies()) == stockChunks-holder.MostFills && o.report(0).Denied })
+	o.order(0, duty.Order{Pending: o.part(duty.Origin, f)})
+	eventually(t, func() bool { return len(s.store.Copies()) == stockChunks-duty.MostFills && o.report(0).Denied })
 }
 
 func TestADiskWithABadSectorInEveryCopyIsFilledAgain(t *testing.T) {

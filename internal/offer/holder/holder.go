@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 )
@@ -72,7 +73,7 @@ func New(cfg Config, saved []byte, stored iter.Seq[chunk.ID]) (*Holder, error) {
 }
 
 // Lacks gives the encoded shares of an order whose lists the holder doesn't have.
-func (h *Holder) Lacks(o *Order) [][]byte {
+func (h *Holder) Lacks(o *duty.Order) [][]byte {
 	if !h.newest.seq.Less(o.Seq) {
 		return nil
 	}
@@ -89,7 +90,7 @@ func (h *Holder) Tables() (digests []placement.Digest) {
 
 // Order takes an order whose record's signature the caller has checked. One that is out of date is
 // ignored, and one that is malformed is an error.
-func (h *Holder) Order(o *Order, lists ...*placement.List) error {
+func (h *Holder) Order(o *duty.Order, lists ...*placement.List) error {
 	if o.Seq.Less(h.newest.seq) {
 		return nil
 	}
@@ -166,12 +167,12 @@ func (h *Holder) Has(id chunk.ID) bool { return h.have.has(id) }
 
 // Report gives the state to send to the origin. Idle is the caller's measure of the bytes a second
 // that viewers leave of the downlink, over the last minute or so.
-func (h *Holder) Report(idle int64) Report {
+func (h *Holder) Report(idle int64) duty.Report {
 	s := h.saved
 	if h.asked && h.verified == nil && s == h.newest && s.parts[pending].share != nil {
 		h.verified = s.parts[pending].share.Restrict(h.have.has)
 	}
-	return Report{
+	return duty.Report{
 		Incarnation: h.Incarnation, Seq: s.seq, Serving: s.record.Number,
 		Active: s.parts[active].digest(), Pending: s.parts[pending].digest(), Ahead: s.parts[ahead].digest(),
 		ActiveMissing: h.ledger.missing[active], PendingMissing: h.ledger.missing[pending],

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/holder"
 )
@@ -28,20 +29,20 @@ func lanes(held ...int32) *placement.Share {
 	return placement.NewShare(table, cuts, nil)
 }
 
-func part(s *placement.Share) holder.Part {
+func part(s *placement.Share) duty.Part {
 	if s == nil {
-		return holder.Part{}
+		return duty.Part{}
 	}
-	return holder.Part{Digest: s.Digest(), Share: s.Encode(), Feeds: slices.Repeat([]holder.Feeds{{From: [3]int32{7, 8, holder.Origin}}}, len(s.Cuts()))}
+	return duty.Part{Digest: s.Digest(), Share: s.Encode(), Feeds: slices.Repeat([]duty.Feeds{{From: [3]int32{7, 8, duty.Origin}}}, len(s.Cuts()))}
 }
 
-func order(seq, serial uint64, active, pending, ahead *placement.Share) *holder.Order {
+func order(seq, serial uint64, active, pending, ahead *placement.Share) *duty.Order {
 	record := placement.Record{Number: placement.Number{Serial: serial}}
-	return &holder.Order{Seq: holder.Seq{Count: seq}, Record: record, Active: part(active), Pending: part(pending), Ahead: part(ahead), PendingPlacement: placement.Digest{1}}
+	return &duty.Order{Seq: duty.Seq{Count: seq}, Record: record, Active: part(active), Pending: part(pending), Ahead: part(ahead), PendingPlacement: placement.Digest{1}}
 }
 
 // give passes on an order, with the lists that the holder lacks.
-func give(t testing.TB, h *holder.Holder, o *holder.Order, table *placement.Table) {
+func give(t testing.TB, h *holder.Holder, o *duty.Order, table *placement.Table) {
 	var lists []*placement.List
 	for _, share := range h.Lacks(o) {
 		list, err := table.List(share)
@@ -71,7 +72,7 @@ func (r *rig) restart() {
 	r.Holder = h
 }
 
-func (r *rig) take(o *holder.Order) {
+func (r *rig) take(o *duty.Order) {
 	give(r.t, r.Holder, o, table)
 	r.work()
 }
@@ -178,7 +179,7 @@ func TestTheOriginIsTheLastResort(t *testing.T) {
 	r.take(order(1, 0, nil, lanes(0, 1, 2, 3), nil))
 	fromOrigin, now := 0, 0.0
 	for ; !r.ready(lanes(0, 1, 2, 3)); now += 0.05 {
-		if f, ok := r.NextFill(now); ok && f.From != holder.Origin {
+		if f, ok := r.NextFill(now); ok && f.From != duty.Origin {
 			r.Failed(now, f)
 		} else if ok {
 			r.Stored(f)
@@ -194,12 +195,12 @@ func TestFillingAheadDoesNotKeepAPlacementWaiting(t *testing.T) {
 	r.take(order(1, 0, nil, required, lanes(0, 1, 2, 3)))
 	for range 2 { // Both of its feeds lack the chunk.
 		f, ok := r.NextFill(1)
-		require.True(t, ok && required.Has(f.ID) && f.From != holder.Origin)
+		require.True(t, ok && required.Has(f.ID) && f.From != duty.Origin)
 		r.Failed(1, f)
 	}
 	f, ok := r.NextFill(1)
 	require.True(t, ok && required.Has(f.ID))
-	require.Equal(t, holder.Origin, f.From)
+	require.Equal(t, duty.Origin, f.From)
 }
 
 func TestAStragglerSaysWhatItHasVerified(t *testing.T) {
@@ -240,7 +241,7 @@ func TestASilentPeerCostsOneTimeOut(t *testing.T) {
 	f, _ := r.NextFill(100)
 	r.Failed(110, f)
 	f, _ = r.NextFill(110)
-	require.Equal(t, holder.Origin, f.From)
+	require.Equal(t, duty.Origin, f.From)
 }
 
 // BenchmarkOrder measures an order's work on an access point with 60,000 copies, a tenth of them new.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // StagingRoom is the share of a disk that filling ahead leaves free, as a link of a chain does.
@@ -80,7 +81,7 @@ func (h *Holder) review() {
 		}
 	}
 	// Before its first order, a holder can't tell what is surplus.
-	if h.saved.seq != (Seq{}) {
+	if h.saved.seq != (duty.Seq{}) {
 		for _, id := range h.have {
 			if !h.saved.holds(id, tiers) {
 				l.surplus = append(l.surplus, id)

@@ -5,11 +5,10 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 const (
-	// MostFills at a time are enough to hide round trips and one slow peer.
-	MostFills = 3
 	// MostUploads at a time are few, so that a peer which would get a thin share asks elsewhere.
 	MostUploads = 3
 
@@ -123,13 +122,13 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 	}
 	switch {
 	case open != nil && open.head().tier == ahead && refused != nil && refused.head().tier != ahead && q.ration.InCredit():
-		return q.launch(now, refused, Origin) // Filling ahead must not keep a placement waiting.
+		return q.launch(now, refused, duty.Origin) // Filling ahead must not keep a placement waiting.
 	case open != nil && len(open.feeds) == 0:
-		return q.launch(now, open, Origin)
+		return q.launch(now, open, duty.Origin)
 	case open != nil:
 		return q.launch(now, open, open.feeds[open.feed])
 	case refused != nil && q.ration.OriginOpen(now, refused.head().tier != ahead):
-		return q.launch(now, refused, Origin)
+		return q.launch(now, refused, duty.Origin)
 	}
 	return Fill{}, 0, false
 }
@@ -146,7 +145,7 @@ func (q *queue) launch(now float64, s *stream, from int32) (Fill, uint8, bool) {
 	w := *s.head()
 	s.wants = s.wants[:len(s.wants)-1]
 	q.flying[w.id], q.flyingBytes = flight{w, s, now}, q.flyingBytes+w.bytes
-	if from == Origin {
+	if from == duty.Origin {
 		q.ration.Spend(w.bytes)
 	}
 	return Fill{ID: w.id, Bytes: w.bytes, From: from}, w.tier, true
@@ -162,7 +161,7 @@ func (q *queue) land(id chunk.ID) flight {
 func (q *queue) succeeded(f Fill) {
 	s := q.land(f.ID).stream
 	q.ration.Earn(f.Bytes)
-	if f.From == Origin {
+	if f.From == duty.Origin {
 		return
 	}
 	q.ration.Fed()
@@ -177,7 +176,7 @@ func (q *queue) failed(now float64, f Fill) {
 	if s == nil {
 		return
 	}
-	if f.From == Origin {
+	if f.From == duty.Origin {
 		// It goes to the back, or a chunk that nobody has would keep the rest of its lane from being filled.
 		s.wants = slices.Insert(s.wants, 0, landed.want)
 		// Its peers get another round first, so an origin that is down is not asked in a loop.

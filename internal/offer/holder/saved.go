@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -21,15 +22,15 @@ const (
 
 type savedTables struct {
 	_      struct{} `cbor:",toarray"`
-	Order  Order
+	Order  duty.Order
 	Tables [][]byte
 }
 
 func (s *setting) encode() []byte {
-	order := Order{Seq: s.seq, Record: s.record, PendingPlacement: s.pendingPlacement, Urgent: s.urgent}
-	for tier, p := range order.parts() {
+	order := duty.Order{Seq: s.seq, Record: s.record, PendingPlacement: s.pendingPlacement, Urgent: s.urgent}
+	for tier, p := range partsOf(&order) {
 		if have := s.parts[tier]; have.share != nil {
-			*p = Part{Digest: have.digest(), Feeds: have.feeds}
+			*p = duty.Part{Digest: have.digest(), Feeds: have.feeds}
 		}
 	}
 	// The buffer has its size from the start, since growing it would copy the lists again and again.
@@ -56,7 +57,7 @@ func decodeSetting(b []byte) (*setting, error) {
 	case b[0] != format:
 		return nil, fmt.Errorf("it has format %d, and this build reads up to format %d", b[0], format)
 	}
-	var order Order
+	var order duty.Order
 	rest, err := cbor.UnmarshalFirst(b[1:], &order)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -19,7 +20,7 @@ const (
 
 // setting is an order with its shares listed. It is what the disk saves, and never changes.
 type setting struct {
-	seq              Seq
+	seq              duty.Seq
 	record           placement.Record
 	parts            [tiers]part
 	pendingPlacement placement.Digest
@@ -29,7 +30,7 @@ type setting struct {
 // part has a nil share where there is none.
 type part struct {
 	share *placement.List
-	feeds []Feeds
+	feeds []duty.Feeds
 }
 
 func (p part) digest() placement.Digest {
@@ -40,9 +41,11 @@ func (p part) digest() placement.Digest {
 }
 
 // feedsOf gives the feeds of one of the share's lanes.
-func (p part) feedsOf(lane int32) *Feeds { return &p.feeds[p.share.ReachOf(lane)] }
+func (p part) feedsOf(lane int32) *duty.Feeds { return &p.feeds[p.share.ReachOf(lane)] }
 
-func (o *Order) parts() [tiers]*Part { return [tiers]*Part{&o.Pending, &o.Active, &o.Ahead} }
+func partsOf(o *duty.Order) [tiers]*duty.Part {
+	return [tiers]*duty.Part{&o.Pending, &o.Active, &o.Ahead}
+}
 
 // lists gives each of the setting's lists once.
 func (s *setting) lists() (lists []*placement.List) {
@@ -62,9 +65,9 @@ func findList(lists []*placement.List, digest placement.Digest) *placement.List 
 }
 
 // lacks gives, once each, the encoded shares of an order that the setting has no list of.
-func (s *setting) lacks(o *Order) (shares [][]byte) {
+func (s *setting) lacks(o *duty.Order) (shares [][]byte) {
 	seen := map[placement.Digest]bool{}
-	for _, p := range o.parts() {
+	for _, p := range partsOf(o) {
 		if len(p.Share) > 0 && !seen[p.Digest] && findList(s.lists(), p.Digest) == nil {
 			shares = append(shares, p.Share)
 		}
@@ -82,9 +85,9 @@ func (s *setting) holds(id chunk.ID, tiers int) bool {
 var errLeftOut = errors.New("the order leaves out a share that this access point no longer has")
 
 // apply gives the setting that an order leads to. It takes the shares that the order leaves out from s.
-func (s *setting) apply(o *Order, lists []*placement.List) (*setting, error) {
+func (s *setting) apply(o *duty.Order, lists []*placement.List) (*setting, error) {
 	next := &setting{seq: o.Seq, record: o.Record, pendingPlacement: o.PendingPlacement, urgent: o.Urgent}
-	for tier, p := range o.parts() {
+	for tier, p := range partsOf(o) {
 		var err error
 		if tier == active && o.Record.Number.Less(s.record.Number) {
 			// A tablet brought newer news than this origin node has, or the origin was restored.
@@ -96,7 +99,7 @@ func (s *setting) apply(o *Order, lists []*placement.List) (*setting, error) {
 	return next, nil
 }
 
-func (s *setting) resolve(p *Part, lists []*placement.List) (part, error) {
+func (s *setting) resolve(p *duty.Part, lists []*placement.List) (part, error) {
 	if p.Digest == (placement.Digest{}) {
 		return part{}, nil
 	}

@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/whereabouts"
 	"velmora.example/roadside.git/internal/offer/relay"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const lanes, tracks = 3, 12
@@ -44,10 +45,10 @@ func city(t *testing.T, aps int) *placement.Index {
 func TestAMapNamesOnlyHoldersAndAllOfARareChunks(t *testing.T) {
 	index := city(t, 4000)
 	for ap := range int32(50) {
-		sample := relay.Sample{Index: index, AP: ap}
+		sample := whereabouts.Sample{Index: index, AP: ap}
 		encoded := sample.Encode()
 		require.Less(t, len(encoded), 32+lanes*80)
-		decoded, err := relay.Decode(index.Table(), encoded)
+		decoded, err := whereabouts.Decode(index.Table(), encoded)
 		require.NoError(t, err)
 		for track := range chunk.TrackID(tracks + 2) {
 			id := chunk.ID{Track: track, Index: ap % (lanes + 1)}
@@ -65,7 +66,7 @@ func TestAPopularChunksLoadIsSpreadOverItsHolders(t *testing.T) {
 	index, id := city(t, aps), chunk.ID{Track: 9}
 	asked, first := map[int32]bool{}, map[int32]int{}
 	for ap := range int32(aps) {
-		s := relay.Sources{Finder: relay.Sample{Index: index, AP: ap}}
+		s := relay.Sources{Finder: whereabouts.Sample{Index: index, AP: ap}}
 		try := s.Next(0, &relay.Search{Chunk: id}, 100, 1, 0.03)
 		first[try.Ask[0]]++
 		for _, neighbour := range try.Ask {
@@ -80,15 +81,15 @@ func TestAPopularChunksLoadIsSpreadOverItsHolders(t *testing.T) {
 
 func TestADamagedMapIsRefusedOrHarmless(t *testing.T) {
 	index, dice := city(t, 300), rand.New(rand.NewPCG(2, 0))
-	whole := relay.Sample{Index: index}.Encode()
+	whole := whereabouts.Sample{Index: index}.Encode()
 	for length := range whole {
-		_, err := relay.Decode(index.Table(), whole[:length])
+		_, err := whereabouts.Decode(index.Table(), whole[:length])
 		require.Error(t, err)
 	}
 	for range 2000 {
 		damaged := slices.Clone(whole)
 		damaged[dice.IntN(len(damaged))] ^= 1 << dice.IntN(8)
-		m, err := relay.Decode(index.Table(), damaged)
+		m, err := whereabouts.Decode(index.Table(), damaged)
 		if err == nil {
 			m.Holders(chunk.ID{Track: tracks, Index: dice.Int32N(lanes)}, nil)
 		}
@@ -130,7 +131,7 @@ func TestWithoutTheOriginBusyHoldersAreAskedAgainButNotForEver(t *testing.T) {
 func TestOnlyWhatHasALiveSourceIsRelayedOrStaged(t *testing.T) {
 	s := &relay.Sources{Finder: fixed{1}, Origin: relay.Suspect}
 	wants := func(id chunk.ID) int {
-		return len(s.Stageable(0, serve.Staging{Track: id.Track, Wants: make([]serve.Want, 1)}).Wants)
+		return len(s.Stageable(0, bidding.Staging{Track: id.Track, Wants: make([]bidding.Want, 1)}).Wants)
 	}
 	require.True(t, s.Has(0, held))
 	require.False(t, s.Has(0, unheld))
@@ -142,7 +143,7 @@ func TestOnlyWhatHasALiveSourceIsRelayedOrStaged(t *testing.T) {
 
 func TestASlowOriginIsNoStandIn(t *testing.T) {
 	s, search := &relay.Sources{Finder: fixed{1}}, &relay.Search{Chunk: held}
-	s.Failed(0, holder.Origin, relay.Slow)
+	s.Failed(0, duty.Origin, relay.Slow)
 	for range 3 {
 		require.NotEmpty(t, next(s, 1, search).Ask)
 	}
@@ -169,7 +170,7 @@ func TestMoreHoldersAreAskedAtOnceWhileMoreAreBusyOrTimeIsShort(t *testing.T) {
 
 func TestASearchThatFailsSaysNothingAgainstTheBackhaul(t *testing.T) {
 	s := &relay.Sources{Finder: fixed{1}, Origin: relay.Down}
-	require.Equal(t, serve.BackhaulBusy, s.WhyNot(0, held))
+	require.Equal(t, bidding.BackhaulBusy, s.WhyNot(0, held))
 	s.Failed(0, 1, relay.Silent)
-	require.Equal(t, serve.NotHeld, s.WhyNot(1, held))
+	require.Equal(t, bidding.NotHeld, s.WhyNot(1, held))
 }

@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/whereabouts"
 	"velmora.example/roadside.git/internal/offer/relay"
 )
 
@@ -19,7 +20,7 @@ func TestAMapNamesTheCopiesThatARepairGaveSingly(t *testing.T) {
 		table.Empty().With([]chunk.ID{three}), table.Empty().With([]chunk.ID{three, five}), table.Empty().With([]chunk.ID{five}),
 	})
 	index := p.Index()
-	m, err := relay.Decode(table, relay.ListSingles(p, index).AppendTo(relay.Sample{Index: index}.Encode(), 0))
+	m, err := whereabouts.Decode(table, whereabouts.ListSingles(p, index).AppendTo(whereabouts.Sample{Index: index}.Encode(), 0))
 	require.NoError(t, err)
 	require.Equal(t, []int32{1}, m.Holders(three, nil))
 	require.Equal(t, []int32{1, 2}, m.Holders(five, nil))
@@ -28,7 +29,7 @@ func TestAMapNamesTheCopiesThatARepairGaveSingly(t *testing.T) {
 
 func TestWithoutTheOriginASiteOnFibreTakesAUsualNeighboursRate(t *testing.T) {
 	const fibre, usual = 125e6, 2.5e6
-	s := relay.Sources{Finder: relay.Sample{Index: city(t, 100)}, Origin: relay.Down}
+	s := relay.Sources{Finder: whereabouts.Sample{Index: city(t, 100)}, Origin: relay.Down}
 	try := s.Next(0, &relay.Search{Chunk: chunk.ID{Track: 3}}, 100, fibre, 0.03)
 	require.NotEmpty(t, try.Ask)
 	require.Less(t, try.Least, usual)

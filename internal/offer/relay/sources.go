@@ -1,3 +1,7 @@
+// Package relay chooses where an access point gets a chunk that it pulls for viewers: from a neighbour
+// that holds it, and from the origin only if none can be on time. It has no I/O and no clock.
+//
+// A neighbour is any other access point. All are one backhaul away.
 package relay
 
 import (
@@ -5,7 +9,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -74,12 +79,12 @@ type Sources struct {
 	scratch []int32
 }
 
-// Failed notes a fault of a neighbour, or of holder.Origin.
+// Failed notes a fault of a neighbour, or of duty.Origin.
 func (s *Sources) Failed(now float64, source int32, fault Fault) {
 	if s.rests == nil {
 		s.rests = map[int32]float64{}
 	}
-	if source == holder.Origin { // It has no stand-in for some chunks, and is quick to try.
+	if source == duty.Origin { // It has no stand-in for some chunks, and is quick to try.
 		fault = Silent
 	}
 	maps.DeleteFunc(s.rests, func(_ int32, until float64) bool { return until <= now })
@@ -141,9 +146,9 @@ func (s *Sources) LeavesOrigin(now float64, id chunk.ID) bool {
 }
 
 // Stageable gives a staging without the chunks that have no source.
-func (s *Sources) Stageable(now float64, st serve.Staging) serve.Staging {
+func (s *Sources) Stageable(now float64, st bidding.Staging) bidding.Staging {
 	if s.Origin != Up {
-		st.Wants = slices.DeleteFunc(slices.Clone(st.Wants), func(w serve.Want) bool {
+		st.Wants = slices.DeleteFunc(slices.Clone(st.Wants), func(w bidding.Want) bool {
 			return !s.Has(now, chunk.ID{Track: st.Track, Index: w.Index})
 		})
 	}
@@ -186,7 +191,7 @@ type Try struct {
 // and yet be on time. rate and roundTrip are the backhaul's.
 func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float64) Try {
 	holders := s.holders(now, search.Chunk)
-	standsIn := s.Origin == Up && !s.Resting(now, holder.Origin)
+	standsIn := s.Origin == Up && !s.Resting(now, duty.Origin)
 	hurried := slack < Patience(roundTrip)
 	unasked := min(MostAsked, len(holders)) - search.asked
 	switch {
@@ -217,11 +222,11 @@ func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float
 }
 
 // WhyNot gives what tablets are told when a search has found no source. Other chunks can still be relayed.
-func (s *Sources) WhyNot(now float64, id chunk.ID) serve.Verdict {
+func (s *Sources) WhyNot(now float64, id chunk.ID) bidding.Verdict {
 	if s.HasHolder(now, id) {
-		return serve.BackhaulBusy
+		return bidding.BackhaulBusy
 	}
-	return serve.NotHeld
+	return bidding.NotHeld
 }
 
 // judgedSeconds of granted transfer show a source's rate. Less would be mostly TCP's start.
@@ -244,4 +249,10 @@ func (p *Pace) Slow(more serve.Usage, configured float64) bool {
 	rate := p.moved / p.seconds
 	p.seconds, p.moved = 0, 0
 	return rate < p.Least
+}
+
+// A Finder names some of a chunk's holders. It is a forecast: only a neighbour's answer says what it holds.
+type Finder interface {
+	// Holders appends them to into. The last are those that the most chunks can do without.
+	Holders(id chunk.ID, into []int32) []int32
 }

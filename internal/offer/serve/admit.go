@@ -1,5 +1,7 @@
 package serve
 
+import "velmora.example/roadside.git/internal/model/bidding"
+
 const (
 	// A radio's queue holds about radioQueue seconds of the highest bids, and a backhaul's backhaulQueue. What is
 	// further back would not be reached within a contact, and only keeps out a later, higher bid.
@@ -11,14 +13,14 @@ const (
 
 // admit decides on a job that has just been queued. For a floor it withdraws better pictures, cheapest first,
 // but only if that gets it in.
-func (s *Scheduler) admit(now float64, j *job, held, floor bool) Verdict {
+func (s *Scheduler) admit(now float64, j *job, held, floor bool) bidding.Verdict {
 	verdict := s.auction(now, j, held)
-	if verdict != Admitted {
+	if verdict != bidding.Admitted {
 		return verdict
 	}
 	var losers []*job
 	verdict = s.fit(now, j, held, floor)
-	for floor && (verdict == RadioBusy || verdict == BackhaulBusy) {
+	for floor && (verdict == bidding.RadioBusy || verdict == bidding.BackhaulBusy) {
 		loser := s.cheapestAhead(j, verdict)
 		if loser == nil {
 			break
@@ -28,16 +30,16 @@ func (s *Scheduler) admit(now float64, j *job, held, floor bool) Verdict {
 		verdict = s.fit(now, j, held, floor)
 	}
 	for _, loser := range losers {
-		if verdict == Admitted {
+		if verdict == bidding.Admitted {
 			s.withdraw(loser, loser.displaced)
 		}
-		loser.displaced = Admitted
+		loser.displaced = bidding.Admitted
 	}
 	return verdict
 }
 
 // stands reports a job that admit has not picked to make way.
-func (j *job) stands() bool { return j.displaced == Admitted }
+func (j *job) stands() bool { return j.displaced == bidding.Admitted }
 
 // makesWay reports a pull whose jobs admit has all picked.
 func (s *Scheduler) makesWay(p *pull) (picked bool) {
@@ -50,18 +52,18 @@ func (s *Scheduler) makesWay(p *pull) (picked bool) {
 	return picked
 }
 
-func (s *Scheduler) fit(now float64, j *job, held, floor bool) Verdict {
+func (s *Scheduler) fit(now float64, j *job, held, floor bool) bidding.Verdict {
 	switch {
 	case !s.radioFits(now, j):
-		return RadioBusy
+		return bidding.RadioBusy
 	case held:
-		return Admitted
+		return bidding.Admitted
 	}
 	return s.relay(now, j, floor)
 }
 
 // auction refuses a job that higher bids leave no time for. Its deadline would otherwise put it ahead of them.
-func (s *Scheduler) auction(now float64, j *job, held bool) Verdict {
+func (s *Scheduler) auction(now float64, j *job, held bool) bidding.Verdict {
 	var airtime, pulling float64
 	supplyRate := s.supply.rate(now)
 	for _, other := range s.jobs {
@@ -77,20 +79,20 @@ func (s *Scheduler) auction(now float64, j *job, held bool) Verdict {
 	within := j.deadline - now
 	switch {
 	case airtime > radioQueue || !held && pulling > backhaulQueue:
-		return Outbid
+		return bidding.Outbid
 	case 2*airtime > within: // Their tablets keep two requests open, and ask for more.
-		return RadioBusy
+		return bidding.RadioBusy
 	case !held && pulling > within:
-		return BackhaulBusy
+		return bidding.BackhaulBusy
 	}
-	return Admitted
+	return bidding.Admitted
 }
 
 // cheapestAhead gives the job with the lowest bid, far below j's, that stands in its way on a link.
-func (s *Scheduler) cheapestAhead(j *job, link Verdict) (cheapest *job) {
+func (s *Scheduler) cheapestAhead(j *job, link bidding.Verdict) (cheapest *job) {
 	const near = 4
 	for _, other := range s.jobs {
-		inTheWay := other.stands() && other.deadline < j.deadline+near && (link == RadioBusy || other.pull != nil)
+		inTheWay := other.stands() && other.deadline < j.deadline+near && (link == bidding.RadioBusy || other.pull != nil)
 		if inTheWay && other.worth*displaceAt < j.worth && (cheapest == nil || other.worth < cheapest.worth) {
 			cheapest = other
 		}

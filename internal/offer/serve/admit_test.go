@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -14,26 +15,26 @@ import (
 func crowd(t *testing.T, s *serve.Scheduler, from, count int32, within, worth float32) {
 	t.Helper()
 	for i := from; i < from+count; i++ {
-		require.Equal(t, serve.Admitted, s.Ask(0, serve.Ticket(i), serve.Tablet(i), request(i, within, worth), size, false))
+		require.Equal(t, bidding.Admitted, s.Ask(0, serve.Ticket(i), bidding.Tablet(i), request(i, within, worth), size, false))
 	}
 }
 
 func TestADeadlineBuysNoPlaceAheadOfHigherBids(t *testing.T) {
 	s := serve.New(links)
 	crowd(t, s, 1, 10, 300, 2)
-	require.Equal(t, serve.BackhaulBusy, s.Ask(0, 20, 20, request(20, 8, 1), size, false))
-	require.Equal(t, serve.Admitted, s.Ask(0, 21, 21, request(21, 8, 3), size, false))
+	require.Equal(t, bidding.BackhaulBusy, s.Ask(0, 20, 20, request(20, 8, 1), size, false))
+	require.Equal(t, bidding.Admitted, s.Ask(0, 21, 21, request(21, 8, 3), size, false))
 }
 
 func TestALongQueueTakesOnlyHigherBids(t *testing.T) {
 	s := serve.New(links)
 	crowd(t, s, 1, 40, 300, 2)
-	require.Equal(t, serve.Outbid, s.Ask(0, 50, 50, request(50, 300, 1), size, false))
-	require.Equal(t, serve.Admitted, s.Ask(0, 51, 51, request(51, 300, 20), size, false), "a bid has no ceiling")
+	require.Equal(t, bidding.Outbid, s.Ask(0, 50, 50, request(50, 300, 1), size, false))
+	require.Equal(t, bidding.Admitted, s.Ask(0, 51, 51, request(51, 300, 20), size, false), "a bid has no ceiling")
 }
 
 func TestAFloorTakesThePlaceOfABetterPicture(t *testing.T) {
-	withdrawn := func(worth float32) (serve.Verdict, []serve.Withdrawal) {
+	withdrawn := func(worth float32) (bidding.Verdict, []serve.Withdrawal) {
 		s := serve.New(links)
 		crowd(t, s, 1, 1, 2, 1)
 		floor := request(2, 2, worth)
@@ -42,10 +43,10 @@ func TestAFloorTakesThePlaceOfABetterPicture(t *testing.T) {
 		return verdict, s.Step(0).Withdrawn
 	}
 	verdict, losers := withdrawn(32)
-	require.Equal(t, serve.Admitted, verdict)
-	require.Equal(t, []serve.Withdrawal{{Ticket: 1, Verdict: serve.BackhaulBusy}}, losers)
+	require.Equal(t, bidding.Admitted, verdict)
+	require.Equal(t, []serve.Withdrawal{{Ticket: 1, Verdict: bidding.BackhaulBusy}}, losers)
 	verdict, losers = withdrawn(2)
-	require.Equal(t, serve.BackhaulBusy, verdict, "a promise is not broken for a bid that is much the same")
+	require.Equal(t, bidding.BackhaulBusy, verdict, "a promise is not broken for a bid that is much the same")
 	require.Empty(t, losers)
 }
 
@@ -72,9 +73,9 @@ func TestALoadSaysWhatEachBidGets(t *testing.T) {
 func TestALongRadioQueueTakesOnlyHigherBids(t *testing.T) {
 	s := serve.New(links)
 	for i := range int32(60) {
-		require.Equal(t, serve.Admitted, s.Ask(0, serve.Ticket(i), serve.Tablet(i), request(i, 300, 2), size, true))
+		require.Equal(t, bidding.Admitted, s.Ask(0, serve.Ticket(i), bidding.Tablet(i), request(i, 300, 2), size, true))
 	}
-	require.Equal(t, serve.Outbid, s.Ask(0, 70, 70, request(70, 300, 1), size, true))
+	require.Equal(t, bidding.Outbid, s.Ask(0, 70, 70, request(70, 300, 1), size, true))
 }
 
 func TestNothingIsWithdrawnForAFloorThatWouldBeLateAllTheSame(t *testing.T) {
@@ -83,7 +84,7 @@ func TestNothingIsWithdrawnForAFloorThatWouldBeLateAllTheSame(t *testing.T) {
 		crowd(t, s, 1, 1, 2, 1)
 		floor := request(2, 0.02, 32)
 		floor.Opening = true
-		require.NotEqual(t, serve.Admitted, s.Ask(0, 2, 2, floor, size, held))
+		require.NotEqual(t, bidding.Admitted, s.Ask(0, 2, 2, floor, size, held))
 		require.Empty(t, s.Step(0).Withdrawn)
 	}
 }
@@ -96,6 +97,6 @@ func TestAPullThatWaitsForItsSourceCrowdsOutNoStaging(t *testing.T) {
 	for now := 0.0; now < 100; now++ {
 		s.Step(now)
 	}
-	staging := serve.Staging{Track: 1, Arrive: 60, Wants: []serve.Want{{Index: 5, Worth: 1}}}
+	staging := bidding.Staging{Track: 1, Arrive: 60, Wants: []bidding.Want{{Index: 5, Worth: 1}}}
 	require.Equal(t, []int32{5}, s.Stage(100, 2, staging, &chunk.Track{ID: 1, Count: 10, Bytes: size}, nil).Accepted)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // repairWorth is what urgent repair bids against early relay and staging.
@@ -26,7 +27,7 @@ type pull struct {
 	deadline, worth, leave float64
 
 	// From staging.
-	stagedFor   Tablet
+	stagedFor   bidding.Tablet
 	stagedWorth float64
 	stagedUntil float64
 	// reuse is its worth to later tablets.
@@ -52,28 +53,28 @@ func (s *Scheduler) newPull(id chunk.ID, size float64) *pull {
 }
 
 // canPull gives the reason why one more chunk can't be pulled at all, or Admitted.
-func (s *Scheduler) canPull(size float64) Verdict {
+func (s *Scheduler) canPull(size float64) bidding.Verdict {
 	switch {
 	case s.cfg.BackhaulRate <= 0:
-		return NoBackhaul
+		return bidding.NoBackhaul
 	case size > float64(s.cfg.SpareRoom), s.disk.shunned && size > chunk.PassingBytes:
-		return NoRoom
+		return bidding.NoRoom
 	case len(s.pulls) >= mostPulls:
-		return BackhaulBusy
+		return bidding.BackhaulBusy
 	}
-	return Admitted
+	return bidding.Admitted
 }
 
 // relay joins a job to a pull of its chunk, if that and all later pulls can still be on time.
 // Any but an opening must also leave room for one, unless it is first in line.
-func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
+func (s *Scheduler) relay(now float64, j *job, opening bool) bidding.Verdict {
 	if j.pull = s.pull(j.chunk); j.pull == nil {
-		if verdict := s.canPull(j.size); verdict != Admitted {
+		if verdict := s.canPull(j.size); verdict != bidding.Admitted {
 			return verdict
 		}
 		j.pull = s.newPull(j.chunk, j.size)
 	} else if j.pull.size != j.size { // One of the two has the size on a tablet's word, and will be withdrawn.
-		return BackhaulBusy
+		return bidding.BackhaulBusy
 	}
 	s.rebid(j.pull)
 	end := now
@@ -91,11 +92,11 @@ func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
 			latest -= s.headroom(p)
 		}
 		if end += s.pullTime(p); end > latest && p.deadline >= j.pull.deadline {
-			return BackhaulBusy
+			return bidding.BackhaulBusy
 		}
 	}
 	j.pull.opening = j.pull.opening || opening
-	return Admitted
+	return bidding.Admitted
 }
 
 // rebid sums up a pull's jobs again, and drops the pull if nobody wants it any more.
@@ -153,9 +154,9 @@ func (s *Scheduler) PullEnded(id chunk.ID, stored bool) {
 	p := s.pull(id)
 	switch {
 	case !stored:
-		s.endPull(p, NoBackhaul)
+		s.endPull(p, bidding.NoBackhaul)
 	case p != nil:
-		s.endPull(p, Admitted)
+		s.endPull(p, bidding.Admitted)
 		s.Keep(id, int64(p.size))
 	case !s.spare.Has(id): // It was abandoned just as it ended.
 		s.next.Evicted = append(s.next.Evicted, id)
@@ -163,7 +164,7 @@ func (s *Scheduler) PullEnded(id chunk.ID, stored bool) {
 }
 
 // endPull drops a pull, if there is one. Its jobs are withdrawn, unless the verdict is Admitted.
-func (s *Scheduler) endPull(p *pull, why Verdict) {
+func (s *Scheduler) endPull(p *pull, why bidding.Verdict) {
 	if p == nil {
 		return
 	}
@@ -174,7 +175,7 @@ func (s *Scheduler) endPull(p *pull, why Verdict) {
 			continue
 		}
 		j.pull = nil
-		if why != Admitted {
+		if why != bidding.Admitted {
 			s.withdraw(j, why)
 		}
 	}

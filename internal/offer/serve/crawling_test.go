@@ -5,11 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // A slowReader is a tablet that takes its bytes at a share of the radio's real rate.
-const slowReader serve.Tablet = 99
+const slowReader bidding.Tablet = 99
 
 var oneStream = serve.Config{RadioRate: 7.5e6, LinkRate: 7.5e6, BackhaulRate: 2.5e6}
 
@@ -19,9 +20,9 @@ type measuredRig struct {
 	rates map[serve.Ticket]float64
 }
 
-func (r measuredRig) admit(t *testing.T, tablet serve.Tablet, within float32, share float64) serve.Ticket {
+func (r measuredRig) admit(t *testing.T, tablet bidding.Tablet, within float32, share float64) serve.Ticket {
 	ticket, verdict := r.ask(tablet, request(int32(r.tickets), within, 1), true)
-	require.Equal(t, serve.Admitted, verdict)
+	require.Equal(t, bidding.Admitted, verdict)
 	r.rates[ticket] = share * oneStream.LinkRate
 	return ticket
 }
@@ -45,7 +46,7 @@ func (r measuredRig) run(seconds float64) {
 func TestATabletThatReadsSlowlyHarmsOnlyItself(t *testing.T) {
 	for _, share := range []float64{0, 0.01, 0.1} {
 		r := measuredRig{newRig(oneStream), map[serve.Ticket]float64{}}
-		for tablet := range serve.Tablet(60) {
+		for tablet := range bidding.Tablet(60) {
 			r.admit(t, tablet, 5, 1)
 			r.run(0.5)
 		}

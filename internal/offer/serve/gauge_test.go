@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -90,5 +91,5 @@ func TestAQueuedRelayIsWithdrawnAsSoonAsItHasNoSource(t *testing.T) {
 	last, _ := r.ask(1, request(3, 100, 0.1), false)
 	r.Step(r.now)
 	r.KeepSourced(func(id chunk.ID) bool { return id.Index != 3 })
-	require.Equal(t, []serve.Withdrawal{{Ticket: last, Verdict: serve.NoBackhaul}}, r.Step(r.now).Withdrawn)
+	require.Equal(t, []serve.Withdrawal{{Ticket: last, Verdict: bidding.NoBackhaul}}, r.Step(r.now).Withdrawn)
 }

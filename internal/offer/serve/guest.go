@@ -3,12 +3,13 @@ package serve
 import (
 	"math"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // A guest is a tablet in range, and what has been measured of its link.
 type guest struct {
-	tablet Tablet
+	tablet bidding.Tablet
 	jobs   int
 	// arrived, leave and heard are when it joined, when it expects to go, and when it last asked for anything.
 	arrived, leave, heard float64
@@ -40,7 +41,7 @@ type guest struct {
 }
 
 // guest finds a tablet, or takes it in as if it had just joined.
-func (s *Scheduler) guest(now float64, tablet Tablet) *guest {
+func (s *Scheduler) guest(now float64, tablet bidding.Tablet) *guest {
 	g := s.guests[tablet]
 	if g == nil {
 		if s.pattern.unfounded(now) {
@@ -103,7 +104,7 @@ func (s *Scheduler) forgetPattern(now float64) {
 }
 
 // arrive begins a contact. The tablet's jobs, if it has any left from the last one, stay.
-func (g *guest) arrive(now float64, tablet Tablet, stay float64) {
+func (g *guest) arrive(now float64, tablet bidding.Tablet, stay float64) {
 	never := math.Inf(-1)
 	*g = guest{tablet: tablet, jobs: g.jobs, taught: g.taught, arrived: now, leave: now + stay, heard: now, sampled: never, estimated: never, recent: 1, level: 1}
 }

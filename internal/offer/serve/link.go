@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // Backhaul is what has been measured of the backhaul.
@@ -61,9 +62,9 @@ func (s *Scheduler) slack(at float64, p *pull) float64 {
 }
 
 // Unsourced reports a pull that has ended for want of a source, with what its tablets are to be told if the backhaul works.
-func (s *Scheduler) Unsourced(id chunk.ID, why Verdict) {
+func (s *Scheduler) Unsourced(id chunk.ID, why bidding.Verdict) {
 	if s.cfg.BackhaulRate <= 0 {
-		why = NoBackhaul
+		why = bidding.NoBackhaul
 	}
 	s.endPull(s.pull(id), why)
 }
@@ -101,7 +102,7 @@ func (s *Scheduler) withdrawUnpullable(now float64) {
 		if late < 0 {
 			i, end = i+1, done
 		} else {
-			s.withdraw(s.jobs[late], BackhaulBusy)
+			s.withdraw(s.jobs[late], bidding.BackhaulBusy)
 		}
 	}
 }

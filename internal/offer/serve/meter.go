@@ -4,11 +4,13 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/base/recent"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // meter averages the use of the links over time.
 type meter struct {
-	load Load
+	load flow.Load
 	at   float64
 	// age is the time averaged so far, so that a new meter is not biased toward idle.
 	age              float64
@@ -17,7 +19,7 @@ type meter struct {
 	cellularAt       float64 // when a tablet last spoke of cellular
 	slowdown         slowdown
 	// crowd has the tablets in range that look or ask.
-	crowd recent.Presence[Tablet]
+	crowd recent.Presence[bidding.Tablet]
 	// These have the seconds for which viewers used each link.
 	radioUse, backhaulUse recent.Sum
 
@@ -44,7 +46,7 @@ const (
 )
 
 func newMeter() meter {
-	return meter{crowd: recent.NewPresence[Tablet](crowdSpan, guestMemory), radioUse: recent.NewSum(useSpan), backhaulUse: recent.NewSum(useSpan)}
+	return meter{crowd: recent.NewPresence[bidding.Tablet](crowdSpan, guestMemory), radioUse: recent.NewSum(useSpan), backhaulUse: recent.NewSum(useSpan)}
 }
 
 // Use gives the shares of the links that viewers took in the last half minute. Load has a longer
@@ -86,7 +88,7 @@ func (m *meter) advance(now float64) {
 func (m *meter) memory() float64 { return max(m.age, loadMemory/6) }
 
 // hear takes a tablet's word on cellular.
-func (m *meter) hear(now float64, l Look) {
+func (m *meter) hear(now float64, l bidding.Look) {
 	m.advance(now)
 	if l.Spent >= 0 && l.Watched >= 0 && finite(l.Spent+l.Watched) {
 		m.load.Spent += min(l.Spent, mostTold) / spendMemory

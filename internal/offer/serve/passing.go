@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // A pulled chunk that nobody else is likely to want passes through memory, and is soon forgotten, so that it does
@@ -43,7 +44,7 @@ func (s *Scheduler) holds(id chunk.ID) bool {
 func (s *Scheduler) unwanted(id chunk.ID) bool { return s.spare.Has(id) && len(s.askers(id)) == 0 }
 
 // askers gives the tablets that a chunk has yet to be sent to.
-func (s *Scheduler) askers(id chunk.ID) (tablets []Tablet) {
+func (s *Scheduler) askers(id chunk.ID) (tablets []bidding.Tablet) {
 	for _, j := range s.jobs {
 		if j.chunk == id {
 			tablets = append(tablets, j.guest.tablet)
@@ -82,13 +83,13 @@ type relayers struct {
 }
 
 type relayer struct {
-	tablet  Tablet
+	tablet  bidding.Tablet
 	several bool
 }
 
 // alone notes the tablets that wait for a pull, and reports whether one viewer alone has had the track
 // relayed here. Its chunks are then seldom asked for again. A staged chunk has no tablet yet, and must last.
-func (r *relayers) alone(track chunk.TrackID, waiting []Tablet) bool {
+func (r *relayers) alone(track chunk.TrackID, waiting []bidding.Tablet) bool {
 	if len(waiting) == 0 {
 		return false
 	}
@@ -99,7 +100,7 @@ func (r *relayers) alone(track chunk.TrackID, waiting []Tablet) bool {
 	if !known {
 		last.tablet = waiting[0]
 	}
-	last.several = last.several || slices.ContainsFunc(waiting, func(t Tablet) bool { return t != last.tablet })
+	last.several = last.several || slices.ContainsFunc(waiting, func(t bidding.Tablet) bool { return t != last.tablet })
 	if r.newer == nil || len(r.newer) >= rememberedTracks/2 {
 		r.older, r.newer = r.newer, map[chunk.TrackID]relayer{}
 	}

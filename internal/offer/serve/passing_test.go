@@ -6,13 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Memory holds two chunks of this size.
 func TestOneViewersRelaysAreForgottenAndASecondViewersAreKept(t *testing.T) {
 	r := newRig(links)
-	watch := func(tablet serve.Tablet, from, to int32) {
+	watch := func(tablet bidding.Tablet, from, to int32) {
 		for index := from; index < to; index++ {
 			r.ask(tablet, request(index, 10, 1), false)
 			r.run(4)
@@ -31,7 +32,7 @@ func TestARelayGoesToTheDiskWhileThoseInMemoryWaitForTheRadio(t *testing.T) {
 	s := serve.New(links)
 	var passes []bool
 	for index := range int32(3) {
-		require.Equal(t, serve.Admitted, s.Ask(0, serve.Ticket(index), 1, request(index, 60, 1), size, false))
+		require.Equal(t, bidding.Admitted, s.Ask(0, serve.Ticket(index), 1, request(index, 60, 1), size, false))
 		grants := s.Step(0)
 		require.Empty(t, grants.Evicted)
 		passes = append(passes, grants.Pulls[0].Passes)

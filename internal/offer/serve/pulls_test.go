@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -14,7 +15,7 @@ func ratesFrom(link serve.Backhaul, most float64) (rates []float64) {
 	r := newRig(links)
 	r.Measured(link)
 	for index := range int32(6) {
-		r.ask(serve.Tablet(index+1), request(index, 100, 1), false)
+		r.ask(bidding.Tablet(index+1), request(index, 100, 1), false)
 	}
 	for range 6 {
 		for _, p := range r.Step(r.now).Pulls {

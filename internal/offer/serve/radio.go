@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
 )
 
@@ -16,10 +17,10 @@ type job struct {
 	size, left      float64
 	deadline, leave float64
 	worth           float64
-	passed          bool    // its bytes were pulled for viewers
-	pull            *pull   // the bytes that it waits for, if any
-	slack           float64 // set by timeRadio
-	displaced       Verdict // scratch of admit: why it would be withdrawn
+	passed          bool            // its bytes were pulled for viewers
+	pull            *pull           // the bytes that it waits for, if any
+	slack           float64         // set by timeRadio
+	displaced       bidding.Verdict // scratch of admit: why it would be withdrawn
 }
 
 func (s *Scheduler) job(ticket Ticket) *job {
@@ -58,7 +59,7 @@ func (s *Scheduler) dropJob(j *job) {
 	s.idle = append(s.idle, j)
 }
 
-func (s *Scheduler) withdraw(j *job, why Verdict) {
+func (s *Scheduler) withdraw(j *job, why bidding.Verdict) {
 	s.next.Withdrawn = append(s.next.Withdrawn, Withdrawal{j.ticket, why})
 	s.dropJob(j)
 }
@@ -112,11 +113,11 @@ func (s *Scheduler) withdrawLate(now float64) {
 		end := now + leastSendTime(j) - tolerance
 		switch {
 		case j.pull != nil && s.cfg.BackhaulRate <= 0:
-			s.withdraw(j, NoBackhaul)
+			s.withdraw(j, bidding.NoBackhaul)
 		case j.pull != nil && end+j.pull.left/s.cfg.BackhaulRate*(1-s.link.doubt) > j.deadline:
-			s.withdraw(j, BackhaulBusy)
+			s.withdraw(j, bidding.BackhaulBusy)
 		case end > j.deadline:
-			s.withdraw(j, RadioBusy)
+			s.withdraw(j, bidding.RadioBusy)
 		default:
 			i++
 		}

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/flow"
 )
 
@@ -28,9 +30,6 @@ type Config struct {
 
 // A Ticket is the caller's name for one request.
 type Ticket uint64
-
-// A Tablet is the caller's name for one tablet. Staging and joining must use the same one.
-type Tablet uint64
 
 // FillClass says what kind of placed copies wait for the backhaul.
 type FillClass uint8
@@ -62,7 +61,7 @@ type Pull struct {
 // A Withdrawal ends an admitted request that can no longer be served in time.
 type Withdrawal struct {
 	Ticket  Ticket
-	Verdict Verdict
+	Verdict bidding.Verdict
 }
 
 // Grants says what to do until the next Step. A transfer that is not listed pauses.
@@ -100,7 +99,7 @@ type Scheduler struct {
 	pulls []*pull // by deadline
 	idle  []*job  // for reuse
 
-	guests  map[Tablet]*guest
+	guests  map[bidding.Tablet]*guest
 	sweepAt float64
 	pattern pattern
 	supply  supply
@@ -113,7 +112,7 @@ type Scheduler struct {
 	floor floor
 	link  link
 	spare chunk.LRU
-	stock []Stock // yet to be pulled
+	stock []demand.Stock // yet to be pulled
 	reuse func(chunk.ID) float64
 	meter meter
 
@@ -128,13 +127,13 @@ type Scheduler struct {
 func New(cfg Config) *Scheduler {
 	cfg.LinkRate = min(cfg.LinkRate, cfg.RadioRate)
 	return &Scheduler{
-		cfg: cfg, guests: map[Tablet]*guest{}, pattern: newPattern(cfg.LinkRate), streams: cfg.RadioRate / cfg.LinkRate, timeShare: 1,
+		cfg: cfg, guests: map[bidding.Tablet]*guest{}, pattern: newPattern(cfg.LinkRate), streams: cfg.RadioRate / cfg.LinkRate, timeShare: 1,
 		meter: newMeter(),
 	}
 }
 
 // Look answers a tablet's Look. placed is what the access point may offer of the track.
-func (s *Scheduler) Look(now float64, tablet Tablet, l Look, placed chunk.Set) Offer {
+func (s *Scheduler) Look(now float64, tablet bidding.Tablet, l bidding.Look, placed chunk.Set) bidding.Offer {
 	s.meter.hear(now, l)
 	s.meter.crowd.Hear(now, tablet)
 	s.unstage(tablet, l.Track)
@@ -143,37 +142,37 @@ func (s *Scheduler) Look(now float64, tablet Tablet, l Look, placed chunk.Set) O
 		g.arrive(now, tablet, float64(l.Stay))
 	}
 	s.estimate(now, g)
-	return Offer{Placed: placed, Spare: s.spare.Of(l.Track), Load: s.Load(now), Rate: float32(g.sure)}
+	return bidding.Offer{Placed: placed, Spare: s.spare.Of(l.Track), Load: s.Load(now), Rate: float32(g.sure)}
 }
 
 // Ask admits or refuses a request for a chunk of the given size. placed says whether the access
 // point may serve a placed copy. The caller ends an admitted request with Finish.
-func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, size int64, placed bool) Verdict {
+func (s *Scheduler) Ask(now float64, ticket Ticket, tablet bidding.Tablet, r bidding.Request, size int64, placed bool) bidding.Verdict {
 	if r.From < 0 || r.From >= size || !finite(r.Within) || !finite(r.Stay) || !finite(r.Worth) {
-		return Malformed
+		return bidding.Malformed
 	}
 	s.meter.crowd.Hear(now, tablet)
 	held := placed || s.spare.Touch(r.Chunk)
 	if !held && !r.Relay {
-		return NotHeld
+		return bidding.NotHeld
 	}
 	if len(s.jobs) >= mostJobs || len(s.jobs) >= manyJobs && r.Within > dueSoon && r.Worth < flow.Prices[flow.Levels-2] {
-		return Outbid
+		return bidding.Outbid
 	}
 	g := s.guest(now, tablet)
 	g.leave = now + float64(r.Stay)
 	if g.jobs >= jobsPerTablet {
-		return OverQuota
+		return bidding.OverQuota
 	}
 	j := s.newJob(job{
 		ticket: ticket, guest: g, chunk: r.Chunk, size: float64(size), left: float64(size - r.From),
 		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth), passed: !placed,
 	})
 	verdict := s.admit(now, j, held, r.Opening)
-	if verdict == RadioBusy && len(s.jobs) == 1 && s.doubtRefusal(now, g) {
+	if verdict == bidding.RadioBusy && len(s.jobs) == 1 && s.doubtRefusal(now, g) {
 		verdict = s.admit(now, j, held, r.Opening)
 	}
-	if verdict != Admitted {
+	if verdict != bidding.Admitted {
 		s.dropJob(j)
 	}
 	return verdict
@@ -195,13 +194,13 @@ func (s *Scheduler) Finish(ticket Ticket) {
 }
 
 // Leave reports that a tablet went out of range at a time, which may be some seconds ago.
-func (s *Scheduler) Leave(at float64, tablet Tablet) { s.meter.crowd.Leave(at, tablet) }
+func (s *Scheduler) Leave(at float64, tablet bidding.Tablet) { s.meter.crowd.Leave(at, tablet) }
 
 // SetFill says what kind of filling waits for the backhaul.
 func (s *Scheduler) SetFill(class FillClass) { s.fill = class }
 
 // Load gives the access point's recent load, for its reports to the origin.
-func (s *Scheduler) Load(now float64) Load {
+func (s *Scheduler) Load(now float64) flow.Load {
 	s.meter.advance(now)
 	l := s.meter.load
 	l.RadioTaken, l.BackhaulTaken = s.meter.radios.taken(), s.meter.backhauls.taken()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -18,8 +19,8 @@ var links = serve.Config{RadioRate: 18.75e6, LinkRate: 7.5e6, BackhaulRate: 2.5e
 
 func id(index int32) chunk.ID { return chunk.ID{Track: 1, Index: index} }
 
-func request(index int32, within, worth float32) serve.Request {
-	return serve.Request{Chunk: id(index), Within: within, Worth: worth, Stay: 30, Relay: true}
+func request(index int32, within, worth float32) bidding.Request {
+	return bidding.Request{Chunk: id(index), Within: within, Worth: worth, Stay: 30, Relay: true}
 }
 
 // rig carries out a scheduler's grants on perfect links.
@@ -29,7 +30,7 @@ type rig struct {
 	sends     map[serve.Ticket]float64
 	pulls     map[chunk.ID]float64
 	served    map[serve.Ticket]float64
-	withdrawn map[serve.Ticket]serve.Verdict
+	withdrawn map[serve.Ticket]bidding.Verdict
 	pulled    []chunk.ID
 	evicted   []chunk.ID
 	sent      float64
@@ -40,11 +41,11 @@ type rig struct {
 func newRig(cfg serve.Config) *rig {
 	return &rig{
 		Scheduler: serve.New(cfg), sends: map[serve.Ticket]float64{}, pulls: map[chunk.ID]float64{},
-		served: map[serve.Ticket]float64{}, withdrawn: map[serve.Ticket]serve.Verdict{},
+		served: map[serve.Ticket]float64{}, withdrawn: map[serve.Ticket]bidding.Verdict{},
 	}
 }
 
-func (r *rig) ask(tablet serve.Tablet, req serve.Request, placed bool) (serve.Ticket, serve.Verdict) {
+func (r *rig) ask(tablet bidding.Tablet, req bidding.Request, placed bool) (serve.Ticket, bidding.Verdict) {
 	r.tickets++
 	return r.tickets, r.Ask(r.now, r.tickets, tablet, req, size, placed)
 }
@@ -88,50 +89,50 @@ func TestRefusesAtOnceWithAReason(t *testing.T) {
 	cutOff.BackhaulRate, full.SpareRoom = 0, size-1
 	for _, c := range []struct {
 		cfg    serve.Config
-		req    serve.Request
+		req    bidding.Request
 		placed bool
-		want   serve.Verdict
+		want   bidding.Verdict
 	}{
-		{links, request(0, 0.5, 1), true, serve.Admitted},
-		{links, request(0, 0.3, 1), true, serve.RadioBusy},
-		{links, request(0, 1.7, 1), false, serve.Admitted},
-		{links, request(0, 1.5, 1), false, serve.BackhaulBusy},
-		{links, noRelay, false, serve.NotHeld},
-		{cutOff, request(0, 9, 1), false, serve.NoBackhaul},
-		{cutOff, request(0, 9, 1), true, serve.Admitted},
-		{full, request(0, 9, 1), false, serve.NoRoom},
-		{links, badOffset, true, serve.Malformed},
-		{links, notANumber, true, serve.Malformed},
+		{links, request(0, 0.5, 1), true, bidding.Admitted},
+		{links, request(0, 0.3, 1), true, bidding.RadioBusy},
+		{links, request(0, 1.7, 1), false, bidding.Admitted},
+		{links, request(0, 1.5, 1), false, bidding.BackhaulBusy},
+		{links, noRelay, false, bidding.NotHeld},
+		{cutOff, request(0, 9, 1), false, bidding.NoBackhaul},
+		{cutOff, request(0, 9, 1), true, bidding.Admitted},
+		{full, request(0, 9, 1), false, bidding.NoRoom},
+		{links, badOffset, true, bidding.Malformed},
+		{links, notANumber, true, bidding.Malformed},
 	} {
 		r := newRig(c.cfg)
 		ticket, verdict := r.ask(1, c.req, c.placed)
 		require.Equal(t, c.want, verdict, "%+v", c.req)
 		r.run(3)
 		_, served := r.served[ticket]
-		require.Equal(t, verdict == serve.Admitted, served)
+		require.Equal(t, verdict == bidding.Admitted, served)
 	}
 }
 
 func TestOneTabletCannotFillTheQueue(t *testing.T) {
-	r, verdict := newRig(links), serve.Admitted
-	for i := int32(0); i < 100 && verdict == serve.Admitted; i++ {
+	r, verdict := newRig(links), bidding.Admitted
+	for i := int32(0); i < 100 && verdict == bidding.Admitted; i++ {
 		_, verdict = r.ask(1, request(i, 1000, 1), false)
 	}
-	require.Equal(t, serve.OverQuota, verdict)
+	require.Equal(t, bidding.OverQuota, verdict)
 	_, verdict = r.ask(2, request(500, 1000, 1), false)
-	require.Equal(t, serve.Admitted, verdict)
+	require.Equal(t, bidding.Admitted, verdict)
 }
 
 func TestTheLastPlacesAreKeptForRequestsThatAreDueSoon(t *testing.T) {
 	r, admitted := newRig(links), 0
 	for i := range int32(300) {
-		if _, verdict := r.ask(serve.Tablet(i), request(i, 1000, 1), true); verdict == serve.Admitted {
+		if _, verdict := r.ask(bidding.Tablet(i), request(i, 1000, 1), true); verdict == bidding.Admitted {
 			admitted++
 		}
 	}
 	require.Equal(t, 160, admitted)
 	_, verdict := r.ask(300, request(300, 5, 1), true)
-	require.Equal(t, serve.Admitted, verdict)
+	require.Equal(t, bidding.Admitted, verdict)
 }
 
 func TestSimultaneousPullsBecomeOne(t *testing.T) {
@@ -143,7 +144,7 @@ func TestSimultaneousPullsBecomeOne(t *testing.T) {
 	r.run(2)
 	require.Contains(t, r.served, second)
 	require.Equal(t, []chunk.ID{id(7)}, r.pulled)
-	offer := r.Look(r.now, 3, serve.Look{Track: 1}, nil)
+	offer := r.Look(r.now, 3, bidding.Look{Track: 1}, nil)
 	require.True(t, offer.Spare.Has(7))
 	require.False(t, offer.Placed.Has(7))
 }
@@ -166,7 +167,7 @@ func TestLosingTheBackhaulWithdrawsRelaysOnly(t *testing.T) {
 	r.run(0.1)
 	r.SetBackhaul(0)
 	r.run(1)
-	require.Equal(t, map[serve.Ticket]serve.Verdict{relayed: serve.NoBackhaul}, r.withdrawn)
+	require.Equal(t, map[serve.Ticket]bidding.Verdict{relayed: bidding.NoBackhaul}, r.withdrawn)
 	require.Contains(t, r.served, placed)
 }
 
@@ -174,9 +175,9 @@ func TestOnlyTheSurePartOfTheBackhaulIsPromised(t *testing.T) {
 	r := newRig(links)
 	r.Measured(serve.Backhaul{Rate: links.BackhaulRate, Doubt: 0.5, Latency: 0.2})
 	_, verdict := r.ask(1, request(1, 2.9, 1), false)
-	require.Equal(t, serve.BackhaulBusy, verdict)
+	require.Equal(t, bidding.BackhaulBusy, verdict)
 	ticket, verdict := r.ask(1, request(1, 3.1, 1), false)
-	require.Equal(t, serve.Admitted, verdict)
+	require.Equal(t, bidding.Admitted, verdict)
 	r.run(2)
 	require.Contains(t, r.served, ticket, "the pull has the whole link all the same")
 }
@@ -184,8 +185,8 @@ func TestOnlyTheSurePartOfTheBackhaulIsPromised(t *testing.T) {
 func TestASlowerBackhaulWithdrawsAtOnceWhatItHasNoTimeFor(t *testing.T) {
 	r := newRig(links)
 	for i := range int32(10) {
-		_, verdict := r.ask(serve.Tablet(i), request(i, 20, 1), false)
-		require.Equal(t, serve.Admitted, verdict)
+		_, verdict := r.ask(bidding.Tablet(i), request(i, 20, 1), false)
+		require.Equal(t, bidding.Admitted, verdict)
 	}
 	r.run(0.1)
 	r.SetBackhaul(links.BackhaulRate / 4)
@@ -197,7 +198,7 @@ func TestASlowerBackhaulWithdrawsAtOnceWhatItHasNoTimeFor(t *testing.T) {
 
 func TestLosingTheBackhaulEndsStaging(t *testing.T) {
 	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
-	r.Stage(0, 1, serve.Staging{Track: 1, Arrive: 30, Wants: []serve.Want{{Index: 1, Worth: 0.5}}}, track, nil)
+	r.Stage(0, 1, bidding.Staging{Track: 1, Arrive: 30, Wants: []bidding.Want{{Index: 1, Worth: 0.5}}}, track, nil)
 	r.run(0.1)
 	r.SetBackhaul(0)
 	g := r.Step(r.now)
@@ -208,14 +209,14 @@ func TestLosingTheBackhaulEndsStaging(t *testing.T) {
 func TestAFullQueueStillHasRoomForAnOpening(t *testing.T) {
 	r, admitted := newRig(links), 0
 	for i := range int32(20) {
-		if _, verdict := r.ask(serve.Tablet(i), request(i, 8, 1), false); verdict == serve.Admitted {
+		if _, verdict := r.ask(bidding.Tablet(i), request(i, 8, 1), false); verdict == bidding.Admitted {
 			admitted++
 		}
 	}
 	opening := request(99, 1.9, 1)
 	opening.Opening = true
 	ticket, verdict := r.ask(99, opening, false)
-	require.Equal(t, serve.Admitted, verdict)
+	require.Equal(t, bidding.Admitted, verdict)
 	r.run(8)
 	require.LessOrEqual(t, r.served[ticket], 1.9)
 	require.Len(t, r.served, admitted+1)
@@ -239,7 +240,7 @@ func TestFillThatIsAheadOfItsFloorLeavesViewersTheWholeLinkForAWhile(t *testing.
 	r.run(60)
 	r.filled = 0
 	for i := range int32(30) {
-		r.ask(serve.Tablet(i), request(i, 100, 0.1), false)
+		r.ask(bidding.Tablet(i), request(i, 100, 0.1), false)
 	}
 	r.run(9.9)
 	require.Zero(t, r.filled)
@@ -254,7 +255,7 @@ func TestOpeningsHaveTheWholeLinkButCannotStarveFill(t *testing.T) {
 		for i := range int32(150) {
 			opening := request(i, 1000, worth)
 			opening.Opening = true
-			r.ask(serve.Tablet(i), opening, false)
+			r.ask(bidding.Tablet(i), opening, false)
 		}
 		r.run(2.5)
 		require.Len(t, r.pulled, 2)
@@ -271,13 +272,13 @@ func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
 		r := newRig(links)
 		r.SetFill(serve.BulkFill)
 		for i := range int32(150) {
-			r.ask(serve.Tablet(i), request(i, 1000, worth), false)
+			r.ask(bidding.Tablet(i), request(i, 1000, worth), false)
 		}
 		for second := range 160 {
 			if second == 60 {
 				r.filled = 0
 			}
-			r.Look(r.now, 1, serve.Look{CellularRate: 1e6, Strain: strain}, nil)
+			r.Look(r.now, 1, bidding.Look{CellularRate: 1e6, Strain: strain}, nil)
 			r.run(1)
 		}
 		return r.filled / 100 / links.BackhaulRate
@@ -291,7 +292,7 @@ func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
 func TestUrgentRepairYieldsToDeadlinesButNotToStaging(t *testing.T) {
 	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
 	r.SetFill(serve.UrgentFill)
-	r.Stage(0, 1, serve.Staging{Track: 1, Arrive: 30, Wants: []serve.Want{{Index: 1, Worth: 0.05}}}, track, nil)
+	r.Stage(0, 1, bidding.Staging{Track: 1, Arrive: 30, Wants: []bidding.Want{{Index: 1, Worth: 0.05}}}, track, nil)
 	due, _ := r.ask(2, request(2, 4, 0.05), false)
 	r.run(10)
 	require.Equal(t, []chunk.ID{id(2)}, r.pulled)
@@ -300,13 +301,13 @@ func TestUrgentRepairYieldsToDeadlinesButNotToStaging(t *testing.T) {
 
 func TestStagingAcceptsOnlyWhatFitsBeforeArrival(t *testing.T) {
 	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
-	st := serve.Staging{AP: 5, Track: 1, Arrive: 4}
+	st := bidding.Staging{AP: 5, Track: 1, Arrive: 4}
 	for _, index := range []int32{-1, 10, 0, 1, 2, 3, 4, 5} {
-		st.Wants = append(st.Wants, serve.Want{Index: index, Worth: 0.5})
+		st.Wants = append(st.Wants, bidding.Want{Index: index, Worth: 0.5})
 	}
-	require.Equal(t, serve.Staged{AP: 5, Accepted: []int32{0, 1, 2}}, r.Stage(0, 1, st, track, nil))
+	require.Equal(t, bidding.Staged{AP: 5, Accepted: []int32{0, 1, 2}}, r.Stage(0, 1, st, track, nil))
 	r.run(4)
-	require.Equal(t, 3, r.Look(r.now, 1, serve.Look{Track: 1}, nil).Spare.Len())
+	require.Equal(t, 3, r.Look(r.now, 1, bidding.Look{Track: 1}, nil).Spare.Len())
 }
 
 func TestPullsNeverTakeMoreDiskThanThereIs(t *testing.T) {
@@ -314,15 +315,15 @@ func TestPullsNeverTakeMoreDiskThanThereIs(t *testing.T) {
 	cramped.SpareRoom = 2 * size
 	r := newRig(cramped)
 	for i := range int32(6) { // Each is worth interrupting the last for.
-		_, verdict := r.ask(serve.Tablet(i), request(i, 60, float32(math.Pow(10, float64(i-5)))), false)
-		require.Equal(t, serve.Admitted, verdict)
+		_, verdict := r.ask(bidding.Tablet(i), request(i, 60, float32(math.Pow(10, float64(i-5)))), false)
+		require.Equal(t, bidding.Admitted, verdict)
 		r.run(0.1)
 		require.LessOrEqual(t, len(r.pulls), 2)
 	}
 	opening := request(9, 1.7, 1)
 	opening.Opening = true
 	ticket, verdict := r.ask(9, opening, false)
-	require.Equal(t, serve.Admitted, verdict)
+	require.Equal(t, bidding.Admitted, verdict)
 	r.run(15)
 	require.Len(t, r.served, 7)
 	require.LessOrEqual(t, r.served[ticket], 0.6+1.7)
@@ -348,7 +349,7 @@ func TestOverloadKeepsPromisesAndTheRadioFull(t *testing.T) {
 	const seconds = 60
 	for n := range int32(seconds * 62) {
 		within := 1 + 9*dice.Float32()
-		if ticket, verdict := r.ask(serve.Tablet(dice.IntN(250)), request(n, within, dice.Float32()), dice.IntN(4) > 0); verdict == serve.Admitted {
+		if ticket, verdict := r.ask(bidding.Tablet(dice.IntN(250)), request(n, within, dice.Float32()), dice.IntN(4) > 0); verdict == bidding.Admitted {
 			deadlines[ticket] = r.now + float64(within)
 		} else {
 			refused++
@@ -375,7 +376,7 @@ func TestAStalledRelayIsWithdrawnSoonAfterItsDeadline(t *testing.T) {
 	const within = 0.3
 	for other := 0.0; other < within+0.2; other += 0.01 {
 		s := serve.New(links)
-		require.Equal(t, serve.Admitted, s.Ask(0, 1, 1, request(0, within, 1), size/100, false))
+		require.Equal(t, bidding.Admitted, s.Ask(0, 1, 1, request(0, within, 1), size/100, false))
 		now := min(s.Step(0).Wake, other)
 		for g := s.Step(now); len(g.Withdrawn) == 0; g = s.Step(now) {
 			now = g.Wake
@@ -407,10 +408,10 @@ func TestNothingIsStagedThatWouldBeEvictedBeforeTheTabletComes(t *testing.T) {
 	cramped.SpareRoom = 20 * size
 	r, track := newRig(cramped), &chunk.Track{ID: 2, Count: 10, Bytes: size}
 	for i := range int32(50) {
-		r.ask(serve.Tablet(i), request(i, 1000, 0.01), false)
+		r.ask(bidding.Tablet(i), request(i, 1000, 0.01), false)
 	}
 	r.run(40)
-	staging := serve.Staging{Track: 2, Arrive: 60, Wants: []serve.Want{{Index: 1, Worth: 1}}}
+	staging := bidding.Staging{Track: 2, Arrive: 60, Wants: []bidding.Want{{Index: 1, Worth: 1}}}
 	require.Empty(t, r.Stage(r.now, 99, staging, track, nil).Accepted)
 	staging.Arrive = 10
 	require.NotEmpty(t, r.Stage(r.now, 99, staging, track, nil).Accepted)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 func TestOneSilentMomentGetsNobodyRefusedForLong(t *testing.T) {
@@ -18,8 +18,8 @@ func TestOneSilentMomentGetsNobodyRefusedForLong(t *testing.T) {
 	r.Carried(0, waiting, 0, 0.5)
 
 	r.now = 10
-	for _, tablet := range []serve.Tablet{other, quiet} {
+	for _, tablet := range []bidding.Tablet{other, quiet} {
 		_, verdict := r.ask(tablet, request(2, 120, 1), true)
-		require.Equal(t, serve.Admitted, verdict, "tablet %d", tablet)
+		require.Equal(t, bidding.Admitted, verdict, "tablet %d", tablet)
 	}
 }

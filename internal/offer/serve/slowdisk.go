@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // slowDiskSeconds is how long no pull goes to a disk after a write of one has lagged. The first to try again may lose a second.
@@ -30,7 +31,7 @@ func (s *Scheduler) WriteLags(size int64) {
 		p.stagedWorth = 0
 		s.rebid(p)
 		if p.size > chunk.PassingBytes {
-			s.endPull(p, NoRoom)
+			s.endPull(p, bidding.NoRoom)
 		}
 	}
 }

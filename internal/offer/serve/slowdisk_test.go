@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -13,7 +14,7 @@ func TestNoPullGoesToADiskWhoseWritesLagUntilAMinuteAfter(t *testing.T) {
 	s := serve.New(links)
 	// Each is another tablet's, so all but the first would go to the disk.
 	ask := func(now float64, index int32) *serve.Grants {
-		require.Equal(t, serve.Admitted, s.Ask(now, serve.Ticket(index), serve.Tablet(index), request(index, 60, 1), size, false))
+		require.Equal(t, bidding.Admitted, s.Ask(now, serve.Ticket(index), bidding.Tablet(index), request(index, 60, 1), size, false))
 		return s.Step(now)
 	}
 	ask(0, 1)
@@ -33,7 +34,7 @@ func TestNoPullGoesToADiskWhoseWritesLagUntilAMinuteAfter(t *testing.T) {
 	s.PullEnded(id(3), true)
 	s.Finish(2)
 	s.Finish(3)
-	require.Equal(t, serve.NoRoom, s.Ask(2, 4, 4, request(4, 60, 1), chunk.PassingBytes+1, false))
+	require.Equal(t, bidding.NoRoom, s.Ask(2, 4, 4, request(4, 60, 1), chunk.PassingBytes+1, false))
 
 	s.WriteEnded(100, size)
 	require.True(t, ask(159, 5).Pulls[0].Passes)

@@ -1,6 +1,10 @@
 package serve
 
-import "math"
+import (
+	"math"
+
+	"velmora.example/roadside.git/internal/model/flow"
+)
 
 const (
 	// slowdownSeconds is how long a tablet's word on cellular counts toward the slowdown. A district fills within a minute.
@@ -44,7 +48,7 @@ func (s *slowdown) add(now, rate float64) {
 
 func (s *slowdown) kept(now float64) float64 { return math.Exp((s.at - now) / slowdownSeconds) }
 
-func (s *slowdown) report(now float64, into *Load) {
+func (s *slowdown) report(now float64, into *flow.Load) {
 	if s.weight == 0 {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -16,7 +17,7 @@ func TestASiteTellsAFullDistrictFromWeakAndDeadSignals(t *testing.T) {
 	now := 0.0
 	hear := func(seconds, rate float64) float32 {
 		for end := now + seconds; now < end; now++ {
-			s.Look(now, 1, serve.Look{CellularRate: float32(rate * math.Exp(dice.NormFloat64()/2))}, nil)
+			s.Look(now, 1, bidding.Look{CellularRate: float32(rate * math.Exp(dice.NormFloat64()/2))}, nil)
 		}
 		return s.Load(now).Slowdown
 	}
@@ -34,7 +35,7 @@ func TestASiteMeasuresHowLongTabletsStay(t *testing.T) {
 	now := 0.0
 	pass := func(tablets int, stay float64) float32 {
 		for range tablets {
-			s.Look(now, 1, serve.Look{}, nil)
+			s.Look(now, 1, bidding.Look{}, nil)
 			now += stay
 			s.Leave(now, 1)
 		}

@@ -1,18 +1,20 @@
 package serve
 
-import "velmora.example/roadside.git/internal/media/chunk"
+import (
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/flow"
+)
 
 const (
-	// MostStaged is how many chunks a tablet may have staged at one access point.
-	MostStaged = 32
 	// longestStaging bounds how early a tablet may ask, in seconds.
 	longestStaging = 300
 )
 
 // Stage answers a Staging for a track, of which the access point may offer the placed chunks.
 // It accepts a chunk if the pulls that outbid it leave time for it before the tablet arrives.
-func (s *Scheduler) Stage(now float64, tablet Tablet, st Staging, track *chunk.Track, placed chunk.Set) Staged {
-	answer := Staged{AP: st.AP}
+func (s *Scheduler) Stage(now float64, tablet bidding.Tablet, st bidding.Staging, track *chunk.Track, placed chunk.Set) bidding.Staged {
+	answer := bidding.Staged{AP: st.AP}
 	if !finite(st.Arrive) || st.Arrive > longestStaging || s.disk.shunned {
 		return answer
 	}
@@ -26,13 +28,13 @@ func (s *Scheduler) Stage(now float64, tablet Tablet, st Staging, track *chunk.T
 			mine++
 		}
 	}
-	for _, w := range st.Wants[:min(len(st.Wants), MostStaged)] {
+	for _, w := range st.Wants[:min(len(st.Wants), bidding.MostStaged)] {
 		if w.Index < 0 || w.Index >= track.Count || !finite(w.Worth) {
 			continue
 		}
 		id, size, worth := chunk.ID{Track: track.ID, Index: w.Index}, float64(track.Size(w.Index)), clampWorth(w.Worth)
 		if !placed.Has(w.Index) && !s.spare.Touch(id) {
-			if mine >= MostStaged || s.canPull(size) != Admitted || size+s.outbid(worth) > s.stagingRoom(load, worth)*float64(st.Arrive) {
+			if mine >= bidding.MostStaged || s.canPull(size) != bidding.Admitted || size+s.outbid(worth) > s.stagingRoom(load, worth)*float64(st.Arrive) {
 				continue
 			}
 			p := s.pull(id)
@@ -58,12 +60,12 @@ func (s *Scheduler) outbid(worth float64) (bytes float64) {
 }
 
 // stagingRoom is the backhaul rate that later bids are likely to leave for one of the given worth.
-func (s *Scheduler) stagingRoom(load Load, worth float64) float64 {
+func (s *Scheduler) stagingRoom(load flow.Load, worth float64) float64 {
 	return s.viewerRate() * worth / (worth + float64(load.Price))
 }
 
 // unstage ends the staging for a tablet that has arrived, but for a pull that is under way.
-func (s *Scheduler) unstage(tablet Tablet, track chunk.TrackID) {
+func (s *Scheduler) unstage(tablet bidding.Tablet, track chunk.TrackID) {
 	for _, p := range s.pulls {
 		if p.stagedFor == tablet && p.chunk.Track == track && !p.started {
 			p.stagedUntil = 0

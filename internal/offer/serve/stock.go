@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/demand"
 )
 
 // stockist stands for the tablets that have yet to come. What is stocked is staged for it.
-const stockist Tablet = math.MaxUint64
+const stockist bidding.Tablet = math.MaxUint64
 
 // StockSeconds is the time between calls of SetStock.
 const StockSeconds = 30
@@ -22,29 +24,11 @@ const (
 	idleWorth  = 0.1
 )
 
-// A Stock is a chunk that is worth having in spare space before any tablet has asked for it.
-type Stock struct {
-	Chunk chunk.ID
-	Size  int64
-	// Worth is its bid for the backhaul.
-	Worth float32
-}
-
-// A Stocking is what an access point does for the hot tracks.
-type Stocking struct {
-	// Chunks are those to have, the best first.
-	Chunks []Stock
-	// Depth is for Load.StockDepth.
-	Depth float32
-	// Reuse, if not nil, gives what a viewer's pull of a chunk bids besides, for the tablets that will find it spare.
-	Reuse func(chunk.ID) float64
-}
-
 // SetStock takes over a Stocking in place of the last. Its chunks that are spare count as used now, so they
 // stay for as long as they are listed. The others are pulled in turn.
-func (s *Scheduler) SetStock(stocking Stocking) {
+func (s *Scheduler) SetStock(stocking demand.Stocking) {
 	s.meter.load.StockDepth, s.reuse = stocking.Depth, stocking.Reuse
-	s.stock = slices.DeleteFunc(stocking.Chunks, func(st Stock) bool { return s.spare.Touch(st.Chunk) })
+	s.stock = slices.DeleteFunc(stocking.Chunks, func(st demand.Stock) bool { return s.spare.Touch(st.Chunk) })
 	budget := stockShare * StockSeconds * s.cfg.BackhaulRate
 	for i := range s.stock {
 		if budget <= 0 {
@@ -72,7 +56,7 @@ func (s *Scheduler) pullStock() {
 	}
 	for ; len(s.stock) > 0 && waiting < stockAtOnce; s.stock = s.stock[1:] {
 		next := s.stock[0]
-		if s.canPull(float64(next.Size)) != Admitted {
+		if s.canPull(float64(next.Size)) != bidding.Admitted {
 			return
 		}
 		if s.spare.Has(next.Chunk) || s.pull(next.Chunk) != nil {

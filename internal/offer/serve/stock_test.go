@@ -6,12 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
-func stockOf(worth float32, indexes ...int32) (stock serve.Stocking) {
+func stockOf(worth float32, indexes ...int32) (stock demand.Stocking) {
 	for _, index := range indexes {
-		stock.Chunks = append(stock.Chunks, serve.Stock{Chunk: id(index), Size: size, Worth: worth})
+		stock.Chunks = append(stock.Chunks, demand.Stock{Chunk: id(index), Size: size, Worth: worth})
 	}
 	return stock
 }
@@ -19,7 +21,7 @@ func stockOf(worth float32, indexes ...int32) (stock serve.Stocking) {
 func TestStockOutbidsARelayButNeverMakesItLate(t *testing.T) {
 	r := newRig(links)
 	ticket, verdict := r.ask(1, request(0, 10, 1), false)
-	require.Equal(t, serve.Admitted, verdict)
+	require.Equal(t, bidding.Admitted, verdict)
 	r.SetStock(stockOf(50, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12))
 	r.run(20)
 	require.Equal(t, id(1), r.pulled[0])
@@ -29,9 +31,9 @@ func TestStockOutbidsARelayButNeverMakesItLate(t *testing.T) {
 
 func TestARelayThatLaterTabletsWillReuseGoesFirst(t *testing.T) {
 	r := newRig(links)
-	r.SetStock(serve.Stocking{Reuse: func(c chunk.ID) float64 { return 5 * float64(c.Index%2) }})
+	r.SetStock(demand.Stocking{Reuse: func(c chunk.ID) float64 { return 5 * float64(c.Index%2) }})
 	for tablet, index := range []int32{0, 2, 1} {
-		r.ask(serve.Tablet(tablet), request(index, 60, 1), false)
+		r.ask(bidding.Tablet(tablet), request(index, 60, 1), false)
 	}
 	r.run(10)
 	require.Equal(t, []chunk.ID{id(1), id(0), id(2)}, r.pulled)
@@ -59,7 +61,7 @@ func TestStockLeavesViewersTheirPartOfAFullBackhaul(t *testing.T) {
 	}
 	r.SetStock(stockOf(50, many...))
 	for index := range int32(serve.StockSeconds) {
-		r.ask(serve.Tablet(index), request(index, 100, 1), false)
+		r.ask(bidding.Tablet(index), request(index, 100, 1), false)
 		r.run(1)
 	}
 	relayed := 0

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -19,9 +20,9 @@ func (r *rig) starve(rate, seconds float64) {
 
 // fitting counts the requests of different tablets that are admitted with one deadline, and ends them again.
 func (r *rig) fitting(within float32) (count int) {
-	for tablet := range serve.Tablet(100) {
+	for tablet := range bidding.Tablet(100) {
 		ticket, verdict := r.ask(tablet, request(int32(tablet), within, 1), true)
-		if verdict == serve.Admitted {
+		if verdict == bidding.Admitted {
 			count++
 			defer r.Finish(ticket)
 		}
@@ -69,15 +70,15 @@ func TestARadioThatRefusesEverythingIsTriedAgain(t *testing.T) {
 	for _, share := range []float64{0.01, 0.1} {
 		const tablets = 6
 		r := measuredRig{newRig(oneStream), map[serve.Ticket]float64{}}
-		for tablet := range serve.Tablet(tablets) {
+		for tablet := range bidding.Tablet(tablets) {
 			r.crawl(t, tablet, share)
 			for known := range tablet {
-				r.Look(r.now, known, serve.Look{}, nil)
+				r.Look(r.now, known, bidding.Look{}, nil)
 			}
 		}
 		served := 0
 		for n := range 240 {
-			ticket, _ := r.ask(serve.Tablet(n%tablets), request(0, 2, 1), true)
+			ticket, _ := r.ask(bidding.Tablet(n%tablets), request(0, 2, 1), true)
 			r.rates[ticket] = oneStream.LinkRate
 			r.run(0.5)
 			if n >= 200 && r.served[ticket] > 0 {

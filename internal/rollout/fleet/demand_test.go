@@ -13,9 +13,9 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/guide"
-	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -45,10 +45,10 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 		defer client.Close()
 		tablets = append(tablets, client)
 	}
-	offers := make([]serve.Offer, sites)
+	offers := make([]bidding.Offer, sites)
 	r.Await(func() (lacking error) {
 		for i, client := range tablets {
-			welcome, err := client.Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []serve.Look{{Track: hit, Stay: 10}}})
+			welcome, err := client.Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: hit, Stay: 10}}})
 			require.NoError(t, err)
 			offers[i] = welcome.Offers[0]
 			if offers[i].Spare.Len() < chunks/4 {
@@ -68,7 +68,7 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 	for i, offer := range offers {
 		require.Zero(t, offer.Placed.Len())
 		for index := range offer.Spare.All() {
-			request := serve.Request{Chunk: chunk.ID{Track: hit, Index: index}, Within: 60, Stay: 60, Worth: 1}
+			request := bidding.Request{Chunk: chunk.ID{Track: hit, Index: index}, Within: 60, Stay: 60, Worth: 1}
 			delivery, err := tablets[i].Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request})
 			require.NoError(t, err)
 			got, err := io.ReadAll(delivery)

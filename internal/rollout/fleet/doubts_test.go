@@ -10,7 +10,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/backup"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/rollout/fleet"
@@ -81,8 +80,8 @@ func TestPlansAndBackupsGoOnAfterASalvageBesideOneNodesUnreadablePack(t *testing
 	r.AwaitHealed()
 	snapshot := r.snapshot()
 	r.sweep(replaced, r.named().Model, r.named().Atlas, digestOf(t, before.Active))
-	garbage := blob.NewObject([]byte("nothing names this"))
-	require.NoError(t, r.blobsOf(1).Put(ctx, []blob.Object{garbage}))
+	garbage := title.NewObject([]byte("nothing names this"))
+	require.NoError(t, r.blobsOf(1).Put(ctx, []title.Object{garbage}))
 	r.makeUnreadable(1, garbage.Hash)
 	r.salvage(snapshot)
 	r.StartAll()

@@ -10,10 +10,10 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -24,12 +24,12 @@ func TestARepublishFetchesOnlyTheChunksThatChanged(t *testing.T) {
 	for edition := range 2 {
 		before := r.settle()
 		first := r.filled.Load()
-		published := map[chunk.TrackID][]blob.Object{}
+		published := map[chunk.TrackID][]title.Object{}
 		r.hold(true)
 		for i := range titles {
 			name := fmt.Sprint("film ", i)
 			_, objects := origintest.Draft(name, uint64(i), chunks, chunkBytes)
-			objects[edited] = blob.NewObject(bytes.Repeat([]byte{byte(i), byte(edition)}, chunkBytes/2))
+			objects[edited] = title.NewObject(bytes.Repeat([]byte{byte(i), byte(edition)}, chunkBytes/2))
 			draft := origintest.DraftOf(name, objects)
 			draft.SetVersion(r.Publish(draft, objects).Version)
 			published[draft.Tracks[0].ID] = objects
@@ -49,14 +49,14 @@ func TestARepublishFetchesOnlyTheChunksThatChanged(t *testing.T) {
 }
 
 // requireOffersAre takes every copy that a site offers, as a tablet does, and counts them.
-func (r *rig) requireOffersAre(s *site, published map[chunk.TrackID][]blob.Object) int {
+func (r *rig) requireOffersAre(s *site, published map[chunk.TrackID][]title.Object) int {
 	client, err := apapi.Dial(r.t.Context(), apapi.Config{Address: s.config.Address, Trust: r.Authority.Bundle})
 	require.NoError(r.t, err)
 	defer client.Close()
 	offered := s.daemon.Offered()
 	for _, id := range offered {
 		require.Contains(r.t, published, id.Track)
-		delivery, err := client.Chunk(r.t.Context(), apapi.Ask{Tablet: 1, Request: serve.Request{Chunk: id, Within: 60, Stay: 60, Worth: 1}})
+		delivery, err := client.Chunk(r.t.Context(), apapi.Ask{Tablet: 1, Request: bidding.Request{Chunk: id, Within: 60, Stay: 60, Worth: 1}})
 		require.NoError(r.t, err)
 		got, err := io.ReadAll(delivery)
 		require.NoError(r.t, err)

@@ -9,7 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/model/whereabouts"
 )
 
 // holdersTurnWait is short, since an access point keeps its old map and asks again.
@@ -19,14 +19,14 @@ const holdersTurnWait = time.Second
 type singlesOfActive struct {
 	mu     sync.Mutex
 	number placement.Number
-	listed relay.Singles
+	listed whereabouts.Singles
 }
 
-func (s *singlesOfActive) of(number placement.Number, p *placement.Placement, index *placement.Index) relay.Singles {
+func (s *singlesOfActive) of(number placement.Number, p *placement.Placement, index *placement.Index) whereabouts.Singles {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.number != number {
-		s.number, s.listed = number, relay.ListSingles(p, index)
+		s.number, s.listed = number, whereabouts.ListSingles(p, index)
 	}
 	return s.listed
 }
@@ -50,7 +50,7 @@ func (n *node) serveHolders() wire.Handler {
 			return nil, err
 		}
 		defer turns.Leave()
-		sample := relay.Sample{Index: active.Index(), AP: ap}
+		sample := whereabouts.Sample{Index: active.Index(), AP: ap}
 		return singles.of(active.Number, active.Placement, sample.Index).AppendTo(sample.Encode(), ap), nil
 	}
 	return func(w http.ResponseWriter, r *http.Request) error {

@@ -10,8 +10,8 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -63,7 +63,7 @@ func (n *node) dropLostPlacements(ctx context.Context, fence clientv3.Cmp) error
 		return nil
 	}
 	n.host.Log.Error("no node has a good copy of a placement, so it is planned anew")
-	next.Seq = holder.Seq{Era: max(next.Seq.Era, n.host.Era), Count: next.Seq.Count + 1}
+	next.Seq = duty.Seq{Era: max(next.Seq.Era, n.host.Era), Count: next.Seq.Count + 1}
 	ctx, cancel := context.WithTimeout(ctx, etcdWait)
 	defer cancel()
 	unchanged := clientv3.Compare(clientv3.ModRevision(keyState), "=", r.stateRevision)

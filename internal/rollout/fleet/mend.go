@@ -9,7 +9,6 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -71,5 +70,5 @@ func (n *node) fetchCopy(ctx context.Context, address string, id chunk.ID, want 
 	if err != nil {
 		return nil, err
 	}
-	return data, blob.Verify(blob.Object{Hash: want.Hash, Data: data})
+	return data, title.Verify(title.Object{Hash: want.Hash, Data: data})
 }

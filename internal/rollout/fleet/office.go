@@ -13,8 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -84,7 +84,7 @@ func (o *office) set(snapshot *rollout.Snapshot) {
 
 // order gives an access point's order if one is due, unless skip says that the same was just sent.
 // It fails if too many others are waiting for theirs.
-func (o *office) order(ctx context.Context, ap int32, skip func(holder.Seq) bool) (*holder.Order, error) {
+func (o *office) order(ctx context.Context, ap int32, skip func(duty.Seq) bool) (*duty.Order, error) {
 	o.mu.Lock()
 	due := o.desk.Due(ap) && !skip(o.desk.Snapshot().State.Seq)
 	o.mu.Unlock()

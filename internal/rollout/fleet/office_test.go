@@ -10,24 +10,24 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
-	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
 func TestAStreamThatQueuesForItsOrderStillAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOffice(&node{mirror: newMirror(nil)}, rollout.NewDesk(1, nil))
-		o.desk.Set(&rollout.Snapshot{State: &rollout.State{Seq: holder.Seq{Era: 1}}})
-		o.desk.Report(0, 0, holder.Report{})
+		o.desk.Set(&rollout.Snapshot{State: &rollout.State{Seq: duty.Seq{Era: 1}}})
+		o.desk.Report(0, 0, duty.Report{})
 		for o.ordering.Enter(t.Context()) == nil {
 		}
 		s, began := &stream{office: o, woken: make(chan struct{}, 1)}, time.Now()
 		require.Nil(t, s.news(t.Context()).Order)
-		require.Less(t, time.Since(began).Seconds(), float64(holder.HeartbeatSeconds))
+		require.Less(t, time.Since(began).Seconds(), float64(duty.HeartbeatSeconds))
 		require.Len(t, s.woken, 1, "it tries again at once")
 
 		o.ordering.Leave()
-		order, err := o.order(t.Context(), 0, func(holder.Seq) bool { return false })
+		order, err := o.order(t.Context(), 0, func(duty.Seq) bool { return false })
 		require.NoError(t, err)
 		require.NotNil(t, order)
 	})
@@ -39,7 +39,7 @@ func TestANodeTellsTheLeaderWhomItSendsAway(t *testing.T) {
 		n := &node{host: &origin.Host{Peers: make([]peer.Peer, 3)}, mirror: newMirror(nil), metrics: newMetrics()}
 		n.mirror.records().roster.members = make([]member, 1)
 		o := newOffice(n, rollout.NewDesk(1, nil))
-		o.desk.Set(&rollout.Snapshot{State: &rollout.State{Seq: holder.Seq{Era: 1}}})
+		o.desk.Set(&rollout.Snapshot{State: &rollout.State{Seq: duty.Seq{Era: 1}}})
 		ended := false
 		s := &stream{office: o, host: "192.0.2.7", end: func() { ended = true }}
 		require.NoError(t, o.attach(s))

@@ -11,7 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -67,7 +67,7 @@ func TestASiteWithNoStreamHearsOfRevocationsOnceTheOriginAnswersIt(t *testing.T)
 	t.Parallel()
 	r, stolen, _ := revokedDuringAnOutage(t)
 	r.Await(func() error {
-		_, err := stolen.Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []serve.Look{{Track: 1, Stay: 10}}})
+		_, err := stolen.Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: 1, Stay: 10}}})
 		if wire.Status(err) != http.StatusForbidden {
 			return errors.Join(errors.New("a revoked tablet is let in"), err)
 		}

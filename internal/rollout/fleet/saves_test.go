@@ -211,7 +211,7 @@ func (r *salvageRig) saveAsEarlierRelease(statements uint64) namedBlobs {
 	put := func(value any) title.Hash {
 		packed, err := fleetapi.Pack(struct{ Value any }{value})
 		require.NoError(r.t, err)
-		require.NoError(r.t, r.blobsOf(0).Put(r.t.Context(), []blob.Object{blob.NewObject(packed)}))
+		require.NoError(r.t, r.blobsOf(0).Put(r.t.Context(), []title.Object{title.NewObject(packed)}))
 		return title.Sum(packed)
 	}
 	row := filmWatched(4 * float64(statements))[0]

@@ -16,8 +16,8 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const (
@@ -54,7 +54,7 @@ type stream struct {
 	toldFill float32
 	version  string
 	// The writer's memory of what it has sent.
-	sentSeq      holder.Seq
+	sentSeq      duty.Seq
 	sentTable    placement.Digest
 	sentOpenness bool
 	sentTerms    originapi.PassTerms
@@ -193,7 +193,7 @@ func bulkOf(news *fleetapi.News) int {
 // news gives what the agent has yet to be told.
 func (s *stream) news(ctx context.Context) *fleetapi.News {
 	at, records, want := time.Now(), s.office.node.mirror.records(), s.want.Load()
-	order, err := s.office.order(ctx, s.ap, func(seq holder.Seq) bool {
+	order, err := s.office.order(ctx, s.ap, func(seq duty.Seq) bool {
 		return seq == s.sentSeq && (want != nil || at.Before(s.resendDue))
 	})
 	news := &fleetapi.News{Order: order}

@@ -14,8 +14,8 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/rollout/tariff"
 )
@@ -82,7 +82,7 @@ type term struct {
 type deskSeen struct {
 	id      uint64
 	at      time.Time
-	loaded  holder.Seq
+	loaded  duty.Seq
 	version string
 }
 

@@ -9,9 +9,9 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
-	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const (
@@ -196,7 +196,7 @@ func allowed[T any](observed []T, limit *rate.Limiter, room int) []T {
 }
 
 // saneReport keeps byte counts where no sum over the fleet can overflow.
-func saneReport(r holder.Report) holder.Report {
+func saneReport(r duty.Report) duty.Report {
 	for _, bytes := range []*int64{&r.Capacity, &r.Idle, &r.ActiveMissing, &r.PendingMissing} {
 		if *bytes < 0 || *bytes > maxStorageGB*1e9 {
 			*bytes = maxStorageGB * 1e9

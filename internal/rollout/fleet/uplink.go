@@ -13,8 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/base/version"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -32,7 +32,7 @@ type summary struct {
 	Desk    rollout.Summary
 	Tidings tidings
 	// Loaded is the state that the node makes orders from.
-	Loaded holder.Seq
+	Loaded duty.Seq
 	// Bulletin is the edition that the node has.
 	Bulletin int64
 }

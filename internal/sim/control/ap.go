@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
@@ -29,7 +29,7 @@ type accessPoint struct {
 
 	// The last order. pending and ahead may be nil.
 	incarnation            uint64
-	seq                    holder.Seq
+	seq                    duty.Seq
 	serving                placement.Number
 	active, pending, ahead *placement.Share
 	urgent                 bool
@@ -136,13 +136,13 @@ func digestOf(s *placement.Share) placement.Digest {
 	return s.Digest()
 }
 
-func (a *accessPoint) report() holder.Report {
+func (a *accessPoint) report() duty.Report {
 	a.viewers(a.plane.now, 0)
 	floor := serve.FillFloor
 	if a.missing > 0 && !a.urgent { // Viewers have then left it its floor, whatever that is.
 		floor = serve.LeastFloor
 	}
-	r := holder.Report{
+	r := duty.Report{
 		Incarnation: a.incarnation, Seq: a.seq, Serving: a.serving, Active: digestOf(a.active), Pending: digestOf(a.pending),
 		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate*floor)), Verified: a.verified,
 		Rate: int64(a.rate), ShareVersion: placement.ShareVersion,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/sim/score"
@@ -25,7 +26,7 @@ func (a *accessPoint) keyOf(share *placement.Share, lane int32) laneKey {
 // parcel is what an access point is to fill of one lane.
 type parcel struct {
 	key   laneKey
-	feeds holder.Feeds
+	feeds duty.Feeds
 	// Of its size, required is for the share that is filled first, and the rest is ahead. got has
 	// arrived, and granted is on its way.
 	size, required, got, granted int64

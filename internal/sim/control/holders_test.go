@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/scenario"
@@ -103,18 +104,18 @@ func (town *holderTown) converse(ap int, s *holderSite) {
 		r := s.Report(int64(s.rate))
 		r.Rate = int64(s.rate)
 		p.reports[ap] = report{Report: r, sent: true}
-		s.heartbeatAt = p.now + holder.HeartbeatSeconds
+		s.heartbeatAt = p.now + duty.HeartbeatSeconds
 	}
 }
 
 func (town *holderTown) beginFills(s *holderSite) {
-	for len(s.fills) < holder.MostFills {
+	for len(s.fills) < duty.MostFills {
 		next, ok := s.NextFill(town.plane.now)
 		if !ok {
 			return
 		}
 		f := &holderFill{Fill: next, left: float64(next.Bytes)}
-		if f.From != holder.Origin {
+		if f.From != duty.Origin {
 			peer := town.sites[f.From]
 			f.refused = !peer.powered || !peer.Has(f.ID) || peer.uploads >= holder.MostUploads
 			if !f.refused {
@@ -143,12 +144,12 @@ func (town *holderTown) carry() {
 		receiving, sending := make([]float64, len(down)), make([]float64, len(up))
 		for ap, s := range town.sites {
 			for _, f := range s.fills {
-				if f.refused || f.left <= 0 || down[ap] < 1 || f.From != holder.Origin && up[f.From] < 1 {
+				if f.refused || f.left <= 0 || down[ap] < 1 || f.From != duty.Origin && up[f.From] < 1 {
 					continue
 				}
 				flows = append(flows, flow{f, ap})
 				receiving[ap]++
-				if f.From != holder.Origin {
+				if f.From != duty.Origin {
 					sending[f.From]++
 				}
 			}
@@ -156,7 +157,7 @@ func (town *holderTown) carry() {
 		downBefore, upBefore := slices.Clone(down), slices.Clone(up)
 		for _, f := range flows {
 			bytes := min(f.left, downBefore[f.to]/receiving[f.to])
-			if f.From != holder.Origin {
+			if f.From != duty.Origin {
 				bytes = min(bytes, upBefore[f.From]/sending[f.From])
 				up[f.From] -= bytes
 			}
@@ -168,11 +169,11 @@ func (town *holderTown) carry() {
 
 // ended tells a holder of a fill that has ended, and reports whether it has.
 func (town *holderTown) ended(s *holderSite, f *holderFill) bool {
-	cut := !s.powered || f.From != holder.Origin && !town.sites[f.From].powered
+	cut := !s.powered || f.From != duty.Origin && !town.sites[f.From].powered
 	if !f.refused && !cut && f.left > 0 {
 		return false
 	}
-	if !f.refused && f.From != holder.Origin {
+	if !f.refused && f.From != duty.Origin {
 		town.sites[f.From].uploads--
 	}
 	if f.refused || cut {
@@ -181,7 +182,7 @@ func (town *holderTown) ended(s *holderSite, f *holderFill) bool {
 	}
 	s.Stored(f.Fill)
 	town.filled += f.Bytes
-	if f.From == holder.Origin {
+	if f.From == duty.Origin {
 		town.fromOrigin += f.Bytes
 	}
 	if len(s.fills) == 1 {

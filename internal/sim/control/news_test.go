@@ -7,8 +7,8 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario/citygen"
@@ -38,7 +38,7 @@ func TestNewsIsChargedWithinATenthOfItsEncoding(t *testing.T) {
 	p := New(Config{City: city, First: first})
 	active := &rollout.Entry{Record: placement.Record{Number: p.First.Number, Signature: make([]byte, 64)}}
 	s := &rollout.Snapshot{
-		State:  &rollout.State{Seq: holder.Seq{Count: 2}, Active: active, Pending: &rollout.Entry{}},
+		State:  &rollout.State{Seq: duty.Seq{Count: 2}, Active: active, Pending: &rollout.Entry{}},
 		Active: rollout.NewLayout(p.First, placement.Digest{1}), Pending: rollout.NewLayout(next, placement.Digest{2}),
 	}
 	// orders gives the real and the charged bytes of every tenth access point's next order.

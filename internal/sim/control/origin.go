@@ -5,9 +5,9 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -57,7 +57,7 @@ func newOrigin(p *Plane) *origin {
 	return o
 }
 
-var firstSeq = holder.Seq{Count: 1}
+var firstSeq = duty.Seq{Count: 1}
 
 func (o *origin) setPower(node int, on bool) {
 	if on && o.desks[node] == nil {
@@ -93,7 +93,7 @@ func (o *origin) nodeFor(from int) int {
 
 // report is an access point's report of this step, if it sends one.
 type report struct {
-	holder.Report
+	duty.Report
 	sent, verified bool
 }
 
@@ -112,7 +112,7 @@ func (p *Plane) gatherReports() {
 		r := &p.reports[a.index]
 		if r.sent = heard && (a.news || p.now >= a.heartbeatAt) && a.connected() && !a.outdated; r.sent {
 			r.Report, r.verified = a.report(), a.news && a.pending != nil && a.missing == 0
-			a.news, a.heartbeatAt = false, p.now+holder.HeartbeatSeconds
+			a.news, a.heartbeatAt = false, p.now+duty.HeartbeatSeconds
 		}
 	})
 }
@@ -122,7 +122,7 @@ func (p *Plane) gatherReports() {
 func (o *origin) takeOffice() {
 	now := o.now
 	o.electAt = math.Inf(-1)
-	for before := 2 * holder.HeartbeatSeconds; before > 0; before-- {
+	for before := 2 * duty.HeartbeatSeconds; before > 0; before-- {
 		o.now = now - float64(before)
 		o.think()
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
@@ -123,7 +124,7 @@ func (s *sources) collect(p *Plane, i, round int) {
 	last := s.bids[i]
 	s.bids[i] = last[:0]
 	want := func(a *accessPoint) {
-		if round < rounds && len(a.transfers) < holder.MostFills && len(a.open[0])+len(a.open[1]) > 0 && a.connected() && !a.outdated {
+		if round < rounds && len(a.transfers) < duty.MostFills && len(a.open[0])+len(a.open[1]) > 0 && a.connected() && !a.outdated {
 			if b, ok := s.bid(a); ok {
 				s.bids[i] = append(s.bids[i], b)
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/holder"
@@ -70,13 +71,13 @@ func (a *accessPoint) start() {
 	h, err := holder.New(cfg, a.disk.state, maps.Keys(a.disk.intact))
 	a.must(err)
 	a.holder, a.filling, a.origin, a.heard = h, 0, pick(a.world, a.nodes), a.now
-	a.every(&a.host, holder.HeartbeatSeconds, a.heartbeat)
+	a.every(&a.host, duty.HeartbeatSeconds, a.heartbeat)
 	a.every(&a.host, 0.5, a.pump)
 	a.report()
 }
 
 func (a *accessPoint) heartbeat() {
-	if a.now-a.heard > 1.5*holder.HeartbeatSeconds {
+	if a.now-a.heard > 1.5*duty.HeartbeatSeconds {
 		a.origin = pick(a.world, a.nodes)
 	}
 	a.report()
@@ -96,7 +97,7 @@ func (a *accessPoint) report() {
 	a.send(&a.host, &origin.host, func() { origin.report(a, report) })
 }
 
-func (a *accessPoint) take(order *holder.Order, from *rollout.Snapshot) {
+func (a *accessPoint) take(order *duty.Order, from *rollout.Snapshot) {
 	var lists []*placement.List
 	for _, share := range a.holder.Lacks(order) {
 		digest, err := placement.TableOf(share)
@@ -146,7 +147,7 @@ func (a *accessPoint) write(work holder.Work) {
 
 func (a *accessPoint) fetch(fill holder.Fill) {
 	source, has := &pick(a.world, a.nodes).host, true
-	if fill.From != holder.Origin {
+	if fill.From != duty.Origin {
 		peer := a.aps[fill.From]
 		source, has = &peer.host, peer.up && peer.holder.Has(fill.ID) && peer.read(fill.ID)
 	}
@@ -159,11 +160,11 @@ func (a *accessPoint) fetch(fill holder.Fill) {
 		}
 		a.pump()
 	}
-	lost := a.registry.purged[fill.ID.Track] || fill.From == holder.Origin && a.registry.missing[fill.ID]
+	lost := a.registry.purged[fill.ID.Track] || fill.From == duty.Origin && a.registry.missing[fill.ID]
 	if reached && lost {
 		a.on(&a.host, 0.05, func() {
 			end(false)
-			if fill.From == holder.Origin {
+			if fill.From == duty.Origin {
 				a.holder.Denied()
 			}
 		})

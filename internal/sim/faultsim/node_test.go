@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 )
@@ -100,7 +100,7 @@ func (n *node) set(s *rollout.Snapshot) {
 	}
 }
 
-func (n *node) report(ap *accessPoint, r holder.Report) {
+func (n *node) report(ap *accessPoint, r duty.Report) {
 	if n.desk.Outdated() {
 		return
 	}

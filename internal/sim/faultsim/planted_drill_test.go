@@ -15,7 +15,7 @@ var daemonBugs = []planted{
 		"offer[i] &= have[i]", "offer[i] &= ^have[i] | have[i]", "honest offers",
 	},
 	{
-		"the leader takes nearly ready for ready", "offer/holder/messages.go",
+		"the leader takes nearly ready for ready", "model/duty/duty.go",
 		"r.PendingMissing == 0", "r.PendingMissing <= 100_000", "one placement",
 	},
 	{

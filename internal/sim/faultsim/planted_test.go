@@ -28,7 +28,7 @@ var bugs = []planted{
 		"offer[i] &= have[i]", "offer[i] = have[i]", "one placement",
 	},
 	{
-		"the leader takes nearly ready for ready", "offer/holder/messages.go",
+		"the leader takes nearly ready for ready", "model/duty/duty.go",
 		"r.PendingMissing == 0", "r.PendingMissing <= 1000", "one placement",
 	},
 	{

@@ -19,16 +19,16 @@ type Subject struct {
 	// Open opens the store, as after a restart.
 	Open func() blob.Store
 	// Damage changes a stored object's bytes behind the store's back.
-	Damage func(blob.Object)
+	Damage func(title.Object)
 }
 
 // Objects makes objects of random bytes with the given sizes.
-func Objects(seed byte, sizes ...int) (objects []blob.Object) {
+func Objects(seed byte, sizes ...int) (objects []title.Object) {
 	random := rand.NewChaCha8([32]byte{seed})
 	for _, size := range sizes {
 		data := make([]byte, size)
 		_, _ = random.Read(data) // It never fails.
-		objects = append(objects, blob.NewObject(data))
+		objects = append(objects, title.NewObject(data))
 	}
 	return objects
 }
@@ -48,7 +48,7 @@ func Run(t *testing.T, subject func(*testing.T) Subject) {
 }
 
 // RequireHolds checks that a store has exactly these objects.
-func RequireHolds(t *testing.T, store blob.Store, objects ...blob.Object) {
+func RequireHolds(t *testing.T, store blob.Store, objects ...title.Object) {
 	t.Helper()
 	var want []title.Hash
 	for _, object := range objects {
@@ -69,7 +69,7 @@ func list(t *testing.T, store blob.Store) (hashes []title.Hash) {
 	return hashes
 }
 
-func size(t *testing.T, store blob.Store, object blob.Object) int64 {
+func size(t *testing.T, store blob.Store, object title.Object) int64 {
 	sizes, err := store.Sizes(t.Context(), []title.Hash{object.Hash})
 	require.NoError(t, err)
 	return sizes[0]

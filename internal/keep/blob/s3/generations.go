@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -158,7 +157,7 @@ func (s *Store) writeRecord(ctx context.Context, record []retirement) error {
 	if err != nil {
 		return err
 	}
-	object := blob.NewObject(data)
+	object := title.NewObject(data)
 	err = s.put(ctx, s.recordPrefix()+object.Hash.String(), data)
 	if err != nil {
 		return fmt.Errorf("S3: %w", err)

@@ -10,7 +10,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // bodySilences has how long each attempt at an object waits for more of a body that has begun. A short wait
@@ -41,7 +41,7 @@ func (s *Store) getOnce(ctx context.Context, key string, silence time.Duration) 
 	defer wire.Progress(ctx)
 	stalled := time.AfterFunc(silence, func() { cancel(fmt.Errorf("silent for %v", silence)) })
 	defer stalled.Stop()
-	data, err := wire.ReadAll(heardReader{body, func() { stalled.Reset(silence) }}, info.Size, blob.MaxBatchBytes)
+	data, err := wire.ReadAll(heardReader{body, func() { stalled.Reset(silence) }}, info.Size, title.MaxBatchBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errCutShort, err)
 	}

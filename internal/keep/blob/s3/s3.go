@@ -101,8 +101,8 @@ func each(ctx context.Context, n int, do func(context.Context, int) error) error
 }
 
 // Put implements blob.Store. The bucket checks each object's MD5, so none is damaged on the way.
-func (s *Store) Put(ctx context.Context, objects []blob.Object) error {
-	if err := blob.Verify(objects...); err != nil {
+func (s *Store) Put(ctx context.Context, objects []title.Object) error {
+	if err := title.Verify(objects...); err != nil {
 		return err
 	}
 	err := s.refresh(ctx)
@@ -161,7 +161,7 @@ func (s *Store) readKey(ctx context.Context, key string, hash title.Hash) ([]byt
 	} else if err != nil {
 		return nil, fmt.Errorf("S3: %w", err)
 	}
-	if err := blob.Verify(blob.Object{Hash: hash, Data: data}); err != nil {
+	if err := title.Verify(title.Object{Hash: hash, Data: data}); err != nil {
 		s.damaged.Store(hash, true)
 		return nil, fmt.Errorf("S3: %w", err)
 	}

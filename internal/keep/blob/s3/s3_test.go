@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 func TestConformance(t *testing.T) {
@@ -25,7 +26,7 @@ func TestConformance(t *testing.T) {
 				require.NoError(t, err)
 				return store
 			},
-			Damage: func(object blob.Object) {
+			Damage: func(object title.Object) {
 				short := bytes.NewReader(object.Data[1:])
 				_, err := client.PutObject(t.Context(), blobtest.Bucket, "v1/"+folder+"/"+object.Hash.String(), short, short.Size(), minio.PutObjectOptions{})
 				require.NoError(t, err)

@@ -16,7 +16,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/media/title"
@@ -222,21 +221,21 @@ func (c *Cluster) cutter(name string) func(http.Handler) http.Handler {
 }
 
 // Draft makes a title of one track, with chunks of random bytes.
-func Draft(name string, seed uint64, chunks, chunkBytes int) (*title.Manifest, []blob.Object) {
+func Draft(name string, seed uint64, chunks, chunkBytes int) (*title.Manifest, []title.Object) {
 	var key [32]byte
 	copy(key[:], fmt.Sprint(seed))
 	random := rand.NewChaCha8(key)
-	objects := make([]blob.Object, chunks)
+	objects := make([]title.Object, chunks)
 	for i := range objects {
 		data := make([]byte, chunkBytes)
 		_, _ = random.Read(data) // It never fails.
-		objects[i] = blob.NewObject(data)
+		objects[i] = title.NewObject(data)
 	}
 	return DraftOf(name, objects), objects
 }
 
 // DraftOf makes a title of one track from the given chunks.
-func DraftOf(name string, objects []blob.Object) *title.Manifest {
+func DraftOf(name string, objects []title.Object) *title.Manifest {
 	const playlist = "index.m3u8"
 	track := title.Track{Playlist: playlist, Share: 1}
 	files := []title.File{{Path: playlist}}
@@ -251,7 +250,7 @@ func DraftOf(name string, objects []blob.Object) *title.Manifest {
 }
 
 // Publish uploads and commits a draft.
-func (c *Cluster) Publish(draft *title.Manifest, objects []blob.Object) originapi.Title {
+func (c *Cluster) Publish(draft *title.Manifest, objects []title.Object) originapi.Title {
 	c.t.Helper()
 	require.NoError(c.t, c.Operator.Upload(c.t.Context(), objects))
 	entry, err := c.Operator.Commit(c.t.Context(), draft, 1)

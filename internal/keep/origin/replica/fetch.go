@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -33,11 +32,11 @@ const silentWait = 200 * time.Millisecond
 
 // Fetch gets checked objects from the peers, for as long as bytes keep coming. It returns those that
 // it got, with an error if a peer that might have the rest did not answer.
-func (s *Shelf) Fetch(ctx context.Context, hashes []title.Hash) ([]blob.Object, error) {
+func (s *Shelf) Fetch(ctx context.Context, hashes []title.Hash) ([]title.Object, error) {
 	return s.fetch(ctx, hashes, patientBytes)
 }
 
-func (s *Shelf) fetch(ctx context.Context, hashes []title.Hash, enoughBytes int64) ([]blob.Object, error) {
+func (s *Shelf) fetch(ctx context.Context, hashes []title.Hash, enoughBytes int64) ([]title.Object, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	unasked := s.group.Others()
@@ -88,7 +87,7 @@ func (s *Shelf) fetchFrom(ctx context.Context, node peer.Peer, hashes []title.Ha
 	defer resp.Body.Close()
 	batch := io.TeeReader(resp.Body, into)
 	for range hashes {
-		object, err := blob.ReadObject(batch)
+		object, err := title.ReadObject(batch)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -108,7 +107,7 @@ type haul struct {
 
 	mu    sync.Mutex
 	got   map[title.Hash]bool
-	found []blob.Object
+	found []title.Object
 }
 
 // Write counts the bytes that have come.
@@ -120,7 +119,7 @@ func (h *haul) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (h *haul) keep(object blob.Object) {
+func (h *haul) keep(object title.Object) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.got[object.Hash] && slices.Contains(h.hashes, object.Hash) {
@@ -129,7 +128,7 @@ func (h *haul) keep(object blob.Object) {
 	}
 }
 
-func (h *haul) progress() (found []blob.Object, wanted []title.Hash) {
+func (h *haul) progress() (found []title.Object, wanted []title.Hash) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return slices.Clone(h.found), slices.DeleteFunc(slices.Clone(h.hashes), func(hash title.Hash) bool { return h.got[hash] })

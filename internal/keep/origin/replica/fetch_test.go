@@ -54,7 +54,7 @@ func (b thinBody) Read(p []byte) (int, error) {
 }
 
 // behindThinLink gives a node whose peers each hold the objects.
-func behindThinLink(t *testing.T, limit int, objects []blob.Object) *Shelf {
+func behindThinLink(t *testing.T, limit int, objects []title.Object) *Shelf {
 	var stores []blob.Store
 	for range 3 {
 		disk, err := blob.OpenDisk(t.TempDir(), 0)
@@ -88,7 +88,7 @@ func TestAPutGoesOnWhileBytesMove(t *testing.T) {
 	})
 }
 
-func hashesOf(objects []blob.Object) (hashes []title.Hash) {
+func hashesOf(objects []title.Object) (hashes []title.Hash) {
 	for _, object := range objects {
 		hashes = append(hashes, object.Hash)
 	}

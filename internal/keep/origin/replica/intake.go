@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // pooledBytes fits a good batch that its last chunk took over the mark.
-const pooledBytes = blob.GoodBatchBytes * 3 / 2
+const pooledBytes = title.GoodBatchBytes * 3 / 2
 
 var buffers = sync.Pool{New: func() any { return new([pooledBytes]byte) }}
 
@@ -23,11 +23,11 @@ type Intake struct {
 }
 
 // NewIntake makes an Intake with room for the largest batch, or for many good ones.
-func NewIntake() *Intake { return &Intake{room: semaphore.NewWeighted(blob.MaxBatchBytes)} }
+func NewIntake() *Intake { return &Intake{room: semaphore.NewWeighted(title.MaxBatchBytes)} }
 
 // Batch is the objects of one request.
 type Batch struct {
-	Objects []blob.Object
+	Objects []title.Object
 	// Done makes room for the next batch.
 	Done   func()
 	pooled *[pooledBytes]byte
@@ -45,8 +45,8 @@ func (in *Intake) Read(w http.ResponseWriter, r *http.Request) (*Batch, error) {
 	size := r.ContentLength
 	if size < 0 {
 		return nil, wire.Errorf(http.StatusLengthRequired, "a batch needs a Content-Length")
-	} else if size > blob.MaxBatchBytes {
-		return nil, wire.Errorf(http.StatusRequestEntityTooLarge, "the batch has %d bytes, and the limit is %d", size, blob.MaxBatchBytes)
+	} else if size > title.MaxBatchBytes {
+		return nil, wire.Errorf(http.StatusRequestEntityTooLarge, "the batch has %d bytes, and the limit is %d", size, title.MaxBatchBytes)
 	}
 	if err := in.room.Acquire(r.Context(), size); err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func (in *Intake) Read(w http.ResponseWriter, r *http.Request) (*Batch, error) {
 	}
 	err := readSteadily(w, r, data)
 	if err == nil {
-		batch.Objects, err = blob.DecodeBatch(data)
+		batch.Objects, err = title.DecodeBatch(data)
 	}
 	if err != nil {
 		batch.Done()

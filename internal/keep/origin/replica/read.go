@@ -73,7 +73,7 @@ func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	here := peer.Ask([]peer.Peer{s.group.Self}, func(peer.Peer) ([]byte, error) { return blob.ReadAll(s.OpenHere(ctx, hash)) })
-	elsewhere := make(chan []blob.Object, 1)
+	elsewhere := make(chan []title.Object, 1)
 	hedge := time.AfterFunc(hedgeWait, func() {
 		objects, _ := s.fetch(ctx, []title.Hash{hash}, urgentBytes) // Failing that, this node's own read decides.
 		if len(objects) > 0 {

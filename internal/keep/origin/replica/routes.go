@@ -71,7 +71,7 @@ func (s *Shelf) serveFetch(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			continue
 		}
-		parts := blob.EncodeBatch([]blob.Object{{Hash: hash, Data: data}})
+		parts := title.EncodeBatch([]title.Object{{Hash: hash, Data: data}})
 		if _, err := parts.WriteTo(w); err != nil {
 			return nil //nolint:nilerr // The asker has gone.
 		}

@@ -18,7 +18,7 @@ import (
 // slowStore takes an hour over each call, and holds nothing.
 type slowStore struct{ blob.Store }
 
-func (slowStore) Put(ctx context.Context, _ []blob.Object) error {
+func (slowStore) Put(ctx context.Context, _ []title.Object) error {
 	time.Sleep(time.Hour)
 	return ctx.Err()
 }
@@ -30,8 +30,8 @@ func (s slowStore) Sizes(ctx context.Context, _ []title.Hash) ([]int64, error) {
 func TestWorkInABucketTakesAsLongAsItMust(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shelf := replica.New("titles", slowStore{}, true, peer.NewGroup([]string{"origin1:1"}, 1, nil), slog.Default())
-		object := blob.NewObject([]byte("a chunk"))
-		require.NoError(t, shelf.Put(t.Context(), []blob.Object{object}, func() {}))
+		object := title.NewObject([]byte("a chunk"))
+		require.NoError(t, shelf.Put(t.Context(), []title.Object{object}, func() {}))
 		_, err := shelf.Sizes(t.Context(), []title.Hash{object.Hash}, nil)
 		require.NoError(t, err)
 		_, err = shelf.CheckedSizes(t.Context(), []title.Hash{object.Hash}, nil)

@@ -88,7 +88,7 @@ func New(name string, store blob.Store, shared bool, group peer.Group, log *slog
 // Put returns once the objects are synced on a majority of nodes. The other nodes' writes go on,
 // so the objects' bytes must not change until recycle is called. After a failed write, which may
 // still be reading them, it never is.
-func (s *Shelf) Put(ctx context.Context, objects []blob.Object, recycle func()) error {
+func (s *Shelf) Put(ctx context.Context, objects []title.Object, recycle func()) error {
 	var size int64
 	for _, object := range objects {
 		size += int64(len(object.Data))
@@ -154,7 +154,7 @@ func putFailure(failures []error) error {
 	return wire.Errorf(status, "can't store on a majority of origin nodes: %v", all)
 }
 
-func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []blob.Object, purge int64) error {
+func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []title.Object, purge int64) error {
 	if node == s.group.Self {
 		defer s.Purges.ended(purge)
 		ctx, cancel := context.WithTimeout(ctx, transferWait)
@@ -164,7 +164,7 @@ func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []blob.Object
 		}
 		return nil
 	}
-	resp, err := s.group.Send(ctx, node, http.MethodPost, fmt.Sprintf("%s?%s=%d", s.path+pathPut, queryPurge, purge), blob.EncodeBatch(objects))
+	resp, err := s.group.Send(ctx, node, http.MethodPost, fmt.Sprintf("%s?%s=%d", s.path+pathPut, queryPurge, purge), title.EncodeBatch(objects))
 	if err != nil {
 		return err
 	}

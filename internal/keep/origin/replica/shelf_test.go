@@ -87,9 +87,9 @@ func TestOneNodeAtTwoAddressesCountsOnce(t *testing.T) {
 	network := shelf.group.HTTP.Transport.(nodes)
 	network["b:1"] = node{"origin2", http.NewServeMux()}
 	network["c:1"] = network["a:1"]
-	object := blob.NewObject([]byte("a chunk"))
-	require.NoError(t, disk.Put(t.Context(), []blob.Object{object}))
-	require.ErrorContains(t, shelf.Put(t.Context(), []blob.Object{object}, func() {}), "leads to origin1")
+	object := title.NewObject([]byte("a chunk"))
+	require.NoError(t, disk.Put(t.Context(), []title.Object{object}))
+	require.ErrorContains(t, shelf.Put(t.Context(), []title.Object{object}, func() {}), "leads to origin1")
 	_, err = shelf.Sizes(t.Context(), []title.Hash{object.Hash}, nil)
 	require.ErrorContains(t, err, "leads to origin1")
 }

@@ -1,15 +1,18 @@
-package holder
+// Package duty has what the origin's leader and an access point say to each other: orders and reports.
+package duty
 
 import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // HeartbeatSeconds is the longest that an access point may go without sending its Report.
 const HeartbeatSeconds = 2
+
+// MostFills at a time are enough to hide round trips and one slow peer.
+const MostFills = 3
 
 // Seq orders the states that leaders have committed, and so the orders made from them.
 type Seq struct {
@@ -114,24 +117,4 @@ type Report struct {
 // Ready reports whether the access point has verified all of the given pending share.
 func (r *Report) Ready(share placement.Digest) bool {
 	return r.PendingMissing == 0 && r.Pending == share
-}
-
-// Fill is one chunk to fetch, verify and store.
-type Fill struct {
-	ID chunk.ID
-	// Bytes is the size of the track's mean chunk.
-	Bytes int64
-	// From is a peer's index, or Origin. A peer gives any copy that it has verified, whether or not
-	// it offers it, and says no at once if it has none or its uplink is taken.
-	From int32
-	// Urgent repair goes before staging on the backhaul, and bulk fill after it.
-	Urgent bool
-}
-
-// Work is the next step on the disk. One of its fields is set.
-type Work struct {
-	// Save replaces the saved state, atomically and durably.
-	Save []byte
-	// Delete lists copies that are no longer offered.
-	Delete []chunk.ID
 }

@@ -1,8 +1,6 @@
-// Package relay chooses where an access point gets a chunk that it pulls for viewers: from a neighbour
-// that holds it, and from the origin only if none can be on time. It has no I/O and no clock.
-//
-// A neighbour is any other access point. All are one backhaul away.
-package relay
+// Package whereabouts is the map of holders that the origin gives each access point, so that it can
+// pull a chunk from a neighbour.
+package whereabouts
 
 import (
 	"encoding/binary"
@@ -14,12 +12,6 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
 )
-
-// A Finder names some of a chunk's holders. It is a forecast: only a neighbour's answer says what it holds.
-type Finder interface {
-	// Holders appends them to into. The last are those that the most chunks can do without.
-	Holders(id chunk.ID, into []int32) []int32
-}
 
 // A Sample is one access point's part of every lane's ranking. A chunk's holders are a prefix of that
 // ranking, so the sample has all of its top, and then one from each stretch, the stretches growing by
@@ -50,7 +42,7 @@ func (s Sample) lane(lane int32) iter.Seq2[int32, placement.Level] {
 	}
 }
 
-// Holders implements Finder.
+// Holders appends some of a chunk's holders to into, in the ranking's order.
 func (s Sample) Holders(id chunk.ID, into []int32) []int32 {
 	lane, level := s.Index.Table().Locate(id)
 	if level == 0 {
@@ -157,7 +149,7 @@ func readEntry(b []byte) (ap int32, cutOff placement.Level, size int) {
 	return int32(number), b[0], 1 + length
 }
 
-// Holders implements Finder.
+// Holders appends some of a chunk's holders to into, in the ranking's order.
 func (m *Map) Holders(id chunk.ID, into []int32) []int32 {
 	lane, level := m.table.Locate(id)
 	if level == 0 {

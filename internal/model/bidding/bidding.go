@@ -1,14 +1,11 @@
-package serve
+// Package bidding has what tablets and access points say to each other: looks, offers, requests and verdicts.
+// Their times are seconds from the moment of sending, so no clocks need agree.
+package bidding
 
 import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/flow"
 )
-
-// Times in messages are seconds from the moment of sending, so no clocks need agree.
-
-// Load is how busy an access point has lately been.
-type Load = flow.Load
 
 // A Look asks what an access point has of a track.
 type Look struct {
@@ -29,7 +26,7 @@ type Offer struct {
 	Placed chunk.Set
 	// Spare are verified chunks that it pulled for viewers. They may be evicted at any time.
 	Spare chunk.Set
-	Load  Load
+	Load  flow.Load
 	// Rate is what the radio can promise this tablet just now, in bytes a second.
 	Rate float32
 }
@@ -77,6 +74,9 @@ func (v Verdict) String() string {
 	return verdictNames[v]
 }
 
+// MostStaged is how many chunks a tablet may have staged at one access point.
+const MostStaged = 32
+
 // A Want is one chunk of a Staging.
 type Want struct {
 	_     struct{} `cbor:",toarray"`
@@ -98,3 +98,6 @@ type Staged struct {
 	AP       int32
 	Accepted []int32
 }
+
+// A Tablet is the caller's name for one tablet. Staging and joining must use the same one.
+type Tablet uint64

@@ -1,4 +1,4 @@
-package blob
+package title
 
 import (
 	"encoding/binary"
@@ -7,12 +7,10 @@ import (
 	"io"
 	"iter"
 	"net"
-
-	"velmora.example/roadside.git/internal/media/title"
 )
 
 // A batch is how objects travel together: for each, its hash, its length in 4 bytes, and its bytes.
-const frameBytes = len(title.Hash{}) + 4
+const frameBytes = len(Hash{}) + 4
 
 // Batch sizes.
 const (
@@ -40,7 +38,7 @@ func DecodeBatch(batch []byte) ([]Object, error) {
 		if len(batch) < frameBytes {
 			return nil, errors.New("the batch ends inside an object's header")
 		}
-		hash, size, rest := title.Hash(batch), binary.BigEndian.Uint32(batch[frameBytes-4:]), batch[frameBytes:]
+		hash, size, rest := Hash(batch), binary.BigEndian.Uint32(batch[frameBytes-4:]), batch[frameBytes:]
 		if uint64(size) > uint64(len(rest)) {
 			return nil, errors.New("the batch ends inside an object")
 		}
@@ -60,7 +58,7 @@ func ReadObject(batch io.Reader) (Object, error) {
 	if uint64(size) > uint64(MaxObjectBytes) {
 		return Object{}, fmt.Errorf("the batch has an object of %d bytes", size)
 	}
-	object := Object{Hash: title.Hash(frame), Data: make([]byte, size)}
+	object := Object{Hash: Hash(frame), Data: make([]byte, size)}
 	if _, err := io.ReadFull(batch, object.Data); errors.Is(err, io.EOF) {
 		return Object{}, io.ErrUnexpectedEOF
 	} else if err != nil {
@@ -70,9 +68,9 @@ func ReadObject(batch io.Reader) (Object, error) {
 }
 
 // Batches cuts a list of chunks into runs of about GoodBatchBytes.
-func Batches(chunks []title.Chunk) iter.Seq[[]title.Chunk] {
+func Batches(chunks []Chunk) iter.Seq[[]Chunk] {
 	const maxObjects = 4096
-	return func(yield func([]title.Chunk) bool) {
+	return func(yield func([]Chunk) bool) {
 		start, size := 0, int64(0)
 		for i, c := range chunks {
 			if size += int64(c.Size); size >= GoodBatchBytes || i+1-start == maxObjects || i == len(chunks)-1 {
