@@ -17,11 +17,11 @@ import (
 const metricPrefix = "roadside_tablet_"
 
 // routeMonitoring adds /healthz, /readyz and /metrics.
-func (t *Tablet) routeMonitoring(mux *http.ServeMux) {
+func (s *server) routeMonitoring(mux *http.ServeMux) {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{t})
+	registry.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{s.tablet})
 	mux.Handle("GET "+originapi.PathMetrics, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
-	wire.Health(mux, t.ready)
+	wire.Health(mux, s.tablet.ready)
 }
 
 // ready gives the reason why no film could start now, as far as the tablet knows without trying.

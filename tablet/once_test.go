@@ -176,7 +176,7 @@ func TestThePageIsPaidForWhatItShowsOfALostView(t *testing.T) {
 	s.r.halt()
 	next := s.w.rider(withCellular(s.w), withSpool(t.TempDir()))
 	handler := next.Handler()
-	s.site.handler.Store(next.closedToOtherSites(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.site.handler.Store(next.server.sites.guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/views/") { // The player is left with its buffer.
 			<-r.Context().Done()
 			return

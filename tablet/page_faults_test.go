@@ -26,7 +26,7 @@ func (s *seat) says(box, words string) {
 // intercept lets a test answer the page in the tablet's place, by returning true.
 func (s *seat) intercept(answer func(http.ResponseWriter, *http.Request) bool) {
 	tablet := s.r.Handler()
-	s.site.handler.Store(s.r.closedToOtherSites(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.site.handler.Store(s.r.server.sites.guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !answer(w, r) {
 			tablet.ServeHTTP(w, r)
 		}

@@ -121,7 +121,7 @@ func TestThePageKeepsItsViewWhileAChunkCantBeHad(t *testing.T) {
 		tablet.ServeHTTP(w, r)
 		return nil
 	})
-	s.site.handler.Store(s.r.closedToOtherSites(gate))
+	s.site.handler.Store(s.r.server.sites.guard(gate))
 	// The next film's player gives up at its first failure, and not after half a minute.
 	s.run(`Hls.DefaultConfig = { ...Hls.DefaultConfig, fragLoadPolicy: { default: { ...Hls.DefaultConfig.fragLoadPolicy.default, errorRetry: null } } };
 		const trigger = Hls.prototype.trigger;

@@ -105,7 +105,8 @@ func (f *feed) readHeld(part fetch.Part) []byte {
 }
 
 // letGo ends the keeping of a request's answer once the player has it, unless the tablet's stopping may have cut that short.
-func (t *Tablet) letGo(r *http.Request) {
+func (s *server) letGo(r *http.Request) {
+	t := s.tablet
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(t.life, cancel)()

@@ -162,13 +162,13 @@ func (r *routeRequest) decode() (Route, error) {
 }
 
 // putRoute answers with the access points ahead.
-func (t *Tablet) putRoute(w http.ResponseWriter, r *http.Request) error {
+func (s *server) putRoute(w http.ResponseWriter, r *http.Request) error {
 	var body json.RawMessage
 	if err := wire.JSON.Read(r, maxRouteBytes, &body); err != nil {
 		return err
 	}
 	if !bytes.HasPrefix(body, []byte("{")) {
-		return t.putIndexes(w, body)
+		return s.putIndexes(w, body)
 	}
 	route, err := readRoute(body)
 	if err == nil {
@@ -179,7 +179,7 @@ func (t *Tablet) putRoute(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), routeWait)
 	defer cancel()
-	ahead, err := t.Follow(ctx, route)
+	ahead, err := s.tablet.Follow(ctx, route)
 	switch {
 	case errors.Is(err, ErrRouteKept):
 		wire.SetType(w, wire.TypeJSON)
@@ -192,12 +192,12 @@ func (t *Tablet) putRoute(w http.ResponseWriter, r *http.Request) error {
 	return wire.JSON.Write(w, ahead)
 }
 
-func (t *Tablet) putIndexes(w http.ResponseWriter, body []byte) error {
+func (s *server) putIndexes(w http.ResponseWriter, body []byte) error {
 	var ahead []int32
 	err := strictjson.Unmarshal(body, &ahead)
 	if err != nil || slices.ContainsFunc(ahead, func(ap int32) bool { return ap < 0 }) {
 		return wire.Errorf(http.StatusBadRequest, "a list is of access points' indexes, from 0: send coordinates as a GeoJSON LineString")
 	}
-	t.SetRoute(ahead)
+	s.tablet.SetRoute(ahead)
 	return wire.JSON.Write(w, ahead)
 }

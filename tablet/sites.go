@@ -31,7 +31,10 @@ func webOriginOf(address string) webOrigin {
 	return s
 }
 
-func parseWebOrigins(origins []string) (sites []webOrigin, err error) {
+// allowedSites are those whose pages may use the tablet as its own page does.
+type allowedSites []webOrigin
+
+func parseWebOrigins(origins []string) (sites allowedSites, err error) {
 	for _, origin := range origins {
 		s := webOriginOf(origin)
 		_, rest, _ := strings.Cut(strings.TrimSuffix(origin, "/"), "://")
@@ -44,8 +47,8 @@ func parseWebOrigins(origins []string) (sites []webOrigin, err error) {
 }
 
 // framers gives the allowed sites as a page's policy names them.
-func (t *Tablet) framers() (origins []string) {
-	for _, s := range t.sites {
+func (allowed allowedSites) framers() (origins []string) {
+	for _, s := range allowed {
 		origins = append(origins, s.scheme+"://"+strings.TrimSuffix(net.JoinHostPort(s.host, s.port), ":"))
 	}
 	return origins
@@ -69,7 +72,7 @@ const (
 	trusted
 )
 
-func (t *Tablet) callerOf(r *http.Request) caller {
+func (allowed allowedSites) callerOf(r *http.Request) caller {
 	own, fetched := webOriginOf("http://"+r.Host), r.Header.Get("Sec-Fetch-Site")
 	address := cmp.Or(r.Header.Get("Origin"), r.Referer())
 	page := webOriginOf(address)
@@ -77,7 +80,7 @@ func (t *Tablet) callerOf(r *http.Request) caller {
 	switch {
 	case r.Header.Get("Sec-Purpose") != "": // Any page can have an address prefetched, which is sent as if it had been typed.
 		return stranger
-	case slices.Contains(t.sites, page), fetched == "same-origin", fetched == "none":
+	case slices.Contains(allowed, page), fetched == "same-origin", fetched == "none":
 		return trusted
 	case local && (fetched == "same-site" || fetched == "" && page != own && page.host == own.host):
 		return localPage
@@ -94,10 +97,10 @@ func (t *Tablet) callerOf(r *http.Request) caller {
 }
 
 // answersTo reports whether a request's Host can't be a name that another site has pointed at this machine.
-func (t *Tablet) answersTo(r *http.Request) bool {
+func (allowed allowedSites) answersTo(r *http.Request) bool {
 	host := webOriginOf("http://" + r.Host).host
 	_, err := netip.ParseAddr(host)
-	return r.Host == "" || err == nil || isLoopback(host) || slices.ContainsFunc(t.sites, func(s webOrigin) bool { return s.host == host })
+	return r.Host == "" || err == nil || isLoopback(host) || slices.ContainsFunc(allowed, func(s webOrigin) bool { return s.host == host })
 }
 
 func onlyPlays(r *http.Request) bool {
@@ -105,14 +108,14 @@ func onlyPlays(r *http.Request) bool {
 	return reads && !strings.HasPrefix(r.URL.Path, "/bookmarks") && r.URL.Path != "/languages"
 }
 
-// closedToOtherSites also answers a browser's question whether a page may ask.
-func (t *Tablet) closedToOtherSites(next http.Handler) wire.Handler {
+// guard refuses all other sites. It also answers a browser's question whether a page may ask.
+func (allowed allowedSites) guard(next http.Handler) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		from, origin, header := t.callerOf(r), r.Header.Get("Origin"), w.Header()
+		from, origin, header := allowed.callerOf(r), r.Header.Get("Origin"), w.Header()
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Vary", "Origin")
 		switch {
-		case !t.answersTo(r):
+		case !allowed.answersTo(r):
 			return wire.Errorf(http.StatusForbidden, "the tablet doesn't answer to the name %.100q: use its IP address, or see --allow-origin", r.Host)
 		case from == stranger, from == localPage && !onlyPlays(r):
 			return wire.Errorf(http.StatusForbidden, "another site's page may not ask this of the tablet: see --allow-origin")

@@ -33,17 +33,14 @@ var ErrClosed = errors.New("the view has ended")
 
 // Tablet fetches and holds chunks for its views. Its methods are safe for concurrent use.
 type Tablet struct {
-	cfg     Config
-	origin  *originapi.Client // nil without cellular
-	hangUp  func()
-	keys    *trust.Keeper
-	started time.Time
-	run     uint64 // names this tablet in a history
-	names   names
-	sites   []webOrigin // that are allowed
-	// list and bookmarks are for the passenger's page, and have their own locks.
-	list      titleList
-	bookmarks bookmarks
+	cfg       Config
+	origin    *originapi.Client // nil without cellular
+	hangUp    func()
+	keys      *trust.Keeper
+	started   time.Time
+	run       uint64 // names this tablet in a history
+	names     names
+	server    *server
 	allowance allowance
 	downloads downloads
 	need      apapi.Need
@@ -103,11 +100,9 @@ func New(cfg Config) (*Tablet, error) {
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile}
 	t.chunkTimeout, t.ffmpegTimeout = chunkTimeout, ffmpegTimeout
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
-	t.sites = sites
+	t.server = newServer(t, sites)
 	t.downloads.byDigest = map[title.Hash]*download{}
 	t.names.tablet = t
-	t.list.tablet = t
-	t.bookmarks.tablet = t
 	t.renewer = newRenewer(t)
 	t.recallKeys()
 	if cfg.Spool != "" {
@@ -115,8 +110,7 @@ func New(cfg Config) (*Tablet, error) {
 		if err != nil {
 			return nil, err
 		}
-		t.list.recall()
-		t.bookmarks.recall()
+		t.server.recall()
 	}
 	t.reporter = newReporter()
 	t.recallViewing()

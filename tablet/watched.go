@@ -119,7 +119,8 @@ func (p *progress) advance(passage *viewing.Passage) float64 {
 }
 
 // putProgress answers once the time is in the spool.
-func (t *Tablet) putProgress(_ http.ResponseWriter, r *http.Request) error {
+func (s *server) putProgress(_ http.ResponseWriter, r *http.Request) error {
+	t := s.tablet
 	var p progress
 	err := wire.JSON.Read(r, maxReportBytes, &p)
 	if err != nil {

@@ -54,18 +54,38 @@ func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + 
 //
 // All of a package's URIs are relative, so the redirect keeps a player on one version. Other sites' pages
 // are refused, and so is a Host that is a name: see Config.AllowOrigins.
-func (t *Tablet) Handler() http.Handler {
+func (t *Tablet) Handler() http.Handler { return t.server.handler() }
+
+// server answers the players on this machine, and the passenger's page. Its parts have their own locks.
+type server struct {
+	tablet    *Tablet
+	sites     allowedSites
+	list      titleList
+	bookmarks bookmarks
+}
+
+func newServer(t *Tablet, sites allowedSites) *server {
+	return &server{tablet: t, sites: sites, list: titleList{tablet: t}, bookmarks: bookmarks{tablet: t}}
+}
+
+// recall takes up what the server keeps in the spool.
+func (s *server) recall() {
+	s.list.recall()
+	s.bookmarks.recall()
+}
+
+func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
-	passenger.Mount(mux, t.framers()...)
-	t.bookmarks.mount(mux)
-	mux.Handle("GET /titles", wire.Handler(t.list.serve))
-	mux.Handle("GET /titles/{name}/index.m3u8", wire.Handler(t.beginView))
-	mux.Handle("GET /titles/{name}/published.m3u8", wire.Handler(t.beginView))
-	mux.Handle("GET /views/{id}/{path...}", wire.Handler(t.serveView))
-	mux.Handle("PUT /views/{id}", wire.Handler(t.putProgress))
-	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(t.putRoute)))
-	t.routeMonitoring(mux)
-	return t.closedToOtherSites(mux)
+	passenger.Mount(mux, s.sites.framers()...)
+	s.bookmarks.mount(mux)
+	mux.Handle("GET /titles", wire.Handler(s.list.serve))
+	mux.Handle("GET /titles/{name}/index.m3u8", wire.Handler(s.beginView))
+	mux.Handle("GET /titles/{name}/published.m3u8", wire.Handler(s.beginView))
+	mux.Handle("GET /views/{id}/{path...}", wire.Handler(s.serveView))
+	mux.Handle("PUT /views/{id}", wire.Handler(s.putProgress))
+	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(s.putRoute)))
+	s.routeMonitoring(mux)
+	return s.sites.guard(mux)
 }
 
 // unavailable answers a request that needed the origin.
@@ -81,7 +101,8 @@ func unavailable(w http.ResponseWriter, err error) error {
 	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 }
 
-func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
+func (s *server) beginView(w http.ResponseWriter, r *http.Request) error {
+	t := s.tablet
 	label, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("label"), "0"), 10, 32)
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "a label is a whole number of 32 bits")
@@ -115,10 +136,11 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (t *Tablet) serveView(w http.ResponseWriter, r *http.Request) error {
+func (s *server) serveView(w http.ResponseWriter, r *http.Request) error {
+	t := s.tablet
 	if isFFmpeg(r) { // It would skip a chunk that a restart cuts short.
 		portkeep.Keep(r)
-		defer t.letGo(r)
+		defer s.letGo(r)
 	}
 	view := t.names.find(r.PathValue("id"))
 	if view == nil {
