@@ -60,10 +60,10 @@ type allowance struct {
 func (t *Tablet) recallAllowance() {
 	a := &t.allowance
 	a.limit, a.months = t.cfg.CellularCap, map[string]int64{}
-	a.save = func(months map[string]int64) error { return t.save(cellularFile, months) }
+	a.save = func(months map[string]int64) error { return t.spool.save(cellularFile, months) }
 	var err error
 	if t.cfg.Spool != "" {
-		err = t.load(cellularFile, &a.months)
+		err = t.spool.load(cellularFile, &a.months)
 	}
 	a.month, a.booked = noMonth, a.months[noMonth]
 	a.turnMonth(time.Now())
@@ -211,7 +211,7 @@ func (t *Tablet) hasCellular() bool { return t.origin != nil && !t.capped }
 // followAllowance has the streams plan without cellular once the cap is reached, and with it in a new month.
 func (t *Tablet) followAllowance() {
 	if isFull(t.allowance.settle(settleEvery)) {
-		t.leaveRoom()
+		t.spool.leaveRoom()
 	}
 	refusal := t.allowance.refusal()
 	t.mu.Lock()

@@ -49,11 +49,11 @@ type place struct {
 }
 
 func (b *bookmarks) recall() {
-	err := b.tablet.load(bookmarksFile, &b.marks)
+	err := b.tablet.spool.load(bookmarksFile, &b.marks)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("titles will play from their start", "error", err)
 	}
-	err = b.tablet.load(languagesFile, &b.last)
+	err = b.tablet.spool.load(languagesFile, &b.last)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the next title may begin in other languages", "error", err)
 	}
@@ -97,7 +97,7 @@ func (b *bookmarks) setLanguages(last *languages) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.last = last
-	return b.tablet.saveOverChunks(func() error { return b.tablet.save(languagesFile, last) })
+	return b.tablet.spool.keep(languagesFile, last)
 }
 
 func (b *bookmarks) get(w http.ResponseWriter, _ *http.Request) error {
@@ -136,5 +136,5 @@ func (b *bookmarks) change(edit func([]bookmark) []bookmark) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.marks = edit(b.marks)
-	return b.tablet.saveOverChunks(func() error { return b.tablet.save(bookmarksFile, b.marks) })
+	return b.tablet.spool.keep(bookmarksFile, b.marks)
 }

@@ -43,8 +43,10 @@ func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
 }
 
 // giveUpChunk deletes the chunk that is needed least, and keeps others from taking its room. It reports
-// false if the tablet holds none.
+// false if the tablet holds none. The caller doesn't hold the lock.
 func (t *Tablet) giveUpChunk() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	spare := t.held.oldestLoose()
 	if spare == nil {
 		spare = t.furthestAhead()

@@ -353,8 +353,8 @@ func (w *world) rider(options ...func(*Config)) *rider {
 	var err error
 	r.Tablet, err = New(cfg)
 	require.NoError(w, err)
-	r.replaceWrite(r.write)
-	r.write = func(path string, b []byte, mode fs.FileMode) error { return (*r.disk.Load())(path, b, mode) }
+	r.replaceWrite(r.spool.write)
+	r.spool.write = func(path string, b []byte, mode fs.FileMode) error { return (*r.disk.Load())(path, b, mode) }
 	ctx, cancel := context.WithCancel(w.Context())
 	stopped := make(chan error, 1)
 	go func() { stopped <- r.Run(ctx) }()

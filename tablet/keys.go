@@ -3,7 +3,6 @@ package tablet
 import (
 	"context"
 	"math/rand/v2"
-	"path/filepath"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
@@ -20,16 +19,8 @@ const keysRetry = 2 * time.Second
 
 // recallKeys must come before anything that the origin signed is read from the spool.
 func (t *Tablet) recallKeys() {
-	t.keys = trust.NewKeeper(t.cfg.Bundle, t.inSpool(keysFile), t.keysChanged)
-	t.revoked.ledger = revocation.New(t.inSpool(revocationsFile), t.cfg.Bundle, &t.revoked.Revocations)
-}
-
-// inSpool gives a file's path, which is empty if there is no spool.
-func (t *Tablet) inSpool(name string) string {
-	if t.cfg.Spool == "" {
-		return ""
-	}
-	return filepath.Join(t.cfg.Spool, name)
+	t.keys = trust.NewKeeper(t.cfg.Bundle, t.spool.path(keysFile), t.keysChanged)
+	t.revoked.ledger = revocation.New(t.spool.path(revocationsFile), t.cfg.Bundle, &t.revoked.Revocations)
 }
 
 // followKeysAt lets the tablet catch up through an access point, for as long as the contact lasts.
@@ -50,7 +41,7 @@ func (t *Tablet) followKeysOverCellular() {
 // that a retired key signed: with a leaked key, that could be too high for any other to follow it.
 func (t *Tablet) keysChanged() {
 	defer t.renewer.wake()
-	t.leaveRoom() // They are saved next.
+	t.spool.leaveRoom() // They are saved next.
 	if t.origin != nil {
 		t.hangUp()
 	}

@@ -58,7 +58,7 @@ func decodeList(encoded []byte) (*heldList, error) {
 func (l *titleList) recall() {
 	var encoded []byte
 	var list *heldList
-	err := l.tablet.load(listFile, &encoded)
+	err := l.tablet.spool.load(listFile, &encoded)
 	if err == nil {
 		list, err = decodeList(encoded)
 	}
@@ -135,7 +135,7 @@ func (l *titleList) keep(asked time.Time, digest title.Hash, encoded []byte) err
 	if err != nil {
 		return err
 	}
-	err = t.saveOverChunks(func() error { return t.save(listFile, encoded) })
+	err = t.spool.keep(listFile, encoded)
 	if err != nil {
 		slog.Warn("the list of titles won't outlast a restart", "error", err)
 	}

@@ -1,10 +1,6 @@
 package tablet
 
 import (
-	"errors"
-	"io/fs"
-	"log/slog"
-	"os"
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/title"
@@ -20,10 +16,10 @@ const (
 // saveManifest leaves a sound file as it is.
 func (n *names) saveManifest(name string, encoded []byte) error {
 	t := n.tablet
-	if t.cfg.Spool == "" || t.load(name, new([]byte)) == nil {
+	if t.cfg.Spool == "" || t.spool.load(name, new([]byte)) == nil {
 		return nil
 	}
-	return t.saveOverChunks(func() error { return t.save(name, encoded) })
+	return t.spool.keep(name, encoded)
 }
 
 func manifestFile(digest title.Hash) string { return digest.String() + manifestSuffix }
@@ -58,16 +54,6 @@ func (n *names) trim() {
 // dropManifest deletes a manifest's file, unless a view has it.
 func (n *names) dropManifest(name string) {
 	if !slices.ContainsFunc(n.views, func(v *namedView) bool { return v.manifest == name }) {
-		n.tablet.discard(name)
-	}
-}
-
-func (t *Tablet) discard(name string) {
-	if t.cfg.Spool == "" {
-		return
-	}
-	err := os.Remove(t.inSpool(name))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("can't delete a view from the spool", "error", err)
+		n.tablet.spool.discard(name)
 	}
 }

@@ -122,11 +122,11 @@ func (t *Tablet) meterFiles() []string {
 // loadMeter may take either file. They differ only by a write that was not finished, and so by nothing that a player has had.
 func (t *Tablet) loadMeter(name string) (savedMeter, error) {
 	var first, twin savedMeter
-	err := t.load(name, &first)
+	err := t.spool.load(name, &first)
 	if err == nil {
 		return first, nil
 	}
-	twinErr := t.load(name+twinSuffix, &twin)
+	twinErr := t.spool.load(name+twinSuffix, &twin)
 	if errors.Is(twinErr, fs.ErrNotExist) {
 		return twin, err
 	}
@@ -136,7 +136,7 @@ func (t *Tablet) loadMeter(name string) (savedMeter, error) {
 // removeMeter deletes the twin first, since that may be the older.
 func (t *Tablet) removeMeter(name string) error {
 	for _, file := range []string{name + twinSuffix, name} {
-		err := os.Remove(t.inSpool(file))
+		err := os.Remove(t.spool.path(file))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -248,9 +248,9 @@ func (t *Tablet) saveAhead(fresh viewing.Entry, passage *viewing.Passage, next v
 // writeMeter needs the lock for saving.
 func (t *Tablet) writeMeter(file *savedMeter) error {
 	name := fmt.Sprintf("%016x%s", file.Claim.Meter, meterSuffix)
-	err := t.saveOverChunks(func() error { return t.save(name, file) })
+	err := t.spool.keep(name, file)
 	if err == nil {
-		err = t.saveOverChunks(func() error { return t.save(name+twinSuffix, file) })
+		err = t.spool.keep(name+twinSuffix, file)
 	}
 	if err != nil {
 		slog.Debug("can't save the viewing time", "error", err)

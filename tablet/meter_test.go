@@ -156,7 +156,7 @@ func TestAnEarlierReleasesMeterIsStillSent(t *testing.T) {
 	w := newWorld(t)
 	spool, entries := t.TempDir(), []viewing.Entry{{Month: "2030-01", Title: "film", Seconds: 4}}
 	old := viewing.Meter{Claim: viewing.Claim{Meter: 7, Statements: []viewing.Statement{{Number: 1, Entries: entries}}}, Last: 1, Open: entries}
-	require.NoError(t, w.unrun(spool).save(viewingFile, old))
+	require.NoError(t, w.unrun(spool).spool.save(viewingFile, old))
 	require.InDelta(t, 8, w.paidFor(spool), 1e-6)
 }
 
@@ -174,7 +174,7 @@ func TestADamagedMeterRepeatsNoReportedTime(t *testing.T) {
 		r.halt()
 		counted := r.reporter.total[experience.PlayedSeconds]
 		if damage {
-			file := r.inSpool(fmt.Sprintf("%016x%s", r.claimant.meter.Claim.Meter, meterSuffix))
+			file := r.spool.path(fmt.Sprintf("%016x%s", r.claimant.meter.Claim.Meter, meterSuffix))
 			require.NoError(t, os.WriteFile(file, []byte("damaged"), 0o600))
 			require.NoError(t, os.WriteFile(file+twinSuffix, []byte("damaged"), 0o600))
 		}

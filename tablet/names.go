@@ -75,7 +75,7 @@ func (n *names) recall() error {
 	for _, file := range views {
 		named := &namedView{id: file.stem, manifest: file.Name(), bytes: file.Size()}
 		var saved savedView
-		if t.load(file.Name(), &saved) == nil && saved.Digest != nil {
+		if t.spool.load(file.Name(), &saved) == nil && saved.Digest != nil {
 			named.manifest = manifestFile(*saved.Digest)
 			named.bytes = sizes[named.manifest]
 		}
@@ -101,7 +101,7 @@ func (n *names) add(view *View) (string, error) {
 	defer n.mu.Unlock()
 	err := n.saveManifest(named.manifest, encoded)
 	if err == nil {
-		err = t.saveOverChunks(func() error { return t.save(named.id+viewSuffix, saved) })
+		err = t.spool.keep(named.id+viewSuffix, saved)
 	}
 	if err != nil {
 		n.dropManifest(named.manifest)
@@ -182,9 +182,9 @@ func (n *names) putAway() {
 func (n *names) reopen(named *namedView) error {
 	t, saved := n.tablet, named.saved
 	if t.cfg.Spool != "" {
-		err := t.load(named.id+viewSuffix, &saved)
+		err := t.spool.load(named.id+viewSuffix, &saved)
 		if err == nil && saved.Digest != nil {
-			err = t.load(manifestFile(*saved.Digest), &saved.Manifest)
+			err = t.spool.load(manifestFile(*saved.Digest), &saved.Manifest)
 		}
 		if err != nil {
 			return err
@@ -217,7 +217,7 @@ func (n *names) bindBodies(named *namedView, saved savedView) {
 	if named.bodies == nil {
 		named.bodies = &bodies{feeds: saved.Bodies, save: func(feeds []savedBodies) error {
 			saved.Bodies = feeds
-			err := t.saveOverChunks(func() error { return t.save(named.id+viewSuffix, saved) })
+			err := t.spool.keep(named.id+viewSuffix, saved)
 			if err != nil {
 				t.noteViewSaved(err)
 			}
@@ -242,6 +242,6 @@ func (n *names) forgetOldest() {
 	if old.view != nil {
 		old.view.Close()
 	}
-	n.tablet.discard(old.id + viewSuffix)
+	n.tablet.spool.discard(old.id + viewSuffix)
 	n.dropManifest(old.manifest)
 }

@@ -69,7 +69,9 @@ func (t *Tablet) beginToFollow(record *placement.Record) *recordSave {
 }
 
 func (t *Tablet) savePlacement(record *placement.Record) (saved bool) {
-	err := t.saveOverChunks(func() error { return errors.Join(t.save(placementFile, record), t.save(placementTwin, record)) })
+	err := t.spool.overChunks(func() error {
+		return errors.Join(t.spool.save(placementFile, record), t.spool.save(placementTwin, record))
+	})
 	if err != nil && t.unsaved != record.Number {
 		t.unsaved = record.Number
 		slog.Warn("the tablet takes no copies under a new placement until it can save the number", "number", record.Number, "error", err)
@@ -82,7 +84,7 @@ func (t *Tablet) recallPlacement() {
 	var numbers []placement.Number
 	for _, name := range []string{placementFile, placementTwin} {
 		record := new(placement.Record)
-		err := t.load(name, record)
+		err := t.spool.load(name, record)
 		if err == nil {
 			err = fleetapi.VerifyRecord(t.cfg.Bundle, record)
 		}

@@ -34,7 +34,7 @@ func TestNoOneDamagedFileLosesOrRepeatsViewing(t *testing.T) {
 	view := r.beginFilm()
 	require.True(t, r.give(r.limit(), view, 0))
 	r.halt()
-	files, err := filepath.Glob(r.inSpool("*" + meterSuffix + "*"))
+	files, err := filepath.Glob(r.spool.path("*" + meterSuffix + "*"))
 	require.NoError(t, err)
 	require.NotEmpty(t, files)
 	for _, file := range files {
@@ -99,7 +99,7 @@ func TestAReportCountsOnceAfterItsViewHasEnded(t *testing.T) {
 				r.beginFilm()
 			}
 		},
-		"by damage": func(r *rider, id string) { require.NoError(r.w, os.Truncate(r.inSpool(id+viewSuffix), 10)) },
+		"by damage": func(r *rider, id string) { require.NoError(r.w, os.Truncate(r.spool.path(id+viewSuffix), 10)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

@@ -39,7 +39,7 @@ type renewer struct {
 func newRenewer(t *Tablet) *renewer {
 	r := &renewer{tablet: t, due: make(chan struct{}, 1), hopeless: map[title.Hash]bool{}}
 	if t.cfg.Spool != "" {
-		_ = t.load(passesFile, &r.renewed) // What is lost is asked for again.
+		_ = t.spool.load(passesFile, &r.renewed) // What is lost is asked for again.
 	}
 	return r
 }
@@ -141,7 +141,7 @@ func (r *renewer) keep(manifest title.Hash, pass originapi.Pass, wanted map[titl
 	if e != nil {
 		e.takePass(t.cfg.Bundle, pass)
 	}
-	err := t.saveOverChunks(func() error { return t.save(passesFile, renewed) })
+	err := t.spool.keep(passesFile, renewed)
 	if err != nil {
 		slog.Warn("a renewed pass can't be saved, and will be asked for again after a restart", "error", err)
 	}

@@ -162,7 +162,7 @@ func TestAnEarlierReleasesViewGoesOn(t *testing.T) {
 	w := newWorld(t)
 	w.film(1, 4)
 	spool := t.TempDir()
-	require.NoError(t, w.unrun(spool).save("old"+viewSuffix, map[int]any{1: w.bytesOf(w.current["film"].Manifest), 2: 7}))
+	require.NoError(t, w.unrun(spool).spool.save("old"+viewSuffix, map[int]any{1: w.bytesOf(w.current["film"].Manifest), 2: 7}))
 	require.Equal(t, int32(7), w.unrun(spool).names.find("old").label)
 }
 

@@ -115,7 +115,7 @@ func TestOnlyThisMonthsCellularCountsAndADamagedCountIsSpent(t *testing.T) {
 	options := []func(*Config){withSpool(spool), withCellular(w), func(c *Config) { c.CellularCap = 1e6 }}
 	r := w.rider(options...)
 	r.halt()
-	require.NoError(t, r.save(cellularFile, map[string]int64{viewing.FirstMonth: 1e9}))
+	require.NoError(t, r.spool.save(cellularFile, map[string]int64{viewing.FirstMonth: 1e9}))
 	r = w.rider(options...)
 	r.play(r.watch(0), film, 0, 1)
 	r.halt()

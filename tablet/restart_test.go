@@ -113,8 +113,8 @@ func TestPlacementNumberOutlastsTheLossOfEitherFileInTurn(t *testing.T) {
 	w := newWorld(t)
 	spool := t.TempDir()
 	r := w.rider(withSpool(spool))
-	require.NoError(t, r.save(placementTwin, w.record(1))) // as after a power cut between the two writes
-	require.NoError(t, r.save(placementFile, w.record(2)))
+	require.NoError(t, r.spool.save(placementTwin, w.record(1))) // as after a power cut between the two writes
+	require.NoError(t, r.spool.save(placementFile, w.record(2)))
 	require.Equal(t, w.record(2).Number, w.rider(withSpool(spool)).number())
 	for _, lost := range []string{placementFile, placementTwin} {
 		require.NoError(t, os.Remove(filepath.Join(spool, lost)))
@@ -127,7 +127,7 @@ func TestAnotherClustersPlacementIsForgotten(t *testing.T) {
 	spool := t.TempDir()
 	forged := w.record(2)
 	forged.Number.Serial = 9
-	require.NoError(t, w.rider(withSpool(spool)).save(placementFile, forged))
+	require.NoError(t, w.rider(withSpool(spool)).spool.save(placementFile, forged))
 	require.True(t, w.rider(withSpool(spool)).number().IsZero())
 }
 

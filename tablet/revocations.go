@@ -103,7 +103,7 @@ func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) (an
 // takeRevocations puts lists in force, for which a disk that hangs holds it up only briefly. The tablet's stop waits for the writes.
 func (t *Tablet) takeRevocations(lists []*trust.RevocationList) {
 	var room sync.WaitGroup
-	room.Go(t.leaveRoom)
+	room.Go(t.spool.leaveRoom)
 	revocation.AwaitDisk(room.Wait)
 	err := t.revoked.ledger.Hear(lists...)
 	if err != nil && !errors.Is(err, trust.ErrBadSignature) { // That is usual from one that is behind with the keys.

@@ -91,5 +91,5 @@ func TestChunksMakeWayForNewKeys(t *testing.T) {
 	r.until(func() bool { return len(r.held.chunks) == 8 })
 	r.goTo(nil).fillDisk()
 	r.keysChanged()
-	require.NoError(t, r.save(keysFile, "room"))
+	require.NoError(t, r.spool.save(keysFile, "room"))
 }

@@ -80,7 +80,7 @@ func (s *shuffle) act() {
 	case 4:
 		s.setCapped(s.rng.IntN(2) == 0)
 	case 5:
-		s.locked(func() { s.giveUpChunk() }) // as on a full disk
+		s.giveUpChunk() // as on a full disk
 	case 6:
 		s.goTo(nil).goTo(s.aps[s.rng.IntN(len(s.aps))])
 	case 7: // a pause

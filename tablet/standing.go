@@ -61,7 +61,7 @@ func (t *Tablet) checkSpoolWrites() error {
 	if !failed {
 		return nil
 	}
-	err := t.tryRoom()
+	err := t.spool.tryRoom()
 	t.noteViewSaved(err)
 	if err != nil {
 		return fmt.Errorf("the tablet can't save a new view: %w", err)

@@ -11,7 +11,6 @@ package tablet
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -49,8 +48,7 @@ type Tablet struct {
 	unsaved placement.Number
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
-	// write replaces a file in the spool.
-	write func(path string, b []byte, mode fs.FileMode) error
+	spool     spool
 	// chunkTimeout ends a player's wait for a chunk, and ffmpegTimeout that of one that skips.
 	chunkTimeout, ffmpegTimeout time.Duration
 
@@ -97,7 +95,8 @@ func New(cfg Config) (*Tablet, error) {
 	if cfg.Shared == nil {
 		cfg.Shared = NewShared()
 	}
-	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile}
+	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
+	t.spool = spool{dir: cfg.Spool, write: durable.WriteFile, makeWay: t.giveUpChunk}
 	t.chunkTimeout, t.ffmpegTimeout = chunkTimeout, ffmpegTimeout
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
 	t.server = newServer(t, sites)
