@@ -19,16 +19,16 @@ import (
 const atlasEvery = 2 * time.Second
 
 // atlasKeeper returns the chore that keeps the tablets' atlas up with the roster.
-func (t *term) atlasKeeper() func() error {
+func (g *geography) atlasKeeper() func() error {
 	var drawn []atlas.Site
 	return func() error {
-		sites := t.currentRoster().sites()
+		sites := g.state.currentRoster().sites()
 		if slices.Equal(sites, drawn) {
 			return nil
 		}
-		t.writing.Lock()
-		defer t.writing.Unlock()
-		lines, err := getOrDoWithout[[]fleetapi.Line](t, t.settings.Lines)
+		g.archive.writing.Lock()
+		defer g.archive.writing.Unlock()
+		lines, err := getOrDoWithout[[]fleetapi.Line](g.archive, g.archive.currentSettings().Lines)
 		if err != nil {
 			return err
 		}
@@ -36,7 +36,7 @@ func (t *term) atlasKeeper() func() error {
 		if err != nil {
 			return err
 		}
-		if err := t.saveAtlas(t.saveSettings, encoded, t.settings); err != nil {
+		if err := g.saveAtlas(g.archive.saveSettings, encoded, g.archive.currentSettings()); err != nil {
 			return err
 		}
 		drawn = sites
@@ -56,19 +56,19 @@ func (r *roster) sites() (sites []atlas.Site) {
 }
 
 // setLines replaces the timetable's lines.
-func (t *term) setLines(ctx context.Context, lines []fleetapi.Line) (fleetapi.LinesSet, error) {
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	s := t.settings
-	drawn, summary, err := drawAtlas(t.currentRoster().sites(), lines)
+func (g *geography) setLines(ctx context.Context, lines []fleetapi.Line) (fleetapi.LinesSet, error) {
+	g.archive.writing.Lock()
+	defer g.archive.writing.Unlock()
+	s := g.archive.currentSettings()
+	drawn, summary, err := drawAtlas(g.state.currentRoster().sites(), lines)
 	if err != nil {
 		return summary, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	err = putSetting(t, &s, settingLines, lines)
+	err = putSetting(g.archive, &s, settingLines, lines)
 	if err != nil {
 		return summary, err
 	}
-	return summary, t.saveAtlas(t.endingWith(ctx, summary), drawn, s)
+	return summary, g.saveAtlas(g.archive.endingWith(ctx, summary), drawn, s)
 }
 
 func drawAtlas(sites []atlas.Site, lines []fleetapi.Line) ([]byte, fleetapi.LinesSet, error) {
@@ -90,10 +90,10 @@ func drawAtlas(sites []atlas.Site, lines []fleetapi.Line) ([]byte, fleetapi.Line
 	return encoded, summary, nil
 }
 
-// saveAtlas needs t.writing.
-func (t *term) saveAtlas(save func(settings) error, encoded []byte, s settings) (err error) {
+// saveAtlas needs g.archive.writing.
+func (g *geography) saveAtlas(save func(settings) error, encoded []byte, s settings) (err error) {
 	if title.Sum(encoded) != s.Atlas {
-		s.Atlas, err = t.putBlob(encoded)
+		s.Atlas, err = g.archive.putBlob(encoded)
 	}
 	if err != nil {
 		return err

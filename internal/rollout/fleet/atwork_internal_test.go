@@ -29,7 +29,7 @@ func TestALeaderDoesNotSayForEverThatItIsAtWork(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, endTerm := context.WithCancel(t.Context())
 			defer endTerm()
-			leader, heard := &term{ctx: ctx}, &interimAnswers{ResponseWriter: httptest.NewRecorder()}
+			leader, heard := &term{tenure: &tenure{ctx: ctx}}, &interimAnswers{ResponseWriter: httptest.NewRecorder()}
 			wire.WithProgress(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				defer leader.atWork(r.Context())()
 				time.Sleep(time.Minute + time.Millisecond)

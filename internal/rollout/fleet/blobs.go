@@ -39,35 +39,32 @@ func (blobReader) Put([]byte) error { return errNoLeader }
 // blobWriter is the leader's.
 type blobWriter struct {
 	blobReader
-	term *term
+	archive *archive
 }
 
 func (b blobWriter) Put(encoded []byte) error {
-	_, err := b.term.putBlob(encoded)
+	_, err := b.archive.putBlob(encoded)
 	return err
 }
 
-func (t *term) placements() rollout.Blobs { return blobWriter{blobReader{t.ctx, t.node.host}, t} }
+func (a *archive) placements() rollout.Blobs { return blobWriter{blobReader{a.ctx, a.node.host}, a} }
 
 // putBlob stores bytes that may be made again. They are kept until a later placement has its number.
-func (t *term) putBlob(data []byte) (title.Hash, error) {
-	t.mu.Lock()
-	serial := t.leader.Snapshot().State.Last.Serial
-	t.mu.Unlock()
-	return t.putListed(keyBlobs, data, serial)
+func (a *archive) putBlob(data []byte) (title.Hash, error) {
+	return a.putListed(keyBlobs, data, a.state.currentSnapshot().State.Last.Serial)
 }
 
 // putListed first lists the blob in etcd, so that it is collected even if nothing comes to name it.
 // The entry holds the serial that a placement must pass before then.
-func (t *term) putListed(list string, data []byte, serial uint64) (title.Hash, error) {
-	t.blobs.deleting.RLock()
-	defer t.blobs.deleting.RUnlock()
-	if _, err := t.write(nil, clientv3.OpPut(list+title.Sum(data).String(), strconv.FormatUint(serial, 10))); err != nil {
+func (a *archive) putListed(list string, data []byte, serial uint64) (title.Hash, error) {
+	a.blobs.deleting.RLock()
+	defer a.blobs.deleting.RUnlock()
+	if _, err := a.write(nil, clientv3.OpPut(list+title.Sum(data).String(), strconv.FormatUint(serial, 10))); err != nil {
 		return title.Hash{}, err
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
+	ctx, cancel := context.WithTimeout(a.ctx, blobWait)
 	defer cancel()
-	return t.node.host.PutBlob(ctx, data)
+	return a.node.host.PutBlob(ctx, data)
 }
 
 // salted makes every stored value's bytes, and so its digest, new.
@@ -76,22 +73,22 @@ type salted[T any] struct {
 	Value T
 }
 
-// putValue needs t.writing until the settings name the blob.
-func putValue[T any](t *term, list string, value T) (title.Hash, error) {
+// putValue needs a.writing until the settings name the blob.
+func putValue[T any](a *archive, list string, value T) (title.Hash, error) {
 	packed, err := fleetapi.Pack(salted[T]{rand.Text(), value})
 	if err != nil {
 		return title.Hash{}, err
 	}
-	return t.putListed(list, packed, 0)
+	return a.putListed(list, packed, 0)
 }
 
 // getValue reads what putValue stored. The zero digest gives the zero value.
-func getValue[T any](t *term, digest title.Hash) (value T, err error) {
+func getValue[T any](a *archive, digest title.Hash) (value T, err error) {
 	if digest == (title.Hash{}) {
 		return value, nil
 	}
 	var stored salted[T]
-	packed, err := t.placements().Get(placement.Digest(digest))
+	packed, err := a.placements().Get(placement.Digest(digest))
 	if err == nil {
 		err = fleetapi.Unpack(packed, &stored)
 	}
@@ -114,39 +111,39 @@ type blobLedger struct {
 // collect deletes the blobs that nothing has named for a while. It spares one until a later
 // placement has been numbered. No leader can then make the same placement again, so not even a
 // deposed leader's late deletion removes a placement that is in use.
-func (t *term) collect() error {
-	if !t.writing.TryLock() {
+func (a *archive) collect() error {
+	if !a.writing.TryLock() {
 		return nil // A blob may be on its way into the settings.
 	}
-	defer t.writing.Unlock()
-	if !t.blobs.deleting.TryLock() {
+	defer a.writing.Unlock()
+	if !a.blobs.deleting.TryLock() {
 		return nil
 	}
-	defer t.blobs.deleting.Unlock()
-	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
+	defer a.blobs.deleting.Unlock()
+	ctx, cancel := context.WithTimeout(a.ctx, etcdWait)
 	defer cancel()
 	var listed []*mvccpb.KeyValue
 	for _, list := range []string{keyBlobs, keyViewingBlobs} {
-		found, err := t.node.host.Etcd.Get(ctx, list, clientv3.WithPrefix())
+		found, err := a.node.host.Etcd.Get(ctx, list, clientv3.WithPrefix())
 		if err != nil {
 			return err
 		}
 		listed = append(listed, found.Kvs...)
 	}
-	used, last := t.blobsInUse()
+	used, last := a.blobsInUse()
 	unused := map[title.Hash]time.Time{}
-	defer func() { t.blobs.unused = unused }()
+	defer func() { a.blobs.unused = unused }()
 	for _, entry := range listed {
 		digest, err := title.ParseHash(path.Base(string(entry.Key)))
 		if serial, _ := strconv.ParseUint(string(entry.Value), 10, 64); err != nil || used[digest] || serial >= last {
 			continue
 		}
-		since, seen := t.blobs.unused[digest]
+		since, seen := a.blobs.unused[digest]
 		if !seen {
 			since = time.Now()
 		}
-		if unused[digest] = since; time.Since(since) >= t.node.Keep {
-			if err := t.deleteBlob(digest); err != nil {
+		if unused[digest] = since; time.Since(since) >= a.node.Keep {
+			if err := a.deleteBlob(digest); err != nil {
 				return err
 			}
 		}
@@ -154,12 +151,10 @@ func (t *term) collect() error {
 	return nil
 }
 
-func (t *term) blobsInUse() (used map[title.Hash]bool, lastSerial uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	state := t.leader.Snapshot().State
+func (a *archive) blobsInUse() (used map[title.Hash]bool, lastSerial uint64) {
+	state := a.state.currentSnapshot().State
 	used = map[title.Hash]bool{}
-	for _, digest := range t.settings.blobs() {
+	for _, digest := range a.currentSettings().blobs() {
 		used[digest] = true
 	}
 	for _, digest := range state.Blobs() {
@@ -168,16 +163,16 @@ func (t *term) blobsInUse() (used map[title.Hash]bool, lastSerial uint64) {
 	return used, state.Last.Serial
 }
 
-func (t *term) deleteBlob(digest title.Hash) error {
+func (a *archive) deleteBlob(digest title.Hash) error {
 	// A deposed term ends here at once. The fence is for one that is deposed later, whose successor may store the same bytes.
-	if _, err := t.write(nil); err != nil {
+	if _, err := a.write(nil); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
+	ctx, cancel := context.WithTimeout(a.ctx, etcdWait)
 	defer cancel()
-	if err := t.node.host.DeleteBlob(ctx, digest, t.fence); err != nil {
+	if err := a.node.host.DeleteBlob(ctx, digest, a.fence); err != nil {
 		return err
 	}
-	_, err := t.write(nil, clientv3.OpDelete(keyBlobs+digest.String()), clientv3.OpDelete(keyViewingBlobs+digest.String()))
+	_, err := a.write(nil, clientv3.OpDelete(keyBlobs+digest.String()), clientv3.OpDelete(keyViewingBlobs+digest.String()))
 	return err
 }

@@ -88,12 +88,12 @@ func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
 	if t.catalogue != nil && t.catalogue.changed == changed && t.catalogue.rightAt(t.node.Clock()) {
 		return t.catalogue, nil
 	}
-	t.describeUnreadable(listings)
+	describeUnreadable(listings, t.currentSnapshot().Newest())
 	c := newCatalogue(listings, changed, t.node.Clock())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.catalogue = c
-	t.leader.SetCatalogue(now(), c.digest, t.settings.Held)
+	t.leader.SetCatalogue(now(), c.digest, t.held)
 	t.leader.SetPurged(func(id chunk.TrackID) bool { return c.tracks[id].title == nil && t.node.host.Purged(id) })
 	return c, nil
 }

@@ -18,6 +18,14 @@ import (
 	"velmora.example/roadside.git/internal/scenario"
 )
 
+// geography takes what operators say of the city, and keeps the atlas and the flow model that are drawn from it.
+type geography struct {
+	*tenure
+	archive  *archive
+	registry *registry
+	learning *learning
+}
+
 func (t *term) cityHandler() http.Handler {
 	return wire.WithProgress(wire.OnlyParameters(wire.Query(wire.JSON, t.serveCity), fleetapi.ReplaceTraffic))
 }
@@ -37,19 +45,19 @@ func (t *term) serveCity(r *http.Request) (json.RawMessage, error) {
 		if err != nil {
 			return nil, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
 		}
-		return t.loadCity(ctx, city, replace)
+		return t.geography.loadCity(ctx, city, replace)
 	})
 }
 
 // loadSites is the first part of loadCity. It gives each site's index.
-func (t *term) loadSites(ctx context.Context, sites []fleetapi.Site, loaded *fleetapi.Loaded) ([]int32, error) {
+func (r *registry) loadSites(ctx context.Context, sites []fleetapi.Site, loaded *fleetapi.Loaded) ([]int32, error) {
 	command := origin.CommandOf(ctx)
 	resumed := command.Progress() > 0
 	err := command.Recall(loaded)
 	if err == nil && command.Progress() >= allPages { // Its forecasts are still to come.
 		err = command.CheckCurrent(ctx)
 	} else if err == nil {
-		err = t.describeSites(ctx, origin.Step{Progress: allPages, Answer: loaded}, sites, func(m *member, site fleetapi.Site) {
+		err = r.describeSites(ctx, origin.Step{Progress: allPages, Answer: loaded}, sites, func(m *member, site fleetapi.Site) {
 			if !resumed {
 				countSite(loaded, m, site)
 			}
@@ -63,7 +71,7 @@ func (t *term) loadSites(ctx context.Context, sites []fleetapi.Site, loaded *fle
 	for i, site := range sites {
 		names[i] = site.Name
 	}
-	return t.currentRoster().indexes(names)
+	return r.state.currentRoster().indexes(names)
 }
 
 func countSite(loaded *fleetapi.Loaded, known *member, site fleetapi.Site) {
@@ -81,9 +89,9 @@ func countSite(loaded *fleetapi.Loaded, known *member, site fleetapi.Site) {
 // loadCity registers a city's access points, and takes its roads, physics, forecasts and history.
 // It undoes nothing that the origin has been told or has learned since an earlier load: retired
 // access points stay retired, other titles keep their forecasts, and measured traffic stays.
-func (t *term) loadCity(ctx context.Context, city *scenario.City, replace bool) (fleetapi.Loaded, error) {
+func (g *geography) loadCity(ctx context.Context, city *scenario.City, replace bool) (fleetapi.Loaded, error) {
 	loaded := fleetapi.Loaded{Retired: []string{}}
-	index, err := t.loadSites(ctx, fleetapi.Sites(city), &loaded)
+	index, err := g.registry.loadSites(ctx, fleetapi.Sites(city), &loaded)
 	if err != nil {
 		return loaded, err
 	}
@@ -92,7 +100,7 @@ func (t *term) loadCity(ctx context.Context, city *scenario.City, replace bool) 
 	for i, title := range city.Titles {
 		forecasts[i] = fleetapi.Forecast{Title: title.Name, Views: title.Forecast}
 	}
-	err = t.revise(t.endingWith(ctx, &loaded), func(known *knowledge, s *settings) (err error) {
+	err = g.learning.revise(g.archive.endingWith(ctx, &loaded), func(known *knowledge, s *settings) (err error) {
 		err = origin.CommandOf(ctx).CheckUnchanged(ctx, "forecasts")
 		if err != nil {
 			return err
@@ -102,10 +110,10 @@ func (t *term) loadCity(ctx context.Context, city *scenario.City, replace bool) 
 			known.traffic = history
 		}
 		known.streets = streets{city.Physics, city.Nodes, city.Roads}
-		if err = putSetting(t, s, settingStreets, known.streets); err != nil {
+		if err = putSetting(g.archive, s, settingStreets, known.streets); err != nil {
 			return err
 		}
-		return t.storeForecasts(forecasts, known, s)
+		return g.learning.storeForecasts(forecasts, known, s)
 	})
 	return loaded, err
 }
@@ -165,7 +173,7 @@ func checkForecast(f fleetapi.Forecast) error {
 	return nil
 }
 
-func (t *term) setForecasts(ctx context.Context, forecasts []fleetapi.Forecast) (done, error) {
+func (l *learning) setForecasts(ctx context.Context, forecasts []fleetapi.Forecast) (done, error) {
 	given := make(map[string]float64, len(forecasts))
 	for _, f := range forecasts {
 		if err := checkForecast(f); err != nil {
@@ -178,7 +186,7 @@ func (t *term) setForecasts(ctx context.Context, forecasts []fleetapi.Forecast) 
 		}
 		given[spelling] = f.Views
 	}
-	return done{}, t.revise(t.endingWith(ctx, done{}), func(known *knowledge, s *settings) error { return t.storeForecasts(forecasts, known, s) })
+	return done{}, l.revise(l.archive.endingWith(ctx, done{}), func(known *knowledge, s *settings) error { return l.storeForecasts(forecasts, known, s) })
 }
 
 // bySpelling keys stored forecasts by title.Spelling, as an earlier release did not. Of two, that in the usual spelling counts.
@@ -203,20 +211,17 @@ func (k *knowledge) forecastOf(t origin.Listing) float64 {
 }
 
 // storeForecasts is a change for revise. Other titles keep their forecasts.
-func (t *term) storeForecasts(forecasts []fleetapi.Forecast, known *knowledge, s *settings) error {
+func (l *learning) storeForecasts(forecasts []fleetapi.Forecast, known *knowledge, s *settings) error {
 	next := map[string]float64{}
 	maps.Copy(next, known.forecasts)
 	for _, f := range forecasts {
 		next[title.Spelling(f.Title)] = f.Views
 	}
 	known.forecasts = next
-	return putSetting(t, s, settingForecasts, next)
+	return putSetting(l.archive, s, settingForecasts, next)
 }
 
-func (t *term) roads(*http.Request) (fleetapi.Roads, error) {
-	t.mu.Lock()
-	digest := t.settings.Streets
-	t.mu.Unlock()
-	city, err := getOrDoWithout[streets](t, digest)
+func (g *geography) roads(*http.Request) (fleetapi.Roads, error) {
+	city, err := getOrDoWithout[streets](g.archive, g.archive.currentSettings().Streets)
 	return fleetapi.Roads{Segments: scenario.Segments(city.Nodes, city.Roads)}, err
 }

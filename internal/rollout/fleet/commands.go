@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"reflect"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -20,75 +21,49 @@ import (
 	"velmora.example/roadside.git/internal/rollout"
 )
 
-// saveSettings is for the leader's own upkeep. It needs t.writing.
-func (t *term) saveSettings(s settings) error {
-	if reflect.DeepEqual(s, t.settings) {
-		return nil
-	}
-	return t.putSettings(t.write, s)
+// commands carries out what operators ask of the rollout.
+type commands struct {
+	*tenure
+	term    *term
+	archive *archive
+	// holdsBegun rises, under archive.writing, with each command that begins a hold.
+	holdsBegun atomic.Int64
+	// previewing lets one dry run at a time use the planner.
+	previewing sync.Mutex
 }
 
-// endingWith gives what a command has in place of saveSettings: its last step, with its answer.
-func (t *term) endingWith(ctx context.Context, answer any) func(settings) error {
-	return func(s settings) error {
-		return t.putSettings(t.stepOf(ctx, origin.Step{Last: true, Answer: answer}), s)
-	}
-}
-
-func (t *term) putSettings(write writer, s settings) error {
-	if t.searching() == nil {
-		s.Written, s.Unordered = t.stamped, false
-	}
-	packed, err := fleetapi.Pack(s)
-	if err != nil {
-		return err
-	}
-	viewing, err := fleetapi.Pack(viewingRecord{Viewing: s.Viewing, Meters: s.Meters, Written: s.Written})
-	if err != nil {
-		return err
-	}
-	if _, err := write(nil, clientv3.OpPut(keySettings, string(packed)), clientv3.OpPut(keyViewing, string(viewing))); err != nil {
-		return err
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.settings = s
-	t.leader.SetCatalogue(now(), t.catalogue.digest, s.Held)
-	return nil
-}
-
-func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
+func (cs *commands) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 	c := rollout.Command{SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds}
 	commanded := c != rollout.Command{}
 	if in.Held && commanded {
 		return done{}, wire.Errorf(http.StatusBadRequest, "single_switch and deadline_seconds go with the end of a hold, not its start")
 	}
 	if commanded {
-		err := t.planRelease(ctx, c)
+		err := cs.planRelease(ctx, c)
 		if err != nil || origin.CommandOf(ctx).Ended() {
 			return done{}, err
 		}
-	} else if _, err := t.refreshCatalogue(ctx); err != nil {
+	} else if _, err := cs.term.refreshCatalogue(ctx); err != nil {
 		return done{}, err
 	}
-	t.writing.Lock()
-	defer t.writing.Unlock()
+	cs.archive.writing.Lock()
+	defer cs.archive.writing.Unlock()
 	err := origin.CommandOf(ctx).CheckCurrent(ctx)
 	if err != nil {
 		return done{}, err
 	}
-	s := t.settings
+	s := cs.archive.currentSettings()
 	s.Held = in.Held
 	if in.Held {
-		t.holdsBegun.Add(1)
+		cs.holdsBegun.Add(1)
 	}
-	return done{}, t.endingWith(ctx, done{})(s)
+	return done{}, cs.archive.endingWith(ctx, done{})(s)
 }
 
 // planRelease ends a hold in the transaction that makes its placement pending, so nothing comes between the two.
 // A hold that has begun during the planning stands. The command has then only re-planned, and is logged as that.
-func (t *term) planRelease(ctx context.Context, c rollout.Command) error {
-	begun := t.holdsBegun.Load()
+func (cs *commands) planRelease(ctx context.Context, c rollout.Command) error {
+	begun := cs.holdsBegun.Load()
 	err := origin.CommandOf(ctx).CheckCurrent(ctx) // for a hold from just before that count
 	if err != nil {
 		return err
@@ -98,66 +73,66 @@ func (t *term) planRelease(ctx context.Context, c rollout.Command) error {
 		return err
 	}
 	release := func(conditions []clientv3.Cmp, ops ...clientv3.Op) (revision int64, err error) {
-		t.writing.Lock()
-		defer t.writing.Unlock()
+		cs.archive.writing.Lock()
+		defer cs.archive.writing.Unlock()
 		step := origin.Step{Last: true, Answer: done{}}
-		if t.holdsBegun.Load() != begun {
+		if cs.holdsBegun.Load() != begun {
 			step.Instead = &originapi.Action{What: "replan", Detail: string(asked)}
-			return t.stepOf(ctx, step)(conditions, ops...)
+			return cs.stepOf(ctx, step)(conditions, ops...)
 		}
-		s := t.settings
+		s := cs.archive.currentSettings()
 		s.Held = false
-		err = t.putSettings(func(_ []clientv3.Cmp, puts ...clientv3.Op) (int64, error) {
-			revision, err = t.stepOf(ctx, step)(conditions, slices.Concat(ops, puts)...)
+		err = cs.archive.putSettings(func(_ []clientv3.Cmp, puts ...clientv3.Op) (int64, error) {
+			revision, err = cs.stepOf(ctx, step)(conditions, slices.Concat(ops, puts)...)
 			return revision, err
 		}, s)
 		return revision, err
 	}
-	_, err = t.carryOut(ctx, c, func(fleetapi.Preview) writer { return release })
+	_, err = cs.carryOut(ctx, c, func(fleetapi.Preview) writer { return release })
 	return err
 }
 
 // answering gives the last step of a command whose answer is its plan's preview.
-func (t *term) answering(ctx context.Context) func(fleetapi.Preview) writer {
-	return func(p fleetapi.Preview) writer { return t.stepOf(ctx, origin.Step{Last: true, Answer: p}) }
+func (cs *commands) answering(ctx context.Context) func(fleetapi.Preview) writer {
+	return func(p fleetapi.Preview) writer { return cs.stepOf(ctx, origin.Step{Last: true, Answer: p}) }
 }
 
-func (t *term) replan(ctx context.Context, in fleetapi.Replan) (fleetapi.Preview, error) {
-	return t.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds}, t.answering(ctx))
+func (cs *commands) replan(ctx context.Context, in fleetapi.Replan) (fleetapi.Preview, error) {
+	return cs.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds}, cs.answering(ctx))
 }
 
-func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Preview, error) {
+func (cs *commands) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Preview, error) {
 	c := rollout.Command{Rollback: true, DryRun: in.DryRun}
 	if in.To != "" {
 		if _, err := fmt.Sscanf(in.To, "%d.%d", &c.To.Era, &c.To.Serial); err != nil || c.To.String() != in.To || c.To.IsZero() {
 			return fleetapi.Preview{}, wire.Errorf(http.StatusBadRequest, "%.40q is not a placement's number, such as 1.7", in.To)
 		}
 	}
-	return t.carryOut(ctx, c, t.answering(ctx))
+	return cs.carryOut(ctx, c, cs.answering(ctx))
 }
 
 // carryOut returns once the command's placement is pending, by the writer that step gives, or its dry run is over.
 // If a cut comes while it plans, it begins again after the repair of the early chunks.
-func (t *term) carryOut(ctx context.Context, c rollout.Command, step func(fleetapi.Preview) writer) (fleetapi.Preview, error) {
+func (cs *commands) carryOut(ctx context.Context, c rollout.Command, step func(fleetapi.Preview) writer) (fleetapi.Preview, error) {
 	err := fleetapi.CheckDeadline(c.DeadlineSeconds)
 	if err != nil && c.DeadlineSeconds != 0 {
 		return fleetapi.Preview{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	if c.DryRun {
-		t.previewing.Lock()
-		defer t.previewing.Unlock()
+		cs.previewing.Lock()
+		defer cs.previewing.Unlock()
 	}
 	var p rollout.Preview
 	for overtaken := true; overtaken; overtaken = errors.Is(err, rollout.ErrOvertaken) {
-		job, inputs, refusal := t.jobFor(ctx, c)
+		job, inputs, refusal := cs.jobFor(ctx, c)
 		if refusal != nil {
 			return fleetapi.Preview{}, refusal
 		}
 		if c.DryRun {
-			p, err = job.Run(t.planInput(inputs), t.placements())
+			p, err = job.Run(cs.term.planInputs.planInput(inputs), cs.archive.placements())
 		} else {
-			p = t.plan(job, inputs)
-			err = t.finishCommanded(job, step(previewOf(p)))
+			p = cs.term.plan(job, inputs)
+			err = cs.term.finishCommanded(job, step(previewOf(p)))
 		}
 	}
 	if errors.Is(err, plan.ErrNoRoom) {
@@ -168,21 +143,18 @@ func (t *term) carryOut(ctx context.Context, c rollout.Command, step func(fleeta
 	return previewOf(p), err
 }
 
-func (t *term) jobFor(ctx context.Context, c rollout.Command) (*rollout.Job, inputs, error) {
-	if _, err := t.refreshCatalogue(ctx); err != nil {
+func (cs *commands) jobFor(ctx context.Context, c rollout.Command) (*rollout.Job, inputs, error) {
+	if _, err := cs.term.refreshCatalogue(ctx); err != nil {
 		return nil, inputs{}, err
 	}
 	for {
-		t.mu.Lock()
-		job, err := t.leader.Command(now(), c)
-		inputs := t.inputs()
-		t.mu.Unlock()
+		job, inputs, err := cs.term.command(c)
 		switch {
 		case err == nil:
 			return job, inputs, nil
 		case !errors.Is(err, rollout.ErrBusy):
 			return nil, inputs, wire.Errorf(http.StatusConflict, "%v", err)
-		case !pause.For(ctx, stepEvery) || t.ctx.Err() != nil:
+		case !pause.For(ctx, stepEvery) || cs.ctx.Err() != nil:
 			return nil, inputs, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 		}
 	}

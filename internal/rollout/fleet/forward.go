@@ -24,29 +24,25 @@ var errNoLeader = wire.Errorf(http.StatusServiceUnavailable, "the origin is elec
 type done struct{}
 
 // query serves an operator's request that changes nothing, and has no query parameters but the named ones.
-func query[Out any](n *node, answer func(*term, *http.Request) (Out, error), parameters ...string) http.Handler {
-	return n.atLeader(func(t *term) http.Handler {
-		handler := wire.Query(wire.JSON, func(r *http.Request) (Out, error) {
-			out, err := answer(t, r)
-			return out, t.confirmed(r.Context(), err)
-		})
-		return wire.OnlyParameters(handler, parameters...)
+func query[Out any](t *term, answer func(*http.Request) (Out, error), parameters ...string) http.Handler {
+	handler := wire.Query(wire.JSON, func(r *http.Request) (Out, error) {
+		out, err := answer(r)
+		return out, t.confirmed(r.Context(), err)
 	})
+	return wire.OnlyParameters(handler, parameters...)
 }
 
 // command serves an operator's request that has a JSON body, and no query.
-func command[In, Out any](n *node, run func(*term, context.Context, In) (Out, error)) http.Handler {
-	return n.atLeader(func(t *term) http.Handler {
-		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (any, error) {
-			defer t.atWork(r.Context())()
-			if isDryRun(in) {
-				out, err := run(t, r.Context(), in)
-				return out, t.confirmed(r.Context(), err)
-			}
-			return t.once(r, in, func(ctx context.Context) (any, error) { return run(t, ctx, in) })
-		})
-		return wire.WithProgress(wire.OnlyParameters(handler))
+func command[In, Out any](t *term, run func(context.Context, In) (Out, error)) http.Handler {
+	handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (any, error) {
+		defer t.atWork(r.Context())()
+		if isDryRun(in) {
+			out, err := run(r.Context(), in)
+			return out, t.confirmed(r.Context(), err)
+		}
+		return t.once(r, in, func(ctx context.Context) (any, error) { return run(ctx, in) })
 	})
+	return wire.WithProgress(wire.OnlyParameters(handler))
 }
 
 func isDryRun(in any) bool {
@@ -60,7 +56,7 @@ func isDryRun(in any) bool {
 }
 
 // once runs a command, unless a copy of its request has. In stands for the body.
-func (t *term) once(r *http.Request, in any, run func(context.Context) (any, error)) (json.RawMessage, error) {
+func (t *tenure) once(r *http.Request, in any, run func(context.Context) (any, error)) (json.RawMessage, error) {
 	order, err := orderFor(r, in)
 	if err != nil {
 		return nil, err
@@ -71,7 +67,7 @@ func (t *term) once(r *http.Request, in any, run func(context.Context) (any, err
 
 // confirmed gives the error, if any, of an answer that has been worked out from the term's memory. That may be told
 // only if the term has outlasted the request's arrival, as one that was paused may not have.
-func (t *term) confirmed(ctx context.Context, err error) error {
+func (t *tenure) confirmed(ctx context.Context, err error) error {
 	if err != nil && wire.Status(err)/100 != 4 {
 		return err
 	}

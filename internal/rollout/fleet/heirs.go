@@ -18,7 +18,7 @@ import (
 const leastUnchanged = 0.25
 
 // heirs pairs the tracks that have left the catalogue since a table was made with their titles' new ones.
-func (t *term) heirs(table *placement.Table, c *catalogue) (heirs []plan.Heir) {
+func (p *planInputs) heirs(table *placement.Table, c *catalogue) (heirs []plan.Heir) {
 	unplaced := map[string][]chunk.TrackID{}
 	for _, listing := range c.titles {
 		isPlaced := func(track origin.Track) bool { return table.Entry(track.ID) != nil }
@@ -36,11 +36,11 @@ func (t *term) heirs(table *placement.Table, c *catalogue) (heirs []plan.Heir) {
 		if c.tracks[e.Track].title != nil {
 			continue
 		}
-		former := t.readTrack(e.Track)
+		former := p.readTrack(e.Track)
 		if former == nil {
 			continue
 		}
-		heir, found := t.heirAmong(unplaced[former.Title], former)
+		heir, found := p.heirAmong(unplaced[former.Title], former)
 		if found {
 			heirs = append(heirs, heir)
 			unplaced[former.Title] = slices.DeleteFunc(unplaced[former.Title], func(id chunk.TrackID) bool { return id == heir.Track })
@@ -50,10 +50,10 @@ func (t *term) heirs(table *placement.Table, c *catalogue) (heirs []plan.Heir) {
 }
 
 // heirAmong gives the track that has kept the most of a former one's chunks, whatever its playlist is now called.
-func (t *term) heirAmong(ids []chunk.TrackID, former *title.Track) (heir plan.Heir, found bool) {
+func (p *planInputs) heirAmong(ids []chunk.TrackID, former *title.Track) (heir plan.Heir, found bool) {
 	most := 0
 	for _, id := range ids {
-		track := t.readTrack(id)
+		track := p.readTrack(id)
 		if track == nil {
 			continue
 		}
@@ -77,12 +77,12 @@ func changedChunks(former, track *title.Track) (changed []int32) {
 }
 
 // readTrack gives nil for a track that is purged or can't be read. That costs its copies, and must not stop a plan.
-func (t *term) readTrack(id chunk.TrackID) *title.Track {
-	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
+func (p *planInputs) readTrack(id chunk.TrackID) *title.Track {
+	ctx, cancel := context.WithTimeout(p.ctx, etcdWait)
 	defer cancel()
-	track, err := t.node.host.Track(ctx, id)
-	if err != nil && wire.Status(err) != http.StatusNotFound && t.ctx.Err() == nil {
-		t.node.host.Log.Warn("a track can't be compared with its other version, so it is placed anew", "track", id, "error", err)
+	track, err := p.node.host.Track(ctx, id)
+	if err != nil && wire.Status(err) != http.StatusNotFound && p.ctx.Err() == nil {
+		p.node.host.Log.Warn("a track can't be compared with its other version, so it is placed anew", "track", id, "error", err)
 	}
 	return track
 }

@@ -20,13 +20,19 @@ type inputs struct {
 	catalogue *catalogue
 }
 
+// planInputs tells the planner what the leader knows.
+type planInputs struct {
+	*tenure
+	learning *learning
+}
+
 // inputs needs t.mu.
 func (t *term) inputs() inputs { return inputs{t.roster, t.catalogue} }
 
 // planInput gives the function that a job calls if it has to plan.
-func (t *term) planInput(of inputs) func() (*plan.Input, error) {
+func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
 	return func() (*plan.Input, error) {
-		known, err := t.knowledge(of.catalogue)
+		known, err := p.learning.knowledge(of.catalogue)
 		if err != nil {
 			return nil, err
 		}
@@ -37,9 +43,9 @@ func (t *term) planInput(of inputs) func() (*plan.Input, error) {
 		in := &plan.Input{
 			Views: known.traffic.Views, Nodes: known.streets.Nodes, Roads: known.streets.Roads,
 			Vehicles: known.traffic.vehicles(len(of.roster.members)),
-			StartupS: physics.StartupS, JoinS: physics.JoinS, RadioRate: scenario.BytesPerSecond(physics.RadioAPMbps), Reserve: t.node.Reserve,
+			StartupS: physics.StartupS, JoinS: physics.JoinS, RadioRate: scenario.BytesPerSecond(physics.RadioAPMbps), Reserve: p.node.Reserve,
 		}
-		in.Heirs = func(table *placement.Table) []plan.Heir { return t.heirs(table, of.catalogue) }
+		in.Heirs = func(table *placement.Table) []plan.Heir { return p.heirs(table, of.catalogue) }
 		for ap, m := range of.roster.members {
 			in.APs = append(in.APs, plan.AP{
 				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat,

@@ -10,7 +10,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/journey"
 )
@@ -71,19 +70,6 @@ type learner struct {
 	since    float64
 	// unnoted is what has come since the last note or save.
 	unnoted tidings
-
-	// knowing guards the rest. Take it after term.writing and before term.mu.
-	knowing sync.Mutex
-	// known is nil until it is first needed, and unsaved says that its traffic is newer than the blob.
-	known   *knowledge
-	unsaved bool
-}
-
-// knowledge is what the blobs of the settings hold. It never changes.
-type knowledge struct {
-	streets   streets
-	traffic   *traffic
-	forecasts map[string]float64
 }
 
 func newLearner() *learner {
@@ -160,128 +146,4 @@ func journeyOf(contacts []tripContact) []contact {
 		trip[i] = contact{AP: c.AP, Enter: float32(c.Enter - start), Leave: float32(c.Leave - start)}
 	}
 	return trip
-}
-
-// knowledge gives all that is known, with what has been measured up to now.
-func (t *term) knowledge(onOffer *catalogue) (*knowledge, error) {
-	if err := t.loadOnce(onOffer); err != nil {
-		return nil, err
-	}
-	l := t.learner
-	l.knowing.Lock()
-	defer l.knowing.Unlock()
-	t.mu.Lock()
-	aps := len(t.roster.members)
-	t.mu.Unlock()
-	m, seconds := l.harvest(secondsOf(time.Now()), aps)
-	l.add(m, seconds, onOffer, aps)
-	return l.known, nil
-}
-
-// loadOnce reads what earlier leaders knew, unless this term has.
-func (t *term) loadOnce(onOffer *catalogue) error {
-	l := t.learner
-	l.knowing.Lock()
-	defer l.knowing.Unlock()
-	if l.known != nil {
-		return nil
-	}
-	t.mu.Lock()
-	settings, aps := t.settings, len(t.roster.members)
-	t.mu.Unlock()
-	known, err := t.loadKnowledge(settings)
-	if err != nil {
-		return err
-	}
-	noted, err := t.loadNotes(settings, onOffer, aps)
-	if err != nil {
-		return err
-	}
-	l.known = known
-	l.add(noted, float64(len(settings.Notes))*t.node.Note.Seconds(), onOffer, aps)
-	return nil
-}
-
-// add brings the known traffic up to date. It needs l.knowing.
-func (l *learner) add(m *measurements, seconds float64, onOffer *catalogue, aps int) {
-	if len(m.journeys) > 0 || m.total > 0 || len(m.radios) > 0 {
-		known := *l.known
-		known.traffic = known.traffic.with(m, seconds, onOffer, aps)
-		l.known, l.unsaved = &known, true
-	}
-}
-
-func (t *term) loadKnowledge(s settings) (*knowledge, error) {
-	streets, err := getOrDoWithout[streets](t, s.Streets)
-	if err != nil {
-		return nil, err
-	}
-	traffic, err := getOrDoWithout[traffic](t, s.Traffic)
-	if err != nil {
-		return nil, err
-	}
-	forecasts, err := getOrDoWithout[map[string]float64](t, s.Forecasts)
-	return &knowledge{streets, &traffic, bySpelling(forecasts)}, err
-}
-
-// revise changes what is known, and saves the traffic if it has changed, with a flow model for it.
-// change may store further blobs, and name them in the settings.
-func (t *term) revise(save func(settings) error, change func(*knowledge, *settings) error) error {
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	t.mu.Lock()
-	catalogue, settings, aps := t.catalogue, t.settings, len(t.roster.members)
-	t.mu.Unlock()
-	before, err := t.knowledge(catalogue)
-	if err != nil {
-		return err
-	}
-	known, l := *before, t.learner
-	if err := change(&known, &settings); err != nil {
-		return err
-	}
-	l.knowing.Lock()
-	unsaved := l.unsaved || known.traffic != before.traffic
-	l.knowing.Unlock()
-	if unsaved {
-		if err := t.storeTraffic(known.traffic, aps, &settings); err != nil {
-			return err
-		}
-	}
-	settings.Notes = nil
-	if err := save(settings); err != nil {
-		return err
-	}
-	l.takeUnnoted()
-	l.knowing.Lock()
-	defer l.knowing.Unlock()
-	// A plan may have brought the traffic up to date meanwhile.
-	if l.unsaved = known.traffic == before.traffic && l.known.traffic != before.traffic; l.unsaved {
-		known.traffic = l.known.traffic
-	}
-	l.known = &known
-	return nil
-}
-
-func (t *term) storeTraffic(measured *traffic, aps int, into *settings) (err error) {
-	saved := savedTraffic{traffic: *measured}
-	for _, m := range t.currentRoster().members {
-		saved.Sites = append(saved.Sites, m.Name)
-	}
-	if err = putSetting(t, into, settingTraffic, saved); err != nil {
-		return err
-	}
-	built := flow.Build(aps, measured.vehicles(aps))
-	built.Audience = flow.NewAudience(plan.Audience(measured.Views))
-	model, err := built.Encode()
-	if err != nil {
-		return err
-	}
-	into.Model, err = t.putBlob(model)
-	return err
-}
-
-// learn saves what has been measured.
-func (t *term) learn() error {
-	return t.revise(t.saveSettings, func(*knowledge, *settings) error { return nil })
 }

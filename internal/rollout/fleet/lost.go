@@ -72,32 +72,33 @@ func (n *node) dropLostPlacements(ctx context.Context, fence clientv3.Cmp) error
 }
 
 // getOrDoWithout is getValue, but gives the zero value for a blob that is lost, and notes that for lostProblem.
-func getOrDoWithout[T any](t *term, digest title.Hash) (T, error) {
-	value, err := getValue[T](t, digest)
+func getOrDoWithout[T any](a *archive, digest title.Hash) (T, error) {
+	value, err := getValue[T](a, digest)
 	if !blob.Lost(err) {
 		return value, err
 	}
-	err = t.searching()
+	err = a.searching()
 	if err != nil { // A later one may yet be found.
 		return value, err
 	}
-	if _, known := t.blobs.lost.Swap(digest, true); !known {
-		t.node.host.Log.Error("going on without a blob of which no node has a good copy", "digest", digest)
+	if _, known := a.blobs.lost.Swap(digest, true); !known {
+		a.node.host.Log.Error("going on without a blob of which no node has a good copy", "digest", digest)
 	}
 	return value, nil
 }
 
-// lostProblem names the settings that the leader does without. It needs t.mu.
-func (t *term) lostProblem() string {
+// lostProblem names the settings that the leader does without.
+func (a *archive) lostProblem() string {
 	var problems []string
+	s := a.currentSettings()
 	for digest, problem := range map[title.Hash]string{
-		t.settings.Streets:   "the city's streets are lost: load the city again",
-		t.settings.Traffic:   "the measured traffic is lost: load the city again, or wait while it is measured anew",
-		t.settings.Forecasts: "the forecasts that operators set are lost: set them again",
-		t.settings.Lines:     "the timetable's lines are lost: load them again",
-		t.settings.Meters:    "the record of tablets' last statements is lost: viewing time that they send again counts twice",
+		s.Streets:   "the city's streets are lost: load the city again",
+		s.Traffic:   "the measured traffic is lost: load the city again, or wait while it is measured anew",
+		s.Forecasts: "the forecasts that operators set are lost: set them again",
+		s.Lines:     "the timetable's lines are lost: load them again",
+		s.Meters:    "the record of tablets' last statements is lost: viewing time that they send again counts twice",
 	} {
-		if _, lost := t.blobs.lost.Load(digest); lost {
+		if _, lost := a.blobs.lost.Load(digest); lost {
 			problems = append(problems, problem)
 		}
 	}
@@ -107,16 +108,16 @@ func (t *term) lostProblem() string {
 
 // remaker returns the chore that makes the atlas and the flow model anew, if they can't be read when the term begins.
 // It doesn't wait to learn whether they are lost, since making them again does no harm.
-func (t *term) remaker() func() error {
+func (g *geography) remaker() func() error {
 	checked := false
 	return func() error {
 		if checked {
 			return nil
 		}
-		err := t.remakeAtlas()
-		if err == nil && t.node.tryRead(t.ctx, t.currentSettings().Model) != nil {
-			err = t.revise(t.saveSettings, func(known *knowledge, s *settings) error {
-				return t.storeTraffic(known.traffic, len(t.currentRoster().members), s)
+		err := g.remakeAtlas()
+		if err == nil && g.node.tryRead(g.ctx, g.archive.currentSettings().Model) != nil {
+			err = g.learning.revise(g.archive.saveSettings, func(known *knowledge, s *settings) error {
+				return g.learning.storeTraffic(known.traffic, len(g.state.currentRoster().members), s)
 			})
 		}
 		checked = err == nil
@@ -124,21 +125,21 @@ func (t *term) remaker() func() error {
 	}
 }
 
-func (t *term) remakeAtlas() error {
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	s := t.currentSettings()
-	if t.node.tryRead(t.ctx, s.Atlas) == nil {
+func (g *geography) remakeAtlas() error {
+	g.archive.writing.Lock()
+	defer g.archive.writing.Unlock()
+	s := g.archive.currentSettings()
+	if g.node.tryRead(g.ctx, s.Atlas) == nil {
 		return nil
 	}
-	lines, err := getOrDoWithout[[]fleetapi.Line](t, s.Lines)
+	lines, err := getOrDoWithout[[]fleetapi.Line](g.archive, s.Lines)
 	if err != nil {
 		return err
 	}
-	encoded, _, err := drawAtlas(t.currentRoster().sites(), lines)
+	encoded, _, err := drawAtlas(g.state.currentRoster().sites(), lines)
 	if err != nil {
 		return err
 	}
 	s.Atlas = title.Hash{}
-	return t.saveAtlas(t.saveSettings, encoded, s)
+	return g.saveAtlas(g.archive.saveSettings, encoded, s)
 }

@@ -29,18 +29,24 @@ const (
 	maxBackhaulMbps = 1e9
 )
 
+// registry changes the roster, and the credentials of its members.
+type registry struct {
+	*tenure
+	archive *archive
+}
+
 // amend changes the roster, and that is the given step of the context's command, if it has one. A long change is
 // several steps, in order of index, so one that is cut short leaves no gap. Their progress is in pages.
-func (t *term) amend(ctx context.Context, last origin.Step, change func(*amendment) error) error {
-	t.writing.Lock()
-	defer t.writing.Unlock()
+func (r *registry) amend(ctx context.Context, last origin.Step, change func(*amendment) error) error {
+	r.archive.writing.Lock()
+	defer r.archive.writing.Unlock()
 	command := origin.CommandOf(ctx)
 	if command != nil { // Another change may have got in while this one waited for its turn, or since it was cut short.
 		if err := command.CheckCurrent(ctx); err != nil {
 			return err
 		}
 	}
-	a := t.currentRoster().amend()
+	a := r.state.currentRoster().amend()
 	if err := change(a); err != nil {
 		return err
 	}
@@ -55,15 +61,15 @@ func (t *term) amend(ctx context.Context, last origin.Step, change func(*amendme
 	pages := slices.Sorted(maps.Keys(a.pages))
 	for ; len(pages) > pagesPerWrite; pages = pages[pagesPerWrite:] {
 		step := origin.Step{Progress: pages[pagesPerWrite], Answer: last.Answer}
-		if err := t.putPages(t.stepOf(ctx, step), a, pages[:pagesPerWrite]); err != nil {
+		if err := r.putPages(r.stepOf(ctx, step), a, pages[:pagesPerWrite]); err != nil {
 			return err
 		}
 	}
-	return t.putPages(t.stepOf(ctx, last), a, pages)
+	return r.putPages(r.stepOf(ctx, last), a, pages)
 }
 
-// putPages needs t.writing.
-func (t *term) putPages(write writer, a *amendment, pages []int) error {
+// putPages needs r.archive.writing.
+func (r *registry) putPages(write writer, a *amendment, pages []int) error {
 	var puts []clientv3.Op
 	written := map[int][]member{}
 	for _, page := range pages {
@@ -77,19 +83,8 @@ func (t *term) putPages(write writer, a *amendment, pages []int) error {
 	if _, err := write(nil, puts...); err != nil {
 		return err
 	}
-	next := t.currentRoster().with(written)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.leader.SetDisks(next.disks())
-	t.roster = next
-	t.leader.SetFleet(len(next.members), next.retired())
+	r.state.setRoster(r.state.currentRoster().with(written))
 	return nil
-}
-
-func (t *term) currentRoster() *roster {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.roster
 }
 
 // saveAddresses enters the addresses that access points have announced in the directory.
@@ -101,7 +96,7 @@ func (t *term) saveAddresses() error {
 	if len(addresses) == 0 {
 		return nil
 	}
-	return t.amend(t.ctx, origin.Step{}, func(a *amendment) error {
+	return t.registry.amend(t.ctx, origin.Step{}, func(a *amendment) error {
 		for ap, address := range addresses {
 			if int(ap) < len(a.base.members) {
 				a.at(ap).Address = address
@@ -112,13 +107,13 @@ func (t *term) saveAddresses() error {
 }
 
 // register takes an operator's word for each site, so one that was retired comes back.
-func (t *term) register(ctx context.Context, sites []fleetapi.Site) (done, error) {
+func (r *registry) register(ctx context.Context, sites []fleetapi.Site) (done, error) {
 	last := origin.Step{Last: true, Answer: done{}}
-	return done{}, t.describeSites(ctx, last, sites, func(m *member, site fleetapi.Site) { m.Site, m.Retired = site, false })
+	return done{}, r.describeSites(ctx, last, sites, func(m *member, site fleetapi.Site) { m.Site, m.Retired = site, false })
 }
 
 // describeSites checks the sites, and calls describe with each one's member, which is empty for a new name.
-func (t *term) describeSites(ctx context.Context, last origin.Step, sites []fleetapi.Site, describe func(*member, fleetapi.Site)) error {
+func (r *registry) describeSites(ctx context.Context, last origin.Step, sites []fleetapi.Site, describe func(*member, fleetapi.Site)) error {
 	seen := make(map[string]bool, len(sites))
 	for i, site := range sites {
 		if err := checkSite(site); err != nil {
@@ -129,7 +124,7 @@ func (t *term) describeSites(ctx context.Context, last origin.Step, sites []flee
 		}
 		seen[site.Name] = true
 	}
-	return t.amend(ctx, last, func(a *amendment) error {
+	return r.amend(ctx, last, func(a *amendment) error {
 		free := int32(len(a.base.members))
 		for _, site := range sites {
 			ap, known := a.base.byName[site.Name]
@@ -170,12 +165,12 @@ func (r *roster) indexes(names []string) ([]int32, error) {
 	return aps, nil
 }
 
-func (t *term) tokens(ctx context.Context, in fleetapi.TokenRequest) ([]fleetapi.Token, error) {
-	aps, err := t.currentRoster().indexes(in.Names)
+func (r *registry) tokens(ctx context.Context, in fleetapi.TokenRequest) ([]fleetapi.Token, error) {
+	aps, err := r.state.currentRoster().indexes(in.Names)
 	if err != nil {
 		return nil, err
 	}
-	issued, err := t.node.host.IssueTokens(ctx, originapi.TokenRequest{Role: trust.RoleAP, Names: in.Names, Replace: in.Replace})
+	issued, err := r.node.host.IssueTokens(ctx, originapi.TokenRequest{Role: trust.RoleAP, Names: in.Names, Replace: in.Replace})
 	if err != nil {
 		return nil, err
 	}
@@ -186,8 +181,8 @@ func (t *term) tokens(ctx context.Context, in fleetapi.TokenRequest) ([]fleetapi
 	return tokens, nil
 }
 
-func (t *term) retire(ctx context.Context, in fleetapi.Names) (done, error) {
-	return done{}, t.amend(ctx, origin.Step{Last: true, Answer: done{}}, func(a *amendment) error {
+func (r *registry) retire(ctx context.Context, in fleetapi.Names) (done, error) {
+	return done{}, r.amend(ctx, origin.Step{Last: true, Answer: done{}}, func(a *amendment) error {
 		aps, err := a.base.indexes(in.Names)
 		for _, ap := range aps {
 			a.at(ap).Retired = true
@@ -196,13 +191,13 @@ func (t *term) retire(ctx context.Context, in fleetapi.Names) (done, error) {
 	})
 }
 
-func (t *term) revoke(ctx context.Context, in fleetapi.Names) (done, error) {
-	if _, err := t.currentRoster().indexes(in.Names); err != nil {
+func (r *registry) revoke(ctx context.Context, in fleetapi.Names) (done, error) {
+	if _, err := r.state.currentRoster().indexes(in.Names); err != nil {
 		return done{}, err
 	}
 	subjects := make([]originapi.Subject, len(in.Names))
 	for i, name := range in.Names {
 		subjects[i] = originapi.Subject{Role: trust.RoleAP, Name: name}
 	}
-	return done{}, t.node.host.Revoke(ctx, subjects...)
+	return done{}, r.node.host.Revoke(ctx, subjects...)
 }

@@ -11,36 +11,31 @@ const mostNotes = 180
 
 // note stores what has been reported since the last note, so that the next leader has it too.
 // Saving the traffic itself that often would write all of it each time, and cut every journey short.
-func (t *term) note() error {
-	t.mu.Lock()
-	due := len(t.settings.Notes) >= mostNotes
-	t.mu.Unlock()
-	if due {
-		return t.learn()
+func (l *learning) note() error {
+	if len(l.archive.currentSettings().Notes) >= mostNotes {
+		return l.learn()
 	}
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	t.mu.Lock()
-	settings, catalogue := t.settings, t.catalogue
-	t.mu.Unlock()
+	l.archive.writing.Lock()
+	defer l.archive.writing.Unlock()
+	settings := l.archive.currentSettings()
 	// The last leader's notes must be read before this one adds its own, or those would count twice.
-	if err := t.loadOnce(catalogue); err != nil {
+	if err := l.loadOnce(l.state.currentCatalogue()); err != nil {
 		return err
 	}
-	news := t.learner.takeUnnoted()
+	news := l.learner.takeUnnoted()
 	if len(news.Contacts)+len(news.Views) == 0 {
 		return nil
 	}
 	for i := range news.Contacts {
 		c := &news.Contacts[i]
-		c.Trip = maphash.Comparable(t.learner.disguise, c.Trip)
+		c.Trip = maphash.Comparable(l.learner.disguise, c.Trip)
 	}
-	digest, err := putValue(t, keyBlobs, news)
+	digest, err := putValue(l.archive, keyBlobs, news)
 	if err != nil {
 		return err
 	}
 	settings.Notes = append(slices.Clip(settings.Notes), digest)
-	return t.saveSettings(settings)
+	return l.archive.saveSettings(settings)
 }
 
 func (l *learner) takeUnnoted() tidings {
@@ -52,10 +47,10 @@ func (l *learner) takeUnnoted() tidings {
 }
 
 // loadNotes gives what earlier leaders had measured and not yet saved.
-func (t *term) loadNotes(s settings, onOffer *catalogue, aps int) (*measurements, error) {
+func (l *learning) loadNotes(s settings, onOffer *catalogue, aps int) (*measurements, error) {
 	replay := newLearner()
 	for _, digest := range s.Notes {
-		news, err := getOrDoWithout[tidings](t, digest)
+		news, err := getOrDoWithout[tidings](l.archive, digest)
 		if err != nil {
 			return nil, err
 		}

@@ -69,9 +69,7 @@ func (t *term) reviewPassengers() error {
 	t.mu.Unlock()
 	t.passengers.review(aps, down)
 
-	t.learner.knowing.Lock()
-	known := t.learner.known
-	t.learner.knowing.Unlock()
+	known := t.learning.loaded()
 	if known != nil {
 		t.passengers.teach(known.traffic)
 	}
@@ -147,18 +145,18 @@ func (p *passengers) describe(v *fleetView) fleetapi.Passengers {
 }
 
 // suspects gives each access point's fault, by index. It is empty for a sound one.
-func (t *term) suspects(ctx context.Context) ([]fleetapi.Suspect, error) {
-	v, err := t.survey(ctx)
+func (s *surveyor) suspects(ctx context.Context) ([]fleetapi.Suspect, error) {
+	v, err := s.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
-	t.passengers.mu.Lock()
-	defer t.passengers.mu.Unlock()
+	s.term.passengers.mu.Lock()
+	defer s.term.passengers.mu.Unlock()
 	all := make([]fleetapi.Suspect, len(v.roster.members))
 	for i := range all {
 		ap := int32(i)
 		health := v.health(ap, v.leader.Member(ap))
-		all[i] = fleetapi.Suspect{Name: v.roster.members[i].Name, Fault: string(t.passengers.radioFault(&v.fleetView, ap))}
+		all[i] = fleetapi.Suspect{Name: v.roster.members[i].Name, Fault: string(s.term.passengers.radioFault(&v.fleetView, ap))}
 		switch {
 		case health == fleetapi.HealthDown:
 			all[i].Fault = string(health)
@@ -169,13 +167,13 @@ func (t *term) suspects(ctx context.Context) ([]fleetapi.Suspect, error) {
 	return all, nil
 }
 
-func (t *term) listPassengers(r *http.Request) (fleetapi.Groups, error) {
+func (s *surveyor) listPassengers(r *http.Request) (fleetapi.Groups, error) {
 	search := folded(r.URL.Query().Get("search"))
-	suspects, err := t.suspects(r.Context())
+	suspects, err := s.suspects(r.Context())
 	if err != nil {
 		return fleetapi.Groups{}, err
 	}
-	p := t.passengers
+	p := s.term.passengers
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	byName := func(name string, _ *experience.Group) bool {

@@ -23,7 +23,7 @@ const (
 	keySettings = followed + "settings" // settings
 	keyMembers  = followed + "members/" // then a page number: []member
 	keyLeader   = followed + "leader"   // a claim
-	keyBlobs    = "fleet/blobs/"        // then a digest; see (*term).putListed
+	keyBlobs    = "fleet/blobs/"        // then a digest; see (*archive).putListed
 	// A leader of a release that knew no viewing time drops it from the settings, and deletes what keyBlobs
 	// lists and they don't name. So it has a second record, and a list of its own.
 	keyViewing      = followed + "viewing"   // a viewingRecord

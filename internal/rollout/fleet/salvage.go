@@ -24,6 +24,13 @@ import (
 
 const monthLayout = "2006-01"
 
+// salvage does what a salvage leaves to the leader.
+type salvage struct {
+	*tenure
+	archive  *archive
+	learning *learning
+}
+
 // saveSearch is a term's search for later saves.
 type saveSearch struct {
 	running sync.Mutex
@@ -33,60 +40,60 @@ type saveSearch struct {
 }
 
 // searching is a 503 from a salvage until the settings name the latest saves, and otherwise nil.
-func (t *term) searching() error {
-	if t.search.done.Load() || !t.node.host.Salvaged() {
+func (a *archive) searching() error {
+	if a.search.done.Load() || !a.node.host.Salvaged() {
 		return nil
 	}
 	const waiting = "after a salvage, the latest viewing time and settings are looked for on every node"
-	if failure := t.search.failure.Load(); failure != nil {
+	if failure := a.search.failure.Load(); failure != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "%s: %v", waiting, *failure)
 	}
 	return wire.Errorf(http.StatusServiceUnavailable, waiting)
 }
 
 // findSaves is searching, after an attempt to end that. The ledger must not be used before it has returned nil.
-func (t *term) findSaves() error {
-	if t.searching() == nil || !t.search.running.TryLock() {
-		return t.searching()
+func (sv *salvage) findSaves() error {
+	if sv.archive.searching() == nil || !sv.archive.search.running.TryLock() {
+		return sv.archive.searching()
 	}
-	defer t.search.running.Unlock()
-	if t.search.done.Load() {
+	defer sv.archive.search.running.Unlock()
+	if sv.archive.search.done.Load() {
 		return nil
 	}
-	found, err := t.readStores()
+	found, err := sv.readStores()
 	if err == nil {
-		err = t.adopt(found)
+		err = sv.adopt(found)
 	}
 	if err != nil {
-		t.search.failure.Store(&err)
-		return t.searching()
+		sv.archive.search.failure.Store(&err)
+		return sv.archive.searching()
 	}
-	_ = t.endSalvage() // It may have to wait for a disk, and finishSalvage tries again.
-	t.search.done.Store(true)
+	_ = sv.endSalvage() // It may have to wait for a disk, and finishSalvage tries again.
+	sv.archive.search.done.Store(true)
 	return nil
 }
 
-// finishSalvage is the chore that does all that a salvage leaves to the leader.
-func (t *term) finishSalvage() error {
-	err := t.findSaves()
+// finishSalvage is the chore that sees a salvage through.
+func (sv *salvage) finishSalvage() error {
+	err := sv.findSaves()
 	if err != nil {
 		return err
 	}
-	return t.endSalvage()
+	return sv.endSalvage()
 }
 
 // endSalvage lets blobs be swept again. The settings must name all that was found.
-func (t *term) endSalvage() error {
-	if !t.node.host.Salvaged() {
+func (sv *salvage) endSalvage() error {
+	if !sv.node.host.Salvaged() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
+	ctx, cancel := context.WithTimeout(sv.ctx, blobWait)
 	defer cancel()
-	return t.node.host.EndSalvage(ctx, t.fence, func(digest title.Hash) error {
-		if slices.Contains(t.currentSettings().irreplaceable(), digest) {
-			return t.node.tryRead(ctx, digest)
+	return sv.node.host.EndSalvage(ctx, sv.fence, func(digest title.Hash) error {
+		if slices.Contains(sv.archive.currentSettings().irreplaceable(), digest) {
+			return sv.node.tryRead(ctx, digest)
 		}
-		return t.node.tryReplaceable(ctx, digest)
+		return sv.node.tryReplaceable(ctx, digest)
 	})
 }
 
@@ -114,17 +121,17 @@ func (f foundSaves) gone(digest title.Hash) bool {
 	return digest != title.Hash{} && !f.readable[digest] && slices.Contains(f.named, digest)
 }
 
-func (t *term) readStores() (foundSaves, error) {
-	found := foundSaves{settings: map[settingName]foundSave{}, readable: map[title.Hash]bool{}, named: t.currentSettings().blobs()}
-	known, _ := t.blobsInUse()
-	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
+func (sv *salvage) readStores() (foundSaves, error) {
+	found := foundSaves{settings: map[settingName]foundSave{}, readable: map[title.Hash]bool{}, named: sv.archive.currentSettings().blobs()}
+	known, _ := sv.archive.blobsInUse()
+	ctx, cancel := context.WithTimeout(sv.ctx, blobWait)
 	defer cancel()
-	stored, err := t.node.host.StoredBlobs(ctx)
+	stored, err := sv.node.host.StoredBlobs(ctx)
 	if err != nil {
 		return found, err
 	}
 	for digest := range stored {
-		packed, err := t.placements().Get(placement.Digest(digest))
+		packed, err := sv.archive.placements().Get(placement.Digest(digest))
 		if blob.Lost(err) {
 			continue
 		} else if err != nil {
@@ -152,13 +159,13 @@ func (t *term) readStores() (foundSaves, error) {
 }
 
 // adopt has the origin keep the blobs of later saves, and the settings name them.
-func (t *term) adopt(found foundSaves) error {
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	t.learner.knowing.Lock() // Nothing is loaded meanwhile by the settings that are replaced.
-	defer t.learner.knowing.Unlock()
-	before := t.currentSettings()
-	next, err := t.withLaterSaves(before, found)
+func (sv *salvage) adopt(found foundSaves) error {
+	sv.archive.writing.Lock()
+	defer sv.archive.writing.Unlock()
+	sv.learning.knowing.Lock() // Nothing is loaded meanwhile by the settings that are replaced.
+	defer sv.learning.knowing.Unlock()
+	before := sv.archive.currentSettings()
+	next, err := sv.withLaterSaves(before, found)
 	if err != nil {
 		return err
 	}
@@ -166,19 +173,19 @@ func (t *term) adopt(found foundSaves) error {
 		next.Viewing = markCutShort(next.Viewing, time.Now())
 	}
 	if next.Lines != before.Lines {
-		next.Atlas, err = t.atlasWith(next.Lines)
+		next.Atlas, err = sv.atlasWith(next.Lines)
 		if err != nil {
 			return err
 		}
 	}
-	known, err := t.knownAfter(before, next)
+	known, err := sv.learning.knownAfter(before, next)
 	if err != nil {
 		return err
 	}
-	next.Written, next.Unordered = t.stamped, false
-	err = t.putSettings(t.write, next)
+	next.Written, next.Unordered = sv.archive.stamped, false
+	err = sv.archive.putSettings(sv.write, next)
 	if err == nil {
-		t.learner.known = known
+		sv.learning.known = known
 	}
 	return err
 }
@@ -211,34 +218,21 @@ func markCutShort(months map[string]title.Hash, now time.Time) map[string]title.
 }
 
 // atlasWith stores the atlas of the roster and some lines.
-func (t *term) atlasWith(digest title.Hash) (title.Hash, error) {
-	lines, err := getValue[[]fleetapi.Line](t, digest)
+func (sv *salvage) atlasWith(digest title.Hash) (title.Hash, error) {
+	lines, err := getValue[[]fleetapi.Line](sv.archive, digest)
 	if err != nil {
 		return title.Hash{}, err
 	}
-	encoded, _, err := drawAtlas(t.currentRoster().sites(), lines)
+	encoded, _, err := drawAtlas(sv.state.currentRoster().sites(), lines)
 	if err != nil {
 		return title.Hash{}, err
 	}
-	return t.putBlob(encoded)
-}
-
-// knownAfter gives what the learner is to know under new settings. It may have read settings that were not yet made as empty.
-func (t *term) knownAfter(before, next settings) (*knowledge, error) {
-	unchanged := next.Streets == before.Streets && next.Traffic == before.Traffic && next.Forecasts == before.Forecasts
-	if t.learner.known == nil || unchanged {
-		return t.learner.known, nil
-	}
-	known, err := t.loadKnowledge(next)
-	if err == nil && next.Traffic == before.Traffic {
-		known.traffic = t.learner.known.traffic // It has what was measured since.
-	}
-	return known, err
+	return sv.archive.putBlob(encoded)
 }
 
 // withLaterSaves takes a later setting only if its own blob is gone, or it has none, since the later one may be of a
 // command that was refused. Later viewing time is right whether or not its save was completed.
-func (t *term) withLaterSaves(s settings, found foundSaves) (settings, error) {
+func (sv *salvage) withLaterSaves(s settings, found foundSaves) (settings, error) {
 	s.Notes = slices.DeleteFunc(slices.Clone(s.Notes), found.gone) // Each is swept once the traffic includes it.
 	for name, digest := range s.byName() {
 		latest := found.settings[name]
@@ -249,9 +243,9 @@ func (t *term) withLaterSaves(s settings, found foundSaves) (settings, error) {
 		*digest = latest.digest
 		var err error
 		if name == settingTraffic {
-			err = t.adoptTraffic(latest.digest, &s)
+			err = sv.adoptTraffic(latest.digest, &s)
 		} else {
-			err = t.keepFound(found, keyBlobs, latest.digest)
+			err = sv.keepFound(found, keyBlobs, latest.digest)
 		}
 		if err != nil {
 			return s, err
@@ -263,34 +257,34 @@ func (t *term) withLaterSaves(s settings, found foundSaves) (settings, error) {
 	next := s
 	next.Viewing, next.Meters = found.viewing.Save.Months, found.viewing.digest
 	if s.Unordered {
-		covers, err := t.covers(next, s, found)
+		covers, err := sv.covers(next, s, found)
 		if err != nil || !covers {
 			return s, err
 		}
 	}
-	return next, t.keepFound(found, keyViewingBlobs, append(slices.Collect(maps.Values(next.Viewing)), next.Meters)...)
+	return next, sv.keepFound(found, keyViewingBlobs, append(slices.Collect(maps.Values(next.Viewing)), next.Meters)...)
 }
 
 // adoptTraffic saves later traffic anew, by the salvaged roster's indexes. That may lack sites, and give their indexes to others.
-func (t *term) adoptTraffic(digest title.Hash, into *settings) error {
-	saved, err := getValue[savedTraffic](t, digest)
+func (sv *salvage) adoptTraffic(digest title.Hash, into *settings) error {
+	saved, err := getValue[savedTraffic](sv.archive, digest)
 	if err != nil {
 		return err
 	}
 	into.Notes = nil // It includes them.
-	roster := t.currentRoster()
-	return t.storeTraffic(saved.by(roster.byName), len(roster.members), into)
+	roster := sv.state.currentRoster()
+	return sv.learning.storeTraffic(saved.by(roster.byName), len(roster.members), into)
 }
 
 // keepFound stores blobs again, so that the catalogue names them. It leaves a lost month to getMonth.
-func (t *term) keepFound(found foundSaves, list string, digests ...title.Hash) error {
+func (sv *salvage) keepFound(found foundSaves, list string, digests ...title.Hash) error {
 	for _, digest := range digests {
 		if !found.readable[digest] {
 			continue
 		}
-		packed, err := t.placements().Get(placement.Digest(digest))
+		packed, err := sv.archive.placements().Get(placement.Digest(digest))
 		if err == nil {
-			_, err = t.putListed(list, packed, 0)
+			_, err = sv.archive.putListed(list, packed, 0)
 		}
 		if err != nil {
 			return err
@@ -300,23 +294,23 @@ func (t *term) keepFound(found foundSaves, list string, digests ...title.Hash) e
 }
 
 // covers reports whether one save of viewing time has all that can be read of another.
-func (t *term) covers(later, earlier settings, found foundSaves) (bool, error) {
-	has, err := t.readViewing(later, found)
+func (sv *salvage) covers(later, earlier settings, found foundSaves) (bool, error) {
+	has, err := sv.readViewing(later, found)
 	if err != nil {
 		return false, err
 	}
-	had, err := t.readViewing(earlier, found)
+	had, err := sv.readViewing(earlier, found)
 	return has.Covers(had), err
 }
 
 // readViewing leaves out what is lost.
-func (t *term) readViewing(s settings, found foundSaves) (all viewing.Batch, err error) {
+func (sv *salvage) readViewing(s settings, found foundSaves) (all viewing.Batch, err error) {
 	all.Months = map[string]viewing.Seconds{}
 	for _, key := range slices.Sorted(maps.Keys(s.Viewing)) {
 		if !found.readable[s.Viewing[key]] {
 			continue
 		}
-		seconds, err := getValue[viewing.Seconds](t, s.Viewing[key])
+		seconds, err := getValue[viewing.Seconds](sv.archive, s.Viewing[key])
 		if err != nil {
 			return all, err
 		}
@@ -324,7 +318,7 @@ func (t *term) readViewing(s settings, found foundSaves) (all viewing.Batch, err
 		all.Months[month] = all.Months[month].Plus(seconds)
 	}
 	if found.readable[s.Meters] {
-		all.Marks, err = getValue[viewing.Marks](t, s.Meters)
+		all.Marks, err = getValue[viewing.Marks](sv.archive, s.Meters)
 	}
 	return all, err
 }

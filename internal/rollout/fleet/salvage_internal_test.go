@@ -16,7 +16,7 @@ func TestASettingThatIsMadeWhileTheStoresAreSearchedStays(t *testing.T) {
 		named:    []title.Hash{salvaged},
 	}
 	for named, want := range map[title.Hash]title.Hash{salvaged: stray, made: made} {
-		next, err := new(term).withLaterSaves(settings{Lines: named}, found)
+		next, err := new(salvage).withLaterSaves(settings{Lines: named}, found)
 		require.NoError(t, err)
 		require.Equal(t, want, next.Lines)
 	}

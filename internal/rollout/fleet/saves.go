@@ -24,13 +24,13 @@ func (s stamp) after(other stamp) bool {
 	return cmp.Or(cmp.Compare(s.Era, other.Era), cmp.Compare(s.Revision, other.Revision)) > 0
 }
 
-// nextStamp is after that of the settings, and of every blob that has been stored. It needs t.writing.
-func (t *term) nextStamp() (stamp, error) {
-	revision, err := t.write(nil)
+// nextStamp is after that of the settings, and of every blob that has been stored. It needs a.writing.
+func (a *archive) nextStamp() (stamp, error) {
+	revision, err := a.write(nil)
 	if err == nil {
-		t.stamped = stamp{t.node.host.Era, revision}
+		a.stamped = stamp{a.node.host.Era, revision}
 	}
-	return t.stamped, err
+	return a.stamped, err
 }
 
 // A settingName is that of a field of the settings whose blob can't be made anew.
@@ -59,13 +59,13 @@ type savedSetting[T any] struct {
 	Setting settingSave
 }
 
-// putSetting stores a value, and names it in s. It needs t.writing until s has been saved.
-func putSetting[T any](t *term, s *settings, name settingName, value T) error {
-	waiting := t.searching()
+// putSetting stores a value, and names it in s. It needs a.writing until s has been saved.
+func putSetting[T any](a *archive, s *settings, name settingName, value T) error {
+	waiting := a.searching()
 	if waiting != nil && *s.byName()[name] == (title.Hash{}) { // The search may yet find one, which this would hide.
 		return waiting
 	}
-	at, err := t.nextStamp()
+	at, err := a.nextStamp()
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func putSetting[T any](t *term, s *settings, name settingName, value T) error {
 	if err != nil {
 		return err
 	}
-	*s.byName()[name], err = t.putListed(keyBlobs, packed, 0)
+	*s.byName()[name], err = a.putListed(keyBlobs, packed, 0)
 	return err
 }
 
@@ -91,15 +91,15 @@ type savedMarks struct {
 	Spares map[title.Hash][]byte
 }
 
-// putMarks stores the last blob of a save. It needs t.writing, as putValue does.
-func (t *term) putMarks(batch *viewing.Batch, months map[string]title.Hash) (title.Hash, error) {
-	at, err := t.nextStamp()
+// putMarks stores the last blob of a save. It needs v.archive.writing, as putValue does.
+func (v *viewingTime) putMarks(batch *viewing.Batch, months map[string]title.Hash) (title.Hash, error) {
+	at, err := v.archive.nextStamp()
 	if err != nil {
 		return title.Hash{}, err
 	}
 	marks := savedMarks{salted[viewing.Marks]{rand.Text(), batch.Marks}, viewingSave{at, months}, map[title.Hash][]byte{}}
 	for month := range batch.Months {
-		marks.Spares[months[month]], err = t.placements().Get(placement.Digest(months[month]))
+		marks.Spares[months[month]], err = v.archive.placements().Get(placement.Digest(months[month]))
 		if err != nil {
 			return title.Hash{}, err
 		}
@@ -108,26 +108,26 @@ func (t *term) putMarks(batch *viewing.Batch, months map[string]title.Hash) (tit
 	if err != nil {
 		return title.Hash{}, err
 	}
-	return t.putListed(keyViewingBlobs, packed, 0)
+	return v.archive.putListed(keyViewingBlobs, packed, 0)
 }
 
-// getMonth reads a month's totals. If they are lost and the last save has a spare, it stores that. It needs t.writing.
-func (t *term) getMonth(digest title.Hash) (viewing.Seconds, error) {
-	seconds, failure := getValue[viewing.Seconds](t, digest)
+// getMonth reads a month's totals. If they are lost and the last save has a spare, it stores that. It needs v.archive.writing.
+func (v *viewingTime) getMonth(digest title.Hash) (viewing.Seconds, error) {
+	seconds, failure := getValue[viewing.Seconds](v.archive, digest)
 	if !blob.Lost(failure) {
 		return seconds, failure
 	}
 	var marks struct{ Spares map[title.Hash][]byte }
-	packed, err := t.placements().Get(placement.Digest(t.currentSettings().Meters))
+	packed, err := v.archive.placements().Get(placement.Digest(v.archive.currentSettings().Meters))
 	if err == nil {
 		err = fleetapi.Unpack(packed, &marks)
 	}
 	if err != nil || marks.Spares[digest] == nil {
 		return nil, cmp.Or(err, failure)
 	}
-	_, err = t.putListed(keyViewingBlobs, marks.Spares[digest], 0)
+	_, err = v.archive.putListed(keyViewingBlobs, marks.Spares[digest], 0)
 	if err != nil {
 		return nil, err
 	}
-	return getValue[viewing.Seconds](t, digest)
+	return getValue[viewing.Seconds](v.archive, digest)
 }

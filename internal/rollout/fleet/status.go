@@ -23,15 +23,15 @@ const nodeSilence = 3 * time.Second
 
 // status reflects every publish that was acknowledged before the request, so that a caller can
 // publish and then wait for it to be settled.
-func (t *term) status(r *http.Request) (fleetapi.Status, error) {
-	if _, err := t.refreshCatalogue(r.Context()); err != nil {
+func (s *surveyor) status(r *http.Request) (fleetapi.Status, error) {
+	if _, err := s.term.refreshCatalogue(r.Context()); err != nil {
 		return fleetapi.Status{}, err
 	}
-	return t.describing.refresh(t.describe)
+	return s.describing.refresh(s.describe)
 }
 
-func (t *term) describe() (fleetapi.Status, error) {
-	v, err := t.survey(t.ctx)
+func (s *surveyor) describe() (fleetapi.Status, error) {
+	v, err := s.survey(s.ctx)
 	if err != nil {
 		return fleetapi.Status{}, errNoLeader
 	}
@@ -174,8 +174,8 @@ func (v *survey) rolloutOf(r *rollout.Rollout, pending *rollout.Entry) *fleetapi
 // rounded keeps four decimals, so that a list of loads is short in JSON.
 func rounded(share float32) float64 { return float64(int(share*1e4+0.5)) / 1e4 }
 
-func (t *term) listAPs(r *http.Request) ([]fleetapi.AP, error) {
-	v, err := t.survey(r.Context())
+func (s *surveyor) listAPs(r *http.Request) ([]fleetapi.AP, error) {
+	v, err := s.survey(r.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -206,9 +206,9 @@ func (t *term) listAPs(r *http.Request) ([]fleetapi.AP, error) {
 	return aps, nil
 }
 
-func (t *term) copies(r *http.Request) (fleetapi.Copies, error) {
+func (s *surveyor) copies(r *http.Request) (fleetapi.Copies, error) {
 	name := r.URL.Query().Get("title")
-	c, err := t.refreshCatalogue(r.Context())
+	c, err := s.term.refreshCatalogue(r.Context())
 	if err != nil {
 		return fleetapi.Copies{}, err
 	}
@@ -216,7 +216,7 @@ func (t *term) copies(r *http.Request) (fleetapi.Copies, error) {
 	if i < 0 {
 		return fleetapi.Copies{}, wire.Errorf(http.StatusNotFound, "no live title is named %.140q", name)
 	}
-	v, err := t.survey(r.Context())
+	v, err := s.survey(r.Context())
 	if err != nil {
 		return fleetapi.Copies{}, err
 	}

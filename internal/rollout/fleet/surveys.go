@@ -8,8 +8,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"velmora.example/roadside.git/internal/api/fleetapi"
 )
+
+// surveyor answers operators' questions.
+type surveyor struct {
+	*tenure
+	term    *term
+	archive *archive
+	// describing refreshes the status, and surveying is the queue for term.mu of all such reads.
+	describing refresher[fleetapi.Status]
+	surveying  *semaphore.Weighted
+}
 
 // survey is a copy of what the leader knew at one moment. Operators' questions look at every access point,
 // so they are answered from that, and not under the leader's lock.
@@ -28,32 +40,32 @@ type survey struct {
 	passengers *passengers
 }
 
-func (t *term) survey(ctx context.Context) (*survey, error) {
-	unlock, err := t.lockForSurvey(ctx)
+func (s *surveyor) survey(ctx context.Context) (*survey, error) {
+	unlock, err := s.lockForSurvey(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
 	return &survey{
-		fleetView: fleetView{t.leader.Copy(), t.roster, slices.Clone(t.beats)},
-		at:        now(), offset: t.offset, catalogue: t.catalogue, held: t.settings.Held, desks: maps.Clone(t.desks), cellular: t.cellular,
-		strangers: t.strangers.problem(time.Now(), t.roster.byName), lost: t.lostProblem(),
-		node: t.node, passengers: t.passengers,
+		fleetView: fleetView{s.term.leader.Copy(), s.term.roster, slices.Clone(s.term.beats)},
+		at:        now(), offset: s.term.offset, catalogue: s.term.catalogue, held: s.term.held, desks: maps.Clone(s.term.desks), cellular: s.term.cellular,
+		strangers: s.term.strangers.problem(time.Now(), s.term.roster.byName), lost: s.archive.lostProblem(),
+		node: s.node, passengers: s.term.passengers,
 	}, nil
 }
 
-// lockForSurvey takes t.mu on an operator's behalf, unless the caller gives up first.
+// lockForSurvey takes term.mu on an operator's behalf, unless the caller gives up first.
 // Such callers queue apart, since a summary that waited
 // behind them all would have its node turn its access points away.
-func (t *term) lockForSurvey(ctx context.Context) (unlock func(), err error) {
-	err = t.surveying.Acquire(ctx, 1)
+func (s *surveyor) lockForSurvey(ctx context.Context) (unlock func(), err error) {
+	err = s.surveying.Acquire(ctx, 1)
 	if err != nil {
 		return nil, err
 	}
-	t.mu.Lock()
+	s.term.mu.Lock()
 	return func() {
-		t.mu.Unlock()
-		t.surveying.Release(1)
+		s.term.mu.Unlock()
+		s.surveying.Release(1)
 	}, nil
 }
 

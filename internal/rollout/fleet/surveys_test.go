@@ -40,7 +40,7 @@ func TestCallersShareAReadOfTheCatalogueThatBeganAfterThem(t *testing.T) {
 // A goroutine that waited for t.mu itself would keep the bubble's clock from moving.
 func TestOperatorsReadsQueueApartFromSummariesAndEndWithTheirCallers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		leader := &term{surveying: semaphore.NewWeighted(1)}
+		leader := &surveyor{tenure: &tenure{}, term: &term{}, surveying: semaphore.NewWeighted(1)}
 		unlock, err := leader.lockForSurvey(t.Context())
 		require.NoError(t, err)
 		defer unlock()

@@ -8,11 +8,9 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
@@ -26,14 +24,10 @@ const (
 	loadWait = 5 * time.Second
 )
 
-// term is one unbroken spell of leadership. Every write to etcd is fenced by it. A write that fails
-// may yet have happened, so that ends the term, and the next begins from a fresh read.
+// term is one unbroken spell of leadership. It steps the rollout.Leader and commits what that decides. All else is left to its parts.
 type term struct {
-	node  *node
-	ctx   context.Context //nolint:containedctx // Commands outlive their requests, but not the term.
-	end   context.CancelCauseFunc
-	fence clientv3.Cmp
-	work  sync.WaitGroup
+	*tenure
+	parts
 
 	// stepping is held from a Step to the end of its commit, and guards the next two.
 	stepping      sync.Mutex
@@ -43,29 +37,13 @@ type term struct {
 	offset wallOffset
 	// proposed is the snapshot that was last put to etcd.
 	proposed atomic.Pointer[rollout.Snapshot]
-	// writing is held to change the roster or the settings. Whoever needs stepping too takes that first.
-	writing sync.Mutex
-	// stamped is that of the term's last save, or of its start. It needs writing.
-	stamped stamp
-	// holdsBegun rises, under writing, with each command that begins a hold.
-	holdsBegun atomic.Int64
 	// reading refreshes the catalogue.
 	reading refresher[*catalogue]
-	// describing refreshes the status, and surveying is the queue for t.mu of all such reads.
-	describing refresher[fleetapi.Status]
-	surveying  *semaphore.Weighted
-	// previewing lets one dry run at a time use the planner.
-	previewing sync.Mutex
-	blobs      blobLedger
-	learner    *learner
-	passengers *passengers
-	viewing    viewingTime
-	search     saveSearch
 
 	mu        sync.Mutex
 	leader    *rollout.Leader
 	roster    *roster
-	settings  settings
+	held      bool
 	catalogue *catalogue
 	desks     map[string]deskSeen
 	beats     beats
@@ -100,11 +78,12 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		return err
 	}
 	t := &term{
-		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
-		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{}, passengers: newPassengers(),
-		learner: newLearner(), surveying: semaphore.NewWeighted(1), tariff: tariff.New(n.CellularBudget),
-		cellular: cellularOf(n.CellularBudget, nil, nil), stamped: stamp{n.host.Era, records.revision}, offset: offset,
+		stateRevision: records.stateRevision, offset: offset, roster: records.roster, held: records.settings.Held,
+		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{},
+		tariff: tariff.New(n.CellularBudget), cellular: cellularOf(n.CellularBudget, nil, nil),
 	}
+	t.tenure = &tenure{node: n, ctx: ctx, end: end, fence: fence, state: t}
+	t.parts = newParts(t, records)
 	t.visits.Window = n.Watch.Seconds()
 	t.leader = rollout.NewLeader(rollout.Config{
 		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
@@ -117,8 +96,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		}
 	}
 	t.leader.SignAnew()
-	t.leader.SetFleet(len(t.roster.members), t.roster.retired())
-	t.leader.SetDisks(t.roster.disks())
+	t.setRoster(t.roster)
 	catalogue, err := t.refreshCatalogue(ctx)
 	if err != nil {
 		return err
@@ -130,35 +108,24 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 
 	t.work.Go(t.followCatalogue)
 	// A repair should not have to wait for the traffic to be read. A failure shows when a job needs it.
-	t.work.Go(func() { _, _ = t.knowledge(catalogue) })
-	t.work.Go(func() { _ = t.finishSalvage() }) // Its chore tries again.
+	t.work.Go(func() { _, _ = t.learning.knowledge(catalogue) })
+	t.work.Go(func() { _ = t.salvage.finishSalvage() }) // Its chore tries again.
 	t.every(stepEvery, func() error { t.advance(); return nil })
 	t.every(time.Second, t.followWallClock)
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(bulletinBuildEvery, t.buildBulletin)
-	t.every(atlasEvery, t.atlasKeeper())
-	t.every(atlasEvery, t.remaker())
-	t.every(n.Learn, t.learn)
-	t.every(n.Note, t.note)
+	t.every(atlasEvery, t.geography.atlasKeeper())
+	t.every(atlasEvery, t.geography.remaker())
+	t.every(n.Learn, t.learning.learn)
+	t.every(n.Note, t.learning.note)
 	t.every(reviewEvery, t.reviewPassengers)
-	t.every(time.Second, t.finishSalvage)
-	t.every(notesPerViewingSave*n.Note, t.saveViewing)
-	t.every(n.Keep/2, t.collect)
+	t.every(time.Second, t.salvage.finishSalvage)
+	t.every(notesPerViewingSave*n.Note, t.viewing.saveViewing)
+	t.every(n.Keep/2, t.archive.collect)
 	<-ctx.Done()
 	n.setTerm(nil)
 	t.work.Wait()
 	return context.Cause(ctx)
-}
-
-// every does a chore at intervals for as long as the term lasts.
-func (t *term) every(interval time.Duration, chore func() error) {
-	t.work.Go(func() {
-		for pause.For(t.ctx, interval) {
-			if err := chore(); err != nil && t.ctx.Err() == nil {
-				t.node.host.Log.Warn("the leader's upkeep failed", "error", err)
-			}
-		}
-	})
 }
 
 // proposal gives the last snapshot that this term made, or nil. A nil term has none.
@@ -229,9 +196,16 @@ func (t *term) run(job *rollout.Job, inputs inputs) error {
 // plan leaves the job's error to finished.
 func (t *term) plan(job *rollout.Job, inputs inputs) rollout.Preview {
 	began := time.Now()
-	preview, _ := job.Run(t.inputWithinMemory(job, inputs), t.placements())
+	preview, _ := job.Run(t.planInputs.inputWithinMemory(job, inputs), t.archive.placements())
 	t.node.metrics.planning.WithLabelValues(string(job.Reason())).Observe(time.Since(began).Seconds())
 	return preview
+}
+
+func (t *term) command(c rollout.Command) (*rollout.Job, inputs, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	job, err := t.leader.Command(now(), c)
+	return job, t.inputs(), err
 }
 
 func (t *term) finished(job *rollout.Job) error {
@@ -312,7 +286,7 @@ func (t *term) summary(s *summary) receipt {
 	answer.Hot = t.countVisits(s.Tidings.Visits)
 	catalogue, aps := t.catalogue, len(t.roster.members)
 	t.mu.Unlock()
-	t.learner.observe(&s.Tidings, catalogue)
+	t.learning.learner.observe(&s.Tidings, catalogue)
 	t.passengers.hear(s.Tidings.Reports, aps)
 	return answer
 }

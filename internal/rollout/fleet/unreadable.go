@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/rollout"
 )
 
 // usualChunkSeconds stands in for a length that only a lost manifest has.
@@ -16,10 +17,7 @@ const usualChunkSeconds = 4
 
 // describeUnreadable gives the titles whose manifests are lost the tracks that the newest placement has of them.
 // They then don't look withdrawn, and keep their copies until they are published again.
-func (t *term) describeUnreadable(listings []origin.Listing) {
-	t.mu.Lock()
-	newest := t.leader.Snapshot().Newest()
-	t.mu.Unlock()
+func describeUnreadable(listings []origin.Listing, newest *rollout.Layout) {
 	for i := range listings {
 		if newest != nil && len(listings[i].Unreadable) > 0 {
 			listings[i].Tracks = tracksIn(newest.Table, listings[i].Unreadable)

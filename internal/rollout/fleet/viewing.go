@@ -20,8 +20,12 @@ import (
 // what is not yet saved, so a longer time loses nothing.
 const notesPerViewingSave = 8
 
-// viewingTime is the leader's ledger. Take its lock after term.writing, and before term.mu.
+// viewingTime is the leader's ledger. Take its lock after archive.writing, and before term.mu.
 type viewingTime struct {
+	*tenure
+	archive *archive
+	salvage *salvage
+
 	mu sync.Mutex
 	// ledger is nil until it is first needed.
 	ledger *viewing.Ledger
@@ -31,7 +35,7 @@ type viewingTime struct {
 func (n *node) serveClaim(w http.ResponseWriter, r *http.Request) error {
 	t := n.leading()
 	if t != nil {
-		return wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, t.takeClaim)(w, r)
+		return wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, t.viewing.takeClaim)(w, r)
 	}
 	caller, _ := trust.Peer(r.TLS)
 	if caller.Role == trust.RoleOrigin { // It has been passed on once.
@@ -40,39 +44,38 @@ func (n *node) serveClaim(w http.ResponseWriter, r *http.Request) error {
 	return n.forward(w, r)
 }
 
-func (t *term) takeClaim(r *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
+func (v *viewingTime) takeClaim(r *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
 	err := claim.Check()
 	if err != nil {
 		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	sender := origincatalogue.ActorOf(origin.Acting(r).Context()).Who
-	err = t.findSaves()
+	err = v.salvage.findSaves()
 	if err != nil {
 		return viewing.Receipt{}, err
 	}
-	unpublished := viewing.Unpublished{MayBeLost: t.node.host.Era > 1}
-	unpublished.Titles, err = t.node.host.NeverPublished(r.Context(), claim.Titles())
+	unpublished := viewing.Unpublished{MayBeLost: v.node.host.Era > 1}
+	unpublished.Titles, err = v.node.host.NeverPublished(r.Context(), claim.Titles())
 	if err != nil {
 		return viewing.Receipt{}, err
 	}
 	var receipt viewing.Receipt
-	err = t.withLedger(func(l *viewing.Ledger) (err error) {
+	err = v.withLedger(func(l *viewing.Ledger) (err error) {
 		receipt, err = l.Take(time.Now(), sender, &claim, unpublished)
 		return err
 	})
 	if err != nil {
 		return receipt, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
-	receipt.Signature = t.node.host.Authority.Sign(trust.DomainViewing, receipt.Message(claim.Meter)).Signature
+	receipt.Signature = v.node.host.Authority.Sign(trust.DomainViewing, receipt.Message(claim.Meter)).Signature
 	return receipt, nil
 }
 
-func (t *term) withLedger(use func(*viewing.Ledger) error) error {
-	v := &t.viewing
+func (v *viewingTime) withLedger(use func(*viewing.Ledger) error) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.ledger == nil {
-		marks, err := getOrDoWithout[viewing.Marks](t, t.currentSettings().Meters)
+		marks, err := getOrDoWithout[viewing.Marks](v.archive, v.archive.currentSettings().Meters)
 		if err != nil {
 			return err
 		}
@@ -81,61 +84,55 @@ func (t *term) withLedger(use func(*viewing.Ledger) error) error {
 	return use(v.ledger)
 }
 
-func (t *term) currentSettings() settings {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.settings
-}
-
 // saveViewing adds what has been counted to the months' totals. One write names those and the meters' marks.
-func (t *term) saveViewing() error {
-	err := t.findSaves()
+func (v *viewingTime) saveViewing() error {
+	err := v.salvage.findSaves()
 	if err != nil {
 		return err
 	}
-	t.writing.Lock()
-	defer t.writing.Unlock()
+	v.archive.writing.Lock()
+	defer v.archive.writing.Unlock()
 	var batch *viewing.Batch
-	err = t.withLedger(func(l *viewing.Ledger) error {
+	err = v.withLedger(func(l *viewing.Ledger) error {
 		batch = l.Batch(time.Now())
 		return nil
 	})
 	if batch == nil {
 		return err
 	}
-	err = t.storeViewing(batch)
-	t.viewing.mu.Lock()
-	defer t.viewing.mu.Unlock()
+	err = v.storeViewing(batch)
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	if err != nil { // A write that may yet have happened has ended the term, and this ledger with it.
-		t.viewing.ledger.Unsaved(batch)
+		v.ledger.Unsaved(batch)
 		return err
 	}
-	t.viewing.ledger.Saved(batch)
+	v.ledger.Saved(batch)
 	return nil
 }
 
-func (t *term) storeViewing(batch *viewing.Batch) (err error) {
-	settings := t.currentSettings()
+func (v *viewingTime) storeViewing(batch *viewing.Batch) (err error) {
+	settings := v.archive.currentSettings()
 	months := map[string]title.Hash{}
 	maps.Copy(months, settings.Viewing)
 	for month, added := range batch.Months {
-		before, err := t.getMonth(months[month])
+		before, err := v.getMonth(months[month])
 		if blob.Lost(err) { // It is set aside, and not forgotten: its disk may yet be put back.
 			months[month+" "+months[month].String()] = months[month]
 		} else if err != nil {
 			return err
 		}
-		months[month], err = putValue(t, keyViewingBlobs, before.Plus(added))
+		months[month], err = putValue(v.archive, keyViewingBlobs, before.Plus(added))
 		if err != nil {
 			return err
 		}
 	}
 	settings.Viewing = months
-	settings.Meters, err = t.putMarks(batch, months)
+	settings.Meters, err = v.putMarks(batch, months)
 	if err != nil {
 		return err
 	}
-	return t.saveSettings(settings)
+	return v.archive.saveSettings(settings)
 }
 
 // pathSaveViewing has the leader save what it has counted.
@@ -145,7 +142,7 @@ const pathSaveViewing = "/peer/v1/viewing/save"
 // at the next save, so a backup that lacked it would be the end of it.
 func (n *node) saveForBackup(ctx context.Context) error {
 	if t := n.leading(); t != nil {
-		return t.saveViewing()
+		return t.viewing.saveViewing()
 	}
 	ctx, leader, stop, err := n.towardLeader(ctx)
 	if err != nil {
@@ -168,5 +165,5 @@ func (n *node) serveSaveViewing(http.ResponseWriter, *http.Request) error {
 	if t == nil {
 		return errNoLeader
 	}
-	return t.saveViewing()
+	return t.viewing.saveViewing()
 }

@@ -16,19 +16,19 @@ import (
 )
 
 // listViewing saves first, so that no later answer has less.
-func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
+func (v *viewingTime) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 	wanted := r.URL.Query().Get("month")
 	err := viewing.CheckMonth(wanted)
 	if wanted != "" && err != nil {
 		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	err = t.saveViewing()
+	err = v.saveViewing()
 	if err != nil {
 		return nil, err
 	}
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	totals, incomplete, err := t.readTotals(r.Context(), wanted)
+	v.archive.writing.Lock()
+	defer v.archive.writing.Unlock()
+	totals, incomplete, err := v.readTotals(r.Context(), wanted)
 	if err != nil {
 		return nil, err
 	}
@@ -51,23 +51,23 @@ func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 }
 
 // readTotals adds up, by period, the books that may have time of a month, or all for "". A book has several parts only
-// if one was lost at a save, and is incomplete while any is, or if a salvage has marked it. It needs t.writing.
-func (t *term) readTotals(ctx context.Context, month string) (totals map[string]viewing.Seconds, incomplete map[string]bool, err error) {
+// if one was lost at a save, and is incomplete while any is, or if a salvage has marked it. It needs v.archive.writing.
+func (v *viewingTime) readTotals(ctx context.Context, month string) (totals map[string]viewing.Seconds, incomplete map[string]bool, err error) {
 	totals, incomplete = map[string]viewing.Seconds{}, map[string]bool{}
-	parts := t.currentSettings().Viewing
+	parts := v.archive.currentSettings().Viewing
 	for _, key := range slices.Sorted(maps.Keys(parts)) {
 		book, _, _ := strings.Cut(key, " ")
 		if month != "" && book != month && !viewing.IsApart(book) {
 			continue
 		}
-		part, err := t.getMonth(parts[key])
+		part, err := v.getMonth(parts[key])
 		cutShort := parts[key] == title.Hash{}
 		if blob.Lost(err) || cutShort {
 			incomplete[book] = true
 			continue
 		}
 		if err == nil && viewing.IsApart(book) {
-			err = t.dropUnpublished(ctx, book, part)
+			err = v.dropUnpublished(ctx, book, part)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -83,13 +83,13 @@ func (t *term) readTotals(ctx context.Context, month string) (totals map[string]
 	return totals, incomplete, nil
 }
 
-func (t *term) dropUnpublished(ctx context.Context, book string, part viewing.Seconds) error {
+func (v *viewingTime) dropUnpublished(ctx context.Context, book string, part viewing.Seconds) error {
 	var titles []string
 	for name := range part {
 		_, title := viewing.ReadName(book, name)
 		titles = append(titles, title)
 	}
-	unpublished, err := t.node.host.NeverPublished(ctx, titles)
+	unpublished, err := v.node.host.NeverPublished(ctx, titles)
 	slices.Sort(unpublished)
 	maps.DeleteFunc(part, func(name string, _ float64) bool {
 		_, title := viewing.ReadName(book, name)

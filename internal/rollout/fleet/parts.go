@@ -1,0 +1,68 @@
+package fleet
+
+import (
+	"golang.org/x/sync/semaphore"
+
+	"velmora.example/roadside.git/internal/rollout"
+)
+
+// parts are a term's jobs beside leading. Each uses only those before it.
+type parts struct {
+	archive    *archive
+	registry   *registry
+	learning   *learning
+	geography  *geography
+	salvage    *salvage
+	viewing    *viewingTime
+	planInputs *planInputs
+	passengers *passengers
+	commands   *commands
+	surveyor   *surveyor
+}
+
+func newParts(of *term, from *records) (p parts) {
+	p.archive = newArchive(of.tenure, from)
+	p.registry = &registry{tenure: of.tenure, archive: p.archive}
+	p.learning = &learning{tenure: of.tenure, archive: p.archive, learner: newLearner()}
+	p.geography = &geography{tenure: of.tenure, archive: p.archive, registry: p.registry, learning: p.learning}
+	p.salvage = &salvage{tenure: of.tenure, archive: p.archive, learning: p.learning}
+	p.viewing = &viewingTime{tenure: of.tenure, archive: p.archive, salvage: p.salvage}
+	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}
+	p.passengers = newPassengers()
+	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
+	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, surveying: semaphore.NewWeighted(1)}
+	return p
+}
+
+func (t *term) currentRoster() *roster {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.roster
+}
+
+func (t *term) currentCatalogue() *catalogue {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.catalogue
+}
+
+func (t *term) currentSnapshot() *rollout.Snapshot {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.leader.Snapshot()
+}
+
+func (t *term) setRoster(next *roster) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.roster = next
+	t.leader.SetDisks(next.disks())
+	t.leader.SetFleet(len(next.members), next.retired())
+}
+
+func (t *term) setHeld(held bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held = held
+	t.leader.SetCatalogue(now(), t.catalogue.digest, held)
+}
