@@ -26,7 +26,7 @@ func cityCommand() *cobra.Command {
   roadside city small --aps 200 --titles 100 --chunks 300 --chunk-bytes 12000 --warmup 60 --scored 240`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			err := underFlags(cmd.Flags(), func() { c = withForms(c, street, fading, ladder) })
+			err := underFlags(cmd.Flags(), func() { c = withForms(c, street || c.Kind == citygen.Worst, fading, ladder) })
 			if err != nil {
 				return err
 			}
@@ -56,7 +56,7 @@ func cityCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.IntVar(&c.APs, "aps", c.APs, "access points; the streets grow with them")
-	f.StringVar((*string)(&c.Kind), "kind", string(c.Kind), "evening, rush, powercut, release or day")
+	f.StringVar((*string)(&c.Kind), "kind", string(c.Kind), "evening, rush, powercut, release, day or worst")
 	f.IntVar(&c.Night, "night", 0, "which of several nightly releases the run has, from 1; a kind without one of its own gets it at time 0")
 	f.StringVar((*string)(&c.Layout), "layout", string(c.Layout), "grid, radial or river")
 	f.BoolVar(&street, "street", false, "short for --fading --ladder --ragged --focus 2 --resume 0.3 --forecast-error 0.6 --surprise 0.05 --novelty 2.5")
@@ -87,6 +87,7 @@ func cityCommand() *cobra.Command {
 	f.Float64Var(&c.NoCellular, "no-cellular", 0, "share of sites around which there is no cellular, in patches")
 	f.Float64Var(&c.JamShare, "jam-share", c.JamShare, "with --kind rush: share of vehicles that are in the jam")
 	f.BoolVar(&c.UnseenJam, "unseen-jam", false, "with --kind rush: history has no jam")
+	f.BoolVar(&c.Announced, "announced", false, "write announcements.csv: an unseen jam as a crowd, and a power cut as maintenance")
 	f.Float64Var(&c.PowerBackS, "power-back", 0, "with --kind powercut: seconds until power returns (default never)")
 	f.Float64Var(&c.RangeM, "range", c.RangeM, "metres that an access point reaches")
 	f.Float64Var(&c.Physics.RadioLinkMbps, "radio-link-mbps", c.Physics.RadioLinkMbps, "most that one tablet gets from an access point")

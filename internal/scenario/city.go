@@ -69,6 +69,9 @@ func LoadMap(dir string, options ...Option) (*City, error) {
 	for _, apply := range options {
 		apply(city)
 	}
+	if err := city.loadAnnouncements(dir); err != nil {
+		return nil, err
+	}
 	return city, nil
 }
 

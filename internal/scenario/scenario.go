@@ -134,6 +134,8 @@ type City struct {
 	Districts []string
 	Titles    []Title
 	History   Period
+	// Announcements are what the operator said a day ahead.
+	Announcements []Announcement
 
 	rows []int32 // see Row
 }

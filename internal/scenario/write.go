@@ -34,6 +34,7 @@ func Write(dir string, city *City, live *Live) error {
 	}
 	w := &writer{city: city}
 	w.writeMap(dir)
+	w.writeAnnouncements(dir)
 	w.writePeriod(filepath.Join(dir, historyDir), &city.History)
 	if live != nil {
 		w.writePeriod(filepath.Join(dir, liveDir), &live.Period)

@@ -3,6 +3,7 @@
 package citygen
 
 import (
+	"errors"
 	"fmt"
 
 	"velmora.example/roadside.git/internal/scenario"
@@ -21,6 +22,8 @@ const (
 	Release  Kind = "release"  // a night with a tenth of the vehicles, on which 3 titles in 16 are replaced
 	// Day is such a night of ten hours, then ten with half of the vehicles, and then the peak, which is scored from its second hour.
 	Day Kind = "day"
+	// Worst is a rush while a release goes out. Power is then cut where the crowd is thickest, and the origin loses its leader.
+	Worst Kind = "worst"
 )
 
 // Config describes a scenario. Start from Default or Town.
@@ -65,6 +68,8 @@ type Config struct {
 	JamShare float64
 	// UnseenJam leaves the jam of a rush out of history.
 	UnseenJam bool
+	// Announced has the operator announce the jam as a crowd, and the power cut as maintenance.
+	Announced bool
 	// Fading gives each site and contact a Wi-Fi signal and a cellular rate of its own.
 	Fading bool
 	// Focus is how strongly trips are drawn to the centre, where 1 is an ordinary city.
@@ -140,9 +145,12 @@ func (c Config) validate() error {
 	if hours := float64(c.Vehicles) * (c.HistoryS + c.scoredFrom() + c.ScoredS) / 3600; hours > mostVehicleHours {
 		return fmt.Errorf("%.0f vehicle-hours would not fit in memory: the most is %.0f", hours, mostVehicleHours)
 	}
+	if c.Announced && !c.hasCut() && (!c.hasJam() || !c.UnseenJam) {
+		return errors.New("there is nothing to announce: that takes a power cut, or a jam that history has not seen")
+	}
 	switch c.Kind {
-	case Evening, Rush, PowerCut, Release, Day:
+	case Evening, Rush, PowerCut, Release, Day, Worst:
 		return c.Physics.Validate()
 	}
-	return fmt.Errorf("kind %q is not evening, rush, powercut, release or day", c.Kind)
+	return fmt.Errorf("kind %q is not evening, rush, powercut, release, day or worst", c.Kind)
 }

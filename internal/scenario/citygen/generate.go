@@ -16,7 +16,6 @@ import (
 const (
 	streetRangesPerAP = 2.2 // length of street for each access point, in radio ranges
 	apsPerPlace       = 8   // With fewer places, trips leave streets unused, and the sites crowd onto the rest.
-	darkShare         = 0.06
 	mostSitesInGap    = 40
 )
 
@@ -62,7 +61,17 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	city.History = period(c.history())
 	live := period(c.live())
 	park(live.Vehicles[:int(c.Standing*float64(len(live.Vehicles)))], city.ScoreToS)
-	return city, &scenario.Live{Period: live, Events: c.events(sites, seed.For(c.tonight("events")).Rand())}, nil
+	r := seed.For(c.tonight("events")).Rand()
+	dark := c.darkSites(sites, live.Vehicles, r)
+	if c.Announced {
+		city.Announcements = c.announceAway(dark)
+	}
+	if c.Announced && c.hasJam() {
+		another, viewing := c.live()
+		another.Name = "another"
+		city.Announcements = append(city.Announcements, announceCrowds(city, period(another, viewing).Vehicles)...)
+	}
+	return city, &scenario.Live{Period: live, Events: c.events(len(sites), dark, r)}, nil
 }
 
 func (c Config) physics() scenario.Physics {
@@ -79,7 +88,7 @@ func (c Config) period(name string, seconds float64) (traffic.Day, audience.View
 
 func (c Config) history() (traffic.Day, audience.Viewing) {
 	day, viewing := c.period("history", c.HistoryS)
-	if c.Kind == Rush && !c.UnseenJam {
+	if c.hasJam() && !c.UnseenJam {
 		day.JamShare, day.JamAt = c.JamShare, c.HistoryS/2
 	}
 	return day, viewing
@@ -92,7 +101,7 @@ func (c Config) live() (traffic.Day, audience.Viewing) {
 	viewing.Surprise = c.Surprise
 	viewing.ReleaseAt, viewing.Release = c.release()
 	switch c.Kind {
-	case Rush:
+	case Rush, Worst:
 		day.JamShare, day.JamAt = c.JamShare, c.WarmupS
 	case Release:
 		day.Vehicles = int(math.Ceil(nightShare * float64(c.Vehicles)))
@@ -103,21 +112,22 @@ func (c Config) live() (traffic.Day, audience.Viewing) {
 	return day, viewing
 }
 
-func (c Config) events(sites []geo.Point, r *rand.Rand) (events []scenario.Event) {
+func (c Config) events(sites int, dark []int, r *rand.Rand) (events []scenario.Event) {
 	if at, ok := c.release(); ok {
 		events = append(events, scenario.Event{At: at, Kind: scenario.Release})
 	}
-	if c.Kind == PowerCut {
-		for _, ap := range patch(sites, int(math.Ceil(darkShare*float64(len(sites)))), r) {
-			down := c.WarmupS + math.Round(600*r.Float64())/10
-			events = append(events, scenario.Event{At: down, Kind: scenario.APDown, Target: int32(ap)})
-			if c.PowerBackS > 0 {
-				events = append(events, scenario.Event{At: down + c.PowerBackS, Kind: scenario.APUp, Target: int32(ap)})
-			}
+	for _, ap := range dark {
+		down := c.cutAt() + math.Round(10*cutS*r.Float64())/10
+		events = append(events, scenario.Event{At: down, Kind: scenario.APDown, Target: int32(ap)})
+		if c.PowerBackS > 0 {
+			events = append(events, scenario.Event{At: down + c.PowerBackS, Kind: scenario.APUp, Target: int32(ap)})
 		}
 	}
-	if c.Ragged && (c.Kind == PowerCut || c.beginsAtNight()) {
-		spared := slices.DeleteFunc(r.Perm(len(sites)), func(ap int) bool {
+	if c.Kind == Worst {
+		events = append(events, scenario.Event{At: c.cutAt() + leaderS, Kind: scenario.OriginDown})
+	}
+	if c.Ragged && (c.hasCut() || c.beginsAtNight()) {
+		spared := slices.DeleteFunc(r.Perm(sites), func(ap int) bool {
 			return slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Kind == scenario.APDown && e.Target == int32(ap) })
 		})
 		events = append(events, c.raggedEvents(spared[:int(math.Ceil(faultyShare*float64(len(spared))))], r)...)
@@ -167,7 +177,11 @@ func leaveGaps(sites []geo.Point, keep int, r *rand.Rand) []geo.Point {
 
 // patch gives the sites nearest to a random one.
 func patch(sites []geo.Point, size int, r *rand.Rand) []int {
-	centre, order := sites[r.IntN(len(sites))], r.Perm(len(sites))
+	return around(sites[r.IntN(len(sites))], sites, size, r)
+}
+
+func around(centre geo.Point, sites []geo.Point, size int, r *rand.Rand) []int {
+	order := r.Perm(len(sites))
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(centre.Distance(sites[a]), centre.Distance(sites[b])) })
 	return order[:size]
 }

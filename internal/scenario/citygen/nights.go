@@ -23,7 +23,7 @@ func (c Config) release() (at float64, ok bool) {
 	if c.beginsAtNight() {
 		return c.WarmupS, true
 	}
-	return 0, c.Night > 0
+	return 0, c.Night > 0 || c.Kind == Worst
 }
 
 func (c Config) scoredFrom() float64 {
