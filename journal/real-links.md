@@ -75,16 +75,33 @@ Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s 
 
 - Relays miss nine tenths of a plain download at 250 ms, and from neighbours at 60 ms too. [The grid](../docs/performance/access-point.md#the-backhaul) lacks 5 Mbps on short paths, and neighbours at 100.
   Each neighbour of the benchmark stores the whole film, which took 5 GB a run until it was cut to 25 chunks. They should share it out.
-- Fills on a path that has just grown get only half of a plain download in the next 30 s. A guess: the gauge lowers their pace first, so they no longer fall short of it, and no trial begins.
 - Neighbours over a long round trip. Connections that are kept for a few chunks would spare most slow starts. A holder also hangs up on a pull that has shared the link for 11 s, and is then left alone as if it had failed.
 - The simulator has no slow start, and runs three fills at any rate.
 - Admission charges each queued pull a round trip, although they overlap.
 - The drills' links have no real round trip, so none of them runs the rules for long paths.
 
-## The grown round trip is an underestimate
+## A round trip that grows
 
-This is an open bug. `TestTheWindowFollowsAPathThatHasGrownLonger` asks for the whole new round trip, 150 ms, within 30 s. It failed once in three runs on a busy machine. Of 60 runs at once under `-race`, 10 had not reached it after 9 s. The six that were read stood at 90 to 149 ms, and each showed a queue at times, so the fills had the link full. What a lone download then gets was not measured.
+The trials underestimated it. `TestTheWindowFollowsAPathThatHasGrownLonger` asks for the whole new round trip, 150 ms, within 30 s. It failed once in three runs on a busy machine. Of 60 runs at once under `-race`, 10 had not reached it after 9 s. The six that were read stood at 90 to 149 ms, and each showed a queue at times, so the fills had the link full. What a lone download then gets was not measured.
 
-The likely cause: a trial takes a period's least round trip, which the kernel's smoothing still holds down, and no new trial begins while the fills together reach their pace. `TestKnownIssueAGrownRoundTripIsUnderestimated` shows that on a model, which leaves out the gauge and settles lower, at 61 ms. Two more may add to it: any connection whose smoothing lags can lower the estimate, and a trial that is taken back blocks others for 20 s, as happened in one of the six.
+The likely cause: a trial takes a period's least round trip, which the kernel's smoothing still holds down, and no new trial begins while the fills together reach their pace. A model that left out the gauge settled at 61 ms. Two more may add to it: any connection whose smoothing lags can lower the estimate, and a trial that is taken back blocks others for 20 s, as happened in one of the six.
 
-Halving the test's bound made 40 of 40 runs pass. A second reader refused that, since the product is at fault, so the bound stands. Raising the estimate at a trial's end was not built, since it may take our own queue for the path. The next to try: when the delay stays above the estimate, hold new fills until the queue drains, take a fresh handshake's round trip, and let no older connection lower it. Its test needs an upper bound too.
+Halving the test's bound made 40 of 40 runs pass. A second reader refused that, since the product is at fault, so the bound stands. Raising the estimate at a trial's end was not built, since it may take our own queue for the path.
+
+Trials are gone. **Only a handshake sets the round trip, and only one that met no queue of ours raises it.** The kernel times it, so a busy program adds nothing, and none is quicker than the path.
+A link is first in, first out. So if none of our bytes came in the second half of a handshake, it had not waited behind them. To bring that about, a *sounding* holds the downloads. The smoothed figure only says when.
+
+| 60 runs at once on three cores, under `-race` | passed |
+| --- | --- |
+| hold the readers, and make up to 8 handshakes in 3 s | 20 |
+| count only data as our bytes. A sender probes a shut window, which I had taken for the cause | 23 |
+| hold new fills too, wait up to 10 s for 20 ms of quiet, and don't charge what came meanwhile | 60, some at their third sounding |
+| after a handshake that was not alone, wait for a whole round trip of quiet | 60 |
+
+The sockets' buffers do swallow a short pause, as I had feared: up to 16 of them, of 426 kB or more. But the link is busy while they fill, so a long hold costs no more than a short one, if those bytes are then read for free.
+When the round trip has more than doubled, the gauge starts afresh, since it has been measuring our windows. The case of a growing trip went from 10.1 Mbps to 18.5, of a plain download's 18.9.
+
+Timing the origin's answers would need no new connection, but a busy origin or router would then pass for a long path. Pulls that get nine tenths of their pace are never held, though their window keeps 25 ms of queue.
+The upper bound is tested on the model alone: on a busy machine the delay line's own jitter gave handshakes of up to 1.2 s.
+
+`TestThePathFollowsItsRoundTripButNotOurOwnQueue` keeps its bounds and times, on a model that now has the kernel's smoothing and handshakes. The known-issue test became `TestFillsThatKeepTheLinkFullDoNotHideItsRoundTrip`, with an upper bound too.

@@ -41,6 +41,8 @@ const (
 
 // socketState is what the kernel knows of a connection.
 type socketState struct {
+	// sinceData is the time since bytes last came, or else since the handshake. Probes of a shut window don't count.
+	sinceData time.Duration
 	// unacknowledged counts the bytes that were written and have not arrived, as far as TCP can tell.
 	unacknowledged int
 	// leastTrip and trip are the shortest round trip and the present one, in seconds.

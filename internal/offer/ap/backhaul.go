@@ -32,7 +32,8 @@ type backhaul struct {
 	// that the outlook may have changed, and reliedOn that a relay has been promised.
 	alarm, doubted, measured, reliedOn signal
 
-	path path
+	path      *path
+	handshake handshake
 	// On a long path, whole holds all downloads together to the configured rate, and ungranted is what pulls
 	// without a grant have brought.
 	whole     valve
@@ -49,8 +50,10 @@ type backhaul struct {
 	neighbourAt time.Time
 }
 
-func newBackhaul(rate float64) *backhaul {
+func newBackhaul(rate float64, dial wire.DialFunc) *backhaul {
 	b := &backhaul{alarm: newSignal(), doubted: newSignal(), measured: newSignal(), reliedOn: newSignal(), gauge: serve.NewGauge(rate)}
+	b.path = newPath()
+	b.handshake = b.path.handshakeBy(dial)
 	b.whole.set(rate)
 	return b
 }

@@ -186,7 +186,9 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 	}
 	answered := d.backhaul.expect()
 	w := &window{backhaul: d.backhaul, usualTrip: d.cfg.Links.BackhaulRTT}
-	resp, err := d.origin.Do(w.fit(d.life), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + hash.String()})
+	ctx, cancel := context.WithCancel(d.life)
+	defer cancel()
+	resp, err := d.origin.Do(w.fit(ctx), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + hash.String()})
 	if answered(err); err != nil {
 		return err
 	}

@@ -21,3 +21,9 @@ func fixReceiveBuffer(fd, size int) {
 
 // leaveBuffersToKernel lets buffers that were fixed grow again. Before Linux 5.15 they stay as they are.
 func leaveBuffersToKernel(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) }
+
+// unread gives the bytes that wait in a socket.
+func unread(fd int) int {
+	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
+	return bytes
+}

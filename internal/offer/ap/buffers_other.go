@@ -11,3 +11,5 @@ func fixReceiveBuffer(fd, size int) {
 }
 
 func leaveBuffersToKernel(int) {}
+
+func unread(int) int { return 0 }

@@ -123,7 +123,7 @@ func New(cfg Config) (*Daemon, error) {
 	}
 	d := &Daemon{
 		cfg: cfg, log: cmp.Or(cfg.Log, slog.Default()), started: time.Now(),
-		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate),
+		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate, cfg.Dial),
 		keeperDue: newSignal(), fillDue: newSignal(), scrubDue: newSignal(), saved: make(chan struct{}),
 		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*send{}, pulls: map[chunk.ID]*pull{},
 		service: newService(), following: following{stocker: demand.NewStocker()}, stockDue: newSignal(),
@@ -209,7 +209,7 @@ func (d *Daemon) connect() {
 // Run serves until ctx ends, then syncs what it has filled and releases the folder.
 func (d *Daemon) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.stock, d.scrub, d.retryReads, d.watchDisk, d.stepWhenDue, d.meterBackhaul, d.testBackhaul, d.watchQueue, d.watchNeighbours, d.followMap, d.followDirectory} {
+	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.stock, d.scrub, d.retryReads, d.watchDisk, d.stepWhenDue, d.meterBackhaul, d.backhaul.soundWhenDue, d.testBackhaul, d.watchQueue, d.watchNeighbours, d.followMap, d.followDirectory} {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())

@@ -48,6 +48,7 @@ type leg struct {
 
 // download fetches, verifies and stores a whole copy.
 func (d *Daemon) download(ctx context.Context, dl *download) error {
+	d.backhaul.path.awaitSounding(ctx, true)
 	err := dl.valve.wait(ctx) // A new connection's first window comes at once, whatever the valve says.
 	if err != nil {
 		return err

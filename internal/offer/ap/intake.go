@@ -36,12 +36,17 @@ type intake struct {
 	free    func() bool
 	recheck time.Duration
 
-	used  serve.Usage // by the valve, up to the last read
-	tally tally.Tally
+	// prepaid is the unread bytes that came while it was held. The grant of that time has gone unused.
+	prepaid int
+	used    serve.Usage // by the valve, up to the last read
+	tally   tally.Tally
 }
 
 func (in *intake) Read(p []byte) (int, error) {
-	owed, paced := in.window.owed.Load() > 0, false
+	came, held := in.window.awaitSounding(in.ctx, in.bulk)
+	in.prepaid = max(in.prepaid, 0) + came
+	prepaid := in.prepaid > 0
+	owed, paced := prepaid || in.window.owed.Load() > 0, false
 	var err error
 	if !owed {
 		paced, err = in.awaitTurn()
@@ -53,7 +58,8 @@ func (in *intake) Read(p []byte) (int, error) {
 	if n == 0 {
 		return 0, err
 	}
-	if paced || in.bulk {
+	in.prepaid -= n
+	if paced || in.bulk && !prepaid {
 		in.valve.pay(n)
 	}
 	used, pace := in.valve.usage()
@@ -61,8 +67,8 @@ func (in *intake) Read(p []byte) (int, error) {
 	if !paced {
 		more.Moved = float64(n)
 	}
-	in.window.follow(n, pace)
-	if len(in.tally) > 0 && !owed && in.measure != nil {
+	in.window.follow(n, pace, in.bulk)
+	if len(in.tally) > 0 && !owed && !held && in.measure != nil {
 		in.measure(more, pace)
 	}
 	in.used = used

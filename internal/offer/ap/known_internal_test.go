@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -61,23 +60,4 @@ func TestKnownIssueALargeAtlasIsWaitedForOnAHungSector(t *testing.T) {
 	}()
 	time.Sleep(2 * blobReadWait)
 	known.Bug(t, ended.Load(), "its request still waits after %v", 2*blobReadWait)
-}
-
-func TestKnownIssueAGrownRoundTripIsUnderestimated(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const before, after, fills, tick = 0.01, 0.15, 3, 20 * time.Millisecond
-		var p path
-		p.connected(before)
-		smoothed := before
-		for range 30 * time.Second / tick {
-			window := configured * (p.trip() + windowSlack)
-			present := max(after, fills*window/configured)
-			smoothed += (present - smoothed) * tick.Seconds() / present / 8 // The kernel moves an eighth of the way each round trip.
-			time.Sleep(tick)
-			p.see(sighting{bytes: fills * window / present * tick.Seconds(), trip: smoothed, window: window, pace: configured})
-		}
-		require.Greater(t, p.trip(), before)
-		known.Bug(t, p.trip() >= after, "a round trip of %.3f s is taken for %.3f s", after, p.trip())
-	})
 }

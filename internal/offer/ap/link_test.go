@@ -66,8 +66,8 @@ const configured = 2.5e6
 func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b, link := newBackhaul(configured), &slowLink{at: time.Now()}
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: func(u serve.Usage, _ float64) { b.pulled(duty.Origin, u) }}
+		b, link := newBackhaul(configured, nil), &slowLink{at: time.Now()}
+		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: &window{backhaul: newBackhaul(configured, nil)}, measure: func(u serve.Usage, _ float64) { b.pulled(duty.Origin, u) }}
 		pull := func(seconds int) { moveFor(t, b, in, seconds, func() float64 { return configured }) }
 		for _, phase := range []struct {
 			rate   float64
@@ -95,9 +95,9 @@ func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 func TestFillsAloneFindASlowLinkAndAnIdleOneIsForgotten(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b, link := newBackhaul(configured), &slowLink{rate: configured / 4, at: time.Now()}
+		b, link := newBackhaul(configured, nil), &slowLink{rate: configured / 4, at: time.Now()}
 		require.Greater(t, b.outlook().Doubt, 0.5, "half the configured rate is not taken for granted")
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: b.filled(true)}
+		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: &window{backhaul: newBackhaul(configured, nil)}, measure: b.filled(true)}
 		moveFor(t, b, in, 20, b.rate)
 		require.InEpsilon(t, link.rate, b.rate(), 0.35)
 		for range 300 {

@@ -22,8 +22,9 @@ func stateFrom(info *unix.TCPInfo, queued int) socketState {
 	unacknowledged := max(queued-unsent-int(info.Snd_mss), 0) + unsent
 	return socketState{
 		unacknowledged: unacknowledged, leastTrip: float64(info.Min_rtt) / 1e6, trip: float64(info.Rtt) / 1e6,
-		unheard: time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond,
-		busy:    time.Duration(info.Busy_time) * time.Microsecond,
+		unheard:   time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond,
+		sinceData: time.Duration(info.Last_data_recv) * time.Millisecond,
+		busy:      time.Duration(info.Busy_time) * time.Microsecond,
 	}
 }
 

@@ -2,6 +2,7 @@ package ap
 
 import (
 	"math"
+	"net"
 	"sync"
 	"time"
 )
@@ -19,41 +20,42 @@ const (
 	burstQueue = 0.5
 	// A period lasts periodTrips, and at least shortestPeriod seconds, so that a change of window shows in it.
 	shortestPeriod, periodTrips = 0.5, 3
-	// Downloads that get less than heldUp of their pace may lack window. A larger one has helped if they then get helped times as much.
-	heldUp, helped = 0.9, 1.1
-	// A window that only lengthened the queue is not tried again for trialRest.
-	trialRest = 20 * time.Second
-	// leastMemory is how long one connection's round trip counts against longer ones.
-	leastMemory = 20 * time.Second
+	// Downloads that get less than heldUp of their pace may lack window.
+	heldUp = 0.9
+	// No queue of ours outlasts the last piece by drained.
+	drained = 2 * time.Second
 	// A path is long if it holds over longPath bytes. On a shorter one, TCP reaches its rate within a tenth of a chunk.
 	longPath = 100e3
 )
 
 // A path follows the backhaul's round trip, without the queue that our own downloads cause.
 //
-// The kernel's least round trip is up to five minutes old, and its present one includes our queue. A window that is too
-// small for a longer path looks just like one that is too large for a slower link. So the larger window is tried, and
-// taken back if it only adds delay. journal/real-links.md has the other ways that were weighed.
+// Only a handshake sets it, since none is quicker than the path, and only one that met no queue of ours raises it. The kernel's
+// other figures say only when to measure: its least round trip is up to five minutes old, and its present one is smoothed
+// and includes our queue.
 type path struct {
+	// due has the sounding that is yet to begin.
+	due chan *sounding
+
 	mu sync.Mutex
-	// least is that of the connections lately used, and last that of the last one. grown is what trials have shown, and
-	// present includes all queues. All are in seconds.
-	least, last, grown, present float64
-	leastAt                     time.Time
-	period                      period
-	// onTrial is the period that led to the present trial, if there is one, and grownBefore what a failure restores.
-	onTrial     *period
-	grownBefore float64
-	// settled is set after a trial's first period, in which the window opens.
-	settled   bool
-	restUntil time.Time
-	lostAt    time.Time
+	// least is the path's own, last the least of the last connection used, and present includes all queues. All are in seconds.
+	least, last, present float64
+	period               period
+	lostAt               time.Time
+	// windows counts each one's open requests.
+	windows map[*window]int
+	// sounding is nil between two. The last ended at soundedAt, and the last that held downloads at heldAt.
+	sounding          *sounding
+	soundedAt, heldAt time.Time
 }
+
+func newPath() *path { return &path{due: make(chan *sounding, 1), windows: map[*window]int{}} }
 
 // A period sums up some sightings.
 type period struct {
 	began, ended time.Time
 	trip, bytes  float64
+	hasPulls     bool
 }
 
 func (p *period) seconds() float64 { return p.ended.Sub(p.began).Seconds() }
@@ -62,15 +64,16 @@ func (p *period) rate() float64    { return p.bytes / p.seconds() }
 // A sighting is a piece of a download, with the connection's present round trip and window, and the pace that it was allowed.
 type sighting struct {
 	bytes, trip, window, pace float64
+	from                      net.Addr
 	// lost says that a packet has gone missing since the last.
-	lost bool
+	lost, bulk bool
 }
 
 // trip is in seconds, and 0 until the kernel has told of one.
 func (p *path) trip() float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return min(max(p.least, p.grown), longestTrip)
+	return min(p.least, longestTrip)
 }
 
 // queuedTrip is the round trip of a request that is made now, while downloads run.
@@ -83,21 +86,22 @@ func (p *path) queuedTrip() float64 {
 	return min(max(p.least, p.present), longestTrip)
 }
 
-// connected takes the least round trip of a connection that is about to be used.
-func (p *path) connected(least float64) {
+// connected takes the least round trip of a connection that is about to be used. A kept one's is only better than none.
+func (p *path) connected(least float64, fresh bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.last = least
-	if least <= p.least || time.Since(p.leastAt) > leastMemory { // A longer one may have met our own queue.
-		p.least, p.leastAt = least, time.Now()
+	idle := time.Since(p.period.ended) > drained
+	if p.least == 0 || fresh && (least < p.least || idle) {
+		p.least = least
 	}
 }
 
 func (p *path) see(s sighting) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, length := time.Now(), max(shortestPeriod, periodTrips*s.trip)
-	p.grown, p.present = min(p.grown, s.trip), s.trip
+	now, length := time.Now(), max(shortestPeriod, periodTrips*min(s.trip, longestTrip))
+	p.present = s.trip
 	if s.lost {
 		p.lostAt = now
 	}
@@ -107,31 +111,10 @@ func (p *path) see(s sighting) {
 	p.period.ended = now
 	p.period.bytes += s.bytes
 	p.period.trip = min(p.period.trip, s.trip)
+	p.period.hasPulls = p.period.hasPulls || !s.bulk
 	if p.period.seconds() >= length {
 		p.judge(p.period, s)
 		p.period = period{began: now, ended: now, trip: math.Inf(1)}
-	}
-}
-
-// judge begins or ends a trial.
-func (p *path) judge(past period, s sighting) {
-	short := past.rate() < heldUp*s.pace
-	switch before := p.onTrial; {
-	case before == nil:
-		longer := past.trip > max(p.least, p.grown)+windowSlack
-		windowFull := past.rate()*past.trip > s.window/2 // Otherwise the source is slow.
-		if short && longer && windowFull && past.ended.After(p.restUntil) {
-			p.onTrial, p.grownBefore, p.settled = &past, p.grown, false
-			p.grown = past.trip
-		}
-	case !p.settled:
-		p.settled = true
-	default:
-		p.onTrial = nil
-		queued := past.trip > before.trip+windowSlack/2
-		if short && queued && past.rate() < helped*before.rate() {
-			p.grown, p.restUntil = min(p.grown, p.grownBefore), past.ended.Add(trialRest)
-		}
 	}
 }
 
@@ -139,7 +122,7 @@ func (p *path) judge(past period, s sighting) {
 func (p *path) queued() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.present > max(p.least, p.grown)+leastQueue
+	return p.present > p.least+leastQueue
 }
 
 func (p *path) lostSince(when time.Time) bool {
@@ -172,5 +155,5 @@ func (p *path) allowTrips(wait time.Duration) time.Duration {
 	const trips = 4 // TCP, TLS, the request, and one to spare
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(wait, seconds(trips*min(max(p.last, p.grown), longestTrip)))
+	return max(wait, seconds(trips*min(max(p.last, p.least), longestTrip)))
 }

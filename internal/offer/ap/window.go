@@ -49,16 +49,18 @@ type window struct {
 	batch int64
 }
 
-// fit has the connection of a request that is made under the result sized for the link.
+// fit has the connection of a request that is made under the result sized for the link. ctx must end with the request.
 func (w *window) fit(ctx context.Context) context.Context {
 	w.batch = 0
+	w.backhaul.path.count(w, +1)
+	context.AfterFunc(ctx, func() { w.backhaul.path.count(w, -1) })
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		secure, _ := info.Conn.(*tls.Conn)
 		w.conn.Store(secure)
 		w.onSocket(func(fd int) {
 			least := stateOf(fd).leastTrip
 			w.least.Store(int64(seconds(least)))
-			w.backhaul.path.connected(least)
+			w.backhaul.path.connected(least, !info.Reused && !info.WasIdle)
 			_, outOfOrder := receiving(fd)
 			w.outOfOrder.Store(outOfOrder)
 			w.resize(fd, w.needed())
@@ -85,19 +87,31 @@ func (w *window) needed() int64 {
 }
 
 // follow takes in a piece that came at a pace. The window grows at once if it has to. It shrinks only for the next request.
-func (w *window) follow(bytes int, pace float64) {
+func (w *window) follow(bytes int, pace float64, bulk bool) {
 	w.owed.Add(-int64(bytes))
 	w.onSocket(func(fd int) {
 		trip, outOfOrder := receiving(fd)
 		size, lost := w.size.Load(), outOfOrder != w.outOfOrder.Swap(outOfOrder)
 		if trip > 0 {
-			w.backhaul.path.see(sighting{bytes: float64(bytes), trip: trip, window: float64(size), pace: pace, lost: lost})
+			from := w.conn.Load().RemoteAddr()
+			w.backhaul.path.see(sighting{bytes: float64(bytes), trip: trip, window: float64(size), pace: pace, from: from, lost: lost, bulk: bulk})
 		}
 		needed := w.needed()
 		if needed > size+size/8 {
 			w.resize(fd, needed)
 		}
 	})
+}
+
+// awaitSounding waits while the download is held for one, and gives the bytes that came meanwhile.
+func (w *window) awaitSounding(ctx context.Context, bulk bool) (came int, held bool) {
+	if w.backhaul.path.hold(bulk) == nil {
+		return 0, false
+	}
+	w.onSocket(func(fd int) { came -= unread(fd) })
+	w.backhaul.path.awaitSounding(ctx, bulk)
+	w.onSocket(func(fd int) { came += unread(fd) })
+	return came, true
 }
 
 func (w *window) resize(fd int, needed int64) {
