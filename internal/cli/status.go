@@ -82,6 +82,10 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	}
 	f := s.Fleet
 	fmt.Fprintf(w, "access points\t%d up, %d reconnecting, %d down, %d new, %d retired\n", f.Up, f.Reconnecting, f.Down, f.New, f.Retired)
+	if f.Away > 0 {
+		fmt.Fprintf(w, "\tand %d away, as announced\n", f.Away)
+	}
+	printNextEvents(w, s.Events)
 	fmt.Fprintf(w, "load\t%s, radio %.0f%%, backhaul %.0f%% (%.0f%% for filling), late %.1f%%\n",
 		english.Plural(f.Load.Tablets, "tablet", ""), 100*f.Load.Radio, 100*f.Load.Backhaul, 100*f.Load.Fill, 100*f.Load.LateShare)
 	printPassengers(w, &s.Passengers)

@@ -115,6 +115,9 @@ func (s *Status) troubles() (found []Headline) {
 		}
 		found = append(found, Headline{accessPoints(f.Down) + " down", level})
 	}
+	if f.Away > 0 {
+		found = append(found, Headline{accessPoints(f.Away) + " away, as announced", LevelWarn})
+	}
 	if f.Frozen.Count > 0 {
 		found = append(found, Headline{"no orders are taken by " + f.Frozen.String(), LevelWarn})
 	}

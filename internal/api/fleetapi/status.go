@@ -15,6 +15,7 @@ type Status struct {
 	Fleet      Fleet      `json:"fleet"`
 	Passengers Passengers `json:"passengers"`
 	Cellular   Cellular   `json:"cellular"`
+	Events     Events     `json:"events"`
 	// Titles counts the titles in the catalogue, and Unplaced those that the active placement lacks.
 	// These play from the origin.
 	Titles   int `json:"titles"`
@@ -59,6 +60,7 @@ type Fleet struct {
 	Total        int `json:"total"`
 	Up           int `json:"up"`
 	Down         int `json:"down"`
+	Away         int `json:"away"`
 	New          int `json:"new"`
 	Retired      int `json:"retired"`
 	Reconnecting int `json:"reconnecting"`
@@ -86,7 +88,12 @@ const (
 	HealthRetired Health = "retired"
 	// HealthReconnecting is one whose origin node or leader has just changed. It counts as it did before.
 	HealthReconnecting Health = "reconnecting"
+	// HealthAway is one that is down within the time that an operator has announced.
+	HealthAway Health = "away"
 )
+
+// IsDark reports an access point that is down, announced or not.
+func (h Health) IsDark() bool { return h == HealthDown || h == HealthAway }
 
 // Load is an access point's recent work. The shares are fractions of 1.
 type Load struct {

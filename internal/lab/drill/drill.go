@@ -176,6 +176,9 @@ func (d *Drill) firstPlacement(ctx context.Context) error {
 		if _, err := c.Fleet.LoadCity(ctx, city, true); err != nil {
 			return fmt.Errorf("load the city: %w", err)
 		}
+		if err := d.announceTraffic(ctx); err != nil {
+			return err
+		}
 		if err := d.catalogue.publishAll(ctx, scenario.StatusLive, scenario.StatusRetiring); err != nil {
 			return err
 		}
@@ -204,6 +207,7 @@ func (d *Drill) Run(ctx context.Context) error {
 		slog.Info("driving", "vehicles", len(d.options.Live.Vehicles), "seconds", d.options.City.ScoreToS)
 		d.foretell()
 		group, playing := errgroup.WithContext(ctx)
+		group.Go(func() error { return d.announceAway(playing) })
 		group.Go(func() error { return d.applyEvents(playing) })
 		if d.drives() {
 			group.Go(func() error { return d.drive(playing) })

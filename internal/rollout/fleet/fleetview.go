@@ -36,13 +36,14 @@ func (b *beats) hear(news *tidings) {
 
 // fleetView answers questions about the access points.
 type fleetView struct {
-	leader *rollout.Leader
-	roster *roster
-	beats  beats
+	leader  *rollout.Leader
+	roster  *roster
+	beats   beats
+	notices rollout.Notices
 }
 
 // view gives one that is good for as long as t.mu is held.
-func (t *term) view() fleetView { return fleetView{t.leader, t.roster, t.beats} }
+func (t *term) view() fleetView { return fleetView{t.leader, t.roster, t.beats, t.notices} }
 
 func (v *fleetView) named(aps []int32) (names fleetapi.Named) {
 	for _, ap := range aps {
@@ -74,6 +75,8 @@ func (v *fleetView) health(ap int32, m rollout.Member) fleetapi.Health {
 		return fleetapi.HealthReconnecting
 	case m.Report == nil && (registered.Address == "" || heard):
 		return fleetapi.HealthNew
+	case v.notices.Away(ap):
+		return fleetapi.HealthAway
 	}
 	return fleetapi.HealthDown
 }
@@ -111,6 +114,8 @@ func (v *fleetView) census() (fleetapi.Fleet, map[uint64]int) {
 			f.Reconnecting++
 		case fleetapi.HealthDown:
 			f.Down++
+		case fleetapi.HealthAway:
+			f.Away++
 		case fleetapi.HealthNew:
 			f.New++
 		case fleetapi.HealthRetired:

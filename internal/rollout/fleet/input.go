@@ -14,10 +14,11 @@ type streets struct {
 	Roads   []scenario.Road
 }
 
-// inputs are the fleet and the catalogue as the leader knew them when it gave out a job.
+// inputs are the fleet, the catalogue and the announcements as the leader knew them when it gave out a job.
 type inputs struct {
 	roster    *roster
 	catalogue *catalogue
+	announced []scenario.Announcement
 }
 
 // planInputs tells the planner what the leader knows.
@@ -27,7 +28,7 @@ type planInputs struct {
 }
 
 // inputs needs t.mu.
-func (t *term) inputs() inputs { return inputs{t.roster, t.catalogue} }
+func (t *term) inputs() inputs { return inputs{t.roster, t.catalogue, t.notices.Traffic} }
 
 // planInput gives the function that a job calls if it has to plan.
 func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
@@ -53,6 +54,7 @@ func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
 				Radio: known.traffic.Radios[int32(ap)].rate(),
 			})
 		}
+		in.Announce(of.announced)
 		exposure := known.traffic.longestExposure()
 		for _, title := range of.catalogue.titles {
 			in.Tracks = append(in.Tracks, tracksToPlace(title.Tracks, known.forecastOf(title), known.traffic.Titles[title.Name], exposure)...)

@@ -72,7 +72,7 @@ func (g gauges) status(s fleetapi.Status) {
 	byHealth := prometheus.NewDesc(metricPrefix+"access_points", "Access points, by health.", []string{"health"}, nil)
 	for health, count := range map[fleetapi.Health]int{
 		fleetapi.HealthUp: s.Fleet.Up, fleetapi.HealthReconnecting: s.Fleet.Reconnecting, fleetapi.HealthDown: s.Fleet.Down,
-		fleetapi.HealthNew: s.Fleet.New, fleetapi.HealthRetired: s.Fleet.Retired,
+		fleetapi.HealthAway: s.Fleet.Away, fleetapi.HealthNew: s.Fleet.New, fleetapi.HealthRetired: s.Fleet.Retired,
 	} {
 		g <- prometheus.MustNewConstMetric(byHealth, prometheus.GaugeValue, float64(count), string(health))
 	}

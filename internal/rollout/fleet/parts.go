@@ -18,6 +18,7 @@ type parts struct {
 	passengers *passengers
 	commands   *commands
 	surveyor   *surveyor
+	events     *events
 }
 
 func newParts(of *term, from *records) (p parts) {
@@ -31,6 +32,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.passengers = newPassengers()
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
 	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, surveying: semaphore.NewWeighted(1)}
+	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}
 	return p
 }
 

@@ -62,7 +62,7 @@ func (t *term) reviewPassengers() error {
 	aps, v := len(t.roster.members), t.view()
 	var down []int32
 	for ap := range int32(aps) {
-		if v.health(ap, v.leader.Member(ap)) == fleetapi.HealthDown {
+		if v.health(ap, v.leader.Member(ap)).IsDark() {
 			down = append(down, ap)
 		}
 	}
@@ -158,7 +158,7 @@ func (s *surveyor) suspects(ctx context.Context) ([]fleetapi.Suspect, error) {
 		health := v.health(ap, v.leader.Member(ap))
 		all[i] = fleetapi.Suspect{Name: v.roster.members[i].Name, Fault: string(s.term.passengers.radioFault(&v.fleetView, ap))}
 		switch {
-		case health == fleetapi.HealthDown:
+		case health.IsDark():
 			all[i].Fault = string(health)
 		case health == fleetapi.HealthUp && all[i].Fault == "" && v.loadOf(ap).IsLate():
 			all[i].Fault = "late"

@@ -23,6 +23,7 @@ const (
 	keySettings = followed + "settings" // settings
 	keyMembers  = followed + "members/" // then a page number: []member
 	keyLeader   = followed + "leader"   // a claim
+	keyEvents   = followed + "events"   // a calendar
 	keyBlobs    = "fleet/blobs/"        // then a digest; see (*archive).putListed
 	// A leader of a release that knew no viewing time drops it from the settings, and deletes what keyBlobs
 	// lists and they don't name. So it has a second record, and a list of its own.
@@ -76,6 +77,7 @@ type records struct {
 	settings      settings
 	viewing       viewingRecord
 	roster        *roster
+	calendar      calendar
 	// claim is empty, and claimRevision 0, while no node claims to lead.
 	claim         claim
 	claimRevision int64
@@ -113,6 +115,9 @@ func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, err
 		case key == keyViewing:
 			next.viewing = viewingRecord{}
 			err = fleetapi.Unpack(kv.Value, &next.viewing)
+		case key == keyEvents:
+			next.calendar = calendar{}
+			err = fleetapi.Unpack(kv.Value, &next.calendar)
 		case strings.HasPrefix(key, keyMembers):
 			err = decodePage(key, kv.Value, pages)
 		case key == keyLeader && kv.Version == 0:

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -70,12 +71,13 @@ func operatorRoutes(city *scenario.City) []route {
 	}
 	draft, objects := origintest.Draft("short", 99, 2, 100)
 	spare, claim := fleetapi.Names{Names: []string{"spare"}}, originapi.Claim{Name: "short", Holder: "desk"}
+	began := time.Now()
 	return []route{
 		get(fleetapi.PathStatus, "", true), get(fleetapi.PathAPs, "", true), get(fleetapi.PathCopies, "?title=none", true),
 		get(fleetapi.PathPassengers, "", true), get(fleetapi.PathViewing, "", true), get(fleetapi.PathRoads, "", true),
 		get(originapi.PathTitle, "?name=short", false), get(originapi.PathTitles, "", false), get(originapi.PathAudit, "", false),
 		get(originapi.PathHolders, "", false), get(originapi.PathBackup, "", false), get(originapi.PathMark, "", false),
-		get(originapi.PathLost, "", false),
+		get(originapi.PathLost, "", false), get(fleetapi.PathEvents, "", true),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
 
 		command(fleetapi.PathReplan, fleetapi.Replan{}, true),
@@ -83,6 +85,8 @@ func operatorRoutes(city *scenario.City) []route {
 		command(fleetapi.PathRollback, fleetapi.Rollback{}, true),
 		command(fleetapi.PathAPs, []fleetapi.Site{{Name: "spare", Lon: 1, Lat: 1}}, true),
 		command(fleetapi.PathTokens, fleetapi.TokenRequest{Names: spare.Names, Replace: true}, true),
+		command(fleetapi.PathEvents, []fleetapi.Event{{Kind: scenario.Closed, From: began, To: began.Add(24 * time.Hour), Sites: spare.Names}}, true),
+		command(fleetapi.PathCancelEvents, fleetapi.EventIDs{IDs: []int64{1}}, true),
 		command(fleetapi.PathRevoke, spare, true),
 		command(fleetapi.PathRetire, spare, true),
 		command(fleetapi.PathForecasts, []fleetapi.Forecast{{Title: "short", Views: 3}}, true),

@@ -74,6 +74,7 @@ func (v *survey) status() fleetapi.Status {
 	s.Fleet.Frozen = v.named(doing.Frozen)
 	s.Passengers = v.passengers.describe(&v.fleetView)
 	s.Cellular = v.cellular
+	s.Events = v.calendar.from(s.Time).summary(v.roster)
 	for _, peer := range v.node.host.Peers {
 		seen := v.desks[peer.Name]
 		leader := peer.Name == v.node.host.Self.Name

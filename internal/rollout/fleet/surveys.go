@@ -31,6 +31,7 @@ type survey struct {
 	offset    wallOffset
 	catalogue *catalogue
 	held      bool
+	calendar  calendar
 	desks     map[string]deskSeen
 	cellular  fleetapi.Cellular
 	// strangers and lost are problems, or empty.
@@ -47,10 +48,10 @@ func (s *surveyor) survey(ctx context.Context) (*survey, error) {
 	}
 	defer unlock()
 	return &survey{
-		fleetView: fleetView{s.term.leader.Copy(), s.term.roster, slices.Clone(s.term.beats)},
+		fleetView: fleetView{s.term.leader.Copy(), s.term.roster, slices.Clone(s.term.beats), s.term.notices},
 		at:        now(), offset: s.term.offset, catalogue: s.term.catalogue, held: s.term.held, desks: maps.Clone(s.term.desks), cellular: s.term.cellular,
 		strangers: s.term.strangers.problem(time.Now(), s.term.roster.byName), lost: s.archive.lostProblem(),
-		node: s.node, passengers: s.term.passengers,
+		node: s.node, passengers: s.term.passengers, calendar: s.term.events.calendar,
 	}, nil
 }
 

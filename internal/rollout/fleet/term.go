@@ -44,6 +44,7 @@ type term struct {
 	leader    *rollout.Leader
 	roster    *roster
 	held      bool
+	notices   rollout.Notices
 	catalogue *catalogue
 	desks     map[string]deskSeen
 	beats     beats
@@ -97,6 +98,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t.leader.SignAnew()
 	t.setRoster(t.roster)
+	t.events.notify()
 	catalogue, err := t.refreshCatalogue(ctx)
 	if err != nil {
 		return err
@@ -112,6 +114,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.work.Go(func() { _ = t.salvage.finishSalvage() }) // Its chore tries again.
 	t.every(stepEvery, func() error { t.advance(); return nil })
 	t.every(time.Second, t.followWallClock)
+	t.every(time.Second, t.events.follow)
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(bulletinBuildEvery, t.buildBulletin)
 	t.every(atlasEvery, t.geography.atlasKeeper())
@@ -311,6 +314,11 @@ func (t *term) buildBulletin() error {
 	}
 	t.tariff.Announce(now(), sites, bulletin)
 	t.cellular = cellularOf(t.node.CellularBudget, sites, bulletin)
+	for _, site := range sites {
+		if t.notices.GoesDark(site.AP) {
+			bulletin.SetDark(site.AP)
+		}
+	}
 	t.bulletin, t.edition = bulletin, time.Now().UnixNano()
 	return nil
 }

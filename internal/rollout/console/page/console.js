@@ -8,7 +8,7 @@ const state = { status: null, sites: [], aps: [], titles: [], layer: "Health", t
 const healthScale = {
   classes: [
     { label: "retired", colour: "#b9c0ca" }, { label: "up", colour: "#2c7fb8" }, { label: "filling", colour: "#f2c14e" },
-    { label: "reconnecting", colour: "#ec8436" }, { label: "new", colour: "#8a4fbf" },
+    { label: "reconnecting", colour: "#ec8436" }, { label: "new", colour: "#8a4fbf" }, { label: "away", colour: "#7a5c3a" },
     { label: "radio slow", colour: "#d95fb0" }, { label: "radio quiet", colour: "#1c2430" }, { label: "down", colour: "#b3202c" }],
   classOf(label) { return this.classes.findIndex((c) => c.label === label); },
 };
@@ -123,7 +123,7 @@ function followStatus(status) {
   if (changed((s) => `${s.titles} ${s.unplaced_titles} ${s.catalogue}`)) feeds.titles.refresh();
   if (changed((s) => JSON.stringify(s.passengers.radios))) feeds.aps.refresh();
   if (changed((s) => s.fleet.total)) feeds.roads.refresh();
-  if (changed((s) => s.active?.number) || changed((s) => s.fleet.up) || changed((s) => s.fleet.down)) {
+  if (changed((s) => s.active?.number) || changed((s) => s.fleet.up) || changed((s) => s.fleet.down) || changed((s) => s.fleet.away)) {
     feeds.aps.refresh();
     feeds.copies.refresh();
   }

@@ -13,7 +13,7 @@ function showStatus(status) {
   const { fleet, origins, passengers, cellular } = status;
   byId("updated").textContent = `Updated ${new Date(status.time).toLocaleTimeString()}`;
 
-  const expected = fleet.total - fleet.retired;
+  const expected = fleet.total - fleet.retired - (fleet.away ?? 0);
   byId("figures").replaceChildren(
     figure(count(fleet.up), `of ${counted(expected, "access point")} up`, fleet.up < expected ? "bad" : ""),
     figure(count(fleet.load.tablets), `${noun(fleet.load.tablets, "tablet")} in range`),
@@ -25,11 +25,20 @@ function showStatus(status) {
     figure(count(status.titles), `${noun(status.titles, "title")}, ${count(status.unplaced_titles)} not yet placed`));
   byId("rollout").replaceChildren(...releaseState(status.release), ...activePlacement(status), ...pendingPlacement(status));
   byId("repair").replaceChildren(...repairState(status.repair));
+  byId("events").replaceChildren(...nextEvents(status.events));
   byId("cellular").replaceChildren(...cellularState(passengers, cellular));
   byId("origins").replaceChildren(table(["node", "state", "access points", "version"], (origins ?? []).map((origin) => [
     origin.name,
     element("span", { className: origin.up ? "good" : "bad" }, origin.up ? (origin.leader ? "leader" : "up") : "down"),
     count(origin.aps), element("span", { className: "version" }, origin.version)])));
+}
+
+function nextEvents(events) {
+  if (!events?.count) return [line("None is announced.", "faint")];
+  const when = (time) => new Date(time).toLocaleString([], { dateStyle: "short", timeStyle: "short" });
+  const lines = events.next.map(({ kind, tablets, from, to, note, access_points: aps }) => line(
+    `${capitalised(kind)}${tablets ? ` of ${count(tablets)}` : ""}: ${counted(aps.count, "access point")}, ${when(from)} to ${when(to)}. ${note ?? ""}`));
+  return events.count > lines.length ? [...lines, line(`and ${count(events.count - lines.length)} more`, "faint")] : lines;
 }
 
 function cellularState({ cellular_bytes: spent, capped_vehicles: capped }, { load, price, surcharges }) {

@@ -1,0 +1,88 @@
+package rollout
+
+import (
+	"math"
+
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+const (
+	// prepareSeconds before a crowd or a closure, plans begin to allow for it. That takes in a night's idle backhaul.
+	prepareSeconds = 24 * 3600
+	// CoverSeconds before an access point is away, placements begin to do without it. A district's early chunks take a
+	// quarter of an hour at peak. More would leave its copies out of the guides for longer.
+	CoverSeconds = 1200
+	// Tablets are told that it is dark from warnSeconds before it is due to go, so that they load up first.
+	// One that is still there doubtSeconds after that is counted on again.
+	warnSeconds, doubtSeconds = 180, 60
+	// LongestAwaySeconds is the longest absence that may be announced.
+	LongestAwaySeconds = 24 * 3600
+)
+
+// Announcement is an operator's, with its times on the leader's clock.
+type Announcement struct {
+	scenario.Announcement
+	// Made is when the leader learned of it.
+	Made float64
+}
+
+// Notices is what announcements ask for at one moment. It is never saved, since it follows from them and the time,
+// and never changes. The zero value asks for nothing.
+type Notices struct {
+	// Traffic has the crowds and closures that a plan is to allow for.
+	Traffic []scenario.Announcement
+	// The last of those came into view at newsAt, and begins at beginsAt.
+	newsAt, beginsAt float64
+	// absences has the access points that are away, soon will be, or lately were. away counts the first two kinds.
+	absences map[int32]absence
+	away     int
+}
+
+type absence struct {
+	away, goesDark bool
+	// graceEnds is when its time is over, and a grace period too.
+	graceEnds float64
+}
+
+// NoticesAt gives those of a time.
+func NoticesAt(now float64, all []Announcement, graceSeconds float64) Notices {
+	n := Notices{newsAt: math.Inf(-1), absences: map[int32]absence{}}
+	for _, a := range all {
+		if a.Kind == scenario.Away {
+			n.addAbsence(now, a, graceSeconds)
+		} else {
+			n.addTraffic(now, a)
+		}
+	}
+	return n
+}
+
+func (n *Notices) addTraffic(now float64, a Announcement) {
+	inView := max(a.From-prepareSeconds, a.Made)
+	if now < inView || now >= a.To {
+		return
+	}
+	n.Traffic = append(n.Traffic, a.Announcement)
+	if inView > n.newsAt {
+		n.newsAt, n.beginsAt = inView, a.From
+	} else if inView == n.newsAt {
+		n.beginsAt = min(n.beginsAt, a.From)
+	}
+}
+
+func (n *Notices) addAbsence(now float64, a Announcement, graceSeconds float64) {
+	if now < a.From-CoverSeconds || now >= a.To+graceSeconds {
+		return
+	}
+	was := n.absences[a.AP]
+	isGoing := now >= a.From-warnSeconds && now < min(a.From+doubtSeconds, a.To)
+	is := absence{away: was.away || now < a.To, goesDark: was.goesDark || isGoing, graceEnds: max(was.graceEnds, a.To+graceSeconds)}
+	n.absences[a.AP] = is
+	n.away += count(is.away) - count(was.away)
+}
+
+// Away reports an access point that is announced as away, now or soon. It is no fault for that one to be down.
+func (n *Notices) Away(ap int32) bool { return n.absences[ap].away }
+
+// GoesDark reports one that is about to be switched off, so that tablets should not count on it.
+func (n *Notices) GoesDark(ap int32) bool { return n.absences[ap].goesDark }
