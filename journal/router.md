@@ -105,4 +105,3 @@ On a busy machine, over a round trip of 10 ms, a first byte came 79 ms after a g
 - **32 bits.** Half of the time is AES-GCM in software. Go's TLS picks it on x86 by the processor's flags, though it has no instructions for it in 32 bits, and offers no setting. ARM and MIPS get ChaCha20, which took 7 ms a MB here against 11. Poly1305 for the fingerprints took 2.3 in place of 8.4, twice. A hash of the NH kind took 0.6, but would be cryptography of our own.
 - **Releases.** With links back to back, the review of the fullest share takes most of a quarter core, under the daemon's lock. The crowd then gets 34 to 49 Mbps, and hardly a join.
 - **Drills.** A scaled one took as long as before, on a machine too busy to trust. Its pieces are 600 bytes, and its shaper sleeps for each.
-- `ap.Daemon` is not split.

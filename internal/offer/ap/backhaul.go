@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -140,45 +139,5 @@ func (b *backhaul) expect() (answered func(error)) {
 		} else if (wire.Status(err)/100 != 4 || refusesCredential(err)) && !errors.Is(err, context.Canceled) {
 			b.alarm.raise()
 		}
-	}
-}
-
-// SetBackhaul changes the backhaul's configured rate, in bytes a second, which must be above 0.
-func (d *Daemon) SetBackhaul(rate float64) {
-	b := d.backhaul
-	b.change(func() { b.gauge = serve.NewGauge(rate) })
-	b.whole.set(rate)
-	d.update(d.followBackhaul)
-	d.uplink.configure(rate)
-	d.hangUp() // A window that has been offered can't be taken back.
-}
-
-// followBackhaul passes the estimate on to all that depends on it.
-func (d *Daemon) followBackhaul() {
-	d.outlook = d.backhaul.outlook()
-	lost := d.sources.Origin != relay.Down && d.outlook.origin == relay.Down
-	d.sources.Origin = d.outlook.origin
-	if lost {
-		d.tracks.giveUp()
-	}
-	if d.sources.Origin == relay.Down { // A pull that has begun since then finds out by itself.
-		d.scheduler.KeepSourced(func(id chunk.ID) bool { return d.sources.Has(d.now(), id) || !lost && d.pulls[id] != nil })
-	}
-	d.outlook.Search = d.sources.Lead(d.roundTrip())
-	if d.backhaul.isLong() {
-		d.outlook.Search += rampSeconds(d.outlook.Rate, d.backhaul.path.trip())
-	}
-	d.scheduler.Measured(d.outlook.Backhaul)
-	d.leaveSilentOrigin()
-}
-
-// meterBackhaul keeps the scheduler's idea of the link true.
-func (d *Daemon) meterBackhaul(ctx context.Context) {
-	b := d.backhaul
-	for last := time.Now(); b.measured.waitAtMost(ctx, meterTick); last = time.Now() {
-		b.mu.Lock()
-		b.gauge.Age(time.Since(last).Seconds())
-		b.mu.Unlock()
-		d.update(d.followBackhaul)
 	}
 }

@@ -38,10 +38,10 @@ func (cs *contacts) blobAllowance(r *http.Request) *blobAllowance {
 }
 
 // paceBlob holds an answer to its tablet's rate, and one of bulk to its part of the radio too.
-func (d *Daemon) paceBlob(ctx context.Context, w http.ResponseWriter, allowance *blobAllowance, bulk bool) http.ResponseWriter {
+func (s *blobServer) paceBlob(ctx context.Context, w http.ResponseWriter, allowance *blobAllowance, bulk bool) http.ResponseWriter {
 	w = &pacedWriter{ResponseWriter: w, ctx: ctx, limiter: allowance.link}
 	if bulk {
-		w = &pacedWriter{ResponseWriter: w, ctx: ctx, limiter: d.blobs.radio}
+		w = &pacedWriter{ResponseWriter: w, ctx: ctx, limiter: s.blobs.radio}
 	}
 	return w
 }

@@ -20,7 +20,7 @@ import (
 func TestBlobsKeepToTheirPartOfTheRadio(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const linkRate, radioRate = blobBurst, 2 * blobBurst
-		d := &Daemon{blobs: &blobs{radio: rate.NewLimiter(radioRate, blobBurst)}}
+		d := &blobServer{blobs: &blobs{radio: rate.NewLimiter(radioRate, blobBurst)}}
 		seconds := func(tablets, blobs int, size int32) float64 {
 			began := time.Now()
 			var sending sync.WaitGroup

@@ -35,13 +35,13 @@ func TestADiskThatFailsEveryReadLosesNoCopyHoweverLongItLasts(t *testing.T) {
 	model.FailReads(everyRead)
 	_, _, err := v.get(request(f.chunk(0), false))
 	requireRefusal(t, bidding.NotHeld, err)
-	s.retryReadsAt(time.Now())
+	s.health.retryReadsAt(time.Now())
 	_, offer := v.look(f)
 	require.Zero(t, offer.Placed.Len())
 	require.ErrorIs(t, s.ready(t.Context()), syscall.EIO)
 	require.True(t, s.origin.settled(0), "a short outage starts no repair")
 
-	s.retryReadsAt(time.Now().Add(100 * lasting))
+	s.health.retryReadsAt(time.Now().Add(100 * lasting))
 	eventually(t, func() bool { return s.origin.report(0).ActiveMissing == stockChunks*stockBytes })
 
 	model.FailReads(nil)
@@ -67,14 +67,14 @@ func TestABadSectorCostsOneCopyOnceItHasLasted(t *testing.T) {
 		}
 	}
 	require.Len(t, bad, 1)
-	s.retryReadsAt(time.Now().Add(lasting / 2))
+	s.health.retryReadsAt(time.Now().Add(lasting / 2))
 	_, offer := v.look(f)
 	require.False(t, offer.Placed.Has(bad[0]))
 	require.Equal(t, stockChunks-1, offer.Placed.Len())
 	require.Len(t, s.store.Copies(), stockChunks)
 
 	release := s.origin.holdChunks()
-	s.retryReadsAt(time.Now().Add(lasting))
+	s.health.retryReadsAt(time.Now().Add(lasting))
 	eventually(t, func() bool { return s.origin.report(0).ActiveMissing == stockBytes })
 	model.FailReads(nil) // Writing a bad sector replaces it.
 	release()
@@ -89,10 +89,10 @@ func TestTimeWithoutADiskDoesNotCountAgainstACopy(t *testing.T) {
 	model.FailReads(everyRead)
 	_, _, err := v.get(request(f.chunk(0), false))
 	requireRefusal(t, bidding.NotHeld, err)
-	s.retryReadsAt(time.Now())
+	s.health.retryReadsAt(time.Now())
 	var reads atomic.Int32
 	model.FailReads(func(_ string, off int64, _ int) bool { return off > 0 && reads.Add(1) > witnesses/2 })
-	s.retryReadsAt(time.Now().Add(2 * lasting))
+	s.health.retryReadsAt(time.Now().Add(2 * lasting))
 	require.Len(t, s.store.Copies(), stockChunks)
 }
 

@@ -13,13 +13,20 @@ import (
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
-const (
-	// fullMemory is how long a full disk is taken to stay full.
-	fullMemory         = 10 * time.Second
-	roomWait, roomPoll = 3 * time.Second, 20 * time.Millisecond
-)
+const roomWait, roomPoll = 3 * time.Second, 20 * time.Millisecond
 
 var errSlowSource = errors.New("the source is too slow")
+
+// A downloader brings chunks over the backhaul, for pulls and fills.
+type downloader struct {
+	*core
+	upstream   *upstream
+	neighbours *neighbours
+	tracks     *tracks
+	health     *diskHealth
+	// busy reports whether any pull or send is under way.
+	busy func() bool
+}
 
 // A download is a chunk on its way over the backhaul, from one source and from an offset on.
 type download struct {
@@ -39,15 +46,15 @@ type download struct {
 // A leg is an open download.
 type leg struct {
 	*download
-	daemon *Daemon
-	source *source
-	intake *intake
-	judged relay.Pace
-	slow   bool
+	downloader *downloader
+	source     *source
+	intake     *intake
+	judged     relay.Pace
+	slow       bool
 }
 
 // download fetches, verifies and stores a whole copy.
-func (d *Daemon) download(ctx context.Context, dl *download) error {
+func (d *downloader) download(ctx context.Context, dl *download) error {
 	d.backhaul.path.awaitSounding(ctx, true)
 	err := dl.valve.wait(ctx) // A new connection's first window comes at once, whatever the valve says.
 	if err != nil {
@@ -66,9 +73,9 @@ func (d *Daemon) download(ctx context.Context, dl *download) error {
 }
 
 // openLeg returns when the source has begun its answer.
-func (d *Daemon) openLeg(ctx context.Context, dl *download) (*leg, error) {
+func (d *downloader) openLeg(ctx context.Context, dl *download) (*leg, error) {
 	b := d.backhaul
-	from := &source{daemon: d, ctx: ctx, download: dl, piece: backhaulPiece(b.rate())}
+	from := &source{downloader: d, ctx: ctx, download: dl, piece: backhaulPiece(b.rate())}
 	from.window.backhaul, from.window.usualTrip = b, d.cfg.Links.BackhaulRTT
 	err := from.open()
 	if err != nil {
@@ -77,7 +84,7 @@ func (d *Daemon) openLeg(ctx context.Context, dl *download) (*leg, error) {
 	}
 	from.piece = backhaulPiece(min(b.rate(), from.most))
 	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: from.piece, window: &from.window, bulk: dl.kind != store.Spare, progress: dl.progress}
-	l := &leg{download: dl, daemon: d, source: from, intake: in, judged: relay.Pace{Least: dl.least}}
+	l := &leg{download: dl, downloader: d, source: from, intake: in, judged: relay.Pace{Least: dl.least}}
 	in.measure = l.measure
 	if in.bulk {
 		in.measure = b.filled(dl.from == duty.Origin)
@@ -89,7 +96,7 @@ func (d *Daemon) openLeg(ctx context.Context, dl *download) (*leg, error) {
 }
 
 func (l *leg) measure(used serve.Usage, _ float64) {
-	b := l.daemon.backhaul
+	b := l.downloader.backhaul
 	b.pulled(l.from, used)
 	l.slow = l.slow || l.judged.Slow(used, b.outlook().gauge.Configured())
 }
@@ -103,7 +110,7 @@ func (l *leg) Read(p []byte) (int, error) {
 
 // close hangs up, and reports the bytes that came.
 func (l *leg) close() {
-	d := l.daemon
+	d := l.downloader
 	l.source.close()
 	for _, part := range l.intake.tally {
 		t := Transfer{Fill: l.kind != store.Spare, Chunk: l.chunk.ID, From: l.from, First: part.First, Last: part.Last, Bytes: part.Bytes}
@@ -116,32 +123,14 @@ func (l *leg) close() {
 
 // put stores a chunk by try. Room that the scheduler has made for it may be held a little longer,
 // by a pull that is ending or a chunk that is being sent.
-func (d *Daemon) put(ctx context.Context, try func() error) error {
+func (d *downloader) put(ctx context.Context, try func() error) error {
 	for giveUp := time.Now().Add(roomWait); ; {
 		err := try()
 		if wire.DiskFull(err) {
-			d.diskFull(err)
+			d.health.diskFull(err)
 		}
 		if !errors.Is(err, store.ErrNoRoom) || !d.busy() || time.Now().After(giveUp) || !pause.For(ctx, roomPoll) {
 			return err
 		}
 	}
-}
-
-func (d *Daemon) busy() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return len(d.pulls)+len(d.sends) > 0
-}
-
-// diskFull makes spare chunks give way for a while, since space within the store needs no more disk.
-func (d *Daemon) diskFull(cause error) {
-	d.metrics.failures.WithLabelValues("disk-full").Inc()
-	d.update(func() {
-		if time.Now().After(d.fullUntil) {
-			d.log.Warn("the disk is full before the quota is", "error", cause)
-		}
-		usage := d.store.Usage()
-		d.fullAt, d.fullUntil = usage.Copies+usage.Spare, time.Now().Add(fullMemory)
-	})
 }

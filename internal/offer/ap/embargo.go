@@ -17,7 +17,6 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
-	"velmora.example/roadside.git/internal/offer/agent"
 )
 
 // An access point holds titles before their first day and after their last, and knows no dates. A connection is given a
@@ -93,21 +92,29 @@ func (cs *contacts) clearance(r *http.Request) *clearance {
 	return c.clearance
 }
 
+// embargo decides what each connection is cleared for.
+type embargo struct {
+	*env
+	upstream *upstream
+	contacts *contacts
+	guard    *wire.Guard
+}
+
 // isTrusted reports a caller who may have anything that is here. An access point of release 04da27c would pass that on to anyone.
-func (d *Daemon) isTrusted(r *http.Request) bool {
-	caller, err := d.guard.Caller(r, trust.RoleOperator, trust.RoleOrigin, trust.RoleAP)
+func (e *embargo) isTrusted(r *http.Request) bool {
+	caller, err := e.guard.Caller(r, trust.RoleOperator, trust.RoleOrigin, trust.RoleAP)
 	keepsEmbargoes := caller.Role != trust.RoleAP || r.Header.Get(originapi.HeaderKeeper) != ""
 	return err == nil && keepsEmbargoes
 }
 
 // ifCleared guards a neighbour's route that has a chunk's ID in its path.
-func (d *Daemon) ifCleared(next wire.Handler) wire.Handler {
+func (e *embargo) ifCleared(next wire.Handler) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		id, err := apapi.ReadID(r)
 		if err != nil {
 			return err
 		}
-		if d.checkCleared(r, id.Track) != nil {
+		if e.checkCleared(r, id.Track) != nil {
 			apapi.Refuse(w, bidding.NotHeld)
 			return nil //nolint:nilerr // The refusal is the answer.
 		}
@@ -115,25 +122,9 @@ func (d *Daemon) ifCleared(next wire.Handler) wire.Handler {
 	}
 }
 
-func (d *Daemon) stageForNeighbour(r *http.Request, s apapi.Stage) (bidding.Staged, error) {
-	if d.checkCleared(r, s.Staging.Track) != nil {
-		return bidding.Staged{AP: s.Staging.AP}, nil //nolint:nilerr // Nothing is accepted.
-	}
-	return d.stageHere(r, s)
-}
-
-// passTerms gives the origin's, or this clock's time if none have come since the start.
-func (d *Daemon) passTerms() (terms originapi.PassTerms, heard bool) {
-	d.withAgent(func(a *agent.Agent) { terms, heard = a.PassTerms() })
-	if !heard {
-		terms.Now = time.Now().Unix()
-	}
-	return terms, heard
-}
-
 // takePass clears a connection for the tracks of a verified pass that the origin is sure to accept. It leaves any other to the origin.
-func (d *Daemon) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
-	terms, heard := d.passTerms()
+func (e *embargo) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
+	terms, heard := e.upstream.passTerms()
 	now := time.Unix(terms.Now, 0)
 	isGood := lookup.IsGoodAt(now)
 	if isGood && lookup.At > terms.Purged {
@@ -143,7 +134,7 @@ func (d *Daemon) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lo
 	// A cabinet may boot with its clock at 1970.
 	clockIsBehind := !heard && lookup.IsAfter(now)
 	// Release 04da27c dated no look-up. The origin was upgraded before this program started.
-	mayBeRecent := lookup.At == 0 && time.Since(d.started) < originapi.PassLife
+	mayBeRecent := lookup.At == 0 && time.Since(e.started) < originapi.PassLife
 	doubted := &doubtedPass{pass: pass, isGood: isGood}
 	if isGood || clockIsBehind || mayBeRecent {
 		doubted.until = time.Now().Add(clearanceLife)
@@ -169,14 +160,14 @@ func (c *clearance) doubt(doubted *doubtedPass, tracks []chunk.TrackID) {
 
 // checkCleared returns nil if a request's connection may have a track. It gives errNotInCatalogue if the origin says no, and
 // otherwise the reason why that can't be known within wordWait.
-func (d *Daemon) checkCleared(r *http.Request, id chunk.TrackID) error {
-	c := d.contacts.clearance(r)
-	if c.lasts(id, 0) || d.isTrusted(r) {
+func (e *embargo) checkCleared(r *http.Request, id chunk.TrackID) error {
+	c := e.contacts.clearance(r)
+	if c.lasts(id, 0) || e.isTrusted(r) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), c.patience(id))
 	defer cancel()
-	return c.excuse(id, d.inquire(c, id).await(ctx))
+	return c.excuse(id, e.inquire(c, id).await(ctx))
 }
 
 // patience gives how long a request waits for the origin's word on a track.
@@ -203,15 +194,15 @@ func (c *clearance) excuse(id chunk.TrackID, failure error) error {
 
 // clearLooks takes a hello's pass, which may be nil, and gives for each track what checkCleared would. It has one question
 // put to the origin at a time: the answer for one rung clears the ladder, and hellos have no other limit on their errands.
-func (d *Daemon) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk.TrackID) []error {
-	c, outcomes := d.contacts.clearance(r), make([]error, len(tracks))
+func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk.TrackID) []error {
+	c, outcomes := e.contacts.clearance(r), make([]error, len(tracks))
 	isDue := func(id chunk.TrackID) bool { return !c.lasts(id, clearanceLife/2) }
-	if !slices.ContainsFunc(tracks, isDue) || d.isTrusted(r) {
+	if !slices.ContainsFunc(tracks, isDue) || e.isTrusted(r) {
 		return outcomes
 	}
-	lookup, err := pass.Verify(d.cfg.Credential.Bundle)
+	lookup, err := pass.Verify(e.cfg.Credential.Bundle)
 	if err == nil {
-		d.takePass(c, pass, lookup, lookup.Tracks)
+		e.takePass(c, pass, lookup, lookup.Tracks)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*verdictWait)
 	defer cancel()
@@ -221,7 +212,7 @@ func (d *Daemon) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk
 		case ctx.Err() != nil || c.isAsking():
 			outcomes[i] = c.excuse(id, errTooManyFetches)
 		default:
-			outcomes[i] = c.excuse(id, d.inquire(c, id).await(ctx))
+			outcomes[i] = c.excuse(id, e.inquire(c, id).await(ctx))
 		}
 	}
 	return outcomes
@@ -234,7 +225,7 @@ func (c *clearance) isAsking() bool {
 }
 
 // inquire has the origin asked about a track. The question outlives its request, so that a slow answer serves the next.
-func (d *Daemon) inquire(c *clearance, id chunk.TrackID) *inquiry {
+func (e *embargo) inquire(c *clearance, id chunk.TrackID) *inquiry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.asking[id] != nil {
@@ -245,8 +236,8 @@ func (d *Daemon) inquire(c *clearance, id chunk.TrackID) *inquiry {
 	c.asking[id] = q
 	go func() {
 		defer close(q.done)
-		q.err = d.askAsViewer(d.life, func(ctx context.Context) error {
-			tracks, err := d.origin.OpenTracks(ctx, id, pass)
+		q.err = e.upstream.askAsViewer(e.life, func(ctx context.Context) error {
+			tracks, err := e.upstream.origin.OpenTracks(ctx, id, pass)
 			if err == nil {
 				c.add(tracks)
 			}
@@ -280,28 +271,28 @@ func (q *inquiry) await(ctx context.Context) error {
 }
 
 // noteLookup remembers which manifest the origin has just named to a connection.
-func (d *Daemon) noteLookup(r *http.Request, answer originapi.Pass) {
-	lookup, err := answer.Verify(d.cfg.Credential.Bundle)
+func (e *embargo) noteLookup(r *http.Request, answer originapi.Pass) {
+	lookup, err := answer.Verify(e.cfg.Credential.Bundle)
 	if err != nil {
 		return
 	}
-	c := d.contacts.clearance(r)
+	c := e.contacts.clearance(r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lookedUp, c.lookedUpAt = lookup.Manifest, time.Now()
 }
 
 // checkManifest returns nil if a request may have a manifest from the cache, whose title may have closed since it came.
-func (d *Daemon) checkManifest(r *http.Request, manifest title.Hash) error {
-	c := d.contacts.clearance(r)
+func (e *embargo) checkManifest(r *http.Request, manifest title.Hash) error {
+	c := e.contacts.clearance(r)
 	c.mu.Lock()
 	justNamed := c.lookedUp == manifest && time.Since(c.lookedUpAt) < clearanceLife
 	c.mu.Unlock()
-	if justNamed || d.isTrusted(r) {
+	if justNamed || e.isTrusted(r) {
 		return nil
 	}
-	return d.askAsViewer(r.Context(), func(ctx context.Context) error {
-		resp, err := d.origin.Do(ctx, originapi.Request{Method: http.MethodHead, Path: originapi.PathBlobs + manifest.String(), Wait: lookupWait / 3})
+	return e.upstream.askAsViewer(r.Context(), func(ctx context.Context) error {
+		resp, err := e.upstream.origin.Do(ctx, originapi.Request{Method: http.MethodHead, Path: originapi.PathBlobs + manifest.String(), Wait: lookupWait / 3})
 		if err != nil {
 			return err
 		}

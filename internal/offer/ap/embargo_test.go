@@ -113,7 +113,7 @@ func TestASiteWhoseClockIsBehindLeavesAPassToTheOriginWhileItCan(t *testing.T) {
 	v.mustBeRefused(f)
 
 	o.refusal.Store(http.StatusServiceUnavailable)
-	eventually(t, func() bool { return !s.connected() })
+	eventually(t, func() bool { return !s.upstream.connected() })
 	v.lookWith(f, pass)
 	v.mustGet(f, 0)
 }

@@ -67,102 +67,145 @@ func (a *fillsAhead) begin(size int64) (progress func(int), end func()) {
 	return func(bytes int) { take(int64(bytes)) }, func() { take(size) }
 }
 
+// A filler fetches the copies that the holder lacks.
+type filler struct {
+	*core
+	upstream   *upstream
+	downloader *downloader
+	health     *diskHealth
+	valve      valve
+
+	// The core's lock guards the rest.
+	filling  int
+	unsynced []holder.Fill
+	claims   [serve.UrgentFill + 1]int
+	incoming int64
+}
+
 // fill runs the holder's fills, a few at a time.
-func (d *Daemon) fill(ctx context.Context) {
+func (fl *filler) fill(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	var ahead fillsAhead
 	for {
-		d.mu.Lock()
-		for ahead.wantsMore(d.filling, &d.fillValve, d.backhaul) && d.backhaul.up() && d.diskFault() == nil {
-			f, ok := d.holder.NextFill(d.now())
+		fl.mu.Lock()
+		for ahead.wantsMore(fl.filling, &fl.valve, fl.backhaul) && fl.backhaul.up() && fl.health.diskFault() == nil {
+			f, ok := fl.holder.NextFill(fl.now())
 			if !ok {
-				if d.filling == 0 && len(d.unsynced) > 0 {
-					d.keeperDue.raise()
+				if fl.filling == 0 && len(fl.unsynced) > 0 {
+					fl.keeperDue.raise()
 				}
 				break
 			}
-			if d.cfg.Stocking != nil && d.cfg.Stocking() {
+			if fl.cfg.Stocking != nil && fl.cfg.Stocking() {
 				f.From = duty.Origin
 			}
-			d.filling++
+			fl.filling++
 			progress, end := ahead.begin(f.Bytes)
 			running.Go(func() {
-				err := d.fetchFill(ctx, f, progress)
+				err := fl.fetchFill(ctx, f, progress)
 				end()
-				d.endFill(f, err)
+				fl.endFill(f, err)
 			})
 		}
 		pause := time.Second
-		if r := d.holder.Report(0); r.ActiveMissing > 0 || r.PendingMissing > 0 || r.Ahead != (placement.Digest{}) {
+		if r := fl.holder.Report(0); r.ActiveMissing > 0 || r.PendingMissing > 0 || r.Ahead != (placement.Digest{}) {
 			pause = fillPoll
 		}
-		d.mu.Unlock()
-		if !d.fillDue.waitAtMost(ctx, pause) {
+		fl.mu.Unlock()
+		if !fl.fillDue.waitAtMost(ctx, pause) {
 			return
 		}
 	}
 }
 
-func (d *Daemon) fetchFill(ctx context.Context, f holder.Fill, progress func(int)) error {
-	if d.store.Kind(f.ID) != store.Absent {
-		if d.store.Keep(f.ID) {
+func (fl *filler) fetchFill(ctx context.Context, f holder.Fill, progress func(int)) error {
+	if fl.store.Kind(f.ID) != store.Absent {
+		if fl.store.Keep(f.ID) {
 			return nil
 		}
-		d.lost(f.ID, nil)
+		fl.health.lost(f.ID, nil)
 	}
-	c, err := d.describeAlone(ctx, f.ID)
+	c, err := fl.upstream.describeAlone(ctx, f.ID)
 	if err != nil {
 		return err
 	}
-	if d.store.Link(c) { // An earlier version of its title has the same bytes here.
+	if fl.store.Link(c) { // An earlier version of its title has the same bytes here.
 		return nil
 	}
 	class := serve.BulkFill
 	if f.Urgent {
 		class = serve.UrgentFill
 	}
-	defer d.claimBackhaul(class, int64(c.Size))()
-	return d.download(ctx, &download{chunk: c, kind: store.Written, from: f.From, valve: &d.fillValve, progress: func(bytes int) {
+	defer fl.claimBackhaul(class, int64(c.Size))()
+	return fl.downloader.download(ctx, &download{chunk: c, kind: store.Written, from: f.From, valve: &fl.valve, progress: func(bytes int) {
 		progress(bytes)
-		d.withAgent(func(a *agent.Agent) { a.Filled(bytes) })
+		fl.upstream.withAgent(func(a *agent.Agent) { a.Filled(bytes) })
 	}})
 }
 
 // claimBackhaul tells the scheduler that a transfer waits at the fill valve, and has it make room
 // on the disk. Its result takes the claim back.
-func (d *Daemon) claimBackhaul(class serve.FillClass, room int64) (release func()) {
+func (fl *filler) claimBackhaul(class serve.FillClass, room int64) (release func()) {
 	change := func(sign int) {
-		d.update(func() {
-			d.claims[class] += sign
-			d.incoming += int64(sign) * room
+		fl.update(func() {
+			fl.claims[class] += sign
+			fl.incoming += int64(sign) * room
 			top := serve.UrgentFill
-			for top > serve.NoFill && d.claims[top] == 0 {
+			for top > serve.NoFill && fl.claims[top] == 0 {
 				top--
 			}
-			d.scheduler.SetFill(top)
+			fl.scheduler.SetFill(top)
 		})
 	}
 	change(+1)
 	return func() { change(-1) }
 }
 
-func (d *Daemon) endFill(f holder.Fill, err error) {
-	d.update(func() {
-		d.recount(f.ID)
-		d.filling--
+func (fl *filler) endFill(f holder.Fill, err error) {
+	fl.update(func() {
+		fl.recount(f.ID)
+		fl.filling--
 		if err != nil {
-			d.log.Debug("a fill failed", "chunk", f.ID, "peer", f.From, "error", err)
-			d.holder.Failed(d.now(), f)
+			fl.log.Debug("a fill failed", "chunk", f.ID, "peer", f.From, "error", err)
+			fl.holder.Failed(fl.now(), f)
 			switch {
 			case errors.Is(err, store.ErrNoRoom):
-				d.holder.Cramped(f)
+				fl.holder.Cramped(f)
 			case f.From == duty.Origin && wire.Status(err) != 0:
-				d.holder.Denied()
+				fl.holder.Denied()
 			}
 			return
 		}
-		d.unsynced = append(d.unsynced, f)
+		fl.unsynced = append(fl.unsynced, f)
 	})
-	d.fillDue.raise()
+	fl.fillDue.raise()
+}
+
+// settleFill tells the holder what became of a written chunk, unless it still waits for a sync.
+func (fl *filler) settleFill(f holder.Fill) bool {
+	switch fl.store.Kind(f.ID) {
+	case store.Written:
+		return false
+	case store.Copy:
+		fl.holder.Stored(f)
+	case store.Absent, store.Spare:
+		fl.holder.Failed(fl.now(), f)
+		fl.recount(f.ID)
+	}
+	return true
+}
+
+// spareRoom is what placed and incoming copies leave of the quota, or of a disk that is full.
+// A failing disk has none, so that relays are refused at once.
+func (fl *filler) spareRoom() int64 {
+	if fl.health.diskFault() != nil {
+		return 0
+	}
+	usage := fl.store.Usage()
+	room := usage.Quota
+	if time.Now().Before(fl.health.fullUntil) {
+		room = fl.health.fullAt
+	}
+	return room - usage.Copies - usage.Deleted - fl.incoming
 }

@@ -98,7 +98,7 @@ func TestAnyFileThatIsRolledBackDamagedOrLostCostsOnlyTime(t *testing.T) {
 			l.stop()
 			now := readFolder(t, l.config.Dir)
 			paths := slices.Clone(folderFiles)
-			for _, table := range (station{l.Daemon}).Tables() {
+			for _, table := range l.controller.station.Tables() {
 				paths = append(paths, "tables/"+table.String())
 			}
 			for path := range now { // The last placement's table stays until the next order.

@@ -56,7 +56,7 @@ func TestATabletThatLeavesWithoutAWordLosesItsRequestsAndOneThatWaitsDoesNot(t *
 	eventually(t, func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return len(s.sends) < 2
+		return len(s.sender.sends) < 2
 	})
 	release()
 	got, err := io.ReadAll(waiting[0])

@@ -2,10 +2,11 @@ package ap
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -16,108 +17,113 @@ type transfer struct {
 	granted uint64 // the last step that gave it a rate
 }
 
-// step carries out the scheduler's grants. Whoever tells the scheduler of an event calls it
-// before unlocking.
-func (d *Daemon) step() {
-	now := d.now()
-	d.scheduler.SetSpareRoom(d.spareRoom())
-	g := d.scheduler.Step(now)
+// A granter sets the valves as the scheduler says, and tells it of the backhaul.
+type granter struct {
+	*core
+	sender *sender
+	puller *puller
+	filler *filler
+	tracks *tracks
+
+	// The core's lock guards the rest.
+	wake    *time.Timer
+	steps   uint64
+	granted []*transfer
+}
+
+// carryOut is core.step.
+func (gr *granter) carryOut() {
+	now := gr.now()
+	gr.scheduler.SetSpareRoom(gr.filler.spareRoom())
+	g := gr.scheduler.Step(now)
 	for _, id := range g.Evicted {
-		d.store.Evict(id)
+		gr.store.Evict(id)
 	}
 	for _, w := range g.Withdrawn {
-		if t := d.sends[w.Ticket]; t != nil {
+		if t := gr.sender.sends[w.Ticket]; t != nil {
 			t.cancel(apapi.Refusal{Verdict: w.Verdict})
 		}
 	}
 	for _, id := range g.Abandoned {
-		if t := d.pulls[id]; t != nil {
+		if t := gr.puller.pulls[id]; t != nil {
 			t.cancel(nil)
-			delete(d.pulls, id)
+			delete(gr.puller.pulls, id)
 		}
 	}
-	d.setTurns(g.Sends) // before a valve lets a send go
-	d.setValves(g)
-	d.wake.Reset(seconds(g.Wake - now))
+	gr.sender.setTurns(g.Sends) // before a valve lets a send go
+	gr.setValves(g)
+	gr.wake.Reset(seconds(g.Wake - now))
 }
 
-// setTurns tells the tablets' links which of them have the radio.
-func (d *Daemon) setTurns(granted []serve.Send) {
-	before := d.sending
-	d.sending = make([]*send, len(granted))
-	for i, g := range granted {
-		d.sending[i] = d.sends[g.Ticket]
-		d.sending[i].link.beginTurn(g.Rate)
-	}
-	for _, old := range before {
-		goesOn := slices.ContainsFunc(d.sending, func(s *send) bool { return s.link == old.link })
-		if !goesOn {
-			old.link.endTurn()
-		}
-	}
-}
-
-func (d *Daemon) setValves(g *serve.Grants) {
-	d.steps++
-	before := d.granted
-	d.granted = make([]*transfer, 0, len(g.Sends)+len(g.Pulls))
+func (gr *granter) setValves(g *serve.Grants) {
+	gr.steps++
+	before := gr.granted
+	gr.granted = make([]*transfer, 0, len(g.Sends)+len(g.Pulls))
 	grant := func(t *transfer, rate float64) {
 		t.valve.set(rate)
-		t.granted, d.granted = d.steps, append(d.granted, t)
+		t.granted, gr.granted = gr.steps, append(gr.granted, t)
 	}
 	for _, s := range g.Sends {
-		grant(&d.sends[s.Ticket].transfer, s.Rate)
+		grant(&gr.sender.sends[s.Ticket].transfer, s.Rate)
 	}
 	for _, p := range g.Pulls {
-		if d.pulls[p.Chunk] == nil {
-			d.startPull(p.Chunk, p.Passes)
+		if gr.puller.pulls[p.Chunk] == nil {
+			gr.puller.startPull(p.Chunk, p.Passes)
 		}
-		pull := d.pulls[p.Chunk]
-		newly := pull.granted != d.steps-1
-		pull.latest = d.now() + p.Slack
-		grant(&pull.transfer, d.outlook.gauge.PullPace(p.Rate))
+		pull := gr.puller.pulls[p.Chunk]
+		newly := pull.granted != gr.steps-1
+		pull.latest = gr.now() + p.Slack
+		grant(&pull.transfer, gr.outlook.gauge.PullPace(p.Rate))
 		if newly || p.Rate > 0 {
 			pull.listed.raise()
 		}
 	}
 	for _, t := range before {
-		if t.granted != d.steps {
+		if t.granted != gr.steps {
 			t.valve.set(0)
 		}
 	}
-	d.fillValve.set(d.outlook.gauge.FillPace(g.FillRate))
+	gr.filler.valve.set(gr.outlook.gauge.FillPace(g.FillRate))
 }
 
 // stepWhenDue steps at the times that the scheduler asks for.
-func (d *Daemon) stepWhenDue(ctx context.Context) {
+func (gr *granter) stepWhenDue(ctx context.Context) {
 	for {
 		select {
-		case <-d.wake.C:
-			d.update(func() {})
+		case <-gr.wake.C:
+			gr.update(func() {})
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// spareRoom is what placed and incoming copies leave of the quota, or of a disk that is full.
-// A failing disk has none, so that relays are refused at once.
-func (d *Daemon) spareRoom() int64 {
-	if d.diskFault() != nil {
-		return 0
+// followBackhaul passes the estimate on to all that depends on it.
+func (gr *granter) followBackhaul() {
+	gr.outlook = gr.backhaul.outlook()
+	lost := gr.sources.Origin != relay.Down && gr.outlook.origin == relay.Down
+	gr.sources.Origin = gr.outlook.origin
+	if lost {
+		gr.tracks.giveUp()
 	}
-	usage := d.store.Usage()
-	room := usage.Quota
-	if time.Now().Before(d.fullUntil) {
-		room = d.fullAt
+	if gr.sources.Origin == relay.Down { // A pull that has begun since then finds out by itself.
+		gr.scheduler.KeepSourced(func(id chunk.ID) bool { return gr.sources.Has(gr.now(), id) || !lost && gr.puller.pulls[id] != nil })
 	}
-	return room - usage.Copies - usage.Deleted - d.incoming
+	gr.outlook.Search = gr.sources.Lead(gr.roundTrip())
+	if gr.backhaul.isLong() {
+		gr.outlook.Search += rampSeconds(gr.outlook.Rate, gr.backhaul.path.trip())
+	}
+	gr.scheduler.Measured(gr.outlook.Backhaul)
+	gr.puller.leaveSilentOrigin()
 }
 
-// update runs a change to the scheduler, and the step that must follow.
-func (d *Daemon) update(change func()) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	change()
-	d.step()
+// meterBackhaul keeps the scheduler's idea of the link true.
+func (gr *granter) meterBackhaul(ctx context.Context) {
+	b := gr.backhaul
+	for last := time.Now(); b.measured.waitAtMost(ctx, meterTick); last = time.Now() {
+		b.mu.Lock()
+		b.gauge.Age(time.Since(last).Seconds())
+		b.mu.Unlock()
+		gr.update(gr.followBackhaul)
+	}
 }

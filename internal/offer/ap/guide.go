@@ -18,7 +18,7 @@ const (
 
 // guide passes a tablet's question to the origin. It is encoded afresh, so nothing else that the tablet
 // sent goes with it. A failure says nothing of the backhaul, since an origin may shed guides alone.
-func (d *Daemon) guide(w http.ResponseWriter, r *http.Request) error {
+func (e *errands) guide(w http.ResponseWriter, r *http.Request) error {
 	var ask guide.Ask
 	err := wire.CBOR.Read(r, guide.MaxAskBytes, &ask)
 	if err != nil {
@@ -28,11 +28,11 @@ func (d *Daemon) guide(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	c, open := d.contacts.of(r)
+	c, open := e.contacts.of(r)
 	if !open || !c.guides.AllowN(time.Now(), ask.Work()) {
 		return wire.Errorf(http.StatusTooManyRequests, "a tablet may ask for about one guide a second")
 	}
-	answer, err := d.askOrigin(r.Context(), &ask)
+	answer, err := e.askOrigin(r.Context(), &ask)
 	if err != nil {
 		return passedOn(err)
 	}
@@ -40,19 +40,19 @@ func (d *Daemon) guide(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (d *Daemon) askOrigin(ctx context.Context, ask *guide.Ask) ([]byte, error) {
-	if !d.backhaul.up() {
+func (e *errands) askOrigin(ctx context.Context, ask *guide.Ask) ([]byte, error) {
+	if !e.upstream.backhaul.up() {
 		return nil, errNoBackhaul
 	}
 	ctx, cancel := context.WithTimeout(ctx, originapi.GuideWait)
 	defer cancel()
-	err := d.guides.Enter(ctx)
+	err := e.guides.Enter(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer d.guides.Leave()
-	if control := d.agent.Load(); control != nil {
+	defer e.guides.Leave()
+	if control := e.upstream.agent.Load(); control != nil {
 		return control.Guide(ctx, ask)
 	}
-	return d.origin.Guide(ctx, ask)
+	return e.upstream.origin.Guide(ctx, ask)
 }

@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
@@ -15,41 +16,55 @@ import (
 	"velmora.example/roadside.git/internal/offer/agent"
 )
 
-func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
+// A greeter answers hellos.
+type greeter struct {
+	*core
+	upstream  *upstream
+	contacts  *contacts
+	embargo   *embargo
+	manifests *manifests
+	tracks    *tracks
+	health    *diskHealth
+	service   *service
+	following *following
+	revoked   *revocation.Ledger
+}
+
+func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	if len(h.Looks) > apapi.MaxLooks {
 		return apapi.Welcome{}, wire.Errorf(http.StatusBadRequest, "a hello may look at %d tracks, not %d", apapi.MaxLooks, len(h.Looks))
 	}
-	if err := d.meet(r.Context(), h.Record, h.Proof); err != nil {
+	if err := g.meet(r.Context(), h.Record, h.Proof); err != nil {
 		return apapi.Welcome{}, err
 	}
-	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), Revocations: d.revoked.NoticeVersion()}
-	h.Tablet = d.contacts.tablet(r, h.Tablet)
-	d.contacts.greet(r)
-	w.PulseMs = uint16(d.contacts.pulse().Milliseconds())
-	d.withAgent(func(a *agent.Agent) {
+	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), Revocations: g.revoked.NoticeVersion()}
+	h.Tablet = g.contacts.tablet(r, h.Tablet)
+	g.contacts.greet(r)
+	w.PulseMs = uint16(g.contacts.pulse().Milliseconds())
+	g.upstream.withAgent(func(a *agent.Agent) {
 		a.Viewed(h.Views...)
 		a.Reported(h.Report)
 	})
 	if len(h.Looks) > 0 {
-		d.outOfTouch() // The test then has a start on the first request to relay.
+		g.upstream.outOfTouch() // The test then has a start on the first request to relay.
 	}
 	tracks := make([]chunk.TrackID, len(h.Looks))
 	for i, look := range h.Looks {
 		tracks[i] = look.Track
 	}
-	uncleared := d.clearLooks(r, h.Pass, tracks)
-	d.update(func() {
-		d.service.inRange.Hear(d.now(), h.Tablet)
+	uncleared := g.embargo.clearLooks(r, h.Pass, tracks)
+	g.update(func() {
+		g.service.inRange.Hear(g.now(), h.Tablet)
 		var current bool
-		w.AP, w.WantsManifest = d.holder.AP, d.wantsManifest(h.Looks) || errors.Join(uncleared...) != nil
-		w.Standing, current = d.standing(h.Record)
+		w.AP, w.WantsManifest = g.holder.AP, g.manifests.wantsManifest(h.Looks) || errors.Join(uncleared...) != nil
+		w.Standing, current = g.standing(h.Record)
 		for i, look := range h.Looks {
-			d.following.noteLook(d.now(), look)
+			g.following.noteLook(g.now(), look)
 			var placed chunk.Set
 			if current {
-				placed = d.doubts.without(look.Track, d.holder.Offer(look.Track))
+				placed = g.health.doubts.without(look.Track, g.holder.Offer(look.Track))
 			}
-			w.Offers[i] = d.scheduler.Look(d.now(), h.Tablet, look, placed)
+			w.Offers[i] = g.scheduler.Look(g.now(), h.Tablet, look, placed)
 			// While the origin can't say, the offer is made: a tablet sends its pass with the manifest, and doesn't look again.
 			if errors.Is(uncleared[i], errNotInCatalogue) {
 				w.Offers[i].Placed, w.Offers[i].Spare = nil, nil
@@ -57,32 +72,32 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		}
 	})
 	if len(h.Looks) == 1 && !w.WantsManifest { // Of a ladder, most rungs are never relayed.
-		d.prefetch(h.Looks[0].Track)
+		g.tracks.prefetch(h.Looks[0].Track)
 	}
 	return w, nil
 }
 
 // meet switches to a tablet's placement if it is newer and this access point has its share. The
 // switch is a write to the disk, for which it waits only briefly.
-func (d *Daemon) meet(ctx context.Context, theirs *placement.Record, proof placement.Proof) error {
+func (g *greeter) meet(ctx context.Context, theirs *placement.Record, proof placement.Proof) error {
 	behind := func() (bool, <-chan struct{}) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		return theirs != nil && d.holder.Record().Number.Less(theirs.Number), d.saved
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return theirs != nil && g.holder.Record().Number.Less(theirs.Number), g.saved
 	}
 	if is, _ := behind(); !is {
 		return nil
 	}
-	if err := fleetapi.VerifyRecord(d.cfg.Credential.Bundle, theirs); err != nil {
+	if err := fleetapi.VerifyRecord(g.cfg.Credential.Bundle, theirs); err != nil {
 		return wire.Errorf(http.StatusBadRequest, "the tablet's placement record: %v", err)
 	}
-	d.mu.Lock()
-	able := d.holder.Contact(theirs, proof)
-	d.mu.Unlock()
+	g.mu.Lock()
+	able := g.holder.Contact(theirs, proof)
+	g.mu.Unlock()
 	if !able {
 		return nil
 	}
-	d.keeperDue.raise()
+	g.keeperDue.raise()
 	timeout := time.After(verdictWait)
 	for is, saved := behind(); is; is, saved = behind() {
 		select {
@@ -96,16 +111,9 @@ func (d *Daemon) meet(ctx context.Context, theirs *placement.Record, proof place
 	return nil
 }
 
-// standing compares this access point's placement with a tablet's, and reports whether the tablet
-// may have placed copies.
-func (d *Daemon) standing(theirs *placement.Record) (s apapi.Standing, current bool) {
-	var number placement.Number
-	if theirs != nil {
-		number = theirs.Number
-	}
-	ours := d.holder.Record()
-	if s.Number = ours.Number; number.Less(ours.Number) {
-		s.Record = new(ours)
-	}
-	return s, !ours.Number.Less(number)
+// alive takes the lock, so that a daemon which is stuck does not seem to be working.
+func (g *greeter) alive(w http.ResponseWriter, _ *http.Request) error {
+	g.index()
+	w.WriteHeader(http.StatusNoContent)
+	return nil
 }

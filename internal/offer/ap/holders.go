@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
@@ -30,59 +31,68 @@ const (
 	mapFile, directoryFile = "holders", "directory"
 )
 
+// holderMap keeps the map of holders, and their addresses.
+type holderMap struct {
+	*core
+	upstream *upstream
+	tracks   *tracks
+	granter  *granter
+	saving   sync.Mutex // held by saveForRestart
+}
+
 // followDirectory learns of neighbours that are new or have moved, though no new placement comes.
-func (d *Daemon) followDirectory(ctx context.Context) {
+func (m *holderMap) followDirectory(ctx context.Context) {
 	for pause.For(ctx, directoryPoll/2+rand.N(directoryPoll)) {
-		d.withAgent(func(a *agent.Agent) {
+		m.upstream.withAgent(func(a *agent.Agent) {
 			if a.Connected() {
-				_ = d.takeDirectory(ctx, a) // The old addresses serve until the next time.
+				_ = m.takeDirectory(ctx, a) // The old addresses serve until the next time.
 			}
 		})
 	}
 }
 
-func (d *Daemon) takeDirectory(ctx context.Context, a *agent.Agent) error {
+func (m *holderMap) takeDirectory(ctx context.Context, a *agent.Agent) error {
 	err := a.FetchDirectory(ctx)
 	if err != nil {
 		return err
 	}
 	encoded, err := wire.CBOR.Marshal(a.Directory())
 	if err == nil {
-		d.saveForRestart(directoryFile, encoded)
+		m.saveForRestart(directoryFile, encoded)
 	}
 	return err
 }
 
 // followMap keeps the map of holders up with the placement, and the neighbours' addresses at hand.
-func (d *Daemon) followMap(ctx context.Context) {
+func (m *holderMap) followMap(ctx context.Context) {
 	var held struct {
 		number placement.Number
 		table  placement.Digest
 		at     time.Time
 	}
-	for d.agent.Load() == nil && pause.For(ctx, mapPoll/10) {
+	for m.upstream.agent.Load() == nil && pause.For(ctx, mapPoll/10) {
 	}
-	d.withAgent(func(a *agent.Agent) {
-		err := d.recallMap(a)
+	m.upstream.withAgent(func(a *agent.Agent) {
+		err := m.recallMap(a)
 		if err != nil {
-			d.log.Debug("no map of holders was kept", "error", err)
+			m.log.Debug("no map of holders was kept", "error", err)
 		}
 	})
 	for wait := mapPoll; pause.For(ctx, wait); {
-		d.mu.Lock()
-		number, table := d.holder.Record().Number, d.holder.Table()
-		d.mu.Unlock()
+		m.mu.Lock()
+		number, table := m.holder.Record().Number, m.holder.Table()
+		m.mu.Unlock()
 		due := table != (placement.Digest{}) && number != held.number && whereabouts.Outdated(table == held.table, time.Since(held.at).Seconds())
-		if !due || !d.connected() {
+		if !due || !m.upstream.connected() {
 			wait = mapPoll
 			continue
 		}
 		if !held.at.IsZero() { // The old one serves meanwhile.
 			pause.For(ctx, rand.N(mapSpread))
 		}
-		err := d.takeMap(ctx, d.agent.Load(), table)
+		err := m.takeMap(ctx, m.upstream.agent.Load(), table)
 		if err != nil {
-			d.log.Debug("no map of holders came", "error", err)
+			m.log.Debug("no map of holders came", "error", err)
 			wait = min(2*wait, mapRetry)
 			continue
 		}
@@ -91,7 +101,7 @@ func (d *Daemon) followMap(ctx context.Context) {
 	}
 }
 
-func (d *Daemon) takeMap(ctx context.Context, a *agent.Agent, table placement.Digest) error {
+func (m *holderMap) takeMap(ctx context.Context, a *agent.Agent, table placement.Digest) error {
 	file, err := a.Table(table)
 	if err != nil {
 		return err
@@ -100,20 +110,20 @@ func (d *Daemon) takeMap(ctx context.Context, a *agent.Agent, table placement.Di
 	if err != nil {
 		return err
 	}
-	err = d.takeDirectory(ctx, a)
+	err = m.takeDirectory(ctx, a)
 	if err != nil {
 		return err
 	}
-	err = d.useMap(file, encoded)
+	err = m.useMap(file, encoded)
 	if err == nil {
-		d.saveForRestart(mapFile, encoded)
+		m.saveForRestart(mapFile, encoded)
 	}
 	return err
 }
 
 // recallMap takes the map and the addresses of the last run.
-func (d *Daemon) recallMap(a *agent.Agent) error {
-	encoded, err := durable.ReadFile(filepath.Join(d.cfg.Dir, directoryFile), whereabouts.MaxMapBytes)
+func (m *holderMap) recallMap(a *agent.Agent) error {
+	encoded, err := durable.ReadFile(filepath.Join(m.cfg.Dir, directoryFile), whereabouts.MaxMapBytes)
 	if err != nil {
 		return err
 	}
@@ -123,7 +133,7 @@ func (d *Daemon) recallMap(a *agent.Agent) error {
 		return err
 	}
 	a.RecallDirectory(pages)
-	encoded, err = durable.ReadFile(filepath.Join(d.cfg.Dir, mapFile), whereabouts.MaxMapBytes)
+	encoded, err = durable.ReadFile(filepath.Join(m.cfg.Dir, mapFile), whereabouts.MaxMapBytes)
 	if err != nil {
 		return err
 	}
@@ -131,51 +141,51 @@ func (d *Daemon) recallMap(a *agent.Agent) error {
 	if file == nil {
 		return whereabouts.ErrOtherTable
 	}
-	return d.useMap(file, encoded)
+	return m.useMap(file, encoded)
 }
 
-func (d *Daemon) useMap(table *placement.TableFile, encoded []byte) error {
+func (m *holderMap) useMap(table *placement.TableFile, encoded []byte) error {
 	locator := placement.NewLocator(table)
 	holders, err := whereabouts.Decode(locator, encoded)
 	if err != nil {
 		return err
 	}
-	before := d.tracks.locator.Swap(locator)
+	before := m.tracks.locator.Swap(locator)
 	if before != nil { // Pulls that were admitted must go on finding their holders.
 		for _, track := range before.Loaded() {
-			d.locate(track)
+			m.tracks.locate(track)
 		}
 	}
-	d.update(func() {
-		d.sources.Finder = holders
-		d.followBackhaul()
+	m.update(func() {
+		m.sources.Finder = holders
+		m.granter.followBackhaul()
 	})
 	return nil
 }
 
 // saveForRestart spares the disk a file that it has already.
-func (d *Daemon) saveForRestart(name string, content []byte) {
-	d.saving.Lock()
-	defer d.saving.Unlock()
-	path := filepath.Join(d.cfg.Dir, name)
+func (m *holderMap) saveForRestart(name string, content []byte) {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	path := filepath.Join(m.cfg.Dir, name)
 	kept, _ := os.ReadFile(path)
 	if bytes.Equal(kept, content) {
 		return
 	}
 	err := durable.WriteFile(path, content, 0o600)
 	if err != nil {
-		d.log.Debug("a file for finding neighbours was not saved", "error", err)
+		m.log.Debug("a file for finding neighbours was not saved", "error", err)
 	}
 }
 
 // locate reads a track's lanes from the disk, so that its holders can be named under the lock.
-func (d *Daemon) locate(track chunk.TrackID) {
-	locator := d.tracks.locator.Load()
+func (t *tracks) locate(track chunk.TrackID) {
+	locator := t.locator.Load()
 	if locator == nil {
 		return
 	}
 	err := locator.Load(track)
 	if err != nil {
-		d.log.Debug("a track is left to the origin", "track", track, "error", err)
+		t.log.Debug("a track is left to the origin", "track", track, "error", err)
 	}
 }

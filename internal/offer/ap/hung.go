@@ -7,9 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/pause"
-	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // hangLimit is how long the disk may take over one chunk before it counts as gone. A slow card that is busy
@@ -70,16 +68,14 @@ func (all *diskCalls) longest() (waited time.Duration) {
 }
 
 // watchDisk gives a disk up while a call hangs. It makes none itself, or it would hang too.
-func (d *Daemon) watchDisk(ctx context.Context) {
+func (d *diskHealth) watchDisk(ctx context.Context) {
 	for pause.For(ctx, retryEvery) {
 		d.mu.Lock()
 		waited := d.doubts.calls.longest()
 		if waited >= hangLimit {
 			now := time.Now()
 			d.diskGone(now.Add(-waited), now, errHung)
-			for _, s := range d.sends {
-				s.cancel(apapi.Refusal{Verdict: bidding.NotHeld})
-			}
+			d.hung()
 			d.step()
 		}
 		d.watchWrites()

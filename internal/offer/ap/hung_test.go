@@ -42,7 +42,7 @@ func (all *diskCalls) age(to time.Duration) {
 // awaitHang waits for a call to the disk, and makes it seem to have lasted.
 func (s *site) awaitHang() {
 	eventually(s.t, func() bool {
-		s.doubts.calls.age(lasting)
+		s.health.doubts.calls.age(lasting)
 		return s.origin.report(0).ActiveMissing > 0
 	})
 	require.Empty(s.t, s.Offered())
@@ -117,16 +117,16 @@ func TestADiskThatHangsInMidSendCountsAsGone(t *testing.T) {
 func TestADiskThatFailsAReadAndThenHangsCountsAsGone(t *testing.T) {
 	t.Parallel()
 	s, model, f, v := stocked(t)
-	s.retrying.Lock()
+	s.health.retrying.Lock()
 	model.FailReads(everyRead)
 	_, _, err := v.get(request(f.chunk(0), false))
 	requireRefusal(t, bidding.NotHeld, err)
 	wake := hangWhen(t, model, func() bool { return true })
-	s.retrying.Unlock()
+	s.health.retrying.Unlock()
 	eventually(t, func() bool { // The retry has begun, and can't end.
-		idle := s.retrying.TryLock()
+		idle := s.health.retrying.TryLock()
 		if idle {
-			s.retrying.Unlock()
+			s.health.retrying.Unlock()
 		}
 		return !idle
 	})
@@ -144,8 +144,8 @@ func TestABadSectorThatHangsBeforeItFailsCostsOneCopy(t *testing.T) {
 		if off != 7*stockBytes {
 			return false
 		}
-		s.doubts.calls.age(hangLimit)
-		s.update(func() { s.diskGone(time.Now(), time.Now(), errHung) }) // as watchDisk does meanwhile
+		s.health.doubts.calls.age(hangLimit)
+		s.update(func() { s.health.diskGone(time.Now(), time.Now(), errHung) }) // as watchDisk does meanwhile
 		return true
 	})
 	for i := range int32(stockChunks) {

@@ -37,8 +37,8 @@ func (f timedFile) WriteAt(p []byte, off int64) (int, error) {
 func (f timedFile) Sync() error { return f.calls.time(f.File.Sync) }
 
 // watchWrites gives the disk no new chunks while a write hangs. The caller holds the lock.
-func (d *Daemon) watchWrites() {
-	hang := max(d.writes.longest(), d.blobs.writes.longest()) >= hangLimit
+func (d *diskHealth) watchWrites() {
+	hang := max(d.writes.longest(), d.blobWrites.longest()) >= hangLimit
 	if hang == d.writesHang {
 		return
 	}

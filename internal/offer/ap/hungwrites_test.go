@@ -54,7 +54,7 @@ func TestADiskWhoseWritesHangServesRefusesRelaysAndRecovers(t *testing.T) {
 	card.frozen.Store(true)
 	o.order(0, duty.Order{Record: *v.record, Active: o.part(duty.Origin, f), Pending: o.part(duty.Origin, f, other)})
 	eventually(t, card.stuck.Load)
-	s.writes.age(hangLimit)
+	s.health.writes.age(hangLimit)
 	eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
 	_, err := v.ask(request(other.chunk(1), true))
 	requireRefusal(t, bidding.NoRoom, err)

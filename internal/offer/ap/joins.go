@@ -57,11 +57,11 @@ func (j joins) tooLate(conn net.Conn) bool {
 }
 
 // joinGap keeps tablets that could only be refused from taking the processor from those that are being served.
-func (d *Daemon) joinGap() time.Duration {
-	if d.contacts.count.Load() < ampleTablets {
+func (sr *sender) joinGap() time.Duration {
+	if sr.contacts.count.Load() < ampleTablets {
 		return 0
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return seconds(min(joinBytes/d.scheduler.SupplyRate(d.now()), longestJoinGap))
+	sr.mu.Lock()
+	defer sr.mu.Unlock()
+	return seconds(min(joinBytes/sr.scheduler.SupplyRate(sr.now()), longestJoinGap))
 }

@@ -22,15 +22,15 @@ func (d *Daemon) recallKeys() {
 
 func (d *Daemon) followKeys(ctx context.Context) {
 	turn := func() time.Duration { return trust.TurnOf(d.index()) }
-	d.keys.Follow(ctx, d.origin, trust.Pace{Turn: turn, LongestRetry: trust.SlowRetry})
+	d.keys.Follow(ctx, d.upstream.origin, trust.Pace{Turn: turn, LongestRetry: trust.SlowRetry})
 }
 
 // routeKeys serves anyone, since a tablet that has missed a rotation can show no credential.
-func (d *Daemon) routeKeys(mux *http.ServeMux) {
-	steps := func(*http.Request) ([]trust.Signed, error) { return d.cfg.Credential.Bundle.Steps(), nil }
-	mux.Handle("GET "+originapi.PathKeys, d.contacts.limit(wire.Query(wire.CBOR, steps)))
+func (e *errands) routeKeys(mux *http.ServeMux) {
+	steps := func(*http.Request) ([]trust.Signed, error) { return e.cfg.Credential.Bundle.Steps(), nil }
+	mux.Handle("GET "+originapi.PathKeys, e.contacts.limit(wire.Query(wire.CBOR, steps)))
 
-	renewals := d.gate("renewal", mostRenewals)
+	renewals := e.gate("renewal", mostRenewals)
 	renew := func(r *http.Request, certificate []byte) (renewed []byte, err error) {
 		ctx, cancel := context.WithTimeout(r.Context(), lookupWait)
 		defer cancel()
@@ -39,14 +39,14 @@ func (d *Daemon) routeKeys(mux *http.ServeMux) {
 			return nil, err
 		}
 		defer renewals.Leave()
-		err = d.origin.Renew(ctx, certificate, func(answer []byte) error {
+		err = e.upstream.origin.Renew(ctx, certificate, func(answer []byte) error {
 			renewed = answer
-			return d.cfg.Credential.Bundle.CheckRenewal(answer)
+			return e.cfg.Credential.Bundle.CheckRenewal(answer)
 		})
 		if err != nil {
 			return nil, passedOn(err)
 		}
 		return renewed, nil
 	}
-	mux.Handle("POST "+originapi.PathRenew, d.contacts.limit(wire.Endpoint(wire.CBOR, originapi.MaxCertificateBytes, renew)))
+	mux.Handle("POST "+originapi.PathRenew, e.contacts.limit(wire.Endpoint(wire.CBOR, originapi.MaxCertificateBytes, renew)))
 }

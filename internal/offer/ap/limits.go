@@ -31,7 +31,3 @@ func (d *Daemon) limits() wire.Limits {
 		Shed:       func(work string) { d.metrics.shed.WithLabelValues(work).Inc() },
 	}
 }
-
-func (d *Daemon) gate(work string, size int) *wire.Gate {
-	return wire.NewGate(size, turnWait, d.metrics.shed.WithLabelValues(work).Inc)
-}

@@ -53,7 +53,7 @@ type stint struct {
 
 // lengthen makes a leg a long one, if its path is.
 func (l *leg) lengthen() {
-	b := l.daemon.backhaul
+	b := l.downloader.backhaul
 	trip := b.path.trip()
 	if !b.isLong() {
 		return
@@ -71,17 +71,17 @@ func (l *leg) lengthen() {
 
 // free lets any pull that has a source use what others leave of the link. So one is up to speed when its turn comes.
 func (l *longLeg) free() bool {
-	b := l.daemon.backhaul
+	b := l.downloader.backhaul
 	return !b.path.congested() && b.whole.wait(l.intake.ctx) == nil
 }
 
 func (l *longLeg) begin() {
-	whole, _ := l.daemon.backhaul.whole.usage()
+	whole, _ := l.downloader.backhaul.whole.usage()
 	l.stint = stint{began: time.Now(), whole: whole, came: l.source.came, waited: l.source.waited, queued: true}
 }
 
 func (l *longLeg) measure(more serve.Usage, pace float64) {
-	b := l.daemon.backhaul
+	b := l.downloader.backhaul
 	switch {
 	case l.intake.bulk:
 	case pace <= 0:
@@ -109,7 +109,7 @@ func (l *longLeg) measure(more serve.Usage, pace float64) {
 
 // tellGauge passes on a stint that shows the link's limit, or that the link has more than was thought.
 func (l *longLeg) tellGauge(atLimit bool, pace float64) {
-	b := l.daemon.backhaul
+	b := l.downloader.backhaul
 	used, expected := l.used, l.used.Allowed
 	if !l.intake.bulk {
 		o := b.outlook()
@@ -132,7 +132,7 @@ func (l *longLeg) tellGauge(atLimit bool, pace float64) {
 
 // judgeSource tells the scheduler what the connection gives, by the time spent waiting for its bytes.
 func (l *longLeg) judgeSource(congested, started bool) {
-	b := l.daemon.backhaul
+	b := l.downloader.backhaul
 	whole, _ := b.whole.usage()
 	full := whole.Moved-l.whole.Moved > nearlyFull*b.rate()*time.Since(l.began).Seconds()
 	if congested || full { // It has shared the link, and may take more of it as others end.

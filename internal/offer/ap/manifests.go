@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -29,17 +31,33 @@ const (
 	manifestsAtOnce = 2
 )
 
-// wantsManifest reports whether a tablet should send the manifest of the tracks that it looks at. It should at the
-// first doubt of the origin, since its next look may be half a minute away. The caller holds the lock.
-func (d *Daemon) wantsManifest(looks []bidding.Look) bool {
-	doubted := d.sources.Origin != relay.Up || !d.connected()
-	return doubted && d.sources.Finder != nil && slices.ContainsFunc(looks, func(l bidding.Look) bool { return !d.signed.Contains(l.Track) })
+// manifests takes signed manifests from tablets and neighbours, and lends them.
+type manifests struct {
+	*core
+	upstream   *upstream
+	neighbours *neighbours
+	contacts   *contacts
+	embargo    *embargo
+	blobs      *blobs
+	uplink     *uplink
+
+	// signed has the blob of each track's signed manifest.
+	signed   *lru.Cache[chunk.TrackID, chunk.ID]
+	decoding *wire.Gate
+	arrivals arrivals
 }
 
-func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
+// wantsManifest reports whether a tablet should send the manifest of the tracks that it looks at. It should at the
+// first doubt of the origin, since its next look may be half a minute away. The caller holds the lock.
+func (ms *manifests) wantsManifest(looks []bidding.Look) bool {
+	doubted := ms.sources.Origin != relay.Up || !ms.upstream.connected()
+	return doubted && ms.sources.Finder != nil && slices.ContainsFunc(looks, func(l bidding.Look) bool { return !ms.signed.Contains(l.Track) })
+}
+
+func (ms *manifests) takeManifest(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	body := d.arrivals.begin(r.Body, func() {
+	body := ms.arrivals.begin(r.Body, func() {
 		cancel()
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // The connection's own limit ends the read otherwise.
 	})
@@ -51,7 +69,7 @@ func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	err = d.keepManifest(ctx, encoded, d.contacts.clearance(r))
+	err = ms.keepManifest(ctx, encoded, ms.contacts.clearance(r))
 	if err != nil {
 		return err
 	}
@@ -60,18 +78,18 @@ func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
 }
 
 // keepManifest checks and stores an encoded apapi.SignedManifest, and takes its look-up as the sender's pass.
-func (d *Daemon) keepManifest(ctx context.Context, encoded []byte, sender *clearance) error {
-	err := d.manifests.Enter(ctx)
+func (ms *manifests) keepManifest(ctx context.Context, encoded []byte, sender *clearance) error {
+	err := ms.decoding.Enter(ctx)
 	if err != nil {
 		return err
 	}
-	defer d.manifests.Leave()
+	defer ms.decoding.Leave()
 	var signed apapi.SignedManifest
 	err = wire.CBOR.Unmarshal(encoded, &signed)
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "the signed manifest: %v", err)
 	}
-	lookup, err := originapi.Pass(signed.Lookup).Verify(d.cfg.Credential.Bundle)
+	lookup, err := originapi.Pass(signed.Lookup).Verify(ms.cfg.Credential.Bundle)
 	if err != nil || lookup.Manifest != title.Sum(signed.Manifest) {
 		return wire.Errorf(http.StatusBadRequest, "the origin has not signed this manifest")
 	}
@@ -79,19 +97,19 @@ func (d *Daemon) keepManifest(ctx context.Context, encoded []byte, sender *clear
 	if err != nil {
 		return err
 	}
-	d.takePass(sender, signed.Lookup, lookup, tracks)
-	lacked := func(id chunk.TrackID) bool { return !d.hasSigned(id) }
+	ms.embargo.takePass(sender, signed.Lookup, lookup, tracks)
+	lacked := func(id chunk.TrackID) bool { return !ms.hasSigned(id) }
 	if !slices.ContainsFunc(tracks, lacked) {
 		return nil
 	}
 	hash := title.Sum(encoded)
 	blob := store.Chunk{ID: signedID(hash), Size: int32(len(encoded)), Digest: hash}
-	err = d.blobs.keep(blob, bytes.NewReader(encoded))
+	err = ms.blobs.keep(blob, bytes.NewReader(encoded))
 	if err != nil {
 		return err
 	}
 	for _, id := range tracks {
-		d.signed.Add(id, blob.ID)
+		ms.signed.Add(id, blob.ID)
 	}
 	return nil
 }
@@ -119,8 +137,8 @@ func tracksOf(lookup originapi.Lookup, manifest []byte) (tracks []chunk.TrackID,
 }
 
 // hasSigned reports whether a track's signed manifest is still among the blobs.
-func (d *Daemon) hasSigned(id chunk.TrackID) bool {
-	reader, err := d.openSigned(id)
+func (ms *manifests) hasSigned(id chunk.TrackID) bool {
+	reader, err := ms.openSigned(id)
 	if err == nil {
 		reader.Close()
 	}
@@ -128,26 +146,26 @@ func (d *Daemon) hasSigned(id chunk.TrackID) bool {
 }
 
 // openSigned opens the encoded apapi.SignedManifest that has a track.
-func (d *Daemon) openSigned(id chunk.TrackID) (*store.Reader, error) {
-	blob, ok := d.signed.Get(id)
+func (ms *manifests) openSigned(id chunk.TrackID) (*store.Reader, error) {
+	blob, ok := ms.signed.Get(id)
 	if !ok {
 		return nil, errNoBackhaul
 	}
-	reader, err := d.blobs.open(blob)
+	reader, err := ms.blobs.open(blob)
 	if err != nil { // Other blobs have pushed it out.
-		d.signed.Remove(id)
+		ms.signed.Remove(id)
 	}
 	return reader, err
 }
 
 // signedTrack gives a track from a manifest that keepManifest has checked.
-func (d *Daemon) signedTrack(id chunk.TrackID) (*title.Track, error) {
-	err := d.manifests.Enter(d.life)
+func (ms *manifests) signedTrack(id chunk.TrackID) (*title.Track, error) {
+	err := ms.decoding.Enter(ms.life)
 	if err != nil {
 		return nil, err
 	}
-	defer d.manifests.Leave()
-	reader, err := d.openSigned(id)
+	defer ms.decoding.Leave()
+	reader, err := ms.openSigned(id)
 	if err != nil {
 		return nil, err
 	}
@@ -173,19 +191,19 @@ func (d *Daemon) signedTrack(id chunk.TrackID) (*title.Track, error) {
 }
 
 // lendManifest answers a neighbour to which a staging was passed on.
-func (d *Daemon) lendManifest(w http.ResponseWriter, r *http.Request) error {
+func (ms *manifests) lendManifest(w http.ResponseWriter, r *http.Request) error {
 	id, err := apapi.ReadID(r)
 	if err != nil {
 		return err
 	}
-	reader, err := d.openSigned(id.Track)
+	reader, err := ms.openSigned(id.Track)
 	if err != nil {
 		apapi.Refuse(w, bidding.NotHeld)
 		return nil //nolint:nilerr // The refusal is the answer.
 	}
 	defer reader.Close()
 	size := int(reader.Chunk().Size)
-	d.uplink.pay(size)
+	ms.uplink.pay(size)
 	wire.SetType(w, wire.TypeBytes)
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(reader, 0, int64(size)))
 	return nil
@@ -193,44 +211,44 @@ func (d *Daemon) lendManifest(w http.ResponseWriter, r *http.Request) error {
 
 // borrowManifest takes a track's manifest from the neighbour that passed a staging on, if it is needed. A long one
 // outlasts the staging, and serves the next.
-func (d *Daemon) borrowManifest(ctx context.Context, via int32, id chunk.TrackID) {
-	d.mu.Lock()
-	wanted := d.wantsManifest([]bidding.Look{{Track: id}})
-	d.mu.Unlock()
-	if !wanted || d.blobs.store.Kind(chunk.ID{Track: id}) != store.Absent {
+func (ms *manifests) borrowManifest(ctx context.Context, via int32, id chunk.TrackID) {
+	ms.mu.Lock()
+	wanted := ms.wantsManifest([]bidding.Look{{Track: id}})
+	ms.mu.Unlock()
+	if !wanted || ms.blobs.store.Kind(chunk.ID{Track: id}) != store.Absent {
 		return
 	}
 	select {
 	case <-ctx.Done():
-	case borrowed := <-d.blobs.merged.DoChan(fmt.Sprint("track ", id), func() (any, error) { return nil, d.fetchManifest(via, id) }):
+	case borrowed := <-ms.blobs.merged.DoChan(fmt.Sprint("track ", id), func() (any, error) { return nil, ms.fetchManifest(via, id) }):
 		if borrowed.Err != nil {
-			d.log.Debug("a neighbour gave no manifest", "peer", via, "error", borrowed.Err)
+			ms.log.Debug("a neighbour gave no manifest", "peer", via, "error", borrowed.Err)
 		}
 	}
 }
 
-func (d *Daemon) fetchManifest(from int32, id chunk.TrackID) error {
-	ctx, cancel := context.WithTimeout(d.life, trackWait)
+func (ms *manifests) fetchManifest(from int32, id chunk.TrackID) error {
+	ctx, cancel := context.WithTimeout(ms.life, trackWait)
 	defer cancel()
-	leave, err := d.blobs.beginFetch()
+	leave, err := ms.blobs.beginFetch()
 	if err != nil {
 		return err
 	}
 	defer leave()
-	address, ok := d.peerAddress(ctx, from)
+	address, ok := ms.neighbours.peerAddress(ctx, from)
 	if !ok {
 		return errSilentSource
 	}
-	lent, err := d.peers.Manifest(ctx, address, id)
+	lent, err := ms.neighbours.peers.Manifest(ctx, address, id)
 	if err != nil {
 		return err
 	}
 	defer lent.Close()
-	body := d.arrivals.begin(lent, cancel)
+	body := ms.arrivals.begin(lent, cancel)
 	defer body.end()
 	encoded, err := wire.ReadAll(body, -1, apapi.MaxManifestBytes)
 	if err != nil {
 		return err
 	}
-	return d.keepManifest(ctx, encoded, newClearance())
+	return ms.keepManifest(ctx, encoded, newClearance())
 }

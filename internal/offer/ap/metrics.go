@@ -23,7 +23,7 @@ type metrics struct {
 	verdictTime                                             prometheus.Histogram
 }
 
-func newMetrics(d *Daemon) *metrics {
+func newMetrics(c *core) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	auto := promauto.With(registry)
@@ -33,11 +33,11 @@ func newMetrics(d *Daemon) *metrics {
 	gauge := func(name, help string, value func() float64) {
 		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value)
 	}
-	gauge("quota_bytes", "The storage quota.", func() float64 { return float64(d.cfg.Quota) })
-	gauge("copy_bytes", "Stored copies, placed or incoming.", func() float64 { return float64(d.store.Usage().Copies) })
-	gauge("spare_bytes", "Chunks in spare space.", func() float64 { return float64(d.store.Usage().Spare) })
-	gauge("backhaul_bytes_per_second", "The backhaul's estimated rate; 0 while nobody answers over it.", d.backhaul.rate)
-	gauge("placement_serial", "The serial of the placement being served.", func() float64 { return float64(d.Number().Serial) })
+	gauge("quota_bytes", "The storage quota.", func() float64 { return float64(c.cfg.Quota) })
+	gauge("copy_bytes", "Stored copies, placed or incoming.", func() float64 { return float64(c.store.Usage().Copies) })
+	gauge("spare_bytes", "Chunks in spare space.", func() float64 { return float64(c.store.Usage().Spare) })
+	gauge("backhaul_bytes_per_second", "The backhaul's estimated rate; 0 while nobody answers over it.", c.backhaul.rate)
+	gauge("placement_serial", "The serial of the placement being served.", func() float64 { return float64(c.Number().Serial) })
 	return &metrics{
 		registry:      registry,
 		verdicts:      counters("verdicts_total", "Requests for chunks.", "verdict"),

@@ -13,21 +13,21 @@ import (
 const nameWait = 20 * time.Millisecond
 
 // sourceNames gives sources as an operator knows them.
-func (d *Daemon) sourceNames(sources ...int32) []string {
+func (u *upstream) sourceNames(sources ...int32) []string {
 	ctx, cancel := context.WithTimeout(context.Background(), nameWait)
 	defer cancel()
 	names := make([]string, len(sources))
 	for i, source := range sources {
-		names[i] = d.sourceName(ctx, source)
+		names[i] = u.sourceName(ctx, source)
 	}
 	return names
 }
 
-func (d *Daemon) sourceName(ctx context.Context, source int32) string {
+func (u *upstream) sourceName(ctx context.Context, source int32) string {
 	if source == duty.Origin {
 		return "the origin"
 	}
-	a := d.agent.Load()
+	a := u.agent.Load()
 	if a != nil {
 		peer, err := a.Peer(ctx, source)
 		if err == nil {
@@ -38,10 +38,10 @@ func (d *Daemon) sourceName(ctx context.Context, source int32) string {
 }
 
 // chunkName gives a chunk by its title and rendition.
-func (d *Daemon) chunkName(id chunk.ID) string {
+func (t *tracks) chunkName(id chunk.ID) string {
 	ctx, cancel := context.WithTimeout(context.Background(), nameWait)
 	defer cancel()
-	track, err := d.track(ctx, id.Track)
+	track, err := t.track(ctx, id.Track)
 	if err != nil {
 		return fmt.Sprint(id)
 	}

@@ -2,14 +2,20 @@ package ap
 
 import (
 	"context"
+	"net/http"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/offer/relay"
 )
 
 const (
+	// mostIdlePeers bounds the connections that are kept for staging and filling.
+	mostIdlePeers = 24
 	// A connection to a neighbour that was asked is kept only for the request that follows, and a second round.
 	// Kept longer, those of a whole city would crowd the tablets out of a holder of popular chunks.
 	mostAsked, askedLife = relay.MostAsked, 2 * time.Second
@@ -17,25 +23,36 @@ const (
 	signOfLife = 400 * time.Millisecond
 )
 
-// roundTrip is the backhaul's, in seconds. The caller holds the lock.
-func (d *Daemon) roundTrip() float64 { return max(d.cfg.Links.BackhaulRTT, d.outlook.Latency) }
-
-// patience is how long a neighbour may take to answer for a pull.
-func (d *Daemon) patience() time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return seconds(relay.Patience(d.roundTrip()))
+// neighbours calls the other access points.
+type neighbours struct {
+	*core
+	upstream *upstream
+	// relays is for pulls, and peers for filling and staging.
+	peers, relays apapi.Peers
+	transports    []*http.Transport
 }
 
-func (d *Daemon) hasHolder(id chunk.ID) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.sources.HasHolder(d.now(), id)
+func (n *neighbours) connect(revoked *trust.Revocations) {
+	peers := wire.NewTransport(n.cfg.Credential.APTLS(""), n.cfg.Dial)
+	peers.MaxIdleConns = mostIdlePeers
+	relays := wire.NewTransport(n.cfg.Credential.APTLS(""), n.cfg.Dial)
+	relays.MaxIdleConns, relays.IdleConnTimeout = mostAsked, askedLife
+	n.transports = []*http.Transport{peers, relays}
+	n.peers.Transport, n.relays.Transport = shunning{peers, revoked}, shunning{relays, revoked}
+	if n.cfg.WrapTransport != nil {
+		n.peers.Transport, n.relays.Transport = n.cfg.WrapTransport(n.peers.Transport), n.cfg.WrapTransport(n.relays.Transport)
+	}
+}
+
+func (n *neighbours) hangUp() {
+	for _, t := range n.transports {
+		t.CloseIdleConnections()
+	}
 }
 
 // firstFree asks neighbours together for a chunk, and gives the first that could send it now. A question
 // that is still open then goes on by itself, so that a dead neighbour is found out.
-func (d *Daemon) firstFree(ctx context.Context, id chunk.ID, try relay.Try) (neighbour int32, found bool) {
+func (n *neighbours) firstFree(ctx context.Context, id chunk.ID, try relay.Try) (neighbour int32, found bool) {
 	if !pause.For(ctx, seconds(try.After)) {
 		return 0, false
 	}
@@ -46,18 +63,18 @@ func (d *Daemon) firstFree(ctx context.Context, id chunk.ID, try relay.Try) (nei
 	answers := make(chan answer, len(try.Ask))
 	for _, ap := range try.Ask {
 		go func() {
-			err := d.askNeighbour(ap, func(ctx context.Context, address string) error {
-				return d.neighbours.Free(ctx, address, id, relay.Asked(try.Least))
+			err := n.askNeighbour(ap, func(ctx context.Context, address string) error {
+				return n.relays.Free(ctx, address, id, relay.Asked(try.Least))
 			})
 			if err == nil || refused(err) { // Silence may be our own overload, which asking more would feed.
-				d.mu.Lock()
-				d.sources.Answered(err == nil)
-				d.mu.Unlock()
+				n.mu.Lock()
+				n.sources.Answered(err == nil)
+				n.mu.Unlock()
 			}
 			answers <- answer{ap, err == nil}
 		}()
 	}
-	ctx, cancel := context.WithTimeout(ctx, d.patience())
+	ctx, cancel := context.WithTimeout(ctx, n.patience())
 	defer cancel()
 	for range try.Ask {
 		select {
@@ -73,47 +90,47 @@ func (d *Daemon) firstFree(ctx context.Context, id chunk.ID, try relay.Try) (nei
 }
 
 // askNeighbour makes a short call, and notes what its end says of the neighbour and of the backhaul.
-func (d *Daemon) askNeighbour(ap int32, call func(ctx context.Context, address string) error) error {
-	ctx, cancel := context.WithTimeout(d.life, peerWait)
+func (n *neighbours) askNeighbour(ap int32, call func(ctx context.Context, address string) error) error {
+	ctx, cancel := context.WithTimeout(n.life, peerWait)
 	defer cancel()
-	address, ok := d.peerAddress(ctx, ap)
+	address, ok := n.peerAddress(ctx, ap)
 	if !ok {
 		return errSilentSource
 	}
 	err := call(ctx, address)
 	if err == nil || refused(err) {
-		d.backhaul.heardNeighbour(ap)
+		n.backhaul.heardNeighbour(ap)
 	} else {
-		d.backhaul.alarm.raise() // The fault may be our own link's.
-		d.peerFailed(ap, err)
+		n.backhaul.alarm.raise() // The fault may be our own link's.
+		n.peerFailed(ap, err)
 	}
 	return err
 }
 
 // watchNeighbours keeps fresh evidence that the backhaul works, for as long as the origin gives none.
-func (d *Daemon) watchNeighbours(ctx context.Context) {
-	for d.backhaul.doubted.wait(ctx) {
-		for ctx.Err() == nil && d.backhaul.outlook().origin != relay.Up {
-			ap, ok := d.witness()
+func (n *neighbours) watchNeighbours(ctx context.Context) {
+	for n.backhaul.doubted.wait(ctx) {
+		for ctx.Err() == nil && n.backhaul.outlook().origin != relay.Up {
+			ap, ok := n.witness()
 			if ok {
-				go func() { _ = d.askNeighbour(ap, d.neighbours.Alive) }() // It notes the outcome.
+				go func() { _ = n.askNeighbour(ap, n.relays.Alive) }() // It notes the outcome.
 			}
 			pause.For(ctx, signOfLife)
-			d.backhaul.measured.raise()
+			n.backhaul.measured.raise()
 		}
 	}
 }
 
 // witness picks the neighbour that answered lately, or else any. Without a map, none is of use.
-func (d *Daemon) witness() (ap int32, ok bool) {
-	d.mu.Lock()
-	mapped, self := d.sources.Finder != nil, d.holder.AP
-	d.mu.Unlock()
-	a := d.agent.Load()
+func (n *neighbours) witness() (ap int32, ok bool) {
+	n.mu.Lock()
+	mapped, self := n.sources.Finder != nil, n.holder.AP
+	n.mu.Unlock()
+	a := n.upstream.agent.Load()
 	if !mapped || a == nil {
 		return 0, false
 	}
-	ap, ok = d.backhaul.lastNeighbour()
+	ap, ok = n.backhaul.lastNeighbour()
 	if ok {
 		return ap, true
 	}

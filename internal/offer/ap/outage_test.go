@@ -79,7 +79,7 @@ func TestTheFirstTabletAfterAnOutageIsAskedForItsManifest(t *testing.T) {
 	t.Parallel()
 	s, here := outage(t)
 	s.silent.Store(true)
-	eventually(t, func() bool { return !here.connected() })
+	eventually(t, func() bool { return !here.upstream.connected() })
 	s.mustRelayByManifest(here)
 }
 
@@ -102,13 +102,13 @@ func TestAManifestOfTensOfThousandsOfChunksIsTakenAndLent(t *testing.T) {
 	s.stock(0, here)
 	s.stock(2, ahead)
 	s.refusal.Store(http.StatusServiceUnavailable)
-	eventually(t, func() bool { return !ahead.connected() })
+	eventually(t, func() bool { return !ahead.upstream.connected() })
 	s.film = long
 	signed := s.signed(s.authority)
 	require.Greater(t, len(signed.Manifest), 1<<20)
 	require.NoError(t, here.visit(1, nil).Manifest(t.Context(), signed))
 	here.knows(long)
-	ahead.borrowManifest(t.Context(), 0, long.id)
+	ahead.manifests.borrowManifest(t.Context(), 0, long.id)
 	ahead.knows(long)
 }
 
@@ -178,7 +178,7 @@ func TestAQueuedRelayThatOnlyASilentOriginHasIsWithdrawnBeforeItsTurn(t *testing
 	requireRefusal(t, bidding.NoBackhaul, err)
 	here.mu.Lock()
 	defer here.mu.Unlock()
-	require.Contains(t, here.pulls, s.film.chunk(0))
+	require.Contains(t, here.puller.pulls, s.film.chunk(0))
 	require.Less(t, time.Since(began), 10*time.Second)
 }
 

@@ -17,7 +17,7 @@ import (
 func (s *site) tell(t *testing.T, o *testOrigin, now, purged time.Time) {
 	o.terms.Store(&originapi.PassTerms{Now: now.Unix(), Purged: purged.Unix()})
 	eventually(t, func() bool {
-		_, heard := s.passTerms()
+		_, heard := s.upstream.passTerms()
 		return heard
 	})
 }
@@ -36,7 +36,7 @@ func TestAPassIsJudgedByTheOriginsClock(t *testing.T) {
 	for _, refusal := range []bool{false, true} {
 		if refusal {
 			o.refusal.Store(http.StatusServiceUnavailable)
-			eventually(t, func() bool { return !s.connected() })
+			eventually(t, func() bool { return !s.upstream.connected() })
 		}
 		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
 		s.visitWith(f, o.pass(now.AddDate(1, 0, 0), f.id)).mustBeRefused(f)
@@ -82,7 +82,7 @@ func TestANeighbourThatKeepsNoEmbargoGetsOnlyOpenTitles(t *testing.T) {
 	t.Parallel()
 	o, s, f := filledAhead(t)
 	neighbour, address := o.site(1), s.cfg.Listener.Addr().String()
-	earlier := apapi.Peers{Transport: earlierRelease{neighbour.peers.Transport}}
+	earlier := apapi.Peers{Transport: earlierRelease{neighbour.neighbours.peers.Transport}}
 	fill := func(peers apapi.Peers) error {
 		body, err := peers.Chunk(t.Context(), address, f.chunk(0))
 		if err != nil {
@@ -92,7 +92,7 @@ func TestANeighbourThatKeepsNoEmbargoGetsOnlyOpenTitles(t *testing.T) {
 	}
 	require.True(t, refused(fill(earlier)))
 	require.True(t, refused(earlier.Free(t.Context(), address, f.chunk(0), 1)))
-	require.NoError(t, fill(neighbour.peers))
+	require.NoError(t, fill(neighbour.neighbours.peers))
 	o.closed.Delete(f.id)
 	require.NoError(t, fill(earlier))
 }

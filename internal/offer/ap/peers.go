@@ -9,11 +9,11 @@ import (
 )
 
 // peerAddress gives a peer's address, unless it is unknown or being left alone.
-func (d *Daemon) peerAddress(ctx context.Context, peer int32) (string, bool) {
-	d.mu.Lock()
-	resting := d.sources.Resting(d.now(), peer)
-	d.mu.Unlock()
-	a := d.agent.Load()
+func (n *neighbours) peerAddress(ctx context.Context, peer int32) (string, bool) {
+	n.mu.Lock()
+	resting := n.sources.Resting(n.now(), peer)
+	n.mu.Unlock()
+	a := n.upstream.agent.Load()
 	if resting || a == nil {
 		return "", false
 	}
@@ -26,23 +26,17 @@ func refused(err error) bool {
 	return is
 }
 
-func (d *Daemon) peerFailed(peer int32, err error) {
+func (n *neighbours) peerFailed(peer int32, err error) {
 	if !refused(err) {
-		d.log.Debug("a peer did not answer", "peer", d.sourceNames(peer), "error", err)
-		d.metrics.failures.WithLabelValues("peer").Inc()
-		d.shun(peer, relay.Silent)
+		n.log.Debug("a peer did not answer", "peer", n.upstream.sourceNames(peer), "error", err)
+		n.metrics.failures.WithLabelValues("peer").Inc()
+		n.shun(peer, relay.Silent)
 	}
 }
 
-func (d *Daemon) shun(source int32, fault relay.Fault) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.sources.Failed(d.now(), source, fault)
-}
-
 // blame takes the sources whose bytes together failed a chunk's hash.
-func (d *Daemon) blame(id chunk.ID, senders []int32) {
-	d.log.Warn("a source sent wrong bytes", "chunk", d.chunkName(id), "sources", d.sourceNames(senders...))
+func (d *downloader) blame(id chunk.ID, senders []int32) {
+	d.log.Warn("a source sent wrong bytes", "chunk", d.tracks.chunkName(id), "sources", d.upstream.sourceNames(senders...))
 	d.metrics.failures.WithLabelValues("wrong-bytes").Inc()
 	d.mu.Lock()
 	defer d.mu.Unlock()

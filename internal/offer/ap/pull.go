@@ -26,12 +26,12 @@ var (
 // A pull reads one chunk for viewers, from one source after another.
 type pull struct {
 	transfer
-	daemon *Daemon
+	puller *puller
 	ctx    context.Context //nolint:containedctx // Read takes none.
 	chunk  store.Chunk
 	passes bool // through memory
 
-	// The daemon's lock guards these. latest is the last moment to go on and be on time, and
+	// The core's lock guards these. latest is the last moment to go on and be on time, and
 	// leaveOrigin is set while the origin is the source.
 	latest      float64
 	leaveOrigin context.CancelCauseFunc
@@ -45,58 +45,20 @@ type pull struct {
 	failed  int
 }
 
-// startPull fetches a chunk into spare space, once for all who wait for it.
-func (d *Daemon) startPull(id chunk.ID, passes bool) {
-	ctx, cancel := context.WithCancelCause(d.life)
-	p := &pull{transfer: transfer{cancel: cancel}, daemon: d, ctx: ctx, passes: passes, listed: newSignal()}
-	d.pulls[id] = p
-	go func() {
-		defer cancel(nil)
-		err := p.run(id)
-		if err != nil && ctx.Err() == nil {
-			d.log.Debug("a pull failed", "chunk", id, "error", err)
-			d.metrics.failures.WithLabelValues("pull").Inc()
-		}
-		d.update(func() {
-			switch d.pulls[id] {
-			case p:
-				delete(d.pulls, id)
-				d.endPull(id, err)
-			case nil: // It was abandoned, perhaps just as it ended.
-				if err == nil {
-					d.scheduler.PullEnded(id, true)
-				}
-			}
-			// A copy that is not on offer stays listed, for the next who ask to relay it, until it is deleted.
-			if d.store.Kind(id) <= store.Spare {
-				d.recount(id)
-			}
-		})
-	}()
-}
-
-func (d *Daemon) endPull(id chunk.ID, err error) {
-	if errors.Is(err, errNoSource) {
-		d.scheduler.Unsourced(id, d.sources.WhyNot(d.now(), id))
-	} else {
-		d.scheduler.PullEnded(id, err == nil)
-	}
-}
-
 // run verifies and stores the chunk. If a neighbour may have lied, it starts again without that one.
 func (p *pull) run(id chunk.ID) (err error) {
-	d := p.daemon
-	p.chunk, err = d.describe(p.ctx, id)
+	ps := p.puller
+	p.chunk, err = ps.tracks.describe(p.ctx, id)
 	if err != nil {
 		return err
 	}
 	for lies := 0; ; lies++ {
-		err = d.put(p.ctx, p.put)
+		err = ps.downloader.put(p.ctx, p.put)
 		p.endLeg()
 		if !errors.Is(err, store.ErrMismatch) {
 			return err
 		}
-		d.blame(id, p.senders)
+		ps.downloader.blame(id, p.senders)
 		onlyOrigin := slices.Equal(p.senders, []int32{duty.Origin})
 		if onlyOrigin || lies == mostLies {
 			return err
@@ -108,7 +70,7 @@ func (p *pull) run(id chunk.ID) (err error) {
 
 func (p *pull) put() error {
 	if p.passes {
-		return p.daemon.store.Pass(p.chunk, p)
+		return p.puller.store.Pass(p.chunk, p)
 	}
 	return p.putOnDisk()
 }
@@ -140,12 +102,12 @@ func (p *pull) Read(b []byte) (int, error) {
 }
 
 func (p *pull) advance(bytes int64) {
-	d := p.daemon
+	ps := p.puller
 	p.offset += bytes
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.pulls[p.chunk.ID] == p {
-		d.scheduler.Pulled(p.chunk.ID, float64(bytes))
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.pulls[p.chunk.ID] == p {
+		ps.scheduler.Pulled(p.chunk.ID, float64(bytes))
 	}
 }
 
@@ -158,13 +120,13 @@ func (p *pull) recover(from int32, cause error) error {
 	case errors.Is(cause, errPaused):
 		return p.awaitTurn()
 	case errors.Is(cause, errSlowSource):
-		p.daemon.shun(from, relay.Slow)
+		p.puller.shun(from, relay.Slow)
 	case from != duty.Origin:
-		p.daemon.peerFailed(from, cause)
-	case !p.daemon.hasHolder(p.chunk.ID):
+		p.puller.neighbours.peerFailed(from, cause)
+	case !p.puller.hasHolder(p.chunk.ID):
 		return cause
 	default:
-		p.daemon.shun(from, relay.Silent)
+		p.puller.shun(from, relay.Silent)
 	}
 	p.failed++
 	if p.failed == mostLegs {
@@ -188,15 +150,15 @@ func (p *pull) awaitTurn() error {
 
 // beginLeg searches until a source has begun to send.
 func (p *pull) beginLeg() error {
-	d := p.daemon
-	search := relay.Search{Chunk: p.chunk.ID, Began: d.now()}
+	ps := p.puller
+	search := relay.Search{Chunk: p.chunk.ID, Began: ps.now()}
 	for p.ctx.Err() == nil {
-		d.mu.Lock()
-		try := d.sources.Next(d.now(), &search, p.latest-d.now(), d.outlook.Rate, d.roundTrip())
-		d.mu.Unlock()
+		ps.mu.Lock()
+		try := ps.sources.Next(ps.now(), &search, p.latest-ps.now(), ps.outlook.Rate, ps.roundTrip())
+		ps.mu.Unlock()
 		from, found := duty.Origin, try.Origin
 		if len(try.Ask) > 0 {
-			from, found = d.firstFree(p.ctx, p.chunk.ID, try)
+			from, found = ps.neighbours.firstFree(p.ctx, p.chunk.ID, try)
 		} else if !found {
 			return errNoSource
 		}
@@ -220,15 +182,15 @@ func (p *pull) beginLeg() error {
 
 // open asks a source for the rest of the chunk, at no less than the given rate.
 func (p *pull) open(from int32, least float64) (err error) {
-	d, ctx := p.daemon, p.ctx
+	ps, ctx := p.puller, p.ctx
 	if from == duty.Origin {
 		var leave context.CancelCauseFunc
 		ctx, leave = context.WithCancelCause(ctx)
-		d.mu.Lock()
+		ps.mu.Lock()
 		p.leaveOrigin = leave
-		d.mu.Unlock()
+		ps.mu.Unlock()
 	}
-	p.leg, err = d.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, valve: &p.valve, turn: p})
+	p.leg, err = ps.downloader.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, valve: &p.valve, turn: p})
 	if err != nil {
 		return err
 	}
@@ -239,19 +201,19 @@ func (p *pull) open(from int32, least float64) (err error) {
 
 // gives tells the scheduler the bytes a second that the source can give.
 func (p *pull) gives(most float64) {
-	d := p.daemon
-	d.update(func() {
-		if d.pulls[p.chunk.ID] == p {
-			d.scheduler.Sourced(p.chunk.ID, most)
+	ps := p.puller
+	ps.update(func() {
+		if ps.pulls[p.chunk.ID] == p {
+			ps.scheduler.Sourced(p.chunk.ID, most)
 		}
 	})
 }
 
 func (p *pull) setReady(ready bool) {
-	d := p.daemon
-	d.update(func() {
-		if d.pulls[p.chunk.ID] == p {
-			d.scheduler.Ready(p.chunk.ID, ready)
+	ps := p.puller
+	ps.update(func() {
+		if ps.pulls[p.chunk.ID] == p {
+			ps.scheduler.Ready(p.chunk.ID, ready)
 		}
 	})
 }
@@ -262,19 +224,10 @@ func (p *pull) endLeg() {
 		p.leg = nil
 		p.setReady(false)
 	}
-	p.daemon.mu.Lock()
-	defer p.daemon.mu.Unlock()
+	p.puller.mu.Lock()
+	defer p.puller.mu.Unlock()
 	if p.leaveOrigin != nil {
 		p.leaveOrigin(nil)
 		p.leaveOrigin = nil
-	}
-}
-
-// leaveSilentOrigin has the pulls that wait for a silent origin look elsewhere, or end.
-func (d *Daemon) leaveSilentOrigin() {
-	for id, p := range d.pulls {
-		if p.leaveOrigin != nil && d.sources.LeavesOrigin(d.now(), id) {
-			p.leaveOrigin(errOriginLost)
-		}
 	}
 }

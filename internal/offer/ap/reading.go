@@ -12,7 +12,7 @@ import (
 // A reading is a verified chunk that is being sent. A read can't be interrupted, so each runs beside the request,
 // and is left behind when that ends. After an error, only close may be called.
 type reading struct {
-	daemon *Daemon
+	health *diskHealth
 	id     chunk.ID
 	// reader belongs to the read that is under way, if there is one. It is nil if the chunk could not be opened.
 	reader *store.Reader
@@ -21,8 +21,8 @@ type reading struct {
 }
 
 // open verifies a stored chunk.
-func (d *Daemon) open(ctx context.Context, id chunk.ID) (*reading, error) {
-	r := &reading{daemon: d, id: id}
+func (d *diskHealth) open(ctx context.Context, id chunk.ID) (*reading, error) {
+	r := &reading{health: d, id: id}
 	err := r.await(ctx, func() (err error) {
 		r.reader, err = d.store.Open(id)
 		return err
@@ -55,7 +55,7 @@ func (r *reading) slice(ctx context.Context, from, size int64) ([]byte, error) {
 
 // await gives the cause if ctx ends first. If the read fails, it withdraws the chunk, and gives a refusal.
 func (r *reading) await(ctx context.Context, read func() error) error {
-	d, ended := r.daemon, make(chan struct{})
+	d, ended := r.health, make(chan struct{})
 	var err error
 	go func() {
 		defer close(ended)

@@ -32,17 +32,17 @@ func (s shunning) RoundTrip(r *http.Request) (*http.Response, error) {
 // point that tablets have made call the origin meanwhile has a connection, and asks over that who is revoked.
 
 // followRevocations keeps up with them whenever the origin answers, until ctx ends.
-func (d *Daemon) followRevocations(ctx context.Context, control *agent.Agent) {
+func (u *upstream) followRevocations(ctx context.Context, control *agent.Agent) {
 	for pause.For(ctx, meterTick) {
-		if d.backhaul.quiet() < 2*meterTick {
+		if u.backhaul.quiet() < 2*meterTick {
 			_ = control.CatchUp(ctx) // The next answer brings another try.
 		}
 	}
 }
 
 // stillAViewer is the guard's check once more, by the origin's present list. It comes before the answer of a look-up.
-func (d *Daemon) stillAViewer(r *http.Request) error {
-	control := d.agent.Load()
+func (e *errands) stillAViewer(r *http.Request) error {
+	control := e.upstream.agent.Load()
 	if control == nil { // identifyFirst follows the list.
 		return nil
 	}
@@ -52,13 +52,15 @@ func (d *Daemon) stillAViewer(r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "the origin has not said who is revoked: %v", err)
 	}
-	return d.guard.Viewer(r)
+	return e.guard.Viewer(r)
 }
 
 // passNoticeBack gives the origin what a tablet knows and a restore has undone, since a tablet may have no other way to it.
-func (d *Daemon) passNoticeBack(r *http.Request, notice trust.Signed) (done struct{}, err error) {
-	if _, err := d.cfg.Credential.Bundle.OpenNotice(notice); err != nil {
+func (e *errands) passNoticeBack(r *http.Request, notice trust.Signed) (done struct{}, err error) {
+	if _, err := e.cfg.Credential.Bundle.OpenNotice(notice); err != nil {
 		return done, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	return done, d.handOver(r, func(ctx context.Context) error { return d.origin.Reinstate(ctx, &trust.RevocationList{Notice: notice}) })
+	return done, e.handOver(r, func(ctx context.Context) error {
+		return e.upstream.origin.Reinstate(ctx, &trust.RevocationList{Notice: notice})
+	})
 }

@@ -16,7 +16,8 @@ func TestNothingIsAskedOfARevokedPeer(t *testing.T) {
 	require.NoError(t, err)
 	stolen, err := authority.Issue(trust.RoleAP, "stolen")
 	require.NoError(t, err)
-	d := &Daemon{}
+	var revoked trust.Revocations
+	d := &neighbours{core: &core{env: new(env)}}
 	d.cfg.Credential, err = authority.Issue(trust.RoleAP, "sound")
 	require.NoError(t, err)
 	var asked atomic.Int32
@@ -24,7 +25,7 @@ func TestNothingIsAskedOfARevokedPeer(t *testing.T) {
 	peer.TLS = stolen.ServerTLS()
 	peer.StartTLS()
 	defer peer.Close()
-	d.connect()
+	d.connect(&revoked)
 	defer d.hangUp()
 	ask := func(by http.RoundTripper) error {
 		response, err := (&http.Client{Transport: by}).Get(peer.URL)
@@ -34,8 +35,8 @@ func TestNothingIsAskedOfARevokedPeer(t *testing.T) {
 		return err
 	}
 	require.NoError(t, ask(d.peers.Transport))
-	d.guard.Revocations.Only(stolen.Subject(), "")
+	revoked.Only(stolen.Subject(), "")
 	require.Error(t, ask(d.peers.Transport), "on the open connection")
-	require.Error(t, ask(d.neighbours.Transport), "on a new one")
+	require.Error(t, ask(d.relays.Transport), "on a new one")
 	require.EqualValues(t, 1, asked.Load())
 }

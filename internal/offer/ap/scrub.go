@@ -21,7 +21,7 @@ const scrubBatch = 1024
 
 // scrub verifies every copy in turn, so that damage is repaired before a tablet meets it. It starts
 // at random, or an access point that often restarts would check only its first chunks.
-func (d *Daemon) scrub(ctx context.Context) {
+func (d *diskHealth) scrub(ctx context.Context) {
 	var todo []chunk.ID
 	for next, hasty := rand.Int(), 0; ; hasty-- {
 		pause := scrubPause

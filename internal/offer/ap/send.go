@@ -38,7 +38,25 @@ type send struct {
 	unreported   atomic.Int64
 }
 
-func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
+// A sender admits tablets' requests for chunks, and sends them over the radio.
+type sender struct {
+	*core
+	upstream  *upstream
+	contacts  *contacts
+	embargo   *embargo
+	greeter   *greeter
+	manifests *manifests
+	tracks    *tracks
+	health    *diskHealth
+	service   *service
+
+	// The core's lock guards the rest.
+	tickets serve.Ticket
+	sends   map[serve.Ticket]*send
+	sending []*send // those that have the radio
+}
+
+func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	began := time.Now()
 	request, err := apapi.ReadChunkRequest(r)
 	if err != nil {
@@ -46,49 +64,49 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
-	s := &send{ChunkRequest: request, link: d.contacts.airlink(r), largestPiece: largestPiece}
+	s := &send{ChunkRequest: request, link: sr.contacts.airlink(r), largestPiece: largestPiece}
 	if r.Proto != multiplex.Protocol {
-		s.largestPiece = pieceFor(d.cfg.Links.LinkRate)
+		s.largestPiece = pieceFor(sr.cfg.Links.LinkRate)
 	}
-	s.cancel, s.Tablet = cancel, d.contacts.tablet(r, s.Tablet)
-	if err := d.meet(ctx, s.Record, nil); err != nil {
+	s.cancel, s.Tablet = cancel, sr.contacts.tablet(r, s.Tablet)
+	if err := sr.greeter.meet(ctx, s.Record, nil); err != nil {
 		return err
 	}
 	var verdict bidding.Verdict
-	err = d.checkCleared(r, s.Request.Chunk.Track)
+	err = sr.embargo.checkCleared(r, s.Request.Chunk.Track)
 	if err == nil {
-		verdict = d.admit(ctx, s, began)
+		verdict = sr.admit(ctx, s, began)
 	} else {
 		verdict = whyNotDescribed(err)
 	}
 	var reader *reading
 	if verdict == bidding.Admitted {
-		defer d.finish(s)
-		d.contacts.whenGone(ctx, r, func() { cancel(errGone) })
+		defer sr.finish(s)
+		sr.contacts.whenGone(ctx, r, func() { cancel(errGone) })
 		// If the chunk can go at once, damage is still in time for a plain refusal.
 		if !s.unchecked && s.valve.open() {
-			reader, err = d.open(ctx, s.Request.Chunk)
+			reader, err = sr.health.open(ctx, s.Request.Chunk)
 			if err != nil {
 				verdict = whyNotOpened(err)
 			}
 		}
 	}
-	d.metrics.verdict(verdict, began)
+	sr.metrics.verdict(verdict, began)
 	if verdict != bidding.Admitted {
 		apapi.Refuse(w, verdict)
-		d.noteOutcome(verdict)
+		sr.service.noteOutcome(verdict)
 		return nil
 	}
 	s.Admit(w, s.answer, s.size)
-	err = d.deliver(ctx, w, s, reader)
+	err = sr.deliver(ctx, w, s, reader)
 	if errors.Is(err, errGone) { // Nobody is late for it, but a tablet that was only slow must be told.
-		d.metrics.withdrawn.WithLabelValues("gone").Inc()
+		sr.metrics.withdrawn.WithLabelValues("gone").Inc()
 		apapi.Withdraw(w, bidding.RadioBusy)
 		return nil
 	}
 	verdict, withdrawn := apapi.Refused(err)
-	if d.noteOutcome(verdict); withdrawn {
-		d.metrics.withdrawn.WithLabelValues(verdict.String()).Inc()
+	if sr.service.noteOutcome(verdict); withdrawn {
+		sr.metrics.withdrawn.WithLabelValues(verdict.String()).Inc()
 		apapi.Withdraw(w, verdict)
 	}
 	return nil
@@ -106,68 +124,68 @@ func whyNotOpened(err error) bidding.Verdict {
 	return verdict
 }
 
-func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) bidding.Verdict {
+func (sr *sender) admit(ctx context.Context, s *send, began time.Time) bidding.Verdict {
 	id := s.Request.Chunk
-	s.size = d.store.Size(id)
+	s.size = sr.store.Size(id)
 	stored := s.size > 0
 	if !stored {
 		if !s.Request.Relay {
 			return bidding.NotHeld
 		}
-		if d.outOfTouch() {
+		if sr.upstream.outOfTouch() {
 			return bidding.BackhaulBusy
 		}
-		if err := d.sizeRelay(ctx, s, began); err != nil {
+		if err := sr.sizeRelay(ctx, s, began); err != nil {
 			return whyNotDescribed(err)
 		}
 	}
 	s.Request.Within -= float32(time.Since(began).Seconds())
 
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.doubts.covers(id) {
+	sr.mu.Lock()
+	defer sr.mu.Unlock()
+	if sr.health.doubts.covers(id) {
 		return bidding.NotHeld
 	}
-	if !stored && d.outlook.Rate > 0 && !d.sources.Has(d.now(), id) {
+	if !stored && sr.outlook.Rate > 0 && !sr.sources.Has(sr.now(), id) {
 		return bidding.NotHeld // Other chunks can still be relayed.
 	}
-	standing, current := d.standing(s.Record)
-	s.answer = apapi.Answer{Standing: standing, Placed: current && d.holder.Offers(id)}
-	d.tickets++
-	s.ticket = d.tickets
-	verdict := d.scheduler.Ask(d.now(), s.ticket, s.Tablet, s.Request, s.size, s.answer.Placed)
+	standing, current := sr.standing(s.Record)
+	s.answer = apapi.Answer{Standing: standing, Placed: current && sr.holder.Offers(id)}
+	sr.tickets++
+	s.ticket = sr.tickets
+	verdict := sr.scheduler.Ask(sr.now(), s.ticket, s.Tablet, s.Request, s.size, s.answer.Placed)
 	if verdict == bidding.Admitted {
-		d.sends[s.ticket] = s
+		sr.sends[s.ticket] = s
 		if !stored {
-			d.backhaul.reliedOn.raise()
+			sr.backhaul.reliedOn.raise()
 		}
 	}
-	d.step()
+	sr.step()
 	return verdict
 }
 
 // sizeRelay finds the size of a chunk that is not stored. If its track is still on its way from the
 // origin, the tablet's word will do for the verdict.
-func (d *Daemon) sizeRelay(ctx context.Context, s *send, began time.Time) error {
-	comes := d.backhaul.outlook().origin == relay.Up || d.signed.Contains(s.Request.Chunk.Track)
+func (sr *sender) sizeRelay(ctx context.Context, s *send, began time.Time) error {
+	comes := sr.backhaul.outlook().origin == relay.Up || sr.manifests.signed.Contains(s.Request.Chunk.Track)
 	limit, trusting := began.Add(2*verdictWait), s.Size > 0 && comes
 	if trusting {
 		limit = began
 	}
 	ctx, cancel := context.WithDeadline(ctx, limit)
 	defer cancel()
-	c, err := d.describe(ctx, s.Request.Chunk)
+	c, err := sr.tracks.describe(ctx, s.Request.Chunk)
 	if s.size = int64(c.Size); trusting && errors.Is(err, context.DeadlineExceeded) {
 		s.size, s.unchecked = int64(s.Size), true
-		s.Request.Within -= float32(d.backhaul.outlook().Latency)
+		s.Request.Within -= float32(sr.backhaul.outlook().Latency)
 		return nil
 	}
 	return err
 }
 
 // checkSize withdraws a relay that was admitted on the tablet's word, if the catalogue says otherwise.
-func (d *Daemon) checkSize(ctx context.Context, s *send) error {
-	c, err := d.describe(ctx, s.Request.Chunk)
+func (sr *sender) checkSize(ctx context.Context, s *send) error {
+	c, err := sr.tracks.describe(ctx, s.Request.Chunk)
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
@@ -180,30 +198,36 @@ func (d *Daemon) checkSize(ctx context.Context, s *send) error {
 }
 
 // withdrawUnplaced ends the sends that were admitted as placed, of copies that are no longer offered.
-func (d *Daemon) withdrawUnplaced() {
-	for _, s := range d.sends {
-		if s.answer.Placed && !d.holder.Offers(s.Request.Chunk) {
+func (sr *sender) withdrawUnplaced() {
+	for _, s := range sr.sends {
+		if s.answer.Placed && !sr.holder.Offers(s.Request.Chunk) {
 			s.cancel(apapi.Refusal{Verdict: bidding.NotHeld})
 		}
 	}
 }
 
-func (d *Daemon) finish(s *send) {
-	d.update(func() {
-		d.scheduler.Finish(s.ticket)
-		delete(d.sends, s.ticket)
+func (sr *sender) withdrawAll() {
+	for _, s := range sr.sends {
+		s.cancel(apapi.Refusal{Verdict: bidding.NotHeld})
+	}
+}
+
+func (sr *sender) finish(s *send) {
+	sr.update(func() {
+		sr.scheduler.Finish(s.ticket)
+		delete(sr.sends, s.ticket)
 	})
 }
 
 // deliver sends an admitted chunk, and closes reader. Without one, it opens the chunk when its turn comes.
-func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, reader *reading) (err error) {
-	out := newStream(w, stallLimit, func() { d.finish(s) })
-	out.held = func() { d.measure(s) }
+func (sr *sender) deliver(ctx context.Context, w http.ResponseWriter, s *send, reader *reading) (err error) {
+	out := newStream(w, stallLimit, func() { sr.finish(s) })
+	out.held = func() { sr.measure(s) }
 	// The verdict goes first: even a send that has its turn can lose it before its first piece.
 	told := out.write(nil)
 	if reader == nil {
 		if told == nil && s.unchecked {
-			told = d.checkSize(ctx, s)
+			told = sr.checkSize(ctx, s)
 		}
 		if told != nil {
 			return told
@@ -211,7 +235,7 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 		if err := s.valve.wait(ctx); err != nil {
 			return err
 		}
-		reader, err = d.open(ctx, s.Request.Chunk)
+		reader, err = sr.health.open(ctx, s.Request.Chunk)
 		if err != nil {
 			return err
 		}
@@ -220,5 +244,5 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 	if told != nil {
 		return told
 	}
-	return d.transmit(ctx, out, reader, s)
+	return sr.transmit(ctx, out, reader, s)
 }

@@ -18,14 +18,16 @@ const (
 	inRangePatience = 120
 )
 
-// service counts what an operator is shown of an access point's passengers.
+// service counts what an operator is shown of an access point's passengers. The core's lock guards it.
 type service struct {
+	*core
 	inRange     recent.Presence[bidding.Tablet]
 	asked, late recent.Sum
 }
 
-func newService() service {
-	return service{
+func newService(c *core) *service {
+	return &service{
+		core:    c,
 		inRange: recent.NewPresence[bidding.Tablet](inRangeSpan, inRangePatience),
 		asked:   recent.NewSum(outcomeSpan),
 		late:    recent.NewSum(outcomeSpan),
@@ -44,26 +46,26 @@ func (s *service) note(now float64, v bidding.Verdict) {
 	s.asked.Add(now, 1)
 }
 
-// serviceAt needs d.mu.
-func (d *Daemon) serviceAt(now float64) fleetapi.Service {
-	radio, backhaul := d.scheduler.Use(now)
+// serviceAt needs the lock.
+func (s *service) serviceAt(now float64) fleetapi.Service {
+	radio, backhaul := s.scheduler.Use(now)
 	return fleetapi.Service{
-		Tablets: float32(d.service.inRange.Mean(now)), Asked: float32(d.service.asked.Total(now)), Late: float32(d.service.late.Total(now)),
+		Tablets: float32(s.inRange.Mean(now)), Asked: float32(s.asked.Total(now)), Late: float32(s.late.Total(now)),
 		Radio: float32(radio), Backhaul: float32(backhaul),
 	}
 }
 
-func (d *Daemon) noteOutcome(v bidding.Verdict) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.service.note(d.now(), v)
+func (s *service) noteOutcome(v bidding.Verdict) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.note(s.now(), v)
 }
 
 // noteDeparture books a tablet's leaving at the time when it was last heard.
-func (d *Daemon) noteDeparture(tablet bidding.Tablet, heard time.Time) {
-	at := heard.Sub(d.started).Seconds()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.service.inRange.Leave(at, tablet)
-	d.scheduler.Leave(at, tablet)
+func (s *service) noteDeparture(tablet bidding.Tablet, heard time.Time) {
+	at := heard.Sub(s.started).Seconds()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.inRange.Leave(at, tablet)
+	s.scheduler.Leave(at, tablet)
 }

@@ -15,7 +15,7 @@ func (s *site) after(seconds float64) (service fleetapi.Service, crowd float32) 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	then := s.now() + seconds
-	return s.serviceAt(then), s.scheduler.Load(then).Crowd
+	return s.service.serviceAt(then), s.scheduler.Load(then).Crowd
 }
 
 func (s *site) connections() (n int) {
@@ -68,7 +68,7 @@ func TestTheLateShareEndsWithTheLoad(t *testing.T) {
 }
 
 func TestRequestsThatAreOutbidCountAsLate(t *testing.T) {
-	s := newService()
+	s := newService(nil)
 	s.note(0, bidding.Admitted)
 	s.note(0, bidding.Outbid)
 	require.InDelta(t, 0.5, s.late.Total(0)/s.asked.Total(0), 1e-9)

@@ -159,7 +159,7 @@ func (v *visitor) mustGet(f film, i int32) (placed bool) {
 
 // knows waits until the site has a film's hashes, so that its verdicts are the scheduler's.
 func (s *site) knows(f film) {
-	_, err := s.track(s.t.Context(), f.id)
+	_, err := s.tracks.track(s.t.Context(), f.id)
 	require.NoError(s.t, err)
 }
 

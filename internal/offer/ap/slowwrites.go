@@ -12,18 +12,18 @@ const writeLagLimit = time.Second
 
 // putOnDisk stores a pull's chunk. A write can't be interrupted, so if it lags the scheduler is told, and goes on without this pull.
 func (p *pull) putOnDisk() error {
-	d, size := p.daemon, int64(p.chunk.Size)
+	ps, size := p.puller, int64(p.chunk.Size)
 	told := make(chan struct{})
 	body := newLagTimer(p, writeLagLimit, func() {
 		defer close(told)
-		d.update(func() { d.scheduler.WriteLags(size) })
-		d.log.Warn("the disk's writes lag; relays pass through memory, and nothing is staged")
+		ps.update(func() { ps.scheduler.WriteLags(size) })
+		ps.log.Warn("the disk's writes lag; relays pass through memory, and nothing is staged")
 	})
-	err := d.store.Put(p.chunk, store.Spare, body)
+	err := ps.store.Put(p.chunk, store.Spare, body)
 	body.pause()
 	if body.expired {
 		<-told
-		d.update(func() { d.scheduler.WriteEnded(d.now(), size) })
+		ps.update(func() { ps.scheduler.WriteEnded(ps.now(), size) })
 	}
 	return err
 }

@@ -35,8 +35,8 @@ var errSilentSource = errors.New("the source fell silent")
 // A source is the bytes of a download. If an origin node fails in the middle, another carries on,
 // so that the requests which were admitted for the chunk are still served.
 type source struct {
-	daemon *Daemon
-	ctx    context.Context //nolint:containedctx // Read takes none.
+	downloader *downloader
+	ctx        context.Context //nolint:containedctx // Read takes none.
 	*download
 	window window
 	// piece is what is read at once, and came what has come.
@@ -64,7 +64,7 @@ func (s *source) open() error {
 }
 
 func (s *source) try() (err error) {
-	d := s.daemon
+	d := s.downloader
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	s.hangUp, s.silent = cancel, func() bool { return errors.Is(context.Cause(ctx), errSilentSource) }
 	s.watchdog = time.AfterFunc(readWait, func() { cancel(errSilentSource) })
@@ -73,30 +73,30 @@ func (s *source) try() (err error) {
 	ctx = s.window.fit(ctx)
 	s.most = math.Inf(1)
 	if s.from == duty.Origin {
-		if s.kind == store.Spare && len(d.origin.URLs) > 1 {
+		if s.kind == store.Spare && len(d.upstream.origin.URLs) > 1 {
 			s.watchdog.Reset((answerWait + seconds(3*d.backhaul.outlook().Latency)) * time.Duration(s.attempts))
 		}
 		grounds := originapi.Grounds{Track: s.chunk.ID.Track, Keeper: true}
 		answered := d.backhaul.expect()
-		s.body, err = d.origin.OpenChunk(ctx, title.Chunk{Hash: s.chunk.Digest, Size: s.chunk.Size}, s.offset, grounds)
+		s.body, err = d.upstream.origin.OpenChunk(ctx, title.Chunk{Hash: s.chunk.Digest, Size: s.chunk.Size}, s.offset, grounds)
 		answered(err)
 		return err
 	}
 	s.watchdog.Reset(d.backhaul.path.allowTrips(peerWait))
-	address, ok := d.peerAddress(ctx, s.from)
+	address, ok := d.neighbours.peerAddress(ctx, s.from)
 	if !ok {
 		return errSilentSource
 	}
 	if s.kind == store.Spare {
 		s.watchdog.Reset(d.patience())
-		relayed, err := d.neighbours.Relay(ctx, address, s.chunk.ID, relay.Asked(s.least), s.offset, int64(s.chunk.Size))
+		relayed, err := d.neighbours.relays.Relay(ctx, address, s.chunk.ID, relay.Asked(s.least), s.offset, int64(s.chunk.Size))
 		if err == nil {
 			s.body, s.most = relayed, cmp.Or(relayed.Rate, serve.UsualUplink)
 		}
 		return err
 	}
-	if s.body, err = d.peers.Chunk(ctx, address, s.chunk.ID); err != nil {
-		d.peerFailed(s.from, err)
+	if s.body, err = d.neighbours.peers.Chunk(ctx, address, s.chunk.ID); err != nil {
+		d.neighbours.peerFailed(s.from, err)
 	}
 	return err
 }
@@ -115,7 +115,7 @@ func (s *source) Read(p []byte) (int, error) {
 	}
 	if s.from != duty.Origin {
 		if s.silent() && s.kind != store.Spare {
-			s.daemon.shun(s.from, relay.Slow)
+			s.downloader.shun(s.from, relay.Slow)
 		}
 		return n, err
 	}
@@ -131,13 +131,13 @@ func (s *source) Read(p []byte) (int, error) {
 func (s *source) patience() time.Duration {
 	if s.from != duty.Origin && s.kind != store.Spare {
 		// A backhaul that is taken to be down has no rate, and no fill lasts an hour.
-		alone := min(float64(s.chunk.Size)/s.daemon.backhaul.rate(), time.Hour.Seconds())
+		alone := min(float64(s.chunk.Size)/s.downloader.backhaul.rate(), time.Hour.Seconds())
 		return min(peerWait+seconds(slowPeer*alone)-s.waited, readWait)
 	}
 	if s.kind != store.Spare {
 		return readWait
 	}
-	b := s.daemon.backhaul
+	b := s.downloader.backhaul
 	return min(b.path.allowTrips(pullWait)+seconds(float64(min(3*fullRecord, s.chunk.Size))/min(b.rate(), s.most)), readWait)
 }
 

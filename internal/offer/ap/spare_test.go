@@ -40,7 +40,7 @@ func (f slowFile) Sync() error {
 func (s *site) spareAgrees() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.pulls) == 0 && s.scheduler.SpareBytes() == s.store.Usage().Spare
+	return len(s.puller.pulls) == 0 && s.scheduler.SpareBytes() == s.store.Usage().Spare
 }
 
 func TestChunksThatAreRelayedWhileTheirCopiesAreDeletedCanStillBeEvicted(t *testing.T) {

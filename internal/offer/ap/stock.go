@@ -12,8 +12,14 @@ import (
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
-// following is the daemon's part in following demand. Daemon.mu guards it.
+// following is the daemon's part in following demand.
 type following struct {
+	*core
+	tracks   *tracks
+	filler   *filler
+	stockDue signal
+
+	// The core's lock guards the rest.
 	stocker demand.Stocker
 	// visits wait for the next heartbeat. Only recent ones count, so few are kept while there is none.
 	visits []chunk.TrackID
@@ -41,34 +47,34 @@ func (s station) TakeVisits() []chunk.TrackID {
 }
 
 func (s station) SetHot(hot []demand.Hot) {
-	defer s.stockDue.raise()
+	defer s.following.stockDue.raise()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.following.hot = hot
 }
 
 // stock has the scheduler keep a part of each hot track in spare space.
-func (d *Daemon) stock(ctx context.Context) {
-	for d.stockDue.waitAtMost(ctx, serve.StockSeconds*time.Second) {
-		d.mu.Lock()
-		hot := d.following.hot
-		d.mu.Unlock()
-		shapes := d.shapesOf(ctx, hot)
-		d.update(func() {
-			d.scheduler.SetStock(d.following.stocker.Stock(d.now(), hot, demand.Shelf{
-				AP: d.holder.AP, Room: d.spareRoom(), Load: d.scheduler.Load(d.now()), Spare: d.scheduler.Spare,
+func (f *following) stock(ctx context.Context) {
+	for f.stockDue.waitAtMost(ctx, serve.StockSeconds*time.Second) {
+		f.mu.Lock()
+		hot := f.hot
+		f.mu.Unlock()
+		shapes := f.shapesOf(ctx, hot)
+		f.update(func() {
+			f.scheduler.SetStock(f.stocker.Stock(f.now(), hot, demand.Shelf{
+				AP: f.holder.AP, Room: f.filler.spareRoom(), Load: f.scheduler.Load(f.now()), Spare: f.scheduler.Spare,
 				Shape:  func(id chunk.TrackID) *chunk.Track { return shapes[id] },
-				Placed: func(track *chunk.Track) chunk.Set { return d.holder.Offer(track.ID) },
+				Placed: func(track *chunk.Track) chunk.Set { return f.holder.Offer(track.ID) },
 			}))
 		})
 	}
 }
 
 // shapesOf leaves out a track that can't be had now. The next choice asks for it again.
-func (d *Daemon) shapesOf(ctx context.Context, hot []demand.Hot) map[chunk.TrackID]*chunk.Track {
+func (f *following) shapesOf(ctx context.Context, hot []demand.Hot) map[chunk.TrackID]*chunk.Track {
 	shapes := map[chunk.TrackID]*chunk.Track{}
 	for _, h := range hot {
-		track, err := d.track(ctx, h.Track)
+		track, err := f.tracks.track(ctx, h.Track)
 		if err == nil {
 			shapes[h.Track] = track.Shape()
 		}

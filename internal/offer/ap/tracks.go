@@ -38,6 +38,10 @@ var (
 // tracks keeps the hashes of the tracks that were last used. They come only on the origin's word, so
 // nothing outside the catalogue is ever pulled, and no peer's word counts.
 type tracks struct {
+	*env
+	upstream  *upstream
+	blobs     *blobs
+	manifests *manifests
 	// locator is that of the map of holders, once one has come.
 	locator atomic.Pointer[placement.Locator]
 
@@ -54,17 +58,16 @@ type trackFetch struct {
 	err    error
 }
 
-func newTracks() *tracks {
-	t := &tracks{fetching: map[chunk.TrackID]*trackFetch{}}
+func newTracks(m *manifests) *tracks {
+	t := &tracks{env: m.env, upstream: m.upstream, blobs: m.blobs, manifests: m, fetching: map[chunk.TrackID]*trackFetch{}}
 	t.recent, _ = simplelru.NewLRU(math.MaxInt32, func(_ chunk.TrackID, f *trackFetch) { t.hashes -= len(f.track.Chunks) }) // The size is valid.
 	return t
 }
 
 // prefetch gets a track on its way, so that a request to relay from it need not wait.
-func (d *Daemon) prefetch(id chunk.TrackID) { _, _ = d.fetchTrack(id) }
+func (t *tracks) prefetch(id chunk.TrackID) { _, _ = t.fetchTrack(id) }
 
-func (d *Daemon) fetchTrack(id chunk.TrackID) (*trackFetch, error) {
-	t := d.tracks
+func (t *tracks) fetchTrack(id chunk.TrackID) (*trackFetch, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if f, ok := t.recent.Get(id); ok {
@@ -76,13 +79,13 @@ func (d *Daemon) fetchTrack(id chunk.TrackID) (*trackFetch, error) {
 	case len(t.fetching) >= mostTrackFetches:
 		return nil, errTooManyFetches
 	}
-	ctx, cancel := context.WithTimeout(d.life, trackWait)
+	ctx, cancel := context.WithTimeout(t.life, trackWait)
 	f := &trackFetch{done: make(chan struct{}), cancel: cancel}
 	t.fetching[id] = f
 	go func() {
 		defer close(f.done)
 		defer cancel()
-		f.track, f.err = d.loadTrack(ctx, id)
+		f.track, f.err = t.loadTrack(ctx, id)
 		t.end(id, f)
 	}()
 	return f, nil
@@ -97,36 +100,36 @@ func readWhole(reader *store.Reader) ([]byte, error) {
 }
 
 // loadTrack takes a track from the disk, or else learns it and keeps it there.
-func (d *Daemon) loadTrack(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
+func (t *tracks) loadTrack(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
 	key := chunk.ID{Track: id}
-	if reader, err := d.blobs.open(key); err == nil {
+	if reader, err := t.blobs.open(key); err == nil {
 		stored, err := readWhole(reader)
 		if err == nil {
 			return title.DecodeTrack(id, stored)
 		}
 	}
-	track, err := d.learnTrack(ctx, id)
+	track, err := t.learnTrack(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	encoded := track.Encode()
-	_ = d.blobs.keep(store.Chunk{ID: key, Size: int32(len(encoded)), Digest: title.Sum(encoded)}, bytes.NewReader(encoded)) // It is only a cache.
+	_ = t.blobs.keep(store.Chunk{ID: key, Size: int32(len(encoded)), Digest: title.Sum(encoded)}, bytes.NewReader(encoded)) // It is only a cache.
 	return track, nil
 }
 
 // learnTrack takes a track from a signed manifest, or else from the origin.
-func (d *Daemon) learnTrack(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
-	if d.signed.Contains(id) {
-		return d.signedTrack(id)
+func (t *tracks) learnTrack(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
+	if t.manifests.signed.Contains(id) {
+		return t.manifests.signedTrack(id)
 	}
-	if !d.backhaul.up() {
+	if !t.upstream.backhaul.up() {
 		return nil, errNoBackhaul
 	}
-	answered := d.backhaul.expect()
-	track, err := d.origin.Track(ctx, id)
+	answered := t.upstream.backhaul.expect()
+	track, err := t.upstream.origin.Track(ctx, id)
 	answered(err)
-	if err != nil && d.signed.Contains(id) { // It came meanwhile.
-		return d.signedTrack(id)
+	if err != nil && t.manifests.signed.Contains(id) { // It came meanwhile.
+		return t.manifests.signedTrack(id)
 	}
 	return track, err
 }
@@ -152,12 +155,12 @@ func (t *tracks) end(id chunk.TrackID, f *trackFetch) {
 	}
 }
 
-func (d *Daemon) track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
-	f, err := d.fetchTrack(id)
+func (t *tracks) track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
+	f, err := t.fetchTrack(id)
 	if err != nil {
 		return nil, err
 	}
-	d.locate(id)
+	t.locate(id)
 	select {
 	case <-f.done: // A track that is at hand wins over a deadline that has passed.
 	default:
@@ -174,8 +177,8 @@ func (d *Daemon) track(ctx context.Context, id chunk.TrackID) (*title.Track, err
 }
 
 // describe gives a chunk's size and hash.
-func (d *Daemon) describe(ctx context.Context, id chunk.ID) (store.Chunk, error) {
-	track, err := d.track(ctx, id.Track)
+func (t *tracks) describe(ctx context.Context, id chunk.ID) (store.Chunk, error) {
+	track, err := t.track(ctx, id.Track)
 	if err != nil {
 		return store.Chunk{}, err
 	}
@@ -184,17 +187,6 @@ func (d *Daemon) describe(ctx context.Context, id chunk.ID) (store.Chunk, error)
 	}
 	c := track.Chunks[id.Index]
 	return store.Chunk{ID: id, Size: c.Size, Digest: c.Hash}, nil
-}
-
-// describeAlone asks the origin for one chunk's size and hash. A share has only a few chunks of most
-// tracks, so their whole lists would add about 1% to filling, and push the viewers' out of the cache.
-func (d *Daemon) describeAlone(ctx context.Context, id chunk.ID) (store.Chunk, error) {
-	ctx, cancel := context.WithTimeout(ctx, trackWait)
-	defer cancel()
-	answered := d.backhaul.expect()
-	c, err := d.origin.Describe(ctx, id)
-	answered(err)
-	return store.Chunk{ID: id, Size: c.Size, Digest: c.Hash}, err
 }
 
 func whyNotDescribed(err error) bidding.Verdict {

@@ -3,10 +3,12 @@ package ap
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (
@@ -16,10 +18,10 @@ const (
 )
 
 // transmit writes a send's bytes while it has a grant, as fast as its link takes them.
-func (d *Daemon) transmit(ctx context.Context, out *stream, reader *reading, s *send) error {
-	sent := d.metrics.sent(s.answer.Placed)
+func (sr *sender) transmit(ctx context.Context, out *stream, reader *reading, s *send) error {
+	sent := sr.metrics.sent(s.answer.Placed)
 	for from, to := s.Request.From, s.End(s.size); from < to; {
-		room, err := d.awaitRoom(ctx, s, reader)
+		room, err := sr.awaitRoom(ctx, s, reader)
 		if err != nil {
 			return err
 		}
@@ -38,7 +40,7 @@ func (d *Daemon) transmit(ctx context.Context, out *stream, reader *reading, s *
 		s.unreported.Add(int64(len(piece)))
 		lookDue := s.link.wrote(len(piece))
 		if lookDue || from == to {
-			d.measure(s)
+			sr.measure(s)
 			runtime.Gosched() // A send that never fills its link would keep verdicts waiting.
 		}
 	}
@@ -46,10 +48,10 @@ func (d *Daemon) transmit(ctx context.Context, out *stream, reader *reading, s *
 }
 
 // awaitRoom gives the most to write, once a send has a grant and few enough bytes are on their way to its tablet.
-func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *reading) (int64, error) {
+func (sr *sender) awaitRoom(ctx context.Context, s *send, reader *reading) (int64, error) {
 	for {
 		if !s.valve.open() { // In a crowd, most sends that have begun are waiting for their next turn.
-			d.measure(s)
+			sr.measure(s)
 			reader.rest()
 		}
 		err := s.valve.wait(ctx)
@@ -61,7 +63,7 @@ func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *reading) (int64
 			return room, nil
 		}
 		pause.For(ctx, wait)
-		d.measure(s)
+		sr.measure(s)
 		if s.link.stalled() {
 			return 0, apapi.Refusal{Verdict: bidding.RadioBusy}
 		}
@@ -69,18 +71,34 @@ func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *reading) (int64
 }
 
 // measure tells the scheduler of the bytes that have been written, and of those that have arrived.
-func (d *Daemon) measure(s *send) {
+func (sr *sender) measure(s *send) {
 	seen := s.link.look()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := d.now()
-	d.scheduler.Sent(s.ticket, float64(s.unreported.Swap(0)))
+	sr.mu.Lock()
+	defer sr.mu.Unlock()
+	now := sr.now()
+	sr.scheduler.Sent(s.ticket, float64(s.unreported.Swap(0)))
 	if seen.supplied.seconds == 0 { // It has no turn.
 		return
 	}
-	d.scheduler.Carried(now, s.ticket, seen.radio.bytes, seen.radio.seconds)
-	d.scheduler.Supplied(now, seen.supplied.bytes, seen.supplied.seconds, seen.idle)
-	if d.scheduler.Faded(s.ticket, seen.faded) {
-		d.step()
+	sr.scheduler.Carried(now, s.ticket, seen.radio.bytes, seen.radio.seconds)
+	sr.scheduler.Supplied(now, seen.supplied.bytes, seen.supplied.seconds, seen.idle)
+	if sr.scheduler.Faded(s.ticket, seen.faded) {
+		sr.step()
+	}
+}
+
+// setTurns tells the tablets' links which of them have the radio.
+func (sr *sender) setTurns(granted []serve.Send) {
+	before := sr.sending
+	sr.sending = make([]*send, len(granted))
+	for i, g := range granted {
+		sr.sending[i] = sr.sends[g.Ticket]
+		sr.sending[i].link.beginTurn(g.Rate)
+	}
+	for _, old := range before {
+		goesOn := slices.ContainsFunc(sr.sending, func(s *send) bool { return s.link == old.link })
+		if !goesOn {
+			old.link.endTurn()
+		}
 	}
 }

@@ -60,7 +60,7 @@ func (u *doubts) without(track chunk.TrackID, offer chunk.Set) chunk.Set {
 }
 
 // setAside withdraws the offer of a copy that could not be read.
-func (d *Daemon) setAside(id chunk.ID, cause error) {
+func (d *diskHealth) setAside(id chunk.ID, cause error) {
 	d.metrics.failures.WithLabelValues("read").Inc()
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -77,14 +77,14 @@ func (d *Daemon) setAside(id chunk.ID, cause error) {
 	d.offersChanged()
 }
 
-func (d *Daemon) retryReads(ctx context.Context) {
+func (d *diskHealth) retryReads(ctx context.Context) {
 	for pause.For(ctx, retryEvery) {
 		d.retryReadsAt(time.Now())
 	}
 }
 
 // retryReadsAt offers again what the disk reads again, and gives up what has failed for too long.
-func (d *Daemon) retryReadsAt(now time.Time) {
+func (d *diskHealth) retryReadsAt(now time.Time) {
 	d.retrying.Lock()
 	defer d.retrying.Unlock()
 	if d.doubts.calls.longest() >= hangLimit { // Other reads that work don't bring the disk back.
@@ -111,14 +111,14 @@ func (d *Daemon) retryReadsAt(now time.Time) {
 	}
 }
 
-func (d *Daemon) verify(id chunk.ID) error {
+func (d *diskHealth) verify(id chunk.ID) error {
 	return d.doubts.calls.time(func() error { return d.store.Verify(id) })
 }
 
 // askWitnesses fails if the disk as a whole can't be read. One that was gone must read half of
 // them, since the page cache answers for a few. A store too small to tell is quick to fill again,
 // so there each copy is judged by itself.
-func (d *Daemon) askWitnesses(wasGone bool) (err error) {
+func (d *diskHealth) askWitnesses(wasGone bool) (err error) {
 	copies := d.store.Copies()
 	if len(copies) < witnesses {
 		return nil
@@ -146,7 +146,7 @@ func (d *Daemon) askWitnesses(wasGone bool) (err error) {
 }
 
 // diskGone deletes nothing however long it lasts, since a new copy could not be read either.
-func (d *Daemon) diskGone(since, now time.Time, cause error) {
+func (d *diskHealth) diskGone(since, now time.Time, cause error) {
 	u := &d.doubts
 	if u.whole == nil {
 		d.log.Error("no copy is offered", "error", cause)
@@ -161,7 +161,7 @@ func (d *Daemon) diskGone(since, now time.Time, cause error) {
 	}
 }
 
-func (d *Daemon) diskBack(now time.Time) {
+func (d *diskHealth) diskBack(now time.Time) {
 	d.log.Info("the disk can be read again")
 	u := &d.doubts
 	for id := range u.aside {
@@ -176,7 +176,7 @@ func (d *Daemon) diskBack(now time.Time) {
 	d.holderChanged()
 }
 
-func (d *Daemon) retry(now time.Time, id chunk.ID) {
+func (d *diskHealth) retry(now time.Time, id chunk.ID) {
 	err := d.verify(id)
 	if errors.Is(err, store.ErrUnreadable) {
 		d.mu.Lock()

@@ -3,11 +3,11 @@ package ap
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/relay"
@@ -23,87 +23,92 @@ const (
 	slowReader = 8
 )
 
+// An uploader gives chunks to other access points.
+type uploader struct {
+	*core
+	contacts *contacts
+	health   *diskHealth
+
+	uplink   uplink
+	uploads  atomic.Int32
+	relaying relayRoom
+}
+
 // upload gives a peer any verified chunk for its filling, offered or not.
-func (d *Daemon) upload(w http.ResponseWriter, r *http.Request) error {
+func (u *uploader) upload(w http.ResponseWriter, r *http.Request) error {
 	request, err := apapi.ReadChunkRequest(r)
 	if err != nil {
 		return err
 	}
-	part, _ := d.uplink.carries()
-	defer d.uploads.Add(-1)
-	if d.uploads.Add(1) > holder.Uploads(part) {
+	part, _ := u.uplink.carries()
+	defer u.uploads.Add(-1)
+	if u.uploads.Add(1) > holder.Uploads(part) {
 		apapi.Refuse(w, bidding.BackhaulBusy)
 		return nil
 	}
-	d.sendUp(w, r, &request, fillStall, func(ctx context.Context, bytes int) error {
+	u.sendUp(w, r, &request, fillStall, func(ctx context.Context, bytes int) error {
 		// Paying first keeps an upload from ending, and giving up its place, a piece too early.
-		d.uplink.pay(bytes)
-		return d.uplink.wait(ctx)
+		u.uplink.pay(bytes)
+		return u.uplink.wait(ctx)
 	})
 	return nil
 }
 
 // uploadRelay gives a neighbour an offered copy for its viewers or, for a HEAD, says whether it would. Relays
 // have the uplink ahead of filling, and those for which it has no room are told at once to ask elsewhere.
-func (d *Daemon) uploadRelay(w http.ResponseWriter, r *http.Request) error {
+func (u *uploader) uploadRelay(w http.ResponseWriter, r *http.Request) error {
 	request, least, err := apapi.ReadRelayRequest(r)
 	if err != nil {
 		return err
 	}
-	_, rate := d.uplink.carries()
+	_, rate := u.uplink.carries()
 	switch {
-	case !d.offers(request.Request.Chunk):
+	case !u.health.offers(request.Request.Chunk):
 		apapi.Refuse(w, bidding.NotHeld)
-	case !d.relaying.has(least, rate):
+	case !u.relaying.has(least, rate):
 		apapi.Refuse(w, bidding.BackhaulBusy)
 	case r.Method == http.MethodHead:
 		w.WriteHeader(http.StatusNoContent)
 	default:
-		parts := d.relaying.take(least, rate)
+		parts := u.relaying.take(least, rate)
 		if parts == 0 {
 			apapi.Refuse(w, bidding.BackhaulBusy)
 			return nil
 		}
-		defer d.relaying.release(parts)
-		d.relayUp(w, r, &request, parts, least)
+		defer u.relaying.release(parts)
+		u.relayUp(w, r, &request, parts, least)
 	}
 	return nil
 }
 
-func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, parts int, least float64) {
-	_, rate := d.uplink.carries()
+func (u *uploader) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, parts int, least float64) {
+	_, rate := u.uplink.carries()
 	slowest, stall := rate/slowReader, relayStall
 	if least > 0 {
 		slowest = min(slowest, least)
 		stall += seconds(wire.UnsentBytes / least) // A write waits for the kernel's queue, however steadily that is taken.
 	}
-	size := float64(d.store.Size(request.Request.Chunk))
+	size := float64(u.store.Size(request.Request.Chunk))
 	ctx, cancel := context.WithTimeout(r.Context(), relayStall+seconds(size/slowest))
 	defer cancel()
-	apapi.TellRate(w, rate*d.relaying.share(parts))
+	apapi.TellRate(w, rate*u.relaying.share(parts))
 	var own valve
-	d.sendUp(w, r.WithContext(ctx), request, stall, func(ctx context.Context, bytes int) error {
-		_, rate := d.uplink.usage()
-		own.set(rate * d.relaying.share(parts))
+	u.sendUp(w, r.WithContext(ctx), request, stall, func(ctx context.Context, bytes int) error {
+		_, rate := u.uplink.usage()
+		own.set(rate * u.relaying.share(parts))
 		err := own.wait(ctx)
 		own.pay(bytes)
-		d.uplink.pay(bytes) // Fills wait that off.
+		u.uplink.pay(bytes) // Fills wait that off.
 		return err
 	})
-}
-
-func (d *Daemon) offers(id chunk.ID) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.holder.Offers(id) && !d.doubts.covers(id)
 }
 
 // A turn waits until so many more bytes may go up.
 type turn func(ctx context.Context, bytes int) error
 
 // sendUp verifies a chunk, and answers a peer's request for it.
-func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, stall time.Duration, await turn) {
-	reader, err := d.open(r.Context(), request.Request.Chunk)
+func (u *uploader) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, stall time.Duration, await turn) {
+	reader, err := u.health.open(r.Context(), request.Request.Chunk)
 	if err != nil {
 		apapi.Refuse(w, bidding.NotHeld)
 		return
@@ -114,18 +119,18 @@ func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.C
 		apapi.Refuse(w, bidding.Malformed)
 		return
 	}
-	c, open := d.contacts.of(r)
+	c, open := u.contacts.of(r)
 	if open { // Its send buffer was sized for a radio's round trip.
 		wire.OnSocket(c.socket, leaveBuffersToKernel)
 	}
 	request.Admit(w, apapi.Answer{}, size)
 	out := newStream(w, stall, func() {})
-	_ = d.pour(r, out, reader, request.Request.From, request.End(size), await) // If it fails, the peer sees a short body.
+	_ = u.pour(r, out, reader, request.Request.From, request.End(size), await) // If it fails, the peer sees a short body.
 }
 
 // pour writes a range of a chunk, a piece at each turn.
-func (d *Daemon) pour(r *http.Request, out *stream, reader *reading, from, to int64, await turn) error {
-	sent, most := d.metrics.sentBytes.WithLabelValues("peer"), backhaulPiece(d.backhaul.rate())
+func (u *uploader) pour(r *http.Request, out *stream, reader *reading, from, to int64, await turn) error {
+	sent, most := u.metrics.sentBytes.WithLabelValues("peer"), backhaulPiece(u.backhaul.rate())
 	for from < to {
 		piece, err := reader.slice(r.Context(), from, min(most, to-from))
 		if err != nil {
@@ -141,7 +146,7 @@ func (d *Daemon) pour(r *http.Request, out *stream, reader *reading, from, to in
 		}
 		from += int64(len(piece))
 		sent.Add(float64(len(piece)))
-		d.uplink.hear(d.contacts.delay(r))
+		u.uplink.hear(u.contacts.delay(r))
 	}
 	return nil
 }

@@ -13,12 +13,12 @@ import (
 const handOverWait = 2 * time.Second
 
 // handOver gives the origin something from a tablet, within that tablet's allowance.
-func (d *Daemon) handOver(r *http.Request, give func(context.Context) error) error {
-	c, open := d.contacts.of(r)
+func (e *errands) handOver(r *http.Request, give func(context.Context) error) error {
+	c, open := e.contacts.of(r)
 	if !open || !c.guides.Allow() { // Questions to the origin share one allowance.
 		return wire.Errorf(http.StatusTooManyRequests, "a tablet may send the origin about one request a second")
 	}
-	if !d.backhaul.up() {
+	if !e.upstream.backhaul.up() {
 		return passedOn(errNoBackhaul)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), handOverWait)
@@ -30,13 +30,13 @@ func (d *Daemon) handOver(r *http.Request, give func(context.Context) error) err
 }
 
 // passClaim passes a tablet's viewing time to the origin.
-func (d *Daemon) passClaim(r *http.Request, claim viewing.Claim) (receipt viewing.Receipt, err error) {
+func (e *errands) passClaim(r *http.Request, claim viewing.Claim) (receipt viewing.Receipt, err error) {
 	err = claim.Check()
 	if err != nil {
 		return receipt, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	err = d.handOver(r, func(ctx context.Context) (err error) {
-		receipt, err = d.origin.ClaimViewing(ctx, &claim)
+	err = e.handOver(r, func(ctx context.Context) (err error) {
+		receipt, err = e.upstream.origin.ClaimViewing(ctx, &claim)
 		return err
 	})
 	return receipt, err

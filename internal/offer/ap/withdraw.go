@@ -8,7 +8,7 @@ import (
 )
 
 // withdrawDamaged ends the offer of a chunk that is about to be deleted.
-func (d *Daemon) withdrawDamaged(id chunk.ID, cause error) {
+func (d *diskHealth) withdrawDamaged(id chunk.ID, cause error) {
 	d.log.Warn("dropped a damaged chunk", "chunk", id, "error", cause)
 	d.metrics.damaged.Inc()
 	d.scrubDue.raise()
@@ -19,7 +19,7 @@ func (d *Daemon) withdrawDamaged(id chunk.ID, cause error) {
 }
 
 // lost withdraws a chunk that the store lacks, or can't read.
-func (d *Daemon) lost(id chunk.ID, cause error) {
+func (d *diskHealth) lost(id chunk.ID, cause error) {
 	if errors.Is(cause, store.ErrUnreadable) {
 		d.setAside(id, cause)
 	}
@@ -29,13 +29,4 @@ func (d *Daemon) lost(id chunk.ID, cause error) {
 			d.withdraw(id)
 		}
 	})
-}
-
-// withdraw needs d.mu.
-func (d *Daemon) withdraw(id chunk.ID) {
-	if d.holder.Has(id) {
-		d.holder.Lost(id)
-		d.holderChanged()
-		d.keeperDue.raise()
-	}
 }

@@ -49,8 +49,8 @@ func TestADiskWithABadSectorInEveryCopyIsFilledAgain(t *testing.T) {
 		require.Error(t, err)
 	}
 	release := s.origin.holdChunks()
-	s.retryReadsAt(time.Now())
-	s.retryReadsAt(time.Now().Add(2 * lasting))
+	s.health.retryReadsAt(time.Now())
+	s.health.retryReadsAt(time.Now().Add(2 * lasting))
 	require.Empty(t, s.store.Copies())
 	model.FailReads(nil) // Writing a bad sector replaces it.
 	release()

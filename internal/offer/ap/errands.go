@@ -1,0 +1,57 @@
+package ap
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+// errands passes tablets' questions and claims on to the origin.
+type errands struct {
+	*env
+	upstream *upstream
+	contacts *contacts
+	embargo  *embargo
+	guard    *wire.Guard
+	// guides bounds those that are being passed on.
+	guides *wire.Gate
+}
+
+// lookup passes a title look-up to the origin. The answer is signed, and is never cached.
+func (e *errands) lookup(w http.ResponseWriter, r *http.Request) error {
+	var answer []byte
+	err := e.upstream.askAsViewer(r.Context(), func(ctx context.Context) (err error) {
+		answer, err = e.upstream.origin.Lookup(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"))
+		return err
+	})
+	if err != nil {
+		return passedOn(err)
+	}
+	err = e.stillAViewer(r)
+	if err != nil {
+		return err
+	}
+	e.embargo.noteLookup(r, answer)
+	return writeBytes(w, answer)
+}
+
+func writeBytes(w http.ResponseWriter, b []byte) error {
+	wire.SetType(w, wire.TypeBytes)
+	w.Header().Set("Content-Length", strconv.Itoa(len(b)))
+	_, _ = w.Write(b) // The tablet may be gone.
+	return nil
+}
+
+// passedOn keeps the origin's own refusal, and makes any other failure a 503. So it does a refusal of this
+// access point's credential, which a tablet would take for one of its own.
+func passedOn(err error) error {
+	if refusesCredential(err) {
+		return wire.Errorf(http.StatusServiceUnavailable, "the origin refuses this access point: %v", err)
+	}
+	if wire.Status(err) != 0 {
+		return err
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+}

@@ -1,0 +1,130 @@
+package ap
+
+import (
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/offer/agent"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+// parts are those of a daemon. Each has one job, and uses only those before it.
+type parts struct {
+	health     *diskHealth
+	upstream   *upstream
+	neighbours *neighbours
+	service    *service
+	contacts   *contacts
+	embargo    *embargo
+	uploader   *uploader
+	manifests  *manifests
+	tracks     *tracks
+
+	puller *puller
+	filler *filler
+	keeper *keeper
+
+	following  *following
+	greeter    *greeter
+	sender     *sender
+	stager     *stager
+	blobServer *blobServer
+	errands    *errands
+
+	granter    *granter
+	holderMap  *holderMap
+	controller *controller
+}
+
+// assemble makes the parts, once the folder is open. That needs the disk's health first.
+func (d *Daemon) assemble() {
+	d.assembleLinks()
+	d.assembleCatalogue()
+	d.assembleIntake()
+	d.assembleServing()
+	d.assembleControl()
+}
+
+func (d *Daemon) assembleLinks() {
+	cfg := &d.cfg
+	origin := originapi.New(cfg.Origins, cfg.Credential, originapi.Options{Dial: cfg.Dial, WrapTransport: cfg.WrapTransport})
+	d.upstream = &upstream{env: d.env, backhaul: d.backhaul, origin: origin, lookups: d.gate("lookup", mostErrands)}
+	d.neighbours = &neighbours{core: d.core, upstream: d.upstream}
+	d.neighbours.connect(&d.guard.Revocations)
+	d.service = newService(d.core)
+	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
+	d.contacts = &contacts{
+		sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT,
+		writesPace: cfg.WritesPace, ended: d.upstream.reportContact, left: d.service.noteDeparture,
+	}
+	d.uploader = &uploader{core: d.core, contacts: d.contacts, health: d.health}
+	d.uploader.uplink.configure(cfg.Links.BackhaulRate)
+}
+
+func (d *Daemon) assembleCatalogue() {
+	d.embargo = &embargo{env: d.env, upstream: d.upstream, contacts: d.contacts, guard: &d.guard}
+	d.manifests = &manifests{
+		core: d.core, upstream: d.upstream, neighbours: d.neighbours, contacts: d.contacts, embargo: d.embargo, blobs: d.blobs,
+		uplink: &d.uploader.uplink, decoding: d.gate("manifest", manifestsAtOnce),
+	}
+	d.manifests.signed, _ = lru.New[chunk.TrackID, chunk.ID](signedTracks) // The size is valid.
+	d.tracks = newTracks(d.manifests)
+}
+
+func (d *Daemon) assembleIntake() {
+	downloads := &downloader{core: d.core, upstream: d.upstream, neighbours: d.neighbours, tracks: d.tracks, health: d.health, busy: d.busy}
+	d.puller = &puller{core: d.core, upstream: d.upstream, neighbours: d.neighbours, tracks: d.tracks, downloader: downloads, pulls: map[chunk.ID]*pull{}}
+	d.filler = &filler{core: d.core, upstream: d.upstream, downloader: downloads, health: d.health}
+	d.keeper = &keeper{core: d.core, filler: d.filler, health: d.health}
+}
+
+func (d *Daemon) assembleServing() {
+	d.following = &following{core: d.core, tracks: d.tracks, filler: d.filler, stockDue: newSignal(), stocker: demand.NewStocker()}
+	d.greeter = &greeter{
+		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
+		health: d.health, service: d.service, following: d.following, revoked: d.revoked,
+	}
+	d.sender = &sender{
+		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
+		health: d.health, service: d.service, greeter: d.greeter, sends: map[serve.Ticket]*send{},
+	}
+	d.stager = &stager{
+		core: d.core, neighbours: d.neighbours, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
+		stagings: d.gate("staging", mostErrands),
+	}
+	d.blobServer = &blobServer{env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, blobs: d.blobs, filler: d.filler}
+	d.blobs.radio = rate.NewLimiter(rate.Limit(d.cfg.Links.RadioRate*blobsOfRadio), blobBurst)
+	d.errands = &errands{env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, guard: &d.guard, guides: d.gate("guide", mostErrands)}
+	shedHandshake := d.metrics.shed.WithLabelValues("handshake").Inc
+	d.handshakes = wire.NewGate(1, joinWait, shedHandshake)
+	d.contacts.Listener = joins{Listener: d.cfg.Listener, handshakes: d.handshakes, shed: shedHandshake, gap: d.sender.joinGap}
+}
+
+func (d *Daemon) assembleControl() {
+	d.granter = &granter{core: d.core, sender: d.sender, puller: d.puller, filler: d.filler, tracks: d.tracks, wake: time.NewTimer(0)}
+	d.holderMap = &holderMap{core: d.core, upstream: d.upstream, tracks: d.tracks, granter: d.granter}
+	d.controller = &controller{
+		core: d.core, upstream: d.upstream, keeper: d.keeper, revoked: d.revoked, openness: d.openness,
+		station: station{core: d.core, tracks: d.tracks, service: d.service, following: d.following},
+	}
+	d.step, d.holderChanged, d.health.hung = d.granter.carryOut, d.followHolder, d.sender.withdrawAll
+}
+
+func (d *Daemon) followHolder() {
+	d.sender.withdrawUnplaced()
+	d.fillDue.raise()
+	d.upstream.withAgent((*agent.Agent).Changed)
+	d.offersChanged()
+}
+
+func (d *Daemon) busy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.puller.pulls)+len(d.sender.sends) > 0
+}

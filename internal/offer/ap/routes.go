@@ -1,0 +1,46 @@
+package ap
+
+import (
+	"net/http"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+func (d *Daemon) handler() http.Handler {
+	mux, guard := http.NewServeMux(), &d.guard
+	shares := newFairShares()
+	// A hello is answered at once, and without it a tablet behind a busy gateway could not join.
+	mux.Handle("POST "+apapi.PathHello, guard.Viewers(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.greeter.hello))))
+	for route, handler := range map[string]wire.Handler{
+		"GET " + apapi.PathChunks + apapi.ChunkPattern: d.sender.serveChunk,
+		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stager.stage),
+		"POST " + apapi.PathManifest:                   d.manifests.takeManifest,
+		"POST " + apapi.PathGuide:                      d.errands.guide,
+		"POST " + viewing.Path:                         wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, d.errands.passClaim),
+		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, apapi.MaxNoticeBytes, d.errands.passNoticeBack),
+		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.blobServer.atlasDigest),
+		"GET " + apapi.PathBlobs + "{hash}":            d.blobServer.serveBlob,
+		"GET " + apapi.PathLookup:                      d.errands.lookup,
+	} {
+		mux.Handle(route, guard.Viewers(d.contacts.limit(shares.limit(handler))))
+	}
+	// A tablet shows no credential to an access point that looks revoked, which may clear itself by these.
+	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.greeter.alive))
+	mux.Handle("GET "+apapi.PathRevocations, d.contacts.limit(apapi.ServeRevocations(d.revoked)))
+	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(d.embargo.ifCleared(d.uploader.upload), trust.RoleAP, trust.RoleOrigin))
+	mux.Handle("GET "+apapi.PathPeerRelay+apapi.ChunkPattern, guard.Require(d.embargo.ifCleared(d.uploader.uploadRelay), trust.RoleAP))
+	mux.Handle("GET "+apapi.PathPeerManifest+apapi.ChunkPattern, guard.Require(d.contacts.limit(d.embargo.ifCleared(d.manifests.lendManifest)), trust.RoleAP))
+	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stager.stageForNeighbour)), trust.RoleAP))
+	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
+	d.errands.routeKeys(mux)
+	wire.Health(mux, d.ready)
+	handler := apapi.TellKeyStep(d.cfg.Credential.Bundle, mux)
+	if d.cfg.WrapHandler != nil {
+		return d.cfg.WrapHandler(handler)
+	}
+	return handler
+}
