@@ -51,7 +51,7 @@ Go's HTTP/2 client acknowledges what it reads, which wakes the server, and each 
 The frames carry plain HTTP requests to the same handlers, so the guards, limits and drills' shapers exist once, and curl and earlier tablets go on over HTTP.
 I weighed HTTP/1.1 on several connections, which multiplies handshakes, and HTTP/1.1 over a general multiplexer, which has the same acknowledgements and more goroutines. Neither was built.
 
-The price is that only TCP holds an answer back. A client buffers 4 MB of each, as it did, and then stops reading all of them.
+At first only TCP held an answer back: a client buffered 4 MB of each, and then stopped reading all of them. So one unread atlas could hang a whole contact, as a test did twice in two runs on a busy machine. The server now waits for credit beyond 4 MB, which a usual chunk never needs.
 
 ## The radio that stayed shut
 

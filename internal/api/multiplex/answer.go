@@ -23,6 +23,9 @@ type answer struct {
 	begun, finished bool
 	unsent          frames
 	writing         atomic.Bool
+	// credit is the bytes that the client has room for. credited tells of more.
+	credit   atomic.Int64
+	credited chan struct{}
 }
 
 func (a *answer) Header() http.Header { return a.header }
@@ -44,7 +47,13 @@ func (a *answer) Write(p []byte) (written int, err error) {
 		return len(p), nil
 	}
 	for written < len(p) && err == nil {
-		part := p[written:min(written+mostData, len(p))]
+		room := int(min(a.credit.Load(), mostData))
+		if room == 0 {
+			err = a.awaitCredit()
+			continue
+		}
+		part := p[written:min(written+room, len(p))]
+		a.credit.Add(-int64(len(part)))
 		a.unsent.add(kindData, a.call, part)
 		written += len(part)
 		if a.unsent.size() >= mostPayload {
@@ -52,6 +61,27 @@ func (a *answer) Write(p []byte) (written int, err error) {
 		}
 	}
 	return written, err
+}
+
+func (a *answer) awaitCredit() error {
+	err := a.FlushError()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-a.credited:
+		return nil
+	case <-a.ctx.Done():
+		return a.ctx.Err()
+	}
+}
+
+func (a *answer) grant(bytes int64) {
+	a.credit.Add(bytes)
+	select {
+	case a.credited <- struct{}{}:
+	default:
+	}
 }
 
 // FlushError serves http.ResponseController.

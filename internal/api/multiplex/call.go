@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -27,13 +28,15 @@ type call struct {
 	// received counts the answer's bytes, and parts those of the request that the server has room for.
 	received int64
 	parts    int
+	// allowed is the bytes of the answer that the server may send.
+	allowed int64
 	// ended is what a reader gets after the last byte. It is io.EOF for a whole answer.
 	ended   error
 	trailer http.Header
 }
 
 func newCall(client *Client, number uint32, r *http.Request) *call {
-	c := &call{client: client, number: number, request: r, parts: partsAhead}
+	c := &call{client: client, number: number, request: r, parts: partsAhead, allowed: mostUnread}
 	c.changed.L = &c.mu
 	return c
 }
@@ -175,16 +178,33 @@ func (c *call) hearEnd(payload []byte) error {
 	return nil
 }
 
+// expects reports whether the server may send so many more bytes.
+func (c *call) expects(bytes int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.received+int64(bytes) <= c.allowed
+}
+
 func (c *call) receive(data []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.unread.Len() >= mostUnread && c.ended == nil {
-		c.changed.Wait()
-	}
 	if c.ended == nil {
 		c.unread.Write(data)
 		c.received += int64(len(data))
 		c.changed.Broadcast()
+	}
+}
+
+// allowMore gives the server the room that reading has made, if it needs any. The caller holds the lock.
+func (c *call) allowMore() {
+	needed := c.answer.ContentLength
+	if needed < 0 {
+		needed = math.MaxInt64
+	}
+	room := c.received - int64(c.unread.Len()) + mostUnread
+	for c.ended == nil && c.allowed < needed && c.allowed+moreBytes <= room {
+		c.allowed += moreBytes
+		go func() { _ = sendFrame(c.client.conn, kindMore, c.number, nil) }() // A failure ends the connection.
 	}
 }
 
@@ -199,7 +219,7 @@ func (c *call) Read(p []byte) (int, error) {
 		c.answer.Trailer = c.trailer
 		return 0, c.ended
 	}
-	c.changed.Broadcast()
+	defer c.allowMore()
 	return c.unread.Read(p)
 }
 

@@ -143,6 +143,9 @@ func (c *Client) takeFrame(in *frameReader) error {
 	if open == nil { // It is a ping, or its call has been abandoned.
 		return copyFrom(in, p.length, func([]byte) {})
 	}
+	if p.kind == kindData && !open.expects(p.length) {
+		return errProtocol
+	}
 	if p.kind == kindData {
 		return copyFrom(in, p.length, open.receive)
 	}

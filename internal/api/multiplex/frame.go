@@ -1,8 +1,6 @@
 // Package multiplex carries many HTTP requests over one connection, for a fraction of HTTP/2's processor time
-// and memory. Handlers write straight to the connection, an idle one holds no buffer, and an answer is never
+// and memory. Handlers write straight to the connection, an idle one holds no buffer, and a usual answer is never
 // acknowledged. docs/protocol.md has the frames, and journal/router.md the figures.
-//
-// Only TCP holds an answer back. So a client takes in up to mostUnread of each, and then stops reading them all.
 package multiplex
 
 import (
@@ -28,7 +26,7 @@ const (
 	// kindRequest begins a call, and kindHead its answer.
 	kindRequest kind = iota + 1
 	kindHead
-	// kindData is a part of either's body. kindMore lets the client send one further part.
+	// kindData is a part of either's body. kindMore lets the client send one further part, or the server moreBytes.
 	kindData
 	kindMore
 	// kindEnd ends an answer. kindReset abandons a call, from either side.
@@ -48,8 +46,8 @@ const (
 	inlineBytes, partsAhead = 8 << 10, 4
 	// mostCalls leaves room beside a tablet's 12 chunks for its hellos, stagings and blobs.
 	mostCalls = 32
-	// mostUnread holds a usual chunk.
-	mostUnread = 4 << 20
+	// A server sends mostUnread of an answer unasked, which holds a usual chunk.
+	mostUnread, moreBytes = 4 << 20, 1 << 20
 )
 
 var (

@@ -68,12 +68,15 @@ func (s *Server) takeFrame(ctx context.Context, in *frameReader) error {
 		return sendFrame(s.Conn, kindPing, 0, nil)
 	case p.kind == kindRequest && open == nil:
 		return s.begin(ctx, p.call, payload)
-	case p.kind != kindData && p.kind != kindReset:
+	case p.kind != kindData && p.kind != kindReset && p.kind != kindMore:
 		return errProtocol
 	case open == nil: // It has just been answered.
 		return nil
 	case p.kind == kindReset:
 		open.cancel()
+		return nil
+	case p.kind == kindMore:
+		open.grant(moreBytes)
 		return nil
 	}
 	return open.upload.take(payload)
@@ -90,7 +93,8 @@ func (s *Server) begin(ctx context.Context, call uint32, payload []byte) error {
 		return err
 	}
 	s.places <- struct{}{} // A client that keeps the limit waits only for handlers whose calls it has abandoned.
-	a := &answer{server: s, call: call, header: http.Header{}, bodiless: head.Method == http.MethodHead}
+	a := &answer{server: s, call: call, header: http.Header{}, bodiless: head.Method == http.MethodHead, credited: make(chan struct{}, 1)}
+	a.credit.Store(mostUnread)
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	if len(head.Body) == 0 && head.Length > 0 {
 		a.upload = newUpload(a, head.Length)
