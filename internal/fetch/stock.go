@@ -14,6 +14,8 @@ type Stock struct {
 	have     []chunk.Set
 	playable chunk.Set
 	pieces   []piece
+	// stocked are the chunks whose largest rung lies outside the view's room.
+	stocked chunk.Set
 	// used counts the bytes of all those, and of what the radio is bringing.
 	used, room int64
 	// dropped are yet to be deleted by the caller.
@@ -28,7 +30,7 @@ type piece struct {
 
 func newStock(ladder Ladder, room int64) Stock {
 	count := ladder[0].Track.Count
-	s := Stock{ladder: ladder, playable: chunk.NewSet(count), room: room}
+	s := Stock{ladder: ladder, playable: chunk.NewSet(count), stocked: chunk.NewSet(count), room: room}
 	for range ladder {
 		s.have = append(s.have, chunk.NewSet(count))
 	}
@@ -68,7 +70,15 @@ func (s *Stock) add(p Part) {
 	s.setPiece(p, 0)
 	s.have[p.Rung].Add(p.Index)
 	s.playable.Add(p.Index)
-	s.used += s.ladder.bytes(p)
+	s.used += s.takes(p)
+}
+
+// takes gives the room that a whole chunk takes.
+func (s *Stock) takes(p Part) int64 {
+	if p.Rung == 0 && s.stocked.Has(p.Index) {
+		return 0
+	}
+	return s.ladder.bytes(p)
 }
 
 // rest gives the bytes of a chunk that are still to be fetched.
@@ -98,7 +108,7 @@ func (s *Stock) drop(index int32) {
 		switch {
 		case have.Has(index):
 			have.Remove(index)
-			s.used -= s.ladder.bytes(p)
+			s.used -= s.takes(p)
 		case s.piece(p) > 0:
 			s.setPiece(p, 0)
 		default:
@@ -126,7 +136,7 @@ func (s *Stock) makeUrgentRoom(p Part, next int32) bool {
 // fit drops chunks that are over twice as far from the next to be played as p, until so many bytes are free.
 func (s *Stock) fit(p Part, next int32, need int64) bool {
 	for last := s.ladder[0].Track.Count - 1; last > 2*p.Index-next && s.used+need > s.room; last-- {
-		if s.playable.Has(last) {
+		if s.playable.Has(last) && !s.stocked.Has(last) {
 			s.drop(last)
 		}
 	}

@@ -53,6 +53,15 @@ func (v *View) Holds(p Part) {
 	}
 }
 
+// Stocked reports a chunk of the largest rung that the tablet has in its own stock. It takes none of the view's room.
+func (v *View) Stocked(index int32) {
+	p := Part{Index: index}
+	if index >= v.Clock.Next && index < v.Clock.Count() && !v.Stock.Has(p) {
+		v.Stock.stocked.Add(index)
+		v.Stock.add(p)
+	}
+}
+
 // Playing reports that the player needs the given chunk next, at the given time. The chunks before
 // it are dropped. The caller may leave out a report while the player keeps its pace, but makes one
 // after a stall or a pause.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"reflect"
+	"slices"
 	"strings"
 
 	"velmora.example/roadside.git/internal/base/strictjson"
@@ -35,6 +36,10 @@ func (p Physics) Scaled(chunkBytes int64) Physics {
 		&p.CellularLinkMbps, &p.CellularDistrictMbps, &p.OriginMbps, &p.TabletGB, &p.ProcessorMbps,
 	} {
 		*value = *value * float64(chunkBytes) / float64(p.ChunkBytes)
+	}
+	p.TabletMixGB = slices.Clone(p.TabletMixGB)
+	for i := range p.TabletMixGB {
+		p.TabletMixGB[i] = p.TabletMixGB[i] * float64(chunkBytes) / float64(p.ChunkBytes)
 	}
 	p.ChunkBytes = chunkBytes
 	return p
@@ -79,7 +84,7 @@ func (p Physics) Validate() error {
 	if float64(p.ChunkBytes) > p.TabletGB*1e9 {
 		return fmt.Errorf("tablet_gb is %v, which is too small for one chunk of %d bytes", p.TabletGB, p.ChunkBytes)
 	}
-	return errors.Join(p.checkProfile(), p.checkLadder())
+	return errors.Join(p.checkProfile(), p.checkLadder(), p.checkTabletMix())
 }
 
 // LoadPhysics reads a city.json. A missing key takes its reference value, and unknown keys are ignored.

@@ -29,6 +29,10 @@ type Physics struct {
 	RadioProfile []float64 `json:"radio_profile,omitempty"`
 	// Ladder gives each title's renditions as falling shares of ChunkBytes. Empty means one.
 	Ladder []float64 `json:"ladder,omitempty"`
+	// TabletMixGB gives the sizes of a mixed fleet's tablets, all equally common and none above TabletGB. Empty means that all have that.
+	TabletMixGB []float64 `json:"tablet_mix_gb,omitempty"`
+	// HistoryStocked tells an origin that history's views were played on tablets whose own stocks were full.
+	HistoryStocked bool `json:"history_stocked,omitempty"`
 }
 
 // BytesPerSecond converts a rate in Mbps.

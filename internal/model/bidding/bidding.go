@@ -45,6 +45,8 @@ type Request struct {
 	Relay bool
 	// Opening marks a floor: the first chunk of a view, or the last chance for a chunk that is about to be late.
 	Opening bool
+	// Idle asks only for time that nobody else wants, for the tablet's stock. Admitting it promises nothing.
+	Idle bool `cbor:",omitempty"`
 }
 
 // A Verdict is Admitted, or the reason for a refusal.

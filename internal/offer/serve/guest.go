@@ -10,7 +10,8 @@ import (
 // A guest is a tablet in range, and what has been measured of its link.
 type guest struct {
 	tablet bidding.Tablet
-	jobs   int
+	// jobs counts its requests, but for the idle ones.
+	jobs, idleJobs int
 	// arrived, leave and heard are when it joined, when it expects to go, and when it last asked for anything.
 	arrived, leave, heard float64
 
@@ -106,7 +107,7 @@ func (s *Scheduler) forgetPattern(now float64) {
 // arrive begins a contact. The tablet's jobs, if it has any left from the last one, stay.
 func (g *guest) arrive(now float64, tablet bidding.Tablet, stay float64) {
 	never := math.Inf(-1)
-	*g = guest{tablet: tablet, jobs: g.jobs, taught: g.taught, arrived: now, leave: now + stay, heard: now, sampled: never, estimated: never, recent: 1, level: 1}
+	*g = guest{tablet: tablet, jobs: g.jobs, idleJobs: g.idleJobs, taught: g.taught, arrived: now, leave: now + stay, heard: now, sampled: never, estimated: never, recent: 1, level: 1}
 }
 
 // forgetGuests drops the tablets that have gone, since a tablet leaves without a word.
@@ -117,7 +118,7 @@ func (s *Scheduler) forgetGuests(now float64) {
 	s.sweepAt = now + guestMemory
 	crowded := len(s.guests) >= mostGuests
 	for tablet, g := range s.guests {
-		if g.jobs == 0 && (crowded || now > g.heard+guestMemory) {
+		if g.jobs+g.idleJobs == 0 && (crowded || now > g.heard+guestMemory) {
 			delete(s.guests, tablet)
 		}
 	}

@@ -29,7 +29,7 @@ func (s *Scheduler) job(ticket Ticket) *job {
 			return j
 		}
 	}
-	return nil
+	return s.leftoverJob(ticket)
 }
 
 func (s *Scheduler) newJob(fields job) *job {

@@ -98,6 +98,8 @@ type Scheduler struct {
 	jobs  []*job  // by deadline
 	pulls []*pull // by deadline
 	idle  []*job  // for reuse
+	// leftover has the idle requests.
+	leftover []*job
 
 	guests  map[bidding.Tablet]*guest
 	sweepAt float64
@@ -151,6 +153,9 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet bidding.Tablet, r bid
 	if r.From < 0 || r.From >= size || !finite(r.Within) || !finite(r.Stay) || !finite(r.Worth) {
 		return bidding.Malformed
 	}
+	if r.Idle {
+		return s.askIdle(now, ticket, tablet, r, size, placed)
+	}
 	s.meter.crowd.Hear(now, tablet)
 	held := placed || s.spare.Touch(r.Chunk)
 	if !held && !r.Relay {
@@ -188,6 +193,7 @@ func (s *Scheduler) Sent(ticket Ticket, bytes float64) {
 // Finish ends a request, whether it was served, cancelled or cut off.
 func (s *Scheduler) Finish(ticket Ticket) {
 	s.next.Withdrawn = slices.DeleteFunc(s.next.Withdrawn, func(w Withdrawal) bool { return w.Ticket == ticket })
+	s.finishLeftover(ticket)
 	if j := s.job(ticket); j != nil {
 		s.dropJob(j)
 	}
@@ -223,8 +229,10 @@ func (s *Scheduler) Step(now float64) *Grants {
 	s.meter.radios.clear()
 	s.meter.backhauls.clear()
 	s.countBidders()
+	s.restLeftover()
 	s.grantBackhaul(now)
 	s.grantRadio(now)
+	s.grantLeftover(now)
 	s.evict()
 	s.forgetGuests(now)
 

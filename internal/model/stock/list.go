@@ -1,0 +1,175 @@
+// Package stock decides what a tablet keeps in the room that its views don't need.
+//
+// The origin gives all tablets one List of chunks, the most useful first. A tablet's Shelf wants as much of its
+// start as fits, so a small stock is part of a large one, and neither depends on what was watched. The package
+// has no I/O and no clock. The simulator and the real tablet both run it.
+package stock
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sort"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+)
+
+// Limits on a list, and so on a tablet's memory.
+const (
+	MaxChunks       = 1 << 20
+	maxChunkBytes   = 1 << 31
+	MaxEncodedBytes = 64 << 20
+)
+
+// A Track is one that a list has chunks of.
+type Track struct {
+	_  struct{} `cbor:",toarray"`
+	ID chunk.TrackID
+	// Bytes is the size of its mean chunk.
+	Bytes int64
+	// Plays is the share of all plays that the list was made for. The next list starts from it.
+	Plays float32
+}
+
+// A Run is the chunks of a track from the End of its last run to this End.
+type Run struct {
+	_ struct{} `cbor:",toarray"`
+	// Track is a position in the list's tracks.
+	Track, End int32
+}
+
+// List is the order in which tablets stock chunks. It never changes. Each chunk has a rank, from 0.
+type List struct {
+	tracks []Track
+	runs   []run
+	// byTrack gives the positions of a track's runs.
+	byTrack map[chunk.TrackID][]int32
+	chunks  int32
+}
+
+type run struct {
+	Run
+	// from is its first chunk's index, and rank that chunk's. before is the bytes of all earlier runs.
+	from, rank int32
+	before     int64
+}
+
+// NewList checks and takes over its arguments.
+func NewList(tracks []Track, runs []Run) (*List, error) {
+	l := &List{tracks: tracks, byTrack: make(map[chunk.TrackID][]int32, len(tracks))}
+	for _, t := range tracks {
+		_, twice := l.byTrack[t.ID]
+		if twice || t.Bytes <= 0 || t.Bytes > maxChunkBytes {
+			return nil, fmt.Errorf("track %d is listed twice, or with chunks of no usable size", t.ID)
+		}
+		l.byTrack[t.ID] = nil
+	}
+	ends, before := make([]int32, len(tracks)), int64(0)
+	for i, r := range runs {
+		if r.Track < 0 || int(r.Track) >= len(tracks) || r.End <= ends[r.Track] {
+			return nil, fmt.Errorf("run %d names no track, or no chunk of it", i)
+		}
+		t, count := tracks[r.Track], r.End-ends[r.Track]
+		if count > MaxChunks-l.chunks {
+			return nil, fmt.Errorf("a list has at most %d chunks", MaxChunks)
+		}
+		l.runs = append(l.runs, run{Run: r, from: ends[r.Track], rank: l.chunks, before: before})
+		l.byTrack[t.ID] = append(l.byTrack[t.ID], int32(i))
+		ends[r.Track] = r.End
+		l.chunks += count
+		before += int64(count) * t.Bytes
+	}
+	return l, nil
+}
+
+// Track gives the zero value for a track that the list has no chunk of. The list may be nil.
+func (l *List) Track(id chunk.TrackID) Track {
+	if l == nil || len(l.byTrack[id]) == 0 {
+		return Track{}
+	}
+	return l.tracks[l.runs[l.byTrack[id][0]].Track]
+}
+
+// Depths gives the end of each of a track's runs, with the size of a stock that reaches its middle.
+func (l *List) Depths(id chunk.TrackID) iter.Seq2[int32, int64] {
+	return func(yield func(int32, int64) bool) {
+		for _, at := range l.byTrack[id] {
+			r := &l.runs[at]
+			if !yield(r.End, r.before+int64(r.End-r.from)*l.tracks[r.Track].Bytes/2) {
+				return
+			}
+		}
+	}
+}
+
+// rank reports false for a chunk that is not listed.
+func (l *List) rank(id chunk.ID) (int32, bool) {
+	for _, at := range l.byTrack[id.Track] {
+		r := &l.runs[at]
+		if r.from <= id.Index && id.Index < r.End {
+			return r.rank + id.Index - r.from, true
+		}
+	}
+	return 0, false
+}
+
+func (l *List) runOf(rank int32) *run {
+	return &l.runs[sort.Search(len(l.runs), func(i int) bool { return l.runs[i].rank > rank })-1]
+}
+
+func (l *List) at(rank int32) chunk.ID {
+	r := l.runOf(rank)
+	return chunk.ID{Track: l.tracks[r.Track].ID, Index: r.from + rank - r.rank}
+}
+
+// fitting gives how many of the first chunks fit in some room, and their bytes.
+func (l *List) fitting(room int64) (chunks int32, bytes int64) {
+	at := sort.Search(len(l.runs), func(i int) bool { return l.runs[i].before > room })
+	if at == 0 {
+		return 0, 0
+	}
+	r := &l.runs[at-1]
+	size := l.tracks[r.Track].Bytes
+	count := min((room-r.before)/size, int64(r.End-r.from))
+	return r.rank + int32(count), r.before + count*size
+}
+
+type encodedList struct {
+	Tracks []Track `cbor:"1,keyasint"`
+	Runs   []Run   `cbor:"2,keyasint"`
+}
+
+// Encode gives the list as it travels and is stored: CBOR in gzip.
+func (l *List) Encode() ([]byte, error) {
+	e := encodedList{Tracks: l.tracks}
+	for _, r := range l.runs {
+		e.Runs = append(e.Runs, r.Run)
+	}
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	err := cbor.NewEncoder(w).Encode(e)
+	err = errors.Join(err, w.Close())
+	return packed.Bytes(), err
+}
+
+// DecodeList undoes Encode.
+func DecodeList(packed []byte) (*List, error) {
+	mode, err := cbor.DecOptions{MaxArrayElements: MaxChunks}.DecMode()
+	if err != nil {
+		return nil, err
+	}
+	r, err := gzip.NewReader(bytes.NewReader(packed))
+	var e encodedList
+	if err == nil {
+		err = mode.NewDecoder(io.LimitReader(r, MaxEncodedBytes)).Decode(&e)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the list of what to stock: %w", err)
+	}
+	return NewList(e.Tracks, e.Runs)
+}

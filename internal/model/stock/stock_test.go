@@ -1,0 +1,122 @@
+package stock_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/stock"
+)
+
+const chunkBytes = 10
+
+// listOf has each track's first 2 chunks, and then each one's next 98.
+func listOf(t *testing.T, ids ...chunk.TrackID) *stock.List {
+	var tracks []stock.Track
+	var first, rest []stock.Run
+	for i, id := range ids {
+		tracks = append(tracks, stock.Track{ID: id, Bytes: chunkBytes})
+		first, rest = append(first, stock.Run{Track: int32(i), End: 2}), append(rest, stock.Run{Track: int32(i), End: 100})
+	}
+	list, err := stock.NewList(tracks, append(first, rest...))
+	require.NoError(t, err)
+	encoded, err := list.Encode()
+	require.NoError(t, err)
+	list, err = stock.DecodeList(encoded)
+	require.NoError(t, err)
+	return list
+}
+
+func id(track chunk.TrackID, index int32) chunk.ID { return chunk.ID{Track: track, Index: index} }
+
+func TestAShelfWantsAsMuchOfTheListsStartAsFits(t *testing.T) {
+	shelf := stock.FullShelf(listOf(t, 7, 5), 5*chunkBytes+9)
+	require.Equal(t, []chunk.ID{id(7, 0), id(7, 1), id(5, 0), id(5, 1), id(7, 2)}, slices.Collect(shelf.All()))
+	require.Equal(t, []int32{0, 1, 2}, slices.Collect(shelf.Of(7)))
+	require.True(t, shelf.IsFull())
+	require.Zero(t, stock.Room(2e9, 3e6), "the reference tablet has no stock")
+}
+
+func TestABadListIsRefused(t *testing.T) {
+	one := []stock.Track{{ID: 1, Bytes: 1}}
+	for _, runs := range [][]stock.Run{{{Track: 1, End: 1}}, {{Track: -1, End: 1}}, {{End: 2}, {End: 2}}, {{End: stock.MaxChunks + 1}}} {
+		_, err := stock.NewList(one, runs)
+		require.Error(t, err, runs)
+	}
+	for _, tracks := range [][]stock.Track{{{ID: 1}}, append(one, one...)} {
+		_, err := stock.NewList(tracks, nil)
+		require.Error(t, err, tracks)
+	}
+	_, err := stock.DecodeList([]byte("no list"))
+	require.Error(t, err)
+}
+
+func TestANewListDropsWhatItLacksAndKeepsTheRestUntilItsRoomIsNeeded(t *testing.T) {
+	first := stock.FullShelf(listOf(t, 1, 2, 3), 6*chunkBytes)
+	shelf := first.Clone()
+	var dropped []chunk.ID
+	drop := func(id chunk.ID) { dropped = append(dropped, id) }
+	shelf.Follow(listOf(t, 4, 5, 3, 1), drop)
+	require.Equal(t, []chunk.ID{id(2, 0), id(2, 1)}, dropped)
+	for _, added := range []chunk.ID{id(4, 0), id(4, 1), id(5, 0)} {
+		require.True(t, shelf.Add(added, drop))
+	}
+	require.Equal(t, []chunk.ID{id(1, 1)}, dropped[2:])
+	require.False(t, shelf.Add(id(4, 50), drop), "it is less useful than all that is held")
+	require.True(t, first.Has(id(2, 0)), "a clone changes alone")
+}
+
+func TestDepthCountsOnlyAStartThatIsMostlyHeld(t *testing.T) {
+	list := listOf(t, 1, 2, 3, 4)
+	shelf := stock.NewShelf(list, 320*chunkBytes, nil)
+	require.Zero(t, shelf.Depth())
+	for rank, c := range slices.Collect(stock.FullShelf(list, 320*chunkBytes).All()) {
+		if rank < 110 && rank%10 != 0 || rank > 200 {
+			shelf.Add(c, nil)
+		}
+	}
+	require.EqualValues(t, 1024, shelf.Depth())
+}
+
+func TestAFillerFillsAShelfWithinItsRoomWhateverIsRefused(t *testing.T) {
+	const room = 200 * chunkBytes
+	size := func(id chunk.ID) int64 { return 5 + int64(id.Index)%14 }
+	for seed := range uint64(20) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		shelf := stock.NewShelf(listOf(t, 1, 2, 3), room, size)
+		var filler stock.Filler
+		for now := 0.0; !shelf.IsFull(); now++ {
+			require.Less(t, now, 1e5, "seed %d", seed)
+			next, ok := filler.Next(now, shelf)
+			if !ok {
+				continue
+			}
+			require.False(t, shelf.Has(next))
+			verdict := []bidding.Verdict{bidding.Admitted, bidding.Admitted, bidding.BackhaulBusy, bidding.RadioBusy}[dice.IntN(4)]
+			filler.Ended(now, next, verdict)
+			if verdict == bidding.Admitted {
+				shelf.Add(next, func(chunk.ID) {})
+			}
+			require.LessOrEqual(t, shelf.Bytes(), int64(room), "seed %d", seed)
+		}
+		require.Greater(t, shelf.Bytes(), int64(room-2*chunkBytes), "seed %d", seed)
+	}
+}
+
+func TestAFillerLeavesABusyAccessPointAloneEverLonger(t *testing.T) {
+	shelf := stock.NewShelf(listOf(t, 1), math.MaxInt64, nil)
+	var filler stock.Filler
+	var asked []float64
+	for now := 0.0; now < 40; now++ {
+		for next, ok := filler.Next(now, shelf); ok; next, ok = filler.Next(now, shelf) {
+			asked = append(asked, now)
+			filler.Ended(now, next, bidding.RadioBusy)
+		}
+	}
+	require.Equal(t, []float64{0, 3, 9, 21}, asked)
+}
