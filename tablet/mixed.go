@@ -12,7 +12,7 @@ import (
 )
 
 // mixedKey marks the files that the tablet puts together. Each is served at the path of the published
-// file that it stands for, with the query mixed=top, mixed=VARIANT or mixed=VARIANT.CHUNK.
+// file that it stands for, with the query mixed=top, mixed=VARIANT or mixed=VARIANT.CHUNK, which mix.InitSuffix may follow.
 const mixedKey, mixedTop = "mixed", "top"
 
 // exoPlayer matches ExoPlayer's own names, and Android's, which it sends unless its app sets another.
@@ -21,12 +21,21 @@ var exoPlayer = regexp.MustCompile(`ExoPlayer|AndroidXMedia3|^Dalvik/`)
 func isExoPlayer(r *http.Request) bool { return exoPlayer.MatchString(r.UserAgent()) }
 
 // canFollow reports whether a player can play a title as it is mixed. With MPEG-TS, ExoPlayer sizes its decoder
-// for a variant's first chunk, and drops the samples of a larger picture.
+// for a variant's first chunk, and drops the samples of a larger picture. FairPlay takes a key's IV from its licence.
 func canFollow(player *http.Request, mixed *mix.Title) bool {
 	if mixed == nil {
 		return false
 	}
+	if isApples(player) {
+		return !mixed.MixesProtected()
+	}
 	return !isExoPlayer(player) || !mixed.MixesTS()
+}
+
+// isApples reports Safari and AVPlayer. Chromium calls itself Safari too.
+func isApples(r *http.Request) bool {
+	name := r.UserAgent()
+	return strings.Contains(name, "AppleCoreMedia") || strings.Contains(name, "Safari/") && !strings.Contains(name, "Chrome/")
 }
 
 // shownTo gives the variants that a player is told of. ffmpeg would read the start of each, and then play the largest whatever
@@ -48,6 +57,7 @@ func (v *View) shownTo(player *http.Request) *mix.Title {
 // serveMixed answers with a file that the tablet puts together.
 func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string) error {
 	mixed := view.edition.mixed()
+	name, isInit := strings.CutSuffix(name, mix.InitSuffix)
 	variantText, indexText, isChunk := strings.Cut(name, ".")
 	number, badVariant := strconv.ParseUint(variantText, 10, 16)
 	index, badIndex := strconv.ParseUint(indexText, 10, 31)
@@ -58,6 +68,12 @@ func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string)
 		send(w, view.shownTo(r).Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
 	case mixed == nil || badVariant != nil || mixed.Variant(int(number)) == nil || isChunk && badIndex != nil:
 		return wire.Errorf(http.StatusNotFound, "%q has no %s=%.40q", view.edition.Name, mixedKey, name)
+	case isInit:
+		section := mixed.Variant(int(number)).Init(int32(index))
+		if section == nil {
+			return wire.Errorf(http.StatusNotFound, "%q has no init section for %s=%.40q", view.edition.Name, mixedKey, name)
+		}
+		send(w, section)
 	case isChunk:
 		return serveMixedChunk(w, r, view, mixed.Variant(int(number)), int32(index))
 	default:

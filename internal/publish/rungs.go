@@ -110,7 +110,7 @@ func (m *rungMaker) readSource(index int) (s source, err error) {
 	s.Segment = m.lead.Segments[index]
 	isAVC := func(c container.Codec) bool { return c.Picture && strings.HasPrefix(c.Name, "H.264") }
 	switch {
-	case s.Key.Method != "" && (!s.Key.IsChained() || s.Key.Path == ""):
+	case s.Key.Method != "" && (!s.Key.IsChained() || s.Key.Path == ""), len(m.inits[s.Init].Keys()) > 0:
 		return s, unmixable{errors.New("it is encrypted, and not by AES-128 or AES-256 with a key in the package")}
 	case !slices.ContainsFunc(m.codecs[m.lead][index], isAVC):
 		return s, unmixable{fmt.Errorf("the segment %s has no picture in H.264", where(s.Range))}

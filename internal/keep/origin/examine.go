@@ -59,7 +59,7 @@ func (s *service) examine(ctx context.Context, entry originapi.Title) error {
 		return err
 	}
 	m, err := title.Decode(encoded)
-	if err != nil || len(m.Findings) > 0 {
+	if err != nil || mix.IsExamined(m) {
 		return err
 	}
 	examiner := mix.Examine(m)

@@ -51,7 +51,7 @@ func (t track) mayHaveCaptions(runs []run) bool {
 	return false
 }
 
-// readRuns gives a segment's runs that have samples, by track. It reads them as Restate does.
+// readRuns gives a segment's runs that have samples, by track. It reads them as Restate does, but for encrypted bytes.
 func (i Init) readRuns(segment []byte) (map[uint64][]run, error) {
 	boxes, err := readBoxes(segment)
 	if err != nil {
@@ -68,6 +68,7 @@ func (i Init) readRuns(segment []byte) (map[uint64][]run, error) {
 		}
 		for _, r := range runs {
 			if len(r.samples) > 0 {
+				r.blank()
 				byTrack[r.track] = append(byTrack[r.track], r)
 			}
 		}
@@ -78,7 +79,7 @@ func (i Init) readRuns(segment []byte) (map[uint64][]run, error) {
 func (t track) describe(runs []run) (stream, error) {
 	s := stream{picture: t.handler == "vide"}
 	if t.coding == "encv" || t.coding == "enca" {
-		return s, errors.New("has common encryption, under which no parameter set can be put into a key frame")
+		return s, errors.New("has common encryption that its init section doesn't describe")
 	}
 	if len(runs) == 0 {
 		return s, nil
@@ -95,6 +96,9 @@ func (t track) describe(runs []run) (stream, error) {
 		}
 	}
 	err := t.describeCoding(&s, runs[0])
+	for _, p := range t.protections {
+		s.add("the scheme of common encryption", p.scheme, len(t.protections))
+	}
 	s.add("timescale", t.timescale)
 	s.add("edit list", t.editStarts())
 	s.add("rotation", t.matrix())

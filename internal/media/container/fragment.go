@@ -83,7 +83,7 @@ func readTrackHeader(traf []byte, tracks map[uint64]track) (trackHeader, error) 
 	if f.flags&hasBaseOffset != 0 {
 		f.next(8)
 	}
-	f.optional(hasDescription, 0)
+	t.description = f.optional(hasDescription, t.description)
 	t.defaults.duration = f.optional(hasDefaultDuration, t.defaults.duration)
 	t.defaults.size = f.optional(hasDefaultSize, t.defaults.size)
 	t.defaults.flags = f.optional(hasDefaultFlags, t.defaults.flags)
@@ -155,7 +155,8 @@ func (t track) checkSamples(data []byte, samples []sample) error {
 		b := data[:s.size]
 		data = data[s.size:]
 		zeroedSound := t.coding == "mp4a" && len(b) > 0 && allZeros(b)
-		if zeroedSound || t.lengthBytes > 0 && !wholeUnits(b, t.lengthBytes) {
+		hasClearUnits := t.lengthBytes > 0 && !t.isProtected()
+		if zeroedSound || hasClearUnits && !wholeUnits(b, t.lengthBytes) {
 			return fmt.Errorf("a sample in it is not the %s that its init section describes", t.coding)
 		}
 	}

@@ -1,8 +1,10 @@
 package container
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Init is what an init section says of its segments. The zero Init stands for none.
@@ -28,6 +30,10 @@ type track struct {
 	trak          []byte
 	entries       []box
 	parameterSets [][]byte
+	// protections has that of each sample description. Entries are without it, and so a clear lead's twin is not among them.
+	protections []protection
+	// description is the number, from 1, of the one that samples have unless their fragment says otherwise.
+	description uint64
 }
 
 // The fixed fields of a sample description, after which come its boxes (ISO 14496-12, 12.1.3 and 12.2.3).
@@ -79,8 +85,8 @@ func readMovie(moov []byte) (Init, error) {
 	for _, trex := range defaults {
 		f := fullBox(trex)
 		id := f.next(4)
-		f.next(4) // the sample description
 		if t, known := init.tracks[id]; known {
+			t.description = f.next(4)
 			t.defaults = sample{duration: f.next(4), size: f.next(4), flags: f.next(4)}
 			init.tracks[id] = t
 		}
@@ -99,6 +105,11 @@ func readTrack(mdia []byte) (t track, pictureSetup string) {
 	if len(entries) == 0 {
 		return t, ""
 	}
+	t.protections = make([]protection, len(entries))
+	for i := range entries {
+		entries[i], t.protections[i] = unprotect(entries[i])
+	}
+	entries = slices.CompactFunc(entries, func(a, b box) bool { return a.name == b.name && bytes.Equal(a.body, b.body) })
 	t.coding = entries[0].name
 	var setup []byte
 	var lengthAt int

@@ -8,8 +8,10 @@ import (
 
 // Restate writes an MP4 segment again so that it says for itself what its init section says of it.
 // Each key frame gets the picture's parameter sets, as in MPEG-TS, and each sample its own figures.
-// The coded pictures and sound stay as they are.
-func (i Init) Restate(segment []byte) ([]byte, error) { return i.rewrite(segment, func(*run) {}) }
+// Where the player's init section has another key or IV, each fragment names its own. The coded pictures and sound stay as they are.
+func (i Init) Restate(segment []byte, players Init) ([]byte, error) {
+	return i.rewrite(segment, func(r *run) { r.stated = r.keying != players.tracks[r.track].keyingOf(r.description) })
+}
 
 // rewrite is Restate, with each run changed on the way.
 func (i Init) rewrite(segment []byte, change func(*run)) ([]byte, error) {
@@ -41,6 +43,9 @@ type run struct {
 	data    []byte
 	// others are the track fragment's other boxes, such as its time.
 	others []byte
+	// description is the number of the samples' description, or 0 if the track has only one.
+	description uint64
+	encryption
 }
 
 func (i Init) readFragment(moof box, segment []byte) (runs []run, err error) {
@@ -64,6 +69,9 @@ func (i Init) appendFragment(out []byte, moof box, segment []byte, change func(*
 		change(&runs[at])
 	}
 	header := appendBox(nil, "mfhd", find(moof.body, "mfhd"))
+	for _, pssh := range all(moof.body, "pssh") {
+		header = appendBox(header, "pssh", pssh)
+	}
 	// The offsets count from the start of the moof box, whose size doesn't depend on them.
 	size := len(appendMoof(nil, header, runs, 0))
 	out = appendMoof(out, header, runs, size+boxHead)
@@ -91,6 +99,17 @@ func (i Init) readSamples(traf, segment []byte, moofAt, base int) (r run, end in
 	if err != nil {
 		return r, 0, err
 	}
+	if len(header.protections) > 1 {
+		r.description = header.description
+	}
+	described := header.keyingOf(r.description)
+	if described != "" {
+		r.encryption, err = readEncryption(boxes, described)
+		if err != nil {
+			return r, 0, err
+		}
+		boxes = slices.DeleteFunc(boxes, isEncryption)
+	}
 	for _, x := range boxes {
 		if x.name != "trun" {
 			if x.name != "tfhd" {
@@ -113,8 +132,13 @@ func (i Init) readSamples(traf, segment []byte, moofAt, base int) (r run, end in
 				return r, 0, errShortBox
 			}
 			before := len(r.data)
-			r.data = header.appendSample(r.data, segment[end:][:s.size])
+			var at int
+			r.data, at = header.appendSample(r.data, segment[end:][:s.size])
 			end += int(s.size)
+			err = r.lengthen(len(r.samples), at, len(r.data)-before-int(s.size))
+			if err != nil {
+				return r, 0, err
+			}
 			s.size = uint64(len(r.data) - before)
 			r.samples = append(r.samples, s)
 		}
@@ -132,10 +156,10 @@ func roomFor(samples []sample, segmentBytes int) int {
 	return int(min(size, uint64(segmentBytes))) + setsBytes
 }
 
-// appendSample puts the parameter sets into a key frame, after its delimiter if it has one.
-func (t track) appendSample(out, sample []byte) []byte {
+// appendSample puts the parameter sets into a key frame, after its delimiter if it has one. It gives their offset in the sample.
+func (t track) appendSample(out, sample []byte) ([]byte, int) {
 	if len(t.parameterSets) == 0 {
-		return append(out, sample...)
+		return append(out, sample...), 0
 	}
 	at, key := 0, false
 	for f := (fields{rest: sample}); len(f.rest) > t.lengthBytes; {
@@ -154,7 +178,7 @@ func (t track) appendSample(out, sample []byte) []byte {
 			out = append(append(out, length[4-t.lengthBytes:]...), set...)
 		}
 	}
-	return append(out, sample[at:]...)
+	return append(out, sample[at:]...), at
 }
 
 // unitKind reads the first byte of a NAL unit (H.264 table 7-1, H.265 table 7-1).
@@ -208,8 +232,12 @@ func appendMoof(out, header []byte, runs []run, dataAt int) []byte {
 		for _, s := range r.samples {
 			trun = words(trun, s.duration, s.size, s.flags, s.timeOffset)
 		}
-		tfhd := appendBox(nil, "tfhd", words(nil, baseIsMoof, r.track))
-		body = appendBox(body, "traf", tfhd, r.others, appendBox(nil, "trun", trun))
+		tfhd := words(nil, baseIsMoof, r.track)
+		if r.description > 0 {
+			tfhd = words(nil, baseIsMoof|hasDescription, r.track, r.description)
+		}
+		traf := slices.Concat(appendBox(nil, "tfhd", tfhd), r.others, appendBox(nil, "trun", trun))
+		body = appendBox(body, "traf", traf, r.boxes(boxHead+len(body)+boxHead+len(traf), len(r.samples)))
 		dataAt += len(r.data)
 	}
 	return appendBox(out, "moof", body)

@@ -40,6 +40,13 @@ type examined struct {
 	flaws   []error
 }
 
+// IsExamined reports whether a manifest has findings that are as good as new ones would be. An earlier release didn't
+// look into chunks under common encryption, and said so.
+func IsExamined(m *title.Manifest) bool {
+	wasNotRead := func(f title.Finding) bool { return strings.Contains(f.Obstacle, "has common encryption, under which") }
+	return len(m.Findings) > 0 && !slices.ContainsFunc(m.Findings, wasNotRead)
+}
+
 // Examine begins with a title's manifest, whose hashes it doesn't need.
 func Examine(m *title.Manifest) *Examiner {
 	e := &Examiner{}
@@ -100,7 +107,7 @@ func (e *Examiner) Findings() (findings []title.Finding) {
 			f.Obstacle = "the title has alternative pictures, such as camera angles"
 		case f.Obstacle == "":
 			f = r.findLadder(leads)
-			if f.Lead == r.track {
+			if f.Largest() == r.track {
 				leads = append(leads, r)
 			}
 		}
@@ -159,9 +166,13 @@ func (r *examined) findLadder(leads []*examined) title.Finding {
 	f := title.Finding{Track: r.track, Lead: r.track}
 	for _, lead := range leads {
 		difference := r.difference(lead)
-		if difference == "" {
+		switch {
+		case difference == "" && len(r.keyIDs()) > 0:
+			f.ProtectedLead = &lead.track
+			return f
+		case difference == "":
 			f.Lead = lead.track
-			break
+			return f
 		}
 		f.Obstacle = cmp.Or(f.Obstacle, fmt.Sprintf("it differs from %s in %s", lead.media.Path, difference))
 	}
@@ -177,13 +188,18 @@ func (r *examined) difference(lead *examined) string {
 	for i, c := range r.codings {
 		s, leads := r.media.Segments[i], lead.media.Segments[i]
 		bySample := isKept(s.Key) || isKept(leads.Key)
-		if bySample && r.sealOf(s) != lead.sealOf(leads) {
+		namesItsKey := len(r.inits[s.Init].Keys()) > 0
+		if bySample && !namesItsKey && r.sealOf(s) != lead.sealOf(leads) {
 			return fmt.Sprintf("sample encryption, at chunk %d", i)
 		}
 		difference := c.Difference(lead.codings[i], i == len(r.codings)-1)
 		if difference != "" {
 			return fmt.Sprintf("%s, at chunk %d", difference, i)
 		}
+	}
+	difference := r.licenceDifference(lead.rung)
+	if difference != "" {
+		return difference
 	}
 	if r.speech.languages != lead.speech.languages {
 		return "language"

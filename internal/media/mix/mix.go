@@ -41,6 +41,8 @@ type Variant struct {
 	speech   speech
 	// restate says that the rungs differ in their init sections.
 	restate bool
+	// keys are those of all its rungs, if the largest lacks any of them.
+	keys []container.KeyID
 }
 
 // New gives nil for a title that has nothing to choose from, or whose picture has alternatives of
@@ -85,6 +87,7 @@ func readVariant(m *title.Manifest, ladder title.Ladder) *Variant {
 		})
 		v.restate = v.restate || !sameInits
 	}
+	v.findKeys()
 	return v
 }
 
@@ -175,7 +178,7 @@ func (v *Variant) Fit(track int, index int32, b []byte, splice container.Ends) (
 	case isSpliced:
 		b = container.Splice(b, splice)
 	case v.restate && own.Init.Path != "":
-		b, err = r.inits[own.Init].Restate(b)
+		b, err = r.inits[own.Init].Restate(b, lead.inits[leads.Init].Init)
 	}
 	if err != nil || !leads.Key.IsChained() {
 		return b, err

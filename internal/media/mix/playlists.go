@@ -81,10 +81,12 @@ func (t *Title) hasNoCaptions(listings []listing) bool {
 func (v *Variant) Playlist(query func(index int32) string) []byte {
 	var out []string
 	index, gap := int32(0), false
-	for _, line := range v.rungs[0].media.Lines() {
+	for _, line := range v.lines() {
 		switch tag, _, _ := strings.Cut(line, ":"); {
 		case tag == "#EXT-X-BYTERANGE":
 			continue
+		case tag == "#EXT-X-MAP" && v.Init(index) != nil:
+			line = tag + `:URI="` + withQuery(v.rungs[0].media.Segments[index].Init.URI, query(index)+InitSuffix) + `"`
 		case tag == "#EXT-X-GAP":
 			gap = true
 		case hls.IsURI(line) && gap:

@@ -32,6 +32,7 @@ type key struct {
 
 type initSection struct {
 	container.Init
+	bytes     []byte
 	sum       title.Hash
 	languages string
 }
@@ -88,7 +89,7 @@ func (r *rung) loadInit(m *title.Manifest, s hls.Segment) error {
 		return err
 	}
 	init, err := container.ReadInit(b)
-	r.inits[s.Init] = initSection{init, title.Sum(b), init.Languages()}
+	r.inits[s.Init] = initSection{init, b, title.Sum(b), init.Languages()}
 	return err
 }
 

@@ -41,6 +41,17 @@ type Finding struct {
 	// Sounds has the tracks of each separate sound that is alike in several groups, largest first. Only the
 	// first finding has any, and none of an earlier release.
 	Sounds [][]int `cbor:"6,keyasint,omitempty"`
+	// ProtectedLead takes the place of Lead in a ladder under common encryption. Lead is then the rendition itself,
+	// since a release that doesn't know this field would spoil such chunks by mixing them.
+	ProtectedLead *int `cbor:"7,keyasint,omitempty"`
+}
+
+// Largest gives the largest rung of the rendition's ladder, or NoPicture.
+func (f Finding) Largest() int {
+	if f.ProtectedLead != nil {
+		return *f.ProtectedLead
+	}
+	return f.Lead
 }
 
 // NoPicture is the Lead of a variant that has turned out to be sound alone.
@@ -67,10 +78,10 @@ func (m *Manifest) Ladders() (ladders []Ladder) {
 		if listed >= 0 {
 			rung.Resolution = top.Renditions[listed].Resolution
 		}
-		at := slices.IndexFunc(ladders, func(l Ladder) bool { return l[0].Track == f.Lead })
+		at := slices.IndexFunc(ladders, func(l Ladder) bool { return l[0].Track == f.Largest() })
 		if at >= 0 {
 			ladders[at] = append(ladders[at], rung)
-		} else if f.Lead != NoPicture {
+		} else if f.Largest() != NoPicture {
 			ladders = append(ladders, Ladder{rung})
 		}
 	}

@@ -94,13 +94,14 @@ func (m *Manifest) validateFindings() error {
 		if slices.ContainsFunc(f.Sounds, m.isNoLadder) {
 			return errors.New("a finding has a ladder of sound whose tracks don't exist or differ in their chunks")
 		}
-		leads[f.Track] = f.Lead
-		if f.Lead == NoPicture {
+		lead := f.Largest()
+		leads[f.Track] = lead
+		if lead == NoPicture {
 			continue
 		}
-		leadsLead, listed := leads[f.Lead]
-		if !listed || leadsLead != f.Lead || len(m.Tracks[f.Lead].Chunks) != len(m.Tracks[f.Track].Chunks) {
-			return fmt.Errorf("track %d can't be in a ladder that begins with track %d", f.Track, f.Lead)
+		leadsLead, listed := leads[lead]
+		if !listed || leadsLead != lead || len(m.Tracks[lead].Chunks) != len(m.Tracks[f.Track].Chunks) {
+			return fmt.Errorf("track %d can't be in a ladder that begins with track %d", f.Track, lead)
 		}
 	}
 	return nil

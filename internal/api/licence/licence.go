@@ -1,0 +1,110 @@
+// Package licence passes a player's request for a DRM licence to the operator's server. A request has no address of its
+// own, so whoever sends one can't choose where it goes.
+package licence
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+const (
+	// Path is where an access point takes a Request.
+	Path = "/v1/licence"
+	// MaxBodyBytes is many times what Widevine or PlayReady sends either way. MaxBytes has room for the headers too.
+	MaxBodyBytes = 64 << 10
+	MaxBytes     = 2 * MaxBodyBytes
+	// Wait lets a tablet try the roadside and then cellular within the 8 s for which ExoPlayer waits.
+	Wait = 3500 * time.Millisecond
+)
+
+// Headers are the only ones that are passed on. Vendors' servers take a viewer's entitlement in them.
+var Headers = []string{"Content-Type", "Authorization", "Soapaction", "Customdata", "Pallycon-Customdata-V2", "X-Axdrm-Message", "X-Dt-Auth-Token"}
+
+// Request is what a player has sent.
+type Request struct {
+	Header http.Header `cbor:"1,keyasint"`
+	Body   []byte      `cbor:"2,keyasint"`
+}
+
+// Answer is the server's, be it a licence or a refusal.
+type Answer struct {
+	Status int    `cbor:"1,keyasint"`
+	Body   []byte `cbor:"2,keyasint"`
+}
+
+// Check refuses an answer that is neither. A player would follow a redirection.
+func (a Answer) Check() error {
+	kind := a.Status / 100
+	if kind != 2 && kind != 4 && kind != 5 {
+		return fmt.Errorf("the licence server's answer has the status %d: name the address that gives licences itself", a.Status)
+	}
+	return nil
+}
+
+// Read takes a player's request.
+func Read(r *http.Request) (Request, error) {
+	body, err := wire.ReadAll(r.Body, r.ContentLength, MaxBodyBytes)
+	if errors.Is(err, wire.ErrTooLarge) {
+		err = wire.Errorf(http.StatusRequestEntityTooLarge, "a request for a licence has at most %d bytes", MaxBodyBytes)
+	}
+	return Request{passed(r.Header), body}, err
+}
+
+func passed(all http.Header) http.Header {
+	some := http.Header{}
+	for _, name := range Headers {
+		if all.Get(name) != "" {
+			some.Set(name, all.Get(name))
+		}
+	}
+	return some
+}
+
+// Server is the one that the operator has named.
+type Server struct {
+	address string
+	client  http.Client
+}
+
+// NewServer gives nil for no address. Dial may be nil.
+func NewServer(address string, dial func(ctx context.Context, network, address string) (net.Conn, error)) (*Server, error) {
+	if address == "" {
+		return nil, nil
+	}
+	u, err := url.Parse(address)
+	if err != nil || u.Hostname() == "" || u.Scheme != "https" && u.Scheme != "http" {
+		return nil, errors.New("a licence server's address is a whole URL, such as https://drm.example/widevine")
+	}
+	return &Server{address, http.Client{
+		Transport:     &http.Transport{DialContext: dial, IdleConnTimeout: 30 * time.Second, MaxResponseHeaderBytes: MaxBodyBytes},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}, nil
+}
+
+// Ask sends a request once. Its error leaves out the server's URL, which may hold a secret.
+func (s *Server) Ask(ctx context.Context, request Request) (Answer, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, s.address, bytes.NewReader(request.Body))
+	if err != nil {
+		return Answer{}, err
+	}
+	r.Header = passed(request.Header)
+	resp, err := s.client.Do(r)
+	if err != nil {
+		return Answer{}, fmt.Errorf("the licence server can't be reached: %w", errors.Unwrap(err))
+	}
+	defer resp.Body.Close()
+	answer := Answer{Status: resp.StatusCode}
+	answer.Body, err = wire.ReadAll(resp.Body, resp.ContentLength, MaxBodyBytes)
+	if err != nil {
+		return Answer{}, errors.New("the licence server's answer is cut short, or too large")
+	}
+	return answer, answer.Check()
+}
