@@ -32,6 +32,9 @@ type Config struct {
 	// CellularCap is the most bytes that may go over cellular in a calendar month, by UTC. 0 means no cap. The
 	// count outlasts a restart if there is a Spool. At the cap, what the roadside can't give fails with ErrCellularCap.
 	CellularCap int64
+	// LicenceServer is the URL to which players' requests for DRM licences go over cellular. Without it they go only
+	// through access points, to the server that those have been given.
+	LicenceServer string
 
 	// Vehicle and Line name the tablet's reports of what passengers get. A Route's line takes the place of Line.
 	Vehicle, Line string

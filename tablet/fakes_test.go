@@ -169,6 +169,9 @@ type fakeAP struct {
 	// unasked, if set, has no welcome ask for it, and all chunks refused for as long as it is true.
 	unasked *atomic.Bool
 
+	// lacks, if set, names the chunks that it neither offers nor relays.
+	lacks func(track *title.Track, index int32) bool
+
 	// listed is the version of the revocations that each welcome names, and routes may serve them.
 	listed trust.ListVersion
 	routes map[string]http.Handler
@@ -224,7 +227,9 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 			n := int32(len(trackOf(look.Track).Chunks))
 			all := chunk.NewSet(n)
 			for i := range n {
-				all.Add(i)
+				if a.lacks == nil || !a.lacks(trackOf(look.Track), i) {
+					all.Add(i)
+				}
 			}
 			welcome.Offers = append(welcome.Offers, bidding.Offer{Placed: all})
 		}
@@ -235,7 +240,8 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 		if err != nil {
 			return err
 		}
-		if a.unasked != nil && a.unasked.Load() {
+		isLacked := a.lacks != nil && a.lacks(trackOf(c.Request.Chunk.Track), c.Request.Chunk.Index)
+		if isLacked || a.unasked != nil && a.unasked.Load() {
 			apapi.Refuse(rw, bidding.NoBackhaul)
 			return nil
 		}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/play/passenger"
 	"velmora.example/roadside.git/internal/play/portkeep"
@@ -45,6 +46,7 @@ func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + 
 //	GET /titles/NAME/published.m3u8  the same, with the playlist as it was published
 //	GET /views/ID/PATH               a file of the package, as it was published, with ranges
 //	PUT /views/ID                    what a player has shown, if it began the view with ?reports=1
+//	POST /licence                    passes a request for a DRM licence on to the operator's server
 //	PUT /route                       a JSON array for SetRoute, or an object for Follow
 //	GET /bookmarks                   where each unfinished title was left, as JSON
 //	PUT /bookmarks/NAME              notes that for one title
@@ -62,10 +64,17 @@ type server struct {
 	sites     allowedSites
 	list      titleList
 	bookmarks bookmarks
+	licences  licences
 }
 
-func newServer(t *Tablet, sites allowedSites) *server {
-	return &server{tablet: t, sites: sites, list: titleList{tablet: t}, bookmarks: bookmarks{tablet: t}}
+func newServer(t *Tablet) (s *server, err error) {
+	s = &server{tablet: t, list: titleList{tablet: t}, bookmarks: bookmarks{tablet: t}, licences: licences{tablet: t}}
+	s.sites, err = parseWebOrigins(t.cfg.AllowOrigins)
+	if err != nil {
+		return nil, err
+	}
+	s.licences.overCellular, err = licence.NewServer(t.cfg.LicenceServer, t.allowance.around(t.cfg.Cellular.Dial))
+	return s, err
 }
 
 // recall takes up what the server keeps in the spool.
@@ -83,6 +92,7 @@ func (s *server) handler() http.Handler {
 	mux.Handle("GET /titles/{name}/published.m3u8", wire.Handler(s.beginView))
 	mux.Handle("GET /views/{id}/{path...}", wire.Handler(s.serveView))
 	mux.Handle("PUT /views/{id}", wire.Handler(s.putProgress))
+	mux.Handle("POST "+licencePath, wire.Handler(s.licences.serve))
 	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(s.putRoute)))
 	s.routeMonitoring(mux)
 	return s.sites.guard(mux)

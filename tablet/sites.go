@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
@@ -105,7 +106,8 @@ func (allowed allowedSites) answersTo(r *http.Request) bool {
 
 func onlyPlays(r *http.Request) bool {
 	reads := slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions}, r.Method)
-	return reads && !strings.HasPrefix(r.URL.Path, "/bookmarks") && r.URL.Path != "/languages"
+	isPrivate := strings.HasPrefix(r.URL.Path, "/bookmarks") || r.URL.Path == "/languages"
+	return reads && !isPrivate || r.URL.Path == licencePath
 }
 
 // guard refuses all other sites. It also answers a browser's question whether a page may ask.
@@ -127,7 +129,7 @@ func (allowed allowedSites) guard(next http.Handler) wire.Handler {
 			next.ServeHTTP(w, r)
 			return nil
 		}
-		header.Set("Access-Control-Allow-Headers", "Range, Content-Type")
+		header.Set("Access-Control-Allow-Headers", "Range, "+strings.Join(licence.Headers, ", "))
 		if from == trusted && origin != "" {
 			header.Set("Access-Control-Allow-Methods", "PUT, DELETE")
 		}

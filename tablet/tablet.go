@@ -85,10 +85,7 @@ func New(cfg Config) (*Tablet, error) {
 	if cfg.Bundle == nil || cfg.Locator == nil {
 		return nil, errors.New("a tablet needs a Bundle and a Locator")
 	}
-	if err := cfg.check(); err != nil {
-		return nil, err
-	}
-	sites, err := parseWebOrigins(cfg.AllowOrigins)
+	err := cfg.check()
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +96,10 @@ func New(cfg Config) (*Tablet, error) {
 	t.spool = spool{dir: cfg.Spool, write: durable.WriteFile, makeWay: t.giveUpChunk}
 	t.chunkTimeout, t.ffmpegTimeout = chunkTimeout, ffmpegTimeout
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
-	t.server = newServer(t, sites)
+	t.server, err = newServer(t)
+	if err != nil {
+		return nil, err
+	}
 	t.downloads.byDigest = map[title.Hash]*download{}
 	t.names.tablet = t
 	t.renewer = newRenewer(t)

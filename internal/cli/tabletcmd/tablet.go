@@ -31,6 +31,7 @@ type tabletFlags struct {
 	origins, allowOrigins                   []string
 	wifi, cellular                          string
 	vehicle, line, cellularCap              string
+	licenceServer                           string
 	gigabytes                               float64
 	records                                 program.Records
 }
@@ -64,6 +65,7 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	flags.StringVar(&f.vehicle, "vehicle", "", "the vehicle's `name`, under which the origin shows what its passengers get")
 	flags.StringVar(&f.line, "line", "", "the same for its line (default: the line of the route that it is given)")
 	flags.StringVar(&f.cellularCap, "cellular-cap", "", "most cellular data in a calendar month, a `size` such as 5GB (default: no cap)")
+	flags.StringVar(&f.licenceServer, "licence-server", "", "the `URL` that is asked for DRM licences over cellular (default: only access points are asked)")
 	f.records.AddFlags(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("bundle"), cmd.MarkFlagRequired("gateway")))
 	return cmd
@@ -76,7 +78,7 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	cfg = tablet.Config{Locator: tablet.Gateway{Address: f.gateway, Link: linkOn(f.wifi)}, Origins: f.origins, Spool: f.spool, Physics: tablet.DefaultPhysics()}
 	cfg.Cellular = linkOn(f.cellular)
 	cfg.Vehicle, cfg.Line = f.vehicle, f.line
-	cfg.AllowOrigins = f.allowOrigins
+	cfg.AllowOrigins, cfg.LicenceServer = f.allowOrigins, f.licenceServer
 	host, _, _ := net.SplitHostPort(f.listen) // It has been listened on.
 	if host != "" && net.ParseIP(host) == nil {
 		cfg.AllowOrigins = append(cfg.AllowOrigins, "http://"+f.listen)

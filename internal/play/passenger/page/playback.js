@@ -1,6 +1,7 @@
 // Plays one title with hls.js, keeps it going through failures, and keeps its bookmark.
 
 import { beginView, deleteBookmark, getBookmarks, getLanguages, putBookmark, putLanguages, putProgress } from "./api.js";
+import { drmSettings } from "./drm.js";
 import { sendAtOnce } from "./outbox.js";
 import { Stopwatch } from "./stopwatch.js";
 import { asides, messages } from "./words.js";
@@ -162,7 +163,7 @@ export class Playback {
     this.#tell(this.#unlessTabletFails(messages.starting));
     this.#waitingSince = performance.now();
     // hls.js looks for an interstitial beside the page, and begins the film from its start when that fails.
-    const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60, enableInterstitialPlayback: false });
+    const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60, enableInterstitialPlayback: false, ...drmSettings() });
     this.#hls = hls;
     hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, () => {
       const index = indexOf(this.#place.sound, hls.audioTracks);
@@ -213,9 +214,10 @@ export class Playback {
     const hls = this.#hls;
     // The page may not ask another server for a key.
     const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
-    const ofNetwork = type === Hls.ErrorTypes.NETWORK_ERROR && !keyIsElsewhere && !details.includes("Parsing");
+    const licenceMayCome = details === Hls.ErrorDetails.KEY_SYSTEM_LICENSE_REQUEST_FAILED && !(response?.code >= 400 && response.code < 500);
+    const ofNetwork = (type === Hls.ErrorTypes.NETWORK_ERROR && !keyIsElsewhere && !details.includes("Parsing")) || licenceMayCome;
     const mayPass = !response?.code || ["connection", "cap"].includes(cause) || (ofSubtitles && !viewHasEnded);
-    if (ofNetwork && this.#started && mayPass) {
+    if (ofNetwork && this.#started && mayPass && !licenceMayCome) {
       // The same view needs only an access point, where a new one needs the origin.
       setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
       return;

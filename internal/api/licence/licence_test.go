@@ -1,0 +1,58 @@
+package licence
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestARequestGoesOnlyToTheNamedURL(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("another server was asked") }))
+	defer other.Close()
+	t.Setenv("HTTP_PROXY", other.URL)
+	named := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		assert.Equal(t, "/widevine?account=secret", r.RequestURI)
+		assert.Equal(t, "token", r.Header.Get("X-AxDRM-Message"))
+		assert.Empty(t, r.Header.Get("X-Forwarded-Host")+r.Header.Get("Cookie"))
+		body, _ := io.ReadAll(r.Body)
+		switch string(body) {
+		case "moved":
+			http.Redirect(w, r, other.URL, http.StatusTemporaryRedirect)
+		case "large":
+			_, _ = w.Write(make([]byte, MaxBodyBytes+1))
+		default:
+			http.Error(w, "not entitled", http.StatusForbidden)
+		}
+	}))
+	server, err := NewServer(named.URL+"/widevine?account=secret", nil)
+	require.NoError(t, err)
+	elsewhere := []string{strings.TrimPrefix(other.URL, "http://")}
+	ask := func(body string) (Answer, error) {
+		header := http.Header{"X-Axdrm-Message": {"token"}, "Host": elsewhere, "X-Forwarded-Host": elsewhere, "Cookie": {"a=b"}}
+		return server.Ask(t.Context(), Request{header, []byte(body)})
+	}
+
+	answer, err := ask("challenge")
+	require.NoError(t, err)
+	require.Equal(t, Answer{http.StatusForbidden, []byte("not entitled\n")}, answer)
+	_, err = ask("moved")
+	require.ErrorContains(t, err, "307")
+	_, err = ask("large")
+	require.ErrorContains(t, err, "too large")
+	named.Close()
+	_, err = ask("challenge")
+	require.ErrorContains(t, err, "can't be reached")
+	require.NotContains(t, err.Error(), "secret")
+}
+
+func TestAServerNeedsAWholeURL(t *testing.T) {
+	for _, address := range []string{"drm.example", "drm.example:443/a", "https://", "ftp://drm.example", "/licence"} {
+		_, err := NewServer(address, nil)
+		require.ErrorContains(t, err, "whole URL", address)
+	}
+}

@@ -1,0 +1,110 @@
+package tablet
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/licence"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/browsertest"
+	"velmora.example/roadside.git/internal/media/drmtest"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/publish"
+)
+
+func (w *world) licenceServer(handler http.HandlerFunc) string {
+	server := httptest.NewServer(handler)
+	w.Cleanup(server.Close)
+	return server.URL
+}
+
+// passingLicences gives an access point's route to a licence server.
+func (w *world) passingLicences(handler http.HandlerFunc) map[string]http.Handler {
+	server, err := licence.NewServer(w.licenceServer(handler), nil)
+	require.NoError(w, err)
+	pass := func(r *http.Request, request licence.Request) (licence.Answer, error) {
+		return server.Ask(r.Context(), request)
+	}
+	return map[string]http.Handler{licence.Path: wire.Endpoint(wire.CBOR, licence.MaxBytes, pass)}
+}
+
+func TestALicenceComesOverCellularOnlyIfTheRoadsideGivesNone(t *testing.T) {
+	w := newWorld(t)
+	var overCellular atomic.Int32
+	direct := w.licenceServer(func(rw http.ResponseWriter, r *http.Request) {
+		overCellular.Add(1)
+		fmt.Fprint(rw, "cellular ", r.Header.Get("Authorization"))
+	})
+	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
+	address := r.address() + licencePath
+	ask := func(token string) string {
+		return w.call(http.MethodPost, address, "challenge", "Authorization", token).body
+	}
+	require.Equal(t, "cellular a", ask("a"))
+	month, _ := r.allowance.read()
+	require.Positive(t, month, "it counts towards the cap")
+
+	r.goTo(w.ap(&fakeAP{index: 1, routes: w.passingLicences(func(rw http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "refused" {
+			rw.WriteHeader(http.StatusForbidden)
+		}
+		fmt.Fprint(rw, "roadside")
+	})}))
+	require.Equal(t, "roadside", ask("b"))
+	require.EqualValues(t, 1, overCellular.Load())
+	require.Equal(t, "cellular refused", ask("refused"))
+
+	r.goTo(w.ap(&fakeAP{index: 2})) // It is of an earlier release.
+	require.Equal(t, "cellular c", ask("c"))
+
+	require.Equal(t, http.StatusRequestEntityTooLarge, w.call(http.MethodPost, address, strings.Repeat("a", licence.MaxBodyBytes+1)).StatusCode)
+	require.Equal(t, http.StatusForbidden, w.call(http.MethodPost, address, "challenge", "Origin", "https://other.example").StatusCode)
+	require.EqualValues(t, 3, overCellular.Load())
+}
+
+// licensedFilm has three rungs of 108, 72 and 36 lines, each with a key of its own.
+func (w *world) licensedFilm(scheme string) {
+	dir, top := w.TempDir(), "#EXTM3U\n"
+	for rung := range byte(3) {
+		size, playlist := fmt.Sprintf("%dx%d", 64*(3-int(rung)), 36*(3-rung)), fmt.Sprint(rung, "-.m3u8")
+		arguments := fmt.Sprintf("-v error -f lavfi -i testsrc2=s=%s:r=10:d=4 -c:v libx264 -preset ultrafast -g 10 -hls_time 1 -hls_playlist_type vod "+
+			"-hls_segment_type fmp4 -hls_fmp4_init_filename %d.mp4 %s", size, rung, playlist)
+		command := exec.CommandContext(w.Context(), "ffmpeg", strings.Fields(arguments)...)
+		command.Dir = dir
+		out, err := command.CombinedOutput()
+		require.NoError(w, err, "%s", out)
+		drmtest.Protection{Scheme: scheme, Key: rung, IV: rung, Formats: []string{hls.ClearKey}}.Apply(w, dir, playlist)
+		top += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%s,CODECS=\"avc1.42c01f\"\n%s\n", 400_000>>rung, size, playlist)
+	}
+	require.NoError(w, os.WriteFile(filepath.Join(dir, "top.m3u8"), []byte(top), 0o600))
+	p, err := publish.ReadHLS(w.Context(), "film", dir, nil)
+	require.NoError(w, err)
+	w.publish(p)
+}
+
+func TestThePagePlaysEveryRungOfALicensedFilmWithNoCellular(t *testing.T) {
+	w := newWorld(t)
+	w.licensedFilm("cbcs")
+	watching := make(chan struct{})
+	r := w.rider().goTo(w.ap(&fakeAP{
+		lacks: func(track *title.Track, index int32) bool { return track.Playlist != fmt.Sprint((index+2)%3, "-.m3u8") },
+		routes: w.passingLicences(func(rw http.ResponseWriter, r *http.Request) {
+			<-watching
+			drmtest.ServeLicence(rw, r)
+		}),
+	}))
+	b := openPage(t, w.site(r).url+"/#play=film")
+	browsertest.Eval[bool](b, `window.heights = [], Boolean(document.querySelector("video").onresize = ({target}) => heights.push(target.videoHeight))`)
+	close(watching)
+	b.WaitFor(`heights.join().endsWith("36,108,72,36")`)
+}
