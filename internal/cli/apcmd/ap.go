@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/thrift"
@@ -51,6 +52,7 @@ The credential that it gets is kept in the folder. A new token at a later start 
 	link := flags.Float64("radio-link-mbps", 60, "first guess at what one tablet gets; the real rate is measured")
 	radioRTT := flags.Duration("radio-rtt", 10*time.Millisecond, "round trip to a tablet")
 	backhaulRTT := flags.Duration("backhaul-rtt", 30*time.Millisecond, "round trip to the origin")
+	licenceServer := flags.String("licence-server", "", "the one `URL` to which tablets' requests for DRM licences are passed")
 	var records program.Records
 	records.AddFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
@@ -68,6 +70,10 @@ The credential that it gets is kept in the folder. A new token at a later start 
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
 		go apRuntime.Keep(cmd.Context())
 		err := os.MkdirAll(cfg.Dir, 0o700)
+		if err != nil {
+			return err
+		}
+		cfg.LicenceServer, err = licence.NewServer(*licenceServer, nil)
 		if err != nil {
 			return err
 		}

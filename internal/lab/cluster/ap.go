@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -81,6 +82,10 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		return nil, err
 	}
 	if n.trace, err = trace.Create(s.Records, s.Name); err != nil {
+		return nil, err
+	}
+	config.LicenceServer, err = licence.NewServer(s.LicenceServer, n.backhaul.Dial)
+	if err != nil {
 		return nil, err
 	}
 	n.daemon, err = ap.New(config)

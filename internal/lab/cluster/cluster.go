@@ -56,6 +56,8 @@ type Config struct {
 	Programs string
 	// RadioGuess is the radio rate that access points are configured with, as a multiple of the real one. 0 means 1.
 	RadioGuess float64
+	// LicenceServer is the URL to which access points pass requests for DRM licences.
+	LicenceServer string
 }
 
 // Cluster is a running cluster, or this machine's part of one.

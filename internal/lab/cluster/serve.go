@@ -45,6 +45,7 @@ type spec struct {
 	Neighbours      int // the access points on this machine
 	KernelShaped    bool
 	RadioGuess      float64
+	LicenceServer   string
 }
 
 // quota is at least the one byte that a store needs, so that a scenario may give a site no disk.

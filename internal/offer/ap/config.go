@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -31,6 +32,8 @@ type Config struct {
 	Quota int64
 	// Links gives the rates and round trips. Its SpareRoom is ignored.
 	Links serve.Config
+	// LicenceServer gets tablets' requests for DRM licences. It may be nil.
+	LicenceServer *licence.Server
 
 	// Dial and WrapTransport apply to all that it sends, and WrapHandler to all that it serves.
 	Dial          wire.DialFunc

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -13,6 +14,7 @@ import (
 func (d *Daemon) handler() http.Handler {
 	mux, guard := http.NewServeMux(), &d.guard
 	shares := newFairShares()
+	drm := licences{d.cfg.LicenceServer, d.contacts, d.gate("licence", mostErrands)}
 	// A hello is answered at once, and without it a tablet behind a busy gateway could not join.
 	mux.Handle("POST "+apapi.PathHello, guard.Viewers(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.greeter.hello))))
 	for route, handler := range map[string]wire.Handler{
@@ -22,6 +24,7 @@ func (d *Daemon) handler() http.Handler {
 		"POST " + apapi.PathGuide:                      d.errands.guide,
 		"POST " + viewing.Path:                         wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, d.errands.passClaim),
 		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, apapi.MaxNoticeBytes, d.errands.passNoticeBack),
+		"POST " + licence.Path:                         wire.Endpoint(wire.CBOR, licence.MaxBytes, drm.pass),
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.blobServer.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.blobServer.serveBlob,
 		"GET " + apapi.PathLookup:                      d.errands.lookup,
