@@ -41,6 +41,8 @@ type road struct {
 	tunnels           []span
 	wifi              bool
 	acts              []act
+	// trace has cellular's Mbps in each second, if it was recorded.
+	trace []float64
 	// bus has two of each player share one vehicle's links, each with a title of its own.
 	bus bool
 	// unmatched is for a road on which a direct player may give up, or never start. The film has only to go on.
@@ -135,7 +137,7 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 					if v == nil || !r.bus {
 						v = newVehicle(t, &r)
 						if r.wifi && way != direct {
-							town.passAccessPoints(v, r.length)
+							town.passAccessPoints(v, 10*s, r.length)
 						}
 					}
 					into, own := &seen[way][seat], v
@@ -164,7 +166,7 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 	}
 }
 
-func (town *town) url(t *testing.T, r *road, v *vehicle, way string, seat int) string {
+func (town *town) url(t testing.TB, r *road, v *vehicle, way string, seat int) string {
 	if way == direct {
 		return town.direct(t, v, r.form)
 	}
@@ -175,7 +177,7 @@ func (town *town) url(t *testing.T, r *road, v *vehicle, way string, seat int) s
 }
 
 // ride plays a title for the road's length.
-func (r *road) ride(t *testing.T, page *browsertest.Browser, player, url string) screen.Shown {
+func (r *road) ride(t testing.TB, page *browsertest.Browser, player, url string) screen.Shown {
 	began, legs := time.Now(), []screen.Leg{{From: unixNow()}}
 	playing := start(t, page, player, url)
 	for _, a := range r.acts {
@@ -205,7 +207,7 @@ func loss(s screen.Shown) float64 {
 }
 
 // compare leaves the start to the long form, since a busy machine changes it.
-func compare(t *testing.T, player string, ours, theirs screen.Shown) {
+func compare(t testing.TB, player string, ours, theirs screen.Shown) {
 	// A position is sampled every 0.1 s, and moves in frames of 0.1 s.
 	const sampling = 0.4
 	assert.LessOrEqual(t, ours.Stalled+ours.Seeks, theirs.Stalled+theirs.Seeks+sampling, player)

@@ -20,7 +20,7 @@ import (
 	"velmora.example/roadside.git/internal/lab/screen"
 )
 
-const hlsJS, shaka, mpv = "hls.js", "Shaka", "mpv"
+const hlsJS, shaka, mpv, media3 = "hls.js", "Shaka", "mpv", "Media3"
 
 var stockPlayers = []string{hlsJS, shaka, mpv}
 
@@ -33,7 +33,7 @@ type playback interface {
 	finish() []screen.Sample
 }
 
-func openPage(t *testing.T) *browsertest.Browser {
+func openPage(t testing.TB) *browsertest.Browser {
 	files := map[string]string{
 		"/": "testdata/page.html", "/hls.min.js": "../../internal/play/hlsjs/hls.min.js",
 		"/shaka-player.compiled.js": "testdata/shaka-player/shaka-player.compiled.js",
@@ -45,9 +45,12 @@ func openPage(t *testing.T) *browsertest.Browser {
 	return page
 }
 
-func start(t *testing.T, page *browsertest.Browser, player, url string) playback {
-	if player == mpv {
+func start(t testing.TB, page *browsertest.Browser, player, url string) playback {
+	switch player {
+	case mpv:
 		return startMPV(t, url)
+	case media3:
+		return startMedia3(t.Context(), url)
 	}
 	return video{page, browsertest.Eval[int](page, fmt.Sprintf("play(%q, %q)", player, url))}
 }
@@ -75,7 +78,7 @@ type mpvProcess struct {
 	samples chan []screen.Sample
 }
 
-func startMPV(t *testing.T, url string) playback {
+func startMPV(t testing.TB, url string) playback {
 	dir, err := os.MkdirTemp("", "mpv") // A test's own folder may be too long a path for a socket.
 	require.NoError(t, err)
 	socket := filepath.Join(dir, "socket")

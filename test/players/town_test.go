@@ -25,6 +25,8 @@ import (
 	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/lab/drill"
 	"velmora.example/roadside.git/internal/lab/shape"
+	"velmora.example/roadside.git/internal/media/drmtest"
+	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/scenario"
@@ -46,6 +48,8 @@ type form struct {
 	// rung gives the further arguments for one rung's playlist.
 	rung                  func(rung int) string
 	separateSound, single bool
+	// key, if set, puts the film under cbcs, and gives the number of a rung's key.
+	key func(rung byte) byte
 }
 
 var (
@@ -55,6 +59,10 @@ var (
 	fragmented = form{name: "fmp4", separateSound: true, rung: func(rung int) string {
 		return fmt.Sprintf("-hls_segment_type fmp4 -hls_fmp4_init_filename init%d.mp4", rung)
 	}}
+	// Video files are cut like this.
+	asCut   = form{name: "cut", rung: fragmented.rung}
+	oneKey  = form{name: "cbcs", separateSound: true, rung: fragmented.rung, key: func(byte) byte { return 0 }}
+	ownKeys = form{name: "cbcs-keys", separateSound: true, rung: fragmented.rung, key: func(rung byte) byte { return rung }}
 	// Each rung has its own key.
 	encrypted = form{name: "encrypted", rung: func(rung int) string {
 		return fmt.Sprintf("-hls_enc 1 -hls_enc_key 0123456789abcde%d -hls_enc_iv 0123456789abcde%[1]d", rung)
@@ -64,14 +72,14 @@ var (
 	}}
 )
 
-func ffmpeg(t *testing.T, dir, arguments string) {
+func ffmpeg(t testing.TB, dir, arguments string) {
 	command := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-v error "+arguments)...)
 	command.Dir = dir
 	out, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", out)
 }
 
-func (f form) make(t *testing.T, dir string, seconds int) {
+func (f form) make(t testing.TB, dir string, seconds int) {
 	require.NoError(t, os.MkdirAll(dir, 0o700))
 	const picture, sound = "-f lavfi -i testsrc=size=%dx%d:rate=10", "-f lavfi -i sine=sample_rate=48000"
 	common := fmt.Sprintf("-t %d -c:a aac -b:a 32k -hls_time %d -hls_playlist_type vod", seconds, chunkSeconds)
@@ -93,6 +101,12 @@ func (f form) make(t *testing.T, dir string, seconds int) {
 		}
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "index.m3u8"), []byte(top), 0o600))
+	if f.key == nil {
+		return
+	}
+	for rung, playlist := range []string{"rung0-.m3u8", "rung1-.m3u8", "rung2-.m3u8", "rung3-.m3u8", "sound.m3u8"} {
+		drmtest.Protection{Scheme: "cbcs", Key: f.key(byte(rung)), IV: byte(rung), Formats: []string{hls.ClearKey}}.Apply(t, dir, playlist)
+	}
 }
 
 // town is a real origin and access points, and nginx with the same packages.
@@ -104,7 +118,7 @@ type town struct {
 }
 
 // startTown publishes each form as so many titles: ts0, ts1 and so on.
-func startTown(t *testing.T, aps, seconds int, titles map[*form]int) *town {
+func startTown(t testing.TB, aps, seconds int, titles map[*form]int) *town {
 	config, films := citygen.Town(), t.TempDir()
 	config.APs, config.Titles, config.Chunks, config.ChunkBytes = aps, 1, 2, 3_000_000
 	city, live, err := citygen.Generate(config)
@@ -129,8 +143,11 @@ func startTown(t *testing.T, aps, seconds int, titles map[*form]int) *town {
 	return &town{Drill: d, nginx: startNginx(t, films)}
 }
 
-func startDrill(t *testing.T, city *scenario.City, live *scenario.Live, publishAll func(context.Context, *cluster.Cluster) error) *drill.Drill {
-	d, err := drill.Start(t.Context(), drill.Options{Config: cluster.Config{Dir: t.TempDir(), City: city, Origins: 1}, Live: live, Publish: publishAll})
+func startDrill(t testing.TB, city *scenario.City, live *scenario.Live, publishAll func(context.Context, *cluster.Cluster) error) *drill.Drill {
+	licences := httptest.NewServer(http.HandlerFunc(drmtest.ServeLicence))
+	t.Cleanup(licences.Close)
+	config := cluster.Config{Dir: t.TempDir(), City: city, Origins: 1, LicenceServer: licences.URL}
+	d, err := drill.Start(t.Context(), drill.Options{Config: config, Live: live, Publish: publishAll})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, d.Close()) })
 	return d
@@ -146,7 +163,7 @@ http {
 }
 `
 
-func startNginx(t *testing.T, root string) *url.URL {
+func startNginx(t testing.TB, root string) *url.URL {
 	dir := t.TempDir()
 	listener, err := wire.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
@@ -182,7 +199,7 @@ func (v *vehicle) overCellular(next http.RoundTripper) http.RoundTripper {
 }
 
 // newVehicle sets off now.
-func newVehicle(t *testing.T, r *road) *vehicle {
+func newVehicle(t testing.TB, r *road) *vehicle {
 	physics := tablet.DefaultPhysics()
 	v := &vehicle{
 		modem: shape.NewModem(linkScale, scenario.BytesPerSecond(r.mbps)),
@@ -194,6 +211,15 @@ func newVehicle(t *testing.T, r *road) *vehicle {
 	for _, tunnel := range r.tunnels {
 		outages = append(outages, shape.Outage{From: now.Add(tunnel.from), Until: now.Add(tunnel.until)})
 	}
+	for second, mbps := range r.trace {
+		const deadMbps = 0.05
+		at := time.Duration(second) * s
+		if mbps < deadMbps {
+			outages = append(outages, shape.Outage{From: now.Add(at), Until: now.Add(at + s)})
+			continue
+		}
+		time.AfterFunc(at, func() { v.modem.SetRate(scenario.BytesPerSecond(mbps)) })
+	}
 	v.cellular.SetOutages(map[string][]shape.Outage{shape.Everywhere: outages})
 	if r.fallAt > 0 {
 		time.AfterFunc(r.fallAt, func() { v.modem.SetRate(scenario.BytesPerSecond(r.fallTo)) })
@@ -203,17 +229,17 @@ func newVehicle(t *testing.T, r *road) *vehicle {
 
 const apsPerRide = 2
 
-// passAccessPoints puts a vehicle in range for 8 s of every 24, the first time after 10 s.
-func (town *town) passAccessPoints(v *vehicle, length time.Duration) {
+// passAccessPoints puts a vehicle in range for 8 s of every 24.
+func (town *town) passAccessPoints(v *vehicle, after, length time.Duration) {
 	first, zero := town.used.Add(apsPerRide)-apsPerRide, float32(time.Since(town.Zero).Seconds())
 	for n := range int32(length.Seconds()/24) + 1 {
-		enter := zero + 10 + 24*float32(n)
+		enter := zero + float32(after.Seconds()) + 24*float32(n)
 		v.trip.Contacts = append(v.trip.Contacts, scenario.Contact{AP: first + n%apsPerRide, Enter: enter, Leave: enter + 8})
 	}
 }
 
 // direct gives the URL of a title on nginx, behind the vehicle's cellular link.
-func (town *town) direct(t *testing.T, v *vehicle, f *form) string {
+func (town *town) direct(t testing.TB, v *vehicle, f *form) string {
 	proxy := httputil.NewSingleHostReverseProxy(town.nginx)
 	proxy.Transport = v.overCellular(&http.Transport{DialContext: v.cellular.Dial})
 	proxy.FlushInterval = -1
@@ -227,7 +253,7 @@ func (town *town) direct(t *testing.T, v *vehicle, f *form) string {
 }
 
 // logged shows a player's requests, if asked to.
-func logged(t *testing.T, next http.Handler) http.Handler {
+func logged(t testing.TB, next http.Handler) http.Handler {
 	if !*verbose {
 		return next
 	}
@@ -242,7 +268,7 @@ func logged(t *testing.T, next http.Handler) http.Handler {
 }
 
 // throughTablet starts a tablet in the vehicle, and gives its address.
-func (town *town) throughTablet(t *testing.T, v *vehicle, restartAt time.Duration) string {
+func (town *town) throughTablet(t testing.TB, v *vehicle, restartAt time.Duration) string {
 	ctx := t.Context()
 	config := town.TabletConfig(ctx, &v.trip)
 	config.Cellular = tablet.Link{Dial: v.cellular.Dial, Wrap: v.overCellular}
@@ -273,7 +299,7 @@ func (town *town) throughTablet(t *testing.T, v *vehicle, restartAt time.Duratio
 }
 
 // runTablet serves players until ctx ends. If restartAt is above 0, the tablet is gone for 2 s then, as under its unit.
-func runTablet(ctx context.Context, t *testing.T, config tablet.Config, listener *portkeep.Port, restartAt time.Duration) error {
+func runTablet(ctx context.Context, t testing.TB, config tablet.Config, listener *portkeep.Port, restartAt time.Duration) error {
 	if restartAt > 0 {
 		first, cancel := context.WithTimeout(ctx, restartAt)
 		defer cancel()
