@@ -16,6 +16,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
 )
@@ -64,27 +65,40 @@ func sumOf(paths []string, terms string) (title.Hash, error) {
 	return title.Hash(sum.Sum(nil)), nil
 }
 
-// cutting gives the encoding of a video file.
-func (p Publisher) cutting(ctx context.Context, item Item) (*encoding, error) {
-	files := newWitness()
+// cuts are the encodings of a video file. That to MPEG-TS is only for mending a title that an earlier release cut.
+type cuts struct{ toMP4, toTS *encoding }
+
+func (p Publisher) cutsOf(ctx context.Context, item Item, files *witness) (cuts, error) {
 	paths, err := p.videoFiles(ctx, item.Source, files)
 	if err != nil {
-		return nil, files.explain(err)
+		return cuts{}, files.explain(err)
 	}
 	source, err := sumOf(paths, fmt.Sprintf("%q %q", item.Name, cut.Recipe)+p.Cut.Pauses)
 	if err := files.explain(err); err != nil {
-		return nil, err
+		return cuts{}, err
 	}
-	return &encoding{
-		files:  files,
-		source: source,
-		make: func(ctx context.Context, dir string) error {
-			return cut.Video(ctx, item.Source, dir, p.Cut, p.Progress.begin(item.Name, Cutting, -1))
-		},
-		read: func(ctx context.Context, dir string) (*Package, error) {
-			return ReadHLS(ctx, item.Name, dir, p.Progress)
-		},
-	}, nil
+	cutTo := func(format container.Format, source title.Hash) *encoding {
+		return &encoding{
+			files:  files,
+			source: source,
+			make: func(ctx context.Context, dir string) error {
+				return cut.Video(ctx, item.Source, dir, format, p.Cut, p.Progress.begin(item.Name, Cutting, -1))
+			},
+			read: func(ctx context.Context, dir string) (*Package, error) {
+				return ReadHLS(ctx, item.Name, dir, p.Progress)
+			},
+		}
+	}
+	return cuts{cutTo(container.MP4, title.Sum(append(source[:], "mp4"...))), cutTo(container.TS, source)}, nil
+}
+
+func (c cuts) has(source title.Hash) bool { return source == c.toMP4.source || source == c.toTS.source }
+
+func (c cuts) send(ctx context.Context, a attempt) (Result, error) {
+	if a.entry.Source == c.toTS.source && !a.NewVersion {
+		return c.toTS.send(ctx, a)
+	}
+	return c.toMP4.send(ctx, a)
 }
 
 var (

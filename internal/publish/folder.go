@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -26,16 +27,30 @@ type folder struct {
 	path string
 	// over, if set, is a folder whose files are added to the package, or take the place of its own.
 	over string
+	// made has files that are only in memory, and take the place of its own too.
+	made map[string][]byte
 	// files is shown each of the folder's own files that is opened.
 	files *witness
 }
 
-func (d folder) open(name string) (*os.File, int64, error) {
+type openFile interface {
+	io.ReaderAt
+	io.Closer
+}
+
+type madeFile struct{ *bytes.Reader }
+
+func (madeFile) Close() error { return nil }
+
+func (d folder) open(name string) (openFile, int64, error) {
 	if d.over != "" {
 		f, size, err := folder{path: d.over, files: newWitness()}.open(name)
 		if !errors.Is(err, errMissing) {
 			return f, size, err
 		}
+	}
+	if d.made[name] != nil {
+		return madeFile{bytes.NewReader(d.made[name])}, int64(len(d.made[name])), nil
 	}
 	root, err := os.OpenRoot(d.path)
 	if err != nil {

@@ -104,12 +104,13 @@ type sender func(context.Context, attempt) (Result, error)
 
 // prepare does what no attempt has to do again. The witness has seen the item's files.
 func (p Publisher) prepare(ctx context.Context, item Item) (sender, *witness, error) {
+	if isDASH(item.Source) {
+		return p.prepareDASH(ctx, item)
+	}
 	if isVideo(item.Source) {
-		e, err := p.cutting(ctx, item)
-		if err != nil {
-			return nil, nil, err
-		}
-		return e.send, e.files, nil
+		files := newWitness()
+		cuts, err := p.cutsOf(ctx, item, files)
+		return cuts.send, files, err
 	}
 	pkg, err := ReadHLS(ctx, item.Name, item.Source, p.Progress)
 	if err == nil && !p.BrowsersOnly {
@@ -118,10 +119,14 @@ func (p Publisher) prepare(ctx context.Context, item Item) (sender, *witness, er
 	if err != nil {
 		return nil, nil, err
 	}
+	return p.senderOf(item, pkg), pkg.files, nil
+}
+
+func (p Publisher) senderOf(item Item, pkg *Package) sender {
 	if len(slices.Concat(pkg.Manifest.Ladders()...)) == 1 {
-		return p.withRungs(item, pkg), pkg.files, nil
+		return p.withRungs(item, pkg)
 	}
-	return pkg.sendAsItIs, pkg.files, nil
+	return pkg.sendAsItIs
 }
 
 func (p *Package) sendAsItIs(ctx context.Context, a attempt) (Result, error) {

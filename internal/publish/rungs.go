@@ -32,7 +32,9 @@ func (p Publisher) withRungs(item Item, pkg *Package) sender {
 			return (&rungMaker{inspection: pkg.seen, listing: l}).make(ctx, dir, p.Progress.begin(item.Name, Cutting, -1))
 		},
 		read: func(ctx context.Context, dir string) (*Package, error) {
-			whole, err := readPackage(ctx, item.Name, folder{path: pkg.seen.dir.path, over: dir, files: pkg.files}, l.entry, p.Progress)
+			both := pkg.seen.dir
+			both.over = dir
+			whole, err := readPackage(ctx, item.Name, both, l.entry, p.Progress)
 			if err == nil && len(whole.Manifest.Ladders()) > 1 {
 				rung := whole.Manifest.Ladders()[1][0]
 				return nil, unmixable{fmt.Errorf("%s: %s", rung.Playlist, rung.Obstacle)}

@@ -3,11 +3,13 @@ package publish
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
 
+	"velmora.example/roadside.git/internal/media/dash"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
 )
@@ -38,6 +40,16 @@ func given[T any](value *T) string {
 // stampOf gives the stamp that an item would be published under now, without decoding its picture or sound.
 func (p Publisher) stampOf(ctx context.Context, item Item) (title.Hash, error) {
 	files := newWitness()
+	if isDASH(item.Source) {
+		err := p.withDASH(item.Source, files, func(dir folder) error {
+			_, err := readContents(dir, dash.Entry)
+			return err
+		})
+		_, isToBeCut := errors.AsType[needsCutting](err)
+		if !isToBeCut {
+			return p.stamp(item, files), err
+		}
+	}
 	if isVideo(item.Source) {
 		_, err := p.videoFiles(ctx, item.Source, files)
 		return p.stamp(item, files), err

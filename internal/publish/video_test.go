@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/publish/cut"
 )
 
@@ -25,13 +26,20 @@ func cutUp(t *testing.T, name, content string) (*Package, string, error) {
 func cutWith(t *testing.T, options cut.Options, name, content string) (*Package, string, error) {
 	t.Helper()
 	out := filepath.Join(t.TempDir(), "cut")
-	if err := cut.Video(t.Context(), filepath.Join(files{name: content}.write(t), name), out, options, func(int64) {}); err != nil {
+	if err := cut.Video(t.Context(), filepath.Join(files{name: content}.write(t), name), out, container.MP4, options, func(int64) {}); err != nil {
 		require.NoDirExists(t, out)
 		return nil, "", err
 	}
 	p, err := ReadHLS(t.Context(), "film", out, nil)
 	require.NoError(t, err)
 	return p, out, nil
+}
+
+func initOf(t *testing.T, p *Package, playlist string) container.Init {
+	section, _ := p.Manifest.Inline(p.Manifest.Playlist(playlist).Segments[0].Init.Range)
+	init, err := container.ReadInit(section)
+	require.NoError(t, err)
+	return init
 }
 
 // requirePlays checks that every chunk has its sound and picture, and lasts 4 s.
@@ -46,7 +54,7 @@ func requirePlays(t *testing.T, options cut.Options, name, content string, secon
 		for index, c := range track.Chunks {
 			b, err := p.Chunk(i, index)
 			require.NoError(t, err)
-			facts, err := container.Inspect(b, container.Init{})
+			facts, err := container.Inspect(b, initOf(t, p, track.Playlist))
 			require.NoError(t, err)
 			require.True(t, facts.Picture && (facts.Sound || c.Duration().Seconds() < 0.5), "chunk %d", index)
 			if index < len(track.Chunks)-1 {
@@ -140,11 +148,15 @@ func TestVideoBecomesALadderThatCanBeMixed(t *testing.T) {
 	}
 	require.Equal(t, []string{"480x270", "320x180", "240x134", "160x90"}, sizes)
 
-	mixed := files{"index.m3u8": string(p.Manifest.File("index.m3u8").Parts[0].Inline)}
+	mixed := assemble(t, p)
+	all := mix.New(p.Manifest, ladders)
+	require.False(t, all.MixesTS(), "ExoPlayer would have to choose for itself")
 	for index, rung := range []int{3, 0, 2} {
 		b, err := p.Chunk(ladders[0][rung].Track, index)
 		require.NoError(t, err)
-		mixed[fmt.Sprintf("index-%05d.ts", index)] = string(b)
+		b, err = all.Variants[0].Fit(ladders[0][rung].Track, int32(index), b, container.Ends{})
+		require.NoError(t, err)
+		mixed[fmt.Sprintf("index-%05d.m4s", index)] = string(b)
 	}
 	frameTimes := func(dir string) string {
 		out, err := exec.CommandContext(t.Context(), "ffprobe", "-v", "quiet", "-of", "csv", "-show_entries", "frame=media_type,pts,key_frame", filepath.Join(dir, "index.m3u8")).Output()
@@ -178,9 +190,9 @@ func TestVideoKeepsItsLanguagesAndSubtitles(t *testing.T) {
 	}
 	require.Len(t, p.Manifest.Ladders()[0], 4)
 
-	picture, err := container.Inspect([]byte(got["index-00000.ts"]), container.Init{})
+	picture, err := container.Inspect([]byte(got["index-00000.m4s"]), initOf(t, p, "index.m3u8"))
 	require.NoError(t, err)
-	sound, err := container.Inspect([]byte(got["sound1-00000.ts"]), container.Init{})
+	sound, err := container.Inspect([]byte(got["sound1-00000.m4s"]), initOf(t, p, "sound1.m3u8"))
 	require.NoError(t, err)
 	require.InDelta(t, picture.Start, sound.Start, 0.03)
 	var from, to float64

@@ -2,6 +2,7 @@ package container
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -72,6 +73,16 @@ func (i Init) Keys() (keys []KeyID) {
 		}
 	}
 	return keys
+}
+
+// Scheme gives that of its first track with common encryption, such as "cbcs".
+func (i Init) Scheme() (scheme string) {
+	for _, id := range i.order {
+		for _, p := range i.tracks[id].protections {
+			scheme = cmp.Or(scheme, p.scheme)
+		}
+	}
+	return scheme
 }
 
 // encryption is what a track fragment says of its samples' encryption.

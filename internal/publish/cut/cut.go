@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"velmora.example/roadside.git/internal/media/container"
 )
 
 // Recipe names the way that videos are cut. Changing it makes a new version of every video that is published again.
@@ -20,9 +22,9 @@ const chunkSeconds = 4
 // damage is a fault of the video file that ffmpeg didn't report itself.
 type damage struct{ error }
 
-// Video cuts the video file into the folder out, which appears only when it is complete. It tells
+// Video cuts the video file into the folder out, which appears only when it is complete. Its chunks are MP4 or TS. It tells
 // advance of each further second of video in each of its passes.
-func Video(ctx context.Context, video, out string, options Options, advance func(int64)) error {
+func Video(ctx context.Context, video, out string, format container.Format, options Options, advance func(int64)) error {
 	video, err := filepath.Abs(video)
 	if err != nil {
 		return err
@@ -37,7 +39,7 @@ func Video(ctx context.Context, video, out string, options Options, advance func
 	if err != nil {
 		return blame(video, err)
 	}
-	p := packer{dir: dir, recording: r, timeline: t, rungs: ladder(), advance: advance}
+	p := packer{dir: dir, recording: r, timeline: t, format: format, rungs: ladder(), advance: advance}
 	if err := p.pack(ctx); err != nil {
 		return fmt.Errorf("cutting %s: %w", video, err)
 	}

@@ -24,6 +24,9 @@ const keepPauses, closePauses = "keep", "close"
 
 const otherPictures, otherChannels, unreadSounds, unreadSubtitles = "pictures", "channels", "sounds", "subtitles"
 
+// LeavesOutSubtitles reports whether those that can't be published may be left out.
+func (o Options) LeavesOutSubtitles() bool { return slices.Contains(o.LeaveOut, unreadSubtitles) }
+
 // Check refuses words that mean nothing.
 func (o Options) Check() error {
 	if !slices.Contains([]string{"", keepPauses, closePauses}, o.Pauses) {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/hls"
 )
 
@@ -24,8 +25,6 @@ const (
 	topBitRate = 5.5e6
 	// soundBitRate is transparent in stereo AAC, and leastSoundBitRate keeps speech clear.
 	soundBitRate, leastSoundBitRate = 160e3, 32e3
-	// frameOverhead is MPEG-TS's bytes for a frame of any size: headers, and half a packet of stuffing.
-	frameOverhead = 120
 
 	// sizeSlack is how far a rung may miss its bytes before it is worth encoding again.
 	sizeSlack = 0.15
@@ -35,6 +34,9 @@ const (
 	// fullHD is the largest picture that the lower rungs' bit rates can fill, by its shorter side.
 	fullHD = 1080
 )
+
+// frameOverhead is the bytes for a frame of any size: its headers, and in MPEG-TS half a packet of stuffing.
+var frameOverhead = map[container.Format]float64{container.TS: 120, container.MP4: 12}
 
 // rung is one size of the picture.
 type rung struct {
@@ -81,6 +83,7 @@ type packer struct {
 	dir string
 	recording
 	timeline
+	format  container.Format
 	rungs   []*rung
 	advance func(int64)
 }
@@ -88,10 +91,10 @@ type packer struct {
 func (p packer) soundIsInChunks() bool { return len(p.sounds) == 1 }
 
 func (p packer) pack(ctx context.Context) error {
-	arguments := slices.Concat(words("-map 0:v -c:v copy"), p.soundOf(p.rungs[0]), chunks(p.rungs[0].name))
+	arguments := slices.Concat(words("-map 0:v -c:v copy"), p.soundOf(p.rungs[0]), p.chunks(p.rungs[0].name))
 	if !p.soundIsInChunks() {
 		for i := range p.sounds {
-			arguments = slices.Concat(arguments, p.aac(i, soundBitRate), chunks(soundName(i)))
+			arguments = slices.Concat(arguments, p.aac(i, soundBitRate), p.chunks(soundName(i)))
 		}
 	}
 	if err := p.job(p.advance, arguments).run(ctx, p.dir); err != nil {
@@ -129,7 +132,7 @@ func (p packer) packLowerRungs(ctx context.Context) error {
 		var jobs []job
 		advance := p.advance
 		for _, r := range pending {
-			jobs = append(jobs, p.job(advance, slices.Concat(pictureOf(r, top), p.soundOf(r), chunks(r.name))))
+			jobs = append(jobs, p.job(advance, slices.Concat(pictureOf(r, top), p.soundOf(r), p.chunks(r.name))))
 			advance = func(int64) {} // The largest takes longest.
 		}
 		if err := together(ctx, p.dir, jobs); err != nil {
@@ -151,7 +154,7 @@ func (p packer) correct(rungs []*rung, topRate float64) (again []*rung, err erro
 			return nil, err
 		}
 		wanted := topRate * r.bytes
-		fixed := 8 * frameOverhead * p.perSecond()
+		fixed := 8 * frameOverhead[p.format] * p.perSecond()
 		if p.soundIsInChunks() {
 			fixed += r.soundBitRate
 		}
@@ -183,17 +186,25 @@ func (p packer) aac(sound int, bitRate float64) []string {
 	return words("-map %d:a -af aresample=async=1:first_pts=0,apad,atrim=end=%f -c:a aac -b:a %.0f", 1+sound, p.seconds(), bitRate)
 }
 
+// mp4Options put the clock into the fragments, since players differ on edit lists.
+const mp4Options = "movflags=+frag_discont+skip_sidx:use_editlist=0:avoid_negative_ts=disabled"
+
 // chunks writes a media playlist. With the offset no timestamp is negative, so ffmpeg shifts
 // none, and all playlists share one clock.
-func chunks(name string) []string {
-	return words("-output_ts_offset 1 -f hls -hls_time %d -hls_playlist_type vod -hls_segment_filename %s/%s-%%05d.ts %[2]s/%[3]s.m3u8",
-		chunkSeconds, packageFolder, name)
+func (p packer) chunks(name string) []string {
+	kind, ending := "-hls_segment_type fmp4 -hls_fmp4_init_filename "+name+"-init.mp4 -hls_segment_options "+mp4Options, "m4s"
+	if p.format == container.TS {
+		kind, ending = "", "ts"
+	}
+	return words("-output_ts_offset 1 -f hls -hls_time %d -hls_playlist_type vod %s -hls_segment_filename %s/%s-%%05d.%s %[3]s/%[4]s.m3u8",
+		chunkSeconds, kind, packageFolder, name, ending)
 }
 
 // measurement is what a media playlist came out as.
 type measurement struct {
 	meanBitRate, peakBitRate float64
-	firstChunk               string
+	// opening has the arguments with which ffprobe reads its first chunk.
+	opening []string
 }
 
 func (p packer) path(name string) string { return filepath.Join(p.dir, packageFolder, name) }
@@ -217,6 +228,10 @@ func (p packer) measure(name string) (m measurement, err error) {
 		m.peakBitRate = max(m.peakBitRate, bits/chunkSeconds) // a short last chunk is mostly its key frame
 	}
 	m.peakBitRate = max(m.peakBitRate, m.meanBitRate)
-	m.firstChunk = filepath.Join(packageFolder, playlist.Segments[0].Path)
+	first := playlist.Segments[0]
+	m.opening = words("-f mp4 -i concat:%s/%s|%[1]s/%[3]s", packageFolder, first.Init.Path, first.Path)
+	if p.format == container.TS {
+		m.opening = append(words("-f mpegts"), input(filepath.Join(packageFolder, first.Path))...) // A tiny one isn't recognised.
+	}
 	return m, nil
 }

@@ -80,7 +80,7 @@ var lastNumber = regexp.MustCompile(`\d+(\.\w+)?$`)
 // present gives the parts, which are in the order of reading, without those that ffmpeg only tried. For DASH it
 // may try one segment beyond the end of each stream. Where those are named, no other may be missing, but from a capture.
 func (r recording) present(parts []string) (found []string, err error) {
-	beyond, readLater := r.dash.beyond(), map[string]string{}
+	beyond, readLater := r.dash.Beyond(), map[string]string{}
 	for _, part := range slices.Backward(parts) {
 		stream := lastNumber.ReplaceAllString(part, "")
 		filled, err := filledBytes(part)

@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/container"
 )
 
 const fineH264 = "-c:v libx264 -preset ultrafast -crf 10 "
@@ -240,7 +242,7 @@ func TestEveryRungHasTheColoursThatAPlayerShows(t *testing.T) {
 	t.Run("untagged HD, in a rung that is not HD", func(t *testing.T) {
 		t.Parallel()
 		out := filepath.Join(t.TempDir(), "cut")
-		require.NoError(t, Video(t.Context(), made(t, hd+"-t 2 a.mp4"), out, Options{}, func(int64) {}))
+		require.NoError(t, Video(t.Context(), made(t, hd+"-t 2 a.mp4"), out, container.MP4, Options{}, func(int64) {}))
 		requireColour(t, green, shown(t, filepath.Join(out, "eighth.m3u8"))[0], 5)
 	})
 	t.Run("changing", func(t *testing.T) {

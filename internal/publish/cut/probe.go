@@ -209,7 +209,7 @@ func (r recording) mapOf(s stream) string {
 
 // readings gives ffprobe's input for each run that it takes to read all packets: for DASH, one for each stream.
 func (r recording) readings() (inputs [][]string) {
-	for i := range r.dash.representations {
+	for i := range r.dash.Streams() {
 		inputs = append(inputs, append(words("-select_streams %d", i), r.source()...))
 	}
 	if inputs == nil {
@@ -219,7 +219,7 @@ func (r recording) readings() (inputs [][]string) {
 }
 
 // overruns reports DASH that ffmpeg reads until it meets a segment that isn't there.
-func (r recording) overruns() bool { return len(r.dash.beyond()) > 0 }
+func (r recording) overruns() bool { return len(r.dash.Beyond()) > 0 }
 
 func describe(ctx context.Context, dir string, input []string) (d description, err error) {
 	var text strings.Builder

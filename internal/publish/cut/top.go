@@ -7,9 +7,8 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"unicode"
 
-	"golang.org/x/text/language"
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 const topPlaylist = "top.m3u8"
@@ -34,7 +33,7 @@ func (p packer) writeTopPlaylist(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		d, err := describe(ctx, p.dir, append(words("-f mpegts"), input(m.firstChunk)...)) // a tiny one isn't recognised
+		d, err := describe(ctx, p.dir, m.opening)
 		if err != nil {
 			return err
 		}
@@ -102,36 +101,14 @@ func yesIf(condition bool) string {
 	return "NO"
 }
 
-// labels gives the NAME and LANGUAGE attributes of a group's streams. No two have the same name.
+// labels gives the NAME and LANGUAGE attributes of a group's streams.
 func labels(streams []stream, kind string) (attributes []string) {
-	taken := map[string]bool{}
-	for i, s := range streams {
-		code := languageOf(s)
-		name := cmp.Or(quotable(s.Tags.Title), quotable(s.Tags.Name), code, kind)
-		for taken[name] {
-			name = fmt.Sprintf("%s %d", name, i+1)
-		}
-		taken[name] = true
-		text := `NAME="` + name + `"`
-		if code != "" {
-			text += `,LANGUAGE="` + code + `"`
-		}
-		attributes = append(attributes, text)
+	taken := hls.Labels{}
+	for _, s := range streams {
+		name := cmp.Or(hls.Quotable(s.Tags.Title), hls.Quotable(s.Tags.Name), languageOf(s), kind)
+		attributes = append(attributes, taken.Next(name, s.Tags.Language))
 	}
 	return attributes
 }
 
-// quotable makes text fit between the quotes of an attribute, which has no escapes.
-func quotable(text string) string {
-	words := strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) })
-	return strings.ReplaceAll(strings.Join(words, " "), `"`, "'")
-}
-
-// languageOf gives the tag that players match on, such as "pt" for a file's "por", or "".
-func languageOf(s stream) string {
-	tag, err := language.Parse(s.Tags.Language)
-	if err != nil || tag == language.Und {
-		return ""
-	}
-	return tag.String()
-}
+func languageOf(s stream) string { return hls.Language(s.Tags.Language) }

@@ -1,0 +1,234 @@
+package dash
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/media/hls"
+)
+
+// Entry is the path of the playlist that lists the others.
+const Entry = "dash.m3u8"
+
+const (
+	webVTT = "text/vtt"
+	// lengthSlack is below the length of a usual segment, and clockSlack below a frame. Both are in seconds.
+	lengthSlack, clockSlack = 1.9, 0.015
+)
+
+type converter struct {
+	files Files
+	made  map[string][]byte
+	// Each kind is sorted by falling bandwidth within its sets.
+	pictures, sounds, texts []*stream
+	// playlists has each stream's.
+	playlists map[*stream]string
+}
+
+// AsHLS gives the files, by their paths, that make an HLS package of the manifest's folder. Thumbnails and streams
+// for fast play are left out. So are subtitles that HLS can't carry, if leaveOutText is set.
+func (m Manifest) AsHLS(files Files, leaveOutText bool) (map[string][]byte, error) {
+	switch {
+	case m.Type == "dynamic":
+		return nil, errors.New("it is live, or still being written: publish it once its type is static")
+	case len(m.Periods) != 1:
+		return nil, fmt.Errorf("it has %d periods: package the film as one", len(m.Periods))
+	}
+	c := &converter{files: files, made: map[string][]byte{}, playlists: map[*stream]string{}}
+	streams := m.Streams()
+	slices.SortStableFunc(streams, func(a, b Representation) int {
+		sets := m.Periods[0].Sets
+		return cmp.Or(cmp.Compare(slices.Index(sets, a.Set), slices.Index(sets, b.Set)), cmp.Compare(whole(b.Bandwidth), whole(a.Bandwidth)))
+	})
+	for _, r := range streams {
+		err := c.add(m, r, leaveOutText)
+		if err != nil {
+			return nil, fmt.Errorf("representation %.40q: %w", r.ID, err)
+		}
+	}
+	err := c.check(m.Seconds())
+	if err != nil {
+		return nil, err
+	}
+	c.addTop()
+	return c.made, nil
+}
+
+func (c *converter) add(m Manifest, r Representation, leaveOutText bool) error {
+	var kind *[]*stream
+	var name string
+	isText := strings.HasPrefix(r.MediaType, "application/") || strings.HasPrefix(r.MediaType, "text/")
+	switch {
+	case strings.HasPrefix(r.MediaType, "image/") || hasScheme(r.Set.Essential, "/trickmode"):
+		return nil
+	case r.MediaType == "video/mp4":
+		kind, name = &c.pictures, "picture"
+	case r.MediaType == "audio/mp4":
+		kind, name = &c.sounds, "sound"
+	case r.MediaType == webVTT || strings.HasPrefix(r.Codecs, "stpp"):
+		kind, name = &c.texts, "subtitles"
+	case isText && leaveOutText:
+		return nil
+	case isText:
+		return errors.New("its subtitles are neither WebVTT files nor TTML in MP4: give --leave-out subtitles")
+	default:
+		return fmt.Errorf("it is %.40q, and not CMAF", r.MediaType)
+	}
+	s, err := m.find(r, c.files)
+	if err != nil {
+		return err
+	}
+	*kind = append(*kind, s)
+	name = fmt.Sprint(name, len(*kind))
+	c.playlists[s] = name + ".m3u8"
+	return c.addPlaylist(s, name)
+}
+
+func (c *converter) write(name string, lines []string) {
+	c.made[name] = []byte(strings.Join(lines, "\n") + "\n")
+}
+
+// check refuses what HLS would play as another film.
+func (c *converter) check(seconds float64) error {
+	if len(c.pictures) == 0 {
+		return errors.New("it has no picture")
+	}
+	first := c.pictures[0]
+	for _, s := range c.pictures {
+		if s.Set != first.Set && !s.isSamePictureAs(first) {
+			return fmt.Errorf("representations %.40q and %.40q may be two pictures: if they are one, put them into one adaptation set", first.ID, s.ID)
+		}
+		if s.seconds() < seconds-lengthSlack {
+			return fmt.Errorf("representation %.40q has %.1f s of the film's %.1f", s.ID, s.seconds(), seconds)
+		}
+	}
+	for _, s := range slices.Concat(c.pictures, c.sounds, c.texts) {
+		if math.Abs(s.offset-first.offset) > clockSlack {
+			return fmt.Errorf("representations %.40q and %.40q differ in their presentationTimeOffset, and HLS has one clock", first.ID, s.ID)
+		}
+	}
+	return nil
+}
+
+// isSamePictureAs reports whether the manifest shows why one picture would be in two sets: DASH parts codecs and keys.
+func (s *stream) isSamePictureAs(other *stream) bool {
+	isParted := s.codec() != other.codec() || s.keyID() != other.keyID() || hasScheme(s.Set.Supplemental, "adaptation-set-switching:2016")
+	return isParted && s.role() == other.role() && slices.Equal(s.Set.Viewpoints, other.Set.Viewpoints)
+}
+
+func (s *stream) codec() string {
+	name, _, _ := strings.Cut(s.Codecs, ".")
+	return name
+}
+
+func (s *stream) keyID() (id string) {
+	for _, d := range s.Protection {
+		id = cmp.Or(id, d.KeyID)
+	}
+	return id
+}
+
+// role is empty for a plain picture, sound or subtitles.
+func (s *stream) role() string {
+	for _, role := range s.Set.Roles {
+		if !slices.Contains([]string{"main", "dub", "subtitle"}, role.Value) {
+			return role.Value
+		}
+	}
+	return ""
+}
+
+// soundGroups gives, for each codec, a group with every set's best stream, one with their second best, and so on.
+func (c *converter) soundGroups() (groups [][]*stream) {
+	for _, ofCodec := range partition(c.sounds, (*stream).codec) {
+		sets := partition(ofCodec, func(s *stream) *Set { return s.Set })
+		for rank := 0; slices.ContainsFunc(sets, func(set []*stream) bool { return rank < len(set) }); rank++ {
+			var group []*stream
+			for _, set := range sets {
+				group = append(group, set[min(rank, len(set)-1)])
+			}
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func partition[K comparable](streams []*stream, key func(*stream) K) (parts [][]*stream) {
+	for _, s := range streams {
+		at := slices.IndexFunc(parts, func(part []*stream) bool { return key(part[0]) == key(s) })
+		if at < 0 {
+			at, parts = len(parts), append(parts, nil)
+		}
+		parts[at] = append(parts[at], s)
+	}
+	return parts
+}
+
+// addTop lists every picture with every group of sound.
+func (c *converter) addTop() {
+	lines := append([]string{"#EXTM3U", "#EXT-X-INDEPENDENT-SEGMENTS"}, c.groupTags(hls.Subtitles, "subtitles", c.texts)...)
+	groups := c.soundGroups()
+	if len(groups) == 0 {
+		groups = [][]*stream{nil}
+	}
+	for i, sounds := range groups {
+		group := fmt.Sprint("sound", i+1)
+		lines = append(lines, c.groupTags(hls.Audio, group, sounds)...)
+		for _, picture := range c.pictures {
+			lines = append(lines, c.variantTag(picture, group, sounds), c.playlists[picture])
+		}
+	}
+	c.write(Entry, lines)
+}
+
+func (c *converter) variantTag(picture *stream, group string, sounds []*stream) string {
+	codecs, soundBits := []string{picture.Codecs}, int64(0)
+	for _, s := range sounds {
+		soundBits = max(soundBits, whole(s.Bandwidth))
+		if !slices.Contains(codecs, s.Codecs) {
+			codecs = append(codecs, s.Codecs)
+		}
+	}
+	if slices.ContainsFunc(c.texts, func(s *stream) bool { return s.MediaType != webVTT }) {
+		codecs = append(codecs, "stpp.ttml.im1t")
+	}
+	tag := fmt.Sprint("#EXT-X-STREAM-INF:BANDWIDTH=", whole(picture.Bandwidth)+soundBits)
+	if !slices.Contains(codecs, "") {
+		tag += `,CODECS="` + hls.Quotable(strings.Join(codecs, ",")) + `"`
+	}
+	if whole(picture.Width) > 0 && whole(picture.Height) > 0 {
+		tag += fmt.Sprintf(",RESOLUTION=%dx%d", whole(picture.Width), whole(picture.Height))
+	}
+	if len(sounds) > 0 {
+		tag += `,AUDIO="` + group + `"`
+	}
+	if len(c.texts) > 0 {
+		tag += `,SUBTITLES="subtitles"`
+	}
+	return tag
+}
+
+func (c *converter) groupTags(role hls.Role, group string, members []*stream) (tags []string) {
+	isMain := func(s *stream) bool {
+		return slices.ContainsFunc(s.Set.Roles, func(d Descriptor) bool { return d.Value == "main" })
+	}
+	labels, preferred := hls.Labels{}, max(slices.IndexFunc(members, isMain), 0)
+	for i, s := range members {
+		name := cmp.Or(hls.Quotable(s.Set.Label), hls.Quotable(hls.Language(s.Set.Language)+" "+s.role()), strings.ToLower(string(role)))
+		tag := fmt.Sprintf(`#EXT-X-MEDIA:TYPE=%s,GROUP-ID="%s",%s,URI="%s"`, role, group, labels.Next(name, s.Set.Language), c.playlists[s])
+		switch {
+		case role == hls.Audio && i == preferred:
+			tag += ",DEFAULT=YES,AUTOSELECT=YES"
+		case role == hls.Subtitles && strings.HasPrefix(s.role(), "forced"):
+			tag += ",FORCED=YES,AUTOSELECT=YES"
+		case s.role() == "":
+			tag += ",AUTOSELECT=YES"
+		}
+		tags = append(tags, tag)
+	}
+	return tags
+}

@@ -1,0 +1,84 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+
+	"velmora.example/roadside.git/internal/media/dash"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// needsCutting is why DASH without DRM can't be published as it is. ffmpeg may still make a title of it.
+type needsCutting struct{ error }
+
+func isDASH(source string) bool {
+	return strings.EqualFold(filepath.Ext(source), ".mpd") && isVideo(source)
+}
+
+// dashFiles is a folder as package dash reads it.
+type dashFiles struct{ folder }
+
+func (f dashFiles) Size(name string) (int64, error)  { return f.size(name) }
+func (f dashFiles) Read(r hls.Range) ([]byte, error) { return f.read(r) }
+
+// withDASH calls use with a manifest's folder as an HLS package.
+func (p Publisher) withDASH(source string, files *witness, use func(folder) error) error {
+	dir := folder{path: filepath.Dir(source), files: files}
+	var m dash.Manifest
+	text, err := dir.readFile(filepath.Base(source))
+	if err == nil {
+		m, err = dash.Read(bytes.NewReader(text))
+	}
+	if err == nil {
+		dir.made, err = m.AsHLS(dashFiles{dir}, p.Cut.LeavesOutSubtitles())
+	}
+	if err == nil {
+		err = use(dir)
+	}
+	switch {
+	case err == nil:
+	case m.IsProtected():
+		err = fmt.Errorf("%s has DRM, and so can only be published as it is: %w", source, err)
+	default:
+		err = needsCutting{err}
+	}
+	return files.explain(err)
+}
+
+// prepareDASH keeps CMAF as it is, and has anything else cut.
+func (p Publisher) prepareDASH(ctx context.Context, item Item) (sender, *witness, error) {
+	var pkg *Package
+	files := newWitness()
+	err := p.withDASH(item.Source, files, func(dir folder) (err error) {
+		pkg, err = readPackage(ctx, item.Name, dir, dash.Entry, p.Progress)
+		return err
+	})
+	cause, isToBeCut := errors.AsType[needsCutting](err)
+	if isToBeCut && ctx.Err() == nil {
+		slog.Info("the DASH can't be published as it is, so it goes to ffmpeg", "title", item.Name, "cause", cause.error)
+		cuts, err := p.cutsOf(ctx, item, files)
+		return cuts.send, files, err
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	asItIs := p.senderOf(item, pkg)
+	return func(ctx context.Context, a attempt) (Result, error) {
+		wasCut := a.entry.Source != title.Hash{} && !a.NewVersion && (a.current == nil || a.current.Entry != dash.Entry)
+		if !wasCut {
+			return asItIs(ctx, a)
+		}
+		// A title that was cut from these very files keeps its version, and can be mended.
+		cuts, err := p.cutsOf(ctx, item, newWitness())
+		if err == nil && cuts.has(a.entry.Source) {
+			return cuts.send(ctx, a)
+		}
+		return asItIs(ctx, a)
+	}, files, nil
+}
