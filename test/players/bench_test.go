@@ -20,6 +20,7 @@ import (
 
 var (
 	traces    = flag.String("traces", "", "a `pattern` of files that each have a road's cellular Mbps, a line for each second")
+	unmixed   = flag.Bool("unmixed", false, "have the players of licensed films choose the rungs themselves")
 	traceForm = flag.String("form", asCut.name, "the film's form on those roads: cut, ts or unaligned")
 )
 
@@ -75,7 +76,7 @@ func BenchmarkTraces(b *testing.B) {
 		roads = append(roads, r)
 	}
 	const readAhead = 60
-	town, rides := startTown(b, 2, len(roads[0].trace)+readAhead, map[*form]int{film: 1}), tally{shown: map[string][]screen.Shown{}}
+	town, rides := startTown(b, 2, 0.2, len(roads[0].trace)+readAhead, map[*form]int{film: 1}), tally{shown: map[string][]screen.Shown{}}
 	page := openPage(b)
 	for _, r := range roads {
 		for _, player := range []string{hlsJS, shaka, media3} {
@@ -95,13 +96,12 @@ func BenchmarkLicensed(b *testing.B) {
 	players, page, rides := []string{hlsJS, shaka}, openPage(b), tally{shown: map[string][]screen.Shown{}}
 	towns := map[*form]*town{}
 	for _, film := range []*form{&fragmented, &oneKey, &ownKeys} {
-		towns[film] = startTown(b, apsPerRide, 200, map[*form]int{film: 1})
+		towns[film] = startTown(b, apsPerRide*len(players), 0.01, 200, map[*form]int{film: 1})
 	}
 	for _, player := range players {
 		for film, town := range towns {
 			r := &road{form: film, length: 130 * s, mbps: 2.5, tunnels: []span{tunnel}}
 			v := newVehicle(b, r)
-			town.used.Store(0)
 			town.passAccessPoints(v, 0, r.length)
 			zero := v.trip.Contacts[0].Enter
 			v.trip.Contacts = slices.DeleteFunc(v.trip.Contacts, func(c scenario.Contact) bool {
@@ -109,6 +109,9 @@ func BenchmarkLicensed(b *testing.B) {
 				return tunnel.from <= at && at < tunnel.until
 			})
 			address := town.url(b, r, v, throughTablet, 0)
+			if *unmixed {
+				address = strings.Replace(address, "index.m3u8", "published.m3u8", 1)
+			}
 			rides.add(b, player+"_"+film.name, "", func() screen.Shown { return r.ride(b, page, player, address) })
 		}
 		rides.riding.Wait()

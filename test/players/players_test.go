@@ -121,7 +121,7 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 			aps += apsPerRide * len(stockPlayers)
 		}
 	}
-	town := startTown(t, aps, filmSeconds, titles)
+	town := startTown(t, aps, 0.2, filmSeconds, titles)
 	var turns sync.Mutex
 	for _, r := range roads {
 		t.Run(r.name, func(t *testing.T) {

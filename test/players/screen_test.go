@@ -36,6 +36,7 @@ type playback interface {
 func openPage(t testing.TB) *browsertest.Browser {
 	files := map[string]string{
 		"/": "testdata/page.html", "/hls.min.js": "../../internal/play/hlsjs/hls.min.js",
+		"/drm.js":                   "../../internal/play/passenger/page/drm.js",
 		"/shaka-player.compiled.js": "testdata/shaka-player/shaka-player.compiled.js",
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, files[r.URL.Path]) }))

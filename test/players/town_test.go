@@ -118,13 +118,13 @@ type town struct {
 }
 
 // startTown publishes each form as so many titles: ts0, ts1 and so on.
-func startTown(t testing.TB, aps, seconds int, titles map[*form]int) *town {
+func startTown(t testing.TB, aps int, storageGB float64, seconds int, titles map[*form]int) *town {
 	config, films := citygen.Town(), t.TempDir()
 	config.APs, config.Titles, config.Chunks, config.ChunkBytes = aps, 1, 2, 3_000_000
 	city, live, err := citygen.Generate(config)
 	require.NoError(t, err)
 	for i := range city.APs {
-		city.APs[i].StorageGB = 0.2
+		city.APs[i].StorageGB = storageGB
 	}
 	publishAll := func(ctx context.Context, c *cluster.Cluster) error {
 		for f, count := range titles {

@@ -15,6 +15,17 @@ import (
 // KeyID names a content key.
 type KeyID [16]byte
 
+// AddKeys gives the keys, and after them those of more that they lack.
+func AddKeys(keys []KeyID, more ...KeyID) []KeyID {
+	keys = slices.Clip(keys)
+	for _, key := range more {
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // keying says which key, IV and pattern samples are encrypted with. A tenc box has it for a track, and a
 // sample group of the kind seig has the same bytes for a fragment. It is empty for a clear sample description.
 type keying string

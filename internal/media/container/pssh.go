@@ -23,7 +23,8 @@ type KeyHeader struct {
 	System string
 	// Terms is its data, apart from any key IDs that can be read.
 	Terms string
-	// keysInBox and keysInData say where it names keys.
+	// keysInBox and keysInData say where it names its keys.
+	keys                  []KeyID
 	keysInBox, keysInData bool
 }
 
@@ -36,11 +37,13 @@ func ReadKeyHeader(b []byte) (h KeyHeader, ok bool) {
 	if err != nil || len(boxes) != 1 || boxes[0].name != "pssh" {
 		return h, false
 	}
-	const idBytes = uint64(len(KeyID{}))
+	const idBytes = len(KeyID{})
 	f := fullBox(boxes[0].body)
-	h.System, h.keysInBox = hex.EncodeToString(f.take(idBytes)), f.version > 0
+	h.System, h.keysInBox = hex.EncodeToString(f.take(uint64(idBytes))), f.version > 0
 	if h.keysInBox {
-		f.take(f.next(4) * idBytes)
+		for id := range slices.Chunk(f.take(f.next(4)*uint64(idBytes)), idBytes) {
+			h.keys = AddKeys(h.keys, KeyID(id))
+		}
 	}
 	data := f.take(f.next(4))
 	for h.System == WidevineSystem && len(data) > 0 {
@@ -49,7 +52,7 @@ func ReadKeyHeader(b []byte) (h KeyHeader, ok bool) {
 			break
 		}
 		if field == widevineKeyField && size == len(appendWidevineKey(nil, KeyID{})) {
-			h.keysInData = true
+			h.keys, h.keysInData = AddKeys(h.keys, KeyID(data[size-idBytes:])), true
 		} else {
 			h.Terms += string(data[:size])
 		}
@@ -63,10 +66,11 @@ func appendWidevineKey(data []byte, key KeyID) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(data, widevineKeyField, protowire.BytesType), key[:])
 }
 
-// Naming gives the header as a box, with the given keys wherever it named any.
-func (h KeyHeader) Naming(keys []KeyID) []byte {
+// Naming gives the header as a box, with the given keys too wherever it names any.
+func (h KeyHeader) Naming(more []KeyID) []byte {
 	var version uint64
 	var listed, data []byte
+	keys := AddKeys(h.keys, more...)
 	if h.keysInBox {
 		version, listed = 1, words(nil, uint64(len(keys)))
 	}

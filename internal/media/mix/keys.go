@@ -21,16 +21,7 @@ func (r *rung) keyIDs() (ids []container.KeyID) {
 	var last hls.Init
 	for _, s := range r.media.Segments {
 		if s.Init != last {
-			ids, last = appendNew(ids, r.inits[s.Init].Keys()), s.Init
-		}
-	}
-	return ids
-}
-
-func appendNew(ids, more []container.KeyID) []container.KeyID {
-	for _, id := range more {
-		if !slices.Contains(ids, id) {
-			ids = append(ids, id)
+			ids, last = container.AddKeys(ids, r.inits[s.Init].Keys()...), s.Init
 		}
 	}
 	return ids
@@ -129,7 +120,7 @@ func (t *Title) MixesProtected() bool {
 func (v *Variant) findKeys() {
 	var ids []container.KeyID
 	for _, r := range v.rungs {
-		ids = appendNew(ids, r.keyIDs())
+		ids = container.AddKeys(ids, r.keyIDs()...)
 	}
 	if len(ids) > len(v.rungs[0].keyIDs()) {
 		v.keys = ids
@@ -163,7 +154,7 @@ func (v *Variant) uriForAllKeys(tag hls.KeyTag) string {
 		return hls.DataURI(header.Naming(v.keys))
 	case tag.Format == hls.ClearKey && namesKey(tag, v.keys): // hls.js reads only the first ID.
 		var ids []byte
-		for _, id := range appendNew([]container.KeyID{container.KeyID(tag.Data())}, v.keys) {
+		for _, id := range container.AddKeys([]container.KeyID{container.KeyID(tag.Data())}, v.keys...) {
 			ids = append(ids, id[:]...)
 		}
 		return hls.DataURI(ids)
@@ -182,11 +173,16 @@ func (v *Variant) Init(index int32) []byte {
 		return nil
 	}
 	var headers [][]byte
+	common := container.CommonHeader
 	for _, b := range container.KeyHeaders(section.bytes) {
 		header, isWhole := container.ReadKeyHeader(b)
-		if isWhole && header.System != container.CommonSystem {
+		switch {
+		case !isWhole:
+		case header.System == container.CommonSystem:
+			common = header
+		default:
 			headers = append(headers, header.Naming(v.keys))
 		}
 	}
-	return container.WithKeyHeaders(section.bytes, append(headers, container.CommonHeader.Naming(v.keys)))
+	return container.WithKeyHeaders(section.bytes, append(headers, common.Naming(v.keys)))
 }

@@ -146,6 +146,13 @@ func TestAMixedVariantAsksForEveryRungsKey(t *testing.T) {
 	require.Equal(t, "\x12\x10"+string(drmtest.ID(0))+"\x12\x10"+string(drmtest.ID(1))+"\x22\x04film", string(widevine[0].Data))
 }
 
+func TestAHeaderKeepsTheKeysThatItNamed(t *testing.T) {
+	sound, picture := container.KeyID(drmtest.ID(0)), container.KeyID(drmtest.ID(1))
+	header, isWhole := container.ReadKeyHeader(container.CommonHeader.Naming([]container.KeyID{sound}))
+	require.True(t, isWhole)
+	require.Equal(t, container.CommonHeader.Naming([]container.KeyID{sound, picture}), header.Naming([]container.KeyID{picture}))
+}
+
 func TestDamagedProtectionIsNeverAPanic(t *testing.T) {
 	t.Parallel()
 	section, chunk := fitted(t, twoKeys(t), 1, 0)

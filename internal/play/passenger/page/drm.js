@@ -3,8 +3,9 @@
 const keyIdBytes = 16;
 const licenseUrl = new URL("licence", location).href;
 
-// A ClearKey tag may hold the IDs of its keys. hls.js would wait for an init section to name them, which not all do.
-function generateRequest(initDataType, initData, { decryptdata }) {
+// A ClearKey tag may hold the IDs of its keys. hls.js by itself asks only for those that the first init section
+// names, and so never gets a sound's own key.
+export function generateRequest(initDataType, initData, { decryptdata }) {
   const ids = atob(decryptdata.uri.match(/^data:.*;base64,(.*)/)?.[1] ?? "");
   const holdsIds = ids.length > 0 && ids.length % keyIdBytes === 0 && !ids.includes("pssh");
   if (initData || !holdsIds) return { initDataType, initData };
