@@ -19,7 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/publish/cut"
 )
 
-const dashLadder = testPicture + testSound + "-t 5 -map 0 -map 0 -map 1 -s:v:0 48x28 " + asDASH + "-g 25 -sc_threshold 0 "
+const dashLadder = testPicture + testSound + "-t 5 -map 0 -map 0 -map 1 -s:v:0 48x28 " + asDASH
 
 // ladderInDASH has both pictures in one set, the smaller first.
 func ladderInDASH(t *testing.T, form string) files {
@@ -102,7 +102,7 @@ func TestDASHWithDRMGetsItsKeyTagsAndOneLadder(t *testing.T) {
 		"--leave-out subtitles":            f.edit("film.mpd", "</Period>", `<AdaptationSet mimeType="application/ttml+xml"><Representation/></AdaptationSet></Period>`),
 	} {
 		_, err := publishDASH(t, refused, cut.Options{})
-		require.ErrorContains(t, err, "DRM")
+		require.ErrorContains(t, err, "DRM", cause)
 		require.ErrorContains(t, err, cause)
 	}
 }

@@ -31,6 +31,10 @@ func TestWholeDASHIsPublishedOrItsTrueCauseIsNamed(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, m.File("subtitles1.m3u8"))
 	require.InDelta(t, 4, secondsOf(&Package{Manifest: m}), 0.1)
+	m, err = cutDASH(t, beside(`mimeType="text/vtt"`, "pt.vtt"))
+	require.NoError(t, err)
+	require.NotNil(t, m.File("subtitles1.m3u8"))
+	require.InDelta(t, 4, secondsOf(&Package{Manifest: m}), 0.1)
 
 	ttml := beside(`mimeType="application/ttml+xml"`, "pt.ttml")
 	_, err = publishDASH(t, ttml, cut.Options{LeaveOut: []string{"subtitles"}})
@@ -38,7 +42,7 @@ func TestWholeDASHIsPublishedOrItsTrueCauseIsNamed(t *testing.T) {
 	for cause, refused := range map[string]files{
 		"--leave-out subtitles": ttml,
 		"pt.ttml, which":        beside(`contentType="text" mimeType="application/ttml+xml"`, "pt.ttml"),
-		"DRM":                   f.edit("film.mpd", "<Representation ", `<ContentProtection value="cenc"/><Representation `),
+		"DRM":                   f.edit("film.mpd", "video/mp4", "video/webm").edit("film.mpd", "<Representation ", `<ContentProtection value="cenc"/><Representation `),
 		"still being written":   f.edit("film.mpd", `type="static"`, `type="dynamic"`),
 		"on a server":           f.edit("film.mpd", "<AdaptationSet ", "<BaseURL>https://cdn.example/film/</BaseURL><AdaptationSet "),
 	} {
@@ -50,7 +54,7 @@ func TestWholeDASHIsPublishedOrItsTrueCauseIsNamed(t *testing.T) {
 
 func TestDASHGoesOnAfterItsFirstStreamHasEnded(t *testing.T) {
 	t.Parallel()
-	m, err := publishDASH(t, packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d=4 -f lavfi -i sine=d=3 "+asDASH+"film.mpd"), cut.Options{})
+	m, err := cutDASH(t, packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d=4 -f lavfi -i sine=d=3 "+asDASH+"film.mpd"))
 	require.NoError(t, err)
 	require.InDelta(t, 4, secondsOf(&Package{Manifest: m}), 0.1)
 }

@@ -177,7 +177,7 @@ func TestVideoKeepsItsLanguagesAndSubtitles(t *testing.T) {
 		"-metadata:s:3 language=por -metadata:s:4 language=por -disposition:3 0 -disposition:4 forced film.mkv")
 	film, err := os.ReadFile(filepath.Join(dir, "film.mkv"))
 	require.NoError(t, err)
-	p, _, err := cutUp(t, "film.mkv", string(film))
+	p, cutDir, err := cutUp(t, "film.mkv", string(film))
 	require.NoError(t, err)
 	got := assemble(t, p)
 	for _, attributes := range []string{
@@ -190,16 +190,20 @@ func TestVideoKeepsItsLanguagesAndSubtitles(t *testing.T) {
 	}
 	require.Len(t, p.Manifest.Ladders()[0], 4)
 
-	picture, err := container.Inspect([]byte(got["index-00000.m4s"]), initOf(t, p, "index.m3u8"))
-	require.NoError(t, err)
-	sound, err := container.Inspect([]byte(got["sound1-00000.m4s"]), initOf(t, p, "sound1.m3u8"))
-	require.NoError(t, err)
-	require.InDelta(t, picture.Start, sound.Start, 0.03)
+	firstShown := func(playlist string) (start float64) {
+		out, err := exec.CommandContext(t.Context(), "ffprobe", "-v", "quiet", "-of", "csv=p=0", "-show_entries", "format=start_time", filepath.Join(cutDir, playlist)).Output()
+		require.NoError(t, err)
+		_, err = fmt.Sscan(string(out), &start)
+		require.NoError(t, err)
+		return start
+	}
+	picture := firstShown("index.m3u8")
+	require.InDelta(t, picture, firstShown("sound1.m3u8"), 0.03)
 	var from, to float64
 	_, err = fmt.Sscanf(strings.Split(got["subtitles1-00000.vtt"], "\n\n")[1], "00:00:%f --> 00:00:%f\nOlá", &from, &to)
 	require.NoError(t, err)
-	require.InDelta(t, picture.Start+1, from, 0.05)
-	require.InDelta(t, picture.Start+2.5, to, 0.05)
+	require.InDelta(t, picture+1, from, 0.05)
+	require.InDelta(t, picture+2.5, to, 0.05)
 }
 
 func logged(t *testing.T, dir, name, key string) float64 {

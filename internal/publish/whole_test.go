@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 func publishFile(t *testing.T, f files, name string) error {
@@ -17,6 +19,20 @@ func publishFile(t *testing.T, f files, name string) error {
 	defer cancel()
 	_, err := Publisher{Origin: newOrigin(), Work: t.TempDir()}.Publish(ctx, Item{Name: "film", Source: filepath.Join(f.write(t), name)})
 	return err
+}
+
+// cutDASH publishes film.mpd as DASH that can't be kept as it is.
+func cutDASH(t *testing.T, f files) (*title.Manifest, error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	origin := newOrigin()
+	p, item := Publisher{Origin: origin, Work: t.TempDir()}, Item{Name: "film", Source: filepath.Join(f.write(t), "film.mpd")}
+	cuts, err := p.cutsOf(ctx, item, newWitness())
+	if err == nil {
+		_, err = p.sendUntilIn(ctx, item, 0, title.Hash{}, cuts.send)
+	}
+	return origin.titles["film"], err
 }
 
 const asDASH = testCoding + "-f dash -seg_duration 2 "
@@ -40,7 +56,8 @@ func TestADASHPackageWithPartOfAStreamIsRefused(t *testing.T) {
 func TestADASHPackageInRangesIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	f := packaged(t, testPicture+testSound+asDASH+"-single_file 1 film.mpd")
-	require.ErrorContains(t, publishFile(t, f, "film.mpd"), "ranges of one file")
+	_, err := cutDASH(t, f)
+	require.ErrorContains(t, err, "ranges of one file")
 }
 
 func TestHalfOfAnOggOrUncompressedVideoIsRefused(t *testing.T) {
@@ -245,11 +262,11 @@ func TestDASHThatLacksATenthOfASecondIsRefused(t *testing.T) {
 func TestAListOfDASHSegmentsIsReadWholeOrRefused(t *testing.T) {
 	t.Parallel()
 	f := packaged(t, "-f lavfi -i testsrc2=s=160x96:r=25:d=8.4 -c:v libx264 -g 25 -f dash -seg_duration 1 -use_template 0 film.mpd")
-	require.ErrorContains(t, publishFile(t, f, "film.mpd"), "would skip the segment chunk-stream0-00001.m4s")
-	origin, source := newOrigin(), filepath.Join(f.edit("film.mpd", ` startNumber="1"`, "").write(t), "film.mpd")
-	_, err := Publisher{Origin: origin, Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: source})
+	_, err := cutDASH(t, f)
+	require.ErrorContains(t, err, "would skip the segment chunk-stream0-00001.m4s")
+	m, err := cutDASH(t, f.edit("film.mpd", ` startNumber="1"`, ""))
 	require.NoError(t, err)
-	require.Len(t, origin.titles["film"].Tracks[0].Chunks, 3)
+	require.Len(t, m.Tracks[0].Chunks, 3)
 }
 
 func TestDASHWhoseListWouldLoseItsFirstSegmentIsRefusedUnderABaseURL(t *testing.T) {
@@ -263,7 +280,7 @@ func TestDASHWhoseListWouldLoseItsFirstSegmentIsRefusedUnderABaseURL(t *testing.
 		}
 	}
 	publish := func() error {
-		_, err := Publisher{Origin: newOrigin(), Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: filepath.Join(moved.write(t), "film.mpd")})
+		_, err := cutDASH(t, moved)
 		return err
 	}
 	require.ErrorContains(t, publish(), "would skip the segment")

@@ -21,6 +21,7 @@ import (
 var (
 	traces    = flag.String("traces", "", "a `pattern` of files that each have a road's cellular Mbps, a line for each second")
 	unmixed   = flag.Bool("unmixed", false, "have the players of licensed films choose the rungs themselves")
+	diskGB    = flag.Float64("disk-gb", 0.2, "each access point's disk on their road: at 0.01 nearly every chunk is relayed")
 	traceForm = flag.String("form", asCut.name, "the film's form on those roads: cut, ts or unaligned")
 )
 
@@ -96,7 +97,7 @@ func BenchmarkLicensed(b *testing.B) {
 	players, page, rides := []string{hlsJS, shaka}, openPage(b), tally{shown: map[string][]screen.Shown{}}
 	towns := map[*form]*town{}
 	for _, film := range []*form{&fragmented, &oneKey, &ownKeys} {
-		towns[film] = startTown(b, apsPerRide*len(players), 0.01, 200, map[*form]int{film: 1})
+		towns[film] = startTown(b, apsPerRide*len(players), *diskGB, 200, map[*form]int{film: 1})
 	}
 	for _, player := range players {
 		for film, town := range towns {

@@ -170,19 +170,19 @@ func partition[K comparable](streams []*stream, key func(*stream) K) (parts [][]
 
 // addTop lists every picture with every group of sound.
 func (c *converter) addTop() {
-	lines := append([]string{"#EXTM3U", "#EXT-X-INDEPENDENT-SEGMENTS"}, c.groupTags(hls.Subtitles, "subtitles", c.texts)...)
+	lines := []string{"#EXTM3U", "#EXT-X-INDEPENDENT-SEGMENTS"}
 	groups := c.soundGroups()
 	if len(groups) == 0 {
 		groups = [][]*stream{nil}
 	}
 	for i, sounds := range groups {
 		group := fmt.Sprint("sound", i+1)
-		lines = append(lines, c.groupTags(hls.Audio, group, sounds)...)
 		for _, picture := range c.pictures {
 			lines = append(lines, c.variantTag(picture, group, sounds), c.playlists[picture])
 		}
+		lines = append(lines, c.groupTags(hls.Audio, group, sounds)...)
 	}
-	c.write(Entry, lines)
+	c.write(Entry, append(lines, c.groupTags(hls.Subtitles, "subtitles", c.texts)...))
 }
 
 func (c *converter) variantTag(picture *stream, group string, sounds []*stream) string {
