@@ -3,6 +3,7 @@ module velmora.example/roadside.git
 go 1.26.8
 
 require (
+	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/bluenviron/mediacommon/v2 v2.9.3
@@ -31,8 +32,6 @@ require (
 	golang.org/x/time v0.16.0
 	google.golang.org/protobuf v1.36.12
 )
-
-require github.com/Eyevinn/mp4ff v0.64.0
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

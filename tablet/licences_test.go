@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -73,17 +72,14 @@ func TestALicenceComesOverCellularOnlyIfTheRoadsideGivesNone(t *testing.T) {
 }
 
 // licensedFilm has three rungs of 108, 72 and 36 lines, each with a key of its own.
-func (w *world) licensedFilm(scheme string) {
+func (w *world) licensedFilm() {
 	dir, top := w.TempDir(), "#EXTM3U\n"
 	for rung := range byte(3) {
 		size, playlist := fmt.Sprintf("%dx%d", 64*(3-int(rung)), 36*(3-rung)), fmt.Sprint(rung, "-.m3u8")
-		arguments := fmt.Sprintf("-v error -f lavfi -i testsrc2=s=%s:r=10:d=4 -c:v libx264 -preset ultrafast -g 10 -hls_time 1 -hls_playlist_type vod "+
+		arguments := fmt.Sprintf("-f lavfi -i testsrc2=s=%s:r=10:d=4 -c:v libx264 -preset ultrafast -g 10 -hls_time 1 -hls_playlist_type vod "+
 			"-hls_segment_type fmp4 -hls_fmp4_init_filename %d.mp4 %s", size, rung, playlist)
-		command := exec.CommandContext(w.Context(), "ffmpeg", strings.Fields(arguments)...)
-		command.Dir = dir
-		out, err := command.CombinedOutput()
-		require.NoError(w, err, "%s", out)
-		drmtest.Protection{Scheme: scheme, Key: rung, IV: rung, Formats: []string{hls.ClearKey}}.Apply(w, dir, playlist)
+		ffmpeg(w.T, dir, arguments)
+		drmtest.Protection{Scheme: "cbcs", Key: rung, IV: rung, Formats: []string{hls.ClearKey}}.Apply(w, dir, playlist)
 		top += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%s,CODECS=\"avc1.42c01f\"\n%s\n", 400_000>>rung, size, playlist)
 	}
 	require.NoError(w, os.WriteFile(filepath.Join(dir, "top.m3u8"), []byte(top), 0o600))
@@ -94,7 +90,7 @@ func (w *world) licensedFilm(scheme string) {
 
 func TestThePagePlaysEveryRungOfALicensedFilmWithNoCellular(t *testing.T) {
 	w := newWorld(t)
-	w.licensedFilm("cbcs")
+	w.licensedFilm()
 	watching := make(chan struct{})
 	r := w.rider().goTo(w.ap(&fakeAP{
 		lacks: func(track *title.Track, index int32) bool { return track.Playlist != fmt.Sprint((index+2)%3, "-.m3u8") },
