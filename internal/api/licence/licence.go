@@ -18,9 +18,10 @@ import (
 const (
 	// Path is where an access point takes a Request.
 	Path = "/v1/licence"
-	// MaxBodyBytes is many times what Widevine or PlayReady sends either way. MaxBytes has room for the headers too.
+	// MaxBodyBytes is many times what Widevine or PlayReady sends either way.
 	MaxBodyBytes = 64 << 10
-	MaxBytes     = 2 * MaxBodyBytes
+	// MaxBytes has room for the headers too.
+	MaxBytes = 2 * MaxBodyBytes
 	// Wait lets a tablet try the roadside and then cellular within the 8 s for which ExoPlayer waits.
 	Wait = 3500 * time.Millisecond
 )

@@ -174,3 +174,11 @@ func TestDamagedProtectionIsNeverAPanic(t *testing.T) {
 		_, _ = init.Restate(damaged(chunk), container.Init{})
 	}
 }
+
+func TestAProtectedTitleThatAnEarlierReleaseLeftUnreadIsExaminedAgain(t *testing.T) {
+	t.Parallel()
+	m := read(t, twoKeys(t)).Manifest
+	require.True(t, mix.IsExamined(m))
+	m.Findings[1].Obstacle = "chunk 0 has common encryption, under which no parameter set can be put into a key frame"
+	require.False(t, mix.IsExamined(m))
+}
