@@ -54,14 +54,12 @@ func (in *intake) Read(p []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	n, err := in.readPiece(p[:min(int64(len(p)), in.piece)])
+	pays := paced || in.bulk && !prepaid
+	n, err := in.readPiece(p[:min(int64(len(p)), in.piece)], pays)
 	if n == 0 {
 		return 0, err
 	}
 	in.prepaid -= n
-	if paced || in.bulk && !prepaid {
-		in.valve.pay(n)
-	}
 	used, pace := in.valve.usage()
 	more := serve.Usage{Allowed: used.Allowed - in.used.Allowed, Moved: used.Moved - in.used.Moved}
 	if !paced {
@@ -95,11 +93,15 @@ func (in *intake) awaitTurn() (paced bool, err error) {
 }
 
 // readPiece is io.ReadFull, but leaves the body's error as it is, and ends early so that a trickle is measured too.
-func (in *intake) readPiece(p []byte) (n int, err error) {
+// Bytes are paid for as they come, since a valve that owes nothing lets the time until the next ones go unused.
+func (in *intake) readPiece(p []byte, pays bool) (n int, err error) {
 	for began := time.Now(); n < len(p) && err == nil && time.Since(began).Seconds() < pieceTime; {
 		var more int
 		more, err = in.body.Read(p[n:])
 		n += more
+		if pays {
+			in.valve.pay(more)
+		}
 	}
 	return n, err
 }
