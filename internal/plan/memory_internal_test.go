@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,27 @@ func TestJourneysAreWeighedOnceAndTheModelKeepsNoSampleForThem(t *testing.T) {
 	for sampling := range m.samples.Range {
 		require.Fail(t, "a sample is kept", "%v", sampling)
 	}
+}
+
+func TestTheJourneysOfALadderFitTheMemoryThatIsCountedForEachSite(t *testing.T) {
+	const aps = 1000 // From here on they are bundled, as in every city whose memory matters.
+	city, _, err := citygen.Generate(citygen.Default(aps).WithLadder())
+	require.NoError(t, err)
+	m := newModel(FromCity(city, false))
+	table, err := m.table(nil, inertia{})
+	require.NoError(t, err)
+
+	before := liveBytes()
+	all := m.journeys(bandsOf(table), mostDepth)
+	require.Less(t, liveBytes()-before, int64(aps*bytesPerAP))
+	runtime.KeepAlive(all)
+	runtime.KeepAlive(m)
+}
+
+// liveBytes is for a test that does not run in parallel with others.
+func liveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }
