@@ -4,7 +4,7 @@ package thrift
 
 import "net"
 
-func slackenTimers() {}
+func SlackenTimers() {}
 
 // Conn gives the connection as it is.
 func Conn(conn net.Conn) net.Conn { return conn }

@@ -11,7 +11,7 @@ import (
 // process has just woken, which took a fifth of an access point's time.
 const timerSlack = time.Millisecond
 
-// slackenTimers does nothing in a program that is built with cgo. Later threads inherit the slack.
-func slackenTimers() {
+// SlackenTimers does nothing in a program that is built with cgo. Later threads inherit the slack.
+func SlackenTimers() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack.Nanoseconds()), 0)
 }

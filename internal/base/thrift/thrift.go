@@ -33,7 +33,7 @@ type Config struct {
 
 // Keep holds the process to what it needs, until ctx ends.
 func (c Config) Keep(ctx context.Context) {
-	slackenTimers()
+	SlackenTimers()
 	most := min(runtime.GOMAXPROCS(0), c.Cores)
 	cores, garbage := 1, leastGarbage
 	runtime.GOMAXPROCS(cores)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/lab/shape"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/scenario"
@@ -91,6 +92,7 @@ func ServeNode(ctx context.Context, input io.Reader) error {
 		return err
 	}
 	defer record.Close()
+	thrift.SlackenTimers()
 	open := openOrigin
 	if s.Role == roleAP {
 		open = openAP

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/lab/shape"
 	"velmora.example/roadside.git/internal/lab/trace"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -37,6 +38,7 @@ func (d *Drill) drive(ctx context.Context) error {
 	if d.options.Street != nil {
 		return d.options.Street.Drive(ctx)
 	}
+	thrift.SlackenTimers()
 	riding, cancel := context.WithDeadline(ctx, d.at(d.options.City.ScoreToS))
 	defer cancel()
 	group, riding := errgroup.WithContext(riding)

@@ -8,6 +8,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"velmora.example/roadside.git/internal/base/thrift"
 )
 
 const (
@@ -27,7 +29,7 @@ func (l *Link) Dial(ctx context.Context, network, addr string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: socket, link: l, addr: addr, packets: make(chan packet, inFlight)}
+	c := &conn{Conn: thrift.Conn(socket), link: l, addr: addr, packets: make(chan packet, inFlight)}
 	c.open, c.close = context.WithCancelCause(l.ctx)
 	context.AfterFunc(c.open, func() { _ = socket.SetReadDeadline(time.Now()) })
 	go c.deliver()
@@ -82,7 +84,7 @@ func (c *conn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
 
 // SyscallConn reaches the socket, for a receiver that keeps its sender's queue short that way.
 func (c *conn) SyscallConn() (syscall.RawConn, error) {
-	tcp, ok := c.Conn.(*net.TCPConn)
+	tcp, ok := c.Conn.(syscall.Conn)
 	if !ok {
 		return nil, errors.ErrUnsupported
 	}
