@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,12 +19,15 @@ func aloneOn(t *testing.T, mbps float64) (*rider, *feed) {
 	return r, view.feedOf(view.edition.mainLadder()...)
 }
 
-// The link is the reference city's against its ladder: the largest rung takes all of the start-up time.
-func TestAStartWithNoWiFiIsAsBoldAsAPlayerByItself(t *testing.T) {
-	r, f := aloneOn(t, 0.08)
-	_, part, err := f.serve(r.limit(), 0, false)
-	require.NoError(t, err)
-	require.Equal(t, 1, part.Rung)
+func TestAStartWithNoWiFiTakesTheBestRungThatSurelyComesQuickly(t *testing.T) {
+	for rung, mbps := range []float64{3.2, 1.6, 0.08} {
+		t.Run(strconv.Itoa(rung), func(t *testing.T) {
+			r, f := aloneOn(t, mbps)
+			_, part, err := f.serve(r.limit(), 0, false)
+			require.NoError(t, err)
+			require.Equal(t, rung, part.Rung)
+		})
+	}
 }
 
 func TestNoGetBeginsThatAProbeWouldEnd(t *testing.T) {
@@ -36,7 +40,7 @@ func TestNoGetBeginsThatAProbeWouldEnd(t *testing.T) {
 }
 
 func TestTheWaitForATitleToOpenCountsTowardsItsStart(t *testing.T) {
-	r, f := aloneOn(t, 0.08)
+	r, f := aloneOn(t, 3.2)
 	f.view.playhead.lookup = 1.5
 	_, part, err := f.serve(r.limit(), 0, false)
 	require.NoError(t, err)

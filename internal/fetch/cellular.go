@@ -131,13 +131,17 @@ func (c *cellular) startBy(i int32) float64 {
 }
 
 // fits reports whether a chunk, started now, should come by a time. A start has no time for a second
-// try, but a view that is alone is as bold as a player by itself.
+// try, so it takes only what comes quickly even if the link is slower than it seems.
 func (c *cellular) fits(now float64, p Part, by float64) bool {
-	seconds := c.time(p)
-	if p.Index == c.Clock.First && !c.alone(now) {
-		seconds = c.paddedTime(p)
+	isStart := p.Index == c.Clock.First && by <= now+c.Startup
+	if !isStart {
+		return now+c.time(p)+cellularMargin <= by
 	}
-	return now+seconds+cellularMargin <= by
+	seconds := c.paddedTime(p)
+	if c.Trip.modem.rate == 0 {
+		seconds *= guessDoubt
+	}
+	return seconds <= min(quickStart, by-now-cellularMargin)
 }
 
 // fitting gives a missing chunk in the rung that is the best buy of those that should come in time.
@@ -277,7 +281,11 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 	if failed && outcome == Cut && c.ridesOut(now, g.Part) { // A tunnel says nothing of the road after it.
 		return
 	}
-	m.measure(bytes, now-c.progress.started)
+	took := now - c.progress.started
+	if outcome == Whole && c.alone(now) {
+		took -= c.progress.stood
+	}
+	m.measure(bytes, took)
 	switch {
 	case c.progress.checkedBytes == 0:
 	case g.cancelled: // It may have been given up because the link has just slowed.

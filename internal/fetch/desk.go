@@ -60,7 +60,10 @@ func (d *desk) close(id GetID) (get, bool) {
 	g := d.open[at]
 	d.open = slices.Delete(d.open, at, at+1)
 	if g.way != overCellular {
-		d.asked.Remove(g.Index)
+		isSibling := func(other get) bool { return other.Index == g.Index && other.way != overCellular }
+		if !slices.ContainsFunc(d.open, isSibling) {
+			d.asked.Remove(g.Index)
+		}
 		d.stock.used -= d.stock.ladder.bytes(g.Part) - g.from
 	}
 	return g, true

@@ -90,12 +90,17 @@ type progress struct {
 	// received is what it has brought. It had brought checkedBytes at the time checked, at the rate before that.
 	received, checkedBytes int64
 	checked, rate          float64
+	// stood is the seconds in which it brought nothing.
+	stood float64
 }
 
 // end gives when a get of so many bytes should end, at its latest rate.
 func (p *progress) end(now, bytes float64) float64 {
 	if now >= p.checked+watchEvery {
 		p.rate = max(float64(p.received-p.checkedBytes), 1) / (now - p.checked)
+		if p.received == p.checkedBytes {
+			p.stood += now - p.checked
+		}
 		p.checked, p.checkedBytes = now, p.received
 	}
 	return now + max(bytes-float64(p.received), 0)/p.rate

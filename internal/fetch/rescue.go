@@ -19,36 +19,58 @@ func (r *radio) rescue(now float64) {
 }
 
 // rescueChunk asks for a chunk in the best rung, from the planned one down, that the access point or cellular
-// can still bring. A step down bids what a hole would cost. A start and the lowest rung are the view's floor,
-// for which an access point takes back what it has promised to others.
+// can still bring. A start has no time for a second try, so it asks for the lowest rung beside that.
 func (r *radio) rescueChunk(now float64, i int32) {
 	const tieBreak = 0.01
 	opening := i == r.Clock.First
 	aim, _ := r.bestBuy(r.plan.Part(i), tieBreak)
 	for p := aim; p.Rung < len(r.Ladder); p.Rung++ {
-		by := relay
-		if r.Site.Offers(p) {
-			by = take
-		}
+		by := r.wayFor(p)
 		if r.canRescue(now, p, by) && r.Stock.makeUrgentRoom(p, r.Clock.Next) {
-			floor := r.starting(i) || p.Rung > 0 && p.Rung == r.Ladder.Lowest()
-			bid := r.urgency(now, p, by)
-			if !r.late(now, i) {
-				bid = max(bid, r.plan.RescueBid)
+			if opening {
+				r.insure(now, p, aim)
 			}
-			if floor || p != aim {
-				bid = max(bid, r.Ladder.holePrice(p.Rung))
-			}
-			if opening && p.Rung == r.Ladder.Lowest() {
-				bid *= openingBid
-			}
-			r.ask(now, p, by, bidding.Request{Worth: float32(bid), Opening: floor})
+			r.askUrgently(now, p, aim)
 			return
 		}
 		if !opening && r.cellular.wouldBring(now, p) {
 			return
 		}
 	}
+}
+
+// insure asks for the lowest rung of a chunk, if there is room for that beside a better one.
+func (r *radio) insure(now float64, better, aim Part) {
+	lowest := Part{better.Index, r.Ladder.Lowest()}
+	hasRoom := r.Stock.used+r.Ladder.bytes(better)+r.Ladder.bytes(lowest) <= r.Room
+	if lowest != better && hasRoom && r.canRescue(now, lowest, r.wayFor(lowest)) {
+		r.askUrgently(now, lowest, aim)
+	}
+}
+
+func (r *radio) wayFor(p Part) way {
+	if r.Site.Offers(p) {
+		return take
+	}
+	return relay
+}
+
+// askUrgently bids what a hole would cost, for a step down from the aim. A start and the lowest rung are the
+// view's floor, for which an access point takes back what it has promised to others.
+func (r *radio) askUrgently(now float64, p, aim Part) {
+	by, isLowest := r.wayFor(p), p.Rung == r.Ladder.Lowest()
+	floor := r.starting(p.Index) || p.Rung > 0 && isLowest
+	bid := r.urgency(now, p, by)
+	if !r.late(now, p.Index) {
+		bid = max(bid, r.plan.RescueBid)
+	}
+	if floor || p != aim {
+		bid = max(bid, r.Ladder.holePrice(p.Rung))
+	}
+	if p.Index == r.Clock.First && isLowest {
+		bid *= openingBid
+	}
+	r.ask(now, p, by, bidding.Request{Worth: float32(bid), Opening: floor})
 }
 
 // starting reports a chunk of the view's start. With one rung, that is all which no plan had time to ask for.

@@ -84,6 +84,10 @@ const (
 	cushion = 4.0
 	// Below cheapPrice, cellular is worth buying for the largest picture of a ladder of halves.
 	cheapPrice = 0.67
+	// quickStart is the longest that a view's first chunk should take. More makes starts slower for next to no picture.
+	quickStart = 0.5
+	// A link of which there is no news may be guessDoubt times slower than it was configured.
+	guessDoubt = 4.0
 	// callMargin is how much sooner the last call comes, for a chunk that the radio has promised.
 	callMargin = 0.6
 	// spreadMargin times the usual spread of the link's rate is allowed for.
