@@ -144,7 +144,11 @@ func (v *View) Step(now float64) *Orders {
 	}
 	v.radio.step(now)
 	v.cellular.step(now)
-	return v.desk.send()
+	orders := v.desk.send()
+	if len(orders.Looks) > 0 {
+		orders.Looks[0].FromStock = v.Stock.stocked.Has(v.Clock.Next)
+	}
+	return orders
 }
 
 // Expects reports whether the view counts on meeting a placed copy of the chunk in time.

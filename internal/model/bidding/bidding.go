@@ -18,6 +18,8 @@ type Look struct {
 	// Spent is the cellular bytes that it has had since the last Look, and Watched those that it has played,
 	// counted in the largest rendition.
 	Spent, Watched float32 `cbor:",omitempty"`
+	// FromStock says that the chunk which plays next is in the tablet's own stock.
+	FromStock bool `cbor:",omitempty"`
 }
 
 // An Offer answers a Look.

@@ -49,8 +49,9 @@ type Outline struct {
 	ViewSeconds float32 `cbor:"4,keyasint"`
 }
 
-// IsVisit reports whether a look is a tablet's first at this access point, for the largest rung of what it plays.
-func IsVisit(look bidding.Look) bool { return look.Stay > 0 }
+// IsVisit reports whether a look is a tablet's first at this access point, for the largest rung of what it plays. One
+// that plays from its own stock needs nothing yet, and no copy was placed for it.
+func IsVisit(look bidding.Look) bool { return look.Stay > 0 && !look.FromStock }
 
 // A Census counts the city's visits. The zero Census is ready. It is not safe for concurrent use.
 type Census struct {
@@ -114,7 +115,7 @@ func placedShares(table *placement.Table) map[chunk.TrackID]float64 {
 	shares, all := map[chunk.TrackID]float64{}, 0.0
 	for _, e := range table.Entries() {
 		if len(e.Spans) > 0 && e.Spans[0].Rung == 0 {
-			shares[e.Track] = placement.ValueOf(e.Spans[0].Level) * float64(e.Bytes)
+			shares[e.Track] = placement.ValueOf(openingLevel(e.Spans)) * float64(e.Bytes)
 			all += shares[e.Track]
 		}
 	}
@@ -122,4 +123,14 @@ func placedShares(table *placement.Table) map[chunk.TrackID]float64 {
 		shares[track] /= max(all, 1)
 	}
 	return shares
+}
+
+// openingLevel gives that of the first chunks that views need of the roadside. A start that tablets have in their own
+// stocks is far below those.
+func openingLevel(spans []placement.Span) placement.Level {
+	highest := slices.MaxFunc(spans, func(a, b placement.Span) int { return cmp.Compare(a.Level, b.Level) }).Level
+	if highest-spans[0].Level > placement.LevelsPerOctave {
+		return highest
+	}
+	return spans[0].Level
 }
