@@ -72,6 +72,9 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	if err := sr.greeter.meet(ctx, s.Record, nil); err != nil {
 		return err
 	}
+	if sr.refuseIdle(w, s.Request) {
+		return nil
+	}
 	var verdict bidding.Verdict
 	err = sr.embargo.checkCleared(r, s.Request.Chunk.Track)
 	if err == nil {
@@ -91,22 +94,25 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 			}
 		}
 	}
-	sr.metrics.verdict(verdict, began)
+	if !s.Request.Idle {
+		sr.metrics.verdict(verdict, began)
+	}
 	if verdict != bidding.Admitted {
 		apapi.Refuse(w, verdict)
-		sr.service.noteOutcome(verdict)
+		sr.noteOutcome(s, verdict)
 		return nil
 	}
 	s.Admit(w, s.answer, s.size)
 	err = sr.deliver(ctx, w, s, reader)
 	if errors.Is(err, errGone) { // Nobody is late for it, but a tablet that was only slow must be told.
-		sr.metrics.withdrawn.WithLabelValues("gone").Inc()
+		sr.noteWithdrawn(s, "gone")
 		apapi.Withdraw(w, bidding.RadioBusy)
 		return nil
 	}
 	verdict, withdrawn := apapi.Refused(err)
-	if sr.service.noteOutcome(verdict); withdrawn {
-		sr.metrics.withdrawn.WithLabelValues(verdict.String()).Inc()
+	sr.noteOutcome(s, verdict)
+	if withdrawn {
+		sr.noteWithdrawn(s, verdict.String())
 		apapi.Withdraw(w, verdict)
 	}
 	return nil
@@ -171,6 +177,8 @@ func (sr *sender) sizeRelay(ctx context.Context, s *send, began time.Time) error
 	limit, trusting := began.Add(2*verdictWait), s.Size > 0 && comes
 	if trusting {
 		limit = began
+	} else if s.Request.Idle { // Its tablet has no manifest, and is in no hurry.
+		limit = began.Add(wordWait)
 	}
 	ctx, cancel := context.WithDeadline(ctx, limit)
 	defer cancel()

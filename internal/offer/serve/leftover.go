@@ -72,6 +72,9 @@ func (s *Scheduler) backhaulIsIdle() bool {
 	return s.fill == NoFill && len(s.stock) == 0 && !slices.ContainsFunc(s.pulls, isWanted)
 }
 
+// PullsIdly reports a backhaul that is in use only because nothing else wants it.
+func (s *Scheduler) PullsIdly() bool { return len(s.pulls) > 0 && s.backhaulIsIdle() }
+
 // restLeftover comes before the links are shared out anew. It ends the idle pulls if anything else wants the backhaul.
 func (s *Scheduler) restLeftover() {
 	for _, j := range s.leftover {
@@ -89,7 +92,7 @@ func (s *Scheduler) restLeftover() {
 
 // grantLeftover gives the streams that no viewer has to the idle requests that are nearest their ends.
 func (s *Scheduler) grantLeftover(now float64) {
-	if len(s.pulls) > 0 && s.backhaulIsIdle() {
+	if s.PullsIdly() {
 		s.meter.backhaul, s.meter.price = 0, 0
 		s.meter.backhauls.clear()
 		for i := range s.next.Pulls {
