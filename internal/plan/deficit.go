@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"hash/fnv"
+	"math"
 
 	"velmora.example/roadside.git/internal/base/parallel"
 )
@@ -61,6 +62,9 @@ func (r *repair) deficit() (d deficit) {
 		} else {
 			d.late += copies
 		}
+	}
+	if r.narrow {
+		d.late = math.MaxInt64 // It is unknown, and so no new low.
 	}
 	return d
 }

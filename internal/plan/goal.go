@@ -225,7 +225,7 @@ func (s *start) holdBack(goal *placement.Placement, diff *placement.Diff, incomi
 }
 
 // outdated reports whether the active plan is for other tracks or other disks than the input's: it
-// overfills a disk, puts on one under half of what the next plan would, or has no lanes for its rungs.
+// overfills a disk, puts on one under half of what the next plan would, has no lanes for its rungs, or is only a step.
 func (s *start) outdated(next *placement.Placement) bool {
 	nextLanes := s.model.lanes(next.Table)
 	for ap, planned := range s.now.Planned {
@@ -234,7 +234,8 @@ func (s *start) outdated(next *placement.Placement) bool {
 			return true
 		}
 	}
-	return s.renamed || s.regrouped(next.Table) || !s.lists(s.now.Table) || next.Table.HasRungs() && !s.now.Table.HasRungs()
+	otherTracks := s.renamed || s.regrouped(next.Table) || !s.lists(s.now.Table)
+	return otherTracks || s.now.Table.Rises() || next.Table.HasRungs() && !s.now.Table.HasRungs()
 }
 
 // regrouped reports whether a track is on another rung than in the active plan, as it is once its title has been examined.

@@ -59,6 +59,9 @@ type Input struct {
 	// SharedLanes puts all rungs in the same lanes, which gives a table of the first format. Each
 	// rung then has its share of the copies, but not on the roads that play it.
 	SharedLanes bool
+	// AnyCatalogue lets a change of titles keep the cut-offs however small the catalogue is, and so go out in steps. It is off
+	// since thin lanes then cost up to 0.6 points of miss (journal/levels-only.md). Turn it on to put steps through faults in a small town.
+	AnyCatalogue bool
 	// Reserve is the share of each disk that the target copies leave over. Zero means DefaultReserve.
 	// Up to that size, a plan puts extra copies in most of it. A larger one is kept wholly free.
 	Reserve float64

@@ -71,25 +71,36 @@ func (c *catalogue) sizes(e *placement.Entry) *chunk.Track {
 	return &chunk.Track{Bytes: e.Bytes}
 }
 
+// bandSpan is one span of an entry, with the sizes of its chunks.
+type bandSpan struct {
+	entry *placement.Entry
+	track *chunk.Track
+	at    int
+}
+
+// spansByBand lists each band's spans, in the order of their tracks.
+func (c *catalogue) spansByBand(table *placement.Table) [][]bandSpan {
+	spans, entries := make([][]bandSpan, len(bandsOf(table))), table.Entries()
+	for i := range entries {
+		e := &entries[i]
+		track, first := c.sizes(e), table.FirstBand(e)
+		for at := range e.Spans {
+			spans[first+at] = append(spans[first+at], bandSpan{e, track, at})
+		}
+	}
+	return spans
+}
+
 // lanes sums up each lane of a table, with real sizes and the catalogue's present values. It goes band by
 // band, since one band's lanes fit in a processor's cache.
 func (c *catalogue) lanes(table *placement.Table) []lane {
-	lanes, bands, entries := make([]lane, table.Lanes()), bandsOf(table), table.Entries()
-	type span struct{ entry, at int32 }
-	spans, tracks := make([][]span, len(bands)), make([]*chunk.Track, len(entries))
-	for i := range entries {
-		tracks[i] = c.sizes(&entries[i])
-		first := table.FirstBand(&entries[i])
-		for at := range entries[i].Spans {
-			spans[first+at] = append(spans[first+at], span{int32(i), int32(at)})
-		}
-	}
+	lanes, bands, spans := make([]lane, table.Lanes()), bandsOf(table), c.spansByBand(table)
 	parallel.For(len(bands), func(i int) {
 		for _, s := range spans[i] {
-			e, track := &entries[s.entry], tracks[s.entry]
-			from, level := e.SpanStart(int(s.at)), e.Spans[s.at].Level
+			e, track := s.entry, s.track
+			from, level := e.SpanStart(s.at), e.Spans[s.at].Level
 			value := float32(c.value(e.Track, from, e.Spans[s.at].End))
-			table.WalkSpan(e, int(s.at), func(index, at int32) {
+			table.WalkSpan(e, s.at, func(index, at int32) {
 				l := &lanes[at]
 				l.bytes[level] += track.Size(index)
 				l.chunks[level]++
@@ -180,13 +191,36 @@ const judgingDepth = 100
 
 // missShare gives the share of played time whose chunks are on no access point of the journey.
 // It counts the copies in gaps as held, and tracks that the table lacks as missed.
-func (m *model) missShare(p *placement.Placement) float64 {
+func (m *model) missShare(p *placement.Placement) float64 { return m.missShareLess(p, nil) }
+
+// gapValues gives, for each lane, the value that access points lack there.
+type gapValues map[int32]map[int32]float32
+
+func (m *model) gapValues(p *placement.Placement) gapValues {
+	gaps := gapValues{}
+	for ap, share := range p.Shares {
+		for e := range share.EachException {
+			if e.Held || p.Unconfirmed[ap] {
+				break
+			}
+			id, lane := e.ID, e.Place.Lane()
+			if gaps[lane] == nil {
+				gaps[lane] = map[int32]float32{}
+			}
+			gaps[lane][int32(ap)] += float32(m.value(id.Track, id.Index, id.Index+1))
+		}
+	}
+	return gaps
+}
+
+func (m *model) missShareLess(p *placement.Placement, gaps gapValues) float64 {
 	lanes, index, bands := m.lanes(p.Table), p.Index(), bandsOf(p.Table)
 	hits := parallel.Map(len(bands), func(i int) (hit float64) {
 		sample := m.sample(bands[i], judgingSeed, judgingDepth)
 		coveredBy := make([]int32, sample.Len())
 		for l := bands[i].first; l < bands[i].end; l++ {
 			aps, cutOffs := index.Ranking(l)
+			lacking := gaps[l]
 			for rank, ap := range aps {
 				fresh := 0
 				for _, j := range sample.Passing(ap) {
@@ -195,7 +229,7 @@ func (m *model) missShare(p *placement.Placement) float64 {
 						fresh++
 					}
 				}
-				hit += float64(fresh) * float64(lanes[l].value[cutOffs[rank]])
+				hit += float64(fresh) * float64(lanes[l].value[cutOffs[rank]]-lacking[ap])
 			}
 		}
 		return hit / float64(max(sample.Len(), 1))
@@ -213,6 +247,13 @@ func (c *catalogue) played() float64 {
 		}
 	}
 	return played
+}
+
+// Judge gives a function for the miss shares of a run's placements. Unlike MissShare it counts gaps, and errs
+// high: a journey that first meets a gap has missed that chunk.
+func Judge(in *Input) func(*placement.Placement) float64 {
+	m := newModel(in)
+	return func(p *placement.Placement) float64 { return m.missShareLess(p, m.gapValues(p)) }
 }
 
 // MissShare gives a placement's expected placement miss share, with airtime taken to be plenty.

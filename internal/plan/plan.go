@@ -38,7 +38,9 @@ type Fleet struct {
 	// Idle gives the bytes a second that viewers leave of each backhaul. With it, a link of a chain
 	// asks a slow access point only for what it can fetch while the others fetch theirs.
 	Idle []int64
-	// Lacking gives the bytes that access points say they have yet to fill for the end of the active chain.
+	// StepRates, if not nil, takes the place of Idle for steps.
+	StepRates []int64
+	// Lacking gives the bytes that access points say they have yet to fill for the end of the active chain or steps.
 	// That is less than the shares show, by what they have filled ahead.
 	Lacking map[int]int64
 	// Missing has the chunks that the origin can't give. A repair asks for no further copy of them.
@@ -75,10 +77,12 @@ type Result struct {
 	// Remaining splits Bytes by access point. It is nil for a repair, and for a plan from nothing.
 	Remaining []int64
 	// MissBefore and MissAfter are the expected placement miss shares, now and after the last link.
-	// They are zero for a repair, for the later links of a chain, and for a few titles unless Change.Judged is set.
+	// They are zero for a repair, for the later links of a chain, and for a change of levels unless Change.Judged is set.
 	MissBefore, MissAfter float64
 	// KeptCutOffs says that only levels have moved, so the plan is still for the traffic that the active one was made for.
 	KeptCutOffs bool
+	// Stepped says that the placement is a step, made to be filled in Change.StepSeconds. Links then counts only itself.
+	Stepped bool
 }
 
 // Change says how Replan is to reach a new plan.
@@ -90,10 +94,14 @@ type Change struct {
 	// Seconds is the time that is left for the whole change, at the rates of Fleet.Idle. Zero sets no
 	// limit, and none applies to going back.
 	Seconds float64
+	// StepSeconds is the time for the next placement, if the change goes out in steps. Zero sets no limit.
+	StepSeconds float64
+	// Continues asks for the next step of the active plan, without the titles that have come since.
+	Continues bool
 	// TitlesOnly says that the plan need not follow changes in traffic. In a large catalogue, on the disks that
 	// the active plan was made for, it then keeps the cut-offs and moves only levels, which is far quicker.
 	TitlesOnly bool
-	// Judged asks for the miss shares even of a few titles, where they take most of the time.
+	// Judged asks for the miss shares even of a change of levels, where they take most of the time.
 	Judged bool
 	// Rest asks only for what an earlier change has deferred.
 	Rest bool

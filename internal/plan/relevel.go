@@ -1,8 +1,8 @@
 package plan
 
 import (
-	"math"
 	"slices"
+	"sort"
 
 	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/model/placement"
@@ -16,14 +16,12 @@ const (
 	// A cut-off is rounded to the levels that its lane has. With under leastPerLane chunks in the mean lane, that
 	// costs up to 0.6 points of miss.
 	leastPerLane = 350
-	// The copies of access points that are down stay planned, and are left to repair. Beyond mostDown of them,
-	// a plan that does without them is worth its time.
-	mostDown = 0.02
+	// The copies of access points that are down stay planned, and are left to repair. One that is new waits for the
+	// next plan that ranks. Beyond mostAway of them together, such a plan is worth its time now.
+	mostAway = 0.02
 	// A small change fetches at most smallChange of the disks, and leaves at most mostEmptied of them empty.
 	// It moves no price, and so no other title's levels.
 	smallChange, mostEmptied = 0.01, 0.03
-	// A plan aims at budgetAim of its budget, which it knows only for the mean lane.
-	budgetAim = 0.98
 	// To fit a disk, its lanes take turns in moving their cut-offs by a level, one in fitTurns at a time.
 	fitTurns = 16
 )
@@ -40,13 +38,14 @@ type relevelled struct {
 	// wholeLifelines says that the disks can afford a copy of all of the smallest rung.
 	wholeLifelines bool
 	// small says that no price has changed.
-	small    bool
-	deferred int64
+	small bool
+	// copies gives, for each band and level, the holders of the mean lane.
+	copies [][levels]float32
 }
 
-// relevel gives the best levels that the change has time for, or nil if the active plan's cut-offs don't suit it.
+// relevel gives the best levels, or nil if the active plan's cut-offs don't suit the change.
 func (s *start) relevel(change Change) (*relevelled, error) {
-	if !s.suitsFleet() {
+	if !s.suitsFleet(change) {
 		return nil, nil //nolint:nilnil // The caller then ranks the lanes anew.
 	}
 	v := s.values(s.now.Table)
@@ -61,17 +60,18 @@ func (s *start) relevel(change Change) (*relevelled, error) {
 			room += float64(s.capacity[ap])
 		}
 	}
-	l, chosen := newLevelling(v, s.now.Table, r.cuts, change.inertia()), prices{}
-	wanted, placed := l.bytes(chosen)
-	r.small = !change.Rest && wanted <= smallChange*room && placed >= (1-mostEmptied)*room
+	stay := change.inertia()
+	stay.catchUp = stay.catchUp && !change.Continues // Its table says which tracks are to catch up.
+	l, price := newLevelling(v, s.now.Table, r.cuts, stay), float32(0)
+	wanted, placed := l.bytes(price)
+	unfinished := change.Rest || change.Continues || s.now.Table.Rises()
+	r.small = !unfinished && wanted <= smallChange*room && placed >= (1-mostEmptied)*room
+	fewestTurns := 0
 	if !r.small {
-		chosen = l.filling(room)
-		wanted, _ = l.bytes(chosen)
+		price, fewestTurns = l.filling(room), -levelSlack*fitTurns
 	}
-	if budget := s.fleetBudget(change.Seconds, room); wanted > budget {
-		chosen, r.small, r.deferred = l.rationed(chosen, budget, room), false, int64(wanted-budget)
-	}
-	l.set(chosen)
+	l.set(price)
+	r.copies = l.copies
 	table, err := v.table()
 	if err != nil {
 		return nil, err
@@ -81,26 +81,25 @@ func (s *start) relevel(change Change) (*relevelled, error) {
 		return nil, err
 	}
 	r.lanes, r.first = s.model.lanes(r.table), int(r.table.Digest()[0])
-	r.raise = parallel.Map(len(r.cuts), func(ap int) int { return r.fit(ap, s.capacity[ap]) })
+	r.raise = parallel.Map(len(r.cuts), func(ap int) int { return r.fit(ap, s.capacity[ap], fewestTurns) })
 	return r, nil
 }
 
-// suitsFleet reports whether the active plan was made for these disks.
-func (s *start) suitsFleet() bool {
-	down := 0.0
+// suitsFleet reports whether the active plan was made for these disks, or nearly. Steps that have begun go on whoever is away.
+func (s *start) suitsFleet(change Change) bool {
+	away := 0.0
 	for ap, planned := range s.now.Planned {
 		bytes := held(s.lanes, planned)
-		unplanned := !s.fleet.down(ap) && 2*bytes < s.capacity[ap]
 		// Withdrawn tracks count at their mean size, so a full disk may seem a little too full.
-		overfull := float64(bytes) > (1+smallChange)*float64(s.capacity[ap])
-		if unplanned || overfull {
+		if float64(bytes) > (1+smallChange)*float64(s.capacity[ap]) {
 			return false
 		}
-		if s.fleet.down(ap) && bytes > 0 {
-			down++
+		unplanned := !s.fleet.down(ap) && 2*bytes < s.capacity[ap]
+		if unplanned || s.fleet.down(ap) && bytes > 0 {
+			away++
 		}
 	}
-	return down <= mostDown*float64(len(s.used))
+	return change.Continues || away <= mostAway*float64(len(s.used))
 }
 
 // suitsCatalogue reports whether the active plan has the lanes for these values, and was made for tracks like theirs.
@@ -114,7 +113,7 @@ func (s *start) suitsCatalogue(v *values) bool {
 		}
 	}
 	large := staying >= max(leastStaying, full/2) && chunks >= leastPerLane*int(s.now.Table.Lanes())
-	return large && slices.Equal(v.bands, s.now.Table.Layers()[0])
+	return (large || s.in.AnyCatalogue) && slices.Equal(v.bands, s.now.Table.Layers()[0])
 }
 
 // kept gives a share's cuts. A lifeline that holds all of its lane goes on doing so, however low a new title's level is.
@@ -140,16 +139,6 @@ func (v *values) smallestBytes() (bytes float64) {
 	return bytes
 }
 
-// fleetBudget gives the bytes that all disks, of this much room together, may fetch in so many seconds.
-// Each fetches about in proportion to its size, and the median one is to be in time.
-func (s *start) fleetBudget(seconds, room float64) float64 {
-	refill := chainOverhead * s.fillSeconds(s.capacity)
-	if seconds == 0 || refill == 0 {
-		return math.Inf(1)
-	}
-	return budgetAim * room * seconds / refill
-}
-
 // cutOff gives an access point's cut-off after so many turns. Each table begins at another lane, or a
 // long run of small changes would wear the same ones down.
 func (r *relevelled) cutOff(ap int, c placement.Cut, turns int) int {
@@ -157,9 +146,9 @@ func (r *relevelled) cutOff(ap int, c placement.Cut, turns int) int {
 	return min(max((int(c.Level())*fitTurns+turns+turn)/fitTurns, 1), levels)
 }
 
-// fit gives the fewest turns after which an access point's cuts fit its disk. A disk with room to spare
-// goes below zero, unless the change is small or short of time.
-func (r *relevelled) fit(ap int, capacity int64) (turns int) {
+// fit gives the fewest turns after which an access point's cuts fit its disk, but no fewer than so many.
+// A disk with room to spare goes below zero.
+func (r *relevelled) fit(ap int, capacity int64, fewest int) int {
 	fits := func(turns int) bool {
 		bytes := int64(0)
 		for _, c := range r.cuts[ap] {
@@ -167,14 +156,15 @@ func (r *relevelled) fit(ap int, capacity int64) (turns int) {
 		}
 		return bytes <= capacity
 	}
-	for !fits(turns) {
-		turns++
+	// Most need few turns, so the search widens from none.
+	low, high := max(fewest, 0)-1, max(fewest, 0)
+	for stride := 1; !fits(high); stride *= 2 {
+		low, high = high, high+stride
 	}
-	mayFall := turns == 0 && !r.small && r.deferred == 0
-	for mayFall && turns > -levelSlack*fitTurns && fits(turns-1) {
-		turns--
+	for stride := 1; low >= fewest && high <= 0 && fits(low); stride *= 2 {
+		low, high = max(low-stride, fewest-1), low
 	}
-	return turns
+	return low + 1 + sort.Search(high-low-1, func(i int) bool { return fits(low + 1 + i) })
 }
 
 // fitted gives some cuts of an access point after its turns.

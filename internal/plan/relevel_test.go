@@ -44,12 +44,32 @@ func newLadders(c city) [][]plan.Track {
 
 func byLevels(t *testing.T, in *plan.Input, fleet plan.Fleet, change plan.Change) *plan.Result {
 	t.Helper()
-	change.TitlesOnly = true
+	change.TitlesOnly, change.Judged = true, true
 	r, err := plan.Replan(in, fleet, change)
 	require.NoError(t, err)
 	require.True(t, r.KeptCutOffs)
 	return r
 }
+
+// stepsOf follows a change of titles to its last step, and checks that each fits.
+func stepsOf(t *testing.T, in *plan.Input, fleet plan.Fleet, change plan.Change) (steps []*plan.Result) {
+	t.Helper()
+	change.TitlesOnly = true
+	for more := true; more; change.Continues = true {
+		require.Less(t, len(steps), 100)
+		r, err := plan.Replan(in, fleet, change)
+		require.NoError(t, err)
+		require.True(t, r.KeptCutOffs)
+		require.False(t, r.Placement.Table.InChain())
+		if r.Stepped {
+			requireFits(t, in, allTracks(largeCatalogue()), fleet, r)
+		}
+		fleet.Active, more, steps = r.Placement, r.More, append(steps, r)
+	}
+	return steps
+}
+
+func lastOf(steps []*plan.Result) *placement.Placement { return steps[len(steps)-1].Placement }
 
 // requireSound checks that a plan overfills no disk, and that every title can be played from its smallest rung.
 func requireSound(t *testing.T, in *plan.Input, p *placement.Placement) {
@@ -77,26 +97,61 @@ func TestAReleaseByLevelsIsAsGoodAsOneThatRanksAnew(t *testing.T) {
 	requireFits(t, in, allTracks(c), fleet, kept)
 	require.Less(t, kept.MissAfter, ranked.MissAfter+0.003)
 	require.Less(t, kept.Bytes, ranked.Bytes*11/10)
-	requireSound(t, in, endOf(t, in, fleet, plan.Change{TitlesOnly: true}))
+	end := lastOf(stepsOf(t, in, fleet, plan.Change{}))
+	requireSound(t, in, end)
+	require.Less(t, missShare(t, in, end), ranked.MissAfter+0.003)
 }
 
 func TestStepsByLevelsKeepTheirBudgetsAndBringTheBestFirst(t *testing.T) {
 	c := largeCatalogue()
 	in, fleet := c.input(true), nightFleet(c.first)
 	whole := byLevels(t, in, fleet, plan.Change{})
-	change := plan.Change{Seconds: secondsFor(fleet, whole.Bytes) / 3, TitlesOnly: true}
-	lastGain := 1.0
-	for range 3 {
-		step := byLevels(t, in, fleet, change)
-		require.InDelta(t, 0.85, secondsFor(fleet, step.Bytes)/change.Seconds, 0.1)
-		require.Positive(t, step.Deferred)
-		gain := step.MissBefore - step.MissAfter
-		require.Less(t, gain, lastGain)
-		fleet.Active = endOf(t, in, fleet, change)
-		requireSound(t, in, fleet.Active)
-		lastGain, change.Rest = gain, true
+	const busy = 7
+	fleet.Idle[busy] /= 4
+	seconds := secondsFor(fleet, whole.Bytes) / 8
+	steps := stepsOf(t, in, fleet, plan.Change{StepSeconds: seconds})
+	judge, fetched, halfGainAt := plan.Judge(in), int64(0), whole.Bytes
+	for _, step := range steps {
+		for ap, bytes := range step.Incoming {
+			require.LessOrEqual(t, float64(bytes), seconds*float64(fleet.Idle[ap]))
+			fetched += bytes
+		}
+		if fetched < halfGainAt && judge(step.Placement) < (whole.MissBefore+whole.MissAfter)/2 {
+			halfGainAt = fetched
+		}
 	}
-	require.InDelta(t, whole.MissAfter, missShare(t, in, fleet.Active), 0.01)
+	require.Less(t, halfGainAt, whole.Bytes/4)
+	require.InEpsilon(t, whole.Bytes, fetched, 0.1)
+	end := lastOf(steps)
+	require.False(t, end.Table.Rises())
+	require.NotEmpty(t, end.Shares[busy].Gaps())
+	require.InDelta(t, whole.MissAfter, missShare(t, in, end), 0.003)
+}
+
+func TestAStepTakesWhatHasBeenFilledAheadAndDefersWhatItsDeadlineCannotBring(t *testing.T) {
+	c := largeCatalogue()
+	in, fleet := c.input(true), nightFleet(c.first)
+	first := byLevels(t, in, fleet, plan.Change{StepSeconds: 1})
+	require.Zero(t, first.Deferred)
+	fleet.Active = first.Placement
+	change := plan.Change{StepSeconds: 1, Seconds: secondsFor(fleet, first.Bytes) / 2, Continues: true}
+	unfilled := byLevels(t, in, fleet, change)
+	require.InDelta(t, 0.85, secondsFor(fleet, unfilled.Bytes)/change.Seconds, 0.1)
+	require.InEpsilon(t, first.Bytes, unfilled.Bytes+unfilled.Deferred, 0.05)
+
+	filled, risen := first.Bytes/10/int64(len(in.APs)), fleet.Active.Table.Risen()
+	ahead := func(ap int) *placement.Share { return placement.NewShare(risen, fleet.Active.Planned[ap].Cuts(), nil) }
+	fleet.Lacking = map[int]int64{}
+	for ap, share := range fleet.Active.Shares {
+		fleet.Lacking[ap] = ahead(ap).BytesBeyond(share) - filled
+	}
+	var asked, unforeseen int64
+	step := byLevels(t, in, fleet, change)
+	for ap, share := range step.Placement.Shares {
+		asked, unforeseen = asked+step.Incoming[ap], unforeseen+share.BytesBeyond(ahead(ap))
+	}
+	require.InDelta(t, 0.85, float64(asked)/float64(first.Bytes/10), 0.15)
+	require.Less(t, unforeseen, asked/20)
 }
 
 func TestOneTitleChangesNoOthersLevelsAndLeavesRepairsInPlace(t *testing.T) {
@@ -138,7 +193,7 @@ func TestManySmallChangesEndNearAPlanFromNothing(t *testing.T) {
 	in, fleet := c.input(false), nightFleet(c.first)
 	for i, title := range newLadders(c)[20:36] {
 		in.Tracks = append(in.Tracks[i%2*rungs:], title...)
-		fleet.Active = endOf(t, in, fleet, plan.Change{TitlesOnly: true})
+		fleet.Active = lastOf(stepsOf(t, in, fleet, plan.Change{}))
 	}
 	requireSound(t, in, fleet.Active)
 	require.Zero(t, plan.Short(fleet.Active, nil))
@@ -157,7 +212,7 @@ func TestLevelsAreTheSameOnAnyNumberOfCores(t *testing.T) {
 
 func TestCutOffsAreKeptOnlyForTheDisksAndTheCatalogueThatTheyWereMadeFor(t *testing.T) {
 	for name, change := range map[string]func(*plan.Input, *plan.Fleet){
-		"a new site":     func(in *plan.Input, _ *plan.Fleet) { in.APs = append(in.APs, in.APs[0]) },
+		"new sites":      func(in *plan.Input, _ *plan.Fleet) { in.APs = append(in.APs, in.APs[:3]...) },
 		"a retired site": func(in *plan.Input, _ *plan.Fleet) { in.APs[0].Disk = 0 },
 		"a power cut":    func(_ *plan.Input, fleet *plan.Fleet) { fleet.Down = slices.Repeat([]bool{true}, 6) },
 		"few titles":     func(in *plan.Input, _ *plan.Fleet) { in.Tracks = in.Tracks[:450*rungs] },

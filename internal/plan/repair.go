@@ -28,6 +28,9 @@ type repair struct {
 	lean      bool
 	reachable int
 	tallies   []tally // by lane
+	// scope marks the lanes that it looks at. If it is narrow, those are not all, and it can make no room.
+	scope             []bool
+	narrow, needsRoom bool
 	// exempt is as Exempt gives it, and able counts the other reachable access points.
 	exempt []int32
 	able   int
@@ -76,13 +79,12 @@ func RepairToward(in *Input, fleet Fleet, stage Stage, next *placement.Placement
 }
 
 func (s *start) repair(stage Stage) *Result {
-	r, fleet := newRepair(s, stage), s.fleet
-	r.progress.review(r.fleetDigest(), r.deficit())
-	r.shed()
-	if stage >= Early {
-		r.makeGood()
+	r, fleet := newRepair(s, stage, stage < Bulk), s.fleet
+	worked := r.work()
+	if r.needsRoom {
+		r = newRepair(s, stage, false)
+		worked = r.work()
 	}
-	worked := stage > Settle && r.replace() || sum(r.incoming) > 0
 	more := stage >= Early && worked && r.due(stage) > 0
 	parallel.For(len(r.holdings), func(ap int) {
 		if r.changed[ap].Load() {
@@ -96,10 +98,46 @@ func (s *start) repair(stage Stage) *Result {
 	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Exempt: r.exempt, Progress: r.progress, Links: 1, Bytes: sum(r.incoming)}
 }
 
-func newRepair(s *start, stage Stage) *repair {
-	aps := len(s.used)
+// work reports whether it has asked for any copy, or made room for one.
+func (r *repair) work() bool {
+	r.progress.review(r.fleetDigest(), r.deficit())
+	r.shed()
+	if r.stage >= Early {
+		r.makeGood()
+	}
+	return r.stage > Settle && r.replace() || sum(r.incoming) > 0
+}
+
+// narrowScope marks the early lanes, and those in which there may be stand-ins to shed. Between steps there is room
+// for those, so they wait for the bulk.
+func (s *start) narrowScope() []bool {
+	scope := make([]bool, len(s.lanes))
+	for lane := range scope {
+		scope[lane] = s.lanes[lane].early
+	}
+	if s.now.Table.Rises() {
+		return scope
+	}
+	for ap, share := range s.now.Shares {
+		if s.fleet.down(ap) || sameShare(share, s.now.Planned[ap]) {
+			continue
+		}
+		for _, c := range share.Reach() {
+			planned, isPlanned := s.now.Planned[ap].CutOff(c.Lane())
+			scope[c.Lane()] = scope[c.Lane()] || !isPlanned || c.Level() < planned
+		}
+	}
+	return scope
+}
+
+func newRepair(s *start, stage Stage, narrow bool) *repair {
+	aps, scope := len(s.used), slices.Repeat([]bool{true}, len(s.lanes))
+	if narrow {
+		scope = s.narrowScope()
+	}
 	r := &repair{
-		start: s, stage: stage, progress: s.fleet.Progress, lean: s.now.Lean(), tallies: s.tallies(), holdings: make([][]*holding, aps),
+		start: s, stage: stage, progress: s.fleet.Progress, lean: s.now.Lean(), holdings: make([][]*holding, aps),
+		tallies: s.tallies(scope), scope: scope, narrow: narrow,
 		incoming: make([]int64, aps), limit: make([]int64, aps), freed: make([]int64, aps), changed: make([]atomic.Bool, aps),
 	}
 	disks := make([]int64, aps)

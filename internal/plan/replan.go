@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -12,15 +13,19 @@ import (
 // fixes new target copy counts. Copies in place are free, and a gain too small to pay for its
 // backhaul moves nothing. With no active placement it plans from nothing, whatever the budgets.
 //
-// A change that would take longer than Change.Seconds is made smaller, and Result.Deferred says by how much.
+// A change of levels goes out in steps, the most valuable bytes first, and Replan gives the next one. Result.Deferred
+// is what they can't bring within Change.Seconds. Any other change that would take longer is made smaller by that much.
 //
-// A change that does not fit beside the active placement becomes a chain, and Replan gives its
+// If such another does not fit beside the active placement, it becomes a chain, and Replan gives its
 // first link. The link carries the rest of the chain (Table.InChain), so any later Replan, by any
 // leader and after any repair, gives the next link, quickly. Each title moves wholly in one link.
 // Tracks that are published in mid-chain wait for its end, and Result.More says so.
 func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 	if err := errors.Join(in.fits(fleet.Active), in.fits(change.Back)); err != nil {
 		return nil, err
+	}
+	if change.Continues {
+		in = in.plannedIn(fleet.Active.Table)
 	}
 	m := newModel(in)
 	if fleet.Active == nil {
@@ -54,28 +59,50 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 }
 
 // towardLevels gives the first placement on the way to new levels.
-func (s *start) towardLevels(r *relevelled, change Change) (result *Result, err error) {
+func (s *start) towardLevels(r *relevelled, change Change) (*Result, error) {
 	outdated := s.renamed || s.regrouped(r.table) || !s.lists(s.now.Table)
+	needed := outdated || change.Continues || s.now.Table.Rises()
+	now, goal := option{Placement: s.now}, option{}
+	if change.Judged || !needed {
+		now.miss, goal = s.missShare(s.now), s.optionOf(r.plan(s.model), false, false)
+	}
+	var result *Result
+	var err error
 	if outdated && r.small && !s.renamed {
 		result = s.amend(r, change.SingleSwitch)
 	}
-	if result != nil && change.Judged {
-		result.MissBefore, result.MissAfter = s.missShare(s.now), s.missShare(result.Placement)
+	switch {
+	case result != nil:
+	case !needed && !goal.beats(now):
+		result, goal = &Result{Incoming: make([]int64, len(s.used))}, now
+	case change.SingleSwitch:
+		result, err = s.newStep(r, change).singleSwitch()
+	default:
+		result, err = s.newStep(r, change).result()
 	}
-	if result == nil {
-		now := option{Placement: s.now, miss: s.missShare(s.now)}
-		goal := s.optionOf(r.plan(s.model), true, change.SingleSwitch)
-		goal.deferred = r.deferred
-		if !outdated && !goal.beats(now) {
-			goal = now
-		}
-		result, err = s.toward(now, goal, change)
-		if err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
-	result.KeptCutOffs = true
+	result.MissBefore, result.MissAfter, result.KeptCutOffs = now.miss, goal.miss, true
 	return result, nil
+}
+
+// plannedIn gives the input without the titles that a table has no version of.
+func (in *Input) plannedIn(table *placement.Table) *Input {
+	inherits := map[chunk.TrackID]bool{}
+	if in.Heirs != nil {
+		for _, heir := range in.Heirs(table) {
+			inherits[heir.Track] = true
+		}
+	}
+	planned := map[uint64]bool{}
+	for i := range in.Tracks {
+		t := &in.Tracks[i]
+		planned[t.Title] = planned[t.Title] || inherits[t.ID] || table.Entry(t.ID) != nil
+	}
+	known := *in
+	known.Tracks = slices.DeleteFunc(slices.Clone(in.Tracks), func(t Track) bool { return !planned[t.Title] })
+	return &known
 }
 
 // toward gives the first link of a chain from the active plan to a goal.

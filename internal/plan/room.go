@@ -35,6 +35,10 @@ func (r *repair) makeRoom(wanted []int64, stage Stage) bool {
 	if wanted == nil || !r.lean || r.now.Extra == 0 {
 		return false
 	}
+	if r.narrow {
+		r.needsRoom = true
+		return true
+	}
 	before := sum(r.freed)
 	surplus := func(n int32) bool { return n < 0 }
 	// First from the ends of the holdings, which takes no singles.
@@ -97,6 +101,10 @@ func (r *repair) drop(h *holding, places []int32) {
 // nearly every disk holds. For each, such an access point hands another chunk to one that has room.
 // That lowers no count, and the next placement finds the room free.
 func (a *assignment) makeWay() {
+	if a.narrow {
+		a.needsRoom = true
+		return
+	}
 	a.quota, a.squeezing, a.smallest = a.limit, true, 0
 	var able []int32
 	for ap := range int32(len(a.limit)) {

@@ -98,13 +98,15 @@ func countCopies(table *placement.Table, shares []*placement.Share) copyCounts {
 	c := copyCounts{byCuts: copies(table.Lanes(), shares), odd: map[chunk.TrackID][]int32{}}
 	for _, s := range shares {
 		for id, single := range s.Exceptions() {
-			if c.odd[id.Track] == nil {
-				c.odd[id.Track] = make([]int32, table.Entry(id.Track).Count())
+			odd := c.odd[id.Track]
+			if odd == nil {
+				odd = make([]int32, table.Entry(id.Track).Count())
+				c.odd[id.Track] = odd
 			}
 			if single {
-				c.odd[id.Track][id.Index]++
+				odd[id.Index]++
 			} else {
-				c.odd[id.Track][id.Index]--
+				odd[id.Index]--
 			}
 		}
 	}

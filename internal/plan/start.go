@@ -98,25 +98,33 @@ func (c *catalogue) bytes(want, have *placement.Share) (bytes int64) {
 // within gives as much of want as an access point that holds have can get for so many bytes, the
 // most valuable chunks first, and the bytes that it takes.
 func (c *catalogue) within(want, have *placement.Share, limit int64) (*placement.Share, int64) {
-	var byLevel [levels][]chunk.ID
-	for id := range want.Minus(have) {
+	ids, bytes := c.beyond(want.Table(), slices.Collect(want.Minus(have)), limit, func(id chunk.ID) int {
 		_, level := want.Table().Locate(id)
-		byLevel[level] = append(byLevel[level], id)
+		return int(level)
+	})
+	if len(ids) == 0 {
+		return want, bytes
 	}
-	left, bytes := map[chunk.ID]bool{}, int64(0)
-	for _, ids := range slices.Backward(byLevel[:]) {
+	return want.Within(want.Without(ids)), bytes
+}
+
+// beyond takes chunks up to a limit, those of the highest rank first. It gives those that are left, and the bytes that it took.
+func (c *catalogue) beyond(table *placement.Table, ids []chunk.ID, limit int64, rank func(chunk.ID) int) (left []chunk.ID, bytes int64) {
+	var byRank [levels][]chunk.ID
+	for _, id := range ids {
+		at := rank(id)
+		byRank[at] = append(byRank[at], id)
+	}
+	for _, ids := range slices.Backward(byRank[:]) {
 		for _, id := range ids {
-			if size := c.size(want.Table(), id); size <= limit-bytes {
+			if size := c.size(table, id); size <= limit-bytes {
 				bytes += size
 			} else {
-				left[id] = true
+				left = append(left, id)
 			}
 		}
 	}
-	if len(left) == 0 {
-		return want, bytes
-	}
-	return want.Restrict(func(id chunk.ID) bool { return !left[id] }), bytes
+	return left, bytes
 }
 
 // lower gives, for each lane that accept takes, the lower of two cut-offs, and a's for the rest.

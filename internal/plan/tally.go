@@ -36,24 +36,38 @@ type holding struct {
 	odd []int32
 }
 
-// tallies lists the chunks of each lane.
-func (s *start) tallies() []tally {
-	all, next := make([]tally, len(s.lanes)), make([]counts, len(s.lanes))
-	parallel.For(len(all), func(i int) {
-		l := &s.lanes[i]
-		all[i] = tally{lane: l, ids: make([]chunk.ID, l.chunks[0]), sizes: make([]int64, l.chunks[0]), need: make([]int32, l.chunks[0])}
-		copy(next[i][:], l.chunks[1:])
-	})
-	for _, e := range s.now.Table.Entries() {
-		track := s.sizes(&e)
-		s.now.Table.Walk(&e, func(index, lane int32, level placement.Level) {
-			t, at := &all[lane], next[lane][level]
-			t.ids[at], t.sizes[at] = chunk.ID{Track: e.Track, Index: index}, track.Size(index)
-			if s.fleet.Missing[t.ids[at]] {
-				t.barred = append(t.barred, at)
+// tallies lists the chunks of the lanes in scope. Any other lane seems empty.
+func (s *start) tallies(scope []bool) []tally {
+	all, table := slices.Repeat([]tally{{lane: &lane{}}}, len(s.lanes)), s.now.Table
+	bands, spans := bandsOf(table), s.spansByBand(table)
+	parallel.For(len(bands), func(i int) {
+		b := bands[i]
+		if !slices.Contains(scope[b.first:b.end], true) {
+			return
+		}
+		next := make([]counts, b.end-b.first)
+		for at := b.first; at < b.end; at++ {
+			if l := &s.lanes[at]; scope[at] {
+				all[at] = tally{lane: l, ids: make([]chunk.ID, l.chunks[0]), sizes: make([]int64, l.chunks[0]), need: make([]int32, l.chunks[0])}
+				copy(next[at-b.first][:], l.chunks[1:])
 			}
-			next[lane][level]++
-		})
+		}
+		for _, span := range spans[i] {
+			level := span.entry.Spans[span.at].Level
+			table.WalkSpan(span.entry, span.at, func(index, lane int32) {
+				if scope[lane] {
+					t, at := &all[lane], &next[lane-b.first][level]
+					t.ids[*at], t.sizes[*at] = chunk.ID{Track: span.entry.Track, Index: index}, span.track.Size(index)
+					*at++
+				}
+			})
+		}
+	})
+	for id := range s.fleet.Missing {
+		lane, level := table.Locate(id)
+		if level > 0 && scope[lane] {
+			all[lane].barred = append(all[lane].barred, all[lane].place(id, level))
+		}
 	}
 	for i := range all {
 		slices.Sort(all[i].barred)
@@ -192,6 +206,30 @@ func (t *tally) lacking(floor int) (bytes int64) {
 	return bytes
 }
 
+func (r *repair) inScope(cuts []placement.Cut) (kept []placement.Cut) {
+	for _, c := range cuts {
+		if r.scope[c.Lane()] {
+			kept = append(kept, c)
+		}
+	}
+	return kept
+}
+
+// outOfScope gives what a share has of the lanes that the repair leaves alone.
+func (r *repair) outOfScope(share *placement.Share) (cuts []placement.Cut, gaps, singles []chunk.ID) {
+	cuts = slices.DeleteFunc(slices.Clone(share.Cuts()), func(c placement.Cut) bool { return r.scope[c.Lane()] })
+	for e := range share.EachException {
+		switch {
+		case r.scope[e.Place.Lane()]:
+		case e.Held:
+			singles = append(singles, e.ID)
+		default:
+			gaps = append(gaps, e.ID)
+		}
+	}
+	return cuts, gaps, singles
+}
+
 // holdingsOf reads an access point's share, in the order of the lanes. It has an entry for each
 // planned lane, held or not. One that the last plan left out counts all its cuts as planned.
 func (r *repair) holdingsOf(ap int) []*holding {
@@ -199,7 +237,8 @@ func (r *repair) holdingsOf(ap int) []*holding {
 	if len(planned) == 0 {
 		planned = share.Cuts()
 	}
-	lanes := lower(share.Reach(), planned, func(int32) bool { return true })
+	planned = r.inScope(planned)
+	lanes := lower(r.inScope(share.Reach()), planned, func(int32) bool { return true })
 	slab, all := make([]holding, len(lanes)), make([]*holding, len(lanes))
 	cutOff := func(cuts *[]placement.Cut, lane int32) (level int16) {
 		if len(*cuts) == 0 || (*cuts)[0].Lane() != lane {
@@ -208,15 +247,18 @@ func (r *repair) holdingsOf(ap int) []*holding {
 		level, *cuts = int16((*cuts)[0].Level()), (*cuts)[1:]
 		return level
 	}
-	cuts, exempt := share.Cuts(), r.isExempt(int32(ap))
+	cuts, exempt := r.inScope(share.Cuts()), r.isExempt(int32(ap))
 	for i, c := range lanes {
 		slab[i] = holding{ap: int32(ap), lane: c.Lane(), cutOff: cutOff(&cuts, c.Lane()), planned: cutOff(&planned, c.Lane()), exempt: exempt}
 		all[i] = &slab[i]
 	}
-	for id := range share.Exceptions() {
-		lane, level := r.now.Table.Locate(id)
+	for e := range share.EachException {
+		lane := e.Place.Lane()
+		if !r.scope[lane] {
+			continue
+		}
 		i, _ := slices.BinarySearch(lanes, placement.NewCut(lane, 0))
-		slab[i].odd = append(slab[i].odd, r.tallies[lane].place(id, level))
+		slab[i].odd = append(slab[i].odd, r.tallies[lane].place(e.ID, e.Place.Level()))
 	}
 	for _, h := range all {
 		if slices.Sort(h.odd); h.cutOff < h.planned {
@@ -228,8 +270,7 @@ func (r *repair) holdingsOf(ap int) []*holding {
 
 // shareOf turns an access point's holdings back into a share.
 func (r *repair) shareOf(ap int) *placement.Share {
-	var cuts []placement.Cut
-	var gaps, singles []chunk.ID
+	cuts, gaps, singles := r.outOfScope(r.now.Shares[ap])
 	for _, h := range r.holdings[ap] {
 		t := &r.tallies[h.lane]
 		if len(h.odd) > 0 {
@@ -247,7 +288,8 @@ func (r *repair) shareOf(ap int) *placement.Share {
 		}
 	}
 	slices.Sort(cuts)
-	share := placement.NewShare(r.now.Table, cuts, nil).Without(gaps).With(singles)
+	slices.SortFunc(gaps, placement.CompareIDs)
+	share := placement.NewShare(r.now.Table, cuts, gaps).With(singles)
 	if marked(r.fleet.Plain, ap) {
 		return share.Plain()
 	}

@@ -58,6 +58,7 @@ type agenda struct {
 	// putOff says that a cut has made an earlier loss wait for a further grace period.
 	putOff bool
 	turn   turn
+	steps  stepClock
 	// idleBasis is a basis for which there was nothing to place.
 	idleBasis *Basis
 	// waitingSince is the last time at which no change to the catalogue waited for a plan.
@@ -70,7 +71,7 @@ func newAgenda(now float64) agenda {
 	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 75}}
 	a.repaired, a.repairedAt, a.cutAt, a.returnAt = noStage, never, never, never
 	a.catalogue.touch(now)
-	a.turn.since, a.waitingSince = now, now
+	a.turn.since, a.waitingSince, a.steps.since = now, now, now
 	return a
 }
 
@@ -78,6 +79,7 @@ var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: 
 
 func (a *agenda) finished(now float64, j *Job) {
 	a.missing.add(now, j.foundMissing)
+	a.steps.prepared += count(j.entry.StepSeconds > 0 && !j.Superseding())
 	if j.entry.Reason == ReasonBulk && j.layout == nil && j.short == j.noRoom {
 		a.missing = missing{}
 	}
@@ -104,15 +106,17 @@ func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
 	}
 	if !e.Reason.Repair() {
 		a.turn.planActivated()
+		a.steps = stepClock{since: now}
 	}
+	a.steps.hadBulk = a.steps.hadBulk || e.Reason == ReasonBulk
 	switch {
 	case e.Reason.Urgent() && !e.More && e.GivenUp.Rounds == 0:
 		a.repaired = stages[e.Reason]
 	// The bulk counts as done only once the planner finds nothing left, which also gives the shortfall.
 	case e.Reason == ReasonBulk && 2*e.GivenUp.Bytes <= e.Bytes && e.LostSince != 0 && !lostMore && !a.gaveUpEarly:
 		a.repaired = plan.Early
-	// In mid-chain, a rest would let the next link go before the repair of this one's early chunks.
-	case e.GivenUp.Rounds > 0 && !e.Reason.Urgent() && (e.Reason.Repair() || e.Link >= e.Links):
+	// In mid-release, a pause would let the next placement go before the repair of this one's early chunks.
+	case e.GivenUp.Rounds > 0 && !e.Reason.Urgent() && (e.Reason.Repair() || e.Link >= e.Links && e.StepSeconds == 0):
 		a.repairedAt = now // Give the stragglers a moment before they are asked again.
 	}
 }
@@ -142,6 +146,9 @@ func (l *Leader) choose(now float64) *Job {
 		l.agenda.turn.noteYield(l.pendingBytesLeft())
 		return l.repairJob(now, repair)
 	}
+	if l.snapshot.Pending != nil && l.stepIsOutdated(now) {
+		return l.dueJob(now)
+	}
 	if l.snapshot.Pending != nil {
 		return l.endStep(now)
 	}
@@ -150,14 +157,14 @@ func (l *Leader) choose(now float64) *Job {
 		return l.repairJob(now, ReasonSettle)
 	}
 	// A link also waits out the few seconds before a change in the fleet is repaired, or the repair would wait for the link.
-	earlyWanted := repair == ReasonEarly || l.continuing() && l.census.lost+l.census.back > 0
-	planGoes := !l.aside.running() && l.planDue(now) && (!earlyWanted || l.plansTurn(now))
+	earlyWanted := repair == ReasonEarly || l.underWay() && l.census.lost+l.census.back > 0
+	planGoes := !l.aside.running() && l.planDue(now) && !l.stepWaits(now, repair) && (!earlyWanted || l.plansTurn(now))
 	switch {
 	case planGoes && l.aside.finished:
 		return l.resumeJob(now)
 	case planGoes:
 		l.agenda.turn.toPlans(now, l.continuing())
-		return l.planJob(now, l.dueReason(now))
+		return l.dueJob(now)
 	case repair == "", repair == ReasonBulk && l.aside.running():
 		return nil
 	}
@@ -172,8 +179,9 @@ func (l *Leader) repairDue(now float64) Reason {
 	}
 	rested := now-a.repairedAt >= repairGapSeconds
 	changed := c.lost+c.back > 0
+	bulkWaits := l.graceLeft(now) > 0 || l.continuing() || l.bulkWaitsForStep(now)
 	switch {
-	case l.graceLeft(now) == 0 && !l.snapshot.Active.Table.InChain() && a.repaired == plan.Early && c.lost == 0:
+	case !bulkWaits && a.repaired == plan.Early && c.lost == 0:
 		return ReasonBulk
 	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
 		return ReasonEarly
@@ -201,7 +209,7 @@ func (l *Leader) graceLeft(now float64) float64 {
 // planWanted reports whether the active plan is unfinished or out of date.
 func (l *Leader) planWanted(now float64) bool {
 	switch {
-	case l.continuing():
+	case l.underWay():
 		return true
 	case l.held || l.snapshot.State.Active == nil && l.catalogue == 0:
 		return false
@@ -225,7 +233,7 @@ func (l *Leader) continuing() bool {
 
 func (l *Leader) planDue(now float64) bool {
 	complete := l.census.up == l.census.serving && l.snapshot.Active == nil
-	return l.planWanted(now) && (l.continuing() || l.agenda.catalogue.over(now) && (complete || l.agenda.fleet.over(now)))
+	return l.planWanted(now) && (l.continuing() || l.stepIsNext(now) || l.agenda.catalogue.over(now) && (complete || l.agenda.fleet.over(now)))
 }
 
 // dueReason says what a plan that no operator has asked for is for.

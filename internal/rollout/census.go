@@ -36,8 +36,6 @@ type census struct {
 	altered bool
 	// suspect says that the leader can't see most of the fleet, so the fault is likely its own.
 	suspect bool
-	// quiet says that viewers leave most backhaul idle. It is measured only while something waits for that.
-	quiet bool
 }
 
 // usable reports whether new placements may count on an access point. One that is unconfirmed must first
@@ -157,9 +155,6 @@ func (l *Leader) takeCensus(now float64) {
 	c.stale = false
 	c.altered = active != nil && active.altered
 	c.suspect = active != nil && l.members.blindSince != 0
-	if l.members.news.all {
-		c.quiet = active != nil && l.snapshot.State.Active.Deferred > 0 && l.quiet()
-	}
 	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
 		l.agenda.fleet.touch(now)
 	}

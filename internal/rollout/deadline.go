@@ -10,8 +10,8 @@ const (
 	// A link may take linkSlack times its part of the time that is left. The first has nothing filled
 	// ahead, and so needs more than its part. With more, a slow fleet's last link would bear all the loss.
 	linkSlack = 1.25
-	// restSeconds is the time of each step of what a deadline has put off. A release or a command may have
-	// to wait that long, and the morning may come meanwhile. Shorter steps spend more of it on their ends.
+	// restSeconds is the time of each step of what a deadline has put off. If that is a chain, a release or a
+	// command may have to wait that long. Shorter steps spend more of it on their ends.
 	restSeconds = 3600
 )
 
@@ -51,7 +51,7 @@ func (j *Job) secondsToFill() float64 {
 	return max(j.entry.Deadline.FilledBy-j.began, 1)
 }
 
-// lacking gives the bytes that access points have yet to fill for the end of the active chain, where their reports say.
+// lacking gives the bytes that access points have yet to fill for the end of the active chain or steps, where their reports say.
 func (l *Leader) lacking() map[int]int64 {
 	lacking, since := map[int]int64{}, l.snapshot.State.Active.From
 	for ap := range l.members.all {
@@ -65,7 +65,7 @@ func (l *Leader) lacking() map[int]int64 {
 
 // closing reports whether the active chain's time for filling is over. Its links then go before any repair of early chunks.
 func (l *Leader) closing(now float64) bool {
-	if !l.continuing() {
+	if !l.underWay() {
 		return false
 	}
 	deadline := l.snapshot.State.Active.Deadline
@@ -78,10 +78,14 @@ func (l *Leader) releaseDeadline() float64 {
 	e := l.snapshot.State.Pending
 	holdsChainUp := e.Reason == ReasonEarly && l.snapshot.Pending.Table.InChain()
 	switch {
+	case e.Reason.Repair() && l.stepIsNext(e.Since):
+		return l.roundEnds()
 	case e.Deadline == nil || e.Reason.Repair() && !holdsChainUp:
 		return math.Inf(1)
 	case holdsChainUp:
 		return max(e.Deadline.FilledBy, e.Since+linkPatienceSeconds)
+	case e.StepSeconds > 0:
+		return e.Since + e.StepSeconds + linkPatienceSeconds
 	}
 	part := min(linkSlack*float64(e.Bytes+1)/float64(e.Bytes+e.Later+1), 1)
 	left := e.Deadline.FilledBy - e.Since
@@ -90,21 +94,9 @@ func (l *Leader) releaseDeadline() float64 {
 	return e.Since + max(part*left, least)
 }
 
-// restWanted reports whether to go on with what a deadline has put off. That waits for idle hours, and for
+// restWanted reports whether to go on with what a deadline has put off. If that takes a new plan, it waits for
 // power to return, since a plan counts on no access point that is down.
 func (l *Leader) restWanted(now float64) bool {
-	active := l.snapshot.State.Active
-	return active != nil && active.Deferred > 0 && l.census.quiet && l.graceLeft(now) == 0
-}
-
-// quiet reports whether viewers leave the mean access point quietShare of its backhaul.
-func (l *Leader) quiet() bool {
-	var shares, measured float64
-	for ap := range l.members.all {
-		if m := &l.members.all[ap]; m.Health == Up && m.Report.Rate > 0 {
-			shares += min(float64(max(m.Report.Idle, 0))/float64(m.Report.Rate), 1)
-			measured++
-		}
-	}
-	return shares >= quietShare*measured
+	active := l.snapshot.Active
+	return active != nil && (active.rises || l.snapshot.State.Active.Deferred > 0 && l.graceLeft(now) == 0)
 }

@@ -76,9 +76,9 @@ func (l *Leader) secondsToEnd(now float64, entry *Entry, links int) float64 {
 // lacks gives the bytes that an access point has yet to fill for the newest placement and its chain.
 func (l *Leader) lacks(ap int32, entry *Entry) int64 {
 	r, pending := l.members.all[ap].Report, l.snapshot.Pending
-	inChain := l.continuing() || pending.Table.InChain()
+	inChain := l.underWay() || pending.end != nil
 	switch {
-	case !l.hasAnswered(ap) && l.continuing():
+	case !l.hasAnswered(ap) && l.underWay():
 		return r.AheadMissing
 	case !l.hasAnswered(ap) || inChain && r.Behind && r.AheadMissing == 0: // The second is an earlier release.
 		return (entry.Bytes + entry.Later) / int64(max(l.census.up, 1))

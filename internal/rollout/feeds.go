@@ -20,7 +20,9 @@ func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) duty.Feeds 
 	const near = 16
 	feeds := duty.Feeds{From: [...]int32{duty.Origin, duty.Origin, duty.Origin}}
 	// An unconfirmed access point's share may be on an older table, whose lanes are not ranked.
-	if share.Table() != l.end && share.Table().Digest() != l.Table.Digest() {
+	table := share.Table().Digest()
+	isEnd := l.end != nil && table == l.end.Digest()
+	if !isEnd && table != l.Table.Digest() {
 		return feeds
 	}
 	aps, cutOffs := l.index.Ranking(lane)
@@ -53,12 +55,10 @@ func (l *Layout) canFeed(ap, lane int32) bool {
 
 // gappedLanes lists, in rising order, the lanes in which a share has gaps.
 func gappedLanes(share *placement.Share) (lanes []int32) {
-	for id, held := range share.Exceptions() {
-		if held {
-			break // The singles come after the gaps.
+	for e := range share.EachException {
+		if !e.Held {
+			lanes = append(lanes, e.Place.Lane())
 		}
-		lane, _ := share.Table().Locate(id)
-		lanes = append(lanes, lane)
 	}
 	slices.Sort(lanes)
 	return slices.Clone(slices.Compact(lanes))

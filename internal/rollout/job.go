@@ -61,6 +61,9 @@ type Job struct {
 
 	// plansAnew says that it makes a new plan, which can take minutes, and no link of a chain that has begun.
 	plansAnew bool
+	// continuesSteps says that it makes the active plan's next step. stepSeconds is the time for that, or for a new plan's first.
+	continuesSteps bool
+	stepSeconds    float64
 
 	// kept, if not nil, is the plan whose cut-offs it may keep.
 	kept *keptPlan
@@ -105,6 +108,8 @@ type Preview struct {
 	// To end within DeadlineSeconds, if that is not zero, it leaves Deferred bytes to later idle hours.
 	DeadlineSeconds float64
 	Deferred        int64
+	// KeptCutOffs says that it moves only levels, which takes the planner seconds.
+	KeptCutOffs bool
 }
 
 // Reason says what the job is for.
@@ -119,6 +124,10 @@ func (l *Leader) newJob(reason Reason) *Job {
 		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
 		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred
 		j.entry.Disks, j.entry.NewTitles = active.Disks, active.NewTitles
+		j.entry.MoreSteps = active.MoreSteps
+		if reason.Urgent() {
+			j.entry.ShareBytes = active.ShareBytes
+		}
 	}
 	j.entry.Reason, j.entry.Record.Number = reason, l.nextNumber()
 	return j
@@ -179,7 +188,11 @@ func (l *Leader) repairJob(now float64, reason Reason) *Job {
 	l.agenda.turn.toRepairs(now)
 	j := l.fleetJob(now, reason)
 	pending, entry := l.snapshot.Pending, l.snapshot.State.Pending
-	if !l.continuing() && pending != nil && (!entry.Reason.Repair() || pending.Table.InChain()) {
+	if pending == nil {
+		return j
+	}
+	filledAhead := l.continuing() || entry.StepSeconds > 0 && (l.stepping() || j.active.rises)
+	if !filledAhead && (!entry.Reason.Repair() || pending.Table.InChain()) {
 		j.displaced, j.displacedEntry = pending, entry
 	}
 	return j
@@ -204,12 +217,14 @@ func (l *Leader) allRead(version uint8) bool {
 
 func (l *Leader) planJob(now float64, reason Reason) *Job {
 	j := l.fleetJob(now, reason)
-	if l.continuing() {
+	if j.active != nil {
 		j.lacking = l.lacking()
+	}
+	if l.continuing() {
 		return j
 	}
-	j.plansAnew = true
-	j.kept = l.keptPlan(now, reason)
+	j.plansAnew, j.stepSeconds = true, shortStepSeconds
+	j.kept = l.keptPlan(reason)
 	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
 	if reason == ReasonRest {
 		j.entry.Basis.At = l.basis().At // The next scheduled plan keeps its hour.

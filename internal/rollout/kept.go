@@ -1,22 +1,32 @@
 package rollout
 
-// keptPlan is an active plan that is recent enough for a change of titles to keep its cut-offs.
+// keptPlan is an active plan whose cut-offs a change of titles may keep.
 type keptPlan struct {
-	// at is when it last followed the traffic.
-	at float64
+	// basis has the time and the fleet that they were made for.
+	basis Basis
 	// held says that the catalogue is on hold, so a command to plan is its release.
 	held bool
 }
 
-// keptPlan gives nil unless a new plan is for other titles, or for their rest, and no scheduled one is due.
-func (l *Leader) keptPlan(now float64, reason Reason) *keptPlan {
+// keptPlan gives nil unless a new plan is for other titles, or for their rest.
+func (l *Leader) keptPlan(reason Reason) *keptPlan {
 	basis := l.basis()
 	forTitles := reason == ReasonRelease || reason == ReasonRest
-	if !forTitles || basis == nil || now-basis.At >= l.ReplanSeconds {
+	if !forTitles || basis == nil {
 		return nil
 	}
-	return &keptPlan{at: basis.At, held: l.held}
+	return &keptPlan{basis: *basis, held: l.held}
 }
 
 // titlesOnly reports whether the job's plan need not follow the traffic. An operator's re-plan always does.
-func (j *Job) titlesOnly() bool { return j.kept != nil && (!j.commanded || j.kept.held) }
+func (j *Job) titlesOnly() bool {
+	return j.continuesSteps || j.kept != nil && (!j.commanded || j.kept.held)
+}
+
+// keepCutOffs has the plans for new traffic and new access points come all the same.
+func (j *Job) keepCutOffs() {
+	if j.kept != nil {
+		basis, kept := &j.entry.Basis, &j.kept.basis
+		basis.At, basis.APs, basis.Absent = kept.At, kept.APs, kept.Absent
+	}
+}

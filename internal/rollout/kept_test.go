@@ -32,7 +32,7 @@ func TestAChangeOfTitlesKeepsTheCutOffsAndTheHourOfTheScheduledPlan(t *testing.T
 		"a publish":                    {isKept: true},
 		"the end of a hold":            {commanded: true, held: true, isKept: true},
 		"an operator's re-plan":        {commanded: true},
-		"a publish when a plan is due": {replanSeconds: 10},
+		"a publish when a plan is due": {replanSeconds: 10, isKept: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			active := &rollout.Entry{Basis: rollout.Basis{At: plannedAt, APs: aps}}

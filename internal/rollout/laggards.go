@@ -1,15 +1,36 @@
 package rollout
 
-import "velmora.example/roadside.git/internal/plan"
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/plan"
+)
 
 const (
-	// quietShare of all backhaul must be idle before any access point is pressed, or a release's rest goes on.
+	// quietShare of all backhaul must be idle before any access point is pressed.
 	quietShare = 0.8
 	// lag is how many times as long as the fleet an access point must need to be pressed.
 	lag = 1.15
 	// busyShare of its backhaul must go to viewers too, or pressing would gain nothing.
 	busyShare = 0.1
 )
+
+// press gives the rates at which access points fill a step, and lists those that must go before staging for that.
+// The busiest sites head the rankings, and with only what viewers leave them they would never get a release.
+func press(aps []plan.AP, idle []int64, slow []int32) (rates []int64, pressed []int32) {
+	equal := make([]int64, len(aps))
+	var all, sites int64
+	for ap := range aps {
+		if idle[ap] > 0 && !listed(slow, int32(ap)) {
+			equal[ap], all, sites = 1, all+idle[ap], sites+1
+		}
+	}
+	rates, pressed = slices.Clone(idle[:len(aps)]), laggards(aps, idle, equal)
+	for _, ap := range pressed {
+		rates[ap] = int64(min(float64(all/sites)/lag, (1-busyShare)*aps[ap].Backhaul))
+	}
+	return rates, pressed
+}
 
 // laggards lists the busy access points that would keep a chain waiting, given their idle rates and
 // the bytes that they have yet to fill. Their fill goes before staging and early relay, which tablets

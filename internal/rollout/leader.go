@@ -199,10 +199,11 @@ func (l *Leader) nextNumber() placement.Number {
 func (l *Leader) activation(now float64) *Snapshot {
 	state, entry := *l.snapshot.State, *l.snapshot.State.Pending
 	entry.Since, entry.Record.Signature, entry.Pressed = now, l.Sign(entry.Record.Message()), nil
+	entry.closeSteps(now)
 	// A rollback goes back to a whole plan, as it last stood before the next one began.
 	newPlan := !entry.Reason.Repair() && entry.Reason != ReasonRestore || l.snapshot.Pending.Table.InChain()
 	// The rest of a release is a part of it.
-	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && newPlan && entry.Basis.Reason != ReasonRest {
+	if l.snapshot.Active != nil && !l.underWay() && newPlan && entry.Basis.Reason != ReasonRest {
 		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)
 		if slices.Equal(state.Earlier[0].Disks, entry.Disks) {
 			state.Earlier[0].Disks = nil
@@ -299,6 +300,7 @@ func (l *Leader) Finished(now float64, j *Job) error {
 func (l *Leader) keepingActive(planned *Entry) *Snapshot {
 	state, entry := *l.snapshot.State, *l.snapshot.State.Active
 	entry.Basis, entry.Disks, entry.Deferred = planned.Basis, planned.Disks, 0
+	entry.MoreSteps = false
 	state.Active = &entry
 	if state.Pending != nil {
 		state.Seq, state.Pending = l.nextSeq(), nil

@@ -61,9 +61,13 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 	}
 	in, fleet := j.survey(*given)
 	var result *plan.Result
+	var pressed []int32
 	if j.entry.Reason.Repair() {
 		result, err = j.repair(in, fleet)
 	} else {
+		if j.entry.Reason != ReasonRest {
+			fleet.StepRates, pressed = press(in.APs, j.idle, j.slow)
+		}
 		result, err = j.replan(in, fleet, blobs)
 	}
 	j.followCatalogue()
@@ -88,8 +92,12 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 		if j.entry.Deadline != nil {
 			j.preview.DeadlineSeconds = max(j.entry.Deadline.At-j.began, 0)
 		}
-		j.preview.Links, j.preview.Bytes = max(result.Links, 1), j.entry.Bytes+j.entry.Later
 		first, all := fillSeconds(in.APs, j.idle, j.slow, result)
+		if result.Stepped {
+			j.entry.Pressed = pressed
+			j.describeStep(result.More, all-first)
+		}
+		j.preview.Links, j.preview.Bytes = j.entry.Links-j.entry.Link+1, j.entry.Bytes+j.entry.Later
 		j.preview.FirstSeconds = first + switchSeconds
 		j.preview.Seconds = all + switchSeconds*float64(j.preview.Links)
 	}
@@ -162,14 +170,22 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	j.entry.Basis, j.entry.Disks = j.displacedEntry.Basis, j.displacedEntry.Disks
 	j.entry.Deadline, j.entry.Deferred = j.displacedEntry.Deadline, j.displacedEntry.Deferred
-	j.entry.Link, j.entry.Links = 0, j.displacedEntry.Links
+	j.entry.Link, j.entry.Links, j.entry.MoreSteps = 0, j.displacedEntry.Links, j.displacedEntry.MoreSteps
 	j.entry.Later = j.displacedEntry.Bytes + j.displacedEntry.Later
 	return plan.RepairToward(in, fleet, stages[j.entry.Reason], j.displaced.Placement)
 }
 
-func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {
+func (j *Job) change() plan.Change {
 	change := plan.Change{SingleSwitch: j.singleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest, Resized: j.resized}
-	change.TitlesOnly, change.Judged = j.titlesOnly(), j.commanded
+	change.TitlesOnly, change.Continues, change.Judged = j.titlesOnly(), j.continuesSteps, j.commanded
+	change.StepSeconds = min(j.stepSeconds, change.Seconds)
+	return change
+}
+
+func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {
+	change := j.change()
+	// Only a chain that leads to a step has more steps after it, unless the planner gives another.
+	j.entry.MoreSteps = j.entry.MoreSteps && j.active.Table.InChain()
 	if j.back != nil {
 		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
 			return nil, err
@@ -190,8 +206,9 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 		return nil, err
 	}
 	j.preview.MissBefore, j.preview.MissAfter = result.MissBefore, result.MissAfter
+	j.preview.KeptCutOffs = result.KeptCutOffs
 	if result.KeptCutOffs {
-		j.entry.Basis.At = j.kept.at // The next scheduled plan keeps its hour, so that traffic is still followed.
+		j.keepCutOffs()
 	}
 	return result, nil
 }
@@ -207,19 +224,23 @@ func (j *Job) store(p *placement.Placement, blobs Blobs) error {
 	j.layout = NewLayout(p, sha256.Sum256(encoded))
 	j.layout.slow = j.entry.Slow
 	j.entry.Record.Placement, j.entry.Record.Root = j.layout.Digest, p.Tree().Root()
-	j.entry.ShareBytes, j.entry.NewTitles = meanShare(p), j.newTitles(p.Table)
+	j.entry.NewTitles = j.newTitles(p.Table)
+	if j.entry.ShareBytes == 0 {
+		j.entry.ShareBytes = meanShare(p)
+	}
 	j.history.Record(history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p})
 	return nil
 }
 
-// newTitles gives Entry.NewTitles for a table. The first placement of a chain settles them.
+// newTitles gives Entry.NewTitles for a table. A chain's first placement settles them.
 func (j *Job) newTitles(table *placement.Table) (titles []uint64) {
 	switch {
-	case !table.InChain():
+	case !table.InChain() && !j.entry.MoreSteps:
 		return nil
 	case j.active == nil || j.active.Table.InChain():
 		return j.entry.NewTitles
 	}
+	titles = slices.Clone(j.entry.NewTitles)
 	placed := map[uint64]bool{}
 	for _, e := range j.active.Table.Entries() {
 		placed[e.Title] = placed[e.Title] || e.Count() > 0

@@ -105,8 +105,10 @@ type Layout struct {
 	index  *placement.Index
 	tree   func() *placement.Tree
 	tables map[placement.Digest]*placement.Table
-	// end is the table that its chain ends with, but with its own lanes. It is nil outside a chain.
-	end *placement.Table
+	// end is the table that its chain ends with, but with its own lanes. If it is a step, and rises, end is the
+	// risen table. Otherwise it is nil.
+	end   *placement.Table
+	rises bool
 
 	// The leader asks these at every step: whether each access point has or is meant to have copies,
 	// whether its share is on an older table, and whether any share is not as planned.
@@ -137,12 +139,18 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 	}
 	l.gapped = parallel.Map(len(p.Shares), func(ap int) []int32 { return gappedLanes(p.Shares[ap]) })
 	l.chunkBytes = p.Table.LargestChunk()
-	if l.lean = p.Lean(); l.lean {
-		l.common = l.index.Everywhere()
-	}
-	if p.Table.InChain() {
+	switch {
+	case p.Table.InChain():
 		l.end = chainEnd(p.Table)
+	case p.Table.Rises():
+		l.end, l.rises = p.Table.Risen(), true
+	}
+	if l.end != nil {
 		l.tables[l.end.Digest()] = l.end
+	}
+	l.lean = p.Lean()
+	if l.lean && l.end == nil {
+		l.common = l.index.Everywhere()
 	}
 	return l
 }
@@ -159,6 +167,9 @@ func (l *Layout) doesWithout(earlier *Layout) bool {
 	}
 	return false
 }
+
+// Rises reports whether it is a step with more to come.
+func (l *Layout) Rises() bool { return l.rises }
 
 // Index gives the placement's index, which is already built.
 func (l *Layout) Index() *placement.Index { return l.index }
@@ -181,7 +192,7 @@ func chainEnd(t *placement.Table) *placement.Table {
 }
 
 // Ahead gives what later placements will ask of an access point, or nil: its share at the end of
-// the chain, or else what it was planned to hold and has missed or been let off, or else what
+// the chain or the steps, or else what it was planned to hold and has missed or been let off, or else what
 // a repair must ask of it.
 func (l *Layout) Ahead(ap int32) *placement.Share {
 	switch {

@@ -106,8 +106,12 @@ type Entry struct {
 	// Disks has the sizes that the last plan that was not a repair was made for. An earlier plan leaves
 	// them out if they are those of the next.
 	Disks Disks `cbor:"40,keyasint,omitempty"`
-	// NewTitles lists in mid-chain, in rising order, the table's titles that were not placed when the chain began.
+	// NewTitles lists in mid-release, in rising order, the table's titles that were not placed when it began.
 	NewTitles []uint64 `cbor:"41,keyasint,omitempty"`
+	// StepSeconds is the time that it has if it is a step, and else 0.
+	StepSeconds float64 `cbor:"42,keyasint,omitempty"`
+	// MoreSteps says that further steps are to follow before the deadline.
+	MoreSteps bool `cbor:"43,keyasint,omitempty"`
 }
 
 // Deadline says when a plan's last placement is to be active, and when its filling is to end for that.

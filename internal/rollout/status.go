@@ -156,7 +156,7 @@ func (l *Leader) releaseStatus(now float64) *Release {
 	pending := l.snapshot.State.Pending
 	isLink := pending != nil && !pending.Reason.Repair() && pending.Reason != ReasonRestore
 	beginsChain := pending != nil && l.snapshot.Pending.Table.InChain()
-	if !isLink && !beginsChain && !l.continuing() {
+	if !isLink && !beginsChain && !l.underWay() {
 		return nil
 	}
 	entry := cmp.Or(pending, l.snapshot.State.Active)
@@ -205,7 +205,7 @@ func (l *Leader) rolloutStatus(now float64, release *Release) *Rollout {
 
 func (l *Leader) repairStatus(now float64) *Repair {
 	a, c := &l.agenda, &l.census
-	if l.snapshot.Active == nil || c.out == 0 && (!c.altered || l.continuing()) {
+	if l.snapshot.Active == nil || c.out == 0 && (!c.altered || l.continuing() || l.stepIsNext(now)) {
 		return nil
 	}
 	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: a.noRoom.Bytes}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"velmora.example/roadside.git/internal/base/parallel"
@@ -12,68 +11,98 @@ import (
 // for a whole city. It is safe for concurrent use.
 type Diff struct {
 	from, to *Table
-	size     func(chunk.ID) int64
-	lanes    [][]move // for each lane of to, highest level first
+	// tracks and old have, for each entry of to, its sizes and its entry in from, if any.
+	tracks []*chunk.Track
+	old    []*Entry
+	lanes  []laneDiff // for each lane of to
 }
 
-// move sums the chunks of one lane that have the same level, and had the same lane and level.
-type move struct {
-	level Level
-	was   Cut
-	bytes int64
+// spanDiff is a span of an entry. If it stayed, all its chunks were in the same lanes at the level was, or had no level.
+type spanDiff struct {
+	slot, at int32
+	// It has so many chunks, the first of them in firstLane.
+	firstLane, chunks int32
+	level, was        Level
+	stayed            bool
 }
 
 // NewDiff prepares to compare shares on the table to with shares on from, which may be the same.
 // Where tracks is nil or gives nil, each chunk counts as its track's mean.
 func NewDiff(from, to *Table, tracks func(chunk.TrackID) *chunk.Track) *Diff {
-	sizes := func(e *Entry) *chunk.Track {
-		if tracks != nil {
-			if t := tracks(e.Track); t != nil && t.Count >= e.Count() {
-				return t
-			}
+	d := &Diff{from: from, to: to, lanes: make([]laneDiff, to.Lanes())}
+	var bands [][2]int32
+	for _, first := range to.firstLane {
+		for band := range len(first) - 1 {
+			bands = append(bands, [2]int32{first[band], first[band+1]})
 		}
-		return &chunk.Track{Bytes: e.Bytes}
 	}
-	d := &Diff{from: from, to: to, lanes: make([][]move, to.Lanes())}
-	d.size = func(id chunk.ID) int64 { return sizes(to.Entry(id.Track)).Size(id.Index) }
-	// Most chunks of a lane and level came from one place, so the last move usually takes them in.
-	last := make([][256]int32, to.Lanes())
-	var was []Cut
-	for i := range to.entries {
-		e := &to.entries[i]
-		was = append(was[:0], make([]Cut, e.Count())...)
-		if old := from.Entry(e.Track); old != nil {
-			from.Walk(old, func(index, lane int32, level Level) {
-				if int(index) < len(was) {
-					was[index] = NewCut(lane, level)
-				}
-			})
+	spans := make([][]spanDiff, len(bands))
+	for slot := range to.entries {
+		e := &to.entries[slot]
+		d.tracks, d.old = append(d.tracks, sizesOf(e, tracks)), append(d.old, from.Entry(e.Track))
+		band := to.FirstBand(e)
+		for at := range e.Spans {
+			spans[band+at] = append(spans[band+at], d.compare(slot, at))
 		}
-		track := sizes(e)
-		to.Walk(e, func(index, lane int32, level Level) {
-			if at := last[lane][level]; at > 0 && d.lanes[lane][at-1].was == was[index] {
-				d.lanes[lane][at-1].bytes += track.Size(index)
-				return
-			}
-			d.lanes[lane] = append(d.lanes[lane], move{level, was[index], track.Size(index)})
-			last[lane][level] = int32(len(d.lanes[lane]))
-		})
 	}
-	parallel.For(len(d.lanes), func(lane int) { d.lanes[lane] = merged(d.lanes[lane]) })
+	parallel.For(len(bands), func(band int) { d.sumBand(spans[band], d.lanes[bands[band][0]:bands[band][1]]) })
 	return d
 }
 
-func merged(moves []move) (out []move) {
-	slices.SortFunc(moves, func(a, b move) int { return cmp.Or(cmp.Compare(b.level, a.level), cmp.Compare(a.was, b.was)) })
-	for _, m := range moves {
-		if n := len(out) - 1; n >= 0 && out[n].level == m.level && out[n].was == m.was {
-			out[n].bytes += m.bytes
-		} else {
-			out = append(out, m)
+func sizesOf(e *Entry, tracks func(chunk.TrackID) *chunk.Track) *chunk.Track {
+	if tracks != nil {
+		if t := tracks(e.Track); t != nil && t.Count >= e.Count() {
+			return t
 		}
 	}
-	return out
+	return &chunk.Track{Bytes: e.Bytes}
 }
+
+func (d *Diff) compare(slot, at int) spanDiff {
+	e, old := &d.to.entries[slot], d.old[slot]
+	span, starts := e.Spans[at], d.to.laneStarts(e)[at:]
+	s := spanDiff{slot: int32(slot), at: int32(at), chunks: span.End - e.SpanStart(at), level: span.Level}
+	s.firstLane = starts[0] + turn(e.Seed(), at, starts[1]-starts[0])
+	switch {
+	case old == nil || old.Count() <= e.SpanStart(at):
+		s.stayed = true
+	case at < len(old.Spans):
+		sameChunks := old.SpanStart(at) == e.SpanStart(at) && old.Spans[at].End >= span.End
+		sameLanes := old.Seed() == e.Seed() && slices.Equal(d.from.laneStarts(old)[at:at+2], starts[:2])
+		s.stayed, s.was = sameChunks && sameLanes, old.Spans[at].Level
+	}
+	return s
+}
+
+// was gives the lane and level that one of a span's chunks had.
+func (d *Diff) was(s *spanDiff, index, lane int32) Cut {
+	if s.stayed {
+		return NewCut(lane, s.was)
+	}
+	return NewCut(d.from.locateIn(d.old[s.slot], index))
+}
+
+// sumBand fills in the lanes of one band.
+func (d *Diff) sumBand(spans []spanDiff, lanes []laneDiff) {
+	slices.SortFunc(spans, func(a, b spanDiff) int { return (int(b.level)-int(a.level))<<8 + int(a.was) - int(b.was) })
+	for i := range spans {
+		s := &spans[i]
+		track := d.tracks[s.slot]
+		d.to.WalkSpan(&d.to.entries[s.slot], int(s.at), func(index, lane int32) {
+			d.lanes[lane].add(move{s.level, d.was(s, index, lane), track.Size(index)})
+		})
+	}
+	stayed := !slices.ContainsFunc(spans, func(s spanDiff) bool { return !s.stayed })
+	for i := range lanes {
+		lanes[i].spans, lanes[i].ring, lanes[i].stayed = spans, int32(len(lanes)), stayed
+		if !stayed {
+			lanes[i].merge()
+		}
+		lanes[i].sumCutOffs()
+	}
+}
+
+func (d *Diff) size(id chunk.ID) int64 { return d.tracks[d.to.slots[id.Track]].Size(id.Index) }
 
 // Bytes gives the size of the chunks that want holds and have does not. Have may be nil.
 func (d *Diff) Bytes(have, want *Share) (bytes int64) {
@@ -94,24 +123,12 @@ func (d *Diff) ByLane(have, want *Share, visit func(lane int32, bytes int64)) {
 		d.byChunk(have, want, visit)
 		return
 	}
-	// had has how far below 256 each of have's cut-offs is, so that a lane without one has 0.
-	had := make([]uint8, d.from.Lanes())
-	for _, c := range have.cuts {
-		had[c.Lane()] = -c.Level()
-	}
-	corrections, cuts := d.corrections(have, want), want.cuts
+	had, corrections, cuts := cutOffsOf(have), d.corrections(have, want), want.cuts
 	for _, c := range want.reach {
-		bytes, moves := corrections[c.Lane()], []move(nil)
+		bytes := corrections[c.Lane()]
 		if len(cuts) > 0 && cuts[0].Lane() == c.Lane() {
-			c, cuts, moves = cuts[0], cuts[1:], d.lanes[c.Lane()]
-		}
-		for _, m := range moves {
-			if m.level < c.Level() {
-				break
-			}
-			if m.was.Level() == 0 || int(m.was.Level()) < 256-int(had[m.was.Lane()]) {
-				bytes += m.bytes
-			}
+			bytes += d.lanes[c.Lane()].beyond(cuts[0], had)
+			cuts = cuts[1:]
 		}
 		if bytes > 0 {
 			visit(c.Lane(), bytes)
@@ -119,30 +136,117 @@ func (d *Diff) ByLane(have, want *Share, visit func(lane int32, bytes int64)) {
 	}
 }
 
+// Minus lists the chunks that want holds and have does not, in no order. It looks only at the lanes that have any.
+func (d *Diff) Minus(have, want *Share) (ids []chunk.ID) {
+	if have.table.digest != d.from.digest || want.table.digest != d.to.digest {
+		return slices.Collect(want.Minus(have))
+	}
+	had := cutOffsOf(have)
+	for _, c := range want.cuts {
+		if d.lanes[c.Lane()].beyond(c, had) > 0 {
+			ids = d.appendBeyond(ids, c, had)
+		}
+	}
+	ids = slices.DeleteFunc(ids, func(id chunk.ID) bool { return want.inGap(id) || have.isSingle(id) })
+	for _, id := range want.singles {
+		if !have.selects(id) && !have.isSingle(id) {
+			ids = append(ids, id)
+		}
+	}
+	for id, held := range have.Exceptions() {
+		if !held && want.Has(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// appendBeyond appends the chunks that a cut selects, and that the cut-offs in had did not.
+func (d *Diff) appendBeyond(ids []chunk.ID, c Cut, had cutOffs) []chunk.ID {
+	l := &d.lanes[c.Lane()]
+	for i := range l.spans {
+		s := &l.spans[i]
+		if s.level < c.Level() {
+			break
+		}
+		if s.stayed && had.selects(NewCut(c.Lane(), s.was)) {
+			continue
+		}
+		for offset := (c.Lane() - s.firstLane + l.ring) % l.ring; offset < s.chunks; offset += l.ring {
+			e := &d.to.entries[s.slot]
+			index := e.SpanStart(int(s.at)) + offset
+			if !had.selects(d.was(s, index, c.Lane())) {
+				ids = append(ids, chunk.ID{Track: e.Track, Index: index})
+			}
+		}
+	}
+	return ids
+}
+
+// Next follows an access point that fills what a cut newly selects, the highest level first, and has so many bytes
+// left. It gives the level that it has come to, and the bytes that are left of so many levels from there down.
+func (d *Diff) Next(c Cut, left int64, levels int) (level Level, bytes int64) {
+	l := &d.lanes[c.Lane()]
+	done := l.selected(c.Level()).gained - left
+	for _, m := range l.moves {
+		if m.level < c.Level() || int(m.level)+levels <= int(level) {
+			break
+		}
+		if m.was.Level() >= c.Level() {
+			continue
+		}
+		done -= m.bytes
+		if done < 0 {
+			level = max(level, m.level)
+		}
+	}
+	return max(level, c.Level()), -done
+}
+
 // corrections gives what gaps and singles add, in each lane of want, to the difference of the cuts.
 func (d *Diff) corrections(have, want *Share) map[int32]int64 {
-	if len(have.gaps)+len(have.singles)+len(want.gaps)+len(want.singles) == 0 {
+	if len(have.places)+len(want.places) == 0 {
 		return nil
 	}
 	bytes := map[int32]int64{}
-	add := func(id chunk.ID, more bool) {
-		if lane, _ := want.table.Locate(id); more {
+	add := func(id chunk.ID, lane int32, more bool) {
+		if more {
 			bytes[lane] += d.size(id)
 		} else {
 			bytes[lane] -= d.size(id)
 		}
 	}
-	for id, held := range want.Exceptions() {
-		if !have.selects(id) {
-			add(id, held)
+	ofHave, ofWant := unlike(slices.Collect(have.EachException), slices.Collect(want.EachException))
+	for _, e := range ofWant {
+		if have.IsEmpty() || !have.selects(e.ID) {
+			add(e.ID, e.Place.Lane(), e.Held)
 		}
 	}
-	for id, held := range have.Exceptions() {
-		if want.Has(id) {
-			add(id, !held)
+	wanted := cutOffsOf(want)
+	for _, e := range ofHave {
+		place := NewCut(d.to.Locate(e.ID))
+		if wanted.selects(place) && !want.inGap(e.ID) || want.isSingle(e.ID) {
+			add(e.ID, place.Lane(), !e.Held)
 		}
 	}
 	return bytes
+}
+
+// unlike takes out of two shares' exceptions those that both have.
+func unlike(a, b []Exception) (onlyA, onlyB []Exception) {
+	onlyA, onlyB = a[:0], b[:0]
+	for len(a) > 0 && len(b) > 0 {
+		sameKind, order := a[0].Held == b[0].Held, CompareIDs(a[0].ID, b[0].ID)
+		switch {
+		case sameKind && order == 0:
+			a, b = a[1:], b[1:]
+		case sameKind && order < 0, !sameKind && b[0].Held:
+			onlyA, a = append(onlyA, a[0]), a[1:]
+		default:
+			onlyB, b = append(onlyB, b[0]), b[1:]
+		}
+	}
+	return append(onlyA, a...), append(onlyB, b...)
 }
 
 func (d *Diff) byChunk(have, want *Share, visit func(lane int32, bytes int64)) {

@@ -10,9 +10,10 @@ import (
 
 // Index looks a placement up by chunk. It takes about five bytes for each cut of each share.
 type Index struct {
-	p                 *Placement
-	required, planned []ranking
-	reachable         int
+	p         *Placement
+	required  []ranking
+	planned   func() []ranking
+	reachable int
 	// singles gives, for each lane, the confirmed access points that have singles in it.
 	singles func() [][]int32
 }
@@ -94,9 +95,9 @@ func (p *Placement) Index() *Index {
 			x.reachable++
 		}
 	}
-	x.planned, x.singles = x.required, sync.OnceValue(p.singlesByLane)
+	x.planned, x.singles = func() []ranking { return x.required }, sync.OnceValue(p.singlesByLane)
 	if x.reachable < len(p.Shares) || !slices.Equal(p.Shares, p.Planned) {
-		x.planned = rank(p.Table.Lanes(), p.Planned, nil)
+		x.planned = sync.OnceValue(func() []ranking { return rank(p.Table.Lanes(), p.Planned, nil) })
 	}
 	return x
 }
@@ -152,13 +153,13 @@ func (x *Index) Target(id chunk.ID) int {
 	if level == 0 {
 		return 0
 	}
-	return min(x.p.Target(lane, len(x.planned[lane].holding(level))), x.reachable)
+	return min(x.p.Target(lane, len(x.planned()[lane].holding(level))), x.reachable)
 }
 
 // Everywhere gives the share of the early chunks whose target is every confirmed access point.
 func (x *Index) Everywhere() *Share {
 	var cuts []Cut
-	for lane, r := range x.planned {
+	for lane, r := range x.planned() {
 		if x.reachable > 0 && len(r.aps) >= x.reachable && x.p.Table.isEarly(int32(lane)) {
 			cuts = append(cuts, NewCut(int32(lane), r.cutOffs[x.reachable-1]))
 		}

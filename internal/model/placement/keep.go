@@ -19,14 +19,17 @@ func (p *Placement) KeepLastCopies(intended, active *Index, able func(ap int32) 
 		ap int32
 		id chunk.ID
 	}
-	sure, entries := p.sureLevels(), p.Table.Entries()
+	sure, reached, entries := p.sureLevels(), intended.p.reachedLevels(), p.Table.Entries()
 	byTrack := parallel.Map(len(entries), func(i int) (kept []copyAt) {
 		var holders []int32
 		p.Table.Walk(&entries[i], func(index, lane int32, level Level) {
-			if int(level) >= sure[lane] {
+			if int(level) >= sure[lane] || int(level) < reached[lane] {
 				return
 			}
 			id := chunk.ID{Track: entries[i].Track, Index: index}
+			if p.anyHolds(intended.Holding(lane, level), id) {
+				return
+			}
 			holders = intended.Holders(id, holders[:0])
 			if len(holders) == 0 || p.anyHolds(holders, id) {
 				return
@@ -52,15 +55,36 @@ func (p *Placement) KeepLastCopies(intended, active *Index, able func(ap int32) 
 // sureLevels gives, for each lane, a level from which on every chunk has a required copy.
 func (p *Placement) sureLevels() []int {
 	sure := slices.Repeat([]int{math.MaxInt}, int(p.Table.Lanes()))
+	aboveGaps := make([]int, len(sure))
 	for ap, s := range p.Shares {
-		if p.Unconfirmed[ap] || len(s.gaps) > 0 {
+		if p.Unconfirmed[ap] {
 			continue
 		}
+		for e := range s.EachException {
+			if lane := e.Place.Lane(); !e.Held {
+				aboveGaps[lane] = max(aboveGaps[lane], int(e.Place.Level())+1)
+			}
+		}
 		for _, c := range s.cuts {
-			sure[c.Lane()] = min(sure[c.Lane()], int(c.Level()))
+			sure[c.Lane()] = min(sure[c.Lane()], max(int(c.Level()), aboveGaps[c.Lane()]))
+			aboveGaps[c.Lane()] = 0
 		}
 	}
 	return sure
+}
+
+// reachedLevels gives, for each lane, a level below which no chunk has a required copy.
+func (p *Placement) reachedLevels() []int {
+	reached := slices.Repeat([]int{math.MaxInt}, int(p.Table.Lanes()))
+	for ap, s := range p.Shares {
+		if p.Unconfirmed[ap] {
+			continue
+		}
+		for _, c := range s.reach {
+			reached[c.Lane()] = min(reached[c.Lane()], int(c.Level()))
+		}
+	}
+	return reached
 }
 
 func (p *Placement) anyHolds(aps []int32, id chunk.ID) bool {

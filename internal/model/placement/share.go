@@ -31,7 +31,9 @@ type Share struct {
 	table         *Table
 	cuts, reach   []Cut
 	gaps, singles []chunk.ID
-	digest        Digest
+	// places has the lane and level of each chunk that eachOdd gives, or 0 for a gap that no cut selects.
+	places []Cut
+	digest Digest
 }
 
 // NewShare takes over cuts, in rising order and one to a lane, and gaps, in rising order and on
@@ -43,6 +45,7 @@ func NewShare(table *Table, cuts []Cut, gaps []chunk.ID) *Share {
 // newShare also takes over singles, in rising order, which the table places and the cuts don't select.
 func newShare(table *Table, cuts []Cut, gaps, singles []chunk.ID) *Share {
 	s := &Share{table: table, cuts: cuts, gaps: gaps, singles: singles}
+	s.places = s.findPlaces()
 	s.reach = s.findReach()
 	s.digest = sha256.Sum256(s.Encode())
 	return s
@@ -92,7 +95,10 @@ func (s *Share) selects(id chunk.ID) bool {
 
 // CompareIDs orders chunks by track and index, as shares do.
 func CompareIDs(a, b chunk.ID) int {
-	return cmp.Or(cmp.Compare(a.Track, b.Track), cmp.Compare(a.Index, b.Index))
+	if a.Track != b.Track {
+		return cmp.Compare(a.Track, b.Track)
+	}
+	return cmp.Compare(a.Index, b.Index)
 }
 
 func (s *Share) inGap(id chunk.ID) bool {

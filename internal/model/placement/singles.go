@@ -71,11 +71,7 @@ func (s *Share) findReach() []Cut {
 	if len(s.singles) == 0 {
 		return s.cuts
 	}
-	reach := append(make([]Cut, 0, len(s.cuts)+len(s.singles)), s.cuts...)
-	for _, id := range s.singles {
-		reach = append(reach, NewCut(s.table.Locate(id)))
-	}
-	return lowestOfEachLane(reach)
+	return lowestOfEachLane(slices.Concat(s.cuts, s.places[len(s.places)-len(s.singles):]))
 }
 
 func lowestOfEachLane(reach []Cut) []Cut {
@@ -83,28 +79,69 @@ func lowestOfEachLane(reach []Cut) []Cut {
 	return slices.Clone(slices.CompactFunc(reach, func(a, b Cut) bool { return a.Lane() == b.Lane() }))
 }
 
-// Exceptions yields the chunks about which the cuts alone are wrong, and whether each is held: first
-// those in gaps, and then the singles.
-func (s *Share) Exceptions() iter.Seq2[chunk.ID, bool] {
-	return func(yield func(chunk.ID, bool) bool) {
-		whole := -1 // the last gap that covers a track
-		for i, gap := range s.gaps {
-			from, to := gap.Index, gap.Index+1
-			if gap.Index == WholeTrack {
-				whole, from, to = i, 0, s.table.Entry(gap.Track).Count()
-			} else if whole >= 0 && s.gaps[whole].Track == gap.Track {
-				continue
-			}
-			for gap.Index = from; gap.Index < to; gap.Index++ {
-				if s.selects(gap) && !yield(gap, false) {
-					return
-				}
-			}
+// eachOdd yields every chunk that a gap names, and then the singles.
+func (s *Share) eachOdd(yield func(chunk.ID) bool) {
+	whole := -1 // the last gap that covers a track
+	for i, gap := range s.gaps {
+		from, to := gap.Index, gap.Index+1
+		if gap.Index == WholeTrack {
+			whole, from, to = i, 0, s.table.Entry(gap.Track).Count()
+		} else if whole >= 0 && s.gaps[whole].Track == gap.Track {
+			continue
 		}
-		for _, id := range s.singles {
-			if !yield(id, true) {
+		for gap.Index = from; gap.Index < to; gap.Index++ {
+			if !yield(gap) {
 				return
 			}
 		}
+	}
+	slices.Values(s.singles)(yield)
+}
+
+func (s *Share) findPlaces() (places []Cut) {
+	if len(s.gaps)+len(s.singles) == 0 {
+		return nil
+	}
+	var e *Entry
+	places = make([]Cut, 0, len(s.gaps)+len(s.singles))
+	for id := range s.eachOdd {
+		if e == nil || e.Track != id.Track {
+			e = s.table.Entry(id.Track)
+		}
+		places = append(places, NewCut(s.table.locateIn(e, id.Index)))
+	}
+	cutOffs := cutOffsOf(s)
+	for i, place := range places[:len(places)-len(s.singles)] {
+		if !cutOffs.selects(place) {
+			places[i] = 0
+		}
+	}
+	return places
+}
+
+// An Exception is a chunk about which a share's cuts alone are wrong.
+type Exception struct {
+	ID chunk.ID
+	// Place has its lane and level.
+	Place Cut
+	// Held is true of a single, and false of a chunk in a gap.
+	Held bool
+}
+
+// EachException yields first the chunks in gaps, and then the singles, each in rising order.
+func (s *Share) EachException(yield func(Exception) bool) {
+	at, firstSingle := 0, len(s.places)-len(s.singles)
+	for id := range s.eachOdd {
+		if s.places[at] != 0 && !yield(Exception{id, s.places[at], at >= firstSingle}) {
+			return
+		}
+		at++
+	}
+}
+
+// Exceptions yields the chunk of each exception, and whether it is held.
+func (s *Share) Exceptions() iter.Seq2[chunk.ID, bool] {
+	return func(yield func(chunk.ID, bool) bool) {
+		s.EachException(func(e Exception) bool { return yield(e.ID, e.Held) })
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 const (
@@ -23,17 +24,29 @@ type want struct {
 	// rank is the place in the order of filling.
 	rank int32
 	tier uint8
+	// byValue marks a copy of a release's later steps. Those go by their margins.
+	byValue bool
+	margin  uint8
 }
 
+// Priority orders the lanes that are filled ahead by value, from their next chunk's margin and the rounds in which
+// all their feeds have just refused. A busy uplink costs a lane little, and a feed that lags soon puts it behind the others.
+func Priority(margin, refusals int) int { return 8*margin - refusals*refusals }
+
 // sortWants puts wants in the order of filling. Within a tier, those ahead go batch by batch, as a
-// chain takes them. Then come the chunks that the most peers wait for, so that a feed tends to have
+// chain takes them, or by margin, as steps do. Then come the chunks that the most peers wait for, so that a feed tends to have
 // a chunk by the time that it is asked, and then the most valuable.
 func sortWants(wants []want, s *setting) {
 	for i := range wants {
 		w, p := &wants[i], s.parts[wants[i].tier]
 		c, _ := p.share.Find(w.id)
 		w.rank = int32(w.tier)<<24 | int32(p.feedsOf(c.Lane).Depth)<<8 | int32(^c.Level)
-		if w.tier == ahead {
+		w.byValue = w.tier == ahead && c.Batch == placement.ByValue
+		switch {
+		case w.byValue:
+			w.margin = uint8(placement.Margin(c.Level, p.share.Reach()[p.share.ReachOf(c.Lane)].Level()))
+			w.rank |= int32(^w.margin) << 16
+		case w.tier == ahead:
 			w.rank |= int32(c.Batch) << 16
 		}
 	}
@@ -57,6 +70,8 @@ type stream struct {
 
 func (s *stream) head() *want { return &s.wants[len(s.wants)-1] }
 
+func (s *stream) priority() int { return Priority(int(s.head().margin), s.misses/max(len(s.feeds), 1)) }
+
 // flight is a fill under way. It has no stream if the setting no longer wants it.
 type flight struct {
 	want   want
@@ -70,6 +85,8 @@ type queue struct {
 	flying      map[chunk.ID]flight
 	flyingBytes int64
 	ration      Ration
+	// inSteps says that a release's later steps are being filled.
+	inSteps bool
 }
 
 func (q *queue) reset(wants []want, s *setting) {
@@ -81,7 +98,7 @@ func (q *queue) reset(wants []want, s *setting) {
 	}
 	sortWants(wants, s)
 	unfinished := slices.ContainsFunc(q.streams, func(s *stream) bool { return len(s.wants) > 0 })
-	q.streams = nil
+	q.streams, q.inSteps = nil, len(wants) > 0 && wants[len(wants)-1].byValue
 	byLane, total := map[[2]int32]*stream{}, int64(0)
 	for _, w := range slices.Backward(wants) {
 		p := s.parts[w.tier]
@@ -127,7 +144,7 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 		return q.launch(now, open, duty.Origin)
 	case open != nil:
 		return q.launch(now, open, open.feeds[open.feed])
-	case refused != nil && q.ration.OriginOpen(now, refused.head().tier != ahead):
+	case refused != nil && q.ration.OriginOpen(now, Patience(refused.head().tier != ahead, q.inSteps)):
 		return q.launch(now, refused, duty.Origin)
 	}
 	return Fill{}, 0, false
@@ -135,6 +152,12 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 
 // earlier picks the stream to try first. One that its feeds refused waits for the others' turn.
 func earlier(a, b *stream) *stream {
+	if a != nil && a.head().byValue && b.head().byValue {
+		if cmp.Or(cmp.Compare(a.priority(), b.priority()), cmp.Compare(b.head().rank, a.head().rank)) < 0 {
+			return b
+		}
+		return a
+	}
 	if a == nil || cmp.Or(cmp.Compare(b.head().tier, a.head().tier), cmp.Compare(b.refusedAt, a.refusedAt), cmp.Compare(b.head().rank, a.head().rank)) < 0 {
 		return b
 	}
@@ -146,7 +169,7 @@ func (q *queue) launch(now float64, s *stream, from int32) (Fill, uint8, bool) {
 	s.wants = s.wants[:len(s.wants)-1]
 	q.flying[w.id], q.flyingBytes = flight{w, s, now}, q.flyingBytes+w.bytes
 	if from == duty.Origin {
-		q.ration.Spend(w.bytes)
+		q.ration.Spend(Charge(w.bytes, s.feeds, q.inSteps))
 	}
 	return Fill{ID: w.id, Bytes: w.bytes, From: from}, w.tier, true
 }
@@ -180,7 +203,7 @@ func (q *queue) failed(now float64, f Fill) {
 		// It goes to the back, or a chunk that nobody has would keep the rest of its lane from being filled.
 		s.wants = slices.Insert(s.wants, 0, landed.want)
 		// Its peers get another round first, so an origin that is down is not asked in a loop.
-		q.ration.Spend(-f.Bytes)
+		q.ration.Spend(-Charge(f.Bytes, s.feeds, q.inSteps))
 		s.misses, s.restUntil = 0, now+1
 		return
 	}

@@ -11,6 +11,9 @@ const (
 	advance = 0.1
 	// PatienceSeconds is how long it waits for peers beyond that, if a placement needs the bytes.
 	PatienceSeconds = 10
+	// stepPatienceSeconds takes its place in a release's steps, where the quicker sites catch up with their feeds.
+	// More leaves their backhauls idle, and less turns to the origin for an uplink that is only busy.
+	stepPatienceSeconds = 2
 
 	// missRun is the number of refusals in a row after which peers are left alone for a pause, which
 	// doubles with each run: most refusals cost a TLS handshake at both ends. A shorter run turns to the
@@ -52,11 +55,30 @@ func (r *Ration) PeersOpen(now float64) bool { return now >= r.pauseUntil }
 // InCredit reports whether any of the allowance is left.
 func (r *Ration) InCredit() bool { return r.allowance > 0 }
 
+// Patience gives how long a fill waits for its peers once the allowance is spent. Required says that it is not only ahead.
+func Patience(required, inSteps bool) float64 {
+	switch {
+	case inSteps:
+		return stepPatienceSeconds
+	case required:
+		return PatienceSeconds
+	}
+	return math.Inf(1)
+}
+
 // OriginOpen reports whether the origin may be asked for a chunk that the peers have refused.
-// Required says that it is not only being filled ahead.
-func (r *Ration) OriginOpen(now float64, required bool) bool {
-	outOfPatience := r.misses > 0 && now-r.missingSince >= PatienceSeconds
-	return r.InCredit() || required && outOfPatience
+func (r *Ration) OriginOpen(now, patience float64) bool {
+	outOfPatience := r.misses > 0 && now-r.missingSince >= patience
+	return r.InCredit() || outOfPatience
+}
+
+// Charge gives what bytes from the origin take of the allowance. Steps begin with the first copies of many chunks, which
+// no feed could give. If those counted, nothing would be left for the lanes whose feeds lag, and the backhaul would idle.
+func Charge(bytes int64, feeds []int32, inSteps bool) int64 {
+	if inSteps && len(feeds) == 0 {
+		return 0
+	}
+	return bytes
 }
 
 // Spend counts bytes that the origin is asked for. Those of a fill that failed are given back as a negative number.

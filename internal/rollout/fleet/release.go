@@ -23,7 +23,10 @@ func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.L
 		case table.Entry(track) == nil: // It came too late for this plan.
 		case places(snapshot.Active, track):
 			_, isNew := slices.BinarySearch(snapshot.State.Active.NewTitles, table.Entry(track).Title)
-			if isNew {
+			switch {
+			case isNew && snapshot.Active.Rises() && snapshot.Active.Table.Entry(track).Batch > 0:
+				out.Filling.Add(title.Name)
+			case isNew:
 				out.Placed.Add(title.Name)
 			}
 		case places(snapshot.Pending, track):

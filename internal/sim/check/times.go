@@ -194,10 +194,11 @@ func arrivals(city *scenario.City, earlier []scenario.Event) int {
 	return len(titles)
 }
 
-// timeRollout finds the first placement after a release that ends a chain, and has all the arrivals.
+// timeRollout finds the first placement after a release that ends a chain or its steps, and has all the arrivals.
 func (w *Stopwatch) timeRollout(a Activation) {
 	release := firstOf(w.events, scenario.Release)
-	if release < 0 || w.times.RolloutS != nil || a.At <= w.events[release].At || a.Placement.Table.InChain() {
+	unfinished := a.Placement.Table.InChain() || a.Placement.Table.Rises()
+	if release < 0 || w.times.RolloutS != nil || a.At <= w.events[release].At || unfinished {
 		return
 	}
 	// A smaller rendition of an old title may be new to the table too.

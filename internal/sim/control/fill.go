@@ -23,6 +23,9 @@ func (a *accessPoint) keyOf(share *placement.Share, lane int32) laneKey {
 	return key
 }
 
+// plus gives the key of a later lane of the same share.
+func (k laneKey) plus(lanes int32) laneKey { return k + 2*laneKey(lanes) }
+
 // parcel is what an access point is to fill of one lane.
 type parcel struct {
 	key   laneKey
@@ -32,6 +35,13 @@ type parcel struct {
 	size, required, got, granted int64
 	// lack is the lane's row of sources.lack.
 	lack []uint8
+	// If it is filled ahead by value, its next piece of bytes has this margin over its cut. Its feeds have refused so many rounds.
+	piece    int64
+	cut      placement.Cut
+	refusals uint16
+	margin   uint8
+	// hasFeeds says that they have been looked up. Most lanes are not reached before the next order.
+	hasFeeds bool
 }
 
 // transfer is a piece of a parcel, from one source.
@@ -58,6 +68,8 @@ type filling struct {
 	open      [2][]*parcel
 	cursor    [2]int
 	transfers []transfer
+	// rising compares whole with ahead, if that is filled by value.
+	rising *placement.Diff
 
 	// missing is the required bytes that have not arrived, and holes what whole lacks of active.
 	missing, holes int64
@@ -104,10 +116,33 @@ func (a *accessPoint) reopen() {
 			a.open[1] = append(a.open[1], pc)
 		}
 	}
-	for _, open := range a.open {
-		slices.SortStableFunc(open, func(x, y *parcel) int { return cmp.Compare(x.feeds.Depth, y.feeds.Depth) })
-	}
+	sortBy(a.open[0], (*parcel).depth)
 	a.cursor = [2]int{}
+	if a.rising == nil {
+		sortBy(a.open[1], (*parcel).depth)
+		return
+	}
+	for _, pc := range a.open[1] {
+		if pc.piece == 0 {
+			a.appraise(pc)
+		}
+	}
+	sortBy(a.open[1], (*parcel).turn)
+}
+
+func (p *parcel) depth() int { return int(p.feeds.Depth) }
+
+// sortBy is a stable sort that asks each parcel only once.
+func sortBy(open []*parcel, key func(*parcel) int) {
+	const placeBits = 24
+	keys, unsorted := make([]int64, len(open)), slices.Clone(open)
+	for i, pc := range open {
+		keys[i] = int64(key(pc))<<placeBits | int64(i)
+	}
+	slices.Sort(keys)
+	for i, k := range keys {
+		open[i] = unsorted[k&(1<<placeBits-1)]
+	}
 }
 
 // room gives the bytes that the disk can yet be granted of a tier.

@@ -33,8 +33,12 @@ type Figures struct {
 	// part of fill_bytes from the first on.
 	RestS     *float64 `json:"rest_s"`
 	RestBytes int64    `json:"rest_bytes"`
-	// BacklogBytes estimates what was still put off when the last chain of the run had ended.
+	// BacklogBytes estimates what was still put off after the last step or chain of the run.
 	BacklogBytes int64 `json:"backlog_bytes"`
+	// IdleShare is the part of all live downlinks that carried nothing, from the release until its last copies were active.
+	IdleShare float64 `json:"idle_backhaul_share"`
+	// ReleaseMissShare is the expected placement miss share of the released catalogue, before any of it was placed.
+	ReleaseMissShare float64 `json:"release_miss_share,omitempty"`
 	// Placements lists those that became active.
 	Placements []Rollout `json:"placements"`
 }
@@ -48,6 +52,8 @@ type Rollout struct {
 	// Bytes is what it needed beyond the placement before it. Superseding dropped GivenUpBytes of them.
 	Bytes        int64 `json:"bytes"`
 	GivenUpBytes int64 `json:"given_up_bytes"`
+	// MissShare is the expected placement miss share, for a release and its rest.
+	MissShare float64 `json:"miss_share,omitempty"`
 }
 
 // meter follows a run for its figures.
@@ -62,6 +68,11 @@ type meter struct {
 	filledAt            float64
 	// resting says that a release's rest has begun.
 	resting bool
+	// releasedAt is when its last step before the deadline became active, and complete says that its rest is active too.
+	releasedAt float64
+	complete   bool
+	// unused is the part of the downlinks' offered bytes that IdleShare counts.
+	unused, offered float64
 	// unchained is the last active placement that was not in the middle of a chain, or nil for the first.
 	unchained *placement.Placement
 }
@@ -73,8 +84,21 @@ func (m *meter) lost(a *accessPoint, at float64) {
 	m.downAt[a.index], m.LostBytes = at, m.LostBytes+a.plane.diffs.bytes(nil, a.whole)
 }
 
-func (m *meter) activated(now float64, e *rollout.Entry) {
-	m.Placements = append(m.Placements, Rollout{e.Record.Number.String(), e.Reason, e.Since - epoch, now, e.Bytes, e.GivenUp.Bytes})
+func (m *meter) activated(p *Plane, prepared float64, s *rollout.Snapshot) {
+	e, active := s.State.Active, s.Active.Placement
+	placed := Rollout{Number: e.Record.Number.String(), Reason: e.Reason, PreparedS: prepared - epoch, ActiveS: p.now, Bytes: e.Bytes, GivenUpBytes: e.GivenUp.Bytes}
+	if p.releasedAt() >= 0 && !e.Reason.Repair() && e.Basis.Catalogue == p.catalogue.digest {
+		if m.ReleaseMissShare == 0 {
+			m.ReleaseMissShare = p.known().judge(p.First)
+		}
+		placed.MissShare = p.known().judge(active)
+		ended := !active.Table.InChain() && !e.MoreSteps
+		m.complete = ended && e.Deferred == 0
+		if ended && m.releasedAt == 0 {
+			m.releasedAt = p.now
+		}
+	}
+	m.Placements = append(m.Placements, placed)
 	slog.Debug("activated", "placement", m.Placements[len(m.Placements)-1])
 }
 
@@ -107,6 +131,11 @@ func (m *meter) step(p *Plane) {
 	} else if m.begun {
 		m.idle = append(m.idle, capacity-float64(viewerBytes-m.viewerBytes))
 	}
+	if p.releasedAt() >= 0 && !m.complete && !p.origin.settled {
+		m.offered += capacity
+		m.unused += capacity - float64(viewerBytes-m.viewerBytes+filled-m.filled)
+		m.IdleShare = m.unused / m.offered
+	}
 	if filled > m.filled || m.filledAt == 0 {
 		m.filledAt = p.now
 	}
@@ -122,13 +151,21 @@ func (m *meter) step(p *Plane) {
 	})
 }
 
+// releasedAt gives the time of the release, or -1 until then.
+func (p *Plane) releasedAt() float64 {
+	release := slices.IndexFunc(p.events, func(e scenario.Event) bool { return e.Kind == scenario.Release })
+	if release < 0 {
+		return -1
+	}
+	return p.events[release].At
+}
+
 // Figures gives the figures of a finished run.
 func (p *Plane) Figures() Figures {
 	f, left := p.meter.Figures, float64(p.meter.filled-p.meter.RestBytes)
-	release := slices.IndexFunc(p.events, func(e scenario.Event) bool { return e.Kind == scenario.Release })
 	for _, placed := range f.Placements {
-		if placed.Reason == rollout.ReasonRest && release >= 0 {
-			f.RestS = new(placed.ActiveS - p.events[release].At)
+		if placed.Reason == rollout.ReasonRest && p.releasedAt() >= 0 {
+			f.RestS = new(placed.ActiveS - p.releasedAt())
 		}
 	}
 	for _, idle := range p.meter.idle {

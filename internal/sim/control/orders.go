@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 
@@ -16,7 +17,7 @@ import (
 // deliverOrders brings each access point that can be reached up to the committed state.
 func (p *Plane) deliverOrders(rows *score.Shard) {
 	o, reachable := p.origin, p.origin.nodesUp() > 0
-	p.forecast = o.state.Active.Placement
+	p.forecast, p.newest = o.state.Active.Placement, o.state.Newest()
 	var due, asked []*accessPoint
 	for i := range p.aps {
 		a := &p.aps[i]
@@ -71,6 +72,9 @@ func (a *accessPoint) take(s *rollout.Snapshot) (switched bool) {
 	a.offer(a.plane.now, a.whole)
 	switched = a.serving != s.Active.Number
 	a.seq, a.serving, a.pending, a.ahead = s.State.Seq, s.Active.Number, nil, s.Newest().Ahead(a.index)
+	if a.plane.SkipRest && s.Newest().Rises() && !cmp.Or(s.State.Pending, s.State.Active).MoreSteps {
+		a.ahead = nil
+	}
 	if s.Pending != nil && s.Pending.Requires(a.index) {
 		a.pending, a.urgent = s.Pending.Share(a.index), s.State.Pending.Urgent(a.index)
 	}
@@ -110,6 +114,7 @@ func (a *accessPoint) keep(share *placement.Share) {
 func (a *accessPoint) wanted() *placement.Share { return cmp.Or(a.pending, a.active) }
 
 // fewGaps are listed as they are. Raising the cut-offs, as a holder does, takes a walk of the whole share.
+// After a step that would change nothing, since the next one goes by the planned cut-offs.
 const fewGaps = 500
 
 // gained gives the part of a share that the access point holds, taking each parcel's bytes to be
@@ -120,7 +125,9 @@ func (a *accessPoint) gained(share *placement.Share) *placement.Share {
 	for _, t := range a.transfers {
 		spent[t.parcel] -= t.got
 	}
-	for id := range share.Minus(a.whole) {
+	ids := a.plane.diffs.between(a.whole.Table(), share.Table()).Minus(a.whole, share)
+	slices.SortFunc(ids, placement.CompareIDs)
+	for _, id := range ids {
 		lane, _ := share.Table().Locate(id)
 		pc := a.parcel(a.keyOf(share, lane))
 		if spent[pc] += share.Table().Entry(id.Track).Bytes; pc == nil || spent[pc] > pc.got {
@@ -128,7 +135,7 @@ func (a *accessPoint) gained(share *placement.Share) *placement.Share {
 		}
 	}
 	gained := share.Without(lacked)
-	if len(lacked) > fewGaps {
+	if len(lacked) > fewGaps && a.rising == nil {
 		return share.Restrict(gained.Has)
 	}
 	return gained
@@ -136,39 +143,77 @@ func (a *accessPoint) gained(share *placement.Share) *placement.Share {
 
 // review works out the parcels afresh. Bytes that no share wants any more are collected.
 func (a *accessPoint) review(s *rollout.Snapshot) {
-	byKey := map[laneKey]*parcel{}
-	add := func(share *placement.Share, from *rollout.Layout, required bool) {
-		for _, lack := range a.lacks(share) {
-			key := a.keyOf(share, lack.lane)
-			if byKey[key] == nil {
-				byKey[key] = &parcel{key: key, feeds: from.Feeds(a.index, share, lack.lane)}
-			}
-			byKey[key].size = max(byKey[key].size, lack.bytes)
-			if required {
-				byKey[key].required = lack.bytes
-			}
-		}
+	a.holes, a.rising = a.plane.diffs.bytes(a.whole, a.active), nil
+	from := s.Active
+	if a.pending != nil {
+		from = s.Pending
 	}
-	if a.holes = a.plane.diffs.bytes(a.whole, a.active); a.pending != nil {
-		add(a.pending, s.Pending, true)
-	} else {
-		add(a.active, s.Active, true)
-	}
+	required, ahead := a.lacks(a.wanted()), []laneBytes(nil)
 	if a.ahead != nil {
-		add(a.ahead, s.Newest(), false)
-	}
-	parcels := make([]parcel, 0, len(byKey))
-	for key, pc := range byKey {
-		if old := a.parcel(key); old != nil {
-			pc.got = min(old.got, pc.size)
+		ahead = a.lacks(a.ahead)
+		if s.Newest().Rises() {
+			a.rising = a.plane.diffs.between(a.whole.Table(), a.ahead.Table())
 		}
-		parcels = append(parcels, *pc)
 	}
-	slices.SortFunc(parcels, func(x, y parcel) int { return cmp.Compare(x.key, y.key) })
+	parcels := a.parcelsOf(required, ahead, from)
+	for i := range parcels {
+		if pc := &parcels[i]; !pc.hasFeeds && a.rising == nil {
+			pc.feeds = s.Newest().Feeds(a.index, a.ahead, pc.cut.Lane())
+		}
+	}
+	carryOver(a.parcels, parcels)
 	if a.used == 0 {
 		a.used = a.plane.diffs.bytes(nil, a.whole)
 	}
 	a.setParcels(parcels)
+}
+
+// parcelsOf merges what the wanted share of a placement lacks with what is lacking ahead.
+func (a *accessPoint) parcelsOf(required, ahead []laneBytes, from *rollout.Layout) []parcel {
+	parcels := make([]parcel, 0, max(len(required), len(ahead))+min(len(required), len(ahead))/8)
+	var reach []placement.Cut
+	var firstAhead laneKey
+	if a.ahead != nil {
+		reach, firstAhead = a.ahead.Reach(), a.keyOf(a.ahead, 0)
+	}
+	addAhead := func(upTo laneKey) {
+		for ; len(ahead) > 0 && firstAhead.plus(ahead[0].lane) <= upTo; ahead = ahead[1:] {
+			for reach[0].Lane() < ahead[0].lane {
+				reach = reach[1:]
+			}
+			parcels = append(parcels, parcel{key: firstAhead.plus(ahead[0].lane), size: ahead[0].bytes, cut: reach[0]})
+		}
+	}
+	first := a.keyOf(a.wanted(), 0)
+	for _, lack := range required {
+		key := first.plus(lack.lane)
+		addAhead(key)
+		if len(parcels) == 0 || parcels[len(parcels)-1].key != key {
+			parcels = append(parcels, parcel{key: key})
+		}
+		pc := &parcels[len(parcels)-1]
+		pc.size, pc.required = max(pc.size, lack.bytes), lack.bytes
+		pc.feeds, pc.hasFeeds = from.Feeds(a.index, a.wanted(), lack.lane), true
+	}
+	addAhead(math.MaxInt32)
+	return parcels
+}
+
+// carryOver gives each parcel what has arrived of its forerunner.
+func carryOver(old, parcels []parcel) {
+	for i := range parcels {
+		pc := &parcels[i]
+		for len(old) > 0 && old[0].key < pc.key {
+			old = old[1:]
+		}
+		if len(old) == 0 || old[0].key != pc.key {
+			continue
+		}
+		pc.got = min(old[0].got, pc.size)
+		if old[0].size == pc.size && old[0].required == pc.required {
+			pc.margin, pc.piece = old[0].margin, old[0].piece
+		}
+	}
 }
 
 // laneBytes is so many bytes of one lane.
@@ -217,11 +262,13 @@ type diffOnce struct {
 
 // byLane visits the bytes that want has and have, which may be nil, lacks.
 func (d *diffs) byLane(have, want *placement.Share, visit func(lane int32, bytes int64)) {
-	from := cmp.Or(have, want).Table()
-	if digestOf(have) == want.Digest() {
-		return
+	if digestOf(have) != want.Digest() {
+		d.between(cmp.Or(have, want).Table(), want.Table()).ByLane(have, want, visit)
 	}
-	key := [2]placement.Digest{from.Digest(), want.Table().Digest()}
+}
+
+func (d *diffs) between(from, to *placement.Table) *placement.Diff {
+	key := [2]placement.Digest{from.Digest(), to.Digest()}
 	d.mu.Lock()
 	if d.byTables[key] == nil {
 		d.byTables[key] = &diffOnce{}
@@ -229,8 +276,8 @@ func (d *diffs) byLane(have, want *placement.Share, visit func(lane int32, bytes
 	once := d.byTables[key]
 	once.used = true
 	d.mu.Unlock()
-	once.Do(func() { once.diff = placement.NewDiff(from, want.Table(), nil) })
-	once.diff.ByLane(have, want, visit)
+	once.Do(func() { once.diff = placement.NewDiff(from, to, nil) })
+	return once.diff
 }
 
 func (d *diffs) bytes(have, want *placement.Share) (sum int64) {

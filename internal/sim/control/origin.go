@@ -15,6 +15,7 @@ import (
 const (
 	planSeconds      = 60  // a re-plan makes two plans
 	searchSeconds    = 120 // one that has too little time makes two or three, and seldom more
+	levelsSeconds    = 10  // one that keeps the cut-offs
 	repairSeconds    = 5   // also a later link of a chain
 	supersedeSeconds = 2
 	electionSeconds  = 5
@@ -205,6 +206,8 @@ func (o *origin) run(job *rollout.Job) {
 		seconds = supersedeSeconds
 	case job.Reason().Repair() || o.state.Active.Table.InChain():
 		seconds = repairSeconds
+	case preview.KeptCutOffs:
+		seconds = levelsSeconds
 	case preview.Deferred > 0:
 		seconds = searchSeconds
 	default:
@@ -231,7 +234,7 @@ func (o *origin) finishJobs(now float64) {
 
 func (o *origin) commit(s *rollout.Snapshot) {
 	if s.Active != o.state.Active {
-		o.meter.activated(o.now, o.state.State.Pending)
+		o.meter.activated(o.Plane, o.state.State.Pending.Since, s)
 	}
 	o.meter.committed(s)
 	if e := s.State.Pending; e != nil && e.Basis.Catalogue == o.catalogue.digest {

@@ -71,17 +71,20 @@ type Plane struct {
 	thinking sync.WaitGroup
 	reports  []report
 	forecast *placement.Placement
+	// newest is the placement of the last orders.
+	newest *rollout.Layout
 	// index is that of indexed.
 	index   *placement.Index
 	indexed *placement.Placement
 
-	diffs   diffs
-	tables  tableSizes
-	sources sources
-	checker *check.Checker
-	watch   *check.Stopwatch
-	meter   meter
-	err     error
+	knowledge knowledge
+	diffs     diffs
+	tables    tableSizes
+	sources   sources
+	checker   *check.Checker
+	watch     *check.Stopwatch
+	meter     meter
+	err       error
 }
 
 // New returns a control plane whose access points hold the first placement.
@@ -234,12 +237,33 @@ func (p *Plane) Finish(now float64, rows *score.Shard) (score.Control, error) {
 	report := p.checker.Report()
 	p.watch.Add(report.Activations)
 	figures := p.watch.Times(now)
+	// Only the leader knows at which step a release ends, and its rest begins.
+	if p.meter.releasedAt > 0 {
+		stepped := p.meter.releasedAt - p.releasedAt()
+		figures.RolloutS = new(min(stepped, *cmp.Or(figures.RolloutS, &stepped)))
+	}
 	figures.Violations = report.Violations
 	return figures, p.err
 }
 
-// input is what the planner may know now.
-func (p *Plane) input() (*plan.Input, error) {
+// knowledge is what the planner may know under one catalogue.
+type knowledge struct {
+	catalogue uint64
+	input     *plan.Input
+	judge     func(*placement.Placement) float64
+}
+
+func (p *Plane) known() *knowledge {
+	if p.knowledge.input == nil || p.knowledge.catalogue != p.catalogue.digest {
+		in := p.survey()
+		p.knowledge = knowledge{p.catalogue.digest, in, plan.Judge(in)}
+	}
+	return &p.knowledge
+}
+
+func (p *Plane) input() (*plan.Input, error) { return p.known().input, nil }
+
+func (p *Plane) survey() *plan.Input {
 	in := plan.FromCity(p.City, p.catalogue.released)
 	in.Reserve, in.RungUse = p.Reserve, p.RungUse
 	for i := range in.Tracks {
@@ -252,5 +276,5 @@ func (p *Plane) input() (*plan.Input, error) {
 			t.Full = ladder[0].ID
 		}
 	}
-	return in, nil
+	return in
 }

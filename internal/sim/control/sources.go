@@ -160,6 +160,9 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 		if room <= 0 || len(open) == 0 {
 			continue
 		}
+		if tier == 1 && a.rising != nil {
+			return s.bidByValue(a, room)
+		}
 		piece := func(pc *parcel) bid {
 			bytes := min(pc.end(tier)-pc.got-pc.granted, room, int64(pieceSeconds*a.rate)+1)
 			return bid{ap: a.index, from: score.Origin, parcel: pc, tier: tier, bytes: bytes}
@@ -177,7 +180,7 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 				wanted = pc
 			}
 		}
-		if b := piece(wanted); len(wanted.feeds.Peers()) == 0 || a.ration.OriginOpen(a.plane.now, tier == 0) {
+		if b := piece(wanted); len(wanted.feeds.Peers()) == 0 || a.ration.OriginOpen(a.plane.now, holder.Patience(tier == 0, a.rising != nil)) {
 			b.bytes = min(b.bytes, max(a.plane.City.ChunkBytes, int64(a.rate*a.plane.Step)))
 			return b, true
 		}
@@ -205,7 +208,7 @@ func (s *sources) fromPeer(a *accessPoint, b *bid) bool {
 func (a *accessPoint) begin(b bid) {
 	pc := b.parcel
 	if pc.granted += b.bytes; b.from == score.Origin {
-		a.ration.Spend(b.bytes)
+		a.ration.Spend(holder.Charge(b.bytes, pc.feeds.Peers(), a.rising != nil))
 	}
 	a.transfers = append(a.transfers, transfer{parcel: pc, left: b.bytes, row: score.Row{Kind: score.Fill, AP: a.index, From: b.from}})
 	for tier, open := range a.open {
@@ -217,5 +220,8 @@ func (a *accessPoint) begin(b bid) {
 				a.cursor[tier]--
 			}
 		}
+	}
+	if b.tier == 1 && a.rising != nil {
+		a.reappraise(pc, b.from != score.Origin)
 	}
 }

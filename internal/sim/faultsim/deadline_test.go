@@ -97,23 +97,15 @@ func TestAReleaseKeepsItsDeadlineWhateverSlowsDown(t *testing.T) {
 	}
 }
 
-func TestTheRestOfAReleaseWaitsForIdleHours(t *testing.T) {
+func TestTheRestOfAReleaseTakesWhatViewersLeave(t *testing.T) {
 	whole, _ := hurriedTown(t, 0, true)
 	whole.awaitRelease(t)
 
 	w, _ := hurriedTown(t, nightDeadline, true)
 	before := w.state().Active.Record.Number
 	w.awaitRelease(t)
-	w.runUntil(w.now + 2*3600)
-	require.Zero(t, w.counts["prepared: rest"], "viewers have most of the backhaul")
-	require.NoError(t, w.unsettled())
 	hurried := w.missShare(t)
-
-	for _, a := range w.aps {
-		a.slow = 2
-	}
-	w.runUntil(w.now + 600)
-	require.Zero(t, w.counts["prepared: rest"], "viewers have half of it, as by day")
+	w.await(t, 400, func() bool { return w.counts["prepared: rest"] > 0 })
 
 	w.leading().crash(10) // The next leader knows of the rest too.
 	for _, a := range w.aps {

@@ -12,6 +12,9 @@ import (
 
 // world is virtual time, the network and everything on it.
 type world struct {
+	// inSteps has releases go out as those of a large catalogue do.
+	inSteps bool
+
 	// planSeconds is added to the time of each new plan but the first.
 	planSeconds float64
 	*rand.Rand

@@ -1,0 +1,59 @@
+# A release in steps
+
+## The problem
+A chain dealt titles evenly into links, and a link was as large as the room allowed. A fifth of the catalogue leaves with a street release, so on 400 points
+the room was so large that the whole release was one link: nothing was active for 5.9 hours. Its rest was a chain an hour, each of which waited for the busiest sites and then
+let them off. 42 of that night's 51 placements were small repairs. Yet in order of value, 13% of the bytes bring 57% of the gain.
+
+The roofline is the idle backhaul, about 2.1 MB/s a site at night. Ninety minutes bring 11 GB of the 75 that a site wants.
+
+## The designs
+| way | verdict |
+| --- | --- |
+| Order a chain's batches by value | Not built. A title moves wholly, so its first copy comes with its ten-thousandth. And a chain can't be left halfway, so it still blocks everything else |
+| Let a chain's titles rise after they have moved | Not built. It needs a table that older sites refuse |
+| Store the goal as a second placement | Not built. Older origin nodes would sweep it away, and backups would lack it |
+| **Plan each step from the active placement alone**, with a byte for each track that says how far it has yet to rise | Kept. Every step is a whole plan, so a publish, a repair or a rollback can follow any. The byte is a chain's `Batch`, which older programs ignore outside one |
+
+Chains are still there for plans that change cut-offs or bands, since a copy then changes hands, and for stored ones. Small catalogues use them for releases too, as
+[thin lanes](levels-only.md#where-it-is-worse) suit kept cut-offs badly. The second price, the rest's wait for quiet hours and its test of gain are gone from a release.
+
+## What each change gained
+One simulated street night each, with seed 2 on 400 points unless it says otherwise. The miss is 68.2% before, and 44.6% from nothing.
+
+| change | effect |
+| --- | --- |
+| Steps, budgets and filling ahead by margin | a miss of 57.3% after 83 minutes, and 14.8% of the backhaul idle |
+| First copies don't spend the origin allowance | the same miss 7 minutes sooner. Sites in credit went from 2 in 10 to 8 in 10 |
+| Pressed sites get nearly the usual budget | 56.1% after 83 minutes, and 52.4% for 53.7% at the seventh step |
+| Seed 1: filling ahead turns to the origin after 10 s, as required fill does | 11.5% idle |
+| Seed 1: after 2 s | about half of that |
+
+## Wrong at first
+- **I expected room to be the limit**, as in a chain. No site ever lacked it. Idle sites had caught up with their feeds, since the busiest head every ranking.
+- **Budgets by idle backhaul alone** left 3% of the sites 20 to 45 GB short, and those are the ones that most journeys pass.
+- **A discount can't hold back a lifeline**, whose cut-off is 1. The whole city's first step had 44% of its bytes given up, and gaps took most of the processor. Such tracks now wait at level 0 for their turn.
+- **Only filling ahead, with a one-minute step to activate it,** gave up 12 to 23% of each step, and then took up to nine rounds of early repair. A pending step gives up 1%, since only it
+  can press, and it names the very bytes. So a step is pending for all its time, unless repair displaces it.
+- **A round of the bulk between all steps** took a fifth of their bytes and up to all of their time, for one lost site. In a release it is now only for a cut.
+- **The step that had all the remaining time was called the last.** The fault simulation showed one that the disks' room made short, which ended the release at a quarter of its deadline. That is now decided on activation.
+
+## What a small change costs
+| part | how |
+| --- | --- |
+| comparing shares | A `Diff` goes band by band, has each cut-off's bytes ready, and lists chunks only in lanes that have any |
+| an urgent repair | It looks at the early lanes and at those with stand-ins, and starts again with all only if it must make room |
+| gaps | A share keeps their lanes and levels. Finding those was 27% of a whole-city profile |
+| keeping last copies | A gap makes only its own lane unsure, where it did all of its site's |
+| an index | The planned ranking is built when asked for |
+| the simulator's orders | Parcels are merged in order, and a lane's feeds are found when it is reached |
+
+## Tests that changed
+| test | why it is as strict |
+| --- | --- |
+| `TestTheRestOfAReleaseWaitsForIdleHours`, now `...TakesWhatViewersLeave` | The rule is reversed on purpose: the rest must now begin beside viewers. Its other checks are the same |
+| `TestStepsByLevelsKeepTheirBudgetsAndBringTheBestFirst` | It checked a mean budget over three chains. It now checks each site's in each step, and half the gain in a quarter of the bytes. The smallest rung is whole only after the last step |
+| `TestAReleaseByLevels...`, `TestManySmallChanges...` | They follow steps in place of links, to the same bounds |
+| `TestCutOffsAreKeptOnly...`, `TestAChangeOfTitlesKeepsTheCutOffs...` | One new site in a hundred, or a daily plan that is due, no longer makes a release rank anew. Three sites do, and that plan follows |
+| `TestStepsKeepTheDeadline...`, which is new | Its first form gave a slowed site 1,500 s for 67 chunks that its link needs 2,500 s for. The trace showed that link full throughout. It now gets its link's time, and then the usual bound |
+| `TestKnownIssueCopiesThatArePutOffPileUp` | Removed with its aim. Evenings are judged, and not the backlog |
