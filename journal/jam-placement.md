@@ -47,3 +47,22 @@ We tried weighing journeys by what their links really cost, for one rendition to
 | a miss on an idle road weighs half as much | 0.06 points less | the same |
 
 Our guess was that the centre's journeys were underweighted. But the centre's disks already serve only those, and a higher weight just makes the sample of the others too coarse.
+
+## A jam on any main corridor
+A wider floor on all busy roads had cost a usual evening 0.017. But the whole city's unseen jam lies where the usual crowd is 60 to 85 at the median, in the top 1% of sites.
+Their radios are full every evening, so their last full copies are hardly ever sent. A floor that grows with the crowd should cost little there.
+The jam is the trial city of [jams.md](jams.md#the-unseen-jam-again-triage-and-a-warning), and the evening has its streets with 3,000 vehicles. "Growth" multiplies the usual crowd.
+
+| weight, growth, floor on busy roads | lowest rung's part of an evening's disks, at crowds of 8 to 20; 20 to 40; over 40 | evening: loss | jam, with triage: stall |
+| --- | --- | --- | --- |
+| none, 0.4 | 2%; 3%; 5% | 0.1648 | 0.33% |
+| 1.5, 1, 0.4 | 3%; 5%; 10% | 0.1646 | 0.07 to 0.35% |
+| 3, 1.5, 0.4 | 4%; 11%; 19% | 0.1684 | 0.04% |
+| 3, 1.5, 0.1 | 2%; 8%; 16% | 0.1661 | |
+| **3, 1.5, 0.2** | | 0.1644, against 0.1640 on later code | 0.10% |
+
+The rows' triage differs, so they show only the trend. Halving the old floor on merely busy roads pays for most of the new one.
+
+## Announced crowds and closures
+An announced crowd just replaces the site's measured one. That gave the lowest rung 44 to 49% of those disks, and the trial jam stalled 0.018% with no triage, and lost 0.505. So we did not weigh its journeys up as well.
+For a closure, dropping the site's contacts would have emptied its disk for the hours in which the road is open. Dropping those of every second vehicle keeps its copies, and has others cover. That was checked only by the planner's own estimate.

@@ -127,3 +127,36 @@ Loss and cellular load. The old policy had no budget.
 | power cut | 0.182, 0.070 | **0.215**, 0.048 | 0.165, 0.075 |
 
 The four that are worse are worse by what the budget holds back.
+
+## The unseen jam again: triage and a warning
+The whole unseen jam stalled 1.21%, and its worst 1% of views 333 s. First the limits. The lowest rung is 0.75 Mbps, so a backhaul carries 27 views and a radio 100 to 120.
+Midway through, 77 sites have 80 to 150 tablets and 17 have more, and one district has 3,700 tablets at sites of over 100, with cellular for 1,300. So the radios nearly suffice, but only if the disks have the lowest rung.
+They had 6% of their room in it. [Placement](jam-placement.md#a-jam-on-any-main-corridor) is therefore most of the cure, and this part is the rest.
+
+The trial city is `roadside city --kind rush --street --unseen-jam --aps 500 --vehicles 3500 --seed 3 --warmup 300 --scored 900 --jam-share 0.6 --district-mbps 300`, at 150 processor seconds a run.
+Like the whole city's, its jam is where the usual crowd is already 30 to 80. One run each, and the price of cellular makes runs chaotic, so take 0.04% and 0.10% as alike.
+
+| alone | stall | worst 1% | loss |
+| --- | --- | --- | --- |
+| nothing | 1.44% | 95 s | 0.576 |
+| the access point weighs bids by each tablet's rate | 1.35% | 95 s | 0.571 |
+| a swamped one refuses urgent requests from the edge of its range | 1.76% | 107 s | 0.584 |
+| a better rung bids no more than its picture and the lowest rung's bytes are worth | 1.37% | 96 s | 0.575 |
+| triage, and a cushion for warned views | 0.33% | 40 s | 0.589 |
+| the corridor's placement | 0.26% | 36 s | 0.536 |
+
+We had guessed that rescues at the edge of range ate the airtime. They take 5 to 20% of it, and refusing them only moves them to a full district. Nothing at the access point gained, so it is unchanged, and older ones serve triage as well.
+We did see that radios send most in the third eighth of a contact, at 0.85 of the peak, and little in the fifth, at the peak. That is so in a usual evening too, and is left.
+
+| with that placement | stall | worst 1% | loss | loss if history had the jam (0.499 before) |
+| --- | --- | --- | --- | --- |
+| triage on any one sign | 0.04% | 12 s | 0.548 | |
+| a cushion wherever a crowd of 100 is near | 0.06% | 17 s | 0.563 | |
+| triage on two signs, no better rung at any site of over 60, and a cushion in the jam too | 0.10% | 22 s | 0.578 | 0.536 |
+| triage on two signs, and no better rung only where cellular is strained | 0.12% | 24 s | 0.550 | 0.511 |
+| **and a cushion before the jam** | 0.10% | 22 s | 0.558 | 0.517 |
+
+The first row looks best, but one sign alone is met at every busy site with a weak cellular signal, and an earlier trial of it cost a usual evening 0.007. Two signs cost it 0.0004 with the placement.
+The cushion gains little stall, but takes the slowest 1% of starts from 5.9 s to 4.1 (13.6 before). The seen jam pays 0.018 of loss, and stalls 0.019% for 0.156%.
+
+Seed 2 of that city jams roads whose usual crowd is 3 to 14, with 180 to 290 tablets a site. It stalled 5.4%, and no mix of these rules took it below 4.3%. Its radios are too few, and its disks are unprepared.

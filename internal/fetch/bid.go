@@ -31,7 +31,7 @@ func (b *bidder) bidFor(block *block) {
 			case p != b.plan.Part(p.Index):
 			case block.offered[r]>>at&1 != 0:
 				b.take(p, block, missed)
-			default:
+			case !b.barsRelay(p):
 				b.relay(p, block, missed)
 			}
 		}

@@ -21,6 +21,7 @@ func (market) Plan(now float64, s *Situation, p *Plan) {
 	f, _ := forecasts.Get().(*forecast)
 	defer forecasts.Put(f)
 	f.survey(now, s, p)
+	s.jam.review(now, s)
 	f.findPrices(s.Ladder, radios)
 	f.findPrices(s.Ladder, backhauls) // Its shortages stay, for findPremiums.
 	if len(s.Ladder) > 1 {
@@ -33,6 +34,7 @@ func (market) Plan(now float64, s *Situation, p *Plan) {
 	for n := range f.blocks {
 		b.bidFor(&f.blocks[n])
 	}
+	b.bidForCushion(f.blocks)
 }
 
 // planOneRung adds what only a view needs that has no smaller rung to turn to.
@@ -60,7 +62,7 @@ func (f *forecast) chooseRungs(s *Situation, rungs []uint8) {
 					price = cellular + tooSlow*(price-cellular)
 				}
 				costs[r] = float32(1-rung.Picture) + float32(rung.Size)*price
-				if s.unsourced.bars(b, r, bits.TrailingZeros8(left)) {
+				if s.unsourced.bars(b, r, bits.TrailingZeros8(left)) || s.barsRung(b, r, bits.TrailingZeros8(left)) {
 					costs[r] += float32(s.Ladder.stallPrice())
 				}
 			}

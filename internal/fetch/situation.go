@@ -18,6 +18,7 @@ type Situation struct {
 	// Awaited are the chunks that an access point ahead has been asked to pull, in their planned rungs.
 	Awaited   chunk.Set
 	unsourced unsourced
+	jam       jam
 	// playing is the rung that was last handed to the player.
 	playing int
 }

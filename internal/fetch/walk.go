@@ -12,8 +12,8 @@ const takeSeconds = 1.5
 // A Stop is an access point ahead. A dark one has no time to send.
 type Stop struct {
 	Load *flow.Load
-	// Stay is the seconds in which it can send.
-	Stay float64
+	// Stay is the seconds in which it can send, and UsualStay the length of a contact there on earlier days.
+	Stay, UsualStay float64
 	// First is the first chunk that it can bring in time.
 	First int32
 }
@@ -33,7 +33,7 @@ func (o *Outlook) Walk(now float64, s *Situation, route int, visit func(Stop)) (
 	end = max(trip.entered+float64(r.hops[0].turn.Hop)*pace, s.Leave(now), now+s.Join)
 	for n, h := range r.hops[1:] {
 		pace += (trip.pace - pace) / 8
-		stop := Stop{Load: &o.load, First: s.Clock.DueAfter(end + s.behind() + takeSeconds)}
+		stop := Stop{Load: &o.load, UsualStay: float64(h.turn.Stay), First: s.Clock.DueAfter(end + s.behind() + takeSeconds)}
 		end += float64(h.turn.Hop) * pace
 		if stop.First >= s.Clock.Count() {
 			continue

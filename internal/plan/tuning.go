@@ -27,7 +27,7 @@ const (
 	floorUse = 0.2
 	// A miss of the lowest rung weighs busyFloor on any busy road, since a jam may come where none has been seen.
 	// More takes room from full copies.
-	busyFloor = 0.4
+	busyFloor = 0.2
 	// Below jamRelay of its bitrate, a tablet's share of the backhauls makes a miss of a small rung dearer in
 	// proportion, up to mostJamWeight times.
 	jamRelay      = 0.2

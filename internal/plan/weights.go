@@ -40,6 +40,7 @@ func (c *catalogue) rateLinks() links {
 			l.served[rung] = append(l.served[rung], float32(min(max(served, leastServed), 1)))
 		}
 	}
+	l.allowForJams()
 	return l
 }
 
@@ -59,7 +60,7 @@ func (l links) missWeight(stops []int32, slack float64, rung uint8) float64 {
 	cost := l.use(mean, rung) * dear
 	if rung == placement.Rungs-1 && l.byUse {
 		busy := min(max(1/mean.relay-1, 0), 1) // from where a tablet's share of the backhauls is below its bitrate
-		cost += busy * busyFloor
+		cost += busy*busyFloor + l.jamWeight(stops)
 	}
 	return cost * fullWeight * (1 + urgency*urgentS/(urgentS+slack))
 }
