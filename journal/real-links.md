@@ -36,6 +36,34 @@ A connection is a source of unknown speed. Only a queue or a loss shows that the
 Design 3 moved the most from neighbours, but ran five pulls at 3 Mbps each, and one took 25 s. That is no use to a deadline, so 4 gives some rate for order.
 Paths that hold under 100 kB keep the old rules. That includes the usual 20 Mbps at 30 ms, where a slow start is a few percent of a chunk.
 
+### Pulls that share a full link
+
+A trace of each open pull, twice a second, showed where the rest went:
+
+- While TCP mends a loss, a reader gets nothing and then a burst. The gauge took the first for the link's rate, fell to 12 Mbps of 20, and so fewer pulls were opened.
+- A pull that paused for another lost its speed, and crawled at 2 Mbps from then on.
+- A new pull was expected to have the whole link at once, so the next opened late.
+- Holders hung up on pulls that had shared the link for 11 s. One slow stint had a sound neighbour shunned for a minute, so at 60 ms the origin sent 13 to 21 of 25 chunks.
+- The last one or two connections crawled on an idle link for up to 8 s.
+
+These are Mbps of 20, each the mean of so many runs. Up to 24 ran side by side on three cores, and equal runs differ by up to 3. Most had 12 neighbours.
+
+| change | 250 ms: origin | neighbours | 60 ms: origin | neighbours |
+| --- | --- | --- | --- | --- |
+| none | 15.5 (5) | 12.5 (2) | 17.7 (2) | 16.9 (1) |
+| a. Only losses that last lower the gauge | 15.8 (3) | | | |
+| b. Expect less of a new pull, and ask less of its holder | 15.3 (3) | 14.3 (1) | 17.8 (1) | 16.9 (1) |
+| a and b | 16.6 (3) | 14.8 (1) | 17.6 (1) | 16.9 (1) |
+| c. Those, and no pull gives way | 16.1 (8) | 15.8 (1) | 18.4 (1) | 18.1 (1) |
+| d. As c, but they give way to fills, and to a pull with under 4 s of slack | 15.8 (7) | 15.0 (2) | 18.4 (2) | 18.2 (2) |
+| d, with smaller windows while they share | 15.6 (5) | | | |
+| d, with a new connection for one that crawls on an idle link | 16.3 (5) | | | |
+| d with both | 16.7 (5) | 14.2 (1) | | |
+| **That, with new connections only to the origin, and 2 s before a source is slow** | 17.0 (3) | 15.7 (1) | 18.1 (3) | 18.4 (1) |
+
+In the last row the origin sent 4 of the 25 chunks at 60 ms, and 10 at 250. I chose d over c, which would let staging slow a viewer's urgent chunk.
+Telling the scheduler of only 0.6 of each pull's rate kept the link as full, but with ten pulls at 2 Mbps each. Connecting anew whenever that looked quicker, and not only on an idle link, gained nothing.
+
 ## The window
 
 - `SO_RCVBUF` is capped at 212,992 bytes on most kernels, and turns their own tuning off. Larger windows now go back to that tuning, by `SO_BUF_LOCK`.
@@ -73,9 +101,9 @@ Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s 
 
 ## What is left
 
-- Relays miss nine tenths of a plain download at 250 ms, and from neighbours at 60 ms too. [The grid](../docs/performance/access-point.md#the-backhaul) lacks 5 Mbps on short paths, and neighbours at 100.
+- Relays from neighbours miss nine tenths of a plain download at 250 ms, as do all relays at 5 Mbps there. [The grid](../docs/performance/access-point.md#the-backhaul) lacks neighbours at 100 Mbps.
   Each neighbour of the benchmark stores the whole film, which took 5 GB a run until it was cut to 25 chunks. They should share it out.
-- Neighbours over a long round trip. Connections that are kept for a few chunks would spare most slow starts. A holder also hangs up on a pull that has shared the link for 11 s, and is then left alone as if it had failed.
+- Neighbours over a long round trip. Connections that are kept for a few chunks would spare most slow starts.
 - The simulator has no slow start, and runs three fills at any rate.
 - Admission charges each queued pull a round trip, although they overlap.
 - The drills' links have no real round trip, so none of them runs the rules for long paths.
@@ -100,6 +128,8 @@ A link is first in, first out. So if none of our bytes came in the second half o
 
 The sockets' buffers do swallow a short pause, as I had feared: up to 16 of them, of 426 kB or more. But the link is busy while they fill, so a long hold costs no more than a short one, if those bytes are then read for free.
 When the round trip has more than doubled, the gauge starts afresh, since it has been measuring our windows. The case of a growing trip went from 10.1 Mbps to 18.5, of a plain download's 18.9.
+
+A sounding idles a link of 60 ms for 0.1 to 0.2 s. At 250 ms, one at the very start cut 30 s of fills from 17.3 Mbps to 15.0. So a new connection's handshake now vouches for 100 round trips, and a sounding that finds no change for 400. That gave 16.4, each as the mean of three runs. The model then showed our queue hiding a path that had shrunk, for over 40 s. So no rest is longer than 30 s.
 
 Timing the origin's answers would need no new connection, but a busy origin or router would then pass for a long path. Pulls that get nine tenths of their pace are never held, though their window keeps 25 ms of queue.
 The upper bound is tested on the model alone: on a busy machine the delay line's own jitter gave handshakes of up to 1.2 s.

@@ -37,6 +37,8 @@ type backhaul struct {
 	// without a grant have brought.
 	whole     valve
 	ungranted atomic.Int64
+	// contested is set while fills have a part of the link, or a pull is short of slack.
+	contested atomic.Bool
 
 	mu     sync.Mutex
 	gauge  serve.Gauge
@@ -47,6 +49,7 @@ type backhaul struct {
 	// neighbour is the last that answered, at neighbourAt.
 	neighbour   int32
 	neighbourAt time.Time
+	redialledAt time.Time
 }
 
 func newBackhaul(rate float64, dial wire.DialFunc) *backhaul {

@@ -50,7 +50,8 @@ type leg struct {
 	source     *source
 	intake     *intake
 	judged     relay.Pace
-	slow       bool
+	// slow asks for another source, and crawls for another connection.
+	slow, crawls bool
 }
 
 // download fetches, verifies and stores a whole copy.
@@ -102,6 +103,9 @@ func (l *leg) measure(used serve.Usage, _ float64) {
 }
 
 func (l *leg) Read(p []byte) (int, error) {
+	if l.crawls {
+		return 0, l.redial()
+	}
 	if l.slow {
 		return 0, errSlowSource
 	}

@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
@@ -83,6 +84,8 @@ func (gr *granter) setValves(g *serve.Grants) {
 			t.valve.set(0)
 		}
 	}
+	pressed := slices.ContainsFunc(g.Pulls, func(p serve.Pull) bool { return p.Slack < ampleSlack })
+	gr.backhaul.contested.Store(pressed || g.FillRate > 0)
 	gr.filler.valve.set(gr.outlook.gauge.FillPace(g.FillRate))
 }
 

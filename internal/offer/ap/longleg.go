@@ -21,6 +21,12 @@ const (
 	pausedWindows = 1
 	// usualTrip is in seconds. Over a longer one, the same connection gives so much less through no fault of its source.
 	usualTrip = 0.03
+	// TCP recovers from one burst's losses within lossyStints. Until then bytes come late, whatever the link's rate.
+	lossyStints = 3
+	// A pull with ampleSlack seconds, which is a chunk's playing time, can share a full link.
+	ampleSlack = 4
+	// A connection that has shared the link takes up to slowTime to regain its rate.
+	slowTime = 2 * time.Second
 	// mostUngranted is the pieces of other pulls that may come between two of one that has a grant.
 	mostUngranted = 16
 )
@@ -32,10 +38,14 @@ type longLeg struct {
 	*leg
 	trip     float64
 	rampEnds time.Time
+	// excusedAt is when its source last gave what was asked, or could not have.
+	excusedAt time.Time
 	// most is the bytes a second that the connection is thought to give.
 	most float64
 	// paid is the bytes that the whole link has been charged for.
 	paid int64
+	// lossy counts the stints in a row that had a loss.
+	lossy int
 	stint
 }
 
@@ -60,6 +70,7 @@ func (l *leg) lengthen() {
 	}
 	long := &longLeg{leg: l, trip: trip, most: l.source.most}
 	long.rampEnds = time.Now().Add(seconds(rampSeconds(min(b.rate(), long.most), trip)))
+	long.excusedAt = long.rampEnds
 	long.begin()
 	l.intake.measure = long.measure
 	l.valve.saveFor(stintTrips * trip) // After a loss, the bytes that came meanwhile are read at once.
@@ -69,10 +80,30 @@ func (l *leg) lengthen() {
 	}
 }
 
+// asked gives the rate to ask of a source, by a relay.Try's Least.
+func (b *backhaul) asked(least float64) float64 {
+	if !b.isLong() {
+		return relay.Asked(least)
+	}
+	return relay.Asked(least) * min(usualTrip/b.path.trip(), 1)
+}
+
+// expected gives the bytes a second of a leg that has just begun. Over a long path, slow start is much of its time.
+func (l *leg) expected() float64 {
+	b := l.downloader.backhaul
+	if !b.isLong() {
+		return l.source.most
+	}
+	left, rate := float64(int64(l.chunk.Size)-l.offset), min(l.source.most, b.rate())
+	return left / (rampSeconds(rate, b.path.trip()) + left/rate)
+}
+
 // free lets any pull that has a source use what others leave of the link. So one is up to speed when its turn comes.
+// A pause costs it that speed, so on a full link it gives way only if that is needed.
 func (l *longLeg) free() bool {
 	b := l.downloader.backhaul
-	return !b.path.congested() && b.whole.wait(l.intake.ctx) == nil
+	givesWay := b.contested.Load() && b.path.congested()
+	return !givesWay && b.whole.wait(l.intake.ctx) == nil
 }
 
 func (l *longLeg) begin() {
@@ -98,9 +129,14 @@ func (l *longLeg) measure(more serve.Usage, pace float64) {
 	if time.Since(l.began).Seconds() < max(stintTrips*l.trip, shortestStint) {
 		return
 	}
-	congested := l.queued || b.path.lostSince(l.began)
+	l.lossy++
+	if !b.path.lostSince(l.began) {
+		l.lossy = 0
+	}
+	congested := l.queued || l.lossy > 0
+	recovering := l.lossy > 0 && l.lossy <= lossyStints
 	started := l.began.After(l.rampEnds) || l.queued
-	l.tellGauge(congested && started, pace)
+	l.tellGauge(congested && started && !recovering, pace)
 	if !l.intake.bulk && time.Now().After(l.rampEnds) {
 		l.judgeSource(congested, started)
 	}
@@ -134,14 +170,19 @@ func (l *longLeg) tellGauge(atLimit bool, pace float64) {
 func (l *longLeg) judgeSource(congested, started bool) {
 	b := l.downloader.backhaul
 	whole, _ := b.whole.usage()
-	full := whole.Moved-l.whole.Moved > nearlyFull*b.rate()*time.Since(l.began).Seconds()
-	if congested || full { // It has shared the link, and may take more of it as others end.
+	carried := (whole.Moved - l.whole.Moved) / (b.rate() * time.Since(l.began).Seconds())
+	shared := congested || carried > nearlyFull
+	if shared { // It may take more of the link as others end.
 		l.most *= headroom
 	} else {
 		waited := (l.source.waited - l.waited).Seconds()
 		l.most = float64(l.source.came-l.came) / max(waited, shortestTrip)
-		l.slow = started && l.most < relay.Asked(l.least)*min(usualTrip/l.trip, 1)
+		l.crawls = started && carried < mostlyIdle && l.worthRedialling()
 	}
+	if shared || !started || l.most >= b.asked(l.least) {
+		l.excusedAt = time.Now()
+	}
+	l.slow = time.Since(l.excusedAt) > slowTime
 	l.most = min(l.most, l.source.most)
 	l.turn.gives(l.most)
 }

@@ -44,9 +44,9 @@ type path struct {
 	lostAt               time.Time
 	// windows counts each one's open requests.
 	windows map[*window]int
-	// sounding is nil between two. The last ended at soundedAt, and the last that held downloads at heldAt.
-	sounding          *sounding
-	soundedAt, heldAt time.Time
+	// sounding is nil between two. The last ended at soundedAt, and none holds downloads before trustedUntil.
+	sounding                *sounding
+	soundedAt, trustedUntil time.Time
 }
 
 func newPath() *path { return &path{due: make(chan *sounding, 1), windows: map[*window]int{}} }
@@ -91,9 +91,12 @@ func (p *path) connected(least float64, fresh bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.last = least
-	idle := time.Since(p.period.ended) > drained
-	if p.least == 0 || fresh && (least < p.least || idle) {
+	first, idle := p.least == 0, time.Since(p.period.ended) > drained
+	if first || fresh && (least < p.least || idle) {
 		p.least = least
+	}
+	if first || fresh && least < p.least+leastQueue {
+		p.trustFor(restTrips)
 	}
 }
 

@@ -194,7 +194,7 @@ func (p *pull) open(from int32, least float64) (err error) {
 	if err != nil {
 		return err
 	}
-	p.gives(p.leg.source.most)
+	p.gives(p.leg.expected())
 	p.setReady(true)
 	return nil
 }

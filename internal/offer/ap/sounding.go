@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"math"
 	"net"
 	"time"
 
@@ -15,8 +16,11 @@ const (
 	// is left for the next sounding. Viewers wait for no more than longestPullHold.
 	mostHandshakes                   = 8
 	longestSounding, longestPullHold = 10 * time.Second, time.Second
-	// Holding downloads idles the link for two or three round trips. The rest that follows keeps that to 3% of the time.
-	shortestRest, restTrips = 10 * time.Second, 100
+	// Holding downloads idles the link for 3 round trips, or 10 if they must start again. The rest that follows is
+	// steadyTrips if the path was as thought.
+	shortestRest, restTrips, steadyTrips = 10 * time.Second, 100, 400
+	// Our own queue can hide a path that has shrunk, and windows are too large until it is found.
+	longestRest = 30 * time.Second
 )
 
 // A sounding measures the path with TCP's handshakes, which the kernel times and no program has to answer.
@@ -111,8 +115,7 @@ func (p *path) judge(past period, s sighting) {
 	}
 	windowFull := past.rate()*past.trip > s.window/2 // Otherwise the source is slow.
 	cramped := windowFull && past.rate() < heldUp*s.pace
-	rested := time.Since(p.heldAt) > seconds(restTrips*min(p.least, longestTrip))
-	mayHold := rested && (cramped || !past.hasPulls)
+	mayHold := time.Now().After(p.trustedUntil) && (cramped || !past.hasPulls)
 	longer := mayHold && past.trip > p.least+windowSlack
 	shorter := past.trip < p.least-leastQueue
 	if longer || shorter {
@@ -125,10 +128,21 @@ func (p *path) judge(past period, s sighting) {
 func (p *path) measured(trip float64, alone bool) (settled bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if math.Abs(trip-p.least) < leastQueue {
+		p.trustFor(steadyTrips)
+	}
 	if alone || trip < p.least {
 		p.least = trip
 	}
 	return trip < p.least+leastQueue
+}
+
+// trustFor needs the lock.
+func (p *path) trustFor(trips float64) {
+	until := time.Now().Add(min(seconds(trips*p.least), longestRest))
+	if until.After(p.trustedUntil) {
+		p.trustedUntil = until
+	}
 }
 
 func (p *path) endSounding() {
@@ -136,7 +150,7 @@ func (p *path) endSounding() {
 	defer p.mu.Unlock()
 	p.soundedAt = time.Now()
 	if p.sounding.holdsFills {
-		p.heldAt = p.soundedAt
+		p.trustFor(restTrips)
 	}
 	close(p.sounding.ended)
 	p.sounding = nil
@@ -171,6 +185,13 @@ func (p *path) count(w *window, requests int) {
 	if p.windows[w] == 0 {
 		delete(p.windows, w)
 	}
+}
+
+// isShared reports whether several downloads are open.
+func (p *path) isShared() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.windows) > 1
 }
 
 // quiet gives the time since any download's bytes came, read or not.

@@ -89,7 +89,7 @@ func (s *source) try() (err error) {
 	}
 	if s.kind == store.Spare {
 		s.watchdog.Reset(d.patience())
-		relayed, err := d.neighbours.relays.Relay(ctx, address, s.chunk.ID, relay.Asked(s.least), s.offset, int64(s.chunk.Size))
+		relayed, err := d.neighbours.relays.Relay(ctx, address, s.chunk.ID, d.backhaul.asked(s.least), s.offset, int64(s.chunk.Size))
 		if err == nil {
 			s.body, s.most = relayed, cmp.Or(relayed.Rate, serve.UsualUplink)
 		}

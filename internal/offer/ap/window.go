@@ -15,6 +15,9 @@ import (
 const (
 	// windowSlack is the seconds of the link, beyond a round trip, that one connection may queue.
 	windowSlack = 0.025
+	// Pulls that share a long path each get sharedWindow of it, or their slow starts would overflow its queue.
+	// Linux makes that a good half of the link.
+	sharedWindow = 0.375
 	// fewestPackets in a window keep TCP flowing. So does usualWindow, with any size of packet.
 	fewestPackets = 8
 	usualWindow   = 64 << 10
@@ -81,6 +84,9 @@ func (w *window) needed() int64 {
 	rate := o.Rate
 	if b.isLong() && !b.path.congested() { // Otherwise the window would hold the estimate down.
 		rate = min(2*rate, o.gauge.Configured())
+	}
+	if b.isLong() && b.path.isShared() && !b.contested.Load() {
+		rate *= sharedWindow
 	}
 	trip := max(b.path.trip(), time.Duration(w.least.Load()).Seconds())
 	return int64(rate * (cmp.Or(trip, w.usualTrip) + windowSlack))
