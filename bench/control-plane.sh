@@ -5,6 +5,7 @@
 #   control-plane.sh all SCENARIO    three origin nodes and an agent for each access point, on this machine
 #   control-plane.sh carry SCENARIO  the same, without losing one node, whose agents may not fit on the others
 #   control-plane.sh tablets SCENARIO  with tablets' guides and starts, through faults and overload
+#   control-plane.sh watched SCENARIO  five tablets at each and three consoles, through faults. NODES=3 sets the origin's size
 #   control-plane.sh elections       kill the leader of an empty origin 16 times, and time each successor
 #
 # On separate machines, start the origin nodes yourself, set ROADSIDE_ORIGIN and ROADSIDE_CREDENTIAL,
@@ -16,7 +17,51 @@ stragglers=40
 
 nodes() { tr , ' ' <<<"$ROADSIDE_ORIGIN"; }
 # call NODE PATH [CURL OPTIONS]
-call() {
+c# console NODE asks what an open console does, and notes when each status was asked for, its code and its seconds.
+console() {
+	for ((second = 0; ; second++)); do
+		((second % 5)) || call "$1" /v1/aps --max-time 30 -o /dev/null &
+		((second % 3)) || call "$1" /v1/passengers --max-time 30 -o /dev/null &
+		call "$1" /v1/status --max-time 30 -o /dev/null -w "[$EPOCHREALTIME, \"%{http_code}\", %{time_total}]\n" >>consoles.json &
+		sleep 1
+	done
+}
+
+activate() {
+	roadside withdraw "$(roadside titles --json | jq -r 'map(select(.state == "live")) | last.name')" >/dev/null
+	status --wait >/dev/null
+	sleep 30 # Every tablet has renewed its guide by then.
+}
+
+# watched prints one JSON object last. The status's figures leave out the time without a leader.
+watched() {
+	local from died recovered node
+	start_origin
+	setup "$1" >/dev/null
+	agents 0 "$(status | jq .fleet.total)"
+	place
+	seat 5
+	sleep 30
+	from=$EPOCHSECONDS
+	for node in $(nodes | cut -d' ' -f1-3); do console "$node" & done
+	during steady sleep 60
+	during activation activate
+	during '1,000 revocations' revoke 1000
+	died=$EPOCHREALTIME
+	during 'loss of the leader' restart_leader >recovery.txt
+	cat recovery.txt
+	recovered=$(head -n 1 recovery.txt)
+	jq -sc --argjson from "$from" --argjson died "$died" --argjson recovered "$recovered" --argjson fleet "$(status | jq .fleet)" \
+		--argjson repairs "$(cat origin?.log | grep -c 'placement pending.*unconfirmed_aps=[1-9]' || true)" --slurpfile asked consoles.json '
+		($asked | map(select(.[0] < $died or .[0] > $died + $recovered.leader_s + 1))) as $led
+		| ($led | map(select(.[1] == "200")[2]) | sort) as $times
+		| {agents: $fleet.total, failed_starts: (map(select(.unix_s > $from).starts | .failed + .shed) | add),
+			most_down: $recovered.most_down, placements_without_a_site: $repairs, leader_s: $recovered.leader_s,
+			status_p50_s: $times[$times | length / 2 | floor], status_p99_s: $times[$times | length * 0.99 | floor],
+			status_unanswered: (($led | length) - ($times | length))}' agents-*.json
+}
+
+all() {
 	curl -sf --cacert "$ROADSIDE_CREDENTIAL" --cert "$ROADSIDE_CREDENTIAL" --connect-to "::$1" "${@:3}" "https://origin.roadside.internal$2"
 }
 status() { roadside status --json --brief "$@"; }
@@ -114,10 +159,11 @@ crash() {
 
 start_origin() {
 	local port=${PORT:-7400}
-	export ROADSIDE_ORIGIN=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
+	ROADSIDE_ORIGIN=$(seq -s, -f '127.0.0.1:%g' "$port" $((port + ${NODES:-3} - 1)))
+	export ROADSIDE_ORIGIN
 	trap 'kill -KILL $(jobs -p)' EXIT
 	roadside init >/dev/null
-	for n in 1 2 3; do start_node $n; done
+	for n in $(seq "${NODES:-3}"); do start_node "$n"; done
 }
 
 leader() { status | jq '.origins | map(.leader) | index(true) + 1'; }
@@ -164,7 +210,51 @@ restart_leader() {
 	sleep 15
 }
 
-restart_all() {
+restart_# console NODE asks what an open console does, and notes when each status was asked for, its code and its seconds.
+console() {
+	for ((second = 0; ; second++)); do
+		((second % 5)) || call "$1" /v1/aps --max-time 30 -o /dev/null &
+		((second % 3)) || call "$1" /v1/passengers --max-time 30 -o /dev/null &
+		call "$1" /v1/status --max-time 30 -o /dev/null -w "[$EPOCHREALTIME, \"%{http_code}\", %{time_total}]\n" >>consoles.json &
+		sleep 1
+	done
+}
+
+activate() {
+	roadside withdraw "$(roadside titles --json | jq -r 'map(select(.state == "live")) | last.name')" >/dev/null
+	status --wait >/dev/null
+	sleep 30 # Every tablet has renewed its guide by then.
+}
+
+# watched prints one JSON object last. The status's figures leave out the time without a leader.
+watched() {
+	local from died recovered node
+	start_origin
+	setup "$1" >/dev/null
+	agents 0 "$(status | jq .fleet.total)"
+	place
+	seat 5
+	sleep 30
+	from=$EPOCHSECONDS
+	for node in $(nodes | cut -d' ' -f1-3); do console "$node" & done
+	during steady sleep 60
+	during activation activate
+	during '1,000 revocations' revoke 1000
+	died=$EPOCHREALTIME
+	during 'loss of the leader' restart_leader >recovery.txt
+	cat recovery.txt
+	recovered=$(head -n 1 recovery.txt)
+	jq -sc --argjson from "$from" --argjson died "$died" --argjson recovered "$recovered" --argjson fleet "$(status | jq .fleet)" \
+		--argjson repairs "$(cat origin?.log | grep -c 'placement pending.*unconfirmed_aps=[1-9]' || true)" --slurpfile asked consoles.json '
+		($asked | map(select(.[0] < $died or .[0] > $died + $recovered.leader_s + 1))) as $led
+		| ($led | map(select(.[1] == "200")[2]) | sort) as $times
+		| {agents: $fleet.total, failed_starts: (map(select(.unix_s > $from).starts | .failed + .shed) | add),
+			most_down: $recovered.most_down, placements_without_a_site: $repairs, leader_s: $recovered.leader_s,
+			status_p50_s: $times[$times | length / 2 | floor], status_p99_s: $times[$times | length * 0.99 | floor],
+			status_unanswered: (($led | length) - ($times | length))}' agents-*.json
+}
+
+all() {
 	crash 1 2 3
 	for n in 1 2 3; do start_node $n; done
 	recovery
@@ -217,6 +307,50 @@ tablets() {
 	during '1,000 revocations' revoke 1000
 	during 'loss of the leader' restart_leader
 	verdicts
+}
+
+# console NODE asks what an open console does, and notes when each status was asked for, its code and its seconds.
+console() {
+	for ((second = 0; ; second++)); do
+		((second % 5)) || call "$1" /v1/aps --max-time 30 -o /dev/null &
+		((second % 3)) || call "$1" /v1/passengers --max-time 30 -o /dev/null &
+		call "$1" /v1/status --max-time 30 -o /dev/null -w "[$EPOCHREALTIME, \"%{http_code}\", %{time_total}]\n" >>consoles.json &
+		sleep 1
+	done
+}
+
+activate() {
+	roadside withdraw "$(roadside titles --json | jq -r 'map(select(.state == "live")) | last.name')" >/dev/null
+	status --wait >/dev/null
+	sleep 30 # Every tablet has renewed its guide by then.
+}
+
+# watched prints one JSON object last. The status's figures leave out the time without a leader.
+watched() {
+	local from died recovered node
+	start_origin
+	setup "$1" >/dev/null
+	agents 0 "$(status | jq .fleet.total)"
+	place
+	seat 5
+	sleep 30
+	from=$EPOCHSECONDS
+	for node in $(nodes | cut -d' ' -f1-3); do console "$node" & done
+	during steady sleep 60
+	during activation activate
+	during '1,000 revocations' revoke 1000
+	died=$EPOCHREALTIME
+	during 'loss of the leader' restart_leader >recovery.txt
+	cat recovery.txt
+	recovered=$(head -n 1 recovery.txt)
+	jq -sc --argjson from "$from" --argjson died "$died" --argjson recovered "$recovered" --argjson fleet "$(status | jq .fleet)" \
+		--argjson repairs "$(cat origin?.log | grep -c 'placement pending.*unconfirmed_aps=[1-9]' || true)" --slurpfile asked consoles.json '
+		($asked | map(select(.[0] < $died or .[0] > $died + $recovered.leader_s + 1))) as $led
+		| ($led | map(select(.[1] == "200")[2]) | sort) as $times
+		| {agents: $fleet.total, failed_starts: (map(select(.unix_s > $from).starts | .failed + .shed) | add),
+			most_down: $recovered.most_down, placements_without_a_site: $repairs, leader_s: $recovered.leader_s,
+			status_p50_s: $times[$times | length / 2 | floor], status_p99_s: $times[$times | length * 0.99 | floor],
+			status_unanswered: (($led | length) - ($times | length))}' agents-*.json
 }
 
 all() { carry "$1" restart_leader; }

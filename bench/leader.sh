@@ -166,24 +166,39 @@ leader_dies() {
 
 down_bytes() { for file in agents-*.json; do tail -n 2 "$file" | head -n 1; done | jq -s 'map(.down_bytes) | add'; }
 
-# withdraw_one gives the leader's processor time and a site's bytes until all has settled, heartbeats included.
-withdraw_one() {
+# cost NAME COMMAND... gives what a command costs until all has settled: a site's bytes, heartbeats included, and
+# the leader's processor time beyond what it uses meanwhile for heartbeats and the status.
+cost() {
+	local node start cpu idle bytes placed
+	node=$(nodes | cut -d' ' -f"$(leader)")
+	start=$EPOCHREALTIME
+	cpu=$(processor_s "$node")
+	sleep 20
+	idle=$(jq -n "($(processor_s "$node") - $cpu) / $(since "$start")")
+	bytes=$(down_bytes)
+	placed=$(logged 'placement active')
+	start=$EPOCHREALTIME
+	cpu=$(processor_s "$node")
+	"${@:2}" >/dev/null
+	await logged_over 'placement active' "$placed"
+	settle
+	result "$1_cpu_s" "(($(processor_s "$node") - $cpu - $idle * $(since "$start")) * 10 | round / 10)"
+	sleep 3
+	result "$1_site_bytes" "(($(down_bytes) - $bytes) / $sites | round)"
+}
+
+processor_s() { metric "$1" process_cpu_seconds_total; }
+
+one_title() {
 	roadside release start >/dev/null
 	settle
-	local node cpu bytes
-	node=$(nodes | cut -d' ' -f"$(leader)")
-	cpu=$(metric "$node" process_cpu_seconds_total)
-	bytes=$(down_bytes)
-	roadside withdraw "$(live_titles 1)" >/dev/null
-	settle
-	result withdraw_cpu_s "($(metric "$node" process_cpu_seconds_total) - $cpu | round)"
-	sleep 3
-	result withdraw_site_bytes "(($(down_bytes) - $bytes) / $sites | round)"
+	cost withdraw roadside withdraw "$(live_titles 1)"
+	cost publish roadside agents publish --new --count 1 city
 }
 
 start_city
 # The release comes last, since its chain takes longer than all the rest.
-for phase in ${PHASES:-in_plan withdraw_one purge in_purge leader_dies in_release}; do
+for phase in ${PHASES:-one_title in_plan purge in_purge leader_dies in_release}; do
 	restore_power
 	echo "$phase at $SECONDS s"
 	$phase

@@ -104,13 +104,14 @@ func agentsPublishCommand() *cobra.Command {
 	var op operatorFlags
 	cmd := &cobra.Command{Use: "publish DIR", Short: "Publish full-length stand-ins for a scenario's titles", Args: cobra.ExactArgs(1)}
 	onlyNew := cmd.Flags().Bool("new", false, "publish the titles of its release, in place of those that are live before it")
+	count := cmd.Flags().Uint("count", 0, "with --new, publish only so many titles")
 	return op.operate(cmd, func(operator *originapi.Client, args []string) error {
 		city, err := scenario.LoadMap(args[0])
 		if err != nil {
 			return err
 		}
 		if *onlyNew {
-			return fleetload.PublishNew(cmd.Context(), operator, city)
+			return fleetload.PublishNew(cmd.Context(), operator, city, *count)
 		}
 		return fleetload.Publish(cmd.Context(), operator, city)
 	})

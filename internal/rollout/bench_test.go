@@ -35,6 +35,20 @@ func BenchmarkLeader(b *testing.B) {
 				l.Step(now)
 			}
 		})
+		b.Run(fmt.Sprint("filling/", aps), func(b *testing.B) {
+			s, report := prepared(b, aps)
+			l, d := newLeader(s), newDesk(s)
+			report.PendingMissing = 1e9
+			for ap := range int32(aps) {
+				d.Report(100, ap, report)
+			}
+			news := d.Summary(100)
+			for step := 0; b.Loop(); step++ {
+				now := 100 + float64(step%20)/10 // Nobody gets stuck in so short a time.
+				l.Summary(now, &news)
+				l.Step(now)
+			}
+		})
 		b.Run(fmt.Sprint("copy/", aps), func(b *testing.B) {
 			l, _ := serving(b, aps)
 			for b.Loop() {

@@ -67,6 +67,7 @@ type Desk struct {
 	id       uint64
 	history  history.Sink
 	snapshot *Snapshot
+	patcher  Patcher
 	rows     []row // by access point
 
 	version, acked uint64
@@ -132,7 +133,7 @@ func (d *Desk) Report(now float64, ap int32, report duty.Report) {
 func sameState(a, b *duty.Report) bool {
 	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
 		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) && a.Behind == b.Behind && a.Denied == b.Denied &&
-		(a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
+		a.TakesPatches == b.TakesPatches && (a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
 }
 
 func sameProgress(a, b *duty.Report) bool {
@@ -172,7 +173,7 @@ func (d *Desk) Draft(ap int32) (func() duty.Order, bool) {
 	}
 	snapshot, has, ask := d.snapshot, d.rows[ap].report, d.asked(ap)
 	return func() duty.Order {
-		o := snapshot.Order(ap, has)
+		o := d.patcher.Order(snapshot, ap, has, (*Layout).Feeds)
 		o.Ask = ask
 		return o
 	}, true

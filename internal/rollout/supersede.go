@@ -13,6 +13,10 @@ const answerSeconds = 5
 // is missing looks the same, and keeps the rest of its chain waiting for that long.
 const outageSeconds = 600
 
+// manyFilling access points make a look at a step's progress too dear for every Step. No step is near its end with so many,
+// unless its deadline has come, which then shows up to sweepSeconds late.
+const manyFilling = 1000
+
 // poll asks the access points that are not ready what they have verified.
 type poll struct {
 	// askedAt is 0 until they are asked.
@@ -21,6 +25,8 @@ type poll struct {
 	// silent of those have yet to answer, and answeredAt is when that last changed.
 	silent     int
 	answeredAt float64
+	// crowdedAt is when manyFilling were last seen, or 0.
+	crowdedAt float64
 }
 
 func (p *poll) noteSilent(now float64, silent int) {
@@ -31,7 +37,13 @@ func (p *poll) noteSilent(now float64, silent int) {
 
 // endStep gives a job that replaces the pending placement, once nobody is left to wait for or its deadline has come.
 func (l *Leader) endStep(now float64) *Job {
+	if l.justLookedAtMany(now) {
+		return nil
+	}
 	p := l.progress(now)
+	if len(p.moving) >= manyFilling {
+		l.step.poll.crowdedAt = now
+	}
 	if l.waitsForPower(now, &p) || l.waitsForOrigin(now, &p) {
 		return nil
 	}
@@ -52,6 +64,13 @@ func (l *Leader) endStep(now float64) *Job {
 	}
 	l.noteStalls(now, &p)
 	return l.supersedeJob(now, &p)
+}
+
+// justLookedAtMany reports whether the step's progress can go unseen for now. A further cut ends it at once.
+func (l *Leader) justLookedAtMany(now float64) bool {
+	poll := &l.step.poll
+	just := poll.crowdedAt != 0 && now >= poll.crowdedAt && now-poll.crowdedAt < sweepSeconds
+	return just && poll.askedAt == 0 && !l.cutAgain()
 }
 
 // lastAnswerIsIn reports whether a step that has been superseded twice waits only for a few that have

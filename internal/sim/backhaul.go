@@ -46,7 +46,10 @@ type backhaul struct {
 	// asked counts the questions to neighbours that are not yet logged.
 	asked int
 	// mapped is the placement that its map of holders is from, since mappedAt.
-	mapped   *placement.Index
+	mapped *placement.Index
+	// sample may be from an earlier one with the same lineup.
+	sample   whereabouts.Sample
+	lineup   placement.Digest
 	mappedAt float64
 }
 
@@ -134,12 +137,19 @@ func (s *station) followMap(k *worker) {
 	if k.index == nil || b.mapped == k.index || !s.reachesOrigin() {
 		return
 	}
-	if b.mapped != nil && !whereabouts.Outdated(b.mapped.Table().Digest() == k.index.Table().Digest(), k.now-b.mappedAt) {
+	sameTable := b.mapped != nil && b.mapped.Table().Digest() == k.index.Table().Digest()
+	if !whereabouts.Outdated(sameTable, k.now-b.mappedAt) {
 		return
 	}
-	if k.now > 0 {
+	moves := b.mapped != nil && !sameTable && b.lineup == k.lineup
+	if moves {
+		b.sample.MovedTo = k.index.Table()
+	} else {
+		b.sample = whereabouts.Sample{Index: k.index, AP: s.ap}
+	}
+	if !moves && k.now > 0 {
 		b.news += float64(k.mapBytes)
 	}
-	b.mapped, b.mappedAt = k.index, k.now
-	s.sources.Finder = whereabouts.Sample{Index: k.index, AP: s.ap}
+	b.mapped, b.lineup, b.mappedAt = k.index, k.lineup, k.now
+	s.sources.Finder = b.sample
 }

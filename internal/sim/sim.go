@@ -98,6 +98,7 @@ type world struct {
 	neighbours neighbourly
 	index      *placement.Index
 	mapBytes   int
+	lineup     placement.Digest
 
 	stations []station
 	shuffled []int // the stations' indexes
@@ -232,7 +233,7 @@ func (w *world) step() {
 	if w.known.Placement != w.plane.Forecast() {
 		w.known.Placement, w.known.Number = w.plane.Forecast(), w.known.Number.Next()
 		if ours, ok := w.known.Placement.(*placement.Placement); ok {
-			w.known.Tree = ours.Tree()
+			w.known.Tree, w.lineup = ours.Tree(), whereabouts.Lineup(ours)
 		}
 		if w.neighbours != nil {
 			w.index = w.neighbours.Index()

@@ -32,11 +32,17 @@ const (
 	PathDirectory = "/v1/agent/directory/"
 )
 
+// HeaderLineup has a map's whereabouts.Lineup. A request at PathHolders that has the active placement's gets a 204.
+const HeaderLineup = "Roadside-Lineup"
+
 // PathOutlook answers a viewer's GET with an Outlook, as CBOR.
 const PathOutlook = "/v1/outlook"
 
 // PageSize is the number of access points on one Page.
 const PageSize = 256
+
+// MaxBases is the most Bases of one Beat that are looked at: nothing, and the tables of an order's three parts.
+const MaxBases = 4
 
 // MaxObserved is the most contacts, views, visits or reports in one Beat.
 const MaxObserved = 256
@@ -50,6 +56,9 @@ type Beat struct {
 	Views    []apapi.View `cbor:"5,keyasint,omitempty"`
 	// Want names a track table that it needs before it can take its order.
 	Want placement.Digest `cbor:"6,keyasint,omitzero"`
+	// Bases goes with Want, and names tables that a patch may build on. The zero digest stands for nothing.
+	// With none at all, the table must come whole.
+	Bases []placement.Digest `cbor:"13,keyasint,omitempty"`
 	// Key 7 was the version of a list that could only be replaced whole.
 	// FillRate is the bytes a second at which placed copies have just come in. Load counts only viewers.
 	FillRate float32 `cbor:"8,keyasint,omitzero"`
@@ -123,7 +132,7 @@ type News struct {
 	Order *duty.Order `cbor:"1,keyasint,omitempty"`
 	// Pages has the version of each page of the directory.
 	Pages []uint32 `cbor:"4,keyasint,omitempty"`
-	// Table is the track table that the agent wants: its encoding, through Pack.
+	// Table is the track table that the agent wants: whole, or as a patch on one of its Bases.
 	Table PackedTable `cbor:"5,keyasint,omitempty"`
 	// Revocations is what the agent lacks of the list. One that has not said what it wants gets it whole at each change.
 	Revocations *trust.RevocationList `cbor:"6,keyasint,omitempty"`

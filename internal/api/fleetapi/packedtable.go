@@ -14,7 +14,7 @@ import (
 // tableWindow is about the memory that unpacking a table takes. The usual one is 8 MB.
 const tableWindow = 256 << 10
 
-// A PackedTable is what PackTable gives, as a field of a frame.
+// A PackedTable is what PackTable or placement.Table.PatchFrom gives, as a field of a frame.
 type PackedTable []byte
 
 // UnmarshalCBOR keeps the frame's own bytes, which ReadFrame never uses again. A copy would be
@@ -51,22 +51,27 @@ func PackTable(table *placement.Table) []byte {
 }
 
 // UnpackTable writes a packed table's encoding to w, and never has the whole of it in memory.
-func UnpackTable(packed []byte, w io.Writer) (size int64, err error) {
-	err = checkPacked(packed)
+// Find gives the table that a patch builds on, or nil.
+func UnpackTable(packed []byte, find func(placement.Digest) *placement.TableFile, w io.Writer) error {
+	if placement.IsTablePatch(packed) {
+		return placement.ApplyTablePatch(packed, find, w)
+	}
+	err := checkPacked(packed)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	decoder, err := zstd.NewReader(bytes.NewReader(packed[1:]), zstd.WithDecoderMaxMemory(MaxCityBytes), zstd.WithDecoderConcurrency(1))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer decoder.Close()
 	var head [1]byte
 	_, err = io.ReadFull(decoder, head[:])
 	headSize, ok := byteStringHead(head[0])
 	if err != nil || !ok {
-		return 0, errors.Join(errNoTable, err)
+		return errors.Join(errNoTable, err)
 	}
 	_, _ = io.CopyN(io.Discard, decoder, int64(headSize-1)) // If this fails, so does the copy.
-	return io.Copy(w, io.LimitReader(decoder, MaxCityBytes))
+	_, err = io.Copy(w, io.LimitReader(decoder, MaxCityBytes))
+	return err
 }

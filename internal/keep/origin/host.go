@@ -96,6 +96,8 @@ type Services interface {
 	StoredBlobs(ctx context.Context) (map[title.Hash]bool, error)
 	EndSalvage(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error
 
+	// SyncCatalogue waits for every change to the titles that was acknowledged before the call.
+	SyncCatalogue(ctx context.Context) error
 	// Catalogue lists the live and withdrawn titles by name, with every change that was
 	// acknowledged before the call. The channel is closed at the next change.
 	Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error)

@@ -95,12 +95,18 @@ func (s *service) forgetReplaced() {
 	})
 }
 
+// SyncCatalogue implements Services.
+func (s *service) SyncCatalogue(ctx context.Context) error {
+	if s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName)) {
+		return nil
+	}
+	return s.catalogue.Sync(ctx)
+}
+
 // Catalogue implements Services.
 func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error) {
-	if !s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName)) {
-		if err := s.catalogue.Sync(ctx); err != nil {
-			return nil, nil, err
-		}
+	if err := s.SyncCatalogue(ctx); err != nil {
+		return nil, nil, err
 	}
 	titles, changed := s.catalogue.Titles()
 	listings := make([]Listing, len(titles))

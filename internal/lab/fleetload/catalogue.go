@@ -17,9 +17,16 @@ func Publish(ctx context.Context, operator *originapi.Client, city *scenario.Cit
 	return publishWhere(ctx, operator, city, func(t scenario.Title) bool { return t.Status != scenario.StatusNew })
 }
 
-// PublishNew does the same for the titles that the city's release brings.
-func PublishNew(ctx context.Context, operator *originapi.Client, city *scenario.City) error {
-	return publishWhere(ctx, operator, city, func(t scenario.Title) bool { return t.Status == scenario.StatusNew })
+// PublishNew does the same for the titles that the city's release brings, or for the first so many.
+func PublishNew(ctx context.Context, operator *originapi.Client, city *scenario.City, most uint) error {
+	taken := uint(0)
+	return publishWhere(ctx, operator, city, func(t scenario.Title) bool {
+		if t.Status != scenario.StatusNew {
+			return false
+		}
+		taken++
+		return most == 0 || taken <= most
+	})
 }
 
 func publishWhere(ctx context.Context, operator *originapi.Client, city *scenario.City, wanted func(scenario.Title) bool) error {

@@ -77,10 +77,11 @@ func Enrol(ctx context.Context, operator *originapi.Client, bundle *trust.Bundle
 }
 
 func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client) *station {
-	s := &station{crowd: c, index: ap.Index, origin: origin, tables: map[placement.Digest]bool{}, report: duty.Report{
+	s := &station{crowd: c, index: ap.Index, origin: origin, report: duty.Report{
 		Incarnation: rand.Uint64(), Capacity: int64(ap.StorageGB * 1e9), Idle: int64(scenario.BytesPerSecond(ap.BackhaulMbps)),
 		ShareVersion: placement.ShareVersion,
 		TableVersion: placement.TableVersion,
+		TakesPatches: true,
 	}}
 	s.agent = agent.New(agent.Config{
 		Origin: origin, Bundle: c.bundle, Index: ap.Index, Address: "stand-in.invalid:1", Station: s, OpenTable: c.openTable,
@@ -91,8 +92,8 @@ func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client) *station {
 
 // openTable decodes each table once. An access point has a processor of its own for that, and
 // thousands that shared one would miss their heartbeats. Each agent still downloads it.
-func (c *Crowd) openTable(packed []byte) (*placement.TableFile, error) {
-	open, _ := c.tables.LoadOrStore(crc32.ChecksumIEEE(packed), sync.OnceValues(func() (*placement.TableFile, error) { return agent.OpenTable(packed) }))
+func (c *Crowd) openTable(packed []byte, find func(placement.Digest) *placement.TableFile) (*placement.TableFile, error) {
+	open, _ := c.tables.LoadOrStore(crc32.ChecksumIEEE(packed), sync.OnceValues(func() (*placement.TableFile, error) { return agent.OpenTable(packed, find) }))
 	return open.(func() (*placement.TableFile, error))() //nolint:forcetypeassert // It holds nothing else.
 }
 

@@ -1,6 +1,8 @@
 package fleetload
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,7 +24,8 @@ type station struct {
 
 	mu     sync.Mutex
 	report duty.Report
-	tables map[placement.Digest]bool
+	// shares has the encoded shares of its last order.
+	shares map[placement.Digest][]byte
 	// ways are what its tablets keep from one guide to the next, as told under waysNumber.
 	ways       [][]int32
 	waysNumber placement.Number
@@ -37,30 +40,63 @@ func (s *station) State() (duty.Report, flow.Load, fleetapi.Service) {
 	return s.report, load, fleetapi.Service{Tablets: load.Crowd, Asked: 100, Late: 10 * rand.Float32(), Radio: load.Radio, Backhaul: load.Backhaul}
 }
 
-func (s *station) Lacks(order *duty.Order) (digests []placement.Digest) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (*station) Lacks(order *duty.Order) (digests []placement.Digest) {
 	for _, part := range []duty.Part{order.Active, order.Pending, order.Ahead} {
-		if digest, err := placement.TableOf(part.Share); err == nil && !s.tables[digest] {
+		if part.Patch != nil {
+			part.Share = part.Patch.Share
+		}
+		if digest, err := placement.TableOf(part.Share); err == nil {
 			digests = append(digests, digest)
 		}
 	}
 	return digests
 }
 
-// Tables names none, since Lacks never asks for one twice.
-func (*station) Tables() []placement.Digest { return nil }
-
-func (s *station) Order(order *duty.Order, tables ...*placement.TableFile) error {
+func (s *station) Tables() (digests []placement.Digest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, table := range tables {
-		s.tables[table.Digest()] = true
+	for _, share := range s.shares {
+		digest, _ := placement.TableOf(share) // It has had its digest.
+		digests = append(digests, digest)
 	}
+	return digests
+}
+
+// sharesOf pieces an order's shares together, and checks them. It needs s.mu.
+func (s *station) sharesOf(order *duty.Order) (map[placement.Digest][]byte, error) {
+	shares := map[placement.Digest][]byte{}
+	for _, part := range []duty.Part{order.Active, order.Pending, order.Ahead} {
+		share := part.Share
+		switch {
+		case part.Digest == placement.Digest{}:
+			continue
+		case s.shares[part.Digest] != nil:
+			share = s.shares[part.Digest]
+		case part.Patch != nil && part.Patch.Base == placement.Digest{}:
+			share = part.Patch.Share
+		case part.Patch != nil:
+			share, _ = placement.ApplySharePatch(part.Patch.Share, s.shares[part.Patch.Base]) // Its digest shows a failure.
+		}
+		if sha256.Sum256(share) != part.Digest {
+			return nil, fmt.Errorf("share %s doesn't match its digest", part.Digest)
+		}
+		shares[part.Digest] = share
+	}
+	return shares, nil
+}
+
+func (s *station) Order(order *duty.Order, _ ...*placement.TableFile) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	r := &s.report
 	if order.Seq.Less(r.Seq) {
 		return nil
 	}
+	shares, err := s.sharesOf(order)
+	if err != nil {
+		return err
+	}
+	s.shares = shares
 	if r.Serving.Less(order.Record.Number) {
 		r.Serving, s.unrenewed = order.Record.Number, s.crowd.tablets.each.Load()
 		s.crowd.switched(r.Serving, time.Now())

@@ -52,6 +52,8 @@ type Part struct {
 	Share []byte `cbor:"2,keyasint,omitempty"`
 	// Feeds has an entry for each lane of the share's Reach.
 	Feeds []Feeds `cbor:"3,keyasint,omitempty"`
+	// Patch stands in place of both, for an access point that TakesPatches.
+	Patch *Patch `cbor:"4,keyasint,omitempty"`
 }
 
 // Feeds names the peers that hold, or will hold, all that an access point needs of one lane.
@@ -112,6 +114,8 @@ type Report struct {
 	Denied bool `cbor:"41,keyasint,omitzero"`
 	// TableVersion is the newest track table format that it reads. Zero means the first.
 	TableVersion uint8 `cbor:"22,keyasint,omitzero"`
+	// TakesPatches says that a new share may come as a Patch.
+	TakesPatches bool `cbor:"23,keyasint,omitzero"`
 }
 
 // Ready reports whether the access point has verified all of the given pending share.

@@ -87,21 +87,27 @@ func (s *Share) Encode() []byte {
 
 func (s *Share) encode(table Digest, slotOf func(chunk.TrackID) int32) []byte {
 	b := append(make([]byte, 0, 48+2*len(s.cuts)), header(shareFormat)...)
-	b = binary.AppendUvarint(append(b, table[:]...), uint64(len(s.cuts)))
-	lane, level := int32(-1), int32(0)
-	for _, c := range s.cuts {
-		skip, rise := c.Lane()-lane-1, int32(c.Level())-level
-		if b = binary.AppendUvarint(b, uint64((rise<<1^rise>>31)<<2|min(skip, longSkip))); skip >= longSkip {
-			b = binary.AppendUvarint(b, uint64(skip-longSkip))
-		}
-		lane, level = c.Lane(), int32(c.Level())
-	}
+	b = appendCuts(append(b, table[:]...), s.cuts)
 	if len(s.singles) > 0 {
 		singles := appendIDs(nil, s.singles, slotOf)
 		b[len(shareFormat)] = ShareVersion
 		b = append(binary.AppendUvarint(b, uint64(len(singles))), singles...)
 	}
 	return appendIDs(b, s.gaps, slotOf)
+}
+
+func appendCuts(b []byte, cuts []Cut) []byte {
+	b = binary.AppendUvarint(b, uint64(len(cuts)))
+	lane, level := int32(-1), int32(0)
+	for _, c := range cuts {
+		skip, rise := c.Lane()-lane-1, int32(c.Level())-level
+		b = binary.AppendUvarint(b, uint64((rise<<1^rise>>31)<<2|min(skip, longSkip)))
+		if skip >= longSkip {
+			b = binary.AppendUvarint(b, uint64(skip-longSkip))
+		}
+		lane, level = c.Lane(), int32(c.Level())
+	}
+	return b
 }
 
 func appendIDs(b []byte, ids []chunk.ID, slotOf func(chunk.TrackID) int32) []byte {

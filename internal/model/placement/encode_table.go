@@ -56,29 +56,72 @@ func (t *Table) hash() Digest {
 	return Digest(hash.Sum(nil))
 }
 
-// write gives w the stored type of its version, entry by entry, so that hashing needs no copy of
-// the whole. Neither w nor the encoding of such plain data may fail.
 func (t *Table) write(w io.Writer) {
-	format := t.version()
-	_, _ = w.Write(append([]byte(tableFormat), format))
-	for range format { // Each version is a pair, which begins with the version before it.
+	out := newTableWriter(w, t.head())
+	for i := range t.entries {
+		out.add(&t.entries[i])
+	}
+	out.finish()
+}
+
+// tableHead is all of a table but its entries.
+type tableHead struct {
+	_      struct{} `cbor:",toarray"`
+	Format byte
+	Layers [][]Band
+	// Rungs has one for each band.
+	Rungs  []uint8
+	Tracks int
+	// NilEntries is stored otherwise than an empty list.
+	NilEntries bool
+}
+
+func (t *Table) head() tableHead {
+	head := tableHead{Format: t.version(), Layers: t.layers, Tracks: len(t.entries), NilEntries: t.entries == nil}
+	for _, b := range slices.Concat(t.layers...) {
+		head.Rungs = append(head.Rungs, b.Rung)
+	}
+	return head
+}
+
+// tableWriter writes the stored type of a table's version, entry by entry, so that it needs no copy of
+// the whole. Such plain data always encodes, and a writer that can fail must keep its own error.
+type tableWriter struct {
+	encoder *cbor.Encoder
+	format  byte
+	rungs   []uint8
+	roots   []chunk.TrackID
+}
+
+func newTableWriter(w io.Writer, head tableHead) *tableWriter {
+	_, _ = w.Write(append([]byte(tableFormat), head.Format))
+	for range head.Format { // Each version is a pair, which begins with the version before it.
 		_, _ = w.Write(arrayHead(2))
 	}
 	encoder := cbor.NewEncoder(w)
-	_ = encoder.Encode(t.layers)
-	if len(t.entries) == 0 {
-		_ = encoder.Encode(t.entries) // Nil and empty differ.
+	_ = encoder.Encode(head.Layers)
+	if head.NilEntries {
+		_ = encoder.Encode(nil)
 	} else {
-		_, _ = w.Write(arrayHead(len(t.entries)))
+		_, _ = w.Write(arrayHead(head.Tracks))
 	}
-	for i := range t.entries {
-		_ = encoder.Encode(&t.entries[i])
+	return &tableWriter{encoder: encoder, format: head.Format, rungs: head.Rungs}
+}
+
+func (w *tableWriter) add(e *Entry) {
+	_ = w.encoder.Encode(e)
+	w.rungs = append(w.rungs, rungOf(e.Spans), rungOf(e.Next))
+	if w.format >= RootsVersion {
+		w.roots = append(w.roots, e.Root)
 	}
-	if format >= RungsVersion {
-		_ = encoder.Encode(t.rungs())
+}
+
+func (w *tableWriter) finish() {
+	if w.format >= RungsVersion {
+		_ = w.encoder.Encode(w.rungs)
 	}
-	if format >= RootsVersion {
-		_ = encoder.Encode(t.roots())
+	if w.format >= RootsVersion {
+		_ = w.encoder.Encode(w.roots)
 	}
 }
 
@@ -88,23 +131,6 @@ func arrayHead(length int) []byte {
 	head, _ := cbor.Marshal(uint(length)) // A number always encodes.
 	head[0] |= majorTypeArray
 	return head
-}
-
-func (t *Table) rungs() (rungs []uint8) {
-	for _, b := range slices.Concat(t.layers...) {
-		rungs = append(rungs, b.Rung)
-	}
-	for _, e := range t.entries {
-		rungs = append(rungs, rungOf(e.Spans), rungOf(e.Next))
-	}
-	return rungs
-}
-
-func (t *Table) roots() (roots []chunk.TrackID) {
-	for _, e := range t.entries {
-		roots = append(roots, e.Root)
-	}
-	return roots
 }
 
 // DecodeTable reads what Table.Encode wrote.

@@ -38,7 +38,7 @@ type page struct {
 	entriesAt, rootsAt int64
 }
 
-// storedEntry is an Entry without the work of decoding Next, which only the planner reads.
+// storedEntry is an Entry without the work of decoding Next, which no list needs.
 type storedEntry struct {
 	_     struct{} `cbor:",toarray"`
 	Track chunk.TrackID
@@ -143,6 +143,8 @@ type pageReader struct {
 	entries, rungs, roots *cursor
 	slot                  int
 	table                 Table
+	// whole has it read each entry's Next too.
+	whole bool
 }
 
 func (f *TableFile) readFrom(number int) *pageReader {
@@ -168,6 +170,9 @@ func (r *pageReader) next() (*Table, error) {
 		stored.Spans = entries[i].Spans[:0]
 		r.entries.decode(&stored)
 		entries[i] = Entry{Track: stored.Track, Title: stored.Title, Bytes: stored.Bytes, Layer: stored.Layer, Spans: stored.Spans, Batch: stored.Batch}
+		if r.whole && r.entries.err == nil {
+			r.entries.err = cbor.Unmarshal(stored.Next, &entries[i].Next)
+		}
 		if r.file.format >= RootsVersion {
 			r.roots.decode(&entries[i].Root)
 		}

@@ -3,6 +3,7 @@
 package whereabouts
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"iter"
@@ -20,6 +21,8 @@ import (
 type Sample struct {
 	Index *placement.Index
 	AP    int32
+	// MovedTo, if not nil, is the table by which Holders locates chunks, as after MoveTo.
+	MovedTo *placement.Table
 }
 
 // top is how many of a ranking's first places every sample has.
@@ -44,7 +47,7 @@ func (s Sample) lane(lane int32) iter.Seq2[int32, placement.Level] {
 
 // Holders appends some of a chunk's holders to into, in the ranking's order.
 func (s Sample) Holders(id chunk.ID, into []int32) []int32 {
-	lane, level := s.Index.Table().Locate(id)
+	lane, level := cmp.Or(s.MovedTo, s.Index.Table()).Locate(id)
 	if level == 0 {
 		return into
 	}

@@ -60,7 +60,7 @@ type Config struct {
 	TableFolder string
 	// OpenTable, if set, stands in for the function of that name, so that many agents in one process
 	// can share its work.
-	OpenTable func(packed []byte) (*placement.TableFile, error)
+	OpenTable TableOpener
 	// Trouble, if set, is told why streams fail.
 	Trouble *Trouble
 	// Log may be nil.
@@ -88,9 +88,9 @@ type Agent struct {
 	caughtUpAt time.Time
 
 	mu   sync.Mutex
-	want placement.Digest
+	want *tableRequest
 	// missed is a table that no order waits for. One beat asks for it.
-	missed   placement.Digest
+	missed   *tableRequest
 	atlas    placement.Digest
 	contacts []contact
 	views    []apapi.View
@@ -183,8 +183,10 @@ func (a *Agent) beat() *fleetapi.Beat {
 			Trip: c.trip, Enter: float32(time.Since(c.enter).Seconds()), Leave: float32(time.Since(c.leave).Seconds()),
 		})
 	}
-	beat.Views, beat.Want = next(&a.views), cmp.Or(a.want, a.missed)
-	a.missed = placement.Digest{} // The origin repeats no order while a table is wanted.
+	beat.Views = next(&a.views)
+	request := cmp.Or(a.want, a.missed, &tableRequest{})
+	beat.Want, beat.Bases = request.want, request.bases
+	a.missed = nil // The origin repeats no order while a table is wanted.
 	beat.Reports = next(&a.reports)
 	return &beat
 }

@@ -11,12 +11,28 @@ import (
 	"velmora.example/roadside.git/internal/model/whereabouts"
 )
 
-// Holders fetches the access point's map of holders for the active placement, whose table it has. It is for whereabouts.Decode.
-func (a *Agent) Holders(ctx context.Context, table placement.Digest) ([]byte, error) {
-	resp, err := a.config.Origin.Do(ctx, originapi.Request{Method: http.MethodGet, Path: fleetapi.PathHolders + table.String()})
+// A HolderMap is an encoded map of holders, for whereabouts.Decode, and the lineup that the origin gave with it.
+type HolderMap struct {
+	Encoded []byte
+	lineup  string
+}
+
+// Holders fetches the access point's map for the active placement, whose table it has. If the last one
+// is for another table and still has the right lineup, it moves that to the new table instead.
+func (a *Agent) Holders(ctx context.Context, table placement.Digest, last HolderMap) (HolderMap, error) {
+	request := originapi.Request{Method: http.MethodGet, Path: fleetapi.PathHolders + table.String()}
+	if last.lineup != "" && whereabouts.TableOf(last.Encoded) != table {
+		request.Header = http.Header{fleetapi.HeaderLineup: {last.lineup}}
+	}
+	resp, err := a.config.Origin.Do(ctx, request)
 	if err != nil {
-		return nil, err
+		return HolderMap{}, err
 	}
 	defer resp.Body.Close()
-	return wire.ReadAll(resp.Body, resp.ContentLength, whereabouts.MaxMapBytes)
+	if resp.StatusCode == http.StatusNoContent {
+		whereabouts.MoveTo(table, last.Encoded)
+		return last, nil
+	}
+	encoded, err := wire.ReadAll(resp.Body, resp.ContentLength, whereabouts.MaxMapBytes)
+	return HolderMap{encoded, resp.Header.Get(fleetapi.HeaderLineup)}, err
 }

@@ -15,11 +15,11 @@ func (a *Agent) take(news *fleetapi.News) error {
 		return nil
 	}
 	want, err := a.advance(news)
-	if want == (placement.Digest{}) {
+	if want == nil {
 		a.waiting = nil
 	}
 	// The leader waits for both: the request for a table, and the answer to its question.
-	if want != (placement.Digest{}) || news.Order != nil && news.Order.Ask {
+	if want != nil || news.Order != nil && news.Order.Ask {
 		defer a.Changed()
 	}
 	a.mu.Lock()
@@ -28,13 +28,13 @@ func (a *Agent) take(news *fleetapi.News) error {
 	return err
 }
 
-// advance gives the table that the waiting order still lacks, if there is one.
-func (a *Agent) advance(news *fleetapi.News) (want placement.Digest, err error) {
+// advance asks for the table that the waiting order still lacks, if there is one.
+func (a *Agent) advance(news *fleetapi.News) (want *tableRequest, err error) {
 	if news.Order != nil && !news.Order.Record.Number.IsZero() {
 		err = fleetapi.VerifyRecord(a.config.Bundle, &news.Order.Record)
 	}
 	if err == nil && news.Table != nil {
-		err = a.tables.add(news.Table)
+		a.addTable(news.Table)
 		news.Table = nil // Its memory is free for the lists.
 	}
 	if news.Order != nil {
@@ -44,12 +44,13 @@ func (a *Agent) advance(news *fleetapi.News) (want placement.Digest, err error) 
 		return want, err
 	}
 	var tables []*placement.TableFile
+	var found []placement.Digest
 	for _, digest := range a.config.Station.Lacks(a.waiting) {
 		table := a.tables.find(digest)
 		if table == nil {
-			return digest, nil
+			return a.tables.request(digest, append(found, a.config.Station.Tables()...)), nil
 		}
-		tables = append(tables, table)
+		tables, found = append(tables, table), append(found, digest)
 	}
 	err = a.config.Station.Order(a.waiting, tables...)
 	if errors.Is(err, placement.ErrUnreadable) {
@@ -61,6 +62,14 @@ func (a *Agent) advance(news *fleetapi.News) (want placement.Digest, err error) 
 	return want, err
 }
 
+// addTable leaves one that fails to be asked for again.
+func (a *Agent) addTable(packed []byte) {
+	err := a.tables.add(packed)
+	if err != nil {
+		a.config.Log.Warn("track table not taken", "error", err)
+	}
+}
+
 // KeptTable gives a track table, or nil if it is not at hand.
 func (a *Agent) KeptTable(digest placement.Digest) *placement.TableFile { return a.tables.find(digest) }
 
@@ -70,9 +79,10 @@ func (a *Agent) Table(digest placement.Digest) (*placement.TableFile, error) {
 	if table != nil {
 		return table, nil
 	}
+	request := a.tables.request(digest, nil)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.missed = digest
+	a.missed = request
 	a.Changed()
 	return nil, fmt.Errorf("track table %s has yet to come", digest)
 }

@@ -18,20 +18,25 @@ import (
 type tables struct {
 	folder string
 	// inMemory opens a table that the disk does not take. A full disk must not stop a switch.
-	inMemory func(packed []byte) (*placement.TableFile, error)
+	inMemory TableOpener
 
 	mu   sync.Mutex
 	open map[placement.Digest]*placement.TableFile
+	// misfit says that the last table could not be unpacked, so the next is to come whole.
+	misfit bool
 }
 
-// OpenTable opens a track table, as the origin sends it, in memory.
-func OpenTable(packed []byte) (*placement.TableFile, error) {
+// A TableOpener opens a track table as the origin sends it. Find gives the table that a patch builds on, or nil.
+type TableOpener func(packed []byte, find func(placement.Digest) *placement.TableFile) (*placement.TableFile, error)
+
+// OpenTable is the TableOpener that keeps a table in memory.
+func OpenTable(packed []byte, find func(placement.Digest) *placement.TableFile) (*placement.TableFile, error) {
 	var encoded bytes.Buffer
-	size, err := fleetapi.UnpackTable(packed, &encoded)
+	err := fleetapi.UnpackTable(packed, find, &encoded)
 	if err != nil {
 		return nil, err
 	}
-	return placement.OpenTableFile(bytes.NewReader(encoded.Bytes()), size)
+	return placement.OpenTableFile(bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
 }
 
 func (t *tables) path(digest placement.Digest) string {
@@ -42,6 +47,11 @@ func (t *tables) path(digest placement.Digest) string {
 func (t *tables) find(digest placement.Digest) *placement.TableFile {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.lookUp(digest)
+}
+
+// lookUp is find, for a caller that holds t.mu.
+func (t *tables) lookUp(digest placement.Digest) *placement.TableFile {
 	if t.open[digest] != nil || t.folder == "" {
 		return t.open[digest]
 	}
@@ -51,6 +61,28 @@ func (t *tables) find(digest placement.Digest) *placement.TableFile {
 	}
 	t.open[digest] = table
 	return table
+}
+
+// tableRequest is a Beat's Want and Bases.
+type tableRequest struct {
+	want  placement.Digest
+	bases []placement.Digest
+}
+
+// request asks for a table as a patch on one of those that are in use and at hand.
+func (t *tables) request(want placement.Digest, inUse []placement.Digest) *tableRequest {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.misfit {
+		return &tableRequest{want: want}
+	}
+	bases := []placement.Digest{{}}
+	for _, digest := range inUse {
+		if !slices.Contains(bases, digest) && t.lookUp(digest) != nil {
+			bases = append(bases, digest)
+		}
+	}
+	return &tableRequest{want, bases}
 }
 
 // fileAt opens its path for each read, so that nobody has to know when a table's last reader is done.
@@ -79,8 +111,9 @@ func (t *tables) add(packed []byte) error {
 	defer t.mu.Unlock()
 	table, err := t.write(packed)
 	if err != nil {
-		table, err = t.inMemory(packed)
+		table, err = t.inMemory(packed, t.lookUp)
 	}
+	t.misfit = err != nil
 	if err == nil {
 		t.open[table.Digest()] = table
 	}
@@ -100,7 +133,7 @@ func (t *tables) write(packed []byte) (*placement.TableFile, error) {
 		return nil, err
 	}
 	defer os.Remove(file.Name()) // It has another name by then, unless this fails.
-	_, err = fleetapi.UnpackTable(packed, file)
+	err = fleetapi.UnpackTable(packed, t.lookUp, file)
 	err = errors.Join(err, file.Close())
 	if err != nil {
 		return nil, err

@@ -38,6 +38,8 @@ type holderMap struct {
 	tracks   *tracks
 	granter  *granter
 	saving   sync.Mutex // held by saveForRestart
+	// last is the map in use, unless that is from before a restart. Only followMap uses it.
+	last agent.HolderMap
 }
 
 // followDirectory learns of neighbours that are new or have moved, though no new placement comes.
@@ -106,7 +108,7 @@ func (m *holderMap) takeMap(ctx context.Context, a *agent.Agent, table placement
 	if err != nil {
 		return err
 	}
-	encoded, err := a.Holders(ctx, table)
+	fetched, err := a.Holders(ctx, table, m.last)
 	if err != nil {
 		return err
 	}
@@ -114,9 +116,10 @@ func (m *holderMap) takeMap(ctx context.Context, a *agent.Agent, table placement
 	if err != nil {
 		return err
 	}
-	err = m.useMap(file, encoded)
+	err = m.useMap(file, fetched.Encoded)
 	if err == nil {
-		m.saveForRestart(mapFile, encoded)
+		m.last = fetched
+		m.saveForRestart(mapFile, fetched.Encoded)
 	}
 	return err
 }

@@ -56,6 +56,8 @@ type Holder struct {
 	verified []byte
 	filled   int64
 	denied   bool
+	// refused says that the last order was malformed, so the next is to have no patch.
+	refused bool
 }
 
 // New returns the holder of a disk with the given saved state (empty for none) and stored chunks.
@@ -103,7 +105,9 @@ func (h *Holder) Order(o *duty.Order, lists ...*placement.List) error {
 	next, err := h.newest.apply(o, lists)
 	if errors.Is(err, errLeftOut) {
 		return nil // The next report gets a whole order.
-	} else if err != nil {
+	}
+	h.refused = err != nil
+	if err != nil {
 		return err
 	}
 	h.newest = next
@@ -182,6 +186,7 @@ func (h *Holder) Report(idle int64) duty.Report {
 		AheadMissing: h.ledger.missing[ahead],
 		ActiveBytes:  h.ledger.activeBytes,
 		Denied:       h.denied,
+		TakesPatches: !h.refused,
 	}
 }
 

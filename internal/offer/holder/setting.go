@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,10 +69,13 @@ func findList(lists []*placement.List, digest placement.Digest) *placement.List 
 func (s *setting) lacks(o *duty.Order) (shares [][]byte) {
 	seen := map[placement.Digest]bool{}
 	for _, p := range partsOf(o) {
-		if len(p.Share) > 0 && !seen[p.Digest] && findList(s.lists(), p.Digest) == nil {
-			shares = append(shares, p.Share)
+		if seen[p.Digest] || findList(s.lists(), p.Digest) != nil {
+			continue
 		}
-		seen[p.Digest] = seen[p.Digest] || len(p.Share) > 0
+		share, err := s.shareOf(p)
+		if err == nil { // The order is refused for it later.
+			shares, seen[p.Digest] = append(shares, share), true
+		}
 	}
 	return shares
 }
@@ -103,15 +107,20 @@ func (s *setting) resolve(p *duty.Part, lists []*placement.List) (part, error) {
 	if p.Digest == (placement.Digest{}) {
 		return part{}, nil
 	}
-	if i := slices.IndexFunc(s.parts[:], func(have part) bool { return have.digest() == p.Digest }); i >= 0 {
-		return s.parts[i], nil
+	have := s.find(p.Digest)
+	if have.share != nil {
+		return have, nil
 	}
 	share := findList(lists, p.Digest)
-	if share == nil && len(p.Share) == 0 {
-		return part{}, errLeftOut
+	if share == nil {
+		_, err := s.shareOf(p)
+		return part{}, cmp.Or(err, fmt.Errorf("share %s doesn't match its digest", p.Digest))
 	}
-	if share == nil || len(p.Feeds) != len(share.Reach()) {
-		return part{}, fmt.Errorf("share %s doesn't match its digest or its feeds", p.Digest)
+	if p.Patch != nil {
+		return s.patched(share, p.Patch)
+	}
+	if len(p.Feeds) != len(share.Reach()) {
+		return part{}, fmt.Errorf("share %s doesn't match its feeds", p.Digest)
 	}
 	return part{share, p.Feeds}, nil
 }

@@ -67,9 +67,18 @@ func (c *catalogue) rightAt(now time.Time) bool {
 	return !now.Before(c.lastEnd) && (c.nextEnd.IsZero() || now.Before(c.nextEnd))
 }
 
+func (c *catalogue) isCurrent(now time.Time) bool {
+	select {
+	case <-c.changed:
+		return false
+	default:
+		return c.rightAt(now)
+	}
+}
+
 // refreshCatalogue shows the leader every change that was acknowledged before the call.
 func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
-	c, err := t.reading.refresh(func() (*catalogue, error) { return t.readCatalogue(ctx) })
+	c, err := t.reading.refresh(ctx, func() (*catalogue, error) { return t.readCatalogue(ctx) })
 	if err != nil {
 		// A leader may outlast its majority for some seconds, and then knows as little of the cause as any node.
 		return nil, cmp.Or(t.node.host.Outage(ctx), err)
@@ -80,19 +89,24 @@ func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
 func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdWait)
 	defer cancel()
-	listings, changed, err := t.node.host.Catalogue(ctx)
+	err := t.node.host.SyncCatalogue(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the catalogue: %w", err)
 	}
 	// Only one read at a time sets t.catalogue.
-	if t.catalogue != nil && t.catalogue.changed == changed && t.catalogue.rightAt(t.node.Clock()) {
+	if t.catalogue != nil && t.catalogue.isCurrent(t.node.Clock()) {
 		return t.catalogue, nil
+	}
+	listings, changed, err := t.node.host.Catalogue(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the catalogue: %w", err)
 	}
 	describeUnreadable(listings, t.currentSnapshot().Newest())
 	c := newCatalogue(listings, changed, t.node.Clock())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.catalogue = c
+	t.decisions.Add(1)
 	t.leader.SetCatalogue(now(), c.digest, t.held)
 	t.leader.SetPurged(func(id chunk.TrackID) bool { return c.tracks[id].title == nil && t.node.host.Purged(id) })
 	return c, nil

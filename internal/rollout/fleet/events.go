@@ -89,6 +89,7 @@ func (e *events) save(ctx context.Context, next calendar, answer any) error {
 	}
 	e.term.mu.Lock()
 	defer e.term.mu.Unlock()
+	e.term.decisions.Add(1)
 	// A plan that began during the write knows nothing of the new ones.
 	for i := range next.Events {
 		if next.Events[i].ID > e.calendar.LastID {

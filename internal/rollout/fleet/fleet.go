@@ -124,7 +124,7 @@ func (n *node) route() {
 	access := wire.Endpoint(wire.CBOR, maxBeatBytes, o.access)
 	mux.Handle("POST "+fleetapi.PathAccess, wire.EvenRevoked(access, guard.Require(access, trust.RoleAP), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
-	mux.Handle("GET "+fleetapi.PathHolders+"{table}", n.serveHolders())
+	mux.Handle("GET "+fleetapi.PathHolders+"{table}", wire.Handler(newHolderMaps(o).serve))
 	mux.Handle("POST "+originapi.PathGuide, wire.Handler(n.guides.serve))
 	mux.Handle("GET "+fleetapi.PathOutlook, guard.Viewers(wire.Query(wire.CBOR, o.outlook)))
 	mux.Handle("POST "+fleetapi.PathReports, guard.Viewers(wire.Endpoint(wire.CBOR, maxReportBytes, o.takeReport)))

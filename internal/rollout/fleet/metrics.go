@@ -55,7 +55,7 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 	if t == nil {
 		return
 	}
-	status, err := t.surveyor.describing.refresh(t.surveyor.describe)
+	status, err := t.surveyor.describe()
 	if err == nil {
 		g.status(status)
 		g.board(t.passengers)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -20,6 +21,7 @@ type mirror struct {
 	mu      sync.Mutex
 	current *records
 	changed chan struct{}
+	setAt   time.Time
 }
 
 func newMirror(host *origin.Host) *mirror {
@@ -43,6 +45,14 @@ func (m *mirror) set(r *records) {
 	defer m.mu.Unlock()
 	close(m.changed)
 	m.current, m.changed = r, make(chan struct{})
+	m.setAt = time.Now()
+}
+
+// stillFor gives the time since the records last changed, which they do at each of the leader's pulses.
+func (m *mirror) stillFor() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.setAt)
 }
 
 // read waits for as long as etcd has no majority.

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -23,9 +21,6 @@ const (
 	// orderWait is how long a stream waits for its turn to make an order, before it answers without.
 	// An agent that hears nothing for two beats leaves.
 	orderWait = time.Second
-	// Every access point wants a new plan's table at once. Each asks again at its next beat. This is
-	// a third of a gigabit link, since a full one would delay guides, and the writes that keep the leader.
-	tableBytesPerSecond, tableBurst = 40e6, 4 << 20
 )
 
 // office is what a node keeps for the access points that it looks after: a rollout.Desk, their
@@ -34,8 +29,8 @@ type office struct {
 	node *node
 	// ordering lets a few goroutines at a time make orders. After an activation, thousands would
 	// otherwise stand between the desk and its next summary.
-	ordering  *wire.Gate
-	tableRate *rate.Limiter
+	ordering *wire.Gate
+	tables   *packedTables
 
 	mu      sync.Mutex
 	desk    *rollout.Desk
@@ -47,15 +42,13 @@ type office struct {
 	awaited    int64
 	outbox     tidings
 	allowances map[int32]allowance
-	// tables caches the encodings of the tables that the desk's snapshot has.
-	tables map[placement.Digest]func() []byte
 }
 
 func newOffice(n *node, desk *rollout.Desk) *office {
 	return &office{
-		node: n, desk: desk, answered: time.Now(), tableRate: rate.NewLimiter(tableBytesPerSecond, tableBurst),
+		node: n, desk: desk, answered: time.Now(), tables: newPackedTables(n.mirror),
 		ordering: wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), orderWait, func() {}),
-		streams:  map[int32]*stream{}, allowances: map[int32]allowance{}, tables: map[placement.Digest]func() []byte{},
+		streams:  map[int32]*stream{}, allowances: map[int32]allowance{},
 	}
 }
 
@@ -70,11 +63,7 @@ func (o *office) set(snapshot *rollout.Snapshot) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.desk.Set(snapshot)
-	for digest := range o.tables {
-		if snapshot.Table(digest) == nil {
-			delete(o.tables, digest)
-		}
-	}
+	o.tables.keepFor(snapshot)
 	for ap, s := range o.streams {
 		if o.desk.Due(ap) {
 			s.wake()
@@ -167,21 +156,6 @@ func (o *office) identifyOr(r *http.Request, status int) (int32, error) {
 		return 0, wire.Errorf(status, "the access point %q is not registered: add it with `roadside aps add`", id.Name)
 	}
 	return ap, nil
-}
-
-// table gives a packed track table, or nil if the snapshot has none such or the node has sent
-// its fill of tables for the moment.
-func (o *office) table(digest placement.Digest) []byte {
-	o.mu.Lock()
-	if table := o.desk.Snapshot().Table(digest); table != nil && o.tables[digest] == nil {
-		o.tables[digest] = sync.OnceValue(func() []byte { return fleetapi.PackTable(table) })
-	}
-	encoded := o.tables[digest]
-	o.mu.Unlock()
-	if encoded == nil || !o.tableRate.AllowN(time.Now(), min(len(encoded()), tableBurst)) {
-		return nil
-	}
-	return encoded()
 }
 
 func (o *office) page(r *http.Request) (fleetapi.Page, error) {

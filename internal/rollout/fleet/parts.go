@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"golang.org/x/sync/semaphore"
-
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -31,7 +29,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}
 	p.passengers = newPassengers()
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
-	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, surveying: semaphore.NewWeighted(1)}
+	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, taking: newRefresher[*survey]()}
 	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}
 	return p
 }
@@ -58,6 +56,7 @@ func (t *term) setRoster(next *roster) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.roster = next
+	t.decisions.Add(1)
 	t.leader.SetDisks(next.disks())
 	t.leader.SetFleet(len(next.members), next.retired())
 }
@@ -66,5 +65,6 @@ func (t *term) setHeld(held bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.held = held
+	t.decisions.Add(1)
 	t.leader.SetCatalogue(now(), t.catalogue.digest, held)
 }

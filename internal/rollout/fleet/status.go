@@ -27,7 +27,7 @@ func (s *surveyor) status(r *http.Request) (fleetapi.Status, error) {
 	if _, err := s.term.refreshCatalogue(r.Context()); err != nil {
 		return fleetapi.Status{}, err
 	}
-	return s.describing.refresh(s.describe)
+	return s.describe()
 }
 
 func (s *surveyor) describe() (fleetapi.Status, error) {
@@ -35,16 +35,21 @@ func (s *surveyor) describe() (fleetapi.Status, error) {
 	if err != nil {
 		return fleetapi.Status{}, errNoLeader
 	}
-	return v.status(), nil
+	status := v.described
+	status.Time, status.Problem = s.node.Clock().UTC(), v.problem(s.archive.lostProblem())
+	status.Events = v.calendar.from(status.Time).summary(v.roster)
+	status.State = status.Summarise()
+	return status, nil
 }
 
+// status leaves out what describe adds.
 func (v *survey) status() fleetapi.Status {
-	doing, snapshot := v.leader.Status(v.at), v.leader.Snapshot()
+	doing, snapshot := &v.doing, v.leader.Snapshot()
 	state := snapshot.State
 	s := fleetapi.Status{
-		Time: v.node.Clock().UTC(), Titles: len(v.catalogue.titles), Held: v.held,
+		Titles: len(v.catalogue.titles), Held: v.held,
 		// Operators switch a retired access point off once the status is settled.
-		Settled: doing.Settled && len(doing.Retiring) == 0, Planning: doing.Planning, Problem: v.problem(&doing),
+		Settled: doing.Settled && len(doing.Retiring) == 0, Planning: doing.Planning,
 		Active: v.placementOf(state.Active, snapshot.Active), Pending: v.placementOf(state.Pending, snapshot.Pending),
 		Rollout: v.rolloutOf(doing.Rollout, state.Pending), Earlier: []fleetapi.Placement{},
 	}
@@ -74,7 +79,6 @@ func (v *survey) status() fleetapi.Status {
 	s.Fleet.Frozen = v.named(doing.Frozen)
 	s.Passengers = v.passengers.describe(&v.fleetView)
 	s.Cellular = v.cellular
-	s.Events = v.calendar.from(s.Time).summary(v.roster)
 	for _, peer := range v.node.host.Peers {
 		seen := v.desks[peer.Name]
 		leader := peer.Name == v.node.host.Self.Name
@@ -83,18 +87,18 @@ func (v *survey) status() fleetapi.Status {
 			Version: seen.version,
 		})
 	}
-	s.State = s.Summarise()
 	return s
 }
 
 // problem joins all that keeps the origin from its work.
-func (v *survey) problem(doing *rollout.Status) string {
+func (v *survey) problem(lost string) string {
+	doing := &v.doing
 	problems := []string{v.strangers, doing.Problem, v.missingProblem(doing.Missing)}
 	if doing.Settled && len(doing.Retiring) > 0 {
 		retiring := v.named(doing.Retiring)
 		problems = append(problems, "keep "+retiring.String()+" running: retired, but the copies there could not all be replaced")
 	}
-	problems = append(problems, v.laterEraProblem(v.node.host.Era), v.lost, v.catalogue.unreadableProblem())
+	problems = append(problems, v.laterEraProblem(v.node.host.Era), lost, v.catalogue.unreadableProblem())
 	fault := v.node.host.Fault()
 	if fault != nil {
 		problems = append(problems, fault.Error())

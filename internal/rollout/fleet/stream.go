@@ -45,7 +45,7 @@ type stream struct {
 	end       context.CancelFunc
 	questions *questions
 	// want is the table that the last beat asked for.
-	want atomic.Pointer[placement.Digest]
+	want atomic.Pointer[tableRequest]
 	// listed is the version of the revocations that the agent has or was sent, and nil before its first beat.
 	listed atomic.Pointer[trust.ListVersion]
 
@@ -55,7 +55,7 @@ type stream struct {
 	version  string
 	// The writer's memory of what it has sent.
 	sentSeq      duty.Seq
-	sentTable    placement.Digest
+	sentTable    tableRequest
 	sentOpenness bool
 	sentTerms    originapi.PassTerms
 	sentAtlas    placement.Digest
@@ -149,7 +149,7 @@ func (s *stream) take(beat *fleetapi.Beat) {
 	if beat.Want == (placement.Digest{}) {
 		s.want.Store(nil)
 	} else {
-		s.want.Store(new(beat.Want))
+		s.want.Store(requestIn(beat))
 	}
 	s.wake()
 }
@@ -203,13 +203,14 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	}
 	// Beats go on asking while a table is on its way, so it is sent once for each order.
 	if want != nil && *want != s.sentTable {
-		if news.Table = s.office.table(*want); news.Table != nil {
+		news.Table = s.office.tables.answer(want, s.office.snapshot())
+		if news.Table != nil {
 			s.sentTable, s.resendDue = *want, at.Add(resendAfter)
 		}
 	}
 	if news.Order != nil {
 		if want == nil {
-			s.sentTable = placement.Digest{}
+			s.sentTable = tableRequest{}
 		}
 		s.sentSeq, s.resendDue = news.Order.Seq, at.Add(resendAfter)
 		s.office.node.metrics.orders.Inc()

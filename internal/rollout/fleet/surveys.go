@@ -4,70 +4,93 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/rollout"
 )
 
-// surveyor answers operators' questions.
+const (
+	// surveyLife is the oldest that operators' word on access points may be. While they keep asking,
+	// a survey is taken every summaryEvery, so that only a leader in trouble has none as new.
+	surveyLife = time.Second
+	// watchedFor is longer than a console leaves between two questions.
+	watchedFor = 3 * time.Second
+)
+
+// surveyor answers operators' questions, from the last survey and without the leader's lock.
 type surveyor struct {
 	*tenure
 	term    *term
 	archive *archive
-	// describing refreshes the status, and surveying is the queue for term.mu of all such reads.
-	describing refresher[fleetapi.Status]
-	surveying  *semaphore.Weighted
+	latest  atomic.Pointer[survey]
+	askedAt atomic.Pointer[time.Time]
+	taking  *refresher[*survey]
 }
 
-// survey is a copy of what the leader knew at one moment. Operators' questions look at every access point,
-// so they are answered from that, and not under the leader's lock.
+// survey is a copy of what the leader knew at one moment, and the status that follows from it. It never changes.
 type survey struct {
 	fleetView
-	at        float64
+	at float64
+	// decisions is the term's count of them.
+	decisions uint64
 	offset    wallOffset
 	catalogue *catalogue
 	held      bool
 	calendar  calendar
 	desks     map[string]deskSeen
 	cellular  fleetapi.Cellular
-	// strangers and lost are problems, or empty.
-	strangers, lost string
+	// strangers is a problem, or empty.
+	strangers string
+
+	doing     rollout.Status
+	described fleetapi.Status
 
 	node       *node
 	passengers *passengers
 }
 
+// survey gives one that has every decision from before the call, and so every command that has been acknowledged.
 func (s *surveyor) survey(ctx context.Context) (*survey, error) {
-	unlock, err := s.lockForSurvey(ctx)
-	if err != nil {
-		return nil, err
+	s.askedAt.Store(new(time.Now()))
+	v := s.latest.Load()
+	current := v != nil && v.decisions == s.term.decisions.Load() && now()-v.at < surveyLife.Seconds()
+	if current {
+		return v, nil
 	}
-	defer unlock()
-	return &survey{
-		fleetView: fleetView{s.term.leader.Copy(), s.term.roster, slices.Clone(s.term.beats), s.term.notices},
-		at:        now(), offset: s.term.offset, catalogue: s.term.catalogue, held: s.term.held, desks: maps.Clone(s.term.desks), cellular: s.term.cellular,
-		strangers: s.term.strangers.problem(time.Now(), s.term.roster.byName), lost: s.archive.lostProblem(),
-		node: s.node, passengers: s.term.passengers, calendar: s.term.events.calendar,
-	}, nil
+	return s.taking.refresh(ctx, s.take)
 }
 
-// lockForSurvey takes term.mu on an operator's behalf, unless the caller gives up first.
-// Such callers queue apart, since a summary that waited
-// behind them all would have its node turn its access points away.
-func (s *surveyor) lockForSurvey(ctx context.Context) (unlock func(), err error) {
-	err = s.surveying.Acquire(ctx, 1)
-	if err != nil {
-		return nil, err
+// keepAhead is the chore that has a survey ready for the next question.
+func (s *surveyor) keepAhead() (err error) {
+	asked := s.askedAt.Load()
+	if asked != nil && time.Since(*asked) < watchedFor {
+		_, err = s.taking.refresh(s.ctx, s.take)
 	}
-	s.term.mu.Lock()
-	return func() {
-		s.term.mu.Unlock()
-		s.surveying.Release(1)
-	}, nil
+	return err
+}
+
+// take runs for one caller at a time. A summary that waited behind them all would have its node turn its access points away.
+func (s *surveyor) take() (*survey, error) {
+	v := s.term.copy()
+	v.doing = v.leader.Status(v.at)
+	v.described = v.status()
+	s.latest.Store(v)
+	return v, nil
+}
+
+func (t *term) copy() *survey {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return &survey{
+		fleetView: fleetView{t.leader.Copy(), t.roster, slices.Clone(t.beats), t.notices},
+		at:        now(), decisions: t.decisions.Load(), offset: t.offset, catalogue: t.catalogue, held: t.held,
+		desks: maps.Clone(t.desks), cellular: t.cellular, strangers: t.strangers.problem(time.Now(), t.roster.byName),
+		node: t.node, passengers: t.passengers, calendar: t.events.calendar,
+	}
 }
 
 // A refresher runs one read at a time. All who waited for the same read's end share the
@@ -75,22 +98,28 @@ func (s *surveyor) lockForSurvey(ctx context.Context) (unlock func(), err error)
 type refresher[T any] struct {
 	begun atomic.Uint64
 
-	mu sync.Mutex
+	// turn guards the rest.
+	turn *semaphore.Weighted
 	// newest is from the last read that succeeded, and number counts the reads up to that one.
 	newest T
 	number uint64
 }
 
-// refresh gives the result of a read that began after the call.
-func (r *refresher[T]) refresh(read func() (T, error)) (T, error) {
+func newRefresher[T any]() *refresher[T] { return &refresher[T]{turn: semaphore.NewWeighted(1)} }
+
+// refresh gives the result of a read that began after the call, unless the caller gives up before its turn.
+func (r *refresher[T]) refresh(ctx context.Context, read func() (T, error)) (result T, err error) {
 	earlier := r.begun.Load()
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	err = r.turn.Acquire(ctx, 1)
+	if err != nil {
+		return result, err
+	}
+	defer r.turn.Release(1)
 	if r.number > earlier {
 		return r.newest, nil
 	}
 	number := r.begun.Add(1)
-	result, err := read()
+	result, err = read()
 	if err == nil {
 		r.newest, r.number = result, number
 	}

@@ -38,7 +38,9 @@ type term struct {
 	// proposed is the snapshot that was last put to etcd.
 	proposed atomic.Pointer[rollout.Snapshot]
 	// reading refreshes the catalogue.
-	reading refresher[*catalogue]
+	reading *refresher[*catalogue]
+	// decisions rises, under mu, whenever the leader is told of a change or makes one. Access points' reports don't count.
+	decisions atomic.Uint64
 
 	mu        sync.Mutex
 	leader    *rollout.Leader
@@ -80,7 +82,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t := &term{
 		stateRevision: records.stateRevision, offset: offset, roster: records.roster, held: records.settings.Held,
-		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{},
+		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{}, reading: newRefresher[*catalogue](),
 		tariff: tariff.New(n.CellularBudget), cellular: cellularOf(n.CellularBudget, nil, nil),
 	}
 	t.tenure = &tenure{node: n, ctx: ctx, end: end, fence: fence, state: t}
@@ -116,6 +118,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(time.Second, t.followWallClock)
 	t.every(time.Second, t.events.follow)
 	t.every(summaryEvery, t.saveAddresses)
+	t.every(summaryEvery, t.surveyor.keepAhead)
 	t.every(bulletinBuildEvery, t.buildBulletin)
 	t.every(atlasEvery, t.geography.atlasKeeper())
 	t.every(atlasEvery, t.geography.remaker())
@@ -152,6 +155,9 @@ func (t *term) advance() {
 func (t *term) step(write writer) error {
 	t.mu.Lock()
 	step, inputs := t.leader.Step(now()), t.inputs()
+	if step.Job != nil {
+		t.decisions.Add(1)
+	}
 	t.mu.Unlock()
 	switch {
 	case step.Job != nil:
@@ -207,6 +213,7 @@ func (t *term) plan(job *rollout.Job, inputs inputs) rollout.Preview {
 func (t *term) command(c rollout.Command) (*rollout.Job, inputs, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.decisions.Add(1)
 	job, err := t.leader.Command(now(), c)
 	return job, t.inputs(), err
 }
@@ -214,6 +221,7 @@ func (t *term) command(c rollout.Command) (*rollout.Job, inputs, error) {
 func (t *term) finished(job *rollout.Job) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.decisions.Add(1)
 	return t.leader.Finished(now(), job)
 }
 
@@ -254,6 +262,7 @@ func (t *term) commit(write writer, next *rollout.Snapshot) error {
 	t.mu.Lock()
 	before := t.leader.Snapshot()
 	t.leader.Committed(now())
+	t.decisions.Add(1)
 	t.mu.Unlock()
 	t.node.office.set(next)
 	if e := next.State.Active; next.Active != before.Active {

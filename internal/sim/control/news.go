@@ -2,23 +2,16 @@ package control
 
 import (
 	"slices"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/fxamacker/cbor/v2"
 
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
-// The sizes of what the origin sends, in bytes, for a fleet of thousands. Shares and tables count as
-// they are encoded. Making every order's feeds would take longer than the rest of a run.
-const (
-	// orderBytes is an order without its shares: the signed record, and some digests.
-	orderBytes = 310
-	feedsBytes = 12
-	// peerBytes is a name and an address in the directory.
-	peerBytes = 28
-)
+// peerBytes is a name and an address in the directory.
+const peerBytes = 28
 
 // inbox counts what an access point is sent.
 type inbox struct {
@@ -39,37 +32,37 @@ func (a *accessPoint) receive(s *rollout.Snapshot) {
 	if a.seq == s.State.Seq && !a.damaged {
 		return
 	}
-	var has []placement.Digest
-	for _, share := range []*placement.Share{a.active, a.pending, a.ahead} {
-		if share != nil && !a.damaged { // A wiped disk has lost them.
-			has = append(has, share.Digest(), share.Table().Digest())
+	var has duty.Report
+	tables := []placement.Digest{{}}
+	if !a.damaged { // A wiped disk has lost them.
+		has = a.report()
+		for _, share := range []*placement.Share{a.active, a.pending, a.ahead} {
+			if share != nil {
+				tables = append(tables, share.Table().Digest())
+			}
 		}
 	}
-	a.unread += orderBytes
-	for _, share := range ordered(s, a.index) {
-		if !slices.Contains(has, share.Digest()) {
-			a.unread += partBytes(share)
-			a.readDirectory()
+	has.TakesPatches = true
+	order := a.plane.tables.Order(s, a.index, &has, a.plane.usualFeeds)
+	encoded, _ := cbor.Marshal(order) // Such plain data always encodes.
+	a.unread += len(encoded)
+	for _, part := range []duty.Part{order.Pending, order.Active, order.Ahead} {
+		if part.Patch == nil {
+			continue
 		}
-		table := share.Table()
-		if !slices.Contains(has, table.Digest()) {
-			a.unread += a.plane.tables.bytes(table)
-			has = append(has, table.Digest())
+		a.readDirectory()
+		digest, _ := placement.TableOf(part.Patch.Share) // It was just made.
+		if !slices.Contains(tables, digest) {
+			a.unread += len(a.plane.tables.Table(s, digest, tables))
+			tables = append(tables, digest)
 		}
 	}
 }
 
-// ordered gives the shares in an access point's order.
-func ordered(s *rollout.Snapshot, ap int32) []*placement.Share {
-	shares := []*placement.Share{s.Active.Share(ap), s.Newest().Ahead(ap)}
-	if s.Pending != nil && s.Pending.Requires(ap) {
-		shares = append(shares, s.Pending.Share(ap))
-	}
-	return slices.DeleteFunc(shares, func(share *placement.Share) bool { return share == nil })
-}
-
-func partBytes(share *placement.Share) int {
-	return len(share.Encode()) + feedsBytes*len(share.Reach())
+// usualFeeds take about as many bytes as the real ones, which would take longer to find than the rest of a run.
+func (p *Plane) usualFeeds(*rollout.Layout, int32, *placement.Share, int32) duty.Feeds {
+	peer := int32(len(p.aps) / 2)
+	return duty.Feeds{From: [...]int32{peer, peer, peer}}
 }
 
 // readDirectory counts all its pages once, since a share's feeds are all over the city.
@@ -80,11 +73,5 @@ func (a *accessPoint) readDirectory() {
 	}
 }
 
-// tableSizes compresses each track table once. It is safe for concurrent use.
-type tableSizes struct{ byDigest sync.Map }
-
-func (t *tableSizes) bytes(table *placement.Table) int {
-	compress := func() int { return len(zstd.EncodeTo(nil, table.Encode())) }
-	size, _ := t.byDigest.LoadOrStore(table.Digest(), sync.OnceValue(compress))
-	return size.(func() int)()
-}
+// tableSizes is how a plane works out what the origin sends.
+type tableSizes = rollout.Patcher

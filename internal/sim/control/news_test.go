@@ -28,8 +28,7 @@ func TestNewsIsChargedWithinATenthOfItsEncoding(t *testing.T) {
 		require.NoError(t, err)
 		return len(encoded)
 	}
-	table, err := fleetapi.Pack(next.Table.Encode())
-	require.NoError(t, err)
+	table := next.Table.PatchFrom(first.Table)
 	directory := fleetapi.Page{}
 	for _, site := range city.APs {
 		directory.Peers = append(directory.Peers, fleetapi.Peer{Name: site.Name, Address: "10.200.100.100:7410"})
@@ -41,11 +40,14 @@ func TestNewsIsChargedWithinATenthOfItsEncoding(t *testing.T) {
 		State:  &rollout.State{Seq: duty.Seq{Count: 2}, Active: active, Pending: &rollout.Entry{}},
 		Active: rollout.NewLayout(p.First, placement.Digest{1}), Pending: rollout.NewLayout(next, placement.Digest{2}),
 	}
+	var origin rollout.Patcher
 	// orders gives the real and the charged bytes of every tenth access point's next order.
 	orders := func() (sent, charged int) {
 		for ap := int32(0); int(ap) < len(p.aps); ap += 10 {
 			a := &p.aps[ap]
-			sent += size(s.Order(ap, new(a.report())))
+			has := a.report()
+			has.TakesPatches = true
+			sent += size(origin.Order(s, ap, &has, (*rollout.Layout).Feeds))
 			a.take(s)
 			charged += p.News(ap)
 		}
