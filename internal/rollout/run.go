@@ -221,7 +221,7 @@ func (j *Job) store(p *placement.Placement, blobs Blobs) error {
 	if err := blobs.Put(encoded); err != nil {
 		return err
 	}
-	j.layout = NewLayout(p, sha256.Sum256(encoded))
+	j.layout = layoutAfter(j.active, p, sha256.Sum256(encoded))
 	j.layout.slow = j.entry.Slow
 	j.entry.Record.Placement, j.entry.Record.Root = j.layout.Digest, p.Tree().Root()
 	j.entry.NewTitles = j.newTitles(p.Table)

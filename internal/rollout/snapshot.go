@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/base/parallel"
-	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -41,18 +40,20 @@ func loadLayout(e *Entry, blobs Blobs, earlier []*Snapshot) (*Layout, error) {
 	if e == nil {
 		return nil, nil
 	}
+	var last *Layout
 	for _, s := range earlier {
 		for _, l := range s.layouts() {
 			if l.Digest == e.Record.Placement {
 				return l, nil
 			}
+			last = l
 		}
 	}
 	p, err := loadPlacement(e, blobs)
 	if err != nil {
 		return nil, err
 	}
-	l := NewLayout(p, e.Record.Placement)
+	l := layoutAfter(last, p, e.Record.Placement)
 	l.slow = e.Slow
 	return l, nil
 }
@@ -129,7 +130,16 @@ type Layout struct {
 
 // NewLayout prepares a placement whose encoding has the given digest.
 func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
-	l := &Layout{Placement: p, Digest: digest, index: p.Index(), tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
+	return layoutAfter(nil, p, digest)
+}
+
+// layoutAfter is NewLayout with the help of an earlier layout, or of nil.
+func layoutAfter(earlier *Layout, p *placement.Placement, digest placement.Digest) *Layout {
+	var known *placement.Index
+	if earlier != nil {
+		known = earlier.index
+	}
+	l := &Layout{Placement: p, Digest: digest, index: p.IndexAfter(known), tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
 	l.tree = sync.OnceValue(p.Tree)
 	for ap, s := range p.Shares {
 		l.tables[s.Table().Digest()] = s.Table()
@@ -216,36 +226,4 @@ func (l *Layout) letOff(ap int32) bool {
 		}
 	}
 	return false
-}
-
-// part puts a share in an order. It leaves out what the access point has reported.
-func (l *Layout) part(ap int32, share *placement.Share, has *duty.Report) duty.Part {
-	if share == nil {
-		return duty.Part{}
-	}
-	p := duty.Part{Digest: share.Digest()}
-	if p.Digest == has.Active || p.Digest == has.Pending || p.Digest == has.Ahead {
-		return p
-	}
-	p.Share, p.Feeds = share.Encode(), make([]duty.Feeds, len(share.Reach()))
-	for i, cut := range share.Reach() {
-		p.Feeds[i] = l.Feeds(ap, share, cut.Lane())
-	}
-	return p
-}
-
-// Order gives the order for an access point that last made the given report.
-func (s *Snapshot) Order(ap int32, has *duty.Report) duty.Order {
-	o := duty.Order{Seq: s.State.Seq}
-	if s.Active != nil {
-		o.Record, o.Active = s.State.Active.Record, s.Active.part(ap, s.Active.Share(ap), has)
-	}
-	if s.Pending != nil && s.Pending.Requires(ap) {
-		o.Pending = s.Pending.part(ap, s.Pending.Share(ap), has)
-		o.PendingPlacement, o.Urgent = s.Pending.Digest, s.State.Pending.Urgent(ap)
-	}
-	if newest := s.Newest(); newest != nil {
-		o.Ahead = newest.part(ap, newest.Ahead(ap), has)
-	}
-	return o
 }

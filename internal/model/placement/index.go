@@ -88,8 +88,11 @@ func newRanking(counts *[256]int32) (r ranking) {
 }
 
 // Index builds the placement's index, which is safe for concurrent use.
-func (p *Placement) Index() *Index {
-	x := &Index{p: p, required: rank(p.Table.Lanes(), p.Shares, p.Unconfirmed)}
+func (p *Placement) Index() *Index { return p.IndexAfter(nil) }
+
+// IndexAfter is Index, but takes the rankings that are still right from an earlier one, unless that is nil.
+func (p *Placement) IndexAfter(earlier *Index) *Index {
+	x := &Index{p: p, required: p.rankAfter(earlier)}
 	for _, unconfirmed := range p.Unconfirmed {
 		if !unconfirmed {
 			x.reachable++

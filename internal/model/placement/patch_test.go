@@ -151,3 +151,24 @@ func TestEveryLaneWithAChunkToFillCountsAsChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIndexThatBuildsOnAnotherIsAsOneFromNothing(t *testing.T) {
+	seeds(t, func(r *rand.Rand) {
+		before := randomPlacement(t, r)
+		p, ap := before.Clone(), r.IntN(len(before.Shares))
+		switch r.IntN(4) {
+		case 0:
+			p.Shares[ap], p.Unconfirmed[ap] = carriedOver(r, p.Planned[ap], p.Table), false
+		case 1:
+			p.Unconfirmed[ap] = true
+		case 2:
+			p = randomPlacement(t, r)
+		}
+		fresh, built := p.Index(), p.IndexAfter(before.Index())
+		for lane := range p.Table.Lanes() {
+			for level := range placement.Level(12) {
+				require.True(t, slices.Equal(fresh.Holding(lane, level), built.Holding(lane, level)))
+			}
+		}
+	})
+}

@@ -146,7 +146,7 @@ func (a *accessPoint) report() duty.Report {
 		Incarnation: a.incarnation, Seq: a.seq, Serving: a.serving, Active: digestOf(a.active), Pending: digestOf(a.pending),
 		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate*floor)), Verified: a.verified,
 		Rate: int64(a.rate), ShareVersion: placement.ShareVersion,
-		TableVersion: placement.TableVersion,
+		TableVersion: placement.TableVersion, TakesPatches: true,
 	}
 	if a.pending == nil {
 		r.ActiveMissing = a.unverified()

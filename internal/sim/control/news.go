@@ -32,7 +32,7 @@ func (a *accessPoint) receive(s *rollout.Snapshot) {
 	if a.seq == s.State.Seq && !a.damaged {
 		return
 	}
-	var has duty.Report
+	has := duty.Report{TakesPatches: true}
 	tables := []placement.Digest{{}}
 	if !a.damaged { // A wiped disk has lost them.
 		has = a.report()
@@ -42,7 +42,6 @@ func (a *accessPoint) receive(s *rollout.Snapshot) {
 			}
 		}
 	}
-	has.TakesPatches = true
 	order := a.plane.tables.Order(s, a.index, &has, a.plane.usualFeeds)
 	encoded, _ := cbor.Marshal(order) // Such plain data always encodes.
 	a.unread += len(encoded)
@@ -72,6 +71,3 @@ func (a *accessPoint) readDirectory() {
 		a.hasDirectory = true
 	}
 }
-
-// tableSizes is how a plane works out what the origin sends.
-type tableSizes = rollout.Patcher

@@ -45,9 +45,7 @@ func TestNewsIsChargedWithinATenthOfItsEncoding(t *testing.T) {
 	orders := func() (sent, charged int) {
 		for ap := int32(0); int(ap) < len(p.aps); ap += 10 {
 			a := &p.aps[ap]
-			has := a.report()
-			has.TakesPatches = true
-			sent += size(origin.Order(s, ap, &has, (*rollout.Layout).Feeds))
+			sent += size(origin.Order(s, ap, new(a.report()), (*rollout.Layout).Feeds))
 			a.take(s)
 			charged += p.News(ap)
 		}

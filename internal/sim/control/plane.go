@@ -79,7 +79,7 @@ type Plane struct {
 
 	knowledge knowledge
 	diffs     diffs
-	tables    tableSizes
+	tables    rollout.Patcher
 	sources   sources
 	checker   *check.Checker
 	watch     *check.Stopwatch
