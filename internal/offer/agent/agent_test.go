@@ -3,16 +3,15 @@ package agent
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -42,16 +41,6 @@ func (s *station) Order(order *duty.Order, tables ...*placement.TableFile) error
 	}
 	s.taken = append(s.taken, order)
 	return nil
-}
-
-func clientOf(t *testing.T, nodes ...http.Handler) *originapi.Client {
-	client := &originapi.Client{HTTP: &http.Client{}}
-	for _, node := range nodes {
-		server := httptest.NewServer(node)
-		t.Cleanup(server.Close)
-		client.URLs = append(client.URLs, server.URL)
-	}
-	return client
 }
 
 func TestOnlyWhatTheOriginSignedReachesTheStation(t *testing.T) {
@@ -98,69 +87,74 @@ func node(paused bool) http.HandlerFunc {
 }
 
 func TestAnAgentLeavesASilentNode(t *testing.T) {
-	t.Parallel()
-	a := New(Config{Origin: clientOf(t, node(true), node(false)), Station: &station{}})
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	running.Go(func() { a.Run(ctx) })
-	require.Eventually(t, func() bool { return a.Connected() && a.Atlas() == placement.Digest{7} }, patience, poll)
+	synctest.Test(t, func(t *testing.T) {
+		a := New(Config{Origin: clientOf(t, node(true), node(false)), Station: &station{}})
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		running.Go(func() { a.Run(ctx) })
+		require.Eventually(t, func() bool { return a.Connected() && a.Atlas() == placement.Digest{7} }, patience, poll)
+	})
 }
 
 // Behind a full downlink, the beats get out and nothing comes back, from any node.
 func TestAnAgentThatHearsNoNodeGoesOnBeating(t *testing.T) {
-	t.Parallel()
-	var streams, beats atomic.Int32
-	unheard := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != fleetapi.PathStream {
-			<-r.Context().Done()
-			return
-		}
-		streams.Add(1)
-		link := http.NewResponseController(w)
-		for link.EnableFullDuplex() == nil && link.Flush() == nil && fleetapi.ReadFrame(r.Body, 1<<20, &fleetapi.Beat{}) == nil {
-			beats.Add(1)
-		}
+	synctest.Test(t, func(t *testing.T) {
+		var streams, beats atomic.Int32
+		unheard := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != fleetapi.PathStream {
+				<-r.Context().Done()
+				return
+			}
+			streams.Add(1)
+			link := http.NewResponseController(w)
+			for link.EnableFullDuplex() == nil && link.Flush() == nil && fleetapi.ReadFrame(r.Body, 1<<20, &fleetapi.Beat{}) == nil {
+				beats.Add(1)
+			}
+		})
+		a := New(Config{Origin: clientOf(t, unheard, unheard), Station: &station{}})
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		running.Go(func() { a.Run(ctx) })
+		require.Eventually(t, func() bool { return beats.Load() > int32(steady/heartbeat) }, patience, poll)
+		require.EqualValues(t, 1, streams.Load())
+		require.False(t, a.Connected())
 	})
-	a := New(Config{Origin: clientOf(t, unheard, unheard), Station: &station{}})
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	running.Go(func() { a.Run(ctx) })
-	require.Eventually(t, func() bool { return beats.Load() > int32(steady/heartbeat) }, patience, poll)
-	require.EqualValues(t, 1, streams.Load())
-	require.False(t, a.Connected())
 }
 
 func TestTheDirectoryFollowsChangesAndOutlivesTheOrigin(t *testing.T) {
-	var served atomic.Pointer[fleetapi.Page]
-	var downloads atomic.Int32
-	a := New(Config{Origin: clientOf(t, wire.Query(wire.CBOR, func(*http.Request) (*fleetapi.Page, error) {
-		if downloads.Add(1); served.Load() == nil {
-			return nil, wire.Errorf(http.StatusServiceUnavailable, "gone")
+	synctest.Test(t, func(t *testing.T) {
+		var served atomic.Pointer[fleetapi.Page]
+		var downloads atomic.Int32
+		a := New(Config{Origin: clientOf(t, wire.Query(wire.CBOR, func(*http.Request) (*fleetapi.Page, error) {
+			if downloads.Add(1); served.Load() == nil {
+				return nil, wire.Errorf(http.StatusServiceUnavailable, "gone")
+			}
+			return served.Load(), nil
+		}))})
+		address := func() string {
+			peer, _ := a.Peer(t.Context(), fleetapi.PageSize)
+			return peer.Address
 		}
-		return served.Load(), nil
-	}))})
-	address := func() string {
-		peer, _ := a.Peer(t.Context(), fleetapi.PageSize)
-		return peer.Address
-	}
-	require.Empty(t, address())
+		require.Empty(t, address())
 
-	served.Store(&fleetapi.Page{Version: 1, Peers: []fleetapi.Peer{{Address: "old:1"}}})
-	a.hear(&fleetapi.News{Pages: []uint32{9, 1}})
-	require.Equal(t, "old:1", address())
-	require.Equal(t, "old:1", address())
-	require.EqualValues(t, 1, downloads.Load())
+		served.Store(&fleetapi.Page{Version: 1, Peers: []fleetapi.Peer{{Address: "old:1"}}})
+		a.hear(&fleetapi.News{Pages: []uint32{9, 1}})
+		require.Equal(t, "old:1", address())
+		require.Equal(t, "old:1", address())
+		require.EqualValues(t, 1, downloads.Load())
 
-	served.Store(&fleetapi.Page{Version: 3, Peers: []fleetapi.Peer{{Address: "new:1"}}})
-	a.hear(&fleetapi.News{Pages: []uint32{9, 3}})
-	require.Eventually(t, func() bool { return address() == "new:1" }, patience, poll)
+		served.Store(&fleetapi.Page{Version: 3, Peers: []fleetapi.Peer{{Address: "new:1"}}})
+		a.hear(&fleetapi.News{Pages: []uint32{9, 3}})
+		require.Eventually(t, func() bool { return address() == "new:1" }, patience, poll)
 
-	served.Store(nil)
-	a.hear(&fleetapi.News{Pages: []uint32{9, 5}})
-	require.Eventually(t, func() bool { return address() == "new:1" && downloads.Load() > 2 }, patience, poll)
-	require.Equal(t, "new:1", address())
+		served.Store(nil)
+		a.hear(&fleetapi.News{Pages: []uint32{9, 5}})
+		require.Eventually(t, func() bool { return address() == "new:1" && downloads.Load() > 2 }, patience, poll)
+		require.Equal(t, "new:1", address())
+		time.Sleep(patience) // The last download gives up.
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,14 +61,15 @@ func follow(t *testing.T, answer func(s signer, asked int) []*trust.RevocationLi
 }
 
 func TestTheWholeListIsAskedForAgainOfANodeThatLagged(t *testing.T) {
-	t.Parallel()
-	ledger := follow(t, func(s signer, asked int) []*trust.RevocationList {
-		if asked == 1 {
-			return []*trust.RevocationList{s.list(trust.ListVersion{}, 5), s.list(revision(5), 6)}
-		}
-		return []*trust.RevocationList{s.list(trust.ListVersion{}, 6)}
+	synctest.Test(t, func(t *testing.T) {
+		ledger := follow(t, func(s signer, asked int) []*trust.RevocationList {
+			if asked == 1 {
+				return []*trust.RevocationList{s.list(trust.ListVersion{}, 5), s.list(revision(5), 6)}
+			}
+			return []*trust.RevocationList{s.list(trust.ListVersion{}, 6)}
+		})
+		require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, patience/4, poll)
 	})
-	require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, patience/4, poll)
 }
 
 // withNoLeader is a node that takes no stream, and has some list.
@@ -84,36 +86,38 @@ func withNoLeader(list *trust.RevocationList) http.Handler {
 
 // With no majority, a node takes no stream. It may still answer lookups, so playbacks begin.
 func TestRevocationsAreHeardFromANodeThatTakesNoStream(t *testing.T) {
-	t.Parallel()
-	authority, err := trust.NewAuthority()
-	require.NoError(t, err)
-	ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
-	mux := withNoLeader(signer{authority}.list(trust.ListVersion{}, 6))
-	a := New(Config{Origin: clientOf(t, mux), Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	running.Go(func() { a.Run(t.Context()) })
-	require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, patience, poll)
-	require.False(t, a.Connected())
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := trust.NewAuthority()
+		require.NoError(t, err)
+		ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
+		mux := withNoLeader(signer{authority}.list(trust.ListVersion{}, 6))
+		a := New(Config{Origin: clientOf(t, mux), Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { a.Run(t.Context()) })
+		require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, patience, poll)
+		require.False(t, a.Connected())
+	})
 }
 
 // Two nodes are behind and can't know it, and any of them may be the one that the client keeps to.
 func TestWithNoLeaderEveryNodeIsAskedForRevocations(t *testing.T) {
-	t.Parallel()
-	authority, err := trust.NewAuthority()
-	require.NoError(t, err)
-	for current := range 3 {
-		var nodes []http.Handler
-		for node := range 3 {
-			reached := int64(5)
-			if node == current {
-				reached = 6
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := trust.NewAuthority()
+		require.NoError(t, err)
+		for current := range 3 {
+			var nodes []http.Handler
+			for node := range 3 {
+				reached := int64(5)
+				if node == current {
+					reached = 6
+				}
+				nodes = append(nodes, withNoLeader(signer{authority}.list(trust.ListVersion{}, reached)))
 			}
-			nodes = append(nodes, withNoLeader(signer{authority}.list(trust.ListVersion{}, reached)))
+			ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
+			a := New(Config{Origin: clientOf(t, nodes...), Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
+			a.askAccessOnce(t.Context(), 0)
+			require.Equal(t, revision(6), ledger.Version())
 		}
-		ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
-		a := New(Config{Origin: clientOf(t, nodes...), Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
-		a.askAccessOnce(t.Context(), 0)
-		require.Equal(t, revision(6), ledger.Version())
-	}
+	})
 }

@@ -46,7 +46,7 @@ type office struct {
 
 func newOffice(n *node, desk *rollout.Desk) *office {
 	return &office{
-		node: n, desk: desk, answered: time.Now(), tables: newPackedTables(n.mirror),
+		node: n, desk: desk, answered: time.Now(), tables: newPackedTables(),
 		ordering: wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), orderWait, func() {}),
 		streams:  map[int32]*stream{}, allowances: map[int32]allowance{},
 	}

@@ -203,7 +203,7 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	}
 	// Beats go on asking while a table is on its way, so it is sent once for each order.
 	if want != nil && *want != s.sentTable {
-		news.Table = s.office.tables.answer(want, s.office.snapshot())
+		news.Table = s.office.tables.answer(want, s.office.snapshot(), s.office.node.mirror.stillFor())
 		if news.Table != nil {
 			s.sentTable, s.resendDue = *want, at.Add(resendAfter)
 		}

@@ -44,14 +44,13 @@ func requestIn(beat *fleetapi.Beat) *tableRequest {
 
 // packedTables hands track tables out, and packs each only once. It is safe for concurrent use.
 type packedTables struct {
-	mirror  *mirror
 	rate    *rate.Limiter
 	patcher rollout.Patcher
 	whole   memo.Map[placement.Digest, []byte]
 }
 
-func newPackedTables(m *mirror) *packedTables {
-	return &packedTables{mirror: m, rate: rate.NewLimiter(tableBytesPerCore*safeTableCores, tableBurst)}
+func newPackedTables() *packedTables {
+	return &packedTables{rate: rate.NewLimiter(tableBytesPerCore*safeTableCores, tableBurst)}
 }
 
 func (p *packedTables) keepFor(s *rollout.Snapshot) {
@@ -59,7 +58,7 @@ func (p *packedTables) keepFor(s *rollout.Snapshot) {
 }
 
 // answer gives nil if the snapshot has no such table, or the node has sent its fill of tables for the moment.
-func (p *packedTables) answer(r *tableRequest, s *rollout.Snapshot) fleetapi.PackedTable {
+func (p *packedTables) answer(r *tableRequest, s *rollout.Snapshot, sincePulse time.Duration) fleetapi.PackedTable {
 	table := s.Table(r.want)
 	if table == nil {
 		return nil
@@ -68,7 +67,7 @@ func (p *packedTables) answer(r *tableRequest, s *rollout.Snapshot) fleetapi.Pac
 	if packed == nil {
 		packed = p.whole.Get(r.want, func() []byte { return fleetapi.PackTable(table) })
 	}
-	p.rate.SetLimit(tableRate(runtime.GOMAXPROCS(0), p.mirror.stillFor()))
+	p.rate.SetLimit(tableRate(runtime.GOMAXPROCS(0), sincePulse))
 	if !p.rate.AllowN(time.Now(), min(len(packed), tableBurst)) {
 		return nil
 	}

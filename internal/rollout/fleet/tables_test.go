@@ -25,9 +25,9 @@ func layoutOf(t *testing.T, tracks chunk.TrackID) *rollout.Layout {
 func TestATableGoesOutInTheSmallestFormThatItsSiteCanRead(t *testing.T) {
 	s := &rollout.Snapshot{Active: layoutOf(t, 100), Pending: layoutOf(t, 101)}
 	old, next, unknown := s.Active.Table, s.Pending.Table, placement.Digest{1}
-	tables := newPackedTables(newMirror(nil))
+	tables := newPackedTables()
 	answer := func(want placement.Digest, bases ...placement.Digest) []byte {
-		return tables.answer(requestIn(&fleetapi.Beat{Want: want, Bases: bases}), s)
+		return tables.answer(requestIn(&fleetapi.Beat{Want: want, Bases: bases}), s, 0)
 	}
 	require.Equal(t, fleetapi.PackTable(next), answer(next.Digest()), "the last release names no base")
 	require.Equal(t, next.PatchFrom(nil), answer(next.Digest(), placement.Digest{}, unknown))
