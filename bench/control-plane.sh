@@ -166,51 +166,7 @@ restart_leader() {
 	sleep 15
 }
 
-restart_# console NODE asks what an open console does, and notes when each status was asked for, its code and its seconds.
-console() {
-	for ((second = 0; ; second++)); do
-		((second % 5)) || call "$1" /v1/aps --max-time 30 -o /dev/null &
-		((second % 3)) || call "$1" /v1/passengers --max-time 30 -o /dev/null &
-		call "$1" /v1/status --max-time 30 -o /dev/null -w "[$EPOCHREALTIME, \"%{http_code}\", %{time_total}]\n" >>consoles.json &
-		sleep 1
-	done
-}
-
-activate() {
-	roadside withdraw "$(roadside titles --json | jq -r 'map(select(.state == "live")) | last.name')" >/dev/null
-	status --wait >/dev/null
-	sleep 30 # Every tablet has renewed its guide by then.
-}
-
-# watched prints one JSON object last. The status's figures leave out the time without a leader.
-watched() {
-	local from died recovered node
-	start_origin
-	setup "$1" >/dev/null
-	agents 0 "$(status | jq .fleet.total)"
-	place
-	seat 5
-	sleep 30
-	from=$EPOCHSECONDS
-	for node in $(nodes | cut -d' ' -f1-3); do console "$node" & done
-	during steady sleep 60
-	during activation activate
-	during '1,000 revocations' revoke 1000
-	died=$EPOCHREALTIME
-	during 'loss of the leader' restart_leader >recovery.txt
-	cat recovery.txt
-	recovered=$(head -n 1 recovery.txt)
-	jq -sc --argjson from "$from" --argjson died "$died" --argjson recovered "$recovered" --argjson fleet "$(status | jq .fleet)" \
-		--argjson repairs "$(cat origin?.log | grep -c 'placement pending.*unconfirmed_aps=[1-9]' || true)" --slurpfile asked consoles.json '
-		($asked | map(select(.[0] < $died or .[0] > $died + $recovered.leader_s + 1))) as $led
-		| ($led | map(select(.[1] == "200")[2]) | sort) as $times
-		| {agents: $fleet.total, failed_starts: (map(select(.unix_s > $from).starts | .failed + .shed) | add),
-			most_down: $recovered.most_down, placements_without_a_site: $repairs, leader_s: $recovered.leader_s,
-			status_p50_s: $times[$times | length / 2 | floor], status_p99_s: $times[$times | length * 0.99 | floor],
-			status_unanswered: (($led | length) - ($times | length))}' agents-*.json
-}
-
-all() {
+restart_all() {
 	crash 1 2 3
 	for n in 1 2 3; do start_node $n; done
 	recovery
