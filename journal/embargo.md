@@ -122,3 +122,8 @@ The outside check failed once, on a run with a purge, and did so every time once
 - A purge leaves every older pass to the origin, and a connection kept only the last such pass. A second view then lost the first its chunks: 26 offered chunks were refused in one run. There is now one for each track.
 - While the origin hung, each of those requests waited 750 ms for it, and the verdicts' p99 was 430 to 760 ms. A pass that is good but for a purge now waits 60 ms, and the p99 was 62 and 65 in two runs.
   The price is that a view which had begun can get a purged version from a distant site until the origin's answer has come, on each new connection. A pass that may be out of date still waits 750 ms.
+
+## Two older reproductions that the embargo breaks
+
+Two scripts that guard mended relay bugs ask for chunks with a tablet's credential and no pass: one while the origin is down, and one for a title that has been withdrawn.
+Both are now refused, and must be: a site that is cut off can't tell such a title from one under embargo. Their set-ups now take a look-up while the title is open and show it, as a tablet does. Their checks are unchanged, and pass.

@@ -2,9 +2,13 @@
 
 package thrift
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
-func SlackenTimers() {}
+// SlackenTimers does nothing here.
+func SlackenTimers(time.Duration) {}
 
 // Conn gives the connection as it is.
 func Conn(conn net.Conn) net.Conn { return conn }

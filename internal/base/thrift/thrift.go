@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// UsualSlack is for SlackenTimers. No deadline of the product notices it.
+	UsualSlack = time.Millisecond
 	// reviewEvery is how soon the process follows a change of load.
 	reviewEvery = 500 * time.Millisecond
 	// It takes another core when it keeps its own busier than busyShare, and gives one up when the rest would be
@@ -33,7 +35,7 @@ type Config struct {
 
 // Keep holds the process to what it needs, until ctx ends.
 func (c Config) Keep(ctx context.Context) {
-	SlackenTimers()
+	SlackenTimers(UsualSlack)
 	most := min(runtime.GOMAXPROCS(0), c.Cores)
 	cores, garbage := 1, leastGarbage
 	runtime.GOMAXPROCS(cores)

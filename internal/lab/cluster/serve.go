@@ -22,6 +22,9 @@ const NodeCommand = "cluster-node"
 // HistoryExtension ends the name of a history file in a cluster's records.
 const HistoryExtension = ".history"
 
+// apSlack spares each of a machine's many access points some wake-ups. Its shaped radio makes up for five times that.
+const apSlack = 4 * time.Millisecond
+
 type role string
 
 const (
@@ -92,11 +95,11 @@ func ServeNode(ctx context.Context, input io.Reader) error {
 		return err
 	}
 	defer record.Close()
-	thrift.SlackenTimers()
-	open := openOrigin
+	open, slack := openOrigin, thrift.UsualSlack
 	if s.Role == roleAP {
-		open = openAP
+		open, slack = openAP, apSlack
 	}
+	thrift.SlackenTimers(slack)
 	d, err := open(ctx, &s, record.Record)
 	if err != nil {
 		return err

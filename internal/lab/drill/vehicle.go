@@ -38,7 +38,7 @@ func (d *Drill) drive(ctx context.Context) error {
 	if d.options.Street != nil {
 		return d.options.Street.Drive(ctx)
 	}
-	thrift.SlackenTimers()
+	thrift.SlackenTimers(thrift.UsualSlack)
 	riding, cancel := context.WithDeadline(ctx, d.at(d.options.City.ScoreToS))
 	defer cancel()
 	group, riding := errgroup.WithContext(riding)
