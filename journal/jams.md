@@ -160,3 +160,8 @@ The first row looks best, but one sign alone is met at every busy site with a we
 The cushion gains little stall, but takes the slowest 1% of starts from 5.9 s to 4.1 (13.6 before). The seen jam pays 0.018 of loss, and stalls 0.019% for 0.156%.
 
 Seed 2 of that city jams roads whose usual crowd is 3 to 14, with 180 to 290 tablets a site. It stalled 5.4%, and no mix of these rules took it below 4.3%. Its radios are too few, and its disks are unprepared.
+
+### The whole city
+Seed 1, with `--warmup 600 --scored 1400`, one run of 4,900 processor seconds: **0.79% of stall, and 231 s for the worst 1%**, from 1.21% and 333 s. The aim was 0.5% and 150 s, so the trial city misled us.
+Its sites have at most 210 tablets, and the whole city's worst have up to 570. Their district still stalls 10% of the time, as seed 2 does. Such a site needs several times its radio, so views must arrive with minutes in hand.
+The next trial should be on seed 2 or on 1,500 points, with no better rung taken anywhere on the way into such a site. That rule took seed 2 from 5.1% to 4.3%, for 0.09 of loss.

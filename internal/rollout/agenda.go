@@ -200,10 +200,11 @@ func (l *Leader) graceLeft(now float64) float64 {
 	if l.census.out == l.census.leaving || l.census.draining > 0 {
 		return 0
 	}
+	left := float64(count(l.census.lost > 0)) * l.GraceSeconds
 	if since := l.snapshot.State.Active.LostSince; since != 0 {
-		return min(max(since+l.GraceSeconds-now, 0), l.GraceSeconds)
+		left = min(max(since+l.GraceSeconds-now, 0), l.GraceSeconds)
 	}
-	return float64(count(l.census.lost > 0)) * l.GraceSeconds
+	return max(left, l.awayGraceLeft(now))
 }
 
 // planWanted reports whether the active plan is unfinished or out of date.
@@ -220,7 +221,7 @@ func (l *Leader) planWanted(now float64) bool {
 // outOfDate reports whether the last plan is too old, or was made for another catalogue or fleet.
 func (l *Leader) outOfDate(now float64) bool {
 	b := l.basis()
-	if b == nil || b.Catalogue != l.catalogue || now-b.At >= l.ReplanSeconds {
+	if b == nil || b.Catalogue != l.catalogue || now-b.At >= l.notices.scheduled(l.ReplanSeconds) || l.notices.areNewsTo(b) {
 		return true
 	}
 	return b.Retired != l.retired || l.census.newcomers+l.census.newlyRetired+l.census.resized > 0

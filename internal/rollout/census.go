@@ -38,9 +38,9 @@ type census struct {
 	suspect bool
 }
 
-// usable reports whether new placements may count on an access point. One that is unconfirmed must first
+// sound reports whether an access point is fit to be counted on. One that is unconfirmed must first
 // have saved the active placement, and have refilled its share if it had lost much of that.
-func (l *Leader) usable(ap int32) bool {
+func (l *Leader) sound(ap int32) bool {
 	m, active := &l.members.all[ap], l.snapshot.Active
 	required := active != nil && active.Requires(ap)
 	switch {

@@ -230,7 +230,11 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 		j.entry.Basis.At = l.basis().At // The next scheduled plan keeps its hour.
 	}
 	j.entry.Deferred = 0
-	j.setDeadline(l.timeFor(now, reason))
+	seconds := l.timeFor(now, reason)
+	if reason == ReasonPlan {
+		seconds = l.notices.timeFor(now, l.basis(), seconds)
+	}
+	j.setDeadline(seconds)
 	j.entry.Disks = newDisks(j.capacity)
 	for ap, down := range j.down {
 		j.resized = j.resized || !down && l.resizing(int32(ap)) > 0

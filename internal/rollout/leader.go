@@ -48,6 +48,7 @@ type Leader struct {
 	catalogue           uint64
 	held                bool
 	purges              purges
+	notices             Notices
 
 	// job is being run, next waits to be committed, and committing is being committed.
 	job              *Job

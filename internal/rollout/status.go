@@ -115,7 +115,7 @@ func (l *Leader) Member(ap int32) Member {
 
 // Holds reports whether an access point can be taken to have the share that the active placement
 // requires of it. One that is down, or is refilling a wiped disk, can't.
-func (l *Leader) Holds(ap int32) bool { return int(ap) < len(l.members.all) && l.usable(ap) }
+func (l *Leader) Holds(ap int32) bool { return int(ap) < len(l.members.all) && l.sound(ap) }
 
 // Status describes what the leader is doing.
 func (l *Leader) Status(now float64) Status {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/scenario"
@@ -55,6 +56,10 @@ type Events struct {
 	Count int `json:"count"`
 	// Next has the first few, without their Sites.
 	Next []Announced `json:"next"`
+}
+
+func (e Events) hasMaintenance() bool {
+	return slices.ContainsFunc(e.Next, func(a Announced) bool { return a.Kind == scenario.Away })
 }
 
 // EventIDs lists events.

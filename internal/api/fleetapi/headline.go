@@ -70,6 +70,8 @@ func (s *Status) activity() Headline {
 		return Headline{"copies are short of their targets, and the disks have no room", LevelBad}
 	case s.Repair != nil && s.Repair.RefillingAPs > 0 && s.Repair.RefillingAPs == s.Repair.LostAPs:
 		return Headline{"refilling " + accessPoints(s.Repair.RefillingAPs), LevelWarn}
+	case s.Repair != nil && s.Repair.Stage == "grace" && s.Fleet.Down == 0 && s.Events.hasMaintenance():
+		return Headline{"early chunks are covered for maintenance", LevelWarn}
 	case s.Repair != nil && s.Repair.Stage == "grace":
 		return Headline{"copies are short of their targets, while power may yet return", LevelWarn}
 	case s.Held:

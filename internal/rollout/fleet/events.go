@@ -42,6 +42,7 @@ func (e *events) follow() error {
 func (e *events) notify() {
 	all := e.calendar.announcements(e.term.offset)
 	e.term.notices = rollout.NoticesAt(now(), all, e.grace().Seconds())
+	e.term.leader.SetNotices(e.term.notices)
 }
 
 func (e *events) list(r *http.Request) ([]fleetapi.Announced, error) {

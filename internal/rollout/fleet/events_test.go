@@ -104,3 +104,14 @@ func TestSitesThatAreAwayAreNotDown(t *testing.T) {
 	require.NoError(t, r.client.CancelEvents(t.Context(), ids...))
 	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Away == 0 && s.Fleet.Down == 2 })
 }
+
+func TestPlacementsDoWithoutASiteBeforeItGoes(t *testing.T) {
+	t.Parallel()
+	r := newTown(t, 1, fleet.Config{Grace: time.Second})
+	r.announce(awayIn(time.Minute, r.city.APs[3].Name))
+	status := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Repair != nil })
+	require.False(t, r.download(status.Active).Requires(3))
+	require.NotEmpty(t, r.sites[3].daemon.Offered(), "it serves until it goes")
+	require.Greater(t, status.Repair.GraceSecondsLeft, 3000.0)
+	require.Contains(t, status.State.Text, "covered for maintenance")
+}

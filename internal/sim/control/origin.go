@@ -31,6 +31,7 @@ type origin struct {
 
 	leader     *rollout.Leader
 	leaderNode int
+	notices    rollout.Notices
 	electAt    float64
 	jobs       []runningJob
 	held       bool
@@ -168,6 +169,7 @@ func (o *origin) lead(now float64) {
 		return
 	}
 	o.leader.SetCatalogue(now, o.catalogue.digest, o.held || o.skipsRest())
+	o.followNotices(now)
 	o.finishJobs(now)
 	switch step := o.leader.Step(now); {
 	case step.Job != nil:

@@ -61,6 +61,7 @@ type Plane struct {
 	Config
 	now       float64
 	events    []scenario.Event
+	absences  []rollout.Announcement
 	catalogue catalogue
 	aps       []accessPoint
 	// origin is nil until the first event: before that, the control plane has nothing to do.
@@ -95,6 +96,7 @@ func New(cfg Config) *Plane {
 	p.reports, p.forecast = make([]report, len(p.aps)), cfg.First
 	p.watch = check.NewStopwatch(epoch, cfg.City, p.effective(cfg.Events))
 	p.diffs.byTables = map[[2]placement.Digest]*diffOnce{}
+	p.absences = absencesOf(cfg.City)
 	p.sources = newSources(len(p.aps))
 	p.record(history.Event{Kind: history.Proposed, Placement: cfg.First})
 	for i := range p.aps {
@@ -122,7 +124,7 @@ func (p *Plane) effective(events []scenario.Event) []scenario.Event {
 func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard) error {
 	p.thinking.Wait()
 	p.now, events = now, p.effective(events)
-	if p.origin == nil && len(events) == 0 {
+	if p.origin == nil && len(events) == 0 && !p.mustCover() {
 		return nil
 	}
 	first := p.origin == nil
@@ -190,10 +192,11 @@ func (p *Plane) Last() *placement.Placement {
 	return cmp.Or(p.meter.unchained, p.First)
 }
 
-// Dark reports whether the leader has noticed that an access point is gone.
+// Dark reports whether the leader has noticed that an access point is gone, or has been told that it is about to go.
 func (p *Plane) Dark(ap int32) bool {
 	p.thinking.Wait()
-	return p.origin != nil && p.origin.leader != nil && p.origin.leader.Member(ap).Health == rollout.Down
+	o := p.origin
+	return o != nil && o.leader != nil && (o.leader.Member(ap).Health == rollout.Down || o.notices.GoesDark(ap))
 }
 
 // Disk gives the room for spare chunks, and the filling that has a source in this step.
