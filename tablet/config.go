@@ -36,6 +36,11 @@ type Config struct {
 	// through access points, to the server that those have been given.
 	LicenceServer string
 
+	// AgeLimit, if set, leaves only the titles that are rated for that age or a lower one.
+	AgeLimit *int
+	// Translations are files with the page's words in other languages, of which the first is shown first. Each has the form of /page/english.json.
+	Translations [][]byte
+
 	// Vehicle and Line name the tablet's reports of what passengers get. A Route's line takes the place of Line.
 	Vehicle, Line string
 
@@ -61,6 +66,9 @@ type Config struct {
 func (c *Config) check() error {
 	if c.CellularCap < 0 {
 		return errors.New("a cap on cellular can't be negative")
+	}
+	if c.AgeLimit != nil && *c.AgeLimit < 0 {
+		return errors.New("an age limit can't be negative")
 	}
 	err := errors.Join(experience.CheckName(c.Vehicle), experience.CheckName(c.Line))
 	if err != nil {

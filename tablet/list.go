@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +34,9 @@ type titleList struct {
 
 type heldList struct {
 	digest title.Hash
+	// titles has those within the age limit, and next the episode after each.
 	titles []originapi.Listed
+	next   map[string]string
 }
 
 // listAnswer is the body of GET /titles.
@@ -45,13 +48,16 @@ type listAnswer struct {
 
 type listEntry struct {
 	originapi.Listed
-	// Play is relative to the list's own address.
+	// Play and Card are relative to the list's own address.
 	Play string `json:"play"`
+	Card string `json:"card,omitempty"`
+	Next string `json:"next,omitempty"`
 }
 
-func decodeList(encoded []byte) (*heldList, error) {
+func (l *titleList) decode(encoded []byte) (*heldList, error) {
 	titles, err := originapi.DecodeList(encoded)
-	return &heldList{digest: title.Sum(encoded), titles: titles}, err
+	titles = slices.DeleteFunc(titles, func(listed originapi.Listed) bool { return !listed.Suits(l.tablet.cfg.AgeLimit) })
+	return &heldList{digest: title.Sum(encoded), titles: titles, next: nextEpisodes(titles)}, err
 }
 
 // recall takes up the list in the spool.
@@ -60,7 +66,7 @@ func (l *titleList) recall() {
 	var list *heldList
 	err := l.tablet.spool.load(listFile, &encoded)
 	if err == nil {
-		list, err = decodeList(encoded)
+		list, err = l.decode(encoded)
 	}
 	switch {
 	case err == nil:
@@ -92,7 +98,10 @@ func (l *titleList) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	answer := listAnswer{Current: err == nil, Titles: make([]listEntry, len(list.titles))}
 	for i, listed := range list.titles {
-		answer.Titles[i] = listEntry{listed, "." + TitlePath(listed.Name)}
+		answer.Titles[i] = listEntry{Listed: listed, Play: "." + TitlePath(listed.Name), Next: list.next[listed.Name]}
+		if listed.Card != nil {
+			answer.Titles[i].Card = "./cards/" + listed.Card.String()
+		}
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	return wire.JSON.Write(w, answer)
@@ -131,7 +140,7 @@ func (l *titleList) keep(asked time.Time, digest title.Hash, encoded []byte) err
 	case encoded == nil:
 		return errListChanged
 	}
-	list, err := decodeList(encoded)
+	list, err := l.decode(encoded)
 	if err != nil {
 		return err
 	}

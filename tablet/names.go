@@ -196,7 +196,10 @@ func (n *names) reopen(named *namedView) error {
 	}
 	e.takePass(t.cfg.Bundle, saved.Lookup)
 	e.takePass(t.cfg.Bundle, t.renewer.of(title.Sum(saved.Manifest)))
-	view := t.newView(e, saved.Label)
+	view, err := t.newView(e, saved.Label)
+	if err != nil {
+		return err
+	}
 	view.reopened, view.reports, view.verbatim = true, saved.Reports, saved.Verbatim
 	t.bindPassage(named.id, view)
 	if named.number != 0 {

@@ -166,7 +166,9 @@ func TestOnlyTheLatestViewsAreKept(t *testing.T) {
 	for range 2 {
 		r := w.rider(withSpool(spool))
 		for range rememberedViews/2 + 3 {
-			_, err = r.names.add(r.newView(view.edition, 0))
+			another, err := r.newView(view.edition, 0)
+			require.NoError(t, err)
+			_, err = r.names.add(another)
 			require.NoError(t, err)
 		}
 	}

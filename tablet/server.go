@@ -30,6 +30,7 @@ const (
 	causeCap        = "cap"    // the month's cellular is spent, and no access point is in range
 
 	causeUnreleased = "unreleased" // with a 404: the title's first day is yet to come
+	causeAge        = "age"        // with a 403
 )
 
 var errViewEnded = wire.Errorf(http.StatusGone, "this view has ended: open the title again")
@@ -41,6 +42,7 @@ func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + 
 //
 //	GET /                            the passenger's page
 //	GET /titles                      what may be watched, as JSON
+//	GET /cards/DIGEST                a title's poster and synopsis, as JSON
 //	GET /titles/NAME/index.m3u8      begins a view of the newest version, and redirects to a playlist
 //	                                 in which the tablet chooses each chunk's rung
 //	GET /titles/NAME/published.m3u8  the same, with the playlist as it was published
@@ -60,11 +62,12 @@ func (t *Tablet) Handler() http.Handler { return t.server.handler() }
 
 // server answers the players on this machine, and the passenger's page. Its parts have their own locks.
 type server struct {
-	tablet    *Tablet
-	sites     allowedSites
-	list      titleList
-	bookmarks bookmarks
-	licences  licences
+	tablet       *Tablet
+	sites        allowedSites
+	list         titleList
+	bookmarks    bookmarks
+	licences     licences
+	translations []passenger.Translation
 }
 
 func newServer(t *Tablet) (s *server, err error) {
@@ -72,6 +75,13 @@ func newServer(t *Tablet) (s *server, err error) {
 	s.sites, err = parseWebOrigins(t.cfg.AllowOrigins)
 	if err != nil {
 		return nil, err
+	}
+	for _, text := range t.cfg.Translations {
+		translation, err := passenger.ReadTranslation(text)
+		if err != nil {
+			return nil, err
+		}
+		s.translations = append(s.translations, translation)
 	}
 	s.licences.overCellular, err = licence.NewServer(t.cfg.LicenceServer, t.allowance.around(t.cfg.Cellular.Dial))
 	return s, err
@@ -88,6 +98,8 @@ func (s *server) handler() http.Handler {
 	passenger.Mount(mux, s.sites.framers()...)
 	s.bookmarks.mount(mux)
 	mux.Handle("GET /titles", wire.Handler(s.list.serve))
+	mux.Handle("GET /cards/{digest}", wire.Handler(newCards(&s.list).serve))
+	mux.Handle("GET /translations", wire.Query(wire.JSON, func(*http.Request) ([]passenger.Translation, error) { return s.translations, nil }))
 	mux.Handle("GET /titles/{name}/index.m3u8", wire.Handler(s.beginView))
 	mux.Handle("GET /titles/{name}/published.m3u8", wire.Handler(s.beginView))
 	mux.Handle("GET /views/{id}/{path...}", wire.Handler(s.serveView))
@@ -119,6 +131,9 @@ func (s *server) beginView(w http.ResponseWriter, r *http.Request) error {
 	}
 	view, err := t.openBy(r.Context(), t.resolveForPlayer, r.PathValue("name"), int32(label))
 	switch {
+	case errors.Is(err, ErrAgeLimit):
+		w.Header().Set(causeHeader, causeAge)
+		return wire.Errorf(http.StatusForbidden, "%v", err)
 	case errors.Is(err, errUnreleased):
 		w.Header().Set(causeHeader, causeUnreleased)
 		return wire.Errorf(http.StatusNotFound, "%v", err)

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -111,7 +112,8 @@ func (t *Tablet) sharers(v *View) int {
 	for _, s := range t.streams {
 		views[s.view] = true
 	}
-	return len(views)
+	maps.DeleteFunc(views, func(view *View, _ bool) bool { return view.isAhead })
+	return max(len(views), 1)
 }
 
 // restart replaces the stream with one on the same clock, which has its present share of the capacity.
@@ -223,6 +225,7 @@ func (s *stream) step() {
 	}
 	s.notePause()
 	s.reportCellular()
+	s.considerSequel()
 	orders := s.fetch.Step(now)
 	for _, part := range orders.Drops {
 		s.drop(part)

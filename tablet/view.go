@@ -12,6 +12,9 @@ import (
 	"velmora.example/roadside.git/internal/model/viewing"
 )
 
+// ErrAgeLimit means that a title is rated above Config.AgeLimit, or not at all.
+var ErrAgeLimit = errors.New("the title is not rated as within this tablet's age limit")
+
 // Start says what to play.
 type Start struct {
 	Title string
@@ -49,7 +52,10 @@ type View struct {
 	// bodies is nil unless the view is served as HLS.
 	bodies *bodies
 	// gap is nil unless a player that skips has been refused a chunk.
-	gap *gap
+	gap    *gap
+	sequel sequel
+	// isAhead marks a view that only fetches an opening, and so takes no room from the others.
+	isAhead bool
 }
 
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time
@@ -91,7 +97,10 @@ func (t *Tablet) openBy(ctx context.Context, resolve func(context.Context, strin
 	if err != nil {
 		return nil, t.failedToOpen(ctx, name, err)
 	}
-	v := t.newView(e, label)
+	v, err := t.newView(e, label)
+	if err != nil {
+		return nil, err
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.standing.refusal = nil // Whatever the origin has said, a film can start.
@@ -115,14 +124,18 @@ func (t *Tablet) failedToOpen(ctx context.Context, name string, err error) error
 	return err
 }
 
-func (t *Tablet) newView(e *edition, label int32) *View {
+// newView is the only way to a title's chunks.
+func (t *Tablet) newView(e *edition, label int32) (*View, error) {
+	if !e.Details.Suits(t.cfg.AgeLimit) {
+		return nil, ErrAgeLimit
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.views++
 	if t.held.lacked > 0 { // A disk that was full may have room again.
 		t.held.capacity = t.capacity()
 	}
-	return &View{tablet: t, edition: e, id: t.views, label: label, passage: new(viewing.Passage)}
+	return &View{tablet: t, edition: e, id: t.views, label: label, passage: new(viewing.Passage)}, nil
 }
 
 // Version gives the version of the title that the view plays.

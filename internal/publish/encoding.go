@@ -164,7 +164,7 @@ func (a attempt) sendFresh(ctx context.Context, e *encoding, dir string) (Result
 		return Result{}, sourceError{err}
 	}
 	isRecut := a.entry.Source == e.source && a.current != nil
-	if isRecut && !a.NewVersion && !slices.EqualFunc(a.current.Tracks, pkg.Manifest.Tracks, sameChunks) {
+	if isRecut && !a.NewVersion && !slices.EqualFunc(a.current.Film(), pkg.Manifest.Tracks, sameChunks) {
 		return Result{}, sourceError{errCutDiffers}
 	}
 	return a.send(ctx, pkg, e.source)

@@ -27,6 +27,7 @@ type Item struct {
 	// Shares gives, by playlist, the fraction of those views that play a track. The other tracks keep theirs.
 	Shares  map[string]float64
 	Licence originapi.Licence
+	Details Details
 }
 
 var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts", ".mxf", ".ogv", ".ts", ".webm", ".wmv"}
@@ -35,7 +36,7 @@ var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", 
 //
 //   - a playlist, a folder with playlists, or a video file: one title, named after it
 //   - any other folder: a title for each folder and video file in it
-//   - a .csv table with the columns title, path and, optionally, forecast, shares, from and until
+//   - a .csv table with the columns title, path and, optionally, forecast, shares, from, until and those of Details
 //
 // Skipped names the other files in a folder. A table is refused if it has a value in any other column but the ignored ones.
 func Items(source string, ignoredColumns ...string) (items []Item, skipped []string, err error) {
@@ -135,6 +136,7 @@ func listItems(list string, ignored []string) (items []Item, err error) {
 	const name, source, views, shares, from, until = 0, 1, 2, 3, 4, 5
 	columns := table.Columns("title|name", "path|source|file", "forecast?", "shares?", "from|licence_from|license_from?", "until|licence_until|license_until?")
 	columns[views].Thousands = true
+	columns = append(columns, detailColumns...)
 	err = table.ReadFile(list, columns, func(row *table.Row) {
 		checkAllRead(row, ignored)
 		item := Item{Name: row.Text(name), Source: row.Text(source)}
@@ -154,9 +156,14 @@ func listItems(list string, ignored []string) (items []Item, err error) {
 		}
 		checkEnded(row, views, shares, from, until)
 		item.Licence = readLicence(row, from, until)
+		item.Details = readDetails(row, until+1, filepath.Dir(list), ignored)
 		items = append(items, item)
 	})
 	return items, err
+}
+
+func isAmong(headings []string, heading string) bool {
+	return slices.ContainsFunc(headings, func(other string) bool { return table.HeadingKey(other) == table.HeadingKey(heading) })
 }
 
 // checkAllRead fails a row with a value that would be dropped unasked. Nothing in a cell or its heading shows that it is
@@ -164,8 +171,7 @@ func listItems(list string, ignored []string) (items []Item, err error) {
 func checkAllRead(row *table.Row, ignored []string) {
 	var cells, flags []string
 	for heading, cell := range row.Unused() {
-		isIgnored := slices.ContainsFunc(ignored, func(name string) bool { return table.HeadingKey(name) == table.HeadingKey(heading) })
-		if cell != "" && !isIgnored {
+		if cell != "" && !isAmong(ignored, heading) {
 			heading = strings.Join(strings.Fields(heading), " ")
 			cells = append(cells, fmt.Sprintf("%.40q under %.80q", cell, heading))
 			flags = append(flags, "--ignore-column '"+strings.Map(plainInShell, heading)+"'")

@@ -21,6 +21,7 @@ type Catalogue interface {
 	Title(ctx context.Context, name string) (originapi.Title, error)
 	Titles(ctx context.Context) ([]originapi.Title, error)
 	Manifest(ctx context.Context, digest title.Hash) (*title.Manifest, error)
+	Chunk(ctx context.Context, want title.Chunk) ([]byte, error)
 	CommitOnce(ctx context.Context, draft *title.Manifest, request originapi.Commit) (originapi.Title, error)
 	Claim(ctx context.Context, claim originapi.Claim) (originapi.Claimed, error)
 	Unclaim(ctx context.Context, claim originapi.Claim) error
@@ -180,6 +181,10 @@ type attempt struct {
 func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Result, error) {
 	if err := pkg.SetShares(a.shares(pkg)); err != nil {
 		return Result{}, sourceError{err}
+	}
+	pkg, err := a.withDetails(ctx, pkg)
+	if err != nil {
+		return Result{}, err
 	}
 	for _, warning := range pkg.Warnings {
 		slog.Warn(warning, "title", a.item.Name)

@@ -23,6 +23,12 @@ func (p Publisher) stamp(item Item, files *witness) title.Hash {
 	if p.NewVersion {
 		fmt.Fprint(sum, "anew")
 	}
+	if item.Details != (Details{}) {
+		fmt.Fprintf(sum, "%q", item.Details)
+	}
+	if item.Details.hasPoster() {
+		_ = files.look(item.Details.Poster) // Reading it reports any trouble.
+	}
 	states := files.states()
 	for _, path := range slices.Sorted(maps.Keys(states)) {
 		fmt.Fprintf(sum, "%q %v\n", filepath.Clean(path), states[path])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // ListName is the name to look up for the list of all that may be watched. No title can have it. The answer's
@@ -19,9 +20,12 @@ const maxListBytes = 32 << 20
 
 // Listed is what a passenger is told of a title. A list has them by falling forecast.
 type Listed struct {
-	Name      string    `json:"name" cbor:"1,keyasint"`
-	Seconds   int       `json:"seconds" cbor:"2,keyasint"`
-	Published time.Time `json:"published" cbor:"3,keyasint"`
+	Name          string    `json:"name" cbor:"1,keyasint"`
+	Seconds       int       `json:"seconds" cbor:"2,keyasint"`
+	Published     time.Time `json:"published" cbor:"3,keyasint"`
+	title.Details `cbor:"4,keyasint,omitempty"`
+	// Card is the digest of its title.Card, which is served as a blob for as long as the title is listed.
+	Card *title.Hash `json:"-" cbor:"5,keyasint,omitempty"`
 }
 
 // EncodeList gives a list as it travels: a CBOR sequence in gzip. Nodes of one release give the same bytes.

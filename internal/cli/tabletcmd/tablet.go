@@ -32,6 +32,8 @@ type tabletFlags struct {
 	wifi, cellular                          string
 	vehicle, line, cellularCap              string
 	licenceServer                           string
+	translations                            []string
+	ageLimit                                int
 	gigabytes                               float64
 	records                                 program.Records
 }
@@ -66,6 +68,8 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	flags.StringVar(&f.line, "line", "", "the same for its line (default: the line of the route that it is given)")
 	flags.StringVar(&f.cellularCap, "cellular-cap", "", "most cellular data in a calendar month, a `size` such as 5GB (default: no cap)")
 	flags.StringVar(&f.licenceServer, "licence-server", "", "the `URL` that is asked for DRM licences over cellular (default: only access points are asked)")
+	flags.IntVar(&f.ageLimit, "age-limit", 0, "play only titles that are rated for this `age` or a lower one (default: all, rated or not)")
+	flags.StringArrayVar(&f.translations, "translation", nil, "a `file` with the page's words in another language; repeatable, and the first is shown first")
 	f.records.AddFlags(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("bundle"), cmd.MarkFlagRequired("gateway")))
 	return cmd
@@ -86,6 +90,16 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	cfg.CellularCap, err = parseCap(f.cellularCap)
 	if err != nil {
 		return cfg, err
+	}
+	if cmd.Flags().Changed("age-limit") {
+		cfg.AgeLimit = &f.ageLimit
+	}
+	for _, path := range f.translations {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return cfg, err
+		}
+		cfg.Translations = append(cfg.Translations, text)
 	}
 	if f.physics != "" {
 		if cfg.Physics, err = scenario.LoadPhysics(f.physics); err != nil {

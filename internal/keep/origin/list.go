@@ -23,6 +23,8 @@ type passengerLists struct {
 	recent    []title.Object // oldest first
 	stale     <-chan struct{}
 	forecasts *Forecasts
+	// cards has those that the last list names.
+	cards map[title.Hash]bool
 	// until is when the next licence begins or ends, or zero.
 	until time.Time
 }
@@ -43,14 +45,18 @@ func (s *service) currentList(ctx context.Context) (title.Object, error) {
 	for i := range listings {
 		listings[i].ForecastOverride = forecasts.Of(listings[i].Name)
 	}
-	encoded, err := originapi.EncodeList(watchable(listings, now))
+	listed, cards, err := s.watchable(ctx, listings, now)
+	if err != nil {
+		return title.Object{}, err
+	}
+	encoded, err := originapi.EncodeList(listed)
 	if err != nil {
 		return title.Object{}, err
 	}
 	list := title.NewObject(encoded)
 	l.recent = append(l.recent[max(0, len(l.recent)-keptLists+1):], list)
 	l.stale, l.until = changed, nextLicenceDate(listings, now)
-	l.forecasts = forecasts
+	l.forecasts, l.cards = forecasts, cards
 	return list, nil
 }
 
@@ -74,7 +80,7 @@ func nextLicenceDate(listings []Listing, now time.Time) (next time.Time) {
 	return next
 }
 
-// findList gives the current or a recent list by its digest, or blob.ErrNotFound.
+// findList gives the current or a recent list by its digest, or a card of the current one, or blob.ErrNotFound.
 func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, error) {
 	_, err := s.currentList(ctx) // Another node may have answered the look-up.
 	if err != nil {
@@ -82,16 +88,21 @@ func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, erro
 	}
 	l := &s.lists
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	at := slices.IndexFunc(l.recent, func(list title.Object) bool { return list.Hash == digest })
+	recent, isCard := l.recent, l.cards[digest]
+	l.mu.Unlock()
+	if isCard {
+		return s.titles.Read(ctx, digest)
+	}
+	at := slices.IndexFunc(recent, func(list title.Object) bool { return list.Hash == digest })
 	if at < 0 {
 		return nil, blob.ErrNotFound
 	}
-	return l.recent[at].Data, nil
+	return recent[at].Data, nil
 }
 
 // watchable sorts the listings, which come by name, by falling forecast.
-func watchable(listings []Listing, now time.Time) (list []originapi.Listed) {
+func (s *service) watchable(ctx context.Context, listings []Listing, now time.Time) (list []originapi.Listed, cards map[title.Hash]bool, err error) {
+	cards = map[title.Hash]bool{}
 	slices.SortStableFunc(listings, func(a, b Listing) int { return cmp.Compare(b.ForecastInUse(), a.ForecastInUse()) })
 	for _, l := range listings {
 		if l.StateAt(now) != originapi.Live || len(l.Tracks) == 0 {
@@ -100,7 +111,16 @@ func watchable(listings []Listing, now time.Time) (list []originapi.Listed) {
 		// Subtitles may end with their last cue, so the length is that of the largest track.
 		largest := slices.MaxFunc(l.Tracks, func(a, b Track) int { return cmp.Compare(int64(a.Count)*a.Bytes, int64(b.Count)*b.Bytes) })
 		seconds := math.Round(float64(largest.Count) * largest.Seconds)
-		list = append(list, originapi.Listed{Name: l.Name, Seconds: int(seconds), Published: l.Published.UTC()})
+		c, err := s.contents(ctx, l.Manifest)
+		if err != nil {
+			return nil, nil, err
+		}
+		listed := originapi.Listed{Name: l.Name, Seconds: int(seconds), Published: l.Published.UTC(), Details: c.details}
+		card, hasCard := (&title.Manifest{Tracks: c.tracks}).Card()
+		if hasCard {
+			listed.Card, cards[card.Hash] = &card.Hash, true
+		}
+		list = append(list, listed)
 	}
-	return list
+	return list, cards, nil
 }

@@ -19,9 +19,10 @@ import (
 
 // contents is what the node needs of a manifest.
 type contents struct {
-	title  string
-	tracks []title.Track
-	shapes func() []Track
+	title   string
+	tracks  []title.Track
+	shapes  func() []Track
+	details title.Details
 	// cached is set if the service keeps it, as it does a current version's.
 	cached bool
 }
@@ -50,7 +51,7 @@ func (n *Node) readContents(ctx context.Context, digest title.Hash) (*contents, 
 	if err != nil {
 		return nil, fmt.Errorf("manifest %s: %w", digest, err)
 	}
-	return &contents{title: manifest.Name, tracks: manifest.Tracks, shapes: sync.OnceValue(func() []Track { return shapesOf(manifest) })}, nil
+	return &contents{title: manifest.Name, tracks: manifest.Tracks, details: manifest.Details, shapes: sync.OnceValue(func() []Track { return shapesOf(manifest) })}, nil
 }
 
 // contents reads a manifest, and remembers it if it is its title's current version.

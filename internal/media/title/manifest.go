@@ -20,6 +20,7 @@ type Manifest struct {
 	// Findings has an entry for each of Renditions, in that order, once their chunks have been
 	// examined. A title with one rendition needs none.
 	Findings []Finding `cbor:"6,keyasint,omitempty"`
+	Details  Details   `cbor:"7,keyasint,omitempty"`
 }
 
 // SetVersion turns a draft into the given version, and derives the ID of each track.

@@ -81,7 +81,7 @@ func (m *Manifest) Validate() error {
 	if m.File(m.Entry) == nil {
 		return fmt.Errorf("the entry playlist %q is not among the files", m.Entry)
 	}
-	return m.validateFindings()
+	return errors.Join(m.Details.validate(), m.validateFindings())
 }
 
 func (m *Manifest) validateFindings() error {

@@ -26,6 +26,7 @@ const json = (answer) => answer.json();
 // What the tablet has yet to be told goes first, so that an answer is no older than what the passenger did.
 const askAfterChanges = (path) => flush().then(() => ask(path, json));
 export const getTitles = () => ask("titles", json);
+export const getCard = (address) => ask(address, json);
 export const getBookmarks = () => askAfterChanges("bookmarks");
 export const getLanguages = () => askAfterChanges("languages");
 

@@ -1,9 +1,11 @@
 // The screen on which a passenger finds a title.
 
+import { playLink, showAbout } from "./about.js";
 import { deleteBookmarks, getBookmarks, getTitles } from "./api.js";
+import { fetchCards, posterOf, whenInSight } from "./cards.js";
 import { Catalogue } from "./catalogue.js";
 import { $, element, say } from "./dom.js";
-import { films, length, messages } from "./words.js";
+import { facts, films, filmsFound, messages, timeLeft } from "./words.js";
 
 // Cards are made a few screens at a time, as the passenger scrolls, so the catalogue's size doesn't matter.
 const cardsAtOnce = 60;
@@ -26,8 +28,8 @@ let bookmarksTimer;
 let misses = 0;
 
 function card(title, watched) {
-  const caption = watched === undefined ? length(title.seconds) : `${length(title.seconds - watched)} left`;
-  const link = element("a", { className: "card", href: `#${new URLSearchParams({ play: title.name })}`, draggable: false });
+  const caption = watched === undefined ? facts(title) : timeLeft(title.seconds - watched);
+  const link = element("a", { className: "card", href: playLink(title.episodes?.[0] ?? title), draggable: false });
   link.append(element("b", { dir: "auto" }, title.name), element("small", {}, caption));
   const hash = [...title.name].reduce((sum, letter) => Math.imul(sum ^ letter.codePointAt(0), 16777619) >>> 0, 2166136261);
   link.style.setProperty("--hue", hash % 360);
@@ -35,6 +37,13 @@ function card(title, watched) {
   if (watched !== undefined) {
     link.append(element("span", { className: "watched" }));
     link.style.setProperty("--part", `${(100 * watched) / title.seconds}%`);
+  }
+  if (title.card) whenInSight(link, title.card, (card) => link.prepend(...posterOf(card)));
+  if (watched === undefined && (title.card || title.episodes)) {
+    link.addEventListener("click", (event) => {
+      event.preventDefault();
+      showAbout(title);
+    });
   }
   return link;
 }
@@ -55,7 +64,7 @@ function showTitles() {
   grid.replaceChildren();
   addCards();
   const none = found.length === 0;
-  $("#count").textContent = none ? "" : films(found.length) + (query ? " found" : "");
+  $("#count").textContent = none ? "" : (query ? filmsFound : films)(found.length);
   $("#orders").hidden = found.length < 2;
   say($("#empty"), none && (query ? messages.noMatch : messages.noFilms));
   showOrHideUnfinished();
@@ -85,6 +94,7 @@ async function refreshTitles() {
     if (text !== listed) {
       listed = text;
       catalogue = new Catalogue(titles);
+      grid.classList.toggle("posters", titles.some((title) => title.card));
       showTitles();
       await showUnfinished();
     }
@@ -106,7 +116,14 @@ async function keepFresh() {
 export function showBrowse() {
   $("#browse").inert = false;
   showUnfinished();
+  fetchCards();
   keepFresh();
+}
+
+// Gives the name of the episode after a title, if there is one.
+export async function nextEpisode(name) {
+  if (!catalogue) await refreshTitles();
+  return catalogue?.get(name)?.next;
 }
 
 // The screen stays under the player, so a passenger comes back to the same place in it.

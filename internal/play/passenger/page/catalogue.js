@@ -17,15 +17,34 @@ const comparisons = {
   name: (a, b) => collator.compare(a.name, b.name),
 };
 
+const searchable = (name) => ` ${wordsOf(name).join(" ")} `;
+
+// A series looks as the first of its episodes that has a card.
+function seriesOf(name, episodes) {
+  episodes.sort((a, b) => (a.season ?? 0) - (b.season ?? 0) || (a.episode ?? 0) - (b.episode ?? 0) || (a.name < b.name ? -1 : 1));
+  const most = (key) => episodes.reduce((largest, episode) => Math.max(largest, episode[key] ?? 0), 0);
+  const words = searchable(name) + episodes.map((episode) => episode.words.slice(1)).join("");
+  return { name, episodes, words, published: most("published"), age: most("age"), card: episodes.find(({ card }) => card)?.card };
+}
+
 export class Catalogue {
   #titles;
+  // The films and the series, each series in the place of its most popular episode.
+  #shelf;
   #sorted = {};
 
   constructor(titles) {
     this.#titles = new Map();
-    for (const { name, seconds, published } of titles) {
-      this.#titles.set(name, { name, seconds, published: Date.parse(published), words: ` ${wordsOf(name).join(" ")} ` });
+    const episodes = new Map();
+    const firsts = [];
+    for (const listed of titles) {
+      const title = { ...listed, published: Date.parse(listed.published), words: searchable(listed.name) };
+      this.#titles.set(title.name, title);
+      if (!episodes.has(title.series)) firsts.push(title);
+      if (title.series && !episodes.has(title.series)) episodes.set(title.series, []);
+      episodes.get(title.series)?.push(title);
     }
+    this.#shelf = firsts.map((title) => (title.series ? seriesOf(title.series, episodes.get(title.series)) : title));
   }
 
   get(name) {
@@ -35,7 +54,7 @@ export class Catalogue {
   // Gives the titles that have every word of the query: first that very title, then those that begin
   // with it, then those with words that begin with its words.
   find(query, order) {
-    const titles = (this.#sorted[order] ??= [...this.#titles.values()].sort(comparisons[order]));
+    const titles = (this.#sorted[order] ??= [...this.#shelf].sort(comparisons[order]));
     const words = wordsOf(query);
     if (words.length === 0) return titles.filter((title) => title.name.includes(query.trim()));
     const phrase = patternOf(words.join(""));

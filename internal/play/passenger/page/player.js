@@ -1,6 +1,9 @@
 // The screen on which a title plays, and its controls.
 
+import { playLink } from "./about.js";
+import { nextEpisode } from "./browse.js";
 import { $, element, say } from "./dom.js";
+import { tr } from "./language.js";
 import { Playback } from "./playback.js";
 import { clock, trackName } from "./words.js";
 
@@ -12,12 +15,15 @@ const screen = $("#player");
 const video = $("video");
 let playback;
 let playing; // the title's name
+let next; // the next episode's
 let message; // the last that playback has told
 let idleTimer;
 let scrubbing = false;
 
 export function showPlayer(name) {
   playing = name;
+  next = undefined;
+  $("#next").hidden = true;
   scrubbing = false;
   $("#playing").textContent = name;
   screen.hidden = false;
@@ -79,7 +85,7 @@ function showState() {
   $("#time").textContent = `${clock(seek.valueAsNumber)} / ${clock(Number(seek.max))}`;
   const paused = Boolean(playback?.paused);
   say($("#notice"), (hasFailed() || !paused) && message); // Nobody waits for a film that is paused.
-  $("#toggle").ariaLabel = paused ? "Play" : "Pause";
+  $("#toggle").ariaLabel = paused ? tr("Play") : tr("Pause");
   setIcon($("#toggle"), paused ? "play" : "pause");
   $("#mute").ariaPressed = video.muted;
   setIcon($("#mute"), video.muted ? "muted" : "sound");
@@ -101,7 +107,9 @@ function showChoices(fieldset, { tracks, chosen }, choose, noneName) {
 
 // An empty fragment would scroll the list to its top.
 const leave = () => location.replace("#films");
+const goOn = () => (next ? location.replace(playLink({ name: next })) : leave());
 const clicks = {
+  next: goOn,
   back: leave,
   leave,
   retry() {
@@ -118,7 +126,7 @@ const clicks = {
   full: () => (document.fullscreenElement ? document.exitFullscreen() : screen.requestFullscreen()),
   choose() {
     showChoices($("#sounds"), playback.sounds, (index) => playback.chooseSound(index));
-    showChoices($("#subtitles"), playback.subtitles, (index) => playback.chooseSubtitles(index), "Off");
+    showChoices($("#subtitles"), playback.subtitles, (index) => playback.chooseSubtitles(index), tr("Off"));
     $("#choices").showModal();
   },
   done: () => $("#choices").close(),
@@ -160,4 +168,12 @@ screen.addEventListener("click", ({ target }) => (target === video && !screen.ma
 for (const type of ["input", "change", "keydown"]) screen.addEventListener(type, wake);
 for (const type of ["timeupdate", "durationchange", "play", "pause", "volumechange"]) video.addEventListener(type, showState);
 video.addEventListener("pause", wake);
-video.addEventListener("ended", leave);
+video.addEventListener("ended", goOn);
+// A link to a title opens it before the list has come, and the list must not hold up its start.
+video.addEventListener("loadeddata", async () => {
+  const asked = playing;
+  const found = await nextEpisode(asked);
+  if (asked !== playing) return;
+  next = found;
+  $("#next").hidden = !next;
+});

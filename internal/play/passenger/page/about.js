@@ -1,0 +1,35 @@
+// The sheet with a title's poster and synopsis, or a series' and its episodes.
+
+import { posterOf, whenInSight } from "./cards.js";
+import { $, element } from "./dom.js";
+import { tr } from "./language.js";
+import { facts, position } from "./words.js";
+
+export const playLink = (title) => `#${new URLSearchParams({ play: title.name })}`;
+
+function withCard(part, title, show) {
+  if (title.card) whenInSight(part, title.card, show);
+  return part;
+}
+
+function episodeRow(episode) {
+  const synopsis = element("p", { dir: "auto" });
+  const caption = [position(episode), facts(episode)].filter(Boolean).join(" · ");
+  const row = element("a", { className: "episode", href: playLink(episode) }, element("b", { dir: "auto" }, episode.name), element("small", {}, caption), synopsis);
+  return withCard(row, episode, (card) => (synopsis.textContent = card.synopsis ?? ""));
+}
+
+export function showAbout(title) {
+  const [poster, synopsis] = [element("div", { className: "poster" }), element("p", { dir: "auto" })];
+  const ways = title.episodes?.map(episodeRow) ?? [synopsis, element("a", { className: "play", href: playLink(title) }, tr("Play"))];
+  const text = element("div", { className: "text" }, element("h2", { dir: "auto" }, title.name), element("small", {}, facts(title)), ...ways);
+  withCard(text, title, (card) => {
+    poster.append(...posterOf(card));
+    synopsis.textContent = card.synopsis ?? "";
+  });
+  $("#about > div").replaceChildren(poster, text);
+  $("#about").showModal();
+}
+
+$("#close").addEventListener("click", () => $("#about").close());
+addEventListener("hashchange", () => $("#about").close());

@@ -1,0 +1,213 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"image"
+	"log/slog"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/disintegration/imaging"
+	_ "golang.org/x/image/webp" // for posters
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/table"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Details are a release list's cells about a title. An empty one keeps what the title has, and "none" takes that away.
+type Details struct {
+	// Poster is the path of an image.
+	Poster, Synopsis, Series, Season, Episode, Age string
+}
+
+// detailColumns are those of the fields of Details, in their order.
+var detailColumns = table.Columns("poster?", "synopsis?", "series?", "season?", "episode?", "age|age_rating?")
+
+const (
+	// A poster is fitted into the size of a card on a dense screen, and then has about 20 kB.
+	posterWidth, posterHeight, posterQuality = 320, 480, 75
+	// maxPosterPixels is twice what a cinema's poster has at 300 dots an inch.
+	maxPosterPixels = 200e6
+)
+
+func isNone(cell string) bool { return strings.EqualFold(cell, "none") }
+
+// readDetails reads the columns from first on, and checks each cell by itself.
+func readDetails(row *table.Row, first int, folder string, ignored []string) (d Details) {
+	for i, cell := range []*string{&d.Poster, &d.Synopsis, &d.Series, &d.Season, &d.Episode, &d.Age} {
+		column := first + i
+		if isAmong(ignored, row.Heading(column)) {
+			continue
+		}
+		*cell = row.TextOr(column, "")
+		checkEnded(row, column)
+		_, err := d.applyTo(title.Details{})
+		switch {
+		case cell == &d.Poster && d.hasPoster():
+			d.Poster = listedPath(folder, d.Poster)
+			err = checkPoster(d.Poster)
+		case cell == &d.Synopsis && len(d.Synopsis) > title.MaxSynopsisBytes:
+			err = fmt.Errorf("it has %d bytes, and the limit is %d", len(d.Synopsis), title.MaxSynopsisBytes)
+		case cell == &d.Age && row.EndsWithin(column) && slices.Contains([]string{"", "1", "2"}, d.Age):
+			err = errors.New(cutShort)
+		}
+		if err != nil {
+			row.Fail(column, "can't be used: %v", err)
+			break
+		}
+	}
+	return d
+}
+
+func (d Details) hasPoster() bool { return d.Poster != "" && !isNone(d.Poster) }
+
+func changedText(had, cell string) string {
+	switch {
+	case cell == "":
+		return had
+	case isNone(cell):
+		return ""
+	}
+	return cell
+}
+
+// changedNumber gives nil for none. Spreadsheets may write a whole number with a point.
+func changedNumber(had *int, cell string, most int) (*int, error) {
+	switch {
+	case cell == "":
+		return had, nil
+	case isNone(cell):
+		return nil, nil
+	}
+	n, err := strconv.Atoi(strings.TrimSuffix(strings.TrimSuffix(cell, "+"), ".0"))
+	if err != nil || n < 0 || n > most {
+		return nil, fmt.Errorf("%.40q is not a whole number from 0 to %d, or none", cell, most)
+	}
+	return &n, nil
+}
+
+func (d Details) applyTo(had title.Details) (title.Details, error) {
+	now := title.Details{Series: title.Spelling(changedText(had.Series, d.Series))}
+	season, badSeason := changedNumber(&had.Season, d.Season, title.MaxEpisode)
+	episode, badEpisode := changedNumber(&had.Episode, d.Episode, title.MaxEpisode)
+	if season != nil {
+		now.Season = *season
+	}
+	if episode != nil {
+		now.Episode = *episode
+	}
+	var badAge, badName error
+	now.Age, badAge = changedNumber(had.Age, d.Age, title.MaxAge)
+	if now.Series != "" {
+		badName = title.CheckName(now.Series)
+	}
+	return now, errors.Join(badSeason, badEpisode, badAge, badName)
+}
+
+func checkPoster(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, format, err := image.DecodeConfig(f)
+	switch {
+	case err != nil || !slices.Contains([]string{"jpeg", "png", "webp"}, format):
+		return fmt.Errorf("the poster %s is not a JPEG, PNG or WebP image", path)
+	case float64(size.Width)*float64(size.Height) > maxPosterPixels:
+		return fmt.Errorf("the poster %s has %d by %d pixels: save it smaller", path, size.Width, size.Height)
+	}
+	return nil
+}
+
+func readPoster(path string) ([]byte, error) {
+	err := checkPoster(path)
+	if err != nil {
+		return nil, err
+	}
+	picture, err := imaging.Open(path, imaging.AutoOrientation(true))
+	if err != nil {
+		return nil, fmt.Errorf("the poster %s is damaged: %w", path, err)
+	}
+	var small bytes.Buffer
+	err = imaging.Encode(&small, imaging.Fit(picture, posterWidth, posterHeight, imaging.Lanczos), imaging.JPEG, imaging.JPEGQuality(posterQuality))
+	return small.Bytes(), err
+}
+
+// currentCard gives the card that the title has, if any.
+func (a attempt) currentCard(ctx context.Context) (none title.Card, err error) {
+	if a.current == nil {
+		return none, nil
+	}
+	chunk, hasCard := a.current.Card()
+	if !hasCard {
+		return none, nil
+	}
+	encoded, err := a.Origin.Chunk(ctx, chunk)
+	status := wire.Status(err)
+	if status == http.StatusNotFound || status == http.StatusInternalServerError {
+		slog.Warn("the origin has lost the title's poster and synopsis, so it has only those that are given now", "title", a.item.Name)
+		return none, nil
+	}
+	if err != nil {
+		return none, err
+	}
+	return title.DecodeCard(encoded)
+}
+
+func (a attempt) card(ctx context.Context) (title.Card, error) {
+	d := a.item.Details
+	card, err := a.currentCard(ctx)
+	if err != nil {
+		return card, err
+	}
+	card.Synopsis = changedText(card.Synopsis, d.Synopsis)
+	if isNone(d.Poster) {
+		card.Poster = nil
+	}
+	if d.hasPoster() {
+		card.Poster, err = readPoster(d.Poster)
+	}
+	if err != nil {
+		return card, sourceError{err}
+	}
+	return card, nil
+}
+
+// withDetails gives the package with the details and the card that the title is to have.
+func (a attempt) withDetails(ctx context.Context, film *Package) (*Package, error) {
+	card, err := a.card(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pkg, m := *film, *film.Manifest
+	pkg.Manifest, m.Tracks = &m, slices.Clone(m.Film())
+	if a.current != nil {
+		m.Details = a.current.Details
+	}
+	m.Details, err = a.item.Details.applyTo(m.Details)
+	if err != nil {
+		return nil, sourceError{err}
+	}
+	if card.Synopsis == "" && card.Poster == nil {
+		return &pkg, nil
+	}
+	encoded := card.Encode()
+	chunk := title.Chunk{Hash: title.Sum(encoded), Size: int32(len(encoded)), Micros: spareMicros}
+	m.Tracks = append(m.Tracks, title.Track{Playlist: title.CardTrack, Chunks: []title.Chunk{chunk}})
+	pkg.read = func(track, index int, into []byte) error {
+		if track < len(m.Film()) {
+			return film.read(track, index, into)
+		}
+		copy(into, encoded)
+		return nil
+	}
+	return &pkg, nil
+}

@@ -1,0 +1,56 @@
+package tablet
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// keptCards take about 6 MB, and are the first dozen screens of a catalogue.
+const keptCards = 256
+
+// cards fetches the posters and synopses of the titles in the list.
+type cards struct {
+	list   *titleList
+	recent *lru.Cache[title.Hash, title.Card]
+}
+
+func newCards(list *titleList) cards {
+	recent, _ := lru.New[title.Hash, title.Card](keptCards) // The size is valid.
+	return cards{list, recent}
+}
+
+func (c cards) serve(w http.ResponseWriter, r *http.Request) error {
+	digest, err := title.ParseHash(r.PathValue("digest"))
+	list := c.list.held.Load()
+	if err != nil || list == nil || !slices.ContainsFunc(list.titles, func(l originapi.Listed) bool { return l.Card != nil && *l.Card == digest }) {
+		return wire.Errorf(http.StatusNotFound, "no title in the list has that card")
+	}
+	card, isKept := c.recent.Get(digest)
+	if !isKept {
+		card, err = c.fetch(r.Context(), digest)
+	}
+	if err != nil {
+		return unavailable(w, fmt.Errorf("can't fetch the card: %w", err))
+	}
+	c.recent.Add(digest, card)
+	w.Header().Set("Cache-Control", "max-age=31536000, immutable")
+	return wire.JSON.Write(w, card)
+}
+
+func (c cards) fetch(ctx context.Context, digest title.Hash) (title.Card, error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	encoded, err := c.list.tablet.blob(ctx, digest)
+	if err != nil {
+		return title.Card{}, err
+	}
+	return title.DecodeCard(encoded)
+}
