@@ -68,5 +68,7 @@ which older nodes keep, back up and purge like any other.
 The fleet's digest of the catalogue ignores ladders, on purpose. Otherwise each of thousands of examined titles would set off a plan in which the others have no ladder yet.
 
 ## Left open
+Common encryption is mixed since [licensed-films.md](licensed-films.md), and video files are no longer cut to MPEG-TS.
+
 ExoPlayer's MPEG-TS reader is reported to take the picture's size from the first chunk. We had no device to try. A note in the docs left the default broken, so the tablet now
 gives that player the published playlist, by its `User-Agent`. Beginning each of its views with the largest rung would keep the mixing, but slows every start, and a seek may undo it.

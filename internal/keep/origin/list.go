@@ -45,7 +45,7 @@ func (s *service) currentList(ctx context.Context) (title.Object, error) {
 	for i := range listings {
 		listings[i].ForecastOverride = forecasts.Of(listings[i].Name)
 	}
-	listed, cards, err := s.watchable(ctx, listings, now)
+	listed, cards, err := s.detailed(ctx, listings, now)
 	if err != nil {
 		return title.Object{}, err
 	}
@@ -101,8 +101,7 @@ func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, erro
 }
 
 // watchable sorts the listings, which come by name, by falling forecast.
-func (s *service) watchable(ctx context.Context, listings []Listing, now time.Time) (list []originapi.Listed, cards map[title.Hash]bool, err error) {
-	cards = map[title.Hash]bool{}
+func watchable(listings []Listing, now time.Time) (list []originapi.Listed) {
 	slices.SortStableFunc(listings, func(a, b Listing) int { return cmp.Compare(b.ForecastInUse(), a.ForecastInUse()) })
 	for _, l := range listings {
 		if l.StateAt(now) != originapi.Live || len(l.Tracks) == 0 {
@@ -111,16 +110,28 @@ func (s *service) watchable(ctx context.Context, listings []Listing, now time.Ti
 		// Subtitles may end with their last cue, so the length is that of the largest track.
 		largest := slices.MaxFunc(l.Tracks, func(a, b Track) int { return cmp.Compare(int64(a.Count)*a.Bytes, int64(b.Count)*b.Bytes) })
 		seconds := math.Round(float64(largest.Count) * largest.Seconds)
-		c, err := s.contents(ctx, l.Manifest)
+		list = append(list, originapi.Listed{Name: l.Name, Seconds: int(seconds), Published: l.Published.UTC()})
+	}
+	return list
+}
+
+// detailed is watchable with each title's details. It also gives the cards that those name.
+func (s *service) detailed(ctx context.Context, listings []Listing, now time.Time) ([]originapi.Listed, map[title.Hash]bool, error) {
+	manifests := map[string]title.Hash{}
+	for _, l := range listings {
+		manifests[l.Name] = l.Manifest
+	}
+	list, cards := watchable(listings, now), map[title.Hash]bool{}
+	for i := range list {
+		c, err := s.contents(ctx, manifests[list[i].Name])
 		if err != nil {
 			return nil, nil, err
 		}
-		listed := originapi.Listed{Name: l.Name, Seconds: int(seconds), Published: l.Published.UTC(), Details: c.details}
+		list[i].Details = c.details
 		card, hasCard := (&title.Manifest{Tracks: c.tracks}).Card()
 		if hasCard {
-			listed.Card, cards[card.Hash] = &card.Hash, true
+			list[i].Card, cards[card.Hash] = &card.Hash, true
 		}
-		list = append(list, listed)
 	}
 	return list, cards, nil
 }
