@@ -31,8 +31,18 @@ var errStillComing = errors.New("it is coming slowly")
 
 // downloads fetches manifests and lists. On a slow link one takes longer than a player waits, so it outlives its caller.
 type downloads struct {
-	mu       sync.Mutex
-	byDigest map[title.Hash]*download
+	mu   sync.Mutex
+	open map[wantedBlob]*download
+}
+
+// A wantedBlob is the bytes that have a digest or, for a manifest whose outline will do, that.
+type wantedBlob struct {
+	digest    title.Hash
+	orOutline bool
+}
+
+func (w wantedBlob) is(b []byte) bool {
+	return title.Sum(b) == w.digest || w.orOutline && title.IsOutlineOf(b, w.digest)
 }
 
 type download struct {
@@ -52,8 +62,13 @@ type download struct {
 
 // blob waits for the bytes that have a digest.
 func (t *Tablet) blob(ctx context.Context, digest title.Hash) ([]byte, error) {
-	d := t.joinDownload(digest)
-	defer t.leaveDownload(digest, d)
+	return t.download(ctx, wantedBlob{digest: digest}, nil)
+}
+
+// download waits for a blob. The pass is that of a view that has begun, or nil.
+func (t *Tablet) download(ctx context.Context, want wantedBlob, pass originapi.Pass) ([]byte, error) {
+	d := t.joinDownload(want, pass)
+	defer t.leaveDownload(want, d)
 	select {
 	case <-d.done:
 		return d.bytes, d.err
@@ -65,26 +80,30 @@ func (t *Tablet) blob(ctx context.Context, digest title.Hash) ([]byte, error) {
 	return nil, fmt.Errorf("it has not all come yet: %w", ctx.Err())
 }
 
-func (t *Tablet) joinDownload(digest title.Hash) *download {
+func (t *Tablet) joinDownload(want wantedBlob, pass originapi.Pass) *download {
 	all := &t.downloads
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	d := all.byDigest[digest]
+	if all.open == nil {
+		all.open = map[wantedBlob]*download{}
+	}
+	d := all.open[want]
 	if d == nil {
 		ctx, cancel := context.WithCancel(t.life)
 		d = &download{cancel: cancel, done: make(chan struct{})}
-		d.overRadio.digest, d.overCellular.digest = digest, digest
-		all.byDigest[digest] = d
+		d.overRadio.digest, d.overCellular.digest = want.digest, want.digest
+		d.overCellular.orOutline = want.orOutline
+		all.open[want] = d
 		go func() {
 			defer close(d.done)
-			d.bytes, d.err = t.fetchBlob(ctx, d)
+			d.bytes, d.err = t.fetchBlob(ctx, d, pass)
 		}()
 	}
 	d.callers++
 	return d
 }
 
-func (t *Tablet) leaveDownload(digest title.Hash, d *download) {
+func (t *Tablet) leaveDownload(want wantedBlob, d *download) {
 	all := &t.downloads
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -93,27 +112,32 @@ func (t *Tablet) leaveDownload(digest title.Hash, d *download) {
 	time.AfterFunc(downloadOutlasts, func() {
 		all.mu.Lock()
 		defer all.mu.Unlock()
-		if d.callers == 0 && time.Since(d.left) >= downloadOutlasts && all.byDigest[digest] == d {
+		if d.callers == 0 && time.Since(d.left) >= downloadOutlasts && all.open[want] == d {
 			d.cancel()
-			delete(all.byDigest, digest)
+			delete(all.open, want)
 		}
 	})
 }
 
-func (t *Tablet) fetchBlob(ctx context.Context, d *download) ([]byte, error) {
+func (t *Tablet) fetchBlob(ctx context.Context, d *download, pass originapi.Pass) ([]byte, error) {
 	return race(ctx, t, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
 		accessPoint, isRadio := w.(*apapi.Client)
 		if isRadio {
 			return d.overRadio.finish(ctx, accessPoint.OpenBlob)
 		}
-		return d.overCellular.finish(ctx, t.openAtOrigin)
+		return d.overCellular.finish(ctx, func(ctx context.Context, _ title.Hash, from int64) (io.ReadCloser, error) {
+			return t.openAtOrigin(ctx, d.overCellular.wantedBlob, pass, from)
+		})
 	})
 }
 
-func (t *Tablet) openAtOrigin(ctx context.Context, digest title.Hash, from int64) (io.ReadCloser, error) {
-	request := originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + digest.String()}
+func (t *Tablet) openAtOrigin(ctx context.Context, want wantedBlob, pass originapi.Pass, from int64) (io.ReadCloser, error) {
+	request := originapi.Grounds{Pass: pass}.Request(originapi.PathBlobs + want.digest.String())
+	if want.orOutline {
+		request.Path += "?" + originapi.ParameterOutline
+	}
 	if from > 0 {
-		request.Header = http.Header{"Range": {fmt.Sprintf("bytes=%d-", from)}}
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", from))
 	}
 	answer, err := t.origin.Do(ctx, request)
 	if err != nil {
@@ -124,8 +148,8 @@ func (t *Tablet) openAtOrigin(ctx context.Context, digest title.Hash, from int64
 
 // partialBlob is the start of a blob, not yet verified.
 type partialBlob struct {
-	digest title.Hash
-	bytes  bytes.Buffer
+	wantedBlob
+	bytes bytes.Buffer
 	// heard is when bytes last came, or nil.
 	heard atomic.Pointer[time.Time]
 	// silence is the watchdog of the transfer under way.
@@ -149,7 +173,7 @@ func (p *partialBlob) finish(ctx context.Context, open func(context.Context, tit
 	defer p.silence.Stop()
 	_, err = io.Copy(p, io.LimitReader(body, apapi.MaxBlobBytes-had))
 	switch {
-	case title.Sum(p.bytes.Bytes()) == p.digest:
+	case p.is(p.bytes.Bytes()):
 		return p.bytes.Bytes(), nil
 	case err != nil:
 		return nil, err

@@ -12,10 +12,13 @@ import (
 )
 
 // edition is one version of a title, with what the tablet works out from its manifest. Views and
-// tablets share it, so all but its lookup never changes.
+// tablets share it, so all but its lookup and completion never changes.
 type edition struct {
 	*title.Manifest
-	encoded []byte
+	// encoded is the manifest, which has the digest, or else its outline. Only then is there a completion.
+	encoded    []byte
+	digest     title.Hash
+	completion *completion
 	// lookup is a signed answer that names the manifest, by which an access point can trust it. It may be nil.
 	lookup  atomic.Pointer[[]byte]
 	ladders []title.Ladder
@@ -28,11 +31,19 @@ type edition struct {
 }
 
 func decodeEdition(encoded []byte) (*edition, error) {
-	m, err := title.Decode(encoded)
+	e := &edition{encoded: encoded, digest: title.Sum(encoded)}
+	var err error
+	if title.IsOutline(encoded) {
+		e.completion = new(completion)
+		e.Manifest, e.digest, err = title.DecodeOutline(encoded)
+	} else {
+		e.Manifest, err = title.Decode(encoded)
+	}
 	if err != nil {
 		return nil, err
 	}
-	e := &edition{Manifest: m, encoded: encoded, ladders: mix.Ladders(m)}
+	m := e.Manifest
+	e.ladders = mix.Ladders(m)
 	e.ranks = mix.Ranks(m, e.ladders)
 	e.viewed = e.viewedTracks()
 	e.mixed = sync.OnceValue(func() *mix.Title { return mix.New(m, e.ladders) })

@@ -84,6 +84,9 @@ func (v *View) fetchSequel() error {
 		return nil
 	}
 	e, err := t.resolve(ctx, list.next[v.edition.Name])
+	if err == nil && !e.isWhole() {
+		err = e.complete(t)
+	}
 	if err != nil {
 		return err
 	}

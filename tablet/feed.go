@@ -92,7 +92,9 @@ func (v *View) feed(tracks ...int) *feed {
 	return f
 }
 
-func (f *feed) chunk(p fetch.Part) title.Chunk { return f.rungs[p.Rung].Chunks[p.Index] }
+func (f *feed) chunk(p fetch.Part) title.Chunk {
+	return f.view.edition.chunk(f.tracks[p.Rung], p.Index)
+}
 
 // holding gives nil for a chunk that the tablet doesn't hold.
 func (f *feed) holding(p fetch.Part) *holding { return f.view.tablet.held.chunks[f.chunk(p).Hash] }

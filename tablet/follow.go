@@ -179,7 +179,7 @@ func (r *radio) downloadAtlas(have title.Hash, coming *partialBlob) (title.Hash,
 		return digest, nil, err
 	}
 	if coming.digest != digest {
-		*coming = partialBlob{digest: digest}
+		*coming = partialBlob{wantedBlob: wantedBlob{digest: digest}}
 	}
 	encoded, err := coming.finish(ctx, r.client.OpenBlob)
 	if err != nil {

@@ -146,6 +146,10 @@ func (g *get) run(ctx context.Context) error {
 	case !g.Cellular:
 		return g.overRadio(ctx)
 	}
+	err := g.learnHash(ctx)
+	if err != nil {
+		return err
+	}
 	for { // an origin node may die in mid-chunk, and another can carry on
 		had := len(g.bytes)
 		if err := g.overCellular(ctx); err == nil || len(g.bytes) == had || ctx.Err() != nil {

@@ -105,9 +105,9 @@ func TestKnownIssueAManifestThatNoLookUpCouldJoinBeginsAgain(t *testing.T) {
 		}
 		w.blob(trickle{rw, &letGo}, r)
 	}}))
-	d := r.joinDownload(digest)
+	d := r.joinDownload(wantedBlob{digest: digest}, nil)
 	r.until(d.overRadio.isComing)
-	r.leaveDownload(digest, d)
+	r.leaveDownload(wantedBlob{digest: digest}, d)
 	time.Sleep(downloadOutlasts + time.Second)
 	letGo.Store(true)
 	_, err := r.blob(r.limit(), digest)

@@ -80,11 +80,12 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 }
 
 func (t *Tablet) editionOf(ctx context.Context, name string, current signedLookup) (*edition, error) {
-	e, err := t.fetchEdition(ctx, name, current.Manifest)
-	if err == nil {
-		e.lookup.Store(&current.signed)
+	e, err := t.fetchEdition(ctx, wantedBlob{digest: current.Manifest, orOutline: true}, nil)
+	if err != nil {
+		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
 	}
-	return e, err
+	e.lookup.Store(&current.signed)
+	return e, nil
 }
 
 type signedLookup struct {
@@ -106,20 +107,22 @@ func (t *Tablet) lookUpBy(ctx context.Context, w way, name, nonce string) (a sig
 	return a, err
 }
 
-func (t *Tablet) fetchEdition(ctx context.Context, name string, manifest title.Hash) (*edition, error) {
-	cache := &t.cfg.Shared.editions
-	if m := cache.get(manifest); m != nil {
-		return m, nil
+// fetchEdition spares the links a manifest that another view has, in memory or in the spool.
+func (t *Tablet) fetchEdition(ctx context.Context, want wantedBlob, pass originapi.Pass) (*edition, error) {
+	known := t.cfg.Shared.editions.get(want.digest)
+	if known != nil {
+		return known, nil
 	}
-	encoded, err := t.blob(ctx, manifest)
+	var saved []byte
+	isSaved := t.cfg.Spool != "" && t.spool.load(manifestFile(want.digest), &saved) == nil
+	if isSaved && title.Sum(saved) == want.digest {
+		return t.cfg.Shared.decode(saved)
+	}
+	encoded, err := t.download(ctx, want, pass)
 	if err != nil {
-		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
+		return nil, err
 	}
-	m, err := decodeEdition(encoded)
-	if err == nil {
-		cache.put(manifest, m)
-	}
-	return m, err
+	return t.cfg.Shared.decode(encoded)
 }
 
 // race repeats a call through the access point in range and over cellular, side by side, until

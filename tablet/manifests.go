@@ -13,13 +13,41 @@ const (
 	smallFiles = 1 << 20
 )
 
-// saveManifest leaves a sound file as it is.
+// saveManifest leaves a sound file as it is, unless that has only the outline of this manifest.
 func (n *names) saveManifest(name string, encoded []byte) error {
 	t := n.tablet
-	if t.cfg.Spool == "" || t.spool.load(name, new([]byte)) == nil {
+	if t.cfg.Spool == "" {
+		return nil
+	}
+	var saved []byte
+	isSound := t.spool.load(name, &saved) == nil
+	completes := title.IsOutline(saved) && !title.IsOutline(encoded)
+	if isSound && !completes {
 		return nil
 	}
 	return t.spool.keep(name, encoded)
+}
+
+// replaceOutline saves a whole manifest for the views that began on its outline.
+func (n *names) replaceOutline(whole *edition) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	name, isUsed := manifestFile(whole.digest), false
+	for _, named := range n.views {
+		if named.manifest != name {
+			continue
+		}
+		isUsed = true
+		named.bytes = int64(len(whole.encoded))
+		if named.saved.Manifest != nil {
+			named.saved.Manifest = whole.encoded
+		}
+	}
+	if !isUsed {
+		return nil
+	}
+	defer n.trim()
+	return n.saveManifest(name, whole.encoded)
 }
 
 func manifestFile(digest title.Hash) string { return digest.String() + manifestSuffix }

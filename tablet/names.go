@@ -89,8 +89,8 @@ func (n *names) recall() error {
 
 // add saves a new view and gives its ID. It ends the view that has gone unused for longest if there are too many.
 func (n *names) add(view *View) (string, error) {
-	t, encoded := n.tablet, view.edition.encoded
-	digest := title.Sum(encoded)
+	t, encoded := n.tablet, view.edition.fullest().encoded
+	digest := view.edition.digest
 	named := &namedView{id: rand.Text(), view: view, number: view.id, manifest: manifestFile(digest), bytes: int64(len(encoded)), pass: view.edition.pass()}
 	saved := savedView{Label: view.label, Lookup: named.pass, Reports: view.reports, Verbatim: view.verbatim, Digest: &digest}
 	if t.cfg.Spool == "" {
@@ -195,7 +195,7 @@ func (n *names) reopen(named *namedView) error {
 		return err
 	}
 	e.takePass(t.cfg.Bundle, saved.Lookup)
-	e.takePass(t.cfg.Bundle, t.renewer.of(title.Sum(saved.Manifest)))
+	e.takePass(t.cfg.Bundle, t.renewer.of(e.digest))
 	view, err := t.newView(e, saved.Label)
 	if err != nil {
 		return err

@@ -196,7 +196,7 @@ func (t *Tablet) worksUnder(n placement.Number) bool { return !n.IsZero() && n =
 
 func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 	t := s.view.tablet
-	if s.stopped {
+	if s.stopped || s.outlined {
 		return
 	}
 	for i, rung := range s.feed.rungs {

@@ -31,6 +31,10 @@ type stream struct {
 	fetch *fetch.View
 	// sharers is the number of views that the tablet's capacity was divided among.
 	sharers int
+	// room is the bytes that it may hold.
+	room int64
+	// outlined is set until it has taken in the whole manifest, and completing while it fetches that.
+	outlined, completing bool
 
 	// The player needs chunk next at the time due, and has gone if it doesn't ask by idle.
 	first, next int32
@@ -67,8 +71,9 @@ func (f *feed) seek(index int32, asked float64) {
 		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter, lastGet: t.now(),
 		pinned: map[fetch.Part]*holding{}, pieces: map[fetch.Part]piece{}, suspect: map[fetch.Part]bool{}, gets: map[fetch.GetID]*get{},
 	}
-	room := int64(float64(t.held.capacity) / float64(s.sharers) * f.share())
-	config := t.fetchConfig(room)
+	s.outlined = !v.edition.isWhole()
+	s.room = int64(float64(t.held.capacity) / float64(s.sharers) * f.share())
+	config := t.fetchConfig(s.room)
 	var shapes []*chunk.Track
 	for i, r := range f.rungs {
 		shapes = append(shapes, r.Shape())
@@ -90,7 +95,7 @@ func (f *feed) seek(index int32, asked float64) {
 		}
 	}
 	if !s.stopped { // One of those may have needed its room.
-		s.adoptHeld(room)
+		s.adoptHeld()
 		s.renewNeed()
 		s.step()
 	}
@@ -129,9 +134,9 @@ func (s *stream) restart() {
 }
 
 // adoptHeld takes over the chunks that the tablet has already, each in its best rung, as far as the room goes.
-func (s *stream) adoptHeld(room int64) {
-	t, now := s.view.tablet, time.Now()
-	for i := s.first; int(i) < len(s.track.Chunks); i++ {
+func (s *stream) adoptHeld() {
+	t, now, room := s.view.tablet, time.Now(), s.room
+	for i := s.next; int(i) < len(s.track.Chunks); i++ {
 		part, held := s.feed.bestHeld(i)
 		if held == nil {
 			continue
@@ -223,6 +228,7 @@ func (s *stream) step() {
 		s.timer.Reset(seconds(probeWithin))
 		return
 	}
+	s.complete()
 	s.notePause()
 	s.reportCellular()
 	s.considerSequel()

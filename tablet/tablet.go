@@ -100,7 +100,6 @@ func New(cfg Config) (*Tablet, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.downloads.byDigest = map[title.Hash]*download{}
 	t.names.tablet = t
 	t.renewer = newRenewer(t)
 	t.recallKeys()

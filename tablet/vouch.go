@@ -32,10 +32,10 @@ func (t *Tablet) sendManifest(r *radio, e *edition) (ended <-chan struct{}) {
 	t.spawn(func() {
 		defer close(done)
 		lookup := e.lookup.Load()
-		if lookup == nil {
+		if lookup == nil || !e.isWhole() {
 			return
 		}
-		err := r.client.Manifest(r.ctx, apapi.SignedManifest{Lookup: *lookup, Manifest: e.encoded})
+		err := r.client.Manifest(r.ctx, apapi.SignedManifest{Lookup: *lookup, Manifest: e.fullest().encoded})
 		if err != nil {
 			slog.Debug("an access point did not take the manifest", "error", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/guide"
 	"velmora.example/roadside.git/internal/offer/relay"
@@ -25,6 +26,8 @@ const (
 	askBytes = 150
 	// hashBytes is what a manifest has for each chunk.
 	hashBytes = 40
+	// outlineBytes is what its outline has.
+	outlineBytes = 7
 )
 
 const (
@@ -213,11 +216,12 @@ func (s *station) borrowManifest(k *worker, via int32, track chunk.TrackID) bool
 // over cellular. It gives when they have come or, if ok is false, when to ask again. Only a majority of
 // the origin's nodes can answer.
 func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok bool) {
-	size := k.manifestBytes(v.track.Count)
+	size, hadOutline := k.manifestBytes(v.track.Count), v.outlined
 	if !k.shared.majority {
 		return now + lookupRetry, false
 	}
 	if v.joined && s.reachesOrigin() {
+		v.outlined = false
 		return now + 2*(s.cfg.RadioRTT+s.cfg.BackhaulRTT) + s.download(k, now, size) + s.tell(k, now, v, size), true
 	}
 	v.setCellularRate(k, now)
@@ -225,11 +229,20 @@ func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok boo
 		return now + lookupRetry, false
 	}
 	// The two ways race, so cellular loses its bytes if an access point is joined first.
-	start := now + 2*k.city.CellularRTTMs/1000
+	trips, getsOutline := 2.0, !hadOutline && size >= title.OutlinedFrom
+	if getsOutline {
+		size = lookupBytes + (size-lookupBytes)/hashBytes*outlineBytes
+	}
+	if getsOutline && v.needs >= title.OutlinedChunks {
+		trips++
+	}
+	start := now + trips*k.city.CellularRTTMs/1000
 	end := start + k.scaled(size)/v.cellular.rate
 	join := k.roster.seats[v.index].join
 	ok = join <= now || end < join
-	if !ok {
+	if ok {
+		v.outlined = getsOutline
+	} else {
 		end = join
 	}
 	bytes := max(end-start, 0) * v.cellular.rate
@@ -249,4 +262,13 @@ func (s *station) guide(k *worker, now float64, v *vehicle, ask *guide.Ask) *gui
 	s.download(k, now, size)
 	s.tell(k, now, v, size)
 	return &k.answer
+}
+
+// lacksManifest reports a view that has only an outline, and now needs the whole: for an access point, or since it has started.
+func (v *vehicle) lacksManifest(k *worker, s *station) bool {
+	if !v.outlined {
+		return false
+	}
+	hasStarted := v.needs > k.live.Views[v.view].First
+	return v.joined && s.reachesOrigin() || hasStarted && v.cellularGet == 0
 }

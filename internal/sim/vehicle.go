@@ -108,7 +108,7 @@ func (v *vehicle) act(k *worker, s *station, now float64) {
 	if v.fetch == nil {
 		return
 	}
-	if !v.found && now >= v.lookUpAt {
+	if now >= v.lookUpAt && (!v.found || v.lacksManifest(k, s)) {
 		v.lookUpAt, v.found = v.lookUp(k, s, now)
 	}
 	if now < v.lookUpAt {

@@ -20,6 +20,8 @@ type viewing struct {
 	// lookUpAt is when the title's version is known or, until found is set, when to ask for it.
 	lookUpAt float64
 	found    bool
+	// outlined is set while it has only the outline of its manifest.
+	outlined bool
 
 	needs      int32 // the chunk that the player is to be handed next
 	playerWake float64

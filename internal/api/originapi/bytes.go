@@ -39,6 +39,9 @@ func (c *Client) OpenChunk(ctx context.Context, want title.Chunk, offset int64, 
 	return body, err
 }
 
+// ParameterOutline in the query for a manifest lets the origin answer with its title.Outline.
+const ParameterOutline = "outline"
+
 // Blob fetches a manifest, a placement or a flow model by its digest, and checks it.
 func (c *Client) Blob(ctx context.Context, digest title.Hash) ([]byte, error) {
 	return c.read(ctx, Request{Method: http.MethodGet, Path: PathBlobs + digest.String()}, title.MaxBatchBytes,
@@ -65,8 +68,17 @@ func (c *Client) Track(ctx context.Context, id chunk.TrackID) (track *title.Trac
 }
 
 // Describe gives one chunk's hash and size, without the rest of its track. An unknown chunk is a 404.
-func (c *Client) Describe(ctx context.Context, id chunk.ID) (described title.Chunk, err error) {
-	request := Grounds{Keeper: true}.Request(fmt.Sprintf("%s%d/%d", PathTracks, id.Track, id.Index))
+func (c *Client) Describe(ctx context.Context, id chunk.ID) (title.Chunk, error) {
+	return c.describe(ctx, id, Grounds{Keeper: true})
+}
+
+// DescribeFor is Describe for a view.
+func (c *Client) DescribeFor(ctx context.Context, id chunk.ID, pass Pass) (title.Chunk, error) {
+	return c.describe(ctx, id, Grounds{Pass: pass})
+}
+
+func (c *Client) describe(ctx context.Context, id chunk.ID, grounds Grounds) (described title.Chunk, err error) {
+	request := grounds.Request(fmt.Sprintf("%s%d/%d", PathTracks, id.Track, id.Index))
 	err = c.each(ctx, request, func(resp *http.Response) error { return wire.CBOR.Decode(resp, maxAnswerBytes, &described) })
 	return described, err
 }

@@ -212,6 +212,9 @@ func (s *service) openManifest(r *http.Request, manifest title.Hash) (io.ReadSee
 	if err != nil {
 		return nil, err
 	}
+	if r.URL.Query().Has(originapi.ParameterOutline) {
+		return s.openOutline(r.Context(), manifest)
+	}
 	return s.gates.read(r.Context(), s.titles, manifest)
 }
 

@@ -25,7 +25,8 @@ type finder struct {
 	ofConnection *lru.Cache[string, title.Hash]
 	recent       *lru.Cache[title.Hash, struct{}]
 	// viewers has when each was last given its version.
-	viewers *lru.Cache[viewer, time.Time]
+	viewers  *lru.Cache[viewer, time.Time]
+	outlines *lru.Cache[title.Hash, []byte]
 	// searches keeps hashes that nothing has from taking more than one core.
 	searches *wire.Gate
 }
@@ -34,6 +35,7 @@ func newFinder(shed func(work string)) *finder {
 	f := &finder{searches: wire.NewGate(1, gateWait, func() { shed("search") })}
 	f.ofConnection, _ = lru.New[string, title.Hash](hintedConnections) // The sizes are valid.
 	f.viewers, _ = lru.New[viewer, time.Time](hintedConnections)
+	f.outlines, _ = lru.New[title.Hash, []byte](keptOutlines)
 	f.recent, _ = lru.New[title.Hash, struct{}](recentVersions)
 	return f
 }

@@ -1,0 +1,36 @@
+package origin
+
+import (
+	"context"
+	"io"
+
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// A node keeps the outlines of so many titles, since making one takes a film's start tens of milliseconds. Those
+// of days-long titles are not kept, which bounds the memory.
+const keptOutlines, largestKeptOutline = 2048, 128 << 10
+
+// openOutline gives a manifest's outline, or the manifest if that is small.
+func (s *service) openOutline(ctx context.Context, manifest title.Hash) (io.ReadSeekCloser, error) {
+	outline, isKept := s.finder.outlines.Get(manifest)
+	if isKept {
+		return blob.InMemory(outline), nil
+	}
+	whole, err := blob.ReadAll(s.gates.read(ctx, s.titles, manifest))
+	if err != nil {
+		return nil, err
+	}
+	if len(whole) < title.OutlinedFrom {
+		return blob.InMemory(whole), nil
+	}
+	outline, err = title.Outline(whole)
+	if err != nil {
+		return nil, err
+	}
+	if len(outline) <= largestKeptOutline {
+		s.finder.outlines.Add(manifest, outline)
+	}
+	return blob.InMemory(outline), nil
+}

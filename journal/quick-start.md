@@ -1,0 +1,54 @@
+# A quick start
+
+## The problem
+The slowest 1% of the street evening's starts took 3.0 s, and a start is due in 2. A real one over 24 Mbps of cellular took over twice a cold download of the smallest chunk.
+
+I read the log of each start of over 2 s in a city of 400 points, 12 of 436. They were of two kinds.
+
+- A better rung was on its way when the vehicle left range, or the link was slower than guessed, and the lowest rung began too late.
+- On cellular of under 3 Mbps, the manifest took 0.7 to 2.6 s. It has 181 kB, half as much as the smallest chunk, and four fifths of it are hashes.
+
+## What each change gains
+`mkcity -kind evening -street -aps 400 -seed 3 -ride 300 -warmup 400 -scored 500`, on one placement. Losses differ by about 0.0005 by chance.
+
+| | p99 of starts, s | loss |
+| --- | --- | --- |
+| before | 2.47 | 0.2013 |
+| ask the access point for the lowest rung beside the better one | 2.29 | 0.2024 |
+| over cellular, only a rung that takes half a second | 2.41 | 0.2009 |
+| both | 2.20 | 0.2022 |
+| both, and an eighth of the manifest over cellular | 1.89 | 0.2021 |
+| the same, but the lowest rung only where cellular has not been measured | 2.06 | 0.2019 |
+| **as built,** with the whole manifest charged afterwards | 1.94 | 0.2018 |
+
+Seed 2, with rides of the usual length, went from 2.43 s to 1.98 and from 0.1773 to 0.1766, and the referee agreed.
+The median fell from 0.80 s to 0.61, but passengers don't see that. It counts the first whole rung, and the tablet still waits for a better one until the start is due.
+
+A new tablet with a spool, at a round trip of 60 ms (`bench/start.sh`, medians of five on a busy machine):
+
+| cellular | cold download | 04da27c | now |
+| --- | --- | --- | --- |
+| 24 Mbps | 493 ms | 1,107 | 661 |
+| 2 Mbps | 1,777 | 3,528 | 2,101 |
+
+## The outline
+| design | why not |
+| --- | --- |
+| The first chunk's hash in the look-up, fetched beside the manifest | The player needs the playlists before it asks, so a slow link carries as many bytes before the start |
+| A tree of hashes with signed pages | A new stored format for every title, and a route at each access point. The radio brings a whole manifest in a tenth of a second |
+| **The manifest with its hashes zeroed, from the origin alone** | Built. It has 32 kB. TLS vouches for it, as it does for the tracks that access points fetch |
+
+The query for it is one that an earlier origin ignores, and a small manifest is given whole. So the tablet takes either answer, on the path that already resumes and races the radio.
+
+**Invariant:** no chunk is asked of an access point, or played, without a hash from the manifest or from the origin itself. A stream drops offers until the whole has come.
+
+The price: for a second or two after a start over cellular, the view still needs the origin, or an access point that reaches it. A resumed view pays one round trip for its first hash.
+It also doesn't see that the tablet holds that chunk, unless the manifest is still in the spool.
+
+## Tests that changed
+| test | change |
+| --- | --- |
+| `TestAStartWithNoWiFiIsAsBoldAsAPlayerByItself` | It held the rule that this replaces. Its successor asks for the exact rung at three rates |
+| Two tests of probes and of the wait for a title | Their link is faster, so that the largest rung still fits a start. They expect the same rungs |
+
+`TestATunnelCostsAViewThatIsAloneNothing` failed with the earlier start, and was right. A get that ended just after a tunnel was measured with the tunnel in it. Time without a byte is now left out.
