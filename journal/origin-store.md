@@ -17,7 +17,7 @@ once a batch. MB/s on a quiet 32-core machine, three runs, hashing included:
 
 Packs won: 13 to 20 times for small chunks, which audio tracks have too. Their price is an index in
 memory, which with the decoded tracks is 2.1 GB for the city, and 8 s to rebuild at each start. An index
-on disk would save that, but would be a second structure for a crash to leave out of step. It was not tried.
+on disk would save that, but would be a second structure for a crash to leave out of step. It came [later](origin-saved-index.md).
 
 Each slot in a pack has its own checksum, and a bad slot is an empty one. So deleting is one small
 overwrite and a punched hole, which works on a full disk. Rewriting the pack would not.

@@ -30,7 +30,7 @@ names them (ec75615), so only a title that uses one of those waits. The race abo
 SeaweedFS with steps of four.
 
 The price: a sweep also deletes uploads that are not yet committed, and their publisher sends them
-again. Purges are rare and explicit, so that was accepted.
+again. Purges are rare and explicit, so that was accepted. They turned out to be nightly: see [origin-sweep-in-steps.md](origin-sweep-in-steps.md).
 
 ## Delayed requests
 

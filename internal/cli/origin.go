@@ -123,7 +123,7 @@ func originCommand() *cobra.Command {
 	flags.BoolVar(&f.config.OpenCatalogue, "open-catalogue", false, "let anyone watch, with no tablet's credential, here and at the access points")
 	flags.Float64Var(&f.config.RequestsPerSecond, "request-rate", origin.DefaultRequestsPerSecond, "requests a second allowed to each client")
 	flags.Float64Var(&f.memoryGiB, "request-memory", wire.DefaultMemory>>30, "GiB that open requests may hold")
-	flags.Float64Var(&f.scrubMB, "scrub-rate", origin.DefaultScrubBytesPerSecond/1e6, "MB a second at which stored objects are checked")
+	flags.Float64Var(&f.scrubMB, "scrub-rate", 0, "MB a second at which stored objects are checked (default: 50, or enough to be through in 3 days)")
 	flags.DurationVar(&f.config.ScrubPause, "scrub-pause", origin.DefaultScrubPause, "time between two checks of the whole store")
 	flags.StringVar(&f.history, "history", "", "append events for roadside check to this `file`")
 	f.etcd.add(cmd)

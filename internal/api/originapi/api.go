@@ -142,6 +142,8 @@ type Node struct {
 	// Keys is the trust.Bundle.KeysID of its key file, and KeyStep how far that has been rotated.
 	Keys    string     `json:"keys,omitempty"`
 	KeyStep trust.Step `json:"key_step,omitempty"`
+	// Protocol rises with each release that stores something which earlier nodes can't read.
+	Protocol int `json:"protocol,omitempty"`
 }
 
 // Snapshot is the origin's metadata at one moment, and the objects that it names.

@@ -1,6 +1,6 @@
 // Package backup copies an origin's titles, blobs and metadata to a folder, and out of it again.
 //
-// The folder has two stores and the snapshots, and loses nothing that it has once held. A snapshot is written
+// The folder has two stores and the snapshots, and drops nothing unless it is told to. A snapshot is written
 // after its objects, so an interrupted backup leaves the previous one whole, and the next run copies only what
 // is new or has been damaged.
 package backup
@@ -45,30 +45,52 @@ type Answer struct {
 	originapi.Snapshot
 	// Unsaved says why the snapshot may lack the latest viewing time, if it may.
 	Unsaved string `cbor:",omitempty"`
+	// unread counts the versions that the backup had, and has not checked again.
+	unread int
 }
 
 // folder is an open backup.
 type folder struct {
-	*fileutil.LockedFile
+	dir           string
+	lock          *fileutil.LockedFile
 	titles, blobs *blob.Disk
 }
 
 func open(dir string) (f folder, err error) {
-	if f.LockedFile, err = fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+	f.dir = dir
+	f.lock, err = fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
 		return f, fmt.Errorf("lock the backup in %s: %w", dir, err)
 	}
-	if f.titles, err = blob.OpenDisk(filepath.Join(dir, "titles"), 0); err == nil {
-		f.blobs, err = blob.OpenDisk(filepath.Join(dir, "blobs"), 0)
-	}
+	f.titles, err = blob.OpenIndexed(filepath.Join(dir, "titles"), filepath.Join(dir, "index"), 0)
 	if err != nil {
-		return f, errors.Join(err, f.Close())
+		return f, errors.Join(err, f.lock.Close())
+	}
+	f.blobs, err = blob.OpenDisk(filepath.Join(dir, "blobs"), 0)
+	if err != nil {
+		return f, errors.Join(err, f.titles.Close(), f.lock.Close())
 	}
 	return f, nil
 }
 
-// Save brings the backup in dir up to date with a running origin. It reads all that the backup already holds,
-// and fetches again what is damaged. With ErrIncomplete, it has saved all that the origin still has.
+func (f folder) Close() error { return errors.Join(f.titles.Close(), f.blobs.Close(), f.lock.Close()) }
+
+// Options say what a run does with what the backup already holds.
+type Options struct {
+	// Reread is the least that it checks of that, in bytes. It checks as much as it copies, if that is more.
+	Reread int64
+	// Keep, unless it is 0, is how many snapshots it leaves.
+	Keep int
+}
+
+// Save is Options.Save with DefaultReread, and keeps every snapshot.
 func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, dir string) (Snapshot, error) {
+	return Options{Reread: DefaultReread}.Save(ctx, client, bundle, dir)
+}
+
+// Save brings the backup in dir up to date with a running origin, and fetches again what it finds damaged.
+// With ErrIncomplete, it has saved all that the origin still has, and dropped nothing.
+func (o Options) Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, dir string) (Snapshot, error) {
 	saved := Snapshot{Name: Latest}
 	err := durable.MakeDir(dir)
 	if err != nil {
@@ -87,7 +109,7 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 	if err != nil {
 		return saved, err
 	}
-	answer, lost, err := to.fill(ctx, client, func(snapshot originapi.Snapshot) error {
+	answer, lost, err := to.fill(ctx, client, o.Reread, func(snapshot originapi.Snapshot) error {
 		err := CheckFollows(earlier, snapshot)
 		if err != nil {
 			return fmt.Errorf("%s is the backup of another origin, and is left as it was: %w. Restore from it, or back up to a new folder", dir, err)
@@ -100,6 +122,9 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 	saved.Snapshot = answer.Snapshot
 	if answer.Unsaved != "" {
 		saved.Notes = []string{"this backup may lack the last minutes' viewing time, which no leader could save: " + answer.Unsaved}
+	}
+	if answer.unread > 0 {
+		saved.Notes = append(saved.Notes, fmt.Sprintf("%d of the versions were found whole by earlier runs, and wait for their turn to be read again", answer.unread))
 	}
 	lacking, err := lackingTitles(saved.Snapshot, earlier)
 	if err != nil {
@@ -116,12 +141,20 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 	if err != nil {
 		return saved, err
 	}
-	return saved, lost.err(saved.Snapshot)
+	if o.Keep == 0 || !lost.none() {
+		return saved, lost.err(saved.Snapshot)
+	}
+	notes, err := to.prune(ctx, bundle, saved.Snapshot, o.Keep)
+	if err != nil {
+		return saved, fmt.Errorf("all is backed up, but older snapshots' objects can't be dropped: %w", err)
+	}
+	saved.Notes = append(saved.Notes, notes...)
+	return saved, nil
 }
 
 // fill copies the objects of an origin's snapshot. It takes a newer one if some have been purged meanwhile.
-func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(originapi.Snapshot) error) (Answer, *losses, error) {
-	from := source{chunk: client.Chunk, manifest: client.Blob, blob: client.Blob, lacks: originLacks}
+func (f folder) fill(ctx context.Context, client *originapi.Client, reread int64, accept func(originapi.Snapshot) error) (Answer, *losses, error) {
+	from := source{chunk: client.Chunk, batch: client.Download, manifest: client.Blob, blob: client.Blob, lacks: originLacks}
 	var copied Answer
 	var lost *losses
 	for {
@@ -133,7 +166,7 @@ func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(
 			return copied, lost, err
 		}
 		copied = answer
-		lost, err = from.copyAll(ctx, answer.Snapshot, f.titles, f.blobs)
+		lost, copied.unread, err = f.update(ctx, from, answer.Snapshot, reread)
 		if droppedSince(ctx, client, err) {
 			lost = nil
 			continue
@@ -198,20 +231,23 @@ func Choose(dir, name string, bundle *trust.Bundle) (chosen Snapshot, err error)
 // Unpack checks and copies the objects of a backup's snapshot into two stores. It returns the snapshot, less the
 // blobs that are lost. It does so with ErrIncomplete too.
 func Unpack(ctx context.Context, dir string, snapshot originapi.Snapshot, titles, blobs blob.Store) (originapi.Snapshot, error) {
-	// Nothing is written, so the backup may be read-only. A backup that runs meanwhile only adds to it.
+	// Nothing is written, so the backup may be read-only.
 	savedTitles, err := blob.ReadDisk(filepath.Join(dir, "titles"))
 	if err != nil {
 		return snapshot, err
 	}
+	defer savedTitles.Close()
 	savedBlobs, err := blob.ReadDisk(filepath.Join(dir, "blobs"))
 	if err != nil {
 		return snapshot, err
 	}
-	lost, err := sourceOf(savedTitles, savedBlobs).copyAll(ctx, snapshot, titles, blobs)
+	defer savedBlobs.Close()
+	job := newCopying(sourceOf(savedTitles, savedBlobs), titles, blobs)
+	err = job.copy(ctx, snapshot.Blobs, snapshot.Manifests)
 	if err != nil {
 		return snapshot, err
 	}
-	return catalogue.WithoutBlobs(snapshot, lost.blobs), lost.err(snapshot)
+	return catalogue.WithoutBlobs(snapshot, job.lost.blobs), job.lost.err(snapshot)
 }
 
 func sourceOf(titles, blobs blob.Store) source {

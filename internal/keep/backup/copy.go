@@ -3,10 +3,10 @@ package backup
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -18,6 +18,8 @@ const copiers = 8
 type source struct {
 	chunk          func(context.Context, title.Chunk) ([]byte, error)
 	manifest, blob func(context.Context, title.Hash) ([]byte, error)
+	// batch, if set, reads many chunks at once. It may leave any out.
+	batch func(context.Context, []title.Hash) map[title.Hash][]byte
 	// lacks reports whether an error means that the source has no good copy. The rest is then copied without it.
 	lacks func(error) bool
 }
@@ -37,24 +39,36 @@ func failedAt(root title.Hash, err error) error {
 	return rootError{err, root}
 }
 
-// copyAll takes the blobs first, since the origin soon deletes those of a replaced placement.
-func (from source) copyAll(ctx context.Context, snapshot originapi.Snapshot, titles, blobs blob.Store) (*losses, error) {
-	lost := &losses{chunks: map[title.Hash]int{}}
+// copying brings objects from a source into two stores.
+type copying struct {
+	from          source
+	titles, blobs blob.Store
+	lost          *losses
+	// work is the bytes of the versions that it has copied or checked, and readBytes for each chunk.
+	work atomic.Int64
+}
+
+func newCopying(from source, titles, blobs blob.Store) *copying {
+	return &copying{from: from, titles: titles, blobs: blobs, lost: &losses{chunks: map[title.Hash]int{}}}
+}
+
+// copy takes the blobs first, since the origin soon deletes those of a replaced placement.
+func (c *copying) copy(ctx context.Context, blobs, manifests []title.Hash) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(copiers)
-	for _, digest := range snapshot.Blobs {
+	for _, digest := range blobs {
 		group.Go(func() error {
-			_, found, err := from.copyOne(ctx, digest, from.blob, blobs)
+			_, found, err := c.from.copyOne(ctx, digest, c.from.blob, c.blobs)
 			if err == nil && !found {
-				lost.addBlob(digest)
+				c.lost.addBlob(digest)
 			}
 			return failedAt(digest, err)
 		})
 	}
-	for _, digest := range snapshot.Manifests {
-		group.Go(func() error { return failedAt(digest, from.copyTitle(ctx, digest, titles, lost)) })
+	for _, digest := range manifests {
+		group.Go(func() error { return failedAt(digest, c.copyTitle(ctx, digest)) })
 	}
-	return lost, group.Wait()
+	return group.Wait()
 }
 
 func (from source) copyOne(
@@ -76,7 +90,8 @@ func (from source) copyOne(
 	return data, true, to.Put(ctx, []title.Object{{Hash: digest, Data: data}})
 }
 
-func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Store, lost *losses) error {
+func (c *copying) copyTitle(ctx context.Context, digest title.Hash) error {
+	from, to, lost := c.from, c.titles, c.lost
 	encoded, found, err := from.copyOne(ctx, digest, from.manifest, to)
 	if err != nil {
 		return err
@@ -91,6 +106,7 @@ func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Sto
 	}
 	for i := range manifest.Tracks {
 		chunks := manifest.Tracks[i].Chunks
+		c.work.Add(manifest.Tracks[i].Bytes() + readBytes*int64(len(chunks)))
 		_, err := blob.Check(ctx, to, title.Hashes(chunks))
 		if err != nil {
 			return err
@@ -114,8 +130,16 @@ func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Sto
 
 func (from source) copyBatch(ctx context.Context, batch []title.Chunk, to blob.Store) (copied int, err error) {
 	var objects []title.Object
+	var together map[title.Hash][]byte
+	if from.batch != nil {
+		together = from.batch(ctx, title.Hashes(batch))
+	}
 	for _, c := range batch {
-		data, err := from.chunk(ctx, c)
+		data, found := together[c.Hash]
+		var err error
+		if !found {
+			data, err = from.chunk(ctx, c)
+		}
 		if err == nil {
 			objects = append(objects, title.Object{Hash: c.Hash, Data: data})
 		} else if !from.lacks(err) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -130,12 +129,13 @@ func lackingTitles(snapshot, other originapi.Snapshot) (lacking []string, err er
 	for _, digest := range snapshot.Manifests {
 		manifests[digest] = true
 	}
-	for _, name := range slices.Sorted(maps.Keys(had)) {
-		before, now := had[name], has[name]
+	earlier, _ := had.Titles()
+	for _, before := range earlier {
+		now := has.Title(before.Name)
 		// After a restore, one number may have been given to two versions.
 		otherBytes := now.Version == before.Version && now.State != originapi.Unknown && !manifests[before.Manifest]
-		if before.State != originapi.Unknown && (now.Version < before.Version || otherBytes) {
-			lacking = append(lacking, name)
+		if now.Version < before.Version || otherBytes {
+			lacking = append(lacking, before.Name)
 		}
 	}
 	return lacking, nil

@@ -30,6 +30,7 @@ func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int
 	if err != nil {
 		return 0, err
 	}
+	defer saved.Close()
 	sent, lacking := map[title.Hash]bool{}, map[title.Hash]bool{}
 	for sentAt := time.Now(); time.Since(sentAt) < healedWait; pause.For(ctx, healedEvery) {
 		lost, err := client.Lost(ctx)

@@ -23,7 +23,7 @@ func TestAHungReadIsDamageAndASlowOneIsNot(t *testing.T) {
 			return InMemory(nil), nil
 		}
 		for slot := range uint32(mostHung) {
-			_, err := disk.open(t.Context(), location{pack: 1, slot: slot}, hung)
+			_, err := disk.open(t.Context(), location{Pack: 1, Slot: slot}, hung)
 			require.ErrorIs(t, err, title.ErrWrongBytes)
 			require.False(t, Lost(err), "a restore must not go on without it")
 			synctest.Wait()
@@ -65,11 +65,11 @@ func TestACrowdAtOneHungSectorLeavesTheRestReadable(t *testing.T) {
 		crowd.Wait()
 		synctest.Wait()
 		require.Equal(t, errHungRead, disk.reads.refusal(location{}))
-		require.NoError(t, disk.reads.refusal(location{slot: 1}))
+		require.NoError(t, disk.reads.refusal(location{Slot: 1}))
 		require.False(t, disk.Hangs())
 
 		for slot := range uint32(mostHung - 1) {
-			ask(location{slot: 1 + slot})
+			ask(location{Slot: 1 + slot})
 		}
 		crowd.Wait()
 		synctest.Wait()

@@ -7,10 +7,11 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// Lost reports whether a read failed because there is no good copy. A disk that hangs, or a file's mode, shows no such thing.
+// Lost reports whether a read failed because there is no good copy. A disk that hangs, a file's mode or an
+// unfinished survey shows no such thing.
 func Lost(err error) bool {
 	none := errors.Is(err, ErrNotFound) || errors.Is(err, title.ErrWrongBytes)
-	return none && !errors.Is(err, errHung) && !errors.Is(err, fs.ErrPermission)
+	return none && !errors.Is(err, errHung) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errSurveying)
 }
 
 // MayPass reports whether a copy is Lost only by an error of its disk, which need not last.

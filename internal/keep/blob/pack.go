@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 
+	"velmora.example/roadside.git/internal/keep/blob/index"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -33,20 +34,36 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 	errNewerPack = errors.New("newer than this program's")
-	errNoSlot    = errors.New("its slot is damaged")
+	errNoSlot    = errors.New("its slot can't be read")
 )
 
-// location is where an object is.
-type location struct {
-	pack   uint64
+// location is where a copy is.
+type location = index.Place
+
+// entry is a copy. It has an offset and a size if it was read from its slot.
+type entry struct {
+	index.Hint
 	offset int64
 	size   uint32
-	slot   uint32
 }
 
-type entry struct {
-	hash title.Hash
-	location
+func hinted(hash title.Hash, at location) entry {
+	return entry{Hint: index.Hint{Hash: hash, Place: at}}
+}
+
+// isNameless is true where no slot has been read, and no hint names an object.
+func (e entry) isNameless() bool { return e.Hash == title.Hash{} }
+
+func (e entry) fitsIn(fileBytes int64) bool {
+	return e.offset >= 0 && e.offset <= fileBytes-int64(e.size)
+}
+
+func hintsOf(entries []entry) []index.Hint {
+	hints := make([]index.Hint, len(entries))
+	for i, e := range entries {
+		hints[i] = e.Hint
+	}
+	return hints
 }
 
 func sealed(record []byte) []byte {
@@ -71,7 +88,7 @@ func writePack(path string, pack uint64, objects []title.Object) ([]entry, error
 	entries := make([]entry, len(objects))
 	offset := int64(headerBytes + slotBytes*len(objects))
 	for i, object := range objects {
-		entries[i] = entry{object.Hash, location{pack: pack, offset: offset, size: uint32(len(object.Data)), slot: uint32(i)}}
+		entries[i] = entry{index.Hint{Hash: object.Hash, Place: location{Pack: pack, Slot: uint32(i)}}, offset, uint32(len(object.Data))}
 		slot := binary.BigEndian.AppendUint64(append(out.AvailableBuffer(), object.Hash[:]...), uint64(offset))
 		_, _ = out.Write(sealed(binary.BigEndian.AppendUint32(slot, entries[i].size)))
 		offset += int64(len(object.Data))
@@ -86,19 +103,40 @@ func slotOffset(slot uint32) int64 { return headerBytes + slotBytes*int64(slot) 
 
 // parseSlot reports false for an empty slot.
 func parseSlot(record []byte, pack uint64, slot uint32) (entry, bool) {
-	at := location{pack: pack, offset: int64(binary.BigEndian.Uint64(record[32:])), size: binary.BigEndian.Uint32(record[40:]), slot: slot}
-	return entry{title.Hash(record), at}, intact(record)
+	hint := index.Hint{Hash: title.Hash(record), Place: location{Pack: pack, Slot: slot}}
+	return entry{hint, int64(binary.BigEndian.Uint64(record[32:])), binary.BigEndian.Uint32(record[40:])}, intact(record)
 }
 
-// checkSlot fails unless readPack would find an entry.
-func checkSlot(file io.ReaderAt, want entry) error {
+// readSlot fails for an empty slot.
+func readSlot(file io.ReaderAt, at location) (entry, error) {
 	record := make([]byte, slotBytes)
-	_, err := file.ReadAt(record, slotOffset(want.slot))
-	got, filled := parseSlot(record, want.pack, want.slot)
-	if err != nil || !filled || got != want {
-		return errors.Join(errNoSlot, err)
+	_, err := file.ReadAt(record, slotOffset(at.Slot))
+	e, filled := parseSlot(record, at.Pack, at.Slot)
+	if err != nil || !filled {
+		return entry{}, errors.Join(errNoSlot, err)
 	}
-	return nil
+	return e, nil
+}
+
+// readRun gives the entries that readPack would find from a slot on, for as long as they have the hashes in turn.
+// It fails if the first slot has no object at all.
+func readRun(file io.ReaderAt, fileBytes int64, from location, hashes []title.Hash) (run []entry, err error) {
+	wanted := slotBytes * len(hashes)
+	in := bufio.NewReaderSize(io.NewSectionReader(file, slotOffset(from.Slot), int64(wanted)), min(wanted, sectorBytes))
+	record := make([]byte, slotBytes)
+	for i, hash := range hashes {
+		_, err := io.ReadFull(in, record)
+		e, filled := parseSlot(record, from.Pack, from.Slot+uint32(i))
+		hasObject := err == nil && filled && e.fitsIn(fileBytes)
+		if !hasObject && i == 0 {
+			return nil, errors.Join(errNoSlot, err)
+		}
+		if !hasObject || e.Hash != hash {
+			break
+		}
+		run = append(run, e)
+	}
+	return run, nil
 }
 
 // readPack lists the objects that a pack has whole slots and room for. Damage to one slot hides no other.
@@ -129,7 +167,7 @@ func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 			continue
 		}
 		e, filled := parseSlot(record, pack, slot)
-		if filled && e.offset >= 0 && e.offset <= fileBytes-int64(e.size) {
+		if filled && e.fitsIn(fileBytes) {
 			entries = append(entries, e)
 			slotsEnd = min(slotsEnd, e.offset)
 		}
@@ -137,23 +175,30 @@ func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 	return entries, unread
 }
 
-// eraseSlots empties some slots of a pack, and then frees their objects' space. It needs no free space.
+// eraseSlots empties some slots of a pack, and then frees their objects' space. It needs no free space. It leaves
+// a slot that turns out to have another object.
 func eraseSlots(path string, dead []entry) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	for _, at := range dead {
-		if _, err := file.WriteAt(make([]byte, slotBytes), slotOffset(at.slot)); err != nil {
+	var emptied []entry
+	for _, e := range dead {
+		found, _ := readSlot(file, e.Place) // One that can't be read is nameless, and frees nothing.
+		if !found.isNameless() && !e.isNameless() && found.Hash != e.Hash {
+			continue
+		}
+		if _, err := file.WriteAt(make([]byte, slotBytes), slotOffset(e.Slot)); err != nil {
 			return err
 		}
+		emptied = append(emptied, found)
 	}
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	for _, at := range dead {
-		freeRange(file, at.offset, int64(at.size))
+	for _, e := range emptied {
+		freeRange(file, e.offset, int64(e.size))
 	}
 	return nil
 }

@@ -36,9 +36,8 @@ func TestAStartFindsEverySlotThatAReadFinds(t *testing.T) {
 	file := badSector{bytes.NewReader(data)}
 	var readable []entry
 	for _, e := range written {
-		if checkSlot(file, e) == nil {
-			readable = append(readable, e)
-		}
+		run, _ := readRun(file, int64(len(data)), e.Place, []title.Hash{e.Hash})
+		readable = append(readable, run...)
 	}
 	require.Len(t, readable, 250-86)
 	found, err := readPack(file, int64(len(data)), 1)

@@ -28,7 +28,7 @@ func (f failing) ReadAt(into []byte, offset int64) (int, error) {
 
 // startFailing opens a store while a part of one pack can't be read. That passes once it is open.
 func startFailing(t *testing.T, dir string, pack uint64, from, to int64) *Disk {
-	d := &Disk{dir: dir, index: newIndex()}
+	d := &Disk{dir: dir}
 	d.openPack = func(path string) (packFile, error) {
 		file, err := openFile(path)
 		if path == d.path(pack) {
@@ -36,9 +36,8 @@ func startFailing(t *testing.T, dir string, pack uint64, from, to int64) *Disk {
 		}
 		return file, err
 	}
-	files, err := os.ReadDir(dir)
-	require.NoError(t, err)
-	require.NoError(t, d.loadFiles(files))
+	require.NoError(t, d.start(""))
+	require.NoError(t, d.Surveyed(t.Context()))
 	d.openPack = openFile
 	return d
 }
@@ -65,11 +64,18 @@ func TestADeletionSparesTheSlotsThatAStartCouldNotRead(t *testing.T) {
 	d := startFailing(t, dir, 1, sectorBytes, 2*sectorBytes)
 	unread := objects[100]
 	_, absent := d.Open(t.Context(), unread.Hash)
-	require.NoError(t, d.Delete(t.Context(), d.index.hashes()))
+	var listed []title.Hash
+	for hash, err := range d.List(t.Context()) {
+		require.NoError(t, err)
+		listed = append(listed, hash)
+	}
+	require.NoError(t, d.Delete(t.Context(), listed))
 
 	after := restart(t, dir)
 	requireGives(t, after, unread)
-	require.EqualValues(t, Absent, after.index.size(objects[0].Hash))
+	sizes, err := after.Sizes(t.Context(), []title.Hash{objects[0].Hash})
+	require.NoError(t, err)
+	require.Equal(t, []int64{Absent}, sizes)
 	require.True(t, MayPass(absent), "the object must not be called lost: %v", absent)
 	require.True(t, d.SkippedPacks())
 }

@@ -3,6 +3,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -39,6 +40,34 @@ type Store interface {
 	Delete(ctx context.Context, hashes []title.Hash) error
 	// List yields every object's hash, in any order.
 	List(ctx context.Context) iter.Seq2[title.Hash, error]
+	// Pages is List for a reader who may stop, and go on after the End of a page in another process.
+	Pages(ctx context.Context, after string) iter.Seq2[Page, error]
+}
+
+// Page is a part of a listing.
+type Page struct {
+	Hashes []title.Hash
+	End    string
+	// Unread is set if it may lack some, for now.
+	Unread error
+}
+
+// HashesIn makes a Store's List of its Pages.
+func HashesIn(pages iter.Seq2[Page, error]) iter.Seq2[title.Hash, error] {
+	return func(yield func(title.Hash, error) bool) {
+		for page, err := range pages {
+			err = cmp.Or(err, page.Unread)
+			if err != nil {
+				yield(title.Hash{}, err)
+				return
+			}
+			for _, hash := range page.Hashes {
+				if !yield(hash, nil) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // ReadAll takes the results of Store.Open, and returns the whole object.

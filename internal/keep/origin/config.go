@@ -30,9 +30,8 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultRequestsPerSecond   = 20_000
-	DefaultScrubBytesPerSecond = 50e6
-	DefaultScrubPause          = time.Hour
+	DefaultRequestsPerSecond = 20_000
+	DefaultScrubPause        = time.Hour
 )
 
 // Config describes a node.
@@ -67,7 +66,7 @@ type Config struct {
 	RequestMemory int64
 	// Memory is what the whole process may use. A plan that would not fit is refused. Zero sets no limit.
 	Memory memory.Limit
-	// The scrubber reads the whole store at this rate, and then pauses.
+	// The scrubber reads the whole store at this rate, and then pauses. With no rate, it takes ScrubWithin at most.
 	ScrubBytesPerSecond float64
 	ScrubPause          time.Duration
 
@@ -89,7 +88,6 @@ type Storage struct {
 func (c *Config) complete() error {
 	c.RequestsPerSecond = cmp.Or(c.RequestsPerSecond, DefaultRequestsPerSecond)
 	c.RequestMemory = cmp.Or(c.RequestMemory, wire.DefaultMemory)
-	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
 	c.ScrubPause = cmp.Or(c.ScrubPause, DefaultScrubPause)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Peers = slices.Clone(c.Peers)
@@ -111,8 +109,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("the node's number is %d, and must be its place among the peers: 1 to %d", c.Number, nodes)
 	case c.RequestMemory < title.MaxBatchBytes:
 		return errors.New("the memory for requests must hold the largest upload, which is 512 MiB")
-	case !(c.RequestsPerSecond >= 1 && c.ScrubBytesPerSecond > 0):
-		return errors.New("the request rate must be at least 1, and the scrub rate above 0")
+	case !(c.RequestsPerSecond >= 1 && c.ScrubBytesPerSecond >= 0):
+		return errors.New("the request rate must be at least 1, and the scrub rate at least 0")
 	}
 	if c.Listen == "" {
 		port := originapi.DefaultPort

@@ -83,7 +83,7 @@ func startStocked(t *testing.T, nodes int) *stocked {
 		if err == nil {
 			swept.Kvs = slices.DeleteFunc(swept.Kvs, isWrittenAtEachStart)
 		}
-		if err != nil || len(swept.Kvs) < nodes || slices.ContainsFunc(swept.Kvs, func(kv *mvccpb.KeyValue) bool { return kv.Version < 2 }) {
+		if err != nil || len(swept.Kvs) < nodes { // A disk's record is written only at the end.
 			return errors.Join(errors.New("the sweep is not over"), err)
 		}
 		return nil

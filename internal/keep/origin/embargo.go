@@ -234,7 +234,7 @@ func (s *service) checkChunk(r *http.Request, hash title.Hash) error {
 		if !exists || !s.mirrorAllows(who, version) {
 			return false, nil
 		}
-		found, err := s.hasChunk(ctx, manifest, hash, s.contents)
+		found, err := s.hasChunk(ctx, manifest, hash)
 		if !found {
 			return false, err
 		}
@@ -258,7 +258,7 @@ func (s *service) checkChunk(r *http.Request, hash title.Hash) error {
 
 func (s *service) purgeIsHeldUp() bool {
 	for _, k := range s.keepers {
-		if k.name == catalogue.Titles && k.sweepFailure.Load() != nil {
+		if k.name == catalogue.Titles && k.sweeps.failure.Load() != nil {
 			return true
 		}
 	}
@@ -275,7 +275,7 @@ func (n *Node) checkChunkAlone(r *http.Request, hash title.Hash) error {
 	if !hasPass {
 		return errClosed
 	}
-	found, err := n.hasChunk(r.Context(), manifest, hash, n.readContents)
+	found, err := n.hasChunk(r.Context(), manifest, hash)
 	if err == nil && !found {
 		return errClosed
 	}
@@ -283,20 +283,10 @@ func (n *Node) checkChunkAlone(r *http.Request, hash title.Hash) error {
 }
 
 // hasChunk reports whether a manifest names a chunk. One that is lost names none.
-func (n *Node) hasChunk(ctx context.Context, manifest, hash title.Hash, read func(context.Context, title.Hash) (*contents, error)) (bool, error) {
-	c, known := n.uncached.Get(manifest)
-	if known {
-		return c.has(hash), nil
-	}
-	c, err := read(ctx, manifest)
+func (n *Node) hasChunk(ctx context.Context, manifest, hash title.Hash) (bool, error) {
+	has, err := n.outlines.Has(ctx, manifest, hash)
 	if blob.Lost(err) {
 		return false, nil
 	}
-	if err != nil {
-		return false, err
-	}
-	if !c.cached {
-		n.uncached.Add(manifest, c)
-	}
-	return c.has(hash), nil
+	return has, err
 }

@@ -4,28 +4,35 @@ import (
 	"cmp"
 	"context"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// examineAgain is the wait before a title that could not be examined is tried again, since that reads all of it.
-const examineAgain = time.Minute
+const (
+	// examineAgain is the wait before a title that could not be examined is tried again, since that reads all of it.
+	examineAgain = time.Minute
+	// examineGap takes a run of publishes together, since each round sorts the catalogue.
+	examineGap = time.Second
+)
 
 // examineTitles finds the ladders of the titles whose manifests have no findings, as an earlier release's
 // don't. Until then their renditions are not mixed. Each node takes its share, the most wanted first.
 func (s *service) examineTitles(ctx context.Context) {
-	done := map[string]title.Hash{}
-	for ctx.Err() == nil {
+	done := map[title.Hash]bool{}
+	for running := true; running; running = pause.For(ctx, examineGap) {
+		maps.DeleteFunc(done, func(manifest title.Hash, _ bool) bool { return !s.catalogue.HasManifest(manifest) })
 		titles, changed := s.catalogue.Titles()
 		slices.SortStableFunc(titles, func(a, b originapi.Title) int { return cmp.Compare(b.Forecast, a.Forecast) })
 		var again <-chan time.Time
 		for _, entry := range titles {
-			if done[entry.Name] == entry.Manifest || !s.examines(entry) {
+			if done[entry.Manifest] || !s.examines(entry) {
 				continue
 			}
 			err := s.examine(ctx, entry)
@@ -36,7 +43,7 @@ func (s *service) examineTitles(ctx context.Context) {
 				s.config.Log.Warn("can't find a title's ladders yet", "title", entry.Name, "error", err)
 				changed, again = nil, time.After(examineAgain)
 			default:
-				done[entry.Name] = entry.Manifest
+				done[entry.Manifest] = true
 			}
 		}
 		select {
@@ -54,12 +61,16 @@ func (s *service) examines(entry originapi.Title) bool {
 }
 
 func (s *service) examine(ctx context.Context, entry originapi.Title) error {
+	known, err := s.outlines.Outline(ctx, entry.Manifest)
+	if err != nil || !known.Unexamined {
+		return err
+	}
 	encoded, err := s.titles.Read(ctx, entry.Manifest)
 	if err != nil {
 		return err
 	}
 	m, err := title.Decode(encoded)
-	if err != nil || mix.IsExamined(m) {
+	if err != nil {
 		return err
 	}
 	examiner := mix.Examine(m)

@@ -20,7 +20,7 @@ const (
 )
 
 // A finder finds the version of a chunk that is asked for by its hash alone, as release 04da27c asks. An index would
-// take gigabytes, so it searches the manifests: the one that the connection last used, then those that others did, then all.
+// take gigabytes, so it searches the outlines: the one that the connection last used, then those that others did, then all.
 type finder struct {
 	ofConnection *lru.Cache[string, title.Hash]
 	recent       *lru.Cache[title.Hash, struct{}]

@@ -26,17 +26,3 @@ func TestAConnectionThatStaysOnItsTitleCostsOneSearch(t *testing.T) {
 	require.Equal(t, 3, tries("b", manifests[1]))
 	require.Equal(t, 1, tries("a", manifests[3]))
 }
-
-// BenchmarkSearch is one version's part in a search: a film in four renditions, among too many for the processor's cache.
-func BenchmarkSearch(b *testing.B) {
-	versions := make([]contents, 1000)
-	for i := range versions {
-		versions[i].tracks = []title.Track{{Chunks: make([]title.Chunk, 6600)}}
-		for j := range versions[i].tracks[0].Chunks {
-			versions[i].tracks[0].Chunks[j].Hash[0] = byte(j)
-		}
-	}
-	for i := 0; b.Loop(); i++ {
-		versions[i%len(versions)].has(title.Hash{1, 1})
-	}
-}

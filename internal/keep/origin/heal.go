@@ -71,7 +71,6 @@ func (s shortfall) objects() int { return len(s.lost) + s.unstored }
 
 // healRoots returns the objects that are still lacking, and notes the roots that lack none.
 func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (map[title.Hash]bool, error) {
-	losses := k.shelf.Losses()
 	objects := make([]title.Chunk, len(roots))
 	for i, root := range roots {
 		objects[i].Hash = root
@@ -84,6 +83,9 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (map[title.H
 			continue
 		}
 		leaves, err := k.leaves(ctx, root)
+		if errors.Is(err, errPurged) {
+			continue
+		}
 		if err == nil && k.damageSeen {
 			err = k.readIfDamaged(ctx, leaves)
 		}
@@ -100,7 +102,7 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (map[title.H
 			whole = append(whole, root)
 		}
 	}
-	k.hold(whole, losses)
+	k.custodian.foundWhole(ctx, whole)
 	maps.Copy(lacking, lackingLeaves)
 	return lacking, errors.Join(cause, err)
 }

@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/memory"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/outline"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -143,13 +144,4 @@ type Listing struct {
 }
 
 // Track is what planning needs to know of a track.
-type Track struct {
-	*chunk.Track
-	// Playlist is the path of its media playlist.
-	Playlist string
-	// Share is the forecast fraction of the title's views that play this track.
-	Share float64
-	// Largest is the position among the title's tracks of the largest in this one's ladder. A track
-	// that is in none, such as sound or subtitles, gives its own.
-	Largest int
-}
+type Track = outline.Track

@@ -123,14 +123,13 @@ func (s *service) detailed(ctx context.Context, listings []Listing, now time.Tim
 	}
 	list, cards := watchable(listings, now), map[title.Hash]bool{}
 	for i := range list {
-		c, err := s.contents(ctx, manifests[list[i].Name])
+		known, err := s.outlines.Outline(ctx, manifests[list[i].Name])
 		if err != nil {
 			return nil, nil, err
 		}
-		list[i].Details = c.details
-		card, hasCard := (&title.Manifest{Tracks: c.tracks}).Card()
-		if hasCard {
-			list[i].Card, cards[card.Hash] = &card.Hash, true
+		list[i].Details = title.Details(known.Details)
+		if known.Card != nil {
+			list[i].Card, cards[*known.Card] = known.Card, true
 		}
 	}
 	return list, cards, nil

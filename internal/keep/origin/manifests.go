@@ -2,98 +2,87 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
-	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// contents is what the node needs of a manifest.
-type contents struct {
-	title   string
-	tracks  []title.Track
-	shapes  func() []Track
-	details title.Details
-	// cached is set if the service keeps it, as it does a current version's.
-	cached bool
-}
+// tidyEvery is the time between two looks for the outlines of purged versions.
+const tidyEvery = time.Minute
 
-// uncachedManifests bounds the others that are kept for the views in progress, whose every chunk would cost a decoding.
-const uncachedManifests = 512
+var errPurged = errors.New("the version has been purged")
 
-func (c *contents) has(hash title.Hash) bool {
-	for i := range c.tracks {
-		chunks := c.tracks[i].Chunks
-		for j := range chunks {
-			if chunks[j].Hash[0] == hash[0] && chunks[j].Hash == hash { // The first byte spares nearly all calls to compare.
-				return true
-			}
+// tracksOf gives a manifest's tracks, or errPurged. It goes by the catalogue's IDs, which are hashes of the tracks,
+// and so trusts nothing that is saved here.
+func (s *service) tracksOf(ctx context.Context, manifest title.Hash) (tracks []*title.Track, err error) {
+	version, exists := s.catalogue.VersionOf(manifest)
+	if !exists {
+		return nil, errPurged
+	}
+	if len(version.Tracks) == 0 {
+		return nil, fmt.Errorf("the catalogue has no tracks for the manifest %s", manifest)
+	}
+	for _, id := range version.Tracks {
+		track, err := s.outlines.Track(ctx, manifest, id)
+		if err != nil {
+			return nil, err
 		}
+		tracks = append(tracks, track)
 	}
-	return false
+	return tracks, nil
 }
 
-func (n *Node) readContents(ctx context.Context, digest title.Hash) (*contents, error) {
-	encoded, err := n.titles.Read(ctx, digest)
-	if err != nil {
-		return nil, fmt.Errorf("manifest %s: %w", digest, err)
+// chunksNamedBy gives the chunks of a manifest, or errPurged. It first reads the manifest's bytes, so that its
+// outline can't hide their loss.
+func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) (chunks []title.Chunk, err error) {
+	_, err = s.titles.Read(ctx, manifest)
+	version, exists := s.catalogue.VersionOf(manifest)
+	if !exists {
+		return nil, errPurged
 	}
-	manifest, err := title.Decode(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("manifest %s: %w", digest, err)
+	if blob.Lost(err) && s.outlines.Forget(ctx, manifest, version.Tracks) {
+		s.catalogue.Relist()
 	}
-	return &contents{title: manifest.Name, tracks: manifest.Tracks, details: manifest.Details, shapes: sync.OnceValue(func() []Track { return shapesOf(manifest) })}, nil
+	if err != nil {
+		return nil, fmt.Errorf("manifest %s: %w", manifest, err)
+	}
+	tracks, err := s.tracksOf(ctx, manifest)
+	for _, track := range tracks {
+		chunks = append(chunks, track.Chunks...)
+	}
+	return chunks, err
 }
 
-// contents reads a manifest, and remembers it if it is its title's current version.
-func (s *service) contents(ctx context.Context, digest title.Hash) (*contents, error) {
-	if cached, ok := s.current.Load(digest); ok {
-		return cached.(*contents), nil
-	}
-	c, err := s.readContents(ctx, digest)
-	if err != nil {
-		return nil, err
-	}
-	if s.catalogue.Title(c.title).Manifest == digest {
-		c.shapes() // Every node has them ready, so that a new leader need not parse the catalogue's playlists.
-		c.cached = true
-		s.current.Store(digest, c)
-	}
-	return c, nil
-}
-
-func shapesOf(m *title.Manifest) (shapes []Track) {
-	for i := range m.Tracks {
-		shapes = append(shapes, Track{Track: m.Tracks[i].Shape(), Playlist: m.Tracks[i].Playlist, Share: m.Tracks[i].Share, Largest: i})
-	}
-	if len(shapes) == 1 { // Its playlist need not be parsed.
-		return shapes
-	}
-	for _, ladder := range mix.Ladders(m) {
-		for _, rung := range ladder {
-			shapes[rung.Track].Largest = ladder[0].Track
+// keepOutlines loads the outlines, so that a new leader need not, and then drops those of purged versions, until ctx ends.
+func (s *service) keepOutlines(ctx context.Context) {
+	var tidied time.Time
+	for running := true; running; running = pause.For(ctx, tidyEvery) {
+		purged, kept := s.catalogue.LastPurge(), map[title.Hash][]chunk.TrackID{}
+		for _, manifest := range s.catalogue.Roots(catalogue.Titles) {
+			_, _ = s.outlines.Outline(ctx, manifest) // The keeper tells of one that can't be read.
 		}
-	}
-	return shapes
-}
-
-// forgetReplaced drops from the cache the versions that are no longer current.
-func (s *service) forgetReplaced() {
-	s.current.Range(func(digest, cached any) bool {
-		if s.catalogue.Title(cached.(*contents).title).Manifest != digest {
-			s.current.Delete(digest)
+		if purged.Equal(tidied) {
+			continue
 		}
-		return true
-	})
+		for _, manifest := range s.catalogue.Roots(catalogue.Titles) {
+			version, _ := s.catalogue.VersionOf(manifest)
+			kept[manifest] = version.Tracks
+		}
+		s.outlines.Keep(ctx, kept)
+		tidied = purged
+	}
 }
 
 // SyncCatalogue implements Services.
@@ -114,20 +103,19 @@ func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, er
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, entry := range titles {
-		cached, ok := s.current.Load(entry.Manifest)
-		if ok { // Every status asks, and a goroutine for each title would wait its turn behind the planner.
-			listings[i] = Listing{Title: entry, Tracks: cached.(*contents).shapes()}
+		if known := s.outlines.InMemory(entry.Manifest); known != nil { // Every status asks, and a goroutine for each title would wait its turn behind the planner.
+			listings[i] = Listing{Title: entry, Tracks: known.Tracks}
 			continue
 		}
 		group.Go(func() error {
-			c, err := s.contents(ctx, entry.Manifest)
+			read, err := s.outlines.Outline(ctx, entry.Manifest)
 			if blob.Lost(err) {
 				listings[i] = Listing{Title: entry, Unreadable: s.catalogue.Tracks(entry)}
 				return nil
 			} else if err != nil {
 				return fmt.Errorf("title %q: %w", entry.Name, err)
 			}
-			listings[i] = Listing{Title: entry, Tracks: c.shapes()}
+			listings[i] = Listing{Title: entry, Tracks: read.Tracks}
 			return nil
 		})
 	}
@@ -148,15 +136,11 @@ func (s *service) Track(ctx context.Context, id chunk.TrackID) (*title.Track, er
 		digest, known = s.catalogue.ManifestOf(id)
 	}
 	if known {
-		c, err := s.contents(ctx, digest)
+		track, err := s.outlines.Track(ctx, digest, id)
 		if blob.Lost(err) { // As for a lost chunk, so that a rollout goes on without it.
 			return nil, wire.Errorf(http.StatusNotFound, "track %d is lost: %v", id, err)
-		} else if err != nil {
-			return nil, err
 		}
-		if track := (&title.Manifest{Tracks: c.tracks}).Track(id); track != nil {
-			return track, nil
-		}
+		return track, err
 	}
 	return nil, wire.Errorf(http.StatusNotFound, "there is no track %d", id)
 }

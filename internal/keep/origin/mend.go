@@ -61,11 +61,11 @@ func (k *keeper) mendFromCity(ctx context.Context) {
 func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk) {
 	lost := k.lacks().lost
 	for _, root := range k.unchecked(k.catalogue.Roots(k.name)) {
-		manifest, err := k.contents(ctx, root)
+		tracks, err := k.tracksOf(ctx, root)
 		if err != nil { // It is lost too.
 			continue
 		}
-		for _, track := range manifest.tracks {
+		for _, track := range tracks {
 			for i, c := range track.Chunks {
 				if lost[c.Hash] {
 					chunks = append(chunks, lostChunk{c, chunk.ID{Track: track.ID, Index: int32(i)}})

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -19,10 +18,10 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/outline"
 	"velmora.example/roadside.git/internal/keep/origin/outside"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
-	"velmora.example/roadside.git/internal/media/title"
 )
 
 const (
@@ -44,7 +43,7 @@ type Node struct {
 	finder     *finder
 	// confirmed is a time at which the mirror of the titles was current, or nil.
 	confirmed atomic.Pointer[time.Time]
-	uncached  *lru.Cache[title.Hash, *contents]
+	outlines  *outline.Cache
 
 	stores        *stores
 	titles, blobs *replica.Shelf
@@ -98,7 +97,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.metrics = newMetrics(n)
 	n.gates = newGates(c, n.shed)
 	n.finder = newFinder(n.shed)
-	n.uncached, _ = lru.New[title.Hash, *contents](uncachedManifests) // The size is valid.
+	n.outlines = outline.NewCache(filepath.Join(c.Dir, OutlinesName), keepFree, n.titles.Read)
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
 	n.recallRevocations()
 	n.guard.Refresh = func(ctx context.Context) error {
@@ -152,6 +151,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return n.limits().Serve(serving, n.config.Listener, n.credential.ServerTLS(), n.handler())
 	})
+	group.Go(func() error { return n.stores.awaitSurvey(ctx) })
 	group.Go(func() error {
 		defer stopServing()
 		if n.member != nil {
@@ -272,7 +272,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 }
 
 func (n *Node) state(ctx context.Context, asker replica.Asker) originapi.Node {
-	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL)}
+	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL), Protocol: protocol}
 	state.Keys, state.KeyStep = n.config.Authority.Bundle.KeysID(), n.config.Authority.Bundle.Step()
 	if err := n.Ready(ctx); err != nil {
 		state.Problem = err.Error()

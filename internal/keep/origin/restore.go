@@ -136,7 +136,7 @@ func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (uint32
 // Salvage turns a stopped node's folder into that of a new origin's first node, as Restore does
 // from a backup. What was acknowledged without this node is lost. It returns the new era.
 func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
-	stores, err := r.open(ctx)
+	stores, err := r.openAsItIs(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -167,7 +167,7 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 
 // SalvageOutside begins a new era on what an outside etcd holds, as after that was put back from a snapshot.
 func (r Refounding) SalvageOutside(ctx context.Context, config clientv3.Config) (uint32, error) {
-	stores, err := r.open(ctx)
+	stores, err := r.openAsItIs(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -80,6 +80,7 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 	return map[string]wire.Handler{
 		"POST " + originapi.PathMissing:  question(s, listBytes, s.serveMissing),
 		"POST " + originapi.PathUpload:   s.serveUpload,
+		"POST " + originapi.PathDownload: s.serveDownload,
 		"POST " + originapi.PathCommit:   command(s, commitBytes, s.commit),
 		"POST " + originapi.PathClaim:    question(s, smallBytes, s.claim),
 		"POST " + originapi.PathUnclaim:  wire.Endpoint(wire.JSON, smallBytes, s.unclaim),

@@ -5,14 +5,32 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
+// ScrubWithin is how long a scrub takes at most, unless it is given a rate. A title of the real catalogue lives five days.
+const ScrubWithin = 72 * time.Hour
+
 const (
+	leastScrubRate = 50e6
+	// scrubReadBytes is what a read counts for beside its bytes, so that small objects don't keep a core busy.
+	scrubReadBytes = 64 << 10
+	// scrubbers read at once, which a bucket needs for 200 MB/s.
+	scrubbers = 8
+	// scrubPrefix and a shelf name the file that says how far its scrub has got. It is written every noteEvery.
+	scrubPrefix = "scrub."
+	noteEvery   = time.Minute
 	// firstScrub keeps the scrubber out of a node's start, and is soon enough for a node that restarts often.
 	firstScrub = time.Minute
 	// The packs are listed every listEvery, or as much less often as keeps that to one part in listShare of the time.
@@ -29,30 +47,61 @@ func (k *keeper) scrub(ctx context.Context) {
 	}
 }
 
-func (k *keeper) scrubOnce(ctx context.Context) (failure error) {
-	var owed time.Duration
-	for hash, err := range k.shelf.Store.List(ctx) {
+// scrubOnce goes on from where the node last got to, until it is through.
+func (k *keeper) scrubOnce(ctx context.Context) error {
+	path := filepath.Join(k.config.Dir, scrubPrefix+string(k.name))
+	after, _ := os.ReadFile(path) // With none, it begins.
+	pace := rate.NewLimiter(k.scrubRate(), title.MaxObjectBytes)
+	pace.AllowN(time.Now(), pace.Burst()) // It begins with nothing in hand.
+	var readers errgroup.Group
+	readers.SetLimit(scrubbers)
+	noted := time.Now()
+	for page, err := range k.shelf.Store.Pages(ctx, string(after)) {
 		if err != nil || ctx.Err() != nil {
-			return cmp.Or(err, ctx.Err())
+			return errors.Join(err, ctx.Err(), readers.Wait())
 		}
-		reader, err := k.shelf.OpenHere(ctx, hash)
-		if errors.Is(err, title.ErrWrongBytes) || errors.Is(err, blob.ErrNotFound) {
-			continue // OpenHere has told the keeper of damage, and recount finds what is gone.
-		} else if err != nil {
-			failure = err
+		for _, hash := range page.Hashes {
+			readers.Go(func() error { return k.scrubObject(ctx, hash, pace) })
+		}
+		if time.Since(noted) < min(noteEvery, k.config.ScrubPause) {
 			continue
 		}
-		size, _ := reader.Seek(0, io.SeekEnd) // It can't fail.
-		reader.Close()
-		k.metrics.scrubbed.Add(float64(size))
-		if owed += time.Duration(float64(size) / k.config.ScrubBytesPerSecond * float64(time.Second)); owed > 10*time.Millisecond {
-			if !pause.For(ctx, owed) {
-				return ctx.Err()
-			}
-			owed = 0
+		_ = readers.Wait() // The group keeps its first failure for the end.
+		if ctx.Err() == nil {
+			_ = durable.WriteFile(path, []byte(page.End), 0o600) // On a full disk, a restart repeats some.
 		}
+		noted = time.Now()
 	}
-	return failure
+	err := readers.Wait()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return errors.Join(err, os.RemoveAll(path))
+}
+
+// scrubRate is the one that was asked for, or else enough to read all the titles in ScrubWithin.
+func (k *keeper) scrubRate() rate.Limit {
+	var bytes int64
+	titles, _ := k.catalogue.Titles()
+	for _, entry := range titles {
+		bytes += entry.Bytes + int64(entry.Chunks)*scrubReadBytes
+	}
+	versionsPerTitle := float64(len(k.catalogue.Roots(catalogue.Titles))) / float64(max(len(titles), 1))
+	needed := float64(bytes) * versionsPerTitle / ScrubWithin.Seconds()
+	return rate.Limit(cmp.Or(k.config.ScrubBytesPerSecond, max(leastScrubRate, needed)))
+}
+
+func (k *keeper) scrubObject(ctx context.Context, hash title.Hash, pace *rate.Limiter) error {
+	reader, err := k.shelf.OpenHere(ctx, hash)
+	if errors.Is(err, title.ErrWrongBytes) || errors.Is(err, blob.ErrNotFound) {
+		return nil // OpenHere has told the keeper of damage, and recount finds what is gone.
+	} else if err != nil {
+		return err
+	}
+	size, _ := reader.Seek(0, io.SeekEnd) // It can't fail.
+	reader.Close()
+	k.metrics.scrubbed.Add(float64(size))
+	return pace.WaitN(ctx, min(int(size)+scrubReadBytes, pace.Burst()))
 }
 
 // recount asks the store again for all that the catalogue names, since a listing leaves out what has vanished.
@@ -63,7 +112,7 @@ func (k *keeper) recount(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if !k.holds(ctx, root) {
-			k.recheck(func(other title.Hash) bool { return other == root })
+			k.custodian.doubt(root)
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,9 +25,6 @@ type service struct {
 	catalogue *catalogue.Catalogue
 	// identity is the cluster's, and is set only with a bucket.
 	identity string
-	// current maps the digest of each current version to its *contents, since every access point
-	// asks for each track. That is about 50 kB for a film.
-	current  sync.Map
 	listing  listing
 	lists    passengerLists
 	saved    savedList
@@ -75,7 +71,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			return err
 		}
 		for _, k := range s.keepers {
-			_ = k.voidCounts(ctx) // Until that succeeds, the node is not healed.
+			_ = k.custodian.voidCounts(ctx) // Until that succeeds, the node is not healed.
 		}
 		s.routes()
 		s.lent = s.host(etcd)
@@ -90,8 +86,8 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			group.Go(func() error { k.keep(ctx); return nil })
 			group.Go(func() error { k.scrub(ctx); return nil })
 			group.Go(func() error { k.watchPacks(ctx); return nil })
-			if n.config.S3 != nil {
-				group.Go(func() error { k.relieveSweepers(ctx); return nil })
+			if shared, isBucket := k.custodian.(*bucketCustodian); isBucket {
+				group.Go(func() error { shared.relieveSweepers(ctx); return nil })
 			}
 		}
 		if n.config.S3 != nil {
@@ -100,8 +96,10 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		n.guard.Revocations.Also.Store(new(s.ahead.revoked))
 		group.Go(func() error { s.followPeers(ctx); return nil })
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
+		group.Go(func() error { s.keepOutlines(ctx); return nil })
 		group.Go(func() error { s.examineTitles(ctx); return nil })
 		group.Go(func() error { s.recordKeys(ctx); return nil })
+		group.Go(func() error { s.buryPurged(ctx); return nil })
 		group.Go(func() error { s.archiveAudit(ctx); return nil })
 		group.Go(func() error { s.recorder.run(ctx); return nil })
 		n.service.Store(s)

@@ -22,13 +22,27 @@ import (
 // may use half of it, so that a disk full of titles does not stop a repair.
 const keepFree = 128 << 20
 
+// The folders of a node that can be made again from its packs.
+const (
+	IndexName    = "index"
+	OutlinesName = "outlines"
+)
+
 // stores is a node's folder, locked against other processes, and its two stores.
 type stores struct {
-	io.Closer
+	lock          io.Closer
 	titles, blobs blob.Store
+	disks         []*blob.Disk
 }
 
 func (s Storage) open(ctx context.Context) (*stores, error) {
+	return s.openWithIndex(ctx, filepath.Join(s.Dir, IndexName))
+}
+
+// openAsItIs keeps the index in memory, for a command that may have to leave the folder unchanged.
+func (s Storage) openAsItIs(ctx context.Context) (*stores, error) { return s.openWithIndex(ctx, "") }
+
+func (s Storage) openWithIndex(ctx context.Context, indexDir string) (*stores, error) {
 	if err := durable.MakeDir(s.Dir); err != nil {
 		return nil, err
 	}
@@ -38,12 +52,14 @@ func (s Storage) open(ctx context.Context) (*stores, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	opened := &stores{Closer: lock}
-	if opened.titles, err = s.store(ctx, catalogue.Titles, keepFree); err == nil {
-		opened.blobs, err = s.store(ctx, catalogue.Blobs, keepFree/2)
+	opened := &stores{lock: lock}
+	if s.S3 != nil {
+		err = opened.openBucket(ctx, *s.S3)
+	} else {
+		err = opened.openDisks(s.Dir, indexDir)
 	}
 	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+		return nil, errors.Join(err, opened.Close())
 	}
 	return opened, nil
 }
@@ -60,9 +76,44 @@ func (s Storage) lock(ctx context.Context) (*fileutil.LockedFile, error) {
 	}
 }
 
-func (s Storage) store(ctx context.Context, shelf catalogue.Shelf, keepFree uint64) (blob.Store, error) {
-	if s.S3 != nil {
-		return s3.Open(ctx, *s.S3, string(shelf))
+func (s *stores) openBucket(ctx context.Context, config s3.Config) (err error) {
+	s.titles, err = s3.Open(ctx, config, string(catalogue.Titles))
+	if err != nil {
+		return err
 	}
-	return blob.OpenDisk(filepath.Join(s.Dir, string(shelf)), keepFree)
+	s.blobs, err = s3.Open(ctx, config, string(catalogue.Blobs))
+	return err
+}
+
+// openDisks saves no index of the blobs, which are few.
+func (s *stores) openDisks(dir, indexDir string) error {
+	titles, err := blob.OpenIndexed(filepath.Join(dir, string(catalogue.Titles)), indexDir, keepFree)
+	if err != nil {
+		return err
+	}
+	s.titles, s.disks = titles, append(s.disks, titles)
+	blobs, err := blob.OpenDisk(filepath.Join(dir, string(catalogue.Blobs)), keepFree/2)
+	if err != nil {
+		return err
+	}
+	s.blobs, s.disks = blobs, append(s.disks, blobs)
+	return nil
+}
+
+// awaitSurvey fails if a disk turns out to be unusable, as with a pack of a later release.
+func (s *stores) awaitSurvey(ctx context.Context) error {
+	for _, disk := range s.disks {
+		err := disk.Surveyed(ctx)
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *stores) Close() (err error) {
+	for _, disk := range s.disks {
+		err = errors.Join(err, disk.Close())
+	}
+	return errors.Join(err, s.lock.Close())
 }

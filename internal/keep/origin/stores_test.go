@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
@@ -165,6 +166,9 @@ func TestABackupOutlastsAPurgeOfWhatNoNodeCanSayIsGone(t *testing.T) {
 	unsure.Store("no path")
 	c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == originapi.PathDownload { // A batch leaves out what can't be read.
+				return
+			}
 			if !strings.HasSuffix(r.URL.Path, unsure.Load().(string)) {
 				next.ServeHTTP(w, r)
 				return

@@ -171,6 +171,14 @@ func (s *Store) readKey(ctx context.Context, key string, hash title.Hash) ([]byt
 	return data, nil
 }
 
+// Damaged gives the objects that were damaged when this process last read them.
+func (s *Store) Damaged() (hashes []title.Hash) {
+	for hash := range s.damaged.Range {
+		hashes = append(hashes, hash.(title.Hash))
+	}
+	return hashes
+}
+
 func absent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
 
 // Sizes implements blob.Store. It moves up what is below the floor.
@@ -202,11 +210,16 @@ func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error)
 
 // List implements blob.Store. It passes over keys that are not hashes.
 func (s *Store) List(ctx context.Context) iter.Seq2[title.Hash, error] {
-	return func(yield func(title.Hash, error) bool) {
+	return blob.HashesIn(s.Pages(ctx, ""))
+}
+
+// Pages implements blob.Store. A page is one object.
+func (s *Store) Pages(ctx context.Context, after string) iter.Seq2[blob.Page, error] {
+	return func(yield func(blob.Page, error) bool) {
 		var previous title.Hash // An object's generations are listed together.
-		for key, err := range s.keys(ctx, s.prefix) {
+		for key, err := range s.keysAfter(ctx, s.prefix, after) {
 			if err != nil {
-				yield(title.Hash{}, err)
+				yield(blob.Page{}, err)
 				return
 			}
 			hash, err := s.hashOf(key)
@@ -214,7 +227,7 @@ func (s *Store) List(ctx context.Context) iter.Seq2[title.Hash, error] {
 				continue
 			}
 			previous = hash
-			if !yield(hash, nil) {
+			if !yield(blob.Page{Hashes: []title.Hash{hash}, End: key}, nil) {
 				return
 			}
 		}
@@ -223,8 +236,12 @@ func (s *Store) List(ctx context.Context) iter.Seq2[title.Hash, error] {
 
 // keys lists the keys that begin with a prefix. A listing that is cut short ends in an error.
 func (s *Store) keys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return s.keysAfter(ctx, prefix, "")
+}
+
+func (s *Store) keysAfter(ctx context.Context, prefix, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true}) {
 			if info.Err != nil {
 				yield("", fmt.Errorf("S3: %w", info.Err))
 				return

@@ -37,10 +37,10 @@ type Term func() (clientv3.Cmp, error)
 var errGuardFailed = wire.Errorf(http.StatusServiceUnavailable, "this node no longer leads, or the credential has just changed")
 
 // guards gives the conditions under which an actor may be answered: its credential is good, and the term, if any, lasts.
-func (c *Catalogue) guards(actor Actor, term Term) ([]clientv3.Cmp, error) {
+func (c *commands) guards(actor Actor, term Term) ([]clientv3.Cmp, error) {
 	c.mu.RLock()
-	good, listed := c.serials.rows[actor.Who]
-	standing := c.serials.unchanged(actor.Who)
+	good, listed := c.callers.serials.rows[actor.Who]
+	standing := c.callers.serials.unchanged(actor.Who)
 	c.mu.RUnlock()
 	replaced := actor.Serial != "" && actor.Serial != good.value
 	if listed && (good.value == "" || replaced) {
@@ -55,13 +55,13 @@ func (c *Catalogue) guards(actor Actor, term Term) ([]clientv3.Cmp, error) {
 
 // Confirm returns nil if, at some moment during the call, the credential of the context's actor is good, and the
 // term lasts. The term may be nil. What a leader has worked out before the call is then fit to be told.
-func (c *Catalogue) Confirm(ctx context.Context, term Term) error {
+func (c *commands) Confirm(ctx context.Context, term Term) error {
 	_, err := c.guardedRead(ctx, term, headKey)
 	return err
 }
 
 // guardedRead is Confirm, and gives a key's record at that moment, or nil.
-func (c *Catalogue) guardedRead(ctx context.Context, term Term, key string) (found *mvccpb.KeyValue, err error) {
+func (c *commands) guardedRead(ctx context.Context, term Term, key string) (found *mvccpb.KeyValue, err error) {
 	found, err = c.guardedReadOnce(ctx, term, key)
 	if err == nil { // A mirror that is behind can only make it fail.
 		return found, nil
@@ -73,7 +73,7 @@ func (c *Catalogue) guardedRead(ctx context.Context, term Term, key string) (fou
 	return found, err
 }
 
-func (c *Catalogue) guardedReadOnce(ctx context.Context, term Term, key string) (*mvccpb.KeyValue, error) {
+func (c *commands) guardedReadOnce(ctx context.Context, term Term, key string) (*mvccpb.KeyValue, error) {
 	guards, err := c.guards(ActorOf(ctx), term)
 	if err != nil {
 		return nil, err

@@ -52,14 +52,14 @@ type unpacked struct {
 }
 
 // IsAuditPart reports whether a blob has entries of the audit log.
-func (c *Catalogue) IsAuditPart(digest title.Hash) bool {
+func (c *auditLog) IsAuditPart(digest title.Hash) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return slices.ContainsFunc(c.partsAfter("", time.Time{}), func(part auditPart) bool { return part.Blob == digest })
 }
 
 // partsAfter gives, in order, those that may have an entry after an ID that is no older than since. It needs the lock.
-func (c *Catalogue) partsAfter(after string, since time.Time) (parts []auditPart) {
+func (c *auditLog) partsAfter(after string, since time.Time) (parts []auditPart) {
 	for last, part := range c.auditParts.rows {
 		if last > after && !part.value.Newest.Before(since) {
 			parts = append(parts, part.value)
@@ -70,8 +70,8 @@ func (c *Catalogue) partsAfter(after string, since time.Time) (parts []auditPart
 }
 
 // readPart gives one entry that says so in place of a part that a restore had to do without.
-func (c *Catalogue) readPart(ctx context.Context, archive Archive, part auditPart) (actions []originapi.Action, err error) {
-	if !c.HasBlob(part.Blob) {
+func (c *auditLog) readPart(ctx context.Context, archive Archive, part auditPart) (actions []originapi.Action, err error) {
+	if !c.isKept(part.Blob) {
 		problem := fmt.Sprintf("the %d entries up to here are lost", part.Entries)
 		return []originapi.Action{{ID: part.Last, Time: part.Newest, What: "audit", Problem: problem}}, nil
 	}
@@ -100,14 +100,14 @@ func (c *Catalogue) readPart(ctx context.Context, archive Archive, part auditPar
 }
 
 // ArchiveDue reports whether a part is due, and gives the ID of the archive's last entry.
-func (c *Catalogue) ArchiveDue() (due bool, archived string) {
+func (c *auditLog) ArchiveDue() (due bool, archived string) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return len(c.audit.entries) > mostUnarchived, c.audit.archived
 }
 
 // ArchivePart moves the oldest entries of the audit log to the archive, if it is due.
-func (c *Catalogue) ArchivePart(ctx context.Context, archive Archive) (moved bool, err error) {
+func (c *auditLog) ArchivePart(ctx context.Context, archive Archive) (moved bool, err error) {
 	err = c.Update(ctx, func() error {
 		c.mu.RLock()
 		moved = len(c.audit.entries) > mostUnarchived
@@ -159,7 +159,7 @@ func pack(actions []originapi.Action) (part auditPart, packed []byte, err error)
 
 // commitPart names a part that was read at a revision, and deletes the keys below all that are not in the archive.
 // Keys are not quite in the order of IDs, so a few that it has may stay until the next part.
-func (c *Catalogue) commitPart(ctx context.Context, part auditPart, revision int64) error {
+func (c *auditLog) commitPart(ctx context.Context, part auditPart, revision int64) error {
 	c.mu.RLock()
 	end := slices.MinFunc(c.audit.after(part.Last), byKey).key // Every part leaves an entry.
 	c.mu.RUnlock()

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // The audit log is in etcd beside what it tells of, so it is replicated and backed up with that. A mirror holds
@@ -28,8 +30,24 @@ const (
 	auditPage = 250
 )
 
+// auditLog says who changed what.
+type auditLog struct {
+	*mirror
+	audit      auditIndex
+	auditParts *table[auditPart]
+	lastPart   atomic.Pointer[unpacked]
+	isKept     func(blob title.Hash) bool
+}
+
+func newAuditLog(m *mirror, isKept func(blob title.Hash) bool) *auditLog {
+	c := &auditLog{mirror: m, isKept: isKept}
+	m.takers = append(m.takers, c.audit.add)
+	c.auditParts = mirrored(m, "auditpart", func(last string, _ auditPart, _ bool) { c.audit.dropThrough(last) })
+	return c
+}
+
 // stamped says who acts and when, and gives the name of the entry's key as its ID. Call it without the lock.
-func (c *Catalogue) stamped(actor Actor, action originapi.Action) originapi.Action {
+func (c *auditLog) stamped(actor Actor, action originapi.Action) originapi.Action {
 	c.mu.RLock()
 	now := c.now()
 	c.mu.RUnlock()
@@ -46,7 +64,7 @@ func putAction(action originapi.Action) clientv3.Op {
 }
 
 // logged gives the write that enters an action in the log. It belongs in the action's own transaction.
-func (c *Catalogue) logged(ctx context.Context, what, detail string, objects ...string) clientv3.Op {
+func (c *auditLog) logged(ctx context.Context, what, detail string, objects ...string) clientv3.Op {
 	return putAction(c.stamped(ActorOf(ctx), originapi.Action{What: what, Detail: detail, Objects: objects}))
 }
 
@@ -104,10 +122,10 @@ func (x *auditIndex) after(id string) []indexed {
 	return x.entries[place:]
 }
 
-// add takes in a write of any key. No entry changes its time.
-func (x *auditIndex) add(record *mvccpb.KeyValue) error {
+// add takes in a change of any key. No entry changes its time.
+func (x *auditIndex) add(record *mvccpb.KeyValue, deleted bool) error {
 	key := string(record.Key)
-	if !strings.HasPrefix(key, auditPrefix) {
+	if deleted || !strings.HasPrefix(key, auditPrefix) {
 		return nil
 	}
 	id := idOf(record)
@@ -142,7 +160,7 @@ func (x *auditIndex) page(after string, since time.Time) []indexed {
 }
 
 // Actions gives the entries that come next after the one with this ID, without those from before since.
-func (c *Catalogue) Actions(ctx context.Context, archive Archive, after string, since time.Time) (actions []originapi.Action, err error) {
+func (c *auditLog) Actions(ctx context.Context, archive Archive, after string, since time.Time) (actions []originapi.Action, err error) {
 	err = c.Update(ctx, func() error {
 		c.mu.RLock()
 		parts, page := c.partsAfter(after, since), c.audit.page(after, since)
@@ -173,7 +191,7 @@ func wanted(actions []originapi.Action, after string, since time.Time) []origina
 }
 
 // readEntries reads entries that are in etcd, within an Update.
-func (c *Catalogue) readEntries(ctx context.Context, entries []indexed) ([]originapi.Action, error) {
+func (c *auditLog) readEntries(ctx context.Context, entries []indexed) ([]originapi.Action, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}

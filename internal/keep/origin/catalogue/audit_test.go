@@ -23,7 +23,7 @@ func TestAPageOfTheAuditLogBeginsAtTheFirstEntryThatIsNewEnough(t *testing.T) {
 			action.Time = start.Add(time.Hour)
 		}
 		key := auditPrefix + id(i)
-		require.NoError(t, index.add(&mvccpb.KeyValue{Key: []byte(key), Value: []byte(encodeValue(key, action))}))
+		require.NoError(t, index.add(&mvccpb.KeyValue{Key: []byte(key), Value: []byte(encodeValue(key, action))}, false))
 	}
 	require.Len(t, index.entries, entries)
 

@@ -13,7 +13,7 @@ const claimPrefix = "claims/"
 
 // Claim gives a title to a holder for originapi.ClaimLife, unless another has it. It returns who has it then.
 // Call it within an Update.
-func (c *Catalogue) Claim(ctx context.Context, name, holder string) (string, error) {
+func (c *commands) Claim(ctx context.Context, name, holder string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	key := claimPrefix + name
@@ -50,7 +50,7 @@ func (c *Catalogue) Claim(ctx context.Context, name, holder string) (string, err
 }
 
 // Unclaim ends a holder's claim on a title. Call it within an Update.
-func (c *Catalogue) Unclaim(ctx context.Context, name, holder string) error {
+func (c *commands) Unclaim(ctx context.Context, name, holder string) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	key := claimPrefix + name

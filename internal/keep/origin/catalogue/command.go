@@ -31,6 +31,15 @@ const mostStarts = 8
 // ErrUnwritten marks a step that is sure never to be committed. Once then decides what follows.
 var ErrUnwritten = errors.New("the command's step was not written")
 
+// commands carries out operators' requests, each once, and only while their credentials are good.
+type commands struct {
+	*mirror
+	log     *auditLog
+	callers *credentials
+	lease   sharedLease
+	running turns
+}
+
 // Order describes one copy of a request for a change.
 type Order struct {
 	// Key is the same for all copies. If it is empty, there is no other copy.
@@ -61,7 +70,7 @@ type Step struct {
 
 // Command is one run of an Order. It is not safe for concurrent use.
 type Command struct {
-	catalogue *Catalogue
+	catalogue *commands
 	order     Order
 	actor     Actor
 	key       string
@@ -83,7 +92,7 @@ func CommandOf(ctx context.Context) *Command {
 // Once runs a command for the context's actor, unless a copy of it has ended, and gives its answer as JSON.
 // The command must make each change as a step, and leave out those that Progress says are made.
 // After a 4xx no copy commits anything more. After any other error one still may.
-func (c *Catalogue) Once(ctx context.Context, order Order, run func(context.Context) (any, error)) (json.RawMessage, error) {
+func (c *commands) Once(ctx context.Context, order Order, run func(context.Context) (any, error)) (json.RawMessage, error) {
 	if order.Key == "" {
 		order.Key = rand.Text()
 	}
@@ -231,7 +240,7 @@ func (m *Command) logged(next *receipt, action originapi.Action) []clientv3.Op {
 	if !m.order.Logged || begun && next.Status != 0 { // What has happened in part has not failed.
 		return nil
 	}
-	entry := m.catalogue.stamped(m.actor, action)
+	entry := m.catalogue.log.stamped(m.actor, action)
 	if begun {
 		entry.ID, entry.Time = next.Entry.ID, next.Entry.Time
 	}
@@ -241,16 +250,4 @@ func (m *Command) logged(next *receipt, action originapi.Action) []clientv3.Op {
 		entry.Problem = originapi.Unsettled
 	}
 	return []clientv3.Op{putAction(entry)}
-}
-
-// writeStep is write for a change that an operator asks for. Outside a command it is just that.
-func (c *Catalogue) writeStep(ctx context.Context, step Step, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
-	command := CommandOf(ctx)
-	if command == nil {
-		return c.write(ctx, conditions, ops...)
-	}
-	ctx, cancel := context.WithTimeout(ctx, attemptWait)
-	defer cancel()
-	_, err := command.Write(ctx, step, conditions, ops...)
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -12,6 +13,52 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 )
+
+// credentials has the enrolment tokens, who holds which credential, the revocations, and the steps of the keys.
+type credentials struct {
+	*mirror
+	log *auditLog
+
+	tokens         *table[token]
+	subjectOfToken map[string]string
+	holders        *table[holder]
+	serials        *table[string]
+	// ended repeats the rows of serials whose subjects have had a credential ended.
+	ended *table[string]
+	// endedAt has the step of the keys at which each row of ended was written. An earlier release kept none.
+	endedAt *table[trust.Step]
+	// since has the time of each row of serials. Unlike the row's revision, it outlives a restore.
+	since        *table[trust.ListVersion]
+	keySteps     *table[trust.Step]
+	restorations *table[restoration]
+
+	// newlyEnded has the subjects whose rows of ended the publisher has yet to take.
+	newlyEnded map[string]bool
+	publisher  publisher
+	// reinstating keeps a fleet that hands back the same list from spoiling each other's transactions.
+	reinstating sync.Mutex
+}
+
+func newCredentials(m *mirror, log *auditLog, revocations *trust.Revocations) *credentials {
+	c := &credentials{mirror: m, log: log, subjectOfToken: map[string]string{}, newlyEnded: map[string]bool{}}
+	c.tokens = mirrored(m, "token", func(subject string, t token, present bool) {
+		for digest := range t.expiries() {
+			setOrDelete(c.subjectOfToken, digest, subject, present)
+		}
+	})
+	c.holders = mirrored[holder](m, "holder", nil)
+	c.serials = mirrored(m, "serial", func(subject, serial string, present bool) {
+		if present {
+			revocations.Only(subject, serial)
+		}
+	})
+	c.ended = mirrored(m, "ended", func(subject, _ string, present bool) { setOrDelete(c.newlyEnded, subject, true, present) })
+	c.endedAt = mirrored[trust.Step](m, "endedat", nil)
+	c.since = mirrored[trust.ListVersion](m, "since", nil)
+	c.keySteps = mirrored[trust.Step](m, "keys", nil)
+	c.restorations = mirrored[restoration](m, "restoration", nil)
+	return c
+}
 
 func subjectKey(subject originapi.Subject) (string, error) {
 	if !slices.Contains([]trust.Role{trust.RoleAP, trust.RoleTablet, trust.RoleOperator, trust.RoleMonitor}, subject.Role) {
@@ -23,34 +70,18 @@ func subjectKey(subject originapi.Subject) (string, error) {
 	return trust.Identity{Role: subject.Role, Name: subject.Name}.Subject(), nil
 }
 
-// writeAll commits any number of ops, in as many transactions as they need.
-func (c *Catalogue) writeAll(ctx context.Context, conditions []clientv3.Cmp, ops []clientv3.Op) error {
-	const maxBytes = 1 << 20 // etcd refuses 1.5 MB
-	for len(ops) > 0 {
-		n, size := 1, len(ops[0].ValueBytes())
-		for ; n < min(len(ops), maxOps) && size+len(ops[n].ValueBytes()) < maxBytes; n++ {
-			size += len(ops[n].ValueBytes())
-		}
-		if err := c.Update(ctx, func() error { return c.write(ctx, conditions, ops[:n]...) }); err != nil {
-			return err
-		}
-		ops = ops[n:]
-	}
-	return nil
-}
-
 // Revoke ends the credentials and tokens of subjects, each in one step.
-func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subjects ...originapi.Subject) error {
+func (c *credentials) Revoke(ctx context.Context, authority *trust.Authority, subjects ...originapi.Subject) error {
 	return c.revoke(ctx, authority, subjects, nil)
 }
 
 // RevokeOne also says whether the subject was known. That is kept for repeats, since revoking removes its token.
-func (c *Catalogue) RevokeOne(ctx context.Context, authority *trust.Authority, subject originapi.Subject) (originapi.Revoked, error) {
+func (c *credentials) RevokeOne(ctx context.Context, authority *trust.Authority, subject originapi.Subject) (originapi.Revoked, error) {
 	answer := originapi.Revoked{Subject: subject, Unknown: !c.knows(authority, subject)}
 	return answer, c.revoke(ctx, authority, []originapi.Subject{subject}, answer)
 }
 
-func (c *Catalogue) revoke(ctx context.Context, authority *trust.Authority, subjects []originapi.Subject, answer any) error {
+func (c *credentials) revoke(ctx context.Context, authority *trust.Authority, subjects []originapi.Subject, answer any) error {
 	command := CommandOf(ctx)
 	for i := command.Progress(); i < len(subjects); i++ {
 		key, err := subjectKey(subjects[i])
@@ -73,7 +104,7 @@ func (c *Catalogue) revoke(ctx context.Context, authority *trust.Authority, subj
 			if err != nil {
 				return err
 			}
-			return c.writeStep(ctx, step, conditions, append(ended, c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
+			return c.writeStep(ctx, step, conditions, append(ended, c.tokens.remove(key), c.log.logged(ctx, "revoke", "", key))...)
 		})
 		if err != nil {
 			return err
@@ -83,7 +114,7 @@ func (c *Catalogue) revoke(ctx context.Context, authority *trust.Authority, subj
 }
 
 // knows reports whether there is any trace of a subject's credential or token.
-func (c *Catalogue) knows(authority *trust.Authority, subject originapi.Subject) bool {
+func (c *credentials) knows(authority *trust.Authority, subject originapi.Subject) bool {
 	key := trust.Identity{Role: subject.Role, Name: subject.Name}.Subject()
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -93,25 +124,20 @@ func (c *Catalogue) knows(authority *trust.Authority, subject originapi.Subject)
 }
 
 // RevocationKey gives the key that is written when one of a subject's credentials is ended.
-func (c *Catalogue) RevocationKey(id trust.Identity) string { return c.ended.prefix + id.Subject() }
-
-// now is later than the time of every row in the mirror. The caller holds the lock.
-func (c *Catalogue) now() trust.ListVersion {
-	return trust.ListVersion{Era: c.cluster.rows[clusterName].value.Era, Revision: c.revision + 1}
-}
+func (c *credentials) RevocationKey(id trust.Identity) string { return c.ended.prefix + id.Subject() }
 
 // writesToEnd is how many end gives.
 const writesToEnd = 4
 
 // end gives the writes that end all of a subject's credentials but one. It needs the lock.
-func (c *Catalogue) end(authority *trust.Authority, subject, serial string, since trust.ListVersion) []clientv3.Op {
+func (c *credentials) end(authority *trust.Authority, subject, serial string, since trust.ListVersion) []clientv3.Op {
 	step := max(authority.Bundle.Step(), c.keySteps.rows[keyStepName].value)
 	return []clientv3.Op{c.serials.put(subject, serial), c.since.put(subject, since), c.ended.put(subject, serial), c.endedAt.put(subject, step)}
 }
 
 // Reinstate takes in what a list of an earlier era knows, and the backup did not. Of two entries for
 // one subject the later stands, so lists may come in any order, and any number of times.
-func (c *Catalogue) Reinstate(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
+func (c *credentials) Reinstate(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
 	if list.Version.Era >= c.Era() {
 		return nil
 	}
@@ -120,7 +146,7 @@ func (c *Catalogue) Reinstate(ctx context.Context, authority *trust.Authority, l
 
 // Inherit is Reinstate for the list in a node's own folder. That may be of this era or a later one and yet unknown, if
 // the cluster was founded anew beside it. Its times then mean nothing here, so it speaks only of subjects that have no entry.
-func (c *Catalogue) Inherit(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
+func (c *credentials) Inherit(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
 	c.reinstating.Lock()
 	defer c.reinstating.Unlock()
 	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(list.Only)), maxOps/writesToEnd) {
@@ -145,7 +171,7 @@ func (c *Catalogue) Inherit(ctx context.Context, authority *trust.Authority, lis
 	return nil
 }
 
-func (c *Catalogue) reinstatements(authority *trust.Authority, list *trust.RevocationList, subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op) {
+func (c *credentials) reinstatements(authority *trust.Authority, list *trust.RevocationList, subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for _, subject := range subjects {

@@ -98,7 +98,7 @@ func (p *publisher) after(authority *trust.Authority, era uint32, has trust.List
 
 // RevocationsAfter gives what an access point with some version of the list lacks, which the caller must not
 // change. That is nil if it lacks nothing, and the whole list for zero. Call it only once the cluster has its era.
-func (c *Catalogue) RevocationsAfter(authority *trust.Authority, has trust.ListVersion) *trust.RevocationList {
+func (c *credentials) RevocationsAfter(authority *trust.Authority, has trust.ListVersion) *trust.RevocationList {
 	era := c.Era()
 	c.publisher.mu.Lock()
 	c.publisher.add(c.takeEndings(authority))
@@ -108,7 +108,7 @@ func (c *Catalogue) RevocationsAfter(authority *trust.Authority, has trust.ListV
 }
 
 // Reached gives a version up to which the mirror has every change of the list.
-func (c *Catalogue) Reached() trust.ListVersion {
+func (c *credentials) Reached() trust.ListVersion {
 	era := c.Era()
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -116,7 +116,7 @@ func (c *Catalogue) Reached() trust.ListVersion {
 }
 
 // takeEndings gives the rows of ended that have changed since the last call. The caller holds the publisher's lock.
-func (c *Catalogue) takeEndings(authority *trust.Authority) (changes []ending) {
+func (c *credentials) takeEndings(authority *trust.Authority) (changes []ending) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for subject := range c.newlyEnded {
@@ -138,7 +138,7 @@ func prunable(authority *trust.Authority, subject string) bool {
 // spent reports whether access points refuse a subject's ended credentials without being told. The origin
 // keeps its own row, and so never renews them. One restored from an older backup may have, for a moment, so the
 // count begins again at each restore. It needs the lock.
-func (c *Catalogue) spent(authority *trust.Authority, subject string) bool {
+func (c *credentials) spent(authority *trust.Authority, subject string) bool {
 	ended, known := c.endedAt.rows[subject]
 	step := max(ended.value, c.restoration(authority).Step)
 	return known && step.Outlived(authority.Bundle.Step()) && prunable(authority, subject)

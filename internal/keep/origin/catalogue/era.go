@@ -3,15 +3,11 @@ package catalogue
 import (
 	"context"
 	"crypto/rand"
-	"slices"
-	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/media/title"
 )
 
 const (
@@ -49,7 +45,7 @@ func IdentityRecord(identity string) originapi.Record {
 }
 
 // Identify gives a founded cluster's identity, and first draws one if it has none.
-func (c *Catalogue) Identify(ctx context.Context) (identity string, err error) {
+func (c *mirror) Identify(ctx context.Context) (identity string, err error) {
 	err = c.Update(ctx, func() error {
 		c.mu.RLock()
 		record, unchanged := c.cluster.rows[identityName], c.cluster.unchanged(identityName)
@@ -65,7 +61,7 @@ func (c *Catalogue) Identify(ctx context.Context) (identity string, err error) {
 }
 
 // Changes counts the writes to the catalogue since the cluster was founded.
-func (c *Catalogue) Changes(ctx context.Context) (int64, error) {
+func (c *mirror) Changes(ctx context.Context) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	head, err := c.etcd.Get(ctx, headKey)
@@ -75,15 +71,8 @@ func (c *Catalogue) Changes(ctx context.Context) (int64, error) {
 	return head.Kvs[0].Version, nil
 }
 
-// Refound takes a cluster from one era to another where it is, as a salvage does. It needs no mirror.
-func (c *Catalogue) Refound(ctx context.Context, from uint32, to Layout, identity string, also clientv3.Op) error {
-	return c.write(ctx, []clientv3.Cmp{InEra(from)}, also, clientv3.OpDelete(c.tokens.prefix, clientv3.WithPrefix()),
-		c.cluster.put(identityName, cluster{Identity: identity}), c.cluster.put(clusterName, cluster{Era: to.Era}),
-		clientv3.OpPut(layoutKey, encodeValue(layoutKey, to)), c.garbage.put(straysName, struct{}{}))
-}
-
 // Era gives the cluster's era, or 0 before it is founded.
-func (c *Catalogue) Era() uint32 {
+func (c *mirror) Era() uint32 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.cluster.rows[clusterName].value.Era
@@ -99,57 +88,11 @@ func EraIn(record *mvccpb.KeyValue) uint32 {
 }
 
 // Found loads records, if there are any, into a cluster that is not yet founded, and then founds it.
-func (c *Catalogue) Found(ctx context.Context, era uint32, records []originapi.Record) error {
+func (c *mirror) Found(ctx context.Context, era uint32, records []originapi.Record) error {
 	var ops []clientv3.Op
 	for _, record := range records {
 		ops = append(ops, clientv3.OpPut(string(record.Key), string(record.Value)))
 	}
 	unfounded := clientv3.Compare(clientv3.ModRevision(c.cluster.prefix+clusterName), "=", 0)
 	return c.writeAll(ctx, []clientv3.Cmp{unfounded}, append(ops, c.cluster.put(clusterName, cluster{Era: era})))
-}
-
-// Snapshot reads, at one revision, all that a backup needs of etcd, mounted parts' keys included.
-func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
-	var snapshot originapi.Snapshot
-	settings := newTable("cluster", func(_ string, v cluster, _ bool) { snapshot.Era = max(snapshot.Era, v.Era) })
-	versions := newTable("version", func(_ string, v version, _ bool) { snapshot.Manifests = append(snapshot.Manifests, v.Manifest) })
-	blobs := newTable("blob", func(_ string, digest title.Hash, _ bool) { snapshot.Blobs = append(snapshot.Blobs, digest) })
-	// etcd counts all the keys of a range for each answer, whatever its limit. So the pages' ends are found first.
-	all, err := c.etcd.Get(ctx, firstKey, clientv3.WithFromKey(), clientv3.WithKeysOnly())
-	if err != nil {
-		return snapshot, err
-	}
-	for keys := range slices.Chunk(all.Kvs, pageKeys) {
-		end := string(keys[len(keys)-1].Key) + "\x00"
-		page, err := c.etcd.Get(ctx, string(keys[0].Key), clientv3.WithRange(end), clientv3.WithRev(all.Header.Revision))
-		if err != nil {
-			return snapshot, err
-		}
-		if err := checkRecords(page.Kvs); err != nil {
-			return snapshot, err
-		}
-		wire.Progress(ctx)
-		for _, kv := range page.Kvs {
-			key := string(kv.Key)
-			if kv.Lease == 0 && !c.passing(key) {
-				snapshot.Records = append(snapshot.Records, forBackup(kv))
-			}
-			for _, apply := range []func(string, []byte, int64, bool) error{settings.apply, versions.apply, blobs.apply} {
-				if err := apply(key, kv.Value, kv.ModRevision, false); err != nil {
-					return snapshot, err
-				}
-			}
-		}
-	}
-	return snapshot, nil
-}
-
-// passing reports whether a key must not outlive a restore. A restored token could be used twice.
-func (c *Catalogue) passing(key string) bool {
-	for _, prefix := range []string{headKey, WitnessPrefix, c.cluster.prefix, c.garbage.prefix, c.sweepers.prefix, c.tokens.prefix} {
-		if strings.HasPrefix(key, prefix) {
-			return true
-		}
-	}
-	return false
 }

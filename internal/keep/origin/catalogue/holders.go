@@ -35,19 +35,19 @@ func holderOf(certificate []byte, step trust.Step) (holder, error) {
 }
 
 // isRevoked needs the lock.
-func (c *Catalogue) isRevoked(id trust.Identity) bool {
+func (c *credentials) isRevoked(id trust.Identity) bool {
 	serial, listed := c.serials.rows[id.Subject()]
 	return listed && serial.value != id.Serial
 }
 
 // missesCredentials reports whether the role may have credentials that the catalogue never saw being made: those
 // that a restore has undone, and operators' from "credentials issue". It needs the lock.
-func (c *Catalogue) missesCredentials(role trust.Role) bool {
+func (c *credentials) missesCredentials(role trust.Role) bool {
 	return c.now().Era > trust.FirstEra || role == trust.RoleOperator
 }
 
 // mayHaveCredential is false only if the subject is sure never to have had one. It needs the lock.
-func (c *Catalogue) mayHaveCredential(authority *trust.Authority, role trust.Role, key string) bool {
+func (c *credentials) mayHaveCredential(authority *trust.Authority, role trust.Role, key string) bool {
 	_, enrolled := c.serials.rows[key]
 	_, recorded := c.holders.rows[key]
 	return enrolled || recorded || inFolder(authority, key) || c.missesCredentials(role)
@@ -82,7 +82,7 @@ const (
 )
 
 // standingOf needs the lock.
-func (c *Catalogue) standingOf(authority *trust.Authority, shown Shown) standing {
+func (c *credentials) standingOf(authority *trust.Authority, shown Shown) standing {
 	record, recorded := c.holders.rows[shown.Subject()]
 	switch {
 	case c.isRevoked(shown.Identity):
@@ -108,7 +108,7 @@ func (c *Catalogue) standingOf(authority *trust.Authority, shown Shown) standing
 
 // record puts on record those of the certificates that may be, in one transaction, and gives their standings before it.
 // Call it within an Update, with one certificate for a subject.
-func (c *Catalogue) record(ctx context.Context, authority *trust.Authority, all ...Shown) ([]standing, error) {
+func (c *credentials) record(ctx context.Context, authority *trust.Authority, all ...Shown) ([]standing, error) {
 	var conditions []clientv3.Cmp
 	var ops []clientv3.Op
 	standings := make([]standing, len(all))
@@ -123,7 +123,7 @@ func (c *Catalogue) record(ctx context.Context, authority *trust.Authority, all 
 			conditions = append(conditions, sameSerial)
 			ops = append(ops, c.holders.put(key, shown.holder))
 		case standingNew:
-			adopted := c.logged(WithActor(ctx, Actor{Who: key, From: shown.from}), "renew", "a credential that was not on record", key)
+			adopted := c.log.logged(WithActor(ctx, Actor{Who: key, From: shown.from}), "renew", "a credential that was not on record", key)
 			conditions = append(conditions, sameSerial, sameHolder)
 			ops = append(ops, c.holders.put(key, shown.holder), adopted)
 		}
@@ -136,7 +136,7 @@ func (c *Catalogue) record(ctx context.Context, authority *trust.Authority, all 
 
 // Renew gives a credential's certificate under the authority's keys. One that is not on record goes on
 // record, if its authority is still accepted and its subject has no other.
-func (c *Catalogue) Renew(ctx context.Context, authority *trust.Authority, certificate []byte) ([]byte, error) {
+func (c *credentials) Renew(ctx context.Context, authority *trust.Authority, certificate []byte) ([]byte, error) {
 	cert, err := x509.ParseCertificate(certificate)
 	if err != nil {
 		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
@@ -167,7 +167,7 @@ func (c *Catalogue) Renew(ctx context.Context, authority *trust.Authority, certi
 
 // Unrecorded gives a certificate that a handshake has accepted, if the record lacks the credential
 // or its step. It goes by the mirror alone, so it is cheap enough for every request.
-func (c *Catalogue) Unrecorded(authority *trust.Authority, cert *x509.Certificate, from string) (shown Shown, lacking bool) {
+func (c *credentials) Unrecorded(authority *trust.Authority, cert *x509.Certificate, from string) (shown Shown, lacking bool) {
 	held := holder{Holding: trust.Holder(cert), Step: min(trust.StepOf(cert), authority.Bundle.Step())}
 	shown = Shown{holder: held, accepted: true, from: from}
 	c.mu.RLock()
@@ -181,7 +181,7 @@ func (c *Catalogue) Unrecorded(authority *trust.Authority, cert *x509.Certificat
 }
 
 // Record puts on record what Unrecorded gave, with one certificate for a subject.
-func (c *Catalogue) Record(ctx context.Context, authority *trust.Authority, all []Shown) error {
+func (c *credentials) Record(ctx context.Context, authority *trust.Authority, all []Shown) error {
 	const atOnce = maxOps / 2 // Each has up to two conditions, and two writes.
 	for some := range slices.Chunk(all, atOnce) {
 		err := c.Update(ctx, func() error {
@@ -196,7 +196,7 @@ func (c *Catalogue) Record(ctx context.Context, authority *trust.Authority, all 
 }
 
 // Holders lists the credentials that are on record and not revoked.
-func (c *Catalogue) Holders() []originapi.Holder {
+func (c *credentials) Holders() []originapi.Holder {
 	holders := []originapi.Holder{}
 	c.mu.RLock()
 	for _, record := range c.holders.rows {
@@ -214,7 +214,7 @@ func (c *Catalogue) Holders() []originapi.Holder {
 
 // RecordEnrolled puts on record the credentials that an earlier release enrolled. It kept their
 // certificates only with their used tokens.
-func (c *Catalogue) RecordEnrolled(ctx context.Context) error {
+func (c *credentials) RecordEnrolled(ctx context.Context) error {
 	c.mu.RLock()
 	subjects := slices.Collect(maps.Keys(c.tokens.rows))
 	subjects = slices.DeleteFunc(subjects, func(key string) bool { return !c.enrolledOffRecord(key) })
@@ -235,12 +235,12 @@ func (c *Catalogue) RecordEnrolled(ctx context.Context) error {
 }
 
 // enrolledOffRecord needs the lock.
-func (c *Catalogue) enrolledOffRecord(key string) bool {
+func (c *credentials) enrolledOffRecord(key string) bool {
 	record, recorded := c.holders.rows[key]
 	return c.tokens.rows[key].value.Certificate != nil && (!recorded || c.isRevoked(record.value.Identity))
 }
 
-func (c *Catalogue) recordings(subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op, err error) {
+func (c *credentials) recordings(subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op, err error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for _, key := range subjects {

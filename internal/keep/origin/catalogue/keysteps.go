@@ -28,7 +28,7 @@ type restoration struct {
 }
 
 // restoration works the row out, if RecordKeyStep has yet to write this era's. It needs the lock.
-func (c *Catalogue) restoration(authority *trust.Authority) restoration {
+func (c *credentials) restoration(authority *trust.Authority) restoration {
 	last, era := c.restorations.rows[restorationName].value, c.now().Era
 	furthest := c.keySteps.rows[keyStepName].value
 	switch {
@@ -48,14 +48,14 @@ func (c *Catalogue) restoration(authority *trust.Authority) restoration {
 
 // CheckKeys fails unless a node's keys are on the one line of steps that the cluster has served with, and at most one
 // step behind, as a node is that waits for its turn.
-func (c *Catalogue) CheckKeys(keys *trust.Bundle) error {
+func (c *credentials) CheckKeys(keys *trust.Bundle) error {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.checkKeys(keys)
 }
 
 // KnowsKeys reports whether any keys are on record for CheckKeys to go by.
-func (c *Catalogue) KnowsKeys() bool {
+func (c *credentials) KnowsKeys() bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for id := range c.keySteps.rows {
@@ -67,7 +67,7 @@ func (c *Catalogue) KnowsKeys() bool {
 }
 
 // checkKeys needs the lock.
-func (c *Catalogue) checkKeys(keys *trust.Bundle) error {
+func (c *credentials) checkKeys(keys *trust.Bundle) error {
 	own, furthest := keys.Step(), c.keySteps.rows[keyStepName].value
 	if own+1 < furthest {
 		return fmt.Errorf("this node's keys are %v, but the cluster's are %v: give it the latest %s", own, furthest, trust.AuthorityFile)
@@ -81,7 +81,7 @@ func (c *Catalogue) checkKeys(keys *trust.Bundle) error {
 }
 
 // RecordKeyStep notes the authority's keys, and logs a step that is new. In a new era it also notes the restoration.
-func (c *Catalogue) RecordKeyStep(ctx context.Context, authority *trust.Authority) error {
+func (c *credentials) RecordKeyStep(ctx context.Context, authority *trust.Authority) error {
 	step := authority.Bundle.Step()
 	return c.Update(ctx, func() error {
 		c.mu.RLock()
@@ -104,7 +104,7 @@ func (c *Catalogue) RecordKeyStep(ctx context.Context, authority *trust.Authorit
 			ops = append(ops, c.restorations.put(restorationName, restored))
 		}
 		if step > known {
-			ops = append(ops, c.keySteps.put(keyStepName, step), c.logged(ctx, "keys", step.String()))
+			ops = append(ops, c.keySteps.put(keyStepName, step), c.log.logged(ctx, "keys", step.String()))
 		}
 		if len(ops) == 0 {
 			return nil

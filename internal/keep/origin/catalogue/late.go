@@ -38,7 +38,7 @@ var undoes = map[string][]string{
 }
 
 // Mark marks the audit log as it is now. Call Sync first.
-func (c *Catalogue) Mark() originapi.Mark {
+func (c *auditLog) Mark() originapi.Mark {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	last := c.audit.archived
@@ -98,7 +98,7 @@ func (m *Command) CheckUnchanged(ctx context.Context, kind string) error {
 // ID that count. It asks about each in order, and gives the ID up to which it has found none.
 func (m *Command) checkAfter(ctx context.Context, after string, place int, counts func(originapi.Action) bool) (through string, err error) {
 	for {
-		page, err := m.catalogue.Actions(ctx, m.order.Archive, after, time.Time{})
+		page, err := m.catalogue.log.Actions(ctx, m.order.Archive, after, time.Time{})
 		if err != nil || len(page) == 0 {
 			return after, err
 		}

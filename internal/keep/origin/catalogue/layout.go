@@ -26,7 +26,7 @@ type Layout struct {
 }
 
 // Layout gives the cluster's layout, which is zero if none is recorded. If next gives another for it, that is recorded and returned.
-func (c *Catalogue) Layout(ctx context.Context, next func(Layout) Layout) (layout Layout, err error) {
+func (c *mirror) Layout(ctx context.Context, next func(Layout) Layout) (layout Layout, err error) {
 	err = c.Update(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, attemptWait)
 		defer cancel()
@@ -46,12 +46,12 @@ func (c *Catalogue) Layout(ctx context.Context, next func(Layout) Layout) (layou
 }
 
 // ReadLayout needs no mirror. The layout is zero if none is recorded for the era.
-func (c *Catalogue) ReadLayout(ctx context.Context, era uint32) (Layout, error) {
+func (c *mirror) ReadLayout(ctx context.Context, era uint32) (Layout, error) {
 	recorded, err := c.readLayout(ctx, era)
 	return recorded.value, err
 }
 
-func (c *Catalogue) readLayout(ctx context.Context, era uint32) (recorded row[Layout], err error) {
+func (c *mirror) readLayout(ctx context.Context, era uint32) (recorded row[Layout], err error) {
 	found, err := c.etcd.Get(ctx, layoutKey)
 	if err != nil {
 		return recorded, c.noMajority(err)

@@ -22,7 +22,7 @@ var ErrQuota = wire.Errorf(http.StatusInsufficientStorage,
 
 // WatchQuota keeps Writable up to date until ctx ends. Its probe is a write whose condition never
 // holds, which a full etcd refuses all the same, and which needs no more rights than any other.
-func (c *Catalogue) WatchQuota(ctx context.Context) {
+func (c *mirror) WatchQuota(ctx context.Context) {
 	never := clientv3.Compare(clientv3.Version(headKey), "<", 0)
 	for ; ctx.Err() == nil; pause.For(ctx, probeEvery) {
 		probe, cancel := context.WithTimeout(ctx, attemptWait)
@@ -33,7 +33,7 @@ func (c *Catalogue) WatchQuota(ctx context.Context) {
 }
 
 // noteQuota takes in the result of a write, and reports whether it met the quota.
-func (c *Catalogue) noteQuota(err error) bool {
+func (c *mirror) noteQuota(err error) bool {
 	full := errors.Is(err, rpctypes.ErrNoSpace)
 	if full || err == nil {
 		c.full.Store(full)
@@ -42,7 +42,7 @@ func (c *Catalogue) noteQuota(err error) bool {
 }
 
 // Writable returns an error while etcd refuses writes for lack of quota.
-func (c *Catalogue) Writable() error {
+func (c *mirror) Writable() error {
 	if c.full.Load() {
 		return ErrQuota
 	}

@@ -62,7 +62,7 @@ type grant struct {
 	at time.Time
 }
 
-func (c *Catalogue) receiptLease(ctx context.Context) (clientv3.LeaseID, error) {
+func (c *commands) receiptLease(ctx context.Context) (clientv3.LeaseID, error) {
 	last := c.lease.current.Load()
 	if last != nil && time.Since(last.at) < leaseShared {
 		return last.id, nil
@@ -77,7 +77,7 @@ func (c *Catalogue) receiptLease(ctx context.Context) (clientv3.LeaseID, error) 
 }
 
 // lostLease reports whether a write was refused because etcd has forgotten the lease. The next write gets another.
-func (c *Catalogue) lostLease(err error) bool {
+func (c *commands) lostLease(err error) bool {
 	lost := errors.Is(err, rpctypes.ErrLeaseNotFound)
 	if lost {
 		c.lease.current.Store(nil)

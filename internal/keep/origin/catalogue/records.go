@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -8,21 +9,27 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// TitlesIn gives the titles' entries among a snapshot's records, by name.
-func TitlesIn(records []originapi.Record) (map[string]originapi.Title, error) {
-	entries := map[string]originapi.Title{}
-	titles := newTable("title", func(name string, entry originapi.Title, _ bool) { entries[name] = entry })
+// TitlesIn reads the titles among a snapshot's records.
+func TitlesIn(records []originapi.Record) (Entries, error) {
+	c := newLibrary(new(mirror), nil, nil)
 	for _, record := range records {
-		err := titles.apply(string(record.Key), record.Value, 0, false)
+		key := string(record.Key)
+		err := errors.Join(c.titles.apply(key, record.Value, 0, false), c.graves.plots.apply(key, record.Value, 0, false))
 		if err != nil {
 			return nil, err
 		}
 	}
-	return entries, nil
+	return c, nil
+}
+
+// Entries is the part of a Catalogue that says what has become of each title.
+type Entries interface {
+	Title(name string) originapi.Title
+	Titles() ([]originapi.Title, <-chan struct{})
 }
 
 // LoadKeys lets CheckKeys go by a snapshot's records, in a catalogue that does not follow etcd.
-func (c *Catalogue) LoadKeys(records []originapi.Record) error {
+func (c *credentials) LoadKeys(records []originapi.Record) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, record := range records {
@@ -70,7 +77,7 @@ func VersionsIn(records []originapi.Record) (map[title.Hash]Version, error) {
 	found := map[title.Hash]Version{}
 	versions := newTable("version", func(key string, v version, _ bool) {
 		name, _, _ := strings.Cut(key, "\x00")
-		found[v.Manifest] = Version{Title: name, Current: entries[name].Manifest == v.Manifest}
+		found[v.Manifest] = Version{Title: name, Current: entries.Title(name).Manifest == v.Manifest}
 	})
 	for _, record := range records {
 		err := versions.apply(string(record.Key), record.Value, 0, false)

@@ -59,7 +59,7 @@ func (r revisions) contradict(c condition) bool {
 }
 
 // take applies what a watch has brought. It stops, and gives false, at a refusal that the mirror can't explain.
-func (c *Catalogue) take(known revisions, events []*clientv3.Event) (explained bool, err error) {
+func (c *mirror) take(known revisions, events []*clientv3.Event) (explained bool, err error) {
 	applied := 0
 	for i, event := range events {
 		if string(event.Kv.Key) != headKey || string(event.Kv.Value) != refused {

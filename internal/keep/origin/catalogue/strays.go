@@ -21,7 +21,7 @@ func StraysRecord() originapi.Record {
 }
 
 // KeepsStrays reports, from the mirror, whether a shelf must not be swept yet.
-func (c *Catalogue) KeepsStrays(shelf Shelf) bool {
+func (c *shelves) KeepsStrays(shelf Shelf) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	_, kept := c.garbage.rows[straysName]
@@ -30,8 +30,8 @@ func (c *Catalogue) KeepsStrays(shelf Shelf) bool {
 
 // DropLostBlobs forgets the blobs that read finds lost, while a condition holds. A salvaged catalogue may name some
 // that were swept long ago, and no node would ever be healed.
-func (c *Catalogue) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
-	for _, digest := range c.Roots(Blobs) {
+func (c *shelves) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
+	for _, digest := range c.keptBlobs() {
 		err := c.Update(ctx, func() error {
 			c.mu.RLock()
 			unchanged := c.blobs.unchanged(digest.String()) // It may be put again after the read.
@@ -50,6 +50,6 @@ func (c *Catalogue) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read 
 }
 
 // ReleaseStrays lets blobs be swept again, while a condition holds.
-func (c *Catalogue) ReleaseStrays(ctx context.Context, while clientv3.Cmp) error {
+func (c *shelves) ReleaseStrays(ctx context.Context, while clientv3.Cmp) error {
 	return c.Update(ctx, func() error { return c.write(ctx, []clientv3.Cmp{while}, c.garbage.remove(straysName)) })
 }

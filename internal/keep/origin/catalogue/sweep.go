@@ -21,22 +21,37 @@ const (
 	Blobs  Shelf = "blobs"  // placements and flow models
 )
 
+// shelves has the blobs that are kept, the requests for sweeps, and the fences between those and publishes.
+type shelves struct {
+	*mirror
+	log      *auditLog
+	blobs    *table[title.Hash]
+	garbage  *table[struct{}]
+	sweepers *table[sweeper]
+}
+
+func newShelves(m *mirror, log *auditLog) *shelves {
+	return &shelves{
+		mirror: m, log: log,
+		blobs: mirrored[title.Hash](m, "blob", nil), garbage: mirrored[struct{}](m, "garbage", nil), sweepers: mirrored[sweeper](m, "sweeper", nil),
+	}
+}
+
 // Deleting must not race with a publish that counts on the same bytes. There is no lock and no
 // lease, so no pause can break this:
 //
-//   - A node records that it is sweeping, then reads the catalogue, deletes what that doesn't
-//     name, and records that it is done.
-//   - A publish raises a Fence, counts copies on the nodes that were not sweeping, and commits
+//   - A node records the objects that it is about to delete from a bucket, then reads the catalogue, deletes
+//     those that it doesn't name, and records that it is done.
+//   - A publish raises a Fence, counts the copies that no record named, and commits
 //     only if no node's record has changed.
 //
-// So the publish either commits before a sweep reads the catalogue, or counts after it has ended.
-//
-// In a shared bucket one node's sweep leaves no other copy to count. There it goes in steps, and
-// its record names the objects of each, so that only publishes of those wait. See Sweep for how
+// So the publish either commits before a sweep reads the catalogue, or counts after it has ended. See Sweep for how
 // a process that has died, or only seems to have, is relieved of its record.
+//
+// A disk stops counting its copies by itself, and then needs only VoidCounts.
 type sweeper struct {
 	Busy bool
-	// Only, if set, has all that the node may be deleting.
+	// Only, if set, has all that the node may be deleting. Release 04da27c set none for a disk.
 	Only []title.Hash
 	// Done is the revision of the last request for a sweep that the node has carried out.
 	Done int64
@@ -69,7 +84,7 @@ func covers(only, hashes []title.Hash) bool {
 }
 
 // Fence raises a fence, within an Update.
-func (c *Catalogue) Fence(shelf Shelf) Fence {
+func (c *shelves) Fence(shelf Shelf) Fence {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	prefix := string(shelf) + "/"
@@ -87,7 +102,7 @@ func (c *Catalogue) Fence(shelf Shelf) Fence {
 
 // Carry moves a fence up to now, within an Update, if no step that was begun since has touched the objects.
 // Otherwise a title that takes longer to count than a step takes could not be committed beside a long purge.
-func (c *Catalogue) Carry(ctx context.Context, raised Fence, hashes []title.Hash) (Fence, error) {
+func (c *shelves) Carry(ctx context.Context, raised Fence, hashes []title.Hash) (Fence, error) {
 	now := c.Fence(raised.shelf)
 	var changed []string
 	c.mu.RLock()
@@ -116,7 +131,7 @@ func (c *Catalogue) Carry(ctx context.Context, raised Fence, hashes []title.Hash
 }
 
 // sweeperAt reads a record from etcd's history.
-func (c *Catalogue) sweeperAt(ctx context.Context, key string, revision int64) (record row[sweeper], err error) {
+func (c *shelves) sweeperAt(ctx context.Context, key string, revision int64) (record row[sweeper], err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	found, err := c.etcd.Get(ctx, key, clientv3.WithRev(revision))
@@ -130,35 +145,28 @@ func (c *Catalogue) sweeperAt(ctx context.Context, key string, revision int64) (
 	return record, decodeValue(key, found.Kvs[0].Value, &record.value)
 }
 
-// Roots lists what a shelf must keep: the blobs, or the manifests, which lead to their chunks.
-func (c *Catalogue) Roots(shelf Shelf) (roots []title.Hash) {
+func (c *shelves) keptBlobs() (digests []title.Hash) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if shelf == Blobs {
-		for _, record := range c.blobs.rows {
-			roots = append(roots, record.value)
-		}
-		return roots
+	for _, record := range c.blobs.rows {
+		digests = append(digests, record.value)
 	}
-	for _, record := range c.versions.rows {
-		roots = append(roots, record.value.Manifest)
-	}
-	return roots
+	return digests
 }
 
-func (c *Catalogue) requestSweep(shelf Shelf) clientv3.Op {
+func (c *shelves) requestSweep(shelf Shelf) clientv3.Op {
 	return c.garbage.put(string(shelf), struct{}{})
 }
 
 // PurgeUploads has every node delete what unfinished publishes have left, now or when it returns.
-func (c *Catalogue) PurgeUploads(ctx context.Context) error {
+func (c *shelves) PurgeUploads(ctx context.Context) error {
 	return c.Update(ctx, func() error {
-		return c.writeStep(ctx, Step{Last: true, Answer: struct{}{}}, nil, c.requestSweep(Titles), c.logged(ctx, "purge", "uploads"))
+		return c.writeStep(ctx, Step{Last: true, Answer: struct{}{}}, nil, c.requestSweep(Titles), c.log.logged(ctx, "purge", "uploads"))
 	})
 }
 
 // SweepDue reports whether a node has a sweep to begin or to finish, and the request that it is for.
-func (c *Catalogue) SweepDue(shelf Shelf, node string) (request int64, due bool) {
+func (c *shelves) SweepDue(shelf Shelf, node string) (request int64, due bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	request, record := c.garbage.rows[string(shelf)].revision, c.sweepers.rows[string(shelf)+"/"+node].value
@@ -166,7 +174,7 @@ func (c *Catalogue) SweepDue(shelf Shelf, node string) (request int64, due bool)
 }
 
 // HasBlob reports whether a blob is kept.
-func (c *Catalogue) HasBlob(digest title.Hash) bool {
+func (c *shelves) HasBlob(digest title.Hash) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	_, exists := c.blobs.rows[digest.String()]
@@ -174,12 +182,12 @@ func (c *Catalogue) HasBlob(digest title.Hash) bool {
 }
 
 // KeepBlob records a blob that was found on a majority of nodes since the fence was raised.
-func (c *Catalogue) KeepBlob(ctx context.Context, fence Fence, digest title.Hash) error {
+func (c *shelves) KeepBlob(ctx context.Context, fence Fence, digest title.Hash) error {
 	return c.write(ctx, []clientv3.Cmp{fence.holds}, c.blobs.put(digest.String(), digest))
 }
 
 // DropBlob forgets a blob while a condition holds, and has the nodes sweep.
-func (c *Catalogue) DropBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
+func (c *shelves) DropBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
 	return c.Update(ctx, func() error {
 		c.mu.RLock()
 		unchanged := c.blobs.unchanged(digest.String())

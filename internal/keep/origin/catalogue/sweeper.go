@@ -21,12 +21,12 @@ type Sweep struct {
 	Only     []title.Hash
 	Revision int64
 
-	catalogue   *Catalogue
+	catalogue   *shelves
 	name, token string
 }
 
 // Sweep finds a node's record in the mirror. Nothing may be done on its word before Begin has succeeded.
-func (c *Catalogue) Sweep(shelf Shelf, node string) *Sweep {
+func (c *shelves) Sweep(shelf Shelf, node string) *Sweep {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	name := string(shelf) + "/" + node

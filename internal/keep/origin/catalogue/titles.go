@@ -26,58 +26,115 @@ type version struct {
 	OpenSince uint64 `cbor:",omitempty"`
 }
 
+// library has the titles and their versions.
+type library struct {
+	*mirror
+	log    *auditLog
+	stores *shelves
+
+	titles   *table[originapi.Title]
+	versions *table[version]
+	graves   graveyard
+	retitled chan struct{} // closed when a title changes
+
+	// spellings has the names of the live and withdrawn titles, by their title.Spelling.
+	spellings       map[string][]string
+	manifestOfTrack map[chunk.TrackID]title.Hash
+	manifests       map[title.Hash]string // to its row of versions
+	// purged is when the mirror last lost a version, or else was made.
+	purged time.Time
+}
+
+func newLibrary(m *mirror, log *auditLog, stores *shelves) *library {
+	c := &library{
+		mirror: m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
+		spellings: map[string][]string{}, manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{},
+	}
+	c.titles = mirrored(m, "title", c.indexTitle)
+	c.versions = mirrored(m, "version", func(name string, v version, present bool) {
+		setOrDelete(c.manifests, v.Manifest, name, present)
+		for _, id := range v.Tracks {
+			setOrDelete(c.manifestOfTrack, id, v.Manifest, present)
+		}
+	})
+	c.versions.lost = func() { c.purged = time.Now() }
+	c.graves = newGraveyard(m)
+	return c
+}
+
+func (c *library) indexTitle(name string, entry originapi.Title, present bool) {
+	wake(&c.retitled)
+	if entry.State == originapi.Unknown {
+		setOrDelete(c.graves.unburied, name, true, present)
+		return
+	}
+	spelling := title.Spelling(name)
+	names := slices.DeleteFunc(c.spellings[spelling], func(other string) bool { return other == name })
+	if present {
+		names = append(names, name)
+	}
+	setOrDelete(c.spellings, spelling, names, len(names) > 0)
+}
+
+func (c *library) keptManifests() []title.Hash {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	digests := make([]title.Hash, 0, len(c.versions.rows))
+	for _, record := range c.versions.rows {
+		digests = append(digests, record.value.Manifest)
+	}
+	return digests
+}
+
 // versionName sorts a title's versions together and in order. No title's name has a zero byte.
 func versionName(name string, number uint64) string { return fmt.Sprintf("%s\x00%016x", name, number) }
 
 // formerName is that of the row which keeps the manifest that a version had before Amend.
 func formerName(name string, number uint64) string { return versionName(name, number) + "\x00former" }
 
-// Title gives a title's entry. A purged title keeps one, so that its version numbers go on rising.
-func (c *Catalogue) Title(name string) originapi.Title {
+// Title gives a title's entry. That of a purged title has its last version, so that the numbers go on rising.
+func (c *library) Title(name string) originapi.Title {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.title(name)
 }
 
 // Named is Title for a name that a person gave, in either spelling of its accents.
-func (c *Catalogue) Named(name string) originapi.Title {
+func (c *library) Named(name string) originapi.Title {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.named(name)
 }
 
 // named prefers the very spelling, since an earlier release let a title in under each.
-func (c *Catalogue) named(name string) originapi.Title {
+func (c *library) named(name string) originapi.Title {
 	found := c.title(name)
 	if found.State != originapi.Unknown {
 		return found
 	}
-	isNamed := title.IsNamed(name)
-	for other, entry := range c.titles.rows {
-		if entry.value.State != originapi.Unknown && isNamed(other) {
-			return entry.value
-		}
+	if others := c.spellings[title.Spelling(name)]; len(others) > 0 {
+		return c.title(others[0])
 	}
 	return found
 }
 
 // KeyOf gives how the keys begin on which the look-up of a title, or of the list of all, depends.
-func (c *Catalogue) KeyOf(name string) string {
+func (c *library) KeyOf(name string) string {
 	if name == originapi.ListName {
 		return c.titles.prefix
 	}
 	return c.titles.prefix + name
 }
 
-func (c *Catalogue) title(name string) originapi.Title {
+func (c *library) title(name string) originapi.Title {
 	if entry, exists := c.titles.rows[name]; exists {
 		return entry.value
 	}
-	return originapi.Title{Name: name, State: originapi.Unknown}
+	return c.graves.entry(name)
 }
 
 // Titles lists the live and withdrawn titles by name. The channel is closed when one changes.
-func (c *Catalogue) Titles() ([]originapi.Title, <-chan struct{}) {
+func (c *library) Titles() ([]originapi.Title, <-chan struct{}) {
 	c.mu.RLock()
 	titles, changed := make([]originapi.Title, 0, len(c.titles.rows)), c.retitled
 	for _, entry := range c.titles.rows {
@@ -90,15 +147,22 @@ func (c *Catalogue) Titles() ([]originapi.Title, <-chan struct{}) {
 	return titles, changed
 }
 
+// Relist closes the channel that Titles gave, for a change that is this node's alone.
+func (c *library) Relist() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wake(&c.retitled)
+}
+
 // Tracks gives the tracks of an entry's version.
-func (c *Catalogue) Tracks(entry originapi.Title) []chunk.TrackID {
+func (c *library) Tracks(entry originapi.Title) []chunk.TrackID {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.versions.rows[versionName(entry.Name, entry.Version)].value.Tracks
 }
 
 // ManifestOf finds the manifest that has a track.
-func (c *Catalogue) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
+func (c *library) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	digest, exists := c.manifestOfTrack[id]
@@ -106,7 +170,7 @@ func (c *Catalogue) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
 }
 
 // HasManifest reports whether a digest is the manifest of a version that has not been purged.
-func (c *Catalogue) HasManifest(digest title.Hash) bool {
+func (c *library) HasManifest(digest title.Hash) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.manifests[digest] != ""
@@ -115,16 +179,19 @@ func (c *Catalogue) HasManifest(digest title.Hash) bool {
 // Edit is a title's entry as it was read, on the way to being changed.
 type Edit struct {
 	originapi.Title
-	catalogue *Catalogue
-	unchanged clientv3.Cmp
+	catalogue *library
+	unchanged []clientv3.Cmp
 }
 
 // Edit begins a change, within an Update. Its error is a 412 if another change came first.
-func (c *Catalogue) Edit(change originapi.Change) (*Edit, error) {
+func (c *library) Edit(change originapi.Change) (*Edit, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	entry := c.named(change.Name)
-	edit := &Edit{Title: entry, catalogue: c, unchanged: c.titles.unchanged(entry.Name)}
+	edit := &Edit{Title: entry, catalogue: c, unchanged: []clientv3.Cmp{c.titles.unchanged(entry.Name)}}
+	if _, hasRow := c.titles.rows[entry.Name]; !hasRow { // It would have none again after a publish, a purge and a burial.
+		edit.unchanged = append(edit.unchanged, c.graves.unchanged())
+	}
 	if edit.Changes != change.Changes {
 		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q was changed meanwhile, so nothing was done: it has had %d changes, not %d", change.Name, edit.Changes, change.Changes)
 	}
@@ -133,11 +200,11 @@ func (c *Catalogue) Edit(change originapi.Change) (*Edit, error) {
 }
 
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
-	return e.catalogue.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
+	return e.catalogue.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged...), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
 }
 
 func (e *Edit) logged(ctx context.Context, what, format string, version uint64) clientv3.Op {
-	return e.catalogue.logged(ctx, what, fmt.Sprintf(format, version), e.Name)
+	return e.catalogue.log.logged(ctx, what, fmt.Sprintf(format, version), e.Name)
 }
 
 // Publish commits the entry as live, with its version's tracks. The caller must have found every
@@ -201,7 +268,7 @@ func (e *Edit) Purge(ctx context.Context, isLost func(manifest title.Hash) bool)
 	if e.State != originapi.Live {
 		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes}
 	}
-	return e.write(ctx, nil, append(forget, e.catalogue.requestSweep(Titles), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))...)
+	return e.write(ctx, nil, append(forget, e.catalogue.stores.requestSweep(Titles), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))...)
 }
 
 func (e *Edit) notFound() error {

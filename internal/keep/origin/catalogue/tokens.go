@@ -82,7 +82,7 @@ func checkAge(subject string, expires, now time.Time) error {
 
 // IssueTokens makes a one-time enrolment token for each name. Its unused ones stay good, unless the
 // request replaces them. Every copy of a command gives the same tokens, though none is stored.
-func (c *Catalogue) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
+func (c *credentials) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
 	command := CommandOf(ctx)
 	listed := map[string]bool{}
 	for _, name := range request.Names {
@@ -114,7 +114,7 @@ func (c *Catalogue) IssueTokens(ctx context.Context, request originapi.TokenRequ
 	return tokens, nil
 }
 
-func (c *Catalogue) addTokens(ctx context.Context, step Step, request originapi.TokenRequest, tokens []trust.Token) error {
+func (c *credentials) addTokens(ctx context.Context, step Step, request originapi.TokenRequest, tokens []trust.Token) error {
 	var conditions []clientv3.Cmp
 	var ops []clientv3.Op
 	var keys []string
@@ -142,11 +142,11 @@ func (c *Catalogue) addTokens(ctx context.Context, step Step, request originapi.
 	if request.Replace {
 		detail = "in place of unused ones"
 	}
-	return c.writeStep(ctx, step, conditions, append(ops, c.logged(ctx, "token", detail, keys...))...)
+	return c.writeStep(ctx, step, conditions, append(ops, c.log.logged(ctx, "token", detail, keys...))...)
 }
 
 // Enrol uses up a subject's tokens, and returns a certificate that replaces its earlier ones. The mirror then has that.
-func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrolment originapi.Enrolment) (certificate []byte, err error) {
+func (c *credentials) Enrol(ctx context.Context, authority *trust.Authority, enrolment originapi.Enrolment) (certificate []byte, err error) {
 	digest := enrolment.Token.Digest()
 	err = c.Update(ctx, func() error {
 		c.mu.RLock()
@@ -180,7 +180,7 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		}
 		certificate = issued
 		used := token{Subject: record.Subject, Digest: digest, PublicKey: enrolment.PublicKey, Certificate: issued}
-		enrolled := c.logged(WithActor(ctx, Actor{Who: key, From: ActorOf(ctx).From}), "enrol", "", key)
+		enrolled := c.log.logged(WithActor(ctx, Actor{Who: key, From: ActorOf(ctx).From}), "enrol", "", key)
 		ops := []clientv3.Op{c.tokens.put(key, used), c.holders.put(key, held), enrolled}
 		c.mu.RLock()
 		if c.mayHaveCredential(authority, record.Role, key) {

@@ -26,7 +26,7 @@ type TitleVersion struct {
 }
 
 // VersionOf finds the version that has, or had, a manifest.
-func (c *Catalogue) VersionOf(manifest title.Hash) (TitleVersion, bool) {
+func (c *library) VersionOf(manifest title.Hash) (TitleVersion, bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	name, rest, exists := strings.Cut(c.manifests[manifest], "\x00")
@@ -63,7 +63,7 @@ func (e *Edit) openSince(now time.Time) uint64 {
 }
 
 // LastPurge gives a time since which no version has been purged, as far as the mirror knows.
-func (c *Catalogue) LastPurge() time.Time {
+func (c *library) LastPurge() time.Time {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.purged

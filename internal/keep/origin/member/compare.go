@@ -18,8 +18,11 @@ const (
 	// compareEvery is the time between two checks of the database. Each reads all of it, so more
 	// often would take time from requests, and less often would leave damage unmended for longer.
 	compareEvery = 10 * time.Second
-	// confirmedFor is how long a check vouches for the database, so that one which hangs leaves no good verdict.
-	confirmedFor = 4 * compareEvery
+	// A database of over recordsPerCheck gets as much more time, up to slowestCheck, so an idle node's work does not grow with it.
+	recordsPerCheck = 25_000
+	slowestCheck    = 3 * compareEvery
+	// confirmedFor is how long a check vouches for the database after the next is due, so that one which hangs leaves no good verdict.
+	confirmedFor = 3 * compareEvery
 	// A busy peer gets compareWait to read its database, and peerSlowness times what this node took for its own.
 	compareWait  = 3 * time.Second
 	peerSlowness = 4
@@ -172,10 +175,16 @@ func (m *Member) check(ctx context.Context, live *running) error {
 	}
 	var confirmed time.Time
 	if err == nil {
-		confirmed = time.Now()
+		confirmed = time.Now().Add(live.restAfterCheck())
 	}
 	m.setStatus(func(s *status) { s.confirmed = confirmed })
 	return err
+}
+
+func (live *running) restAfterCheck() time.Duration {
+	live.ledger.mu.RLock()
+	defer live.ledger.mu.RUnlock()
+	return min(max(compareEvery, compareEvery*time.Duration(len(live.ledger.entries))/recordsPerCheck), slowestCheck)
 }
 
 // awaitConfirmed returns once the database has passed a check, or is known to be damaged.
@@ -196,12 +205,12 @@ func (m *Member) awaitConfirmed(ctx context.Context, live *running) error {
 // keepChecking returns when ctx ends, or the node must stop answering. Silence is no cause for
 // that, but the node does not count as healed until a check has passed again.
 func (m *Member) keepChecking(ctx context.Context, live *running) error {
-	for rest := compareEvery; pause.For(ctx, rest); {
+	for rest := live.restAfterCheck(); pause.For(ctx, rest); {
 		err := m.check(ctx, live)
 		if errors.Is(err, ErrDamaged) || errors.Is(err, errDisputed) {
 			return err
 		}
-		rest = compareEvery
+		rest = live.restAfterCheck()
 		if err != nil && ctx.Err() == nil {
 			m.Log.Warn("can't check the metadata", "error", err)
 			rest = answerWait

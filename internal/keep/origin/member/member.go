@@ -85,7 +85,7 @@ type status struct {
 	links            admit.Links
 	// apartFrom is the one other node that answered the last survey, if a pair keeps the two from working together.
 	apartFrom string
-	// confirmed is when the database passed its last check, or zero if it failed. doubt is why the node waits for that.
+	// confirmed is when the next check is due, or zero if the database failed the last. doubt is why the node waits for that.
 	confirmed time.Time
 	doubt     string
 	problem   string

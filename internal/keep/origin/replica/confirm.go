@@ -6,17 +6,6 @@ import (
 	"velmora.example/roadside.git/internal/keep/blob"
 )
 
-// Losses rises whenever a copy here may have stopped counting, whoever found that out.
-func (s *Shelf) Losses() int64 { return s.DamagedReads.Load() + s.DiskLosses() }
-
-// DiskLosses rises only when a copy that counted on this node's own disk has stopped counting.
-func (s *Shelf) DiskLosses() int64 {
-	if disk, local := s.Store.(*blob.Disk); local {
-		return disk.Losses()
-	}
-	return 0
-}
-
 // CheckTables returns nil once the table of each pack here has been read, and tells of damage. It gives up when ctx ends.
 func (s *Shelf) CheckTables(ctx context.Context, asker Asker) error {
 	fresh, err := s.passes.await(ctx, asker)

@@ -1,4 +1,4 @@
-package origin
+package outline
 
 import (
 	"fmt"
@@ -17,13 +17,13 @@ func TestEachTrackNamesTheLargestOfItsLadder(t *testing.T) {
 	m := p.Manifest
 	m.Tracks = append(m.Tracks, title.Track{Playlist: "sound.m3u8", Chunks: slices.Clone(m.Tracks[0].Chunks)})
 	var largest []int
-	for _, shape := range shapesOf(m) {
+	for _, shape := range Of(m).Tracks {
 		largest = append(largest, shape.Largest)
 	}
 	require.Equal(t, []int{1, 1, 1, 3}, largest)
 
 	m.Findings[2].Lead = m.Findings[2].Track
-	require.Equal(t, 0, shapesOf(m)[0].Largest, "a tablet doesn't mix it, so it is planned by itself")
+	require.Equal(t, 0, Of(m).Tracks[0].Largest, "a tablet doesn't mix it, so it is planned by itself")
 }
 
 func TestRungsInTwoLanguagesThatWereFoundToBeALadderArePlannedApart(t *testing.T) {
@@ -37,14 +37,14 @@ func TestRungsInTwoLanguagesThatWereFoundToBeALadderArePlannedApart(t *testing.T
 	}
 	m.File(m.Entry).Parts[0].Inline = []byte(top)
 	require.Len(t, m.Ladders(), 1)
-	require.Equal(t, 1, shapesOf(m)[1].Largest)
+	require.Equal(t, 1, Of(m).Tracks[1].Largest)
 }
 
-// BenchmarkShapesOfALadder is what a leader does for each title of its catalogue.
+// BenchmarkShapesOfALadder is what a node does once for each title.
 func BenchmarkShapesOfALadder(b *testing.B) {
 	p, err := publish.SyntheticLadder("film", 0, 1111, []int{80, 40, 20, 10}, 4)
 	require.NoError(b, err)
 	for b.Loop() {
-		shapesOf(p.Manifest)
+		Of(p.Manifest)
 	}
 }

@@ -1,0 +1,172 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+)
+
+// A step ends at either size. It then takes a few milliseconds of the inventory's lock, and a second of the disk.
+const (
+	stepCopies = 8192
+	stepPacks  = 256
+)
+
+// ErrStale means that a Hold no longer says where all its objects are, so that a copy which it needs may look like garbage.
+var ErrStale = errors.New("copies were lost during the sweep")
+
+// Period numbers a stretch of a Disk's life, from 1.
+type Period uint32
+
+// EndPeriod begins the next period, and gives the one that has ended.
+func (d *Disk) EndPeriod() Period {
+	v := d.inventory
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.period++
+	return v.period - 1
+}
+
+// LastWrite gives when a pack was last written, or zero.
+func (d *Disk) LastWrite() time.Time {
+	d.inventory.mu.Lock()
+	defer d.inventory.mu.Unlock()
+	return d.inventory.lastWrite
+}
+
+// Step is some copies that no Hold had. Sizes has stopped counting them, and Put writes their objects anew.
+type Step struct {
+	// Counted is the last period in which Sizes may have counted one.
+	Counted Period
+	disk    *Disk
+	doomed  []entry
+}
+
+// Garbage yields, in steps, the copies that nothing holds. Those that the caller doesn't erase before it takes the
+// next step count again. A pack that this Disk has written, and that has never been held, is left out if spare says so.
+func (d *Disk) Garbage(ctx context.Context, spare func(written time.Time) bool) iter.Seq2[*Step, error] {
+	return func(yield func(*Step, error) bool) {
+		err := d.Surveyed(ctx)
+		for packs := d.inventory.unheldPacks(spare); err == nil && len(packs) > 0; {
+			var copies []entry
+			copies, packs, err = d.gather(ctx, packs)
+			step := d.doom(copies)
+			more := len(step.doomed) == 0 || yield(step, nil)
+			step.pardon()
+			if !more {
+				return
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// unheldPacks gives, in order, the packs that may have a copy which nothing holds.
+func (v *inventory) unheldPacks(spare func(written time.Time) bool) (packs []uint64) {
+	v.each(func(pack uint64, state packState) {
+		if state.wholeHolds > 0 || v.spansCover(pack) {
+			return
+		}
+		if written, isFresh := v.fresh[pack]; !isFresh || !spare(written) {
+			packs = append(packs, pack)
+		}
+	})
+	slices.Sort(packs)
+	return packs
+}
+
+// spansCover reports whether the partial holds of a pack leave out only empty slots.
+func (v *inventory) spansCover(pack uint64) bool {
+	spans, slots := v.holds.partial[pack], v.packs[pack].slots
+	slices.SortFunc(spans, func(a, b span) int { return int(a.first) - int(b.first) })
+	next := uint32(0)
+	for _, s := range append(slices.Clip(spans), span{pack, slots, slots}) {
+		for ; next < s.first; next++ {
+			if !v.empty.has(location{Pack: pack, Slot: next}) {
+				return false
+			}
+		}
+		next = max(next, s.end)
+	}
+	return true
+}
+
+// gather reads the tables of the first few packs, and gives their copies that are not held.
+func (d *Disk) gather(ctx context.Context, packs []uint64) (copies []entry, rest []uint64, err error) {
+	for i, pack := range packs {
+		if i == stepPacks || len(copies) >= stepCopies {
+			return copies, packs[i:], ctx.Err()
+		}
+		table, err := d.table(pack)
+		if exhausted(err) {
+			return nil, nil, err
+		}
+		copies = append(copies, d.inventory.unheld(pack, table)...)
+	}
+	return copies, nil, nil
+}
+
+// unheld gives a pack's copies that are not held. Those that its table has lost are nameless.
+func (v *inventory) unheld(pack uint64, table []entry) (copies []entry) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for slot := range v.packs[pack].slots {
+		var e entry
+		e.Place = location{Pack: pack, Slot: slot}
+		if len(table) > 0 && table[0].Slot == slot {
+			e, table = table[0], table[1:]
+		}
+		if v.filled(e.Place) && !v.isHeld(e.Place) {
+			copies = append(copies, e)
+		}
+	}
+	return copies
+}
+
+func (d *Disk) doom(copies []entry) *Step {
+	v := d.inventory
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	step := &Step{disk: d, doomed: v.unwanted(copies)}
+	for _, e := range step.doomed {
+		v.doomed.set(e.Place, true)
+		step.Counted = max(step.Counted, v.packs[e.Pack].counted)
+	}
+	return step
+}
+
+func (s *Step) pardon() {
+	v := s.disk.inventory
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, e := range s.doomed {
+		delete(v.doomed, e.Pack)
+	}
+}
+
+// Erase deletes those of the copies that no Hold has by now, and counts them. With ErrStale it has deleted none.
+func (s *Step) Erase() (int, error) {
+	dead, err := s.giveUp()
+	if err != nil {
+		return 0, err
+	}
+	_, err = s.disk.erase(dead)
+	return len(dead), err
+}
+
+func (s *Step) giveUp() ([]entry, error) {
+	v := s.disk.inventory
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.markStale()
+	for h := range v.holds.all {
+		if h.stale {
+			return nil, ErrStale
+		}
+	}
+	return v.drop(v.unwanted(s.doomed)), nil
+}

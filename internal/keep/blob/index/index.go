@@ -1,0 +1,310 @@
+// Package index says where in a store's packs to look for an object. Its answers are only hints: the caller reads
+// the slot that a hint names. So nothing here is synced, and an index that is behind, damaged or lost costs only time.
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// There are two kinds of keys:
+//
+//	'h', the first 8 bytes of a hash, pack and slot as varints    a hint, with no value
+//	'p', pack (8)                                                 the fingerprint of a table that has all its hints
+const (
+	hintKind  = 'h'
+	packKind  = 'p'
+	stemBytes = 1 + 8
+)
+
+const (
+	// cacheBytes holds the Bloom filters of 100 million objects, so that asking for a new one reads nothing.
+	cacheBytes = 192 << 20
+	// bufferBytes is traded between the work of merging, and the 500,000 hints that a start after a crash finds again.
+	bufferBytes = 32 << 20
+	// neverStall keeps a writer from waiting for a disk that is full. The index fails instead.
+	neverStall = 1000
+)
+
+var errClosed = errors.New("the index is closed")
+
+// Place is a slot of a pack.
+type Place struct {
+	Pack uint64
+	Slot uint32
+}
+
+// Hint says that an object was in a place.
+type Hint struct {
+	Hash title.Hash
+	Place
+}
+
+// Index is safe for concurrent use. After its first failure, every call fails.
+type Index struct {
+	working context.Context
+	fail    context.CancelCauseFunc
+	// open is held for reading by each call, since Pebble must not be used once it is closed.
+	open sync.RWMutex
+	db   *pebble.DB
+}
+
+// Open opens or creates the index in a folder. With none, it is in memory.
+func Open(dir string) (*Index, error) {
+	x := &Index{}
+	x.working, x.fail = context.WithCancelCause(context.Background())
+	byStem := *pebble.DefaultComparer
+	byStem.Name, byStem.Split = "roadside.1", func(key []byte) int { return min(len(key), stemBytes) }
+	options := &pebble.Options{
+		Comparer: &byStem, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
+		CacheSize: cacheBytes, MemTableSize: bufferBytes, MemTableStopWritesThreshold: neverStall, L0StopWritesThreshold: neverStall,
+		Logger: failures(x.fail), EventListener: &pebble.EventListener{BackgroundError: x.failInBackground},
+	}
+	options.EventListener.DataCorruption = func(found pebble.DataCorruptionInfo) { x.fail(found.Details) }
+	options.Levels[0] = pebble.LevelOptions{
+		FilterPolicy: bloom.FilterPolicy(10), Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = 4 << 20 // A merge then needs little free space.
+	}
+	if dir == "" {
+		options.FS = vfs.NewMem()
+	}
+	return x, x.start(dir, options)
+}
+
+// start gives up at the first failure. Pebble would wait for ever for a write that finds the disk full.
+func (x *Index) start(dir string, options *pebble.Options) error {
+	opened := make(chan *pebble.DB)
+	go func() {
+		db, err := pebble.Open(dir, options)
+		if err != nil {
+			x.fail(err)
+			return
+		}
+		select {
+		case opened <- db:
+		case <-x.Failed():
+			_ = db.Close() // Nothing was entered.
+		}
+	}()
+	select {
+	case x.db = <-opened:
+		return nil
+	case <-x.Failed():
+		return x.Err()
+	}
+}
+
+// failInBackground also slows down Pebble, which would try again at once.
+func (x *Index) failInBackground(err error) {
+	x.fail(err)
+	time.Sleep(100 * time.Millisecond)
+}
+
+// failures is a log for Pebble that fails the index, where Pebble's own would end the process.
+type failures func(error)
+
+func (failures) Infof(string, ...any)                {}
+func (failures) Errorf(string, ...any)               {}
+func (f failures) Fatalf(format string, args ...any) { f(fmt.Errorf(format, args...)) }
+
+// IsDamage reports whether a failure would come again from the same files.
+func IsDamage(err error) bool { return pebble.IsCorruptionError(err) }
+
+// Failed is closed at the first failure.
+func (x *Index) Failed() <-chan struct{} { return x.working.Done() }
+
+// Err gives that failure, or nil.
+func (x *Index) Err() error { return context.Cause(x.working) }
+
+// Close saves what it can.
+func (x *Index) Close() {
+	_ = x.use(func() error { // What is not saved is found again.
+		flushed, err := x.db.AsyncFlush()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+		case <-x.Failed():
+		}
+		return nil
+	})
+	x.fail(errClosed)
+	x.open.Lock()
+	defer x.open.Unlock()
+	if x.db != nil {
+		_ = x.db.Close()
+		x.db = nil
+	}
+}
+
+func (x *Index) use(call func() error) error {
+	x.open.RLock()
+	defer x.open.RUnlock()
+	if x.working.Err() != nil {
+		return x.Err()
+	}
+	err := call()
+	if err != nil {
+		x.fail(err)
+	}
+	return err
+}
+
+func stemOf(hash title.Hash) []byte {
+	return append(append(make([]byte, 0, 24), hintKind), hash[:stemBytes-1]...)
+}
+
+func (h Hint) key() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(stemOf(h.Hash), h.Pack), uint64(h.Slot))
+}
+
+func placeIn(key []byte) Place {
+	pack, width := binary.Uvarint(key[stemBytes:])
+	slot, _ := binary.Uvarint(key[stemBytes+width:])
+	return Place{Pack: pack, Slot: uint32(slot)}
+}
+
+func packKey(pack uint64) []byte { return binary.BigEndian.AppendUint64([]byte{packKind}, pack) }
+
+func newestFirst(a, b Place) int { return cmp.Compare(b.Pack, a.Pack) }
+
+// Find gives the places that may have an object, newest first.
+func (x *Index) Find(hash title.Hash) (places []Place, err error) {
+	_, places, err = x.FindFirst([]title.Hash{hash})
+	return places, err
+}
+
+// FindFirst is Find for the first of some objects that has any place. It also counts those before it.
+func (x *Index) FindFirst(hashes []title.Hash) (skipped int, places []Place, err error) {
+	err = x.use(func() error {
+		keys, err := x.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		if err != nil {
+			return err
+		}
+		for ; skipped < len(hashes); skipped++ {
+			for found := keys.SeekPrefixGE(stemOf(hashes[skipped])); found; found = keys.Next() {
+				places = append(places, placeIn(keys.Key()))
+			}
+			if len(places) > 0 || keys.Error() != nil {
+				break
+			}
+		}
+		return keys.Close()
+	})
+	slices.SortFunc(places, newestFirst)
+	return skipped, places, err
+}
+
+// Add enters all the hints of a pack, unless it has those of a table with that fingerprint.
+func (x *Index) Add(pack, fingerprint uint64, hints []Hint) error {
+	value := binary.BigEndian.AppendUint64(nil, fingerprint)
+	return x.write(func(batch *pebble.Batch) error {
+		saved, reading, err := x.db.Get(packKey(pack))
+		if err == nil {
+			defer reading.Close()
+		} else if !errors.Is(err, pebble.ErrNotFound) {
+			return err
+		}
+		if bytes.Equal(saved, value) {
+			return nil
+		}
+		for _, hint := range hints {
+			_ = batch.Set(hint.key(), nil, nil) // Only an indexed batch can fail.
+		}
+		return batch.Set(packKey(pack), value, nil)
+	})
+}
+
+// Remove takes hints out. Their packs then have no fingerprint.
+func (x *Index) Remove(hints []Hint) error {
+	return x.write(func(batch *pebble.Batch) error {
+		for i, hint := range hints {
+			if i == 0 || hints[i-1].Pack != hint.Pack {
+				_ = batch.Delete(packKey(hint.Pack), nil)
+			}
+			_ = batch.Delete(hint.key(), nil)
+		}
+		return nil
+	})
+}
+
+func (x *Index) write(fill func(*pebble.Batch) error) error {
+	return x.use(func() error {
+		batch := x.db.NewBatch()
+		defer batch.Close()
+		err := fill(batch)
+		if err != nil {
+			return err
+		}
+		return batch.Commit(pebble.NoSync)
+	})
+}
+
+// Truth is what a store really has.
+type Truth interface {
+	HasPack(pack uint64) bool
+	Has(Place) bool
+}
+
+// Tidy reads the whole index, and removes what the store doesn't have. It gives each set of places that may have
+// copies of one object, newest first.
+func (x *Index) Tidy(ctx context.Context, store Truth) (twins [][]Place, err error) {
+	// Fingerprints go first, so that none outlasts its hints.
+	err = x.filter(ctx, packKind, func(key []byte) bool { return store.HasPack(binary.BigEndian.Uint64(key[1:])) })
+	if err != nil {
+		return nil, err
+	}
+	var stem [stemBytes]byte
+	var alike []Place
+	endSet := func() {
+		if len(alike) > 1 {
+			twins = append(twins, slices.SortedFunc(slices.Values(alike), newestFirst))
+		}
+		alike = alike[:0]
+	}
+	err = x.filter(ctx, hintKind, func(key []byte) bool {
+		if !store.Has(placeIn(key)) {
+			return false
+		}
+		if stem != [stemBytes]byte(key) {
+			endSet()
+		}
+		stem, alike = [stemBytes]byte(key), append(alike, placeIn(key))
+		return true
+	})
+	endSet()
+	return twins, err
+}
+
+func (x *Index) filter(ctx context.Context, kind byte, keep func(key []byte) bool) error {
+	err := x.use(func() error {
+		keys, err := x.db.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
+		if err != nil {
+			return err
+		}
+		for found := keys.First(); found && err == nil && ctx.Err() == nil; found = keys.Next() {
+			if !keep(keys.Key()) {
+				err = x.db.Delete(keys.Key(), pebble.NoSync)
+			}
+		}
+		return errors.Join(err, keys.Close())
+	})
+	return cmp.Or(err, ctx.Err())
+}

@@ -1,0 +1,172 @@
+package blob
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Put implements Store.
+func (d *Disk) Put(ctx context.Context, objects []title.Object) error {
+	if err := title.Verify(objects...); err != nil {
+		return err
+	}
+	select {
+	case <-d.listed: // Only then is it known which pack numbers are free.
+	case <-d.open.Done():
+		return context.Cause(d.open)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	objects, done, err := d.writers.enter(ctx, objects)
+	if err != nil {
+		return err
+	}
+	defer done()
+	lacking, damaged, err := d.lacking(ctx, objects)
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	table, err := d.write(lacking)
+	if err != nil {
+		return err
+	}
+	d.inventory.add(table, time.Now())
+	err = d.addHints(table)
+	if err != nil {
+		return err
+	}
+	var surplus []entry
+	for _, e := range table {
+		if len(damaged[e.Hash]) > 0 {
+			d.replacements.Add(1)
+			surplus = append(surplus, d.inventory.replace(e.Place, damaged[e.Hash])...)
+		}
+	}
+	d.eraseSurplus(surplus)
+	return nil
+}
+
+// lacking reads the copies that there are, and picks the objects that have no whole one. It also gives their damaged copies.
+func (d *Disk) lacking(ctx context.Context, objects []title.Object) (lacking []title.Object, damaged map[title.Hash][]entry, err error) {
+	hashes := make([]title.Hash, len(objects))
+	for i, object := range objects {
+		hashes[i] = object.Hash
+	}
+	damaged = map[title.Hash][]entry{}
+	for i := 0; i < len(objects); i++ {
+		skipped, places, err := d.survey.Load().index.FindFirst(hashes[i:])
+		if err != nil {
+			return nil, nil, err
+		}
+		lacking = append(lacking, objects[i:i+skipped]...)
+		i += skipped
+		isWhole := false
+		for _, at := range places {
+			e := hinted(hashes[i], at)
+			if !isWhole && d.inventory.count(e) == 1 {
+				isWhole, err = d.readsWhole(ctx, e)
+			}
+			if err != nil {
+				return nil, nil, err
+			}
+			if d.inventory.isDamaged(at) {
+				damaged[e.Hash] = append(damaged[e.Hash], e)
+			}
+		}
+		if len(places) > 0 && !isWhole {
+			lacking = append(lacking, objects[i])
+		}
+	}
+	return lacking, damaged, nil
+}
+
+// write makes a pack that survives a power cut.
+func (d *Disk) write(objects []title.Object) ([]entry, error) {
+	var bytes uint64
+	for _, object := range objects {
+		bytes += uint64(len(object.Data))
+	}
+	if err := CheckRoom(d.dir, bytes, d.keepFree); err != nil {
+		return nil, err
+	}
+	pack := d.lastPack.Add(1)
+	partial := d.path(pack) + partialSuffix
+	table, err := writePack(partial, pack, objects)
+	if err == nil {
+		err = os.Rename(partial, d.path(pack))
+	}
+	if err == nil {
+		err = durable.SyncDir(d.dir)
+	}
+	if err != nil {
+		_ = os.Remove(partial) // Failing that, the next start removes it.
+	}
+	return table, err
+}
+
+// CheckRoom returns nil if a folder can take some bytes, and leave keepFree on its file system.
+func CheckRoom(dir string, bytes, keepFree uint64) error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	if free := stat.Bavail * uint64(stat.Bsize); free < bytes+keepFree {
+		return fmt.Errorf("the disk of %s is full (%d MB are free, and %d MB must stay so): %w", dir, free/1e6, keepFree/1e6, syscall.ENOSPC)
+	}
+	return nil
+}
+
+// writers has the calls of Put that share an object take turns, so that they make one copy.
+type writers struct {
+	mu sync.Mutex
+	// ends has, for each object that is being put, a channel that is closed when that call ends.
+	ends map[title.Hash]chan struct{}
+}
+
+// enter waits for the turn of some objects, and gives each once.
+func (w *writers) enter(ctx context.Context, objects []title.Object) (distinct []title.Object, done func(), err error) {
+	w.mu.Lock()
+	for {
+		busy := slices.IndexFunc(objects, func(object title.Object) bool { return w.ends[object.Hash] != nil })
+		if busy < 0 {
+			break
+		}
+		other := w.ends[objects[busy].Hash]
+		w.mu.Unlock()
+		select {
+		case <-other:
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+		w.mu.Lock()
+	}
+	defer w.mu.Unlock()
+	if w.ends == nil {
+		w.ends = map[title.Hash]chan struct{}{}
+	}
+	end := make(chan struct{})
+	for _, object := range objects {
+		if w.ends[object.Hash] == nil {
+			w.ends[object.Hash] = end
+			distinct = append(distinct, object)
+		}
+	}
+	return distinct, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, object := range distinct {
+			delete(w.ends, object.Hash)
+		}
+		close(end)
+	}, nil
+}

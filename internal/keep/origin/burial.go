@@ -1,0 +1,37 @@
+package origin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/pause"
+)
+
+// A node's protocol number says which stored forms it reads. Release 04da27c gives none.
+const (
+	readsGraves = 1
+	protocol    = readsGraves
+)
+
+// buryEvery, times a node's number, lets the first node that is up do most of the work.
+const buryEvery = 2 * time.Second
+
+// buryPurged keeps purged titles from filling etcd, until ctx ends.
+func (s *service) buryPurged(ctx context.Context) {
+	for pause.For(ctx, time.Duration(s.config.Number)*buryEvery) {
+		for due := s.catalogue.BurialDue() && s.allSpeak(ctx, readsGraves); due; {
+			more, err := s.catalogue.Bury(ctx)
+			if err != nil && ctx.Err() == nil {
+				s.config.Log.Warn("can't forget purged titles yet", "error", err)
+			}
+			due = more && err == nil
+		}
+	}
+}
+
+// allSpeak reports whether every node answers with at least a protocol number.
+func (s *service) allSpeak(ctx context.Context, least int) bool {
+	return !slices.ContainsFunc(s.Nodes(ctx), func(node originapi.Node) bool { return node.Protocol < least })
+}

@@ -1,0 +1,112 @@
+package origin_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+)
+
+// titleRows counts the titles' rows in etcd.
+func titleRows(t *testing.T, c *origintest.Cluster) (rows int) {
+	for _, record := range save(t, c, t.TempDir()).Records {
+		if bytes.HasPrefix(record.Key, []byte("origin/title/")) {
+			rows++
+		}
+	}
+	return rows
+}
+
+func TestABuriedTitleLeavesEtcdAndGetsNoVersionAgain(t *testing.T) {
+	t.Parallel()
+	c, records, _ := withFaultyCatalogue(t)
+	ctx, dir := t.Context(), t.TempDir()
+	publish(c, "film", 1)
+	publish(c, "film", 2)
+	save(t, c, dir)
+	purge(t, c, "film")
+	before, err := c.Operator.Title(ctx, "film")
+	require.NoError(t, err)
+	_, err = records.Bury(ctx)
+	require.NoError(t, err)
+	require.Zero(t, titleRows(t, c))
+
+	require.Empty(t, save(t, c, dir).Notes, "it is not taken for lost")
+	restoreLone(t, c, dir, "")
+	after, err := c.Operator.Title(ctx, "film")
+	require.NoError(t, err)
+	require.Equal(t, before, after)
+	require.EqualValues(t, 3, c.Publish(origintest.Draft("film", 1, 1, 10)).Version)
+}
+
+func TestAFirstPublishThatWasHeldUpPastABurialIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	c, records, _ := withFaultyCatalogue(t)
+	ctx := t.Context()
+	require.NoError(t, records.Sync(ctx))
+	heldUp, err := records.Edit(originapi.Change{Name: "film"})
+	require.NoError(t, err)
+	publish(c, "film", 1)
+	purge(t, c, "film")
+	_, err = records.Bury(ctx)
+	require.NoError(t, err)
+
+	heldUp.Version++
+	require.NoError(t, records.Sync(ctx))
+	require.ErrorIs(t, heldUp.Publish(ctx, records.Fence(catalogue.Blobs), nil), catalogue.ErrRetry) // No sweep breaks that fence.
+}
+
+func TestPurgedTitlesAreBuriedOnceEveryNodeReadsGraves(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var upgraded atomic.Bool
+	var asked atomic.Int32
+	c.Configs[2].WrapHandler = func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/peer/v1/state" || upgraded.Load() {
+				next.ServeHTTP(w, r)
+				return
+			}
+			asked.Add(1)
+			wire.Query(wire.CBOR, func(*http.Request) (originapi.Node, error) { return originapi.Node{Name: "origin3", Healed: true}, nil }).ServeHTTP(w, r)
+		})
+	}
+	// The cluster is founded on rows as a purge leaves them.
+	const purged = 1100
+	snapshot := originapi.Snapshot{Era: 2}
+	for i := range purged {
+		key := fmt.Append(nil, "origin/title/", i)
+		body, err := wire.CBOR.Marshal(originapi.Title{Name: fmt.Sprint(i), State: originapi.Unknown, Version: 7, Changes: 9})
+		require.NoError(t, err)
+		value := append([]byte{1}, body...)
+		value = binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(slices.Concat(key, value)))
+		snapshot.Records = append(snapshot.Records, originapi.Record{Key: key, Value: value})
+	}
+	require.NoError(t, os.MkdirAll(c.Configs[0].Dir, 0o700))
+	require.NoError(t, backup.WriteSnapshot(filepath.Join(c.Configs[0].Dir, member.StagedName), c.Authority.Bundle, snapshot))
+	c.StartAll()
+	require.Eventually(t, func() bool { return asked.Load() >= 2 }, origintest.Patience, 10*time.Millisecond)
+	require.Equal(t, purged, titleRows(t, c))
+
+	upgraded.Store(true)
+	require.Eventually(t, func() bool { return titleRows(t, c) < purged/4 }, origintest.Patience, 200*time.Millisecond)
+	for i := range 20 {
+		require.EqualValues(t, 8, c.Publish(origintest.Draft(fmt.Sprint(i), 1, 1, 10)).Version)
+	}
+}

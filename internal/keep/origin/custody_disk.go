@@ -1,0 +1,200 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	// holdersAtOnce roots have their slots read together: enough to keep a disk busy, and not all the cores.
+	holdersAtOnce = 4
+	// An upload that no title has named is swept once no other has come for uploadsQuiet, or it is uploadLife old.
+	// Longer ones would keep abandoned uploads longer, and shorter ones would have slow publishers send theirs again.
+	uploadsQuiet = 5 * time.Second
+	uploadLife   = time.Hour
+)
+
+// errUploading means that a sweep has deleted all but some uploads, which a publish may be about to name.
+var errUploading = errors.New("uploads are under way")
+
+// diskCustodian has a blob.Hold for each root, and sweeps what none has.
+//
+// No publish waits for a sweep, or is refused by one. Each step first stops counting its copies. If a publish may
+// have counted one earlier, the node then voids such counts, so that publish has either committed or will count again.
+// Only then does it read the catalogue, hold the new roots, and erase the rest. A node that stops forgets the step.
+type diskCustodian struct {
+	*keeper
+	disk *blob.Disk
+
+	mu    sync.Mutex
+	holds map[title.Hash]*blob.Hold
+	// voided is the last period whose counts have been voided, and lossesThen the disk's count of losses before its end.
+	voided     blob.Period
+	lossesThen int64
+}
+
+func (c *diskCustodian) holdOf(root title.Hash) *blob.Hold {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.holds[root]
+}
+
+func (c *diskCustodian) isWhole(root title.Hash) bool {
+	hold := c.holdOf(root)
+	return hold != nil && hold.Whole()
+}
+
+// follow returns nil once each root that was in the catalogue has a hold that was not stale, and no other has any.
+func (c *diskCustodian) follow(ctx context.Context) error {
+	roots := c.catalogue.Roots(c.name)
+	c.releaseAllBut(roots)
+	return c.holdAnew(ctx, slices.DeleteFunc(roots, func(root title.Hash) bool {
+		hold := c.holdOf(root)
+		return hold != nil && !hold.Stale()
+	}))
+}
+
+func (c *diskCustodian) releaseAllBut(roots []title.Hash) {
+	named := setOf(roots)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for root, hold := range c.holds {
+		if !named[root] {
+			hold.Release()
+			delete(c.holds, root)
+		}
+	}
+}
+
+// holdAnew goes on past a root that can't be read.
+func (c *diskCustodian) holdAnew(ctx context.Context, roots []title.Hash) error {
+	err := c.disk.Surveyed(ctx)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(holdersAtOnce)
+	for _, root := range roots {
+		group.Go(func() error { return c.hold(ctx, root) })
+	}
+	return group.Wait()
+}
+
+func (c *diskCustodian) hold(ctx context.Context, root title.Hash) error {
+	leaves, err := c.leaves(ctx, root)
+	if errors.Is(err, errPurged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	hold, err := c.disk.Hold(ctx, append(title.Hashes(leaves), root))
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if earlier := c.holds[root]; earlier != nil {
+		earlier.Release()
+	}
+	c.holds[root] = hold
+	return nil
+}
+
+func (c *diskCustodian) foundWhole(ctx context.Context, roots []title.Hash) {
+	_ = c.holdAnew(ctx, roots) // The next heal tries again.
+}
+
+// doubt has nothing to do: whatever found a copy missing has made its holds stale.
+func (c *diskCustodian) doubt(title.Hash) {}
+
+// voidCounts keeps publishes from resting on copies that this disk had before the node's start, or has lost since.
+func (c *diskCustodian) voidCounts(ctx context.Context) error {
+	c.mu.Lock()
+	isDone := c.voided > 0 && c.lossesThen == c.disk.Losses()
+	c.mu.Unlock()
+	if isDone {
+		return nil
+	}
+	return c.void(ctx)
+}
+
+func (c *diskCustodian) void(ctx context.Context) error {
+	losses, period := c.disk.Losses(), c.disk.EndPeriod()
+	err := c.catalogue.VoidCounts(ctx, c.name, c.group.Self.Name)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.voided, c.lossesThen = max(c.voided, period), max(c.lossesThen, losses)
+	return nil
+}
+
+func (c *diskCustodian) sweep(ctx context.Context, request sweepRequest) error {
+	record := c.catalogue.Sweep(c.name, c.group.Self.Name)
+	if record.Busy { // Release 04da27c fenced the whole disk.
+		err := record.End(ctx, 0)
+		if err != nil {
+			return err
+		}
+	}
+	if request.revision == 0 {
+		return nil
+	}
+	err := c.eraseGarbage(ctx, request.at)
+	_, unrecorded := c.catalogue.SweepDue(c.name, c.group.Self.Name)
+	if err != nil || !unrecorded {
+		return err
+	}
+	return record.End(ctx, request.revision)
+}
+
+// eraseGarbage leaves alone the uploads that came after a time.
+func (c *diskCustodian) eraseGarbage(ctx context.Context, askedAt time.Time) error {
+	var failure, postponed error
+	uploading := time.Since(c.disk.LastWrite()) < uploadsQuiet
+	spare := func(written time.Time) bool {
+		mayBeInUse := uploading && time.Since(written) < uploadLife
+		if mayBeInUse && written.Before(askedAt) {
+			postponed = errUploading
+		}
+		return mayBeInUse || !written.Before(askedAt)
+	}
+	for step, err := range c.disk.Garbage(ctx, spare) {
+		if err == nil {
+			err = c.fence(ctx, step)
+		}
+		if err != nil {
+			return err
+		}
+		erased, err := step.Erase()
+		c.metrics.swept.Add(float64(erased))
+		failure = cmp.Or(failure, err)
+	}
+	return cmp.Or(failure, c.disk.Delete(ctx, nil), postponed) // That deletes what earlier sweeps could not.
+}
+
+// fence returns nil once every root that can rest on a step's copies is held.
+func (c *diskCustodian) fence(ctx context.Context, step *blob.Step) error {
+	c.mu.Lock()
+	mayBeCounted := step.Counted > c.voided
+	c.mu.Unlock()
+	catchUp := c.catalogue.Sync
+	if mayBeCounted {
+		catchUp = c.void
+	}
+	err := catchUp(ctx)
+	if err != nil {
+		return err
+	}
+	return c.follow(ctx)
+}

@@ -1,0 +1,148 @@
+package outline
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// recentTracks of films take 90 MB. Any other takes 0.1 ms to read.
+const recentTracks = 2048
+
+// Cache has the outlines in memory, and those and the tracks in a folder. It is safe for concurrent use.
+type Cache struct {
+	read     func(context.Context, title.Hash) ([]byte, error)
+	folder   *folder
+	outlines sync.Map // of a manifest's digest to its *Outline
+	tracks   *lru.Cache[chunk.TrackID, *title.Track]
+}
+
+// NewCache takes manifests from read. It saves nothing that would leave less than keepFree bytes on the file system.
+func NewCache(dir string, keepFree uint64, read func(context.Context, title.Hash) ([]byte, error)) *Cache {
+	c := &Cache{read: read, folder: newFolder(dir, keepFree)}
+	c.tracks, _ = lru.New[chunk.TrackID, *title.Track](recentTracks) // The size is valid.
+	return c
+}
+
+func trackName(id chunk.TrackID) string { return strconv.FormatUint(uint64(id), 10) }
+
+// InMemory gives a manifest's outline, or nil if that would take a read.
+func (c *Cache) InMemory(manifest title.Hash) *Outline {
+	found, _ := c.outlines.Load(manifest)
+	o, _ := found.(*Outline)
+	return o
+}
+
+// Outline gives a manifest's.
+func (c *Cache) Outline(ctx context.Context, manifest title.Hash) (*Outline, error) {
+	if o := c.InMemory(manifest); o != nil {
+		return o, nil
+	}
+	o, err := decode(manifest, c.folder.load(ctx, manifest.String()))
+	if err != nil {
+		_, o, err = c.learn(ctx, manifest)
+		return o, err
+	}
+	c.outlines.Store(manifest, o)
+	return o, nil
+}
+
+// Track gives a track that a manifest is known to have. An ID is a hash of its track, so a saved one can't be another.
+func (c *Cache) Track(ctx context.Context, manifest title.Hash, id chunk.TrackID) (*title.Track, error) {
+	if track, isRecent := c.tracks.Get(id); isRecent {
+		return track, nil
+	}
+	track, err := title.DecodeTrack(id, c.folder.load(ctx, trackName(id)))
+	if err != nil {
+		m, _, err := c.learn(ctx, manifest)
+		if err != nil {
+			return nil, err
+		}
+		if m.Track(id) == nil {
+			return nil, fmt.Errorf("manifest %s has no track %d", manifest, id)
+		}
+		track = new(*m.Track(id)) // The copy keeps no other track in memory.
+	}
+	c.tracks.Add(id, track)
+	return track, nil
+}
+
+// Has reports whether a manifest names a chunk.
+func (c *Cache) Has(ctx context.Context, manifest, hash title.Hash) (bool, error) {
+	o, err := c.Outline(ctx, manifest)
+	if err != nil {
+		return false, err
+	}
+	for i, marks := range o.Marks {
+		first := slices.Index(marks, markOf(hash))
+		if first < 0 {
+			continue
+		}
+		track, err := c.Track(ctx, manifest, o.Tracks[i].ID)
+		if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(track.Chunks[first:], func(c title.Chunk) bool { return c.Hash == hash }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (c *Cache) learn(ctx context.Context, manifest title.Hash) (*title.Manifest, *Outline, error) {
+	encoded, err := c.read(ctx, manifest)
+	if err != nil {
+		return nil, nil, fmt.Errorf("manifest %s: %w", manifest, err)
+	}
+	m, err := title.Decode(encoded)
+	if err != nil {
+		return nil, nil, fmt.Errorf("manifest %s: %w", manifest, err)
+	}
+	return m, c.Add(ctx, manifest, m), nil
+}
+
+// Add takes in a manifest that is at hand, with the digest of its encoding.
+func (c *Cache) Add(ctx context.Context, digest title.Hash, m *title.Manifest) *Outline {
+	o := Of(m)
+	for i := range m.Tracks {
+		c.folder.save(ctx, trackName(m.Tracks[i].ID), m.Tracks[i].Encode())
+	}
+	c.folder.save(ctx, digest.String(), o.encode(digest))
+	c.outlines.Store(digest, o)
+	return o
+}
+
+// Forget drops all that it has of a manifest with some tracks, and reports whether it may have given that out.
+func (c *Cache) Forget(ctx context.Context, manifest title.Hash, tracks []chunk.TrackID) bool {
+	c.folder.remove(ctx, manifest.String())
+	for _, id := range tracks {
+		c.folder.remove(ctx, trackName(id))
+		c.tracks.Remove(id)
+	}
+	_, wasInMemory := c.outlines.LoadAndDelete(manifest)
+	return wasInMemory
+}
+
+// Keep drops all but some manifests, whose tracks are given.
+func (c *Cache) Keep(ctx context.Context, manifests map[title.Hash][]chunk.TrackID) {
+	names := map[string]bool{}
+	for manifest, tracks := range manifests {
+		names[manifest.String()] = true
+		for _, id := range tracks {
+			names[trackName(id)] = true
+		}
+	}
+	for manifest := range c.outlines.Range {
+		if _, isKept := manifests[manifest.(title.Hash)]; !isKept {
+			c.outlines.Delete(manifest)
+		}
+	}
+	c.folder.keep(ctx, names)
+}

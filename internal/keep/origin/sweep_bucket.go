@@ -1,0 +1,184 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	// bucketStep is the most objects that one node holds up at a time in a shared bucket.
+	bucketStep = 2048
+	// relieveAfter is how long a step must have lasted before another node asks whether its node has failed.
+	relieveAfter = 2 * time.Second
+)
+
+// sweep lists the bucket first, which holds up no publish, and then deletes in fenced steps.
+func (c *bucketCustodian) sweep(ctx context.Context, request sweepRequest) error {
+	hold := c.catalogue.Sweep(c.name, c.group.Self.Name)
+	var unended error
+	if hold.Busy {
+		unended = c.endInterrupted(ctx, hold)
+	}
+	// A full bucket takes no record of retired keys until something has been deleted. Their fence stays meanwhile.
+	stuck := unended != nil && (!errors.Is(unended, errNoWrites) || len(hold.Only) == 0)
+	if stuck || c.catalogue.KeepsStrays(c.name) {
+		return unended
+	}
+	garbage, spared := map[title.Hash]bool{}, map[title.Hash]bool{}
+	for hash, err := range c.shelf.Store.List(ctx) {
+		if err != nil {
+			return err
+		}
+		garbage[hash] = true
+	}
+	if err := c.spare(ctx, garbage, spared); err != nil {
+		return err
+	}
+	var failure error
+	for step := range slices.Chunk(slices.Collect(maps.Keys(garbage)), bucketStep) {
+		if unended != nil {
+			step = slices.Concat(hold.Only, step)
+		}
+		err := c.sweepStep(ctx, hold, step, garbage, spared)
+		if errors.Is(err, s3.ErrUnsettled) || errors.Is(err, catalogue.ErrRelieved) {
+			return err // The fence stays until endInterrupted.
+		}
+		failure = cmp.Or(err, failure)
+		if err != nil && !errors.Is(err, s3.ErrSomeLeft) {
+			break
+		}
+		if unended == nil { // Only attempts that free nothing are spaced out.
+			c.sweeps.failure.Store(nil)
+		}
+	}
+	if unended != nil {
+		return errors.Join(cmp.Or(failure, unended), hold.Begin(ctx, hold.Only)) // The next attempt has the room.
+	}
+	if failure != nil {
+		return errors.Join(failure, hold.End(ctx, 0))
+	}
+	return hold.End(ctx, request.revision)
+}
+
+// endInterrupted lifts the fence of a step that did not end. A bucket may yet carry out its deletes,
+// and its process may yet send more, so their keys are retired first.
+func (c *bucketCustodian) endInterrupted(ctx context.Context, hold *catalogue.Sweep) error {
+	// A node that can't finish the step must leave the record still, so that another relieves it.
+	err := c.lookAtBucket(ctx, c.lacksBucket() != nil)
+	if err != nil {
+		return err
+	}
+	garbage := map[title.Hash]bool{}
+	for _, hash := range hold.Only {
+		garbage[hash] = true
+	}
+	doomed, err := c.doom(ctx, hold, hold.Only, garbage, map[title.Hash]bool{})
+	if err != nil {
+		return err
+	}
+	err = c.bucket.Retire(ctx, doomed)
+	if err != nil {
+		return err
+	}
+	return hold.End(ctx, 0)
+}
+
+// sweepStep fences publishes off some of the garbage, and deletes what is still garbage then.
+func (c *bucketCustodian) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, garbage, spared map[title.Hash]bool) error {
+	err := c.lookAtBucket(ctx, c.lacksBucket() != nil)
+	if err != nil && !errors.Is(err, errNoWrites) {
+		return err
+	}
+	doomed, err := c.doom(ctx, hold, step, garbage, spared)
+	if err == nil {
+		err = c.bucket.Destroy(ctx, doomed)
+	}
+	if err == nil {
+		c.metrics.swept.Add(float64(len(doomed)))
+	}
+	return err
+}
+
+// doom raises a fence, and names the exact copies in a bucket that are garbage behind it. Whoever takes the
+// fence over retires those before lifting it, so they may be destroyed at any later time. The caller has just looked at the bucket.
+func (c *bucketCustodian) doom(
+	ctx context.Context, hold *catalogue.Sweep, step []title.Hash, garbage, spared map[title.Hash]bool,
+) ([]s3.Copy, error) {
+	err := hold.Begin(ctx, step)
+	if err != nil {
+		return nil, err
+	}
+	err = c.spare(ctx, garbage, spared)
+	if err != nil {
+		return nil, err
+	}
+	doomed, err := c.bucket.Copies(ctx, slices.DeleteFunc(slices.Clone(step), func(hash title.Hash) bool { return !garbage[hash] }))
+	if err != nil {
+		return nil, err
+	}
+	_, err = c.checkBucket(ctx) // They may be a successor's.
+	if err != nil {
+		return nil, err
+	}
+	return doomed, hold.Confirm(ctx)
+}
+
+// relieveSweepers lifts the fences of nodes that have failed in the middle of a step in the bucket,
+// until ctx ends. To take a node for failed that isn't only costs it the step.
+func (c *bucketCustodian) relieveSweepers(ctx context.Context) {
+	seen := map[string]int64{}
+	for pause.For(ctx, relieveAfter) {
+		for _, node := range c.catalogue.Fence(c.name).Sweeping {
+			hold := c.catalogue.Sweep(c.name, node)
+			stuck := hold.Busy && hold.Revision == seen[node]
+			seen[node] = hold.Revision
+			if !stuck || node == c.group.Self.Name || c.Ready(ctx) != nil || c.works(ctx, node) {
+				continue
+			}
+			err := c.endInterrupted(ctx, hold)
+			if err != nil && ctx.Err() == nil {
+				c.config.Log.Warn("can't end another node's sweep", "shelf", c.name, "of", node, "error", err)
+			}
+		}
+	}
+}
+
+// works reports whether a node is one of the cluster's, and has no problem.
+func (c *bucketCustodian) works(ctx context.Context, name string) bool {
+	for i, node := range c.group.All {
+		if node.Name == name {
+			return c.Nodes(ctx)[i].Problem == ""
+		}
+	}
+	return false
+}
+
+// spare takes out of garbage all that the roots name, and notes the roots that it has been through.
+func (c *bucketCustodian) spare(ctx context.Context, garbage, spared map[title.Hash]bool) error {
+	for _, root := range c.catalogue.Roots(c.name) {
+		if spared[root] {
+			continue
+		}
+		leaves, err := c.leaves(ctx, root)
+		if errors.Is(err, errPurged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		spared[root] = true
+		delete(garbage, root)
+		for _, leaf := range leaves {
+			delete(garbage, leaf.Hash)
+		}
+	}
+	return nil
+}
