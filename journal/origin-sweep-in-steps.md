@@ -33,6 +33,8 @@ What a hold lacks is spared by its hash. The same staleness has only the damaged
 An upload that no title has named may be abandoned, a purged title's late copy, or about to be committed. Remembering the purged hashes would miss
 a title that was purged before this node saw it. So the node waits until uploads pause, or an hour. A wrong guess there costs only a resend.
 
+At first a pack stopped counting as an upload once any of it was held. The benchmark sends many titles in one batch, and lost the later ones. Now all of it must be held.
+
 ## Tests that changed
 
 | test | change |

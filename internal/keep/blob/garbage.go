@@ -45,7 +45,7 @@ type Step struct {
 }
 
 // Garbage yields, in steps, the copies that nothing holds. Those that the caller doesn't erase before it takes the
-// next step count again. A pack that this Disk has written, and that has never been held, is left out if spare says so.
+// next step count again. A pack that this Disk has written, and that has never been held whole, is left out if spare says so.
 func (d *Disk) Garbage(ctx context.Context, spare func(written time.Time) bool) iter.Seq2[*Step, error] {
 	return func(yield func(*Step, error) bool) {
 		err := d.Surveyed(ctx)
@@ -67,8 +67,8 @@ func (d *Disk) Garbage(ctx context.Context, spare func(written time.Time) bool) 
 
 // unheldPacks gives, in order, the packs that may have a copy which nothing holds.
 func (v *inventory) unheldPacks(spare func(written time.Time) bool) (packs []uint64) {
-	v.each(func(pack uint64, state packState) {
-		if state.wholeHolds > 0 || v.spansCover(pack) {
+	v.each(func(pack uint64, _ packState) {
+		if v.isAllHeld(pack) {
 			return
 		}
 		if written, isFresh := v.fresh[pack]; !isFresh || !spare(written) {
@@ -79,8 +79,11 @@ func (v *inventory) unheldPacks(spare func(written time.Time) bool) (packs []uin
 	return packs
 }
 
-// spansCover reports whether the partial holds of a pack leave out only empty slots.
-func (v *inventory) spansCover(pack uint64) bool {
+// isAllHeld reports whether the holds of a pack leave out only empty slots.
+func (v *inventory) isAllHeld(pack uint64) bool {
+	if v.packs[pack].wholeHolds > 0 {
+		return true
+	}
 	spans, slots := v.holds.partial[pack], v.packs[pack].slots
 	slices.SortFunc(spans, func(a, b span) int { return int(a.first) - int(b.first) })
 	next := uint32(0)

@@ -113,3 +113,19 @@ func TestASweepLeavesExactlyWhatIsHeld(t *testing.T) {
 	}
 	require.Zero(t, s.Losses(), "no deletion is taken for damage")
 }
+
+func TestAnUploadIsSparedUntilAllOfItHasBeenHeld(t *testing.T) {
+	s, objects := newSaved(t), blobtest.Objects(1, 10, 20)
+	steps := func() (n int) {
+		for _, err := range s.Garbage(t.Context(), func(time.Time) bool { return true }) {
+			require.NoError(t, err)
+			n++
+		}
+		return n
+	}
+	require.NoError(t, s.Put(t.Context(), objects))
+	s.hold(objects[0])
+	require.Zero(t, steps())
+	s.hold(objects[1]).Release()
+	require.Equal(t, 1, steps())
+}

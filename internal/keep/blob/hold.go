@@ -71,11 +71,14 @@ func (d *Disk) Hold(ctx context.Context, hashes []title.Hash) (*Hold, error) {
 	}
 	v.holds.all[h] = true
 	for _, s := range h.spans {
-		delete(v.fresh, s.pack)
 		if s.end-s.first == v.packs[s.pack].slots {
 			v.update(s.pack, func(state *packState) { state.wholeHolds++ })
 		} else {
 			v.holds.partial[s.pack] = append(v.holds.partial[s.pack], s)
+		}
+		_, isFresh := v.fresh[s.pack]
+		if isFresh && v.isAllHeld(s.pack) {
+			delete(v.fresh, s.pack)
 		}
 	}
 	return h, nil

@@ -26,7 +26,7 @@ type inventory struct {
 	// period numbers the times between calls of Disk.EndPeriod.
 	period Period
 	holds  holds
-	// fresh has the time of each pack that this Disk has written, until it is first held.
+	// fresh has the time of each pack that this Disk has written, until all of it is first held.
 	fresh     map[uint64]time.Time
 	lastWrite time.Time
 }
