@@ -79,12 +79,12 @@ func (d *Disk) beginSurvey(dir string) error {
 	}
 	x, err := index.Open(dir)
 	if err != nil && !exhausted(err) {
-		slog.Warn("making the index anew", "folder", dir, "error", err)
+		slog.Warn("making the index anew", "folder", dir, "error", err.Error())
 		_ = os.RemoveAll(dir) // If that fails, so does the next step.
 		x, err = index.Open(dir)
 	}
 	if err != nil && !exhausted(err) {
-		slog.Warn("keeping the index in memory until the next start", "folder", dir, "error", err)
+		slog.Warn("keeping the index in memory until the next start", "folder", dir, "error", err.Error())
 		x, err = index.Open("")
 	}
 	if err == nil {
@@ -110,7 +110,7 @@ func (d *Disk) keepSurveyed(ctx context.Context, indexDir string) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		slog.Warn("the index has failed, so the packs are read again", "folder", d.dir, "error", s.index.Err())
+		slog.Warn("the index has failed, so the packs are read again", "folder", d.dir, "error", s.index.Err().Error())
 		s.index.Close()
 		if time.Since(failedAt) > indexTrial {
 			failures = 0

@@ -79,6 +79,7 @@ func operatorRoutes(city *scenario.City) []route {
 		get(originapi.PathHolders, "", false), get(originapi.PathBackup, "", false), get(originapi.PathMark, "", false),
 		get(originapi.PathLost, "", false), get(fleetapi.PathEvents, "", true),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
+		post(originapi.PathDownload, []title.Hash{objects[0].Hash}),
 
 		command(fleetapi.PathReplan, fleetapi.Replan{}, true),
 		command(fleetapi.PathHold, fleetapi.Hold{Held: true}, true),
