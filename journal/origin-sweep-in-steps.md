@@ -42,6 +42,7 @@ At first a pack stopped counting as an upload once any of it was held. The bench
 | the set-up in `damage_test.go` | It waited for a second write of each sweep's record, which was its end. A disk now writes only the end |
 | `TestABackupOutlastsAPurgeOfWhatNoNodeCanSayIsGone` | Its node now also gives nothing in a batch, so the backup still meets the same 503 |
 | `blob`'s `passing_test.go`, `pack_test.go` and `hang_test.go`, `catalogue`'s `audit_test.go`, `manifests_test.go` | The same checks, through the new internal names. The last has moved to `outline` |
+| `replica`'s set-ups; the fleet's table of routes | They close their disks; it has the new route |
 | `BenchmarkSearch` | Removed with the search that it timed |
 
 ## What is left

@@ -56,8 +56,9 @@ type Hint struct {
 
 // Index is safe for concurrent use. After its first failure, every call fails.
 type Index struct {
-	working context.Context
-	fail    context.CancelCauseFunc
+	inMemory bool
+	working  context.Context
+	fail     context.CancelCauseFunc
 	// open is held for reading by each call, since Pebble must not be used once it is closed.
 	open sync.RWMutex
 	db   *pebble.DB
@@ -65,7 +66,7 @@ type Index struct {
 
 // Open opens or creates the index in a folder. With none, it is in memory.
 func Open(dir string) (*Index, error) {
-	x := &Index{}
+	x := &Index{inMemory: dir == ""}
 	x.working, x.fail = context.WithCancelCause(context.Background())
 	byStem := *pebble.DefaultComparer
 	byStem.Name, byStem.Split = "roadside.1", func(key []byte) int { return min(len(key), stemBytes) }
@@ -81,7 +82,7 @@ func Open(dir string) (*Index, error) {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = 4 << 20 // A merge then needs little free space.
 	}
-	if dir == "" {
+	if x.inMemory {
 		options.FS = vfs.NewMem()
 	}
 	return x, x.start(dir, options)
@@ -134,17 +135,9 @@ func (x *Index) Err() error { return context.Cause(x.working) }
 
 // Close saves what it can.
 func (x *Index) Close() {
-	_ = x.use(func() error { // What is not saved is found again.
-		flushed, err := x.db.AsyncFlush()
-		if err != nil {
-			return err
-		}
-		select {
-		case <-flushed:
-		case <-x.Failed():
-		}
-		return nil
-	})
+	if !x.inMemory {
+		_ = x.use(x.flush) // What is not saved is found again.
+	}
 	x.fail(errClosed)
 	x.open.Lock()
 	defer x.open.Unlock()
@@ -152,6 +145,18 @@ func (x *Index) Close() {
 		_ = x.db.Close()
 		x.db = nil
 	}
+}
+
+func (x *Index) flush() error {
+	flushed, err := x.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-x.Failed():
+	}
+	return nil
 }
 
 func (x *Index) use(call func() error) error {

@@ -59,6 +59,7 @@ func behindThinLink(t *testing.T, limit int, objects []title.Object) *Shelf {
 	for range 3 {
 		disk, err := blob.OpenDisk(t.TempDir(), 0)
 		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, disk.Close()) })
 		require.NoError(t, disk.Put(t.Context(), objects))
 		stores = append(stores, disk)
 	}

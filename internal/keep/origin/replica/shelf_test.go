@@ -83,6 +83,7 @@ func TestTheNodeWithTheSecondCopyIsAwaitedButNotForLong(t *testing.T) {
 func TestOneNodeAtTwoAddressesCountsOnce(t *testing.T) {
 	disk, err := blob.OpenDisk(t.TempDir(), 0)
 	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, disk.Close()) })
 	shelf := shelvesOf(disk, nil, nil)[0]
 	network := shelf.group.HTTP.Transport.(nodes)
 	network["b:1"] = node{"origin2", http.NewServeMux()}
