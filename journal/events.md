@@ -18,3 +18,6 @@ Only the first of each was built.
 ## Measured
 In the simulator's test, 5 of 80 sites go for five minutes, with a grace period of one. Announced, 8.6 GB of early chunks are in place over three minutes before they go, and nothing else moves.
 Unannounced, those take until 144 s after, and the bulk follows. An announcement that turns out wrong costs the same 8.6 GB.
+
+A drill of 50 real access points had 3 away for 150 s, with a grace period of 60 s and a minute's notice, one run each. Views that crossed them lost 0.077, and 0.086 unannounced, though 12.1% of their chunks were late, for 11.0%.
+It filled 7.7 MB, and 22.8 MB unannounced.

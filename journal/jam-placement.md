@@ -66,3 +66,5 @@ The rows' triage differs, so they show only the trend. Halving the old floor on 
 ## Announced crowds and closures
 An announced crowd just replaces the site's measured one. That gave the lowest rung 44 to 49% of those disks, and the trial jam stalled 0.018% with no triage, and lost 0.505. So we did not weigh its journeys up as well.
 For a closure, dropping the site's contacts would have emptied its disk for the hours in which the road is open. Dropping those of every second vehicle keeps its copies, and has others cover. That was checked only by the planner's own estimate.
+
+On 1,500 points (`--seed 2 --warmup 400 --scored 1100 --jam-share 0.6`), whose worst sites have 300 tablets, the unseen jam had stalled 0.60%. Announced, with the corridors' floor and no triage, it stalls 0.010%. The whole city has not been run so.
