@@ -155,6 +155,8 @@ These are as strict.
 | `TestKnownIssueALostManifestHoldsUpPurges` | It reads the disk, since the chunk is now refused at once |
 | Tests of a contact | The client's run over both protocols, with the same limits. A tablet's stand-in access point speaks only the new one. The size of a pong is checked only as a divisor of what came |
 | Tests of nodes and agents from before 04da27c | They went with that code. Those of stored data stay |
+| `TestAStagedChunkBidsLessThereAndHere`, `TestStagesNothingBeyondAFork` | The same limits, in a crowd of 5, since [nothing is staged](picture.md) in a full one of 10 |
+| `TestNoCopyAheadIsCountedOnWholly` | The same ratios, with copies at full radios. It now also asks that one at an idle radio is surer |
 | The rest | Known issues that became ordinary tests or documented limits, new cases, new arguments, or only moved |
 
 ## After the leader's queue, the backhaul and the passes

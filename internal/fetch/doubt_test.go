@@ -13,11 +13,16 @@ import (
 
 // bidForOne gives the relay's bid for the only chunk that a view lacks, on a dear road that has the given copies.
 func bidForOne(index int32, known bool, at map[int32]chunk.Set) float32 {
+	return bidForOneAmong(flow.Load{}, index, known, at)
+}
+
+// bidForOneAmong is bidForOne where the access points ahead have this load.
+func bidForOneAmong(load flow.Load, index int32, known bool, at map[int32]chunk.Set) float32 {
 	s := newScene([]*chunk.Track{track}, busy(6), 0)
 	s.city.Placement = &copies{at}
 	s.city.Flow.Audience = flow.NewAudience(func(float64) float64 { return 1 })
 	for ap := range int32(40) {
-		s.city.Bulletin.Set(ap, flow.Load{})
+		s.city.Bulletin.Set(ap, load)
 	}
 	s.here = flow.Load{}
 	if known {
@@ -33,13 +38,18 @@ func bidForOne(index int32, known bool, at map[int32]chunk.Set) float32 {
 }
 
 func TestNoCopyAheadIsCountedOnWholly(t *testing.T) {
-	none := bidForOne(40, true, nil)
-	once := bidForOne(40, true, map[int32]chunk.Set{2: set(40)})
-	twice := bidForOne(40, true, map[int32]chunk.Set{2: set(40), 3: set(40)})
-	guessed := bidForOne(40, false, map[int32]chunk.Set{2: set(40)})
+	var fullRadio flow.Load
+	for k := range flow.Levels {
+		fullRadio.RadioTaken[k] = 0.5
+	}
+	oneCopy := map[int32]chunk.Set{2: set(40)}
+	none := bidForOneAmong(fullRadio, 40, true, nil)
+	once := bidForOneAmong(fullRadio, 40, true, oneCopy)
+	twice := bidForOneAmong(fullRadio, 40, true, map[int32]chunk.Set{2: set(40), 3: set(40)})
 	require.Less(t, twice, once/2)
 	require.Less(t, once, none/2)
-	require.Greater(t, guessed, 1.5*once, "a guessed route may be the wrong one")
+	require.Less(t, bidForOne(40, true, oneCopy), once/2, "a copy is surer where the radio is idle")
+	require.Greater(t, bidForOne(40, false, oneCopy), 1.5*bidForOne(40, true, oneCopy), "a guessed route may be the wrong one")
 }
 
 func TestAFarChunkCountsLessThoughItWillBeWatched(t *testing.T) {
@@ -80,7 +90,7 @@ func TestAPromiseLeavesCellularTimeForALinkThatVaries(t *testing.T) {
 }
 
 func TestAStagedChunkBidsLessThereAndHere(t *testing.T) {
-	s := newScene([]*chunk.Track{track}, busy(1), 40)
+	s := newScene([]*chunk.Track{track}, busyWithFew(), 40)
 	orders := step(s.join(), 0, s.city)
 	there, here := orders.Stagings[0].Wants[0], orders.Gets[0].Request
 	require.Less(t, there.Worth, 0.7*here.Worth)
@@ -92,7 +102,7 @@ func TestAStagedChunkBidsLessThereAndHere(t *testing.T) {
 }
 
 func TestStagesNothingBeyondAFork(t *testing.T) {
-	s := newScene([]*chunk.Track{track}, busy(1), 40)
+	s := newScene([]*chunk.Track{track}, busyWithFew(), 40)
 	var vehicles []scenario.Vehicle
 	for to := range int32(3) {
 		vehicles = append(vehicles, scenario.Vehicle{Contacts: []scenario.Contact{{Leave: 16}, {AP: 1 + to, Enter: 20, Leave: 36}}})

@@ -23,6 +23,8 @@ type forecast struct {
 	horizon float64
 	// here is what the access point in range supplies in a second.
 	here supply
+	// staysAsHere is the chance that the road goes on so.
+	staysAsHere float32
 	// cellularRate is the mean on the routes.
 	cellularRate float32
 	shortages    []byLevel
@@ -83,7 +85,10 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 // addSupply adds each hop's supply to the block of the first chunk that is due after it. Beyond the routes' ends, the road is
 // taken to go on as it has been.
 func (f *forecast) addSupply(now float64, s *Situation) {
-	f.here = s.supplyHere(now)
+	f.here, f.staysAsHere = s.supplyHere(now), staysAsHere
+	if s.inJam(now) {
+		f.staysAsHere = jamStays
+	}
 	leave := max(s.Leave(now), now)
 	f.spread(s, &f.here, now, leave)
 	routes := float64(s.Outlook.Routes())

@@ -133,6 +133,10 @@ func (o *Outlook) question(t *Trip) *guide.Ask {
 	a := &o.ask
 	a.Before, a.From = t.before, t.from
 	a.AP, a.Route = t.ap, t.route[:min(len(t.route), guide.KnownHops)]
+	a.Earlier = a.Earlier[:0]
+	if len(a.Route) == 0 {
+		a.Earlier = append(a.Earlier, t.earlier...)
+	}
 	a.Seed++
 	a.Number = o.number
 	a.Kept = a.Kept[:0]
@@ -205,14 +209,16 @@ func (r *route) extend(w *guide.Way, inRange int32, words, played int) {
 	}
 }
 
-// isDark reports whether the routes have an access point as dark.
-func (o *Outlook) isDark(ap int32) bool {
+// stagesAt reports whether an access point is neither dark nor full, as far as the routes know it.
+func (o *Outlook) stagesAt(ap int32) bool {
 	for _, r := range o.routes {
 		for _, h := range r.hops[:min(len(r.hops), guide.LikelyHops+1)] {
 			if h.ap == ap {
-				return h.load.State() == flow.Dark
+				load := h.load.Load()
+				full := load.Crowd > fullCrowd && load.Backhaul > fullBackhaul
+				return h.load.State() != flow.Dark && !full
 			}
 		}
 	}
-	return false
+	return true
 }

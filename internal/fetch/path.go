@@ -26,10 +26,16 @@ func (l Ladder) cheapestPath(before int, stepWeight float64, costs []rungCosts, 
 			costs[n][r] += onward[r]
 		}
 	}
+	var from [MaxRungs + 1]rungCosts // the steps from NoRung, and from each rung
+	for b := NoRung; b < len(l); b++ {
+		for r := range l {
+			from[b+1][r] = float32(stepWeight * l.step(b, r))
+		}
+	}
 	for n := range costs {
 		best, least := 0, float32(2*never)
 		for r := range l {
-			cost := costs[n][r] + float32(stepWeight*l.step(before, r))
+			cost := costs[n][r] + from[before+1][r]
 			if cost < least {
 				best, least = r, cost
 			}

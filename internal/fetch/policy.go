@@ -50,9 +50,10 @@ func (c *Choices) Add(p Part, bid float64) {
 
 // best gives the place of the highest bid, the first among equals.
 func (c Choices) best() (best int) {
+	var most float32
 	for i := range c {
-		if c[i].bid > c[best].bid {
-			best = i
+		if c[i].bid > most {
+			best, most = i, c[i].bid
 		}
 	}
 	return best

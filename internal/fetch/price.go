@@ -70,10 +70,11 @@ func (f *forecast) findShortages(ladder Ladder, link int) {
 		}
 		needs := b.needs[link][:len(ladder)]
 		for k, bid := range levelBids {
-			best := 0
-			for r := range needs {
-				if losses[r]+bid*needs[r] < losses[best]+bid*needs[best] {
-					best = r
+			best, least := 0, losses[0]+bid*needs[0]
+			for r := 1; r < len(needs); r++ {
+				cost := losses[r] + bid*needs[r]
+				if cost < least {
+					best, least = r, cost
 				}
 			}
 			have[k] += b.supply[link][k]
@@ -82,7 +83,7 @@ func (f *forecast) findShortages(ladder Ladder, link int) {
 			chance := shortage(need[k]+margin, have[k])
 			asHere := f.here[link][k] * b.ahead
 			if asHere < have[k] {
-				chance += staysAsHere * (shortage(need[k]+margin, asHere) - chance)
+				chance += f.staysAsHere * (shortage(need[k]+margin, asHere) - chance)
 			}
 			f.shortages[n][k] = b.watched * chance
 		}

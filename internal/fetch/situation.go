@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // Situation is all that a view knows. A Policy must not change it, other than by Outlook.Walk.
@@ -32,6 +33,15 @@ func (s *Situation) Leave(now float64) float64 {
 		return now + overdue
 	}
 	return usual
+}
+
+// inJam tells a jam from a busy corner. Either the vehicle is much slower than is usual, or the backhaul here
+// has room only for bids for the lowest rung.
+func (s *Situation) inJam(now float64) bool {
+	const nearlyAll = 0.95
+	heldUp := s.Trip.lately > crawlFrom || now-s.Trip.entered > crawlFrom*s.Outlook.stay
+	floorsOnly := s.Site.Load.BackhaulTaken[flow.Level(floorBid)-1] > nearlyAll
+	return heldUp || floorsOnly
 }
 
 // behind gives the seconds by which the view's chunks are wanted before they are due. A view with one rung

@@ -68,7 +68,7 @@ func (s *stager) stage(now float64) {
 			return
 		}
 		asked := slices.ContainsFunc(s.staged, func(c stagedChunk) bool { return c.ap == turn.To })
-		if !asked && !s.Outlook.isDark(turn.To) {
+		if !asked && s.Outlook.stagesAt(turn.To) {
 			s.stageAt(now, turn.To, arrive, likely, &open)
 		}
 	}

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/guide"
@@ -15,6 +16,8 @@ type Trip struct {
 	inRange              bool
 	contacts             int // changes with every Enter and Leave
 	entries              int
+	// earlier are the access points before those three, oldest first.
+	earlier []int32
 	// lastMet is the last time at which an access point was known to be in range.
 	lastMet float64
 
@@ -46,11 +49,23 @@ func (t *Trip) Enter(now float64, ap int32) {
 		t.contacts++
 		return
 	}
+	t.remember(t.before)
 	t.before, t.from, t.fromEntered = t.from, t.ap, t.entered
 	t.entered, t.inRange = now, true
 	t.contacts++
 	t.entries++
 	t.Identify(ap)
+}
+
+// remember adds to the earlier access points, and forgets those that no guide goes by.
+func (t *Trip) remember(ap int32) {
+	if ap == flow.None {
+		return
+	}
+	if len(t.earlier) == guide.MostEarlier {
+		t.earlier = slices.Delete(t.earlier, 0, 1)
+	}
+	t.earlier = append(t.earlier, ap)
 }
 
 // Identify names the access point in range.

@@ -1,7 +1,7 @@
 package fetch
 
 // The policy's fitted constants, with times in seconds and prices as in flow.Prices. journal/one-policy.md
-// has what each rule gains.
+// and journal/picture.md have what each rule gains.
 
 // The road ahead.
 const (
@@ -9,7 +9,14 @@ const (
 	// a copy on the route is not got after all. More of the one or less of the other saves needless pulls, and
 	// leaves more to be found missing late.
 	guessTrust = 0.7
-	copyDoubt  = 0.2
+	copyDoubt  = 0.35
+	// The doubt is only secondDoubt for a chunk that is met twice, or where a tablet that bids usualTakeBid
+	// would lose under easyTaken of the radio to others. A full radio is the usual cause of a copy's being passed by.
+	secondDoubt             = 0.08
+	usualTakeBid, easyTaken = 0.2, 0.4
+	// Where a view goes by the density of copies, it counts freshSites of the access points ahead, since a vehicle comes
+	// back past some that it has had all from. More leaves chunks to be found missing late.
+	freshSites = 0.6
 	// discountSeconds weighs a chunk down with the time until it is played, beyond the chance that the
 	// passenger leaves. Without it the picture is a little better, but more bytes are fetched and never played.
 	discountSeconds = 1000.0
@@ -17,9 +24,9 @@ const (
 	oneRungDiscountSeconds = 1400.0
 	// Traffic crawls where tablets stay crawlFrom times as long as is usual. Less takes chance for a jam.
 	crawlFrom = 1.4
-	// staysAsHere is the chance that the road goes on as it is here, where the forecast is better. Routes leave a jam
-	// sooner than its vehicles do. More has views hoard small rungs at each busy corner.
-	staysAsHere float32 = 0.3
+	// staysAsHere is the chance that the road goes on as it is here, where the forecast is better. More has views hoard
+	// small rungs at each busy corner. In a jam it is jamStays, since routes leave one sooner than its vehicles do.
+	staysAsHere, jamStays float32 = 0.1, 0.3
 )
 
 // Prices and bids.
@@ -66,6 +73,9 @@ const (
 	stageWants  = 24.0
 	stageHops   = 3
 	stageLikely = 0.5
+	// Nothing is staged where over fullCrowd tablets use over fullBackhaul of the link. It has no idle moment, so a pull
+	// for a tablet that may not come would take the place of one for a tablet that is there.
+	fullCrowd, fullBackhaul = 8, 0.8
 	// A staged chunk bids stageBid of its worth, since its tablet may not come. It is missed with the chance stageDoubt.
 	stageBid           = 0.6
 	stageDoubt float32 = 0.16

@@ -47,7 +47,7 @@ func (o *Outlook) Walk(now float64, s *Situation, route int, visit func(Stop)) (
 		}
 		if h.load.State() != flow.Dark {
 			stop.Stay = max(stay+delay-s.Join, 0)
-			o.meet(r, n+1, stop.First)
+			o.meet(r, n+1, stop.First, o.load.RadioTaken[flow.Level(usualTakeBid)] < easyTaken)
 		}
 		visit(stop)
 	}
@@ -63,8 +63,9 @@ func crawl(measured, usual, expected float64) float64 {
 	return max(measured-expected, 0)
 }
 
-// meet counts the copies of a route's n-th hop, from the given chunk on.
-func (o *Outlook) meet(r *route, n int, from int32) {
+// meet counts the copies of a route's n-th hop, from the given chunk on. Where the radio has time to
+// spare, one copy is as sure as two.
+func (o *Outlook) meet(r *route, n int, from int32, easy bool) {
 	words, firstWord := uint16(chunk.Words(o.ask.Count)), uint16(from/64)
 	for at := r.start(n); at < r.hops[n].end; at++ {
 		met, place := r.copies[at], r.places[at]
@@ -76,6 +77,9 @@ func (o *Outlook) meet(r *route, n int, from int32) {
 		}
 		r.twice[place] |= r.once[place] & met
 		r.once[place] |= met
+		if easy {
+			r.twice[place] |= met
+		}
 	}
 }
 
@@ -98,10 +102,10 @@ func (o *Outlook) missed(now float64, s *Situation, horizon float64, p Part, int
 		trust = guessTrust
 	}
 	due := s.Clock.Due(p.Index + guide.Block/2)
-	meetRate := o.densityOf(p.Rung, p.Index) / (o.usualHop * s.Trip.pace)
+	meetRate := freshSites * o.densityOf(p.Rung, p.Index) / (o.usualHop * s.Trip.pace)
 	near, far := decay(meetRate*(min(due, horizon)-now)), decay(meetRate*(due-horizon))
 	unmet := float32((trust + (1-trust)*near) * far)
-	perRoute := float32(trust * far * (1 - copyDoubt) / float64(len(o.routes)))
+	perRoute := float32(trust * far / float64(len(o.routes)))
 	// These count, in a byte for each chunk, the routes that meet it once and twice.
 	var once, twice uint64
 	word := p.Rung*chunk.Words(o.ask.Count) + int(p.Index/64)
@@ -110,7 +114,7 @@ func (o *Outlook) missed(now float64, s *Situation, horizon float64, p Part, int
 		twice += spread(eight(o.routes[i].twice[word], p.Index))
 	}
 	for at := range into {
-		met := float32(uint8(once>>(8*at))) + float32(copyDoubt)*float32(uint8(twice>>(8*at)))
+		met := (1-copyDoubt)*float32(uint8(once>>(8*at))) + (copyDoubt-secondDoubt)*float32(uint8(twice>>(8*at)))
 		into[at] = unmet - met*perRoute
 	}
 }

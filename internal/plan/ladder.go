@@ -62,7 +62,7 @@ func (in *Input) ladders() ladders {
 			full = append(full, t)
 		}
 	}
-	l := ladders{rungs: make([]uint8, len(in.Tracks)), plays: popularity(full)}
+	l := ladders{rungs: make([]uint8, len(in.Tracks)), plays: popularity(calibrated(full))}
 	for slot, t := range full {
 		l.bitrate += l.plays[slot] * float64(t.Bytes) / max(t.Seconds, 1e-3)
 	}
@@ -76,7 +76,7 @@ func (in *Input) ladders() ladders {
 // Ranked gives each ladder's largest track, and each track that is in no ladder, the most played first.
 func (in *Input) Ranked() (ranked []*Track) {
 	full := slices.DeleteFunc(slices.Clone(in.Tracks), func(t Track) bool { return t.Full != 0 })
-	for _, slot := range ranking.Of(popularity(full)) {
+	for _, slot := range ranking.Of(popularity(calibrated(full))) {
 		ranked = append(ranked, &full[slot])
 	}
 	return ranked

@@ -1,16 +1,22 @@
 package plan
 
-// What a miss costs. journal/planner.md and journal/ladder.md say how these were fitted.
-const (
+// missCosts say what a miss costs. journal/planner.md, journal/ladder.md and journal/picture.md say how they were fitted.
+type missCosts struct {
 	// A radio serves all who pass while their bitrates sum to no more than easyRadio times its rate.
 	// Beyond, it serves fewer in proportion, down to leastServed. Less of either spends disk on second
 	// copies, and more leaves a chunk's only copy where there is no airtime for it.
-	easyRadio   = 0.7
-	leastServed = 0.4
+	easyRadio float64
 	// A miss that idle backhaul will make up for weighs relayedWeight of one that it won't. The two are
 	// equally likely where a tablet's share of the backhauls is enoughRelay of its bitrate.
-	relayedWeight = 0.2
-	enoughRelay   = 0.7
+	relayedWeight, enoughRelay float64
+}
+
+const leastServed = 0.4
+
+// With ladders nearly all that passengers lose is on busy roads, so the idle ones count for less.
+var (
+	oneRungCosts = missCosts{easyRadio: 0.7, relayedWeight: 0.2, enoughRelay: 0.7}
+	ladderCosts  = missCosts{easyRadio: 0.55, relayedWeight: 0.1, enoughRelay: 1.1}
 )
 
 // Which rungs are played where. journal/jam-placement.md says how these were fitted.

@@ -36,12 +36,19 @@ func (c *catalogue) rateLinks() links {
 		s, crowd := ladders.supplyAt(c.in, ap), ladders.crowdAt(ap)
 		l.supplies = append(l.supplies, s)
 		for rung := range l.served {
-			served := easyRadio * s.radio * (1 + crowd) / max(crowd, 1e-9) * math.Exp2(float64(rung))
+			served := l.costs().easyRadio * s.radio * (1 + crowd) / max(crowd, 1e-9) * math.Exp2(float64(rung))
 			l.served[rung] = append(l.served[rung], float32(min(max(served, leastServed), 1)))
 		}
 	}
 	l.allowForJams()
 	return l
+}
+
+func (l links) costs() missCosts {
+	if l.byUse {
+		return ladderCosts
+	}
+	return oneRungCosts
 }
 
 // missWeight gives what a miss of a rung's chunk costs on a journey.
@@ -52,8 +59,9 @@ func (l links) missWeight(stops []int32, slack float64, rung uint8) float64 {
 		mean.relay += l.supplies[ap].relay / float64(len(stops))
 		mean.radio += l.supplies[ap].radio / float64(len(stops))
 	}
-	relay := mean.relay * math.Exp2(float64(rung)) * slack / (slack + relayS) / enoughRelay
-	dear := relayedWeight + (1-relayedWeight)/(1+relay*relay*relay*relay)
+	costs := l.costs()
+	relay := mean.relay * math.Exp2(float64(rung)) * slack / (slack + relayS) / costs.enoughRelay
+	dear := costs.relayedWeight + (1-costs.relayedWeight)/(1+relay*relay*relay*relay)
 	if rung > 0 {
 		dear = max(dear, min(jamRelay/mean.relay, mostJamWeight))
 	}

@@ -27,7 +27,7 @@ func Build(aps int, vehicles []scenario.Vehicle) *Model {
 			stay, hop, count = stay+float64(seen.Stay), hop+float64(seen.Hop), count+1
 		}
 	}
-	m := &Model{Format: modelFormat, First: make([]int32, 1, aps+1)}
+	m := &Model{Format: modelFormat, First: make([]int32, 1, aps+1), Runs: countRuns(aps, vehicles)}
 	if count > 0 {
 		m.Stay, m.Hop = float32(stay/count), float32(hop/count)
 	}

@@ -15,6 +15,9 @@ const None int32 = -1
 
 const modelFormat = 1
 
+// unseenTrips are added to those that were counted, since a way that few took is no certainty.
+const unseenTrips = 0.5
+
 // A Turn is one way to pass an access point: arriving from one, and going on to another.
 type Turn struct {
 	_        struct{} `cbor:",toarray"`
@@ -31,6 +34,9 @@ type Model struct {
 	// Turns[First[ap]:First[ap+1]] are the turns at ap, in order of From.
 	First []int32
 	Turns []Turn
+	// Runs has the turns after the longer runs that end at each access point, in order of Run. It is
+	// empty in a model that was stored without them.
+	Runs [][]RunTurn `cbor:",omitempty"`
 	// Stay and Hop are the means over the whole city.
 	Stay, Hop float32
 	// Audience is empty in a model that was stored without one.
@@ -95,7 +101,7 @@ func (m *Model) Draw(from, ap int32, dice float64) Turn {
 
 // Likeliest gives the way on from ap that most vehicles took, and the chance that the next one does.
 func (m *Model) Likeliest(from, ap int32) (best Turn, chance float64) {
-	best, total := m.usual(from, None), 0.5 // A way that few took is no certainty.
+	best, total := m.usual(from, None), unseenTrips
 	for _, t := range m.turns(from, ap) {
 		if total += float64(t.Count); t.Count > best.Count {
 			best = t
@@ -154,6 +160,9 @@ func DecodeModel(data []byte) (*Model, error) {
 		if t.To < 0 || t.To >= m.APs() || !(t.Stay >= 0 && t.Hop >= t.Stay && t.Hop <= LongestHop) {
 			return nil, fmt.Errorf("flow model: impossible turn %+v", t)
 		}
+	}
+	if err := m.checkRuns(); err != nil {
+		return nil, err
 	}
 	return &m, nil
 }

@@ -33,16 +33,16 @@ func (c *City) Answer(ask *Ask, into *Answer) {
 	stocked := slices.ContainsFunc(ask.Tracks, c.Stock.Covers)
 	afresh := ask.Number != c.Number || len(ask.Kept) != ways || stocked && ask.Seed%retellEvery == 0
 	dice := rand.New(rand.NewPCG(ask.Seed, 1))
-	next := flow.None
-	if len(ask.Route) > 0 {
-		next = ask.Route[0]
+	likely, next := c.likeliest(ask, into.Likely[:0]), flow.None
+	if len(likely) > 0 {
+		next = likely[0].To
 	}
 	*into = Answer{
 		Number:   c.Number,
 		LastHop:  c.Flow.Pass(ask.Before, ask.From, ask.AP).Hop,
 		Stay:     c.Flow.Pass(ask.From, ask.AP, next).Stay,
 		UsualHop: c.Flow.Pass(flow.None, flow.None, flow.None).Hop,
-		Likely:   c.likeliest(ask, into.Likely[:0]),
+		Likely:   likely,
 		Ways:     slices.Grow(into.Ways[:0], ways)[:ways],
 		Proofs:   into.Proofs[:0],
 	}
@@ -102,16 +102,21 @@ func (c *City) prove(ap int32, into *Answer) {
 
 func (c *City) likeliest(ask *Ask, steps []Likely) []Likely {
 	from, ap := ask.From, ask.AP
+	past := ask.past(make([]int32, 0, flow.LongestRun+LikelyHops))
 	for n := range LikelyHops {
-		turn, chance := c.Flow.Likeliest(from, ap)
+		var turn flow.Turn
+		chance := 1.0
 		if n < len(ask.Route) {
-			turn, chance = c.Flow.Pass(from, ap, ask.Route[n]), 1
+			turn = c.Flow.Pass(from, ap, ask.Route[n])
+		} else {
+			turn, chance = c.Flow.LikeliestAfter(past)
 		}
 		if turn.To == flow.None {
 			break
 		}
 		steps = append(steps, Likely{To: turn.To, Hop: turn.Hop, Chance: float32(chance)})
 		from, ap = ap, turn.To
+		past = append(past, ap)
 	}
 	return steps
 }
@@ -120,8 +125,10 @@ func (c *City) likeliest(ask *Ask, steps []Likely) []Likely {
 func (c *City) extend(ask *Ask, kept []int32, length int, dice *rand.Rand, w *Way) {
 	*w = Way{Loads: w.Loads[:0], New: w.New[:0], Copies: w.Copies[:0]}
 	from, ap := ask.From, ask.AP
+	past := ask.past(make([]int32, 0, flow.LongestRun+KnownHops))
 	for n := 1; n < len(kept); n++ {
 		from, ap = kept[n-1], kept[n]
+		past = append(past, ap)
 		w.Loads = append(w.Loads, c.Bulletin.Entry(from))
 	}
 	for n := len(w.Loads); n < length && ap != flow.None; n++ {
@@ -129,12 +136,13 @@ func (c *City) extend(ask *Ask, kept []int32, length int, dice *rand.Rand, w *Wa
 		if n < len(ask.Route) {
 			turn = c.Flow.Pass(from, ap, ask.Route[n])
 		} else {
-			turn = c.Flow.Draw(from, ap, dice.Float64())
+			turn = c.Flow.DrawAfter(past, dice.Float64())
 		}
 		w.Loads = append(w.Loads, c.Bulletin.Entry(ap))
 		w.New = append(w.New, Hop{To: turn.To, Stay: turn.Stay, Hop: turn.Hop})
 		w.Copies = c.appendCopies(w.Copies, ask, ap)
 		from, ap = ap, turn.To
+		past = append(past, ap)
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	KnownHops   = 96
 	GuessedHops = 24
 	Guesses     = 6
+	// MostEarlier, with the last three access points, makes the longest run that the flow model knows.
+	MostEarlier = flow.LongestRun - 3
 	// LikelyHops is how far ahead the likeliest way is told, which is as far as a tablet stages.
 	LikelyHops = 6
 	// Block is the number of chunks that share one entry of Answer.Density.
@@ -43,6 +45,8 @@ type Ask struct {
 	Count  int32
 	// Before, From and AP are the last three access points entered. The first two may be flow.None.
 	Before, From, AP int32
+	// Earlier are those entered before Before, oldest first. They are told only where the route is not known.
+	Earlier []int32 `cbor:",omitempty"`
 	// Route gives the access points ahead, if they are known.
 	Route []int32
 	// Kept has what the tablet still holds of each way, which it was told under the placement Number:
@@ -57,6 +61,7 @@ type Ask struct {
 func (a *Ask) Clone() *Ask {
 	clone := *a
 	clone.Tracks = slices.Clone(a.Tracks)
+	clone.Earlier = slices.Clone(a.Earlier)
 	clone.Route = slices.Clone(a.Route)
 	clone.Kept = nil
 	for _, kept := range a.Kept {
@@ -79,6 +84,9 @@ func (a *Ask) Check() error {
 	if len(a.Route) > KnownHops || len(a.Kept) > ways {
 		return errors.New("a guide's route is too long, or it keeps too many ways")
 	}
+	if len(a.Earlier) > MostEarlier {
+		return errors.New("a guide is told of too many earlier access points")
+	}
 	for _, kept := range a.Kept {
 		if len(kept) > hops+1 {
 			return errors.New("a guide's kept way is too long")
@@ -95,6 +103,11 @@ const workChunks = 4096
 
 // Work weighs an Ask that has passed Check, for limits on rates. One track of a film is 1.
 func (a *Ask) Work() int { return 1 + len(a.Tracks)*int(a.Count)/workChunks }
+
+// past appends the access points that the tablet has entered, up to the one in range.
+func (a *Ask) past(to []int32) []int32 {
+	return append(append(to, a.Earlier...), a.Before, a.From, a.AP)
+}
 
 // shape gives the number of ways that the answer has, and the most hops in each.
 func (a *Ask) shape() (ways, hops int) { return Shape(len(a.Route) > 0) }

@@ -251,6 +251,7 @@ func TestAnyAskThatPassesIsAnsweredWithinItsBounds(t *testing.T) {
 		tracks := 1 + dice.IntN(guide.MaxTracks)
 		ask := &guide.Ask{Count: max(int32(guide.MaxChunks/tracks)>>dice.IntN(17), 1), Route: aps(guide.KnownHops), Number: c.Number}
 		ask.Before, ask.From = ap(), ap()
+		ask.Earlier = aps(guide.MostEarlier)
 		ask.AP, ask.Tracks = ap(), slices.Repeat([]chunk.TrackID{chunk.TrackID(dice.Uint64() >> dice.IntN(64))}, tracks)
 		ways, hops := guide.Shape(len(ask.Route) > 0)
 		for range ways {

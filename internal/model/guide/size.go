@@ -17,6 +17,9 @@ const (
 // Bytes is about the size of an Ask on the wire.
 func (a *Ask) Bytes() int {
 	bytes := askFixedBytes + wordBytes*len(a.Tracks) + listBytes(a.Route)
+	if len(a.Earlier) > 0 {
+		bytes += len("Earlier") + listBytes(a.Earlier)
+	}
 	for _, kept := range a.Kept {
 		bytes += listBytes(kept)
 	}
