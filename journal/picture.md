@@ -1,7 +1,5 @@
 # A better picture from the same links
 
-**None of this is in the product yet.** Its code is commit b66d9f8, and 5f931d4 has the second form of urgency. It costs the night of a release, fails one test, and no referee has seen its log.
-
 ## The problem
 The street evening lost 0.091, and was 22.0% late. Nine tenths of the loss is at the fifth of the sites where radio and backhaul are both full. There a sixth of the backhaul
 carries chunks of which the view met a copy, and a fifth of the airtime chunks that are never played. A bound by link prices, for a delivery that knows the future, is 0.025.
@@ -10,7 +8,7 @@ So the links are there, and what is missing is knowledge: of the road ahead, of 
 Figures are `viewing_loss` and `late_share`, one run each. *Small* is the street evening on 400 points of Porto, seed 2, scored from 1,000 to 1,500 s.
 Changes that should do nothing move its loss by about 0.0002.
 
-## What each change gains
+## Round 1: the cheap gains
 | small | loss | late |
 | --- | --- | --- |
 | the last release | 0.0761 | 20.2% |
@@ -19,24 +17,14 @@ Changes that should do nothing move its loss by about 0.0002.
 | and no staging at full sites | 0.0734 | 19.4% |
 | and the tablet's three constants, calibration and the planner's weights | 0.0711 | 18.5% |
 | and a copy's doubt by its radio | 0.0703 | 18.5% |
-| as built, with those rules in their final forms | 0.0692 | 18.3% |
+| with those rules in their final forms (b66d9f8) | 0.0692 | 18.3% |
 
 On a build from before today's charges, routes alone gave 0.0751. Staging and the constants together took that to 0.0734, calibration to 0.0725, and the weights to 0.0711.
 The three constants were not measured one by one. Nor were the final forms, which gave the last 0.001.
 
-The whole street evening, seed 1, went from 0.091 and 22.0% late to **0.0825 and 21.3%**, at a cellular load of 0.0299. The aim was 0.070 and 18%.
+The whole street evening, seed 1, went with those from 0.091 and 22.0% late to 0.0825 and 21.3%, at a cellular load of 0.0299. The aim was 0.070 and 18%.
 
-| 400 points, seed 2 or 3: loss, late, cellular load | the last release | now |
-| --- | --- | --- |
-| rush | 0.120, 23.2%, 0.029 | 0.112, 21.8%, 0.029 |
-| power cut | 0.110, 27.6%, 0.0345 | 0.100, 26.3%, 0.0348 |
-| a jam that history never showed, from our own generator | 0.167, 26.4%, 0.031 | 0.159, 25.1%, 0.031 |
-| short rides, poor forecasts and a crowded centre | 0.245, 41.9%, 0.029 | 0.239, 41.2%, 0.030 |
-| two hours of a release's night | 0.0053, 1.5%, 0.009 | **0.0058, 1.9%, 0.013** |
-
-None of these stalls over 0.001%, so they say nothing of long stalls. The power cut's slowest starts went from 2.65 s to 2.84.
-
-## Longer memory of routes
+### Longer memory of routes
 A turn goes by the last two sites. The model now also counts turns after runs of 3, 5, 8, 14 and 24, and a guess goes by the longest that it knows. We judged
 models without simulating, on 2,000 points, by the share of a vehicle's next 24 sites that a guess has.
 
@@ -56,31 +44,42 @@ The contact's length now goes by the likeliest turn, which takes its mean error 
 
 The price is privacy: a tablet without a route tells 24 sites of its past, where it told three. Its questions overlapped before, so they could be joined, but now one says as much as eight minutes of them.
 
-## Calibration
+### Calibration
 A forecast that is off by a random factor is too high on average where it is high. The blend with a title's own views mends that for the head, but the tail has too few. So a local
 regression first turns each forecast into the views of titles like it. New titles are left out: stale forecasts of old titles would flatten the fresh ones.
 
 The first form had no least number of views. With a dozen, the curve was luck, and two tests of repair during a release failed on the placement that came of it: early chunks were short for 549 s where 400 are allowed.
 Calibration now waits for 1,000 views. That repair was so slow on an odd placement was not looked into.
 
-## The planner's weights
-A miss on an idle road now weighs a tenth, and a radio counts as full sooner. We first did that for every catalogue. With one rendition the small plain evening was then 3.51% late against 3.34%, and a hurried
+### The planner's weights
+A miss on an idle road now weighs a tenth. A radio also counted as full sooner, which round 2 replaced. We first did that for every catalogue. With one rendition the small plain evening was then 3.51% late against 3.34%, and a hurried
 release lost a quarter of its gain. So only ladders have the new weights.
 
-## A copy's doubt
+### A copy's doubt
 Every copy ahead was missed one time in five. It is now 0.35 where a small bid would lose 0.4 of the radio, and 0.08 elsewhere or with a second copy.
 Trusting idle radios more, without doubting full ones more, gained nothing (0.0711).
 
-## What it costs a release's night
-A relay now turns urgent at 25 s, not 35. On idle links that leaves more to cellular, and it is the cause: at 35 s the night is back at 0.0053 and 1.4%.
-We tried 25 s only where viewers fill the backhaul. The night was then 0.0055 and 1.7%, and the small evening 0.0702 for 0.0692. With a crowd required too, they were 0.0054 and 1.6%, and 0.0704.
-So far 25 s holds everywhere, and the night's cost is open.
+### What it cost a release's night
+A relay turned urgent at 25 s, not 35. On idle links that left more to cellular: two hours of a night lost 0.0058 for 0.0053, and were 1.9% late for 1.5%. At 35 s they were back at 0.0053 and 1.4%.
+With 25 s only where viewers fill the backhaul they were 0.0055 and 1.7%, and with a crowd required too (5f931d4) 0.0054 and 1.6%. In a crowded centre 25 s gains nothing (0.1006 against 0.1002), so it is 35 again.
 
-## The ladder's lead over its largest rung
-Over the 24 cities of `TestALadderLosesLessThanItsLargestRungOnAsMuchCellular`, the ladder lost 0.060 less in sum than its largest rung before these changes. It now loses 0.002 more, and the test fails.
-The two forms of urgency above gave 0.017 and 0.002 more, and a higher first price for a large budget 0.001. Over 72 cities the ladder is unchanged (0.0597 and 0.0598), and the single rung got better (0.0696 and 0.0683). The ladder still leads there, by 0.009 with a standard error of 0.003, but loses in half of the cities. So the test needs a city in which the lead is not noise.
+### The ladder's lead over its largest rung
+Over the 24 cities of `TestALadderLosesLessThanItsLargestRungOnAsMuchCellular`, the ladder's lead of 0.060 in sum became a lag of 0.002, and the test failed. The ladder had not got worse: over 72 cities it went from
+0.0597 to 0.0598, and the single rung from 0.0696 to 0.0683. We left the test alone, and looked for what the ladder wastes where cellular is cheap.
+On 8 other cities at such a budget, where the ladder lost 0.370 in sum, a cushion of 8 s gave 0.351 for 6% more cellular. Earlier mending, more early chunks and cheaper steps gave nothing.
 
-## What failed
+One form of round 2 passed the test, and the next failed it by 0.054, so we measured again on those 8 cities. A view was as fearful with cheap cellular as with dear, and bought early what the road would have brought.
+
+| 8 cities, in sum | loss | cellular |
+| --- | --- | --- |
+| round 2 | 0.469 | 1.64 |
+| no markup on a rung's bytes, and no doubt of cellular | 0.431 | 1.72 |
+| a margin of 2 chunks, not 6 | 0.411 | 1.56 |
+| that, and `rivalsAnswer` 0.1 | 0.386 | 1.49 |
+
+All four now shrink with the price of cellular below 2/3 (`caution`).
+
+### What failed
 Each is against 0.0711, but for the first two, which are against 0.0734.
 
 | trial | small |
@@ -95,6 +94,78 @@ Each is against 0.0711, but for the first two, which are against 0.0734.
 | those two, and the copy's doubt, which alone gives 0.0703 | 0.0702 |
 | relay copies on the quietest 45% of the sites, not 75% | 0.0705. Not kept: it leaves relays fewer uplinks, and we did not measure that |
 
+## Round 2: who loses, and why
+We had written that the tablet's constants were at a flat optimum. That was true only of the small city, where buses on short lines have much of the loss and radios are seldom short.
+So we chose a city whose crowds and shares of backhaul match the whole one's: *centre* is 700 points of Porto, seed 4, with a focus of 2.5, a forecast error of 0.3 and no surprises, scored from 1,000 to 1,500 s.
+A run takes two minutes of one core, and chance moves its loss by about 0.0004. We joined every transfer with its bid, the tablet's forecast, and the copies that the vehicle really met.
+
+- **85% of the loss after a view's third minute is in views that meet under a fifth of their chunks.** They are 29% of the viewing. Most other views meet over four fifths.
+- **Those views hardly pass a quiet site.** Had each got all that the radios of its quiet sites could carry, the loss would be 4% less. Relays for others that could have moved there are 0.01 of the demand. So the idle half of the city is out of reach, and we gave up deeper staging.
+- **The forecast of copies is right.** Of the relays for the next 200 s that a tablet without a route gave 2%, 25% and 53% of being needless, 1%, 31% and 67% were.
+- **Busy backhauls waste little.** 4 to 5% of what they pull is never played. Knowing a view's length better could save only that, and far takes that bid next to nothing.
+- **The last copy of 4.4% of all chunks is passed by** (with surprises), three quarters of them where the crowd is over 8. The worst sites have a weak signal or a short stay.
+
+| centre, each on top of the last | loss | late |
+| --- | --- | --- |
+| round 1 | 0.1006 | 25.3% |
+| popularity to the power 0.85, and the fullest radio serves a quarter, not 0.4 | 0.0964 | 24.9% |
+| 150 sure misses listed, not 48, which starved the staging (alone: 0.0995), and urgency at 35 s | 0.0955 | 24.9% |
+| the fullest radio serves 0.12, and a radio serves by its site's stay (about 0.001 each) | 0.0947 | 24.3% |
+| the tablet's and the site's rules that are kept below, and two that are not | 0.0896 | 23.9% |
+
+The tablet's rules were fitted in factorial designs of 16 runs, which give each one's own effect to about 0.0003.
+
+| change | loss | late, in points | kept |
+| --- | --- | --- | --- |
+| a step weighs 1.3, not 2; 0.75, not 1.2 | **-0.0041**; -0.0005 | -0.2; +0.1 | 1, which is what it costs, so the constant is gone |
+| a rung's bytes count 1.1 times | -0.0015 | +0.1 | yes |
+| cellular fails a plan twice as often as its mean rate says | -0.0013 | -0.2 | yes |
+| a pull may end 1.3 s before its tablet leaves, not 2.5 | -0.0008 | 0 | 1.5 |
+| patience at the radio 5.5, not 3.5 | -0.0003 | -0.2 | yes |
+| a last copy bids 0.25 more | -0.0003 | -0.05 | 0.2: it also takes 1% off the origin load |
+| a discount over 750 s | -0.0012 | -0.1 | no: a release's night was 1.7% late |
+| `rivalsAnswer` 0.1 | -0.0003 | -0.3 | no: a view then bids too little before a jam |
+| take full copies while rung 1 is planned | -0.0005 | -0.1 | no: little for one more rule |
+| count on no copy at a hopeless radio | +0.0012 | 0 | no |
+| a sharper curve of shortage; a margin of 3 | +0.0011; +0.0015 | -0.2; -0.1 | no |
+| stage on less likely turns; discount takes less | +0.0007; +0.0024 | +0.1; +0.1 | no |
+
+Our reading of the first row is that dear steps kept a view on one rung while the price moved, and had it pass by short runs of copies.
+
+With short rides and half the views resumed, a power of 0.95 lost 5% less than 0.85, so we kept 0.92. With that, the floor for jams, and without the two rules that are not kept, the centre loses 0.0917 and is 24.9% late.
+
+| 400 to 1,500 points: loss, late, cellular load | the last release | now |
+| --- | --- | --- |
+| 1,500 points of the street evening † | 0.0418, 12.2%, 0.027 | 0.0313, 9.7%, 0.027 |
+| a street evening from our own generator † | 0.0875, 19.9%, 0.026 | 0.0695, 18.4%, 0.026 |
+| Porto Alegre, imported, where many vehicles are out of range † | 0.0308, 16.4%, 0.158 | 0.0312, 16.4%, 0.158 |
+| short rides, poor forecasts and a crowded centre † | 0.245, 41.9%, 0.029 | 0.234, 41.1%, 0.029 |
+| short rides with good forecasts, on another seed | 0.136, 31.9%, 0.029 | 0.133, **32.9%**, 0.030 |
+| rush, on which the referee agrees | 0.164, 26.4%, 0.028 | 0.146, 26.0%, 0.029 |
+| power cut | 0.114, 26.4%, 0.033 | 0.103, 25.3%, 0.033 |
+| two hours of a release's night | 0.0053, 1.5%, 0.009 | **0.0059**, 1.2%, 0.006 |
+
+† With a power of 0.85 and the two rules that are not kept, and before `caution`. On the centre that form loses 2% less.
+
+The night had gone to 0.0056 without this entry. None of seven switches moved its loss by much over 0.0001. The whole city was not run for this round.
+
+### What failed
+| trial | result |
+| --- | --- |
+| Charging the planner for airtime by band, so that crowded radios hold early chunks | Small: 0.0721, 0.0784 and 0.0873 as the charge rose, against 0.0704. The opposite gave 0.0803 |
+| Popularity to the power 0.7 | Centre: 0.1018 against 0.0975, though 0.9 points less late |
+| More weight for the first minutes, for first chunks, or for the busiest journeys | Each within 1%, and none better |
+| Hot stock that bids 0.4, 0.8 or 1.6 for each hit, down to idle sites | 400 points, minutes 30 to 55: 0.0867, 0.0857 and 0.0854 against 0.0863, for 2% more origin load. With no stock at all, 0.0888 |
+| With one rendition: deeper staging, a longer discount, the radio by its stay, relay copies on quieter sites | 700 points, 4.6% late: each within 0.05 points |
+| With one rendition: popularity to the power 0.85 | 0.2 points better there, and 0.3 worse on 400 points |
+
+The plain evening gains only from the longer list and the later pull, 2% each. Its busy backhauls already go to chunks that are due within a minute and meet no copy, so only more hits can help it.
+
+The simulator's profile is flat: plans take 27%, guides 17% and the sites' schedulers 17%. We only took repeated work out of three loops.
+
 ## What is left
-The tablet's constants are at a flat optimum, so no more will come of turning them. Not tried: planning again by measured prices and hits, and charging the planner for a busy site's airtime.
-A view's length can't be told from its line, place or time in the reference scenarios, which draw it alone, so that needs a city that has such a pattern. Nothing here cut the bytes that are never played.
+- A release's night loses a little more than it did, though fewer chunks are late.
+- Half of the copies that busy sites send are met again later. Coding a title's chunks in groups would make every copy count. The planner's bound, which lets fractions of copies add up, is 6 points of miss below ours.
+- A title that nobody forecast costs more than its stock recovers. It could take the place of a disk's least valuable lanes.
+- Planning again by measured hits, in a closed loop, was not tried. The share that a radio serves is the planner's most sensitive input (0.6 at least, for 0.4, costs 10%), so that is what to measure.
+- A view's length can't be told from its line, place or time in our scenarios, which draw it alone.

@@ -15,8 +15,8 @@ type bidder struct {
 	early float64
 }
 
-// Bids fall with distance, so after mostRelays sure misses no later relay would be chosen.
-const mostRelays, sureMiss = 48, 0.9
+// Bids fall with distance, so after mostRelays sure misses no later one would be relayed here, or staged ahead.
+const mostRelays, sureMiss = 150, 0.9
 
 func (b *bidder) bidFor(block *block) {
 	for r := range b.Ladder {
@@ -39,7 +39,8 @@ func (b *bidder) bidFor(block *block) {
 }
 
 func (b *bidder) take(p Part, block *block, missed float64) {
-	bid := max(b.capped(p, block.saved(float32(missed))+leastRelay*block.watched), b.urgency(b.now, p, take))
+	least := (leastRelay + leastLastCopy*float32(missed)) * block.watched
+	bid := max(b.capped(p, block.saved(float32(missed))+least), b.urgency(b.now, p, take))
 	if bid > float64(leastRelay)/10 {
 		b.list(&b.plan.Takes, p, bid)
 	}

@@ -41,3 +41,25 @@ func TestAVehicleThatIsHeldUpDoubtsTheBetterRoadAhead(t *testing.T) {
 	}
 	require.Greater(t, bid(13), 1.5*bid(16))
 }
+
+func TestACopyThatWillNotBeMetAgainOutbidsOneThatWill(t *testing.T) {
+	bid := func(ahead map[int32]chunk.Set) float32 {
+		s := newScene(ladder(), idle, 100)
+		s.city.Placement = &copies{ahead}
+		s.placed, s.route = set(100), []int32{1, 2, 3, 4}
+		return s.first().Request.Worth
+	}
+	require.Greater(t, bid(nil), 3*bid(map[int32]chunk.Set{2: set(100)}))
+}
+
+func TestStepsUpForAShortRunOfCopies(t *testing.T) {
+	s := newScene(ladder(), busy(1), 0)
+	s.cfg.CellularRate, s.placed = 0, set(100, 101)
+	var taken []int32
+	for _, r := range drain(s.join(), s.city) {
+		if r.Chunk.Track == track.ID {
+			taken = append(taken, r.Chunk.Index)
+		}
+	}
+	require.Subset(t, taken, []int32{100, 101})
+}

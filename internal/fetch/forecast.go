@@ -25,6 +25,8 @@ type forecast struct {
 	here supply
 	// staysAsHere is the chance that the road goes on so.
 	staysAsHere float32
+	// margin is the chunks that the view wants in hand beyond its need.
+	margin float32
 	// cellularRate is the mean on the routes.
 	cellularRate float32
 	shortages    []byLevel
@@ -61,6 +63,7 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 	end := min(s.Clock.Count(), next+int32(reach)+1)
 	f.blocks = append(f.blocks[:0], make([]block, (end-1)/guide.Block-next/guide.Block+1)...)
 	f.addSupply(now, s)
+	f.margin = marginChunks * s.caution()
 	discount := discountSeconds
 	if len(s.Ladder) == 1 {
 		discount = oneRungDiscountSeconds

@@ -59,7 +59,7 @@ func (s *shared) steadiest(index int32) int {
 		}
 	}
 	var rungs [lookAhead]uint8
-	s.Ladder.cheapestPath(s.playing, 1, costs[:count], rungs[:])
+	s.Ladder.cheapestPath(s.playing, costs[:count], rungs[:])
 	return int(rungs[0])
 }
 

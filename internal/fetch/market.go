@@ -50,14 +50,16 @@ func (f *forecast) planOneRung(s *Situation, p *Plan) {
 // chooseRungs plans the rungs that lose least in picture, steps and the price of their bytes.
 func (f *forecast) chooseRungs(s *Situation, rungs []uint8) {
 	cellular := float32(s.CellularPrice())
-	tooSlow := float32(s.thrift()*s.thrift()) * shortage(float32(s.Ladder.bitrate(0)), f.cellularRate)
+	slowness := unevenCellular * shortage(float32(s.Ladder.bitrate(0)), f.cellularRate)
+	tooSlow := min(s.caution()*slowness, 1)
+	markup := 1 + rungMarkup*s.caution()
 	f.costs = f.costs[:0]
 	for n := range f.blocks {
 		b := &f.blocks[n]
 		for left := b.wanted; left != 0; left &= left - 1 {
 			var costs rungCosts
 			for r, rung := range s.Ladder {
-				price := b.price(r, bits.TrailingZeros8(left))
+				price := markup * b.price(r, bits.TrailingZeros8(left))
 				if price > cellular { // Cellular stands in as far as it is fast enough.
 					price = cellular + tooSlow*(price-cellular)
 				}
@@ -69,7 +71,7 @@ func (f *forecast) chooseRungs(s *Situation, rungs []uint8) {
 			f.costs = append(f.costs, costs)
 		}
 	}
-	s.Ladder.cheapestPath(s.playing, stepWeight, f.costs, rungs[s.Clock.Next:])
+	s.Ladder.cheapestPath(s.playing, f.costs, rungs[s.Clock.Next:])
 }
 
 // price gives what the roadside should ask for one of a block's chunks in a rung, if the block is watched.

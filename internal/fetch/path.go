@@ -7,11 +7,11 @@ type rungCosts [MaxRungs]float32
 const never = 1e6
 
 // cheapestPath writes the rungs for a run of chunks that cost least in all, counting each step from the
-// rung before on at the given weight. It overwrites the costs.
-func (l Ladder) cheapestPath(before int, stepWeight float64, costs []rungCosts, rungs []uint8) {
+// rung before on. It overwrites the costs.
+func (l Ladder) cheapestPath(before int, costs []rungCosts, rungs []uint8) {
 	var steps [MaxRungs]float32 // to the rung below
 	for r := range l.Lowest() {
-		steps[r] = float32(stepWeight * l.step(r, r+1))
+		steps[r] = float32(l.step(r, r+1))
 	}
 	for n := len(costs) - 2; n >= 0; n-- {
 		// Steps add up, so one sweep down and one up find the best way on from every rung.
@@ -29,7 +29,7 @@ func (l Ladder) cheapestPath(before int, stepWeight float64, costs []rungCosts, 
 	var from [MaxRungs + 1]rungCosts // the steps from NoRung, and from each rung
 	for b := NoRung; b < len(l); b++ {
 		for r := range l {
-			from[b+1][r] = float32(stepWeight * l.step(b, r))
+			from[b+1][r] = float32(l.step(b, r))
 		}
 	}
 	for n := range costs {

@@ -79,7 +79,7 @@ func (f *forecast) findShortages(ladder Ladder, link int) {
 			}
 			have[k] += b.supply[link][k]
 			need[k] += needs[best]
-			margin := lesser(marginChunks*float32(ladder[best].Size), need[k])
+			margin := lesser(f.margin*float32(ladder[best].Size), need[k])
 			chance := shortage(need[k]+margin, have[k])
 			asHere := f.here[link][k] * b.ahead
 			if asHere < have[k] {

@@ -81,3 +81,7 @@ func (s *Situation) thrift() float64 {
 	const least = 0.25 // The price is the origin's word, and may be anything.
 	return min(max(s.CellularPrice()/cheapPrice, least), 1)
 }
+
+// caution scales all that a view holds back for fear of running short. Cheap cellular makes a shortage cheap, and
+// the view would otherwise spend it on chunks that the road was going to bring.
+func (s *Situation) caution() float32 { return float32(s.thrift() * s.thrift()) }

@@ -20,8 +20,9 @@ func (s *supply) add(more *supply, times float64) {
 // supplyAt gives what an access point supplies in a second, as it has measured.
 func (s *Situation) supplyAt(load *flow.Load) (out supply) {
 	perByte := 1 / float32(max(s.Ladder[0].Track.Bytes, 1))
-	backhaul := load.BackhaulRate * perByte * (1 - rivalsAnswer*load.BackhaulTaken[0])
-	radio := cmp.Or(load.RadioRate, float32(s.RadioRate)) * perByte * (1 - rivalsAnswer*load.RadioTaken[0])
+	answer := rivalsAnswer * s.caution()
+	backhaul := load.BackhaulRate * perByte * (1 - answer*load.BackhaulTaken[0])
+	radio := cmp.Or(load.RadioRate, float32(s.RadioRate)) * perByte * (1 - answer*load.RadioTaken[0])
 	link := cmp.Or(load.LinkRate, float32(s.LinkRate)) * perByte
 	for k := range flow.Levels {
 		out[backhauls][k] = backhaul * (1 - load.BackhaulTaken[k])

@@ -18,7 +18,7 @@ const (
 	// back past some that it has had all from. More leaves chunks to be found missing late.
 	freshSites = 0.6
 	// discountSeconds weighs a chunk down with the time until it is played, beyond the chance that the
-	// passenger leaves. Without it the picture is a little better, but more bytes are fetched and never played.
+	// passenger leaves. More has far chunks, which may never be played, outbid near ones. Less leaves more to cellular.
 	discountSeconds = 1000.0
 	// A view with one rung can't step down when it runs short, so it looks further ahead.
 	oneRungDiscountSeconds = 1400.0
@@ -42,10 +42,13 @@ const (
 	floorBid = 2.67
 	// stallShare is the part of a chunk's time that the player stalls, if it comes to that.
 	stallShare = 0.5
-	// stepWeight is over 1, since most steps are taken back later.
-	stepWeight = 2.0
+	// A rung's bytes count rungMarkup above their price, since a chunk of it that does not come costs two steps besides.
+	// More makes more chunks late.
+	rungMarkup float32 = 0.1
 	// leastRelay is the least bid for a chunk that may be needless. It stands for the source's bytes and the flash.
 	leastRelay float32 = 0.02
+	// leastLastCopy is the least bid for a copy that will not be met again, since the road may be dearer than it looks.
+	leastLastCopy float32 = 0.2
 	// A missing chunk's bid is half of what a hole would cost at urgentSeconds before it is due. With one rung
 	// no hole is worse than another, and sooner than oneRungSeconds only takes the link from a better bid.
 	urgentSeconds  = 35.0
@@ -98,6 +101,8 @@ const (
 	quickStart = 0.5
 	// A link of which there is no news may be guessDoubt times slower than it was configured.
 	guessDoubt = 4.0
+	// Cellular fails a plan unevenCellular times as often as its mean rate on the road would, since it differs from site to site.
+	unevenCellular float32 = 2
 	// callMargin is how much sooner the last call comes, for a chunk that the radio has promised.
 	callMargin = 0.6
 	// spreadMargin times the usual spread of the link's rate is allowed for.

@@ -45,6 +45,8 @@ type ladders struct {
 	// rungs gives each track's rung, and plays its share of all plays.
 	rungs []uint8
 	plays []float64
+	// needs is nil without ladders.
+	needs []float64
 	// bitrate is that of the mean view's full rendition, in bytes a second.
 	bitrate float64
 	// leastCrowd is assumed of every access point.
@@ -88,11 +90,12 @@ func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
 		l.leastCrowd = unmeasuredCrowd
 	}
 	mean := l.meanUses(in)
-	popular := l.plays
+	popular, need := l.plays, needs(l.plays)
 	l.plays = make([]float64, len(in.Tracks))
 	steps := make([]int, len(full))
 	for i, t := range in.Tracks {
 		slot := slots[cmp.Or(t.Full, t.ID)]
+		l.needs = append(l.needs, need[slot])
 		if in.RungUse != nil {
 			l.plays[i] = popular[slot] * in.RungUse[min(steps[slot], len(in.RungUse)-1)]
 			steps[slot]++

@@ -126,6 +126,7 @@ func (c *catalogue) values(inPlace *placement.Table) *values {
 				size += float64(t.Size(index))
 			}
 			worth := c.value(t.ID, from, end) * float64(end-from) / max(size, 1) * bytes / max(seconds, 1e-9)
+			worth *= c.demand.ladders.need(i)
 			entries[i].Spans = append(entries[i].Spans, placement.Span{End: end, Rung: rungs[i]})
 			exact[i] = append(exact[i], topLevel+levelsPerOctave*math.Log2(max(worth, 1e-12)))
 			load := &loads[int(rungs[i])*len(starts)+band]

@@ -1,22 +1,22 @@
 package plan
 
+// A radio serves all who pass while their bitrates sum to no more than easyRadio times its rate. Beyond, it serves fewer
+// in proportion. Less spends disk on second copies, and more leaves a chunk's only copy where there is no airtime for it.
+const easyRadio = 0.7
+
 // missCosts say what a miss costs. journal/planner.md, journal/ladder.md and journal/picture.md say how they were fitted.
 type missCosts struct {
-	// A radio serves all who pass while their bitrates sum to no more than easyRadio times its rate.
-	// Beyond, it serves fewer in proportion, down to leastServed. Less of either spends disk on second
-	// copies, and more leaves a chunk's only copy where there is no airtime for it.
-	easyRadio float64
+	// leastServed is the share that the fullest radio is taken to serve.
+	leastServed float64
 	// A miss that idle backhaul will make up for weighs relayedWeight of one that it won't. The two are
 	// equally likely where a tablet's share of the backhauls is enoughRelay of its bitrate.
 	relayedWeight, enoughRelay float64
 }
 
-const leastServed = 0.4
-
 // With ladders nearly all that passengers lose is on busy roads, so the idle ones count for less.
 var (
-	oneRungCosts = missCosts{easyRadio: 0.7, relayedWeight: 0.2, enoughRelay: 0.7}
-	ladderCosts  = missCosts{easyRadio: 0.55, relayedWeight: 0.1, enoughRelay: 1.1}
+	oneRungCosts = missCosts{leastServed: 0.4, relayedWeight: 0.2, enoughRelay: 0.7}
+	ladderCosts  = missCosts{leastServed: 0.12, relayedWeight: 0.1, enoughRelay: 1.1}
 )
 
 // Which rungs are played where. journal/jam-placement.md says how these were fitted.

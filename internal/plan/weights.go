@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/model/placement"
 )
@@ -32,12 +33,16 @@ type links struct {
 func (c *catalogue) rateLinks() links {
 	ladders := &c.demand.ladders
 	l := links{byUse: ladders.mean != uses{}}
-	for _, ap := range c.in.APs {
+	stays := slices.Repeat([]float64{1}, len(c.in.APs))
+	if l.byUse { // A crowd of brief stays is more tablets, and each wants as many copies.
+		stays = c.in.relativeStays()
+	}
+	for n, ap := range c.in.APs {
 		s, crowd := ladders.supplyAt(c.in, ap), ladders.crowdAt(ap)
 		l.supplies = append(l.supplies, s)
 		for rung := range l.served {
-			served := l.costs().easyRadio * s.radio * (1 + crowd) / max(crowd, 1e-9) * math.Exp2(float64(rung))
-			l.served[rung] = append(l.served[rung], float32(min(max(served, leastServed), 1)))
+			served := easyRadio * stays[n] * s.radio * (1 + crowd) / max(crowd, 1e-9) * math.Exp2(float64(rung))
+			l.served[rung] = append(l.served[rung], float32(min(max(served, l.costs().leastServed), 1)))
 		}
 	}
 	l.allowForJams()

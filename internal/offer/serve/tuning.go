@@ -6,7 +6,7 @@ const (
 	// stayDoubt is the seconds by which a tablet may misjudge its stay. A pull should end leaveEarly
 	// before that, since the last of a contact has a weak signal and a wait for the radio.
 	stayDoubt  = 4.0
-	leaveEarly = 2.5
+	leaveEarly = 1.5
 	// spareLasts is the part of the spare space that may be pulled while a staged chunk waits for its tablet.
 	spareLasts = 0.7
 	// stickiness is how much more a pull must be worth to interrupt one that has begun.
@@ -73,7 +73,7 @@ const (
 	// passedBonus puts a relayed chunk ahead of a placed one of its worth, since backhaul has been spent on it.
 	passedBonus = 3.0
 	// patience is how strongly a tablet is put off while its rate is below its peak to come.
-	patience = 3.5
+	patience = 5.5
 
 	// shortestStay is assumed of a tablet that names less.
 	shortestStay = 2
