@@ -15,20 +15,22 @@ const readBytes = 16 << 10
 type cursor struct {
 	stored  *io.SectionReader
 	start   int64
+	buffer  *bufio.Reader
 	decoder *cbor.Decoder
 	skipped cbor.RawMessage
 	err     error
 }
 
 func (f *TableFile) cursor(at int64) *cursor {
-	c := &cursor{stored: f.stored}
+	c := &cursor{stored: f.stored, buffer: bufio.NewReaderSize(nil, readBytes)}
 	c.seek(at)
 	return c
 }
 
 func (c *cursor) seek(at int64) {
 	c.start = at
-	c.decoder = cbor.NewDecoder(bufio.NewReaderSize(io.NewSectionReader(c.stored, at, max(c.stored.Size()-at, 0)), readBytes))
+	c.buffer.Reset(io.NewSectionReader(c.stored, at, max(c.stored.Size()-at, 0)))
+	c.decoder = cbor.NewDecoder(c.buffer)
 }
 
 func (c *cursor) offset() int64 { return c.start + int64(c.decoder.NumBytesRead()) }

@@ -64,6 +64,7 @@ func TestAListSaysWhatItsShareSays(t *testing.T) {
 			require.True(t, slices.Equal(share.Reach(), l.Reach()))
 			require.Equal(t, copiesOf(share), slices.Collect(l.Copies()))
 			require.Equal(t, where(share.Has), where(l.Has))
+			require.Equal(t, where(share.Has), where(new(l.Walk()).Has))
 			require.Equal(t, share.Restrict(keep).Encode(), l.Restrict(keep))
 			require.Equal(t, share.Encode(), l.Restrict(share.Has))
 			for _, e := range table.Entries() {

@@ -61,6 +61,8 @@ type Config struct {
 	// OpenTable, if set, stands in for the function of that name, so that many agents in one process
 	// can share its work.
 	OpenTable TableOpener
+	// Busy, if set, reports whether reading a table should leave most of the processor to viewers.
+	Busy func() bool
 	// Trouble, if set, is told why streams fail.
 	Trouble *Trouble
 	// Log may be nil.
@@ -121,7 +123,7 @@ func New(config Config) *Agent {
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}}, catchingUp: semaphore.NewWeighted(1),
 		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(), inbox: inbox{filled: make(chan struct{}, 1)},
-		tables: tables{folder: config.TableFolder, inMemory: config.OpenTable, open: map[placement.Digest]*placement.TableFile{}},
+		tables: tables{folder: config.TableFolder, inMemory: config.OpenTable, busy: config.Busy, open: map[placement.Digest]*placement.TableFile{}},
 	}
 }
 

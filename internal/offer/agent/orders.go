@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -50,7 +51,8 @@ func (a *Agent) advance(news *fleetapi.News) (want *tableRequest, err error) {
 		if table == nil {
 			return a.tables.request(digest, append(found, a.config.Station.Tables()...)), nil
 		}
-		tables, found = append(tables, table), append(found, digest)
+		listing := pause.Background{Needed: a.config.Busy}
+		tables, found = append(tables, table.Yielding(listing.Yield)), append(found, digest)
 	}
 	err = a.config.Station.Order(a.waiting, tables...)
 	if errors.Is(err, placement.ErrUnreadable) {

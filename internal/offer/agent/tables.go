@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -19,6 +20,7 @@ type tables struct {
 	folder string
 	// inMemory opens a table that the disk does not take. A full disk must not stop a switch.
 	inMemory TableOpener
+	busy     func() bool
 
 	mu   sync.Mutex
 	open map[placement.Digest]*placement.TableFile
@@ -55,7 +57,7 @@ func (t *tables) lookUp(digest placement.Digest) *placement.TableFile {
 	if t.open[digest] != nil || t.folder == "" {
 		return t.open[digest]
 	}
-	table, err := (&fileAt{t.path(digest)}).open()
+	table, err := (&fileAt{path: t.path(digest)}).open(t.busy)
 	if err != nil || table.Digest() != digest {
 		return nil
 	}
@@ -86,9 +88,16 @@ func (t *tables) request(want placement.Digest, inUse []placement.Digest) *table
 }
 
 // fileAt opens its path for each read, so that nobody has to know when a table's last reader is done.
-type fileAt struct{ path string }
+type fileAt struct {
+	path string
+	// opening is set while the table is first gone through.
+	opening *pause.Background
+}
 
 func (f *fileAt) ReadAt(p []byte, off int64) (int, error) {
+	if f.opening != nil {
+		f.opening.Yield()
+	}
 	file, err := os.Open(f.path)
 	if err != nil {
 		return 0, err
@@ -97,7 +106,9 @@ func (f *fileAt) ReadAt(p []byte, off int64) (int, error) {
 	return file.ReadAt(p, off)
 }
 
-func (f *fileAt) open() (*placement.TableFile, error) {
+func (f *fileAt) open(busy func() bool) (*placement.TableFile, error) {
+	f.opening = &pause.Background{Needed: busy}
+	defer func() { f.opening = nil }()
 	info, err := os.Stat(f.path)
 	if err != nil {
 		return nil, err
@@ -138,8 +149,8 @@ func (t *tables) write(packed []byte) (*placement.TableFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored := &fileAt{file.Name()}
-	table, err := stored.open()
+	stored := &fileAt{path: file.Name()}
+	table, err := stored.open(t.busy)
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,9 @@ type controller struct {
 	station  station
 	revoked  *revocation.Ledger
 	openness *agent.Openness
-	trouble  agent.Trouble
+	// busy reports whether any pull or send is under way.
+	busy    func() bool
+	trouble agent.Trouble
 }
 
 // control learns the access point's index if its disk does not have it, and then runs its agent.
@@ -101,7 +103,7 @@ func (c *controller) runAgent(ctx context.Context) {
 	a := agent.New(agent.Config{
 		Origin: c.upstream.origin, Bundle: c.cfg.Credential.Bundle, Index: c.index(), Address: c.cfg.Address, Station: c.station,
 		Revocations: c.revoked, Openness: c.openness, Trouble: &c.trouble, Log: c.log,
-		TableFolder: filepath.Join(c.cfg.Dir, "tables"),
+		TableFolder: filepath.Join(c.cfg.Dir, "tables"), Busy: c.busy,
 	})
 	c.upstream.agent.Store(a)
 	var following sync.WaitGroup

@@ -36,6 +36,7 @@ type granter struct {
 func (gr *granter) carryOut() {
 	now := gr.now()
 	gr.scheduler.SetSpareRoom(gr.filler.spareRoom())
+	gr.scheduler.SetCrowded(gr.sender.contacts.crowded())
 	g := gr.scheduler.Step(now)
 	for _, id := range g.Evicted {
 		gr.store.Evict(id)

@@ -71,7 +71,8 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 			}
 		}
 	})
-	if len(h.Looks) == 1 && !w.WantsManifest { // Of a ladder, most rungs are never relayed.
+	likelyRelayed := len(h.Looks) == 1 && !g.contacts.crowded() // Most of a ladder's rungs, and of a crowd's tracks, never are.
+	if likelyRelayed && !w.WantsManifest {
 		g.tracks.prefetch(h.Looks[0].Track)
 	}
 	return w, nil

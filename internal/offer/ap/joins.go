@@ -56,9 +56,11 @@ func (j joins) tooLate(conn net.Conn) bool {
 	return queued >= crowdedAt
 }
 
+func (cs *contacts) crowded() bool { return cs.count.Load() >= ampleTablets }
+
 // joinGap keeps tablets that could only be refused from taking the processor from those that are being served.
 func (sr *sender) joinGap() time.Duration {
-	if sr.contacts.count.Load() < ampleTablets {
+	if !sr.contacts.crowded() {
 		return 0
 	}
 	sr.mu.Lock()

@@ -110,7 +110,7 @@ func (d *Daemon) assembleControl() {
 	d.granter = &granter{core: d.core, sender: d.sender, puller: d.puller, filler: d.filler, tracks: d.tracks, wake: time.NewTimer(0)}
 	d.holderMap = &holderMap{core: d.core, upstream: d.upstream, tracks: d.tracks, granter: d.granter}
 	d.controller = &controller{
-		core: d.core, upstream: d.upstream, keeper: d.keeper, revoked: d.revoked, openness: d.openness,
+		core: d.core, upstream: d.upstream, keeper: d.keeper, revoked: d.revoked, openness: d.openness, busy: d.busy,
 		station: station{core: d.core, tracks: d.tracks, service: d.service, following: d.following},
 	}
 	d.step, d.holderChanged, d.health.hung = d.granter.carryOut, d.followHolder, d.sender.withdrawAll

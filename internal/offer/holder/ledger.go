@@ -5,6 +5,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // StagingRoom is the share of a disk that filling ahead leaves free, as a link of a chain does.
@@ -48,7 +49,30 @@ func (l *ledger) gain(s *setting, f Fill) bool {
 // size never gives 0, so that no bytes missing means no chunk missing.
 func size(meanBytes int64) int64 { return max(meanBytes, 1) }
 
-// review works out the ledger and the queue afresh.
+// walks go through several shares together.
+type walks []placement.Walk
+
+// walk begins one through the first so many tiers.
+func (s *setting) walk(tiers int) (all walks) {
+	for _, p := range s.parts[:tiers] {
+		if p.share != nil {
+			all = append(all, p.share.Walk())
+		}
+	}
+	return all
+}
+
+// has reports whether any of the shares has a chunk. It must be asked in rising order.
+func (all walks) has(id chunk.ID) bool {
+	for i := range all {
+		if all[i].Has(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// review works out the ledger and the queue afresh. Verdicts wait for it, so it searches for nothing that is stored.
 func (h *Holder) review() {
 	var l ledger
 	var wants, early []want
@@ -56,16 +80,17 @@ func (h *Holder) review() {
 		if p.share == nil {
 			continue
 		}
+		have, earlier := h.have, h.saved.walk(tier)
 		for c := range p.share.Copies() {
 			w := want{id: c.ID, bytes: size(c.Bytes), tier: uint8(tier)}
 			if tier == active {
 				l.activeBytes += w.bytes
 			}
-			stored := h.have.has(c.ID)
+			stored := have.skipTo(c.ID)
 			if !stored {
 				l.missing[tier] += w.bytes
 			}
-			if h.saved.holds(c.ID, tier) {
+			if earlier.has(c.ID) {
 				continue
 			}
 			switch {
@@ -82,8 +107,9 @@ func (h *Holder) review() {
 	}
 	// Before its first order, a holder can't tell what is surplus.
 	if h.saved.seq != (duty.Seq{}) {
+		wanted := h.saved.walk(tiers)
 		for _, id := range h.have {
-			if !h.saved.holds(id, tiers) {
+			if !wanted.has(id) {
 				l.surplus = append(l.surplus, id)
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
@@ -78,11 +77,6 @@ func (s *setting) lacks(o *duty.Order) (shares [][]byte) {
 		}
 	}
 	return shares
-}
-
-// holds reports whether one of the first so many tiers has a chunk.
-func (s *setting) holds(id chunk.ID, tiers int) bool {
-	return slices.ContainsFunc(s.parts[:tiers], func(p part) bool { return p.share != nil && p.share.Has(id) })
 }
 
 // errLeftOut means that an order was made for an earlier report, and lacks a share.

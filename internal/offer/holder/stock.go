@@ -25,6 +25,14 @@ func (s stock) has(id chunk.ID) bool {
 	return ok
 }
 
+// skipTo leaves out the chunks before one, and reports whether that one is next.
+func (s *stock) skipTo(id chunk.ID) bool {
+	for len(*s) > 0 && placement.CompareIDs((*s)[0], id) < 0 {
+		*s = (*s)[1:]
+	}
+	return len(*s) > 0 && (*s)[0] == id
+}
+
 func (s *stock) add(id chunk.ID) {
 	at, ok := s.find(id)
 	if !ok {

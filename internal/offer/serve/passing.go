@@ -28,11 +28,18 @@ func (s *Scheduler) start(p *pull) {
 	p.started = true
 	memory := chunk.MemoryFor(int64(p.size))
 	alone := s.relayers.alone(p.chunk.Track, s.askers(p.chunk))
+	if s.relayers.crowded && !s.disk.shunned {
+		s.freeMemory(chunk.PassingBytes)
+		return
+	}
 	p.passes = (alone || s.disk.shunned) && s.freeMemory(memory)
 	if p.passes {
 		s.passing = append(s.passing, passingChunk{p.chunk, memory})
 	}
 }
+
+// SetCrowded says whether a crowd's connections need the memory. Pulls then go to the disk, unless that lags.
+func (s *Scheduler) SetCrowded(crowded bool) { s.relayers.crowded = crowded }
 
 // holds reports whether a chunk is spare, or on its way to be.
 func (s *Scheduler) holds(id chunk.ID) bool {
@@ -78,6 +85,7 @@ func (s *Scheduler) freeMemory(bytes int64) bool {
 
 // relayers remembers for whom each track was lately relayed.
 type relayers struct {
+	crowded bool
 	// newer replaces older once it is full.
 	newer, older map[chunk.TrackID]relayer
 }
