@@ -93,15 +93,43 @@ Three runs of each, in turn, on a quiet machine.
 | their verdicts' p99, ms | 850 to 1,381 | 41 to 43 | 100 |
 | a tenth of a core: 25 tablets; 570 | 0 to 62; 0 | 146 to 149; 96 to 103 | half |
 | back to nine tenths after 6 s on 2% of a core, s | 0.4 to 0.5 | 0 to 1.3 | 2 |
-| 32 bits, ms a MB | 68 to 75 | 34 to 37 | **a third: missed** |
+| 32 bits, ms a MB | 68 to 75 | 34 to 37 | a third: [see below](#32-bits) |
 | the fullest share in releases, with 570 tablets: peak MB | 55 to 56, serving nobody | 55 | 64 |
 
 04da27c recovers from that shortage because it loses every tablet, so that row doesn't show the shut radio. The scheduler's tests do.
 
 On a busy machine, over a round trip of 10 ms, a first byte came 79 ms after a gap (worst of 21: 98) and 272 ms after a roam (305). A departure idled the radio for 114 ms (130). That is the tablet's dialling and protocol against real access points, without its choice of chunk, and without ARP, which adds a round trip.
 
+## 32 bits
+
+Half of the time was AES-GCM in software. Go's TLS picks it on x86 by the processor's flags, though it has no instructions for it in 32 bits. It offers no setting, but leaves its list open to linking.
+With ChaCha20 first, a MB took 23.8 ms in place of 34 to 37, in one profiled run on a busy machine. The two fingerprints are 41% of that, ChaCha20 24%, and its Poly1305 16%.
+
+**A real router gains nothing by this**, since ARM and MIPS had ChaCha20 already. It only makes the stand-in run their code. None was measured. If an ARMv7 core of 1 GHz is ten times slower,
+a MB takes 240 ms there: 33 Mbps a core, so four cores would just miss 150. A 64-bit ARM with AES instructions runs the same path as amd64.
+A hash of the NH kind took 0.6 ms a MB, but would be cryptography of our own.
+
+## A release beside a jam
+
+The fullest share, with links back to back, 570 tablets and a quarter of a core. Each row is one run on a busy machine, and the first three had a profiler, which takes memory too.
+
+| step, each on top of the last | Mbps in time | joins | peak MB |
+| --- | --- | --- | --- |
+| before | 18 | 0 | 58 |
+| the review walks its sorted lists, and reading a table rests three quarters of the time | 100 | 273 | 63 |
+| the store's entries have no pointer (taken out again) | 95 | 513 | 73 |
+| no track is fetched ahead for a crowd, and a table's cursors keep their buffers | 102 | 556 | 70 |
+| a crowd's relays go to the disk | 109 | 559 | 62 |
+
+I had blamed the review, but that was 17% of the time. Reading tables was 35%, and collecting garbage 31%. Quicker reading would only bring the next link sooner, so it now gives way while any send or pull runs.
+A link then takes about 5 s. The 55 MB of before were those of a site that nobody could join. With tablets present, the 6 MB of relays in memory no longer fit, so from 64 connections on they cost disk writes instead.
+The simulator leaves both rules for crowds out. Entries without a pointer needed `unsafe`, and a collection of 126,000 took 3.4 ms against 3.5.
+
+Two tests of relays failed on an overloaded machine, with `not-held` for an answer. They now run in virtual time, with every check unchanged.
+
 ## What is left
 
-- **32 bits.** Half of the time is AES-GCM in software. Go's TLS picks it on x86 by the processor's flags, though it has no instructions for it in 32 bits, and offers no setting. ARM and MIPS get ChaCha20, which took 7 ms a MB here against 11. Poly1305 for the fingerprints took 2.3 in place of 8.4, twice. A hash of the NH kind took 0.6, but would be cryptography of our own.
-- **Releases.** With links back to back, the review of the fullest share takes most of a quarter core, under the daemon's lock. The crowd then gets 34 to 49 Mbps, and hardly a join.
+- **Joins in a jam.** On a tenth of a core, half or fewer are made. Handshakes are a fifth of the time there, and collecting garbage a quarter.
+- **Releases.** The review is still under the lock, and collecting garbage was 39% of the time when last profiled.
+- The simulator has a pull of its own, and shares only the scheduler and the choice of source.
 - **Drills.** A scaled one took as long as before, on a machine too busy to trust. Its pieces are 600 bytes, and its shaper sleeps for each.

@@ -59,7 +59,6 @@ func TestSimultaneousMissesShareOnePullAndOutliveTheFirstAsker(t *testing.T) {
 }
 
 func TestUpstreamAnswerThatEndsEarlyOrIsWrongIsNeverKept(t *testing.T) {
-	t.Parallel()
 	for name, fault := range map[string]func(http.ResponseWriter, *http.Request, []byte){
 		"ends early": func(w http.ResponseWriter, _ *http.Request, b []byte) { _, _ = w.Write(b[:len(b)-1]) },
 		"zeros":      func(w http.ResponseWriter, _ *http.Request, b []byte) { _, _ = w.Write(make([]byte, len(b))) },
@@ -68,20 +67,21 @@ func TestUpstreamAnswerThatEndsEarlyOrIsWrongIsNeverKept(t *testing.T) {
 			_, _ = w.Write(b[:len(b)/2])
 		},
 	} {
-		o := newOrigin(t)
-		s, f := o.site(0), o.publish("a", 1, 1, 100_000)
-		s.knows(f)
-		o.with(func() { o.fault = fault })
-		v := s.visit(1, nil)
-		b, _, err := v.get(request(f.chunk(0), true))
-		requireRefusal(t, bidding.NoBackhaul, err)
-		require.Empty(t, b, name)
-		require.Zero(t, s.store.Usage().Used, name)
+		inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+			s, f := o.site(0), o.publish("a", 1, 1, 100_000)
+			s.knows(f)
+			o.with(func() { o.fault = fault })
+			v := s.visit(1, nil)
+			b, _, err := v.get(request(f.chunk(0), true))
+			requireRefusal(t, bidding.NoBackhaul, err)
+			require.Empty(t, b, name)
+			require.Zero(t, s.store.Usage().Used, name)
 
-		o.with(func() { o.fault = nil })
-		b, _, err = v.get(request(f.chunk(0), true))
-		require.NoError(t, err)
-		require.Equal(t, f.chunks[0], b, name)
+			o.with(func() { o.fault = nil })
+			b, _, err = v.get(request(f.chunk(0), true))
+			require.NoError(t, err)
+			require.Equal(t, f.chunks[0], b, name)
+		})
 	}
 }
 
@@ -124,23 +124,23 @@ func TestAPullPassesOverASilentOriginNode(t *testing.T) {
 }
 
 func TestOnlyCatalogueChunksAreRelayedWithinATabletsQuota(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s, f := o.site(0), o.publish("a", 1, 100, 100)
-	s.knows(f)
-	v := s.visit(1, nil)
-	_, err := v.ask(request(f.chunk(100), true))
-	requireRefusal(t, bidding.NotHeld, err)
-	_, err = v.ask(request(chunk.ID{Track: 5}, true))
-	require.ErrorAs(t, err, new(apapi.Refusal))
-	require.Zero(t, o.chunkGets.Load())
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 100, 100)
+		s.knows(f)
+		v := s.visit(1, nil)
+		_, err := v.ask(request(f.chunk(100), true))
+		requireRefusal(t, bidding.NotHeld, err)
+		_, err = v.ask(request(chunk.ID{Track: 5}, true))
+		require.ErrorAs(t, err, new(apapi.Refusal))
+		require.Zero(t, o.chunkGets.Load())
 
-	defer o.holdChunks()()
-	for i := int32(0); i < 100 && (i == 0 || err == nil); i++ {
-		v.id++ // Another name on the same connection brings no more.
-		_, err = v.ask(request(f.chunk(i), true))
-	}
-	requireRefusal(t, bidding.OverQuota, err)
+		defer o.holdChunks()()
+		for i := int32(0); i < 100 && (i == 0 || err == nil); i++ {
+			v.id++ // Another name on the same connection brings no more.
+			_, err = v.ask(request(f.chunk(i), true))
+		}
+		requireRefusal(t, bidding.OverQuota, err)
+	})
 }
 
 func TestARelayFromAnUnknownTrackIsAdmittedOnTheTabletsWordAndThenChecked(t *testing.T) {
