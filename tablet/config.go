@@ -51,6 +51,9 @@ type Config struct {
 	// Spool is a folder for this tablet alone. Chunks, the views of Handler and the placement number are
 	// kept there, and outlast a restart. If it is empty they are held in memory.
 	Spool string
+	// Stock is a folder for the tablet's own stock, which has what Physics.TabletGB leaves beyond 2 GB. The default is
+	// "stock" in the Spool. With neither folder there is no stock.
+	Stock string
 	// Shared lets the tablets of one process keep one copy of what they have in common.
 	Shared *Shared
 	// Observer is told what the tablet does.
@@ -74,6 +77,7 @@ func (c *Config) check() error {
 	if err != nil {
 		return fmt.Errorf("the name of the vehicle or the line: %w", err)
 	}
+	c.Physics.TabletMixGB = nil // This one has TabletGB.
 	return c.Physics.Validate()
 }
 
@@ -105,6 +109,10 @@ type Observer struct {
 	// Transfer is told of each piece of a chunk. A piece that came by radio is reported once its
 	// chunk is verified or given up, and not at all if the chunk fails its hash.
 	Transfer func(Transfer)
+	// Stocked is told of each piece of a chunk that came for the tablet's own stock.
+	Stocked func(Stocking)
+	// Unstocked is told of each chunk that is deleted from that stock. It alone may be called without the lock.
+	Unstocked func(track uint64, chunk int32)
 	// Handed is told of each chunk that a player is given.
 	Handed func(Handover)
 	// Verdict is told how long it took to learn that an access point would not deliver.
@@ -123,7 +131,7 @@ const (
 	Placed   Source = "placed"   // an access point's placed copy
 	Passed   Source = "passed"   // relayed or staged by an access point
 	Cellular Source = "cellular" // the origin
-	Kept     Source = "kept"     // still on the tablet, from the radio during an earlier view
+	Kept     Source = "kept"     // still on the tablet, from the radio during an earlier view or for its stock
 	// KeptCellular is as Kept, for a chunk of which some came over cellular.
 	KeptCellular Source = "kept_cellular"
 )
@@ -140,6 +148,17 @@ type Transfer struct {
 	Rung        int
 	Bytes       int64
 	First, Last time.Time
+}
+
+// Stocking is one piece of a chunk for the stock. The tablet knows its track only by number.
+type Stocking struct {
+	AP          int32
+	Track       uint64
+	Chunk       int32
+	Bytes       int64
+	First, Last time.Time
+	// Stored says that the chunk is now in the stock.
+	Stored bool
 }
 
 // Handover says in which rung a player was given a chunk, and when. The fields are as in Transfer.

@@ -47,6 +47,9 @@ func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
 func (t *Tablet) giveUpChunk() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.stock.makeWay() {
+		return true
+	}
 	spare := t.held.oldestLoose()
 	if spare == nil {
 		spare = t.furthestAhead()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/experience"
@@ -97,7 +98,10 @@ func (f *feed) chunk(p fetch.Part) title.Chunk {
 }
 
 // holding gives nil for a chunk that the tablet doesn't hold.
-func (f *feed) holding(p fetch.Part) *holding { return f.view.tablet.held.chunks[f.chunk(p).Hash] }
+func (f *feed) holding(p fetch.Part) *holding {
+	t, c := f.view.tablet, f.chunk(p)
+	return cmp.Or(t.held.chunks[c.Hash], t.stock.find(chunk.ID{Track: f.rungs[p.Rung].ID, Index: p.Index}, c))
+}
 
 // holds is for a caller that doesn't hold the lock.
 func (f *feed) holds(p fetch.Part) bool {
@@ -396,6 +400,9 @@ func (f *feed) read(part fetch.Part) []byte {
 	if held == nil {
 		t.stopStreams()
 		return nil
+	}
+	if held.stocked {
+		return t.stock.read(held)
 	}
 	t.held.pin(held)
 	t.mu.Unlock()

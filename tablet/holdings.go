@@ -16,6 +16,8 @@ const mostLoose = 1 << 15
 type holdings struct {
 	shelf    shelf
 	capacity int64
+	// makeWay frees a full disk of something that matters less than these chunks, or reports false.
+	makeWay func() bool
 	// stored counts whole chunks, and reserved the pieces and the transfers under way.
 	stored, reserved int64
 	// manifests is what the saved views take of the chunks' room.
@@ -36,6 +38,8 @@ type holding struct {
 	cameAs chunk.ID
 	keptAs Source
 	view   uint64
+	// stocked marks one of the tablet's own stock, which the holdings don't count.
+	stocked bool
 }
 
 // recall moves the holdings to a folder, and gives the chunks that were in it, oldest first. They have yet to be checked.
@@ -62,6 +66,9 @@ func (h *holdings) add(c title.Chunk, b []byte) (*holding, error) {
 	}
 	h.makeRoom(int64(c.Size))
 	err := h.shelf.put(c.Hash, b)
+	for isFull(err) && h.makeWay() {
+		err = h.shelf.put(c.Hash, b)
+	}
 	for err != nil && h.loose.Len() > 0 { // the disk may be smaller than the capacity
 		h.evict()
 		err = h.shelf.put(c.Hash, b)

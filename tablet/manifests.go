@@ -73,10 +73,7 @@ func (n *names) trim() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.held.manifests = n.manifestBytes()
-	if t.held.lacked == 0 {
-		t.held.capacity = t.capacity()
-	}
-	t.held.makeRoom(0)
+	t.fitCapacity()
 }
 
 // dropManifest deletes a manifest's file, unless a view has it.

@@ -52,6 +52,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.mu.Lock()
 	month := c.countCellular()
 	total, held := c.reporter.total, c.held.stored
+	stocked := c.stock.bytes()
 	joined := 0.0
 	if c.radio != nil {
 		joined = 1
@@ -64,6 +65,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("joined", "1 while an access point is connected.", joined)
 	gauge("held_bytes", "Chunks that the tablet holds.", float64(held))
+	gauge("stock_bytes", "Chunks in its own stock, beside those.", float64(stocked))
 	gauge("cellular_month_bytes", "Bytes over cellular in this month, by UTC, across restarts.", float64(month))
 	gauge("cellular_cap_bytes", "The monthly cap on those, or 0 for none.", float64(c.cfg.CellularCap))
 }

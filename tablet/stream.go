@@ -135,10 +135,13 @@ func (s *stream) restart() {
 
 // adoptHeld takes over the chunks that the tablet has already, each in its best rung, as far as the room goes.
 func (s *stream) adoptHeld() {
-	t, now, room := s.view.tablet, time.Now(), s.room
+	for i := s.next; int(i) < len(s.track.Chunks); i++ {
+		s.view.tablet.stock.supply(s, i)
+	}
+	room := s.room
 	for i := s.next; int(i) < len(s.track.Chunks); i++ {
 		part, held := s.feed.bestHeld(i)
-		if held == nil {
+		if held == nil || s.pinned[part] != nil {
 			continue
 		}
 		room -= int64(held.Size)
@@ -147,13 +150,18 @@ func (s *stream) adoptHeld() {
 		}
 		s.pin(part, held)
 		s.fetch.Holds(part)
-		if held.cameAs == (chunk.ID{Track: s.feed.rungs[part.Rung].ID, Index: i}) && held.view < s.view.id {
-			held.view = s.view.id
-			kept := s.transfer(part, held.keptAs)
-			kept.Bytes = int64(held.Size)
-			kept.First, kept.Last = now, now
-			t.cfg.Observer.transfers(kept)
-		}
+		s.noteKept(part, held)
+	}
+}
+
+// noteKept tells the Observer, once for each view, of a chunk that the tablet had already.
+func (s *stream) noteKept(part fetch.Part, held *holding) {
+	if held.cameAs == (chunk.ID{Track: s.feed.rungs[part.Rung].ID, Index: part.Index}) && held.view < s.view.id {
+		held.view = s.view.id
+		kept := s.transfer(part, held.keptAs)
+		kept.Bytes, kept.First = int64(held.Size), time.Now()
+		kept.Last = kept.First
+		s.view.tablet.cfg.Observer.transfers(kept)
 	}
 }
 
@@ -284,7 +292,7 @@ func (s *stream) stop() {
 		}
 	}
 	if s.next > s.first {
-		t.report(apapi.View{Track: s.feed.rungs[0].largest.ID, First: s.first, Chunks: s.next - s.first})
+		t.report(apapi.View{Track: s.feed.rungs[0].largest.ID, First: s.first, Chunks: s.next - s.first, Stock: t.stock.depth()})
 	}
 	s.view.changed.raise()
 }

@@ -60,6 +60,7 @@ type Tablet struct {
 	// mu guards all below, and all the state of views and streams.
 	mu       sync.Mutex
 	held     holdings
+	stock    *ownStock
 	streams  []*stream
 	views    uint64
 	watched  []apapi.View // not yet reported
@@ -95,7 +96,11 @@ func New(cfg Config) (*Tablet, error) {
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
 	t.spool = spool{dir: cfg.Spool, write: durable.WriteFile, makeWay: t.giveUpChunk}
 	t.chunkTimeout, t.ffmpegTimeout = chunkTimeout, ffmpegTimeout
-	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
+	t.stock, err = openStock(t)
+	if err != nil {
+		return nil, err
+	}
+	t.held = holdings{shelf: &cfg.Shared.chunks, makeWay: t.stock.makeWay, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
 	t.server, err = newServer(t)
 	if err != nil {
 		return nil, err
@@ -134,6 +139,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimViewing)
 	t.tasks.Go(t.watchForRoom)
+	t.tasks.Go((&stocker{ownStock: t.stock}).run)
 	t.cfg.Locator.Locate(t.need.Within(ctx), t.visit)
 	<-ctx.Done()
 
@@ -164,9 +170,17 @@ func (t *Tablet) SetRoute(ahead []int32) {
 	t.trip.SetRoute(slices.Clone(ahead))
 }
 
-// allowed is the most that the tablet holds, and capacity what the saved views leave of that for chunks.
-func (t *Tablet) allowed() int64  { return int64(t.cfg.Physics.TabletGB * 1e9) }
+// allowed is the most that the tablet holds for views, and capacity what the saved views leave of that for chunks.
+func (t *Tablet) allowed() int64  { return int64(t.cfg.Physics.TabletGB*1e9) - t.stock.reserved() }
 func (t *Tablet) capacity() int64 { return max(t.allowed()-t.held.manifests, t.allowed()/2) }
+
+// fitCapacity follows a change of either, unless the disk is full.
+func (t *Tablet) fitCapacity() {
+	if t.held.lacked == 0 {
+		t.held.capacity = t.capacity()
+	}
+	t.held.makeRoom(0)
+}
 
 func (t *Tablet) fetchConfig(room int64) fetch.Config {
 	c := fetch.ConfigFor(t.cfg.Policy, &t.cfg.Physics)

@@ -189,6 +189,8 @@ func (c *Client) Manifest(ctx context.Context, m SignedManifest) error {
 type Delivery struct {
 	Answer
 	io.ReadCloser
+	// Length is the bytes that are to come.
+	Length int64
 }
 
 // Chunk returns as soon as the verdict is in. A refusal is an error of type Refusal.
@@ -197,7 +199,7 @@ func (c *Client) Chunk(ctx context.Context, ask Ask) (*Delivery, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Delivery{ReadCloser: resp.Body}
+	d := &Delivery{ReadCloser: resp.Body, Length: resp.ContentLength}
 	if err := decodeHeader(resp.Header.Get(headerAnswer), &d.Answer); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", headerAnswer, err), d.Close())
 	}

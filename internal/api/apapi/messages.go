@@ -61,6 +61,8 @@ type View struct {
 	Track  chunk.TrackID
 	First  int32
 	Chunks int32
+	// Stock is roughly how many bytes of the origin's list the tablet had in its own stock.
+	Stock int64 `cbor:",omitempty"`
 }
 
 // Standing says which placement an answer was given under.
