@@ -42,8 +42,8 @@ func (s *surveyor) describe() (fleetapi.Status, error) {
 	return status, nil
 }
 
-// status leaves out what describe adds.
-func (v *survey) status() fleetapi.Status {
+// status leaves out what describe adds. The last survey may be nil.
+func (v *survey) status(last *survey) fleetapi.Status {
 	doing, snapshot := &v.doing, v.leader.Snapshot()
 	state := snapshot.State
 	s := fleetapi.Status{
@@ -67,11 +67,7 @@ func (v *survey) status() fleetapi.Status {
 			ExemptCopies: r.Exempt.Copies, ExemptBytes: r.Exempt.Bytes, Exempt: v.named(r.Exempt.APs),
 		}
 	}
-	for _, title := range v.catalogue.titles {
-		if !places(snapshot.Active, title.Tracks[title.Tracks[0].Largest].ID) {
-			s.Unplaced++
-		}
-	}
+	s.Unplaced = v.unplaced(last)
 	s.Release = releaseOf(doing.Release, snapshot, v.catalogue.titles, v.offset)
 	var byDesk map[uint64]int
 	s.Fleet, byDesk = v.census()
@@ -129,6 +125,20 @@ func (v *survey) missingProblem(tracks []chunk.TrackID) string {
 		problem += ". Until its first day, " + closed.String() + " goes only to access points that keep embargoes: upgrade any of an earlier release"
 	}
 	return problem
+}
+
+// unplaced counts the titles that the active placement lacks, unless the last survey has.
+func (v *survey) unplaced(last *survey) (count int) {
+	active := v.leader.Snapshot().Active
+	if last != nil && last.catalogue == v.catalogue && last.leader.Snapshot().Active == active {
+		return last.described.Unplaced
+	}
+	for _, title := range v.catalogue.titles {
+		if !places(active, title.Tracks[title.Tracks[0].Largest].ID) {
+			count++
+		}
+	}
+	return count
 }
 
 func places(layout *rollout.Layout, track chunk.TrackID) bool {

@@ -77,7 +77,7 @@ func (s *surveyor) keepAhead() (err error) {
 func (s *surveyor) take() (*survey, error) {
 	v := s.term.copy()
 	v.doing = v.leader.Status(v.at)
-	v.described = v.status()
+	v.described = v.status(s.latest.Load())
 	s.latest.Store(v)
 	return v, nil
 }
