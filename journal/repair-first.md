@@ -52,6 +52,5 @@ The whole status had held the lock for 14, 70 and 235 ms, in another test. A sur
 
 ## What is left
 
-- The benchmark has not been run at its full size. Tables go out whole, at 40 MB/s a node, which will set its time. Withdrawing one title of 1,200 cost each of 500 sites 241 kB, and the leader 11 s.
+- The benchmark has run at its full size only on three cores. See [patches.md](patches.md).
 - A plan that is overtaken still uses the processor. With a planner that can be paused, the repair would have all cores.
-- While a placement is pending, each Step still sorts all its sites by their progress.

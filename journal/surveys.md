@@ -18,6 +18,7 @@ So the cost no longer grows with the number of consoles. A command's effect show
 
 ## A Step
 While a placement was pending, each Step sorted all its sites by their progress. With 1,000 or more still filling, it now does so once a second. A further cut, or a poll, is followed at every Step.
+That takes the mean Step at 48,000 sites from 3.2 ms to 0.65 (`-bench Leader/filling`, one run each on busy cores).
 Keeping the three lists up by difference would not have helped, since a site becomes stuck by time alone.
 
 ## Tests that changed
