@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/atlas"
 	"velmora.example/roadside.git/internal/rollout/fleet"
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 func TestNoCommandThatFirstArrivesLateUndoesAChangeSince(t *testing.T) {
@@ -39,6 +40,8 @@ func TestNoCommandThatFirstArrivesLateUndoesAChangeSince(t *testing.T) {
 	require.NoError(t, err)
 	r.credential("spare")
 	_, err = r.Operator.Tokens(ctx, trust.RoleTablet, []string{"bus"})
+	require.NoError(t, err)
+	_, err = r.client.Announce(ctx, fleetapi.Event{Kind: scenario.Closed, From: time.Now(), To: time.Now().Add(time.Hour), Sites: []string{"spare"}})
 	require.NoError(t, err)
 	<-late
 

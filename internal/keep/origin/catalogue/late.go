@@ -35,6 +35,9 @@ var undoes = map[string][]string{
 	"city":       {"aps", "forecasts", "city"},
 	"token":      {"token", "revoke"},
 	"revoke":     {"token", "enrol"},
+
+	"events":        {"events", "events/cancel"},
+	"events/cancel": {"events"},
 }
 
 // Mark marks the audit log as it is now. Call Sync first.
