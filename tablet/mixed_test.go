@@ -164,7 +164,7 @@ func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {
 func TestChunksThatAPlayerOnlyProbesComeInTheSmallestRung(t *testing.T) {
 	w := newWorld(t)
 	w.ladder(20, 4)
-	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 3.2 }) // The largest just fits a start.
+	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 0.32 }) // The largest takes 0.5 s, which fits a start.
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
 	f := view.feedOf(view.edition.mainLadder()...)

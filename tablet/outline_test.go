@@ -64,14 +64,15 @@ func TestAViewOverCellularBeginsAnywhereWithoutTheWholeManifest(t *testing.T) {
 func TestAViewThatBeganOnAnOutlineGoesOnAtTheRoadside(t *testing.T) {
 	w := newWorld(t)
 	w.giveOutlines()
-	film := w.film(40, 4)
+	const cushion, beyond = 16, 35 // Cellular may bring a minute's chunks before the access point is met.
+	film := w.film(cushion+beyond, 4)
 	r := w.rider(withCellular(w))
 	view := r.watch(0)
 	r.play(view, film, 0, 1)
 	r.goTo(w.ap(&fakeAP{}))
-	r.play(view, film, 1, 40)
+	r.play(view, film, 1, cushion+beyond)
 	bySource, _ := r.brought()
-	require.GreaterOrEqual(t, bySource[Placed], int64(35*chunkBytes))
+	require.GreaterOrEqual(t, bySource[Placed], int64(beyond*chunkBytes))
 }
 
 func TestAnAccessPointsOutlineIsNotBelieved(t *testing.T) {

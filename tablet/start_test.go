@@ -19,8 +19,8 @@ func aloneOn(t *testing.T, mbps float64) (*rider, *feed) {
 	return r, view.feedOf(view.edition.mainLadder()...)
 }
 
-func TestAStartWithNoWiFiTakesTheBestRungThatSurelyComesQuickly(t *testing.T) {
-	for rung, mbps := range []float64{3.2, 1.6, 0.08} {
+func TestAStartWithNoWiFiTakesTheBestRungThatComesQuickly(t *testing.T) {
+	for rung, mbps := range []float64{0.32, 0.16, 0.08} {
 		t.Run(strconv.Itoa(rung), func(t *testing.T) {
 			r, f := aloneOn(t, mbps)
 			_, part, err := f.serve(r.limit(), 0, false)
@@ -40,7 +40,7 @@ func TestNoGetBeginsThatAProbeWouldEnd(t *testing.T) {
 }
 
 func TestTheWaitForATitleToOpenCountsTowardsItsStart(t *testing.T) {
-	r, f := aloneOn(t, 3.2)
+	r, f := aloneOn(t, 0.32)
 	f.view.playhead.lookup = 1.5
 	_, part, err := f.serve(r.limit(), 0, false)
 	require.NoError(t, err)

@@ -137,11 +137,7 @@ func (c *cellular) fits(now float64, p Part, by float64) bool {
 	if !isStart {
 		return now+c.time(p)+cellularMargin <= by
 	}
-	seconds := c.paddedTime(p)
-	if c.Trip.modem.rate == 0 {
-		seconds *= guessDoubt
-	}
-	return seconds <= min(quickStart, by-now-cellularMargin)
+	return c.paddedTime(p) <= min(quickStart, by-now-cellularMargin)
 }
 
 // fitting gives a missing chunk in the rung that is the best buy of those that should come in time.

@@ -98,9 +98,7 @@ const (
 	// Below cheapPrice, cellular is worth buying for the largest picture of a ladder of halves.
 	cheapPrice = 0.67
 	// quickStart is the longest that a view's first chunk should take. More makes starts slower for next to no picture.
-	quickStart = 0.5
-	// A link of which there is no news may be guessDoubt times slower than it was configured.
-	guessDoubt = 4.0
+	quickStart = 0.6
 	// Cellular fails a plan unevenCellular times as often as its mean rate on the road would, since it differs from site to site.
 	unevenCellular float32 = 2
 	// callMargin is how much sooner the last call comes, for a chunk that the radio has promised.
