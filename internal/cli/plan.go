@@ -66,6 +66,10 @@ func (r planRun) plan(out io.Writer, dir string) error {
 	in := plan.FromCity(city, false)
 	in.Reserve = r.reserve
 	began := time.Now()
+	err = in.StockFully(&city.Physics, nil)
+	if err != nil {
+		return err
+	}
 	p, err := plan.First(in)
 	if err != nil {
 		return err

@@ -26,6 +26,7 @@ import (
 const anyRendition = -1
 
 type simRun struct {
+	stocks                                     stockFlags
 	rendition                                  int
 	method, tablet                             string
 	logPath, outagesOf, historyPath, from, out string
@@ -68,6 +69,7 @@ func simCommand() *cobra.Command {
 	f.StringVar(&r.out, "out", "", "write the last active placement that is not in mid-chain to this `file`")
 	f.BoolVar(&r.plane.Released, "released", false, "start with the scenario's release already done")
 	f.BoolVar(&r.stop, "stop-with-viewers", false, "end with the scored window, though a repair or a rollout is under way")
+	r.stocks.add(f)
 	f.BoolVar(&r.asJSON, "json", false, "print one JSON object, with all breakdowns")
 	return cmd
 }
@@ -100,6 +102,9 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	if err == nil && r.from != "" {
 		opt.First, err = readPlacement(r.from, city)
 	}
+	if err == nil {
+		opt.Stocks, err = r.stocks.read()
+	}
 	if err != nil {
 		return err
 	}
@@ -128,6 +133,9 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	}
 	if opt.Log != nil {
 		err = errors.Join(err, opt.Log.Close())
+	}
+	if err == nil {
+		err = r.stocks.write(result.Stocks)
 	}
 	if err == nil && r.out != "" {
 		err = writePlacement(r.out, city, result.Last.Encode())

@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/plan/journey"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -45,6 +46,8 @@ type Input struct {
 	Vehicles []scenario.Vehicle
 	// Views is a sample of measured views. It says where views start and how long they last.
 	Views []View
+	// Stock, if not nil, is the list that the tablets' stocks follow.
+	Stock *stock.List
 	// Nodes and Roads give journeys past the access points that have few measured contacts.
 	Nodes []scenario.Node
 	Roads []scenario.Road
@@ -101,6 +104,8 @@ type Track struct {
 type View struct {
 	// From is where in the title it began, Played how long it went on, and Length the title's.
 	From, Played, Length float32
+	// Stock is how many bytes of the list its tablet had.
+	Stock float32 `cbor:",omitempty"`
 }
 
 // CityTrack gives the full rendition of a scenario's title.
@@ -118,8 +123,11 @@ func CityLadder(city *scenario.City, title int32) (ladder []*chunk.Track) {
 // CityViews gives the views of a scenario's history.
 func CityViews(city *scenario.City) (views []View) {
 	seconds := float32(city.ChunkS)
-	for _, v := range city.History.Views {
-		views = append(views, View{float32(v.First) * seconds, float32(v.Chunks) * seconds, float32(city.Titles[v.Title].Chunks) * seconds})
+	for i, v := range city.History.Views {
+		views = append(views, View{From: float32(v.First) * seconds, Played: float32(v.Chunks) * seconds, Length: float32(city.Titles[v.Title].Chunks) * seconds})
+		if city.HistoryStocked {
+			views[i].Stock = float32(StockRoom(&city.Physics, i))
+		}
 	}
 	return views
 }

@@ -46,13 +46,14 @@ func bandStarts(length float64) []float64 {
 
 // catalogue looks the input's tracks up by ID.
 type catalogue struct {
-	in     *Input
-	demand *Demand
-	slots  map[chunk.TrackID]int
+	in      *Input
+	demand  *Demand
+	slots   map[chunk.TrackID]int
+	stocked Stocked
 }
 
 func newCatalogue(in *Input) *catalogue {
-	c := &catalogue{in: in, demand: in.Demand(), slots: make(map[chunk.TrackID]int, len(in.Tracks))}
+	c := &catalogue{in: in, demand: in.Demand(), stocked: in.Stocked(), slots: make(map[chunk.TrackID]int, len(in.Tracks))}
 	for i, t := range in.Tracks {
 		c.slots[t.ID] = i
 	}
@@ -76,7 +77,7 @@ func (c *catalogue) value(id chunk.TrackID, from, to int32) float64 {
 	}
 	t := &c.in.Tracks[i]
 	start, end := t.Start(from), t.Start(to-1)+t.Seconds
-	return c.demand.Popularity[i] * c.demand.Played(start, end, t.length()) * (end - start) / float64(to-from)
+	return c.stocked.Lacking(t, from, to) * c.demand.Popularity[i] * c.demand.Played(start, end, t.length()) * (end - start) / float64(to-from)
 }
 
 // table rounds the values of the catalogue's chunks and cuts them into lanes. What is near enough

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/citygen"
 	"velmora.example/roadside.git/internal/sim/tablets"
@@ -22,7 +23,7 @@ func TestTheCrowdIsTheVehiclesThatStandThere(t *testing.T) {
 		live.Views = append(live.Views, scenario.View{Vehicle: bus, Chunks: 100})
 	}
 	opt := Options{Tablet: tablets.Full}
-	plane, err := newPlane(city, live, "top-titles", opt)
+	plane, err := newPlane(city, live, plan.FromCity(city, false), "top-titles", opt)
 	require.NoError(t, err)
 	w := newWorld(city, live, plane, opt)
 	crowdAt := func(at float64) float32 {

@@ -27,7 +27,7 @@ func (s *station) orphanSends(k *worker, now float64, v *vehicle) {
 	for i := len(s.sends) - 1; i >= 0; i-- {
 		if s.sends[i].vehicle == v {
 			t := s.take(k, i)
-			v.received(k, now, t.get, &t.transfer)
+			t.deliver(k, now)
 			s.orphans = append(s.orphans, orphan{ticket: t.ticket, endsAt: now + silence, sampleAt: math.Inf(1), fadesAt: math.Inf(1)})
 		}
 	}

@@ -255,7 +255,9 @@ func (s *station) movePulls(k *worker, from, to float64) {
 		}
 		used := serve.Usage{Allowed: p.pace * max(to-max(from, p.ready), 0), Moved: p.move(from, to, k.rows)}
 		b.gauge.Pulled(p.row.From, used)
-		s.viewerTook += used.Moved
+		if !s.scheduler.PullsIdly() { // The leader may count on that time for filling.
+			s.viewerTook += used.Moved
+		}
 		if p.fromNeighbour() {
 			k.neighbours.Uploaded(p.row.From, int64(used.Moved))
 		} else {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
@@ -20,6 +21,8 @@ type send struct {
 	asked   float64
 	due     float64
 	granted bool
+	// stocks is the chunk of a stockGet.
+	stocks chunk.ID
 	// linkRate is what its link would carry, until its signal next changes at steadyUntil.
 	linkRate, steadyUntil float64
 }
@@ -79,13 +82,24 @@ func (s *station) moveSends(k *worker, from, to float64) {
 		s.scheduler.Sent(t.ticket, moved)
 		if t.done() {
 			ended := s.finish(k, i)
-			k.admissions.count(to > ended.due)
-			ended.vehicle.received(k, to, ended.get, &ended.transfer)
+			if ended.get != stockGet {
+				k.admissions.count(to > ended.due)
+			}
+			ended.deliver(k, to)
 		} else if to >= t.steadyUntil {
 			s.setRate(k, to, t)
 		}
 	}
 	s.shareProcessor(k)
+}
+
+// deliver tells the vehicle of a send that has ended, whole or not.
+func (t *send) deliver(k *worker, now float64) {
+	if t.get == stockGet {
+		t.vehicle.carrier.ended(k, now, t, bidding.RadioBusy)
+	} else {
+		t.vehicle.received(k, now, t.get, &t.transfer)
+	}
 }
 
 // measure tells the scheduler what a link has carried, and for how long it waited for the processor.
@@ -151,6 +165,10 @@ func (s *station) take(k *worker, at int) send {
 
 func (s *station) withdraw(k *worker, now float64, at int, why bidding.Verdict) {
 	t := s.finish(k, at)
+	if t.get == stockGet {
+		t.vehicle.carrier.ended(k, now, &t, why)
+		return
+	}
 	k.rows.Verdict(now - t.asked + s.cfg.RadioRTT)
 	k.admissions.count(true)
 	if t.logged > 0 {
@@ -165,7 +183,7 @@ func (s *station) cut(k *worker, now float64, v *vehicle, only fetch.GetID) {
 	for i := len(s.sends) - 1; i >= 0; i-- {
 		if s.sends[i].vehicle == v && (only == allGets || s.sends[i].get == only) {
 			t := s.finish(k, i)
-			v.received(k, now, t.get, &t.transfer)
+			t.deliver(k, now)
 		}
 	}
 }

@@ -63,6 +63,8 @@ type Options struct {
 	// the start, in place of a plan from nothing.
 	Control control.Options
 	First   *placement.Placement
+	// Stocks, if not nil, is what the tablets have of their own at the start. Otherwise Simulate fills them.
+	Stocks *Stocks
 }
 
 func (o Options) radioGuess() float64 { return cmp.Or(o.RadioGuess, 1) }
@@ -76,6 +78,9 @@ type Result struct {
 	BrokenAdmissions float64 `json:"broken_admissions"`
 	// Last is the product's own placement at the end of the run, or before a chain that it ends in, and nil for a peer.
 	Last *placement.Placement `json:"-"`
+	// Stock is nil if no tablet has room for one. Stocks is what they hold at the end.
+	Stock  *StockFigures `json:"stock,omitempty"`
+	Stocks *Stocks       `json:"-"`
 }
 
 type world struct {
@@ -108,6 +113,7 @@ type world struct {
 	shared   sharedLinks
 	workers  []*worker
 	following
+	stockList stockList
 }
 
 // A worker runs stations and lone vehicles, and collects what they produce.
@@ -139,6 +145,9 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 		if err := plane.Advance(w.now, w.takeEvents(), rows); err != nil {
 			return nil, err
 		}
+		if err := w.followStockList(); err != nil {
+			return nil, err
+		}
 		w.step()
 		w.now = w.end
 		if math.Mod(w.now, 60) >= step {
@@ -152,6 +161,7 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 	for i := range w.stations {
 		w.stations[i].dropPulls(w.workers[0], w.now)
 	}
+	stocks, stockFigures := w.closeStocks()
 	// The tablets are most of the memory, and the audit of what was held needs room for its garbage.
 	w.stations, w.vehicles = nil, nil
 	w.roster = roster{}
@@ -159,7 +169,7 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 	if err != nil {
 		return nil, err
 	}
-	r := &Result{Result: w.scorer.Result()}
+	r := &Result{Result: w.scorer.Result(), Stock: stockFigures, Stocks: stocks}
 	r.Control = control
 	var ended, broken int64
 	for _, k := range w.workers {
@@ -193,6 +203,7 @@ func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options
 		w.scorer.Outages = opt.Outages
 	}
 	w.stations, w.vehicles = newStations(city, opt), newVehicles(live)
+	w.equip(opt.Stocks, opt.Log != nil)
 	w.shuffled = rand.New(rand.NewPCG(1, 1)).Perm(len(w.stations))
 	w.uplinks = make([]uplink, len(w.stations))
 	if !opt.OriginOnly {

@@ -40,7 +40,14 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 		opt.Control.RungUse = make([]float64, city.Rungs())
 		opt.Control.RungUse[*opt.Rendition] = 1
 	}
-	plane, err := newPlane(city, live, placement, opt)
+	in := plan.FromCity(city, opt.Control.Released)
+	in.RungUse = opt.Control.RungUse
+	stocks, err := stockTablets(city, live.Vehicles, in, opt.Stocks)
+	if err != nil {
+		return nil, err
+	}
+	opt.Stocks = stocks
+	plane, err := newPlane(city, live, in, placement, opt)
 	if err != nil {
 		return nil, err
 	}
@@ -51,9 +58,7 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 	return result, err
 }
 
-func newPlane(city *scenario.City, live *scenario.Live, name string, opt Options) (Plane, error) {
-	in := plan.FromCity(city, opt.Control.Released)
-	in.RungUse = opt.Control.RungUse
+func newPlane(city *scenario.City, live *scenario.Live, in *plan.Input, name string, opt Options) (Plane, error) {
 	if name == Scatter {
 		in.Reserve = opt.Control.Reserve
 		first, err := firstPlacement(city, in, opt.First)
@@ -62,7 +67,7 @@ func newPlane(city *scenario.City, live *scenario.Live, name string, opt Options
 		}
 		return control.New(control.Config{
 			Options: opt.Control, City: city, Events: live.Events, First: first, Audit: opt.Log != nil,
-			Step: stepSeconds(city), OriginNodes: len(newSharedLinks(city, live).originDown),
+			Step: stepSeconds(city), OriginNodes: len(newSharedLinks(city, live).originDown), Stock: in.Stock, Views: in.Views,
 		}), nil
 	}
 	if opt.First != nil {

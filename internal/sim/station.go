@@ -5,6 +5,7 @@ import (
 
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
@@ -21,6 +22,8 @@ type station struct {
 	stagings  []staging
 	stocker   demand.Stocker
 	stocked   bool // at its last choice
+	// stockList is the last that it has fetched for a tablet.
+	stockList *stock.List
 
 	sends      []send
 	orphans    []orphan
@@ -143,7 +146,9 @@ func (s *station) begin(k *worker) {
 // withdrawUnplaced ends the sends of copies that are no longer offered.
 func (s *station) withdrawUnplaced(k *worker) {
 	for i := len(s.sends) - 1; i >= 0; i-- {
-		if t := &s.sends[i]; t.row.Kind == score.Placed && !t.vehicle.placedAt(k, s, int(t.row.Rendition)-k.firstRung).Has(t.row.Chunk) {
+		t := &s.sends[i]
+		isGone := t.row.Kind == score.Placed && !t.vehicle.placedAt(k, s, int(t.row.Rendition)-k.firstRung).Has(t.row.Chunk)
+		if isGone || t.get == stockGet {
 			s.withdraw(k, k.now, i, bidding.NotHeld)
 		}
 	}

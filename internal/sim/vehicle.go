@@ -32,6 +32,7 @@ type vehicle struct {
 	// lastView is the present, last or first view, under which control bytes are logged.
 	lastView int32
 	viewing
+	carrier *carrier // nil without a stock
 
 	cellular         transfer
 	cellularGet      fetch.GetID // 0 while the link is idle
@@ -104,7 +105,7 @@ func (v *vehicle) runAlone(k *worker) {
 // act does all that is due, and sets the next wake.
 func (v *vehicle) act(k *worker, s *station, now float64) {
 	v.moveCellular(k, now)
-	v.wake = min(v.drive(k, s, now), v.watch(k, s, now))
+	v.wake = min(v.drive(k, s, now), v.watch(k, s, now), v.carrier.fill(k, s, now))
 	if v.fetch == nil {
 		return
 	}
@@ -114,6 +115,9 @@ func (v *vehicle) act(k *worker, s *station, now float64) {
 	if now < v.lookUpAt {
 		v.wake = min(v.wake, v.lookUpAt)
 		return
+	}
+	if v.carrier != nil {
+		v.carrier.supply(k, now)
 	}
 	v.readMail(k, s, now)
 	for again := true; again; {
@@ -172,9 +176,11 @@ func (v *vehicle) hangUp(k *worker, s *station, now float64) {
 // wentSilent reports a send whose access point lost power. The tablet finds out by its own timer.
 func (v *vehicle) wentSilent(k *worker, now float64, t *send) {
 	v.leaveAt = min(v.leaveAt, now+silence)
-	k.rows.Verdict(v.leaveAt - t.asked)
-	k.admissions.count(true)
-	v.received(k, now, t.get, &t.transfer)
+	if t.get != stockGet {
+		k.rows.Verdict(v.leaveAt - t.asked)
+		k.admissions.count(true)
+	}
+	t.deliver(k, now)
 }
 
 func (v *vehicle) post(m mail) {

@@ -5,6 +5,7 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/sim/score"
 )
 
@@ -22,6 +23,8 @@ type viewing struct {
 	found    bool
 	// outlined is set while it has only the outline of its manifest.
 	outlined bool
+	// supplied is the index up to which the view has been given what the tablet's stock has.
+	supplied int32
 
 	needs      int32 // the chunk that the player is to be handed next
 	playerWake float64
@@ -68,6 +71,7 @@ func (v *vehicle) startView(k *worker) {
 	view := &k.live.Views[v.views[0]]
 	ladder, cfg := k.plane.Ladder(view.Title)[k.firstRung:][:k.rungs], k.tablet
 	cfg.Seed = uint64(v.views[0])
+	cfg.Room = k.city.TabletBytes(int(v.index)) - plan.StockRoom(&k.city.Physics, int(v.index))
 	v.viewing = viewing{
 		needs: view.First, view: v.views[0], ladder: ladder, track: ladder[0], player: k.scorer.Player(v.views[0]),
 		fetch:   fetch.NewView(cfg, v.trip, view.Start, ladder, view.First),

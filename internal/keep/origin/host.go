@@ -79,6 +79,8 @@ type Host struct {
 	FromCity func(ctx context.Context, id chunk.ID, want title.Chunk) (data []byte, found bool)
 	// Forecasts may be replaced by Mount.
 	Forecasts ForecastSource
+	// Stock may be set by Mount.
+	Stock StockSource
 }
 
 // Services are the node's operations that a mounted part may call.

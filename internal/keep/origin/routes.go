@@ -151,6 +151,10 @@ func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
 // since an access point passes blobs on with no admission.
 func (s *service) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+		stockList := s.findStockList(hash)
+		if stockList != nil {
+			return blob.InMemory(stockList), nil
+		}
 		if s.shelfOfBlob(hash) == nil && s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName)) {
 			if list, err := s.findList(ctx, hash); err == nil {
 				return blob.InMemory(list), nil
@@ -266,7 +270,7 @@ func (s *service) syncAlone(ctx context.Context, prefixes ...string) bool {
 func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	name, nonce := query.Get("name"), query.Get("nonce")
-	if err := title.CheckName(name); err != nil && name != originapi.ListName {
+	if err := title.CheckName(name); err != nil && name != originapi.ListName && name != originapi.StockName {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	} else if len(nonce) > originapi.MaxNonceBytes {
 		return wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
@@ -298,6 +302,9 @@ func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, non
 			return err
 		}
 		lookup.State, lookup.Manifest = originapi.Live, list.Hash
+	}
+	if name == originapi.StockName {
+		s.nameStockList(r.Context(), &lookup)
 	}
 	answer, err := lookup.Sign(s.config.Authority)
 	if err != nil {

@@ -34,6 +34,8 @@ type Options struct {
 	Faults bool
 	// Nginx has Play put nginx on each access point in place of the product, as a pull-through cache.
 	Nginx bool
+	// EmptyStocks has tablets with room for a stock start without one.
+	EmptyStocks bool
 	// Seekers is the number of vehicles that carry a second tablet, whose passenger keeps seeking.
 	Seekers int
 	// Browsers is the number of vehicles whose passenger is hls.js in Chromium. It needs chromium and ffmpeg.
@@ -61,6 +63,7 @@ type Drill struct {
 	catalogue  *catalogue
 	airwaves   *airwaves
 	browsers   browsers
+	stocks     stocks
 	leader     int // the origin node that led at the start
 	shared     *tablet.Shared
 	views      [][]int32 // by vehicle
@@ -132,7 +135,7 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 	if err := d.openRecords(); err != nil {
 		return err
 	}
-	d.catalogue = newCatalogue(d)
+	d.catalogue, d.stocks.drill = newCatalogue(d), d
 	err = d.seatBrowsers(ctx)
 	if err != nil {
 		return err
@@ -148,6 +151,9 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 		return errors.Join(d.auditAPs(), d.Cluster.Shape(ctx), d.Cluster.StartAPs())
 	default:
 		err = d.Cluster.StartAPs()
+	}
+	if err == nil {
+		err = d.stocks.fill(ctx)
 	}
 	if err == nil && d.options.Street != nil {
 		err = d.options.Street.SetUp(ctx, d)
@@ -170,7 +176,7 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 }
 
 func (d *Drill) firstPlacement(ctx context.Context) error {
-	c, city := d.Cluster, d.options.City
+	c, city := d.Cluster, d.options.cityToLoad()
 	slog.Info("publishing", "origin_nodes", len(c.Origins))
 	err := d.held(ctx, func() error {
 		if _, err := c.Fleet.LoadCity(ctx, city, true); err != nil {

@@ -189,8 +189,11 @@ func (j *judge) feedTransfer(t *trace.Transfer) {
 	wanted := true
 	switch t.Kind {
 	case score.Fill, score.ControlBytes:
-	case score.Pull:
+	case score.Pull, score.Stocked:
 		row.Title, row.Rendition, wanted = j.identify(t.Chunk.Track)
+	case score.Carries:
+		row.Title, row.Rendition, wanted = j.identify(t.Chunk.Track)
+		row.Bytes = j.city.RungBytes(int(row.Rendition))
 	default:
 		row.Title, row.Rendition = j.live.Views[t.View].Title, j.rendition(t.Rung)
 		if j.city.Rungs() > 1 {

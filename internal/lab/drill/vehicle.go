@@ -41,6 +41,7 @@ func (d *Drill) drive(ctx context.Context) error {
 	thrift.SlackenTimers(thrift.UsualSlack)
 	riding, cancel := context.WithDeadline(ctx, d.at(d.options.City.ScoreToS))
 	defer cancel()
+	defer d.stocks.close()
 	group, riding := errgroup.WithContext(riding)
 	for i := d.options.Machines.This; i < len(d.options.Live.Vehicles); i += d.options.drivers() {
 		err := d.board(riding, group, i)
@@ -58,6 +59,9 @@ func (d *Drill) board(ctx context.Context, group *errgroup.Group, vehicle int) e
 		config := d.tabletConfig(ctx, &d.options.Live.Vehicles[vehicle], sink)
 		config.Seed, config.Observer = d.options.Seed<<32+uint64(vehicle), observer
 		config.History = d.recordsOf(vehicle).history.Record
+		if sink != nil { // A seeker's tablet has no stock.
+			d.stocks.equip(vehicle, &config)
+		}
 		t, err := tablet.New(config)
 		if err == nil {
 			group.Go(func() error { return t.Run(ctx) })

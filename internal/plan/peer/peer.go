@@ -55,7 +55,7 @@ func New(name string, in *plan.Input) (placement.Map, error) {
 	}
 	sorted.Tracks = slices.Clone(in.Tracks)
 	slices.SortStableFunc(sorted.Tracks, func(a, b plan.Track) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	c := &city{Input: &sorted, demand: sorted.Demand(), slots: map[chunk.TrackID]int{}}
+	c := &city{Input: &sorted, demand: sorted.Demand(), stocked: sorted.Stocked(), slots: map[chunk.TrackID]int{}}
 	for slot, t := range c.Tracks {
 		if slot > 0 && t.Bytes != c.Tracks[slot-1].Bytes {
 			c.sizes++
@@ -73,6 +73,7 @@ func New(name string, in *plan.Input) (placement.Map, error) {
 type city struct {
 	*plan.Input
 	demand     *plan.Demand
+	stocked    plan.Stocked
 	slots      map[chunk.TrackID]int
 	chunkBytes int64
 	chunkS     float64
@@ -91,7 +92,8 @@ func (c *city) size(slot int) float64 {
 // value gives the chance that a view plays one given chunk of a track, between two indexes, for its size.
 func (c *city) value(slot int, from, to int32) float64 {
 	length := float64(c.Tracks[slot].Count) * c.chunkS
-	return c.demand.Popularity[slot] * c.demand.Played(float64(from)*c.chunkS, float64(to)*c.chunkS, length) / c.size(slot)
+	plays := c.demand.Popularity[slot] * c.stocked.Lacking(&c.Tracks[slot], from, to)
+	return plays * c.demand.Played(float64(from)*c.chunkS, float64(to)*c.chunkS, length) / c.size(slot)
 }
 
 // edges splits the positions of the longest track into ranges, each wider by a factor.

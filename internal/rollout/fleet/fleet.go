@@ -69,6 +69,7 @@ type node struct {
 	mirror  *mirror
 	office  *office
 	guides  *guides
+	stock   *stockLists
 	metrics *metrics
 	// hot is nil until a leader has answered.
 	hot atomic.Pointer[[]demand.Hot]
@@ -95,6 +96,8 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	n.metrics = newMetrics()
 	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
 	n.guides = newGuides(n)
+	n.stock = &stockLists{node: n}
+	host.Stock = n.stock
 	n.route()
 	host.FromCity = n.fromCity
 	host.BeforeBackup, host.Forecasts = n.saveForBackup, &forecasts{node: n}
@@ -130,6 +133,7 @@ func (n *node) route() {
 	mux.Handle("POST "+fleetapi.PathReports, guard.Viewers(wire.Endpoint(wire.CBOR, maxReportBytes, o.takeReport)))
 	mux.Handle("POST "+viewing.Path, guard.Viewers(wire.Handler(n.serveClaim)))
 	mux.Handle("POST "+pathSaveViewing, guard.Require(wire.Handler(n.serveSaveViewing), trust.RoleOrigin))
+	mux.Handle("GET "+pathStockList, guard.Require(wire.Query(wire.CBOR, n.stock.serve), trust.RoleOrigin))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
 
 	atLeader := func(pattern string, handler func(*term) http.Handler) { mux.Handle(pattern, n.atLeader(handler)) }

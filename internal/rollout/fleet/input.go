@@ -59,7 +59,7 @@ func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
 		for _, title := range of.catalogue.titles {
 			in.Tracks = append(in.Tracks, tracksToPlace(title.Tracks, known.forecastOf(title), known.traffic.Titles[title.Name], exposure)...)
 		}
-		return in, nil
+		return in, p.node.stock.tell(in, of.catalogue)
 	}
 }
 

@@ -99,7 +99,8 @@ func (l *learner) observe(news *tidings, c *catalogue) {
 			continue
 		}
 		from, end := track.Start(view.First), view.First+min(view.Chunks, track.Count-view.First)
-		m.views = sample(m.views, plan.View{From: float32(from), Played: float32(track.Start(end) - from), Length: float32(track.Start(track.Count))}, len(m.views) < maxHeld/16)
+		played := plan.View{From: float32(from), Played: float32(track.Start(end) - from), Length: float32(track.Start(track.Count)), Stock: float32(view.Stock)}
+		m.views = sample(m.views, played, len(m.views) < maxHeld/16)
 		m.count(view.Track, time.Now())
 		l.unnoted.Views = append(l.unnoted.Views, view)
 	}

@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
@@ -49,6 +50,9 @@ type Config struct {
 	Events []scenario.Event
 	// First is the placement that is stored at the start.
 	First *placement.Placement
+	// Stock, if not nil, is the first list for the tablets' stocks. Views are then those of history, with what their tablets had of it.
+	Stock *stock.List
+	Views []plan.View
 	// Step is the simulator's, in seconds.
 	Step        float64
 	OriginNodes int
@@ -137,8 +141,12 @@ func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard)
 	if first {
 		p.origin.takeOffice()
 	}
+	titles := p.catalogue.digest
 	for _, e := range events {
 		p.apply(e)
+	}
+	if titles != p.catalogue.digest {
+		p.err = errors.Join(p.err, p.relist())
 	}
 	if len(events) > 0 {
 		p.events = append(p.events, events...)
@@ -269,6 +277,9 @@ func (p *Plane) input() (*plan.Input, error) { return p.known().input, nil }
 func (p *Plane) survey() *plan.Input {
 	in := plan.FromCity(p.City, p.catalogue.released)
 	in.Reserve, in.RungUse = p.Reserve, p.RungUse
+	if p.Stock != nil {
+		in.Stock, in.Views = p.Stock, p.Views
+	}
 	for i := range in.Tracks {
 		// Each title keeps the popularity of its first version.
 		t := &in.Tracks[i]

@@ -14,15 +14,17 @@ const (
 	Cellular                 // origin to tablet
 	Pull                     // backhaul, for viewers: relayed or staged
 	Fill                     // backhaul, for a placement
-	Kept                     // still on the tablet from a radio transfer under an earlier view
+	Kept                     // still on the tablet from a radio transfer under an earlier view, or in its stock
 	Holds                    // an audited access point offered a placed copy from Start to End
 	ControlBytes             // what an access point or a tablet was told of the city, and manifests
 	KeptCellular             // as Kept, for bytes that came over cellular
 	Handed                   // the player was given this rendition at End
+	Stocked                  // radio, for the tablet's own stock
+	Carries                  // a tablet had the chunk in that stock from Start to End
 	kindCount
 )
 
-var kindNames = [kindCount]string{"placed", "passed", "cellular", "pull", "fill", "kept", "holds", "control", "kept_cellular", "handed"}
+var kindNames = [kindCount]string{"placed", "passed", "cellular", "pull", "fill", "kept", "holds", "control", "kept_cellular", "handed", "stocked", "carries"}
 
 // String gives the kind's name in the log.
 func (k Kind) String() string { return kindNames[k] }
@@ -64,7 +66,7 @@ func (r *Row) overCellular() bool {
 func (r *Row) fromOrigin() bool { return r.overCellular() || r.overBackhaul() && r.From == Origin }
 
 func (r *Row) hasAP() bool {
-	return !r.overCellular() && r.Kind != Kept && r.Kind != KeptCellular && r.Kind != Handed
+	return !r.overCellular() && r.Kind != Kept && r.Kind != KeptCellular && r.Kind != Handed && r.Kind != Carries
 }
 
 func (r *Row) hasView() bool  { return !r.overBackhaul() && r.Kind != Holds }

@@ -105,7 +105,7 @@ func newVerdicts() *hdrhistogram.Histogram { return hdrhistogram.New(1, longestV
 // Add scores a row and writes it to the log. A transfer longer than MaxRowSeconds is written as
 // several rows at an even rate, which are scored as the log has them.
 func (s *Shard) Add(r Row) {
-	for r.Kind != Holds && r.End-r.Start > MaxRowSeconds {
+	for r.Kind != Holds && r.Kind != Carries && r.End-r.Start > MaxRowSeconds {
 		part := r
 		part.End = r.Start + MaxRowSeconds
 		part.Bytes = int64(float64(r.Bytes) * MaxRowSeconds / (r.End - r.Start))
