@@ -149,6 +149,7 @@ func FromCity(city *scenario.City, released bool) *Input {
 			Lon:      ap.Lon, Lat: ap.Lat,
 		})
 	}
+	in.Announce(city.Announcements)
 	views := make([]float64, len(city.Titles))
 	for _, v := range city.History.Views {
 		views[v.Title]++
