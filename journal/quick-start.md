@@ -26,10 +26,19 @@ The median fell from 0.80 s to 0.61, but passengers don't see that. It counts th
 
 A new tablet with a spool, at a round trip of 60 ms (`bench/start.sh`, medians of five on a busy machine):
 
-| cellular | cold download | 04da27c | now |
-| --- | --- | --- | --- |
-| 24 Mbps | 493 ms | 1,107 | 661 |
-| 2 Mbps | 1,777 | 3,528 | 2,101 |
+| cellular | cold download | 04da27c | the lowest rung first | **the rung above it** |
+| --- | --- | --- | --- | --- |
+| 24 Mbps | 493 ms | 1,107 | 661 | 795 |
+| 2 Mbps | 1,777 | 3,528 | 2,101 | 3,039 |
+
+## The first rung on a link that has not been measured
+I first took such a link to be four times slower than configured, so a new tablet began in the lowest rung. That met the aim of 1.5 times a cold download, at 1.34.
+But on the players' road of 40 s the loss rose from 0.60 to 0.735, and Shaka by itself loses 0.675. That broke the older aim that no player does worse through the tablet, and its test.
+
+Counting the earlier start in that test's loss would have passed it by 0.035, less than Shaka's own start varies. So the test stands, the doubt is gone, and a start may take 0.6 s. A new tablet then begins one rung up, as Shaka does.
+**The aim is missed, at 1.59.** The table of simulations above is of half a second.
+
+Next to try: ask for the outline in the look-up's round trip, and for the first chunk while the view is being saved. Each should gain about 60 ms. The outline's own pace could show a slow link.
 
 ## The outline
 | design | why not |
@@ -49,6 +58,6 @@ It also doesn't see that the tablet holds that chunk, unless the manifest is sti
 | test | change |
 | --- | --- |
 | `TestAStartWithNoWiFiIsAsBoldAsAPlayerByItself` | It held the rule that this replaces. Its successor asks for the exact rung at three rates |
-| Two tests of probes and of the wait for a title | Their link is faster, so that the largest rung still fits a start. They expect the same rungs |
+| `TestTheWaitForATitleToOpenCountsTowardsItsStart` | Its link is faster, so that the largest rung would fit but for the wait. It expects the same rung |
 
 `TestATunnelCostsAViewThatIsAloneNothing` failed with the earlier start, and was right. A get that ended just after a tunnel was measured with the tunnel in it. Time without a byte is now left out.
