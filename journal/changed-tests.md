@@ -165,10 +165,10 @@ A model that wrote none of these judged them by reading alone. It found four wea
 
 | test | what was done |
 | --- | --- |
-| The outside probes, which first left the title that may be purged to the operator | Mended as it proposed: tablets probe all as before, only a purged version is excused, and the operator probes on top. The mend has had no second reader |
+| The outside probes, which first left the title that may be purged to the operator | Mended as it proposed: tablets probe all as before, only a purged version is excused, and the operator probes on top. [A second reader](#the-passes-and-the-outside-probes-read-again) found it as strict |
 | `TestAPassThatIsUndatedOrFromBeforeAPurgeIsLeftToTheOriginWhileItAnswers` | It stays weaker, since [the promise was eased](embargo.md#after-a-purge) for a prompt verdict. A new test holds both waits |
-| That wait, since showing a refused pass again renewed it | Fixed, with that test |
-| The planner's test of memory, which lost its bound on bytes with the samples that it counted | Open |
+| That wait, since showing a refused pass again renewed it | Fixed for a dated pass, with that test. Open for an undated one, as below |
+| The planner's test of memory, which lost its bound on bytes with the samples that it counted | The bound is back, in `TestTheJourneysOfALadderFitTheMemoryThatIsCountedForEachSite` |
 
 The rest are as strict, or the old one was wrong.
 
@@ -187,3 +187,74 @@ The rest are as strict, or the old one was wrong.
 | `TestGapsThatNoMarkSettlesNeedTheOperatorsWord`, `TestEveryMethodThatBrowsersDecryptIsChecked` | They follow the product: the right length with no flag and the old one with it, and a refusal for a warning |
 | `TestBroadcastMayChangeItsPictureAndChannels` | Stricter: it needs no `--drop-late-frames` |
 | The rest | The same assertions: a lock for a rider's events, new helpers, renamed calls and constants, and a comment |
+
+## Thirteen tests of 04da27c that are gone by name
+
+A model that changed none of them read each beside what replaced it. No check that still applies was lost.
+
+| test | verdict |
+| --- | --- |
+| `TestALongPlanOfAnEarlierLeaderIsAskedForOnce`, `TestAReaderInMidUpgradeGetsChangesThatDoNotOverlapOnceEach`, `TestTheAuditLogStaysInEtcdWhileANodeIsOfAnEarlierRelease` | Their earlier node has no route for marks, or reads the log by its keys. That is older than 04da27c, so they went with their code |
+| `TestAPairWaitsUntilTheThirdIsGoneAndThePartnerKeepsLinks` | `TestAPairWaitsUntilTheThirdIsGone` has its first half. Every node of 04da27c keeps links, and today's still tell it that they do |
+| `TestASalvageOfAnOlderCopyUndoesNoChangeThatAddedNoObject` | Stricter as `TestASalvageOfAnOlderCopyUndoesNoChangeThatTheBucketHasNotSeen`: it must refuse with no note in the bucket either |
+| `TestATabletsWrongClockMovesNoViewingToAnotherMonth`, `TestAWrongClocksViewingCountsInThePresentMonth`, `TestAnOriginsClockThatLeapsMovesNoViewingToAnotherMonth` | They held a guess at which clock is right. `TestTimeCountsInAMonthOnlyIfBothClocksAgreeOnIt` has each of their clocks, and asks for all the time, once, and in no wrong month |
+| `TestNoTitleIsNewlyPlacedBeforeAReleasesFirstLink` | Stricter as `TestAReleasesPlacedTitlesAreThoseThatItBroughtWhateverTheirTimes`, which also looks after that link |
+| `TestOnlyASlipWithinARecordingMaySetItsClockBack` | `TestOnlyJitterMaySetAClockBack` has the same six rows. The slip lost frames, and now needs `--drop-late-frames` |
+| `TestThreeDecimalsInEveryRowAreDecimals` | It was wrong, since 12.347 may be thousands. `TestThreeDecimalsInEveryRowMayBeThousands` asks for a refusal, and for decimals with the flag |
+| `TestTheReadmeNamesJustTheTestsThatMakeRuns` | Renamed, and the same but for the page that it reads |
+| `TestTheRungsOfALadderShareTheirJourneys` | The same 160 kB a site is now asked of the real heap, where it was a sum. The product takes 30 kB. The samples that it counted are no longer kept, which another test asks |
+
+## The passes and the outside probes, read again
+
+The probes of 7242b41 are as strict. Tablets draw from all titles again, and the operator's probe has its own random stream and no excuse. A tablet's is excused only a version that was replaced or withdrawn before a purge began. Wrong bytes and a surplus offer are never excused.
+
+Two things are open at the access point.
+
+| what | how it was seen | the mend |
+| --- | --- | --- |
+| A refused pass with no date is renewed when it is shown again. It then gets offers whenever the origin takes over 60 ms, and chunks while that is away | `TestShowingARefusedPassAgainDoesNotRenewIt`'s steps, with `isGood` false, are excused | Give `doubtedPass` a field for the refusal, and let `doubt` go by that alone |
+| That test enters the refusal by hand | With `inquire` noting no refusal, it passes, and so do both tests named `TestAPass...` | In the test of a pass from before a purge, show it again on the first connection once the origin is away, and ask for a refusal |
+
+## From 725727d to 9849fb6e
+
+About 160 files of tests and their harnesses changed, most only in names. A model that changed none of them read them, and planted three faults, one of which is above. No fault test has another seed, limit or workload, but for the rule of a release's rest, below. `test/outside` changed only in names.
+
+These are weaker, and open.
+
+| test | what was lost | the mend |
+| --- | --- | --- |
+| `TestCutOffsAreKeptOnlyForTheDisksAndTheCatalogueThatTheyWereMadeFor` has three new sites, for one | A release now keeps its cut-offs beside one new site, which gets nothing until the next plan. Neither `TestAChangeOfTitlesKeepsTheCutOffsAndTheHourOfTheScheduledPlan` nor `TestSchedulesOfReleasesInSteps` fails if `keepCutOffs` forgets the old fleet, and so that plan | A row in the first of those whose basis has one site less, and whose pending basis must still have |
+| That test's row "a publish when a plan is due" | It is reversed on purpose, but no row asks that the plan follows | In faultsim, with `inSteps`, publish when the daily plan is due, settle, and ask for a later `Basis.At` |
+| `TestDASHGoesOnAfterItsFirstStreamHasEnded` | It now calls the cutter, so nothing gives this package to `Publish`, which keeps its bytes. The product passes | Ask for the 4 s of both `publishDASH` and `cutDASH` |
+| `TestAViewThatBeganOnAnOutlineGoesOnAtTheRoadside`, which is new | The roadside had to bring 35 chunks of 40, and now of 51, since cellular races the meeting | Count what cellular has brought or begun at the join, and ask for all the others |
+
+These held a rule that was replaced on purpose.
+
+| test | why |
+| --- | --- |
+| `TestTheRestOfAReleaseWaitsForIdleHours`, now `...TakesWhatViewersLeave` | [The rest now uses the day's idle time](steps.md), and must begin within 400 s. The crash and the final bounds are the same |
+| `TestStepsByLevelsKeepTheirBudgetsAndBringTheBestFirst` | A title may gain its copies over several steps, so the smallest rung is whole only at the end. The budget is now each site's, and the final miss is within 0.003, for 0.01. A new test has the floor on a budget's use |
+| `TestKnownIssueCopiesThatArePutOffPileUp` | Its aim is withdrawn |
+| `TestAStartWithNoWiFiIsAsBoldAsAPlayerByItself` | [A start is now quicker](quick-start.md). Its successor asks for the exact rung at three rates, the old one among them |
+| The case "DRM" of `TestWholeDASHIsPublishedOrItsTrueCauseIsNamed` | CMAF with DRM is now published. WebM is still refused, as are ten other cases |
+| The tests of cutting, in CMAF | The same bounds. MPEG-TS is cut only to mend, and has one test, which cuts both times with today's code |
+
+These are as strict.
+
+| test | why |
+| --- | --- |
+| `TestThePathFollowsItsRoundTripButNotOurOwnQueue` | The same rates, trips and bounds, and its 25 s is the old `trialRest` and 5 s. Its model now smooths as the kernel does, and downloads may be held for only 2% of the time, so pauses can't buy the short queue |
+| `TestKnownIssueAGrownRoundTripIsUnderestimated` | An ordinary test has the same three fills and 30 s, and bounds on both sides |
+| `TestTheWaitForATitleToOpenCountsTowardsItsStart` | At its old rate the new rule gives the smallest rung anyway. At the new one, only the wait does |
+| `TestNoGetBeginsThatAProbeWouldEnd` | Unchanged, and it still failed with `awaitsProbe` planted false. That was tried before 054b24a1 |
+| `startStocked` | A disk's sweep now writes only its last record, so the wait is for the same moment |
+| `TestABackupOutlastsAPurgeOfWhatNoNodeCanSayIsGone` | Its batches are empty, so the backup meets the same 503 and purge |
+| `TestAStartFindsEverySlotThatAReadFinds`, `TestADeletionSparesTheSlotsThatAStartCouldNotRead` | The same damage and counts, through today's calls |
+| `TestOperatorsReadsQueueApartFromSummariesAndEndWithTheirCallers` | It holds today's queue and the lock, for the same second |
+| Tests of the agent and two of relays, in virtual time | The same bodies and limits |
+| `TestNewsIsChargedWithinATenthOfItsEncoding` | The same tenth, of the differences that are now sent |
+| `TestAnyAskThatPassesIsAnsweredWithinItsBounds` | It draws one more field, so its cases are others of the same kind |
+| The drill | Timers may be 1 ms late, as the product's are, and 4 ms at an access point. No bound is wider for it. Only tablets with room for a stock start with one |
+| The rest | New cases, new arguments, renamed calls, or only moved |
+
+`bench/leader.sh` is no test, but `withdraw_cpu_s` now leaves out what the leader uses when idle, and is measured first. It can't be compared with its earlier figures.
