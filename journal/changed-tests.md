@@ -167,7 +167,7 @@ A model that wrote none of these judged them by reading alone. It found four wea
 | --- | --- |
 | The outside probes, which first left the title that may be purged to the operator | Mended as it proposed: tablets probe all as before, only a purged version is excused, and the operator probes on top. [A second reader](#the-passes-and-the-outside-probes-read-again) found it as strict |
 | `TestAPassThatIsUndatedOrFromBeforeAPurgeIsLeftToTheOriginWhileItAnswers` | It stays weaker, since [the promise was eased](embargo.md#after-a-purge) for a prompt verdict. A new test holds both waits |
-| That wait, since showing a refused pass again renewed it | Fixed for a dated pass, with that test. Open for an undated one, as below |
+| That wait, since showing a refused pass again renewed it | Fixed for a dated pass, with that test. Not for an undated one, as below |
 | The planner's test of memory, which lost its bound on bytes with the samples that it counted | The bound is back, in `TestTheJourneysOfALadderFitTheMemoryThatIsCountedForEachSite` |
 
 The rest are as strict, or the old one was wrong.
@@ -208,7 +208,8 @@ A model that changed none of them read each beside what replaced it. No check th
 
 The probes of 7242b41 are as strict. Tablets draw from all titles again, and the operator's probe has its own random stream and no excuse. A tablet's is excused only a version that was replaced or withdrawn before a purge began. Wrong bytes and a surplus offer are never excused.
 
-Two things are open at the access point.
+It found two things at the access point. The second is mended as proposed.
+The first mend was built and taken back. A new connection is excused in the same way, so it shuts nobody out, and it broke the test of a site whose clock is behind.
 
 | what | how it was seen | the mend |
 | --- | --- | --- |
@@ -219,7 +220,7 @@ Two things are open at the access point.
 
 About 160 files of tests and their harnesses changed, most only in names. A model that changed none of them read them, and planted three faults, one of which is above. No fault test has another seed, limit or workload, but for the rule of a release's rest, below. `test/outside` changed only in names.
 
-These are weaker, and open.
+These were weaker. Three are mended as proposed. The second has a further row in its own test instead: a plan that is due, with no change of titles, keeps no cut-offs. The mends have had no second reader.
 
 | test | what was lost | the mend |
 | --- | --- | --- |

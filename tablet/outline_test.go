@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
 )
 
 // giveOutlines has the origin give outlines, and whole manifests only once the result is set.
@@ -64,15 +65,21 @@ func TestAViewOverCellularBeginsAnywhereWithoutTheWholeManifest(t *testing.T) {
 func TestAViewThatBeganOnAnOutlineGoesOnAtTheRoadside(t *testing.T) {
 	w := newWorld(t)
 	w.giveOutlines()
-	const cushion, beyond = 16, 35 // Cellular may bring a minute's chunks before the access point is met.
-	film := w.film(cushion+beyond, 4)
+	const chunks = 40
+	film := w.film(chunks, 4)
 	r := w.rider(withCellular(w))
 	view := r.watch(0)
 	r.play(view, film, 0, 1)
 	r.goTo(w.ap(&fakeAP{}))
-	r.play(view, film, 1, cushion+beyond)
+	var overCellular int
+	r.until(func() bool {
+		overCellular = r.noted(history.FellBack)
+		return view.main.stream.offeredBy != nil
+	})
+	r.play(view, film, 1, chunks)
 	bySource, _ := r.brought()
-	require.GreaterOrEqual(t, bySource[Placed], int64(beyond*chunkBytes))
+	require.Less(t, overCellular, chunks/2)
+	require.GreaterOrEqual(t, bySource[Placed], int64((chunks-overCellular)*chunkBytes))
 }
 
 func TestAnAccessPointsOutlineIsNotBelieved(t *testing.T) {

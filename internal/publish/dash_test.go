@@ -54,7 +54,11 @@ func TestWholeDASHIsPublishedOrItsTrueCauseIsNamed(t *testing.T) {
 
 func TestDASHGoesOnAfterItsFirstStreamHasEnded(t *testing.T) {
 	t.Parallel()
-	m, err := cutDASH(t, packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d=4 -f lavfi -i sine=d=3 "+asDASH+"film.mpd"))
+	film := packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d=4 -f lavfi -i sine=d=3 "+asDASH+"film.mpd")
+	m, err := cutDASH(t, film)
+	require.NoError(t, err)
+	require.InDelta(t, 4, secondsOf(&Package{Manifest: m}), 0.1)
+	m, err = publishDASH(t, film, cut.Options{})
 	require.NoError(t, err)
 	require.InDelta(t, 4, secondsOf(&Package{Manifest: m}), 0.1)
 }

@@ -26,20 +26,25 @@ func TestAChangeOfTitlesKeepsTheCutOffsAndTheHourOfTheScheduledPlan(t *testing.T
 	input := func() (*plan.Input, error) { return in, nil }
 
 	for name, c := range map[string]struct {
-		replanSeconds           float64
-		commanded, held, isKept bool
+		replanSeconds                       float64
+		commanded, held, sameTitles, isKept bool
+		newSites                            int
 	}{
-		"a publish":                    {isKept: true},
-		"the end of a hold":            {commanded: true, held: true, isKept: true},
-		"an operator's re-plan":        {commanded: true},
-		"a publish when a plan is due": {replanSeconds: 10, isKept: true},
+		"a publish":                          {isKept: true},
+		"the end of a hold":                  {commanded: true, held: true, isKept: true},
+		"an operator's re-plan":              {commanded: true},
+		"a publish when a plan is due":       {replanSeconds: 10, isKept: true},
+		"the plan that stays due after that": {replanSeconds: 10, sameTitles: true},
+		"a publish beside one new site":      {newSites: 1, isKept: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			active := &rollout.Entry{Basis: rollout.Basis{At: plannedAt, APs: aps}}
+			active := &rollout.Entry{Basis: rollout.Basis{At: plannedAt, APs: aps - c.newSites}}
 			s := &rollout.Snapshot{State: &rollout.State{Active: active}, Active: rollout.NewLayout(first, placement.Digest{1})}
 			l := rollout.NewLeader(rollout.Config{Sign: func(m []byte) []byte { return m }, ReplanSeconds: c.replanSeconds}, 100, s)
 			l.SetFleet(aps, nil)
-			l.SetCatalogue(100, 1, c.held)
+			if !c.sameTitles {
+				l.SetCatalogue(100, 1, c.held)
+			}
 			d := rollout.NewDesk(1, nil)
 
 			var job *rollout.Job
@@ -64,7 +69,9 @@ func TestAChangeOfTitlesKeepsTheCutOffsAndTheHourOfTheScheduledPlan(t *testing.T
 			preview, err := job.Run(input, oneBlob{})
 			require.NoError(t, err)
 			require.NoError(t, l.Finished(now, job))
-			require.Equal(t, c.isKept, l.Step(now).Commit.State.Pending.Basis.At == plannedAt)
+			basis := l.Step(now).Commit.State.Pending.Basis
+			require.Equal(t, c.isKept, basis.At == plannedAt)
+			require.Equal(t, aps-c.newSites, basis.APs, "a new site is still owed its plan")
 			require.Equal(t, c.commanded || !c.isKept, preview.MissAfter > 0, "only what nobody reads goes unjudged")
 		})
 	}
