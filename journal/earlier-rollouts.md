@@ -186,3 +186,12 @@ grace period, on an otherwise idle 32-core x86-64 machine. The target is 5 s.
 At d588fd9, 10,000 schedules had no violation, and all settled. They take about an hour of processor time.
 
     go test ./internal/faultsim -run Schedules -schedules 10000 -timeout 0
+
+## Nights in chains, at 8409ca8
+
+| release | `rollout_s` | moved | put off | then moved | backlog | the evening's `viewing_loss` | planned from nothing |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 21,304 | 15.3 TB | 13.4 | 8.4 | 7.5 | 0.082 | 0.077 |
+
+The aim is that the backlog does not grow, and that each evening is within 0.015 of a plan from nothing. **That is not met:** ten hours of night have left 11 TB of the second release undone. In this table's run the second night was stopped
+after 7 of its 10 hours, with [a fault that is still open](nights.md#steps-of-the-rest-that-bring-nothing), and the third was not run. With seed 2, the second evening has been 0.009 and 0.018 behind in two builds.

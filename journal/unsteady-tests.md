@@ -56,3 +56,6 @@ Limits and assertions are the same. They no longer use TCP's own state, which th
 `TestFFmpegLosesNoChunkToARestart` failed after 30 s in 2 of 32 runs on crowded cores. The fault was the product's. ffmpeg asks for the next chunk as soon as it has a header, and the header went out
 just before its request took its place. If the next got in between, it counted as a seek, and the first waited for it until its timeout. The place is now taken first.
 `TestFFmpegsRequestHasItsPlaceBeforeItsHeaderGoesOut` fails without that.
+
+## A silent origin's relay
+`TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce` got `radio-busy` once at a load of 130. That is the verdict for a tablet that has been silent for 0.85 s, so the test's process had most likely stood still. It now runs in virtual time, with the same checks.

@@ -186,21 +186,21 @@ func TestOfALadderOnlyTheRelayedRungsHashesAreFetched(t *testing.T) {
 }
 
 func TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s, f := o.site(0), o.publish("a", 1, 2, 1000)
-	s.knows(f)
-	o.silent.Store(true)
-	v, patient := s.visit(1, nil), request(f.chunk(0), true)
-	patient.Within = 600
-	v.look(f)
-	_, _, err := v.get(patient)
-	requireRefusal(t, bidding.NoBackhaul, err)
-	_, err = v.ask(patient)
-	requireRefusal(t, bidding.NoBackhaul, err)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 2, 1000)
+		s.knows(f)
+		o.silent.Store(true)
+		v, patient := s.visit(1, nil), request(f.chunk(0), true)
+		patient.Within = 600
+		v.look(f)
+		_, _, err := v.get(patient)
+		requireRefusal(t, bidding.NoBackhaul, err)
+		_, err = v.ask(patient)
+		requireRefusal(t, bidding.NoBackhaul, err)
 
-	o.silent.Store(false)
-	eventually(t, func() bool { _, _, err := v.get(patient); return err == nil })
+		o.silent.Store(false)
+		eventually(t, func() bool { _, _, err := v.get(patient); return err == nil })
+	})
 }
 
 func TestAnIdleAccessPointWhoseHeartbeatsHaveStoppedPromisesNoRelay(t *testing.T) {
