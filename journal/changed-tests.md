@@ -208,8 +208,7 @@ A model that changed none of them read each beside what replaced it. No check th
 
 The probes of 7242b41 are as strict. Tablets draw from all titles again, and the operator's probe has its own random stream and no excuse. A tablet's is excused only a version that was replaced or withdrawn before a purge began. Wrong bytes and a surplus offer are never excused.
 
-It found two things at the access point. The second is mended as proposed.
-The first mend was built and taken back. A new connection is excused in the same way, so it shuts nobody out, and it broke the test of a site whose clock is behind.
+It found two things at the access point. Both are mended. A refusal does not stick for a pass that is ahead of the site's clock, which an older test requires.
 
 | what | how it was seen | the mend |
 | --- | --- | --- |
@@ -220,7 +219,7 @@ The first mend was built and taken back. A new connection is excused in the same
 
 About 160 files of tests and their harnesses changed, most only in names. A model that changed none of them read them, and planted three faults, one of which is above. No fault test has another seed, limit or workload, but for the rule of a release's rest, below. `test/outside` changed only in names.
 
-These were weaker. Three are mended as proposed. The second has a further row in its own test instead: a plan that is due, with no change of titles, keeps no cut-offs. The mends have had no second reader.
+These were weaker. Three are mended as proposed. The second has a further row in its own test instead: a plan that is due, with no change of titles, keeps no cut-offs.
 
 | test | what was lost | the mend |
 | --- | --- | --- |
@@ -259,3 +258,13 @@ These are as strict.
 | The rest | New cases, new arguments, renamed calls, or only moved |
 
 `bench/leader.sh` is no test, but `withdraw_cpu_s` now leaves out what the leader uses when idle, and is measured first. It can't be compared with its earlier figures.
+
+## A third reader
+| test | verdict | done |
+| --- | --- | --- |
+| `finishSteps` | Its first limit was less than the link needs, and its second 1,500 s too long | It now has the link's time and 120 s |
+| `TestTheRestOfAReleaseTakesWhatViewersLeave` | It sped the links up before it settled | It now settles beside the viewers |
+| `TestSitesThatOverstayAreRepaired` | Eased: three empty rounds delay the first bytes by 21 s, in unannounced cuts too | Its first form is a known issue. The cause is not found |
+| A plan that is due follows a release | The new row follows no release | Open: it wants a test in faultsim |
+
+It also saw 6 to 8 early copies stay short for 1,600 s at a site that is 75 times slower than it knows, while later chunks arrived. That is not traced.

@@ -53,6 +53,8 @@ type doubtedPass struct {
 	until time.Time
 	// isGood says that only a purge may have ended it. Its view had begun, so no verdict waits long for word of that.
 	isGood bool
+	// isUndated marks one of release 04da27c.
+	isUndated bool
 }
 
 // An inquiry asks the origin about one track. Its err is set before done is closed.
@@ -135,7 +137,7 @@ func (e *embargo) takePass(c *clearance, pass originapi.Pass, lookup originapi.L
 	clockIsBehind := !heard && lookup.IsAfter(now)
 	// Release 04da27c dated no look-up. The origin was upgraded before this program started.
 	mayBeRecent := lookup.At == 0 && time.Since(e.started) < originapi.PassLife
-	doubted := &doubtedPass{pass: pass, isGood: isGood}
+	doubted := &doubtedPass{pass: pass, isGood: isGood, isUndated: lookup.At == 0}
 	if isGood || clockIsBehind || mayBeRecent {
 		doubted.until = time.Now().Add(clearanceLife)
 	}
@@ -151,7 +153,7 @@ func (c *clearance) doubt(doubted *doubtedPass, tracks []chunk.TrackID) {
 	c.lastDoubted = doubted.pass
 	for _, id := range tracks {
 		earlier := c.doubted[id]
-		staysRefused := earlier != nil && earlier.isGood && earlier.until.IsZero() && bytes.Equal(earlier.pass, doubted.pass)
+		staysRefused := earlier != nil && (earlier.isGood || earlier.isUndated) && earlier.until.IsZero() && bytes.Equal(earlier.pass, doubted.pass)
 		if !staysRefused {
 			c.doubted[id] = doubted
 		}

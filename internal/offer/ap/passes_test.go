@@ -56,10 +56,8 @@ func TestAPassThatIsUndatedOrFromBeforeAPurgeIsLeftToTheOriginWhileItAnswers(t *
 		v.mustBeRefused(f)
 		o.refusal.Store(http.StatusServiceUnavailable)
 		s.visitWith(f, o.pass(at, f.id)).mustGet(f, 0)
-		if at.Unix() > 0 {
-			v.lookWith(f, o.pass(at, f.id))
-			v.mustBeRefused(f)
-		}
+		v.lookWith(f, o.pass(at, f.id))
+		v.mustBeRefused(f)
 	}
 }
 

@@ -108,9 +108,6 @@ func TestTheRestOfAReleaseTakesWhatViewersLeave(t *testing.T) {
 	w.await(t, 400, func() bool { return w.counts["prepared: rest"] > 0 })
 
 	w.leading().crash(10) // The next leader knows of the rest too.
-	for _, a := range w.aps {
-		a.slow = 1
-	}
 	w.runUntil(w.now + 60)
 	require.NoError(t, w.settle())
 	require.Zero(t, w.state().Active.Deferred)

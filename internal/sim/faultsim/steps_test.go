@@ -69,7 +69,8 @@ func (w *world) finishSteps(t *testing.T) {
 	for _, a := range w.aps {
 		if a.unaware {
 			w.runUntil(w.now + 5)
-			w.runUntil(w.now + float64(a.holder.Report(0).AheadMissing)*a.slow/backhaul)
+			linkTime := float64(a.holder.Report(0).AheadMissing) * a.slow / backhaul
+			w.await(t, linkTime+120, func() bool { return w.unsettled() == nil })
 		}
 	}
 	require.NoError(t, w.settle())
