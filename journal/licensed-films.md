@@ -49,6 +49,8 @@ A view that fetches the next episode's opening takes no share of the room: other
 Nothing has run with Widevine, ExoPlayer or a hardware decoder. Rungs whose playlists give different keys themselves are neither mixed nor steered. A browser that chooses for itself still gets no byte until a chunk is verified.
 The time to the next episode has not been measured. Posters don't outlast a tablet's restart.
 
-## An older reproduction
+## Older reproductions
 The script that guards MPEG-TS's continuity counters publishes a video file, and reads its chunks as MPEG-TS. They are now MP4, so it finds breaks in random bytes.
 With the film cut by 04da27c's publisher and its check unchanged, it passes through today's tablet, over three rungs.
+
+Three more ask for a cut chunk by its `.ts` name, or probe it without its init section. With the new name and that section before it, they pass with their checks unchanged.

@@ -169,3 +169,19 @@ The simulator's profile is flat: plans take 27%, guides 17% and the sites' sched
 - A title that nobody forecast costs more than its stock recovers. It could take the place of a disk's least valuable lanes.
 - Planning again by measured hits, in a closed loop, was not tried. The share that a radio serves is the planner's most sensitive input (0.6 at least, for 0.4, costs 10%), so that is what to measure.
 - A view's length can't be told from its line, place or time in our scenarios, which draw it alone.
+
+## The whole city, with everything merged
+Seed 1, at 21173ab8. The referee agreed with the street evening.
+
+| street evening | loss | late | starts, p99 |
+| --- | --- | --- | --- |
+| the old policy, under today's charges | 0.092 | 22.3% | 3.0 s |
+| the first round alone, b66d9f8 | 0.0825 | 21.3% | |
+| **merged** | 0.0886 | 21.75% | 2.55 s |
+| without the main corridors' floor | 0.0874 | 21.5% | 2.55 s |
+| without triage and the warning | 0.0878 | 21.8% | 2.52 s |
+
+**The merged code loses more than the first round did alone.** The rules for jams explain 0.002 of that 0.006. The rest is not traced.
+The suspects are the second round, which was tuned only on cities of up to 1,500 points, and the planner's bundled journeys if the first round's run lacked them. Run those two at full size before any more tuning.
+
+The plain evening is 3.00% late, for 3.30%, and stalls 0.16% for 0.57%. The street rush loses 0.182 and stalls 0.003%.

@@ -22,6 +22,7 @@ I read the log of each start of over 2 s in a city of 400 points, 12 of 436. The
 | **as built,** with the whole manifest charged afterwards | 1.94 | 0.2018 |
 
 Seed 2, with rides of the usual length, went from 2.43 s to 1.98 and from 0.1773 to 0.1766, and the referee agreed.
+**The whole city, on seed 1, misses the aim:** 2.55 s.
 The median fell from 0.80 s to 0.61, but passengers don't see that. It counts the first whole rung, and the tablet still waits for a better one until the start is due.
 
 A new tablet with a spool, at a round trip of 60 ms (`bench/start.sh`, medians of five on a busy machine):
