@@ -59,3 +59,7 @@ just before its request took its place. If the next got in between, it counted a
 
 ## A silent origin's relay
 `TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce` got `radio-busy` once at a load of 130. That is the verdict for a tablet that has been silent for 0.85 s, so the test's process had most likely stood still. It now runs in virtual time, with the same checks.
+
+## The demo's tour
+A tour got its film from 7 access points once, and from 1 another time, where it must use 10. Its Wi-Fi moved on by closing only the last connection that was dialled.
+A tablet now dials again beside a slow or doubted connection, and drops the spare. By reading, the tour then closed that spare, and never left. It now closes them all. The checks are the same.

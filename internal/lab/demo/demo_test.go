@@ -148,7 +148,7 @@ type tour struct {
 
 	mu        sync.Mutex
 	at        int
-	conn      net.Conn
+	conns     []net.Conn // A tablet dials again beside its connection when it doubts that.
 	bytes     int64
 	quiet     *time.Timer
 	suppliers map[int32]bool
@@ -193,8 +193,11 @@ func (tour *tour) dial(ctx context.Context, network, _ string) (conn net.Conn, e
 	tour.mu.Lock()
 	defer tour.mu.Unlock()
 	tour.quiet.Reset(quietStop)
-	tour.conn, err = new(net.Dialer).DialContext(ctx, network, tour.aps[tour.at%len(tour.aps)].Address)
-	return tour.conn, err
+	conn, err = new(net.Dialer).DialContext(ctx, network, tour.aps[tour.at%len(tour.aps)].Address)
+	if err == nil {
+		tour.conns = append(tour.conns, conn)
+	}
+	return conn, err
 }
 
 func (tour *tour) note(piece tablet.Transfer) {
@@ -208,9 +211,11 @@ func (tour *tour) note(piece tablet.Transfer) {
 }
 
 func (tour *tour) moveOn() {
-	if tour.at, tour.bytes = tour.at+1, 0; tour.conn != nil {
-		_ = tour.conn.Close()
+	tour.at, tour.bytes = tour.at+1, 0
+	for _, conn := range tour.conns {
+		_ = conn.Close()
 	}
+	tour.conns = nil
 }
 
 // record keeps what the player was sent.
