@@ -48,7 +48,7 @@ func (c cards) serve(w http.ResponseWriter, r *http.Request) error {
 func (c cards) fetch(ctx context.Context, digest title.Hash) (title.Card, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	encoded, err := c.list.tablet.blob(ctx, digest)
+	encoded, err := c.list.tablet.downloads.blob(ctx, digest)
 	if err != nil {
 		return title.Card{}, err
 	}

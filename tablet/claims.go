@@ -20,19 +20,20 @@ const (
 	claimRetry = 30 * time.Second
 )
 
-// claimViewing sends the meters' claims, until the tablet stops.
-func (t *Tablet) claimViewing() {
-	defer func() { _ = t.saveMeter() }() // The spool has all the time already.
+// keepClaiming sends the meters' claims, until the tablet stops.
+func (c *claimant) keepClaiming() {
+	t := c.tablet
+	defer func() { _ = c.saveMeter() }() // The spool has all the time already.
 	var due, notBefore time.Time
 	for pause.For(t.life, claimStep) {
 		t.mu.Lock()
-		ended := len(t.claimant.meter.Open) > 0 && len(t.streams) == 0
+		ended := len(c.meter.Open) > 0 && len(t.streams) == 0
 		t.mu.Unlock()
-		_ = t.saveMeter() // The next step tries again.
+		_ = c.saveMeter() // The next step tries again.
 		if !ended && time.Now().Before(due) || time.Now().Before(notBefore) {
 			continue
 		}
-		sent, err := t.sendClaims()
+		sent, err := c.sendClaims()
 		if !sent {
 			continue
 		}
@@ -44,27 +45,26 @@ func (t *Tablet) claimViewing() {
 }
 
 // sendClaims sends what each meter has, and reports whether any had anything.
-func (t *Tablet) sendClaims() (sent bool, err error) {
-	c := &t.claimant
+func (c *claimant) sendClaims() (sent bool, err error) {
 	for name, meter := range c.earlier {
 		sent = sent || !meter.IsSettled()
-		err = t.claim(meter)
+		err = c.claim(meter)
 		if err != nil {
 			return sent, err
 		}
 		if meter.IsSettled() {
-			t.retire(name)
+			c.retire(name)
 		}
 	}
-	t.mu.Lock()
+	c.tablet.mu.Lock()
 	settled := c.meter.IsSettled()
-	t.mu.Unlock()
-	return sent || !settled, t.claim(&c.meter)
+	c.tablet.mu.Unlock()
+	return sent || !settled, c.claim(&c.meter)
 }
 
 // claim needs no save first. If a restart ends a statement at another reading, the origin takes the overlap once.
-func (t *Tablet) claim(meter *viewing.Meter) error {
-	c := &t.claimant
+func (c *claimant) claim(meter *viewing.Meter) error {
+	t := c.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, part := range meter.Unsettled() {
@@ -74,7 +74,7 @@ func (t *Tablet) claim(meter *viewing.Meter) error {
 			claim.Clock = time.Now().Unix()
 		}
 		t.mu.Unlock()
-		receipt, err := t.sendClaim(&claim)
+		receipt, err := c.sendClaim(&claim)
 		t.mu.Lock()
 		if err != nil {
 			return err
@@ -86,10 +86,10 @@ func (t *Tablet) claim(meter *viewing.Meter) error {
 }
 
 // noteOriginsClock takes the time of a look-up that has just been answered.
-func (t *Tablet) noteOriginsClock(at int64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.claimant.originsClock, t.claimant.heardClock = time.Unix(at, 0), time.Now()
+func (c *claimant) noteOriginsClock(at int64) {
+	c.tablet.mu.Lock()
+	defer c.tablet.mu.Unlock()
+	c.originsClock, c.heardClock = time.Unix(at, 0), time.Now()
 }
 
 // isClockConfirmed goes on by the monotonic clock, so it also notices the tablet's being set since.
@@ -98,21 +98,22 @@ func (c *claimant) isClockConfirmed() bool {
 }
 
 // retire deletes an earlier run's meter that is settled, and lets the origin forget it.
-func (t *Tablet) retire(name string) {
-	meter := t.claimant.earlier[name]
-	if t.saveMeter() != nil || t.removeMeter(name) != nil { // This run's file must have the passages first.
+func (c *claimant) retire(name string) {
+	meter := c.earlier[name]
+	if c.saveMeter() != nil || c.removeMeter(name) != nil { // This run's file must have the passages first.
 		return
 	}
-	delete(t.claimant.earlier, name)
+	delete(c.earlier, name)
 	for _, part := range meter.Parts() {
 		if part.HasClosed() {
-			_, _ = t.sendClaim(&part.Claim) // Otherwise the origin only remembers it for longer.
+			_, _ = c.sendClaim(&part.Claim) // Otherwise the origin only remembers it for longer.
 		}
 	}
 }
 
 // sendClaim tries the access point in range, and then cellular. It lets go of nothing on an access point's own word.
-func (t *Tablet) sendClaim(claim *viewing.Claim) (viewing.Receipt, error) {
+func (c *claimant) sendClaim(claim *viewing.Claim) (viewing.Receipt, error) {
+	t := c.tablet
 	t.mu.Lock()
 	r, cellular := t.radio, t.hasCellular()
 	t.mu.Unlock()

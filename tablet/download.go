@@ -31,8 +31,13 @@ var errStillComing = errors.New("it is coming slowly")
 
 // downloads fetches manifests and lists. On a slow link one takes longer than a player waits, so it outlives its caller.
 type downloads struct {
-	mu   sync.Mutex
-	open map[wantedBlob]*download
+	tablet *Tablet
+	mu     sync.Mutex
+	open   map[wantedBlob]*download
+}
+
+func newDownloads(t *Tablet) *downloads {
+	return &downloads{tablet: t, open: map[wantedBlob]*download{}}
 }
 
 // A wantedBlob is the bytes that have a digest or, for a manifest whose outline will do, that.
@@ -61,14 +66,14 @@ type download struct {
 }
 
 // blob waits for the bytes that have a digest.
-func (t *Tablet) blob(ctx context.Context, digest title.Hash) ([]byte, error) {
-	return t.download(ctx, wantedBlob{digest: digest}, nil)
+func (all *downloads) blob(ctx context.Context, digest title.Hash) ([]byte, error) {
+	return all.await(ctx, wantedBlob{digest: digest}, nil)
 }
 
-// download waits for a blob. The pass is that of a view that has begun, or nil.
-func (t *Tablet) download(ctx context.Context, want wantedBlob, pass originapi.Pass) ([]byte, error) {
-	d := t.joinDownload(want, pass)
-	defer t.leaveDownload(want, d)
+// await waits for a blob. The pass is that of a view that has begun, or nil.
+func (all *downloads) await(ctx context.Context, want wantedBlob, pass originapi.Pass) ([]byte, error) {
+	d := all.join(want, pass)
+	defer all.leave(want, d)
 	select {
 	case <-d.done:
 		return d.bytes, d.err
@@ -80,31 +85,26 @@ func (t *Tablet) download(ctx context.Context, want wantedBlob, pass originapi.P
 	return nil, fmt.Errorf("it has not all come yet: %w", ctx.Err())
 }
 
-func (t *Tablet) joinDownload(want wantedBlob, pass originapi.Pass) *download {
-	all := &t.downloads
+func (all *downloads) join(want wantedBlob, pass originapi.Pass) *download {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.open == nil {
-		all.open = map[wantedBlob]*download{}
-	}
 	d := all.open[want]
 	if d == nil {
-		ctx, cancel := context.WithCancel(t.life)
+		ctx, cancel := context.WithCancel(all.tablet.life)
 		d = &download{cancel: cancel, done: make(chan struct{})}
 		d.overRadio.digest, d.overCellular.digest = want.digest, want.digest
 		d.overCellular.orOutline = want.orOutline
 		all.open[want] = d
 		go func() {
 			defer close(d.done)
-			d.bytes, d.err = t.fetchBlob(ctx, d, pass)
+			d.bytes, d.err = all.fetch(ctx, d, pass)
 		}()
 	}
 	d.callers++
 	return d
 }
 
-func (t *Tablet) leaveDownload(want wantedBlob, d *download) {
-	all := &t.downloads
+func (all *downloads) leave(want wantedBlob, d *download) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	d.callers--
@@ -119,19 +119,19 @@ func (t *Tablet) leaveDownload(want wantedBlob, d *download) {
 	})
 }
 
-func (t *Tablet) fetchBlob(ctx context.Context, d *download, pass originapi.Pass) ([]byte, error) {
-	return race(ctx, t, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
+func (all *downloads) fetch(ctx context.Context, d *download, pass originapi.Pass) ([]byte, error) {
+	return race(ctx, all.tablet, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
 		accessPoint, isRadio := w.(*apapi.Client)
 		if isRadio {
 			return d.overRadio.finish(ctx, accessPoint.OpenBlob)
 		}
 		return d.overCellular.finish(ctx, func(ctx context.Context, _ title.Hash, from int64) (io.ReadCloser, error) {
-			return t.openAtOrigin(ctx, d.overCellular.wantedBlob, pass, from)
+			return all.openAtOrigin(ctx, d.overCellular.wantedBlob, pass, from)
 		})
 	})
 }
 
-func (t *Tablet) openAtOrigin(ctx context.Context, want wantedBlob, pass originapi.Pass, from int64) (io.ReadCloser, error) {
+func (all *downloads) openAtOrigin(ctx context.Context, want wantedBlob, pass originapi.Pass, from int64) (io.ReadCloser, error) {
 	request := originapi.Grounds{Pass: pass}.Request(originapi.PathBlobs + want.digest.String())
 	if want.orOutline {
 		request.Path += "?" + originapi.ParameterOutline
@@ -139,7 +139,7 @@ func (t *Tablet) openAtOrigin(ctx context.Context, want wantedBlob, pass origina
 	if from > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", from))
 	}
-	answer, err := t.origin.Do(ctx, request)
+	answer, err := all.tablet.origin.Do(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -322,6 +323,17 @@ type rider struct {
 type writeFile func(path string, b []byte, mode fs.FileMode) error
 
 func (r *rider) replaceWrite(write writeFile) { r.disk.Store(&write) }
+
+// readOnlyWhile fails the writes of small files for as long as a flag is set.
+func (r *rider) readOnlyWhile(unwritable *atomic.Bool) {
+	write := *r.disk.Load()
+	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
+		if unwritable.Load() {
+			return syscall.EROFS
+		}
+		return write(path, b, mode)
+	})
+}
 
 func (r *rider) keepEvent(e history.Event) {
 	r.eventsMu.Lock()

@@ -213,7 +213,7 @@ func TestPlacementNeverGoesBack(t *testing.T) {
 	forged := w.record(2)
 	forged.Number.Serial = 9
 	r := w.rider(withCellular(w)).goTo(w.ap(&fakeAP{index: 1, record: w.record(2)}))
-	r.until(func() bool { return r.number().Serial == 2 })
+	r.until(func() bool { return r.placement.number().Serial == 2 })
 
 	for i, a := range []*fakeAP{w.ap(&fakeAP{index: 2, record: w.record(1)}), w.ap(&fakeAP{index: 3, record: forged})} {
 		film := w.film(2, 0.2)
@@ -226,7 +226,7 @@ func TestPlacementNeverGoesBack(t *testing.T) {
 	bySource, _ := r.brought()
 	require.Equal(t, map[Source]int64{Cellular: 4 * chunkBytes}, bySource, "no placed copy is taken under another number")
 
-	r.goTo(w.ap(&fakeAP{index: 4, record: w.record(3)})).until(func() bool { return r.number().Serial == 3 })
+	r.goTo(w.ap(&fakeAP{index: 4, record: w.record(3)})).until(func() bool { return r.placement.number().Serial == 3 })
 }
 
 func TestRepublishWithoutCellular(t *testing.T) {

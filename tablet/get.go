@@ -75,7 +75,7 @@ func (s *stream) start(order fetch.Get) {
 	if order.Cellular {
 		t.note(history.Event{Kind: history.FellBack, Track: order.Request.Chunk.Track, Index: part.Index, Took: s.neglected(part.Index)})
 	} else {
-		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.alias, Record: t.record, Request: order.Request, Size: g.want.Size}
+		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.visitor.alias, Record: t.placement.record, Request: order.Request, Size: g.want.Size}
 		parent, g.transfer.AP = g.radio.ctx, g.radio.ap
 	}
 	ctx, cancel := context.WithCancel(parent)
@@ -201,12 +201,12 @@ func (g *get) overRadio(ctx context.Context) error {
 func (g *get) admitted(answer apapi.Answer) error {
 	s := g.stream
 	t := s.view.tablet
-	t.follow(answer.Record)
+	t.placement.follow(answer.Record)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	g.answer, g.heard, g.transfer.Source = answer, time.Now(), Passed
 	if answer.Placed {
-		if g.transfer.Source = Placed; !t.worksUnder(answer.Number) {
+		if g.transfer.Source = Placed; !t.placement.worksUnder(answer.Number) {
 			return apapi.Refusal{Verdict: bidding.NotHeld}
 		}
 	}

@@ -145,7 +145,7 @@ func TestAnAccessPointsRefusalEndsNoWaitLongAfterItWasLeft(t *testing.T) {
 	r.goTo(nil)
 	r.locked(func() {
 		waiting := &request{pace: f.paceFor(false), asked: r.now()}
-		r.noteRefusal(wire.Errorf(http.StatusForbidden, "it is revoked"))
+		r.revoked.noteRefusal(wire.Errorf(http.StatusForbidden, "it is revoked"))
 		require.True(t, f.isTurnedAway(waiting))
 		r.revoked.refusedAt = time.Now().Add(-refusalLasts)
 		require.False(t, f.isTurnedAway(waiting))

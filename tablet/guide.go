@@ -34,11 +34,11 @@ func (s *stream) askGuide(question *guide.Ask) {
 
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if answer != nil && !answer.Number.Less(t.number()) {
-			if answer.Number != t.proofs.number {
+		if answer != nil && !answer.Number.Less(t.placement.number()) {
+			if answer.Number != t.visitor.proofs.number {
 				slog.Debug("forecasting from a new placement", "number", answer.Number)
 			}
-			t.proofs.take(answer)
+			t.visitor.proofs.take(answer)
 		}
 		if t.radio == r && s.asked == ask && !s.stopped {
 			s.fetch.Guided(answer)

@@ -99,13 +99,13 @@ func TestCarriesAProofToAnAccessPointThatMissedTheNews(t *testing.T) {
 	})})
 	r := w.rider(withRoom(4)).goTo(told)
 	r.watch(0)
-	r.until(func() bool { return len(r.proofs.byAP) > 0 })
+	r.until(func() bool { return len(r.visitor.proofs.byAP) > 0 })
 	shown := func(a *fakeAP) placement.Proof {
 		r.goTo(a).until(func() bool { return a.proof.Load() != nil })
 		return slices.Clone(*a.proof.Load())
 	}
 	require.Equal(t, path, shown(w.ap(&fakeAP{index: 2})))
 	require.Empty(t, shown(w.ap(&fakeAP{index: 3, record: w.record(3)})))
-	r.until(func() bool { return r.number().Serial == 3 })
+	r.until(func() bool { return r.placement.number().Serial == 3 })
 	require.Empty(t, shown(w.ap(&fakeAP{index: 4})), "that proof is of an earlier placement")
 }

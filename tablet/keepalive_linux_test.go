@@ -3,17 +3,13 @@ package tablet
 import (
 	"context"
 	"io"
-	"io/fs"
 	"net"
 	"net/http"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"velmora.example/roadside.git/internal/base/durable"
 )
 
 func TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved(t *testing.T) {
@@ -22,14 +18,7 @@ func TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved(t *testing.T) {
 	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
 	r.chunkTimeout = 200 * time.Millisecond
 	var unwritable atomic.Bool
-	r.locked(func() {
-		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-			if unwritable.Load() {
-				return syscall.EROFS
-			}
-			return durable.WriteFile(path, b, mode)
-		})
-	})
+	r.readOnlyWhile(&unwritable)
 	address, _ := r.serveKept("127.0.0.1:0")
 	variants := w.call(http.MethodGet, "http://"+address+"/titles/film/published.m3u8", "").follow(t)
 	urls := w.call(http.MethodGet, variants[0], "").follow(t)

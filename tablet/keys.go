@@ -1,11 +1,9 @@
 package tablet
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
-	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
@@ -21,13 +19,6 @@ const keysRetry = 2 * time.Second
 func (t *Tablet) recallKeys() {
 	t.keys = trust.NewKeeper(t.cfg.Bundle, t.spool.path(keysFile), t.keysChanged)
 	t.revoked.ledger = revocation.New(t.spool.path(revocationsFile), t.cfg.Bundle, &t.revoked.Revocations)
-}
-
-// followKeysAt lets the tablet catch up through an access point, for as long as the contact lasts.
-func (t *Tablet) followKeysAt(ctx context.Context, dialling apapi.Config) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.spawn(func() { t.keys.Follow(ctx, apapi.KeySource(dialling), trust.Pace{LongestRetry: keysRetry}) })
 }
 
 func (t *Tablet) followKeysOverCellular() {
@@ -47,10 +38,10 @@ func (t *Tablet) keysChanged() {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.record != nil && fleetapi.VerifyRecord(t.cfg.Bundle, t.record) != nil {
-		t.record = nil
+	if t.placement.record != nil && fleetapi.VerifyRecord(t.cfg.Bundle, t.placement.record) != nil {
+		t.placement.record = nil
 	}
 	if t.radio != nil {
-		t.lose(t.radio)
+		t.radio.lose()
 	}
 }

@@ -29,7 +29,7 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 	stolen := trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
 	notice := leaked.Notice(trust.RevocationList{Version: trust.ListVersion{Era: math.MaxUint32}, Only: map[string]string{stolen.Subject(): ""}})
 	running := start()
-	running.follow(record)
+	running.placement.follow(record)
 	require.NoError(t, running.revoked.ledger.Take(&trust.RevocationList{Notice: notice}))
 
 	folder, err := trust.OpenFolder(keys)
@@ -43,7 +43,7 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 		trust.NewKeeper(running.cfg.Bundle, filepath.Join(spool, keysFile), nil)
 		running.keysChanged()
 		for _, device := range []*Tablet{running, start()} {
-			require.Equal(t, step.retired, device.number().IsZero())
+			require.Equal(t, step.retired, device.placement.number().IsZero())
 			require.Equal(t, step.switched, device.revoked.ledger.Version() == trust.ListVersion{}, "the list is then fetched whole")
 			require.True(t, device.revoked.Revoked(stolen))
 		}

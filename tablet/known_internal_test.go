@@ -105,12 +105,12 @@ func TestKnownIssueAManifestThatNoLookUpCouldJoinBeginsAgain(t *testing.T) {
 		}
 		w.blob(trickle{rw, &letGo}, r)
 	}}))
-	d := r.joinDownload(wantedBlob{digest: digest}, nil)
+	d := r.downloads.join(wantedBlob{digest: digest}, nil)
 	r.until(d.overRadio.isComing)
-	r.leaveDownload(wantedBlob{digest: digest}, d)
+	r.downloads.leave(wantedBlob{digest: digest}, d)
 	time.Sleep(downloadOutlasts + time.Second)
 	letGo.Store(true)
-	_, err := r.blob(r.limit(), digest)
+	_, err := r.downloads.blob(r.limit(), digest)
 	require.NoError(t, err)
 	known.Bug(t, transfers.Load() == 1, "it was begun %d times", transfers.Load())
 }

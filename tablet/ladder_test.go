@@ -93,7 +93,7 @@ func TestLadderPlaysItsLargestRungWhereThereIsRoom(t *testing.T) {
 	require.Equal(t, make([]int, 6), r.playLadder(film))
 	r.locked(func() {
 		require.Equal(t, make([]int, 6), handed)
-		require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[2].ID, Chunks: 6}}, r.watched)
+		require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[2].ID, Chunks: 6}}, r.visitor.watched)
 	})
 }
 
@@ -109,7 +109,7 @@ func TestLadderStepsDownWhereOnlyItsSmallestRungComes(t *testing.T) {
 			require.Equal(t, 2, transfer.Rung)
 			require.Equal(t, smallest.Playlist, transfer.Track)
 		}
-		require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[2].ID, Chunks: 3}}, r.watched, "it counts for the largest")
+		require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[2].ID, Chunks: 3}}, r.visitor.watched, "it counts for the largest")
 	})
 }
 

@@ -117,7 +117,7 @@ func (l *titleList) refresh() error {
 	if err != nil || l.keep(asked, current.Manifest, nil) == nil {
 		return err
 	}
-	encoded, err := t.blob(ctx, current.Manifest)
+	encoded, err := t.downloads.blob(ctx, current.Manifest)
 	if err != nil {
 		return err
 	}

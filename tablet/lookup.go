@@ -66,7 +66,7 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 	current, err = t.lookUp(ctx, name, 0)
 	t.keys.HearEra(current.Era)
 	if err == nil {
-		t.noteOriginsClock(current.At)
+		t.claimant.noteOriginsClock(current.At)
 	}
 	switch {
 	case err != nil:
@@ -118,7 +118,7 @@ func (t *Tablet) fetchEdition(ctx context.Context, want wantedBlob, pass origina
 	if isSaved && title.Sum(saved) == want.digest {
 		return t.cfg.Shared.decode(saved)
 	}
-	encoded, err := t.download(ctx, want, pass)
+	encoded, err := t.downloads.await(ctx, want, pass)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, w
 	answer, err = call(ctx, r.client)
 	t.mu.Lock()
 	if err != nil {
-		t.check(r)
+		r.check()
 		// A refused hello ends the connection, and with it this call, which then knows no reason.
 		return answer, fmt.Errorf("through the access point: %w", cmp.Or(t.refusalByAP(), err))
 	}

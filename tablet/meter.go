@@ -45,13 +45,14 @@ type savedMeter struct {
 // claimant counts viewing time by title. The tablet's lock guards all but saving, which is taken before that.
 // A passage changes only under both.
 type claimant struct {
+	tablet   *Tablet
 	meter    viewing.Meter
 	run      uint64
 	unread   []string
 	ended    []string
 	forgets  bool
 	passages map[string]*viewing.Passage
-	// earlier has the meters of earlier runs, by their files. Only claimViewing uses it.
+	// earlier has the meters of earlier runs, by their files. Only keepClaiming uses it.
 	earlier map[string]*viewing.Meter
 	// originsClock is what that read at heardClock, by the last look-up of this run.
 	originsClock, heardClock time.Time
@@ -60,17 +61,16 @@ type claimant struct {
 	saving  sync.Mutex
 }
 
-// recallViewing leaves a file that it can't read, for the next start.
-func (t *Tablet) recallViewing() {
-	c := &t.claimant
+// recall leaves a file that it can't read, for the next start.
+func (c *claimant) recall() {
 	c.meter = viewing.NewMeter(rand.Uint64())
 	c.passages, c.earlier = map[string]*viewing.Passage{}, map[string]*viewing.Meter{}
-	if t.cfg.Spool == "" {
+	if c.tablet.cfg.Spool == "" {
 		return
 	}
 	var latest savedMeter
-	for _, name := range t.meterFiles() {
-		saved, err := t.loadMeter(name)
+	for _, name := range c.meterFiles() {
+		saved, err := c.loadMeter(name)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
@@ -87,7 +87,7 @@ func (t *Tablet) recallViewing() {
 	lost := slices.ContainsFunc(c.unread, func(name string) bool { return !slices.Contains(latest.Unread, name) })
 	c.ended, c.forgets = latest.Ended, latest.Forgets
 	ids := slices.Clone(c.ended)
-	for _, view := range t.names.views {
+	for _, view := range c.tablet.names.views {
 		ids = append(ids, view.id)
 	}
 	for id, passage := range latest.Passages {
@@ -107,10 +107,10 @@ func (t *Tablet) recallViewing() {
 }
 
 // meterFiles names the first file of each meter that has either.
-func (t *Tablet) meterFiles() []string {
+func (c *claimant) meterFiles() []string {
 	names := []string{viewingFile}
 	for _, suffix := range []string{meterSuffix, meterSuffix + twinSuffix} {
-		files, _ := spooled(t.cfg.Spool, suffix) // The spool has just been listed.
+		files, _ := spooled(c.tablet.cfg.Spool, suffix) // The spool has just been listed.
 		for _, file := range files {
 			names = append(names, file.stem+meterSuffix)
 		}
@@ -120,13 +120,13 @@ func (t *Tablet) meterFiles() []string {
 }
 
 // loadMeter may take either file. They differ only by a write that was not finished, and so by nothing that a player has had.
-func (t *Tablet) loadMeter(name string) (savedMeter, error) {
+func (c *claimant) loadMeter(name string) (savedMeter, error) {
 	var first, twin savedMeter
-	err := t.spool.load(name, &first)
+	err := c.tablet.spool.load(name, &first)
 	if err == nil {
 		return first, nil
 	}
-	twinErr := t.spool.load(name+twinSuffix, &twin)
+	twinErr := c.tablet.spool.load(name+twinSuffix, &twin)
 	if errors.Is(twinErr, fs.ErrNotExist) {
 		return twin, err
 	}
@@ -134,9 +134,9 @@ func (t *Tablet) loadMeter(name string) (savedMeter, error) {
 }
 
 // removeMeter deletes the twin first, since that may be the older.
-func (t *Tablet) removeMeter(name string) error {
+func (c *claimant) removeMeter(name string) error {
 	for _, file := range []string{name + twinSuffix, name} {
-		err := os.Remove(t.spool.path(file))
+		err := os.Remove(c.tablet.spool.path(file))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -145,18 +145,17 @@ func (t *Tablet) removeMeter(name string) error {
 }
 
 // bindPassage makes a view's passage outlast it in memory, and a restart.
-func (t *Tablet) bindPassage(id string, v *View) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	v.passage = cmp.Or(t.claimant.passages[id], v.passage)
-	t.claimant.passages[id] = v.passage
+func (c *claimant) bindPassage(id string, v *View) {
+	c.tablet.mu.Lock()
+	defer c.tablet.mu.Unlock()
+	v.passage = cmp.Or(c.passages[id], v.passage)
+	c.passages[id] = v.passage
 }
 
 // endPassage keeps the passage of a view that ends if its player has reported, since it may do so again.
-func (t *Tablet) endPassage(id string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	c := &t.claimant
+func (c *claimant) endPassage(id string) {
+	c.tablet.mu.Lock()
+	defer c.tablet.mu.Unlock()
 	passage := c.passages[id]
 	if passage == nil || passage.Shown == 0 {
 		delete(c.passages, id)
@@ -166,10 +165,9 @@ func (t *Tablet) endPassage(id string) {
 }
 
 // endedPassage gives the passage of a view that has ended. One that may have been forgotten must not count again.
-func (t *Tablet) endedPassage(id string) *viewing.Passage {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	c := &t.claimant
+func (c *claimant) endedPassage(id string) *viewing.Passage {
+	c.tablet.mu.Lock()
+	defer c.tablet.mu.Unlock()
 	c.passages[id] = cmp.Or(c.passages[id], &viewing.Passage{Unsure: c.forgets})
 	c.noteEnded(id)
 	return c.passages[id]
@@ -185,26 +183,25 @@ func (c *claimant) noteEnded(id string) {
 }
 
 // saveMeter returns once the spool has the meter as it was before the call.
-func (t *Tablet) saveMeter() error {
-	c := &t.claimant
+func (c *claimant) saveMeter() error {
 	c.saving.Lock()
 	defer c.saving.Unlock()
-	t.mu.Lock()
+	c.tablet.mu.Lock()
 	var file *savedMeter
 	if c.changed {
 		file = c.takeChanges()
 	}
-	t.mu.Unlock()
+	c.tablet.mu.Unlock()
 	if file == nil {
 		return nil
 	}
-	return t.writeMeter(file)
+	return c.writeMeter(file)
 }
 
 // count is the only place where viewing is counted. advance moves a passage on, and gives the seconds that are new.
 // They count only once the spool has them. Otherwise they could be claimed now, and again after a restart.
-func (t *Tablet) count(name string, of given, passage *viewing.Passage, advance func(*viewing.Passage) float64) error {
-	c := &t.claimant
+func (c *claimant) count(name string, of given, passage *viewing.Passage, advance func(*viewing.Passage) float64) error {
+	t := c.tablet
 	c.saving.Lock()
 	defer c.saving.Unlock()
 	t.mu.Lock()
@@ -215,7 +212,7 @@ func (t *Tablet) count(name string, of given, passage *viewing.Passage, advance 
 		c.meter.Doubted = !c.isClockConfirmed() || c.meter.Doubted && !c.meter.IsSettled()
 	}
 	if t.cfg.Spool != "" && (fresh.Seconds > 0 || passage.Unsure != next.Unsure || passage.Back != next.Back) {
-		err := t.saveAhead(fresh, passage, next)
+		err := c.saveAhead(fresh, passage, next)
 		if err != nil {
 			return fmt.Errorf("the viewing time can't be saved: %w: %w", errSpool, err)
 		}
@@ -229,8 +226,7 @@ func (t *Tablet) count(name string, of given, passage *viewing.Passage, advance 
 }
 
 // saveAhead saves the meter as it will be with one more entry. It needs both locks, and gives up the tablet's meanwhile.
-func (t *Tablet) saveAhead(fresh viewing.Entry, passage *viewing.Passage, next viewing.Passage) error {
-	c := &t.claimant
+func (c *claimant) saveAhead(fresh viewing.Entry, passage *viewing.Passage, next viewing.Passage) error {
 	file := c.takeChanges()
 	for id, p := range c.passages {
 		if p == passage {
@@ -240,13 +236,14 @@ func (t *Tablet) saveAhead(fresh viewing.Entry, passage *viewing.Passage, next v
 	if fresh.Seconds > 0 {
 		file.Add(fresh)
 	}
-	t.mu.Unlock()
-	defer t.mu.Lock()
-	return t.writeMeter(file)
+	c.tablet.mu.Unlock()
+	defer c.tablet.mu.Lock()
+	return c.writeMeter(file)
 }
 
 // writeMeter needs the lock for saving.
-func (t *Tablet) writeMeter(file *savedMeter) error {
+func (c *claimant) writeMeter(file *savedMeter) error {
+	t := c.tablet
 	name := fmt.Sprintf("%016x%s", file.Claim.Meter, meterSuffix)
 	err := t.spool.keep(name, file)
 	if err == nil {
@@ -256,7 +253,7 @@ func (t *Tablet) writeMeter(file *savedMeter) error {
 		slog.Debug("can't save the viewing time", "error", err)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.claimant.changed, t.standing.unwritable = true, true
+		c.changed, t.standing.unwritable = true, true
 	}
 	return err
 }

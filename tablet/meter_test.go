@@ -3,21 +3,18 @@ package tablet
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/viewing"
 )
@@ -84,7 +81,7 @@ func TestEachChunkCountsOnceThroughStopsKillsRepeatsAndSwaps(t *testing.T) {
 			w.film(chunks, each)
 			r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
 			r.watch(0)
-			r.until(func() bool { return len(r.held.chunks) == chunks && r.record != nil })
+			r.until(func() bool { return len(r.held.chunks) == chunks && r.placement.record != nil })
 			view := r.beginFilm()
 			give := func(index int) { require.True(t, r.give(r.limit(), view, index)) }
 			const passes = 2 // The passenger seeks back to the start.
@@ -147,7 +144,7 @@ func TestOnlyTheOriginsReceiptSettlesAMeter(t *testing.T) {
 			receipt.Signature = w.authority.Sign(trust.DomainViewing, receipt.Message(signedFor)).Signature
 			return receipt, nil
 		}}))
-		err := r.claim(&meter)
+		err := r.claimant.claim(&meter)
 		require.Equal(t, signedFor == 7, meter.IsSettled(), err)
 	}
 }
@@ -193,14 +190,7 @@ func TestAReportThatCantBeSavedIsNotRepeatedAfterARestart(t *testing.T) {
 	spool := t.TempDir()
 	r := w.rider(withSpool(spool), withCellular(w))
 	var unwritable atomic.Bool
-	r.locked(func() {
-		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-			if unwritable.Load() {
-				return syscall.EROFS
-			}
-			return durable.WriteFile(path, b, mode)
-		})
-	})
+	r.readOnlyWhile(&unwritable)
 	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
 	report := func(body string) int { return w.call(http.MethodPut, r.address()+view, body).StatusCode }
 	require.Equal(t, http.StatusOK, report(`{"shown":100}`))

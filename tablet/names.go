@@ -107,7 +107,7 @@ func (n *names) add(view *View) (string, error) {
 		n.dropManifest(named.manifest)
 		return "", err
 	}
-	t.bindPassage(named.id, view)
+	t.claimant.bindPassage(named.id, view)
 	n.bindBodies(named, saved)
 	n.noteAddress(named)
 	n.views = append(n.views, named)
@@ -201,7 +201,7 @@ func (n *names) reopen(named *namedView) error {
 		return err
 	}
 	view.reopened, view.reports, view.verbatim = true, saved.Reports, saved.Verbatim
-	t.bindPassage(named.id, view)
+	t.claimant.bindPassage(named.id, view)
 	if named.number != 0 {
 		view.id = named.number
 	}
@@ -241,7 +241,7 @@ func (n *names) forgetOldest() {
 	at := max(slices.IndexFunc(n.views[:len(n.views)-1], func(v *namedView) bool { return v.requests == 0 }), 0)
 	old := n.views[at]
 	n.views = slices.Delete(n.views, at, at+1)
-	n.tablet.endPassage(old.id)
+	n.tablet.claimant.endPassage(old.id)
 	if old.view != nil {
 		old.view.Close()
 	}

@@ -17,6 +17,26 @@ const (
 	saveWait = 500 * time.Millisecond
 )
 
+// A recordKeeper has the record of the placement that the tablet works under.
+type recordKeeper struct {
+	tablet *Tablet
+	// The tablet's lock guards these. saving is nil unless a newer record is being saved.
+	record *placement.Record
+	saving *recordSave
+	// unsaved is the last number that could not be saved, so that the log says so once. It belongs to the save under way.
+	unsaved placement.Number
+}
+
+// number is the placement that the tablet works under. It takes placed copies under no other.
+func (k *recordKeeper) number() placement.Number {
+	if k.record == nil {
+		return placement.Number{}
+	}
+	return k.record.Number
+}
+
+func (k *recordKeeper) worksUnder(n placement.Number) bool { return !n.IsZero() && n == k.number() }
+
 // A recordSave writes one placement's record, without the tablet's lock. Only one is under way at a time.
 type recordSave struct {
 	began time.Time
@@ -25,8 +45,8 @@ type recordSave struct {
 
 // follow moves the tablet to a newer placement once the record is saved, since a restart must not take its number
 // back. If the disk is slow, that is after the call. The caller doesn't hold the lock.
-func (t *Tablet) follow(record *placement.Record) {
-	save := t.beginToFollow(record)
+func (k *recordKeeper) follow(record *placement.Record) {
+	save := k.beginToFollow(record)
 	if save == nil {
 		return
 	}
@@ -37,14 +57,15 @@ func (t *Tablet) follow(record *placement.Record) {
 }
 
 // beginToFollow gives the save that is under way, or nil if the record is of no use.
-func (t *Tablet) beginToFollow(record *placement.Record) *recordSave {
+func (k *recordKeeper) beginToFollow(record *placement.Record) *recordSave {
+	t := k.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if record == nil || !t.number().Less(record.Number) {
+	if record == nil || !k.number().Less(record.Number) {
 		return nil
 	}
-	if t.saving != nil { // If it is for another record, the next answer brings this one again.
-		return t.saving
+	if k.saving != nil { // If it is for another record, the next answer brings this one again.
+		return k.saving
 	}
 	err := fleetapi.VerifyRecord(t.cfg.Bundle, record)
 	if err != nil {
@@ -52,41 +73,42 @@ func (t *Tablet) beginToFollow(record *placement.Record) *recordSave {
 		return nil
 	}
 	save := &recordSave{began: time.Now(), done: make(chan struct{})}
-	t.saving = save
+	k.saving = save
 	t.spawn(func() {
 		defer close(save.done)
-		saved := t.savePlacement(record)
+		saved := k.save(record)
 
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.saving = nil
+		k.saving = nil
 		if saved && fleetapi.VerifyRecord(t.cfg.Bundle, record) == nil { // Its key may have been retired meanwhile.
-			t.record = record
+			k.record = record
 			t.lookAgain()
 		}
 	})
 	return save
 }
 
-func (t *Tablet) savePlacement(record *placement.Record) (saved bool) {
+func (k *recordKeeper) save(record *placement.Record) (saved bool) {
+	t := k.tablet
 	err := t.spool.overChunks(func() error {
 		return errors.Join(t.spool.save(placementFile, record), t.spool.save(placementTwin, record))
 	})
-	if err != nil && t.unsaved != record.Number {
-		t.unsaved = record.Number
+	if err != nil && k.unsaved != record.Number {
+		k.unsaved = record.Number
 		slog.Warn("the tablet takes no copies under a new placement until it can save the number", "number", record.Number, "error", err)
 	}
 	return err == nil
 }
 
-// recallPlacement takes the newer of the sound records, and mends the other file.
-func (t *Tablet) recallPlacement() {
+// recall takes the newer of the sound records, and mends the other file.
+func (k *recordKeeper) recall() {
 	var numbers []placement.Number
 	for _, name := range []string{placementFile, placementTwin} {
 		record := new(placement.Record)
-		err := t.spool.load(name, record)
+		err := k.tablet.spool.load(name, record)
 		if err == nil {
-			err = fleetapi.VerifyRecord(t.cfg.Bundle, record)
+			err = fleetapi.VerifyRecord(k.tablet.cfg.Bundle, record)
 		}
 		if err != nil {
 			if !errors.Is(err, fs.ErrNotExist) {
@@ -95,11 +117,11 @@ func (t *Tablet) recallPlacement() {
 			continue
 		}
 		numbers = append(numbers, record.Number)
-		if t.number().Less(record.Number) {
-			t.record = record
+		if k.number().Less(record.Number) {
+			k.record = record
 		}
 	}
 	if len(numbers) == 1 || len(numbers) == 2 && numbers[0] != numbers[1] {
-		t.savePlacement(t.record)
+		k.save(k.record)
 	}
 }

@@ -37,5 +37,5 @@ func TestATabletPlaysOnWhileAPlacementsRecordHangsOnItsDisk(t *testing.T) {
 	bySource, _ := r.brought()
 	require.Zero(t, bySource[Placed], "its number isn't saved")
 	wake()
-	r.until(func() bool { return r.number().Serial == 1 })
+	r.until(func() bool { return r.placement.number().Serial == 1 })
 }

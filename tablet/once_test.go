@@ -2,20 +2,17 @@ package tablet
 
 import (
 	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/browsertest"
-	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/model/experience"
 )
 
@@ -24,7 +21,7 @@ func (w *world) holdingFilm(chunks int) *rider {
 	w.film(chunks, 4)
 	r := w.rider(withSpool(w.TempDir())).goTo(w.ap(&fakeAP{}))
 	r.watch(0)
-	r.until(func() bool { return len(r.held.chunks) == chunks && r.record != nil })
+	r.until(func() bool { return len(r.held.chunks) == chunks && r.placement.record != nil })
 	return r
 }
 
@@ -57,14 +54,7 @@ func TestAChunkIsNotGivenUntilItsTimeIsSaved(t *testing.T) {
 	require.True(t, r.give(r.limit(), view, 0))
 	var unwritable atomic.Bool
 	r.claimant.saving.Lock()
-	r.locked(func() {
-		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-			if unwritable.Load() {
-				return syscall.EROFS
-			}
-			return durable.WriteFile(path, b, mode)
-		})
-	})
+	r.readOnlyWhile(&unwritable)
 	r.claimant.saving.Unlock()
 	unwritable.Store(true)
 	got := w.call(http.MethodGet, r.address()+view, "", "Range", fmt.Sprintf("bytes=%d-", chunkBytes))

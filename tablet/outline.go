@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -27,10 +28,10 @@ type completion struct {
 
 // fullest gives the edition of the whole manifest if that has come, and otherwise e.
 func (e *edition) fullest() *edition {
-	if e.completion == nil || e.completion.whole.Load() == nil {
+	if e.completion == nil {
 		return e
 	}
-	return e.completion.whole.Load()
+	return cmp.Or(e.completion.whole.Load(), e)
 }
 
 func (e *edition) isWhole() bool { return e.fullest().completion == nil }
@@ -100,7 +101,7 @@ func (s *stream) takeWhole() {
 	}
 	s.outlined = false
 	s.adoptHeld()
-	s.view.tablet.hello(s, s.looks())
+	s.look(s.looks())
 	s.view.changed.raise()
 	s.step()
 }

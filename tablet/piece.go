@@ -86,13 +86,13 @@ func (s *stream) ended(g *get, err error) {
 	} else if refused && g.received.Load() == 0 {
 		s.fetch.Answered(t.now(), g.ID, verdict)
 		if verdict == bidding.NoBackhaul && g.radio != nil { // The origin may have gone since the last look.
-			t.sendManifest(g.radio, s.view.edition)
+			g.radio.sendManifest(s.view.edition)
 		}
 	} else {
 		s.fetch.Ended(t.now(), g.ID, brought, outcome)
 	}
 	if err != nil && g.radio != nil {
-		t.check(g.radio)
+		g.radio.check()
 	}
 	s.step()
 	s.view.changed.raise() // A first chunk may have been waiting for this one.
@@ -189,12 +189,13 @@ func (g *get) noteEnd(err error) {
 		}
 	case refused:
 		e.Kind, e.Request.Reason = history.Refused, why.String()
-		t.verdict(g.sent)
 	case errors.Is(err, apapi.ErrSilent) || errors.Is(err, errOverdue):
 		e.Kind = history.GaveUp
-		t.verdict(g.sent)
 	default:
 		return
+	}
+	if e.Kind != history.Served && t.cfg.Observer.Verdict != nil {
+		t.cfg.Observer.Verdict(time.Since(g.sent))
 	}
 	t.note(e)
 }

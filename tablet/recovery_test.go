@@ -2,7 +2,6 @@ package tablet
 
 import (
 	"context"
-	"io/fs"
 	"net"
 	"net/http"
 	"strconv"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/publish"
 )
 
@@ -177,14 +175,7 @@ func TestReadinessFollowsWhatTheTabletLastLearned(t *testing.T) {
 		return revoked.Load()
 	}
 	r := w.rider(withSpool(t.TempDir()), withCellular(w))
-	r.locked(func() {
-		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-			if unwritable.Load() {
-				return syscall.EROFS
-			}
-			return durable.WriteFile(path, b, mode)
-		})
-	})
+	r.readOnlyWhile(&unwritable)
 	open := func() int { return w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode }
 
 	unwritable.Store(true)
@@ -202,7 +193,7 @@ func TestReadinessFollowsWhatTheTabletLastLearned(t *testing.T) {
 	v.Close()
 	r.until(func() bool { return r.held.reserved == 0 })
 
-	r.locked(func() { r.noteRefusal(wire.Errorf(http.StatusForbidden, "an access point is behind")) })
+	r.locked(func() { r.revoked.noteRefusal(wire.Errorf(http.StatusForbidden, "an access point is behind")) })
 	require.Equal(t, http.StatusOK, open())
 	require.NoError(t, r.ready(t.Context()))
 }

@@ -34,7 +34,7 @@ func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
 				r := w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = bundle })
 				address := r.address()
 				get := func(path string) string { return w.call(http.MethodGet, address+path, "").body }
-				r.locked(func() { require.Positive(t, r.number().Serial) })
+				r.locked(func() { require.Positive(t, r.placement.number().Serial) })
 				require.True(t, r.revoked.Revoked(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "any"}))
 				require.Contains(t, get("/views/"+c.view+"/index.m3u8"), "2.bin")
 				if c.hasPage {

@@ -29,6 +29,7 @@ const (
 
 // reporter gathers the next report. The tablet's lock guards it.
 type reporter struct {
+	tablet *Tablet
 	// total has all since the start, and unsent what no report has had.
 	total, unsent experience.Figures
 	// passes is as in a report, and so is never empty.
@@ -45,7 +46,9 @@ type reporter struct {
 	dialled float64
 }
 
-func newReporter() reporter { return reporter{passes: []experience.Pass{{AP: experience.NoAP}}} }
+func newReporter(t *Tablet) reporter {
+	return reporter{tablet: t, passes: []experience.Pass{{AP: experience.NoAP}}}
+}
 
 func (r *reporter) count(figure experience.Figure, amount float64) {
 	r.total[figure] += amount
@@ -113,20 +116,20 @@ func (r *reporter) putBack(report *experience.Report) {
 	}
 }
 
-// dueReport gives a report for a hello, or nil if none is due.
-func (t *Tablet) dueReport() *experience.Report {
-	r := &t.reporter
+// due gives a report for a hello, or nil if none is due.
+func (r *reporter) due() *experience.Report {
+	t := r.tablet
 	since := t.now() - r.taken
 	urgent := r.hasViewer() || r.unsent[experience.Misses] > 0 || t.capped != r.toldCapped
 	anything := r.unsent != experience.Figures{} || t.capped
 	if len(r.unconfirmed) > 0 || urgent && since >= urgentReport || anything && since >= idleReport {
-		return t.takeReport()
+		return r.take()
 	}
 	return nil
 }
 
-func (t *Tablet) takeReport() *experience.Report {
-	r := &t.reporter
+func (r *reporter) take() *experience.Report {
+	t := r.tablet
 	if len(r.unconfirmed) > 0 {
 		report := r.unconfirmed[0]
 		r.unconfirmed = r.unconfirmed[1:]
@@ -163,21 +166,22 @@ func (t *Tablet) keepAccounts() {
 		}
 		overdue := t.reporter.hasViewer() && t.now() >= max(t.reporter.taken, t.reporter.dialled)+cellularReport
 		if overdue && t.hasCellular() {
-			report := t.takeReport()
+			report := t.reporter.take()
 			t.reporter.dialled = t.now()
-			t.spawn(func() { t.reportOverCellular(report) })
+			t.spawn(func() { t.reporter.overCellular(report) })
 		}
 		t.mu.Unlock()
 	}
 }
 
-func (t *Tablet) reportOverCellular(report *experience.Report) {
+func (r *reporter) overCellular(report *experience.Report) {
+	t := r.tablet
 	ctx, cancel := context.WithTimeout(t.life, seconds(cellularReport))
 	defer cancel()
 	err := t.origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil)
 	if err != nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.reporter.putBack(report)
+		r.putBack(report)
 	}
 }

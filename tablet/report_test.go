@@ -15,7 +15,7 @@ import (
 )
 
 func (r *rider) reported() (report *experience.Report) {
-	r.locked(func() { report = r.takeReport() })
+	r.locked(func() { report = r.reporter.take() })
 	return report
 }
 

@@ -42,7 +42,7 @@ func TestPlacementNumberOutlastsARestart(t *testing.T) {
 	w := newWorld(t)
 	film, spool := w.film(2, 0.2), t.TempDir()
 	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{record: w.record(2)}))
-	r.until(func() bool { return r.number().Serial == 2 })
+	r.until(func() bool { return r.placement.number().Serial == 2 })
 
 	// The first is not stopped, as in a crash.
 	behind := w.ap(&fakeAP{index: 1, record: w.record(1)})
@@ -72,7 +72,7 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 	require.NoError(t, err)
 	id, err := r.names.add(view)
 	require.NoError(t, err)
-	r.until(func() bool { return r.number().Serial == 2 })
+	r.until(func() bool { return r.placement.number().Serial == 2 })
 	r.halt()
 
 	// A sound twin could hide that a damaged file is believed, so each is first tried alone.
@@ -83,7 +83,7 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 			alone := t.TempDir()
 			require.NoError(t, os.WriteFile(filepath.Join(alone, name), damaged, 0o600))
 			r := w.rider(withSpool(alone))
-			require.Zero(t, r.number())
+			require.Zero(t, r.placement.number())
 			r.halt()
 		}
 	}
@@ -94,7 +94,7 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 		for _, damaged := range damages(good) {
 			require.NoError(t, os.WriteFile(path, damaged, 0o600))
 			r := w.rider(withSpool(spool))
-			require.Equal(t, w.record(2).Number, r.number())
+			require.Equal(t, w.record(2).Number, r.placement.number())
 			require.Equal(t, name != id+viewSuffix, r.names.find(id) != nil)
 			r.halt()
 		}
@@ -103,10 +103,10 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 		require.NoError(t, os.WriteFile(path+".new", good[:len(good)/2], 0o600))
 	}
 	r = w.rider(withSpool(spool))
-	require.Equal(t, w.record(2).Number, r.number())
+	require.Equal(t, w.record(2).Number, r.placement.number())
 	require.Equal(t, int32(7), r.names.find(id).label)
-	r.goTo(w.ap(&fakeAP{record: w.record(3)})).until(func() bool { return r.number().Serial == 3 })
-	require.Equal(t, w.record(3).Number, w.rider(withSpool(spool)).number())
+	r.goTo(w.ap(&fakeAP{record: w.record(3)})).until(func() bool { return r.placement.number().Serial == 3 })
+	require.Equal(t, w.record(3).Number, w.rider(withSpool(spool)).placement.number())
 }
 
 func TestPlacementNumberOutlastsTheLossOfEitherFileInTurn(t *testing.T) {
@@ -115,10 +115,10 @@ func TestPlacementNumberOutlastsTheLossOfEitherFileInTurn(t *testing.T) {
 	r := w.rider(withSpool(spool))
 	require.NoError(t, r.spool.save(placementTwin, w.record(1))) // as after a power cut between the two writes
 	require.NoError(t, r.spool.save(placementFile, w.record(2)))
-	require.Equal(t, w.record(2).Number, w.rider(withSpool(spool)).number())
+	require.Equal(t, w.record(2).Number, w.rider(withSpool(spool)).placement.number())
 	for _, lost := range []string{placementFile, placementTwin} {
 		require.NoError(t, os.Remove(filepath.Join(spool, lost)))
-		require.Equal(t, w.record(2).Number, w.rider(withSpool(spool)).number(), lost)
+		require.Equal(t, w.record(2).Number, w.rider(withSpool(spool)).placement.number(), lost)
 	}
 }
 
@@ -128,7 +128,7 @@ func TestAnotherClustersPlacementIsForgotten(t *testing.T) {
 	forged := w.record(2)
 	forged.Number.Serial = 9
 	require.NoError(t, w.rider(withSpool(spool)).spool.save(placementFile, forged))
-	require.True(t, w.rider(withSpool(spool)).number().IsZero())
+	require.True(t, w.rider(withSpool(spool)).placement.number().IsZero())
 }
 
 func TestRestartDropsSpoiltChunksAndKeepsToItsCapacity(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 // revocations is the newest list that an access point has passed on. The origin signs it, so any may.
 type revocations struct {
 	trust.Revocations
+	tablet *Tablet
 	ledger *revocation.Ledger
 	// asked lets each connection be asked once for each version.
 	asked asking
@@ -37,92 +38,95 @@ type asking struct {
 
 // hearOut lets an access point that looks revoked show a list by which it has been enrolled anew. If it
 // has none, it is left alone for a while.
-func (t *Tablet) hearOut(ctx context.Context, client *apapi.Client) {
-	t.fetchRevocations(ctx, client)
+func (rs *revocations) hearOut(ctx context.Context, client *apapi.Client) {
+	rs.fetch(ctx, client)
 	client.Close()
-	if t.revoked.Revoked(client.Identity()) {
+	if rs.Revoked(client.Identity()) {
 		pause.For(ctx, downloadRetry)
 	}
 }
 
 // noteRefusal takes the outcome of a hello, and keeps it if the tablet's own credential was refused.
-func (t *Tablet) noteRefusal(err error) {
+func (rs *revocations) noteRefusal(err error) {
 	status := wire.Status(err)
 	switch {
 	case err == nil:
-		t.revoked.refusal = nil
+		rs.refusal = nil
 	case status == http.StatusUnauthorized || status == http.StatusForbidden:
-		if t.revoked.refusal == nil {
+		if rs.refusal == nil {
 			slog.Warn("an access point refuses this tablet", "error", err)
 		}
-		t.revoked.refusal = fmt.Errorf("an access point refused this tablet: %w", err)
-		t.revoked.refusedAt = time.Now()
+		rs.refusal = fmt.Errorf("an access point refused this tablet: %w", err)
+		rs.refusedAt = time.Now()
 	}
 }
 
-// refreshRevocations downloads what is new in the list of the access point in range, if it says that there is any.
-func (t *Tablet) refreshRevocations(theirs trust.ListVersion) {
-	r, ledger := t.radio, t.revoked.ledger
+// refresh downloads what is new in the list of the access point in range, if it says that there is any.
+func (rs *revocations) refresh(theirs trust.ListVersion) {
+	t := rs.tablet
+	r, ledger := t.radio, rs.ledger
 	ask := asking{radio: r, version: theirs}
 	due := ledger.Version().Less(theirs) || ledger.Owed()
-	if !due || t.revoked.asked == ask || t.revoked.fetching == r {
+	if !due || rs.asked == ask || rs.fetching == r {
 		return
 	}
-	t.revoked.asked, t.revoked.fetching = ask, r
+	rs.asked, rs.fetching = ask, r
 	t.spawn(func() {
-		for !t.fetchRevocations(r.ctx, r.client) && pause.For(r.ctx, downloadRetry) {
+		for !rs.fetch(r.ctx, r.client) && pause.For(r.ctx, downloadRetry) {
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.revoked.fetching == r {
-			t.revoked.fetching = nil
+		if rs.fetching == r {
+			rs.fetching = nil
 		}
 	})
 }
 
-// fetchRevocations reports whether the access point answered. A long list may take any time: the client gives up on silence.
-func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) (answered bool) {
-	ledger := t.revoked.ledger
+// fetch reports whether the access point answered. A long list may take any time: the client gives up on silence.
+func (rs *revocations) fetch(ctx context.Context, client *apapi.Client) (answered bool) {
+	t := rs.tablet
+	ledger := rs.ledger
 	lists, err := client.Revocations(ctx, ledger.Version())
 	if err != nil {
 		slog.Debug("no list of revoked access points", "ap", client.Identity().Name, "error", err)
 		return false
 	}
-	t.takeRevocations(lists)
+	rs.take(lists)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if r := t.radio; r != nil && t.revoked.Revoked(r.client.Identity()) {
-		t.lose(r)
+	if r := t.radio; r != nil && rs.Revoked(r.client.Identity()) {
+		r.lose()
 	}
 	if r := t.radio; ledger.Owed() {
-		t.spawn(func() { t.handBack(r) })
+		t.spawn(func() { rs.handBack(r) })
 	}
 	return true
 }
 
-// takeRevocations puts lists in force, for which a disk that hangs holds it up only briefly. The tablet's stop waits for the writes.
-func (t *Tablet) takeRevocations(lists []*trust.RevocationList) {
+// take puts lists in force, for which a disk that hangs holds it up only briefly. The tablet's stop waits for the writes.
+func (rs *revocations) take(lists []*trust.RevocationList) {
 	var room sync.WaitGroup
-	room.Go(t.spool.leaveRoom)
+	room.Go(rs.tablet.spool.leaveRoom)
 	revocation.AwaitDisk(room.Wait)
-	err := t.revoked.ledger.Hear(lists...)
+	err := rs.ledger.Hear(lists...)
 	if err != nil && !errors.Is(err, trust.ErrBadSignature) { // That is usual from one that is behind with the keys.
 		slog.Warn("the revoked access points were not taken, or a restart would forget them", "error", err)
 	}
-	t.tasks.Go(func() {
+	rs.tablet.tasks.Go(func() {
 		room.Wait()
-		_ = t.revoked.ledger.Settle() // A write that is slow has been logged.
+		_ = rs.ledger.Settle() // A write that is slow has been logged.
 	})
 }
 
 // handBack gives a restored origin the revocations that it lacks, over cellular or else through the access point, which
 // may only say that it has passed them on. It is tried again at the next access point.
-func (t *Tablet) handBack(r *radio) {
-	if !t.revoked.handing.TryLock() {
+func (rs *revocations) handBack(r *radio) {
+	t := rs.tablet
+	if !rs.handing.TryLock() {
 		return
 	}
-	defer t.revoked.handing.Unlock()
-	ledger := t.revoked.ledger
+	defer rs.handing.Unlock()
+	ledger := rs.ledger
 	handed := t.origin != nil && ledger.HandBack(t.life, t.origin.Reinstate) == nil
 	if !handed && r != nil {
 		_ = ledger.HandBack(r.ctx, r.client.Reinstate)
@@ -132,8 +136,8 @@ func (t *Tablet) handBack(r *radio) {
 // revocationsFile, in the spool, keeps a revoked access point from fooling a tablet that has restarted.
 const revocationsFile = "revocations"
 
-func (t *Tablet) recallRevocations() {
-	err := t.revoked.ledger.Load()
+func (rs *revocations) recall() {
+	err := rs.ledger.Load()
 	if err != nil {
 		slog.Warn("no revocations are known until an access point is met", "error", err)
 	}

@@ -44,7 +44,7 @@ func TestRevocationsArriveAfterAFailureAndOverASlowLink(t *testing.T) {
 		}
 	}
 	r := w.rider().goTo(w.ap(&fakeAP{listed: version, routes: map[string]http.Handler{apapi.PathRevocations: http.HandlerFunc(trickle)}}))
-	r.locked(func() { r.hello(nil, nil) })
+	r.locked(func() { r.radio.hello(nil, nil) })
 	r.until(func() bool { return r.revoked.Revoked(stolenAP) })
 }
 
@@ -60,6 +60,6 @@ func TestATabletWhoseCellularFailsHandsBackThroughTheAccessPoint(t *testing.T) {
 		apapi.PathRevocations:   http.HandlerFunc(func(rw http.ResponseWriter, _ *http.Request) { _, _ = rw.Write(notice) }),
 		originapi.PathReinstate: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { handed.Store(true) }),
 	}}))
-	r.locked(func() { r.hello(nil, nil) })
+	r.locked(func() { r.radio.hello(nil, nil) })
 	r.until(handed.Load)
 }

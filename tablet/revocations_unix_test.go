@@ -35,7 +35,7 @@ func leavesDespiteAHang(t *testing.T, allHangs bool) {
 	var whole trust.Signed
 	require.NoError(t, wire.CBOR.Unmarshal(w.notice(before), &whole))
 	require.NoError(t, r.revoked.ledger.Take(&trust.RevocationList{Notice: whole}))
-	r.goTo(site).until(func() bool { return r.record != nil })
+	r.goTo(site).until(func() bool { return r.placement.record != nil })
 
 	// Changes are added to the list's file, and that write waits until the pipe has a reader.
 	pipe, woken := filepath.Join(spool, revocationsFile), make(chan struct{})
@@ -51,7 +51,7 @@ func leavesDespiteAHang(t *testing.T, allHangs bool) {
 		if allHangs {
 			r.replaceWrite(func(string, []byte, fs.FileMode) error { <-woken; return nil })
 		}
-		r.refreshRevocations(after)
+		r.revoked.refresh(after)
 	})
 	select {
 	case <-visit.ctx.Done():

@@ -43,14 +43,14 @@ func TestChunksMakeWayForAViewAndAPlacementNumber(t *testing.T) {
 
 			r.fillDisk()
 			silent := w.ap(&fakeAP{index: 1, record: w.record(2), send: sendThenHang(0, false)})
-			r.goTo(silent).until(func() bool { return r.number().Serial == 2 })
+			r.goTo(silent).until(func() bool { return r.placement.number().Serial == 2 })
 			r.fillDisk()
 			top := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
 			require.Equal(t, http.StatusOK, top.StatusCode)
 			r.halt()
 
 			r = w.rider(withSpool(spool))
-			require.Equal(t, w.record(2).Number, r.number())
+			require.Equal(t, w.record(2).Number, r.placement.number())
 			require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+top.Request.URL.Path, "").StatusCode)
 			require.Len(t, r.held.chunks, 6)
 		})
@@ -80,7 +80,7 @@ func TestWhatCannotBeSavedIsNotUsed(t *testing.T) {
 	require.Contains(t, refused.body, syscall.EIO.Error())
 
 	mended.Store(true)
-	r.goTo(nil).goTo(a).until(func() bool { return r.number().Serial == 1 })
+	r.goTo(nil).goTo(a).until(func() bool { return r.placement.number().Serial == 1 })
 }
 
 func TestChunksMakeWayForNewKeys(t *testing.T) {

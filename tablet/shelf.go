@@ -111,8 +111,8 @@ func (t *Tablet) openSpool() error {
 	if err != nil {
 		return err
 	}
-	t.recallRevocations()
-	t.recallPlacement()
+	t.revoked.recall()
+	t.placement.recall()
 	return t.names.recall()
 }
 

@@ -89,7 +89,7 @@ func TestAStockOutlastsARestartAndIsPlayedOnlyAfterALookUp(t *testing.T) {
 	require.Equal(t, map[Source]int64{Kept: stockedChunks * chunkBytes}, bySource)
 	r.goTo(nil)
 	view.Close()
-	r.locked(func() { require.GreaterOrEqual(t, r.watched[0].Stock, int64(stockedChunks*chunkBytes)) })
+	r.locked(func() { require.GreaterOrEqual(t, r.visitor.watched[0].Stock, int64(stockedChunks*chunkBytes)) })
 }
 
 func TestWrongBytesInAStockAreNeverPlayed(t *testing.T) {

@@ -56,7 +56,7 @@ func (s *stocker) stay(r *radio) {
 			s.followList(r)
 		}
 		for id, ok := s.next(&filler); ok; id, ok = s.next(&filler) {
-			ask := apapi.Ask{Tablet: t.alias, Record: t.record, Request: stock.Request(id)}
+			ask := apapi.Ask{Tablet: t.visitor.alias, Record: t.placement.record, Request: stock.Request(id)}
 			requests.Go(func() {
 				verdict := s.bring(r, ask)
 				t.mu.Lock()
@@ -155,7 +155,7 @@ func (s *stocker) bring(r *radio, ask apapi.Ask) bidding.Verdict {
 	case refused:
 		return verdict
 	case err != nil:
-		t.check(r)
+		r.check()
 		return bidding.RadioBusy
 	case unsaved != nil:
 		slog.Warn("the stock can't take a chunk, and rests", "error", unsaved)
@@ -178,7 +178,7 @@ func (s *stocker) receive(r *radio, ask apapi.Ask, came *talliedReader) ([]byte,
 		return nil, err
 	}
 	defer delivery.Close()
-	s.tablet.follow(delivery.Record)
+	s.tablet.placement.follow(delivery.Record)
 	came.Reader = delivery
 	b, err := wire.ReadAll(came, delivery.Length, title.MaxChunkBytes)
 	if err == nil && int64(len(b)) != delivery.Length {

@@ -253,7 +253,7 @@ func (s *stream) step() {
 		}
 	}
 	if len(orders.Looks) > 0 {
-		t.hello(s, slices.Clone(orders.Looks))
+		s.look(slices.Clone(orders.Looks))
 	}
 	for _, staging := range orders.Stagings {
 		staging.Wants = slices.Clone(staging.Wants)
@@ -292,7 +292,7 @@ func (s *stream) stop() {
 		}
 	}
 	if s.next > s.first {
-		t.report(apapi.View{Track: s.feed.rungs[0].largest.ID, First: s.first, Chunks: s.next - s.first, Stock: t.stock.depth()})
+		t.visitor.report(apapi.View{Track: s.feed.rungs[0].largest.ID, First: s.first, Chunks: s.next - s.first, Stock: t.stock.depth()})
 	}
 	s.view.changed.raise()
 }

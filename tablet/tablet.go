@@ -22,9 +22,7 @@ import (
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
-	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // ErrClosed means that a view was closed, or that its tablet has stopped.
@@ -41,11 +39,9 @@ type Tablet struct {
 	names     names
 	server    *server
 	allowance allowance
-	downloads downloads
+	downloads *downloads
 	need      apapi.Need
 	renewer   *renewer
-	// unsaved is the last number that could not be saved, so that the log says so once. It belongs to the save under way.
-	unsaved placement.Number
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	spool     spool
@@ -58,25 +54,21 @@ type Tablet struct {
 	tasks sync.WaitGroup
 
 	// mu guards all below, and all the state of views and streams.
-	mu       sync.Mutex
-	held     holdings
-	stock    *ownStock
-	streams  []*stream
-	views    uint64
-	watched  []apapi.View // not yet reported
-	trip     *fetch.Trip
-	radio    *radio // nil out of range
-	joined   signal
-	alias    bidding.Tablet
-	aliased  time.Time
-	record   *placement.Record
-	saving   *recordSave // nil unless a newer record is being saved
-	proofs   proofs
-	revoked  revocations
-	standing standing
-	follower follower
-	reporter reporter
-	claimant claimant
+	mu        sync.Mutex
+	held      holdings
+	stock     *ownStock
+	streams   []*stream
+	views     uint64
+	trip      *fetch.Trip
+	radio     *radio // nil out of range
+	joined    signal
+	visitor   visitor
+	placement recordKeeper
+	revoked   revocations
+	standing  standing
+	follower  follower
+	reporter  reporter
+	claimant  claimant
 	// capped follows the allowance, within a second.
 	capped bool
 }
@@ -105,8 +97,8 @@ func New(cfg Config) (*Tablet, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.names.tablet = t
-	t.renewer = newRenewer(t)
+	t.names.tablet, t.visitor.tablet, t.placement.tablet, t.revoked.tablet = t, t, t, t
+	t.downloads, t.renewer = newDownloads(t), newRenewer(t)
 	t.recallKeys()
 	if cfg.Spool != "" {
 		err := t.openSpool()
@@ -115,8 +107,9 @@ func New(cfg Config) (*Tablet, error) {
 		}
 		t.server.recall()
 	}
-	t.reporter = newReporter()
-	t.recallViewing()
+	t.reporter = newReporter(t)
+	t.claimant.tablet = t
+	t.claimant.recall()
 	t.recallAllowance()
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
 		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
@@ -137,10 +130,10 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.followKeysOverCellular)
 	t.tasks.Go(t.renewer.run)
 	t.tasks.Go(t.keepAccounts)
-	t.tasks.Go(t.claimViewing)
+	t.tasks.Go(t.claimant.keepClaiming)
 	t.tasks.Go(t.watchForRoom)
 	t.tasks.Go((&stocker{ownStock: t.stock}).run)
-	t.cfg.Locator.Locate(t.need.Within(ctx), t.visit)
+	t.cfg.Locator.Locate(t.need.Within(ctx), t.visitor.visit)
 	<-ctx.Done()
 
 	t.mu.Lock()

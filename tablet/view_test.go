@@ -44,7 +44,7 @@ func TestResumedViewKeepsWhatWasReadAhead(t *testing.T) {
 	_, err := v.Chunk(t.Context(), 4)
 	require.ErrorIs(t, err, ErrClosed)
 	r.locked(func() {
-		require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[0].ID, Chunks: 4}}, r.watched)
+		require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[0].ID, Chunks: 4}}, r.visitor.watched)
 	})
 
 	v = r.watch(4)

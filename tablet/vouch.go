@@ -20,7 +20,8 @@ func (e *edition) pass() originapi.Pass {
 
 // sendManifest lets an access point that has lost the origin relay a title from its neighbours. It sends an edition once
 // in a contact, unless the access point had no room for it. The caller holds the lock.
-func (t *Tablet) sendManifest(r *radio, e *edition) (ended <-chan struct{}) {
+func (r *radio) sendManifest(e *edition) (ended <-chan struct{}) {
+	t := r.tablet
 	if r.manifests[e] != nil {
 		return r.manifests[e]
 	}
@@ -49,15 +50,15 @@ func (t *Tablet) sendManifest(r *radio, e *edition) (ended <-chan struct{}) {
 }
 
 // awaitManifest answers a welcome that asks for the manifest. A long one goes on after ctx has ended.
-func (t *Tablet) awaitManifest(ctx context.Context, r *radio, e *edition) {
-	t.mu.Lock()
+func (r *radio) awaitManifest(ctx context.Context, e *edition) {
+	r.tablet.mu.Lock()
 	select {
 	case <-r.manifests[e]: // The access point has lost it again.
 		delete(r.manifests, e)
 	default:
 	}
-	ended := t.sendManifest(r, e)
-	t.mu.Unlock()
+	ended := r.sendManifest(e)
+	r.tablet.mu.Unlock()
 	select {
 	case <-ended:
 	case <-ctx.Done():

@@ -45,7 +45,7 @@ func (f *feed) countGiven(part fetch.Part) error {
 	largest := r.largest.Chunks[min(int(part.Index), len(r.largest.Chunks)-1)]
 	chunk := given{viewing.Span{From: start.Seconds(), To: f.starts[part.Index+1].Seconds()}, r.number, float64(largest.Size) / playing}
 	if !v.reports {
-		return v.tablet.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 { return p.Give(chunk.Span) })
+		return v.tablet.claimant.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 { return p.Give(chunk.Span) })
 	}
 	v.tablet.mu.Lock()
 	defer v.tablet.mu.Unlock()
@@ -73,7 +73,7 @@ func (v *View) noteSound(track *title.Track) error {
 	if sound == "" || len(sounds) < 2 {
 		return nil
 	}
-	return v.tablet.count(v.edition.Name, given{}, v.passage, func(p *viewing.Passage) float64 {
+	return v.tablet.claimant.count(v.edition.Name, given{}, v.passage, func(p *viewing.Passage) float64 {
 		p.Hear(sound)
 		return 0
 	})
@@ -139,9 +139,9 @@ func (s *server) putProgress(_ http.ResponseWriter, r *http.Request) error {
 	case view == nil && (p.Title == "" || !viewID.MatchString(id)):
 		return errViewEnded
 	case view == nil: // Its player goes on showing what it has in hand.
-		err = t.count(p.Title, given{}, t.endedPassage(id), p.advance)
+		err = t.claimant.count(p.Title, given{}, t.claimant.endedPassage(id), p.advance)
 	case view.reports:
-		err = t.count(view.edition.Name, view.takeProgress(p), view.passage, p.advance)
+		err = t.claimant.count(view.edition.Name, view.takeProgress(p), view.passage, p.advance)
 	default:
 		return wire.Errorf(http.StatusConflict, "this view was not begun with ?%s=1", reportsKey)
 	}

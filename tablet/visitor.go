@@ -1,0 +1,81 @@
+package tablet
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/bidding"
+)
+
+// aliasLife is how long access points can tell that they are meeting the same tablet.
+const aliasLife = time.Hour
+
+// A visitor makes a contact with each access point that the Locator finds, and has what goes from one to the next.
+// The tablet's lock guards it.
+type visitor struct {
+	tablet  *Tablet
+	alias   bidding.Tablet
+	aliased time.Time
+	proofs  proofs
+	watched []apapi.View // not yet reported
+}
+
+// visit stays connected to the access point for as long as the contact lasts.
+func (v *visitor) visit(ctx context.Context, c Contact) {
+	dialling := apapi.Config{Address: c.Address, Trust: v.tablet.cfg.Bundle, Revoked: v.tablet.revoked.Revoked, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap}
+	v.followKeysAt(ctx, dialling)
+	apapi.Visit(ctx, dialling, func(client *apapi.Client) { v.stay(ctx, c, client) })
+}
+
+// stay returns when the contact ends or the connection fails.
+func (v *visitor) stay(ctx context.Context, c Contact, client *apapi.Client) {
+	t := v.tablet
+	if client.Shunned() {
+		t.revoked.hearOut(ctx, client)
+		return
+	}
+	r := &radio{tablet: t, client: client, ap: c.AP}
+	r.ctx, r.leave = context.WithCancel(ctx)
+	defer r.leave()
+
+	r.enter(c.Route)
+	if c.AP == Unknown {
+		client.Attend(r.ctx, func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			if t.radio == r {
+				r.hello(nil, nil)
+			}
+		})
+		r.leave()
+	}
+	<-r.ctx.Done()
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r.lose()
+}
+
+// followKeysAt lets the tablet catch up through an access point, for as long as the contact lasts.
+func (v *visitor) followKeysAt(ctx context.Context, dialling apapi.Config) {
+	t := v.tablet
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.spawn(func() { t.keys.Follow(ctx, apapi.KeySource(dialling), trust.Pace{LongestRetry: keysRetry}) })
+}
+
+func (v *visitor) renewAlias() {
+	if time.Since(v.aliased) > aliasLife {
+		v.alias, v.aliased = bidding.Tablet(rand.Uint64()), time.Now()
+	}
+}
+
+// report queues what was played for the next access point, which passes it on to the planner.
+func (v *visitor) report(views ...apapi.View) {
+	const most = 32
+	v.watched = append(v.watched, views...)
+	v.watched = v.watched[max(0, len(v.watched)-most):]
+}
