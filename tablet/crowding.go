@@ -27,15 +27,8 @@ func (t *Tablet) makeWayFor(v *View, track *title.Track) {
 
 // freeRoomFor stops other views, even ones that players wait on, until a chunk can be stored.
 func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
-	fits := func() bool {
-		t.held.makeRoom(int64(c.Size))
-		return t.held.stored+int64(c.Size) <= t.held.capacity
-	}
-	if t.held.chunks[c.Hash] != nil {
-		return
-	}
 	for _, s := range t.othersByNeed(v) {
-		if fits() {
+		if t.held.findsRoom(c) {
 			return
 		}
 		s.stop()

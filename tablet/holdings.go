@@ -103,6 +103,15 @@ func (h *holdings) makeRoom(bytes int64) {
 	}
 }
 
+// findsRoom evicts loose chunks until a chunk fits, and reports whether it does.
+func (h *holdings) findsRoom(c title.Chunk) bool {
+	if h.chunks[c.Hash] != nil {
+		return true
+	}
+	h.makeRoom(int64(c.Size))
+	return h.stored+int64(c.Size) <= h.capacity
+}
+
 func (h *holdings) evict() { h.remove(h.oldestLoose()) }
 
 // oldestLoose gives nil if all chunks are pinned.

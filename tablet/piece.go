@@ -144,6 +144,9 @@ func (s *stream) cut(g *get, err error) bool {
 // keep stores the verified chunk that a get has completed.
 func (s *stream) keep(g *get, cellular bool) {
 	t := s.view.tablet
+	if s.stopped && !t.held.findsRoom(g.want) { // Nobody counts on the chunk, so no view stops for it.
+		return
+	}
 	t.freeRoomFor(s.view, g.want)
 	held, err := t.held.add(g.want, g.bytes)
 	if err != nil {
