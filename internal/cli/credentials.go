@@ -20,8 +20,8 @@ func credentialsCommand() *cobra.Command {
 func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token ROLE NAME",
-		Short: "Print a one-time enrolment token for an ap, tablet, operator or monitor",
-		Long:  "Print a one-time enrolment token, good for 30 days. ROLE is ap, tablet, operator or monitor.",
+		Short: "Print a one-time enrolment token for an ap, tablet, operator, monitor or publisher",
+		Long:  "Print a one-time enrolment token, good for 30 days. ROLE is ap, tablet, operator, monitor or publisher.",
 		Args:  cobra.ExactArgs(2),
 	}
 	replace := addReplaceFlag(cmd)
@@ -104,7 +104,7 @@ func saveCredential(cmd *cobra.Command, path string, write func() (*trust.Creden
 func revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke ROLE NAME",
-		Short: "End every credential and token of an ap, tablet, operator or monitor",
+		Short: "End every credential and token of an ap, tablet, operator, monitor or publisher",
 		Long:  "End every credential and token of a name. Enrolling with a new token brings the name back.",
 		Args:  cobra.ExactArgs(2),
 	}

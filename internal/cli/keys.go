@@ -82,7 +82,7 @@ func printKeys(out io.Writer, report keysReport) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, keys, cmp.Or(node.Problem, "serving"))
 	}
 	fmt.Fprintln(table, "\nROLE\tON RECORD\tBEHIND\t")
-	for _, role := range []trust.Role{trust.RoleAP, trust.RoleTablet, trust.RoleOperator, trust.RoleMonitor} {
+	for _, role := range trust.Enrolled() {
 		holders := slices.DeleteFunc(slices.Clone(report.Holders), func(h originapi.Holder) bool { return h.Role != role })
 		var behind []string
 		for _, holder := range holders {

@@ -150,9 +150,9 @@ func (a attempt) currentCard(ctx context.Context) (none title.Card, err error) {
 	if !hasCard {
 		return none, nil
 	}
-	encoded, err := a.Origin.Chunk(ctx, chunk)
+	encoded, err := a.Origin.CardToChange(ctx, a.entry.Manifest, chunk)
 	status := wire.Status(err)
-	if status == http.StatusNotFound || status == http.StatusInternalServerError {
+	if status == http.StatusGone || status == http.StatusInternalServerError {
 		slog.Warn("the origin has lost the title's poster and synopsis, so it has only those that are given now", "title", a.item.Name)
 		return none, nil
 	}

@@ -16,11 +16,11 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-func (o *fakeOrigin) Chunk(_ context.Context, want title.Chunk) ([]byte, error) {
+func (o *fakeOrigin) CardToChange(_ context.Context, _ title.Hash, want title.Chunk) ([]byte, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.chunks[want.Hash] == nil {
-		return nil, wire.Errorf(http.StatusNotFound, "no such chunk")
+		return nil, wire.Errorf(http.StatusGone, "no such chunk")
 	}
 	return o.chunks[want.Hash], nil
 }

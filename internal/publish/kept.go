@@ -25,8 +25,8 @@ func (p Publisher) manifestOf(ctx context.Context, entry originapi.Title) (*titl
 	if entry.State == originapi.Unknown {
 		return nil, nil
 	}
-	m, err := p.Origin.Manifest(ctx, entry.Manifest)
-	if status := wire.Status(err); status != http.StatusNotFound && status != http.StatusInternalServerError {
+	m, err := p.Origin.ManifestToChange(ctx, entry.Manifest)
+	if status := wire.Status(err); status != http.StatusGone && status != http.StatusInternalServerError {
 		return m, err
 	}
 	slog.Warn("the origin has lost the title's manifest, so it has only the shares and rungs that are asked for now", "title", entry.Name)

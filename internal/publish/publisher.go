@@ -20,8 +20,8 @@ type Catalogue interface {
 	Store
 	Title(ctx context.Context, name string) (originapi.Title, error)
 	Titles(ctx context.Context) ([]originapi.Title, error)
-	Manifest(ctx context.Context, digest title.Hash) (*title.Manifest, error)
-	Chunk(ctx context.Context, want title.Chunk) ([]byte, error)
+	ManifestToChange(ctx context.Context, digest title.Hash) (*title.Manifest, error)
+	CardToChange(ctx context.Context, manifest title.Hash, card title.Chunk) ([]byte, error)
 	CommitOnce(ctx context.Context, draft *title.Manifest, request originapi.Commit) (originapi.Title, error)
 	Claim(ctx context.Context, claim originapi.Claim) (originapi.Claimed, error)
 	Unclaim(ctx context.Context, claim originapi.Claim) error

@@ -46,7 +46,7 @@ func (o *fakeOrigin) Title(_ context.Context, name string) (originapi.Title, err
 
 func (o *fakeOrigin) Titles(context.Context) ([]originapi.Title, error) { return nil, nil }
 
-func (o *fakeOrigin) Manifest(_ context.Context, digest title.Hash) (*title.Manifest, error) {
+func (o *fakeOrigin) ManifestToChange(_ context.Context, digest title.Hash) (*title.Manifest, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, m := range o.titles {
@@ -54,7 +54,7 @@ func (o *fakeOrigin) Manifest(_ context.Context, digest title.Hash) (*title.Mani
 			return m, nil
 		}
 	}
-	return nil, wire.Errorf(http.StatusNotFound, "no such manifest")
+	return nil, wire.Errorf(http.StatusGone, "no such manifest")
 }
 
 func (o *fakeOrigin) CommitOnce(ctx context.Context, draft *title.Manifest, request originapi.Commit) (originapi.Title, error) {

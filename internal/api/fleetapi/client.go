@@ -48,8 +48,10 @@ func (c *Client) command(ctx context.Context, path string, in, out any) error {
 	return c.sendAndWait(ctx, http.MethodPost, path, body, out)
 }
 
-func (c *Client) sendAndWait(ctx context.Context, method, path string, body []byte, out any) error {
-	ctx, err := c.Marked(ctx)
+func (c *Client) sendAndWait(ctx context.Context, method, path string, body []byte, out any) (err error) {
+	if method != http.MethodGet {
+		ctx, err = c.Marked(ctx)
+	}
 	if err != nil {
 		return err
 	}

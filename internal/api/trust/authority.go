@@ -222,7 +222,7 @@ func (a *Authority) template(role Role, name string, hosts []string) (*x509.Cert
 		}
 	case RoleAP:
 		template.DNSNames = []string{anyAPHost, apHost(name)}
-	case RoleOperator, RoleMonitor, RoleTablet:
+	case RoleOperator, RoleMonitor, RolePublisher, RoleTablet:
 		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	default:
 		return nil, fmt.Errorf("unknown role %q", role)

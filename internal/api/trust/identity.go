@@ -28,11 +28,19 @@ const (
 	RoleOrigin   Role = "origin"
 	RoleOperator Role = "operator"
 	RoleAP       Role = "ap"
-	// RoleMonitor may only read metrics.
+	// RoleMonitor may only read the state of the cluster.
 	RoleMonitor Role = "monitor"
+	// RolePublisher may only publish titles.
+	RolePublisher Role = "publisher"
 	// RoleTablet may only watch.
 	RoleTablet Role = "tablet"
 )
+
+// Enrolled gives the roles for which there are tokens.
+func Enrolled() []Role { return []Role{RoleAP, RoleTablet, RoleOperator, RoleMonitor, RolePublisher} }
+
+// IsStaff reports a role of the authority's people and their programs, and not of a node or a device.
+func (r Role) IsStaff() bool { return r == RoleOperator || r == RoleMonitor || r == RolePublisher }
 
 // Certificates carry fixed host names, so that verification does not depend on addresses.
 const (

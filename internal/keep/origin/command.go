@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -71,7 +72,7 @@ func (s *service) mark(r *http.Request) (originapi.Mark, error) {
 			return "", err
 		}
 	}
-	_, err := s.guard.Caller(r, trust.RoleOperator)
+	err := routes.Mark.Check(&s.guard, r)
 	return s.catalogue.Mark(), err
 }
 

@@ -3,7 +3,7 @@ package origin
 import (
 	"net/http"
 
-	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
@@ -22,7 +22,7 @@ func (s *service) serveDownload(w http.ResponseWriter, r *http.Request) error {
 	}
 	wire.SetType(w, wire.TypeBytes)
 	for _, hash := range hashes {
-		_, refusal := s.guard.Caller(r, trust.RoleOperator)
+		refusal := routes.Download.Check(&s.guard, r)
 		if refusal != nil || r.Context().Err() != nil {
 			break
 		}

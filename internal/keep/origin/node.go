@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -178,10 +179,10 @@ func (n *Node) handler() http.Handler {
 	}
 	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context(), replica.Operator), nil })))
 	mux.Handle("POST "+pathStanding, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveStanding)))
-	mux.Handle("GET "+originapi.PathNodes, n.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
+	mux.Handle(routes.Nodes.Pattern(), routes.Nodes.Protect(&n.guard, wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
 		return n.Nodes(r.Context()), nil
-	})), trust.RoleOperator, trust.RoleMonitor))
-	mux.Handle("GET "+originapi.PathMetrics, n.guard.Require(n.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
+	})))
+	mux.Handle(routes.Metrics.Pattern(), n.guard.Require(n.metrics.handler(), routes.Metrics.Roles...))
 	mux.Handle("GET "+originapi.PathKeys, wire.Query(wire.CBOR, n.keySteps))
 	whileFull := n.fullDiskHandler()
 	mux.Handle("/", wire.Handler(func(w http.ResponseWriter, r *http.Request) error {

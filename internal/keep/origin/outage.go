@@ -36,10 +36,10 @@ func (n *Node) Outage(ctx context.Context) error {
 	return wire.Errorf(http.StatusServiceUnavailable, "%s", describeOutage(nodes))
 }
 
-// whyNotServing answers for a node that has not caught up. An operator gets the other nodes' reasons too.
+// whyNotServing answers for a node that has not caught up. Staff get the other nodes' reasons too.
 func (n *Node) whyNotServing(r *http.Request) error {
 	caller, _ := trust.Peer(r.TLS)
-	if caller.Role != trust.RoleOperator || n.guard.Revocations.Revoked(caller) {
+	if !caller.Role.IsStaff() || n.guard.Revocations.Revoked(caller) {
 		return n.notReady()
 	}
 	return cmp.Or(n.Outage(r.Context()), n.notReady())

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -38,7 +38,7 @@ func (s *service) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer batch.Done()
 	// The body may have taken long. No title comes of it without a commit, so the mirror's word is enough.
-	if _, err := s.guard.Caller(r, trust.RoleOperator); err != nil {
+	if err := routes.Upload.Check(&s.guard, r); err != nil {
 		return err
 	}
 	if err := s.titles.Put(r.Context(), batch.Objects, batch.Recycle); err != nil {

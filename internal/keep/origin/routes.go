@@ -13,7 +13,6 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob"
-	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -49,12 +48,8 @@ func (s *service) routes() {
 	s.mux.Handle(enrolling, s.metrics.counted(enrolling, wire.Endpoint(wire.JSON, smallBytes, s.enrol)))
 	const renewing = "POST " + originapi.PathRenew
 	s.mux.Handle(renewing, s.metrics.counted(renewing, wire.Endpoint(wire.CBOR, originapi.MaxCertificateBytes, s.renew)))
-	s.mux.Handle("GET "+originapi.PathMark, s.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, s.mark)), trust.RoleOperator))
+	s.routeStaff()
 	s.mux.Handle(anyRoute, wire.Handler(s.serveUnknown))
-	for pattern, handler := range s.operatorRoutes() {
-		handler = wire.OnlyParameters(handler, operatorParameters[pattern]...)
-		s.mux.Handle(pattern, s.metrics.counted(pattern, s.operatorsOnly(handler)))
-	}
 }
 
 const anyRoute = "/"
@@ -73,38 +68,6 @@ func (s *service) serveUnknown(w http.ResponseWriter, r *http.Request) error {
 	return wire.Errorf(http.StatusNotFound, "the origin has no route %.100q", r.URL.Path)
 }
 
-// operatorParameters has the query parameters of the operator's routes that take any.
-var operatorParameters = map[string][]string{"GET " + originapi.PathTitle: {"name"}, "GET " + originapi.PathAudit: {"after", "since"}}
-
-func (s *service) operatorRoutes() map[string]wire.Handler {
-	return map[string]wire.Handler{
-		"POST " + originapi.PathMissing:  question(s, listBytes, s.serveMissing),
-		"POST " + originapi.PathUpload:   s.serveUpload,
-		"POST " + originapi.PathDownload: s.serveDownload,
-		"POST " + originapi.PathCommit:   command(s, commitBytes, s.commit),
-		"POST " + originapi.PathClaim:    question(s, smallBytes, s.claim),
-		"POST " + originapi.PathUnclaim:  wire.Endpoint(wire.JSON, smallBytes, s.unclaim),
-		"POST " + originapi.PathWithdraw: command(s, smallBytes, s.withdraw),
-		"POST " + originapi.PathPurge:    command(s, smallBytes, s.purge),
-		"POST " + originapi.PathSweep: wire.NoBody(func(_ http.ResponseWriter, r *http.Request) error {
-			_, err := s.Once(r, nil, catalogue.Order{}, func(ctx context.Context) (any, error) { return nil, s.catalogue.PurgeUploads(ctx) })
-			return err
-		}),
-		"GET " + originapi.PathTitle:   wire.Query(wire.JSON, s.oneTitle),
-		"GET " + originapi.PathLost:    wire.Query(wire.JSON, s.serveLost),
-		"GET " + originapi.PathTitles:  s.serveTitles,
-		"GET " + originapi.PathAudit:   wire.Query(wire.JSON, s.actions),
-		"GET " + originapi.PathHolders: wire.Query(wire.JSON, s.holders),
-		"POST " + originapi.PathTokens: command(s, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
-			return s.IssueTokens(r.Context(), t)
-		}),
-		"POST " + originapi.PathRevoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
-			return s.catalogue.RevokeOne(r.Context(), s.config.Authority, subject)
-		}),
-		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, s.backUp),
-	}
-}
-
 // backUp does without what the mounted part can't save, and says so, since a backup is most wanted when something is wrong.
 func (s *service) backUp(r *http.Request) (answer backup.Answer, err error) {
 	if s.lent.BeforeBackup != nil {
@@ -118,20 +81,6 @@ func (s *service) backUp(r *http.Request) (answer backup.Answer, err error) {
 	}
 	answer.Snapshot, err = s.snapshot(r)
 	return answer, err
-}
-
-// operatorsOnly brings the mirror up to date between two checks of the caller. So a revocation
-// holds from the moment that it is acknowledged, and next reads a current catalogue. A route that
-// reads a body must check again, as command and question do.
-func (s *service) operatorsOnly(next http.Handler) http.Handler {
-	next = s.guard.Require(wire.WithProgress(next), trust.RoleOperator)
-	return s.guard.Require(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.catalogue.Sync(r.Context()); err != nil {
-			return err
-		}
-		next.ServeHTTP(w, Acting(r))
-		return nil
-	}), trust.RoleOperator)
 }
 
 func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {

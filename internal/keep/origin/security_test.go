@@ -23,9 +23,9 @@ func TestOnlyOperatorsAndPeersGetIn(t *testing.T) {
 	forOperators := []string{
 		"POST " + originapi.PathMissing, "POST " + originapi.PathUpload, "POST " + originapi.PathCommit, "POST " + originapi.PathWithdraw,
 		"POST " + originapi.PathPurge, "POST " + originapi.PathSweep, "POST " + originapi.PathTokens, "POST " + originapi.PathRevoke,
-		"GET " + originapi.PathTitles, "GET " + originapi.PathTitle, "GET " + originapi.PathBackup,
+		"GET " + originapi.PathBackup,
 	}
-	forMonitors := []string{"GET " + originapi.PathNodes, "GET " + originapi.PathMetrics}
+	forMonitors := []string{"GET " + originapi.PathNodes, "GET " + originapi.PathMetrics, "GET " + originapi.PathTitles, "GET " + originapi.PathTitle}
 	forPeers := []string{
 		"POST /raft", "GET /raft/stream/message/1", "GET /members", "POST /members/promote/1", "POST /leases", "POST /peer/v1/report",
 		"POST /peer/v1/rejoin", "POST /peer/v1/state", "POST /peer/v1/titles/put", "POST /peer/v1/blobs/put", "POST /peer/v1/titles/fetch",
@@ -105,7 +105,7 @@ func TestEnrolmentAndRevocation(t *testing.T) {
 	require.Zero(t, works(first))
 
 	_, err = c.Operator.Tokens(ctx, trust.RoleOrigin, []string{"origin4"})
-	require.ErrorContains(t, err, "not ap, tablet, operator or monitor")
+	require.ErrorContains(t, err, "not ap, tablet, operator, monitor or publisher")
 }
 
 func TestEachClientHasItsOwnRate(t *testing.T) {

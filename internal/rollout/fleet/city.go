@@ -27,7 +27,7 @@ type geography struct {
 }
 
 func (t *term) cityHandler() http.Handler {
-	return wire.WithProgress(wire.OnlyParameters(wire.Query(wire.JSON, t.serveCity), fleetapi.ReplaceTraffic))
+	return wire.WithProgress(wire.Query(wire.JSON, t.serveCity))
 }
 
 func (t *term) serveCity(r *http.Request) (json.RawMessage, error) {

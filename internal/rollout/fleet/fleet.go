@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +24,6 @@ import (
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout"
-	"velmora.example/roadside.git/internal/rollout/console"
 	"velmora.example/roadside.git/internal/rollout/tariff"
 )
 
@@ -135,28 +133,7 @@ func (n *node) route() {
 	mux.Handle("POST "+pathSaveViewing, guard.Require(wire.Handler(n.serveSaveViewing), trust.RoleOrigin))
 	mux.Handle("GET "+pathStockList, guard.Require(wire.Query(wire.CBOR, n.stock.serve), trust.RoleOrigin))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
-
-	atLeader := func(pattern string, handler func(*term) http.Handler) { mux.Handle(pattern, n.atLeader(handler)) }
-	atLeader("GET "+fleetapi.PathStatus, func(t *term) http.Handler { return query(t, t.surveyor.status) })
-	atLeader("GET "+fleetapi.PathAPs, func(t *term) http.Handler { return query(t, t.surveyor.listAPs) })
-	atLeader("GET "+fleetapi.PathCopies, func(t *term) http.Handler { return query(t, t.surveyor.copies, "title") })
-	atLeader("GET "+fleetapi.PathPassengers, func(t *term) http.Handler { return query(t, t.surveyor.listPassengers, "search") })
-	atLeader("GET "+fleetapi.PathEvents, func(t *term) http.Handler { return query(t, t.events.list) })
-	atLeader("GET "+fleetapi.PathViewing, func(t *term) http.Handler { return query(t, t.viewing.listViewing, "month") })
-	atLeader("GET "+fleetapi.PathRoads, func(t *term) http.Handler { return query(t, t.geography.roads) })
-	atLeader("PUT "+fleetapi.PathCity, (*term).cityHandler)
-	atLeader("POST "+fleetapi.PathAPs, func(t *term) http.Handler { return command(t, t.registry.register) })
-	atLeader("POST "+fleetapi.PathTokens, func(t *term) http.Handler { return command(t, t.registry.tokens) })
-	atLeader("POST "+fleetapi.PathRetire, func(t *term) http.Handler { return command(t, t.registry.retire) })
-	atLeader("POST "+fleetapi.PathRevoke, func(t *term) http.Handler { return command(t, t.registry.revoke) })
-	atLeader("POST "+fleetapi.PathForecasts, func(t *term) http.Handler { return command(t, t.learning.setForecasts) })
-	atLeader("POST "+fleetapi.PathLines, func(t *term) http.Handler { return command(t, t.geography.setLines) })
-	atLeader("POST "+fleetapi.PathEvents, func(t *term) http.Handler { return command(t, t.events.announce) })
-	atLeader("POST "+fleetapi.PathCancelEvents, func(t *term) http.Handler { return command(t, t.events.cancel) })
-	atLeader("POST "+fleetapi.PathHold, func(t *term) http.Handler { return command(t, t.commands.hold) })
-	atLeader("POST "+fleetapi.PathReplan, func(t *term) http.Handler { return command(t, t.commands.replan) })
-	atLeader("POST "+fleetapi.PathRollback, func(t *term) http.Handler { return command(t, t.commands.rollback) })
-	mux.Handle("GET "+console.Path, guard.Require(http.StripPrefix(console.Path, console.Handler()), trust.RoleOperator))
+	n.routeStaff()
 }
 
 // leading gives this node's term, or nil.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
@@ -23,16 +24,15 @@ var errNoLeader = wire.Errorf(http.StatusServiceUnavailable, "the origin is elec
 // done is the answer of a command that has nothing to say.
 type done struct{}
 
-// query serves an operator's request that changes nothing, and has no query parameters but the named ones.
-func query[Out any](t *term, answer func(*http.Request) (Out, error), parameters ...string) http.Handler {
-	handler := wire.Query(wire.JSON, func(r *http.Request) (Out, error) {
+// query serves a request that changes nothing.
+func query[Out any](t *term, answer func(*http.Request) (Out, error)) http.Handler {
+	return wire.Query(wire.JSON, func(r *http.Request) (Out, error) {
 		out, err := answer(r)
 		return out, t.confirmed(r.Context(), err)
 	})
-	return wire.OnlyParameters(handler, parameters...)
 }
 
-// command serves an operator's request that has a JSON body, and no query.
+// command serves an operator's request that has a JSON body.
 func command[In, Out any](t *term, run func(context.Context, In) (Out, error)) http.Handler {
 	handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (any, error) {
 		defer t.atWork(r.Context())()
@@ -42,7 +42,7 @@ func command[In, Out any](t *term, run func(context.Context, In) (Out, error)) h
 		}
 		return t.once(r, in, func(ctx context.Context) (any, error) { return run(ctx, in) })
 	})
-	return wire.WithProgress(wire.OnlyParameters(handler))
+	return wire.WithProgress(handler)
 }
 
 func isDryRun(in any) bool {
@@ -80,16 +80,17 @@ func (t *tenure) confirmed(ctx context.Context, err error) error {
 	return err
 }
 
-// atLeader answers an operator here if this node leads, and otherwise passes the request on. A
+// atLeader answers here if this node leads, and otherwise passes the request on. A
 // request from another node has been passed on once, and goes no further.
-func (n *node) atLeader(handler func(*term) http.Handler) http.Handler {
+func (n *node) atLeader(route *routes.Route, handler func(*term) http.Handler) http.Handler {
+	callers := append(slices.Clone(route.Roles), trust.RoleOrigin)
 	return wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
-		caller, err := n.host.Guard.Caller(r, trust.RoleOperator, trust.RoleOrigin)
+		caller, err := n.host.Guard.Caller(r, callers...)
 		if err != nil {
 			return err
 		}
 		if t := n.leading(); t != nil {
-			handler(t).ServeHTTP(w, origin.Acting(r))
+			route.OnlyParameters(handler(t)).ServeHTTP(w, origin.Acting(r))
 			return nil
 		}
 		if caller.Role == trust.RoleOrigin {
@@ -101,7 +102,7 @@ func (n *node) atLeader(handler func(*term) http.Handler) http.Handler {
 			return err
 		}
 		// The node has caught up now, and a leader of an earlier release takes its word for the caller.
-		_, err = n.host.Guard.Caller(r, trust.RoleOperator)
+		err = route.Check(n.host.Guard, r)
 		if err != nil {
 			return err
 		}

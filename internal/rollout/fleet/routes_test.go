@@ -78,6 +78,7 @@ func operatorRoutes(city *scenario.City) []route {
 		get(originapi.PathTitle, "?name=short", false), get(originapi.PathTitles, "", false), get(originapi.PathAudit, "", false),
 		get(originapi.PathHolders, "", false), get(originapi.PathBackup, "", false), get(originapi.PathMark, "", false),
 		get(originapi.PathLost, "", false), get(fleetapi.PathEvents, "", true),
+		get(originapi.PathManifest, "", false), get(originapi.PathCard, "", false),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
 		post(originapi.PathDownload, []title.Hash{objects[0].Hash}),
 

@@ -61,8 +61,8 @@ func newCredentials(m *mirror, log *auditLog, revocations *trust.Revocations) *c
 }
 
 func subjectKey(subject originapi.Subject) (string, error) {
-	if !slices.Contains([]trust.Role{trust.RoleAP, trust.RoleTablet, trust.RoleOperator, trust.RoleMonitor}, subject.Role) {
-		return "", wire.Errorf(http.StatusBadRequest, "the role is %q, not ap, tablet, operator or monitor", subject.Role)
+	if !slices.Contains(trust.Enrolled(), subject.Role) {
+		return "", wire.Errorf(http.StatusBadRequest, "the role is %q, not ap, tablet, operator, monitor or publisher", subject.Role)
 	}
 	if err := trust.CheckName(subject.Name); err != nil {
 		return "", wire.Errorf(http.StatusBadRequest, "%v", err)

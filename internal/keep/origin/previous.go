@@ -1,0 +1,68 @@
+package origin
+
+import (
+	"errors"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// This file has all that a publisher may read of a title: what a new version takes over from the one before.
+
+var errNoCard = wire.Errorf(http.StatusGone, "that version has no poster or synopsis")
+
+func (s *service) serveManifest(w http.ResponseWriter, r *http.Request) error {
+	encoded, err := s.manifestIn(r)
+	if err != nil {
+		return err
+	}
+	return serveImmutable(w, r, blob.InMemory(encoded))
+}
+
+func (s *service) serveCard(w http.ResponseWriter, r *http.Request) error {
+	encoded, err := s.manifestIn(r)
+	if err != nil {
+		return err
+	}
+	manifest, err := title.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	named, hasCard := manifest.Card()
+	if !hasCard {
+		return errNoCard
+	}
+	card, err := s.readWhole(r, named.Hash)
+	if err != nil {
+		return err
+	}
+	// The caller may have written the manifest, and named a chunk of another film as its card.
+	_, err = title.DecodeCard(card)
+	if err != nil {
+		return errNoCard
+	}
+	return serveImmutable(w, r, blob.InMemory(card))
+}
+
+// manifestIn reads the manifest that a request's query names.
+func (s *service) manifestIn(r *http.Request) ([]byte, error) {
+	hash, err := title.ParseHash(r.URL.Query().Get(originapi.ParameterManifest))
+	if err != nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "%s: %v", originapi.ParameterManifest, err)
+	}
+	if !s.catalogue.HasManifest(hash) {
+		return nil, wire.Errorf(http.StatusGone, "no version has the manifest %s", hash)
+	}
+	return s.readWhole(r, hash)
+}
+
+func (s *service) readWhole(r *http.Request, hash title.Hash) ([]byte, error) {
+	data, err := blob.ReadAll(s.openChunk(r.Context(), hash))
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil, wire.Errorf(http.StatusGone, "the origin has no object %s", hash)
+	}
+	return data, err
+}
