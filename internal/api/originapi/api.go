@@ -144,6 +144,8 @@ type Node struct {
 	KeyStep trust.Step `json:"key_step,omitempty"`
 	// Protocol rises with each release that stores something which earlier nodes can't read.
 	Protocol int `json:"protocol,omitempty"`
+	// LongestLease is the most seconds that it allows a lease.
+	LongestLease float64 `json:"longest_lease,omitempty"`
 }
 
 // Snapshot is the origin's metadata at one moment, and the objects that it names.

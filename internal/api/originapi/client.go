@@ -49,6 +49,8 @@ type Options struct {
 	// Keys, if set, is the client's own bundle, and catches up when a call fails because of a rotation.
 	// A daemon has a trust.Keeper instead.
 	Keys *trust.Bundle
+	// Batch, if set, has changes answered before they are acknowledged. The caller must wait for it.
+	Batch *Batch
 }
 
 // Client calls an origin. It keeps to one node, and moves to the next when that one fails, is
@@ -65,6 +67,7 @@ type Client struct {
 	restraint restraint
 	patience  time.Duration
 	keys      *trust.Bundle
+	batch     *Batch
 	preferred atomic.Int32
 	uploads   spread
 }
@@ -73,7 +76,7 @@ type Client struct {
 // Who is a *trust.Bundle for a tablet or for enrolling, and otherwise a *trust.Credential.
 func New(addresses []string, who trust.Dialer, options Options) *Client {
 	transport := wire.NewTransport(who.OriginTLS(), options.Dial)
-	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience, keys: options.Keys}
+	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience, keys: options.Keys, batch: options.Batch}
 	if options.Cellular {
 		c.lag = new(lag)
 	}
@@ -239,6 +242,9 @@ func (c *Client) try(ctx context.Context, node int, request Request, wait time.D
 	if err == nil {
 		err = wire.Check(resp)
 	}
+	if err == nil {
+		err = c.batch.note(resp)
+	}
 	// A node that keeps a caller waiting until it gives up, for the answer or within it, should not get the next call too.
 	failed := func() {
 		if ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.Canceled) {
@@ -264,6 +270,9 @@ func (c *Client) send(ctx context.Context, base string, request Request, progres
 	// Even with no value, which is not sent, it lets net/http repeat the request if a kept connection turns out to be dead.
 	req.Header[HeaderCommand] = nil
 	maps.Copy(req.Header, request.Header)
+	if c.batch != nil && request.Method != http.MethodGet {
+		req.Header.Set("Prefer", PreferAsync)
+	}
 	wire.SetBody(req, request.Body, func(parts *net.Buffers) io.Reader { return sentBody{parts, progress} })
 	if request.long() {
 		req = wire.AskForProgress(req, progress)
@@ -274,7 +283,7 @@ func (c *Client) send(ctx context.Context, base string, request Request, progres
 // quick reports whether a request's answer needs no work.
 func (r Request) quick() bool { return r.Method == http.MethodGet && r.Wait <= 0 }
 
-// long reports whether a request's work grows with a title or the catalogue, and so may outlast any wait.
+// long reports whether a request's work grows with a title or the catalogue, or waits for leases, and so may outlast any wait.
 func (r Request) long() bool {
-	return r.Lengthy || slices.Contains([]string{PathMissing, PathUpload, PathCommit, PathBackup}, r.Path)
+	return r.Lengthy || slices.Contains([]string{PathMissing, PathUpload, PathCommit, PathBackup, PathWithdraw, PathPurge, PathClaim, PathRevoke, PathLease}, r.Path)
 }

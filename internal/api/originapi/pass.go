@@ -36,11 +36,16 @@ const (
 	parameterTrack = "track"
 )
 
-// A Pass is the signed answer to a look-up that found its title open. It shows that a view of that version has begun.
+// A Pass is the signed answer to a look-up that found its title open, or a lease with that title's extract. It shows that
+// a view of that version has begun.
 type Pass []byte
 
 // Verify gives what a pass says. The caller judges its age.
 func (p Pass) Verify(bundle *trust.Bundle) (Lookup, error) {
+	leased, isLeased := p.leased()
+	if isLeased {
+		return leased.lookup(bundle)
+	}
 	lookup, err := VerifyLookup(bundle, p)
 	if err != nil {
 		return Lookup{}, err
@@ -53,8 +58,11 @@ func (p Pass) Verify(bundle *trust.Bundle) (Lookup, error) {
 
 // IsOfKeyInUse reports a pass that the next step of a rotation won't void.
 func (p Pass) IsOfKeyInUse(bundle *trust.Bundle) bool {
-	var signed trust.Signed
-	return wire.CBOR.Unmarshal(p, &signed) == nil && bundle.SignedInUse(trust.DomainManifest, signed)
+	decoded, isLeased := p.leased()
+	if isLeased {
+		return bundle.SignedInUse(trust.DomainLease, decoded.Signed)
+	}
+	return bundle.SignedInUse(trust.DomainManifest, decoded.Signed)
 }
 
 // IsAfter reports whether a look-up is dated later than a clock that is right could read.
@@ -65,11 +73,13 @@ func (l Lookup) IsGoodAt(now time.Time) bool {
 	return !l.IsAfter(now) && now.Before(time.Unix(l.At, 0).Add(PassLife))
 }
 
-// PassTerms let an access point judge a pass as the origin would. Both are in Unix seconds, by the origin's clock.
+// PassTerms let an access point judge a pass as the origin would. Times are in Unix seconds, by the origin's clock.
 type PassTerms struct {
 	Now int64 `cbor:"1,keyasint"`
 	// Purged is no earlier than the last purge. A pass that is no later may be for a version that is gone.
 	Purged int64 `cbor:"2,keyasint"`
+	// Leases says that they are on.
+	Leases bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Grounds are what a caller shows for the bytes that it asks for. All are optional.

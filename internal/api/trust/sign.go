@@ -19,6 +19,8 @@ const (
 	DomainAllRevocations Domain = "roadside all revocations 1"
 	// DomainRevocationChanges is for the changes to that part, which must never pass for all of it.
 	DomainRevocationChanges Domain = "roadside revocation changes 1"
+	// DomainLease is for a lease of the catalogue.
+	DomainLease Domain = "roadside lease 1"
 	// DomainViewing is for a receipt of viewing time.
 	DomainViewing Domain = "roadside viewing receipt 1"
 	// DomainNodeHost is for Authority.NodeHost.

@@ -62,13 +62,22 @@ type Tree struct{ rows [][]Digest }
 
 // Tree builds the placement's tree.
 func (p *Placement) Tree() *Tree {
+	shares := make([]Digest, len(p.Shares))
+	for ap, s := range p.Shares {
+		shares[ap] = s.digest
+	}
+	return NewTree(shares)
+}
+
+// NewTree builds the tree over any digests. Their places stand for access points.
+func NewTree(digests []Digest) *Tree {
 	width := 1
-	for width < len(p.Shares) {
+	for width < len(digests) {
 		width *= 2
 	}
 	row := make([]Digest, width)
-	for ap, s := range p.Shares {
-		row[ap] = leaf(int32(ap), s.digest)
+	for place, digest := range digests {
+		row[place] = leaf(int32(place), digest)
 	}
 	t := &Tree{[][]Digest{row}}
 	for len(row) > 1 {
