@@ -89,6 +89,8 @@ type Welcome struct {
 	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin may be gone, and then nothing of
 	// them can be relayed without it. Its look-up is also a pass, for a connection that has shown none.
 	WantsManifest bool `cbor:",omitzero"`
+	// Leases says that the origin grants them.
+	Leases bool `cbor:",omitzero"`
 }
 
 // A SignedManifest is a manifest, with the origin's answer to a look-up that names it.

@@ -109,7 +109,11 @@ func (p Peers) Alive(ctx context.Context, address string) error {
 
 // Manifest opens the encoded SignedManifest that has a track, which the caller must check.
 func (p Peers) Manifest(ctx context.Context, address string, track chunk.TrackID) (io.ReadCloser, error) {
-	resp, err := p.do(ctx, http.MethodGet, address, chunkPath(PathPeerManifest, chunk.ID{Track: track}), nil)
+	return p.open(ctx, address, chunkPath(PathPeerManifest, chunk.ID{Track: track}))
+}
+
+func (p Peers) open(ctx context.Context, address, path string) (io.ReadCloser, error) {
+	resp, err := p.do(ctx, http.MethodGet, address, path, nil)
 	if err != nil {
 		return nil, err
 	}

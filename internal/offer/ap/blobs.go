@@ -76,6 +76,10 @@ func (b *blobs) open(id chunk.ID) (*store.Reader, error) {
 	return b.store.Open(id)
 }
 
+func (b *blobs) has(id chunk.ID) bool {
+	return b.store.Kind(id) != store.Absent || b.memory.store.Kind(id) != store.Absent
+}
+
 // put stores a blob that has nowhere else to go.
 func (b *blobs) put(c store.Chunk, body io.Reader) error { return b.add(c, body, false) }
 

@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"path/filepath"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -11,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/offer/agent"
+	"velmora.example/roadside.git/internal/offer/manifestdir"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -36,10 +38,12 @@ type parts struct {
 	stager     *stager
 	blobServer *blobServer
 	errands    *errands
+	leases     *leases
 
-	granter    *granter
-	holderMap  *holderMap
-	controller *controller
+	granter       *granter
+	holderMap     *holderMap
+	controller    *controller
+	manifestStock *manifestStock
 }
 
 // assemble makes the parts, once the folder is open. That needs the disk's health first.
@@ -49,6 +53,7 @@ func (d *Daemon) assemble() {
 	d.assembleIntake()
 	d.assembleServing()
 	d.assembleControl()
+	d.assembleLeases()
 }
 
 func (d *Daemon) assembleLinks() {
@@ -114,6 +119,14 @@ func (d *Daemon) assembleControl() {
 		station: station{core: d.core, tracks: d.tracks, service: d.service, following: d.following},
 	}
 	d.step, d.holderChanged, d.health.hung = d.granter.carryOut, d.followHolder, d.sender.withdrawAll
+}
+
+func (d *Daemon) assembleLeases() {
+	d.leases = &leases{
+		core: d.core, upstream: d.upstream, neighbours: d.neighbours, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks, revoked: d.revoked,
+		dir: manifestdir.Dir(filepath.Join(d.cfg.Dir, "manifests")), grants: d.gate("lease", grantsAtOnce), lending: d.gate("manifest", manifestsAtOnce),
+	}
+	d.manifestStock = newManifestStock(d.leases, d.filler)
 }
 
 func (d *Daemon) followHolder() {

@@ -26,7 +26,8 @@ func (d *Daemon) handler() http.Handler {
 		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, apapi.MaxNoticeBytes, d.errands.passNoticeBack),
 		"POST " + licence.Path:                         wire.Endpoint(wire.CBOR, licence.MaxBytes, drm.pass),
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.blobServer.atlasDigest),
-		"GET " + apapi.PathBlobs + "{hash}":            d.blobServer.serveBlob,
+		"GET " + apapi.PathBlobs + "{hash}":            d.leases.byPass(d.blobServer.serveBlob),
+		"POST " + originapi.PathGrant:                  wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.leases.passGrant),
 		"GET " + apapi.PathLookup:                      d.errands.lookup,
 	} {
 		mux.Handle(route, guard.Viewers(d.contacts.limit(shares.limit(handler))))
@@ -37,6 +38,7 @@ func (d *Daemon) handler() http.Handler {
 	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(d.embargo.ifCleared(d.uploader.upload), trust.RoleAP, trust.RoleOrigin))
 	mux.Handle("GET "+apapi.PathPeerRelay+apapi.ChunkPattern, guard.Require(d.embargo.ifCleared(d.uploader.uploadRelay), trust.RoleAP))
 	mux.Handle("GET "+apapi.PathPeerManifest+apapi.ChunkPattern, guard.Require(d.contacts.limit(d.embargo.ifCleared(d.manifests.lendManifest)), trust.RoleAP))
+	mux.Handle("GET "+apapi.PathPeerKept+"{item}", guard.Require(d.contacts.limit(d.leases.lend), trust.RoleAP))
 	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stager.stageForNeighbour)), trust.RoleAP))
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
 	d.errands.routeKeys(mux)
