@@ -13,7 +13,7 @@ import (
 
 func credentialsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "credentials", Short: "Give out and revoke credentials"}
-	cmd.AddCommand(tokenCommand(), enrolCommand(), renewCommand(), revokeCommand(), issueCommand())
+	cmd.AddCommand(tokenCommand(), tokensCommand(), enrolCommand(), renewCommand(), revokeCommand(), issueCommand())
 	return cmd
 }
 
