@@ -60,6 +60,10 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 		g.status(status)
 		g.board(t.passengers)
 	}
+	suspects, err := t.surveyor.suspects(t.ctx)
+	if err == nil {
+		g.lines(t.passengers, suspects)
+	}
 }
 
 type gauges chan<- prometheus.Metric

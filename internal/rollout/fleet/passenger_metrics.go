@@ -27,18 +27,9 @@ func (g gauges) passengers(s *fleetapi.Passengers) {
 
 func (g gauges) board(p *passengers) {
 	p.mu.Lock()
-	total, lines := p.board.Total, map[string]experience.Figures{"": {}} // The nameless one tells no lines from no metric.
-	for name, line := range p.board.Lines() {
-		lines[name] = line.Figures(now())
-	}
+	total := p.board.Total
 	p.mu.Unlock()
 	counters.Send(g, metricPrefix, &total)
-	for name, f := range lines {
-		line := prometheus.Labels{"line": name}
-		g.labelled("line_stalled_seconds", "Time that a line's passengers waited in mid-film, over five minutes.", f[experience.StalledSeconds], line)
-		g.labelled("line_stall_share", "The same, as a share of their time.", f.StallShare(), line)
-		g.labelled("line_failures", "Requests that a line's players were refused, over five minutes.", f[experience.Failures], line)
-	}
 }
 
 func (g gauges) versions(counts map[string]int) {
