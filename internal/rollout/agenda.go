@@ -41,6 +41,8 @@ type agenda struct {
 	// repaired is the stage up to which the active placement needs no repair, as of repairedAt.
 	repaired   plan.Stage
 	repairedAt float64
+	// inherited is the last leader's finding, until this one has got as far or has found otherwise.
+	inherited Finding
 	// short is what the last repair left, and noRoom the part of it that the origin could have given.
 	short, noRoom plan.Shortfall
 	// onExempt is what it left beside those.
@@ -66,9 +68,9 @@ type agenda struct {
 	missing      missing
 }
 
-func newAgenda(now float64) agenda {
+func newAgenda(now float64, inherited Finding) agenda {
 	never := math.Inf(-1)
-	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 75}}
+	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 75}, inherited: inherited}
 	a.repaired, a.repairedAt, a.cutAt, a.returnAt = noStage, never, never, never
 	a.catalogue.touch(now)
 	a.turn.since, a.waitingSince, a.steps.since = now, now, now
@@ -97,11 +99,16 @@ func (a *agenda) finished(now float64, j *Job) {
 	case j.layout == nil && j.active == nil:
 		a.idleBasis = &j.entry.Basis
 	}
+	foundWork := j.entry.Reason.Repair() && j.layout != nil
+	if foundWork || !a.checksInherited() {
+		a.inherited.Stage = noStage
+	}
 }
 
 // activated takes the new active entry, and whether it does without an access point that the last one required.
 func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
-	if a.repaired = noStage; !e.Reason.Urgent() && e.Reason != ReasonSettle {
+	a.repaired, a.inherited.Stage = noStage, noStage
+	if !e.Reason.Urgent() && e.Reason != ReasonSettle {
 		a.interrupted = 0
 	}
 	if !e.Reason.Repair() {
@@ -110,7 +117,7 @@ func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
 	}
 	a.steps.hadBulk = a.steps.hadBulk || e.Reason == ReasonBulk
 	switch {
-	case e.Reason.Urgent() && !e.More && e.GivenUp.Rounds == 0:
+	case e.endsItsStage():
 		a.repaired = stages[e.Reason]
 	// The bulk counts as done only once the planner finds nothing left, which also gives the shortfall.
 	case e.Reason == ReasonBulk && 2*e.GivenUp.Bytes <= e.Bytes && e.LostSince != 0 && !lostMore && !a.gaveUpEarly:

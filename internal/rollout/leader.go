@@ -78,7 +78,7 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, DefaultGraceSeconds), cmp.Or(cfg.ReplanSeconds, DefaultReplanSeconds)
 	cfg.DeadlineSeconds = cmp.Or(cfg.DeadlineSeconds, DefaultDeadlineSeconds)
 	s = s.takenOverAt(now)
-	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}, ranAt: now}, agenda: newAgenda(now)}
+	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}, ranAt: now}, agenda: newAgenda(now, s.State.Active.finding())}
 	l.step = step{began: now, firstBegan: now}
 	if s.Active != nil {
 		recordActivation(l.History, s)
@@ -200,6 +200,7 @@ func (l *Leader) nextNumber() placement.Number {
 func (l *Leader) activation(now float64) *Snapshot {
 	state, entry := *l.snapshot.State, *l.snapshot.State.Pending
 	entry.Since, entry.Record.Signature, entry.Pressed = now, l.Sign(entry.Record.Message()), nil
+	entry.Found = nil
 	entry.closeSteps(now)
 	// A rollback goes back to a whole plan, as it last stood before the next one began.
 	newPlan := !entry.Reason.Repair() && entry.Reason != ReasonRestore || l.snapshot.Pending.Table.InChain()
@@ -291,8 +292,11 @@ func (l *Leader) Finished(now float64, j *Job) error {
 		l.next = &Snapshot{State: &state, Active: l.snapshot.Active, Pending: j.layout}
 	case state.Active != nil && !j.entry.Reason.Repair():
 		l.next = l.keepingActive(&j.entry)
-	case j.entry.Reason == ReasonBulk && j.short.Copies == 0 && !l.countsOnRetired():
-		l.History.Record(history.Event{Kind: history.Repaired, Digest: history.Short(l.snapshot.Active.Digest), Exempt: j.exempt})
+	case state.Active != nil:
+		l.next = l.savingFinding()
+		if j.entry.Reason == ReasonBulk && j.short.Copies == 0 && !l.countsOnRetired() {
+			l.History.Record(history.Event{Kind: history.Repaired, Digest: history.Short(l.snapshot.Active.Digest), Exempt: j.exempt})
+		}
 	}
 	return nil
 }

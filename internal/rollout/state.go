@@ -112,6 +112,8 @@ type Entry struct {
 	StepSeconds float64 `cbor:"42,keyasint,omitempty"`
 	// MoreSteps says that further steps are to follow before the deadline.
 	MoreSteps bool `cbor:"43,keyasint,omitempty"`
+	// Found is what the last repair that had nothing to add found, while it was active.
+	Found *Finding `cbor:"50,keyasint,omitempty"`
 }
 
 // Deadline says when a plan's last placement is to be active, and when its filling is to end for that.

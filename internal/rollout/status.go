@@ -147,8 +147,9 @@ func (l *Leader) Status(now float64) Status {
 	}
 	busy := s.Planning || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.planWanted(now)
 	repaired := s.Repair == nil || slices.Contains([]string{"grace", "shortfall", "missing", "done"}, s.Repair.Stage)
+	checked := s.Repair == nil || !l.agenda.checksInherited()
 	switched := s.Switched+l.census.frozen == l.census.up
-	s.Settled = !busy && l.purges.named == 0 && !l.census.stale && repaired && heard && switched && l.census.lost+l.census.back == 0
+	s.Settled = !busy && l.purges.named == 0 && !l.census.stale && repaired && checked && heard && switched && l.census.lost+l.census.back == 0
 	return s
 }
 
@@ -208,7 +209,8 @@ func (l *Leader) repairStatus(now float64) *Repair {
 	if l.snapshot.Active == nil || c.out == 0 && (!c.altered || l.continuing() || l.stepIsNext(now)) {
 		return nil
 	}
-	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: a.noRoom.Bytes}
+	found := a.finding()
+	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: found.NoRoomBytes}
 	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(c.out)
 	if a.repaired == plan.Bulk {
 		r.Exempt = a.onExempt
@@ -219,17 +221,17 @@ func (l *Leader) repairStatus(now float64) *Repair {
 		r.Stage, r.Since = "approaches", pending.LostSince
 	case pending != nil && pending.Reason == ReasonBulk:
 		r.Stage = "bulk"
-	case a.repaired < stages[ReasonEarly] || c.lost > 0:
+	case found.Stage < stages[ReasonEarly] || c.lost > 0:
 		r.Stage = "early"
 	case r.GraceSecondsLeft > 0:
 		r.Stage = "grace"
-	case a.repaired < stages[ReasonBulk]:
+	case found.Stage < stages[ReasonBulk]:
 		r.Stage = "bulk"
-	case a.noRoom.Copies > 0 && c.back > 0: // The room was counted without those that have returned.
+	case found.NoRoomCopies > 0 && c.back > 0: // The room was counted without those that have returned.
 		r.Stage, r.ShortfallBytes = "early", 0
-	case a.noRoom.Copies > 0:
+	case found.NoRoomCopies > 0:
 		r.Stage = "shortfall"
-	case a.short.Copies > 0:
+	case found.ShortCopies > 0:
 		r.Stage = "missing"
 	default:
 		r.Stage = "done"
