@@ -63,6 +63,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.Float64Var(&f.KernelBackhaul, "kernel-backhaul", 0, "shape backhaul with tc, at this multiple of the configured rate (Linux)")
 	flags.StringSliceVar(&f.Machines.Hosts, "machines", nil, "the hosts of a drill on several machines")
 	flags.IntVar(&f.Machines.Drivers, "drivers", 1, "how many of the first --machines drive the vehicles; the others run the nodes")
+	flags.BoolVar(&f.Machines.OriginsApart, "origins-apart", false, "with --machines: each origin node has one of those after the drivers to itself")
 	flags.BoolVar(&f.Machines.Rejoin, "rejoin", false, "with --machines: start this machine's part again after it lost power")
 	flags.IntVar(&f.Machines.This, "machine", 0, "which of --machines this is, from 0")
 	flags.IntVar(&f.Machines.FirstPort, "first-port", 7400, "with --machines: the port of each machine's first node")

@@ -19,6 +19,8 @@ type Machines struct {
 	Hosts []string
 	// Drivers is how many of the first hosts run no node, and are left to the vehicles.
 	Drivers int
+	// OriginsApart gives each origin node one of the next hosts, which then run no access point.
+	OriginsApart bool
 	// This is the index in Hosts of the machine that this process runs on.
 	This int
 	// FirstPort is the port of each machine's first node. The others follow it.
@@ -29,12 +31,9 @@ type Machines struct {
 
 // place gives the cluster's nth node its machine, its address and its disk.
 func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
-	switch m := c.config.Machines; {
-	case len(m.Hosts) > 0:
-		others := m.Hosts[m.Drivers:]
-		turn, host := nth%len(others), others[nth%len(others)]
-		machine, port := m.Drivers+turn, strconv.Itoa(m.FirstPort+nth/len(others)*count(others, host)+count(others[:turn], host))
-		n.Local, n.Address, n.listen = machine == m.This, net.JoinHostPort(m.Hosts[machine], port), ":"+port
+	switch {
+	case len(c.config.Machines.Hosts) > 0:
+		c.deal(n, nth)
 	case c.network != nil:
 		if n.host, err = c.network.AddHost(ctx); err != nil {
 			return err
@@ -54,6 +53,29 @@ func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 	return err
 }
 
+// APHosts gives the hosts that run access points. They are the last ones.
+func (c *Config) APHosts() []string {
+	m := c.Machines
+	if m.OriginsApart {
+		return m.Hosts[m.Drivers+c.Origins:]
+	}
+	return m.Hosts[m.Drivers:]
+}
+
+// deal gives the cluster's nth node the machine whose turn it is, and the next port there.
+func (c *Cluster) deal(n *Node, nth int) {
+	m := c.config.Machines
+	hosts := m.Hosts[m.Drivers:]
+	if m.OriginsApart && n.role == roleAP {
+		hosts, nth = c.config.APHosts(), n.index
+	}
+	round, turn := nth/len(hosts), nth%len(hosts)
+	host := hosts[turn]
+	port := strconv.Itoa(m.FirstPort + round*count(hosts, host) + count(hosts[:turn], host))
+	n.Local = len(m.Hosts)-len(hosts)+turn == m.This
+	n.Address, n.listen = net.JoinHostPort(host, port), ":"+port
+}
+
 func count(hosts []string, host string) int {
 	return len(slices.DeleteFunc(slices.Clone(hosts), func(other string) bool { return other != host }))
 }
@@ -64,7 +86,7 @@ func (c *Cluster) neighbours() int {
 	if len(m.Hosts) == 0 {
 		return len(c.APs) + 1
 	}
-	others := m.Hosts[m.Drivers:]
+	others := c.config.APHosts()
 	return len(c.APs)*count(others, m.Hosts[m.This])/len(others) + 1
 }
 

@@ -193,7 +193,7 @@ func (c *Cluster) Shape(ctx context.Context) error {
 	return each(c.APs, func(n *Node) error { return n.host.Limit(ctx, n.backhaul*c.config.KernelBackhaul, queueSeconds) })
 }
 
-// Foretell tells the shapers when nodes, by address, will have no power, no backhaul or a slow one.
+// Foretell, which may be called once, tells the shapers when nodes, by address, will have no power, no backhaul or a slow one.
 // No chunk then beats such a link, however late its processes hear of PowerOff or SetBackhaul.
 func (c *Cluster) Foretell(outages map[string][]shape.Outage) {
 	c.change(func() { c.outages = outages })
@@ -280,10 +280,12 @@ func (c *Cluster) change(do func()) {
 	}
 }
 
-// unreachable lists the nodes that nothing reaches over backhaul.
+// unreachable lists the nodes that nothing reaches over backhaul, but for those that were foretold.
+// In a large cut, every process would otherwise be sent a long list for each node that is lost.
 func (c *Cluster) unreachable() (addresses []string) {
 	for _, n := range slices.Concat(c.Origins, c.APs) {
-		if n.dark || n.role == roleAP && n.backhaul == 0 {
+		cutOff := n.dark || n.role == roleAP && n.backhaul == 0
+		if cutOff && !slices.ContainsFunc(c.outages[n.Address], shape.Outage.Silences) {
 			addresses = append(addresses, n.Address)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"reflect"
 	"syscall"
 )
 
@@ -44,9 +45,18 @@ func startProcess(argv []string, logPath string, lock *os.File, s *spec, c condi
 	return p, nil
 }
 
+// feed gives the process each change of its conditions, and the outages only once.
 func (p *process) feed(input *json.Encoder, s *spec, c conditions) {
+	var last *conditions
+	hasOutages := false
 	for err := input.Encode(s); err == nil; {
-		err = input.Encode(c)
+		if hasOutages {
+			c.Outages = nil
+		}
+		if !reflect.DeepEqual(&c, last) {
+			err = input.Encode(c)
+		}
+		last, hasOutages = new(c), hasOutages || c.Outages != nil
 		select {
 		case c = <-p.conditions:
 		case <-p.exited:

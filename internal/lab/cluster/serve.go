@@ -69,7 +69,7 @@ type conditions struct {
 	Dark        bool
 	Backhaul    float64
 	Unreachable []string
-	// Outages are those of the backhauls, by address.
+	// Outages are those of the backhauls, by address. They are sent only once.
 	Outages map[string][]shape.Outage
 }
 

@@ -106,6 +106,8 @@ func (o *Options) check() error {
 	case len(m.Hosts) == 0:
 	case m.Drivers < 1 || m.Drivers >= len(m.Hosts):
 		return errors.New("a drill on several machines needs at least one for vehicles and one for nodes")
+	case m.OriginsApart && m.Drivers+o.Origins >= len(m.Hosts):
+		return fmt.Errorf("%d machines for vehicles and %d for origin nodes leave none for access points", m.Drivers, o.Origins)
 	case m.This < 0 || m.This >= len(m.Hosts):
 		return fmt.Errorf("there is no machine %d: they count from 0 to %d", m.This, len(m.Hosts)-1)
 	case m.Rejoin && (m.This < m.Drivers || slices.ContainsFunc(o.Live.Events, hitsNode)):
@@ -215,6 +217,10 @@ func (d *Drill) Run(ctx context.Context) error {
 		group, playing := errgroup.WithContext(ctx)
 		group.Go(func() error { return d.announceAway(playing) })
 		group.Go(func() error { return d.applyEvents(playing) })
+		group.Go(func() error {
+			d.traceUsage(playing)
+			return nil
+		})
 		if d.drives() {
 			group.Go(func() error { return d.drive(playing) })
 		}

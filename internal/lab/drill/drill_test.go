@@ -69,6 +69,11 @@ func TestARushKeepsThePromises(t *testing.T) {
 	options.Live.Events = append(options.Live.Events, tomorrow)
 	result := play(t, options)
 	require.Less(t, result.PlacementMissShare, 1.0)
+	for role, processes := range map[string]int{"origin": 1, "access_points": len(options.City.APs), "vehicles": 1} {
+		require.Equal(t, processes, result.Roles[role].Processes, role)
+		require.Positive(t, result.Roles[role].Cores, role)
+		require.Positive(t, result.Roles[role].MostMB, role)
+	}
 	t.Run("only whole records of the same scenario are judged", func(t *testing.T) { judgeAgain(t, options, result) })
 }
 

@@ -91,7 +91,7 @@ func (d *Drill) awaitLeadingPart(ctx context.Context) {
 // auditOrigin reads back every chunk of every version that was acknowledged.
 func (d *Drill) auditOrigin(ctx context.Context) error {
 	group, reading := errgroup.WithContext(ctx)
-	group.SetLimit(32)
+	group.SetLimit(16)
 	for _, track := range d.catalogue.acknowledged {
 		group.Go(func() error { return d.auditTrack(reading, track) })
 	}
@@ -104,15 +104,35 @@ func (d *Drill) auditOrigin(ctx context.Context) error {
 func (d *Drill) auditTrack(ctx context.Context, track *title.Track) error {
 	began, whole := time.Now(), chunk.NewSet(int32(len(track.Chunks)))
 	_, err := d.Cluster.Operator.Track(ctx, track.ID)
-	for i := 0; i < len(track.Chunks) && err == nil; i++ {
-		if _, err = d.Cluster.Operator.Chunk(ctx, track.Chunks[i]); err == nil {
-			whole.Add(int32(i))
-		}
+	if err == nil {
+		err = d.auditChunks(ctx, track, whole)
 	}
 	if answer, ok := errors.AsType[*wire.Error](err); err != nil && (!ok || answer.Status != http.StatusNotFound) {
 		return err
 	}
 	d.history.Record(history.Event{Kind: history.OriginAudited, Track: track.ID, Chunks: whole, Took: time.Since(began).Seconds()})
+	return nil
+}
+
+// auditChunks adds to whole each chunk that the origin gives, until one fails.
+func (d *Drill) auditChunks(ctx context.Context, track *title.Track, whole chunk.Set) error {
+	var index int32
+	for batch := range title.Batches(track.Chunks) {
+		var hashes []title.Hash
+		for _, c := range batch {
+			hashes = append(hashes, c.Hash)
+		}
+		got := d.Cluster.Operator.Download(ctx, hashes)
+		for _, c := range batch {
+			if got[c.Hash] == nil {
+				if _, err := d.Cluster.Operator.Chunk(ctx, c); err != nil {
+					return err
+				}
+			}
+			whole.Add(index)
+			index++
+		}
+	}
 	return nil
 }
 

@@ -21,7 +21,7 @@ func (o *Options) checkFit() error {
 	}
 	machines := 1
 	if len(m.Hosts) > 0 {
-		machines = len(m.Hosts) - m.Drivers
+		machines = len(o.APHosts())
 	}
 	if here := len(city.APs) / machines; here > mostAPs {
 		return fmt.Errorf("a drill runs %d access points on a machine at most, not %d: use --machines, or roadside sim", mostAPs, here)

@@ -31,6 +31,8 @@ type Result struct {
 	Notices []Notice `json:"notices,omitempty"`
 	// Placements counts those that became active after time 0.
 	Placements int `json:"placements"`
+	// Roles has "origin", "access_points" and "vehicles", on Linux.
+	Roles map[string]Role `json:"roles,omitempty"`
 	// Browsers is nil for a drill without any.
 	Browsers *Agreement `json:"browsers,omitempty"`
 
@@ -73,6 +75,7 @@ func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Re
 	}
 	j.scorer = score.New(city, live, log)
 	j.shard, j.result.Faults = j.scorer.Shard(), map[string]int{}
+	j.result.Roles = map[string]Role{}
 	if err := readAll(traces, j.feed); err != nil {
 		return nil, err
 	}
@@ -169,6 +172,8 @@ func (j *judge) feed(e *trace.Entry) {
 		j.finds = append(j.finds, e.Find.Seconds)
 	case e.Shown != nil:
 		j.shown = append(j.shown, e.Shown)
+	case e.Usage != nil:
+		j.result.Roles[e.Usage.Role] = j.result.Roles[e.Usage.Role].with(e.Usage)
 	case e.Fault != "":
 		j.result.Faults[e.Fault]++
 	case e.Arrival != nil:

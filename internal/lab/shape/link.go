@@ -102,6 +102,9 @@ func (o Outage) holds() bool {
 	return now.After(o.From) && now.Before(o.Until)
 }
 
+// Silences reports whether it is a silence that holds now.
+func (o Outage) Silences() bool { return o.Rate == 0 && o.holds() }
+
 // ceiling gives the rate that outages now leave for a chunk from addr, if they leave any.
 func (l *Link) ceiling(addr string) float64 {
 	l.mu.Lock()
@@ -130,7 +133,7 @@ func (l *Link) SetOutages(outages map[string][]Outage) {
 func (l *Link) silence(addr string) (silent bool, until time.Time) {
 	for _, name := range [...]string{addr, Everywhere} {
 		for _, outage := range l.outages[name] {
-			if outage.Rate == 0 && outage.holds() {
+			if outage.Silences() {
 				return true, outage.Until
 			}
 		}

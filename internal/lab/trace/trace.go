@@ -39,6 +39,7 @@ type Entry struct {
 	Offering *Offering
 	Arrival  *Arrival
 	Shown    *Shown
+	Usage    *Usage
 	// Verdict is the time from a tablet's request until it knew that it would not be served in time,
 	// and Seek the time from a jump to the chunk there.
 	Verdict, Seek *Wait
@@ -103,6 +104,13 @@ type Shown struct {
 	View int32
 	score.Viewing
 	Rungs map[int32]int
+}
+
+// Usage is what one process took of its machine in the scored window.
+type Usage struct {
+	Role      string
+	Cores     float64
+	PeakBytes uint64
 }
 
 // Wait is how long something took.

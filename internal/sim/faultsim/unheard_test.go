@@ -46,7 +46,10 @@ func (w *world) firstPlacementOfALeaderThatHears(t *testing.T, heard []*accessPo
 		desk.Ack(l.Summary(now, &summary))
 		step := l.Step(now)
 		if step.Commit != nil {
-			return step.Commit.Pending
+			l.Committed(now)
+		}
+		if l.Snapshot().Pending != nil {
+			return l.Snapshot().Pending
 		}
 		if step.Job != nil {
 			_, err := step.Job.Run(w.input, &w.registry)

@@ -39,6 +39,9 @@ type Result struct {
 	ByResumed    []Group `json:"by_resumed"`     // "from_start", "resumed"
 	ByDarkArea   []Group `json:"by_dark_area"`   // "outside", "crossing"
 
+	// StartWaitP99ByMinuteS is over the views that start in each minute of the run, from 0.
+	StartWaitP99ByMinuteS []float64 `json:"start_wait_p99_by_minute_s"`
+
 	// Uncovered has the vehicles that meet no access point in the whole run. They are in no district.
 	Uncovered Shares `json:"uncovered"`
 
@@ -104,16 +107,20 @@ func (s *Scorer) Result() *Result {
 	r.RadioLoad = ratio(float64(bytes[Placed]+bytes[Passed]), dueBytes)
 	b.report(r)
 
-	waits := s.startWaits()
+	waits := s.startWaits(s.window())
 	r.StartWaitP50S, r.StartWaitP99S = Quantile(waits, 0.5), Quantile(waits, 0.99)
+	for from := 0.0; from < s.city.ScoreToS; from += 60 {
+		minute := span{from, min(from+60, s.city.ScoreToS)}
+		r.StartWaitP99ByMinuteS = append(r.StartWaitP99ByMinuteS, Quantile(s.startWaits(minute), 0.99))
+	}
 	return r
 }
 
 func (s *Scorer) window() span { return span{s.city.ScoreFromS, s.city.ScoreToS} }
 
-func (s *Scorer) startWaits() (waits []float64) {
+func (s *Scorer) startWaits(in span) (waits []float64) {
 	for i := range s.players {
-		if p := &s.players[i]; s.window().has(p.view.Start) {
+		if p := &s.players[i]; in.has(p.view.Start) {
 			waits = append(waits, p.startWait)
 		}
 	}

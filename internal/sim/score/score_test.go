@@ -3,6 +3,7 @@ package score_test
 import (
 	"compress/gzip"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -78,6 +79,8 @@ func TestStallsShiftLaterChunksUntilTheNextViewStarts(t *testing.T) {
 	require.InDelta(t, (2.0+17)/(2+17+8), r.StallShare, 1e-9)
 	require.InDelta(t, 3, r.StartWaitP50S, 1e-9)
 	require.InDelta(t, score.NeverStarted, r.StartWaitP99S, 1e-9)
+	require.InDelta(t, score.NeverStarted, r.StartWaitP99ByMinuteS[0], 1e-9)
+	require.Len(t, r.StartWaitP99ByMinuteS, int(math.Ceil(city.ScoreToS/60)))
 	require.Equal(t, "west", r.WorstDistrict.Name)
 	require.InDelta(t, 19, r.WorstViewsStallS, 1e-9)
 }

@@ -1,0 +1,6 @@
+# The worst evening, on real processes
+
+## The question for more machines
+One machine of 32 cores carries the worst evening for 1,000 access points and 5,000 vehicles: they take 10 to 17 cores and 60 GB. So 2,000 don't fit in its memory.
+What it can't show is what grows with the fleet: whether the origin carries the streams, guides and cellular of thousands of real sites and their vehicles through a cut and the leader's death,
+and whether repair then keeps pace with the simulator's. The smallest answer is 3,000 points on 26 machines of 8 cores, each under half busy. If that holds, 12,000 follow.
