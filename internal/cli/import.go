@@ -54,6 +54,7 @@ func importCommand() *cobra.Command {
 	f.StringArrayVar(&c.GPS, "gps", nil, "`file` of GPS traces (CSV); may be repeated")
 	f.StringArrayVar(&c.Associations, "associations", nil, "Wi-Fi association log `file` (CSV); may be repeated")
 	f.IntVar(&c.Vehicles, "vehicles", 0, "vehicles to make up and add (default none, or 5 for each access point if there is no other traffic)")
+	f.IntVar(&c.Tablets, "tablets", c.Tablets, "tablets in each vehicle")
 	f.StringVar(&c.Titles, "titles", "", "`file` laid out like titles.csv (default a made-up catalogue)")
 	f.StringVar(&c.Physics, "physics", "", "`file` laid out like city.json (default the reference values)")
 	f.StringVar(&c.Date, "date", "", "`day` of the run, such as 2027-01-12 (default the busiest)")

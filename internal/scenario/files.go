@@ -37,7 +37,8 @@ var (
 	titlesTable   = layout{"titles.csv", table.Columns("title", "chunks", "forecast", "status")}
 	contactsTable = layout{"contacts.csv", table.Columns("vehicle", "ap", "enter_s", "leave_s", "signal?", "cellular?")}
 	viewsTable    = layout{"views.csv", table.Columns("view", "vehicle", "start_s", "title", "first_chunk", "chunks")}
-	vehiclesTable = layout{"vehicles.csv", table.Columns("vehicle", "route_known")}
+	vehiclesTable = layout{"vehicles.csv", table.Columns("vehicle", "route_known", "line?", "aboard?")}
+	pathsTable    = layout{"paths.csv", table.Columns("vehicle", "ride", "at_s", "lon", "lat")}
 	eventsTable   = layout{"events.csv", table.Columns("at_s", "event", "target", "value?")}
 )
 

@@ -41,7 +41,7 @@ func (p *periodReader) readVehicles() error {
 		return nil
 	}
 	return vehiclesTable.read(p.dir, func(row *table.Row) {
-		p.Vehicles = append(p.Vehicles, Vehicle{Name: p.vehicles.declare(row), RouteKnown: row.Bool(1)})
+		p.Vehicles = append(p.Vehicles, Vehicle{Name: p.vehicles.declare(row), RouteKnown: row.Bool(1), Line: row.Label(2), Aboard: row.TextOr(3, "")})
 	})
 }
 

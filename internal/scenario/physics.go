@@ -81,6 +81,9 @@ func (p Physics) Validate() error {
 	if p.ScoreToS > MaxSeconds {
 		return fmt.Errorf("score_to_s is %.0f, and must be at most %d: it counts seconds from the start of the run", p.ScoreToS, MaxSeconds)
 	}
+	if p.RangeM != 0 && !(p.RangeM >= 20 && p.RangeM <= 1000) {
+		return fmt.Errorf("range_m is %v, and must be from 20 to 1000", p.RangeM)
+	}
 	if float64(p.ChunkBytes) > p.TabletGB*1e9 {
 		return fmt.Errorf("tablet_gb is %v, which is too small for one chunk of %d bytes", p.TabletGB, p.ChunkBytes)
 	}

@@ -33,6 +33,8 @@ type Physics struct {
 	TabletMixGB []float64 `json:"tablet_mix_gb,omitempty"`
 	// HistoryStocked tells an origin that history's views were played on tablets whose own stocks were full.
 	HistoryStocked bool `json:"history_stocked,omitempty"`
+	// RangeM is how far a new site would reach. 0 means the usual 100 m.
+	RangeM float64 `json:"range_m,omitempty"`
 }
 
 // BytesPerSecond converts a rate in Mbps.
@@ -90,6 +92,10 @@ type Vehicle struct {
 	Name       string
 	RouteKnown bool
 	Contacts   []Contact
+	// Line may be empty. Aboard names the vehicle of which this is a further tablet, if it is one.
+	Line, Aboard string `cbor:"-"`
+	// Paths are its rides, in order of time and in straight lines between fixes. Load leaves them to LoadPaths.
+	Paths [][]Fix `cbor:"-"`
 }
 
 // View is one passenger's playing of one title.

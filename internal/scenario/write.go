@@ -92,12 +92,7 @@ func (w *writer) writeMap(dir string) {
 			row(c.Nodes[r.From].Name, c.Nodes[r.To].Name, decimal(r.LengthM), decimal(r.SpeedKmh))
 		}
 	})
-	w.start(dir, apsTable, func(row rowWriter) {
-		for _, ap := range c.APs {
-			row(ap.Name, decimal(ap.Lon), decimal(ap.Lat), c.Districts[ap.District],
-				override(ap.StorageGB, c.StorageGB), override(ap.BackhaulMbps, c.BackhaulMbps))
-		}
-	})
+	w.start(dir, apsTable, c.apRows)
 	w.start(dir, titlesTable, func(row rowWriter) {
 		for _, t := range c.Titles {
 			row(t.Name, whole(t.Chunks), decimal(t.Forecast), string(t.Status))
@@ -105,14 +100,29 @@ func (w *writer) writeMap(dir string) {
 	})
 }
 
+func (c *City) apRows(row rowWriter) {
+	for _, ap := range c.APs {
+		row(ap.Name, decimal(ap.Lon), decimal(ap.Lat), c.Districts[ap.District],
+			override(ap.StorageGB, c.StorageGB), override(ap.BackhaulMbps, c.BackhaulMbps))
+	}
+}
+
+// WriteAPs writes the city's access points to a file laid out like aps.csv, and replaces any that is there.
+func WriteAPs(path string, city *City) error {
+	w := &writer{city: city}
+	w.start(filepath.Dir(path), layout{filepath.Base(path), apsTable.columns}, city.apRows)
+	return w.group.Wait()
+}
+
 func (w *writer) writePeriod(dir string, p *Period) {
+	w.writePaths(dir, p)
 	w.start(dir, vehiclesTable, func(row rowWriter) {
 		for _, v := range p.Vehicles {
 			known := "0"
 			if v.RouteKnown {
 				known = "1"
 			}
-			row(v.Name, known)
+			row(v.Name, known, v.Line, v.Aboard)
 		}
 	})
 	w.start(dir, contactsTable, func(row rowWriter) {

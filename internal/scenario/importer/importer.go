@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/draw"
@@ -19,6 +20,7 @@ import (
 
 const (
 	mostProposedSites = 12_000
+	mostAboard        = 100
 	vehiclesPerAP     = 5
 	surveyVehicles    = 5000
 	madeUpKnownRoutes = 0.5
@@ -35,6 +37,8 @@ type Config struct {
 	GTFS, GPS, Associations []string
 	// Vehicles are made up and added to the map's roads. With no other traffic, 0 means five for each access point.
 	Vehicles int
+	// Tablets is how many each vehicle has.
+	Tablets int
 
 	// Titles and Physics are laid out like a scenario's titles.csv and city.json.
 	Titles, Physics string
@@ -57,7 +61,7 @@ type Config struct {
 
 // Default gives an hour of history, and then a run of an hour whose second half is scored.
 func Default() Config {
-	return Config{HistoryS: 3600, WarmupS: 1800, ScoredS: 1800, RangeM: traffic.DefaultRangeM, Seed: 1}
+	return Config{Tablets: 1, HistoryS: 3600, WarmupS: 1800, ScoredS: 1800, RangeM: traffic.DefaultRangeM, Seed: 1}
 }
 
 func (c Config) validate() error {
@@ -76,6 +80,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("the date order %q is neither dmy nor mdy", c.DateOrder)
 	case c.Sites < 0 || c.Vehicles < 0 || c.Vehicles > 1_000_000:
 		return errors.New("the numbers of sites and of vehicles must be from 0 to 1000000")
+	case c.Tablets < 1 || c.Tablets > mostAboard:
+		return fmt.Errorf("a vehicle has from 1 to %d tablets, not %d", mostAboard, c.Tablets)
 	case !(c.RangeM >= 20 && c.RangeM <= 1000):
 		return fmt.Errorf("a radio range of %v m is not between 20 and 1000", c.RangeM)
 	case !(c.HistoryS > 0 && c.WarmupS >= 0 && c.ScoredS > 0 && c.HistoryS+c.WarmupS+c.ScoredS <= mostSeconds):
@@ -226,8 +232,13 @@ func (j *job) addViewing() (*scenario.Live, error) {
 	}
 	j.city.Titles = catalogue.Titles
 	j.city.ScoreFromS, j.city.ScoreToS = j.WarmupS, j.WarmupS+j.ScoredS
+	if j.RangeM != traffic.DefaultRangeM || j.city.RangeM != 0 {
+		j.city.RangeM = j.RangeM
+	}
 	watch := func(name string, p period) scenario.Period {
-		vehicles := slices.Concat(p.moving.Drive(j.sites, j.RangeM), p.logged)
+		driven := p.moving.Drive(j.sites, j.RangeM)
+		p.moving.KeepPaths(driven, *j.plane)
+		vehicles := withTablets(slices.Concat(driven, p.logged), j.Tablets)
 		viewing := audience.Viewing{Seconds: p.moving.Seconds, ChunkS: j.city.ChunkS, Resumed: audience.DefaultResumed}
 		return catalogue.Watch(vehicles, viewing, draw.Seed(j.Seed).For(name))
 	}
@@ -237,14 +248,33 @@ func (j *job) addViewing() (*scenario.Live, error) {
 	for _, vehicle := range live.Vehicles {
 		if len(vehicle.Contacts) == 0 {
 			unserved++
+		}
+		if len(vehicle.Contacts) == 0 && vehicle.Aboard == "" {
 			j.count("", "vehicles come within range of no access point in the run", vehicle.Name)
 		}
 	}
 	if unserved == len(live.Vehicles) {
 		return nil, fmt.Errorf("in the run, no vehicle comes within %v m of an access point", j.RangeM)
 	}
-	j.tell("", "viewing is made up: one tablet in each vehicle plays title after title until the drive ends")
+	j.tell("", "viewing is made up: with %d to a vehicle, each tablet plays title after title until the drive ends", j.Tablets)
 	return live, nil
+}
+
+// withTablets adds each vehicle's further tablets, which a scenario counts as vehicles of their own.
+func withTablets(vehicles []traffic.Driven, each int) []traffic.Driven {
+	mark := "#"
+	for slices.ContainsFunc(vehicles, func(v traffic.Driven) bool { return strings.Contains(v.Name, mark) }) {
+		mark += "#"
+	}
+	all := vehicles
+	for _, v := range vehicles {
+		v.Aboard = v.Name
+		for n := 2; n <= each; n++ {
+			v.Name = fmt.Sprint(v.Aboard, " ", mark, n)
+			all = append(all, v)
+		}
+	}
+	return all
 }
 
 func (j *job) catalogue() (audience.Catalogue, error) {

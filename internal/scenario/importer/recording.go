@@ -33,6 +33,7 @@ type leg struct {
 	from, to float64
 	path     func() traffic.Path // gives a new slice
 	ap       int32
+	line     string
 }
 
 // period is the traffic of history or of the run, from time 0.
@@ -70,6 +71,7 @@ func (p *period) add(r *recording, from float64, prefix string) (count int) {
 	for _, v := range r.vehicles {
 		var paths []traffic.Path
 		var contacts []scenario.Contact
+		var line string
 		for _, l := range v.legs {
 			switch {
 			case l.to <= from || l.from >= from+seconds:
@@ -77,10 +79,11 @@ func (p *period) add(r *recording, from float64, prefix string) (count int) {
 				contacts = append(contacts, scenario.Contact{AP: l.ap, Enter: shift(l.from), Leave: shift(l.to)})
 			default:
 				paths = append(paths, shifted(l.path(), -from))
+				line = l.line
 			}
 		}
 		if paths != nil {
-			moving = append(moving, traffic.Vehicle{Name: prefix + v.name, RouteKnown: v.routeKnown, Paths: paths})
+			moving = append(moving, traffic.Vehicle{Name: prefix + v.name, Line: line, RouteKnown: v.routeKnown, Paths: paths})
 		} else if contacts != nil {
 			p.logged, count = append(p.logged, loggedVehicle(prefix+v.name, contacts)), count+1
 		}

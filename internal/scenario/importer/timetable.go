@@ -120,7 +120,7 @@ func (t *timetable) vehiclesOn(day time.Time, since float64) (vehicles []recorde
 				continue
 			}
 			path := func() traffic.Path { return shifted(t.courseOf(trip).timed(trip.Calls), shift) }
-			departures = append(departures, departure{trip, leg{from: first + shift, to: last + shift, path: path}})
+			departures = append(departures, departure{trip, leg{from: first + shift, to: last + shift, path: path, line: trip.Heading.Line}})
 		}
 	}
 	slices.SortStableFunc(departures, func(a, b departure) int { return cmp.Compare(a.from, b.from) })

@@ -3,6 +3,7 @@
 package traffic
 
 import (
+	"iter"
 	"math"
 
 	"velmora.example/roadside.git/internal/base/geo"
@@ -27,7 +28,7 @@ type Path []Fix
 
 // Vehicle is a vehicle's paths, in order of time and never overlapping. Between two paths it is nowhere.
 type Vehicle struct {
-	Name       string
+	Name, Line string
 	RouteKnown bool
 	Paths      []Path
 }
@@ -71,7 +72,7 @@ func (f Fleet) Drive(sites []geo.Point, rangeM float64) []Driven {
 	driven := make([]Driven, f.Count)
 	parallel.For(f.Count, func(i int) {
 		vehicle, d := f.Vehicle(i), &driven[i]
-		d.Name, d.RouteKnown = vehicle.Name, vehicle.RouteKnown
+		d.Vehicle = scenario.Vehicle{Name: vehicle.Name, Line: vehicle.Line, RouteKnown: vehicle.RouteKnown}
 		for _, path := range vehicle.Paths {
 			d.Contacts = path.appendContacts(d.Contacts, index, f.Seconds)
 			d.Rides = append(d.Rides, Ride{path[0].At, path[len(path)-1].At})
@@ -80,9 +81,24 @@ func (f Fleet) Drive(sites []geo.Point, rangeM float64) []Driven {
 	return driven
 }
 
+// EachSecond yields where the vehicle is once a second, between two times.
+func (p Path) EachSecond(from, to float64) iter.Seq2[float64, geo.Point] {
+	return func(yield func(float64, geo.Point) bool) {
+		next, end := 1, min(to, p[len(p)-1].At)
+		for at := max(from, p[0].At); at < end; at++ {
+			for p[next].At <= at {
+				next++
+			}
+			before, after := p[next-1], p[next]
+			if !yield(at, before.Toward(after.Point, (at-before.At)/(after.At-before.At))) {
+				return
+			}
+		}
+	}
+}
+
 // appendContacts looks where the vehicle is once a second, from time 0 until the given one.
 func (p Path) appendContacts(contacts []scenario.Contact, index *geo.Index, until float64) []scenario.Contact {
-	from, to := max(0, p[0].At), min(until, p[len(p)-1].At)
 	var open scenario.Contact
 	var joined bool
 	leave := func(at float64) {
@@ -90,20 +106,14 @@ func (p Path) appendContacts(contacts []scenario.Contact, index *geo.Index, unti
 			contacts = append(contacts, open)
 		}
 	}
-	next := 1
-	for at := from; at < to; at++ {
-		for p[next].At <= at {
-			next++
-		}
-		before, after := p[next-1], p[next]
-		here := before.Toward(after.Point, (at-before.At)/(after.At-before.At))
+	for at, here := range p.EachSecond(0, until) {
 		if !joined || !index.Reaches(open.AP, here) {
 			leave(at)
 			open.AP, joined = index.Nearest(here)
 			open.Enter = tenths(at)
 		}
 	}
-	leave(to)
+	leave(min(until, p[len(p)-1].At))
 	return contacts
 }
 

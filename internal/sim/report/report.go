@@ -3,14 +3,17 @@
 package report
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/report/siting"
 	"velmora.example/roadside.git/internal/sim/score"
 	"velmora.example/roadside.git/internal/sim/tablets"
 )
@@ -19,8 +22,9 @@ import (
 type Options struct {
 	// Name is the page's heading.
 	Name string
-	// SkipUpgrades leaves out what more equipment would buy, which takes three more runs.
+	// SkipUpgrades leaves out what more equipment would buy, which takes six more runs.
 	SkipUpgrades bool
+	Market       Market
 	// Progress is told of each step as it begins.
 	Progress func(step string)
 }
@@ -39,6 +43,15 @@ type Report struct {
 	// DiskShare is the part of the catalogue, in its full renditions, that the mean disk could hold.
 	DiskShare float64  `json:"disk_share"`
 	Events    []Events `json:"events"`
+
+	Market   Market `json:"market"`
+	Cellular Bill   `json:"cellular"`
+	// Purchases are in order of their gain for their price. Those without a price follow, in order of their gain.
+	Purchases []Purchase `json:"purchases"`
+	// HasPaths is false if the scenario doesn't say where its vehicles drive, so that no site can be proposed.
+	HasPaths bool `json:"has_paths"`
+	// NewAPs are the sites that are proposed.
+	NewAPs []scenario.AP `json:"-"`
 }
 
 // Events sums up the scenario's events of one kind.
@@ -69,11 +82,19 @@ type Copies struct {
 func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Options) (*Report, error) {
 	r := &Report{Name: opt.Name, Physics: city.Physics, Vehicles: len(live.Vehicles), Titles: len(city.Titles), Roads: scenario.Segments(city.Nodes, city.Roads)}
 	r.DiskShare, r.Events = diskShare(city), sumUp(live.Events)
-	var err error
+	r.Market, r.HasPaths = opt.Market, live.HasPaths()
+	r.Market.BackhaulMbps = cmp.Or(r.Market.BackhaulMbps, 2*city.BackhaulMbps)
+	r.Market.Tablets = cmp.Or(r.Market.Tablets, mostAtOnce(live.Views, city.ChunkS))
 	opt.Progress("counting copies")
-	if r.Copies, err = countCopies(city); err != nil {
+	in := plan.FromCity(city, false)
+	if len(in.Tracks) == 0 { // All titles come with the release.
+		in = plan.FromCity(city, true)
+	}
+	placed, err := plan.First(in)
+	if err != nil {
 		return nil, err
 	}
+	r.Copies = countCopies(city, in, placed)
 	opt.Progress("simulating the scenario as it is")
 	if r.Result, err = simulate(ctx, city, live); err != nil {
 		return nil, err
@@ -84,19 +105,12 @@ func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Op
 	for i, ap := range city.APs {
 		r.Sites = append(r.Sites, Site{ap.Name, city.Districts[ap.District], ap.Lon, ap.Lat, r.Result.ByAP[i]})
 	}
+	r.Cellular = r.billOf(r.Result)
 	if opt.SkipUpgrades {
 		return r, nil
 	}
-	for _, u := range upgrades {
-		opt.Progress("simulating " + u.name)
-		betterCity, betterLive := u.apply(*city, *live, r.Result.ByAP)
-		result, err := simulate(ctx, &betterCity, &betterLive)
-		if err != nil {
-			return nil, fmt.Errorf("with %s: %w", u.name, err)
-		}
-		r.Upgrades = append(r.Upgrades, Upgrade{u.name, result.Shares, result.OriginLoad})
-	}
-	return r, nil
+	model := siting.New(city, live, heldShares(city, in, placed))
+	return r, buyer{r, city, live, model, opt.Progress}.tryAll(ctx)
 }
 
 func diskShare(city *scenario.City) float64 {
@@ -132,16 +146,8 @@ func simulate(ctx context.Context, city *scenario.City, live *scenario.Live) (*s
 	return sim.Simulate(ctx, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full})
 }
 
-// countCopies plans the city, and counts the copies of the most popular title and of three less popular ones.
-func countCopies(city *scenario.City) (all []Copies, err error) {
-	in := plan.FromCity(city, false)
-	if len(in.Tracks) == 0 { // All titles come with the release.
-		in = plan.FromCity(city, true)
-	}
-	placed, err := plan.First(in)
-	if err != nil {
-		return nil, err
-	}
+// countCopies counts the copies of the most popular title and of three less popular ones.
+func countCopies(city *scenario.City, in *plan.Input, placed *placement.Placement) (all []Copies) {
 	ranked := in.Ranked()
 	for _, rank := range slices.Compact([]int{0, len(ranked) / 50, len(ranked) / 10, len(ranked) / 2}) {
 		track := ranked[rank]
@@ -154,5 +160,5 @@ func countCopies(city *scenario.City) (all []Copies, err error) {
 		}
 		all = append(all, Copies{city.Titles[track.Title].Name, rank + 1, copies})
 	}
-	return all, nil
+	return all
 }

@@ -13,7 +13,10 @@ type Upgrade struct {
 	Name string `json:"name"`
 	score.Shares
 	OriginLoad float64 `json:"origin_load"`
+	Cellular   Bill    `json:"cellular"`
 }
+
+const twiceTheDisk = "twice the disk"
 
 // An upgrade changes a copy of a scenario, and nothing that the copy shares with the original.
 // It may use each access point's score in the original.
@@ -23,7 +26,7 @@ var upgrades = []struct {
 	name  string
 	apply upgrade
 }{
-	{"twice the disk", forEachAP(func(ap *scenario.AP) { ap.StorageGB *= 2 })},
+	{twiceTheDisk, forEachAP(func(ap *scenario.AP) { ap.StorageGB *= 2 })},
 	{"twice the backhaul", doubleBackhaul},
 	{"a quarter more access points", addAPs},
 }
@@ -49,8 +52,8 @@ func doubleBackhaul(city scenario.City, live scenario.Live, scores []score.Share
 	return forEachAP(func(ap *scenario.AP) { ap.BackhaulMbps *= 2 })(city, live, scores)
 }
 
-// addAPs puts a twin beside each of the quarter of access points with the most late chunks. A scenario
-// doesn't say where vehicles are between contacts, so a twin adds disk, backhaul and radio, but no coverage.
+// addAPs puts a twin beside each of the quarter of access points with the most late chunks. A twin
+// adds disk, backhaul and radio, but no coverage.
 func addAPs(city scenario.City, live scenario.Live, scores []score.Shares) (scenario.City, scenario.Live) {
 	weakest := ranking.By(len(scores), func(ap int) float64 { return scores[ap].LateShare * float64(scores[ap].ScoredChunks) })
 	t := twins{city: &city, of: map[int32]int32{}}

@@ -3,6 +3,7 @@ package score
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -53,6 +54,7 @@ type breakdown struct {
 	views, minutes, districts []tally
 	tiers, aps                []tally
 	routeKnown, resumed, dark [2]tally
+	lines                     map[string]tally
 	// uncovered has the vehicles that meet no access point, and so are in none of aps or districts.
 	uncovered tally
 	// surprises marks the titles that nobody forecast.
@@ -64,7 +66,7 @@ func (s *Scorer) newBreakdown() *breakdown {
 	b := &breakdown{
 		Scorer: s, views: make([]tally, len(s.players)), districts: make([]tally, len(s.city.Districts)),
 		minutes: make([]tally, int(math.Ceil(s.city.ScoreToS/60))), tiers: make([]tally, len(popularityTiers)),
-		aps: make([]tally, len(s.city.APs)),
+		aps: make([]tally, len(s.city.APs)), lines: map[string]tally{},
 	}
 	b.surprises, b.surpriseMinutes = surprises(s.city, s.live), make([]tally, len(b.minutes))
 	return b
@@ -85,6 +87,9 @@ func (s *Scorer) breakDown() *breakdown {
 		vehicle := &s.live.Vehicles[v.Vehicle]
 		t := b.views[i]
 		b.all.add(t)
+		line := b.lines[vehicle.Line]
+		line.add(t)
+		b.lines[vehicle.Line] = line
 		b.tiers[tiers[v.Title]].add(t)
 		b.routeKnown[bit(vehicle.RouteKnown)].add(t)
 		b.resumed[bit(v.First > 0)].add(t)
@@ -204,6 +209,14 @@ func (b *breakdown) report(r *Result) {
 	r.SurprisesByMinute = groups(b.surpriseMinutes, strconv.Itoa)
 	r.ByDistrict = groups(b.districts, func(i int) string { return b.city.Districts[i] })
 	slices.SortFunc(r.ByDistrict, func(a, b Group) int { return cmp.Compare(a.Name, b.Name) })
+	delete(b.lines, "")
+	lines := slices.Sorted(maps.Keys(b.lines))
+	for _, name := range lines {
+		line := b.lines[name]
+		if line.scored > 0 {
+			r.ByLine = append(r.ByLine, Group{name, line.shares()})
+		}
+	}
 	r.Uncovered = b.uncovered.shares()
 	for i := range b.aps {
 		r.ByAP = append(r.ByAP, b.aps[i].shares())

@@ -1,10 +1,15 @@
 // Fills the report's page from the constant `report`.
 "use strict";
 
-const { result, physics, sites } = report;
+const { result, physics, sites, market } = report;
 const rowsShown = 8;
 const remark = (text) => element("p", { className: "faint" }, text);
 const lateChunks = (shares) => Math.round(shares.late_share * shares.scored_chunks);
+const money = (amount) => amount.toLocaleString("en", { maximumSignificantDigits: 3 });
+const bill = (cellular) => `${money(cellular.gb)} GB${market.gb_price ? `, for ${money(cellular.money)}` : ""}`;
+const points = (gain) => (100 * gain).toFixed(2);
+const position = (site) => `${site.lat.toFixed(4)}, ${site.lon.toFixed(4)}`;
+const longTable = (headings, rows) => element("div", { className: "long", tabIndex: 0 }, table(headings, rows));
 const highest = (items, value) => items.toSorted((a, b) => value(b) - value(a)).slice(0, rowsShown);
 
 byId("summary").textContent = `${counted(sites.length, "access point")}, ${counted(report.vehicles, "vehicle")} and ${counted(report.titles, "title")}. ` +
@@ -36,13 +41,38 @@ byId("figures").append(
   figure(percent(result.placement_miss_share), "not on time from a placed copy"),
   figure(percent(result.stall_share), "of viewing time stalled"),
   figure(`${result.start_wait_p99_s.toFixed(1)} s`, "to start a view, 99th percentile"),
-  figure(percent(result.cellular_load), "of bytes over cellular"));
+  figure(percent(result.cellular_load), "of bytes over cellular"),
+  figure(bill(report.cellular), `of cellular in a month of ${market.hours} such hours`));
 
 const hasLadder = physics.ladder?.length > 1;
 const ofLadder = (...items) => (hasLadder ? items : []);
 byId("figures").append(...ofLadder(
   figure(percent(result.reduced_share), "of viewing time in a smaller picture, which counts as late"),
   figure(result.viewing_loss.toFixed(2), "viewing loss: 0 is perfect, and 1 the smallest picture throughout")));
+
+const purchases = report.purchases ?? [];
+const perPoint = (price, gain) => (price && gain > 0 ? money(price / (100 * gain)) : "–");
+
+function advice() {
+  const best = purchases.find((purchase) => purchase.gain > 0);
+  if (!best) return "None of these lowers the late share.";
+  return `The most gain${best.price ? " for its price" : ""} is from ${best.name}: ` +
+    `the late share goes from ${percent(result.late_share)} to ${percent(best.late_share)}.`;
+}
+
+byId("purchases").hidden = !purchases.length;
+byId("purchases").append(
+  element("p", {}, advice()),
+  table(["", "points gained", "price a month", "price of a point", "late", ...ofLadder("viewing loss"), "cellular a month"], purchases.map((p) => [
+    p.name, points(p.gain), p.price ? money(p.price) : "–", perPoint(p.price, p.gain), percent(p.late_share),
+    ...ofLadder(p.viewing_loss.toFixed(2)), bill(p.cellular)])),
+  remark("Each row is planned and simulated by itself, so gains don't add up. A point is 1% of all chunks brought on time. " +
+    (purchases.every((p) => p.price) ? "" : "Rows without a price come last: roadside report --help has the flags. ") +
+    (report.has_paths ? "" : "No new site is proposed, since the scenario has no paths.csv. roadside import writes one, unless it has only Wi-Fi logs.")));
+byId("items").append(...purchases.filter((p) => p.items).map(({ name, items, price }) => element("div", { className: "card" },
+  element("h2", {}, `${name}, the best first`),
+  longTable(["site", "latitude, longitude", "points gained", "price of a point"], items.map((item) =>
+    [item.name, position(item), (100 * item.gain).toFixed(3), perPoint(price / items.length, item.gain)])))));
 
 function bestUpgrade() {
   const [key, name, shown] = hasLadder ? ["viewing_loss", "viewing loss", (loss) => loss.toFixed(2)] : ["late_share", "the late share", percent];
@@ -84,13 +114,17 @@ map.show(sites, lateScale, (i) => (sites[i].scored_chunks ? lateChunks(sites[i])
 
 byId("weakest").append(table(["access point", "latitude, longitude", "late chunks", "late"], weakest.map((site) => [
   element("button", { onclick: () => map.focus(sites.indexOf(site)) }, site.name),
-  `${site.lat.toFixed(4)}, ${site.lon.toFixed(4)}`, count(lateChunks(site)), percent(site.late_share)])),
+  position(site), count(lateChunks(site)), percent(site.late_share)])),
 ...(weakest.length ? [] : [remark("No chunk was late.")]));
 
 const groupTable = (heading, groups) => table([heading, "chunks", "late", "stalled"], groups.map((group) =>
   [group.name, count(group.scored_chunks), percent(group.late_share), percent(group.stall_share)]));
 const renamed = (groups, name) => groups.map((group) => ({ ...group, name: name(group.name) }));
 byId("districts").append(groupTable("district", highest(result.by_district, (district) => district.late_share)));
+byId("lines").hidden = !result.by_line;
+byId("lines").append(longTable(["line", "late chunks", "late", "stalled", ...ofLadder("viewing loss")],
+  (result.by_line ?? []).toSorted((a, b) => lateChunks(b) - lateChunks(a)).map((line) =>
+    [line.name, count(lateChunks(line)), percent(line.late_share), percent(line.stall_share), ...ofLadder(line.viewing_loss.toFixed(2))])));
 if (result.uncovered.scored_chunks) {
   byId("uncovered").textContent = `Uncovered: ${count(result.uncovered.scored_chunks)} chunks, or ${percent(result.uncovered.scored_chunks / result.scored_chunks)} of all, ` +
     "were due in vehicles that meet no access point. They are in these figures, but in no stretch or district.";
