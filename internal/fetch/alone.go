@@ -50,7 +50,7 @@ func (c *cellular) sustained(now float64, i int32) Part {
 		if c.inOutage(now) {
 			allowed = outageShare
 		}
-		if c.load(p.Rung) <= allowed && !c.crowdsOut(p.Rung) && c.fits(now, p, due) {
+		if c.load(p.Rung) <= allowed && !c.barred(p.Rung) && c.fits(now, p, due) {
 			return p
 		}
 	}

@@ -143,7 +143,7 @@ func (c *cellular) fits(now float64, p Part, by float64) bool {
 // fitting gives a missing chunk in the rung that is the best buy of those that should come in time.
 func (c *cellular) fitting(now float64, i int32) Part {
 	p := c.plan.Part(i)
-	for c.crowdsOut(p.Rung) || p.Rung < c.Ladder.Lowest() && !c.fits(now, p, c.Clock.Due(i)) {
+	for c.barred(p.Rung) || p.Rung < c.Ladder.Lowest() && !c.fits(now, p, c.Clock.Due(i)) {
 		p.Rung++
 	}
 	p, _ = c.bestBuy(p, c.CellularPrice())
@@ -198,7 +198,7 @@ func (c *cellular) improve(now, free float64) {
 	for len(*early) > 0 {
 		p := (*early)[0]
 		wanted := p.Index >= c.Clock.Next && !c.Stock.Has(p) && !c.desk.asked.Has(p.Index) && !c.Awaited.Has(p.Index)
-		if wanted && !c.crowdsOut(p.Rung) && c.fits(now, p, c.HandBy(p.Index)) {
+		if wanted && !c.barred(p.Rung) && c.fits(now, p, c.HandBy(p.Index)) {
 			c.tryOrder(now, p, free)
 			return
 		}
@@ -210,7 +210,7 @@ func (c *cellular) improve(now, free float64) {
 func (c *cellular) mended(now float64, i int32) (Part, bool) {
 	whole := c.Stock.best(i)
 	p := Part{i, 0}
-	for p.Rung < whole && !c.fits(now, p, c.HandBy(i)) {
+	for p.Rung < whole && (c.rationed(p.Rung) || !c.fits(now, p, c.HandBy(i))) {
 		p.Rung++
 	}
 	hasRoom := c.CellularRate > 0 && c.load(0) <= stepUpLoad
@@ -235,6 +235,7 @@ func (c *cellular) tryOrder(now float64, p Part, free float64) bool {
 
 func (c *cellular) order(now float64, p Part) {
 	c.fetching = p
+	c.Trip.modem.ration.used = true
 	c.progress = progress{started: now, heard: now, checked: now + cellularRoundTrip, rate: c.cellularRate()}
 	c.desk.order(p, overCellular, bidding.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1})
 	c.desk.wakeBy(now, c.progress.checked+watchEvery)

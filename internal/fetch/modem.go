@@ -21,6 +21,7 @@ type modem struct {
 	// price and district are what the origin last said that the link's bytes cost here. Its word takes minutes
 	// to come round, so site comes on top at once, where the access point finds the link slow.
 	price, district, site float64
+	ration                ration
 	// These are yet to be told to an access point: the last sample of the rate, the bytes that the link has
 	// brought, and those that were played, counted in the largest rung.
 	measured, spent, watched float64

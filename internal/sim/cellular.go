@@ -9,6 +9,7 @@ import (
 )
 
 func (v *vehicle) startCellular(k *worker, now float64, g fetch.Get) {
+	v.followRation(k, now)
 	index := g.Request.Chunk.Index
 	v.cellularGet, v.cellularAt = g.ID, now
 	v.cellular = transfer{

@@ -44,6 +44,8 @@ type Options struct {
 	Rendition *int
 	// CellularBudget is the cellular load that the fleet may spend. Zero means the default.
 	CellularBudget float64
+	// CellularAllowance, unless 0, is the cellular bytes that the fleet may spend in the run, which stands for a month.
+	CellularAllowance int64
 	// FairAirtime has the radios share their time evenly, as stock ones do.
 	FairAirtime bool
 	// OriginOnly has access points relay from the origin alone, as the peers' do. It is for comparing: see journal/neighbours.md.
@@ -74,6 +76,8 @@ type Result struct {
 	*score.Result
 	control.Figures
 	LateByCause Causes `json:"late_by_cause"`
+	// CellularBytes is all that crossed cellular in the run, control too.
+	CellularBytes int64 `json:"cellular_bytes"`
 	// BrokenAdmissions is the share of admitted requests that were withdrawn or late, of those that ended in range.
 	BrokenAdmissions float64 `json:"broken_admissions"`
 	// Last is the product's own placement at the end of the run, or before a chain that it ends in, and nil for a peer.
@@ -114,6 +118,7 @@ type world struct {
 	workers  []*worker
 	following
 	stockList stockList
+	allowance allowance
 }
 
 // A worker runs stations and lone vehicles, and collects what they produce.
@@ -169,7 +174,7 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 	if err != nil {
 		return nil, err
 	}
-	r := &Result{Result: w.scorer.Result(), Stock: stockFigures, Stocks: stocks}
+	r := &Result{Result: w.scorer.Result(), CellularBytes: w.scorer.CellularBytes(), Stock: stockFigures, Stocks: stocks}
 	r.Control = control
 	var ended, broken int64
 	for _, k := range w.workers {
@@ -193,6 +198,7 @@ func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options
 	}
 	w.known.Flow.Audience = flow.NewAudience(plan.Audience(plan.FromCity(city, false).Views))
 	w.tariff = tariff.New(cmp.Or(opt.CellularBudget, tariff.DefaultBudget))
+	w.allowance = newAllowance(opt.CellularAllowance, city.ScoreToS)
 	w.rungs = city.Rungs()
 	if opt.Rendition != nil {
 		w.firstRung, w.rungs = *opt.Rendition, 1
@@ -268,6 +274,7 @@ func (w *world) announce() {
 	case w.now > w.city.ScoreToS:
 	case w.now > 0 && phase < w.end-w.now:
 		w.bulletin = w.gatherLoads()
+		w.allowance.count(w.now, w.scorer.CellularBytes())
 	case phase >= bulletinDelay && w.bulletin != nil:
 		w.known.Bulletin, w.bulletin = w.bulletin, nil
 	}

@@ -74,6 +74,14 @@ func (s *Scorer) Forget(until float64) {
 	})
 }
 
+// CellularBytes gives all that has crossed cellular so far. Nothing may be fed meanwhile.
+func (s *Scorer) CellularBytes() (bytes int64) {
+	for _, shard := range s.shards {
+		bytes += shard.cellular
+	}
+	return bytes
+}
+
 // Player gives the player of a view. Stalls and start waits are read from it.
 func (s *Scorer) Player(view int32) *Player { return &s.players[view] }
 
@@ -88,6 +96,7 @@ type Shard struct {
 	bytes      [kindCount]int64
 	originFill int64
 	originSent int64
+	cellular   int64
 	verdicts   *hdrhistogram.Histogram
 }
 
@@ -122,6 +131,9 @@ func (s *Shard) add(r *Row) {
 	}
 	if r.fromOrigin() {
 		s.originSent += r.Bytes
+	}
+	if r.overCellular() {
+		s.cellular += r.Bytes
 	}
 	if r.Kind.overWiFi() && r.Rendition == 0 {
 		s.scorer.credit(r)
