@@ -75,7 +75,8 @@ func (o Options) radioGuess() float64 { return cmp.Or(o.RadioGuess, 1) }
 type Result struct {
 	*score.Result
 	control.Figures
-	LateByCause Causes `json:"late_by_cause"`
+	LateByCause Causes        `json:"late_by_cause"`
+	ByLine      []score.Group `json:"by_line,omitempty"`
 	// CellularBytes is all that crossed cellular in the run, control too.
 	CellularBytes int64 `json:"cellular_bytes"`
 	// BrokenAdmissions is the share of admitted requests that were withdrawn or late, of those that ended in range.
@@ -175,7 +176,7 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 		return nil, err
 	}
 	r := &Result{Result: w.scorer.Result(), CellularBytes: w.scorer.CellularBytes(), Stock: stockFigures, Stocks: stocks}
-	r.Control = control
+	r.Control, r.ByLine = control, w.scorer.ByLine()
 	var ended, broken int64
 	for _, k := range w.workers {
 		r.LateByCause.add(k.causes)

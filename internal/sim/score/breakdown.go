@@ -209,14 +209,6 @@ func (b *breakdown) report(r *Result) {
 	r.SurprisesByMinute = groups(b.surpriseMinutes, strconv.Itoa)
 	r.ByDistrict = groups(b.districts, func(i int) string { return b.city.Districts[i] })
 	slices.SortFunc(r.ByDistrict, func(a, b Group) int { return cmp.Compare(a.Name, b.Name) })
-	delete(b.lines, "")
-	lines := slices.Sorted(maps.Keys(b.lines))
-	for _, name := range lines {
-		line := b.lines[name]
-		if line.scored > 0 {
-			r.ByLine = append(r.ByLine, Group{name, line.shares()})
-		}
-	}
 	r.Uncovered = b.uncovered.shares()
 	for i := range b.aps {
 		r.ByAP = append(r.ByAP, b.aps[i].shares())
@@ -230,6 +222,17 @@ func (b *breakdown) report(r *Result) {
 	}
 	worst, count := worstViews(b.views)
 	r.WorstViews, r.WorstViewsStallS = worst.shares(), ratio(worst.stalled, float64(count))
+}
+
+// ByLine gives the shares of the vehicles that name a line. Call Result first.
+func (s *Scorer) ByLine() (lines []Group) {
+	for _, name := range slices.Sorted(maps.Keys(s.tallied.lines)) {
+		line := s.tallied.lines[name]
+		if name != "" && line.scored > 0 {
+			lines = append(lines, Group{name, line.shares()})
+		}
+	}
+	return lines
 }
 
 // groups names the tallies, and leaves out those with nothing in the window.
