@@ -6,6 +6,7 @@
 #   control-plane.sh carry SCENARIO  the same, without losing one node, whose agents may not fit on the others
 #   control-plane.sh tablets SCENARIO  with tablets' guides and starts, through faults and overload
 #   control-plane.sh watched SCENARIO  five tablets at each and three consoles, through faults. NODES=3 sets the origin's size
+#   control-plane.sh settings SCENARIO  time central settings to all agents, and to some that were paused
 #   control-plane.sh elections       kill the leader of an empty origin 16 times, and time each successor
 #
 # On separate machines, start the origin nodes yourself, set ROADSIDE_ORIGIN and ROADSIDE_CREDENTIAL,
@@ -155,6 +156,33 @@ carry() {
 		$fault
 	done
 	switches
+}
+
+behind() { call "$(nodes | cut -d' ' -f1)" '/v1/devices?limit=0' | jq .access_points.settings_behind; }
+
+# until_behind COUNT COMMAND... prints the seconds from a command's start until so many access points lack the settings.
+until_behind() {
+	local start=$EPOCHREALTIME
+	"${@:2}" >/dev/null
+	until [ "$(behind)" = "$1" ]; do sleep 0.5; done
+	jq -n "($EPOCHREALTIME - $start) * 10 | round / 10"
+}
+
+settings() {
+	start_origin
+	setup "$1" >/dev/null
+	local most=$(($(status | jq .fleet.total) - stragglers))
+	agents 0 $most
+	agents $most $stragglers
+	last_agents=$!
+	place
+	for mbps in 10 11 12; do echo "all have it after $(until_behind 0 roadside settings set backhaul-mbps=$mbps) s"; done
+	kill -STOP "$last_agents"
+	sleep 40 # The origin has closed their streams by then.
+	echo "all but the paused after $(until_behind $stragglers roadside settings set backhaul-mbps=13) s"
+	echo "those after $(until_behind 0 kill -CONT "$last_agents") s"
+	restart_leader
+	echo "all, from a leader's death, after $(until_behind 0 roadside settings set backhaul-mbps=14) s"
 }
 
 restart_leader() {

@@ -66,6 +66,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Access points that are up do not serve the active placement"}
+      - alert: RoadsideDevicesQuiet
+        expr: max by (kind) (roadside_fleet_devices{state="quiet"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Devices of the kind {{ $labels.kind }} have gone quiet: {{ $value }}"}
       - alert: RoadsideReleaseHeld
         expr: max(roadside_fleet_held) == 1
         for: 12h

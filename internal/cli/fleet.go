@@ -26,6 +26,7 @@ func (f *fleetFlags) add(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.Grace, "grace", 15*time.Minute, "how long the bulk of a repair waits for power to return")
 	cmd.Flags().DurationVar(&f.Replan, "replan-every", 24*time.Hour, "time between plans from measured traffic")
 	cmd.Flags().DurationVar(&f.Deadline, "release-deadline", 6*time.Hour, "time in which a release or other plan is rolled out; later idle hours do what does not fit")
+	cmd.Flags().DurationVar(&f.QuietAfter, "quiet-after", fleet.DefaultQuietAfter, "silence after which a tablet counts as quiet; one that runs checks in about hourly, or more often")
 	cmd.Flags().Float64Var(&f.CellularBudget, "cellular-budget", tariff.DefaultBudget, "cellular bytes that the fleet may spend for each byte watched; keeping a film playing comes first")
 }
 
@@ -35,6 +36,9 @@ func (f *fleetFlags) mount(sink history.Sink) (origin.Mount, error) {
 	}
 	if f.Grace <= 0 || f.Replan <= 0 {
 		return nil, errors.New("--grace and --replan-every must be above 0")
+	}
+	if f.QuietAfter <= 0 {
+		return nil, errors.New("--quiet-after must be above 0")
 	}
 	err := fleetapi.CheckDeadline(f.Deadline.Seconds())
 	if err != nil {

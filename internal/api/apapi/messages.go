@@ -6,6 +6,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/placement"
 )
@@ -54,6 +55,10 @@ type Hello struct {
 	Views []View
 	// Report, if one is due, is passed on to the origin.
 	Report *experience.Report `cbor:",omitempty"`
+	// So is CheckIn, with the name in the tablet's credential.
+	CheckIn *device.CheckIn `cbor:",omitempty"`
+	// Settings are the central ones that the tablet has.
+	Settings device.Stamp `cbor:",omitzero"`
 }
 
 // View is what a passenger played of one track.
@@ -84,6 +89,10 @@ type Welcome struct {
 	Offers []bidding.Offer
 	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
 	Revocations trust.ListVersion `cbor:",omitzero"`
+	// CheckedIn says that the Hello's CheckIn is on its way.
+	CheckedIn bool `cbor:",omitzero"`
+	// Settings has the tablets' central ones, if they replace the Hello's.
+	Settings *trust.Signed `cbor:",omitempty"`
 	// PulseMs is the time that the tablet should leave between its pings while it waits for nothing.
 	PulseMs uint16 `cbor:",omitzero"`
 	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin may be gone, and then nothing of

@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
@@ -72,6 +73,10 @@ type Beat struct {
 	Reports []experience.Report `cbor:"25,keyasint,omitempty"`
 	// Version is the access point's software. It is in a stream's first Beat.
 	Version string `cbor:"26,keyasint,omitempty"`
+	// Settings are those in force. They are in a stream's first Beat, and in those after a change.
+	Settings *device.Stamp `cbor:"60,keyasint,omitempty"`
+	// CheckIns are those of tablets.
+	CheckIns []device.Contact `cbor:"61,keyasint,omitempty"`
 	// Question shows that the frame is an Asking, and no Beat at all.
 	Question *Question `cbor:"40,keyasint,omitempty"`
 }
@@ -144,6 +149,8 @@ type News struct {
 	Atlas placement.Digest `cbor:"20,keyasint,omitzero"`
 	// Hot replaces the list of the tracks to stock. Each stream is sent it, and then its changes.
 	Hot *[]demand.Hot `cbor:"24,keyasint,omitempty"`
+	// Settings is in a stream's first News, and in those after a change.
+	Settings *Told `cbor:"60,keyasint,omitempty"`
 	// Reply comes in News of its own, with at most a GuideShare beside it.
 	Reply *Reply `cbor:"40,keyasint,omitempty"`
 	// GuideShare is the share of its tablets' questions that the access point is to pass on. A stream's first News has it.

@@ -49,6 +49,15 @@ var (
 	CancelEvents = command[fleetapi.EventIDs, done]("cancelEvents", fleetapi.PathCancelEvents, "Take events back")
 )
 
+// Devices.
+var (
+	Devices = read[fleetapi.Devices]("listDevices", fleetapi.PathDevices, "Access points and tablets, with their software and last contact").also(monitor).
+		takes("kind", "Only ap or tablet").takes("state", "Only new, heard or quiet").takes("limit", "At most so many").
+		takes("search", "Only those with this in their name, vehicle, district or version")
+	Settings       = read[[]fleetapi.Setting]("listSettings", fleetapi.PathSettings, "What is set centrally for devices").also(monitor)
+	ChangeSettings = command[[]fleetapi.Setting, done]("changeSettings", fleetapi.PathSettings, "Change settings, all or none; an empty value removes one")
+)
+
 // Plans.
 var (
 	Copies = read[fleetapi.Copies]("getCopies", fleetapi.PathCopies, "Where the active placement puts a title").also(monitor).

@@ -23,6 +23,8 @@ const (
 	DomainLease Domain = "roadside lease 1"
 	// DomainViewing is for a receipt of viewing time.
 	DomainViewing Domain = "roadside viewing receipt 1"
+	// DomainSettings is for the central settings of tablets.
+	DomainSettings Domain = "roadside tablet settings 1"
 	// DomainNodeHost is for Authority.NodeHost.
 	DomainNodeHost Domain = "roadside node host 1"
 	// domainStep is for the steps of a rotation, which the rotation key signs.

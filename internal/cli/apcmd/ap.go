@@ -61,6 +61,7 @@ The credential that it gets is kept in the folder. A new token at a later start 
 	cmd.RunE = records.Around(func(cmd *cobra.Command) error {
 		const mbps = 1e6 / 8
 		cfg.History = records.History
+		cfg.LogLevel = &program.LogLevel
 		cfg.Quota = int64(*storage * 1e9)
 		cfg.Links = serve.Config{
 			RadioRate: *radio * mbps, LinkRate: *link * mbps, BackhaulRate: *backhaul * mbps,

@@ -5,19 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
+	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/tablet"
@@ -125,19 +123,16 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	return cfg, err
 }
 
-// capPattern wants a unit, and no comma, which may mark thousands or decimals.
-var capPattern = regexp.MustCompile(`(?i)^[0-9.]+ ?[kmgt]i?b$`)
-
 // parseCap gives 0 for no cap.
 func parseCap(text string) (int64, error) {
 	if text == "" {
 		return 0, nil
 	}
-	bytes, err := humanize.ParseBytes(text)
-	if err != nil || !capPattern.MatchString(text) || bytes == 0 || bytes > math.MaxInt64 {
-		return 0, fmt.Errorf("--cellular-cap is a size above 0, such as 500MB or 2.5GB, not %q; for no cellular, leave out --origin", text)
+	bytes, err := device.ParseCap(text)
+	if err != nil {
+		return 0, fmt.Errorf("--cellular-cap is %w, not %q; for no cellular, leave out --origin", err, text)
 	}
-	return int64(bytes), nil
+	return bytes, nil
 }
 
 // linkOn only warns of a missing interface, since a modem's may appear after the tablet has started.

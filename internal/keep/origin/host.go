@@ -117,6 +117,8 @@ type Services interface {
 	IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error)
 	// Revoke ends subjects' credentials and tokens. Every node's Guard then refuses them.
 	Revoke(ctx context.Context, subjects ...originapi.Subject) error
+	// Holders lists, from memory, the credentials on record that are not revoked.
+	Holders() []originapi.Holder
 	// RevocationsAfter gives what an access point with some version lacks of the revocations that this node has
 	// seen: the changes, or nil if there are none, or the whole list for zero. Do not change it.
 	RevocationsAfter(has trust.ListVersion) *trust.RevocationList

@@ -29,6 +29,9 @@ func (s *service) renew(r *http.Request, certificate []byte) ([]byte, error) {
 	return s.catalogue.Renew(context.WithoutCancel(Acting(r).Context()), s.config.Authority, certificate)
 }
 
+// Holders implements Services.
+func (s *service) Holders() []originapi.Holder { return s.catalogue.Holders() }
+
 func (s *service) holders(*http.Request) ([]originapi.Holder, error) {
 	return s.catalogue.Holders(), nil
 }

@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
@@ -56,6 +57,8 @@ type Config struct {
 	Revocations *revocation.Ledger
 	// Openness, if set, is kept up with the origin's too.
 	Openness *Openness
+	// Settings, if set, gets what operators have set.
+	Settings Settings
 	// TableFolder is where track tables are kept, and nothing else. Without one they stay in memory.
 	TableFolder string
 	// OpenTable, if set, stands in for the function of that name, so that many agents in one process
@@ -97,6 +100,7 @@ type Agent struct {
 	contacts []contact
 	views    []apapi.View
 	reports  []experience.Report
+	checkIns []device.Contact
 	// listVersion stands in for Config.Revocations.
 	listVersion trust.ListVersion
 }
@@ -117,6 +121,7 @@ func Identify(ctx context.Context, origin *originapi.Client) (index int32, err e
 func New(config Config) *Agent {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Trouble = cmp.Or(config.Trouble, &Trouble{})
+	config.Settings = cmp.Or[Settings](config.Settings, &unusedSettings{})
 	if config.OpenTable == nil {
 		config.OpenTable = OpenTable
 	}
@@ -190,6 +195,7 @@ func (a *Agent) beat() *fleetapi.Beat {
 	beat.Want, beat.Bases = request.want, request.bases
 	a.missed = nil // The origin repeats no order while a table is wanted.
 	beat.Reports = next(&a.reports)
+	beat.CheckIns = next(&a.checkIns)
 	return &beat
 }
 
@@ -203,6 +209,9 @@ func next[T any](waiting *[]T) []T {
 func (a *Agent) hear(news *fleetapi.News) {
 	if news.Pages != nil {
 		a.directory.announce(news.Pages)
+	}
+	if news.Settings != nil {
+		a.config.Settings.Take(news.Settings)
 	}
 	a.passOnHot(news)
 	a.hearAccess(news)

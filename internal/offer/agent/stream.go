@@ -18,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/version"
+	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/duty"
 )
 
@@ -180,6 +181,7 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	timer := time.NewTimer(rand.N(heartbeat))
 	defer timer.Stop()
 	var said *trust.ListVersion
+	var saidSettings *device.Stamp
 	// Half of the node's burst is left for beats that the network bunches together.
 	pace := rate.NewLimiter(fleetapi.BeatsPerSecond, fleetapi.BeatsPerSecond/2)
 	for {
@@ -189,6 +191,10 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 		beat, wanted := a.beat(), a.wantedRevocations()
 		if said == nil {
 			beat.Version = version.Current()
+		}
+		inForce := a.config.Settings.InForce()
+		if saidSettings == nil || *saidSettings != inForce {
+			beat.Settings, saidSettings = &inForce, &inForce
 		}
 		if a.askAgain.Swap(false) || said == nil || *said != wanted {
 			beat.Revocations, said = &wanted, &wanted

@@ -55,6 +55,8 @@ type Config struct {
 	// OnOffers is called when Daemon.Offered may have changed. It must not block or call the daemon.
 	OnOffers func()
 	Log      *slog.Logger
+	// LogLevel, if set, follows the central setting.
+	LogLevel *slog.LevelVar
 }
 
 // Transfer is chunk bytes that came over the backhaul.

@@ -23,6 +23,7 @@ type controller struct {
 	station  station
 	revoked  *revocation.Ledger
 	openness *agent.Openness
+	settings *settings
 	// busy reports whether any pull or send is under way.
 	busy    func() bool
 	trouble agent.Trouble
@@ -102,7 +103,7 @@ func (c *controller) awaitOtherIndex(ctx context.Context) (index int32, changed 
 func (c *controller) runAgent(ctx context.Context) {
 	a := agent.New(agent.Config{
 		Origin: c.upstream.origin, Bundle: c.cfg.Credential.Bundle, Index: c.index(), Address: c.cfg.Address, Station: c.station,
-		Revocations: c.revoked, Openness: c.openness, Trouble: &c.trouble, Log: c.log,
+		Revocations: c.revoked, Openness: c.openness, Settings: c.settings, Trouble: &c.trouble, Log: c.log,
 		TableFolder: filepath.Join(c.cfg.Dir, "tables"), Busy: c.busy,
 	})
 	c.upstream.agent.Store(a)

@@ -61,6 +61,7 @@ func New(cfg Config) (*Daemon, error) {
 		return nil, errors.Join(fmt.Errorf("the access point's folder %s: %w", cfg.Dir, err), d.close())
 	}
 	d.granter.followBackhaul()
+	d.settings.recall()
 	return d, nil
 }
 
@@ -105,7 +106,7 @@ func (d *Daemon) hangUp() {
 func (d *Daemon) loops() []func(context.Context) {
 	return []func(context.Context){
 		d.controller.control, d.followKeys, d.keeper.keep, d.filler.fill, d.following.stock,
-		d.health.scrub, d.health.retryReads, d.health.watchDisk,
+		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.save,
 		d.granter.stepWhenDue, d.granter.meterBackhaul, d.backhaul.soundWhenDue, d.upstream.testBackhaul, d.puller.watchQueue,
 		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow,
 	}

@@ -28,6 +28,7 @@ type greeter struct {
 	service   *service
 	following *following
 	revoked   *revocation.Ledger
+	settings  *settings
 }
 
 func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
@@ -43,6 +44,7 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	h.Tablet = g.contacts.tablet(r, h.Tablet)
 	g.contacts.greet(r)
 	w.PulseMs = uint16(g.contacts.pulse().Milliseconds())
+	g.settings.greet(r, &h, &w)
 	g.upstream.withAgent(func(a *agent.Agent) {
 		a.Viewed(h.Views...)
 		a.Reported(h.Report)

@@ -20,6 +20,7 @@ import (
 type parts struct {
 	health     *diskHealth
 	upstream   *upstream
+	settings   *settings
 	neighbours *neighbours
 	service    *service
 	contacts   *contacts
@@ -60,6 +61,7 @@ func (d *Daemon) assembleLinks() {
 	cfg := &d.cfg
 	origin := originapi.New(cfg.Origins, cfg.Credential, originapi.Options{Dial: cfg.Dial, WrapTransport: cfg.WrapTransport})
 	d.upstream = &upstream{env: d.env, backhaul: d.backhaul, origin: origin, lookups: d.gate("lookup", mostErrands)}
+	d.settings = &settings{env: d.env, upstream: d.upstream, guard: &d.guard, setBackhaul: d.SetBackhaul}
 	d.neighbours = &neighbours{core: d.core, upstream: d.upstream}
 	d.neighbours.connect(&d.guard.Revocations)
 	d.service = newService(d.core)
@@ -93,7 +95,7 @@ func (d *Daemon) assembleServing() {
 	d.following = &following{core: d.core, tracks: d.tracks, filler: d.filler, stockDue: newSignal(), stocker: demand.NewStocker()}
 	d.greeter = &greeter{
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
-		health: d.health, service: d.service, following: d.following, revoked: d.revoked,
+		health: d.health, service: d.service, following: d.following, revoked: d.revoked, settings: d.settings,
 	}
 	d.sender = &sender{
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
@@ -115,7 +117,7 @@ func (d *Daemon) assembleControl() {
 	d.granter = &granter{core: d.core, sender: d.sender, puller: d.puller, filler: d.filler, tracks: d.tracks, wake: time.NewTimer(0)}
 	d.holderMap = &holderMap{core: d.core, upstream: d.upstream, tracks: d.tracks, granter: d.granter}
 	d.controller = &controller{
-		core: d.core, upstream: d.upstream, keeper: d.keeper, revoked: d.revoked, openness: d.openness, busy: d.busy,
+		core: d.core, upstream: d.upstream, keeper: d.keeper, revoked: d.revoked, openness: d.openness, settings: d.settings, busy: d.busy,
 		station: station{core: d.core, tracks: d.tracks, service: d.service, following: d.following},
 	}
 	d.step, d.holderChanged, d.health.hung = d.granter.carryOut, d.followHolder, d.sender.withdrawAll

@@ -81,6 +81,7 @@ func newFakeOrigin() *fakeOrigin {
 	line.StallShare = 0.08
 	o := &fakeOrigin{mux: http.NewServeMux()}
 	for path, answer := range map[string]any{
+		fleetapi.PathDevices:    quietTablets,
 		fleetapi.PathPassengers: fleetapi.Groups{Lines: []fleetapi.Group{line}, Vehicles: []fleetapi.Group{}},
 		fleetapi.PathStatus:     status, fleetapi.PathAPs: aps, fleetapi.PathRoads: roads, originapi.PathBackup: "secrets",
 		originapi.PathTitles: []originapi.Title{{Name: "bear", State: originapi.Live}, {Name: hostile, State: originapi.Live}},

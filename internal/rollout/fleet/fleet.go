@@ -55,6 +55,8 @@ type Config struct {
 	Watch time.Duration
 	// Keep is how long a blob outlives its use, for downloads in progress. The default is a minute.
 	Keep time.Duration
+	// QuietAfter is the silence after which a tablet counts as quiet. Zero means DefaultQuietAfter.
+	QuietAfter time.Duration
 	// Clock is the wall clock by which the leader judges licences, and saves and shows times. The default is time.Now.
 	Clock   func() time.Time
 	History history.Sink
@@ -83,6 +85,7 @@ type node struct {
 func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
 	c.Learn, c.Note, c.Keep = cmp.Or(c.Learn, time.Hour), cmp.Or(c.Note, 30*time.Second), cmp.Or(c.Keep, time.Minute)
 	c.CellularBudget = cmp.Or(c.CellularBudget, tariff.DefaultBudget)
+	c.QuietAfter = cmp.Or(c.QuietAfter, DefaultQuietAfter)
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
@@ -129,6 +132,7 @@ func (n *node) route() {
 	mux.Handle("POST "+originapi.PathGuide, wire.Handler(n.guides.serve))
 	mux.Handle("GET "+fleetapi.PathOutlook, guard.Viewers(wire.Query(wire.CBOR, o.outlook)))
 	mux.Handle("POST "+fleetapi.PathReports, guard.Viewers(wire.Endpoint(wire.CBOR, maxReportBytes, o.takeReport)))
+	mux.Handle("POST "+fleetapi.PathCheckIn, guard.Viewers(wire.Endpoint(wire.CBOR, maxReportBytes, o.checkIn)))
 	mux.Handle("POST "+viewing.Path, guard.Viewers(wire.Handler(n.serveClaim)))
 	mux.Handle("POST "+pathSaveViewing, guard.Require(wire.Handler(n.serveSaveViewing), trust.RoleOrigin))
 	mux.Handle("GET "+pathStockList, guard.Require(wire.Query(wire.CBOR, n.stock.serve), trust.RoleOrigin))

@@ -58,6 +58,7 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 	status, err := t.surveyor.describe()
 	if err == nil {
 		g.status(status)
+		g.devices(t.devices)
 		g.board(t.passengers)
 	}
 	suspects, err := t.surveyor.suspects(t.ctx)

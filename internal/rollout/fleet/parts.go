@@ -17,6 +17,7 @@ type parts struct {
 	commands   *commands
 	surveyor   *surveyor
 	events     *events
+	devices    *devices
 }
 
 func newParts(of *term, from *records) (p parts) {
@@ -31,6 +32,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
 	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, taking: newRefresher[*survey]()}
 	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}
+	p.devices = &devices{tenure: of.tenure, surveyor: p.surveyor, settings: newSettingsDesk(of.tenure, from)}
 	return p
 }
 

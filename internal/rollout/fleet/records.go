@@ -29,6 +29,9 @@ const (
 	// lists and they don't name. So it has a second record, and a list of its own.
 	keyViewing      = followed + "viewing"   // a viewingRecord
 	keyViewingBlobs = "fleet/viewing-blobs/" // as keyBlobs
+
+	keyDeviceSettings = followed + "device-settings" // deviceSettings
+	keyDevices        = "fleet/devices/"             // then a page number: []lastSeen
 )
 
 // settings is what operators have set, and what the leader has learned.
@@ -78,6 +81,8 @@ type records struct {
 	viewing       viewingRecord
 	roster        *roster
 	calendar      calendar
+	// deviceSettings has a key of its own, which a leader of an earlier release leaves alone.
+	deviceSettings deviceSettings
 	// claim is empty, and claimRevision 0, while no node claims to lead.
 	claim         claim
 	claimRevision int64
@@ -115,6 +120,9 @@ func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, err
 		case key == keyViewing:
 			next.viewing = viewingRecord{}
 			err = fleetapi.Unpack(kv.Value, &next.viewing)
+		case key == keyDeviceSettings:
+			next.deviceSettings = deviceSettings{}
+			err = fleetapi.Unpack(kv.Value, &next.deviceSettings)
 		case key == keyEvents:
 			next.calendar = calendar{}
 			err = fleetapi.Unpack(kv.Value, &next.calendar)

@@ -45,14 +45,16 @@ var originAccess = access{
 	// A node passes these on to the leader under its own credential.
 	"operator monitor origin": {
 		"GET /v1/status", "GET /v1/aps", "GET /v1/copies", "GET /v1/passengers", "GET /v1/viewing", "GET /v1/events", "GET /v1/roads",
+		"GET /v1/devices", "GET /v1/settings",
 	},
 	"operator origin": {
 		"POST /v1/aps", "POST /v1/aps/tokens", "POST /v1/aps/retire", "POST /v1/aps/revoke", "PUT /v1/city", "POST /v1/lines",
 		"POST /v1/events", "POST /v1/events/cancel", "POST /v1/forecasts", "POST /v1/hold", "POST /v1/replan", "POST /v1/rollback",
+		"POST /v1/settings",
 	},
 	anyViewer: {
 		"GET /v1/chunks/1", "GET /v1/blobs/1", "GET /v1/tracks/1", "GET /v1/tracks/1/1", "GET /v1/open/1", "GET /v1/lookup",
-		"GET /v1/outlook", "POST /v1/reports", "POST /v1/viewing/claims", "POST /v1/credentials/reinstate",
+		"GET /v1/outlook", "POST /v1/reports", "POST /v1/check-in", "POST /v1/viewing/claims", "POST /v1/credentials/reinstate",
 	},
 	"ap": {
 		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/guide",
@@ -72,10 +74,10 @@ var accessPointAccess = access{
 	"operator monitor": {"GET /metrics"},
 	anyViewer: {
 		"POST /v1/hello", "GET /v1/chunks/1/1", "POST /v1/stage", "POST /v1/manifest", "POST /v1/guide", "POST /v1/viewing/claims",
-		"POST /v1/credentials/reinstate", "POST /v1/licence", "GET /v1/atlas", "GET /v1/blobs/1", "GET /v1/lookup",
+		"POST /v1/credentials/reinstate", "POST /v1/licence", "POST /v1/lease/grant", "GET /v1/atlas", "GET /v1/blobs/1", "GET /v1/lookup",
 	},
 	"ap origin": {"GET /v1/peer/chunks/1/1"},
-	"ap":        {"GET /v1/peer/relay/1/1", "GET /v1/peer/manifest/1/1", "POST /v1/peer/stage"},
+	"ap":        {"GET /v1/peer/relay/1/1", "GET /v1/peer/manifest/1/1", "POST /v1/peer/stage", "GET /v1/peer/kept/1"},
 }
 
 // possibleRequests has every method for every path that the source names.

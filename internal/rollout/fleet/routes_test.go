@@ -47,7 +47,7 @@ type route struct {
 // notTheOperators are the routes of devices, and those that tell of one node.
 var notTheOperators = []string{
 	"GET /v1/chunks/{hash}", "GET /v1/blobs/{hash}", "GET /v1/tracks/{id}", "GET /v1/lookup", "POST /v1/enrol", "POST /v1/keys/renew",
-	"POST /v1/credentials/reinstate", "GET /v1/outlook", "POST /v1/reports", "POST /v1/viewing/claims",
+	"POST /v1/credentials/reinstate", "GET /v1/outlook", "POST /v1/reports", "POST /v1/check-in", "POST /v1/viewing/claims",
 }
 
 // operatorRoutes has the others. Its commands can be given in this order to a town.
@@ -78,7 +78,7 @@ func operatorRoutes(city *scenario.City) []route {
 		get(originapi.PathTitle, "?name=short", false), get(originapi.PathTitles, "", false), get(originapi.PathAudit, "", false),
 		get(originapi.PathHolders, "", false), get(originapi.PathBackup, "", false), get(originapi.PathMark, "", false),
 		get(originapi.PathLost, "", false), get(fleetapi.PathEvents, "", true),
-		get(originapi.PathManifest, "", false), get(originapi.PathCard, "", false),
+		get(originapi.PathManifest, "", false), get(originapi.PathCard, "", false), get(fleetapi.PathDevices, "", true), get(fleetapi.PathSettings, "", true),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
 		post(originapi.PathDownload, []title.Hash{objects[0].Hash}),
 
@@ -92,6 +92,7 @@ func operatorRoutes(city *scenario.City) []route {
 		command(fleetapi.PathRevoke, spare, true),
 		command(fleetapi.PathRetire, spare, true),
 		command(fleetapi.PathForecasts, []fleetapi.Forecast{{Title: "short", Views: 3}}, true),
+		command(fleetapi.PathSettings, []fleetapi.Setting{{Name: "age-limit", Value: "12"}}, true),
 		command(fleetapi.PathLines, []fleetapi.Line{}, true),
 		{"PUT " + fleetapi.PathCity, true, true, func(ctx context.Context, c client) (any, error) {
 			return fleetapi.NewClient(c).LoadCity(ctx, city, true)

@@ -53,10 +53,12 @@ type stream struct {
 	loadDue  float64
 	toldFill float32
 	version  string
+	checkIns streamCheckIns
 	// The writer's memory of what it has sent.
 	sentSeq      duty.Seq
 	sentTable    tableRequest
 	sentOpenness bool
+	sentSettings sentSettings
 	sentTerms    originapi.PassTerms
 	sentAtlas    placement.Digest
 	sentPages    []uint32
@@ -222,6 +224,7 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 		news.Pages, s.sentPages = pages, pages
 	}
 	news.Revocations = s.revocations()
+	news.Settings = s.sentSettings.news(s.office.node.host, records, s.ap)
 	news.Hot = s.hotNews()
 	news.Passes = s.passTerms()
 	if !s.sentOpenness {

@@ -124,6 +124,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(atlasEvery, t.geography.remaker())
 	t.every(n.Learn, t.learning.learn)
 	t.every(n.Note, t.learning.note)
+	t.every(n.Note/pagesPerNote, t.devices.savePage)
+	t.every(time.Hour, t.devices.forget)
 	t.every(reviewEvery, t.reviewPassengers)
 	t.every(time.Second, t.salvage.finishSalvage)
 	t.every(notesPerViewingSave*n.Note, t.viewing.saveViewing)
@@ -299,6 +301,7 @@ func (t *term) summary(s *summary) receipt {
 	catalogue, aps := t.catalogue, len(t.roster.members)
 	t.mu.Unlock()
 	t.learning.learner.observe(&s.Tidings, catalogue)
+	t.devices.register.hear(t.node.Clock(), s.Tidings.Sightings)
 	t.passengers.hear(s.Tidings.Reports, aps)
 	return answer
 }

@@ -46,6 +46,7 @@ type tidings struct {
 	Views     []apapi.View
 	Visits    []siteVisit         `cbor:",omitempty"`
 	Reports   []experience.Report `cbor:",omitempty"`
+	Sightings []sighting          `cbor:",omitempty"`
 	// Strangers names the callers that were turned away as not registered.
 	Strangers []string `cbor:",omitempty"`
 }
@@ -96,6 +97,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 		box.Addresses[s.ap] = s.address
 	}
 	may := o.allowance(s.ap)
+	box.addSightings(s, beat, may.checkIns, at)
 	wall := secondsOf(time.Now()) // A trip is joined from the contacts that several nodes have heard.
 	for _, c := range allowed(beat.Contacts, may.contacts, maxOutbox-len(box.Contacts)) {
 		if 0 <= c.Leave && c.Leave <= c.Enter && c.Enter <= longestContact {
@@ -167,7 +169,7 @@ func within(v, most float32) float32 {
 }
 
 // allowance is what an access point may yet report. It outlasts a stream.
-type allowance struct{ contacts, visits, views, reports *rate.Limiter }
+type allowance struct{ contacts, visits, views, reports, checkIns *rate.Limiter }
 
 // allowance needs o.mu.
 func (o *office) allowance(ap int32) allowance {
@@ -176,6 +178,7 @@ func (o *office) allowance(ap int32) allowance {
 		a = allowance{
 			contacts: rate.NewLimiter(contactsPerSecond, observedBurst),
 			visits:   rate.NewLimiter(contactsPerSecond, observedBurst),
+			checkIns: rate.NewLimiter(contactsPerSecond, observedBurst),
 			views:    rate.NewLimiter(viewsPerSecond, observedBurst),
 			reports:  rate.NewLimiter(reportsPerSecond, observedBurst),
 		}

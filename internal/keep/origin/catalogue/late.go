@@ -36,6 +36,7 @@ var undoes = map[string][]string{
 	"token":      {"token", "revoke"},
 	"revoke":     {"token", "enrol"},
 
+	"settings":      {"settings"},
 	"events":        {"events", "events/cancel"},
 	"events/cancel": {"events"},
 }

@@ -150,6 +150,7 @@ const feeds = {
   status: new Feed({ everyMs: 1000, patienceMs: 3000, read: () => get("status"), use: followStatus }),
   aps: new Feed({ everyMs: 5000, read: () => get("aps"), use: followSites }),
   passengers: new Feed({ everyMs: 3000, read: () => get(`passengers?search=${encodeURIComponent(byId("group").value)}`), use: showGroups }),
+  devices: new Feed({ everyMs: 30000, read: readDevices, use: showDevices }),
   copies: new Feed({ everyMs: 5000, read: readCopies, use: showCopies }),
   roads: new Feed({ everyMs: 300000, read: () => get("roads"), use: (roads) => map.setRoads(roads.segments ?? []) }),
   titles: new Feed({
@@ -161,6 +162,7 @@ const feeds = {
 byId("layers").append(...Object.keys(layers).map((name) =>
   element("button", { onclick() { state.layer = name; showMap(); } }, name)));
 byId("group").addEventListener("input", () => feeds.passengers.refresh());
+byId("device").addEventListener("input", () => feeds.devices.refresh());
 byId("site").addEventListener("input", showSites);
 byId("title").addEventListener("input", showMatches);
 showMap();

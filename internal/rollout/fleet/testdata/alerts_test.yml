@@ -71,3 +71,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: "An origin node's disk will be full within three days"}
+  - name: quiet devices raise a ticket for their kind, and new ones do not
+    interval: 1m
+    input_series:
+      - {series: 'roadside_fleet_devices{kind="tablet", state="quiet"}', values: 3x70}
+      - {series: 'roadside_fleet_devices{kind="ap", state="quiet"}', values: 0x70}
+      - {series: 'roadside_fleet_devices{kind="ap", state="new"}', values: 9x70}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: RoadsideDevicesQuiet}
+      - eval_time: 35m
+        alertname: RoadsideDevicesQuiet
+        exp_alerts:
+          - exp_labels: {severity: ticket, kind: tablet}
+            exp_annotations: {summary: "Devices of the kind tablet have gone quiet: 3"}

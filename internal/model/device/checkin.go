@@ -1,0 +1,25 @@
+package device
+
+import "velmora.example/roadside.git/internal/model/experience"
+
+// CheckIn is a tablet's word that it is there. It says nothing of a title, a line or a place.
+type CheckIn struct {
+	Version string `cbor:"1,keyasint,omitempty"`
+	Vehicle string `cbor:"2,keyasint,omitempty"`
+	// Settings are those in force.
+	Settings Stamp `cbor:"3,keyasint,omitzero"`
+}
+
+// Contact is a CheckIn with the name and serial of the credential that it came under.
+type Contact struct {
+	CheckIn
+	Name   string `cbor:"10,keyasint"`
+	Serial string `cbor:"11,keyasint,omitempty"`
+}
+
+// Tidy brings a contact's texts within their limits, whoever wrote them.
+func (c *Contact) Tidy() {
+	c.Version = experience.Name(c.Version)
+	c.Vehicle = experience.Name(c.Vehicle)
+	c.Serial = experience.Name(c.Serial)
+}

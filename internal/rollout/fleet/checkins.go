@@ -1,0 +1,87 @@
+package fleet
+
+import (
+	"net/http"
+
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/model/device"
+)
+
+// This file is each node's part in the list of devices, and in their settings.
+
+// sightingSeconds is the time between two words to the leader that an access point is there.
+const sightingSeconds = 20
+
+// A sighting says that a device is there. A tablet's doesn't say through which access point it came.
+type sighting struct {
+	device.Contact
+	Kind trust.Role `cbor:"20,keyasint"`
+}
+
+func sightingOfTablet(c device.Contact) sighting {
+	c.Tidy()
+	return sighting{Contact: c, Kind: trust.RoleTablet}
+}
+
+// streamCheckIns is what the reader of an access point's stream remembers of it.
+type streamCheckIns struct {
+	settings device.Stamp
+	due      float64
+}
+
+func (box *tidings) addSightings(s *stream, beat *fleetapi.Beat, may *rate.Limiter, at float64) {
+	own := &s.checkIns
+	if beat.Settings != nil && *beat.Settings != own.settings {
+		own.settings, own.due = *beat.Settings, at
+	}
+	if at >= own.due && len(box.Sightings) < maxOutbox {
+		own.due = at + sightingSeconds
+		contact := device.Contact{Name: s.caller.Name, CheckIn: device.CheckIn{Version: s.version, Settings: own.settings}}
+		box.Sightings = append(box.Sightings, sighting{Contact: contact, Kind: trust.RoleAP})
+	}
+	for _, contact := range allowed(beat.CheckIns, may, maxOutbox-len(box.Sightings)) {
+		if trust.CheckName(contact.Name) == nil {
+			box.Sightings = append(box.Sightings, sightingOfTablet(contact))
+		}
+	}
+}
+
+// checkIn takes one that has come over cellular. An open catalogue's strangers get the settings, and are not listed.
+func (o *office) checkIn(r *http.Request, checkIn device.CheckIn) (trust.Signed, error) {
+	settings := o.node.mirror.records().deviceSettings.forTablets(o.node.host)
+	caller, refusal := o.node.host.Guard.Caller(r, trust.RoleTablet)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.outbox.Sightings) >= maxOutbox {
+		return trust.Signed{}, wire.ErrOverloaded
+	}
+	if refusal == nil {
+		contact := device.Contact{CheckIn: checkIn, Name: caller.Name, Serial: caller.Serial}
+		o.outbox.Sightings = append(o.outbox.Sightings, sightingOfTablet(contact))
+	}
+	return settings, nil
+}
+
+// sentSettings is what the writer of a stream remembers.
+type sentSettings struct {
+	ever             bool
+	apsAt, tabletsAt int64
+	district         string
+}
+
+// news gives nil while those that were sent still hold.
+func (sent *sentSettings) news(host *origin.Host, records *records, ap int32) *fleetapi.Told {
+	all, district := records.deviceSettings, records.roster.members[ap].District
+	current := sentSettings{ever: true, apsAt: all.APsAt, tabletsAt: all.TabletsAt, district: district}
+	if current == *sent {
+		return nil
+	}
+	*sent = current
+	own := device.Settings{Stamp: device.Stamp{Era: host.Era, At: all.APsAt}, Values: all.values(false, district)}
+	return &fleetapi.Told{Own: own, Tablets: all.forTablets(host)}
+}

@@ -1,0 +1,246 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+const (
+	// DefaultQuietAfter lets a bus stand in its depot for a weekend.
+	DefaultQuietAfter = 72 * time.Hour
+	// apQuietAfter outlasts most power cuts.
+	apQuietAfter = time.Hour
+	// strayLife is how long a row is shown as quiet, if its tablet may have moved to another vehicle or never existed.
+	strayLife = 7 * 24 * time.Hour
+	// pagesPerNote saves all of the register in 11 minutes, by default.
+	pagesPerNote = 3
+)
+
+// devices is the leader's list of access points and tablets.
+type devices struct {
+	*tenure
+	surveyor *surveyor
+	settings *settingsDesk
+	register register
+
+	recalling sync.Mutex
+	recalled  bool
+}
+
+// recall reads what earlier leaders have saved, unless it has. No repair waits for that.
+func (d *devices) recall() error {
+	d.recalling.Lock()
+	defer d.recalling.Unlock()
+	if d.recalled {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, etcdWait)
+	defer cancel()
+	answer, err := d.node.host.Etcd.Get(ctx, keyDevices, clientv3.WithPrefix())
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "read the list of devices: %v", err)
+	}
+	for _, page := range answer.Kvs {
+		var rows []lastSeen
+		err := fleetapi.Unpack(page.Value, &rows)
+		if err != nil {
+			return fmt.Errorf("the record %s: %w", page.Key, err)
+		}
+		d.register.recall(rows)
+	}
+	d.recalled = true
+	return nil
+}
+
+// savePage is a chore. So etcd gets the same few writes, however many devices there are.
+func (d *devices) savePage() error {
+	err := d.recall()
+	if err != nil {
+		return err
+	}
+	number, rows, found := d.register.takeUnsaved()
+	if !found {
+		return nil
+	}
+	packed, err := fleetapi.Pack(rows)
+	if err == nil {
+		_, err = d.write(nil, clientv3.OpPut(keyDevices+strconv.Itoa(number), string(packed)))
+	}
+	return err
+}
+
+// forget is a chore, for a fleet whose list nobody reads.
+func (d *devices) forget() error {
+	_, err := d.all(d.ctx)
+	return err
+}
+
+// all lists the devices, in no order.
+func (d *devices) all(ctx context.Context) ([]fleetapi.Device, error) {
+	err := d.recall()
+	if err != nil {
+		return nil, err
+	}
+	v, err := d.surveyor.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// unheard has the tablets' credentials that are on record, until a row is found for them.
+	unheard := map[string]bool{}
+	for _, holder := range d.node.host.Holders() {
+		if holder.Role == trust.RoleTablet {
+			unheard[holder.Name] = true
+		}
+	}
+	at, settings := d.node.Clock(), d.settings.current.Load()
+	rows := d.register.sift(func(row *lastSeen, latest int64) bool {
+		s := &row.Sighting
+		if s.Kind == trust.RoleAP {
+			return true
+		}
+		standsForCredential := unheard[s.Name] && row.At == latest
+		isRecent := at.Sub(time.Unix(row.At, 0)) < d.node.QuietAfter+strayLife
+		isRevoked := d.node.host.Guard.Revocations.Revoked(trust.Identity{Role: s.Kind, Name: s.Name, Serial: s.Serial})
+		return !isRevoked && (standsForCredential || isRecent)
+	})
+
+	var list []fleetapi.Device
+	aps := map[string]fleetapi.Device{}
+	for _, row := range rows {
+		if row.Sighting.Kind == trust.RoleAP {
+			aps[row.Sighting.Name] = row.describe(at.Add(-min(apQuietAfter, d.node.QuietAfter)), settings.APsAt)
+		} else {
+			list = append(list, row.describe(at.Add(-d.node.QuietAfter), settings.TabletsAt))
+			delete(unheard, row.Sighting.Name)
+		}
+	}
+	for name := range unheard {
+		list = append(list, fleetapi.Device{Kind: trust.RoleTablet, Name: name, State: fleetapi.DeviceNew})
+	}
+	return append(list, v.asDevices(aps)...), nil
+}
+
+func (row *lastSeen) describe(quietBefore time.Time, settingsAt int64) fleetapi.Device {
+	s := &row.Sighting
+	described := fleetapi.Device{
+		Kind: s.Kind, Name: s.Name, Vehicle: s.Vehicle, State: fleetapi.DeviceHeard, Version: s.Version,
+		LastContact: time.Unix(row.At, 0).UTC(), Behind: s.Settings.At != settingsAt,
+	}
+	if described.LastContact.Before(quietBefore) {
+		described.State = fleetapi.DeviceQuiet
+	}
+	return described
+}
+
+// asDevices lists the access points that are not retired, with what the register has of them. Only one that is down is quiet.
+func (v *fleetView) asDevices(registered map[string]fleetapi.Device) (list []fleetapi.Device) {
+	for ap := range int32(len(v.roster.members)) {
+		m := &v.roster.members[ap]
+		described := registered[m.Name]
+		described.Kind, described.Name, described.District = trust.RoleAP, m.Name, m.District
+		switch v.health(ap, v.leader.Member(ap)) {
+		case fleetapi.HealthRetired:
+			continue
+		case fleetapi.HealthNew:
+			described.State = fleetapi.DeviceNew
+		case fleetapi.HealthDown:
+			described.State = cmp.Or(described.State, fleetapi.DeviceQuiet)
+		default:
+			described.State = fleetapi.DeviceHeard
+			described.Behind = described.Behind || described.LastContact.IsZero()
+		}
+		list = append(list, described)
+	}
+	return list
+}
+
+func countDevices(list []fleetapi.Device, kind trust.Role) fleetapi.DeviceCounts {
+	counts := fleetapi.DeviceCounts{Versions: map[string]int{}}
+	for i := range list {
+		d := &list[i]
+		switch {
+		case d.Kind != kind:
+		case d.State == fleetapi.DeviceNew:
+			counts.New++
+		case d.State == fleetapi.DeviceQuiet:
+			counts.Quiet++
+		default:
+			counts.Heard++
+			counts.Behind += int(flag(d.Behind))
+			counts.Versions[cmp.Or(d.Version, "unknown")]++
+		}
+	}
+	return counts
+}
+
+// deviceFilter reads a query's kind, state and search.
+func deviceFilter(query url.Values) (wanted func(*fleetapi.Device) bool, err error) {
+	kind, state, search := trust.Role(query.Get("kind")), query.Get("state"), folded(query.Get("search"))
+	if !slices.Contains([]trust.Role{"", trust.RoleAP, trust.RoleTablet}, kind) {
+		return nil, wire.Errorf(http.StatusBadRequest, "the kind is ap or tablet, not %.40q", kind)
+	}
+	if !slices.Contains([]string{"", fleetapi.DeviceNew, fleetapi.DeviceHeard, fleetapi.DeviceQuiet}, state) {
+		return nil, wire.Errorf(http.StatusBadRequest, "the state is new, heard or quiet, not %.40q", state)
+	}
+	matches := func(text string) bool { return search == "" || strings.Contains(folded(text), search) }
+	return func(d *fleetapi.Device) bool {
+		isOfKind, isInState := kind == "" || kind == d.Kind, state == "" || state == d.State
+		return isOfKind && isInState && slices.ContainsFunc([]string{d.Name, d.Vehicle, d.District, d.Version}, matches)
+	}, nil
+}
+
+func (d *devices) list(r *http.Request) (answer fleetapi.Devices, err error) {
+	query := r.URL.Query()
+	wanted, err := deviceFilter(query)
+	if err != nil {
+		return answer, err
+	}
+	limit, err := strconv.ParseUint(query.Get("limit"), 10, 31)
+	if err != nil && query.Has("limit") {
+		return answer, wire.Errorf(http.StatusBadRequest, "the limit is a whole number, not %.40q", query.Get("limit"))
+	}
+	all, err := d.all(r.Context())
+	if err != nil {
+		return answer, err
+	}
+	answer.APs, answer.Tablets = countDevices(all, trust.RoleAP), countDevices(all, trust.RoleTablet)
+	found := slices.DeleteFunc(all, func(d fleetapi.Device) bool { return !wanted(&d) })
+	slices.SortFunc(found, func(a, b fleetapi.Device) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), strings.Compare(a.Name, b.Name), strings.Compare(a.Vehicle, b.Vehicle))
+	})
+	answer.Matches = len(found)
+	if query.Has("limit") {
+		found = found[:min(len(found), int(limit))]
+	}
+	answer.List = append([]fleetapi.Device{}, found...)
+	return answer, nil
+}
+
+func (g gauges) devices(d *devices) {
+	all, err := d.all(d.ctx)
+	if err != nil {
+		return
+	}
+	for _, kind := range []trust.Role{trust.RoleAP, trust.RoleTablet} {
+		counts := countDevices(all, kind)
+		for state, n := range map[string]int{fleetapi.DeviceNew: counts.New, fleetapi.DeviceHeard: counts.Heard, fleetapi.DeviceQuiet: counts.Quiet} {
+			g.labelled("devices", "Access points and tablets, by whether they are heard from.", float64(n), prometheus.Labels{"kind": string(kind), "state": state})
+		}
+		g.labelled("devices_behind", "Those that are heard from, and lack the present settings.", float64(counts.Behind), prometheus.Labels{"kind": string(kind)})
+	}
+}

@@ -1,0 +1,152 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/model/device"
+)
+
+// mostSettings has room for two in each of a thousand districts, within one value of etcd.
+const mostSettings = 2000
+
+// deviceSettings is what operators have set for devices. It never changes.
+type deviceSettings struct {
+	// List is in order of district, so those for all come first.
+	List []fleetapi.Setting `cbor:"1,keyasint,omitempty"`
+	// APsAt and TabletsAt are the device.Stamp.At of the last change for each kind.
+	APsAt     int64 `cbor:"2,keyasint,omitempty"`
+	TabletsAt int64 `cbor:"3,keyasint,omitempty"`
+}
+
+func compareSettings(a, b fleetapi.Setting) int {
+	return cmp.Or(strings.Compare(a.District, b.District), strings.Compare(a.Name, b.Name))
+}
+
+// with gives the settings after some changes.
+func (s deviceSettings) with(at time.Time, roster *roster, changes []fleetapi.Setting) (deviceSettings, error) {
+	if len(changes) == 0 || len(changes) > mostSettings {
+		return s, fmt.Errorf("a request changes 1 to %d settings, not %d", mostSettings, len(changes))
+	}
+	s.List = slices.Clone(s.List)
+	stamp := max(at.UnixMilli(), s.APsAt+1, s.TabletsAt+1)
+	changes = slices.SortedFunc(slices.Values(changes), compareSettings)
+	for i, change := range changes {
+		if i > 0 && compareSettings(changes[i-1], change) == 0 {
+			return s, fmt.Errorf("%s is given twice", change.Name)
+		}
+		definition, err := device.Define(change.Name)
+		if err != nil {
+			return s, err
+		}
+		place, isSet := slices.BinarySearchFunc(s.List, change, compareSettings)
+		if isSet { // Its district may be gone since.
+			s.List = slices.Delete(s.List, place, place+1)
+		} else {
+			err = checkDistrict(definition, change.District, roster)
+		}
+		if change.Value != "" {
+			s.List = slices.Insert(s.List, place, change)
+			err = errors.Join(err, definition.Check(change.Value))
+		}
+		if err != nil {
+			return s, err
+		}
+		if definition.OfTablets {
+			s.TabletsAt = stamp
+		} else {
+			s.APsAt = stamp
+		}
+	}
+	if len(s.List) > mostSettings {
+		return s, fmt.Errorf("there can be %d settings in all", mostSettings)
+	}
+	return s, nil
+}
+
+func checkDistrict(definition device.Definition, district string, roster *roster) error {
+	switch {
+	case district == "":
+		return nil
+	case definition.OfTablets:
+		return fmt.Errorf("%s is a setting of tablets, which belong to no district", definition.Name)
+	case !slices.ContainsFunc(roster.members, func(m member) bool { return m.District == district }):
+		return fmt.Errorf("no access point is in the district %.80q", district)
+	}
+	return nil
+}
+
+// values has a district's own in place of those for all.
+func (s deviceSettings) values(ofTablets bool, district string) device.Values {
+	values := device.Values{}
+	for _, setting := range s.List {
+		if setting.District != "" && setting.District != district {
+			continue
+		}
+		definition, err := device.Define(setting.Name)
+		if err != nil || definition.OfTablets == ofTablets { // One of a later release may be for either kind.
+			values[setting.Name] = setting.Value
+		}
+	}
+	return values
+}
+
+func (s deviceSettings) forTablets(host *origin.Host) trust.Signed {
+	settings := device.Settings{Stamp: device.Stamp{Era: host.Era, At: s.TabletsAt}, Values: s.values(true, "")}
+	return fleetapi.SignSettings(host.Authority, settings)
+}
+
+// settingsDesk reads and changes them for operators.
+type settingsDesk struct {
+	*tenure
+	writing sync.Mutex
+	current atomic.Pointer[deviceSettings]
+}
+
+func newSettingsDesk(of *tenure, from *records) *settingsDesk {
+	d := &settingsDesk{tenure: of}
+	d.current.Store(&from.deviceSettings)
+	return d
+}
+
+func (d *settingsDesk) list(*http.Request) ([]fleetapi.Setting, error) {
+	d.writing.Lock() // Devices may have a change before its write returns.
+	defer d.writing.Unlock()
+	return append([]fleetapi.Setting{}, d.current.Load().List...), nil
+}
+
+func (d *settingsDesk) change(ctx context.Context, changes []fleetapi.Setting) (done, error) {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	err := origin.CommandOf(ctx).CheckCurrent(ctx)
+	if err != nil {
+		return done{}, err
+	}
+	next, err := d.current.Load().with(d.node.Clock(), d.state.currentRoster(), changes)
+	if err != nil {
+		return done{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	packed, err := fleetapi.Pack(next)
+	if err != nil {
+		return done{}, err
+	}
+	_, err = d.stepOf(ctx, origin.Step{Last: true, Answer: done{}})(nil, clientv3.OpPut(keyDeviceSettings, string(packed)))
+	if err == nil {
+		d.current.Store(&next)
+	}
+	return done{}, err
+}
