@@ -30,12 +30,16 @@ func newCards(list *titleList) cards {
 func (c cards) serve(w http.ResponseWriter, r *http.Request) error {
 	digest, err := title.ParseHash(r.PathValue("digest"))
 	list := c.list.held.Load()
-	if err != nil || list == nil || !slices.ContainsFunc(list.titles, func(l originapi.Listed) bool { return l.Card != nil && *l.Card == digest }) {
+	place := -1
+	if err == nil && list != nil {
+		place = slices.IndexFunc(list.titles, func(l originapi.Listed) bool { return l.Card != nil && *l.Card == digest })
+	}
+	if place < 0 {
 		return wire.Errorf(http.StatusNotFound, "no title in the list has that card")
 	}
 	card, isKept := c.recent.Get(digest)
 	if !isKept {
-		card, err = c.fetch(r.Context(), digest)
+		card, err = c.fetch(r.Context(), list.titles[place].Name, digest)
 	}
 	if err != nil {
 		return unavailable(w, fmt.Errorf("can't fetch the card: %w", err))
@@ -45,10 +49,12 @@ func (c cards) serve(w http.ResponseWriter, r *http.Request) error {
 	return wire.JSON.Write(w, card)
 }
 
-func (c cards) fetch(ctx context.Context, digest title.Hash) (title.Card, error) {
+func (c cards) fetch(ctx context.Context, name string, digest title.Hash) (title.Card, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	encoded, err := c.list.tablet.downloads.blob(ctx, digest)
+	t := c.list.tablet
+	leased, isCovered := t.lessee.cover(name)
+	encoded, err := t.downloads.await(ctx, wantedBlob{digest: digest, isLeased: isCovered}, leased.signed)
 	if err != nil {
 		return title.Card{}, err
 	}

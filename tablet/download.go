@@ -44,6 +44,8 @@ func newDownloads(t *Tablet) *downloads {
 type wantedBlob struct {
 	digest    title.Hash
 	orOutline bool
+	// isLeased has the pass shown to access points, which then do without the origin.
+	isLeased bool
 }
 
 func (w wantedBlob) is(b []byte) bool {
@@ -93,7 +95,7 @@ func (all *downloads) join(want wantedBlob, pass originapi.Pass) *download {
 		ctx, cancel := context.WithCancel(all.tablet.life)
 		d = &download{cancel: cancel, done: make(chan struct{})}
 		d.overRadio.digest, d.overCellular.digest = want.digest, want.digest
-		d.overCellular.orOutline = want.orOutline
+		d.overRadio.isLeased, d.overCellular.orOutline = want.isLeased, want.orOutline
 		all.open[want] = d
 		go func() {
 			defer close(d.done)
@@ -122,6 +124,11 @@ func (all *downloads) leave(want wantedBlob, d *download) {
 func (all *downloads) fetch(ctx context.Context, d *download, pass originapi.Pass) ([]byte, error) {
 	return race(ctx, all.tablet, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
 		accessPoint, isRadio := w.(*apapi.Client)
+		if isRadio && d.overRadio.isLeased {
+			return d.overRadio.finish(ctx, func(ctx context.Context, digest title.Hash, from int64) (io.ReadCloser, error) {
+				return accessPoint.OpenBlobByPass(ctx, pass, digest, from)
+			})
+		}
 		if isRadio {
 			return d.overRadio.finish(ctx, accessPoint.OpenBlob)
 		}

@@ -224,6 +224,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 		a.carried.Store(h.Record)
 		a.proof.Store(&h.Proof)
 		welcome := apapi.Welcome{AP: a.index, Standing: standing, Revocations: a.listed, WantsManifest: a.manifest != nil && a.unasked == nil}
+		welcome.Leases = a.routes[originapi.PathGrant] != nil
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))
 			all := chunk.NewSet(n)

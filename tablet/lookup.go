@@ -56,16 +56,16 @@ func (t *Tablet) resolveForPlayer(ctx context.Context, name string) (*edition, e
 	return e, err
 }
 
-// lookUpLive always asks the origin, which signs a fresh nonce into its answer, so no access point or cache can pass
-// off an older version.
+// lookUpLive goes by the origin's answer or a lease. Either has the tablet's own nonce, so no access point or cache can
+// pass off an older version.
 func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLookup, err error) {
 	err = title.CheckName(name)
 	if err != nil {
 		return current, fmt.Errorf("%w: %w", ErrNoTitle, err)
 	}
-	current, err = t.lookUp(ctx, name, 0)
+	current, err = t.lessee.lookUp(ctx, name)
 	t.keys.HearEra(current.Era)
-	if err == nil {
+	if err == nil && !current.isLeased {
 		t.claimant.noteOriginsClock(current.At)
 	}
 	switch {
@@ -80,17 +80,27 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 }
 
 func (t *Tablet) editionOf(ctx context.Context, name string, current signedLookup) (*edition, error) {
-	e, err := t.fetchEdition(ctx, wantedBlob{digest: current.Manifest, orOutline: true}, nil)
+	var pass originapi.Pass
+	if current.isLeased {
+		pass = current.signed
+	}
+	e, err := t.fetchEdition(ctx, wantedBlob{digest: current.Manifest, orOutline: true, isLeased: current.isLeased}, pass)
 	if err != nil {
 		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
 	}
-	e.lookup.Store(&current.signed)
+	if current.isLeased {
+		e.takePass(t.cfg.Bundle, pass)
+	} else {
+		e.lookup.Store(&current.signed)
+	}
 	return e, nil
 }
 
 type signedLookup struct {
 	originapi.Lookup
 	signed []byte
+	// isLeased says that signed is a lease's pass, and no answer.
+	isLeased bool
 }
 
 // lookUp gives an answer that the origin has signed since the call began.
@@ -110,7 +120,7 @@ func (t *Tablet) lookUpBy(ctx context.Context, w way, name, nonce string) (a sig
 // fetchEdition spares the links a manifest that another view has, in memory or in the spool.
 func (t *Tablet) fetchEdition(ctx context.Context, want wantedBlob, pass originapi.Pass) (*edition, error) {
 	known := t.cfg.Shared.editions.get(want.digest)
-	if known != nil {
+	if known != nil && !want.isLeased { // Shared would hide from a drill whether the roadside has the manifest.
 		return known, nil
 	}
 	var saved []byte

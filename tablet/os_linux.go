@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -85,4 +86,11 @@ func deleteNeighbour(entry []byte) error {
 func lacksRoom(dir string, bytes int64) bool {
 	var disk unix.Statfs_t
 	return unix.Statfs(dir, &disk) == nil && float64(disk.Bfree)*float64(disk.Bsize) < float64(bytes)
+}
+
+// sinceBoot counts the time asleep too, which Go's monotonic clock does not.
+func sinceBoot() (time.Duration, error) {
+	var now unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
+	return time.Duration(now.Nano()), err
 }

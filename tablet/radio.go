@@ -130,6 +130,7 @@ func (r *radio) welcomed(w apapi.Welcome) {
 		t.lookAgain()
 	}
 	t.revoked.refresh(w.Revocations)
+	t.lessee.welcomed(r, w.Leases)
 }
 
 // lookAgain replaces the offers that the access point in range made under another placement.

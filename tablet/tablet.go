@@ -42,6 +42,7 @@ type Tablet struct {
 	downloads *downloads
 	need      apapi.Need
 	renewer   *renewer
+	lessee    *lessee
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	spool     spool
@@ -99,6 +100,7 @@ func New(cfg Config) (*Tablet, error) {
 	}
 	t.names.tablet, t.visitor.tablet, t.placement.tablet, t.revoked.tablet = t, t, t, t
 	t.downloads, t.renewer = newDownloads(t), newRenewer(t)
+	t.lessee = newLessee(t)
 	t.recallKeys()
 	if cfg.Spool != "" {
 		err := t.openSpool()

@@ -1,0 +1,186 @@
+package tablet
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/lease"
+)
+
+const (
+	// leasedFile, in the spool, has the last lease's catalogue. The lease itself is never saved, so it ends at a restart.
+	leasedFile = "catalogue"
+	// retriesATerm spreads a fleet's renewals after an outage, over a minute at a term of 15.
+	retriesATerm = 15
+	// grantWithin lets a whole catalogue come over a weak link.
+	grantWithin = 30 * time.Second
+)
+
+// A lessee keeps the tablet's lease, and lets views begin by it when the origin doesn't answer. It renews only through
+// access points, without which a lease is of no use. The tablet's lock guards it.
+type lessee struct {
+	tablet *Tablet
+	// clock counts sleep, and is never set. Where there is none, the tablet takes no lease.
+	clock func() (time.Duration, error)
+
+	held *originapi.HeldLease
+	// asked is when the held lease was asked for, and due when the next will be.
+	asked, due time.Duration
+	// heard has the look-ups that may be newer than that lease.
+	heard map[string]heardLookup
+	// through is the last access point that welcomed the tablet, if it offered leases.
+	through    *radio
+	isRenewing bool
+}
+
+type heardLookup struct {
+	at       time.Duration
+	manifest title.Hash
+}
+
+type savedCatalogue struct {
+	Mark    lease.Mark
+	Entries []lease.Entry
+}
+
+func newLessee(t *Tablet) *lessee {
+	var saved savedCatalogue
+	if t.cfg.Spool != "" {
+		_ = t.spool.load(leasedFile, &saved) // What is lost comes whole with the first lease.
+	}
+	return &lessee{tablet: t, clock: sinceBoot, held: originapi.NoLease(saved.Mark, saved.Entries), heard: map[string]heardLookup{}}
+}
+
+// welcomed takes an access point's word on whether leases are on. The caller holds the lock.
+func (l *lessee) welcomed(r *radio, areOn bool) {
+	l.through = nil
+	if areOn {
+		l.through = r
+		l.renewIfDue()
+	}
+}
+
+func (l *lessee) renewIfDue() {
+	t, r, last := l.tablet, l.through, l.held
+	asked, err := l.clock()
+	isInRange := r != nil && t.radio == r
+	if err != nil || asked < l.due || l.isRenewing || !isInRange {
+		return
+	}
+	l.isRenewing = true
+	t.spawn(func() { l.renew(r, last, asked) })
+}
+
+// renew is called without the lock.
+func (l *lessee) renew(r *radio, last *originapi.HeldLease, asked time.Duration) {
+	t := l.tablet
+	ctx, cancel := context.WithTimeout(r.ctx, grantWithin)
+	defer cancel()
+	next, err := last.Renew(ctx, t.cfg.Bundle, r.client)
+	if err != nil {
+		slog.Debug("no lease came", "error", err)
+		l.renewIn(rand.N(cmp.Or(last.Term/retriesATerm, downloadRetry)))
+		return
+	}
+	l.take(next, asked)
+	if next.Mark.Root != last.Mark.Root {
+		_ = t.spool.save(leasedFile, savedCatalogue{next.Mark, next.Catalogue.Entries()}) // It only spares a download.
+	}
+	l.renewIn(lease.RenewAfter(next.Term))
+	if t.server.list.held.Load() == nil {
+		_ = t.server.list.refresh() // Without it a passenger could choose nothing. The next lease tries again.
+	}
+}
+
+func (l *lessee) take(next *originapi.HeldLease, asked time.Duration) {
+	l.tablet.mu.Lock()
+	defer l.tablet.mu.Unlock()
+	l.held, l.asked = next, asked
+	maps.DeleteFunc(l.heard, func(_ string, h heardLookup) bool { return h.at < asked })
+}
+
+// renewIn ends a renewal, and sets the time of the next.
+func (l *lessee) renewIn(wait time.Duration) {
+	t := l.tablet
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, _ := l.clock() // It has worked before.
+	l.due, l.isRenewing = now+wait, false
+	time.AfterFunc(wait, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		l.renewIfDue()
+	})
+}
+
+// lookUp gives the origin's word on a title or, if that is slow to come, the lease's. A lease never says that a title is closed.
+func (l *lessee) lookUp(ctx context.Context, name string) (signedLookup, error) {
+	_, isCovered := l.cover(name)
+	if !isCovered {
+		return l.askOrigin(ctx, name)
+	}
+	answers := make(chan signedLookup, 1)
+	go func() { // It outlasts the start, so that a silent origin node is found out.
+		asking, cancel := context.WithTimeout(l.tablet.life, openTimeout)
+		defer cancel()
+		answer, err := l.askOrigin(asking, name)
+		if err == nil {
+			answers <- answer
+		}
+	}()
+	select {
+	case answer := <-answers:
+		return answer, nil
+	case <-ctx.Done():
+		return signedLookup{}, ctx.Err()
+	case <-time.After(lease.Patience):
+	}
+	answer, isCovered := l.cover(name)
+	if !isCovered {
+		return l.askOrigin(ctx, name)
+	}
+	return answer, nil
+}
+
+// askOrigin notes the answer, so that no later start goes back behind it.
+func (l *lessee) askOrigin(ctx context.Context, name string) (signedLookup, error) {
+	t := l.tablet
+	answer, err := t.lookUp(ctx, name, 0)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, isLeased := l.held.Catalogue.Find(name)
+	if err == nil && (isLeased || l.isRenewing) {
+		now, _ := l.clock() // Without a clock nothing is covered.
+		l.heard[name] = heardLookup{now, answer.Manifest}
+	}
+	return answer, err
+}
+
+// cover is the only way from a lease to a view. It gives a title's pass, if a view may begin by the lease now.
+func (l *lessee) cover(name string) (answer signedLookup, isCovered bool) {
+	t := l.tablet
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	extract, isLeased := l.held.Catalogue.Find(name)
+	now, err := l.clock()
+	if !isLeased || err != nil || !l.held.Covers(extract.Entry, now-l.asked) {
+		return answer, false
+	}
+	heard, wasHeard := l.heard[name]
+	isOvertaken := wasHeard && heard.manifest != extract.Entry.Manifest
+	if isOvertaken || t.refusal() != nil {
+		return answer, false
+	}
+	pass, err := l.held.Pass(extract)
+	if err != nil {
+		return answer, false
+	}
+	lookup, err := pass.Verify(t.cfg.Bundle) // Its key may have been retired since.
+	return signedLookup{Lookup: lookup, signed: pass, isLeased: true}, err == nil
+}
