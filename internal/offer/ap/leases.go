@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -171,8 +172,8 @@ func (l *leases) borrowFrom(neighbour int32, item manifestdir.Item, hash title.H
 		return nil, errSilentSource
 	}
 	silence := time.AfterFunc(peerWait, cancel)
+	defer silence.Stop()
 	lent, err := l.neighbours.peers.Kept(ctx, address, item.String())
-	silence.Stop()
 	if err != nil {
 		l.neighbours.peerFailed(neighbour, err)
 		return nil, err
@@ -180,7 +181,15 @@ func (l *leases) borrowFrom(neighbour int32, item manifestdir.Item, hash title.H
 	defer lent.Close()
 	body := l.manifests.arrivals.begin(lent, cancel)
 	defer body.end()
-	return readVerified(body, -1, hash)
+	return readVerified(io.TeeReader(body, watchdog{silence}), -1, hash)
+}
+
+// A watchdog puts its timer off at each write.
+type watchdog struct{ *time.Timer }
+
+func (w watchdog) Write(p []byte) (int, error) {
+	w.Reset(peerWait)
+	return len(p), nil
 }
 
 // lend answers a neighbour's borrowFrom.
