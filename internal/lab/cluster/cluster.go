@@ -193,7 +193,7 @@ func (c *Cluster) Shape(ctx context.Context) error {
 	return each(c.APs, func(n *Node) error { return n.host.Limit(ctx, n.backhaul*c.config.KernelBackhaul, queueSeconds) })
 }
 
-// Foretell, which may be called once, tells the shapers when nodes, by address, will have no power, no backhaul or a slow one.
+// Foretell tells the shapers when nodes, by address, will have no power, no backhaul or a slow one. Call it once.
 // No chunk then beats such a link, however late its processes hear of PowerOff or SetBackhaul.
 func (c *Cluster) Foretell(outages map[string][]shape.Outage) {
 	c.change(func() { c.outages = outages })

@@ -2,9 +2,6 @@ package drill
 
 import (
 	"cmp"
-	"errors"
-	"io"
-	"os"
 	"slices"
 
 	"velmora.example/roadside.git/internal/model/history"
@@ -24,59 +21,42 @@ type Notice struct {
 	LongestS float64 `json:"longest_s"`
 }
 
-// judgeAdmissions counts the admitted requests that were not served in time, and lays those that were
-// never served at the door of a fault, if there is one.
-func (j *judge) judgeAdmissions(histories []string, zero float64) error {
-	var admitted, broken float64
+// admissions counts the admitted requests, and keeps those that were not served in time.
+type admissions struct {
+	count  int
+	broken []history.Event
+}
+
+func (a *admissions) see(e history.Event) {
+	if e.Request.Admitted == 0 {
+		return
+	}
+	a.count++
+	if e.Kind != history.Served || e.Request.Ended > e.Request.Deadline {
+		a.broken = append(a.broken, e)
+	}
+}
+
+func (a *admissions) brokenShare() float64 { return float64(len(a.broken)) / float64(max(a.count, 1)) }
+
+// notices lays the requests that were never served at the door of a fault, if there is one.
+func (a *admissions) notices(events []scenario.Event, zero float64) (notices []Notice) {
 	waits := map[scenario.Event][]float64{}
-	each := func(e *history.Event) {
-		r := e.Request
-		if r.Admitted == 0 {
-			return
-		}
-		admitted++
-		served := e.Kind == history.Served
-		if !served || r.Ended > r.Deadline {
-			broken++
-		}
+	for _, e := range a.broken {
 		known := e.At - zero
-		fault, found := faultAt(j.live.Events, e.AP, known)
-		if found && !served {
-			waits[fault] = append(waits[fault], min(known-due(fault), r.Ended))
+		fault, found := faultAt(events, e.AP, known)
+		if found && e.Kind != history.Served {
+			waits[fault] = append(waits[fault], min(known-due(fault), e.Request.Ended))
 		}
 	}
-	for _, path := range histories {
-		if err := readHistory(path, each); err != nil {
-			return err
-		}
-	}
-	j.result.BrokenAdmissions = broken / max(admitted, 1)
 	for fault, seconds := range waits {
-		j.result.Notices = append(j.result.Notices, Notice{
+		notices = append(notices, Notice{
 			Event: fault.Kind, Target: fault.Target, AtS: fault.At,
 			Requests: len(seconds), MedianS: score.Quantile(seconds, 0.5), LongestS: slices.Max(seconds),
 		})
 	}
-	slices.SortFunc(j.result.Notices, func(a, b Notice) int { return cmp.Or(cmp.Compare(a.AtS, b.AtS), cmp.Compare(a.Target, b.Target)) })
-	return nil
-}
-
-func readHistory(path string, each func(*history.Event)) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for reader := history.NewReader(file); ; {
-		e, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		each(&e)
-	}
+	slices.SortFunc(notices, func(a, b Notice) int { return cmp.Or(cmp.Compare(a.AtS, b.AtS), cmp.Compare(a.Target, b.Target)) })
+	return notices
 }
 
 // faultReach is how many seconds after a fault a broken request is put down to it. Few wait for longer.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/lab/trace"
@@ -101,12 +102,11 @@ func (g gathered) with(extension string) []string {
 
 // checkWhole fails unless every record of the run is there.
 func (g gathered) checkWhole(run *trace.Run) error {
-	names := slices.Collect(maps.Keys(g))
+	names := slices.Sorted(maps.Keys(g))
 	missing := slices.DeleteFunc(slices.Clone(run.Files), func(pattern string) bool {
-		return g[pattern] != "" || slices.ContainsFunc(names, func(name string) bool {
-			matches, _ := filepath.Match(pattern, name) // A malformed pattern matches nothing.
-			return matches
-		})
+		start, _, _ := strings.Cut(pattern, "*")
+		first, _ := slices.BinarySearch(names, start)
+		return first < len(names) && strings.HasPrefix(names[first], start)
 	})
 	if len(missing) > 0 {
 		return fmt.Errorf("%d of the drill's records are missing, such as %s: gather those of every part", len(missing), missing[0])

@@ -113,7 +113,8 @@ type judge struct {
 }
 
 func (j *judge) checkPromises(histories []string) error {
-	report, err := check.Files(check.DefaultSlack, histories...)
+	var admitted admissions
+	report, err := check.FilesSeenBy(admitted.see, check.DefaultSlack, histories...)
 	if err != nil {
 		return err
 	}
@@ -126,7 +127,8 @@ func (j *judge) checkPromises(histories []string) error {
 			j.result.Placements++
 		}
 	}
-	return j.judgeAdmissions(histories, zero)
+	j.result.BrokenAdmissions, j.result.Notices = admitted.brokenShare(), admitted.notices(j.live.Events, zero)
+	return nil
 }
 
 func readAll(paths []string, each func(*trace.Entry)) error {

@@ -12,9 +12,15 @@ import (
 
 // Files judges the history that some files hold between them, one for each process.
 func Files(slack float64, paths ...string) (Report, error) {
-	var open minheap.Queue[source] // by the time of each one's next event
-	advance := func(s source) (err error) {
-		if s.next, err = s.reader.Next(); errors.Is(err, io.EOF) {
+	return FilesSeenBy(nil, slack, paths...)
+}
+
+// FilesSeenBy is Files, and gives each event to seen too.
+func FilesSeenBy(seen history.Sink, slack float64, paths ...string) (Report, error) {
+	var open minheap.Queue[*source] // by the time of each one's next event
+	advance := func(s *source) error {
+		err := s.advance()
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", s.path, err)
@@ -28,7 +34,7 @@ func Files(slack float64, paths ...string) (Report, error) {
 			return Report{}, err
 		}
 		defer file.Close()
-		if err := advance(source{path: path, reader: history.NewReader(file)}); err != nil {
+		if err := advance(newSource(file)); err != nil {
 			return Report{}, err
 		}
 	}
@@ -36,6 +42,7 @@ func Files(slack float64, paths ...string) (Report, error) {
 	for open.Len() > 0 {
 		_, s := open.Pop()
 		c.file = s.path
+		seen.Record(s.next)
 		if err := c.Add(s.next); err != nil {
 			return Report{}, fmt.Errorf("%s: %w", s.path, err)
 		}
@@ -46,8 +53,53 @@ func Files(slack float64, paths ...string) (Report, error) {
 	return c.Report(), nil
 }
 
+// batchEvents is how many events of each file are decoded ahead. A city has some 15,000 files.
+const batchEvents = 64
+
+// A source is one file. Its next batch is decoded while the last is judged.
 type source struct {
 	path   string
 	reader *history.Reader
 	next   history.Event
+	batch
+	ahead chan batch
+}
+
+// A batch is some events, and the error that followed them, if any.
+type batch struct {
+	events []history.Event
+	err    error
+}
+
+func newSource(file *os.File) *source {
+	s := &source{path: file.Name(), reader: history.NewReader(file), ahead: make(chan batch, 1)}
+	go s.readAhead()
+	return s
+}
+
+func (s *source) readAhead() {
+	events := make([]history.Event, 0, batchEvents)
+	for len(events) < batchEvents {
+		e, err := s.reader.Next()
+		if err != nil {
+			s.ahead <- batch{events, err}
+			return
+		}
+		events = append(events, e)
+	}
+	s.ahead <- batch{events: events}
+}
+
+func (s *source) advance() error {
+	if len(s.events) == 0 && s.err == nil {
+		s.batch = <-s.ahead
+		if s.err == nil {
+			go s.readAhead()
+		}
+	}
+	if len(s.events) == 0 {
+		return s.err
+	}
+	s.next, s.events = s.events[0], s.events[1:]
+	return nil
 }
