@@ -2,9 +2,11 @@
 DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium mpv:mpv nginx:nginx-light promtool:prometheus tc:iproute2 ps:procps gcc:build-essential
 TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
-# These tests hold real nodes to real deadlines, so each package has the machine to itself.
+# These tests hold real nodes to real deadlines, so each list runs one package at a time.
 DAEMONS      := ./internal/offer/ap ./internal/rollout/fleet ./internal/keep/origin ./tablet
 TOWNS        := ./internal/lab/demo ./internal/lab/drill ./internal/lab/field ./test/outside ./test/players
+# With 32 processors, the two lists run side by side.
+LANES        ?= $(shell test $$(getconf _NPROCESSORS_ONLN) -ge 32 && echo 2 || echo 1)
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
 DAEMON_PARTS := $(addprefix ./internal/,offer/agent api/apapi keep/backup keep/blob rollout/console api/fleetapi api/multiplex api/originapi keep/origin/*/ offer/store api/trust api/wire)
 # The tests that show open bugs run last, by themselves. See internal/base/known.
@@ -15,7 +17,7 @@ VERSION      ?= $(shell git describe --tags --always --dirty)
 
 export PATH := $(PATH):/usr/sbin:/sbin:$(TOOLS)/bin:$(TOOLS)/seaweedfs/bin
 
-.PHONY: build test known tools debian-packages lint dist $(PLATFORMS:%=dist-%) clean
+.PHONY: build test test-daemons test-towns known tools debian-packages lint dist $(PLATFORMS:%=dist-%) clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -24,10 +26,15 @@ test: tools
 	@others=$$(go list ./... | grep -vxF "$$(go list $(DAEMONS) $(TOWNS) $(DAEMON_PARTS))") || exit; status=0; \
 		$(GO_TEST) $(TESTFLAGS) $$others || status=1; \
 		$(GO_TEST) -race $(TESTFLAGS) $(DAEMON_PARTS) || status=1; \
-		$(GO_TEST) -race -p 1 $(TESTFLAGS) $(DAEMONS) || status=1; \
-		$(GO_TEST) -p 1 $(TESTFLAGS) $(TOWNS) || status=1; \
+		$(MAKE) -s -k -j$(LANES) test-daemons test-towns || status=1; \
 		$(MAKE) -s known || status=1; \
 		exit $$status
+
+test-daemons:
+	$(GO_TEST) -race -p 1 $(TESTFLAGS) $(DAEMONS)
+
+test-towns:
+	$(GO_TEST) -p 1 $(TESTFLAGS) $(TOWNS)
 
 # Prints each open bug. It fails if one no longer shows, or if a test's set-up fails.
 known: tools
