@@ -1,9 +1,6 @@
 package drill
 
 import (
-	"encoding/json"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,12 +14,7 @@ func TestBrokenAdmissionsAreCountedAndTimedFromTheirFault(t *testing.T) {
 	request := func(kind history.Kind, ap int32, at, took float64) history.Event {
 		return history.Event{At: zero + at, Kind: kind, AP: ap, Request: history.Request{Admitted: 0.01, Deadline: 20, Ended: took}}
 	}
-	path := filepath.Join(t.TempDir(), "tablets.history")
-	w, err := history.Create(path)
-	require.NoError(t, err)
-	require.NoError(t, w.Close())
-	text, err := os.ReadFile(path)
-	require.NoError(t, err)
+	var admitted admissions
 	for _, e := range []history.Event{
 		request(history.Served, 3, 25, 1),
 		request(history.Served, 3, 33, 21),
@@ -31,16 +23,11 @@ func TestBrokenAdmissionsAreCountedAndTimedFromTheirFault(t *testing.T) {
 		request(history.GaveUp, 4, 41, 2),
 		{At: zero + 42, Kind: history.Refused, AP: 3, Request: history.Request{Deadline: 20, Ended: 0.01}},
 	} {
-		line, err := json.Marshal(e)
-		require.NoError(t, err)
-		text = append(append(text, line...), '\n')
+		admitted.see(e)
 	}
-	require.NoError(t, os.WriteFile(path, text, 0o600))
-
-	j := &judge{live: &scenario.Live{Events: []scenario.Event{{At: 30, Kind: scenario.Backhaul, Target: 3, Value: 1}}}}
-	require.NoError(t, j.judgeAdmissions([]string{path}, zero))
-	require.InDelta(t, 0.8, j.result.BrokenAdmissions, 1e-9)
-	require.Len(t, j.result.Notices, 1)
-	require.Equal(t, 2, j.result.Notices[0].Requests)
-	require.InDelta(t, 4, j.result.Notices[0].LongestS, 1e-9)
+	notices := admitted.notices([]scenario.Event{{At: 30, Kind: scenario.Backhaul, Target: 3, Value: 1}}, zero)
+	require.InDelta(t, 0.8, admitted.brokenShare(), 1e-9)
+	require.Len(t, notices, 1)
+	require.Equal(t, 2, notices[0].Requests)
+	require.InDelta(t, 4, notices[0].LongestS, 1e-9)
 }
