@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 	"velmora.example/roadside.git/internal/model/viewing"
 )
 
-// ErrCellularCap means that the tablet has spent the cellular bytes that Config.CellularCap gives it for the month.
+// ErrCellularCap means that the tablet has spent the cellular bytes that Config.CellularCap, or the central cap, gives it for the month.
 var ErrCellularCap = errors.New("the tablet has reached its monthly cap on cellular data")
 
 var errNoAccessPoint = errors.New("no access point is in range")
@@ -42,14 +43,15 @@ const (
 
 // allowance counts the bytes on the cellular link, and ends its use at the cap. Its lock is taken last.
 type allowance struct {
-	limit int64 // 0 for none
-	save  func(months map[string]int64) error
+	save func(months map[string]int64) error
 	// reads counts those that have brought bytes.
 	reads atomic.Int64
 
-	mu     sync.Mutex
-	months map[string]int64
-	month  string
+	mu sync.Mutex
+	// limit is the lower of the tablet's own and the central one. Each is 0 for none.
+	limit, own, central int64
+	months              map[string]int64
+	month               string
 	// booked is the month's figure in the file, and untold what the reporter has not had.
 	booked, untold int64
 	settled        time.Time
@@ -59,7 +61,8 @@ type allowance struct {
 
 func (t *Tablet) recallAllowance() {
 	a := &t.allowance
-	a.limit, a.months = t.cfg.CellularCap, map[string]int64{}
+	a.own, a.months = t.cfg.CellularCap, map[string]int64{}
+	a.setCentralLimit(a.central)
 	a.save = func(months map[string]int64) error { return t.spool.save(cellularFile, months) }
 	var err error
 	if t.cfg.Spool != "" {
@@ -72,6 +75,19 @@ func (t *Tablet) recallAllowance() {
 		a.months[a.month] = a.limit
 	}
 	t.capped = a.refusal() != nil
+}
+
+func (a *allowance) setCentralLimit(central int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.central = central
+	a.limit = cmp.Or(min(a.own, central), a.own, central)
+}
+
+func (a *allowance) currentLimit() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.limit
 }
 
 // turnMonth needs a.mu. Months keep their own counts, so a clock that leaps and returns gives nothing back.
@@ -99,14 +115,16 @@ func (a *allowance) spent() int64 {
 }
 
 // refusal says why cellular may not be used, if so.
-func (a *allowance) refusal() error {
+func (a *allowance) refusal() error { return a.refusalUnder(a.currentLimit()) }
+
+func (a *allowance) refusalUnder(limit int64) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
-	case a.limit == 0:
+	case limit == 0:
 		return nil
-	case a.spent() >= a.limit:
-		return fmt.Errorf("%w (%s in %s)", ErrCellularCap, humanize.Bytes(uint64(a.limit)), a.month)
+	case a.spent() >= limit:
+		return fmt.Errorf("%w (%s in %s)", ErrCellularCap, humanize.Bytes(uint64(limit)), a.month)
 	case a.unsaved != nil:
 		return fmt.Errorf("%w, for all it knows, since it can't save the count: %w", ErrCellularCap, a.unsaved)
 	}
@@ -165,12 +183,19 @@ func (a *allowance) read() (month, fresh int64) {
 }
 
 // around meters all connections that dial opens. A nil dial uses the network as it is.
-func (a *allowance) around(dial wire.DialFunc) wire.DialFunc {
+func (a *allowance) around(dial wire.DialFunc) wire.DialFunc { return a.meter(dial, a.refusal) }
+
+// underOwnCap is around for what the central cap must not stop.
+func (a *allowance) underOwnCap(dial wire.DialFunc) wire.DialFunc {
+	return a.meter(dial, func() error { return a.refusalUnder(a.own) })
+}
+
+func (a *allowance) meter(dial wire.DialFunc, refusal func() error) wire.DialFunc {
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: connectWithin}).DialContext
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		err := a.refusal()
+		err := refusal()
 		if err != nil {
 			return nil, err
 		}
@@ -178,13 +203,14 @@ func (a *allowance) around(dial wire.DialFunc) wire.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return meteredConn{conn, a}, nil
+		return meteredConn{conn, a, refusal}, nil
 	}
 }
 
 type meteredConn struct {
 	net.Conn
 	allowance *allowance
+	refusal   func() error
 }
 
 func (c meteredConn) Read(b []byte) (int, error) {
@@ -196,7 +222,7 @@ func (c meteredConn) Read(b []byte) (int, error) {
 func (c meteredConn) Write(b []byte) (int, error) { return c.meter(c.Conn.Write, b) }
 
 func (c meteredConn) meter(move func([]byte) (int, error), b []byte) (int, error) {
-	err := c.allowance.refusal()
+	err := c.refusal()
 	if err != nil {
 		return 0, err
 	}
@@ -252,7 +278,7 @@ func (t *Tablet) stranded() error {
 func (t *Tablet) unlessStranded(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for t.cfg.CellularCap > 0 && pause.For(ctx, capPatience*time.Second) {
+		for t.allowance.currentLimit() > 0 && pause.For(ctx, capPatience*time.Second) {
 			t.mu.Lock()
 			err := t.stranded()
 			t.mu.Unlock()

@@ -29,7 +29,7 @@ func newCards(list *titleList) cards {
 
 func (c cards) serve(w http.ResponseWriter, r *http.Request) error {
 	digest, err := title.ParseHash(r.PathValue("digest"))
-	list := c.list.held.Load()
+	list := c.list.current()
 	place := -1
 	if err == nil && list != nil {
 		place = slices.IndexFunc(list.titles, func(l originapi.Listed) bool { return l.Card != nil && *l.Card == digest })

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,9 +35,11 @@ type titleList struct {
 
 type heldList struct {
 	digest title.Hash
-	// titles has those within the age limit, and next the episode after each.
-	titles []originapi.Listed
-	next   map[string]string
+	all    []originapi.Listed
+	// titles has those within ageLimit, and next the episode after each.
+	ageLimit *int
+	titles   []originapi.Listed
+	next     map[string]string
 }
 
 // listAnswer is the body of GET /titles.
@@ -56,8 +59,27 @@ type listEntry struct {
 
 func (l *titleList) decode(encoded []byte) (*heldList, error) {
 	titles, err := originapi.DecodeList(encoded)
-	titles = slices.DeleteFunc(titles, func(listed originapi.Listed) bool { return !listed.Suits(l.tablet.cfg.AgeLimit) })
-	return &heldList{digest: title.Sum(encoded), titles: titles, next: nextEpisodes(titles)}, err
+	return heldList{digest: title.Sum(encoded), all: titles}.within(nil), err
+}
+
+func (h heldList) within(ageLimit *int) *heldList {
+	h.ageLimit, h.titles = ageLimit, h.all
+	if ageLimit != nil {
+		h.titles = slices.DeleteFunc(slices.Clone(h.all), func(listed originapi.Listed) bool { return !listed.Suits(ageLimit) })
+	}
+	h.next = nextEpisodes(h.titles)
+	return &h
+}
+
+// current gives the list in hand, or nil, under the age limit as it is now.
+func (l *titleList) current() *heldList {
+	held, ageLimit := l.held.Load(), l.tablet.central.ageLimit()
+	if held == nil || reflect.DeepEqual(held.ageLimit, ageLimit) {
+		return held
+	}
+	sifted := held.within(ageLimit)
+	l.held.CompareAndSwap(held, sifted)
+	return sifted
 }
 
 // recall takes up the list in the spool.
@@ -92,7 +114,7 @@ func (l *titleList) serve(w http.ResponseWriter, r *http.Request) error {
 	case <-r.Context().Done():
 		return r.Context().Err()
 	}
-	list := l.held.Load()
+	list := l.current()
 	if list == nil {
 		return unavailable(w, fmt.Errorf("can't fetch the list of titles: %w", err))
 	}

@@ -67,5 +67,5 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("held_bytes", "Chunks that the tablet holds.", float64(held))
 	gauge("stock_bytes", "Chunks in its own stock, beside those.", float64(stocked))
 	gauge("cellular_month_bytes", "Bytes over cellular in this month, by UTC, across restarts.", float64(month))
-	gauge("cellular_cap_bytes", "The monthly cap on those, or 0 for none.", float64(c.cfg.CellularCap))
+	gauge("cellular_cap_bytes", "The monthly cap on those, or 0 for none.", float64(c.allowance.currentLimit()))
 }

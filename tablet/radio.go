@@ -92,7 +92,7 @@ func (r *radio) hello(s *stream, looks []bidding.Look) {
 	t.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
 		defer cancel()
-		welcome, err := r.client.Hello(ctx, hello)
+		welcome, err := t.central.hello(ctx, r.client, hello)
 		if err == nil {
 			t.placement.follow(welcome.Record)
 		}

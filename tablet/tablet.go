@@ -39,6 +39,7 @@ type Tablet struct {
 	names     names
 	server    *server
 	allowance allowance
+	central   central
 	downloads *downloads
 	need      apapi.Need
 	renewer   *renewer
@@ -112,6 +113,7 @@ func New(cfg Config) (*Tablet, error) {
 	t.reporter = newReporter(t)
 	t.claimant.tablet = t
 	t.claimant.recall()
+	t.central.recall(t)
 	t.recallAllowance()
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
 		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
@@ -133,6 +135,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.renewer.run)
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimant.keepClaiming)
+	t.tasks.Go(t.central.run)
 	t.tasks.Go(t.watchForRoom)
 	t.tasks.Go((&stocker{ownStock: t.stock}).run)
 	t.cfg.Locator.Locate(t.need.Within(ctx), t.visitor.visit)

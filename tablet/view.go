@@ -12,7 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/model/viewing"
 )
 
-// ErrAgeLimit means that a title is rated above Config.AgeLimit, or not at all.
+// ErrAgeLimit means that a title is rated above Config.AgeLimit or the central one, or not at all.
 var ErrAgeLimit = errors.New("the title is not rated as within this tablet's age limit")
 
 // Start says what to play.
@@ -126,7 +126,7 @@ func (t *Tablet) failedToOpen(ctx context.Context, name string, err error) error
 
 // newView is the only way to a title's chunks.
 func (t *Tablet) newView(e *edition, label int32) (*View, error) {
-	if !e.Details.Suits(t.cfg.AgeLimit) {
+	if !e.Details.Suits(t.central.ageLimit()) {
 		return nil, ErrAgeLimit
 	}
 	t.mu.Lock()
