@@ -49,6 +49,7 @@ func (d *Disk) Hold(ctx context.Context, hashes []title.Hash) (*Hold, error) {
 	if err != nil {
 		return nil, err
 	}
+	hashes = slices.Compact(slices.Clone(hashes)) // A repeat would take a span of its own.
 	found, err := d.locate(ctx, hashes, d.inventory.leading)
 	if err != nil {
 		return nil, err

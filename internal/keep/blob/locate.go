@@ -51,6 +51,10 @@ func (d *Disk) locate(ctx context.Context, hashes []title.Hash, accept func(...e
 			accepted = copy(found[i:], run[:accept(run...)])
 		}
 		i += max(accepted, 1)
+		// A still picture, or silence, is one chunk over and over.
+		for ; i < len(hashes) && hashes[i] == hashes[i-1]; i++ {
+			found[i] = found[i-1]
+		}
 	}
 	return found, nil
 }
