@@ -22,6 +22,9 @@ import (
 // tidyEvery is the time between two looks for the outlines of purged versions.
 const tidyEvery = time.Minute
 
+// outlineWait lets the read of one title go round a disk that hangs.
+const outlineWait = 10 * time.Second
+
 var errPurged = errors.New("the version has been purged")
 
 // tracksOf gives a manifest's tracks, or errPurged. It goes by the catalogue's IDs, which are hashes of the tracks,
@@ -108,6 +111,8 @@ func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, er
 			continue
 		}
 		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, outlineWait)
+			defer cancel()
 			read, err := s.outlines.Outline(ctx, entry.Manifest)
 			if blob.Lost(err) {
 				listings[i] = Listing{Title: entry, Unreadable: s.catalogue.Tracks(entry)}

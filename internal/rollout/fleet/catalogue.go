@@ -86,10 +86,11 @@ func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
 	return c, nil
 }
 
+// readCatalogue takes as long as a cold node needs for all the manifests. The host bounds the read of each.
 func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
-	ctx, cancel := context.WithTimeout(ctx, etcdWait)
+	syncing, cancel := context.WithTimeout(ctx, etcdWait)
 	defer cancel()
-	err := t.node.host.SyncCatalogue(ctx)
+	err := t.node.host.SyncCatalogue(syncing)
 	if err != nil {
 		return nil, fmt.Errorf("read the catalogue: %w", err)
 	}
