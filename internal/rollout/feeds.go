@@ -3,7 +3,6 @@ package rollout
 import (
 	"math/bits"
 	"slices"
-	"sort"
 
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
@@ -25,9 +24,11 @@ func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) duty.Feeds 
 	if !isEnd && table != l.Table.Digest() {
 		return feeds
 	}
-	aps, cutOffs := l.index.Ranking(lane)
+	aps, _ := l.index.Ranking(lane)
 	level := share.Reach()[share.ReachOf(lane)].Level()
-	rank := sort.Search(len(aps), func(i int) bool { return cutOffs[i] > level || cutOffs[i] == level && aps[i] >= ap })
+	further := len(l.index.Holding(lane, level-1))
+	place, _ := slices.BinarySearch(l.index.Holding(lane, level)[further:], ap)
+	rank := further + place
 	if rank == 0 {
 		return feeds
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
@@ -263,16 +264,18 @@ type storedAP struct {
 func (p *Placement) Encode() []byte {
 	stored := storedPlacement{Number: p.Number, Base: p.Base, Extra: p.Extra, Tables: [][]byte{p.Table.Encode()}}
 	seen := map[Digest]bool{p.Table.digest: true}
-	for ap, s := range p.Shares {
+	for _, s := range p.Shares {
 		if !seen[s.table.digest] {
 			seen[s.table.digest], stored.Tables = true, append(stored.Tables, s.table.Encode())
 		}
-		a := storedAP{Share: s.Encode(), Unconfirmed: p.Unconfirmed[ap]}
-		if p.Planned[ap].digest != s.digest {
+	}
+	stored.APs = parallel.Map(len(p.Shares), func(ap int) storedAP {
+		a := storedAP{Share: p.Shares[ap].Encode(), Unconfirmed: p.Unconfirmed[ap]}
+		if p.Planned[ap].digest != p.Shares[ap].digest {
 			a.Planned = p.Planned[ap].Encode()
 		}
-		stored.APs = append(stored.APs, a)
-	}
+		return a
+	})
 	return marshal(placementFormat, stored)
 }
 
@@ -295,15 +298,17 @@ func Decode(data []byte) (*Placement, error) {
 			p.Table = t
 		}
 	}
-	for ap, a := range stored.APs {
-		if err := p.add(a, tables); err != nil {
+	aps := len(stored.APs)
+	p.Shares, p.Unconfirmed, p.Planned = make([]*Share, aps), make([]bool, aps), make([]*Share, aps)
+	for ap, err := range parallel.Map(aps, func(ap int) error { return p.set(ap, stored.APs[ap], tables) }) {
+		if err != nil {
 			return nil, fmt.Errorf("placement: access point %d: %w", ap, err)
 		}
 	}
 	return p, nil
 }
 
-func (p *Placement) add(a storedAP, tables map[Digest]*Table) error {
+func (p *Placement) set(ap int, a storedAP, tables map[Digest]*Table) error {
 	digest, err := TableOf(a.Share)
 	if err != nil {
 		return err
@@ -319,6 +324,6 @@ func (p *Placement) add(a storedAP, tables map[Digest]*Table) error {
 	if planned.table.digest != p.Table.digest || !a.Unconfirmed && digest != p.Table.digest {
 		return errors.New("share is on another track table")
 	}
-	p.Shares, p.Unconfirmed, p.Planned = append(p.Shares, share), append(p.Unconfirmed, a.Unconfirmed), append(p.Planned, planned)
+	p.Shares[ap], p.Unconfirmed[ap], p.Planned[ap] = share, a.Unconfirmed, planned
 	return nil
 }
