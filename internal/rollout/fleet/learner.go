@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -17,7 +18,7 @@ import (
 const (
 	// A trip is over when none of its contacts has been reported for tripGapSeconds.
 	tripGapSeconds = 600
-	// maxHeld bounds the contacts that wait in memory, and a sixteenth of it the views.
+	// maxHeld bounds the contacts that wait in memory, a quarter of it the trips that go on, and a sixteenth the views.
 	maxHeld = 1 << 23
 )
 
@@ -63,6 +64,11 @@ type learner struct {
 	// disguise turns a trip's number into the one that this term's notes have.
 	disguise maphash.Seed
 
+	// harvesting guards tails, which has the last contact of each trip that went on at the last harvest. Take it before mu.
+	harvesting sync.Mutex
+	tails      map[uint64]tripContact
+
+	// Every summary waits for mu.
 	mu       sync.Mutex
 	trips    map[uint64][]tripContact
 	held     int
@@ -73,7 +79,10 @@ type learner struct {
 }
 
 func newLearner() *learner {
-	return &learner{disguise: maphash.MakeSeed(), trips: map[uint64][]tripContact{}, measured: measurements{byTrack: map[chunk.TrackID]float64{}}, since: now()}
+	return &learner{
+		disguise: maphash.MakeSeed(), tails: map[uint64]tripContact{}, trips: map[uint64][]tripContact{},
+		measured: measurements{byTrack: map[chunk.TrackID]float64{}}, since: now(),
+	}
 }
 
 func (l *learner) observe(news *tidings, c *catalogue) {
@@ -112,13 +121,9 @@ func (l *learner) harvest(at float64, aps int) (*measurements, float64) {
 	l.mu.Lock()
 	m, trips, seconds := l.measured, l.trips, now()-l.since
 	l.measured, l.since, l.trips = measurements{byTrack: map[chunk.TrackID]float64{}}, now(), map[uint64][]tripContact{}
-	for trip, contacts := range trips {
-		if last := slices.MaxFunc(contacts, byEntry); at-last.Leave < tripGapSeconds {
-			l.trips[trip] = []tripContact{last}
-		}
-	}
-	l.held = len(l.trips)
+	l.held = 0
 	l.mu.Unlock()
+	l.joinTails(trips, at)
 	census := make(journey.Census, aps)
 	for _, contacts := range trips {
 		if len(contacts) < 2 {
@@ -132,6 +137,23 @@ func (l *learner) harvest(at float64, aps int) (*measurements, float64) {
 	}
 	m.crowds = census.Crowds()
 	return &m, seconds
+}
+
+// joinTails adds to each trip the contact at which it was last cut, and keeps the last contacts of those that go on.
+func (l *learner) joinTails(trips map[uint64][]tripContact, at float64) {
+	l.harvesting.Lock()
+	defer l.harvesting.Unlock()
+	for trip, contacts := range trips {
+		tail, goesOn := l.tails[trip]
+		if goesOn {
+			contacts = append(contacts, tail)
+			trips[trip] = contacts
+		}
+		if goesOn || len(l.tails) < maxHeld/4 {
+			l.tails[trip] = slices.MaxFunc(contacts, byEntry)
+		}
+	}
+	maps.DeleteFunc(l.tails, func(_ uint64, last tripContact) bool { return at-last.Leave >= tripGapSeconds })
 }
 
 func byEntry(a, b tripContact) int { return cmp.Compare(a.Enter, b.Enter) }

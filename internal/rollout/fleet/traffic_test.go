@@ -39,6 +39,7 @@ func TestContactsBecomeJourneysWithoutTripOrClock(t *testing.T) {
 	m, _ = l.harvest(1060+tripGapSeconds, 10)
 	require.Equal(t, [][]contact{{{AP: 2, Enter: 0, Leave: 10}, {AP: 3, Enter: 30, Leave: 40}}}, m.journeys)
 	require.Empty(t, l.trips)
+	require.Empty(t, l.tails)
 }
 
 func TestALateTitleIsJudgedByItsTimeOnOffer(t *testing.T) {
