@@ -182,7 +182,7 @@ settings() {
 	echo "all but the paused after $(until_behind $stragglers roadside settings set backhaul-mbps=13) s"
 	echo "those after $(until_behind 0 kill -CONT "$last_agents") s"
 	restart_leader
-	echo "all, from a leader's death, after $(until_behind 0 roadside settings set backhaul-mbps=14) s"
+	echo "all, under a new leader, after $(until_behind 0 roadside settings set backhaul-mbps=14) s"
 }
 
 restart_leader() {
