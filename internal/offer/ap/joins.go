@@ -47,7 +47,7 @@ func (j joins) Accept() (net.Conn, error) {
 
 func (j joins) tooLate(conn net.Conn) bool {
 	var waited time.Duration
-	wire.OnSocket(conn, func(fd int) { waited = stateOf(fd).unheard })
+	wire.OnSocket(conn, func(fd int) { waited = stateOf(fd).sinceData }) // Its hanging up is a packet too.
 	if waited < joinWait {
 		return false
 	}
