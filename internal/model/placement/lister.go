@@ -16,6 +16,9 @@ type lister struct {
 	bySlot   *Share
 	selected chunk.Set
 	singles  int
+	// byTrack has the chunks so far, which number listed. One slice would leave four times its size behind as it grew.
+	byTrack [][]listedChunk
+	listed  int
 }
 
 // newLister needs only the bands and the digest of a table that has so many tracks.
@@ -32,7 +35,7 @@ func (l *lister) add(slot int, e *Entry) {
 	l.selected = resized(l.selected, e.Count())
 	s.selected(e, l.selected)
 	s.addSingles(chunk.TrackID(slot), l.selected)
-	before := len(l.list.chunks)
+	chunks := make([]listedChunk, 0, l.selected.Len())
 	for index := range l.selected.All() {
 		id := bySlot(int32(slot), index)
 		lane, level := s.table.locateIn(e, index)
@@ -47,10 +50,11 @@ func (l *lister) add(slot int, e *Entry) {
 		case s.inGap(id):
 			kind = inGap
 		}
-		l.list.chunks = append(l.list.chunks, listedChunk{number: index<<kindBits | kind, place: NewCut(lane, level)})
+		chunks = append(chunks, listedChunk{number: index<<kindBits | kind, place: NewCut(lane, level)})
 	}
-	if len(l.list.chunks) > before {
-		t := listedTrack{id: e.Track, bytes: uint32(min(e.Bytes, math.MaxUint32)), slot: int32(slot), end: int32(len(l.list.chunks)), batch: e.Batch}
+	if len(chunks) > 0 {
+		l.byTrack, l.listed = append(l.byTrack, chunks), l.listed+len(chunks)
+		t := listedTrack{id: e.Track, bytes: uint32(min(e.Bytes, math.MaxUint32)), slot: int32(slot), end: int32(l.listed), batch: e.Batch}
 		l.list.tracks = append(l.list.tracks, t)
 	}
 }
@@ -59,7 +63,7 @@ func (l *lister) finish() (*List, error) {
 	if l.singles != len(l.bySlot.singles) { // The table doesn't place one, or the cuts select it.
 		return nil, fmt.Errorf("share: %w", errDamaged)
 	}
-	list := &List{share: l.list.share, tracks: slices.Clone(l.list.tracks), chunks: slices.Clone(l.list.chunks)}
+	list := &List{share: l.list.share, tracks: slices.Clone(l.list.tracks), chunks: slices.Concat(l.byTrack...)}
 	list.complete(l.bySlot.table.digest, l.bySlot.cuts)
 	return list, nil
 }
