@@ -147,11 +147,28 @@ func (s diskShelf) path(hash title.Hash) string {
 }
 
 func (s diskShelf) put(hash title.Hash, b []byte) error {
-	err := os.WriteFile(s.path(hash), b, 0o600)
+	err := writeInPieces(s.path(hash), b)
 	if err != nil {
 		s.remove(hash)
 	}
 	return err
+}
+
+// filePiece is the most to write at once. For a whole chunk Linux would break up, and clear, megabytes of unused memory.
+const filePiece = 128 << 10
+
+func writeInPieces(path string, b []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	for piece := range slices.Chunk(b, filePiece) {
+		_, err = file.Write(piece)
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (s diskShelf) get(c title.Chunk) ([]byte, error) {

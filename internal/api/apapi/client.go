@@ -97,7 +97,7 @@ func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &watchedConn{thrift.Conn(raw), &c.watch, c.end}
+	socket := &watchedConn{&gatherer{Conn: thrift.Conn(raw)}, &c.watch, c.end}
 	c.socket.Store(socket)
 	c.watch.hear()
 	connected := time.Now()

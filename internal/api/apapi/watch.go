@@ -3,7 +3,6 @@ package apapi
 import (
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"time"
 )
@@ -121,13 +120,13 @@ func (w *watch) check() {
 
 // watchedConn counts every byte received as a sign of life, and calls lost once no more can come.
 type watchedConn struct {
-	net.Conn
+	*gatherer
 	watch *watch
 	lost  func()
 }
 
 func (c watchedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.gatherer.Read(p)
 	if n > 0 {
 		c.watch.hear()
 	}

@@ -25,6 +25,8 @@ type call struct {
 	changed sync.Cond
 	answer  *http.Response // nil until its head has come
 	unread  bytes.Buffer
+	// room is what is left of a waiting reader's buffer. Bytes go straight there.
+	room []byte
 	// received counts the answer's bytes, and parts those of the request that the server has room for.
 	received int64
 	parts    int
@@ -189,7 +191,9 @@ func (c *call) receive(data []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ended == nil {
-		c.unread.Write(data)
+		n := copy(c.room, data)
+		c.room = c.room[n:]
+		c.unread.Write(data[n:])
 		c.received += int64(len(data))
 		c.changed.Broadcast()
 	}
@@ -212,15 +216,19 @@ func (c *call) allowMore() {
 func (c *call) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.unread.Len() == 0 && c.ended == nil {
+	n, _ := c.unread.Read(p) // Its only error is that it has none.
+	c.room = p[n:]
+	for n == 0 && len(p) > 0 && c.ended == nil {
 		c.changed.Wait()
+		n = len(p) - len(c.room)
 	}
-	if c.unread.Len() == 0 {
+	c.room = nil
+	if n == 0 && c.unread.Len() == 0 {
 		c.answer.Trailer = c.trailer
 		return 0, c.ended
 	}
-	defer c.allowMore()
-	return c.unread.Read(p)
+	c.allowMore()
+	return n, nil
 }
 
 func (c *call) Close() error {

@@ -1,0 +1,55 @@
+package apapi
+
+import (
+	"errors"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+const (
+	// Once gatherAfter bytes have come, the next are read when there are gatherBytes, or after gatherTime. That is
+	// the most that a verdict among them, or a chunk's end, is put off. A larger batch would leave the processor's cache.
+	gatherAfter, gatherBytes = 32 << 10, 256 << 10
+	gatherTime               = 15 * time.Millisecond
+)
+
+// A gatherer has the kernel wake its reader once for many packets of a fast stream. A wake-up costs more than
+// decrypting and hashing all that it would bring.
+type gatherer struct {
+	net.Conn
+	// came counts the bytes since it last gathered, and drained says that the last read left none.
+	came    int
+	drained bool
+}
+
+func (g *gatherer) Read(p []byte) (n int, err error) {
+	_, isSocket := g.Conn.(syscall.Conn)
+	if isSocket && g.drained && g.came >= gatherAfter {
+		n, err = g.gather(p)
+	} else {
+		n, err = g.Conn.Read(p)
+	}
+	for errors.Is(err, os.ErrDeadlineExceeded) { // Only gather sets one, but that may be after it has returned.
+		_ = g.SetReadDeadline(time.Time{}) // If it fails, so does the read.
+		n, err = g.Conn.Read(p)
+	}
+	g.came, g.drained = min(g.came+n, gatherAfter), n < len(p)
+	return n, err
+}
+
+func (g *gatherer) gather(p []byte) (int, error) {
+	g.came = 0
+	g.wakeFor(gatherBytes)
+	defer g.wakeFor(1)
+	limit := time.AfterFunc(gatherTime, func() { _ = g.SetReadDeadline(time.Unix(1, 0)) })
+	defer limit.Stop()
+	return g.Conn.Read(p)
+}
+
+func (g *gatherer) wakeFor(bytes int) {
+	wire.OnSocket(g.Conn, func(fd int) { _ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
+}
