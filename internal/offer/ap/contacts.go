@@ -2,7 +2,6 @@ package ap
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -17,7 +16,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/model/bidding"
 )
@@ -25,8 +23,6 @@ import (
 const (
 	// tabletSilence ends a contact with bytes on their way when keepAlive would end an idle one.
 	tabletSilence = 8 * time.Second
-	// goneGrid has the requests of a crowd look for their tablets together.
-	goneGrid = 10 * refillEvery
 	// A tablet makes about one request a second, and a few dozen on joining.
 	requestsPerSecond, requestBurst = 250, 500
 	// pingsPerSecond take about a fortieth of a radio's airtime, and of a router's processor. Most sites have few
@@ -60,6 +56,7 @@ type contact struct {
 	guides   *rate.Limiter
 	nameless bidding.Tablet
 	link     *airlink
+	absence  absence
 	enter    time.Time
 	// clearance has the tracks that it may be given.
 	clearance *clearance
@@ -88,6 +85,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
 	c.nameless = bidding.Tablet(rand.Uint64())
 	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT, cs.writesPace)
+	c.absence.link = c.link
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	cs.count.Add(1)
 	return c, nil
@@ -138,22 +136,14 @@ func (cs *contacts) greet(r *http.Request) {
 	}
 }
 
-// whenGone calls gone if a request's tablet falls silent before ctx ends. A vehicle leaves without a word,
-// and its requests would go on taking airtime and backhaul. By then the tablet has given them up too.
-func (cs *contacts) whenGone(ctx context.Context, r *http.Request, gone func()) {
+// endIfGone ends a request's send if its tablet falls silent before stop is called.
+func (cs *contacts) endIfGone(r *http.Request, s *send) (stop func()) {
 	c, open := cs.of(r)
 	if !open || !c.greeted.Load() {
-		return
+		return func() {}
 	}
-	go func() {
-		for wait := apapi.Patience; pause.For(ctx, pause.OnGrid(wait, goneGrid)); {
-			wait = apapi.Patience - c.link.state().unheard
-			if wait <= 0 {
-				gone()
-				return
-			}
-		}
-	}()
+	c.absence.watch(s)
+	return func() { c.absence.forget(s) }
 }
 
 func (cs *contacts) airlink(r *http.Request) *airlink {

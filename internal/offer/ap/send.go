@@ -85,7 +85,7 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	var reader *reading
 	if verdict == bidding.Admitted {
 		defer sr.finish(s)
-		sr.contacts.whenGone(ctx, r, func() { cancel(errGone) })
+		defer sr.contacts.endIfGone(r, s)()
 		// If the chunk can go at once, damage is still in time for a plain refusal.
 		if !s.unchecked && s.valve.open() {
 			reader, err = sr.health.open(ctx, s.Request.Chunk)
