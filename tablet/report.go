@@ -156,9 +156,11 @@ func (r *reporter) take() *experience.Report {
 
 // keepAccounts brings up to date, once a second, what changes with time alone.
 func (t *Tablet) keepAccounts() {
+	ration := newRationer(t)
 	for pause.For(t.life, pause.OnGrid(time.Second, time.Second)) {
 		t.followAllowance()
 		t.mu.Lock()
+		ration.follow()
 		t.reporter.expect(t.trip.Route())
 		for _, s := range t.streams {
 			s.feed.noteWait()

@@ -94,6 +94,7 @@ func printPassengers(w io.Writer, p *fleetapi.Passengers) {
 func printCellular(w io.Writer, p *fleetapi.Passengers, c *fleetapi.Cellular) {
 	fmt.Fprintf(w, "cellular\tin 5 minutes: %s, a load of %.3f. Now %.3f, for a budget of %g, at a price of %.2f\n",
 		byteSize(p.CellularBytes), p.CellularLoad, c.Load, c.Budget, c.Price)
+	printCellularMonth(w, c.Month)
 	for _, district := range slices.Sorted(maps.Keys(c.Surcharges)) {
 		fmt.Fprintf(w, "\tfull in district %q, where it costs %.2f more\n", district, c.Surcharges[district])
 	}

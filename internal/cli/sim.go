@@ -28,7 +28,7 @@ const anyRendition = -1
 type simRun struct {
 	stocks                                     stockFlags
 	rendition                                  int
-	method, tablet                             string
+	method, tablet, allowance                  string
 	logPath, outagesOf, historyPath, from, out string
 	plane                                      control.Options
 	deadline                                   time.Duration
@@ -54,6 +54,7 @@ func simCommand() *cobra.Command {
 	f.IntVar(&r.rendition, "rendition", anyRendition, "pin the tablets and the placement to this rung of the ladder, from 0 for the full one")
 	f.Float64SliceVar(&r.plane.RungUse, "rung-use", nil, "place the ladder's renditions for these `shares` of viewing, such as 0.5,0.3,0.1,0.1")
 	f.Float64Var(&r.budget, "cellular-budget", tariff.DefaultBudget, "cellular load that the fleet may spend on a better picture")
+	f.StringVar(&r.allowance, "cellular-allowance", noAllowance, "cellular data that the fleet may spend in the run, which stands for a month: a `size` such as 500GB")
 	f.BoolVar(&r.fairAirtime, "fair-airtime", false, "have the radios share their time evenly among tablets, as stock ones do")
 	f.BoolVar(&r.originOnly, "origin-only", false, "have access points relay from the origin alone, as the peers' do")
 	f.Float64Var(&r.radioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")
@@ -98,6 +99,11 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	if r.out != "" && r.method != sim.Scatter {
 		return errors.New("--out needs --placement scatter: a peer has no stored form")
 	}
+	allowance, err := parseAllowance(r.allowance)
+	if err != nil {
+		return err
+	}
+	opt.CellularAllowance = allowance
 	city, live, err := loadFor(dir, r.from)
 	if err == nil && r.from != "" {
 		opt.First, err = readPlacement(r.from, city)

@@ -176,6 +176,8 @@ type Outlook struct {
 	Record *placement.Record
 	// Model names the blob of the flow model, and is zero if there is none.
 	Model placement.Digest
+	// Ration is as in CellularMonth.
+	Ration float64 `cbor:",omitempty"`
 }
 
 // VerifyRecord checks that the origin signed an activation record.

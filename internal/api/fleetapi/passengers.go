@@ -60,6 +60,7 @@ type Cellular struct {
 	// Price is as in flow.Prices. Surcharges has what comes on top in each district whose cellular is full.
 	Price      float64            `json:"price"`
 	Surcharges map[string]float64 `json:"surcharges"`
+	Month      CellularMonth      `json:"month"`
 }
 
 // A Suspect is an access point that lets passengers down.

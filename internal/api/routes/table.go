@@ -56,6 +56,7 @@ var (
 		takes("search", "Only those with this in their name, vehicle, district or version")
 	Settings       = read[[]fleetapi.Setting]("listSettings", fleetapi.PathSettings, "What is set centrally for devices").also(monitor)
 	ChangeSettings = command[[]fleetapi.Setting, done]("changeSettings", fleetapi.PathSettings, "Change settings, all or none; an empty value removes one")
+	Allowance      = command[fleetapi.Allowance, done]("setAllowance", fleetapi.PathAllowance, "Set the cellular that all tablets may spend in a month")
 )
 
 // Plans.

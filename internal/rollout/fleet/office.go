@@ -173,7 +173,7 @@ func (o *office) page(r *http.Request) (fleetapi.Page, error) {
 
 func (o *office) outlook(*http.Request) (fleetapi.Outlook, error) {
 	records := o.node.mirror.records()
-	outlook := fleetapi.Outlook{Model: placement.Digest(records.settings.Model)}
+	outlook := fleetapi.Outlook{Model: placement.Digest(records.settings.Model), Ration: records.allowance.Halvings}
 	if active := records.state.Active; active != nil {
 		outlook.Record = &active.Record
 	}

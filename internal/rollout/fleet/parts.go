@@ -14,6 +14,7 @@ type parts struct {
 	viewing    *viewingTime
 	planInputs *planInputs
 	passengers *passengers
+	billing    *billing
 	commands   *commands
 	surveyor   *surveyor
 	events     *events
@@ -29,6 +30,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.viewing = &viewingTime{tenure: of.tenure, archive: p.archive, salvage: p.salvage}
 	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}
 	p.passengers = newPassengers()
+	p.billing = newBilling(of.tenure, p.passengers, from.allowance)
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
 	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, taking: newRefresher[*survey]()}
 	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}

@@ -14,17 +14,19 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/rollout/tariff"
 )
 
 // The keys in etcd. Every node follows those under followed.
 const (
-	followed    = "fleet/followed/"
-	keyState    = followed + "state"    // a rollout.State
-	keySettings = followed + "settings" // settings
-	keyMembers  = followed + "members/" // then a page number: []member
-	keyLeader   = followed + "leader"   // a claim
-	keyEvents   = followed + "events"   // a calendar
-	keyBlobs    = "fleet/blobs/"        // then a digest; see (*archive).putListed
+	followed     = "fleet/followed/"
+	keyState     = followed + "state"     // a rollout.State
+	keySettings  = followed + "settings"  // settings
+	keyMembers   = followed + "members/"  // then a page number: []member
+	keyLeader    = followed + "leader"    // a claim
+	keyEvents    = followed + "events"    // a calendar
+	keyAllowance = followed + "allowance" // a tariff.Allowance
+	keyBlobs     = "fleet/blobs/"         // then a digest; see (*archive).putListed
 	// A leader of a release that knew no viewing time drops it from the settings, and deletes what keyBlobs
 	// lists and they don't name. So it has a second record, and a list of its own.
 	keyViewing      = followed + "viewing"   // a viewingRecord
@@ -83,6 +85,7 @@ type records struct {
 	calendar      calendar
 	// deviceSettings has a key of its own, which a leader of an earlier release leaves alone.
 	deviceSettings deviceSettings
+	allowance      tariff.Allowance
 	// claim is empty, and claimRevision 0, while no node claims to lead.
 	claim         claim
 	claimRevision int64
@@ -123,6 +126,9 @@ func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, err
 		case key == keyDeviceSettings:
 			next.deviceSettings = deviceSettings{}
 			err = fleetapi.Unpack(kv.Value, &next.deviceSettings)
+		case key == keyAllowance:
+			next.allowance = tariff.Allowance{}
+			err = fleetapi.Unpack(kv.Value, &next.allowance)
 		case key == keyEvents:
 			next.calendar = calendar{}
 			err = fleetapi.Unpack(kv.Value, &next.calendar)

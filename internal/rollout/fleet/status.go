@@ -38,6 +38,7 @@ func (s *surveyor) describe() (fleetapi.Status, error) {
 	status := v.described
 	status.Time, status.Problem = s.node.Clock().UTC(), v.problem(s.archive.lostProblem())
 	status.Events = v.calendar.from(status.Time).summary(v.roster)
+	status.Cellular.Month = s.term.billing.describe()
 	status.State = status.Summarise()
 	return status, nil
 }

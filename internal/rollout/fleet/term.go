@@ -126,6 +126,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(n.Note, t.learning.note)
 	t.every(n.Note/pagesPerNote, t.devices.savePage)
 	t.every(time.Hour, t.devices.forget)
+	t.every(n.Note, t.billing.count)
 	t.every(reviewEvery, t.reviewPassengers)
 	t.every(time.Second, t.salvage.finishSalvage)
 	t.every(notesPerViewingSave*n.Note, t.viewing.saveViewing)

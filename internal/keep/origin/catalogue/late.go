@@ -28,6 +28,7 @@ var undoes = map[string][]string{
 	"hold":       {"hold"},
 	"replan":     {"hold", "replan", "rollback"},
 	"rollback":   {"hold", "replan", "rollback"},
+	"allowance":  {"allowance"},
 	"lines":      {"lines"},
 	"forecasts":  {"forecasts", "city"},
 	"aps":        {"aps", "aps/retire", "city"},
