@@ -18,6 +18,9 @@ const (
 // A Month is the time that an allowance is for, in seconds.
 type Month struct{ From, To int64 }
 
+func (m Month) length() float64 { return float64(m.To - m.From) }
+func (m Month) slack() float64  { return slackShare * m.length() }
+
 // An Allowance paces the fleet's cellular through each month, by a ration: how many times tablets halve the largest
 // picture that they may fetch over cellular. It is stored as it is. See journal/allowance.md.
 type Allowance struct {
@@ -31,6 +34,8 @@ type Allowance struct {
 	// Wanted is the bytes that would have been spent with no ration in Seconds. Both fade.
 	Wanted  float64 `cbor:"5,keyasint"`
 	Seconds float64 `cbor:"6,keyasint"`
+	// Overrun is the bytes by which spending has lately outrun what the rations were meant to give.
+	Overrun float64 `cbor:"7,keyasint"`
 }
 
 // Count adds the bytes that tablets have reported since the last call, and sets the ration at which the rest of
@@ -39,9 +44,8 @@ func (a *Allowance) Count(now float64, month Month, bytes int64) {
 	if a.Spent == nil {
 		a.Spent, a.At = map[int64]int64{}, now
 	}
-	length := float64(month.To - month.From)
 	if !a.IsSpent(month) { // The lowest rung says nothing of what is wanted.
-		a.learn(max(now-a.At, 0), float64(bytes), memoryShare*length)
+		a.learn(max(now-a.At, 0), float64(bytes), month)
 	}
 	a.At = now
 	a.Spent[month.From] += bytes
@@ -51,10 +55,24 @@ func (a *Allowance) Count(now float64, month Month, bytes int64) {
 // IsSpent reports a month that has nothing left.
 func (a *Allowance) IsSpent(month Month) bool { return a.Bytes > 0 && a.Spent[month.From] >= a.Bytes }
 
-func (a *Allowance) learn(seconds, bytes, memory float64) {
+func (a *Allowance) learn(seconds, bytes float64, month Month) {
+	memory := memoryShare * month.length()
 	kept := math.Exp(-seconds / memory)
 	a.Wanted = kept*a.Wanted + bytes*math.Exp2(a.Halvings)
 	a.Seconds = kept*a.Seconds + (1-kept)*memory
+	a.Overrun = max(kept*a.Overrun+bytes-a.affordable(a.At, month)*seconds, 0)
+	if a.Halvings == 0 {
+		a.Overrun = 0
+	}
+}
+
+// pace gives the bytes a second that would last a whole month.
+func (a *Allowance) pace(month Month) float64 { return aim * float64(a.Bytes) / month.length() }
+
+// affordable gives those that would last the rest of it.
+func (a *Allowance) affordable(now float64, month Month) float64 {
+	left := a.pace(month)*(month.length()+month.slack()) - float64(a.Spent[month.From])
+	return left / (max(float64(month.To)-now, 0) + month.slack())
 }
 
 func (a *Allowance) ration(now float64, month Month) float64 {
@@ -64,12 +82,13 @@ func (a *Allowance) ration(now float64, month Month) float64 {
 	if a.IsSpent(month) {
 		return MostHalvings
 	}
-	length := float64(month.To - month.From)
-	slack, pace := slackShare*length, aim*float64(a.Bytes)/length
 	// Less than a day may be all evening or all night, so the rest of one is taken to keep the pace.
-	unseen := max(slack-a.Seconds, 0)
-	demand := (a.Wanted + pace*unseen) / (a.Seconds + unseen)
-	wanted := demand * (float64(month.To) - now + slack)
-	left := pace*(length+slack) - float64(a.Spent[month.From])
-	return min(max(math.Log2(wanted/left), 0), MostHalvings)
+	unseen := max(month.slack()-a.Seconds, 0)
+	demand := (a.Wanted + a.pace(month)*unseen) / (a.Seconds + unseen)
+	affordable := a.affordable(now, month)
+	// Where links are slow, pictures are small already, and a halving saves much less than half. So each
+	// day's worth of overrun adds one, beyond the day that a week's swing can explain.
+	daysOver := a.Overrun / (affordable * month.slack())
+	halvings := math.Log2(demand/affordable) + max(daysOver-1, 0)
+	return min(max(halvings, 0), MostHalvings)
 }

@@ -85,3 +85,13 @@ func TestASpentMonthStaysSpentThoughTheClockLeaps(t *testing.T) {
 	a.Count(2*day, monthAt(2*day), 0)
 	require.Equal(t, tariff.MostHalvings, a.Halvings)
 }
+
+func TestAnAllowanceHoldsWherePicturesAreSmallAlready(t *testing.T) {
+	month := monthAt(0)
+	a := tariff.Allowance{Bytes: unrationed(month, commuters) / 2}
+	for now := month.From; now < month.To; now += countEvery {
+		share := 1 - 0.06*math.Pow(min(a.Halvings, 3), 2)
+		a.Count(float64(now), month, int64(commuters(now)*share*countEvery))
+	}
+	require.InEpsilon(t, a.Bytes, a.Spent[0], 0.05)
+}
