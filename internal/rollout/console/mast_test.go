@@ -49,6 +49,7 @@ func (m *mast) Do(_ context.Context, request originapi.Request) (*http.Response,
 	m.status.State = m.status.Summarise()
 	answers := map[string]any{
 		fleetapi.PathStatus: m.status, fleetapi.PathAPs: m.aps, fleetapi.PathRoads: fleetapi.Roads{},
+		fleetapi.PathDevices:    quietTablets,
 		fleetapi.PathPassengers: fleetapi.Groups{Lines: []fleetapi.Group{}, Vehicles: []fleetapi.Group{}},
 		originapi.PathTitles:    []originapi.Title{{Name: "bear", State: originapi.Live}},
 		fleetapi.PathCopies: fleetapi.Copies{Title: "bear", Placement: "1.1", Tracks: []fleetapi.TrackCopies{
