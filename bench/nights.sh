@@ -1,6 +1,7 @@
 #!/bin/bash
-# Runs three street releases, 24 hours apart, each from the placement that the last one left. For each it prints what
-# was moved and put off, and the next evening's viewing_loss beside that of a plan from nothing.
+# Runs NIGHTS street releases (7 by default), 24 hours apart, each from the placement that the last one left. For each it prints what
+# was moved and put off, when half of its gain was active, how much backhaul idled,
+# and the next evening's viewing_loss beside that of a plan from nothing.
 #
 #	bench/nights.sh bin/roadside DIR night [flags of roadside city]
 #	bench/nights.sh bin/roadside DIR day --aps 400 --titles 8000 --disk-share 0.0075
@@ -25,12 +26,12 @@ run() {
 }
 
 from=()
-for n in 1 2 3; do
-	[ -d "$dir/$part$n" ] || "$roadside" city "$dir/$part$n" --street --night $n --warmup 600 "${span[@]}" "$@" >/dev/null
+for n in $(seq "${NIGHTS:-7}"); do
+	[ -d "$dir/$part$n" ] || "$roadside" city "$dir/$part$n" --street --night "$n" --warmup 600 "${span[@]}" "$@" >/dev/null
 	run "$part$n" "$part$n" "${from[@]}" --out "$dir/$part$n.placement"
 	from=(--from "$dir/$part$n.placement")
 
-	[ -d "$dir/evening$n" ] || "$roadside" city "$dir/evening$n" --street --night $n --warmup 900 --scored 400 "$@" >/dev/null
+	[ -d "$dir/evening$n" ] || "$roadside" city "$dir/evening$n" --street --night "$n" --warmup 900 --scored 400 "$@" >/dev/null
 	run "after-$part$n" "evening$n" --released "${from[@]}"
 	run "fresh$n" "evening$n" --released
 
@@ -38,8 +39,12 @@ for n in 1 2 3; do
 import json, sys
 run, after, fresh = (json.load(open(path)) for path in sys.argv[2:])
 tb = lambda key: run[key] / 1e12
+steps = [p for p in run["placements"] if "miss_share" in p]
+half = (run["release_miss_share"] + steps[-1]["miss_share"]) / 2
+minutes = next(p["active_s"] - 600 for p in steps if p["miss_share"] <= half) / 60
 print(f"release {sys.argv[1]}: {(run['rollout_s'] or float('nan')) / 3600:.2f} h, moved {tb('fill_bytes') - tb('rest_bytes'):.1f} TB,",
       f"put off {tb('deferred_bytes'):.1f}, then moved {tb('rest_bytes'):.1f}, backlog {tb('backlog_bytes'):.1f};",
+      f"half of the gain after {minutes:.0f} min; idle {run['idle_backhaul_share']:.1%}, {run['idle_wanting_share']:.1%} where copies are wanted;",
       f"violations {run['violations']}; evening {after['viewing_loss']:.4f}, from nothing {fresh['viewing_loss']:.4f}")
 PY
 done

@@ -27,7 +27,8 @@ One simulated street night each, with seed 2 on 400 points unless it says otherw
 | First copies don't spend the origin allowance | the same miss 7 minutes sooner. Sites in credit went from 2 in 10 to 8 in 10 |
 | Pressed sites get nearly the usual budget | 56.1% after 83 minutes, and 52.4% for 53.7% at the seventh step |
 | Seed 1: filling ahead turns to the origin after 10 s, as required fill does | 11.5% idle |
-| Seed 1: after 2 s | about half of that |
+| Seed 1: after 2 s | about 6% while sites want copies, and 11.3% with the last two hours, in which up to half have all theirs. The origin's part goes from 30% to 35% |
+| Seed 1: pressing in the rest too | the next evening loses 0.082 for 0.084, and the night 0.0048 to 0.0053 for 0.0046. Those builds differ in more than this |
 
 ## Wrong at first
 - **I expected room to be the limit**, as in a chain. No site ever lacked it. Idle sites had caught up with their feeds, since the busiest head every ranking.
@@ -47,6 +48,15 @@ One simulated street night each, with seed 2 on 400 points unless it says otherw
 | keeping last copies | A gap makes only its own lane unsure, where it did all of its site's |
 | an index | The planned ranking is built when asked for |
 | the simulator's orders | Parcels are merged in order, and a lane's feeds are found when it is reached |
+
+## Yesterday's novelty
+Once a newer release has come, the last one's views are scaled to bear out their forecasts no better than older titles do. The planner alone then moves 81 GB a site on the second night, for 82.
+What that gains viewers has not been measured.
+
+## Left
+- The whole city's night. With a hundredth of its viewers, its first 21 minutes took 505 s of processor time, for 13 placements.
+- Whole days. The planner alone, with every step filled, stays within 0.14 to 0.31 points of a plan from nothing over seven nights.
+- The night's viewers pay for pressing, and the origin for the short patience: 44% of the first 90 minutes' fill on 2,000 points.
 
 ## Tests that changed
 | test | why it is as strict |

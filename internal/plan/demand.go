@@ -82,6 +82,7 @@ func (t *Track) length() float64 { return float64(t.Count) * t.Seconds }
 // factor, whose spread it estimates from all tracks together, so good forecasts count for much
 // and bad ones for little.
 func popularity(tracks []Track) []float64 {
+	tracks = withoutNovelty(tracks)
 	forecasts, known, least := 0.0, 0.0, math.Inf(1)
 	for _, t := range tracks {
 		if t.Forecast > 0 {

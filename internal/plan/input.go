@@ -98,6 +98,8 @@ type Track struct {
 	Views float64
 	// New says that the track was not on offer while views were measured.
 	New bool
+	// Recent says that it was among the newest then.
+	Recent bool
 }
 
 // View is a measured view, in seconds of playing time.
@@ -166,6 +168,7 @@ func FromCity(city *scenario.City, released bool) *Input {
 		for _, track := range CityLadder(city, int32(i)) {
 			in.Tracks = append(in.Tracks, Track{
 				Track: *track, Title: uint64(i), Full: full, Forecast: t.Forecast, Views: views[i], New: t.Status == scenario.StatusNew,
+				Recent: t.Recent,
 			})
 			full = cmp.Or(full, track.ID)
 		}

@@ -113,6 +113,7 @@ func titleReader(titles *[]Title) func(*table.Row) {
 			Chunks:   row.Int(1, 1, maxChunks),
 			Forecast: row.Float(2, 0, maxAmount),
 			Status:   choose(row, 3, StatusLive, StatusNew, StatusRetiring),
+			Recent:   row.Has(4) && row.Bool(4),
 		})
 	}
 }

@@ -34,7 +34,7 @@ var (
 	nodesTable    = layout{"nodes.csv", table.Columns("node", "lon", "lat")}
 	roadsTable    = layout{"roads.csv", table.Columns("from", "to", "length_m", "speed_kmh")}
 	apsTable      = layout{"aps.csv", table.Columns("ap", "lon", "lat", "district", "storage_gb?", "backhaul_mbps?")}
-	titlesTable   = layout{"titles.csv", table.Columns("title", "chunks", "forecast", "status")}
+	titlesTable   = layout{"titles.csv", table.Columns("title", "chunks", "forecast", "status", "recent?")}
 	contactsTable = layout{"contacts.csv", table.Columns("vehicle", "ap", "enter_s", "leave_s", "signal?", "cellular?")}
 	viewsTable    = layout{"views.csv", table.Columns("view", "vehicle", "start_s", "title", "first_chunk", "chunks")}
 	vehiclesTable = layout{"vehicles.csv", table.Columns("vehicle", "route_known", "line?", "aboard?")}

@@ -77,6 +77,8 @@ type Title struct {
 	Chunks   int32
 	Forecast float64
 	Status   Status
+	// Recent says that it came with the release before history was measured.
+	Recent bool
 }
 
 // Contact is the time for which a vehicle was in range of an access point.

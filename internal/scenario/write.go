@@ -95,7 +95,11 @@ func (w *writer) writeMap(dir string) {
 	w.start(dir, apsTable, c.apRows)
 	w.start(dir, titlesTable, func(row rowWriter) {
 		for _, t := range c.Titles {
-			row(t.Name, whole(t.Chunks), decimal(t.Forecast), string(t.Status))
+			recent := ""
+			if t.Recent {
+				recent = "1"
+			}
+			row(t.Name, whole(t.Chunks), decimal(t.Forecast), string(t.Status), recent)
 		}
 	})
 }

@@ -114,13 +114,13 @@ func firstPlacement(city *scenario.City, in *plan.Input, stored *placement.Place
 	return stored, nil
 }
 
-// withoutDown gives a placement whose unconfirmed access points are up, and hold nothing.
+// withoutDown gives a placement whose unconfirmed access points are up, and hold nothing of their planned shares.
 func withoutDown(stored *placement.Placement) *placement.Placement {
 	p := stored.Clone()
 	for ap, down := range stored.Unconfirmed {
 		if down {
 			p.Unconfirmed[ap] = false
-			p.Shares[ap], p.Planned[ap] = p.Table.Empty(), p.Table.Empty()
+			p.Shares[ap] = p.Table.Empty()
 		}
 	}
 	return p

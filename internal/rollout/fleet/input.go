@@ -76,6 +76,7 @@ func tracksToPlace(tracks []origin.Track, forecast float64, viewed popularity, l
 		views, measured := viewed.views(shares[position], reported[position], longestExposure)
 		placed[position] = plan.Track{
 			Track: *track.Track, Title: uint64(tracks[0].ID), Forecast: forecast * shares[position], Views: views, New: !measured,
+			Recent: viewed.Exposure < recentExposure*longestExposure,
 		}
 		if track.Largest != position {
 			placed[position].Full = tracks[track.Largest].ID

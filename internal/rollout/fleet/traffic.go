@@ -22,6 +22,8 @@ const (
 	// leastExposure is the part of the measured period for which a title must have been on offer
 	// before its views say more than its forecast.
 	leastExposure = 0.2
+	// Up to recentExposure, which is two days or so, its views are those of a novelty.
+	recentExposure = 0.4
 )
 
 // traffic is what has been measured of journeys and views. It names no vehicle or passenger, and

@@ -91,6 +91,7 @@ func (c Catalogue) Next(taste Taste, night int, seed draw.Seed) Catalogue {
 	arriving := 0
 	for i := range next.Titles {
 		title := &next.Titles[i]
+		title.Recent = title.Status == scenario.StatusNew
 		switch title.Status {
 		case scenario.StatusRetiring:
 			next.popularity[i] *= taste.Novelty

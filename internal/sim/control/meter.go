@@ -37,6 +37,8 @@ type Figures struct {
 	BacklogBytes int64 `json:"backlog_bytes"`
 	// IdleShare is the part of all live downlinks that carried nothing, from the release until its last copies were active.
 	IdleShare float64 `json:"idle_backhaul_share"`
+	// IdleWantingShare is the same for each access point only while it lacks any copy that it knows of, ahead or not.
+	IdleWantingShare float64 `json:"idle_wanting_share"`
 	// ReleaseMissShare is the expected placement miss share of the released catalogue, before any of it was placed.
 	ReleaseMissShare float64 `json:"release_miss_share,omitempty"`
 	// Placements lists those that became active.
@@ -71,8 +73,7 @@ type meter struct {
 	// releasedAt is when its last step before the deadline became active, and complete says that its rest is active too.
 	releasedAt float64
 	complete   bool
-	// unused is the part of the downlinks' offered bytes that IdleShare counts.
-	unused, offered float64
+	idleness   idleness
 	// unchained is the last active placement that was not in the middle of a chain, or nil for the first.
 	unchained *placement.Placement
 }
@@ -132,9 +133,7 @@ func (m *meter) step(p *Plane) {
 		m.idle = append(m.idle, capacity-float64(viewerBytes-m.viewerBytes))
 	}
 	if p.releasedAt() >= 0 && !m.complete && !p.origin.settled {
-		m.offered += capacity
-		m.unused += capacity - float64(viewerBytes-m.viewerBytes+filled-m.filled)
-		m.IdleShare = m.unused / m.offered
+		m.IdleShare, m.IdleWantingShare = m.idleness.step(p)
 	}
 	if filled > m.filled || m.filledAt == 0 {
 		m.filledAt = p.now
