@@ -8,8 +8,9 @@ import (
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
-// amend gives a small change of levels as one placement, or nil if it does not fit in one. Unlike a chain, that
-// compares only the spans which have changed, and leaves every gap and stand-in of the other chunks as it is.
+// amend gives a small change of levels as one placement. Unlike a step, that compares only the spans which have changed,
+// and leaves every gap and stand-in of the other chunks as it is. What does not fit beside the active placement is left
+// to repair, except that a single switch then gives nil.
 func (s *start) amend(r *relevelled, single bool) *Result {
 	p := r.plan(s.model)
 	p.Unconfirmed = s.now.Unconfirmed
@@ -28,7 +29,7 @@ func (s *start) amend(r *relevelled, single bool) *Result {
 		}
 	})
 	whole := []batch{{brings: incoming}}
-	if s.fitting(whole, single) == 0 {
+	if single && s.fitting(whole, single) == 0 {
 		return nil
 	}
 	paced := s.paced(whole)

@@ -240,8 +240,10 @@ func (s *start) outdated(next *placement.Placement) bool {
 
 // regrouped reports whether a track is on another rung than in the active plan, as it is once its title has been examined.
 func (s *start) regrouped(next *placement.Table) bool {
-	return slices.ContainsFunc(next.Entries(), func(e placement.Entry) bool {
-		inPlace := spansIn(s.now.Table, e.Track)
-		return len(inPlace) > 0 && len(e.Spans) > 0 && inPlace[0].Rung != e.Spans[0].Rung
-	})
+	return slices.ContainsFunc(next.Entries(), s.changesRung)
+}
+
+func (s *start) changesRung(e placement.Entry) bool {
+	inPlace := spansIn(s.now.Table, e.Track)
+	return len(inPlace) > 0 && len(e.Spans) > 0 && inPlace[0].Rung != e.Spans[0].Rung
 }

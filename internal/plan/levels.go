@@ -11,6 +11,7 @@ const priceRange = 8 * levelsPerOctave
 // pricedSpan is a span of the next table. Its level in place is 0 if it has none.
 type pricedSpan struct {
 	*placement.Span
+	title        uint64
 	value, bytes float32
 	band         int32
 	inPlace      placement.Level
@@ -41,7 +42,7 @@ func newLevelling(v *values, inPlace *placement.Table, cuts [][]placement.Cut, s
 			span := &e.Spans[at]
 			priced := pricedSpan{
 				Span: span, value: float32(v.exact[i][at] + shift), bytes: float32(span.End-e.SpanStart(at)) * float32(e.Bytes),
-				band: int32(inPlace.FirstBand(e) + at), riseSlack: riseSlack,
+				band: int32(inPlace.FirstBand(e) + at), riseSlack: riseSlack, title: e.Title,
 			}
 			if at < len(old) {
 				priced.inPlace = old[at].Level

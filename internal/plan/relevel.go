@@ -19,9 +19,6 @@ const (
 	// The copies of access points that are down stay planned, and are left to repair. One that is new waits for the
 	// next plan that ranks. Beyond mostAway of them together, such a plan is worth its time now.
 	mostAway = 0.02
-	// A small change fetches at most smallChange of the disks, and leaves at most mostEmptied of them empty.
-	// It moves no price, and so no other title's levels.
-	smallChange, mostEmptied = 0.01, 0.03
 	// To fit a disk, its lanes take turns in moving their cut-offs by a level, one in fitTurns at a time.
 	fitTurns = 16
 )
@@ -37,7 +34,7 @@ type relevelled struct {
 	first int
 	// wholeLifelines says that the disks can afford a copy of all of the smallest rung.
 	wholeLifelines bool
-	// small says that no price has changed.
+	// small says that only the titles that arrive have new levels.
 	small bool
 	// copies gives, for each band and level, the holders of the mean lane.
 	copies [][levels]float32
@@ -62,13 +59,13 @@ func (s *start) relevel(change Change) (*relevelled, error) {
 	}
 	stay := change.inertia()
 	stay.catchUp = stay.catchUp && !change.Continues // Its table says which tracks are to catch up.
-	l, price := newLevelling(v, s.now.Table, r.cuts, stay), float32(0)
-	wanted, placed := l.bytes(price)
+	l := newLevelling(v, s.now.Table, r.cuts, stay)
+	price, fewestTurns := l.filling(room), -levelSlack*fitTurns
+	own := l.onlyFor(s.arriving(v))
 	unfinished := change.Rest || change.Continues || s.now.Table.Rises()
-	r.small = !unfinished && wanted <= smallChange*room && placed >= (1-mostEmptied)*room
-	fewestTurns := 0
-	if !r.small {
-		price, fewestTurns = l.filling(room), -levelSlack*fitTurns
+	r.small = !unfinished && !isRelease(own, l, price, room)
+	if r.small {
+		l, price, fewestTurns = own, 0, 0
 	}
 	l.set(price)
 	r.copies = l.copies
