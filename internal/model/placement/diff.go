@@ -184,23 +184,44 @@ func (d *Diff) appendBeyond(ids []chunk.ID, c Cut, had cutOffs) []chunk.ID {
 }
 
 // Next follows an access point that fills what a cut newly selects, the highest level first, and has so many bytes
-// left. It gives the level that it has come to, and the bytes that are left of so many levels from there down.
-func (d *Diff) Next(c Cut, left int64, levels int) (level Level, bytes int64) {
+// left. It gives the rest of so many levels from there down.
+func (d *Diff) Next(c Cut, left int64, levels int) Piece {
 	l := &d.lanes[c.Lane()]
 	done := l.selected(c.Level()).gained - left
+	piece := Piece{Top: c.Level(), Bottom: c.Level(), LeftOfTop: 1}
+	var level Level
+	var ofLevel int64
+	begun := false
 	for _, m := range l.moves {
-		if m.level < c.Level() || int(m.level)+levels <= int(level) {
+		if m.level < c.Level() || begun && int(m.level)+levels <= int(piece.Top) {
 			break
 		}
 		if m.was.Level() >= c.Level() {
 			continue
 		}
-		done -= m.bytes
-		if done < 0 {
-			level = max(level, m.level)
+		if m.level != level {
+			level, ofLevel = m.level, 0
 		}
+		ofLevel += m.bytes
+		done -= m.bytes
+		if done >= 0 {
+			continue
+		}
+		if !begun || level == piece.Top {
+			piece.Top, piece.LeftOfTop = level, float32(-done)/float32(ofLevel)
+		}
+		begun, piece.Bottom, piece.Bytes = true, level, -done
 	}
-	return max(level, c.Level()), -done
+	return piece
+}
+
+// A Piece is a run of what a cut newly selects.
+type Piece struct {
+	Bytes int64
+	// It goes from the last LeftOfTop of the bytes at the level Top to the end of those at Bottom.
+	// Bytes that are left beyond the new ones count as of Top, so LeftOfTop can be over 1.
+	LeftOfTop   float32
+	Top, Bottom Level
 }
 
 // corrections gives what gaps and singles add, in each lane of want, to the difference of the cuts.

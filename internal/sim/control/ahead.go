@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -14,27 +15,53 @@ import (
 // pieceLevels is how many levels one transfer goes on for. A holder chooses afresh for each chunk.
 const pieceLevels = 2
 
-// appraise finds the margin of a parcel's next bytes.
+// levelParts is the number of steps in which peers see one level of a lane arrive.
+const levelParts = 256
+
+// piece is the next bytes of a parcel that is filled by value.
+type piece struct {
+	bytes int64
+	// from and to are the lane's levels that are lacking before and after it, in levelParts.
+	from, to uint16
+	margin   uint8
+}
+
+// heldBy gives the bytes of it that a peer has, which lacks so much of the lane. A peer with a lower cut-off
+// has far more of the lane to fill, but all go from the top level down.
+func (p *piece) heldBy(lacking uint16) int64 {
+	switch {
+	case lacking <= p.to:
+		return p.bytes
+	case lacking >= p.from:
+		return 0
+	}
+	return p.bytes * int64(p.from-lacking) / int64(p.from-p.to)
+}
+
+// appraise finds a parcel's next piece.
 func (a *accessPoint) appraise(pc *parcel) {
-	level, bytes := a.rising.Next(pc.cut, pc.size-max(pc.got+pc.granted, pc.required), pieceLevels)
-	pc.margin, pc.piece = uint8(placement.Margin(level, pc.cut.Level())), max(bytes, a.plane.City.ChunkBytes)
+	next := a.rising.Next(pc.cut, pc.size-pc.got-pc.granted, pieceLevels)
+	pc.next = piece{
+		bytes:  max(next.Bytes, a.plane.City.ChunkBytes),
+		from:   uint16(min((float32(next.Top)+next.LeftOfTop)*levelParts, math.MaxUint16)),
+		to:     uint16(next.Bottom) * levelParts,
+		margin: uint8(placement.Margin(next.Top, pc.cut.Level())),
+	}
 }
 
 // reappraise follows the grant of a piece, which may be from a feed.
 func (a *accessPoint) reappraise(pc *parcel, fed bool) {
-	at := slices.Index(a.open[1], pc)
-	if at < 0 {
-		return
-	}
 	if fed {
 		pc.refusals = 0
 	}
 	a.appraise(pc)
-	reorder(a.open[1], at)
+	if at := slices.Index(a.open[1], pc); at >= 0 {
+		reorder(a.open[1], at)
+	}
 }
 
 // turn is lowest for the parcel that is to be tried first.
-func (p *parcel) turn() int { return -holder.Priority(int(p.margin), int(p.refusals)) }
+func (p *parcel) turn() int { return -holder.Priority(int(p.next.margin), int(p.refusals)) }
 
 // reorder moves the parcel at a place in a list that is otherwise in order.
 func reorder(open []*parcel, at int) {
@@ -58,7 +85,7 @@ func (s *sources) bidByValue(a *accessPoint, room int64) (b bid, found bool) {
 		if !pc.hasFeeds {
 			pc.feeds, pc.hasFeeds = a.plane.newest.Feeds(a.index, a.ahead, pc.cut.Lane()), true
 		}
-		bytes := min(pc.size-pc.got-pc.granted, pc.piece, room, int64(pieceSeconds*a.rate)+1)
+		bytes := min(pc.size-pc.got-pc.granted, pc.next.bytes, room, int64(pieceSeconds*a.rate)+1)
 		return bid{ap: a.index, from: score.Origin, parcel: pc, tier: 1, bytes: bytes}
 	}
 	wanted := open[0]
@@ -69,7 +96,7 @@ func (s *sources) bidByValue(a *accessPoint, room int64) (b bid, found bool) {
 		if found {
 			break
 		}
-		if pc.margin > wanted.margin {
+		if pc.next.margin > wanted.next.margin {
 			wanted = pc
 		}
 	}

@@ -34,12 +34,12 @@ type parcel struct {
 	// arrived, and granted is on its way.
 	size, required, got, granted int64
 	// lack is the lane's row of sources.lack.
-	lack []uint8
-	// If it is filled ahead by value, its next piece of bytes has this margin over its cut. Its feeds have refused so many rounds.
-	piece    int64
+	lack []uint16
+	// If it is filled byValue, next is its next piece down to its cut. Its feeds have refused so many rounds.
+	next     piece
 	cut      placement.Cut
 	refusals uint16
-	margin   uint8
+	byValue  bool
 	// hasFeeds says that they have been looked up. Most lanes are not reached before the next order.
 	hasFeeds bool
 }
@@ -100,6 +100,9 @@ func (a *accessPoint) setParcels(parcels []parcel) {
 		pc := &parcels[i]
 		evicted := max(min(a.used+a.incoming+a.missing-a.capacity, pc.got-pc.required), 0)
 		pc.got, a.incoming = pc.got-evicted, a.incoming-evicted
+		if evicted > 0 {
+			pc.next = piece{}
+		}
 	}
 	a.ration.Renew(a.missing, unfinished, a.urgent && a.pending != nil)
 	a.reopen()
@@ -109,6 +112,9 @@ func (a *accessPoint) reopen() {
 	a.open = [2][]*parcel{}
 	for i := range a.parcels {
 		pc := &a.parcels[i]
+		if pc.byValue && pc.next.bytes == 0 {
+			a.appraise(pc)
+		}
 		if pc.got+pc.granted < pc.required {
 			a.open[0] = append(a.open[0], pc)
 		}
@@ -121,11 +127,6 @@ func (a *accessPoint) reopen() {
 	if a.rising == nil {
 		sortBy(a.open[1], (*parcel).depth)
 		return
-	}
-	for _, pc := range a.open[1] {
-		if pc.piece == 0 {
-			a.appraise(pc)
-		}
 	}
 	sortBy(a.open[1], (*parcel).turn)
 }
@@ -243,13 +244,19 @@ func (a *accessPoint) land(t *transfer, rows *score.Shard) {
 	if t.row.From != score.Origin {
 		a.plane.sources.uplinks[t.row.From].uploads.Add(-1)
 	}
-	if pc.granted -= bytes + t.left; bytes == 0 {
+	required := min(max(pc.required-pc.got, 0), bytes)
+	pc.granted -= bytes + t.left
+	pc.got, a.incoming, a.missing = pc.got+bytes, a.incoming+bytes, a.missing-required
+	if pc.byValue && t.left > 0 {
+		a.appraise(pc)
+	}
+	if bytes == 0 {
 		return
 	}
 	t.log(rows)
-	required := min(max(pc.required-pc.got, 0), bytes)
-	pc.got, a.incoming, a.missing = pc.got+bytes, a.incoming+bytes, a.missing-required
-	pc.lack[a.index] = pc.lacking()
+	if !pc.byValue || pc.granted == 0 { // Its next piece comes after those that are on their way.
+		pc.lack[a.index] = pc.lacking()
+	}
 	a.filled += bytes
 	a.ration.Earn(bytes)
 	a.news = a.news || required > 0 && a.missing == 0
@@ -270,21 +277,26 @@ func (p *parcel) end(tier int) int64 {
 // parts is the number of steps in which peers see each tier of a parcel arrive.
 const parts = 127
 
-// lacking gives the parts of both tiers that have not arrived.
-func (p *parcel) lacking() uint8 {
+// lacking gives what has not arrived: in levels if it is filled by value, and else in parts of both tiers.
+func (p *parcel) lacking() uint16 {
 	switch {
+	case p.got >= p.size:
+		return 0
+	case p.byValue:
+		return p.next.from
 	case p.got < p.required:
-		return uint8(2*parts - p.got*parts/p.required)
-	case p.got < p.size:
-		return uint8(parts - (p.got-p.required)*parts/(p.size-p.required))
+		return uint16(2*parts - p.got*parts/p.required)
 	}
-	return 0
+	return uint16(parts - (p.got-p.required)*parts/(p.size-p.required))
 }
 
-// reach gives the bytes of the parcel that a peer has, which lacks so many parts of its own.
-func (p *parcel) reach(lacking uint8) int64 {
-	if lacking > parts {
-		return p.required * int64(2*parts-lacking) / parts
+// heldBy gives the parcel's next bytes that a peer has, which lacks so much of its own.
+func (p *parcel) heldBy(lacking uint16) int64 {
+	switch {
+	case p.byValue:
+		return p.next.heldBy(lacking)
+	case lacking > parts:
+		return p.required*(2*parts-int64(lacking))/parts - p.got - p.granted
 	}
-	return p.size - (p.size-p.required)*int64(lacking)/parts
+	return p.size - (p.size-p.required)*int64(lacking)/parts - p.got - p.granted
 }

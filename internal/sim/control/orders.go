@@ -181,7 +181,7 @@ func (a *accessPoint) parcelsOf(required, ahead []laneBytes, from *rollout.Layou
 			for reach[0].Lane() < ahead[0].lane {
 				reach = reach[1:]
 			}
-			parcels = append(parcels, parcel{key: firstAhead.plus(ahead[0].lane), size: ahead[0].bytes, cut: reach[0]})
+			parcels = append(parcels, parcel{key: firstAhead.plus(ahead[0].lane), size: ahead[0].bytes, cut: reach[0], byValue: a.rising != nil})
 		}
 	}
 	first := a.keyOf(a.wanted(), 0)
@@ -211,7 +211,7 @@ func carryOver(old, parcels []parcel) {
 		}
 		pc.got = min(old[0].got, pc.size)
 		if old[0].size == pc.size && old[0].required == pc.required {
-			pc.margin, pc.piece = old[0].margin, old[0].piece
+			pc.next = old[0].next
 		}
 	}
 }

@@ -26,7 +26,7 @@ const (
 type sources struct {
 	// lack has, for each lane and access point, how much of its parcel has yet to arrive. All fill a
 	// lane in one order, so a peer that lacks less has the next piece.
-	lack    map[laneKey][]uint8
+	lack    map[laneKey][]uint16
 	uplinks []uplink
 	// origin is what the origin can yet send in this step.
 	origin float64
@@ -58,7 +58,7 @@ type bid struct {
 }
 
 func newSources(aps int) sources {
-	return sources{lack: map[laneKey][]uint8{}, uplinks: make([]uplink, aps), bids: make([][]bid, (aps+block-1)/block)}
+	return sources{lack: map[laneKey][]uint16{}, uplinks: make([]uplink, aps), bids: make([][]bid, (aps+block-1)/block)}
 }
 
 // publish shows an access point's parcels to its peers, or takes them away.
@@ -70,7 +70,7 @@ func (s *sources) publish(a *accessPoint, shown bool) {
 			continue
 		}
 		if s.lack[pc.key] == nil {
-			s.lack[pc.key] = make([]uint8, len(s.uplinks))
+			s.lack[pc.key] = make([]uint16, len(s.uplinks))
 		}
 		pc.lack = s.lack[pc.key]
 		pc.lack[a.index] = pc.lacking()
@@ -195,7 +195,7 @@ func (s *sources) fromPeer(a *accessPoint, b *bid) bool {
 			break
 		}
 		// The piece must be a whole chunk, or all that is asked.
-		has := pc.reach(pc.lack[feed]) - pc.got - pc.granted
+		has := pc.heldBy(pc.lack[feed])
 		if s.uplinks[feed].free() && has >= min(b.bytes, a.plane.City.ChunkBytes) {
 			b.from, b.bytes = feed, min(b.bytes, has, int64(pieceSeconds*s.uplinks[feed].rate)+1)
 			return true
@@ -221,7 +221,7 @@ func (a *accessPoint) begin(b bid) {
 			}
 		}
 	}
-	if b.tier == 1 && a.rising != nil {
+	if pc.byValue {
 		a.reappraise(pc, b.from != score.Origin)
 	}
 }
