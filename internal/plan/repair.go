@@ -122,9 +122,8 @@ func (s *start) narrowScope() []bool {
 		if s.fleet.down(ap) || sameShare(share, s.now.Planned[ap]) {
 			continue
 		}
-		for _, c := range share.Reach() {
-			planned, isPlanned := s.now.Planned[ap].CutOff(c.Lane())
-			scope[c.Lane()] = scope[c.Lane()] || !isPlanned || c.Level() < planned
+		for c := range below(share.Reach(), s.now.Planned[ap].Cuts()) {
+			scope[c.Lane()] = true
 		}
 	}
 	return scope

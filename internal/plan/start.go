@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -140,4 +141,20 @@ func lower(a, b []placement.Cut, accept func(lane int32) bool) []placement.Cut {
 	}
 	slices.Sort(cuts)
 	return slices.CompactFunc(cuts, func(c, d placement.Cut) bool { return c.Lane() == d.Lane() })
+}
+
+// below yields the cuts that go further down than the planned ones, or are in other lanes.
+func below(cuts, planned []placement.Cut) iter.Seq[placement.Cut] {
+	return func(yield func(placement.Cut) bool) {
+		rest := planned
+		for _, c := range cuts {
+			for len(rest) > 0 && rest[0].Lane() < c.Lane() {
+				rest = rest[1:]
+			}
+			asPlanned := len(rest) > 0 && rest[0] <= c
+			if !asPlanned && !yield(c) {
+				return
+			}
+		}
+	}
 }

@@ -145,10 +145,11 @@ func (s *step) result() (*Result, error) {
 	p.Unconfirmed = s.now.Unconfirmed
 	result := &Result{Placement: p, Incoming: make([]int64, len(p.Shares)), More: at != point{}, Stepped: true}
 	diff := placement.NewDiff(s.now.Table, p.Table, s.track)
+	needed := s.lanesWithStandIns()
 	parallel.For(len(p.Shares), func(ap int) {
 		p.Shares[ap] = s.now.Shares[ap]
 		if !p.Unconfirmed[ap] {
-			p.Shares[ap], result.Incoming[ap] = s.share(ap, p.Planned[ap], diff)
+			p.Shares[ap], result.Incoming[ap] = s.share(ap, s.withStandIns(ap, p.Planned[ap], needed), diff)
 		}
 	})
 	s.secure(p)
@@ -156,10 +157,41 @@ func (s *step) result() (*Result, error) {
 	return result, nil
 }
 
-// share gives as much of its planned share as an access point has the time and the room for, and its stand-ins.
-func (s *step) share(ap int, planned *placement.Share, diff *placement.Diff) (*placement.Share, int64) {
+// lanesWithStandIns marks those that may still need them: the early ones, and those with a holder that is down.
+func (s *step) lanesWithStandIns() []bool {
+	needed := make([]bool, len(s.lanes))
+	for lane := range needed {
+		needed[lane] = s.lanes[lane].early
+	}
+	for ap, planned := range s.now.Planned {
+		if !s.fleet.down(ap) {
+			continue
+		}
+		for _, c := range planned.Cuts() {
+			needed[c.Lane()] = true
+		}
+	}
+	return needed
+}
+
+// withStandIns adds what repairs have given an access point to its next planned share: singles, and cut-offs below the plan's.
+func (s *step) withStandIns(ap int, planned *placement.Share, needed []bool) *placement.Share {
 	have := s.now.Shares[ap]
-	want := planned.With(have.Singles())
+	var lowered []placement.Cut
+	for c := range below(have.Cuts(), s.now.Planned[ap].Cuts()) {
+		if needed[c.Lane()] {
+			lowered = append(lowered, c)
+		}
+	}
+	if len(lowered) > 0 {
+		planned = placement.NewShare(planned.Table(), lower(planned.Cuts(), lowered, func(int32) bool { return true }), nil)
+	}
+	return planned.With(have.Singles())
+}
+
+// share gives as much of a share as an access point has the time and the room for.
+func (s *step) share(ap int, want *placement.Share, diff *placement.Diff) (*placement.Share, int64) {
+	have := s.now.Shares[ap]
 	bytes, limit := diff.Bytes(have, want), min(s.reach(ap, s.change.StepSeconds), s.linkRoom(ap))
 	if bytes <= limit {
 		return want, bytes

@@ -189,7 +189,8 @@ func (a *accessPoint) parcelsOf(required, ahead []laneBytes, from *rollout.Layou
 		key := first.plus(lack.lane)
 		addAhead(key)
 		if len(parcels) == 0 || parcels[len(parcels)-1].key != key {
-			parcels = append(parcels, parcel{key: key})
+			cut := a.wanted().Reach()[a.wanted().ReachOf(lack.lane)]
+			parcels = append(parcels, parcel{key: key, cut: cut, byValue: a.rising != nil && first == firstAhead})
 		}
 		pc := &parcels[len(parcels)-1]
 		pc.size, pc.required = max(pc.size, lack.bytes), lack.bytes
