@@ -1,6 +1,9 @@
 package plan
 
 import (
+	"iter"
+	"math"
+
 	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
@@ -52,6 +55,42 @@ func Short(p *placement.Placement, down []bool, exempt ...int32) Shortfall {
 
 // ShortBut is Short for all but some chunks.
 func ShortBut(but map[chunk.ID]bool, p *placement.Placement, down []bool, exempt ...int32) (short Shortfall) {
+	for lack := range lacks(p, down, exempt, math.MaxInt32) {
+		if but[lack.id] {
+			continue
+		}
+		short.Copies, short.Bytes = short.Copies+lack.copies, short.Bytes+lack.bytes
+		if lack.id.Index < EarlyChunks {
+			short.EarlyCopies += lack.copies
+		}
+	}
+	return short
+}
+
+// ShortEarly gives only Short's EarlyCopies, and looks at no later chunks.
+func ShortEarly(p *placement.Placement, down []bool, exempt ...int32) (copies int64) {
+	for lack := range lacks(p, down, exempt, EarlyChunks) {
+		copies += lack.copies
+	}
+	return copies
+}
+
+// IsShort reports whether Short would count any copy, and stops at the first.
+func IsShort(p *placement.Placement, down []bool, exempt ...int32) bool {
+	for range lacks(p, down, exempt, math.MaxInt32) {
+		return true
+	}
+	return false
+}
+
+// lack is the missing copies of one chunk.
+type lack struct {
+	id            chunk.ID
+	copies, bytes int64
+}
+
+// lacks yields those among so many first chunks of each track.
+func lacks(p *placement.Placement, down []bool, exempt []int32, chunks int32) iter.Seq[lack] {
 	var ofAble, ofExempt []*placement.Share
 	reachable, able := 0, int32(0)
 	for ap, s := range p.Shares {
@@ -70,21 +109,23 @@ func ShortBut(but map[chunk.ID]bool, p *placement.Placement, down []bool, exempt
 	}
 	wanted := targets(p, reachable)
 	onAble, onExempt := countCopies(p.Table, ofAble), countCopies(p.Table, ofExempt)
-	for _, e := range p.Table.Entries() {
-		ableHold, exemptHold := onAble.of(e.Track), onExempt.of(e.Track)
-		p.Table.Walk(&e, func(index, lane int32, level placement.Level) {
-			due := min(wanted[lane][level]-exemptHold(index, lane, level), able)
-			missing := int64(due - ableHold(index, lane, level))
-			if missing <= 0 || but[chunk.ID{Track: e.Track, Index: index}] {
-				return
+	return func(yield func(lack) bool) {
+		more, entries := true, p.Table.Entries()
+		for i := 0; more && i < len(entries); i++ {
+			e := &entries[i]
+			ableHold, exemptHold := onAble.of(e.Track), onExempt.of(e.Track)
+			for at := 0; at < len(e.Spans) && e.SpanStart(at) < chunks; at++ {
+				level := e.Spans[at].Level
+				p.Table.WalkSpan(e, at, func(index, lane int32) {
+					due := min(wanted[lane][level]-exemptHold(index, lane, level), able)
+					missing := int64(due - ableHold(index, lane, level))
+					if more && missing > 0 && index < chunks {
+						more = yield(lack{chunk.ID{Track: e.Track, Index: index}, missing, missing * e.Bytes})
+					}
+				})
 			}
-			short.Copies, short.Bytes = short.Copies+missing, short.Bytes+missing*e.Bytes
-			if index < EarlyChunks {
-				short.EarlyCopies += missing
-			}
-		})
+		}
 	}
-	return short
 }
 
 // copyCounts says how many of some shares hold each chunk.

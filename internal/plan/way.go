@@ -27,9 +27,9 @@ type point struct {
 
 // trackWay is one track's part of a way.
 type trackWay struct {
-	goal    *placement.Entry
-	inPlace []placement.Span
-	slot    int
+	goal            *placement.Entry
+	inPlace         []placement.Span
+	slot, firstBand int
 	// mostDiscount leaves each of its chunks a level.
 	mostDiscount int
 	// fall is the most that a span is to fall.
@@ -46,6 +46,7 @@ func newWay(inPlace *placement.Table, goal *relevelled) *way {
 	for slot := range entries {
 		e := &entries[slot]
 		t := trackWay{goal: e, inPlace: spansIn(inPlace, e.Track), slot: slot, mostDiscount: placement.MostRise, entersAt: math.MaxInt}
+		t.firstBand = goal.table.FirstBand(e)
 		t.turn = float32(uint64(e.Seed())*0x9e3779b97f4a7c15>>52) / (1 << 12)
 		for at, span := range e.Spans {
 			if span.End > e.SpanStart(at) {
@@ -68,7 +69,7 @@ func (w *way) queueLifelines() {
 	lowest := levels
 	for i := range w.changing {
 		t := &w.changing[i]
-		if len(t.goal.Spans) > 0 && t.was(0) == 0 && w.copies[w.goal.FirstBand(t.goal)][1] > 0 {
+		if len(t.goal.Spans) > 0 && t.was(0) == 0 && w.copies[t.firstBand][1] > 0 {
 			queued, lowest = append(queued, t), min(lowest, int(t.goal.Spans[0].Level))
 		}
 	}
@@ -130,11 +131,10 @@ func (w *way) table(at point) (*placement.Table, error) {
 func (w *way) eachSpan(at point, visit func(band, was, level int, bytes float64)) {
 	for i := range w.changing {
 		t := &w.changing[i]
-		first := w.goal.FirstBand(t.goal)
 		for span, goal := range t.goal.Spans {
 			was, level := t.was(span), t.level(span, at)
 			if level != was {
-				visit(first+span, was, level, float64(goal.End-t.goal.SpanStart(span))*float64(t.goal.Bytes))
+				visit(t.firstBand+span, was, level, float64(goal.End-t.goal.SpanStart(span))*float64(t.goal.Bytes))
 			}
 		}
 	}

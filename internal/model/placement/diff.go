@@ -20,10 +20,10 @@ type Diff struct {
 // spanDiff is a span of an entry. If it stayed, all its chunks were in the same lanes at the level was, or had no level.
 type spanDiff struct {
 	slot, at int32
-	// It has so many chunks, the first of them in firstLane.
-	firstLane, chunks int32
-	level, was        Level
-	stayed            bool
+	// It has so many chunks from an index on, the first of them in firstLane.
+	firstLane, from, chunks int32
+	level, was              Level
+	stayed                  bool
 }
 
 // NewDiff prepares to compare shares on the table to with shares on from, which may be the same.
@@ -45,7 +45,7 @@ func NewDiff(from, to *Table, tracks func(chunk.TrackID) *chunk.Track) *Diff {
 			spans[band+at] = append(spans[band+at], d.compare(slot, at))
 		}
 	}
-	parallel.For(len(bands), func(band int) { d.sumBand(spans[band], d.lanes[bands[band][0]:bands[band][1]]) })
+	parallel.For(len(bands), func(band int) { d.sumBand(spans[band], bands[band][0], bands[band][1]) })
 	return d
 }
 
@@ -61,7 +61,7 @@ func sizesOf(e *Entry, tracks func(chunk.TrackID) *chunk.Track) *chunk.Track {
 func (d *Diff) compare(slot, at int) spanDiff {
 	e, old := &d.to.entries[slot], d.old[slot]
 	span, starts := e.Spans[at], d.to.laneStarts(e)[at:]
-	s := spanDiff{slot: int32(slot), at: int32(at), chunks: span.End - e.SpanStart(at), level: span.Level}
+	s := spanDiff{slot: int32(slot), at: int32(at), from: e.SpanStart(at), chunks: span.End - e.SpanStart(at), level: span.Level}
 	s.firstLane = starts[0] + turn(e.Seed(), at, starts[1]-starts[0])
 	switch {
 	case old == nil || old.Count() <= e.SpanStart(at):
@@ -83,8 +83,25 @@ func (d *Diff) was(s *spanDiff, index, lane int32) Cut {
 }
 
 // sumBand fills in the lanes of one band.
-func (d *Diff) sumBand(spans []spanDiff, lanes []laneDiff) {
+func (d *Diff) sumBand(spans []spanDiff, first, end int32) {
+	lanes := d.lanes[first:end]
 	slices.SortFunc(spans, func(a, b spanDiff) int { return (int(b.level)-int(a.level))<<8 + int(a.was) - int(b.was) })
+	stayed := !slices.ContainsFunc(spans, func(s spanDiff) bool { return !s.stayed })
+	if stayed {
+		d.addStaying(spans, first, lanes)
+	} else {
+		d.addMoving(spans)
+	}
+	for i := range lanes {
+		lanes[i].spans, lanes[i].ring, lanes[i].stayed = spans, int32(len(lanes)), stayed
+		if !stayed {
+			lanes[i].merge()
+		}
+		lanes[i].sumCutOffs()
+	}
+}
+
+func (d *Diff) addMoving(spans []spanDiff) {
 	for i := range spans {
 		s := &spans[i]
 		track := d.tracks[s.slot]
@@ -92,13 +109,29 @@ func (d *Diff) sumBand(spans []spanDiff, lanes []laneDiff) {
 			d.lanes[lane].add(move{s.level, d.was(s, index, lane), track.Size(index)})
 		})
 	}
-	stayed := !slices.ContainsFunc(spans, func(s spanDiff) bool { return !s.stayed })
-	for i := range lanes {
-		lanes[i].spans, lanes[i].ring, lanes[i].stayed = spans, int32(len(lanes)), stayed
-		if !stayed {
-			lanes[i].merge()
+}
+
+// addStaying sums the spans of one move in a row that stays in the processor's cache, and only then visits the lanes.
+func (d *Diff) addStaying(spans []spanDiff, first int32, lanes []laneDiff) {
+	sums := make([]int64, len(lanes))
+	for i, s := range spans {
+		track, at := d.tracks[s.slot], int(s.firstLane-first)
+		for index := s.from; index < s.from+s.chunks; at = 0 {
+			run := sums[at:min(len(sums), at+int(s.from+s.chunks-index))]
+			for lane := range run {
+				run[lane] += track.Size(index)
+				index++
+			}
 		}
-		lanes[i].sumCutOffs()
+		if i+1 < len(spans) && spans[i+1].level == s.level && spans[i+1].was == s.was {
+			continue
+		}
+		for at, bytes := range sums {
+			if bytes > 0 {
+				lanes[at].add(move{s.level, NewCut(first+int32(at), s.was), bytes})
+			}
+		}
+		clear(sums)
 	}
 }
 
@@ -174,7 +207,7 @@ func (d *Diff) appendBeyond(ids []chunk.ID, c Cut, had cutOffs) []chunk.ID {
 		}
 		for offset := (c.Lane() - s.firstLane + l.ring) % l.ring; offset < s.chunks; offset += l.ring {
 			e := &d.to.entries[s.slot]
-			index := e.SpanStart(int(s.at)) + offset
+			index := s.from + offset
 			if !had.selects(d.was(s, index, c.Lane())) {
 				ids = append(ids, chunk.ID{Track: e.Track, Index: index})
 			}

@@ -225,8 +225,12 @@ func (s *Share) Bytes() int64 { return s.BytesBeyond(nil) }
 
 // BytesBeyond gives the size of Minus(other), counting each chunk as its track's mean.
 func (s *Share) BytesBeyond(other *Share) (bytes int64) {
+	var e *Entry
 	for id := range s.Minus(other) {
-		bytes += s.table.Entry(id.Track).Bytes
+		if e == nil || e.Track != id.Track {
+			e = s.table.Entry(id.Track)
+		}
+		bytes += e.Bytes
 	}
 	return bytes
 }

@@ -110,17 +110,17 @@ func (w *Stopwatch) timeRepair(a Activation) {
 		return
 	}
 	down, exempt := condition(a.Placement, w.city.APs, w.events, a.At)
-	short, took := plan.Short(a.Placement, down, exempt...), new(a.At-cut)
+	early, took := plan.ShortEarly(a.Placement, down, exempt...), new(a.At-cut)
 	if c.RepairFirstS == nil {
-		lost := plan.Short(w.beforeCut, down, exempt...).EarlyCopies
-		if (lost-short.EarlyCopies)*10 >= lost {
+		lost := plan.ShortEarly(w.beforeCut, down, exempt...)
+		if (lost-early)*10 >= lost {
 			c.RepairFirstS = took
 		}
 	}
-	if c.RepairEarlyS == nil && short.EarlyCopies == 0 {
+	if c.RepairEarlyS == nil && early == 0 {
 		c.RepairEarlyS = took
 	}
-	if short.Copies == 0 {
+	if early == 0 && !plan.IsShort(a.Placement, down, exempt...) {
 		c.RepairFullS = took
 	}
 }
@@ -147,7 +147,7 @@ func (w *Stopwatch) lookForShortage(at float64) {
 	for ap, unconfirmed := range w.active.Unconfirmed {
 		down[ap] = down[ap] || unconfirmed
 	}
-	s.ongoing = plan.Short(w.active, down, exempt...).EarlyCopies > 0
+	s.ongoing = plan.ShortEarly(w.active, down, exempt...) > 0
 }
 
 // condition marks the access points that can hold no copy of a placement at a time: those without

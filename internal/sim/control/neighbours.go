@@ -7,10 +7,7 @@ import (
 
 // Index gives the index of the placement that Forecast gives. It is for use between steps.
 func (p *Plane) Index() *placement.Index {
-	if p.indexed != p.forecast {
-		p.index, p.indexed = p.forecast.Index(), p.forecast
-	}
-	return p.index
+	return p.forecast.Index()
 }
 
 // Offers reports whether an access point offers a placed copy.

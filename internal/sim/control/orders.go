@@ -17,7 +17,7 @@ import (
 // deliverOrders brings each access point that can be reached up to the committed state.
 func (p *Plane) deliverOrders(rows *score.Shard) {
 	o, reachable := p.origin, p.origin.nodesUp() > 0
-	p.forecast, p.newest = o.state.Active.Placement, o.state.Newest()
+	p.forecast, p.newest = o.state.Active, o.state.Newest()
 	var due, asked []*accessPoint
 	for i := range p.aps {
 		a := &p.aps[i]

@@ -52,7 +52,7 @@ func newOrigin(p *Plane) *origin {
 	first.Basis = rollout.Basis{Reason: rollout.ReasonPlan, At: epoch, Catalogue: p.catalogue.digest, APs: len(p.aps)}
 	state := &rollout.State{Seq: firstSeq, Last: p.First.Number, Active: first}
 	o := &origin{Plane: p, desks: make([]*rollout.Desk, p.OriginNodes)}
-	o.state = &rollout.Snapshot{State: state, Active: rollout.NewLayout(p.First, placement.Digest{})}
+	o.state = &rollout.Snapshot{State: state, Active: p.forecast}
 	for node := range o.desks {
 		o.setPower(node, true)
 	}

@@ -75,12 +75,8 @@ type Plane struct {
 	// checker, the watch and err.
 	thinking sync.WaitGroup
 	reports  []report
-	forecast *placement.Placement
-	// newest is the placement of the last orders.
-	newest *rollout.Layout
-	// index is that of indexed.
-	index   *placement.Index
-	indexed *placement.Placement
+	// forecast and newest are the active placement of the last orders, and their newest.
+	forecast, newest *rollout.Layout
 
 	knowledge knowledge
 	diffs     diffs
@@ -97,7 +93,7 @@ func New(cfg Config) *Plane {
 	cfg.First = cfg.First.Clone()
 	cfg.First.Number = placement.Number{Serial: 1}
 	p := &Plane{Config: cfg, catalogue: newCatalogue(cfg.City, cfg.Released), aps: make([]accessPoint, len(cfg.City.APs)), checker: check.New(0)}
-	p.reports, p.forecast = make([]report, len(p.aps)), cfg.First
+	p.reports, p.forecast = make([]report, len(p.aps)), rollout.NewLayout(cfg.First, placement.Digest{})
 	p.watch = check.NewStopwatch(epoch, cfg.City, p.effective(cfg.Events))
 	p.diffs.byTables = map[[2]placement.Digest]*diffOnce{}
 	p.absences = absencesOf(cfg.City)
@@ -192,7 +188,7 @@ func (p *Plane) Held(ap int32, track *chunk.Track, into chunk.Set) {
 func (p *Plane) Version(ap int32) uint64 { return p.aps[ap].version }
 
 // Forecast gives the placement that the origin guides tablets by.
-func (p *Plane) Forecast() placement.Map { return p.forecast }
+func (p *Plane) Forecast() placement.Map { return p.forecast.Placement }
 
 // Last gives the placement that is active now or, in the middle of a chain, the one that the chain began from.
 func (p *Plane) Last() *placement.Placement {
