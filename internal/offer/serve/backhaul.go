@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // repairWorth is what urgent repair bids against early relay and staging.
@@ -213,6 +214,10 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	}
 	if s.fill != NoFill {
 		s.next.FillRate = s.cfg.BackhaulRate - rate
+	}
+	// Tablets must know what low bids can't have, or they would count on this backhaul.
+	if s.fill == UrgentFill && s.cfg.BackhaulRate > 0 {
+		s.meter.backhauls.now.served[flow.Level(repairWorth)] += float32(s.next.FillRate / s.cfg.BackhaulRate)
 	}
 	s.floor.grant(s.fill != NoFill && s.cfg.BackhaulRate > 0, s.next.FillRate/s.cfg.BackhaulRate, s.Floor())
 }

@@ -61,6 +61,9 @@ func (s *Scheduler) outbid(worth float64) (bytes float64) {
 
 // stagingRoom is the backhaul rate that later bids are likely to leave for one of the given worth.
 func (s *Scheduler) stagingRoom(load flow.Load, worth float64) float64 {
+	if s.fill == UrgentFill && worth < repairWorth {
+		return 0
+	}
 	return s.viewerRate() * worth / (worth + float64(load.Price))
 }
 
