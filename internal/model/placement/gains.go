@@ -58,31 +58,25 @@ func (g *Gains) add(t *Table, e *Entry, span, lowest int) {
 // lacks. The two must be on the tables that were compared.
 func (g *Gains) Changed(base, share *Share) (places []int) {
 	beyond := exceptionsBeyond(base, share)
-	was := base.reach
+	was, had, has := base.reach, cutOffsOf(base), cutOffsOf(share)
 	for place, c := range share.reach {
 		for len(was) > 0 && was[0] < c {
 			was = was[1:]
 		}
 		kept := g.cutOffs != nil && len(was) > 0 && was[0] == c
-		if !kept || beyond[c.Lane()] || g.selectsMore(base, share, c) {
+		if !kept || beyond[c.Lane()] || g.selectsMore(c.Lane(), had.of(c.Lane()), has.of(c.Lane())) {
 			places = append(places, place)
 		}
 	}
 	return places
 }
 
-// selectsMore is for a lane that both shares reach as far in.
-func (g *Gains) selectsMore(base, share *Share, reach Cut) bool {
-	lane, cutOff := reach.Lane(), reach.Level()
-	if len(base.singles)+len(share.singles) > 0 { // The reach may then go below the cut-offs.
-		was, had := base.CutOff(lane)
-		is, has := share.CutOff(lane)
-		if !has || !had || is < was {
-			return has
-		}
-		cutOff = is
+// selectsMore takes a lane's cut-offs in the two tables, or 0 for none.
+func (g *Gains) selectsMore(lane int32, was, is Level) bool {
+	if is == 0 || was == 0 || is < was {
+		return is > 0
 	}
-	return g.cutOffs[lane][cutOff/64]>>(cutOff%64)&1 == 1
+	return g.cutOffs[lane][is/64]>>(is%64)&1 == 1
 }
 
 // exceptionsBeyond marks the lanes in which a share has a new single, or has closed a gap.

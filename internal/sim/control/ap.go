@@ -27,13 +27,13 @@ type accessPoint struct {
 	// quietUntil ends the step in which its power or backhaul changed. Nothing is filled in that one.
 	quietUntil float64
 
-	// The last order. pending and ahead may be nil.
-	incarnation            uint64
-	seq                    duty.Seq
-	serving                placement.Number
-	active, pending, ahead *placement.Share
-	urgent                 bool
-	verified               []byte
+	// The last order.
+	incarnation uint64
+	seq         duty.Seq
+	serving     placement.Number
+	shares
+	urgent   bool
+	verified []byte
 	// outdated says that its parcels must be worked out again, damaged that this is because it lost
 	// copies, and news that a report is due.
 	outdated, damaged, news bool
@@ -67,7 +67,7 @@ func (a *accessPoint) init(p *Plane, index int32) {
 	site, share := &p.City.APs[index], p.First.Share(index)
 	*a = accessPoint{
 		plane: p, index: index, capacity: int64(site.StorageGB * 1e9), rate: scenario.Payload * scenario.BytesPerSecond(site.BackhaulMbps), powered: true,
-		seq: firstSeq, serving: p.First.Number, active: share, whole: share,
+		seq: firstSeq, serving: p.First.Number, shares: shares{active: share}, whole: share,
 	}
 	a.offer(0, share)
 }

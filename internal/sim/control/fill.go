@@ -238,6 +238,14 @@ func (a *accessPoint) endTransfers(rows *score.Shard, cut func(*transfer) bool) 
 	}
 }
 
+// landAll cuts every transfer short. The parcels must then be set anew.
+func (a *accessPoint) landAll(rows *score.Shard) {
+	for i := range a.transfers {
+		a.land(&a.transfers[i], rows)
+	}
+	a.transfers = nil
+}
+
 // land logs a transfer, and credits its parcel.
 func (a *accessPoint) land(t *transfer, rows *score.Shard) {
 	pc, bytes := t.parcel, t.got

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
+	"velmora.example/roadside.git/internal/base/memo"
 	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/history"
@@ -26,8 +26,6 @@ func (p *Plane) deliverOrders(rows *score.Shard) {
 		case !reachable || !a.connected():
 			a.meetTablets(o.state.Active)
 		case behind || a.outdated:
-			a.endTransfers(rows, func(*transfer) bool { return true })
-			p.sources.publish(a, false)
 			due = append(due, a)
 		case (o.asking || a.verified != nil) && !a.news:
 			if order, ok := o.desks[o.nodeFor(i)].Order(a.index); ok && order.Seq == a.seq {
@@ -38,15 +36,30 @@ func (p *Plane) deliverOrders(rows *score.Shard) {
 		}
 	}
 	parallel.For(len(asked), func(i int) { asked[i].verified = asked[i].gained(asked[i].pending).Encode() })
-	switched := make([]bool, len(due))
-	parallel.For(len(due), func(i int) { switched[i] = due[i].take(o.state) })
-	for i, a := range due {
-		if p.sources.publish(a, true); switched[i] {
-			p.record(history.Event{Kind: history.Switched, AP: a.index, Number: a.serving})
+	var changed []*accessPoint
+	for i, taken := range parallel.Map(len(due), func(i int) taken { return due[i].take(o.state) }) {
+		if taken.switched {
+			p.record(history.Event{Kind: history.Switched, AP: due[i].index, Number: due[i].serving})
+		}
+		if taken.otherShares {
+			changed = append(changed, due[i])
 		}
 	}
-	if len(due) > len(p.aps)/2 {
-		p.diffs.forget()
+	p.changeShares(changed, rows)
+}
+
+// changeShares has access points fill for their new orders. Most orders of a repair change no share, and cost none of this.
+func (p *Plane) changeShares(changed []*accessPoint, rows *score.Shard) {
+	for _, a := range changed {
+		a.landAll(rows)
+		p.sources.publish(a, false)
+	}
+	parallel.For(len(changed), func(i int) { changed[i].changeShares(p.origin.state) })
+	for _, a := range changed {
+		p.sources.publish(a, true)
+	}
+	if len(changed) > len(p.aps)/2 {
+		p.diffs.forget(p.origin.state)
 	}
 }
 
@@ -62,31 +75,50 @@ func (a *accessPoint) meetTablets(active *rollout.Layout) {
 	}
 }
 
-// take carries out an order, and reports whether the access point switched.
-func (a *accessPoint) take(s *rollout.Snapshot) (switched bool) {
-	before := a.shares()
-	a.receive(s)
-	if share := s.Active.Share(a.index); share.Digest() != a.active.Digest() || a.pending == nil && a.whole != a.active {
-		a.keep(share)
-	}
-	a.offer(a.plane.now, a.whole)
-	switched = a.serving != s.Active.Number
-	a.seq, a.serving, a.pending, a.ahead = s.State.Seq, s.Active.Number, nil, s.Newest().Ahead(a.index)
-	if a.plane.SkipRest && s.Newest().Rises() && !cmp.Or(s.State.Pending, s.State.Active).MoreSteps {
-		a.ahead = nil
-	}
-	if s.Pending != nil && s.Pending.Requires(a.index) {
-		a.pending, a.urgent = s.Pending.Share(a.index), s.State.Pending.Urgent(a.index)
-	}
-	if a.outdated || a.shares() != before {
-		a.review(s)
-	}
-	a.verified, a.outdated, a.damaged, a.news = nil, false, false, true
-	return switched
+// shares are those that an order names. pending and ahead may be nil.
+type shares struct{ active, pending, ahead *placement.Share }
+
+func (s shares) digests() [3]placement.Digest {
+	return [...]placement.Digest{s.active.Digest(), digestOf(s.pending), digestOf(s.ahead)}
 }
 
-func (a *accessPoint) shares() [4]placement.Digest {
-	return [...]placement.Digest{a.whole.Digest(), a.active.Digest(), digestOf(a.pending), digestOf(a.ahead)}
+func (a *accessPoint) sharesIn(s *rollout.Snapshot) shares {
+	ordered := shares{active: s.Active.Share(a.index), ahead: s.Newest().Ahead(a.index)}
+	if a.plane.SkipRest && s.Newest().Rises() && !cmp.Or(s.State.Pending, s.State.Active).MoreSteps {
+		ordered.ahead = nil
+	}
+	if s.Pending != nil && s.Pending.Requires(a.index) {
+		ordered.pending = s.Pending.Share(a.index)
+	}
+	return ordered
+}
+
+// taken is what an order has meant to an access point.
+type taken struct{ switched, otherShares bool }
+
+// take carries out an order, but for any change of shares.
+func (a *accessPoint) take(s *rollout.Snapshot) taken {
+	a.receive(s)
+	refills := a.pending == nil && a.whole != a.active
+	t := taken{switched: a.serving != s.Active.Number, otherShares: a.outdated || refills || a.sharesIn(s).digests() != a.digests()}
+	a.seq, a.serving = s.State.Seq, s.Active.Number
+	a.urgent = s.Pending != nil && s.Pending.Requires(a.index) && s.State.Pending.Urgent(a.index)
+	a.verified, a.news = nil, true
+	if !t.otherShares {
+		a.offer(a.plane.now, a.whole)
+	}
+	return t
+}
+
+func (a *accessPoint) changeShares(s *rollout.Snapshot) {
+	ordered := a.sharesIn(s)
+	if ordered.active.Digest() != a.active.Digest() || a.pending == nil && a.whole != a.active {
+		a.keep(ordered.active)
+	}
+	a.offer(a.plane.now, a.whole)
+	a.pending, a.ahead = ordered.pending, ordered.ahead
+	a.review(s)
+	a.outdated, a.damaged = false, false
 }
 
 // keep makes a share the active one, and takes the bytes that it uses out of their parcels.
@@ -251,14 +283,7 @@ func (a *accessPoint) lacks(share *placement.Share) []laneBytes {
 
 // diffs measures shares against each other. It is safe for concurrent use.
 type diffs struct {
-	mu       sync.Mutex
-	byTables map[[2]placement.Digest]*diffOnce
-}
-
-type diffOnce struct {
-	sync.Once
-	diff *placement.Diff
-	used bool
+	byTables memo.Map[[2]placement.Digest, *placement.Diff]
 }
 
 // byLane visits the bytes that want has and have, which may be nil, lacks.
@@ -269,16 +294,7 @@ func (d *diffs) byLane(have, want *placement.Share, visit func(lane int32, bytes
 }
 
 func (d *diffs) between(from, to *placement.Table) *placement.Diff {
-	key := [2]placement.Digest{from.Digest(), to.Digest()}
-	d.mu.Lock()
-	if d.byTables[key] == nil {
-		d.byTables[key] = &diffOnce{}
-	}
-	once := d.byTables[key]
-	once.used = true
-	d.mu.Unlock()
-	once.Do(func() { once.diff = placement.NewDiff(from, to, nil) })
-	return once.diff
+	return d.byTables.Get([2]placement.Digest{from.Digest(), to.Digest()}, func() *placement.Diff { return placement.NewDiff(from, to, nil) })
 }
 
 func (d *diffs) bytes(have, want *placement.Share) (sum int64) {
@@ -286,12 +302,9 @@ func (d *diffs) bytes(have, want *placement.Share) (sum int64) {
 	return sum
 }
 
-// forget drops what was not used since the last call.
-func (d *diffs) forget() {
-	for key, once := range d.byTables {
-		if !once.used {
-			delete(d.byTables, key)
-		}
-		once.used = false
-	}
+// forget drops the comparisons of tables that a snapshot has no more.
+func (d *diffs) forget(s *rollout.Snapshot) {
+	d.byTables.Forget(func(tables [2]placement.Digest) bool {
+		return tables[0] != s.Active.Table.Digest() || s.Table(tables[1]) == nil
+	})
 }

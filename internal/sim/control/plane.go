@@ -95,7 +95,6 @@ func New(cfg Config) *Plane {
 	p := &Plane{Config: cfg, catalogue: newCatalogue(cfg.City, cfg.Released), aps: make([]accessPoint, len(cfg.City.APs)), checker: check.New(0)}
 	p.reports, p.forecast = make([]report, len(p.aps)), rollout.NewLayout(cfg.First, placement.Digest{})
 	p.watch = check.NewStopwatch(epoch, cfg.City, p.effective(cfg.Events))
-	p.diffs.byTables = map[[2]placement.Digest]*diffOnce{}
 	p.absences = absencesOf(cfg.City)
 	p.sources = newSources(len(p.aps))
 	p.record(history.Event{Kind: history.Proposed, Placement: cfg.First})
