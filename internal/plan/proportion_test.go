@@ -63,3 +63,19 @@ func TestAFewTitlesFetchOnlyTheirOwnCopiesHoweverDemandHasMoved(t *testing.T) {
 		})
 	}
 }
+
+func TestAWithdrawalInAPowerCutMovesNothingAndNorDoesTheCutsEnd(t *testing.T) {
+	c := largeCatalogue()
+	in, fleet := c.input(false), nightFleet(c.first)
+	in.Tracks = in.Tracks[rungs:]
+	copy(fleet.Down, slices.Repeat([]bool{true}, 6))
+	r, err := plan.Replan(in, fleet, plan.Change{TitlesOnly: true})
+	require.NoError(t, err)
+	require.True(t, r.KeptCutOffs)
+	require.False(t, r.More)
+	require.Zero(t, r.Bytes)
+
+	fleet = nightFleet(r.Placement)
+	require.Zero(t, repaired(t, in, &fleet, plan.Bulk).Bytes)
+	require.Zero(t, plan.Short(fleet.Active, nil))
+}

@@ -17,8 +17,8 @@ const (
 	// costs up to 0.6 points of miss.
 	leastPerLane = 350
 	// The copies of access points that are down stay planned, and are left to repair. One that is new waits for the
-	// next plan that ranks. Beyond mostAway of them together, such a plan is worth its time now.
-	mostAway = 0.02
+	// next plan that ranks. Beyond mostNew of the fleet, such a plan is worth its time now.
+	mostNew = 0.02
 	// To fit a disk, its lanes take turns in moving their cut-offs by a level, one in fitTurns at a time.
 	fitTurns = 16
 )
@@ -82,21 +82,20 @@ func (s *start) relevel(change Change) (*relevelled, error) {
 	return r, nil
 }
 
-// suitsFleet reports whether the active plan was made for these disks, or nearly. Steps that have begun go on whoever is away.
+// suitsFleet reports whether the active plan was made for these disks, or nearly. Steps that have begun go on whoever has come.
 func (s *start) suitsFleet(change Change) bool {
-	away := 0.0
+	unplanned := 0.0
 	for ap, planned := range s.now.Planned {
 		bytes := held(s.lanes, planned)
 		// Withdrawn tracks count at their mean size, so a full disk may seem a little too full.
 		if float64(bytes) > (1+smallChange)*float64(s.capacity[ap]) {
 			return false
 		}
-		unplanned := !s.fleet.down(ap) && 2*bytes < s.capacity[ap]
-		if unplanned || s.fleet.down(ap) && bytes > 0 {
-			away++
+		if !s.fleet.down(ap) && 2*bytes < s.capacity[ap] {
+			unplanned++
 		}
 	}
-	return change.Continues || away <= mostAway*float64(len(s.used))
+	return change.Continues || unplanned <= mostNew*float64(len(s.used))
 }
 
 // suitsCatalogue reports whether the active plan has the lanes for these values, and was made for tracks like theirs.

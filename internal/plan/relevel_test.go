@@ -211,18 +211,17 @@ func TestLevelsAreTheSameOnAnyNumberOfCores(t *testing.T) {
 }
 
 func TestCutOffsAreKeptOnlyForTheDisksAndTheCatalogueThatTheyWereMadeFor(t *testing.T) {
-	for name, change := range map[string]func(*plan.Input, *plan.Fleet){
-		"new sites":      func(in *plan.Input, _ *plan.Fleet) { in.APs = append(in.APs, in.APs[:3]...) },
-		"a retired site": func(in *plan.Input, _ *plan.Fleet) { in.APs[0].Disk = 0 },
-		"a power cut":    func(_ *plan.Input, fleet *plan.Fleet) { fleet.Down = slices.Repeat([]bool{true}, 6) },
-		"few titles":     func(in *plan.Input, _ *plan.Fleet) { in.Tracks = in.Tracks[:450*rungs] },
-		"a longer title": func(in *plan.Input, _ *plan.Fleet) { in.Tracks[0].Count = 5000 },
+	for name, change := range map[string]func(*plan.Input){
+		"new sites":      func(in *plan.Input) { in.APs = append(in.APs, in.APs[:3]...) },
+		"a retired site": func(in *plan.Input) { in.APs[0].Disk = 0 },
+		"few titles":     func(in *plan.Input) { in.Tracks = in.Tracks[:450*rungs] },
+		"a longer title": func(in *plan.Input) { in.Tracks[0].Count = 5000 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := largeCatalogue()
 			in, fleet := c.input(false), plan.Fleet{Active: c.first}
 			in.Tracks = in.Tracks[rungs:]
-			change(in, &fleet)
+			change(in)
 			r, err := plan.Replan(in, fleet, plan.Change{TitlesOnly: true})
 			require.NoError(t, err)
 			require.False(t, r.KeptCutOffs)
