@@ -10,8 +10,9 @@ import (
 	"velmora.example/roadside.git/internal/model/flow"
 )
 
-// repairWorth is what urgent repair bids against early relay and staging.
-const repairWorth = 0.3
+// repairWorth is what urgent repair and pressed fill bid against early relay and staging. Nearly all the bytes that a higher
+// bid could take are below it, and the few above it are those that keep chunks from being late. journal/steps.md has the trials.
+const repairWorth = 0.1
 
 // A pull fetches one chunk over the backhaul, for all who wait for it.
 type pull struct {
