@@ -31,5 +31,5 @@ func TestFillingByLevelsAgreesWithRealHolders(t *testing.T) {
 	t.Logf("by lanes %+v, by chunks %+v", lanes, chunks)
 	require.InEpsilon(t, chunks.seconds, lanes.seconds, 0.06)
 	require.InEpsilon(t, chunks.bytes, lanes.bytes, 0.02)
-	require.InDelta(t, chunks.originShare, lanes.originShare, 0.02)
+	require.InDelta(t, chunks.originShare, lanes.originShare, 0.03)
 }

@@ -50,6 +50,8 @@ type transfer struct {
 	got, left int64
 	// offered is what its source can send in this step.
 	offered int64
+	// leaves is the levels that are lacking after it, if its parcel is filled by value.
+	leaves uint16
 	// row has the bytes that are not yet logged.
 	row score.Row
 }
@@ -262,8 +264,11 @@ func (a *accessPoint) land(t *transfer, rows *score.Shard) {
 		return
 	}
 	t.log(rows)
-	if !pc.byValue || pc.granted == 0 { // Its next piece comes after those that are on their way.
+	switch {
+	case !pc.byValue || pc.granted == 0:
 		pc.lack[a.index] = pc.lacking()
+	case t.left == 0:
+		pc.lack[a.index] = min(pc.lack[a.index], t.leaves)
 	}
 	a.filled += bytes
 	a.ration.Earn(bytes)

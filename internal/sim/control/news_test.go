@@ -47,6 +47,7 @@ func TestNewsIsChargedWithinATenthOfItsEncoding(t *testing.T) {
 			a := &p.aps[ap]
 			sent += size(origin.Order(s, ap, new(a.report()), (*rollout.Layout).Feeds))
 			a.take(s)
+			a.changeShares(s)
 			charged += p.News(ap)
 		}
 		return sent * 10 / len(p.aps), charged * 10 / len(p.aps)

@@ -223,5 +223,6 @@ func (a *accessPoint) begin(b bid) {
 	}
 	if pc.byValue {
 		a.reappraise(pc, b.from != score.Origin)
+		a.transfers[len(a.transfers)-1].leaves = pc.next.from
 	}
 }
