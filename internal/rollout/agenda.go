@@ -34,10 +34,11 @@ func (d *debounce) over(now float64) bool {
 	return !d.running || now-d.last >= d.quiet || now-d.first >= d.most || now < d.last
 }
 
-// agenda is the leader's memory of what it has done. A new leader begins without one, and at worst
-// asks the planner for something that turns out to be done.
+// agenda says which plan and which repair are due, from its memory of what the leader has done. A new leader
+// begins without that, and at worst asks the planner for something that turns out to be done.
 type agenda struct {
-	catalogue, fleet debounce
+	*knowledge
+	titleChanges, fleetChanges debounce
 	// repaired is the stage up to which the active placement needs no repair, as of repairedAt.
 	repaired   plan.Stage
 	repairedAt float64
@@ -61,8 +62,6 @@ type agenda struct {
 	putOff bool
 	turn   turn
 	steps  stepClock
-	// idleBasis is a basis for which there was nothing to place.
-	idleBasis *Basis
 	// waitingSince is the last time at which no change to the catalogue waited for a plan.
 	waitingSince float64
 	missing      missing
@@ -70,9 +69,9 @@ type agenda struct {
 
 func newAgenda(now float64, inherited Finding) agenda {
 	never := math.Inf(-1)
-	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 75}, inherited: inherited}
+	a := agenda{titleChanges: debounce{quiet: 1, most: 60}, fleetChanges: debounce{quiet: 4, most: 75}, inherited: inherited}
 	a.repaired, a.repairedAt, a.cutAt, a.returnAt = noStage, never, never, never
-	a.catalogue.touch(now)
+	a.titleChanges.touch(now)
 	a.turn.since, a.waitingSince, a.steps.since = now, now, now
 	return a
 }
@@ -128,72 +127,46 @@ func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
 	}
 }
 
-// choose gives the job to start now, or nil.
-func (l *Leader) choose(now float64) *Job {
-	if !l.inEra() && now >= l.retryAt {
-		return l.restoreJob()
+// followFleet takes a census, and notes what its changes make due.
+func (a *agenda) followFleet(now float64) {
+	was, is := a.census, &a.census
+	recovered := a.takeCensus(now, a.emergencyGap())
+	if is.lost > was.lost || is.back > was.back || is.newcomers > was.newcomers {
+		a.fleetChanges.touch(now)
 	}
-	if !l.inEra() || l.census.suspect || l.census.up == 0 {
-		return nil
+	// A newcomer may have room for what had none, or for a chunk that all others hold.
+	if is.newcomers > was.newcomers {
+		a.repaired = min(a.repaired, plan.Early)
 	}
-	if j := l.emergency(now); j != nil {
-		return j
+	// Only the end of the bulk takes its share from one that is retired while it is unconfirmed.
+	if is.leaving > was.leaving {
+		a.repaired = min(a.repaired, plan.Early)
 	}
-	if now < l.retryAt {
-		return nil
+	// One that fills again may have room too, and early chunks may be among those.
+	if recovered && is.lost == 0 {
+		a.repaired = noStage
 	}
-	if l.purgeIsDue(now) {
-		return l.purgeJob(now)
+	if !is.altered && is.out == 0 && a.snapshot.Pending == nil {
+		a.missing = missing{}
 	}
-	repair := l.repairDue(now)
-	if repair == ReasonEarly && l.lossResumesRepair(now) {
-		return l.repairJob(now, repair)
-	}
-	if repair == ReasonEarly && l.planYields(now) {
-		l.agenda.turn.noteYield(l.pendingBytesLeft())
-		return l.repairJob(now, repair)
-	}
-	if l.snapshot.Pending != nil && l.stepIsOutdated(now) {
-		return l.dueJob(now)
-	}
-	if l.snapshot.Pending != nil {
-		return l.endStep(now)
-	}
-	// A share that is too large goes at once, or it would fill the disk and leave no room for the next.
-	if l.census.cramped > 0 && !l.continuing() {
-		return l.repairJob(now, ReasonSettle)
-	}
-	// A link also waits out the few seconds before a change in the fleet is repaired, or the repair would wait for the link.
-	earlyWanted := repair == ReasonEarly || l.underWay() && l.census.lost+l.census.back > 0
-	planGoes := !l.aside.running() && l.planDue(now) && !l.stepWaits(now, repair) && (!earlyWanted || l.plansTurn(now))
-	switch {
-	case planGoes && l.aside.finished:
-		return l.resumeJob(now)
-	case planGoes:
-		l.agenda.turn.toPlans(now, l.continuing())
-		return l.dueJob(now)
-	case repair == "", repair == ReasonBulk && l.aside.running():
-		return nil
-	}
-	return l.repairJob(now, repair)
 }
 
 // repairDue gives the stage of repair to run now, if any.
-func (l *Leader) repairDue(now float64) Reason {
-	a, c := &l.agenda, &l.census
-	if l.snapshot.Active == nil || c.out+c.back+c.lost == 0 && !c.altered || !a.fleet.over(now) {
+func (a *agenda) repairDue(now float64) Reason {
+	c := &a.census
+	if a.snapshot.Active == nil || c.out+c.back+c.lost == 0 && !c.altered || !a.fleetChanges.over(now) {
 		return ""
 	}
 	rested := now-a.repairedAt >= repairGapSeconds
 	changed := c.lost+c.back > 0
-	bulkWaits := l.graceLeft(now) > 0 || l.continuing() || l.bulkWaitsForStep(now)
+	bulkWaits := a.graceLeft(now) > 0 || a.snapshot.continuing() || a.bulkWaitsForStep(now)
 	switch {
 	case !bulkWaits && a.repaired == plan.Early && c.lost == 0:
 		return ReasonBulk
 	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
 		return ReasonEarly
 	// An early chunk that the origin could not give does not wait for the bulk. Links ask again by themselves.
-	case a.repaired == plan.Early && l.snapshot.Pending == nil && !l.continuing() && a.missing.freedSince(a.repairedAt, now):
+	case a.repaired == plan.Early && a.snapshot.Pending == nil && !a.snapshot.continuing() && a.missing.freedSince(a.repairedAt, now):
 		return ReasonEarly
 	case a.repaired == plan.Bulk && (a.short.Copies > 0 || a.excused || c.out == 0) && now-a.repairedAt >= recheckSeconds:
 		return ReasonBulk
@@ -203,61 +176,56 @@ func (l *Leader) repairDue(now float64) Reason {
 
 // graceLeft gives the time for which the bulk of a repair has yet to wait. A retired access point is about to
 // be switched off, so its copies don't wait for another's power to return.
-func (l *Leader) graceLeft(now float64) float64 {
-	if l.census.out == l.census.leaving || l.census.draining > 0 {
+func (a *agenda) graceLeft(now float64) float64 {
+	if a.census.out == a.census.leaving || a.census.draining > 0 {
 		return 0
 	}
-	left := float64(count(l.census.lost > 0)) * l.GraceSeconds
-	if since := l.snapshot.State.Active.LostSince; since != 0 {
-		left = min(max(since+l.GraceSeconds-now, 0), l.GraceSeconds)
+	left := float64(count(a.census.lost > 0)) * a.GraceSeconds
+	if since := a.snapshot.State.Active.LostSince; since != 0 {
+		left = min(max(since+a.GraceSeconds-now, 0), a.GraceSeconds)
 	}
-	return max(left, l.awayGraceLeft(now))
+	return max(left, a.awayGraceLeft(now))
 }
 
 // planWanted reports whether the active plan is unfinished or out of date.
-func (l *Leader) planWanted(now float64) bool {
+func (a *agenda) planWanted(now float64) bool {
 	switch {
-	case l.underWay():
+	case a.snapshot.underWay():
 		return true
-	case l.held || l.snapshot.State.Active == nil && l.catalogue == 0:
+	case a.held || a.snapshot.State.Active == nil && a.catalogue == 0:
 		return false
 	}
-	return l.outOfDate(now) || l.restWanted(now)
+	return a.outOfDate(now) || a.restWanted(now)
 }
 
 // outOfDate reports whether the last plan is too old, or was made for another catalogue or fleet.
-func (l *Leader) outOfDate(now float64) bool {
-	b := l.basis()
-	if b == nil || b.Catalogue != l.catalogue || now-b.At >= l.notices.scheduled(l.ReplanSeconds) || l.notices.areNewsTo(b) {
+func (a *agenda) outOfDate(now float64) bool {
+	b := a.basis()
+	if b == nil || b.Catalogue != a.catalogue || now-b.At >= a.notices.scheduled(a.ReplanSeconds) || a.notices.areNewsTo(b) {
 		return true
 	}
-	return b.Retired != l.retired || l.census.newcomers+l.census.newlyRetired+l.census.resized > 0
+	return b.Retired != a.retired || a.census.newcomers+a.census.newlyRetired+a.census.resized > 0
 }
 
-// continuing reports whether the next plan is a link of the chain that has begun.
-func (l *Leader) continuing() bool {
-	return l.snapshot.Active != nil && l.snapshot.Active.Table.InChain()
-}
-
-func (l *Leader) planDue(now float64) bool {
-	complete := l.census.up == l.census.serving && l.snapshot.Active == nil
-	return l.planWanted(now) && (l.continuing() || l.stepIsNext(now) || l.agenda.catalogue.over(now) && (complete || l.agenda.fleet.over(now)))
+func (a *agenda) planDue(now float64) bool {
+	complete := a.census.up == a.census.serving && a.snapshot.Active == nil
+	return a.planWanted(now) && (a.snapshot.continuing() || a.stepIsNext(now) || a.titleChanges.over(now) && (complete || a.fleetChanges.over(now)))
 }
 
 // dueReason says what a plan that no operator has asked for is for.
-func (l *Leader) dueReason(now float64) Reason {
-	if !l.continuing() && !l.outOfDate(now) && l.restWanted(now) {
+func (a *agenda) dueReason(now float64) Reason {
+	if !a.snapshot.continuing() && !a.outOfDate(now) && a.restWanted(now) {
 		return ReasonRest
 	}
-	return l.planReason()
+	return a.planReason()
 }
 
-func (l *Leader) planReason() Reason {
-	active := l.snapshot.State.Active
+func (a *agenda) planReason() Reason {
+	active := a.snapshot.State.Active
 	switch {
-	case l.continuing():
+	case a.snapshot.continuing():
 		return active.Basis.Reason
-	case active != nil && active.Basis.Catalogue != l.catalogue:
+	case active != nil && active.Basis.Catalogue != a.catalogue:
 		return ReasonRelease
 	}
 	return ReasonPlan

@@ -4,32 +4,32 @@ package rollout
 const leastPrepareSeconds = 900
 
 // SetNotices gives what announcements ask for now. Call it about once a second.
-func (l *Leader) SetNotices(n Notices) {
+func (k *knowledge) SetNotices(n Notices) {
 	// The rest of the fleet could not stand in for most of it.
-	if 2*n.away > l.registered-l.retired {
+	if 2*n.away > k.registered-k.retired {
 		n.absences, n.away = nil, 0
 	}
-	l.census.stale = l.census.stale || n.away != l.notices.away
-	l.notices = n
+	k.census.stale = k.census.stale || n.away != k.notices.away
+	k.notices = n
 }
 
 // usable reports whether new placements may count on an access point. One that is to be away counts as lost
 // beforehand, so its early chunks are repaired while it still serves them.
-func (l *Leader) usable(ap int32) bool {
-	isExcused := l.snapshot.Active != nil && l.notices.Away(ap)
-	return !isExcused && l.sound(ap)
+func (k *knowledge) usable(ap int32) bool {
+	isExcused := k.snapshot.Active != nil && k.notices.Away(ap)
+	return !isExcused && k.sound(ap)
 }
 
 // awayGraceLeft gives the time for which the bulk of a repair has yet to wait for access points that are away.
 // A run of absences must not put off the repair of other losses for good.
-func (l *Leader) awayGraceLeft(now float64) float64 {
+func (k *knowledge) awayGraceLeft(now float64) float64 {
 	until := now
-	for ap, a := range l.notices.absences {
-		if int(ap) < l.registered && l.members.all[ap].counted.out > 0 {
+	for ap, a := range k.notices.absences {
+		if int(ap) < k.registered && k.members.all[ap].counted.out > 0 {
 			until = max(until, a.graceEnds)
 		}
 	}
-	if since := l.snapshot.State.Active.LostSince; since != 0 {
+	if since := k.snapshot.State.Active.LostSince; since != 0 {
 		until = min(until, since+2*LongestAwaySeconds)
 	}
 	return max(until-now, 0)

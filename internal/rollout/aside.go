@@ -31,10 +31,10 @@ func (l *Leader) overtake(now float64) *Job {
 	lossHasWaited := keep && now-running.began >= longPlanSeconds && l.census.lost > 0
 	var repair *Job
 	switch {
-	case l.cutIsDue(now):
-		repair = l.cutJob(now)
-	case lossHasWaited && l.repairDue(now) == ReasonEarly:
-		repair = l.repairJob(now, ReasonEarly)
+	case l.agenda.cutIsDue(now, running):
+		repair = l.jobs.cutJob(now)
+	case lossHasWaited && l.agenda.repairDue(now) == ReasonEarly:
+		repair = l.jobs.repairJob(now, ReasonEarly)
 	default:
 		return nil
 	}
@@ -62,7 +62,7 @@ func (l *Leader) resumeJob(now float64) *Job {
 		l.aside, l.next = aside{}, l.keepingActive(&planned.entry)
 		return nil
 	}
-	j := l.fleetJob(now, ReasonEarly)
+	j := l.jobs.fleetJob(now, ReasonEarly)
 	j.displaced, j.displacedEntry, j.resumes = planned.layout, &planned.entry, true
 	return j
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/model/duty"
-	"velmora.example/roadside.git/internal/plan"
 )
 
 // tally compares some members with the active placement. One member's fits in bytes.
@@ -40,8 +39,8 @@ type census struct {
 
 // sound reports whether an access point is fit to be counted on. One that is unconfirmed must first
 // have saved the active placement, and have refilled its share if it had lost much of that.
-func (l *Leader) sound(ap int32) bool {
-	m, active := &l.members.all[ap], l.snapshot.Active
+func (k *knowledge) sound(ap int32) bool {
+	m, active := &k.members.all[ap], k.snapshot.Active
 	required := active != nil && active.Requires(ap)
 	switch {
 	case m.Health != Up:
@@ -56,17 +55,17 @@ func (l *Leader) sound(ap int32) bool {
 	// A share on an older table is not worth refilling if another is to come.
 	outdated := active.behind[ap] && (bare(m.Report) || !wiped(m.Report))
 	// The plan has another, or else its return brings a plan, unless a chain or a hold keeps that off.
-	anotherComes := active.inGoal(ap) || !l.continuing() && !l.held
+	anotherComes := active.inGoal(ap) || !k.snapshot.continuing() && !k.held
 	// What the origin can't give will not come by waiting.
 	refilled := m.Report.ActiveMissing <= shareBytes(m.Report)/100 || m.Report.Denied && !wiped(m.Report)
-	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && (refilled || m.blank || anotherComes && (outdated || tooLarge(m.Report)))
+	return !m.Report.Seq.Less(k.snapshot.State.Active.From) && (refilled || m.blank || anotherComes && (outdated || tooLarge(m.Report)))
 }
 
 // reviewDisk notes whether an access point has come back with a new disk, after a release has outdated its share.
 // That is judged when it first shows, since it begins to refill that share at once.
-func (l *Leader) reviewDisk(ap int32, m *member) {
+func (k *knowledge) reviewDisk(ap int32, m *member) {
 	const nearlyAll = 0.9
-	active := l.snapshot.Active
+	active := k.snapshot.Active
 	refilling := m.Health == Up && wiped(m.Report)
 	outdated := refilling && bare(m.Report) && active != nil && int(ap) < len(active.Shares) && active.behind[ap]
 	isNew := outdated && !m.refilling && float64(m.Report.ActiveMissing) > nearlyAll*float64(shareBytes(m.Report))
@@ -85,16 +84,16 @@ func tooLarge(r *duty.Report) bool { return r.ActiveBytes > r.Capacity }
 func shareBytes(r *duty.Report) int64 { return cmp.Or(r.ActiveBytes, r.Capacity) }
 
 // reviewOrders notes whether an access point takes orders. One with a read-only disk goes on reporting, and takes none.
-func (l *Leader) reviewOrders(now float64, m *member) {
-	active := l.snapshot.State.Active
-	if m.Health != Up || active == nil || !m.Report.Seq.Less(l.snapshot.State.Seq) {
+func (k *knowledge) reviewOrders(now float64, m *member) {
+	active := k.snapshot.State.Active
+	if m.Health != Up || active == nil || !m.Report.Seq.Less(k.snapshot.State.Seq) {
 		m.tookOrder, m.frozen = now, false
 		return
 	}
 	// While a fleet queues for its orders, no further one is judged.
 	waited := now - m.tookOrder
 	if !m.frozen {
-		waited = min(waited, now-l.members.takenAt)
+		waited = min(waited, now-k.members.takenAt)
 	}
 	m.frozen = waited >= stuckSeconds && m.Report.Serving.Less(active.Record.Number)
 }
@@ -118,87 +117,69 @@ func (c *census) replace(was, is *tally[int8]) {
 }
 
 // tallyOf gives a member's part of the census, and notes its loss.
-func (l *Leader) tallyOf(now float64, ap int32) (t tally[int8]) {
+func (k *knowledge) tallyOf(now, emergencyGap float64, ap int32) (t tally[int8]) {
 	one := func(is bool) int8 { return int8(count(is)) }
-	m, active := &l.members.all[ap], l.snapshot.Active
+	m, active := &k.members.all[ap], k.snapshot.Active
 	if m.retired {
-		leaving := l.leaving(ap)
+		leaving := k.leaving(ap)
 		t.leaving, t.out, t.lost = one(leaving), one(leaving), one(leaving && active.Requires(ap))
-		t.draining, t.newlyRetired = one(l.draining(ap)), one(l.newlyRetired(ap))
+		t.draining, t.newlyRetired = one(k.draining(ap)), one(k.newlyRetired(ap))
 		return t
 	}
-	usable := l.usable(ap)
+	usable := k.usable(ap)
 	t.serving, t.up, t.frozen = 1, one(m.Health == Up), one(m.frozen)
-	t.resized, t.newcomers = one(usable && l.resizing(ap) != 0), one(usable && l.unplanned(ap))
+	t.resized, t.newcomers = one(usable && k.resizing(ap) != 0), one(usable && k.unplanned(ap))
 	if active == nil || int(ap) >= len(active.Shares) {
 		return t
 	}
 	required := active.Requires(ap)
-	l.reviewLoss(ap, usable, required)
-	inCut := l.inCut(now, ap)
+	k.reviewLoss(ap, usable, required)
+	inCut := k.inCut(now, ap)
 	t.lost, t.back, t.out = one(!usable && required), one(usable && !required), one(!usable && active.holds[ap])
-	t.cut, t.furtherCut = one(inCut), one(inCut && l.inFurtherCut(now, ap))
+	t.cut, t.furtherCut = one(inCut), one(inCut && k.inFurtherCut(now, emergencyGap, ap))
 	t.cramped = one(usable && !required && tooLarge(m.Report) && wiped(m.Report))
 	return t
 }
 
-func (l *Leader) takeCensus(now float64) {
-	c, active := l.census, l.snapshot.Active
-	for ap := range l.members.news.among(l.registered) {
-		m := &l.members.all[ap]
-		l.reviewOrders(now, m)
-		l.reviewDisk(ap, m)
-		is := l.tallyOf(now, ap)
+// takeCensus reports whether an access point that had stalled fills again.
+func (k *knowledge) takeCensus(now, emergencyGap float64) (recovered bool) {
+	c, lostBefore, active := &k.census, k.census.lost, k.snapshot.Active
+	for ap := range k.members.news.among(k.registered) {
+		m := &k.members.all[ap]
+		k.reviewOrders(now, m)
+		k.reviewDisk(ap, m)
+		is := k.tallyOf(now, emergencyGap, ap)
 		c.replace(&m.counted, &is)
 		m.counted = is
 	}
 	c.stale = false
 	c.altered = active != nil && active.altered
-	c.suspect = active != nil && l.members.blindSince != 0
-	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
-		l.agenda.fleet.touch(now)
-	}
-	// A newcomer may have room for what had none, or for a chunk that all others hold.
-	if c.newcomers > l.census.newcomers {
-		l.agenda.repaired = min(l.agenda.repaired, plan.Early)
-	}
-	// Only the end of the bulk takes its share from one that is retired while it is unconfirmed.
-	if c.leaving > l.census.leaving {
-		l.agenda.repaired = min(l.agenda.repaired, plan.Early)
-	}
-	// One that fills again may have room too, and early chunks may be among those.
-	recovered := l.reviewStalls(now, c.lost > l.census.lost)
-	if recovered && c.lost == 0 {
-		l.agenda.repaired = noStage
-	}
-	if !c.altered && c.out == 0 && l.snapshot.Pending == nil {
-		l.agenda.missing = missing{}
-	}
-	l.census = c
+	c.suspect = active != nil && k.members.blindSince != 0
+	return k.reviewStalls(now, c.lost > lostBefore)
 }
 
 // leaving reports whether a repair is to replace a retired access point's copies. While they can be
 // had from it and a plan is on its way, that is left to the plan.
-func (l *Leader) leaving(ap int32) bool {
-	active := l.snapshot.Active
-	if !l.members.all[ap].retired || active == nil || int(ap) >= len(active.holds) || !active.holds[ap] {
+func (k *knowledge) leaving(ap int32) bool {
+	active := k.snapshot.Active
+	if !k.members.all[ap].retired || active == nil || int(ap) >= len(active.holds) || !active.holds[ap] {
 		return false
 	}
-	planComes := l.continuing() || !l.held && l.newlyRetired(ap)
-	return !planComes || !active.Requires(ap) || !l.usable(ap)
+	planComes := k.snapshot.continuing() || !k.held && k.newlyRetired(ap)
+	return !planComes || !active.Requires(ap) || !k.usable(ap)
 }
 
 // draining reports whether an access point is leaving, and still has its share. It loses that once all is replaced.
-func (l *Leader) draining(ap int32) bool {
-	return l.leaving(ap) && !l.snapshot.Active.Shares[ap].IsEmpty()
+func (k *knowledge) draining(ap int32) bool {
+	return k.leaving(ap) && !k.snapshot.Active.Shares[ap].IsEmpty()
 }
 
 // countsOnRetired reports whether the active placement still requires copies of a retired access point.
 // No repair is complete until the plan that is on its way has moved them.
-func (l *Leader) countsOnRetired() bool {
-	active := l.snapshot.Active
+func (k *knowledge) countsOnRetired() bool {
+	active := k.snapshot.Active
 	for ap, share := range active.Shares {
-		if l.members.all[ap].retired && active.Requires(int32(ap)) && !share.IsEmpty() {
+		if k.members.all[ap].retired && active.Requires(int32(ap)) && !share.IsEmpty() {
 			return true
 		}
 	}
@@ -206,12 +187,12 @@ func (l *Leader) countsOnRetired() bool {
 }
 
 // newlyRetired reports whether the last plan took a retired access point for a member, and gave it a share.
-func (l *Leader) newlyRetired(ap int32) bool {
-	active := l.snapshot.Active
+func (k *knowledge) newlyRetired(ap int32) bool {
+	active := k.snapshot.Active
 	if active == nil || int(ap) >= len(active.Planned) || active.Planned[ap].IsEmpty() {
 		return false
 	}
-	_, absent := slices.BinarySearch(l.basis().Absent, ap)
+	_, absent := slices.BinarySearch(k.basis().Absent, ap)
 	return !absent
 }
 
@@ -222,16 +203,16 @@ func count(b bool) int {
 	return 0
 }
 
-func (l *Leader) basis() *Basis {
-	if active := l.snapshot.State.Active; active != nil {
+func (k *knowledge) basis() *Basis {
+	if active := k.snapshot.State.Active; active != nil {
 		return &active.Basis
 	}
-	return l.agenda.idleBasis
+	return k.idleBasis
 }
 
 // unplanned reports whether the last plan was made without an access point. The lanes that it may have
 // kept since are no plan: after a large release they are next to nothing.
-func (l *Leader) unplanned(ap int32) bool { return l.basis().without(ap) }
+func (k *knowledge) unplanned(ap int32) bool { return k.basis().without(ap) }
 
 // without reports whether a plan was made without an access point. No basis stands for no plan.
 func (b *Basis) without(ap int32) bool {

@@ -15,15 +15,15 @@ const (
 	furtherCuts = 2
 )
 
-func (l *Leader) cutSize() int { return max(int(cutShare*float64(l.census.serving)), cutAPs) }
+func (k *knowledge) cutSize() int { return max(int(cutShare*float64(k.census.serving)), cutAPs) }
 
 func (a *agenda) emergencyGap() float64 { return math.Ldexp(emergencySeconds, max(a.interrupted-1, 0)) }
 
 // reviewLoss notes a member's loss, so that a step which gives it up does not hide that.
-func (l *Leader) reviewLoss(ap int32, usable, required bool) {
-	m, pending := &l.members.all[ap], l.snapshot.State.Pending
+func (k *knowledge) reviewLoss(ap int32, usable, required bool) {
+	m, pending := &k.members.all[ap], k.snapshot.State.Pending
 	justLost := required && m.counted.lost == 0
-	lastLeaderKnew := pending != nil && pending.Reason.Urgent() && !l.snapshot.Pending.Requires(ap)
+	lastLeaderKnew := pending != nil && pending.Reason.Urgent() && !k.snapshot.Pending.Requires(ap)
 	m.awaitsRepair = !usable && (m.awaitsRepair || justLost && !lastLeaderKnew)
 }
 
@@ -36,52 +36,52 @@ func (ms *members) askedToRepair() {
 }
 
 // inCut reports whether an access point went down just now, with copies that are yet to be replaced.
-func (l *Leader) inCut(now float64, ap int32) bool {
-	m := &l.members.all[ap]
-	return m.Health == Down && now-m.downAt < cutSeconds && (m.awaitsRepair || l.snapshot.Active.Requires(ap))
+func (k *knowledge) inCut(now float64, ap int32) bool {
+	m := &k.members.all[ap]
+	return m.Health == Down && now-m.downAt < cutSeconds && (m.awaitsRepair || k.snapshot.Active.Requires(ap))
 }
 
 // inFurtherCut reports whether a member of a cut is news: no repair has been asked to do without it, and it does not keep coming and going.
-func (l *Leader) inFurtherCut(now float64, ap int32) bool {
-	m := &l.members.all[ap]
-	cutLately := m.cutAt != 0 && now-m.cutAt < l.agenda.emergencyGap()
+func (k *knowledge) inFurtherCut(now, emergencyGap float64, ap int32) bool {
+	m := &k.members.all[ap]
+	cutLately := m.cutAt != 0 && now-m.cutAt < emergencyGap
 	return m.awaitsRepair && !cutLately
 }
 
 // emergencyMayBegin reports whether the run of changes is over, and no restored placement is waiting.
-func (l *Leader) emergencyMayBegin(now float64) bool {
-	pending := l.snapshot.State.Pending
-	return l.agenda.fleet.over(now) && (pending == nil || pending.Reason != ReasonRestore)
+func (a *agenda) emergencyMayBegin(now float64) bool {
+	pending := a.snapshot.State.Pending
+	return a.fleetChanges.over(now) && (pending == nil || pending.Reason != ReasonRestore)
 }
 
 // cutIsDue reports whether a cut's first repair is to take the place of whatever is planned or pending.
-func (l *Leader) cutIsDue(now float64) bool {
-	pending := l.snapshot.State.Pending
+func (a *agenda) cutIsDue(now float64, running *Job) bool {
+	pending := a.snapshot.State.Pending
 	if pending != nil && pending.Reason.Urgent() {
 		return false
 	}
-	planningRepair := l.job != nil && l.job.Reason().Urgent()
-	rested := now-l.agenda.cutAt >= l.agenda.emergencyGap()
-	first := l.census.cut >= l.cutSize() && rested && !planningRepair
-	return (first || l.cutAgain()) && l.emergencyMayBegin(now)
+	planningRepair := running != nil && running.Reason().Urgent()
+	rested := now-a.cutAt >= a.emergencyGap()
+	first := a.census.cut >= a.cutSize() && rested && !planningRepair
+	return (first || a.cutAgain()) && a.emergencyMayBegin(now)
 }
 
-func (l *Leader) cutAgain() bool { return l.census.furtherCut >= furtherCuts*l.cutSize() }
+func (k *knowledge) cutAgain() bool { return k.census.furtherCut >= furtherCuts*k.cutSize() }
 
-func (l *Leader) cutJob(now float64) *Job {
-	a := &l.agenda
-	a.interrupted += count(l.snapshot.Pending != nil)
-	for ap := range int32(len(l.snapshot.Active.Shares)) {
-		if l.inCut(now, ap) {
-			l.members.all[ap].cutAt = now
+func (js *jobs) cutJob(now float64) *Job {
+	a := js.agenda
+	a.interrupted += count(js.snapshot.Pending != nil)
+	for ap := range int32(len(js.snapshot.Active.Shares)) {
+		if js.inCut(now, ap) {
+			js.members.all[ap].cutAt = now
 		}
 	}
 	// A cut often comes in waves. A round for the approaches of each would only put the early chunks off.
 	if now-a.cutAt < cutSeconds {
-		return l.repairJob(now, ReasonEarly)
+		return js.repairJob(now, ReasonEarly)
 	}
 	a.cutAt = now
-	j := l.repairJob(now, ReasonApproaches)
+	j := js.repairJob(now, ReasonApproaches)
 	// A cut starts the grace period afresh, but only once: repeated cuts would put the bulk off for good.
 	fresh := j.entry.LostSince == now
 	if fresh || !a.putOff {
@@ -91,40 +91,24 @@ func (l *Leader) cutJob(now float64) *Job {
 }
 
 // repairsCut reports whether a cut's early chunks are still being replaced. That keeps commands waiting for one turn at most.
-func (l *Leader) repairsCut(now float64) bool {
-	unfinished := l.census.lost > 0 || l.census.out > 0 && l.agenda.repaired < stages[ReasonEarly]
-	return unfinished && now-l.agenda.cutAt < repairTurnSeconds
-}
-
-// emergency gives a job for a power cut, or for its end. It may replace the pending placement.
-func (l *Leader) emergency(now float64) *Job {
-	if l.cutIsDue(now) {
-		return l.cutJob(now)
-	}
-	a, pending := &l.agenda, l.snapshot.State.Pending
-	repairing := pending != nil && pending.Reason.Repair()
-	rested := now-a.returnAt >= a.emergencyGap()
-	if !repairing || !rested || !l.emergencyMayBegin(now) || !l.mostReturned() {
-		return nil
-	}
-	a.returnAt = now
-	a.interrupted++
-	return l.repairJob(now, ReasonSettle)
+func (a *agenda) repairsCut(now float64) bool {
+	unfinished := a.census.lost > 0 || a.census.out > 0 && a.repaired < stages[ReasonEarly]
+	return unfinished && now-a.cutAt < repairTurnSeconds
 }
 
 // returned counts the access points that the pending placement does without, and the usable ones among them.
-func (l *Leader) returned() (usable, all int) {
-	for ap, unconfirmed := range l.snapshot.Pending.Unconfirmed {
-		if unconfirmed && !l.members.all[ap].retired {
+func (st *step) returned() (usable, all int) {
+	for ap, unconfirmed := range st.snapshot.Pending.Unconfirmed {
+		if unconfirmed && !st.members.all[ap].retired {
 			all++
-			usable += count(l.members.all[ap].Health == Up && l.usable(int32(ap)))
+			usable += count(st.members.all[ap].Health == Up && st.usable(int32(ap)))
 		}
 	}
 	return usable, all
 }
 
 // mostReturned reports whether so many are back that little of a pending repair is still needed.
-func (l *Leader) mostReturned() bool {
-	usable, all := l.returned()
-	return usable >= l.cutSize() && 2*usable > all
+func (st *step) mostReturned() bool {
+	usable, all := st.returned()
+	return usable >= st.cutSize() && 2*usable > all
 }

@@ -16,23 +16,23 @@ const (
 )
 
 // noteCatalogue keeps the time since which a change to the catalogue has waited for a plan.
-func (l *Leader) noteCatalogue(now float64) {
-	basis := l.basis()
-	if pending := l.snapshot.State.Pending; pending != nil {
+func (a *agenda) noteCatalogue(now float64) {
+	basis := a.basis()
+	if pending := a.snapshot.State.Pending; pending != nil {
 		basis = &pending.Basis
 	}
-	if l.held || basis == nil || basis.Catalogue == l.catalogue {
-		l.agenda.waitingSince = now
+	if a.held || basis == nil || basis.Catalogue == a.catalogue {
+		a.waitingSince = now
 	}
 }
 
 // timeFor gives the seconds that a new plan has. Up to half of a release's may have gone in waiting for other work.
-func (l *Leader) timeFor(now float64, reason Reason) float64 {
+func (a *agenda) timeFor(now float64, reason Reason) float64 {
 	if reason == ReasonRest {
 		return restSeconds
 	}
-	waited := min(max(now-l.agenda.waitingSince, 0), l.DeadlineSeconds/2)
-	return l.DeadlineSeconds - waited
+	waited := min(max(now-a.waitingSince, 0), a.DeadlineSeconds/2)
+	return a.DeadlineSeconds - waited
 }
 
 // setDeadline gives a new plan so many seconds. The first has no deadline, since nothing is served until it is active.
@@ -52,10 +52,10 @@ func (j *Job) secondsToFill() float64 {
 }
 
 // lacking gives the bytes that access points have yet to fill for the end of the active chain or steps, where their reports say.
-func (l *Leader) lacking() map[int]int64 {
-	lacking, since := map[int]int64{}, l.snapshot.State.Active.From
-	for ap := range l.members.all {
-		r := l.members.all[ap].Report
+func (k *knowledge) lacking() map[int]int64 {
+	lacking, since := map[int]int64{}, k.snapshot.State.Active.From
+	for ap := range k.members.all {
+		r := k.members.all[ap].Report
 		if r != nil && !r.Seq.Less(since) && (r.AheadMissing > 0 || !r.Behind) {
 			lacking[ap] = max(r.AheadMissing, 0)
 		}
@@ -64,22 +64,22 @@ func (l *Leader) lacking() map[int]int64 {
 }
 
 // closing reports whether the active chain's time for filling is over. Its links then go before any repair of early chunks.
-func (l *Leader) closing(now float64) bool {
-	if !l.underWay() {
+func (a *agenda) closing(now float64) bool {
+	if !a.snapshot.underWay() {
 		return false
 	}
-	deadline := l.snapshot.State.Active.Deadline
+	deadline := a.snapshot.State.Active.Deadline
 	return deadline != nil && now >= deadline.FilledBy
 }
 
 // releaseDeadline gives the time by which the pending plan or link has had its part of the time to its plan's
 // deadline, or at which a round of repair would keep a chain from closing.
-func (l *Leader) releaseDeadline() float64 {
-	e := l.snapshot.State.Pending
-	holdsChainUp := e.Reason == ReasonEarly && l.snapshot.Pending.Table.InChain()
+func (st *step) releaseDeadline() float64 {
+	e := st.snapshot.State.Pending
+	holdsChainUp := e.Reason == ReasonEarly && st.snapshot.Pending.Table.InChain()
 	switch {
-	case e.Reason.Repair() && l.stepIsNext(e.Since):
-		return l.roundEnds()
+	case e.Reason.Repair() && st.agenda.stepIsNext(e.Since):
+		return st.agenda.roundEnds()
 	case e.Deadline == nil || e.Reason.Repair() && !holdsChainUp:
 		return math.Inf(1)
 	case holdsChainUp:
@@ -96,7 +96,7 @@ func (l *Leader) releaseDeadline() float64 {
 
 // restWanted reports whether to go on with what a deadline has put off. If that takes a new plan, it waits for
 // power to return, since a plan counts on no access point that is down.
-func (l *Leader) restWanted(now float64) bool {
-	active := l.snapshot.Active
-	return active != nil && (active.rises || l.snapshot.State.Active.Deferred > 0 && l.graceLeft(now) == 0)
+func (a *agenda) restWanted(now float64) bool {
+	active := a.snapshot.Active
+	return active != nil && (active.rises || a.snapshot.State.Active.Deferred > 0 && a.graceLeft(now) == 0)
 }

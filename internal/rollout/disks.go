@@ -57,29 +57,29 @@ func (s *State) earlierDisks(i int) Disks {
 }
 
 // SetDisks gives the size that each access point is registered with, or 0 for none.
-func (l *Leader) SetDisks(sizes []int64) {
-	l.members.grow(len(sizes))
+func (k *knowledge) SetDisks(sizes []int64) {
+	k.members.grow(len(sizes))
 	for ap, size := range sizes {
-		l.members.all[ap].registeredDisk = size
+		k.members.all[ap].registeredDisk = size
 	}
-	l.census.stale = true
+	k.census.stale = true
 }
 
 // Disk gives the size that plans go by, which is the less of the registered one and the access point's own, or 0 if it is unknown.
-func (l *Leader) Disk(ap int32) int64 {
-	if int(ap) >= len(l.members.all) {
+func (k *knowledge) Disk(ap int32) int64 {
+	if int(ap) >= len(k.members.all) {
 		return 0
 	}
-	return max(l.disk(ap), 0)
+	return max(k.disk(ap), 0)
 }
 
 // DiskDisagrees reports whether an access point says another size than it is registered with.
-func (l *Leader) DiskDisagrees(ap int32) bool {
+func (k *knowledge) DiskDisagrees(ap int32) bool {
 	const rounding = 0.001
-	if int(ap) >= len(l.members.all) {
+	if int(ap) >= len(k.members.all) {
 		return false
 	}
-	m := &l.members.all[ap]
+	m := &k.members.all[ap]
 	if m.retired || m.Report == nil || m.registeredDisk == 0 {
 		return false
 	}
@@ -87,12 +87,12 @@ func (l *Leader) DiskDisagrees(ap int32) bool {
 }
 
 // disk gives an access point's size, or -1 if it is unknown. One that this leader has yet to hear is as it was.
-func (l *Leader) disk(ap int32) int64 {
-	m := &l.members.all[ap]
+func (k *knowledge) disk(ap int32) int64 {
+	m := &k.members.all[ap]
 	if m.Report != nil {
 		return m.allowed(m.Report.Capacity)
 	}
-	if newest := cmp.Or(l.snapshot.State.Pending, l.snapshot.State.Active); newest != nil {
+	if newest := cmp.Or(k.snapshot.State.Pending, k.snapshot.State.Active); newest != nil {
 		return cmp.Or(m.allowed(newest.Disks.of(ap)), -1)
 	}
 	return -1
@@ -105,13 +105,13 @@ func (m *member) allowed(claim int64) int64 {
 
 // resizing compares an access point's disk with the one that the active plan was made for. It gives
 // 1 if it has grown, -1 if it has shrunk, and 0 if neither is worth a plan.
-func (l *Leader) resizing(ap int32) int {
-	m, active := &l.members.all[ap], l.snapshot.State.Active
+func (k *knowledge) resizing(ap int32) int {
+	m, active := &k.members.all[ap], k.snapshot.State.Active
 	if active == nil || m.Report == nil {
 		return 0
 	}
 	// An earlier release kept no sizes.
-	return resized(cmp.Or(active.Disks.of(ap), m.firstDisk), l.disk(ap))
+	return resized(cmp.Or(active.Disks.of(ap), m.firstDisk), k.disk(ap))
 }
 
 func resized(was, is int64) int {

@@ -58,14 +58,14 @@ func fillSeconds(aps []plan.AP, idle []int64, slow []int32, result *plan.Result)
 }
 
 // secondsToEnd estimates the time for the newest placement, and for the rest of any chain that it is in.
-func (l *Leader) secondsToEnd(now float64, entry *Entry, links int) float64 {
+func (st *step) secondsToEnd(now float64, entry *Entry, links int) float64 {
 	var fills []fill
-	for i := range l.members.all {
-		ap, m := int32(i), &l.members.all[i]
+	for i := range st.members.all {
+		ap, m := int32(i), &st.members.all[i]
 		if m.Health != Up || m.retired || m.Report.Idle <= 0 || listed(entry.Slow, ap) {
 			continue
 		}
-		bytes := min(l.lacks(ap, entry), largestClaim)
+		bytes := min(st.lacks(ap, entry), largestClaim)
 		// A desk forwards progress only now and then.
 		filledSince := min(max(now-m.progressed, 0), progressSeconds)
 		fills = append(fills, fill{bytes, max(float64(bytes)/float64(m.Report.Idle)-filledSince, 0)})
@@ -74,14 +74,14 @@ func (l *Leader) secondsToEnd(now float64, entry *Entry, links int) float64 {
 }
 
 // lacks gives the bytes that an access point has yet to fill for the newest placement and its chain.
-func (l *Leader) lacks(ap int32, entry *Entry) int64 {
-	r, pending := l.members.all[ap].Report, l.snapshot.Pending
-	inChain := l.underWay() || pending.end != nil
+func (st *step) lacks(ap int32, entry *Entry) int64 {
+	r, pending := st.members.all[ap].Report, st.snapshot.Pending
+	inChain := st.snapshot.underWay() || pending.end != nil
 	switch {
-	case !l.hasAnswered(ap) && l.underWay():
+	case !st.hasAnswered(ap) && st.snapshot.underWay():
 		return r.AheadMissing
-	case !l.hasAnswered(ap) || inChain && r.Behind && r.AheadMissing == 0: // The second is an earlier release.
-		return (entry.Bytes + entry.Later) / int64(max(l.census.up, 1))
+	case !st.hasAnswered(ap) || inChain && r.Behind && r.AheadMissing == 0: // The second is an earlier release.
+		return (entry.Bytes + entry.Later) / int64(max(st.census.up, 1))
 	case inChain && entry.Reason.Repair():
 		return r.PendingMissing + r.AheadMissing
 	case inChain:
@@ -92,8 +92,8 @@ func (l *Leader) lacks(ap int32, entry *Entry) int64 {
 
 // hasAnswered reports whether an access point's figures are for its share of the pending placement,
 // or of one that it supersedes.
-func (l *Leader) hasAnswered(ap int32) bool {
-	r, pending := l.members.all[ap].Report, l.snapshot.State.Pending
+func (st *step) hasAnswered(ap int32) bool {
+	r, pending := st.members.all[ap].Report, st.snapshot.State.Pending
 	return r != nil && pending != nil && (!r.Seq.Less(pending.From) || pending.GivenUp.Rounds > 0)
 }
 

@@ -118,9 +118,20 @@ func (j *Job) Reason() Reason { return j.entry.Reason }
 // Superseding reports whether the job only drops requirements, which takes no planning.
 func (j *Job) Superseding() bool { return j.again != nil }
 
-func (l *Leader) newJob(reason Reason) *Job {
-	j := &Job{history: l.History, active: l.snapshot.Active}
-	if active := l.snapshot.State.Active; active != nil {
+// jobs copies what the leader knows into each Job.
+type jobs struct {
+	*knowledge
+	agenda *agenda
+}
+
+func (js *jobs) nextNumber() placement.Number {
+	last := js.snapshot.State.Last
+	return placement.Number{Era: max(last.Era, js.Era), Serial: last.Serial + 1}
+}
+
+func (js *jobs) newJob(reason Reason) *Job {
+	j := &Job{history: js.History, active: js.snapshot.Active}
+	if active := js.snapshot.State.Active; active != nil {
 		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
 		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred
 		j.entry.Disks, j.entry.NewTitles = active.Disks, active.NewTitles
@@ -129,24 +140,24 @@ func (l *Leader) newJob(reason Reason) *Job {
 			j.entry.ShareBytes = active.ShareBytes
 		}
 	}
-	j.entry.Reason, j.entry.Record.Number = reason, l.nextNumber()
+	j.entry.Reason, j.entry.Record.Number = reason, js.nextNumber()
 	return j
 }
 
 // fleetJob gives a job that knows the state of each access point.
-func (l *Leader) fleetJob(now float64, reason Reason) *Job {
-	j := l.newJob(reason)
-	j.began, j.catalogue, j.missing = now, l.catalogue, l.agenda.missing.barred(now)
-	j.down, j.capacity, j.idle = make([]bool, l.registered), make([]int64, l.registered), make([]int64, l.registered)
+func (js *jobs) fleetJob(now float64, reason Reason) *Job {
+	j := js.newJob(reason)
+	j.began, j.catalogue, j.missing = now, js.catalogue, js.agenda.missing.barred(now)
+	j.down, j.capacity, j.idle = make([]bool, js.registered), make([]int64, js.registered), make([]int64, js.registered)
 	if reason.Urgent() {
-		l.members.askedToRepair()
+		js.members.askedToRepair()
 	}
-	j.progress, j.purged = l.agenda.progress, l.purges.test
+	j.progress, j.purged = js.agenda.progress, js.purges.test
 	j.former = map[int]*placement.Share{}
-	usualIdle := l.usualIdle()
-	for i := range l.registered {
-		ap, m := int32(i), &l.members.all[i]
-		j.down[i], j.capacity[i] = !l.usable(ap), l.disk(ap)
+	usualIdle := js.usualIdle()
+	for i := range js.registered {
+		ap, m := int32(i), &js.members.all[i]
+		j.down[i], j.capacity[i] = !js.usable(ap), js.disk(ap)
 		if m.Report != nil {
 			j.idle[i] = m.Report.Idle
 		} else if !j.down[i] {
@@ -162,36 +173,36 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		if m.retired {
 			j.capacity[i], j.idle[i] = 0, 0
 		}
-		if reason.Repair() && l.leaving(ap) {
+		if reason.Repair() && js.leaving(ap) {
 			j.down[i], j.leaving = true, append(j.leaving, ap)
 		} else if m.retired && j.down[i] || !j.down[i] && m.Report != nil && wiped(m.Report) {
 			j.emptied = append(j.emptied, ap)
 		}
-		if m.blank && !j.down[i] && (l.held || l.continuing()) {
+		if m.blank && !j.down[i] && (js.held || js.snapshot.continuing()) {
 			j.former[i] = j.active.Shares[ap]
 		}
 	}
 	switch {
-	case l.census.out == 0:
+	case js.census.out == 0:
 		j.entry.LostSince = 0
-	case l.census.lost > 0 && (j.entry.LostSince == 0 || l.agenda.repaired == plan.Bulk):
+	case js.census.lost > 0 && (j.entry.LostSince == 0 || js.agenda.repaired == plan.Bulk):
 		j.entry.LostSince = now
 	}
-	j.slow = l.slowAPs()
-	j.entry.Slow, j.sharedLanes = j.slow, !l.mayPlaceRungs()
-	j.inherits = l.allRead(placement.RootsVersion)
+	j.slow = js.slowAPs()
+	j.entry.Slow, j.sharedLanes = j.slow, !js.mayPlaceRungs()
+	j.inherits = js.allRead(placement.RootsVersion)
 	return j
 }
 
 // repairJob gives a job whose placement takes the place of any pending one.
-func (l *Leader) repairJob(now float64, reason Reason) *Job {
-	l.agenda.turn.toRepairs(now)
-	j := l.fleetJob(now, reason)
-	pending, entry := l.snapshot.Pending, l.snapshot.State.Pending
+func (js *jobs) repairJob(now float64, reason Reason) *Job {
+	js.agenda.turn.toRepairs(now)
+	j := js.fleetJob(now, reason)
+	pending, entry := js.snapshot.Pending, js.snapshot.State.Pending
 	if pending == nil {
 		return j
 	}
-	filledAhead := l.continuing() || entry.StepSeconds > 0 && (l.stepping() || j.active.rises)
+	filledAhead := js.snapshot.continuing() || entry.StepSeconds > 0 && (js.snapshot.stepping() || j.active.rises)
 	if !filledAhead && (!entry.Reason.Repair() || pending.Table.InChain()) {
 		j.displaced, j.displacedEntry = pending, entry
 	}
@@ -201,44 +212,44 @@ func (l *Leader) repairJob(now float64, reason Reason) *Job {
 // mayPlaceRungs reports whether a table may have rungs, which older access points can't read. It waits
 // for all that this leader has heard from, but not for a dead one that it hasn't. Once rungs are placed
 // they stay, since one old spare must not have the city's disks filled twice over.
-func (l *Leader) mayPlaceRungs() bool {
-	if active := l.snapshot.Active; active != nil && active.Table.HasRungs() {
+func (js *jobs) mayPlaceRungs() bool {
+	if active := js.snapshot.Active; active != nil && active.Table.HasRungs() {
 		return true
 	}
-	return l.allRead(placement.RungsVersion)
+	return js.allRead(placement.RungsVersion)
 }
 
 // allRead reports whether every access point that this leader has heard from reads a version of the table.
-func (l *Leader) allRead(version uint8) bool {
-	return !slices.ContainsFunc(l.members.all, func(m member) bool {
+func (js *jobs) allRead(version uint8) bool {
+	return !slices.ContainsFunc(js.members.all, func(m member) bool {
 		return !m.retired && m.Report != nil && m.Report.TableVersion < version
 	})
 }
 
-func (l *Leader) planJob(now float64, reason Reason) *Job {
-	j := l.fleetJob(now, reason)
+func (js *jobs) planJob(now float64, reason Reason) *Job {
+	j := js.fleetJob(now, reason)
 	if j.active != nil {
-		j.lacking = l.lacking()
+		j.lacking = js.lacking()
 	}
-	if l.continuing() {
+	if js.snapshot.continuing() {
 		return j
 	}
 	j.plansAnew, j.stepSeconds = true, shortStepSeconds
-	j.kept = l.keptPlan(reason)
-	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
+	j.kept = js.keptPlan(reason)
+	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: js.catalogue, APs: js.registered, Retired: js.retired}
 	if reason == ReasonRest {
-		j.entry.Basis.At = l.basis().At // The next scheduled plan keeps its hour.
+		j.entry.Basis.At = js.basis().At // The next scheduled plan keeps its hour.
 	}
 	j.entry.Deferred = 0
-	seconds := l.timeFor(now, reason)
+	seconds := js.agenda.timeFor(now, reason)
 	if reason == ReasonPlan {
-		seconds = l.notices.timeFor(now, l.basis(), seconds)
+		seconds = js.notices.timeFor(now, js.basis(), seconds)
 	}
 	j.setDeadline(seconds)
 	j.entry.Disks = newDisks(j.capacity)
 	for ap, down := range j.down {
-		j.resized = j.resized || !down && l.resizing(int32(ap)) > 0
-		if down || l.members.all[ap].retired {
+		j.resized = j.resized || !down && js.resizing(int32(ap)) > 0
+		if down || js.members.all[ap].retired {
 			j.entry.Basis.Absent = append(j.entry.Basis.Absent, int32(ap))
 		}
 	}
@@ -257,26 +268,26 @@ func (j *Job) followCatalogue() {
 
 // restoreJob gives the restored placement a number of the new era. Access points and tablets may
 // have seen numbers that the backup knows nothing of.
-func (l *Leader) restoreJob() *Job {
-	j := l.newJob(ReasonRestore)
-	if j.again = l.snapshot.Active; j.again == nil {
-		j.again, j.entry.Basis = l.snapshot.Pending, l.snapshot.State.Pending.Basis
-		j.entry.Disks = l.snapshot.State.Pending.Disks
+func (js *jobs) restoreJob() *Job {
+	j := js.newJob(ReasonRestore)
+	if j.again = js.snapshot.Active; j.again == nil {
+		j.again, j.entry.Basis = js.snapshot.Pending, js.snapshot.State.Pending.Basis
+		j.entry.Disks = js.snapshot.State.Pending.Disks
 	}
 	return j
 }
 
-func (l *Leader) supersedeJob(now float64, p *progress) *Job {
-	j := l.newJob("")
+func (js *jobs) supersedeJob(now float64, p *progress) *Job {
+	j := js.newJob("")
 	j.carriesOn = true
-	j.denied = slices.DeleteFunc(slices.Clone(p.stuck), func(ap int32) bool { return !denied(l.members.all[ap].Report) })
-	j.again, j.verified, j.entry = l.snapshot.Pending, map[int32][]byte{}, *l.snapshot.State.Pending
-	j.entry.Record = placement.Record{Number: l.nextNumber()}
+	j.denied = slices.DeleteFunc(slices.Clone(p.stuck), func(ap int32) bool { return !denied(js.members.all[ap].Report) })
+	j.again, j.verified, j.entry = js.snapshot.Pending, map[int32][]byte{}, *js.snapshot.State.Pending
+	j.entry.Record = placement.Record{Number: js.nextNumber()}
 	j.intact = make([]bool, len(j.again.Shares))
 	for i, share := range j.again.Shares {
-		ap, m := int32(i), &l.members.all[i]
+		ap, m := int32(i), &js.members.all[i]
 		j.intact[ap] = m.intact() && m.readsSingles()
-		if !j.again.Requires(ap) || l.ready(ap) && m.Health != Down {
+		if !j.again.Requires(ap) || js.ready(ap) && m.Health != Down {
 			continue
 		}
 		j.verified[ap] = nil

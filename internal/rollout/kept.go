@@ -9,13 +9,13 @@ type keptPlan struct {
 }
 
 // keptPlan gives nil unless a new plan is for other titles, or for their rest.
-func (l *Leader) keptPlan(reason Reason) *keptPlan {
-	basis := l.basis()
+func (js *jobs) keptPlan(reason Reason) *keptPlan {
+	basis := js.basis()
 	forTitles := reason == ReasonRelease || reason == ReasonRest
 	if !forTitles || basis == nil {
 		return nil
 	}
-	return &keptPlan{basis: *basis, held: l.held}
+	return &keptPlan{basis: *basis, held: js.held}
 }
 
 // titlesOnly reports whether the job's plan need not follow the traffic. An operator's re-plan always does.

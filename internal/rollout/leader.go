@@ -39,16 +39,11 @@ type Config struct {
 //   - Pass on each desk's Summary, and return the Ack.
 //   - Call Step about ten times a second, and do what it gives.
 type Leader struct {
-	Config
-	snapshot *Snapshot
-	members  members
-	census   census
-
-	registered, retired int
-	catalogue           uint64
-	held                bool
-	purges              purges
-	notices             Notices
+	// Each of these four uses only those before it.
+	knowledge
+	agenda agenda
+	step   step
+	jobs   jobs
 
 	// job is being run, next waits to be committed, and committing is being committed.
 	job              *Job
@@ -57,9 +52,6 @@ type Leader struct {
 	// problem is the last job's error. No job but an emergency's is started before retryAt.
 	problem error
 	retryAt float64
-
-	agenda agenda
-	step   step
 }
 
 // Step is what the caller is to do next. At most one field is set.
@@ -78,8 +70,12 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, DefaultGraceSeconds), cmp.Or(cfg.ReplanSeconds, DefaultReplanSeconds)
 	cfg.DeadlineSeconds = cmp.Or(cfg.DeadlineSeconds, DefaultDeadlineSeconds)
 	s = s.takenOverAt(now)
-	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}, ranAt: now}, agenda: newAgenda(now, s.State.Active.finding())}
-	l.step = step{began: now, firstBegan: now}
+	l := &Leader{
+		knowledge: knowledge{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}, ranAt: now}},
+		agenda:    newAgenda(now, s.State.Active.finding()),
+		step:      step{began: now, firstBegan: now},
+	}
+	l.join()
 	if s.Active != nil {
 		recordActivation(l.History, s)
 	}
@@ -91,31 +87,18 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	return l
 }
 
-// Expect gives an access point the time to reach a new leader, which those of its placements have anyway. Call it
-// before the first Step, for each that has ever connected.
-func (l *Leader) Expect(now float64, ap int32) {
-	l.members.grow(int(ap) + 1)
-	l.members.all[ap].silentAt, l.members.all[ap].doubtedAt = now, now
-}
-
-// SetFleet gives the number of access points that were ever registered, and the retired ones.
-func (l *Leader) SetFleet(registered int, retired []int32) {
-	l.members.grow(registered)
-	l.registered, l.retired = registered, len(retired)
-	l.census.stale = true
-	for ap := range l.members.all {
-		l.members.all[ap].retired = false
-	}
-	for _, ap := range retired {
-		l.members.all[ap].retired = true
-	}
+// join points its parts at each other.
+func (l *Leader) join() {
+	l.agenda.knowledge = &l.knowledge
+	l.step.knowledge, l.step.agenda = &l.knowledge, &l.agenda
+	l.jobs = jobs{&l.knowledge, &l.agenda}
 }
 
 // SetCatalogue gives a digest of the set of tracks to place (0 for none), and whether an operator
 // holds changes back. A chain that has begun goes on during a hold, and so does repair.
 func (l *Leader) SetCatalogue(now float64, digest uint64, held bool) {
 	if digest != l.catalogue {
-		l.agenda.catalogue.touch(now)
+		l.agenda.titleChanges.touch(now)
 	}
 	l.members.news.all = l.members.news.all || held != l.held
 	l.catalogue, l.held = digest, held
@@ -131,9 +114,6 @@ func (l *Leader) Summary(now float64, s *Summary) Ack {
 	return Ack{Have: have, Ask: l.step.poll.asked, Seq: l.snapshot.State.Seq}
 }
 
-// Snapshot gives the last committed state.
-func (l *Leader) Snapshot() *Snapshot { return l.snapshot }
-
 // Step gives what is to be done now, which is usually nothing.
 func (l *Leader) Step(now float64) Step {
 	l.members.news.all = l.members.news.all || l.census.stale
@@ -141,11 +121,11 @@ func (l *Leader) Step(now float64) Step {
 	if layout := cmp.Or(l.snapshot.Active, l.snapshot.Pending); layout != nil && cameOrWent {
 		l.members.noticeBlindness(now, layout)
 	}
-	l.takeCensus(now)
+	l.agenda.followFleet(now)
 	l.members.news.end()
-	l.noteCatalogue(now)
+	l.agenda.noteCatalogue(now)
 	l.purges.note(now)
-	if l.aside.finished && !l.planWanted(now) {
+	if l.aside.finished && !l.agenda.planWanted(now) {
 		l.aside = aside{}
 	}
 	if l.committing != nil {
@@ -156,7 +136,7 @@ func (l *Leader) Step(now float64) Step {
 		l.job = cmp.Or(repair, l.job)
 		return Step{Job: repair}
 	}
-	if l.next == nil && l.snapshot.Pending != nil && l.inEra() && l.allReady() {
+	if l.next == nil && l.snapshot.Pending != nil && l.inEra() && l.step.allReady() {
 		l.next = l.activation(now)
 	}
 	if l.next != nil {
@@ -167,34 +147,9 @@ func (l *Leader) Step(now float64) Step {
 	return Step{Job: l.job}
 }
 
-// inEra reports whether the newest placement was numbered since the last restore.
-func (l *Leader) inEra() bool {
-	return l.snapshot.Newest() == nil || l.snapshot.Newest().Number.Era >= l.Era
-}
-
-// ready reports whether an access point has verified its share of the pending placement, or has none.
-func (l *Leader) ready(ap int32) bool {
-	p, r := l.snapshot.Pending, l.members.all[ap].Report
-	return !p.Requires(ap) || r != nil && !r.Seq.Less(l.snapshot.State.Pending.From) && r.Ready(p.Shares[ap].Digest())
-}
-
-func (l *Leader) allReady() bool {
-	for ap := range l.snapshot.Pending.Shares {
-		if !l.ready(int32(ap)) {
-			return false
-		}
-	}
-	return true
-}
-
 func (l *Leader) nextSeq() duty.Seq {
 	seq := l.snapshot.State.Seq
 	return duty.Seq{Era: max(seq.Era, l.Era), Count: seq.Count + 1}
-}
-
-func (l *Leader) nextNumber() placement.Number {
-	last := l.snapshot.State.Last
-	return placement.Number{Era: max(last.Era, l.Era), Serial: last.Serial + 1}
 }
 
 func (l *Leader) activation(now float64) *Snapshot {
@@ -205,7 +160,7 @@ func (l *Leader) activation(now float64) *Snapshot {
 	// A rollback goes back to a whole plan, as it last stood before the next one began.
 	newPlan := !entry.Reason.Repair() && entry.Reason != ReasonRestore || l.snapshot.Pending.Table.InChain()
 	// The rest of a release is a part of it.
-	if l.snapshot.Active != nil && !l.underWay() && newPlan && entry.Basis.Reason != ReasonRest {
+	if l.snapshot.Active != nil && !l.snapshot.underWay() && newPlan && entry.Basis.Reason != ReasonRest {
 		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)
 		if slices.Equal(state.Earlier[0].Disks, entry.Disks) {
 			state.Earlier[0].Disks = nil
@@ -241,18 +196,8 @@ func (l *Leader) Committed(now float64) {
 		l.agenda.activated(now, l.snapshot.State.Active, l.snapshot.Active.doesWithout(before.Active))
 	}
 	if l.snapshot.Pending != before.Pending {
-		l.beginStep(now, before.State.Pending)
+		l.step.begin(now, before.State.Pending)
 	}
-}
-
-// beginStep takes the entry that was pending until now, if any.
-func (l *Leader) beginStep(now float64, last *Entry) {
-	first, entry := now, l.snapshot.State.Pending
-	onlyPurged := last != nil && entry != nil && entry.Since == last.Since && entry.GivenUp.Rounds == last.GivenUp.Rounds
-	if onlyPurged {
-		first = l.step.firstBegan
-	}
-	l.step = step{began: now, firstBegan: first}
 }
 
 // Finished takes a job that has been run. It gives the job's error, or an error if a command or a cut's
@@ -336,14 +281,14 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 		return nil, fmt.Errorf("%w committing a placement", ErrBusy)
 	case l.census.suspect || l.census.up == 0:
 		return nil, errors.New("most access points are out of reach")
-	case l.continuing() && !c.DryRun:
+	case l.snapshot.continuing() && !c.DryRun:
 		return nil, errors.New("a chain of placements is being rolled out: wait for its end")
-	case l.repairsCut(now) && !c.DryRun:
+	case l.agenda.repairsCut(now) && !c.DryRun:
 		return nil, fmt.Errorf("%w repairing a cut", ErrBusy)
 	}
-	j := l.planJob(now, l.planReason())
+	j := l.jobs.planJob(now, l.agenda.planReason())
 	j.commanded, j.dryRun, j.singleSwitch = true, c.DryRun, c.SingleSwitch
-	if c.DeadlineSeconds > 0 && !l.continuing() {
+	if c.DeadlineSeconds > 0 && !l.snapshot.continuing() {
 		j.setDeadline(c.DeadlineSeconds)
 	}
 	if c.Rollback {

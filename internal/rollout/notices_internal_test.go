@@ -13,10 +13,10 @@ func TestACrowdBringsOnePlanInTimeForIt(t *testing.T) {
 	basis := &Basis{At: planned}
 	l := NewLeader(Config{}, planned, &Snapshot{State: &State{}})
 	l.SetFleet(4, nil)
-	l.agenda.idleBasis = basis
+	l.idleBasis = basis
 	wanted := func(now float64, all ...Announcement) bool {
 		l.SetNotices(NoticesAt(now, all, DefaultGraceSeconds))
-		return l.outOfDate(now)
+		return l.agenda.outOfDate(now)
 	}
 	in := func(hours float64, kind scenario.AnnouncementKind) Announcement {
 		return Announcement{scenario.Announcement{Kind: kind, From: planned + hours*hour, To: planned + (hours+1)*hour}, planned + 1}

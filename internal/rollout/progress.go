@@ -23,45 +23,45 @@ func (p *progress) late() float64 { return float64(len(p.moving)) / float64(max(
 func (p *progress) lateAreFew() bool { return 2*len(p.moving) <= p.required }
 
 // absent reports whether an access point is down, or as good as down: it takes no orders, or has lost much of its share.
-func (l *Leader) absent(ap int32) bool {
-	m := &l.members.all[ap]
-	return m.Health == Down || m.frozen || m.Health == Up && wiped(m.Report) && !l.usable(ap)
+func (k *knowledge) absent(ap int32) bool {
+	m := &k.members.all[ap]
+	return m.Health == Down || m.frozen || m.Health == Up && wiped(m.Report) && !k.usable(ap)
 }
 
 // stuckAfter gives how long an access point may show no progress. Only whole chunks show, and a slow
 // backhaul brings a few side by side.
-func (l *Leader) stuckAfter(r *duty.Report) float64 {
+func (st *step) stuckAfter(r *duty.Report) float64 {
 	const chunks, most = 4, 300
 	if r == nil || r.Idle <= 0 {
 		return stuckSeconds
 	}
-	return min(max(chunks*float64(l.snapshot.Pending.chunkBytes)/float64(r.Idle), stuckSeconds), most)
+	return min(max(chunks*float64(st.snapshot.Pending.chunkBytes)/float64(r.Idle), stuckSeconds), most)
 }
 
 // stuck reports whether an access point that is not ready has shown no progress for too long. A purge gives
 // everybody a new share, and a moment to take it, but no new time to one that has filled nothing all along.
-func (l *Leader) stuck(now float64, m *member) bool {
-	handedOut := max(l.step.began, l.members.takenAt)
+func (st *step) stuck(now float64, m *member) bool {
+	handedOut := max(st.began, st.members.takenAt)
 	since := max(m.progressed, handedOut)
-	if l.step.firstBegan != l.step.began && now-handedOut >= answerSeconds {
-		since = min(since, max(m.filledAt, l.step.firstBegan))
+	if st.firstBegan != st.began && now-handedOut >= answerSeconds {
+		since = min(since, max(m.filledAt, st.firstBegan))
 	}
-	return now-max(since, m.doubtedAt) >= l.stuckAfter(m.Report)
+	return now-max(since, m.doubtedAt) >= st.stuckAfter(m.Report)
 }
 
-func (l *Leader) progress(now float64) (p progress) {
-	for i := range l.snapshot.Pending.Shares {
-		ap, m := int32(i), &l.members.all[i]
-		if !l.snapshot.Pending.Requires(ap) {
+func (st *step) progress(now float64) (p progress) {
+	for i := range st.snapshot.Pending.Shares {
+		ap, m := int32(i), &st.members.all[i]
+		if !st.snapshot.Pending.Requires(ap) {
 			continue
 		}
 		p.required++
 		switch {
-		case l.ready(ap):
+		case st.ready(ap):
 			m.filledAt = now
-		case l.absent(ap):
+		case st.absent(ap):
 			p.down = append(p.down, ap)
-		case l.stuck(now, m):
+		case st.stuck(now, m):
 			p.stuck = append(p.stuck, ap)
 		default:
 			p.moving = append(p.moving, ap)
@@ -79,11 +79,11 @@ func secondsLeft(r *duty.Report) float64 {
 }
 
 // bytesLeft gives what some access points have yet to fill for the pending placement.
-func (l *Leader) bytesLeft(aps []int32) (left int64) {
+func (st *step) bytesLeft(aps []int32) (left int64) {
 	for _, ap := range aps {
-		if r := l.members.all[ap].Report; r != nil {
+		if r := st.members.all[ap].Report; r != nil {
 			// A part of a chunk is lost to superseding, so it counts for nothing.
-			left += min(max(r.PendingMissing, l.snapshot.Pending.chunkBytes), largestClaim)
+			left += min(max(r.PendingMissing, st.snapshot.Pending.chunkBytes), largestClaim)
 		}
 	}
 	return left
@@ -91,9 +91,24 @@ func (l *Leader) bytesLeft(aps []int32) (left int64) {
 
 // anyInDoubt reports whether superseding could take a sound access point for dead. Those that a fault
 // at the origin silences go within a heartbeat of each other, and only then does that fault show.
-func (l *Leader) anyInDoubt(now float64, p *progress) bool {
+func (st *step) anyInDoubt(now float64, p *progress) bool {
 	return slices.ContainsFunc(slices.Concat(p.moving, p.stuck, p.down), func(ap int32) bool {
-		m := &l.members.all[ap]
+		m := &st.members.all[ap]
 		return m.Health == Unheard || m.Health == Down && now-m.downAt < duty.HeartbeatSeconds
 	})
+}
+
+// ready reports whether an access point has verified its share of the pending placement, or has none.
+func (k *knowledge) ready(ap int32) bool {
+	p, r := k.snapshot.Pending, k.members.all[ap].Report
+	return !p.Requires(ap) || r != nil && !r.Seq.Less(k.snapshot.State.Pending.From) && r.Ready(p.Shares[ap].Digest())
+}
+
+func (st *step) allReady() bool {
+	for ap := range st.snapshot.Pending.Shares {
+		if !st.ready(int32(ap)) {
+			return false
+		}
+	}
+	return true
 }

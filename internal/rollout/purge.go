@@ -65,16 +65,16 @@ func (l *Leader) purgeIsDue(now float64) bool {
 }
 
 // purgeJob keeps all else of a pending placement: its goal, its deadline and the time that it has had.
-func (l *Leader) purgeJob(now float64) *Job {
-	j := l.newJob(ReasonPurge)
-	j.again, j.purged, j.onlyPurges = l.snapshot.Newest(), l.purges.test, true
-	if pending := l.snapshot.State.Pending; pending != nil {
+func (js *jobs) purgeJob(now float64) *Job {
+	j := js.newJob(ReasonPurge)
+	j.again, j.purged, j.onlyPurges = js.snapshot.Newest(), js.purges.test, true
+	if pending := js.snapshot.State.Pending; pending != nil {
 		record := j.entry.Record
 		j.entry, j.carriesOn = *pending, true
 		j.entry.Record = record
 	}
 	// Those that are purged while it runs begin a new run.
-	l.purges.first = now
+	js.purges.first = now
 	return j
 }
 

@@ -227,3 +227,16 @@ func (l *Layout) letOff(ap int32) bool {
 	}
 	return false
 }
+
+// continuing reports whether the next plan is a link of the chain that has begun.
+func (s *Snapshot) continuing() bool {
+	return s.Active != nil && s.Active.Table.InChain()
+}
+
+// stepping reports whether the active placement is a release's step, and more are to come before its deadline.
+func (s *Snapshot) stepping() bool {
+	return s.Active != nil && s.State.Active.MoreSteps && !s.continuing()
+}
+
+// underWay reports whether a plan has begun to go out, and goes on whatever is held back.
+func (s *Snapshot) underWay() bool { return s.continuing() || s.stepping() }

@@ -25,13 +25,13 @@ type stall struct {
 
 // noteStalls marks those that a step gives up as stuck, and the late ones of a link that have filled next to
 // nothing in it, unless the fault is the origin's.
-func (l *Leader) noteStalls(now float64, p *progress) {
-	pending, entry := l.snapshot.Pending, l.snapshot.State.Pending
+func (st *step) noteStalls(now float64, p *progress) {
+	pending, entry := st.snapshot.Pending, st.snapshot.State.Pending
 	mark := func(m *member, underWay int64) {
 		m.stall = stall{at: now, filled: m.Report.Filled, underWay: underWay, catalogue: entry.Basis.Catalogue}
 	}
 	for _, ap := range p.stuck {
-		if m := &l.members.all[ap]; m.Report != nil && !denied(m.Report) {
+		if m := &st.members.all[ap]; m.Report != nil && !denied(m.Report) {
 			mark(m, 0)
 		}
 	}
@@ -41,7 +41,7 @@ func (l *Leader) noteStalls(now float64, p *progress) {
 	}
 	underWay := duty.MostFills * pending.chunkBytes
 	for _, ap := range p.moving {
-		if m := &l.members.all[ap]; m.Report != nil && !denied(m.Report) && m.Report.Filled-m.filledBefore <= underWay {
+		if m := &st.members.all[ap]; m.Report != nil && !denied(m.Report) && m.Report.Filled-m.filledBefore <= underWay {
 			mark(m, underWay)
 		}
 	}
@@ -49,11 +49,11 @@ func (l *Leader) noteStalls(now float64, p *progress) {
 
 // reviewStalls ends the stalls that no longer say anything, and reports whether an access point has filled again.
 // A further loss ends them all, since its repair needs every disk that works.
-func (l *Leader) reviewStalls(now float64, furtherLoss bool) (recovered bool) {
-	newest := cmp.Or(l.snapshot.State.Pending, l.snapshot.State.Active)
-	l.members.news.all = l.members.news.all || furtherLoss
-	for ap := range l.members.news.among(len(l.members.all)) {
-		m := &l.members.all[ap]
+func (k *knowledge) reviewStalls(now float64, furtherLoss bool) (recovered bool) {
+	newest := cmp.Or(k.snapshot.State.Pending, k.snapshot.State.Active)
+	k.members.news.all = k.members.news.all || furtherLoss
+	for ap := range k.members.news.among(len(k.members.all)) {
+		m := &k.members.all[ap]
 		if !m.stalled() {
 			continue
 		}
@@ -74,16 +74,16 @@ func (m *member) stalled() bool { return m.stall.at != 0 }
 
 // slowAPs lists, in rising order, the usable access points whose backhaul is slow. In mid-chain that includes
 // the stalled, which go on filling ahead.
-func (l *Leader) slowAPs() []int32 {
+func (k *knowledge) slowAPs() []int32 {
 	var stalled []int32
-	rates := make([]int64, l.registered)
+	rates := make([]int64, k.registered)
 	for i := range rates {
-		ap, m := int32(i), &l.members.all[i]
-		if m.Report == nil || !l.usable(ap) {
+		ap, m := int32(i), &k.members.all[i]
+		if m.Report == nil || !k.usable(ap) {
 			continue
 		}
 		rates[ap] = m.Report.Rate
-		if m.stalled() && l.continuing() {
+		if m.stalled() && k.snapshot.continuing() {
 			stalled = append(stalled, ap)
 		}
 	}

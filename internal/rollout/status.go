@@ -102,20 +102,21 @@ func excusedCopies(fleet plan.Fleet, exempt []int32, short plan.Shortfall) Excus
 func (l *Leader) Copy() *Leader {
 	c := *l
 	c.members.all = slices.Clone(l.members.all)
+	c.join()
 	return &c
 }
 
 // Member gives the leader's view of an access point.
-func (l *Leader) Member(ap int32) Member {
-	if int(ap) >= len(l.members.all) {
+func (k *knowledge) Member(ap int32) Member {
+	if int(ap) >= len(k.members.all) {
 		return Member{Health: Down}
 	}
-	return l.members.all[ap].Member
+	return k.members.all[ap].Member
 }
 
 // Holds reports whether an access point can be taken to have the share that the active placement
 // requires of it. One that is down, or is refilling a wiped disk, can't.
-func (l *Leader) Holds(ap int32) bool { return int(ap) < len(l.members.all) && l.sound(ap) }
+func (k *knowledge) Holds(ap int32) bool { return int(ap) < len(k.members.all) && k.sound(ap) }
 
 // Status describes what the leader is doing.
 func (l *Leader) Status(now float64) Status {
@@ -133,19 +134,19 @@ func (l *Leader) Status(now float64) Status {
 		}
 		s.Switched += count(m.Health == Up && !m.retired && (l.snapshot.Active == nil || m.Report.Serving == l.snapshot.Active.Number))
 	}
-	s.Release = l.releaseStatus(now)
+	s.Release = l.step.releaseStatus(now)
 	if l.snapshot.Pending != nil {
-		s.Rollout = l.rolloutStatus(now, s.Release)
+		s.Rollout = l.step.rolloutStatus(now, s.Release)
 	}
 	switch {
 	case l.census.suspect:
 		s.Problem = "most access points are out of reach, so the leader suspects itself and plans nothing"
 	case l.problem != nil:
 		s.Problem = l.problem.Error()
-	case s.Rollout != nil && len(l.progress(now).stuck)*2 > s.Rollout.Required:
+	case s.Rollout != nil && len(l.step.progress(now).stuck)*2 > s.Rollout.Required:
 		s.Problem = "most access points make no progress"
 	}
-	busy := s.Planning || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.planWanted(now)
+	busy := s.Planning || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.agenda.planWanted(now)
 	repaired := s.Repair == nil || slices.Contains([]string{"grace", "shortfall", "missing", "done"}, s.Repair.Stage)
 	checked := s.Repair == nil || !l.agenda.checksInherited()
 	switched := s.Switched+l.census.frozen == l.census.up
@@ -153,20 +154,20 @@ func (l *Leader) Status(now float64) Status {
 	return s
 }
 
-func (l *Leader) releaseStatus(now float64) *Release {
-	pending := l.snapshot.State.Pending
+func (st *step) releaseStatus(now float64) *Release {
+	pending := st.snapshot.State.Pending
 	isLink := pending != nil && !pending.Reason.Repair() && pending.Reason != ReasonRestore
-	beginsChain := pending != nil && l.snapshot.Pending.Table.InChain()
-	if !isLink && !beginsChain && !l.underWay() {
+	beginsChain := pending != nil && st.snapshot.Pending.Table.InChain()
+	if !isLink && !beginsChain && !st.snapshot.underWay() {
 		return nil
 	}
-	entry := cmp.Or(pending, l.snapshot.State.Active)
+	entry := cmp.Or(pending, st.snapshot.State.Active)
 	r := &Release{Basis: entry.Basis, Link: entry.Link + 1}
 	if isLink {
 		r.Link = max(entry.Link, 1)
 	}
 	r.Links = max(entry.Links, r.Link)
-	r.SecondsLeft = l.secondsToEnd(now, entry, r.Links-r.Link+1)
+	r.SecondsLeft = st.secondsToEnd(now, entry, r.Links-r.Link+1)
 	if entry.Deadline != nil {
 		r.Deadline = entry.Deadline.At
 		r.SecondsLeft = min(r.SecondsLeft, max(r.Deadline-now, 0))
@@ -174,14 +175,14 @@ func (l *Leader) releaseStatus(now float64) *Release {
 	return r
 }
 
-func (l *Leader) rolloutStatus(now float64, release *Release) *Rollout {
-	p, entry := l.progress(now), l.snapshot.State.Pending
+func (st *step) rolloutStatus(now float64, release *Release) *Rollout {
+	p, entry := st.progress(now), st.snapshot.State.Pending
 	r := &Rollout{Required: p.required, Ready: p.required - len(p.moving) - len(p.stuck) - len(p.down)}
 	for i, aps := range [][]int32{p.moving, p.stuck, p.down} {
 		for _, ap := range aps {
 			s := Straggler{AP: ap, Reason: [...]string{"filling", "stuck", "down"}[i]}
-			report := l.members.all[ap].Report
-			if s.Reason == "filling" && !l.hasAnswered(ap) {
+			report := st.members.all[ap].Report
+			if s.Reason == "filling" && !st.hasAnswered(ap) {
 				r.BytesLeft += entry.Bytes / int64(p.required)
 				continue
 			}
@@ -197,7 +198,7 @@ func (l *Leader) rolloutStatus(now float64, release *Release) *Rollout {
 	slices.SortStableFunc(r.WaitingFor, func(a, b Straggler) int { return cmp.Compare(b.SecondsLeft, a.SecondsLeft) })
 	r.WaitingFor = r.WaitingFor[:min(len(r.WaitingFor), shownStragglers)]
 	if release == nil {
-		r.SecondsLeft = l.secondsToEnd(now, entry, 1)
+		r.SecondsLeft = st.secondsToEnd(now, entry, 1)
 	} else {
 		r.SecondsLeft, r.Deadline = release.SecondsLeft, release.Deadline
 	}
@@ -206,11 +207,11 @@ func (l *Leader) rolloutStatus(now float64, release *Release) *Rollout {
 
 func (l *Leader) repairStatus(now float64) *Repair {
 	a, c := &l.agenda, &l.census
-	if l.snapshot.Active == nil || c.out == 0 && (!c.altered || l.continuing() || l.stepIsNext(now)) {
+	if l.snapshot.Active == nil || c.out == 0 && (!c.altered || l.snapshot.continuing() || l.agenda.stepIsNext(now)) {
 		return nil
 	}
 	found := a.finding()
-	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: found.NoRoomBytes}
+	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.agenda.graceLeft(now), ShortfallBytes: found.NoRoomBytes}
 	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(c.out)
 	if a.repaired == plan.Bulk {
 		r.Exempt = a.onExempt

@@ -38,8 +38,11 @@ var (
 	linkPace = pace{late: planPace.late, margin: planPace.margin, patience: linkPatienceSeconds}
 )
 
-// step is the leader's memory of the pending placement's rollout.
+// step follows the pending placement's rollout, and says when that is over.
 type step struct {
+	*knowledge
+	agenda *agenda
+
 	began float64
 	// firstBegan is when it began, or when the first of the placements did that it carries on without some purged tracks.
 	firstBegan float64
@@ -49,12 +52,14 @@ type step struct {
 }
 
 // standsIn reports whether the pending placement replaces lost copies.
-func (l *Leader) standsIn() bool { return l.snapshot.State.Pending.Reason.Repair() && l.census.out > 0 }
+func (st *step) standsIn() bool {
+	return st.snapshot.State.Pending.Reason.Repair() && st.census.out > 0
+}
 
-func (l *Leader) pace() pace {
-	entry := l.snapshot.State.Pending
+func (st *step) pace() pace {
+	entry := st.snapshot.State.Pending
 	switch {
-	case l.standsIn():
+	case st.standsIn():
 		return roundPace
 	case !entry.Reason.Repair() && entry.Link < entry.Links:
 		return linkPace
@@ -63,42 +68,42 @@ func (l *Leader) pace() pace {
 }
 
 // mostIn reports whether two thirds of the pending placement's bytes are in.
-func (l *Leader) mostIn(p *progress) bool {
-	return 3*l.bytesLeft(p.moving) < l.snapshot.State.Pending.Bytes
+func (st *step) mostIn(p *progress) bool {
+	return 3*st.bytesLeft(p.moving) < st.snapshot.State.Pending.Bytes
 }
 
 // noteFleetDone keeps the time since which few access points still fill, and most bytes are in. Without
 // the second, a step whose work is all on a few would be cut short again and again.
-func (l *Leader) noteFleetDone(now float64, p *progress) {
+func (st *step) noteFleetDone(now float64, p *progress) {
 	switch {
-	case p.late() > l.pace().late || !l.mostIn(p):
-		l.step.fleetDoneAt = 0
-	case l.step.fleetDoneAt == 0:
-		l.step.fleetDoneAt = now
+	case p.late() > st.pace().late || !st.mostIn(p):
+		st.fleetDoneAt = 0
+	case st.fleetDoneAt == 0:
+		st.fleetDoneAt = now
 	}
 }
 
 // stepDeadline gives the time at which the pending placement is to be superseded, as far as is known yet.
-func (l *Leader) stepDeadline(now float64, p *progress) float64 {
-	if l.snapshot.State.Pending.GivenUp.Rounds > 0 {
+func (st *step) stepDeadline(now float64, p *progress) float64 {
+	if st.snapshot.State.Pending.GivenUp.Rounds > 0 {
 		// A superseding placement asks nothing new, so its access points have only to answer afresh.
-		return l.step.began + progressSeconds
+		return st.began + progressSeconds
 	}
 	// Replacing the round would throw away the copies that it has brought, and ending it keeps them.
-	if l.snapshot.State.Pending.Reason.Urgent() && l.cutAgain() {
+	if st.snapshot.State.Pending.Reason.Urgent() && st.cutAgain() {
 		return now
 	}
-	return min(l.pacedDeadline(now, p), l.neededAt(now, p), l.staleAt(p), l.releaseDeadline())
+	return min(st.pacedDeadline(now, p), st.neededAt(now, p), st.staleAt(p), st.releaseDeadline())
 }
 
 // pacedDeadline follows the fleet's own pace, so it never cuts a step short that is slow for everybody.
-func (l *Leader) pacedDeadline(now float64, p *progress) float64 {
-	done, pace := l.step.fleetDoneAt, l.pace()
+func (st *step) pacedDeadline(now float64, p *progress) float64 {
+	done, pace := st.fleetDoneAt, st.pace()
 	if done == 0 {
 		return math.Inf(1)
 	}
-	end := done + pace.margin*(done-l.snapshot.State.Pending.Since)
-	canMakeIt := func(ap int32) bool { return now+secondsLeft(l.members.all[ap].Report) < end }
+	end := done + pace.margin*(done-st.snapshot.State.Pending.Since)
+	canMakeIt := func(ap int32) bool { return now+secondsLeft(st.members.all[ap].Report) < end }
 	if slices.ContainsFunc(p.moving, canMakeIt) {
 		return end + pace.patience
 	}
@@ -106,14 +111,14 @@ func (l *Leader) pacedDeadline(now float64, p *progress) float64 {
 }
 
 // neededAt gives the deadline of a step that keeps titles or a repair waiting for a minority of the fleet.
-func (l *Leader) neededAt(now float64, p *progress) float64 {
-	workWaits := l.census.lost > 0 || l.planWanted(now)
+func (st *step) neededAt(now float64, p *progress) float64 {
+	workWaits := st.census.lost > 0 || st.agenda.planWanted(now)
 	if !workWaits || !p.lateAreFew() {
 		return math.Inf(1)
 	}
-	entry := l.snapshot.State.Pending
+	entry := st.snapshot.State.Pending
 	soonest := entry.Since + patienceSeconds
-	if l.pace() == linkPace {
+	if st.pace() == linkPace {
 		soonest = entry.Since + linkPatienceSeconds
 	}
 	// The expected time says nothing if it is that of a handful with all the work, such as new disks.
@@ -121,19 +126,19 @@ func (l *Leader) neededAt(now float64, p *progress) float64 {
 	expected := cmp.Or(entry.UsualSeconds, entry.Seconds)
 	// A step of a chunk or two is all on a handful too. Cut short, it would have brought nothing.
 	brief := expected <= soonest-entry.Since
-	if handful && !l.mostIn(p) && !brief {
+	if handful && !st.mostIn(p) && !brief {
 		return soonest
 	}
 	return soonest + lateness*expected
 }
 
 // staleAt gives the deadline of a round of repair that was planned for a fleet which has since changed.
-func (l *Leader) staleAt(p *progress) float64 {
-	since := l.snapshot.State.Pending.Since
+func (st *step) staleAt(p *progress) float64 {
+	since := st.snapshot.State.Pending.Since
 	switch {
-	case l.standsIn() && l.turnedSlow(p):
+	case st.standsIn() && st.turnedSlow(p):
 		return since + patienceSeconds
-	case l.standsIn() && l.fleetChanged():
+	case st.standsIn() && st.fleetChanged():
 		return since + staleSeconds
 	}
 	return math.Inf(1)
@@ -141,15 +146,15 @@ func (l *Leader) staleAt(p *progress) float64 {
 
 // fleetChanged reports whether the fleet has changed under a pending repair: many access points are back,
 // or another has been lost, whose early chunks are not to wait for the bulk.
-func (l *Leader) fleetChanged() bool {
-	if back, _ := l.returned(); back >= l.cutSize() {
+func (st *step) fleetChanged() bool {
+	if back, _ := st.returned(); back >= st.cutSize() {
 		return true
 	}
-	if l.snapshot.State.Pending.Reason != ReasonBulk {
+	if st.snapshot.State.Pending.Reason != ReasonBulk {
 		return false
 	}
-	for i, holds := range l.snapshot.Pending.holds {
-		if ap := int32(i); holds && l.snapshot.Pending.Requires(ap) && (l.absent(ap) || l.leaving(ap)) {
+	for i, holds := range st.snapshot.Pending.holds {
+		if ap := int32(i); holds && st.snapshot.Pending.Requires(ap) && (st.absent(ap) || st.leaving(ap)) {
 			return true
 		}
 	}
@@ -158,12 +163,22 @@ func (l *Leader) fleetChanged() bool {
 
 // turnedSlow reports whether only slow access points are still filling, and the pending repair was
 // planned without knowing that of one. A link is measured only while it is in use.
-func (l *Leader) turnedSlow(p *progress) bool {
-	slow, known := l.slowAPs(), l.snapshot.State.Pending.Slow
+func (st *step) turnedSlow(p *progress) bool {
+	slow, known := st.slowAPs(), st.snapshot.State.Pending.Slow
 	return allListed(p.moving, slow) && !allListed(p.moving, known)
 }
 
 // allListed reports whether every access point is in a list that is in rising order.
 func allListed(aps, list []int32) bool {
 	return !slices.ContainsFunc(aps, func(ap int32) bool { return !listed(list, ap) })
+}
+
+// begin takes the entry that was pending until now, if any.
+func (st *step) begin(now float64, last *Entry) {
+	first, entry := now, st.snapshot.State.Pending
+	onlyPurged := last != nil && entry != nil && entry.Since == last.Since && entry.GivenUp.Rounds == last.GivenUp.Rounds
+	if onlyPurged {
+		first = st.firstBegan
+	}
+	*st = step{knowledge: st.knowledge, agenda: st.agenda, began: now, firstBegan: first}
 }

@@ -39,29 +39,21 @@ func stepsUntil(steps int, seconds float64) int {
 	return steps
 }
 
-// stepping reports whether the active placement is a release's step, and more are to come before its deadline.
-func (l *Leader) stepping() bool {
-	return l.snapshot.Active != nil && l.snapshot.State.Active.MoreSteps && !l.continuing()
-}
-
-// underWay reports whether a plan has begun to go out, and goes on whatever is held back.
-func (l *Leader) underWay() bool { return l.continuing() || l.stepping() }
-
 // titlesChanged reports whether the catalogue needs another plan than an entry's.
-func (l *Leader) titlesChanged(e *Entry) bool { return !l.held && e.Basis.Catalogue != l.catalogue }
+func (k *knowledge) titlesChanged(e *Entry) bool { return !k.held && e.Basis.Catalogue != k.catalogue }
 
 // stepIsNext reports whether the next plan is a further step of the active one.
-func (l *Leader) stepIsNext(now float64) bool {
-	if l.stepping() {
-		return !l.titlesChanged(l.snapshot.State.Active)
+func (a *agenda) stepIsNext(now float64) bool {
+	if a.snapshot.stepping() {
+		return !a.titlesChanged(a.snapshot.State.Active)
 	}
-	return l.snapshot.Active != nil && l.snapshot.Active.rises && !l.held && !l.outOfDate(now)
+	return a.snapshot.Active != nil && a.snapshot.Active.rises && !a.held && !a.outOfDate(now)
 }
 
 // stepEnds gives the time at which the next step is to be filled.
-func (l *Leader) stepEnds() float64 {
-	active, since := l.snapshot.State.Active, l.agenda.steps.since
-	if !l.stepping() {
+func (a *agenda) stepEnds() float64 {
+	active, since := a.snapshot.State.Active, a.steps.since
+	if !a.snapshot.stepping() {
 		return since + restSeconds
 	}
 	ends := since + stepLength(active.Link)
@@ -73,11 +65,11 @@ func (l *Leader) stepEnds() float64 {
 
 // stepWaits reports whether the next step leaves the time before its end to repair. Nothing is lost by that, since it is
 // filled ahead. Each time that a repair has displaced it, it asks for less of that time, so it is planned only a few times.
-func (l *Leader) stepWaits(now float64, repair Reason) bool {
-	if !l.stepIsNext(now) {
+func (a *agenda) stepWaits(now float64, repair Reason) bool {
+	if !a.stepIsNext(now) {
 		return false
 	}
-	clock, ends := &l.agenda.steps, l.stepEnds()
+	clock, ends := &a.steps, a.stepEnds()
 	lead := (ends - clock.since) * math.Pow(displacedPart, float64(clock.prepared))
 	if repair != "" {
 		lead = 0
@@ -87,42 +79,42 @@ func (l *Leader) stepWaits(now float64, repair Reason) bool {
 
 // bulkWaitsForStep reports whether the bulk of a repair is to wait. It gets a round between two steps if it is for a cut,
 // or once the release's time is over. It gets none for mere gaps, which the next step asks for.
-func (l *Leader) bulkWaitsForStep(now float64) bool {
-	getsRound := l.census.out >= l.cutSize() || l.census.out > 0 && !l.stepping()
-	return l.stepIsNext(now) && (l.agenda.steps.hadBulk || !getsRound)
+func (a *agenda) bulkWaitsForStep(now float64) bool {
+	getsRound := a.census.out >= a.cutSize() || a.census.out > 0 && !a.snapshot.stepping()
+	return a.stepIsNext(now) && (a.steps.hadBulk || !getsRound)
 }
 
 // roundEnds gives the deadline of a round of repair between two steps.
-func (l *Leader) roundEnds() float64 {
-	round, ends := l.snapshot.State.Pending, l.stepEnds()-shortStepSeconds
-	if round.Reason == ReasonBulk && l.census.out < l.cutSize() {
+func (a *agenda) roundEnds() float64 {
+	round, ends := a.snapshot.State.Pending, a.stepEnds()-shortStepSeconds
+	if round.Reason == ReasonBulk && a.census.out < a.cutSize() {
 		ends = min(ends, round.Since+secondStepSeconds)
 	}
 	return max(ends, round.Since+shortStepSeconds)
 }
 
 // stepIsOutdated reports whether to replace a pending step, which may have an hour to go, with the first of another catalogue.
-func (l *Leader) stepIsOutdated(now float64) bool {
-	e := l.snapshot.State.Pending
+func (a *agenda) stepIsOutdated(now float64) bool {
+	e := a.snapshot.State.Pending
 	farToGo := e.GivenUp.Rounds == 0 && now < e.Since+e.StepSeconds-shortStepSeconds
-	return farToGo && l.titlesChanged(e) && l.agenda.catalogue.over(now) && l.aside.job == nil
+	return farToGo && a.titlesChanged(e) && a.titleChanges.over(now)
 }
 
 // dueJob gives the job for a plan that no operator has asked for.
-func (l *Leader) dueJob(now float64) *Job {
-	if !l.stepIsNext(now) {
-		return l.planJob(now, l.dueReason(now))
+func (js *jobs) dueJob(now float64) *Job {
+	if !js.agenda.stepIsNext(now) {
+		return js.planJob(now, js.agenda.dueReason(now))
 	}
 	var j *Job
-	if l.stepping() {
-		j = l.fleetJob(now, l.basis().Reason)
+	if js.snapshot.stepping() {
+		j = js.fleetJob(now, js.basis().Reason)
 	} else {
-		j = l.fleetJob(now, ReasonRest)
+		j = js.fleetJob(now, ReasonRest)
 		j.entry.Link, j.entry.Basis.Reason = 0, ReasonRest
 		j.setDeadline(restSeconds)
 	}
-	j.continuesSteps, j.lacking, j.entry.Deferred = true, l.lacking(), 0
-	j.stepSeconds = max(l.stepEnds()-now, shortStepSeconds)
+	j.continuesSteps, j.lacking, j.entry.Deferred = true, js.lacking(), 0
+	j.stepSeconds = max(js.agenda.stepEnds()-now, shortStepSeconds)
 	return j
 }
 

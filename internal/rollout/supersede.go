@@ -35,101 +35,101 @@ func (p *poll) noteSilent(now float64, silent int) {
 	}
 }
 
-// endStep gives a job that replaces the pending placement, once nobody is left to wait for or its deadline has come.
-func (l *Leader) endStep(now float64) *Job {
-	if l.justLookedAtMany(now) {
+// end gives the step's last progress once nobody is left to wait for or its deadline has come, and nil until then.
+func (st *step) end(now float64) *progress {
+	if st.justLookedAtMany(now) {
 		return nil
 	}
-	p := l.progress(now)
+	p := st.progress(now)
 	if len(p.moving) >= manyFilling {
-		l.step.poll.crowdedAt = now
+		st.poll.crowdedAt = now
 	}
-	if l.waitsForPower(now, &p) || l.waitsForOrigin(now, &p) {
+	if st.waitsForPower(now, &p) || st.waitsForOrigin(now, &p) {
 		return nil
 	}
-	if l.lastAnswerIsIn(now, &p) {
-		return l.supersedeJob(now, &p)
+	if st.lastAnswerIsIn(now, &p) {
+		return &p
 	}
-	l.noteFleetDone(now, &p)
-	handingOut := now-l.members.takenAt < answerSeconds
-	over := len(p.moving) == 0 || l.step.poll.askedAt != 0 || !handingOut && now >= l.stepDeadline(now, &p)
-	if !over || l.anyInDoubt(now, &p) {
+	st.noteFleetDone(now, &p)
+	handingOut := now-st.members.takenAt < answerSeconds
+	over := len(p.moving) == 0 || st.poll.askedAt != 0 || !handingOut && now >= st.stepDeadline(now, &p)
+	if !over || st.anyInDoubt(now, &p) {
 		return nil
 	}
-	if l.step.poll.askedAt == 0 && l.snapshot.State.Pending.GivenUp.Rounds == 0 {
-		l.ask(now)
+	if st.poll.askedAt == 0 && st.snapshot.State.Pending.GivenUp.Rounds == 0 {
+		st.ask(now)
 	}
-	if l.answersDue(now) {
+	if st.answersDue(now) {
 		return nil
 	}
-	l.noteStalls(now, &p)
-	return l.supersedeJob(now, &p)
+	st.noteStalls(now, &p)
+	return &p
 }
 
 // justLookedAtMany reports whether the step's progress can go unseen for now. A further cut ends it at once.
-func (l *Leader) justLookedAtMany(now float64) bool {
-	poll := &l.step.poll
+func (st *step) justLookedAtMany(now float64) bool {
+	poll := &st.poll
 	just := poll.crowdedAt != 0 && now >= poll.crowdedAt && now-poll.crowdedAt < sweepSeconds
-	return just && poll.askedAt == 0 && !l.cutAgain()
+	return just && poll.askedAt == 0 && !st.cutAgain()
 }
 
 // lastAnswerIsIn reports whether a step that has been superseded twice waits only for a few that have
 // fallen silent. Each placement needs a new answer from everybody, so the longer this one waits, the likelier
 // it is that the next has a further failure to wait for.
-func (l *Leader) lastAnswerIsIn(now float64, p *progress) bool {
-	if l.snapshot.State.Pending.GivenUp.Rounds < 2 {
+func (st *step) lastAnswerIsIn(now float64, p *progress) bool {
+	if st.snapshot.State.Pending.GivenUp.Rounds < 2 {
 		return false
 	}
 	unready := slices.Concat(p.moving, p.stuck, p.down)
-	l.step.poll.noteSilent(now, len(unready))
-	unheard := slices.ContainsFunc(unready, func(ap int32) bool { return l.members.all[ap].Health == Unheard })
-	few := len(p.moving) <= l.cutSize() && p.lateAreFew()
-	return few && !unheard && now-l.step.poll.answeredAt >= lastAnswerSeconds
+	st.poll.noteSilent(now, len(unready))
+	unheard := slices.ContainsFunc(unready, func(ap int32) bool { return st.members.all[ap].Health == Unheard })
+	few := len(p.moving) <= st.cutSize() && p.lateAreFew()
+	return few && !unheard && now-st.poll.answeredAt >= lastAnswerSeconds
 }
 
 // waitsForPower reports whether most of the first placement's access points are down, and may yet return.
 // Nothing is served before it, so it is no use without them, unless others have come in their place.
-func (l *Leader) waitsForPower(now float64, p *progress) bool {
-	if l.snapshot.Active != nil || now-l.step.began >= l.GraceSeconds {
+func (st *step) waitsForPower(now float64, p *progress) bool {
+	if st.snapshot.Active != nil || now-st.began >= st.GraceSeconds {
 		return false
 	}
-	for i := range l.members.all[:l.registered] {
-		if m := &l.members.all[i]; m.Health == Up && !m.retired && !l.snapshot.Pending.Requires(int32(i)) {
+	for i := range st.members.all[:st.registered] {
+		if m := &st.members.all[i]; m.Health == Up && !m.retired && !st.snapshot.Pending.Requires(int32(i)) {
 			return false
 		}
 	}
 	away := 0
 	for _, ap := range p.down {
-		away += count(!l.members.all[ap].retired)
+		away += count(!st.members.all[ap].retired)
 	}
 	return 2*away > p.required
 }
 
 // waitsForOrigin reports whether the origin gives a plan's fleet nothing at all, and may yet recover. To go on
 // would drop old copies for new ones that nobody has. The wait ends with the plan's time, or when another plan is due.
-func (l *Leader) waitsForOrigin(now float64, p *progress) bool {
-	entry := l.snapshot.State.Pending
-	dropsCopies := l.snapshot.Active != nil && !entry.Reason.Repair() && entry.Reason != ReasonRestore
-	outdated := !l.held && entry.Basis.Catalogue != l.catalogue
-	ending := l.step.poll.askedAt != 0 || entry.GivenUp.Rounds > 0 || now >= min(entry.Since+outageSeconds, l.releaseDeadline())
+func (st *step) waitsForOrigin(now float64, p *progress) bool {
+	entry := st.snapshot.State.Pending
+	dropsCopies := st.snapshot.Active != nil && !entry.Reason.Repair() && entry.Reason != ReasonRestore
+	outdated := !st.held && entry.Basis.Catalogue != st.catalogue
+	ending := st.poll.askedAt != 0 || entry.GivenUp.Rounds > 0 || now >= min(entry.Since+outageSeconds, st.releaseDeadline())
 	// A link asks again for what the last was denied, and may ask for nothing else.
-	known := l.agenda.missing.barred(entry.Since) != nil
+	known := st.agenda.missing.barred(entry.Since) != nil
 	if !dropsCopies || outdated || ending || known {
 		return false
 	}
 	unfed := 0
 	for _, ap := range p.stuck {
-		m := &l.members.all[ap]
+		m := &st.members.all[ap]
 		unfed += count(m.Report != nil && !wiped(m.Report) && m.Report.Filled == m.filledBefore)
 	}
-	return 2*unfed > p.required && 3*l.bytesLeft(p.stuck) >= entry.Bytes
+	return 2*unfed > p.required && 3*st.bytesLeft(p.stuck) >= entry.Bytes
 }
 
-func (l *Leader) ask(now float64) {
-	poll := &l.step.poll
+func (st *step) ask(now float64) {
+	poll := &st.poll
 	poll.askedAt = now
-	for i := range l.snapshot.Pending.Shares {
-		if ap := int32(i); !l.ready(ap) && l.members.all[ap].Health == Up && !l.absent(ap) {
+	for i := range st.snapshot.Pending.Shares {
+		if ap := int32(i); !st.ready(ap) && st.members.all[ap].Health == Up && !st.absent(ap) {
 			poll.asked = append(poll.asked, ap)
 		}
 	}
@@ -137,11 +137,11 @@ func (l *Leader) ask(now float64) {
 
 // answersDue reports whether those that were asked may yet say what they have verified. A round of a
 // repair asks thousands, so they have longer while answers keep coming.
-func (l *Leader) answersDue(now float64) bool {
-	s, silent := &l.step.poll, 0
+func (st *step) answersDue(now float64) bool {
+	s, silent := &st.poll, 0
 	for _, ap := range s.asked {
-		m := &l.members.all[ap]
-		silent += count(m.Health == Up && !l.ready(ap) && len(m.Report.Verified) == 0)
+		m := &st.members.all[ap]
+		silent += count(m.Health == Up && !st.ready(ap) && len(m.Report.Verified) == 0)
 	}
 	s.noteSilent(now, silent)
 	return silent > 0 && now-s.answeredAt < answerSeconds && now-s.askedAt < patienceSeconds

@@ -65,10 +65,10 @@ func (t *turn) noteYield(left int64) {
 func (t *turn) planActivated() { *t = turn{since: t.since} }
 
 // plansTurn reports whether a plan that is due goes before a repair of early chunks that is due too.
-func (l *Leader) plansTurn(now float64) bool {
-	a, active := &l.agenda, l.snapshot.State.Active
+func (a *agenda) plansTurn(now float64) bool {
+	active := a.snapshot.State.Active
 	switch {
-	case l.closing(now):
+	case a.closing(now):
 		return true
 	case active.Reason == ReasonApproaches:
 		return false
@@ -76,40 +76,40 @@ func (l *Leader) plansTurn(now float64) bool {
 		// After a round that brought nothing, another would only keep the plan waiting.
 		gained := active.GivenUp.Rounds == 0 || active.GivenUp.Bytes < active.Bytes
 		unfinished := a.repaired < stages[ReasonEarly] && active.Reason == ReasonEarly && gained
-		furtherLoss := l.continuing() && l.census.lost > 0
+		furtherLoss := a.snapshot.continuing() && a.census.lost > 0
 		return !unfinished && !furtherLoss || now-a.turn.since >= repairTurnSeconds
-	case l.census.lost+l.census.out > 0:
+	case a.census.lost+a.census.out > 0:
 		return false
 	}
 	// Only copies that were let off are missing, and the next link asks for those too.
-	return !l.continuing() || now-a.turn.since < planTurnSeconds
+	return !a.snapshot.continuing() || now-a.turn.since < planTurnSeconds
 }
 
 // lossResumesRepair reports whether a loss has just become known that would have kept a link from beginning.
-func (l *Leader) lossResumesRepair(now float64) bool {
-	entry := l.snapshot.State.Pending
-	if entry == nil || entry.Reason.Repair() || entry.GivenUp.Rounds > 0 || !l.continuing() || l.closing(now) {
+func (a *agenda) lossResumesRepair(now float64) bool {
+	entry := a.snapshot.State.Pending
+	if entry == nil || entry.Reason.Repair() || entry.GivenUp.Rounds > 0 || !a.snapshot.continuing() || a.closing(now) {
 		return false
 	}
-	return l.census.lost > 0 && l.agenda.turn.resume(now)
+	return a.census.lost > 0 && a.turn.resume(now)
 }
 
 // planYields reports whether a pending plan is to make way for a repair of early chunks. Its copies stay,
 // as filled ahead. Its time doubles whenever it has got no further, so it ends whatever keeps failing.
-func (l *Leader) planYields(now float64) bool {
-	entry := l.snapshot.State.Pending
+func (st *step) planYields(now float64) bool {
+	entry := st.snapshot.State.Pending
 	if entry == nil || entry.Reason.Repair() || entry.Reason == ReasonRestore {
 		return false
 	}
-	ending := l.step.poll.askedAt != 0 || entry.GivenUp.Rounds > 0 || now >= l.releaseDeadline()
-	short := l.census.lost > 0 || l.agenda.repaired < stages[ReasonEarly]
-	return short && !ending && now-entry.Since >= math.Ldexp(planTurnSeconds, l.agenda.turn.setbacks)
+	ending := st.poll.askedAt != 0 || entry.GivenUp.Rounds > 0 || now >= st.releaseDeadline()
+	short := st.census.lost > 0 || st.agenda.repaired < stages[ReasonEarly]
+	return short && !ending && now-entry.Since >= math.Ldexp(planTurnSeconds, st.agenda.turn.setbacks)
 }
 
 // pendingBytesLeft gives what the access points that are up have yet to fill for the pending placement.
-func (l *Leader) pendingBytesLeft() (left int64) {
-	for ap := range l.members.all {
-		if m := &l.members.all[ap]; m.Health == Up {
+func (st *step) pendingBytesLeft() (left int64) {
+	for ap := range st.members.all {
+		if m := &st.members.all[ap]; m.Health == Up {
 			left += min(m.Report.PendingMissing, largestClaim)
 		}
 	}

@@ -21,10 +21,10 @@ func (m *member) intact() bool {
 }
 
 // usualIdle gives the median idle backhaul of the access points that are up.
-func (l *Leader) usualIdle() int64 {
+func (k *knowledge) usualIdle() int64 {
 	var rates []int64
-	for ap := range l.members.all {
-		if m := &l.members.all[ap]; m.Health == Up && !m.retired {
+	for ap := range k.members.all {
+		if m := &k.members.all[ap]; m.Health == Up && !m.retired {
 			rates = append(rates, m.Report.Idle)
 		}
 	}
