@@ -135,7 +135,7 @@ func (js *jobs) newJob(reason Reason) *Job {
 		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
 		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred
 		j.entry.Disks, j.entry.NewTitles = active.Disks, active.NewTitles
-		j.entry.MoreSteps = active.MoreSteps
+		j.entry.MoreSteps, j.entry.Pressed = active.MoreSteps, active.Pressed
 		if reason.Urgent() {
 			j.entry.ShareBytes = active.ShareBytes
 		}

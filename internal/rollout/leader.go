@@ -154,7 +154,10 @@ func (l *Leader) nextSeq() duty.Seq {
 
 func (l *Leader) activation(now float64) *Snapshot {
 	state, entry := *l.snapshot.State, *l.snapshot.State.Pending
-	entry.Since, entry.Record.Signature, entry.Pressed = now, l.Sign(entry.Record.Message()), nil
+	entry.Since, entry.Record.Signature = now, l.Sign(entry.Record.Message())
+	if !l.snapshot.Pending.rises {
+		entry.Pressed = nil
+	}
 	entry.Found = nil
 	entry.closeSteps(now)
 	// A rollback goes back to a whole plan, as it last stood before the next one began.

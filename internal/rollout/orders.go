@@ -23,7 +23,7 @@ func (p *Patcher) Order(s *Snapshot, ap int32, has *duty.Report, feeds Feeder) d
 		o.PendingPlacement, o.Urgent = s.Pending.Digest, s.State.Pending.Urgent(ap)
 	}
 	if newest := s.Newest(); newest != nil {
-		o.Ahead = to.part(newest, newest.Ahead(ap))
+		o.Ahead, o.Pressed = to.part(newest, newest.Ahead(ap)), s.Pressed(ap)
 	}
 	return o
 }

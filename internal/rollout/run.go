@@ -82,9 +82,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 	if !j.entry.Reason.Repair() {
 		j.entry.Links, j.entry.Later = j.entry.Link+max(result.Links, 1), max(result.Bytes-j.entry.Bytes, 0)
 		j.entry.Link++
-		if j.entry.Reason != ReasonRest {
-			j.entry.Pressed = laggards(in.APs, j.idle, result.Remaining)
-		}
+		j.entry.Pressed = laggards(in.APs, j.idle, result.Remaining)
 		j.entry.Deferred += result.Deferred
 		j.preview.Deferred = j.entry.Deferred
 		if j.entry.Deadline != nil {

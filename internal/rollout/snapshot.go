@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"sync"
@@ -87,6 +88,11 @@ func (s *Snapshot) Newest() *Layout {
 		return s.Pending
 	}
 	return s.Active
+}
+
+// Pressed reports whether an access point's filling ahead goes before staging on its backhaul.
+func (s *Snapshot) Pressed(ap int32) bool {
+	return s.Newest().rises && listed(cmp.Or(s.State.Pending, s.State.Active).Pressed, ap)
 }
 
 // Table gives a track table that the snapshot's orders may name, or nil.

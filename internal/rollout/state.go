@@ -12,7 +12,6 @@ package rollout
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -97,7 +96,7 @@ type Entry struct {
 	// Slow lists, in rising order, the access points whose backhaul was slow when it was planned.
 	Slow []int32 `cbor:"22,keyasint,omitempty"`
 	// Pressed lists, in rising order, the access points that fill it as urgently as an urgent repair.
-	// It is dropped on activation.
+	// Between steps they fill ahead in that way too. Otherwise it is dropped on activation.
 	Pressed []int32 `cbor:"20,keyasint,omitempty"`
 	// Deadline is that of the last plan that was not a repair, if it had one. To keep it, that plan
 	// left about Deferred bytes to later idle hours.
@@ -123,10 +122,7 @@ type Deadline struct {
 }
 
 // Urgent reports whether an access point's fill goes before staging on its backhaul.
-func (e *Entry) Urgent(ap int32) bool {
-	_, pressed := slices.BinarySearch(e.Pressed, ap)
-	return pressed || e.Reason.Urgent()
-}
+func (e *Entry) Urgent(ap int32) bool { return listed(e.Pressed, ap) || e.Reason.Urgent() }
 
 // GivenUp sums up what superseding dropped so that a rollout could end.
 type GivenUp struct {

@@ -43,6 +43,8 @@ type Order struct {
 	Urgent bool `cbor:"7,keyasint,omitzero"`
 	// Ask asks a straggler for Report.Verified.
 	Ask bool `cbor:"8,keyasint,omitzero"`
+	// Pressed says that Ahead is to be filled like urgent repair, since viewers would leave it no backhaul.
+	Pressed bool `cbor:"9,keyasint,omitzero"`
 }
 
 // Part is one share in an order. The zero Part is none.

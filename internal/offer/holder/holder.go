@@ -235,7 +235,7 @@ func (h *Holder) NextFill(now float64) (Fill, bool) {
 		return Fill{}, false
 	}
 	f, tier, ok := h.queue.next(now, h.fits)
-	f.Urgent = tier == pending && h.saved.urgent
+	f.Urgent = h.saved.isUrgent(tier)
 	return f, ok
 }
 

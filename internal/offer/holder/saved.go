@@ -27,7 +27,7 @@ type savedTables struct {
 }
 
 func (s *setting) encode() []byte {
-	order := duty.Order{Seq: s.seq, Record: s.record, PendingPlacement: s.pendingPlacement, Urgent: s.urgent}
+	order := duty.Order{Seq: s.seq, Record: s.record, PendingPlacement: s.pendingPlacement, Urgent: s.urgent, Pressed: s.pressed}
 	for tier, p := range partsOf(&order) {
 		if have := s.parts[tier]; have.share != nil {
 			*p = duty.Part{Digest: have.digest(), Feeds: have.feeds}

@@ -24,7 +24,11 @@ type setting struct {
 	record           placement.Record
 	parts            [tiers]part
 	pendingPlacement placement.Digest
-	urgent           bool
+	urgent, pressed  bool
+}
+
+func (s *setting) isUrgent(tier uint8) bool {
+	return tier == pending && s.urgent || tier == ahead && s.pressed
 }
 
 // part has a nil share where there is none.
@@ -84,7 +88,7 @@ var errLeftOut = errors.New("the order leaves out a share that this access point
 
 // apply gives the setting that an order leads to. It takes the shares that the order leaves out from s.
 func (s *setting) apply(o *duty.Order, lists []*placement.List) (*setting, error) {
-	next := &setting{seq: o.Seq, record: o.Record, pendingPlacement: o.PendingPlacement, urgent: o.Urgent}
+	next := &setting{seq: o.Seq, record: o.Record, pendingPlacement: o.PendingPlacement, urgent: o.Urgent, pressed: o.Pressed}
 	for tier, p := range partsOf(o) {
 		var err error
 		if tier == active && o.Record.Number.Less(s.record.Number) {

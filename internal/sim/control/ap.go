@@ -32,8 +32,8 @@ type accessPoint struct {
 	seq         duty.Seq
 	serving     placement.Number
 	shares
-	urgent   bool
-	verified []byte
+	urgent, pressed bool
+	verified        []byte
 	// outdated says that its parcels must be worked out again, damaged that this is because it lost
 	// copies, and news that a report is due.
 	outdated, damaged, news bool

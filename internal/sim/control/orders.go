@@ -103,6 +103,7 @@ func (a *accessPoint) take(s *rollout.Snapshot) taken {
 	t := taken{switched: a.serving != s.Active.Number, otherShares: a.outdated || refills || a.sharesIn(s).digests() != a.digests()}
 	a.seq, a.serving = s.State.Seq, s.Active.Number
 	a.urgent = s.Pending != nil && s.Pending.Requires(a.index) && s.State.Pending.Urgent(a.index)
+	a.pressed = s.Pressed(a.index)
 	a.verified, a.news = nil, true
 	if !t.otherShares {
 		a.offer(a.plane.now, a.whole)

@@ -211,7 +211,12 @@ func (p *Plane) Disk(ap int32) (spareRoom int64, class serve.FillClass, fillByte
 		a.used = p.diffs.bytes(nil, a.whole)
 	}
 	spareRoom = max((a.capacity-a.used-a.incoming)/unit*unit, 0)
-	if class = serve.BulkFill; a.urgent && a.missing > 0 {
+	urgent := a.pressed
+	if a.missing > 0 {
+		urgent = a.urgent
+	}
+	class = serve.BulkFill
+	if urgent {
 		class = serve.UrgentFill
 	}
 	return spareRoom, class, a.fillable()
