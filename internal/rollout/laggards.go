@@ -17,17 +17,19 @@ const (
 
 // press gives the rates at which access points fill a step, and lists those that must go before staging for that.
 // The busiest sites head the rankings, and with only what viewers leave them they would never get a release.
-func press(aps []plan.AP, idle []int64, slow []int32) (rates []int64, pressed []int32) {
-	equal := make([]int64, len(aps))
+// Until they report what they lack, all are taken to lack as much.
+func press(aps []plan.AP, idle []int64, slow []int32, lacking map[int]int64) (rates []int64, pressed []int32) {
+	remaining := make([]int64, len(aps))
 	var all, sites int64
 	for ap := range aps {
 		if idle[ap] > 0 && !listed(slow, int32(ap)) {
-			equal[ap], all, sites = 1, all+idle[ap], sites+1
+			remaining[ap] = max(min(lacking[ap], aps[ap].Disk), 1)
+			all, sites = all+idle[ap], sites+1
 		}
 	}
-	rates, pressed = slices.Clone(idle[:len(aps)]), laggards(aps, idle, equal)
+	rates, pressed = slices.Clone(idle[:len(aps)]), laggards(aps, idle, remaining)
 	for _, ap := range pressed {
-		rates[ap] = int64(min(float64(all/sites)/lag, (1-busyShare)*aps[ap].Backhaul))
+		rates[ap] = max(idle[ap], int64(min(float64(all/sites)/lag, (1-busyShare)*aps[ap].Backhaul)))
 	}
 	return rates, pressed
 }

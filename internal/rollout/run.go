@@ -65,7 +65,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 	if j.entry.Reason.Repair() {
 		result, err = j.repair(in, fleet)
 	} else {
-		fleet.StepRates, pressed = press(in.APs, j.idle, j.slow)
+		fleet.StepRates, pressed = press(in.APs, j.idle, j.slow, j.lackingOfSteps())
 		result, err = j.replan(in, fleet, blobs)
 	}
 	j.followCatalogue()

@@ -137,3 +137,11 @@ func (e *Entry) closeSteps(now float64) {
 		e.Deferred, e.Later = max(e.Deferred+e.Later, 1), 0
 	}
 }
+
+// lackingOfSteps gives what access points have yet to fill of the steps that the job goes on with, or nil.
+func (j *Job) lackingOfSteps() map[int]int64 {
+	if !j.continuesSteps {
+		return nil
+	}
+	return j.lacking
+}
