@@ -22,3 +22,14 @@ func TestOnlyBusyLaggardsArePressedAndOnlyWhileBackhaulIsPlentiful(t *testing.T)
 	}
 	require.Empty(t, laggards(aps, idle, remaining), "at peak")
 }
+
+func TestASiteThatIsBehindStaysPressedThoughThatMakesItLookQuiet(t *testing.T) {
+	aps, idle := slices.Repeat([]plan.AP{{Backhaul: 100, Disk: 1e6}}, 20), slices.Repeat([]int64{90}, 20)
+	idle[3] = 85
+	_, pressed := press(aps, idle, nil, nil)
+	require.Empty(t, pressed)
+
+	rates, pressed := press(aps, idle, nil, map[int]int64{3: 1000})
+	require.Equal(t, []int32{3}, pressed)
+	require.Equal(t, idle, rates)
+}

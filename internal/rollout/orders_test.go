@@ -44,3 +44,17 @@ func TestAnOrderHasFeedsOnlyWhereThereIsSomethingToFill(t *testing.T) {
 	require.Equal(t, whole.Feeds, feeds)
 	require.Equal(t, whole.Share, refilling.Patch.Share)
 }
+
+func TestAPressedSiteIsToldSoOnlyWhileStepsAreToCome(t *testing.T) {
+	pressed := func(ap int32, rise uint8) bool {
+		film := placement.Entry{Track: 1, Spans: []placement.Span{{End: 30, Level: 1}}, Batch: rise}
+		table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, []placement.Entry{film})
+		require.NoError(t, err)
+		active := rollout.NewLayout(placement.New(table, []*placement.Share{table.Empty(), table.Empty()}), placement.Digest{})
+		s := &rollout.Snapshot{State: &rollout.State{Active: &rollout.Entry{Pressed: []int32{1}}}, Active: active}
+		return new(rollout.Patcher).Order(s, ap, &duty.Report{}, (*rollout.Layout).Feeds).Pressed
+	}
+	require.True(t, pressed(1, 5))
+	require.False(t, pressed(0, 5))
+	require.False(t, pressed(1, 0))
+}

@@ -36,9 +36,10 @@ func TestViewersAndFillingShareTheOriginsLink(t *testing.T) {
 	}
 	sent := map[bool]float64{}
 	for _, row := range logOf(t, city, live, sim.Scatter) {
-		kind, end, from := row[0], number(t, row[2]), row[8]
-		if end <= city.ScoreToS && from == "" && slices.Contains([]string{"fill", "pull", "cellular"}, kind) {
-			sent[kind == "fill"] += number(t, row[7])
+		kind, start, end, from := row[0], number(t, row[1]), number(t, row[2]), row[8]
+		if start < city.ScoreToS && from == "" && slices.Contains([]string{"fill", "pull", "cellular"}, kind) {
+			inTime := min((city.ScoreToS-start)/(end-start), 1)
+			sent[kind == "fill"] += inTime * number(t, row[7])
 		}
 	}
 	capacity := scenario.BytesPerSecond(city.OriginMbps) * city.ScoreToS

@@ -291,8 +291,8 @@ func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
 
 func TestUrgentRepairYieldsToDeadlinesButNotToStaging(t *testing.T) {
 	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
-	r.SetFill(serve.UrgentFill)
 	r.Stage(0, 1, bidding.Staging{Track: 1, Arrive: 30, Wants: []bidding.Want{{Index: 1, Worth: 0.05}}}, track, nil)
+	r.SetFill(serve.UrgentFill)
 	due, _ := r.ask(2, request(2, 4, 0.05), false)
 	r.run(10)
 	require.Equal(t, []chunk.ID{id(2)}, r.pulled)
