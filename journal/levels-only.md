@@ -57,8 +57,23 @@ So it needs 350 chunks in the mean lane, counting all rungs. The street city has
 - A small change had to leave the disks within 1% of full. Withdrawing one popular title then lowered the prices, and moved other titles. Up to 3% now waits for the next plan.
 - A release used to count as the day's plan. With one every night, nothing would ever have followed the traffic again. So one that keeps the cut-offs leaves the scheduled plan its hour.
 
+## One withdrawal, 25 placements
+On an overloaded origin with 3,000 stand-in agents, withdrawing one of 1,000 titles made 25 placements, the last three of 1.1 to 2.5 TB. Its logs were not kept, and I could not repeat it whole.
+
+| guess | trial | result |
+| --- | --- | --- |
+| The first plan leaves over 3% of the disks empty | the planner alone, on a city of that size | one placement, and no bytes |
+| Stand-ins' reports change the plan's input | 200 agents with five tablets each, twice | one placement, and no bytes. They report no views |
+| Over 2% of the sites seemed down, so the lanes were ranked anew | the planner alone, with 6% down | a chain of three links and 0.53 TB. Their return brought another, of two links and 0.21 TB |
+| Demand has moved since the last plan | each title given another's forecast, on 100 points | withdrawing the least watched title began a whole release |
+
+The third fits: such a plan notes who was absent, each return then brings a further plan, and on that origin sites kept coming and going. The fourth can't have been that run's cause, but is the same fault, and a real city would meet it daily.
+In both, a change of titles took up work that was none of its own. Now sites that are down never make it rank anew, and it follows demand only if all that it then fetches is at most twice its own bytes.
+
+I also thought of bounding each step by what the first had announced. The table says only what is to rise, and not what is to fall, so later steps would have let the demand back in. Hence a small change is always one placement.
+
+`TestCutOffsAreKeptOnly...` lost its case of a power cut, since the rule is reversed. `TestAWithdrawalInAPowerCut...` asks for no bytes there, and none at the cut's end.
+
 ## Left
-- The budget is met by the median site. A slower one is still paced by the links, and the few that would fetch most are held back.
-- Within a step, a chain still deals titles into batches evenly, and not by value. A release in steps of an hour would bring its best first.
-- Sites that are down keep their planned copies, so a release drops their stand-ins, and repair fetches those again.
+- A small catalogue ranks its lanes anew for any change, and so follows demand.
 - A republished title goes through a chain, though with no ranking.

@@ -47,7 +47,41 @@ One simulated street night each, with seed 2 on 400 points unless it says otherw
 | gaps | A share keeps their lanes and levels. Finding those was 27% of a whole-city profile |
 | keeping last copies | A gap makes only its own lane unsure, where it did all of its site's |
 | an index | The planned ranking is built when asked for |
-| the simulator's orders | Parcels are merged in order, and a lane's feeds are found when it is reached |
+| the simulator's orders | Parcels are merged in order, and a lane's feeds are found when it is reached. A site whose shares stay keeps its transfers |
+| a `Diff`'s lanes | Each move is summed in one row, and not in lanes that lie kilobytes apart: 5.5 s for 13.8, of a run of 96 s |
+| timing a repair | It looks only at early chunks, or stops at the first that is short. It was 8% of a run |
+
+## What pressing costs viewers
+The first nights in steps had 1.12% of their chunks late, where chains had 0.96%. These are the first 50 minutes on 400 points, with seed 2, in which 04da27c has 1.69%.
+
+| pressed fill | late | `viewing_loss` | miss after 37 minutes |
+| --- | --- | --- | --- |
+| outbids 0.3 | 1.17% | 0.00623 | 63.3% |
+| none is pressed | 0.99% | 0.00558 | 64.4% |
+| outbids 0.3, and the site's load says so | 1.17% | 0.00594 | 63.3% |
+| **outbids 0.1, and says so** | 1.01% | 0.00558 | 63.4% |
+
+I had expected a straight trade between the night and the evening. But nearly all that pressing wins is from bids under 0.1, and nearly all that it costs is from those above.
+Urgent repair has the same bid. On the worst evening with 400 points its early chunks then take 521 s for 457, in builds that differ in more than this.
+
+Who is pressed, and when, in the first two hours of another such night:
+
+| way | late | miss after 36 and 108 minutes |
+| --- | --- | --- |
+| only while a step is pending | 0.99% | 63.9%, 57.6% |
+| **between steps too** | 0.98% | 63.4%, 57.5% |
+| and whoever has once been pressed stays so: in the end, half of all | 1.08% | 63.5%, 57.5% |
+
+Pressing makes a site look quiet, so the next step let it off again. Sites are now chosen by what they still lack. That was measured only over whole nights, together with the second row.
+
+## The origin's third was the simulator's
+It took a feed to have a peer's bytes once it had as large a part of its own parcel. That is right for a chain. In steps all go down a lane by level, and a feed's parcel is many times its peer's.
+On 100 points real holders take 20.3% from the origin. The simulator said 28.3%, and now that it compares levels, 22.3%. Nothing had held the two together for steps, and a test now does.
+So the patience of 2 s was tuned against idleness that was partly not there. It has not been tuned again.
+
+## A step threw repair away
+A step kept a repair's singles, but not the cut-offs that it had lowered. On the worst evening with 400 points, a cut's early repair moved 110 GB. The next step dropped most of that, and 72 GB took five more minutes.
+A step now keeps those cut-offs in early lanes, and wherever a planned holder is down. The repair after it then moves 0.1 GB.
 
 ## Yesterday's novelty
 Once a newer release has come, the last one's views are scaled to bear out their forecasts no better than older titles do. The planner alone then moves 81 GB a site on the second night, for 82.
@@ -56,7 +90,6 @@ What that gains viewers has not been measured.
 ## Left
 - The whole city's night. With a hundredth of its viewers, its first 21 minutes took 505 s of processor time, for 13 placements.
 - Whole days. The planner alone, with every step filled, stays within 0.14 to 0.31 points of a plan from nothing over seven nights.
-- The night's viewers pay for pressing, and the origin for the short patience: 44% of the first 90 minutes' fill on 2,000 points.
 
 ## Tests that changed
 | test | why it is as strict |
@@ -67,3 +100,7 @@ What that gains viewers has not been measured.
 | `TestCutOffsAreKeptOnly...`, `TestAChangeOfTitlesKeepsTheCutOffs...` | One new site in a hundred, or a daily plan that is due, no longer makes a release rank anew. Three sites do, and that plan follows |
 | `TestStepsKeepTheDeadline...`, which is new | Its first form gave a slowed site 1,500 s for 67 chunks that its link needs 2,500 s for. The trace showed that link full throughout. It now gets its link's time, and then the usual bound |
 | `TestKnownIssueCopiesThatArePutOffPileUp` | Removed with its aim. Evenings are judged, and not the backlog |
+| `TestViewersAndFillingShareTheOriginsLink` | It left out transfers that ran past the end, and passed by 0.4%. It failed by 0.1% on this work. It now counts their part in time, with the same events and limits |
+| `TestUrgentRepairYieldsToDeadlinesButNotToStaging` | It stages before the repair begins, since that would now be refused, and the test would show nothing |
+| `TestNewsIsCharged...`, `TestACrowdBringsOnePlan...` | Only the calls differ |
+| `TestFillingByLevelsAgreesWithRealHolders`, which is new | It began with the chains' 2 points for the origin's part, which the simulator only just keeps. It allows 3, and the old model is off by 8 |
