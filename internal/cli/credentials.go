@@ -108,7 +108,7 @@ func revokeCommand() *cobra.Command {
 		Long:  "End every credential and token of a name. Enrolling with a new token brings the name back.",
 		Args:  cobra.ExactArgs(2),
 	}
-	return new(operatorFlags).operate(cmd, func(client *originapi.Client, args []string) error {
+	return new(operatorFlags).change(cmd, func(client *originapi.Client, args []string) error {
 		known, err := client.RevokeKnown(cmd.Context(), originapi.Subject{Role: trust.Role(args[0]), Name: args[1]})
 		if err != nil {
 			return err

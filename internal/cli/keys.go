@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
@@ -132,9 +133,14 @@ It refuses until every node, and every access point that is up, has taken the la
 		if err == nil && !*force {
 			err = folder.CheckTabletKnown()
 		}
+		var leases time.Duration
 		if err == nil && !*force {
 			err = op.call(cmd.Context(), func(client *originapi.Client) error {
-				return checkTaken(cmd.Context(), client, folder.Authority.Bundle)
+				err := checkTaken(cmd.Context(), client, folder.Authority.Bundle)
+				if err == nil {
+					leases, err = runningLeases(cmd.Context(), client)
+				}
+				return err
 			})
 		}
 		if err != nil {
@@ -145,7 +151,10 @@ It refuses until every node, and every access point that is up, has taken the la
 			return err
 		}
 		_, err = io.WriteString(cmd.OutOrStdout(), describeStep(dir, folder.Authority.Bundle.Step(), renewed))
-		return err
+		if err != nil || folder.Authority.Bundle.Step().Stage() != trust.Settled {
+			return err
+		}
+		return outwaitLeases(cmd.Context(), cmd.ErrOrStderr(), leases) // The retired key may have signed some.
 	}
 	return cmd
 }

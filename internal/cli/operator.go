@@ -33,6 +33,8 @@ type operatorFlags struct {
 	credential string
 	// impatient makes a call fail once each node has, where the caller asks again by itself.
 	impatient bool
+	// batch is set by inOneBatch.
+	batch *originapi.Batch
 	// These are set by client. Loaded is the credential as it was read.
 	bundle *trust.Bundle
 	holder *trust.Credential
@@ -57,7 +59,7 @@ func (f *operatorFlags) client() (*originapi.Client, error) {
 	}
 	f.bundle, f.holder = credential.AsBundle(), credential
 	f.loaded = credential.PEM()
-	options := originapi.Options{Dial: wire.DialProbing, Patience: operatorPatience, Keys: f.bundle}
+	options := originapi.Options{Dial: wire.DialProbing, Patience: operatorPatience, Keys: f.bundle, Batch: f.batch}
 	if f.impatient {
 		options.Patience = 0
 	}

@@ -121,6 +121,7 @@ func originCommand() *cobra.Command {
 	flags.Lookup("trust-disk").NoOptDefVal = "true"
 	flags.StringVar(&f.generation, "vm-generation", "", "a `file` that changes when this machine is put back to a snapshot")
 	flags.BoolVar(&f.config.OpenCatalogue, "open-catalogue", false, "let anyone watch, with no tablet's credential, here and at the access points")
+	flags.DurationVar(&f.config.LongestLease, "longest-lease", 0, "the most that roadside lease may set, and what changes wait for after a restore (default: no leases)")
 	flags.Float64Var(&f.config.RequestsPerSecond, "request-rate", origin.DefaultRequestsPerSecond, "requests a second allowed to each client")
 	flags.Float64Var(&f.memoryGiB, "request-memory", wire.DefaultMemory>>30, "GiB that open requests may hold")
 	flags.Float64Var(&f.scrubMB, "scrub-rate", 0, "MB a second at which stored objects are checked (default: 50, or enough to be through in 3 days)")

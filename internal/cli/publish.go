@@ -78,7 +78,7 @@ The exit status is 1 if any title was not published.`,
 	flags.BoolVar(&f.browsersOnly, "browsers-only", false, "take packages whose encryption ExoPlayer can't play, such as AES-256")
 	flags.BoolVar(&f.newVersion, "new-version", false, "encode a published video again, and make a new version if its bytes differ")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
-	return cmd
+	return f.operator.inOneBatch(cmd)
 }
 
 // ifGiven gives a flag's value, or nil if the command line doesn't have the flag.

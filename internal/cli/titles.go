@@ -50,7 +50,7 @@ func withdrawCommand() *cobra.Command {
 			"frees the access points' space. The bytes stay at the origin, and publishing the title again brings it back.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	return new(operatorFlags).operate(cmd, func(client *originapi.Client, names []string) error {
+	return new(operatorFlags).change(cmd, func(client *originapi.Client, names []string) error {
 		return client.WithdrawEach(cmd.Context(), names, func(name string, _ originapi.Title) {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: withdrawn\n", name)
 		})
@@ -66,7 +66,7 @@ func purgeCommand() *cobra.Command {
 			"Every purge also deletes what unfinished publishes have uploaded, so one that is running uploads again.",
 	}
 	uploads := cmd.Flags().Bool("uploads", false, "name no title, and delete only what unfinished publishes have uploaded")
-	return new(operatorFlags).operate(cmd, func(client *originapi.Client, names []string) error {
+	return new(operatorFlags).change(cmd, func(client *originapi.Client, names []string) error {
 		if *uploads == (len(names) > 0) {
 			return errors.New("name the titles to purge, or give --uploads")
 		} else if *uploads {

@@ -88,6 +88,9 @@ var (
 	Withdraw = command[originapi.Change, originapi.Title]("withdrawTitle", originapi.PathWithdraw, "Stop new views of a title")
 	Purge    = command[originapi.Change, originapi.Title]("purgeTitle", originapi.PathPurge, "Delete a title's replaced versions, and all of a withdrawn one")
 	Sweep    = command[Nothing, Nothing]("sweep", originapi.PathSweep, "Delete the chunks that no title names")
+
+	Lease    = read[originapi.LeaseState]("getLease", originapi.PathLease, "For how long views may begin without the origin").also(monitor, publisher)
+	SetLease = command[originapi.LeaseTerm, originapi.LeaseTerm]("setLease", originapi.PathLease, "Set the term of leases, or end them with 0")
 )
 
 // Credentials, the audit log and backups.

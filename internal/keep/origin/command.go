@@ -48,7 +48,7 @@ func (s *service) Confirm(ctx context.Context, term catalogue.Term) error {
 
 // command serves an operator's request for a change.
 func command[In, Out any](s *service, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
-	return wire.Endpoint(wire.JSON, limit, func(r *http.Request, in In) (json.RawMessage, error) {
+	return acknowledging(s, limit, func(r *http.Request, in In) (json.RawMessage, error) {
 		return s.Once(r, in, catalogue.Order{Intent: intentOf(in)}, func(ctx context.Context) (any, error) { return run(r.WithContext(ctx), in) })
 	})
 }
@@ -58,6 +58,8 @@ func intentOf(in any) originapi.Action {
 	switch in := in.(type) {
 	case originapi.TokenRequest:
 		return originapi.Action{What: "token", Objects: trust.Subjects(in.Role, in.Names...)}
+	case originapi.LeaseTerm:
+		return originapi.Action{What: "lease"}
 	case originapi.Subject:
 		return originapi.Action{What: "revoke", Objects: trust.Subjects(in.Role, in.Name)}
 	}
@@ -78,7 +80,7 @@ func (s *service) mark(r *http.Request) (originapi.Mark, error) {
 
 // question serves an operator's request that has a body, and does no harm if it is repeated. The body may have taken long.
 func question[In, Out any](s *service, limit int64, answer func(*http.Request, In) (Out, error)) wire.Handler {
-	return wire.Endpoint(wire.JSON, limit, func(r *http.Request, in In) (out Out, err error) {
+	return acknowledging(s, limit, func(r *http.Request, in In) (out Out, err error) {
 		err = s.Confirm(r.Context(), nil)
 		if err != nil {
 			return out, err

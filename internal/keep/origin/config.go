@@ -26,6 +26,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin/member"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/lease"
 )
 
 // Defaults of Config.
@@ -60,6 +61,9 @@ type Config struct {
 
 	// OpenCatalogue lets anyone watch, from this node and from the access points that it looks after.
 	OpenCatalogue bool
+	// LongestLease is the most that an operator may set the term of leases to. They let views begin without the origin,
+	// and are off by default since they delay takedowns. Allow them where an outage costs more: journal/leases.md.
+	LongestLease time.Duration
 	// RequestsPerSecond is each client's allowance. See wire.Client for what one client is.
 	RequestsPerSecond float64
 	// RequestMemory is the most bytes that open requests hold.
@@ -111,6 +115,9 @@ func (c *Config) complete() error {
 		return errors.New("the memory for requests must hold the largest upload, which is 512 MiB")
 	case !(c.RequestsPerSecond >= 1 && c.ScrubBytesPerSecond >= 0):
 		return errors.New("the request rate must be at least 1, and the scrub rate at least 0")
+	}
+	if _, err := lease.TermOf(c.LongestLease.Seconds()); err != nil {
+		return fmt.Errorf("--longest-lease: %w", err)
 	}
 	if c.Listen == "" {
 		port := originapi.DefaultPort

@@ -56,7 +56,7 @@ func (n *Node) passedManifest(who reader) (title.Hash, bool) {
 
 // PassTerms is part of Host.
 func (s *service) PassTerms() originapi.PassTerms {
-	return originapi.PassTerms{Now: time.Now().Unix(), Purged: s.catalogue.LastPurge().Unix()}
+	return originapi.PassTerms{Now: time.Now().Unix(), Purged: s.catalogue.LastPurge().Unix(), Leases: s.catalogue.Leases.Term() > 0}
 }
 
 func (s *service) hasPassFor(who reader, version catalogue.TitleVersion) bool {

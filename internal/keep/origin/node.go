@@ -275,6 +275,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 func (n *Node) state(ctx context.Context, asker replica.Asker) originapi.Node {
 	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL), Protocol: protocol}
 	state.Keys, state.KeyStep = n.config.Authority.Bundle.KeysID(), n.config.Authority.Bundle.Step()
+	state.LongestLease = n.config.LongestLease.Seconds()
 	if err := n.Ready(ctx); err != nil {
 		state.Problem = err.Error()
 	}

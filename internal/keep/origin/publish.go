@@ -102,7 +102,7 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 		return err
 	})
 	if err == nil {
-		s.record(history.Published, manifest)
+		s.recordPublished(ctx, manifest)
 		s.metrics.published.Inc()
 	}
 	return entry, err

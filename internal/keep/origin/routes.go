@@ -44,6 +44,8 @@ func (s *service) routes() {
 	const reinstating = "POST " + originapi.PathReinstate
 	reinstate := wire.Endpoint(wire.CBOR, revocationsBytes, s.reinstate)
 	s.mux.Handle(reinstating, s.metrics.counted(reinstating, wire.EvenRevoked(reinstate, s.guard.Viewers(reinstate), trust.RoleAP, trust.RoleTablet)))
+	const granting = "POST " + originapi.PathGrant
+	s.mux.Handle(granting, s.metrics.counted(granting, s.guard.Require(wire.Endpoint(wire.CBOR, smallBytes, s.lessor.grant), trust.RoleAP)))
 	const enrolling = "POST " + originapi.PathEnrol
 	s.mux.Handle(enrolling, s.metrics.counted(enrolling, wire.Endpoint(wire.JSON, smallBytes, s.enrol)))
 	const renewing = "POST " + originapi.PathRenew

@@ -27,6 +27,7 @@ type service struct {
 	identity string
 	listing  listing
 	lists    passengerLists
+	lessor   lessor
 	saved    savedList
 	ahead    revocationsAhead
 	uploads  *replica.Intake
@@ -46,6 +47,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
 	}
 	s.catalogue.Outside = n.member == nil
+	s.catalogue.Leases.Longest, s.lessor.s = n.config.LongestLease, s
 	s.ahead.mirrored = s.catalogue.Reached
 	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
 	s.recorder = newRecorder(s.catalogue, n.config.Authority)
@@ -99,6 +101,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		group.Go(func() error { s.keepOutlines(ctx); return nil })
 		group.Go(func() error { s.examineTitles(ctx); return nil })
 		group.Go(func() error { s.recordKeys(ctx); return nil })
+		group.Go(func() error { s.lessor.forgetFormerTerms(ctx); return nil })
 		group.Go(func() error { s.buryPurged(ctx); return nil })
 		group.Go(func() error { s.archiveAudit(ctx); return nil })
 		group.Go(func() error { s.recorder.run(ctx); return nil })

@@ -16,7 +16,7 @@ func (s *service) routeStaff() {
 	s.mux.Handle(routes.Mark.Pattern(), routes.Mark.Protect(&s.guard, wire.Query(wire.JSON, s.mark)))
 	for route, handler := range map[*routes.Route]wire.Handler{
 		routes.Titles:   s.serveTitles,
-		routes.Title:    wire.Query(wire.JSON, s.oneTitle),
+		routes.Title:    s.serveTitle,
 		routes.Manifest: s.serveManifest,
 		routes.Card:     s.serveCard,
 		routes.Missing:  question(s, listBytes, s.serveMissing),
@@ -25,6 +25,8 @@ func (s *service) routeStaff() {
 		routes.Unclaim:  wire.Endpoint(wire.JSON, smallBytes, s.unclaim),
 		routes.Commit:   command(s, commitBytes, s.commit),
 		routes.Withdraw: command(s, smallBytes, s.withdraw),
+		routes.Lease:    wire.Query(wire.JSON, s.lessor.state),
+		routes.SetLease: command(s, smallBytes, s.lessor.setTerm),
 		routes.Purge:    command(s, smallBytes, s.purge),
 		routes.Sweep:    wire.NoBody(s.serveSweep),
 		routes.Tokens: command(s, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {

@@ -32,14 +32,14 @@ const (
 
 var originAccess = access{
 	anyone:                       {"GET /healthz", "GET /readyz", "GET /v1/keys", "POST /v1/keys/renew", "POST /v1/enrol"},
-	"operator monitor publisher": {"GET /v1/titles", "GET /v1/title"},
+	"operator monitor publisher": {"GET /v1/titles", "GET /v1/title", "GET /v1/lease"},
 	"operator monitor":           {"GET /v1/nodes", "GET /metrics", "GET /console/"},
 	"operator publisher": {
 		"GET /v1/title/manifest", "GET /v1/title/card", "POST /v1/missing", "POST /v1/upload",
 		"POST /v1/title/claim", "POST /v1/title/unclaim", "POST /v1/title/commit",
 	},
 	"operator": {
-		"POST /v1/title/withdraw", "POST /v1/title/purge", "POST /v1/sweep", "POST /v1/credentials/tokens", "POST /v1/credentials/revoke",
+		"POST /v1/title/withdraw", "POST /v1/title/purge", "POST /v1/sweep", "POST /v1/lease", "POST /v1/credentials/tokens", "POST /v1/credentials/revoke",
 		"GET /v1/keys/holders", "GET /v1/audit", "GET /v1/audit/mark", "GET /v1/backup", "POST /v1/download", "GET /v1/lost",
 	},
 	// A node passes these on to the leader under its own credential.
@@ -58,7 +58,7 @@ var originAccess = access{
 	},
 	"ap": {
 		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/guide",
-		"GET /v1/agent/directory/1", "GET /v1/agent/holders/1",
+		"GET /v1/agent/directory/1", "GET /v1/agent/holders/1", "POST /v1/lease/grant",
 	},
 	"origin": {
 		"POST /v1/fleet/summary", "GET /peer/v1/stock", "POST /peer/v1/viewing/save", "POST /peer/v1/revocations", "POST /peer/v1/state",

@@ -238,7 +238,7 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 func (s *stream) passTerms() *originapi.PassTerms {
 	terms := s.office.node.host.PassTerms()
 	sameMinute := terms.Now/60 == s.sentTerms.Now/60
-	if sameMinute && terms.Purged == s.sentTerms.Purged {
+	if sameMinute && terms.Purged == s.sentTerms.Purged && terms.Leases == s.sentTerms.Leases {
 		return nil
 	}
 	s.sentTerms = terms

@@ -20,12 +20,14 @@ type Catalogue struct {
 	*commands
 	*shelves
 	*library
+	Leases *Leases
 }
 
 // New makes an empty one, which Follow fills. It keeps revocations up to date.
 func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c := &Catalogue{mirror: &mirror{etcd: etcd, advanced: make(chan struct{})}}
 	c.cluster = mirrored[cluster](c.mirror, "cluster", nil)
+	c.Leases = newLeases(c)
 	c.auditLog = newAuditLog(c.mirror, func(blob title.Hash) bool { return c.HasBlob(blob) })
 	c.credentials = newCredentials(c.mirror, c.auditLog, revocations)
 	c.commands = &commands{mirror: c.mirror, log: c.auditLog, callers: c.credentials}

@@ -30,6 +30,7 @@ var undoes = map[string][]string{
 	"rollback":   {"hold", "replan", "rollback"},
 	"allowance":  {"allowance"},
 	"lines":      {"lines"},
+	"lease":      {"lease"},
 	"forecasts":  {"forecasts", "city"},
 	"aps":        {"aps", "aps/retire", "city"},
 	"aps/retire": {"aps", "city"},

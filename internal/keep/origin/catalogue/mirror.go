@@ -54,6 +54,10 @@ type mirror struct {
 	// takers are given each change of any key.
 	takers  []func(record *mvccpb.KeyValue, deleted bool) error
 	cluster *table[cluster]
+	// applied is called after them, once the tables are of one revision again.
+	applied func()
+	// readings counts those of all records, between which changes may go unseen. It belongs to Follow.
+	readings int
 }
 
 // mirrored makes a table that a mirror fills.
@@ -98,6 +102,7 @@ func (c *mirror) Follow(ctx context.Context) error {
 		if err := checkRecords(all.Kvs); err != nil {
 			return err
 		}
+		c.readings++
 		if err := c.apply(known, reloadEvents(known, all), all.Header.Revision); err != nil {
 			return err
 		}
@@ -168,6 +173,7 @@ func (c *mirror) apply(known revisions, events []*clientv3.Event, revision int64
 		}
 	}
 	c.revision = revision
+	c.applied()
 	wake(&c.advanced)
 	return nil
 }

@@ -1,0 +1,112 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
+)
+
+// acknowledging serves a request whose answer may tell its caller that a change is in force. It is the one place that
+// keeps such an answer back until no lease contradicts the change, or else says how long that is.
+func acknowledging[In, Out any](s *service, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var in In
+		err := wire.JSON.Read(r, limit, &in)
+		if err != nil {
+			return err
+		}
+		out, err := run(r, in)
+		if err != nil {
+			return err
+		}
+		wait, err := s.leasesAgainst(r.Context(), in, out)
+		if err != nil {
+			return err
+		}
+		if wait > 0 && httpguts.HeaderValuesContainsToken(r.Header["Prefer"], originapi.PreferAsync) {
+			tellWait(w, wait)
+			wire.SetType(w, wire.JSON.Type)
+			w.WriteHeader(http.StatusAccepted)
+		} else if !holdBack(r.Context(), wait) {
+			return wire.Errorf(http.StatusServiceUnavailable, "the change is committed, but a lease may still contradict it")
+		}
+		return wire.JSON.Write(w, out)
+	}
+}
+
+func tellWait(w http.ResponseWriter, wait time.Duration) {
+	if wait > 0 {
+		w.Header().Set(originapi.HeaderSettles, fmt.Sprintf("%.3f", math.Ceil(wait.Seconds()*1000)/1000))
+	}
+}
+
+// serveTitle tells of the wait too, since a publisher that finds its work done by another takes the entry for its answer.
+func (s *service) serveTitle(w http.ResponseWriter, r *http.Request) error {
+	entry, err := s.oneTitle(r)
+	if err != nil {
+		return err
+	}
+	tellWait(w, s.catalogue.Leases.WaitForTitle(entry.Name))
+	return wire.JSON.Write(w, entry)
+}
+
+// holdBack reports whether the time has passed before ctx ended.
+func holdBack(ctx context.Context, wait time.Duration) bool {
+	for end := time.Now().Add(wait); time.Now().Before(end); wire.Progress(ctx) {
+		if !pause.For(ctx, min(time.Until(end), time.Second)) {
+			return false
+		}
+	}
+	return true
+}
+
+// leasesAgainst gives the time for which a lease may contradict the answer to a request.
+func (s *service) leasesAgainst(ctx context.Context, in, out any) (time.Duration, error) {
+	leases := s.catalogue.Leases
+	var wait func() time.Duration
+	switch in := in.(type) {
+	case originapi.Commit:
+		wait = func() time.Duration { return leases.WaitForTitle(in.Name) }
+	case originapi.Change:
+		wait = func() time.Duration { return leases.WaitForTitle(in.Name) }
+	case originapi.Subject:
+		wait = func() time.Duration { return leases.WaitForRevocation(in) }
+	case originapi.LeaseTerm:
+		wait = leases.WaitForTerm
+	case originapi.Claim:
+		claimed, _ := out.(originapi.Claimed)
+		if claimed.Holder == "" { // It says that the title is published already.
+			wait = func() time.Duration { return leases.WaitForTitle(in.Name) }
+		}
+	}
+	if wait == nil {
+		return 0, nil
+	}
+	err := s.catalogue.Sync(ctx)
+	return wait(), err
+}
+
+// recordPublished enters a version in the history, once it may be acknowledged.
+func (s *service) recordPublished(ctx context.Context, manifest *title.Manifest) {
+	if s.config.History == nil {
+		return
+	}
+	wait, err := s.leasesAgainst(ctx, originapi.Change{Name: manifest.Name}, nil)
+	switch {
+	case err != nil:
+	case wait == 0:
+		s.record(history.Published, manifest)
+	default:
+		time.AfterFunc(wait, func() { s.record(history.Published, manifest) })
+	}
+}

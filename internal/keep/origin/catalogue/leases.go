@@ -1,0 +1,193 @@
+package catalogue
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/lease"
+)
+
+const leaseName = "term"
+
+// leaseSetting is the one row of its table.
+type leaseSetting struct {
+	Setting lease.Setting
+	// Era is that in which it was written.
+	Era uint32
+}
+
+// Leases has the term of leases, and times the changes that they contradict as the mirror takes them in.
+type Leases struct {
+	// Longest is the longest term that this node allows, and so stands for the term that a restore has lost. Set it before any use.
+	Longest time.Duration
+
+	c        *Catalogue
+	settings *table[leaseSetting]
+
+	// The mirror's lock guards the rest.
+	horizon lease.Horizon
+	// timed is what the horizon was last set by.
+	timed timedSetting
+	// replaced and revoked have what the mirror is taking in: live titles as they were, and subjects.
+	replaced []originapi.Title
+	revoked  []string
+}
+
+type timedSetting struct {
+	readings int
+	era      uint32
+	revision int64
+}
+
+// newLeases must come before the tables that it looks at, so that it sees their rows before each change.
+func newLeases(c *Catalogue) *Leases {
+	l := &Leases{c: c, settings: mirrored[leaseSetting](c.mirror, "lease", nil)}
+	c.takers, c.applied = append(c.takers, l.notice), l.timeChanges
+	return l
+}
+
+func (l *Leases) notice(record *mvccpb.KeyValue, _ bool) error {
+	name, isTitle := strings.CutPrefix(string(record.Key), l.c.titles.prefix)
+	if isTitle && l.c.titles.rows[name].value.State == originapi.Live {
+		l.replaced = append(l.replaced, l.c.titles.rows[name].value)
+	}
+	subject, isEnding := strings.CutPrefix(string(record.Key), l.c.ended.prefix)
+	if isEnding {
+		l.revoked = append(l.revoked, subject)
+	}
+	return nil
+}
+
+// timeChanges takes no account of whether a title was within its dates, on which the nodes' clocks may differ.
+func (l *Leases) timeChanges() {
+	now := time.Now()
+	current := timedSetting{l.c.readings, l.c.now().Era, l.settings.rows[leaseName].revision}
+	if current != l.timed {
+		l.horizon.Set(now, l.setting())
+	}
+	if current.readings != l.timed.readings || current.era != l.timed.era {
+		l.horizon.Miss(now)
+	}
+	for _, was := range l.replaced {
+		is := l.c.title(was.Name)
+		stands := is.State == originapi.Live && is.Version == was.Version && is.From.Equal(was.From) && is.Until.Equal(was.Until)
+		if !stands {
+			l.horizon.Change(now, l.titleKey(was.Name))
+		}
+	}
+	for _, subject := range l.revoked {
+		l.horizon.Change(now, l.c.ended.prefix+subject)
+	}
+	l.timed, l.replaced, l.revoked = current, nil, nil
+}
+
+// setting allows for a restore, before which the term may have been any. It needs the lock.
+func (l *Leases) setting() lease.Setting {
+	stored, era := l.settings.rows[leaseName].value, l.c.now().Era
+	if era > trust.FirstEra && stored.Era != era {
+		return stored.Setting.After(l.Longest)
+	}
+	return stored.Setting
+}
+
+// Term gives the operator's choice.
+func (l *Leases) Term() time.Duration {
+	l.c.mu.RLock()
+	defer l.c.mu.RUnlock()
+	return l.setting().Term
+}
+
+func (l *Leases) wait(key string) time.Duration {
+	l.c.mu.RLock()
+	defer l.c.mu.RUnlock()
+	return l.horizon.Wait(time.Now(), key)
+}
+
+// WaitForTitle gives the time until no lease contradicts a title as the mirror has it.
+func (l *Leases) WaitForTitle(name string) time.Duration { return l.wait(l.titleKey(name)) }
+
+// titleKey is the same for either spelling of a name.
+func (l *Leases) titleKey(name string) string { return l.c.titles.prefix + title.Spelling(name) }
+
+// WaitForRevocation gives the time until no ended credential of a subject has a lease. Only tablets play by one.
+func (l *Leases) WaitForRevocation(subject originapi.Subject) time.Duration {
+	if subject.Role != trust.RoleTablet {
+		return 0
+	}
+	return l.wait(l.c.RevocationKey(trust.Identity{Role: subject.Role, Name: subject.Name}))
+}
+
+// WaitForTerm gives the time until no lease is longer than the term.
+func (l *Leases) WaitForTerm() time.Duration {
+	l.c.mu.RLock()
+	defer l.c.mu.RUnlock()
+	return l.horizon.WaitForFormer(time.Now())
+}
+
+// WaitForAll gives the time until every lease so far has ended.
+func (l *Leases) WaitForAll() time.Duration {
+	l.c.mu.RLock()
+	defer l.c.mu.RUnlock()
+	return l.horizon.WaitForAll(time.Now())
+}
+
+// SetTerm is a command's one step. It asks mayLengthen before it stores a longer term.
+func (l *Leases) SetTerm(ctx context.Context, term time.Duration, mayLengthen func() error) error {
+	return l.c.Update(ctx, func() error {
+		l.c.mu.RLock()
+		was, era, unchanged := l.setting(), l.c.now().Era, l.settings.unchanged(leaseName)
+		l.c.mu.RUnlock()
+		if term > was.Term {
+			err := mayLengthen()
+			if err != nil {
+				return err
+			}
+		}
+		step := Step{Last: true, Answer: originapi.LeaseTerm{Seconds: term.Seconds()}}
+		writes := []clientv3.Op{l.c.logged(ctx, "lease", term.String())}
+		if term != was.Term { // Storing it again would begin the wait for a former term anew.
+			writes = append(writes, l.settings.put(leaseName, leaseSetting{was.WithTerm(term), era}))
+		}
+		return l.c.writeStep(ctx, step, []clientv3.Cmp{unchanged}, writes...)
+	})
+}
+
+// ForgetFormer strikes off a former term whose leases have ended, so that a node which starts need not wait for it.
+func (l *Leases) ForgetFormer(ctx context.Context) error {
+	l.c.mu.RLock()
+	was, era, unchanged := l.setting(), l.c.now().Era, l.settings.unchanged(leaseName)
+	isOver := was.Former > 0 && l.horizon.WaitForFormer(time.Now()) == 0
+	l.c.mu.RUnlock()
+	if !isOver {
+		return nil
+	}
+	return l.c.write(ctx, []clientv3.Cmp{unchanged, InEra(era)}, l.settings.put(leaseName, leaseSetting{lease.Setting{Term: was.Term}, era}))
+}
+
+// Keys gives how the keys begin on which a lease depends.
+func (l *Leases) Keys() []string {
+	return []string{l.settings.prefix, l.c.titles.prefix, l.c.ended.prefix}
+}
+
+// Source gives the titles as they are now. The channel is closed when one changes.
+func (l *Leases) Source(now time.Time) (*lease.Source, <-chan struct{}) {
+	c := l.c
+	c.mu.RLock()
+	rows := make([]lease.Row, 0, len(c.titles.rows))
+	for name, record := range c.titles.rows {
+		t := record.value
+		entry := lease.Entry{Name: name, Version: t.Version, Manifest: t.Manifest, Tracks: c.versions.rows[versionName(name, t.Version)].value.Tracks}
+		fitsPass := len(entry.Tracks) <= originapi.MaxPassTracks
+		rows = append(rows, lease.Row{Entry: entry, Live: t.State == originapi.Live && fitsPass, From: t.From, Until: t.Until, Revision: record.revision})
+	}
+	era, revision, changed := c.now().Era, c.revision, c.retitled
+	c.mu.RUnlock()
+	return lease.NewSource(rows, era, revision, now), changed
+}

@@ -1,0 +1,130 @@
+package origin
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/lease"
+)
+
+// A lessor grants leases, and takes the operator's choice of their term.
+type lessor struct {
+	s *service
+
+	mu     sync.Mutex
+	latest *leasable
+}
+
+// leasable is the titles, until one of them changes.
+type leasable struct {
+	*lease.Source
+	stale <-chan struct{}
+	// whole is encoded once for all who have nothing.
+	whole func() ([]byte, error)
+}
+
+func (l *lessor) titlesAt(now time.Time) *leasable {
+	if l.latest != nil && l.latest.HoldsAt(now) {
+		select {
+		case <-l.latest.stale:
+		default:
+			return l.latest
+		}
+	}
+	source, stale := l.s.catalogue.Leases.Source(now)
+	l.latest = &leasable{source, stale, sync.OnceValues(func() ([]byte, error) { return wire.CBOR.Marshal(source.Whole()) })}
+	return l.latest
+}
+
+// titles gives them as the mirror has them now, and their mark.
+func (l *lessor) titles() (*leasable, lease.Mark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	titles := l.titlesAt(now)
+	return titles, titles.MarkAt(now)
+}
+
+func (t *leasable) changesSince(has lease.Mark) ([]byte, error) {
+	if has.Root == t.Root() {
+		return nil, nil
+	}
+	changes := t.Since(has)
+	if changes.Whole {
+		return t.whole()
+	}
+	return wire.CBOR.Marshal(changes)
+}
+
+func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi.Grant, err error) {
+	s := l.s
+	if len(ask.Nonce) > originapi.MaxNonceBytes {
+		return grant, wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
+	}
+	err = s.gates.askEtcd(r.Context(), func(ctx context.Context) error {
+		if s.syncAlone(ctx, s.catalogue.Leases.Keys()...) {
+			return nil
+		}
+		return s.catalogue.Sync(ctx)
+	})
+	if err == nil {
+		_, err = s.guard.Caller(r, trust.RoleAP)
+	}
+	if err != nil {
+		return grant, err
+	}
+	// The term is read before the rest. A later one could be longer than a change in between has waited for.
+	term := min(s.catalogue.Leases.Term(), s.config.LongestLease)
+	if term == 0 {
+		return grant, wire.Errorf(http.StatusNotFound, "the origin grants no leases")
+	}
+	titles, mark := l.titles()
+	grant.Changes, err = titles.changesSince(ask.Has)
+	if err != nil {
+		return grant, err
+	}
+	err = wire.Hold(r.Context(), int64(len(grant.Changes)))
+	if err != nil {
+		return grant, err
+	}
+	grant.Revocations = s.RevocationsAfter(ask.Revocations)
+	grant.Lease, err = originapi.SignLease(s.config.Authority, lease.Lease{Nonce: ask.Nonce, Term: term, Mark: mark})
+	return grant, err
+}
+
+func (l *lessor) state(*http.Request) (originapi.LeaseState, error) {
+	leases := l.s.catalogue.Leases
+	return originapi.LeaseState{Seconds: leases.Term().Seconds(), AllEndIn: leases.WaitForAll().Seconds()}, nil
+}
+
+func (l *lessor) setTerm(r *http.Request, asked originapi.LeaseTerm) (originapi.LeaseTerm, error) {
+	term, err := lease.TermOf(asked.Seconds)
+	if err != nil {
+		return asked, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return asked, l.s.catalogue.Leases.SetTerm(r.Context(), term, func() error { return l.allAllow(r.Context(), term) })
+}
+
+// allAllow returns nil if every node would wait for leases of a term, even after a restore. An earlier release waits for none.
+func (l *lessor) allAllow(ctx context.Context, term time.Duration) error {
+	for _, node := range l.s.Nodes(ctx) {
+		if node.LongestLease < term.Seconds() {
+			return wire.Errorf(http.StatusConflict, "%s has not allowed leases of %v: every node must be up, upgraded, and started with --longest-lease %v or more",
+				node.Name, term, term)
+		}
+	}
+	return nil
+}
+
+// forgetFormerTerms returns when ctx ends.
+func (l *lessor) forgetFormerTerms(ctx context.Context) {
+	for pause.For(ctx, time.Second) {
+		_ = l.s.catalogue.Leases.ForgetFormer(ctx) // Until a node succeeds, one that starts only waits longer.
+	}
+}
