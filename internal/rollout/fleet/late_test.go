@@ -46,6 +46,7 @@ func TestNoCommandThatFirstArrivesLateUndoesAChangeSince(t *testing.T) {
 	require.NoError(t, err)
 	_, err = r.client.Announce(ctx, fleetapi.Event{Kind: scenario.Closed, From: time.Now(), To: time.Now().Add(time.Hour), Sites: []string{"spare"}})
 	require.NoError(t, err)
+	require.NoError(t, r.client.SetAllowance(ctx, 5e9))
 	<-late
 
 	for _, route := range operatorRoutes(city) {
