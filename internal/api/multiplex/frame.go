@@ -84,7 +84,7 @@ type frameReader struct {
 }
 
 func (r *frameReader) prefix() (prefix, error) {
-	_, err := io.ReadFull(r, r.scratch[:])
+	_, err := io.ReadFull(r.Reader, r.scratch[:])
 	first := binary.BigEndian.Uint32(r.scratch[:])
 	return prefix{kind: kind(first >> 24), length: int(first & 0xffffff), call: binary.BigEndian.Uint32(r.scratch[4:])}, err
 }

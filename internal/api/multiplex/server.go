@@ -35,7 +35,11 @@ func (s *Server) Serve(ctx context.Context) {
 	defer hangUp(s.Conn)
 	s.places = make(chan struct{}, mostCalls)
 	in := frameReader{Reader: s.Conn}
-	for s.takeFrame(ctx, &in) == nil {
+	for {
+		p, err := in.prefix()
+		if err != nil || s.takeFrame(ctx, &in, p) != nil {
+			return
+		}
 	}
 }
 
@@ -50,11 +54,7 @@ func (s *Server) Drain() {
 	}
 }
 
-func (s *Server) takeFrame(ctx context.Context, in *frameReader) error {
-	p, err := in.prefix()
-	if err != nil {
-		return err
-	}
+func (s *Server) takeFrame(ctx context.Context, in *frameReader, p prefix) error {
 	payload, err := in.payload(p)
 	if err != nil {
 		return err

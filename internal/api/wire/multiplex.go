@@ -16,15 +16,23 @@ func (l Limits) multiplex(ctx context.Context, server *http.Server) {
 	server.Protocols.SetHTTP2(true)
 	server.TLSConfig = preferring(multiplex.Protocol, server.TLSConfig)
 	serve := func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
-		state, address := secure.ConnectionState(), secure.RemoteAddr().String()
-		calls := &multiplex.Server{Conn: secure, Alive: l.Alive, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			r.TLS, r.RemoteAddr = &state, address
-			handler.ServeHTTP(w, r)
-		})}
+		calls := callsOf(secure, handler, l.Alive)
 		defer context.AfterFunc(ctx, calls.Drain)()
 		calls.Serve(withConn(context.Background(), secure))
 	}
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){multiplex.Protocol: serve}
+}
+
+// callsOf keeps its large values off the stack that waits for the connection's next frame. Go halves that stack, to
+// 8 kB, only if less than 3.2 kB of it are in use. That is 4 MB in a jam.
+//
+//go:noinline
+func callsOf(secure *tls.Conn, handler http.Handler, alive func()) *multiplex.Server {
+	state, address := secure.ConnectionState(), secure.RemoteAddr().String()
+	return &multiplex.Server{Conn: secure, Alive: alive, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.TLS, r.RemoteAddr = &state, address
+		handler.ServeHTTP(w, r)
+	})}
 }
 
 // preferring gives a copy of a config that puts a protocol first, also once it has been renewed.

@@ -23,7 +23,7 @@ func Conn(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	return quietConn{tcp, raw}
+	return &quietConn{tcp, raw}
 }
 
 type quietConn struct {
@@ -31,7 +31,7 @@ type quietConn struct {
 	raw syscall.RawConn
 }
 
-func (c quietConn) Read(p []byte) (n int, err error) {
+func (c *quietConn) Read(p []byte) (n int, err error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
@@ -46,7 +46,7 @@ func (c quietConn) Read(p []byte) (n int, err error) {
 	return n, c.failure("read", err, errno)
 }
 
-func (c quietConn) Write(p []byte) (written int, err error) {
+func (c *quietConn) Write(p []byte) (written int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Write(func(fd uintptr) bool {
 		errno = 0
@@ -60,7 +60,7 @@ func (c quietConn) Write(p []byte) (written int, err error) {
 	return written, c.failure("write", err, errno)
 }
 
-func (c quietConn) failure(op string, err error, errno syscall.Errno) error {
+func (c *quietConn) failure(op string, err error, errno syscall.Errno) error {
 	if err != nil || errno == 0 {
 		return err
 	}
