@@ -25,7 +25,7 @@ func (c *claimant) keepClaiming() {
 	t := c.tablet
 	defer func() { _ = c.saveMeter() }() // The spool has all the time already.
 	var due, notBefore time.Time
-	for pause.For(t.life, claimStep) {
+	for pause.For(t.life, pause.Chore(claimStep)) {
 		t.mu.Lock()
 		ended := len(c.meter.Open) > 0 && len(t.streams) == 0
 		t.mu.Unlock()

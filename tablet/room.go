@@ -17,7 +17,7 @@ const (
 
 // watchForRoom gives the streams their capacity back when a disk that was full has room again.
 func (t *Tablet) watchForRoom() {
-	for pause.For(t.life, pause.OnGrid(roomEvery, time.Second)) {
+	for pause.For(t.life, pause.Chore(roomEvery)) {
 		t.tryForRoom()
 	}
 }

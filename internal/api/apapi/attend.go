@@ -33,10 +33,10 @@ func (c *Client) Attend(ctx context.Context, greet func()) {
 	for earlier && pause.For(ctx, earlierPulse) {
 		greet()
 	}
-	for began, greeted := time.Now(), time.Now(); c.awaitPulse(ctx, began); {
+	for began, hello := time.Now(), c.nextHello(); c.awaitPulse(ctx, began, hello); {
 		began = time.Now()
-		if began.Sub(greeted) >= pulsesToHello*c.pulseTime() {
-			greeted = began
+		if !began.Before(hello()) {
+			hello = c.nextHello()
 			greet()
 		}
 		heard := c.watch.sound(c.pulseTime() / 2)
@@ -46,10 +46,22 @@ func (c *Client) Attend(ctx context.Context, greet func()) {
 	}
 }
 
+// nextHello gives the time of the hello after one now, by whatever the pulse then is. At the shortest, that is with the
+// process's chores.
+func (c *Client) nextHello() func() time.Time {
+	soonest, now := pause.Chore(pulsesToHello*ShortestPulse), time.Now()
+	return func() time.Time {
+		if c.pulseTime() == ShortestPulse {
+			return now.Add(soonest)
+		}
+		return now.Add(pulsesToHello * c.pulseTime())
+	}
+}
+
 // awaitPulse leaves out the pulses between two hellos while there is no Need.
-func (c *Client) awaitPulse(ctx context.Context, last time.Time) bool {
-	pulse, passed := c.pulseTime(), time.Since(last)
-	return Rest(ctx, pulse-passed, min(pulsesToHello*pulse, LongestPulse)-passed)
+func (c *Client) awaitPulse(ctx context.Context, last time.Time, hello func() time.Time) bool {
+	passed := time.Since(last)
+	return Rest(ctx, c.pulseTime()-passed, min(time.Until(hello()), LongestPulse-passed))
 }
 
 // doubts reports a ping that has not reached the access point's machine in time. One that is only busy has taken it.

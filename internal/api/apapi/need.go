@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // A Need says whether anybody waits for the next access point. Without one, a tablet looks for it seldom, since each
@@ -59,10 +61,6 @@ func Rest(ctx context.Context, short, long time.Duration) bool {
 	if arisen != nil {
 		wait = long
 	}
-	select {
-	case <-time.After(wait):
-	case <-arisen:
-	case <-ctx.Done():
-	}
+	pause.Unless(ctx, wait, arisen)
 	return ctx.Err() == nil
 }

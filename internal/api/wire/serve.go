@@ -115,7 +115,7 @@ func logPanics(next http.Handler) http.Handler {
 
 // sweep hangs up on clients that are idle or have stalled, until ctx ends.
 func (l Limits) sweep(ctx context.Context, connections, requests *room) {
-	for pause.For(ctx, min(l.Stall/4, longestSweep)) {
+	for pause.For(ctx, pause.Chore(min(l.Stall/4, longestSweep))) {
 		// A connection that looks idle may be waiting for its client to read the end of an answer.
 		for _, idle := range connections.waitingOver(max(idleWait, l.Stall)) {
 			idle.conn.Close()

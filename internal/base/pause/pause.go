@@ -7,13 +7,17 @@ import (
 )
 
 // For reports whether the time passed before ctx ended.
-func For(ctx context.Context, d time.Duration) bool {
+func For(ctx context.Context, d time.Duration) bool { return Unless(ctx, d, nil) }
+
+// Unless is For that also ends, and reports false, when it receives from sooner.
+func Unless(ctx context.Context, d time.Duration, sooner <-chan struct{}) bool {
 	select {
 	case <-time.After(d):
 		return true
+	case <-sooner:
 	case <-ctx.Done():
-		return false
 	}
+	return false
 }
 
 // started is the origin of all grids.
@@ -28,3 +32,6 @@ func OnGrid(d, step time.Duration) time.Duration {
 	}
 	return d - beyond
 }
+
+// Chore gives the pause before the next round of work that comes every so many seconds. All such work shares one wake-up.
+func Chore(every time.Duration) time.Duration { return OnGrid(every, time.Second) }

@@ -21,6 +21,8 @@ const (
 	// It takes another core when it keeps its own busier than busyShare, and gives one up when the rest would be
 	// less busy than calmShare. Each core beyond what it needs only has threads wake each other.
 	busyShare, calmShare = 0.7, 0.35
+	// Under idleShare of a core, it follows only with its other chores.
+	idleShare = 0.02
 	// leastGarbage is in percent of the heap.
 	leastGarbage = 10
 )
@@ -41,12 +43,16 @@ func (c Config) Keep(ctx context.Context) {
 	runtime.GOMAXPROCS(cores)
 	debug.SetGCPercent(garbage)
 	used, at := cpuTime(), time.Now()
-	for pause.For(ctx, pause.OnGrid(reviewEvery, reviewEvery)) {
+	for every := reviewEvery; pause.For(ctx, pause.OnGrid(every, every)); {
 		usedBefore, atBefore := used, at
 		used, at = cpuTime(), time.Now()
 		busy := (used - usedBefore).Seconds() / at.Sub(atBefore).Seconds()
 		cores = change(cores, min(coresFor(busy, cores), most), runtime.GOMAXPROCS)
 		garbage = change(garbage, c.garbagePercent(liveHeap()), debug.SetGCPercent)
+		every = reviewEvery
+		if busy < idleShare {
+			every = time.Second
+		}
 	}
 }
 

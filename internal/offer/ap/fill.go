@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/agent"
@@ -108,12 +109,12 @@ func (fl *filler) fill(ctx context.Context) {
 				fl.endFill(f, err)
 			})
 		}
-		pause := time.Second
+		wait := pause.Chore(time.Second)
 		if r := fl.holder.Report(0); r.ActiveMissing > 0 || r.PendingMissing > 0 || r.Ahead != (placement.Digest{}) {
-			pause = fillPoll
+			wait = fillPoll
 		}
 		fl.mu.Unlock()
-		if !fl.fillDue.waitAtMost(ctx, pause) {
+		if !fl.fillDue.waitAtMost(ctx, wait) {
 			return
 		}
 	}

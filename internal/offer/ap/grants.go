@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/offer/serve"
@@ -124,7 +125,7 @@ func (gr *granter) followBackhaul() {
 // meterBackhaul keeps the scheduler's idea of the link true.
 func (gr *granter) meterBackhaul(ctx context.Context) {
 	b := gr.backhaul
-	for last := time.Now(); b.measured.waitAtMost(ctx, meterTick); last = time.Now() {
+	for last := time.Now(); b.measured.waitAtMost(ctx, pause.Chore(meterTick)); last = time.Now() {
 		b.mu.Lock()
 		b.gauge.Age(time.Since(last).Seconds())
 		b.mu.Unlock()

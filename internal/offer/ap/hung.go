@@ -69,7 +69,7 @@ func (all *diskCalls) longest() (waited time.Duration) {
 
 // watchDisk gives a disk up while a call hangs. It makes none itself, or it would hang too.
 func (d *diskHealth) watchDisk(ctx context.Context) {
-	for pause.For(ctx, retryEvery) {
+	for pause.For(ctx, pause.Chore(retryEvery)) {
 		d.mu.Lock()
 		waited := d.doubts.calls.longest()
 		if waited >= hangLimit {

@@ -57,7 +57,7 @@ func (k *keeper) restore(index int32, saved []byte) error {
 func (k *keeper) keep(ctx context.Context) {
 	k.keeperDue.raise() // The first commit finds out whether the disk takes writes.
 	failing := false
-	for k.keeperDue.waitAtMost(ctx, syncEvery) {
+	for k.keeperDue.waitAtMost(ctx, pause.Chore(syncEvery)) {
 		err := k.commit()
 		if k.store.Replaced() {
 			k.log.Warn("an older copy has been written over the store; verifying every chunk")

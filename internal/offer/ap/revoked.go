@@ -33,7 +33,7 @@ func (s shunning) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // followRevocations keeps up with them whenever the origin answers, until ctx ends.
 func (u *upstream) followRevocations(ctx context.Context, control *agent.Agent) {
-	for pause.For(ctx, meterTick) {
+	for pause.For(ctx, pause.Chore(meterTick)) {
 		if u.backhaul.quiet() < 2*meterTick {
 			_ = control.CatchUp(ctx) // The next answer brings another try.
 		}

@@ -3,6 +3,8 @@ package ap
 import (
 	"context"
 	"time"
+
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // A signal wakes one loop. Raising it again before the loop has woken does nothing.
@@ -28,10 +30,6 @@ func (s signal) wait(ctx context.Context) bool {
 
 // waitAtMost is wait with a limit on the time.
 func (s signal) waitAtMost(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-s:
-	case <-ctx.Done():
-	}
+	pause.Unless(ctx, d, s)
 	return ctx.Err() == nil
 }

@@ -78,7 +78,7 @@ func (d *diskHealth) setAside(id chunk.ID, cause error) {
 }
 
 func (d *diskHealth) retryReads(ctx context.Context) {
-	for pause.For(ctx, retryEvery) {
+	for pause.For(ctx, pause.Chore(retryEvery)) {
 		d.retryReadsAt(time.Now())
 	}
 }

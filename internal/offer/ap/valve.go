@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -99,19 +100,14 @@ func (v *valve) waitUnlessShut(ctx context.Context, longest time.Duration) error
 		if v.changed == nil {
 			v.changed = make(chan struct{})
 		}
-		changed, due := v.changed, (<-chan time.Time)(nil)
-		var paused <-chan time.Time
-		if v.rate > 0 {
-			due = time.After(seconds(v.debt/v.rate) + time.Microsecond)
-		} else if longest > 0 {
-			paused = time.After(longest)
-		}
+		changed, rate, debt := v.changed, v.rate, v.debt
 		v.mu.Unlock()
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		case <-due:
-		case <-paused:
+		switch {
+		case rate > 0:
+			pause.Unless(ctx, seconds(debt/rate)+time.Microsecond, changed)
+		case longest == 0:
+			signal(changed).wait(ctx)
+		case pause.Unless(ctx, longest, changed):
 			return errPaused
 		}
 	}
