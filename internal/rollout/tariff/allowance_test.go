@@ -86,12 +86,11 @@ func TestASpentMonthStaysSpentThoughTheClockLeaps(t *testing.T) {
 	require.Equal(t, tariff.MostHalvings, a.Halvings)
 }
 
-func TestAnAllowanceHoldsWherePicturesAreSmallAlready(t *testing.T) {
+func TestARationThatSavesNothingIsAtItsTightestInTwoDays(t *testing.T) {
 	month := monthAt(0)
 	a := tariff.Allowance{Bytes: unrationed(month, commuters) / 2}
-	for now := month.From; now < month.To; now += countEvery {
-		share := 1 - 0.06*math.Pow(min(a.Halvings, 3), 2)
-		a.Count(float64(now), month, int64(commuters(now)*share*countEvery))
+	for now := month.From; now < 2*day; now += countEvery {
+		a.Count(float64(now), month, int64(commuters(now)*countEvery))
 	}
-	require.InEpsilon(t, a.Bytes, a.Spent[0], 0.05)
+	require.Equal(t, tariff.MostHalvings, a.Halvings)
 }
