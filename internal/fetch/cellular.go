@@ -124,6 +124,9 @@ func (c *cellular) startBy(i int32) float64 {
 		lead += cushion / (c.thrift() + min(c.Trip.modem.surcharge(), 1))
 	}
 	start := c.Clock.Due(i) - lead - cellularMargin
+	if i > c.Clock.First && c.isOpening() {
+		return max(start, c.Clock.Due(c.Clock.First))
+	}
 	if i == c.Clock.First && c.Trip.inRange && !c.Site.offered {
 		return max(start, c.Clock.Due(i)-c.Startup+guideWait) // The access point has a moment to answer.
 	}

@@ -63,14 +63,15 @@ func (s *shared) steadiest(index int32) int {
 	return int(rungs[0])
 }
 
-// likely gives the rung in which a chunk will probably play, or NoRung if nothing is on its way.
+// likely gives the rung in which a chunk will probably play. One that is still to come is taken to come as planned,
+// since a view that counted on nothing would never find a step up worth making.
 func (s *shared) likely(i int32) int {
 	switch {
 	case i < s.Clock.Next:
 		return s.playing
 	case i >= s.Clock.Count():
 		return NoRung
-	case s.Stock.Has(s.plan.Part(i)) || s.desk.asked.Has(i):
+	case s.Stock.Has(s.plan.Part(i)) || s.desk.asked.Has(i) || !s.Stock.playable.Has(i):
 		return s.plan.Part(i).Rung
 	}
 	return s.Stock.best(i)

@@ -12,7 +12,13 @@ func (r *radio) rescue(now float64) {
 			r.desk.wakeBy(now, from)
 			return
 		}
-		if !r.desk.asked.Has(i) && (i == r.Clock.First || !r.cellular.brings(now, i)) {
+		switch {
+		case r.isOpening() && i == r.Clock.First:
+			r.raiseOpening(now)
+		case r.isOpening() && r.awaitsPlan(now): // Its rung is not yet known.
+			r.desk.wakeBy(now, now)
+			return
+		case !r.desk.asked.Has(i) && (i == r.Clock.First || !r.cellular.brings(now, i)):
 			r.rescueChunk(now, i)
 		}
 	}
@@ -33,18 +39,9 @@ func (r *radio) rescueChunk(now float64, i int32) {
 			r.askUrgently(now, p, aim)
 			return
 		}
-		if !opening && r.cellular.wouldBring(now, p) {
+		if !opening && (r.isOpening() || r.cellular.wouldBring(now, p)) {
 			return
 		}
-	}
-}
-
-// insure asks for the lowest rung of a chunk, if there is room for that beside a better one.
-func (r *radio) insure(now float64, better, aim Part) {
-	lowest := Part{better.Index, r.Ladder.Lowest()}
-	hasRoom := r.Stock.used+r.Ladder.bytes(better)+r.Ladder.bytes(lowest) <= r.Room
-	if lowest != better && hasRoom && r.canRescue(now, lowest, r.wayFor(lowest)) {
-		r.askUrgently(now, lowest, aim)
 	}
 }
 
@@ -80,7 +77,11 @@ func (r *radio) starting(i int32) bool {
 }
 
 func (r *radio) canRescue(now float64, p Part, by way) bool {
-	inTime := p.Rung == r.Ladder.Lowest() || now+r.leastTime(now, p, by) < r.Clock.Due(p.Index)
+	least := r.leastTime(now, p, by)
+	if p.Index == r.Clock.First {
+		least *= startMargin
+	}
+	inTime := p.Rung == r.Ladder.Lowest() || now+least < r.Clock.Due(p.Index)
 	mustWait := p.Index > r.Clock.Next && r.isReserved(now, by)
 	return inTime && !mustWait && !r.leftToCellular(now, p.Index, by) && r.possible(now, p, by)
 }

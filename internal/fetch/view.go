@@ -68,6 +68,9 @@ func (v *View) Stocked(index int32) {
 func (v *View) Playing(index int32, due float64) {
 	c := &v.Clock
 	moved := c.Next < index
+	if moved && c.Next == c.First { // What was refused behind the first chunk may fit now.
+		v.radio.refusals = v.radio.refusals[:0]
+	}
 	for ; c.Next < min(index, c.Count()); c.Next++ {
 		v.Stock.drop(c.Next)
 		v.Trip.modem.watched += float64(v.Ladder.bytes(Part{Index: c.Next}))
