@@ -68,7 +68,7 @@ func (t *Tariff) Announce(now float64, sites []Site, into flow.Bulletin) {
 		load := &sites[i].Load
 		spent += float64(load.Spent)
 		watched += float64(load.Watched)
-		t.district(sites[i].District).hear(load)
+		t.district(sites[i].District).hear(sites[i].AP, load)
 	}
 	t.settle(spent, t.budget*watched, seconds)
 	for _, d := range t.districts {
@@ -83,7 +83,7 @@ func (t *Tariff) Announce(now float64, sites []Site, into flow.Bulletin) {
 
 func (t *Tariff) district(name string) *district {
 	if t.districts[name] == nil {
-		t.districts[name] = &district{best: math.Inf(-1)}
+		t.districts[name] = newDistrict()
 	}
 	return t.districts[name]
 }
@@ -99,38 +99,4 @@ func (t *Tariff) settle(spent, allowed, seconds float64) {
 	t.debt = min(max(t.debt, scale*math.Log(leastPrice/t.usual)), scale*math.Log(mostPrice/t.usual))
 	t.price = t.usual * math.Exp(t.debt/scale)
 	t.usual *= math.Pow(t.price/t.usual, min(seconds/usualSeconds, 1))
-}
-
-// A district shares one cellular capacity, which nobody states. It is full while tablets there get less than they have.
-// It keeps a best rate of its own, since its many samples give one sooner than any site's do.
-type district struct {
-	// These sum the logarithms of the sites' rates since the last announcement.
-	weight, sum, squares float64
-	// best is the highest that their mean has surely been.
-	best      float64
-	surcharge float64
-}
-
-func (d *district) hear(load *flow.Load) {
-	if load.LiveRate > 0 {
-		weight, level := min(float64(load.CellularSamples), 1), math.Log(float64(load.LiveRate))
-		d.weight += weight
-		d.sum += weight * level
-		d.squares += weight * level * level
-	}
-}
-
-func (d *district) settle(seconds float64) {
-	const fewSites = 4
-	slowdown := 0.0
-	if d.weight >= fewSites {
-		mean := d.sum / d.weight
-		doubt := math.Sqrt(max(d.squares/d.weight-mean*mean, 0) / (d.weight - 1))
-		d.best = max(d.best-seconds/memorySeconds, mean-2*doubt)
-		slowdown = max(d.best-mean, 0)
-	}
-	rise := (slowdown - flow.FullAt) * (riseFrom + d.surcharge) * seconds / riseSeconds
-	d.surcharge = min(max(d.surcharge+rise, 0), mostSurcharge)
-	d.weight = 0
-	d.sum, d.squares = 0, 0
 }
