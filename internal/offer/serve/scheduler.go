@@ -114,7 +114,8 @@ type Scheduler struct {
 	floor floor
 	link  link
 	spare chunk.LRU
-	stock []demand.Stock // yet to be pulled
+	stock []demand.Stock  // yet to be pulled
+	hot   []chunk.TrackID // that have stock
 	reuse func(chunk.ID) float64
 	meter meter
 
@@ -172,6 +173,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet bidding.Tablet, r bid
 	j := s.newJob(job{
 		ticket: ticket, guest: g, chunk: r.Chunk, size: float64(size), left: float64(size - r.From),
 		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth), passed: !placed,
+		stocked: held && slices.Contains(s.hot, r.Chunk.Track),
 	})
 	verdict := s.admit(now, j, held, r.Opening)
 	if verdict == bidding.RadioBusy && len(s.jobs) == 1 && s.doubtRefusal(now, g) {

@@ -28,6 +28,12 @@ const (
 // stay for as long as they are listed. The others are pulled in turn.
 func (s *Scheduler) SetStock(stocking demand.Stocking) {
 	s.meter.load.StockDepth, s.reuse = stocking.Depth, stocking.Reuse
+	s.hot = s.hot[:0]
+	for _, st := range stocking.Chunks {
+		if !slices.Contains(s.hot, st.Chunk.Track) {
+			s.hot = append(s.hot, st.Chunk.Track)
+		}
+	}
 	s.stock = slices.DeleteFunc(stocking.Chunks, func(st demand.Stock) bool { return s.spare.Touch(st.Chunk) })
 	budget := stockShare * StockSeconds * s.cfg.BackhaulRate
 	for i := range s.stock {
