@@ -9,7 +9,7 @@ import (
 // refitted gives an earlier plan for today's fleet. Its table stays, and so do its titles and their values. Each
 // access point that it left out is given a share. The others keep theirs, unless a disk was resized, or one
 // has been retired whose copies they must take over: they then change as little as in a re-plan.
-func (s *start) refitted(back *placement.Placement, resized bool) *placement.Placement {
+func (s *start) refitted(back *placement.Placement, resized bool) (*placement.Placement, error) {
 	shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
 	copy(shares, back.Planned)
 	capacity, holders := slices.Clone(s.capacity), make([][]holder, back.Table.Lanes())
@@ -28,7 +28,11 @@ func (s *start) refitted(back *placement.Placement, resized bool) *placement.Pla
 		}
 	}
 	if refitAll || slices.Contains(leftOut, true) {
-		for ap, cuts := range s.market(back.Table, capacity, holders, firm).fit() {
+		k, err := s.market(back.Table, capacity, holders, firm)
+		if err != nil {
+			return nil, err
+		}
+		for ap, cuts := range k.fit() {
 			if refitAll || leftOut[ap] {
 				shares[ap] = placement.NewShare(back.Table, cuts, nil)
 			}
@@ -36,5 +40,5 @@ func (s *start) refitted(back *placement.Placement, resized bool) *placement.Pla
 	}
 	p := placement.New(back.Table, shares)
 	p.Extra = back.Extra
-	return p
+	return p, nil
 }

@@ -35,7 +35,10 @@ func Bound(in *Input) (float64, error) {
 		return 0, err
 	}
 	capacity := in.Capacities()
-	k := m.market(table, capacity, make([][]holder, table.Lanes()), inertia{})
+	k, err := m.market(table, capacity, make([][]holder, table.Lanes()), inertia{})
+	if err != nil {
+		return 0, err
+	}
 	classes := m.classify(k, bandsOf(table))
 	prices := make([]float64, len(capacity))
 	for ap, level := range k.base {

@@ -51,7 +51,10 @@ func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 			addHolder(holders, int(ap), translate(fleet.Active.Share(ap), table))
 		}
 	}
-	k := m.market(table, capacity, holders, stay)
+	k, err := m.market(table, capacity, holders, stay)
+	if err != nil {
+		return nil, err
+	}
 	cuts := k.fit()
 	table, err = m.trimmed(table, cuts)
 	if err != nil {

@@ -53,7 +53,10 @@ func (s *start) goal(now option, change Change) (option, error) {
 		if err != nil {
 			return now, err
 		}
-		p := s.refitted(back, change.Resized)
+		p, err := s.refitted(back, change.Resized)
+		if err != nil {
+			return now, err
+		}
 		// The estimate is of what the chain will end in, to which sites that are down add nothing.
 		end := s.withLeftOut(p)
 		copy(end.Unconfirmed, s.now.Unconfirmed)

@@ -40,6 +40,8 @@ type Input struct {
 	Tracks []Track
 	// Heirs, if not nil, finds the tracks that republish those which a table has and Tracks lacks.
 	Heirs func(*placement.Table) []Heir
+	// Proceed, if not nil, is called between the pieces of long work, from any goroutine. It may wait. Once it fails for good, a plan ends with its error.
+	Proceed func() error
 
 	// Vehicles holds measured contacts. Only the Contacts of each are used, and a vehicle may be
 	// split into several.
@@ -191,6 +193,16 @@ func RadiosOf(city *scenario.City) []float64 {
 	}
 	return signals
 }
+
+func (in *Input) proceed() error {
+	if in.Proceed == nil {
+		return nil
+	}
+	return in.Proceed()
+}
+
+// rest is proceed for work that can wait, but not end.
+func (in *Input) rest() { _ = in.proceed() }
 
 func (in *Input) reserve() float64 { return cmp.Or(in.Reserve, DefaultReserve) }
 

@@ -61,6 +61,7 @@ func (m *model) weigh(sample *journey.Sample, rungs []uint8) (all []*journeys) {
 	l, aps := m.links(), len(m.in.APs)
 	weighings := make([]journey.Weighing, len(rungs))
 	for i, rung := range rungs {
+		m.in.rest()
 		weights := make([]uint16, sample.Len())
 		for j := range int32(sample.Len()) {
 			weights[j] = uint16(l.missWeight(sample.Stops(j), float64(max(sample.Slack[j], 0)), rung))

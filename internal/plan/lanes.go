@@ -176,6 +176,7 @@ func (m *model) sample(b band, seed uint64, depth int) *journey.Sample {
 }
 
 func (m *model) draw(s sampling) *journey.Sample {
+	m.in.rest()
 	return m.traffic().Sample(s.seed<<32|uint64(s.from), s.depth, func(r *rand.Rand) float64 {
 		return m.in.StartupS + m.demand.Slack(r, s.from, s.to)
 	})

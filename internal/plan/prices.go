@@ -33,6 +33,7 @@ type market struct {
 	inPlace  [][]holder  // by lane
 	capacity []int64
 	relayed  *relayPlan
+	rest     func()
 
 	base    []float64 // price, in levels, of a disk that is just full
 	prices  []float32
@@ -46,12 +47,12 @@ func (m *model) planningDepth() int {
 }
 
 // market settles the prices and rankings of a table with one layer.
-func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]holder, stay inertia) *market {
+func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]holder, stay inertia) (*market, error) {
 	aps, bands := len(capacity), bandsOf(table)
 	k := &market{
 		lanes: m.lanes(table), inPlace: inPlace, capacity: capacity, bids: make([][]bid, table.Lanes()),
 		base: make([]float64, aps), prices: make([]float32, aps), load: make([]float64, aps),
-		rankers: sync.Pool{New: func() any { return newRanker(aps, stay) }},
+		rankers: sync.Pool{New: func() any { return newRanker(aps, stay) }}, rest: m.in.rest,
 	}
 	k.journeys = m.journeys(bands, m.planningDepth())
 	k.relayed = newRelayPlan(k.lanes, m.traffic().Contacts, capacity)
@@ -62,7 +63,7 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 		}
 	}
 	if len(order) == 0 || sum(capacity) == 0 {
-		return k
+		return k, nil
 	}
 	order = k.interleave(order)
 	k.open(m.traffic().Contacts, order[:min(len(order), 2*lanesAtOnce)], len(order))
@@ -74,6 +75,9 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 			lanes = order[:max(int(warmPart*float64(len(order))), min(len(order), leastWarmLanes))]
 		}
 		for part := range slices.Chunk(lanes, size) {
+			if err := m.in.proceed(); err != nil {
+				return nil, err
+			}
 			k.trade(part, pass, float64(len(part))/float64(len(order)))
 		}
 		// Each pass starts from empty disks. Taking lanes out and putting them back makes prices swing.
@@ -81,7 +85,7 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 			k.base[ap], k.load[ap] = k.base[ap]+stiffness*k.excess(ap), 0
 		}
 	}
-	return k
+	return k, nil
 }
 
 // interleave orders lanes so that every stretch has its fair part of each band.
@@ -109,6 +113,7 @@ func (k *market) open(contacts []float64, sample []int, of int) {
 	}
 	want := float64(sum(k.capacity)) * float64(len(sample)) / float64(of)
 	for range 8 {
+		k.rest()
 		k.setPrices()
 		bids := k.rank(sample, 0)
 		shift := bisect(-topLevel/2, topLevel/2, func(shift float32) bool {

@@ -45,6 +45,9 @@ func (l *Leader) overtake(now float64) *Job {
 	return repair
 }
 
+// Awaits reports whether a job's result is still of any use. If not, the job may be cut short before it is passed to Finished.
+func (l *Leader) Awaits(j *Job) bool { return j == l.job || j == l.aside.job }
+
 // finishAside takes the plan that was set aside, once it has been run.
 func (l *Leader) finishAside(j *Job) error {
 	l.aside.finished = true

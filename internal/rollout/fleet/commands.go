@@ -129,7 +129,7 @@ func (cs *commands) carryOut(ctx context.Context, c rollout.Command, step func(f
 			return fleetapi.Preview{}, refusal
 		}
 		if c.DryRun {
-			p, err = job.Run(cs.term.planInputs.planInput(inputs), cs.archive.placements())
+			p, err = cs.term.planner.preview(ctx, job, inputs)
 		} else {
 			p = cs.term.plan(job, inputs)
 			err = cs.term.finishCommanded(job, step(previewOf(p)))

@@ -19,6 +19,8 @@ type inputs struct {
 	roster    *roster
 	catalogue *catalogue
 	announced []scenario.Announcement
+	// urgent says that the job does not wait for the latest reports to be joined into journeys.
+	urgent bool
 }
 
 // planInputs tells the planner what the leader knows.
@@ -28,12 +30,22 @@ type planInputs struct {
 }
 
 // inputs needs t.mu.
-func (t *term) inputs() inputs { return inputs{t.roster, t.catalogue, t.notices.Traffic} }
+func (t *term) inputs() inputs {
+	return inputs{roster: t.roster, catalogue: t.catalogue, announced: t.notices.Traffic}
+}
+
+func (p *planInputs) knowledgeFor(of inputs) (*knowledge, error) {
+	if !of.urgent {
+		return p.learning.knowledge(of.catalogue)
+	}
+	err := p.learning.loadOnce(of.catalogue)
+	return p.learning.loaded(), err
+}
 
 // planInput gives the function that a job calls if it has to plan.
 func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
 	return func() (*plan.Input, error) {
-		known, err := p.learning.knowledge(of.catalogue)
+		known, err := p.knowledgeFor(of)
 		if err != nil {
 			return nil, err
 		}

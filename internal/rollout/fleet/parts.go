@@ -13,6 +13,7 @@ type parts struct {
 	salvage    *salvage
 	viewing    *viewingTime
 	planInputs *planInputs
+	planner    *planner
 	passengers *passengers
 	billing    *billing
 	commands   *commands
@@ -29,6 +30,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.salvage = &salvage{tenure: of.tenure, archive: p.archive, learning: p.learning}
 	p.viewing = &viewingTime{tenure: of.tenure, archive: p.archive, salvage: p.salvage}
 	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}
+	p.planner = &planner{tenure: of.tenure, inputs: p.planInputs, archive: p.archive}
 	p.passengers = newPassengers()
 	p.billing = newBilling(of.tenure, p.passengers, from.allowance)
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}

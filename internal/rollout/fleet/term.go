@@ -164,7 +164,7 @@ func (t *term) step(write writer) error {
 	t.mu.Unlock()
 	switch {
 	case step.Job != nil:
-		// The planner can't be interrupted, so the term does not wait for it. Its result is fenced off.
+		// The planner may take seconds to stop, so the term does not wait for it. Its result is fenced off.
 		go func() {
 			err := t.run(step.Job, inputs)
 			if err != nil && !errors.Is(err, rollout.ErrOvertaken) && t.ctx.Err() == nil {
@@ -207,10 +207,11 @@ func (t *term) run(job *rollout.Job, inputs inputs) error {
 
 // plan leaves the job's error to finished.
 func (t *term) plan(job *rollout.Job, inputs inputs) rollout.Preview {
-	began := time.Now()
-	preview, _ := job.Run(t.planInputs.inputWithinMemory(job, inputs), t.archive.placements())
-	t.node.metrics.planning.WithLabelValues(string(job.Reason())).Observe(time.Since(began).Seconds())
-	return preview
+	return t.planner.run(job, inputs, func() bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.leader.Awaits(job)
+	})
 }
 
 func (t *term) command(c rollout.Command) (*rollout.Job, inputs, error) {
