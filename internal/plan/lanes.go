@@ -96,27 +96,47 @@ func (c *catalogue) spansByBand(table *placement.Table) [][]bandSpan {
 func (c *catalogue) lanes(table *placement.Table) []lane {
 	lanes, bands, spans := make([]lane, table.Lanes()), bandsOf(table), c.spansByBand(table)
 	parallel.For(len(bands), func(i int) {
-		for _, s := range spans[i] {
-			e, track := s.entry, s.track
-			from, level := e.SpanStart(s.at), e.Spans[s.at].Level
-			value := float32(c.value(e.Track, from, e.Spans[s.at].End))
-			table.WalkSpan(e, s.at, func(index, at int32) {
-				l := &lanes[at]
-				l.bytes[level] += track.Size(index)
-				l.chunks[level]++
-				l.value[level] += value
-				if index < EarlyChunks {
-					l.early = true
-				}
-			})
-		}
 		b := bands[i]
+		for level, row := range c.sumBand(table, b, spans[i]) {
+			for at, sum := range row {
+				l := &lanes[int(b.first)+at]
+				l.bytes[level], l.chunks[level], l.value[level] = sum.bytes, sum.chunks, sum.value
+				l.early = l.early || sum.early
+			}
+		}
 		for at := b.first; at < b.end; at++ {
 			lanes[at].band, lanes[at].smallest = i, b.rung > 0 && b.rung == bands[len(bands)-1].rung
 			lanes[at].accumulate()
 		}
 	})
 	return lanes
+}
+
+// levelSum is what one lane has at one level.
+type levelSum struct {
+	bytes  int64
+	chunks int32
+	value  float32
+	early  bool
+}
+
+// sumBand gives a band's sums by level and lane. A span has one level, so its chunks' sums lie side by side in memory.
+func (c *catalogue) sumBand(table *placement.Table, b band, spans []bandSpan) (rows [levels][]levelSum) {
+	for _, s := range spans {
+		e, track, span := s.entry, s.track, s.entry.Spans[s.at]
+		if rows[span.Level] == nil {
+			rows[span.Level] = make([]levelSum, b.end-b.first)
+		}
+		row, value := rows[span.Level], float32(c.value(e.Track, e.SpanStart(s.at), span.End))
+		table.WalkSpan(e, s.at, func(index, lane int32) {
+			sum := &row[lane-b.first]
+			sum.bytes += track.Size(index)
+			sum.chunks++
+			sum.value += value
+			sum.early = sum.early || index < EarlyChunks
+		})
+	}
+	return rows
 }
 
 // accumulate turns each level's own sums into those of the chunks at or above it.
