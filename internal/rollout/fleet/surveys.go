@@ -15,8 +15,8 @@ import (
 
 const (
 	// surveyLife is the oldest that operators' word on access points may be. While they keep asking,
-	// a survey is taken every summaryEvery, so that only a leader in trouble has none as new.
-	surveyLife = time.Second
+	// a survey is taken every surveyEvery, so that only a leader in trouble has none as new.
+	surveyLife, surveyEvery = time.Second, time.Second / 2
 	// watchedFor is longer than a console leaves between two questions.
 	watchedFor = 3 * time.Second
 )

@@ -118,7 +118,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(time.Second, t.followWallClock)
 	t.every(time.Second, t.events.follow)
 	t.every(summaryEvery, t.saveAddresses)
-	t.every(summaryEvery, t.surveyor.keepAhead)
+	t.every(surveyEvery, t.surveyor.keepAhead)
 	t.every(bulletinBuildEvery, t.buildBulletin)
 	t.every(atlasEvery, t.geography.atlasKeeper())
 	t.every(atlasEvery, t.geography.remaker())
