@@ -76,59 +76,60 @@ func (c *catalogue) isCurrent(now time.Time) bool {
 	}
 }
 
-// refreshCatalogue shows the leader every change that was acknowledged before the call.
-func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
-	c, err := t.reading.refresh(ctx, func() (*catalogue, error) { return t.readCatalogue(ctx) })
+// catalogueReader keeps the leader's catalogue up with the origin's.
+type catalogueReader struct {
+	*tenure
+	reading *refresher[*catalogue]
+}
+
+// refresh shows the leader every change that was acknowledged before the call.
+func (r *catalogueReader) refresh(ctx context.Context) (*catalogue, error) {
+	c, err := r.reading.refresh(ctx, func() (*catalogue, error) { return r.read(ctx) })
 	if err != nil {
 		// A leader may outlast its majority for some seconds, and then knows as little of the cause as any node.
-		return nil, cmp.Or(t.node.host.Outage(ctx), err)
+		return nil, cmp.Or(r.node.host.Outage(ctx), err)
 	}
 	return c, nil
 }
 
-// readCatalogue takes as long as a cold node needs for all the manifests. The host bounds the read of each.
-func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
+// read needs the turn of r.reading. It takes as long as a cold node needs for all the manifests. The host bounds the read of each.
+func (r *catalogueReader) read(ctx context.Context) (*catalogue, error) {
 	syncing, cancel := context.WithTimeout(ctx, etcdWait)
 	defer cancel()
-	err := t.node.host.SyncCatalogue(syncing)
+	err := r.node.host.SyncCatalogue(syncing)
 	if err != nil {
 		return nil, fmt.Errorf("read the catalogue: %w", err)
 	}
-	// Only one read at a time sets t.catalogue.
-	if t.catalogue != nil && t.catalogue.isCurrent(t.node.Clock()) {
-		return t.catalogue, nil
+	known := r.reading.newest
+	if known != nil && known.isCurrent(r.node.Clock()) {
+		return known, nil
 	}
-	listings, changed, err := t.node.host.Catalogue(ctx)
+	listings, changed, err := r.node.host.Catalogue(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the catalogue: %w", err)
 	}
-	describeUnreadable(listings, t.currentSnapshot().Newest())
-	c := newCatalogue(listings, changed, t.node.Clock())
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.catalogue = c
-	t.decisions.Add(1)
-	t.leader.SetCatalogue(now(), c.digest, t.held)
-	t.leader.SetPurged(func(id chunk.TrackID) bool { return c.tracks[id].title == nil && t.node.host.Purged(id) })
+	describeUnreadable(listings, r.state.currentSnapshot().Newest())
+	c := newCatalogue(listings, changed, r.node.Clock())
+	r.state.setCatalogue(c)
 	return c, nil
 }
 
-func (t *term) followCatalogue() {
+func (r *catalogueReader) follow() {
 	// The pause takes a run of publishes together.
-	for pause.For(t.ctx, retryPause) {
-		if c, err := t.refreshCatalogue(t.ctx); err == nil {
-			t.awaitChange(c)
+	for pause.For(r.ctx, retryPause) {
+		if c, err := r.refresh(r.ctx); err == nil {
+			r.awaitChange(c)
 		}
 	}
 }
 
 // awaitChange looks at the wall clock each second, since a timer would not notice it being set.
-func (t *term) awaitChange(c *catalogue) {
-	for c.rightAt(t.node.Clock()) {
+func (r *catalogueReader) awaitChange(c *catalogue) {
+	for c.rightAt(r.node.Clock()) {
 		select {
 		case <-c.changed:
 			return
-		case <-t.ctx.Done():
+		case <-r.ctx.Done():
 			return
 		case <-time.After(time.Second):
 		}

@@ -28,7 +28,9 @@ func TestATermOutlastsTheReadingOfALargeCatalogue(t *testing.T) {
 		n := &node{Config: Config{Clock: time.Now}, host: &origin.Host{Services: coldNode{}}}
 		leader := rollout.NewLeader(rollout.Config{}, 0, &rollout.Snapshot{State: &rollout.State{}})
 		leading := &term{tenure: &tenure{node: n}, leader: leader}
-		_, err := leading.readCatalogue(t.Context())
+		leading.state = leading
+		titles := &catalogueReader{tenure: leading.tenure, reading: newRefresher[*catalogue]()}
+		_, err := titles.read(t.Context())
 		require.NoError(t, err)
 	})
 }

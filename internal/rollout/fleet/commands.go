@@ -43,7 +43,7 @@ func (cs *commands) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 		if err != nil || origin.CommandOf(ctx).Ended() {
 			return done{}, err
 		}
-	} else if _, err := cs.term.refreshCatalogue(ctx); err != nil {
+	} else if _, err := cs.term.titles.refresh(ctx); err != nil {
 		return done{}, err
 	}
 	cs.archive.writing.Lock()
@@ -144,7 +144,7 @@ func (cs *commands) carryOut(ctx context.Context, c rollout.Command, step func(f
 }
 
 func (cs *commands) jobFor(ctx context.Context, c rollout.Command) (*rollout.Job, inputs, error) {
-	if _, err := cs.term.refreshCatalogue(ctx); err != nil {
+	if _, err := cs.term.titles.refresh(ctx); err != nil {
 		return nil, inputs{}, err
 	}
 	for {

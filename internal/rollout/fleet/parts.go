@@ -1,11 +1,14 @@
 package fleet
 
 import (
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
 // parts are a term's jobs beside leading. Each uses only those before it.
 type parts struct {
+	titles     *catalogueReader
+	bulletins  *bulletins
 	archive    *archive
 	registry   *registry
 	learning   *learning
@@ -23,6 +26,8 @@ type parts struct {
 }
 
 func newParts(of *term, from *records) (p parts) {
+	p.titles = &catalogueReader{tenure: of.tenure, reading: newRefresher[*catalogue]()}
+	p.bulletins = newBulletins(of)
 	p.archive = newArchive(of.tenure, from)
 	p.registry = &registry{tenure: of.tenure, archive: p.archive}
 	p.learning = &learning{tenure: of.tenure, archive: p.archive, learner: newLearner()}
@@ -65,6 +70,15 @@ func (t *term) setRoster(next *roster) {
 	t.decisions.Add(1)
 	t.leader.SetDisks(next.disks())
 	t.leader.SetFleet(len(next.members), next.retired())
+}
+
+func (t *term) setCatalogue(c *catalogue) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.catalogue = c
+	t.decisions.Add(1)
+	t.leader.SetCatalogue(now(), c.digest, t.held)
+	t.leader.SetPurged(func(id chunk.TrackID) bool { return c.tracks[id].title == nil && t.node.host.Purged(id) })
 }
 
 func (t *term) setHeld(held bool) {

@@ -24,7 +24,7 @@ const nodeSilence = 3 * time.Second
 // status reflects every publish that was acknowledged before the request, so that a caller can
 // publish and then wait for it to be settled.
 func (s *surveyor) status(r *http.Request) (fleetapi.Status, error) {
-	if _, err := s.term.refreshCatalogue(r.Context()); err != nil {
+	if _, err := s.term.titles.refresh(r.Context()); err != nil {
 		return fleetapi.Status{}, err
 	}
 	return s.describe()
@@ -224,7 +224,7 @@ func (s *surveyor) listAPs(r *http.Request) ([]fleetapi.AP, error) {
 
 func (s *surveyor) copies(r *http.Request) (fleetapi.Copies, error) {
 	name := r.URL.Query().Get("title")
-	c, err := s.term.refreshCatalogue(r.Context())
+	c, err := s.term.titles.refresh(r.Context())
 	if err != nil {
 		return fleetapi.Copies{}, err
 	}

@@ -88,7 +88,7 @@ func (t *term) copy() *survey {
 	return &survey{
 		fleetView: fleetView{t.leader.Copy(), t.roster, slices.Clone(t.beats), t.notices},
 		at:        now(), decisions: t.decisions.Load(), offset: t.offset, catalogue: t.catalogue, held: t.held,
-		desks: maps.Clone(t.desks), cellular: t.cellular, strangers: t.strangers.problem(time.Now(), t.roster.byName),
+		desks: maps.Clone(t.desks), cellular: t.bulletins.latest.Load().cellular, strangers: t.strangers.problem(time.Now(), t.roster.byName),
 		node: t.node, passengers: t.passengers, calendar: t.events.calendar,
 	}
 }

@@ -33,6 +33,7 @@ type leaderState interface {
 	currentCatalogue() *catalogue
 	currentSnapshot() *rollout.Snapshot
 	setRoster(next *roster)
+	setCatalogue(next *catalogue)
 	setHeld(held bool)
 }
 

@@ -9,13 +9,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/rollout"
-	"velmora.example/roadside.git/internal/rollout/tariff"
 )
 
 const (
@@ -37,8 +35,6 @@ type term struct {
 	offset wallOffset
 	// proposed is the snapshot that was last put to etcd.
 	proposed atomic.Pointer[rollout.Snapshot]
-	// reading refreshes the catalogue.
-	reading *refresher[*catalogue]
 	// decisions rises, under mu, whenever the leader is told of a change or makes one. Access points' reports don't count.
 	decisions atomic.Uint64
 
@@ -52,10 +48,6 @@ type term struct {
 	beats     beats
 	strangers strangers
 	addresses map[int32]string
-	bulletin  flow.Bulletin
-	tariff    *tariff.Tariff
-	cellular  fleetapi.Cellular
-	edition   int64
 	visits    demand.Census
 }
 
@@ -82,8 +74,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t := &term{
 		stateRevision: records.stateRevision, offset: offset, roster: records.roster, held: records.settings.Held,
-		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{}, reading: newRefresher[*catalogue](),
-		tariff: tariff.New(n.CellularBudget), cellular: cellularOf(n.CellularBudget, nil, nil),
+		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{},
 	}
 	t.tenure = &tenure{node: n, ctx: ctx, end: end, fence: fence, state: t}
 	t.parts = newParts(t, records)
@@ -101,7 +92,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.leader.SignAnew()
 	t.setRoster(t.roster)
 	t.events.notify()
-	catalogue, err := t.refreshCatalogue(ctx)
+	catalogue, err := t.titles.refresh(ctx)
 	if err != nil {
 		return err
 	}
@@ -110,7 +101,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	n.metrics.terms.Inc()
 	n.host.Log.Info("leading the fleet")
 
-	t.work.Go(t.followCatalogue)
+	t.work.Go(t.titles.follow)
 	// A repair should not have to wait for the traffic to be read. A failure shows when a job needs it.
 	t.work.Go(func() { _, _ = t.learning.knowledge(catalogue) })
 	t.work.Go(func() { _ = t.salvage.finishSalvage() }) // Its chore tries again.
@@ -119,7 +110,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(time.Second, t.events.follow)
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(surveyEvery, t.surveyor.keepAhead)
-	t.every(bulletinBuildEvery, t.buildBulletin)
+	t.every(bulletinBuildEvery, t.bulletins.build)
 	t.every(atlasEvery, t.geography.atlasKeeper())
 	t.every(atlasEvery, t.geography.remaker())
 	t.every(n.Learn, t.learning.learn)
@@ -286,10 +277,11 @@ func (t *term) commit(write writer, next *rollout.Snapshot) error {
 
 // summary takes a node's summary.
 func (t *term) summary(s *summary) receipt {
+	latest := t.bulletins.latest.Load()
 	t.mu.Lock()
-	answer := receipt{Ack: t.leader.Summary(now(), &s.Desk), Edition: t.edition}
-	if s.Bulletin != t.edition {
-		answer.Entries, answer.EntryBytes = t.bulletin, flow.RowBytes
+	answer := receipt{Ack: t.leader.Summary(now(), &s.Desk), Edition: latest.number}
+	if s.Bulletin != latest.number {
+		answer.Entries, answer.EntryBytes = latest.bulletin, flow.RowBytes
 	}
 	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded, version: s.Version}
 	t.beats.hear(&s.Tidings)
@@ -306,33 +298,4 @@ func (t *term) summary(s *summary) receipt {
 	t.devices.register.hear(t.node.Clock(), s.Tidings.Sightings)
 	t.passengers.hear(s.Tidings.Reports, aps)
 	return answer
-}
-
-const bulletinBuildEvery = 2 * time.Second
-
-// buildBulletin announces each access point's load and the price of cellular there, and which are dark.
-func (t *term) buildBulletin() error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	bulletin := flow.NewBulletin(len(t.roster.members))
-	var sites []tariff.Site
-	v := t.view()
-	for i := range t.roster.members {
-		ap := int32(i)
-		m := t.leader.Member(ap)
-		if b := t.beats.of(ap); m.Health != rollout.Down && b.heard {
-			sites = append(sites, tariff.Site{AP: ap, District: t.roster.members[i].District, Load: b.load.Load})
-		} else if m.Health == rollout.Down && v.health(ap, m) != fleetapi.HealthNew {
-			bulletin.SetDark(ap)
-		}
-	}
-	t.tariff.Announce(now(), sites, bulletin)
-	t.cellular = cellularOf(t.node.CellularBudget, sites, bulletin)
-	for _, site := range sites {
-		if t.notices.GoesDark(site.AP) {
-			bulletin.SetDark(site.AP)
-		}
-	}
-	t.bulletin, t.edition = bulletin, time.Now().UnixNano()
-	return nil
 }
