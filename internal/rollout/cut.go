@@ -78,14 +78,24 @@ func (js *jobs) cutJob(now float64) *Job {
 	}
 	// A cut often comes in waves. A round for the approaches of each would only put the early chunks off.
 	if now-a.cutAt < cutSeconds {
-		return js.repairJob(now, ReasonEarly)
+		return js.cutRound(now, ReasonEarly)
 	}
 	a.cutAt = now
-	j := js.repairJob(now, ReasonApproaches)
+	j := js.cutRound(now, ReasonApproaches)
 	// A cut starts the grace period afresh, but only once: repeated cuts would put the bulk off for good.
 	fresh := j.entry.LostSince == now
 	if fresh || !a.putOff {
 		j.entry.LostSince, a.putOff = now, !fresh
+	}
+	return j
+}
+
+// cutRound drops a release's first step if the leader will plan that again by itself. The step has a minute's filling
+// to lose, and beginning a chain to it would make the repair take five times as long to plan.
+func (js *jobs) cutRound(now float64, reason Reason) *Job {
+	j := js.repairJob(now, reason)
+	if j.displaced != nil && j.displacedEntry.Unasked && !js.held {
+		j.displaced, j.displacedEntry = nil, nil
 	}
 	return j
 }

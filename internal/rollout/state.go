@@ -111,6 +111,8 @@ type Entry struct {
 	StepSeconds float64 `cbor:"42,keyasint,omitempty"`
 	// MoreSteps says that further steps are to follow before the deadline.
 	MoreSteps bool `cbor:"43,keyasint,omitempty"`
+	// Unasked says that it is a release's step which no operator's command was answered with.
+	Unasked bool `cbor:"44,keyasint,omitempty"`
 	// Found is what the last repair that had nothing to add found, while it was active.
 	Found *Finding `cbor:"50,keyasint,omitempty"`
 }

@@ -121,6 +121,7 @@ func (js *jobs) dueJob(now float64) *Job {
 // describeStep completes the entry of a step. If there is more to come, the fleet needs so many later seconds for the part that is in time.
 func (j *Job) describeStep(more bool, later float64) {
 	j.entry.StepSeconds, j.entry.MoreSteps = j.change().StepSeconds, more && j.entry.Reason != ReasonRest
+	j.entry.Unasked = j.entry.Reason == ReasonRelease && !j.commanded
 	if j.entry.MoreSteps {
 		j.entry.Links = stepsUntil(j.entry.Link, min(max(later, 1), j.secondsToFill()-j.entry.StepSeconds))
 	}

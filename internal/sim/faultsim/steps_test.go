@@ -35,6 +35,13 @@ func TestSchedulesOfReleasesInSteps(t *testing.T) {
 
 // steppedTown gives a full town in which the first step of a release has just become active. All of it takes about an hour.
 func steppedTown(t *testing.T, deadline float64) (w *world, began float64) {
+	w, began = townBeforeSteps(t, deadline)
+	w.await(t, 120, func() bool { return w.active().Rises() })
+	return w, began
+}
+
+// townBeforeSteps gives that town when its release has just been published.
+func townBeforeSteps(t *testing.T, deadline float64) (w *world, began float64) {
 	t.Parallel()
 	w = newWorld(1, 3, 8)
 	w.inSteps, w.deadline, w.registry.diskBytes = true, deadline, 300*chunkBytes
@@ -56,9 +63,7 @@ func steppedTown(t *testing.T, deadline float64) (w *world, began float64) {
 		w.publishOf(24)
 		w.registry.tracks[len(w.registry.tracks)-1].Forecast *= 2
 	}
-	began = w.now
-	w.await(t, 120, func() bool { return w.active().Rises() })
-	return w, began
+	return w, w.now
 }
 
 func (w *world) releaseHasEnded() bool { return w.released() && !w.state().Active.MoreSteps }
