@@ -227,6 +227,8 @@ func (j *judge) rendition(rung int) uint8 { return uint8(j.run.Renditions.First 
 func (j *judge) feedHolds(offerings []*trace.Offering) {
 	slices.SortStableFunc(offerings, func(a, b *trace.Offering) int { return cmp.Compare(a.At, b.At) })
 	since := map[chunk.ID]float64{}
+	// The other machines of a drill stop a little after the first.
+	offerings = slices.DeleteFunc(offerings, func(o *trace.Offering) bool { return o.At > j.run.End })
 	for i, o := range append(offerings, &trace.Offering{At: j.run.End}) {
 		now, offered := max(o.At.Since(j.run.Zero), 0), make(map[chunk.ID]float64, len(o.Chunks))
 		for _, id := range o.Chunks {

@@ -211,6 +211,11 @@ func (f *TableFile) track(id chunk.TrackID) (*Table, error) {
 
 // Lists gives the lists of those encoded shares that are on this table, in one pass over it.
 func (f *TableFile) Lists(shares ...[]byte) ([]*List, error) {
+	return f.ListsYielding(func() {}, shares...)
+}
+
+// ListsYielding is Lists, and calls yield after each track.
+func (f *TableFile) ListsYielding(yield func(), shares ...[]byte) ([]*List, error) {
 	shares = slices.DeleteFunc(slices.Clone(shares), func(share []byte) bool {
 		digest, err := TableOf(share)
 		return err == nil && digest != f.Digest()
@@ -227,6 +232,7 @@ func (f *TableFile) Lists(shares ...[]byte) ([]*List, error) {
 		for _, l := range listers {
 			l.add(slot, e)
 		}
+		yield()
 	})
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"errors"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -116,6 +117,17 @@ func (f *fileAt) open(busy func() bool) (*placement.TableFile, error) {
 	return placement.OpenTableFile(f, info.Size())
 }
 
+// A yieldingWriter has whoever writes to it rest now and then.
+type yieldingWriter struct {
+	io.Writer
+	work pause.Background
+}
+
+func (w *yieldingWriter) Write(p []byte) (int, error) {
+	w.work.Yield()
+	return w.Writer.Write(p)
+}
+
 // add takes a table as the origin sends it.
 func (t *tables) add(packed []byte) error {
 	t.mu.Lock()
@@ -144,7 +156,7 @@ func (t *tables) write(packed []byte) (*placement.TableFile, error) {
 		return nil, err
 	}
 	defer os.Remove(file.Name()) // It has another name by then, unless this fails.
-	err = fleetapi.UnpackTable(packed, t.lookUp, file)
+	err = fleetapi.UnpackTable(packed, t.lookUp, &yieldingWriter{file, pause.Background{Needed: t.busy}})
 	err = errors.Join(err, file.Close())
 	if err != nil {
 		return nil, err

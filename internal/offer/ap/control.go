@@ -101,6 +101,7 @@ func (c *controller) awaitOtherIndex(ctx context.Context) (index int32, changed 
 }
 
 func (c *controller) runAgent(ctx context.Context) {
+	c.station.busy = c.busy
 	a := agent.New(agent.Config{
 		Origin: c.upstream.origin, Bundle: c.cfg.Credential.Bundle, Index: c.index(), Address: c.cfg.Address, Station: c.station,
 		Revocations: c.revoked, Openness: c.openness, Settings: c.settings, Trouble: &c.trouble, Log: c.log,

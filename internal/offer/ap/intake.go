@@ -54,6 +54,7 @@ func (in *intake) Read(p []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	isFirst := len(in.tally) == 0
 	pays := paced || in.bulk && !prepaid
 	n, err := in.readPiece(p[:min(int64(len(p)), in.piece)], pays)
 	if n == 0 {
@@ -66,11 +67,10 @@ func (in *intake) Read(p []byte) (int, error) {
 		more.Moved = float64(n)
 	}
 	in.window.follow(n, pace, in.bulk)
-	if len(in.tally) > 0 && !owed && !held && in.measure != nil {
+	if !isFirst && !owed && !held && in.measure != nil {
 		in.measure(more, pace)
 	}
 	in.used = used
-	in.tally.Count(n)
 	if in.progress != nil {
 		in.progress(n)
 	}
@@ -99,6 +99,7 @@ func (in *intake) readPiece(p []byte, pays bool) (n int, err error) {
 		var more int
 		more, err = in.body.Read(p[n:])
 		n += more
+		in.tally.Count(more)
 		if pays {
 			in.valve.pay(more)
 		}

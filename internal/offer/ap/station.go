@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/placement"
@@ -15,6 +16,7 @@ type station struct {
 	tracks    *tracks
 	service   *service
 	following *following
+	busy      func() bool
 }
 
 func (s station) State() (duty.Report, flow.Load, fleetapi.Service) {
@@ -45,8 +47,9 @@ func (s station) Lacks(order *duty.Order) (digests []placement.Digest) {
 // Order reads the tables without the lock, since that takes seconds with a large catalogue and a small processor.
 func (s station) Order(order *duty.Order, tables ...*placement.TableFile) error {
 	var lists []*placement.List
+	reading := pause.Background{Needed: s.busy}
 	for _, table := range tables {
-		more, err := table.Lists(s.lackedShares(order)...)
+		more, err := table.ListsYielding(reading.Yield, s.lackedShares(order)...)
 		if err != nil {
 			return err
 		}
