@@ -48,6 +48,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.StringVar(&f.Dir, "work", "", "keep the nodes' logs and records in this new folder (default: a temporary one)")
 	flags.StringVar(&f.Disks, "disks", "", "put the nodes' disks in this new folder (default: inside --work)")
 	flags.IntVar(&f.Origins, "origins", 3, "origin nodes: 1, 3 or 5")
+	flags.IntVar(&f.Servers, "servers", 0, "further origin nodes, which only serve")
 	flags.StringVar((*string)(&f.Policy), "tablet", string(tablets.Full), "how tablets fetch: full, or a peer: greedy, lookahead, player")
 	flags.IntVar(&f.rendition, "rendition", anyRendition, "publish only this rung of the ladder, from 0 for the full one")
 	flags.Float64Var(&f.RadioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")

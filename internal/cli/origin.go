@@ -85,6 +85,7 @@ type originFlags struct {
 	fleet     fleetFlags
 	scrubMB   float64
 	memoryGiB float64
+	cacheGB   float64
 	history   string
 	etcd      etcdFlags
 }
@@ -114,6 +115,8 @@ func originCommand() *cobra.Command {
 	flags.StringVar(&f.config.Listen, "listen", "", "the `address` to listen on (default: this node's port in --peers, or :7400)")
 	flags.StringSliceVar(&f.config.Peers, "peers", nil, "the `addresses` of all 3 or 5 nodes, in the same order on each")
 	flags.IntVar(&f.config.Number, "node", 0, "this node's place in --peers, from 1")
+	flags.StringVar(&f.config.ServeOnly, "serve-only", "", "only serve, with no vote; devices reach this node at this `address`")
+	flags.Float64Var(&f.cacheGB, "cache-gb", origin.DefaultCacheBytes/1e9, "with --serve-only: GB of chunks to keep")
 	flags.IntVar(&trial, "trial", 0, "start this many nodes on this machine, each a process with a folder under --data")
 	flags.StringSliceVar(&f.config.Hosts, "host", nil, "further `names` for the node's certificate, for browsers and Prometheus")
 	flags.Func("trust-disk", "start without absent peers: you know that they are stopped, and that this disk has not been rolled back. "+
@@ -148,6 +151,7 @@ func (f *originFlags) trustDisk(value string) error {
 func (f *originFlags) run(cmd *cobra.Command) (err error) {
 	config := f.config
 	config.RequestMemory = int64(f.memoryGiB * (1 << 30))
+	config.CacheBytes = int64(f.cacheGB * 1e9)
 	config.ScrubBytesPerSecond = f.scrubMB * 1e6
 	if config.Storage, config.Authority, err = f.load(); err != nil {
 		return err

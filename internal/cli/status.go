@@ -75,6 +75,9 @@ func printStatus(out io.Writer, s *fullStatus) error {
 		} else if !node.Up {
 			state = "down"
 		}
+		if node.ServesOnly {
+			state += ", only serves"
+		}
 		if node.Version != "" {
 			state += ", " + node.Version
 		}

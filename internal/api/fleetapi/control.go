@@ -145,6 +145,8 @@ type News struct {
 	OpenCatalogue *bool `cbor:"16,keyasint,omitempty"`
 	// Passes is in a stream's first News, after a purge, and otherwise once a minute.
 	Passes *originapi.PassTerms `cbor:"17,keyasint,omitempty"`
+	// Servers replaces the list of the addresses of the nodes that only serve.
+	Servers *[]string `cbor:"50,keyasint,omitzero"`
 	// Atlas names the blob by which tablets turn routes into access points.
 	Atlas placement.Digest `cbor:"20,keyasint,omitzero"`
 	// Hot replaces the list of the tracks to stock. Each stream is sent it, and then its changes.

@@ -49,6 +49,8 @@ type Origin struct {
 	URL    string `json:"url"`
 	Leader bool   `json:"leader"`
 	Up     bool   `json:"up"`
+	// ServesOnly is set for a node with no vote. One that has stopped is soon left out.
+	ServesOnly bool `json:"serves_only,omitzero"`
 	// APs counts the access points that it looks after.
 	APs int `json:"aps"`
 	// Version is its software, and is empty for a release that doesn't say.

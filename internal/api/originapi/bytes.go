@@ -44,7 +44,12 @@ const ParameterOutline = "outline"
 
 // Blob fetches a manifest, a placement or a flow model by its digest, and checks it.
 func (c *Client) Blob(ctx context.Context, digest title.Hash) ([]byte, error) {
-	return c.read(ctx, Request{Method: http.MethodGet, Path: PathBlobs + digest.String()}, title.MaxBatchBytes,
+	return c.Object(ctx, PathBlobs, digest)
+}
+
+// Object fetches what a route has under a digest, and checks it.
+func (c *Client) Object(ctx context.Context, route string, digest title.Hash) ([]byte, error) {
+	return c.read(ctx, Request{Method: http.MethodGet, Path: route + digest.String()}, title.MaxBatchBytes,
 		func(data []byte) error { return title.Verify(title.Object{Hash: digest, Data: data}) })
 }
 

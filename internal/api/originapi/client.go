@@ -1,6 +1,7 @@
 package originapi
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -46,6 +47,8 @@ type Options struct {
 	Patience time.Duration
 	// Cellular makes the wait for a GET's answer follow the link's round trip.
 	Cellular bool
+	// IdleConnections, if set, is how many it keeps open to each node.
+	IdleConnections int
 	// Keys, if set, is the client's own bundle, and catches up when a call fails because of a rotation.
 	// A daemon has a trust.Keeper instead.
 	Keys *trust.Bundle
@@ -70,12 +73,14 @@ type Client struct {
 	batch     *Batch
 	preferred atomic.Int32
 	uploads   spread
+	servers   servers
 }
 
 // New makes a client for the nodes at the given addresses, each host, host:port or an https URL.
 // Who is a *trust.Bundle for a tablet or for enrolling, and otherwise a *trust.Credential.
 func New(addresses []string, who trust.Dialer, options Options) *Client {
 	transport := wire.NewTransport(who.OriginTLS(), options.Dial)
+	transport.MaxIdleConnsPerHost = cmp.Or(options.IdleConnections, transport.MaxIdleConnsPerHost)
 	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience, keys: options.Keys, batch: options.Batch}
 	if options.Cellular {
 		c.lag = new(lag)
@@ -191,8 +196,9 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 		var failures []error
 		first, hopeless, silent := int(c.preferred.Load()), true, false
 		wait := c.wait(request) * time.Duration(min(round, 4))
-		for i := range c.URLs {
-			node := (first + i) % len(c.URLs)
+		nodes := len(c.All())
+		for i := range nodes {
+			node := (first + i) % nodes
 			err := c.try(ctx, node, request, wait, use)
 			shed := request.optional && wire.Overloaded(err)
 			if err == nil || final(err) || shed || ctx.Err() != nil {
@@ -227,14 +233,14 @@ func (c *Client) wait(request Request) time.Duration {
 }
 
 func (c *Client) passOver(node int) {
-	c.preferred.CompareAndSwap(int32(node), int32((node+1)%len(c.URLs)))
+	c.preferred.CompareAndSwap(int32(node), int32((node+1)%len(c.All())))
 }
 
 func (c *Client) try(ctx context.Context, node int, request Request, wait time.Duration, use func(*http.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(wait, func() { cancel(errSilent) })
-	began := time.Now()
-	resp, err := c.send(ctx, c.URLs[node], request, func() { watchdog.Reset(wait) })
+	began, urls := time.Now(), c.All()
+	resp, err := c.send(ctx, urls[node%len(urls)], request, func() { watchdog.Reset(wait) })
 	watchdog.Stop()
 	if err == nil && request.quick() {
 		c.lag.answered(time.Since(began))
@@ -256,6 +262,7 @@ func (c *Client) try(ctx context.Context, node int, request Request, wait time.D
 		cancel(nil)
 		return err
 	}
+	c.learnFrom(resp.Header)
 	resp.Body = &watchedBody{ReadCloser: resp.Body, watchdog: watchdog, cancel: cancel, failed: failed}
 	return use(resp)
 }

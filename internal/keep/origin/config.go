@@ -47,6 +47,9 @@ type Config struct {
 	// one, from 1. A lone node needs neither.
 	Peers  []string
 	Number int
+	// ServeOnly, if set, is the address of a node that is not among Peers. It has no vote, and keeps only a cache of CacheBytes.
+	ServeOnly  string
+	CacheBytes int64
 	// Hosts are further names of this node, for its certificate.
 	Hosts []string
 
@@ -101,7 +104,8 @@ func (c *Config) complete() error {
 		}
 	}
 	nodes := max(len(c.Peers), 1)
-	if nodes == 1 {
+	votes := c.ServeOnly == ""
+	if nodes == 1 && votes {
 		c.Number = cmp.Or(c.Number, 1)
 	}
 	switch {
@@ -109,7 +113,7 @@ func (c *Config) complete() error {
 		return errors.New("an origin node needs a data folder")
 	case nodes%2 == 0:
 		return fmt.Errorf("an origin has 1, 3 or 5 nodes: %d would survive no more failures than %d", nodes, nodes-1)
-	case c.Number < 1 || c.Number > nodes:
+	case votes && (c.Number < 1 || c.Number > nodes):
 		return fmt.Errorf("the node's number is %d, and must be its place among the peers: 1 to %d", c.Number, nodes)
 	case c.RequestMemory < title.MaxBatchBytes:
 		return errors.New("the memory for requests must hold the largest upload, which is 512 MiB")
@@ -118,6 +122,9 @@ func (c *Config) complete() error {
 	}
 	if _, err := lease.TermOf(c.LongestLease.Seconds()); err != nil {
 		return fmt.Errorf("--longest-lease: %w", err)
+	}
+	if !votes {
+		return c.completeServeOnly()
 	}
 	if c.Listen == "" {
 		port := originapi.DefaultPort

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -48,9 +49,11 @@ var ErrUnwritten = catalogue.ErrUnwritten
 type Host struct {
 	Services
 
-	// Self is this node, and Peers all the nodes, this one included, in the same order on each.
+	// Self is this node, and Peers all those that vote, in the same order on each.
 	Self  Peer
 	Peers []Peer
+	// ServesOnly is set for a node that is not among Peers, and must not lead. Its name is its address.
+	ServesOnly bool
 	// PeerHTTP calls other nodes as trust.RoleOrigin.
 	PeerHTTP *http.Client
 
@@ -81,6 +84,8 @@ type Host struct {
 	Forecasts ForecastSource
 	// Stock may be set by Mount.
 	Stock StockSource
+	// Servers is for the mounted part to fill, with the addresses of the nodes that only serve.
+	Servers atomic.Pointer[[]string]
 }
 
 // Services are the node's operations that a mounted part may call.

@@ -16,6 +16,9 @@ var errOtherLayout = errors.New("this node's --peers or --s3 are not its cluster
 
 // awaitStores returns nil once the node is known to keep objects where its cluster does.
 func (s *service) awaitStores(ctx context.Context) error {
+	if s.borrower != nil {
+		return nil
+	}
 	for {
 		err := s.checkFolder(ctx)
 		if err == nil {

@@ -50,6 +50,7 @@ type Node struct {
 	titles, blobs *replica.Shelf
 	member        *member.Member   // nil with an outside etcd
 	witness       *outside.Witness // nil with the embedded one
+	borrower      *borrower        // set in place of both if it only serves
 	// bucketFault is set while the last look at the bucket has failed.
 	bucketFault atomic.Pointer[error]
 
@@ -82,19 +83,29 @@ func (n *Node) open(ctx context.Context) (err error) {
 	if len(c.Peers) == 0 {
 		c.Peers = []string{n.Addr()}
 	}
-	host, _, _ := net.SplitHostPort(c.Peers[c.Number-1]) // Peers are host:port by now.
-	name := peer.Name(c.Number)
+	name, address := c.ServeOnly, c.ServeOnly
+	if c.ServeOnly == "" {
+		name, address = peer.Name(c.Number), c.Peers[c.Number-1]
+	}
+	host, _, _ := net.SplitHostPort(address) // It is host:port by now.
 	if n.credential, err = c.Authority.Issue(trust.RoleOrigin, name, append([]string{host, "localhost", "127.0.0.1"}, c.Hosts...)...); err != nil {
 		return err
 	}
 	c.Log = c.Log.With("node", name)
 	n.keyMatch.Transport = wire.NewTransport(n.credential.OriginTLS(), wire.DialProbing)
-	n.group = peer.NewGroup(c.Peers, c.Number, &http.Client{Transport: &n.keyMatch})
-	if n.stores, err = c.open(ctx); err != nil {
+	n.group = peer.NewGroup(c.Peers, max(c.Number, 1), &http.Client{Transport: &n.keyMatch})
+	if c.ServeOnly == "" {
+		n.stores, err = c.open(ctx)
+	} else {
+		n.group.Self = peer.Peer{Name: name, URL: "https://" + address}
+		n.borrower, n.stores, err = openBorrower(ctx, n)
+	}
+	if err != nil {
 		return err
 	}
-	n.titles = replica.New(string(catalogue.Titles), n.stores.titles, c.S3 != nil, n.group, c.Log)
-	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, c.S3 != nil, n.group, c.Log)
+	shared := c.S3 != nil || n.borrower != nil
+	n.titles = replica.New(string(catalogue.Titles), n.stores.titles, shared, n.group, c.Log)
+	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, shared, n.group, c.Log)
 	n.metrics = newMetrics(n)
 	n.gates = newGates(c, n.shed)
 	n.finder = newFinder(n.shed)
@@ -107,9 +118,11 @@ func (n *Node) open(ctx context.Context) (err error) {
 		}
 		return nil
 	}
-	if c.Etcd == nil {
+	switch {
+	case n.borrower != nil:
+	case c.Etcd == nil:
 		n.member, err = n.openMember()
-	} else {
+	default:
 		n.witness, err = n.openWitness()
 	}
 	if err != nil {
@@ -155,6 +168,9 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.stores.awaitSurvey(ctx) })
 	group.Go(func() error {
 		defer stopServing()
+		if n.borrower != nil {
+			return n.borrower.run(ctx)
+		}
 		if n.member != nil {
 			return n.member.Run(ctx, n.serve)
 		}
@@ -207,6 +223,9 @@ func (n *Node) handler() http.Handler {
 		}
 		limited.ServeHTTP(w, r)
 	})
+	if n.borrower != nil {
+		handler = n.borrower.admit(handler)
+	}
 	if n.config.WrapHandler != nil {
 		handler = n.config.WrapHandler(handler)
 	}
@@ -226,6 +245,9 @@ func (n *Node) notReady() error {
 
 // problem says why there is no service.
 func (n *Node) problem() string {
+	if n.borrower != nil {
+		return n.withKeys(n.borrower.problem())
+	}
 	if n.member == nil && n.witness.Refusal() != nil {
 		return fmt.Sprint(n.witness.Refusal())
 	} else if fault := n.lacksBucket(); fault != nil {

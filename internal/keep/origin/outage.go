@@ -27,6 +27,9 @@ func (n *Node) Outage(ctx context.Context) error {
 	if n.Ready(glance) == nil {
 		return nil
 	}
+	if n.borrower != nil {
+		return n.notReady()
+	}
 	inquiry, cancel := context.WithTimeout(ctx, inquiryWait)
 	defer cancel()
 	nodes := n.Nodes(inquiry)

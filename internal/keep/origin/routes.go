@@ -231,6 +231,7 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	s.nameServers(w, caller)
 	// Only now is the caller's revocation sure to be known.
 	s.guard.Viewers(wire.Handler(func(w http.ResponseWriter, r *http.Request) error { return s.answerLookup(w, r, name, nonce) })).ServeHTTP(w, r)
 	return nil

@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/member"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/keep/origin/upstream"
 )
 
 // service is a node at work on one connection to etcd.
@@ -46,14 +47,16 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		Node: n, catalogue: catalogue.New(etcd, &n.guard.Revocations),
 		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
 	}
-	s.catalogue.Outside = n.member == nil
+	s.catalogue.Outside = n.witness != nil
 	s.catalogue.Leases.Longest, s.lessor.s = n.config.LongestLease, s
 	s.ahead.mirrored = s.catalogue.Reached
-	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
+	if n.borrower == nil {
+		s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
+	}
 	s.recorder = newRecorder(s.catalogue, n.config.Authority)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.catalogue.Follow(ctx) })
-	if n.member == nil { // The embedded etcd has no quota.
+	if n.witness != nil { // The embedded etcd has no quota.
 		group.Go(func() error { s.catalogue.WatchQuota(ctx); return nil })
 	}
 	group.Go(func() error {
@@ -99,12 +102,8 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		group.Go(func() error { s.followPeers(ctx); return nil })
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		group.Go(func() error { s.keepOutlines(ctx); return nil })
-		group.Go(func() error { s.examineTitles(ctx); return nil })
-		group.Go(func() error { s.recordKeys(ctx); return nil })
-		group.Go(func() error { s.lessor.forgetFormerTerms(ctx); return nil })
-		group.Go(func() error { s.buryPurged(ctx); return nil })
-		group.Go(func() error { s.archiveAudit(ctx); return nil })
 		group.Go(func() error { s.recorder.run(ctx); return nil })
+		s.startChores(ctx, group, etcd)
 		n.service.Store(s)
 		n.config.Log.Info("serving", "address", n.Addr(), "era", s.catalogue.Era())
 		<-ctx.Done()
@@ -116,6 +115,20 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		return fmt.Errorf("%w: %w", member.ErrDamaged, err)
 	}
 	return err
+}
+
+// startChores starts those that differ between a node that votes and one that only serves.
+func (s *service) startChores(ctx context.Context, group *errgroup.Group, etcd *clientv3.Client) {
+	if s.borrower != nil {
+		group.Go(func() error { s.borrower.followPurges(ctx, s.catalogue); return nil })
+		return
+	}
+	s.lend(upstream.Lender{Etcd: etcd, Era: s.catalogue.Era()})
+	group.Go(func() error { s.examineTitles(ctx); return nil })
+	group.Go(func() error { s.recordKeys(ctx); return nil })
+	group.Go(func() error { s.lessor.forgetFormerTerms(ctx); return nil })
+	group.Go(func() error { s.buryPurged(ctx); return nil })
+	group.Go(func() error { s.archiveAudit(ctx); return nil })
 }
 
 // awaitFounding returns once the mirror is current and the cluster has an era. The first node founds it.
@@ -150,7 +163,7 @@ func (s *service) host(etcd *clientv3.Client) *Host {
 	return &Host{
 		Services: s, Self: s.group.Self, Peers: s.group.All, PeerHTTP: s.group.HTTP, Etcd: etcd, Era: s.catalogue.Era(), Memory: s.config.Memory,
 		Mux: s.mux, Guard: &s.guard, Authority: s.config.Authority, Metrics: s.mounted, History: s.config.History, Log: s.config.Log,
-		Forecasts: noForecasts{},
+		Forecasts: noForecasts{}, ServesOnly: s.borrower != nil,
 	}
 }
 

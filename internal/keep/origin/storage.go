@@ -42,7 +42,8 @@ func (s Storage) open(ctx context.Context) (*stores, error) {
 // openAsItIs keeps the index in memory, for a command that may have to leave the folder unchanged.
 func (s Storage) openAsItIs(ctx context.Context) (*stores, error) { return s.openWithIndex(ctx, "") }
 
-func (s Storage) openWithIndex(ctx context.Context, indexDir string) (*stores, error) {
+// lockFolder opens no store.
+func (s Storage) lockFolder(ctx context.Context) (*stores, error) {
 	if err := durable.MakeDir(s.Dir); err != nil {
 		return nil, err
 	}
@@ -52,7 +53,14 @@ func (s Storage) openWithIndex(ctx context.Context, indexDir string) (*stores, e
 	} else if err != nil {
 		return nil, err
 	}
-	opened := &stores{lock: lock}
+	return &stores{lock: lock}, nil
+}
+
+func (s Storage) openWithIndex(ctx context.Context, indexDir string) (*stores, error) {
+	opened, err := s.lockFolder(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if s.S3 != nil {
 		err = opened.openBucket(ctx, *s.S3)
 	} else {

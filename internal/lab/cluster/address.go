@@ -57,7 +57,7 @@ func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 func (c *Config) APHosts() []string {
 	m := c.Machines
 	if m.OriginsApart {
-		return m.Hosts[m.Drivers+c.Origins:]
+		return m.Hosts[m.Drivers+c.Origins+c.Servers:]
 	}
 	return m.Hosts[m.Drivers:]
 }

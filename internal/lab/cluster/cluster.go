@@ -38,6 +38,8 @@ type Config struct {
 	City       *scenario.City
 	// Origins is the number of origin nodes: 1, 3 or 5.
 	Origins int
+	// Servers is the number of further ones that only serve.
+	Servers int
 	// Grace is how long the bulk of a repair waits for power to return. 0 is the origin's default.
 	Grace time.Duration
 	// Keys is a folder that "roadside init" wrote. Without one, the cluster makes its own keys.
@@ -62,8 +64,8 @@ type Config struct {
 
 // Cluster is a running cluster, or this machine's part of one.
 type Cluster struct {
-	// Origins and APs list every node, also those on other machines.
-	Origins, APs []*Node
+	// Origins, Servers and APs list every node, also those on other machines.
+	Origins, Servers, APs []*Node
 	// Tablets are those from AddTablets.
 	Tablets []*Node
 	// Bundle is what tablets trust and show. Operator and Fleet call the origin with an operator's credential.
@@ -123,13 +125,16 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.Origins, err = c.addNodes(ctx, roleOrigin, 0, c.config.Origins); err != nil {
 		return err
 	}
-	if c.APs, err = c.addNodes(ctx, roleAP, c.config.Origins, len(c.config.City.APs)); err != nil {
+	if c.Servers, err = c.addNodes(ctx, roleServer, c.config.Origins, c.config.Servers); err != nil {
+		return err
+	}
+	if c.APs, err = c.addNodes(ctx, roleAP, c.config.Origins+c.config.Servers, len(c.config.City.APs)); err != nil {
 		return err
 	}
 	if err := c.setUpTrust(); err != nil {
 		return err
 	}
-	return each(c.Origins, (*Node).PowerOn)
+	return each(slices.Concat(c.Origins, c.Servers), (*Node).PowerOn)
 }
 
 func (c *Cluster) setUpTrust() (err error) {
@@ -210,8 +215,11 @@ func (c *Cluster) PowerOffAPs() {
 }
 
 // OriginAddresses gives the origin nodes' hosts and ports.
-func (c *Cluster) OriginAddresses() (addresses []string) {
-	for _, n := range c.Origins {
+func (c *Cluster) OriginAddresses() []string { return Addresses(c.Origins) }
+
+// Addresses gives the nodes' hosts and ports.
+func Addresses(nodes []*Node) (addresses []string) {
+	for _, n := range nodes {
 		addresses = append(addresses, n.Address)
 	}
 	return addresses
@@ -223,7 +231,7 @@ func (c *Cluster) Records() string { return c.path("records") }
 // Close kills every process, and deletes the nodes' disks. Their logs and records stay.
 func (c *Cluster) Close() error {
 	c.change(func() { c.closed = true })
-	nodes := slices.Concat(c.Tablets, c.APs, c.Origins)
+	nodes := slices.Concat(c.Tablets, c.APs, c.Servers, c.Origins)
 	err := errors.Join(each(nodes, (*Node).Kill), each(nodes, (*Node).removeDisk), os.RemoveAll(c.depot()))
 	for _, port := range c.reserved {
 		err = errors.Join(err, port.Release())
@@ -273,7 +281,7 @@ func (c *Cluster) change(do func()) {
 	defer c.mu.Unlock()
 	do()
 	unreachable := c.unreachable()
-	for _, n := range slices.Concat(c.Origins, c.APs) {
+	for _, n := range slices.Concat(c.Origins, c.Servers, c.APs) {
 		if n.process != nil {
 			n.process.send(n.conditions(unreachable))
 		}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -12,6 +13,9 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // A depot is a folder through which all the access points of one machine fetch chunks and their hashes
@@ -28,7 +32,7 @@ func (d *depot) RoundTrip(r *http.Request) (*http.Response, error) {
 	if d.closed.Load() || !lasting || r.Header.Get("Range") != "" {
 		return d.next.RoundTrip(r)
 	}
-	path := filepath.Join(d.dir, url.PathEscape(r.URL.Path))
+	path := depotFile(d.dir, r.URL.Path)
 	body, err := os.ReadFile(path)
 	if err != nil {
 		resp, err := d.next.RoundTrip(r)
@@ -59,4 +63,17 @@ func (d *depot) put(path string, body []byte) error {
 		return err
 	}
 	return os.Rename(file.Name(), path)
+}
+
+func depotFile(dir, route string) string { return filepath.Join(dir, url.PathEscape(route)) }
+
+// Deposit gives this machine's depot what the origin would for one chunk. Call it before StartAPs.
+func (c *Cluster) Deposit(id chunk.ID, described title.Chunk, data []byte) error {
+	description, err := wire.CBOR.Marshal(described)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.WriteFile(depotFile(c.depot(), fmt.Sprintf("%s%d/%d", originapi.PathTracks, id.Track, id.Index)), description, 0o600),
+		os.WriteFile(depotFile(c.depot(), originapi.PathChunks+described.Hash.String()), data, 0o600))
 }

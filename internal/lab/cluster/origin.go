@@ -29,11 +29,15 @@ func openOrigin(ctx context.Context, s *spec, record history.Sink) (daemon, erro
 		return nil, err
 	}
 	n := &originNode{spec: s, out: shape.NewPipe(shape.Scale(s.Physics.ChunkBytes), shape.Unlimited)}
-	n.node, err = origin.New(ctx, origin.Config{
+	config := origin.Config{
 		Storage: origin.Storage{Dir: s.Dir}, Authority: authority, Listen: s.Listen, Peers: s.Origins, Number: s.Index + 1,
 		RequestsPerSecond: sharedAddressRate, History: record, Mount: fleet.Config{Grace: s.Grace, History: record}.Mount,
 		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipesFor) },
-	})
+	}
+	if s.Role == roleServer {
+		config.Number, config.ServeOnly = 0, s.Address
+	}
+	n.node, err = origin.New(ctx, config)
 	return n, err
 }
 
@@ -48,6 +52,6 @@ func (n *originNode) run(ctx context.Context) error { return n.node.Run(ctx) }
 
 func (n *originNode) apply(c conditions) {
 	if c.Shaped {
-		n.out.SetRate(scenario.BytesPerSecond(n.Physics.OriginMbps) / float64(len(n.Origins)))
+		n.out.SetRate(scenario.BytesPerSecond(n.Physics.OriginMbps) / float64(len(n.Origins)+n.Servers))
 	}
 }

@@ -29,6 +29,7 @@ type role string
 
 const (
 	roleOrigin role = "origin"
+	roleServer role = "server"
 	roleAP     role = "ap"
 	roleTablet role = "tablet"
 )
@@ -44,6 +45,7 @@ type spec struct {
 	Credential      string
 	Listen, Address string
 	Origins         []string
+	Servers         int
 	Physics         scenario.Physics // with this access point's own disk and backhaul
 	Grace           time.Duration
 	Neighbours      int // the access points on this machine

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -197,7 +198,7 @@ func (d *Drill) tabletConfig(ctx context.Context, vehicle *scenario.Vehicle, sin
 	config.Physics.RadioAPMbps *= guess
 	config.Physics.RadioLinkMbps *= guess
 	if city.CellularLinkMbps > 0 && city.CellularDistrictMbps > 0 {
-		config.Origins, config.Cellular = d.Cluster.OriginAddresses(), cellular
+		config.Origins, config.Cellular = cluster.Addresses(slices.Concat(d.Cluster.Origins, d.Cluster.Servers)), cellular
 	}
 	return config
 }

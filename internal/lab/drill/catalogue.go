@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/lab/trace"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/publish"
@@ -96,9 +97,7 @@ func (c *catalogue) publish(ctx context.Context, index int32) error {
 	if err != nil {
 		return fmt.Errorf("publish %s: %w", t.Name, err)
 	}
-	manifest := *p.Manifest
-	manifest.Tracks = slices.Clone(manifest.Tracks)
-	manifest.SetVersion(entry.Version)
+	manifest := asVersion(p, entry.Version)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	v.acked = len(v.sent)
@@ -111,6 +110,34 @@ func (c *catalogue) publish(ctx context.Context, index int32) error {
 		}
 		d.history.Record(event)
 		d.trace.Add(trace.Entry{Title: &trace.Title{Track: track.ID, Title: index, Rung: rung}})
+	}
+	return nil
+}
+
+func asVersion(p *publish.Package, version uint64) *title.Manifest {
+	manifest := *p.Manifest
+	manifest.Tracks = slices.Clone(manifest.Tracks)
+	manifest.SetVersion(version)
+	return &manifest
+}
+
+// deposit makes a title's first version again, in this machine's depot. Sixty machines would
+// otherwise ask the origin for longer than their drill lasts.
+func (c *catalogue) deposit(_ context.Context, index int32) error {
+	p, err := c.makeVersion(index)
+	if err != nil {
+		return err
+	}
+	for rung, track := range asVersion(p, 1).Tracks {
+		for i, described := range track.Chunks {
+			data, err := p.Chunk(rung, i)
+			if err == nil {
+				err = c.drill.Cluster.Deposit(chunk.ID{Track: track.ID, Index: int32(i)}, described, data)
+			}
+			if err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -101,13 +101,16 @@ func (o *Options) check() error {
 	if err := errors.Join(o.checkRendition(), o.checkStreet(), o.checkBrowsers()); err != nil {
 		return err
 	}
+	if o.Servers < 0 || o.Servers > 0 && (o.Namespaces || o.Nginx) {
+		return errors.New("--servers must be 0 or more, and only 0 with network namespaces or nginx")
+	}
 	m := o.Machines
 	switch {
 	case len(m.Hosts) == 0:
 	case m.Drivers < 1 || m.Drivers >= len(m.Hosts):
 		return errors.New("a drill on several machines needs at least one for vehicles and one for nodes")
-	case m.OriginsApart && m.Drivers+o.Origins >= len(m.Hosts):
-		return fmt.Errorf("%d machines for vehicles and %d for origin nodes leave none for access points", m.Drivers, o.Origins)
+	case m.OriginsApart && m.Drivers+o.Origins+o.Servers >= len(m.Hosts):
+		return fmt.Errorf("%d machines for vehicles and %d for origin nodes leave none for access points", m.Drivers, o.Origins+o.Servers)
 	case m.This < 0 || m.This >= len(m.Hosts):
 		return fmt.Errorf("there is no machine %d: they count from 0 to %d", m.This, len(m.Hosts)-1)
 	case m.Rejoin && (m.This < m.Drivers || slices.ContainsFunc(o.Live.Events, hitsNode)):
@@ -152,7 +155,7 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 		// The audit sees the disks as the power loss left them.
 		return errors.Join(d.auditAPs(), d.Cluster.Shape(ctx), d.Cluster.StartAPs())
 	default:
-		err = d.Cluster.StartAPs()
+		err = d.startOwnAPs(ctx)
 	}
 	if err == nil {
 		err = d.stocks.fill(ctx)
@@ -175,6 +178,18 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	return d.Cluster.Shape(ctx)
+}
+
+// startOwnAPs is the set-up of a machine that neither leads nor drives.
+func (d *Drill) startOwnAPs(ctx context.Context) error {
+	if !slices.ContainsFunc(d.Cluster.APs, func(n *cluster.Node) bool { return n.Local }) {
+		return nil
+	}
+	err := d.catalogue.forEach(ctx, d.catalogue.deposit, scenario.StatusLive, scenario.StatusRetiring)
+	if err != nil {
+		return err
+	}
+	return d.Cluster.StartAPs()
 }
 
 func (d *Drill) firstPlacement(ctx context.Context) error {

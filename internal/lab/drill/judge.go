@@ -31,7 +31,7 @@ type Result struct {
 	Notices []Notice `json:"notices,omitempty"`
 	// Placements counts those that became active after time 0.
 	Placements int `json:"placements"`
-	// Roles has "origin", "access_points" and "vehicles", on Linux.
+	// Roles has "origin", "servers", "access_points" and "vehicles", on Linux.
 	Roles map[string]Role `json:"roles,omitempty"`
 	// Browsers is nil for a drill without any.
 	Browsers *Agreement `json:"browsers,omitempty"`

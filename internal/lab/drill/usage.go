@@ -11,7 +11,9 @@ import (
 // processes lists this machine's, by role.
 func (d *Drill) processes() map[string][]int {
 	c := d.Cluster
-	roles := map[string][]int{"origin": cluster.PIDs(c.Origins), "access_points": cluster.PIDs(c.APs), "vehicles": cluster.PIDs(c.Tablets)}
+	roles := map[string][]int{
+		"origin": cluster.PIDs(c.Origins), "servers": cluster.PIDs(c.Servers), "access_points": cluster.PIDs(c.APs), "vehicles": cluster.PIDs(c.Tablets),
+	}
 	if d.drives() && d.options.Street == nil {
 		roles["vehicles"] = []int{os.Getpid()}
 	}

@@ -23,7 +23,7 @@ const (
 func (d *Drill) watched(ctx context.Context, work func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	nodes := slices.Concat(d.Cluster.Origins, d.Cluster.APs, d.Cluster.Tablets)
+	nodes := slices.Concat(d.Cluster.Origins, d.Cluster.Servers, d.Cluster.APs, d.Cluster.Tablets)
 	go func() {
 		for pause.For(ctx, time.Second) {
 			for _, n := range nodes {

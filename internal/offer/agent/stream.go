@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,13 +38,15 @@ const (
 	steady                   = 3 * silence
 	// homesick is the mean time between looks at whether the home node is back.
 	homesick = time.Minute
+	// movingTime spreads out the agents that go to a new node.
+	movingTime = 10 * time.Second
 
 	maxNewsBytes = 64 << 20
 )
 
 // A move ends a stream because another node has just answered.
 type move struct {
-	node int
+	node string
 	// cause is nil when the agent only goes home.
 	cause error
 }
@@ -53,19 +56,17 @@ func (m *move) Error() string { return fmt.Sprint("moving to node ", m.node) }
 // Run keeps the agent connected until ctx ends. It prefers a home node, chosen by index so that the
 // nodes have equal shares. When a node fails, its agents spread evenly over the others.
 func (a *Agent) Run(ctx context.Context) {
-	urls := a.config.Origin.URLs
-	if len(urls) == 0 {
+	if len(a.config.Origin.URLs) == 0 {
 		a.config.Log.Error("no origin address is set")
 		return
 	}
 	var disk sync.WaitGroup
 	defer disk.Wait()
 	disk.Go(func() { a.workOnDisk(ctx) })
-	home := int(a.config.Index) % len(urls)
-	node, backoff, warned := home, firstPause, false
+	node, backoff, warned := a.home(), firstPause, false
 	for {
 		began := time.Now()
-		err := a.converse(ctx, node, home)
+		err := a.converse(ctx, node)
 		// A stream that soon failed may be a sign of overload, which a quick return would add to.
 		if a.connected.Swap(false) && time.Since(began) >= steady {
 			backoff, warned = firstPause, false
@@ -81,9 +82,9 @@ func (a *Agent) Run(ctx context.Context) {
 		if moving {
 			err = to.cause
 		}
-		refused := a.config.Trouble.Note(urls[node], err)
+		refused := a.config.Trouble.Note(node, err)
 		if !warned || refused {
-			a.config.Log.Warn("no stream to the origin", "node", urls[node], "error", err)
+			a.config.Log.Warn("no stream to the origin", "node", node, "error", err)
 		}
 		switch {
 		case moving:
@@ -103,24 +104,27 @@ func (a *Agent) Run(ctx context.Context) {
 }
 
 // another draws one of the other nodes, or gives the only one.
-func (a *Agent) another(node int) int {
-	nodes := len(a.config.Origin.URLs)
-	return (node + 1 + rand.IntN(max(nodes-1, 1))) % nodes
+func (a *Agent) another(node string) string {
+	all := a.config.Origin.All()
+	return all[(slices.Index(all, node)+1+rand.IntN(max(len(all)-1, 1)))%len(all)]
 }
 
+func (a *Agent) home() string { return a.config.Origin.Home(int(a.config.Index)) }
+
 // converse runs one stream until it fails, or the agent moves.
-func (a *Agent) converse(ctx context.Context, node, home int) error {
+func (a *Agent) converse(ctx context.Context, node string) error {
 	group, ctx := errgroup.WithContext(ctx)
+	rehoused := make(chan struct{}, 1)
 	a.heard()
 	group.Go(func() error { return a.awaitBetter(ctx, node) })
-	address := a.config.Origin.URLs[node] + fleetapi.PathStream + "?address=" + url.QueryEscape(a.config.Address)
+	address := node + fleetapi.PathStream + "?address=" + url.QueryEscape(a.config.Address)
 	stream, err := fleetapi.OpenStream(ctx, a.config.Origin.HTTP, address, longestSilence, a.heard)
 	group.Go(func() error {
 		if err != nil {
 			return err
 		}
 		defer stream.Close()
-		return a.listen(stream)
+		return a.listen(stream, rehoused)
 	})
 	if err == nil {
 		group.Go(func() error { return a.speak(ctx, stream) })
@@ -129,9 +133,7 @@ func (a *Agent) converse(ctx context.Context, node, home int) error {
 	if a.config.Revocations != nil {
 		group.Go(func() error { a.handBack(ctx); return nil })
 	}
-	if node != home {
-		group.Go(func() error { return a.awaitHome(ctx, home) })
-	}
+	group.Go(func() error { return a.awaitHome(ctx, node, rehoused) })
 	return group.Wait()
 }
 
@@ -142,7 +144,7 @@ func (a *Agent) quiet() time.Duration { return time.Since(*a.heardAt.Load()) }
 
 // awaitBetter returns a move once the node is silent and another answers. Silence alone proves nothing: a
 // full downlink drops the answers while the beats still get out, and would drop a new handshake too.
-func (a *Agent) awaitBetter(ctx context.Context, node int) error {
+func (a *Agent) awaitBetter(ctx context.Context, node string) error {
 	backoff := firstPause
 	for pause.For(ctx, max(silence-a.quiet(), 0)+rand.N(backoff)) {
 		if a.quiet() < silence {
@@ -159,7 +161,7 @@ func (a *Agent) awaitBetter(ctx context.Context, node int) error {
 	return ctx.Err()
 }
 
-func (a *Agent) listen(stream *fleetapi.Stream) error {
+func (a *Agent) listen(stream *fleetapi.Stream, rehoused chan<- struct{}) error {
 	defer a.guides.lose()
 	for {
 		var news fleetapi.News
@@ -173,7 +175,17 @@ func (a *Agent) listen(stream *fleetapi.Stream) error {
 		a.connected.Store(true)
 		a.config.Trouble.Clear()
 		a.hear(&news)
+		if news.Servers != nil && a.learn(*news.Servers) && len(rehoused) == 0 {
+			rehoused <- struct{}{}
+		}
 	}
+}
+
+// learn takes the nodes that only serve, and reports whether that has given the agent another home.
+func (a *Agent) learn(servers []string) bool {
+	before := a.home()
+	a.config.Origin.Learn(servers)
+	return a.home() != before
 }
 
 func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
@@ -214,19 +226,26 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 }
 
 // awaitHome returns a move once the home node is ready.
-func (a *Agent) awaitHome(ctx context.Context, home int) error {
-	for pause.For(ctx, homesick/2+rand.N(homesick)) {
-		if a.ready(ctx, home) == nil {
+func (a *Agent) awaitHome(ctx context.Context, node string, rehoused <-chan struct{}) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-rehoused:
+			pause.For(ctx, rand.N(movingTime))
+		case <-time.After(homesick/2 + rand.N(homesick)):
+		}
+		home := a.home()
+		if home != node && a.ready(ctx, home) == nil {
 			return &move{node: home}
 		}
 	}
-	return ctx.Err()
 }
 
-func (a *Agent) ready(ctx context.Context, node int) error {
+func (a *Agent) ready(ctx context.Context, node string) error {
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.config.Origin.URLs[node]+wire.PathReady, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node+wire.PathReady, nil)
 	if err != nil {
 		return err
 	}

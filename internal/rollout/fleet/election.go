@@ -55,7 +55,7 @@ type termEnd struct {
 
 // campaign leads whenever this node is elected, until ctx ends.
 func (n *node) campaign(ctx context.Context) {
-	for {
+	for !n.host.ServesOnly {
 		mine := claim(n.host.Self.Name + " " + rand.Text())
 		if !n.stand(ctx, mine) {
 			return

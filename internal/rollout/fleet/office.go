@@ -31,6 +31,7 @@ type office struct {
 	// otherwise stand between the desk and its next summary.
 	ordering *wire.Gate
 	tables   *packedTables
+	servers  serverList
 
 	mu      sync.Mutex
 	desk    *rollout.Desk
@@ -98,7 +99,8 @@ func (o *office) order(ctx context.Context, ap int32, skip func(duty.Seq) bool) 
 // take them for dead.
 // It needs o.mu.
 func (o *office) cutOff() bool {
-	return len(o.node.host.Peers) > 1 && (time.Since(o.answered) > cutOffAfter || o.desk.Outdated())
+	hasOthers := len(o.node.host.Peers) > 1 || o.node.host.ServesOnly
+	return hasOthers && (time.Since(o.answered) > cutOffAfter || o.desk.Outdated())
 }
 
 // attach makes s the access point's only stream at this node.

@@ -64,6 +64,7 @@ var originAccess = access{
 		"POST /v1/fleet/summary", "GET /peer/v1/stock", "POST /peer/v1/viewing/save", "POST /peer/v1/revocations", "POST /peer/v1/state",
 		"POST /peer/v1/standing", "POST /peer/v1/report", "POST /peer/v1/rejoin", "POST /peer/v1/digest", "POST /peer/v1/disk", "POST /peer/v1/audit",
 		"POST /peer/v1/titles/put", "POST /peer/v1/titles/fetch", "POST /peer/v1/titles/lost", "POST /peer/v1/titles/list", "POST /peer/v1/titles/sizes",
+		"POST /peer/v1/metadata/range", "POST /peer/v1/metadata/txn", "POST /peer/v1/metadata/watch", "GET /peer/v1/objects/titles/1", "GET /peer/v1/objects/blobs/1",
 		"POST /peer/v1/blobs/put", "POST /peer/v1/blobs/fetch", "POST /peer/v1/blobs/lost", "POST /peer/v1/blobs/list", "POST /peer/v1/blobs/sizes",
 		"GET /raft", "GET /raft/probing", "GET /raft/snapshot", "GET /members", "GET /version", "GET /leases", "GET /downgrade/enabled",
 	},

@@ -63,6 +63,7 @@ type stream struct {
 	sentAtlas    placement.Digest
 	sentPages    []uint32
 	sentHot      *[]demand.Hot
+	sentServers  *[]string
 	resendDue    time.Time
 }
 
@@ -225,6 +226,7 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	}
 	news.Revocations = s.revocations()
 	news.Settings = s.sentSettings.news(s.office.node.host, records, s.ap)
+	news.Servers = s.serversNews()
 	news.Hot = s.hotNews()
 	news.Passes = s.passTerms()
 	if !s.sentOpenness {

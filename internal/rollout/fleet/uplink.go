@@ -34,7 +34,8 @@ type summary struct {
 	// Loaded is the state that the node makes orders from.
 	Loaded duty.Seq
 	// Bulletin is the edition that the node has.
-	Bulletin int64
+	Bulletin   int64
+	ServesOnly bool `cbor:",omitempty"`
 }
 
 // receipt answers a summary.
@@ -47,6 +48,8 @@ type receipt struct {
 	Edition    int64
 	// Hot lists the tracks for access points to stock.
 	Hot []demand.Hot `cbor:",omitempty"`
+	// Servers lists the nodes that only serve, and is nil from a leader that can't tell yet.
+	Servers *[]string `cbor:",omitzero"`
 	// Revision is how far the leader's node has followed etcd.
 	Revision int64 `cbor:",omitempty"`
 }
@@ -59,7 +62,7 @@ func (n *node) summarise(ctx context.Context) {
 	idle := make(chan int64, 1) // holds the edition of the bulletin while no summary is under way
 	idle <- 0
 	for pause.For(ctx, summaryEvery) {
-		o, s := n.office, summary{Node: n.host.Self.Name, Version: version.Current()}
+		o, s := n.office, summary{Node: n.host.Self.Name, Version: version.Current(), ServesOnly: n.host.ServesOnly}
 		o.mu.Lock()
 		turnedAway := n.host.TurnedAway()
 		o.desk.TurnedAway(now(), turnedAway)
@@ -89,6 +92,7 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 		n.guides.setBulletin(flow.ReadBulletin(answer.Entries, answer.EntryBytes))
 	}
 	n.hot.Store(new(append([]demand.Hot{}, answer.Hot...))) // An agent would read nil as no news.
+	n.hearServers(answer.Servers)
 	followed := n.mirror.records().revision
 	n.office.mu.Lock()
 	defer n.office.mu.Unlock()
@@ -102,7 +106,9 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 
 func (n *node) send(ctx context.Context, s *summary) (answer receipt, err error) {
 	if t := n.leading(); t != nil {
-		return t.summary(s), nil
+		answer = t.summary(s)
+		answer.Servers = n.office.servers.hear(s)
+		return answer, nil
 	}
 	ctx, leader, stop, err := n.towardLeader(ctx)
 	if err != nil {
@@ -133,6 +139,6 @@ func (n *node) takeSummary(_ *http.Request, s summary) (receipt, error) {
 		return receipt{}, errNoLeader
 	}
 	answer := t.summary(&s)
-	answer.Revision = n.mirror.records().revision
+	answer.Revision, answer.Servers = n.mirror.records().revision, n.office.servers.hear(&s)
 	return answer, nil
 }

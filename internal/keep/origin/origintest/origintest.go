@@ -106,7 +106,7 @@ func (c *Cluster) Client(who trust.Dialer, only ...int) *originapi.Client {
 	if len(only) > 0 {
 		addresses, options = nil, originapi.Options{}
 		for _, i := range only {
-			addresses = append(addresses, c.Addresses[i])
+			addresses = append(addresses, c.ports[i].Addr().String())
 		}
 	}
 	client := originapi.New(addresses, who, options)
