@@ -115,6 +115,7 @@ func (n *node) run(ctx context.Context) error {
 	} {
 		work.Go(func() { loop(ctx) })
 	}
+	work.Go(func() { n.office.tables.pace.follow(ctx, n.mirror.askMajority) })
 	<-ctx.Done()
 	n.office.close()
 	work.Wait()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -21,7 +20,6 @@ type mirror struct {
 	mu      sync.Mutex
 	current *records
 	changed chan struct{}
-	setAt   time.Time
 }
 
 func newMirror(host *origin.Host) *mirror {
@@ -45,14 +43,12 @@ func (m *mirror) set(r *records) {
 	defer m.mu.Unlock()
 	close(m.changed)
 	m.current, m.changed = r, make(chan struct{})
-	m.setAt = time.Now()
 }
 
-// stillFor gives the time since the records last changed, which they do at each of the leader's pulses.
-func (m *mirror) stillFor() time.Duration {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return time.Since(m.setAt)
+// askMajority makes the smallest request that a majority of etcd must answer.
+func (m *mirror) askMajority(ctx context.Context) error {
+	_, err := m.host.Etcd.Get(ctx, keyLeader)
+	return err
 }
 
 // read waits for as long as etcd has no majority.

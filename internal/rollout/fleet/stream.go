@@ -56,7 +56,7 @@ type stream struct {
 	checkIns streamCheckIns
 	// The writer's memory of what it has sent.
 	sentSeq      duty.Seq
-	sentTable    tableRequest
+	table        tableLine
 	sentOpenness bool
 	sentSettings sentSettings
 	sentTerms    originapi.PassTerms
@@ -173,6 +173,9 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 			return
 		case <-s.woken:
 			news = s.news(ctx)
+		case packed := <-s.table.due:
+			news = &fleetapi.News{Table: packed}
+			s.table.due, s.resendDue = nil, time.Now().Add(resendAfter)
 		case reply := <-s.questions.replies:
 			news = &fleetapi.News{Reply: reply}
 		}
@@ -204,16 +207,10 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 		s.wake()
 		return news
 	}
-	// Beats go on asking while a table is on its way, so it is sent once for each order.
-	if want != nil && *want != s.sentTable {
-		news.Table = s.office.tables.answer(want, s.office.snapshot(), s.office.node.mirror.stillFor())
-		if news.Table != nil {
-			s.sentTable, s.resendDue = *want, at.Add(resendAfter)
-		}
-	}
+	s.table.follow(ctx, want, s.office)
 	if news.Order != nil {
 		if want == nil {
-			s.sentTable = tableRequest{}
+			s.table.taken = tableRequest{} // A table is sent once for each order.
 		}
 		s.sentSeq, s.resendDue = news.Order.Seq, at.Add(resendAfter)
 		s.office.node.metrics.orders.Inc()

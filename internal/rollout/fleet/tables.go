@@ -1,32 +1,13 @@
 package fleet
 
 import (
-	"runtime"
-	"time"
-
-	"golang.org/x/time/rate"
+	"context"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/base/memo"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/rollout"
 )
-
-// Every access point wants a new plan's table at once, and asks again at its next beat. A full link would delay
-// guides, and the writes that keep the leader. Links grow with machines: four cores get a third of a gigabit.
-// A larger one whose link has not grown falls back to that as soon as the leader's pulse comes late.
-const (
-	tableBytesPerCore, safeTableCores = 10e6, 4
-	tableBurst                        = 4 << 20
-	latePulse                         = 2 * pulseEvery
-)
-
-func tableRate(cores int, sincePulse time.Duration) rate.Limit {
-	if sincePulse > latePulse {
-		cores = safeTableCores
-	}
-	return rate.Limit(tableBytesPerCore * max(cores, safeTableCores))
-}
 
 // tableRequest is a Beat's Want and Bases.
 type tableRequest struct {
@@ -44,21 +25,21 @@ func requestIn(beat *fleetapi.Beat) *tableRequest {
 
 // packedTables hands track tables out, and packs each only once. It is safe for concurrent use.
 type packedTables struct {
-	rate    *rate.Limiter
+	pace    *tablePace
 	patcher rollout.Patcher
 	whole   memo.Map[placement.Digest, []byte]
 }
 
 func newPackedTables() *packedTables {
-	return &packedTables{rate: rate.NewLimiter(tableBytesPerCore*safeTableCores, tableBurst)}
+	return &packedTables{pace: newTablePace()}
 }
 
 func (p *packedTables) keepFor(s *rollout.Snapshot) {
 	p.whole.Forget(func(digest placement.Digest) bool { return s.Table(digest) == nil })
 }
 
-// answer gives nil if the snapshot has no such table, or the node has sent its fill of tables for the moment.
-func (p *packedTables) answer(r *tableRequest, s *rollout.Snapshot, sincePulse time.Duration) fleetapi.PackedTable {
+// answer gives nil if the snapshot has no such table.
+func (p *packedTables) answer(r *tableRequest, s *rollout.Snapshot) fleetapi.PackedTable {
 	table := s.Table(r.want)
 	if table == nil {
 		return nil
@@ -67,9 +48,41 @@ func (p *packedTables) answer(r *tableRequest, s *rollout.Snapshot, sincePulse t
 	if packed == nil {
 		packed = p.whole.Get(r.want, func() []byte { return fleetapi.PackTable(table) })
 	}
-	p.rate.SetLimit(tableRate(runtime.GOMAXPROCS(0), sincePulse))
-	if !p.rate.AllowN(time.Now(), min(len(packed), tableBurst)) {
-		return nil
-	}
 	return packed
+}
+
+// tableLine is one stream's place in the queue for tables. Only the stream's writer uses it.
+type tableLine struct {
+	// taken is the request whose table waits for its turn, or has been sent. Beats go on asking while it is on its way.
+	taken tableRequest
+	// due gives the table when its turn has come. It is nil while none waits.
+	due   chan fleetapi.PackedTable
+	leave context.CancelFunc
+}
+
+// follow takes the last beat's request, which may be nil.
+func (l *tableLine) follow(ctx context.Context, want *tableRequest, o *office) {
+	if want != nil && *want == l.taken {
+		return
+	}
+	if l.due != nil {
+		l.leave()
+		*l = tableLine{}
+	}
+	if want == nil {
+		return
+	}
+	packed := o.tables.answer(want, o.snapshot())
+	if packed == nil {
+		return
+	}
+	ctx, leave := context.WithCancel(ctx)
+	due := make(chan fleetapi.PackedTable, 1)
+	*l = tableLine{taken: *want, due: due, leave: leave}
+	go func() {
+		defer leave()
+		if o.tables.pace.await(ctx, len(packed)) == nil {
+			due <- packed
+		}
+	}()
 }

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,15 +26,10 @@ func TestATableGoesOutInTheSmallestFormThatItsSiteCanRead(t *testing.T) {
 	old, next, unknown := s.Active.Table, s.Pending.Table, placement.Digest{1}
 	tables := newPackedTables()
 	answer := func(want placement.Digest, bases ...placement.Digest) []byte {
-		return tables.answer(requestIn(&fleetapi.Beat{Want: want, Bases: bases}), s, 0)
+		return tables.answer(requestIn(&fleetapi.Beat{Want: want, Bases: bases}), s)
 	}
 	require.Equal(t, fleetapi.PackTable(next), answer(next.Digest()), "the last release names no base")
 	require.Equal(t, next.PatchFrom(nil), answer(next.Digest(), placement.Digest{}, unknown))
 	require.Equal(t, next.PatchFrom(old), answer(next.Digest(), placement.Digest{}, unknown, old.Digest()))
 	require.Nil(t, answer(unknown, placement.Digest{}))
-}
-
-func TestTablesSlowDownWhileTheLeadersPulseIsLate(t *testing.T) {
-	require.Greater(t, tableRate(32, pulseEvery), tableRate(2, pulseEvery))
-	require.Equal(t, tableRate(2, pulseEvery), tableRate(32, time.Second))
 }
