@@ -1,7 +1,7 @@
 #!/bin/bash
 # Measures how soon the leader repairs a cut while it is busy, and what small changes cost. It runs three origin
 # nodes and an agent for each access point on this machine, needs Go, curl and jq, and prints one JSON object last.
-# docs/performance/control-plane.md has the results.
+# It takes about 16 GB of memory and 6 GB of disk. docs/performance/control-plane.md has the results.
 #
 #   AGENTS=12000 TITLES=8000 PURGED=400 SEED=1   the size
 #   PHASES="..."                                 some of the functions that are listed at the end
@@ -197,10 +197,11 @@ one_title() {
 }
 
 start_city
-# The release comes last, since its chain takes longer than all the rest.
+# The release comes last, since its steps take longer than all the rest.
 for phase in ${PHASES:-one_title in_plan purge in_purge leader_dies in_release}; do
 	restore_power
 	echo "$phase at $SECONDS s"
 	$phase
 done
+result leaders_lost "$(logged 'no longer leading')"
 jq -sc 'add | .repair_pending_s = ([.repair_in_plan_s, .repair_second_cut_s, .repair_in_release_s, .repair_in_purge_s] | max)' results.json
