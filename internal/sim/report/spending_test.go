@@ -50,6 +50,7 @@ func TestNewSitesGoWhereViewsRunDryAndPurchasesRankByPrice(t *testing.T) {
 	sites, tablets := r.Purchases[0], r.Purchases[1]
 	require.Equal(t, "2 new sites", sites.Name)
 	require.Contains(t, tablets.Name, "tablets of 16 GB")
+	require.Greater(t, tablets.Gain, sites.Gain, "they are second only for their price")
 	require.EqualValues(t, 200, sites.Price)
 	require.Greater(t, sites.Gain, r.Result.LateShare/2)
 	require.InDelta(t, sites.Gain, sites.Items[0].Gain+sites.Items[1].Gain, 1e-9)
@@ -71,9 +72,4 @@ func TestNewSitesGoWhereViewsRunDryAndPurchasesRankByPrice(t *testing.T) {
 	b.Screenshot("report-spending")
 	b.Do(chromedp.EmulateViewport(390, 800))
 	require.LessOrEqual(t, browsertest.Eval[int](b, `document.documentElement.scrollWidth`), 390)
-
-	market.TabletPrice = 0.01
-	r, err = report.Build(t.Context(), city, live, report.Options{Market: market, Progress: func(string) {}})
-	require.NoError(t, err)
-	require.Equal(t, tablets.Name, r.Purchases[0].Name)
 }
