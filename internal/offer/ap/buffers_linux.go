@@ -16,7 +16,12 @@ func receiving(fd int) (trip float64, outOfOrder uint32) {
 // fixReceiveBuffer also lifts the bound on the window, which Linux set for the buffer that the connection began with.
 func fixReceiveBuffer(fd, size int) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, size)
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, 2*size)
+	limitWindow(fd, 2*size)
+}
+
+// limitWindow bounds the bytes in flight. Unlike the buffer, it can shrink at any time and lose none.
+func limitWindow(fd, bytes int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, bytes)
 }
 
 // leaveBuffersToKernel lets buffers that were fixed grow again. Before Linux 5.15 they stay as they are.

@@ -13,3 +13,5 @@ func fixReceiveBuffer(fd, size int) {
 func leaveBuffersToKernel(int) {}
 
 func unread(int) int { return 0 }
+
+func limitWindow(int, int) {}

@@ -187,11 +187,11 @@ func (p *path) count(w *window, requests int) {
 	}
 }
 
-// isShared reports whether several downloads are open.
-func (p *path) isShared() bool {
+// downloads counts those that are open.
+func (p *path) downloads() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.windows) > 1
+	return len(p.windows)
 }
 
 // quiet gives the time since any download's bytes came, read or not.

@@ -15,9 +15,9 @@ import (
 const (
 	// windowSlack is the seconds of the link, beyond a round trip, that one connection may queue.
 	windowSlack = 0.025
-	// Pulls that share a long path each get sharedWindow of it, or their slow starts would overflow its queue.
-	// Linux makes that a good half of the link.
-	sharedWindow = 0.375
+	// The pulls on a long path have sharedWindow times one window's bytes in flight together, and each at least leastShare.
+	// More would overflow its queue, and a connection that loses a packet there crawls for many seconds.
+	sharedWindow, leastShare = 1.2, 16_000
 	// fewestPackets in a window keep TCP flowing. So does usualWindow, with any size of packet.
 	fewestPackets = 8
 	usualWindow   = 64 << 10
@@ -85,14 +85,11 @@ func (w *window) needed() int64 {
 	if b.isLong() && !b.path.congested() { // Otherwise the window would hold the estimate down.
 		rate = min(2*rate, o.gauge.Configured())
 	}
-	if b.isLong() && b.path.isShared() && !b.contested.Load() {
-		rate *= sharedWindow
-	}
 	trip := max(b.path.trip(), time.Duration(w.least.Load()).Seconds())
 	return int64(rate * (cmp.Or(trip, w.usualTrip) + windowSlack))
 }
 
-// follow takes in a piece that came at a pace. The window grows at once if it has to. It shrinks only for the next request.
+// follow takes in a piece that came at a pace. The buffer grows at once if it has to. It shrinks only for the next request.
 func (w *window) follow(bytes int, pace float64, bulk bool) {
 	w.owed.Add(-int64(bytes))
 	w.onSocket(func(fd int) {
@@ -106,7 +103,19 @@ func (w *window) follow(bytes int, pace float64, bulk bool) {
 		if needed > size+size/8 {
 			w.resize(fd, needed)
 		}
+		if !bulk && w.backhaul.isLong() {
+			limitWindow(fd, w.share(needed, pace > 0))
+		}
 	})
+}
+
+// share gives the bytes that a pull on a long path may have in flight. Others give way to a granted one if the link is contested.
+func (w *window) share(needed int64, granted bool) int {
+	sharers := max(w.backhaul.path.downloads(), 1)
+	if granted && w.backhaul.contested.Load() {
+		sharers = 1
+	}
+	return max(int(sharedWindow*float64(min(needed, largestWindow)))/sharers, leastShare)
 }
 
 // awaitSounding waits while the download is held for one, and gives the bytes that came meanwhile.
@@ -129,6 +138,8 @@ func (w *window) resize(fd int, needed int64) {
 	if size > largestFixed+largestFixed/4 { // Linux doubles what is asked for, and over half of that is window.
 		if doubled < 2*largestFixed {
 			fixReceiveBuffer(fd, largestFixed)
+		} else {
+			limitWindow(fd, doubled) // Its last request may have had only a share.
 		}
 		leaveBuffersToKernel(fd)
 		return
