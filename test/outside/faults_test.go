@@ -109,15 +109,7 @@ func (s saboteur) takeOrigin() func() {
 // blackOut kills every origin node at once.
 func (s saboteur) blackOut(ctx context.Context) error {
 	defer s.takeOrigin()()
-	all := func(do func(*node) error) func() error {
-		return func() (err error) {
-			for _, n := range s.origins {
-				err = errors.Join(err, do(n))
-			}
-			return err
-		}
-	}
-	return s.between(ctx, all((*node).kill), all((*node).start))
+	return s.between(ctx, func() error { return eachNode(s.origins, (*node).kill) }, func() error { return eachNode(s.origins, (*node).start) })
 }
 
 // partition has the hub lose the packets between a node and all others, or one origin node.

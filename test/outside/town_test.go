@@ -53,6 +53,7 @@ type town struct {
 	plan
 	*recorder
 	machines              int
+	originFlags           []string
 	origins, aps, tablets []*node
 	titles                []*published
 	bundle                *trust.Bundle
@@ -175,7 +176,9 @@ func (t *town) connect(context.Context) error {
 	return nil
 }
 
-func (t *town) startOrigin(ctx context.Context) error { return t.startOriginWith(ctx) }
+func (t *town) startOrigin(ctx context.Context) error {
+	return t.startOriginWith(ctx, t.originFlags...)
+}
 
 func (t *town) startOriginWith(ctx context.Context, flags ...string) error {
 	for i, n := range t.origins {

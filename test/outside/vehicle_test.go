@@ -91,18 +91,10 @@ func (t *town) watch(ctx context.Context, rng *rand.Rand, tablet *node) {
 	for rest(ctx, rng, pollEvery, time.Second) {
 		changes := noted(t.recorder, &t.Changes)
 		name := pick(rng, changes[len(changes)-pick(rng, []int{2, len(changes)}):]).Title
-		o, starved := opening{span: span{From: t.now()}, Tablet: tablet.name, Title: name}, t.starvation(tablet)
-		resp, playlist, err := get(ctx, "http://"+tablet.address+"/titles/"+name+"/index.m3u8")
+		o, view, err := t.open(ctx, tablet, name)
 		if err != nil {
 			continue
 		}
-		_, tag, _ := strings.Cut(string(playlist), editionTag)
-		_, _ = fmt.Sscan(tag, &o.Edition) // An error has no edition.
-		o.To, o.Status, o.Starved = t.now(), resp.StatusCode, starved()
-		if note(t.recorder, &t.Openings, o); o.Status != http.StatusOK {
-			continue
-		}
-		view := strings.TrimSuffix(resp.Request.URL.String(), "index.m3u8")
 		var had buffer
 		for _, first := range []int{0, rng.IntN(titleChunks)} {
 			for i := first; i < min(first+1+rng.IntN(8), titleChunks); i++ {
@@ -110,6 +102,23 @@ func (t *town) watch(ctx context.Context, rng *rand.Rand, tablet *node) {
 			}
 		}
 	}
+}
+
+// open begins a view, records any answer, and gives the address of the view's files.
+func (t *town) open(ctx context.Context, tablet *node, name string) (o opening, view string, err error) {
+	o, starved := opening{span: span{From: t.now()}, Tablet: tablet.name, Title: name}, t.starvation(tablet)
+	resp, playlist, err := get(ctx, "http://"+tablet.address+"/titles/"+name+"/index.m3u8")
+	if err != nil {
+		return o, "", err
+	}
+	_, tag, _ := strings.Cut(string(playlist), editionTag)
+	_, _ = fmt.Sscan(tag, &o.Edition) // An error has no edition.
+	o.To, o.Status, o.Starved = t.now(), resp.StatusCode, starved()
+	note(t.recorder, &t.Openings, o)
+	if o.Status != http.StatusOK {
+		return o, "", fmt.Errorf("%s: %s: %s", tablet.name, resp.Status, playlist)
+	}
+	return o, strings.TrimSuffix(resp.Request.URL.String(), "index.m3u8"), nil
 }
 
 // A buffer has the chunks before next, and has played them by runsOut.
