@@ -55,6 +55,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the tablets' guesses and of random faults")
 	flags.DurationVar(&f.Settle, "settle", 20*time.Minute, "longest wait after the scored window for repair and rollout to end")
 	flags.DurationVar(&f.Grace, "grace", 0, "how long the bulk of a repair waits for power to return (default: the origin's)")
+	addLeaseFlag(flags, &f.Lease)
 	flags.BoolVar(&f.Faults, "faults", false, "inject random faults into nodes, network and disks (Linux)")
 	flags.BoolVar(&f.unscaled, "unscaled", false, "run the shipped programs from this one's folder, each in a network namespace, with real roams and tc (Linux)")
 	flags.BoolVar(&f.Nginx, "nginx", false, "run nginx on each access point in place of the product, to check the lru peer")

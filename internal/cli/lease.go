@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/lease"
 )
 
 func leaseCommand() *cobra.Command {
@@ -98,4 +100,15 @@ func runningLeases(ctx context.Context, client *originapi.Client) (time.Duration
 		return 0, nil
 	}
 	return leaseTime(state.AllEndIn), err
+}
+
+// addLeaseFlag is for the commands that run a scenario.
+func addLeaseFlag(flags *pflag.FlagSet, into *time.Duration) {
+	flags.Func("lease", "let views begin without the origin, by leases of this `time`, such as 15m (default: off)", func(text string) error {
+		term, err := parseLeaseTerm(text)
+		if err == nil {
+			*into, err = lease.TermOf(term.Seconds)
+		}
+		return err
+	})
 }

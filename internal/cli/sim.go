@@ -31,7 +31,7 @@ type simRun struct {
 	method, tablet, allowance                  string
 	logPath, outagesOf, historyPath, from, out string
 	plane                                      control.Options
-	deadline                                   time.Duration
+	deadline, lease                            time.Duration
 	radioGuess, budget                         float64
 	asJSON, fairAirtime, stop, originOnly      bool
 }
@@ -70,6 +70,7 @@ func simCommand() *cobra.Command {
 	f.StringVar(&r.out, "out", "", "write the last active placement that is not in mid-chain to this `file`")
 	f.BoolVar(&r.plane.Released, "released", false, "start with the scenario's release already done")
 	f.BoolVar(&r.stop, "stop-with-viewers", false, "end with the scored window, though a repair or a rollout is under way")
+	addLeaseFlag(f, &r.lease)
 	r.stocks.add(f)
 	f.BoolVar(&r.asJSON, "json", false, "print one JSON object, with all breakdowns")
 	return cmd
@@ -92,7 +93,7 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	}
 	opt.FairAirtime, opt.RadioGuess = r.fairAirtime, r.radioGuess
 	opt.StopWithViewers, opt.CellularBudget = r.stop, r.budget
-	opt.OriginOnly = r.originOnly
+	opt.OriginOnly, opt.Lease = r.originOnly, r.lease
 	if r.plane.GraceSeconds == 0 {
 		return errors.New("--grace must be above 0")
 	}

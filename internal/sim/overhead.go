@@ -218,7 +218,7 @@ func (s *station) borrowManifest(k *worker, via int32, track chunk.TrackID) bool
 func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok bool) {
 	size, hadOutline := k.manifestBytes(v.track.Count), v.outlined
 	if !k.shared.majority {
-		return now + lookupRetry, false
+		return v.startByLease(k, s, now)
 	}
 	if v.joined && s.reachesOrigin() {
 		v.outlined = false
@@ -226,7 +226,7 @@ func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok boo
 	}
 	v.setCellularRate(k, now)
 	if v.cellular.rate <= 0 {
-		return now + lookupRetry, false
+		return v.startByLease(k, s, now)
 	}
 	// The two ways race, so cellular loses its bytes if an access point is joined first.
 	trips, getsOutline := 2.0, !hadOutline && size >= title.OutlinedFrom

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -46,6 +47,8 @@ type Options struct {
 	CellularBudget float64
 	// CellularAllowance, unless 0, is the cellular bytes that the fleet may spend in the run, which stands for a month.
 	CellularAllowance int64
+	// Lease is the term of the leases by which views begin without the origin. Zero means none.
+	Lease time.Duration
 	// FairAirtime has the radios share their time evenly, as stock ones do.
 	FairAirtime bool
 	// OriginOnly has access points relay from the origin alone, as the peers' do. It is for comparing: see journal/neighbours.md.
@@ -94,6 +97,7 @@ type world struct {
 	plane  Plane
 	scorer *score.Scorer
 	tablet fetch.Config
+	lease  time.Duration
 	// Tablets may play so many rungs of the ladder, from firstRung on.
 	firstRung, rungs int
 
@@ -195,7 +199,7 @@ func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options
 		city: city, live: live, plane: plane, scorer: score.New(city, live, opt.Log), events: live.Events,
 		tablet: fetch.ConfigFor(opt.Tablet.Policy(), &city.Physics),
 		known:  guide.City{Flow: flow.Build(len(city.APs), city.History.Vehicles)},
-		shared: newSharedLinks(city, live),
+		shared: newSharedLinks(city, live), lease: opt.Lease,
 	}
 	w.known.Flow.Audience = flow.NewAudience(plan.Audience(plan.FromCity(city, false).Views))
 	w.tariff = tariff.New(cmp.Or(opt.CellularBudget, tariff.DefaultBudget))

@@ -27,6 +27,7 @@ type vehicle struct {
 	leaveAt float64
 	mail    []mail
 	staged  []stagingAnswer
+	lease   lessee
 
 	views []int32 // still to come
 	// lastView is the present, last or first view, under which control bytes are logged.
@@ -106,6 +107,7 @@ func (v *vehicle) runAlone(k *worker) {
 func (v *vehicle) act(k *worker, s *station, now float64) {
 	v.moveCellular(k, now)
 	v.wake = min(v.drive(k, s, now), v.watch(k, s, now), v.carrier.fill(k, s, now))
+	v.renewLease(k, s, now)
 	if v.fetch == nil {
 		return
 	}

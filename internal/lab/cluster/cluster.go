@@ -42,6 +42,8 @@ type Config struct {
 	Servers int
 	// Grace is how long the bulk of a repair waits for power to return. 0 is the origin's default.
 	Grace time.Duration
+	// Lease is the longest that the origin allows. A drill sets the term to it.
+	Lease time.Duration
 	// Keys is a folder that "roadside init" wrote. Without one, the cluster makes its own keys.
 	Keys string
 

@@ -173,7 +173,7 @@ func (n *Node) spec() *spec {
 	s := &spec{
 		Role: n.role, Name: n.Name, Index: n.index, Dir: n.Dir, Records: c.Records(), Depot: c.depot(), Listen: n.listen, Address: n.Address,
 		Origins: c.OriginAddresses(), Physics: c.config.City.Physics, Credential: filepath.Join(c.config.Keys, trust.AuthorityFile),
-		Grace: c.config.Grace, Neighbours: c.neighbours(), KernelShaped: c.config.KernelBackhaul > 0,
+		Grace: c.config.Grace, Lease: c.config.Lease, Neighbours: c.neighbours(), KernelShaped: c.config.KernelBackhaul > 0,
 		RadioGuess: cmp.Or(c.config.RadioGuess, 1), LicenceServer: c.config.LicenceServer, Servers: c.config.Servers,
 	}
 	s.Shipped = c.shipped()

@@ -31,7 +31,7 @@ func openOrigin(ctx context.Context, s *spec, record history.Sink) (daemon, erro
 	n := &originNode{spec: s, out: shape.NewPipe(shape.Scale(s.Physics.ChunkBytes), shape.Unlimited)}
 	config := origin.Config{
 		Storage: origin.Storage{Dir: s.Dir}, Authority: authority, Listen: s.Listen, Peers: s.Origins, Number: s.Index + 1,
-		RequestsPerSecond: sharedAddressRate, History: record, Mount: fleet.Config{Grace: s.Grace, History: record}.Mount,
+		RequestsPerSecond: sharedAddressRate, LongestLease: s.Lease, History: record, Mount: fleet.Config{Grace: s.Grace, History: record}.Mount,
 		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipesFor) },
 	}
 	if s.Role == roleServer {

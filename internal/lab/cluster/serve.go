@@ -47,7 +47,7 @@ type spec struct {
 	Origins         []string
 	Servers         int
 	Physics         scenario.Physics // with this access point's own disk and backhaul
-	Grace           time.Duration
+	Grace, Lease    time.Duration
 	Neighbours      int // the access points on this machine
 	KernelShaped    bool
 	RadioGuess      float64

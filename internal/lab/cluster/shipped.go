@@ -102,6 +102,9 @@ func (n *Node) shippedCommand() []string {
 	case roleOrigin:
 		argv = append(argv, "origin", "--data", s.Dir, "--keys", s.Credential, "--listen", s.Listen,
 			"--peers", origins, "--node", strconv.Itoa(s.Index+1))
+		if s.Lease > 0 {
+			argv = append(argv, "--longest-lease", s.Lease.String())
+		}
 		if s.Grace > 0 {
 			argv = append(argv, "--grace", s.Grace.String())
 		}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
@@ -207,6 +208,11 @@ func (d *Drill) firstPlacement(ctx context.Context) error {
 		}
 		if d.options.Publish != nil {
 			if err := d.options.Publish(ctx, c); err != nil {
+				return err
+			}
+		}
+		if d.options.Lease > 0 {
+			if err := c.Operator.SetLease(ctx, originapi.LeaseTerm{Seconds: d.options.Lease.Seconds()}); err != nil {
 				return err
 			}
 		}

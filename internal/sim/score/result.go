@@ -11,8 +11,10 @@ type Result struct {
 	Shares
 	StartWaitP50S float64 `json:"start_wait_p50_s"`
 	StartWaitP99S float64 `json:"start_wait_p99_s"`
-	OriginLoad    float64 `json:"origin_load"`
-	CellularLoad  float64 `json:"cellular_load"`
+	// NeverStarted is the share of those views that got no chunk.
+	NeverStarted float64 `json:"never_started"`
+	OriginLoad   float64 `json:"origin_load"`
+	CellularLoad float64 `json:"cellular_load"`
 	// OriginEgressLoad counts all that the origin sent, and ControlLoad the control bytes on every link.
 	OriginEgressLoad float64 `json:"origin_egress_load"`
 	ControlLoad      float64 `json:"control_load"`
@@ -109,6 +111,8 @@ func (s *Scorer) Result() *Result {
 
 	waits := s.startWaits(s.window())
 	r.StartWaitP50S, r.StartWaitP99S = Quantile(waits, 0.5), Quantile(waits, 0.99)
+	started, _ := slices.BinarySearch(waits, NeverStarted)
+	r.NeverStarted = ratio(float64(len(waits)-started), float64(len(waits)))
 	for from := 0.0; from < s.city.ScoreToS; from += 60 {
 		minute := span{from, min(from+60, s.city.ScoreToS)}
 		r.StartWaitP99ByMinuteS = append(r.StartWaitP99ByMinuteS, Quantile(s.startWaits(minute), 0.99))

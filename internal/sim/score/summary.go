@@ -24,6 +24,9 @@ func (r *Result) WriteSummary(out io.Writer) error {
 	}
 	line("start_wait_p50_s", "%.2f", r.StartWaitP50S)
 	line("start_wait_p99_s", "%.2f", r.StartWaitP99S)
+	if r.NeverStarted > 0 {
+		line("never_started", "%.2f%%", 100*r.NeverStarted)
+	}
 	line("origin_load", "%.3f", r.OriginLoad)
 	line("cellular_load", "%.3f", r.CellularLoad)
 	line("origin_egress_load", "%.3f", r.OriginEgressLoad)
