@@ -76,12 +76,16 @@ func (v *survey) status(last *survey) fleetapi.Status {
 	s.Fleet.Frozen = v.named(doing.Frozen)
 	s.Passengers = v.passengers.describe(&v.fleetView)
 	s.Cellular = v.cellular
-	for _, peer := range v.node.host.Peers {
+	nodes := slices.Clone(v.node.host.Peers)
+	for _, address := range v.node.office.servers.addresses() {
+		nodes = append(nodes, origin.Peer{Name: address, URL: "https://" + address})
+	}
+	for _, peer := range nodes {
 		seen := v.desks[peer.Name]
 		leader := peer.Name == v.node.host.Self.Name
 		s.Origins = append(s.Origins, fleetapi.Origin{
 			Name: peer.Name, URL: peer.URL, Leader: leader, Up: leader || time.Since(seen.at) < nodeSilence, APs: byDesk[seen.id],
-			Version: seen.version,
+			Version: seen.version, ServesOnly: !slices.Contains(v.node.host.Peers, peer),
 		})
 	}
 	return s
