@@ -36,6 +36,7 @@ const (
 	PathReinstate = "/v1/credentials/reinstate" // POST trust.RevocationList, as CBOR
 	PathNodes     = "/v1/nodes"                 // GET
 	PathBackup    = "/v1/backup"                // GET
+	PathOpenAPI   = "/v1/openapi.json"          // GET
 	PathMetrics   = "/metrics"                  // GET, in Prometheus's format
 )
 

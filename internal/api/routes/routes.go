@@ -1,5 +1,5 @@
 // Package routes is the table of the operator's API. The origin serves a route only by its row here, which says who
-// may call it and with which parameters.
+// may call it and with which parameters. Package openapi describes the same rows.
 package routes
 
 import (
@@ -18,7 +18,7 @@ type Route struct {
 	Method, Path  string
 	Roles         []trust.Role
 	Parameters    []Parameter
-	// Body and Answer are sent as JSON, but for Nothing, Bytes and Text.
+	// Body and Answer are sent as JSON, but for Nothing, Bytes, CBOR and Text.
 	Body, Answer reflect.Type
 	// IsCommand says that it is carried out once for each key, and enters the audit log.
 	IsCommand bool
@@ -35,6 +35,8 @@ type (
 	Nothing struct{}
 	// Bytes is in one of the project's own encodings.
 	Bytes []byte
+	// CBOR is for the roadside program alone.
+	CBOR []byte
 	// Text is plain text.
 	Text string
 )

@@ -23,6 +23,7 @@ var (
 	Status = read[fleetapi.Status]("getStatus", fleetapi.PathStatus, "The state of the origin, the fleet, and any rollout or repair").also(monitor)
 	Nodes  = read[[]originapi.Node]("listNodes", originapi.PathNodes, "Each origin node's own state; it needs no leader").also(monitor)
 
+	OpenAPI = read[map[string]any]("getOpenAPI", originapi.PathOpenAPI, "This description").also(monitor, publisher)
 	Metrics = read[Text]("getMetrics", originapi.PathMetrics, "This node's metrics, in Prometheus's format").also(monitor)
 
 	Passengers = read[fleetapi.Groups]("listPassengers", fleetapi.PathPassengers, "What passengers get, by line and vehicle").also(monitor).
@@ -103,7 +104,7 @@ var (
 		takes("after", "Only the entries after the one with this ID").takes("since", "Only those since this time, in RFC 3339")
 	Mark = read[originapi.Mark]("getMark", originapi.PathMark, "A mark of the audit log, to send with a command")
 
-	Backup   = read[Bytes]("getBackup", originapi.PathBackup, "The origin's metadata, for roadside backup")
+	Backup   = read[CBOR]("getBackup", originapi.PathBackup, "The origin's metadata, for roadside backup")
 	Download = ask[[]title.Hash, Bytes]("download", originapi.PathDownload, "A batch of chunks, for roadside backup")
 	Lost     = read[[]title.Hash]("listLost", originapi.PathLost, "The objects that no node can give")
 )

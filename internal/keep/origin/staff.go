@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"velmora.example/roadside.git/internal/api/openapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/trust"
@@ -35,6 +36,7 @@ func (s *service) routeStaff() {
 		routes.Revoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
 			return s.catalogue.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
+		routes.OpenAPI:  wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
 		routes.Holders:  wire.Query(wire.JSON, s.holders),
 		routes.Audit:    wire.Query(wire.JSON, s.actions),
 		routes.Backup:   wire.Query(wire.CBOR, s.backUp),

@@ -32,7 +32,7 @@ const (
 
 var originAccess = access{
 	anyone:                       {"GET /healthz", "GET /readyz", "GET /v1/keys", "POST /v1/keys/renew", "POST /v1/enrol"},
-	"operator monitor publisher": {"GET /v1/titles", "GET /v1/title", "GET /v1/lease"},
+	"operator monitor publisher": {"GET /v1/openapi.json", "GET /v1/titles", "GET /v1/title", "GET /v1/lease"},
 	"operator monitor":           {"GET /v1/nodes", "GET /metrics", "GET /console/"},
 	"operator publisher": {
 		"GET /v1/title/manifest", "GET /v1/title/card", "POST /v1/missing", "POST /v1/upload",
