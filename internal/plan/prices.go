@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// The journeys of a band pass each access point mostDepth times on average. A large city has only
-	// enough for planningPasses in all, but no less than leastDepth, which costs 0.2 points of miss.
-	mostDepth, leastDepth, planningPasses = 400, 120, 1_200_000
+	// The journeys of a band pass each access point mostDepth times on average. A very large city has only
+	// enough for planningPasses in all, but no less than leastDepth. That halves a plan's time, and costs passengers
+	// more than its expected miss shows: see journal/picture.md.
+	mostDepth, leastDepth, planningPasses = 400, 120, 4_800_000
 	// The passes before the last only find prices, so they take a part of the lanes.
 	passes, warmPart, leastWarmLanes = 3, 0.15, 500
 	// lanesAtOnce is how many lanes are ranked at the same prices. It is fixed, so that the plan does not

@@ -12,6 +12,10 @@ const (
 	spareLevels = 4
 	// jitter, in levels, keeps the lanes that are ranked side by side from all choosing alike.
 	jitter = 0.5
+	// A band's lanes share one sample, so a site that is lucky in it gets many of them, and more of one title than a
+	// contact can take. wideJitter spreads those. More than that puts copies where fewer pass. It is fitted to cities of
+	// wideFrom access points or more, in journal/picture.md.
+	wideJitter, wideFrom = 2.5, 1000
 )
 
 // inertia is how much a re-plan favours the copies that are in place.
@@ -67,6 +71,7 @@ func (b bid) cutOff(shift float32) int {
 // ranker holds the memory that ranking a lane needs.
 type ranker struct {
 	inertia
+	jitter  float32
 	prices  []float32
 	inPlace []int16
 	next    []int32
@@ -74,7 +79,11 @@ type ranker struct {
 }
 
 func newRanker(aps int, stay inertia) *ranker {
-	return &ranker{inertia: stay, prices: make([]float32, aps), inPlace: slices.Repeat([]int16{noCutOff}, aps), next: make([]int32, aps)}
+	r := &ranker{inertia: stay, jitter: jitter, prices: make([]float32, aps), inPlace: slices.Repeat([]int16{noCutOff}, aps), next: make([]int32, aps)}
+	if aps >= wideFrom {
+		r.jitter = wideJitter
+	}
+	return r
 }
 
 // noCutOff stands above every level.
@@ -115,7 +124,7 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 	for ap := range int32(len(prices)) {
 		h := (uint32(ap) + seed*0x9e3779b9) * 0x85ebca6b
 		h = (h ^ h>>15) * 0xc2b2ae35
-		r.prices[ap] = prices[ap] + w.scale + jitter*(float32(h>>8)/(1<<23)-1)
+		r.prices[ap] = prices[ap] + w.scale + r.jitter*(float32(h>>8)/(1<<23)-1)
 		queue(ap, bidOf(ap, w.gains[ap]).level(0)*slotsPerLevel)
 	}
 	for at := range slots {
