@@ -164,7 +164,6 @@ The plain evening gains only from the longer list and the later pull, 2% each. I
 The simulator's profile is flat: plans take 27%, guides 17% and the sites' schedulers 17%. We only took repeated work out of three loops.
 
 ## What is left
-- A release's night loses a little more than it did, though fewer chunks are late.
 - Half of the copies that busy sites send are met again later. Coding a title's chunks in groups would make every copy count. The planner's bound, which lets fractions of copies add up, is 6 points of miss below ours.
 - A title that nobody forecast costs more than its stock recovers. It could take the place of a disk's least valuable lanes.
 - Planning again by measured hits, in a closed loop, was not tried. The share that a radio serves is the planner's most sensitive input (0.6 at least, for 0.4, costs 10%), so that is what to measure.
@@ -181,7 +180,63 @@ Seed 1, at 21173ab8. The referee agreed with the street evening.
 | without the main corridors' floor | 0.0874 | 21.5% | 2.55 s |
 | without triage and the warning | 0.0878 | 21.8% | 2.52 s |
 
-**The merged code loses more than the first round did alone.** The rules for jams explain 0.002 of that 0.006. The rest is not traced.
-The suspects are the second round, which was tuned only on cities of up to 1,500 points, and the planner's bundled journeys if the first round's run lacked them. Run those two at full size before any more tuning.
+**The merged code lost more than the first round did alone.** The rules for jams explain 0.002 of that 0.006, and round 3 looks for the rest.
 
 The plain evening is 3.00% late, for 3.30%, and stalls 0.16% for 0.57%. The street rush loses 0.182 and stalls 0.003%.
+
+## Round 3: a city that behaves like the whole one
+The small cities differed from the whole one in three ways.
+
+- **Their windows lay in the start's debt.** All views begin together, so the price of cellular rises to 3 and takes twenty minutes to settle, near 0.7. Round 2 was fitted at prices that a steady evening doesn't have.
+- **Their districts never filled,** since each of two or three had a slice of the centre. The whole city's busiest have 3.6 times the mean viewing.
+- **Their trips were short,** so views met the same sites again.
+
+The *stand-in* is 1,000 points of Porto, seed 4, with a focus of 3, six vehicles a site, longer trips, buses on three legs, and twelve districts of 400 Mbps sorted by crowd. Its price is held at 0.7 for 600 s, its plan has 150 journeys,
+and it is scored from 800 to 1,800 s. A run takes 260 processor seconds. Its median crowd is 14 for the whole city's 13, and it loses 0.0815 and is 20.7% late, for 0.0886 and 21.75%.
+
+| stand-in, each alone | loss | late |
+| --- | --- | --- |
+| merged | 0.0815 | 20.7% |
+| round 1's tablet and site, with neither quick start nor triage | 0.0842 | 21.3% |
+| [the chunks after the first](quick-start.md#the-chunks-after-the-first) | 0.0798 | 20.7% |
+| gentler surcharges (not kept: a fifth more starts are slow) | 0.0797 | 20.8% |
+| those two, which the next rows are on top of | 0.0782 | 20.8% |
+| **no lead on the radio for chunks that were already spare** (kept only for hot titles) | 0.0769 | 20.6% |
+| each journey counted by itself | 0.0789 | 21.1% |
+| 400 journeys; 1,000 | 0.0767; 0.0751 | 20.6%; 20.1% |
+| six samples of 150, which a band's lanes take in turn | 0.0771 | 20.5% |
+| a jitter of 2.5 levels in the ranking, not 0.5; of 5 | 0.0768; 0.0776 | 20.4% |
+| **400 journeys and a jitter of 2.5** | 0.0754 | 20.2% |
+
+So round 2 and the bundles were innocent. Round 1's weights for the planner lost 0.0800 for 0.0791, with four districts and the price held at 0.8.
+We found two causes, the thinner sample and the quick start, with which a third of all views began in the lowest rung, where a fifth had. Neither was run alone at full size.
+
+### The planner's sample
+From 150 journeys to 1,000 the planner's own miss falls by 0.2 points, and the simulated one by 0.8. We read the difference as airtime, which its own miss leaves out. A band's lanes share one sample, so a site that is
+lucky in it gets many of them, and then has more of one title than a contact can take. Several samples, or more jitter, spread them. The jitter costs nothing. The 400 journeys about double a plan's processor time,
+which is a few minutes a day. With one rendition, 1,000 points are 4.72% late for 4.78%. Cities of under 1,000 points keep the old jitter: it was not measured there, and their placements stay byte for byte.
+
+### A surcharge that stuck
+A district counted as full when the mean rate of the sites that were heard fell below the best such mean. But sites differ by a factor of e, and at night a handful are heard. One lucky handful set a best that the district never had again,
+and the surcharge rose to its ceiling. Run beside the new rule for a day in a town whose district was never full, the old one reached 10, and the new one stayed under 0.05. In the whole city's first quarter of an hour it had
+put up to 0.3 on suburbs. Each site is now compared with its own past. The trial jam stalls 0.025% with this round's changes and 0.016% without, and its slowest starts take 4.7 s for 3.6. One run each can't tell those apart.
+
+### What failed
+| trial | loss |
+| --- | --- |
+| Runs of 6 chunks in one lane, or four lanes ranked alike, so that a view in rung 1 could step up for them. We expected the most of this | 0.0845 and 0.0824 for 0.0791, on a tenth less cellular. It is what pointed to spreading |
+| Rung 1 for titles beyond the top 1,800, on busy roads | 0.0828 for 0.0791 |
+| No patience at the radio for a tablet with four more good bids behind. Last copies of 3% of all chunks are passed by | 0.0877 for 0.0815 |
+| The opposite: patience 12, and more weight on the rate | 0.0821 for 0.0782 |
+| Hot stock down to 0.3 hits; stock for 1,300 s, not 1,800, with a later step down | 0.0964 for 0.0815; 0.0781 for 0.0782 |
+| Lower bids for copies that may be met again | 0.0784 for 0.0782 |
+| More doubt of cellular, and caution down to a price of 0.4 | 0.0825 for 0.0815 |
+| Relay and stage twice as much at idle sites | 0.0775 for 0.0782, for 9% more origin load |
+| Popularity to the power 0.85 | 0.0756 for 0.0754, and 0.2 points less late |
+
+| 400 points: loss, cellular load | the last release | now |
+| --- | --- | --- |
+| short rides, poor forecasts and a crowded centre | 0.245, 0.029 | 0.214, **0.031** |
+| rush | 0.164, 0.028 | 0.143, **0.029** |
+| power cut | 0.114, 0.033 | 0.099, 0.033 |
+| two hours of a release's night | 0.0053, 0.009 | 0.0044, 0.007 |

@@ -46,6 +46,8 @@ I was sure of importance sampling, since long journeys are soon covered. It lost
 | bundles, **120** journeys | 130 to 160 | 39.93% |
 | bundles, 100 | 129 | 39.99% |
 
+The whole city has 400 again. Those tables go by the planner's own miss, which [hid what passengers lost](picture.md#the-planners-sample).
+
 ## Small cities count each journey
 With bundles everywhere, and journeys drawn in the order of memory, a 100-point city's plans were as good on average but not the same. Nine tests failed in two trials, among them fault tests whose scripts need a release of a certain length.
 Such a plan takes seconds anyway, so below 1,000 points the exact count stays, and so does the order of drawing. Their placements are byte for byte the same as before.

@@ -41,6 +41,24 @@ Counting the earlier start in that test's loss would have passed it by 0.035, le
 
 Next to try: ask for the outline in the look-up's round trip, and for the first chunk while the view is being saved. Each should gain about 60 ms. The outline's own pace could show a slow link.
 
+## The chunks after the first
+In a crowded city a view's first five chunks had 8% of all loss. A third of first chunks played in the lowest rung and 1% in the rung above, and two second chunks in five played in one of those two.
+
+| cause | rule | a view's loss in its first six chunks |
+| --- | --- | --- |
+| | as it was | 1.38 |
+| With nothing asked for after it, a chunk gained nothing by stepping up: the step cost what the picture gave | A chunk still to come is taken to come as planned | 1.31 |
+| The second was refused behind the first, and stepped down at once, with 5 s to go | It waits for the first | 1.21 |
+| Once the lowest rung was asked for as insurance, a refused better one had no successor | The next rung is tried | 1.18 |
+| A third of the relays of a full first chunk came too late | It needs 1.15 times its least time. With 1.3 the loss is the same | 1.18, and p99 2.40 s for 2.47 |
+| The third was asked for before the first plan, so in the full rung between smaller ones | It waits for the plan (measured without the row above) | 1.13 |
+
+Each is on top of the last, on 150 points with rides of 150 s. On the crowded city the first four took the whole loss from 0.0815 to 0.0798. With the other changes of that round, a release's night went from 0.0059 to 0.0044.
+Keeping less of the backhaul's queue for starts gave 1.11, and was not worth the slower starts that it risks in a jam.
+
+**The slowest 1% are out of reach of these rules.** Of 45 starts in 3,700 that took over 2 s, 34 came over cellular in the lowest rung, in 3.2 s on average. That chunk needs 1.9 Mbps, which about a ninth of contacts lack.
+Only openings that are already on the tablet could help them. The lowest rung of 2,600 titles' first chunks would take 1 GB, and a resumed view would gain nothing.
+
 ## The outline
 | design | why not |
 | --- | --- |

@@ -51,8 +51,10 @@ the views resumed, and short rides. Rows of one table are of one build.
 - **I guessed that partial stocks should count for less,** since the busiest roads fill last. That came from a town so small that a reserve of 0.091
   for 0.09 moves its late share by 14%. Measured after two days' driving, the share to the power of 1, 2 and 6 gave 0.0257, 0.0267 and 0.0281, and
   in a mixed fleet 1 and 6 gave 0.0655 and 0.0676.
-- **Not traced:** the first day's own peak lost 0.031 from empty stocks, and 0.012 with 2 GB. That run spent a cellular load of 0.014, and the other
-  three of the first two days about 0.002, all of a budget of 0.03. So the price of cellular after a long night is the suspect.
+- **The first day's own peak lost 0.031 from empty stocks, and 0.012 with 2 GB.** That run spent a cellular load of 0.014, and the other
+  three of the first two days about 0.002, all of a budget of 0.03. I suspected the budget's price, but it was at its least. A district's
+  surcharge could stick: see [picture.md](picture.md#a-surcharge-that-stuck). With that mended the peak loses 0.0076, and 0.0087 with 2 GB,
+  at loads of 0.013 and 0.014. The later days were not run again.
 
 ## Not built
 

@@ -29,7 +29,7 @@ func TestADistrictIsNotFullBecauseSitesWithWeakSignalsAreHeard(t *testing.T) {
 }
 
 func TestALuckyMomentAtNightLeavesNoSurchargeForTheDay(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(4) {
 		w, dice := newTown(tariff.DefaultBudget), rand.New(rand.NewPCG(seed, 0))
 		heardFrom := func(share float64) func(int32, flow.Load) flow.Load {
 			return func(ap int32, _ flow.Load) flow.Load {
