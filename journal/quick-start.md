@@ -56,6 +56,9 @@ In a crowded city a view's first five chunks had 8% of all loss. A third of firs
 Each is on top of the last, on 150 points with rides of 150 s. On the crowded city the first four took the whole loss from 0.0815 to 0.0798. With the other changes of that round, a release's night went from 0.0059 to 0.0044.
 Keeping less of the backhaul's queue for starts gave 1.11, and was not worth the slower starts that it risks in a jam.
 
+By mistake, a view with one rung at first forgot its refusals too, though it never waits. `TestEarlyChunksWaitForNoRelease` then failed: with a slow site its release took 3,308 s, where 3,290 are allowed.
+With the rule kept to ladders it takes 2,949 s again. Why five vehicles' starts can move a release by six minutes was not traced.
+
 **The slowest 1% are out of reach of these rules.** Of 45 starts in 3,700 that took over 2 s, 34 came over cellular in the lowest rung, in 3.2 s on average. That chunk needs 1.9 Mbps, which about a ninth of contacts lack.
 Only openings that are already on the tablet could help them. The lowest rung of 2,600 titles' first chunks would take 1 GB, and a resumed view would gain nothing.
 

@@ -68,7 +68,8 @@ func (v *View) Stocked(index int32) {
 func (v *View) Playing(index int32, due float64) {
 	c := &v.Clock
 	moved := c.Next < index
-	if moved && c.Next == c.First { // What was refused behind the first chunk may fit now.
+	hasOpened := moved && c.Next == c.First && len(v.Ladder) > 1
+	if hasOpened { // What was refused behind the first chunk may fit now.
 		v.radio.refusals = v.radio.refusals[:0]
 	}
 	for ; c.Next < min(index, c.Count()); c.Next++ {
