@@ -27,7 +27,7 @@ func observer(log *activity.Writer) tablet.Observer {
 		Transfer: func(t tablet.Transfer) {
 			log.Add(activity.Entry{
 				Kind: activity.Kind(t.Source), Start: t.First, End: t.Last, AP: t.AP,
-				Label: t.Label, Title: t.Title, Chunk: t.Chunk, Bytes: t.Bytes,
+				Label: t.Label, Title: t.Title, Chunk: t.Chunk, Rung: t.Rung, Bytes: t.Bytes,
 			})
 		},
 	}

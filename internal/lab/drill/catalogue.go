@@ -20,6 +20,8 @@ import (
 // A catalogue publishes the scenario's titles, and remembers their bytes to check playbacks by.
 type catalogue struct {
 	drill *Drill
+	// film, if set, is in every title.
+	film []publish.Reel
 
 	mu           sync.Mutex
 	titles       []versions
@@ -57,7 +59,11 @@ func (c *catalogue) publishAll(ctx context.Context, statuses ...scenario.Status)
 func (c *catalogue) makeVersion(index int32) (*publish.Package, error) {
 	city, v := c.drill.options.City, &c.titles[index]
 	t := city.Titles[index]
-	p, err := publish.SyntheticFilm(t.Name, uint64(len(v.sent)), int(t.Chunks), c.drill.options.chunkSizes(), city.ChunkS, c.drill.browsers.filmOf(index))
+	film := c.film
+	if film == nil {
+		film = c.drill.browsers.filmOf(index)
+	}
+	p, err := publish.SyntheticFilm(t.Name, uint64(len(v.sent)), int(t.Chunks), c.drill.options.chunkSizes(), city.ChunkS, film)
 	if err != nil {
 		return nil, fmt.Errorf("title %s: %w", t.Name, err)
 	}

@@ -142,6 +142,10 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	d.catalogue, d.stocks.drill = newCatalogue(d), d
+	d.catalogue.film, err = d.options.streetFilm(ctx)
+	if err != nil {
+		return err
+	}
 	err = d.seatBrowsers(ctx)
 	if err != nil {
 		return err

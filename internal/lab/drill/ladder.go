@@ -2,20 +2,23 @@ package drill
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
+	"velmora.example/roadside.git/internal/lab/screen"
 	"velmora.example/roadside.git/internal/lab/trace"
+	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
 )
 
-// renditions gives the rungs that the drill publishes. Only its own tablets say which they have
-// chosen, so nginx and the shipped programs get one.
+// renditions gives the rungs that the drill publishes. The riders of a drill on nginx choose none, and get one.
 func (o *Options) renditions() trace.Renditions {
 	switch {
 	case o.Rendition != nil:
 		return trace.Renditions{First: *o.Rendition, Count: 1}
-	case o.Nginx || o.Street != nil:
+	case o.Nginx:
 		return trace.Renditions{Count: 1}
 	}
 	return trace.Renditions{Count: o.City.Rungs()}
@@ -34,7 +37,21 @@ func (o *Options) checkRendition() error {
 	return o.City.CheckRendition(*o.Rendition)
 }
 
-// chunkSizes gives the size of a chunk in each published rung.
+// ChunkSizes gives the size of a chunk in each published rung.
+func (d *Drill) ChunkSizes() []int { return d.options.chunkSizes() }
+
+// streetFilm gives what each chunk of a ladder begins with, if the shipped tablets are to mix it. They hand
+// rungs that share an init section over unchanged, so a passenger can compare the bytes.
+func (o *Options) streetFilm(ctx context.Context) ([]publish.Reel, error) {
+	rungs := o.renditions().Count
+	if o.Street == nil || rungs == 1 {
+		return nil, nil
+	}
+	longest := slices.MaxFunc(o.City.Titles, func(a, b scenario.Title) int { return cmp.Compare(a.Chunks, b.Chunks) })
+	one, err := screen.NewLadder([]float64{1}, o.City.ChunkS).Film(ctx, int(longest.Chunks))
+	return slices.Repeat(one, rungs), err
+}
+
 func (o *Options) chunkSizes() (sizes []int) {
 	published := o.renditions()
 	for rung := range published.Count {

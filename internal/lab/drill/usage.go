@@ -30,14 +30,15 @@ func (d *Drill) traceUsage(ctx context.Context) {
 			before[pid], _ = cluster.UsageOf(pid) // If this fails, so does the second reading.
 		}
 	}
-	d.sleepUntil(ctx, city.ScoreToS)
+	seconds := 0.99 * (city.ScoreToS - city.ScoreFromS) // Shipped tablets stop at the very end.
+	d.sleepUntil(ctx, city.ScoreFromS+seconds)
 	for role, pids := range d.processes() {
 		for _, pid := range pids {
 			after, err := cluster.UsageOf(pid)
 			if err != nil {
 				continue
 			}
-			cores := (after.ProcessorSeconds - before[pid].ProcessorSeconds) / (city.ScoreToS - city.ScoreFromS)
+			cores := (after.ProcessorSeconds - before[pid].ProcessorSeconds) / seconds
 			d.trace.Add(trace.Entry{Usage: &trace.Usage{Role: role, Cores: cores, PeakBytes: after.PeakBytes}})
 		}
 	}

@@ -76,6 +76,18 @@ func TestShippedProgramsPlayATown(t *testing.T) {
 			"drill", dir, "--unscaled", "--origins", "1", "--json", "--log", log, "--work", t.TempDir())
 	}
 
+	t.Run("a tablet on weak cellular plays smaller rungs", func(t *testing.T) {
+		city, live := town(t)
+		city.Ladder, city.ScoreToS = []float64{1, 0.25}, 6
+		live.Vehicles[1].Contacts[0].CellularFade = 0.85
+		out, err := unscaled(t, city, live).Output()
+		require.NoError(t, err)
+		var result drill.Result
+		require.NoError(t, json.Unmarshal(out, &result))
+		require.Positive(t, result.ReducedShare)
+		require.Zero(t, result.WrongChunks)
+	})
+
 	t.Run("tablets roam, and no link carries more than its share", func(t *testing.T) {
 		city, live := town(t)
 		cmd := unscaled(t, city, live)

@@ -8,11 +8,13 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/lab/drill"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/tablet"
@@ -61,7 +63,7 @@ func setRoute(ctx context.Context, address string, v *scenario.Vehicle) error {
 	}
 }
 
-// opener opens titles as an HLS player does: it fetches the playlist, and then a range for each chunk.
+// opener opens titles as an HLS player does: it fetches the playlist, and then each chunk.
 func (s *Street) opener(address string) drill.Opener {
 	return func(ctx context.Context, start tablet.Start) (drill.Playback, error) {
 		entry := fmt.Sprintf("http://%s%s?label=%d", address, tablet.TitlePath(start.Title), start.Label)
@@ -72,27 +74,30 @@ func (s *Street) opener(address string) drill.Opener {
 		defer playlist.Body.Close()
 		_, err = io.Copy(io.Discard, playlist.Body)
 		media := playlist.Request.URL.ResolveReference(&url.URL{Path: publish.SyntheticMedia})
-		return playback{media.String(), s.city.RungBytes(s.drill.Renditions().First)}, err
+		return playback{media.String(), s.drill.ChunkSizes()}, err
 	}
 }
 
 type playback struct {
-	media      string
-	chunkBytes int64
+	media string
+	// sizes has a chunk's in each rung.
+	sizes []int
 }
 
-// Play gives no rung, since a title has one rendition here.
+// Play tells the rung by the chunk's size. It gives the first for any other size, whose bytes are then found wrong.
 func (p playback) Play(ctx context.Context, index int32) ([]byte, tablet.Handover, error) {
-	from := int64(index) * p.chunkBytes
-	span := fmt.Sprintf("bytes=%d-%d", from, from+p.chunkBytes-1)
-	answer, err := send(ctx, http.MethodGet, p.media, http.Header{"Range": {span}}, nil)
+	address, header := fmt.Sprintf("%s?mixed=0.%d", p.media, index), http.Header{}
+	if len(p.sizes) == 1 {
+		from := int(index) * p.sizes[0]
+		address, header = p.media, http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", from, from+p.sizes[0]-1)}}
+	}
+	answer, err := send(ctx, http.MethodGet, address, header, nil)
 	if err != nil {
 		return nil, tablet.Handover{}, err
 	}
 	defer answer.Body.Close()
-	chunk := make([]byte, p.chunkBytes)
-	_, err = io.ReadFull(answer.Body, chunk)
-	return chunk, tablet.Handover{}, err
+	chunk, err := wire.ReadAll(answer.Body, answer.ContentLength, title.MaxChunkBytes)
+	return chunk, tablet.Handover{Rung: max(slices.Index(p.sizes, len(chunk)), 0)}, err
 }
 
 // Close does nothing, since HLS has no way to say that the passenger has left.

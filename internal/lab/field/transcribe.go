@@ -67,7 +67,7 @@ func transcribeTablet(out *trace.Writer, finds *finds, e activity.Entry) {
 		}
 	default:
 		t := transfer(drill.KindOf(tablet.Source(e.Kind)), e)
-		t.AP, t.View = e.AP, e.Label
+		t.AP, t.View, t.Rung = e.AP, e.Label, e.Rung
 		out.Add(trace.Entry{Transfer: t})
 	}
 }

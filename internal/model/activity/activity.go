@@ -43,6 +43,7 @@ type Entry struct {
 	Title string        `json:"title,omitzero"`
 	Track chunk.TrackID `json:"track,omitzero"`
 	Chunk int32         `json:"chunk,omitzero"`
+	Rung  int           `json:"rung,omitzero"`
 	Bytes int64         `json:"bytes,omitzero"`
 
 	Copies []chunk.ID `json:"copies,omitzero"`
