@@ -1,6 +1,7 @@
 package title
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -57,6 +58,9 @@ func (c Card) Encode() []byte {
 	plain, _ := cbor.Marshal(c) // these types always encode
 	return append(appendHeader(nil, cardMagic), plain...)
 }
+
+// IsCard reports whether a blob that begins with these bytes is a card. It needs MagicBytes of them.
+func IsCard(head []byte) bool { return bytes.HasPrefix(head, []byte(cardMagic)) }
 
 // DecodeCard undoes Encode.
 func DecodeCard(encoded []byte) (c Card, err error) {

@@ -16,7 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
-// A blobServer gives tablets manifests and atlases, from the cache or the origin.
+// A blobServer gives tablets manifests, cards and atlases, from the cache or the origin.
 type blobServer struct {
 	*env
 	upstream *upstream
@@ -26,7 +26,8 @@ type blobServer struct {
 	filler   *filler
 }
 
-func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request) error {
+// serveBlob gives a cached part of a title only on the origin's word, unless the request isCleared by its pass.
+func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request, isCleared bool) error {
 	hash, err := title.ParseHash(r.PathValue("hash"))
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
@@ -46,9 +47,9 @@ func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	}
 	head := make([]byte, title.MagicBytes)
 	_, err = reader.ReadAt(head, 0)
-	mayBeManifest := title.IsManifest(head) || err != nil && !errors.Is(err, io.EOF)
-	if cached && mayBeManifest {
-		err := s.embargo.checkManifest(r, hash)
+	mayBeOfTitle := title.IsManifest(head) || title.IsCard(head) || err != nil && !errors.Is(err, io.EOF)
+	if cached && mayBeOfTitle && !isCleared {
+		err := s.embargo.checkCached(r, hash)
 		if err != nil {
 			return passedOn(err)
 		}

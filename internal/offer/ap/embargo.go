@@ -284,17 +284,17 @@ func (e *embargo) noteLookup(r *http.Request, answer originapi.Pass) {
 	c.lookedUp, c.lookedUpAt = lookup.Manifest, time.Now()
 }
 
-// checkManifest returns nil if a request may have a manifest from the cache, whose title may have closed since it came.
-func (e *embargo) checkManifest(r *http.Request, manifest title.Hash) error {
+// checkCached returns nil if a request may have a manifest or a card from the cache, whose title may have closed since it came.
+func (e *embargo) checkCached(r *http.Request, blob title.Hash) error {
 	c := e.contacts.clearance(r)
 	c.mu.Lock()
-	justNamed := c.lookedUp == manifest && time.Since(c.lookedUpAt) < clearanceLife
+	justNamed := c.lookedUp == blob && time.Since(c.lookedUpAt) < clearanceLife
 	c.mu.Unlock()
 	if justNamed || e.isTrusted(r) {
 		return nil
 	}
 	return e.upstream.askAsViewer(r.Context(), func(ctx context.Context) error {
-		resp, err := e.upstream.origin.Do(ctx, originapi.Request{Method: http.MethodHead, Path: originapi.PathBlobs + manifest.String(), Wait: lookupWait / 3})
+		resp, err := e.upstream.origin.Do(ctx, originapi.Request{Method: http.MethodHead, Path: originapi.PathBlobs + blob.String(), Wait: lookupWait / 3})
 		if err != nil {
 			return err
 		}

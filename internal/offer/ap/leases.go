@@ -38,6 +38,7 @@ type leases struct {
 	dir        manifestdir.Dir
 
 	grants, lending *wire.Gate
+	cards           knownCards
 }
 
 var errListBehind = errors.New("the origin's latest revocations are not in force here")
@@ -81,42 +82,40 @@ func (l *leases) passGrant(r *http.Request, ask originapi.LeaseAsk) (none origin
 }
 
 // byPass lets a request for a blob that shows a pass have that version's manifest or card with no origin.
-func (l *leases) byPass(serveBlob wire.Handler) wire.Handler {
+func (l *leases) byPass(serveBlob func(w http.ResponseWriter, r *http.Request, isCleared bool) error) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		grounds, err := originapi.ReadGrounds(r)
 		if err != nil {
 			return err
 		}
-		if len(grounds.Pass) > 0 {
-			l.prepare(r, grounds.Pass)
-		}
-		return serveBlob(w, r)
+		isCleared := len(grounds.Pass) > 0 && l.prepare(r, grounds.Pass)
+		return serveBlob(w, r, isCleared)
 	}
 }
 
-// prepare leaves to the origin whatever it can't do.
-func (l *leases) prepare(r *http.Request, pass originapi.Pass) {
+// prepare reports whether the pass is good for the request's blob. It leaves to the origin whatever it can't do.
+func (l *leases) prepare(r *http.Request, pass originapi.Pass) bool {
 	hash, malformed := title.ParseHash(r.PathValue("hash"))
 	lookup, err := pass.Verify(l.cfg.Credential.Bundle)
 	if malformed != nil || err != nil || len(lookup.Tracks) == 0 {
-		return
+		return false
 	}
 	l.embargo.takePass(l.embargo.contacts.clearance(r), pass, lookup, lookup.Tracks)
 	if l.embargo.checkCleared(r, lookup.Tracks[0]) != nil {
-		return
+		return false
 	}
 	item := manifestdir.Item{Manifest: lookup.Manifest, Card: hash != lookup.Manifest}
 	blobs := l.manifests.blobs
 	originWillDo := item.Card && l.upstream.connected() // A manifest is asked for by lease only if it has been slow.
-	if !originWillDo && !blobs.has(blobID(hash)) {
+	isOfVersion := func() bool { return !item.Card || l.cards.has(item.Manifest, hash) }
+	isReady := isOfVersion() && blobs.has(blobID(hash))
+	if !originWillDo && !isReady {
 		select {
 		case <-r.Context().Done():
 		case <-blobs.merged.DoChan(item.String()+hash.String(), func() (any, error) { return nil, l.cache(item, hash, lookup.Tracks) }):
 		}
 	}
-	if !item.Card {
-		l.embargo.noteLookup(r, pass)
-	}
+	return isOfVersion()
 }
 
 // cache puts an item among the blobs, from this access point's folder or a neighbour's.
@@ -133,6 +132,12 @@ func (l *leases) cache(item manifestdir.Item, hash title.Hash, tracks []chunk.Tr
 	}
 	if err != nil {
 		return err
+	}
+	if title.Sum(content) != hash {
+		return title.ErrWrongBytes
+	}
+	if item.Card {
+		l.cards.add(item.Manifest, hash)
 	}
 	return blobs.keep(store.Chunk{ID: blobID(hash), Size: int32(len(content)), Digest: hash}, bytes.NewReader(content))
 }
