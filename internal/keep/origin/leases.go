@@ -85,6 +85,7 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 		return grant, wire.Errorf(http.StatusNotFound, "the origin grants no leases")
 	}
 	titles, mark := l.titles()
+	ask.Has.At = min(ask.Has.At, mark.At) // The changes up to a later time would show when each embargo ends.
 	grant.Changes, err = titles.changesSince(ask.Has)
 	if err != nil {
 		return grant, err
