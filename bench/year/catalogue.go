@@ -31,8 +31,17 @@ func (b *bench) atTheCatalogue(ctx context.Context, films films, phases string) 
 	if strings.Contains(phases, "restart") {
 		b.restart(ctx, c, all)
 	}
+	backUp := func(name string) {
+		if strings.Contains(phases, "backup") {
+			began := time.Now()
+			check(c.command(ctx, "backup", "saved").Run())
+			b.note(name, time.Since(began).Seconds())
+		}
+	}
 	if strings.Contains(phases, "night") {
+		backUp("first_backup_s")
 		b.night(ctx, c, films, all)
+		backUp("nightly_backup_s")
 	}
 	c.stop(syscall.SIGKILL)
 	for node := range nodes {

@@ -29,7 +29,9 @@ type cluster struct {
 	tablet        *trust.Bundle
 	// patient waits for the origin, and impatient asks each node once.
 	patient, impatient *originapi.Client
-	running            [nodes]*exec.Cmd
+	// ofNode has a patient client of each node.
+	ofNode  [nodes]*originapi.Client
+	running [nodes]*exec.Cmd
 }
 
 func (b *bench) newCluster(ctx context.Context, name string) *cluster {
@@ -43,8 +45,13 @@ func (b *bench) newCluster(ctx context.Context, name string) *cluster {
 	c.tablet = must(trust.LoadTabletBundle(filepath.Join(c.dir, "keys", "bundle.pem")))
 	c.patient = originapi.New(c.addresses, c.operator, originapi.Options{Patience: longestWait})
 	c.impatient = originapi.New(c.addresses, c.operator, originapi.Options{})
+	for node := range nodes {
+		c.ofNode[node] = originapi.New(c.addresses[node:node+1], c.operator, originapi.Options{Patience: longestWait})
+	}
 	return c
 }
+
+func (c *cluster) clientFor(film int) *originapi.Client { return c.ofNode[film%nodes] }
 
 func (c *cluster) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.roadside, args...)

@@ -38,9 +38,13 @@ func (c *cluster) inside(ctx context.Context, work func(etcd *clientv3.Client)) 
 	check(running.Wait())
 }
 
-// passAnHour compacts etcd's history, as it does by itself.
-func passAnHour(ctx context.Context, etcd *clientv3.Client) {
-	must(etcd.Compact(ctx, must(etcd.Get(ctx, "any")).Header.Revision, clientv3.WithCompactPhysical()))
+// passAnHour compacts etcd's history, as it does by itself. It may wait for the end of that.
+func passAnHour(ctx context.Context, etcd *clientv3.Client, wait bool) {
+	var options []clientv3.CompactOption
+	if wait {
+		options = append(options, clientv3.WithCompactPhysical())
+	}
+	must(etcd.Compact(ctx, must(etcd.Get(ctx, "any")).Header.Revision, options...))
 }
 
 // passAWeek deletes the commands' receipts, as their leases do.

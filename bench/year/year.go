@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	commandsAtOnce = 64
+	// commandsAtOnce is as many as a client keeps connections for, to each node.
+	commandsAtOnce = 32 * nodes
 	// idleSpan is several of a node's slowest rounds.
 	idleSpan = 100 * time.Second
 	// trials are published and retired to measure that. Their numbers are beyond any night's.
@@ -32,21 +33,21 @@ func (b *bench) year(ctx context.Context) {
 			}
 			for night := first; night <= last; night++ {
 				c.publishAll(ctx, clips, shelf{live.end, live.end + b.nightly})
-				check(shelf{live.first, live.first + b.nightly}.each(commandsAtOnce, func(film int) error { return retire(ctx, c.patient, film) }))
+				check(shelf{live.first, live.first + b.nightly}.each(commandsAtOnce, func(film int) error { return retire(ctx, c.clientFor(film), film) }))
 				live = shelf{live.first + b.nightly, live.end + b.nightly}
 				if night <= last-7 {
 					passAWeek(ctx, etcd)
 				}
-				passAnHour(ctx, etcd)
-				if night%10 == 0 {
-					slog.Info("a night has passed", "night", night)
-				}
+				passAnHour(ctx, etcd, night == last)
+				slog.Info("a night has passed", "night", night)
 			}
 		})
 	}
 	run(1, 1)
 	first := b.costs(ctx, c, clips, live, shelf{firstTrial, firstTrial + trials})
+	began := time.Now()
 	run(2, b.nights)
+	b.note("commands_per_s", float64(3*b.nightly*(b.nights-1))/time.Since(began).Seconds())
 	last := b.costs(ctx, c, clips, live, shelf{firstTrial + trials, firstTrial + 2*trials})
 	worst := 0.0
 	for name := range first {
@@ -66,7 +67,7 @@ func (c *cluster) publishAll(ctx context.Context, clips films, some shelf) {
 	check(c.patient.Upload(ctx, chunks))
 	check(some.each(commandsAtOnce, func(film int) error {
 		draft, _ := clips.draft(film)
-		return commit(ctx, c.patient, draft)
+		return commit(ctx, c.clientFor(film), draft)
 	}))
 }
 
@@ -86,6 +87,6 @@ func (b *bench) costs(ctx context.Context, c *cluster, clips films, live, tried 
 	costs["publish_cpu_ms"] = 1e3 / trials * cpuOf(func() {
 		check(tried.each(4, func(film int) error { return clips.publish(ctx, c.patient, film, b.perPack) }))
 	})
-	check(tried.each(commandsAtOnce, func(film int) error { return retire(ctx, c.patient, film) }))
+	check(tried.each(commandsAtOnce, func(film int) error { return retire(ctx, c.clientFor(film), film) }))
 	return costs
 }

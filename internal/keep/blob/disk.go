@@ -51,6 +51,7 @@ type Disk struct {
 	unerased     backlog
 	reads        reads
 	writers      writers
+	gatherer     gatherer
 }
 
 // packFile is a pack that is open for reading.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 
 	"velmora.example/roadside.git/internal/keep/blob/index"
 	"velmora.example/roadside.git/internal/media/title"
@@ -145,6 +146,7 @@ func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 	from := func(offset int64) io.Reader { return io.NewSectionReader(file, offset, fileBytes-offset) }
 	// With no header to go by, the slots end where the first object begins.
 	slotsEnd := fileBytes
+	var entries []entry
 	header := make([]byte, headerBytes)
 	_, err := file.ReadAt(header, 0)
 	if err == nil && string(header[:4]) == packMagic && intact(header) {
@@ -152,8 +154,8 @@ func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 			return nil, fmt.Errorf("its format %d is %w %d", format, errNewerPack, packFormat)
 		}
 		slotsEnd = min(slotsEnd, slotOffset(binary.BigEndian.Uint32(header[8:])))
+		entries = slices.Grow(entries, int(slotsEnd/slotBytes))
 	}
-	var entries []entry
 	var unread error
 	in := bufio.NewReader(from(headerBytes))
 	record := make([]byte, slotBytes)

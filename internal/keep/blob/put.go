@@ -36,12 +36,7 @@ func (d *Disk) Put(ctx context.Context, objects []title.Object) error {
 	if err != nil || len(lacking) == 0 {
 		return err
 	}
-	table, err := d.write(lacking)
-	if err != nil {
-		return err
-	}
-	d.inventory.add(table, time.Now())
-	err = d.addHints(table)
+	table, err := d.gatherer.put(lacking, d.addPack)
 	if err != nil {
 		return err
 	}
@@ -90,13 +85,18 @@ func (d *Disk) lacking(ctx context.Context, objects []title.Object) (lacking []t
 	return lacking, damaged, nil
 }
 
+func (d *Disk) addPack(objects []title.Object) ([]entry, error) {
+	table, err := d.write(objects)
+	if err != nil {
+		return nil, err
+	}
+	d.inventory.add(table, time.Now())
+	return table, d.addHints(table)
+}
+
 // write makes a pack that survives a power cut.
 func (d *Disk) write(objects []title.Object) ([]entry, error) {
-	var bytes uint64
-	for _, object := range objects {
-		bytes += uint64(len(object.Data))
-	}
-	if err := CheckRoom(d.dir, bytes, d.keepFree); err != nil {
+	if err := CheckRoom(d.dir, bytesOf(objects), d.keepFree); err != nil {
 		return nil, err
 	}
 	pack := d.lastPack.Add(1)

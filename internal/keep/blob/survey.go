@@ -226,7 +226,7 @@ func (d *Disk) addHints(table []entry) error {
 	if len(table) == 0 {
 		return nil
 	}
-	return d.survey.Load().index.Add(table[0].Pack, fingerprint(table...), hintsOf(table))
+	return d.survey.Load().index.Add(table[0].Pack, fingerprint(table...), func() []index.Hint { return hintsOf(table) })
 }
 
 // keepWholeCopies tidies the index. Of the copies of one object that a crash has left, it erases the others once it

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -18,6 +19,12 @@ const (
 
 var decoder, _ = cbor.DecOptions{MaxArrayElements: MaxChunks, DupMapKey: cbor.DupMapKeyEnforcedAPF}.DecMode()
 
+// deflaters take a megabyte each.
+var deflaters = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
+	return w
+}}
+
 // Encode checks the manifest and gives its stored form: a header, then deflated CBOR. The Sum of
 // those bytes is the manifest's digest, so keep them: another build may deflate differently.
 func (m *Manifest) Encode() ([]byte, error) {
@@ -29,11 +36,10 @@ func (m *Manifest) Encode() ([]byte, error) {
 		return nil, fmt.Errorf("the manifest takes %d bytes, and the limit is %d", len(plain), MaxManifestBytes)
 	}
 	out := bytes.NewBuffer(appendHeader(nil, manifestMagic))
-	w, err := flate.NewWriter(out, flate.DefaultCompression)
-	if err != nil {
-		return nil, err
-	}
-	_, err = w.Write(plain)
+	w := deflaters.Get().(*flate.Writer)
+	defer deflaters.Put(w)
+	w.Reset(out)
+	_, err := w.Write(plain)
 	err = errors.Join(err, w.Close())
 	return out.Bytes(), err
 }

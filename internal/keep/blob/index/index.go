@@ -218,7 +218,7 @@ func (x *Index) FindFirst(hashes []title.Hash) (skipped int, places []Place, err
 }
 
 // Add enters all the hints of a pack, unless it has those of a table with that fingerprint.
-func (x *Index) Add(pack, fingerprint uint64, hints []Hint) error {
+func (x *Index) Add(pack, fingerprint uint64, hints func() []Hint) error {
 	value := binary.BigEndian.AppendUint64(nil, fingerprint)
 	return x.write(func(batch *pebble.Batch) error {
 		saved, reading, err := x.db.Get(packKey(pack))
@@ -230,7 +230,7 @@ func (x *Index) Add(pack, fingerprint uint64, hints []Hint) error {
 		if bytes.Equal(saved, value) {
 			return nil
 		}
-		for _, hint := range hints {
+		for _, hint := range hints() {
 			_ = batch.Set(hint.key(), nil, nil) // Only an indexed batch can fail.
 		}
 		return batch.Set(packKey(pack), value, nil)
