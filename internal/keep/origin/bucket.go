@@ -253,7 +253,10 @@ func (s *service) joinBucket(ctx context.Context) (err error) {
 		layout.Marker = ""
 		return layout
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return s.stores.packed.Follow(ctx, s.catalogue)
 }
 
 // watchBucket returns when ctx ends, or the bucket is no longer this cluster's.

@@ -12,7 +12,8 @@ import (
 // A node's protocol number says which stored forms it reads. Release 04da27c gives none.
 const (
 	readsGraves = 1
-	protocol    = readsGraves
+	readsPacks  = 2
+	protocol    = readsPacks
 )
 
 // buryEvery, times a node's number, lets the first node that is up do most of the work.

@@ -33,6 +33,7 @@ import (
 const (
 	DefaultRequestsPerSecond = 20_000
 	DefaultScrubPause        = time.Hour
+	DefaultPackPause         = 10 * time.Second
 )
 
 // Config describes a node.
@@ -76,6 +77,8 @@ type Config struct {
 	// The scrubber reads the whole store at this rate, and then pauses. With no rate, it takes ScrubWithin at most.
 	ScrubBytesPerSecond float64
 	ScrubPause          time.Duration
+	// PackPause is the time between two looks for chunks to move into a bucket's packs.
+	PackPause time.Duration
 
 	Mount   Mount
 	History history.Sink
@@ -96,6 +99,7 @@ func (c *Config) complete() error {
 	c.RequestsPerSecond = cmp.Or(c.RequestsPerSecond, DefaultRequestsPerSecond)
 	c.RequestMemory = cmp.Or(c.RequestMemory, wire.DefaultMemory)
 	c.ScrubPause = cmp.Or(c.ScrubPause, DefaultScrubPause)
+	c.PackPause = cmp.Or(c.PackPause, DefaultPackPause)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Peers = slices.Clone(c.Peers)
 	for i, address := range c.Peers {

@@ -288,5 +288,8 @@ func (n *Node) hasChunk(ctx context.Context, manifest, hash title.Hash) (bool, e
 	if blob.Lost(err) {
 		return false, nil
 	}
+	if has && n.stores.packed != nil {
+		_ = n.stores.packed.Learn(ctx, manifest) // Failing that, the read waits for the whole index.
+	}
 	return has, err
 }

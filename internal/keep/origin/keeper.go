@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/packed"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -32,6 +34,7 @@ type keeper struct {
 	leaves    func(context.Context, title.Hash) ([]title.Chunk, error)
 	custodian custodian
 	sweeps    sweeps
+	chores    chan func()
 
 	shortfall atomic.Pointer[shortfall]
 	// damageSeen is set from a sign of damage until the end of the next heal.
@@ -56,12 +59,14 @@ type custodian interface {
 }
 
 func (s *service) newKeeper(name catalogue.Shelf, shelf *replica.Shelf) *keeper {
-	k := &keeper{service: s, name: name, shelf: shelf}
+	k := &keeper{service: s, name: name, shelf: shelf, chores: make(chan func())}
 	switch store := shelf.Store.(type) {
 	case *blob.Disk:
 		k.custodian = &diskCustodian{keeper: k, disk: store, holds: map[title.Hash]*blob.Hold{}}
 	case *s3.Store:
-		k.custodian = &bucketCustodian{keeper: k, bucket: store, found: map[title.Hash]bool{}}
+		k.custodian = newBucketCustodian(k, store)
+	case *packed.Store:
+		k.custodian = newBucketCustodian(k, s.stores.bucket())
 	}
 	return k
 }
@@ -88,18 +93,35 @@ func (k *keeper) keep(ctx context.Context) {
 	k.sweeps.next = time.Now().Add(k.sweeps.grace)
 	for running := true; running; running = pause.For(ctx, settleWait) {
 		advanced := k.catalogue.Advanced()
-		_ = k.custodian.follow(ctx) // The sweep and the heal each tell of a root that can't be read.
+		err := k.custodian.follow(ctx) // The sweep and the heal each tell of a root that can't be read.
 		k.sweepIfDue(ctx)
-		k.heal(ctx)
-		k.damageSeen = false
+		if !errors.Is(err, errUnsurveyed) {
+			k.heal(ctx)
+			k.damageSeen = false
+		} else if ctx.Err() == nil {
+			k.config.Log.Warn("can't check the titles yet", "error", err)
+		}
 		k.mendFromCity(ctx)
 		select {
 		case <-advanced:
 		case <-k.shelf.Damaged:
 			k.damageSeen = true
+		case chore := <-k.chores:
+			chore()
 		case <-time.After(healRetry):
 		case <-ctx.Done():
 		}
+	}
+}
+
+// betweenSweeps has the keeper do something that needs the node's record of sweeps.
+func (k *keeper) betweenSweeps(ctx context.Context, do func() error) error {
+	done := make(chan error, 1)
+	select {
+	case k.chores <- func() { done <- do() }:
+		return <-done
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

@@ -47,9 +47,14 @@ func checkKeys(dir string, bundle *trust.Bundle, records *catalogue.Catalogue) e
 	return records.CheckKeys(bundle)
 }
 
+// asItself has changes logged as the node's.
+func (s *service) asItself(ctx context.Context) context.Context {
+	return catalogue.WithActor(ctx, catalogue.Actor{Who: s.credential.Subject()})
+}
+
 // recordKeys notes the node's step, and the credentials from an earlier release, unless ctx ends first.
 func (s *service) recordKeys(ctx context.Context) {
-	ctx = catalogue.WithActor(ctx, catalogue.Actor{Who: s.credential.Subject()})
+	ctx = s.asItself(ctx)
 	for {
 		err := errors.Join(s.catalogue.RecordKeyStep(ctx, s.config.Authority), s.catalogue.RecordEnrolled(ctx))
 		if err == nil || !pause.For(ctx, settleWait) {

@@ -47,19 +47,27 @@ func (s *service) tracksOf(ctx context.Context, manifest title.Hash) (tracks []*
 	return tracks, nil
 }
 
-// chunksNamedBy gives the chunks of a manifest, or errPurged. It first reads the manifest's bytes, so that its
-// outline can't hide their loss.
-func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) (chunks []title.Chunk, err error) {
-	_, err = s.titles.Read(ctx, manifest)
+// checkManifest reads a manifest's bytes, so that its outline can't hide their loss. Its errors include errPurged.
+func (s *service) checkManifest(ctx context.Context, manifest title.Hash) error {
+	_, err := s.titles.Read(ctx, manifest)
 	version, exists := s.catalogue.VersionOf(manifest)
 	if !exists {
-		return nil, errPurged
+		return errPurged
 	}
 	if blob.Lost(err) && s.outlines.Forget(ctx, manifest, version.Tracks) {
 		s.catalogue.Relist()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("manifest %s: %w", manifest, err)
+		return fmt.Errorf("manifest %s: %w", manifest, err)
+	}
+	return nil
+}
+
+// chunksNamedBy checks a manifest, and gives its chunks, or errPurged.
+func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) (chunks []title.Chunk, err error) {
+	err = s.checkManifest(ctx, manifest)
+	if err != nil {
+		return nil, err
 	}
 	tracks, err := s.tracksOf(ctx, manifest)
 	for _, track := range tracks {

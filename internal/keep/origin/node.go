@@ -29,6 +29,8 @@ const (
 	pathState = "/peer/v1/state"
 	// stateWait is how long a node gets to show that it is ready, and then that it is healed.
 	stateWait = time.Second
+	// idlePerPeer connections outlast a burst of commands, so that the next needs no handshakes.
+	idlePerPeer = 128
 )
 
 // Node is one origin node.
@@ -92,7 +94,9 @@ func (n *Node) open(ctx context.Context) (err error) {
 		return err
 	}
 	c.Log = c.Log.With("node", name)
-	n.keyMatch.Transport = wire.NewTransport(n.credential.OriginTLS(), wire.DialProbing)
+	toPeers := wire.NewTransport(n.credential.OriginTLS(), wire.DialProbing)
+	toPeers.MaxIdleConnsPerHost = idlePerPeer
+	n.keyMatch.Transport = toPeers
 	n.group = peer.NewGroup(c.Peers, max(c.Number, 1), &http.Client{Transport: &n.keyMatch})
 	if c.ServeOnly == "" {
 		n.stores, err = c.open(ctx)
@@ -104,12 +108,11 @@ func (n *Node) open(ctx context.Context) (err error) {
 		return err
 	}
 	shared := c.S3 != nil || n.borrower != nil
-	n.titles = replica.New(string(catalogue.Titles), n.stores.titles, shared, n.group, c.Log)
+	n.openTitles(shared)
 	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, shared, n.group, c.Log)
 	n.metrics = newMetrics(n)
 	n.gates = newGates(c, n.shed)
 	n.finder = newFinder(n.shed)
-	n.outlines = outline.NewCache(filepath.Join(c.Dir, OutlinesName), keepFree, n.titles.Read)
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
 	n.recallRevocations()
 	n.guard.Refresh = func(ctx context.Context) error {

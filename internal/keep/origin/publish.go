@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/packed"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -81,14 +82,10 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 		if err := s.checkChunks(ctx, fence, manifest); err != nil {
 			return err
 		}
-		// A node writes a copy that it has again only once it has found it damaged.
-		if _, err := s.titles.CheckedSizes(ctx, []title.Hash{encoded.Hash}, nil); err != nil {
-			return err
-		}
 		if err := secure(ctx, s.titles, fence, encoded); err != nil {
 			return err
 		}
-		fence, err = s.catalogue.Carry(ctx, fence, append(title.Hashes(chunksOf(manifest.Tracks)), encoded.Hash))
+		fence, err = s.catalogue.Carry(ctx, fence, append(s.countedOn(manifest), encoded.Hash))
 		if err != nil {
 			return err
 		}
@@ -145,10 +142,32 @@ func chunksOf(tracks []title.Track) (chunks []title.Chunk) {
 	return chunks
 }
 
+// countedOn names all that a version's chunks may be counted in.
+func (s *service) countedOn(manifest *title.Manifest) []title.Hash {
+	hashes := title.Hashes(chunksOf(manifest.Tracks))
+	if s.stores.packed == nil {
+		return hashes
+	}
+	return append(hashes, packed.PackNames(manifest.Tracks)...)
+}
+
+// countChunks gives the size of each of a version's chunks, or blob.Absent.
+func (s *service) countChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) ([]int64, error) {
+	names := s.countedOn(manifest)
+	sweeping := fence.Against(names)
+	if s.stores.packed == nil || len(sweeping) > 0 { // A bucket's shelf then refuses.
+		return s.titles.Sizes(ctx, names, sweeping)
+	}
+	sizes, err := s.stores.packed.Count(ctx, manifest.Tracks)
+	if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "can't count copies in the bucket: %v", err)
+	}
+	return sizes, nil
+}
+
 func (s *service) checkChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) error {
 	chunks := chunksOf(manifest.Tracks)
-	hashes := title.Hashes(chunks)
-	sizes, err := s.titles.Sizes(ctx, hashes, fence.Against(hashes))
+	sizes, err := s.countChunks(ctx, fence, manifest)
 	if err != nil {
 		return duringSweep(fence, err)
 	}

@@ -78,6 +78,8 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		for _, k := range s.keepers {
 			_ = k.custodian.voidCounts(ctx) // Until that succeeds, the node is not healed.
 		}
+		// However soon the node stops, its step is then on record. At etcd's quota, it serves and tries again.
+		_ = s.catalogue.RecordKeyStep(s.asItself(ctx), s.config.Authority)
 		s.routes()
 		s.lent = s.host(etcd)
 		if n.config.Mount != nil {
@@ -97,6 +99,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		}
 		if n.config.S3 != nil {
 			group.Go(func() error { return s.watchBucket(ctx) })
+			group.Go(func() error { s.pack(ctx); return nil })
 		}
 		n.guard.Revocations.Also.Store(new(s.ahead.revoked))
 		group.Go(func() error { s.followPeers(ctx); return nil })

@@ -16,6 +16,10 @@ import (
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/outline"
+	"velmora.example/roadside.git/internal/keep/origin/packed"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // keepFree is the disk that titles leave for etcd, which stops when it can't write. Placements
@@ -24,8 +28,9 @@ const keepFree = 128 << 20
 
 // The folders of a node that can be made again from its packs.
 const (
-	IndexName    = "index"
-	OutlinesName = "outlines"
+	IndexName     = "index"
+	OutlinesName  = "outlines"
+	packIndexName = "bucket-index"
 )
 
 // stores is a node's folder, locked against other processes, and its two stores.
@@ -33,6 +38,8 @@ type stores struct {
 	lock          io.Closer
 	titles, blobs blob.Store
 	disks         []*blob.Disk
+	// packed is set for a node with a bucket, and gives the chunks in its packs too.
+	packed *packed.Store
 }
 
 func (s Storage) open(ctx context.Context) (*stores, error) {
@@ -108,6 +115,19 @@ func (s *stores) openDisks(dir, indexDir string) error {
 	return nil
 }
 
+// openTitles makes the titles' shelf, and the outlines of its manifests.
+func (n *Node) openTitles(shared bool) {
+	c, store := &n.config, n.stores.titles
+	n.outlines = outline.NewCache(filepath.Join(c.Dir, OutlinesName), keepFree, func(ctx context.Context, manifest title.Hash) ([]byte, error) {
+		return n.titles.Read(packed.OnlyLoose(ctx), manifest)
+	})
+	if c.S3 != nil {
+		n.stores.packed = packed.New(n.stores.bucket(), n.outlines, filepath.Join(c.Dir, packIndexName), keepFree/2)
+		store = n.stores.packed
+	}
+	n.titles = replica.New(string(catalogue.Titles), store, shared, n.group, c.Log)
+}
+
 // awaitSurvey fails if a disk turns out to be unusable, as with a pack of a later release.
 func (s *stores) awaitSurvey(ctx context.Context) error {
 	for _, disk := range s.disks {
@@ -120,6 +140,9 @@ func (s *stores) awaitSurvey(ctx context.Context) error {
 }
 
 func (s *stores) Close() (err error) {
+	if s.packed != nil {
+		s.packed.Close()
+	}
 	for _, disk := range s.disks {
 		err = errors.Join(err, disk.Close())
 	}

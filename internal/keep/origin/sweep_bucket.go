@@ -33,22 +33,71 @@ func (c *bucketCustodian) sweep(ctx context.Context, request sweepRequest) error
 	if stuck || c.catalogue.KeepsStrays(c.name) {
 		return unended
 	}
-	garbage, spared := map[title.Hash]bool{}, map[title.Hash]bool{}
-	for hash, err := range c.shelf.Store.List(ctx) {
-		if err != nil {
-			return err
-		}
-		garbage[hash] = true
+	if request == c.postponed && !hold.Busy && time.Now().Before(c.resumeAt) {
+		return errUploading
 	}
-	if err := c.spare(ctx, garbage, spared); err != nil {
+	began := time.Now()
+	g, uploads, err := c.listGarbage(ctx)
+	if err != nil {
 		return err
 	}
+	if uploads == 0 {
+		return c.sweepInSteps(ctx, hold, g, request.revision, unended)
+	}
+	resumeAt := began.Add(max(healRetry, listShare*time.Since(began)))
+	err = c.sweepInSteps(ctx, hold, g, 0, unended)
+	if err != nil {
+		return err
+	}
+	c.postponed, c.resumeAt = request, resumeAt
+	return errUploading
+}
+
+// listGarbage gives all that no root names. It leaves out, and counts, the uploads that a publish may be about to name.
+func (c *bucketCustodian) listGarbage(ctx context.Context) (g *garbage, uploads int, err error) {
+	g = c.newGarbage()
+	var recent []title.Hash
+	uploading, began := false, time.Now()
+	err = c.bucket.Walk(ctx, func(e s3.Entry) {
+		g.names[e.Name] = true
+		mayBeUpload := c.name == catalogue.Titles && !e.IsPack() && e.Written.After(c.purgedUpTo)
+		if age := began.Sub(e.Written); mayBeUpload && age < uploadLife {
+			recent, uploading = append(recent, e.Name), uploading || age < uploadsQuiet
+		}
+	})
+	if err == nil {
+		err = g.spareNamed(ctx)
+	}
+	for _, hash := range recent {
+		if uploading && g.names[hash] {
+			delete(g.names, hash)
+			uploads++
+		}
+	}
+	return g, uploads, err
+}
+
+// sweepOnly deletes some garbage, and leaves the node's record as it was.
+func (c *bucketCustodian) sweepOnly(ctx context.Context, g *garbage) error {
+	hold := c.catalogue.Sweep(c.name, c.group.Self.Name)
+	if hold.Busy {
+		return errors.New("an earlier step has not been ended")
+	}
+	done, due := c.catalogue.SweepDue(c.name, c.group.Self.Name)
+	if due {
+		done = 0
+	}
+	return c.sweepInSteps(ctx, hold, g, done, nil)
+}
+
+// sweepInSteps ends with a record that a request is done. Unended is why an earlier step's fence must stay, if it must.
+func (c *bucketCustodian) sweepInSteps(ctx context.Context, hold *catalogue.Sweep, g *garbage, done int64, unended error) error {
 	var failure error
-	for step := range slices.Chunk(slices.Collect(maps.Keys(garbage)), bucketStep) {
+	for step := range slices.Chunk(slices.Collect(maps.Keys(g.names)), bucketStep) {
 		if unended != nil {
 			step = slices.Concat(hold.Only, step)
 		}
-		err := c.sweepStep(ctx, hold, step, garbage, spared)
+		err := c.sweepStep(ctx, hold, step, g)
 		if errors.Is(err, s3.ErrUnsettled) || errors.Is(err, catalogue.ErrRelieved) {
 			return err // The fence stays until endInterrupted.
 		}
@@ -66,7 +115,7 @@ func (c *bucketCustodian) sweep(ctx context.Context, request sweepRequest) error
 	if failure != nil {
 		return errors.Join(failure, hold.End(ctx, 0))
 	}
-	return hold.End(ctx, request.revision)
+	return hold.End(ctx, done)
 }
 
 // endInterrupted lifts the fence of a step that did not end. A bucket may yet carry out its deletes,
@@ -77,11 +126,7 @@ func (c *bucketCustodian) endInterrupted(ctx context.Context, hold *catalogue.Sw
 	if err != nil {
 		return err
 	}
-	garbage := map[title.Hash]bool{}
-	for _, hash := range hold.Only {
-		garbage[hash] = true
-	}
-	doomed, err := c.doom(ctx, hold, hold.Only, garbage, map[title.Hash]bool{})
+	doomed, err := c.doom(ctx, hold, hold.Only, c.newGarbage(hold.Only...))
 	if err != nil {
 		return err
 	}
@@ -93,12 +138,12 @@ func (c *bucketCustodian) endInterrupted(ctx context.Context, hold *catalogue.Sw
 }
 
 // sweepStep fences publishes off some of the garbage, and deletes what is still garbage then.
-func (c *bucketCustodian) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, garbage, spared map[title.Hash]bool) error {
+func (c *bucketCustodian) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, g *garbage) error {
 	err := c.lookAtBucket(ctx, c.lacksBucket() != nil)
 	if err != nil && !errors.Is(err, errNoWrites) {
 		return err
 	}
-	doomed, err := c.doom(ctx, hold, step, garbage, spared)
+	doomed, err := c.doom(ctx, hold, step, g)
 	if err == nil {
 		err = c.bucket.Destroy(ctx, doomed)
 	}
@@ -110,18 +155,16 @@ func (c *bucketCustodian) sweepStep(ctx context.Context, hold *catalogue.Sweep, 
 
 // doom raises a fence, and names the exact copies in a bucket that are garbage behind it. Whoever takes the
 // fence over retires those before lifting it, so they may be destroyed at any later time. The caller has just looked at the bucket.
-func (c *bucketCustodian) doom(
-	ctx context.Context, hold *catalogue.Sweep, step []title.Hash, garbage, spared map[title.Hash]bool,
-) ([]s3.Copy, error) {
+func (c *bucketCustodian) doom(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, g *garbage) ([]s3.Copy, error) {
 	err := hold.Begin(ctx, step)
 	if err != nil {
 		return nil, err
 	}
-	err = c.spare(ctx, garbage, spared)
+	step, err = g.among(ctx, step)
 	if err != nil {
 		return nil, err
 	}
-	doomed, err := c.bucket.Copies(ctx, slices.DeleteFunc(slices.Clone(step), func(hash title.Hash) bool { return !garbage[hash] }))
+	doomed, err := c.bucket.Copies(ctx, step)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +187,11 @@ func (c *bucketCustodian) relieveSweepers(ctx context.Context) {
 			if !stuck || node == c.group.Self.Name || c.Ready(ctx) != nil || c.works(ctx, node) {
 				continue
 			}
+			began := time.Now()
 			err := c.endInterrupted(ctx, hold)
+			if errors.Is(err, catalogue.ErrRelieved) { // Whoever took over needs as long.
+				pause.For(ctx, time.Since(began))
+			}
 			if err != nil && ctx.Err() == nil {
 				c.config.Log.Warn("can't end another node's sweep", "shelf", c.name, "of", node, "error", err)
 			}
@@ -160,25 +207,4 @@ func (c *bucketCustodian) works(ctx context.Context, name string) bool {
 		}
 	}
 	return false
-}
-
-// spare takes out of garbage all that the roots name, and notes the roots that it has been through.
-func (c *bucketCustodian) spare(ctx context.Context, garbage, spared map[title.Hash]bool) error {
-	for _, root := range c.catalogue.Roots(c.name) {
-		if spared[root] {
-			continue
-		}
-		leaves, err := c.leaves(ctx, root)
-		if errors.Is(err, errPurged) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		spared[root] = true
-		delete(garbage, root)
-		for _, leaf := range leaves {
-			delete(garbage, leaf.Hash)
-		}
-	}
-	return nil
 }

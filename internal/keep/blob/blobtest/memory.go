@@ -3,9 +3,9 @@ package blobtest
 import (
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -20,16 +20,31 @@ import (
 type MemoryBucket struct {
 	mu      sync.Mutex
 	objects map[string][]byte
+	// written has the times that listings give. Any other object is old.
+	written sync.Map
 }
 
 // NewMemoryBucket makes an empty one.
 func NewMemoryBucket() *MemoryBucket { return &MemoryBucket{objects: map[string][]byte{}} }
 
 // Keys lists those that begin with a prefix.
-func (b *MemoryBucket) Keys(prefix string) []string {
+func (b *MemoryBucket) Keys(prefix string) (keys []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.objects)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+	for key := range b.objects {
+		if strings.HasPrefix(key, prefix) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// Get gives a copy of an object, or nil.
+func (b *MemoryBucket) Get(key string) []byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.objects[key])
 }
 
 // Set writes an object, or with nil deletes it.
@@ -41,6 +56,9 @@ func (b *MemoryBucket) Set(key string, data []byte) {
 	}
 }
 
+// SetWritten sets the time of a key in listings.
+func (b *MemoryBucket) SetWritten(key string, at time.Time) { b.written.Store(key, at) }
+
 func (b *MemoryBucket) serve(w http.ResponseWriter, r *http.Request) {
 	key := strings.TrimPrefix(r.URL.Path, "/"+Bucket+"/")
 	b.mu.Lock()
@@ -49,11 +67,7 @@ func (b *MemoryBucket) serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("ETag", `"0"`)
 	switch {
 	case key == "":
-		fmt.Fprint(w, "<ListBucketResult>")
-		for _, key := range b.Keys(r.URL.Query().Get("prefix")) {
-			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
-		}
-		fmt.Fprint(w, "</ListBucketResult>")
+		b.list(w, r.URL.Query())
 	case r.Method == http.MethodPut:
 		data, err := io.ReadAll(r.Body)
 		if err == nil {
@@ -67,6 +81,18 @@ func (b *MemoryBucket) serve(w http.ResponseWriter, r *http.Request) {
 	default:
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	}
+}
+
+func (b *MemoryBucket) list(w io.Writer, query url.Values) {
+	after := query.Get("start-after")
+	keys := slices.DeleteFunc(b.Keys(query.Get("prefix")), func(key string) bool { return key <= after })
+	fmt.Fprint(w, "<ListBucketResult>")
+	for _, key := range keys {
+		written, _ := b.written.LoadOrStore(key, time.Unix(1, 0))
+		fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified></Contents>",
+			key, len(b.Get(key)), written.(time.Time).Format(time.RFC3339Nano))
+	}
+	fmt.Fprint(w, "</ListBucketResult>")
 }
 
 // Door is one way to a bucket.

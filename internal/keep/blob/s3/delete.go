@@ -119,9 +119,9 @@ func (d *destruction) note(c Copy, settled bool, err error) (stalled bool) {
 // deleteCopy reports whether the key of the copy's own generation is fit for use again.
 func (s *Store) deleteCopy(ctx context.Context, c Copy) (settled bool, err error) {
 	if c.generation == 0 {
-		return s.deleteKey(ctx, s.prefix+c.hash.String())
+		return s.deleteKey(ctx, s.firstKey(c.hash))
 	}
-	for key, err := range s.keys(ctx, s.prefix+c.hash.String()) {
+	for key, err := range s.keys(ctx, s.firstKey(c.hash)) {
 		if err != nil {
 			return true, err
 		}

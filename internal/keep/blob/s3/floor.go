@@ -40,13 +40,13 @@ func (s *Store) floor() int {
 }
 
 // readBelow reads an object whose present key had no good copy, with that failure. It gives the keys below the floor too.
-func (s *Store) readBelow(ctx context.Context, hash title.Hash, failure error) (data []byte, below []string, err error) {
+func (s *Store) readBelow(ctx context.Context, hash title.Hash, readKey keyReader, failure error) (data []byte, below []string, err error) {
 	floor := s.floor()
 	if floor == 0 {
 		return nil, nil, failure
 	}
 	listed := false
-	for key, err := range s.keys(ctx, s.prefix+hash.String()) {
+	for key, err := range s.keys(ctx, s.firstKey(hash)) {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -59,18 +59,22 @@ func (s *Store) readBelow(ctx context.Context, hash title.Hash, failure error) (
 		return nil, nil, failure
 	}
 	for _, key := range below {
-		data, err := s.readKey(ctx, key, hash)
+		data, err := readKey(ctx, key, hash)
 		if !blob.Lost(err) {
 			return data, below, err
 		}
 	}
-	data, err = s.readKey(ctx, s.key(hash), hash) // Another node may just have moved it.
+	data, err = readKey(ctx, s.key(hash), hash) // Another node may just have moved it.
 	return data, below, err
 }
 
 // moveUp gives the size of an object that does not count under its present key, once it has been put there from below.
 func (s *Store) moveUp(ctx context.Context, hash title.Hash) (int64, error) {
-	data, below, err := s.readBelow(ctx, hash, blob.ErrNotFound)
+	if isPack(hash) {
+		s.movingPack.Lock()
+		defer s.movingPack.Unlock()
+	}
+	data, below, err := s.readBelow(ctx, hash, s.readKey, blob.ErrNotFound)
 	if blob.Lost(err) {
 		return blob.Absent, nil
 	}

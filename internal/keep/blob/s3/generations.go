@@ -66,19 +66,32 @@ func (s *Store) generation(hash title.Hash) int {
 func (s *Store) key(hash title.Hash) string {
 	generation := s.generation(hash)
 	if generation == 0 {
-		return s.prefix + hash.String()
+		return s.firstKey(hash)
 	}
-	return s.prefix + hash.String() + "." + strconv.Itoa(generation)
+	return s.firstKey(hash) + "." + strconv.Itoa(generation)
+}
+
+// firstKey is that of generation 0, and how all the others begin.
+func (s *Store) firstKey(hash title.Hash) string {
+	if isPack(hash) {
+		return s.packPrefix() + hash.String()
+	}
+	return s.prefix + hash.String()
+}
+
+func (s *Store) splitKey(key string) (name, generation string) {
+	name, generation, _ = strings.Cut(strings.TrimPrefix(strings.TrimPrefix(key, s.packPrefix()), s.prefix), ".")
+	return name, generation
 }
 
 // hashOf gives the object that a key of any generation is for.
 func (s *Store) hashOf(key string) (title.Hash, error) {
-	name, _, _ := strings.Cut(strings.TrimPrefix(key, s.prefix), ".")
+	name, _ := s.splitKey(key)
 	return title.ParseHash(name)
 }
 
 func (s *Store) generationOf(key string) int {
-	_, suffix, _ := strings.Cut(strings.TrimPrefix(key, s.prefix), ".")
+	_, suffix := s.splitKey(key)
 	generation, _ := strconv.Atoi(suffix) // Generation 0 has none.
 	return generation
 }

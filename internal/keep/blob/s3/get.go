@@ -19,10 +19,14 @@ var bodySilences = []time.Duration{2 * time.Second, 4 * time.Second, silenceLimi
 
 var errCutShort = errors.New("the answer stopped in mid-body")
 
-// get asks again if a body stalls or breaks. The client itself does so only until an answer has begun.
-func (s *Store) get(ctx context.Context, key string) (data []byte, err error) {
+func (s *Store) get(ctx context.Context, key string) ([]byte, error) {
+	return s.getPart(ctx, key, minio.GetObjectOptions{})
+}
+
+// getPart asks again if a body stalls or breaks. The client itself does so only until an answer has begun.
+func (s *Store) getPart(ctx context.Context, key string, part minio.GetObjectOptions) (data []byte, err error) {
 	for _, silence := range bodySilences {
-		data, err = s.getOnce(ctx, key, silence)
+		data, err = s.getOnce(ctx, key, part, silence)
 		if !errors.Is(err, errCutShort) || ctx.Err() != nil {
 			break
 		}
@@ -30,10 +34,10 @@ func (s *Store) get(ctx context.Context, key string) (data []byte, err error) {
 	return data, err
 }
 
-func (s *Store) getOnce(ctx context.Context, key string, silence time.Duration) ([]byte, error) {
+func (s *Store) getOnce(ctx context.Context, key string, part minio.GetObjectOptions, silence time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, part)
 	if err != nil {
 		return nil, err
 	}

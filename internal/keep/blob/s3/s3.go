@@ -39,7 +39,7 @@ type Config struct {
 	SessionToken string
 }
 
-// Store is one folder of a bucket, with one key for each object.
+// Store is one folder of a bucket, with one key for each object. Its packs are in a folder beside that.
 type Store struct {
 	client *minio.Client
 	// deleter never sends a request twice unseen, since the first could be carried out after the second.
@@ -47,6 +47,8 @@ type Store struct {
 	generations    generations
 	bucket, prefix string
 	damaged        sync.Map // of title.Hash
+	// movingPack keeps one pack at a time in memory.
+	movingPack sync.Mutex
 }
 
 // Open checks that the bucket can be reached, and returns the store in one of its folders.
@@ -127,16 +129,19 @@ func (s *Store) put(ctx context.Context, key string, data []byte) error {
 
 // Open implements blob.Store. It holds the whole object in memory.
 func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-	data, err := s.read(ctx, hash)
+	data, err := s.read(ctx, hash, s.readKey)
 	if err != nil {
 		return nil, err
 	}
 	return blob.InMemory(data), nil
 }
 
-func (s *Store) read(ctx context.Context, hash title.Hash) ([]byte, error) {
+// A keyReader gives all or part of an object from one of its keys.
+type keyReader func(ctx context.Context, key string, hash title.Hash) ([]byte, error)
+
+func (s *Store) read(ctx context.Context, hash title.Hash, readKey keyReader) ([]byte, error) {
 	key := s.key(hash)
-	data, err := s.readKey(ctx, key, hash)
+	data, err := readKey(ctx, key, hash)
 	if !blob.Lost(err) {
 		return data, err
 	}
@@ -145,21 +150,24 @@ func (s *Store) read(ctx context.Context, hash title.Hash) ([]byte, error) {
 		return nil, refreshErr
 	}
 	if s.key(hash) != key {
-		data, err = s.readKey(ctx, s.key(hash), hash)
+		data, err = readKey(ctx, s.key(hash), hash)
 	}
 	if blob.Lost(err) {
-		data, _, err = s.readBelow(ctx, hash, err)
+		data, _, err = s.readBelow(ctx, hash, readKey, err)
 	}
 	return data, err
 }
 
-// readKey notes damage, until the object's present key has been read whole.
+// readKey notes damage, until the object's present key has been read whole. A pack's damage is that of single chunks.
 func (s *Store) readKey(ctx context.Context, key string, hash title.Hash) ([]byte, error) {
 	data, err := s.get(ctx, key)
 	if absent(err) {
 		return nil, blob.ErrNotFound
 	} else if err != nil {
 		return nil, fmt.Errorf("S3: %w", err)
+	}
+	if isPack(hash) {
+		return data, nil
 	}
 	if err := title.Verify(title.Object{Hash: hash, Data: data}); err != nil {
 		s.damaged.Store(hash, true)
@@ -181,7 +189,7 @@ func (s *Store) Damaged() (hashes []title.Hash) {
 
 func absent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
 
-// Sizes implements blob.Store. It moves up what is below the floor.
+// Sizes implements blob.Store. It moves up what is below the floor, and takes the names of packs too.
 func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error) {
 	err := s.refresh(ctx)
 	if err != nil {
@@ -217,41 +225,48 @@ func (s *Store) List(ctx context.Context) iter.Seq2[title.Hash, error] {
 func (s *Store) Pages(ctx context.Context, after string) iter.Seq2[blob.Page, error] {
 	return func(yield func(blob.Page, error) bool) {
 		var previous title.Hash // An object's generations are listed together.
-		for key, err := range s.keysAfter(ctx, s.prefix, after) {
+		for info, err := range s.listAfter(ctx, s.prefix, after) {
 			if err != nil {
 				yield(blob.Page{}, err)
 				return
 			}
-			hash, err := s.hashOf(key)
+			hash, err := s.hashOf(info.Key)
 			if err != nil || hash == previous {
 				continue
 			}
 			previous = hash
-			if !yield(blob.Page{Hashes: []title.Hash{hash}, End: key}, nil) {
+			if !yield(blob.Page{Hashes: []title.Hash{hash}, End: info.Key}, nil) {
 				return
 			}
 		}
 	}
 }
 
-// keys lists the keys that begin with a prefix. A listing that is cut short ends in an error.
+// keys lists the keys that begin with a prefix.
 func (s *Store) keys(ctx context.Context, prefix string) iter.Seq2[string, error] {
-	return s.keysAfter(ctx, prefix, "")
-}
-
-func (s *Store) keysAfter(ctx context.Context, prefix, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true}) {
-			if info.Err != nil {
-				yield("", fmt.Errorf("S3: %w", info.Err))
+		for info, err := range s.listAfter(ctx, prefix, "") {
+			if !yield(info.Key, err) {
 				return
 			}
-			if !yield(info.Key, nil) {
+		}
+	}
+}
+
+// listAfter ends in an error if it is cut short.
+func (s *Store) listAfter(ctx context.Context, prefix, after string) iter.Seq2[minio.ObjectInfo, error] {
+	return func(yield func(minio.ObjectInfo, error) bool) {
+		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true}) {
+			if info.Err != nil {
+				yield(info, fmt.Errorf("S3: %w", info.Err))
+				return
+			}
+			if !yield(info, nil) {
 				return
 			}
 		}
 		if ctx.Err() != nil {
-			yield("", ctx.Err())
+			yield(minio.ObjectInfo{}, ctx.Err())
 		}
 	}
 }

@@ -21,6 +21,7 @@ type Cache struct {
 	read     func(context.Context, title.Hash) ([]byte, error)
 	folder   *folder
 	outlines sync.Map // of a manifest's digest to its *Outline
+	loading  sync.Map // of a digest to a channel that is closed when its one reader is done
 	tracks   *lru.Cache[chunk.TrackID, *title.Track]
 }
 
@@ -45,6 +46,18 @@ func (c *Cache) Outline(ctx context.Context, manifest title.Hash) (*Outline, err
 	if o := c.InMemory(manifest); o != nil {
 		return o, nil
 	}
+	loaded := make(chan struct{})
+	other, isLoading := c.loading.LoadOrStore(manifest, loaded)
+	if isLoading {
+		select {
+		case <-other.(chan struct{}):
+			return c.Outline(ctx, manifest)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	defer close(loaded)
+	defer c.loading.Delete(manifest)
 	o, err := decode(manifest, c.folder.load(ctx, manifest.String()))
 	if err != nil {
 		_, o, err = c.learn(ctx, manifest)

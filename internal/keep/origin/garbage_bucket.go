@@ -1,0 +1,139 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// garbage is some of a bucket's objects and packs, less those that a root has been found to need. A root needs the packs
+// of its tracks, and each loose chunk that its own pack does not have.
+type garbage struct {
+	*bucketCustodian
+	names map[title.Hash]bool
+	// seen has the roots that it has been through.
+	seen map[title.Hash]bool
+	// inPacks has, for a loose chunk that is garbage though roots name it, the packs that it was read from.
+	inPacks map[title.Hash][]rootsPack
+}
+
+type rootsPack struct {
+	root title.Hash
+	s3.Pack
+}
+
+func (c *bucketCustodian) newGarbage(names ...title.Hash) *garbage {
+	return &garbage{bucketCustodian: c, names: setOf(names), seen: map[title.Hash]bool{}, inPacks: map[title.Hash][]rootsPack{}}
+}
+
+func (g *garbage) has(c title.Chunk) bool { return g.names[c.Hash] }
+
+func (g *garbage) keep(chunks []title.Chunk) {
+	for i := range chunks {
+		delete(g.names, chunks[i].Hash)
+	}
+}
+
+// spareNamed takes out all that the new roots name, and reads no pack.
+func (g *garbage) spareNamed(ctx context.Context) error {
+	return g.spare(ctx, func(_ context.Context, pack rootsPack) error {
+		g.keep(pack.Chunks)
+		return nil
+	})
+}
+
+// spareNeeded takes out only what the new roots need.
+func (g *garbage) spareNeeded(ctx context.Context) error { return g.spare(ctx, g.spareUnpacked) }
+
+func (g *garbage) spare(ctx context.Context, spareChunks func(context.Context, rootsPack) error) error {
+	for _, root := range g.catalogue.Roots(g.name) {
+		if g.seen[root] {
+			continue
+		}
+		tracks, err := g.tracks(ctx, root)
+		if errors.Is(err, errPurged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		delete(g.names, root)
+		for _, track := range tracks {
+			packs := s3.PacksOf(track.Chunks)
+			if len(packs) == 0 {
+				g.keep(track.Chunks)
+			}
+			for _, pack := range packs {
+				delete(g.names, pack.Name)
+				if err := spareChunks(ctx, rootsPack{root, pack}); err != nil {
+					return err
+				}
+			}
+		}
+		g.seen[root] = true
+	}
+	return nil
+}
+
+// spareUnpacked leaves a pack's chunks in the garbage only if it reads their right bytes from the pack.
+func (g *garbage) spareUnpacked(ctx context.Context, pack rootsPack) error {
+	first, end := slices.IndexFunc(pack.Chunks, g.has), len(pack.Chunks)
+	if first < 0 {
+		return nil
+	}
+	for !g.has(pack.Chunks[end-1]) {
+		end--
+	}
+	copies, err := g.bucket.ReadPack(ctx, pack.Pack, first, end)
+	if err != nil && !blob.Lost(err) {
+		return err
+	}
+	var unpacked []title.Chunk
+	for i, c := range pack.Chunks[first:end] {
+		if err != nil || title.Verify(copies[i]) != nil {
+			unpacked = append(unpacked, c)
+		} else {
+			g.inPacks[c.Hash] = append(g.inPacks[c.Hash], pack)
+		}
+	}
+	return g.keepFor(ctx, pack.root, unpacked)
+}
+
+// keepFor spares chunks that a root's pack has just been found to lack, unless the pack has gone with its root. Whoever
+// relieves a sweep must find garbage all that the sweep did.
+func (g *garbage) keepFor(ctx context.Context, root title.Hash, chunks []title.Chunk) error {
+	if len(chunks) == 0 {
+		return nil
+	}
+	err := g.catalogue.Sync(ctx)
+	if err == nil && g.catalogue.HasManifest(root) {
+		g.keep(chunks)
+	}
+	return err
+}
+
+// among picks what is still garbage of a step, behind its fence. Only then is it sure that no delete is on its way to a
+// pack that a root names, and that is there.
+func (g *garbage) among(ctx context.Context, step []title.Hash) ([]title.Hash, error) {
+	err := g.spareNeeded(ctx)
+	if err != nil {
+		return nil, err
+	}
+	packs := map[[2]title.Hash]s3.Pack{}
+	for _, hash := range step {
+		for _, pack := range g.inPacks[hash] {
+			packs[[2]title.Hash{pack.root, pack.Name}] = pack.Pack
+		}
+	}
+	written, err := g.stores.packed.Written(ctx, slices.Collect(maps.Values(packs)))
+	for rootAndName, pack := range packs {
+		if err == nil && !written[pack.Name] {
+			err = g.keepFor(ctx, rootAndName[0], pack.Chunks)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(step), func(hash title.Hash) bool { return !g.names[hash] }), err
+}

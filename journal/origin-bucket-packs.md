@@ -1,0 +1,56 @@
+# Packs in a bucket
+
+## The problem
+
+A node asked after every chunk at each start: 53 million requests, or nine hours. A listing has 1,000 keys to a page, so with the manifests
+it can't get under one request for each 1,000 chunks. And each night's purge sent eight million deletes from every node.
+
+The bucket is the only copy, and its fences took six bugs to get right. So the aim was packs that need no new fence.
+
+## Options
+
+Only the last was built. The others were judged by argument.
+
+| option | verdict |
+| --- | --- |
+| a pack for each upload, as on a disk | An upload is 5 to 14 chunks, so there would be 4 million packs. A node on an empty folder would read every table |
+| the same, with index objects that merge the tables | A second structure in the bucket, with its own late deletes. Chunks that titles share would need packs rewritten |
+| a track in one multipart upload | Parts must have 5 MB, 04da27c's publishers name no track, and an abandoned one is garbage that no listing of keys shows |
+| the packs' places in etcd | A salvage from older metadata would lose the way to titles that it names |
+| **upload loose, and pack afterwards, under names that follow from the manifest** | chosen |
+
+A pack's name is a hash of its chunks' hashes and sizes. So there is no table and no record of progress, versions that share a track share its packs,
+and an earlier release's bucket is just one that has more left to pack. A name has the form of a hash, so steps, generations and the floor apply to it unchanged.
+
+The price is that each byte is written twice, and read twice: 230 MB/s each way over a day for the real night's 10 TB. The three scrubbers read 580 MB/s.
+
+## The rules
+
+- A version holds a chunk if that is loose, or in a pack of the version's own tracks. A commit copies out what only another's pack has. So a pack is garbage when no manifest names it.
+- A commit is fenced off the deletion of its packs' names, whether or not they exist yet.
+- A loose chunk is garbage once its right bytes have been read from the pack of every version that names it, and those packs are still there behind the step's fence.
+  So a chunk that mends a damaged pack stays loose, though the node that sweeps never saw the damage.
+
+**A hole found by argument.** Whoever relieves a sweep must retire all that the sweep may delete, so garbage must stay garbage while the fence is up. A chunk
+that is garbage because of its pack stops being so if that pack goes. That happens when its title is purged during the relief, and the mirror is a moment behind.
+So a node that finds a pack lacking catches up with etcd before it spares anything. What is left needs the bucket to damage that very chunk between a node's failure and its relief.
+
+## Finding a chunk by its hash
+
+Backups and publishers name no track. Searching the outlines' two-byte marks would take 0.1 s for each hash. So the disk's index is used again,
+with a track in place of a pack. It is made from the manifests, and each hint is checked against its track. A viewer's title is entered first, and a publish waits 2 s at most.
+
+## Uploads
+
+A sweep of a bucket deleted every uncommitted upload, so a night's purges would have kept its publishes from ending. It now spares them as a disk does, by the times in the listing.
+
+## What the first runs under load found
+
+- On an empty folder, three parts of a node each read the same manifest. An outline is now loaded once.
+- A pack that had lost its end gave an error, where it should count as damaged. The status 416 now says so, whatever the body.
+
+## What is left
+
+- After a restore or a salvage into a used bucket, each node moves one pack at a time through its memory. A copy within the bucket would be far quicker.
+- Nothing is packed while a node is down, since nothing records that all have been upgraded.
+- The scrubber still makes one request for each chunk.
