@@ -153,8 +153,10 @@ func (b *bench) night(ctx context.Context, c *cluster, films films, all shelf) {
 	c.awaitHealed(ctx)
 	check(shelf{kept.first, added.end}.each(4, func(film int) error { return count(c.startView(ctx, c.impatient, film)) }))
 	b.note("failed_in_night", float64(int(failed.Load())+byNight.failed))
-	b.note("day_start_p99_ms", byDay.quantile(0.99))
-	b.note("night_start_p99_ms", byNight.quantile(0.99))
-	b.note("night_over_day_p99", byNight.quantile(0.99)/byDay.quantile(0.99))
+	b.note("day_start_p99_ms", byDay.whole.quantile(0.99))
+	b.note("night_start_p99_ms", byNight.whole.quantile(0.99))
+	b.note("day_lookup_p99_ms", byDay.lookup.quantile(0.99))
+	b.note("night_lookup_p99_ms", byNight.lookup.quantile(0.99))
+	b.note("night_over_day_p99", byNight.whole.quantile(0.99)/byDay.whole.quantile(0.99))
 	b.note("night_resident_gb", c.peakGB())
 }

@@ -22,12 +22,15 @@ const (
 
 // starts is what some views' starts took.
 type starts struct {
-	milliseconds []float64
-	failed       int
+	// whole has the time of each start, and lookup the part of that which needs etcd.
+	whole, lookup milliseconds
+	failed        int
 }
 
-func (s starts) quantile(q float64) float64 {
-	return slices.Sorted(slices.Values(s.milliseconds))[int(q*float64(len(s.milliseconds)))]
+type milliseconds []float64
+
+func (m milliseconds) quantile(q float64) float64 {
+	return slices.Sorted(slices.Values(m))[int(q*float64(len(m)))]
 }
 
 // viewDuring begins views at a steady rate, at each node in turn, for as long as work takes.
@@ -47,10 +50,12 @@ func (c *cluster) viewDuring(ctx context.Context, films shelf, work func()) (res
 			<-ticks
 			all.Go(func() {
 				began := time.Now()
-				err := c.startView(ctx, tablets[n%nodes], films.draw())
+				tablet, film := tablets[n%nodes], films.draw()
+				lookedUp, err := c.timeStart(ctx, tablet, film)
 				mu.Lock()
 				defer mu.Unlock()
-				result.milliseconds = append(result.milliseconds, time.Since(began).Seconds()*1e3)
+				result.whole = append(result.whole, time.Since(began).Seconds()*1e3)
+				result.lookup = append(result.lookup, lookedUp.Sub(began).Seconds()*1e3)
 				if err != nil {
 					slog.Warn("a start failed", "error", err)
 					result.failed++
@@ -66,17 +71,27 @@ func (c *cluster) viewDuring(ctx context.Context, films shelf, work func()) (res
 
 // startView looks a film up, and reads and checks its manifest and its first chunk.
 func (c *cluster) startView(ctx context.Context, origin *originapi.Client, film int) error {
+	_, err := c.timeStart(ctx, origin, film)
+	return err
+}
+
+func (c *cluster) timeStart(ctx context.Context, origin *originapi.Client, film int) (lookedUp time.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, startWait)
 	defer cancel()
 	nonce := originapi.NewNonce()
 	answer, err := origin.Lookup(ctx, nameOf(film), nonce)
+	lookedUp = time.Now()
 	if err != nil {
-		return err
+		return lookedUp, err
 	}
 	lookup, err := originapi.OpenLookup(c.tablet, answer, nameOf(film), nonce)
 	if err != nil || lookup.State != originapi.Live {
-		return errors.Join(err, fmt.Errorf("%s is %s", nameOf(film), lookup.State))
+		return lookedUp, errors.Join(err, fmt.Errorf("%s is %s", nameOf(film), lookup.State))
 	}
+	return lookedUp, readOpening(ctx, origin, film, lookup)
+}
+
+func readOpening(ctx context.Context, origin *originapi.Client, film int, lookup originapi.Lookup) error {
 	if _, err := origin.Blob(ctx, lookup.Manifest); err != nil {
 		return err
 	}

@@ -83,7 +83,7 @@ func (b *bench) costs(ctx context.Context, c *cluster, clips films, live, tried 
 	}
 	pause.For(ctx, 10*time.Second)
 	costs := map[string]float64{"idle_cores": cpuOf(func() { pause.For(ctx, idleSpan) }) / idleSpan.Seconds() / nodes}
-	costs["start_ms"] = c.viewDuring(ctx, live, func() { pause.For(ctx, 20*time.Second) }).quantile(0.5)
+	costs["start_ms"] = c.viewDuring(ctx, live, func() { pause.For(ctx, 20*time.Second) }).whole.quantile(0.5)
 	costs["publish_cpu_ms"] = 1e3 / trials * cpuOf(func() {
 		check(tried.each(4, func(film int) error { return clips.publish(ctx, c.patient, film, b.perPack) }))
 	})
