@@ -178,6 +178,7 @@ func (f *originFlags) run(cmd *cobra.Command) (err error) {
 	}
 	config.Memory = memory.OfProcess()
 	config.Memory.TellCollector()
+	go memory.TrimGarbage(cmd.Context())
 	node, err := origin.New(cmd.Context(), config)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,16 +65,17 @@ func (s *service) checkManifest(ctx context.Context, manifest title.Hash) error 
 }
 
 // chunksNamedBy checks a manifest, and gives its chunks, or errPurged.
-func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) (chunks []title.Chunk, err error) {
-	err = s.checkManifest(ctx, manifest)
+func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) ([]title.Chunk, error) {
+	err := s.checkManifest(ctx, manifest)
 	if err != nil {
 		return nil, err
 	}
 	tracks, err := s.tracksOf(ctx, manifest)
-	for _, track := range tracks {
-		chunks = append(chunks, track.Chunks...)
+	lists := make([][]title.Chunk, len(tracks))
+	for i, track := range tracks {
+		lists[i] = track.Chunks
 	}
-	return chunks, err
+	return slices.Concat(lists...), err
 }
 
 // keepOutlines loads the outlines, so that a new leader need not, and then drops those of purged versions, until ctx ends.

@@ -183,14 +183,19 @@ func (s *Shelf) CheckedSizes(ctx context.Context, hashes []title.Hash, skip []st
 }
 
 func (s *Shelf) sizesHere(ctx context.Context, hashes []title.Hash, by evidence) ([]int64, error) {
-	if by == byReading {
-		// The asker stops at a majority. The other nodes read on, to mend their copies too.
-		reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), countWait)
-		defer cancel()
-		err := s.CheckHere(reading, hashes)
-		if err != nil {
-			return nil, err
-		}
+	if by != byReading {
+		return s.Store.Sizes(ctx, hashes)
+	}
+	// The asker stops at a majority. The other nodes read on, to mend their copies too.
+	reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), countWait)
+	defer cancel()
+	sizes, err := s.Store.Sizes(reading, hashes)
+	if err != nil || !slices.ContainsFunc(sizes, func(size int64) bool { return size != blob.Absent }) {
+		return sizes, err // Looking for a new object costs far more than finding an old one, so it is done once.
+	}
+	err = s.CheckHere(reading, hashes)
+	if err != nil {
+		return nil, err
 	}
 	return s.Store.Sizes(ctx, hashes)
 }
