@@ -73,6 +73,13 @@ func (c *Cache) Track(ctx context.Context, manifest title.Hash, id chunk.TrackID
 		return track, nil
 	}
 	track, err := title.DecodeTrack(id, c.folder.load(ctx, trackName(id)))
+	if err != nil && c.InMemory(manifest) == nil { // Whoever makes the outline saves the tracks too.
+		_, err = c.Outline(ctx, manifest)
+		if err != nil {
+			return nil, err
+		}
+		track, err = title.DecodeTrack(id, c.folder.load(ctx, trackName(id)))
+	}
 	if err != nil {
 		m, _, err := c.learn(ctx, manifest)
 		if err != nil {
