@@ -358,7 +358,7 @@ func TestALateDeleteMissesAPackThatWasPublishedAgain(t *testing.T) {
 		purge(t, c, "film")
 		key := <-late
 		c.Stop(0)
-		doors[0].Hook(func(*http.Request) int { return 0 })
+		c.Configs[0].S3 = bucket.Door(t).Config // The manifest's delete may still be on its way to the old one.
 		if salvage {
 			c.Configs[0].Dir = older
 			_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
