@@ -79,7 +79,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			_ = k.custodian.voidCounts(ctx) // Until that succeeds, the node is not healed.
 		}
 		// However soon the node stops, its step is then on record. At etcd's quota, it serves and tries again.
-		_ = s.catalogue.RecordKeyStep(s.asItself(ctx), s.config.Authority)
+		if s.borrower == nil {
+			_ = s.catalogue.RecordKeyStep(s.asItself(ctx), s.config.Authority)
+		}
 		s.routes()
 		s.lent = s.host(etcd)
 		if n.config.Mount != nil {
