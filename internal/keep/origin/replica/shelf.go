@@ -236,25 +236,16 @@ func (s *Shelf) countShared(ctx context.Context, _ []peer.Peer, hashes []title.H
 	return sizes, nil
 }
 
-// lingering ends stragglerWait after ctx. To call a request off closes its connection, and the next then costs a handshake.
-func lingering(ctx context.Context) (context.Context, context.CancelFunc) {
-	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() { time.AfterFunc(stragglerWait, cancel) })
-	return later, func() {
-		stop()
-		cancel()
-	}
-}
-
-func (s *Shelf) count(ctx context.Context, nodes []peer.Peer, hashes []title.Hash, by evidence) ([]int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, countWait)
-	defer cancel()
+func (s *Shelf) count(caller context.Context, nodes []peer.Peer, hashes []title.Hash, by evidence) ([]int64, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(caller), countWait)
+	// To call the last request off at once would close its connection, and cost the next count a handshake.
+	defer time.AfterFunc(stragglerWait, cancel)
+	detach := context.AfterFunc(caller, cancel)
+	defer detach()
 	answers := peer.Ask(nodes, func(node peer.Peer) ([]int64, error) {
 		if node == s.group.Self {
 			return s.sizesHere(ctx, hashes, by)
 		}
-		ctx, cancel := lingering(ctx)
-		defer cancel()
 		return peer.Call[[]int64](ctx, s.group, node, s.path+pathSizes+"?"+queryEvidence+"="+string(by), hashes)
 	})
 	sizes, copies := slices.Repeat([]int64{blob.Absent}, len(hashes)), make([]int, len(hashes))
@@ -264,12 +255,7 @@ func (s *Shelf) count(ctx context.Context, nodes []peer.Peer, hashes []title.Has
 		patience = holderWait
 	}
 	for range nodes {
-		var answer peer.Answer[[]int64]
-		select {
-		case answer = <-answers:
-		case <-ctx.Done():
-			answer.Err = ctx.Err()
-		}
+		answer := <-answers
 		if answer.Err != nil || len(answer.Value) != len(hashes) {
 			failures = append(failures, answer.Err)
 			continue
