@@ -49,6 +49,13 @@ A sweep of a bucket deleted every uncommitted upload, so a night's purges would 
 - On an empty folder, three parts of a node each read the same manifest. An outline is now loaded once.
 - A pack that had lost its end gave an error, where it should count as damaged. The status 416 now says so, whatever the body.
 
+- A test of mine opened the bucket again while a stopped node's delete of a manifest could still be on its way. Its node now comes back by another door.
+
+Six faults were planted together: no packs in the commit's fence, no reading back, no copying out, no wait for all nodes, no sparing of uploads, and no early record of the keys. Each one's test failed.
+
+On SeaweedFS, with nodes upgraded from 04da27c under load, 16 titles of 3,000 chunks were acknowledged and none lost. A start made 28 requests. The script's first run never ended:
+a node that started just as the gateway was killed had exited, as it should, and nothing packs without it. The script now starts such a node again, as its unit would.
+
 ## What is left
 
 - After a restore or a salvage into a used bucket, each node moves one pack at a time through its memory. A copy within the bucket would be far quicker.

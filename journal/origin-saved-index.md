@@ -38,7 +38,7 @@ The figures are in [docs/performance/origin.md](../docs/performance/origin.md#th
 
 ## What is left
 
-- From 5.3 to 15.9 million chunks, a start grew by 1.6 s and 0.5 GB. In a straight line that is 11 s and 3 GB at 53 million. Some of it is the index's cache filling up, but that was not profiled.
+[The real counts](origin-year.md) and [buckets](origin-bucket-packs.md) came later.
+
 - Packs are still one for each upload, so the real catalogue has about 3.8 million. The survey and `HEALED` follow that number.
-- A bucket has one object for each chunk, and a start still asks after each. Listings alone can't bring that under one request in 1,000, which is a page's size. It needs packs.
 - Every node keeps 6 bytes for each chunk in its outlines, or 10 where durations vary. Only the leader needs most of them.

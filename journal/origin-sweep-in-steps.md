@@ -47,4 +47,4 @@ At first a pack stopped counting as an upload once any of it was held. The bench
 
 ## What is left
 
-A bucket's sweep still lists everything, and deletes uploads at once.
+A bucket's sweep still lists everything, which [packs](origin-bucket-packs.md) have made a few hundred requests.
