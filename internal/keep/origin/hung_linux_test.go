@@ -14,13 +14,18 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/lab/netns"
 	"velmora.example/roadside.git/internal/lab/netns/netnstest"
 )
 
 // Reads are left hanging in a pipe. The packs are then back and the copies mended, so neither the tables nor the index show anything wrong.
 // It has a process of its own, since the signal of another test's child would have a read open its path anew.
 func TestANodeThatBeginsNoMoreReadsIsNotHealed(t *testing.T) {
-	netnstest.Run(t, func() { testHungReads(t) })
+	netnstest.Run(t, func() {
+		_, err := netns.New(t.Context())
+		require.NoError(t, err)
+		testHungReads(t)
+	})
 }
 
 func testHungReads(t *testing.T) {
