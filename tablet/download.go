@@ -32,12 +32,14 @@ var errStillComing = errors.New("it is coming slowly")
 // downloads fetches manifests and lists. On a slow link one takes longer than a player waits, so it outlives its caller.
 type downloads struct {
 	tablet *Tablet
-	mu     sync.Mutex
-	open   map[wantedBlob]*download
+	early  earlyOutlines
+
+	mu   sync.Mutex
+	open map[wantedBlob]*download
 }
 
 func newDownloads(t *Tablet) *downloads {
-	return &downloads{tablet: t, open: map[wantedBlob]*download{}}
+	return &downloads{tablet: t, early: earlyOutlines{tablet: t}, open: map[wantedBlob]*download{}}
 }
 
 // A wantedBlob is the bytes that have a digest or, for a manifest whose outline will do, that.
@@ -121,6 +123,18 @@ func (all *downloads) leave(want wantedBlob, d *download) {
 	})
 }
 
+// isOutlining reports whether any outline is on its way, or has just come.
+func (all *downloads) isOutlining() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for want := range all.open {
+		if want.orOutline {
+			return true
+		}
+	}
+	return false
+}
+
 func (all *downloads) fetch(ctx context.Context, d *download, pass originapi.Pass) ([]byte, error) {
 	return race(ctx, all.tablet, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
 		accessPoint, isRadio := w.(*apapi.Client)
@@ -139,6 +153,12 @@ func (all *downloads) fetch(ctx context.Context, d *download, pass originapi.Pas
 }
 
 func (all *downloads) openAtOrigin(ctx context.Context, want wantedBlob, pass originapi.Pass, from int64) (io.ReadCloser, error) {
+	if want.orOutline && from == 0 {
+		early := all.early.take(ctx, want.digest)
+		if early != nil {
+			return early, nil
+		}
+	}
 	request := originapi.Grounds{Pass: pass}.Request(originapi.PathBlobs + want.digest.String())
 	if want.orOutline {
 		request.Path += "?" + originapi.ParameterOutline

@@ -151,7 +151,7 @@ func (l *lessee) lookUp(ctx context.Context, name string) (signedLookup, error) 
 // askOrigin notes the answer, so that no later start goes back behind it.
 func (l *lessee) askOrigin(ctx context.Context, name string) (signedLookup, error) {
 	t := l.tablet
-	answer, err := t.lookUp(ctx, name, 0)
+	answer, err := t.downloads.early.lookUp(ctx, name)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	_, isLeased := l.held.Catalogue.Find(name)

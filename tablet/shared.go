@@ -45,6 +45,17 @@ func (c *byDigest[T]) get(digest title.Hash) *T {
 	return pointer.Value()
 }
 
+func (c *byDigest[T]) has(matches func(*T) bool) bool {
+	for _, value := range c.values.Range {
+		pointer, _ := value.(weak.Pointer[T])
+		known := pointer.Value()
+		if known != nil && matches(known) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *byDigest[T]) put(digest title.Hash, value *T) {
 	pointer := weak.Make(value)
 	c.values.Store(digest, pointer)

@@ -130,7 +130,12 @@ func (o *origin) serveLookup(w http.ResponseWriter, r *http.Request) {
 		lookup.State, lookup.Version, lookup.Manifest = originapi.Live, 1, o.manifest
 	}
 	signed, _ := lookup.Sign(o.authority)
-	_, _ = w.Write(signed)
+	if lookup.State != originapi.Live || !r.URL.Query().Has(originapi.ParameterOutline) {
+		_, _ = w.Write(signed)
+		return
+	}
+	outline, _ := title.Outline(o.objects[o.manifest.String()])
+	originapi.ServeWithOutline(w, r, signed, bytes.NewReader(outline))
 }
 
 // serveObject makes each outline anew, as a node does for a title that it has not been asked for lately.

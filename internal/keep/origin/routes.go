@@ -263,6 +263,6 @@ func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, non
 		return err
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	wire.CBOR.WriteEncoded(w, answer)
+	s.writeLookup(w, r, lookup, answer)
 	return nil
 }
