@@ -87,7 +87,7 @@ func (c *controller) identify(ctx context.Context) (index int32, ok bool) {
 // the backup has to be added again, and its old index may then be another's.
 func (c *controller) awaitOtherIndex(ctx context.Context) (index int32, changed bool) {
 	known := c.era()
-	for pause.For(ctx, eraPoll) {
+	for pause.For(ctx, pause.Chore(eraPoll)) {
 		era := c.era()
 		if era != known {
 			index, ok := c.identify(ctx)

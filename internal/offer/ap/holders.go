@@ -38,6 +38,8 @@ type holderMap struct {
 	tracks   *tracks
 	granter  *granter
 	saving   sync.Mutex // held by saveForRestart
+	// due is raised when the placement may have changed.
+	due signal
 	// last is the map in use, unless that is from before a restart. Only followMap uses it.
 	last agent.HolderMap
 }
@@ -85,6 +87,9 @@ func (m *holderMap) followMap(ctx context.Context) {
 		number, table := m.holder.Record().Number, m.holder.Table()
 		m.mu.Unlock()
 		due := table != (placement.Digest{}) && number != held.number && whereabouts.Outdated(table == held.table, time.Since(held.at).Seconds())
+		if !due {
+			m.due.waitAtMost(ctx, mapSpread) // A map grows old by itself too.
+		}
 		if !due || !m.upstream.connected() {
 			wait = mapPoll
 			continue

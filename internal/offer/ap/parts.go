@@ -115,7 +115,7 @@ func (d *Daemon) assembleServing() {
 
 func (d *Daemon) assembleControl() {
 	d.granter = &granter{core: d.core, sender: d.sender, puller: d.puller, filler: d.filler, tracks: d.tracks, wake: time.NewTimer(0)}
-	d.holderMap = &holderMap{core: d.core, upstream: d.upstream, tracks: d.tracks, granter: d.granter}
+	d.holderMap = &holderMap{core: d.core, upstream: d.upstream, tracks: d.tracks, granter: d.granter, due: newSignal()}
 	d.controller = &controller{
 		core: d.core, upstream: d.upstream, keeper: d.keeper, revoked: d.revoked, openness: d.openness, settings: d.settings, busy: d.busy,
 		station: station{core: d.core, tracks: d.tracks, service: d.service, following: d.following},
@@ -134,6 +134,7 @@ func (d *Daemon) assembleLeases() {
 func (d *Daemon) followHolder() {
 	d.sender.withdrawUnplaced()
 	d.fillDue.raise()
+	d.holderMap.due.raise()
 	d.upstream.withAgent((*agent.Agent).Changed)
 	d.offersChanged()
 }
