@@ -36,7 +36,7 @@ Large drills keep their threads busy anyway.
 
 My wrong guess was that pieces are the cost. Halving their number gained 2%.
 
-Not built: an access point that sends signs of life to all its waiting tablets at once, unasked. It could save half of that row and its wake-ups, about 7% in all.
+[The wake-ups have since been counted by cause](wake-ups.md).
 
 ## What the comparison found
 The drill had become 72% late where 04da27c's was 68% and the simulator 67%. Full backhauls carried a tenth less.

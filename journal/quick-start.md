@@ -37,9 +37,12 @@ I first took such a link to be four times slower than configured, so a new table
 But on the players' road of 40 s the loss rose from 0.60 to 0.735, and Shaka by itself loses 0.675. That broke the older aim that no player does worse through the tablet, and its test.
 
 Counting the earlier start in that test's loss would have passed it by 0.035, less than Shaka's own start varies. So the test stands, the doubt is gone, and a start may take 0.6 s. A new tablet then begins one rung up, as Shaka does.
-**The aim is missed, at 1.59.** The table of simulations above is of half a second.
+That missed the aim, at 1.59. The table of simulations above is of half a second.
 
-Next to try: ask for the outline in the look-up's round trip, and for the first chunk while the view is being saved. Each should gain about 60 ms. The outline's own pace could show a slow link.
+**The outline now comes in the look-up's answer, which gives 1.43:** 701 to 706 ms against 765 to 774, in three alternating runs of five starts.
+The signed answer is then a header, so a slow link delays it no more than before. A second request by name would have needed a connection of its own, and a route.
+A tablet asks so only out of range, and only for a title that it has no manifest of. Otherwise it would pay for 32 kB that it doesn't need. An earlier origin ignores the query.
+The simulator still charges both round trips.
 
 ## The chunks after the first
 In a crowded city a view's first five chunks had 8% of all loss. A third of first chunks played in the lowest rung and 1% in the rung above, and two second chunks in five played in one of those two.

@@ -64,6 +64,22 @@ These are Mbps of 20, each the mean of so many runs. Up to 24 ran side by side o
 In the last row the origin sent 4 of the 25 chunks at 60 ms, and 10 at 250. I chose d over c, which would let staging slow a viewer's urgent chunk.
 Telling the scheduler of only 0.6 of each pull's rate kept the link as full, but with ten pulls at 2 Mbps each. Connecting anew whenever that looked quicker, and not only on an idle link, gained nothing.
 
+### One window for all
+
+A trace at 5 Mbps and 250 ms had four pulls open, each with its fixed part of the path. Together they overflowed the queue, and the one with the grant lost most often and crawled at 0.4 Mbps.
+A buffer can't shrink in mid-request, but `TCP_WINDOW_CLAMP` can. So the open pulls now divide 1.2 windows among them, anew at each piece. These are Mbps at 250 ms, with 12 neighbours, where a plain download gets 4.7 and 18.5.
+
+| | 5 Mbps: origin | neighbours | 20 Mbps: origin | neighbours |
+| --- | --- | --- | --- | --- |
+| fixed parts | 4.3, 4.4 | 3.7, 3.7, 4.1 | 17.5, 17.5 | 14.9, 15.0, 16.7 |
+| credit the gauge with more of the other pulls' bytes | | 3.8, 3.9, 4.2 | | 14.8, 15.2, 15.3 |
+| that, and connect anew to a neighbour that crawls | | 3.4, 3.6, 4.2 | | 15.0, 15.1, 16.0 |
+| about 1.45 windows in all | 4.5 | 4.2, 4.3 | 18.1 | 16.2, 16.5 |
+| **1.2 windows in all** | 4.5, 4.5 | 4.3, 4.4 | 18.0, 18.2 | 16.0, 16.1, 16.4, 16.7 |
+| that, and connect anew to a neighbour | | 3.1, 4.3 | | 16.4, 16.5, 16.7, 16.9 |
+
+My first guess was the gauge, which had fallen to 3.2 Mbps. That was only an effect. At 100 Mbps the origin's pulls went from 77 to 83, and at 10 and 60 ms nothing changed.
+
 ## The window
 
 - `SO_RCVBUF` is capped at 212,992 bytes on most kernels, and turns their own tuning off. Larger windows now go back to that tuning, by `SO_BUF_LOCK`.
@@ -101,7 +117,7 @@ Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s 
 
 ## What is left
 
-- Relays from neighbours miss nine tenths of a plain download at 250 ms, as do all relays at 5 Mbps there. [The grid](../docs/performance/access-point.md#the-backhaul) lacks neighbours at 100 Mbps.
+- Relays from neighbours miss nine tenths of a plain download at 20 Mbps and 250 ms. [The grid](../docs/performance/access-point.md#the-backhaul) lacks neighbours at 100 Mbps.
   Each neighbour of the benchmark stores the whole film, which took 5 GB a run until it was cut to 25 chunks. They should share it out.
 - Neighbours over a long round trip. Connections that are kept for a few chunks would spare most slow starts.
 - The simulator has no slow start, and runs three fills at any rate.

@@ -129,6 +129,8 @@ Two tests of relays failed on an overloaded machine, with `not-held` for an answ
 
 ## What is left
 
+[wake-ups.md](wake-ups.md) goes on from here.
+
 - **Joins in a jam.** On a tenth of a core, half or fewer are made. Handshakes are a fifth of the time there, and collecting garbage a quarter.
 - **Releases.** The review is still under the lock, and collecting garbage was 39% of the time when last profiled.
 - The simulator has a pull of its own, and shares only the scheduler and the choice of source.

@@ -1,7 +1,7 @@
 # A tablet's processor time
 
 ## The problem
-At 04da27c a tablet took about 21 ms for each MB that it received and played. The aim was a third of that, and was missed. It now takes a little over half, and three quarters while its view lacks a chunk.
+At 04da27c a tablet took about 21 ms for each MB that it received and played. The aim was a third of that. The first changes came to a little over half, and [batches](#batches) to a third.
 The shorter pulse and the tries at the gateway had also made an idle tablet dearer: 9.9 ms a second in range and 23.8 out of it, against 5.7 and 6.5.
 
 `BenchmarkRouterTablet` runs a real tablet and access point behind `htb` at 150 Mbps. A player takes a minute of film, 15 chunks of 3 MB, in its own time, and checks each.
@@ -52,8 +52,29 @@ What it costs: an idle tablet joins up to 0.85 s later, and notices a departure 
 | `SO_RCVLOWAT` of 256 kB while a long body comes | 8.7, 8.8 | No gain, even without the timer that a verdict or a pause in mid-body would need. Within one frame it delays nothing, but TLS hides up to 16 kB, so it would save under one wake-up in three |
 | the meter, its twin and the view overwritten in place: three syncs in place of six, and no new files | 7.6, 7.9 | A power cut can tear such a write. The view has no twin, and the meter would need one to be sound at every moment, also after a failed write |
 
+## Batches
+A second profile had 45% in receiving, of which the cipher and the hash were a third. All 21 runs had four busy cores, seven at a time. The rows differ by one change.
+
+| | ms for each MB |
+| --- | --- |
+| 04da27c | 19.9, 19.9, 20.0 |
+| **with both changes below** | 6.2, 6.7, 7.1 |
+| the same with [one `timerfd`](wake-ups.md#tried-and-left-out), as the next two rows have | 6.3, 6.6, 7.0 |
+| woken for each burst of packets, and not for 256 kB or 15 ms | 7.0, 8.0, 8.2 |
+| a chunk written in one call, and not in pieces of 128 kB | 7.8, 7.9, 8.2 |
+
+So `SO_RCVLOWAT` does gain. The write's noise had hidden that: it was 5% to 28% of the profile, by whether the host had backed the large pages that Linux takes for a large write.
+**Much of the pieces' gain is therefore this virtual machine's,** and a real tablet will see less of it. A batch puts a verdict, or a chunk's end, off by up to 15 ms.
+Bytes also go straight to a waiting reader, and hellos share the wake-up of the other chores. Those two were not measured alone.
+
+## A view that lost its stream
+`TestViewTakesOverTheRoomOfOneThatEnded` once panicked on an overloaded machine. A get can be whole, and wait for the lock, while its stream is stopped. It then still made room for its chunk, by stopping another view's stream, which the test went on to read.
+Such a chunk is now kept only if it fits. A new test shows that order of events; the panic itself did not recur.
+
+Four tests now share `readOnlyWhile`, and others follow the methods that moved from `Tablet` to types of their own. No check changed.
+
 ## What is left
-- **Pulses,** about 4 ms a second while a view lacks a chunk. Each wakes the process twice, and Go's monitor twice. A ping with no answer, judged by TCP's acknowledgement at the next pulse, would spare one wake-up at each end, and notice a roam 40 ms later. A `timerfd` would spare the monitor's.
+- **Pulses,** about 3 ms a second while a view lacks a chunk. Each wakes the process twice, and Go's monitor twice. A ping with no answer, judged by TCP's acknowledgement at the next pulse, would spare one wake-up at each end, and notice a roam 40 ms later.
 - **Tries at the gateway** while somebody waits: 15 ms a second, twice 04da27c's. A third is listing and deleting the neighbour's entry.
-- **The write,** a fifth of the profile, nearly all of it the kernel clearing fresh pages. It is still made under the tablet's lock. Writing each piece to its file as it comes would end that, and whole buffers too.
+- **The write** is still made under the tablet's lock. Writing each piece to its file as it comes would end that, and whole buffers too.
 - The syncs, at 0.75 ms for each MB.
