@@ -240,3 +240,11 @@ put up to 0.3 on suburbs. Each site is now compared with its own past. The trial
 | rush | 0.164, 0.028 | 0.143, **0.029** |
 | power cut | 0.114, 0.033 | 0.099, 0.033 |
 | two hours of a release's night | 0.0053, 0.009 | 0.0044, 0.007 |
+
+### The whole city after round 3
+Seed 1, one run, with no referee: **0.0826 and 20.9% late**, at a cellular load of 0.0298. The slowest 1% of starts take 2.56 s. The aims were 0.070, 18% and 2 s.
+
+That is 7% less loss than the merged code, as the stand-in foretold. But it is only level with round 1 alone, though it has the rules for jams too, which cost 0.002. The stand-in had it well ahead,
+so it ranks today's changes rightly and round 2's tablet perhaps not. Its vehicles are in range 96% of the time, and the whole city's 92%. The 34 lightest districts now play 5.3% of their time in a smaller rung, for round 1's 4.8%.
+
+Next: give the stand-in gaps, or run round 1's tablet on today's plan at full size. Also damp the price of cellular. The window's first minute loses 0.063 and its twelfth 0.087, which looks like the swing that we saw on 1,000 points.
