@@ -117,7 +117,7 @@ Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s 
 
 ## What is left
 
-- Relays from neighbours miss nine tenths of a plain download at 20 Mbps and 250 ms. [The grid](../docs/performance/access-point.md#the-backhaul) lacks neighbours at 100 Mbps.
+- At 20 Mbps and 250 ms, fills get 0.80 to 0.94 of a plain download, and relays from 12 neighbours 0.88. [The grid](../docs/performance/access-point.md#the-backhaul) lacks neighbours at 100 Mbps.
   Each neighbour of the benchmark stores the whole film, which took 5 GB a run until it was cut to 25 chunks. They should share it out.
 - Neighbours over a long round trip. Connections that are kept for a few chunks would spare most slow starts.
 - The simulator has no slow start, and runs three fills at any rate.

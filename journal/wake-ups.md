@@ -60,6 +60,7 @@ Go halves a stack only if under a quarter is in use. A connection's reader waite
 A later Go or a deeper wrapper could undo this unseen, and only `bench/router.sh` would show it.
 
 ## What is left
-- The release misses 140 Mbps. Reading tables is a fifth of its time, and the review is still under the lock.
-- 1.4 MB are to spare there. The holder's list of its copies repeats the store's, for 2.3 MB.
+- Reading tables was a fifth of the release's time. Since all of that gives way to viewers too, two runs gave 141 and 145 Mbps in 56 MB. The review is still under the lock.
+- That drill takes 0.84 and 0.87 of 04da27c's time, side by side on four busy cores.
+- The holder's list of its copies repeats the store's, for 2.3 MB.
 - The simulator still has a pull of its own. It shares the scheduler and the choice of source.
