@@ -195,3 +195,99 @@ At d588fd9, 10,000 schedules had no violation, and all settled. They take about 
 
 The aim is that the backlog does not grow, and that each evening is within 0.015 of a plan from nothing. **That is not met:** ten hours of night have left 11 TB of the second release undone. In this table's run the second night was stopped
 after 7 of its 10 hours, with [a fault that is still open](nights.md#steps-of-the-rest-that-bring-nothing), and the third was not run. With seed 2, the second evening has been 0.009 and 0.018 behind in two builds.
+
+## Other figures from before steps
+
+They are from 8409ca8, unless they say otherwise.
+
+### Chain or single switch
+
+    roadside city small --kind release --warmup 120 --scored 25000 --aps 400 --titles 2000 --disk-share 0.0075
+    roadside sim small --json
+    roadside sim small --json --single-switch --reserve 0.25
+
+This city has one rendition, and disks of 50 GB.
+
+| | `rollout_s` | over the backhaul limit | `fill_bytes` | from the origin | `late_share` in the night |
+| --- | --- | --- | --- | --- | --- |
+| chain | 5,509 | 1.20 | 3.9 TB | 23% | 0.30% |
+| single switch | 4,857 | 1.36 | 3.0 TB | 22% | 0.31% |
+
+The single switch ends sooner only because it keeps a quarter of each disk empty, and so has fewer copies to fill.
+
+### A cut in the whole street city
+
+    roadside city cut --street --kind powercut --warmup 900 --scored 2100
+    roadside sim cut --json
+
+720 of 12,000 access points go within a minute at peak. In the nine minutes after, 1 in 100 of the others loses power, its disk or its backhaul. In all 152 TB
+are lost. This run is at commit 2005353, and took 3.8 processor hours and 18 GB on an AMD EPYC.
+
+| figure | measured | target |
+| --- | --- | --- |
+| loss known within | 7 s | 10 s |
+| the approaches are active after | 122 s | 300 |
+| `repair_early_s` | 586 | 1,800 |
+| `repair_full_s` | 2,182 | see below |
+| bytes moved | 15.0 TB, 17% of it from the origin | |
+| backhaul limit for those bytes | 1,084 s | |
+
+`repair_first_s` is 542, since it counts nothing as done while losses still follow each other within a minute.
+Extra copies stand in for most of what was lost, so a tenth of the lost bytes move. The times leave out the copies that only [exempt](../docs/rollout.md#failures-and-repair) sites could hold.
+
+| seconds after the first loss | what happens | bytes asked for |
+| --- | --- | --- |
+| 0 to 78 | the cut spreads, and is noticed | |
+| to 122 | approaches | 0.4 TB |
+| to 370 | early copies | 2.4 TB |
+| to 586 | early copies of the later losses | 0.1 TB |
+| to 978 | the rest of the grace period | |
+| to 2,018 | the bulk | 12.2 TB |
+| to 2,182 | three more rounds, the last 82 s with no viewers | 1.2 TB |
+
+The target for `repair_full_s` is 1.25 times the limit, grace period aside. That can be read two ways, since urgent repair runs inside the grace period:
+
+| set aside | time | over the limit |
+| --- | --- | --- |
+| the grace period, 900 s | 1,282 s | 1.18 |
+| only the 320 s of it in which no placement was under way | 1,862 s | 1.72: **missed** |
+
+| views in the 35 minutes after the cut | `viewing_loss` | `stall_share` |
+| --- | --- | --- |
+| that cross the dark area | 0.365 | 0.003% |
+| that never enter it | 0.228 | 0.0004% |
+
+### Planning a repair
+
+    roadside city powercut --kind powercut --warmup 60 --scored 60
+    go test ./internal/plan -run '^$' -bench Repair -benchtime 1x -scenario "$PWD/powercut"
+
+That is the whole city with one rendition, no budgets and no grace period, on four cores of an AMD EPYC. The target is 5 s.
+
+| placement | seconds to plan | bytes, as a share of all placed | most loaded access point, over the mean | largest share | whole placement |
+| --- | --- | --- | --- | --- | --- |
+| approaches | 2.7 | 0.03% | 1.40 | 4.0 kB | 17 MB |
+| early | 2.3 | 0.13% | 1.13 | 4.1 kB | 18 MB |
+| bulk | 2.8 | 0.26% | 1.07 | 4.5 kB | 22 MB |
+
+### The lower bound
+
+`roadside plan DIR --json --bound`, without ladders. These figures and those below are from before e1f7915, which made the planner weigh misses by backhaul
+and so raised them by 0.1 to 0.3 points.
+
+| scenario | our plan | no placement can beat | distance |
+| --- | --- | --- | --- |
+| the reference `evening` | 29.8% | 24.0% | 5.8 points |
+| a Porto district of 2,000 access points, with 8,000 titles | 32.4% | 26.5% | 5.9 points |
+
+The bound is for disks filled as far as ours. It lets fractions of copies cover a journey with no overlap, so the best real placement is above it.
+
+### Ranking anew
+
+`go test ./internal/plan -run '^$' -bench 'Release|AnotherDay' -benchtime 1x -scenario DIR`, on Porto districts of 2,000 access points
+with 8,000 titles:
+
+| change | bytes moved | links | most loaded access point, over the mean | largest share | miss after | from nothing |
+| --- | --- | --- | --- | --- | --- | --- |
+| another day's contacts and views | none | 0 | | | 32.7% | 32.3% |
+| a release of 1,500 titles | 18.8% | 4 | 1.10 | 6.5 kB | 31.1% | 31.0% |

@@ -87,9 +87,19 @@ A step now keeps those cut-offs in early lanes, and wherever a planned holder is
 Once a newer release has come, the last one's views are scaled to bear out their forecasts no better than older titles do. The planner alone then moves 81 GB a site on the second night, for 82.
 What that gains viewers has not been measured.
 
+## The second evening
+It loses 0.0781, and a plan from nothing 0.0684. The planner's miss is 46.9% against 44.6%. Of that, 0.9 points are gaps, and 1.4 the rest that is still put off and the room kept for it.
+
+| guess | trial |
+| --- | --- |
+| The lower bid starves the busiest sites | No. With 0.3 that evening loses 0.0795, and the night has 1.22% late for 1.14% |
+| The day's backhaul closes it | Perhaps not. I stopped a whole day after 13.5 hours and 29 processor minutes. The miss was 46.4%, and the gaps had grown from 1.1 to 1.5 TB |
+
+That day also had 155 rounds of early repair in its 3.5 hours of daylight. Those that I read were of about 100 MB or less, and each gained a few chunks. I suspect a busy site that lacks chunks which all must hold, and is asked for 30 s' worth a round.
+
 ## Left
-- The whole city's night. With a hundredth of its viewers, its first 21 minutes took 505 s of processor time, for 13 placements.
-- Whole days. The planner alone, with every step filled, stays within 0.14 to 0.31 points of a plan from nothing over seven nights.
+- Whole days, and the second evening. Gaps that a site has filled ahead may need steps of their own, and the last steps could keep less room free.
+- The whole city's night. 2,000 points take 52 processor minutes, and 180 of their 204 placements are small rounds of early repair. Viewers alone would take the whole city about 2.6 hours.
 
 ## Tests that changed
 | test | why it is as strict |
