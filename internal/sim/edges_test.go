@@ -34,18 +34,25 @@ func TestViewersAndFillingShareTheOriginsLink(t *testing.T) {
 	for title := range int32(20) {
 		live.Events = append(live.Events, scenario.Event{Kind: scenario.Republish, Target: title})
 	}
-	sent := map[bool]float64{}
+	// The floors count only whole transfers. The ceiling also counts the part in time of those that end later.
+	whole, sent := map[bool]float64{}, 0.0
 	for _, row := range logOf(t, city, live, sim.Scatter) {
 		kind, start, end, from := row[0], number(t, row[1]), number(t, row[2]), row[8]
-		if start < city.ScoreToS && from == "" && slices.Contains([]string{"fill", "pull", "cellular"}, kind) {
-			inTime := min((city.ScoreToS-start)/(end-start), 1)
-			sent[kind == "fill"] += inTime * number(t, row[7])
+		if from != "" || !slices.Contains([]string{"fill", "pull", "cellular"}, kind) {
+			continue
+		}
+		bytes := number(t, row[7])
+		if end <= city.ScoreToS {
+			whole[kind == "fill"] += bytes
+			sent += bytes
+		} else if start < city.ScoreToS {
+			sent += bytes * (city.ScoreToS - start) / (end - start)
 		}
 	}
 	capacity := scenario.BytesPerSecond(city.OriginMbps) * city.ScoreToS
-	require.Greater(t, sent[true], 0.1*capacity)
-	require.Greater(t, sent[true]+sent[false], 0.9*capacity)
-	require.Less(t, sent[true]+sent[false], capacity)
+	require.Greater(t, whole[true], 0.1*capacity)
+	require.Greater(t, whole[true]+whole[false], 0.9*capacity)
+	require.Less(t, sent, capacity)
 }
 
 func TestAWipedCacheLosesWhatItHadPulled(t *testing.T) {
