@@ -268,3 +268,18 @@ These are as strict.
 | A plan that is due follows a release | The new row follows no release | Open: it wants a test in faultsim |
 
 It also saw 6 to 8 early copies stay short for 1,600 s at a site that is 75 times slower than it knows, while later chunks arrived. That is not traced.
+
+## A fourth reader, of the changes since b28e8f6a
+| test | verdict | why |
+| --- | --- | --- |
+| `TestViewersAndFillingShareTheOriginsLink` | Eased, and now as strict again | After it had failed, parts of unfinished transfers were counted towards its floors. They now count only towards its ceiling. Filling has 10.4% of the link, where it needs 10% |
+| `TestCutOffsAreKeptOnly...`, less its power cut | A rule [reversed on purpose](levels-only.md) | Its successor has the same six sites down, and asks for no bytes and no shortfall |
+| `TestOnlyOperatorsAndPeersGetIn` | A rule [changed on purpose](roles.md) | A monitor may list titles. All other callers are refused as before |
+| `TestTablesSlowDownWhileTheLeadersPulseIsLate`, removed | Replaced | Its function is gone. `TestTablesNearlyFillALink...` bounds the queue itself, at 60 and 100 MB/s |
+| `firstPlacementOfALeaderThatHears` | As strict | It skips a commit that has no placement, within the same 30 s. Both callers begin with none pending |
+| `TestANodeThatBeginsNoMoreReadsIsNotHealed` | As strict | The same body, in its own process. The cause of its one failure is known only by reading |
+| `TestUrgentRepairYieldsToDeadlinesButNotToStaging` | As strict | The old order still passes, but stages nothing. `TestTabletsAreToldWhatUrgentFillTakes` has that refusal |
+| `TestNewsIsCharged...` | As strict | One call became two, as in the simulator |
+| `steppedTown`, `blackOut`, `watch`, `readOnlyWhile` | As strict | Only moved: the same faults, draws and limits |
+| The drill's judge and audit, and the stopwatch | As strict | Batches are checked against their hashes, and the same copies are counted. Only offers after a run's end are left out of its score |
+| The rest | As strict | Renamed calls, more cases, or more tests at once |
