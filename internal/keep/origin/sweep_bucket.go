@@ -44,7 +44,7 @@ func (c *bucketCustodian) sweep(ctx context.Context, request sweepRequest) error
 	if uploads == 0 {
 		return c.sweepInSteps(ctx, hold, g, request.revision, unended)
 	}
-	resumeAt := began.Add(max(healRetry, listShare*time.Since(began)))
+	resumeAt := time.Now().Add(max(healRetry, time.Since(began)))
 	err = c.sweepInSteps(ctx, hold, g, 0, unended)
 	if err != nil {
 		return err
