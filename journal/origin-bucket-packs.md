@@ -49,6 +49,7 @@ A sweep of a bucket deleted every uncommitted upload, so a night's purges would 
 - On an empty folder, three parts of a node each read the same manifest. An outline is now loaded once.
 - A pack that had lost its end gave an error, where it should count as damaged. The status 416 now says so, whatever the body.
 
+- A sweep that had spared uploads waited 20 times its listing's time. On a slow bucket, `s3-purge-starves-publish` then saw no deletes for a minute. It now waits that time once.
 - A test of mine opened the bucket again while a stopped node's delete of a manifest could still be on its way. Its node now comes back by another door.
 
 Six faults were planted together: no packs in the commit's fence, no reading back, no copying out, no wait for all nodes, no sparing of uploads, and no early record of the keys. Each one's test failed.

@@ -28,13 +28,14 @@ A publish of one chunk took 8 ms of processor time on the three nodes together, 
 | a reading of the manifest on all nodes, which `Put` does anyway | | removed |
 
 The rest is flat. A route for many commands at once was not built: etcd's five keys and a node's files for each title would remain, and a real night has 4,500 commands in hours.
-etcd applies them one at a time, in about 0.1 ms each, so more cores should help until several thousand a second.
+etcd applies them one at a time, in about 0.1 ms each, so more cores should help until several thousand a second. That is not shown: 60 nights ran at 203 a second beside other tests, and 400 at best.
 
 ## A start's p99 in a night
 
 The benchmark's night is not paced, and fills whatever cores it has. In a trace, starts waited for no lock of the store or the catalogue. Nearly all their waiting was in
 etcd's read of the head, which needs a turn of the processor on two nodes. And 62% of a node's time was the index saying that a new chunk is absent, three times for each.
 That is now twice. A Bloom filter of our own in front of the index would remove most of the rest, and was not built.
+In two short nights afterwards, at under a million chunks, the p99 went from 20 to 85 ms, and the lookup's alone from 11 to 37. So the other requests slow as much, which points to the cores too.
 
 ## Tests that changed
 
