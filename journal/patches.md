@@ -68,9 +68,6 @@ One run each, from an origin whose titles were already published. The second als
 Agents of 04da27c ran against the new origin too, 300 of them. They got every table whole, and their repairs were as prompt as before.
 
 ## What is left
-- **The first cut at full size took 76 s, and the origin then needed ten minutes to settle.** etcd kept losing its majority, and the agents opened some 60,000 streams. The three cores were full,
-  and one repair took 17 to 33 s to plan on what was left of them. I have not shown that the processor was the only cause.
-- On 32 cores the rate allows a first plan in 8 s. That is arithmetic.
+- The first cut at full size took 76 s, and etcd kept losing its majority. [busy-leader.md](busy-leader.md) goes on from there, and replaces the rate.
 - A placement is still encoded, stored and decoded whole: 20 MB, 0.3 s on the leader and 0.55 s on each other node.
 - The agents fetch no map of holders. After a repair, 12,000 real ones would cost the nodes 110 s of processor time and 5.5 GB.
-- `control-plane.sh watched` has not run to its end. With 3,000 agents on shared cores it was still in its activation when its eight minutes were up.

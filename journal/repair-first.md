@@ -52,5 +52,4 @@ The whole status had held the lock for 14, 70 and 235 ms, in another test. A sur
 
 ## What is left
 
-- The benchmark has run at its full size only on three cores. See [patches.md](patches.md).
-- A plan that is overtaken still uses the processor. With a planner that can be paused, the repair would have all cores.
+See [busy-leader.md](busy-leader.md), which has the full size, and a plan that rests for a repair.
