@@ -112,7 +112,7 @@ The throttle was tuned on a model of a queue that the node can't see (`throttle_
 | what it answered, less up to a quarter by the lateness of echoes | 0.85, 0.70, 0.38 | |
 | what the echoes show to have got through, less what drains the queue in 4 s | 1.00, 1.00, 1.00 | The third row. The share swung between 0.02 and 1: demand was reckoned by the newest share, not by the one under which a question had been sent |
 | the same, but nine tenths of the last rate at least | 1.00, 1.00, 0.93 | The fourth row. Each garbage collection, every 9 s, cut the rate further than it grew back |
-| **the recent peak of what got through, less the same** (43ad6ec) | 1.00, 1.00, 1.00 | [The figures](../docs/performance/control-plane.md#overload) |
+| **the recent peak of what got through, less the same** (43ad6ec) | 1.00, 1.00, 1.00 | [The figures](#overload) |
 
 Those are for the minute after the first 15 s. In those 15, the kept one gives 0.71 at twice capacity and 0.17 at four times, while the first seconds' queue drains.
 
@@ -187,3 +187,70 @@ One run each of `bench/control-plane.sh all`, with 12,000 agents.
 | all three nodes restarted: all are up | 12.8 s | 12.8 s |
 
 Most of that difference is in the load tool, whose agents each decoded the table, and took the origin's processors.
+
+## Runs that have not been repeated since
+
+### Agents
+
+Three origin nodes and all the agents, with no tablets, on one otherwise idle 32-core machine, over loopback with TLS, at f94269b.
+The origin holds 8,000 full-length titles, which the real planner places.
+
+    mkdir run && cd run
+    WATCH_S=50 ../bench/control-plane.sh all EVENING     # 12,000: the reference scenario
+
+    roadside city big --aps 48000 --history 1200 --warmup 1 --scored 1
+    WATCH_S=50 ../bench/control-plane.sh carry big       # 48,000
+
+| | target for 12,000 | 12,000 | 48,000 |
+| --- | --- | --- | --- |
+| switch after an activation, p99: the first placement, and a superseding one | 2 s | 0.15 and 0.16 s | 1.17 s; no second within the run |
+| cores, each follower | 2 | 0.50, 0.51 | 1.87, 1.87 |
+| cores, the leader | 2 | 0.68 | 2.76 |
+| resident memory, a follower and the leader | | 1.6 and 2.2 GB | 3.2 and 4.4 GB |
+| streams lost up to and through the first plan | | 0 | 0 |
+| `GET /v1/status`, p50 and p99 | 100 ms | 34 and 53 ms | 55 and 179 ms |
+| `GET /v1/aps`, p50 and p99 | | 40 and 59 ms | 151 and 323 ms |
+| the leader is killed and restarted: a leader answers, and all are up | 5 and 30 s | 2.0 and 2.5 s | not run |
+| all three are killed and restarted: the same | 30 s for all | 3.0 and 12.8 s | 14.4 and 21.5 s |
+| declared down in those restarts | 0 | 0 | 0 |
+
+A switch time is that of the slowest process of agents. Cores are means over 30 s with no planning.
+The two API times are of 100 requests each, on a new TLS connection, through a node that does not lead.
+
+### Four times the city
+
+48,000 agents, 8,000 titles of four rungs, and the guides and starts of 240,000 tablets, five at each access point. **The origin carries that load. An activation,
+revocations, the loss of its leader and twice its capacity have not been shown at this size.**
+
+Five nodes had a virtual machine each: the leader 8 cores and 32 GB, and the others 5 cores and 20 GB. Five more of 4 cores ran the agents. A process could have only
+20,000 file descriptors there, and so 12,500 connections. The run was at 43ad6ec, less the last changes to publishing.
+
+    roadside city big --aps 48000 --street --history 1200 --warmup 1 --scored 1
+    setup big; agents FIRST 9600 5; place    # functions of bench/control-plane.sh
+
+| phase | guides a second: answered, shed, failed | their p99 | starts a second: made, failed | taken for dead |
+| --- | --- | --- | --- | --- |
+| planning, for 19 minutes on 4 cores | 11,950, 40, 0 | 28 ms | 159, 0 | 0 |
+| the plan's table goes out, for the first 30 s | 11,040, 400, 540 | 370 ms | 156, 0 | 0 |
+| four minutes in which [reads of the status held up the leader](#the-status-stalled-the-leader), and up to 36,300 access points were reconnecting | 3,560, 1,890, 4,840 | 1.1 s | 55, 79 | 0 |
+
+| while the leader plans | cores | cores of the machine's network | sent | most memory in the run |
+| --- | --- | --- | --- | --- |
+| the leader | 5.7 | 1.2 | 29 MB/s | 21.7 GB |
+| each other node | 1.5 to 1.8 | 1.0 to 1.2 | 26 MB/s | 6.2 to 6.4 GB |
+
+A p99 is that of the median second. Before the first placement an answer names no copies, so it is smaller and cheaper than a usual one.
+
+### Overload
+
+`CROWDS="30 45 60 80 120" bench/control-plane.sh tablets DIR`, on `roadside city DIR --aps 1500 --titles 300 --history 600 --warmup 1 --scored 1`, at 633ba22.
+Three nodes share one core (`ORIGIN_PREFIX="taskset -c 0"`), and the agents have three. Starts grow with the guides. Each figure is for 20 s, on a machine that was otherwise busy.
+
+| guides offered a second | 2,250 | 3,375 | 4,500 | 6,000 | 6,750 | 9,000 | 13,500 | 18,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| answered, in one run | 1,995 | | 2,184 | | 2,650 | **2,952** | 1,685 | 2,452 |
+| in another | 2,183 | 3,273 | 2,464 | 3,262 | | **3,610** | | |
+
+From 1.7 to 3 times its best, it kept 90 to 100% of that. **It kept only 68 and 74% at 4,500,** and 57 to 83% beyond four times.
+No start failed up to 9,000. Neither run lost its leader or took an access point for dead. At the usual 375 guides a second, an activation and 1,000 revocations
+cost under 1% of the guides. A killed leader was replaced in 3.4 and 3.7 s.
