@@ -99,7 +99,7 @@ That day also had 155 rounds of early repair in its 3.5 hours of daylight. Those
 
 ## Left
 - Whole days, and the second evening. Gaps that a site has filled ahead may need steps of their own, and the last steps could keep less room free.
-- The whole city's night. 2,000 points take 52 processor minutes, and 180 of their 204 placements are small rounds of early repair. Viewers alone would take the whole city about 2.6 hours.
+- The whole city's night. 2,000 points take 52 processor minutes, and 184 of their 204 placements are small rounds of early repair. Viewers alone would take the whole city about 2.6 hours.
 
 ## Tests that changed
 | test | why it is as strict |
