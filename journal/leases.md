@@ -90,3 +90,6 @@ The tablet's mock access point can offer leases. In test/outside, opening a titl
 - A mark in etcd of what has settled would spare the wait after a node's start.
 - Each start by lease first waits 0.5 s for the origin. A tablet that has just seen it fail need not.
 - Access points fetch manifests from the origin alone: up to 1.4 GB each when leases are switched on.
+
+## The read after a commit
+Each answer first read the catalogue through a majority, even with leases off. So a node that lost its majority just after a commit could no longer acknowledge it. Its own etcd has applied the commit by then, and it now reads that.

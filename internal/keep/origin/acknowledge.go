@@ -92,8 +92,17 @@ func (s *service) leasesAgainst(ctx context.Context, in, out any) (time.Duration
 	if wait == nil {
 		return 0, nil
 	}
-	err := s.catalogue.Sync(ctx)
+	err := s.syncOwnWrites(ctx)
 	return wait(), err
+}
+
+// syncOwnWrites waits until the mirror has all that this node has written or read. Its own etcd has applied
+// that, so a majority that is lost just after a commit doesn't lose the caller its answer.
+func (s *service) syncOwnWrites(ctx context.Context) error {
+	if s.member != nil && s.catalogue.SyncHere(ctx) == nil {
+		return nil
+	}
+	return s.catalogue.Sync(ctx)
 }
 
 // recordPublished enters a version in the history, once it may be acknowledged.
