@@ -61,3 +61,53 @@ These follow from the design, or are limits in the docs:
 - An origin whose clock is behind opens a title that has ended. The docs name only a clock that is ahead.
 
 Not tried: a bucket or an outside etcd, five nodes, a salvage, revoked credentials, DASH and DRM, a city's load, and real partitions between origin nodes.
+
+## A second check: cards, stocks, leases and nodes that only serve
+
+It was made in the same way, by a model that had written none of that code, from 19:35:02 UTC on the same day. The town had three voting nodes, one that only serves, three sites,
+a tablet with a stock and no cellular, a stand-in licence server, and leases of 3 s. It began at 8078a29c, and was restarted on 7057e63b, 2a88e65c and abc273d4.
+
+One sweep has 9,010 requests, to all seven servers, with each of 18 passes: none, other titles', the lists', and edited look-ups and leases. It searches each answer for the film's
+chunks, hashes, manifest, outline, init section, poster and synopsis. For an open title it finds each of those.
+
+### Faults
+
+| trial | at first | cause | now |
+| --- | --- | --- | --- |
+| A title's card is fetched, and the title is then postponed | Both sites that had cached it gave the poster and synopsis, with no pass | Only cached manifests were checked | Refused. It needs the origin's word, or its own version's pass |
+| A lease is asked for with a mark from the future | 33 requests found an embargoed film's first second | The changes had each title with a date between the mark and now | A mark's time counts as now at the latest |
+
+The checker wrote both fixes, and their three tests failed first. A cached card now costs a `HEAD` at the origin, and a site that is cut off gives one only by a lease. This was not measured under a city's load.
+Taking any good pass would have been cheaper, but gives one title's card for another's pass.
+
+### What held
+
+| trial | result |
+| --- | --- |
+| `?outline` on blobs and look-ups, cards, both lists, `Idle` requests, `/v1/download`, `/v1/licence`, leases, and the routes for neighbours and nodes | Nothing of a film that was never open, over HTTP or frames, or with an open catalogue |
+| A lease with another entry, manifest, tracks, place or proof, or with two extracts | Nothing |
+| An open version's look-up or lease, once an embargoed one has replaced it, or has followed its purge | Nothing of the new one |
+| Every origin node dead, and a lease for another title | That title, and nothing of the film |
+| A monitor, and a publisher | The manifest's hash. The publisher also got the manifest and the card, as the docs say. Neither got a chunk |
+| The stock | All 1,200 chunks of an open title, and none of two embargoed ones. The list had lost a postponed title by the acknowledgement |
+| The node that only serves is paused through a postponement, and wakes with the voters paused | 503, or no answer in 4 s |
+| The voters are restored under it, and a title that it had cached comes back under embargo | 404, after at most one 503 |
+| A tablet is revoked | 403 for look-ups, leases and cards, on its open connections |
+
+Four further towns had 3,265 publishes, postponements, withdrawals and purges, and 92 kills and pauses. One had leases. Each answer had to be true at some moment between its request and its end.
+
+| recorded | result |
+| --- | --- |
+| 115,202 look-ups through the node that only serves; 15,677 lists and 16,637 manifests from it and a voter | None was stale. With the look-ups' times moved by 0.3 s, the same judge found over a thousand in each town |
+| 6,627 starts around 16 kills of that node alone | None failed, and the slowest took 0.5 s |
+| 5,659 starts around 12 pauses of it | None failed, and the slowest took 2.1 s |
+| 7,818 starts while voters failed too | 8 failed, each while all three voters were killed and had not served for 7 s |
+
+### What is left
+
+- A lease is a pass for 24 hours, whatever its term. So with leases on, a film that was open by mistake for a third of a term can be had for a day by every tablet that was in range.
+- A lease's changes have a hash of each closed title's name. That shows how many there are, and confirms a guessed name, as a look-up does.
+- A list that named a title while it was open can still be had by its hash, by the code. It has the name, the details and the card's hash.
+- Just after a purge, sites gave the cached manifest to a pass from before it. Four seconds later they didn't.
+
+Not tried: a bucket, a full disk, wrong clocks, programs of 04da27c, a real licence server, and a city's load.
