@@ -64,7 +64,7 @@ Not tried: a bucket or an outside etcd, five nodes, a salvage, revoked credentia
 
 ## A second check: cards, stocks, leases and nodes that only serve
 
-It was made in the same way, by a model that had written none of that code, from 19:35:02 UTC on the same day. The town had three voting nodes, one that only serves, three sites,
+It was made in the same way, by a model that had written none of that code, from 19:35:02 to 20:05:20 UTC on the same day. The town had three voting nodes, one that only serves, three sites,
 a tablet with a stock and no cellular, a stand-in licence server, and leases of 3 s. It began at 8078a29c, and was restarted on 7057e63b, 2a88e65c and abc273d4.
 
 One sweep has 9,010 requests, to all seven servers, with each of 18 passes: none, other titles', the lists', and edited look-ups and leases. It searches each answer for the film's
@@ -84,6 +84,8 @@ Taking any good pass would have been cheaper, but gives one title's card for ano
 
 | trial | result |
 | --- | --- |
+| 86 sweeps, or 774,727 requests, for a film that every site held whole | Nothing |
+| Its first moment, 20:05:23 | None of 7,109 polls was answered early, and every route opened within 0.07 s. The tablet played the first 150 chunks, all right and all counted as placed, under the same placement |
 | `?outline` on blobs and look-ups, cards, both lists, `Idle` requests, `/v1/download`, `/v1/licence`, leases, and the routes for neighbours and nodes | Nothing of a film that was never open, over HTTP or frames, or with an open catalogue |
 | A lease with another entry, manifest, tracks, place or proof, or with two extracts | Nothing |
 | An open version's look-up or lease, once an embargoed one has replaced it, or has followed its purge | Nothing of the new one |
@@ -102,6 +104,7 @@ Four further towns had 3,265 publishes, postponements, withdrawals and purges, a
 | 6,627 starts around 16 kills of that node alone | None failed, and the slowest took 0.5 s |
 | 5,659 starts around 12 pauses of it | None failed, and the slowest took 2.1 s |
 | 7,818 starts while voters failed too | 8 failed, each while all three voters were killed and had not served for 7 s |
+| A fifth town on abc273d4, with 364 changes and 17 faults | None of 16,859 such look-ups was stale, and none of 2,056 starts failed |
 
 ### What is left
 
