@@ -36,7 +36,7 @@ func (l *Leader) choose(now float64) *Job {
 		return l.jobs.repairJob(now, ReasonSettle)
 	}
 	// A link also waits out the few seconds before a change in the fleet is repaired, or the repair would wait for the link.
-	earlyWanted := repair == ReasonEarly || l.snapshot.underWay() && l.census.lost+l.census.back > 0
+	earlyWanted := repair == ReasonEarly || l.snapshot.underWay() && l.agenda.earlyIsComing(now)
 	planGoes := !l.aside.running() && l.agenda.planDue(now) && !l.agenda.stepWaits(now, repair) && (!earlyWanted || l.agenda.plansTurn(now))
 	switch {
 	case planGoes && l.aside.finished:

@@ -64,6 +64,12 @@ func (t *turn) noteYield(left int64) {
 // planActivated also ends a turn in which repair found nothing to do, and left the plan pending.
 func (t *turn) planActivated() { *t = turn{since: t.since} }
 
+// earlyIsComing reports whether a repair of early chunks will be due once the fleet is quiet.
+func (a *agenda) earlyIsComing(now float64) bool {
+	unfinished := a.snapshot.State.Active.Reason.Urgent() && a.repaired < stages[ReasonEarly]
+	return a.census.lost+a.census.back > 0 || unfinished && !a.fleetChanges.over(now)
+}
+
 // plansTurn reports whether a plan that is due goes before a repair of early chunks that is due too.
 func (a *agenda) plansTurn(now float64) bool {
 	active := a.snapshot.State.Active
