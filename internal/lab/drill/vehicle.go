@@ -149,7 +149,7 @@ func (d *Drill) watch(ctx context.Context, open Opener, index int32, player *sco
 		return
 	}
 	defer view.Close()
-	for next, at, more := player.Need(); more; next, at, more = player.Need() {
+	for next, at, more := player.Need(); more && d.now() < player.End(); next, at, more = player.Need() {
 		// A tablet that chooses rungs is asked at once, and answers when it has chosen.
 		if next > v.First && d.options.renditions().Count == 1 && !d.sleepUntil(ctx, at-askAhead) {
 			return
