@@ -222,7 +222,7 @@ func (l *Leader) repairStatus(now float64) *Repair {
 		r.Stage, r.Since = "approaches", pending.LostSince
 	case pending != nil && pending.Reason == ReasonBulk:
 		r.Stage = "bulk"
-	case found.Stage < stages[ReasonEarly] || c.lost > 0:
+	case pending != nil && pending.Reason == ReasonEarly, found.Stage < stages[ReasonEarly], c.lost > 0:
 		r.Stage = "early"
 	case r.GraceSecondsLeft > 0:
 		r.Stage = "grace"
