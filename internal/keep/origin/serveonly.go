@@ -31,8 +31,11 @@ import (
 // DefaultCacheBytes is that of Config.
 const DefaultCacheBytes = 20e9
 
-// cutOffAfter outlasts an election.
-const cutOffAfter = 3 * time.Second
+const (
+	// cutOffAfter outlasts an election.
+	cutOffAfter   = 3 * time.Second
+	askAgainEvery = 250 * time.Millisecond
+)
 
 func (c *Config) completeServeOnly() error {
 	c.ServeOnly, c.CacheBytes = originapi.HostPort(c.ServeOnly), cmp.Or(c.CacheBytes, DefaultCacheBytes)
@@ -106,6 +109,15 @@ func (b *borrower) followPurges(ctx context.Context, titles *catalogue.Catalogue
 			b.cache.Empty()
 		}
 		last = purged
+	}
+}
+
+// askWhileCutOff ends a run of failures, which look-ups can't once they are refused. A watch that lives shows no majority.
+func (b *borrower) askWhileCutOff(ctx context.Context) {
+	for pause.For(ctx, askAgainEvery) {
+		if b.failure(0) != nil {
+			_ = b.node.catchUp(ctx) // The metadata notes the outcome.
+		}
 	}
 }
 

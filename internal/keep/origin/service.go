@@ -126,6 +126,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 func (s *service) startChores(ctx context.Context, group *errgroup.Group, etcd *clientv3.Client) {
 	if s.borrower != nil {
 		group.Go(func() error { s.borrower.followPurges(ctx, s.catalogue); return nil })
+		group.Go(func() error { s.borrower.askWhileCutOff(ctx); return nil })
 		return
 	}
 	s.lend(upstream.Lender{Etcd: etcd, Era: s.catalogue.Era()})

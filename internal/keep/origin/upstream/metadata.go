@@ -176,7 +176,6 @@ func (m *Metadata) watch(ctx context.Context, keys *pb.RangeRequest, changes cha
 		if err != nil {
 			return
 		}
-		m.note(0, nil) // Its node has a leader.
 		if len(news.GetEvents()) == 0 {
 			continue
 		}
