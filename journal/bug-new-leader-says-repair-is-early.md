@@ -13,3 +13,6 @@ A stage called `checking` would be true, but hides a shortfall as well.
 `TestANewLeaderDoesNotSayThatARepairHasBegunAgain` failed for `grace`, `done` and `shortfall`.
 
 **A changed test.** `firstPlacementOfALeaderThatHears` took a new leader's first commit for a placement. It now confirms each commit, and goes on until one has a placement, within the same 30 s.
+
+**What a second reader found in the fix.** The last finding hid an early repair that was pending for a second loss, and left out the copies that exempt sites lack. Both are mended, with tests.
+A new leader still doesn't know which sites were let off. It asks them once more, and says `early` meanwhile, which is then true.

@@ -22,7 +22,10 @@ A new node then takes its share and moves nobody else.
 ## Figures
 With 5 voting nodes and 13 that only serve, 12,000 real access points that knew only the five were spread 635 to 715 to a node at the first look, 100 s after they had started.
 
+A tester who didn't write it made 132,061 look-ups through one, under 109 kills and pauses and 3,629 changes of titles. None was stale. With only that node killed or paused, none of 12,286 starts failed.
+
 ## What went wrong
+- A live watch was taken for a sign of a majority, so a node with none took 6.5 s to refuse a look-up. A second reader found that.
 - I gave the list a CBOR key that the news already had. The encoder then drops both fields, with no error. A unit test hung on it, and I started 105 machines before I had read why. That cost about 60 core-hours.
 - With cold caches, and 12,000 sites filling with no limit, every node ran out of connections. The serving nodes then shed half of their reads, and the fleet filled at 0.3 GB a second. No real backhaul allows such a fill.
 

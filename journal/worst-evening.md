@@ -19,7 +19,7 @@ Each is the drill's figure and then the simulator's. [The manual](../docs/perfor
 
 So the simulator is right about viewers, at the whole city's size too. The drill's promptness goes by its machines.
 
-- At 1,000, all but seven of the long silences fell in two seconds, in which the host withheld a fifth of the machine. The next run stalled nowhere.
+- At 1,000, all but seven of the long silences fell in two seconds, in which the host withheld a fifth of the machine.
 - At 12,000, three machines with vehicles had 4,881 of about 4,900. Their hosts withheld 12% and 23% of two of them over the run. On the third, a passenger of the drill's own was in a loop.
 - Given-up requests are nine tenths of the broken admissions. At 12,000 they went on all through the run, most at a few crowded sites, each of which shared 8 cores with 199 others. That it is the sharing is my reading, and is not shown.
 - The cut itself breaks what its sites had admitted: 0.27% of all at 1,000. The first 100 s, in which every view starts at once, break 0.37%. So a run this short can't reach 0.3%.
@@ -32,7 +32,7 @@ So the simulator is right about viewers, at the whole city's size too. The drill
 | Five origin nodes can't hold the city's connections on those machines | [Nodes that only serve](serving-nodes.md) |
 | 60 machines that stock their sites through the origin had fetched a tenth after 40 s | Each makes the chunks itself, and all are stocked in 50 s |
 | After a round of early repair that left 14 MB, a release's link went first, and those copies waited two minutes | A repair is not due until the fleet has been quiet for 4 s, and a link was. It now waits too. A test with a new site shows that. The log doesn't say which change it was in the drill |
-| A chunk that came just as its view was cut short was asked for again, 59 million times | The passenger leaves |
+| A chunk that came just as its view was cut short was asked for again, some 59 million times | The passenger leaves |
 | The referee refused a few pulls that ended after their source's power, and offers from after the first machine's end | Bytes are timed as they come, and those offers are left out |
 | Judging read every history twice, on one core | Once, and decoded ahead |
 

@@ -11,6 +11,9 @@ type Finding struct {
 	ShortCopies  int64 `cbor:"2,keyasint,omitempty"`
 	NoRoomCopies int64 `cbor:"3,keyasint,omitempty"`
 	NoRoomBytes  int64 `cbor:"4,keyasint,omitempty"`
+	// These count what only exempt access points could take.
+	ExemptCopies int64 `cbor:"5,keyasint,omitempty"`
+	ExemptBytes  int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // finding gives what a new leader can tell from the active entry, which may be nil.
@@ -33,7 +36,11 @@ func (a *agenda) finding() Finding {
 	if a.checksInherited() {
 		return a.inherited
 	}
-	return Finding{Stage: a.repaired, ShortCopies: a.short.Copies, NoRoomCopies: a.noRoom.Copies, NoRoomBytes: a.noRoom.Bytes}
+	found := Finding{Stage: a.repaired, ShortCopies: a.short.Copies, NoRoomCopies: a.noRoom.Copies, NoRoomBytes: a.noRoom.Bytes}
+	if a.repaired == plan.Bulk {
+		found.ExemptCopies, found.ExemptBytes = a.onExempt.Copies, a.onExempt.Bytes
+	}
+	return found
 }
 
 func (a *agenda) checksInherited() bool { return a.inherited.Stage > a.repaired }

@@ -213,8 +213,9 @@ func (l *Leader) repairStatus(now float64) *Repair {
 	found := a.finding()
 	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.agenda.graceLeft(now), ShortfallBytes: found.NoRoomBytes}
 	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(c.out)
+	r.Exempt = Excused{Copies: found.ExemptCopies, Bytes: found.ExemptBytes}
 	if a.repaired == plan.Bulk {
-		r.Exempt = a.onExempt
+		r.Exempt.APs = a.onExempt.APs
 	}
 	pending := l.snapshot.State.Pending
 	switch {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -51,7 +50,6 @@ func (c *Config) completeServeOnly() error {
 		return errors.New("--cache-gb must be above 0")
 	}
 	c.Listen = cmp.Or(c.Listen, ":"+port)
-	c.LongestLease = math.MaxInt64 // The voting nodes bound the term.
 	return nil
 }
 
@@ -141,14 +139,17 @@ func (b *borrower) problem() string {
 // admit gives a 503 for each request that the caller should take to a voting node.
 func (b *borrower) admit(next http.Handler) wire.Handler {
 	// Only a node with a vote can answer for a revocation later.
-	mayRevoke := []string{originapi.PathEnrol, originapi.PathReinstate}
+	forVoters := []string{originapi.PathEnrol, originapi.PathReinstate}
+	if b.node.config.LongestLease == 0 {
+		forVoters = append(forVoters, originapi.PathGrant)
+	}
 	aboutItself := []string{wire.PathHealth, wire.PathReady, routes.Metrics.Path}
 	return func(w http.ResponseWriter, r *http.Request) error {
 		caller, _ := trust.Peer(r.TLS)
 		isDevice := !caller.Role.IsStaff() && caller.Role != trust.RoleOrigin
 		switch {
 		case slices.Contains(aboutItself, r.URL.Path):
-		case !isDevice || slices.Contains(mayRevoke, r.URL.Path):
+		case !isDevice || slices.Contains(forVoters, r.URL.Path):
 			return wire.Errorf(http.StatusServiceUnavailable, "this node only serves: ask %s", strings.Join(b.node.config.Peers, " or "))
 		case r.URL.Path == originapi.PathLookup && b.failure(cutOffAfter) != nil: // One of them may answer with no majority.
 			return b.node.notReady()

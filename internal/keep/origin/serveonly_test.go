@@ -92,12 +92,14 @@ func TestANodeThatOnlyServesKeepsEmbargoesPurgesAndRevocations(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, wire.Status(err))
 }
 
-func TestANodeThatOnlyServesTakesNoUpload(t *testing.T) {
+func TestANodeThatOnlyServesLeavesUploadsAndUnallowedLeasesToTheVoters(t *testing.T) {
 	t.Parallel()
 	c := origintest.Start(t, 1, nil)
 	server, _ := c.AddServer()
 	err := c.Client(c.Credential(trust.RoleOperator, "test"), server).Upload(t.Context(), objectsOf(1))
 	require.ErrorContains(t, err, "only serves: ask "+c.Addresses[0])
+	_, err = c.Client(c.Credential(trust.RoleAP, "site"), server).Grant(t.Context(), originapi.LeaseAsk{})
+	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
 }
 
 func TestANodeThatOnlyServesForgetsWhatARestoreHasUndone(t *testing.T) {

@@ -37,3 +37,16 @@ func TestANewLeaderDoesNotSayThatARepairHasBegunAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestANewLeaderDoesNotHideTheCopiesThatAnExemptSiteLacks(t *testing.T) {
+	w := roomyTown(t)
+	w.aps[39].slow = 1e6
+	w.publish()
+	w.registry.tracks[len(w.registry.tracks)-1].Forecast = 1000 // so that every site is to hold it
+	w.restsAt(t, "done")
+	before, last := w.status().Repair.Exempt, w.leading()
+	require.Positive(t, before.Copies)
+	last.crash(forever)
+	w.await(t, 60, func() bool { return w.leading() != last && w.leading().leader != nil && w.status().Repair != nil })
+	require.Equal(t, before.Copies, w.status().Repair.Exempt.Copies)
+}
