@@ -41,4 +41,5 @@ So the simulator is right about viewers, at the whole city's size too. The drill
   Readiness for an unchanged share could carry over, but [that was once a bug](bug-superseding-activates-on-old-reports.md).
 - **Starts after the cut.** Their p99 passes 30 s in the drill and the simulator alike. I have not traced it. The dark district's cellular is the suspect.
 - The drill's tablets buy more of the smallest rung than the simulator's in the first three minutes. After that the two agree, until the cut.
+- The referee refuses five rows at 12,000: three pieces outside their contacts, and two pulls from a site that had no offer of the chunk. The one of those that it shows is from 20 s after the run, when offers are no longer logged.
 - Would 120 sites a machine, in place of 200, end the given-up requests?
