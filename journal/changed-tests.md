@@ -283,3 +283,6 @@ It also saw 6 to 8 early copies stay short for 1,600 s at a site that is 75 time
 | `steppedTown`, `blackOut`, `watch`, `readOnlyWhile` | As strict | Only moved: the same faults, draws and limits |
 | The drill's judge and audit, and the stopwatch | As strict | Batches are checked against their hashes, and the same copies are counted. Only offers after a run's end are left out of its score |
 | The rest | As strict | Renamed calls, more cases, or more tests at once |
+
+## Shaka's first guess
+`TestStockPlayersDoNoWorseThroughTheTablet` no longer lets Shaka go by Chromium's guess at the link. That is weaker in the runs in which the guess was high: [the figures and the options](quick-start.md#shakas-first-guess).
