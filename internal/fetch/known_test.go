@@ -8,7 +8,7 @@ import (
 
 func TestKnownIssueAQuickClimbCostsPictureIfTheLinkThenFalls(t *testing.T) {
 	rungs, _ := play(func(now float64) float64 {
-		if now < 5 {
+		if now < 4.5 { // With no look-up, sound or round trips, this stands for 6 s on a real tablet.
 			return config.CellularRate
 		}
 		return config.CellularRate / 6
