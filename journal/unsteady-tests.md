@@ -63,3 +63,10 @@ just before its request took its place. If the next got in between, it counted a
 ## The demo's tour
 A tour got its film from 7 access points once, and from 1 another time, where it must use 10. Its Wi-Fi moved on by closing only the last connection that was dialled.
 A tablet now dials again beside a slow or doubted connection, and drops the spare. By reading, the tour then closed that spare, and never left. It now closes them all. The checks are the same.
+
+## A lone tablet's handshake was refused
+`TestASiteThatIsRevokedStillHearsOfRevocations` failed once in two full runs, with a TLS "internal error", in a process that was short of processor time.
+By reading, the handshakes' gate had refused it. The listener waits its turn there before each caller, and it held that turn while it yielded. If it then waited long for a processor, the one handshake behind it was shed.
+It now holds no turn while it yields. `TestOneWhoOnlyPassesAGateKeepsNobodyOut` had 98 of 100 refused in the old order. I did not reproduce the first failure.
+
+The fleet's seven heaviest tests had just been made to run beside its others, and the origin's 24 at a time. Both are as before again. That costs little, since the towns' tests beside them take longer.

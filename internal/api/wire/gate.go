@@ -45,6 +45,16 @@ func (g *Gate) Enter(ctx context.Context) error {
 // Queue is Enter for a caller that would come straight back if it were refused. It is refused only after the whole wait.
 func (g *Gate) Queue(ctx context.Context) error { return g.enter(ctx, math.MaxInt64) }
 
+// Pass returns once those ahead have had their turns, or after the whole wait. It holds no turn while it yields,
+// so a pause of its own has nobody refused.
+func (g *Gate) Pass(ctx context.Context) {
+	entered := g.room.TryAcquire(1) || g.join(math.MaxInt64) && g.await(ctx)
+	if entered {
+		g.Leave()
+	}
+	runtime.Gosched()
+}
+
 func (g *Gate) enter(ctx context.Context, longestQueue time.Duration) error {
 	entered := g.room.TryAcquire(1) || g.join(longestQueue) && g.await(ctx)
 	if !entered {

@@ -91,3 +91,20 @@ func TestABurstAfterAPauseIsNotRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestOneWhoOnlyPassesAGateKeepsNobodyOut(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	gate, refused := NewGate(1, 0, func() {}), 0
+	const tries = 100
+	for range tries {
+		answer := make(chan error)
+		go func() { answer <- gate.Queue(t.Context()) }() // It runs when Pass yields.
+		gate.Pass(t.Context())
+		if <-answer != nil {
+			refused++
+		} else {
+			gate.Leave()
+		}
+	}
+	require.Less(t, refused, tries/10, "only a preemption may have one refused")
+}

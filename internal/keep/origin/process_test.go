@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,8 +45,8 @@ func TestMain(m *testing.M) {
 		slog.Error("the node stopped", "error", runNode(args))
 		os.Exit(1)
 	}
-	// These tests mostly wait for elections, so a small machine can run more of them at once than it has cores.
-	_ = flag.Set("test.parallel", strconv.Itoa(max(8, runtime.GOMAXPROCS(0)*3/4))) // The command line may set it again.
+	// These tests mostly wait for elections, so more of them can run at once than there are cores.
+	_ = flag.Set("test.parallel", "8") // The command line may set it again.
 	os.Exit(m.Run())
 }
 

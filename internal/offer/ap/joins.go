@@ -32,9 +32,7 @@ type joins struct {
 
 func (j joins) Accept() (net.Conn, error) {
 	time.Sleep(j.gap())
-	if j.handshakes.Queue(context.Background()) == nil {
-		j.handshakes.Leave()
-	}
+	j.handshakes.Pass(context.Background())
 	for {
 		conn, err := j.Listener.Accept()
 		if err != nil || !j.tooLate(conn) {

@@ -23,7 +23,6 @@ func requireAlertsKnown(t *testing.T, scrape string) {
 }
 
 func TestAlertRules(t *testing.T) {
-	t.Parallel()
 	promtool, err := exec.LookPath("promtool")
 	require.NoError(t, err, "this test needs promtool, from Prometheus")
 	out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "testdata/alerts_test.yml").CombinedOutput()

@@ -17,7 +17,6 @@ import (
 
 // TestATabletLearnsTheAtlasFromTheOrigin has no cellular, so all comes through an access point.
 func TestATabletLearnsTheAtlasFromTheOrigin(t *testing.T) {
-	t.Parallel()
 	r, ctx := newOrigin(t, 1, fleet.Config{Keep: 100 * time.Millisecond}), t.Context()
 	street := []tablet.Position{{Lon: 10, Lat: 50}, {Lon: 10, Lat: 50.02}}
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "a", Lon: 10, Lat: 50}, {Name: "d", Lon: 10, Lat: 50.02}, {Name: "b", Lon: 10, Lat: 50.01}}))

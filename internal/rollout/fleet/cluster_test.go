@@ -29,7 +29,6 @@ import (
 
 // TestCluster runs all its cases at once, however few the cores: they mostly wait for real timeouts.
 func TestCluster(t *testing.T) {
-	t.Parallel()
 	var cases sync.WaitGroup
 	for name, run := range map[string]func(*testing.T){
 		"publishing leads to a placement":       publishing,

@@ -29,7 +29,6 @@ func (e *electing) Get(ctx context.Context, key string, options ...clientv3.OpOp
 }
 
 func TestANodeThatStartsDuringAnElectionWaitsForIt(t *testing.T) {
-	t.Parallel()
 	cluster, mounted := origintest.New(t, 1), make(chan error, 1)
 	cluster.Configs[0].Mount = func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
 		etcd := clientv3.NewCtxClient(ctx)

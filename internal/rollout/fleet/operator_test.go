@@ -23,7 +23,6 @@ import (
 )
 
 func TestAMisspeltRequestChangesNothing(t *testing.T) {
-	t.Parallel()
 	r := newOrigin(t, 1, fleet.Config{})
 	r.hold(true)
 	r.publish("film", 1)
@@ -62,7 +61,6 @@ func TestAMisspeltRequestChangesNothing(t *testing.T) {
 }
 
 func TestASecondLoadUndoesNothing(t *testing.T) {
-	t.Parallel()
 	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
 	r.hold(true)
 	city, _, err := citygen.Generate(citygen.Town())
@@ -113,7 +111,6 @@ func (r *rig) awaitModel(wanted func(placement.Digest) bool) (model placement.Di
 
 // TestTheConsoleFollowsTheCluster has a real browser watch a release, a power cut and the origin's end.
 func TestTheConsoleFollowsTheCluster(t *testing.T) {
-	t.Parallel()
 	r := newTown(t, 1, fleet.Config{})
 	b := browsertest.Start(t)
 	b.Do(chromedp.Navigate(r.openConsole()))
