@@ -261,3 +261,7 @@ on an otherwise idle 32-core machine. None had a violation, and the figures are 
 The late share is no better, and perhaps 0.3 points worse. A drill this short is mostly its cold start, with every link and cellular full.
 It needs a quarter less processor time. Starts were not compared here; on 100 points, bc5bea9's median start was 0.94 s against 0.71 s.
 The simulated whole `evening` was 3.08% late at v0.1.0 ([today](../docs/performance/city.md)).
+
+## The nginx peer is gone
+`roadside drill --nginx` existed to check the simulator's `lru` peer against a real cache, and had done so. It needed its own vehicles and its own origin, 640 lines that had to follow every change to a tablet's choices.
+Commit be947ec is the last that has it. The benchmarks still compare with nginx.

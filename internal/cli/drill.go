@@ -58,7 +58,6 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	addLeaseFlag(flags, &f.Lease)
 	flags.BoolVar(&f.Faults, "faults", false, "inject random faults into nodes, network and disks (Linux)")
 	flags.BoolVar(&f.unscaled, "unscaled", false, "run the shipped programs from this one's folder, each in a network namespace, with real roams and tc (Linux)")
-	flags.BoolVar(&f.Nginx, "nginx", false, "run nginx on each access point in place of the product, to check the lru peer")
 	flags.BoolVar(&f.EmptyStocks, "empty-stocks", false, "start with nothing in the tablets' own stocks")
 	flags.IntVar(&f.Seekers, "seekers", 0, "add this many tablets that keep seeking, and time their seeks")
 	flags.IntVar(&f.Browsers, "browsers", 0, "this many vehicles' passengers watch with hls.js in Chromium; what they show is set beside their score")
@@ -73,7 +72,6 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "with --machines: time 0, such as 2030-01-31T18:00:00Z")
 	flags.StringVar(&f.judge, "judge", "", "run nothing, and score the records in this folder and those below it")
 	cmd.MarkFlagsRequiredTogether("machines", "machine", "keys", "start-at")
-	cmd.MarkFlagsMutuallyExclusive("unscaled", "nginx")
 	return cmd
 }
 

@@ -20,7 +20,7 @@ var elsewhere = map[string][]string{
 	"the lab": {
 		"testing", "github.com/stretchr/testify", "github.com/anishathalye/porcupine",
 		"sim", "sim/faultsim", "sim/score", "sim/compare", "sim/check", "scenario/citygen", "scenario/audience", "scenario/traffic", "lab/trace",
-		"lab/drill", "lab/cluster", "lab/shape", "lab/netns", "lab/nginxcache", "lab/fleetload", "lab/demo", "base/browsertest",
+		"lab/drill", "lab/cluster", "lab/shape", "lab/netns", "lab/fleetload", "lab/demo", "base/browsertest",
 	},
 }
 

@@ -37,8 +37,8 @@ func (o *Options) checkBrowsers() error {
 	switch {
 	case o.Browsers < 0:
 		return errors.New("the number of browsers can't be negative")
-	case o.Browsers > 0 && (o.Nginx || o.Namespaces || o.Rendition != nil):
-		return errors.New("browsers ride only in a drill of the product, with its whole ladder, and without network namespaces")
+	case o.Browsers > 0 && (o.Namespaces || o.Rendition != nil):
+		return errors.New("browsers ride only in a drill with the whole ladder, and without network namespaces")
 	}
 	return nil
 }

@@ -33,8 +33,6 @@ type Options struct {
 
 	// Faults injects random faults, drawn from Seed, besides the scenario's events. It needs Namespaces.
 	Faults bool
-	// Nginx has Play put nginx on each access point in place of the product, as a pull-through cache.
-	Nginx bool
 	// EmptyStocks has tablets with room for a stock start without one.
 	EmptyStocks bool
 	// Seekers is the number of vehicles that carry a second tablet, whose passenger keeps seeking.
@@ -102,8 +100,8 @@ func (o *Options) check() error {
 	if err := errors.Join(o.checkRendition(), o.checkStreet(), o.checkBrowsers()); err != nil {
 		return err
 	}
-	if o.Servers < 0 || o.Servers > 0 && (o.Namespaces || o.Nginx) {
-		return errors.New("--servers must be 0 or more, and only 0 with network namespaces or nginx")
+	if o.Servers < 0 || o.Servers > 0 && o.Namespaces {
+		return errors.New("--servers must be 0 or more, and only 0 with network namespaces")
 	}
 	m := o.Machines
 	switch {

@@ -14,7 +14,6 @@ import (
 	"velmora.example/roadside.git/internal/lab/drill"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/citygen"
-	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 // TestMain lets the test binary be "roadside drill" too.
@@ -119,17 +118,6 @@ func TestEveryOtherKindOfEventKeepsThePromises(t *testing.T) {
 	}
 	result := play(t, options)
 	require.NotNil(t, result.RepairEarlyS, "one in twelve is more than the reserve can repair in full")
-}
-
-func TestNginxServesHitsAndPullsMisses(t *testing.T) {
-	t.Parallel()
-	options := town(t, citygen.Evening)
-	options.Nginx, options.Policy, options.City.ScoreToS = true, tablets.Lookahead, 10
-	result, err := drill.Score(t.Context(), options, "")
-	require.NoError(t, err)
-	require.Positive(t, result.PlayedChunks)
-	require.Less(t, result.PlacementMissShare, 1.0)
-	require.Greater(t, result.OriginLoad, result.CellularLoad)
 }
 
 func TestADrillThatCannotRunIsRefusedBeforeItStarts(t *testing.T) {

@@ -3,7 +3,6 @@ package drill
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"velmora.example/roadside.git/internal/lab/screen"
@@ -13,13 +12,10 @@ import (
 	"velmora.example/roadside.git/internal/sim/score"
 )
 
-// renditions gives the rungs that the drill publishes. The riders of a drill on nginx choose none, and get one.
+// renditions gives the rungs that the drill publishes.
 func (o *Options) renditions() trace.Renditions {
-	switch {
-	case o.Rendition != nil:
+	if o.Rendition != nil {
 		return trace.Renditions{First: *o.Rendition, Count: 1}
-	case o.Nginx:
-		return trace.Renditions{Count: 1}
 	}
 	return trace.Renditions{Count: o.City.Rungs()}
 }
@@ -28,11 +24,8 @@ func (o *Options) renditions() trace.Renditions {
 func (d *Drill) Renditions() trace.Renditions { return d.options.renditions() }
 
 func (o *Options) checkRendition() error {
-	switch {
-	case o.Rendition == nil:
+	if o.Rendition == nil {
 		return nil
-	case o.Nginx && *o.Rendition != 0:
-		return errors.New("a drill on nginx has only rendition 0")
 	}
 	return o.City.CheckRendition(*o.Rendition)
 }

@@ -10,9 +10,6 @@ import (
 
 // Play runs a drill, or this machine's part of one, from start to end. Its records stay in options.Dir.
 func Play(ctx context.Context, options Options) error {
-	if options.Nginx {
-		return playOnNginx(ctx, options)
-	}
 	d, err := Start(ctx, options)
 	if err != nil {
 		return err
