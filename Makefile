@@ -2,11 +2,12 @@
 DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium mpv:mpv nginx:nginx-light promtool:prometheus tc:iproute2 ps:procps gcc:build-essential
 TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
-# These tests hold real nodes to real deadlines, so each list runs one package at a time.
+# These tests hold real nodes to real deadlines, so each package has the machine and its disk to itself.
 DAEMONS      := ./internal/offer/ap ./internal/rollout/fleet ./internal/keep/origin ./tablet
 TOWNS        := ./internal/lab/demo ./internal/lab/drill ./internal/lab/field ./test/outside ./test/players
-# With 32 processors, the two lists run side by side.
-LANES        ?= $(shell test $$(getconf _NPROCESSORS_ONLN) -ge 32 && echo 2 || echo 1)
+# LANES=2 runs the two lists side by side, which saves 10 minutes. It is off because the towns' writes can stall
+# the daemons' syncs for seconds. Turn it on with 32 processors and a fast disk. See journal/unsteady-tests.md.
+LANES        ?= 1
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
 DAEMON_PARTS := $(addprefix ./internal/,offer/agent api/apapi keep/backup keep/blob rollout/console api/fleetapi api/multiplex api/originapi keep/origin/*/ offer/store api/trust api/wire)
 # The tests that show open bugs run last, by themselves. See internal/base/known.

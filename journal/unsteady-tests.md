@@ -70,3 +70,8 @@ By reading, the handshakes' gate had refused it. The listener waits its turn the
 It now holds no turn while it yields. `TestOneWhoOnlyPassesAGateKeepsNobodyOut` had 98 of 100 refused in the old order. I did not reproduce the first failure.
 
 The fleet's seven heaviest tests had just been made to run beside its others, and the origin's 24 at a time. Both are as before again. That costs little, since the towns' tests beside them take longer.
+
+## One lane again
+Running the daemons' tests beside the towns' took the whole suite from about 27 minutes to 16. But on a fresh machine two of the fleet's tests then failed within 12 s of each other, while an access point logged that its disk had not finished a write.
+By the order of the packages the drill's tests were then running, and they write the most. Those failures are followed up by themselves.
+Tests with real deadlines now have the machine to themselves again, as they had at 04da27c. That gives up the aim of 20 minutes: a suite that fails by chance costs more than ten minutes do. `LANES=2` keeps the other way.
