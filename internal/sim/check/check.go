@@ -2,6 +2,38 @@
 // it judges: it knows only the history, and what a placement's format means.
 //
 // It reads events once, in order of time, and keeps only what is still needed to judge later ones.
+//
+// # Violations
+//
+//   - Right bytes: a chunk served or played with another hash than was published; a chunk of another version in a playback,
+//     also across a restart; a chunk in a playback that never began; a playback that begins on a replaced version.
+//   - Honest offers: an offer of a chunk that the access point did not hold at any time during the request; a disk audit
+//     that finds more bad copies than were damaged on purpose.
+//   - One placement: an activation, or a switch or an offer under its number, before a required share was verified, or after
+//     it was collected; an activation on the word of a disk that had lost copies before the placement was prepared; a share
+//     reported as verified with a copy missing; an offer outside the share, or under a number that was never active;
+//     deleting a copy of the placement being served; a number going back; two successors of one placement.
+//   - A prompt no: a wait of over 1 s for a request's verdict, for any word from an access point, or with no request to the
+//     origin for a chunk that the player needs; over 1% of live access points' verdicts (and over ten) taking more than 100
+//     ms; an admitted request still open 1 s after its deadline. Each limit is widened by the slack.
+//   - Nothing lost: an acknowledged chunk that can't be read back from the origin; a repair that is called complete below
+//     the targets, or below what a plan for 91% of the disks would hold, or only by exempting half of the holders, or for a
+//     placement that was never prepared; 30 placements in a row, for one plan and fleet, that move copies and leave no fewer
+//     missing.
+//
+// # Limits
+//
+//   - An overdue request is timed at the tablet, which gives a silent access point 1 s. So the access point's own 0.25 s is
+//     not tested.
+//   - A tablet of release ad3c5b3 or before doesn't record which playback it takes up after a restart. Each must match one
+//     that began before, on the same version.
+//   - A history has no offers of spare chunks, whose bytes are still judged, and no request that the tablet ended by leaving
+//     range. An access point may start on a lower number, as after a rollback of its disk.
+//   - A history that lost records to a full disk is marked with a zero byte, and refused. An end that a dead disk or a real
+//     power cut took may look like a kill, and be judged.
+//   - Hashes are compared by their first 64 bits.
+//   - In a large city, copy counts are checked on a sample of the titles.
+//   - The city simulator has no bytes, and records only activations, switches and repairs.
 package check
 
 import (

@@ -12,6 +12,19 @@
 //     to a majority that works without it, and only logs of one founding are compared (view.go).
 //  4. While a node has a sealed pair, its partner sends nothing to the third node. So no write is
 //     acknowledged without it (pair.go).
+//
+// The tests visit every state of a model cluster under crashes, partitions, wipes, damage, rollbacks, crash loops, restores
+// and --trust-disk. No leader may lack an acknowledged title, nor may a node that answers with its partner away. From each
+// state, every documented remedy must end in service, and the node that is named for a salvage must have every title that is
+// left.
+//
+//	go test ./internal/keep/origin/member/admit                       # the short form, and eight planted bugs
+//	go test ./internal/keep/origin/member/admit -full -v -timeout 0   # 18 million states, and 20 bugs
+//
+// With three nodes any number of faults and titles is covered. With five it is any number of faults, and one title with
+// every kind of fault or two with most. One election at a time may stay open while its voters are rolled back: over three
+// titles, and with five nodes two restarts. Otherwise Raft is reduced to whole terms, a node hears all its answers at one
+// moment, and snapshots with memory are not in the model.
 package admit
 
 import (
