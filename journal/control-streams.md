@@ -104,3 +104,24 @@ and then had 4.5 s for each new handshake, on the same link. In two runs of 150 
 | Wait longer on a link that is known to be slow | Not built. The first fill is what shows that it is slow |
 | Keep two streams, until the new one answers | Not built. Contacts and views would have to be shared out between them |
 | **Stay, and ask another node's `/readyz`. Move only if it answers** | Kept. The same two runs then lost one site for half a second, which starts no repair. We did not find what held its beats up |
+
+## More figures of the control plane
+
+Each agent of the load tests reports a contact every 4 s, as at peak. Each downloads every track table, but those of one process decode it only once.
+A node sends tables at 40 MB/s, and at up to 100 MB/s for each core while etcd's majority answers it within 100 ms. Sites of 04da27c get no patches.
+With 48,000 agents, five nodes on a machine each carried the steady load of 240,000 tablets: 11,950 guides and 159 starts a second.
+
+These are from a virtual machine with 4 cores:
+
+| what | result | method |
+| --- | --- | --- |
+| answers a second for ladders of four rungs, on one core and without the network | 14,600, and 3,600 under a new placement | `go test ./internal/model/guide -run x -bench . -city DIR`, on `roadside city DIR --aps 1000 --titles 8000 --street --history 600 --warmup 1 --scored 1` |
+| bytes of a question, and of an answer | 330 and 7,200; 18,400 under a new placement | the same |
+| from an activation until a tablet that stands still forecasts from it | 12 to 27 s in six activations. It asks every 30 s | `bench/new-placement.sh`: three origin nodes, three access points, a tablet and ffmpeg |
+
+| `roadside sim`, 12,000 access points, plain form (eec1ac0) | evening | power cut | release |
+| --- | --- | --- | --- |
+| `control_load`, with a target of 0.01 | 0.0039 | 0.0035 | 0.0053 |
+
+Most of it is the hashes of tracks that may be relayed, the answers to tablets' heartbeats, and guides. The divisor is the viewers' bytes, so the figure is higher where
+filling goes on long after they stop: 0.015 for a ragged release on 300 points that scores only 40 minutes.

@@ -151,4 +151,4 @@ On fading links the radios' floor is 0.11% (`roadside floor`): what is short is 
 ### The simulator's speed
 
 The whole fading evening, an hour with reading and planning, takes 184 s and 4,130 processor seconds on a 32-core x86-64 machine (AMD EPYC; one run, 3eef413).
-[Larger cities, and more vehicles](scale.md), have a page of their own.
+[Larger cities, and more vehicles](four-times.md#the-runs-in-full), have a page of their own.

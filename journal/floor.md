@@ -58,3 +58,17 @@ A proof from the mean of ten rounds' prices gave 0.00679 for 0.00681, and was dr
 ## Checks
 Tests compare it with exact answers for a radio, cellular, a backhaul and a disk. They also try every order and rung for two views on one radio, where it
 is 0.28 of the best on average, and every placement under every deal for three disks, where it is 0.95. Simulated runs of a starved district, with three placements, stay above it.
+
+## What the command assumes
+
+It grants full knowledge of routes, signals and when each passenger will leave, unlimited tablets, and links without headers or failures.
+Nothing before the window has to be played, so all that time may go to loading ahead. It assumes that a tablet fetches only for the view that has begun.
+
+| flag | effect |
+| --- | --- |
+| none | Only radios and cellular bind: disks and backhauls are unlimited. This holds for every single run |
+| `--cellular-load X` | Holds for the runs whose `cellular_load` is at most X. Cellular never lowers `late_share` |
+| `--disks` | Disks and backhauls bind too. This holds on average, when what the live views play is dealt to them at random, for any placement that knows how often each chunk is played but not by whom. With a ladder, it counts a view's stalls and wait before the window as if they were in it. It is refused for a release |
+| `--json` | Prints `least`, the floor, and with a ladder or `--disks` the `worth` of each resource: a tenth more of one lowers the floor by about a tenth of its worth |
+
+`--disks` counts the links more loosely, so where radios are what is short it gives the lower floor of the two. A whole city takes one to five minutes on 8 cores.

@@ -125,3 +125,31 @@ This is those titles' `late_share` in each minute. The run is too short and too 
 | drill | 71 | 71 | 59 | 39 | 28 |
 | `sim` | 69 | 66 | 53 | 43 | 24 |
 | `sim`, without stock | 69 | 66 | 63 | 52 | 30 |
+
+## On 1,000 access points, at 8409ca8
+
+Five of the least watched titles got 5% of the views, from time 0. [The manual](../docs/performance/demand.md) has the commands.
+
+This is `late_share` in percent, for those titles / the whole city. The columns without stock are from a build whose census finds nothing hot.
+
+| minutes | plain, without stock | plain | street, without stock | street |
+| --- | --- | --- | --- | --- |
+| 10 to 15 | 14.8 / 8.9 | 11.0 / 9.6 | 65.1 / 27.8 | 36.2 / 27.8 |
+| 15 to 20 | 10.4 / 6.3 | 5.5 / 6.7 | 52.9 / 24.0 | 16.5 / 22.4 |
+| 20 to 30 | 7.6 / 4.7 | 3.8 / 4.6 | 47.1 / 21.3 | 14.1 / 20.0 |
+
+The aim is that they are no later than the city from minute 10. They get there at minute 14 on the plain city and 15 on the street: **missed**. Every view begins
+with an empty tablet in the first minutes, so there is no backhaul to spare just when stock is wanted.
+[The whole city on Porto's roads](following-demand.md#the-whole-city) gets there at minutes 12 and 14.
+
+Stock costs the city before it pays:
+
+| | without stock | with |
+| --- | --- | --- |
+| street `viewing_loss`, minutes 10 to 15 | 0.140 | 0.159 |
+| the same, minutes 20 to 30 | 0.077 | 0.072 |
+| plain `late_share`, minutes 10 to 30 | 6.14% | 6.37% |
+| plain `stall_share`, minutes 10 to 30 | 0.057% | 0.065% |
+| plain `origin_egress_load` | 0.354 | 0.357 |
+
+`TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan` has three origin nodes and 24 access points stock a title that has no placed copy.

@@ -61,3 +61,65 @@ its bids still stopped at 1, and fell to 0.03 at 30 s, when the prices had been 
 
 The small cities are of seed 2. The last row is a rule of our own tablet. Peers are ranked by late share, so the peer has it too, and is now well ahead of 1d9dda6's.
 The new scale also helps with a ladder: on the street evening with 47,000 vehicles, the peer's loss went from 0.153 to 0.141.
+
+## The runs in full
+
+All is [simulated](../docs/simulation.md), on seed 1, and scored for 400 s after 1,200 s of warm-up. Each figure is one run of
+
+    roadside sim DIR --json --stop-with-viewers
+
+### Four times the city
+
+48,000 access points and 240,000 vehicles have the same 8,000 titles and the same origin as 12,000 and 60,000: 300 Gbps, and 17,000 guides a second.
+**Service holds:** it is to be within 1 point of late share and 0.01 of viewing loss.
+
+    roadside city DIR --aps 48000 --warmup 1200 --scored 400    # and --street
+
+| city | access points | late | viewing loss | stall | cellular load | egress | commit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| plain | 12,000 | 10.65% | 0.184 | 4.59% | 0.070 | 0.122 | 140ed65 |
+| | 48,000 | 6.32% | 0.092 | 2.29% | 0.073 | 0.148 | 140ed65 |
+| street | 12,000 | 36.14% | 0.192 | 0.0003% | 0.029 | 0.095 | cde8979 |
+| | 48,000 | 32.98% | 0.176 | 0.0004% | 0.027 | 0.093 | cde8979 |
+
+The larger city does better because its one crowded centre is a smaller part of it. Four copies of the smaller one, which share an origin and a plan, leave only the size to differ.
+In each copy the titles are dealt anew among views of equal length.
+
+| plain city | late | viewing loss | stall | cellular load | egress | commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| one copy | 10.76% | 0.186 | 4.66% | 0.070 | 0.120 | bc6c301 |
+| four copies | 11.08% | 0.191 | 4.76% | 0.072 | 0.108 | bc6c301, with relay copies for its size |
+
+An independent referee worked out the same figures from the logs of the first table's first three rows, and found nothing impossible at 12,000. The limits:
+
+- At 48,000, that simulator was refereed only for the plain city's first four minutes, in which the uplinks are busiest. Nothing was impossible.
+- The large street city's figures are the referee's alone. The run outgrew 32 GB after its last second, in writing what the disks held, so that part of its log could not be checked.
+- The first table's large cities had the relay copies of a small one. The second table's logs were not checked.
+
+### How many vehicles the city carries
+
+The reference street evening, on 12,000 access points, with another number of vehicles in both its history and its run. The cellular budget is the default, 0.03. The commit is 54e891d, and bc6c301 for 35,000.
+
+| | vehicles | viewing loss | cellular load |
+| --- | --- | --- | --- |
+| ours | 75,000 | 0.137 | 0.027 |
+| | 90,000 | 0.194 | 0.028 |
+| `--placement random --tablet greedy` | 35,000 | 0.081 | 0.026 |
+| | 47,000 | 0.141 | 0.030 |
+| | 60,000 | 0.236 | 0.031 |
+
+By interpolation, at a loss of 0.15 the city carries **78,000 vehicles, and 48,000 with the best peer.** That is 1.6 times as many, and the aim was twice.
+
+### What a run takes
+
+On virtual machines of 8 cores (AMD EPYC) and 32 GB, with planning and a gzipped log. Machines differ by a third.
+
+| city | minutes | processor seconds | memory in use | log |
+| --- | --- | --- | --- | --- |
+| plain, 12,000 | 7 | 2,800 | 4.6 GB | 1.1 GB |
+| street, 12,000 | 11 | 4,100 | 6.3 GB | 1.3 GB |
+| plain, 48,000 | 28 | 12,500 | 18 GB | 4.5 GB |
+| street, 48,000 | 45 | 19,600 | 21 GB | 5.3 GB |
+
+Garbage takes up to as much memory again, where there is room. These machines had `always` in `/sys/kernel/mm/transparent_hugepage/enabled`, which saves 15% of the time.
+[The journal](four-times.md) says where the rest goes.

@@ -59,3 +59,32 @@ can do the job is taken, and the import says which. Digits are the opposite case
 **Fewer sites for Porto.** With 100 made-up vehicles, its map gave 5,214 sites before the rules for buses and cars changed, and 4,343 after. I suspected lost roads, but
 it has 305 more. Any change to the graph draws other trips. Seeds 1 to 10 give 4,247 to 5,686 sites before (mean 5,080), and 4,343 to 5,663 after (mean 4,935).
 From road tables, which the rules don't touch, both give 5,158.
+
+## The rules for wild positions and roads
+
+These hold at be947ec.
+
+| position | what happens |
+| --- | --- |
+| empty, 0,0, or not on Earth | dropped. A file that is mostly not in degrees of WGS 84 is refused |
+| beyond an empty ring around the city, as wide as the city's radius plus 20 km | dropped, unless three or more lie together within 200 km, or a timetable reaches the stop in time |
+| in a trace, shape or road, a leap of 1 km or more and straight back | dropped, unless the shape has a stop there, or the vehicle would need under 70 km/h |
+| a stop that its trip can't reach in time, at 150 km/h on roads or 400 otherwise | the call is dropped |
+| in `nodes.csv`, a junction much farther from its neighbours than its roads are long | dropped, with its roads |
+| latitude and longitude swapped, where the map shows it | a few fixes or stops are dropped. More, or any access point, are an error |
+
+PBF or XML, plain, `.gz` or `.bz2`. A way is kept in each direction in which a car or a bus may use it. The most specific tag counts (`motorcar`, or
+`bus` and `psv`; then `motor_vehicle`, `vehicle`, `access`), also for `oneway`, and so do bus lanes against the traffic and bans with `:forward` or `:backward`. Pedestrian streets, tracks and
+paths are kept only where a tag opens them, and driveways and parking aisles only where one opens them to buses. Turn restrictions and conditional tags are ignored.
+
+## Times for Porto Alegre
+
+These are six runs on an idle 32-core AMD EPYC machine, when the report had three of its six runs for upgrades.
+
+| command | seconds |
+| --- | --- |
+| `roadside import poa --map poa_osm.pbf --gtfs poa_eptc.zip` | 0.6 to 0.8 |
+| `roadside plan poa` | 2.4 to 2.8 |
+| `roadside sim poa` | 7.5 to 8.7 |
+| `roadside report poa` | 33 to 38 |
+| all four | 44 to 50, and 160 to 187 of CPU |

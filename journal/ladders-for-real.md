@@ -52,3 +52,16 @@ the power to return, 1,000 s after its window. It now waits for events no longer
 ## The demo
 A real cut would darken the town for every open page, and again each time the clip began. So it is played to one tablet, by taking contacts from its vehicle.
 It begins after 6 s. We did not try later times: without a cut, the tablet had nearly the whole clip before it was half played.
+
+## What a drill's passengers do
+
+With a `ladder`, each title is published with all its renditions. The passenger asks for each chunk as soon as it has the one before, and the tablet
+answers when it has chosen a rung, a peer by BOLA. That is the log's `handed` row. The bytes are compared with those of that rung.
+
+With `--browsers`, the film is fMP4 with a picture size for each rung, and hls.js has its default settings. The page notes each player's position and picture size every 0.1 s. `browsers` in the result has:
+
+| key | meaning |
+| --- | --- |
+| `views`, `shown_chunks` | how many the browsers played |
+| `other_rungs` | chunks that were shown in another rung than the log's, or that the log lacks |
+| `shown`, `scored` | `viewing_loss`, `reduced_share`, `stall_share`, `played_s`, `start_wait_p50_s` and `start_wait_max_s`: from the screens, and from the log |

@@ -77,3 +77,24 @@ I also thought of bounding each step by what the first had announced. The table 
 ## Left
 - A small catalogue ranks its lanes anew for any change, and so follows demand.
 - A republished title goes through a chain, though with no ranking.
+
+## When lanes are ranked anew
+
+| change | levels | placements |
+| --- | --- | --- |
+| a few titles | Only those that arrive get any. Room that is freed, and changes in demand, wait for the next release or the daily plan | one. Repair brings what didn't fit |
+| a **release**: it brings over 1% of the disks or leaves over 3% empty, and new levels for all fetch at most twice that | each chunk's value, less the price that just fills the disks | [steps](../docs/rollout.md#releases) |
+
+Lanes are ranked anew for the daily plan, `roadside replan` and new access points. They also are at a change of titles, whatever its size, if a disk is resized or retired, over 2% of the access points are new,
+under 500 tracks (or half of all) stay, the mean lane has under 350 chunks, or the catalogue needs other bands.
+
+On 400 points, a whole release ends at a miss of 43.3%, where ranking the lanes anew gives 43.5% and a plan from nothing 43.2%.
+
+A first plan of the reference street evening took:
+
+| journeys past each access point | processor time | `expected_miss_share` |
+| --- | --- | --- |
+| 400, each counted by itself (04da27c) | 620 s | 39.72% |
+| 120, in bit sets | 130 to 160 s | 39.93% |
+| 120, with today's weights and floors | 115 s | 43.24% |
+| 480, the same | 270 s | 43.00% |

@@ -160,3 +160,30 @@ was busy 79% of the time where a real one is 86%. The largest burst after a crow
 - Resuming TLS sessions. It would spare a drill's processors, but in a city few neighbours are asked twice.
 - Weighing the sample by how busy each uplink is, which the origin would have to be told.
 - Relay from spare chunks.
+
+## The finer rules that came of this
+
+These hold at be947ec.
+
+For each lane the map has the first six holders of the ranking, and then one from each stretch of it, the stretches growing by half. That is about 20 entries a lane in a city of any size, at 3 or 4 bytes each.
+
+1. Some holders are asked together whether their uplinks are free: more of them while more have been busy. That takes three round trips, so it begins
+   before the previous pull ends. If none is free, the rest of nine are asked.
+2. The first that says yes sends the chunk. An uplink serves neighbours' viewers ahead of filling. A site that is as fast as the holder has all of it, and a slower one leaves the rest to others, up to 64 at a time.
+   The holder names its rate. A faster site gives the rest of its backhaul to its next pulls, up to 16 at once.
+3. If none does, the origin sends it. So it does if the deadline leaves no time to ask or for 20 Mbps, and for a view's opening at a site of over 40 Mbps. While the origin is silent or slow, the holders are asked again for 3 s.
+
+The chunk is verified against the origin's hash before any of it is passed on.
+
+| a neighbour | the pull | it is left alone for |
+| --- | --- | --- |
+| is busy, or lacks the chunk | takes another | |
+| can't be reached, falls silent for 0.3 s or four round trips, or hangs up | goes on at another source from the same byte | 10 s |
+| gives under half of the backhaul's rate or of the one that it named (less on a [long path](../docs/access-point.md#the-backhaul)), or without the origin an eighth, and under 2.5 Mbps | the same | 1 minute |
+| sends wrong bytes | starts again without it | 10 minutes; 1 if several had a part in the chunk |
+
+A pull that has run out of sources or time is withdrawn, and the tablet is told: `backhaul-busy` if the holders were busy, and `not-held` if none is left.
+
+- The origin is down when no node would send a chunk, even if some are running, as when none can read the bucket. It is tested when a request to it is slow or fails, when a tablet comes while there is no stream, and while a relay that only it can supply is queued.
+- A relay is admitted only if a neighbour has answered within 1.6 s, and the map names a holder that is not being left alone. Others are refused at once.
+- Each question costs a TLS handshake at both ends. That is little for one machine, but it adds up in a drill, where hundreds share one.

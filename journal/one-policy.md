@@ -134,3 +134,30 @@ With one rendition it was at first a little worse than with the old fallback, 19
 `TestSchedulingByAirtimeBeatsFairShares` first asked for 0.75 of the peer's late share. We have 0.82. Bidding for copies by their deadline took it from 0.88, and no constant gave more than 0.77.
 Against the peer with its own bids mended we have 0.88. Of twenty more changes the best was a discount over 200 s, at 0.84, and then a dearer cellular, at 0.86 with half as much stall again.
 On the first street of `TestALadderTradesStallsForPicture`, the largest rung alone loses 0.069 by spending 0.20 on cellular. We lose 0.116 on the default budget, and 0.052 when given the same.
+
+## The policy's finer rules
+
+[The manual](../docs/delivery.md#prices) gives the outline. These are the rules beneath it, at be947ec.
+
+On a ladder of halves, a run of chunks is better had a rung lower above prices of 2/3, 4/3 and 8/3. The lowest rung is worth 32 where it prevents a stall, and bids have no ceiling.
+Beyond the price of cellular and of the lowest rung, a view bids only as far as cellular would fail it.
+
+A vehicle that has stayed twice as long as is usual is **standing**. It is taken to stay as long again, and goes by the access point where it is.
+
+A start asks for the lowest rung beside the better one, tries the next rung if that is refused, and waits only until it is due. Over cellular it takes the best rung that should come in 0.6 s.
+The chunks after it don't step down until it has come.
+The player gets each chunk one chunk's time ahead, in the whole rung that loses least over the next six.
+
+| in a jam | when | a view with a ladder |
+| --- | --- | --- |
+| warning | crowds on its routes stay over 1.8 times as long as is usual | fetches the lowest rung of what it lacks of the next 400 s, at the sites before the jam |
+| triage | the site's backhaul can't keep its crowd on the lowest rung, and there are two of three signs: a warning, cellular too slow at the site, and a full district | relays only the lowest rung, and fetches no chunk twice. With over twice that crowd and slow cellular, it takes no better rung from the disk either |
+
+| cellular brings | when |
+| --- | --- |
+| a missing chunk | At the last moment that avoids a stall, and 4 s sooner with a ladder (2 s in a full district, and up to 11 s while cellular is cheap), in the rung that is worth its price. A request to an access point is due by then, so a broken promise still leaves time. A transfer that is going to be late gives way to a smaller rung |
+| a chunk ahead of time | If the roadside will be dearer, up to four for each plan. Of the lowest rung, or while cellular is cheap, it may be as many as have the bytes of four of the largest, which builds a cushion in a jam. With one rung that means only a chunk that no backhaul will bring |
+| a better rung | Shortly before the player gets a chunk that is held only in a small one, if that is worth the price |
+| everything | Once the view has been [out of range for a while](../docs/tablet.md#playing). It then reads ahead as a player would by itself, whatever the price, in the rungs that the [allowance](../docs/passengers.md#cellular) leaves it. Where the guide had promised access points, as in a power cut, it takes only 0.3 of its link |
+
+A district's surcharge takes minutes to come round. So a tablet adds a second one at once, in proportion to how far rates at the access point that it has just joined are below the best there.

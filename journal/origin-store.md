@@ -50,3 +50,14 @@ out. The S3 library's own retries did the same: the first attempt could arrive a
 | **Retire only the keys in doubt** | One more listing, usually empty, for each batch that is put or counted, and for a read that finds nothing |
 
 The fence already records what a node is about to delete, so a node that restarts knows which keys to retire.
+
+## The fault runs in full
+
+| fault | result | command |
+| --- | --- | --- |
+| the leader is killed or paused, 12 times | another leads after 2.8 to 3.1 s ([with 12,000 agents](../docs/performance/control-plane.md)) | `bench/origin.sh` |
+| all nodes lose power for 3 s, 6 times | publishing goes on 4.0 to 4.8 s after the cut | `bench/origin-pause.sh` |
+| one node is down, and another restarts | an outage of 1.3 to 2.6 s, or 4.4 to 5.4 s if the first is silent | `bench/origin-restart.sh` |
+| 9 power cuts in mid-publish that drop unsynced writes, with 3 disks destroyed and 3 rolled back | 187 titles acknowledged, none lost. Without the sync of packs, the first round loses chunks | `bench/origin-power.sh` |
+| 180 random kills, pauses, wipes and rollbacks, on three and five nodes | 50,173 versions acknowledged, all on every disk; no stale lookup | `go test ./internal/keep/origin -run Processes -faults 30 -seed N -nodes 3` |
+| on separate machines, 6 power cuts to all, and then two nodes destroyed in turn | 6,518 titles acknowledged, none lost | `roadside publish`, checked by `roadside backup` |

@@ -254,3 +254,16 @@ Three nodes share one core (`ORIGIN_PREFIX="taskset -c 0"`), and the agents have
 From 1.7 to 3 times its best, it kept 90 to 100% of that. **It kept only 68 and 74% at 4,500,** and 57 to 83% beyond four times.
 No start failed up to 9,000. Neither run lost its leader or took an access point for dead. At the usual 375 guides a second, an activation and 1,000 revocations
 cost under 1% of the guides. A killed leader was replaced in 3.4 and 3.7 s.
+
+## When guides are shed
+
+An access point passes guides up its stream. One that has had no stream for a minute, or none yet, posts them to any node. These rules hold at be947ec:
+
+| when | then |
+| --- | --- |
+| for a second, a node refuses over 3% for lack of time | it asks for as many a second as have lately got through |
+| for a second, a quarter of the round trips to its access points take over 0.2 s. It times one answer in 32 | the same, less what clears the queue in 4 s |
+| neither | it asks for more, ever faster. It never asks for under 250 a second for each core |
+| an access point has just lost its stream | it refuses guides until it has another, for up to a minute |
+| a posted guide is shed, or fails at every node | the access point refuses its next three, if they come within 10 s. It asks no second node for one that was shed |
+| a posted guide is late | the access point tells the tablet, and waits 5 s more, so that the connection is kept. With two such answers out, it refuses guides |

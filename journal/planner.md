@@ -107,3 +107,15 @@ never overlap, so some of the gap belongs to the bound.
 Replaying the live views with unlimited airtime: `top-titles` 84.7%, `top-chunks` 79.0%, `lru` 45.2%, `sprinkler` 45.1%, `femto` 42.4%, `random` 41.4%,
 ours 34.4% with 91% of the disk. Three agree with the rough model (79, 45, 41). Its Sprinkler missed 62%, with densities drawn at random; ours
 uses real path covers and lets each disk take as many titles as it can.
+
+## What stands in for missing inputs
+
+| what is missing | what stands in |
+| --- | --- |
+| contacts at an access point, or in the whole city | quickest routes on the road graph, past every access point within 100 m |
+| crowds, with under 30 contacts for each access point | with ladders, 25 tablets everywhere, so that busy roads get a floor |
+| roads too | random sequences of access points, 20 s at each |
+| views | a fifth of views are resumed, and a view lasts 25 minutes on average |
+| a title's forecast, as it is 0 | half the least of the others; their mean if the title has measured views |
+
+Half of the journeys miss a site that is announced as closed. The lowest rung takes up to a quarter of the disks on main corridors.

@@ -89,3 +89,67 @@ Flicking through titles stalled a start for 21 s, because each abandoned view re
 `patchy` failed whenever other roads with Wi-Fi had gone before it, since their spending raised the price of cellular that its access points passed on. That is the budget at work, and the direct player has none.
 With a town for each such road, all five passed in one run on a busy machine. That is an easier setting, so the shared town is back, and `patchy` can fail. `unaligned` failed in that run too: Shaka stalled 6.2 s, and 0.1 s directly.
 It sees no byte until a chunk is whole and verified, so it learns of a fall late. Earlier bytes would need hashes for parts of a chunk.
+
+## Every road, at 9669976
+
+hls.js 1.7.5 and Shaka 5.3.8 on their default settings in Chromium, and mpv 0.35, play 60 to 120 s of one film: straight from nginx, and through a tablet with a real
+origin and access points. Both have the same shaped cellular link, with a round trip of 60 ms. The rungs are 6, 3, 1.5 and 0.75 Mbps. Their pictures are tiny and padded,
+so decoding costs nothing. Chromium counts a hidden picture's frames as dropped, so Shaka's ban for dropped frames is off. The test also turns off its use of Chromium's guess at the link, which the figures below had on.
+One run at 9669976, on four quiet cores, in 12 minutes:
+
+    go test -v -timeout 20m ./test/players -full -parallel 4     # -roads NAME,... picks some; -transfers logs them
+
+Each cell has the seconds until the first picture, the seconds stalled or waited after that, and the picture lost by rungs and steps, as in `viewing_loss`.
+All are read from the player's position and picture size, to about 0.1 s.
+
+| road | hls.js direct | through the tablet | Shaka direct | through the tablet | mpv direct | through the tablet |
+| --- | --- | --- | --- | --- | --- | --- |
+| `steady`: 12 Mbps | 1.5, 0.1, 0.03 | 1.5, 0.1, 0.03 | 0.7, 0.1, 0.08 | 1.5, 0.1, 0.03 | 6.2, 0.1, 0.00 | 1.8, 0.0, 0.03 |
+| `falling`: to 2 Mbps at 20 s | 1.5, 0.1, 0.47 | 1.5, 0.1, 0.47 | 0.8, 0.1, 0.58 | 1.5, 0.1, 0.47 | 6.2, 55.2, 0.00 | 1.6, 0.1, 0.48 |
+| `tunnels`: of 8 and 20 s | 1.6, 0.1, 0.25 | 1.4, 0.1, 0.09 | 0.8, 8.9, 0.35 | 1.5, 0.1, 0.09 | 6.2, 0.0, 0.00 | 1.5, 0.1, 0.02 |
+| `seeks`: two far, a skip of about 10 s, a pause of 45 s | 1.9, 5.5, 0.16 | 1.7, 3.2, 0.18 | 1.2, 9.9, 0.13 | 1.7, 5.9, 0.17 | 6.4, 10.7, 0.00 | 1.8, 5.8, 0.38 |
+| `restart` of the tablet, for 2 s | 1.5, 0.1, 0.03 | 1.5, 0.1, 0.03 | 0.7, 0.1, 0.08 | 1.5, 0.1, 0.03 | 6.3, 0.1, 0.00 | 1.6, 0.1, 0.03 |
+| `patchy`: Wi-Fi for 8 s in 24 | 1.7, 0.1, 0.02 | **1.6, 0.1, 0.14** | 0.9, 0.1, 0.07 | 1.5, 0.1, 0.06 | 6.3, 0.0, 0.00 | 1.9, 0.1, 0.10 |
+| `patchy-falling` | 1.7, 0.1, 0.47 | 1.5, 0.1, 0.02 | 0.8, 0.1, 0.58 | 1.5, 0.1, 0.12 | 6.3, 55.9, 0.00 | 2.0, 0.0, 0.11 |
+| `patchy-tunnel`: of 8 s | 1.6, 0.0, 0.14 | 1.5, 0.1, 0.02 | 0.9, 0.1, 0.29 | 1.6, 0.1, 0.10 | 6.3, 0.1, 0.00 | 1.6, 0.0, 0.02 |
+| `patchy-seeks` | 1.6, 5.6, 0.16 | 1.5, 3.7, 0.28 | 0.8, 9.9, 0.12 | 1.5, 3.6, 0.26 | 6.3, 10.7, 0.00 | 2.0, 2.2, 0.38 |
+| `bus`: six share patchy Wi-Fi and 12 Mbps | 2.0, 3.0, 1.00 | 1.7, 0.1, 0.53 | 1.2, 5.9, 1.00 | 1.8, 0.1, 0.65 | 15.4, 41.8, 0.00 | 2.2, 0.8, 0.91 |
+| the other three, who board later | 14.4, 0.1, 1.00 | 2.3, 0.1, 0.75 | 4.1, 0.8, 1.00 | 2.9, 0.1, 0.91 | 16.6, 40.0, 0.00 | 3.3, 0.0, 0.64 |
+| `fmp4`, with separate sound; falling | 1.7, 0.1, 0.47 | 1.7, 0.1, 0.47 | 1.6, 0.1, 0.64 | 1.7, 0.1, 0.48 | 6.3, 54.9, 0.00 | 2.1, 0.1, 0.47 |
+| `encrypted`, a key for each rung; falling | 1.9, 0.1, 0.49 | 1.5, 0.1, 0.47 | 1.2, 0.1, 0.57 | 1.5, 0.1, 0.47 | 3.9, 52.6, 0.00 | 1.7, 0.1, 0.47 |
+| `unaligned`; falling | 1.6, 0.1, 0.51 | 1.8, 0.1, 0.49 | 0.9, 8.0, 0.57 | **1.1, 4.2, 0.76** | 6.3, 53.7, 0.00 | 2.2, 52.5, 0.00 |
+| `one-rung`, with a tunnel of 8 s | 2.5, 0.1, 0.00 | 2.5, 0.1, 0.00 | 2.5, 0.1, 0.00 | 2.6, 0.1, 0.00 | 2.5, 0.1, 0.00 | 2.6, 0.1, 0.00 |
+| `long-tunnel`: from 5 to 30 s, before any cushion | 1.7, 20.8, 0.39 | 1.6, 21.0, 0.50 | 0.8, 51.3, 1.01 | 1.5, 21.0, 0.51 | 31.2, 0.1, 0.00 | 1.8, 21.3, 0.50 |
+| `long-tunnel-fmp4` | 1.5, 21.0, 0.39 | 1.6, 21.0, 0.50 | 1.4, 42.7, 0.67 | 1.6, 15.4, 0.06 | 31.0, 0.0, 0.00 | 1.9, 21.0, 0.50 |
+| `long-tunnel-encrypted` | 1.6, 20.9, 0.77 | 1.5, 21.1, 0.50 | 0.9, 51.2, 1.00 | 1.5, 21.1, 0.51 | 3.6, 22.8, 0.00 | 1.6, 21.5, 0.50 |
+| `long-tunnel-one-rung` | 2.7, 21.3, 0.00 | 2.6, 21.9, 0.00 | 2.6, 49.5, 0.00 | 2.7, 21.7, 0.00 | 2.5, 20.7, 0.00 | 2.7, 22.2, 0.00 |
+
+The aim is to start within 1 s of direct, wait no longer, lose no more and leap over nothing. A second's wait counts as a chunk's picture: direct mpv keeps its picture only by
+waiting. The test allows 0.4 s and 0.02 for its sampling. The two cells in bold miss that aim. `-full` can fail on both: on `unaligned` in about half of its runs, and on `patchy` [at a raised price](../docs/performance/tablet.md#among-access-points).
+
+On the `long-tunnel` roads the film has only to go on, since direct Shaka gives up there, and direct mpv may not start until the tunnel is over.
+
+`make test` rides two roads of 40 s, in MPEG-TS and fMP4, and holds the tablet to the same waits and loss. Each player loses 0.60 there through the tablet. Directly, the best loses 0.67.
+
+### Licensed films
+
+`bench/players.sh licensed` rides 130 s with Wi-Fi for 8 s in 24, cellular of 2.5 Mbps and a tunnel of 30 s. ClearKey licences come only through access points. One run on two cores; each cell has the start, the stall and the loss.
+
+| film | hls.js | Shaka | hls.js, not mixed | Shaka, not mixed |
+| --- | --- | --- | --- | --- |
+| clear | 1.7, 0.1, 0.003 | 1.7, 0.1, 0.003 | 2.2, 0.1, 0.102 | 2.0, 0.1, 0.065 |
+| cbcs, one key | 1.7, 0.1, 0.003 | 1.7, 0.1, 0.003 | 2.2, 0.1, 0.084 | 2.6, 0.1, 0.397 |
+| cbcs, a key for each rung | 1.7, 0.1, 0.003 | 1.6, 0.1, 0.003 | 2.3, 0.1, 0.115 | 2.5, 0.1, 1.014 |
+
+### Unaligned rungs
+
+| player | on `unaligned`, and on four other links |
+| --- | --- |
+| hls.js | It follows a fall as it does directly. On a link that is slow from the start it begins 2 s later, and loses 0.05 more |
+| Shaka | It takes the wait for a slow link, and often steps down a rung too far. On `unaligned` it meets the aim in about half of the runs. On the other links it stalled up to 13 s more than directly, and lost up to 0.6 more |
+| mpv | It stays in the largest rung, and starts 4 s sooner. Its start and stalls together are shorter than directly |
+
+### Other packages
+
+The 7 sample HLS packages of Shaka Packager were published to three origin nodes, and fetched through `roadside tablet` and one
+access point, with no cellular. All 77 files came out equal.

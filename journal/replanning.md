@@ -59,3 +59,21 @@ A journey's contacts fall in different notes, so a note needs something to join 
 must not be stored, so it is hashed with a key that lasts one term. Notes made the blob collector
 matter: it spared every blob until a later placement was numbered, which may take a day. That rule is for
 placements, whose bytes can be made twice. Salted values now go a minute after their last use.
+
+## The rules that came of this
+
+These hold at be947ec. A level stays unless the value has changed by more than 41%. A copy in place stays until another is worth twice as much, and by more than the sample's noise.
+
+| what changed | what happens |
+| --- | --- |
+| titles, or the disks | That plan goes out. In a release, no access point is asked for much more than 1.1 times the mean bytes for its backhaul, unless it has missed a plan, or would give up over a quarter of its copies for that |
+| the same, and 5% or more of the placed bytes must move | If it would miss over 0.9 points more than a plan that hardly favours copies in place, a looser one goes out, provided that moves at most 1.5 times the bytes. Not for a single switch |
+| any of these, with more bytes than its [deadline](../docs/rollout.md#deadlines) has time for | Levels that would rise or fall are held back by a discount of up to three octaves, and no disk grows by more than the backhaul can bring |
+| only traffic and views | The planner also tries a plan that favours copies in place much less. A plan goes out only if it cuts the expected miss share by 0.1 points, and by 0.015 more for each 1% of the placed bytes that it moves |
+
+Such a re-plan that does not fit beside the active placement becomes a **chain**. Its titles are dealt into batches,
+and each link moves as many batches as fit in half of the free room. Old titles run ahead of new ones, to make room. Each link carries both
+plans, so any leader can work out the next.
+
+A title moves wholly in one link, with two limits. Up to 0.2% of the access points may lack the room for a link (10%, if it would else take
+under a quarter of the room), and in a small city one title may be larger than any room. Those access points get a part of their share, and the rest later.

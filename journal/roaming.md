@@ -16,3 +16,12 @@ Most of the 1.15 s is the 850 ms for which a silent access point is waited for. 
 
 Without the right, the one roam that was measured took 27.51 s, so the tablet warns. It can't tell whether all access points share a MAC address,
 and warns then too.
+
+## The timers that came of this
+
+These hold at be947ec. A pause of the client's own, of over 250 ms, is not counted as silence.
+
+A tablet on a gateway also pings at each **pulse**, and says hello at every tenth. A pulse is 100 ms, or as much longer as keeps all tablets to 80 pings a second, up to 2 s.
+If TCP has not delivered a ping after a round trip and 50 ms, the tablet dials the gateway beside its connection. It moves if another access point answers, and otherwise keeps its connection and its requests.
+Out of range it dials every 50 ms. While no title is being opened and no view lacks a chunk, it rests: it pings once a second, or at a longer pulse every 2 s, says hello as often as before, and dials every 850 ms.
+After a handshake that fails, it waits up to 0.2 s, and twice as long after each further one, up to 3.2 s.

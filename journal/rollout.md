@@ -81,3 +81,22 @@ In a small city, the first few losses of a cut can be known, and their early rep
 first repair replace that one. On 200 access points it threw away 1.4 GB that was already filled, and moved 27.0 GB in place of 25.3.
 Sparing only an early repair that ends within 30 s moved 27.7 GB, since the next one was replaced instead. It was reverted. The price is
 that such a cut can skip the repair of the approaches. Keeping a replaced placement's copies until the next is planned might give both.
+
+## The finer rules of the agenda
+
+These hold at be947ec, beneath what [the manual](../docs/rollout.md#what-comes-next) says.
+
+- A step's deadline comes sooner if other work waits, if the fleet has changed, or to keep the release's. Nobody waits for an access point that is down or refills a wiped disk.
+- Steps simply stop at a release's deadline, and a chain is made small enough beforehand. After a chain, the rest waits out a grace period, and ends when it would gain less than a re-plan must.
+- The return of a cut's access points replaces its repair. A cut and a return each interrupt at most once in 10 minutes, unless the cut is new and twice the least size.
+- The bulk of a repair gets one round between two steps of a rest, and of a release if it is for a cut. Under steady failures, early repair and the plan take turns.
+- A long plan rests while a repair is planned, and is then finished and reached by a chain. A release's pending first step is planned again after a cut, unless a command gave it. An operator's plan gives way only to a cut.
+- A run of changes or losses is waited out first, for about a minute at most.
+- A frozen access point is named in `status`, which can still be `settled`.
+- A leader whose clock is behind the last one's goes on as if no time had passed. Licences follow the wall clock within a second.
+
+A node sends its access points to the others after 8 s without the leader, or 20 s without its latest placement. An access point leaves a silent node only once another answers.
+
+That a repair ends is tested on many cities:
+
+    go test ./internal/sim/control -run RepairEnds -cities 1000 -timeout 0    # slow backhauls and full disks: 14 processor minutes

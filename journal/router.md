@@ -135,3 +135,12 @@ Two tests of relays failed on an overloaded machine, with `not-held` for an answ
 - **Releases.** The review is still under the lock, and collecting garbage was 39% of the time when last profiled.
 - The simulator has a pull of its own, and shares only the scheduler and the choice of source.
 - **Drills.** A scaled one took as long as before, on a machine too busy to trust. Its pieces are 600 bytes, and its shaper sleeps for each.
+
+## More of the benchmarks' method and results
+
+In `bench/router.sh`, the chunks that nobody asks for have 4 kB, to fit a test disk, and belong to 8,000 tracks. The control group's period is 20 ms.
+After 6 s on a fiftieth of a core, 250 tablets had nine tenths of the radio again within 0.1 s.
+Of the memory, 13 MB are the program's own pages. 99% of the city's shares have under 67,000 chunks.
+
+In `bench/backhaul.sh`, the neighbours send at most 25 chunks in all, so a fast link's figure for them is mostly its start.
+When the round trip grows from 10 to 150 ms under running fills, they get 0.89 of the plain rate from 8 s on.

@@ -78,3 +78,37 @@ bending the log. The shapers now get the scenario's outages at time 0, and look 
 over each piece (569affc). The daemons behind them still learn nothing. An attempt to provoke the old
 fault, with 40 cuts among 100 access points beside 25 busy loops, got no refused row from either build. So the
 diagnosis rests on the code alone.
+
+## Where each link and fault is applied
+
+This is the method at be947ec. Transfers that share a link take turns, at most an eighth of a chunk at a time. On several machines, each driver takes an equal part of every district's cellular rate.
+
+| link | held back at | by |
+| --- | --- | --- |
+| a tablet's cellular link, and its district | the tablet | `cellular_link_mbps` times the contact's `cellular`; `cellular_district_mbps` |
+| a radio, and each tablet's link to it | that access point, as it sends | `radio_ap_mbps` and `radio_link_mbps`, shared by time, at the contact's `signal` and `radio_profile` |
+| an access point's uplink | that access point, as it sends | `backhaul_mbps` |
+| an access point's downlink | that access point, as it receives | `backhaul_mbps` |
+| the origin | each node, as it sends | its part of `origin_mbps` |
+
+A vehicle's shaper tells the access point's of its contact, in a header that the daemon doesn't read. Other bytes than chunks that reach a tablet, or come from the origin, are the log's `control` rows.
+The radio bytes of `--seekers` are not in the log. `broken_admissions` and `verdict_p99_ms` count no request that the tablet ended by leaving, and no served one that only completed a chunk.
+
+| event | what happens |
+| --- | --- |
+| `ap_down`, `origin_down` | The process is frozen with its sockets open, so its peers hear nothing. Tablets can't join it, and what it had sent stays in its receivers' buffers. Unsynced writes are kept |
+| `ap_up`, `ap_wiped`, `origin_up` | The process is killed and started again, with its disk or an empty one |
+| `backhaul` | The link changes, and the access point is not told |
+| `corrupt` | Bytes change in the store's file while the access point runs |
+| `republish`, `release` | Titles are published and withdrawn through the operator's API |
+
+The shapers know the times of `ap_down` and `backhaul` ahead, and cut or slow a link by the clock, at both its ends. The daemons don't.
+
+With `--faults`, each node has a network namespace and a disk in memory, and one that exits by itself is started again. `faults` in the result counts each kind.
+
+- One access point in 25 has a fault at any time: a kill, a power loss, a pause, a partition (both
+  ways or one way, from one origin node or from all nodes), a wipe, a rollback, flipped bits or a full disk.
+- About every 20 s an origin node gets one of the first four, and every five minutes all lose power at once.
+- One origin node at a time gets one of the last four. The next waits until all report being healed,
+  and the drill fails if that takes five minutes.
+- A title is republished about every 10 s, which keeps rollouts going.

@@ -41,3 +41,27 @@ The whole reference evenings, seed 1. The second column also has quicker joins a
 | its best peer | 12.41%, 5.82% | 12.26%, 5.73% |
 
 So ours got a little worse, and the peer, which has no planner, a little better. The rush, the power cut and the release were not run again at this size.
+
+## All the charges
+
+These hold at be947ec.
+
+| cost | as simulated |
+| --- | --- |
+| packet headers | 4.4% of every link |
+| joining | `join_s`, then finding the gateway, and a round trip each for TCP and TLS. It is at least 1.06 s after the last contact ended |
+| leaving | The vehicle's requests keep their airtime for 80 ms of a turn, and their pulls for 850 ms |
+| starting a view | two round trips to the origin and the manifest's bytes, or over cellular first its outline's. It needs a majority of origin nodes |
+| control bytes | each holds up the chunks on its link. Tests hold their sizes within a tenth of the real messages'. Of what goes up, only questions for a guide count, and a tablet starts with the atlas |
+| relay from neighbours | both links, and a new connection for each holder asked. Those handshakes are logged in sums, under the holder last asked. `--origin-only` turns it off, as it is for the peers |
+| spare chunks | one viewer's relays [pass through memory](../docs/access-point.md#the-backhaul), and are forgotten as the daemon forgets them |
+| measuring | radios, backhauls and cellular are known only from the bytes that have moved, by the daemons' own code. A silent backhaul is suspected after 0.65 s |
+
+Some figures have finer rules than the manual gives:
+
+| key | meaning |
+| --- | --- |
+| `start_wait_p50_s`, `start_wait_p99_s` | From a view's start to its whole first chunk. 3600 if that had not come by the window's end. In a window of a few minutes, the views of its last seconds can make that the 99th percentile |
+| `repair_first_s`, `repair_early_s`, `repair_full_s` | From the first loss until a tenth of the lost early copies, all early copies, and all copies are replaced, on access points with power and backhaul. One that refills a wiped disk doesn't count. Who is [exempt](../docs/rollout.md#failures-and-repair) goes by the scenario's own rates and disks, not by the leader's word |
+| `release_miss_share` | The planner's miss share for the released catalogue, before any of it was placed. Each of the release's `placements` has its own `miss_share`. A journey that first meets a gap counts as a miss |
+| `late_by_cause` | `late_share`, split by the first cause that fits: the view's first three chunks; offered in time but not sent; out of range; a copy that was counted on and not met; no copy and no backhaul; never played, as the view ended in a stall |

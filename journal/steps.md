@@ -114,3 +114,12 @@ That day also had 155 rounds of early repair in its 3.5 hours of daylight. Those
 | `TestUrgentRepairYieldsToDeadlinesButNotToStaging` | It stages before the repair begins, since that would now be refused, and the test would show nothing |
 | `TestNewsIsCharged...`, `TestACrowdBringsOnePlan...` | Only the calls differ |
 | `TestFillingByLevelsAgreesWithRealHolders`, which is new | It began with the chains' 2 points for the origin's part, which the simulator only just keeps. It allows 3, and the old model is off by 8 |
+
+## A night by the city's size
+
+Sites that were down at a night's end start the next evening empty.
+
+| access points | processor time, on a busy AMD EPYC | placements | gain that is active within 90 minutes | idle while wanted | from the origin | `late_share` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400, with `GOGC=300` | 9 min | 79 | 58% | 1.4% | 23% | 0.91% |
+| 2,000 | 52 min, and about 4 GB | 204 | 59% | 2.4% | 16% | 0.91% |

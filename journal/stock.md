@@ -62,3 +62,30 @@ the views resumed, and short rides. Rows of one table are of one build.
 - Lending. Tablets that follow one list have nothing to lend each other. An earlier trial's 95 GB of their own and 30 lent gave 0.051, with the
   census's fault, so it may gain again beside the mended one. It needs a dispatcher, and airtime where that is short.
 - A list that counts the cost of fetching: it would favour titles that will stay, where releases turn the stock over faster than it fills.
+
+## From empty, on an earlier build
+
+    bench/stocks.sh bin/roadside DIR 4 --aps 64 --titles 8000 --disk-share 0.0075 --seed 2 --ragged=false
+
+Each day begins with a release of 1,500 titles, which take over a third of the views. The mean vehicle drives 10 hours of it.
+
+| after day | written that day: mean, most | the stock is full to | the evening's loss: 2 GB, 128 GB | share of a full stock's gain |
+| --- | --- | --- | --- | --- |
+| 1 | 34 GB, 110 | 27% | 0.0109, 0.0070 | 73% |
+| 2 | 31 GB, 65 | 45% | 0.0178, 0.0140 | 49% |
+| 3 | 31 GB, 64 | 52% | 0.0080, 0.0044 | 166% |
+| 4 | 30 GB, 59 | 57% | 0.0103, 0.0071 | 78% |
+
+So with such releases a 128 GB tablet's stock never fills, and goes on writing what idle time brings. That is about 100 of its flash's cycles a year.
+The last column divides by the gain of fresh plans, so in a town this small it is very rough. Filling at the peak adds 1% to the loss.
+The first day's own peak loses 0.0076, against 0.0087 with 2 GB. The table is of an earlier build, whose price of cellular could stick in long runs.
+
+### Beside real tablets
+
+A street drill of 24 access points and 120 vehicles, for 150 s, with chunks of 12 kB. The referee found nothing impossible in any log.
+
+| room, before scaling | simulated: loss, late | drill |
+| --- | --- | --- |
+| 2 GB | 0.273, 69% | 0.278, 72% |
+| 8 GB, empty | 0.268, 68%, and 1,930 chunks stocked | 0.278, 73%, and 2,280 |
+| 8 GB, full | 0.153, 41%, and 3,566 chunks played from stock | 0.180, 47%, and 3,575 |

@@ -78,3 +78,16 @@ Four tests now share `readOnlyWhile`, and others follow the methods that moved f
 - **Tries at the gateway** while somebody waits: 15 ms a second, twice 04da27c's. A third is listing and deleting the neighbour's entry.
 - **The write** is still made under the tablet's lock. Writing each piece to its file as it comes would end that, and whole buffers too.
 - The syncs, at 0.75 ms for each MB.
+
+## Beside 04da27c
+
+The programs ran side by side on four busy cores.
+
+| key | | now | at 04da27c |
+| --- | --- | --- | --- |
+| `tablet_ms_per_mb` | a browser plays, and the tablet soon holds the whole film | 6.2 to 7.1 | 16.5 to 20.0 |
+| `tablet_mpv_ms_per_mb` | the same for mpv | 6.7 | 20.2 |
+| `tablet_lacking_ms_per_mb` | the film lacks a chunk, as is usual in a city, so the tablet keeps its [pulse](../docs/protocol.md#silence) | 9.0 to 10.5 | 21.5 |
+| `tablet_idle_ms_per_s` | nobody watches, in range | 0.6 | 3.9 |
+| `tablet_away_ms_per_s` | nobody watches, out of range | 1.5 | 4.8 |
+| `tablet_seeking_ms_per_s` | a passenger waits, out of range | 12.7 | 5.1 |

@@ -59,3 +59,19 @@ Neither mend explains those 3 points. That commit also changed how the scheduler
 - A real tablet keeps chunks for its next view, which supplied 175 of 8,669 scored chunks in so small a catalogue. The simulator keeps none. In the second town it was 507 of 10,236.
   This flatters the real runs by up to 2 and 5 points, and so may hide other costs.
 - All 2,222 requests that tablets gave up ended within 1.5 s of a contact's end. The judge can't yet tell these from broken admissions.
+
+## The method, part by part
+
+| part | how it is done |
+| --- | --- |
+| a roam | Every access point has the same gateway address and a MAC address of its own. `join_s` after `enter_s` the vehicle's `wlan0` is put on that access point's bridge, and at `leave_s` taken off. Its carrier stays up, and neither side is told |
+| the radio | An `htb` class for each vehicle follows `signal` and `radio_profile`, with a queue of 0.1 s |
+| cellular | An `htb` class follows `cellular`, with a queue of 0.5 s |
+| backhaul | As [above](../docs/drill.md#a-queue-that-is-not-ours), at the scenario's rate unless `--kernel-backhaul` says otherwise |
+| a passenger | An HTTP client of the tablet's HLS server. Without a ladder it asks for each chunk 0.5 s before it is needed. It leaves without a word. A known route is set once, with `PUT /route` |
+| the score | From the programs' `--activity` and `--history` files. `finds` counts the contacts in which a tablet found the gateway, and `find_p50_s` and `find_p99_s` say how long after `join_s` |
+
+A radio sends at most `radio_ap_mbps` times the best share among those in range, which is generous while their shares differ.
+
+Set-up takes as long as the backhauls need to fill the disks. Tablets hold their chunks under `--work`, so the machine needs room for
+`tablet_gb` for each vehicle. The drill warns if it was too busy to change the links within 0.1 s, and the figures are then too gloomy.

@@ -31,3 +31,9 @@ gain 0.06 to 0.44 points there, and one set of views gains up to twice what anot
 
 **What is left.** Averaging several sets of views would steady the small gains, at a run each. The order of backhauls has been measured only where all of them together
 gain 0.2 points. Paths could be thinned or gzipped. New sites are listed, but not drawn on the map.
+
+## How the report chooses
+
+Sites and backhauls are chosen one by one, in a quick model of each view's buffer, and fewer are listed if no more would gain. Each purchase is then planned and
+simulated by itself, and the model divides that gain among its sites. [Measured against other views](../docs/performance/import.md#where-to-spend), a gain of under half a point is mostly chance.
+A twin takes half of each contact, and shares its site's faults. A month's cellular is that of `--hours` like the scored ones.
