@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs an unscaled drill whose access points are built for another processor, under Debian's qemu-user.
-# Run it as root, from a checkout. docs/devices.md has the results.
+# Run it as root, from a checkout. journal/router.md has the results.
 #
 #   emulated.sh amd64|arm64|arm|mipsle FOLDER
 set -euo pipefail

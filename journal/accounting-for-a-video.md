@@ -77,6 +77,25 @@ splice.go gives each unit to the part whose picture is nearest in time, and star
 The copy is probed and surveyed like any file, and is used only if it has no jump left and as many frames. It is made only for MPEG-TS whose jumps are all marked, and only if ffmpeg's
 own closing would lose a frame or fail its check, so every other video is cut as before. A spliced file within an `.ffconcat` list, and joined MPEG-PS, are still refused if they would lose one.
 
+## The rules as they stand
+
+| file | flag | which |
+| --- | --- | --- |
+| It stops within a packet or frame, ends in zeros, or lacks its closing part (Ogg, MXF, Matroska, fragmented MP4). A numbered DASH stream ends early | `--capture` | Takes it as far as it goes, with up to 24 ragged frames. A file that misses its recorded length or size is still refused, unless it is fragmented MP4 |
+| More than zeros or a tag of 512 bytes follow its container, as when videos are joined with `cat` | `--ignore-trailing-bytes` | Leaves those bytes out. To keep all parts, publish them as an `.ffconcat` list |
+| Its clock goes back for over 2 frames, or closing a jump that has no discontinuity flag would lose one | `--drop-late-frames` | Leaves out the frames whose time has passed |
+| MPEG-TS or MPEG-PS has a gap that could be a pause or a jump, or has an unmarked jump beside a pause, or would freeze at one | `--pauses keep` or `close` | Holds the picture through every gap, or closes those of over 10 s |
+
+In MPEG-TS and MPEG-PS, a step back is a jump, and is closed. So is a gap of over 1 s at a discontinuity flag or a broken counter, unless sound plays in it.
+Other gaps are pauses, if they last up to 10 s, have sound, or are in silent MPEG-TS.
+
+| file | why |
+| --- | --- |
+| Damage that ffmpeg reports, but in a capture's first 24 frames. An end over 2 s before the one in the header. Uncompressed YUV frames that are all zeros | It is damaged or half copied |
+| An `.ffconcat` list with a file that would be refused by itself, or that differs from the first: in a stream that the first lacks, or in coding, unit of time, sample rate, channels, Vorbis header, language, turn or crop. Or one whose picture comes out otherwise in the list than alone, as HEVC of another size does, or HDR after SDR in WebM | ffmpeg reads each with the first one's header. Convert them alike. MP4s of two frame rates mostly differ in their unit of time |
+| DASH whose segments are byte ranges, or a `SegmentList` of which ffmpeg skips some, as it does with `startNumber="1"` | ffmpeg can't read it whole. Join its files into one MP4 |
+| DRM. DASH that is live, is on a server, or has a text set in a file other than WebVTT or MP4 | ffmpeg can't read it |
+
 ## What is left
 
 - MPEG-TS, MPEG-PS, FLV, live WebM, GIF or a bare stream that stops exactly between frames passes, unless it misses a recorded length by over 2 s.

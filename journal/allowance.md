@@ -28,3 +28,8 @@ The origin was killed and restarted, and kept the count. The players played 3,61
 
 **What is left.** No alert fires when the allowance is spent. The leader could start nearer the right ration from the rungs that tablets report. A billing month that begins on
 another day can't be set.
+
+## The rule as it stands
+
+The **allowance** is what all tablets together may spend in each calendar month, by UTC. The leader counts their reports, and sets a **ration**: how many times the largest picture
+that cellular may bring is halved, so that the last week's demand would just use what is left. Tablets ask for it once a minute while they use cellular, so it holds on roads with no coverage.

@@ -25,7 +25,7 @@ are held in the spool, and count with the third unless another sound has come. m
 
 Where the languages are in the picture's chunks, no rule can be exact. One passenger pauses near the start for the film's length, and changes the language.
 Another watches to the end, and goes back to that place. The tablet gets the same requests at the same times from both.
-A passenger who rewinds and changes the language at once is not counted again. An app that [reports](../docs/passenger.md#for-your-own-app) is counted by what it shows.
+A passenger who rewinds and changes the language at once is not counted again. An app that [reports](../docs/passengers.md#for-your-own-app) is counted by what it shows.
 
 ## Test
 

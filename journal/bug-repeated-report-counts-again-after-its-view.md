@@ -8,7 +8,7 @@ Found by an independent test of the clients, by a model.
 
 ## Cause
 
-What had been counted of a view was forgotten at its end. [Reports for an ended view](../docs/passenger.md#for-your-own-app) then began from the player's own `counted`.
+What had been counted of a view was forgotten at its end. [Reports for an ended view](../docs/passengers.md#for-your-own-app) then began from the player's own `counted`.
 
 ## Fix
 

@@ -65,6 +65,15 @@ all on two cores. Seconds from the command's start until the leader lists none a
 
 In the first run, tests were started on the same two cores during the last step. The nodes lost their majority again and again, until the run's time was up. The second had no such neighbours.
 
+## Saving and sending
+
+- The leader saves a 64th of the list every 10 s, so a new leader may show a last contact as up to half an hour earlier than it was, or an hour for one over cellular. Backups have the list.
+
+An access point gets a change at its next heartbeat, or when it returns: 12,000 stand-ins all had one within 9 s (`bench/control-plane.sh settings`, with the origin on the same two cores). A tablet gets it from the next access point, within two minutes if it stands in range, or with its check-in over cellular.
+Both keep their settings across a restart without the origin. `roadside devices` shows who is `behind`, as devices of release 04da27c stay. After a restore, all go back to the backup's.
+
+- The origin refuses a request with any bad value whole. A device passes over a value that it can't read.
+
 ## What is left
 - `roadside-tablet` can't take a token itself, as an access point can. `ap.Enrolment` would do, with a role and a folder that the unit may write.
 - Tablets have no groups, such as a depot, and a single site has no settings of its own.

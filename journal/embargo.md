@@ -107,6 +107,36 @@ A version that has been replaced or has closed gets none: its old pass can't be 
 | `TestAnIsolatedNodeGivesNoStaleAnswer` | The tablet shows a pass for the chunk | It gets the same bytes from the same node. Without a pass it is now refused, which another test asserts |
 | The probes of `test/outside` | They have the operator's credential | They ask for withdrawn versions and at sites that are cut off, and every clause is unchanged. Its real tablets show passes |
 
+## What each route gives
+
+| at an origin node | a tablet gets |
+| --- | --- |
+| a look-up, and the list of titles | the manifest's hash of an open title alone, and otherwise only the state and version number. The list has open titles |
+| `/v1/blobs` | a manifest or its outline by the rule, and an open title's card. Placements, flow models and atlases have tracks' IDs and sizes, and no name, hash or byte of a title |
+| `/v1/tracks`, `/v1/open` | an answer by the rule |
+| `/v1/chunks` | a chunk that some version which it may have names. A purged one is refused even before it is deleted |
+| outlook, reports, viewing time, revocations, keys | nothing of a title |
+
+Any refusal is a 404. A node that has not reached a majority for 1 s can't know what is open. It serves a pass, or a connection that it has already given
+that version, and otherwise answers 503. One with a full disk has no catalogue, so there a tablet needs its pass.
+
+An access point knows no dates. It clears each connection for a version's tracks, for 10 minutes at a time: by a pass, or else by asking the origin.
+One that is cut off therefore serves the views that have begun, and nobody else. It judges a pass by the origin's clock, which comes with the heartbeats.
+A pass that is older than the last purge, or has no date as those of 04da27c, is left to the origin, and is taken only while that doesn't answer. A request waits 60 ms for the answer in the first case, and 750 ms in the second.
+
+| at an access point | a connection that is not cleared gets |
+| --- | --- |
+| chunks, whether placed, spare or relayed | a refusal |
+| staging | nothing accepted or passed on |
+| hello | no offer, once the origin has said no. Until then, which chunks of a track's ID are held |
+| blobs | a cached manifest or card only for its own version's pass, or if the origin has just named it to that connection or would give it now |
+| look-ups, guides, the atlas, viewing time | what the origin gives any tablet |
+
+| request | who | answer |
+| --- | --- | --- |
+| `GET /v1/chunks/HASH`, `/v1/blobs/HASH` | [viewers](../docs/security.md#who-may-do-what) | the checked bytes, with ranges. A blob is a manifest, placement or flow model. `?track=ID` spares the node a search for a chunk's title. `?outline` lets it give a manifest's [outline](../docs/tablet.md#versions) |
+| `GET /v1/lookup?name=&nonce=` | viewers | the current version, signed; linearizable. With `&outline`, a live title's answer may be in the header `Roadside-Lookup`, and its outline in the body. As unpadded base64url in the header `Roadside-Pass`, it keeps the routes above open to a view whose title has [closed](../docs/security.md#embargoes). An access point fills closed titles with `Roadside-Keeps-Embargoes: 1` |
+
 ## What is left
 
 - A view of a title whose manifest is lost on every node gets no chunks from a node that has restarted since, which can't tell that they are that title's.

@@ -49,3 +49,17 @@ A whole folder that is rolled back agrees with itself. It is an honest access po
 ## Read-only
 A switch in memory alone would keep such an access point useful under new placements. It was left out: a restart would take it back to a
 number that it had left, and the origin would count on a disk that can hold no repair.
+
+## The rules as they stand
+
+| fault | what the access point does |
+| --- | --- |
+| a copy can't be read | Refuses it, withdraws the offer and tries again each second. After a minute, or a second read that hangs and fails, it fills it again |
+| no copy can be read, nor a block that it writes to find out | Offers nothing, and deletes nothing however long it lasts. After a minute it reports all as missing. It offers them again within a second of the disk's return |
+| a read hangs | Refuses the request by its deadline, or withdraws it in mid-send. Once one has hung for 15 s, it withdraws all sends, and does as if no copy could be read |
+| a read of a manifest hangs | After 2 s, fetches those of up to 4 MB again, and keeps them in memory until the read ends |
+| a write lags or hangs | After 1 s, keeps manifests in memory. Once a pull's writes have taken 1 s, it starts again in memory. Until a minute after they end, all relays pass through memory, any over 6 MiB is refused, and nothing is staged. After 15 s of one write, does as on a read-only disk until the write ends |
+| the index can't be read at a start | Waits for a minute. If only some of its blocks fail, it then treats them as damaged, and otherwise exits |
+| read-only disk, at a start or later | Serves its copies under the placement that it has, with manifests kept in memory. It can't relay, fill or switch, so a tablet with a newer placement gets no copies, and `status` names it. It needs no restart once the disk takes writes |
+| damaged index, or one of the store's files rolled back | Verifies every copy before it starts serving, which takes as long as reading the disk, and starts a new incarnation if any is lost. If the index was at fault, it offers nothing until it has learned the placement |
+| files rolled back while it runs | Notices within 2 s, scrubs quickly, and fills what was lost |

@@ -66,3 +66,10 @@ and rebuilt the model each half hour. On 1,000 points:
 | release | 0.00387, 0.00385 | rollout in 19,327 and 19,195 s |
 
 Half an hour of reports adds little to an evening of history, so the trial was not kept. It was not run with poor forecasts, surprise hits, or no history.
+
+## When a tablet asks
+
+The tablet downloads no placement. For each ladder or track that it plays, it asks the origin for a guide to the road
+ahead: at each access point, and every 30 s while it stays. So it forecasts from a new placement
+within about 30 s in range. Its plan waits 0.2 s for the answer, or not at all if a chunk is due soon.
+Without one, as behind a cut backhaul, it goes by what is left of the last.

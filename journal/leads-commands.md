@@ -12,3 +12,13 @@
 | A cross-site POST; control characters in `aps` | [Already fixed](bug-text-and-pages-reach-the-operator.md) |
 | Unknown routes' errors are not JSON | [Already fixed](bug-unknown-route-is-not-json.md) |
 | `TestAUselessTokenKeepsTheCredentialAndANewOneReplacesADamagedOne` failed once | A useless token was still pending when the credential was damaged, and its refusal didn't say that a new one is needed. It does now, and the test forces that order too |
+
+## Late commands of several transactions
+
+A command may also be held up on its way, until somebody has changed the same thing. To guard against that, first `GET /v1/audit/mark`, and send its text in the header
+`Roadside-Seen`. If the command then arrives over 2 s after the mark, and could undo a change that was made since, it gets 412.
+Tokens and revocations are checked again at each write, so a long list may get its 412 with the first names done.
+`POST /v1/aps` writes whole sites, so it has no such 2 s: take its mark before you read them.
+A long list of sites is written in parts. If it is cut short, its repeat is checked again, and a 412 then leaves the parts that are written.
+If a hold begins while the end of the last one is being planned, that plan goes out and the new hold stands. The audit log then has the earlier command as a `replan`.
+If forecasts are set between the parts of a `load`, they stand, and the `load` gets 412.

@@ -21,3 +21,31 @@ A model followed these up. Those marked "read" were settled by reading the fix a
 
 `TestCredentialsFollowTheirModel` failed with each of these taken out, one at a time: `init`'s check of all its files, the record of the keys' line, the record of the first tablet,
 the second judgement of a backup's age, the spare copy, the step in a notice, and handing back under a refused credential. It has no sockets between devices, so pulling from a revoked access point has a test of its own.
+
+## How devices follow a rotation
+
+1. Every certificate says at which step it was issued, so any handshake tells a client that it is behind. So does each
+   answer of an access point, for a tablet that stands still.
+2. The client fetches the steps from that server. Each is signed by the rotation key and tied to the one before, so
+   the server needs no trust.
+3. It asks the origin, directly or through an access point, to issue its certificate again. Its own key and its serial
+   stay, so revocations hold as before.
+
+Access points take turns, 5 ms apart, so 12,000 need a minute. One that is two steps behind does not wait.
+
+| a credential from | is on record |
+| --- | --- |
+| a token | from its enrolment. Backups have the record |
+| `init`, or any other in `keys/` | from the first `rotate`, which also rewrites it there. `tablet.pem` is on record from `init`, and in a cluster of an earlier release that `rotate` refuses without it |
+| `credentials issue`, or enrolled after the backup that was restored | once it is used while its authority is accepted, if its name has no other: by any request to the origin, or by beginning a title through an access point. The [audit log](../docs/security.md#the-audit-log) says so. After the third step it needs a new token |
+
+| signed by the old key | what becomes of it |
+| --- | --- |
+| titles | nothing: each lookup is signed afresh. Views in progress go on, and from the second step tablets renew their [passes](../docs/security.md#embargoes) by looking their titles up again. A version that has been replaced or has closed gets no new pass, and the third step voids its old one, which may be a thief's |
+| the active placement | the leader signs it again, under the same number. Nothing is moved |
+| revocations | they stay in force, and the origin's newly signed list replaces them. An older one does so only if it is from the third step on, and only for what the old key signed, which may be a thief's. It leaves out [tablets that were revoked long ago](revocations.md#the-list-as-it-stands) |
+| a tablet's placement number | it is forgotten at the third step, and the next access point's is taken |
+| backups | they restore under the latest `origin.pem`, and each holder's step is put right at its next request. A node refuses to serve with a file that is two steps behind its data, or another cluster's. If that keeps it from its peers, its `/readyz` and `roadside nodes` name the keys |
+
+`TestRotation` in `test/outside` rotates the keys of real daemons while tablets play, and kills every node at each step.
+`TestCredentialsFollowTheirModel` in `internal/keep/origin` crosses rotations, restores, enrolments and revocations; `-credential-seeds N` tries more histories.

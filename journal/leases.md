@@ -85,6 +85,24 @@ With the wait taken out of the origin, the test finds a stale start. With no lea
 The lists of routes and roles have the new ones. The test of late commands also sets the term, the allowance and a setting, so that each late command has something to undo.
 The tablet's mock access point can offer leases. In test/outside, opening a title and acting on all nodes became functions of their own. No assertion changed.
 
+## A tablet's lease, and its costs
+
+- The lease repeats the tablet's nonce, so no access point can replay one. It runs from the request, on `CLOCK_BOOTTIME`, which counts sleep and is never set. It is not saved, so it ends at a restart.
+- It signs the root of a Merkle tree over the [open](../docs/security.md#embargoes) titles, each with its version, manifest, tracks and the end of its licence. That catalogue comes whole once, is kept in the spool, and then follows the changes.
+- The origin's answer brings the access point any revocations that it lacks, so no lease is passed on to a tablet that was revoked before it asked.
+- A title that opens after a lease was granted is not in it. The list on the passenger's page is the last that the tablet has fetched.
+
+While leases are on, an access point keeps the manifest and the card of each open title whose first chunk it holds, in any track. Playlists and init sections are in the manifest, and an outline is only for cellular.
+Other access points find them by the map of holders. They are fetched as chunks are filled, within 6 s of a new track table and otherwise after each third of the term.
+
+| with 8,000 titles of four tracks | |
+| --- | --- |
+| a tablet's first catalogue, and each changed title | 783 kB, and 98 bytes |
+| renewals of 60,000 tablets and 12,000 access points, at 15 minutes | 240 a second, each one read of etcd and one signature, as a look-up is |
+| the first renewal after a change | 10 ms at a node, and 7 ms at a tablet |
+
+`go test -bench . ./internal/model/lease` gives these.
+
 ## What is left
 - No lease has run on a device that really slept: the test moves the clock. Nor has the path run with a city's 8,000 manifests at an access point.
 - A mark in etcd of what has settled would spare the wait after a node's start.

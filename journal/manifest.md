@@ -43,3 +43,28 @@ gave three different hashes. A resumed release would have encoded every finished
 version. So a cut is kept until it is acknowledged, and its manifest for good, under the hash of the video's bytes.
 
 ffmpeg's exit status is not taken as enough to tell a damaged video: any line that it logs at the error level refuses the file.
+
+## What a package becomes
+
+For `index.m3u8`, and for ExoPlayer, the tablet respells slips that have one meaning and that ExoPlayer would refuse: spaces before a value, quotes that are missing or wrong,
+a rendition with no `NAME`, a comment before a variant's URI, or a media playlist's tags in the top one.
+
+| in the package | becomes |
+| --- | --- |
+| A media playlist: video, audio or subtitles; MPEG-TS, fMP4 or [another container](../docs/publishing.md#other-containers) | A track. Each segment is a chunk, with its own size and playing time |
+| Byte ranges, with or without offsets | A chunk for each range |
+| An I-frame or thumbnail playlist | Nothing more if it points into other tracks. With files of its own, a track with a share of 0 |
+| Init segments, keys, session data, and bytes between ranges | Part of the manifest, up to 64 KiB each and 512 KiB in all. The rest becomes a track with a share of 0 |
+| An interstitial (`X-ASSET-URI`, `X-ASSET-LIST`) | Tracks of its own, checked like the title's |
+| Encrypted segments | Chunks, still encrypted |
+| A key or an interstitial on another server | Left to the player |
+
+An `.mpd` whose streams are CMAF, clear or under `cenc` or `cbcs`, gets HLS playlists (`dash.m3u8`, `picture1.m3u8`, `sound1.m3u8`, `subtitles1.m3u8` and so on), and is then checked and published as a package. Nothing is encoded, and no key is needed.
+Templates, timelines, lists and indexed files are read. Widevine's, PlayReady's and ClearKey's headers become key tags. Thumbnails and trick modes are left out.
+
+A version of a title is one manifest (`internal/media/title`), which never changes but to [gain findings](../docs/publishing.md#titles-from-an-earlier-release) that it lacked. It has the tracks,
+each chunk's SHA-256, size and playing time, the ladders, and how to join chunks and inline bytes into the package's files. The origin signs its digest in the answer to each
+[look-up](../docs/tablet.md#versions).
+
+A track's ID is the first 64 bits of the hash of its title, version, playlist and chunks. Access points fetch only that
+list, at 40 bytes a chunk.

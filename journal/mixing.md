@@ -67,6 +67,37 @@ which older nodes keep, back up and purge like any other.
 
 The fleet's digest of the catalogue ignores ladders, on purpose. Otherwise each of thousands of examined titles would set off a plan in which the others have no ladder yet.
 
+## The rules as they stand
+
+Each chunk of a rung must be alike to the largest rung's:
+
+| in | must be the same |
+| --- | --- |
+| The playlist | Chunk times, within 45 ms, and discontinuities. The sound's `CODECS`, where both declare it and the sound is in the chunks |
+| Streams | The container, and the streams' codecs, IDs and order. Their languages, as the chunks, init sections or playlist give them, and the `NAME` of their own sound, which alone tells a commentary. In MPEG-TS, the program's tables. In fMP4, timescales and edit lists |
+| Clocks | The first timestamp: within 45 ms for the picture, and 100 ms for sound. The frame rate, within 2% |
+| Picture | Profile, bit depth, chroma format, colour, HDR metadata, interlacing, rotation, stereoscopic packing, and whether it has closed captions. Pixel shape and aspect ratio, within 2% and two pixels. The size may be smaller |
+| Sound | Codec, sample rate and channels. In fMP4, all of the description of any sound but AAC and MP3 |
+| Encryption | For `SAMPLE-AES` in MPEG-TS, the key and IV. `AES-128` and `AES-256` keys in the package may differ. For common encryption, the scheme, and the key tags and headers apart from their key IDs. FairPlay's and PlayReady's count only where there is no other |
+
+These are never mixed:
+
+- A rendition in which any chunk but the first doesn't begin with an IDR picture and its parameter sets. x265 needs `open-gop=0`.
+- `AES-256-CTR`, `AES-256-GCM`, and whole segments whose key is on another server.
+- Common encryption whose key changes without a new init section, and rungs whose playlists give different keys themselves (`KEYFORMAT="identity"`).
+- Containers other than MPEG-TS and fMP4, and MPEG-TS with `#EXT-X-MAP` or a picture that is not H.264 or HEVC.
+- AV1 or VP9 renditions with different sample descriptions, as other sizes have.
+- The renditions of a title that has camera angles.
+
+A variant whose chunks hold only sound is no rung, whatever the playlist declares.
+
+Separate sounds in different groups are mixed by the same rules, if they have one `LANGUAGE` and one `NAME`. A packager's own `audio_0` or `stream_0` counts as any
+other such name, for a group's only sound in that language. A title that an earlier release examined leaves them [to the player](../docs/tablet.md#ladders).
+
+A manifest without findings has a ladder of one rung for each rendition, so nothing of it is mixed. The same goes for common encryption that an earlier release examined. The origin examines such titles by itself,
+highest forecast first, one chunk at a time on each node, and logs `examined a title's renditions` for each. A node that is down leaves its share until it is back.
+The title keeps its version, its track IDs and its copies. New views have the ladder at once, and a plan follows.
+
 ## Left open
 Common encryption is mixed since [licensed-films.md](licensed-films.md), and video files are no longer cut to MPEG-TS.
 

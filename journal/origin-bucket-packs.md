@@ -57,6 +57,27 @@ Six faults were planted together: no packs in the commit's fence, no reading bac
 On SeaweedFS, with nodes upgraded from 04da27c under load, 16 titles of 3,000 chunks were acknowledged and none lost. A start made 28 requests. The script's first run never ended:
 a node that started just as the gateway was killed had exited, as it should, and nothing packs without it. The script now starts such a node again, as its unit would.
 
+## A bucket's keys and timings
+
+| | the origin relies on | limits |
+| --- | --- | --- |
+| `--s3` | a bucket that exists, may be listed (`s3:ListBucket`), keeps what it has acknowledged, and shows each put and delete at once to reads and listings | Keys are read at the start, so restart a node before temporary ones expire. All nodes share one copy, so there is nothing to heal from. A purge frees nothing in a versioned bucket. Each node lists the bucket and reads each manifest when it starts, and scrubs the bucket: lower `--scrub-rate` where reads cost money. A purge holds up only titles that use one of the 2,048 objects of a step. If its node fails, another ends the step within seconds. A delete that got no clear answer may be carried out at any time, so that key is never used again. The records of such keys, in `v1/titles-retired/` and `v1/blobs-retired/`, must stay |
+
+**Chunks move into packs.** Each is uploaded to a key of its own in `v1/titles/`. About 10 s after a commit, one node copies each track of 16 chunks or more into packs of up to 256 MiB in `v1/titles-packs/`,
+reads those back, and deletes the loose chunks. A pack is its chunks' bytes in order, and its name follows from the manifest. So each byte is written twice, and each node has at most 1% of the catalogue and one pack there twice.
+An earlier release's bucket is packed in the same way. That waits until every node in `--peers` is up and upgraded, since 04da27c can't read packs.
+
+All nodes must have the same bucket, or the same number of peers with disks. One that doesn't never serves.
+
+**A bucket is one cluster's.** `v1/owner` names it, and `v1/reached` has its addresses and, up to 2 s late, the count of its catalogue's changes. A node exits if the bucket is another's, or has seen a later catalogue than the node's.
+No cluster is founded beside objects. Each node reads both every 2 s, and writes the second at least every 30 s. While that fails, `/readyz`, `roadside nodes` and the status say so, and a node that has the bucket leads.
+A bucket that only refuses writes, as at its quota, is still read and purged. The status also says if purges keep failing. A slow bucket slows a publish, and one that throttles deletes slows a purge. Only a call that is silent for a minute fails. An object that stalls for 2 s in mid-body, or breaks off, is asked for again.
+
+**A restore or a salvage into a used bucket moves every object to a new key**, out of the reach of the earlier era's deletes. So does a damaged record of retired keys.
+`restore` does that before it ends. Otherwise the nodes do it while they serve, and are not healed until then. An earlier release can't read such a bucket.
+
+**Empty folders don't serve a used etcd by themselves.** Without a bucket, a node on an empty folder waits until another is ready, or is held back only by etcd's quota. If all folders are lost, salvage or restore.
+
 ## What is left
 
 - After a restore or a salvage into a used bucket, each node moves one pack at a time through its memory. A copy within the bucket would be far quicker.

@@ -61,3 +61,19 @@ The first release and the program with all these checks ran alternately on one m
 | seconds from a restart to serving | 6.8, 7.1 | 5.5, 7.4 |
 
 All of these publish new chunks. Publishing the same ones again, which now reads them, was not timed.
+
+## The checks as they stand
+
+| check | when |
+| --- | --- |
+| every page and record of etcd's database, its list of members too | before etcd starts, then every 10 s |
+| that etcd's files are this node's, and of one moment | before etcd starts |
+| each record against a checksum taken when it was written | at every read |
+| all records against the sum of those, which is kept in `member.json`; the log against its own checksums | before the node answers, then every 10 s |
+| the database against the peers' | the same. A node answers only once a majority has the same, and is not `HEALED` while the comparison fails |
+| the sender's pages and records, once more | before a node that is far behind takes a copy of that database |
+
+With over 25,000 records, those 10 s grow in proportion, up to 30 s. If etcd itself meets a damaged page before a check does, the process ends, and rejoins at its next start.
+If two nodes differ, neither finds fault with itself, and the third is down, both refuse requests and name the third. A lone node with
+damaged metadata exits, and says to restore from a backup. A node that fails four starts in a row, the last by a crash of its own, also rejoins,
+but only beside a working majority. Kills and power cuts don't count.

@@ -75,3 +75,16 @@ not covered, which leaves a window of 100 ms about once an hour.
 A node with etcd stopped has no catalogue, but bytes that match their hash are right without one, so it
 serves those. It must not answer 404, which clients take as final. One more trap: a start that failed for
 lack of descriptors counted as a damaged disk, and cost a rejoin. It now waits and tries again.
+
+## The thresholds of a full disk
+
+| free disk | what the node does |
+| --- | --- |
+| under 128 MiB | refuses uploads with "the disk is full". Publishing goes on while a majority has room. What it can't store is not `MISSING`, but keeps it from `HEALED`. Purging needs no free space |
+| under 64 MiB | stores no new placement either |
+| under 12 MiB, since another program has filled it | deletes its 32 MiB file `reserve`, logs an error, and goes on voting and answering lookups |
+| under 2 MiB, or a write of etcd's finds no room, as under a quota | stops its etcd, and so counts as down. It still serves chunks, manifests and placements, to callers that it [can show not to be revoked](../docs/security.md#a-node-with-a-full-disk), and a tablet must show its [pass](../docs/security.md#embargoes). Writes get 507, other reads 503, and `/readyz` names the cause |
+| 28 MiB again | starts its etcd, and catches up. From 128 MiB it makes a new reserve |
+
+A node also starts on a full disk, in the same states. It looks at the disk ten times a second, and
+etcd's log and database have their blocks ahead of time. If its snapshot or the next file of its log can't be written, the node stops etcd until a trial shows room.

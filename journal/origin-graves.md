@@ -16,3 +16,7 @@ Burials wait until every node gives a protocol number.
 
 A week's receipts and the recent audit log double etcd's records within the first week. So checks of the database are spaced by its size, up to 30 s.
 Damage that no read meets is then found up to 20 s later.
+
+## In the folder
+
+`etcd/` holds the catalogue, the members and the pointer to the active placement. Once over 1,000 titles are purged and every node is upgraded, each keeps only 12 bytes, so that its versions go on rising. 04da27c doesn't read those.

@@ -175,3 +175,36 @@ that had been sent whole waited for that probe, while others failed at once and 
 `bench/origin-pause.sh` showed it: in three rounds of six the last pause ended 15.0 s after the cut, twice after publishing had resumed.
 With a probe every second, for operators' commands and between nodes, no round of six had a second pause. Access points keep the
 default, since 12,000 of them would probe all day.
+
+## The rules as they stand
+
+A disk that was rolled back looks just like one that was switched off at that moment. So a node never
+takes its own disk's word. It starts etcd once it knows of a node that has every acknowledged write, and until it has caught up it
+exchanges Raft's messages with such nodes alone.
+
+| it knows, because | the nodes that have everything |
+| --- | --- |
+| a majority is at work without it, and has caught up since it asked; of five nodes, by a write | those |
+| its partner has stayed running | the partner |
+| every other node has answered, or it has `--trust-disk` and a majority has | those with the newest log |
+
+**Partners.** While one node of three is down, the other two pair: they send it nothing until both have heard that it is back. Either can then
+be restarted, or have its clock stepped, one at a time. They pair about a second after the third's port refuses connections, after 10 s of
+silence, or when one of them is told to stop. That one first has the others try their disks, and waits up to 5 s for one that hangs. Beside a silent node the pair then takes up to 10 s, and the stop waits 20 s for it. Five nodes need no pair to restart one while another is down.
+
+**The third can't take a partner's place,** whether that one is stopped or only cut off, until the pair has ended about a second after the third's return
+([why](origin-rollback.md#a-partner-fails-as-the-third-returns)). Nothing is written meanwhile, so publishing, repair and operators' commands wait, and no node is ready.
+But the partner that is left answers lookups, or the third does if its log is newer, so playbacks begin. It refuses only a title whose change was under way, the list of titles if any was, and a caller whose revocation was.
+All are refused only if the failure came in the seconds in which the pair is made or ended, and the third has restarted and not caught up.
+
+Twice a second, each node of a working majority raises a mark on its disk and tells the others. A node whose mark is below what
+a peer remembers has been rolled back. So has one whose disk is from before the last restore, which is told by a stamp: node 1's clock at each founding, and later than the backup's.
+Such a node keeps its files until a working majority has taken it back as a learner.
+
+- A snapshot with memory that no clock or generation shows: one that is put back within 7 s, or by a hypervisor that also moves the steady clock
+  forward, or beside a peer that has not heard the node since either of them started. The node rejoins as soon as it meets one that heard it later. Until then it can form a majority
+  with one that has been cut off, but running, since the snapshot, vouch for a partner that restarts, or answer lookups for one that is away. Restoring the disk alone, and booting, is always safe.
+- If every disk is empty, the nodes found a new cluster. Its status says `empty`, and names a problem as soon as one of the old access points calls. With `--s3` they refuse.
+  A disk from before is not given up to it: its node stops, and says so.
+- A backup that is restored a second time, where neither its folder, nor that of the keys, nor the bucket has the first restore's note, on a clock that is past the backup but behind the first restore's. Devices that knew the first then refuse its placements, and the status names the `--era` with which to restore a new backup.
+  And a disk from between the two passes for the later one. The other nodes keep their files, stop at their next start, and name both clusters: empty that disk.

@@ -36,6 +36,21 @@ A node still hashes each manifest before it is `HEALED`, and drops the outline o
 
 The figures are in [docs/performance/origin.md](../docs/performance/origin.md#the-real-catalogues-counts). The two changes were not measured apart.
 
+## What `HEALED` reads
+
+`HEALED` means that this disk alone, if started again now, gives every object that the catalogue names. When asked, a node first reads the table of every pack.
+Damage to a chunk's own bytes is known once a read or the scrubber has met it. Unasked, a node lists its packs every 10 s, or less often if that takes over half a second.
+
+In a large store the tables take longer than the question. The node then says `checking its packs`: ask again. A reading of over half a second
+holds for a minute and twice its length, and only the 2,048 newest packs are read again for each answer. The metric `healed` accepts one of any age, and begins the next after 20 times its length,
+so replace a node on the word of `roadside nodes`.
+
+A node serves from its saved `index/` and `outlines/` at once. In the background it reads every pack's table and every manifest's bytes, and is not `HEALED` until then.
+Until it has read the tables, it asks a peer for what the index lacks, such as the last titles before a crash, and calls nothing lost.
+
+Neither folder is trusted. A copy is counted or deleted only on the word of its pack, and a saved track must match its ID. Either is made anew if it is absent or damaged,
+as at the first start after an upgrade from 04da27c. A node can't lead until it has its outlines. With under 64 MiB of free disk, the index is made in memory.
+
 ## What is left
 
 [The real counts](origin-year.md) and [buckets](origin-bucket-packs.md) came later.

@@ -61,3 +61,10 @@ The fence already records what a node is about to delete, so a node that restart
 | 9 power cuts in mid-publish that drop unsynced writes, with 3 disks destroyed and 3 rolled back | 187 titles acknowledged, none lost. Without the sync of packs, the first round loses chunks | `bench/origin-power.sh` |
 | 180 random kills, pauses, wipes and rollbacks, on three and five nodes | 50,173 versions acknowledged, all on every disk; no stale lookup | `go test ./internal/keep/origin -run Processes -faults 30 -seed N -nodes 3` |
 | on separate machines, 6 power cuts to all, and then two nodes destroyed in turn | 6,518 titles acknowledged, none lost | `roadside publish`, checked by `roadside backup` |
+
+## When a title is acknowledged
+
+A title is acknowledged when its chunks and manifest are synced on a majority of nodes and its
+entry is committed. If a node has started or been healed since the copies were counted, they are counted again. The other nodes then heal. Until they have, they fetch from a peer what they are
+asked for. A chunk that the origin already has is read and checked on each node before the publisher is
+told to leave it out, so publishing a title again mends it.

@@ -45,6 +45,11 @@ At first a pack stopped counting as an upload once any of it was held. The bench
 | `replica`'s set-ups; the fleet's table of routes | They close their disks; it has the new route |
 | `BenchmarkSearch` | Removed with the search that it timed |
 
+## When a node deletes
+
+Nodes delete in the background after a purge, in steps of about 8,192 chunks, and no read or publish waits for a disk's. From an era's first purge on, a node with no bucket does so again at each start.
+That also deletes the uncommitted uploads from before it. A node waits with those until no upload has come for 5 s, or they are an hour old, but not on a disk after a restart, nor in a bucket once a later title is purged.
+
 ## What is left
 
 A bucket's sweep still lists everything, which [packs](origin-bucket-packs.md) have made a few hundred requests.

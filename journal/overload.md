@@ -267,3 +267,17 @@ An access point passes guides up its stream. One that has had no stream for a mi
 | an access point has just lost its stream | it refuses guides until it has another, for up to a minute |
 | a posted guide is shed, or fails at every node | the access point refuses its next three, if they come within 10 s. It asks no second node for one that was shed |
 | a posted guide is late | the access point tells the tablet, and waits 5 s more, so that the connection is kept. With two such answers out, it refuses guides |
+
+## A node's queues
+
+| at an origin node | limit |
+| --- | --- |
+| TLS handshakes being computed | one for each core. Other nodes' have a queue of their own |
+| objects being read and hashed for clients | 4 for each core, or 32 with `--s3` |
+| lookups, enrolments and readiness checks waiting for etcd | 256 |
+| renewals of credentials | 32 |
+| searches for a chunk whose request names no track | 1 |
+| uploads in memory | 512 MiB; further ones wait |
+
+A handshake, read or lookup that waits 1.5 s for its turn is shed, with a failed handshake or a 503, and
+its client tries the next node. Once a queue has stood for half of that wait, a request that would wait as long again is shed at once. `roadside_origin_shed_total` and `roadside_ap_shed_total` count all that is turned away.

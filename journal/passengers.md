@@ -51,3 +51,61 @@ the export had 2,124 s, and the players had counted 2,124 s.
 
 A cap that is saved now and then forgets what was spent before a power cut, and a vehicle has several a day. The file is therefore kept up to 4 MB ahead, and set
 right every 10 s. Bytes are counted on the connection, so lookups and keys count too, and nothing that is added later can get past it.
+
+## How soon a faulty radio shows
+
+| fault | when | until |
+| --- | --- | --- |
+| `quiet` | At least three vehicles in a row have passed without joining, and the site's own record makes that run very unlikely. With a good record three are enough, and a new site in a city of 12,000 needs six | a tablet joins |
+
+`bench/street.py bin/roadside radios` runs an origin, ten access points, eight tablets and Prometheus as real processes on four cores, with a TCP proxy
+for the Wi-Fi. A bus passes every 18 s, and none knows its route. The time depends mostly on that traffic. In one run:
+
+| fault | in the status and the console | alert firing |
+| --- | --- | --- |
+| a radio at 0.5 Mbps, from 40 | 33 s | 46 s |
+| a dead radio | 64 s | 75 s |
+
+## The budget on a street
+
+On the street of `bench/street.py bin/roadside budget SHARE` the radios carry only half of the largest picture. One run each, with no stall in either:
+
+| budget | load in minute 1 | five-minute load at minute 7 | price then | time in the largest rung |
+| --- | --- | --- | --- | --- |
+| 0.01 | 0.33 | 0.000 | 4.35, falling | 0% |
+| 0.3 | 0.97 | 0.48 | 0.95, rising | 94% |
+
+Neither has settled: all eight views began at once, and the first is paying that back.
+
+## Edge cases of stalls, the cap and viewing time
+
+The tablet infers stalls from its player's requests for the picture. It can't see a skip within the player's buffer, a pause while a chunk is awaited, or a wait for the sound alone, unless the player reports, as the passenger's page does.
+
+- At the cap the tablet uses the roadside alone. With no access point in range, a title or a chunk that is due gets a 503 after 2 s, which names the cap. mpv and ffmpeg [wait](../docs/tablet.md#waiting-for-a-chunk) for a chunk.
+- What is spent before the clock is set counts toward the last known month, and then toward the month that it is set to.
+
+| player | what counts |
+| --- | --- |
+| any other | Each chunk of picture that it is given, and so also what it had in hand when the passenger left. Chunks count again after a step back of two or more, unless that comes with another sound track. Where the languages are in the picture's own chunks, mpv's change of language looks like a rewind |
+
+Time counts in a month, by UTC, only if the tablet and the origin agree on it: both name that month, or the time comes late and their clocks were within five minutes, both at the last look-up and at the sending. Other time has rows of its own,
+with both months, the tablet's first: `2030-01/2030-03,harbour,240.0`. `--month` shows those for either. A clock that is before 2025 has not been set, and the other is believed.
+
+A name that the catalogue has never had gets no time. After a restore or a salvage its time is kept, and shown once the title is published.
+
+| what is lost | when |
+| --- | --- |
+| up to 5 s of what the passenger's page has shown | its browser is killed, or loses power |
+| what a tablet has not yet sent | its spool is deleted, or both files of a meter are damaged |
+| what the page shows while the spool can't be written | the page is closed before it can be again |
+| up to two chunks of a title with several sounds | a stock player leaves just after a step back |
+| all since the backup | the origin is restored |
+
+The origin keeps the months' totals, and a random number for each run of a tablet, with its reading and the day of its last statement. Of runs that have ended, or been silent for 400 days, it keeps the latest 262,144.
+
+| for each | at once | and then |
+| --- | --- | --- |
+| run of a tablet | 12 hours | 64 s for each second since the origin first heard of it |
+| credential that reaches the origin: a tablet's over cellular, or else the access point's. An open catalogue's strangers are one | 6 hours, and one more statement | 512 s a second |
+
+A new leader grants the first figure anew. Within these bounds the origin [takes tablets at their word](../docs/security.md#what-is-not-covered). Over 512 viewers who share one credential and never meet an access point would wait ever longer.

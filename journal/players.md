@@ -153,3 +153,23 @@ On the `long-tunnel` roads the film has only to go on, since direct Shaka gives 
 
 The 7 sample HLS packages of Shaka Packager were published to three origin nodes, and fetched through `roadside tablet` and one
 access point, with no cellular. All 77 files came out equal.
+
+## What a player is given
+
+A player on loopback can't tell what the tablet holds or what lies ahead. So it is shown one variant for each of a title's [ladders](../docs/publishing.md#ladders), and the
+tablet answers each request with the verified chunk of the rung that it has chosen. These playlists and chunks have the published paths, with a query `?mixed=`.
+
+| the package has | the player gets |
+| --- | --- |
+| MPEG-TS rungs | each chunk as published. Only at a change of rung are a chunk's continuity counters made to run on, for which it may get up to 15 more packets on each PID |
+| fMP4 rungs with one init section | each chunk as published |
+| fMP4 rungs with their own init sections, in H.264 or HEVC | the largest rung's init section. Each chunk's boxes are written again, with its parameter sets before each key frame. The coded pictures are unchanged |
+| such rungs under common encryption | the same, still encrypted. A chunk whose key or IV is not the largest rung's names its own. With a key for each rung, the playlist and the init section ask for all of them, and FairPlay's and PlayReady's tags are left out. Apple's players get the published playlist |
+| AES-128 keys that differ by rung, in the package | each chunk encrypted again with the largest rung's key |
+| separate sound and subtitles | all of them, also a group that is listed only with a smaller rung. The player chooses the codec and the language |
+| [one sound at several rates](../docs/publishing.md#ladders), in several groups | the best one's playlist, mixed as pictures are. Cellular brings a rate only if it also carries the smallest picture that is listed with it |
+| such rates of AAC or of one other codec that can't be mixed | a variant for each, whose `BANDWIDTH` is that sound with the smallest picture. The player chooses, and sees the link's pace. mpv, ffmpeg and any player on a tablet without cellular get only the best |
+| renditions whose own sound differs in its language or its `NAME` | a variant for each, also in a title that an earlier release published |
+| a variant that is sound alone | nothing of it |
+| fMP4 in which `publish` has found no closed captions | `CLOSED-CAPTIONS=NONE`, unless the playlist speaks of them. Otherwise Shaka searches the middle and last chunks before it starts, and later plays those two in the smallest rung |
+| renditions that `publish` has not [found alike](../docs/publishing.md#ladders) | a variant for each ladder, and it chooses among those. A chunk that came over cellular takes that link's time, with the wait for it, so that the player sees the real link. ExoPlayer has its header when that link begins to bring it. Shaka may still do worse than direct. mpv and ffmpeg never change their variant, so they are shown only the largest ladder of each language. Where MPEG-TS was published by an earlier release or can't be read, its languages are not known, and they are shown all |

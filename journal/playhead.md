@@ -46,3 +46,25 @@ old one. So each view begins with a look-up whose signed answer repeats the tabl
 to the origin, and means that no view can begin while the origin is out of reach. The look-up goes by radio and cellular at
 once, since it is tiny and either way may be down. The manifest, named by digest, then comes from the access point's cache, with
 cellular joining in after 250 ms.
+
+## The rules as they stand
+
+| the player | the tablet |
+| --- | --- |
+| asks for the next chunk of a picture | answers 3.5 s before it is due, so that a better rung can still come and the request after it brings no deadline forward. It holds a chunk back for 6 s at most, and less where it has over a minute of the largest rung in hand, or all the rest. A player that chooses among variants is not held back |
+| asks for a view's first chunk | takes it to be due after the start-up time, less the time that the title took to open |
+| asks for a chunk that is missing | takes it to be due when the chunks before it have played out. Since players time out, that is at the latest within 7.5 s, 5 s for a single rung that the player has chosen, and 1 s for sound or subtitles |
+| doesn't ask for a chunk that is due | takes that as a pause, and stops its clock, so nothing more is fetched over cellular. After 20 s it stops reading ahead too |
+| asks out of order | takes that as a seek: the chunk is due after the start-up time. From then on it lets the player get 10 s further ahead, as room for a skip |
+| begins another view or variant | stops reading ahead for the earlier one, until that is asked for again |
+
+Among access points, a player may thus have only 3.5 to 7.5 s in its buffer, and the rest is in the tablet. With chunks of over 5.5 s it drifts further ahead,
+and deadlines come sooner. The tablet isn't told of a short skip or a higher speed, so a view's first skip can make the player wait for up to a chunk's time, and a higher speed often.
+
+**Away from access points** the tablet does as a player would by itself. It reads up to 60 s ahead over cellular, in the best rung that the link keeps up with,
+and keeps nothing back. That is the cushion against tunnels, and only what it has beyond 40 s is spent on keeping a rung through a dip. It begins 30 s after the last access point, or 5 minutes for a title with one
+rendition, and at once if the tablet has met none.
+
+Chunks that were played, or read ahead for a view that has ended, stay until their room is needed. A rewind or a resumed view uses them.
+Views that play at once share the room equally, and a view's tracks share it by their sizes. If that would leave
+each with less than two chunks, those whose players have stopped asking stop reading ahead.

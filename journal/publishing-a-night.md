@@ -70,3 +70,27 @@ Each segment is capped at its share of the original's bytes. On 12 s of a grainy
 
 MPEG-TS, encrypted MPEG-TS and fMP4 with added rungs played in hls.js and Shaka Player, and so did the first two under a playlist that changes rung at each of its first chunks.
 `--add-rungs` is off by default because it needs ffmpeg, nearly doubles a title's bytes, and changes its top playlist.
+
+## When publishers overlap
+
+After an interruption, run the same command again. It sends only the chunks that the origin lacks. The origin reads its copies of the rest,
+so publishing again mends a damaged one. In a release, the files of a title that is in already are not read, unless their sizes or times have changed or a copy is damaged.
+
+Three titles are in hand at once. One whose files are at fault, or that the origin refuses, is reported at the end, and doesn't hold up the others.
+Trouble at the origin, such as a full disk, stops the release.
+
+| if | then |
+| --- | --- |
+| A publisher is killed, paused or cut off | Its titles go to the others after 15 s, or at once after SIGINT or SIGTERM. Uploaded chunks are kept, but a cut that was under way begins again |
+| It comes back, and finishes a title that another has published | The title keeps the first one's version. `roadside purge --uploads` deletes the chunks that are left over |
+| Somebody corrects, withdraws or purges a title after `publish` began | That stands. The title fails with the cause, and the rest go on. Publish it again to replace it |
+| A title's files are at fault | Every publisher tries it, and ends with status 1 |
+| The machines have copies of the files, or the shared folder at different paths | Each reads every title. Only one encodes and sends it |
+
+## The files of added rungs
+
+A title with one rendition stalls where one with a ladder would step down. `--add-rungs` gives such a package `rung-half.m3u8`, `rung-quarter.m3u8` and
+`rung-eighth.m3u8`, of the [same sizes](../docs/publishing.md#video-files) as a video file's. It needs ffmpeg, and writes only in `--work`.
+
+The package's own files stay as they are, but for the top playlist, which lists the new rungs. A package without one gets `rung-top.m3u8`. The new
+chunks have the originals' container, sound, timestamps and key, and pass the checks above before anything is sent.

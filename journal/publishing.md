@@ -77,3 +77,15 @@ Chromium's own player. Both scripts showed a cue due at 5 s at 5.07 to 5.09 s. m
 Storing it in the manifest would leave published titles without one, and give each a new version when it is published again. The playlists, and
 nearly always the keys and init sections, are inline, so it is worked out from them. A key or init section that isn't inline is compared by
 its place, which can only keep apart rungs that could have been mixed.
+
+## Codecs and containers as they stand
+
+To publish segments that only a player of your own reads, give them an extension that HLS doesn't use, such as `.bin`. They are published unchecked, with a warning.
+That goes for a test load of made-up bytes too. MP3 and AC-3 segments with no ID3 tag may keep their extension, and get the same warning.
+
+| | picture | sound | other |
+| --- | --- | --- | --- |
+| Published with a warning, since only some devices play it | HEVC, VP9, AV1, other H.264 | AC-3, E-AC-3, ALAC, Opus in MPEG-TS, AAC Main or with channels in no standard layout | `CODECS` that leave out the picture or sound. |
+| Refused | MPEG-1, MPEG-2, MPEG-4 part 2, VC-1, JPEG | MP2, DTS, PCM, Vorbis, AAC in LATM | Segments in M2TS, Matroska, FLV, AVI, Ogg or an MPEG program stream. `CODECS` such as `h264,aac`, or with a rarer codec than the variant has |
+
+If a variant's `CODECS` tell players to avoid it, and another one plays, a warning is dropped and a refusal becomes a warning. Of several sounds in a segment, one that plays is enough.

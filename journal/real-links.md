@@ -115,6 +115,26 @@ At 20 Mbps and 60 ms, a filled megabyte went from 35 ms to 13, and a relayed one
 
 Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s of signal in every 18, a chunk of 3 MB came in 20 s for 3.0 MB, as a plain download did.
 
+## The rules as they stand
+
+| what | how |
+| --- | --- |
+| The rate | Measured from what viewers' pulls get, twice a second. It is never taken for more than `--backhaul-mbps`. One slow source among sound ones does not lower it. While a slow source leaves most of the link idle, fills may have half |
+| Admission | Counts on the measured rate less a margin: 3% on a steady link, and up to 60% on one that is unsteady, or has not been measured for a quarter of an hour |
+| Downloads | Each connection's receive window is about one round trip and 25 ms of the link. Above 266 kB it is left to the kernel's tuning |
+| The round trip | TCP's handshakes measure it. While a delay stands above it, fills are held until the link is quiet, and one more is made. That is every 10 to 30 s, the rarer the longer the path. Pulls are held only if they fall short, for up to 1 s |
+| A long path | One that holds over 100 kB, as 20 Mbps do beyond 40 ms. TCP takes seconds to fill it, so a shortfall lowers the rate only if a queue or lasting losses come with it. Otherwise more pulls or fills run, up to 16 of each. Open pulls share the link and one window, unless one has under 4 s of slack or fills have a part. One from the origin that crawls on an idle link connects anew. |
+| Uploads to peers | A neighbour's viewers go before fills. All slow down when they add 50 ms to a round trip, to a tenth of the configured rate at the least. A delay that outlasts that is taken for the path's |
+| Fill and repair | Get what viewers leave, and at least a floor of 1.5 to 10% of the link. Fill that has had more pauses for viewers, for up to 10 s. It also pauses for a view's first chunk, and makes that up later |
+
+Round trips are read from the kernel on Linux. Elsewhere `--backhaul-rtt` holds, and uploads keep the configured rate. Before Linux 5.15, a buffer that was once fixed can't go back
+to the kernel's tuning, which limits uploads and downloads on long paths.
+
+| fault | what the access point does |
+| --- | --- |
+| an origin node fails during a pull | Goes on at another from the same byte, after 0.3 to 0.7 s |
+| backhaul slower than configured | Measures it within seconds, and withdraws the relays that no longer fit. The next pull finds a recovered link; without any, the estimate returns within minutes |
+
 ## What is left
 
 - At 20 Mbps and 250 ms, fills get 0.80 to 0.94 of a plain download, and relays from 12 neighbours 0.88. [The grid](../docs/performance/access-point.md#the-backhaul) lacks neighbours at 100 Mbps.

@@ -25,3 +25,11 @@ pays once for each chunk of a popular title. Going by the track pays once for th
 
 The figures are a replay, not a run. Its log can't tell a relay from a staged chunk that was taken at once, which the daemon always writes, and the added pulls displace nothing in it.
 The rule has since moved into the scheduler, so the simulator follows it too: see [simulator-charges.md](simulator-charges.md). A test shows the daemon itself writing nothing for one viewer, and pulling nothing for a third.
+
+## The rule as it stands
+
+Relayed and staged chunks count as spare space, so an access point with less than one chunk of it relays nothing. While one viewer alone has had a track relayed,
+its chunks pass through 6 MiB of memory, and are forgotten when others need that. The rest are written to the disk, as are those for which memory has no room, and all while 64 or more clients are connected.
+
+Most relays [pass through memory](../docs/access-point.md#the-backhaul). In a replay of a simulated street evening (1,000 sites, 2,000 titles) that spared the disks 58% of the bytes pulled
+for viewers, and added 0.9% to those pulls, which `roadside sim` does not count. The rating stays the bound, since copies and staged chunks are always written.

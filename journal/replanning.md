@@ -77,3 +77,15 @@ plans, so any leader can work out the next.
 
 A title moves wholly in one link, with two limits. Up to 0.2% of the access points may lack the room for a link (10%, if it would else take
 under a quarter of the room), and in a small city one title may be larger than any room. Those access points get a part of their share, and the rest later.
+
+## What the leader keeps to plan from
+
+| what | kept as |
+| --- | --- |
+| contacts | A sample of journeys, up to 1,000 contacts for each access point, with times counted from the journey's start. A tablet's random trip number joins them in the leader's memory, and is never stored |
+| crowds | For each access point, how many tablets a tablet finds there on average. It has no times, and older contacts count half every three days |
+| views | A count for each track, which halves every three days, and a sample of start positions and lengths that names no title |
+
+The leader saves these, and builds the flow model that tablets are guided by, once an hour. In between it stores what
+has been reported every 30 s, which is what a change of leader loses. These notes have the contacts' times, and
+a scrambled trip number whose key is never stored. They are deleted after the next hourly save.

@@ -71,3 +71,27 @@ would then have lost it. Now the agent asks as soon as the keys are switched.
 | an old backup's word renews a tablet; the list is not signed again at the switch | 0, so each has a fixed history, which fails |
 
 It has one node, and drives the ledgers itself. Streams, access points and tablets are in `internal/fleet` and `test/outside`.
+
+## The list as it stands
+
+The origin signs a list of the names that may have had a credential ended, with the one serial of each that is still good. An access
+point gets it whole when it is new, after a restore, when the keys are switched and retired, and after 500 to 1,000 changes (more for a long list).
+Otherwise it gets only what has changed, and adds that to its file. Tablets get the same for access points' names alone, from the access point in range.
+Each change names the version that it follows, so whoever passes it on can't leave one out.
+An access point that has no stream, as just after an outage, asks for the changes whenever the origin answers it, and before it passes on a look-up's answer.
+
+A tablet's entry leaves the list once no certificate that it ended is accepted anywhere: at the second step of the second [rotation](../docs/keys.md) that begins
+after it was made, or after the last restore. The origin keeps its own row, and never renews that credential. Other roles, tablets that have had a credential
+in `keys/`, and entries that an earlier release made stay on the list.
+
+The origin signs its list, and each entry says when it was made. An access point or tablet that knows of a revocation which a
+restored origin lacks keeps it in force, and hands its list back. Of two entries for one name, the later stands.
+
+Access points and tablets keep two copies. A revocation is saved before it is enforced; a disk that hangs puts it off by a second. What the disk doesn't take is kept in
+`$TMPDIR` until it does, which may take one more second. The supplied units put that folder in memory, where it outlasts a restart of the service, but not of the machine. Wiping the device's folder voids that copy.
+An access point that starts and can read neither copy, or whose full disk had refused a revocation, refuses every credential with 503 until it reaches the origin. An origin node whose
+copy is damaged does the same until it has caught up.
+
+An origin node whose disk is [full](../docs/origin.md#a-full-disk) hears of no revocation. So it asks the other nodes about each caller, and serves it if one that has a majority knows
+of no revocation. With no majority, every node must say so, and must have caught up at some time since its start. Otherwise the caller gets 503.
+So does one that its own list refuses, such as a name that has enrolled again since the disk filled: the other nodes serve that one.

@@ -127,6 +127,27 @@ The simulator leaves both rules for crowds out. Entries without a pointer needed
 
 Two tests of relays failed on an overloaded machine, with `not-held` for an answer. They now run in virtual time, with every check unchanged.
 
+## Under emulation
+
+`bench/emulated.sh ARCH FOLDER` runs an unscaled drill of three origin nodes, six emulated access points and six tablets. The access
+points fill their disks, switch to the placement, serve and relay. One run each, on four x86 cores with qemu-user 7.2:
+
+| access points | chunks played | wrong | promises broken | late | stalled |
+| --- | --- | --- | --- | --- | --- |
+| `amd64`, native | 88 | 0 | 0 | 28.0% | 6.0% |
+| `arm64` | 89 | 0 | 0 | 29.3% | 6.2% |
+| `arm` (v7) | 89 | 0 | 0 | 37.8% | 6.2% |
+| `mipsle` | 90 | 0 | 0 | 42.7% | 6.1% |
+
+The town is tiny and its views are short, so compare the rows only with each other. They show that the builds work, and say nothing of a device's speed. An access point hashes each chunk
+before it sends it, and encrypts it. A router's MIPS core has no instructions for either, so expect it to fill far less than its radio: measure one before you buy many.
+
+| Linux | what it lacks | what is done |
+| --- | --- | --- |
+| before 4.19 | The count of sent bytes in `tcp_info` | The access point reads its radio's queue with `SIOCOUTQ` on every kernel |
+
+These follow from the kernel's history. No old kernel has been booted, but qemu-user 7.2 leaves those fields of `tcp_info` at zero, so the runs above went without them.
+
 ## What is left
 
 [wake-ups.md](wake-ups.md) goes on from here.

@@ -25,3 +25,12 @@ patterns so), a `null` longitude, which Go reads as 0, a leg whose type is missp
 `route_id` that is another line's name. The limit of 1,000 km had seemed to cover wild positions, but longitude 0 is only 714 km from 10 degrees east
 at latitude 50. So a step may now be 50 km at most. A polyline with heights can't be told from one without: read as triples, any short
 route also gives a plausible course. Its [turns](bug-polyline-with-heights.md) mostly tell.
+
+## How lines and the atlas are made
+
+With `roadside lines`, the timetables' lines replace the origin's, for tablets' [routes](../docs/tablet.md#routes). Each takes its usual course of the coming week, and trips that have ended don't count. A shape that is drawn the other way is turned round, and one that misses its stops gives way to them. A route that hasn't begun adds only its new headsigns to an earlier one with its name, and its `route_id` or most of its stops. Any other `route_id` that several timetables have gets each one's number, as in `2/r7`. Run it again when the timetable changes. They follow changes to the access points by themselves.
+
+The tablet takes the access points within 100 m of the course. It finds its own place among them, so a whole line may be set in
+mid-journey, and holds for the next run the same way. For this it downloads the **atlas** of sites and lines over the radio, when it
+is first given a route, and asks every 10 minutes whether it has changed. An atlas of 12,000 access points in no order is 59 kB, and
+126 kB with 600 ways of 15 km (`go test -v ./internal/model/atlas -run ACitysAtlas`). It is not signed: a false one misleads only the forecast.

@@ -29,6 +29,17 @@ A tester who didn't write it made 132,061 look-ups through one, under 109 kills 
 - I gave the list a CBOR key that the news already had. The encoder then drops both fields, with no error. A unit test hung on it, and I started 105 machines before I had read why. That cost about 60 core-hours.
 - With cold caches, and 12,000 sites filling with no limit, every node ran out of connections. The serving nodes then shed half of their reads, and the fleet filled at 0.3 GB a second. No real backhaul allows such a fill.
 
+## Timings
+
+| | |
+| --- | --- |
+| It keeps | the chunks that were last read, in `cache/`: 20 GB unless `--cache-gb` says otherwise. Each is checked at every read. A start, a purge or a restore empties the folder |
+| It asks a voting node | for what the cache lacks, and for each look-up whether its catalogue is current. So no look-up is stale. If that node fails, it asks the next within 1.5 s |
+| With no majority of voting nodes | it serves views that have begun. After 3 s it refuses look-ups at once |
+
+**Devices hear of it from the origin.** An equal share of the access points moves to it within about 10 s, and of the tablets at their next look-up over cellular. No other device moves.
+It is listed, also in `roadside status`, until 10 s after it has stopped. A new leader takes 10 s to name new ones. Devices of 04da27c use it only if their `--origin` names it.
+
 ## Not done
 - A serving node doesn't read a bucket itself, so each miss crosses a voting node.
 - It keeps to one voting node, drawn at random, so misses are spread unevenly when there are few.

@@ -44,3 +44,17 @@ be taken back for ever. So the leader waits for a desk that lags, and the desk t
 
 In a town of 40, three ways of being stuck once left 35, 418 and 1 early copies missing 45 s after a later loss. All three now leave none
 (`TestSitesThatWereOnceStuckTakeTheirPartOfARepair`).
+
+## The tablet's timings
+
+| fault | what happens |
+| --- | --- |
+| A chunk fails its hash | It is never played. It is fetched again, whole, from one source. An access point that sent all of it is not used again in that contact |
+| An access point has no backhaul | It is asked to relay again after 1 s, and then at least every 4 s |
+| An access point refuses the next chunk, and there is no cellular | It is asked again every 2 s |
+| The Wi-Fi is too weak for a chunk's deadline, and there is no cellular | The chunk is asked for with twice the time, until it is admitted. Once it is overdue, later chunks leave the link to it |
+| Cellular connections die without a word | A request also goes on a new one after 1 s of silence, or 3 s if the link brings other bytes. The first answer is used |
+| The cellular round trip grows to seconds | An origin node is given four times as long as the last answer took, from 2 s to 16 s, before the next is tried |
+| An access point falls silent | It is given up after 850 ms. The fallback doesn't wait for that: it starts when the deadline needs it to |
+| An access point admits a request and then sends nothing | It is given up 1 s after the deadline, by when any fallback is long under way |
+| An access point is on an older placement, or shows a forged record | The tablet takes no placed copies from it. It still takes relayed and staged ones |

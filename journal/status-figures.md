@@ -39,3 +39,12 @@ was enrolled under records that are gone. So that is a problem, which raises an 
 a new cluster behind a balancer could never be filled.
 
 The page and the command each had their own rules for the headline, and neither looked at service. The leader now puts one in the status.
+
+## The headline and the page
+
+The status and the page begin with the same headline: what the leader is doing, and then any origin node or access point that is down, a late
+share above a quarter, [passengers](../docs/passengers.md) who stall for over 2% of the time, and radios that are quiet or slow.
+
+The page follows the cluster by itself. It dims, and says why, within a second or two of an origin that refuses, and within
+4 s of one that is silent. Its backhaul figure counts viewers and filling together. It lists the access points that are down, most late or have a faulty radio,
+and finds any by name, district or state.

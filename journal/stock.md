@@ -56,6 +56,23 @@ the views resumed, and short rides. Rows of one table are of one build.
   surcharge could stick: see [picture.md](picture.md#a-surcharge-that-stuck). With that mended the peak loses 0.0076, and 0.0087 with 2 GB,
   at loads of 0.013 and 0.014. The later days were not run again.
 
+## The rules as they stand
+
+| step | what happens |
+| --- | --- |
+| listed | The origin's leader orders the open titles' chunks, in their largest rung, by what a copy on every tablet saves in disks, misses and airtime. The list is as long as three access points' disks. It is made anew when a title opens or ends, and every 6 hours. A title keeps its place until its popularity has changed 1.4 times |
+| wanted | Every 10 minutes in range, a tablet looks up the name `..`, whose signed answer names the list. It wants as much of the list's start as fits. It deletes at once what is not listed, and a later chunk of the list when it needs the room |
+| filled | It keeps two `Idle` requests open, and never uses cellular. The access point sends them in airtime that no viewer wants. It pulls a chunk that it lacks from the origin, and breaks that off for any relay, staging, repair or release. It has the origin confirm that the title is open |
+| played | A view begins with a look-up, as any does. A stocked chunk is checked against that manifest when it is read. If it is wrong, the stock of its whole track is deleted and the view fetches as usual |
+| placed around | The report of an ended view says roughly how far into the list its tablet's stock reached. The planner gives fewer copies to a chunk that nearly all views had. It counts on none of a title too new to have measured views |
+
+- The list is only in the origin's memory. After a restart of all its nodes, the next one may differ more than usual.
+
+| flag | effect |
+| --- | --- |
+| `--empty-stocks` | They start empty. So do those of a drill with `--unscaled` or several `--drivers`; the log of the first lacks their filling |
+| `sim --stocks-out FILE`, `--stocks-from FILE` | Carry the stocks to another run, by the vehicles' names. The planner goes by how full they are at its start |
+
 ## Not built
 
 - A stock of 0.65 GB in a 2 GB tablet: 0.0752 for 0.0755, with as many late. It isn't worth the room in a jam.

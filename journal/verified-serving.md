@@ -66,3 +66,14 @@ A client that read 8 kB at a time got 3.7 to 4.1 (33f0191) where a tablet's way 
 On a shared machine the benchmark failed with `radio-busy`, at 1d9dda6 too. We take a client that has waited for a core to look like a crawling link. It now asks again.
 
 At 1b4b99c a tablet that read 20 chunks of 3 MB peaked at 31 MB as `roadside-tablet`, and at 55 MB as `roadside`.
+
+## The checks as they stand
+
+A chunk is stored only if it matches the SHA-256 in its track, and tracks come only from the origin.
+Before the first byte of any send, the whole chunk is read and checked again: by SHA-256 the first
+time after a start, and from then on by a keyed fingerprint of the bytes that passed it. Each 64 kB
+piece is checked once more as it goes out. A scrub checks one copy a second, which is a full disk in
+19 hours, and all of them quickly once any damage is found.
+
+Damage is found only by reading, so a damaged copy can be offered until then. It is never sent.
+A copy is deleted only if its bytes are wrong or missing, or if it can't be read for a minute while others can.

@@ -131,3 +131,25 @@ does, took Shaka's start from 2.6 s to 1.8.
 ## A full disk, and memory
 A failed write used to be a warning, after which the tablet went on as if it had saved. Now chunks are given up until the write succeeds, and what still can't be saved is not used. Each of 64 remembered views kept
 its decoded manifest, 348 MB for ordinary titles. A view that is not in use now keeps only what a restart would: 33 titles take 11 MB more than one.
+
+## The rules as they stand
+
+A request ends with a 503 and the cause after 30 s, or as soon as the origin says that the title is purged or the tablet revoked. Without cellular, the tablet asks through the access point
+every 10 s whether the title is still there, and takes the word of an access point in range for a revocation. A chunk that a player has timed out on is then refused at once. Players give up sooner than that:
+
+| player | its limit | through the tablet |
+| --- | --- | --- |
+| hls.js, Shaka | 10 s without bytes. Shaka ends the film the second time | The second request is sent filler from 7 s on, before the chunk: null packets in MPEG-TS, or `free` boxes in fMP4. Shaka then outlasts a gap of about 40 s. Byte ranges, packed audio, subtitles and AES-128 with a key outside the package get none, and there it is about 20 s |
+| mpv, ffmpeg | Skips a chunk that fails | It gets its header at once and waits for up to 2 minutes, also at the cap. If the tablet knows the cause by then, the player prints it, as `Unable to parse 'roadside: CAUSE'`. If the link is lost later, only the tablet's log has the cause until the film ends. Every 30 s the tablet sends filler, since mpv gives up after 60 s without bytes. Where no filler can go, it sends a byte of HTTP's own framing. A Go program that serves `Handler` itself can't, and there mpv needs `--network-timeout=0`. Once either has given up, or after a purge or a revocation, the player gets nothing later unless it seeks, so the film ends there. ffmpeg then exits 0, as for any missing segment: compare the length with that in `GET /titles`. It can't seek while it waits, so MPEG-TS is spread over the time until the next chunk |
+| ExoPlayer (not tried) | 8 s without bytes | No request waits that long unless the links fail to bring its chunk by the deadline |
+
+A view is synced before its player hears of it, a body before it goes out, and a placement number before the tablet works under it: until then it plays on without that placement's copies. Chunks are not synced: each is
+verified after the start, and at every read: by its hash, or by a keyed fingerprint of the bytes that have passed that in this run. A damaged file costs only itself. Its chunk is fetched again, or its view or the views of its manifest answer 410.
+The placement number and each meter of viewing time are kept in two files. The spool shows what was watched, and may be deleted whenever the tablet is stopped. That forgets the month's cellular, and any viewing time not yet sent.
+
+Only the views in use keep their manifests decoded: those with a request under way, the latest two, and up to eight that read ahead. Any other is read from the spool when its player comes back.
+
+| fault | what happens |
+| --- | --- |
+| The tablet's disk is full | It gives up chunks to save a view, a placement number, keys or revocations, and reads less far ahead until there is room again, for which it tries every 3 s. With no room for one chunk, the player gets an error, `/readyz` a 503, and the next request tries again |
+| The spool can't be written at all | A new view gets a 503, and so does `/readyz` until a write works. So does a chunk that would count as viewing, or whose body is not yet saved. The tablet stays under its saved placement number, and takes no placed copies under a later one |

@@ -15,7 +15,7 @@ import (
 )
 
 const introduction = `Any origin node answers, over TLS with a client certificate of one of the roles that an operation names.
-Answers may gain keys in later releases. Sizes are bytes, and shares are fractions of 1. docs/api.md says what each key means.`
+Answers may gain keys in later releases. Sizes are bytes, and shares are fractions of 1. docs/api.md explains the keys that need it.`
 
 type object = map[string]any
 
