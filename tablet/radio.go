@@ -8,6 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 const (
@@ -166,7 +167,10 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 			w.Offers[i].Placed = nil
 		}
 	}
-	s.offeredBy, s.offeredUnder = r, w.Number
+	s.offeredBy, s.offeredUnder = r, placement.Number{}
+	if t.placement.worksUnder(w.Number) {
+		s.offeredUnder = w.Number
+	}
 	s.fetch.Offered(w.Offers)
 	s.step()
 }

@@ -51,7 +51,7 @@ type stream struct {
 	timer   *time.Timer
 	stopped bool
 
-	// Who made the offer in hand, and under which placement.
+	// Who made the offer in hand, and under which placement. That is zero if its placed copies were left out.
 	offeredBy    *radio
 	offeredUnder placement.Number
 	// asked is the last question about the road ahead. An answer to another would not fit.
