@@ -72,7 +72,7 @@ linters:
             - "**/internal/model/{atlas,bidding,demand,duty,experience,flow,guide,placement,whereabouts}/**"
             - "**/internal/offer/{holder,relay,serve}/**"
             - "**/internal/rollout/tariff/**"
-            - "**/internal/sim/{airtime,floor}/**"
+            - "**/internal/sim/floor/**"
             - "!$test"
           deny:
             - {pkg: os, desc: a pure package does no I/O}

@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/sim/airtime"
 )
 
 // Options choose a bound.
@@ -48,9 +47,9 @@ func Compute(city *scenario.City, live *scenario.Live, opt Options) (Bound, erro
 	if opt.Disks && slices.ContainsFunc(live.Events, func(e scenario.Event) bool { return e.Kind == scenario.Release }) {
 		return Bound{}, errors.New("disks can't be priced across a release, which changes what is played")
 	}
-	// With only radios to price, the best prices are a cut, which airtime finds more exactly.
+	// With only radios to price, the best prices are a cut, which airtimeFloor finds more exactly.
 	if city.Rungs() == 1 && !opt.Disks {
-		return Bound{Least: airtime.Floor(city, live)}, nil
+		return Bound{Least: airtimeFloor(city, live)}, nil
 	}
 	g := newGoal(&city.Physics, opt.Disks)
 	d := newDemand(g, live.Vehicles, live.Views, findCuts(live))

@@ -1,4 +1,4 @@
-package airtime_test
+package floor
 
 import (
 	"testing"
@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/sim/airtime"
 )
 
 // parked puts viewers beside one access point for twenty minutes. Its radio carries 25 of them.
@@ -21,8 +20,8 @@ func parked(viewers int32) (*scenario.City, *scenario.Live) {
 }
 
 func TestFloorIsWhatTheRadioCannotCarry(t *testing.T) {
-	require.Zero(t, airtime.Floor(parked(20)))
-	floor := airtime.Floor(parked(50))
+	require.Zero(t, airtimeFloor(parked(20)))
+	floor := airtimeFloor(parked(50))
 	require.LessOrEqual(t, floor, 0.5)
 	require.Greater(t, floor, 0.45)
 }
@@ -30,7 +29,7 @@ func TestFloorIsWhatTheRadioCannotCarry(t *testing.T) {
 func TestChunksDueBeforeAnyContactAreLate(t *testing.T) {
 	city, live := parked(1)
 	live.Vehicles[0].Contacts[0].Enter = 120
-	require.InDelta(t, 0.1, airtime.Floor(city, live), 1e-6)
+	require.InDelta(t, 0.1, airtimeFloor(city, live), 1e-6)
 }
 
 // Two radios could carry all 50 viewers between them, but 40 are in range of the first only.
@@ -40,13 +39,13 @@ func TestFloorIsNotLoweredByAirtimeOutOfReach(t *testing.T) {
 	for v := range live.Vehicles[:10] {
 		live.Vehicles[v].Contacts[0].AP = 1
 	}
-	require.InDelta(t, (40.0-25)/50, airtime.Floor(city, live), 0.005)
+	require.InDelta(t, (40.0-25)/50, airtimeFloor(city, live), 0.005)
 }
 
 func TestNoRadioSendsBeforeTheRunBegins(t *testing.T) {
 	city, live := parked(1)
 	live.Views[0].Start, live.Vehicles[0].Contacts[0] = -100, scenario.Contact{Enter: -100, Leave: -10}
-	require.InDelta(t, 1, airtime.Floor(city, live), 1e-6)
+	require.InDelta(t, 1, airtimeFloor(city, live), 1e-6)
 }
 
 func TestAWeakSignalTakesMoreOfTheRadio(t *testing.T) {
@@ -54,7 +53,7 @@ func TestAWeakSignalTakesMoreOfTheRadio(t *testing.T) {
 	for v := range live.Vehicles {
 		live.Vehicles[v].Contacts[0].Fade = 0.6
 	}
-	floor := airtime.Floor(city, live)
+	floor := airtimeFloor(city, live)
 	require.LessOrEqual(t, floor, 0.6)
 	require.Greater(t, floor, 0.55)
 }

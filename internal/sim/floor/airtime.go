@@ -1,11 +1,4 @@
-// Package airtime bounds from below the late share that a scenario's radios allow.
-//
-// The bound grants unlimited disks, backhaul and tablet memory, and full knowledge of routes and of
-// when each passenger leaves. Only contacts and radio rates bind. Take any set of minutes of radios:
-// the chunks that can't be had in time outside it, less all that it can carry, must be late. The
-// best set is the one that stays overloaded when every view spreads its chunks over the least loaded
-// airtime that it has. Frank-Wolfe steps find those loads, with each load as the next round's price.
-package airtime
+package floor
 
 import (
 	"math"
@@ -16,17 +9,18 @@ import (
 	"velmora.example/roadside.git/internal/scenario"
 )
 
-const (
-	slotSeconds = 60
-	rounds      = 60
-	shards      = 32
-)
+// The airtime bound grants unlimited disks, backhaul and tablet memory, and full knowledge of routes and of
+// when each passenger leaves. Only contacts and radio rates bind. Take any set of minutes of radios:
+// the chunks that can't be had in time outside it, less all that it can carry, must be late. The
+// best set is the one that stays overloaded when every view spreads its chunks over the least loaded
+// airtime that it has. Frank-Wolfe steps find those loads, with each load as the next round's price.
+const airtimeRounds, airtimeShards = 60, 32
 
 // overloads are the loads, as multiples of a radio's rate, above which airtime is given a price.
 // The best is 1 if the loads are exact, which they are not quite.
 var overloads = []float32{0.95, 1, 1.05, 1.1}
 
-type market struct {
+type airtimeMarket struct {
 	city  *scenario.City
 	live  *scenario.Live
 	slots int
@@ -39,9 +33,9 @@ type market struct {
 // full rate. The best is the signal of the last transfer that is worth its airtime.
 var rents = []float32{1, 0.8, 0.6, 0.4}
 
-// A lot is the chunks that one contact can carry at one signal within one minute. Each of them uses
+// An airtimeLot is the chunks that one contact can carry at one signal within one minute. Each of them uses
 // airtime chunks' worth of the radio's full rate.
-type lot struct {
+type airtimeLot struct {
 	slot                 int
 	price, left, airtime float32
 }
@@ -52,12 +46,12 @@ type tally struct {
 	cost, scored float64
 }
 
-// Floor gives a late share that no placement and no tablet can get below.
-func Floor(city *scenario.City, live *scenario.Live) float64 {
+// airtimeFloor gives a late share that no placement and no tablet can get below.
+func airtimeFloor(city *scenario.City, live *scenario.Live) float64 {
 	slots := int(city.ScoreToS/slotSeconds) + 1
-	m := market{city, live, slots, math.MaxFloat32, make([]float32, slots*len(city.APs))}
+	m := airtimeMarket{city, live, slots, math.MaxFloat32, make([]float32, slots*len(city.APs))}
 	capacity := scenario.BytesPerSecond(city.RadioAPMbps) * slotSeconds / float64(city.ChunkBytes)
-	for round := range rounds {
+	for round := range airtimeRounds {
 		used, step := m.buyAll().used, 2/float32(round+2)
 		for slot, load := range m.prices {
 			m.prices[slot] += step * (used[slot]/float32(capacity) - load)
@@ -75,7 +69,7 @@ func Floor(city *scenario.City, live *scenario.Live) float64 {
 
 // bound prices the airtime that is loaded beyond least. Whatever the prices, the views' least cost less
 // the worth of all that airtime is a lower bound on their late chunks.
-func (m *market) bound(loads []float32, least, rent float32, capacity float64) float64 {
+func (m *airtimeMarket) bound(loads []float32, least, rent float32, capacity float64) float64 {
 	worth := 0.0
 	for slot, load := range loads {
 		m.prices[slot] = 0
@@ -88,8 +82,8 @@ func (m *market) bound(loads []float32, least, rent float32, capacity float64) f
 	return (t.cost - worth) / max(t.scored, 1)
 }
 
-func (m *market) buyAll() tally {
-	tallies := parallel.Map(shards, m.buyShard)
+func (m *airtimeMarket) buyAll() tally {
+	tallies := parallel.Map(airtimeShards, m.buyShard)
 	all := tallies[0]
 	for _, t := range tallies[1:] {
 		all.cost, all.scored = all.cost+t.cost, all.scored+t.scored
@@ -100,10 +94,10 @@ func (m *market) buyAll() tally {
 	return all
 }
 
-func (m *market) buyShard(shard int) tally {
+func (m *airtimeMarket) buyShard(shard int) tally {
 	t := tally{used: make([]float32, len(m.prices))}
-	var lots []lot
-	for i := shard; i < len(m.live.Views); i += shards {
+	var lots []airtimeLot
+	for i := shard; i < len(m.live.Views); i += airtimeShards {
 		lots = m.buy(&m.live.Views[i], lots[:0], &t)
 	}
 	return t
@@ -111,7 +105,7 @@ func (m *market) buyShard(shard int) tally {
 
 // buy gives each scored chunk in turn the cheapest airtime that began before its deadline. Since
 // later chunks can use all that earlier ones can, no other choice costs less.
-func (m *market) buy(v *scenario.View, lots []lot, t *tally) []lot {
+func (m *airtimeMarket) buy(v *scenario.View, lots []airtimeLot, t *tally) []airtimeLot {
 	contacts := m.live.Vehicles[v.Vehicle].Contacts
 	contacts = contacts[sort.Search(len(contacts), func(i int) bool { return float64(contacts[i].Leave) > v.Start }):]
 	until := max(v.Start, 0)
@@ -147,13 +141,13 @@ func (m *market) buy(v *scenario.View, lots []lot, t *tally) []lot {
 }
 
 // offer adds a stretch of a contact to the lots, which are kept dearest first.
-func (m *market) offer(lots []lot, c scenario.Contact, from, to float64) []lot {
+func (m *airtimeMarket) offer(lots []airtimeLot, c scenario.Contact, from, to float64) []airtimeLot {
 	perSecond := scenario.BytesPerSecond(m.city.RadioLinkMbps) / float64(m.city.ChunkBytes)
 	for from < to {
 		signal, steadyUntil := m.city.RadioShare(c, from)
 		minute := int(from / slotSeconds)
 		end := min(to, steadyUntil, float64(minute+1)*slotSeconds)
-		l := lot{slot: int(c.AP)*m.slots + minute, left: float32((end - from) * perSecond * signal), airtime: float32(1 / signal)}
+		l := airtimeLot{slot: int(c.AP)*m.slots + minute, left: float32((end - from) * perSecond * signal), airtime: float32(1 / signal)}
 		l.price, from = m.prices[l.slot]*l.airtime, end
 		if signal <= 0 || l.price > m.most {
 			continue
