@@ -117,7 +117,7 @@ var errSpool = errors.New("the spool can't take it")
 // wanted, and reports whether it did.
 func (s *stream) cut(g *get, err error) bool {
 	t, part := s.view.tablet, g.part()
-	if g.Cellular && isRefusal(err) {
+	if g.Cellular && wire.CredentialRefused(err) {
 		t.takeOriginsWord(err)
 	}
 	if g.Cellular && part.Index == s.next && slices.Contains(lastingRefusals, wire.Status(err)) {

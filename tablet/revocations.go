@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"sync"
 	"time"
 
@@ -48,11 +47,10 @@ func (rs *revocations) hearOut(ctx context.Context, client *apapi.Client) {
 
 // noteRefusal takes the outcome of a hello, and keeps it if the tablet's own credential was refused.
 func (rs *revocations) noteRefusal(err error) {
-	status := wire.Status(err)
 	switch {
 	case err == nil:
 		rs.refusal = nil
-	case status == http.StatusUnauthorized || status == http.StatusForbidden:
+	case wire.CredentialRefused(err):
 		if rs.refusal == nil {
 			slog.Warn("an access point refuses this tablet", "error", err)
 		}

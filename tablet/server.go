@@ -113,7 +113,7 @@ func (s *server) handler() http.Handler {
 // unavailable answers a request that needed the origin.
 func unavailable(w http.ResponseWriter, err error) error {
 	cause := causeConnection
-	if isRefusal(err) || errors.Is(err, errSpool) {
+	if wire.CredentialRefused(err) || errors.Is(err, errSpool) {
 		cause = causeTablet
 	}
 	if errors.Is(err, ErrCellularCap) && errors.Is(err, errNoAccessPoint) {

@@ -3,7 +3,6 @@ package tablet
 import (
 	"cmp"
 	"fmt"
-	"net/http"
 
 	"velmora.example/roadside.git/internal/api/wire"
 )
@@ -18,11 +17,6 @@ type standing struct {
 	unwritable bool
 }
 
-func isRefusal(err error) bool {
-	status := wire.Status(err)
-	return status == http.StatusUnauthorized || status == http.StatusForbidden
-}
-
 // noteOriginsWord takes the outcome of a call over cellular.
 func (t *Tablet) noteOriginsWord(err error) {
 	t.mu.Lock()
@@ -35,7 +29,7 @@ func (t *Tablet) takeOriginsWord(err error) {
 	switch {
 	case err == nil:
 		t.standing.refusal, t.standing.overruled = nil, t.revoked.refusal != nil
-	case isRefusal(err):
+	case wire.CredentialRefused(err):
 		t.standing.refusal, t.standing.overruled = fmt.Errorf("the origin refused this tablet: %w", err), false
 	}
 }

@@ -57,6 +57,12 @@ func Status(err error) int {
 	return 0
 }
 
+// CredentialRefused reports whether a server has answered that it doesn't accept the caller's credential.
+func CredentialRefused(err error) bool {
+	status := Status(err)
+	return status == http.StatusUnauthorized || status == http.StatusForbidden
+}
+
 // DiskFull reports whether err comes from a full disk, here or on a server.
 func DiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || Status(err) == http.StatusInsufficientStorage

@@ -48,7 +48,7 @@ func (g *Gate) Queue(ctx context.Context) error { return g.enter(ctx, math.MaxIn
 // Pass returns once those ahead have had their turns, or after the whole wait. It holds no turn while it yields,
 // so a pause of its own has nobody refused.
 func (g *Gate) Pass(ctx context.Context) {
-	entered := g.room.TryAcquire(1) || g.join(math.MaxInt64) && g.await(ctx)
+	entered := g.take(ctx, math.MaxInt64)
 	if entered {
 		g.Leave()
 	}
@@ -56,7 +56,7 @@ func (g *Gate) Pass(ctx context.Context) {
 }
 
 func (g *Gate) enter(ctx context.Context, longestQueue time.Duration) error {
-	entered := g.room.TryAcquire(1) || g.join(longestQueue) && g.await(ctx)
+	entered := g.take(ctx, longestQueue)
 	if !entered {
 		g.shed()
 		return ErrOverloaded
@@ -65,6 +65,11 @@ func (g *Gate) enter(ctx context.Context, longestQueue time.Duration) error {
 	// stand in the run queue instead of here.
 	runtime.Gosched()
 	return nil
+}
+
+// take reports whether the caller got a turn, at once or from the queue.
+func (g *Gate) take(ctx context.Context, longestQueue time.Duration) bool {
+	return g.room.TryAcquire(1) || g.join(longestQueue) && g.await(ctx)
 }
 
 // await gives up the place that join took, and reports whether a turn came in time.

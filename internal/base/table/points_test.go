@@ -19,7 +19,7 @@ func TestAPointThatMaySeparateThousandsIsRefused(t *testing.T) {
 		"views,lat\n900.000,1\n1.200,1\n": false,
 		"views,lat\n900,1\n1.234,1\n":     false,
 	} {
-		err := table.Read("list", strings.NewReader(text), table.Columns("views", "lat"), func(row *table.Row) {
+		err := table.Reader{}.Read("list", strings.NewReader(text), table.Columns("views", "lat"), func(row *table.Row) {
 			row.Number(0)
 			row.Float(1, -90, 90)
 		})
@@ -55,7 +55,7 @@ func TestThreeDecimalsInEveryRowMayBeThousands(t *testing.T) {
 
 func TestARateThatMayBeInBytesIsRefused(t *testing.T) {
 	for text, ambiguous := range map[string]bool{"Backhaul (MBps)\n2\n": true, "backhaul_mbps\n2 MBps\n": true, "BACKHAUL (MBPS)\n2\n": false} {
-		err := table.Read("list", strings.NewReader(text), table.Columns("backhaul_mbps"), func(row *table.Row) { row.Number(0) })
+		err := table.Reader{}.Read("list", strings.NewReader(text), table.Columns("backhaul_mbps"), func(row *table.Row) { row.Number(0) })
 		require.Equal(t, ambiguous, err != nil, text)
 	}
 }

@@ -63,11 +63,6 @@ func ReadFile(path string, columns []Column, each func(*Row)) error {
 	return Reader{}.ReadFile(path, columns, each)
 }
 
-// Read reads with the zero Reader.
-func Read(name string, r io.Reader, columns []Column, each func(*Row)) error {
-	return Reader{}.Read(name, r, columns, each)
-}
-
 // ReadFile is Read on a file, which is unpacked if its name ends in .gz.
 func (t Reader) ReadFile(path string, columns []Column, each func(*Row)) error {
 	file, err := Open(path)

@@ -32,7 +32,7 @@ func collect(sites *[]site) func(*table.Row) {
 }
 
 func read(text string) (sites []site, err error) {
-	err = table.Read("t.csv", strings.NewReader(text), columns, collect(&sites))
+	err = table.Reader{}.Read("t.csv", strings.NewReader(text), columns, collect(&sites))
 	return sites, err
 }
 
@@ -140,7 +140,7 @@ type endless struct{}
 func (endless) Read(p []byte) (int, error) { return copy(p, bytes.Repeat([]byte("x"), len(p))), nil }
 
 func TestEndlessLineIsRefused(t *testing.T) {
-	err := table.Read("t.csv", io.MultiReader(strings.NewReader(clean), endless{}), columns, func(*table.Row) {})
+	err := table.Reader{}.Read("t.csv", io.MultiReader(strings.NewReader(clean), endless{}), columns, func(*table.Row) {})
 	require.ErrorContains(t, err, "a line is longer than 16 MB")
 }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -107,8 +106,7 @@ func (r Refounding) anyServes(ctx context.Context, addresses []string) bool {
 		node := originapi.New([]string{address}, r.Bundle, originapi.Options{})
 		defer node.Close()
 		_, err := node.Lookup(ctx, originapi.ListName, originapi.NewNonce())
-		refusedUs := wire.Status(err) == http.StatusUnauthorized || wire.Status(err) == http.StatusForbidden
-		return err == nil || refusedUs
+		return err == nil || wire.CredentialRefused(err)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 
@@ -44,10 +43,10 @@ func (t *Trouble) Cause() error {
 	answered := false
 	for _, node := range slices.Sorted(maps.Keys(t.byNode)) {
 		err := t.byNode[node]
-		switch status := wire.Status(err); {
-		case status == http.StatusForbidden || status == http.StatusUnauthorized:
+		switch {
+		case wire.CredentialRefused(err):
 			return fmt.Errorf("the origin refuses this access point, which needs a new --token: %w", err)
-		case status != 0:
+		case wire.Status(err) != 0:
 			cause = fmt.Errorf("the origin answers, but does not take this access point on: %w", err)
 			answered = true
 		case !answered:

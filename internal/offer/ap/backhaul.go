@@ -139,7 +139,7 @@ func (b *backhaul) expect() (answered func(error)) {
 			defer b.mu.Unlock()
 			b.gauge.Answered(time.Since(asked).Seconds())
 			b.heard = time.Now()
-		} else if (wire.Status(err)/100 != 4 || refusesCredential(err)) && !errors.Is(err, context.Canceled) {
+		} else if (wire.Status(err)/100 != 4 || wire.CredentialRefused(err)) && !errors.Is(err, context.Canceled) {
 			b.alarm.raise()
 		}
 	}

@@ -47,7 +47,7 @@ func writeBytes(w http.ResponseWriter, b []byte) error {
 // passedOn keeps the origin's own refusal, and makes any other failure a 503. So it does a refusal of this
 // access point's credential, which a tablet would take for one of its own.
 func passedOn(err error) error {
-	if refusesCredential(err) {
+	if wire.CredentialRefused(err) {
 		return wire.Errorf(http.StatusServiceUnavailable, "the origin refuses this access point: %v", err)
 	}
 	if wire.Status(err) != 0 {

@@ -61,7 +61,7 @@ func (u *upstream) testBackhaul(ctx context.Context) {
 		if (health == relay.Up) != b.up() {
 			u.log.Info("the backhaul changed", "up", err == nil, "error", err)
 		}
-		b.change(func() { b.origin, b.shutOut = health, refusesCredential(err) })
+		b.change(func() { b.origin, b.shutOut = health, wire.CredentialRefused(err) })
 		if err != nil {
 			b.doubted.raise()
 		}
@@ -86,9 +86,4 @@ func (u *upstream) reachOrigin(ctx context.Context) error {
 	}
 	u.backhaul.change(func() { u.backhaul.heard = time.Now() })
 	return nil
-}
-
-func refusesCredential(err error) bool {
-	status := wire.Status(err)
-	return status == http.StatusUnauthorized || status == http.StatusForbidden
 }
