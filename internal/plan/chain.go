@@ -61,10 +61,9 @@ func (s *start) link(chain *placement.Placement, dealt []batch, most int, single
 // secure has a placement that follows a new plan keep the copies which it still needs of the active one, and no others.
 func (s *start) secure(p *placement.Placement) {
 	if !slices.EqualFunc(p.Shares, p.Planned, sameShare) || slices.Contains(p.Unconfirmed, true) {
-		readsSingles := func(ap int32) bool { return !marked(s.fleet.Plain, int(ap)) }
 		planned := placement.New(p.Table, p.Planned).Index()
 		dropReplaced(p, planned)
-		p.KeepLastCopies(planned, s.now.Index(), readsSingles)
+		p.KeepLastCopies(planned, s.now.Index(), func(int32) bool { return true })
 	}
 	forgetOldTables(p)
 }

@@ -61,8 +61,9 @@ type Input struct {
 	// RungUse, if not nil, gives the share of viewing on each rung of a ladder, in place of the planner's own
 	// estimate. Its last entry also stands for the rungs below. A ladder's tracks must then be in order.
 	RungUse []float64
-	// SharedLanes puts all rungs in the same lanes, which gives a table of the first format. Each
-	// rung then has its share of the copies, but not on the roads that play it.
+	// SharedLanes puts all rungs in the same lanes, as in the tables that the first releases stored. It is off,
+	// since a rung's copies are then not on the roads that play it. Only tests turn it on, to make such a table.
+	// See journal/layout.md.
 	SharedLanes bool
 	// AnyCatalogue lets a change of titles keep the cut-offs however small the catalogue is, and so go out in steps. It is off
 	// since thin lanes then cost up to 0.6 points of miss (journal/levels-only.md). Turn it on to put steps through faults in a small town.

@@ -29,10 +29,8 @@ type Fleet struct {
 	// backhaul moves in the time that you allow. Nil sets no limit. Free disk always limits it too.
 	Budget []int64
 	// Stuck marks the access points that have lately filled nothing that they were asked for, and
-	// Behind those that are still filling their planned shares ahead. Like Plain, each may be short or nil.
+	// Behind those that are still filling their planned shares ahead. Each may be short or nil.
 	Stuck, Behind []bool
-	// Plain marks the access points that read only the first share format.
-	Plain []bool
 	// Slow lists, in rising order, the access points that are to set the pace for nobody.
 	Slow []int32
 	// Idle gives the bytes a second that viewers leave of each backhaul. With it, a link of a chain

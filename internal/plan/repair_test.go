@@ -103,18 +103,6 @@ func TestEachMissingEarlyCopyIsFetchedOnce(t *testing.T) {
 	require.Zero(t, plan.Short(fleet.Active, down).EarlyCopies)
 }
 
-func TestAnOlderAccessPointIsGivenNoSingles(t *testing.T) {
-	c := testCity()
-	in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 5), Plain: slices.Repeat([]bool{true}, 100)}
-	repairAll(t, in, &fleet)
-	for _, s := range fleet.Active.Shares {
-		require.Empty(t, s.Singles())
-	}
-	fleet.Down = nil
-	repairAll(t, in, &fleet)
-	require.Equal(t, c.first.Encode(), fleet.Active.Encode())
-}
-
 // repairAll repairs until the planner finds nothing left to do. Every target must then be met.
 func repairAll(t *testing.T, in *plan.Input, fleet *plan.Fleet) {
 	repairUntilNothingIsLeft(t, in, fleet)

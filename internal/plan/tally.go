@@ -289,9 +289,5 @@ func (r *repair) shareOf(ap int) *placement.Share {
 	}
 	slices.Sort(cuts)
 	slices.SortFunc(gaps, placement.CompareIDs)
-	share := placement.NewShare(r.now.Table, cuts, gaps).With(singles)
-	if marked(r.fleet.Plain, ap) {
-		return share.Plain()
-	}
-	return share
+	return placement.NewShare(r.now.Table, cuts, gaps).With(singles)
 }

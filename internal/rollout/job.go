@@ -29,13 +29,9 @@ type Job struct {
 	down           []bool
 	capacity, idle []int64
 	// These are as in plan.Fleet.
-	stuck, behind, plain []bool
-	slow                 []int32
-	lacking              map[int]int64
-	// sharedLanes is as in plan.Input.
-	sharedLanes bool
-	// inherits says that republished tracks may take over the copies of their former versions.
-	inherits bool
+	stuck, behind []bool
+	slow          []int32
+	lacking       map[int]int64
 	// emptied lists the access points whose active share is of no use.
 	emptied []int32
 	// former is as in plan.Fleet.
@@ -169,7 +165,6 @@ func (js *jobs) fleetJob(now float64, reason Reason) *Job {
 		j.stuck = append(j.stuck, m.stalled())
 		// Filling ahead never turns to the origin by itself, so it can wait for good for a chunk that its feeds lack.
 		j.behind = append(j.behind, m.Report != nil && m.Report.Behind && now-m.filledAt < stallSeconds)
-		j.plain = append(j.plain, !m.readsSingles())
 		if m.retired {
 			j.capacity[i], j.idle[i] = 0, 0
 		}
@@ -189,8 +184,7 @@ func (js *jobs) fleetJob(now float64, reason Reason) *Job {
 		j.entry.LostSince = now
 	}
 	j.slow = js.slowAPs()
-	j.entry.Slow, j.sharedLanes = j.slow, !js.mayPlaceRungs()
-	j.inherits = js.allRead(placement.RootsVersion)
+	j.entry.Slow = j.slow
 	return j
 }
 
@@ -207,23 +201,6 @@ func (js *jobs) repairJob(now float64, reason Reason) *Job {
 		j.displaced, j.displacedEntry = pending, entry
 	}
 	return j
-}
-
-// mayPlaceRungs reports whether a table may have rungs, which older access points can't read. It waits
-// for all that this leader has heard from, but not for a dead one that it hasn't. Once rungs are placed
-// they stay, since one old spare must not have the city's disks filled twice over.
-func (js *jobs) mayPlaceRungs() bool {
-	if active := js.snapshot.Active; active != nil && active.Table.HasRungs() {
-		return true
-	}
-	return js.allRead(placement.RungsVersion)
-}
-
-// allRead reports whether every access point that this leader has heard from reads a version of the table.
-func (js *jobs) allRead(version uint8) bool {
-	return !slices.ContainsFunc(js.members.all, func(m member) bool {
-		return !m.retired && m.Report != nil && m.Report.TableVersion < version
-	})
 }
 
 func (js *jobs) planJob(now float64, reason Reason) *Job {
@@ -286,7 +263,7 @@ func (js *jobs) supersedeJob(now float64, p *progress) *Job {
 	j.intact = make([]bool, len(j.again.Shares))
 	for i, share := range j.again.Shares {
 		ap, m := int32(i), &js.members.all[i]
-		j.intact[ap] = m.intact() && m.readsSingles()
+		j.intact[ap] = m.intact()
 		if !j.again.Requires(ap) || js.ready(ap) && m.Health != Down {
 			continue
 		}

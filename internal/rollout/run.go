@@ -103,11 +103,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 // survey brings the planner's input up to date with what the access points have reported.
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
-	in.SharedLanes = j.sharedLanes
-	if !j.inherits {
-		in.Heirs = nil
-	}
-	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain, Lacking: j.lacking}
+	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Lacking: j.lacking}
 	fleet.Missing, fleet.Former, fleet.Progress = j.missing, j.former, j.progress
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {

@@ -1,19 +1,10 @@
 package rollout
 
-import (
-	"slices"
-
-	"velmora.example/roadside.git/internal/model/placement"
-)
+import "slices"
 
 // A placement counts on an unheard access point, so it must also be planned as for a sound one: as it
 // last reported, or as a usual one if this leader has had no report. A wrong guess costs only time,
 // since one that doesn't answer is let off, and keeps its last share.
-
-// readsSingles reports whether a member can be asked to keep single chunks.
-func (m *member) readsSingles() bool {
-	return m.Report == nil || m.Report.ShareVersion >= placement.ShareVersion
-}
 
 // intact reports whether a member can be taken to have all of its active share.
 func (m *member) intact() bool {

@@ -122,7 +122,7 @@ func TestRestrictKeepsExactlyWhatItIsTold(t *testing.T) {
 	})
 }
 
-func TestSinglesAreExactAndHaveAFormInTheFirstVersion(t *testing.T) {
+func TestSinglesAreExact(t *testing.T) {
 	seeds(t, func(r *rand.Rand) {
 		s, more := randomShare(r, randomTable(t, r)), where(func(chunk.ID) bool { return r.IntN(9) == 0 })
 		cuts := placement.NewShare(s.Table(), s.Cuts(), nil)
@@ -130,8 +130,6 @@ func TestSinglesAreExactAndHaveAFormInTheFirstVersion(t *testing.T) {
 			_, level := s.Table().Locate(id)
 			return s.Has(id) || level > 0 && !cuts.Has(id) && slices.Contains(more, id)
 		}), where(s.With(more).Has))
-		require.Equal(t, where(s.Has), where(s.Plain().Has))
-		require.EqualValues(t, 1, s.Plain().Encode()[3])
 
 		var odd []chunk.ID
 		for id, held := range s.Exceptions() {

@@ -44,14 +44,6 @@ func (s *Share) With(chunks []chunk.ID) *Share {
 	return newShare(s.table, s.cuts, s.gaps, sortedIDs(append(singles, s.singles...)))
 }
 
-// Plain gives the same chunks in the first share format, which has no singles. It may take many gaps.
-func (s *Share) Plain() *Share {
-	if len(s.singles) == 0 {
-		return s
-	}
-	return NewShare(s.table, s.reach, nil).Within(s)
-}
-
 // Reach gives the lowest level of each lane that the cuts or the singles go down to, in rising order.
 // The caller must not change them.
 func (s *Share) Reach() []Cut { return s.reach }
