@@ -2,12 +2,14 @@ package fleet
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
@@ -32,7 +34,7 @@ const (
 )
 
 // tidings are what access points say beside their reports. Some may be lost: loads and addresses
-// come again, and contacts and views are only a sample.
+// come again, and contacts and views are only a sample. takeBack keeps the rest.
 type tidings struct {
 	Loads []apLoad
 	// Fills has the share of the backhaul that fills use, for each of Loads.
@@ -112,6 +114,25 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 		report.Tidy()
 		box.Reports = append(box.Reports, report)
 	}
+}
+
+// takeBack has the next summary carry the check-ins and reports of one that failed, since their tablets have been told
+// that they are on their way. Unless it was refused, the leader may have them already.
+func (o *office) takeBack(failed *tidings, cause error) {
+	reports, refused := failed.Reports, wire.Status(cause) != 0
+	if !refused {
+		wouldCountTwice := func(r experience.Report) bool { return r.ID == 0 }
+		reports = slices.DeleteFunc(reports, wouldCountTwice)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.outbox.Sightings = latestThatFit(failed.Sightings, o.outbox.Sightings)
+	o.outbox.Reports = latestThatFit(reports, o.outbox.Reports)
+}
+
+func latestThatFit[T any](list, later []T) []T {
+	list = append(list, later...)
+	return list[max(len(list)-maxOutbox, 0):]
 }
 
 // addLoad passes a beat's load on if it is due, or if filling has begun, ended or changed much.

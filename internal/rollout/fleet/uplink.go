@@ -84,6 +84,7 @@ func (n *node) summarise(ctx context.Context) {
 func (n *node) deliver(ctx context.Context, s *summary) int64 {
 	answer, err := n.send(ctx, s)
 	if err != nil {
+		n.office.takeBack(&s.Tidings, err)
 		n.metrics.summaryFailures.Inc()
 		n.host.Log.Debug("summary not delivered", "error", err)
 		return s.Bulletin
