@@ -16,7 +16,7 @@ func TestSpendingAboveTheBudgetRaisesThePrice(t *testing.T) {
 	r := newOrigin(t, 1, fleet.Config{CellularBudget: 0.02})
 	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "a"}}))
 	r.enrol("a")
-	_, err := r.join(0).Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: 1, Spent: 5e7, Watched: 1e8}}})
+	_, err := r.join(0).hello(apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: 1, Spent: 5e7, Watched: 1e8}}})
 	require.NoError(t, err)
 	first := r.await(func(s *fleetapi.Status) bool { return s.Cellular.Load > 0 }).Cellular
 	require.Equal(t, 0.02, first.Budget)

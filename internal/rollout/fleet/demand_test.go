@@ -3,7 +3,6 @@ package fleet_test
 import (
 	"errors"
 	"fmt"
-	"io"
 	"testing"
 	"time"
 
@@ -38,17 +37,14 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 	draft.SetVersion(r.Publish(draft, objects).Version)
 	hit := draft.Tracks[0].ID
 
-	var tablets []*apapi.Client
+	var tablets []*visitor
 	for _, s := range r.sites {
-		client, err := apapi.Dial(t.Context(), apapi.Config{Address: s.config.Address, Trust: r.Authority.Bundle})
-		require.NoError(t, err)
-		defer client.Close()
-		tablets = append(tablets, client)
+		tablets = append(tablets, r.visit(s.config.Address, r.Authority.Bundle))
 	}
 	offers := make([]bidding.Offer, sites)
 	r.Await(func() (lacking error) {
-		for i, client := range tablets {
-			welcome, err := client.Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: hit, Stay: 10}}})
+		for i, tablet := range tablets {
+			welcome, err := tablet.hello(apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: hit, Stay: 10}}})
 			require.NoError(t, err)
 			offers[i] = welcome.Offers[0]
 			if offers[i].Spare.Len() < chunks/4 {
@@ -58,7 +54,11 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 		if lacking != nil {
 			return lacking
 		}
-		answer, err := tablets[0].Guide(t.Context(), &guide.Ask{Tracks: []chunk.TrackID{hit}, Count: chunks, Before: flow.None, From: flow.None})
+		var answer *guide.Answer
+		err := tablets[0].ask(func(client *apapi.Client) (err error) {
+			answer, err = client.Guide(t.Context(), &guide.Ask{Tracks: []chunk.TrackID{hit}, Count: chunks, Before: flow.None, From: flow.None})
+			return err
+		})
 		if err == nil && chunk.Set(answer.Ways[0].Copies[:chunk.Words(chunks)]).Len() < chunks/4 {
 			return errors.New("the guide does not show the spare chunks")
 		}
@@ -68,13 +68,7 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 	for i, offer := range offers {
 		require.Zero(t, offer.Placed.Len())
 		for index := range offer.Spare.All() {
-			request := bidding.Request{Chunk: chunk.ID{Track: hit, Index: index}, Within: 60, Stay: 60, Worth: 1}
-			delivery, err := tablets[i].Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request})
-			require.NoError(t, err)
-			got, err := io.ReadAll(delivery)
-			require.NoError(t, err)
-			require.NoError(t, delivery.Close())
-			require.Equal(t, objects[index].Data, got)
+			require.Equal(t, objects[index].Data, tablets[i].take(chunk.ID{Track: hit, Index: index}))
 		}
 	}
 	require.Equal(t, before.Active.Digest, r.await(func(*fleetapi.Status) bool { return true }).Active.Digest)

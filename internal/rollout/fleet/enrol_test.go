@@ -221,10 +221,9 @@ func TestAUselessTokenKeepsTheCredentialAndANewOneReplacesADamagedOne(t *testing
 // refusal gives the access point's answer to a tablet's hello, or nil.
 func (c *cabinet) refusal(tablet *trust.Bundle) error {
 	address, _ := c.address.Load().(string)
-	client, err := apapi.Dial(c.t.Context(), apapi.Config{Address: address, Trust: tablet})
-	require.NoError(c.t, err)
-	defer client.Close()
-	_, err = client.Hello(c.t.Context(), apapi.Hello{Tablet: 1})
+	v := c.visit(address, tablet)
+	defer v.leave()
+	_, err := v.hello(apapi.Hello{Tablet: 1})
 	return err
 }
 

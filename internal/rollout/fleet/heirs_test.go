@@ -3,17 +3,14 @@ package fleet_test
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -50,18 +47,12 @@ func TestARepublishFetchesOnlyTheChunksThatChanged(t *testing.T) {
 
 // requireOffersAre takes every copy that a site offers, as a tablet does, and counts them.
 func (r *rig) requireOffersAre(s *site, published map[chunk.TrackID][]title.Object) int {
-	client, err := apapi.Dial(r.t.Context(), apapi.Config{Address: s.config.Address, Trust: r.Authority.Bundle})
-	require.NoError(r.t, err)
-	defer client.Close()
+	tablet := r.visit(s.config.Address, r.Authority.Bundle)
+	defer tablet.leave()
 	offered := s.daemon.Offered()
 	for _, id := range offered {
 		require.Contains(r.t, published, id.Track)
-		delivery, err := client.Chunk(r.t.Context(), apapi.Ask{Tablet: 1, Request: bidding.Request{Chunk: id, Within: 60, Stay: 60, Worth: 1}})
-		require.NoError(r.t, err)
-		got, err := io.ReadAll(delivery)
-		require.NoError(r.t, err)
-		require.NoError(r.t, delivery.Close())
-		require.Equal(r.t, published[id.Track][id.Index].Data, got)
+		require.Equal(r.t, published[id.Track][id.Index].Data, tablet.take(id))
 	}
 	return len(offered)
 }

@@ -30,23 +30,20 @@ func missing(ap int32) (reports []*experience.Report) {
 }
 
 // join connects to an access point as a tablet does, once all are up.
-func (r *rig) join(ap int) *apapi.Client {
+func (r *rig) join(ap int) *visitor {
 	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == len(r.sites) })
-	client, err := apapi.Dial(r.t.Context(), apapi.Config{Address: r.sites[ap].config.Address, Trust: r.Authority.Bundle})
-	require.NoError(r.t, err)
-	r.t.Cleanup(client.Close)
-	return client
+	return r.visit(r.sites[ap].config.Address, r.Authority.Bundle)
 }
 
 func TestReportsLeadFromALineToItsDeadRadio(t *testing.T) {
 	r, ctx := newStreet(t), t.Context()
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Quay"}}))
 	r.enrol("Quay")
-	client := r.join(0)
+	tablet := r.join(0)
 	reports := missing(1)
 	require.NoError(t, r.Operator.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, reports[0], nil)) // as over cellular
 	for _, report := range reports[1:] {
-		_, err := client.Hello(ctx, apapi.Hello{Tablet: 1, Report: report})
+		_, err := tablet.hello(apapi.Hello{Tablet: 1, Report: report})
 		require.NoError(t, err)
 	}
 	status := r.await(func(s *fleetapi.Status) bool { return s.Passengers.PlayedSeconds == 63 })
@@ -70,14 +67,16 @@ func TestViewingTimeIsCountedOnceAcrossLeaders(t *testing.T) {
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "a"}}))
 	r.enrol("a")
 	r.publish("film", 1)
-	client, month := r.join(0), viewing.MonthOf(time.Now())
+	tablet, month := r.join(0), viewing.MonthOf(time.Now())
 	var meter viewing.Meter
 	claim := func(seconds float64) (receipt viewing.Receipt) {
 		meter.Add(viewing.Entry{Month: month, Title: "film", Seconds: seconds})
 		meter.Close()
-		r.Await(func() (err error) {
-			receipt, err = client.ClaimViewing(ctx, &meter.Claim)
-			return err
+		r.Await(func() error {
+			return tablet.ask(func(client *apapi.Client) (err error) {
+				receipt, err = client.ClaimViewing(ctx, &meter.Claim)
+				return err
+			})
 		})
 		_, err := r.Authority.Bundle.Verify(trust.DomainViewing, trust.Signed{Payload: receipt.Message(0), Signature: receipt.Signature})
 		require.NoError(t, err)

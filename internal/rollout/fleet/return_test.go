@@ -17,7 +17,7 @@ import (
 
 // revokedDuringAnOutage gives a revoked tablet and a sound one, at a site whose backhaul is back. Its agent has
 // yet to open a stream, as in the pause between two attempts.
-func revokedDuringAnOutage(t *testing.T) (r *rig, stolen, sound *apapi.Client) {
+func revokedDuringAnOutage(t *testing.T) (r *rig, stolen, sound *visitor) {
 	r = newOrigin(t, 1, fleet.Config{})
 	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner"}}))
 	r.publish("film", 1)
@@ -35,13 +35,10 @@ func revokedDuringAnOutage(t *testing.T) (r *rig, stolen, sound *apapi.Client) {
 		})
 	}
 	r.powerUp(0)
-	dial := func(name string) *apapi.Client {
+	dial := func(name string) *visitor {
 		bundle, err := r.Authority.TabletBundle(name)
 		require.NoError(t, err)
-		client, err := apapi.Dial(t.Context(), apapi.Config{Address: site.config.Address, Trust: bundle})
-		require.NoError(t, err)
-		t.Cleanup(client.Close)
-		return client
+		return r.visit(site.config.Address, bundle)
 	}
 	return r, dial("stolen"), dial("sound")
 }
@@ -50,24 +47,21 @@ func TestASiteWithNoStreamPassesNoLookupOnForARevokedTablet(t *testing.T) {
 	t.Parallel()
 	r, stolen, sound := revokedDuringAnOutage(t)
 	r.Await(func() error {
-		_, err := stolen.Lookup(t.Context(), "film", "1")
+		err := stolen.lookUp("film", "1")
 		require.Error(t, err)
 		if wire.Status(err) != http.StatusForbidden {
 			return err
 		}
 		return nil
 	})
-	r.Await(func() error {
-		_, err := sound.Lookup(t.Context(), "film", "2")
-		return err
-	})
+	r.Await(func() error { return sound.lookUp("film", "2") })
 }
 
 func TestASiteWithNoStreamHearsOfRevocationsOnceTheOriginAnswersIt(t *testing.T) {
 	t.Parallel()
 	r, stolen, _ := revokedDuringAnOutage(t)
 	r.Await(func() error {
-		_, err := stolen.Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: 1, Stay: 10}}})
+		_, err := stolen.hello(apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: 1, Stay: 10}}})
 		if wire.Status(err) != http.StatusForbidden {
 			return errors.Join(errors.New("a revoked tablet is let in"), err)
 		}

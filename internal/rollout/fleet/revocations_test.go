@@ -56,13 +56,14 @@ func TestATabletIsSentOnlyTheAccessPointsThatAreNewlyRevoked(t *testing.T) {
 	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner"}}))
 	r.revoke(trust.RoleAP, "a", "b")
 	r.enrol("corner")
-	client, err := apapi.Dial(t.Context(), apapi.Config{Address: r.sites[0].config.Address, Trust: r.Authority.Bundle})
-	require.NoError(t, err)
-	defer client.Close()
+	tablet := r.visit(r.sites[0].config.Address, r.Authority.Bundle)
 	after := func(has trust.ListVersion) *trust.RevocationList {
 		var lists []*trust.RevocationList
 		r.Await(func() error {
-			lists, err = client.Revocations(t.Context(), has)
+			err := tablet.ask(func(client *apapi.Client) (err error) {
+				lists, err = client.Revocations(t.Context(), has)
+				return err
+			})
 			if err == nil && len(lists) == 0 {
 				return fmt.Errorf("nothing follows %v", has)
 			}

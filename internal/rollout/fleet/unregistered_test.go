@@ -52,11 +52,10 @@ func TestAnAccessPointPassesOnWhatATabletHandsBack(t *testing.T) {
 	tablet, err := c.Authority.TabletBundle("bus")
 	require.NoError(t, err)
 	address, _ := c.address.Load().(string)
-	client, err := apapi.Dial(t.Context(), apapi.Config{Address: address, Trust: tablet})
-	require.NoError(t, err)
-	defer client.Close()
 
-	require.NoError(t, client.Reinstate(t.Context(), &trust.RevocationList{Notice: c.Authority.Notice(undone)}))
+	require.NoError(t, c.visit(address, tablet).ask(func(client *apapi.Client) error {
+		return client.Reinstate(t.Context(), &trust.RevocationList{Notice: c.Authority.Notice(undone)})
+	}))
 	_, err = c.Client(stolen, 0).Blob(t.Context(), title.Hash{})
 	require.Equal(t, http.StatusForbidden, wire.Status(err))
 }
