@@ -20,10 +20,12 @@ func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
 	for release, c := range map[string]struct {
 		view string
 		// hasPage is set for a release that kept viewing time, cellular, a list and bookmarks.
-		hasPage bool
+		hasPage  bool
+		cellular int64
 	}{
-		"1d9dda6": {"ZFKDYZMXUTJ2YJGAXQXSZTZCJH", false},
-		"ad3c5b3": {"TMKKB5PZVYK6CC3TL66THO2U6M", true},
+		"1d9dda6": {"ZFKDYZMXUTJ2YJGAXQXSZTZCJH", false, 0},
+		"ad3c5b3": {"TMKKB5PZVYK6CC3TL66THO2U6M", true, 3452},
+		"04da27c": {"NVWPCCEUBDJNSQWDGIXWQL4QCY", true, 3428},
 	} {
 		t.Run(release, func(t *testing.T) {
 			w, spool := newWorld(t), t.TempDir()
@@ -47,7 +49,7 @@ func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
 						spent += bytes
 					}
 					r.allowance.mu.Unlock()
-					require.EqualValues(t, 3452, spent)
+					require.Equal(t, c.cellular, spent)
 				}
 				playing := w.rider(withSpool(r.copied()), func(cfg *Config) { cfg.Bundle = bundle }).address()
 				for i := range 3 {

@@ -39,7 +39,7 @@ var oldViewing = fleetapi.Viewing{Month: "2026-12", Title: "film", Seconds: 4}
 // TestOldBackups restores backups that earlier releases wrote, with throwaway keys, onto three nodes.
 func TestOldBackups(t *testing.T) {
 	t.Parallel()
-	for release, hasViewing := range map[string]bool{"1d9dda6": false, "ad3c5b3": true} {
+	for release, hasViewing := range map[string]bool{"1d9dda6": false, "ad3c5b3": true, "04da27c": true} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			archive, err := filepath.Abs("testdata/backup-" + release + ".tar.gz")
@@ -178,8 +178,8 @@ func writeOldPackage(t *testing.T, name string, version int) string {
 	require.NoError(t, os.Mkdir(dir, 0o700))
 	playlist := "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:4\n#EXT-X-PLAYLIST-TYPE:VOD\n"
 	for i := range oldSegments {
-		playlist += fmt.Sprintf("#EXTINF:4.0,\n%d.ts\n", i)
-		require.NoError(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i, ".ts")), oldSegment(name, version, i), 0o600))
+		playlist += fmt.Sprintf("#EXTINF:4.0,\n%d.bin\n", i)
+		require.NoError(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i, ".bin")), oldSegment(name, version, i), 0o600))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "index.m3u8"), []byte(playlist+"#EXT-X-ENDLIST\n"), 0o600))
 	return dir
