@@ -33,3 +33,13 @@ another day can't be set.
 
 The **allowance** is what all tablets together may spend in each calendar month, by UTC. The leader counts their reports, and sets a **ration**: how many times the largest picture
 that cellular may bring is halved, so that the last week's demand would just use what is left. Tablets ask for it once a minute while they use cellular, so it holds on roads with no coverage.
+
+## Half of an hour's spending
+
+`roadside sim --cellular-allowance` with half of the `cellular_bytes` that an hour spends without one. Seed 1, with a ladder of four halves:
+
+| city | without | spent, over the allowance | stalled, without and with | viewing loss |
+| --- | --- | --- | --- | --- |
+| Porto Alegre, 1,000 sites | 158 GB | 0.997 | 0, 0 | 0.011, 0.029 |
+| São Paulo, 1,000 sites | 396 GB | 0.994 | 0, 0 | 0.020, 0.101 |
+| a street evening of 300 points, less its eastern half | 422 GB | 1.15 | 3.1%, 0.02% | 0.588, 0.594 |

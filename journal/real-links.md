@@ -171,3 +171,18 @@ Timing the origin's answers would need no new connection, but a busy origin or r
 The upper bound is tested on the model alone: on a busy machine the delay line's own jitter gave handshakes of up to 1.2 s.
 
 `TestThePathFollowsItsRoundTripButNotOurOwnQueue` keeps its bounds and times, on a model that now has the kernel's smoothing and handshakes. The known-issue test became `TestFillsThatKeepTheLinkFullDoNotHideItsRoundTrip`, with an upper bound too.
+
+## Each rate and round trip
+
+These are single runs of `bench/backhaul.sh`, as shares of a plain download. Those of 5 and 20 Mbps at 250 ms moved 60 s of the link, and the others 15 to 30.
+
+| Mbps, round trip | plain, Mbps | fills | relays from the origin | from neighbours | processor ms for a filled MB |
+| --- | --- | --- | --- | --- | --- |
+| 5, 60 ms | 4.8 | not measured | 0.95 | 0.91 | |
+| 5, 250 ms | 4.7 | 0.98 | 0.94 | 0.90 | 34 |
+| 20, 10 ms | 19.3 | 0.99 | 0.97 | 0.96 | 14 |
+| 20, 60 ms | 19.1 | 0.92 to 0.99 | 0.96 | 0.97 | 15 |
+| 20, 250 ms | 18.8 | **0.86** | 0.98 | 0.92, or **0.88** from 12 | 14 |
+| 100, 10 ms | 96.0 | 0.99 | 0.99 | not measured | 9 |
+| 100, 60 ms | 92.8 | 0.96 | 0.98 | not measured | 9 |
+| 100, 250 ms | 76.5 | 1.03 | 1.08 | not measured | 9 |

@@ -37,3 +37,19 @@ gain 0.2 points. Paths could be thinned or gzipped. New sites are listed, but no
 Sites and backhauls are chosen one by one, in a quick model of each view's buffer, and fewer are listed if no more would gain. Each purchase is then planned and
 simulated by itself, and the model divides that gain among its sites. [Measured against other views](../docs/performance/import.md#where-to-spend), a gain of under half a point is mostly chance.
 A twin takes half of each contact, and shares its site's faults. A month's cellular is that of `--hours` like the scored ones.
+
+## Predicted against simulated
+
+`bench/spend.py` makes the report for a city of 1,000 proposed sites, and then imports and simulates each purchase with other views.
+These are points of late share gained, with the report on seed 1 and the other views on seeds 2, 3 and 4. São Paulo is from the same sample data, and Porto Alegre has its trains too.
+
+| | Porto Alegre, predicted | simulated | São Paulo, predicted | simulated |
+| --- | --- | --- | --- | --- |
+| late share before | 11.5% | 12.4, 11.5, 12.1 | 28.8% | 28.7, 28.8, 28.0 |
+| 100 more by `import --sites` | | 1.40, 1.46, 1.96 | | 0.51, 0.33, 0.46 |
+| the report's 100 sites | 6.68 | 7.26, 6.72, 6.84 | 19.91 | 20.67, 20.71, 19.92 |
+| tablets of 128 GB | 7.35 | 7.64, 7.12, 7.68 | 14.08 | 14.37, 12.93, 12.93 |
+| twice the disk | 0.29 | 0.19, 0.24, 0.36 | 0.23 | 0.38, 0.44, 0.36 |
+| 100 backhauls of 40 Mbps | 0.12 | 0.09, 0.06, 0.13 | 0.11 | 0.12, 0.14, 0.11 |
+
+The catalogue has only 666 titles, which flatters tablets, and leaves disks and backhauls little to gain.
