@@ -58,3 +58,4 @@ Comparing whole function bodies, with variables renamed, found the refused crede
 | `TestAnOlderAccessPointIsGivenNoSingles` | It went with that code. Two other tests of `plan` require that a returned fleet has its first placement again |
 | `TestSinglesAreExactAndHaveAFormInTheFirstVersion` | As `TestSinglesAreExact`, it lacks only the two lines about the deleted `Share.Plain` |
 | Those of `airtime` and `table` | They call the same code by other names |
+| `TestUpgrade` | It has lost the flag `-older-predates-rungs`, and checks what it did without that |

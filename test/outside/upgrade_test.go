@@ -31,8 +31,6 @@ var (
 	older   = flag.String("older", "", "an earlier release's roadside, from which TestUpgrade upgrades node by node")
 	folders = flag.String("folders", "testdata/*.tar.gz", "the stopped towns that TestUpgrade starts from")
 	anew    = flag.Bool("write-folders", false, "first write -folders with -older")
-	// The test is told, since the access points' own word on this is what it judges.
-	predatesRungs = flag.Bool("older-predates-rungs", false, "-older is from before tables had rungs")
 )
 
 // darkAP is the access point whose loss the saved town was repairing.
@@ -182,7 +180,7 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 	dark()
 	t.must(upgrades, "a ladder is published", func() error { return t.publishLadder(ctx) })
 	lost := t.recover(ctx)
-	t.must(upgrades, "rungs are placed only if every access point reads them", func() error { return t.awaitRungs(ctx, !*predatesRungs) })
+	t.must(upgrades, "a mixed fleet has its rungs placed", func() error { return t.awaitRungs(ctx) })
 	progress("a mixed fleet has had a release and a repair")
 	t.binary = today
 	if err := errors.Join(replace(t.tablets...), replace(t.aps...), t.closeCatalogue(ctx)); err != nil {
@@ -197,7 +195,7 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 			_, err := t.roadside(ctx, "replan")
 			return err
 		}
-		return errors.Join(until(ctx, replan), t.awaitRungs(ctx, true))
+		return errors.Join(until(ctx, replan), t.awaitRungs(ctx))
 	})
 	return err
 }
@@ -212,9 +210,9 @@ func (t *town) publishLadder(ctx context.Context) error {
 	return err
 }
 
-// awaitRungs waits for the fleet to settle on a placement that has rungs, or has none. It records
+// awaitRungs waits for the fleet to settle on a placement that has rungs. It records
 // no status, since the judge holds the final census to the last one.
-func (t *town) awaitRungs(ctx context.Context, want bool) error {
+func (t *town) awaitRungs(ctx context.Context) error {
 	return until(ctx, func(ctx context.Context, _ int) error {
 		s, err := fleetapi.NewClient(t.each[0]).Status(ctx)
 		if err != nil {
@@ -224,8 +222,8 @@ func (t *town) awaitRungs(ctx context.Context, want bool) error {
 			return fmt.Errorf("still %s", s.Summarise().Text)
 		}
 		active, err := t.readPlacement(ctx, s.Active.Digest)
-		if err == nil && active.Table.HasRungs() != want {
-			err = fmt.Errorf("placement %s has rungs: %v", s.Active.Number, !want)
+		if err == nil && !active.Table.HasRungs() {
+			err = fmt.Errorf("placement %s has no rungs", s.Active.Number)
 		}
 		return err
 	})
