@@ -74,6 +74,7 @@ func (f *feed) seek(index int32, asked float64) {
 	s.outlined = !v.edition.isWhole()
 	s.room = int64(float64(t.held.capacity) / float64(s.sharers) * f.share())
 	config := t.fetchConfig(s.room)
+	config.IsAside = !f.rungs[0].isPicture
 	var shapes []*chunk.Track
 	for i, r := range f.rungs {
 		shapes = append(shapes, r.Shape())

@@ -19,7 +19,7 @@ func (c *cellular) aloneFrom() float64 {
 // stepAlone fetches a missing chunk if it is within the cushion, or if the player is to have it next.
 func (c *cellular) stepAlone(now float64, i int32) {
 	aloneFor := now - c.aloneFrom()
-	start := c.Clock.Due(i) - min(aloneLeast+aloneFor, aloneMost)
+	start := c.Clock.Due(i) - min(aloneLeast+aloneFor, c.Trip.modem.swing.fullCushion())
 	if i == c.Clock.Next {
 		start = now
 	} else if len(c.Ladder) > 1 && c.playing == NoRung { // The start will set the clock.
@@ -37,24 +37,37 @@ func (c *cellular) stepAlone(now float64, i int32) {
 	}
 }
 
-// sustained gives a chunk in the best rung that the link brings in time and keeps up with. The top of a
-// cushion is spent on staying in a rung through a dip, but never on a step up.
+// sustained gives a chunk in the best rung that the link brings in time and keeps up with.
 func (c *cellular) sustained(now float64, i int32) Part {
 	due := c.Clock.Due(i)
-	spare := max(due-now-aloneKept, 0)
 	for p := (Part{i, 0}); p.Rung < c.Ladder.Lowest(); p.Rung++ {
-		allowed := stepUpLoad
-		if p.Rung >= c.rung {
-			allowed = min(stayLoad+spare/spendOver, mostLoad)
-		}
-		if c.inOutage(now) {
-			allowed = outageShare
-		}
-		if c.load(p.Rung) <= allowed && !c.barred(p.Rung) && c.fits(now, p, due) {
+		if c.load(p.Rung) <= c.allowedLoad(now, p) && !c.barred(p.Rung) && c.fits(now, p, due) {
 			return p
 		}
 	}
 	return Part{i, c.Ladder.Lowest()}
+}
+
+// allowedLoad gives the share of the link that a chunk's rung may need. The rest fills the cushion, whose top is spent on
+// staying in a rung through a dip, but never on a step up.
+func (c *cellular) allowedLoad(now float64, p Part) float64 {
+	cushion := c.Clock.Due(p.Index) - now
+	unsaved := 1 - c.Trip.modem.swing.saving(cushion)
+	switch {
+	case c.inOutage(now):
+		return outageShare
+	case p.Rung >= c.rung:
+		spare := max(cushion-aloneKept, 0)
+		return unsaved * min(stayLoad+spare/spendOver, mostLoad)
+	case cushion < thinCushion:
+		return unsaved * thinLoad
+	}
+	return unsaved * stepUpLoad
+}
+
+// feelsSwing reports whether a get's rate tells of the signal, and not of what else shares the link.
+func (c *cellular) feelsSwing(now float64) bool {
+	return c.alone(now) && !c.IsAside && !c.inOutage(now)
 }
 
 // inOutage reports a view that is alone where the origin had access points on its road. One that stays so for

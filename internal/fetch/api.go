@@ -26,6 +26,8 @@ type Config struct {
 	LinkRate, RadioRate, CellularRate float64
 	// Beside is the rate that the link must also carry for each rung to be worth fetching, as the picture is for a ladder of sound.
 	Beside [MaxRungs]float64
+	// IsAside is set for a track that is not the picture, such as its sound.
+	IsAside bool
 	// Join is the time to join an access point.
 	Join float64
 	// Seed makes the route guesses repeatable.

@@ -178,7 +178,22 @@ func (c *cellular) silent(now float64) bool {
 
 // brings reports whether the link is on a chunk, and should bring it in time.
 func (c *cellular) brings(now float64, i int32) bool {
-	return c.fetching.Index == i && c.progress.end(now, c.Stock.rest(c.fetching)) < c.Clock.Due(i)
+	return c.fetching.Index == i && c.likelyEnd(now) < c.Clock.Due(i)
+}
+
+// likelyEnd gives when the get under way should end.
+func (c *cellular) likelyEnd(now float64) float64 {
+	c.progress.check(now)
+	return c.progress.end(now, c.Stock.rest(c.fetching), c.likelyRate(now, c.fetching))
+}
+
+// likelyRate gives the rate at which a get should go on. A view that is alone fetches ahead, so after its start it has
+// the time to see whether a dip lasts.
+func (c *cellular) likelyRate(now float64, p Part) float64 {
+	if c.alone(now) && p.Index != c.Clock.First {
+		return c.progress.lastingRate()
+	}
+	return c.progress.rate
 }
 
 // improve fetches a better rung of a chunk that is soon to be handed over, or else one of the plan's
@@ -250,9 +265,9 @@ func (c *cellular) watch(now float64, missing int32) {
 	if missing == c.Clock.Count() || p.Index == missing && p.Rung == c.Ladder.Lowest() {
 		return
 	}
-	end := c.progress.end(now, c.Stock.rest(p))
+	end := c.likelyEnd(now)
 	c.desk.wakeBy(now, c.progress.checked+watchEvery)
-	instead := cellularRoundTrip + c.Stock.rest(Part{missing, c.Ladder.Lowest()})/c.progress.rate
+	instead := cellularRoundTrip + c.Stock.rest(Part{missing, c.Ladder.Lowest()})/c.likelyRate(now, p)
 	due := c.Clock.Due(missing)
 	var late bool
 	if p.Index == missing {
@@ -283,14 +298,20 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 	}
 	took := now - c.progress.started
 	if outcome == Whole && c.alone(now) {
+		if c.IsAside { // It had only what the picture left of the link.
+			return
+		}
 		took -= c.progress.stood
 	}
-	m.measure(bytes, took)
+	measured := m.measure(bytes, took)
+	if measured && c.feelsSwing(now) {
+		m.swing.add(m.rate)
+	}
 	switch {
 	case c.progress.checkedBytes == 0:
 	case g.cancelled: // It may have been given up because the link has just slowed.
-		m.rate = min(m.rate, c.progress.rate)
+		m.rate = min(m.rate, c.likelyRate(now, g.Part))
 	case c.alone(now): // It may have come through a tunnel.
-		m.rate = max(m.rate, c.progress.rate)
+		m.rate = max(m.rate, c.likelyRate(now, g.Part))
 	}
 }

@@ -18,6 +18,7 @@ const (
 type modem struct {
 	// rate is in bytes a second, or 0 before there is any news. The real one may be lower by the factor pad.
 	rate, pad float64
+	swing     swing
 	// price and district are what the origin last said that the link's bytes cost here. Its word takes minutes
 	// to come round, so site comes on top at once, where the access point finds the link slow.
 	price, district, site float64
@@ -73,14 +74,15 @@ func (m *modem) tell(l *bidding.Look) {
 	m.spent, m.watched = 0, 0
 }
 
-// measure takes in a transfer, whole or not.
-func (m *modem) measure(bytes int64, seconds float64) {
+// measure takes in a transfer, whole or not, and reports whether it was long enough to count.
+func (m *modem) measure(bytes int64, seconds float64) bool {
 	seconds -= cellularRoundTrip
 	if seconds < shortestSample {
-		return
+		return false
 	}
 	m.measured = max(float64(bytes), 1) / seconds
 	m.rate = m.measured
+	return true
 }
 
 // progress follows the cellular get under way.
@@ -91,18 +93,28 @@ type progress struct {
 	// received is what it has brought. It had brought checkedBytes at the time checked, at the rate before that.
 	received, checkedBytes int64
 	checked, rate          float64
+	// earlier has the two rates before that one.
+	earlier [2]float64
 	// stood is the seconds in which it brought nothing.
 	stood float64
 }
 
-// end gives when a get of so many bytes should end, at its latest rate.
-func (p *progress) end(now, bytes float64) float64 {
+// check takes the latest rate, if it is time to.
+func (p *progress) check(now float64) {
 	if now >= p.checked+watchEvery {
+		p.earlier = [2]float64{p.rate, p.earlier[0]}
 		p.rate = max(float64(p.received-p.checkedBytes), 1) / (now - p.checked)
 		if p.received == p.checkedBytes {
 			p.stood += now - p.checked
 		}
 		p.checked, p.checkedBytes = now, p.received
 	}
-	return now + max(bytes-float64(p.received), 0)/p.rate
 }
+
+// end gives when a get of so many bytes should end, at a rate.
+func (p *progress) end(now, bytes, rate float64) float64 {
+	return now + max(bytes-float64(p.received), 0)/rate
+}
+
+// lastingRate passes over a dip that has lasted for under three checks.
+func (p *progress) lastingRate() float64 { return max(p.rate, p.earlier[0], p.earlier[1]) }

@@ -127,6 +127,8 @@ const (
 	// A rung's load is the share of the link that it needs. The gap between these two keeps the rung steady.
 	stepUpLoad = 0.85
 	stayLoad   = 0.95
+	// While the cushion is thin, a step up may have only thinLoad. A higher thinCushion delays the full picture on a steady link.
+	thinCushion, thinLoad = 8.5, 0.375
 	// In an outage everyone around is on cellular too, so a view takes only outageShare of that.
 	outageShare = 0.3
 	// aloneKept of the cushion is kept for a tunnel, since a signal often fades before it is lost. Less buys picture in a dip.
@@ -135,4 +137,14 @@ const (
 	// a player's time limit.
 	spendOver = 20.0
 	mostLoad  = 1.75
+)
+
+// On a link that swings. journal/recorded-roads.md says how these were chosen.
+const (
+	// A change of rate counts as far as its logarithm is beyond swingNoise. Less takes one hiccup for a swing.
+	swingNoise = 0.3
+	// Each change has the weight swingNews, and a usual one of wideSwing doubles the cushion.
+	swingNews, wideSwing = 0.15, 0.075
+	// An empty cushion then takes mostSaved of the link. More trades picture for stalls.
+	mostSaved = 0.5
 )
