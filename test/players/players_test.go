@@ -43,6 +43,10 @@ type road struct {
 	acts              []act
 	// trace has cellular's Mbps in each second, if it was recorded.
 	trace []float64
+	// guests ride beside the stock players.
+	guests []string
+	// diskless gives the tablet no spool. A direct player has none, so a disk that stalls would hold up only one of them.
+	diskless bool
 	// bus has two of each player share one vehicle's links, each with a title of its own.
 	bus bool
 	// unmatched is for a road on which a direct player may give up, or never start. The film has only to go on.
@@ -73,14 +77,15 @@ var longRoads = []road{
 	{name: "long-tunnel-encrypted", form: &encrypted, length: 60 * s, mbps: 12, tunnels: longTunnel, unmatched: true},
 	{name: "long-tunnel-one-rung", form: &oneRung, length: 60 * s, mbps: 12, tunnels: longTunnel, unmatched: true},
 	{name: "fmp4", form: &fragmented, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
+	{name: "early-fall", form: &fragmented, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2, guests: []string{boldShaka}},
 	{name: "encrypted", form: &encrypted, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
 	{name: "unaligned", form: &unaligned, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
 }
 
 // The short roads fall before there is a cushion, so the rung must change at once.
 var shortRoads = []road{
-	{name: "ts", form: &plainTS, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2},
-	{name: "fmp4", form: &fragmented, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2},
+	{name: "ts", form: &plainTS, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2, diskless: true},
+	{name: "fmp4", form: &fragmented, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2, diskless: true},
 }
 
 const (
@@ -95,7 +100,7 @@ func (r *road) seats() []string {
 	if r.bus {
 		return slices.Concat(stockPlayers, stockPlayers)
 	}
-	return stockPlayers
+	return slices.Concat(stockPlayers, r.guests)
 }
 
 func (r *road) inTunnels() (sum time.Duration) {
@@ -128,24 +133,34 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 			t.Parallel()
 			turns.Lock()
 			page := openPage(t)
-			seen := map[string][]screen.Shown{}
+			seen := map[string][]screen.Shown{direct: make([]screen.Shown, len(r.seats())), throughTablet: make([]screen.Shown, len(r.seats()))}
 			var riding sync.WaitGroup
-			for _, way := range ways {
-				seen[way] = make([]screen.Shown, len(r.seats()))
-				var v *vehicle
-				for seat, player := range r.seats() {
-					if v == nil || !r.bus {
-						v = newVehicle(t, &r)
+			vehicles := map[string]*vehicle{}
+			for seat, player := range r.seats() {
+				// Both ways set off together, once both are ready, so a pause of the machine costs them the same.
+				var ready sync.WaitGroup
+				ready.Add(len(ways))
+				for _, way := range ways {
+					if seat == 0 || !r.bus {
+						vehicles[way] = parkedVehicle(t, &r)
 						if r.wifi && way != direct {
-							town.passAccessPoints(v, 10*s, r.length)
+							town.passAccessPoints(vehicles[way], 10*s, r.length)
 						}
 					}
-					into, own := &seen[way][seat], v
+					v, isReady := vehicles[way], sync.OnceFunc(ready.Done)
 					riding.Go(func() {
-						t.Run(way+" "+player, func(t *testing.T) { *into = r.ride(t, page, player, town.url(t, &r, own, way, seat)) })
+						defer isReady()
+						t.Run(way+" "+player, func(t *testing.T) {
+							url := town.url(t, &r, v, way, seat)
+							isReady()
+							ready.Wait()
+							v.setOff()
+							seen[way][seat] = r.ride(t, page, player, url)
+						})
 					})
-					time.Sleep(stagger)
 				}
+				ready.Wait()
+				time.Sleep(stagger)
 			}
 			turns.Unlock()
 			riding.Wait()
@@ -173,7 +188,7 @@ func (town *town) url(t testing.TB, r *road, v *vehicle, way string, seat int) s
 	if !r.bus {
 		seat = 0
 	}
-	return town.throughTablet(t, v, r.restartAt) + tablet.TitlePath(fmt.Sprint(r.form.name, seat))
+	return town.throughTablet(t, v, r) + tablet.TitlePath(fmt.Sprint(r.form.name, seat))
 }
 
 // ride plays a title for the road's length.

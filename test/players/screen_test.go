@@ -22,6 +22,9 @@ import (
 
 const hlsJS, shaka, mpv, media3 = "hls.js", "Shaka", "mpv", "Media3"
 
+// boldShaka has a higher first guess at the link.
+const boldShaka = "Shaka+"
+
 var stockPlayers = []string{hlsJS, shaka, mpv}
 
 func unixNow() float64 { return float64(time.Now().UnixMicro()) / 1e6 }

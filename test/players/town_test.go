@@ -13,6 +13,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -190,6 +191,8 @@ type vehicle struct {
 	modem, radio *shape.Pipe
 	cellular     *shape.Link
 	trip         scenario.Vehicle
+	// setOff starts the road's clock, once.
+	setOff func()
 }
 
 func everything(*http.Request) bool { return true }
@@ -200,12 +203,24 @@ func (v *vehicle) overCellular(next http.RoundTripper) http.RoundTripper {
 
 // newVehicle sets off now.
 func newVehicle(t testing.TB, r *road) *vehicle {
+	v := parkedVehicle(t, r)
+	v.setOff()
+	return v
+}
+
+func parkedVehicle(t testing.TB, r *road) *vehicle {
 	physics := tablet.DefaultPhysics()
 	v := &vehicle{
 		modem: shape.NewModem(linkScale, scenario.BytesPerSecond(r.mbps)),
 		radio: shape.NewRadio(linkScale, scenario.BytesPerSecond(physics.RadioLinkMbps)),
 	}
 	v.cellular = shape.NewLink(t.Context(), shape.Config{Scale: linkScale, RTT: time.Duration(physics.CellularRTTMs) * time.Millisecond, Down: []*shape.Pipe{v.modem}})
+	v.setOff = sync.OnceFunc(func() { v.follow(r) })
+	return v
+}
+
+// follow has the cellular link do what the road says, from now.
+func (v *vehicle) follow(r *road) {
 	now := time.Now()
 	var outages []shape.Outage
 	for _, tunnel := range r.tunnels {
@@ -224,7 +239,6 @@ func newVehicle(t testing.TB, r *road) *vehicle {
 	if r.fallAt > 0 {
 		time.AfterFunc(r.fallAt, func() { v.modem.SetRate(scenario.BytesPerSecond(r.fallTo)) })
 	}
-	return v
 }
 
 const apsPerRide = 2
@@ -268,11 +282,14 @@ func logged(t testing.TB, next http.Handler) http.Handler {
 }
 
 // throughTablet starts a tablet in the vehicle, and gives its address.
-func (town *town) throughTablet(t testing.TB, v *vehicle, restartAt time.Duration) string {
+func (town *town) throughTablet(t testing.TB, v *vehicle, r *road) string {
 	ctx := t.Context()
 	config := town.TabletConfig(ctx, &v.trip)
 	config.Cellular = tablet.Link{Dial: v.cellular.Dial, Wrap: v.overCellular}
 	config.Spool, config.Shared, config.History = t.TempDir(), nil, nil
+	if r.diskless {
+		config.Spool = ""
+	}
 	replay, _ := config.Locator.(tablet.Replay)
 	join, shared := replay.Join, shape.NewLink(ctx, shape.Config{Scale: linkScale, Down: []*shape.Pipe{v.radio}})
 	replay.Join = func(ctx context.Context, ap int32) (string, tablet.Link, error) {
@@ -293,7 +310,7 @@ func (town *town) throughTablet(t testing.TB, v *vehicle, restartAt time.Duratio
 	listener, err := portkeep.Listen(ctx, "127.0.0.1:0")
 	require.NoError(t, err)
 	address, stopped := listener.Addr().String(), make(chan error, 1)
-	go func() { stopped <- runTablet(ctx, t, config, listener, restartAt) }()
+	go func() { stopped <- runTablet(ctx, t, config, listener, r.restartAt) }()
 	t.Cleanup(func() { require.NoError(t, <-stopped) })
 	return "http://" + address
 }
