@@ -1,7 +1,7 @@
 package tablet
 
 import (
-	"strconv"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,12 +16,14 @@ func aloneOn(t *testing.T, mbps float64) (*rider, *feed) {
 	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = mbps })
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
+	view.playhead.lookup = 0 // It would depend on the machine.
 	return r, view.feedOf(view.edition.mainLadder()...)
 }
 
 func TestAStartWithNoWiFiTakesTheBestRungThatComesQuickly(t *testing.T) {
-	for rung, mbps := range []float64{0.32, 0.16, 0.08} {
-		t.Run(strconv.Itoa(rung), func(t *testing.T) {
+	// A rung takes 0.56 s at the first rate of each pair, and 0.63 s at the second.
+	for mbps, rung := range map[float64]int{0.32: 0, 0.28: 1, 0.16: 1, 0.14: 2, 0.08: 2} {
+		t.Run(fmt.Sprint(mbps), func(t *testing.T) {
 			r, f := aloneOn(t, mbps)
 			_, part, err := f.serve(r.limit(), 0, false)
 			require.NoError(t, err)
