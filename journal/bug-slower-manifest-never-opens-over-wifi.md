@@ -14,8 +14,11 @@ The page gives a request up after 12 s, and the next begins with a look-up, whic
 
 A download was kept for as long as the radio alone brought it bytes, and the page had its view after about a minute. Another independent test then found `abandoned-manifest-blocks-the-next-title`: on the same link, a short title took 40 s to open after a player had given up a long one. ad3c5b3 opens that at once, so the fix was undone.
 
-## What is left
+## Keep the bytes, and not the transfer
 
-All of it. `TestKnownIssueAManifestThatNoLookUpCouldJoinBeginsAgain` in tablet shows the discarded download.
+A download still ends 10 s after its last caller, so it blocks no other title. But the last one that ended half way is kept, and the next download of that blob goes on from its bytes.
+`TestAManifestThatNoLookUpCouldJoinGoesOnWhereItWas` was the known issue's test, with the same steps.
+
+## What is left
 
 The tablet takes the full link for lost about every 6 s, and joins again. A single request, as mpv makes, ends if the manifest has had no byte for 3 s at one of its checks. No fix was tried: the same signs of life tell a tablet that it has left an access point. `TestKnownIssueARequestGivesUpAManifestThatPauses` shows it.

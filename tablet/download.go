@@ -36,6 +36,8 @@ type downloads struct {
 
 	mu   sync.Mutex
 	open map[wantedBlob]*download
+	// unfinished is the last download that was ended half way. The next one of that blob goes on from there.
+	unfinished *download
 }
 
 func newDownloads(t *Tablet) *downloads {
@@ -55,6 +57,7 @@ func (w wantedBlob) is(b []byte) bool {
 }
 
 type download struct {
+	want wantedBlob
 	// The lock of downloads guards these.
 	callers int
 	left    time.Time
@@ -67,6 +70,14 @@ type download struct {
 	done  chan struct{}
 	bytes []byte
 	err   error
+}
+
+// takeOver begins with what a download that has been told to end has brought.
+func (d *download) takeOver(earlier *download) {
+	<-earlier.done
+	if errors.Is(earlier.err, context.Canceled) { // Only then have both of its transfers ended.
+		d.overRadio.bytes, d.overCellular.bytes = earlier.overRadio.bytes, earlier.overCellular.bytes
+	}
 }
 
 // blob waits for the bytes that have a digest.
@@ -95,16 +106,30 @@ func (all *downloads) join(want wantedBlob, pass originapi.Pass) *download {
 	d := all.open[want]
 	if d == nil {
 		ctx, cancel := context.WithCancel(all.tablet.life)
-		d = &download{cancel: cancel, done: make(chan struct{})}
+		d = &download{want: want, cancel: cancel, done: make(chan struct{})}
 		d.overRadio.digest, d.overCellular.digest = want.digest, want.digest
 		d.overRadio.isLeased, d.overCellular.orOutline = want.isLeased, want.orOutline
 		all.open[want] = d
+		earlier := all.takeUnfinished(want)
 		go func() {
 			defer close(d.done)
+			if earlier != nil {
+				d.takeOver(earlier)
+			}
 			d.bytes, d.err = all.fetch(ctx, d, pass)
 		}()
 	}
 	d.callers++
+	return d
+}
+
+// takeUnfinished gives nil unless that download was of the same blob.
+func (all *downloads) takeUnfinished(want wantedBlob) *download {
+	d := all.unfinished
+	if d == nil || d.want != want {
+		return nil
+	}
+	all.unfinished = nil
 	return d
 }
 
@@ -117,6 +142,11 @@ func (all *downloads) leave(want wantedBlob, d *download) {
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		if d.callers == 0 && time.Since(d.left) >= downloadOutlasts && all.open[want] == d {
+			select {
+			case <-d.done:
+			default:
+				all.unfinished = d
+			}
 			d.cancel()
 			delete(all.open, want)
 		}

@@ -26,6 +26,28 @@ func (w trickle) Write(b []byte) (int, error) {
 	return sent + n, err
 }
 
+func TestAManifestThatNoLookUpCouldJoinGoesOnWhereItWas(t *testing.T) {
+	w := newWorld(t)
+	w.film(50, 4)
+	digest := w.current["film"].Manifest
+	var letGo atomic.Bool
+	var transfers atomic.Int32
+	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Range") == "" {
+			transfers.Add(1)
+		}
+		w.blob(trickle{rw, &letGo}, r)
+	}}))
+	d := r.downloads.join(wantedBlob{digest: digest}, nil)
+	r.until(d.overRadio.isComing)
+	r.downloads.leave(wantedBlob{digest: digest}, d)
+	time.Sleep(downloadOutlasts + time.Second)
+	letGo.Store(true)
+	_, err := r.downloads.blob(r.limit(), digest)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, transfers.Load())
+}
+
 func TestATitleOpensAtTheFirstTryWhileItsManifestKeepsComing(t *testing.T) {
 	w := newWorld(t)
 	w.film(50, 4)
