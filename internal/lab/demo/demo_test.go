@@ -37,8 +37,8 @@ func start(t *testing.T, town citygen.Config) (*Demo, net.Listener) {
 	return d, listener
 }
 
+// It times verdicts, so it doesn't run while the other tests start their browsers.
 func TestUnattendedRunIsScored(t *testing.T) {
-	t.Parallel()
 	d, listener := start(t, demoTown(8*time.Second))
 	result, err := d.Run(t.Context(), listener)
 	require.NoError(t, err)
