@@ -62,6 +62,9 @@ type Index struct {
 	// open is held for reading by each call, since Pebble must not be used once it is closed.
 	open sync.RWMutex
 	db   *pebble.DB
+
+	sieve   sieve
+	filling sync.WaitGroup
 }
 
 // Open opens or creates the index in a folder. With none, it is in memory.
@@ -198,12 +201,16 @@ func (x *Index) Find(hash title.Hash) (places []Place, err error) {
 
 // FindFirst is Find for the first of some objects that has any place. It also counts those before it.
 func (x *Index) FindFirst(hashes []title.Hash) (skipped int, places []Place, err error) {
+	filter := x.sieve.filter()
 	err = x.use(func() error {
 		keys, err := x.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 		if err != nil {
 			return err
 		}
 		for ; skipped < len(hashes); skipped++ {
+			if !filter.mayHave(hashes[skipped]) {
+				continue
+			}
 			for found := keys.SeekPrefixGE(stemOf(hashes[skipped])); found; found = keys.Next() {
 				places = append(places, placeIn(keys.Key()))
 			}
@@ -220,7 +227,8 @@ func (x *Index) FindFirst(hashes []title.Hash) (skipped int, places []Place, err
 // Add enters all the hints of a pack, unless it has those of a table with that fingerprint.
 func (x *Index) Add(pack, fingerprint uint64, hints func() []Hint) error {
 	value := binary.BigEndian.AppendUint64(nil, fingerprint)
-	return x.write(func(batch *pebble.Batch) error {
+	var added []Hint
+	err := x.write(func(batch *pebble.Batch) error {
 		saved, reading, err := x.db.Get(packKey(pack))
 		if err == nil {
 			defer reading.Close()
@@ -230,15 +238,20 @@ func (x *Index) Add(pack, fingerprint uint64, hints func() []Hint) error {
 		if bytes.Equal(saved, value) {
 			return nil
 		}
-		for _, hint := range hints() {
+		added = hints()
+		for _, hint := range added {
 			_ = batch.Set(hint.key(), nil, nil) // Only an indexed batch can fail.
 		}
 		return batch.Set(packKey(pack), value, nil)
 	})
+	x.sieve.add(added)
+	x.grow(len(added))
+	return err
 }
 
 // Remove takes hints out. Their packs then have no fingerprint.
 func (x *Index) Remove(hints []Hint) error {
+	x.grow(-len(hints))
 	return x.write(func(batch *pebble.Batch) error {
 		for i, hint := range hints {
 			if i == 0 || hints[i-1].Pack != hint.Pack {
@@ -278,6 +291,7 @@ func (x *Index) Tidy(ctx context.Context, store Truth) (twins [][]Place, err err
 	}
 	var stem [stemBytes]byte
 	var alike []Place
+	kept := 0
 	endSet := func() {
 		if len(alike) > 1 {
 			twins = append(twins, slices.SortedFunc(slices.Values(alike), newestFirst))
@@ -292,9 +306,11 @@ func (x *Index) Tidy(ctx context.Context, store Truth) (twins [][]Place, err err
 			endSet()
 		}
 		stem, alike = [stemBytes]byte(key), append(alike, placeIn(key))
+		kept++
 		return true
 	})
 	endSet()
+	x.grow(kept - x.sieve.size())
 	return twins, err
 }
 
