@@ -85,6 +85,13 @@ func (v *inventory) isAllHeld(pack uint64) bool {
 		return true
 	}
 	spans, slots := v.holds.partial[pack], v.packs[pack].slots
+	covered := v.empty.count(pack)
+	for _, s := range spans {
+		covered += int(s.end - s.first)
+	}
+	if covered < int(slots) {
+		return false
+	}
 	slices.SortFunc(spans, func(a, b span) int { return int(a.first) - int(b.first) })
 	next := uint32(0)
 	for _, s := range append(slices.Clip(spans), span{pack, slots, slots}) {

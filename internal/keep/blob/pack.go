@@ -82,12 +82,12 @@ func writePack(path string, pack uint64, objects []title.Object) ([]entry, error
 	if err != nil {
 		return nil, err
 	}
+	offset := int64(headerBytes + slotBytes*len(objects))
 	// The buffer keeps its first error for Flush.
-	out := bufio.NewWriterSize(file, blockBytes)
+	out := bufio.NewWriterSize(file, int(min(uint64(offset)+bytesOf(objects), blockBytes)))
 	header := binary.BigEndian.AppendUint32([]byte(packMagic), packFormat)
 	_, _ = out.Write(sealed(binary.BigEndian.AppendUint32(header, uint32(len(objects)))))
 	entries := make([]entry, len(objects))
-	offset := int64(headerBytes + slotBytes*len(objects))
 	for i, object := range objects {
 		entries[i] = entry{index.Hint{Hash: object.Hash, Place: location{Pack: pack, Slot: uint32(i)}}, offset, uint32(len(object.Data))}
 		slot := binary.BigEndian.AppendUint64(append(out.AvailableBuffer(), object.Hash[:]...), uint64(offset))

@@ -44,13 +44,29 @@ func (m *Manifest) Encode() ([]byte, error) {
 	return out.Bytes(), err
 }
 
+// inflaters take 40 kB each.
+var inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
+// inflate stops just beyond the limit for a manifest.
+func inflate(deflated []byte) ([]byte, error) {
+	source := bytes.NewReader(deflated)
+	r := inflaters.Get().(io.Reader)
+	defer inflaters.Put(r)
+	defer source.Reset(nil) // The pool must not keep the bytes.
+	err := r.(flate.Resetter).Reset(source, nil)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(r, MaxManifestBytes+1))
+}
+
 // Decode reads and checks a manifest, and derives its tracks' IDs. It checks no signature.
 func Decode(encoded []byte) (*Manifest, error) {
 	b, err := cutHeader(encoded, manifestMagic, "manifest")
 	if err != nil {
 		return nil, err
 	}
-	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(b)), MaxManifestBytes+1))
+	plain, err := inflate(b)
 	if err != nil {
 		return nil, fmt.Errorf("damaged manifest: %w", err)
 	}
