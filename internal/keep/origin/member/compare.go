@@ -92,7 +92,7 @@ func (m *Member) compare(ctx context.Context, live *running) error {
 }
 
 func (m *Member) compareOnce(ctx context.Context, live *running) error {
-	began := time.Now()
+	began, compacted := time.Now(), live.server.Server.KV().FirstRev()
 	own, err := m.digest(ctx, 0)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnconfirmed, err)
@@ -117,6 +117,10 @@ func (m *Member) compareOnce(ctx context.Context, live *running) error {
 		} else {
 			votes.dissent = append(votes.dissent, answer)
 		}
+	}
+	// A compaction changes the digests. This node has caught up since each answer, and so has had any that a peer had.
+	if !votes.confirmed() && live.server.Server.KV().FirstRev() != compacted {
+		return fmt.Errorf("%w: etcd's history was compacted during the check", errUnconfirmed)
 	}
 	return votes.result()
 }
