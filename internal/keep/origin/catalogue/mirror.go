@@ -147,11 +147,12 @@ func (c *mirror) watch(ctx context.Context, known revisions, from int64) error {
 	// Without RequireLeader, a watch on an etcd node that is cut off stays silent for ever.
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
+	refusals := explainer{known: known, culprits: map[string]bool{}}
 	for news := range c.etcd.Watch(ctx, root, clientv3.WithPrefix(), clientv3.WithRev(from)) {
 		if len(news.Events) == 0 {
 			continue
 		}
-		explained, err := c.take(known, news.Events)
+		explained, err := c.take(refusals, news.Events)
 		if err != nil || !explained {
 			return err
 		}

@@ -1,6 +1,8 @@
 package catalogue
 
 import (
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -39,19 +41,37 @@ func refusalOf(conditions []clientv3.Cmp) []clientv3.Op {
 	return []clientv3.Op{clientv3.OpPut(refusedKey, encodeValue(refusedKey, noted)), clientv3.OpPut(headKey, refused)}
 }
 
-// explain reports whether one of the conditions that a refusal has written down is false.
-func (r revisions) explain(written []byte) bool {
-	var conditions []condition
-	return decodeValue(refusedKey, written, &conditions) == nil && slices.ContainsFunc(conditions, r.contradict)
+// explainer finds the false one among the conditions that a refusal has written down.
+type explainer struct {
+	known revisions
+	// culprits have each made a condition on a range false. The same few keys mostly do, which saves a search of all.
+	culprits map[string]bool
 }
 
-func (r revisions) contradict(c condition) bool {
+func (e explainer) explain(written []byte) bool {
+	var conditions []condition
+	if decodeValue(refusedKey, written, &conditions) != nil {
+		return false
+	}
+	for _, suspects := range []iter.Seq[string]{maps.Keys(e.culprits), maps.Keys(e.known)} {
+		if slices.ContainsFunc(conditions, func(c condition) bool { return e.contradict(c, suspects) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e explainer) contradict(c condition, suspects iter.Seq[string]) bool {
 	first, end := string(c.Key), string(c.End)
 	if end == "" {
-		return r[first] != c.Revision
+		return e.known[first] != c.Revision
 	}
-	for key, revision := range r {
-		if revision >= c.Revision && first <= key && key < end {
+	for key := range suspects {
+		if key < first || key >= end {
+			continue
+		}
+		if revision, exists := e.known[key]; exists && revision >= c.Revision {
+			e.culprits[key] = true
 			return true
 		}
 	}
@@ -59,7 +79,7 @@ func (r revisions) contradict(c condition) bool {
 }
 
 // take applies what a watch has brought. It stops, and gives false, at a refusal that the mirror can't explain.
-func (c *mirror) take(known revisions, events []*clientv3.Event) (explained bool, err error) {
+func (c *mirror) take(e explainer, events []*clientv3.Event) (explained bool, err error) {
 	applied := 0
 	for i, event := range events {
 		if string(event.Kv.Key) != headKey || string(event.Kv.Value) != refused {
@@ -68,11 +88,11 @@ func (c *mirror) take(known revisions, events []*clientv3.Event) (explained bool
 		if i == 0 || string(events[i-1].Kv.Key) != refusedKey { // An earlier release writes down no conditions.
 			return false, nil
 		}
-		err = c.apply(known, events[applied:i-1], event.Kv.ModRevision-1)
+		err = c.apply(e.known, events[applied:i-1], event.Kv.ModRevision-1)
 		applied = i - 1
-		if err != nil || !known.explain(events[i-1].Kv.Value) {
+		if err != nil || !e.explain(events[i-1].Kv.Value) {
 			return false, err
 		}
 	}
-	return true, c.apply(known, events[applied:], events[len(events)-1].Kv.ModRevision)
+	return true, c.apply(e.known, events[applied:], events[len(events)-1].Kv.ModRevision)
 }

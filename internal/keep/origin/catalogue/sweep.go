@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/media/title"
@@ -28,13 +29,25 @@ type shelves struct {
 	blobs    *table[title.Hash]
 	garbage  *table[struct{}]
 	sweepers *table[sweeper]
+	calms    map[string]calm // by a sweeper's name
 }
 
 func newShelves(m *mirror, log *auditLog) *shelves {
-	return &shelves{
-		mirror: m, log: log,
+	c := &shelves{
+		mirror: m, log: log, calms: map[string]calm{},
 		blobs: mirrored[title.Hash](m, "blob", nil), garbage: mirrored[struct{}](m, "garbage", nil), sweepers: mirrored[sweeper](m, "sweeper", nil),
 	}
+	m.takers = append(m.takers, c.noteSweeper)
+	return c
+}
+
+// noteSweeper takes in a change of any key, after the tables have.
+func (c *shelves) noteSweeper(record *mvccpb.KeyValue, deleted bool) error {
+	name, isSweeper := strings.CutPrefix(string(record.Key), c.sweepers.prefix)
+	if isSweeper {
+		setOrDelete(c.calms, name, c.calms[name].after(record, c.sweepers.rows[name].value.Busy), !deleted)
+	}
+	return nil
 }
 
 // Deleting must not race with a publish that counts on the same bytes. There is no lock and no
@@ -107,7 +120,9 @@ func (c *shelves) Carry(ctx context.Context, raised Fence, hashes []title.Hash) 
 	var changed []string
 	c.mu.RLock()
 	for name, record := range c.sweepers.rows {
-		if strings.HasPrefix(name, string(raised.shelf)+"/") && record.revision > raised.revision {
+		isChanged := strings.HasPrefix(name, string(raised.shelf)+"/") && record.revision > raised.revision
+		mayMatter := voidsCounts(name) || c.calms[name].since > raised.revision
+		if isChanged && mayMatter {
 			changed = append(changed, c.sweepers.prefix+name)
 		}
 	}
