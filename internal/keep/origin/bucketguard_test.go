@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
 func TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles(t *testing.T) {
@@ -75,23 +76,27 @@ func TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo(t *testing.T) {
 	requirePlays(t, c, "film", objects)
 }
 
-func TestASalvageOfAnOutsideEtcdTakesItsBucketOnlyIfToldTo(t *testing.T) {
-	t.Parallel()
-	c, _, _ := onBucket(t, 3)
+func startTwoOnOutsideEtcd(t *testing.T, c *origintest.Cluster) {
 	etcd := outsideEtcd(t)
 	for i := range c.Configs {
 		c.Configs[i].Etcd = etcd
 	}
 	c.Start(0, 1)
 	c.AwaitReady(0, 1)
+}
+
+func TestASalvageOfAnOutsideEtcdTakesItsBucketOnlyIfToldTo(t *testing.T) {
+	t.Parallel()
+	c, _, _ := onBucket(t, 3)
+	startTwoOnOutsideEtcd(t, c)
 	objects := publish(c, "film", 1)
 	c.Stop(0, 1)
 	r := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}
-	_, err := r.SalvageOutside(t.Context(), *etcd)
+	_, err := r.SalvageOutside(t.Context(), *c.Configs[0].Etcd)
 	require.ErrorContains(t, err, "--take-bucket")
 
 	r.TakeBucket = true
-	_, err = r.SalvageOutside(t.Context(), *etcd)
+	_, err = r.SalvageOutside(t.Context(), *c.Configs[0].Etcd)
 	require.NoError(t, err)
 	c.StartAll()
 	requirePlays(t, c, "film", objects)
@@ -100,12 +105,7 @@ func TestASalvageOfAnOutsideEtcdTakesItsBucketOnlyIfToldTo(t *testing.T) {
 func TestANodeFirstJoinsItsBucketWhileEtcdIsAtItsQuota(t *testing.T) {
 	t.Parallel()
 	c, _, _ := onBucket(t, 3)
-	etcd := outsideEtcd(t)
-	for i := range c.Configs {
-		c.Configs[i].Etcd = etcd
-	}
-	c.Start(0, 1)
-	c.AwaitReady(0, 1)
+	startTwoOnOutsideEtcd(t, c)
 	objects := publish(c, "film", 1)
 	raiseQuotaAlarm(t, c)
 	c.Start(2)

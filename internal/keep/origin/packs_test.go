@@ -225,12 +225,7 @@ func TestATitleOutlastsThePacksThatItsChunksWereFoundIn(t *testing.T) {
 func TestNothingIsPackedUntilEveryNodeSaysThatItReadsPacks(t *testing.T) {
 	t.Parallel()
 	c, bucket, _ := packing(t, 3)
-	etcd := outsideEtcd(t)
-	for i := range c.Configs {
-		c.Configs[i].Etcd = etcd
-	}
-	c.Start(0, 1)
-	c.AwaitReady(0, 1)
+	startTwoOnOutsideEtcd(t, c)
 	var films [][]title.Object
 	for film := range 6 {
 		films = append(films, publishLong(c, fmt.Sprint(film), uint64(film)))
