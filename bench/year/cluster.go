@@ -32,6 +32,7 @@ type cluster struct {
 	// ofNode has a patient client of each node.
 	ofNode  [nodes]*originapi.Client
 	running [nodes]*exec.Cmd
+	flags   []string
 }
 
 func (b *bench) newCluster(ctx context.Context, name string) *cluster {
@@ -65,7 +66,7 @@ func (c *cluster) start(ctx context.Context, some ...int) {
 	for _, node := range some {
 		log := must(os.OpenFile(c.folder(node)+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 		cmd := c.command(ctx, "origin", "--peers", strings.Join(c.addresses, ","), "--node", fmt.Sprint(node+1), "--listen", c.addresses[node], "--data", c.folder(node))
-		cmd.Stderr = log
+		cmd.Args, cmd.Stderr = append(cmd.Args, c.flags...), log
 		check(cmd.Start())
 		check(log.Close())
 		c.running[node] = cmd

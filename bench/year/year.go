@@ -6,8 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -15,6 +13,8 @@ import (
 const (
 	// commandsAtOnce is as many as a client keeps connections for, to each node.
 	commandsAtOnce = 32 * nodes
+	// shortWeek is how long the nodes keep the receipts of commands that are to count as over a week old.
+	shortWeek = 15 * time.Second
 	// idleSpan is several of a node's slowest rounds.
 	idleSpan = 100 * time.Second
 	// trials are published and retired to measure that. Their numbers are beyond any night's.
@@ -24,39 +24,64 @@ const (
 // year runs each night's commands on titles of one chunk, and compares what the nodes cost after the first and the last.
 func (b *bench) year(ctx context.Context) {
 	c, clips := b.newCluster(ctx, "year"), newFilms(1, 1)
-	live := shelf{0, b.titles}
-	run := func(first, last int) {
-		c.inside(ctx, func(etcd *clientv3.Client) {
-			if first == 1 {
-				c.publishAll(ctx, clips, live)
-				passAWeek(ctx, etcd)
-			}
-			for night := first; night <= last; night++ {
+	live, passed := shelf{0, b.titles}, 0
+	var working time.Duration
+	nightsUpTo := func(last int) func() {
+		return func() {
+			for passed < last {
+				began := time.Now()
 				c.publishAll(ctx, clips, shelf{live.end, live.end + b.nightly})
-				check(shelf{live.first, live.first + b.nightly}.each(commandsAtOnce, func(film int) error { return retire(ctx, c.clientFor(film), film) }))
+				c.retireAll(ctx, shelf{live.first, live.first + b.nightly})
 				live = shelf{live.first + b.nightly, live.end + b.nightly}
-				if night <= last-7 {
-					passAWeek(ctx, etcd)
-				}
-				passAnHour(ctx, etcd, night == last)
-				slog.Info("a night has passed", "night", night)
+				working += time.Since(began)
+				passed++
+				slog.Info("a night has passed", "night", passed, "cpu_s", int(c.cpuSeconds()))
 			}
-		})
+		}
 	}
-	run(1, 1)
+	c.longAgo(ctx, func() { c.publishAll(ctx, clips, live) })
+	c.thisWeek(ctx, nightsUpTo(1))
 	first := b.costs(ctx, c, clips, live, shelf{firstTrial, firstTrial + trials})
-	began := time.Now()
-	run(2, b.nights)
-	b.note("commands_per_s", float64(3*b.nightly*(b.nights-1))/time.Since(began).Seconds())
+	c.longAgo(ctx, nightsUpTo(b.nights-7))
+	c.thisWeek(ctx, nightsUpTo(b.nights))
 	last := b.costs(ctx, c, clips, live, shelf{firstTrial + trials, firstTrial + 2*trials})
+	b.note("commands", float64(3*b.nightly*passed))
+	b.note("commands_per_s", float64(3*b.nightly*passed)/working.Seconds())
 	worst := 0.0
 	for name := range first {
 		b.note("first_"+name, first[name])
 		b.note("year_"+name, last[name])
 		worst = max(worst, last[name]/first[name])
 	}
-	b.note("nights", float64(b.nights))
+	b.note("nights", float64(passed))
 	b.note("year_over_first", worst)
+}
+
+// longAgo has work done by nodes for which a week is short, and lets them forget what they would after one: first the
+// receipts, and then etcd's history, which takes up to twice as long again.
+func (c *cluster) longAgo(ctx context.Context, work func()) {
+	hurried := *c
+	hurried.flags = []string{"--keep-receipts", shortWeek.String()}
+	hurried.start(ctx, 0, 1, 2)
+	c.running = hurried.running
+	defer c.stop(syscall.SIGTERM)
+	c.awaitHealed(ctx)
+	work()
+	pause.For(ctx, 5*shortWeek/2)
+}
+
+// thisWeek has work done whose receipts stay. Only etcd's history of it goes, as it does within the hour.
+func (c *cluster) thisWeek(ctx context.Context, work func()) {
+	defer c.stop(syscall.SIGTERM)
+	c.start(ctx, 0, 1, 2)
+	c.awaitHealed(ctx)
+	work()
+	c.stop(syscall.SIGTERM)
+	c.longAgo(ctx, func() {})
+}
+
+func (c *cluster) retireAll(ctx context.Context, some shelf) {
+	check(some.each(commandsAtOnce, func(film int) error { return retire(ctx, c.clientFor(film), film) }))
 }
 
 func (c *cluster) publishAll(ctx context.Context, clips films, some shelf) {
@@ -87,6 +112,6 @@ func (b *bench) costs(ctx context.Context, c *cluster, clips films, live, tried 
 	costs["publish_cpu_ms"] = 1e3 / trials * cpuOf(func() {
 		check(tried.each(4, func(film int) error { return clips.publish(ctx, c.patient, film, b.perPack) }))
 	})
-	check(tried.each(commandsAtOnce, func(film int) error { return retire(ctx, c.clientFor(film), film) }))
+	c.retireAll(ctx, tried)
 	return costs
 }

@@ -129,6 +129,7 @@ func originCommand() *cobra.Command {
 	flags.Float64Var(&f.memoryGiB, "request-memory", wire.DefaultMemory>>30, "GiB that open requests may hold")
 	flags.Float64Var(&f.scrubMB, "scrub-rate", 0, "MB a second at which stored objects are checked (default: 50, or enough to be through in 3 days)")
 	flags.DurationVar(&f.config.ScrubPause, "scrub-pause", origin.DefaultScrubPause, "time between two checks of the whole store")
+	flags.DurationVar(&f.config.KeepReceipts, "keep-receipts", origin.DefaultKeepReceipts, "time for which a repeated command is not carried out again; each takes 500 bytes of etcd")
 	flags.StringVar(&f.history, "history", "", "append events for roadside check to this `file`")
 	f.etcd.add(cmd)
 	return cmd

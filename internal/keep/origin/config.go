@@ -23,6 +23,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/memory"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/member"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
@@ -34,7 +35,11 @@ const (
 	DefaultRequestsPerSecond = 20_000
 	DefaultScrubPause        = time.Hour
 	DefaultPackPause         = 10 * time.Second
+	DefaultKeepReceipts      = catalogue.ReceiptLife
 )
+
+// leastKeepReceipts outlasts a node's own attempts at one command.
+const leastKeepReceipts = 15 * time.Second
 
 // Config describes a node.
 type Config struct {
@@ -79,6 +84,8 @@ type Config struct {
 	ScrubPause          time.Duration
 	// PackPause is the time between two looks for chunks to move into a bucket's packs.
 	PackPause time.Duration
+	// KeepReceipts is how long a repeat of a command is known for one. The embedded etcd keeps its history no longer.
+	KeepReceipts time.Duration
 
 	Mount   Mount
 	History history.Sink
@@ -100,6 +107,7 @@ func (c *Config) complete() error {
 	c.RequestMemory = cmp.Or(c.RequestMemory, wire.DefaultMemory)
 	c.ScrubPause = cmp.Or(c.ScrubPause, DefaultScrubPause)
 	c.PackPause = cmp.Or(c.PackPause, DefaultPackPause)
+	c.KeepReceipts = cmp.Or(c.KeepReceipts, DefaultKeepReceipts)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Peers = slices.Clone(c.Peers)
 	for i, address := range c.Peers {
@@ -123,6 +131,8 @@ func (c *Config) complete() error {
 		return errors.New("the memory for requests must hold the largest upload, which is 512 MiB")
 	case !(c.RequestsPerSecond >= 1 && c.ScrubBytesPerSecond >= 0):
 		return errors.New("the request rate must be at least 1, and the scrub rate at least 0")
+	case c.KeepReceipts < leastKeepReceipts:
+		return fmt.Errorf("--keep-receipts is %v, and must be at least %v", c.KeepReceipts, leastKeepReceipts)
 	}
 	if _, err := lease.TermOf(c.LongestLease.Seconds()); err != nil {
 		return fmt.Errorf("--longest-lease: %w", err)

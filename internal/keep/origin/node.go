@@ -142,7 +142,7 @@ func (n *Node) openMember() (*member.Member, error) {
 	}
 	return member.Open(member.Config{
 		Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, TrustWord: c.TrustWord,
-		Succeeds: staged.FoundedAt, Clocks: c.Clocks, Log: c.Log,
+		Succeeds: staged.FoundedAt, Clocks: c.Clocks, MostHistory: c.KeepReceipts, Log: c.Log,
 	})
 }
 

@@ -47,7 +47,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		Node: n, catalogue: catalogue.New(etcd, &n.guard.Revocations),
 		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
 	}
-	s.catalogue.Outside = n.witness != nil
+	s.catalogue.Outside, s.catalogue.KeepReceipts = n.witness != nil, n.config.KeepReceipts
 	s.catalogue.Leases.Longest, s.lessor.s = n.config.LongestLease, s
 	s.ahead.mirrored = s.catalogue.Reached
 	if n.borrower == nil {

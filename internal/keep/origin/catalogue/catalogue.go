@@ -30,7 +30,7 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c.Leases = newLeases(c)
 	c.auditLog = newAuditLog(c.mirror, func(blob title.Hash) bool { return c.HasBlob(blob) })
 	c.credentials = newCredentials(c.mirror, c.auditLog, revocations)
-	c.commands = &commands{mirror: c.mirror, log: c.auditLog, callers: c.credentials}
+	c.commands = &commands{mirror: c.mirror, log: c.auditLog, callers: c.credentials, KeepReceipts: ReceiptLife}
 	c.shelves = newShelves(c.mirror, c.auditLog)
 	c.library = newLibrary(c.mirror, c.auditLog, c.shelves)
 	return c

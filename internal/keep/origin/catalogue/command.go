@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -34,6 +35,9 @@ var ErrUnwritten = errors.New("the command's step was not written")
 // commands carries out operators' requests, each once, and only while their credentials are good.
 type commands struct {
 	*mirror
+	// KeepReceipts is at first ReceiptLife. Set it before any use.
+	KeepReceipts time.Duration
+
 	log     *auditLog
 	callers *credentials
 	lease   sharedLease

@@ -15,9 +15,9 @@ import (
 const (
 	// receiptPrefix is outside the root, since no mirror needs receipts. They have leases, so no backup has them either.
 	receiptPrefix = "receipts/"
-	// receiptLife is how late a copy of a request may come. It is traded against some 500 bytes of etcd for each command.
-	receiptLife = 7 * 24 * time.Hour
-	// leaseShared is how long a node puts receipts under one lease, which saves each a write.
+	// ReceiptLife is how late a copy of a request may come. It is traded against some 500 bytes of etcd for each command.
+	ReceiptLife = 7 * 24 * time.Hour
+	// leaseShared is the longest that a node puts receipts under one lease, which saves each a write.
 	leaseShared = time.Hour
 )
 
@@ -64,11 +64,12 @@ type grant struct {
 
 func (c *commands) receiptLease(ctx context.Context) (clientv3.LeaseID, error) {
 	last := c.lease.current.Load()
-	if last != nil && time.Since(last.at) < leaseShared {
+	shared := min(leaseShared, c.KeepReceipts/10)
+	if last != nil && time.Since(last.at) < shared {
 		return last.id, nil
 	}
 	asked := time.Now()
-	lease, err := c.etcd.Grant(ctx, int64((receiptLife + leaseShared).Seconds()))
+	lease, err := c.etcd.Grant(ctx, int64((c.KeepReceipts + shared).Seconds()))
 	if err != nil {
 		return 0, c.outcome(false, err)
 	}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,9 @@ import (
 
 // handoverWait bounds the time that a stopping leader spends on finding a successor.
 const handoverWait = time.Second
+
+// keptHistory is traded between the database's size, and how far a watch may fall behind before it reads everything again.
+const keptHistory = 10 * time.Minute
 
 func init() {
 	// etcd reserves two segments of its log. At its default of 64 MB each, that slows every start.
@@ -51,7 +55,8 @@ func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, *faults, 
 		config.InitialClusterToken += fmt.Sprint("-", founded)
 	}
 	config.PeerTLSInfo = transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: root, ServerName: m.Credential.NodeHost}
-	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "10m"
+	history := min(cmp.Or(m.MostHistory, keptHistory), keptHistory)
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, history.String()
 	config.MaxLearners = len(m.Group.All)
 	// The strict check wants every member connected for 5 s. The only change made here swaps a
 	// voter that is already of no use for a learner, which can't cost the majority.

@@ -49,6 +49,8 @@ type Config struct {
 	TrustWord string
 	// Succeeds is the FoundedAt of the cluster whose backup the folder holds, or 0.
 	Succeeds int64
+	// MostHistory, if set, bounds the time for which etcd keeps what has been overwritten or deleted.
+	MostHistory time.Duration
 	// Clocks, if set, stands in for the machine's.
 	Clocks func() Clocks
 	Log    *slog.Logger
