@@ -150,6 +150,13 @@ func (c *diskCustodian) sweep(ctx context.Context, request sweepRequest) error {
 	if request.revision == 0 {
 		return nil
 	}
+	// A root that can't be read has no hold, so each attempt would stop counting its chunks, and fail the publish that mends it.
+	if c.sweeps.failure.Load() != nil {
+		err := c.follow(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	err := c.eraseGarbage(ctx, request.at)
 	_, unrecorded := c.catalogue.SweepDue(c.name, c.group.Self.Name)
 	if err != nil || !unrecorded {
