@@ -6,8 +6,8 @@
 #   TITLES=8000 NIGHTLY=1500 NIGHTS=365   the size
 #   CHUNKS=1116 PER_PACK=1116             the chunks in each of a film's five tracks, and in an upload
 #   PHASES="restart night year"           what to measure. With "backup" too, it times one before the night and one after
-#   ROADSIDE=path                         a program to measure, in place of this checkout's. Not with the year
-#   PORT=17420                            the first of three
+#   ROADSIDE=path                         a program to measure, in place of this checkout's. The year needs --keep-receipts
+#   PORT=17420                            the first of six
 set -euo pipefail
 cd "$(dirname "$0")/.."
 work=$(mktemp -d)

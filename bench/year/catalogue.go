@@ -22,7 +22,7 @@ import (
 
 // atTheCatalogue measures an origin that has the catalogue and one night's films.
 func (b *bench) atTheCatalogue(ctx context.Context, films films, phases string) {
-	c, all := b.newCluster(ctx, "catalogue"), shelf{0, b.titles + b.nightly}
+	c, all := b.newCluster(ctx, "catalogue", b.port), shelf{0, b.titles + b.nightly}
 	defer c.stop(syscall.SIGKILL)
 	b.fill(ctx, c, films, all)
 	b.note("chunks", float64(all.end*films.chunks()))

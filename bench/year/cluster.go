@@ -35,11 +35,11 @@ type cluster struct {
 	flags   []string
 }
 
-func (b *bench) newCluster(ctx context.Context, name string) *cluster {
+func (b *bench) newCluster(ctx context.Context, name string, port int) *cluster {
 	c := &cluster{roadside: b.roadside, dir: filepath.Join(b.dir, name)}
 	check(os.Mkdir(c.dir, 0o700))
 	for node := range nodes {
-		c.addresses = append(c.addresses, fmt.Sprint("127.0.0.1:", b.port+node))
+		c.addresses = append(c.addresses, fmt.Sprint("127.0.0.1:", port+node))
 	}
 	check(c.command(ctx, "init").Run())
 	c.operator = must(trust.LoadCredential(filepath.Join(c.dir, "keys", "operator.pem")))
@@ -67,6 +67,7 @@ func (c *cluster) start(ctx context.Context, some ...int) {
 		log := must(os.OpenFile(c.folder(node)+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 		cmd := c.command(ctx, "origin", "--peers", strings.Join(c.addresses, ","), "--node", fmt.Sprint(node+1), "--listen", c.addresses[node], "--data", c.folder(node))
 		cmd.Args, cmd.Stderr = append(cmd.Args, c.flags...), log
+		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // A panic in any goroutine leaves no node running.
 		check(cmd.Start())
 		check(log.Close())
 		c.running[node] = cmd

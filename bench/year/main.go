@@ -9,8 +9,10 @@ import (
 	"math"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // bench is one run. Its methods panic if the set-up fails.
@@ -28,7 +30,7 @@ func main() {
 	b := &bench{results: map[string]float64{}}
 	flag.StringVar(&b.roadside, "roadside", "roadside", "the program to measure")
 	flag.StringVar(&b.dir, "dir", ".", "an empty folder")
-	flag.IntVar(&b.port, "port", 17420, "the first of three")
+	flag.IntVar(&b.port, "port", 17420, "the first of six")
 	flag.IntVar(&b.titles, "titles", 8000, "titles in the catalogue")
 	flag.IntVar(&b.nightly, "nightly", 1500, "titles that come and go each night")
 	flag.IntVar(&b.nights, "nights", 365, "nights in the year")
@@ -38,6 +40,10 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	began := time.Now()
+	b.note("titles", float64(b.titles))
+	b.note("nightly", float64(b.nightly))
+	b.note("cores", float64(runtime.NumCPU()))
 
 	if strings.Contains(*phases, "restart") || strings.Contains(*phases, "night") {
 		b.atTheCatalogue(ctx, newFilms(5, *chunks), *phases)
@@ -45,6 +51,7 @@ func main() {
 	if strings.Contains(*phases, "year") {
 		b.year(ctx)
 	}
+	b.note("minutes", time.Since(began).Minutes())
 	check(json.NewEncoder(os.Stdout).Encode(b.results))
 }
 

@@ -3,9 +3,12 @@ package main
 import (
 	"context"
 	"log/slog"
+	"net/http"
+	"sync"
 	"syscall"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -17,101 +20,132 @@ const (
 	shortWeek = 15 * time.Second
 	// idleSpan is several of a node's slowest rounds.
 	idleSpan = 100 * time.Second
-	// trials are published and retired to measure that. Their numbers are beyond any night's.
-	trials, firstTrial = 500, 9_000_000
+	// trials are published to measure that.
+	trials = 3000
 )
 
-// year runs each night's commands on titles of one chunk, and compares what the nodes cost after the first and the last.
+// aged is an origin that has been through some nights, with titles of one chunk.
+type aged struct {
+	*cluster
+	name  string
+	clips films
+	live  shelf
+	// nights counts those that have passed, whose commands took working.
+	nights  int
+	working time.Duration
+}
+
+// year compares an origin after its first night with one after a year. They are measured side by side, so that
+// whatever else the machine does costs both alike.
 func (b *bench) year(ctx context.Context) {
-	c, clips := b.newCluster(ctx, "year"), newFilms(1, 1)
-	live, passed := shelf{0, b.titles}, 0
-	var working time.Duration
-	nightsUpTo := func(last int) func() {
-		return func() {
-			for passed < last {
-				began := time.Now()
-				c.publishAll(ctx, clips, shelf{live.end, live.end + b.nightly})
-				c.retireAll(ctx, shelf{live.first, live.first + b.nightly})
-				live = shelf{live.first + b.nightly, live.end + b.nightly}
-				working += time.Since(began)
-				passed++
-				slog.Info("a night has passed", "night", passed, "cpu_s", int(c.cpuSeconds()))
-			}
-		}
+	clips, live := newFilms(1, 1), shelf{0, b.titles}
+	young := &aged{cluster: b.newCluster(ctx, "first", b.port), name: "first", clips: clips, live: live}
+	old := &aged{cluster: b.newCluster(ctx, "year", b.port+nodes), name: "year", clips: clips, live: live}
+	var ageing sync.WaitGroup
+	ageing.Go(func() { young.age(ctx, 1, b.nightly) })
+	old.age(ctx, b.nights, b.nightly)
+	ageing.Wait()
+	commands := float64(3 * b.nightly * old.nights)
+	b.note("nights", float64(old.nights))
+	b.note("commands", commands)
+	b.note("commands_per_s", commands/old.working.Seconds())
+
+	for _, origin := range []*aged{young, old} {
+		defer origin.stop(syscall.SIGTERM)
+		origin.start(ctx, 0, 1, 2)
+		origin.awaitHealed(ctx)
 	}
-	c.longAgo(ctx, func() { c.publishAll(ctx, clips, live) })
-	c.thisWeek(ctx, nightsUpTo(1))
-	first := b.costs(ctx, c, clips, live, shelf{firstTrial, firstTrial + trials})
-	c.longAgo(ctx, nightsUpTo(b.nights-7))
-	c.thisWeek(ctx, nightsUpTo(b.nights))
-	last := b.costs(ctx, c, clips, live, shelf{firstTrial + trials, firstTrial + 2*trials})
-	b.note("commands", float64(3*b.nightly*passed))
-	b.note("commands_per_s", float64(3*b.nightly*passed)/working.Seconds())
+	pause.For(ctx, 10*time.Second)
 	worst := 0.0
-	for name := range first {
-		b.note("first_"+name, first[name])
-		b.note("year_"+name, last[name])
-		worst = max(worst, last[name]/first[name])
+	compare := func(name string, cost func(*aged, context.Context) float64) {
+		var first float64
+		var measuring sync.WaitGroup
+		measuring.Go(func() { first = cost(young, ctx) })
+		last := cost(old, ctx)
+		measuring.Wait()
+		b.note("first_"+name, first)
+		b.note("year_"+name, last)
+		worst = max(worst, last/first)
 	}
-	b.note("nights", float64(passed))
+	compare("idle_cores", (*aged).idleCores)
+	compare("start_ms", (*aged).medianStart)
+	compare("publish_cpu_ms", (*aged).publishCPU)
 	b.note("year_over_first", worst)
 }
 
-// longAgo has work done by nodes for which a week is short, and lets them forget what they would after one: first the
-// receipts, and then etcd's history, which takes up to twice as long again.
-func (c *cluster) longAgo(ctx context.Context, work func()) {
-	hurried := *c
-	hurried.flags = []string{"--keep-receipts", shortWeek.String()}
-	hurried.start(ctx, 0, 1, 2)
-	c.running = hurried.running
-	defer c.stop(syscall.SIGTERM)
-	c.awaitHealed(ctx)
+// age publishes the catalogue, and gives every command of some nights. It leaves the nodes stopped.
+func (a *aged) age(ctx context.Context, nights, nightly int) {
+	passUpTo := func(last int) {
+		for a.nights < last {
+			a.passNight(ctx, nightly)
+		}
+	}
+	a.longAgo(ctx, func() {
+		a.publishAll(ctx, a.live)
+		passUpTo(nights - 7)
+	})
+	a.during(ctx, func() { passUpTo(nights) })
+	a.longAgo(ctx, func() {}) // The last week's receipts stay, and etcd's history of it goes.
+}
+
+// longAgo has work done by nodes for which a week is short. It waits until they have forgotten its receipts, and
+// then etcd's history of those, which lasts up to twice as long again.
+func (a *aged) longAgo(ctx context.Context, work func()) {
+	a.flags = []string{"--keep-receipts", shortWeek.String()}
+	a.during(ctx, func() {
+		work()
+		pause.For(ctx, 7*shortWeek/2)
+	})
+	a.flags = nil
+}
+
+func (a *aged) during(ctx context.Context, work func()) {
+	defer a.stop(syscall.SIGTERM)
+	a.start(ctx, 0, 1, 2)
+	a.awaitHealed(ctx)
 	work()
-	pause.For(ctx, 5*shortWeek/2)
 }
 
-// thisWeek has work done whose receipts stay. Only etcd's history of it goes, as it does within the hour.
-func (c *cluster) thisWeek(ctx context.Context, work func()) {
-	defer c.stop(syscall.SIGTERM)
-	c.start(ctx, 0, 1, 2)
-	c.awaitHealed(ctx)
-	work()
-	c.stop(syscall.SIGTERM)
-	c.longAgo(ctx, func() {})
+func (a *aged) passNight(ctx context.Context, nightly int) {
+	began := time.Now()
+	a.publishAll(ctx, shelf{a.live.end, a.live.end + nightly})
+	oldest := shelf{a.live.first, a.live.first + nightly}
+	check(oldest.each(commandsAtOnce, func(film int) error { return retire(ctx, a.clientFor(film), film) }))
+	a.live = shelf{oldest.end, a.live.end + nightly}
+	a.working += time.Since(began)
+	a.nights++
+	slog.Info("a night has passed", "origin", a.name, "night", a.nights)
 }
 
-func (c *cluster) retireAll(ctx context.Context, some shelf) {
-	check(some.each(commandsAtOnce, func(film int) error { return retire(ctx, c.clientFor(film), film) }))
-}
-
-func (c *cluster) publishAll(ctx context.Context, clips films, some shelf) {
+func (a *aged) publishAll(ctx context.Context, some shelf) {
 	var chunks []title.Object
 	for film := some.first; film < some.end; film++ {
 		chunks = append(chunks, chunkOf(film, 0, 0))
 	}
-	check(c.patient.Upload(ctx, chunks))
+	check(a.patient.Upload(ctx, chunks))
 	check(some.each(commandsAtOnce, func(film int) error {
-		draft, _ := clips.draft(film)
-		return commit(ctx, c.clientFor(film), draft)
+		draft, _ := a.clips.draft(film)
+		err := commit(ctx, a.clientFor(film), draft)
+		if wire.Status(err) == http.StatusFailedDependency { // A sweep took the upload for abandoned. A publisher sends it again.
+			return a.clips.publish(ctx, a.clientFor(film), film, 1)
+		}
+		return err
 	}))
 }
 
-// costs gives the median start, and the processor time of idling and of a publish.
-func (b *bench) costs(ctx context.Context, c *cluster, clips films, live, tried shelf) map[string]float64 {
-	defer c.stop(syscall.SIGTERM)
-	c.start(ctx, 0, 1, 2)
-	c.awaitHealed(ctx)
-	cpuOf := func(work func()) float64 {
-		before := c.cpuSeconds()
-		work()
-		return c.cpuSeconds() - before
-	}
-	pause.For(ctx, 10*time.Second)
-	costs := map[string]float64{"idle_cores": cpuOf(func() { pause.For(ctx, idleSpan) }) / idleSpan.Seconds() / nodes}
-	costs["start_ms"] = c.viewDuring(ctx, live, func() { pause.For(ctx, 20*time.Second) }).whole.quantile(0.5)
-	costs["publish_cpu_ms"] = 1e3 / trials * cpuOf(func() {
-		check(tried.each(4, func(film int) error { return clips.publish(ctx, c.patient, film, b.perPack) }))
-	})
-	c.retireAll(ctx, tried)
-	return costs
+func (a *aged) idleCores(ctx context.Context) float64 {
+	before := a.cpuSeconds()
+	pause.For(ctx, idleSpan)
+	return (a.cpuSeconds() - before) / idleSpan.Seconds() / nodes
+}
+
+func (a *aged) medianStart(ctx context.Context) float64 {
+	return a.viewDuring(ctx, a.live, func() { pause.For(ctx, 20*time.Second) }).whole.quantile(0.5)
+}
+
+// publishCPU is in milliseconds, of all the nodes together.
+func (a *aged) publishCPU(ctx context.Context) float64 {
+	before := a.cpuSeconds()
+	check(shelf{a.live.end, a.live.end + trials}.each(4, func(film int) error { return a.clips.publish(ctx, a.patient, film, 1) }))
+	return 1e3 * (a.cpuSeconds() - before) / trials
 }
