@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -77,15 +78,24 @@ func TestPurgedTitlesAreBuriedOnceEveryNodeReadsGraves(t *testing.T) {
 	c := origintest.New(t, 3)
 	var upgraded atomic.Bool
 	var asked atomic.Int32
-	c.Configs[2].WrapHandler = func(next http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != "/peer/v1/state" || upgraded.Load() {
-				next.ServeHTTP(w, r)
-				return
-			}
-			asked.Add(1)
-			wire.Query(wire.CBOR, func(*http.Request) (originapi.Node, error) { return originapi.Node{Name: "origin3", Healed: true}, nil }).ServeHTTP(w, r)
-		})
+	// The third gives no protocol number, as an earlier release. It hears none either, since that would bury nothing.
+	const earlier = "origin3"
+	for node := range c.Configs {
+		name := fmt.Sprint("origin", node+1)
+		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				caller, _ := trust.Peer(r.TLS)
+				withEarlier := name == earlier || caller.Name == earlier
+				if r.URL.Path != "/peer/v1/state" || !withEarlier || upgraded.Load() {
+					next.ServeHTTP(w, r)
+					return
+				}
+				if name == earlier {
+					asked.Add(1)
+				}
+				wire.Query(wire.CBOR, func(*http.Request) (originapi.Node, error) { return originapi.Node{Name: name, Healed: true}, nil }).ServeHTTP(w, r)
+			})
+		}
 	}
 	// The cluster is founded on rows as a purge leaves them.
 	const purged = 1100

@@ -1,10 +1,12 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,25 +70,38 @@ func TestWithS3AndAnOutsideEtcdANodeKeepsNothing(t *testing.T) {
 
 func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testing.T) {
 	t.Parallel()
-	c, ctx := startOutside(t), t.Context()
+	c, _, doors := onBucket(t, 3)
+	ctx := t.Context()
+	startTwoOnOutsideEtcd(t, c)
+	c.StartAll()
 	doomed := title.NewObject([]byte("left by an abandoned upload"))
 	require.NoError(t, c.Operator.Upload(ctx, []title.Object{doomed}))
 
-	// Nobody knows of this node, so nobody relieves it of its step.
+	// The others can't end a dead node's step before they have retired its keys.
+	heldUp, letRetire := context.WithCancel(ctx)
+	defer letRetire()
+	for _, door := range doors {
+		door.Hook(func(r *http.Request) int {
+			if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/titles-retired/") {
+				<-heldUp.Done()
+			}
+			return 0
+		})
+	}
 	c.Stop(2)
-	mirror, step := mirrorOf(t, c), []title.Hash{doomed.Hash}
-	unknown := mirror.Sweep(catalogue.Titles, "origin9")
-	require.NoError(t, unknown.Begin(ctx, step))
+	step := []title.Hash{doomed.Hash}
+	err := mirrorOf(t, c).Sweep(catalogue.Titles, "origin3").Begin(ctx, step)
+	if !errors.Is(err, catalogue.ErrRelieved) { // One may have taken the step over already.
+		require.NoError(t, err)
+	}
 
 	requirePlays(t, c, "other", publish(c, "other", 1), 0)
 	impatient := originapi.New(c.Operator.URLs[:1], c.Credential(trust.RoleOperator, "second"), originapi.Options{})
 	defer impatient.Close()
-	_, err := impatient.Missing(ctx, step)
-	require.ErrorContains(t, err, "waiting for [origin9] to finish a purge")
+	_, err = impatient.Missing(ctx, step)
+	require.ErrorContains(t, err, "waiting for [origin3] to finish a purge")
 
-	// This leaves the record of a node that died in that step.
-	require.NoError(t, mirror.Sweep(catalogue.Titles, "origin3").Begin(ctx, step))
-	require.NoError(t, unknown.End(ctx, 0))
+	letRetire()
 	c.Await(func() error {
 		missing, err := impatient.Missing(ctx, []title.Hash{doomed.Hash})
 		if err == nil && len(missing) == 0 {
