@@ -101,7 +101,7 @@ func (p *packer) packVersion(ctx context.Context, root title.Hash, listing *s3.L
 	}
 	for _, track := range tracks {
 		for _, pack := range s3.PacksOf(track.Chunks) {
-			if !slices.ContainsFunc(pack.Chunks, listing.Has) {
+			if !slices.ContainsFunc(pack.Chunks, listing.HasAnyKey) {
 				continue
 			}
 			if err := p.write(ctx, pack, listing); err != nil {
@@ -121,7 +121,7 @@ func (p *packer) write(ctx context.Context, pack s3.Pack, listing *s3.Listing) e
 	}
 	p.twice.names[pack.Name] = true // Its version may have been purged and swept meanwhile.
 	for _, c := range pack.Chunks {
-		if listing.Has(c) {
+		if listing.HasAnyKey(c) {
 			p.twice.names[c.Hash] = true
 			p.room -= int64(c.Size)
 		}

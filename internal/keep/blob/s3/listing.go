@@ -38,8 +38,8 @@ func (s *Store) Walk(ctx context.Context, visit func(Entry)) error {
 
 // Listing is the objects and packs that a store had under their present keys. It costs one request for each 1,000 keys.
 type Listing struct {
-	// objects has the first 8 bytes of each hash, in order.
-	objects []uint64
+	// objects has the first 8 bytes of each hash, in order, and retired those that were found under a retired key.
+	objects, retired []uint64
 	// Packs has the size of each pack.
 	Packs map[title.Hash]int64
 }
@@ -54,6 +54,7 @@ func (s *Store) Listing(ctx context.Context) (*Listing, error) {
 	err = s.Walk(ctx, func(e Entry) {
 		switch {
 		case e.key != s.key(e.Name):
+			l.retired = append(l.retired, binary.BigEndian.Uint64(e.Name[:]))
 		case e.IsPack():
 			l.Packs[e.Name] = e.size
 		default:
@@ -64,6 +65,7 @@ func (s *Store) Listing(ctx context.Context) (*Listing, error) {
 		return nil, err
 	}
 	slices.Sort(l.objects)
+	slices.Sort(l.retired)
 	return l, nil
 }
 
@@ -71,6 +73,12 @@ func (s *Store) Listing(ctx context.Context) (*Listing, error) {
 func (l *Listing) Has(c title.Chunk) bool {
 	_, found := slices.BinarySearch(l.objects, binary.BigEndian.Uint64(c.Hash[:]))
 	return found
+}
+
+// HasAnyKey also counts a retired key, which takes room until it is deleted.
+func (l *Listing) HasAnyKey(c title.Chunk) bool {
+	_, found := slices.BinarySearch(l.retired, binary.BigEndian.Uint64(c.Hash[:]))
+	return found || l.Has(c)
 }
 
 // HasPack reports whether a pack was there at its full size.
@@ -89,7 +97,7 @@ func (l *Listing) HasTrack(chunks []title.Chunk) bool {
 	return !slices.ContainsFunc(packs, func(pack Pack) bool { return !l.HasPack(pack) && slices.ContainsFunc(pack.Chunks, lacks) })
 }
 
-// LeftToPack reports whether a track that has packs had any chunk under its own key.
+// LeftToPack reports whether a track that has packs had any chunk under a key of its own.
 func (l *Listing) LeftToPack(chunks []title.Chunk) bool {
-	return len(chunks) >= leastPacked && slices.ContainsFunc(chunks, l.Has)
+	return len(chunks) >= leastPacked && slices.ContainsFunc(chunks, l.HasAnyKey)
 }
