@@ -151,15 +151,28 @@ func (l *lessee) lookUp(ctx context.Context, name string) (signedLookup, error) 
 // askOrigin notes the answer, so that no later start goes back behind it.
 func (l *lessee) askOrigin(ctx context.Context, name string) (signedLookup, error) {
 	t := l.tablet
+	t.mu.Lock()
+	before := l.heard[name]
+	t.mu.Unlock()
 	answer, err := t.downloads.early.lookUp(ctx, name)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	_, isLeased := l.held.Catalogue.Find(name)
 	if err == nil && (isLeased || l.isRenewing) {
-		now, _ := l.clock() // Without a clock nothing is covered.
-		l.heard[name] = heardLookup{now, answer.Manifest}
+		l.hear(name, answer.Manifest, before)
 	}
 	return answer, err
+}
+
+// hear takes an answer, and what had been heard when it was asked for. Of two that overlap, either may be the newer.
+func (l *lessee) hear(name string, manifest title.Hash, before heardLookup) {
+	other, wasHeard := l.heard[name]
+	overlaps := wasHeard && other != before
+	if overlaps && other.manifest != manifest {
+		manifest = title.Hash{} // No lease has that.
+	}
+	now, _ := l.clock() // Without a clock nothing is covered.
+	l.heard[name] = heardLookup{now, manifest}
 }
 
 // cover is the only way from a lease to a view. It gives a title's pass, if a view may begin by the lease now.

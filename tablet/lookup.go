@@ -214,6 +214,7 @@ func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, w
 	answer, err = call(ctx, r.client)
 	t.mu.Lock()
 	if err != nil {
+		t.revoked.noteRefusal(err)
 		r.check()
 		// A refused hello ends the connection, and with it this call, which then knows no reason.
 		return answer, fmt.Errorf("through the access point: %w", cmp.Or(t.refusalByAP(), err))

@@ -45,7 +45,7 @@ func (rs *revocations) hearOut(ctx context.Context, client *apapi.Client) {
 	}
 }
 
-// noteRefusal takes the outcome of a hello, and keeps it if the tablet's own credential was refused.
+// noteRefusal takes the outcome of a hello or the failure of a look-up, and keeps it if the tablet's own credential was refused.
 func (rs *revocations) noteRefusal(err error) {
 	switch {
 	case err == nil:
