@@ -204,7 +204,7 @@ func (l *leases) lend(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	content, err := l.readToLend(r, item)
-	if err != nil || !l.embargo.isTrusted(r) {
+	if err != nil {
 		apapi.Refuse(w, bidding.NotHeld)
 		return nil //nolint:nilerr // The refusal is the answer.
 	}
@@ -213,6 +213,9 @@ func (l *leases) lend(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (l *leases) readToLend(r *http.Request, item manifestdir.Item) ([]byte, error) {
+	if !l.embargo.isTrusted(r) {
+		return nil, errors.New("the borrower keeps no embargoes")
+	}
 	err := l.lending.Enter(r.Context())
 	if err != nil {
 		return nil, err
