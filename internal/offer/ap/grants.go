@@ -40,6 +40,7 @@ func (gr *granter) carryOut() {
 	gr.scheduler.SetCrowded(gr.sender.contacts.crowded())
 	g := gr.scheduler.Step(now)
 	for _, id := range g.Evicted {
+		gr.scheduler.Forget(id) // It may have been counted again since it was picked.
 		gr.store.Evict(id)
 	}
 	for _, w := range g.Withdrawn {
