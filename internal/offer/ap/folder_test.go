@@ -18,7 +18,7 @@ import (
 // A folder is the contents of an access point's files, by their paths within it.
 type folder map[string][]byte
 
-func readFolder(t *testing.T, dir string) folder {
+func readFolder(t testing.TB, dir string) folder {
 	files := folder{}
 	require.NoError(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
@@ -45,12 +45,11 @@ type life struct {
 	young  folder
 }
 
-func newLife(t *testing.T) *life {
-	o := newOrigin(t)
+func newLife(o *testOrigin) *life {
 	l := &life{site: o.site(0), films: [2]film{o.publish("a", 1, 6, 5000), o.publish("b", 1, 6, 5000)}}
 	o.place(0, 1, o.part(duty.Origin, l.films[0]))
 	l.stop()
-	l.young = readFolder(t, l.config.Dir)
+	l.young = readFolder(o.t, l.config.Dir)
 	l.start()
 	l.record = o.place(0, 2, o.part(duty.Origin, l.films[1]))
 	return l
@@ -78,7 +77,6 @@ func (l *life) requireHealed() {
 var folderFiles = []string{"store/chunks", "store/index.0", "store/index.1", "blobs/chunks", "blobs/index.0", "blobs/index.1", "lock", "revocations", "revocations.copy"}
 
 func TestAnyFileThatIsRolledBackDamagedOrLostCostsOnlyTime(t *testing.T) {
-	t.Parallel()
 	harms := map[string]func(young, now []byte) []byte{
 		"rolled back": func(young, _ []byte) []byte { return young },
 		"emptied":     func(_, _ []byte) []byte { return nil },
@@ -93,54 +91,57 @@ func TestAnyFileThatIsRolledBackDamagedOrLostCostsOnlyTime(t *testing.T) {
 	}
 	for name, harm := range harms {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			l := newLife(t)
-			l.stop()
-			now := readFolder(t, l.config.Dir)
-			paths := slices.Clone(folderFiles)
-			for _, table := range l.controller.station.Tables() {
-				paths = append(paths, "tables/"+table.String())
-			}
-			for path := range now { // The last placement's table stays until the next order.
-				if strings.HasPrefix(path, "tables/") {
-					paths = append(paths, path)
-				}
-			}
-			paths = slices.Compact(slices.Sorted(slices.Values(paths)))
-			require.Subset(t, paths, slices.Collect(maps.Keys(now)), "each kind of file is tried")
-			for _, path := range paths {
-				t.Log(path)
-				now.writeInPlace(t, l.config.Dir)
-				folder{path: harm(l.young[path], slices.Clone(now[path]))}.writeInPlace(t, l.config.Dir)
-				l.requireHonestStart()
-				l.start()
-				l.requireHealed()
+			inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+				l := newLife(o)
 				l.stop()
-			}
+				now := readFolder(t, l.config.Dir)
+				paths := slices.Clone(folderFiles)
+				for _, table := range l.controller.station.Tables() {
+					paths = append(paths, "tables/"+table.String())
+				}
+				for path := range now { // The last placement's table stays until the next order.
+					if strings.HasPrefix(path, "tables/") {
+						paths = append(paths, path)
+					}
+				}
+				paths = slices.Compact(slices.Sorted(slices.Values(paths)))
+				require.Subset(t, paths, slices.Collect(maps.Keys(now)), "each kind of file is tried")
+				for _, path := range paths {
+					t.Log(path)
+					now.writeInPlace(t, l.config.Dir)
+					folder{path: harm(l.young[path], slices.Clone(now[path]))}.writeInPlace(t, l.config.Dir)
+					l.requireHonestStart()
+					l.start()
+					l.requireHealed()
+					l.stop()
+				}
+			})
 		})
 	}
 }
 
 func TestAWholeFolderRolledBackServesItsOldPlacementUntilItHearsOfTheNew(t *testing.T) {
-	t.Parallel()
-	l := newLife(t)
-	l.stop()
-	require.NoError(t, os.RemoveAll(l.config.Dir))
-	l.young.writeInPlace(t, l.config.Dir)
-	l.requireHonestStart()
-	l.start()
-	l.requireHealed()
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		l := newLife(o)
+		l.stop()
+		require.NoError(t, os.RemoveAll(l.config.Dir))
+		l.young.writeInPlace(t, l.config.Dir)
+		l.requireHonestStart()
+		l.start()
+		l.requireHealed()
+	})
 }
 
 func TestAFolderRolledBackUnderARunningAccessPointIsFilledAgainUnasked(t *testing.T) {
-	t.Parallel()
-	l := newLife(t)
-	gets := l.origin.chunkGets.Load()
-	l.young.writeInPlace(t, l.config.Dir)
-	eventually(t, func() bool { return l.origin.chunkGets.Load() >= gets+int64(len(l.films[1].chunks)) })
-	l.requireHealed()
-	l.stop()
-	l.requireHonestStart()
-	l.start()
-	require.Equal(t, l.record.Number, l.Number())
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		l := newLife(o)
+		gets := l.origin.chunkGets.Load()
+		l.young.writeInPlace(t, l.config.Dir)
+		eventually(t, func() bool { return l.origin.chunkGets.Load() >= gets+int64(len(l.films[1].chunks)) })
+		l.requireHealed()
+		l.stop()
+		l.requireHonestStart()
+		l.start()
+		require.Equal(t, l.record.Number, l.Number())
+	})
 }

@@ -74,23 +74,24 @@ func endOf(t *testing.T, body io.Reader) error {
 }
 
 func TestADiskThatHangsIsNotWaitedForOrOffered(t *testing.T) {
-	t.Parallel()
-	s, model, f, v := stocked(t)
-	wake := hangWhen(t, model, func() bool { return true })
-	urgent := request(f.chunk(0), false)
-	urgent.Within = 0.5
-	refused := make(chan error, 1)
-	go func() {
-		_, _, err := v.get(urgent)
-		refused <- err
-	}()
-	eventually(t, func() bool { return len(refused) > 0 })
-	require.Error(t, <-refused)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, model, f, v := stocked(o)
+		wake := hangWhen(t, model, func() bool { return true })
+		urgent := request(f.chunk(0), false)
+		urgent.Within = 0.5
+		refused := make(chan error, 1)
+		go func() {
+			_, _, err := v.get(urgent)
+			refused <- err
+		}()
+		eventually(t, func() bool { return len(refused) > 0 })
+		require.Error(t, <-refused)
 
-	s.awaitHang()
-	require.EqualValues(t, stockChunks*stockBytes, s.origin.report(0).ActiveMissing)
-	wake()
-	eventually(t, func() bool { return len(s.Offered()) == stockChunks })
+		s.awaitHang()
+		require.EqualValues(t, stockChunks*stockBytes, s.origin.report(0).ActiveMissing)
+		wake()
+		eventually(t, func() bool { return len(s.Offered()) == stockChunks })
+	})
 }
 
 func TestASendWhoseDiskHangsIsWithdrawnByItsDeadline(t *testing.T) {
@@ -115,47 +116,49 @@ func TestADiskThatHangsInMidSendCountsAsGone(t *testing.T) {
 }
 
 func TestADiskThatFailsAReadAndThenHangsCountsAsGone(t *testing.T) {
-	t.Parallel()
-	s, model, f, v := stocked(t)
-	s.health.retrying.Lock()
-	model.FailReads(everyRead)
-	_, _, err := v.get(request(f.chunk(0), false))
-	requireRefusal(t, bidding.NotHeld, err)
-	wake := hangWhen(t, model, func() bool { return true })
-	s.health.retrying.Unlock()
-	eventually(t, func() bool { // The retry has begun, and can't end.
-		idle := s.health.retrying.TryLock()
-		if idle {
-			s.health.retrying.Unlock()
-		}
-		return !idle
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, model, f, v := stocked(o)
+		s.health.retrying.Lock()
+		model.FailReads(everyRead)
+		_, _, err := v.get(request(f.chunk(0), false))
+		requireRefusal(t, bidding.NotHeld, err)
+		wake := hangWhen(t, model, func() bool { return true })
+		s.health.retrying.Unlock()
+		eventually(t, func() bool { // The retry has begun, and can't end.
+			idle := s.health.retrying.TryLock()
+			if idle {
+				s.health.retrying.Unlock()
+			}
+			return !idle
+		})
+		s.awaitHang()
+		wake()
+		eventually(t, func() bool { return len(s.Offered()) == stockChunks })
 	})
-	s.awaitHang()
-	wake()
-	eventually(t, func() bool { return len(s.Offered()) == stockChunks })
 }
 
 func TestABadSectorThatHangsBeforeItFailsCostsOneCopy(t *testing.T) {
-	t.Parallel()
-	s, model, f, v := stocked(t)
-	gets := s.origin.chunkGets.Load()
-	release := s.origin.holdChunks()
-	model.FailReads(func(_ string, off int64, _ int) bool {
-		if off != 7*stockBytes {
-			return false
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, model, f, v := stocked(o)
+		gets := s.origin.chunkGets.Load()
+		release := s.origin.holdChunks()
+		model.FailReads(func(_ string, off int64, _ int) bool {
+			if off != 7*stockBytes {
+				return false
+			}
+			s.health.doubts.calls.age(hangLimit)
+			s.update(func() { s.health.diskGone(time.Now(), time.Now(), errHung) }) // as watchDisk does meanwhile
+			return true
+		})
+		for i := range int32(stockChunks) {
+			_, _, _ = v.get(request(f.chunk(i), false)) // One meets the sector, unless the scrub is sooner.
 		}
-		s.health.doubts.calls.age(hangLimit)
-		s.update(func() { s.health.diskGone(time.Now(), time.Now(), errHung) }) // as watchDisk does meanwhile
-		return true
+		eventually(t, func() bool { return s.origin.report(0).ActiveMissing == stockBytes })
+		model.FailReads(nil) // Writing a bad sector replaces it.
+		release()
+		eventually(t, func() bool { return s.origin.settled(0) && len(s.Offered()) == stockChunks })
+		require.Equal(t, gets+1, s.origin.chunkGets.Load())
 	})
-	for i := range int32(stockChunks) {
-		_, _, _ = v.get(request(f.chunk(i), false)) // One meets the sector, unless the scrub is sooner.
-	}
-	eventually(t, func() bool { return s.origin.report(0).ActiveMissing == stockBytes })
-	model.FailReads(nil) // Writing a bad sector replaces it.
-	release()
-	eventually(t, func() bool { return s.origin.settled(0) && len(s.Offered()) == stockChunks })
-	require.Equal(t, gets+1, s.origin.chunkGets.Load())
 }
 
 // onFirstByte has a site call then before it writes the first byte of a chunk.

@@ -42,26 +42,27 @@ func (f freezingFile) WriteAt(p []byte, off int64) (int, error) {
 }
 
 func TestADiskWhoseWritesHangServesRefusesRelaysAndRecovers(t *testing.T) {
-	t.Parallel()
-	o, card := newOrigin(t), &freezer{FS: &disk.Model{}, thawed: make(chan struct{})}
-	s := o.site(0, func(c *Config) { c.Disk = card })
-	f, other := o.publish("a", 1, stockChunks, stockBytes), o.publish("b", 1, 4, stockBytes)
-	v := s.visit(1, o.place(0, 1, o.part(duty.Origin, f)))
-	s.knows(other)
-	thaw := sync.OnceFunc(func() { close(card.thawed) })
-	t.Cleanup(thaw)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		card := &freezer{FS: &disk.Model{}, thawed: make(chan struct{})}
+		s := o.site(0, func(c *Config) { c.Disk = card })
+		f, other := o.publish("a", 1, stockChunks, stockBytes), o.publish("b", 1, 4, stockBytes)
+		v := s.visit(1, o.place(0, 1, o.part(duty.Origin, f)))
+		s.knows(other)
+		thaw := sync.OnceFunc(func() { close(card.thawed) })
+		t.Cleanup(thaw)
 
-	card.frozen.Store(true)
-	o.order(0, duty.Order{Record: *v.record, Active: o.part(duty.Origin, f), Pending: o.part(duty.Origin, f, other)})
-	eventually(t, card.stuck.Load)
-	s.health.writes.age(hangLimit)
-	eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
-	_, err := v.ask(request(other.chunk(1), true))
-	requireRefusal(t, bidding.NoRoom, err)
-	require.True(t, v.mustGet(f, 0))
+		card.frozen.Store(true)
+		o.order(0, duty.Order{Record: *v.record, Active: o.part(duty.Origin, f), Pending: o.part(duty.Origin, f, other)})
+		eventually(t, card.stuck.Load)
+		s.health.writes.age(hangLimit)
+		eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
+		_, err := v.ask(request(other.chunk(1), true))
+		requireRefusal(t, bidding.NoRoom, err)
+		require.True(t, v.mustGet(f, 0))
 
-	thaw()
-	eventually(t, func() bool { return o.settled(0) && s.ready(t.Context()) == nil })
+		thaw()
+		eventually(t, func() bool { return o.settled(0) && s.ready(t.Context()) == nil })
+	})
 }
 
 func TestABlobIsKeptThoughWritesHang(t *testing.T) {
@@ -89,11 +90,12 @@ func TestABlobIsKeptThoughWritesHang(t *testing.T) {
 }
 
 func TestAWriteOfABlobThatHangsIsNoticed(t *testing.T) {
-	t.Parallel()
-	s := newOrigin(t).site(0)
-	write := s.blobs.writes.begin()
-	s.blobs.writes.age(hangLimit)
-	eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
-	s.blobs.writes.end(write)
-	eventually(t, func() bool { return s.ready(t.Context()) == nil })
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := o.site(0)
+		write := s.blobs.writes.begin()
+		s.blobs.writes.age(hangLimit)
+		eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
+		s.blobs.writes.end(write)
+		eventually(t, func() bool { return s.ready(t.Context()) == nil })
+	})
 }

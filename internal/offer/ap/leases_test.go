@@ -29,13 +29,13 @@ type leasedStreet struct {
 	revocations atomic.Pointer[trust.RevocationList]
 }
 
-func newLeasedStreet(t *testing.T, holders ...int) *leasedStreet {
-	s := &leasedStreet{street: newStreet(t, 2, 1000, holders...), card: title.NewObject(title.Card{Synopsis: "A film"}.Encode())}
+func newLeasedStreet(o *testOrigin, holders ...int) *leasedStreet {
+	s := &leasedStreet{street: newStreet(o, 2, 1000, holders...), card: title.NewObject(title.Card{Synopsis: "A film"}.Encode())}
 	m := s.film.manifest
 	m.Tracks = append(m.Tracks, title.Track{Playlist: title.CardTrack, Chunks: []title.Chunk{{Hash: s.card.Hash, Size: int32(len(s.card.Data)), Micros: 1e6}}})
 	m.SetVersion(1)
 	encoded, err := m.Encode()
-	require.NoError(t, err)
+	require.NoError(o.t, err)
 	s.manifest = title.NewObject(encoded)
 	s.store(originapi.PathBlobs, encoded)
 	s.store(originapi.PathBlobs, s.card.Data)
@@ -77,7 +77,7 @@ func (s *leasedStreet) granting(c *Config) {
 }
 
 func (s *leasedStreet) tabletAt(at *site) *apapi.Client {
-	client, err := apapi.Dial(s.t.Context(), apapi.Config{Address: at.config.Address, Trust: s.authority.Bundle})
+	client, err := apapi.Dial(s.t.Context(), apapi.Config{Address: at.config.Address, Trust: s.authority.Bundle, Dial: s.network.dial})
 	require.NoError(s.t, err)
 	s.t.Cleanup(client.Close)
 	return client
@@ -107,48 +107,51 @@ func (s *leasedStreet) isKeptAt(at *site) bool {
 }
 
 func TestWithNoOriginALeaseGetsItsTitlesManifestAndCardFromAHolderOfItsFirstChunk(t *testing.T) {
-	t.Parallel()
-	s := newLeasedStreet(t, 1, 2)
-	s.announce(2, s.serve(trust.RoleAP, "2", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "a lie") })))
-	holder, here := s.open(1, s.granting), s.open(0, s.granting, farApart)
-	eventually(t, func() bool { return s.isKeptAt(holder) })
-	require.False(t, s.isKeptAt(here))
-	s.refusal.Store(http.StatusServiceUnavailable)
-	eventually(t, func() bool { return !here.upstream.connected() })
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newLeasedStreet(o, 1, 2)
+		s.announce(2, s.serve(trust.RoleAP, "2", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "a lie") })))
+		holder, here := s.open(1, s.granting), s.open(0, s.granting, farApart)
+		eventually(t, func() bool { return s.isKeptAt(holder) })
+		require.False(t, s.isKeptAt(here))
+		s.refusal.Store(http.StatusServiceUnavailable)
+		eventually(t, func() bool { return !here.upstream.connected() })
 
-	for _, want := range []title.Object{s.manifest, s.card} {
-		got, err := s.blobAt(here, s.passFor("a"), want.Hash)
-		require.NoError(t, err)
-		require.Equal(t, want.Data, got)
-	}
-	holder.stop()
-	holder.start()
-	for _, at := range []*site{here, holder} {
-		for _, pass := range []originapi.Pass{nil, s.passFor("other")} {
-			_, err := s.blobAt(at, pass, s.manifest.Hash)
-			require.Error(t, err)
+		for _, want := range []title.Object{s.manifest, s.card} {
+			got, err := s.blobAt(here, s.passFor("a"), want.Hash)
+			require.NoError(t, err)
+			require.Equal(t, want.Data, got)
 		}
-		_, err := s.blobAt(at, s.passFor("a"), s.manifest.Hash)
-		require.NoError(t, err)
-	}
+		holder.stop()
+		holder.start()
+		for _, at := range []*site{here, holder} {
+			for _, pass := range []originapi.Pass{nil, s.passFor("other")} {
+				_, err := s.blobAt(at, pass, s.manifest.Hash)
+				require.Error(t, err)
+			}
+			_, err := s.blobAt(at, s.passFor("a"), s.manifest.Hash)
+			require.NoError(t, err)
+		}
+	})
 }
 
 func TestManifestsAreKeptOnlyWhileLeasesAreOn(t *testing.T) {
-	t.Parallel()
-	s := newLeasedStreet(t, 1)
-	holder := s.open(1, s.granting)
-	eventually(t, func() bool { return s.isKeptAt(holder) })
-	s.terms.Store(&originapi.PassTerms{Now: time.Now().Unix()})
-	eventually(t, func() bool { return !s.isKeptAt(holder) })
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newLeasedStreet(o, 1)
+		holder := s.open(1, s.granting)
+		eventually(t, func() bool { return s.isKeptAt(holder) })
+		s.terms.Store(&originapi.PassTerms{Now: time.Now().Unix()})
+		eventually(t, func() bool { return !s.isKeptAt(holder) })
+	})
 }
 
 func TestNoLeaseIsPassedOnToATabletWhoseRevocationTheStreamHasYetToBring(t *testing.T) {
-	t.Parallel()
-	s := newLeasedStreet(t)
-	tablet := s.tabletAt(s.site(0, s.granting))
-	_, err := tablet.Grant(t.Context(), originapi.LeaseAsk{})
-	require.NoError(t, err)
-	s.revocations.Store(s.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/test": ""}}))
-	_, err = tablet.Grant(t.Context(), originapi.LeaseAsk{})
-	require.Equal(t, http.StatusForbidden, wire.Status(err))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newLeasedStreet(o)
+		tablet := s.tabletAt(s.site(0, s.granting))
+		_, err := tablet.Grant(t.Context(), originapi.LeaseAsk{})
+		require.NoError(t, err)
+		s.revocations.Store(s.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/test": ""}}))
+		_, err = tablet.Grant(t.Context(), originapi.LeaseAsk{})
+		require.Equal(t, http.StatusForbidden, wire.Status(err))
+	})
 }

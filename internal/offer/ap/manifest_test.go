@@ -18,15 +18,15 @@ import (
 func longManifest() []byte { return append([]byte("RSTM"), make([]byte, 4*promptBytes)...) }
 
 func TestALongFilmsManifestWaitsNeitherForFillingNorForAtlases(t *testing.T) {
-	t.Parallel()
-	require.True(t, title.IsManifest(longManifest()))
-	o := newOrigin(t)
-	// Bulk would take over half a minute on either of these.
-	s := o.site(0, func(c *Config) { c.Links.BackhaulRate, c.Links.RadioRate = 50e3, 100e3 })
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-	defer cancel()
-	_, err := s.visit(7, nil).Blob(ctx, o.store(originapi.PathBlobs, longManifest()))
-	require.NoError(t, err)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		require.True(t, title.IsManifest(longManifest()))
+		// Bulk would take over half a minute on either of these.
+		s := o.site(0, func(c *Config) { c.Links.BackhaulRate, c.Links.RadioRate = 50e3, 100e3 })
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		_, err := s.visit(7, nil).Blob(ctx, o.store(originapi.PathBlobs, longManifest()))
+		require.NoError(t, err)
+	})
 }
 
 func TestALongFilmsManifestIsKeptThoughTheDiskIsFull(t *testing.T) {

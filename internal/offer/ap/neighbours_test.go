@@ -31,12 +31,12 @@ type street struct {
 	shares []*placement.Share
 }
 
-func newStreet(t *testing.T, chunks, size int, holders ...int) *street {
-	s := &street{testOrigin: newOrigin(t)}
+func newStreet(o *testOrigin, chunks, size int, holders ...int) *street {
+	s := &street{testOrigin: o}
 	s.film = s.publish("a", 1, chunks, size)
 	entry := placement.Entry{Track: s.film.id, Bytes: int64(size), Spans: []placement.Span{{End: int32(chunks), Level: 1}}}
 	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, []placement.Entry{entry})
-	require.NoError(t, err)
+	require.NoError(o.t, err)
 	s.shares = []*placement.Share{table.Empty(), table.Empty(), table.Empty(), table.Empty()}
 	for _, ap := range holders {
 		s.shares[ap] = placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil)
@@ -114,22 +114,22 @@ func (s *street) signed(by *trust.Authority) apapi.SignedManifest {
 func farApart(c *Config) { c.Links.BackhaulRTT = 0.3 }
 
 func TestRelaysAndStagingComeFromANeighbourThatHoldsTheChunk(t *testing.T) {
-	t.Parallel()
-	s := newStreet(t, 4, 100_000, 1)
-	s.open(1)
-	here := s.open(0, farApart)
-	v := here.visit(1, nil)
-	here.knows(s.film)
-	s.mustRelay(v, 0)
-	staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: bidding.Staging{Track: s.film.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}}}})
-	require.NoError(t, err)
-	require.Equal(t, []int32{3}, staged.Accepted)
-	eventually(t, func() bool { return here.received(1) == 200_000 })
-	require.Zero(t, here.received(duty.Origin))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newStreet(o, 4, 100_000, 1)
+		s.open(1)
+		here := s.open(0, farApart)
+		v := here.visit(1, nil)
+		here.knows(s.film)
+		s.mustRelay(v, 0)
+		staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: bidding.Staging{Track: s.film.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}}}})
+		require.NoError(t, err)
+		require.Equal(t, []int32{3}, staged.Accepted)
+		eventually(t, func() bool { return here.received(1) == 200_000 })
+		require.Zero(t, here.received(duty.Origin))
+	})
 }
 
 func TestABadNeighbourCostsOnlyTimeAndIsThenLeftAlone(t *testing.T) {
-	t.Parallel()
 	half := func(w http.ResponseWriter, b []byte) {
 		_, _ = w.Write(b[:len(b)/2])
 		_ = http.NewResponseController(w).Flush()
@@ -155,42 +155,44 @@ func TestABadNeighbourCostsOnlyTimeAndIsThenLeftAlone(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newStreet(t, 3, 100_000, 1)
-			asked := s.fake(1, send)
-			here := s.open(0, farApart)
-			here.knows(s.film)
-			for i := range int32(3) {
-				s.mustRelay(here.visit(1, nil), i)
-			}
-			require.Equal(t, int64(1), asked.Load())
+			inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+				s := newStreet(o, 3, 100_000, 1)
+				asked := s.fake(1, send)
+				here := s.open(0, farApart)
+				here.knows(s.film)
+				for i := range int32(3) {
+					s.mustRelay(here.visit(1, nil), i)
+				}
+				require.Equal(t, int64(1), asked.Load())
+			})
 		})
 	}
 }
 
 func TestUnreachableNeighboursArePassedOver(t *testing.T) {
-	t.Parallel()
-	s := newStreet(t, 2, 100_000, 1, 2, 3)
-	closed, deaf := listen(t), listen(t)
-	defer deaf.Close()
-	require.NoError(t, closed.Close())
-	s.announce(2, closed.Addr().String())
-	s.announce(3, deaf.Addr().String())
-	sound := s.open(1)
-	here := s.open(0, farApart)
-	here.knows(s.film)
-	s.mustRelay(here.visit(1, nil), 0)
-	require.Equal(t, int64(100_000), here.received(1))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newStreet(o, 2, 100_000, 1, 2, 3)
+		closed, deaf := o.network.listen(t), o.network.listen(t)
+		defer deaf.Close()
+		require.NoError(t, closed.Close())
+		s.announce(2, closed.Addr().String())
+		s.announce(3, deaf.Addr().String())
+		sound := s.open(1)
+		here := s.open(0, farApart)
+		here.knows(s.film)
+		s.mustRelay(here.visit(1, nil), 0)
+		require.Equal(t, int64(100_000), here.received(1))
 
-	sound.stop()
-	s.mustRelay(here.visit(1, nil), 1)
-	require.Equal(t, int64(100_000), here.received(duty.Origin))
+		sound.stop()
+		s.mustRelay(here.visit(1, nil), 1)
+		require.Equal(t, int64(100_000), here.received(duty.Origin))
+	})
 }
 
 func TestAnUplinkServesOneNeighboursViewersAtATime(t *testing.T) {
 	t.Parallel()
 	const size, rate = 1_000_000, 400e3
-	s := newStreet(t, 2, size, 1)
+	s := newStreet(newOrigin(t), 2, size, 1)
 	busy := s.open(1)
 	busy.SetBackhaul(rate)
 	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), nil)
@@ -209,53 +211,54 @@ func TestAnUplinkServesOneNeighboursViewersAtATime(t *testing.T) {
 }
 
 func TestAViewInProgressOutlivesTheOrigin(t *testing.T) {
-	t.Parallel()
-	s := newStreet(t, 4, 100_000, 1)
-	unplaced := s.publish("b", 1, 1, 1000)
-	here, ahead := s.site(0, farApart), s.site(2, farApart)
-	held := s.open(1)
-	s.stock(0, here)
-	s.stock(2, ahead)
-	here.knows(unplaced)
-	s.silenceOrigin(here, ahead)
-	v := here.visit(1, nil)
-	v.look(unplaced)
-	_, err := v.ask(request(unplaced.chunk(0), true))
-	requireRefusal(t, bidding.NotHeld, err)
-	v.look(s.film)
-	_, err = v.Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request(s.film.chunk(0), true), Size: 100_000})
-	requireRefusal(t, bidding.NoBackhaul, err)
-
-	welcome, _ := v.look(s.film)
-	require.True(t, welcome.WantsManifest)
-	forger, err := trust.NewAuthority()
-	require.NoError(t, err)
-	require.Equal(t, http.StatusBadRequest, wire.Status(v.Manifest(t.Context(), s.signed(forger))))
-	altered := s.signed(s.authority)
-	altered.Manifest, err = unplaced.manifest.Encode()
-	require.NoError(t, err)
-	require.Equal(t, http.StatusBadRequest, wire.Status(v.Manifest(t.Context(), altered)))
-	require.NoError(t, v.Manifest(t.Context(), s.signed(s.authority)))
-	welcome, _ = v.look(s.film)
-	require.False(t, welcome.WantsManifest)
-	here.knows(s.film)
-	s.mustRelay(v, 0)
-
-	staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: bidding.Staging{AP: 2, Track: s.film.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}}}})
-	require.NoError(t, err)
-	require.Equal(t, []int32{3}, staged.Accepted)
-	eventually(t, func() bool { return ahead.received(1) == 100_000 })
-
-	held.stop()
-	_, _, err = v.get(request(s.film.chunk(1), true))
-	if errors.Is(err, apapi.Refusal{Verdict: bidding.NotHeld}) { // Right only if no source is left.
-		here.mu.Lock()
-		leftAlone := here.sources.Resting(here.now(), 1)
-		here.mu.Unlock()
-		require.True(t, leftAlone)
-	} else {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newStreet(o, 4, 100_000, 1)
+		unplaced := s.publish("b", 1, 1, 1000)
+		here, ahead := s.site(0, farApart), s.site(2, farApart)
+		held := s.open(1)
+		s.stock(0, here)
+		s.stock(2, ahead)
+		here.knows(unplaced)
+		s.silenceOrigin(here, ahead)
+		v := here.visit(1, nil)
+		v.look(unplaced)
+		_, err := v.ask(request(unplaced.chunk(0), true))
+		requireRefusal(t, bidding.NotHeld, err)
+		v.look(s.film)
+		_, err = v.Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request(s.film.chunk(0), true), Size: 100_000})
 		requireRefusal(t, bidding.NoBackhaul, err)
-	}
-	_, err = v.ask(request(s.film.chunk(2), true))
-	require.True(t, refused(err))
+
+		welcome, _ := v.look(s.film)
+		require.True(t, welcome.WantsManifest)
+		forger, err := trust.NewAuthority()
+		require.NoError(t, err)
+		require.Equal(t, http.StatusBadRequest, wire.Status(v.Manifest(t.Context(), s.signed(forger))))
+		altered := s.signed(s.authority)
+		altered.Manifest, err = unplaced.manifest.Encode()
+		require.NoError(t, err)
+		require.Equal(t, http.StatusBadRequest, wire.Status(v.Manifest(t.Context(), altered)))
+		require.NoError(t, v.Manifest(t.Context(), s.signed(s.authority)))
+		welcome, _ = v.look(s.film)
+		require.False(t, welcome.WantsManifest)
+		here.knows(s.film)
+		s.mustRelay(v, 0)
+
+		staged, err := v.Stage(t.Context(), apapi.Stage{Tablet: 1, Staging: bidding.Staging{AP: 2, Track: s.film.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}}}})
+		require.NoError(t, err)
+		require.Equal(t, []int32{3}, staged.Accepted)
+		eventually(t, func() bool { return ahead.received(1) == 100_000 })
+
+		held.stop()
+		_, _, err = v.get(request(s.film.chunk(1), true))
+		if errors.Is(err, apapi.Refusal{Verdict: bidding.NotHeld}) { // Right only if no source is left.
+			here.mu.Lock()
+			leftAlone := here.sources.Resting(here.now(), 1)
+			here.mu.Unlock()
+			require.True(t, leftAlone)
+		} else {
+			requireRefusal(t, bidding.NoBackhaul, err)
+		}
+		_, err = v.ask(request(s.film.chunk(2), true))
+		require.True(t, refused(err))
+	})
 }

@@ -36,101 +36,107 @@ func (s *street) mustRelayByManifest(here *site) {
 }
 
 // outage gives a site beside one that holds the film.
-func outage(t *testing.T) (*street, *site) {
-	s := newStreet(t, 2, 10_000, 1)
+func outage(o *testOrigin) (*street, *site) {
+	s := newStreet(o, 2, 10_000, 1)
 	s.open(1)
 	return s, s.open(0, farApart)
 }
 
 func TestAnOriginThatIsAliveButServesNothingCountsAsDown(t *testing.T) {
-	t.Parallel()
-	s, here := outage(t)
-	s.refusal.Store(http.StatusServiceUnavailable)
-	here.backhaul.alarm.raise()
-	eventually(t, func() bool { return !here.backhaul.up() })
-	s.mustRelayByManifest(here)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, here := outage(o)
+		s.refusal.Store(http.StatusServiceUnavailable)
+		here.backhaul.alarm.raise()
+		eventually(t, func() bool { return !here.backhaul.up() })
+		s.mustRelayByManifest(here)
 
-	s.refusal.Store(0)
-	eventually(t, here.backhaul.up)
+		s.refusal.Store(0)
+		eventually(t, here.backhaul.up)
+	})
 }
 
 func TestASiteThatTheOriginRefusesAdmitsNoRelay(t *testing.T) {
-	t.Parallel()
-	s, here := outage(t)
-	unplaced := s.publish("b", 1, 1, 1000)
-	here.knows(s.film)
-	here.knows(unplaced)
-	s.refusal.Store(http.StatusForbidden)
-	v := here.visit(1, nil)
-	_, _, err := v.get(request(unplaced.chunk(0), true))
-	require.True(t, refused(err))
-	eventually(t, func() bool {
-		here.mu.Lock()
-		defer here.mu.Unlock()
-		return here.sources.Origin == relay.Down
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, here := outage(o)
+		unplaced := s.publish("b", 1, 1, 1000)
+		here.knows(s.film)
+		here.knows(unplaced)
+		s.refusal.Store(http.StatusForbidden)
+		v := here.visit(1, nil)
+		_, _, err := v.get(request(unplaced.chunk(0), true))
+		require.True(t, refused(err))
+		eventually(t, func() bool {
+			here.mu.Lock()
+			defer here.mu.Unlock()
+			return here.sources.Origin == relay.Down
+		})
+		for _, id := range []chunk.ID{unplaced.chunk(0), s.film.chunk(0)} {
+			_, err = v.ask(request(id, true))
+			requireRefusal(t, bidding.NoBackhaul, err)
+		}
 	})
-	for _, id := range []chunk.ID{unplaced.chunk(0), s.film.chunk(0)} {
-		_, err = v.ask(request(id, true))
-		requireRefusal(t, bidding.NoBackhaul, err)
-	}
 }
 
 func TestTheFirstTabletAfterAnOutageIsAskedForItsManifest(t *testing.T) {
-	t.Parallel()
-	s, here := outage(t)
-	s.silent.Store(true)
-	eventually(t, func() bool { return !here.upstream.connected() })
-	s.mustRelayByManifest(here)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, here := outage(o)
+		s.silent.Store(true)
+		eventually(t, func() bool { return !here.upstream.connected() })
+		s.mustRelayByManifest(here)
+	})
 }
 
 func TestASiteThatRestartsInAnOutageStillFindsItsNeighbours(t *testing.T) {
-	t.Parallel()
-	s, here := outage(t)
-	s.refusal.Store(http.StatusServiceUnavailable)
-	here.stop()
-	here.start()
-	eventually(t, here.mapped)
-	s.mustRelayByManifest(here)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, here := outage(o)
+		s.refusal.Store(http.StatusServiceUnavailable)
+		here.stop()
+		here.start()
+		eventually(t, here.mapped)
+		s.mustRelayByManifest(here)
+	})
 }
 
 func TestAManifestOfTensOfThousandsOfChunksIsTakenAndLent(t *testing.T) {
-	t.Parallel()
-	s := newStreet(t, 2, 10_000, 1)
-	long := s.publish("long", 1, 40_000, 8)
-	here, ahead := s.site(0, farApart), s.site(2, farApart)
-	s.open(1)
-	s.stock(0, here)
-	s.stock(2, ahead)
-	s.refusal.Store(http.StatusServiceUnavailable)
-	eventually(t, func() bool { return !ahead.upstream.connected() })
-	s.film = long
-	signed := s.signed(s.authority)
-	require.Greater(t, len(signed.Manifest), 1<<20)
-	require.NoError(t, here.visit(1, nil).Manifest(t.Context(), signed))
-	here.knows(long)
-	ahead.manifests.borrowManifest(t.Context(), 0, long.id)
-	ahead.knows(long)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newStreet(o, 2, 10_000, 1)
+		long := s.publish("long", 1, 40_000, 8)
+		here, ahead := s.site(0, farApart), s.site(2, farApart)
+		s.open(1)
+		s.stock(0, here)
+		s.stock(2, ahead)
+		s.refusal.Store(http.StatusServiceUnavailable)
+		eventually(t, func() bool { return !ahead.upstream.connected() })
+		s.film = long
+		signed := s.signed(s.authority)
+		require.Greater(t, len(signed.Manifest), 1<<20)
+		require.NoError(t, here.visit(1, nil).Manifest(t.Context(), signed))
+		here.knows(long)
+		ahead.manifests.borrowManifest(t.Context(), 0, long.id)
+		ahead.knows(long)
+	})
 }
 
 func TestTabletsThatFreezeInMidManifestKeepNobodyOut(t *testing.T) {
-	t.Parallel()
-	s, here := outage(t)
-	transport := wire.NewTransport(here.config.Credential.Bundle.APTLS(""), nil)
-	var frozen sync.WaitGroup
-	t.Cleanup(frozen.Wait)
-	for range 2 * manifestsAtOnce {
-		body, sender := io.Pipe()
-		context.AfterFunc(t.Context(), func() { _ = sender.Close() })
-		r, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+here.config.Address+apapi.PathManifest, body)
-		require.NoError(t, err)
-		frozen.Go(func() {
-			if resp, err := transport.RoundTrip(r); err == nil {
-				_ = resp.Body.Close()
-			}
-		})
-		_, _ = sender.Write(make([]byte, 200_000))
-	}
-	require.NoError(t, here.visit(1, nil).Manifest(t.Context(), s.signed(s.authority)))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, here := outage(o)
+		transport := wire.NewTransport(here.config.Credential.Bundle.APTLS(""), o.network.dial)
+		var frozen sync.WaitGroup
+		t.Cleanup(frozen.Wait)
+		for range 2 * manifestsAtOnce {
+			body, sender := io.Pipe()
+			context.AfterFunc(t.Context(), func() { _ = sender.Close() })
+			r, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+here.config.Address+apapi.PathManifest, body)
+			require.NoError(t, err)
+			frozen.Go(func() {
+				if resp, err := transport.RoundTrip(r); err == nil {
+					_ = resp.Body.Close()
+				}
+			})
+			_, _ = sender.Write(make([]byte, 200_000))
+		}
+		require.NoError(t, here.visit(1, nil).Manifest(t.Context(), s.signed(s.authority)))
+	})
 }
 
 func TestArrivalsMakeWayForEachOtherWithinOneManifestsMemory(t *testing.T) {
@@ -158,34 +164,35 @@ func TestArrivalsMakeWayForEachOtherWithinOneManifestsMemory(t *testing.T) {
 }
 
 func TestAQueuedRelayThatOnlyASilentOriginHasIsWithdrawnBeforeItsTurn(t *testing.T) {
-	t.Parallel()
-	const size = 4_000_000 // That takes 20 s.
-	s := newStreet(t, 1, size, 1)
-	unplaced := s.publish("b", 1, 1, size)
-	s.open(1)
-	here := s.open(0, farApart, func(c *Config) { c.Links.BackhaulRate = 200e3 })
-	here.knows(s.film)
-	here.knows(unplaced)
-	v := here.visit(1, nil)
-	ahead, err := v.ask(bidding.Request{Chunk: s.film.chunk(0), Within: 300, Stay: 300, Worth: 1, Relay: true})
-	require.NoError(t, err)
-	defer ahead.Close()
-	waiting, err := v.ask(bidding.Request{Chunk: unplaced.chunk(0), Within: 400, Stay: 400, Worth: 1, Relay: true})
-	require.NoError(t, err)
-	s.silent.Store(true)
-	began := time.Now()
-	_, err = io.ReadAll(waiting)
-	requireRefusal(t, bidding.NoBackhaul, err)
-	here.mu.Lock()
-	defer here.mu.Unlock()
-	require.Contains(t, here.puller.pulls, s.film.chunk(0))
-	require.Less(t, time.Since(began), 10*time.Second)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const size = 4_000_000 // That takes 20 s.
+		s := newStreet(o, 1, size, 1)
+		unplaced := s.publish("b", 1, 1, size)
+		s.open(1)
+		here := s.open(0, farApart, func(c *Config) { c.Links.BackhaulRate = 200e3 })
+		here.knows(s.film)
+		here.knows(unplaced)
+		v := here.visit(1, nil)
+		ahead, err := v.ask(bidding.Request{Chunk: s.film.chunk(0), Within: 300, Stay: 300, Worth: 1, Relay: true})
+		require.NoError(t, err)
+		defer ahead.Close()
+		waiting, err := v.ask(bidding.Request{Chunk: unplaced.chunk(0), Within: 400, Stay: 400, Worth: 1, Relay: true})
+		require.NoError(t, err)
+		s.silent.Store(true)
+		began := time.Now()
+		_, err = io.ReadAll(waiting)
+		requireRefusal(t, bidding.NoBackhaul, err)
+		here.mu.Lock()
+		defer here.mu.Unlock()
+		require.Contains(t, here.puller.pulls, s.film.chunk(0))
+		require.Less(t, time.Since(began), 10*time.Second)
+	})
 }
 
 // It runs alone: under the race detector, one copy of so large a chunk can halt the whole process for a second.
 func TestAFastNeighbourKeepsSendingAtTheRateThatWasAskedFor(t *testing.T) {
 	const size, pieces, piece = 20_000_000, 20, 1_000_000
-	s := newStreet(t, 1, size, 1)
+	s := newStreet(newOrigin(t), 1, size, 1)
 	fibre := s.open(1, func(c *Config) { c.Quota, c.Links.BackhaulRate = 2*size, 10e9 })
 	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), nil)
 	defer transport.CloseIdleConnections()
@@ -204,7 +211,7 @@ func TestAFastNeighbourKeepsSendingAtTheRateThatWasAskedFor(t *testing.T) {
 func TestANeighbourWaitsForASlowSiteToTakeWhatTheKernelHolds(t *testing.T) {
 	t.Parallel()
 	const size, least = 2_000_000, 5e3
-	s := newStreet(t, 1, size, 1)
+	s := newStreet(newOrigin(t), 1, size, 1)
 	neighbour := s.open(1)
 	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), nil)
 	defer transport.CloseIdleConnections()

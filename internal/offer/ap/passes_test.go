@@ -29,47 +29,54 @@ func (s *site) visitWith(f film, pass originapi.Pass) *visitor {
 }
 
 func TestAPassIsJudgedByTheOriginsClock(t *testing.T) {
-	t.Parallel()
-	o, s, f := filledAhead(t)
-	now := time.Now().AddDate(0, 0, 3)
-	s.tell(t, o, now, time.Time{})
-	for _, refusal := range []bool{false, true} {
-		if refusal {
-			o.refusal.Store(http.StatusServiceUnavailable)
-			eventually(t, func() bool { return !s.upstream.connected() })
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		now := time.Now().AddDate(0, 0, 3)
+		s.tell(t, o, now, time.Time{})
+		for _, refusal := range []bool{false, true} {
+			if refusal {
+				o.refusal.Store(http.StatusServiceUnavailable)
+				eventually(t, func() bool { return !s.upstream.connected() })
+			}
+			s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
+			s.visitWith(f, o.pass(now.AddDate(1, 0, 0), f.id)).mustBeRefused(f)
+			s.visitWith(f, o.pass(now, f.id)).mustGet(f, 0)
 		}
-		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
-		s.visitWith(f, o.pass(now.AddDate(1, 0, 0), f.id)).mustBeRefused(f)
-		s.visitWith(f, o.pass(now, f.id)).mustGet(f, 0)
-	}
+	})
 }
 
 func TestAPassThatIsUndatedOrFromBeforeAPurgeIsLeftToTheOriginWhileItAnswers(t *testing.T) {
-	t.Parallel()
-	for _, at := range []time.Time{time.Unix(0, 0), time.Now().Add(-time.Hour)} {
-		o, s, f := filledAhead(t)
-		s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
-		v := s.visitWith(f, o.pass(at, f.id))
-		if at.Unix() > 0 { // A good pass holds until the origin's answer has come.
-			eventually(t, func() bool { _, offer := v.lookWith(f, nil); return offer.Placed.Len() == 0 })
-		}
-		v.mustBeRefused(f)
-		o.refusal.Store(http.StatusServiceUnavailable)
-		s.visitWith(f, o.pass(at, f.id)).mustGet(f, 0)
-		v.lookWith(f, o.pass(at, f.id))
-		v.mustBeRefused(f)
+	for _, dated := range []bool{false, true} {
+		inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+			at := time.Unix(0, 0)
+			if dated {
+				at = time.Now().Add(-time.Hour)
+			}
+			s, f := filledAhead(o)
+			s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
+			v := s.visitWith(f, o.pass(at, f.id))
+			if dated { // A good pass holds until the origin's answer has come.
+				eventually(t, func() bool { _, offer := v.lookWith(f, nil); return offer.Placed.Len() == 0 })
+			}
+			v.mustBeRefused(f)
+			o.refusal.Store(http.StatusServiceUnavailable)
+			s.visitWith(f, o.pass(at, f.id)).mustGet(f, 0)
+			v.lookWith(f, o.pass(at, f.id))
+			v.mustBeRefused(f)
+		})
 	}
 }
 
 func TestASignedManifestIsNoBlob(t *testing.T) {
-	t.Parallel()
-	s := newStreet(t, 2, 1000, 1)
-	here, signed := s.open(1), s.signed(s.authority)
-	require.NoError(t, here.visit(1, nil).Manifest(t.Context(), signed))
-	encoded, err := wire.CBOR.Marshal(signed)
-	require.NoError(t, err)
-	_, err = here.visit(2, nil).Blob(t.Context(), title.Sum(encoded))
-	require.Equal(t, http.StatusNotFound, wire.Status(err))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newStreet(o, 2, 1000, 1)
+		here, signed := s.open(1), s.signed(s.authority)
+		require.NoError(t, here.visit(1, nil).Manifest(t.Context(), signed))
+		encoded, err := wire.CBOR.Marshal(signed)
+		require.NoError(t, err)
+		_, err = here.visit(2, nil).Blob(t.Context(), title.Sum(encoded))
+		require.Equal(t, http.StatusNotFound, wire.Status(err))
+	})
 }
 
 // earlierRelease doesn't say that it keeps embargoes.
@@ -81,31 +88,33 @@ func (e earlierRelease) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestANeighbourThatKeepsNoEmbargoGetsOnlyOpenTitles(t *testing.T) {
-	t.Parallel()
-	o, s, f := filledAhead(t)
-	neighbour, address := o.site(1), s.cfg.Listener.Addr().String()
-	earlier := apapi.Peers{Transport: earlierRelease{neighbour.neighbours.peers.Transport}}
-	fill := func(peers apapi.Peers) error {
-		body, err := peers.Chunk(t.Context(), address, f.chunk(0))
-		if err != nil {
-			return err
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		neighbour, address := o.site(1), s.cfg.Listener.Addr().String()
+		earlier := apapi.Peers{Transport: earlierRelease{neighbour.neighbours.peers.Transport}}
+		fill := func(peers apapi.Peers) error {
+			body, err := peers.Chunk(t.Context(), address, f.chunk(0))
+			if err != nil {
+				return err
+			}
+			return body.Close()
 		}
-		return body.Close()
-	}
-	require.True(t, refused(fill(earlier)))
-	require.True(t, refused(earlier.Free(t.Context(), address, f.chunk(0), 1)))
-	require.NoError(t, fill(neighbour.neighbours.peers))
-	o.closed.Delete(f.id)
-	require.NoError(t, fill(earlier))
+		require.True(t, refused(fill(earlier)))
+		require.True(t, refused(earlier.Free(t.Context(), address, f.chunk(0), 1)))
+		require.NoError(t, fill(neighbour.neighbours.peers))
+		o.closed.Delete(f.id)
+		require.NoError(t, fill(earlier))
+	})
 }
 
 func TestEachOfAConnectionsDoubtedPassesOutlivesTheOrigin(t *testing.T) {
-	t.Parallel()
-	o, s, f := filledAhead(t)
-	other, began := o.publish("other", 1, 1, 1000), time.Now().Add(-time.Hour)
-	s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
-	o.refusal.Store(http.StatusServiceUnavailable)
-	v := s.visitWith(f, o.pass(began, f.id))
-	v.lookWith(other, o.pass(began, other.id))
-	v.mustGet(f, 0)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		other, began := o.publish("other", 1, 1, 1000), time.Now().Add(-time.Hour)
+		s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
+		o.refusal.Store(http.StatusServiceUnavailable)
+		v := s.visitWith(f, o.pass(began, f.id))
+		v.lookWith(other, o.pass(began, other.id))
+		v.mustGet(f, 0)
+	})
 }

@@ -30,32 +30,32 @@ func (o *testOrigin) holdChunks() (release func()) {
 }
 
 func TestSimultaneousMissesShareOnePullAndOutliveTheFirstAsker(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s, f := o.site(0), o.publish("a", 1, 2, 100_000)
-	s.knows(f)
-	var visitors []*visitor
-	for id := range bidding.Tablet(8) { // They join first: an origin that holds a chunk back for long is rightly doubted.
-		visitors = append(visitors, s.visit(id+1, nil))
-	}
-	release := o.holdChunks()
-	var waiting []*apapi.Delivery
-	for _, v := range visitors {
-		d, err := v.ask(request(f.chunk(1), true))
-		require.NoError(t, err)
-		require.False(t, d.Placed)
-		waiting = append(waiting, d)
-	}
-	require.NoError(t, waiting[0].Close())
-	release()
-	for _, d := range waiting[1:] {
-		b, err := io.ReadAll(d)
-		require.NoError(t, err)
-		require.Equal(t, f.chunks[1], b)
-	}
-	require.Equal(t, int64(1), o.chunkGets.Load())
-	_, offer := s.visit(9, nil).look(f)
-	require.Equal(t, bidding.Offer{Spare: chunk.Set{2}, Load: offer.Load, Rate: offer.Rate}, offer, "spare is never offered as placed")
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 2, 100_000)
+		s.knows(f)
+		var visitors []*visitor
+		for id := range bidding.Tablet(8) { // They join first: an origin that holds a chunk back for long is rightly doubted.
+			visitors = append(visitors, s.visit(id+1, nil))
+		}
+		release := o.holdChunks()
+		var waiting []*apapi.Delivery
+		for _, v := range visitors {
+			d, err := v.ask(request(f.chunk(1), true))
+			require.NoError(t, err)
+			require.False(t, d.Placed)
+			waiting = append(waiting, d)
+		}
+		require.NoError(t, waiting[0].Close())
+		release()
+		for _, d := range waiting[1:] {
+			b, err := io.ReadAll(d)
+			require.NoError(t, err)
+			require.Equal(t, f.chunks[1], b)
+		}
+		require.Equal(t, int64(1), o.chunkGets.Load())
+		_, offer := s.visit(9, nil).look(f)
+		require.Equal(t, bidding.Offer{Spare: chunk.Set{2}, Load: offer.Load, Rate: offer.Rate}, offer, "spare is never offered as placed")
+	})
 }
 
 func TestUpstreamAnswerThatEndsEarlyOrIsWrongIsNeverKept(t *testing.T) {
@@ -86,24 +86,24 @@ func TestUpstreamAnswerThatEndsEarlyOrIsWrongIsNeverKept(t *testing.T) {
 }
 
 func TestAPullThatBreaksOffOrStallsGoesOnAndKeepsItsPromise(t *testing.T) {
-	t.Parallel()
 	for _, stall := range []bool{false, true} {
-		o := newOrigin(t)
-		s, f := o.site(0), o.publish("a", 1, 1, 100_000)
-		s.knows(f)
-		o.with(func() {
-			o.fault = func(w http.ResponseWriter, r *http.Request, b []byte) {
-				o.with(func() { o.fault = nil })
-				_, _ = w.Write(b[:len(b)/2])
-				if _ = http.NewResponseController(w).Flush(); stall {
-					<-r.Context().Done()
+		inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+			s, f := o.site(0), o.publish("a", 1, 1, 100_000)
+			s.knows(f)
+			o.with(func() {
+				o.fault = func(w http.ResponseWriter, r *http.Request, b []byte) {
+					o.with(func() { o.fault = nil })
+					_, _ = w.Write(b[:len(b)/2])
+					if _ = http.NewResponseController(w).Flush(); stall {
+						<-r.Context().Done()
+					}
 				}
-			}
+			})
+			b, _, err := s.visit(1, nil).get(request(f.chunk(0), true))
+			require.NoError(t, err)
+			require.Equal(t, f.chunks[0], b)
+			require.Equal(t, int64(len(b)), s.received(duty.Origin), "nothing came twice")
 		})
-		b, _, err := s.visit(1, nil).get(request(f.chunk(0), true))
-		require.NoError(t, err)
-		require.Equal(t, f.chunks[0], b)
-		require.Equal(t, int64(len(b)), s.received(duty.Origin), "nothing came twice")
 	}
 }
 
@@ -144,45 +144,45 @@ func TestOnlyCatalogueChunksAreRelayedWithinATabletsQuota(t *testing.T) {
 }
 
 func TestARelayFromAnUnknownTrackIsAdmittedOnTheTabletsWordAndThenChecked(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s := o.site(0)
-	for claim, honest := range map[int32]bool{1000: true, 999: false, 5000: false} {
-		f := o.publish(fmt.Sprint("a", claim), 1, 1, 1000)
-		o.mu.Lock() // The origin answers nothing until the verdict is in.
-		d, err := s.visit(1, nil).Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request(f.chunk(0), true), Size: claim})
-		o.mu.Unlock()
-		require.NoError(t, err)
-		b, err := io.ReadAll(d)
-		if !honest {
-			requireRefusal(t, bidding.Malformed, err)
-			require.Empty(t, b)
-			b, _, err = s.visit(2, nil).get(request(f.chunk(0), true))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := o.site(0)
+		for claim, honest := range map[int32]bool{1000: true, 999: false, 5000: false} {
+			f := o.publish(fmt.Sprint("a", claim), 1, 1, 1000)
+			o.mu.Lock() // The origin answers nothing until the verdict is in.
+			d, err := s.visit(1, nil).Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request(f.chunk(0), true), Size: claim})
+			o.mu.Unlock()
+			require.NoError(t, err)
+			b, err := io.ReadAll(d)
+			if !honest {
+				requireRefusal(t, bidding.Malformed, err)
+				require.Empty(t, b)
+				b, _, err = s.visit(2, nil).get(request(f.chunk(0), true))
+			}
+			require.NoError(t, err)
+			require.Equal(t, f.chunks[0], b)
 		}
-		require.NoError(t, err)
-		require.Equal(t, f.chunks[0], b)
-	}
+	})
 }
 
 func TestOfALadderOnlyTheRelayedRungsHashesAreFetched(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s, large, small := o.site(0), o.publish("large", 1, 2, 2000), o.publish("small", 1, 2, 1000)
-	v := s.visit(1, nil)
-	_, err := v.Hello(t.Context(), apapi.Hello{Tablet: v.id, Looks: []bidding.Look{{Track: large.id}, {Track: small.id}}})
-	require.NoError(t, err)
-	// The tablet's word on the size spares it the wait for the hashes.
-	d, err := v.Chunk(t.Context(), apapi.Ask{Tablet: v.id, Request: request(small.chunk(1), true), Size: 1000})
-	require.NoError(t, err)
-	defer d.Close()
-	b, err := io.ReadAll(d)
-	require.NoError(t, err)
-	require.Equal(t, small.chunks[1], b)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, large, small := o.site(0), o.publish("large", 1, 2, 2000), o.publish("small", 1, 2, 1000)
+		v := s.visit(1, nil)
+		_, err := v.Hello(t.Context(), apapi.Hello{Tablet: v.id, Looks: []bidding.Look{{Track: large.id}, {Track: small.id}}})
+		require.NoError(t, err)
+		// The tablet's word on the size spares it the wait for the hashes.
+		d, err := v.Chunk(t.Context(), apapi.Ask{Tablet: v.id, Request: request(small.chunk(1), true), Size: 1000})
+		require.NoError(t, err)
+		defer d.Close()
+		b, err := io.ReadAll(d)
+		require.NoError(t, err)
+		require.Equal(t, small.chunks[1], b)
 
-	s.tracks.mu.Lock()
-	defer s.tracks.mu.Unlock()
-	require.Empty(t, s.tracks.fetching)
-	require.Equal(t, []chunk.TrackID{small.id}, s.tracks.recent.Keys())
+		s.tracks.mu.Lock()
+		defer s.tracks.mu.Unlock()
+		require.Empty(t, s.tracks.fetching)
+		require.Equal(t, []chunk.TrackID{small.id}, s.tracks.recent.Keys())
+	})
 }
 
 func TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce(t *testing.T) {
@@ -204,54 +204,54 @@ func TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce(t *testing.T) {
 }
 
 func TestAnIdleAccessPointWhoseHeartbeatsHaveStoppedPromisesNoRelay(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s, f := o.site(0), o.publish("a", 1, 1, 1000)
-	s.knows(f)
-	o.silent.Store(true)
-	eventually(t, func() bool { return s.ready(t.Context()) != nil })
-	s.backhaul.change(func() { s.backhaul.heard = s.backhaul.heard.Add(-touchTime) })
-	_, err := s.visit(1, nil).ask(request(f.chunk(0), true))
-	require.ErrorAs(t, err, new(apapi.Refusal))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 1, 1000)
+		s.knows(f)
+		o.silent.Store(true)
+		eventually(t, func() bool { return s.ready(t.Context()) != nil })
+		s.backhaul.change(func() { s.backhaul.heard = s.backhaul.heard.Add(-touchTime) })
+		_, err := s.visit(1, nil).ask(request(f.chunk(0), true))
+		require.ErrorAs(t, err, new(apapi.Refusal))
+	})
 }
 
 func TestStagingIsForwardedToTheAccessPointAhead(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	ahead, here, f := o.site(1), o.site(0), o.publish("a", 1, 9, 5000)
-	v := here.visit(1, nil)
-	stage := apapi.Stage{Tablet: 1, Staging: bidding.Staging{AP: 1, Track: f.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}, {Index: 99, Worth: 1}}}}
-	staged, err := v.Stage(t.Context(), stage)
-	require.NoError(t, err)
-	require.Equal(t, bidding.Staged{AP: 1, Accepted: []int32{3}}, staged)
-	there := ahead.visit(2, nil)
-	eventually(t, func() bool { _, offer := there.look(f); return offer.Spare.Has(3) })
-	require.False(t, there.mustGet(f, 3))
-	require.Zero(t, here.received(duty.Origin))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		ahead, here, f := o.site(1), o.site(0), o.publish("a", 1, 9, 5000)
+		v := here.visit(1, nil)
+		stage := apapi.Stage{Tablet: 1, Staging: bidding.Staging{AP: 1, Track: f.id, Arrive: 60, Wants: []bidding.Want{{Index: 3, Worth: 1}, {Index: 99, Worth: 1}}}}
+		staged, err := v.Stage(t.Context(), stage)
+		require.NoError(t, err)
+		require.Equal(t, bidding.Staged{AP: 1, Accepted: []int32{3}}, staged)
+		there := ahead.visit(2, nil)
+		eventually(t, func() bool { _, offer := there.look(f); return offer.Spare.Has(3) })
+		require.False(t, there.mustGet(f, 3))
+		require.Zero(t, here.received(duty.Origin))
 
-	stage.Staging.AP = 3
-	staged, err = v.Stage(t.Context(), stage)
-	require.NoError(t, err)
-	require.Empty(t, staged.Accepted)
+		stage.Staging.AP = 3
+		staged, err = v.Stage(t.Context(), stage)
+		require.NoError(t, err)
+		require.Empty(t, staged.Accepted)
+	})
 }
 
 func TestSpareChunksYieldToFillsAndSpareCopiesAreNotFetchedAgain(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s := o.site(0, func(c *Config) { c.Quota = 100_000 })
-	relayed, placed := o.publish("a", 1, 20, 10_000), o.publish("b", 1, 10, 10_000)
-	s.knows(relayed)
-	s.knows(placed)
-	v := s.visit(1, nil)
-	for i := range int32(20) {
-		_, _, err := v.get(request(relayed.chunk(i), true))
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := o.site(0, func(c *Config) { c.Quota = 100_000 })
+		relayed, placed := o.publish("a", 1, 20, 10_000), o.publish("b", 1, 10, 10_000)
+		s.knows(relayed)
+		s.knows(placed)
+		v := s.visit(1, nil)
+		for i := range int32(20) {
+			_, _, err := v.get(request(relayed.chunk(i), true))
+			require.NoError(t, err)
+		}
+		_, _, err := v.get(request(placed.chunk(0), true))
 		require.NoError(t, err)
-	}
-	_, _, err := v.get(request(placed.chunk(0), true))
-	require.NoError(t, err)
-	o.place(0, 1, o.part(duty.Origin, placed))
-	_, offer := v.look(relayed)
-	require.Zero(t, offer.Spare.Len())
-	require.Equal(t, int64(100_000), s.store.Usage().Used)
-	require.Equal(t, int64(300_000), s.received(duty.Origin))
+		o.place(0, 1, o.part(duty.Origin, placed))
+		_, offer := v.look(relayed)
+		require.Zero(t, offer.Spare.Len())
+		require.Equal(t, int64(100_000), s.store.Usage().Used)
+		require.Equal(t, int64(300_000), s.received(duty.Origin))
+	})
 }

@@ -13,7 +13,7 @@ import (
 func TestASlowSiteLeavesTheRestOfAnUplinkToOthers(t *testing.T) {
 	t.Parallel()
 	const size, rate = 1_000_000, 200e3 // The first relay lasts 5 s.
-	s := newStreet(t, 2, size, 1)
+	s := newStreet(newOrigin(t), 2, size, 1)
 	held := s.open(1)
 	held.SetBackhaul(rate)
 	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), nil)

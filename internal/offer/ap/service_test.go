@@ -45,26 +45,26 @@ func TestTabletsCountOnceEachWhileTheyAreConnected(t *testing.T) {
 }
 
 func TestTheLateShareEndsWithTheLoad(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s, f := o.site(0), o.publish("a", 1, 1, 100_000)
-	s.knows(f)
-	v := s.visit(1, nil)
-	hopeless := request(f.chunk(0), true)
-	hopeless.Within = 1e-4
-	for range 3 {
-		_, _, err := v.get(hopeless)
-		require.Error(t, err)
-	}
-	_, _, err := v.get(request(f.chunk(0), true))
-	require.NoError(t, err)
-	eventually(t, func() bool {
-		service, _ := s.after(0)
-		return service.Asked == 4 && service.LateShare() == 0.75
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 1, 100_000)
+		s.knows(f)
+		v := s.visit(1, nil)
+		hopeless := request(f.chunk(0), true)
+		hopeless.Within = 1e-4
+		for range 3 {
+			_, _, err := v.get(hopeless)
+			require.Error(t, err)
+		}
+		_, _, err := v.get(request(f.chunk(0), true))
+		require.NoError(t, err)
+		eventually(t, func() bool {
+			service, _ := s.after(0)
+			return service.Asked == 4 && service.LateShare() == 0.75
+		})
+		service, crowd := s.after(75)
+		require.Zero(t, service)
+		require.Zero(t, crowd)
 	})
-	service, crowd := s.after(75)
-	require.Zero(t, service)
-	require.Zero(t, crowd)
 }
 
 func TestRequestsThatAreOutbidCountAsLate(t *testing.T) {

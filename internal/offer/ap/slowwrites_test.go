@@ -16,36 +16,37 @@ import (
 )
 
 func TestRelaysReachTheirTabletsFromTheMomentThatWritesHang(t *testing.T) {
-	t.Parallel()
-	const chunks, size = 12, 100_000
-	o, card := newOrigin(t), &freezer{FS: &disk.Model{}, thawed: make(chan struct{})}
-	// The spare room is full by the time of the hang.
-	s := o.site(0, func(c *Config) { c.Disk, c.Quota = card, 4*size })
-	f := o.publish("a", 1, chunks, size)
-	s.knows(f)
-	t.Cleanup(func() { close(card.thawed) })
-	relay := func(v *visitor, index int32) {
-		b, _, err := v.get(request(f.chunk(index), true))
-		assert.NoError(t, err, "chunk %d", index)
-		assert.True(t, string(f.chunks[index]) == string(b), "chunk %d", index)
-	}
-	// With a second viewer, the track's chunks go to the disk.
-	viewers := []*visitor{s.visit(1, nil), s.visit(2, nil)}
-	for index := range int32(chunks / 2) {
-		relay(viewers[index%2], index)
-	}
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const chunks, size = 12, 100_000
+		card := &freezer{FS: &disk.Model{}, thawed: make(chan struct{})}
+		// The spare room is full by the time of the hang.
+		s := o.site(0, func(c *Config) { c.Disk, c.Quota = card, 4*size })
+		f := o.publish("a", 1, chunks, size)
+		s.knows(f)
+		t.Cleanup(func() { close(card.thawed) })
+		relay := func(v *visitor, index int32) {
+			b, _, err := v.get(request(f.chunk(index), true))
+			assert.NoError(t, err, "chunk %d", index)
+			assert.True(t, string(f.chunks[index]) == string(b), "chunk %d", index)
+		}
+		// With a second viewer, the track's chunks go to the disk.
+		viewers := []*visitor{s.visit(1, nil), s.visit(2, nil)}
+		for index := range int32(chunks / 2) {
+			relay(viewers[index%2], index)
+		}
 
-	card.frozen.Store(true)
-	var watching sync.WaitGroup
-	for i, v := range viewers {
-		watching.Go(func() {
-			for index := int32(chunks/2 + i); index < chunks && !t.Failed(); index += 2 {
-				relay(v, index)
-			}
-		})
-	}
-	watching.Wait()
-	require.True(t, card.stuck.Load())
+		card.frozen.Store(true)
+		var watching sync.WaitGroup
+		for i, v := range viewers {
+			watching.Go(func() {
+				for index := int32(chunks/2 + i); index < chunks && !t.Failed(); index += 2 {
+					relay(v, index)
+				}
+			})
+		}
+		watching.Wait()
+		require.True(t, card.stuck.Load())
+	})
 }
 
 func TestOnlyTheTimeBetweenReadsCountsAsLagAndItAddsUp(t *testing.T) {

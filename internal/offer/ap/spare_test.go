@@ -44,38 +44,39 @@ func (s *site) spareAgrees() bool {
 }
 
 func TestChunksThatAreRelayedWhileTheirCopiesAreDeletedCanStillBeEvicted(t *testing.T) {
-	t.Parallel()
-	const chunks = 12
-	o, slow, dice := newOrigin(t), &slowDisk{}, rand.New(rand.NewPCG(1, 1))
-	s := o.site(0, func(c *Config) { c.Disk = slow })
-	v, old := s.visit(1, nil), o.publish("a", 1, chunks, 1000)
-	o.place(0, 1, o.part(duty.Origin, old))
-	for round := uint64(2); round < 7; round++ {
-		s.knows(old)
-		syncing, resume := make(chan struct{}), make(chan struct{})
-		release := sync.OnceFunc(func() { close(resume) })
-		t.Cleanup(release)
-		gone, begun := old.chunk(0), sync.OnceFunc(func() { close(syncing) })
-		slow.beforeSync.Store(new(func() {
-			if s.store.Kind(gone) != store.Copy {
-				begun()
-				<-resume
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const chunks = 12
+		slow, dice := &slowDisk{}, rand.New(rand.NewPCG(1, 1))
+		s := o.site(0, func(c *Config) { c.Disk = slow })
+		v, old := s.visit(1, nil), o.publish("a", 1, chunks, 1000)
+		o.place(0, 1, o.part(duty.Origin, old))
+		for round := uint64(2); round < 7; round++ {
+			s.knows(old)
+			syncing, resume := make(chan struct{}), make(chan struct{})
+			release := sync.OnceFunc(func() { close(resume) })
+			t.Cleanup(release)
+			gone, begun := old.chunk(0), sync.OnceFunc(func() { close(syncing) })
+			slow.beforeSync.Store(new(func() {
+				if s.store.Kind(gone) != store.Copy {
+					begun()
+					<-resume
+				}
+			}))
+			next := o.publish("a", round, chunks, 1000)
+			part := o.part(duty.Origin, next)
+			o.order(0, duty.Order{Record: *o.record(round, part), Active: part})
+			<-syncing
+			for _, i := range dice.Perm(chunks)[:1+dice.IntN(chunks)] {
+				b, _, err := v.get(request(old.chunk(int32(i)), true))
+				require.NoError(t, err)
+				require.Equal(t, old.chunks[i], b)
 			}
-		}))
-		next := o.publish("a", round, chunks, 1000)
-		part := o.part(duty.Origin, next)
-		o.order(0, duty.Order{Record: *o.record(round, part), Active: part})
-		<-syncing
-		for _, i := range dice.Perm(chunks)[:1+dice.IntN(chunks)] {
-			b, _, err := v.get(request(old.chunk(int32(i)), true))
-			require.NoError(t, err)
-			require.Equal(t, old.chunks[i], b)
+			slow.beforeSync.Store(nil)
+			release()
+			eventually(t, func() bool { return o.settled(0) })
+			eventually(t, s.spareAgrees)
+			old = next
 		}
-		slow.beforeSync.Store(nil)
-		release()
-		eventually(t, func() bool { return o.settled(0) })
-		eventually(t, s.spareAgrees)
-		old = next
-	}
-	require.Positive(t, s.store.Usage().Spare)
+		require.Positive(t, s.store.Usage().Spare)
+	})
 }
