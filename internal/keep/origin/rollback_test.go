@@ -99,6 +99,7 @@ func TestANodeStopsIfItsFolderIsRolledBackUnderIt(t *testing.T) {
 	c.Stop(0)
 	old := copyOf(t, c, 0)
 	c.StartAll()
+	c.AwaitHealed() // The other two may have paired meanwhile.
 	c.Stop(2)
 	objects := publish(c, "film", 1)
 	// The node may write its state anew just after one attempt.

@@ -18,7 +18,7 @@ func TestANodeThatOnlyServesRefusesLookupsWhileItFollowsAMinority(t *testing.T) 
 	c.Stop(1)
 	releaseOf(t, c, "film", objectsOf(1), originapi.Licence{}).requireFirstAnswer(server)
 	c.Start(1)
-	c.AwaitReady(1)
+	c.AwaitHealed() // The other two may have paired meanwhile.
 	c.Stop(2)
 	film := releaseOf(t, c, "film", objectsOf(2), originapi.Licence{})
 	film.requireFirstAnswer(server)

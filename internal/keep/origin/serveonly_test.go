@@ -51,7 +51,7 @@ func TestANodeThatOnlyServesGivesNoStaleLookupWhileVotersFail(t *testing.T) {
 		c.Isolate(voter)
 		releaseOf(t, c, "film", objectsOf(uint64(10+voter)), originapi.Licence{}).requireFirstAnswer(server)
 		c.Reconnect()
-		c.AwaitReady(0, 1, 2)
+		c.AwaitHealed() // The other two may have paired meanwhile.
 	}
 	c.Stop(0, 1, 2)
 	_, err := lookUpFilmAt(t, c, server)

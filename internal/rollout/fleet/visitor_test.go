@@ -62,16 +62,25 @@ func (v *visitor) lookUp(name, nonce string) error {
 	})
 }
 
-// take fetches a chunk that the access point must give.
+// take fetches a chunk that the access point must hold. With no pass, that needs the origin's word, which may be late.
 func (v *visitor) take(id chunk.ID) (got []byte) {
 	request := bidding.Request{Chunk: id, Within: 60, Stay: 60, Worth: 1}
-	require.NoError(v.rig.t, v.ask(func(client *apapi.Client) error {
+	fetch := func(client *apapi.Client) error {
 		delivery, err := client.Chunk(v.rig.t.Context(), apapi.Ask{Tablet: 1, Request: request})
 		if err != nil {
 			return err
 		}
 		got, err = io.ReadAll(delivery)
 		return errors.Join(err, delivery.Close())
-	}))
+	}
+	v.rig.Await(func() error {
+		err := v.ask(fetch)
+		verdict, _ := apapi.Refused(err)
+		awaitsOrigin := verdict == bidding.BackhaulBusy || verdict == bidding.NoBackhaul
+		if !awaitsOrigin {
+			require.NoError(v.rig.t, err)
+		}
+		return err
+	})
 	return got
 }
