@@ -52,6 +52,8 @@ type Leader struct {
 	// problem is the last job's error. No job but an emergency's is started before retryAt.
 	problem error
 	retryAt float64
+	// tookOverAt is when it began to listen to the fleet.
+	tookOverAt float64
 }
 
 // Step is what the caller is to do next. At most one field is set.
@@ -75,6 +77,7 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 		agenda:    newAgenda(now, s.State.Active.finding()),
 		step:      step{began: now, firstBegan: now},
 	}
+	l.tookOverAt = now
 	l.join()
 	if s.Active != nil {
 		recordActivation(l.History, s)
@@ -279,10 +282,13 @@ var ErrBusy = errors.New("the leader is busy")
 
 // Command gives the job that carries a command out. Its placement replaces any that is pending.
 func (l *Leader) Command(now float64, c Command) (*Job, error) {
+	blind := l.census.suspect || l.census.up == 0
 	switch {
 	case l.committing != nil || l.next != nil || !l.inEra():
 		return nil, fmt.Errorf("%w committing a placement", ErrBusy)
-	case l.census.suspect || l.census.up == 0:
+	case blind && now < l.tookOverAt+SilentSeconds:
+		return nil, fmt.Errorf("%w taking over", ErrBusy)
+	case blind:
 		return nil, errors.New("most access points are out of reach")
 	case l.snapshot.continuing() && !c.DryRun:
 		return nil, errors.New("a chain of placements is being rolled out: wait for its end")
