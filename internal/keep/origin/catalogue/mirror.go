@@ -56,7 +56,7 @@ type mirror struct {
 	cluster *table[cluster]
 	// applied is called after them, once the tables are of one revision again.
 	applied func()
-	// readings counts those of all records, between which changes may go unseen. It belongs to Follow.
+	// readings counts those of all records that found a change, behind which others may have gone unseen. It belongs to Follow.
 	readings int
 }
 
@@ -102,8 +102,11 @@ func (c *mirror) Follow(ctx context.Context) error {
 		if err := checkRecords(all.Kvs); err != nil {
 			return err
 		}
-		c.readings++
-		if err := c.apply(known, reloadEvents(known, all), all.Header.Revision); err != nil {
+		events := reloadEvents(known, all)
+		if slices.ContainsFunc(events, changesARecord) {
+			c.readings++
+		}
+		if err := c.apply(known, events, all.Header.Revision); err != nil {
 			return err
 		}
 		if err := c.watch(ctx, known, all.Header.Revision+1); err != nil {
@@ -140,6 +143,12 @@ func reloadEvents(known revisions, all *clientv3.GetResponse) []*clientv3.Event 
 		deletes = append(deletes, &clientv3.Event{Type: clientv3.EventTypeDelete, Kv: &mvccpb.KeyValue{Key: []byte(key)}})
 	}
 	return append(deletes, puts...)
+}
+
+// changesARecord is false for all that a refusal writes.
+func changesARecord(event *clientv3.Event) bool {
+	key := string(event.Kv.Key)
+	return key != headKey && key != refusedKey
 }
 
 // watch returns nil when the watch ends, as it does if etcd has compacted what comes next.
