@@ -13,7 +13,7 @@ import (
 
 func TestAnUntrustedBorrowerTakesNoTurnAtTheDisk(t *testing.T) {
 	t.Parallel()
-	s := newLeasedStreet(t)
+	s := newLeasedStreet(newOrigin(t))
 	hasQueued := false
 	lender := &leases{embargo: s.site(0, s.granting).leases.embargo, lending: wire.NewGate(0, 0, func() { hasQueued = true })}
 	request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), httptest.NewRecorder()
