@@ -27,6 +27,7 @@ The largest types are now `origin.service` with 132 methods, `serve.Scheduler` w
 | The leader's allowances for old access points | It held back rungs and heirs, and rewrote singles as gaps, for those that could not read them. All of 04da27c can. Access points still report their versions, since a leader of 04da27c goes by them |
 | The test for a refused credential | It stood five times, and is now `wire.CredentialRefused` |
 | The wait in `wire.Gate` | It stood twice |
+| The drill's nginx peer | [Deleted](earlier-drills.md#the-nginx-peer-is-gone) |
 | The patterns of `publish/licence.go` | A list of plain remarks has replaced them, and the file has gone from 146 lines to 90 |
 
 Three small cities simulate to the same JSON before and after, and give the same floors: a plain rush, a street release and a worst evening.
@@ -39,7 +40,6 @@ Three small cities simulate to the same JSON before and after, and give the same
 | Retry loops on cenkalti/backoff | In each of the four that were read, the doubling and the jitter take two to four lines, and setting the library's intervals takes more. The rest of each loop is its own rule for when to stop or start afresh |
 | One log for `trace` and `activity` | They share six lines, which open a file. `activity` is the JSON that users get with `--activity`, and `trace` is what `drill --judge` reads again, so either change would break a format. `transcribe.go` has 93 lines, and much of it adds what a device can't know, such as the scenario's contacts |
 | The simulator's own fill and pull, 1,333 lines | They take their choices from `holder` and `relay`. What differs is that they count bytes in place of copies, and merging that would change every simulated figure |
-| The drill's nginx peer, 412 lines | `drill --nginx` is in 04da27c's manual, and users would gain nothing by losing it |
 | `check/resumed.go` | Only tablets older than 04da27c need it, but it reads histories that they have stored |
 | `plan.Input.SharedLanes` | Only tests set it. They need tables without rungs, to show that a stored one can still be planned from |
 | `trust.NewAuthority`, `backup.Save`, `origin.Restore` and `origin.Salvage` | Only tests call these, 115 times in all. Each has one to five lines |

@@ -187,7 +187,7 @@ func (j *judge) feed(e *trace.Entry) {
 	}
 }
 
-// feedTransfer leaves out the first placement's filling, and titles that the scenario doesn't have.
+// feedTransfer leaves out what began before or after the run, and titles that the scenario doesn't have.
 func (j *judge) feedTransfer(t *trace.Transfer) {
 	row := score.Row{
 		Kind: t.Kind, AP: t.AP, View: t.View, Chunk: t.Chunk.Index, From: t.From,
@@ -207,10 +207,13 @@ func (j *judge) feedTransfer(t *trace.Transfer) {
 			j.pieces = append(j.pieces, row)
 		}
 	}
-	if wanted && row.Start >= 0 {
+	if wanted && row.Start >= 0 && !j.afterRun(t.First) {
 		j.shard.Add(row)
 	}
 }
+
+// afterRun tells the records that a drill's other machines wrote once the first had stopped.
+func (j *judge) afterRun(at trace.Time) bool { return at > j.run.End }
 
 // identify gives a track's place in the scenario, if it has one.
 func (j *judge) identify(track chunk.TrackID) (title int32, rendition uint8, known bool) {
@@ -227,8 +230,7 @@ func (j *judge) rendition(rung int) uint8 { return uint8(j.run.Renditions.First 
 func (j *judge) feedHolds(offerings []*trace.Offering) {
 	slices.SortStableFunc(offerings, func(a, b *trace.Offering) int { return cmp.Compare(a.At, b.At) })
 	since := map[chunk.ID]float64{}
-	// The other machines of a drill stop a little after the first.
-	offerings = slices.DeleteFunc(offerings, func(o *trace.Offering) bool { return o.At > j.run.End })
+	offerings = slices.DeleteFunc(offerings, func(o *trace.Offering) bool { return j.afterRun(o.At) })
 	for i, o := range append(offerings, &trace.Offering{At: j.run.End}) {
 		now, offered := max(o.At.Since(j.run.Zero), 0), make(map[chunk.ID]float64, len(o.Chunks))
 		for _, id := range o.Chunks {
