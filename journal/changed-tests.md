@@ -286,3 +286,10 @@ It also saw 6 to 8 early copies stay short for 1,600 s at a site that is 75 time
 
 ## Shaka's first guess
 `TestStockPlayersDoNoWorseThroughTheTablet` no longer lets Shaka go by Chromium's guess at the link. That is weaker in the runs in which the guess was high: [the figures and the options](quick-start.md#shakas-first-guess).
+A second reading, by a model that had written neither change:
+
+| change | verdict | what was done |
+| --- | --- | --- |
+| 40f4fc74, Shaka's guess | Weaker | The tablet now matches Shaka's better case. `TestAnEarlyFallCostsNoMorePictureThanShakaLoses` holds it to that in virtual time, and `-full -roads early-fall` in Shaka with both guesses. The short form keeps the low guess, since with the high one a pause of 0.6 s fails it |
+| ec6ba1e7, the fall at 4.5 s | Not weaker: at that time the earlier tablet chose the rungs that a real one did | It is that ordinary test now |
+| 054b24a1, the rates in `tablet/start_test.go` | Weaker. The old rates held the limit between 0.44 and 0.64 s, and the new between 0.56 and 1.06. It passed with the limit at 1 s | Two more rates hold it under 0.63 s. The other tests there, and that in `mixed_test.go`, were as strict |

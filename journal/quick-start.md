@@ -93,9 +93,19 @@ In the lowest rung it starts after 1.3 s and loses 0.675. In the next it starts 
 
 | option | on that road | its cost |
 | --- | --- | --- |
-| While the cushion is under 14 s, a step up may take only a third of the link (thin-cushion.diff) | 0.607, in three runs | A steady link gives the full picture later, and three tests of that fail |
+| While the cushion is under 14 s, a step up may take only a third of the link | 0.607, in three runs | A steady link gives the full picture later, and three tests of that fail |
 | Begin one rung higher | 0.607, by arithmetic | A start would take about 1.9 times a cold download, where the aim is 1.5 |
 | **Leave the tablet, and have Shaka use its own default guess** | 0.675 for both | The test no longer meets Shaka's better case, so it is weaker than it was in those runs |
 
 With a guess of 1.6 Mbps Shaka did better in 8 runs of 8, and with its default in none of 8.
-I take steady links to be commoner than ones that fall within six seconds, so the tablet stays. Shaka's better case is a known issue, with a test of its own.
+I take steady links to be commoner than ones that fall within six seconds, so the tablet stays.
+
+### A thinner cushion
+Recorded drives later showed that guess to be wrong: a careful first step up [loses less on three sets of four](recorded-roads.md#as-shipped). With 8.5 s for 14, the full picture still comes with the fourth chunk, and those three tests stand.
+
+| loss | before | now | the best player by itself |
+| --- | --- | --- | --- |
+| a fall at 6 s, in 40 s | 0.675 | 0.606 | Shaka with a guess of 1.75 Mbps, 0.617 to 0.625 |
+| a steady link, in 100 s | 0.059 | 0.085 | hls.js, 0.032 |
+
+The steady road of `-full` failed already, and now fails by more. The two roads are the same for six seconds, so only a start one rung higher would pass both, and that misses the aim for starts.
