@@ -1,5 +1,7 @@
 package fetch
 
+import "math"
+
 // A view that has met no access point for a while is alone with its cellular link. The radio is then
 // unlikely to bring what it waits for, so it does as a player does by itself, whatever the price: it fetches
 // in order, ahead of time, in the best rung that the link keeps up with. That is its cushion against tunnels.
@@ -13,13 +15,15 @@ func (c *cellular) aloneFrom() float64 {
 	if len(c.Ladder) == 1 {
 		return c.Trip.lastMet + oneRungAloneAfter
 	}
+	if c.amongMany() {
+		return c.Trip.lastMet + strandedAfter
+	}
 	return c.Trip.lastMet + aloneAfter
 }
 
 // stepAlone fetches a missing chunk if it is within the cushion, or if the player is to have it next.
 func (c *cellular) stepAlone(now float64, i int32) {
-	aloneFor := now - c.aloneFrom()
-	start := c.Clock.Due(i) - min(aloneLeast+aloneFor, c.Trip.modem.swing.fullCushion())
+	start := c.Clock.Due(i) - c.readAhead(now)
 	if i == c.Clock.Next {
 		start = now
 	} else if len(c.Ladder) > 1 && c.playing == NoRung { // The start will set the clock.
@@ -37,9 +41,21 @@ func (c *cellular) stepAlone(now float64, i int32) {
 	}
 }
 
+// readAhead gives the seconds of cushion that the view aims at.
+func (c *cellular) readAhead(now float64) float64 {
+	districtHasRoom := c.load(c.Ladder.Lowest()) < strandedLoad
+	if c.stranded(now) && districtHasRoom {
+		return strandedMost
+	}
+	return min(aloneLeast+now-c.aloneFrom(), c.Trip.modem.swing.fullCushion())
+}
+
 // sustained gives a chunk in the best rung that the link brings in time and keeps up with.
 func (c *cellular) sustained(now float64, i int32) Part {
 	due := c.Clock.Due(i)
+	if c.stranded(now) && due-now < strandedKept {
+		return Part{i, c.Ladder.Lowest()}
+	}
 	for p := (Part{i, 0}); p.Rung < c.Ladder.Lowest(); p.Rung++ {
 		if c.load(p.Rung) <= c.allowedLoad(now, p) && !c.barred(p.Rung) && c.fits(now, p, due) {
 			return p
@@ -70,11 +86,20 @@ func (c *cellular) feelsSwing(now float64) bool {
 	return c.alone(now) && !c.IsAside && !c.inOutage(now)
 }
 
-// inOutage reports a view that is alone where the origin had access points on its road. One that stays so for
-// long has more likely left the city.
+// inOutage reports a view that is alone where the origin had access points on its road.
 func (c *cellular) inOutage(now float64) bool {
-	const longestCrossing = 1200
 	return now > c.Trip.overdue && now < c.Trip.overdue+longestCrossing
+}
+
+// amongMany reports a view with a ladder that was last in a crowd, with more access points to come.
+func (c *cellular) amongMany() bool {
+	return len(c.Ladder) > 1 && c.Trip.modem.crowd >= strandedCrowd && !math.IsInf(c.Trip.overdue, 1)
+}
+
+// stranded reports a view that is alone, together with more than their district can carry. Its cellular
+// is free until the others have played what they hold, and every byte of that time should go to the lowest rung.
+func (c *cellular) stranded(now float64) bool {
+	return c.amongMany() && now < c.Trip.overdue+longestCrossing
 }
 
 // ridesOut reports a get that is left to run however slow it is, since the cushion may outlast a tunnel.

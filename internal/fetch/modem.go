@@ -12,6 +12,8 @@ const (
 	cellularRoundTrip, shortestSample = 0.06, 0.1
 	// watchEvery is how often a get is checked. Less would measure mostly its round trip.
 	watchEvery = 0.4
+	// crowdKept of a crowd still counts at the next access point, and mostCrowd bounds what one's word can do.
+	crowdKept, mostCrowd = 0.7, 256
 )
 
 // modem is what a tablet knows of its cellular link here and now. It outlives views.
@@ -23,6 +25,8 @@ type modem struct {
 	// to come round, so site comes on top at once, where the access point finds the link slow.
 	price, district, site float64
 	ration                ration
+	// crowd is the largest at the last few access points. All of it turns to cellular if they lose power.
+	crowd float64
 	// These are yet to be told to an access point: the last sample of the rate, the bytes that the link has
 	// brought, and those that were played, counted in the largest rung.
 	measured, spent, watched float64
@@ -31,6 +35,10 @@ type modem struct {
 // hear takes in what other tablets have measured at an access point that has just been joined.
 func (m *modem) hear(load *flow.Load) {
 	m.site = siteSurcharge(load)
+	m.crowd *= crowdKept
+	if float64(load.Crowd) > m.crowd {
+		m.crowd = min(float64(load.Crowd), mostCrowd)
+	}
 	theirs := float64(load.CellularRate)
 	if !(theirs > 0) || math.IsInf(theirs, 1) {
 		return

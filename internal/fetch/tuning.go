@@ -131,6 +131,8 @@ const (
 	thinCushion, thinLoad = 8.5, 0.375
 	// In an outage everyone around is on cellular too, so a view takes only outageShare of that.
 	outageShare = 0.3
+	// A view that has been in an outage for longestCrossing has more likely left the city.
+	longestCrossing = 1200.0
 	// aloneKept of the cushion is kept for a tunnel, since a signal often fades before it is lost. Less buys picture in a dip.
 	aloneKept = 40.0
 	// Each spendOver of the rest allows a load of 1 more, up to mostLoad, at which a chunk still comes within
@@ -147,4 +149,17 @@ const (
 	swingNews, wideSwing = 0.15, 0.075
 	// An empty cushion then takes mostSaved of the link. More trades picture for stalls.
 	mostSaved = 0.5
+)
+
+// With no access point, in a crowd. journal/worst-evening.md has the trials.
+const (
+	// A district's cellular carries the lowest rung for about 5 tablets a site, and its busiest sites then have strandedCrowd.
+	// Less costs picture in a usual power cut.
+	strandedCrowd = 16.0
+	// A view is alone after strandedAfter out of range there. Sooner pays for cellular in each gap of a jam.
+	strandedAfter = 20.0
+	// It reads strandedMost ahead while the lowest rung takes under strandedLoad of its link. On a slower link that
+	// would only take from views with nothing in hand. Up to strandedKept, it takes no better rung.
+	strandedMost, strandedKept = 300.0, 280.0
+	strandedLoad               = 0.15
 )
