@@ -114,6 +114,19 @@ func follow(b *testing.B, in *plan.Input, active *placement.Placement) {
 
 func BenchmarkRelease(b *testing.B) { follow(b, benchCity().input(true), benchCity().first) }
 
+// BenchmarkOneTitle plans the withdrawal of one title.
+func BenchmarkOneTitle(b *testing.B) {
+	c := benchCity()
+	in := c.input(false)
+	gone := in.Tracks[len(in.Tracks)-1].Title
+	in.Tracks = slices.DeleteFunc(slices.Clone(in.Tracks), func(t plan.Track) bool { return t.Title == gone })
+	for b.Loop() {
+		r, err := plan.Replan(in, plan.Fleet{Active: c.first}, plan.Change{TitlesOnly: true})
+		require.NoError(b, err)
+		require.NotNil(b, r.Placement)
+	}
+}
+
 // BenchmarkAnotherDay re-plans with the live part's contacts and views in place of history's.
 func BenchmarkAnotherDay(b *testing.B) {
 	c := benchCity()

@@ -102,10 +102,16 @@ func (s *start) repair(stage Stage) *Result {
 func (r *repair) work() bool {
 	r.progress.review(r.fleetDigest(), r.deficit())
 	r.shed()
-	if r.stage >= Early {
+	if r.stage >= Early && !r.gapsWaitForStep() {
 		r.makeGood()
 	}
 	return r.stage > Settle && r.replace() || sum(r.incoming) > 0
+}
+
+// gapsWaitForStep reports an early round between steps that finds a stand-in for every gap. The next step asks
+// for those gaps anyway, and rounds for them alone would each cost the fleet a switch for a few chunks.
+func (r *repair) gapsWaitForStep() bool {
+	return r.stage == Early && r.now.Table.Rises() && r.due(Early) == 0
 }
 
 // narrowScope marks the early lanes, and those in which there may be stand-ins to shed. Between steps there is room
