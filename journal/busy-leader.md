@@ -42,7 +42,9 @@ Trips are joined, and prices worked out, outside the locks that summaries wait f
 
 ## What is left
 - A cut that displaces a full plan's first link, or a step that a command gave, still begins a chain. On these cores that would miss 20 s. A third of it is `weigh`, which orders the batches.
-- One title still costs the leader about 5 s. It sums all lanes for the old table and the new, where the changed tracks would do.
+- One title still costs the leader about 5 s. The plan itself is 2.2 s of that (`BenchmarkOneTitle`, on the whole city), and has no one cause: lanes 0.9 s, values 0.2, trimming 0.2, and a dozen parts of 0.1.
+  Summing only the changed tracks' lanes for the new table would save 0.45 s of the 0.9 that are wanted, so it was not built.
+- The status waits for a read from etcd's majority, and for a new survey after each decision. Its p99 has been measured only beside agents that fill the same cores, and not traced.
 - The rate of tables has met a full link only in a model.
 - A guide costs 0.28 ms, half of it in `Share.Held`, waiting for memory. At that price 48,000 agents and their tablets need about 14 cores.
 - The agents fetch no map of holders.

@@ -95,7 +95,12 @@ It loses 0.0781, and a plan from nothing 0.0684. The planner's miss is 46.9% aga
 | The lower bid starves the busiest sites | No. With 0.3 that evening loses 0.0795, and the night has 1.22% late for 1.14% |
 | The day's backhaul closes it | Perhaps not. I stopped a whole day after 13.5 hours and 29 processor minutes. The miss was 46.4%, and the gaps had grown from 1.1 to 1.5 TB |
 
-That day also had 155 rounds of early repair in its 3.5 hours of daylight. Those that I read were of about 100 MB or less, and each gained a few chunks. I suspect a busy site that lacks chunks which all must hold, and is asked for 30 s' worth a round.
+That day also had 155 rounds of early repair in its 3.5 hours of daylight. Those that I read were of about 100 MB or less, and each gained a few chunks. I suspected a busy site that lacks chunks which all must hold, and is asked for 30 s' worth a round.
+
+That was wrong. On 100 points, with each round's work printed, such rounds had **no copy missing at all**. They asked 7 to 17 sites for their own gaps, for which others already stood in.
+A round that lets one site off is followed by another, and by day some site is always late. Between steps, an early round now asks for gaps only if a copy is missing, since the next step asks for them anyway.
+In that town the six rounds after a step became four, the last of which only sheds stand-ins, and the bulk began 131 s sooner. `early_short_s` and `viewing_loss` were the same.
+`TestAnEarlyGapThatHasAStandInWaitsForTheNextStep` fails without it.
 
 ## Left
 - Whole days, and the second evening. Gaps that a site has filled ahead may need steps of their own, and the last steps could keep less room free.

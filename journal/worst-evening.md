@@ -39,10 +39,75 @@ So the simulator is right about viewers, at the whole city's size too. The drill
 | The referee refused a few pulls that ended after their source's power, and offers from after the first machine's end | Bytes are timed as they come, and those offers are left out |
 | Judging read every history twice, on one core | Once, and decoded ahead |
 
+## Why it stalls after the cut
+First the limits, from the whole city's contacts and views (`--warmup 600 --scored 1500`). The lowest rung is 0.75 Mbps, so a district's 1,000 Mbps carry 1,270 views.
+The cut darkens 10,500 views, 4,400 of them in one district and 2,900 in the next, and half of their time is in crossings of over 560 s. With nothing in hand they would stall about 4% of the evening.
+So all turns on what views hold when the power goes, or bring in. A view that begins in the dark has nothing.
+
+A full district slows every link alike, to a thirtieth in the trials below. The weakest twentieth of sites give 0.04 of 24 Mbps at the best of times, so a first chunk of 375 kB takes 90 s there.
+That is the slow starts. No tablet can mend it, since the others that it would have to displace are about to stall.
+
+`--kind worst` on 600 points stalls 0.004%, and 0.02% in the drill's form, since its dark area is a sixth of one district. The trial cities are street rushes with districts of 40 sites, whose 60 sites around the busiest lose power:
+
+| city | points; vehicles | a district's Mbps | cut at; run's end |
+| --- | --- | --- | --- |
+| A, seed 2 | 600; 2,000 | 140 | 180 s; 1,080 |
+| B, seed 2 | 600; 2,000 | 75 | 480; 1,080 |
+| D, seed 3 | 500; 3,500 | 167, which is the real city's for each site | 380; 900 |
+
+I sampled every view each 2 s. In D's worst minute 57 of the 181 views that had begun in the dark were waiting, 32 of the 521 that the cut had caught, and 8 of the 608 that drove in later.
+And in the first 100 s the districts were not yet full, and spent over half of their bytes in the dark on better rungs.
+
+| stall, and `viewing_loss` | A | B |
+| --- | --- | --- |
+| as it was | 1.19%, 0.452 | 1.52%, 0.323 |
+| bid for the lowest rung of a whole dark stretch ahead | 1.14%, 0.502 | |
+| only the lowest rung in an outage | 1.05%, 0.455 | 1.39%, 0.320 |
+| that, and read 30 s ahead in place of 60 | 1.35%, 0.462 | |
+| read 300 s of the lowest rung ahead | 1.49%, 0.473 | |
+| that, but only while it takes under 0.15 of the link | 0.89%, 0.449 | 1.32%, 0.317 |
+| and the bids of the second row | | 1.35%, 0.358 |
+| in place of those: from 10 s out of range, after a crowd of 8 | 0.75%, 0.443 | 1.06%, 0.310 |
+| **as built:** from 20 s, after a crowd of 16 | 0.97%, 0.448 | 1.40%, 0.320 |
+
+My first guess was that views drive in unprepared, since the forecast counts on cellular at dark sites. They come with 200 to 430 s in hand, and bidding for more only costs picture.
+My second was that a deeper cushion is always better. In a full district the strong signals build it out of the weak ones' stalls.
+Holding the mending of chunks to 0.3 of the link, which the three rows before the last also did, gained nothing (1.06% for 1.07%), and is left out.
+
+A crowd of 8 cost a usual power cut 0.005 of loss, so it is 16, at which a real district is full. That left how soon a view takes itself for stranded:
+
+| seconds out of range | D: stall, starts' p99 | a rush with no cut: loss, cellular load |
+| --- | --- | --- |
+| as it was | 1.69%, 35 s | 0.2839, 0.039 |
+| 10 | 1.12%, 32 s | 0.2847, 0.044 |
+| 15 | 1.16%, 33 s | 0.2841, 0.040 |
+| **20** | 1.23%, 34 s | 0.2838, 0.040 |
+
+I had chosen 15. On seed 1 that cost the rush 0.0009 and 0.002 of cellular load, every evening, so it is 20, and seed 1 is no clean test of that number. One run each:
+
+| seed 1: loss, stall, starts' p99 | before | now |
+| --- | --- | --- |
+| D | 0.583, 4.46%, 91 s | 0.571, 3.91%, 56 s |
+| street evening, 400 points | 0.1672, 0, 2.3 s | 0.1668, 0.0001%, 2.3 s |
+| its rush | 0.2071, 0.0006%, 2.4 s | 0.2077, 0.0006%, 2.4 s |
+| its cut | 0.1874, 0.001%, 2.5 s | 0.1876, 0.002%, 2.5 s |
+
+## Why superseding is left as it is
+Each round needs a new answer from every site, which takes 3 to 5 s at 12,000. With a site failing every 1.5 s the drill took 16 rounds and 85 s, and during the cut 13 and 70 s.
+That is just what chance gives. A placement names its sites before they answer, so a round succeeds only if none fails between its last word and its next: e^(-4/1.5), or one in 14.
+
+| option | why not |
+| --- | --- |
+| Readiness for an unchanged share carries over | [That was a bug](bug-superseding-activates-on-old-reports.md). The promise is a site's word from after the placement was prepared |
+| The active record lists the sites that did not answer | It would end in one round. But the placement would then be settled after the answers, and nobody would have been asked to keep the last copies of those left out. Older nodes would also read it as requiring them |
+| Leave out the sites that are likely to fail next | Single failures give no sign, and in a cut it would drop sound sites' copies where they are needed most |
+| Shorter rounds | The only safe way: 2 s would take 4 rounds. It needs placements that are stored and loaded as differences |
+
+The old placement serves meanwhile, and a cut's repair displaces the rounds: it was pending 14 s after the last loss. The drill's single failures are also packed into minutes. At one a minute, 15 rounds in 16 succeed.
+
 ## What is left
-- **A placement can be superseded many times over.** Each round needs a new answer from every site, which takes 3 to 5 s at 12,000. With a site failing every 1.5 s it took 16 rounds and 85 s. During the cut it took 13 and 70 s, and the cut's own repair was pending 14 s after the last loss.
-  Readiness for an unchanged share could carry over, but [that was once a bug](bug-superseding-activates-on-old-reports.md).
-- **Starts after the cut.** Their p99 passes 30 s in the drill and the simulator alike. I have not traced it. The dark district's cellular is the suspect.
+- **The stalls and starts after the cut** are eased, and not cured. What would cure them is minutes of the lowest rung in every view of a jam, before any cut, which [costs the usual rush its picture](jams.md#the-unseen-jam-again-triage-and-a-warning). Or batteries at the corridor's sites.
+- Lit sites in a district that is mostly dark stall too, from about six minutes after the cut: a fifth of D's stalls at its end. I have not traced that.
 - The drill's tablets buy more of the smallest rung than the simulator's in the first three minutes. After that the two agree, until the cut.
 - The referee refuses five rows at 12,000: three pieces outside their contacts, and two pulls from a site that had no offer of the chunk. The one of those that it shows is from 20 s after the run, when offers are no longer logged.
 - Would 120 sites a machine, in place of 200, end the given-up requests?
