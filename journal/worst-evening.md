@@ -9,7 +9,8 @@ The 3,000 held, and left this: its three origin nodes were a third busy and had 
 Do nodes that only serve carry four times that, and does the leader keep up with 12,000 real sites? At 200 sites or 2,300 vehicles a machine, that takes 104, and one to judge.
 
 The first 12,000 left its violations unexplained: were they the product's, or those of crowded and starved machines? Two drills need a machine that does nothing else,
-so one of 32 cores answers first: the street rush on 1,000 processes, and the shipped programs unscaled on a quarter of a core each. It also takes the 48,000 agents, which need over half of it. The 12,000 then run again on the final code, with fewer sites to a machine.
+so one of 32 cores answers first: the street rush on 1,000 processes, and the shipped programs unscaled on a quarter of a core each. It also takes the 48,000 agents, which need over half of it. The 12,000 then run again, with 150 sites to a machine in place of 200.
+Eleven more machines simulate the whole city meanwhile. Those runs need over 100 GB together, and more than a processor hour each.
 
 ## The runs
 Each is the drill's figure and then the simulator's. [The manual](../docs/performance/drills.md#the-worst-evening) has the command and the larger two.
