@@ -4,9 +4,9 @@
 
 ## What each release stored
 
-Each of 33f0191, 286abc0, 1d9dda6, ad3c5b3 and 04da27c was built, and ran three origin nodes, four access points and a tablet, once on disks and once on a SeaweedFS bucket. It published six versions, withdrew one title, purged another, played and made a backup. Its nodes and access points were then killed, and be947ecc started on the folders.
+Each of 33f0191, 286abc0, 1d9dda6, ad3c5b3 and 04da27c was built, and ran three origin nodes, four access points and a tablet, once on disks and once on a SeaweedFS bucket. It published six versions, withdrew one title, purged another, played and made a backup. Its nodes and access points were then killed, and be947ecc started on the folders. All ten runs were repeated with 6d35d4f5.
 
-| read back, byte for byte | in each of the 10 runs |
+| read back, byte for byte | in each of the 20 runs |
 | --- | --- |
 | the access points' offers and copies, before any origin runs | 360 copies |
 | the tablet's view, with no link (since 1d9dda6, the first to keep views) | 8 chunks |
@@ -27,14 +27,15 @@ Throughout, three operators published, republished, changed dates, withdrew, pur
 | 3 nodes, bucket | 128 | 421,384 | 1,412 | 1 | 790 | 0 | 6 |
 | 5 nodes, and 22 faults of access points | 154 | 529,112 | 1,439 | 1 | 168 | 0 | 3 |
 | 3 nodes, bucket, another seed | 131 | 493,039 | 1,216 | 0 | 49 | 36 | 19 |
+| the same with 6d35d4f5, for be947ecc | 117 | 526,192 | 1,240 | 0 | 105 | 11 | 16 |
 
-No byte was wrong, no look-up was stale, no title was lost, and no view failed to begin. No command failed, but for seven of the documented refusal of two publishers at once. The checker did not pass any run, though, so each complaint was traced:
+No byte was wrong, no look-up was stale, no title was lost, and no view failed to begin. No command failed, but for eleven of the documented refusal of two publishers at once. The checker did not pass any run, though, so each complaint was traced:
 
 - **A closed title.** An earlier access point or tablet shows no [pass](embargo.md), so an upgraded node gives it nothing of a title that is withdrawn or outside its dates. All three cut views were on earlier tablets. The changelog said so already.
 - **A version that an earlier node replaced** is closed at once, where one that an upgraded node replaces stays open for a day. This was not known. The earlier record doesn't say whether that version was ever open, and to assume it would give away a cut that was replaced under embargo. So it is now an upgrade step: republish nothing from a film's length before the first node until the last.
-- **Relays that end after 0.9 s with no byte** also occur with 04da27c alone, at least 5 of 4,791. That is the time in which a site takes a silent tablet for gone, and the probes send no sign of life. Why those pulls took so long was not traced.
-- **Purged versions** are no longer offered to a tablet or served, 50 times in all. The checker predates that rule. Two more refusals were of a withdrawn title, to a probe that had reconnected without its pass. One stop was not orderly, since the script sent its signal at the moment of a start.
-- **Viewing time seemed lost** in three runs, up to half of a title's. My guess was the new meter's reading of the old one's file. That was wrong: 04da27c alone does the same, and the time was still in the spools. A statement holds 48 entries, and the rest follow five minutes later, while the script waited 13 s. The last run waited, and every title's time was right.
+- **Relays that end after 0.9 s with no byte** also occur with 04da27c alone, at least 5 of 4,791. That is the time in which a site takes a silent tablet for gone, and the probes send no sign of life. Why those pulls took so long was not traced: 99.7% of the others took under 0.25 s.
+- **Purged versions** are no longer offered to a tablet or served, 57 times in all. The checker predates that rule. Five more refusals were of a closed title, to a probe that had reconnected without its pass. One stop was not orderly, since the script sent its signal at the moment of a start.
+- **Viewing time seemed lost** in three runs, up to half of a title's. My guess was the new meter's reading of the old one's file. That was wrong: 04da27c alone does the same, and the time was still in the spools. A statement holds 48 entries, and the rest follow five minutes later, while the script waited 13 s. The last two runs waited, and every title's time was right.
 
 ## Changed tests
 
