@@ -2,8 +2,10 @@
 package upstream
 
 import (
+	"context"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // Each route takes one of etcd's own requests, and gives its answers, each after its length.
@@ -25,6 +28,9 @@ const (
 	maxRequestBytes = 2 << 20
 	// pulseEvery is the longest that a sound watch says nothing.
 	pulseEvery = 250 * time.Millisecond
+	// A watch's node must find a majority each majorityEvery, within majorityWait, which outlasts an election.
+	majorityEvery = 500 * time.Millisecond
+	majorityWait  = 3 * time.Second
 )
 
 // A Lender is a voting node's end. It has only a node's own client, so it gives nothing that the node would not trust.
@@ -81,7 +87,7 @@ func (l Lender) serveTxn(w http.ResponseWriter, r *http.Request) error {
 	return l.write(w, (*pb.TxnResponse)(answer.Txn()))
 }
 
-// serveWatch ends when this node's own watch would: without a leader, or after a compaction.
+// serveWatch ends when this node has lost its majority, or after a compaction.
 func (l Lender) serveWatch(w http.ResponseWriter, r *http.Request) error {
 	var request pb.RangeRequest
 	if err := readRequest(r, &request); err != nil {
@@ -90,7 +96,17 @@ func (l Lender) serveWatch(w http.ResponseWriter, r *http.Request) error {
 	if len(request.GetKey()) == 0 {
 		return wire.Errorf(http.StatusBadRequest, "a watch needs a key")
 	}
-	ctx := clientv3.WithRequireLeader(r.Context())
+	ctx, end := context.WithCancel(clientv3.WithRequireLeader(r.Context()))
+	var checker sync.WaitGroup
+	defer checker.Wait()
+	defer end()
+	checker.Go(func() {
+		for pause.For(ctx, majorityEvery) {
+			if !l.hasMajority(ctx, string(request.GetKey())) {
+				end()
+			}
+		}
+	})
 	changes := l.Etcd.Watch(ctx, string(request.GetKey()), clientv3.WithRange(string(request.GetRangeEnd())), clientv3.WithRev(request.GetRevision()))
 	pulse := time.NewTicker(pulseEvery)
 	defer pulse.Stop()
@@ -106,4 +122,16 @@ func (l Lender) serveWatch(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+// hasMajority makes a linearizable read. A node that is cut off hears of no change, and an embedded etcd keeps its watches open.
+func (l Lender) hasMajority(ctx context.Context, key string) bool {
+	ctx, cancel := context.WithTimeout(ctx, majorityWait)
+	defer cancel()
+	for {
+		_, err := l.Etcd.Get(ctx, key)
+		if err == nil || !pause.For(ctx, pulseEvery) { // A change of leader fails a read at once.
+			return err == nil
+		}
+	}
 }
