@@ -245,12 +245,3 @@ func (j *Job) newTitles(table *placement.Table) (titles []uint64) {
 	slices.Sort(titles)
 	return slices.Compact(titles)
 }
-
-func meanShare(p *placement.Placement) int64 {
-	const sample = 16
-	var bytes, n int64
-	for ap := 0; ap < len(p.Shares); ap += len(p.Shares)/sample + 1 {
-		bytes, n = bytes+p.Shares[ap].Bytes(), n+1
-	}
-	return bytes / max(n, 1)
-}
