@@ -17,6 +17,7 @@ The floors: a loss takes 11 s to show, and 49 s if the leader dies just then. A 
 | A cut in a release's first step began a chain to that step | The step is dropped, and planned again | 17.8 s to plan | 7.0 s, beside the step's tables |
 | A collection stood a node still for 0.5 s in every 6, with 20,000 agents | Half a megabyte of garbage for each stream | 72 guides shed a second, and their p99 46 ms | one in 43 s; 31 shed, and 31 ms. It costs 2.7 GB a node |
 | Collections were a third of what one title costs the leader | The same | withdrawing 6.7 s, and publishing 5.6 | 4.2 and 5.9 s, so within the noise of one run |
+| Each plan listed every chunk of 16 shares, only to tell operators a size | One walk through the table sizes them all | 0.6 s in the profile; publishing 5.9 s | 0.1 s; publishing 4.7 and withdrawing 4.2. The rest of that fall may be noise |
 
 These were not measured alone: shares are encoded and decoded side by side, a band's lanes are summed in rows, and a survey is taken half as often.
 Trips are joined, and prices worked out, outside the locks that summaries wait for. A cold leader has 10 s for each title's manifest, in place of 3 s for all.
@@ -42,8 +43,8 @@ Trips are joined, and prices worked out, outside the locks that summaries wait f
 
 ## What is left
 - A cut that displaces a full plan's first link, or a step that a command gave, still begins a chain. On these cores that would miss 20 s. A third of it is `weigh`, which orders the batches.
-- One title still costs the leader about 5 s. The plan itself is 2.2 s of that (`BenchmarkOneTitle`, on the whole city), and has no one cause: lanes 0.9 s, values 0.2, trimming 0.2, and a dozen parts of 0.1.
-  Summing only the changed tracks' lanes for the new table would save 0.45 s of the 0.9 that are wanted, so it was not built.
+- One title still costs the leader 4 to 5 s. The plan itself is 2.2 s of that (`BenchmarkOneTitle`, on the whole city), and has no one cause: lanes 0.9 s, values 0.2, trimming 0.2, and a dozen parts of 0.1.
+  Summing only the changed tracks' lanes for the new table would save 0.45 s, and was not built.
 - The status waits for a read from etcd's majority, and for a new survey after each decision. Its p99 has been measured only beside agents that fill the same cores, and not traced.
 - The rate of tables has met a full link only in a model.
 - A guide costs 0.28 ms, half of it in `Share.Held`, waiting for memory. At that price 48,000 agents and their tablets need about 14 cores.

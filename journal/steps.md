@@ -102,8 +102,27 @@ A round that lets one site off is followed by another, and by day some site is a
 In that town the six rounds after a step became four, the last of which only sheds stand-ins, and the bulk began 131 s sooner. `early_short_s` and `viewing_loss` were the same.
 `TestAnEarlyGapThatHasAStandInWaitsForTheNextStep` fails without it.
 
+## Whole days
+`bench/nights.sh` with `day`, on 400 points, takes about an hour of processor time a day, and three days were run. None had a violation, or left a backlog. The first ran before the change above.
+
+| | evening 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| `viewing_loss`; planned from nothing | 0.0687; 0.0670 | **0.0714**; 0.0641 | **0.0916**; 0.0855 |
+| idle while copies are wanted | 1.4% | 4.1% | **10.4%** |
+
+| the second day | early rounds; those by day | its own peak | the evening after; from nothing |
+| --- | --- | --- | --- |
+| before that change | 243; 176 | 0.0480 | 0.0691; 0.0636 |
+| with it | 117; 58 | 0.0485 | 0.0714; 0.0641 |
+| and a bulk round ends after an hour | | 0.0471 | 0.0691; 0.0645 |
+
+The evening's miss is mostly one round. After the last step, the bulk asks for 1.2 TB, of which a quarter comes in its first hour. A round waits for two thirds of its bytes, so in the first row it was pending for eight hours.
+It ended just before the day did. In the second row it had not ended, which I take to be why that evening is worse.
+Ending it each hour meets the aim on this one day. It is not built, since it has not been tried on a cut or under the fault schedules. That row's tablet is also a later one.
+
 ## Left
-- Whole days, and the second evening. Gaps that a site has filled ahead may need steps of their own, and the last steps could keep less room free.
+- Runs of small early rounds still occur after a step, a dozen or more of about 100 MB. I have not traced which copy they lack.
+- Seven whole days, and the long bulk round. Gaps that a site has filled ahead may need steps of their own, and the last steps could keep less room free.
 - The whole city's night. 2,000 points take 52 processor minutes, and 184 of their 204 placements are small rounds of early repair. Viewers alone would take the whole city about 2.6 hours.
 
 ## Tests that changed

@@ -41,6 +41,8 @@ So the simulator is right about viewers, at the whole city's size too. The drill
 | Judging read every history twice, on one core | Once, and decoded ahead |
 
 ## Why it stalls after the cut
+Simulated at full size before the change below, the evening stalled 2.2%, where the aim is 0.2%, and its starts' p99 was 26 s. It lost 0.526, against the peer's 0.768. Views that never entered the dark area stalled 0.09%.
+
 First the limits, from the whole city's contacts and views (`--warmup 600 --scored 1500`). The lowest rung is 0.75 Mbps, so a district's 1,000 Mbps carry 1,270 views.
 The cut darkens 10,500 views, 4,400 of them in one district and 2,900 in the next, and half of their time is in crossings of over 560 s. With nothing in hand they would stall about 4% of the evening.
 So all turns on what views hold when the power goes, or bring in. A view that begins in the dark has nothing.
