@@ -34,8 +34,7 @@ type packer struct {
 }
 
 // pack returns when ctx ends.
-func (s *service) pack(ctx context.Context) {
-	c := s.keepers[0].custodian.(*bucketCustodian)
+func (c *bucketCustodian) pack(ctx context.Context) {
 	p := &packer{bucketCustodian: c}
 	select {
 	case p.done = <-c.packedAtStart:

@@ -95,13 +95,16 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			group.Go(func() error { k.keep(ctx); return nil })
 			group.Go(func() error { k.scrub(ctx); return nil })
 			group.Go(func() error { k.watchPacks(ctx); return nil })
-			if shared, isBucket := k.custodian.(*bucketCustodian); isBucket {
+			shared, isBucket := k.custodian.(*bucketCustodian)
+			if isBucket {
 				group.Go(func() error { shared.relieveSweepers(ctx); return nil })
+			}
+			if isBucket && k.name == catalogue.Titles {
+				group.Go(func() error { shared.pack(ctx); return nil })
 			}
 		}
 		if n.config.S3 != nil {
 			group.Go(func() error { return s.watchBucket(ctx) })
-			group.Go(func() error { s.pack(ctx); return nil })
 		}
 		n.guard.Revocations.Also.Store(new(s.ahead.revoked))
 		group.Go(func() error { s.followPeers(ctx); return nil })
