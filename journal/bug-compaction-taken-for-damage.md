@@ -21,3 +21,9 @@ The latest revision is always hashed afresh.
 ## Cost
 
 None.
+
+## Two compactions in a row
+
+A comparison was made twice, since a compaction may fall between the nodes' answers. With one in each, both peers agreed on another digest, and a sound node threw its metadata away.
+Ten minutes apart, that was out of reach. `--keep-receipts` can bring them to 15 s apart. More attempts would only have made it rarer.
+Now a comparison during which the node's own history was compacted confirms nothing and accuses nobody. `TestACompactionDuringEachComparisonIsNoDamage` failed without that.

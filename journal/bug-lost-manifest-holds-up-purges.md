@@ -24,6 +24,9 @@ fits all else that the node knows, and names it. And the title may still need it
 
 The wait costs only room, and one command ends it.
 
+That command could fail, as the test below did once under load. Each attempt to sweep stopped counting the lost title's chunks before it met the manifest,
+so a commit at that moment was told to upload them again. After a failure, a sweep now begins only once every manifest can be read. No test forces that moment.
+
 ## Test
 
 `TestKnownIssueALostManifestHoldsUpPurges` in internal/origin.
