@@ -98,3 +98,5 @@ The lookup alone went from 12 to 43 ms. Whether the cores or the size did that i
 
 - `HEALED` waits 20 s for one core to read the whole index.
 - At four times the catalogue, the outlines take 1.3 GB and the filter 0.3. That was not run: it needs over 32 GB of disk, and about 20 were free.
+- `TestAimedDamageToAStoppedNode` failed once, among 16 tests with the race detector and other work on six cores. A healed node could not catch up within its second,
+  and gave a revoked operator 503 where the test wants 403. Other tests logged five timeouts in the same five seconds. Neither the test nor that second was changed.
