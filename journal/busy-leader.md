@@ -49,3 +49,18 @@ Trips are joined, and prices worked out, outside the locks that summaries wait f
 - The rate of tables has met a full link only in a model.
 - A guide costs 0.28 ms, half of it in `Share.Held`, waiting for memory. At that price 48,000 agents and their tablets need about 14 cores.
 - The agents fetch no map of holders.
+
+## With 48,000 agents
+On a quiet machine the origin went through an activation, 1,000 revocations and its leader's death with no failed start ([the figures](../docs/performance/control-plane.md#with-tablets-and-consoles)).
+The status misses its p99. Its slow answers came in bursts of a second or two, 30 to 38 s apart, which looks like the leader's garbage collector. I did not confirm that.
+For 26 s after the death, 20 new connections were closed at once. That machine allows a node 12,500 connections, and four nodes then had the 48,000, so a full node is the likely cause.
+
+### Before, on seven busy cores
+
+| | target | 12,000 agents | 20,000, which fill the cores |
+| --- | --- | --- | --- |
+| starts that failed | 0 | 0 | **2** |
+| sound sites taken for dead | 0 | 0 | 0 |
+| the status on a new connection, p50 and p99 | 100 ms at p99 | 25 and **167 ms** | 118 and **2,470 ms** |
+| guides a second when steady: answered, shed, and their p99 | | 2,993, 0 and 6 ms | 4,981, 31 and 31 ms |
+| the leader is killed: another answers, and all are up | 5 and 30 s | 3.4 and 4.1 s | 3.8 and 15.3 s |

@@ -265,3 +265,39 @@ The simulated whole `evening` was 3.08% late at v0.1.0 ([today](../docs/performa
 ## The nginx peer is gone
 `roadside drill --nginx` existed to check the simulator's `lru` peer against a real cache, and had done so. It needed its own vehicles and its own origin, 640 lines that had to follow every change to a tablet's choices.
 Commit be947ec is the last that has it. The benchmarks still compare with nginx.
+
+## The first worst evenings, and a rush of 300 points
+
+| access points; vehicles | machines of 8 cores | violations | `viewing_loss` | late | stall | `broken_admissions` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,000; 15,000 | 26 | 0 | 0.628, 0.611 | 73.3%, 73.4% | 1.2%, 0.9% | 1.4%, 0.4% |
+| **12,000; 60,000** | 104 | **7,788** | 0.712, 0.695 | 72.4%, 72.2% | 3.8%, 3.5% | **2.9%**, 0.4% |
+
+No chunk was wrong. All the violations were of "a prompt no", among 49 million checks. Of the silences that were too long, 99% were on 3 of the 26 machines with vehicles, during the warm-up.
+The machines with access points were over half busy. The aims of no violation and 0.3% of broken admissions are missed.
+The referee refused 5 rows of the larger log. Of the smaller it refused 10 pulls, and the offers from after the run.
+[The journal](worst-evening.md) has the causes that are known.
+
+| at 12,000 | processes | cores in all | the busiest | most memory |
+| --- | --- | --- | --- | --- |
+| access points | 12,000 | 188 | 0.12 | 175 MB |
+| vehicles | 26 | 43 | 2.6 | 4.3 GB |
+| origin nodes that vote | 5 | 6.4 | 1.7 | 4.0 GB |
+| [those that only serve](../docs/serving-nodes.md) | 13 | 14 | 1.3 | 1.6 GB |
+
+| the slowest 1% of starts at 12,000, in the minute of | the release, and every view's start | the rush alone | the cut | the leader's death |
+| --- | --- | --- | --- | --- |
+| seconds | 10.4, 5.1 | 5.2, 8.7 | 11.4, 15.3 | 31.8, 36.5 |
+
+They had reached 25.8 s in the minute before the leader died.
+
+### The street rush
+
+The small form of the reference scenario with 300 points, 1,500 vehicles, and 400 titles of 300 chunks of 12 kB, for 180 + 720 s. It ran at 9669976 on four machines
+of 8 cores, each under half busy, with `--machines` and `--drivers 1`.
+
+| violations | `viewing_loss` | late | stall | cellular load | `start_wait_p99_s` | `broken_admissions` | `verdict_p99_ms` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 0.328, 0.329 | 48.1%, 48.4% | 0.003%, 0.00% | 0.038, 0.043 | 2.4, 2.5 | 0.21%, 0.15% | 40, 10 |
+
+It played 283,627 chunks, none wrong, and no request was given up.

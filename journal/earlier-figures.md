@@ -152,3 +152,63 @@ On fading links the radios' floor is 0.11% (`roadside floor`): what is short is 
 
 The whole fading evening, an hour with reading and planning, takes 184 s and 4,130 processor seconds on a 32-core x86-64 machine (AMD EPYC; one run, 3eef413).
 [Larger cities, and more vehicles](four-times.md#the-runs-in-full), have a page of their own.
+
+## Other evenings, budgets and cities
+
+The manual had these at be947ec. "This release" and "today" mean that commit.
+
+The best peer is `random` with the `greedy` tablet. An independent referee worked out the same figures from our logs of the plain and street evenings, the street rush and the short rides,
+and found nothing that the contacts, link rates and disks rule out. The street evening is of this release. The rush, and the plain evening with one rendition, lack its last rules for starts and its deeper plans. Their peers have today's charges, but not the quicker start. The other rows are from earlier builds, whose rules move the loss by up to 0.007. The referee last checked the street evening's log without those rules.
+*Egress* is `origin_egress_load`, what the origin itself sends. The rest of the origin load is relayed [between access points](../docs/neighbours.md).
+
+### With a ladder
+
+| scenario | viewing loss | reduced | stall | worst 1% of views | start, p99 | cellular load | late | origin load | egress |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| street evening | **0.083** | 19.9% | 0.002% | 1 s | 2.6 s | 0.030 | 20.9% | 0.432 | 0.099 |
+| with `random`, `greedy` | 0.223 | 30.0% | 0.009% | 6 s | 2.9 s | 0.030 | 30.2% | 0.457 | 0.460 |
+| with rides of 300 s | 0.158 | 30.8% | 0.003% | 1 s | 2.9 s | 0.029 | 31.3% | 0.507 | 0.102 |
+| with no cellular in a tenth of the city | 0.094 | 20.6% | 0.023% | 14 s | 6.5 s | 0.030 | 21.8% | 0.429 | 0.093 |
+| street rush | 0.182 | 29.2% | 0.003% | 2 s | 2.7 s | 0.030 | 29.9% | 0.422 | 0.093 |
+| a jam where the history shows none | 0.297 | 37.3% | 1.03% | 352 s | 9.9 s | 0.030 | 38.2% | 0.368 | 0.081 |
+| with a release begun as the window opens | 0.140 | 29.5% | 0.002% | 2 s | 3.1 s | 0.030 | 30.0% | 0.428 | 0.205 |
+| plain evening | 0.010 | 2.1% | 0% | 0 s | 1.8 s | 0.030 | 5.0% | 0.450 | 0.076 |
+
+The placement miss of the street evening is 47%, and the peer's 53%. Where there is no cellular in a tenth of the city, the lowest rung alone stalls 0.027%.
+The unseen jam is `roadside city --kind rush --street --unseen-jam`. Its worst sites have 150 to 570 tablets each. Its row is without [triage](../docs/delivery.md#the-floor) and the main corridors' floor. With them, and `--warmup 600 --scored 1400`, it stalls 0.79%, and its worst 1% of views 231 s.
+
+| `--cellular-budget` on the street evening | 0.01 | 0.03 | 0.1 |
+| --- | --- | --- | --- |
+| our loss, and cellular load | 0.112, 0.010 | as above | 0.084, 0.061 |
+| the peer's | 0.292, 0.011 | as above | 0.196, 0.057 |
+
+Neither spends all of a budget of 0.1.
+
+### One rendition
+
+| plain evening | late | placement miss | stall | start, p99 | cellular load | origin load | egress |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ours | **3.00%** | 34.8% | 0.16% | 4.3 s | 0.037 | 0.483 | 0.085 |
+| `random`, `greedy` | 12.26% | 43.1% | 5.73% | 9.9 s | 0.058 | 0.536 | 0.538 |
+
+Of our 3.00 points, 2.46 have no copy within reach and no free backhaul. What is short is the centre's backhaul and disks.
+
+### Unlike cities
+
+`bench/cities.sh` writes twelve cities of 400 access points, each as crowded as the real centre. Those from *ample* on were kept out of fitting. Each cell is the viewing loss, and the cellular load.
+
+| city | default budget | a larger one | the best rung pinned |
+| --- | --- | --- | --- |
+| street | 0.176, 0.031 | | 0.33 or more |
+| jam | 0.508, 0.044 | 0.414, 0.089 | **0.422**, 0.084 |
+| unseen jam | 0.441, 0.051 | 0.380, 0.091 | 0.543, 0.041 |
+| short rides | 0.098, 0.028 | | 0.121, 0.144 |
+| standing vehicles | 0.241, 0.031 | 0.192, 0.068 | 0.33 or more |
+| no history | 0.309, 0.048 | | 0.336, 0.050 |
+| thin cellular | 0.155, 0.027 | | 0.33 or more |
+| ample cellular | 0.032, 0.021 | 0.017, 0.068 | **0.002**, 0.102 |
+| slow joins | 0.067, 0.023 | 0.016, 0.112 | **0.021**, 0.147 |
+| other rungs | 0.265, 0.032 | 0.206, 0.057 | 0.27 or more |
+| power cut | 0.215, 0.048 | 0.165, 0.075 | 0.33 or more |
+
+None of these stalls over 0.01%. A pinned rung is not held to the budget, and wins only by spending two to six times as much on cellular. The twelfth city has one rendition, and is 5.0% late.

@@ -291,3 +291,7 @@ with 8,000 titles:
 | --- | --- | --- | --- | --- | --- | --- |
 | another day's contacts and views | none | 0 | | | 32.7% | 32.3% |
 | a release of 1,500 titles | 18.8% | 4 | 1.10 | 6.5 kB | 31.1% | 31.0% |
+
+## The worst evening in small cities
+
+On 1,000 points the approaches were active 168 s after the cut began, and early chunks were repaired after 538 s and 228 GB. On 400 points with seed 2 that took 61 and 521 s.

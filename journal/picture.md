@@ -248,3 +248,18 @@ That is 7% less loss than the merged code, as the stand-in foretold. But it is o
 so it ranks today's changes rightly and round 2's tablet perhaps not. Its vehicles are in range 96% of the time, and the whole city's 92%. The 34 lightest districts now play 5.3% of their time in a smaller rung, for round 1's 4.8%.
 
 Next: give the stand-in gaps, or run round 1's tablet on today's plan at full size. Also damp the price of cellular. The window's first minute loses 0.063 and its twelfth 0.087, which looks like the swing that we saw on 1,000 points.
+
+### The whole city on the finished code
+[The manual](../docs/performance/city.md) has the runs at 6d35d4f. Every aim for the whole city is missed:
+
+| | measured | aim |
+| --- | --- | --- |
+| street evening: loss, late, starts' p99 | 0.0837, 21.0%, 2.55 s | 0.070, 18%, 2 s |
+| plain evening: late | 2.92% | 2.2% |
+| short rides, poor forecasts and a crowded centre: loss | 0.1956, for 04da27c's 0.1963 | 12% less |
+| 128 GB: the street's loss, and the plain evening's late share | 0.052, 1.49% | 0.045, 1% |
+| the unseen jam: stall, and its worst 1% of views | 0.61%, 190 s | 0.5%, 150 s |
+| announced | 0.17% | 0.1% |
+
+The third row is the lesson. On 400 points that city had gained 12.6%, and at full size it gains nothing, and is a point later (39.5% for 38.5%). A stand-in can't vouch for the whole city.
+The street evening has lost 0.001 since round 3. The rules for stranded crowds and for lone views came between, and I did not run them apart.

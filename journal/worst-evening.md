@@ -13,7 +13,7 @@ so one of 32 cores answers first: the street rush on 1,000 processes, and the sh
 Eleven more machines simulate the whole city meanwhile. Those runs need over 100 GB together, and more than a processor hour each.
 
 ## The runs
-Each is the drill's figure and then the simulator's. [The manual](../docs/performance/drills.md#the-worst-evening) has the command and the larger two.
+Each is the drill's figure and then the simulator's. [The manual](../docs/performance/drills.md#the-worst-evening) has the command, and [the larger two are here](earlier-drills.md#the-first-worst-evenings-and-a-rush-of-300-points).
 
 | points | `viewing_loss` | late | violations | broken admissions | core-hours borrowed |
 | --- | --- | --- | --- | --- | --- |
@@ -39,6 +39,33 @@ So the simulator is right about viewers, at the whole city's size too. The drill
 | A chunk that came just as its view was cut short was asked for again, some 59 million times | The passenger leaves |
 | The referee refused a few pulls that ended after their source's power, and offers from after the first machine's end | Bytes are timed as they come, and those offers are left out |
 | Judging read every history twice, on one core | Once, and decoded ahead |
+
+## The second 12,000
+First, 700 points ran on a machine that did nothing else. There was no violation, and requests were given up at only 39 sites, 98% of them in the 80 s around the cut.
+Another 2,245 were withdrawn, nearly all in the first 100 s. So even there 0.72% of admissions broke. A street rush on 1,000 points gave up none at all.
+
+The 12,000 then ran at 6d35d4f with 150 sites to a machine. I expected fewer given-up requests, and got more: 3.7% of admissions broke, for 2.9%. Violations fell from 7,788 to 3,315.
+The machines were under half busy, but their hosts withheld up to 65% of their time. I had seen signs of that in the set-up, and went on, since every minute cost 18 core-hours. That spoiled the question, but shows the cause:
+
+| withheld from a machine with sites | machines | requests given up at its sites that kept their power: in all | the median machine |
+| --- | --- | --- | --- |
+| up to 5% | 25 | 22,453 | 416 |
+| 6 to 19% | 38 | 52,798 | 800 |
+| 20% or more | 17 | 391,842 | 14,015 |
+
+Sites that lost power had 138,815 more. Of 3,180 silences of over 1.25 s, 3,121 were on three of the 26 machines with vehicles. Two of those were the most starved, by 41% and 29%.
+The third lost only 4%, and I don't know why it stood still. A drill on machines with cores of their own has not been run.
+
+Its loss was 0.030 above the simulator's, where the first run's was 0.017 above. The 700 points were 0.032 above on a quiet machine, so starving is not all of that.
+The referee now refuses no pull, since the judge leaves out those that begin after the run. It still refuses three pieces outside their contacts. The one that it shows has 16 bytes.
+
+## At full size, simulated
+| seed 1 | loss | stall | the best peer's | our share of its loss |
+| --- | --- | --- | --- | --- |
+| be947ec | 0.526 | 2.22% | 0.768, 6.2% | 0.68 |
+| 6d35d4f, with the rule below | 0.521 | 2.04% | 0.763, 6.0% | 0.68 |
+
+The aims were 0.2% and 0.6. The loss is 0.42 to 0.50 before the cut too, while the release goes out. Early chunks are repaired in about five minutes, which meets the aim of fifteen.
 
 ## Why it stalls after the cut
 Simulated at full size before the change below, the evening stalled 2.2%, where the aim is 0.2%, and its starts' p99 was 26 s. It lost 0.526, against the peer's 0.768. Views that never entered the dark area stalled 0.09%.
@@ -111,6 +138,5 @@ The old placement serves meanwhile, and a cut's repair displaces the rounds: it 
 ## What is left
 - **The stalls and starts after the cut** are eased, and not cured. What would cure them is minutes of the lowest rung in every view of a jam, before any cut, which [costs the usual rush its picture](jams.md#the-unseen-jam-again-triage-and-a-warning). Or batteries at the corridor's sites.
 - Lit sites in a district that is mostly dark stall too, from about six minutes after the cut: a fifth of D's stalls at its end. I have not traced that.
-- The drill's tablets buy more of the smallest rung than the simulator's in the first three minutes. After that the two agree, until the cut.
-- The referee refuses five rows at 12,000: three pieces outside their contacts, and two pulls from a site that had no offer of the chunk. The one of those that it shows is from 20 s after the run, when offers are no longer logged.
-- Would 120 sites a machine, in place of 200, end the given-up requests?
+- The drill's tablets buy more of the smallest rung than the simulator's in the first three minutes: on 700 points the first scored minute lost 0.60, for 0.47. A rush with no release shows no such gap.
+- The referee refuses three pieces at 12,000.

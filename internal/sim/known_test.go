@@ -39,3 +39,15 @@ func TestKnownIssueALadderLosesOnAsMuchCellular(t *testing.T) {
 	}
 	known.Bug(t, alike.ViewingLoss < pinned.ViewingLoss, "viewing loss is %.4f with the ladder, and %.4f with the largest rung alone", alike.ViewingLoss, pinned.ViewingLoss)
 }
+
+func TestKnownIssueGreedyWinsInASmallCrowdedCity(t *testing.T) {
+	t.Parallel()
+	city, live := district(t, func(c *citygen.Config) {
+		*c = citygen.Default(200)
+		c.Titles, c.Chunks, c.ChunkBytes = 100, 300, 12_000
+		c.WarmupS, c.ScoredS = 60, 240
+	})
+	ours := simulate(t, city, live, sim.Scatter, ourTablet)
+	greedy := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Greedy})
+	known.Bug(t, ours.LateShare <= greedy.LateShare, "the late share is %.3f with our tablet, and %.3f with greedy", ours.LateShare, greedy.LateShare)
+}
