@@ -41,18 +41,18 @@ func TestBlobsKeepToTheirPartOfTheRadio(t *testing.T) {
 }
 
 func TestATabletHasFewBlobsOpen(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s := o.site(0)
-	hash := o.store(originapi.PathBlobs, make([]byte, 6<<20)) // more than a stream's window
-	greedy := s.visit(7, nil)
-	for range blobsPerTablet {
-		unread, err := greedy.OpenBlob(t.Context(), hash, 0)
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := o.site(0)
+		hash := o.store(originapi.PathBlobs, make([]byte, 6<<20)) // more than a stream's window
+		greedy := s.visit(7, nil)
+		for range blobsPerTablet {
+			unread, err := greedy.OpenBlob(t.Context(), hash, 0)
+			require.NoError(t, err)
+			defer unread.Close()
+		}
+		_, err := greedy.OpenBlob(t.Context(), hash, 0)
+		require.Equal(t, http.StatusTooManyRequests, wire.Status(err))
+		_, err = s.visit(8, nil).Blob(t.Context(), o.store(originapi.PathBlobs, []byte("a manifest")))
 		require.NoError(t, err)
-		defer unread.Close()
-	}
-	_, err := greedy.OpenBlob(t.Context(), hash, 0)
-	require.Equal(t, http.StatusTooManyRequests, wire.Status(err))
-	_, err = s.visit(8, nil).Blob(t.Context(), o.store(originapi.PathBlobs, []byte("a manifest")))
-	require.NoError(t, err)
+	})
 }

@@ -190,24 +190,25 @@ func TestUnreachableNeighboursArePassedOver(t *testing.T) {
 }
 
 func TestAnUplinkServesOneNeighboursViewersAtATime(t *testing.T) {
-	t.Parallel()
-	const size, rate = 1_000_000, 400e3
-	s := newStreet(newOrigin(t), 2, size, 1)
-	busy := s.open(1)
-	busy.SetBackhaul(rate)
-	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), nil)
-	defer transport.CloseIdleConnections()
-	peers, address := apapi.Peers{Transport: transport}, busy.config.Address
-	requireRefusal(t, bidding.NotHeld, peers.Free(t.Context(), address, s.film.chunk(2), 0))
-	requireRefusal(t, bidding.BackhaulBusy, peers.Free(t.Context(), address, s.film.chunk(0), 2*rate))
-	body, err := peers.Relay(t.Context(), address, s.film.chunk(0), rate/2, 10, size)
-	require.NoError(t, err)
-	defer body.Close()
-	requireRefusal(t, bidding.BackhaulBusy, peers.Free(t.Context(), address, s.film.chunk(1), 0))
-	b, err := io.ReadAll(body)
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(s.film.chunks[0][10:], b))
-	eventually(t, func() bool { return peers.Free(t.Context(), address, s.film.chunk(1), 0) == nil })
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const size, rate = 1_000_000, 400e3
+		s := newStreet(o, 2, size, 1)
+		busy := s.open(1)
+		busy.SetBackhaul(rate)
+		transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), o.network.dial)
+		defer transport.CloseIdleConnections()
+		peers, address := apapi.Peers{Transport: transport}, busy.config.Address
+		requireRefusal(t, bidding.NotHeld, peers.Free(t.Context(), address, s.film.chunk(2), 0))
+		requireRefusal(t, bidding.BackhaulBusy, peers.Free(t.Context(), address, s.film.chunk(0), 2*rate))
+		body, err := peers.Relay(t.Context(), address, s.film.chunk(0), rate/2, 10, size)
+		require.NoError(t, err)
+		defer body.Close()
+		requireRefusal(t, bidding.BackhaulBusy, peers.Free(t.Context(), address, s.film.chunk(1), 0))
+		b, err := io.ReadAll(body)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(s.film.chunks[0][10:], b))
+		eventually(t, func() bool { return peers.Free(t.Context(), address, s.film.chunk(1), 0) == nil })
+	})
 }
 
 func TestAViewInProgressOutlivesTheOrigin(t *testing.T) {

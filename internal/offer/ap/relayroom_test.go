@@ -11,21 +11,22 @@ import (
 )
 
 func TestASlowSiteLeavesTheRestOfAnUplinkToOthers(t *testing.T) {
-	t.Parallel()
-	const size, rate = 1_000_000, 200e3 // The first relay lasts 5 s.
-	s := newStreet(newOrigin(t), 2, size, 1)
-	held := s.open(1)
-	held.SetBackhaul(rate)
-	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), nil)
-	defer transport.CloseIdleConnections()
-	peers, address := apapi.Peers{Transport: transport}, held.config.Address
-	slow, err := peers.Relay(t.Context(), address, s.film.chunk(0), rate/100, 0, size)
-	require.NoError(t, err)
-	defer slow.Close()
-	require.NoError(t, peers.Free(t.Context(), address, s.film.chunk(1), rate/8))
-	sound, err := peers.Relay(t.Context(), address, s.film.chunk(1), rate/8, 0, size)
-	require.NoError(t, err)
-	require.NoError(t, sound.Close())
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const size, rate = 1_000_000, 200e3 // The first relay lasts 5 s.
+		s := newStreet(o, 2, size, 1)
+		held := s.open(1)
+		held.SetBackhaul(rate)
+		transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), o.network.dial)
+		defer transport.CloseIdleConnections()
+		peers, address := apapi.Peers{Transport: transport}, held.config.Address
+		slow, err := peers.Relay(t.Context(), address, s.film.chunk(0), rate/100, 0, size)
+		require.NoError(t, err)
+		defer slow.Close()
+		require.NoError(t, peers.Free(t.Context(), address, s.film.chunk(1), rate/8))
+		sound, err := peers.Relay(t.Context(), address, s.film.chunk(1), rate/8, 0, size)
+		require.NoError(t, err)
+		require.NoError(t, sound.Close())
+	})
 }
 
 func TestRelaysShareNoMoreThanTheUplink(t *testing.T) {
