@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -326,8 +327,12 @@ func (s *stocked) outrunLog(t *testing.T) {
 	group.SetLimit(200)
 	for range etcdserver.DefaultSnapshotCount + 100 {
 		group.Go(func() error {
-			_, err := etcd.Put(t.Context(), "fleet/followed/leader", "origin1")
-			return err
+			for giveUp := time.Now().Add(origintest.Patience); ; time.Sleep(10 * time.Millisecond) { // An election loses writes.
+				_, err := etcd.Put(t.Context(), "fleet/followed/leader", "origin1")
+				if err == nil || time.Now().After(giveUp) {
+					return err
+				}
+			}
 		})
 	}
 	require.NoError(t, group.Wait())

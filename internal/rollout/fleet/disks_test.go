@@ -16,7 +16,7 @@ func TestTheLessOfTwoDiskSizesHoldsAndTheStatusNamesTheSite(t *testing.T) {
 	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner"}}))
 	r.enrol("corner")
 	r.publish("film", 1)
-	r.settle()
+	r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Up == 1 })
 	for _, c := range []struct {
 		registered, holds float64
 		disagrees         bool
