@@ -75,3 +75,35 @@ The fleet's seven heaviest tests had just been made to run beside its others, an
 Running the daemons' tests beside the towns' took the whole suite from about 27 minutes to 16. But on a fresh machine two of the fleet's tests then failed within 12 s of each other, while an access point logged that its disk had not finished a write.
 By the order of the packages the drill's tests were then running, and they write the most. Those failures are followed up by themselves.
 Tests with real deadlines now have the machine to themselves again, as they had at 04da27c. That gives up the aim of 20 minutes: a suite that fails by chance costs more than ten minutes do. `LANES=2` keeps the other way.
+
+## A worse machine
+Two of the fleet's tests failed once on CI's machine, beside a warning of a slow write. To repeat that, each test process ran under a supervisor with three faults:
+all syncs held together for 1 to 3.5 s (by seccomp), the process stopped for up to 0.5 s, and one running thread stopped for 1.2 to 1.5 s (by ptrace), as on a stalled core.
+Each came every 4 to 20 s, on eight crowded cores. A model did all of it.
+
+| test | before: failed of runs | cause | change | after |
+| --- | --- | --- | --- | --- |
+| `TestASiteThatARestoredOriginRefuses…` and three like it | On CI. With a thread stalled every 2 s, 2 of 24. With the disk stalled as often, 0 of 12 | The test's tablet had one try of 850 ms | The fleet's test tablets dial again after a silence, as real ones do, and never after an answer | 0 of 24 |
+| `TestDevicesAreListedAndGoQuietAcrossLeaders` | On CI | **Bug:** a node dropped acknowledged check-ins and reports with each summary that found no leader | It keeps them (`TestCheckInsAndReportsWaitForALeader`) | 0 of 9 |
+| `TestTheOriginKeepsToItsOpenAPIDescription` | 1 of 5 | **Bug:** a leader that had yet to hear the fleet refused a replan for good | The command waits for up to 7 s (`TestACommandWaitsForANewLeaderToHearTheFleet`) | 0 of 2 |
+| `TestOnlyAChangeThatALeaseContradictsWaits` | 2 of 4 | **Bug**, by reading: a write that is repeated after a timeout has every node read its records anew, and new titles then waited a whole term | Only a reading that finds a change costs that (`TestAReadingAnewCosts…`) | 0 of 7 |
+| `TestANodeThatOnlyServesGivesNoStaleLookup…` | 1 of 2 | It cut a partner off before a pair had ended, which is a known issue | It waits until all are healed, as an operator must. So do `…WhileItFollowsAMinority` and `…RolledBackUnderIt` | 0 of 12 |
+| `TestARepublishFetchesOnlyTheChunksThatChanged` | 1 of 1 | With no pass, its tablet needed the origin's word within 750 ms | It asks again after that refusal alone | 0 of 2 |
+| The access point's package | 2 of 18 | Real limits of under a second | 80 more tests run in virtual time, with the same assertions | 0 of over 3,000 single tests |
+| `TestTheLessOfTwoDiskSizesHolds…` | 1 of 1, with stalls of up to 7 s | A fleet is settled before its first site reports | It waits for the site too | 0 of 5, with stalls of up to 3 s |
+| `TestDamageIsNotPassedOn…` | The same | A filler write of its set-up timed out | It is repeated | 0 of 1, with no stalls |
+
+The first guess for the silent handshake was a lock held over the revocations' write. There is none: only a stalled thread gave CI's trace.
+A tablet allows for a pause of its whole process, but here its timers ran. `TestAJoinDoesNotWaitForRevocationsToBeWritten` now shows in virtual time what the one try had shown by chance, and fails with such a lock planted.
+
+Virtual time at first failed more often than real time, with "unexpected EOF" from a neighbour: three tests each within 12 runs. In grpc's `bufconn`, a deadline's timer can fire after the deadline is lifted, and net/http sets and lifts one after each request.
+On `net.Pipe` with a queue, four such tests failed in 0 of 555 runs. `TestTabletThatStopsReadingLosesItsAirtime` stays in real time, since in virtual time it passed with the limit taken out.
+
+The known-issue tests of the origin and the access point showed their bugs in 10 of 10 runs, and 16 packages of the daemons' parts passed 3 of 3.
+
+What is left:
+- `TestATabletThatLeavesWithoutAWord…` fails if a thread stalls in its one second: 2 of 16.
+- The crowd ran out of time in 1 of 3 runs, when two other test processes shared its cores.
+- A node that stops while every disk hangs for 6 s makes no pair, which failed `TestAimedDamageToAStoppedNode` once.
+- A node that reads anew just after another's next write still has new titles wait a term.
+- A check-in is dated when the leader gets it, so one that waited looks later than it was.
