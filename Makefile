@@ -5,7 +5,7 @@ LINT_VERSION := v2.16.0
 # These tests hold real nodes to real deadlines, so each package has the machine and its disk to itself.
 DAEMONS      := ./internal/offer/ap ./internal/rollout/fleet ./internal/keep/origin ./tablet
 TOWNS        := ./internal/lab/demo ./internal/lab/drill ./internal/lab/field ./test/outside ./test/players
-# LANES=2 runs the two lists side by side, which saves 10 minutes. It is off because the towns' writes can stall
+# LANES=2 runs the two lists side by side, which nearly halves the time. It is off because the towns' writes can stall
 # the daemons' syncs for seconds. Turn it on with 32 processors and a fast disk. See journal/unsteady-tests.md.
 LANES        ?= 1
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.

@@ -22,7 +22,7 @@ import (
 func missing(ap int32) (reports []*experience.Report) {
 	for i := range 7 {
 		reports = append(reports, &experience.Report{
-			Vehicle: fmt.Sprint("bus ", i), Line: "7", Passes: []experience.Pass{{AP: experience.NoAP}, {AP: ap, Missed: true}},
+			ID: uint64(i + 1), Vehicle: fmt.Sprint("bus ", i), Line: "7", Passes: []experience.Pass{{AP: experience.NoAP}, {AP: ap, Missed: true}},
 			Figures: map[experience.Figure]float32{experience.PlayedSeconds: 9, experience.StalledSeconds: 1},
 		})
 	}

@@ -9,13 +9,15 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
 )
 
+// longestPause is how long a visitor goes on trying.
+const longestPause = 10 * time.Second
+
 // A visitor is a tablet at an access point. Like a real one, it dials again after a failed handshake or a
-// silence, which a pause in this process can cause. It never asks again after an answer.
+// silence, which a pause in this process can cause. Only take asks again after an answer.
 type visitor struct {
 	rig    *rig
 	config apapi.Config
@@ -29,17 +31,27 @@ func (r *rig) visit(address string, who trust.Dialer) *visitor {
 }
 
 func (v *visitor) dial() {
-	v.rig.Await(func() (err error) {
+	v.persist(func() (err error) {
 		v.client, err = apapi.Dial(v.rig.t.Context(), v.config)
 		return err
 	})
 	v.rig.t.Cleanup(v.client.Close)
 }
 
+func (v *visitor) persist(try func() error) {
+	giveUp := time.Now().Add(longestPause)
+	err := try()
+	for err != nil && time.Now().Before(giveUp) {
+		time.Sleep(50 * time.Millisecond)
+		err = try()
+	}
+	require.NoError(v.rig.t, err)
+}
+
 func (v *visitor) leave() { v.client.Close() }
 
 func (v *visitor) ask(question func(*apapi.Client) error) error {
-	for giveUp := time.Now().Add(origintest.Patience); ; v.dial() {
+	for giveUp := time.Now().Add(longestPause); ; v.dial() {
 		err := question(v.client)
 		if !errors.Is(err, apapi.ErrSilent) || time.Now().After(giveUp) {
 			return err
@@ -73,7 +85,7 @@ func (v *visitor) take(id chunk.ID) (got []byte) {
 		got, err = io.ReadAll(delivery)
 		return errors.Join(err, delivery.Close())
 	}
-	v.rig.Await(func() error {
+	v.persist(func() error {
 		err := v.ask(fetch)
 		verdict, _ := apapi.Refused(err)
 		awaitsOrigin := verdict == bidding.BackhaulBusy || verdict == bidding.NoBackhaul
