@@ -28,7 +28,7 @@ and clear Shaka 11.6 s. That spread hides any effect of DRM, and we have not fou
 | The access point and the tablet each post to their own flag | Chosen. The ways are tried in turn, so that one licence is seldom asked for twice |
 
 ## DASH and cutting
-DASH gets playlists in memory, and then passes every check of a package. Clear DASH that fails one goes to ffmpeg as before. Two picture sets with no reason to be apart are not taken for one ladder, since one may be a signer.
+DASH gets playlists in memory, and then passes every check of a package. Clear DASH that failed one went to ffmpeg as before, which was [a mistake](dash-kept-cut-or-refused.md). Two picture sets with no reason to be apart are not taken for one ladder, since one may be a signer.
 
 Videos are cut to fragmented MP4 with the clock in the fragments and no edit list. In hls.js and Shaka a flash and its subtitle came in the same sample of 30 ms. Strict CMAF would give a lone sound its own track,
 and so every view a second one to fetch. A title cut to MPEG-TS is known by its source's digest, which also works once its manifest is lost.

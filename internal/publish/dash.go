@@ -14,7 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// needsCutting is why DASH without DRM can't be published as it is. ffmpeg may still make a title of it.
+// needsCutting is why DASH that has no DRM, and shows no damage, can't be published as it is.
 type needsCutting struct{ error }
 
 func isDASH(source string) bool {
@@ -25,7 +25,7 @@ func isDASH(source string) bool {
 type dashFiles struct{ folder }
 
 func (f dashFiles) Size(name string) (int64, error)  { return f.size(name) }
-func (f dashFiles) Read(r hls.Range) ([]byte, error) { return f.read(r) }
+func (f dashFiles) Read(r hls.Range) ([]byte, error) { return f.readUpTo(r, title.MaxChunkBytes) }
 
 // withDASH calls use with a manifest's folder as an HLS package.
 func (p Publisher) withDASH(source string, files *witness, use func(folder) error) error {
@@ -41,17 +41,32 @@ func (p Publisher) withDASH(source string, files *witness, use func(folder) erro
 	if err == nil {
 		err = use(dir)
 	}
+	_, isLacking := errors.AsType[dash.Lacking](err)
 	switch {
 	case err == nil:
 	case m.IsProtected():
 		err = fmt.Errorf("%s has DRM, and so can only be published as it is: %w", source, err)
-	default:
+	case p.mayCut(err):
 		err = needsCutting{err}
+	case errors.Is(err, hls.ErrRemote):
+		err = fmt.Errorf("%s has its segments on a server: fetch them, and take the BaseURL out of the manifest: %w", source, err)
+	case isLacking:
+		err = fmt.Errorf("%s is damaged: %w", source, err)
+	default:
+		err = fmt.Errorf("%s: %w", source, err)
 	}
 	return files.explain(err)
 }
 
-// prepareDASH keeps CMAF as it is, and has anything else cut.
+// mayCut reports a fault of the form alone, or an early end that the operator has vouched for. Any other is a refusal,
+// since ffmpeg passes over much damage without a word.
+func (p Publisher) mayCut(fault error) bool {
+	_, isOtherForm := errors.AsType[dash.OtherForm](fault)
+	_, isUnplayable := errors.AsType[unplayable](fault)
+	return isOtherForm || isUnplayable || p.Cut.Capture && errors.Is(fault, dash.ErrEndsEarly)
+}
+
+// prepareDASH keeps CMAF as it is, and has other forms cut.
 func (p Publisher) prepareDASH(ctx context.Context, item Item) (sender, *witness, error) {
 	var pkg *Package
 	files := newWitness()

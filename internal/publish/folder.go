@@ -96,7 +96,9 @@ func (d folder) readAt(name string, offset int64, into []byte) error {
 }
 
 // read reads a stretch of a file, which may be no larger than a playlist.
-func (d folder) read(r hls.Range) ([]byte, error) {
+func (d folder) read(r hls.Range) ([]byte, error) { return d.readUpTo(r, maxPlaylistBytes) }
+
+func (d folder) readUpTo(r hls.Range, limit int64) ([]byte, error) {
 	size, err := d.size(r.Path)
 	if err != nil {
 		return nil, err
@@ -104,8 +106,8 @@ func (d folder) read(r hls.Range) ([]byte, error) {
 	if r.Size != hls.WholeFile {
 		size = r.Size
 	}
-	if size > maxPlaylistBytes {
-		return nil, fmt.Errorf("%s has %d bytes, and only a segment may have more than %d", r.Path, size, maxPlaylistBytes)
+	if size > limit {
+		return nil, fmt.Errorf("%s has %d bytes, and no such file may have more than %d", r.Path, size, limit)
 	}
 	b := make([]byte, size)
 	return b, d.readAt(r.Path, r.Offset, b)

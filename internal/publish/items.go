@@ -93,6 +93,9 @@ func folderItems(dir string) (items []Item, skipped []string, err error) {
 		if err != nil {
 			return nil, nil, err
 		}
+		if isDASH(source) {
+			return nil, nil, fmt.Errorf("the files beside %s may be its streams, and no titles: publish that file, or a .csv list of the titles", source)
+		}
 		if info.IsDir() || isNamedAsVideo(source) {
 			items = append(items, Item{Name: defaultName(source, info.IsDir()), Source: source})
 		} else {

@@ -19,6 +19,9 @@ type limit struct {
 	announced bool
 }
 
+// unplayable is the fault of a whole package whose codecs no browser plays.
+type unplayable struct{ error }
+
 func narrower(a, b limit) limit {
 	if b.reach > a.reach {
 		return b
@@ -42,7 +45,7 @@ func (n *inspection) checkReach(top *hls.Playlist) (warnings []string, err error
 		switch {
 		case l.reach == container.AllBrowsers:
 		case l.reach == container.NoBrowser && (best == container.NoBrowser || !l.announced):
-			return nil, errors.New(l.cause)
+			return nil, unplayable{errors.New(l.cause)}
 		case l.reach == container.NoBrowser || best != container.AllBrowsers || !l.announced:
 			warnings = append(warnings, l.cause)
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -14,11 +13,10 @@ import (
 // Entry is the path of the playlist that lists the others.
 const Entry = "dash.m3u8"
 
-const (
-	webVTT = "text/vtt"
-	// lengthSlack is below the length of a usual segment, and clockSlack below a frame. Both are in seconds.
-	lengthSlack, clockSlack = 1.9, 0.015
-)
+const webVTT = "text/vtt"
+
+// OtherForm is the fault of DASH that may be whole, but is in a form that HLS can't carry. It alone may be cut instead.
+type OtherForm struct{ error }
 
 type converter struct {
 	files Files
@@ -32,11 +30,9 @@ type converter struct {
 // AsHLS gives the files, by their paths, that make an HLS package of the manifest's folder. Thumbnails and streams
 // for fast play are left out. So are subtitles that HLS can't carry, if leaveOutText is set.
 func (m Manifest) AsHLS(files Files, leaveOutText bool) (map[string][]byte, error) {
-	switch {
-	case m.Type == "dynamic":
-		return nil, errors.New("it is live, or still being written: publish it once its type is static")
-	case len(m.Periods) != 1:
-		return nil, fmt.Errorf("it has %d periods: package the film as one", len(m.Periods))
+	err := m.Check()
+	if err != nil {
+		return nil, err
 	}
 	c := &converter{files: files, made: map[string][]byte{}, playlists: map[*stream]string{}}
 	streams := m.Streams()
@@ -47,10 +43,10 @@ func (m Manifest) AsHLS(files Files, leaveOutText bool) (map[string][]byte, erro
 	for _, r := range streams {
 		err := c.add(m, r, leaveOutText)
 		if err != nil {
-			return nil, fmt.Errorf("representation %.40q: %w", r.ID, err)
+			return nil, r.blame(err)
 		}
 	}
-	err := c.check(m.Seconds())
+	err = c.check(m.Seconds())
 	if err != nil {
 		return nil, err
 	}
@@ -61,9 +57,8 @@ func (m Manifest) AsHLS(files Files, leaveOutText bool) (map[string][]byte, erro
 func (c *converter) add(m Manifest, r Representation, leaveOutText bool) error {
 	var kind *[]*stream
 	var name string
-	isText := strings.HasPrefix(r.MediaType, "application/") || strings.HasPrefix(r.MediaType, "text/")
 	switch {
-	case strings.HasPrefix(r.MediaType, "image/") || hasScheme(r.Set.Essential, "/trickmode"):
+	case r.isPreview():
 		return nil
 	case r.MediaType == "video/mp4":
 		kind, name = &c.pictures, "picture"
@@ -71,14 +66,17 @@ func (c *converter) add(m Manifest, r Representation, leaveOutText bool) error {
 		kind, name = &c.sounds, "sound"
 	case r.MediaType == webVTT || strings.HasPrefix(r.Codecs, "stpp"):
 		kind, name = &c.texts, "subtitles"
-	case isText && leaveOutText:
+	case r.IsText() && leaveOutText:
 		return nil
-	case isText:
-		return errors.New("its subtitles are neither WebVTT files nor TTML in MP4: give --leave-out subtitles")
+	case r.IsText():
+		return OtherForm{errors.New("its subtitles are neither WebVTT files nor TTML in MP4: give --leave-out subtitles")}
 	default:
-		return fmt.Errorf("it is %.40q, and not CMAF", r.MediaType)
+		return OtherForm{fmt.Errorf("it is %.40q, and not CMAF", r.MediaType)}
 	}
 	s, err := m.find(r, c.files)
+	if err == nil && r.MediaType != webVTT {
+		err = s.readInit(c.files)
+	}
 	if err != nil {
 		return err
 	}
@@ -97,18 +95,16 @@ func (c *converter) check(seconds float64) error {
 	if len(c.pictures) == 0 {
 		return errors.New("it has no picture")
 	}
+	for _, s := range slices.Concat(c.pictures, c.sounds) {
+		err := s.checkSpan(c.files, seconds)
+		if err != nil {
+			return s.blame(err)
+		}
+	}
 	first := c.pictures[0]
 	for _, s := range c.pictures {
 		if s.Set != first.Set && !s.isSamePictureAs(first) {
-			return fmt.Errorf("representations %.40q and %.40q may be two pictures: if they are one, put them into one adaptation set", first.ID, s.ID)
-		}
-		if s.seconds() < seconds-lengthSlack {
-			return fmt.Errorf("representation %.40q has %.1f s of the film's %.1f", s.ID, s.seconds(), seconds)
-		}
-	}
-	for _, s := range slices.Concat(c.pictures, c.sounds, c.texts) {
-		if math.Abs(s.offset-first.offset) > clockSlack {
-			return fmt.Errorf("representations %.40q and %.40q differ in their presentationTimeOffset, and HLS has one clock", first.ID, s.ID)
+			return OtherForm{fmt.Errorf("representations %.40q and %.40q may be two pictures: if they are one, put them into one adaptation set", first.ID, s.ID)}
 		}
 	}
 	return nil
@@ -130,31 +126,6 @@ func (s *stream) keyID() (id string) {
 		id = cmp.Or(id, d.KeyID)
 	}
 	return id
-}
-
-// role is empty for a plain picture, sound or subtitles.
-func (s *stream) role() string {
-	for _, role := range s.Set.Roles {
-		if !slices.Contains([]string{"main", "dub", "subtitle"}, role.Value) {
-			return role.Value
-		}
-	}
-	return ""
-}
-
-// soundGroups gives, for each codec, a group with every set's best stream, one with their second best, and so on.
-func (c *converter) soundGroups() (groups [][]*stream) {
-	for _, ofCodec := range partition(c.sounds, (*stream).codec) {
-		sets := partition(ofCodec, func(s *stream) *Set { return s.Set })
-		for rank := 0; slices.ContainsFunc(sets, func(set []*stream) bool { return rank < len(set) }); rank++ {
-			var group []*stream
-			for _, set := range sets {
-				group = append(group, set[min(rank, len(set)-1)])
-			}
-			groups = append(groups, group)
-		}
-	}
-	return groups
 }
 
 func partition[K comparable](streams []*stream, key func(*stream) K) (parts [][]*stream) {
@@ -213,20 +184,20 @@ func (c *converter) variantTag(picture *stream, group string, sounds []*stream) 
 }
 
 func (c *converter) groupTags(role hls.Role, group string, members []*stream) (tags []string) {
-	isMain := func(s *stream) bool {
-		return slices.ContainsFunc(s.Set.Roles, func(d Descriptor) bool { return d.Value == "main" })
-	}
-	labels, preferred := hls.Labels{}, max(slices.IndexFunc(members, isMain), 0)
-	for i, s := range members {
+	labels := hls.Labels{}
+	for _, s := range members {
 		name := cmp.Or(hls.Quotable(s.Set.Label), hls.Quotable(hls.Language(s.Set.Language)+" "+s.role()), strings.ToLower(string(role)))
 		tag := fmt.Sprintf(`#EXT-X-MEDIA:TYPE=%s,GROUP-ID="%s",%s,URI="%s"`, role, group, labels.Next(name, s.Set.Language), c.playlists[s])
 		switch {
-		case role == hls.Audio && i == preferred:
+		case role == hls.Audio && s == c.defaultOf(members):
 			tag += ",DEFAULT=YES,AUTOSELECT=YES"
-		case role == hls.Subtitles && strings.HasPrefix(s.role(), "forced"):
+		case role == hls.Subtitles && s.IsForced():
 			tag += ",FORCED=YES,AUTOSELECT=YES"
 		case s.role() == "":
 			tag += ",AUTOSELECT=YES"
+		}
+		if role == hls.Audio && s.role() == description {
+			tag += `,CHARACTERISTICS="public.accessibility.describes-video"`
 		}
 		tags = append(tags, tag)
 	}

@@ -40,8 +40,9 @@ type stream struct {
 	base     string
 	init     hls.Range
 	segments []segment
-	// offset is the time on its own clock at which the film begins.
-	offset float64
+	// section is the init section, and setup what it says. WebVTT has neither.
+	section []byte
+	setup   container.Init
 	// err is the first fault of a name.
 	err error
 }
@@ -63,8 +64,8 @@ func (s *stream) locate(name, bytes string) hls.Range {
 
 func (m Manifest) find(r Representation, files Files) (*stream, error) {
 	s := &stream{Representation: r}
-	for _, base := range []string{m.Base, m.Periods[0].Base, r.Set.Base, r.Base} {
-		base = strings.TrimSpace(base)
+	for _, places := range []BaseURLs{m.Base, m.Periods[0].Base, r.Set.Base, r.Base} {
+		base := places.First()
 		if strings.HasSuffix(base, "/") {
 			base += "file" // Only a path's folder counts, and its last slash would be lost.
 		}
@@ -158,25 +159,40 @@ func (r Representation) fill(template string, position int, time int64) string {
 	})
 }
 
-// Beyond names the segment after each numbered stream's last: two, where the film's length leaves that in doubt.
-func (m Manifest) Beyond() (names []string) {
+// isNumbered reports a stream whose count of segments follows only from their nominal duration.
+func (r Representation) isNumbered() bool {
+	return len(r.Template.Timeline) == 0 && strings.Contains(r.Template.Media, "$Number")
+}
+
+// Uncounted names, for each numbered stream, the first segment that is surely after those which its template counts.
+func (m Manifest) Uncounted() (names []string) {
 	for _, r := range m.Streams() {
 		slots, err := r.Template.slots(m.Seconds())
-		if err != nil || len(r.Template.Timeline) > 0 || !strings.Contains(r.Template.Media, "$Number") {
-			continue
-		}
-		for position, s := range append(slots, slot{isDoubtful: true}) {
-			if s.isDoubtful {
-				names = append(names, r.fill(r.Template.Media, position, 0))
-			}
+		if err == nil && r.isNumbered() {
+			names = append(names, r.fill(r.Template.Media, len(slots), 0))
 		}
 	}
 	return names
 }
 
+// Beyond names the segment after each numbered stream's last: two, where the film's length leaves that in doubt.
+func (m Manifest) Beyond() (names []string) {
+	for _, r := range m.Streams() {
+		slots, err := r.Template.slots(m.Seconds())
+		if err != nil || !r.isNumbered() {
+			continue
+		}
+		for position, s := range slots {
+			if s.isDoubtful {
+				names = append(names, r.fill(r.Template.Media, position, 0))
+			}
+		}
+	}
+	return append(names, m.Uncounted()...)
+}
+
 func (s *stream) followTemplate(seconds float64, files Files) error {
 	t := s.Template
-	s.offset = number(t.Offset) / t.scale()
 	s.init = s.locate(cmp.Or(s.fill(t.InitName, 0, 0), t.Init.Source), t.Init.Range)
 	slots, err := t.slots(seconds)
 	for position, slot := range slots {
@@ -195,7 +211,6 @@ func exists(files Files, path string) bool {
 
 func (s *stream) followList(seconds float64) error {
 	l := s.List
-	s.offset = number(l.Offset) / l.scale()
 	s.init = s.locate(l.Init.Source, l.Init.Range)
 	slots, err := l.slots(seconds)
 	if err != nil {
@@ -212,7 +227,6 @@ func (s *stream) followList(seconds float64) error {
 
 // followIndex finds the segments of a stream that is one file.
 func (s *stream) followIndex(files Files) error {
-	s.offset = number(s.Indexed.Offset) / s.Indexed.scale()
 	s.init = s.locate("", "")
 	size, err := files.Size(s.init.Path)
 	if err != nil {
@@ -224,11 +238,29 @@ func (s *stream) followIndex(files Files) error {
 		return err
 	}
 	index, err := container.ReadIndex(head)
+	if err != nil {
+		return OtherForm{err}
+	}
 	s.init.Size = index.InitBytes
 	for _, entry := range index.Entries {
 		s.segments = append(s.segments, segment{hls.Range{Ref: s.init.Ref, Offset: entry.Offset, Size: entry.Size}, entry.Seconds})
 	}
-	return err
+	return nil
+}
+
+func (s *stream) readInit(files Files) (err error) {
+	if s.init.Path == s.base && s.init.Size == hls.WholeFile {
+		return OtherForm{errors.New("it has no init section, and so is not CMAF")}
+	}
+	s.section, err = files.Read(s.init)
+	if err != nil {
+		return err
+	}
+	s.setup, err = container.ReadInit(s.section)
+	if err != nil {
+		return fmt.Errorf("the init section %s can't be used: %w", s.init.Path, err)
+	}
+	return nil
 }
 
 func (s *stream) seconds() (sum float64) {

@@ -3,12 +3,14 @@ package cut
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/dash"
 )
 
@@ -27,8 +29,13 @@ func (m dashManifest) checkAllRead(path string, opened []string) error {
 			isRead[tail] = true
 		}
 	}
+	for _, name := range m.Uncounted() {
+		if isRead[filepath.Clean(name)] {
+			return fmt.Errorf("%s: %w", path, dash.Unlisted(name))
+		}
+	}
 	for _, r := range m.Streams() {
-		list, base := r.List.URLs, strings.TrimSpace(r.Set.Base)+strings.TrimSpace(r.Base)
+		list, base := r.List.URLs, r.Set.Base.First()+r.Base.First()
 		skipped := slices.DeleteFunc(slices.Clone(list), func(s dash.SegmentURL) bool {
 			return isRead[filepath.Join(filepath.Dir(path), base+s.Media)] || isRead[filepath.Clean(base+s.Media)]
 		})
@@ -54,14 +61,14 @@ func readDASH(path string) (m dashManifest, err error) {
 		return m, err
 	case len(m.Periods) == 0:
 		return m, nil
-	case len(m.Periods) > 1:
-		return m, fmt.Errorf("%s has several periods, and ffmpeg reads only one: publish the film as one video file", path)
 	case strings.ContainsAny(path, "#?"):
 		return m, fmt.Errorf("ffmpeg takes the # or ? in %s for the end of an address: rename it, or link to its folder", path)
-	case m.Type == "dynamic":
-		return m, fmt.Errorf("%s is live, or still being written: publish it once its type is static", path)
 	case m.IsProtected():
 		return m, encryptedError(path)
+	}
+	err = m.CheckWholeFiles()
+	if err != nil {
+		return m, fmt.Errorf("%s: %w", path, err)
 	}
 	for _, r := range m.Streams() {
 		if slices.ContainsFunc(r.List.URLs, func(s dash.SegmentURL) bool { return s.Range != "" }) {
@@ -70,6 +77,38 @@ func readDASH(path string) (m dashManifest, err error) {
 		}
 	}
 	return m, nil
+}
+
+// markRoles gives the streams the manifest's roles, which ffmpeg doesn't read.
+func (m dashManifest) markRoles(streams []stream) {
+	for _, r := range m.Streams() {
+		at := slices.IndexFunc(streams, func(s stream) bool { return s.Tags.ID == r.ID })
+		switch {
+		case at < 0:
+		case r.Set == m.DefaultSound():
+			streams[at].Disposition.Default = 1
+		case r.IsForced():
+			streams[at].Disposition.Forced = 1
+		}
+	}
+}
+
+// checkNotPlaceholder refuses what a failed download has left for a part. ffmpeg takes it for the end.
+func checkNotPlaceholder(part string) error {
+	f, err := os.Open(part)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	head, err := io.ReadAll(io.LimitReader(f, container.HeadBytes))
+	if err != nil {
+		return err
+	}
+	err = container.CheckNotPlaceholder(head)
+	if err != nil {
+		return damage{fmt.Errorf("its part %s is no media: %w", part, err)}
+	}
+	return nil
 }
 
 // inOneSet reports whether the manifest says that two representations are one picture.
@@ -85,7 +124,7 @@ func (m dashManifest) inOneSet(a, b string) bool {
 func (m dashManifest) unreadText(streams []stream) (names []string) {
 	for _, r := range m.Streams() {
 		isRead := slices.ContainsFunc(streams, func(s stream) bool { return s.Tags.ID == r.ID })
-		if !isRead && (strings.HasPrefix(r.MediaType, "application/") || strings.HasPrefix(r.MediaType, "text/")) {
+		if !isRead && r.IsText() {
 			names = append(names, fmt.Sprintf("representation %s (%s)", r.ID, r.MediaType))
 		}
 	}

@@ -87,6 +87,11 @@ func (r recording) present(parts []string) (found []string, err error) {
 		if err == nil && filled == 0 { // It would pass for the end.
 			return nil, damage{fmt.Errorf("its part %s is empty, or nothing but zeros", part)}
 		}
+		if err == nil && r.format == "dash" {
+			if err := checkNotPlaceholder(part); err != nil {
+				return nil, err
+			}
+		}
 		isLast := r.format == "dash" && cmp.Or(readLater[stream], part) == part
 		isBeyond := slices.ContainsFunc(beyond, func(name string) bool { return strings.HasSuffix(part, name) })
 		switch {

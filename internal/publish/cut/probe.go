@@ -271,6 +271,7 @@ func (r *recording) read(ctx context.Context, dir string) (description, map[int]
 		return d, nil, err
 	}
 	r.format = d.Format.Name
+	r.dash.markRoles(d.Streams)
 	r.capture = d.Format.Duration == "" && r.format != "concat" || slices.Contains(captureFormats, r.format)
 	airings, err := twice(func() (map[int]airing, error) { return readAirings(ctx, dir, *r) })
 	for _, a := range airings {

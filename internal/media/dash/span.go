@@ -1,0 +1,119 @@
+package dash
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/hls"
+)
+
+// By how many seconds the segments may differ from the film that the manifest presents.
+const (
+	// leadSlack allows for an encoder's lead-in.
+	leadSlack = 0.5
+	// surplusSlack allows for a length that is written in whole seconds.
+	surplusSlack = 1.0
+	// pictureSlack is below the length of a usual segment, and soundSlack allows for a silent end.
+	pictureSlack, soundSlack = 1.9, 5.0
+)
+
+// ErrEndsEarly is the fault of a stream that lacks its end, as that of a stopped recording does.
+var ErrEndsEarly = errors.New("is it only half copied? If that stream does end early, give --capture")
+
+// A span is a stretch of a stream's own clock, in seconds.
+type span struct{ from, until float64 }
+
+func (s span) seconds() float64 { return s.until - s.from }
+
+func (s Segments) spanOf(slots []slot) span {
+	first, last := slots[0], slots[len(slots)-1]
+	return span{float64(first.time) / s.scale(), float64(last.time)/s.scale() + last.seconds}
+}
+
+// checkNotClipped refuses a stream that holds more than the manifest presents, since a title plays whole segments.
+func (r Representation) checkNotClipped(held span, film float64) error {
+	const advice = "and a title would play the rest too: package only what is to be shown"
+	isPicture := !r.IsSound() && !r.IsText()
+	switch {
+	case r.offset()-held.from > leadSlack:
+		return fmt.Errorf("its presentationTimeOffset skips up to %.1f s of its segments, %s", r.offset()-held.from, advice)
+	case isPicture && film > 0 && held.seconds() > film+surplusSlack:
+		return fmt.Errorf("it has %.1f s, the manifest's duration is %.1f s, %s", held.seconds(), film, advice)
+	}
+	return nil
+}
+
+// checkSpan holds a picture or sound to the manifest, by the times in its own segments:
+// those that are listed have all of the film, and no more.
+func (s *stream) checkSpan(files Files, film float64) error {
+	err := s.checkPresent(files)
+	if err != nil {
+		return err
+	}
+	first, err := s.readSpan(files, s.segments[0].Range)
+	if err != nil {
+		return err
+	}
+	last, err := s.readSpan(files, s.segments[len(s.segments)-1].Range)
+	if err != nil {
+		return err
+	}
+	held, slack := span{first.from, last.until}, pictureSlack
+	if s.IsSound() {
+		slack = soundSlack
+	}
+	if s.isNumbered() && held.seconds() < film-clockSlack {
+		unlisted := s.locate(s.fill(s.Template.Media, len(s.segments), 0), "")
+		if exists(files, unlisted.Path) {
+			return Unlisted(unlisted.Path)
+		}
+	}
+	if min(held.seconds(), s.seconds()) < film-slack {
+		return fmt.Errorf("it ends after %.1f s of the film's %.1f: %w", min(held.seconds(), s.seconds()), film, ErrEndsEarly)
+	}
+	return s.checkNotClipped(held, film)
+}
+
+// Unlisted is the fault of a numbered segment that lies in the folder, after the last that its template counts.
+func Unlisted(name string) error {
+	return fmt.Errorf("the segment %s would be left out, since the template's duration counts fewer: "+
+		"package the film with a SegmentTimeline, or delete that file if it is no part of it", name)
+}
+
+// Lacking is the fault of a stream whose segment is missing, and not at its end.
+type Lacking struct{ error }
+
+func (s *stream) checkPresent(files Files) error {
+	isThere := func(listed segment) bool { return exists(files, listed.Path) }
+	for i, listed := range s.segments {
+		_, err := files.Size(listed.Path)
+		switch {
+		case err == nil:
+		case i == 0 || slices.ContainsFunc(s.segments[i:], isThere):
+			return Lacking{err}
+		default:
+			return fmt.Errorf("%w: %w", err, ErrEndsEarly)
+		}
+	}
+	return nil
+}
+
+func (s *stream) readSpan(files Files, at hls.Range) (span, error) {
+	b, err := files.Read(at)
+	if err != nil {
+		return span{}, err
+	}
+	if len(b) == 0 {
+		return span{}, fmt.Errorf("the segment %s is empty", at.Path)
+	}
+	facts, err := container.Inspect(b, s.setup)
+	if err != nil {
+		return span{}, fmt.Errorf("the segment %s is damaged: %w", at.Path, err)
+	}
+	if !facts.HasStart {
+		return span{}, OtherForm{fmt.Errorf("the segment %s has no time (tfdt box), and so is not CMAF", at.Path)}
+	}
+	return span{facts.Start, facts.Start + facts.Seconds}, nil
+}
