@@ -177,10 +177,12 @@ func (n *inspection) checkRole(top *hls.Playlist, r hls.Rendition) error {
 	return nil
 }
 
+// checkSameFilm holds a rendition's length, start and end to those of the model, however long the film is.
 func (n *inspection) checkSameFilm(p, model *hls.Playlist, slack float64) error {
-	if math.Abs((p.Duration - model.Duration).Seconds()) > slack+roundingOf(p)+roundingOf(model) {
+	length, modelLength := playingTime(p, n.facts[p]), playingTime(model, n.facts[model])
+	if math.Abs(length-modelLength) > slack {
 		return fmt.Errorf("%s lasts %.1f s and %s lasts %.1f s, so players stall where one ends: a part is left out, or is from another film",
-			p.Path, p.Duration.Seconds(), model.Path, model.Duration.Seconds())
+			p.Path, length, model.Path, modelLength)
 	}
 	first, modelFirst := n.facts[p][0], n.facts[model][0]
 	if !first.HasStart || !modelFirst.HasStart || first.Format != modelFirst.Format {
@@ -190,11 +192,29 @@ func (n *inspection) checkSameFilm(p, model *hls.Playlist, slack float64) error 
 	if math.Abs(late) > slack {
 		return fmt.Errorf("the timestamps of %s begin %.1f s from those of %s, so players can't play them together", p.Path, late, model.Path)
 	}
+	if overhang := late + length - modelLength; math.Abs(overhang) > slack {
+		return fmt.Errorf("the timestamps of %s end %.1f s from those of %s, so players stall where one ends", p.Path, overhang, model.Path)
+	}
 	return nil
 }
 
-// roundingOf allows for the error that adds up where each duration is written to two decimals.
-func roundingOf(p *hls.Playlist) float64 { return 0.005 * float64(len(p.Segments)) }
+// playingTime gives a rendition's seconds by its segments' own timestamps, since a playlist's rounding adds up. The
+// playlist speaks only for segments that can't be read.
+func playingTime(p *hls.Playlist, facts []container.Facts) (total float64) {
+	for i, f := range facts {
+		isCounted := f.Seconds > 0 && !f.Picture && f.Format != container.TS // Its samples are, so a gap adds nothing.
+		runsOn := i+1 < len(facts) && !p.Segments[i+1].Break && f.HasStart && facts[i+1].HasStart
+		switch {
+		case runsOn && !isCounted:
+			total += after(f, facts[i+1])
+		case f.Seconds > 0 && f.Seconds < seconds(p.Segments[i])+segmentSlack: // A pause inflates the estimate for MPEG-TS.
+			total += f.Seconds
+		default:
+			total += seconds(p.Segments[i])
+		}
+	}
+	return total
+}
 
 // checkInitsDiffer catches an init section that one run of a packager wrote over another's.
 func (n *inspection) checkInitsDiffer(top *hls.Playlist) error {
