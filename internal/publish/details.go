@@ -151,8 +151,7 @@ func (a attempt) currentCard(ctx context.Context) (none title.Card, err error) {
 		return none, nil
 	}
 	encoded, err := a.Origin.CardToChange(ctx, a.entry.Manifest, chunk)
-	status := wire.Status(err)
-	if status == http.StatusGone || status == http.StatusInternalServerError {
+	if wire.Status(err) == http.StatusGone {
 		slog.Warn("the origin has lost the title's poster and synopsis, so it has only those that are given now", "title", a.item.Name)
 		return none, nil
 	}
@@ -162,12 +161,8 @@ func (a attempt) currentCard(ctx context.Context) (none title.Card, err error) {
 	return title.DecodeCard(encoded)
 }
 
-func (a attempt) card(ctx context.Context) (title.Card, error) {
-	d := a.item.Details
-	card, err := a.currentCard(ctx)
-	if err != nil {
-		return card, err
-	}
+func (a attempt) nextCard() (card title.Card, err error) {
+	d, card := a.item.Details, a.card
 	card.Synopsis = changedText(card.Synopsis, d.Synopsis)
 	if isNone(d.Poster) {
 		card.Poster = nil
@@ -182,8 +177,8 @@ func (a attempt) card(ctx context.Context) (title.Card, error) {
 }
 
 // withDetails gives the package with the details and the card that the title is to have.
-func (a attempt) withDetails(ctx context.Context, film *Package) (*Package, error) {
-	card, err := a.card(ctx)
+func (a attempt) withDetails(film *Package) (*Package, error) {
+	card, err := a.nextCard()
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/title"
@@ -109,7 +109,7 @@ var (
 )
 
 func (e *encoding) send(ctx context.Context, a attempt) (Result, error) {
-	dir := filepath.Join(a.Work, e.source.String())
+	dir := filepath.Join(a.Work, e.source.String()+"-checked")
 	unlock, err := lock(dir + ".lock")
 	if errors.Is(err, errWorkInUse) && !pause.For(ctx, askEvery) {
 		return Result{}, ctx.Err()
@@ -142,6 +142,9 @@ func (a attempt) sendEarlier(ctx context.Context, source title.Hash) (Result, er
 		return Result{}, errNotAtOrigin
 	}
 	m, err := a.manifestOf(ctx, entry)
+	if isUnread(err) {
+		return Result{}, errNotAtOrigin
+	}
 	if m == nil {
 		return Result{}, cmp.Or(err, errNotAtOrigin)
 	}
@@ -149,17 +152,7 @@ func (a attempt) sendEarlier(ctx context.Context, source title.Hash) (Result, er
 }
 
 func (a attempt) sendFresh(ctx context.Context, e *encoding, dir string) (Result, error) {
-	_, err := os.Stat(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = e.makeOfSource(ctx, dir)
-	}
-	if err != nil {
-		return Result{}, sourceError{err}
-	}
-	pkg, err := e.read(ctx, dir)
-	if err != nil && ctx.Err() == nil {
-		err = errors.Join(err, os.RemoveAll(dir)) // so that the next run encodes afresh
-	}
+	pkg, err := e.keptOrMade(ctx, dir)
 	if err != nil {
 		return Result{}, sourceError{err}
 	}
@@ -172,15 +165,36 @@ func (a attempt) sendFresh(ctx context.Context, e *encoding, dir string) (Result
 
 func sameChunks(a, b title.Track) bool { return slices.Equal(a.Chunks, b.Chunks) }
 
-// makeOfSource makes the folder, which any later run trusts. It appears only when it is complete, and known to be
+// keptOrMade reads what an earlier run has left in the folder. If that is missing or damaged, it encodes afresh.
+func (e *encoding) keptOrMade(ctx context.Context, dir string) (*Package, error) {
+	if _, err := os.Stat(dir); err == nil {
+		pkg, err := e.read(ctx, dir)
+		if err == nil || ctx.Err() != nil {
+			return pkg, err
+		}
+	}
+	if err := e.makeOfSource(ctx, dir); err != nil {
+		return nil, err
+	}
+	pkg, err := e.read(ctx, dir)
+	if err != nil && ctx.Err() == nil {
+		err = errors.Join(err, os.RemoveAll(dir))
+	}
+	return pkg, err
+}
+
+// makeOfSource makes the folder, which any later run trusts. It appears only when it is complete, synced, and known to be
 // made of the very bytes that name it.
 func (e *encoding) makeOfSource(ctx context.Context, dir string) error {
 	unchecked := dir + ".unchecked"
 	defer os.RemoveAll(unchecked)
-	if err := os.RemoveAll(unchecked); err != nil {
+	if err := errors.Join(os.RemoveAll(unchecked), os.RemoveAll(dir)); err != nil {
 		return err
 	}
 	if err := e.files.explain(e.make(ctx, unchecked)); err != nil {
+		return err
+	}
+	if err := durable.SyncTree(unchecked); err != nil {
 		return err
 	}
 	return os.Rename(unchecked, dir)

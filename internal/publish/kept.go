@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -20,17 +21,36 @@ import (
 // firstForecast is that of a new title that is given none.
 const firstForecast = 1
 
+// isUnread reports whether the origin failed to read something that it may still have.
+func isUnread(err error) bool { return wire.Status(err) == http.StatusInternalServerError }
+
 // manifestOf gives the manifest of a title's entry, or nil if there is no such title or the origin has lost it.
 func (p Publisher) manifestOf(ctx context.Context, entry originapi.Title) (*title.Manifest, error) {
 	if entry.State == originapi.Unknown {
 		return nil, nil
 	}
 	m, err := p.Origin.ManifestToChange(ctx, entry.Manifest)
-	if status := wire.Status(err); status != http.StatusGone && status != http.StatusInternalServerError {
+	if wire.Status(err) != http.StatusGone {
 		return m, err
 	}
-	slog.Warn("the origin has lost the title's manifest, so it has only the shares and rungs that are asked for now", "title", entry.Name)
+	slog.Warn("the origin has lost the title's manifest, so it has only the shares, rungs and details, such as its age, that are given now", "title", entry.Name)
 	return nil, nil
+}
+
+// checkNothingDropped lets only the very same version through while the origin can't read what that had. It mends it.
+func (a attempt) checkNothingDropped(draft *title.Manifest) error {
+	if a.unread == nil || a.current != nil && a.current.Content() == draft.Content() {
+		return nil
+	}
+	same := *draft
+	same.Tracks = slices.Clone(draft.Tracks)
+	same.SetVersion(a.entry.Version)
+	encoded, err := same.Encode()
+	if err != nil || title.Sum(encoded) == a.entry.Manifest {
+		return err
+	}
+	return sourceError{fmt.Errorf("the origin can't read the title as it is, so its age, series, poster or shares could be lost. "+
+		"Try again, publish just the files and details that it has, or withdraw and purge it first: %w", a.unread)}
 }
 
 func (a attempt) forecast() float64 {

@@ -160,9 +160,13 @@ func (a attempt) make(ctx context.Context, send sender) (_ Result, err error) {
 		return Result{}, sourceError{err}
 	}
 	a.current, err = a.manifestOf(ctx, a.entry)
-	if err != nil {
+	if err == nil {
+		a.card, err = a.currentCard(ctx)
+	}
+	if err != nil && !isUnread(err) {
 		return Result{}, err
 	}
+	a.unread = err
 	return send(ctx, a)
 }
 
@@ -173,6 +177,9 @@ type attempt struct {
 	entry originapi.Title
 	// current is the entry's manifest, or nil.
 	current *title.Manifest
+	card    title.Card
+	// unread is why the manifest or its card is not known, though it is not lost.
+	unread error
 	// overtaken is set if the entry has changed since the command began. The attempt then commits nothing.
 	overtaken bool
 	stamp     title.Hash
@@ -182,7 +189,10 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 	if err := pkg.SetShares(a.shares(pkg)); err != nil {
 		return Result{}, sourceError{err}
 	}
-	pkg, err := a.withDetails(ctx, pkg)
+	pkg, err := a.withDetails(pkg)
+	if err == nil {
+		err = a.checkNothingDropped(pkg.Manifest)
+	}
 	if err != nil {
 		return Result{}, err
 	}

@@ -194,6 +194,9 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 // whoever has published it since the release began, or else now. Its error is errNotAtOrigin if some are not whole.
 func (r *sharing) unchanged(ctx context.Context, entry originapi.Title) (Result, error) {
 	m, err := r.manifestOf(ctx, entry)
+	if isUnread(err) {
+		return Result{}, errNotAtOrigin
+	}
 	if m == nil {
 		return Result{}, cmp.Or(err, errNotAtOrigin)
 	}

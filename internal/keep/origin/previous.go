@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"errors"
 	"net/http"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -59,10 +58,11 @@ func (s *service) manifestIn(r *http.Request) ([]byte, error) {
 	return s.readWhole(r, hash)
 }
 
+// readWhole gives a 410 only for a certain loss, since a publisher then goes on without what it asked for.
 func (s *service) readWhole(r *http.Request, hash title.Hash) ([]byte, error) {
 	data, err := blob.ReadAll(s.openChunk(r.Context(), hash))
-	if errors.Is(err, blob.ErrNotFound) {
-		return nil, wire.Errorf(http.StatusGone, "the origin has no object %s", hash)
+	if blob.Lost(err) && !blob.MayPass(err) {
+		return nil, wire.Errorf(http.StatusGone, "the origin has no good copy of %s", hash)
 	}
 	return data, err
 }

@@ -48,3 +48,19 @@ func TestAPublisherReadsOnlyTheManifestAndCardOfAnEmbargoedFilm(t *testing.T) {
 	_, err = publisher.CardToChange(ctx, digest, card)
 	require.Equal(t, http.StatusGone, wire.Status(err), "nor a card")
 }
+
+func TestAPublisherIsToldThatADamagedCardIsLost(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.Start(t, 1, nil), t.Context()
+	card := title.NewObject(title.Card{Synopsis: "A harbour at night"}.Encode())
+	named := title.Chunk{Hash: card.Hash, Size: int32(len(card.Data)), Micros: 1}
+	draft, objects := origintest.Draft("film", 1, 2, 5000)
+	draft.Tracks = append(draft.Tracks, title.Track{Playlist: title.CardTrack, Chunks: []title.Chunk{named}})
+	require.NoError(t, c.Operator.Upload(ctx, append(objects, card)))
+	entry, err := c.Operator.CommitOnce(ctx, draft, originapi.Commit{Change: originapi.Change{Name: "film"}})
+	require.NoError(t, err)
+
+	flip(t, packs(c, 0), []byte("A harbour at night"))
+	_, err = c.Operator.CardToChange(ctx, entry.Manifest, named)
+	require.Equal(t, http.StatusGone, wire.Status(err))
+}
