@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/trust"
@@ -46,64 +47,92 @@ func (c *claimant) keepClaiming() {
 
 // sendClaims sends what each meter has, and reports whether any had anything.
 func (c *claimant) sendClaims() (sent bool, err error) {
-	for name, meter := range c.earlier {
+	t := c.tablet
+	by := courier{tablet: t, mayDial: true}
+	sent, err = by.claimEarlier(c.earlier, c.saveMeter) // This run's file must have the passages first.
+	if err != nil {
+		return sent, err
+	}
+	t.mu.Lock()
+	settled := c.meter.IsSettled()
+	t.mu.Unlock()
+	if settled {
+		return sent, nil
+	}
+	err = by.claim(&c.meter)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c.changed = true
+	return true, err
+}
+
+// A courier takes meters' claims to the origin, and its receipts back to them. The tablet's lock guards the meters.
+type courier struct {
+	tablet *Tablet
+	// mayDial lets claims go over cellular, if no access point takes them.
+	mayDial bool
+}
+
+// hasWay reports whether a claim could be sent now.
+func (c courier) hasWay() bool {
+	c.tablet.mu.Lock()
+	defer c.tablet.mu.Unlock()
+	return c.tablet.radio != nil || c.mayDial && c.tablet.hasCellular()
+}
+
+// claimEarlier claims for the meters of earlier runs, by their files, and reports whether any had anything.
+// It deletes those that are settled, each once mayDelete has given nil.
+func (c courier) claimEarlier(meters map[string]*viewing.Meter, mayDelete func() error) (sent bool, err error) {
+	for name, meter := range meters {
 		sent = sent || !meter.IsSettled()
 		err = c.claim(meter)
 		if err != nil {
 			return sent, err
 		}
-		if meter.IsSettled() {
-			c.retire(name)
+		if meter.IsSettled() && mayDelete() == nil && c.tablet.spool.removeTwins(name) == nil {
+			delete(meters, name)
+			c.sayEnded(meter)
 		}
 	}
-	c.tablet.mu.Lock()
-	settled := c.meter.IsSettled()
-	c.tablet.mu.Unlock()
-	return sent || !settled, c.claim(&c.meter)
+	return sent, nil
 }
 
 // claim needs no save first. If a restart ends a statement at another reading, the origin takes the overlap once.
-func (c *claimant) claim(meter *viewing.Meter) error {
-	t := c.tablet
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (c courier) claim(meter *viewing.Meter) error {
+	c.tablet.mu.Lock()
+	defer c.tablet.mu.Unlock()
 	for _, part := range meter.Unsettled() {
-		part.Close()
-		claim := part.Clone().Claim
-		if !meter.Doubted {
-			claim.Clock = time.Now().Unix()
-		}
-		t.mu.Unlock()
-		receipt, err := c.sendClaim(&claim)
-		t.mu.Lock()
+		err := c.claimPart(meter, part)
 		if err != nil {
 			return err
 		}
-		part.Settle(receipt) // If this is not saved, the origin gives the same receipt again.
-		c.changed = c.changed || meter == &c.meter
 	}
 	return nil
 }
 
-// noteOriginsClock takes the time of a look-up that has just been answered.
-func (c *claimant) noteOriginsClock(at int64) {
-	c.tablet.mu.Lock()
-	defer c.tablet.mu.Unlock()
-	c.originsClock, c.heardClock = time.Unix(at, 0), time.Now()
-}
-
-// isClockConfirmed goes on by the monotonic clock, so it also notices the tablet's being set since.
-func (c *claimant) isClockConfirmed() bool {
-	return !c.heardClock.IsZero() && viewing.ClocksAgree(time.Now(), c.originsClock.Add(time.Since(c.heardClock)))
-}
-
-// retire deletes an earlier run's meter that is settled, and lets the origin forget it.
-func (c *claimant) retire(name string) {
-	meter := c.earlier[name]
-	if c.saveMeter() != nil || c.removeMeter(name) != nil { // This run's file must have the passages first.
-		return
+// claimPart goes on for as long as a receipt makes room for what did not fit. It gives up the tablet's lock meanwhile.
+func (c courier) claimPart(meter, part *viewing.Meter) error {
+	for {
+		part.CloseAll()
+		claim, isAll := part.Clone().Claim, len(part.Open) == 0
+		if !meter.Doubted {
+			claim.Clock = time.Now().Unix()
+		}
+		c.tablet.mu.Unlock()
+		receipt, err := c.sendClaim(&claim)
+		c.tablet.mu.Lock()
+		if err != nil {
+			return err
+		}
+		part.Settle(receipt) // If this is not saved, the origin gives the same receipt again.
+		if isAll || !slices.Contains(meter.Unsettled(), part) || receipt.Saved < claim.Statements[0].Number {
+			return nil
+		}
 	}
-	delete(c.earlier, name)
+}
+
+// sayEnded lets the origin forget a meter that is settled.
+func (c courier) sayEnded(meter *viewing.Meter) {
 	for _, part := range meter.Parts() {
 		if part.HasClosed() {
 			_, _ = c.sendClaim(&part.Claim) // Otherwise the origin only remembers it for longer.
@@ -112,10 +141,10 @@ func (c *claimant) retire(name string) {
 }
 
 // sendClaim tries the access point in range, and then cellular. It lets go of nothing on an access point's own word.
-func (c *claimant) sendClaim(claim *viewing.Claim) (viewing.Receipt, error) {
+func (c courier) sendClaim(claim *viewing.Claim) (viewing.Receipt, error) {
 	t := c.tablet
 	t.mu.Lock()
-	r, cellular := t.radio, t.hasCellular()
+	r, cellular := t.radio, c.mayDial && t.hasCellular()
 	t.mu.Unlock()
 	receipt, err := viewing.Receipt{}, errNoAccessPoint
 	if r != nil {
@@ -132,7 +161,7 @@ func (c *claimant) sendClaim(claim *viewing.Claim) (viewing.Receipt, error) {
 		receipt, err = t.origin.ClaimViewing(ctx, claim)
 	}
 	if err != nil {
-		slog.Debug("can't send the viewing time", "error", err)
+		slog.Debug("can't send a claim", "error", err)
 		return viewing.Receipt{}, err
 	}
 	return receipt, nil

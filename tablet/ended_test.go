@@ -43,7 +43,7 @@ func TestEachPartOfAMeterIsClaimedWithTheTabletsClock(t *testing.T) {
 	for i := range 100 {
 		meter.Add(viewing.Entry{Month: "2030-01", Title: []string{"a", "b"}[i%2], Seconds: 1})
 	}
-	require.NoError(t, r.claimant.claim(&meter))
+	require.NoError(t, courier{tablet: r.Tablet}.claim(&meter))
 	var seconds float64
 	for range len(claims) {
 		claim := <-claims
@@ -59,7 +59,7 @@ func TestAClockThatWasWrongStaysInDoubtAfterItIsPutRight(t *testing.T) {
 	w := newWorld(t)
 	for behind, doubted := range map[time.Duration]bool{time.Minute: false, 90 * 24 * time.Hour: true} {
 		r := w.rider(withSpool(t.TempDir()))
-		r.claimant.noteOriginsClock(time.Now().Add(behind).Unix())
+		r.noteOriginsClock(time.Now().Add(behind))
 		require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+"/views/"+rand.Text(), `{"shown":30,"title":"film"}`).StatusCode)
 		r.halt()
 		claims := make(chan viewing.Claim, 8)
@@ -67,9 +67,9 @@ func TestAClockThatWasWrongStaysInDoubtAfterItIsPutRight(t *testing.T) {
 			claims <- claim
 			return viewing.Receipt{}, nil
 		}}))
-		r.claimant.noteOriginsClock(time.Now().Unix())
+		r.noteOriginsClock(time.Now())
 		for _, meter := range w.unrun(r.cfg.Spool).claimant.earlier {
-			require.NoError(t, r.claimant.claim(meter))
+			require.NoError(t, courier{tablet: r.Tablet}.claim(meter))
 		}
 		require.Equal(t, doubted, (<-claims).Clock == 0, behind)
 	}

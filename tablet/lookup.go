@@ -65,8 +65,10 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 	}
 	current, err = t.lessee.lookUp(ctx, name)
 	t.keys.HearEra(current.Era)
-	if err == nil && !current.isLeased {
-		t.claimant.noteOriginsClock(current.At)
+	if err == nil && current.isLeased {
+		t.clock.notePassed(time.Unix(current.At, 0))
+	} else if err == nil {
+		t.noteOriginsClock(time.Unix(current.At, 0))
 	}
 	switch {
 	case err != nil:

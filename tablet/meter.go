@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +18,6 @@ import (
 // Each run of the tablet has a meter and a file of its own, so tablets that are made from one disk share none.
 const (
 	meterSuffix = ".meter"
-	// A meter is kept twice, since nothing else has its time. twinSuffix follows the name of the first file.
-	twinSuffix = ".twin"
 	// viewingFile has the one meter of an earlier release.
 	viewingFile = "viewing"
 	// rememberedEnds is weeks of a seat's views. Each adds some 70 bytes to every save of the meter.
@@ -40,6 +37,8 @@ type savedMeter struct {
 	Ended []string `cbor:"7,keyasint,omitempty"`
 	// Forgets is set once Ended has had to let go of a view.
 	Forgets bool `cbor:"8,keyasint,omitempty"`
+	// Passed is a time that the origin's clock had passed, in seconds since 1970.
+	Passed int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // claimant counts viewing time by title. The tablet's lock guards all but saving, which is taken before that.
@@ -54,8 +53,6 @@ type claimant struct {
 	passages map[string]*viewing.Passage
 	// earlier has the meters of earlier runs, by their files. Only keepClaiming uses it.
 	earlier map[string]*viewing.Meter
-	// originsClock is what that read at heardClock, by the last look-up of this run.
-	originsClock, heardClock time.Time
 	// changed is set while the spool lacks something.
 	changed bool
 	saving  sync.Mutex
@@ -69,8 +66,8 @@ func (c *claimant) recall() {
 		return
 	}
 	var latest savedMeter
-	for _, name := range c.meterFiles() {
-		saved, err := c.loadMeter(name)
+	for _, name := range append(c.tablet.spool.listTwins(meterSuffix), viewingFile) {
+		saved, err := loadTwins[savedMeter](&c.tablet.spool, name)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
@@ -86,6 +83,7 @@ func (c *claimant) recall() {
 	c.run = latest.Run + 1 + uint64(len(c.unread)) // Each of those may be a later run's, and readable next time.
 	lost := slices.ContainsFunc(c.unread, func(name string) bool { return !slices.Contains(latest.Unread, name) })
 	c.ended, c.forgets = latest.Ended, latest.Forgets
+	c.tablet.clock.notePassed(time.Unix(latest.Passed, 0))
 	ids := slices.Clone(c.ended)
 	for _, view := range c.tablet.names.views {
 		ids = append(ids, view.id)
@@ -104,44 +102,6 @@ func (c *claimant) recall() {
 		}
 	}
 	c.changed = len(c.passages) > 0
-}
-
-// meterFiles names the first file of each meter that has either.
-func (c *claimant) meterFiles() []string {
-	names := []string{viewingFile}
-	for _, suffix := range []string{meterSuffix, meterSuffix + twinSuffix} {
-		files, _ := spooled(c.tablet.cfg.Spool, suffix) // The spool has just been listed.
-		for _, file := range files {
-			names = append(names, file.stem+meterSuffix)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// loadMeter may take either file. They differ only by a write that was not finished, and so by nothing that a player has had.
-func (c *claimant) loadMeter(name string) (savedMeter, error) {
-	var first, twin savedMeter
-	err := c.tablet.spool.load(name, &first)
-	if err == nil {
-		return first, nil
-	}
-	twinErr := c.tablet.spool.load(name+twinSuffix, &twin)
-	if errors.Is(twinErr, fs.ErrNotExist) {
-		return twin, err
-	}
-	return twin, twinErr
-}
-
-// removeMeter deletes the twin first, since that may be the older.
-func (c *claimant) removeMeter(name string) error {
-	for _, file := range []string{name + twinSuffix, name} {
-		err := os.Remove(c.tablet.spool.path(file))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }
 
 // bindPassage makes a view's passage outlast it in memory, and a restart.
@@ -182,11 +142,19 @@ func (c *claimant) noteEnded(id string) {
 	}
 }
 
+// reviewClock doubts the time that was counted before the clock was seen to be wrong. It needs the tablet's lock.
+func (c *claimant) reviewClock() {
+	if !c.meter.Doubted && !c.meter.IsSettled() && c.tablet.clock.isWrong() {
+		c.meter.Doubted, c.changed = true, true
+	}
+}
+
 // saveMeter returns once the spool has the meter as it was before the call.
 func (c *claimant) saveMeter() error {
 	c.saving.Lock()
 	defer c.saving.Unlock()
 	c.tablet.mu.Lock()
+	c.reviewClock()
 	var file *savedMeter
 	if c.changed {
 		file = c.takeChanges()
@@ -209,7 +177,7 @@ func (c *claimant) count(name string, of given, passage *viewing.Passage, advanc
 	next := *passage
 	fresh := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: name, Seconds: advance(&next)}
 	if fresh.Seconds > 0 {
-		c.meter.Doubted = !c.isClockConfirmed() || c.meter.Doubted && !c.meter.IsSettled()
+		c.meter.Doubted = t.clock.isWrong() || c.meter.Doubted && !c.meter.IsSettled()
 	}
 	if t.cfg.Spool != "" && (fresh.Seconds > 0 || passage.Unsure != next.Unsure || passage.Back != next.Back) {
 		err := c.saveAhead(fresh, passage, next)
@@ -244,11 +212,7 @@ func (c *claimant) saveAhead(fresh viewing.Entry, passage *viewing.Passage, next
 // writeMeter needs the lock for saving.
 func (c *claimant) writeMeter(file *savedMeter) error {
 	t := c.tablet
-	name := fmt.Sprintf("%016x%s", file.Claim.Meter, meterSuffix)
-	err := t.spool.keep(name, file)
-	if err == nil {
-		err = t.spool.keep(name+twinSuffix, file)
-	}
+	err := t.spool.keepTwins(meterFile(&file.Meter, meterSuffix), file)
 	if err != nil {
 		slog.Debug("can't save the viewing time", "error", err)
 		t.mu.Lock()
@@ -262,6 +226,7 @@ func (c *claimant) writeMeter(file *savedMeter) error {
 func (c *claimant) takeChanges() *savedMeter {
 	c.changed = false
 	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Unread: c.unread, Ended: slices.Clone(c.ended), Forgets: c.forgets}
+	file.Passed = c.tablet.clock.lastPassed().Unix()
 	file.Passages = map[string]viewing.Passage{}
 	for id, passage := range c.passages {
 		file.Passages[id] = *passage

@@ -144,7 +144,7 @@ func TestOnlyTheOriginsReceiptSettlesAMeter(t *testing.T) {
 			receipt.Signature = w.authority.Sign(trust.DomainViewing, receipt.Message(signedFor)).Signature
 			return receipt, nil
 		}}))
-		err := r.claimant.claim(&meter)
+		err := courier{tablet: r.Tablet}.claim(&meter)
 		require.Equal(t, signedFor == 7, meter.IsSettled(), err)
 	}
 }

@@ -39,6 +39,7 @@ type Tablet struct {
 	names     names
 	server    *server
 	allowance allowance
+	clock     clock
 	central   central
 	downloads *downloads
 	need      apapi.Need
@@ -71,6 +72,7 @@ type Tablet struct {
 	follower  follower
 	reporter  reporter
 	claimant  claimant
+	spending  spending
 	// capped follows the allowance, within a second.
 	capped bool
 }
@@ -113,11 +115,13 @@ func New(cfg Config) (*Tablet, error) {
 	t.reporter = newReporter(t)
 	t.claimant.tablet = t
 	t.claimant.recall()
+	t.spending.recall(t)
 	t.central.recall(t)
 	t.recallAllowance()
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
 		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
 		t.origin = originapi.New(cfg.Origins, cfg.Bundle, options)
+		t.origin.HTTP.Transport = dateReader{t.origin.HTTP.Transport, t}
 		t.hangUp = t.origin.Close
 		if cfg.Cellular.Wrap != nil {
 			t.origin.HTTP.Transport = cfg.Cellular.Wrap(t.origin.HTTP.Transport)
@@ -135,6 +139,8 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.renewer.run)
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimant.keepClaiming)
+	t.tasks.Go(t.spending.keepClaiming)
+	t.tasks.Go(t.spending.keepSaving)
 	t.tasks.Go(t.central.run)
 	t.tasks.Go(t.watchForRoom)
 	t.tasks.Go((&stocker{ownStock: t.stock}).run)
@@ -148,13 +154,14 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Wait()
 
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	if t.cfg.Spool == "" {
 		t.held.clear()
 	}
+	t.mu.Unlock()
 	if t.origin != nil {
 		t.hangUp()
 	}
+	t.spending.save()
 	t.allowance.close()
 	return nil
 }

@@ -27,15 +27,18 @@ const (
 	SlowStarts
 	// Failures counts the requests for a title or a chunk that a player was refused.
 	Failures
-	// CellularBytes is all that went over cellular, either way. WatchedBytes is the film played, in its largest rung.
-	CellularBytes
+	// UnclaimedBytes is CellularBytes from a tablet that has yet to be upgraded. Only this tells the month's count of them.
+	UnclaimedBytes
+	// WatchedBytes is the film played, in its largest rung.
 	WatchedBytes
 	// Joins and Misses count the access points that were joined, and those that were passed unjoined.
 	Joins
 	Misses
 	// rungSeconds is the first of Rungs figures that divide PlayedSeconds.
 	rungSeconds
-	figureCount = rungSeconds + Rungs
+	// CellularBytes is all that went over cellular, either way. The month's count has them by the tablet's claims.
+	CellularBytes = rungSeconds + Rungs
+	figureCount   = CellularBytes + 1
 )
 
 const (
@@ -129,7 +132,7 @@ func (r *Report) Tidy() {
 
 // most is about an hour's worth, so that one broken tablet can't outweigh a city.
 func (f Figure) most() float32 {
-	if f == CellularBytes || f == WatchedBytes {
+	if f == CellularBytes || f == UnclaimedBytes || f == WatchedBytes {
 		return 1e10
 	}
 	return 3600

@@ -14,6 +14,8 @@ const (
 	senderRate = 512
 	// senderLead is how far a sender may be ahead of its rate, and have one more statement counted.
 	senderLead = 6 * time.Hour
+	// bytesLikeASecond weighs cellular against viewing. It gives a meter 1 Gbps.
+	bytesLikeASecond = 2_000_000
 )
 
 // allowances has, for meters and for senders, the moment by which what they have had counted could have been watched.
@@ -33,7 +35,8 @@ func (a *allowances) meet(now time.Time, meter uint64, idle time.Duration) {
 func (a *allowances) spend(now time.Time, sender string, meter uint64, s Statement) bool {
 	var watched time.Duration
 	for _, e := range s.Entries {
-		watched += time.Duration(e.Seconds * float64(time.Second))
+		seconds := e.Seconds + float64(e.Bytes)/bytesLikeASecond
+		watched += time.Duration(seconds * float64(time.Second))
 	}
 	byMeter := a.meters[meter].Add(watched / meterRate)
 	ahead := max(a.senders[sender].Sub(now), 0)

@@ -10,7 +10,7 @@ import (
 const day = 24 * time.Hour
 
 func claimOf(meter uint64, watched time.Duration) *Claim {
-	return &Claim{Meter: meter, Statements: []Statement{{1, []Entry{{MonthOf(today), "a", watched.Seconds()}}}}}
+	return &Claim{Meter: meter, Statements: []Statement{{1, []Entry{{Month: MonthOf(today), Title: "a", Seconds: watched.Seconds()}}}}}
 }
 
 // take sends a claim, has it saved, and gives the time that it added.
@@ -74,7 +74,7 @@ func TestHonestViewingIsOnlyEverDelayed(t *testing.T) {
 					m.Claim.Meter, seconds = uint64(i), seconds+fleet.before.Seconds()
 				}
 				if after < time.Hour && seconds > 0 {
-					m.Add(Entry{MonthOf(today), "a", seconds})
+					m.Add(Entry{Month: MonthOf(today), Title: "a", Seconds: seconds})
 					watched += seconds
 				}
 				m.Close()

@@ -49,15 +49,18 @@ type Ledger struct {
 	// pending has, by book, what has been counted and not saved.
 	pending map[string]Seconds
 	entries int
+	// cellular has the bytes that have been counted and not saved.
+	cellular Bytes
 	// unsaved is set if a statement has been taken since the last batch, even one of which nothing counts.
 	unsaved bool
 	allowed allowances
 }
 
-// A Batch is what to save, all or nothing: time to add to each book, and marks to replace the old.
+// A Batch is what to save, all or nothing: time to add to each book, bytes to add to each month, and marks to replace the old.
 type Batch struct {
-	Months map[string]Seconds
-	Marks  Marks
+	Months   map[string]Seconds
+	Cellular Bytes
+	Marks    Marks
 }
 
 // Unpublished says which of a claim's titles the catalogue has never had. Their time is dropped.
@@ -69,7 +72,7 @@ type Unpublished struct {
 
 // NewLedger continues from the marks that were last saved.
 func NewLedger(saved Marks) *Ledger {
-	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}}
+	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}, cellular: Bytes{}}
 	l.allowed = allowances{meters: map[uint64]time.Time{}, senders: map[string]time.Time{}}
 	maps.Copy(l.counted, saved)
 	return l
@@ -110,7 +113,11 @@ func (l *Ledger) Take(clock time.Time, sender string, c *Claim, unpublished Unpu
 		l.counted[c.Meter] = Mark{Number: s.Number, Day: dayOf(now)}
 		l.unsaved = true
 		for _, e := range s.Entries {
-			l.file(now, periodOf(e.Month, c.Clock, now), e, unpublished)
+			if e.isCellular() {
+				l.cellular[monthOfBytes(e.Month, now)] += e.Bytes
+			} else {
+				l.file(now, periodOf(e.Month, c.Clock, now), e, unpublished)
+			}
 		}
 	}
 	return Receipt{Saved: l.saved[c.Meter].Number}, nil
@@ -124,8 +131,7 @@ func (c *Claim) latestMonth() time.Time {
 			latest = max(latest, e.Month)
 		}
 	}
-	start, _ := time.Parse(monthLayout, latest) // Check has passed all but "", which gives the zero time.
-	return start
+	return StartOf(latest)
 }
 
 func (l *Ledger) file(now time.Time, period string, e Entry, unpublished Unpublished) {
@@ -146,14 +152,18 @@ func (l *Ledger) file(now time.Time, period string, e Entry, unpublished Unpubli
 	l.pending[book][name] += e.Seconds
 }
 
+// UnsavedBytes gives the cellular that waits for the next batch.
+func (l *Ledger) UnsavedBytes() int64 { return l.cellular.Total() }
+
 // Batch takes out what is to be saved, or gives nil if there is nothing. Call Saved or Unsaved before the next.
 func (l *Ledger) Batch(now time.Time) *Batch {
 	if !l.unsaved {
 		return nil
 	}
 	l.forget(now)
-	b := &Batch{Months: l.pending, Marks: maps.Clone(l.counted)}
+	b := &Batch{Months: l.pending, Cellular: l.cellular, Marks: maps.Clone(l.counted)}
 	l.pending, l.entries, l.unsaved = map[string]Seconds{}, 0, false
+	l.cellular = Bytes{}
 	return b
 }
 
@@ -179,6 +189,7 @@ func (l *Ledger) Saved(b *Batch) { l.saved = b.Marks }
 // Unsaved puts back a batch that surely was not saved.
 func (l *Ledger) Unsaved(b *Batch) {
 	l.unsaved = true
+	l.cellular = l.cellular.Plus(b.Cellular)
 	for month, seconds := range b.Months {
 		l.pending[month] = seconds.Plus(l.pending[month])
 		l.entries += len(seconds)

@@ -15,7 +15,7 @@ type Meter struct {
 	Open []Entry `cbor:"3,keyasint"`
 	// Sides have one title each. Without them, players of two titles at once would fill Open faster than it can be sent.
 	Sides []*Meter `cbor:"16,keyasint,omitempty"`
-	// Doubted is set if a clock that the origin had not confirmed has named the month of any time that is unsettled.
+	// Doubted is set if a clock that was seen to be wrong has named the month of any time that is unsettled.
 	Doubted bool `cbor:"17,keyasint,omitempty"`
 }
 
@@ -28,7 +28,7 @@ func (m *Meter) Parts() []*Meter { return append([]*Meter{m}, m.Sides...) }
 // HasClosed reports a part that has made a statement.
 func (m *Meter) HasClosed() bool { return m.Last != 0 && m.Last != firstReading }
 
-// Add counts time watched.
+// Add counts time watched, or bytes spent. One meter takes only one of the two.
 func (m *Meter) Add(e Entry) {
 	isFull := len(m.Open) >= mostEntries
 	if isFull && !m.endsWith(e) && slices.ContainsFunc(m.Open, e.isLike) {
@@ -48,6 +48,7 @@ func (m *Meter) append(e Entry) {
 	}
 	last := &m.Open[len(m.Open)-1]
 	last.Seconds = min(last.Seconds+e.Seconds, MostSeconds)
+	last.Bytes = min(last.Bytes+e.Bytes, mostBytes)
 }
 
 // sideFor gives the same number to a title's side in every clone of the meter.
@@ -77,9 +78,21 @@ func (m *Meter) Close() {
 	m.Open = m.Open[n:]
 }
 
-// Settle forgets the statements of a part that the origin has saved.
+// CloseAll makes as many statements as a claim can have.
+func (m *Meter) CloseAll() {
+	for range mostUnsaved {
+		m.Close()
+	}
+}
+
+// Settle forgets all of a part that the origin has saved. That includes open entries, which an earlier start may have sent.
 func (m *Meter) Settle(r Receipt) {
-	m.Claim.Statements = slices.DeleteFunc(m.Claim.Statements, func(s Statement) bool { return s.Number <= r.Saved })
+	isSaved := func(s Statement) bool { return s.Number <= r.Saved }
+	m.Claim.Statements = slices.DeleteFunc(m.Claim.Statements, isSaved)
+	for m.Last < r.Saved && len(m.Open) > 0 {
+		m.Close()
+		m.Claim.Statements = slices.DeleteFunc(m.Claim.Statements, isSaved)
+	}
 }
 
 // Unsettled gives the parts with time that the origin has not saved.

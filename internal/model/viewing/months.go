@@ -1,7 +1,6 @@
 package viewing
 
 import (
-	"slices"
 	"strings"
 	"time"
 )
@@ -31,8 +30,11 @@ func periodOf(named string, tabletsClock int64, now time.Time) string {
 	return named + "/" + present
 }
 
-// Touches reports whether a period is a month, or names it as one of two.
-func Touches(period, month string) bool { return slices.Contains(strings.Split(period, "/"), month) }
+// IsListedIn reports whether a period belongs to a month's export. One of two months belongs to the origin's alone,
+// since the other's may have been paid for already.
+func IsListedIn(period, month string) bool {
+	return period == month || strings.HasSuffix(period, "/"+month)
+}
 
 // Totals are stored in books, each of which is a Seconds. A month's own book is by title. Each of the origin's months
 // has one more for what it kept apart, by period and title, so that tablets can't make books at will.

@@ -10,7 +10,7 @@ import (
 // filed gives the books in which a ledger puts 4 s of the title "a".
 func filed(t *testing.T, origin, tablet time.Time, named string, unpublished Unpublished) map[string]Seconds {
 	l := NewLedger(nil)
-	claim := &Claim{Meter: 7, Statements: []Statement{{1, []Entry{{named, "a", 4}}}}, Clock: tablet.Unix()}
+	claim := &Claim{Meter: 7, Statements: []Statement{{1, []Entry{{Month: named, Title: "a", Seconds: 4}}}}, Clock: tablet.Unix()}
 	_, err := l.Take(origin, "tablet/bus", claim, unpublished)
 	require.NoError(t, err)
 	batch := l.Batch(origin)

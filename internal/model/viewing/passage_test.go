@@ -25,7 +25,7 @@ func TestEndedMetersMakeWayOldestFirstAndOthersStay(t *testing.T) {
 		marks[10+meter] = Mark{Number: 1, Day: -dayOf(today) + 1}
 	}
 	l := NewLedger(marks)
-	for _, c := range []Claim{{Meter: 2}, {Meter: 3, Statements: []Statement{{1, []Entry{{"2030-03", "a", 1}}}}}} {
+	for _, c := range []Claim{{Meter: 2}, {Meter: 3, Statements: []Statement{{1, []Entry{{Month: "2030-03", Title: "a", Seconds: 1}}}}}} {
 		_, err := l.Take(today, "tablet/bus", &c, Unpublished{})
 		require.NoError(t, err)
 	}

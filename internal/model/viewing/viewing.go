@@ -1,4 +1,4 @@
-// Package viewing counts the time for which each title is watched, exactly once.
+// Package viewing counts the time for which each title is watched, and the bytes that go over cellular, exactly once.
 //
 // A tablet's Meter closes numbered statements, and sends them until the origin answers that it
 // has saved them. The origin's Ledger takes each moment of a meter once. So a message that is lost or repeated, a
@@ -25,6 +25,8 @@ const (
 	// MostSeconds is a month, and the most in one Entry.
 	MostSeconds = 31 * 24 * 3600
 
+	// mostBytes is the most in one Entry.
+	mostBytes = MostSeconds * bytesLikeASecond
 	// mostUnsaved statements wait for the origin. After that a meter goes on counting without closing any.
 	mostUnsaved = 4
 	// mostEntries is more titles than a passenger tries between statements. The rest wait for the next.
@@ -32,7 +34,7 @@ const (
 
 	// firstReading is what a new meter reads. An earlier release's meter numbers its statements from 1, and never gets so far.
 	firstReading = 1 << 24
-	// tick is the seconds in one step of a reading.
+	// tick is the seconds in one step of a reading. A byte is one step too.
 	tick = 0.001
 
 	monthLayout = "2006-01"
@@ -44,6 +46,12 @@ func MonthOf(at time.Time) string { return at.UTC().Format(monthLayout) }
 // IsSet reports a time that is not from before any tablet ran, as that of a clock which has not been set is.
 func IsSet(at time.Time) bool { return MonthOf(at) >= FirstMonth }
 
+// StartOf gives the first moment of a month, or the zero time for what fails CheckMonth.
+func StartOf(month string) time.Time {
+	start, _ := time.Parse(monthLayout, month)
+	return start
+}
+
 // CheckMonth refuses what MonthOf would not give.
 func CheckMonth(month string) error {
 	_, err := time.Parse(monthLayout, month)
@@ -53,11 +61,29 @@ func CheckMonth(month string) error {
 	return nil
 }
 
-// An Entry is time for which a title was watched.
+// An Entry is time for which a title was watched, or else, with no title, bytes that went over cellular.
+// A release that knows no bytes refuses the latter, so they stay with their tablet.
 type Entry struct {
 	Month   string  `cbor:"1,keyasint"`
 	Title   string  `cbor:"2,keyasint"`
 	Seconds float64 `cbor:"3,keyasint"`
+	Bytes   int64   `cbor:"4,keyasint,omitempty"`
+}
+
+func (e Entry) isCellular() bool { return e.Bytes != 0 }
+
+func (e Entry) check() error {
+	switch {
+	case e.isCellular() && (e.Title != "" || e.Seconds != 0):
+		return errors.New("an entry has either a title's time or bytes")
+	case e.Bytes < 0 || e.Bytes > mostBytes:
+		return fmt.Errorf("%d is not a count of cellular bytes", e.Bytes)
+	case e.isCellular():
+		return CheckMonth(e.Month)
+	case !(e.Seconds > 0 && e.Seconds <= MostSeconds):
+		return fmt.Errorf("%g s is not a viewing time", e.Seconds)
+	}
+	return errors.Join(title.CheckName(e.Title), CheckMonth(e.Month))
 }
 
 // A Statement never changes once it has its Number, which is the meter's reading at the end of its last entry.
@@ -74,7 +100,7 @@ func ticks(entries []Entry) uint64 {
 	for _, e := range entries {
 		seconds += e.Seconds
 	}
-	return max(uint64(math.Round(seconds/tick)), 1)
+	return max(uint64(math.Round(seconds/tick))+uint64(bytesIn(entries)), 1)
 }
 
 // after gives the part of the statement that comes after a lower number than its own.
@@ -83,12 +109,16 @@ func (s Statement) after(number uint64) Statement {
 	if number < firstReading || unseen >= length {
 		return s
 	}
-	rest, seen := Statement{Number: s.Number}, float64(length-unseen)*tick
+	rest, seen := Statement{Number: s.Number}, float64(length-unseen)
 	for _, e := range s.Entries {
-		overlap := min(seen, e.Seconds)
+		overlap := min(seen, e.Seconds/tick+float64(e.Bytes))
 		seen -= overlap
-		e.Seconds -= overlap
-		if e.Seconds >= tick/2 {
+		if e.isCellular() {
+			e.Bytes -= int64(overlap)
+		} else {
+			e.Seconds -= overlap * tick
+		}
+		if e.Seconds >= tick/2 || e.isCellular() {
 			rest.Entries = append(rest.Entries, e)
 		}
 	}
@@ -109,7 +139,9 @@ type Claim struct {
 func (c *Claim) Titles() (names []string) {
 	for _, s := range c.Statements {
 		for _, e := range s.Entries {
-			names = append(names, e.Title)
+			if !e.isCellular() {
+				names = append(names, e.Title)
+			}
 		}
 	}
 	return names
@@ -135,12 +167,9 @@ func (c *Claim) Check() error {
 			return fmt.Errorf("a statement has at most %d entries", mostEntries)
 		}
 		for _, e := range s.Entries {
-			err := errors.Join(title.CheckName(e.Title), CheckMonth(e.Month))
+			err := e.check()
 			if err != nil {
 				return err
-			}
-			if !(e.Seconds > 0 && e.Seconds <= MostSeconds) {
-				return fmt.Errorf("%g s is not a viewing time", e.Seconds)
 			}
 		}
 	}

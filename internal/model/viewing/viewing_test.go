@@ -59,7 +59,7 @@ func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
 			case 0, 1:
 				name := fmt.Sprint("film ", rng.IntN(100))
 				watched[name] += 4
-				p.meter.Add(Entry{MonthOf(today), name, 4})
+				p.meter.Add(Entry{Month: MonthOf(today), Title: name, Seconds: 4})
 				p.savedMeter = p.meter.Clone()
 			case 2:
 				p.send(t, true)
@@ -86,7 +86,7 @@ func TestCopiesOfARunningMeterChangeNoTitlesTime(t *testing.T) {
 		rng, watched, meter := rand.New(rand.NewPCG(seed, 0)), Seconds{}, NewMeter(7)
 		p, copies := &pair{meter: &meter, ledger: NewLedger(nil)}, []*Meter{&meter}
 		for range 100 {
-			e := Entry{MonthOf(today), fmt.Sprint("film ", rng.IntN(3)), 5 * rng.Float64()}
+			e := Entry{Month: MonthOf(today), Title: fmt.Sprint("film ", rng.IntN(3)), Seconds: 5 * rng.Float64()}
 			watched[e.Title] += e.Seconds
 			meter.Add(e)
 			copies = append(copies, meter.Clone())
@@ -108,7 +108,7 @@ func TestACopyChangesNoTitlesTimeAfterManyChangesOfTitle(t *testing.T) {
 	meter, watched := NewMeter(7), Seconds{}
 	p := &pair{ledger: NewLedger(nil)}
 	for i := range 20 * mostEntries {
-		e := Entry{MonthOf(today), fmt.Sprint("film ", i%3), float64(1 + i%5)}
+		e := Entry{Month: MonthOf(today), Title: fmt.Sprint("film ", i%3), Seconds: float64(1 + i%5)}
 		watched[e.Title] += e.Seconds
 		meter.Add(e)
 		if i == 2*mostEntries {
@@ -124,7 +124,7 @@ func TestACopyChangesNoTitlesTimeAfterManyChangesOfTitle(t *testing.T) {
 }
 
 func TestWildClaimsAreRefused(t *testing.T) {
-	for _, e := range []Entry{{"March", "a", 1}, {"2030-03", "", 1}, {"2030-03", "a", -1}, {"2030-03", "a", math.NaN()}, {"2030-03", "a", 1e9}} {
+	for _, e := range []Entry{{Month: "March", Title: "a", Seconds: 1}, {Month: "2030-03", Title: "", Seconds: 1}, {Month: "2030-03", Title: "a", Seconds: -1}, {Month: "2030-03", Title: "a", Seconds: math.NaN()}, {Month: "2030-03", Title: "a", Seconds: 1e9}} {
 		claim := Claim{Statements: []Statement{{1, []Entry{e}}}}
 		require.Error(t, claim.Check(), "%v", e)
 	}

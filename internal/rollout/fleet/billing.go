@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout/tariff"
 )
 
@@ -24,7 +25,7 @@ type billing struct {
 	passengers *passengers
 	saved      atomic.Pointer[tariff.Allowance]
 
-	// writing is held to change saved. It guards counted, which is the bytes of this term's reports that saved has.
+	// writing is held to change saved, after archive.writing. It guards counted, which is the bytes of this term's reports that saved has.
 	writing sync.Mutex
 	counted int64
 }
@@ -41,10 +42,11 @@ func billingMonth(at time.Time) tariff.Month {
 	return tariff.Month{From: first.Unix(), To: first.AddDate(0, 1, 0).Unix()}
 }
 
+// reported gives the bytes of this term's reports from tablets that make no claims for them.
 func (b *billing) reported() int64 {
 	b.passengers.mu.Lock()
 	defer b.passengers.mu.Unlock()
-	return int64(b.passengers.board.Total[experience.CellularBytes])
+	return int64(b.passengers.board.Total[experience.UnclaimedBytes])
 }
 
 // count is a chore. With no news, only a ration can change.
@@ -69,20 +71,60 @@ func (b *billing) setAllowance(ctx context.Context, in fleetapi.Allowance) (done
 
 // save needs b.writing.
 func (b *billing) save(write writer, allowed int64) error {
+	_, err := b.saveWith(write, allowed, nil, nil)
+	return err
+}
+
+// adding gives a writer whose transaction also adds claimed bytes. So they are saved if and only if their meters' marks are.
+func (b *billing) adding(claimed viewing.Bytes) writer {
+	return func(conditions []clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
+		b.writing.Lock()
+		defer b.writing.Unlock()
+		return b.saveWith(b.write, b.saved.Load().Bytes, claimed, conditions, ops...)
+	}
+}
+
+// saveWith needs b.writing.
+func (b *billing) saveWith(write writer, allowed int64, claimed viewing.Bytes, conditions []clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
 	next, at, reported := *b.saved.Load(), b.node.Clock(), b.reported()
 	next.Bytes, next.Spent = allowed, maps.Clone(next.Spent)
-	next.Count(float64(at.Unix()), billingMonth(at), reported-b.counted)
+	present := viewing.MonthOf(at)
+	next.Count(float64(at.Unix()), billingMonth(at), claimed[present]+reported-b.counted)
+	for month, bytes := range claimed {
+		if month != present {
+			next.Spent[viewing.StartOf(month).Unix()] += bytes
+		}
+	}
 	packed, err := fleetapi.Pack(next)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	_, err = write(nil, clientv3.OpPut(keyAllowance, string(packed)))
+	revision, err := write(conditions, append(ops, clientv3.OpPut(keyAllowance, string(packed)))...)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	b.saved.Store(&next)
 	b.counted = reported
-	return nil
+	return revision, nil
+}
+
+// months gives the saved count of each.
+func (b *billing) months() viewing.Bytes {
+	months := viewing.Bytes{}
+	for start, bytes := range b.saved.Load().Spent {
+		months[viewing.MonthOf(time.Unix(start, 0))] = bytes
+	}
+	return months
+}
+
+// raiseTo brings each month up to its count in a later save, which a salvage has found.
+func (b *billing) raiseTo(later viewing.Bytes) error {
+	saved, lacking := b.months(), viewing.Bytes{}
+	for month, bytes := range later {
+		lacking[month] = max(bytes-saved[month], 0)
+	}
+	_, err := b.adding(lacking)(nil)
+	return err
 }
 
 func (b *billing) describe() fleetapi.CellularMonth {

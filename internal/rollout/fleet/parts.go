@@ -13,12 +13,12 @@ type parts struct {
 	registry   *registry
 	learning   *learning
 	geography  *geography
+	passengers *passengers
+	billing    *billing
 	salvage    *salvage
 	viewing    *viewingTime
 	planInputs *planInputs
 	planner    *planner
-	passengers *passengers
-	billing    *billing
 	commands   *commands
 	surveyor   *surveyor
 	events     *events
@@ -32,12 +32,12 @@ func newParts(of *term, from *records) (p parts) {
 	p.registry = &registry{tenure: of.tenure, archive: p.archive}
 	p.learning = &learning{tenure: of.tenure, archive: p.archive, learner: newLearner()}
 	p.geography = &geography{tenure: of.tenure, archive: p.archive, registry: p.registry, learning: p.learning}
-	p.salvage = &salvage{tenure: of.tenure, archive: p.archive, learning: p.learning}
-	p.viewing = &viewingTime{tenure: of.tenure, archive: p.archive, salvage: p.salvage}
-	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}
-	p.planner = &planner{tenure: of.tenure, inputs: p.planInputs, archive: p.archive}
 	p.passengers = newPassengers()
 	p.billing = newBilling(of.tenure, p.passengers, from.allowance)
+	p.salvage = &salvage{tenure: of.tenure, archive: p.archive, learning: p.learning, billing: p.billing}
+	p.viewing = &viewingTime{tenure: of.tenure, archive: p.archive, salvage: p.salvage, billing: p.billing}
+	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}
+	p.planner = &planner{tenure: of.tenure, inputs: p.planInputs, archive: p.archive}
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
 	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, taking: newRefresher[*survey]()}
 	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}

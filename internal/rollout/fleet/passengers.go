@@ -111,7 +111,10 @@ func experienceOf(f *experience.Figures) fleetapi.Experience {
 		PlayedSeconds: f[experience.PlayedSeconds], StallShare: f.StallShare(), Stalls: int(f[experience.Stalls]),
 		Starts: int(f[experience.Starts]), SlowStarts: int(f[experience.SlowStarts]), StartWaitSeconds: f.Ratio(experience.StartSeconds, f[experience.Starts]),
 		Failures: int(f[experience.Failures]), Joins: int(f[experience.Joins]), Misses: int(f[experience.Misses]),
-		CellularBytes: int64(f[experience.CellularBytes]), CellularLoad: f.Ratio(experience.CellularBytes, f[experience.WatchedBytes]),
+	}
+	for _, cellular := range []experience.Figure{experience.CellularBytes, experience.UnclaimedBytes} {
+		e.CellularBytes += int64(f[cellular])
+		e.CellularLoad += f.Ratio(cellular, f[experience.WatchedBytes])
 	}
 	for rung := range e.RungShares {
 		e.RungShares[rung] = f.Ratio(experience.InRung(rung), e.PlayedSeconds)

@@ -29,6 +29,7 @@ type salvage struct {
 	*tenure
 	archive  *archive
 	learning *learning
+	billing  *billing
 }
 
 // saveSearch is a term's search for later saves.
@@ -168,6 +169,12 @@ func (sv *salvage) adopt(found foundSaves) error {
 	next, err := sv.withLaterSaves(before, found)
 	if err != nil {
 		return err
+	}
+	if next.Meters != before.Meters {
+		err = sv.billing.raiseTo(found.viewing.Save.Cellular)
+		if err != nil {
+			return err
+		}
 	}
 	if found.unknownDamaged {
 		next.Viewing = markCutShort(next.Viewing, time.Now())

@@ -81,6 +81,8 @@ func putSetting[T any](a *archive, s *settings, name settingName, value T) error
 type viewingSave struct {
 	stamp
 	Months map[string]title.Hash
+	// Cellular repeats each month's count, as of these marks.
+	Cellular viewing.Bytes `cbor:",omitempty"`
 }
 
 // savedMarks can also be read as a salted[viewing.Marks].
@@ -97,7 +99,8 @@ func (v *viewingTime) putMarks(batch *viewing.Batch, months map[string]title.Has
 	if err != nil {
 		return title.Hash{}, err
 	}
-	marks := savedMarks{salted[viewing.Marks]{rand.Text(), batch.Marks}, viewingSave{at, months}, map[title.Hash][]byte{}}
+	save := viewingSave{at, months, v.billing.months().Plus(batch.Cellular)}
+	marks := savedMarks{salted[viewing.Marks]{rand.Text(), batch.Marks}, save, map[title.Hash][]byte{}}
 	for month := range batch.Months {
 		marks.Spares[months[month]], err = v.archive.placements().Get(placement.Digest(months[month]))
 		if err != nil {

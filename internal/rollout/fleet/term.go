@@ -120,6 +120,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(n.Note, t.billing.count)
 	t.every(reviewEvery, t.reviewPassengers)
 	t.every(time.Second, t.salvage.finishSalvage)
+	t.every(n.Note, t.viewing.savePressing)
 	t.every(notesPerViewingSave*n.Note, t.viewing.saveViewing)
 	t.every(n.Keep/2, t.archive.collect)
 	<-ctx.Done()

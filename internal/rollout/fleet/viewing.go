@@ -20,11 +20,12 @@ import (
 // what is not yet saved, so a longer time loses nothing.
 const notesPerViewingSave = 8
 
-// viewingTime is the leader's ledger. Take its lock after archive.writing, and before term.mu.
+// viewingTime is the leader's ledger, of cellular too. Take its lock after archive.writing, and before term.mu.
 type viewingTime struct {
 	*tenure
 	archive *archive
 	salvage *salvage
+	billing *billing
 
 	mu sync.Mutex
 	// ledger is nil until it is first needed.
@@ -84,6 +85,17 @@ func (v *viewingTime) withLedger(use func(*viewing.Ledger) error) error {
 	return use(v.ledger)
 }
 
+// savePressing is a chore, by which the ration follows a quick rise in cellular.
+func (v *viewingTime) savePressing() error {
+	v.mu.Lock()
+	isPressing := v.ledger != nil && viewing.IsPressing(v.ledger.UnsavedBytes(), v.billing.describe().SpentBytes)
+	v.mu.Unlock()
+	if !isPressing {
+		return nil
+	}
+	return v.saveViewing()
+}
+
 // saveViewing adds what has been counted to the months' totals. One write names those and the meters' marks.
 func (v *viewingTime) saveViewing() error {
 	err := v.salvage.findSaves()
@@ -132,7 +144,7 @@ func (v *viewingTime) storeViewing(batch *viewing.Batch) (err error) {
 	if err != nil {
 		return err
 	}
-	return v.archive.saveSettings(settings)
+	return v.archive.putSettings(v.billing.adding(batch.Cellular), settings)
 }
 
 // pathSaveViewing has the leader save what it has counted.

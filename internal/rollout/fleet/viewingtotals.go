@@ -43,7 +43,7 @@ func (v *viewingTime) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 			rows = append(rows, fleetapi.Viewing{Month: period, Title: name, Seconds: seconds, Incomplete: incomplete[period]})
 		}
 	}
-	rows = slices.DeleteFunc(rows, func(row fleetapi.Viewing) bool { return wanted != "" && !viewing.Touches(row.Month, wanted) })
+	rows = slices.DeleteFunc(rows, func(row fleetapi.Viewing) bool { return wanted != "" && !viewing.IsListedIn(row.Month, wanted) })
 	slices.SortFunc(rows, func(a, b fleetapi.Viewing) int {
 		return cmp.Or(strings.Compare(a.Month, b.Month), strings.Compare(a.Title, b.Title))
 	})

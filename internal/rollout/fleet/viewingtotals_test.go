@@ -62,7 +62,7 @@ func TestViewingOfATitleThatASalvageLostCountsOnceItIsBack(t *testing.T) {
 	r.requireViewing(filmWatched(4))
 }
 
-func TestTimeOnWhoseMonthTheClocksDisagreeIsShownApartUnderBoth(t *testing.T) {
+func TestTimeOnWhoseMonthTheClocksDisagreeIsShownApartInOneExport(t *testing.T) {
 	t.Parallel()
 	r, now := newOrigin(t, 1, fleet.Config{}), time.Now()
 	ahead := now.AddDate(0, 6, 0)
@@ -73,7 +73,7 @@ func TestTimeOnWhoseMonthTheClocksDisagreeIsShownApartUnderBoth(t *testing.T) {
 	for month, want := range map[string][]fleetapi.Viewing{
 		"":                     append(filmWatched(4), apart),
 		viewing.MonthOf(now):   append(filmWatched(4), apart),
-		viewing.MonthOf(ahead): {apart},
+		viewing.MonthOf(ahead): {},
 		"2025-01":              {},
 	} {
 		rows, err := r.client.Viewing(t.Context(), month)

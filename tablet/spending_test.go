@@ -1,0 +1,115 @@
+package tablet
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// A teller is an access point behind which an origin saves each claim once it has answered.
+type teller struct {
+	mu      sync.Mutex
+	ledger  *viewing.Ledger
+	bytes   viewing.Bytes
+	seconds float64
+}
+
+func (w *world) teller() (*teller, *fakeAP) {
+	o := &teller{ledger: viewing.NewLedger(nil)}
+	return o, w.ap(&fakeAP{claim: func(_ *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		receipt, err := o.ledger.Take(time.Now(), "ap/stop", &claim, viewing.Unpublished{})
+		receipt.Signature = w.authority.Sign(trust.DomainViewing, receipt.Message(claim.Meter)).Signature
+		if batch := o.ledger.Batch(time.Now()); batch != nil {
+			o.ledger.Saved(batch)
+			o.bytes = o.bytes.Plus(batch.Cellular)
+			for _, seconds := range batch.Months[viewing.MonthOf(time.Now())] {
+				o.seconds += seconds
+			}
+		}
+		return receipt, errors.Join(err, claim.Check())
+	}})
+}
+
+func TestCellularIsCountedOnceThroughStopsCopiesAndLostClaims(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	for range 3 {
+		r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{})) // It passes no claim on.
+		r.allowance.spend(1000)
+		r.followAllowance()
+		require.Error(t, r.spending.sendClaims(courier{tablet: r.Tablet}))
+		r.halt()
+	}
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(spool)))
+	origin, ap := w.teller()
+	for _, spool := range []string{spool, spool, copied} {
+		r := w.rider(withSpool(spool)).goTo(ap)
+		require.NoError(t, r.spending.sendClaims(courier{tablet: r.Tablet}))
+		r.halt()
+		require.Equal(t, viewing.Bytes{viewing.MonthOf(time.Now()): 3000}, origin.bytes)
+	}
+	require.Empty(t, w.unrun(spool).spending.earlier, "the origin has saved all")
+}
+
+func TestATabletThatRestartsOftenSendsAllOfALongMeter(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	const titles = 500
+	meter := viewing.NewMeter(7)
+	for i := range titles {
+		meter.Add(viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: fmt.Sprint("film ", i), Seconds: 1})
+	}
+	require.NoError(t, w.unrun(spool).spool.save(meterFile(&meter, meterSuffix), meter))
+	origin, ap := w.teller()
+	for range 3 {
+		r := w.rider(withSpool(spool)).goTo(ap)
+		_, err := r.claimant.sendClaims()
+		require.NoError(t, err)
+		r.halt()
+	}
+	require.InDelta(t, titles, origin.seconds, 1e-6)
+}
+
+func TestAClockIsDoubtedOnlyOnASignThatItIsWrong(t *testing.T) {
+	w, later := newWorld(t), time.Now().AddDate(0, 3, 0)
+	for name, c := range map[string]struct {
+		// The origin's clock is heard in the run before, and after the viewing unless that is zero.
+		before, after time.Time
+		doubted       bool
+	}{
+		"it is not heard again":         {before: time.Now()},
+		"it was later before the start": {before: later, doubted: true},
+		"it turns out to be later":      {before: time.Now(), after: later, doubted: true},
+	} {
+		r := w.rider(withSpool(t.TempDir()))
+		watch := func() {
+			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+"/views/"+rand.Text(), `{"shown":30,"title":"film"}`).StatusCode)
+		}
+		r.noteOriginsClock(c.before)
+		watch()
+		r.halt()
+		r = w.rider(withSpool(r.cfg.Spool))
+		watch()
+		r.noteOriginsClock(c.after)
+		r.halt()
+		require.Equal(t, c.doubted, w.unrun(r.cfg.Spool).claimant.earlier[meterFile(&r.claimant.meter, meterSuffix)].Doubted, name)
+	}
+}
+
+func TestAnyAnswerOverCellularTellsTheOriginsClock(t *testing.T) {
+	w := newWorld(t)
+	r := w.rider(withCellular(w))
+	newRationer(r.Tablet).ask()
+	require.WithinDuration(t, time.Now(), r.clock.origins(), time.Minute)
+}

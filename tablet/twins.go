@@ -1,0 +1,64 @@
+package tablet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// A meter is kept twice, since nothing else has its count. twinSuffix follows the name of the first file.
+const twinSuffix = ".twin"
+
+// meterFile names the first file of a meter.
+func meterFile(meter *viewing.Meter, suffix string) string {
+	return fmt.Sprintf("%016x%s", meter.Claim.Meter, suffix)
+}
+
+// listTwins names the first file of each pair that has either.
+func (s *spool) listTwins(suffix string) (names []string) {
+	for _, ending := range []string{suffix, suffix + twinSuffix} {
+		files, _ := spooled(s.dir, ending) // The spool has just been listed, or there is none.
+		for _, file := range files {
+			names = append(names, file.stem+suffix)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (s *spool) keepTwins(name string, value any) error {
+	err := s.keep(name, value)
+	if err != nil {
+		return err
+	}
+	return s.keep(name+twinSuffix, value)
+}
+
+// loadTwins may take either file. They differ only by a write that was not finished, and so by nothing that a player has had.
+func loadTwins[T any](s *spool, name string) (T, error) {
+	var first, twin T
+	err := s.load(name, &first)
+	if err == nil {
+		return first, nil
+	}
+	twinErr := s.load(name+twinSuffix, &twin)
+	if errors.Is(twinErr, fs.ErrNotExist) {
+		return twin, err
+	}
+	return twin, twinErr
+}
+
+// removeTwins deletes the twin first, since that may be the older.
+func (s *spool) removeTwins(name string) error {
+	for _, file := range []string{name + twinSuffix, name} {
+		err := os.Remove(s.path(file))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
