@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// backlog has the copies that have left the index, and may still be on the disk.
+// backlog has copies that are unwanted, and may still be on the disk.
 type backlog struct {
 	mu     sync.Mutex
 	copies map[entry]bool

@@ -48,10 +48,11 @@ type Disk struct {
 	inventory *inventory
 	// replacements rises before a copy is given up for another.
 	replacements atomic.Int64
-	unerased     backlog
-	reads        reads
-	writers      writers
-	gatherer     gatherer
+	// unerased has the copies that have left the inventory, and unconfirmed the hints whose slots Delete could not read.
+	unerased, unconfirmed backlog
+	reads                 reads
+	writers               writers
+	gatherer              gatherer
 }
 
 // packFile is a pack that is open for reading.
@@ -177,19 +178,23 @@ func (d *Disk) Pages(ctx context.Context, after string) iter.Seq2[Page, error] {
 			first = last + 1
 		}
 		for _, pack := range slices.Sorted(slices.Values(d.inventory.packsFrom(first))) {
-			table, err := d.table(pack)
-			page := Page{End: packName(pack)}
-			if MayPass(err) {
-				page.Unread = err
-			}
-			for _, e := range table {
-				if d.inventory.Has(e.Place) {
-					page.Hashes = append(page.Hashes, e.Hash)
-				}
-			}
-			if !yield(page, nil) {
+			if !yield(d.pageOf(pack), nil) {
 				return
 			}
 		}
 	}
+}
+
+func (d *Disk) pageOf(pack uint64) Page {
+	table, err := d.table(pack)
+	page := Page{End: packName(pack)}
+	if MayPass(err) {
+		page.Unread = err
+	}
+	table = slices.DeleteFunc(table, func(e entry) bool { return !d.inventory.Has(e.Place) })
+	for _, e := range table {
+		page.Hashes = append(page.Hashes, e.Hash)
+	}
+	page.OpenCopy = func(ctx context.Context, i int) (io.ReadSeekCloser, error) { return d.openCopy(ctx, table[i]) }
+	return page
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"velmora.example/roadside.git/internal/keep/blob/index"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -18,21 +19,37 @@ func (d *Disk) Delete(ctx context.Context, hashes []title.Hash) error {
 	if err != nil {
 		return err
 	}
-	var copies []entry
+	hints := d.unconfirmed.all()
 	for _, hash := range hashes {
 		places, err := d.survey.Load().index.Find(hash)
 		if err != nil {
 			return err
 		}
 		for _, at := range places {
-			run, err := d.readRun(ctx, at, []title.Hash{hash})
-			if hasAnother := err == nil && len(run) == 0; !hasAnother {
-				copies = append(copies, hinted(hash, at))
-			}
+			hints = append(hints, hinted(hash, at))
 		}
 	}
+	copies, unread := d.confirm(ctx, hints)
 	_, err = d.erase(append(d.unerased.all(), d.inventory.giveUp(copies)...))
-	return err
+	return cmp.Or(err, unread)
+}
+
+// confirm picks the hints whose slots have no other object. It keeps for the next call those that it can't read.
+func (d *Disk) confirm(ctx context.Context, hints []entry) (copies []entry, unread error) {
+	d.unconfirmed.remove(hints)
+	for _, hint := range hints {
+		run, err := d.readRun(ctx, hint.Place, []title.Hash{hint.Hash})
+		switch {
+		case err == nil:
+			copies = append(copies, run...)
+		case Lost(err) && !MayPass(err):
+			copies = append(copies, hint)
+		default:
+			d.unconfirmed.add([]entry{hint})
+			unread = err
+		}
+	}
+	return copies, unread
 }
 
 // eraseSurplus may fail, as a damaged pack makes it: the copy that counts is stored all the same.
@@ -53,12 +70,7 @@ func (d *Disk) erase(dead []entry) (replaced, deleted error) {
 		byPack[e.Pack] = append(byPack[e.Pack], e)
 	}
 	for pack, copies := range byPack {
-		var err error
-		if d.inventory.needs(pack) {
-			err = eraseSlots(d.path(pack), copies)
-		} else {
-			err = os.Remove(d.path(pack))
-		}
+		err := d.eraseIn(pack, copies)
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			d.unerased.remove(copies)
 			continue
@@ -74,6 +86,25 @@ func (d *Disk) erase(dead []entry) (replaced, deleted error) {
 		_ = d.survey.Load().index.Remove(hintsOf(dead)) // Otherwise the next survey removes them.
 	}
 	return replaced, deleted
+}
+
+// eraseIn removes a pack's file only if its table has just been read, and has no other copies.
+func (d *Disk) eraseIn(pack uint64, dead []entry) error {
+	if d.inventory.needs(pack) {
+		return eraseSlots(d.path(pack), dead)
+	}
+	table, err := d.table(pack)
+	if err != nil {
+		return err
+	}
+	isDead := make(map[index.Hint]bool, len(dead))
+	for _, e := range dead {
+		isDead[e.Hint] = true
+	}
+	if slices.ContainsFunc(table, func(e entry) bool { return !isDead[e.Hint] }) {
+		return eraseSlots(d.path(pack), dead)
+	}
+	return os.Remove(d.path(pack))
 }
 
 func (d *Disk) isDeleted(e entry) bool {

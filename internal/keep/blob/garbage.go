@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -46,12 +47,14 @@ type Step struct {
 
 // Garbage yields, in steps, the copies that nothing holds. Those that the caller doesn't erase before it takes the
 // next step count again. A pack that this Disk has written, and that has never been held whole, is left out if spare says so.
+// So is a slot that can't be read, whose error comes last.
 func (d *Disk) Garbage(ctx context.Context, spare func(written time.Time) bool) iter.Seq2[*Step, error] {
 	return func(yield func(*Step, error) bool) {
 		err := d.Surveyed(ctx)
-		for packs := d.inventory.unheldPacks(spare); err == nil && len(packs) > 0; {
+		scan := &garbageScan{disk: d, packs: d.inventory.unheldPacks(spare)}
+		for err == nil && len(scan.packs) > 0 {
 			var copies []entry
-			copies, packs, err = d.gather(ctx, packs)
+			copies, err = scan.next(ctx)
 			step := d.doom(copies)
 			more := len(step.doomed) == 0 || yield(step, nil)
 			step.pardon()
@@ -59,6 +62,7 @@ func (d *Disk) Garbage(ctx context.Context, spare func(written time.Time) bool) 
 				return
 			}
 		}
+		err = cmp.Or(err, scan.unread)
 		if err != nil {
 			yield(nil, err)
 		}
@@ -105,19 +109,30 @@ func (v *inventory) isAllHeld(pack uint64) bool {
 	return true
 }
 
-// gather reads the tables of the first few packs, and gives their copies that are not held.
-func (d *Disk) gather(ctx context.Context, packs []uint64) (copies []entry, rest []uint64, err error) {
-	for i, pack := range packs {
-		if i == stepPacks || len(copies) >= stepCopies {
-			return copies, packs[i:], ctx.Err()
-		}
-		table, err := d.table(pack)
+// garbageScan goes through the packs that may have garbage.
+type garbageScan struct {
+	disk  *Disk
+	packs []uint64
+	// unread is why a slot that nothing holds was left out.
+	unread error
+}
+
+// next reads the tables of the next few packs, and gives their copies that are not held.
+func (s *garbageScan) next(ctx context.Context) (copies []entry, err error) {
+	for read := 0; len(s.packs) > 0 && read < stepPacks && len(copies) < stepCopies; read++ {
+		pack := s.packs[0]
+		s.packs = s.packs[1:]
+		table, err := s.disk.table(pack)
 		if exhausted(err) {
-			return nil, nil, err
+			return nil, err
 		}
-		copies = append(copies, d.inventory.unheld(pack, table)...)
+		unheld := s.disk.inventory.unheld(pack, table)
+		if MayPass(err) && slices.ContainsFunc(unheld, entry.isNameless) {
+			unheld, s.unread = slices.DeleteFunc(unheld, entry.isNameless), err
+		}
+		copies = append(copies, unheld...)
 	}
-	return copies, nil, nil
+	return copies, ctx.Err()
 }
 
 // unheld gives a pack's copies that are not held. Those that its table has lost are nameless.
@@ -160,12 +175,37 @@ func (s *Step) pardon() {
 
 // Erase deletes those of the copies that no Hold has by now, and counts them. With ErrStale it has deleted none.
 func (s *Step) Erase() (int, error) {
+	err := s.readHeldTwins()
+	if err != nil {
+		return 0, err
+	}
 	dead, err := s.giveUp()
 	if err != nil {
 		return 0, err
 	}
 	_, err = s.disk.erase(dead)
 	return len(dead), err
+}
+
+// readHeldTwins reads the copy that is to stay of each object that has two. One that is not whole makes its Hold stale.
+func (s *Step) readHeldTwins() error {
+	d := s.disk
+	for _, e := range s.doomed {
+		places, err := d.survey.Load().index.Find(e.Hash)
+		if err != nil {
+			return err
+		}
+		for _, at := range places {
+			if at == e.Place || !d.inventory.hasHoldOn(at) {
+				continue
+			}
+			_, err := d.readsWhole(d.open, hinted(e.Hash, at))
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Step) giveUp() ([]entry, error) {

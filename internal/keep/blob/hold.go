@@ -115,6 +115,12 @@ func (h *Hold) Stale() bool {
 // Whole reports whether it has a copy of every object, and none is known to have been lost.
 func (h *Hold) Whole() bool { return len(h.lacking) == 0 && !h.Stale() }
 
+func (v *inventory) hasHoldOn(at location) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.isHeld(at)
+}
+
 func (v *inventory) isHeld(at location) bool {
 	covers := func(s span) bool { return s.first <= at.Slot && at.Slot < s.end }
 	return v.packs[at.Pack].wholeHolds > 0 || slices.ContainsFunc(v.holds.partial[at.Pack], covers)

@@ -114,7 +114,7 @@ func (d *Disk) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, er
 			case !errors.Is(err, title.ErrWrongBytes):
 				return reader, err
 			case failure == nil || Lost(failure) && !MayPass(failure):
-				failure = fmt.Errorf("object %s in %s: %w", hash, d.path(at.Pack), err)
+				failure = err
 			}
 		}
 		if errors.Is(absent, errSurveying) { // There may be another copy.
@@ -150,7 +150,10 @@ func (d *Disk) openCopy(ctx context.Context, hint entry) (io.ReadSeekCloser, err
 	if errors.Is(err, title.ErrWrongBytes) && !d.noteDamage(at, err) {
 		return nil, ErrNotFound
 	}
-	return reader, err
+	if err != nil {
+		return nil, fmt.Errorf("object %s in %s: %w", hint.Hash, d.path(at.Pack), err)
+	}
+	return reader, nil
 }
 
 // readsWhole fails only if it can't tell.

@@ -178,7 +178,7 @@ func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 }
 
 // eraseSlots empties some slots of a pack, and then frees their objects' space. It needs no free space. It leaves
-// a slot that turns out to have another object.
+// a slot that turns out to have another object, and fails at one that can't be read.
 func eraseSlots(path string, dead []entry) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -187,8 +187,11 @@ func eraseSlots(path string, dead []entry) error {
 	defer file.Close()
 	var emptied []entry
 	for _, e := range dead {
-		found, _ := readSlot(file, e.Place) // One that can't be read is nameless, and frees nothing.
-		if !found.isNameless() && !e.isNameless() && found.Hash != e.Hash {
+		found, err := readSlot(file, e.Place) // An empty one is nameless, and frees nothing.
+		if MayPass(err) {
+			return err
+		}
+		if !found.isNameless() && found.Hash != e.Hash {
 			continue
 		}
 		if _, err := file.WriteAt(make([]byte, slotBytes), slotOffset(e.Slot)); err != nil {

@@ -2,7 +2,9 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"sync"
@@ -74,8 +76,10 @@ func (d *Disk) lacking(ctx context.Context, objects []title.Object) (lacking []t
 			if err != nil {
 				return nil, nil, err
 			}
+			d.unconfirmed.remove([]entry{e}) // It is wanted again.
 			if d.inventory.isDamaged(at) {
-				damaged[e.Hash] = append(damaged[e.Hash], e)
+				own, _ := d.readRun(ctx, at, hashes[i:i+1]) // A slot that can't be read may be another object's.
+				damaged[e.Hash] = append(damaged[e.Hash], own...)
 			}
 		}
 		if len(places) > 0 && !isWhole {
@@ -103,7 +107,10 @@ func (d *Disk) write(objects []title.Object) ([]entry, error) {
 	partial := d.path(pack) + partialSuffix
 	table, err := writePack(partial, pack, objects)
 	if err == nil {
-		err = os.Rename(partial, d.path(pack))
+		pack, err = d.renameToFree(partial, pack)
+	}
+	for i := range table {
+		table[i].Pack = pack
 	}
 	if err == nil {
 		err = durable.SyncDir(d.dir)
@@ -112,6 +119,19 @@ func (d *Disk) write(objects []title.Object) ([]entry, error) {
 		_ = os.Remove(partial) // Failing that, the next start removes it.
 	}
 	return table, err
+}
+
+// renameToFree gives a new pack its number, or a later one if a file has that: one may have been put back since the start.
+func (d *Disk) renameToFree(partial string, pack uint64) (uint64, error) {
+	for ; ; pack = d.lastPack.Add(1) {
+		_, err := os.Lstat(d.path(pack))
+		if errors.Is(err, fs.ErrNotExist) {
+			return pack, os.Rename(partial, d.path(pack))
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
 }
 
 // CheckRoom returns nil if a folder can take some bytes, and leave keepFree on its file system.

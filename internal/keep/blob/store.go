@@ -47,7 +47,9 @@ type Store interface {
 // Page is a part of a listing.
 type Page struct {
 	Hashes []title.Hash
-	End    string
+	// OpenCopy is Store.Open for the very copy that is listed at an index, so that no other hides its damage.
+	OpenCopy func(ctx context.Context, index int) (io.ReadSeekCloser, error)
+	End      string
 	// Unread is set if it may lack some, for now.
 	Unread error
 }

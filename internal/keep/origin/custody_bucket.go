@@ -81,7 +81,7 @@ func (c *bucketCustodian) follow(ctx context.Context) error {
 		return nil
 	}
 	err := c.survey(ctx)
-	c.trace(ctx, c.stores.packed.Damaged)
+	c.trace(ctx, c.stores.packed.TakeDamaged)
 	if err != nil {
 		return err
 	}
@@ -198,6 +198,18 @@ func (c *bucketCustodian) foundWhole(ctx context.Context, roots []title.Hash) {
 		return err == nil && !slices.Contains(sizes, blob.Absent)
 	})
 }
+
+func (c *bucketCustodian) stillHas(ctx context.Context, root title.Hash) bool {
+	sizes, err := c.bucket.Sizes(ctx, []title.Hash{root})
+	if err != nil || sizes[0] == blob.Absent {
+		return false
+	}
+	tracks, err := c.tracks(ctx, root)
+	return err == nil && c.stores.packed.Holds(ctx, tracks)
+}
+
+// release has nothing to do, since all that it knows ends with it.
+func (c *bucketCustodian) release() {}
 
 func (c *bucketCustodian) doubt(root title.Hash) { c.note(root, false) }
 

@@ -113,6 +113,17 @@ func (c *diskCustodian) foundWhole(ctx context.Context, roots []title.Hash) {
 	_ = c.holdAnew(ctx, roots) // The next heal tries again.
 }
 
+func (c *diskCustodian) stillHas(ctx context.Context, root title.Hash) bool {
+	leaves, err := c.leaves(ctx, root)
+	if err != nil {
+		return false
+	}
+	lacking, err := blob.Lacking(ctx, c.disk, append([]title.Chunk{{Hash: root}}, leaves...))
+	return err == nil && len(lacking) == 0
+}
+
+func (c *diskCustodian) release() { c.releaseAllBut(nil) }
+
 // doubt has nothing to do: whatever found a copy missing has made its holds stale.
 func (c *diskCustodian) doubt(title.Hash) {}
 

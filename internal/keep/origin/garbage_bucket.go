@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/keep/origin/packed"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -20,6 +20,8 @@ type garbage struct {
 	seen map[title.Hash]bool
 	// inPacks has, for a loose chunk that is garbage though roots name it, the packs that it was read from.
 	inPacks map[title.Hash][]rootsPack
+	// leaving is nil unless it has packs that are to be deleted.
+	leaving *packed.Leaving
 }
 
 type rootsPack struct {
@@ -50,6 +52,49 @@ func (g *garbage) spareNamed(ctx context.Context) error {
 // spareNeeded takes out only what the new roots need.
 func (g *garbage) spareNeeded(ctx context.Context) error { return g.spare(ctx, g.spareUnpacked) }
 
+// readyPacks lets the packs among the garbage be deleted: from now on, it rescues from them what each root has nowhere else.
+func (g *garbage) readyPacks(ctx context.Context) (err error) {
+	packs, loose := g.split()
+	if len(packs) == 0 {
+		return nil
+	}
+	g.leaving, err = g.stores.packed.Leaving(ctx, packs, loose)
+	if err != nil {
+		return err
+	}
+	clear(g.seen)
+	return g.spareNamed(ctx)
+}
+
+func (g *garbage) split() (packs, loose []title.Hash) {
+	for name := range g.names {
+		if s3.IsPack(name) {
+			packs = append(packs, name)
+		} else {
+			loose = append(loose, name)
+		}
+	}
+	return packs, loose
+}
+
+// inOrder gives what may be deleted at once, and what only after all of that.
+func (g *garbage) inOrder() (first, last []title.Hash) {
+	if g.leaving != nil {
+		last = g.leaving.Manifests
+	}
+	isLast := setOf(last)
+	return slices.DeleteFunc(slices.Collect(maps.Keys(g.names)), func(name title.Hash) bool { return isLast[name] }), last
+}
+
+func (g *garbage) rescue(ctx context.Context, track []title.Chunk) error {
+	if g.leaving == nil {
+		return nil
+	}
+	loose, err := g.leaving.Rescue(ctx, track)
+	g.keep(loose)
+	return err
+}
+
 func (g *garbage) spare(ctx context.Context, spareChunks func(context.Context, rootsPack) error) error {
 	for _, root := range g.catalogue.Roots(g.name) {
 		if g.seen[root] {
@@ -63,6 +108,9 @@ func (g *garbage) spare(ctx context.Context, spareChunks func(context.Context, r
 		}
 		delete(g.names, root)
 		for _, track := range tracks {
+			if err := g.rescue(ctx, track.Chunks); err != nil {
+				return err
+			}
 			packs := s3.PacksOf(track.Chunks)
 			if len(packs) == 0 {
 				g.keep(track.Chunks)
@@ -81,22 +129,12 @@ func (g *garbage) spare(ctx context.Context, spareChunks func(context.Context, r
 
 // spareUnpacked leaves a pack's chunks in the garbage only if it reads their right bytes from the pack.
 func (g *garbage) spareUnpacked(ctx context.Context, pack rootsPack) error {
-	first, end := slices.IndexFunc(pack.Chunks, g.has), len(pack.Chunks)
-	if first < 0 {
-		return nil
-	}
-	for !g.has(pack.Chunks[end-1]) {
-		end--
-	}
-	copies, err := g.bucket.ReadPack(ctx, pack.Pack, first, end)
-	if err != nil && !blob.Lost(err) {
+	unpacked, err := g.stores.packed.Unpacked(ctx, pack.Pack, g.has)
+	if err != nil {
 		return err
 	}
-	var unpacked []title.Chunk
-	for i, c := range pack.Chunks[first:end] {
-		if err != nil || title.Verify(copies[i]) != nil {
-			unpacked = append(unpacked, c)
-		} else {
+	for _, c := range pack.Chunks {
+		if g.has(c) {
 			g.inPacks[c.Hash] = append(g.inPacks[c.Hash], pack)
 		}
 	}

@@ -49,6 +49,8 @@ type custodian interface {
 	follow(ctx context.Context) error
 	// isWhole reports whether a root has been found whole since the node's start, and has lost nothing since.
 	isWhole(root title.Hash) bool
+	// stillHas asks the store again for each copy that a root rests on.
+	stillHas(ctx context.Context, root title.Hash) bool
 	// foundWhole follows a heal, and doubt a scrub that has missed something.
 	foundWhole(ctx context.Context, roots []title.Hash)
 	doubt(root title.Hash)
@@ -56,6 +58,8 @@ type custodian interface {
 	voidCounts(ctx context.Context) error
 	// sweep carries out a request. For the zero one, it only ends a sweep that was interrupted.
 	sweep(ctx context.Context, request sweepRequest) error
+	// release is the last call. The store outlives the custodian, when a node starts anew within its process.
+	release()
 }
 
 func (s *service) newKeeper(name catalogue.Shelf, shelf *replica.Shelf) *keeper {
@@ -90,6 +94,7 @@ func (s *service) blobKeeper() *keeper {
 
 // keep heals and sweeps in turn, so that the one never brings back what the other has deleted.
 func (k *keeper) keep(ctx context.Context) {
+	defer k.custodian.release()
 	k.sweeps.next = time.Now().Add(k.sweeps.grace)
 	for running := true; running; running = pause.For(ctx, settleWait) {
 		advanced := k.catalogue.Advanced()

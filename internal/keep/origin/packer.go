@@ -70,6 +70,10 @@ func (p *packer) round(ctx context.Context) error {
 	if len(roots) == 0 || p.lacksBucket() != nil || !p.allSpeak(ctx, readsPacks) {
 		return nil
 	}
+	err := p.bucket.CheckRanges(ctx, noteOwner)
+	if err != nil {
+		return err
+	}
 	listing, err := p.stores.packed.Listing(ctx)
 	if err != nil {
 		return err
@@ -100,10 +104,18 @@ func (p *packer) packVersion(ctx context.Context, root title.Hash, listing *s3.L
 	}
 	for _, track := range tracks {
 		for _, pack := range s3.PacksOf(track.Chunks) {
+			written := listing.HasPack(pack)
+			if listing.HasBelowFloor(pack) {
+				moved, err := p.bucket.MovePackUp(ctx, pack)
+				if err != nil {
+					return err
+				}
+				written = written || moved
+			}
 			if !slices.ContainsFunc(pack.Chunks, listing.HasAnyKey) {
 				continue
 			}
-			if err := p.write(ctx, pack, listing); err != nil {
+			if err := p.write(ctx, pack, written, listing); err != nil {
 				return err
 			}
 		}
@@ -111,8 +123,8 @@ func (p *packer) packVersion(ctx context.Context, root title.Hash, listing *s3.L
 	return nil
 }
 
-func (p *packer) write(ctx context.Context, pack s3.Pack, listing *s3.Listing) error {
-	if !listing.HasPack(pack) {
+func (p *packer) write(ctx context.Context, pack s3.Pack, written bool, listing *s3.Listing) error {
+	if !written {
 		err := p.bucket.PutPack(ctx, pack, p.shelf.Read)
 		if err != nil {
 			return err

@@ -38,7 +38,7 @@ const (
 	listShare = 20
 )
 
-// scrub reads every object again and again, so that damage is healed while good copies remain.
+// scrub reads every copy again and again, so that damage is healed while good copies remain.
 func (k *keeper) scrub(ctx context.Context) {
 	for rest := min(firstScrub, k.config.ScrubPause); pause.For(ctx, rest); rest = k.config.ScrubPause {
 		if err := errors.Join(k.scrubOnce(ctx), k.recount(ctx)); err != nil && ctx.Err() == nil {
@@ -60,8 +60,8 @@ func (k *keeper) scrubOnce(ctx context.Context) error {
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err(), readers.Wait())
 		}
-		for _, hash := range page.Hashes {
-			readers.Go(func() error { return k.scrubObject(ctx, hash, pace) })
+		for i := range page.Hashes {
+			readers.Go(func() error { return k.scrubCopy(ctx, page, i, pace) })
 		}
 		if time.Since(noted) < min(noteEvery, k.config.ScrubPause) {
 			continue
@@ -91,11 +91,15 @@ func (k *keeper) scrubRate() rate.Limit {
 	return rate.Limit(cmp.Or(k.config.ScrubBytesPerSecond, max(leastScrubRate, needed)))
 }
 
-func (k *keeper) scrubObject(ctx context.Context, hash title.Hash, pace *rate.Limiter) error {
-	reader, err := k.shelf.OpenHere(ctx, hash)
-	if errors.Is(err, title.ErrWrongBytes) || errors.Is(err, blob.ErrNotFound) {
-		return nil // OpenHere has told the keeper of damage, and recount finds what is gone.
-	} else if err != nil {
+func (k *keeper) scrubCopy(ctx context.Context, page blob.Page, index int, pace *rate.Limiter) error {
+	reader, err := page.OpenCopy(ctx, index)
+	switch {
+	case errors.Is(err, title.ErrWrongBytes):
+		k.shelf.TellDamage(err)
+		return nil
+	case errors.Is(err, blob.ErrNotFound): // The recount finds what is gone.
+		return nil
+	case err != nil:
 		return err
 	}
 	size, _ := reader.Seek(0, io.SeekEnd) // It can't fail.
@@ -111,20 +115,11 @@ func (k *keeper) recount(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if !k.holds(ctx, root) {
+		if !k.custodian.stillHas(ctx, root) {
 			k.custodian.doubt(root)
 		}
 	}
 	return nil
-}
-
-func (k *keeper) holds(ctx context.Context, root title.Hash) bool {
-	leaves, err := k.leaves(ctx, root)
-	if err != nil {
-		return false
-	}
-	lacking, err := blob.Lacking(ctx, k.shelf.Store, append([]title.Chunk{{Hash: root}}, leaves...))
-	return err == nil && len(lacking) == 0
 }
 
 // watchPacks finds the packs that have gone long before the scrubber would.

@@ -126,6 +126,9 @@ func (n *Node) openTitles(shared bool) {
 		store = n.stores.packed
 	}
 	n.titles = replica.New(string(catalogue.Titles), store, shared, n.group, c.Log)
+	if c.S3 != nil {
+		n.stores.packed.OnDamage = n.titles.TellDamage
+	}
 }
 
 // awaitSurvey fails if a disk turns out to be unusable, as with a pack of a later release.

@@ -62,7 +62,8 @@ func (k *keeper) sweepIfDue(ctx context.Context) {
 		s.failure.Store(nil)
 		return
 	}
-	if time.Now().Before(s.next) && !k.interrupted() {
+	isNewPurge := s.grace == 0 && request != s.begun.revision // What an earlier one can't delete must not delay it.
+	if time.Now().Before(s.next) && !isNewPurge && !k.interrupted() {
 		return
 	}
 	if request != s.begun.revision {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -68,6 +67,9 @@ func (c *bucketCustodian) listGarbage(ctx context.Context) (g *garbage, uploads 
 	if err == nil {
 		err = g.spareNamed(ctx)
 	}
+	if err == nil {
+		err = g.readyPacks(ctx)
+	}
 	for _, hash := range recent {
 		if uploading && g.names[hash] {
 			delete(g.names, hash)
@@ -77,14 +79,16 @@ func (c *bucketCustodian) listGarbage(ctx context.Context) (g *garbage, uploads 
 	return g, uploads, err
 }
 
-// sweepOnly deletes some garbage, and leaves the node's record as it was.
+// sweepOnly deletes some loose garbage, and leaves the node's record as it was. For a pack, it makes a whole sweep due.
 func (c *bucketCustodian) sweepOnly(ctx context.Context, g *garbage) error {
 	hold := c.catalogue.Sweep(c.name, c.group.Self.Name)
 	if hold.Busy {
 		return errors.New("an earlier step has not been ended")
 	}
 	done, due := c.catalogue.SweepDue(c.name, c.group.Self.Name)
-	if due {
+	packs, loose := g.split()
+	g.names = setOf(loose)
+	if due || len(packs) > 0 {
 		done = 0
 	}
 	return c.sweepInSteps(ctx, hold, g, done, nil)
@@ -92,30 +96,43 @@ func (c *bucketCustodian) sweepOnly(ctx context.Context, g *garbage) error {
 
 // sweepInSteps ends with a record that a request is done. Unended is why an earlier step's fence must stay, if it must.
 func (c *bucketCustodian) sweepInSteps(ctx context.Context, hold *catalogue.Sweep, g *garbage, done int64, unended error) error {
-	var failure error
-	for step := range slices.Chunk(slices.Collect(maps.Keys(g.names)), bucketStep) {
-		if unended != nil {
-			step = slices.Concat(hold.Only, step)
-		}
-		err := c.sweepStep(ctx, hold, step, g)
-		if errors.Is(err, s3.ErrUnsettled) || errors.Is(err, catalogue.ErrRelieved) {
-			return err // The fence stays until endInterrupted.
-		}
-		failure = cmp.Or(err, failure)
-		if err != nil && !errors.Is(err, s3.ErrSomeLeft) {
-			break
-		}
-		if unended == nil { // Only attempts that free nothing are spaced out.
-			c.sweeps.failure.Store(nil)
-		}
+	first, last := g.inOrder()
+	failure := c.deleteInSteps(ctx, hold, g, first, unended != nil)
+	if failure == nil {
+		failure = c.deleteInSteps(ctx, hold, g, last, unended != nil)
 	}
-	if unended != nil {
+	switch {
+	case keepsFence(failure):
+		return failure
+	case unended != nil:
 		return errors.Join(cmp.Or(failure, unended), hold.Begin(ctx, hold.Only)) // The next attempt has the room.
-	}
-	if failure != nil {
+	case failure != nil:
 		return errors.Join(failure, hold.End(ctx, 0))
 	}
 	return hold.End(ctx, done)
+}
+
+// keepsFence reports whether a step has failed so that its fence must stay until endInterrupted.
+func keepsFence(err error) bool {
+	return errors.Is(err, s3.ErrUnsettled) || errors.Is(err, catalogue.ErrRelieved)
+}
+
+// deleteInSteps goes on for as long as the bucket deletes anything. With unended, each step has an earlier one's objects too.
+func (c *bucketCustodian) deleteInSteps(ctx context.Context, hold *catalogue.Sweep, g *garbage, names []title.Hash, unended bool) (failure error) {
+	for step := range slices.Chunk(names, bucketStep) {
+		if unended {
+			step = slices.Concat(hold.Only, step)
+		}
+		err := c.sweepStep(ctx, hold, step, g)
+		if err != nil && !errors.Is(err, s3.ErrSomeLeft) {
+			return err
+		}
+		failure = cmp.Or(err, failure)
+		if !unended { // Only attempts that free nothing are spaced out.
+			c.sweeps.failure.Store(nil)
+		}
+	}
+	return failure
 }
 
 // endInterrupted lifts the fence of a step that did not end. A bucket may yet carry out its deletes,

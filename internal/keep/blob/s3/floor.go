@@ -1,7 +1,10 @@
 package s3
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"velmora.example/roadside.git/internal/keep/blob"
@@ -39,41 +42,44 @@ func (s *Store) floor() int {
 	return s.generations.floor
 }
 
-// readBelow reads an object whose present key had no good copy, with that failure. It gives the keys below the floor too.
-func (s *Store) readBelow(ctx context.Context, hash title.Hash, readKey keyReader, failure error) (data []byte, below []string, err error) {
+// keysBelow lists the keys of an object or a pack that are below the floor, and says whether it saw any key at all.
+func (s *Store) keysBelow(ctx context.Context, name title.Hash) (below []string, listed bool, err error) {
 	floor := s.floor()
 	if floor == 0 {
-		return nil, nil, failure
+		return nil, false, nil
 	}
-	listed := false
-	for key, err := range s.keys(ctx, s.firstKey(hash)) {
+	for key, err := range s.keys(ctx, s.firstKey(name)) {
 		if err != nil {
-			return nil, nil, err
+			return nil, false, err
 		}
 		listed = true
 		if s.generationOf(key) < floor {
 			below = append(below, key)
 		}
 	}
+	return below, listed, nil
+}
+
+// readBelow reads an object whose present key had no good copy, with that failure. It gives the keys below the floor too.
+func (s *Store) readBelow(ctx context.Context, hash title.Hash, readKey keyReader, failure error) (data []byte, below []string, err error) {
+	below, listed, err := s.keysBelow(ctx, hash)
 	if !listed {
-		return nil, nil, failure
+		return nil, nil, cmp.Or(err, failure)
 	}
-	for _, key := range below {
+	for _, key := range append(below, s.key(hash)) { // Another node may just have moved it.
 		data, err := readKey(ctx, key, hash)
 		if !blob.Lost(err) {
 			return data, below, err
 		}
+		if errors.Is(err, title.ErrWrongBytes) {
+			failure = err
+		}
 	}
-	data, err = readKey(ctx, s.key(hash), hash) // Another node may just have moved it.
-	return data, below, err
+	return nil, below, failure
 }
 
 // moveUp gives the size of an object that does not count under its present key, once it has been put there from below.
 func (s *Store) moveUp(ctx context.Context, hash title.Hash) (int64, error) {
-	if isPack(hash) {
-		s.movingPack.Lock()
-		defer s.movingPack.Unlock()
-	}
 	data, below, err := s.readBelow(ctx, hash, s.readKey, blob.ErrNotFound)
 	if blob.Lost(err) {
 		return blob.Absent, nil
@@ -81,12 +87,31 @@ func (s *Store) moveUp(ctx context.Context, hash title.Hash) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	err = s.put(ctx, s.key(hash), data)
+	return int64(len(data)), s.replace(ctx, s.key(hash), data, below)
+}
+
+// replace puts checked bytes under a key, and deletes some earlier keys once it has read them back.
+func (s *Store) replace(ctx context.Context, key string, data []byte, earlier []string) error {
+	err := s.put(ctx, key, data)
 	if err != nil {
-		return 0, fmt.Errorf("move %s to a new key: %w", hash, err)
+		return fmt.Errorf("S3: write %s: %w", key, err)
 	}
-	for _, key := range below {
-		_, _ = s.deleteKey(ctx, key) // One that stays goes when the object is purged.
+	if len(earlier) == 0 {
+		return nil
 	}
-	return int64(len(data)), nil
+	stored, err := s.get(ctx, key)
+	if err != nil {
+		return fmt.Errorf("S3: read %s back: %w", key, err)
+	}
+	if !bytes.Equal(stored, data) {
+		return fmt.Errorf("S3: %s reads back with other bytes than it was given", key)
+	}
+	s.deleteEarlier(ctx, earlier)
+	return nil
+}
+
+func (s *Store) deleteEarlier(ctx context.Context, keys []string) {
+	for _, key := range keys {
+		_, _ = s.deleteKey(ctx, key) // One that stays goes when its object is purged.
+	}
 }

@@ -73,7 +73,7 @@ func (s *Store) key(hash title.Hash) string {
 
 // firstKey is that of generation 0, and how all the others begin.
 func (s *Store) firstKey(hash title.Hash) string {
-	if isPack(hash) {
+	if IsPack(hash) {
 		return s.packPrefix() + hash.String()
 	}
 	return s.prefix + hash.String()

@@ -3,8 +3,10 @@ package s3
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
@@ -37,5 +39,32 @@ func TestAnAnswerThatStopsInMidBodyIsAskedForAgain(t *testing.T) {
 		note, err := store.Note(ctx, "note")
 		require.NoError(t, err, fault)
 		require.Equal(t, "halfrest", note, fault)
+	}
+}
+
+func TestAListingThatStopsInMidBodyIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	const begun, rest = "<ListBucketResult>", "<Contents><Key>key</Key></Contents></ListBucketResult>"
+	for fault, stalls := range map[string]bool{"it stalls": true, "it breaks": false} {
+		var answers atomic.Int32
+		bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodHead {
+				return
+			}
+			w.Header().Set("Content-Length", strconv.Itoa(len(begun+rest)))
+			_, _ = io.WriteString(w, begun)
+			_ = http.NewResponseController(w).Flush()
+			if answers.Add(1) > 1 {
+				_, _ = io.WriteString(w, rest)
+			} else if stalls {
+				<-r.Context().Done()
+			}
+		}))
+		t.Cleanup(bucket.Close)
+		ctx, cancel := context.WithTimeout(t.Context(), silenceLimit/2)
+		t.Cleanup(cancel)
+		store, err := Open(ctx, Config{URL: bucket.URL + "/bucket", Region: "local", AccessKey: "key", SecretKey: "secret"}, "titles")
+		require.NoError(t, err)
+		require.Equal(t, map[string]error{"key": nil}, maps.Collect(store.keys(ctx, "")), fault)
 	}
 }

@@ -19,7 +19,7 @@ type Entry struct {
 }
 
 // IsPack is false for an object.
-func (e Entry) IsPack() bool { return isPack(e.Name) }
+func (e Entry) IsPack() bool { return IsPack(e.Name) }
 
 // Walk lists the objects, and then the packs, so it misses no chunk that moves into one meanwhile.
 func (s *Store) Walk(ctx context.Context, visit func(Entry)) error {
@@ -42,6 +42,8 @@ type Listing struct {
 	objects, retired []uint64
 	// Packs has the size of each pack.
 	Packs map[title.Hash]int64
+	// packsBelow has those with a key below the floor.
+	packsBelow map[title.Hash]bool
 }
 
 // Listing walks the store.
@@ -50,9 +52,11 @@ func (s *Store) Listing(ctx context.Context) (*Listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Listing{Packs: map[title.Hash]int64{}}
+	l := &Listing{Packs: map[title.Hash]int64{}, packsBelow: map[title.Hash]bool{}}
 	err = s.Walk(ctx, func(e Entry) {
 		switch {
+		case e.IsPack() && s.generationOf(e.key) < s.floor():
+			l.packsBelow[e.Name] = true
 		case e.key != s.key(e.Name):
 			l.retired = append(l.retired, binary.BigEndian.Uint64(e.Name[:]))
 		case e.IsPack():
@@ -97,7 +101,13 @@ func (l *Listing) HasTrack(chunks []title.Chunk) bool {
 	return !slices.ContainsFunc(packs, func(pack Pack) bool { return !l.HasPack(pack) && slices.ContainsFunc(pack.Chunks, lacks) })
 }
 
-// LeftToPack reports whether a track that has packs had any chunk under a key of its own.
+// HasBelowFloor reports whether a pack had a key that MovePackUp would free.
+func (l *Listing) HasBelowFloor(pack Pack) bool { return l.packsBelow[pack.Name] }
+
+// LeftToPack reports whether a track that has packs had any chunk under a key of its own, or a pack below the floor.
 func (l *Listing) LeftToPack(chunks []title.Chunk) bool {
+	if len(l.packsBelow) > 0 && slices.ContainsFunc(PacksOf(chunks), l.HasBelowFloor) {
+		return true
+	}
 	return len(chunks) >= leastPacked && slices.ContainsFunc(chunks, l.HasAnyKey)
 }

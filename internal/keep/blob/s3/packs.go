@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"net/http"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -26,7 +25,7 @@ const (
 )
 
 // Pack is a run of a track's chunks under one key, and holds their bytes and nothing else. Its name follows from their
-// hashes and sizes, so a manifest says which packs may have its chunks, and where. A Store deletes, retires and moves
+// hashes and sizes, so a manifest says which packs may have its chunks, and where. A Store deletes and retires
 // a pack by its name, as it does an object by its hash.
 type Pack struct {
 	Name   title.Hash
@@ -57,7 +56,8 @@ func newPack(chunks []title.Chunk) Pack {
 	return Pack{Name: title.Hash(table.Sum([]byte(packTag))), Chunks: chunks}
 }
 
-func isPack(name title.Hash) bool { return bytes.HasPrefix(name[:], []byte(packTag)) }
+// IsPack tells the name of a pack from the hash of an object.
+func IsPack(name title.Hash) bool { return bytes.HasPrefix(name[:], []byte(packTag)) }
 
 // Bytes gives its size.
 func (p Pack) Bytes() int64 { return bytesOf(p.Chunks) }
@@ -72,7 +72,7 @@ func bytesOf(chunks []title.Chunk) (size int64) {
 // packPrefix is out of the reach of a release that has no packs, and would sweep them.
 func (s *Store) packPrefix() string { return strings.TrimSuffix(s.prefix, "/") + "-packs/" }
 
-// PutPack writes a pack whole or not at all. Read must give checked bytes.
+// PutPack writes a pack whole or not at all, in place of its keys below the floor. Read must give checked bytes.
 func (s *Store) PutPack(ctx context.Context, pack Pack, read func(context.Context, title.Hash) ([]byte, error)) error {
 	data := make([]byte, pack.Bytes())
 	parts := cut(data, pack.Chunks)
@@ -88,11 +88,11 @@ func (s *Store) PutPack(ctx context.Context, pack Pack, read func(context.Contex
 	if err != nil {
 		return err
 	}
-	err = s.put(ctx, s.key(pack.Name), data)
+	below, _, err := s.keysBelow(ctx, pack.Name)
 	if err != nil {
-		return fmt.Errorf("S3: %w", err)
+		return err
 	}
-	return nil
+	return s.replace(ctx, s.key(pack.Name), data, below)
 }
 
 // cut gives each chunk its part of some bytes, for as long as they last.
@@ -105,28 +105,58 @@ func cut(data []byte, chunks []title.Chunk) []title.Object {
 	return objects
 }
 
-// ReadPack gives a pack's chunks from first up to end, by one ranged read. The caller must check their hashes.
-func (s *Store) ReadPack(ctx context.Context, pack Pack, first, end int) ([]title.Object, error) {
-	var part minio.GetObjectOptions
-	from, to := bytesOf(pack.Chunks[:first]), bytesOf(pack.Chunks[:end])
-	if from == to { // No range is empty.
-		return cut(nil, pack.Chunks[first:end]), nil
+// CheckPack reads a pack's chunks from first up to end, and reports which are whole under its present key.
+func (s *Store) CheckPack(ctx context.Context, pack Pack, first, end int) (whole []bool, err error) {
+	err = s.refresh(ctx)
+	if err != nil {
+		return nil, err
 	}
-	part.Set("Range", fmt.Sprintf("bytes=%d-%d", from, to-1))
-	data, err := s.read(ctx, pack.Name, func(ctx context.Context, key string, _ title.Hash) ([]byte, error) {
-		data, err := s.getPart(ctx, key, part)
-		switch {
-		case absent(err):
-			return nil, blob.ErrNotFound
-		case minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable: // The pack has lost its end.
-			return nil, nil
-		case err != nil:
-			return nil, fmt.Errorf("S3: %w", err)
+	data, err := s.getRange(ctx, s.key(pack.Name), bytesOf(pack.Chunks[:first]), bytesOf(pack.Chunks[:end]))
+	if err != nil && !blob.Lost(err) {
+		return nil, err
+	}
+	for _, object := range cut(data, pack.Chunks[first:end]) {
+		whole = append(whole, title.Verify(object) == nil)
+	}
+	return whole, nil
+}
+
+// ReadChunk gives the checked bytes of a pack's chunk, from any key that has them. It also reports whether the present
+// key has wrong ones.
+func (s *Store) ReadChunk(ctx context.Context, pack Pack, index int) (data []byte, damaged bool, err error) {
+	from, c := bytesOf(pack.Chunks[:index]), pack.Chunks[index]
+	data, err = s.read(ctx, pack.Name, func(ctx context.Context, key string, _ title.Hash) ([]byte, error) {
+		data, err := s.getRange(ctx, key, from, from+int64(c.Size))
+		if err != nil {
+			return nil, err
+		}
+		err = title.Verify(title.Object{Hash: c.Hash, Data: data})
+		if err != nil {
+			damaged = damaged || key == s.key(pack.Name)
+			return nil, fmt.Errorf("S3: the pack %s: %w", pack.Name, err)
 		}
 		return data, nil
+	})
+	return data, damaged, err
+}
+
+// HasPacks reports which of some packs are under their present keys, at their full size. It moves up those below the floor.
+func (s *Store) HasPacks(ctx context.Context, packs []Pack) ([]bool, error) {
+	err := s.refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	has := make([]bool, len(packs))
+	err = each(ctx, len(packs), func(ctx context.Context, i int) error {
+		info, err := s.client.StatObject(ctx, s.bucket, s.key(packs[i].Name), minio.StatObjectOptions{})
+		has[i] = info.Size == packs[i].Bytes()
+		if absent(err) {
+			has[i], err = s.MovePackUp(ctx, packs[i])
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return cut(data, pack.Chunks[first:end]), nil
+	return has, nil
 }

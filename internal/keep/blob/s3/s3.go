@@ -4,7 +4,9 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -44,11 +46,14 @@ type Store struct {
 	client *minio.Client
 	// deleter never sends a request twice unseen, since the first could be carried out after the second.
 	deleter        *minio.Client
+	answers        *answers
 	generations    generations
 	bucket, prefix string
 	damaged        sync.Map // of title.Hash
 	// movingPack keeps one pack at a time in memory.
 	movingPack sync.Mutex
+	// holes has, for the present key of each pack that could not be made whole, the index of a chunk that it lacked.
+	holes sync.Map
 }
 
 // Open checks that the bucket can be reached, and returns the store in one of its folders.
@@ -62,9 +67,10 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	watched := &answers{RoundTripper: transport}
 	options := minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken),
-		Secure: address.Scheme == "https", Region: config.Region, Transport: transport,
+		Secure: address.Scheme == "https", Region: config.Region, Transport: watched,
 	}
 	client, err := minio.New(address.Host, &options)
 	if err != nil {
@@ -81,7 +87,7 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 		return nil, fmt.Errorf("the bucket %q does not exist at %s", bucket, address.Host)
 	}
 	return &Store{
-		client: client, deleter: deleter, bucket: bucket, prefix: path.Join(prefix, layout, folder) + "/",
+		client: client, deleter: deleter, answers: watched, bucket: bucket, prefix: path.Join(prefix, layout, folder) + "/",
 		generations: generations{read: map[title.Hash]bool{}, of: map[title.Hash]int{}},
 	}, nil
 }
@@ -136,6 +142,13 @@ func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, e
 	return blob.InMemory(data), nil
 }
 
+// Head gives an object's first bytes, unchecked.
+func (s *Store) Head(ctx context.Context, hash title.Hash, size int) ([]byte, error) {
+	return s.read(ctx, hash, func(ctx context.Context, key string, _ title.Hash) ([]byte, error) {
+		return s.getRange(ctx, key, 0, int64(size))
+	})
+}
+
 // A keyReader gives all or part of an object from one of its keys.
 type keyReader func(ctx context.Context, key string, hash title.Hash) ([]byte, error)
 
@@ -158,16 +171,13 @@ func (s *Store) read(ctx context.Context, hash title.Hash, readKey keyReader) ([
 	return data, err
 }
 
-// readKey notes damage, until the object's present key has been read whole. A pack's damage is that of single chunks.
+// readKey notes damage, until the object's present key has been read whole.
 func (s *Store) readKey(ctx context.Context, key string, hash title.Hash) ([]byte, error) {
 	data, err := s.get(ctx, key)
 	if absent(err) {
 		return nil, blob.ErrNotFound
 	} else if err != nil {
 		return nil, fmt.Errorf("S3: %w", err)
-	}
-	if isPack(hash) {
-		return data, nil
 	}
 	if err := title.Verify(title.Object{Hash: hash, Data: data}); err != nil {
 		s.damaged.Store(hash, true)
@@ -189,7 +199,7 @@ func (s *Store) Damaged() (hashes []title.Hash) {
 
 func absent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
 
-// Sizes implements blob.Store. It moves up what is below the floor, and takes the names of packs too.
+// Sizes implements blob.Store. It moves up what is below the floor.
 func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error) {
 	err := s.refresh(ctx)
 	if err != nil {
@@ -235,7 +245,8 @@ func (s *Store) Pages(ctx context.Context, after string) iter.Seq2[blob.Page, er
 				continue
 			}
 			previous = hash
-			if !yield(blob.Page{Hashes: []title.Hash{hash}, End: info.Key}, nil) {
+			open := func(ctx context.Context, _ int) (io.ReadSeekCloser, error) { return s.Open(ctx, hash) }
+			if !yield(blob.Page{Hashes: []title.Hash{hash}, OpenCopy: open, End: info.Key}, nil) {
 				return
 			}
 		}
@@ -253,20 +264,27 @@ func (s *Store) keys(ctx context.Context, prefix string) iter.Seq2[string, error
 	}
 }
 
-// listAfter ends in an error if it is cut short.
+// listAfter goes on from its last key if a body stalls or breaks. It ends in an error if it is cut short all the same.
 func (s *Store) listAfter(ctx context.Context, prefix, after string) iter.Seq2[minio.ObjectInfo, error] {
 	return func(yield func(minio.ObjectInfo, error) bool) {
-		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true}) {
-			if info.Err != nil {
-				yield(info, fmt.Errorf("S3: %w", info.Err))
-				return
-			}
-			if !yield(info, nil) {
-				return
+		options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true}
+		err := errCutShort
+		for attempt := 0; attempt < len(bodySilences) && errors.Is(err, errCutShort); attempt++ {
+			err = nil
+			for info := range s.client.ListObjectsIter(withBodySilence(ctx, bodySilences[attempt]), s.bucket, options) {
+				if info.Err != nil {
+					err = fmt.Errorf("S3: %w", info.Err)
+					break
+				}
+				if !yield(info, nil) {
+					return
+				}
+				options.StartAfter, attempt = info.Key, 0
 			}
 		}
-		if ctx.Err() != nil {
-			yield(minio.ObjectInfo{}, ctx.Err())
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
+			yield(minio.ObjectInfo{}, err)
 		}
 	}
 }

@@ -47,7 +47,29 @@ func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error)
 // Count gives the size of each chunk of a version's tracks in turn, or blob.Absent if the version does not hold it. It
 // first makes a loose copy of any that only another version's pack has, since that pack goes with its version.
 func (s *Store) Count(ctx context.Context, tracks []title.Track) ([]int64, error) {
-	var hashes []title.Hash
+	hashes, sizes, err := s.held(ctx, tracks)
+	if err != nil || !slices.Contains(sizes, blob.Absent) {
+		return sizes, err
+	}
+	s.catchUpBriefly(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(copiers)
+	for _, i := range absentIn(sizes) {
+		group.Go(func() (err error) {
+			sizes[i], err = s.copyOut(ctx, hashes[i])
+			return err
+		})
+	}
+	return sizes, group.Wait()
+}
+
+// Holds reports whether Count would find all, and copy none.
+func (s *Store) Holds(ctx context.Context, tracks []title.Track) bool {
+	_, sizes, err := s.held(ctx, tracks)
+	return err == nil && !slices.Contains(sizes, blob.Absent)
+}
+
+func (s *Store) held(ctx context.Context, tracks []title.Track) (hashes []title.Hash, sizes []int64, err error) {
 	own := map[int]place{}
 	for i := range tracks {
 		next := len(hashes)
@@ -59,32 +81,20 @@ func (s *Store) Count(ctx context.Context, tracks []title.Track) ([]int64, error
 			}
 		}
 	}
-	sizes, err := s.sizes(ctx, hashes, func(i int) iter.Seq2[place, error] {
+	sizes, err = s.sizes(ctx, hashes, func(i int) iter.Seq2[place, error] {
 		return func(yield func(place, error) bool) {
 			if at, hasPack := own[i]; hasPack {
 				yield(at, nil)
 			}
 		}
 	})
-	if err != nil || !slices.Contains(sizes, blob.Absent) {
-		return sizes, err
-	}
-	s.catchUpBriefly(ctx)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(copiers)
-	for _, i := range absentIn(sizes) {
-		group.Go(func() (err error) {
-			sizes[i], err = s.copyOut(ctx, hashes[i], own[i].pack.Name)
-			return err
-		})
-	}
-	return sizes, group.Wait()
+	return hashes, sizes, err
 }
 
-// copyOut makes a chunk loose from any pack but one, and gives its size, or blob.Absent.
-func (s *Store) copyOut(ctx context.Context, hash, but title.Hash) (int64, error) {
+// copyOut makes a chunk loose from any pack that has it whole, and gives its size, or blob.Absent.
+func (s *Store) copyOut(ctx context.Context, hash title.Hash) (int64, error) {
 	for at, err := range s.places(ctx, hash) {
-		if err != nil || at.pack.Name == but {
+		if err != nil {
 			continue
 		}
 		data, err := blob.ReadAll(s.openAt(ctx, at))
@@ -119,11 +129,6 @@ func (s *Store) sizes(ctx context.Context, hashes []title.Hash, places func(int)
 	}
 	if err != nil {
 		return nil, err
-	}
-	for i, hash := range hashes {
-		if sizes[i] != blob.Absent {
-			s.unmended.Delete(hash)
-		}
 	}
 	return sizes, nil
 }
@@ -182,18 +187,15 @@ func (s *Store) Written(ctx context.Context, packs []s3.Pack) (map[title.Hash]bo
 	if len(packs) == 0 {
 		return written, nil
 	}
-	names := make([]title.Hash, len(packs))
-	for i, pack := range packs {
-		names[i] = pack.Name
-	}
-	sizes, err := s.bucket.Sizes(ctx, names)
-	for i, size := range sizes {
-		if size != packs[i].Bytes() {
-			s.written.Delete(names[i])
+	has, err := s.bucket.HasPacks(ctx, packs)
+	for i, isThere := range has {
+		name := packs[i].Name
+		if !isThere {
+			s.written.Delete(name)
 			continue
 		}
-		written[names[i]] = true
-		s.written.Store(names[i], true)
+		written[name] = true
+		s.written.Store(name, true)
 	}
 	return written, err
 }

@@ -31,6 +31,8 @@ const (
 	recentTracks = 256
 	// tidyEvery is traded between reading the whole index, and the room of purged titles' hints.
 	tidyEvery = 6 * time.Hour
+	// confirmWait ends a little before a client goes on to the next node.
+	confirmWait = 1500 * time.Millisecond
 )
 
 var errNoCatalogue = wire.Errorf(http.StatusServiceUnavailable, "the object may be in a pack, and this node has no catalogue yet")
@@ -44,6 +46,14 @@ type place struct {
 func (p place) chunk() title.Chunk { return p.pack.Chunks[p.index] }
 
 func (p place) copy() copyInPack { return copyInPack{p.pack.Name, p.chunk().Hash} }
+
+func placesIn(pack s3.Pack) []place {
+	places := make([]place, len(pack.Chunks))
+	for i := range places {
+		places[i] = place{pack, i}
+	}
+	return places
+}
 
 // A locator finds the tracks that have a chunk. Its index is made from the manifests, and gives only hints: a hint's
 // pack is a track's ID, and its slot a chunk's number there.
@@ -164,6 +174,21 @@ func (l *locator) learned() []title.Hash {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Collect(maps.Keys(l.entered))
+}
+
+// confirm returns nil once the mirror has every version that was committed before the call, and otherwise a 503.
+func (l *locator) confirm(ctx context.Context) error {
+	c, _ := l.current()
+	if c == nil {
+		return errNoCatalogue
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	err := c.Sync(ctx)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "the object may be in a pack that this node has not heard of: %v", err)
+	}
+	return nil
 }
 
 // CatchUp returns nil once the index has every version in the mirror whose manifest is not lost.

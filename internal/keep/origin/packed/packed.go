@@ -1,7 +1,7 @@
 // Package packed is the titles' store in a bucket, where a chunk is loose, under a key of its own, or in a pack.
 //
 // Every object is put loose. A version holds a chunk if that is loose, or is in a pack of the version's own tracks.
-// Only Count goes by that rule. Everything else takes a chunk from any version's pack.
+// Count and Holds go by that rule. Everything else takes a chunk from any version's pack.
 package packed
 
 import (
@@ -24,12 +24,15 @@ import (
 
 // Store is a blob.Store.
 type Store struct {
+	// OnDamage is told of each damaged copy in a pack, since Open hides that if another is whole. Set it before any use.
+	OnDamage func(error)
+
 	*locator
 	bucket *s3.Store
 	// written has the names of the packs that were there when last asked after. It only says where to look first.
 	written sync.Map
-	// damaged has each copyInPack that was wrong when last read, and unmended the hashes of those for which no other is known.
-	damaged, unmended sync.Map
+	// damaged has each copyInPack that was wrong when last read, and untraced the hashes of those until TakeDamaged.
+	damaged, untraced sync.Map
 }
 
 type copyInPack struct{ pack, chunk title.Hash }
@@ -75,6 +78,14 @@ func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, e
 	if !blob.Lost(err) {
 		return reader, err
 	}
+	reader, err = s.openInAnyPack(ctx, hash, err)
+	if !blob.Lost(err) {
+		return reader, err
+	}
+	behind := s.confirm(ctx) // It may be in the pack of a version that this node has yet to hear of.
+	if behind != nil {
+		return nil, behind
+	}
 	return s.openInAnyPack(ctx, hash, err)
 }
 
@@ -100,7 +111,6 @@ func (s *Store) openInAnyPack(ctx context.Context, hash title.Hash, loss error) 
 			return reader, err
 		}
 		if errors.Is(err, title.ErrWrongBytes) {
-			s.unmended.Store(hash, true)
 			loss = err
 		}
 	}
@@ -108,27 +118,53 @@ func (s *Store) openInAnyPack(ctx context.Context, hash title.Hash, loss error) 
 }
 
 func (s *Store) openAt(ctx context.Context, at place) (io.ReadSeekCloser, error) {
-	objects, err := s.bucket.ReadPack(ctx, at.pack, at.index, at.index+1)
-	if errors.Is(err, blob.ErrNotFound) {
+	data, damaged, err := s.bucket.ReadChunk(ctx, at.pack, at.index)
+	switch {
+	case damaged:
+		s.noteDamage(at)
+	case err == nil:
+		s.written.Store(at.pack.Name, true)
+		s.damaged.Delete(at.copy())
+	case errors.Is(err, blob.ErrNotFound):
 		s.written.Delete(at.pack.Name)
 	}
 	if err != nil {
 		return nil, err
 	}
-	s.written.Store(at.pack.Name, true)
-	err = title.Verify(objects...)
-	if err != nil {
-		s.damaged.Store(at.copy(), true)
-		return nil, fmt.Errorf("S3: the pack %s: %w", at.pack.Name, err)
-	}
-	s.damaged.Delete(at.copy())
-	return blob.InMemory(objects[0].Data), nil
+	return blob.InMemory(data), nil
 }
 
-// Damaged gives the objects that were damaged when this process last read them, and have not been counted since.
-func (s *Store) Damaged() []title.Hash {
+func (s *Store) noteDamage(at place) {
+	s.untraced.Store(at.chunk().Hash, true)
+	_, known := s.damaged.Swap(at.copy(), true)
+	if !known {
+		s.OnDamage(fmt.Errorf("S3: the chunk %s in the pack %s: %w", at.chunk().Hash, at.pack.Name, title.ErrWrongBytes))
+	}
+}
+
+// Unpacked reads those of a pack's chunks that are wanted, and gives the ones that it does not have whole.
+func (s *Store) Unpacked(ctx context.Context, pack s3.Pack, wanted func(title.Chunk) bool) (unpacked []title.Chunk, err error) {
+	first, end := slices.IndexFunc(pack.Chunks, wanted), len(pack.Chunks)
+	if first < 0 {
+		return nil, nil
+	}
+	for !wanted(pack.Chunks[end-1]) {
+		end--
+	}
+	whole, err := s.bucket.CheckPack(ctx, pack, first, end)
+	for i, isWhole := range whole {
+		if c := pack.Chunks[first+i]; !isWhole && wanted(c) {
+			unpacked = append(unpacked, c)
+		}
+	}
+	return unpacked, err
+}
+
+// TakeDamaged gives the loose objects that were damaged when last read, and the chunks found so in packs since the last call.
+func (s *Store) TakeDamaged() []title.Hash {
 	hashes := s.bucket.Damaged()
-	for hash := range s.unmended.Range {
+	for hash := range s.untraced.Range {
+		s.untraced.Delete(hash)
 		hashes = append(hashes, hash.(title.Hash))
 	}
 	return hashes
@@ -189,12 +225,28 @@ func (s *Store) Pages(ctx context.Context, after string) iter.Seq2[blob.Page, er
 func (s *Store) pageOf(ctx context.Context, manifest title.Hash, listing *s3.Listing) blob.Page {
 	tracks, err := s.tracksOf(ctx, manifest)
 	page := blob.Page{End: packsOf + manifest.String(), Unread: err}
+	var places []place
 	for _, track := range tracks {
 		for _, pack := range s3.PacksOf(track.Chunks) {
 			if listing.HasPack(pack) {
 				page.Hashes = append(page.Hashes, title.Hashes(pack.Chunks)...)
+				places = append(places, placesIn(pack)...)
 			}
 		}
 	}
+	page.OpenCopy = func(ctx context.Context, i int) (io.ReadSeekCloser, error) { return s.openHeld(ctx, places[i]) }
 	return page
+}
+
+// openHeld opens the copy by which a pack's versions hold a chunk: that in the pack, or the loose one that has mended it.
+func (s *Store) openHeld(ctx context.Context, at place) (io.ReadSeekCloser, error) {
+	reader, inPack := s.openAt(ctx, at)
+	if !errors.Is(inPack, title.ErrWrongBytes) {
+		return reader, inPack
+	}
+	reader, err := s.bucket.Open(ctx, at.chunk().Hash)
+	if err != nil {
+		return nil, inPack
+	}
+	return reader, nil
 }

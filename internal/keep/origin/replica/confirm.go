@@ -51,7 +51,7 @@ func (s *Shelf) checkPacks(check func(*blob.Disk) ([]error, error)) error {
 	}
 	damage, err := check(disk)
 	for _, found := range damage {
-		s.tellDamage(found)
+		s.TellDamage(found)
 	}
 	return err
 }

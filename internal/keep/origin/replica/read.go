@@ -30,7 +30,7 @@ func (s *Shelf) OpenElsewhere(ctx context.Context, hash title.Hash, localErr err
 func (s *Shelf) OpenHere(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	reader, err := s.Store.Open(ctx, hash)
 	if errors.Is(err, title.ErrWrongBytes) {
-		s.tellDamage(err)
+		s.TellDamage(err)
 	}
 	return reader, err
 }
@@ -54,12 +54,13 @@ func (s *Shelf) Hangs() bool {
 func (s *Shelf) CheckHere(ctx context.Context, hashes []title.Hash) error {
 	damage, err := blob.Check(ctx, s.Store, hashes)
 	for _, found := range damage {
-		s.tellDamage(found)
+		s.TellDamage(found)
 	}
 	return err
 }
 
-func (s *Shelf) tellDamage(err error) {
+// TellDamage logs and counts a damaged copy, and wakes the healer.
+func (s *Shelf) TellDamage(err error) {
 	s.log.Error("found a damaged copy", "error", err)
 	s.DamagedReads.Add(1)
 	select {
