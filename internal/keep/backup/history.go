@@ -97,16 +97,21 @@ func newest(dir string, bundle *trust.Bundle) (string, originapi.Snapshot, error
 	return "", originapi.Snapshot{}, nil
 }
 
+var errFoundedAnew = errors.New("this origin was founded anew, as on an empty disk")
+
 // CheckFollows refuses the snapshot of an origin that neither went on from an earlier snapshot nor was restored since.
 func CheckFollows(earlier, snapshot originapi.Snapshot) error {
-	if snapshot.Era > earlier.Era {
-		return nil
-	}
 	if snapshot.Era < earlier.Era {
 		return fmt.Errorf("it is of era %d, and this origin is in era %d", earlier.Era, snapshot.Era)
 	}
+	if earlier.Era > 0 && catalogue.LineageIn(earlier.Records) != catalogue.LineageIn(snapshot.Records) {
+		return errFoundedAnew
+	}
+	if snapshot.Era > earlier.Era {
+		return nil
+	}
 	if earlier.FoundedAt != 0 && snapshot.FoundedAt != 0 && earlier.FoundedAt != snapshot.FoundedAt {
-		return errors.New("this origin was founded anew, as on an empty disk")
+		return errFoundedAnew
 	}
 	lacking, err := lackingTitles(snapshot, earlier)
 	if err == nil && len(lacking) > 0 {

@@ -271,11 +271,8 @@ func TestASlowBucketIsNotTakenForASilentNode(t *testing.T) {
 
 func TestANodeWithOtherFlagsThanItsClustersDoesNotServe(t *testing.T) {
 	t.Parallel()
-	c := origintest.New(t, 3)
-	c.Configs[0].Etcd = outsideEtcd(t)
-	c.Start(0)
-	c.AwaitReady(0)
-	c.Stop(0)
+	c := origintest.Outside.Start(t, 3, nil)
+	c.Stop(0, 1, 2)
 	right := c.Configs[0]
 	c.Configs[0].Peers = nil
 	c.Start(0)

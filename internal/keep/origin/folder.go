@@ -2,70 +2,105 @@ package origin
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/api/originapi"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/outside"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
 
 // servedName is an empty file among the blobs of a folder that has served beside an outside etcd.
 const servedName = "served"
 
-var errNewFolder = errors.New("this node's folder is empty, etcd holds a cluster that has served from others, and no node with such a folder is ready. " +
-	"Start one. If they are all lost, go on from what etcd has with roadside salvage --etcd. " +
-	"To restore from a backup, or for a new cluster, stop every node and delete etcd's keys under " + outside.Prefix)
-
-// checkFolder returns nil unless the node is on an empty folder, and nothing shows that an outside etcd is still its
-// cluster's. That etcd may have gone back, or be one that a restore was to replace. And if every folder is empty, all
-// objects seem lost. So an empty folder joins only a new era, or a node that is ready, or would be but for the quota.
-func (s *service) checkFolder(ctx context.Context) error {
-	if s.witness == nil || s.config.S3 != nil {
-		return nil
-	}
-	path := filepath.Join(s.config.Dir, string(catalogue.Blobs), servedName)
-	_, err := os.Stat(path)
-	if err == nil {
-		return nil
-	}
-	holds, err := s.stores.holdObjects(ctx)
-	if err != nil {
-		return err
-	}
-	served, err := s.eraHasServed(ctx)
-	if err != nil {
-		return err
-	}
-	ready := func(node originapi.Node) bool {
-		return node.Problem == "" || node.Problem == catalogue.ErrQuota.Error()
-	}
-	if served && !holds && !slices.ContainsFunc(s.Nodes(ctx), ready) {
-		s.witness.SetRefusal(errNewFolder)
-		return errNewFolder
-	}
-	s.witness.SetRefusal(nil)
-	err = durable.WriteFile(path, nil, 0o600)
-	if err != nil { // A full disk must still serve, and its objects speak for it.
-		s.config.Log.Warn("can't note that this folder has served", "error", err)
-	}
-	return nil
+// folder is the outside.Folder of a node.
+type folder struct {
+	node  *Node
+	empty atomic.Bool
+	// staged is set until etcd has been seen in the era of a restored folder.
+	staged atomic.Pointer[staged]
 }
 
-// eraHasServed goes by the layout, which an era's first node records. An earlier release recorded none.
-func (s *service) eraHasServed(ctx context.Context) (bool, error) {
-	layout, err := s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout { return layout })
+func (n *Node) openWitness(ctx context.Context) (*outside.Witness, error) {
+	c, f := &n.config, &folder{node: n}
+	config := outside.Config{
+		Etcd: *c.Etcd, Group: n.group, Path: filepath.Join(c.Dir, "witness"), Folder: f, Bucket: c.S3 != nil,
+		AskEarlierRelease: n.askIfCurrent, Log: c.Log,
+	}
+	restored, err := readStaged(c.Dir, c.Authority.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	if restored.path != "" {
+		config.Restored = restored.Era
+		f.staged.Store(&restored)
+	}
+	err = f.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return outside.OpenWitness(config)
+}
+
+// askIfCurrent returns nil if another node has just caught up with its etcd.
+func (n *Node) askIfCurrent(ctx context.Context, node peer.Peer) error {
+	word, err := peer.Call[standing](ctx, n.group, node, pathStanding, trust.Identity{})
+	if err == nil && !word.Current {
+		return fmt.Errorf("%s: it has not caught up", node.Name)
+	}
+	return err
+}
+
+func (f *folder) servedPath() string {
+	return filepath.Join(f.node.config.Dir, string(catalogue.Blobs), servedName)
+}
+
+func (f *folder) open(ctx context.Context) error {
+	_, err := os.Stat(f.servedPath())
+	if err == nil || f.node.config.S3 != nil {
+		return nil
+	}
+	holds, err := f.node.stores.holdObjects(ctx)
+	f.empty.Store(true)
+	if holds {
+		f.Join()
+	}
+	return err
+}
+
+func (f *folder) Empty() bool { return f.empty.Load() }
+
+func (f *folder) Join() {
+	err := durable.WriteFile(f.servedPath(), nil, 0o600)
+	if err != nil { // A full disk must still serve, and its objects speak for it.
+		f.node.config.Log.Warn("can't note that this folder has served", "error", err)
+	}
+	f.empty.Store(false)
+}
+
+// Inspect goes by the layout, which an era's first node records. An earlier release recorded none.
+func (f *folder) Inspect(ctx context.Context, etcd *clientv3.Client, era uint32) (served bool, err error) {
+	if restored := f.staged.Load(); restored != nil {
+		err = restored.check(era, true)
+	}
+	if err != nil {
+		return false, err
+	}
+	f.staged.Store(nil)
+	records := catalogue.New(etcd, new(trust.Revocations))
+	records.Outside = true
+	layout, err := records.ReadLayout(ctx, era)
 	if err != nil {
 		return false, err
 	}
 	if layout.Era == 0 {
-		return len(s.catalogue.Roots(catalogue.Titles))+len(s.catalogue.Roots(catalogue.Blobs)) > 0, nil
+		return records.NamesObjects(ctx)
 	}
-	if layout.Nodes != catalogue.SomeNodes && layout.Nodes != len(s.group.All) {
-		return false, s.checkLayout(ctx) // It names the flags.
-	}
-	return layout.Nodes != catalogue.SomeNodes, nil
+	return layout.Nodes != catalogue.SomeNodes, checkFits(f.node.ownLayout(era), layout)
 }

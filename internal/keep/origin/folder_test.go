@@ -48,12 +48,12 @@ func TestARestoreOntoAUsedOutsideEtcdServesNothingUntilThatIsEmptied(t *testing.
 	requirePlays(t, c, "film", objects)
 }
 
-func TestEmptyFoldersServeAnOutsideEtcdOnlyBesideAnOldOneOrAfterASalvage(t *testing.T) {
+func TestEmptyFoldersServeAnOutsideEtcdOnlyBesideAMajorityOfOldOnesOrAfterASalvage(t *testing.T) {
 	t.Parallel()
 	c, config := startOnOutsideEtcd(t)
 	objects := publish(c, "film", 1)
 	c.AwaitHealed()
-	own := c.Configs[2].Dir
+	own := []string{c.Configs[0].Dir, c.Configs[1].Dir, c.Configs[2].Dir}
 	startAllEmpty := func() {
 		c.Stop(0, 1, 2)
 		for node := range c.Configs {
@@ -66,7 +66,12 @@ func TestEmptyFoldersServeAnOutsideEtcdOnlyBesideAnOldOneOrAfterASalvage(t *test
 	}
 	startAllEmpty()
 	c.Stop(2)
-	c.Configs[2].Dir = own
+	c.Configs[2].Dir = own[2]
+	c.Start(2)
+	requireWaits(t, c, 0, 1, 2)
+	awaitProblem(c, 2, "origin1: its folder is empty; origin2: its folder is empty")
+	c.Stop(1)
+	c.Configs[1].Dir = own[1]
 	c.StartAll()
 	requirePlays(t, c, "film", objects)
 

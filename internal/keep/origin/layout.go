@@ -20,10 +20,7 @@ func (s *service) awaitStores(ctx context.Context) error {
 		return nil
 	}
 	for {
-		err := s.checkFolder(ctx)
-		if err == nil {
-			err = s.checkLayout(ctx)
-		}
+		err := s.checkLayout(ctx)
 		if err == nil && s.stores.bucket() != nil {
 			err = s.joinBucket(ctx)
 		}
@@ -38,18 +35,35 @@ func (s *service) awaitStores(ctx context.Context) error {
 
 // checkLayout compares the node's flags with the store that this era was prepared in, and with the flags of its first node.
 func (s *service) checkLayout(ctx context.Context) error {
-	own := catalogue.Layout{Era: s.catalogue.Era(), Nodes: len(s.group.All)}
-	if s.config.S3 != nil {
-		own.Nodes, own.Marker = 0, s.group.Self.Name
-	}
+	own := s.ownLayout(s.catalogue.Era())
 	layout, err := s.catalogue.Layout(ctx, func(recorded catalogue.Layout) catalogue.Layout {
-		if recorded.Era == 0 || recorded.Nodes == catalogue.SomeNodes && own.Nodes > 0 {
+		if leavesOpen(recorded, own) {
 			return own
 		}
 		return recorded
 	})
-	if err != nil || layout.Nodes == own.Nodes {
+	if err != nil {
 		return err
+	}
+	return checkFits(own, layout)
+}
+
+// ownLayout is that which the node's flags give.
+func (n *Node) ownLayout(era uint32) catalogue.Layout {
+	if n.config.S3 != nil {
+		return catalogue.Layout{Era: era, Marker: n.group.Self.Name}
+	}
+	return catalogue.Layout{Era: era, Nodes: len(n.group.All)}
+}
+
+// leavesOpen reports whether a node's layout may take the place of the recorded one.
+func leavesOpen(recorded, own catalogue.Layout) bool {
+	return recorded.Era == 0 || recorded.Nodes == catalogue.SomeNodes && own.Nodes > 0
+}
+
+func checkFits(own, layout catalogue.Layout) error {
+	if layout.Nodes == own.Nodes || leavesOpen(layout, own) {
+		return nil
 	}
 	return fmt.Errorf("%w: it would keep titles %s, and the cluster keeps them %s", errOtherLayout, describeLayout(own), describeLayout(layout))
 }

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -126,7 +124,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 	case c.Etcd == nil:
 		n.member, err = n.openMember()
 	default:
-		n.witness, err = n.openWitness()
+		n.witness, err = n.openWitness(ctx)
 	}
 	if err != nil {
 		return errors.Join(err, n.stores.Close())
@@ -144,15 +142,6 @@ func (n *Node) openMember() (*member.Member, error) {
 		Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, TrustWord: c.TrustWord,
 		Succeeds: staged.FoundedAt, Clocks: c.Clocks, MostHistory: c.KeepReceipts, Log: c.Log,
 	})
-}
-
-func (n *Node) openWitness() (*outside.Witness, error) {
-	c := &n.config
-	staged, err := readStaged(c.Dir, c.Authority.Bundle)
-	if err != nil {
-		return nil, err
-	}
-	return outside.OpenWitness(filepath.Join(c.Dir, "witness"), n.group.Self.Name, staged.Era, c.Log)
 }
 
 // Addr gives the address that the node listens on.
@@ -184,7 +173,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) serveOutside(ctx context.Context) error {
 	defer n.witness.Close()
-	return n.witness.Run(ctx, *n.config.Etcd, n.serve)
+	return n.witness.Run(ctx, n.serve)
 }
 
 // handler answers for health and for etcd at all times, and for the rest once the node has caught up.
@@ -195,6 +184,9 @@ func (n *Node) handler() http.Handler {
 	})
 	if n.member != nil {
 		n.member.Routes(mux, n.peersOnly)
+	}
+	if n.witness != nil {
+		n.witness.Routes(mux, n.peersOnly)
 	}
 	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context(), replica.Operator), nil })))
 	mux.Handle("POST "+pathStanding, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveStanding)))
@@ -251,25 +243,26 @@ func (n *Node) problem() string {
 	if n.borrower != nil {
 		return n.withKeys(n.borrower.problem())
 	}
-	if n.member == nil && n.witness.Refusal() != nil {
-		return fmt.Sprint(n.witness.Refusal())
-	} else if fault := n.lacksBucket(); fault != nil {
+	if fault := n.lacksBucket(); fault != nil && (n.witness == nil || n.etcdProblem() == "") {
 		return fault.Error()
-	} else if n.member == nil {
-		return n.outsideProblem()
-	} else if problem := n.member.Problem(); problem != "" {
+	} else if problem := n.etcdProblem(); problem != "" {
 		return n.withKeys(problem)
+	} else if n.witness != nil && !n.witness.Founded() {
+		return "waiting for origin1 to found the cluster"
 	}
 	return "loading the catalogue"
 }
 
-// outsideProblem says what a node with an outside etcd waits for.
-func (n *Node) outsideProblem() string {
-	failure := n.witness.Failure()
-	if failure != nil {
-		return fmt.Sprintf("waiting for etcd at %v: %v", n.config.Etcd.Endpoints, failure)
+// etcdProblem says what keeps a voting node from using its etcd, of either kind, if it knows of anything.
+func (n *Node) etcdProblem() string {
+	if n.member != nil {
+		return n.member.Problem()
+	} else if n.witness == nil {
+		return ""
+	} else if err := n.witness.Problem(); err != nil {
+		return err.Error()
 	}
-	return fmt.Sprintf("waiting for etcd at %v, and for origin1 to found the cluster", n.config.Etcd.Endpoints)
+	return ""
 }
 
 // Ready returns nil if the node has caught up and can write to a majority, and otherwise the reason.
@@ -291,8 +284,10 @@ func (n *Node) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, stateWait)
 	defer cancel()
 	err := s.catalogue.Sync(ctx)
-	if err != nil && n.member != nil && n.member.Problem() != "" {
-		return errors.New(n.member.Problem())
+	if err == nil {
+		return nil
+	} else if problem := n.etcdProblem(); problem != "" {
+		return errors.New(problem)
 	}
 	return err
 }

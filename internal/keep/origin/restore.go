@@ -288,17 +288,23 @@ func readStaged(dir string, bundle *trust.Bundle) (staged, error) {
 	return staged{Snapshot: snapshot, path: path}, err
 }
 
-// finish removes the staged file once the cluster has been founded on it.
-func (s staged) finish(era uint32, outsideEtcd bool) error {
-	if s.path == "" {
+// check returns nil unless something is staged, and the cluster was founded without it.
+func (s staged) check(era uint32, outsideEtcd bool) error {
+	if s.path == "" || era == s.Era {
 		return nil
 	}
-	if era != s.Era && outsideEtcd {
+	if outsideEtcd {
 		return fmt.Errorf("this folder was restored from a backup, but etcd holds a cluster in era %d. To replace that one, stop its nodes, "+
 			"delete etcd's keys under %s, and start this folder as node 1", era, outside.Prefix)
 	}
-	if era != s.Era {
-		return s.unused()
+	return s.unused()
+}
+
+// finish removes the staged file once the cluster has been founded on it.
+func (s staged) finish(era uint32, outsideEtcd bool) error {
+	err := s.check(era, outsideEtcd)
+	if err != nil || s.path == "" {
+		return err
 	}
 	dir := filepath.Dir(s.path)
 	return errors.Join(forgetAttempts(dir), os.Remove(s.path), durable.SyncDir(dir))

@@ -131,12 +131,11 @@ func TestAFolderThatGetsAnotherNumberDoesNotSayThatEtcdWentBack(t *testing.T) {
 	t.Parallel()
 	c, _, _ := onBucket(t, 3)
 	etcd := outsideEtcd(t)
-	c.Configs[0].Etcd, c.Configs[1].Etcd = etcd, etcd
+	c.Configs[0].Etcd, c.Configs[1].Etcd, c.Configs[2].Etcd = etcd, etcd, etcd
 	client, err := outside.Dial(*etcd)
 	require.NoError(t, err)
 	defer client.Close()
-	c.Start(0, 1)
-	c.AwaitReady(0, 1)
+	c.StartAll()
 	c.Stop(0)
 	beats := func(node string) (count int64) {
 		found, err := client.Get(t.Context(), catalogue.WitnessPrefix+"beats/"+node)
@@ -152,7 +151,7 @@ func TestAFolderThatGetsAnotherNumberDoesNotSayThatEtcdWentBack(t *testing.T) {
 		}
 		return nil
 	})
-	c.Stop(1)
+	c.Stop(1, 2)
 	c.Configs[0].Dir, c.Configs[0].Peers = c.Configs[1].Dir, nil
 	c.Start(0)
 	c.AwaitReady(0)

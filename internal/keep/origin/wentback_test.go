@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"context"
 	"os"
 	"testing"
 
@@ -50,35 +49,22 @@ func TestAnOutsideEtcdThatGoesBackIsRefusedUntilItIsWholeOrSalvaged(t *testing.T
 
 func TestOthersWritesDoNotHideThatEtcdWentBack(t *testing.T) {
 	t.Parallel()
-	whole, older := t.TempDir(), t.TempDir()
-	etcd := origintest.NewMovableEtcd(t, whole)
-	config := etcd.Config
+	c := origintest.Outside.New(t, 3)
+	config := *c.Configs[0].Etcd
+	beatTwice := func(nodes ...int) {
+		c.Start(nodes...)
+		awaitBeat(t, config)
+		awaitBeat(t, config)
+		c.Stop(nodes...)
+	}
+	beatTwice(0, 1, 2)
+	older := c.CopyEtcd()
+	beatTwice(0, 2)
+
+	c.MoveEtcd(older)
 	client, err := clientv3.New(config)
 	require.NoError(t, err)
 	defer client.Close()
-	c := origintest.New(t, 3)
-	for i := range c.Configs {
-		c.Configs[i].Etcd = &config
-	}
-	twoBeats := func() {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		beats := client.Watch(ctx, "roadside/witness/beats/origin1")
-		<-beats
-		<-beats
-	}
-	c.Start(0)
-	twoBeats()
-	c.Stop(0)
-	etcd.Stop()
-	require.NoError(t, os.CopyFS(older, os.DirFS(whole)))
-	etcd.Start(whole)
-	c.Start(0)
-	twoBeats()
-	c.Stop(0)
-
-	etcd.Stop()
-	etcd.Start(older)
 	for range 100 {
 		_, err := client.Put(t.Context(), "another program's", "")
 		require.NoError(t, err)

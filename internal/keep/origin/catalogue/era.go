@@ -14,6 +14,8 @@ const (
 	clusterName = "settings"
 	// identityName is a row of its own, since a cluster that an earlier release founded gets it later.
 	identityName = "identity"
+	// lineageKey has a word that is drawn when a cluster is founded on nothing, and is kept by all that are restored from it.
+	lineageKey = root + "lineage/word"
 	// WitnessPrefix begins the keys by which nodes tell that an outside etcd has gone back.
 	WitnessPrefix = "witness/"
 	// pageKeys is how many keys Snapshot reads at a time.
@@ -31,6 +33,9 @@ func clusterTable() *table[cluster] { return newTable[cluster]("cluster", nil) }
 
 // ReadEra reads the record that EraIn takes.
 func ReadEra() clientv3.Op { return clientv3.OpGet(clusterTable().prefix + clusterName) }
+
+// ReadChanges reads the record whose version is the count that Changes gives.
+func ReadChanges() clientv3.Op { return clientv3.OpGet(headKey) }
 
 // InEra holds while the cluster is in an era.
 func InEra(era uint32) clientv3.Cmp {
@@ -87,11 +92,24 @@ func EraIn(record *mvccpb.KeyValue) uint32 {
 	return settings.rows[clusterName].value.Era
 }
 
+// LineageIn tells origins apart by their snapshots' records. It is empty for one that an earlier release founded.
+func LineageIn(records []originapi.Record) string {
+	for _, record := range records {
+		if string(record.Key) == lineageKey {
+			return string(record.Value)
+		}
+	}
+	return ""
+}
+
 // Found loads records, if there are any, into a cluster that is not yet founded, and then founds it.
 func (c *mirror) Found(ctx context.Context, era uint32, records []originapi.Record) error {
 	var ops []clientv3.Op
 	for _, record := range records {
 		ops = append(ops, clientv3.OpPut(string(record.Key), string(record.Value)))
+	}
+	if len(records) == 0 {
+		ops = append(ops, clientv3.OpPut(lineageKey, encodeValue(lineageKey, rand.Text())))
 	}
 	unfounded := clientv3.Compare(clientv3.ModRevision(c.cluster.prefix+clusterName), "=", 0)
 	return c.writeAll(ctx, []clientv3.Cmp{unfounded}, append(ops, c.cluster.put(clusterName, cluster{Era: era})))

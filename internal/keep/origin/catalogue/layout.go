@@ -66,6 +66,19 @@ func (c *mirror) readLayout(ctx context.Context, era uint32) (recorded row[Layou
 	return recorded, err
 }
 
+// NamesObjects reports whether the catalogue has any version or blob. It needs no mirror.
+func (c *mirror) NamesObjects(ctx context.Context) (bool, error) {
+	for _, kind := range []string{"version", "blob"} {
+		found, err := c.etcd.Get(ctx, newTable[struct{}](kind, nil).prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+		if err != nil {
+			return false, c.noMajority(err)
+		} else if found.Count > 0 {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // Record gives a restored cluster its layout, if it is among the records that it is founded on.
 func (l Layout) Record() originapi.Record {
 	return originapi.Record{Key: []byte(layoutKey), Value: []byte(encodeValue(layoutKey, l))}

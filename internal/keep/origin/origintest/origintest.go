@@ -38,6 +38,9 @@ type Cluster struct {
 	ports   []*port
 	running []*run
 	cuts    sync.Map // of link
+	// etcd and etcdDir are set if the cluster was made by Outside.
+	etcd    *MovableEtcd
+	etcdDir string
 }
 
 type run struct {
@@ -50,12 +53,7 @@ type link struct{ from, to string }
 
 // Start runs a cluster until the test ends, and returns once every node is ready. Mount may be nil.
 func Start(t testing.TB, nodes int, mount origin.Mount) *Cluster {
-	c := New(t, nodes)
-	for i := range c.Configs {
-		c.Configs[i].Mount = mount
-	}
-	c.StartAll()
-	return c
+	return Embedded.Start(t, nodes, mount)
 }
 
 // New makes a cluster's keys and ports, and starts nothing.

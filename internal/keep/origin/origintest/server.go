@@ -8,6 +8,7 @@ func (c *Cluster) AddServer() (node int, address string) {
 	node, address = len(c.ports), p.Addr().String()
 	config := c.Configs[0]
 	config.Storage, config.Number, config.ServeOnly = origin.Storage{Dir: c.t.TempDir()}, 0, address
+	config.Etcd = nil
 	c.ports, c.Configs, c.running = append(c.ports, p), append(c.Configs, config), append(c.running, nil)
 	c.Start(node)
 	c.t.Cleanup(func() { // before its folder goes

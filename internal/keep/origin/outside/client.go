@@ -1,7 +1,8 @@
 // Package outside connects an origin node to an etcd that somebody else runs.
 //
 // Such an etcd may be put back from a snapshot, or started on an empty disk, beneath nodes that are running. All
-// that reads it relies on one history, in which revisions only rise. So every answer passes a Witness here.
+// that reads it relies on one history, in which revisions only rise. It also answers a node that has lost
+// its peers. So every call passes a Witness here, by the rules in majority.go.
 package outside
 
 import (

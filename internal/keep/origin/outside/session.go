@@ -2,11 +2,10 @@ package outside
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,64 +14,28 @@ import (
 )
 
 // session is one client under a witness. etcd can't get other data without a new connection, so after each of
-// those it is compared with the mark before any answer counts. So is the revision of every ordered answer.
+// those it is verified before any answer counts. The revision of every ordered answer is compared with the mark too.
 type session struct {
 	*Witness
 	etcd  *clientv3.Client
+	poll  *poll
 	end   context.CancelCauseFunc
 	ended func() error
-	// connections counts those that have been made, and checked is that count as of the last comparison.
-	connections, checked atomic.Int64
+	// connections counts those that have been made, and verified is that count as of the last verification.
+	connections, verified atomic.Int64
+	// unnoted is when a write last ended that no majority may have noted. A repeat of its command would find it done.
+	unnoted atomic.Pointer[time.Time]
+	// inspected is the era in which the node is known to belong, and served the last that is known to have served.
+	inspected, served atomic.Uint32
+	// failing is set while the checks get no answer.
+	failing atomic.Bool
 }
-
-// checking marks the context of a comparison's own calls.
-type checking struct{}
 
 func (s *session) options() []grpc.DialOption {
 	return []grpc.DialOption{grpc.WithStatsHandler(s), grpc.WithChainUnaryInterceptor(s.call), grpc.WithChainStreamInterceptor(s.stream)}
 }
 
-// check compares etcd with the mark, and ends the session if its history is another.
-func (s *session) check(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, checking{}, true), callWait)
-	defer cancel()
-	connections := s.connections.Load()
-	err := s.compare(ctx, s.etcd)
-	if err == nil {
-		s.checked.Store(connections)
-	} else if errors.Is(err, errWentBack) || errors.Is(err, errNewEra) {
-		s.end(err)
-	}
-	return err
-}
-
-// vouch returns nil if all that has come so far is of the session's history.
-func (s *session) vouch(ctx context.Context) error {
-	// Nothing is noted before the cluster has an era, so until then each answer may be the one that shows it.
-	if s.ended() == nil && (s.checked.Load() != s.connections.Load() || s.mark().Era == 0) {
-		return s.check(ctx)
-	}
-	return s.ended()
-}
-
-func (s *session) beat(ctx context.Context) error {
-	err := s.check(ctx)
-	seen := s.mark()
-	if err != nil || seen.Era == 0 {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, callWait)
-	defer cancel()
-	key := keyBeats + s.node
-	notBehind := clientv3.Compare(clientv3.Version(key), ">", seen.Beats-1)
-	answer, err := s.etcd.Txn(ctx).If(notBehind).Then(clientv3.OpPut(key, strconv.FormatUint(seen.Folder, 16)), clientv3.OpGet(key)).Commit()
-	if err == nil && answer.Succeeded {
-		s.raise(seen.Era, answer.Responses[1].GetResponseRange().Kvs[0].Version, 0)
-	}
-	return errors.Join(err, s.file.Sync())
-}
-
-type answer interface {
+type headed interface {
 	GetHeader() *etcdserverpb.ResponseHeader
 }
 
@@ -82,29 +45,58 @@ func (s *session) call(ctx context.Context, method string, request, reply any, c
 	if authenticating || ctx.Value(checking{}) != nil {
 		return invoke(ctx, method, request, reply, conn, options...)
 	}
-	err := s.vouch(ctx)
+	err := s.await(ctx, s.mayCall)
 	if err != nil {
 		return err
 	}
-	seen := s.mark()
+	seen := s.marks.get()
 	err = invoke(ctx, method, request, reply, conn, options...)
 	if err != nil {
+		if writes(request, true) {
+			s.unnoted.Store(new(time.Now()))
+		}
 		return err
 	}
-	revision := reply.(answer).GetHeader().GetRevision()
+	revision := reply.(headed).GetHeader().GetRevision()
 	if ordered(request) && revision < seen.Revision {
 		s.end(fmt.Errorf("%w: it is at revision %d, and was at %d", errWentBack, revision, seen.Revision))
 	}
-	return s.accept(ctx, revision)
-}
-
-// accept vouches for an answer, and notes its revision before anybody can act on it.
-func (s *session) accept(ctx context.Context, revision int64) error {
-	err := s.vouch(ctx)
+	err = s.accept(ctx, revision)
+	outcome, _ := reply.(*etcdserverpb.TxnResponse)
+	if seen.Era == 0 || !writes(request, outcome.GetSucceeded()) { // Nothing is acknowledged before the cluster is founded.
+		return err
+	}
 	if err == nil {
-		s.raise(s.mark().Era, 0, revision)
+		err = s.awaitNoted(ctx)
+	}
+	if err != nil {
+		s.unnoted.Store(new(time.Now()))
 	}
 	return err
+}
+
+// accept returns nil if an answer is of the session's history, and notes its revision before anybody can act on it.
+func (s *session) accept(ctx context.Context, revision int64) error {
+	err := s.awaitVerified(ctx)
+	// Nothing is noted before the cluster has an era, so until then each answer may be the one that shows it.
+	if err == nil && s.marks.get().Era == 0 {
+		_, err = s.check(ctx)
+	}
+	if err == nil {
+		s.marks.raise(progress{Era: s.marks.get().Era, Revision: revision})
+	}
+	return err
+}
+
+// writes reports whether a request changes a key, given whether its conditions hold. A refusal's own note is no change.
+func writes(request any, held bool) bool {
+	switch r := request.(type) {
+	case *etcdserverpb.PutRequest, *etcdserverpb.DeleteRangeRequest:
+		return true
+	case *etcdserverpb.TxnRequest:
+		return held && slices.ContainsFunc(r.Success, func(op *etcdserverpb.RequestOp) bool { return op.GetRequestRange() == nil })
+	}
+	return false
 }
 
 // ordered reports whether a request's answer comes after every earlier one. A member that lags may answer the others.
@@ -139,7 +131,7 @@ func (v vouchedStream) RecvMsg(message any) error {
 	if err != nil {
 		return err
 	}
-	return v.session.accept(v.Context(), message.(answer).GetHeader().GetRevision())
+	return v.session.accept(v.Context(), message.(headed).GetHeader().GetRevision())
 }
 
 // TagConn implements stats.Handler, and is called before a new connection is used.

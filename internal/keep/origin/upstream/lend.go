@@ -68,7 +68,7 @@ func (l Lender) serveRange(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	asRequested := func(op *clientv3.Op) { *op = grpcproxy.RangeRequestToOp(&request) }
-	answer, err := l.Etcd.Get(r.Context(), "", asRequested) // Only Get checks the records for damage.
+	answer, err := l.Etcd.Get(r.Context(), string(request.GetKey()), asRequested) // Only Get checks the records for damage.
 	if err != nil {
 		return unavailable(err)
 	}
