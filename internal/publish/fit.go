@@ -199,18 +199,18 @@ func (n *inspection) checkSameFilm(p, model *hls.Playlist, slack float64) error 
 }
 
 // playingTime gives a rendition's seconds by its segments' own timestamps, since a playlist's rounding adds up. The
-// playlist speaks only for segments that can't be read.
-func playingTime(p *hls.Playlist, facts []container.Facts) (total float64) {
+// playlist speaks only for its gaps, and for segments that can't be read.
+func playingTime(p *hls.Playlist, facts []container.Facts) float64 {
+	total := p.Duration.Seconds()
 	for i, f := range facts {
+		listed := seconds(p.Segments[i])
 		isCounted := f.Seconds > 0 && !f.Picture && f.Format != container.TS // Its samples are, so a gap adds nothing.
 		runsOn := i+1 < len(facts) && !p.Segments[i+1].Break && f.HasStart && facts[i+1].HasStart
 		switch {
 		case runsOn && !isCounted:
-			total += after(f, facts[i+1])
-		case f.Seconds > 0 && f.Seconds < seconds(p.Segments[i])+segmentSlack: // A pause inflates the estimate for MPEG-TS.
-			total += f.Seconds
-		default:
-			total += seconds(p.Segments[i])
+			total += after(f, facts[i+1]) - listed
+		case f.Seconds > 0 && f.Seconds < listed+segmentSlack: // A pause inflates the estimate for MPEG-TS.
+			total += f.Seconds - listed
 		}
 	}
 	return total
