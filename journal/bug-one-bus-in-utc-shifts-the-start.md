@@ -22,4 +22,4 @@ That was wrong where local time is UTC: one foreign vehicle in four made `--star
 
 ## Cost
 
-Where half of a file's times or more name other zones than the city's own, it needs the flag and doesn't say so.
+Where half of a file's times or more name other zones than the city's own, it needed the flag and didn't say so. [That is now refused](bug-utc-offset-shifts-local-times.md).

@@ -28,7 +28,7 @@ the flags give, and comes back if it was retired.
 With --list, register all those in a CSV or GeoJSON file that has their names and positions, and print a
 token for each that has never connected, as CSV. A list leaves retired ones as they are. In a newer
 edition of a list, the registered ones are found by their names and positions, and keep their names
-and all else that neither the list nor the flags give.`,
+and all else that neither the list nor the flags give. A value that is as in the last list changes nothing.`,
 		Example: "  roadside aps add north-12 --lon -8.61 --lat 41.15\n  roadside aps add --list masts.csv > tokens.csv",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -128,8 +128,13 @@ func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fle
 	for _, ap := range known {
 		health[ap.Name] = ap.Health
 	}
-	sites := slices.DeleteFunc(fleetapi.Sites(city), func(site fleetapi.Site) bool { return health[site.Name] == fleetapi.HealthRetired })
-	err = client.Register(sinceReading, sites)
+	sites := slices.DeleteFunc(fleetapi.Registrations(city), func(site fleetapi.Registration) bool { return health[site.Name] == fleetapi.HealthRetired })
+	keepDistricts(sites, known)
+	err = client.RegisterListed(sinceReading, sites)
+	if err != nil {
+		return err
+	}
+	err = tellKept(cmd, client, sites)
 	if err != nil {
 		return err
 	}
@@ -142,6 +147,42 @@ func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fle
 	fmt.Fprintf(cmd.ErrOrStderr(), "registered %s: %d yet to connect, %d still retired\n",
 		accessPoints(len(sites)), len(waiting), len(city.APs)-len(sites))
 	return printTokens(ctx, client, cmd.OutOrStdout(), fleetapi.TokenRequest{Names: waiting})
+}
+
+func sitesByName(aps []fleetapi.AP) map[string]fleetapi.Site {
+	sites := map[string]fleetapi.Site{}
+	for _, ap := range aps {
+		sites[ap.Name] = ap.Site
+	}
+	return sites
+}
+
+// keepDistricts gives no registered site a district that its row doesn't.
+func keepDistricts(sites []fleetapi.Registration, known []fleetapi.AP) {
+	registered := sitesByName(known)
+	for i, site := range sites {
+		before, isKnown := registered[site.Name]
+		if isKnown && !slices.Contains(site.Listed, fleetapi.FieldDistrict) {
+			sites[i].District = before.District
+		}
+	}
+}
+
+// tellKept names the sites that are not registered as they are listed.
+func tellKept(cmd *cobra.Command, client *fleetapi.Client, sites []fleetapi.Registration) error {
+	_, aps, err := client.APsToChange(cmd.Context())
+	if err != nil {
+		return err
+	}
+	var kept fleetapi.Named
+	registered := sitesByName(aps)
+	for _, site := range sites {
+		if registered[site.Name] != site.Site {
+			kept.Add(site.Name)
+		}
+	}
+	_, err = io.WriteString(cmd.ErrOrStderr(), describeKept(kept, "aps add"))
+	return err
 }
 
 func apsTokensCommand() *cobra.Command {

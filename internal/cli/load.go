@@ -19,7 +19,8 @@ func loadCommand() *cobra.Command {
 		Use:   "load DIR",
 		Short: "Give the origin a scenario's access points, roads, history and forecasts",
 		Long: `Register a scenario's access points, and give the origin its roads, its titles' forecasts and its
-history. Access points that it does not list stay registered, and retired ones stay retired. Once the
+history. Access points that it does not list stay registered, and retired ones stay retired. A site or
+forecast changes only where the scenario has since the last load. Once the
 origin has measured traffic itself, it keeps that in place of the history. The next plan uses all
 this; to plan now, run roadside replan.`,
 		Args: cobra.ExactArgs(1),
@@ -67,10 +68,19 @@ func describeLoad(city *scenario.City, loaded fleetapi.Loaded) string {
 	if len(loaded.Retired) > 0 {
 		text += fmt.Sprintf("still retired: %s; `roadside aps add` brings one back\n", abridged(loaded.Retired, shownRetired))
 	}
+	text += describeKept(loaded.KeptSites, "aps add") + describeKept(loaded.KeptForecasts, "forecast")
 	if loaded.KeptTraffic {
 		text += "the origin keeps the traffic that it has; --replace-traffic puts the scenario's history in its place\n"
 	}
 	return text
+}
+
+// describeKept names those for which a file has not undone a command.
+func describeKept(kept fleetapi.Named, command string) string {
+	if kept.Count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("kept as they were set, though the file differs: %s; `roadside %s` changes one\n", &kept, command)
 }
 
 // abridged lists the first names, and counts the rest.

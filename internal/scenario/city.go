@@ -129,6 +129,8 @@ func (c *City) loadAPs(dir string) error {
 		}
 		ap.StorageGB = row.FloatOr(4, 0, maxAmount, c.StorageGB)
 		ap.BackhaulMbps = row.FloatOr(5, 0, maxAmount, c.BackhaulMbps)
+		ap.OwnStorage, ap.OwnBackhaul = row.Has(4), row.Has(5)
+		ap.MadeUpDistrict = row.Has(6) && row.Bool(6)
 		c.APs = append(c.APs, ap)
 	})
 	if err == nil && len(c.APs) == 0 {

@@ -59,6 +59,10 @@ type AP struct {
 	District     int32
 	StorageGB    float64
 	BackhaulMbps float64
+	// OwnStorage and OwnBackhaul are set if its row gives these, even as the city's usual ones.
+	OwnStorage, OwnBackhaul bool `cbor:",omitempty"`
+	// MadeUpDistrict is set if no list has given its district.
+	MadeUpDistrict bool `cbor:",omitempty"`
 }
 
 // Status says whether a title comes or goes with the release.

@@ -46,7 +46,7 @@ func TestLoad(t *testing.T) {
 	require.Equal(t, physics, city.Physics)
 	require.Equal(t, []scenario.AP{
 		{Name: "x,1", Lon: -8.6, Lat: 41.1, StorageGB: 1, BackhaulMbps: 20},
-		{Name: "y", Lon: -8.61, Lat: 41.1, District: 1, StorageGB: 1},
+		{Name: "y", Lon: -8.61, Lat: 41.1, District: 1, StorageGB: 1, OwnBackhaul: true},
 	}, city.APs)
 	require.Equal(t, [][4]float32{{-8.6, 41.1, -8.61, 41.1}}, scenario.Segments(city.Nodes, city.Roads))
 	require.Equal(t, scenario.StatusNew, city.Titles[1].Status)

@@ -9,9 +9,12 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // CheckEmpty fails if dir holds anything, since Write never replaces files.
@@ -92,29 +95,37 @@ func (w *writer) writeMap(dir string) {
 			row(c.Nodes[r.From].Name, c.Nodes[r.To].Name, decimal(r.LengthM), decimal(r.SpeedKmh))
 		}
 	})
-	w.start(dir, apsTable, c.apRows)
+	w.start(dir, layout{apsTable.name, c.apColumns()}, c.apRows)
 	w.start(dir, titlesTable, func(row rowWriter) {
 		for _, t := range c.Titles {
-			recent := ""
-			if t.Recent {
-				recent = "1"
-			}
-			row(t.Name, whole(t.Chunks), decimal(t.Forecast), string(t.Status), recent)
+			row(t.Name, whole(t.Chunks), decimal(t.Forecast), string(t.Status), oneIf(t.Recent))
 		}
 	})
 }
 
+// apColumns leaves out the last, unless a row needs it.
+func (c *City) apColumns() []table.Column {
+	if slices.ContainsFunc(c.APs, func(ap AP) bool { return ap.MadeUpDistrict }) {
+		return apsTable.columns
+	}
+	return apsTable.columns[:len(apsTable.columns)-1]
+}
+
 func (c *City) apRows(row rowWriter) {
+	columns := len(c.apColumns())
 	for _, ap := range c.APs {
-		row(ap.Name, decimal(ap.Lon), decimal(ap.Lat), c.Districts[ap.District],
-			override(ap.StorageGB, c.StorageGB), override(ap.BackhaulMbps, c.BackhaulMbps))
+		cells := []string{
+			ap.Name, decimal(ap.Lon), decimal(ap.Lat), c.Districts[ap.District],
+			override(ap.OwnStorage, ap.StorageGB, c.StorageGB), override(ap.OwnBackhaul, ap.BackhaulMbps, c.BackhaulMbps), oneIf(ap.MadeUpDistrict),
+		}
+		row(cells[:columns]...)
 	}
 }
 
 // WriteAPs writes the city's access points to a file laid out like aps.csv, and replaces any that is there.
 func WriteAPs(path string, city *City) error {
 	w := &writer{city: city}
-	w.start(filepath.Dir(path), layout{filepath.Base(path), apsTable.columns}, city.apRows)
+	w.start(filepath.Dir(path), layout{filepath.Base(path), city.apColumns()}, city.apRows)
 	return w.group.Wait()
 }
 
@@ -168,8 +179,15 @@ func decimal32(value float32) string { return strconv.FormatFloat(float64(value)
 func whole(value int32) string       { return strconv.Itoa(int(value)) }
 
 // override leaves a cell empty where city.json already gives its value, so that editing city.json takes effect.
-func override(value, usual float64) string {
-	if value == usual {
+func oneIf(set bool) string {
+	if set {
+		return "1"
+	}
+	return ""
+}
+
+func override(isOwn bool, value, usual float64) string {
+	if value == usual && !isOwn {
 		return ""
 	}
 	return decimal(value)
@@ -178,5 +196,5 @@ func override(value, usual float64) string {
 // share leaves the cell of a full link empty, and rounds away what storing a share as its fade adds.
 func share(value float64) string {
 	const steps = 1e6
-	return override(math.Round(value*steps)/steps, 1)
+	return override(false, math.Round(value*steps)/steps, 1)
 }

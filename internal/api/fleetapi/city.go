@@ -73,6 +73,9 @@ type Loaded struct {
 	Changed int `json:"changed"`
 	// Retired names the city's access points that are retired, and stay so.
 	Retired []string `json:"retired"`
+	// KeptSites and KeptForecasts name the access points and titles for which the city has another value than a later command gave them.
+	KeptSites     Named `json:"kept_sites,omitzero"`
+	KeptForecasts Named `json:"kept_forecasts,omitzero"`
 	// KeptTraffic says that the city's history was not taken: the origin has measured traffic
 	// itself, or it has an earlier history and the city has none.
 	KeptTraffic bool `json:"kept_traffic"`

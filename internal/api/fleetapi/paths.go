@@ -6,7 +6,7 @@ package fleetapi
 const (
 	// PathStatus answers GET with a Status.
 	PathStatus = "/v1/status"
-	// PathAPs answers GET with []AP, and POST of []Site by registering them.
+	// PathAPs answers GET with []AP, and POST of []Registration by registering them.
 	PathAPs = "/v1/aps"
 	// PathCopies answers GET ?title=NAME with Copies.
 	PathCopies = "/v1/copies"

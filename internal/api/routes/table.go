@@ -35,7 +35,7 @@ var (
 // Access points and the city.
 var (
 	APs       = read[[]fleetapi.AP]("listAccessPoints", fleetapi.PathAPs, "Every access point, in order of index").also(monitor)
-	Register  = command[[]fleetapi.Site, done]("registerAccessPoints", fleetapi.PathAPs, "Register access points, or change their sites")
+	Register  = command[[]fleetapi.Registration, done]("registerAccessPoints", fleetapi.PathAPs, "Register access points, or change their sites")
 	APTokens  = command[fleetapi.TokenRequest, []fleetapi.Token]("issueAccessPointTokens", fleetapi.PathTokens, "Get enrolment tokens for access points")
 	Retire    = command[fleetapi.Names, done]("retireAccessPoints", fleetapi.PathRetire, "Leave access points out of the next plan")
 	RevokeAPs = command[fleetapi.Names, done]("revokeAccessPoints", fleetapi.PathRevoke, "End access points' credentials and tokens")

@@ -58,7 +58,7 @@ func objectsOf(in any) (objects []string) {
 		for _, forecast := range in {
 			objects = append(objects, title.Spelling(forecast.Title))
 		}
-	case []fleetapi.Site:
+	case []fleetapi.Registration:
 		for _, s := range in {
 			objects = append(objects, trust.Subjects(trust.RoleAP, s.Name)...)
 		}

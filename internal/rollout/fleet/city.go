@@ -50,18 +50,20 @@ func (t *term) serveCity(r *http.Request) (json.RawMessage, error) {
 }
 
 // loadSites is the first part of loadCity. It gives each site's index.
-func (r *registry) loadSites(ctx context.Context, sites []fleetapi.Site, loaded *fleetapi.Loaded) ([]int32, error) {
+func (r *registry) loadSites(ctx context.Context, city *scenario.City, loaded *fleetapi.Loaded) ([]int32, error) {
+	sites := fleetapi.Registrations(city)
 	command := origin.CommandOf(ctx)
 	resumed := command.Progress() > 0
 	err := command.Recall(loaded)
 	if err == nil && command.Progress() >= allPages { // Its forecasts are still to come.
 		err = command.CheckCurrent(ctx)
 	} else if err == nil {
-		err = r.describeSites(ctx, origin.Step{Progress: allPages, Answer: loaded}, sites, func(m *member, site fleetapi.Site) {
+		err = r.describeSites(ctx, origin.Step{Progress: allPages, Answer: loaded}, sites, func(m *member, site fleetapi.Registration) {
+			before := *m
+			isOverruled := m.load(site, &city.Physics)
 			if !resumed {
-				countSite(loaded, m, site)
+				countSite(loaded, &before, m, isOverruled)
 			}
-			m.Site = site
 		})
 	}
 	if err != nil {
@@ -74,32 +76,31 @@ func (r *registry) loadSites(ctx context.Context, sites []fleetapi.Site, loaded 
 	return r.state.currentRoster().indexes(names)
 }
 
-func countSite(loaded *fleetapi.Loaded, known *member, site fleetapi.Site) {
+func countSite(loaded *fleetapi.Loaded, before, after *member, isOverruled bool) {
 	switch {
-	case known.Name == "":
+	case before.Name == "":
 		loaded.Added++
-	case known.Site != site:
+	case before.Site != after.Site:
 		loaded.Changed++
 	}
-	if known.Retired {
-		loaded.Retired = append(loaded.Retired, site.Name)
+	if before.Retired {
+		loaded.Retired = append(loaded.Retired, before.Name)
+	}
+	if isOverruled {
+		loaded.KeptSites.Add(before.Name)
 	}
 }
 
 // loadCity registers a city's access points, and takes its roads, physics, forecasts and history.
 // It undoes nothing that the origin has been told or has learned since an earlier load: retired
-// access points stay retired, other titles keep their forecasts, and measured traffic stays.
+// access points stay retired, sites and forecasts change only where the city has, and measured traffic stays.
 func (g *geography) loadCity(ctx context.Context, city *scenario.City, replace bool) (fleetapi.Loaded, error) {
 	loaded := fleetapi.Loaded{Retired: []string{}}
-	index, err := g.registry.loadSites(ctx, fleetapi.Sites(city), &loaded)
+	index, err := g.registry.loadSites(ctx, city, &loaded)
 	if err != nil {
 		return loaded, err
 	}
 	history := trafficOf(city, index)
-	forecasts := make([]fleetapi.Forecast, len(city.Titles))
-	for i, title := range city.Titles {
-		forecasts[i] = fleetapi.Forecast{Title: title.Name, Views: title.Forecast}
-	}
 	err = g.learning.revise(g.archive.endingWith(ctx, &loaded), func(known *knowledge, s *settings) (err error) {
 		err = origin.CommandOf(ctx).CheckUnchanged(ctx, "forecasts")
 		if err != nil {
@@ -113,7 +114,8 @@ func (g *geography) loadCity(ctx context.Context, city *scenario.City, replace b
 		if err = putSetting(g.archive, s, settingStreets, known.streets); err != nil {
 			return err
 		}
-		return g.learning.storeForecasts(forecasts, known, s)
+		loaded.KeptForecasts, err = g.learning.loadForecasts(city.Titles, known, s)
+		return err
 	})
 	return loaded, err
 }

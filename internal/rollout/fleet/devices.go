@@ -3,21 +3,19 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 const (
@@ -27,61 +25,13 @@ const (
 	apQuietAfter = time.Hour
 	// strayLife is how long a row is shown as quiet, if its tablet may have moved to another vehicle or never existed.
 	strayLife = 7 * 24 * time.Hour
-	// pagesPerNote saves all of the register in 11 minutes, by default.
-	pagesPerNote = 3
 )
 
 // devices is the leader's list of access points and tablets.
 type devices struct {
-	*tenure
+	*registerKeeper
 	surveyor *surveyor
 	settings *settingsDesk
-	register register
-
-	recalling sync.Mutex
-	recalled  bool
-}
-
-// recall reads what earlier leaders have saved, unless it has. No repair waits for that.
-func (d *devices) recall() error {
-	d.recalling.Lock()
-	defer d.recalling.Unlock()
-	if d.recalled {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(d.ctx, etcdWait)
-	defer cancel()
-	answer, err := d.node.host.Etcd.Get(ctx, keyDevices, clientv3.WithPrefix())
-	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "read the list of devices: %v", err)
-	}
-	for _, page := range answer.Kvs {
-		var rows []lastSeen
-		err := fleetapi.Unpack(page.Value, &rows)
-		if err != nil {
-			return fmt.Errorf("the record %s: %w", page.Key, err)
-		}
-		d.register.recall(rows)
-	}
-	d.recalled = true
-	return nil
-}
-
-// savePage is a chore. So etcd gets the same few writes, however many devices there are.
-func (d *devices) savePage() error {
-	err := d.recall()
-	if err != nil {
-		return err
-	}
-	number, rows, found := d.register.takeUnsaved()
-	if !found {
-		return nil
-	}
-	packed, err := fleetapi.Pack(rows)
-	if err == nil {
-		_, err = d.write(nil, clientv3.OpPut(keyDevices+strconv.Itoa(number), string(packed)))
-	}
-	return err
 }
 
 // forget is a chore, for a fleet whose list nobody reads.
@@ -118,12 +68,17 @@ func (d *devices) all(ctx context.Context) ([]fleetapi.Device, error) {
 		isRevoked := d.node.host.Guard.Revocations.Revoked(trust.Identity{Role: s.Kind, Name: s.Name, Serial: s.Serial})
 		return !isRevoked && (standsForCredential || isRecent)
 	})
+	err = d.savePressing()
+	if err != nil {
+		return nil, err
+	}
 
 	var list []fleetapi.Device
-	aps := map[string]fleetapi.Device{}
+	aps, apQuiet := map[string]fleetapi.Device{}, min(apQuietAfter, d.node.QuietAfter)
+	excused := excusedSince(v.calendar, v.roster, at, apQuiet)
 	for _, row := range rows {
 		if row.Sighting.Kind == trust.RoleAP {
-			aps[row.Sighting.Name] = row.describe(at.Add(-min(apQuietAfter, d.node.QuietAfter)), settings.APsAt)
+			aps[row.Sighting.Name] = row.describe(cmp.Or(excused[row.Sighting.Name], at).Add(-apQuiet), settings.APsAt)
 		} else {
 			list = append(list, row.describe(at.Add(-d.node.QuietAfter), settings.TabletsAt))
 			delete(unheard, row.Sighting.Name)
@@ -133,6 +88,23 @@ func (d *devices) all(ctx context.Context) ([]fleetapi.Device, error) {
 		list = append(list, fleetapi.Device{Kind: trust.RoleTablet, Name: name, State: fleetapi.DeviceNew})
 	}
 	return append(list, v.asDevices(aps)...), nil
+}
+
+// excusedSince gives, by name, the time from which an access point's silence has been announced, but for short gaps.
+func excusedSince(c calendar, r *roster, at time.Time, gap time.Duration) map[string]time.Time {
+	const onTheWall wallOffset = 0
+	excused := map[string]time.Time{}
+	for _, e := range slices.Backward(c.Events) {
+		from, to := onTheWall.timeOf(e.From), onTheWall.timeOf(e.To)
+		for _, ap := range e.APs {
+			name := r.members[ap].Name
+			since := cmp.Or(excused[name], at)
+			if e.Kind == scenario.Away && from.Before(since) && since.Sub(to) < gap {
+				excused[name] = from
+			}
+		}
+	}
+	return excused
 }
 
 func (row *lastSeen) describe(quietBefore time.Time, settingsAt int64) fleetapi.Device {
@@ -147,7 +119,7 @@ func (row *lastSeen) describe(quietBefore time.Time, settingsAt int64) fleetapi.
 	return described
 }
 
-// asDevices lists the access points that are not retired, with what the register has of them. Only one that is down is quiet.
+// asDevices lists the access points that are not retired, with what the register has of them. None that is up is quiet.
 func (v *fleetView) asDevices(registered map[string]fleetapi.Device) (list []fleetapi.Device) {
 	for ap := range int32(len(v.roster.members)) {
 		m := &v.roster.members[ap]
@@ -158,7 +130,9 @@ func (v *fleetView) asDevices(registered map[string]fleetapi.Device) (list []fle
 			continue
 		case fleetapi.HealthNew:
 			described.State = fleetapi.DeviceNew
-		case fleetapi.HealthDown:
+		case fleetapi.HealthReconnecting:
+			described.State = cmp.Or(described.State, fleetapi.DeviceHeard)
+		case fleetapi.HealthDown, fleetapi.HealthAway:
 			described.State = cmp.Or(described.State, fleetapi.DeviceQuiet)
 		default:
 			described.State = fleetapi.DeviceHeard

@@ -54,7 +54,7 @@ func BenchmarkDevices(b *testing.B) {
 	devices, err := client.Devices(ctx, url.Values{"limit": {"0"}})
 	require.NoError(b, err)
 	require.Equal(b, sites*each, devices.Tablets.Heard)
-	pages, err := etcd.Get(ctx, "fleet/devices/", clientv3.WithPrefix())
+	pages, err := etcd.Get(ctx, "fleet/device-pages/", clientv3.WithPrefix())
 	require.NoError(b, err)
 	var bytes, writes float64
 	for _, page := range pages.Kvs {

@@ -88,7 +88,7 @@ func TestDevicesAreListedAndGoQuietAcrossLeaders(t *testing.T) {
 
 	stop()
 	r.eventually(func(t *assert.CollectT) {
-		pages, err := etcd.Load().Get(ctx, "fleet/devices/", clientv3.WithPrefix())
+		pages, err := etcd.Load().Get(ctx, "fleet/device-pages/", clientv3.WithPrefix())
 		require.NoError(t, err)
 		saved := 0
 		for _, page := range pages.Kvs {

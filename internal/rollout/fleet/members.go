@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -107,16 +108,19 @@ func (t *term) saveAddresses() error {
 }
 
 // register takes an operator's word for each site, so one that was retired comes back.
-func (r *registry) register(ctx context.Context, sites []fleetapi.Site) (done, error) {
+func (r *registry) register(ctx context.Context, sites []fleetapi.Registration) (done, error) {
 	last := origin.Step{Last: true, Answer: done{}}
-	return done{}, r.describeSites(ctx, last, sites, func(m *member, site fleetapi.Site) { m.Site, m.Retired = site, false })
+	return done{}, r.describeSites(ctx, last, sites, func(m *member, site fleetapi.Registration) {
+		m.describe(site)
+		m.Retired = false
+	})
 }
 
 // describeSites checks the sites, and calls describe with each one's member, which is empty for a new name.
-func (r *registry) describeSites(ctx context.Context, last origin.Step, sites []fleetapi.Site, describe func(*member, fleetapi.Site)) error {
+func (r *registry) describeSites(ctx context.Context, last origin.Step, sites []fleetapi.Registration, describe func(*member, fleetapi.Registration)) error {
 	seen := make(map[string]bool, len(sites))
 	for i, site := range sites {
-		if err := checkSite(site); err != nil {
+		if err := cmp.Or(checkSite(site.Site), checkListed(site.Listed)); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "access point %d of the list: %v", i+1, err)
 		}
 		if seen[site.Name] {

@@ -41,7 +41,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
 	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, taking: newRefresher[*survey]()}
 	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}
-	p.devices = &devices{tenure: of.tenure, surveyor: p.surveyor, settings: newSettingsDesk(of.tenure, from)}
+	p.devices = &devices{registerKeeper: newRegisterKeeper(of.tenure), surveyor: p.surveyor, settings: newSettingsDesk(of.tenure, from)}
 	return p
 }
 

@@ -33,7 +33,8 @@ const (
 	keyViewingBlobs = "fleet/viewing-blobs/" // as keyBlobs
 
 	keyDeviceSettings = followed + "device-settings" // deviceSettings
-	keyDevices        = "fleet/devices/"             // then a page number: []lastSeen
+	keyDevices        = "fleet/device-pages/"        // then a page number: []lastSeen
+	keyFormerDevices  = "fleet/devices/"             // the same, from a release that chose the page by the name
 )
 
 // settings is what operators have set, and what the leader has learned.
@@ -44,6 +45,8 @@ type settings struct {
 	Streets, Traffic, Forecasts, Model title.Hash
 	// Lines names a []fleetapi.Line, and Atlas the atlas.Atlas of those and the roster.
 	Lines, Atlas title.Hash `cbor:",omitzero"`
+	// ListedForecasts names the forecasts, by title, that loads have last given.
+	ListedForecasts title.Hash `cbor:",omitzero"`
 	// Notes name the blobs that hold what was reported after Traffic was saved, each a tidings.
 	Notes []title.Hash `cbor:",omitempty"`
 	// Viewing names each month's viewing.Seconds, and Meters the viewing.Marks of all that those include.
@@ -62,7 +65,7 @@ func (s settings) blobs() []title.Hash {
 
 // irreplaceable lists those that can't be made anew.
 func (s settings) irreplaceable() []title.Hash {
-	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.Lines, s.Meters}
+	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.ListedForecasts, s.Lines, s.Meters}
 	return slices.Concat(single, s.Notes, slices.Collect(maps.Values(s.Viewing)))
 }
 

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"hash/crc32"
 	"maps"
 	"slices"
 	"sync"
@@ -11,11 +10,11 @@ import (
 )
 
 const (
-	// registerPages is part of the stored format. A page of the reference city has 1,100 devices.
-	registerPages = 64
-	// mostOnPage holds four tablets for each of that city's vehicles, and keeps a page within a value of etcd
-	// whatever the names are.
-	mostOnPage = 4000
+	// rowsOnPage keeps a page far within a value of etcd, whatever the names are.
+	rowsOnPage = 1000
+	// mostOfName is four tablets for each of the reference city's vehicles. mostTablets leaves room for other
+	// credentials beside one that has so many.
+	mostOfName, mostTablets = 240_000, 300_000
 	// savedTo is how fine a last contact is saved. A fleet in which nothing else changes is saved that seldom.
 	savedTo = 10 * time.Minute
 )
@@ -34,89 +33,191 @@ type deviceKey struct {
 
 func (s *sighting) key() deviceKey { return deviceKey{s.Kind, s.Name, s.Vehicle} }
 
-// register has each device's last contact, in pages that are saved one at a time. It is safe for concurrent use.
+// credential leaves out the vehicle.
+func (k deviceKey) credential() deviceKey { return deviceKey{kind: k.kind, name: k.name} }
+
+// register has each device's last contact, in pages that are saved one at a time. A new row goes on the first page
+// with room, so many first contacts take few writes. It is safe for concurrent use.
 type register struct {
-	mu    sync.Mutex
-	pages [registerPages]registerPage
+	// longSilence is one whose end is as pressing to save as a first contact.
+	longSilence time.Duration
+
+	mu     sync.Mutex
+	pages  []*registerPage
+	pageOf map[deviceKey]*registerPage
+	// rowsOf counts the rows of each credential, and unlisted the contacts for which there was no room.
+	rowsOf   map[deviceKey]int
+	unlisted int
 	// turn is the page that was last given out to be saved.
 	turn int
 }
 
+// An urgency says how soon a page is to be saved.
+type urgency int
+
+const (
+	pageSaved urgency = iota
+	pageInTurn
+	// pagePressing is for one without which the next leader would give a device another state.
+	pagePressing
+)
+
 type registerPage struct {
 	rows    map[deviceKey]lastSeen
-	unsaved bool
+	urgency urgency
 }
 
-// pageOf needs r.mu. All rows of one name are on one page.
-func (r *register) pageOf(name string) *registerPage {
-	page := &r.pages[crc32.ChecksumIEEE([]byte(name))%registerPages]
-	if page.rows == nil {
-		page.rows = map[deviceKey]lastSeen{}
+func (p *registerPage) changed(u urgency) { p.urgency = max(p.urgency, u) }
+
+// page needs r.mu, as the next three do.
+func (r *register) page(number int) *registerPage {
+	for len(r.pages) <= number {
+		r.pages = append(r.pages, &registerPage{rows: map[deviceKey]lastSeen{}})
 	}
-	return page
+	return r.pages[number]
+}
+
+func (r *register) pageWithRoom() *registerPage {
+	number := 0
+	for len(r.page(number).rows) >= rowsOnPage {
+		number++
+	}
+	return r.page(number)
+}
+
+func (r *register) add(page *registerPage, row lastSeen) {
+	if r.pageOf == nil {
+		r.pageOf, r.rowsOf = map[deviceKey]*registerPage{}, map[deviceKey]int{}
+	}
+	key := row.Sighting.key()
+	page.rows[key], r.pageOf[key] = row, page
+	r.rowsOf[key.credential()]++
+}
+
+// put adds a device's row, or replaces it.
+func (r *register) put(row lastSeen) {
+	key := row.Sighting.key()
+	page := r.pageOf[key]
+	switch {
+	case page != nil:
+		page.changed(r.urgencyOf(page.rows[key], row))
+		page.rows[key] = row
+	case key.kind == trust.RoleTablet && (len(r.pageOf) >= mostTablets || r.rowsOf[key.credential()] >= mostOfName):
+		r.unlisted++
+	default:
+		page = r.pageWithRoom()
+		page.changed(pagePressing)
+		r.add(page, row)
+	}
+}
+
+func (r *register) urgencyOf(last, next lastSeen) urgency {
+	from, to := time.Unix(last.At, 0), time.Unix(next.At, 0)
+	switch {
+	case to.Sub(from) > r.longSilence:
+		return pagePressing
+	case last.Sighting != next.Sighting || !from.Truncate(savedTo).Equal(to.Truncate(savedTo)):
+		return pageInTurn
+	}
+	return pageSaved
 }
 
 func (r *register) hear(at time.Time, sightings []sighting) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range sightings {
-		page := r.pageOf(s.Name)
-		last, known := page.rows[s.key()]
-		if !known && s.Kind == trust.RoleTablet && len(page.rows) >= mostOnPage {
-			continue
-		}
-		samePeriod := time.Unix(last.At, 0).Truncate(savedTo).Equal(at.Truncate(savedTo))
-		page.unsaved = page.unsaved || last.Sighting != s || !samePeriod
-		page.rows[s.key()] = lastSeen{Sighting: s, At: at.Unix()}
+		r.put(lastSeen{Sighting: s, At: at.Unix()})
 	}
 }
 
-// recall adds saved rows, but for devices that have been heard since.
-func (r *register) recall(rows []lastSeen) {
+// recall adds saved pages, and the rows of the release before, which had other pages. Call it before any page is saved.
+func (r *register) recall(saved map[int][]lastSeen, former []lastSeen) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, row := range rows {
-		page, key := r.pageOf(row.Sighting.Name), row.Sighting.key()
-		_, known := page.rows[key]
-		if !known {
-			page.rows[key] = row
+	heard := r.pages
+	r.pages, r.pageOf = nil, nil
+	for number, rows := range saved {
+		for _, row := range rows {
+			if r.pageOf[row.Sighting.key()] == nil {
+				r.add(r.page(number), row)
+			} else { // It was forgotten and came back, and only one of its two pages was saved.
+				former = append(former, row)
+				r.page(number).changed(pageInTurn)
+			}
+		}
+	}
+	for _, row := range former {
+		key := row.Sighting.key()
+		if page := r.pageOf[key]; page == nil || page.rows[key].At < row.At {
+			r.put(row)
+		}
+	}
+	for _, page := range heard {
+		for _, row := range page.rows {
+			r.put(row)
 		}
 	}
 }
 
-// takeUnsaved gives the next page that has changed, which then counts as saved.
-func (r *register) takeUnsaved() (number int, rows []lastSeen, found bool) {
+// size gives the number of pages.
+func (r *register) size() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for range registerPages {
-		r.turn = (r.turn + 1) % registerPages
-		page := &r.pages[r.turn]
-		if page.unsaved {
-			page.unsaved = false
+	return len(r.pages)
+}
+
+// takeUnsaved gives the next page that has at least some urgency, which then counts as saved.
+func (r *register) takeUnsaved(least urgency) (number int, rows []lastSeen, found bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for range r.pages {
+		r.turn = (r.turn + 1) % len(r.pages)
+		page := r.pages[r.turn]
+		if page.urgency >= least {
+			page.urgency = pageSaved
 			return r.turn, slices.Collect(maps.Values(page.rows)), true
 		}
 	}
 	return 0, nil, false
 }
 
-// sift gives the rows that keep accepts, and forgets the others. It tells keep the latest contact under a row's name.
-func (r *register) sift(keep func(row *lastSeen, latest int64) bool) (kept []lastSeen) {
-	for i := range r.pages {
-		r.mu.Lock() // for one page at a time, since summaries wait for it
-		page, latest := &r.pages[i], map[deviceKey]int64{}
-		for key, row := range page.rows {
-			key.vehicle = ""
-			latest[key] = max(latest[key], row.At)
-		}
-		for key, row := range page.rows {
-			if keep(&row, latest[deviceKey{kind: key.kind, name: key.name}]) {
-				kept = append(kept, row)
-			} else {
-				delete(page.rows, key)
-				page.unsaved = true
-			}
+// takeUnlisted gives the contacts that have found no room since the last call.
+func (r *register) takeUnlisted() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n, r.unlisted = r.unlisted, 0
+	return n
+}
+
+// eachRow holds the lock for one page at a time, since summaries wait for it.
+func (r *register) eachRow(visit func(*registerPage, deviceKey, lastSeen)) {
+	for number := range r.size() {
+		r.mu.Lock()
+		for key, row := range r.pages[number].rows {
+			visit(r.pages[number], key, row)
 		}
 		r.mu.Unlock()
 	}
+}
+
+// sift gives the rows that keep accepts, and forgets the others. It tells keep the latest contact under a row's name.
+func (r *register) sift(keep func(row *lastSeen, latest int64) bool) (kept []lastSeen) {
+	latest := map[deviceKey]int64{}
+	r.eachRow(func(_ *registerPage, key deviceKey, row lastSeen) {
+		latest[key.credential()] = max(latest[key.credential()], row.At)
+	})
+	r.eachRow(func(page *registerPage, key deviceKey, row lastSeen) {
+		if keep(&row, latest[key.credential()]) {
+			kept = append(kept, row)
+			return
+		}
+		delete(page.rows, key)
+		delete(r.pageOf, key)
+		page.changed(pageInTurn)
+		r.rowsOf[key.credential()]--
+		if r.rowsOf[key.credential()] == 0 {
+			delete(r.rowsOf, key.credential())
+		}
+	})
 	return kept
 }

@@ -13,11 +13,11 @@ import (
 )
 
 func TestContactsWithinTenMinutesNeedNoWrite(t *testing.T) {
-	var r register
+	r := register{longSilence: time.Hour}
 	at, seat := time.Unix(1800, 0), sightingOfTablet(device.Contact{Name: "seat"})
 	needsWrite := func(after time.Duration) bool {
 		r.hear(at.Add(after), []sighting{seat})
-		_, _, found := r.takeUnsaved()
+		_, _, found := r.takeUnsaved(pageInTurn)
 		return found
 	}
 	require.True(t, needsWrite(0))
@@ -35,16 +35,39 @@ func TestAFullPageOfTheLongestNamesFitsAValueOfEtcd(t *testing.T) {
 		return s[:bytes]
 	}
 	var r register
-	for i := range 2 * mostOnPage {
+	for i := range 2 * rowsOnPage {
 		contact := device.Contact{Name: "depot", Serial: text(500), CheckIn: device.CheckIn{Version: text(500), Vehicle: fmt.Sprint(i, text(500))}}
 		r.hear(time.Now(), []sighting{sightingOfTablet(contact)})
 	}
-	_, rows, _ := r.takeUnsaved()
-	require.Len(t, rows, mostOnPage)
+	_, rows, _ := r.takeUnsaved(pageInTurn)
+	require.Len(t, rows, rowsOnPage)
 	for i := range rows {
 		rows[i].Sighting.Name = text(128)
 	}
 	packed, err := fleetapi.Pack(rows)
 	require.NoError(t, err)
 	require.Less(t, len(packed)*8/5, 1_500_000, "these letters have five bits each")
+}
+
+func TestAllVehiclesOfOneCredentialAreListedByTheNextLeaderToo(t *testing.T) {
+	const vehicles = 60_000
+	seat := func(i int) sighting {
+		return sightingOfTablet(device.Contact{Name: "fleet", CheckIn: device.CheckIn{Vehicle: fmt.Sprint(i)}})
+	}
+	var first, next register
+	for i := range vehicles {
+		first.hear(time.Unix(1800, 0), []sighting{seat(i)})
+	}
+	saved := map[int][]lastSeen{}
+	for range vehicles / rowsOnPage {
+		number, rows, _ := first.takeUnsaved(pagePressing)
+		saved[number] = rows
+	}
+	next.hear(time.Unix(1900, 0), []sighting{seat(0), seat(-1)})
+	next.recall(saved, []lastSeen{{seat(1), 1700}, {seat(2), 1850}, {seat(-2), 1700}})
+	byContact := map[int64]int{}
+	for _, row := range next.sift(func(*lastSeen, int64) bool { return true }) {
+		byContact[row.At]++
+	}
+	require.Equal(t, map[int64]int{1700: 1, 1800: vehicles - 2, 1850: 1, 1900: 2}, byContact)
 }

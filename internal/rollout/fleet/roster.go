@@ -20,6 +20,7 @@ type member struct {
 	// Address is where it last said that peers reach it.
 	Address string
 	Retired bool
+	Listed  lastListed `cbor:",omitzero"`
 }
 
 // roster lists the access points by index. It never changes. In etcd, each fleetapi.PageSize of

@@ -41,10 +41,15 @@ const (
 	settingTraffic   settingName = "traffic"
 	settingForecasts settingName = "forecasts"
 	settingLines     settingName = "lines"
+
+	settingListedForecasts settingName = "listed-forecasts"
 )
 
 func (s *settings) byName() map[settingName]*title.Hash {
-	return map[settingName]*title.Hash{settingStreets: &s.Streets, settingTraffic: &s.Traffic, settingForecasts: &s.Forecasts, settingLines: &s.Lines}
+	return map[settingName]*title.Hash{
+		settingStreets: &s.Streets, settingTraffic: &s.Traffic, settingForecasts: &s.Forecasts, settingLines: &s.Lines,
+		settingListedForecasts: &s.ListedForecasts,
+	}
 }
 
 // A settingSave is stored with its setting's value.

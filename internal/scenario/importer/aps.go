@@ -21,6 +21,8 @@ type listedAP struct {
 	// These are unset where the list says nothing.
 	storageGB, backhaulMbps *float64
 	district                string
+	// isMadeUp marks a district that an earlier import has made up.
+	isMadeUp bool
 	// labels has a value for each column that could name it, and where is its place in the file.
 	labels []string
 	where  string
@@ -95,13 +97,15 @@ func (l *apList) describe() {
 		city.APs[i].StorageGB = *cmp.Or(entry.storageGB, &before.StorageGB)
 		city.APs[i].BackhaulMbps = *cmp.Or(entry.backhaulMbps, &before.BackhaulMbps)
 		districts[i] = cmp.Or(entry.district, before.District)
+		city.APs[i].OwnStorage, city.APs[i].OwnBackhaul = entry.storageGB != nil, entry.backhaulMbps != nil
+		city.APs[i].MadeUpDistrict = entry.district == "" || entry.isMadeUp
 	}
 	l.assignDistricts(districts)
 }
 
 func (l *apList) read() error {
-	const lon, lat, district, storage, backhaul = 0, 1, 2, 3, 4
-	columns := table.Columns(lonHeadings, latHeadings, districtHeadings+"?", "storage_gb|disk_gb?", "backhaul_mbps|uplink_mbps?")
+	const lon, lat, district, storage, backhaul, madeUp = 0, 1, 2, 3, 4, 5
+	columns := table.Columns(lonHeadings, latHeadings, districtHeadings+"?", "storage_gb|disk_gb?", "backhaul_mbps|uplink_mbps?", "district_made_up?")
 	columns[storage].Thousands, columns[backhaul].Thousands = true, true
 	l.names = newLabels(&columns, apListHeadings)
 	each := func(row *table.Row) {
@@ -110,6 +114,7 @@ func (l *apList) read() error {
 		}
 		if row.Given(district) {
 			entry.district = row.Text(district)
+			entry.isMadeUp = row.Has(madeUp) && row.Bool(madeUp)
 		}
 		if row.Err() != nil {
 			return

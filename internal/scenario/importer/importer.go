@@ -100,6 +100,8 @@ type job struct {
 	timeOfDay *float64
 	// localOffset is UTCOffset in seconds, or nil.
 	localOffset *int
+	// localZones has what the files so far take for local time without it, in each quarter of an hour by UTC.
+	localZones map[float64]fileZone
 
 	plane   *geo.Plane // centred on the first file that has positions
 	extent  scenario.Extent

@@ -97,7 +97,7 @@ func TestGeoJSONGivesWhatCSVDoes(t *testing.T) {
 		{"geometry": {"type": "Point", "coordinates": [30.01, 0]}, "properties": {"NAME": "B", "zone": null, "tags": {}}}]}`)
 	fromJSON, _, notes := run(t, c)
 	require.Equal(t, []scenario.AP{
-		{Name: "7", Lon: 30, StorageGB: 50, BackhaulMbps: 20}, {Name: "B", Lon: 30.01, District: 1, StorageGB: 200, BackhaulMbps: 20},
+		{Name: "7", Lon: 30, StorageGB: 50, BackhaulMbps: 20, OwnStorage: true}, {Name: "B", Lon: 30.01, District: 1, StorageGB: 200, BackhaulMbps: 20, MadeUpDistrict: true},
 	}, fromJSON.APs)
 	require.Equal(t, fromCSV, fromJSON)
 	require.Contains(t, notes, `1 features dropped: they are not points (such as "feature 2")`)

@@ -2,10 +2,8 @@ package importer
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,7 +19,7 @@ const (
 
 // layouts leaves out times without seconds: a spreadsheet has rounded them.
 var layouts = func() (all []string) {
-	zones := []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " Z0700 MST", " MST"}
+	zones := []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " Z07", " Z0700 MST", " MST"}
 	for _, date := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006.1.2 ", "2.1.2006 ", "Jan _2 2006 ", "2 Jan 2006 ", "2-Jan-2006 ", "Mon 2 Jan 2006 "} {
 		for _, zone := range zones {
 			all = append(all, date+"15:04:05"+zone, date+"3:04:05 PM"+zone)
@@ -43,81 +41,8 @@ type clock struct {
 	// order is dayFirst or monthFirst, once the user or a date has shown which.
 	order  string
 	layout string // the last that fitted
-	offset *int
-	// offsets counts the times that name each offset, in each quarter of an hour.
-	offsets map[float64]map[int]int
-	// zoned is set once a time has named its zone.
-	zoned bool
+	zones
 	small smallNumbers
-}
-
-// Clocks change on a quarter of an hour.
-const quarterHourS = 900
-
-// shifts says how far local time is ahead of a file's clock, in each quarter of an hour that the file has a time in.
-type shifts map[float64]float64
-
-// localTime gives a file's shifts. Devices write UTC wherever they are, so a file that is mostly in UTC, beside another
-// offset, may be from either zone.
-func (j *job) localTime(file string, c *clock) (shifts, error) {
-	if j.localOffset != nil && c.zoned {
-		all := shifts{}
-		for quarter := range c.offsets {
-			all[quarter] = float64(*j.localOffset - *c.offset)
-		}
-		return all, nil
-	}
-	var inUTC, elsewhere int
-	overlap := false
-	for _, counts := range c.offsets {
-		overlap = overlap || counts[0] > 0 && len(counts) > 1
-		inUTC += counts[0]
-		for offset, count := range counts {
-			if offset != 0 {
-				elsewhere += count
-			}
-		}
-	}
-	usesLocalTime := j.date != nil || j.timeOfDay != nil
-	if overlap && inUTC > elsewhere && usesLocalTime {
-		return nil, fmt.Errorf("%s has %d times in UTC, beside %d in another zone, and either may be local time: say which, as in --utc-offset +01:00",
-			file, inUTC, elsewhere)
-	}
-	return c.shifts(), nil
-}
-
-// shifts takes the offset that most times name for local time. UTC has no say within a day of
-// where it stands beside another offset, since devices write it wherever they are.
-func (c *clock) shifts() shifts {
-	foreign := map[float64]bool{}
-	for quarter, counts := range c.offsets {
-		for away := 0.0; counts[0] > 0 && len(counts) > 1 && away <= daySeconds/quarterHourS; away++ {
-			foreign[quarter-away], foreign[quarter+away] = true, true
-		}
-	}
-	all := shifts{}
-	for quarter, counts := range c.offsets {
-		var most int
-		for _, offset := range slices.Sorted(maps.Keys(counts)) {
-			if counts[offset] > most && (offset != 0 || !foreign[quarter]) {
-				most, all[quarter] = counts[offset], float64(offset-*c.offset)
-			}
-		}
-	}
-	return all
-}
-
-// near gives the shift at the file's nearest time within a day.
-func (s shifts) near(at float64) float64 {
-	quarter := math.Floor(at / quarterHourS)
-	for away := 0.0; away <= daySeconds/quarterHourS && len(s) > 0; away++ {
-		for _, other := range [...]float64{quarter + away, quarter - away} {
-			if shift, known := s[other]; known {
-				return shift
-			}
-		}
-	}
-	return 0
 }
 
 // given reports whether a row has a time. Databases write zeros for none.
@@ -154,21 +79,17 @@ func (c *clock) read(row *table.Row, column int) float64 {
 		row.Fail(column, "is not a time such as 2027-01-31 17:05:09, with a date and seconds, nor seconds since 1970")
 		return 0
 	}
-	c.zoned = c.zoned || strings.Contains(c.layout, "Z07") || strings.Contains(c.layout, "MST")
-	zone, offset := at.Zone()
-	if strings.HasPrefix(zone, "GMT") && !strings.Contains(c.layout, "Z07") {
+	name, offset := at.Zone()
+	switch {
+	case strings.Contains(c.layout, "Z07"):
+	case !strings.Contains(c.layout, "MST"):
+		return c.note(at, zone{name: noZone})
+	case strings.HasPrefix(name, "GMT"):
 		at = at.Add(-time.Duration(offset) * time.Second) // Go reads GMT+1 as the zone, but leaves the time as if in UTC.
+	case name != "UTC":
+		return c.note(at, zone{name: name})
 	}
-	if c.offset == nil {
-		c.offset, c.offsets = &offset, map[float64]map[int]int{}
-	}
-	seconds := float64(at.UnixMilli())/1000 + float64(*c.offset)
-	quarter := math.Floor(seconds / quarterHourS)
-	if c.offsets[quarter] == nil {
-		c.offsets[quarter] = map[int]int{}
-	}
-	c.offsets[quarter][offset]++
-	return seconds
+	return c.note(at, zone{offset: offset})
 }
 
 // rewrite drops commas, and puts the year first.
@@ -229,7 +150,7 @@ func (c *clock) readNumber(row *table.Row, column int) float64 {
 	}
 	for _, perSecond := range []float64{1, 1e3, 1e6, 1e9} {
 		if at >= year2001*perSecond && at < year2100*perSecond {
-			return math.Round(at/perSecond*1000) / 1000
+			return c.note(time.UnixMilli(int64(math.Round(at/perSecond*1000))), zone{})
 		}
 	}
 	row.Fail(column, "is not a time such as 2027-01-31 17:05:09, nor seconds or milliseconds since 1970")

@@ -1,0 +1,48 @@
+package cli_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/rollout/fleet"
+)
+
+// loadList imports a list of access points on one street, with the given rows of titles, and loads that.
+func (d desk) loadList(list string, titles ...string) string {
+	d.write("nodes.csv", "node,lon,lat", "a,10,50", "b,10.01,50", "c,10.02,50", "d,10.03,50")
+	roads := d.write("roads.csv", "from,to,length_m,speed_kmh", "a,b,715,30", "b,a,715,30", "b,c,715,30", "c,b,715,30", "c,d,715,30", "d,c,715,30")
+	city := filepath.Join(d.t.TempDir(), "city")
+	catalogue := d.write("titles.csv", append([]string{"title,chunks,forecast,status", "other,30,50,live"}, titles...)...)
+	out, err := run(d.t, "import", city, "--map", filepath.Dir(roads), "--aps", list, "--titles", catalogue, "--history", "300", "--warmup", "0", "--scored", "300")
+	require.NoError(d.t, err, out)
+	return d.do("load", city)
+}
+
+func TestAListUndoesALaterCommandOnlyWhereItHasChanged(t *testing.T) {
+	for name, read := range map[string]func(desk, string) string{
+		"load":    func(d desk, list string) string { return d.loadList(list) },
+		"aps add": func(d desk, list string) string { return d.do("aps", "add", "--list", list) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const heading, mill = "name,lon,lat,district,storage_gb,backhaul_mbps", "Mill,10.02,50,,,"
+			d := newDesk(t, fleet.Config{}.Mount)
+			read(d, d.write("monday.csv", heading, "Quay,10.01,50,North,500,50", mill))
+			for name, lon := range map[string]string{"Quay": "10.0101", "Mill": "10.0201"} {
+				d.do("aps", "add", name, "--lon", lon, "--lat", "50", "--district", "East", "--storage-gb", "1000", "--backhaul-mbps", "2")
+			}
+			want := d.sites()
+			require.Contains(t, read(d, d.write("tuesday.csv", heading, "Quay,10.01,50,North,500,50", mill)), "the file differs: Quay, Mill")
+			require.Equal(t, want, d.sites())
+			read(d, d.write("wednesday.csv", "name,lon,lat", "Quay,10.01,50", "Mill,10.02,50"))
+			require.Equal(t, want, d.sites())
+
+			read(d, d.write("thursday.csv", heading, "Quay,10.01,50,North,200,50", "Mill,10.02,50,West,,20"))
+			want["Quay"] = fleetapi.Site{Name: "Quay", Lon: 10.0101, Lat: 50, District: "East", StorageGB: 200, BackhaulMbps: 2}
+			want["Mill"] = fleetapi.Site{Name: "Mill", Lon: 10.0201, Lat: 50, District: "West", StorageGB: 1000, BackhaulMbps: 20}
+			require.Equal(t, want, d.sites())
+		})
+	}
+}

@@ -1,0 +1,53 @@
+package fleet_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/rollout/fleet"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+func hamlet(storageGB, forecast float64) *scenario.City {
+	city := &scenario.City{Physics: scenario.Reference(), Districts: []string{"north"}, Titles: []scenario.Title{{Name: "final", Chunks: 1, Forecast: forecast}}}
+	city.StorageGB = storageGB
+	for _, name := range []string{"Quay", "Mill"} {
+		city.APs = append(city.APs, scenario.AP{Name: name, StorageGB: storageGB, BackhaulMbps: city.BackhaulMbps})
+	}
+	return city
+}
+
+func TestALoadReplacesAForecastOnlyWithOneThatHasChanged(t *testing.T) {
+	t.Parallel()
+	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+	r.publish("final", 1)
+	load := func(forecast float64) (inUse float64, kept int) {
+		loaded := r.load(hamlet(200, forecast), false)
+		titles, err := r.Operator.Titles(ctx)
+		require.NoError(t, err)
+		return titles[0].ForecastInUse(), loaded.KeptForecasts.Count
+	}
+	load(10)
+	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "final", Views: 90_000}}))
+	r.Stop(0)
+	r.StartAll()
+	inUse, kept := load(10)
+	require.Equal(t, []any{90_000.0, 1}, []any{inUse, kept})
+	inUse, kept = load(20)
+	require.Equal(t, []any{20.0, 0}, []any{inUse, kept})
+}
+
+func TestACitysUsualDiskGoesOnlyToSitesThatHadItsLastOne(t *testing.T) {
+	t.Parallel()
+	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+	r.load(hamlet(300, 1), false)
+	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Mill", StorageGB: 1000}}))
+	for _, usual := range []float64{400, scenario.Reference().StorageGB} {
+		r.load(hamlet(usual, 1), false)
+		_, aps, err := r.client.APsToChange(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []float64{400, 1000}, []float64{aps[0].StorageGB, aps[1].StorageGB})
+	}
+}

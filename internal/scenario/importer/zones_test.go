@@ -1,0 +1,84 @@
+package importer
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A spelling writes the times of a city that is five hours behind UTC.
+type spelling func(time.Time) string
+
+func inZone(hours int, layout string) spelling {
+	return func(at time.Time) string { return at.In(time.FixedZone("", hours*3600)).Format(time.DateTime + layout) }
+}
+
+func TestTimesAreTakenAtTheirLocalHourOrRefused(t *testing.T) {
+	utc, est, bare, local := inZone(0, "Z07"), inZone(-5, " EST"), inZone(-5, ""), inZone(-5, "Z07:00")
+	epoch := func(at time.Time) string { return fmt.Sprint(at.Unix()) }
+	for name, c := range map[string]struct {
+		files           [][]spelling
+		offset, refusal string
+	}{
+		"an abbreviation alone":     {files: [][]spelling{{est}}},
+		"one beside the offset":     {[][]spelling{{utc}, {est}}, "-05:00", "times in EST"},
+		"one beside UTC":            {[][]spelling{{utc, est}}, "", "in EST and in UTC+00:00"},
+		"two abbreviations":         {[][]spelling{{est, inZone(-8, " PST")}}, "", "in EST and in PST"},
+		"no zone beside one":        {[][]spelling{{bare, local}}, "", "in no zone and in UTC-05:00"},
+		"no zone in another file":   {files: [][]spelling{{utc}, {bare}}, offset: "-05:00"},
+		"hours after a space":       {files: [][]spelling{{inZone(-5, " -07")}}, offset: "-05:00"},
+		"seconds since 1970":        {files: [][]spelling{{epoch}}, offset: "-05:00"},
+		"files in two zones":        {[][]spelling{{utc}, {local}}, "", "--utc-offset"},
+		"most in a foreign zone":    {[][]spelling{{local, inZone(1, "Z07"), inZone(1, "Z07")}}, "", "--utc-offset"},
+		"the same, with the offset": {files: [][]spelling{{local, inZone(1, "Z07"), inZone(1, "Z07")}}, offset: "-05:00"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := Default()
+			config.Date, config.Start, config.UTCOffset = "2027-01-12", "17:10", c.offset
+			config.HistoryS, config.WarmupS, config.ScoredS = 600, 0, 600
+			for _, spellings := range c.files {
+				config.GPS = append(config.GPS, hourlyTraces(t, spellings))
+			}
+			_, live, _, err := Import(config)
+			if c.refusal != "" {
+				require.ErrorContains(t, err, c.refusal)
+				return
+			}
+			require.NoError(t, err)
+			require.Len(t, live.Vehicles, len(slices.Concat(c.files...)))
+			for _, vehicle := range live.Vehicles {
+				require.Contains(t, vehicle.Name, "hour17")
+			}
+		})
+	}
+}
+
+// hourlyTraces writes a file with a vehicle for each spelling and local hour of a day.
+func hourlyTraces(t *testing.T, spellings []spelling) string {
+	rows := []byte("vehicle,timestamp,lon,lat\n")
+	for i, spell := range spellings {
+		for hour := range 24 {
+			for s := 0; s < 1500; s += 30 {
+				rows = fmt.Appendf(rows, "hour%d-%d,%s,%f,50\n", hour, i, spell(time.Date(2027, 1, 12, hour+5, 0, s, 0, time.UTC)), 10+float64(s)/1e4)
+			}
+		}
+	}
+	path := filepath.Join(t.TempDir(), "gps.csv")
+	require.NoError(t, os.WriteFile(path, rows, 0o600))
+	return path
+}
+
+func TestAbbreviationsMayChangeWithTheClocks(t *testing.T) {
+	var z zones
+	change := time.Date(2027, 3, 14, 2, 0, 0, 0, time.UTC)
+	for hour := range 72 {
+		z.note(change.Add(-time.Duration(hour)*time.Hour), zone{name: "EST"})
+		z.note(change.Add(time.Duration(hour)*time.Hour), zone{name: "EDT"})
+	}
+	require.NoError(t, z.checkNames("gps.csv", false))
+}
