@@ -16,7 +16,7 @@ func TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved(t *testing.T) {
 	w := newWorld(t)
 	film := w.ladder(2, 4)
 	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	r.chunkTimeout = 200 * time.Millisecond
+	r.chunkTimeout = 50 * time.Millisecond
 	var unwritable atomic.Bool
 	r.readOnlyWhile(&unwritable)
 	address, _ := r.serveKept("127.0.0.1:0")

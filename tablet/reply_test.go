@@ -133,7 +133,6 @@ func TestAChunkThatIsHeldBackGoesOutWhenTheTabletStops(t *testing.T) {
 	w := newWorld(t)
 	film := w.ladder(40, 4)
 	r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	r.until(func() bool { return r.placement.record != nil }) // Until that is saved, it takes no placed copy.
 	urls := r.chunkURLs()
 	w.call(http.MethodGet, urls[0], "")
 	w.call(http.MethodGet, urls[1], "")

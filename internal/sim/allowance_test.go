@@ -15,7 +15,7 @@ import (
 func TestUncoveredRoadsKeepAnAllowanceOfHalf(t *testing.T) {
 	city, live := district(t, func(c *citygen.Config) {
 		*c = c.WithLadder()
-		c.Vehicles, c.Titles, c.ScoredS = 18, 20, 3000
+		c.Vehicles, c.ScoredS = 60, 3000
 	})
 	for _, vehicles := range [][]scenario.Vehicle{city.History.Vehicles, live.Vehicles} {
 		for i := range vehicles {

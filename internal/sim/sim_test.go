@@ -199,7 +199,7 @@ func onAsMuchCellular(t *testing.T, city *scenario.City, live *scenario.Live) (p
 
 // This holds only for the sum. In half of the cities the ladder loses more, and they differ by three times its lead.
 func TestALadderLosesLessThanItsLargestRungOnAsMuchCellular(t *testing.T) {
-	const cities = 24
+	const fewCities, cities = 6, 24
 	var pinned, alike [cities]*sim.Result
 	ran := t.Run("cities", func(t *testing.T) {
 		for i := range uint64(cities) {
@@ -215,9 +215,11 @@ func TestALadderLosesLessThanItsLargestRungOnAsMuchCellular(t *testing.T) {
 	for i := range cities {
 		moreCellular += alike[i].CellularLoad - pinned[i].CellularLoad
 		moreLoss += alike[i].ViewingLoss - pinned[i].ViewingLoss
+		if i+1 == fewCities || i+1 == cities {
+			require.Negative(t, moreCellular, "in %d cities", i+1)
+			require.Negative(t, moreLoss, "in %d cities", i+1)
+		}
 	}
-	require.Negative(t, moreCellular)
-	require.Negative(t, moreLoss)
 }
 
 func TestNoViewBeginsWhileTheOriginIsDown(t *testing.T) {

@@ -67,21 +67,12 @@ func built(t *testing.T, p plan) plan {
 	return p
 }
 
-// folderInMemory is for tablets' spools, credentials and logs, as the other nodes' disks are in memory. Times are
-// judged with an allowance for the processor alone, so none may depend on the machine's disk.
-func folderInMemory(t *testing.T) string {
-	disk, err := new(netns.Network).AddDisk(t.Context(), t.TempDir())
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, disk.Remove(context.Background())) })
-	return string(disk)
-}
-
 // A story is what happens to a town. It tells of its progress.
 type story func(t *town, ctx context.Context, progress func(string)) error
 
 func recordRun(t *testing.T, p plan, tell story) (path string) {
 	if p.dir == "" {
-		p.dir = folderInMemory(t)
+		p.dir = t.TempDir()
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

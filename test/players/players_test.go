@@ -45,8 +45,6 @@ type road struct {
 	trace []float64
 	// guests ride beside the stock players.
 	guests []string
-	// diskless gives the tablet no spool. A direct player has none, so a disk that stalls would hold up only one of them.
-	diskless bool
 	// bus has two of each player share one vehicle's links, each with a title of its own.
 	bus bool
 	// unmatched is for a road on which a direct player may give up, or never start. The film has only to go on.
@@ -84,8 +82,8 @@ var longRoads = []road{
 
 // The short roads fall before there is a cushion, so the rung must change at once.
 var shortRoads = []road{
-	{name: "ts", form: &plainTS, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2, diskless: true},
-	{name: "fmp4", form: &fragmented, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2, diskless: true},
+	{name: "ts", form: &plainTS, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2},
+	{name: "fmp4", form: &fragmented, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2},
 }
 
 const (

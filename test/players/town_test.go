@@ -287,9 +287,6 @@ func (town *town) throughTablet(t testing.TB, v *vehicle, r *road) string {
 	config := town.TabletConfig(ctx, &v.trip)
 	config.Cellular = tablet.Link{Dial: v.cellular.Dial, Wrap: v.overCellular}
 	config.Spool, config.Shared, config.History = t.TempDir(), nil, nil
-	if r.diskless {
-		config.Spool = ""
-	}
 	replay, _ := config.Locator.(tablet.Replay)
 	join, shared := replay.Join, shape.NewLink(ctx, shape.Config{Scale: linkScale, Down: []*shape.Pipe{v.radio}})
 	replay.Join = func(ctx context.Context, ap int32) (string, tablet.Link, error) {

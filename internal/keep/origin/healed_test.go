@@ -150,8 +150,7 @@ func TestAPurgeOutlastsARollback(t *testing.T) {
 			c.StartAll()
 			require.NoError(t, c.Operator.Sweep(t.Context()))
 			awaitGone(t.Context(), c, objects[0])
-			_, later := origintest.Draft("later", 2, 1, 2000)
-			c.Await(func() error { return publishMissing(t.Context(), c, "later", later) }) // A sweep may still take the upload.
+			c.Publish(origintest.Draft("later", 2, 1, 2000))
 			c.AwaitHealed()
 			c.Stop(2)
 			require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[2].Dir, path)))

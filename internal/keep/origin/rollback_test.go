@@ -95,11 +95,12 @@ func TestAForgetfulNodeDoesNotVoteWithAStaleOne(t *testing.T) {
 
 func TestANodeStopsIfItsFolderIsRolledBackUnderIt(t *testing.T) {
 	t.Parallel()
-	c := origintest.Start(t, 3, nil)
+	voters := startTrio(t)
+	c := voters.Cluster
 	c.Stop(0)
 	old := copyOf(t, c, 0)
 	c.StartAll()
-	c.AwaitHealed() // The other two may have paired meanwhile.
+	voters.awaitNoPair()
 	c.Stop(2)
 	objects := publish(c, "film", 1)
 	// The node may write its state anew just after one attempt.

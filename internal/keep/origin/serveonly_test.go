@@ -42,7 +42,8 @@ func (r release) readAt(node int) error {
 
 func TestANodeThatOnlyServesGivesNoStaleLookupWhileVotersFail(t *testing.T) {
 	t.Parallel()
-	c := origintest.Start(t, 3, nil)
+	voters := startTrio(t)
+	c := voters.Cluster
 	server, _ := c.AddServer()
 	for seed := range uint64(10) {
 		releaseOf(t, c, "film", objectsOf(seed), originapi.Licence{}).requireFirstAnswer(server)
@@ -51,7 +52,7 @@ func TestANodeThatOnlyServesGivesNoStaleLookupWhileVotersFail(t *testing.T) {
 		c.Isolate(voter)
 		releaseOf(t, c, "film", objectsOf(uint64(10+voter)), originapi.Licence{}).requireFirstAnswer(server)
 		c.Reconnect()
-		c.AwaitHealed() // The other two may have paired meanwhile.
+		voters.awaitNoPair()
 	}
 	c.Stop(0, 1, 2)
 	_, err := lookUpFilmAt(t, c, server)

@@ -54,11 +54,7 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 		if lacking != nil {
 			return lacking
 		}
-		var answer *guide.Answer
-		err := tablets[0].ask(func(client *apapi.Client) (err error) {
-			answer, err = client.Guide(t.Context(), &guide.Ask{Tracks: []chunk.TrackID{hit}, Count: chunks, Before: flow.None, From: flow.None})
-			return err
-		})
+		answer, err := tablets[0].Guide(t.Context(), &guide.Ask{Tracks: []chunk.TrackID{hit}, Count: chunks, Before: flow.None, From: flow.None})
 		if err == nil && chunk.Set(answer.Ways[0].Copies[:chunk.Words(chunks)]).Len() < chunks/4 {
 			return errors.New("the guide does not show the spare chunks")
 		}

@@ -72,11 +72,9 @@ func TestViewingTimeIsCountedOnceAcrossLeaders(t *testing.T) {
 	claim := func(seconds float64) (receipt viewing.Receipt) {
 		meter.Add(viewing.Entry{Month: month, Title: "film", Seconds: seconds})
 		meter.Close()
-		r.Await(func() error {
-			return tablet.ask(func(client *apapi.Client) (err error) {
-				receipt, err = client.ClaimViewing(ctx, &meter.Claim)
-				return err
-			})
+		r.Await(func() (err error) {
+			receipt, err = tablet.ClaimViewing(ctx, &meter.Claim)
+			return err
 		})
 		_, err := r.Authority.Bundle.Verify(trust.DomainViewing, trust.Signed{Payload: receipt.Message(0), Signature: receipt.Signature})
 		require.NoError(t, err)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
@@ -59,11 +58,8 @@ func TestATabletIsSentOnlyTheAccessPointsThatAreNewlyRevoked(t *testing.T) {
 	tablet := r.visit(r.sites[0].config.Address, r.Authority.Bundle)
 	after := func(has trust.ListVersion) *trust.RevocationList {
 		var lists []*trust.RevocationList
-		r.Await(func() error {
-			err := tablet.ask(func(client *apapi.Client) (err error) {
-				lists, err = client.Revocations(t.Context(), has)
-				return err
-			})
+		r.Await(func() (err error) {
+			lists, err = tablet.Revocations(t.Context(), has)
 			if err == nil && len(lists) == 0 {
 				return fmt.Errorf("nothing follows %v", has)
 			}

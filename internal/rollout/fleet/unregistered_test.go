@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -53,9 +52,7 @@ func TestAnAccessPointPassesOnWhatATabletHandsBack(t *testing.T) {
 	require.NoError(t, err)
 	address, _ := c.address.Load().(string)
 
-	require.NoError(t, c.visit(address, tablet).ask(func(client *apapi.Client) error {
-		return client.Reinstate(t.Context(), &trust.RevocationList{Notice: c.Authority.Notice(undone)})
-	}))
+	require.NoError(t, c.visit(address, tablet).Reinstate(t.Context(), &trust.RevocationList{Notice: c.Authority.Notice(undone)}))
 	_, err = c.Client(stolen, 0).Blob(t.Context(), title.Hash{})
 	require.Equal(t, http.StatusForbidden, wire.Status(err))
 }

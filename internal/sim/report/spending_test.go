@@ -72,4 +72,9 @@ func TestNewSitesGoWhereViewsRunDryAndPurchasesRankByPrice(t *testing.T) {
 	b.Screenshot("report-spending")
 	b.Do(chromedp.EmulateViewport(390, 800))
 	require.LessOrEqual(t, browsertest.Eval[int](b, `document.documentElement.scrollWidth`), 390)
+
+	market.TabletPrice = 0.01
+	r, err = report.Build(t.Context(), city, live, report.Options{Market: market, Progress: func(string) {}})
+	require.NoError(t, err)
+	require.Equal(t, tablets.Name, r.Purchases[0].Name)
 }

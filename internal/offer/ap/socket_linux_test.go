@@ -1,0 +1,42 @@
+package ap
+
+import (
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The tests with a shaped radio hide this reading, since their radio stands before the socket.
+func TestASocketIsBusyJustWhileItHasBytesToCarry(t *testing.T) {
+	const while = 200 * time.Millisecond
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	tablet, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer tablet.Close()
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	link := newAirlink(conn, usualWindow, radioTrip, Config{}.WritesPace)
+
+	overTheBuffers := make([]byte, 64<<20)
+	require.NoError(t, conn.SetWriteDeadline(time.Now().Add(while)))
+	written, err := conn.Write(overTheBuffers)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	whenFull := link.state().busy
+	time.Sleep(while)
+	require.Greater(t, link.state().busy-whenFull, while*9/10)
+
+	_, err = io.CopyN(io.Discard, tablet, int64(written))
+	require.NoError(t, err)
+	eventually(t, func() bool { // The last bytes have yet to be acknowledged.
+		before := link.state().busy
+		time.Sleep(while)
+		return link.state().busy == before
+	})
+}
