@@ -218,22 +218,22 @@ func sameLine(a, b gtfs.Way) bool {
 	return a.Route == b.Route && common > 0 || 2*common > max(len(a.Stops), len(b.Stops))
 }
 
-// courseOf gives a way's shape if that passes its stops, and else the stops.
+// courseOf gives a way's part of its shape if that passes its stops, and else the stops.
 func courseOf(way gtfs.Way, note gtfs.Noter) []geo.Position {
 	shape, stops := withoutWild(way.Shape), withoutWild(way.Stops)
 	if len(shape) < len(way.Shape) || len(stops) < len(way.Stops) {
 		note("ways mended: positions far from the rest are left out", way.Line)
 	}
-	if len(shape) < 2 {
+	if len(shape) < 2 || len(stops) == 0 {
 		note("ways have no shape, and go straight from stop to stop", way.Line)
 		return stops
 	}
-	course, fits := importer.Orient(shape, stops)
-	if !fits {
+	course, isReversed := importer.PartOf(shape, stops)
+	if course == nil {
 		note("ways go straight from stop to stop: their shape misses their stops", way.Line)
 		return stops
 	}
-	if !slices.Equal(course, shape) {
+	if isReversed {
 		note("ways mended: their shape is drawn the other way", way.Line)
 	}
 	return course

@@ -196,3 +196,24 @@ func TestADirectionThatHasEndedIsNamed(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, notes.String(), `1 directions dropped: all their trips have ended, such as "7, direction 0"`)
 }
+
+func TestAWayHasOnlyItsOwnPartOfAShape(t *testing.T) {
+	street := func(steps ...float64) (course []geo.Position) {
+		for _, step := range steps {
+			course = append(course, geo.Position{Lon: 10, Lat: 50 + step/100})
+		}
+		return course
+	}
+	outAndBack := street(0, 2, 4, 6, 4, 2, 0)
+	for _, way := range []struct{ stops, want []geo.Position }{
+		{street(0, 3, 6), street(0, 2, 4, 6)},
+		{street(6, 3, 0), street(6, 4, 2, 0)},
+		{street(0, 1, 3), street(0, 2, 3)},
+		{street(5, 3, 1), street(5, 4, 2, 1)},
+		{street(0, 6, 0), outAndBack},
+		{street(0, 0), outAndBack},
+	} {
+		course := courseOf(gtfs.Way{Shape: outAndBack, Stops: way.stops}, func(what, _ string) { t.Error(what) })
+		require.Equal(t, atlas.EncodePolyline(way.want), atlas.EncodePolyline(course), "%v gave %v", way.stops, course)
+	}
+}

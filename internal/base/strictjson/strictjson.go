@@ -14,6 +14,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // byteOrderMark begins the files that some Windows programs save.
@@ -47,13 +48,15 @@ func (c checker) value(value json.RawMessage, t reflect.Type) error {
 	case isNull(value):
 		return errors.New("null is not a value for it")
 	case readsItself(t):
-		return nil
 	case t.Kind() == reflect.Pointer:
 		return c.value(value, t.Elem())
 	case t.Kind() == reflect.Struct:
 		return c.object(value, t)
 	case t.Kind() == reflect.Slice && value[0] == '[':
 		return c.list(value, t.Elem())
+	}
+	if !utf8.Valid(value) { // encoding/json has put the same sign for each such byte, so two names may have become one.
+		return errors.New("it is not UTF-8, as JSON must be")
 	}
 	return nil
 }

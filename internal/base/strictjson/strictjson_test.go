@@ -36,3 +36,10 @@ func TestOthersKeysPassOnlyInAnOpenFormat(t *testing.T) {
 	require.ErrorContains(t, UnmarshalKnown([]byte(`{"names": [], "NAMES": []}`), &got), "given twice")
 	require.ErrorContains(t, UnmarshalKnown([]byte(`{"names": [], "shares": null}`), &got), `"shares": null`)
 }
+
+func TestTextThatIsNotUTF8IsRefused(t *testing.T) {
+	inWindows1251 := []byte("{\"names\": [\"\xcc\xee\xf1\xf2\"]}")
+	require.ErrorContains(t, Unmarshal(inWindows1251, new(road)), "not UTF-8")
+	require.ErrorContains(t, UnmarshalKnown(inWindows1251, new(road)), "not UTF-8")
+	require.NoError(t, UnmarshalKnown([]byte("{\"names\": [\"Мост\"], \"theirs\": \"\xcc\"}"), new(road)))
+}

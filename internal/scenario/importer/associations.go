@@ -36,16 +36,18 @@ const (
 	otherEvent
 )
 
+var leavingStems = []string{
+	"disas", "deassoc", "dissoc", "deauth", "disconn", "leave", "leaving", "left", "stop", "ended", "sessionend", "logoff", "logout", "loggedout",
+	"offline", "roamout", "roamedout", "roamaway", "roamedaway", "timeout", "timedout",
+}
+
 // eventStems are tried in order, since "disassociated" holds "assoc", and "association failed" is no joining.
 var eventStems = []struct {
 	event event
 	stems []string
 }{
-	{otherEvent, []string{"fail", "reject", "denied", "refused", "attempt", "accountingo"}},
-	{leaving, []string{
-		"disas", "deassoc", "dissoc", "deauth", "disconn", "leave", "leaving", "left", "stop", "ended", "sessionend", "logoff", "logout", "loggedout",
-		"offline", "roamout", "roamedout", "roamaway", "roamedaway", "timeout", "timedout",
-	}},
+	{otherEvent, slices.Concat(failureStems, []string{"attempt", "accountingo"})},
+	{leaving, leavingStems},
 	{staying, []string{"interim", "alive", "update"}},
 	{joining, []string{"assoc", "connect", "join", "roam", "start", "login", "logon", "loggedin", "online"}},
 	{authenticating, []string{"auth", "accept"}},
@@ -67,7 +69,7 @@ func eventOf(heading, word string) event {
 		return code
 	}
 	for _, kind := range eventStems {
-		if slices.ContainsFunc(kind.stems, func(stem string) bool { return strings.Contains(key, stem) }) {
+		if hasStem(key, kind.stems) {
 			return kind.event.unlessUndone(word)
 		}
 	}
@@ -175,6 +177,7 @@ func (e event) unlessUndone(text string) event {
 
 // logRow is a row of a log. Each time is NaN if the row doesn't give it.
 type logRow struct {
+	failed                   bool
 	ap                       int32
 	line                     int
 	start, end, at, duration float64
@@ -248,6 +251,9 @@ func (j *job) readAssociations(path string) ([]*recording, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i, failed := range j.failures(words, len(rows)) {
+		rows[i].failed = failed
+	}
 	entries := j.entriesByClient(path, rows, names, events, words.columns)
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if stays := j.stays(path, entries[name]); len(stays) > 0 {
@@ -293,7 +299,7 @@ func (j *job) events(file string, words *labels, rows int) ([]event, error) {
 			events[i] = known[word]
 		}
 		if slices.Min(events) < unsaid || strings.HasPrefix(table.HeadingKey(heading), "event") {
-			words.columns[0] = words.columns[column]
+			words.columns[0], words.columns[column] = words.columns[column], words.columns[0]
 			return settleAuthentications(events), nil
 		}
 		j.tell(file, "the column %q is not used: it has no word for joining or leaving", heading)
@@ -354,6 +360,8 @@ func (j *job) entriesByClient(file string, rows []logRow, names []string, events
 			j.count(file, "rows dropped: they name no client", lineName(rows[i].line))
 		case !usable:
 			j.count(file, "rows dropped: the event is neither joining nor leaving", words[0][i])
+		case rows[i].failed && event != leaving:
+			j.count(file, "rows dropped: they are failed attempts", lineName(rows[i].line))
 		case e.at-e.since > longestStayS:
 			j.count(file, "rows dropped: the stay lasts over a day", lineName(rows[i].line))
 		default:

@@ -11,6 +11,9 @@ import (
 // stopReachM is how far a stop may be from its road, and how far stops may be from their shape on average.
 const stopReachM = 200
 
+// Distances that differ by less than sameM differ only by rounding.
+const sameM = 0.01
+
 // A course is the line that a trip follows.
 type course struct {
 	points []geo.Point
@@ -55,9 +58,14 @@ func courseAlong(shape, stops []geo.Point) (c *course, fits bool) {
 	least, choice := make([]float64, segments), make([][]int32, len(stops))
 	for i, stop := range stops {
 		choice[i] = make([]int32, segments)
+		// Where a shape passes a stop twice, the trip is the shortest: it begins at the later pass, and ends at the earlier.
+		tie := sameM
+		if i == 0 {
+			tie = -sameM
+		}
 		for s := range segments {
 			least[s], choice[i][s] = least[s]+stop.Distance(stop.NearestOn(shape[s], shape[s+1])), int32(s)
-			if s > 0 && least[s-1] <= least[s] {
+			if s > 0 && least[s-1] <= least[s]+tie {
 				least[s], choice[i][s] = least[s-1], choice[i][s-1]
 			}
 		}
@@ -89,9 +97,9 @@ func courseAlong(shape, stops []geo.Point) (c *course, fits bool) {
 	return c, least[segments-1]-worst <= stopReachM*float64(len(stops))
 }
 
-// Orient gives a shape in the direction of a trip's stops, and reports whether it then passes them.
-// Some feeds have one shape for both directions.
-func Orient(shape, stops []geo.Position) (oriented []geo.Position, fits bool) {
+// PartOf gives the part of a shape from a trip's first stop to its last, or nil if the shape misses them.
+// Some feeds have one shape for both directions, or for short trips too.
+func PartOf(shape, stops []geo.Position) (part []geo.Position, isReversed bool) {
 	plane := geo.PlaneAt(shape[0].Lon, shape[0].Lat)
 	points := func(positions []geo.Position) (all []geo.Point) {
 		for _, at := range positions {
@@ -103,10 +111,31 @@ func Orient(shape, stops []geo.Position) (oriented []geo.Position, fits bool) {
 	slices.Reverse(reversed)
 	along, fits := courseAlong(points(shape), points(stops))
 	against, fitsAgainst := courseAlong(points(reversed), points(stops))
-	if fitsAgainst && 2*against.astrayM+stopReachM < along.astrayM {
-		return reversed, true
+	isReversed = fitsAgainst && 2*against.astrayM+stopReachM < along.astrayM
+	if isReversed {
+		along = against
+	} else if !fits {
+		return nil, false
 	}
-	return shape, fits
+	for _, point := range along.corners() {
+		lon, lat := plane.Degrees(point)
+		part = append(part, geo.Position{Lon: lon, Lat: lat})
+	}
+	if len(part) < 2 { // A round trip may list only its terminus.
+		return shape, false
+	}
+	return part, isReversed
+}
+
+// corners gives the course without the calls on its way.
+func (c *course) corners() (points []geo.Point) {
+	onTheWay := c.calls[1:max(len(c.calls)-1, 1)]
+	for i, point := range c.points {
+		if !slices.Contains(onTheWay, i) {
+			points = append(points, point)
+		}
+	}
+	return slices.CompactFunc(points, func(a, b geo.Point) bool { return a.Within(b, sameM) })
 }
 
 // timed puts times to the course. Between two calls with times the speed is even. A call at which no

@@ -22,6 +22,8 @@ const (
 	fastestTurnKmh = 70
 	// mostWildFixes in a row may be a receiver's bad spell. More are taken for a true drive.
 	mostWildFixes = 10
+	// A vehicle that stands for longer than longestWaitS is parked, and has nobody aboard.
+	longestWaitS = 30 * 60
 )
 
 // fixRow is a row of a trace, apart from its vehicle and position.
@@ -91,7 +93,7 @@ var tooFast = fmt.Sprintf("they imply over %d km/h", fastestKmh)
 
 // clean drops the fixes that can't be true, and breaks the trace at long gaps and at jumps that last.
 func (c *traceCleaner) clean(fixes traffic.Path) []leg {
-	pieces := cutAtJumps(c.withoutSpikes(c.ordered(fixes)))
+	pieces := cutAtJumps(c.withoutParking(c.withoutSpikes(c.ordered(fixes))))
 	path, afterJump := pieces[0], false
 	for i := 1; i < len(pieces); i++ {
 		piece := pieces[i]
@@ -126,6 +128,24 @@ func (c *traceCleaner) ordered(fixes traffic.Path) traffic.Path {
 		if last > 0 && fix.Distance(kept[last-1].Point) < kept[last].Distance(kept[last-1].Point) {
 			kept[last] = fix
 		}
+	}
+	return kept
+}
+
+// withoutParking keeps only the first and the last fix of each long stand. The gap then ends the drive.
+func (c *traceCleaner) withoutParking(fixes traffic.Path) (kept traffic.Path) {
+	for len(fixes) > 0 {
+		count := slices.IndexFunc(fixes, func(fix traffic.Fix) bool { return !fix.Within(fixes[0].Point, 2*jitterM) })
+		if count < 0 {
+			count = len(fixes)
+		}
+		stand, last := fixes[:count], count-1
+		fixes = fixes[count:]
+		if stand[last].At-stand[0].At > longestWaitS {
+			c.drop(fmt.Sprintf("the vehicle is parked, for over %d minutes", longestWaitS/60), stand[1:last]...)
+			stand = traffic.Path{stand[0], stand[last]}
+		}
+		kept = append(kept, stand...)
 	}
 	return kept
 }

@@ -80,6 +80,7 @@ type Copies struct {
 
 // Build plans and simulates the scenario as it is, and again with each upgrade.
 func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Options) (*Report, error) {
+	city = withUsualSite(*city)
 	r := &Report{Name: opt.Name, Physics: city.Physics, Vehicles: len(live.Vehicles), Titles: len(city.Titles), Roads: scenario.Segments(city.Nodes, city.Roads)}
 	r.DiskShare, r.Events = diskShare(city), sumUp(live.Events)
 	r.Market, r.HasPaths = opt.Market, live.HasPaths()
@@ -111,6 +112,19 @@ func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Op
 	}
 	model := siting.New(city, live, heldShares(city, in, placed))
 	return r, buyer{r, city, live, model, opt.Progress}.tryAll(ctx)
+}
+
+// withUsualSite gives the city with its access points' median disk and backhaul as its defaults, which new sites get.
+func withUsualSite(city scenario.City) *scenario.City {
+	var disks, backhauls []float64
+	for _, ap := range city.APs {
+		disks, backhauls = append(disks, ap.StorageGB), append(backhauls, ap.BackhaulMbps)
+	}
+	slices.Sort(disks)
+	slices.Sort(backhauls)
+	middle := len(city.APs) / 2
+	city.StorageGB, city.BackhaulMbps = disks[middle], backhauls[middle]
+	return &city
 }
 
 func diskShare(city *scenario.City) float64 {

@@ -1,0 +1,30 @@
+package importer
+
+import (
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/base/table"
+)
+
+var failureStems = []string{"fail", "reject", "denied", "refused"}
+
+func hasStem(key string, stems []string) bool {
+	return slices.ContainsFunc(stems, func(stem string) bool { return strings.Contains(key, stem) })
+}
+
+// failures reports, for each row of a log, whether any of its words says that it failed.
+// A failure that only says why a client left does not count.
+func (j *job) failures(words *labels, rows int) []bool {
+	failed, known := make([]bool, rows), map[string]bool{}
+	for _, column := range words.columns {
+		for i, word := range column {
+			if _, seen := known[word]; !seen {
+				key := table.HeadingKey(j.aps.withoutNames(word))
+				known[word] = hasStem(key, failureStems) && !hasStem(key, leavingStems)
+			}
+			failed[i] = failed[i] || known[word]
+		}
+	}
+	return failed
+}
