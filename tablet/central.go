@@ -1,8 +1,10 @@
 package tablet
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -15,14 +17,15 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/version"
 	"velmora.example/roadside.git/internal/model/device"
 )
 
 const (
-	// settingsFile, in the spool, has the central settings as the origin signed them.
-	settingsFile = "settings"
+	// The spool has the central settings twice, as the origin signed them, so that one lost file lifts no limit.
+	settingsFile, settingsTwin = "settings", "settings.twin"
 	// checkInEvery is the time between check-ins, which ride on hellos. A city's 60,000 tablets then send 70 a second.
 	checkInEvery = 15 * time.Minute
 	// Without an access point, one goes over cellular after cellularCheckIn, and costs a handshake. It is
@@ -32,15 +35,21 @@ const (
 	greetEvery = time.Minute
 )
 
+var errSettingsLost = errors.New("the tablet's central settings are damaged, and the origin has yet to give them again")
+
 // central keeps the tablet on the origin's list of devices, and under the settings that operators have made there.
+// Every look-up and lease has the settings, so no view begins under older ones than it does.
 type central struct {
 	tablet *Tablet
 	held   atomic.Pointer[signedSettings]
 	// checkedIn is nil while the origin has not been told of this run, or of the settings in force.
 	checkedIn atomic.Pointer[time.Time]
 	greeted   atomic.Bool
-	// taking guards changes to held, and saving the file.
-	taking, saving sync.Mutex
+	// areLost is set from finding the saved settings damaged until the origin's word has come.
+	areLost atomic.Bool
+	saver   *durable.Saver
+	// taking guards changes to held.
+	taking sync.Mutex
 }
 
 type signedSettings struct {
@@ -51,18 +60,36 @@ type signedSettings struct {
 // recall puts the saved settings in force. They were verified when they came, and outlast a rotation of the keys.
 func (c *central) recall(t *Tablet) {
 	c.tablet = t
+	c.saver = durable.NewSaver(c.save, func(err error) {
+		slog.Warn("the central settings can't be saved yet", "error", err)
+	})
+	c.enforce(&signedSettings{})
+	if t.cfg.Spool == "" {
+		return
+	}
+	first, firstErr := c.load(settingsFile)
+	twin, twinErr := c.load(settingsTwin)
+	switch {
+	case firstErr == nil: // It is written first, so it is never the older.
+		c.enforce(first)
+	case twinErr == nil:
+		c.enforce(twin)
+	case !errors.Is(firstErr, fs.ErrNotExist) || !errors.Is(twinErr, fs.ErrNotExist):
+		slog.Warn("the central settings are lost, so nothing is listed until they have come again", "error", errors.Join(firstErr, twinErr))
+		c.areLost.Store(true)
+	}
+	if first.Stamp != twin.Stamp {
+		c.saver.Changed()
+	}
+}
+
+func (c *central) load(name string) (*signedSettings, error) {
 	saved := &signedSettings{}
-	err := fs.ErrNotExist
-	if t.cfg.Spool != "" {
-		err = t.spool.load(settingsFile, &saved.signed)
+	err := c.tablet.spool.load(name, &saved.signed)
+	if err != nil {
+		return saved, err
 	}
-	if err == nil {
-		err = wire.CBOR.Unmarshal(saved.signed.Payload, &saved.Settings)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("the central settings are lost until an access point is met", "error", err)
-	}
-	c.enforce(saved)
+	return saved, wire.CBOR.Unmarshal(saved.signed.Payload, &saved.Settings)
 }
 
 func (c *central) enforce(settings *signedSettings) {
@@ -103,18 +130,32 @@ func (c *central) take(signed trust.Signed) {
 	c.enforce(&signedSettings{settings, signed})
 	c.checkedIn.Store(nil)
 	slog.Info("the central settings have changed", "settings", settings.Values)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.spawn(c.save)
+	c.areLost.Store(false)
+	c.saver.Changed()
 }
 
-func (c *central) save() {
-	c.saving.Lock()
-	defer c.saving.Unlock()
-	err := c.tablet.spool.keep(settingsFile, c.held.Load().signed)
-	if err != nil {
-		slog.Warn("a restart would forget the central settings until an access point is met", "error", err)
+// takeCurrent takes the settings in an answer of the origin's to this tablet. They are nil if none were ever made.
+func (c *central) takeCurrent(signed *trust.Signed) {
+	if signed != nil && !bytes.Equal(signed.Signature, c.held.Load().signed.Signature) {
+		c.take(*signed)
 	}
+	if c.areLost.Swap(false) {
+		c.saver.Changed()
+	}
+}
+
+func (c *central) save() error {
+	spool, signed := &c.tablet.spool, c.held.Load().signed
+	if signed.Signature == nil {
+		spool.discard(settingsFile)
+		spool.discard(settingsTwin)
+		return nil
+	}
+	err := spool.keep(settingsFile, signed)
+	if err != nil {
+		return err
+	}
+	return spool.keep(settingsTwin, signed)
 }
 
 func (c *central) isDue(after time.Duration) bool {
@@ -155,6 +196,7 @@ func (c *central) hello(ctx context.Context, client *apapi.Client, hello apapi.H
 // run keeps in touch for a tablet that stands still, or meets no access point, until it stops.
 func (c *central) run() {
 	t, called := c.tablet, time.Now()
+	t.tasks.Go(func() { c.saver.Run(t.life) })
 	for pause.For(t.life, greetEvery) {
 		greeted := c.greeted.Swap(false)
 		t.mu.Lock()
@@ -164,18 +206,18 @@ func (c *central) run() {
 		t.mu.Unlock()
 		if t.origin != nil && c.isDue(cellularCheckIn) && time.Since(called) >= cellularPause {
 			called = time.Now()
-			c.checkInOverCellular()
+			_ = c.checkInOverCellular(t.life) // It stays due.
 		}
 	}
 }
 
 // checkInOverCellular is not held to the central cap, so that a wrong one can be put right.
-func (c *central) checkInOverCellular() {
+func (c *central) checkInOverCellular(ctx context.Context) error {
 	t := c.tablet
 	options := originapi.Options{Dial: t.allowance.underOwnCap(t.cfg.Cellular.Dial), WrapTransport: t.cfg.Cellular.Wrap, Cellular: true}
 	origin := originapi.New(t.cfg.Origins, t.cfg.Bundle, options)
 	defer origin.Close()
-	ctx, cancel := context.WithTimeout(t.life, seconds(cellularReport))
+	ctx, cancel := context.WithTimeout(ctx, seconds(cellularReport))
 	defer cancel()
 	var signed trust.Signed
 	checkIn := c.checkIn()
@@ -184,6 +226,19 @@ func (c *central) checkInOverCellular() {
 		c.delivered(checkIn)
 	}
 	if err == nil {
-		c.take(signed)
+		c.takeCurrent(&signed)
 	}
+	return err
+}
+
+// recoverIfLost comes before a chunk is fetched over cellular, since lost settings may have had a cap.
+func (c *central) recoverIfLost(ctx context.Context) error {
+	if !c.areLost.Load() {
+		return nil
+	}
+	err := c.checkInOverCellular(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %v", errSettingsLost, err) //nolint:errorlint // Its status says nothing of the chunk.
+	}
+	return nil
 }

@@ -56,10 +56,10 @@ func TestACentralCapThatStopsAllCellularIsPutRightOverCellular(t *testing.T) {
 	r.allowance.spend(2000)
 	r.central.take(settingsBy(w.authority, 1, 10, device.Values{"cellular-cap": "1kB"}))
 	require.ErrorIs(t, r.allowance.refusal(), ErrCellularCap)
-	r.central.checkInOverCellular()
+	require.NoError(t, r.central.checkInOverCellular(t.Context()))
 	require.NoError(t, r.allowance.refusal())
 
 	r.allowance.spend(1e6)
-	r.central.checkInOverCellular()
+	require.Error(t, r.central.checkInOverCellular(t.Context()))
 	require.True(t, r.central.isDue(cellularCheckIn), "the tablet's own cap holds for a check-in too")
 }

@@ -54,6 +54,8 @@ type world struct {
 	current map[string]originapi.Lookup
 	blobs   map[title.Hash][]byte
 	tracks  map[chunk.TrackID]*title.Track
+	// settings go with each look-up and lease.
+	settings atomic.Pointer[trust.Signed]
 	// tamper, if set, may answer a request to the origin in its place.
 	tamper func(http.ResponseWriter, *http.Request) bool
 }
@@ -104,6 +106,7 @@ func (w *world) lookup(rw http.ResponseWriter, r *http.Request) {
 	if answer.Name, answer.Nonce = r.FormValue("name"), r.FormValue("nonce"); !ok {
 		answer.State = originapi.Unknown
 	}
+	answer.Settings = w.settings.Load()
 	signed, _ := answer.Sign(w.authority)
 	_, _ = rw.Write(signed)
 }

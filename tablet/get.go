@@ -146,7 +146,11 @@ func (g *get) run(ctx context.Context) error {
 	case !g.Cellular:
 		return g.overRadio(ctx)
 	}
-	err := g.learnHash(ctx)
+	err := g.stream.view.tablet.central.recoverIfLost(ctx)
+	if err != nil {
+		return err
+	}
+	err = g.learnHash(ctx)
 	if err != nil {
 		return err
 	}

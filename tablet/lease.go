@@ -88,6 +88,7 @@ func (l *lessee) renew(r *radio, last *originapi.HeldLease, asked time.Duration)
 		l.renewIn(rand.N(cmp.Or(last.Term/retriesATerm, downloadRetry)))
 		return
 	}
+	t.central.takeCurrent(next.Settings)
 	l.take(next, asked)
 	if next.Mark.Root != last.Mark.Root {
 		_ = t.spool.save(leasedFile, savedCatalogue{next.Mark, next.Catalogue.Entries()}) // It only spares a download.

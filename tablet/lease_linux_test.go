@@ -52,7 +52,7 @@ func (a *leasingAP) grant(_ *http.Request, ask originapi.LeaseAsk) (grant origin
 	row := lease.Row{Entry: lease.Entry{Name: "film", Version: film.Version, Manifest: film.Manifest}, Live: true, Until: a.until}
 	source := lease.NewSource([]lease.Row{row}, 1, 1, now)
 	grant.Changes, _ = wire.CBOR.Marshal(source.Whole())
-	grant.Lease, err = originapi.SignLease(a.w.authority, lease.Lease{Nonce: ask.Nonce, Term: leaseTerm, Mark: source.MarkAt(now)})
+	grant.Lease, err = originapi.SignLease(a.w.authority, lease.Lease{Nonce: ask.Nonce, Term: leaseTerm, Mark: source.MarkAt(now)}, a.w.settings.Load())
 	a.slept.Add(int64(a.grantTime))
 	return grant, err
 }
@@ -142,4 +142,18 @@ func TestARefusedTabletStartsNothingByLease(t *testing.T) {
 	a.away.Store(true)
 	r.noteOriginsWord(wire.Errorf(http.StatusForbidden, "revoked"))
 	r.mustNotStart()
+}
+
+func TestAViewThatBeginsByLeaseIsUnderTheAgeLimit(t *testing.T) {
+	w := newWorld(t)
+	w.series([]*int{new(18)}, w.madeUpEpisode)
+	w.limitAge()
+	a := &leasingAP{w: w}
+	a.fakeAP = w.ap(&fakeAP{
+		routes: map[string]http.Handler{originapi.PathGrant: wire.Endpoint(wire.CBOR, 1<<10, a.grant)},
+		lookup: func(rw http.ResponseWriter, r *http.Request) { wire.WriteError(rw, r, wire.ErrOverloaded) },
+	})
+	r := a.lessee()
+	_, err := r.Open(r.limit(), Start{Title: "film"})
+	require.ErrorIs(t, err, ErrAgeLimit)
 }

@@ -31,6 +31,8 @@ type titleList struct {
 	// keeping guards the file, and asked, which is when the look-up for the held list began.
 	keeping sync.Mutex
 	asked   time.Time
+	// unsaved is the held list while the disk has yet to take it.
+	unsaved []byte
 }
 
 type heldList struct {
@@ -71,8 +73,11 @@ func (h heldList) within(ageLimit *int) *heldList {
 	return &h
 }
 
-// current gives the list in hand, or nil, under the age limit as it is now.
+// current gives the list in hand, or nil, under the age limit as it is now. There is none while that limit is unknown.
 func (l *titleList) current() *heldList {
+	if l.tablet.central.areLost.Load() {
+		return nil
+	}
 	held, ageLimit := l.held.Load(), l.tablet.central.ageLimit()
 	if held == nil || reflect.DeepEqual(held.ageLimit, ageLimit) {
 		return held
@@ -100,7 +105,7 @@ func (l *titleList) recall() {
 
 func (l *titleList) serve(w http.ResponseWriter, r *http.Request) error {
 	var impatient <-chan time.Time
-	if l.held.Load() != nil {
+	if l.current() != nil {
 		impatient = time.After(listPatience)
 	}
 	// Each request has its own look-up: one that is under way may have been answered before a change.
@@ -152,12 +157,13 @@ var errListChanged = errors.New("the list has changed")
 func (l *titleList) keep(asked time.Time, digest title.Hash, encoded []byte) error {
 	l.keeping.Lock()
 	defer l.keeping.Unlock()
-	t, held := l.tablet, l.held.Load()
+	held := l.held.Load()
 	switch {
 	case asked.Before(l.asked):
 		return nil
 	case held != nil && held.digest == digest:
 		l.asked = asked
+		l.save()
 		return nil
 	case encoded == nil:
 		return errListChanged
@@ -166,11 +172,21 @@ func (l *titleList) keep(asked time.Time, digest title.Hash, encoded []byte) err
 	if err != nil {
 		return err
 	}
-	err = t.spool.keep(listFile, encoded)
-	if err != nil {
-		slog.Warn("the list of titles won't outlast a restart", "error", err)
-	}
-	l.asked = asked
+	l.asked, l.unsaved = asked, encoded
+	l.save()
 	l.held.Store(list)
 	return nil
+}
+
+// save needs the lock. If it fails, the next look-up of the list tries again.
+func (l *titleList) save() {
+	if l.unsaved == nil {
+		return
+	}
+	err := l.tablet.spool.keep(listFile, l.unsaved)
+	if err != nil {
+		slog.Warn("the list of titles can't be saved yet", "error", err)
+		return
+	}
+	l.unsaved = nil
 }

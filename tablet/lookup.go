@@ -116,6 +116,9 @@ func (t *Tablet) lookUpBy(ctx context.Context, w way, name, nonce string) (a sig
 	if err == nil {
 		a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, name, nonce)
 	}
+	if err == nil {
+		t.central.takeCurrent(a.Settings)
+	}
 	return a, err
 }
 

@@ -196,7 +196,7 @@ func (n *names) reopen(named *namedView) error {
 	}
 	e.takePass(t.cfg.Bundle, saved.Lookup)
 	e.takePass(t.cfg.Bundle, t.renewer.of(e.digest))
-	view, err := t.newView(e, saved.Label)
+	view, err := t.viewWithin(t.cfg.AgeLimit, e, saved.Label) // A central limit bars only new views.
 	if err != nil {
 		return err
 	}

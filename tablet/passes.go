@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -30,6 +31,7 @@ type renewer struct {
 	due chan struct{}
 	// hopeless has the manifests that the origin no longer names. It belongs to run.
 	hopeless map[title.Hash]bool
+	saver    *durable.Saver
 
 	mu sync.Mutex
 	// renewed has passes by their manifest. It is replaced, and never changed.
@@ -38,6 +40,7 @@ type renewer struct {
 
 func newRenewer(t *Tablet) *renewer {
 	r := &renewer{tablet: t, due: make(chan struct{}, 1), hopeless: map[title.Hash]bool{}}
+	r.saver = durable.NewSaver(r.save, func(err error) { slog.Warn("a renewed pass can't be saved yet", "error", err) })
 	if t.cfg.Spool != "" {
 		_ = t.spool.load(passesFile, &r.renewed) // What is lost is asked for again.
 	}
@@ -57,7 +60,15 @@ func (r *renewer) wake() {
 	}
 }
 
+func (r *renewer) save() error {
+	r.mu.Lock()
+	renewed := r.renewed
+	r.mu.Unlock()
+	return r.tablet.spool.keep(passesFile, renewed)
+}
+
 func (r *renewer) run() {
+	r.tablet.tasks.Go(func() { r.saver.Run(r.tablet.life) })
 	for life := r.tablet.life; life.Err() == nil; {
 		var again <-chan time.Time
 		if !r.round(life) {
@@ -71,7 +82,7 @@ func (r *renewer) run() {
 	}
 }
 
-// round reports whether it has renewed and saved all that it can.
+// round reports whether it has renewed all that it can.
 func (r *renewer) round(ctx context.Context) (finished bool) {
 	ctx, cancel := context.WithTimeout(ctx, renewWithin)
 	defer cancel()
@@ -141,10 +152,7 @@ func (r *renewer) keep(manifest title.Hash, pass originapi.Pass, wanted map[titl
 	if e != nil {
 		e.takePass(t.cfg.Bundle, pass)
 	}
-	err := t.spool.keep(passesFile, renewed)
-	if err != nil {
-		slog.Warn("a renewed pass can't be saved, and will be asked for again after a restart", "error", err)
-	}
+	r.saver.Changed()
 }
 
 // takePass keeps the better of a pass and the edition's own: that of the key in use, or else the later.

@@ -124,9 +124,14 @@ func (t *Tablet) failedToOpen(ctx context.Context, name string, err error) error
 	return err
 }
 
-// newView is the only way to a title's chunks.
+// newView begins a view.
 func (t *Tablet) newView(e *edition, label int32) (*View, error) {
-	if !e.Details.Suits(t.central.ageLimit()) {
+	return t.viewWithin(t.central.ageLimit(), e, label)
+}
+
+// viewWithin is the only way to a title's chunks.
+func (t *Tablet) viewWithin(ageLimit *int, e *edition, label int32) (*View, error) {
+	if !e.Details.Suits(ageLimit) {
 		return nil, ErrAgeLimit
 	}
 	t.mu.Lock()

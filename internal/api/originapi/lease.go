@@ -76,16 +76,23 @@ func (c *Client) SetLease(ctx context.Context, term LeaseTerm) error {
 	return c.Command(ctx, PathLease, term, nil)
 }
 
+// A FullLease is a lease with all else that the origin signs along with it.
+type FullLease struct {
+	lease.Lease
+	// Settings are as in a Lookup.
+	Settings *trust.Signed `cbor:"10,keyasint,omitempty"`
+}
+
 // A HeldLease is a verified lease with its catalogue. It never changes.
 type HeldLease struct {
-	lease.Lease
+	FullLease
 	Catalogue *lease.Catalogue
 	signed    trust.Signed
 }
 
 // NoLease covers nothing. It is where a holder begins, with any catalogue that it has kept.
 func NoLease(mark lease.Mark, entries []lease.Entry) *HeldLease {
-	return &HeldLease{Lease: lease.Lease{Mark: mark}, Catalogue: lease.NewCatalogue(entries)}
+	return &HeldLease{FullLease: FullLease{Lease: lease.Lease{Mark: mark}}, Catalogue: lease.NewCatalogue(entries)}
 }
 
 var errOtherCatalogue = errors.New("the lease is for another catalogue than came with it")
@@ -106,7 +113,7 @@ func (h *HeldLease) follow(ctx context.Context, bundle *trust.Bundle, from Grant
 		return nil, err
 	}
 	next := &HeldLease{Catalogue: h.Catalogue, signed: grant.Lease}
-	next.Lease, err = openLease(bundle, grant.Lease)
+	next.FullLease, err = openLease(bundle, grant.Lease)
 	if err != nil {
 		return nil, err
 	}
@@ -128,12 +135,12 @@ func (h *HeldLease) follow(ctx context.Context, bundle *trust.Bundle, from Grant
 }
 
 // SignLease gives a lease as it travels.
-func SignLease(authority *trust.Authority, l lease.Lease) (trust.Signed, error) {
-	payload, err := wire.CBOR.Marshal(l)
+func SignLease(authority *trust.Authority, l lease.Lease, settings *trust.Signed) (trust.Signed, error) {
+	payload, err := wire.CBOR.Marshal(FullLease{l, settings})
 	return authority.Sign(trust.DomainLease, payload), err
 }
 
-func openLease(bundle *trust.Bundle, signed trust.Signed) (l lease.Lease, err error) {
+func openLease(bundle *trust.Bundle, signed trust.Signed) (l FullLease, err error) {
 	payload, err := bundle.Verify(trust.DomainLease, signed)
 	if err == nil {
 		err = wire.CBOR.Unmarshal(payload, &l)

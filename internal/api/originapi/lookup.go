@@ -35,6 +35,8 @@ type Lookup struct {
 	Tracks []chunk.TrackID `cbor:",omitempty"`
 	// Era rises with each restore of the origin.
 	Era uint32 `cbor:",omitempty"`
+	// Settings are the tablets' central ones, if any were ever made. So no view begins under earlier ones.
+	Settings *trust.Signed `cbor:",omitempty"`
 }
 
 // NewNonce draws the nonce for one lookup.

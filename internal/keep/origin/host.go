@@ -84,6 +84,8 @@ type Host struct {
 	Forecasts ForecastSource
 	// Stock may be set by Mount.
 	Stock StockSource
+	// TabletSettings may be set by Mount.
+	TabletSettings *TabletSettings
 	// Servers is for the mounted part to fill, with the addresses of the nodes that only serve.
 	Servers atomic.Pointer[[]string]
 }

@@ -68,7 +68,7 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 		return grant, wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
 	}
 	err = s.gates.askEtcd(r.Context(), func(ctx context.Context) error {
-		if s.syncAlone(ctx, s.catalogue.Leases.Keys()...) {
+		if s.syncAlone(ctx, s.lent.TabletSettings.withKey(s.catalogue.Leases.Keys()...)...) {
 			return nil
 		}
 		return s.catalogue.Sync(ctx)
@@ -94,8 +94,12 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 	if err != nil {
 		return grant, err
 	}
+	settings, err := s.tabletSettings(r.Context())
+	if err != nil {
+		return grant, err
+	}
 	grant.Revocations = s.RevocationsAfter(ask.Revocations)
-	grant.Lease, err = originapi.SignLease(s.config.Authority, lease.Lease{Nonce: ask.Nonce, Term: term, Mark: mark})
+	grant.Lease, err = originapi.SignLease(s.config.Authority, lease.Lease{Nonce: ask.Nonce, Term: term, Mark: mark}, settings)
 	return grant, err
 }
 

@@ -205,9 +205,10 @@ func (s *service) describeChunk(r *http.Request) (title.Chunk, error) {
 	return track.Chunks[index], nil
 }
 
-// syncTitle brings up to date one title, and whether the caller is revoked. A node whose partner is away can do that with no majority.
+// syncTitle brings up to date one title, the tablets' settings, and whether the caller is revoked. A node whose
+// partner is away can do that with no majority.
 func (s *service) syncTitle(ctx context.Context, name string, caller trust.Identity) error {
-	if s.syncAlone(ctx, s.catalogue.KeyOf(name), s.catalogue.RevocationKey(caller)) {
+	if s.syncAlone(ctx, s.lent.TabletSettings.withKey(s.catalogue.KeyOf(name), s.catalogue.RevocationKey(caller))...) {
 		return nil
 	}
 	return s.catalogue.Sync(ctx)
@@ -238,8 +239,12 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, nonce string) error {
+	settings, err := s.tabletSettings(r.Context())
+	if err != nil {
+		return err
+	}
 	entry, now := s.catalogue.Title(name), time.Now()
-	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: s.catalogue.Era()}
+	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: s.catalogue.Era(), Settings: settings}
 	if lookup.State == originapi.Live {
 		lookup.Manifest = entry.Manifest
 		tracks := s.catalogue.Tracks(entry)

@@ -50,7 +50,7 @@ func (s *leasedStreet) Grant(_ context.Context, ask originapi.LeaseAsk) (grant o
 	}, 1, 1, time.Now())
 	grant.Revocations = s.revocations.Load()
 	grant.Changes, _ = wire.CBOR.Marshal(source.Whole())
-	grant.Lease, err = originapi.SignLease(s.authority, lease.Lease{Nonce: ask.Nonce, Term: time.Second, Mark: source.MarkAt(time.Now())})
+	grant.Lease, err = originapi.SignLease(s.authority, lease.Lease{Nonce: ask.Nonce, Term: time.Second, Mark: source.MarkAt(time.Now())}, nil)
 	return grant, err
 }
 

@@ -110,6 +110,18 @@ func (s deviceSettings) forTablets(host *origin.Host) trust.Signed {
 	return fleetapi.SignSettings(host.Authority, settings)
 }
 
+// settingsForViews lets the node give the tablets' settings with whatever begins a view.
+func settingsForViews(host *origin.Host) *origin.TabletSettings {
+	return origin.NewTabletSettings(keyDeviceSettings, func(value []byte) (*trust.Signed, error) {
+		var all deviceSettings
+		err := fleetapi.Unpack(value, &all)
+		if err != nil || all.TabletsAt == 0 {
+			return nil, err
+		}
+		return new(all.forTablets(host)), nil
+	})
+}
+
 // settingsDesk reads and changes them for operators.
 type settingsDesk struct {
 	*tenure

@@ -98,7 +98,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
 	n.guides = newGuides(n)
 	n.stock = &stockLists{node: n}
-	host.Stock = n.stock
+	host.Stock, host.TabletSettings = n.stock, settingsForViews(host)
 	n.route()
 	host.FromCity = n.fromCity
 	host.BeforeBackup, host.Forecasts = n.saveForBackup, &forecasts{node: n}

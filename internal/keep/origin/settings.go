@@ -1,0 +1,91 @@
+package origin
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
+
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+// TabletSettings gives each look-up and lease the tablets' central settings, as current as its titles are.
+// A nil one has none.
+type TabletSettings struct {
+	key  string
+	sign func(value []byte) (*trust.Signed, error)
+
+	reading *semaphore.Weighted
+	last    atomic.Pointer[readSettings]
+}
+
+type readSettings struct {
+	revision int64
+	signed   *trust.Signed
+}
+
+// NewTabletSettings follows a key of etcd that only commands write. Sign gives nil for a value with nothing for tablets.
+func NewTabletSettings(key string, sign func(value []byte) (*trust.Signed, error)) *TabletSettings {
+	t := &TabletSettings{key: key, sign: sign, reading: semaphore.NewWeighted(1)}
+	t.last.Store(&readSettings{})
+	return t
+}
+
+// withKey adds the settings' key to some others.
+func (t *TabletSettings) withKey(others ...string) []string {
+	if t == nil {
+		return others
+	}
+	return append(others, t.key)
+}
+
+// asOf gives settings that are no older than a revision. Callers who want the same one share a read.
+func (t *TabletSettings) asOf(ctx context.Context, etcd clientv3.KV, revision int64, options ...clientv3.OpOption) (*trust.Signed, error) {
+	last := t.last.Load()
+	if last.revision >= revision {
+		return last.signed, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, inquiryWait)
+	defer cancel()
+	err := t.reading.Acquire(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer t.reading.Release(1)
+	last = t.last.Load()
+	if last.revision >= revision {
+		return last.signed, nil
+	}
+	answer, err := etcd.Get(ctx, t.key, options...)
+	if err != nil {
+		return nil, err
+	}
+	next := &readSettings{revision: answer.Header.Revision}
+	for _, record := range answer.Kvs {
+		next.signed, err = t.sign(record.Value)
+		if err != nil {
+			return nil, err
+		}
+	}
+	t.last.Store(next)
+	return next.signed, nil
+}
+
+// tabletSettings gives them as of the mirror's revision, which each command raises.
+func (s *service) tabletSettings(ctx context.Context) (*trust.Signed, error) {
+	if s.lent.TabletSettings == nil {
+		return nil, nil
+	}
+	var options []clientv3.OpOption
+	if s.member != nil { // Its own etcd has all that the mirror has, with no majority too.
+		options = append(options, clientv3.WithSerializable())
+	}
+	signed, err := s.lent.TabletSettings.asOf(ctx, s.lent.Etcd, s.catalogue.Reached().Revision, options...)
+	if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "can't read the tablets' settings: %v", err)
+	}
+	return signed, nil
+}
