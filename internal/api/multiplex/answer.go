@@ -22,7 +22,7 @@ type answer struct {
 	bodiless        bool
 	begun, finished bool
 	unsent          frames
-	writing         atomic.Bool
+	writing, closed atomic.Bool
 	// credit is the bytes that the client has room for. credited tells of more.
 	credit   atomic.Int64
 	credited chan struct{}
@@ -110,6 +110,7 @@ func (a *answer) Finish() error {
 	for _, name := range a.header["Trailer"] {
 		trailer[name] = a.header[name]
 	}
+	a.close()
 	err := a.unsent.addValue(kindEnd, a.call, trailer)
 	if err == nil {
 		err = a.FlushError()
@@ -121,9 +122,17 @@ func (a *answer) Finish() error {
 	return err
 }
 
+// close stops counting the call as open. It comes before any frame that tells the client so.
+func (a *answer) close() {
+	if !a.closed.Swap(true) {
+		a.server.open.Add(-1)
+	}
+}
+
 func (a *answer) reset() {
+	a.close()
 	a.unsent.drop()
-	_ = sendFrame(a.server.Conn, kindReset, a.call, nil) // A failure closes the connection.
+	a.server.resets.send(a.server.Conn, a.call)
 }
 
 // SetWriteDeadline serves http.ResponseController. It can't be put off again. A write that it interrupts ends the connection.

@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-
-	"github.com/fxamacker/cbor/v2"
 )
 
 // A call is a client's side of one request, and the body of its answer.
@@ -137,7 +135,7 @@ func (c *call) hear(k kind, payload []byte) error {
 
 func (c *call) hearHead(payload []byte) error {
 	var head answerHead
-	err := cbor.Unmarshal(payload, &head)
+	err := heads.Unmarshal(payload, &head)
 	if err != nil {
 		return err
 	}
@@ -160,7 +158,7 @@ func (c *call) hearHead(payload []byte) error {
 
 func (c *call) hearEnd(payload []byte) error {
 	var trailer http.Header
-	err := cbor.Unmarshal(payload, &trailer)
+	err := heads.Unmarshal(payload, &trailer)
 	if err != nil {
 		return err
 	}

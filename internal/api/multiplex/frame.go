@@ -46,6 +46,8 @@ const (
 	inlineBytes, partsAhead = 8 << 10, 4
 	// mostCalls leaves room beside a tablet's 12 chunks for its hellos, stagings and blobs.
 	mostCalls = 32
+	// A header has at most mostNames, each with mostValues. Decoded, each takes many times its bytes in a frame.
+	mostNames, mostValues = 64, 16
 	// A server sends mostUnread of an answer unasked, which holds a usual chunk.
 	mostUnread, moreBytes = 4 << 20, 1 << 20
 )
@@ -54,6 +56,9 @@ var (
 	errProtocol = errors.New("the other end broke the protocol")
 	errReset    = errors.New("the other end abandoned the request")
 )
+
+// heads decodes what the other end sends, within those limits.
+var heads, _ = cbor.DecOptions{MaxMapPairs: mostNames, MaxArrayElements: mostValues}.DecMode() // The options are valid.
 
 type requestHead struct {
 	_              struct{} `cbor:",toarray"`

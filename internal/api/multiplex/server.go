@@ -9,8 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
-
-	"github.com/fxamacker/cbor/v2"
+	"sync/atomic"
 )
 
 // A Server answers the calls of one connection.
@@ -22,6 +21,9 @@ type Server struct {
 
 	// places has a token for each handler that is running, whether or not its call has been abandoned.
 	places chan struct{}
+	// open counts the calls that neither side has ended. It is never above the client's own count.
+	open   atomic.Int32
+	resets resets
 
 	mu       sync.Mutex
 	calls    map[uint32]*answer
@@ -73,10 +75,13 @@ func (s *Server) takeFrame(ctx context.Context, in *frameReader, p prefix) error
 	case open == nil: // It has just been answered.
 		return nil
 	case p.kind == kindReset:
+		open.close()
 		open.cancel()
 		return nil
 	case p.kind == kindMore:
 		open.grant(moreBytes)
+		return nil
+	case open.closed.Load(): // Nobody will read its body.
 		return nil
 	}
 	return open.upload.take(payload)
@@ -84,7 +89,7 @@ func (s *Server) takeFrame(ctx context.Context, in *frameReader, p prefix) error
 
 func (s *Server) begin(ctx context.Context, call uint32, payload []byte) error {
 	var head requestHead
-	err := cbor.Unmarshal(payload, &head)
+	err := heads.Unmarshal(payload, &head)
 	if err != nil {
 		return err
 	}
@@ -92,7 +97,10 @@ func (s *Server) begin(ctx context.Context, call uint32, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	s.places <- struct{}{} // A client that keeps the limit waits only for handlers whose calls it has abandoned.
+	if s.open.Add(1) > mostCalls {
+		return fmt.Errorf("%w: over %d open calls", errProtocol, mostCalls)
+	}
+	s.places <- struct{}{} // This waits only for a handler whose call has ended, and which so needs no further frame.
 	a := &answer{server: s, call: call, header: http.Header{}, bodiless: head.Method == http.MethodHead, credited: make(chan struct{}, 1)}
 	a.credit.Store(mostUnread)
 	a.ctx, a.cancel = context.WithCancel(ctx)
