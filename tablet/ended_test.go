@@ -3,11 +3,13 @@ package tablet
 import (
 	"crypto/rand"
 	"net/http"
+	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/model/viewing"
 )
 
@@ -73,4 +75,36 @@ func TestAClockThatWasWrongStaysInDoubtAfterItIsPutRight(t *testing.T) {
 		}
 		require.Equal(t, doubted, (<-claims).Clock == 0, behind)
 	}
+}
+
+func TestTheFirstReportOfAnEndedViewCountsOnATabletThatHasForgottenOthers(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	r := w.rider(withSpool(t.TempDir()), withCellular(w))
+	require.InDelta(t, 30, r.reportAfterEnds(rememberedEnds+1, 0), 1e-6)
+}
+
+func TestKnownIssueAReportAfterAThousandLaterViewsIsLost(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	counted := w.rider(withSpool(t.TempDir()), withCellular(w)).reportAfterEnds(0, rememberedEnds+1)
+	known.Bug(t, counted == 30, "%g of 30 s are counted", counted)
+}
+
+// reportAfterEnds ends a view between so many others, and gives what counts of its first report, of 30 s.
+func (r *rider) reportAfterEnds(before, after int) float64 {
+	endOthers := func(n int) {
+		for range n {
+			r.claimant.endedPassage(rand.Text())
+		}
+	}
+	endOthers(before)
+	view := path.Dir(r.w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
+	for range rememberedViews + 1 {
+		r.beginFilm()
+	}
+	endOthers(after)
+	require.Equal(r.w, http.StatusOK, r.w.call(http.MethodPut, r.address()+view, `{"shown":30,"title":"film"}`).StatusCode)
+	r.halt()
+	return r.w.paidFor(r.cfg.Spool)
 }

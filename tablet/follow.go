@@ -35,6 +35,8 @@ var ErrRouteKept = errors.New("the route is kept until an access point can tell 
 type follower struct {
 	// route is nil unless one is being followed.
 	route *Route
+	// line is the timetable's name for the route's line, once the atlas has given it.
+	line string
 	// passes lists the access points of the whole route, or else err says why it can't.
 	passes []int32
 	err    error
@@ -84,9 +86,10 @@ func (t *Tablet) Follow(ctx context.Context, route Route) ([]int32, error) {
 // trace turns the route into access points.
 func (t *Tablet) trace() {
 	f := &t.follower
-	f.passes, f.err = nil, ErrRouteKept
+	f.line, f.passes, f.err = "", nil, ErrRouteKept
 	if f.atlas != nil {
 		f.passes, f.err = f.route.passes(f.atlas)
+		f.line = f.atlas.LineName(f.route.Line, f.route.Direction, f.route.Towards)
 	}
 	f.next = 0
 	if t.radio != nil {

@@ -33,7 +33,7 @@ type savedMeter struct {
 	Passages map[string]viewing.Passage `cbor:"5,keyasint"`
 	// Unread names the meters' files that this run could not read. Its passages allow for those.
 	Unread []string `cbor:"6,keyasint,omitempty"`
-	// Ended are the IDs of the views that have ended and whose players have reported, oldest first.
+	// Ended are the IDs of the views that have ended and whose players report, oldest first.
 	Ended []string `cbor:"7,keyasint,omitempty"`
 	// Forgets is set once Ended has had to let go of a view.
 	Forgets bool `cbor:"8,keyasint,omitempty"`
@@ -89,7 +89,7 @@ func (c *claimant) recall() {
 		ids = append(ids, view.id)
 	}
 	for id, passage := range latest.Passages {
-		if passage.Shown > 0 && !slices.Contains(ids, id) { // It has ended since that save.
+		if passage.MayReport() && !slices.Contains(ids, id) { // It has ended since that save.
 			c.ended = append(c.ended, id)
 			ids = append(ids, id)
 		}
@@ -108,16 +108,19 @@ func (c *claimant) recall() {
 func (c *claimant) bindPassage(id string, v *View) {
 	c.tablet.mu.Lock()
 	defer c.tablet.mu.Unlock()
+	if c.passages[id] == nil && v.reports {
+		v.passage.Reports, c.changed = true, true
+	}
 	v.passage = cmp.Or(c.passages[id], v.passage)
 	c.passages[id] = v.passage
 }
 
-// endPassage keeps the passage of a view that ends if its player has reported, since it may do so again.
+// endPassage keeps the passage of a view that ends if its player may yet report.
 func (c *claimant) endPassage(id string) {
 	c.tablet.mu.Lock()
 	defer c.tablet.mu.Unlock()
 	passage := c.passages[id]
-	if passage == nil || passage.Shown == 0 {
+	if passage == nil || !passage.MayReport() {
 		delete(c.passages, id)
 		return
 	}

@@ -140,8 +140,8 @@ func (r *reporter) take() *experience.Report {
 		Vehicle: t.cfg.Vehicle, Line: t.cfg.Line, Version: version.Current(), Figures: map[experience.Figure]float32{},
 		Passes: r.passes, Routed: len(t.trip.Route()) > 0, Capped: t.capped, ID: r.lastID,
 	}
-	if t.follower.route != nil {
-		report.Line = cmp.Or(experience.Name(t.follower.route.Line), report.Line)
+	if f := &t.follower; f.route != nil && f.route.Line != "" {
+		report.Line = experience.Name(cmp.Or(f.line, f.route.Line))
 	}
 	for figure, value := range r.unsent {
 		if value > 0 {

@@ -123,3 +123,13 @@ func TestOnlyThisMonthsCellularCountsAndADamagedCountIsSpent(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(spool, cellularFile), []byte("torn"), 0o600))
 	require.ErrorIs(t, w.rider(options...).allowance.refusal(), ErrCellularCap)
 }
+
+func TestALineIsReportedByItsNameInTheTimetable(t *testing.T) {
+	w := newWorld(t)
+	r := w.rider().goTo(w.apOnStreet(16, w.street("N5")))
+	for _, typed := range []string{"n5", "name:N5"} {
+		_, err := r.Follow(r.limit(), Route{Line: typed})
+		require.NoError(t, err)
+		require.Equal(t, "N5", r.reported().Line)
+	}
+}

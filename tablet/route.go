@@ -42,10 +42,10 @@ type Route struct {
 }
 
 // Polyline reads an encoded polyline. Its precision is usually 5 decimal places, and sometimes 6.
-// It refuses one that seems to have heights, which on a short route it can't always tell: see PolylineOf.
+// It refuses one that can also be read with heights, as a third of all can: prefer PolylineOf.
 func Polyline(text string, precision int) (Route, error) {
-	if atlas.HasHeights(text, precision) {
-		return Route{}, errors.New(`the polyline seems to have heights, unless it is cut short: give "heights": true if it has, or false if not`)
+	if atlas.MayHaveHeights(text) {
+		return Route{}, errors.New(`the polyline can be read with heights or without: give "heights": true if it has them, or false if not`)
 	}
 	return PolylineOf(text, precision, false)
 }

@@ -24,7 +24,7 @@ func TestTheCallerSettlesWhetherAPolylineHasHeights(t *testing.T) {
 		require.InDelta(t, 4.89+0.004*float64(positions-1), route.Course[positions-1].Lon, 1e-9)
 		require.InDelta(t, 52.37, route.Course[positions-1].Lat, 1e-9)
 	}
-	for positions := 3; positions <= 6; positions++ {
+	for positions := 2; positions <= 6; positions++ {
 		_, err := read(positions, "")
 		require.ErrorContains(t, err, `"heights": true`)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/model/device"
 )
 
@@ -45,7 +46,7 @@ func parseAllowance(text string) (int64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("an allowance is none or %w, not %q", err, text)
 	}
-	return bytes, nil
+	return bytes, numeral.Check(text)
 }
 
 func allowanceText(bytes int64) string {

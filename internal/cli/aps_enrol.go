@@ -13,6 +13,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/base/geo"
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/importer"
 )
@@ -40,6 +41,7 @@ and all else that neither the list nor the flags give. A value that is as in the
 	cmd.Flags().StringVar(&site.District, "district", "", "district")
 	cmd.Flags().Float64Var(&site.StorageGB, "storage-gb", scenario.Reference().StorageGB, "the disk that it may use")
 	cmd.Flags().Float64Var(&site.BackhaulMbps, "backhaul-mbps", scenario.Reference().BackhaulMbps, "its backhaul")
+	program.MayBeThousands(cmd.Flags(), "storage-gb", "backhaul-mbps")
 	for _, ofOne := range []string{"lon", "lat", "district"} {
 		cmd.MarkFlagsMutuallyExclusive("list", ofOne)
 	}
@@ -211,7 +213,7 @@ func printTokens(ctx context.Context, client *fleetapi.Client, out io.Writer, re
 	}
 	rows := [][]string{{"ap", "token"}}
 	for _, token := range tokens {
-		rows = append(rows, []string{token.Name, token.Token})
+		rows = append(rows, []string{asText(token.Name), token.Token})
 	}
 	return csv.NewWriter(out).WriteAll(rows)
 }

@@ -3,7 +3,7 @@ package cli
 import (
 	"encoding/csv"
 	"errors"
-	"strings"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
@@ -40,11 +40,14 @@ func tokensCommand() *cobra.Command {
 		}
 		rows := [][]string{{role, "token"}}
 		for i, token := range tokens {
-			rows = append(rows, []string{names[i], string(token)})
+			rows = append(rows, []string{asText(names[i]), string(token)})
 		}
 		return csv.NewWriter(cmd.OutOrStdout()).WriteAll(rows)
 	})
 }
+
+// totalsRow matches what a spreadsheet puts under a list.
+var totalsRow = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum|count)(:.*|[ (]+\d+\)?)?$`)
 
 func readNames(path, role string) (names []string, err error) {
 	lines := map[string]int{}
@@ -53,8 +56,10 @@ func readNames(path, role string) (names []string, err error) {
 		switch {
 		case trust.CheckName(name) != nil:
 			row.Fail(0, "must be 1 to 128 bytes of text without control characters")
-		case strings.ContainsAny(name[:1], "=+-@"):
+		case formulaStart.MatchString(name):
 			row.Fail(0, "would be a formula in a spreadsheet of the tokens")
+		case totalsRow.MatchString(name):
+			row.Fail(0, "looks like a row of totals: delete it or, if it is a name, give it after the role")
 		case lines[name] != 0:
 			row.Fail(0, "is also on line %d", lines[name])
 		}

@@ -15,6 +15,7 @@ func TestAListOfTabletsGetsATokenEachOrNone(t *testing.T) {
 	d := newDesk(t, nil)
 	for complaint, lines := range map[string][]string{
 		"also on line 2": {"name", "a", "b", "a"}, "a formula": {"name", "a", "=1+1"}, "name": {"bus-1", "bus-2"}, "no names": {"name"},
+		"a row of totals": {"name,seats", "a,2", "Total,2"},
 	} {
 		_, err := d.try("credentials", "tokens", "tablet", "--list", d.write("bad.csv", lines...))
 		require.ErrorContains(t, err, complaint)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -97,6 +98,10 @@ func forecastCommand() *cobra.Command {
 		views, err := strconv.ParseFloat(args[1], 64)
 		if err != nil || math.IsNaN(views) || math.IsInf(views, 0) {
 			return fmt.Errorf("the views must be a number, not %q", args[1])
+		}
+		err = numeral.Check(args[1])
+		if err != nil {
+			return err
 		}
 		return client.SetForecasts(ctx, []fleetapi.Forecast{{Title: args[0], Views: views}})
 	})

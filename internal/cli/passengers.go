@@ -109,7 +109,7 @@ func viewingCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "viewing",
 		Short:   "Export each title's viewing time, month by month, as CSV",
-		Long:    "Viewing gives the seconds of each title that players were given. Months go by UTC. A tablet sends its share every\nfive minutes and after each view, or when it is next connected. Time on whose month its clock and the origin's\ndisagreed has rows of its own, as in 2030-01/2030-03.",
+		Long:    "Viewing gives the seconds of each title that players were given. Months go by UTC. A tablet sends its share every\nfive minutes and after each view, or when it is next connected. Time on whose month its clock and the origin's\ndisagreed has rows of its own, as in 2030-01/2030-03, in the export of the second month.",
 		Example: "  roadside viewing --month 2030-01 > january.csv",
 		Args:    cobra.NoArgs,
 	}
@@ -141,7 +141,7 @@ func checkComplete(rows []fleetapi.Viewing) error {
 func printViewing(out io.Writer, rows []fleetapi.Viewing) error {
 	records := [][]string{{"month", "title", "seconds"}}
 	for _, row := range rows {
-		records = append(records, []string{row.Month, row.Title, strconv.FormatFloat(row.Seconds, 'f', 1, 64)})
+		records = append(records, []string{row.Month, asText(row.Title), strconv.FormatFloat(row.Seconds, 'f', 1, 64)})
 	}
 	return csv.NewWriter(out).WriteAll(records)
 }

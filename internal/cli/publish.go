@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/publish/cut"
@@ -64,6 +65,7 @@ The exit status is 1 if any title was not published.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the title's name (default: that of the folder or video file)")
 	flags.Float64Var(&f.forecast, "forecast", 0, "expected views, in the same unit for all titles (default: as before, or 1)")
+	program.MayBeThousands(flags, "forecast")
 	flags.StringArrayVar(&f.shares, "share", nil, "`PLAYLIST=FRACTION` of the title's views that play a track (a ladder's rungs are added up); repeatable")
 	flags.StringVar(&f.from, "from", "", "the first `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
 	flags.StringVar(&f.until, "until", "", "the last `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")

@@ -4,6 +4,8 @@ import (
 	"math"
 	"strconv"
 	"strings"
+
+	"velmora.example/roadside.git/internal/base/numeral"
 )
 
 // Float reads a number from least to most. Its decimal mark may be a point or a comma, but must be
@@ -73,7 +75,7 @@ func (r *Row) FloatOr(column int, least, most, otherwise float64) float64 {
 
 // Int reads a whole number from least to most.
 func (r *Row) Int(column int, least, most int32) int32 {
-	if text := r.cell(column); looksGrouped(text, indexMark(text)) {
+	if text := r.cell(column); numeral.LooksGrouped(text, indexMark(text)) {
 		r.Fail(column, "is ambiguous: write whole numbers without a thousands separator")
 	}
 	value := r.Float(column, float64(least), float64(most))
@@ -89,7 +91,7 @@ func (r *Row) withDecimalPoint(column int, text string, at int) string {
 	switch {
 	case indexMark(text[at+1:]) >= 0:
 		r.Fail(column, "is not a number: write it without thousands separators")
-	case usual == 0 && mark == ',' && r.header.separator != ';' && looksGrouped(text, at):
+	case usual == 0 && mark == ',' && r.header.separator != ';' && numeral.LooksGrouped(text, at):
 		r.Stop(column, "is ambiguous: use a decimal point and no thousands separators")
 	case usual != mark && strings.Trim(text, "+-0123456789.,eE") == "": // A word with a full stop shows no decimal mark.
 		if r.header.decimalMark.CompareAndSwap(0, uint32(mark)); r.header.decimalMark.Load() != uint32(mark) {
@@ -109,15 +111,6 @@ func indexMark(text string) int {
 		}
 	}
 	return -1
-}
-
-// looksGrouped reports whether the mark at the given place could separate thousands.
-func looksGrouped(text string, at int) bool {
-	if at < 1 || len(text)-at != 4 {
-		return false
-	}
-	whole := strings.TrimLeft(text[:at], "+-")
-	return len(whole) >= 1 && len(whole) <= 3 && whole[0] != '0'
 }
 
 func plain(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+
+	"velmora.example/roadside.git/internal/base/numeral"
 )
 
 // ErrPoint is the cause when nothing in a table shows whether a number's point is decimal.
@@ -33,7 +35,7 @@ func (r *Row) notePoint(column int, text string, at int, most float64) {
 	case at < 0:
 		p.hasWhole[column].Store(true)
 	case text[at] != '.':
-	case !looksGrouped(text, at) || isAbove(text[:at]+text[at+1:], most):
+	case !numeral.LooksGrouped(text, at) || isAbove(text[:at]+text[at+1:], most):
 		p.areDecimal.Store(true)
 		p.hasDecimal[column].Store(true)
 	case p.doubt[column].Load() == nil && (!r.header.impliesPoints(column) || strings.HasSuffix(text, "0")):

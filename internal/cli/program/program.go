@@ -16,6 +16,10 @@ import (
 func New(root *cobra.Command) *cobra.Command {
 	root.SilenceUsage = true
 	root.SilenceErrors = true
+	root.SetHelpCommand(helpCommand())
+	root.InitDefaultCompletionCmd()
+	refuseUnknown(root)
+	refuseOctal(root)
 	explainArgs(root)
 	startLog := addLogFlags(root)
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {

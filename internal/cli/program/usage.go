@@ -45,3 +45,36 @@ func explainArgs(cmd *cobra.Command) {
 		explainArgs(sub)
 	}
 }
+
+// refuseUnknown has a command that only groups others fail for a word that names none. Cobra would print its help, and exit 0.
+func refuseUnknown(cmd *cobra.Command) {
+	if !cmd.Runnable() {
+		cmd.RunE = helpOnly
+	}
+	for _, sub := range cmd.Commands() {
+		refuseUnknown(sub)
+	}
+}
+
+func helpOnly(cmd *cobra.Command, args []string) error {
+	if len(args) > 0 {
+		return fmt.Errorf("unknown command %q for %q: --help lists its commands", args[0], cmd.CommandPath())
+	}
+	return cmd.Help()
+}
+
+// helpCommand is as cobra's, but fails for an unknown topic.
+func helpCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "help [command]",
+		Short: "Help about any command",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			topic, rest, err := cmd.Root().Find(args)
+			if err != nil {
+				return err
+			}
+			topic.InitDefaultHelpFlag()
+			return helpOnly(topic, rest)
+		},
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/model/device"
@@ -131,6 +132,10 @@ func parseCap(text string) (int64, error) {
 	bytes, err := device.ParseCap(text)
 	if err != nil {
 		return 0, fmt.Errorf("--cellular-cap is %w, not %q; for no cellular, leave out --origin", err, text)
+	}
+	err = numeral.Check(text)
+	if err != nil {
+		return 0, fmt.Errorf("--cellular-cap %w", err)
 	}
 	return bytes, nil
 }

@@ -27,38 +27,12 @@ func drive(r *rand.Rand, positions int, heights bool) string {
 	return string(text)
 }
 
-func TestHeightsAreToldByHowARouteTurns(t *testing.T) {
-	for positions, want := range map[int]struct{ seen, mistaken int }{6: {800, 10}, 12: {930, 2}, 30: {990, 0}, 120: {1000, 0}} {
-		r := rand.New(rand.NewPCG(1, uint64(positions)))
-		var seen, mistaken int
-		for range 1000 {
-			if HasHeights(drive(r, positions, true), UsualPrecision) {
-				seen++
-			}
-			if HasHeights(drive(r, positions, false), UsualPrecision) {
-				mistaken++
-			}
-		}
-		t.Logf("%d positions: %d of 1000 with heights seen, %d without mistaken", positions, seen, mistaken)
-		require.GreaterOrEqual(t, seen, want.seen)
-		require.LessOrEqual(t, mistaken, want.mistaken)
-	}
-}
-
-func TestARouteOfCornersHasNoHeights(t *testing.T) {
-	const routes, positions, block = 1000, 6, 135
-	r := rand.New(rand.NewPCG(1, positions))
-	refused := 0
-	for range routes {
-		text := appendNumber(appendNumber(nil, 41_15000), -8_61000)
-		for corner := range positions - 1 {
-			var step [2]int64
-			step[corner%2] = block * (1 + r.Int64N(4)) * (2*r.Int64N(2) - 1)
-			text = appendNumber(appendNumber(text, step[0]), step[1])
-		}
-		if HasHeights(string(text), UsualPrecision) {
-			refused++
+func TestNoPolylineHidesItsHeights(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	for positions := 2; positions <= 120; positions++ {
+		for range 100 {
+			require.True(t, MayHaveHeights(drive(r, positions, true)), positions)
+			require.Equal(t, positions%3 == 0, MayHaveHeights(drive(r, positions, false)), positions)
 		}
 	}
-	require.Zero(t, refused)
 }

@@ -41,27 +41,39 @@ func (a *Atlas) AddLine(line Line, course []geo.Position) int {
 // it if that is also another line's. Direction and towards may be empty, as long as what is given tells
 // which way it goes. Of the ways in one direction, the most frequent is taken.
 func (a *Atlas) OnLine(name, direction, towards string) ([]int32, error) {
+	way, err := a.findWay(name, direction, towards)
+	if err == nil && len(way.passed) == 0 {
+		return nil, fmt.Errorf("%w on the line %q", ErrNoAccessPoint, name)
+	}
+	return slices.Clone(way.passed), err
+}
+
+// LineName gives the timetable's name for the line that OnLine finds, or "" if it finds none.
+func (a *Atlas) LineName(name, direction, towards string) string {
+	way, _ := a.findWay(name, direction, towards)
+	return way.Name
+}
+
+func (a *Atlas) findWay(name, direction, towards string) (passingLine, error) {
 	if len(a.lines) == 0 {
-		return nil, errors.New("the origin has no timetable: give it one with `roadside lines`")
+		return passingLine{}, errors.New("the origin has no timetable: give it one with `roadside lines`")
 	}
 	ways := keep(a.lines, func(l passingLine) bool { return l.isCalled(name) })
 	if len(ways) == 0 {
-		return nil, fmt.Errorf("the timetable has no line %.60q", name)
+		return passingLine{}, fmt.Errorf("the timetable has no line %.60q", name)
 	}
 	matches := keep(ways, func(l passingLine) bool {
 		return (direction == "" || l.Direction == direction) && (towards == "" || strings.EqualFold(l.Towards, towards))
 	})
 	switch {
 	case len(matches) == 0:
-		return nil, fmt.Errorf("the line %q doesn't go that way: it has %s", name, listWays(ways))
+		return passingLine{}, fmt.Errorf("the line %q doesn't go that way: it has %s", name, listWays(ways))
 	case slices.ContainsFunc(matches, func(l passingLine) bool { return l.ID != matches[0].ID }):
-		return nil, fmt.Errorf(`%q stands for several lines, so put "name:" before a name or "id:" before an ID: there are %s`, name, listWays(matches))
+		return passingLine{}, fmt.Errorf(`%q stands for several lines, so put "name:" before a name or "id:" before an ID: there are %s`, name, listWays(matches))
 	case slices.ContainsFunc(matches, func(l passingLine) bool { return !l.goesWith(matches[0].Line) }):
-		return nil, fmt.Errorf("say which way the line %q goes: it has %s", name, listWays(matches))
-	case len(matches[0].passed) == 0:
-		return nil, fmt.Errorf("%w on the line %q", ErrNoAccessPoint, name)
+		return passingLine{}, fmt.Errorf("say which way the line %q goes: it has %s", name, listWays(matches))
 	}
-	return slices.Clone(matches[0].passed), nil
+	return matches[0], nil
 }
 
 func (l Line) isCalled(name string) bool {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"velmora.example/roadside.git/internal/base/geo"
 )
@@ -50,50 +49,10 @@ func decodePolyline(text string, precision, width int) ([]geo.Position, error) {
 	return course, nil
 }
 
-// HasHeights reports whether a polyline looks like one with a third number to each position. Nothing in the code says so. But roads
-// mostly go on as they went, while the wrong reading mixes the axes up, and turns sharply at every position.
-func HasHeights(text string, precision int) bool {
-	const (
-		fewestPositions = 4
-		sharp           = math.Pi / 4
-	)
+// MayHaveHeights reports whether a polyline can be read with a third number to each position. Nothing in the code says whether it should.
+func MayHaveHeights(text string) bool {
 	numbers, err := numbersIn(text)
-	if err != nil || len(numbers)%3 != 0 {
-		return false
-	}
-	if len(numbers)%2 != 0 || len(numbers) < 3*fewestPositions {
-		return len(numbers)%2 != 0
-	}
-	pairs := courseOf(numbers, 2, precision)
-	flat, withHeights := meanTurn(pairs), meanTurn(courseOf(numbers, 3, precision))
-	return flat > sharp && withHeights < flat/2 && !allCorners(pairs)
-}
-
-// allCorners reports whether a course turns by about a right angle at every position, as in a street grid.
-// The wrong reading of a road doesn't: its heading comes round every three steps, which right angles can't do.
-func allCorners(course []geo.Position) bool {
-	const slack = math.Pi / 9
-	east := math.Cos(course[0].Lat * math.Pi / 180)
-	heading := func(i int) float64 {
-		return math.Atan2(course[i].Lat-course[i-1].Lat, east*(course[i].Lon-course[i-1].Lon))
-	}
-	for i := 2; i < len(course); i++ {
-		if math.Abs(math.Remainder(heading(i)-heading(i-1), math.Pi)) < math.Pi/2-slack {
-			return false
-		}
-	}
-	return true
-}
-
-// meanTurn gives the mean change of direction from one step to the next, in radians.
-func meanTurn(course []geo.Position) float64 {
-	course = slices.Compact(slices.Clone(course))
-	heading := func(i int) float64 { return math.Atan2(course[i].Lat-course[i-1].Lat, course[i].Lon-course[i-1].Lon) }
-	var sum float64
-	for i := 2; i < len(course); i++ {
-		sum += math.Abs(math.Remainder(heading(i)-heading(i-1), 2*math.Pi))
-	}
-	return sum / float64(max(len(course)-2, 1))
+	return err == nil && len(numbers) > 0 && len(numbers)%3 == 0
 }
 
 func numbersIn(text string) (numbers []int64, err error) {

@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"velmora.example/roadside.git/internal/base/numeral"
 )
 
 // Values has settings by name. A device passes over any that it doesn't know or can't read.
@@ -95,7 +97,7 @@ func Define(name string) (Definition, error) {
 	return Definition{}, fmt.Errorf("there is no setting %.60q: the settings are %s", name, strings.Join(names, ", "))
 }
 
-// Check refuses a value that devices would pass over.
+// Check refuses a value that devices would pass over, or that people read in two ways.
 func (d Definition) Check(text string) error {
 	const mostBytes = 32
 	if len(text) > mostBytes {
@@ -105,7 +107,7 @@ func (d Definition) Check(text string) error {
 	if err != nil {
 		return fmt.Errorf("%s is %w, not %q", d.Name, err, text)
 	}
-	return nil
+	return numeral.Check(text)
 }
 
 // parseBackhaul refuses a rate at which one chunk would take most of a minute.

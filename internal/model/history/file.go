@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ type line struct {
 type Writer struct {
 	mu    sync.Mutex // keeps the lines in order of time
 	lines *jsonlines.Writer
+	file  *lossMarker
 }
 
 // Append opens a history file, and creates it if need be.
@@ -59,27 +61,34 @@ func begin(file diskFile) (*Writer, error) {
 	if _, err := fmt.Fprintf(file, "\n{\"roadside_history\":%d}\n", format); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Writer{lines: jsonlines.NewWriter(lossMarker{file})}, nil
+	marked := &lossMarker{diskFile: file}
+	return &Writer{lines: jsonlines.NewWriter(marked), file: marked}, nil
 }
 
 // lossMarker ends a file with a zero byte when a write fails, so that readers know of the loss even if
 // the process is killed before it can tell. The byte is a hole, which needs no room on a full disk.
-type lossMarker struct{ diskFile }
+type lossMarker struct {
+	diskFile
+	// unmarked is set while a loss has no mark, as on a disk that is read-only.
+	unmarked bool
+}
 
-func (m lossMarker) Write(p []byte) (int, error) {
+func (m *lossMarker) Write(p []byte) (int, error) {
 	n, err := m.diskFile.Write(p)
 	if err != nil {
-		err = errors.Join(err, m.mark())
+		slog.Error("the history loses all further records, and must not be judged", "error", err)
+		m.unmarked = true
 	}
 	return n, err
 }
 
-func (m lossMarker) mark() error {
-	info, err := m.Stat()
-	if err != nil {
-		return err
+// mark makes the mark, if one is owed and the disk takes it.
+func (m *lossMarker) mark() {
+	if !m.unmarked {
+		return
 	}
-	return m.Truncate(info.Size() + 1)
+	info, err := m.Stat()
+	m.unmarked = err != nil || m.Truncate(info.Size()+1) != nil
 }
 
 // Record is a Sink. An event with no time gets the wall clock's.
@@ -94,10 +103,16 @@ func (w *Writer) Record(e Event) {
 		l.At = float64(time.Now().UnixMicro()) / 1e6
 	}
 	w.lines.Write(l)
+	w.file.mark()
 }
 
 // Close closes the file, and gives the first error in writing it.
-func (w *Writer) Close() error { return w.lines.Close() }
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.file.mark()
+	return w.lines.Close()
+}
 
 // maxLineBytes leaves room for the longest line, which holds a whole placement.
 const maxLineBytes = 256 << 20

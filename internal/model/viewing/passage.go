@@ -35,6 +35,8 @@ type Passage struct {
 	Sound    string   `cbor:"4,keyasint,omitempty"`
 	NewSound int      `cbor:"5,keyasint,omitempty"`
 	Back     StepBack `cbor:"6,keyasint,omitzero"`
+	// Reports is set for a player that is to report, even before it has.
+	Reports bool `cbor:"7,keyasint,omitempty"`
 }
 
 // A StepBack is one that has come with another sound, or still may.
@@ -120,6 +122,9 @@ func (p *Passage) uncovered(rest Span) (seconds float64) {
 	}
 	return seconds + max(rest.To-rest.From, 0)
 }
+
+// MayReport reports whether a player may yet say what it has shown.
+func (p *Passage) MayReport() bool { return p.Reports || p.Shown > 0 }
 
 // Show takes the seconds that a player has shown in all, and returns how many of them are new.
 func (p *Passage) Show(total float64) (fresh float64) {

@@ -17,6 +17,9 @@ const (
 	monthFirst = "mdy"
 )
 
+// year2001 is the least number that counts from 1970.
+const year2001 = 1e9
+
 // layouts leaves out times without seconds: a spreadsheet has rounded them.
 var layouts = func() (all []string) {
 	zones := []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " Z07", " Z0700 MST", " MST"}
@@ -29,9 +32,10 @@ var layouts = func() (all []string) {
 }()
 
 var (
-	yearLast   = regexp.MustCompile(`^(\d\d?)[/-](\d\d?)[/-](\d{4}) `)
-	timeOfDay  = regexp.MustCompile(`^(\d\d?:\d\d.*|\d{1,6}(\.\d+)?)$`)
-	onlyNumber = regexp.MustCompile(`^[-+]?[\d.,]+([eE][-+]?\d+)?$`)
+	yearLast    = regexp.MustCompile(`^(\d\d?)[/-](\d\d?)[/-](\d{4}) `)
+	pointedDate = regexp.MustCompile(`^(\d\d?)\.(\d\d?)\.(\d{4})`)
+	timeOfDay   = regexp.MustCompile(`^(\d\d?:\d\d.*|\d{1,6}(\.\d+)?)$`)
+	onlyNumber  = regexp.MustCompile(`^[-+]?[\d.,]+([eE][-+]?\d+)?$`)
 )
 
 // clock reads the timestamps of one file, as seconds since 1970 in the local time of its first.
@@ -52,15 +56,42 @@ func (c *clock) given(row *table.Row, column int) bool {
 
 // dated reports whether a time takes its day from the date's column.
 func (c *clock) dated(row *table.Row, column int) bool {
-	return row.Has(c.date) && row.Heading(c.date) != row.Heading(column) && timeOfDay.MatchString(row.Text(column))
+	return c.hasDate(row, column) && timeOfDay.MatchString(row.Text(column))
+}
+
+func (c *clock) hasDate(row *table.Row, column int) bool {
+	return row.Has(c.date) && row.Heading(c.date) != row.Heading(column)
+}
+
+// countsFromMidnight reports a number with a unit, beside a date, that is too small to count from 1970.
+func (c *clock) countsFromMidnight(row *table.Row, column int) bool {
+	return c.hasDate(row, column) && row.SecondsInUnit(column) != 0 && onlyNumber.MatchString(row.Text(column)) && row.Number(column) < year2001
+}
+
+// readAfterMidnight lets a day's service run on into the next.
+func readAfterMidnight(row *table.Row, column int) time.Duration {
+	seconds := row.Number(column) * row.SecondsInUnit(column)
+	if seconds < 0 || seconds >= 2*daySeconds {
+		row.Stop(column, "is not a time after its date's midnight: if it counts from another start, leave out the column of dates")
+	}
+	return time.Duration(math.Round(seconds*1000)) * time.Millisecond
+}
+
+// saysUTC reports a heading such as timestamp_utc.
+func saysUTC(heading string) bool {
+	key := table.HeadingKey(heading)
+	return strings.HasSuffix(key, "utc") || strings.HasSuffix(key, "gmt")
 }
 
 func (c *clock) read(row *table.Row, column int) float64 {
 	text := row.Text(column)
 	const compactDigits = len("20270131170509")
 	whole, _, _ := strings.Cut(text, ".")
+	var afterMidnight time.Duration
 	switch {
-	case c.dated(row, column) && row.SecondsInUnit(column) == 0:
+	case c.countsFromMidnight(row, column):
+		text, afterMidnight = row.Text(c.date)+" 00:00:00", readAfterMidnight(row, column)
+	case c.dated(row, column):
 		if onlyNumber.MatchString(text) {
 			text = strings.Repeat("0", len("170509")-len(whole)) + text // A spreadsheet drops the zeros before 09:00.
 		}
@@ -71,6 +102,9 @@ func (c *clock) read(row *table.Row, column int) float64 {
 	default:
 		return c.readNumber(row, column)
 	}
+	if c.order == monthFirst { // With points, the day is otherwise first.
+		text = pointedDate.ReplaceAllString(text, "$1/$2/$3")
+	}
 	at, ok := c.parse(text)
 	if !ok {
 		at, ok = c.parse(c.rewrite(row, column, text))
@@ -79,10 +113,15 @@ func (c *clock) read(row *table.Row, column int) float64 {
 		row.Fail(column, "is not a time such as 2027-01-31 17:05:09, with a date and seconds, nor seconds since 1970")
 		return 0
 	}
+	return c.noteParsed(at.Add(afterMidnight), row.Heading(column))
+}
+
+// noteParsed is note for a time that the last layout has given.
+func (c *clock) noteParsed(at time.Time, heading string) float64 {
 	name, offset := at.Zone()
 	switch {
 	case strings.Contains(c.layout, "Z07"):
-	case !strings.Contains(c.layout, "MST"):
+	case !strings.Contains(c.layout, "MST") && !saysUTC(heading):
 		return c.note(at, zone{name: noZone})
 	case strings.HasPrefix(name, "GMT"):
 		at = at.Add(-time.Duration(offset) * time.Second) // Go reads GMT+1 as the zone, but leaves the time as if in UTC.
@@ -134,7 +173,7 @@ func (c *clock) parse(text string) (time.Time, bool) {
 
 // readNumber reads seconds from any start, or a finer count since 1970, which shows by its size.
 func (c *clock) readNumber(row *table.Row, column int) float64 {
-	const year2001, year2100 = 1e9, 4.1e9
+	const year2100 = 4.1e9
 	at := row.Number(column)
 	if strings.ContainsAny(row.Text(column), "eE") && at >= year2001 && len(row.Text(column)) < len("1.799769630E+09") {
 		row.Stop(column, "has been rounded by a spreadsheet: export the times in full")

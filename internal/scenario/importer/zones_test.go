@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // A spelling writes the times of a city that is five hours behind UTC.
@@ -81,4 +83,35 @@ func TestAbbreviationsMayChangeWithTheClocks(t *testing.T) {
 		z.note(change.Add(time.Duration(hour)*time.Hour), zone{name: "EDT"})
 	}
 	require.NoError(t, z.checkNames("gps.csv", false))
+}
+
+func TestADateAndAHeadingCountTowardsATime(t *testing.T) {
+	want := float64(time.Date(2027, 2, 1, 17, 5, 9, 0, time.UTC).Unix())
+	read := func(heading, cells, order string) (at float64, c clock, err error) {
+		path := filepath.Join(t.TempDir(), "times.csv")
+		require.NoError(t, os.WriteFile(path, []byte(heading+"\n"+cells+"\n"), 0o600))
+		c = clock{date: 1, order: order}
+		err = table.ReadFile(path, table.Columns(timeHeadings, "date?"), func(row *table.Row) { at = c.read(row, 0) })
+		return at, c, err
+	}
+	for _, c := range []struct {
+		heading, cells, order string
+		inUTC                 bool
+	}{
+		{"time", "01.02.2027 17:05:09", "", false},
+		{"time", "02.01.2027 17:05:09", monthFirst, false},
+		{"date,time", "2.1.2027,17:05:09", monthFirst, false},
+		{"date,at_s", "2027-02-01,61509", "", false},
+		{"date,at_s", "2027-01-31,147909", "", false},
+		{"date,timestamp_ms", "2027-02-01,61509000", "", false},
+		{"date,at_s", fmt.Sprintf("2027-02-01,%.0f", want), "", true},
+		{"timestamp_utc", "2027-02-01 17:05:09", "", true},
+	} {
+		at, clock, err := read(c.heading, c.cells, c.order)
+		require.NoError(t, err, c)
+		require.InDelta(t, want, at, 0, c)
+		require.Equal(t, c.inUTC, len(clock.offsets) > 0, c)
+	}
+	_, _, err := read("date,at_s", "2027-02-01,400000", "")
+	require.ErrorContains(t, err, "another start")
 }
