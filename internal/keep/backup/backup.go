@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -126,7 +127,7 @@ func (o Options) Save(ctx context.Context, client *originapi.Client, bundle *tru
 	if answer.unread > 0 {
 		saved.Notes = append(saved.Notes, fmt.Sprintf("%d of the versions were found whole by earlier runs, and wait for their turn to be read again", answer.unread))
 	}
-	lacking, err := lackingTitles(saved.Snapshot, earlier)
+	lacking, err := lackingTitles(saved.Snapshot, earlier, nil)
 	if err != nil {
 		return saved, err
 	}
@@ -207,7 +208,7 @@ func originLacks(err error) bool {
 // Choose reads the snapshot that a restore is to take: the named file of the backup, or with no name the latest.
 func Choose(dir, name string, bundle *trust.Bundle) (chosen Snapshot, err error) {
 	chosen.Name = cmp.Or(name, Latest)
-	chosen.Snapshot, err = ReadSnapshot(filepath.Join(dir, chosen.Name), bundle)
+	chosen.Snapshot, err = readSaved(dir, chosen.Name, bundle)
 	if name == "" && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged)) {
 		whole, _, _ := newest(dir, bundle) // It is only advice.
 		if whole != "" {
@@ -242,17 +243,28 @@ func Unpack(ctx context.Context, dir string, snapshot originapi.Snapshot, titles
 		return snapshot, err
 	}
 	defer savedBlobs.Close()
-	job := newCopying(sourceOf(savedTitles, savedBlobs), titles, blobs)
+	from := sourceOf(savedTitles, savedBlobs)
+	var unread atomic.Pointer[error]
+	from.lacks = func(err error) bool {
+		if blob.MayPass(err) {
+			unread.Store(&err)
+		}
+		return blob.Lost(err)
+	}
+	job := newCopying(from, titles, blobs)
 	err = job.copy(ctx, snapshot.Blobs, snapshot.Manifests)
 	if err != nil {
 		return snapshot, err
 	}
-	return catalogue.WithoutBlobs(snapshot, job.lost.blobs), job.lost.err(snapshot)
+	err = job.lost.err(snapshot)
+	if cause := unread.Load(); cause != nil {
+		err = fmt.Errorf("%w\nSome only could not be read, which may pass (%w). If it does, run the same restore again before you start the origin", err, *cause)
+	}
+	return catalogue.WithoutBlobs(snapshot, job.lost.blobs), err
 }
 
 func sourceOf(titles, blobs blob.Store) source {
 	return source{
-		lacks: blob.Lost,
 		chunk: func(ctx context.Context, c title.Chunk) ([]byte, error) {
 			return blob.ReadAll(titles.Open(ctx, c.Hash))
 		},

@@ -16,8 +16,8 @@ import (
 const (
 	// checkedName is a file with the digests of the versions that have been found whole in the backup, least recent first.
 	checkedName = "checked"
-	// DefaultReread is enough for a small backup to be read whole at every run, and adds a minute or two to a large one.
-	DefaultReread = 10e9
+	// DefaultReread is more than any backup holds, so that a run succeeds only if all of its snapshot can be restored.
+	DefaultReread = 1 << 62
 	// readBytes is what a read counts for beside its bytes.
 	readBytes = 64 << 10
 )

@@ -48,7 +48,7 @@ func numberOf(name string) int {
 // keepLatest copies the latest snapshot into keptDir, unless it is there or has nothing to give.
 func keepLatest(dir string, bundle *trust.Bundle) error {
 	path := filepath.Join(dir, Latest)
-	snapshot, err := ReadSnapshot(path, bundle)
+	snapshot, err := readSaved(dir, Latest, bundle)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
 		return nil
 	} else if err != nil {
@@ -89,7 +89,7 @@ func newest(dir string, bundle *trust.Bundle) (string, originapi.Snapshot, error
 		return "", originapi.Snapshot{}, err
 	}
 	for _, name := range names {
-		snapshot, err := ReadSnapshot(filepath.Join(dir, name), bundle)
+		snapshot, err := readSaved(dir, name, bundle)
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) {
 			return name, snapshot, err
 		}
@@ -113,15 +113,26 @@ func CheckFollows(earlier, snapshot originapi.Snapshot) error {
 	if earlier.FoundedAt != 0 && snapshot.FoundedAt != 0 && earlier.FoundedAt != snapshot.FoundedAt {
 		return errFoundedAnew
 	}
-	lacking, err := lackingTitles(snapshot, earlier)
-	if err == nil && len(lacking) > 0 {
+	lacking, err := lackingTitles(snapshot, earlier, nil)
+	if err != nil {
+		return err
+	} else if len(lacking) > 0 {
 		return fmt.Errorf("this origin has lost %s", nameTitles(lacking))
+	}
+	undone, err := catalogue.UndoneIn(snapshot.Records, earlier.Records, nil)
+	if undone.Any() {
+		return errors.New("this origin has gone back in time, and lacks changes that are in the backup's audit log")
 	}
 	return err
 }
 
 // lackingTitles names the titles of another snapshot whose version there this one has neither kept, nor replaced or purged.
-func lackingTitles(snapshot, other originapi.Snapshot) (lacking []string, err error) {
+// ReadBlob is for catalogue.UndoneIn.
+func lackingTitles(snapshot, other originapi.Snapshot, readBlob func(title.Hash) ([]byte, error)) (lacking []string, err error) {
+	undone, err := catalogue.UndoneIn(snapshot.Records, other.Records, readBlob)
+	if err != nil {
+		return nil, err
+	}
 	has, err := catalogue.TitlesIn(snapshot.Records)
 	if err != nil {
 		return nil, err
@@ -139,7 +150,8 @@ func lackingTitles(snapshot, other originapi.Snapshot) (lacking []string, err er
 		now := has.Title(before.Name)
 		// After a restore, one number may have been given to two versions.
 		otherBytes := now.Version == before.Version && now.State != originapi.Unknown && !manifests[before.Manifest]
-		if now.Version < before.Version || otherBytes {
+		neverHad := !manifests[before.Manifest] && undone.MayHavePublished(before.Name)
+		if now.Version < before.Version || otherBytes || neverHad {
 			lacking = append(lacking, before.Name)
 		}
 	}
@@ -163,10 +175,10 @@ func (s *Snapshot) compareWithOthers(dir string, bundle *trust.Bundle) error {
 	}
 	named := map[string]bool{}
 	for _, name := range append(names, Latest) {
-		other, err := ReadSnapshot(filepath.Join(dir, name), bundle)
+		other, err := readSaved(dir, name, bundle)
 		var lacking []string
 		if err == nil {
-			lacking, err = lackingTitles(s.Snapshot, other)
+			lacking, err = lackingTitles(s.Snapshot, other, nil)
 		}
 		if err != nil {
 			s.Notes = append(s.Notes, fmt.Sprintf("another snapshot can't be read: %v", err))

@@ -1,12 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,76 +22,131 @@ import (
 // prune drops all but the newest few snapshots, and then the objects that no other names. It spares a snapshot with
 // titles that the latest has lost, and gives a note for each of those.
 func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originapi.Snapshot, keep int) (notes []string, err error) {
+	unlock, err := lockReaders(f.dir, os.O_WRONLY, syscall.LOCK_EX)
+	defer unlock()
+	if errors.Is(err, errBeingRead) {
+		return []string{err.Error()}, nil
+	} else if err != nil {
+		return nil, err
+	}
 	names, err := kept(f.dir)
 	if err != nil {
 		return nil, err
 	}
-	manifests, blobs := slices.Clone(latest.Manifests), slices.Clone(latest.Blobs)
+	readBlob := func(digest title.Hash) ([]byte, error) { return blob.ReadAll(f.blobs.Open(ctx, digest)) }
+	wanted := roots{manifests: map[title.Hash]string{}}
+	wanted.add(Latest, latest)
+	var dropped []string
 	for i, name := range names {
-		snapshot, err := ReadSnapshot(filepath.Join(f.dir, name), bundle)
+		snapshot, err := readSaved(f.dir, name, bundle)
 		if err != nil {
-			return nil, fmt.Errorf("%w: delete that file, if you can do without it", err)
-		}
-		lacking, err := lackingTitles(latest, snapshot)
-		if err != nil {
-			return nil, err
-		}
-		if i >= keep && len(lacking) == 0 {
-			if err := os.Remove(filepath.Join(f.dir, name)); err != nil {
-				return nil, err
-			}
-			continue
+			return nil, fmt.Errorf("%w: %s", err, deleteAdvice)
 		}
 		if i >= keep {
+			lacking, err := lackingTitles(latest, snapshot, readBlob)
+			if err != nil {
+				return nil, err
+			} else if len(lacking) == 0 {
+				dropped = append(dropped, name)
+				continue
+			}
 			notes = append(notes, fmt.Sprintf("%s is kept until you delete it, since it holds %s, which the origin has lost", name, nameTitles(lacking)))
 		}
-		manifests = append(manifests, without(snapshot.Manifests, manifests)...)
-		blobs = append(blobs, without(snapshot.Blobs, blobs)...)
+		wanted.add(name, snapshot)
 	}
-	err = durable.SyncDir(filepath.Join(f.dir, keptDir)) // No snapshot may outlast its objects.
+	err = f.dropSnapshots(dropped)
 	if err != nil {
 		return nil, err
 	}
-	err = f.hold(ctx, manifests, blobs)
-	if err != nil {
-		return nil, err
+	for {
+		err = f.sweepAllBut(ctx, wanted)
+		if !errors.Is(err, blob.ErrStale) { // A copy that was to stay is damaged. The next round holds another.
+			return notes, err
+		}
 	}
-	return notes, errors.Join(sweep(ctx, f.titles), sweep(ctx, f.blobs))
 }
 
-// hold keeps versions and blobs from being swept while the folder is open.
-func (f folder) hold(ctx context.Context, manifests, blobs []title.Hash) error {
-	group, ctx := errgroup.WithContext(ctx)
+const deleteAdvice = "delete that file, if you can do without it"
+
+// dropSnapshots is durable, since no snapshot may outlast its objects.
+func (f folder) dropSnapshots(names []string) error {
+	for _, name := range names {
+		err := os.Remove(filepath.Join(f.dir, name))
+		if err != nil {
+			return err
+		}
+	}
+	return durable.SyncDir(filepath.Join(f.dir, keptDir))
+}
+
+// roots are the objects that some snapshots name.
+type roots struct {
+	// manifests has the first snapshot that names each.
+	manifests map[title.Hash]string
+	blobs     []title.Hash
+}
+
+func (r *roots) add(name string, snapshot originapi.Snapshot) {
+	for _, digest := range snapshot.Manifests {
+		r.manifests[digest] = cmp.Or(r.manifests[digest], name)
+	}
+	r.blobs = append(r.blobs, without(snapshot.Blobs, r.blobs)...)
+}
+
+func (f folder) sweepAllBut(ctx context.Context, wanted roots) error {
+	holds := make(chan *blob.Hold, len(wanted.manifests)+1)
+	defer func() {
+		for len(holds) > 0 {
+			(<-holds).Release()
+		}
+	}()
+	group, holding := errgroup.WithContext(ctx)
 	group.SetLimit(copiers)
-	group.Go(func() error {
-		_, err := f.blobs.Hold(ctx, blobs)
+	hold := func(store *blob.Disk, objects []title.Hash) error {
+		held, err := store.Hold(holding, objects)
+		if err == nil {
+			holds <- held
+		}
 		return err
-	})
-	for _, digest := range manifests {
-		group.Go(func() error { return f.holdVersion(ctx, digest) })
 	}
-	return group.Wait()
+	group.Go(func() error { return hold(f.blobs, wanted.blobs) })
+	for digest, name := range wanted.manifests {
+		group.Go(func() error {
+			objects, err := f.objectsOf(holding, digest)
+			if err != nil {
+				return fmt.Errorf("%s names a manifest that can't be read (%w): %s", filepath.Join(f.dir, name), err, deleteAdvice)
+			}
+			return hold(f.titles, objects)
+		})
+	}
+	err := group.Wait()
+	if err != nil {
+		return err
+	}
+	return errors.Join(sweep(ctx, f.titles), sweep(ctx, f.blobs))
 }
 
-func (f folder) holdVersion(ctx context.Context, digest title.Hash) error {
+// objectsOf gives a version's manifest and chunks. It gives none if the origin had lost the manifest before it was backed up.
+func (f folder) objectsOf(ctx context.Context, digest title.Hash) ([]title.Hash, error) {
 	err := f.titles.Surveyed(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	encoded, err := blob.ReadAll(f.titles.Open(ctx, digest))
-	if err != nil {
-		return fmt.Errorf("a snapshot that is kept names the manifest %s: %w", digest, err)
+	if errors.Is(err, blob.ErrNotFound) && !blob.MayPass(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	manifest, err := title.Decode(encoded)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	objects := []title.Hash{digest}
 	for _, track := range manifest.Tracks {
 		objects = append(objects, title.Hashes(track.Chunks)...)
 	}
-	_, err = f.titles.Hold(ctx, objects)
-	return err
+	return objects, nil
 }
 
 func sweep(ctx context.Context, store *blob.Disk) error {

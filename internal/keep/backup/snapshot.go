@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
@@ -19,6 +20,7 @@ const (
 
 var (
 	errOtherCluster = errors.New("it is the backup of a cluster with other keys")
+	errNewer        = errors.New("which is newer than this program's")
 	errDamaged      = errors.New("is damaged")
 )
 
@@ -45,20 +47,46 @@ func WriteSnapshot(path string, bundle *trust.Bundle, snapshot originapi.Snapsho
 
 // ReadSnapshot reads a snapshot's file, and checks that it is whole and of this cluster.
 func ReadSnapshot(path string, bundle *trust.Bundle) (snapshot originapi.Snapshot, err error) {
+	e, err := readEnvelope(path, bundle)
+	if err == nil {
+		err = wire.CBOR.Unmarshal(e.Snapshot, &snapshot)
+	}
+	return snapshot, err
+}
+
+// readEnvelope gives it with errNewer and errOtherCluster too.
+func readEnvelope(path string, bundle *trust.Bundle) (e envelope, err error) {
 	data, err := durable.ReadFile(path, mostSnapshotBytes)
 	if err != nil {
-		return snapshot, err
+		return e, err
 	}
-	var e envelope
 	err = wire.CBOR.Unmarshal(data, &e)
 	switch {
 	case err == nil && e.Format > format:
-		return snapshot, fmt.Errorf("%s has format %d, which is newer than this program's %d", path, e.Format, format)
+		return e, fmt.Errorf("%s has format %d, %w %d", path, e.Format, errNewer, format)
 	case err != nil || title.Sum(e.Snapshot) != e.Digest:
-		return snapshot, fmt.Errorf("%s %w", path, errDamaged)
+		return e, fmt.Errorf("%s %w", path, errDamaged)
 	case e.Cluster != bundle.Fingerprint():
-		return snapshot, fmt.Errorf("%s: %w", path, errOtherCluster)
+		return e, fmt.Errorf("%s: %w", path, errOtherCluster)
 	}
-	err = wire.CBOR.Unmarshal(e.Snapshot, &snapshot)
+	return e, nil
+}
+
+// readSaved is ReadSnapshot for a file of a backup. The digest covers neither Format nor Cluster, but the latest
+// snapshot is there twice, and its twin shows if those are damaged.
+func readSaved(dir, name string, bundle *trust.Bundle) (originapi.Snapshot, error) {
+	path := filepath.Join(dir, name)
+	snapshot, err := ReadSnapshot(path, bundle)
+	if !errors.Is(err, errNewer) && !errors.Is(err, errOtherCluster) {
+		return snapshot, err
+	}
+	doubted, _ := readEnvelope(path, bundle)
+	others, _ := kept(dir) // With none, the error stands.
+	for _, other := range append(others, Latest) {
+		twin, err := readEnvelope(filepath.Join(dir, other), bundle)
+		if err == nil && twin.Digest == doubted.Digest {
+			return snapshot, fmt.Errorf("%s %w", path, errDamaged)
+		}
+	}
 	return snapshot, err
 }

@@ -82,6 +82,14 @@ func (c *auditLog) readPart(ctx context.Context, archive Archive, part auditPart
 	if err != nil {
 		return nil, fmt.Errorf("the audit log up to %s: %w", part.Newest.Format(time.RFC3339), err)
 	}
+	actions, err = unpack(packed)
+	if err == nil {
+		c.lastPart.Store(&unpacked{blob: part.Blob, actions: actions})
+	}
+	return actions, err
+}
+
+func unpack(packed []byte) (actions []originapi.Action, err error) {
 	lines, err := gzip.NewReader(bytes.NewReader(packed))
 	if err != nil {
 		return nil, err
@@ -90,7 +98,6 @@ func (c *auditLog) readPart(ctx context.Context, archive Archive, part auditPart
 		var action originapi.Action
 		err = decoder.Decode(&action)
 		if errors.Is(err, io.EOF) {
-			c.lastPart.Store(&unpacked{blob: part.Blob, actions: actions})
 			return actions, nil
 		} else if err != nil {
 			return nil, err
