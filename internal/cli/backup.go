@@ -18,14 +18,18 @@ func backupCommand() *cobra.Command {
 		Use:   "backup DIR",
 		Short: "Copy a running origin's titles, placements and metadata to a folder",
 		Long: "Copy a running origin's titles, placements and metadata to DIR. A later backup to the same folder copies\n" +
-			"only what is new, and checks and mends the rest in turn. Every snapshot is kept, unless you give --keep.\n\n" +
+			"only what is new, and checks and mends the rest. Every snapshot is kept, unless you give --keep.\n\n" +
 			"The backup has no keys: keep a copy of origin.pem too.",
 		Args: cobra.ExactArgs(1),
 	}
 	keep := cmd.Flags().Uint16("keep", 0, "drop all but the newest `N` snapshots, and what only they hold (default: keep all)")
-	rereadGB := cmd.Flags().Uint32("reread", backup.DefaultReread/1e9, "the least `GB` to check of what DIR already holds; as much as is copied, if that is more")
+	rereadGB := cmd.Flags().Uint32("reread", 0, "check only so many `GB` of what DIR already holds, in turn, or as much as is copied if that is more (default: all)")
 	return op.operate(cmd, func(client *originapi.Client, args []string) error {
-		snapshot, err := backup.Options{Reread: int64(*rereadGB) * 1e9, Keep: int(*keep)}.Save(cmd.Context(), client, op.bundle, args[0])
+		options := backup.Options{Reread: backup.DefaultReread, Keep: int(*keep)}
+		if cmd.Flags().Changed("reread") {
+			options.Reread = int64(*rereadGB) * 1e9
+		}
+		snapshot, err := options.Save(cmd.Context(), client, op.bundle, args[0])
 		if errors.Is(err, backup.ErrIncomplete) {
 			return fmt.Errorf("at the origin, %w\nAll the rest is backed up to %s", err, args[0])
 		} else if err != nil {

@@ -69,12 +69,15 @@ func Restore(ctx context.Context, from string, to Storage, bundle *trust.Bundle)
 // then started has its titles and placements, in the era that Restore returns. With backup.ErrIncomplete, it has
 // all but the damaged objects.
 func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uint32, error) {
-	// A staged snapshot may be all that is left of a salvaged node's metadata.
-	for _, name := range []string{"member.json", "etcd", member.StagedName} {
-		if _, err := os.Stat(filepath.Join(r.Dir, name)); err == nil {
-			return 0, fmt.Errorf("%s has been used by an origin node, or prepared for one: restore into a new folder", r.Dir)
-		}
+	err := r.checkUnused()
+	if err != nil {
+		return 0, err
 	}
+	endReading, err := backup.BeginReading(ctx, from)
+	if err != nil {
+		return 0, err
+	}
+	defer endReading()
 	chosen, err := backup.Choose(from, snapshotName, r.Bundle)
 	if err != nil {
 		return 0, err
@@ -119,13 +122,37 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		r.tell(fmt.Sprintf("can't note this restore in the backup, so restore it again only on a clock that is past this one: %v", err))
 	}
 	err = r.stage(snapshot, era, identity)
-	if err == nil {
-		err = forgetAttempts(r.Dir)
+	if err != nil {
+		return era, err
+	} else if unpackErr == nil {
+		return era, forgetUnfinished(r.Dir)
 	}
-	if err == nil && unpackErr != nil {
-		err = fmt.Errorf("in the backup, %w\nAll the rest is restored in %s: start the origin, and then do as those lines say", unpackErr, r.Dir)
+	err = fmt.Errorf("in the backup, %w\nAll the rest is restored in %s: start the origin, and then do as those lines say", unpackErr, r.Dir)
+	return era, errors.Join(err, incompleteNote(r.Dir).Write(era))
+}
+
+// incompleteNote has the era of a staged restore that lacks some objects. Another restore may take its place.
+func incompleteNote(dir string) backup.EraNote {
+	return backup.EraNote(filepath.Join(dir, "restore.incomplete"))
+}
+
+func forgetUnfinished(dir string) error {
+	return errors.Join(forgetAttempts(dir), os.RemoveAll(string(incompleteNote(dir))))
+}
+
+// checkUnused returns nil if a restore may fill the folder. A staged snapshot may be all that is left of a salvaged node's metadata.
+func (r Refounding) checkUnused() error {
+	signs := []string{"member.json", "etcd"}
+	staged, err := readStaged(r.Dir, r.Bundle)
+	if err != nil || staged.Era != incompleteNote(r.Dir).Read() {
+		signs = append(signs, member.StagedName)
 	}
-	return era, err
+	for _, name := range signs {
+		if _, err := os.Stat(filepath.Join(r.Dir, name)); err == nil {
+			return fmt.Errorf("%s has been used by an origin node, or prepared for one: restore into a new folder", r.Dir)
+		}
+	}
+	return nil
 }
 
 // Salvage is Refounding.Salvage, into stores that need no TakeBucket.
@@ -307,7 +334,7 @@ func (s staged) finish(era uint32, outsideEtcd bool) error {
 		return err
 	}
 	dir := filepath.Dir(s.path)
-	return errors.Join(forgetAttempts(dir), os.Remove(s.path), durable.SyncDir(dir))
+	return errors.Join(forgetUnfinished(dir), os.Remove(s.path), durable.SyncDir(dir))
 }
 
 func (s staged) unused() error {
