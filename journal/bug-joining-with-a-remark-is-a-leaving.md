@@ -22,4 +22,4 @@ Names in the list of access points [are taken out first](bug-log-leaving-is-read
 
 ## Cost
 
-An unlisted name is still read as words if it is in lower case, begins the cell, or is itself one word for an event.
+An unlisted name was still read as words if it was in lower case, began the cell, or was itself one word for an event. [Those are now refused too](bug-unlisted-name-in-lower-case-is-an-event.md).

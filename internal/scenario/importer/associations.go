@@ -110,23 +110,6 @@ func (d *directory) withoutNames(text string) string {
 	return kept
 }
 
-// capitalised matches words that may be a name, after a preposition or a word such as "Joined".
-var capitalised = regexp.MustCompile(`(?i:\b(?:to|at|from|via|on|with) (?:AP )?|\b(?:joined|connected|associated|roamed)[ :(\[-]+)["']?(\p{Lu}[\pL\pN-]*(?: [\p{Lu}\pN][\pL\pN-]*)*)`)
-
-// checkUnlisted fails a text that is another event if some of its words are a name that the list lacks.
-// "Roam to Lost Lane" and "Connection to Quay Lost" have one form.
-func checkUnlisted(heading, text string) error {
-	for _, match := range capitalised.FindAllStringSubmatchIndex(text, -1) {
-		from, to := match[2], match[3]
-		name := text[from:to]
-		ifNamed := eventOf(heading, text[:from]+"it"+text[to:])
-		if ifNamed <= joining && ifNamed != eventOf(heading, text) && !isEventWord(name) {
-			return fmt.Errorf("%q may be a name, or say what happened: give the part that is a name with --place, or in the list of access points", name)
-		}
-	}
-	return nil
-}
-
 // firstName gives the longest listed name that a text begins with, if any.
 func (d *directory) firstName(text string) string {
 	for _, end := range slices.Backward(wordEnd.FindAllStringIndex(text, mostNameWords)) {

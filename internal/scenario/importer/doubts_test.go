@@ -24,6 +24,12 @@ func TestAnUnlistedNameThatSoundsLikeAnEventIsRefusedUntilItIsGiven(t *testing.T
 		{`Connected to AP "Bus Stop 4"`, "Bus Stop 4", joining},
 		{"Joined at Failsworth", "Failsworth", joining},
 		{"Joined Bus Stop 4", "Bus Stop 4", joining},
+		{"roam to lost lane", "lost lane", joining},
+		{"joined bus stop 4", "bus stop 4", joining},
+		{"Bus Stop 4: client associated", "Bus Stop 4", joining},
+		{"[Left Bank] connected", "Left Bank", joining},
+		{"Roam to Stop", "Stop", joining},
+		{"connection to quay lost", "quay", leaving},
 		{"Connection To Quay Lost", "Quay", leaving},
 	} {
 		_, err := read(c.text)
@@ -34,6 +40,7 @@ func TestAnUnlistedNameThatSoundsLikeAnEventIsRefusedUntilItIsGiven(t *testing.T
 	}
 	for text, want := range map[string]event{
 		"Roam to West End": joining, "Connection to Quay lost": leaving, "Disconnected from Lost Lane": leaving,
+		"connection to ap12 lost": leaving, "Client Left: connected for 5 s": leaving, "Stop: connection closed": leaving,
 		"Connection state changed to Disconnected": leaving, "Association with Bus Stop failed": otherEvent,
 	} {
 		events, err := read(text)
