@@ -1,20 +1,14 @@
 package publish
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"image"
 	"log/slog"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/disintegration/imaging"
-	_ "golang.org/x/image/webp" // for posters
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/table"
@@ -29,13 +23,6 @@ type Details struct {
 
 // detailColumns are those of the fields of Details, in their order.
 var detailColumns = table.Columns("poster?", "synopsis?", "series?", "season?", "episode?", "age|age_rating?")
-
-const (
-	// A poster is fitted into the size of a card on a dense screen, and then has about 20 kB.
-	posterWidth, posterHeight, posterQuality = 320, 480, 75
-	// maxPosterPixels is twice what a cinema's poster has at 300 dots an inch.
-	maxPosterPixels = 200e6
-)
 
 func isNone(cell string) bool { return strings.EqualFold(cell, "none") }
 
@@ -52,7 +39,7 @@ func readDetails(row *table.Row, first int, folder string, ignored []string) (d 
 		switch {
 		case cell == &d.Poster && d.hasPoster():
 			d.Poster = listedPath(folder, d.Poster)
-			err = checkPoster(d.Poster)
+			_, err = checkPoster(d.Poster)
 		case cell == &d.Synopsis && len(d.Synopsis) > title.MaxSynopsisBytes:
 			err = fmt.Errorf("it has %d bytes, and the limit is %d", len(d.Synopsis), title.MaxSynopsisBytes)
 		case cell == &d.Age && row.EndsWithin(column) && slices.Contains([]string{"", "1", "2"}, d.Age):
@@ -109,36 +96,6 @@ func (d Details) applyTo(had title.Details) (title.Details, error) {
 		badName = title.CheckName(now.Series)
 	}
 	return now, errors.Join(badSeason, badEpisode, badAge, badName)
-}
-
-func checkPoster(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	size, format, err := image.DecodeConfig(f)
-	switch {
-	case err != nil || !slices.Contains([]string{"jpeg", "png", "webp"}, format):
-		return fmt.Errorf("the poster %s is not a JPEG, PNG or WebP image", path)
-	case float64(size.Width)*float64(size.Height) > maxPosterPixels:
-		return fmt.Errorf("the poster %s has %d by %d pixels: save it smaller", path, size.Width, size.Height)
-	}
-	return nil
-}
-
-func readPoster(path string) ([]byte, error) {
-	err := checkPoster(path)
-	if err != nil {
-		return nil, err
-	}
-	picture, err := imaging.Open(path, imaging.AutoOrientation(true))
-	if err != nil {
-		return nil, fmt.Errorf("the poster %s is damaged: %w", path, err)
-	}
-	var small bytes.Buffer
-	err = imaging.Encode(&small, imaging.Fit(picture, posterWidth, posterHeight, imaging.Lanczos), imaging.JPEG, imaging.JPEGQuality(posterQuality))
-	return small.Bytes(), err
 }
 
 // currentCard gives the card that the title has, if any.
