@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,9 +15,14 @@ type airedPacket struct {
 	// at is where in the file it begins.
 	at, size       int64
 	decoded, shown float64
-	// isTimed is set if it says when it is decoded.
-	isTimed bool
+	lasts          float64
+	// isTimed is set if it says when it is decoded, and saysShown if it says when it is shown.
+	isTimed, saysShown bool
+	// isHidden is set if it is only there for the decoder.
+	isHidden bool
 }
+
+func (p airedPacket) span() span { return span{p.shown, p.shown + p.lasts} }
 
 // airing is a stream's packets, in the file's order.
 type airing struct {
@@ -30,10 +36,10 @@ type airing struct {
 func readAirings(ctx context.Context, dir string, r recording) (map[int]airing, error) {
 	airings := map[int]airing{}
 	note := func(line string) {
-		var kind, shown, decoded, at string
+		var kind, shown, decoded, lasts, at, flags string
 		var index int
 		var size int64
-		if _, err := fmt.Sscan(strings.ReplaceAll(line, ",", " "), &kind, &index, &shown, &decoded, &size, &at); err != nil {
+		if _, err := fmt.Sscan(strings.ReplaceAll(line, ",", " "), &kind, &index, &shown, &decoded, &lasts, &size, &at, &flags); err != nil {
 			return
 		}
 		packets := airings[index].packets
@@ -42,10 +48,11 @@ func readAirings(ctx context.Context, dir string, r recording) (map[int]airing, 
 			p = packets[len(packets)-1]
 		}
 		p.at, p.decoded, p.shown = int64(numberOr(at, float64(p.at))), numberOr(decoded, p.decoded), numberOr(shown, p.shown)
-		p.size, p.isTimed = size, decoded != "N/A"
+		p.size, p.isTimed, p.saysShown = size, decoded != "N/A", shown != "N/A"
+		p.lasts, p.isHidden = numberOr(lasts, 0), strings.Contains(flags, "D")
 		airings[index] = airing{kind, append(packets, p), airings[index].encrypted || strings.Contains(line, "Encryption info")}
 	}
-	entries := words("-of csv=p=0 -show_entries packet=codec_type,stream_index,pts_time,dts_time,size,pos:packet_side_data=side_data_type")
+	entries := words("-of csv=p=0 -show_entries packet=codec_type,stream_index,pts_time,dts_time,duration_time,size,pos,flags:packet_side_data=side_data_type")
 	for _, input := range r.readings() {
 		err := job{program: "ffprobe", arguments: slices.Concat(entries, input), output: note}.run(ctx, dir)
 		if err != nil {
@@ -54,6 +61,9 @@ func readAirings(ctx context.Context, dir string, r recording) (map[int]airing, 
 	}
 	return airings, nil
 }
+
+// isBlank reports a packet of subtitles that is too small for words. MP4 has one between any two cues.
+func (a airing) isBlank(p airedPacket) bool { return a.kind == "subtitle" && p.size <= 2 }
 
 func numberOr(text string, otherwise float64) float64 {
 	value, err := strconv.ParseFloat(text, 64)
@@ -82,6 +92,28 @@ func (a airing) usualStep() float64 {
 }
 
 func (a airing) goesBack() bool { return len(a.packets) > 1 && a.steps()[0] < 0 }
+
+// runsOnAt gives a stream's time at a byte of the file, if its clock is unbroken for a burst before and after.
+func (a airing) runsOnAt(at int64) (decoded float64, runsOn bool) {
+	here, _ := slices.BinarySearchFunc(a.packets, at, byPlace)
+	isUnbroken := func(direction int) bool {
+		for i := here; i > 0 && i < len(a.packets); i += direction {
+			if step := a.packets[i].decoded - a.packets[i-1].decoded; step < 0 || step > stepSlack {
+				return false
+			}
+			if math.Abs(a.packets[i].decoded-a.packets[here].decoded) > longestBurst {
+				return true
+			}
+		}
+		return false
+	}
+	if !isUnbroken(-1) || !isUnbroken(1) {
+		return 0, false
+	}
+	return a.packets[here].decoded, true
+}
+
+func byPlace(p airedPacket, at int64) int { return cmp.Compare(p.at, at) }
 
 // uneven is a step that is above telecine's three fields after two, and below a missing frame.
 const uneven = 1.75

@@ -33,7 +33,7 @@ type clock struct {
 func (c *clock) isMended() bool { return c != nil && c.closeAbove > 0 }
 
 func (c *clock) arguments() []string {
-	if c.closeAbove == 0 {
+	if !c.isMended() {
 		return words("-copyts -start_at_zero")
 	}
 	return words("-dts_delta_threshold %f", c.closeAbove)
@@ -45,11 +45,12 @@ func unsettled(r recording, what string) error {
 }
 
 // readClock tells a broadcast's jumps from its pauses. A step back is a jump. A gap is a pause if a sound plays in it, and
-// otherwise a jump if MPEG-TS marks a break there. A long one with no mark is a pause only in silent MPEG-TS.
+// otherwise a jump if MPEG-TS marks a break there. A long one with no mark is a pause only in silent MPEG-TS that marks its jumps.
 func readClock(r recording, airings map[int]airing) (c clock, err error) {
 	picture := airings[r.picture.Index].packets
 	c.usual, c.steps = airings[r.picture.Index].usualStep(), make([]float64, len(picture))
 	leastJump := math.Inf(1)
+	var marksJumps, mayBeAJump bool
 	for i := 1; i < len(picture); i++ {
 		before, after := picture[i-1], picture[i]
 		c.steps[i] = after.decoded - before.decoded
@@ -61,16 +62,29 @@ func readClock(r recording, airings map[int]airing) (c clock, err error) {
 			c.steps[i], leastJump = math.NaN(), min(leastJump, 2*jumpSeconds)
 		case gap < longestBurst || r.soundsBetween(airings, before.decoded+gap/4, after.decoded-gap/4):
 		case r.breaksBetween(before, after):
-			c.steps[i], leastJump = math.NaN(), min(leastJump, gap)
-		case gap > jumpSeconds && (r.format != "mpegts" || r.soundsBetween(airings, after.decoded, math.Inf(1))):
+			c.steps[i], leastJump, marksJumps = math.NaN(), min(leastJump, gap), true
+		case gap > jumpSeconds:
+			mayBeAJump = mayBeAJump || r.soundsBetween(airings, after.decoded, math.Inf(1))
 			err = unsettled(r, fmt.Sprintf("has a gap of %.0f s near byte %d, and nothing says whether that is a pause or a jump of its clock", gap, after.at))
 		}
+	}
+	if marksJumps && !mayBeAJump {
+		err = nil
 	}
 	if !math.IsInf(leastJump, 1) {
 		c.closeAbove = min(jumpSeconds, 0.9*leastJump)
 	}
 	goesBack := slices.ContainsFunc(r.timed(), func(s stream) bool { return airings[s.Index].goesBack() })
+	back, forward := r.loneJumps(airings)
+	if forward != "" {
+		err = unsettled(r, "has a gap in the clock of "+forward)
+	}
 	switch {
+	case back != "" && r.DropLateFrames:
+		return clock{}, nil
+	case back != "":
+		return c, fmt.Errorf("in %s, the clock goes back for %s, so sound and picture would part. "+
+			"To publish it without what comes too late, give --drop-late-frames", r.path, back)
 	case r.Pauses == closePauses:
 		return clock{closeAbove: jumpSeconds}, nil
 	case r.Pauses == keepPauses && goesBack:
@@ -81,6 +95,31 @@ func readClock(r recording, airings map[int]airing) (c clock, err error) {
 		c.closeAbove = jumpSeconds
 	}
 	return c, err
+}
+
+// loneJumps says where the picture's clock jumps while a sound's runs on, or the reverse. A splice moves them all.
+func (r recording) loneJumps(airings map[int]airing) (back, forward string) {
+	search := func(s, other stream) {
+		own := airings[s.Index].packets
+		for i := 1; i < len(own); i++ {
+			step := own[i].decoded - own[i-1].decoded
+			if step >= -stepSlack && step <= jumpSeconds {
+				continue
+			}
+			where := fmt.Sprintf("%s alone, near byte %d", s, own[i].at)
+			switch now, runsOn := airings[other.Index].runsOnAt(own[i].at); {
+			case runsOn && step < 0:
+				back = where
+			case runsOn && own[i].decoded > now+jumpSeconds:
+				forward = where
+			}
+		}
+	}
+	for _, sound := range r.sounds {
+		search(sound, r.picture)
+		search(r.picture, sound)
+	}
+	return back, forward
 }
 
 // tsPrefix is the time code before each packet of a Blu-ray's MPEG-TS, which ffprobe may count to the packet.

@@ -1,21 +1,24 @@
 package cut
 
 import (
+	"bytes"
 	"math/big"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/container"
 )
 
 // fadingSlides has 0.4 s of frames every 12 s.
 const fadingSlides = "-f lavfi -i testsrc2=s=96x54:r=25:d=30 -vf select='lt(mod(n,300),10)' -fps_mode vfr "
 
-func TestAGapWithNoMarkIsAPause(t *testing.T) {
+func TestAGapWithNoMarkInASilentBroadcastMayBeAPauseOrAJump(t *testing.T) {
 	t.Parallel()
-	seconds, err := lengthOf(t, "a.ts", contentOf(t, made(t, fadingSlides+"a.ts")), Options{})
-	require.NoError(t, err)
-	require.InDelta(t, 24.4, seconds, 0.03)
+	requireSettled(t, "a.ts", contentOf(t, made(t, fadingSlides+"a.ts")), "--pauses keep", Options{Pauses: keepPauses}, 24.4, 0.03)
+	jump := made(t, shortFilm+"-an -vf setpts=PTS+gte(T\\,1)*60/TB -fps_mode passthrough -c:v libx264 -bf 0 a.ts")
+	requireSettled(t, "a.ts", contentOf(t, jump), "--pauses close", Options{Pauses: closePauses}, 3, 0.1)
 }
 
 func TestAGapWithAMarkIsAJump(t *testing.T) {
@@ -77,4 +80,23 @@ func TestOnlyJitterMaySetAClockBack(t *testing.T) {
 		require.Equal(t, c.back, checkLateFrames(recording{}, line) != nil, name)
 		require.NoError(t, checkLateFrames(recording{Options: Options{DropLateFrames: true}}, line), name)
 	}
+}
+
+func TestABroadcastIsRefusedIfOneStreamsClockJumpsAlone(t *testing.T) {
+	t.Parallel()
+	const picturePID, soundPID = 0, 1 // their low bytes
+	whole := contentOf(t, made(t, "-f lavfi -i testsrc2=s=96x54:d=8 -f lavfi -i sine=d=8 -output_ts_offset 100 a.ts"))
+	jumped := func(pid byte, seconds float64) []byte {
+		var file bytes.Buffer
+		require.NoError(t, container.RetimeTS(&file, bytes.NewReader(whole), func(at int64, _ float64) float64 {
+			if whole[at+2] != pid || int(at) < len(whole)/2 {
+				return 0
+			}
+			return seconds
+		}))
+		return file.Bytes()
+	}
+	requireSettled(t, "a.ts", jumped(picturePID, -2), "--drop-late-frames", Options{DropLateFrames: true}, 8, 0.1)
+	requireSettled(t, "a.ts", jumped(soundPID, -12), "--drop-late-frames", Options{DropLateFrames: true}, 8, 0.1)
+	requireSettled(t, "a.ts", jumped(soundPID, 30), "--pauses close", Options{Pauses: closePauses}, 8, 0.1)
 }

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,6 +37,43 @@ var (
 	hdrTransfers  = []string{"smpte2084", "arib-std-b67"}
 )
 
+// alphaDecoders keep the transparency that ffmpeg's own decoders drop.
+var alphaDecoders = map[string]string{"vp8": "libvpx", "vp9": "libvpx-vp9"}
+
+// blendable gives the filter that a picture needs before the scale filter can put it on black, if any.
+func (s stream) blendable() []string {
+	if strings.HasPrefix(s.PixelFormat, "yuva") && strings.Contains(s.PixelFormat, "p12") {
+		return []string{"format=yuva444p10le"}
+	}
+	return nil
+}
+
+// declaredColour reads the container's word alone. A decoder puts the picture's own in its place, even if that is "unknown".
+func declaredColour(ctx context.Context, dir string, r recording) (colour, error) {
+	if !slices.Contains([]string{mp4Format, matroskaFormat, "mxf"}, r.format) {
+		return colour{}, nil
+	}
+	d, err := describe(ctx, dir, append(words("-nofind_stream_info"), r.source()...))
+	if err != nil || r.picture.Index >= len(d.Streams) {
+		return colour{}, err
+	}
+	s := d.Streams[r.picture.Index]
+	return colour{matrix: s.Matrix, primaries: s.Primaries, transfer: s.Transfer}, nil
+}
+
+func isUnsaid(name string) bool { return name == "" || name == "unknown" || name == "reserved" }
+
+// or fills in what a frame leaves unsaid with what its container says.
+func (c colour) or(declared colour) colour {
+	either := func(own, other string) string {
+		if isUnsaid(own) {
+			return other
+		}
+		return own
+	}
+	return colour{c.fullRange, either(c.matrix, declared.matrix), either(c.primaries, declared.primaries), either(c.transfer, declared.transfer)}
+}
+
 // asShown fills in what a file leaves unsaid, as desktop players do, and drops what they ignore.
 func (c colour) asShown(s shape) colour {
 	const hdWidth, sdHeight = 1280, 576
@@ -51,10 +89,9 @@ func (c colour) asShown(s shape) colour {
 	default:
 		c.matrix = "smpte170m"
 	}
-	unsaid := c.primaries == "unknown" || c.primaries == ""
 	switch {
 	case slices.Contains(widePrimaries, c.primaries):
-	case unsaid && strings.HasPrefix(c.matrix, "bt2020"):
+	case isUnsaid(c.primaries) && strings.HasPrefix(c.matrix, "bt2020"):
 		c.primaries = "bt2020"
 	default:
 		c.primaries = "bt709"

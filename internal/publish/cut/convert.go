@@ -20,10 +20,14 @@ const (
 	// frames as may be out of order.
 	edgeFrames = decoderThreads + 16
 	// fineClock keeps frames' own times, which ffmpeg would round to the rate in the header.
-	fineClock = "1:90000"
+	fineClock, fineTicks = "1:90000", 90000
 	// stereo mixes any channels down as loud as players do, and limits the peaks that would then clip. Scaling
 	// the mix so that none can, as ffmpeg would, leaves a film in 5.1 about 8 dB quieter than one in stereo.
-	stereo = "aresample=48000:async=1,aformat=sample_fmts=dbl:channel_layouts=stereo,alimiter=attack=1:level=0"
+	stereo = onItsClock + ",aformat=sample_fmts=dbl:channel_layouts=stereo,alimiter=attack=1:level=0"
+	// onItsClock adds silence or drops samples where a sound strays from its timestamps.
+	onItsClock = "aresample=48000:async=1"
+	lossless   = "-c:a flac -sample_fmt s16"
+	bare       = "-map_metadata -1 -map_chapters -1"
 )
 
 // x264 gives the same bytes at each run, on any processor, so that publishing again mends a lost chunk. With several
@@ -38,71 +42,80 @@ func h264(quality, maxBitRate, bufferBits float64) []string {
 		"-force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0 %s", quality, maxBitRate, bufferBits, chunkSeconds, bt709Tags)...)
 }
 
-func subtitlesFile(s stream) string { return fmt.Sprintf("subtitles-%d.vtt", s.Index) }
-
 func soundFile(s stream) string { return fmt.Sprintf("sound-%d.mka", s.Index) }
 
-// convert decodes the recording into a file for each stream, all on a clock that starts at
+// convert decodes the recording into a file for the picture and each sound, all on a clock that starts at
 // 0. The picture is then the top rung's, at a steady rate to the very end.
 // The sound is lossless, and is padded later: ffmpeg learns that a stream has ended only at the end
 // of its file, by when it has written the chunks that needed the silence.
-func convert(ctx context.Context, dir string, r recording, t timeline, advance func(int64)) error {
-	const bare = "-map_metadata -1 -map_chapters -1"
-	coding := "rawvideo"
-	if r.picture.Captions != 0 { // They travel inside H.264's frames.
-		coding = "libx264 -preset ultrafast -qp 0"
-	}
+// It gives the times, on that clock, from the first of the recording's frames to the last.
+func convert(ctx context.Context, dir string, r recording, t timeline, advance func(int64)) (span, error) {
 	arguments := slices.Concat(
 		words("-nostdin -nostats -progress pipe:2 -stats_period 30 -threads %d -filter_threads %d", decoderThreads, filterThreads), r.input(),
 		words("-map 0:%d %s -disposition 0 -vf %s", r.picture.Index, bare, pictureFilters(r, t)),
-		words("-fps_mode passthrough -enc_time_base %s -c:v %s -f nut pipe:1", fineClock, coding))
+		words("-fps_mode passthrough -enc_time_base %s -c:v rawvideo -f nut pipe:1", fineClock))
 	for _, s := range r.sounds {
 		// These filters keep no state, since they start again whenever a broadcast changes its channels.
-		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,%s", t.start, stereo)
-		arguments = append(arguments, words("%s %s -af %s -c:a flac -sample_fmt s16 %s", r.mapOf(s), bare, filters, soundFile(s))...)
+		mix := stereo
+		if r.isPartOfASound(s) {
+			mix = onItsClock + "," + s.unlabelled()
+		}
+		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,%s", t.start, mix)
+		arguments = append(arguments, words("%s %s -af %s %s %s", r.mapOf(s), bare, filters, lossless, soundFile(s))...)
 	}
-	for _, s := range r.subtitles {
-		arguments = append(arguments, words("%s %s -c:s webvtt %s", r.mapOf(s), bare, subtitlesFile(s))...)
+	if t.captionBytes > 0 {
+		arguments = append(arguments, r.carryCaptions()...)
 	}
 	var j judge
-	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear, overruns: r.overruns()}.into(ctx, dir, encode(r, t, advance))
+	encoded := noSpan
+	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear, overruns: r.overruns()}.into(ctx, dir, encode(r, t, &encoded, advance))
 	for _, err := range []error{encodeErr, decodeErr} {
 		if err != nil && !Refused(err) {
-			return err
+			return encoded, err
 		}
 	}
 	err := cmp.Or(j.verdict(r, r.capture || t.ragged), decodeErr, encodeErr)
 	if err == nil && j.frames != len(t.source) {
-		return errReadingsDiffer
+		return encoded, errReadingsDiffer
 	}
-	return err
+	return encoded, err
 }
 
 // pictureFilters make each frame as a player shows it, on one canvas. They keep no state, since they start
 // again whenever the frames change their size.
 func pictureFilters(r recording, t timeline) string {
-	filters := []string{"metadata=mode=add:key=" + frameMark + ":value=1,metadata=mode=print:key=" + frameMark}
+	filters := []string{markFrames}
 	if r.picture.Disposition.Cover != 0 { // it has no time
 		filters = append(filters, "setpts=0")
 	}
 	turn := r.aperture.turn
 	on := turn.turn(canvasFor(t.source, t.start+t.seconds()))
-	return strings.Join(slices.Concat(filters, t.whole(), r.aperture.filters(), turn.filters(), []string{colourFilters(t.source, on)}), ",")
+	return strings.Join(slices.Concat(filters, t.whole(), r.aperture.filters(), turn.filters(), r.picture.blendable(), []string{colourFilters(t.source, on)}), ",")
 }
 
 // encode gives the job that makes the top rung of those frames. It is a program of its own, so that its
-// filters, which keep the time, never start again.
-func encode(r recording, t timeline, advance func(int64)) job {
+// filters, which keep the time, never start again. It widens given by the time of each frame that it gets.
+func encode(r recording, t timeline, given *span, advance func(int64)) job {
 	clock := fmt.Sprintf("setpts=PTS-%f/TB", t.start)
 	if r.picture.Disposition.Cover != 0 { // it has no duration
 		clock = "loop=-1:1,setpts=N/TB"
 	}
-	return ffmpeg(advance, words("-copyts -f nut -i pipe:0 -vf %s,%s -frames:v %d", clock, t.steady(), t.frames),
+	encoder := ffmpeg(advance, words("-copyts -f nut -i pipe:0 -vf %s,%s,%s -frames:v %d", clock, markFrames, t.steady(), t.frames),
 		h264(topQuality, topBitRate, topBitRate), words(pictureFile))
+	encoder.log = func(_, message string) {
+		var number, ticks int64
+		if _, err := fmt.Sscanf(message, "frame:%d pts:%d", &number, &ticks); err == nil {
+			at := float64(ticks) / fineTicks
+			*given = given.with(span{at, at})
+		}
+	}
+	return encoder
 }
 
 // frameMark is what ffmpeg logs for each frame, which places its complaints among the frames.
 const frameMark = "roadside.frame"
+
+const markFrames = "metadata=mode=add:key=" + frameMark + ":value=1,metadata=mode=print:key=" + frameMark
 
 // judge tells damage from the ragged ends of a recording.
 type judge struct {

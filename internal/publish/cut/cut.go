@@ -3,12 +3,14 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"velmora.example/roadside.git/internal/media/container"
 )
@@ -37,14 +39,25 @@ func Video(ctx context.Context, video, out string, format container.Format, opti
 
 	r, t, err := prepare(ctx, dir, video, options, advance)
 	if err != nil {
-		return blame(video, err)
+		return cmp.Or(checkRoom(dir), blame(video, err))
 	}
 	p := packer{dir: dir, recording: r, timeline: t, format: format, rungs: ladder(), advance: advance}
 	if err := p.pack(ctx); err != nil {
-		return fmt.Errorf("cutting %s: %w", video, err)
+		return cmp.Or(checkRoom(dir), fmt.Errorf("cutting %s: %w", video, err))
 	}
 	return os.Rename(filepath.Join(dir, packageFolder), out)
 }
+
+// checkRoom tells whether a failure may come of a full disk. ffmpeg leaves some files empty or cut short without a word.
+func checkRoom(dir string) error {
+	err := os.WriteFile(filepath.Join(dir, "room"), make([]byte, 1<<20), 0o600)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fullDisk(dir)
+	}
+	return nil
+}
+
+func fullDisk(dir string) error { return fmt.Errorf("the disk under %s is full", dir) }
 
 // blame names the video in an error that is its fault.
 func blame(video string, err error) error {
@@ -74,7 +87,35 @@ func prepare(ctx context.Context, dir, video string, options Options, advance fu
 	if err != nil {
 		return r, t, err
 	}
-	err = convert(ctx, dir, r, t, advance)
-	r.sounds = slices.DeleteFunc(r.sounds, func(s stream) bool { return t.silent[s.Index] })
-	return r, t, err
+	encoded, err := convert(ctx, dir, r, t, advance)
+	if err == nil {
+		err = checkNoHoles(ctx, dir, r)
+	}
+	if err == nil {
+		t.texts, err = readTexts(ctx, dir, r, t)
+	}
+	if err != nil {
+		return r, t, err
+	}
+	r.sounds = slices.DeleteFunc(r.sounds, func(s stream) bool { return t.silent[s.Index] && !r.isPartOfASound(s) })
+	if err := checkAccounts(ctx, dir, r, t, encoded); err != nil {
+		return r, t, err
+	}
+	for _, sound := range r.splitSounds {
+		if err := sound.join(ctx, dir, t.seconds()); err != nil {
+			return r, t, err
+		}
+		r.sounds = without(r.sounds, sound.tracks[1:])
+	}
+	return r, t, nil
+}
+
+// readTexts gives the subtitles, and then the captions.
+func readTexts(ctx context.Context, dir string, r recording, t timeline) ([]text, error) {
+	subtitles, err := readSubtitles(ctx, dir, r, t)
+	if err != nil || t.captionBytes == 0 {
+		return subtitles, err
+	}
+	captions, err := readCaptions(ctx, dir, r, t)
+	return append(subtitles, captions...), err
 }

@@ -82,20 +82,22 @@ func oggPage(b []byte) (name string, head, body int64) {
 	return map[byte]string{first: "first", last: "last"}[b[flagsAt]&(first|last)], int64(lacesAt + len(laces)), body
 }
 
+const asfHeadBytes = 24
+
 // asfObject names a WMV's header, data and indexes by how their GUIDs begin.
 func asfObject(b []byte) (name string, head, body int64) {
-	const headBytes, emptyData = 24, 50
+	const emptyData = 50
 	name, size := string(b[:4]), int64(binary.LittleEndian.Uint64(b[16:]))
 	switch name {
 	case "\x36\x26\xb2\x75":
 		if size <= emptyData {
-			return name, headBytes, toTheEnd
+			return name, asfHeadBytes, toTheEnd
 		}
 	case "\x30\x26\xb2\x75", "\x90\x08\x00\x33", "\xd3\x29\xe2\xd6", "\xf8\x03\xb1\xfe", "\xd0\x3f\xb7\x3c":
 	default:
 		return "", 0, 0
 	}
-	return name, headBytes, size - headBytes
+	return name, asfHeadBytes, size - asfHeadBytes
 }
 
 // mxfTriplet reads a key and a length (SMPTE 336).
@@ -213,6 +215,9 @@ const smallTag = 512
 
 // findExtent goes by the container's units if it can follow them, and otherwise by the packets that ffmpeg has read.
 func findExtent(file *io.SectionReader, r recording, airings map[int]airing, filled int64) (e extent, err error) {
+	if lastStartCode, isBare := lastStartCodes[r.format]; isBare {
+		return bareExtent(file, lastStartCode)
+	}
 	const indexBytes = 8 // for a packet
 	var from, lastEnd, packets int64 = math.MaxInt64, 0, 0
 	for _, a := range airings {
@@ -273,9 +278,14 @@ func checkExtent(r *recording, airings map[int]airing) (stop int64, err error) {
 	case e.unfinished != "" && !r.Capture:
 		return 0, cutShort(e.unfinished)
 	case hasTail:
-		return e.end, nil
+		stop = e.end
 	}
-	return 0, nil
+	if check := innerChecks[r.format]; check != nil {
+		if err := check(file, min(e.end, filled)); err != nil {
+			return 0, err
+		}
+	}
+	return stop, nil
 }
 
 // cutShort is the error of a file that may be half copied, or may be a capture.

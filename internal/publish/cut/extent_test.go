@@ -124,3 +124,12 @@ func TestATinyBroadcastIsRead(t *testing.T) {
 	_, err := lengthOf(t, "a.ts", contentOf(t, slides), Options{})
 	require.NoError(t, err)
 }
+
+func TestAVideoThatFollowsABareStreamIsRefused(t *testing.T) {
+	t.Parallel()
+	bare := contentOf(t, made(t, shortFilm+"-an -t 1 a.h264"))
+	for _, name := range []string{"a.mp4", "a.mkv", "a.webm", "a.avi"} {
+		joined := slices.Concat(bare, contentOf(t, made(t, shortFilm+"-t 0.2 "+name)))
+		requireSettled(t, "a.h264", joined, "--ignore-trailing-bytes", Options{IgnoreTrailingBytes: true}, 1, 0.1)
+	}
+}

@@ -24,6 +24,8 @@ type job struct {
 	arguments []string
 	output    func(line string)
 	log       func(level, message string)
+	// bytes takes an output that is no text. It may stop reading early.
+	bytes func(io.Reader)
 	// stdin and stdout, if set, are the ends of a pipe between two jobs.
 	stdin, stdout *os.File
 	// overruns is set if the input ends at a segment that isn't there, which is then no error.
@@ -72,6 +74,9 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 	outputRead := make(chan struct{})
 	go func() {
 		defer close(outputRead)
+		if j.bytes != nil {
+			j.bytes(stdout)
+		}
 		eachLine(stdout, quiet, j.output)
 	}()
 	var lastError string
@@ -102,7 +107,7 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case diskFull: // it may exit with 0 all the same
-		return fmt.Errorf("the disk under %s is full", dir)
+		return fullDisk(dir)
 	case err == nil && readErr != nil:
 		return readErr
 	case err != nil && lastError != "":

@@ -23,7 +23,10 @@ type frameLog struct {
 	// format is the last frame's pixel format.
 	format string
 	// colours lets the frames of a long film share a few values.
-	colours map[colour]*colour
+	colours  map[colour]*colour
+	declared colour
+	// captionBytes counts those of the closed captions in all frames.
+	captionBytes int
 }
 
 // showFrames gives the filter that a frameLog listens to.
@@ -34,6 +37,7 @@ func showFrames(withSums bool) string {
 var (
 	fieldOrders = map[string]fieldOrder{"T": topFirst, "B": bottomFirst}
 	frameLine   = regexp.MustCompile(`^n: *\d+ pts: *(\S+) .* fmt:(\S+) .*sar:(\S+) s:(\d+)x(\d+) i:(\w)(?:.* checksum:(\w+))?`)
+	captionLine = regexp.MustCompile(`(?i)side data - .*closed captions\D*(\d+) bytes`)
 	colourLine  = regexp.MustCompile(`^color_range:(\S+) color_space:(\S+) color_primaries:(\S+) color_trc:(\S+)`)
 )
 
@@ -46,6 +50,10 @@ func (l *frameLog) hear(_, message string) {
 		l.frames = append(l.frames, frame{at: micros / 1e6, order: fieldOrders[parts[6]], shape: shape{width, height, fraction(parts[3])}, sum: strings.Clone(parts[7])})
 		l.setColour(colour{})
 	}
+	if parts := captionLine.FindStringSubmatch(message); parts != nil {
+		size, _ := strconv.Atoi(parts[1])
+		l.captionBytes += size
+	}
 	if parts := colourLine.FindStringSubmatch(message); parts != nil && len(l.frames) > 0 {
 		l.setColour(colour{fullRange: parts[1] == "pc", matrix: parts[2], primaries: parts[3], transfer: parts[4]})
 	}
@@ -54,7 +62,7 @@ func (l *frameLog) hear(_, message string) {
 func (l *frameLog) setColour(tagged colour) {
 	last := &l.frames[len(l.frames)-1]
 	tagged.fullRange = tagged.fullRange || strings.HasPrefix(l.format, "yuvj")
-	c := tagged.asShown(last.shape)
+	c := tagged.or(l.declared).asShown(last.shape)
 	if l.colours[c] == nil {
 		l.colours[c] = &c
 	}

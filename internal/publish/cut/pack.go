@@ -183,7 +183,11 @@ func (p packer) soundOf(r *rung) []string {
 
 // aac encodes a sound, with silence wherever the timeline has none.
 func (p packer) aac(sound int, bitRate float64) []string {
-	return words("-map %d:a -af aresample=async=1:first_pts=0,apad,atrim=end=%f -c:a aac -b:a %.0f", 1+sound, p.seconds(), bitRate)
+	return words("-map %d:a -af %s -c:a aac -b:a %.0f", 1+sound, padTo(p.seconds()), bitRate)
+}
+
+func padTo(seconds float64) string {
+	return fmt.Sprintf("aresample=async=1:first_pts=0,apad,atrim=end=%f", seconds)
 }
 
 // mp4Options put the clock into the fragments, since players differ on edit lists.
@@ -209,6 +213,7 @@ type measurement struct {
 
 func (p packer) path(name string) string { return filepath.Join(p.dir, packageFolder, name) }
 
+// measure refuses a playlist that is not as long as the film.
 func (p packer) measure(name string) (m measurement, err error) {
 	text, err := os.ReadFile(p.path(name + ".m3u8"))
 	if err != nil {
@@ -217,6 +222,9 @@ func (p packer) measure(name string) (m measurement, err error) {
 	playlist, err := hls.Parse(name+".m3u8", text)
 	if err != nil {
 		return m, err
+	}
+	if math.Abs(playlist.Duration.Seconds()-p.seconds()) > stepSlack {
+		return m, fmt.Errorf("ffmpeg has made %.1f s of %s.m3u8, and the film has %.1f s", playlist.Duration.Seconds(), name, p.seconds())
 	}
 	for _, s := range playlist.Segments {
 		info, err := os.Stat(p.path(s.Path))

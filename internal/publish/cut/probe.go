@@ -22,6 +22,17 @@ type recording struct {
 	aperture  aperture
 	sounds    []stream
 	subtitles []stream
+	// splitSounds says which of the sounds are channels of one.
+	splitSounds []splitSound
+	// airings has the packets of every stream, by index.
+	airings map[int]airing
+	// declared is what the container says of the picture's colours.
+	declared colour
+	// edits has an MP4's edit lists, by index, and editing the option by which ffmpeg reads them, if any.
+	edits   map[int]editList
+	editing string
+	// needsOwnEditing is set if ffmpeg, left to itself, would not follow them.
+	needsOwnEditing bool
 	// capture is set if the file doesn't record its length, so it may begin and end anywhere.
 	capture bool
 	// open is set if nothing but that length says where it ends.
@@ -43,7 +54,7 @@ type recording struct {
 	// reelFrames has the frames of a list's files, if they all record their lengths. Its clock then
 	// goes back only for the frames that lead up to the start of a trimmed one.
 	reelFrames frameSet
-	// leadIn is how many seconds of those frames the first file has.
+	// leadIn is how many seconds of those frames the first file has, or an MP4 that ffmpeg doesn't trim itself.
 	leadIn float64
 }
 
@@ -69,6 +80,7 @@ type stream struct {
 	Transfer    string `json:"color_transfer"`
 	Level       int    `json:"level"`
 	Channels    int    `json:"channels"`
+	Layout      string `json:"channel_layout"`
 	SampleRate  string `json:"sample_rate"`
 	TimeBase    string `json:"time_base"`
 	StartTime   string `json:"start_time"`
@@ -76,7 +88,6 @@ type stream struct {
 	Frames      string `json:"nb_frames"`
 	BaseRate    string `json:"r_frame_rate"`
 	MeanRate    string `json:"avg_frame_rate"`
-	Captions    int    `json:"closed_captions"`
 	SideData    []struct {
 		Matrix             string `json:"displaymatrix"`
 		DolbyVisionProfile int    `json:"dv_profile"`
@@ -96,6 +107,7 @@ type stream struct {
 		Title    string `json:"title"`
 		Name     string `json:"name"`
 		ID       string `json:"id"`
+		Alpha    string `json:"alpha_mode"`
 	} `json:"tags"`
 	// Header is a checksum of what a decoder is set up with.
 	Header string `json:"extradata_hash"`
@@ -176,6 +188,8 @@ func (r recording) source() (arguments []string) {
 		arguments = words("-f mpegts")
 	case "dash":
 		arguments = words("-allowed_extensions %s", dashExtensions)
+	case mp4Format:
+		arguments = strings.Fields(r.editing)
 	}
 	if r.stop == 0 {
 		return append(arguments, input(r.path)...)
@@ -188,14 +202,18 @@ func (r recording) input() (arguments []string) {
 	if r.aperture.turn != (orientation{}) {
 		arguments = words("-noautorotate")
 	}
-	if r.clock != nil {
-		arguments = append(arguments, r.clock.arguments()...)
+	if decoder := alphaDecoders[r.picture.Codec]; decoder != "" && r.picture.Tags.Alpha == "1" {
+		arguments = append(arguments, words("-c:%d %s", r.picture.Index, decoder)...)
 	}
-	arguments = append(arguments, r.source()...)
+	return r.forEachStream(slices.Concat(arguments, r.clock.arguments(), r.source()))
+}
+
+// forEachStream repeats an input as mapOf needs it.
+func (r recording) forEachStream(input []string) []string {
 	if r.format == "dash" {
-		return slices.Repeat(arguments, len(r.kept()))
+		return slices.Repeat(input, len(r.kept()))
 	}
-	return arguments
+	return input
 }
 
 // mapOf selects a stream that is kept. ffmpeg ends all streams of DASH with the first that ends, so each has its own input.
@@ -299,7 +317,14 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 		d, airings, err = r.read(ctx, dir)
 	}
 	if err == nil {
+		r.airings = airings
 		err = r.chooseStreams(ctx, dir, d, airings)
+	}
+	if err == nil && r.format == mp4Format {
+		err = r.followEdits(ctx, dir, d)
+	}
+	if err == nil {
+		r.declared, err = declaredColour(ctx, dir, r)
 	}
 	if err != nil {
 		return r, err

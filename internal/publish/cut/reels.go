@@ -99,6 +99,9 @@ func (r recording) differenceFrom(list recording, known map[int]stream) string {
 	if r.aperture != list.aperture {
 		return "a turn or a crop that would be lost"
 	}
+	if r.needsOwnEditing {
+		return "a trim that would put it out of step"
+	}
 	for _, s := range r.kept() {
 		first, found := known[s.Index]
 		if !found || first.Kind != s.Kind {

@@ -46,7 +46,6 @@ func splicedParts(r recording, airings map[int]airing, c clock) (all splices) {
 
 // of gives the part that a packet belongs to. Near a splice the streams are mingled, so its place alone doesn't tell.
 func (all splices) of(at int64, decoded float64) int {
-	byPlace := func(p airedPacket, at int64) int { return cmp.Compare(p.at, at) }
 	next, _ := slices.BinarySearchFunc(all, at+1, func(p part, at int64) int { return byPlace(p.picture[0], at) })
 	own := max(next-1, 0)
 	picture := all[own].picture
@@ -107,6 +106,7 @@ func rejoin(ctx context.Context, dir string, r recording, frames int) (copied re
 	if err != nil {
 		return copied, t, false, err
 	}
+	r.Pauses = keepPauses // The gaps that are left have been found to be pauses.
 	copied, err = probe(ctx, dir, path, r.Options)
 	if err == nil {
 		t, err = survey(ctx, dir, copied)

@@ -1,56 +1,90 @@
 package cut
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
-	"regexp"
-	"strconv"
+	"slices"
 	"strings"
 )
 
 // subtitlesSeconds makes a chunk of a few kilobytes, so that a film has few to fetch.
 const subtitlesSeconds = 600
 
-// cue is a subtitle, with its times in seconds.
+// cue is a subtitle, on the title's clock. Its lines are WebVTT.
 type cue struct {
-	from, to float64
-	// rest is all that follows the times: settings, then lines of text.
-	rest string
+	span
+	lines string
 }
 
-var (
-	cueTimes = regexp.MustCompile(`(?m)^([\d:.]+) --> ([\d:.]+)`)
-	// opening matches the tags that ffmpeg writes, and any other "<", which would hide the rest of its cue.
-	opening   = regexp.MustCompile(`</?[biu]>|<`)
-	lineBreak = regexp.MustCompile(`[\r\n]+`)
-)
+// text is a stream of subtitles, or a channel of captions.
+type text struct {
+	stream
+	cues []cue
+}
 
-// readCues reads WebVTT as ffmpeg writes it. That may have blank lines within a cue, which would end it.
-func readCues(text string) (cues []cue) {
-	text = strings.ToValidUTF8(strings.ReplaceAll(text, "\x00", ""), "\ufffd")
-	matches := cueTimes.FindAllStringSubmatch(text, -1)
-	for i, rest := range cueTimes.Split(text, -1)[1:] {
-		rest = lineBreak.ReplaceAllString(strings.TrimRight(rest, "\r\n"), "\n")
-		rest = opening.ReplaceAllStringFunc(rest, func(found string) string {
-			if found == "<" {
-				return "&lt;"
-			}
-			return found
-		})
-		cues = append(cues, cue{from: readTime(matches[i][1]), to: readTime(matches[i][2]), rest: strings.ReplaceAll(rest, "->", "-&gt;")})
+func subtitlesDump(s stream) string { return fmt.Sprintf("subtitles-%d", s.Index) }
+
+// readSubtitles takes the cues at the times that the file stores, and places them itself. ffmpeg would move them all
+// if the first came before the picture, or after the start of an edit.
+func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (texts []text, err error) {
+	if len(r.subtitles) == 0 {
+		return nil, nil
 	}
+	r.editing = ignoreEdits
+	arguments := slices.Concat(words("-copyts"), r.forEachStream(r.source()))
+	for _, s := range r.subtitles {
+		arguments = append(arguments, dump(r.mapOf(s)+" -c:s ass", subtitlesDump(s))...)
+	}
+	var j judge
+	// The picture keeps the reports of progress coming while nobody speaks.
+	reader := ffmpeg(func(int64) {}, arguments, words("%s -c copy -f null -", r.mapOf(r.picture)))
+	reader.log, reader.overruns = j.hear, r.overruns()
+	if err := reader.run(ctx, dir); err != nil {
+		return nil, err
+	}
+	if j.early.message != "" && !t.ragged {
+		return nil, failure{j.early.message}
+	}
+	for _, s := range r.subtitles {
+		events, err := readDump(dir, subtitlesDump(s))
+		if err := cmp.Or(err, checkAllCues(r, s, len(events))); err != nil {
+			return nil, err
+		}
+		texts = append(texts, text{s, placeCues(r, t, s, events)})
+	}
+	return texts, nil
+}
+
+// checkAllCues refuses subtitles of which ffmpeg has decoded fewer than the file has.
+func checkAllCues(r recording, s stream, decoded int) error {
+	given := r.airings[s.Index]
+	places := map[int64]bool{} // An edit list may play one twice.
+	for _, p := range given.packets {
+		if !given.isBlank(p) {
+			places[p.at] = true
+		}
+	}
+	if decoded < len(places) {
+		return misread(r, s, fmt.Sprintf("would lack %d of its %d cues", len(places)-decoded, len(places)))
+	}
+	return nil
+}
+
+func placeCues(r recording, t timeline, s stream, events []listedPacket) (cues []cue) {
+	for _, event := range events {
+		lines := cueText(string(event.bytes), s.Codec)
+		for _, played := range r.edits[s.Index].place(event.span()) {
+			played = played.shifted(-t.origin)
+			cues = append(cues, cue{span{toMillis(played.from), toMillis(played.to)}.shifted(-t.start), lines})
+		}
+	}
+	slices.SortStableFunc(cues, func(a, b cue) int { return cmp.Compare(a.from, b.from) })
 	return cues
 }
 
-func readTime(text string) (seconds float64) {
-	for part := range strings.SplitSeq(text, ":") {
-		value, _ := strconv.ParseFloat(part, 64) // the pattern lets only numbers through
-		seconds = 60*seconds + value
-	}
-	return seconds
-}
+func toMillis(seconds float64) float64 { return math.Round(seconds*1000) / 1000 }
 
 func writeTime(seconds float64) string {
 	millis := int(math.Round(seconds * 1000))
@@ -59,21 +93,17 @@ func writeTime(seconds float64) string {
 
 // packSubtitles writes a media playlist of subtitles. The cues are put on the chunks' own clock,
 // which begins at clock, since not every player reads X-TIMESTAMP-MAP.
-func (p packer) packSubtitles(s stream, name string, clock float64) error {
-	text, err := os.ReadFile(filepath.Join(p.dir, subtitlesFile(s)))
-	if err != nil {
-		return err
-	}
-	cues := readCues(string(text))
+func (p packer) packSubtitles(cues []cue, name string, clock float64) error {
 	playlist := []string{"#EXTM3U", "#EXT-X-VERSION:3", fmt.Sprintf("#EXT-X-TARGETDURATION:%.0f", math.Ceil(min(subtitlesSeconds, p.seconds()))), "#EXT-X-PLAYLIST-TYPE:VOD"}
 	for i := 0; float64(i*subtitlesSeconds) < p.seconds(); i++ {
 		begin := float64(i * subtitlesSeconds)
 		end := min(begin+subtitlesSeconds, p.seconds())
 		lines := []string{"WEBVTT", "X-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000", ""}
 		for _, c := range cues {
-			from, to := max(0, c.from-p.start), c.to-p.start
+			from, to := max(0, c.from), c.to
 			if from < end && to > begin {
-				lines = append(lines, writeTime(clock+from)+" --> "+writeTime(clock+to)+c.rest, "")
+				times := writeTime(clock+from) + " --> " + writeTime(clock+to)
+				lines = append(lines, strings.TrimSuffix(times+"\n"+c.lines, "\n"), "")
 			}
 		}
 		file := fmt.Sprintf("%s-%05d.vtt", name, i)

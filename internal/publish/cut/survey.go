@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"velmora.example/roadside.git/internal/media/title"
@@ -27,13 +26,25 @@ type timeline struct {
 	ragged bool
 	// silent has the sound streams, by index, that hold nothing.
 	silent map[int]bool
+	// heard has each sound's decoded frames, and copied the packets of the picture and each sound, by index.
+	heard  map[int][]span
+	copied map[int]airing
+	// origin is the time on the file's clock at which ffmpeg's begins.
+	origin float64
+	// captionBytes counts those of the closed captions in the picture.
+	captionBytes int
+	// texts has the subtitles and captions, once they are read.
+	texts []text
 }
+
+func (t timeline) film() span { return span{t.start, t.start + t.seconds()} }
 
 func (t timeline) seconds() float64 { return float64(t.frames) / t.perSecond() }
 
 // packets gathers the lines of ffmpeg's framecrc format. Stream 0 is the picture.
 type packets struct {
-	ticks    map[int]float64 // seconds in each stream's unit of time
+	listing
+	all      map[int][]airedPacket
 	ends     map[int]float64
 	keyFound bool
 	firstKey float64
@@ -48,14 +59,14 @@ type packets struct {
 // leastBlankBytes is more than any coded frame has that may be all zeros.
 const leastBlankBytes = 256
 
-// survey reads the packets' times and decodes the picture, since the lengths, rates and sizes in a file's
+// survey reads the packets' times and decodes the picture and the sounds, since the lengths, rates and sizes in a file's
 // header are often missing or wrong.
 func survey(ctx context.Context, dir string, r recording) (timeline, error) {
-	p := packets{ticks: map[int]float64{}, ends: map[int]float64{}}
-	decoded := frameLog{colours: map[colour]*colour{}}
+	p := packets{listing: listing{}, all: map[int][]airedPacket{}, ends: map[int]float64{}}
+	decoded := frameLog{colours: map[colour]*colour{}, declared: r.declared}
 	filters := strings.Join(append(r.aperture.filters(), showFrames(r.isReel || r.reelFrames != nil)), ",")
-	arguments := slices.Concat(words("-nostdin -nostats -threads %d", decoderThreads), r.input(),
-		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"),
+	arguments := slices.Concat(words("-y -nostdin -nostats -threads %d", decoderThreads), r.input(),
+		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"), r.hearing(),
 		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, filters, fineClock))
 	err := job{program: "ffmpeg", arguments: arguments, output: p.add, log: decoded.hear, overruns: r.overruns()}.run(ctx, dir)
 	if err != nil {
@@ -65,6 +76,12 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 		return timeline{}, damage{errors.New("no frame of it can be decoded")}
 	}
 	t := timeline{source: decoded.frames, ragged: p.beforeKey || p.leading, silent: map[int]bool{}}
+	t.captionBytes = decoded.captionBytes
+	t.copied, t.origin = p.byIndex(r), p.origin(r)
+	t.heard, err = readHeard(dir, r)
+	if err != nil {
+		return t, err
+	}
 	t.motion, err = findMotion(ctx, dir, r, t.source)
 	if err != nil {
 		return t, err
@@ -81,8 +98,11 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 			end = soundEnd
 		}
 	}
-	if err := cmp.Or(checkSteps(r, p.decoded), checkLateFrames(r, t), checkWhole(r, p, t.source, end), checkReelFrames(r, t)); err != nil {
+	if err := cmp.Or(checkSteps(r, p.decoded), checkLateFrames(r, t), checkWhole(r, p, t.source, end), checkReelFrames(r, t), checkLateSound(r, t)); err != nil {
 		return t, err
+	}
+	if edited := r.editedEnd() - t.origin; end > edited+editSlack {
+		end = edited
 	}
 	if end-t.start > title.MaxChunks*chunkSeconds {
 		return t, damage{fmt.Errorf("its timestamps span %.0f hours", (end-t.start)/3600)}
@@ -92,36 +112,44 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 }
 
 func (p *packets) add(line string) {
-	const key, discard = 1, 4
-	var index int
-	var unit string
-	if _, err := fmt.Sscanf(line, "#tb %d: %s", &index, &unit); err == nil {
-		p.ticks[index] = fraction(unit)
-	}
-	var decoded, shown, duration, size, checksum int64
-	if _, err := fmt.Sscanf(line, "%d, %d, %d, %d, %d, 0x%x", &index, &decoded, &shown, &duration, &size, &checksum); err != nil {
+	packet, ok := p.read(line)
+	if !ok {
 		return
 	}
-	flags := uint64(key) // which goes without saying
-	if _, rest, found := strings.Cut(line, "F=0x"); found {
-		digits, _, _ := strings.Cut(rest, ",")
-		flags, _ = strconv.ParseUint(digits, 16, 32)
+	p.all[packet.stream] = append(p.all[packet.stream], packet.airedPacket)
+	if !packet.isHidden {
+		p.ends[packet.stream] = max(p.ends[packet.stream], packet.span().to)
 	}
-	at := float64(max(decoded, shown)) * p.ticks[index] // either may be missing, as the least int64
-	if flags&discard == 0 {
-		p.ends[index] = max(p.ends[index], at+float64(duration)*p.ticks[index])
-	}
-	if index != 0 {
+	if packet.stream != 0 {
 		return
 	}
-	p.decoded = append(p.decoded, float64(decoded)*p.ticks[index])
-	p.hasBlank = p.hasBlank || size >= leastBlankBytes && checksum == 0 // Adler-32, begun at 0
+	p.decoded = append(p.decoded, packet.decoded)
+	p.hasBlank = p.hasBlank || packet.size >= leastBlankBytes && packet.isZeros
 	switch {
 	case p.keyFound:
-		p.leading = p.leading || at < p.firstKey
-	case flags&key != 0:
-		p.keyFound, p.firstKey = true, at
+		p.leading = p.leading || packet.shown < p.firstKey
+	case packet.isKey:
+		p.keyFound, p.firstKey = true, packet.shown
 	default:
 		p.beforeKey = true
 	}
+}
+
+func (p *packets) byIndex(r recording) map[int]airing {
+	airings := map[int]airing{}
+	for i, s := range r.timed() {
+		airings[s.Index] = airing{kind: s.Kind, packets: p.all[i]}
+	}
+	return airings
+}
+
+// origin gives how far ffmpeg has moved the first packet that says when it is shown. All others must move as far.
+func (p *packets) origin(r recording) float64 {
+	for i, s := range r.timed() {
+		own, copied := r.airings[s.Index].packets, p.all[i]
+		if len(own) > 0 && len(copied) > 0 && own[0].saysShown && s.Disposition.Cover == 0 {
+			return own[0].shown - copied[0].shown
+		}
+	}
+	return 0
 }

@@ -20,8 +20,8 @@ func subtitlesName(i int) string { return fmt.Sprintf("subtitles%d", i+1) }
 func (p packer) writeTopPlaylist(ctx context.Context) error {
 	var separateSound measurement
 	var err error
-	if len(p.sounds) > 1 {
-		separateSound, err = p.measure(soundName(0))
+	for i := len(p.sounds) - 1; i >= 0 && !p.soundIsInChunks(); i-- { // The first, which is the default, counts.
+		separateSound, err = p.measure(soundName(i))
 		if err != nil {
 			return err
 		}
@@ -43,8 +43,8 @@ func (p packer) writeTopPlaylist(ctx context.Context) error {
 			m.peakBitRate+separateSound.peakBitRate, m.meanBitRate+separateSound.meanBitRate, picture.Width, picture.Height, p.perSecond(), p.codecsAndGroups(picture))
 		lines = append(lines, tag, r.name+".m3u8")
 	}
-	for i, s := range p.subtitles {
-		if err := p.packSubtitles(s, subtitlesName(i), clock); err != nil {
+	for i, s := range p.texts {
+		if err := p.packSubtitles(s.cues, subtitlesName(i), clock); err != nil {
 			return err
 		}
 	}
@@ -65,7 +65,7 @@ func (p packer) codecsAndGroups(picture stream) string {
 	if len(p.soundTags()) > 0 {
 		groups += `,AUDIO="sound"`
 	}
-	if len(p.subtitles) > 0 {
+	if len(p.texts) > 0 {
 		groups += `,SUBTITLES="subtitles"`
 	}
 	return `CODECS="` + codecs + `"` + groups
@@ -86,10 +86,14 @@ func (p packer) soundTags() (tags []string) {
 }
 
 func (p packer) subtitlesTags() (tags []string) {
-	preferred := slices.IndexFunc(p.subtitles, func(s stream) bool { return s.Disposition.Default != 0 })
-	for i, label := range labels(p.subtitles, "Subtitles") {
+	var streams []stream
+	for _, t := range p.texts {
+		streams = append(streams, t.stream)
+	}
+	preferred := slices.IndexFunc(streams, func(s stream) bool { return s.Disposition.Default != 0 })
+	for i, label := range labels(streams, "Subtitles") {
 		tags = append(tags, fmt.Sprintf(`#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",%s,DEFAULT=%s,AUTOSELECT=YES,FORCED=%s,URI="%s.m3u8"`,
-			label, yesIf(i == preferred), yesIf(p.subtitles[i].Disposition.Forced != 0), subtitlesName(i)))
+			label, yesIf(i == preferred), yesIf(streams[i].Disposition.Forced != 0), subtitlesName(i)))
 	}
 	return tags
 }

@@ -1,0 +1,148 @@
+package cut
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A master may keep each channel of one sound in a track of its own. Those are joined, since a viewer hears only one sound.
+
+// speakers are the channels that can be mixed down, in ffmpeg's order.
+var speakers = []string{"FL", "FR", "FC", "LFE", "BL", "BR", "FLC", "FRC", "BC", "SL", "SR"}
+
+var (
+	// someChannels is how ffprobe names a layout that is no whole one.
+	someChannels = regexp.MustCompile(`^\d+ channels \((.+)\)$`)
+	// asFront reads the two channels of a matrixed mix as left and right.
+	asFront = strings.NewReplacer("DL", "FL", "DR", "FR")
+)
+
+// speakers gives those of a track that may be part of a sound. A centre alone is called mono.
+func (s stream) speakers() (names []string, isPart bool) {
+	if found := someChannels.FindStringSubmatch(s.Layout); found != nil && s.Channels <= 2 {
+		return strings.Split(asFront.Replace(found[1]), "+"), true
+	}
+	return map[string][]string{"mono": {"FC"}, "stereo": {"FL", "FR"}}[s.Layout], false
+}
+
+// unlabelled gives the filter that makes plain mono or stereo of a track, which a file can hold.
+func (s stream) unlabelled() string {
+	if s.Channels == 1 {
+		return "pan=mono|c0=c0"
+	}
+	return "pan=stereo|c0=c0|c1=c1"
+}
+
+// goesWith reports whether neither a language nor a role tells two tracks apart.
+func (s stream) goesWith(other stream) bool {
+	a, b := s.Disposition, other.Disposition
+	return s.language() == other.language() && s.Codec == other.Codec && a.Commentary == b.Commentary && a.Described == b.Described
+}
+
+// splitSound is one sound in several tracks, with the speakers of each.
+type splitSound struct {
+	tracks   []stream
+	speakers [][]string
+}
+
+// labelledSound gives the first of the tracks, with those after it that are labelled as the rest of its sound.
+func labelledSound(tracks []stream) (sound splitSound, hasParts bool) {
+	for _, s := range tracks {
+		names, isPart := s.speakers()
+		taken := slices.Concat(sound.speakers...)
+		isTaken := slices.ContainsFunc(names, func(name string) bool { return slices.Contains(taken, name) })
+		if names == nil || isTaken || !s.goesWith(tracks[0]) {
+			break
+		}
+		sound.tracks, sound.speakers = append(sound.tracks, s), append(sound.speakers, names)
+		hasParts = hasParts || isPart
+	}
+	return sound, hasParts
+}
+
+// layout gives its speakers in ffmpeg's order, or nil if they make no sound that can be mixed down.
+func (s splitSound) layout() []string {
+	own := slices.Concat(s.speakers...)
+	known := slices.DeleteFunc(slices.Clone(speakers), func(name string) bool { return !slices.Contains(own, name) })
+	if len(known) < len(own) || !slices.Contains(own, "FL") || !slices.Contains(own, "FR") {
+		return nil
+	}
+	return known
+}
+
+// findSplitSounds notes the sounds that are in several tracks. It takes out and returns the tracks that may be
+// channels of a sound, and don't say which.
+func (r *recording) findSplitSounds() (loose []stream) {
+	var unlabelled []stream
+	for rest := r.sounds; len(rest) > 0; {
+		sound, hasParts := labelledSound(rest)
+		switch {
+		case !hasParts:
+			sound.tracks, unlabelled = rest[:1], append(unlabelled, rest[0])
+		case sound.layout() != nil && len(sound.tracks) > 1:
+			r.splitSounds = append(r.splitSounds, sound)
+		case sound.layout() == nil && len(r.sounds) > 1:
+			loose = append(loose, sound.tracks...)
+		}
+		rest = rest[len(sound.tracks):]
+	}
+	loose = append(loose, r.pairUnlabelled(unlabelled)...)
+	r.sounds = without(r.sounds, loose)
+	return loose
+}
+
+// pairUnlabelled looks for mono tracks that nothing tells apart, and that are uncompressed or as many as surround has.
+// Of those it keeps the first, or in MXF the first two, which broadcasters use for left and right. It returns the rest.
+func (r *recording) pairUnlabelled(tracks []stream) (loose []stream) {
+	const surround = 6
+	tracks = slices.DeleteFunc(tracks, func(s stream) bool { return s.Channels > 1 })
+	for len(tracks) > 0 {
+		first := tracks[0]
+		alike := slices.DeleteFunc(slices.Clone(tracks), func(s stream) bool { return !s.goesWith(first) })
+		tracks = without(tracks, alike)
+		switch {
+		case len(alike) > 1 && r.format == "mxf":
+			r.splitSounds = append(r.splitSounds, splitSound{alike[:2], [][]string{{"FL"}, {"FR"}}})
+			loose = append(loose, alike[2:]...)
+		case len(alike) >= surround || strings.HasPrefix(first.Codec, "pcm_"):
+			loose = append(loose, alike[1:]...)
+		}
+	}
+	return loose
+}
+
+func without(streams, others []stream) []stream {
+	return slices.DeleteFunc(slices.Clone(streams), func(s stream) bool {
+		return slices.ContainsFunc(others, func(other stream) bool { return other.Index == s.Index })
+	})
+}
+
+func (r recording) isPartOfASound(track stream) bool {
+	return slices.ContainsFunc(r.splitSounds, func(s splitSound) bool { return len(without([]stream{track}, s.tracks)) == 0 })
+}
+
+// join mixes the converted tracks down, into the file of the first.
+func (s splitSound) join(ctx context.Context, dir string, seconds float64) error {
+	const joined = "joined.mka"
+	var inputs, routes []string
+	var padding, padded string
+	for i, track := range s.tracks {
+		inputs = append(inputs, "-i", soundFile(track))
+		padding += fmt.Sprintf("[%d]%s[track%[1]d];", i, padTo(seconds))
+		padded += fmt.Sprintf("[track%d]", i)
+		for channel, speaker := range s.speakers[i] {
+			routes = append(routes, fmt.Sprintf("%d.%d-%s", i, channel, speaker))
+		}
+	}
+	join := fmt.Sprintf("join=inputs=%d:channel_layout=%s:map=%s", len(s.tracks), strings.Join(s.layout(), "+"), strings.Join(routes, "|"))
+	outputs := words("-filter_complex %s%s%s,%s %s %s", padding, padded, join, stereo, lossless, joined)
+	if err := ffmpeg(func(int64) {}, words("-copyts"), inputs, outputs).run(ctx, dir); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(dir, joined), filepath.Join(dir, soundFile(s.tracks[0])))
+}

@@ -1,0 +1,38 @@
+package cut
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTracksThatAreChannelsBecomeOneSoundOrAreRefused(t *testing.T) {
+	t.Parallel()
+	const film = "-f lavfi -i color=s=96x64:d=0.4 -f lavfi -i sine=r=48000:d=0.4 -map 0 -c:a pcm_s16le "
+	const split, two = "-filter_complex [1]pan=5.1|FC=c0,channelsplit=5.1", "-map 1 -map 1 "
+	for _, c := range []struct {
+		arguments string
+		sounds    int
+		needsWord bool
+	}{
+		{split + ";[1]pan=stereo|FL=c0,channelsplit=stereo a.mov", 2, false},
+		{split + ";[1]pan=stereo|FL=c0 a.mov", 2, false},
+		{two + "-metadata:s:1 language=eng -metadata:s:2 language=fra a.mov", 2, false},
+		{two + "-c:a aac a.mp4", 2, false},
+		{two + two + two + "-c:a flac a.mkv", 1, true},
+		{two + "a.mov", 1, true},
+		{two + two + "a.mxf", 1, true},
+	} {
+		t.Run(c.arguments, func(t *testing.T) {
+			t.Parallel()
+			file := made(t, film+c.arguments)
+			r, _, err := prepare(t.Context(), t.TempDir(), file, Options{}, func(int64) {})
+			if c.needsWord {
+				require.ErrorContains(t, err, "--leave-out sounds")
+				r, _, err = prepare(t.Context(), t.TempDir(), file, Options{LeaveOut: []string{unreadSounds}}, func(int64) {})
+			}
+			require.NoError(t, err)
+			require.Len(t, r.sounds, c.sounds)
+		})
+	}
+}

@@ -1,0 +1,28 @@
+package cut
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHDRThatOnlyTheContainerNamesIsConverted(t *testing.T) {
+	t.Parallel()
+	const hdr = "-color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc "
+	for name, coding := range map[string]string{"a.mkv": "libx265 -x265-params log-level=0:pools=1", "a.mov": "prores"} {
+		grey := "-f lavfi -i color=0x505050:s=96x64:d=0.2 -pix_fmt yuv422p10le -c:v " + coding + " "
+		tagged := convertUp(t, made(t, grey+hdr+"-vf setparams=color_trc=smpte2084:color_primaries=bt2020:colorspace=bt2020nc "+name))
+		declared := convertUp(t, made(t, "-i "+made(t, grey+name)+" -c copy "+hdr+name))
+		require.InDelta(t, light(tagged.frames[0], 9, 9), light(declared.frames[0], 9, 9), 1, name)
+	}
+}
+
+func TestWhatIsTransparentBecomesBlack(t *testing.T) {
+	t.Parallel()
+	const half = "-f lavfi -i color=s=96x64:d=0.2,format=rgba,geq=r=255:g=255:b=255:a='255*lt(X,48)' -c:v "
+	for _, coding := range []string{"prores_ks -profile:v 4 a.mov", "libvpx-vp9 -pix_fmt yuva420p a.webm", "libvpx -auto-alt-ref 0 -pix_fmt yuva420p a.webm"} {
+		frame := convertUp(t, made(t, half+coding)).frames[0]
+		require.Greater(t, light(frame, 20, 20), 245, coding)
+		require.Less(t, light(frame, 70, 20), 10, coding)
+	}
+}

@@ -1,0 +1,49 @@
+package cut
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const grainyFilm = "-f lavfi -i testsrc2=s=256x144:d=1,noise=alls=30:allf=t -threads 1 -b:v 5M "
+
+func TestAHoleOfZerosIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, coding := range map[string]string{
+		"h264.mp4": "", "hevc.mkv": "-c:v libx265 -preset ultrafast -x265-params log-level=0:pools=1", "vp9.webm": "-deadline realtime",
+		"ffv1.mkv": "-c:v ffv1", "a.wmv": "", "a.dv": "-target pal-dv -t 0.2", "jpeg.mov": "-c:v mjpeg -huffman default",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := contentOf(t, made(t, grainyFilm+coding+" "+name))
+			_, err := lengthOf(t, name, b, Options{})
+			require.NoError(t, err)
+			clear(b[len(b)/2:][:4096])
+			_, err = lengthOf(t, name, b, Options{Capture: true, IgnoreTrailingBytes: true, DropLateFrames: true})
+			require.Error(t, err)
+		})
+	}
+}
+
+func TestAnAVIThatLacksAFrameIsRefused(t *testing.T) {
+	t.Parallel()
+	b := contentOf(t, made(t, grainyFilm+"-c:v mjpeg a.avi"))
+	rest := b[len(b)/2:]
+	rest = rest[bytes.Index(rest, []byte("00dc")):]
+	clear(rest[:4+bytes.Index(rest[4:], []byte("00dc"))])
+	_, err := lengthOf(t, "a.avi", b, Options{})
+	require.ErrorContains(t, err, "hole")
+}
+
+func TestPaddingAndFlatPicturesAreNoHoles(t *testing.T) {
+	t.Parallel()
+	for name, coding := range map[string]string{
+		"jpeg.avi": "-c:v mjpeg", "padded.mkv": "-c:v mpeg2video -b:v 8M -minrate 8M -maxrate 8M -bufsize 500k",
+		"intra.mov": "-s 1280x720 -r 50 -pix_fmt yuv422p10le -c:v libx264 -avcintra-class 100", "black.dv": "-target pal-dv",
+	} {
+		_, err := lengthOf(t, name, contentOf(t, made(t, "-f lavfi -i color=black:s=640x360:d=0.12 "+coding+" "+name)), Options{})
+		require.NoError(t, err, name)
+	}
+}

@@ -1,0 +1,35 @@
+package cut
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/known"
+)
+
+func TestKnownIssueABroadcastCutBetweenFramesPassesForAShorterOne(t *testing.T) {
+	t.Parallel()
+	const coding = shortFilm + "-an -c:v libx264 -preset ultrafast -qp 20 "
+	whole, shorter := contentOf(t, made(t, coding+"a.ts")), contentOf(t, made(t, coding+"-t 2 a.ts"))
+	require.True(t, bytes.HasPrefix(whole, shorter), "the cut file is a whole film, byte for byte")
+	seconds, err := lengthOf(t, "a.ts", whole[:len(shorter)], Options{})
+	known.Bug(t, err != nil, "%.1f s of 3 are published", seconds)
+}
+
+func TestKnownIssueRawVideoAfterABareStreamPassesForItsLastFrame(t *testing.T) {
+	t.Parallel()
+	joined := slices.Concat(contentOf(t, made(t, shortFilm+"-an -t 1 a.h264")), contentOf(t, made(t, "-f lavfi -i color=gray:s=32x18:d=1 a.y4m")))
+	seconds, err := lengthOf(t, "a.h264", joined, Options{})
+	known.Bug(t, err != nil, "%.1f s of 2 are published", seconds)
+}
+
+func TestKnownIssueAHoleInUncompressedVideoPassesForBlack(t *testing.T) {
+	t.Parallel()
+	b := contentOf(t, made(t, shortFilm+"-an -t 1 -c:v rawvideo -pix_fmt rgb24 a.mov"))
+	clear(b[len(b)/2:][:4096])
+	_, err := lengthOf(t, "a.mov", b, Options{})
+	known.Bug(t, err != nil, "it is published with a black stripe")
+}
