@@ -26,6 +26,11 @@ const (
 // Mend sends a running origin the chunks and manifests that it has lost, from any backup that has their bytes, and
 // counts them. It changes no title. It returns once the origin has looked again, since a manifest may show more losses.
 func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int, err error) {
+	endReading, err := BeginReading(ctx, dir)
+	if err != nil {
+		return 0, err
+	}
+	defer endReading()
 	saved, err := blob.ReadDisk(filepath.Join(dir, "titles"))
 	if err != nil {
 		return 0, err

@@ -29,6 +29,7 @@ func save(t *testing.T, c *origintest.Cluster, dir string) backup.Snapshot {
 func restoreLone(t *testing.T, c *origintest.Cluster, dir, snapshot string) (told string) {
 	c.Stop(0)
 	wipe(t, c, 0)
+	c.EmptyEtcd()
 	r := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, Tell: func(line string) { told += line + "\n" }}
 	_, err := r.Restore(t.Context(), dir, snapshot)
 	require.NoError(t, err)

@@ -147,5 +147,8 @@ func (c *Config) complete() error {
 		}
 		c.Listen = ":" + port
 	}
+	if c.Etcd == nil {
+		return c.checkEmbeds()
+	}
 	return nil
 }

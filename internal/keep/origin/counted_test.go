@@ -22,7 +22,10 @@ import (
 // commitAround has node 0 commit a title that all nodes have stored. The commit stops where arrange has it
 // call hold, and meanwhile each of the other nodes in turn loses its copies, and is healed.
 func commitAround(t *testing.T, arrange func(c *origintest.Cluster, hold func()), lose func(c *origintest.Cluster, node int)) {
-	c := origintest.New(t, 3)
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) { commitAroundIn(t, etcd.New(t, 3), arrange, lose) })
+}
+
+func commitAroundIn(t *testing.T, c *origintest.Cluster, arrange func(c *origintest.Cluster, hold func()), lose func(c *origintest.Cluster, node int)) {
 	var armed atomic.Bool
 	reached, released := make(chan struct{}), make(chan struct{})
 	reach, release := sync.OnceFunc(func() { close(reached) }), sync.OnceFunc(func() { close(released) })
@@ -68,7 +71,6 @@ func commitAround(t *testing.T, arrange func(c *origintest.Cluster, hold func())
 }
 
 func TestACommitDoesNotRestOnDisksThatWereReplacedSinceItsCount(t *testing.T) {
-	t.Parallel()
 	beforeTheWrite := func(c *origintest.Cluster, hold func()) {
 		c.Configs[0].History = func(event history.Event) {
 			if event.Kind == history.Attempted {
@@ -84,7 +86,6 @@ func TestACommitDoesNotRestOnDisksThatWereReplacedSinceItsCount(t *testing.T) {
 }
 
 func TestACommitDoesNotRestOnPacksThatWereLostSinceItsCount(t *testing.T) {
-	t.Parallel()
 	atTheManifest := func(c *origintest.Cluster, hold func()) {
 		for node := range c.Configs {
 			c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {

@@ -71,39 +71,41 @@ func requireHolds(t *testing.T, dir string, objects []title.Object) {
 }
 
 func TestEveryDiskIsLostInTurn(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	published := map[string][]title.Object{}
-	for node := range 3 {
-		published[fmt.Sprint("before", node)] = publish(c, fmt.Sprint("before", node), uint64(node))
-		c.Stop(node)
-		wipe(t, c, node)
-		published[fmt.Sprint("during", node)] = publish(c, fmt.Sprint("during", node), uint64(10+node))
-		c.StartAll()
-		c.AwaitHealed()
-	}
-	for name, objects := range published {
-		requirePlays(t, c, name, objects)
-	}
-	c.Stop(0, 1, 2)
-	for _, objects := range published {
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c := etcd.Start(t, 3, nil)
+		published := map[string][]title.Object{}
 		for node := range 3 {
-			requireHolds(t, c.Configs[node].Dir, objects)
+			published[fmt.Sprint("before", node)] = publish(c, fmt.Sprint("before", node), uint64(node))
+			c.Stop(node)
+			wipe(t, c, node)
+			published[fmt.Sprint("during", node)] = publish(c, fmt.Sprint("during", node), uint64(10+node))
+			c.StartAll()
+			c.AwaitHealed()
 		}
-	}
+		for name, objects := range published {
+			requirePlays(t, c, name, objects)
+		}
+		c.Stop(0, 1, 2)
+		for _, objects := range published {
+			for node := range 3 {
+				requireHolds(t, c.Configs[node].Dir, objects)
+			}
+		}
+	})
 }
 
 func TestFiveNodesLoseTwoDisksWhileAllAreDown(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 5, nil)
-	c.Stop(3, 4)
-	objects := publish(c, "film", 1)
-	c.Stop(0, 1, 2)
-	wipe(t, c, 0)
-	wipe(t, c, 1)
-	c.StartAll()
-	c.AwaitHealed()
-	requirePlays(t, c, "film", objects, 0)
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c := etcd.Start(t, 5, nil)
+		c.Stop(3, 4)
+		objects := publish(c, "film", 1)
+		c.Stop(0, 1, 2)
+		wipe(t, c, 0)
+		wipe(t, c, 1)
+		c.StartAll()
+		c.AwaitHealed()
+		requirePlays(t, c, "film", objects, 0)
+	})
 }
 
 func TestTwoOfThreeWaitForTheThirdOrItsReplacement(t *testing.T) {
@@ -120,15 +122,16 @@ func TestTwoOfThreeWaitForTheThirdOrItsReplacement(t *testing.T) {
 }
 
 func TestEveryFolderIsMoved(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	objects := publish(c, "film", 1)
-	c.Stop(0, 1, 2)
-	for node := range 3 {
-		c.Configs[node].Dir = copyOf(t, c, node)
-	}
-	c.StartAll()
-	requirePlays(t, c, "film", objects)
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c := etcd.Start(t, 3, nil)
+		objects := publish(c, "film", 1)
+		c.Stop(0, 1, 2)
+		for node := range 3 {
+			c.Configs[node].Dir = copyOf(t, c, node)
+		}
+		c.StartAll()
+		requirePlays(t, c, "film", objects)
+	})
 }
 
 func TestBeyondTheBudgetItStopsUntilSalvaged(t *testing.T) {
@@ -175,90 +178,94 @@ func TestAnIsolatedNodeGivesNoStaleAnswer(t *testing.T) {
 }
 
 func TestScrubbingHealsFlippedBits(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 3)
-	c.Configs[1].ScrubPause = 50 * time.Millisecond
-	c.StartAll()
-	objects := publish(c, "film", 1)
-	c.AwaitHealed()
-	flip(t, packs(c, 0), objects[0].Data[:32])
-	requirePlays(t, c, "film", objects, 0)
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c := etcd.New(t, 3)
+		c.Configs[1].ScrubPause = 50 * time.Millisecond
+		c.StartAll()
+		objects := publish(c, "film", 1)
+		c.AwaitHealed()
+		flip(t, packs(c, 0), objects[0].Data[:32])
+		requirePlays(t, c, "film", objects, 0)
 
-	flip(t, packs(c, 1), objects[1].Data[:32])
-	c.Await(func() error { // Nothing but the scrubber reads it.
-		files, _ := filepath.Glob(packs(c, 1))
-		for _, name := range files {
-			if data, _ := os.ReadFile(name); bytes.Contains(data, objects[1].Data) {
-				return nil
+		flip(t, packs(c, 1), objects[1].Data[:32])
+		c.Await(func() error { // Nothing but the scrubber reads it.
+			files, _ := filepath.Glob(packs(c, 1))
+			for _, name := range files {
+				if data, _ := os.ReadFile(name); bytes.Contains(data, objects[1].Data) {
+					return nil
+				}
 			}
-		}
-		return errors.New("not healed")
+			return errors.New("not healed")
+		})
+		c.AwaitHealed()
+		c.Stop(0, 1)
+		requireHolds(t, c.Configs[0].Dir, objects)
+		requireHolds(t, c.Configs[1].Dir, objects)
 	})
-	c.AwaitHealed()
-	c.Stop(0, 1)
-	requireHolds(t, c.Configs[0].Dir, objects)
-	requireHolds(t, c.Configs[1].Dir, objects)
 }
 
 func TestALostChunkIsReportedAndCanBePublishedAgain(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	objects := publish(c, "film", 1)
-	flip(t, packs(c, 0), objects[0].Data[:32])
-	_, err := c.Operator.Chunk(t.Context(), chunkOf(objects[0]))
-	require.ErrorContains(t, err, "don't match their hash")
-	c.Await(func() error {
-		if nodes, err := c.Operator.Nodes(t.Context()); err != nil || nodes[0].Missing != 1 || nodes[0].Healed {
-			return fmt.Errorf("the loss is not reported: %v %w", nodes, err)
-		}
-		return nil
-	})
-	missing, err := c.Operator.Missing(t.Context(), []title.Hash{objects[0].Hash, objects[1].Hash})
-	require.NoError(t, err)
-	require.Equal(t, []title.Hash{objects[0].Hash}, missing)
-	publish(c, "film", 1)
-	c.AwaitHealed()
-	requirePlays(t, c, "film", objects)
-}
-
-func TestPublishingAgainMendsDamageThatNothingHasRead(t *testing.T) {
-	t.Parallel()
-	for _, nodes := range []int{1, 3} {
-		c := origintest.Start(t, nodes, nil)
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c := etcd.Start(t, 1, nil)
 		objects := publish(c, "film", 1)
-		c.AwaitHealed()
-		for node := range nodes {
-			flip(t, packs(c, node), objects[0].Data[:32])
-			flip(t, packs(c, node), objects[1].Data[:32])
-		}
-		// One chunk is asked after, as `roadside publish` does, and the other is just sent.
-		missing, err := c.Operator.Missing(t.Context(), []title.Hash{objects[0].Hash, objects[2].Hash})
+		flip(t, packs(c, 0), objects[0].Data[:32])
+		_, err := c.Operator.Chunk(t.Context(), chunkOf(objects[0]))
+		require.ErrorContains(t, err, "don't match their hash")
+		c.Await(func() error {
+			if nodes, err := c.Operator.Nodes(t.Context()); err != nil || nodes[0].Missing != 1 || nodes[0].Healed {
+				return fmt.Errorf("the loss is not reported: %v %w", nodes, err)
+			}
+			return nil
+		})
+		missing, err := c.Operator.Missing(t.Context(), []title.Hash{objects[0].Hash, objects[1].Hash})
 		require.NoError(t, err)
 		require.Equal(t, []title.Hash{objects[0].Hash}, missing)
 		publish(c, "film", 1)
 		c.AwaitHealed()
-		for node := range nodes {
-			c.Stop(node)
-			requireHolds(t, c.Configs[node].Dir, objects)
+		requirePlays(t, c, "film", objects)
+	})
+}
+
+func TestPublishingAgainMendsDamageThatNothingHasRead(t *testing.T) {
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		for _, nodes := range []int{1, 3} {
+			c := etcd.Start(t, nodes, nil)
+			objects := publish(c, "film", 1)
+			c.AwaitHealed()
+			for node := range nodes {
+				flip(t, packs(c, node), objects[0].Data[:32])
+				flip(t, packs(c, node), objects[1].Data[:32])
+			}
+			// One chunk is asked after, as `roadside publish` does, and the other is just sent.
+			missing, err := c.Operator.Missing(t.Context(), []title.Hash{objects[0].Hash, objects[2].Hash})
+			require.NoError(t, err)
+			require.Equal(t, []title.Hash{objects[0].Hash}, missing)
+			publish(c, "film", 1)
+			c.AwaitHealed()
+			for node := range nodes {
+				c.Stop(node)
+				requireHolds(t, c.Configs[node].Dir, objects)
+			}
 		}
-	}
+	})
 }
 
 func TestOneDamagedChunkHasItsTitleChecked(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	objects := publish(c, "film", 1)
-	for _, object := range objects[:3] {
-		flip(t, packs(c, 0), object.Data[:32])
-	}
-	_, err := c.Operator.Chunk(t.Context(), chunkOf(objects[0]))
-	require.Error(t, err)
-	c.Await(func() error {
-		nodes, err := c.Operator.Nodes(t.Context())
-		if err != nil || nodes[0].Missing != 3 {
-			return fmt.Errorf("not all the damage is reported: %v %w", nodes, err)
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c := etcd.Start(t, 1, nil)
+		objects := publish(c, "film", 1)
+		for _, object := range objects[:3] {
+			flip(t, packs(c, 0), object.Data[:32])
 		}
-		return nil
+		_, err := c.Operator.Chunk(t.Context(), chunkOf(objects[0]))
+		require.Error(t, err)
+		c.Await(func() error {
+			nodes, err := c.Operator.Nodes(t.Context())
+			if err != nil || nodes[0].Missing != 3 {
+				return fmt.Errorf("not all the damage is reported: %v %w", nodes, err)
+			}
+			return nil
+		})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/member"
 	"velmora.example/roadside.git/internal/keep/origin/outside"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
@@ -57,12 +59,29 @@ func (n *Node) askIfCurrent(ctx context.Context, node peer.Peer) error {
 	return err
 }
 
-func (f *folder) servedPath() string {
-	return filepath.Join(f.node.config.Dir, string(catalogue.Blobs), servedName)
+func (s Storage) servedPath() string {
+	return filepath.Join(s.Dir, string(catalogue.Blobs), servedName)
+}
+
+// checkEmbeds returns nil unless the folder's only metadata is in an outside etcd. A cluster that was founded on it
+// would take its titles for leftovers.
+func (s Storage) checkEmbeds() error {
+	_, err := os.Stat(s.servedPath())
+	if err != nil || s.hasAny("member.json", "etcd", member.StagedName) {
+		return nil //nolint:nilerr // It has not served beside one.
+	}
+	return fmt.Errorf("the cluster of %s has an outside etcd: give the node its --etcd. To move it to an embedded one, back it up and restore it on empty folders", s.Dir)
+}
+
+func (s Storage) hasAny(names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, err := os.Stat(filepath.Join(s.Dir, name))
+		return err == nil
+	})
 }
 
 func (f *folder) open(ctx context.Context) error {
-	_, err := os.Stat(f.servedPath())
+	_, err := os.Stat(f.node.config.servedPath())
 	if err == nil || f.node.config.S3 != nil {
 		return nil
 	}
@@ -77,7 +96,7 @@ func (f *folder) open(ctx context.Context) error {
 func (f *folder) Empty() bool { return f.empty.Load() }
 
 func (f *folder) Join() {
-	err := durable.WriteFile(f.servedPath(), nil, 0o600)
+	err := durable.WriteFile(f.node.config.servedPath(), nil, 0o600)
 	if err != nil { // A full disk must still serve, and its objects speak for it.
 		f.node.config.Log.Warn("can't note that this folder has served", "error", err)
 	}

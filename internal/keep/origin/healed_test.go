@@ -131,34 +131,35 @@ func zeroLogFrom(t *testing.T, dir, text string) {
 }
 
 func TestAPurgeOutlastsARollback(t *testing.T) {
-	t.Parallel()
-	for _, path := range []string{".", "titles"} {
-		t.Run(path, func(t *testing.T) {
-			t.Parallel()
-			c := origintest.Start(t, 3, nil)
-			_, objects := origintest.Draft("unfinished", 1, 1, 2000)
-			require.NoError(t, c.Operator.Upload(t.Context(), objects))
-			c.Await(func() error {
-				files, err := filepath.Glob(packs(c, 2))
-				if len(files) == 0 {
-					return errors.Join(errors.New("not stored yet"), err)
-				}
-				return nil
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		for _, path := range []string{".", "titles"} {
+			t.Run(path, func(t *testing.T) {
+				t.Parallel()
+				c := etcd.Start(t, 3, nil)
+				_, objects := origintest.Draft("unfinished", 1, 1, 2000)
+				require.NoError(t, c.Operator.Upload(t.Context(), objects))
+				c.Await(func() error {
+					files, err := filepath.Glob(packs(c, 2))
+					if len(files) == 0 {
+						return errors.Join(errors.New("not stored yet"), err)
+					}
+					return nil
+				})
+				c.Stop(2)
+				old := copyOf(t, c, 2)
+				c.StartAll()
+				require.NoError(t, c.Operator.Sweep(t.Context()))
+				awaitGone(t.Context(), c, objects[0])
+				c.Publish(origintest.Draft("later", 2, 1, 2000))
+				c.AwaitHealed()
+				c.Stop(2)
+				require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[2].Dir, path)))
+				require.NoError(t, os.Rename(filepath.Join(old, path), filepath.Join(c.Configs[2].Dir, path)))
+				c.StartAll()
+				awaitGone(t.Context(), c, objects[0])
 			})
-			c.Stop(2)
-			old := copyOf(t, c, 2)
-			c.StartAll()
-			require.NoError(t, c.Operator.Sweep(t.Context()))
-			awaitGone(t.Context(), c, objects[0])
-			c.Publish(origintest.Draft("later", 2, 1, 2000))
-			c.AwaitHealed()
-			c.Stop(2)
-			require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[2].Dir, path)))
-			require.NoError(t, os.Rename(filepath.Join(old, path), filepath.Join(c.Configs[2].Dir, path)))
-			c.StartAll()
-			awaitGone(t.Context(), c, objects[0])
-		})
-	}
+		}
+	})
 }
 
 // The stranger is another cluster's node 1, with the same keys, at an address that was given out again.

@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -114,4 +115,39 @@ func TestPruningKeepsTheGoodOneOfTwoCopies(t *testing.T) {
 		require.NoError(t, saveKeeping(t, c, dir, 2))
 		require.True(t, backupHas(t, dir, old[0]))
 	}
+}
+
+func TestNothingIsPrunedUnderARestore(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), t.TempDir()
+	old := publish(c, "film", 1)
+	save(t, c, dir)
+	purge(t, c, "film")
+	nightly := func(string) { require.NoError(t, saveKeeping(t, c, dir, 1)) }
+	trial := origin.Refounding{Storage: origin.Storage{Dir: t.TempDir()}, Bundle: c.Authority.Bundle, Tell: nightly}
+	_, err := trial.Restore(t.Context(), dir, "")
+	require.NoError(t, err)
+	nightly("")
+	require.False(t, backupHas(t, dir, old[0]))
+}
+
+func TestARestoreThatMetAReadErrorIsRunAgain(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), t.TempDir()
+	objects := publish(c, "film", 1)
+	save(t, c, dir)
+	files, err := filepath.Glob(filepath.Join(dir, "titles", "*.pack"))
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(files[0], files[0]+".away"))
+	require.NoError(t, os.Symlink(files[0], files[0])) // Nobody can open that.
+	c.Stop(0)
+	wipe(t, c, 0)
+	_, failure := origin.Restore(t.Context(), dir, c.Configs[0].Storage, c.Authority.Bundle)
+
+	require.NoError(t, os.Rename(files[0]+".away", files[0]))
+	_, err = origin.Restore(t.Context(), dir, c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(t, err)
+	require.ErrorContains(t, failure, "run the same restore again")
+	c.StartAll()
+	requirePlays(t, c, "film", objects)
 }

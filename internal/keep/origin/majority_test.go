@@ -209,3 +209,27 @@ func unlessSays(err error, words string) error {
 	}
 	return err
 }
+
+func TestASlipInTheKindOfEtcdFoundsNoClusterBesideTheTitles(t *testing.T) {
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c := etcd.Start(t, 1, nil)
+		objects := publish(c, "film", 1)
+		c.Stop(0)
+		right := c.Configs[0]
+		if etcd == origintest.Embedded {
+			c.Configs[0].Etcd = outsideEtcd(t)
+			c.Start(0)
+			requireWaits(t, c, 0)
+			awaitProblem(c, 0, "leave out --etcd")
+			c.Stop(0)
+		} else {
+			without := right
+			without.Etcd, without.Listen = nil, "127.0.0.1:0"
+			_, err := origin.New(t.Context(), without)
+			require.ErrorContains(t, err, "give the node its --etcd")
+		}
+		c.Configs[0] = right
+		c.StartAll()
+		requirePlays(t, c, "film", objects)
+	})
+}

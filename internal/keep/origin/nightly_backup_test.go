@@ -60,35 +60,36 @@ func TestABackupFetchesWhatIsNewInBatchesAndRereadsTheRestInTurn(t *testing.T) {
 }
 
 func TestABackupDropsOnlyWhatNoSnapshotThatItKeepsNames(t *testing.T) {
-	t.Parallel()
-	c, weekly, dir := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
-	keepTwo := func() backup.Snapshot {
-		saved, err := backup.Options{Keep: 2}.Save(t.Context(), c.Operator, c.Authority.Bundle, dir)
-		require.NoError(t, err)
-		return saved
-	}
-	isSaved := func(object title.Object) bool {
-		store, err := blob.ReadDisk(filepath.Join(dir, "titles"))
-		require.NoError(t, err)
-		defer store.Close()
-		return store.ReadsAgain(t.Context(), object.Hash)
-	}
-	old := publish(c, "old", 1)
-	keepTwo()
-	c.Publish(origintest.DraftOf("trailer", old[:2]), old[:2])
-	purge(t, c, "old")
-	keepTwo()
-	require.True(t, isSaved(old[2]))
-	save(t, c, weekly)
-	late := publish(c, "late", 2)
-	keepTwo()
-	require.False(t, isSaved(old[2]))
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c, weekly, dir := etcd.Start(t, 1, nil), t.TempDir(), t.TempDir()
+		keepTwo := func() backup.Snapshot {
+			saved, err := backup.Options{Keep: 2}.Save(t.Context(), c.Operator, c.Authority.Bundle, dir)
+			require.NoError(t, err)
+			return saved
+		}
+		isSaved := func(object title.Object) bool {
+			store, err := blob.ReadDisk(filepath.Join(dir, "titles"))
+			require.NoError(t, err)
+			defer store.Close()
+			return store.ReadsAgain(t.Context(), object.Hash)
+		}
+		old := publish(c, "old", 1)
+		keepTwo()
+		c.Publish(origintest.DraftOf("trailer", old[:2]), old[:2])
+		purge(t, c, "old")
+		keepTwo()
+		require.True(t, isSaved(old[2]))
+		save(t, c, weekly)
+		late := publish(c, "late", 2)
+		keepTwo()
+		require.False(t, isSaved(old[2]))
 
-	restoreLone(t, c, weekly, "")
-	keepTwo()
-	publish(c, "since", 3)
-	fuller, _, _ := strings.Cut(keepTwo().Notes[0], " is kept until you delete it")
-	restoreLone(t, c, dir, fuller)
-	requirePlays(t, c, "late", late)
-	requirePlays(t, c, "trailer", old[:2])
+		restoreLone(t, c, weekly, "")
+		keepTwo()
+		publish(c, "since", 3)
+		fuller, _, _ := strings.Cut(keepTwo().Notes[0], " is kept until you delete it")
+		restoreLone(t, c, dir, fuller)
+		requirePlays(t, c, "late", late)
+		requirePlays(t, c, "trailer", old[:2])
+	})
 }

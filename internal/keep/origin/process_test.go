@@ -22,6 +22,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -37,7 +38,10 @@ var (
 	faultNodes = flag.Int("nodes", 3, "its number of nodes")
 )
 
-const nodeVariable = "ORIGIN_TEST_NODE"
+const (
+	nodeVariable = "ORIGIN_TEST_NODE"
+	etcdVariable = "ORIGIN_TEST_ETCD"
+)
 
 // TestMain lets the test binary be an origin node, with its port as file 3.
 func TestMain(m *testing.M) {
@@ -57,9 +61,11 @@ func runNode(args []string) error {
 	if err := errors.Join(keysErr, numberErr, err); err != nil {
 		return err
 	}
-	node, err := origin.New(context.Background(), origin.Config{
-		Storage: origin.Storage{Dir: args[1]}, Authority: authority, Listener: listener, Number: number, Peers: args[3:],
-	})
+	config := origin.Config{Storage: origin.Storage{Dir: args[1]}, Authority: authority, Listener: listener, Number: number, Peers: args[3:]}
+	if endpoint := os.Getenv(etcdVariable); endpoint != "" {
+		config.Etcd = &clientv3.Config{Endpoints: []string{endpoint}}
+	}
+	node, err := origin.New(context.Background(), config)
 	if err != nil {
 		return err
 	}
@@ -77,6 +83,8 @@ type processes struct {
 	bundle    *trust.Bundle
 	operator  *trust.Credential
 	pairings  pairings
+	// etcd is the endpoint of an outside one, or empty.
+	etcd string
 }
 
 func (p *processes) folder(node int) string { return filepath.Join(p.dir, strconv.Itoa(node)) }
@@ -84,7 +92,7 @@ func (p *processes) folder(node int) string { return filepath.Join(p.dir, strcon
 func (p *processes) start(node int) {
 	child := exec.Command(os.Args[0])
 	args := append([]string{filepath.Join(p.dir, trust.AuthorityFile), p.folder(node), strconv.Itoa(node + 1)}, p.addresses...)
-	child.Env = append(os.Environ(), nodeVariable+"="+strings.Join(args, "\n"))
+	child.Env = append(os.Environ(), nodeVariable+"="+strings.Join(args, "\n"), etcdVariable+"="+p.etcd)
 	child.ExtraFiles, child.Stderr = p.ports[node:node+1], io.MultiWriter(p.t.Output(), &p.pairings)
 	require.NoError(p.t, child.Start())
 	p.children[node] = child
@@ -149,7 +157,14 @@ func (p *processes) inject(random *rand.Rand) (disksLost bool) {
 
 // startProcesses returns once every node is healed.
 func startProcesses(t *testing.T, nodes int) *processes {
+	return startProcessesOn(t, origintest.Embedded, nodes)
+}
+
+func startProcessesOn(t *testing.T, etcd origintest.Etcd, nodes int) *processes {
 	p := &processes{t: t, dir: t.TempDir(), children: make([]*exec.Cmd, nodes)}
+	if etcd == origintest.Outside {
+		p.etcd = origintest.NewMovableEtcd(t, t.TempDir()).Config.Endpoints[0]
+	}
 	authority, err := trust.Init(p.dir)
 	require.NoError(t, err)
 	for range p.children {
@@ -221,33 +236,34 @@ func TestARollbackThatNoMarkShowsUnderALeaderThatStays(t *testing.T) {
 // TestProcessesUnderFaults republishes titles without a pause. No lookup may give a version older
 // than one acknowledged before it, and in the end every disk must hold every acknowledged version.
 func TestProcessesUnderFaults(t *testing.T) {
-	t.Parallel()
-	p := startProcesses(t, *faultNodes)
-	var done atomic.Bool
-	var group errgroup.Group
-	acknowledged := make([][]title.Object, 4)
-	for i := range acknowledged {
-		group.Go(func() (err error) {
-			acknowledged[i], err = republish(t.Context(), p.bundle, p.client(), p.client(), uint64(i), &done)
-			return err
-		})
-	}
-	random := rand.New(rand.NewPCG(*faultSeed, 0))
-	for range *faultCount {
-		if p.inject(random) {
-			p.awaitHealed() // The budget is a minority of disks until they are healed.
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		p := startProcessesOn(t, etcd, *faultNodes)
+		var done atomic.Bool
+		var group errgroup.Group
+		acknowledged := make([][]title.Object, 4)
+		for i := range acknowledged {
+			group.Go(func() (err error) {
+				acknowledged[i], err = republish(t.Context(), p.bundle, p.client(), p.client(), uint64(i), &done)
+				return err
+			})
 		}
-		time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
-	}
-	done.Store(true)
-	require.NoError(t, group.Wait())
-	p.awaitHealed()
-	all := slices.Concat(acknowledged...)
-	t.Log("seed", *faultSeed, "acknowledged", len(all)/2, "versions")
-	for node := range p.children {
-		p.kill(node)
-		requireHolds(t, p.folder(node), all)
-	}
+		random := rand.New(rand.NewPCG(*faultSeed, 0))
+		for range *faultCount {
+			if p.inject(random) {
+				p.awaitHealed() // The budget is a minority of disks until they are healed.
+			}
+			time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+		}
+		done.Store(true)
+		require.NoError(t, group.Wait())
+		p.awaitHealed()
+		all := slices.Concat(acknowledged...)
+		t.Log("seed", *faultSeed, "acknowledged", len(all)/2, "versions")
+		for node := range p.children {
+			p.kill(node)
+			requireHolds(t, p.folder(node), all)
+		}
+	})
 }
 
 func republish(ctx context.Context, bundle *trust.Bundle, writer, reader *originapi.Client, id uint64, done *atomic.Bool) (all []title.Object, _ error) {

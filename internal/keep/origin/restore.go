@@ -147,10 +147,8 @@ func (r Refounding) checkUnused() error {
 	if err != nil || staged.Era != incompleteNote(r.Dir).Read() {
 		signs = append(signs, member.StagedName)
 	}
-	for _, name := range signs {
-		if _, err := os.Stat(filepath.Join(r.Dir, name)); err == nil {
-			return fmt.Errorf("%s has been used by an origin node, or prepared for one: restore into a new folder", r.Dir)
-		}
+	if r.hasAny(signs...) {
+		return fmt.Errorf("%s has been used by an origin node, or prepared for one: restore into a new folder", r.Dir)
 	}
 	return nil
 }

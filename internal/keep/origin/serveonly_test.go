@@ -60,37 +60,38 @@ func TestANodeThatOnlyServesGivesNoStaleLookupWhileVotersFail(t *testing.T) {
 }
 
 func TestANodeThatOnlyServesKeepsEmbargoesPurgesAndRevocations(t *testing.T) {
-	t.Parallel()
-	c, ctx := origintest.Start(t, 1, nil), t.Context()
-	server, _ := c.AddServer()
-	film := releaseOf(t, c, "film", objectsOf(1), from(nextYear))
-	site := c.Client(c.Credential(trust.RoleAP, "site"), server)
-	fill := func() error {
-		return readChunk(t, site, film.objects[0], originapi.Grounds{Track: film.track, Keeper: true})
-	}
-	require.NoError(t, fill())
-	require.Equal(t, http.StatusNotFound, wire.Status(film.readAt(server)), "though it is in the cache")
-
-	cached := filepath.Join(c.Configs[server].Dir, "cache", film.objects[0].Hash.String())
-	require.FileExists(t, cached)
-	require.NoError(t, os.WriteFile(cached, film.objects[1].Data, 0o600))
-	require.NoError(t, fill(), "a damaged copy is fetched again")
-
-	_, err := c.Operator.Withdraw(ctx, "film")
-	require.NoError(t, err)
-	_, err = c.Operator.Purge(ctx, "film")
-	require.NoError(t, err)
-	c.Await(func() error {
-		if _, err := os.Stat(cached); err == nil {
-			return errors.New("the purged chunk is still in the cache")
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		c, ctx := etcd.Start(t, 1, nil), t.Context()
+		server, _ := c.AddServer()
+		film := releaseOf(t, c, "film", objectsOf(1), from(nextYear))
+		site := c.Client(c.Credential(trust.RoleAP, "site"), server)
+		fill := func() error {
+			return readChunk(t, site, film.objects[0], originapi.Grounds{Track: film.track, Keeper: true})
 		}
-		return nil
-	})
-	require.Equal(t, http.StatusNotFound, wire.Status(fill()))
+		require.NoError(t, fill())
+		require.Equal(t, http.StatusNotFound, wire.Status(film.readAt(server)), "though it is in the cache")
 
-	require.NoError(t, c.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleTablet, Name: "test"}))
-	_, err = lookUpFilmAt(t, c, server)
-	require.Equal(t, http.StatusForbidden, wire.Status(err))
+		cached := filepath.Join(c.Configs[server].Dir, "cache", film.objects[0].Hash.String())
+		require.FileExists(t, cached)
+		require.NoError(t, os.WriteFile(cached, film.objects[1].Data, 0o600))
+		require.NoError(t, fill(), "a damaged copy is fetched again")
+
+		_, err := c.Operator.Withdraw(ctx, "film")
+		require.NoError(t, err)
+		_, err = c.Operator.Purge(ctx, "film")
+		require.NoError(t, err)
+		c.Await(func() error {
+			if _, err := os.Stat(cached); err == nil {
+				return errors.New("the purged chunk is still in the cache")
+			}
+			return nil
+		})
+		require.Equal(t, http.StatusNotFound, wire.Status(fill()))
+
+		require.NoError(t, c.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleTablet, Name: "test"}))
+		_, err = lookUpFilmAt(t, c, server)
+		require.Equal(t, http.StatusForbidden, wire.Status(err))
+	})
 }
 
 func TestANodeThatOnlyServesLeavesUploadsAndUnallowedLeasesToTheVoters(t *testing.T) {

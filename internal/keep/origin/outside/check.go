@@ -66,7 +66,7 @@ func (s *session) read(ctx context.Context, node string) (reading, error) {
 
 // check holds etcd against all that this node had seen before the call, and ends the session if its history is another.
 func (s *session) check(ctx context.Context) (reading, error) {
-	seen := s.marks.get()
+	seen, used := s.marks.get(), !s.config.Bucket && !s.config.Folder.Empty()
 	now, err := s.read(ctx, s.config.Group.Self.Name)
 	if !errors.Is(ctx.Err(), context.Canceled) { // A caller that has left says nothing of etcd.
 		s.noteFailure(err)
@@ -75,6 +75,9 @@ func (s *session) check(ctx context.Context) (reading, error) {
 		return now, err
 	}
 	err = s.compare(ctx, seen, now)
+	if err == nil && now.Era == 0 && used && s.config.Restored == 0 {
+		err = errUsedFolder
+	}
 	if err != nil {
 		s.end(err)
 		return now, err

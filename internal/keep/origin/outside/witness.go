@@ -26,6 +26,9 @@ var (
 	errWentBack = errors.New("etcd has gone back in time, and lacks changes that were acknowledged")
 	errNewEra   = errors.New("the cluster has begun a new era")
 	errStarting = errors.New("connecting to etcd")
+	// errUsedFolder keeps a new cluster from taking another's titles for leftovers.
+	errUsedFolder = errors.New("etcd is empty, and this node's folder has been another cluster's. If that one embeds its etcd, leave out --etcd. " +
+		"To move it to this etcd, back it up and restore it. A new cluster needs empty folders")
 )
 
 const remedy = "Give etcd its latest data back. If that is lost, go on from what it has with roadside salvage --etcd, or restore from a backup"
@@ -127,6 +130,8 @@ func (w *Witness) Run(ctx context.Context, serve func(context.Context, *clientv3
 		switch {
 		case errors.Is(err, errWentBack):
 			w.refuse(fmt.Errorf("%w. %s", err, remedy))
+		case errors.Is(err, errUsedFolder):
+			w.refuse(err)
 		case errors.Is(err, errReplaced): // If it exited, its unit would start it again.
 			w.refuse(err)
 			<-ctx.Done()
