@@ -204,7 +204,8 @@ func (a *agenda) outOfDate(now float64) bool {
 	if b == nil || b.Catalogue != a.catalogue || now-b.At >= a.notices.scheduled(a.ReplanSeconds) || a.notices.areNewsTo(b) {
 		return true
 	}
-	return b.Retired != a.retired || a.census.newcomers+a.census.newlyRetired+a.census.resized > 0
+	otherFleet := b.Retired != a.retired || a.census.newcomers+a.census.newlyRetired+a.census.resized > 0
+	return otherFleet && (a.snapshot.State.Active == nil || !a.notices.holdPlans())
 }
 
 func (a *agenda) planDue(now float64) bool {

@@ -1,16 +1,25 @@
 package rollout
 
+import (
+	"maps"
+	"math"
+)
+
 // leastPrepareSeconds is the time that a plan for a crowd or a closure has to be rolled out, however late the announcement.
 const leastPrepareSeconds = 900
 
 // SetNotices gives what announcements ask for now. Call it about once a second.
 func (k *knowledge) SetNotices(n Notices) {
 	// The rest of the fleet could not stand in for most of it.
-	if 2*n.away > k.registered-k.retired {
-		n.absences, n.away = nil, 0
-	}
-	k.census.stale = k.census.stale || n.away != k.notices.away
+	n.keepSoonest((k.registered-k.retired)/2, k.isCountedOn)
+	isSame := maps.EqualFunc(n.absences, k.notices.absences, func(a, b absence) bool { return a.away == b.away })
+	k.census.stale = k.census.stale || !isSame
 	k.notices = n
+}
+
+func (k *knowledge) isCountedOn(ap int32) bool {
+	active := k.snapshot.Active
+	return active != nil && active.Requires(ap) && !k.members.all[ap].retired
 }
 
 // usable reports whether new placements may count on an access point. One that is to be away counts as lost
@@ -35,15 +44,28 @@ func (k *knowledge) awayGraceLeft(now float64) float64 {
 	return max(until-now, 0)
 }
 
-// areNewsTo reports whether a plan was made before a crowd or a closure came into view. That waits for the return
-// of any that are away, since a plan without them would move their copies.
+// holdPlans reports whether plans, but for releases, wait for the return of any that are away. One without them would move their copies.
+func (n *Notices) holdPlans() bool { return n.away > 0 }
+
+// soonestAfter gives the first start of the crowds and closures that came into view after a plan, or infinity.
+func (n *Notices) soonestAfter(b *Basis) float64 {
+	soonest := math.Inf(1)
+	for i, a := range n.Traffic {
+		if b.At < n.inView[i] {
+			soonest = min(soonest, a.From)
+		}
+	}
+	return soonest
+}
+
+// areNewsTo reports whether a plan is due for a crowd or a closure that the given one did not allow for.
 func (n *Notices) areNewsTo(b *Basis) bool {
-	return b != nil && len(n.Traffic) > 0 && b.At < n.newsAt && n.away == 0
+	return b != nil && !math.IsInf(n.soonestAfter(b), 1) && !n.holdPlans()
 }
 
 // scheduled gives the time between plans from measured traffic. They too wait for those that are away, but not for good.
 func (n *Notices) scheduled(replanSeconds float64) float64 {
-	if n.away > 0 {
+	if n.holdPlans() {
 		return replanSeconds + LongestAwaySeconds
 	}
 	return replanSeconds
@@ -54,5 +76,5 @@ func (n *Notices) timeFor(now float64, last *Basis, usual float64) float64 {
 	if !n.areNewsTo(last) {
 		return usual
 	}
-	return min(max(n.beginsAt-now, leastPrepareSeconds), usual)
+	return min(max(n.soonestAfter(last)-now, leastPrepareSeconds), usual)
 }

@@ -17,11 +17,29 @@ const (
 // Disks holds the size of each access point's disk, rounded down.
 type Disks []byte
 
+// newDisks takes a negative size for an unknown one.
 func newDisks(sizes []int64) (d Disks) {
 	for _, size := range sizes {
-		d = binary.BigEndian.AppendUint16(d, uint16(sizeSteps*math.Log2(float64(min(max(size, 1), largestClaim)))))
+		var steps float64
+		if size >= 0 {
+			steps = max(sizeSteps*math.Log2(float64(min(size, largestClaim))), 1)
+		}
+		d = binary.BigEndian.AppendUint16(d, uint16(steps))
 	}
 	return d
+}
+
+// disksFor gives those that a new plan is made for. It fills no disk that is down, so that one is still owed a plan for its size.
+func (k *knowledge) disksFor(j *Job) Disks {
+	sizes := slices.Clone(j.capacity)
+	for ap, down := range j.down {
+		if k.members.all[ap].retired {
+			sizes[ap] = -1
+		} else if down && k.resizing(int32(ap)) > 0 {
+			sizes[ap] = k.plannedDisk(int32(ap))
+		}
+	}
+	return newDisks(sizes)
 }
 
 // of gives an access point's size, or 0 if it is unknown.
@@ -110,12 +128,16 @@ func (k *knowledge) resizing(ap int32) int {
 	if active == nil || m.Report == nil {
 		return 0
 	}
+	return resized(k.plannedDisk(ap), k.disk(ap))
+}
+
+func (k *knowledge) plannedDisk(ap int32) int64 {
 	// An earlier release kept no sizes.
-	return resized(cmp.Or(active.Disks.of(ap), m.firstDisk), k.disk(ap))
+	return cmp.Or(k.snapshot.State.Active.Disks.of(ap), k.members.all[ap].firstDisk)
 }
 
 func resized(was, is int64) int {
-	if was <= 1 || math.Abs(float64(is-was)) <= max(resizedShare*float64(was), 1) {
+	if was <= 0 || math.Abs(float64(is-was)) <= max(resizedShare*float64(was), 1) {
 		return 0
 	}
 	return cmp.Compare(is, was)

@@ -223,7 +223,7 @@ func (js *jobs) planJob(now float64, reason Reason) *Job {
 		seconds = js.notices.timeFor(now, js.basis(), seconds)
 	}
 	j.setDeadline(seconds)
-	j.entry.Disks = newDisks(j.capacity)
+	j.entry.Disks = js.disksFor(j)
 	for ap, down := range j.down {
 		j.resized = j.resized || !down && js.resizing(int32(ap)) > 0
 		if down || js.members.all[ap].retired {
@@ -264,7 +264,7 @@ func (js *jobs) supersedeJob(now float64, p *progress) *Job {
 	for i, share := range j.again.Shares {
 		ap, m := int32(i), &js.members.all[i]
 		j.intact[ap] = m.intact()
-		if !j.again.Requires(ap) || js.ready(ap) && m.Health != Down {
+		if js.ready(ap) {
 			continue
 		}
 		j.verified[ap] = nil

@@ -1,7 +1,8 @@
 package rollout
 
 import (
-	"math"
+	"maps"
+	"slices"
 
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -31,8 +32,8 @@ type Announcement struct {
 type Notices struct {
 	// Traffic has the crowds and closures that a plan is to allow for.
 	Traffic []scenario.Announcement
-	// The last of those came into view at newsAt, and begins at beginsAt.
-	newsAt, beginsAt float64
+	// inView has the time at which each of those came into view.
+	inView []float64
 	// absences has the access points that are away, soon will be, or lately were. away counts the first two kinds.
 	absences map[int32]absence
 	away     int
@@ -40,13 +41,15 @@ type Notices struct {
 
 type absence struct {
 	away, goesDark bool
+	// goesAt is the start of its present or next absence, if away is set.
+	goesAt float64
 	// graceEnds is when its time is over, and a grace period too.
 	graceEnds float64
 }
 
 // NoticesAt gives those of a time.
 func NoticesAt(now float64, all []Announcement, graceSeconds float64) Notices {
-	n := Notices{newsAt: math.Inf(-1), absences: map[int32]absence{}}
+	n := Notices{absences: map[int32]absence{}}
 	for _, a := range all {
 		if a.Kind == scenario.Away {
 			n.addAbsence(now, a, graceSeconds)
@@ -63,11 +66,7 @@ func (n *Notices) addTraffic(now float64, a Announcement) {
 		return
 	}
 	n.Traffic = append(n.Traffic, a.Announcement)
-	if inView > n.newsAt {
-		n.newsAt, n.beginsAt = inView, a.From
-	} else if inView == n.newsAt {
-		n.beginsAt = min(n.beginsAt, a.From)
-	}
+	n.inView = append(n.inView, inView)
 }
 
 func (n *Notices) addAbsence(now float64, a Announcement, graceSeconds float64) {
@@ -77,8 +76,36 @@ func (n *Notices) addAbsence(now float64, a Announcement, graceSeconds float64) 
 	was := n.absences[a.AP]
 	isGoing := now >= a.From-warnSeconds && now < min(a.From+doubtSeconds, a.To)
 	is := absence{away: was.away || now < a.To, goesDark: was.goesDark || isGoing, graceEnds: max(was.graceEnds, a.To+graceSeconds)}
+	is.goesAt = was.goesAt
+	if now < a.To && (!was.away || a.From < was.goesAt) {
+		is.goesAt = a.From
+	}
 	n.absences[a.AP] = is
 	n.away += count(is.away) - count(was.away)
+}
+
+// keepSoonest leaves at most so many as away. Those that go at one time are kept or left out together.
+// Of so many, the first to go are covered by themselves, with all the rest as stand-ins.
+func (n *Notices) keepSoonest(most int, isCountedOn func(ap int32) bool) {
+	if n.away <= most {
+		return
+	}
+	var starts []float64
+	for _, a := range n.absences {
+		if a.away {
+			starts = append(starts, a.goesAt)
+		}
+	}
+	slices.Sort(starts)
+	tooLate := starts[most]
+	second := slices.IndexFunc(starts, func(at float64) bool { return at > starts[0] })
+	for ap, a := range n.absences {
+		if second > 0 && a.away && a.goesAt == starts[0] && isCountedOn(ap) {
+			tooLate = min(tooLate, starts[second])
+		}
+	}
+	n.away, n.absences = slices.Index(starts, tooLate), maps.Clone(n.absences)
+	maps.DeleteFunc(n.absences, func(_ int32, a absence) bool { return a.away && a.goesAt >= tooLate })
 }
 
 // Away reports an access point that is announced as away, now or soon. It is no fault for that one to be down.

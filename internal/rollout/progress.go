@@ -98,10 +98,15 @@ func (st *step) anyInDoubt(now float64, p *progress) bool {
 	})
 }
 
-// ready reports whether an access point has verified its share of the pending placement, or has none.
+// ready reports whether an access point has verified its share of the pending placement and is not known to
+// have gone down since, or has no share. A placement is activated only while all are ready.
 func (k *knowledge) ready(ap int32) bool {
-	p, r := k.snapshot.Pending, k.members.all[ap].Report
-	return !p.Requires(ap) || r != nil && !r.Seq.Less(k.snapshot.State.Pending.From) && r.Ready(p.Shares[ap].Digest())
+	p, m := k.snapshot.Pending, &k.members.all[ap]
+	if !p.Requires(ap) {
+		return true
+	}
+	hasAnswered := m.Report != nil && !m.Report.Seq.Less(k.snapshot.State.Pending.From)
+	return m.Health != Down && hasAnswered && m.Report.Ready(p.Shares[ap].Digest())
 }
 
 func (st *step) allReady() bool {

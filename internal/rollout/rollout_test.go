@@ -145,3 +145,28 @@ func BenchmarkStep(b *testing.B) {
 		})
 	}
 }
+
+func TestASiteThatDiesOnceItIsReadyIsNotCountedOn(t *testing.T) {
+	const aps, dead, slow = 20, 3, 4
+	const diesAt, filledAt = 140, 155 // A new leader calls nobody down for 35 s.
+	s, ready := prepared(t, aps)
+	s.State.Pending.Since, s.State.Pending.Seconds = 100, 100
+	l, d := newLeader(s), newDesk(s)
+	var step rollout.Step
+	for now := 100.0; step.Job == nil; now++ {
+		require.Less(t, now, 200.0)
+		for ap := range int32(aps) {
+			r := ready
+			if ap == slow {
+				r.PendingMissing = max(int64(filledAt-now), 0)
+			}
+			if ap != dead || now < diesAt {
+				d.Report(now, ap, r)
+			}
+		}
+		exchange(now, d, l)
+		step = l.Step(now)
+		require.Nil(t, step.Commit, "activated after %v s", now-100)
+	}
+	require.True(t, step.Job.Superseding())
+}
