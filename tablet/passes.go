@@ -120,7 +120,7 @@ func (r *renewer) outgoing() map[title.Hash]string {
 		}
 		renewed, _ := r.of(lookup.Manifest).Verify(bundle.WithRetired())
 		at := max(lookup.At, renewed.At)
-		if at == 0 || time.Since(time.Unix(at, 0)) < originapi.PassLife {
+		if time.Since(time.Unix(at, 0)) < originapi.PassLife {
 			names[lookup.Manifest] = lookup.Name
 		}
 	}

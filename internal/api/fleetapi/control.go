@@ -145,6 +145,8 @@ type News struct {
 	OpenCatalogue *bool `cbor:"16,keyasint,omitempty"`
 	// Passes is in a stream's first News, after a purge, and otherwise once a minute.
 	Passes *originapi.PassTerms `cbor:"17,keyasint,omitempty"`
+	// Purges come with Passes: all that the node knows with the first, and then those that are new.
+	Purges []originapi.Purge `cbor:"70,keyasint,omitempty"`
 	// Servers replaces the list of the addresses of the nodes that only serve.
 	Servers *[]string `cbor:"50,keyasint,omitzero"`
 	// Atlas names the blob by which tablets turn routes into access points.

@@ -70,16 +70,32 @@ func (l Lookup) IsAfter(now time.Time) bool { return time.Unix(l.At, 0).After(no
 
 // IsGoodAt reports whether a pass's life has begun, and not ended.
 func (l Lookup) IsGoodAt(now time.Time) bool {
-	return !l.IsAfter(now) && now.Before(time.Unix(l.At, 0).Add(PassLife))
+	isDated := l.At != 0 // A clock at 1970 would take any other.
+	return isDated && !l.IsAfter(now) && now.Before(time.Unix(l.At, 0).Add(PassLife))
 }
 
 // PassTerms let an access point judge a pass as the origin would. Times are in Unix seconds, by the origin's clock.
 type PassTerms struct {
 	Now int64 `cbor:"1,keyasint"`
-	// Purged is no earlier than the last purge. A pass that is no later may be for a version that is gone.
+	// Purged is no earlier than the last time that a version was lost, to a restore as well as to a purge.
 	Purged int64 `cbor:"2,keyasint"`
 	// Leases says that they are on.
-	Leases bool `cbor:"3,keyasint,omitempty"`
+	Leases bool   `cbor:"3,keyasint,omitempty"`
+	Era    uint32 `cbor:"4,keyasint,omitempty"`
+}
+
+// PurgeLife is how long a purge must be remembered. By then every pass from before it has ended, by any judge's clock.
+const PurgeLife = PassLife + 2*clockSlack
+
+// A Purge says that a version is gone, and that its passes are void.
+type Purge struct {
+	_ struct{} `cbor:",toarray"`
+	// Track is the version's first, whose ID no other version has.
+	Track chunk.TrackID
+	// Era is the origin's at the purge. A restore may bring the version back, in a later one.
+	Era uint32
+	// Age is in seconds, and errs low. It stands in for a date, so that no wrong clock has a purge forgotten.
+	Age uint32
 }
 
 // Grounds are what a caller shows for the bytes that it asks for. All are optional.

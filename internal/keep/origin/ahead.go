@@ -72,12 +72,17 @@ func (s *service) RevocationsAfter(has trust.ListVersion) *trust.RevocationList 
 }
 
 // followPeers takes the revocations of every node that answers, until ctx ends.
-func (s *service) followPeers(ctx context.Context) {
+func (s *service) followPeers(ctx context.Context) { keepAsking(ctx, s.group, s.askPeer) }
+
+// keepAsking calls ask for each other node again and again, until ctx ends. No node waits for another.
+func keepAsking(ctx context.Context, group peer.Group, ask func(context.Context, peer.Peer)) {
 	var all sync.WaitGroup
-	for _, node := range s.group.Others() {
+	for _, node := range group.Others() {
 		all.Go(func() {
-			for pause.For(ctx, askPeerEvery) {
-				s.askPeer(ctx, node)
+			for running := true; running; running = pause.For(ctx, askPeerEvery) {
+				asking, cancel := context.WithTimeout(ctx, askPeerWait)
+				ask(asking, node)
+				cancel()
 			}
 		})
 	}
@@ -85,8 +90,6 @@ func (s *service) followPeers(ctx context.Context) {
 }
 
 func (s *service) askPeer(ctx context.Context, node peer.Peer) {
-	ctx, cancel := context.WithTimeout(ctx, askPeerWait)
-	defer cancel()
 	changes, err := peer.Call[trust.RevocationList](ctx, s.group, node, pathRevocations, s.catalogue.Reached())
 	if err == nil && len(changes.Only) > 0 {
 		s.ahead.take(changes, s.config.Authority.Bundle.CheckSeal(&changes) == nil)

@@ -22,6 +22,7 @@ const buryEvery = 2 * time.Second
 // buryPurged keeps purged titles from filling etcd, until ctx ends.
 func (s *service) buryPurged(ctx context.Context) {
 	for pause.For(ctx, time.Duration(s.config.Number)*buryEvery) {
+		_ = s.catalogue.ForgetOldPurges(ctx) // The next round tries again.
 		for due := s.catalogue.BurialDue() && s.allSpeak(ctx, readsGraves); due; {
 			more, err := s.catalogue.Bury(ctx)
 			if err != nil && ctx.Err() == nil {

@@ -29,8 +29,6 @@ type reader struct {
 	originapi.Grounds
 	// isStaff is set for operators and origin nodes.
 	isStaff bool
-	// connection is its address, if what it was given may stand for a pass.
-	connection string
 }
 
 func readerOf(r *http.Request, guard *wire.Guard) (reader, error) {
@@ -40,47 +38,43 @@ func readerOf(r *http.Request, guard *wire.Guard) (reader, error) {
 		return err == nil
 	}
 	grounds.Keeper = grounds.Keeper && has(trust.RoleAP)
-	return reader{Grounds: grounds, isStaff: has(trust.RoleOperator, trust.RoleOrigin), connection: r.RemoteAddr}, err
+	return reader{Grounds: grounds, isStaff: has(trust.RoleOperator, trust.RoleOrigin)}, err
 }
 
 func (who reader) isTrusted() bool { return who.isStaff || who.Keeper }
 
-// passedManifest gives the manifest that a reader has a valid pass for.
-func (n *Node) passedManifest(who reader) (title.Hash, bool) {
+// passOf gives what a reader's pass says, if that is within its life.
+func (n *Node) passOf(who reader) (lookup originapi.Lookup, isGood bool) {
 	if len(who.Pass) == 0 {
-		return title.Hash{}, false
+		return lookup, false
 	}
 	lookup, err := who.Pass.Verify(n.config.Authority.Bundle)
-	return lookup.Manifest, err == nil && lookup.IsGoodAt(time.Now())
+	return lookup, err == nil && lookup.IsGoodAt(n.clock.now())
 }
 
 // PassTerms is part of Host.
 func (s *service) PassTerms() originapi.PassTerms {
-	return originapi.PassTerms{Now: time.Now().Unix(), Purged: s.catalogue.LastPurge().Unix(), Leases: s.catalogue.Leases.Term() > 0}
+	c := s.catalogue
+	return originapi.PassTerms{Now: s.clock.now().Unix(), Purged: c.LastPurge().Unix(), Leases: c.Leases.Term() > 0, Era: c.Era()}
 }
 
 func (s *service) hasPassFor(who reader, version catalogue.TitleVersion) bool {
-	passed, hasPass := s.passedManifest(who)
-	begun, _ := s.catalogue.VersionOf(passed)
-	return hasPass && begun.Manifest == version.Manifest
+	pass, isGood := s.passOf(who)
+	begun, _ := s.catalogue.VersionOf(pass.Manifest)
+	return isGood && begun.Manifest == version.Manifest
 }
 
-// mirrorAllows reports whether a reader may have a version, if the mirror is current.
+// mirrorAllows reports whether a reader may have a version, if the mirror is current but for the purges that peers have told of.
 func (s *service) mirrorAllows(who reader, version catalogue.TitleVersion) bool {
-	return who.isTrusted() || version.OpenAt(time.Now()) || s.hasPassFor(who, version)
-}
-
-// A viewer is a connection that was given a version on a confirmed mirror. That is all that shows a view of release 04da27c
-// to have begun, and it counts only while the mirror has the version open.
-type viewer struct {
-	connection string
-	manifest   title.Hash
-}
-
-func (s *service) hasBegun(who reader, version catalogue.TitleVersion) bool {
-	at, given := s.finder.viewers.Get(viewer{who.connection, version.Manifest})
-	wasGivenLately := given && time.Since(at) < originapi.PassLife
-	return wasGivenLately || s.hasPassFor(who, version)
+	if who.isTrusted() {
+		return true
+	}
+	if len(version.Tracks) > 0 && s.purges.Voids(version.Tracks[0], s.catalogue.Era()) {
+		return false
+	}
+	present := s.clock.read()
+	isOpen := version.OpenAt(present.earliest) && version.OpenAt(present.latest)
+	return isOpen || s.hasPassFor(who, version)
 }
 
 // mayHave gives the version of a manifest, or errClosed, or why the node can't know. Only a view that has begun needs no majority.
@@ -93,7 +87,7 @@ func (s *service) mayHave(ctx context.Context, who reader, manifest title.Hash) 
 		return version, nil
 	}
 	if !s.isConfirmed() {
-		if s.hasBegun(who, version) {
+		if s.hasPassFor(who, version) {
 			return version, nil
 		}
 		err := s.confirmMirror(ctx, version.Name())
@@ -104,9 +98,6 @@ func (s *service) mayHave(ctx context.Context, who reader, manifest title.Hash) 
 	version, exists = s.catalogue.VersionOf(manifest)
 	if !exists || !s.mirrorAllows(who, version) {
 		return version, errClosed
-	}
-	if who.connection != "" {
-		s.finder.viewers.Add(viewer{who.connection, version.Manifest}, time.Now())
 	}
 	return version, nil
 }
@@ -174,7 +165,7 @@ func (s *service) confirmMirror(ctx context.Context, name string) error {
 	})
 }
 
-// serveOpen answers for a viewer, whoever asks. An access point's connection stands for no view.
+// serveOpen answers for a viewer, whoever asks.
 func (s *service) serveOpen(r *http.Request) ([]chunk.TrackID, error) {
 	grounds, err := originapi.ReadGrounds(r)
 	if err != nil {
@@ -204,7 +195,7 @@ func (s *service) openManifest(r *http.Request, manifest title.Hash) (io.ReadSee
 	if err != nil {
 		return nil, err
 	}
-	who.Keeper, who.connection = false, ""
+	who.Keeper = false
 	err = s.withCurrentMirror(r.Context(), func() error {
 		_, err := s.mayHave(r.Context(), who, manifest)
 		return err
@@ -271,7 +262,7 @@ func (n *Node) checkChunkAlone(r *http.Request, hash title.Hash) error {
 	if err != nil || who.isTrusted() {
 		return err
 	}
-	manifest, hasPass := n.passedManifest(who)
+	manifest, hasPass := n.passedManifest(r.Context(), who)
 	if !hasPass {
 		return errClosed
 	}
@@ -280,6 +271,19 @@ func (n *Node) checkChunkAlone(r *http.Request, hash title.Hash) error {
 		return errClosed
 	}
 	return err
+}
+
+// passedManifest gives the manifest that a reader's pass is good for, as far as a node with no catalogue can tell.
+func (n *Node) passedManifest(ctx context.Context, who reader) (manifest title.Hash, isGood bool) {
+	pass, isGood := n.passOf(who)
+	if !isGood || n.purges.IsLost() {
+		return manifest, false
+	}
+	known, err := n.outlines.Outline(ctx, pass.Manifest)
+	if err != nil || len(known.Tracks) == 0 {
+		return manifest, false
+	}
+	return pass.Manifest, !n.purges.Voids(known.Tracks[0].ID, pass.Era)
 }
 
 // hasChunk reports whether a manifest names a chunk. One that is lost names none.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -19,14 +18,12 @@ const (
 	recentVersions = 1 << 13
 )
 
-// A finder finds the version of a chunk that is asked for by its hash alone, as release 04da27c asks. An index would
+// A finder finds the version of a chunk that is asked for by its hash alone. An index would
 // take gigabytes, so it searches the outlines: the one that the connection last used, then those that others did, then all.
 type finder struct {
 	ofConnection *lru.Cache[string, title.Hash]
 	recent       *lru.Cache[title.Hash, struct{}]
-	// viewers has when each was last given its version.
-	viewers  *lru.Cache[viewer, time.Time]
-	outlines *lru.Cache[title.Hash, []byte]
+	outlines     *lru.Cache[title.Hash, []byte]
 	// searches keeps hashes that nothing has from taking more than one core.
 	searches *wire.Gate
 }
@@ -34,7 +31,6 @@ type finder struct {
 func newFinder(shed func(work string)) *finder {
 	f := &finder{searches: wire.NewGate(1, gateWait, func() { shed("search") })}
 	f.ofConnection, _ = lru.New[string, title.Hash](hintedConnections) // The sizes are valid.
-	f.viewers, _ = lru.New[viewer, time.Time](hintedConnections)
 	f.outlines, _ = lru.New[title.Hash, []byte](keptOutlines)
 	f.recent, _ = lru.New[title.Hash, struct{}](recentVersions)
 	return f

@@ -58,7 +58,7 @@ func (n *Node) openUnlistedBlob(r *http.Request, hash title.Hash) (io.ReadSeekCl
 	if err != nil {
 		return nil, err
 	}
-	passed, hasPass := n.passedManifest(who)
+	passed, hasPass := n.passedManifest(ctx, who)
 	mayHave := who.isStaff || hasPass && passed == hash
 	if !mayHave {
 		return n.gates.read(ctx, n.blobs, hash)

@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/memory"
@@ -115,8 +117,12 @@ type Services interface {
 	Track(ctx context.Context, id chunk.TrackID) (*title.Track, error)
 	// Purged reports, from memory, whether no version has a track. It knows at least what the last Catalogue did.
 	Purged(id chunk.TrackID) bool
+	// Now gives the time by the clocks of most nodes.
+	Now() time.Time
 	// PassTerms gives, from memory, what access points judge passes by.
 	PassTerms() originapi.PassTerms
+	// Purges has those that access points must know of.
+	Purges() *purge.Ledger
 	// NeverPublished gives those of some names that no title had before the call, not even one that has been purged.
 	NeverPublished(ctx context.Context, names []string) ([]string, error)
 

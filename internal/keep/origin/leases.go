@@ -43,12 +43,15 @@ func (l *lessor) titlesAt(now time.Time) *leasable {
 }
 
 // titles gives them as the mirror has them now, and their mark.
-func (l *lessor) titles() (*leasable, lease.Mark) {
+func (l *lessor) titles() (*leasable, lease.Mark, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
-	titles := l.titlesAt(now)
-	return titles, titles.MarkAt(now)
+	present := l.s.clock.read()
+	titles := l.titlesAt(present.earliest)
+	if !titles.HoldsAt(present.latest) {
+		return nil, lease.Mark{}, errClocksDiffer
+	}
+	return titles, titles.MarkAt(present.now), nil
 }
 
 func (t *leasable) changesSince(has lease.Mark) ([]byte, error) {
@@ -84,7 +87,10 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 	if term == 0 {
 		return grant, wire.Errorf(http.StatusNotFound, "the origin grants no leases")
 	}
-	titles, mark := l.titles()
+	titles, mark, err := l.titles()
+	if err != nil {
+		return grant, err
+	}
 	ask.Has.At = min(ask.Has.At, mark.At) // The changes up to a later time would show when each embargo ends.
 	grant.Changes, err = titles.changesSince(ask.Has)
 	if err != nil {

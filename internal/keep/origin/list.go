@@ -25,8 +25,8 @@ type passengerLists struct {
 	forecasts *Forecasts
 	// cards has those that the last list names.
 	cards map[title.Hash]bool
-	// until is when the next licence begins or ends, or zero.
-	until time.Time
+	// No licence begins or ends from made to until, which is zero if none ever does.
+	made, until time.Time
 }
 
 // currentList makes the list anew if a title or a forecast has changed, or a licence has begun or ended.
@@ -34,13 +34,18 @@ func (s *service) currentList(ctx context.Context) (title.Object, error) {
 	l, forecasts := &s.lists, s.lent.Forecasts.Recent(ctx)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
-	if l.isCurrent(now) && l.forecasts == forecasts {
+	present := s.clock.read()
+	now := present.earliest.Round(0) // Dates go by the wall clock, also when it is set back.
+	if l.isCurrent(now) && l.isCurrent(present.latest) && l.forecasts == forecasts {
 		return l.recent[len(l.recent)-1], nil
 	}
 	listings, changed, err := s.Catalogue(ctx)
 	if err != nil {
 		return title.Object{}, err
+	}
+	until := nextLicenceDate(listings, now)
+	if !until.IsZero() && !until.After(present.latest) {
+		return title.Object{}, errClocksDiffer
 	}
 	for i := range listings {
 		listings[i].ForecastOverride = forecasts.Of(listings[i].Name)
@@ -55,7 +60,7 @@ func (s *service) currentList(ctx context.Context) (title.Object, error) {
 	}
 	list := title.NewObject(encoded)
 	l.recent = append(l.recent[max(0, len(l.recent)-keptLists+1):], list)
-	l.stale, l.until = changed, nextLicenceDate(listings, now)
+	l.stale, l.made, l.until = changed, now, until
 	l.forecasts, l.cards = forecasts, cards
 	return list, nil
 }
@@ -65,7 +70,7 @@ func (l *passengerLists) isCurrent(now time.Time) bool {
 	case <-l.stale:
 		return false
 	default:
-		return len(l.recent) > 0 && (l.until.IsZero() || now.Before(l.until))
+		return len(l.recent) > 0 && !now.Before(l.made) && (l.until.IsZero() || now.Before(l.until))
 	}
 }
 

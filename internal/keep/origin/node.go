@@ -42,6 +42,8 @@ type Node struct {
 	metrics    *metrics
 	turnedAway hostList
 	finder     *finder
+	purges     *purges
+	clock      *majorityClock
 	// confirmed is a time at which the mirror of the titles was current, or nil.
 	confirmed atomic.Pointer[time.Time]
 	outlines  *outline.Cache
@@ -113,6 +115,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.finder = newFinder(n.shed)
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
 	n.recallRevocations()
+	n.purges, n.clock = openPurges(c, n.group), newMajorityClock(n.group)
 	n.guard.Refresh = func(ctx context.Context) error {
 		if err := n.catchUp(ctx); err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "can't check the credential: %v", err)
@@ -158,6 +161,8 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.limits().Serve(serving, n.config.Listener, n.credential.ServerTLS(), n.handler())
 	})
 	group.Go(func() error { return n.stores.awaitSurvey(ctx) })
+	group.Go(func() error { n.purges.run(ctx); return nil })
+	group.Go(func() error { n.clock.follow(ctx); return nil })
 	group.Go(func() error {
 		defer stopServing()
 		if n.borrower != nil {
@@ -190,6 +195,8 @@ func (n *Node) handler() http.Handler {
 	}
 	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context(), replica.Operator), nil })))
 	mux.Handle("POST "+pathStanding, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveStanding)))
+	mux.Handle("POST "+pathPurges, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.purges.serve)))
+	mux.Handle("POST "+pathClock, n.peersOnly(wire.Query(wire.CBOR, n.clock.serve)))
 	mux.Handle(routes.Nodes.Pattern(), routes.Nodes.Protect(&n.guard, wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
 		return n.Nodes(r.Context()), nil
 	})))

@@ -50,8 +50,8 @@ func TestANodeWithNoMajorityServesOnlyViewsThatHaveBegun(t *testing.T) {
 	c := origintest.Start(t, 3, nil)
 	film := releaseOf(t, c, "film", objectsOf(1), originapi.Licence{})
 	view := beginView(t, c, "film")
-	earlier := c.Client(c.Authority.Bundle, 0) // Release 04da27c shows no pass.
-	require.NoError(t, readChunk(t, earlier, film.objects[0], originapi.Grounds{}))
+	passless := c.Client(c.Authority.Bundle, 0)
+	require.NoError(t, readChunk(t, passless, film.objects[0], originapi.Grounds{}))
 	c.Stop(1)
 	c.Stop(2)
 	for _, path := range []string{originapi.PathChunks + film.objects[0].Hash.String(), originapi.PathBlobs + film.manifest.String()} {
@@ -65,6 +65,6 @@ func TestANodeWithNoMajorityServesOnlyViewsThatHaveBegun(t *testing.T) {
 			return err != nil
 		}, 10*time.Second, 100*time.Millisecond, path)
 	}
-	require.NoError(t, readChunk(t, earlier, film.objects[1], originapi.Grounds{}))
+	require.Error(t, readChunk(t, passless, film.objects[1], originapi.Grounds{}))
 	require.NoError(t, readChunk(t, c.Client(c.Authority.Bundle, 0), film.objects[1], view))
 }

@@ -243,7 +243,11 @@ func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, non
 	if err != nil {
 		return err
 	}
-	entry, now := s.catalogue.Title(name), time.Now()
+	entry, present := s.catalogue.Title(name), s.clock.read()
+	if entry.StateAt(present.earliest) != entry.StateAt(present.latest) {
+		return errClocksDiffer
+	}
+	now := present.now
 	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: s.catalogue.Era(), Settings: settings}
 	if lookup.State == originapi.Live {
 		lookup.Manifest = entry.Manifest

@@ -49,6 +49,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 	}
 	s.catalogue.Outside, s.catalogue.KeepReceipts = n.witness != nil, n.config.KeepReceipts
 	s.catalogue.Leases.Longest, s.lessor.s = n.config.LongestLease, s
+	s.catalogue.Clock, s.catalogue.OnPurge = n.clock.now, n.purges.Hear
 	s.ahead.mirrored = s.catalogue.Reached
 	if n.borrower == nil {
 		s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
@@ -82,6 +83,8 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if s.borrower == nil {
 			_ = s.catalogue.RecordKeyStep(s.asItself(ctx), s.config.Authority)
 		}
+		n.purges.Hear() // The mirror has told of all.
+		n.clock.awaitSecondOpinion(ctx)
 		s.routes()
 		s.lent = s.host(etcd)
 		if n.config.Mount != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
@@ -11,27 +12,35 @@ import (
 
 // A node whose etcd is stopped hears of no revocation, so its own list can refuse a caller but not admit one.
 // That takes a node that has a majority. Failing that it takes every node, since the one that acknowledged
-// a revocation has it.
+// a revocation has it. Each answer brings that node's purges too.
 
 const pathStanding = "/peer/v1/standing"
+
+// A standingQuestion asks after a credential, and for the purges that the asker lacks.
+type standingQuestion struct {
+	trust.Identity
+	Had purge.Cursor
+}
 
 // standing is one node's word on a credential.
 type standing struct {
 	Revoked bool
 	// Current is set if the node has every acknowledged revocation. Otherwise it has those that it acknowledged itself.
 	Current bool
+	Purges  purgeNews
 }
 
-func (n *Node) standingOf(ctx context.Context, id trust.Identity) (standing, error) {
+func (n *Node) standingOf(ctx context.Context, asked standingQuestion) (standing, error) {
 	if !n.hasOwnRevocations.Load() {
 		return standing{}, n.notReady()
 	}
 	current := n.gates.askEtcd(ctx, n.catchUp) == nil
-	return standing{Revoked: n.guard.Revocations.Revoked(id), Current: current}, nil
+	lacked, err := n.purges.newsAfter(asked.Had)
+	return standing{Revoked: n.guard.Revocations.Revoked(asked.Identity), Current: current, Purges: lacked}, err
 }
 
-func (n *Node) serveStanding(r *http.Request, id trust.Identity) (standing, error) {
-	return n.standingOf(r.Context(), id)
+func (n *Node) serveStanding(r *http.Request, asked standingQuestion) (standing, error) {
+	return n.standingOf(r.Context(), asked)
 }
 
 // inGoodStanding reports whether a credential is sure not to have been revoked.
@@ -39,14 +48,18 @@ func (n *Node) inGoodStanding(ctx context.Context, id trust.Identity) bool {
 	ctx, cancel := context.WithTimeout(ctx, inquiryWait)
 	defer cancel()
 	answers := peer.Ask(n.group.All, func(node peer.Peer) (standing, error) {
+		asked := standingQuestion{Identity: id, Had: n.purges.cursorAt(node)}
 		if node == n.group.Self {
-			return n.standingOf(ctx, id)
+			return n.standingOf(ctx, asked)
 		}
-		return peer.Call[standing](ctx, n.group, node, pathStanding, id)
+		return peer.Call[standing](ctx, n.group, node, pathStanding, asked)
 	})
 	unanimous := true
 	for range n.group.All {
 		answer := <-answers
+		if answer.Err == nil {
+			n.purges.take(answer.From, answer.Value.Purges)
+		}
 		good := answer.Err == nil && !answer.Value.Revoked
 		if answer.Err == nil && answer.Value.Current {
 			return good

@@ -55,8 +55,9 @@ type Config struct {
 	Station Station
 	// Revocations, if set, is kept up with the origin's. Otherwise the agent keeps only their version.
 	Revocations *revocation.Ledger
-	// Openness, if set, is kept up with the origin's too.
+	// Openness and Passes, if set, are kept up with the origin's too.
 	Openness *Openness
+	Passes   *Passes
 	// Settings, if set, gets what operators have set.
 	Settings Settings
 	// TableFolder is where track tables are kept, and nothing else. Without one they stay in memory.
@@ -85,7 +86,6 @@ type Agent struct {
 	// askAgain has the next beat say which revocations are wanted, though an earlier one has said the same.
 	askAgain atomic.Bool
 	heardAt  atomic.Pointer[time.Time]
-	terms    atomic.Pointer[heardTerms]
 	fill     fillMeter
 	guides   *guideLine
 	// catchingUp guards caughtUpAt, and is held during CatchUp's call.

@@ -1,23 +1,90 @@
 package agent
 
 import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/purge"
+	"velmora.example/roadside.git/internal/base/durable"
 )
+
+// saveTimeEvery, in seconds, is how far the saved time may be behind the last that was heard.
+const saveTimeEvery = 3600
+
+// Passes is what an access point judges passes by: the origin's terms, and the versions that have been purged.
+type Passes struct {
+	Purges *purge.Ledger
+
+	heard atomic.Pointer[heardTerms]
+	// recalled has the origin's time as it was saved before this start.
+	recalled heardTerms
+	timePath string
+	saver    *durable.Saver
+}
 
 type heardTerms struct {
 	originapi.PassTerms
 	at time.Time
 }
 
-// PassTerms gives the origin's last, with its time carried on by the monotonic clock. It is false until some have come.
-func (a *Agent) PassTerms() (originapi.PassTerms, bool) {
-	heard := a.terms.Load()
-	if heard == nil {
-		return originapi.PassTerms{}, false
+// current carries their time on by the monotonic clock.
+func (h heardTerms) current() originapi.PassTerms {
+	h.Now += int64(time.Since(h.at) / time.Second)
+	return h.PassTerms
+}
+
+// LoadPasses recalls what was saved in a folder.
+func LoadPasses(dir string, log *slog.Logger) *Passes {
+	p := &Passes{Purges: purge.Open(filepath.Join(dir, "purges"), log), timePath: filepath.Join(dir, "time")}
+	p.saver = durable.NewSaver(p.saveTime, func(err error) { log.Warn("the origin's time can't be saved yet", "error", err) })
+	p.recalled.at = time.Now()
+	packed, err := os.ReadFile(p.timePath)
+	if err == nil {
+		_ = fleetapi.Unpack(packed, &p.recalled.Now) // Without it there is the machine's own clock.
 	}
-	terms := heard.PassTerms
-	terms.Now += int64(time.Since(heard.at) / time.Second)
-	return terms, true
+	return p
+}
+
+// Terms gives the origin's last. Until some have come it gives only a time: this clock's, or the saved one if that is later.
+func (p *Passes) Terms() (terms originapi.PassTerms, wereHeard bool) {
+	heard := p.heard.Load()
+	if heard == nil {
+		return originapi.PassTerms{Now: max(time.Now().Unix(), p.recalled.current().Now)}, false
+	}
+	return heard.current(), true
+}
+
+// hear does nothing for a nil Passes.
+func (p *Passes) hear(news *fleetapi.News) {
+	if p == nil || news.Passes == nil {
+		return
+	}
+	p.Purges.Hear(news.Purges...)
+	before := p.heard.Swap(&heardTerms{*news.Passes, time.Now()})
+	if before == nil || before.Now/saveTimeEvery != news.Passes.Now/saveTimeEvery {
+		p.saver.Changed()
+	}
+}
+
+func (p *Passes) saveTime() error {
+	packed, err := fleetapi.Pack(p.heard.Load().current().Now)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(p.timePath, packed, 0o600)
+}
+
+// Save keeps the files up with the origin's word, until ctx ends.
+func (p *Passes) Save(ctx context.Context) {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { p.saver.Run(ctx) })
+	p.Purges.Run(ctx)
 }

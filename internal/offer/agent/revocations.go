@@ -25,9 +25,7 @@ func (a *Agent) wantedRevocations() trust.ListVersion {
 
 // hearAccess takes the part of some news that says who may be let in.
 func (a *Agent) hearAccess(news *fleetapi.News) {
-	if news.Passes != nil {
-		a.terms.Store(&heardTerms{*news.Passes, time.Now()})
-	}
+	a.config.Passes.hear(news)
 	if news.OpenCatalogue != nil {
 		a.takeOpenness(*news.OpenCatalogue)
 	}
@@ -38,7 +36,7 @@ func (a *Agent) hearAccess(news *fleetapi.News) {
 	}
 }
 
-// FollowAccess keeps only a Config's Revocations and Openness up with the origin, until ctx ends. It is for an access
+// FollowAccess keeps only a Config's Revocations, Openness and Passes up with the origin, until ctx ends. It is for an access
 // point that has yet to learn its index, as most do before the first heartbeat.
 func FollowAccess(ctx context.Context, config Config) {
 	a := New(config)

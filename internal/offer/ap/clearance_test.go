@@ -2,29 +2,30 @@ package ap
 
 import (
 	"context"
+	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
 func TestShowingARefusedPassAgainDoesNotRenewIt(t *testing.T) {
 	const track = 7
-	c := newClearance()
+	c, e := newClearance(), &embargo{purges: purge.Open("", slog.Default())}
 	show := func(pass string) {
-		c.doubt(&doubtedPass{pass: []byte(pass), isGood: true, until: time.Now().Add(clearanceLife)}, []chunk.TrackID{track})
+		c.doubt(&doubtedPass{pass: []byte(pass), isGood: true, permit: newPermit([]chunk.TrackID{track}, 1)}, []chunk.TrackID{track})
 	}
-	require.Equal(t, wordWait, c.patience(track))
+	require.Equal(t, wordWait, c.doubtedFor(track).patience())
 	show("first")
-	require.Equal(t, 2*verdictWait, c.patience(track))
-	require.NoError(t, c.excuse(track, context.DeadlineExceeded))
+	require.Equal(t, 2*verdictWait, c.doubtedFor(track).patience())
+	require.NoError(t, e.conclude(c, track, context.DeadlineExceeded))
 
-	c.doubted[track].until = time.Time{} // The origin has refused it.
+	c.doubted[track].permit = permit{} // The origin has refused it.
 	show("first")
-	require.Equal(t, wordWait, c.patience(track))
-	require.Error(t, c.excuse(track, context.DeadlineExceeded))
+	require.Equal(t, wordWait, c.doubtedFor(track).patience())
+	require.Error(t, e.conclude(c, track, context.DeadlineExceeded))
 	show("second")
-	require.NoError(t, c.excuse(track, context.DeadlineExceeded))
+	require.NoError(t, e.conclude(c, track, context.DeadlineExceeded))
 }

@@ -59,7 +59,7 @@ func (c *controller) identifyFirst(ctx context.Context) (index int32, ok bool) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	following.Go(func() {
-		agent.FollowAccess(ctx, agent.Config{Origin: c.upstream.origin, Revocations: c.revoked, Openness: c.openness, Log: c.log})
+		agent.FollowAccess(ctx, agent.Config{Origin: c.upstream.origin, Revocations: c.revoked, Openness: c.openness, Passes: c.upstream.passes, Log: c.log})
 	})
 	return c.identify(ctx)
 }
@@ -104,7 +104,7 @@ func (c *controller) runAgent(ctx context.Context) {
 	c.station.busy = c.busy
 	a := agent.New(agent.Config{
 		Origin: c.upstream.origin, Bundle: c.cfg.Credential.Bundle, Index: c.index(), Address: c.cfg.Address, Station: c.station,
-		Revocations: c.revoked, Openness: c.openness, Settings: c.settings, Trouble: &c.trouble, Log: c.log,
+		Revocations: c.revoked, Openness: c.openness, Passes: c.upstream.passes, Settings: c.settings, Trouble: &c.trouble, Log: c.log,
 		TableFolder: filepath.Join(c.cfg.Dir, "tables"), Busy: c.busy,
 	})
 	c.upstream.agent.Store(a)

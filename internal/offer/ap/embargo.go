@@ -7,11 +7,11 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -22,77 +22,10 @@ import (
 // An access point holds titles before their first day and after their last, and knows no dates. A connection is given a
 // track only once it is cleared for it: by a pass that it has shown, or else by the origin's word, which is asked for it alone.
 // Nothing of this outlasts the connection, so a restart or an outage leaves no stale yes behind.
+// A purge that the access point has heard of ends all of it at once.
 
-const (
-	// clearanceLife is how long a connection goes before its pass is checked, or the origin asked, again. A hello
-	// does that in the second half, so a tablet's requests never wait for it.
-	clearanceLife = 10 * time.Minute
-	// wordWait is how long a request with no pass waits for the origin. Its verdict is due within a second.
-	wordWait = 750 * time.Millisecond
-	// mostCleared bounds a connection's tracks. It is room for four titles of the largest kind.
-	mostCleared = 4 * title.MaxTracks
-)
-
-// clearance is what one connection may be given.
-type clearance struct {
-	mu    sync.Mutex
-	until map[chunk.TrackID]time.Time
-	// asking has the questions that the origin has yet to answer.
-	asking map[chunk.TrackID]*inquiry
-	// doubted has the passes that only the origin can judge, by their tracks. lastDoubted may be one that names none.
-	doubted     map[chunk.TrackID]*doubtedPass
-	lastDoubted originapi.Pass
-	// lookedUp is the manifest that the origin named in the connection's last look-up, at lookedUpAt.
-	lookedUp   title.Hash
-	lookedUpAt time.Time
-}
-
-type doubtedPass struct {
-	pass originapi.Pass
-	// Its tracks are given until then while the origin can't judge. That is zero if it is known to be out of date.
-	until time.Time
-	// isGood says that only a purge may have ended it. Its view had begun, so no verdict waits long for word of that.
-	isGood bool
-	// isUndated marks one of release 04da27c.
-	isUndated bool
-}
-
-// An inquiry asks the origin about one track. Its err is set before done is closed.
-type inquiry struct {
-	done chan struct{}
-	err  error
-}
-
-func newClearance() *clearance {
-	return &clearance{until: map[chunk.TrackID]time.Time{}, asking: map[chunk.TrackID]*inquiry{}, doubted: map[chunk.TrackID]*doubtedPass{}}
-}
-
-// lasts reports whether a track is cleared for longer than some time.
-func (c *clearance) lasts(id chunk.TrackID, least time.Duration) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Until(c.until[id]) > least
-}
-
-func (c *clearance) add(tracks []chunk.TrackID) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.until)+len(tracks) > mostCleared {
-		clear(c.until)
-	}
-	until := time.Now().Add(clearanceLife)
-	for _, id := range tracks {
-		c.until[id] = until
-	}
-}
-
-func (cs *contacts) clearance(r *http.Request) *clearance {
-	c, open := cs.of(r)
-	if !open {
-		return newClearance()
-	}
-	return c.clearance
-}
+// wordWait is how long a request with no pass waits for the origin. Its verdict is due within a second.
+const wordWait = 750 * time.Millisecond
 
 // embargo decides what each connection is cleared for.
 type embargo struct {
@@ -100,6 +33,7 @@ type embargo struct {
 	upstream *upstream
 	contacts *contacts
 	guard    *wire.Guard
+	purges   *purge.Ledger
 }
 
 // isTrusted reports a caller who may have anything that is here. An access point of release 04da27c would pass that on to anyone.
@@ -126,79 +60,74 @@ func (e *embargo) ifCleared(next wire.Handler) wire.Handler {
 
 // takePass clears a connection for the tracks of a verified pass that the origin is sure to accept. It leaves any other to the origin.
 func (e *embargo) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
-	terms, heard := e.upstream.passTerms()
+	terms, heard := e.upstream.passes.Terms()
 	now := time.Unix(terms.Now, 0)
-	isGood := lookup.IsGoodAt(now)
+	canJudge := !e.purges.IsLost()
+	isGood := canJudge && lookup.IsGoodAt(now)
 	if isGood && lookup.At > terms.Purged {
-		c.add(tracks)
+		c.add(tracks, lookup.Era)
 		return
 	}
 	// A cabinet may boot with its clock at 1970.
-	clockIsBehind := !heard && lookup.IsAfter(now)
-	// Release 04da27c dated no look-up. The origin was upgraded before this program started.
-	mayBeRecent := lookup.At == 0 && time.Since(e.started) < originapi.PassLife
-	doubted := &doubtedPass{pass: pass, isGood: isGood, isUndated: lookup.At == 0}
-	if isGood || clockIsBehind || mayBeRecent {
-		doubted.until = time.Now().Add(clearanceLife)
+	clockIsBehind := canJudge && !heard && lookup.IsAfter(now)
+	doubted := &doubtedPass{pass: pass, isGood: isGood}
+	if isGood || clockIsBehind {
+		doubted.permit = newPermit(tracks, lookup.Era)
 	}
 	c.doubt(doubted, tracks)
 }
 
-func (c *clearance) doubt(doubted *doubtedPass, tracks []chunk.TrackID) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.doubted)+len(tracks) > mostCleared {
-		clear(c.doubted)
+// isVoid reports a permit whose version has been purged since.
+func (e *embargo) isVoid(p permit) bool { return e.purges.Voids(p.first, p.era) }
+
+// timeLeft is not above 0 for a permit that has ended, or is void.
+func (e *embargo) timeLeft(p permit) time.Duration {
+	if e.isVoid(p) {
+		return 0
 	}
-	c.lastDoubted = doubted.pass
-	for _, id := range tracks {
-		earlier := c.doubted[id]
-		staysRefused := earlier != nil && (earlier.isGood || earlier.isUndated) && earlier.until.IsZero() && bytes.Equal(earlier.pass, doubted.pass)
-		if !staysRefused {
-			c.doubted[id] = doubted
-		}
-	}
+	return time.Until(p.until)
 }
 
 // checkCleared returns nil if a request's connection may have a track. It gives errNotInCatalogue if the origin says no, and
 // otherwise the reason why that can't be known within wordWait.
 func (e *embargo) checkCleared(r *http.Request, id chunk.TrackID) error {
 	c := e.contacts.clearance(r)
-	if c.lasts(id, 0) || e.isTrusted(r) {
+	if e.timeLeft(c.permit(id)) > 0 || e.isTrusted(r) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), c.patience(id))
+	ctx, cancel := context.WithTimeout(r.Context(), c.doubtedFor(id).patience())
 	defer cancel()
-	return c.excuse(id, e.inquire(c, id).await(ctx))
+	return e.conclude(c, id, e.inquire(c, id).await(ctx))
 }
 
-// patience gives how long a request waits for the origin's word on a track.
-func (c *clearance) patience(id chunk.TrackID) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	doubted := c.doubted[id]
-	if doubted != nil && doubted.isGood && time.Now().Before(doubted.until) {
+// patience gives how long a request waits for the origin's word.
+func (d doubtedPass) patience() time.Duration {
+	if d.isGood && d.permit != (permit{}) {
 		return 2 * verdictWait
 	}
 	return wordWait
 }
 
-// excuse lets a view with a doubted pass outlive the origin: it gives nil for any failure but the origin's no.
-func (c *clearance) excuse(id chunk.TrackID, failure error) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	mayHaveBegun := c.doubted[id] != nil && time.Now().Before(c.doubted[id].until)
-	if mayHaveBegun && !errors.Is(failure, errNotInCatalogue) {
+// conclude takes the outcome of asking the origin. A view with a doubted pass outlives any failure but the origin's no.
+// Nothing outlives a purge, not even the yes of a node that has yet to hear of it.
+func (e *embargo) conclude(c *clearance, id chunk.TrackID, outcome error) error {
+	cleared, doubted := c.permit(id), c.doubtedFor(id).permit
+	switch {
+	case outcome == nil && !e.isVoid(cleared):
+		return nil
+	case errors.Is(outcome, errNotInCatalogue), e.isVoid(cleared), e.isVoid(doubted):
+		return errNotInCatalogue
+	case e.timeLeft(doubted) > 0:
 		return nil
 	}
-	return failure
+	return outcome
 }
 
 // clearLooks takes a hello's pass, which may be nil, and gives for each track what checkCleared would. It has one question
 // put to the origin at a time: the answer for one rung clears the ladder, and hellos have no other limit on their errands.
 func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk.TrackID) []error {
 	c, outcomes := e.contacts.clearance(r), make([]error, len(tracks))
-	isDue := func(id chunk.TrackID) bool { return !c.lasts(id, clearanceLife/2) }
+	isDue := func(id chunk.TrackID) bool { return e.timeLeft(c.permit(id)) <= clearanceLife/2 }
 	if !slices.ContainsFunc(tracks, isDue) || e.isTrusted(r) {
 		return outcomes
 	}
@@ -212,18 +141,12 @@ func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chun
 		switch {
 		case !isDue(id):
 		case ctx.Err() != nil || c.isAsking():
-			outcomes[i] = c.excuse(id, errTooManyFetches)
+			outcomes[i] = e.conclude(c, id, errTooManyFetches)
 		default:
-			outcomes[i] = c.excuse(id, e.inquire(c, id).await(ctx))
+			outcomes[i] = e.conclude(c, id, e.inquire(c, id).await(ctx))
 		}
 	}
 	return outcomes
-}
-
-func (c *clearance) isAsking() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.asking) > 0
 }
 
 // inquire has the origin asked about a track. The question outlives its request, so that a slow answer serves the next.
@@ -236,12 +159,13 @@ func (e *embargo) inquire(c *clearance, id chunk.TrackID) *inquiry {
 	q := &inquiry{done: make(chan struct{})}
 	pass := cmp.Or(c.doubted[id], &doubtedPass{pass: c.lastDoubted}).pass
 	c.asking[id] = q
+	terms, _ := e.upstream.passes.Terms()
 	go func() {
 		defer close(q.done)
 		q.err = e.upstream.askAsViewer(e.life, func(ctx context.Context) error {
 			tracks, err := e.upstream.origin.OpenTracks(ctx, id, pass)
 			if err == nil {
-				c.add(tracks)
+				c.add(tracks, terms.Era)
 			}
 			return err
 		})
@@ -251,25 +175,10 @@ func (e *embargo) inquire(c *clearance, id chunk.TrackID) *inquiry {
 		shown := c.doubted[id]
 		wasRefused := wire.Status(q.err) == http.StatusNotFound && shown != nil && bytes.Equal(pass, shown.pass)
 		if wasRefused {
-			shown.until = time.Time{}
+			shown.permit = permit{}
 		}
 	}()
 	return q
-}
-
-func (q *inquiry) await(ctx context.Context) error {
-	select {
-	case <-q.done:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	switch {
-	case wire.Status(q.err) == http.StatusNotFound:
-		return errNotInCatalogue
-	case wire.Overloaded(q.err):
-		return errTooManyFetches
-	}
-	return q.err
 }
 
 // noteLookup remembers which manifest the origin has just named to a connection.
@@ -281,14 +190,14 @@ func (e *embargo) noteLookup(r *http.Request, answer originapi.Pass) {
 	c := e.contacts.clearance(r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lookedUp, c.lookedUpAt = lookup.Manifest, time.Now()
+	c.lookedUp, c.lookupPermit = lookup.Manifest, newPermit(lookup.Tracks, lookup.Era)
 }
 
 // checkCached returns nil if a request may have a manifest or a card from the cache, whose title may have closed since it came.
 func (e *embargo) checkCached(r *http.Request, blob title.Hash) error {
 	c := e.contacts.clearance(r)
 	c.mu.Lock()
-	justNamed := c.lookedUp == blob && time.Since(c.lookedUpAt) < clearanceLife
+	justNamed := c.lookedUp == blob && e.timeLeft(c.lookupPermit) > 0
 	c.mu.Unlock()
 	if justNamed || e.isTrusted(r) {
 		return nil

@@ -39,7 +39,7 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		return apapi.Welcome{}, err
 	}
 	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), Revocations: g.revoked.NoticeVersion()}
-	terms, _ := g.upstream.passTerms()
+	terms, _ := g.upstream.passes.Terms()
 	w.Leases = terms.Leases
 	h.Tablet = g.contacts.tablet(r, h.Tablet)
 	g.contacts.greet(r)

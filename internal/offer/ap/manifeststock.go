@@ -52,7 +52,7 @@ func (m *manifestStock) follow(ctx context.Context) {
 	var stockedFor placement.Digest
 	isEmptied := false
 	for retry := stockPoll; pause.For(ctx, stockPoll); {
-		terms, heard := m.upstream.passTerms()
+		terms, heard := m.upstream.passes.Terms()
 		table := m.table()
 		switch {
 		case !heard || !m.upstream.connected():

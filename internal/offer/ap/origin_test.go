@@ -63,6 +63,7 @@ type testOrigin struct {
 	seq      uint64
 	// holders is the placement that maps are made from, if any.
 	holders *placement.Index
+	purges  []originapi.Purge
 	terms   atomic.Pointer[originapi.PassTerms]
 }
 
@@ -202,7 +203,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 			if order := o.orders[index]; order != nil && o.reports[index].Seq != order.Seq {
 				news.Order = order
 			}
-			news.Pages = []uint32{o.peers.Version}
+			news.Pages, news.Purges = []uint32{o.peers.Version}, o.purges
 			if o.wants[index] != sentTable { // Beats go on asking while it is on its way.
 				sentTable = o.wants[index]
 				news.Table = o.tables[sentTable]

@@ -61,6 +61,7 @@ func (d *Daemon) assembleLinks() {
 	cfg := &d.cfg
 	origin := originapi.New(cfg.Origins, cfg.Credential, originapi.Options{Dial: cfg.Dial, WrapTransport: cfg.WrapTransport})
 	d.upstream = &upstream{env: d.env, backhaul: d.backhaul, origin: origin, lookups: d.gate("lookup", mostErrands)}
+	d.upstream.passes = agent.LoadPasses(cfg.Dir, d.log)
 	d.settings = &settings{env: d.env, upstream: d.upstream, guard: &d.guard, setBackhaul: d.SetBackhaul}
 	d.neighbours = &neighbours{core: d.core, upstream: d.upstream}
 	d.neighbours.connect(&d.guard.Revocations)
@@ -75,7 +76,7 @@ func (d *Daemon) assembleLinks() {
 }
 
 func (d *Daemon) assembleCatalogue() {
-	d.embargo = &embargo{env: d.env, upstream: d.upstream, contacts: d.contacts, guard: &d.guard}
+	d.embargo = &embargo{env: d.env, upstream: d.upstream, contacts: d.contacts, guard: &d.guard, purges: d.upstream.passes.Purges}
 	d.manifests = &manifests{
 		core: d.core, upstream: d.upstream, neighbours: d.neighbours, contacts: d.contacts, embargo: d.embargo, blobs: d.blobs,
 		uplink: &d.uploader.uplink, decoding: d.gate("manifest", manifestsAtOnce),

@@ -17,7 +17,7 @@ import (
 func (s *site) tell(t *testing.T, o *testOrigin, now, purged time.Time) {
 	o.terms.Store(&originapi.PassTerms{Now: now.Unix(), Purged: purged.Unix()})
 	eventually(t, func() bool {
-		_, heard := s.upstream.passTerms()
+		_, heard := s.upstream.passes.Terms()
 		return heard
 	})
 }
@@ -45,26 +45,41 @@ func TestAPassIsJudgedByTheOriginsClock(t *testing.T) {
 	})
 }
 
-func TestAPassThatIsUndatedOrFromBeforeAPurgeIsLeftToTheOriginWhileItAnswers(t *testing.T) {
-	for _, dated := range []bool{false, true} {
-		inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-			at := time.Unix(0, 0)
-			if dated {
-				at = time.Now().Add(-time.Hour)
-			}
-			s, f := filledAhead(o)
-			s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
-			v := s.visitWith(f, o.pass(at, f.id))
-			if dated { // A good pass holds until the origin's answer has come.
-				eventually(t, func() bool { _, offer := v.lookWith(f, nil); return offer.Placed.Len() == 0 })
-			}
-			v.mustBeRefused(f)
-			o.refusal.Store(http.StatusServiceUnavailable)
-			s.visitWith(f, o.pass(at, f.id)).mustGet(f, 0)
-			v.lookWith(f, o.pass(at, f.id))
-			v.mustBeRefused(f)
-		})
-	}
+func TestAPassFromBeforeAVersionWasLostIsLeftToTheOriginWhileItAnswers(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		pass := o.pass(time.Now().Add(-time.Hour), f.id)
+		s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
+		v := s.visitWith(f, pass)
+		v.mustBeRefused(f)
+		o.refusal.Store(http.StatusServiceUnavailable)
+		s.visitWith(f, pass).mustGet(f, 0)
+		v.lookWith(f, pass)
+		v.mustBeRefused(f)
+	})
+}
+
+func TestAnUndatedPassCountsForNothing(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		pass := o.pass(time.Unix(0, 0), f.id)
+		s.visitWith(f, pass).mustBeRefused(f)
+		o.refusal.Store(http.StatusServiceUnavailable)
+		s.visitWith(f, pass).mustBeRefused(f)
+	})
+}
+
+func TestASiteThatRestartsWithASlowClockGoesByTheTimeThatItLastHeard(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		now := time.Now().AddDate(0, 0, 3)
+		s.tell(t, o, now, time.Time{})
+		o.refusal.Store(http.StatusServiceUnavailable)
+		s.stop()
+		s.start()
+		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
+		s.visitWith(f, o.pass(now, f.id)).mustGet(f, 0)
+	})
 }
 
 func TestASignedManifestIsNoBlob(t *testing.T) {

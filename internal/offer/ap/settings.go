@@ -16,7 +16,6 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/durable"
-	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -35,9 +34,10 @@ type settings struct {
 	guard       *wire.Guard
 	setBackhaul func(rate float64)
 	// told is the origin's last word, and inForce its stamp once that is so.
-	told                atomic.Pointer[toldSettings]
-	inForce             atomic.Pointer[device.Stamp]
-	applyDue, savingDue signal
+	told     atomic.Pointer[toldSettings]
+	inForce  atomic.Pointer[device.Stamp]
+	applyDue signal
+	saver    *durable.Saver
 
 	// Only apply uses these.
 	ownLevel slog.Level
@@ -53,7 +53,8 @@ type toldSettings struct {
 
 // recall puts the saved settings in force, before the loops run.
 func (s *settings) recall() {
-	s.applyDue, s.savingDue, s.rate = newSignal(), newSignal(), s.cfg.Links.BackhaulRate
+	s.applyDue, s.rate = newSignal(), s.cfg.Links.BackhaulRate
+	s.saver = durable.NewSaver(s.save, func(err error) { s.log.Warn("the central settings can't be saved yet", "error", err) })
 	if s.cfg.LogLevel != nil {
 		s.ownLevel = s.cfg.LogLevel.Level()
 	}
@@ -83,7 +84,7 @@ func (s *settings) Take(told *fleetapi.Told) {
 	held, before := s.hold(told)
 	s.applyDue.raise()
 	if held.wereEverSet() || before.wereEverSet() {
-		s.savingDue.raise()
+		s.saver.Changed()
 	}
 }
 
@@ -131,19 +132,12 @@ func (s *settings) apply(connected bool) {
 	s.inForce.Store(&own.Stamp)
 }
 
-// save keeps the file up with the origin's word until ctx ends. It runs apart from follow, since a disk may hang.
-func (s *settings) save(ctx context.Context) {
-	for s.savingDue.wait(ctx) {
-		encoded, err := wire.CBOR.Marshal(s.told.Load().Told)
-		if err == nil {
-			err = durable.WriteFile(s.path(), encoded, 0o600)
-		}
-		if err != nil {
-			s.log.Warn("a restart would forget the central settings until the origin is reached", "error", err)
-			pause.For(ctx, time.Minute)
-			s.savingDue.raise()
-		}
+func (s *settings) save() error {
+	encoded, err := wire.CBOR.Marshal(s.told.Load().Told)
+	if err != nil {
+		return err
 	}
+	return durable.WriteFile(s.path(), encoded, 0o600)
 }
 
 // greet passes on a tablet's check-in, and gives it the tablets' settings if it lacks them.

@@ -19,6 +19,7 @@ type upstream struct {
 	backhaul *backhaul
 	origin   *originapi.Client
 	agent    atomic.Pointer[agent.Agent]
+	passes   *agent.Passes
 	// lookups bounds the tablets' questions about titles that are being passed on.
 	lookups *wire.Gate
 }
@@ -66,13 +67,4 @@ func (u *upstream) describeAlone(ctx context.Context, id chunk.ID) (store.Chunk,
 	c, err := u.origin.Describe(ctx, id)
 	answered(err)
 	return store.Chunk{ID: id, Size: c.Size, Digest: c.Hash}, err
-}
-
-// passTerms gives the origin's, or this clock's time if none have come since the start.
-func (u *upstream) passTerms() (terms originapi.PassTerms, heard bool) {
-	u.withAgent(func(a *agent.Agent) { terms, heard = a.PassTerms() })
-	if !heard {
-		terms.Now = time.Now().Unix()
-	}
-	return terms, heard
 }

@@ -57,7 +57,7 @@ type Config struct {
 	Keep time.Duration
 	// QuietAfter is the silence after which a tablet counts as quiet. Zero means DefaultQuietAfter.
 	QuietAfter time.Duration
-	// Clock is the wall clock by which the leader judges licences, and saves and shows times. The default is time.Now.
+	// Clock is the wall clock by which the leader judges licences, and saves and shows times. The default is that of most nodes.
 	Clock   func() time.Time
 	History history.Sink
 }
@@ -87,7 +87,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	c.CellularBudget = cmp.Or(c.CellularBudget, tariff.DefaultBudget)
 	c.QuietAfter = cmp.Or(c.QuietAfter, DefaultQuietAfter)
 	if c.Clock == nil {
-		c.Clock = time.Now
+		c.Clock = host.Now
 	}
 	parallel.SpareCore()
 	n := &node{Config: c, host: host, mirror: newMirror(host)}
@@ -111,7 +111,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 func (n *node) run(ctx context.Context) error {
 	var work sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		n.mirror.follow, n.followState, n.guides.followModel, n.guides.answerers.run, n.summarise, n.campaign,
+		n.mirror.follow, n.followState, n.guides.followModel, n.guides.answerers.run, n.summarise, n.campaign, n.office.announcePurges,
 	} {
 		work.Go(func() { loop(ctx) })
 	}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/demand"
@@ -59,7 +58,7 @@ type stream struct {
 	table        tableLine
 	sentOpenness bool
 	sentSettings sentSettings
-	sentTerms    originapi.PassTerms
+	sentTerms    sentTerms
 	sentAtlas    placement.Digest
 	sentPages    []uint32
 	sentHot      *[]demand.Hot
@@ -111,7 +110,9 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 // access tells an access point that can have no stream who may be let in.
 func (o *office) access(_ *http.Request, has trust.ListVersion) (fleetapi.News, error) {
 	host := o.node.host
-	return fleetapi.News{Revocations: host.RevocationsAfter(has), OpenCatalogue: new(host.Guard.OpenCatalogue.Load())}, nil
+	news := fleetapi.News{Revocations: host.RevocationsAfter(has), OpenCatalogue: new(host.Guard.OpenCatalogue.Load())}
+	news.Passes, news.Purges = new(sentTerms).news(host)
+	return news, nil
 }
 
 // peerAddress gives the address that an access point announces, with the host that it calls from
@@ -189,11 +190,12 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 
 // bulkOf gives about the bytes of what may be large in some news.
 func bulkOf(news *fleetapi.News) int {
-	const entryBytes = 100
+	const entryBytes, purgeBytes = 100, 16
+	bulk := len(news.Table) + purgeBytes*len(news.Purges)
 	if news.Revocations == nil {
-		return len(news.Table)
+		return bulk
 	}
-	return len(news.Table) + entryBytes*len(news.Revocations.Only)
+	return bulk + entryBytes*len(news.Revocations.Only)
 }
 
 // news gives what the agent has yet to be told.
@@ -225,23 +227,12 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	news.Settings = s.sentSettings.news(s.office.node.host, records, s.ap)
 	news.Servers = s.serversNews()
 	news.Hot = s.hotNews()
-	news.Passes = s.passTerms()
+	news.Passes, news.Purges = s.sentTerms.news(s.office.node.host)
 	if !s.sentOpenness {
 		news.OpenCatalogue = new(s.office.node.host.Guard.OpenCatalogue.Load())
 		s.sentOpenness = true
 	}
 	return news
-}
-
-// passTerms gives nil while those that were sent still hold.
-func (s *stream) passTerms() *originapi.PassTerms {
-	terms := s.office.node.host.PassTerms()
-	sameMinute := terms.Now/60 == s.sentTerms.Now/60
-	if sameMinute && terms.Purged == s.sentTerms.Purged && terms.Leases == s.sentTerms.Leases {
-		return nil
-	}
-	s.sentTerms = terms
-	return &terms
 }
 
 // revocations gives what the agent lacks of the list, or nil.

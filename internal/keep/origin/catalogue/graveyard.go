@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -17,7 +18,7 @@ import (
 // buried: each becomes a grave of 12 bytes, with no name, and one record is a plot of many graves.
 
 const (
-	// mostUnburied rows cost little, and keep a small origin's catalogue as release 04da27c reads it.
+	// mostUnburied rows cost little.
 	mostUnburied = 1000
 	// plotGraves is traded between the number of records, and the bytes that one burial rewrites.
 	plotGraves = 2000
@@ -30,6 +31,29 @@ type grave struct {
 	Version, Changes uint64
 }
 
+// graveDates are those of a buried title that had any. They have a table of their own, which is named as the plots are.
+type graveDates struct {
+	_ struct{} `cbor:",toarray"`
+	// Name and Changes are the grave's.
+	Name, Changes uint64
+	// From and Until are in Unix seconds, rounded inwards, or nil.
+	From, Until *int64
+}
+
+func secondsOf(date time.Time, roundUp time.Duration) *int64 {
+	if date.IsZero() {
+		return nil
+	}
+	return new(date.Add(roundUp).Unix())
+}
+
+func dateOf(seconds *int64) time.Time {
+	if seconds == nil {
+		return time.Time{}
+	}
+	return time.Unix(*seconds, 0).UTC()
+}
+
 func graveName(name string) uint64 {
 	sum := title.Sum([]byte(name))
 	return binary.BigEndian.Uint64(sum[:])
@@ -38,14 +62,23 @@ func graveName(name string) uint64 {
 // graveyard is guarded by its mirror's lock.
 type graveyard struct {
 	// plots are numbered from 0, and only the last is added to.
-	plots  *table[[]grave]
-	byName map[uint64]grave
+	plots       *table[[]grave]
+	byName      map[uint64]grave
+	dates       *table[[]graveDates]
+	datesByName map[uint64]graveDates
 	// unburied has the names of the purged titles that still have rows.
 	unburied map[string]bool
 }
 
 func newGraveyard(m *mirror) graveyard {
-	y := graveyard{byName: map[uint64]grave{}, unburied: map[string]bool{}}
+	y := graveyard{byName: map[uint64]grave{}, datesByName: map[uint64]graveDates{}, unburied: map[string]bool{}}
+	y.dates = mirrored(m, "gravedates", func(_ string, plot []graveDates, present bool) {
+		for _, d := range plot {
+			if present && d.Changes >= y.datesByName[d.Name].Changes {
+				y.datesByName[d.Name] = d
+			}
+		}
+	})
 	y.plots = mirrored(m, "graves", func(_ string, plot []grave, present bool) {
 		if !present {
 			return
@@ -61,7 +94,12 @@ func newGraveyard(m *mirror) graveyard {
 // entry is that of a title with no row.
 func (y graveyard) entry(name string) originapi.Title {
 	g := y.byName[graveName(name)]
-	return originapi.Title{Name: name, State: originapi.Unknown, Version: g.Version, Changes: g.Changes}
+	entry := originapi.Title{Name: name, State: originapi.Unknown, Version: g.Version, Changes: g.Changes}
+	dates := y.datesByName[g.Name]
+	if dates.Changes == g.Changes { // Otherwise they are of an earlier burial.
+		entry.From, entry.Until = dateOf(dates.From), dateOf(dates.Until)
+	}
+	return entry
 }
 
 // openPlot names the plot that the next burial writes.
@@ -87,16 +125,21 @@ func (c *library) BurialDue() bool {
 // Bury replaces some purged titles' rows by graves, and reports whether as many more are left. No title's entry
 // changes. Every node must be of a release that reads graves.
 func (c *library) Bury(ctx context.Context) (more bool, err error) {
-	const atOnce = maxOps - 1
+	const atOnce = maxOps - 2
 	err = c.Update(ctx, func() error {
 		c.mu.RLock()
 		name := c.graves.openPlot()
 		plot := slices.Clone(c.graves.plots.rows[name].value)
+		dates := slices.Clone(c.graves.dates.rows[name].value)
 		conditions := []clientv3.Cmp{c.graves.unchanged()}
 		var removals []clientv3.Op
 		for purged := range c.graves.unburied {
 			entry := c.title(purged)
 			plot = append(plot, grave{Name: graveName(purged), Version: entry.Version, Changes: entry.Changes})
+			from, until := secondsOf(entry.From, time.Second-1), secondsOf(entry.Until, 0)
+			if from != nil || until != nil {
+				dates = append(dates, graveDates{Name: graveName(purged), Changes: entry.Changes, From: from, Until: until})
+			}
 			conditions, removals = append(conditions, c.titles.unchanged(purged)), append(removals, c.titles.remove(purged))
 			if len(removals) == atOnce {
 				break
@@ -107,7 +150,11 @@ func (c *library) Bury(ctx context.Context) (more bool, err error) {
 		if len(removals) == 0 {
 			return nil
 		}
-		return c.write(ctx, conditions, append(removals, c.graves.plots.put(name, plot))...)
+		writes := append(removals, c.graves.plots.put(name, plot))
+		if len(dates) > 0 {
+			writes = append(writes, c.graves.dates.put(name, dates))
+		}
+		return c.write(ctx, conditions, writes...)
 	})
 	return more, err
 }

@@ -44,6 +44,8 @@ var ErrRetry = errors.New("try again")
 type mirror struct {
 	// Outside says that etcd does not run in the origin's nodes. Set it before any use.
 	Outside bool
+	// Clock is the one by which licences and tokens end. Replace it before any use.
+	Clock func() time.Time
 
 	etcd *clientv3.Client
 	full atomic.Bool // whether the last write met etcd's quota

@@ -28,12 +28,16 @@ type version struct {
 
 // library has the titles and their versions.
 type library struct {
+	// OnPurge is told of each purge as the mirror takes it in, under its lock. Replace it before any use.
+	OnPurge func(...originapi.Purge)
+
 	*mirror
 	log    *auditLog
 	stores *shelves
 
 	titles   *table[originapi.Title]
 	versions *table[version]
+	purges   *table[purgeRecord]
 	graves   graveyard
 	retitled chan struct{} // closed when a title changes
 
@@ -47,7 +51,8 @@ type library struct {
 
 func newLibrary(m *mirror, log *auditLog, stores *shelves) *library {
 	c := &library{
-		mirror: m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
+		OnPurge: func(...originapi.Purge) {},
+		mirror:  m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
 		spellings: map[string][]string{}, manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{},
 	}
 	c.titles = mirrored(m, "title", c.indexTitle)
@@ -58,6 +63,7 @@ func newLibrary(m *mirror, log *auditLog, stores *shelves) *library {
 		}
 	})
 	c.versions.lost = func() { c.purged = time.Now() }
+	c.purges = mirrored(m, "purge", c.indexPurge)
 	c.graves = newGraveyard(m)
 	return c
 }
@@ -92,7 +98,8 @@ func versionName(name string, number uint64) string { return fmt.Sprintf("%s\x00
 // formerName is that of the row which keeps the manifest that a version had before Amend.
 func formerName(name string, number uint64) string { return versionName(name, number) + "\x00former" }
 
-// Title gives a title's entry. That of a purged title has its last version, so that the numbers go on rising.
+// Title gives a title's entry. That of a purged title has its last version, so that the numbers go on rising,
+// and its dates, so that no publish lifts them by an oversight.
 func (c *library) Title(name string) originapi.Title {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -216,7 +223,7 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 		}
 	}
 	e.State = originapi.Live
-	now := time.Now()
+	now := e.catalogue.Clock()
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks, OpenSince: e.openSince(now)})
 	writes := append(e.noteReplaced(now), record, e.logged(ctx, "publish", "version %d", e.Version))
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, writes...)
@@ -227,7 +234,7 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 // is kept until the version is purged, since a look-up may have just named it.
 func (e *Edit) Amend(ctx context.Context, fence Fence, manifest title.Hash) error {
 	versions, name := e.catalogue.versions, versionName(e.Name, e.Version)
-	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title), OpenSince: e.openSince(time.Now())})
+	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title), OpenSince: e.openSince(e.catalogue.Clock())})
 	former := versions.put(formerName(e.Name, e.Version), version{Manifest: e.Manifest})
 	e.Manifest = manifest
 	e.Changes-- // No operator's change is the less right for this one, so none is to be refused for it.
@@ -265,8 +272,9 @@ func (e *Edit) Purge(ctx context.Context, isLost func(manifest title.Hash) bool)
 	if e.State == originapi.Live && amended && isLost(former.value.Manifest) {
 		forget = append(forget, e.catalogue.versions.remove(formerName(e.Name, e.Version)))
 	}
+	forget = append(forget, e.notePurged()...)
 	if e.State != originapi.Live {
-		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes}
+		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes, From: e.From, Until: e.Until}
 	}
 	return e.write(ctx, nil, append(forget, e.catalogue.stores.requestSweep(Titles), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))...)
 }

@@ -55,13 +55,17 @@ func (t token) expiries() map[string]time.Time {
 	return all
 }
 
-// unused gives the expiries of the tokens that would still work.
-func (t token) unused() map[string]time.Time {
+// unused gives the expiries of the tokens that have not been used. The clock may be ahead, so it leaves out those
+// that have expired only if their room is needed.
+func (t token) unused(now time.Time) map[string]time.Time {
 	if t.Certificate != nil {
 		return nil
 	}
 	unused := t.expiries()
-	maps.DeleteFunc(unused, func(_ string, expires time.Time) bool { return time.Now().After(expires) })
+	maps.DeleteFunc(unused, func(_ string, expires time.Time) bool { return expires.IsZero() })
+	if len(unused) >= mostUnused {
+		maps.DeleteFunc(unused, func(_ string, expires time.Time) bool { return now.After(expires) })
+	}
 	return unused
 }
 
@@ -120,11 +124,11 @@ func (c *credentials) addTokens(ctx context.Context, step Step, request originap
 	var keys []string
 	for i, name := range request.Names {
 		key := trust.Identity{Role: request.Role, Name: name}.Subject()
-		next := token{Subject: originapi.Subject{Role: request.Role, Name: name}, Digest: tokens[i].Digest(), Expires: time.Now().Add(tokenLife)}
+		next := token{Subject: originapi.Subject{Role: request.Role, Name: name}, Digest: tokens[i].Digest(), Expires: c.Clock().Add(tokenLife)}
 		c.mu.RLock()
 		next.Used = c.tokens.rows[key].value.lastUsed()
 		if !request.Replace {
-			next.Earlier = c.tokens.rows[key].value.unused()
+			next.Earlier = c.tokens.rows[key].value.unused(c.Clock())
 		}
 		conditions = append(conditions, c.tokens.unchanged(key), c.serials.unchanged(key))
 		c.mu.RUnlock()
@@ -166,7 +170,7 @@ func (c *credentials) Enrol(ctx context.Context, authority *trust.Authority, enr
 		case record.Certificate != nil:
 			return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has been used", key)
 		}
-		err := checkAge(key, record.expiries()[digest], time.Now())
+		err := checkAge(key, record.expiries()[digest], c.Clock())
 		if err != nil {
 			return err
 		}

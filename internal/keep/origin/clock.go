@@ -1,0 +1,113 @@
+package origin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+)
+
+const (
+	pathClock = "/peer/v1/clock"
+	// clocksAgreeWithin is well above the error of a reading, which is half of the time that it took.
+	clocksAgreeWithin = 2 * time.Second
+	// slowestReading is the longest round trip that replaces an earlier reading.
+	slowestReading = time.Second
+)
+
+var errClocksDiffer = wire.Errorf(http.StatusServiceUnavailable, "the origin nodes' clocks disagree on whether a licence has begun or ended: set them right")
+
+// A majorityClock gives the time by which dates and passes are judged: the median of the voting nodes' clocks.
+// So a minority of wrong ones opens no title. It carries each peer's last reading on by the monotonic clock.
+type majorityClock struct {
+	group peer.Group
+	votes bool
+
+	mu       sync.RWMutex
+	readings map[peer.Peer]clockReading
+}
+
+type clockReading struct{ theirs, taken time.Time }
+
+// A moment is the present. Its earliest and latest differ only while half of the known clocks disagree with the rest.
+type moment struct{ now, earliest, latest time.Time }
+
+func newMajorityClock(group peer.Group) *majorityClock {
+	return &majorityClock{group: group, votes: slices.Contains(group.All, group.Self), readings: map[peer.Peer]clockReading{}}
+}
+
+func (c *majorityClock) now() time.Time { return c.read().now }
+
+func (c *majorityClock) read() moment {
+	own := time.Now()
+	leads := make([]time.Duration, 0, 8)
+	c.mu.RLock()
+	for _, r := range c.readings {
+		leads = append(leads, r.theirs.Add(own.Sub(r.taken)).Sub(own))
+	}
+	c.mu.RUnlock()
+	if c.votes || len(leads) == 0 {
+		leads = append(leads, 0)
+	}
+	return medianMoment(own, leads)
+}
+
+// medianMoment takes how far each clock is ahead of this node's own, which it prefers to any that agrees with it.
+func medianMoment(own time.Time, leads []time.Duration) moment {
+	for i, lead := range leads {
+		if lead.Abs() <= clocksAgreeWithin {
+			leads[i] = 0
+		}
+	}
+	slices.Sort(leads)
+	lower, upper := leads[(len(leads)-1)/2], leads[len(leads)/2]
+	nearest := min(max(lower, 0), upper)
+	return moment{now: own.Add(nearest), earliest: own.Add(lower), latest: own.Add(upper)}
+}
+
+func (c *majorityClock) serve(*http.Request) (unixMilli int64, err error) {
+	return time.Now().UnixMilli(), nil
+}
+
+func (c *majorityClock) askPeer(ctx context.Context, node peer.Peer) error {
+	began := time.Now()
+	theirs, err := peer.Call[int64](ctx, c.group, node, pathClock, nil)
+	if err != nil {
+		return err
+	}
+	took := time.Since(began)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, wasRead := c.readings[node]
+	if !wasRead || took <= slowestReading {
+		c.readings[node] = clockReading{theirs: time.UnixMilli(theirs), taken: began.Add(took / 2)}
+	}
+	return nil
+}
+
+// follow reads the other nodes' clocks until ctx ends.
+func (c *majorityClock) follow(ctx context.Context) {
+	keepAsking(ctx, c.group, func(ctx context.Context, node peer.Peer) {
+		_ = c.askPeer(ctx, node) // The last reading stands.
+	})
+}
+
+// awaitSecondOpinion comes before a node first judges a date. It gives up if no other node answers.
+func (c *majorityClock) awaitSecondOpinion(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stateWait)
+	defer cancel()
+	others := c.group.Others()
+	answers := peer.Ask(others, func(node peer.Peer) (struct{}, error) { return struct{}{}, c.askPeer(ctx, node) })
+	for range others {
+		if (<-answers).Err == nil {
+			return
+		}
+	}
+}
+
+// Now implements Services.
+func (s *service) Now() time.Time { return s.clock.now() }

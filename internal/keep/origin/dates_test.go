@@ -1,0 +1,119 @@
+package origin_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+)
+
+func TestAnEmbargoOutlivesAPurgeAndABurial(t *testing.T) {
+	t.Parallel()
+	c, records, _ := withFaultyCatalogue(t)
+	purgeAndBury := func() {
+		purge(t, c, "film")
+		_, err := records.Bury(t.Context())
+		require.NoError(t, err)
+	}
+	releaseOf(t, c, "film", objectsOf(1), from(nextYear))
+	purge(t, c, "film")
+	stateOfNext := func(seed uint64) originapi.State {
+		return c.Publish(origintest.Draft("film", seed, 1, 10)).StateAt(time.Now())
+	}
+	require.Equal(t, originapi.NotYetLicensed, stateOfNext(2))
+	purgeAndBury()
+	require.Equal(t, originapi.NotYetLicensed, stateOfNext(3))
+
+	_, objects := origintest.Draft("film", 3, 1, 10)
+	releaseOf(t, c, "film", objects, from(time.Time{}))
+	purgeAndBury()
+	require.Equal(t, originapi.Live, stateOfNext(4), "a date that was lifted stays so")
+}
+
+// withPeersAhead has the first node of three read the others' clocks as so far ahead of its own.
+func withPeersAhead(t *testing.T, lead *atomic.Int64) *origintest.Cluster {
+	c := origintest.New(t, 3)
+	clock := wire.Query(wire.CBOR, func(*http.Request) (int64, error) {
+		return time.Now().Add(time.Duration(lead.Load())).UnixMilli(), nil
+	})
+	for node := 1; node <= 2; node++ {
+		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				caller, _ := trust.Peer(r.TLS)
+				if r.URL.Path == "/peer/v1/clock" && caller.Name == "origin1" {
+					clock.ServeHTTP(w, r)
+					return
+				}
+				next.ServeHTTP(w, r)
+			})
+		}
+	}
+	c.StartAll()
+	return c
+}
+
+// firstNodesWord gives its look-up of a name.
+func firstNodesWord(t *testing.T, c *origintest.Cluster, name string) (originapi.Lookup, error) {
+	answer, err := c.Client(c.Authority.Bundle, 0).Lookup(t.Context(), name, "nonce")
+	if err != nil {
+		return originapi.Lookup{}, err
+	}
+	return originapi.OpenLookup(c.Authority.Bundle, answer, name, "nonce")
+}
+
+func TestANodeWithAWrongClockOpensNoTitle(t *testing.T) {
+	t.Parallel()
+	var lead atomic.Int64
+	lead.Store(int64(-3 * time.Hour))
+	c := withPeersAhead(t, &lead)
+	film := releaseOf(t, c, "film", objectsOf(1), from(time.Now().Add(-time.Hour)))
+	releaseOf(t, c, "undated", objectsOf(2), originapi.Licence{})
+	requireWithheld := func() {
+		err := readChunk(t, c.Client(c.Authority.Bundle, 0), film.objects[0], originapi.Grounds{Track: film.track})
+		require.Equal(t, http.StatusNotFound, wire.Status(err))
+	}
+	lookup, err := firstNodesWord(t, c, "film")
+	require.NoError(t, err)
+	require.Equal(t, originapi.NotYetLicensed, lookup.State)
+	requireWithheld()
+
+	// Of two clocks, either may be the wrong one.
+	c.Stop(2)
+	c.Stop(0)
+	c.Start(0)
+	c.AwaitReady(0, 1)
+	_, err = firstNodesWord(t, c, "film")
+	require.ErrorContains(t, err, "clocks disagree")
+	requireWithheld()
+	lookup, err = firstNodesWord(t, c, "undated")
+	require.NoError(t, err)
+	require.Equal(t, originapi.Live, lookup.State)
+}
+
+func TestTheListFollowsAClockThatIsSetBack(t *testing.T) {
+	t.Parallel()
+	var lead atomic.Int64
+	lead.Store(int64(3 * time.Hour))
+	c := withPeersAhead(t, &lead)
+	empty, err := firstNodesWord(t, c, originapi.ListName)
+	require.NoError(t, err)
+	releaseOf(t, c, "film", objectsOf(1), from(time.Now().Add(time.Hour)))
+	early, err := firstNodesWord(t, c, originapi.ListName)
+	require.NoError(t, err)
+	require.NotEqual(t, empty.Manifest, early.Manifest)
+
+	lead.Store(0)
+	var later originapi.Lookup
+	require.Eventually(t, func() bool {
+		later, err = firstNodesWord(t, c, originapi.ListName)
+		return err == nil && later.At <= time.Now().Unix()
+	}, origintest.Patience, 50*time.Millisecond)
+	require.Equal(t, empty.Manifest, later.Manifest)
+}

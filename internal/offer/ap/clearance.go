@@ -1,0 +1,144 @@
+package ap
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	// clearanceLife is how long a connection goes before its pass is checked, or the origin asked, again. A hello
+	// does that in the second half, so a tablet's requests never wait for it.
+	clearanceLife = 10 * time.Minute
+	// mostCleared bounds a connection's tracks. It is room for four titles of the largest kind.
+	mostCleared = 4 * title.MaxTracks
+)
+
+// A permit lets a connection have one version for a time. Only embargo.timeLeft says whether it still holds.
+type permit struct {
+	// first is the version's first track, and era that of the pass or word which the permit rests on.
+	first chunk.TrackID
+	era   uint32
+	until time.Time
+}
+
+// newPermit gives one that has ended if there are no tracks.
+func newPermit(tracks []chunk.TrackID, era uint32) permit {
+	if len(tracks) == 0 {
+		return permit{}
+	}
+	return permit{first: tracks[0], era: era, until: time.Now().Add(clearanceLife)}
+}
+
+// clearance is what one connection may be given.
+type clearance struct {
+	mu      sync.Mutex
+	permits map[chunk.TrackID]permit
+	// asking has the questions that the origin has yet to answer.
+	asking map[chunk.TrackID]*inquiry
+	// doubted has the passes that only the origin can judge, by their tracks. lastDoubted may be one that names none.
+	doubted     map[chunk.TrackID]*doubtedPass
+	lastDoubted originapi.Pass
+	// lookedUp is the manifest that the origin named in the connection's last look-up, which gave lookupPermit.
+	lookedUp     title.Hash
+	lookupPermit permit
+}
+
+type doubtedPass struct {
+	pass originapi.Pass
+	// permit holds while the origin can't judge. It is zero if the pass is known to be out of date.
+	permit permit
+	// isGood says that it is within its life. Its view had begun, so no verdict waits long for the origin.
+	isGood bool
+}
+
+// An inquiry asks the origin about one track. Its err is set before done is closed.
+type inquiry struct {
+	done chan struct{}
+	err  error
+}
+
+func newClearance() *clearance {
+	return &clearance{permits: map[chunk.TrackID]permit{}, asking: map[chunk.TrackID]*inquiry{}, doubted: map[chunk.TrackID]*doubtedPass{}}
+}
+
+func (cs *contacts) clearance(r *http.Request) *clearance {
+	c, open := cs.of(r)
+	if !open {
+		return newClearance()
+	}
+	return c.clearance
+}
+
+func (c *clearance) permit(id chunk.TrackID) permit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.permits[id]
+}
+
+// add takes all the tracks of one version.
+func (c *clearance) add(tracks []chunk.TrackID, era uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.permits)+len(tracks) > mostCleared {
+		clear(c.permits)
+	}
+	p := newPermit(tracks, era)
+	for _, id := range tracks {
+		c.permits[id] = p
+	}
+}
+
+func (c *clearance) doubt(doubted *doubtedPass, tracks []chunk.TrackID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.doubted)+len(tracks) > mostCleared {
+		clear(c.doubted)
+	}
+	c.lastDoubted = doubted.pass
+	for _, id := range tracks {
+		earlier := c.doubted[id]
+		staysRefused := earlier != nil && earlier.isGood && earlier.permit == permit{} && bytes.Equal(earlier.pass, doubted.pass)
+		if !staysRefused {
+			c.doubted[id] = doubted
+		}
+	}
+}
+
+// doubtedFor gives the zero value if the connection has shown no such pass for a track.
+func (c *clearance) doubtedFor(id chunk.TrackID) doubtedPass {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.doubted[id] == nil {
+		return doubtedPass{}
+	}
+	return *c.doubted[id]
+}
+
+func (c *clearance) isAsking() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.asking) > 0
+}
+
+func (q *inquiry) await(ctx context.Context) error {
+	select {
+	case <-q.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	switch {
+	case wire.Status(q.err) == http.StatusNotFound:
+		return errNotInCatalogue
+	case wire.Overloaded(q.err):
+		return errTooManyFetches
+	}
+	return q.err
+}

@@ -1,0 +1,76 @@
+package ap
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
+)
+
+// purge returns once the sites have had a heartbeat's answer with it.
+func (o *testOrigin) purge(f film) {
+	o.with(func() { o.purges = append(o.purges, originapi.Purge{Track: f.id, Era: 1}) })
+	o.terms.Store(&originapi.PassTerms{Now: time.Now().Unix(), Purged: time.Now().Unix(), Era: 1})
+	time.Sleep(2 * duty.HeartbeatSeconds * time.Second)
+}
+
+func TestASiteThatHasHeardOfAPurgeHonoursNoPassWithoutTheOrigin(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f, kept := o.site(0), o.publish("a", 1, 2, 1000), o.publish("b", 1, 2, 1000)
+		o.place(0, 1, o.part(duty.Origin, f, kept))
+		pass, keptPass := o.pass(time.Now(), f.id), o.pass(time.Now(), kept.id)
+		cleared := s.visitWith(f, pass)
+		cleared.mustGet(f, 0)
+		o.purge(f)
+		cleared.mustBeRefused(f) // The origin still says yes, as a node that is behind would.
+
+		o.refusal.Store(http.StatusServiceUnavailable)
+		for range 2 {
+			s.visitWith(f, pass).mustBeRefused(f)
+			s.visitWith(f, o.pass(time.Now().Add(time.Minute), f.id)).mustBeRefused(f)
+			s.visitWith(kept, keptPass).mustGet(kept, 0)
+			s.stop()
+			s.start()
+		}
+	})
+}
+
+func TestAVersionThatARestoreBroughtBackIsGivenOnlyByTheNewErasPasses(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		o.purge(f)
+		o.refusal.Store(http.StatusServiceUnavailable)
+		passOf := func(era uint32) originapi.Pass {
+			pass, err := originapi.Lookup{State: originapi.Live, At: time.Now().Unix(), Tracks: []chunk.TrackID{f.id}, Era: era}.Sign(o.authority)
+			require.NoError(t, err)
+			return pass
+		}
+		s.visitWith(f, passOf(1)).mustBeRefused(f)
+		s.visitWith(f, passOf(2)).mustGet(f, 0)
+	})
+}
+
+func TestASiteWhosePurgesAreDamagedHonoursNoPassUntilItHasThemAgain(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		o.refusal.Store(http.StatusServiceUnavailable)
+		s.stop()
+		require.NoError(t, os.WriteFile(filepath.Join(s.cfg.Dir, "purges"), []byte("damage"), 0o600))
+		s.start()
+		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
+
+		o.refusal.Store(0)
+		s.tell(t, o, time.Now(), time.Time{})
+		o.refusal.Store(http.StatusServiceUnavailable)
+		s.stop()
+		s.start()
+		s.visitWith(f, o.pass(time.Now(), f.id)).mustGet(f, 0)
+	})
+}
