@@ -114,3 +114,12 @@ func TestARunOfTokensDoesNotFendOffARevocation(t *testing.T) {
 	require.NoError(t, n.give("revoke", -time.Second, "stolen"))
 	require.Equal(t, http.StatusForbidden, wire.Status(n.enrol(last)))
 }
+
+func TestAClockThatIsAheadErasesNoToken(t *testing.T) {
+	t.Parallel()
+	n := newSlowNode(t)
+	first := n.token("bus")
+	n.catalogue.Clock = func() time.Time { return time.Now().AddDate(0, 0, 40) }
+	require.NoError(t, n.give("token", 0, "bus"))
+	require.NoError(t, n.enrol(first))
+}

@@ -83,3 +83,16 @@ func TestThePlanFollowsALicenceWhenTheClockIsSet(t *testing.T) {
 		require.Equal(t, c.tracks, r.settle().Active.Tracks)
 	}
 }
+
+func TestAClockThatIsAheadErasesNoEvent(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	var clock wallClock
+	r := newOrigin(t, 1, fleet.Config{Clock: clock.now})
+	require.NoError(t, r.client.Register(t.Context(), fleetapi.Site{Name: "corner", BackhaulMbps: 20}))
+	r.announce(awayIn(7*day, "corner"))
+	clock.set(40 * day)
+	r.announce(awayIn(60*day, "corner"))
+	clock.set(0)
+	require.Len(t, r.events(), 2)
+}

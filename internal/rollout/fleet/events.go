@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // mostCalendarBytes leaves a transaction room for the command's answer and its entry in the audit log.
 const mostCalendarBytes = 256 << 10
+
+// fewEvents cost the leader nothing to keep, a tenth of what a calendar may have.
+const fewEvents = 500
 
 // events keeps the calendar, and tells the leader what that asks for.
 type events struct {
@@ -57,7 +61,19 @@ func (e *events) announce(ctx context.Context, further []fleetapi.Event) (fleeta
 	e.writing.Lock()
 	defer e.writing.Unlock()
 	at := e.node.Clock()
-	next, ids, err := e.calendar.from(at.Add(-e.grace())).with(at, e.state.currentRoster(), further)
+	// The clock may be ahead, so events that seem to be over go only when there are many, or their room is needed.
+	if len(e.calendar.Events) < fewEvents {
+		answer, err := e.addTo(ctx, e.calendar, at, further)
+		if !errors.Is(err, errCalendarFull) {
+			return answer, err
+		}
+	}
+	return e.addTo(ctx, e.calendar.from(at.Add(-e.grace())), at, further)
+}
+
+// addTo needs e.writing.
+func (e *events) addTo(ctx context.Context, kept calendar, at time.Time, further []fleetapi.Event) (fleetapi.EventIDs, error) {
+	next, ids, err := kept.with(at, e.state.currentRoster(), further)
 	if err != nil {
 		return fleetapi.EventIDs{}, err
 	}
