@@ -123,3 +123,20 @@ func TestAClockThatIsAheadErasesNoToken(t *testing.T) {
 	require.NoError(t, n.give("token", 0, "bus"))
 	require.NoError(t, n.enrol(first))
 }
+
+func TestARevocationWhoseSecondWriteIsHeldUpVoidsNoLaterToken(t *testing.T) {
+	t.Parallel()
+	n := newSlowNode(t)
+	var later trust.Token
+	n.beforeWrite(func() {
+		n.token("found")
+		n.beforeWrite(func() {
+			later = n.token("found")
+			time.Sleep(1500 * time.Millisecond) // The command is then late, and its write has not timed out.
+		})
+	})
+	require.Equal(t, http.StatusPreconditionFailed, wire.Status(n.give("revoke", time.Second, "found")))
+	if later != "" { // On a slow machine it was late before its second write.
+		require.NoError(t, n.enrol(later))
+	}
+}

@@ -21,8 +21,10 @@ type credentials struct {
 
 	tokens         *table[token]
 	subjectOfToken map[string]string
-	holders        *table[holder]
-	serials        *table[string]
+	// runs has when a subject's latest run of further tokens began, in Unix milliseconds. A run lasts lateAfter.
+	runs    *table[int64]
+	holders *table[holder]
+	serials *table[string]
 	// ended repeats the rows of serials whose subjects have had a credential ended.
 	ended *table[string]
 	// endedAt has the step of the keys at which each row of ended was written. An earlier release kept none.
@@ -46,6 +48,7 @@ func newCredentials(m *mirror, log *auditLog, revocations *trust.Revocations) *c
 			setOrDelete(c.subjectOfToken, digest, subject, present)
 		}
 	})
+	c.runs = mirrored[int64](m, "tokenrun", nil)
 	c.holders = mirrored[holder](m, "holder", nil)
 	c.serials = mirrored(m, "serial", func(subject, serial string, present bool) {
 		if present {
@@ -93,10 +96,11 @@ func (c *credentials) revoke(ctx context.Context, authority *trust.Authority, su
 		err = c.Update(ctx, func() error {
 			c.mu.RLock()
 			ended, sameToken := c.end(authority, key, "", c.now()), c.tokens.unchanged(key)
-			conditions := []clientv3.Cmp{c.serials.unchanged(key)}
+			conditions := []clientv3.Cmp{c.serials.unchanged(key), c.runs.unchanged(key)}
+			_, hasToken := c.tokens.rows[key]
 			c.mu.RUnlock()
-			// One that has lost a race in time yields to no more tokens, so that a run of them can't fend it off.
-			if !tried || command.isLate() {
+			// One that has lost a race in time yields to no more tokens of the same run, so that they can't fend it off.
+			if !tried || !hasToken || command.isLate() {
 				conditions = append(conditions, sameToken)
 			}
 			tried = true
@@ -104,7 +108,7 @@ func (c *credentials) revoke(ctx context.Context, authority *trust.Authority, su
 			if err != nil {
 				return err
 			}
-			return c.writeStep(ctx, step, conditions, append(ended, c.tokens.remove(key), c.log.logged(ctx, "revoke", "", key))...)
+			return c.writeStep(ctx, step, conditions, append(ended, c.tokens.remove(key), c.runs.remove(key), c.log.logged(ctx, "revoke", "", key))...)
 		})
 		if err != nil {
 			return err

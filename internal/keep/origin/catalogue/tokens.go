@@ -100,7 +100,7 @@ func (c *credentials) IssueTokens(ctx context.Context, request originapi.TokenRe
 		listed[name] = true
 	}
 	tokens := []trust.Token{}
-	for names := range slices.Chunk(request.Names, maxOps/2) { // Each has two conditions.
+	for names := range slices.Chunk(request.Names, maxOps/2) { // Each has two conditions, and up to two writes.
 		batch := originapi.TokenRequest{Role: request.Role, Names: names, Replace: request.Replace}
 		first := len(tokens)
 		for _, name := range names {
@@ -131,6 +131,7 @@ func (c *credentials) addTokens(ctx context.Context, step Step, request originap
 			next.Earlier = c.tokens.rows[key].value.unused(c.Clock())
 		}
 		conditions = append(conditions, c.tokens.unchanged(key), c.serials.unchanged(key))
+		ops = append(ops, c.noteRun(key)...)
 		c.mu.RUnlock()
 		delete(next.Earlier, next.Digest) // Outside a command, an earlier attempt may have been committed.
 		if len(next.Earlier) >= mostUnused {
@@ -147,6 +148,16 @@ func (c *credentials) addTokens(ctx context.Context, step Step, request originap
 		detail = "in place of unused ones"
 	}
 	return c.writeStep(ctx, step, conditions, append(ops, c.log.logged(ctx, "token", detail, keys...))...)
+}
+
+// noteRun gives the write that begins a new run, if a further token for a subject does so. It needs the lock.
+func (c *credentials) noteRun(key string) []clientv3.Op {
+	_, hasToken := c.tokens.rows[key]
+	now, began := c.Clock(), time.UnixMilli(c.runs.rows[key].value)
+	if !hasToken || now.Sub(began).Abs() < lateAfter {
+		return nil
+	}
+	return []clientv3.Op{c.runs.put(key, now.UnixMilli())}
 }
 
 // Enrol uses up a subject's tokens, and returns a certificate that replaces its earlier ones. The mirror then has that.
