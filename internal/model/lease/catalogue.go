@@ -80,7 +80,7 @@ type Changes struct {
 	// Whole says that they begin from nothing.
 	Whole bool    `cbor:"1,keyasint,omitempty"`
 	Open  []Entry `cbor:"2,keyasint,omitempty"`
-	// Closed has tags in place of names, since a title under embargo may be a secret.
+	// Closed has a tag for each: that of its name, or its secretTag while it is under embargo.
 	Closed []uint64 `cbor:"3,keyasint,omitempty"`
 }
 
@@ -88,6 +88,9 @@ func tagOf(name string) uint64 {
 	sum := sha256.Sum256([]byte(name))
 	return binary.BigEndian.Uint64(sum[:])
 }
+
+// secretTag means something only to a holder who had the entry while it was open. It confirms no guess at a name.
+func (e Entry) secretTag() uint64 { return tagOf(string(e.Manifest[:]) + e.Name) }
 
 // With gives the catalogue after some changes.
 func (c *Catalogue) With(changes Changes) *Catalogue {
@@ -98,6 +101,6 @@ func (c *Catalogue) With(changes Changes) *Catalogue {
 	for _, e := range changes.Open {
 		changed[tagOf(e.Name)] = true
 	}
-	kept := slices.DeleteFunc(slices.Clone(c.entries), func(e Entry) bool { return changes.Whole || changed[tagOf(e.Name)] })
+	kept := slices.DeleteFunc(slices.Clone(c.entries), func(e Entry) bool { return changes.Whole || changed[tagOf(e.Name)] || changed[e.secretTag()] })
 	return NewCatalogue(append(kept, changes.Open...))
 }

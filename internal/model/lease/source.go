@@ -3,6 +3,8 @@ package lease
 import (
 	"slices"
 	"time"
+
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // A Row is a title as the origin has it, open or not.
@@ -65,8 +67,8 @@ func (s *Source) MarkAt(now time.Time) Mark {
 // Whole gives the changes for a holder that has nothing.
 func (s *Source) Whole() Changes { return Changes{Whole: true, Open: s.entries} }
 
-// Since gives the changes for the holder of a mark. They miss a title whose row has been deleted since, and that
-// holder then asks with no mark.
+// Since gives the changes for the holder of a mark. They miss a title whose row has been deleted since, or whose
+// version is gone under an embargo, and that holder then asks with no mark.
 func (s *Source) Since(has Mark) (changes Changes) {
 	if has.Era != s.era {
 		return s.Whole()
@@ -80,6 +82,9 @@ func (s *Source) Since(has Mark) (changes Changes) {
 		case !mayDiffer:
 		case row.isOpenAt(s.made):
 			changes.Open = append(changes.Open, row.Entry)
+		case s.made.Before(row.From) && row.Entry.Manifest == (title.Hash{}): // It is purged, so any tag could be guessed.
+		case s.made.Before(row.From):
+			changes.Closed = append(changes.Closed, row.Entry.secretTag())
 		default:
 			changes.Closed = append(changes.Closed, tagOf(row.Entry.Name))
 		}

@@ -68,7 +68,9 @@ func TestChangesDoNotNameAnEmbargoedTitle(t *testing.T) {
 	rows, now := liveRows(1), time.Now()
 	rows[0].From, rows[0].Revision = now.Add(time.Hour), 2
 	source := NewSource(rows, 1, 2, now)
-	require.Equal(t, Changes{Closed: []uint64{tagOf(rows[0].Entry.Name)}}, source.Since(Mark{Era: 1, Revision: 1}))
+	changes, guess := source.Since(Mark{Era: 1, Revision: 1}), Entry{Name: rows[0].Entry.Name}
+	require.Empty(t, NewCatalogue([]Entry{rows[0].Entry}).With(changes).Entries(), "a holder that had it drops it")
+	require.Equal(t, []Entry{guess}, NewCatalogue([]Entry{guess}).With(changes).Entries(), "a guess at its name is not confirmed")
 	require.Empty(t, source.Whole().Open)
 	require.False(t, source.HoldsAt(rows[0].From))
 }
