@@ -136,6 +136,9 @@ func (c *credentials) record(ctx context.Context, authority *trust.Authority, al
 
 // Renew gives a credential's certificate under the authority's keys. One that is not on record goes on
 // record, if its authority is still accepted and its subject has no other.
+//
+// A rotation waits for each access point's step, and anybody can send that one's certificate. So its step goes on record
+// only if it asks under its own credential, or else once it shows the new certificate.
 func (c *credentials) Renew(ctx context.Context, authority *trust.Authority, certificate []byte) ([]byte, error) {
 	cert, err := x509.ParseCertificate(certificate)
 	if err != nil {
@@ -146,6 +149,11 @@ func (c *credentials) Renew(ctx context.Context, authority *trust.Authority, cer
 	key, err := subjectKey(originapi.Subject{Role: shown.Role, Name: shown.Name})
 	if err != nil {
 		return nil, err
+	}
+	actor := ActorOf(ctx)
+	isHolder := actor.Who == key && actor.Serial == shown.Serial
+	if shown.Role == trust.RoleAP && !isHolder {
+		shown.Step = 0
 	}
 	var standings []standing
 	err = c.Update(ctx, func() (err error) {
@@ -173,7 +181,8 @@ func (c *credentials) Unrecorded(authority *trust.Authority, cert *x509.Certific
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if !c.missesCredentials(shown.Role) {
-		return shown, false
+		isRenewedAP := shown.Role == trust.RoleAP && shown.Step > 0
+		return shown, isRenewedAP && c.standingOf(authority, shown) == standingBehind
 	}
 	standing := c.standingOf(authority, shown)
 	// The first step puts those of init on record, from the keys' folder.
