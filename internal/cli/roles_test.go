@@ -47,3 +47,17 @@ func TestAPublisherOnlyPublishesAndAMonitorOnlyReads(t *testing.T) {
 	_, err = publisher.try("titles")
 	require.ErrorContains(t, err, "revoked")
 }
+
+func TestAMonitorReadsNoEmbargoedTitlesName(t *testing.T) {
+	operator := newDesk(t, fleet.Config{}.Mount)
+	operator.do("publish", operator.film("secret", "red"), "--from", "2999-01-01")
+	operator.do("publish", operator.film("public", "blue"))
+	listed := operator.enrolled("monitor", "board").do("titles")
+	require.Contains(t, listed, "public")
+	require.NotContains(t, listed, "secret")
+	require.Contains(t, operator.do("titles"), "secret")
+
+	entry, err := operator.Client(operator.Credential(trust.RoleMonitor, "wall")).Title(t.Context(), "secret")
+	require.NoError(t, err)
+	require.Zero(t, entry.Version)
+}

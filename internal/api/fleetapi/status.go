@@ -2,6 +2,7 @@ package fleetapi
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -194,8 +195,16 @@ func (t *Named) Add(name string) {
 	}
 }
 
+// Without still counts the titles under embargo, and leaves out their names.
+func (t *Named) Without(embargoed map[string]bool) Named {
+	return Named{Count: t.Count, Names: slices.DeleteFunc(slices.Clone(t.Names), func(name string) bool { return embargoed[name] })}
+}
+
 func (t *Named) String() string {
 	listed := strings.Join(t.Names, ", ")
+	if t.Count > 0 && len(t.Names) == 0 {
+		return fmt.Sprintf("%d under embargo", t.Count)
+	}
 	if t.Count > len(t.Names) {
 		return fmt.Sprintf("%s and %d more", listed, t.Count-len(t.Names))
 	}

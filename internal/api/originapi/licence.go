@@ -32,6 +32,9 @@ func (l Licence) ApplyTo(entry *Title) error {
 	return nil
 }
 
+// IsUnderEmbargoAt reports a title whose first day is yet to come, whatever its State. Its name may be a secret.
+func (t Title) IsUnderEmbargoAt(now time.Time) bool { return now.Before(t.From) }
+
 // StateAt is the entry's State, or what its licence makes of that.
 func (t Title) StateAt(now time.Time) State {
 	switch {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -26,6 +27,11 @@ func PassActor(in, out *http.Request) {
 // Acting gives a request whose changes are logged as its caller's.
 func Acting(r *http.Request) *http.Request {
 	return r.WithContext(catalogue.WithActor(r.Context(), actorOf(r)))
+}
+
+// IsForMonitor reports a request whose answer must name no title that is under embargo.
+func IsForMonitor(r *http.Request) bool {
+	return strings.HasPrefix(actorOf(r).Who, string(trust.RoleMonitor)+"/")
 }
 
 func actorOf(r *http.Request) catalogue.Actor {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,4 +144,27 @@ func TestANodeWithOldOrForeignKeysNamesThem(t *testing.T) {
 	c.Configs[2].Authority = c.Authority
 	c.Start(2)
 	c.AwaitReady(2)
+}
+
+func TestAnAccessPointsStepIsNotRecordedOnAnothersWord(t *testing.T) {
+	t.Parallel()
+	w, ctx := newCredentialWorld(t, 0), t.Context()
+	tokens, err := w.Operator.Tokens(ctx, trust.RoleAP, []string{"corner"})
+	require.NoError(t, err)
+	site, err := w.Operator.Enrol(ctx, w.Authority.Bundle, tokens[0])
+	require.NoError(t, err)
+	w.rotate()
+	hasTakenStep := func() bool {
+		holders, err := w.Operator.Holders(ctx)
+		require.NoError(t, err)
+		return slices.Contains(holders, originapi.Holder{Subject: originapi.Subject{Role: trust.RoleAP, Name: "corner"}, KeyStep: w.step()})
+	}
+	keys := site.AsBundle()
+	keys.Hear(w.step())
+	require.NoError(t, keys.CatchUp(ctx, w.Operator))
+	require.False(t, hasTakenStep())
+
+	_, err = w.Client(site).Lookup(ctx, "film", "nonce")
+	require.NoError(t, err)
+	require.Eventually(t, hasTakenStep, origintest.Patience, 20*time.Millisecond)
 }

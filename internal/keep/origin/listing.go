@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -22,6 +23,11 @@ func (s *service) serveTitles(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if IsForMonitor(r) {
+		titles, _ := s.titlesWith(forecasts)
+		now := s.clock.read().earliest
+		return wire.JSON.Write(w, slices.DeleteFunc(titles, func(t originapi.Title) bool { return t.IsUnderEmbargoAt(now) }))
+	}
 	body, err := s.listTitles(forecasts)
 	if err == nil {
 		wire.JSON.WriteEncoded(w, body)
@@ -31,7 +37,11 @@ func (s *service) serveTitles(w http.ResponseWriter, r *http.Request) error {
 
 // oneTitle gives a title's entry as the listing has it.
 func (s *service) oneTitle(r *http.Request) (originapi.Title, error) {
-	entry := s.catalogue.Named(r.URL.Query().Get("name"))
+	name := r.URL.Query().Get("name")
+	entry := s.catalogue.Named(name)
+	if IsForMonitor(r) && entry.IsUnderEmbargoAt(s.clock.read().earliest) {
+		entry = originapi.Title{Name: name, State: originapi.Unknown}
+	}
 	if entry.State == originapi.Unknown || r.Header.Get("Prefer") == originapi.PreferMinimal {
 		return entry, nil
 	}
@@ -50,12 +60,18 @@ func (s *service) listTitles(forecasts *Forecasts) (_ []byte, err error) {
 	default:
 	}
 	if l.body == nil || l.forecasts != forecasts {
-		titles, changed := s.catalogue.Titles()
+		titles, changed := s.titlesWith(forecasts)
 		l.stale, l.forecasts = changed, forecasts
-		for i := range titles {
-			titles[i].ForecastOverride = forecasts.Of(titles[i].Name)
-		}
 		l.body, err = wire.JSON.Marshal(titles)
 	}
 	return l.body, err
+}
+
+// titlesWith is the catalogue's Titles, with the operators' forecasts.
+func (s *service) titlesWith(forecasts *Forecasts) ([]originapi.Title, <-chan struct{}) {
+	titles, changed := s.catalogue.Titles()
+	for i := range titles {
+		titles[i].ForecastOverride = forecasts.Of(titles[i].Name)
+	}
+	return titles, changed
 }

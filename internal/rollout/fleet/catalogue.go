@@ -18,6 +18,8 @@ type catalogue struct {
 	tracks map[chunk.TrackID]trackRef
 	// unreadable names the titles whose manifests are lost.
 	unreadable []string
+	// upcoming has the first days that were yet to come, by title.
+	upcoming map[string]time.Time
 	// digest stands for the set of tracks and their ladders, and is 0 for none.
 	digest uint64
 	// changed is closed at the next change.
@@ -33,11 +35,14 @@ type trackRef struct {
 }
 
 func newCatalogue(listings []origin.Listing, changed <-chan struct{}, now time.Time) *catalogue {
-	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), changed: changed}
+	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), upcoming: map[string]time.Time{}, changed: changed}
 	for i := range listings {
 		title := &listings[i]
 		if len(title.Unreadable) > 0 {
 			c.unreadable = append(c.unreadable, title.Name)
+		}
+		if title.IsUnderEmbargoAt(now) {
+			c.upcoming[title.Name] = title.From
 		}
 		state := title.StateAt(now)
 		if state == originapi.NoLongerLicensed && title.Until.After(c.lastEnd) {
@@ -60,6 +65,15 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}, now time.T
 		}
 	}
 	return c
+}
+
+// embargoedAt names the titles that are still under embargo.
+func (c *catalogue) embargoedAt(now time.Time) map[string]bool {
+	embargoed := map[string]bool{}
+	for name, from := range c.upcoming {
+		embargoed[name] = now.Before(from)
+	}
+	return embargoed
 }
 
 // rightAt reports whether the licences are as they were. They go by the wall clock, which may be set either way.

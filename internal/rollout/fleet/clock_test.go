@@ -89,7 +89,7 @@ func TestAClockThatIsAheadErasesNoEvent(t *testing.T) {
 	const day = 24 * time.Hour
 	var clock wallClock
 	r := newOrigin(t, 1, fleet.Config{Clock: clock.now})
-	require.NoError(t, r.client.Register(t.Context(), fleetapi.Site{Name: "corner", BackhaulMbps: 20}))
+	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner", BackhaulMbps: 20}}))
 	r.announce(awayIn(7*day, "corner"))
 	clock.set(40 * day)
 	r.announce(awayIn(60*day, "corner"))

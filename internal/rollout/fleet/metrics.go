@@ -55,7 +55,7 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 	if t == nil {
 		return
 	}
-	status, err := t.surveyor.describe()
+	status, err := t.surveyor.describe(false)
 	if err == nil {
 		g.status(status)
 		g.devices(t.devices)

@@ -37,3 +37,13 @@ func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.L
 	}
 	return out
 }
+
+// releaseWithout gives a copy that names no title which is secret.
+func releaseWithout(r *fleetapi.Release, secret map[string]bool) *fleetapi.Release {
+	if r == nil {
+		return nil
+	}
+	shown := *r
+	shown.Placed, shown.Filling, shown.Waiting = r.Placed.Without(secret), r.Filling.Without(secret), r.Waiting.Without(secret)
+	return &shown
+}

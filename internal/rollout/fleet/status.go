@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -27,16 +26,22 @@ func (s *surveyor) status(r *http.Request) (fleetapi.Status, error) {
 	if _, err := s.term.titles.refresh(r.Context()); err != nil {
 		return fleetapi.Status{}, err
 	}
-	return s.describe()
+	return s.describe(!origin.IsForMonitor(r))
 }
 
-func (s *surveyor) describe() (fleetapi.Status, error) {
+func (s *surveyor) describe(namesEmbargoed bool) (fleetapi.Status, error) {
 	v, err := s.survey(s.ctx)
 	if err != nil {
 		return fleetapi.Status{}, errNoLeader
 	}
 	status := v.described
-	status.Time, status.Problem = s.node.Clock().UTC(), v.problem(s.archive.lostProblem())
+	status.Time = s.node.Clock().UTC()
+	var secret map[string]bool
+	if !namesEmbargoed {
+		secret = v.catalogue.embargoedAt(status.Time)
+		status.Release = releaseWithout(status.Release, secret)
+	}
+	status.Problem = v.problem(s.archive.lostProblem(), secret)
 	status.Events = v.calendar.from(status.Time).summary(v.roster)
 	status.Cellular.Month = s.term.billing.describe()
 	status.State = status.Summarise()
@@ -91,15 +96,15 @@ func (v *survey) status(last *survey) fleetapi.Status {
 	return s
 }
 
-// problem joins all that keeps the origin from its work.
-func (v *survey) problem(lost string) string {
+// problem joins all that keeps the origin from its work. It names no title that is secret.
+func (v *survey) problem(lost string, secret map[string]bool) string {
 	doing := &v.doing
-	problems := []string{v.strangers, doing.Problem, v.missingProblem(doing.Missing)}
+	problems := []string{v.strangers, doing.Problem, v.missingProblem(doing.Missing, secret)}
 	if doing.Settled && len(doing.Retiring) > 0 {
 		retiring := v.named(doing.Retiring)
 		problems = append(problems, "keep "+retiring.String()+" running: retired, but the copies there could not all be replaced")
 	}
-	problems = append(problems, v.laterEraProblem(v.node.host.Era), lost, v.catalogue.unreadableProblem())
+	problems = append(problems, v.laterEraProblem(v.node.host.Era), lost, v.catalogue.unreadableProblem(secret))
 	fault := v.node.host.Fault()
 	if fault != nil {
 		problems = append(problems, fault.Error())
@@ -108,8 +113,8 @@ func (v *survey) problem(lost string) string {
 }
 
 // missingProblem names the live titles of the tracks that can't be filled.
-func (v *survey) missingProblem(tracks []chunk.TrackID) string {
-	var titles, closed fleetapi.Named
+func (v *survey) missingProblem(tracks []chunk.TrackID, secret map[string]bool) string {
+	var titles fleetapi.Named
 	seen := map[*origin.Listing]bool{nil: true}
 	for _, id := range tracks {
 		title := v.catalogue.tracks[id].title
@@ -118,18 +123,12 @@ func (v *survey) missingProblem(tracks []chunk.TrackID) string {
 		}
 		seen[title] = true
 		titles.Add(title.Name)
-		if title.StateAt(time.Now()) != originapi.Live {
-			closed.Add(title.Name)
-		}
 	}
 	if titles.Count == 0 {
 		return ""
 	}
-	problem := "the origin could not give chunks of " + titles.String() + ", so those lack copies"
-	if closed.Count > 0 {
-		problem += ". Until its first day, " + closed.String() + " goes only to access points that keep embargoes: upgrade any of an earlier release"
-	}
-	return problem
+	titles = titles.Without(secret)
+	return "the origin could not give chunks of " + titles.String() + ", so those lack copies"
 }
 
 // unplaced counts the titles that the active placement lacks, unless the last survey has.
@@ -233,7 +232,7 @@ func (s *surveyor) copies(r *http.Request) (fleetapi.Copies, error) {
 		return fleetapi.Copies{}, err
 	}
 	i := slices.IndexFunc(c.titles, func(l origin.Listing) bool { return l.Name == name })
-	if i < 0 {
+	if i < 0 || origin.IsForMonitor(r) && c.titles[i].IsUnderEmbargoAt(s.node.Clock()) {
 		return fleetapi.Copies{}, wire.Errorf(http.StatusNotFound, "no live title is named %.140q", name)
 	}
 	v, err := s.survey(r.Context())

@@ -47,7 +47,7 @@ func TestOperatorsReadsQueueApartFromSummariesAndEndWithTheirCallers(t *testing.
 		leader.ctx = ctx
 		_, err := leader.listAPs(httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		_, err = leader.describe()
+		_, err = leader.describe(true)
 		require.ErrorIs(t, err, errNoLeader)
 	})
 }

@@ -25,13 +25,14 @@ func describeUnreadable(listings []origin.Listing, newest *rollout.Layout) {
 	}
 }
 
-func (c *catalogue) unreadableProblem() string {
+func (c *catalogue) unreadableProblem(secret map[string]bool) string {
 	if len(c.unreadable) == 0 {
 		return ""
 	}
 	const mostNamed = 10
+	named := slices.DeleteFunc(slices.Clone(c.unreadable), func(name string) bool { return secret[name] })
 	return fmt.Sprintf("no node has the manifests of %s, such as %q: publish those again",
-		english.Plural(len(c.unreadable), "title", ""), c.unreadable[:min(len(c.unreadable), mostNamed)])
+		english.Plural(len(c.unreadable), "title", ""), named[:min(len(named), mostNamed)])
 }
 
 func tracksIn(table *placement.Table, ids []chunk.TrackID) (tracks []origin.Track) {

@@ -63,6 +63,7 @@ function releaseState(release) {
   const chain = release.links > 1 ? `: link ${release.link} in a chain of about ${release.links}` : "";
   const rows = ["placed", "filling", "waiting"].filter((state) => release[state].count > 0).map((state) => {
     const { count: all, names } = release[state];
+    if (!names) return line(`${counted(all, "title")} ${state}`, "faint"); // A monitor is told of none under embargo.
     const others = all > names.length ? ` and ${count(all - names.length)} more` : "";
     return line(`${counted(all, "title")} ${state}: ${names.join(", ")}${others}`, "faint");
   });
