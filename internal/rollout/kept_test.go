@@ -57,7 +57,7 @@ func TestAChangeOfTitlesKeepsTheCutOffsAndTheHourOfTheScheduledPlan(t *testing.T
 					require.NoError(t, l.Finished(now, job))
 				}
 				for ap := range int32(aps) {
-					d.Report(now, ap, duty.Report{Active: first.Shares[ap].Digest(), Capacity: disk, Idle: disk, TableVersion: placement.TableVersion})
+					d.Report(now, ap, duty.Report{Active: first.Shares[ap].Digest(), Capacity: disk, Idle: disk})
 				}
 				exchange(now, d, l)
 				job = l.Step(now).Job

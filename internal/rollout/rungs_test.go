@@ -41,7 +41,7 @@ func TestAPlanHasRungsWhetherOrNotTheActiveOneHas(t *testing.T) {
 				require.NoError(t, l.Finished(now, job))
 			}
 			for ap := range int32(aps) {
-				r := duty.Report{Active: first.Shares[ap].Digest(), Capacity: disk, Idle: disk, TableVersion: placement.TableVersion}
+				r := duty.Report{Active: first.Shares[ap].Digest(), Capacity: disk, Idle: disk}
 				d.Report(now, ap, r)
 			}
 			exchange(now, d, l)

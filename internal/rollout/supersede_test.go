@@ -37,7 +37,7 @@ func TestALastCopyStaysWhenItsNewHolderIsLetOff(t *testing.T) {
 		for ; job == nil; now++ {
 			require.Less(t, now, 200.0)
 			for ap := range int32(aps) {
-				r := duty.Report{Seq: s.State.Seq, Pending: s.Pending.Shares[ap].Digest(), Capacity: 100, ShareVersion: placement.ShareVersion}
+				r := duty.Report{Seq: s.State.Seq, Pending: s.Pending.Shares[ap].Digest(), Capacity: 100}
 				if ap == newHolder {
 					r.PendingMissing, r.Verified = 1, table.Empty().Encode()
 				}

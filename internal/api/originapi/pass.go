@@ -30,7 +30,7 @@ const (
 	MaxPassTracks = 128
 
 	headerPass = "Roadside-Pass"
-	// HeaderKeeper is an access point's word that it keeps embargoes itself. Release 04da27c doesn't.
+	// HeaderKeeper is an access point's word that it keeps embargoes itself. Without it, it asks as any viewer.
 	HeaderKeeper = "Roadside-Keeps-Embargoes"
 	// parameterTrack spares the origin a search for a chunk's title.
 	parameterTrack = "track"

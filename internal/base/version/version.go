@@ -14,3 +14,6 @@ var Current = sync.OnceValue(func() string {
 	}
 	return build.Main.Version
 })
+
+// TooOld says what to do about a program that can't run beside this one. Its name goes before it.
+const TooOld = "runs release 04da27c or an earlier one, which keeps no embargo: upgrade it through release c202f09c first"

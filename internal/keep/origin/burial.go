@@ -9,11 +9,10 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 )
 
-// A node's protocol number says which stored forms it reads. Release 04da27c gives none.
+// A node's protocol number says which stored forms it reads.
 const (
-	readsGraves = 1
-	readsPacks  = 2
-	protocol    = readsPacks
+	readsPacks = 2
+	protocol   = readsPacks
 )
 
 // buryEvery, times a node's number, lets the first node that is up do most of the work.
@@ -23,7 +22,7 @@ const buryEvery = 2 * time.Second
 func (s *service) buryPurged(ctx context.Context) {
 	for pause.For(ctx, time.Duration(s.config.Number)*buryEvery) {
 		_ = s.catalogue.ForgetOldPurges(ctx) // The next round tries again.
-		for due := s.catalogue.BurialDue() && s.allSpeak(ctx, readsGraves); due; {
+		for due := s.catalogue.BurialDue(); due; {
 			more, err := s.catalogue.Bury(ctx)
 			if err != nil && ctx.Err() == nil {
 				s.config.Log.Warn("can't forget purged titles yet", "error", err)

@@ -161,6 +161,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.limits().Serve(serving, n.config.Listener, n.credential.ServerTLS(), n.handler())
 	})
 	group.Go(func() error { return n.stores.awaitSurvey(ctx) })
+	group.Go(func() error { return n.refuseOldPeers(ctx) })
 	group.Go(func() error { n.purges.run(ctx); return nil })
 	group.Go(func() error { n.clock.follow(ctx); return nil })
 	group.Go(func() error {

@@ -103,8 +103,7 @@ type Report struct {
 	Verified []byte `cbor:"12,keyasint,omitempty"`
 	// Rate is the whole backhaul as it was last measured, in bytes a second, or zero if unknown.
 	Rate int64 `cbor:"13,keyasint,omitzero"`
-	// ShareVersion is the newest share format that it reads. A leader of release 04da27c goes by it.
-	ShareVersion uint8 `cbor:"20,keyasint,omitzero"`
+	// Keys 20 and 22 were the newest formats that it read.
 	// Behind says that it lacks a part of Ahead, and has room to go on filling it.
 	Behind bool `cbor:"21,keyasint,omitzero"`
 	// AheadMissing is the bytes of Ahead that are not yet verified. An earlier release sends only Behind.
@@ -114,8 +113,6 @@ type Report struct {
 	// Denied says that the origin has answered that it can't give a chunk, and that the disk has
 	// not been found full since, nor has any order been saved.
 	Denied bool `cbor:"41,keyasint,omitzero"`
-	// TableVersion is the newest track table format that it reads. A leader of release 04da27c goes by it.
-	TableVersion uint8 `cbor:"22,keyasint,omitzero"`
 	// TakesPatches says that a new share may come as a Patch.
 	TakesPatches bool `cbor:"23,keyasint,omitzero"`
 }

@@ -36,7 +36,7 @@ type embargo struct {
 	purges   *purge.Ledger
 }
 
-// isTrusted reports a caller who may have anything that is here. An access point of release 04da27c would pass that on to anyone.
+// isTrusted reports a caller who may have anything that is here.
 func (e *embargo) isTrusted(r *http.Request) bool {
 	caller, err := e.guard.Caller(r, trust.RoleOperator, trust.RoleOrigin, trust.RoleAP)
 	keepsEmbargoes := caller.Role != trust.RoleAP || r.Header.Get(originapi.HeaderKeeper) != ""

@@ -96,7 +96,7 @@ func TestASiteThatIsCutOffServesOnlyViewsThatHaveBegun(t *testing.T) {
 		here.start()
 		here.visit(2, nil).mustBeRefused(s.film)
 
-		earlier := here.visit(3, nil) // Release 04da27c has no pass in its hello.
+		earlier := here.visit(3, nil) // Its pass comes only with the manifest.
 		welcome, offer := earlier.lookWith(s.film, nil)
 		require.True(t, welcome.WantsManifest)
 		require.Equal(t, 2, offer.Placed.Len())

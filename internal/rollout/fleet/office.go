@@ -32,6 +32,7 @@ type office struct {
 	ordering *wire.Gate
 	tables   *packedTables
 	servers  serverList
+	old      oldSites
 
 	mu      sync.Mutex
 	desk    *rollout.Desk

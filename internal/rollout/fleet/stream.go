@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/version"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
@@ -68,6 +69,10 @@ type stream struct {
 
 func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	ap, err := o.identifyOr(r, fleetapi.StatusNotRegistered)
+	if err != nil {
+		return err
+	}
+	err = o.old.refusal(ap)
 	if err != nil {
 		return err
 	}
@@ -135,6 +140,10 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 	for link.SetReadDeadline(time.Now().Add(streamWait)) == nil && ctx.Err() == nil {
 		var beat fleetapi.Beat
 		if fleetapi.ReadFrame(r.Body, maxBeatBytes, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
+			return
+		}
+		if s.office.old.note(s.ap, &beat) {
+			s.office.node.host.Log.Warn("an access point "+version.TooOld, "name", s.caller.Name)
 			return
 		}
 		if beat.Question != nil {

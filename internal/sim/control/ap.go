@@ -145,8 +145,8 @@ func (a *accessPoint) report() duty.Report {
 	r := duty.Report{
 		Incarnation: a.incarnation, Seq: a.seq, Serving: a.serving, Active: digestOf(a.active), Pending: digestOf(a.pending),
 		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate*floor)), Verified: a.verified,
-		Rate: int64(a.rate), ShareVersion: placement.ShareVersion,
-		TableVersion: placement.TableVersion, TakesPatches: true,
+		Rate:         int64(a.rate),
+		TakesPatches: true,
 	}
 	if a.pending == nil {
 		r.ActiveMissing = a.unverified()

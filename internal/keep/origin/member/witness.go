@@ -99,7 +99,7 @@ func (m *Member) report() admit.Report {
 		Name: m.state.Name, Nodes: m.state.Nodes, Phase: m.state.Phase, Founding: m.state.Founding,
 		Mark: m.state.Mark, Seen: maps.Clone(m.state.Seen),
 		Suspect: m.status.suspect, Restored: restored, Trusted: !m.trustedFrom.IsZero() && time.Now().After(m.trustedFrom),
-		Running: m.status.running, Quorum: m.status.quorum, Links: m.status.links, KeepsLinks: true, Hears: m.roll.present(),
+		Running: m.status.running, Quorum: m.status.quorum, Links: m.status.links, Hears: m.roll.present(),
 	}
 	m.times.describe(&r)
 	if m.status.damaged {

@@ -102,8 +102,6 @@ type Report struct {
 	// Acknowledged is how far the leader knows the asking node's log to have come.
 	Acknowledged uint64
 	Links        Links
-	// KeepsLinks is always true. Release 04da27c pairs with no node that doesn't say so.
-	KeepsLinks bool
 	// Hears names the nodes that answered this one last.
 	Hears []string
 	// Life names the time since the node last started afresh, and Uptime is its steady clock. Lagging

@@ -11,11 +11,11 @@ import (
 
 // sound is a stopped voter at mark 100, which last heard node "a" at the given mark.
 func sound(name string, seenA uint64) admit.Report {
-	return admit.Report{Name: name, Phase: admit.Voter, Mark: 100, Seen: map[string]uint64{"a": seenA}, KeepsLinks: true}
+	return admit.Report{Name: name, Phase: admit.Voter, Mark: 100, Seen: map[string]uint64{"a": seenA}}
 }
 
 func blank(name string, phase admit.Phase) admit.Report {
-	return admit.Report{Name: name, Phase: phase, KeepsLinks: true}
+	return admit.Report{Name: name, Phase: phase}
 }
 
 func changing(change func(*admit.Report)) func(admit.Report) admit.Report {

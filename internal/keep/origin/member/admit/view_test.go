@@ -11,11 +11,11 @@ import (
 // These are what the search leaves out: earlier releases, what is outside the budget, and the wait before a pair.
 
 func stopped(name string) *admit.Report {
-	return &admit.Report{Name: name, Phase: admit.Voter, Log: admit.LogEnd{Term: 1, Index: 7}, KeepsLinks: true}
+	return &admit.Report{Name: name, Phase: admit.Voter, Log: admit.LogEnd{Term: 1, Index: 7}}
 }
 
 func working(name string) *admit.Report {
-	return &admit.Report{Name: name, Phase: admit.Voter, Running: true, Quorum: true, KeepsLinks: true}
+	return &admit.Report{Name: name, Phase: admit.Voter, Running: true, Quorum: true}
 }
 
 func TestFoldersOfEarlierReleasesAreToldApartByTheirEras(t *testing.T) {

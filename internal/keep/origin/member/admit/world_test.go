@@ -221,7 +221,7 @@ func (w *world) describe(all *reports) {
 			Name: nodeNames[i], Phase: phases[n.phase], Founding: admit.Founding{At: int64(n.founding)},
 			Mark: markNow, Seen: marksSeen[w.those(func(other *node) bool { return other.witnesses.has(i) })],
 			Suspect: n.suspect, Restored: n.restored, Trusted: n.trusted, Running: n.running, Quorum: n.quorum,
-			Log: admit.LogEnd{Index: uint64(n.log)}, Links: n.links.real(), KeepsLinks: true,
+			Log: admit.LogEnd{Index: uint64(n.log)}, Links: n.links.real(),
 		}
 		if n.founding == earlier {
 			r.Mark, r.Seen = markEarlier, marksSeen[pastLife]
