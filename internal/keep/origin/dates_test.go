@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
@@ -35,6 +36,20 @@ func TestAnEmbargoOutlivesAPurgeAndABurial(t *testing.T) {
 	releaseOf(t, c, "film", objects, from(time.Time{}))
 	purgeAndBury()
 	require.Equal(t, originapi.Live, stateOfNext(4), "a date that was lifted stays so")
+}
+
+func TestARestoreSaysWhichDatesItMayHaveUndone(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), t.TempDir()
+	releaseOf(t, c, "premiere", objectsOf(1), from(nextYear))
+	releaseOf(t, c, "classic", objectsOf(2), originapi.Licence{})
+	save(t, c, dir)
+	var told string
+	restore := origin.Refounding{Storage: origin.Storage{Dir: t.TempDir()}, Bundle: c.Authority.Bundle, Tell: func(line string) { told += line + "\n" }}
+	_, err := restore.Restore(t.Context(), dir, "")
+	require.NoError(t, err)
+	require.Contains(t, told, `"premiere" opens at `+nextYear.UTC().Format(time.RFC3339))
+	require.NotContains(t, told, "classic")
 }
 
 // withPeersAhead has the first node of three read the others' clocks as so far ahead of its own.
