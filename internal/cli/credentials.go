@@ -68,7 +68,7 @@ func issueCommand() *cobra.Command {
 		Use:   "issue NAME FILE",
 		Short: "Make an operator's credential from the origin's keys",
 		Long: "Make an operator's credential from the origin's keys, for when every other is lost or revoked.\n" +
-			"NAME must be one that was never enrolled or revoked.",
+			"NAME must be one that was never enrolled, issued or revoked.",
 		Args: cobra.ExactArgs(2),
 	}
 	keys := cmd.Flags().String("keys", filepath.Join(keysDir, trust.AuthorityFile), "the origin's key `file`")
@@ -78,11 +78,7 @@ func issueCommand() *cobra.Command {
 			return err
 		}
 		return saveCredential(cmd, args[1], func() (*trust.Credential, error) {
-			credential, err := authority.Issue(trust.RoleOperator, args[0])
-			if err != nil {
-				return nil, err
-			}
-			return credential, credential.Save(args[1])
+			return issueOnce(authority, *keys+".issued", args[0], args[1])
 		})
 	}
 	return cmd
