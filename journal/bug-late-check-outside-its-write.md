@@ -18,10 +18,11 @@ The conditions are each name's token and serial. The command remembers how far i
 | No revocation in the range of the step's names | One condition, but a run of other revocations could starve a list |
 | **Each name's token and serial** | Exact. A step has 61 names, where it had 122 |
 
-## What is left
+## A run of tokens
 
 Whoever keeps getting tokens for a name must not fend off its revocation. So a revocation that has lost one race within its 2 s drops the condition on tokens.
-If that second write is then held up, it voids a token that was given meanwhile. That errs on the safe side, and costs a new token.
+At first that second write, if it was held up, voided any token that was given meanwhile. A name's further tokens now write a key once in 2 s, and the revocation keeps a condition on that.
+So it voids only tokens within 2 s of one that came before its check. `TestARevocationWhoseSecondWriteIsHeldUpVoidsNoLaterToken` shows it.
 
 ## Test
 
