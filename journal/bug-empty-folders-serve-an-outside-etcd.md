@@ -16,11 +16,13 @@ Only a folder can show that an etcd is its cluster's, and has not gone back. An 
 
 With disks and an outside etcd, an empty folder serves only if its era has never served, or another node is ready. Otherwise it waits, and `/readyz` gives the remedies. A file marks a folder that has served, since an origin may have no objects. With a bucket, the bucket's notes already decide.
 
+One ready node turned out to be [too few](bug-most-disks-lost-beside-an-outside-etcd.md).
+
 To have `restore` replace etcd's keys would let a trial restore destroy a live cluster.
 
 ## Test
 
-`TestARestoreOntoAUsedOutsideEtcdServesNothingUntilThatIsEmptied` and `TestEmptyFoldersServeAnOutsideEtcdOnlyBesideAnOldOneOrAfterASalvage` in internal/origin.
+`TestARestoreOntoAUsedOutsideEtcdServesNothingUntilThatIsEmptied` and `TestEmptyFoldersServeAnOutsideEtcdOnlyBesideAMajorityOfOldOnesOrAfterASalvage` in internal/origin.
 
 ## Cost
 

@@ -14,6 +14,8 @@ A mirror that was ahead of etcd took itself to be current, and its watch skipped
 
 Every answer of an outside etcd passes a witness in the client, so neither mirror needed a change. It keeps the highest revision in a file, with a count that only this node raises, since others' writes can make up for lost revisions. It compares them at each new connection, and the revision at each answer. A node that finds etcd behind stops serving, and marks etcd so that the others do. `salvage --etcd` goes on from there in a new era.
 
+One node's word turned out to be too little: it now takes [a majority's](outside-etcd-majority.md).
+
 ## Not done
 
 Reloading the mirrors and serving on would bring withdrawn titles back, and give placement numbers that access points have passed.
