@@ -164,13 +164,14 @@ func TestAPurgeOutlastsARollback(t *testing.T) {
 
 // The stranger is another cluster's node 1, with the same keys, at an address that was given out again.
 func TestANodeOfAnotherClusterCountsNoCopy(t *testing.T) {
-	t.Parallel()
-	stranger := origintest.Start(t, 1, nil)
-	transport := wire.NewTransport(stranger.Credential(trust.RoleOrigin, "origin2").OriginTLS(), func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, network, stranger.Addresses[0])
+	origintest.OnBothEtcds(t, func(t *testing.T, etcd origintest.Etcd) {
+		stranger := etcd.Start(t, 1, nil)
+		transport := wire.NewTransport(stranger.Credential(trust.RoleOrigin, "origin2").OriginTLS(), func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, stranger.Addresses[0])
+		})
+		defer transport.CloseIdleConnections()
+		group := peer.NewGroup([]string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, 2, &http.Client{Transport: transport})
+		_, err := peer.Call[[]int64](t.Context(), group, group.All[0], "/peer/v1/titles/sizes", []title.Hash{{1}})
+		require.Equal(t, http.StatusMisdirectedRequest, wire.Status(err))
 	})
-	defer transport.CloseIdleConnections()
-	group := peer.NewGroup([]string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, 2, &http.Client{Transport: transport})
-	_, err := peer.Call[[]int64](t.Context(), group, group.All[0], "/peer/v1/titles/sizes", []title.Hash{{1}})
-	require.Equal(t, http.StatusMisdirectedRequest, wire.Status(err))
 }

@@ -236,10 +236,7 @@ func (n *Node) handler() http.Handler {
 }
 
 func (n *Node) peersOnly(next http.Handler) http.Handler {
-	if n.config.Etcd == nil { // With an outside etcd, the nodes' addresses may change one at a time.
-		next = n.group.OwnOnly(next)
-	}
-	return n.guard.Require(next, trust.RoleOrigin)
+	return n.guard.Require(n.group.OwnOnly(next), trust.RoleOrigin)
 }
 
 func (n *Node) notReady() error {
