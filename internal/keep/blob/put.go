@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -136,11 +134,11 @@ func (d *Disk) renameToFree(partial string, pack uint64) (uint64, error) {
 
 // CheckRoom returns nil if a folder can take some bytes, and leave keepFree on its file system.
 func CheckRoom(dir string, bytes, keepFree uint64) error {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(dir, &stat); err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
+	free, err := durable.FreeBytes(dir)
+	if err != nil {
+		return err
 	}
-	if free := stat.Bavail * uint64(stat.Bsize); free < bytes+keepFree {
+	if free < bytes+keepFree {
 		return fmt.Errorf("the disk of %s is full (%d MB are free, and %d MB must stay so): %w", dir, free/1e6, keepFree/1e6, syscall.ENOSPC)
 	}
 	return nil

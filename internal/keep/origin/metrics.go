@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sys/unix"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 )
 
@@ -52,9 +52,8 @@ func newMetrics(n *Node) *metrics {
 		return float64(len(titles))
 	}))
 	gauge("disk_free_bytes", "Free space in the node's folder.", func() float64 {
-		var stat unix.Statfs_t
-		_ = unix.Statfs(n.config.Dir, &stat) // A folder that is gone has no free space.
-		return float64(stat.Bavail) * float64(stat.Bsize)
+		free, _ := durable.FreeBytes(n.config.Dir) // A folder that is gone has no free space.
+		return float64(free)
 	})
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "damaged_reads_total", Help: "Reads that found a damaged copy."},
 		func() float64 { return float64(n.titles.DamagedReads.Load() + n.blobs.DamagedReads.Load()) })

@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/dustin/go-humanize"
+
+	"velmora.example/roadside.git/internal/base/durable"
 )
 
 // mostAPs is as many access point processes as one machine's threads and sockets are sure to allow.
@@ -68,11 +69,11 @@ func checkRoom(dir string, need uint64) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	var stat syscall.Statfs_t
-	if err := syscall.Statfs(dir, &stat); err != nil {
+	free, err := durable.FreeBytes(dir)
+	if err != nil {
 		return err
 	}
-	if free := stat.Bavail * uint64(stat.Bsize); need > free {
+	if need > free {
 		return fmt.Errorf("the drill needs %s in %s, which has %s free: make the scenario with a smaller --chunk-bytes, catalogue or tablet_gb, or use roadside sim",
 			humanize.Bytes(need), filepath.Clean(dir), humanize.Bytes(free))
 	}

@@ -12,9 +12,9 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"golang.org/x/sys/unix"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 )
 
@@ -50,11 +50,11 @@ func (m *Member) Full() error {
 
 // free gives the bytes that may still be written. Where that can't be told, writes have to show it.
 func (f folder) free() uint64 {
-	var stat unix.Statfs_t
-	if unix.Statfs(string(f), &stat) != nil {
+	free, err := durable.FreeBytes(string(f))
+	if err != nil {
 		return roomToStart
 	}
-	return stat.Bavail * uint64(stat.Bsize)
+	return free
 }
 
 // fits reports whether so many bytes can be written. Only a trial shows a quota.
