@@ -10,9 +10,14 @@ One title's manifest was lost on every node. A purge of another title then freed
 
 A sweep deletes what no manifest names, and stops at one that it can't read.
 
-## Why it is open
+## Fix
 
-With what is stored today, no chunk can be freed safely. Titles share chunks by their hashes, and only the manifest says which are a title's. So for any stored chunk there is a lost manifest that
+Each node has since come to save every version's tracks in `outlines/`, and a track's ID in the catalogue is its hash. A node deleted them when it found the manifest lost.
+It now keeps them, so the sweep knows the title's chunks, and views that have begun go on after a restart.
+
+## What is still open
+
+If a node has lost those tracks too, no chunk can be freed safely. Titles share chunks by their hashes, and only the manifest says which are a title's. So for any stored chunk there is a lost manifest that
 fits all else that the node knows, and names it. And the title may still need it: a tablet that has the manifest plays on, and a pack may come back.
 
 | way | why not |
@@ -20,7 +25,6 @@ fits all else that the node knows, and names it. And the title may still need it
 | Delete only what the purged manifests name | The lost title may be the same film under another name, or a later version of the purged one |
 | Sweep once every node is sure that it has no copy | Views in progress lose their chunks, and a manifest that is put back finds none |
 | Keep a Bloom filter of each version's chunks in etcd | Safe. But at a byte a chunk it adds about 9 MB to every city's metadata, and more with ladders. It leaves some purged chunks behind, and does nothing for titles that are already stored |
-| Keep a second list of each version's chunks on each node | Safe. But it is only one more copy of the manifest, with a full disk, a restore and a salvage to allow for, and the wait returns when both are lost |
 
 The wait costs only room, and one command ends it.
 
@@ -29,4 +33,4 @@ so a commit at that moment was told to upload them again. After a failure, a swe
 
 ## Test
 
-`TestKnownIssueALostManifestHoldsUpPurges` in internal/origin.
+`TestALostManifestHoldsUpNeitherPurgesNorItsViews`, and for the rest `TestKnownIssueALostManifestHoldsUpPurges`, in internal/keep/origin.

@@ -37,4 +37,4 @@ A cluster that [shows itself at work](bug-salvage-ends-a-cluster-on-a-slow-bucke
 A salvage of the latest metadata needs the flag as well.
 
 The count still keeps a node from starting on metadata that has gone back, and lags by up to 2 s again. Three nodes have their marks for that, and an outside etcd has the file `witness`.
-A lone node with its own etcd has neither, so a copy of its folder from its last 2 s starts unnoticed. A lone node's disk that is put back is outside the fault budget.
+A lone node with its own etcd has neither, so it [writes the count before it answers](bug-lone-node-starts-on-a-recent-copy.md). A lone node's disk that is put back is outside the fault budget.

@@ -26,14 +26,14 @@ The price is that each byte is written twice, and read twice: 230 MB/s each way 
 
 ## The rules
 
-- A version holds a chunk if that is loose, or in a pack of the version's own tracks. A commit copies out what only another's pack has. So a pack is garbage when no manifest names it.
+- A version holds a chunk if that is loose, or in a pack of the version's own tracks. A commit copies out what only another's pack has. So a pack is garbage when no manifest names it, and [its shared chunks have been read elsewhere](origin-deleting.md).
 - A commit is fenced off the deletion of its packs' names, whether or not they exist yet.
 - A loose chunk is garbage once its right bytes have been read from the pack of every version that names it, and those packs are still there behind the step's fence.
   So a chunk that mends a damaged pack stays loose, though the node that sweeps never saw the damage.
 
 **A hole found by argument.** Whoever relieves a sweep must retire all that the sweep may delete, so garbage must stay garbage while the fence is up. A chunk
 that is garbage because of its pack stops being so if that pack goes. That happens when its title is purged during the relief, and the mirror is a moment behind.
-So a node that finds a pack lacking catches up with etcd before it spares anything. What is left needs the bucket to damage that very chunk between a node's failure and its relief.
+So a node that finds a pack lacking catches up with etcd before it spares anything. A chunk that the bucket damages between a node's failure and its relief [is moved to a new key](bug-relief-leaves-a-needed-chunk-to-a-late-delete.md).
 
 ## Finding a chunk by its hash
 
@@ -81,5 +81,5 @@ A bucket that only refuses writes, as at its quota, is still read and purged. Th
 ## What is left
 
 - After a restore or a salvage into a used bucket, each node moves one pack at a time through its memory. A copy within the bucket would be far quicker.
-- Nothing is packed while a node is down, since nothing records that all have been upgraded.
+- The share of a node that is down is not packed.
 - The scrubber still makes one request for each chunk.

@@ -48,7 +48,7 @@ func mendCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mend DIR",
 		Short: "Give a running origin the chunks that it has lost, from a backup",
-		Long: "Send the origin each chunk and manifest that roadside nodes counts as MISSING, from the backup in DIR.\n" +
+		Long: "Send the origin each object that roadside nodes counts as MISSING, from the backup in DIR.\n" +
 			"Any backup that has the bytes will do, and no title changes. The origin asks access points by itself.",
 		Args: cobra.ExactArgs(1),
 	}

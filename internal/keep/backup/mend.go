@@ -23,7 +23,7 @@ const (
 	healedWait = 3 * time.Minute
 )
 
-// Mend sends a running origin the chunks and manifests that it has lost, from any backup that has their bytes, and
+// Mend sends a running origin the objects that it has lost, from any backup that has their bytes, and
 // counts them. It changes no title. It returns once the origin has looked again, since a manifest may show more losses.
 func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int, err error) {
 	endReading, err := BeginReading(ctx, dir)
@@ -36,6 +36,11 @@ func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int
 		return 0, err
 	}
 	defer saved.Close()
+	blobs, err := blob.ReadDisk(filepath.Join(dir, "blobs"))
+	if err != nil {
+		return 0, err
+	}
+	defer blobs.Close()
 	sent, lacking := map[title.Hash]bool{}, map[title.Hash]bool{}
 	for sentAt := time.Now(); time.Since(sentAt) < healedWait; pause.For(ctx, healedEvery) {
 		lost, err := client.Lost(ctx)
@@ -47,6 +52,9 @@ func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int
 		}
 		for _, hash := range slices.DeleteFunc(lost, func(hash title.Hash) bool { return sent[hash] || lacking[hash] }) {
 			data, err := blob.ReadAll(saved.Open(ctx, hash))
+			if blob.Lost(err) {
+				data, err = blob.ReadAll(blobs.Open(ctx, hash))
+			}
 			if blob.Lost(err) {
 				lacking[hash] = true
 				continue

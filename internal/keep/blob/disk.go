@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,8 @@ import (
 const (
 	packSuffix    = ".pack"
 	partialSuffix = ".partial"
+	// wholeTable stands for all of a pack's slots among the reads that have hung.
+	wholeTable = math.MaxUint32
 )
 
 // Disk is a Store in a folder. Each Put writes one pack, so it costs two syncs however many objects it has.
@@ -46,6 +49,7 @@ type Disk struct {
 	lastPack atomic.Uint64
 
 	inventory *inventory
+	skipped   skipped
 	// replacements rises before a copy is given up for another.
 	replacements atomic.Int64
 	// unerased has the copies that have left the inventory, and unconfirmed the hints whose slots Delete could not read.
@@ -142,14 +146,32 @@ func (d *Disk) openSized(pack uint64) (packFile, int64, error) {
 	return file, info.Size(), nil
 }
 
-// table reads a pack's slots.
+// table reads a pack's slots. It gives up if they hang.
 func (d *Disk) table(pack uint64) ([]entry, error) {
+	var table []entry
+	var unread error
+	_, hung := d.reads.open(context.Background(), location{Pack: pack, Slot: wholeTable}, func(moved *atomic.Bool) (io.ReadSeekCloser, error) {
+		table, unread = d.readTable(pack, moved)
+		return InMemory(nil), nil
+	})
+	if hung != nil {
+		return nil, fmt.Errorf("%s: %w", d.path(pack), hung)
+	}
+	return table, unread
+}
+
+func (d *Disk) readTable(pack uint64, moved *atomic.Bool) ([]entry, error) {
 	file, size, err := d.openSized(pack)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return readPack(file, size, pack)
+	return readPack(watchedFile{file, moved}, size, pack)
+}
+
+// untried reports whether an error says nothing of the pack that was to be read.
+func untried(err error) bool {
+	return exhausted(err) || errors.Is(err, errHung) && !errors.Is(err, errHungRead)
 }
 
 // exhausted reports whether an error is the process's own, and says nothing of the disk.

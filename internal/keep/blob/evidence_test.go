@@ -5,8 +5,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -111,4 +113,38 @@ func TestASweepReadsTheCopyThatStays(t *testing.T) {
 	requireGives(t, d, objects[0])
 	require.ErrorIs(t, err, ErrStale)
 	require.True(t, hold.Stale())
+}
+
+func TestATableThatHangsHoldsUpNoOtherPackAndIsReadLater(t *testing.T) {
+	dir, objects := t.TempDir(), objectsNamed("hung", "sound")
+	writer := restart(t, dir)
+	for _, object := range objects {
+		require.NoError(t, writer.Put(t.Context(), []title.Object{object}))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		d, back := &Disk{dir: dir}, make(chan struct{})
+		d.openPack = func(path string) (packFile, error) {
+			if path == d.path(1) {
+				<-back
+			}
+			return openFile(path)
+		}
+		wake := sync.OnceFunc(func() { close(back) })
+		require.NoError(t, d.start(""))
+		defer d.Close()
+		defer wake()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, d.Surveyed(ctx))
+		requireGives(t, d, objects[1])
+		_, err := d.Open(ctx, objects[0].Hash)
+		require.False(t, Lost(err), "%v", err)
+
+		wake()
+		synctest.Wait()
+		_, err = d.CheckPresent()
+		require.NoError(t, err)
+		requireGives(t, d, objects[0])
+		require.False(t, d.SkippedPacks())
+	})
 }

@@ -123,7 +123,7 @@ func (s *garbageScan) next(ctx context.Context) (copies []entry, err error) {
 		pack := s.packs[0]
 		s.packs = s.packs[1:]
 		table, err := s.disk.table(pack)
-		if exhausted(err) {
+		if untried(err) {
 			return nil, err
 		}
 		unheld := s.disk.inventory.unheld(pack, table)

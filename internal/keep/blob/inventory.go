@@ -209,11 +209,15 @@ func (v *inventory) drop(copies []entry) (dropped []entry) {
 	return dropped
 }
 
-// doubt keeps a pack's file for the next start, which may read more of it.
-func (v *inventory) doubt(pack uint64) {
+// doubt says whether to keep a pack's file for a later reading, which may get more of it.
+func (v *inventory) doubt(pack uint64, unsure bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.unsure[pack] = true
+	if unsure {
+		v.unsure[pack] = true
+	} else {
+		delete(v.unsure, pack)
+	}
 }
 
 func (v *inventory) doubtsAny() bool {

@@ -101,7 +101,7 @@ func (d *Disk) noteDamage(at location, err error) bool {
 func (d *Disk) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	for {
 		survey, replacements := d.survey.Load(), d.replacements.Load()
-		absent := survey.absent()
+		absent := d.absent(survey)
 		var failure error
 		places, err := survey.index.Find(hash)
 		if err != nil {

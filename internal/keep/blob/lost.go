@@ -14,8 +14,8 @@ func Lost(err error) bool {
 	return none && !errors.Is(err, errHung) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errSurveying)
 }
 
-// MayPass reports whether a copy is Lost only by an error of its disk, which need not last.
+// MayPass reports whether a read failed only by an error of its disk, which need not last.
 func MayPass(err error) bool {
 	_, refused := errors.AsType[*fs.PathError](err)
-	return refused && !errors.Is(err, fs.ErrNotExist)
+	return refused && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, errHung)
 }

@@ -40,8 +40,9 @@ func (d *Disk) CheckNewest() (damage []error, err error) {
 	return d.checkTables(packs)
 }
 
-// CheckPresent looks for every pack in the folder's listing.
+// CheckPresent looks for every pack in the folder's listing. It first tries again those that the start could not read.
 func (d *Disk) CheckPresent() (damage []error, err error) {
+	d.rereadSkipped()
 	packs := d.inventory.packsFrom(0)
 	present, err := d.listPacks(false)
 	if exhausted(err) {
@@ -61,7 +62,7 @@ func (d *Disk) checkTables(packs []uint64) (damage []error, err error) {
 	slices.Sort(packs) // That is about their order on the disk.
 	for _, pack := range packs {
 		table, err := d.table(pack)
-		if exhausted(err) || d.open.Err() != nil {
+		if untried(err) || d.open.Err() != nil {
 			return nil, errors.Join(err, context.Cause(d.open))
 		}
 		if d.inventory.compare(pack, table) {

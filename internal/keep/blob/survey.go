@@ -39,15 +39,13 @@ var errSurveying = wire.Errorf(http.StatusServiceUnavailable, "the object is not
 type survey struct {
 	index *index.Index
 	ended chan struct{}
-	// notFound is set before the end. It also has the cause, if a pack could not be read.
-	notFound error
 }
 
 // absent gives the error for an object that the index does not lead to.
-func (s *survey) absent() error {
+func (d *Disk) absent(s *survey) error {
 	select {
 	case <-s.ended:
-		return s.notFound
+		return d.skipped.notFound()
 	default:
 		return errSurveying
 	}
@@ -97,12 +95,11 @@ func (d *Disk) hasRoomForIndex() bool { return CheckRoom(d.dir, 0, d.keepFree/2)
 
 // keepSurveyed surveys the folder, and does so again whenever the index fails, until ctx ends.
 func (d *Disk) keepSurveyed(ctx context.Context, indexDir string) error {
-	notFound, err := d.takeInventory(ctx)
+	err := d.takeInventory(ctx)
 	failures, failedAt := 0, time.Now()
 	for err == nil {
 		s := d.survey.Load()
 		if d.keepWholeCopies(ctx, s.index) == nil {
-			s.notFound = notFound
 			close(s.ended)
 		}
 		select {
@@ -121,7 +118,7 @@ func (d *Disk) keepSurveyed(ctx context.Context, indexDir string) error {
 		} else if failures > 1 || index.IsDamage(s.index.Err()) {
 			_ = os.RemoveAll(indexDir) // Failing that, it fails again.
 		}
-		err = whileExhausted(ctx, func() error { return d.beginSurvey(indexDir) })
+		err = untilTried(ctx, func() error { return d.beginSurvey(indexDir) })
 		if err == nil {
 			err = d.indexTables(ctx, d.inventory.packsFrom(0), func(uint64, []entry, error) {})
 		}
@@ -129,49 +126,41 @@ func (d *Disk) keepSurveyed(ctx context.Context, indexDir string) error {
 	return err
 }
 
-func whileExhausted(ctx context.Context, attempt func() error) error {
+func untilTried(ctx context.Context, attempt func() error) error {
 	for {
 		err := attempt()
-		if !exhausted(err) || !pause.For(ctx, descriptorWait) {
+		if !untried(err) || !pause.For(ctx, descriptorWait) {
 			return err
 		}
 	}
 }
 
 // takeInventory reads the folder. A pack that can't be read costs only its own objects.
-func (d *Disk) takeInventory(ctx context.Context) (notFound, err error) {
+func (d *Disk) takeInventory(ctx context.Context) error {
 	var packs []uint64
-	err = whileExhausted(ctx, func() (err error) {
+	err := untilTried(ctx, func() (err error) {
 		packs, err = d.listPacks(!d.readOnly)
 		return err
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	d.lastPack.Store(slices.Max(append(packs, 0)))
 	close(d.listed)
-	unread := make(chan error, 1)
 	err = d.indexTables(ctx, packs, func(pack uint64, table []entry, err error) {
 		if err != nil {
 			slog.Error("skipping what can't be read of a pack", "file", d.path(pack), "error", err)
-			d.inventory.doubt(pack)
+			d.inventory.doubt(pack, true)
 		}
 		d.inventory.add(table, time.Time{})
 		if MayPass(err) {
-			select {
-			case unread <- err:
-			default:
-			}
+			d.skipped.packs.Store(pack, skip{cause: err, isWhole: len(table) == 0})
 		}
 	})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		d.inventory.setComplete()
 	}
-	d.inventory.setComplete()
-	if len(unread) > 0 {
-		return fmt.Errorf("%w, unless it is in a pack that could not be read: %w", ErrNotFound, <-unread), nil
-	}
-	return ErrNotFound, nil
+	return err
 }
 
 // listPacks gives the packs in the folder, in any order. It may remove those that were never finished.
@@ -206,11 +195,11 @@ func (d *Disk) indexTables(ctx context.Context, packs []uint64, see func(uint64,
 		group.Go(func() error {
 			for i := len(packs) - 1 - surveyor; i >= 0 && going.Err() == nil; i -= surveyors {
 				var table []entry
-				err := whileExhausted(going, func() (err error) {
+				err := untilTried(going, func() (err error) {
 					table, err = d.table(packs[i])
 					return err
 				})
-				if errors.Is(err, errNewerPack) || exhausted(err) {
+				if errors.Is(err, errNewerPack) || untried(err) {
 					return fmt.Errorf("%s: %w", d.path(packs[i]), err)
 				}
 				see(packs[i], table, err)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
@@ -203,17 +205,50 @@ func (s *service) lookAtBucket(ctx context.Context, write bool) error {
 	if write || changes > reached || strings.HasSuffix(note, noteQuestion) {
 		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 		defer cancel()
-		err = s.setReached(ctx, changes)
+		err = s.setReached(ctx, changes, true)
 	}
 	return s.noteBucket(err)
 }
 
-func (s *service) setReached(ctx context.Context, changes int64) error {
-	err := s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d %s", s.identity, changes, strings.Join(s.config.Peers, " ")))
+// reachedNote keeps a slow write from lowering the count.
+type reachedNote struct {
+	writing *semaphore.Weighted
+	changes int64
+}
+
+// setReached writes the note. Unless it must, it doesn't if this node has written as high a count.
+func (s *service) setReached(ctx context.Context, changes int64, must bool) error {
+	last := &s.stores.reached
+	err := last.writing.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer last.writing.Release(1)
+	if !must && changes <= last.changes {
+		return nil
+	}
+	changes = max(changes, last.changes)
+	err = s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d %s", s.identity, changes, strings.Join(s.config.Peers, " ")))
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoWrites, err)
 	}
+	last.changes = changes
 	return nil
+}
+
+// noteBeforeAnswer counts a command in the bucket, if nothing else would show that this node's folder has been put back.
+// It gives up on a bucket that fails, since a purge or a revocation can't wait for one.
+func (s *service) noteBeforeAnswer(ctx context.Context) {
+	isAlone := s.member != nil && len(s.group.All) == 1
+	if !isAlone || s.config.S3 == nil || s.lacksBucket() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, bucketLookEvery)
+	defer cancel()
+	changes, err := s.catalogue.Changes(ctx)
+	if err == nil {
+		_ = s.setReached(ctx, changes, false) // The next look at the bucket tries again, and tells of a failure.
+	}
 }
 
 func (n *Node) noteBucket(err error) error {

@@ -31,6 +31,7 @@ func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(
 	if err != nil {
 		return nil, err
 	}
+	s.noteBeforeAnswer(r.Context())
 	if order.Intent.What != "revoke" {
 		return answer, nil
 	}

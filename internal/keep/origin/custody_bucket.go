@@ -208,6 +208,19 @@ func (c *bucketCustodian) stillHas(ctx context.Context, root title.Hash) bool {
 	return err == nil && c.stores.packed.Holds(ctx, tracks)
 }
 
+// look reads what other nodes have found lost in a root that this one takes for whole.
+func (c *bucketCustodian) look(ctx context.Context) error {
+	told := c.shelf.PeersLosses(ctx)
+	if !slices.ContainsFunc(told.Roots, c.isWhole) {
+		return nil
+	}
+	err := c.shelf.CheckHere(ctx, told.Objects)
+	for _, root := range told.Roots {
+		c.doubt(root)
+	}
+	return err
+}
+
 // release has nothing to do, since all that it knows ends with it.
 func (c *bucketCustodian) release() {}
 

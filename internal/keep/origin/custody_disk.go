@@ -122,6 +122,8 @@ func (c *diskCustodian) stillHas(ctx context.Context, root title.Hash) bool {
 	return err == nil && len(lacking) == 0
 }
 
+func (c *diskCustodian) look(ctx context.Context) error { return c.shelf.CheckPresent(ctx) }
+
 func (c *diskCustodian) release() { c.releaseAllBut(nil) }
 
 // doubt has nothing to do: whatever found a copy missing has made its holds stale.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -196,17 +197,13 @@ func TestANodeThatIsCutOffTellsNoSiteThatATitleIsOpen(t *testing.T) {
 	}, origintest.Patience, 100*time.Millisecond)
 }
 
-// purgeBesideALostManifest gives a purged chunk that the sweep can't delete.
+// purgeBesideALostManifest gives a purged chunk that the sweep can't delete, since the saved tracks are lost too.
 func purgeBesideALostManifest(t *testing.T) (*origintest.Cluster, title.Object) {
-	c, ctx := origintest.Start(t, 1, nil), t.Context()
+	c := origintest.Start(t, 1, nil)
 	publish(c, "lost", 1)
 	purged := publish(c, "purged", 2)
-	entry, err := c.Operator.Title(ctx, "lost")
-	require.NoError(t, err)
-	c.Stop(0)
-	store, err := blob.OpenDisk(filepath.Join(c.Configs[0].Dir, "titles"), 0)
-	require.NoError(t, err)
-	require.NoError(t, store.Delete(ctx, []title.Hash{entry.Manifest}))
+	stopAndLoseManifest(t, c, "lost")
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[0].Dir, origin.OutlinesName)))
 	c.StartAll()
 	purge(t, c, "purged")
 	return c, purged[0]

@@ -20,6 +20,8 @@ type garbage struct {
 	seen map[title.Hash]bool
 	// inPacks has, for a loose chunk that is garbage though roots name it, the packs that it was read from.
 	inPacks map[title.Hash][]rootsPack
+	// unpacked has the loose chunks that were taken out because a pack lacks them.
+	unpacked []title.Hash
 	// leaving is nil unless it has packs that are to be deleted.
 	leaving *packed.Leaving
 }
@@ -148,10 +150,16 @@ func (g *garbage) keepFor(ctx context.Context, root title.Hash, chunks []title.C
 		return nil
 	}
 	err := g.catalogue.Sync(ctx)
-	if err == nil && g.catalogue.HasManifest(root) {
-		g.keep(chunks)
+	if err != nil || !g.catalogue.HasManifest(root) {
+		return err
 	}
-	return err
+	for _, c := range chunks {
+		if g.has(c) {
+			g.unpacked = append(g.unpacked, c.Hash)
+			delete(g.names, c.Hash)
+		}
+	}
+	return nil
 }
 
 // among picks what is still garbage of a step, behind its fence. Only then is it sure that no delete is on its way to a

@@ -56,12 +56,22 @@ func (k *keeper) heal(ctx context.Context) {
 	}
 	before := k.lacks()
 	k.shortfall.Store(&short)
+	k.tellLosses(short.lost, unchecked)
 	if len(short.lost) > 0 && len(short.lost) != len(before.lost) && ctx.Err() == nil {
-		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", len(short.lost), "error", cmp.Or(cause, errNoCopy))
+		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", len(short.lost), "error", k.whyLost(ctx, short.lost, cause))
 	}
 	if short.unstored > 0 && short.unstored != before.unstored && ctx.Err() == nil {
 		k.config.Log.Error("can't heal", "shelf", k.name, "objects", short.unstored, "error", short.storeErr)
 	}
+}
+
+// whyLost gives a heal's failure, if it had one. Otherwise it asks after one of the objects, since a disk may only hang.
+func (k *keeper) whyLost(ctx context.Context, lost map[title.Hash]bool, failure error) error {
+	if failure != nil {
+		return failure
+	}
+	sample := slices.Collect(maps.Keys(lost))[0]
+	return cmp.Or(k.shelf.ConfirmLost(ctx, sample), errNoCopy)
 }
 
 // lacks gives what the last heal left.

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,9 @@ type keeper struct {
 	name  catalogue.Shelf
 	shelf *replica.Shelf
 	// leaves gives the further objects that a root names, or errPurged.
-	leaves    func(context.Context, title.Hash) ([]title.Chunk, error)
+	leaves func(context.Context, title.Hash) ([]title.Chunk, error)
+	// maySweep returns nil unless the catalogue lacks something that the store must keep.
+	maySweep  func(context.Context) error
 	custodian custodian
 	sweeps    sweeps
 	chores    chan func()
@@ -47,6 +50,8 @@ type keeper struct {
 type custodian interface {
 	// follow takes in what has changed in the catalogue and the store.
 	follow(ctx context.Context) error
+	// look finds, at little cost, some losses that the scrub would only come to later.
+	look(ctx context.Context) error
 	// isWhole reports whether a root has been found whole since the node's start, and has lost nothing since.
 	isWhole(root title.Hash) bool
 	// stillHas asks the store again for each copy that a root rests on.
@@ -82,12 +87,14 @@ func (s *service) titleKeeper() *keeper {
 	})
 	k := s.newKeeper(catalogue.Titles, s.titles)
 	k.leaves = s.chunksNamedBy
+	k.maySweep = s.newForkWatch().check
 	return k
 }
 
 func (s *service) blobKeeper() *keeper {
 	k := s.newKeeper(catalogue.Blobs, s.blobs)
 	k.leaves = func(context.Context, title.Hash) ([]title.Chunk, error) { return nil, nil }
+	k.maySweep = func(context.Context) error { return nil }
 	k.sweeps.grace = blobGrace
 	return k
 }
@@ -95,14 +102,21 @@ func (s *service) blobKeeper() *keeper {
 // keep heals and sweeps in turn, so that the one never brings back what the other has deleted.
 func (k *keeper) keep(ctx context.Context) {
 	defer k.custodian.release()
+	defer func() { _ = k.maySweep(ctx) }() // It notes the last versions.
 	k.sweeps.next = time.Now().Add(k.sweeps.grace)
+	note := &lostNote{path: filepath.Join(k.config.Dir, lostPrefix+string(k.name)), shelf: k.shelf}
+	if disk, local := k.shelf.Store.(*blob.Disk); local {
+		_ = disk.Surveyed(ctx) // Its failure ends the node.
+	}
 	for running := true; running; running = pause.For(ctx, settleWait) {
+		note.recall(ctx)
 		advanced := k.catalogue.Advanced()
 		err := k.custodian.follow(ctx) // The sweep and the heal each tell of a root that can't be read.
 		k.sweepIfDue(ctx)
 		if !errors.Is(err, errUnsurveyed) {
 			k.heal(ctx)
 			k.damageSeen = false
+			note.save(ctx, k.lacks().lost)
 		} else if ctx.Err() == nil {
 			k.config.Log.Warn("can't check the titles yet", "error", err)
 		}

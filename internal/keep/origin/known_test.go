@@ -3,11 +3,8 @@
 package origin_test
 
 import (
-	"bytes"
 	"log/slog"
 	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -63,14 +60,7 @@ func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {
 func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
 	t.Parallel()
 	c, purged := purgeBesideALostManifest(t)
-	isFreed := func() bool {
-		packs, err := filepath.Glob(filepath.Join(c.Configs[0].Dir, "titles", "*.pack"))
-		require.NoError(t, err)
-		return !slices.ContainsFunc(packs, func(pack string) bool {
-			stored, _ := os.ReadFile(pack) // The sweep may have deleted it.
-			return bytes.Contains(stored, purged.Data)
-		})
-	}
+	isFreed := func() bool { return len(copiesOnDisks(c, purged)) == 0 }
 	freed := happens(isFreed)
 	publish(c, "lost", 1)
 	require.Eventually(t, isFreed, origintest.Patience, 50*time.Millisecond)

@@ -2,7 +2,6 @@ package origin_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -17,9 +16,11 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -65,7 +66,6 @@ func raiseFloor(t *testing.T, door *blobtest.Door) {
 func TestAPurgeRescuesWhatOnlyItsPackHasWhole(t *testing.T) {
 	t.Parallel()
 	c, bucket, _ := packing(t, 1)
-	c.Configs[0].ScrubBytesPerSecond = 1
 	c.StartAll()
 	old, live := publishCuts(c, bucket)
 	c.Publish(origintest.DraftOf("trailer", old[:3]), nil)
@@ -200,22 +200,91 @@ func TestABucketThatIgnoresRangesLosesNothing(t *testing.T) {
 func TestAPurgeFreesWhatANodeHeldBeforeItStartedAnew(t *testing.T) {
 	t.Parallel()
 	c, shift := startShiftable(t)
-	var starts atomic.Int32
 	c.Stop(0)
-	c.Configs[0].Mount = func(context.Context, *origin.Host) (func(context.Context) error, error) {
-		starts.Add(1)
-		return func(context.Context) error { return nil }, nil
-	}
+	host := mountedHost(c, 0)
 	c.StartAll()
 	publish(c, "film", 1)
 	c.AwaitHealed()
-	before := starts.Load()
+	before := host.Load()
 	shift.setForward()
-	require.Eventually(t, func() bool { return starts.Load() > before }, origintest.Patience, packPause)
+	require.Eventually(t, func() bool { return host.Load() != before }, origintest.Patience, packPause)
 	c.AwaitHealed()
 	purge(t, c, "film")
 	require.Eventually(t, func() bool {
 		packs, err := filepath.Glob(filepath.Join(c.Configs[0].Dir, "titles", "*.pack"))
 		return err == nil && len(packs) == 0
 	}, origintest.Patience, packPause)
+}
+
+func TestALossThatOneNodeFindsInABucketIsKnownToAll(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := onBucket(t, 3)
+	c.StartAll()
+	film, saved := publish(c, "film", 1), t.TempDir()
+	save(t, c, saved)
+	c.AwaitHealed()
+	for _, door := range doors { // No scrub must find it.
+		door.Hook(func(r *http.Request) int {
+			return map[string]int{looseKeys: http.StatusForbidden}[r.URL.Query().Get("prefix")]
+		})
+	}
+	flipByte(bucket, looseKeys+film[3].Hash.String(), 0)
+	operator := c.Credential(trust.RoleOperator, "test")
+	_, err := c.Client(operator, 0).Chunk(t.Context(), chunkOf(film[3]))
+	require.Error(t, err)
+	awaitLost(t, c, 1)
+	c.Await(func() error {
+		states, err := c.Operator.Nodes(t.Context())
+		if slices.ContainsFunc(states, func(node originapi.Node) bool { return node.Missing != 1 }) {
+			return fmt.Errorf("the nodes say %+v", states)
+		}
+		return err
+	})
+	mended, err := backup.Mend(t.Context(), c.Client(operator, 1), saved)
+	require.NoError(t, err)
+	require.Equal(t, 1, mended)
+	requirePlays(t, c, "film", film, 0)
+}
+
+// The step read the chunk from its pack, and sent a delete that the bucket carries out late.
+func TestAReliefSheltersAChunkThatItsPackHasLostSinceTheStep(t *testing.T) {
+	t.Parallel()
+	c, bucket, _ := onBucket(t, 1)
+	c.Configs[0].Etcd, c.Configs[0].PackPause = outsideEtcd(t), time.Hour
+	c.StartAll()
+	film := publishLong(c, "film", 1)
+	bucket.Set(packKey(film), packOf(film))
+	flipByte(bucket, packKey(film), 3500)
+	mirror, step := mirrorOf(t, c), []title.Hash{film[3].Hash}
+	require.NoError(t, mirror.Sweep(catalogue.Titles, "origin9").Begin(t.Context(), step))
+	require.Eventually(t, func() bool { return len(mirror.Fence(catalogue.Titles).Against(step)) == 0 }, origintest.Patience, packPause)
+	bucket.Set(looseKeys+film[3].Hash.String(), nil)
+	requirePlays(t, c, "film", film, 0)
+}
+
+func TestAChunkThatWasLooseOnlyForAPurgedTitleGoes(t *testing.T) {
+	t.Parallel()
+	c, bucket, _ := packing(t, 1)
+	c.StartAll()
+	film := publishLong(c, "film", 1)
+	awaitKeys(c, bucket, 1, 1)
+	c.Publish(origintest.DraftOf("trailer", film[:3]), nil)
+	purge(t, c, "trailer")
+	awaitKeys(c, bucket, 1, 1)
+	requirePlays(t, c, "film", film)
+}
+
+func TestPackingGoesOnWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	c, bucket, _ := packing(t, 3)
+	c.StartAll()
+	first := publishLong(c, "first", 0)
+	awaitKeys(c, bucket, 1, 1)
+	requirePlays(t, c, "first", first, 0)
+	requirePlays(t, c, "first", first, 1)
+	c.Stop(2)
+	for film := range uint64(12) {
+		publishLong(c, fmt.Sprint(film), 1+film)
+	}
+	require.Eventually(t, func() bool { return len(bucket.Keys(packKeys)) > 1 }, origintest.Patience, packPause)
 }

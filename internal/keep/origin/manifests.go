@@ -64,10 +64,10 @@ func (s *service) checkManifest(ctx context.Context, manifest title.Hash) error 
 	return nil
 }
 
-// chunksNamedBy checks a manifest, and gives its chunks, or errPurged.
+// chunksNamedBy checks a manifest, and gives its chunks, or errPurged. For one that is lost, the saved tracks will do.
 func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) ([]title.Chunk, error) {
 	err := s.checkManifest(ctx, manifest)
-	if err != nil {
+	if err != nil && !blob.Lost(err) {
 		return nil, err
 	}
 	tracks, err := s.tracksOf(ctx, manifest)

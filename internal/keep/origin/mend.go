@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -76,8 +78,41 @@ func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk) {
 	return chunks
 }
 
-// serveLost lists the titles' objects that this node could get from no other.
-func (s *service) serveLost(*http.Request) ([]title.Hash, error) {
-	titles := s.keepers[0]
-	return slices.AppendSeq([]title.Hash{}, maps.Keys(titles.lacks().lost)), nil
+// serveLost lists the objects that any node could get from no other.
+func (s *service) serveLost(r *http.Request) ([]title.Hash, error) {
+	told := make([]replica.Losses, len(s.keepers))
+	var asking sync.WaitGroup
+	for i, k := range s.keepers {
+		asking.Go(func() { told[i] = k.shelf.PeersLosses(r.Context()) })
+	}
+	asking.Wait()
+	lost := map[title.Hash]bool{}
+	for i, k := range s.keepers {
+		maps.Copy(lost, setOf(told[i].Objects))
+		maps.Copy(lost, k.lacks().lost)
+	}
+	return slices.AppendSeq([]title.Hash{}, maps.Keys(lost)), nil
+}
+
+// mendBlobs puts on their own shelf those of an upload's objects that the catalogue keeps as blobs.
+func (s *service) mendBlobs(ctx context.Context, upload []title.Object) error {
+	var blobs []title.Object
+	for _, object := range upload {
+		if s.catalogue.HasBlob(object.Hash) {
+			blobs = append(blobs, title.Object{Hash: object.Hash, Data: slices.Clone(object.Data)}) // The upload's memory is used again.
+		}
+	}
+	if len(blobs) == 0 {
+		return nil
+	}
+	return s.blobs.Put(ctx, blobs, func() {})
+}
+
+// tellLosses follows a heal of some roots.
+func (k *keeper) tellLosses(lost map[title.Hash]bool, roots []title.Hash) {
+	var losses replica.Losses
+	if len(lost) > 0 {
+		losses = replica.Losses{Objects: slices.Collect(maps.Keys(lost)), Roots: k.unchecked(roots)}
+	}
+	k.shelf.SetLosses(losses)
 }

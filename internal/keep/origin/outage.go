@@ -77,5 +77,5 @@ func (s *service) Fault() error {
 			return fault
 		}
 	}
-	return nil
+	return s.forkFault()
 }

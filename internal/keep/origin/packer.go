@@ -25,7 +25,9 @@ const (
 // a pack is written whole or not at all, and loose chunks go by a sweep's steps, once they have been read from their packs.
 type packer struct {
 	*bucketCustodian
-	done map[title.Hash]bool
+	// done is emptied now and then, since a purge or a late upload may leave a packed chunk loose too.
+	done    map[title.Hash]bool
+	emptied time.Time
 	// twice is what may be garbage since the last drop, and room the bytes that may be packed until the next.
 	twice *garbage
 	room  int64
@@ -35,7 +37,7 @@ type packer struct {
 
 // pack returns when ctx ends.
 func (c *bucketCustodian) pack(ctx context.Context) {
-	p := &packer{bucketCustodian: c}
+	p := &packer{bucketCustodian: c, emptied: time.Now()}
 	select {
 	case p.done = <-c.packedAtStart:
 	case <-ctx.Done():
@@ -55,7 +57,9 @@ func (c *bucketCustodian) pack(ctx context.Context) {
 // due lists the versions in this node's share that may have loose chunks to pack. They are in order, so that a round
 // takes up what an earlier one left twice before it writes more.
 func (p *packer) due() []title.Hash {
-	maps.DeleteFunc(p.done, func(root title.Hash, _ bool) bool { return !p.catalogue.HasManifest(root) })
+	if p.catalogue.LastPurge().After(p.emptied) || time.Since(p.emptied) > longestPackWait {
+		p.done, p.emptied = map[title.Hash]bool{}, time.Now()
+	}
 	roots := p.catalogue.Roots(p.name)
 	slices.SortFunc(roots, func(a, b title.Hash) int { return slices.Compare(a[:], b[:]) })
 	return slices.DeleteFunc(roots, func(root title.Hash) bool {
@@ -67,7 +71,7 @@ func (p *packer) due() []title.Hash {
 // round goes on past a version that can't be packed.
 func (p *packer) round(ctx context.Context) error {
 	roots := p.due()
-	if len(roots) == 0 || p.lacksBucket() != nil || !p.allSpeak(ctx, readsPacks) {
+	if len(roots) == 0 || p.lacksBucket() != nil || !p.allReadPacks(ctx) {
 		return nil
 	}
 	err := p.bucket.CheckRanges(ctx, noteOwner)
@@ -92,6 +96,11 @@ func (p *packer) round(ctx context.Context) error {
 		}
 	}
 	return cmp.Or(p.drop(ctx), failure)
+}
+
+// allReadPacks needs no answer from a node that is down, once the bucket has a pack: all gave one before the first.
+func (p *packer) allReadPacks(ctx context.Context) bool {
+	return p.stores.packed.HasAnyPack() || p.allSpeak(ctx, readsPacks)
 }
 
 // errUndropped ends a round, or a bucket that deletes nothing would come to hold everything twice.

@@ -42,6 +42,9 @@ func (s *service) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	if err := routes.Upload.Check(&s.guard, r); err != nil {
 		return err
 	}
+	if err := s.mendBlobs(r.Context(), batch.Objects); err != nil {
+		return err
+	}
 	if err := s.titles.Put(r.Context(), batch.Objects, batch.Recycle); err != nil {
 		return err
 	}
@@ -90,11 +93,7 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 			return err
 		}
 		s.record(history.Attempted, manifest)
-		tracks := make([]chunk.TrackID, len(manifest.Tracks))
-		for i := range tracks {
-			tracks[i] = manifest.Tracks[i].ID
-		}
-		err = edit.Publish(ctx, fence, tracks)
+		err = edit.Publish(ctx, fence, trackIDsOf(manifest))
 		entry = edit.Title
 		return err
 	})
@@ -133,6 +132,14 @@ func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifes
 	edit.Manifest, edit.Bytes, edit.Chunks = object.Hash, manifest.Bytes(), len(chunksOf(manifest.Tracks))
 	edit.Published = time.Now().UTC().Truncate(time.Second)
 	return object, nil
+}
+
+func trackIDsOf(manifest *title.Manifest) []chunk.TrackID {
+	ids := make([]chunk.TrackID, len(manifest.Tracks))
+	for i := range ids {
+		ids[i] = manifest.Tracks[i].ID
+	}
+	return ids
 }
 
 func chunksOf(tracks []title.Track) (chunks []title.Chunk) {

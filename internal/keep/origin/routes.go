@@ -156,7 +156,7 @@ func serveObject(w http.ResponseWriter, r *http.Request, open func(context.Conte
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	reader, err := open(r.Context(), hash)
-	if errors.Is(err, blob.ErrNotFound) {
+	if errors.Is(err, blob.ErrNotFound) && !blob.MayPass(err) {
 		return wire.Errorf(http.StatusNotFound, "the origin has no object %s", hash)
 	} else if err != nil {
 		return err

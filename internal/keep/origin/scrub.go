@@ -126,7 +126,7 @@ func (k *keeper) recount(ctx context.Context) error {
 func (k *keeper) watchPacks(ctx context.Context) {
 	for rest := listEvery; pause.For(ctx, rest); {
 		began := time.Now()
-		if err := k.shelf.CheckPresent(ctx); err != nil && ctx.Err() == nil {
+		if err := k.custodian.look(ctx); err != nil && ctx.Err() == nil {
 			k.config.Log.Warn("can't list the packs", "shelf", k.name, "error", err)
 		}
 		rest = max(listEvery, listShare*time.Since(began))

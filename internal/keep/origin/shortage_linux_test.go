@@ -18,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/lab/netns"
@@ -32,6 +33,12 @@ func onOwnDisk(t *testing.T, nodes int) (*origintest.Cluster, netns.Disk) {
 
 // onOwnDisks gives such a disk to each of the first few nodes.
 func onOwnDisks(t *testing.T, nodes, few int) (*origintest.Cluster, []netns.Disk) {
+	c, disks := newOnOwnDisks(t, nodes, few)
+	c.StartAll()
+	return c, disks
+}
+
+func newOnOwnDisks(t *testing.T, nodes, few int) (*origintest.Cluster, []netns.Disk) {
 	network, err := netns.New(t.Context())
 	require.NoError(t, err)
 	var disks []netns.Disk
@@ -45,7 +52,6 @@ func onOwnDisks(t *testing.T, nodes, few int) (*origintest.Cluster, []netns.Disk
 	for i, disk := range disks {
 		c.Configs[i].Dir = string(disk)
 	}
-	c.StartAll()
 	return c, disks
 }
 
@@ -249,5 +255,21 @@ func TestAFullDiskOpensNoDoor(t *testing.T) {
 		require.ErrorContains(t, read(c.Credential(trust.RoleTablet, "stolen")), "can't check the credential")
 		_, err := c.Client(c.Authority.Bundle, 0).Blob(t.Context(), objects[0].Hash)
 		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err), "a chunk is no blob")
+	})
+}
+
+func TestANodeThatStartsOnAFullDiskServesPackedChunks(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, disks := newOnOwnDisks(t, 1, 1)
+		bucket := blobtest.NewMemoryBucket()
+		c.Configs[0].S3, c.Configs[0].PackPause = bucket.Door(t).Config, packPause
+		c.StartAll()
+		film := publishLong(c, "film", 1)
+		awaitKeys(c, bucket, 1, 1)
+		overrun(t, c, disks[0])
+		c.Stop(0)
+		c.Start(0)
+		overrun(t, c, disks[0])
+		require.NoError(t, readChunk(t, c.Client(c.Credential(trust.RoleAP, "site"), 0), film[3], originapi.Grounds{Keeper: true}))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
@@ -40,6 +41,8 @@ type stores struct {
 	disks         []*blob.Disk
 	// packed is set for a node with a bucket, and gives the chunks in its packs too.
 	packed *packed.Store
+	// reached orders this node's writes of noteReached.
+	reached reachedNote
 }
 
 func (s Storage) open(ctx context.Context) (*stores, error) {
@@ -60,7 +63,7 @@ func (s Storage) lockFolder(ctx context.Context) (*stores, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &stores{lock: lock}, nil
+	return &stores{lock: lock, reached: reachedNote{writing: semaphore.NewWeighted(1)}}, nil
 }
 
 func (s Storage) openWithIndex(ctx context.Context, indexDir string) (*stores, error) {

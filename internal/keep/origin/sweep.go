@@ -53,6 +53,7 @@ func (s *sweeps) failed(err error) {
 // sweepIfDue deletes the objects that the catalogue does not name. If it can't read a manifest, it deletes nothing more.
 func (k *keeper) sweepIfDue(ctx context.Context) {
 	s := &k.sweeps
+	forbidden := k.maySweep(ctx)
 	if k.shelf.Purges.Overtook(s.begun.revision) {
 		s.begun, s.done = sweepRequest{}, 0
 	}
@@ -69,7 +70,10 @@ func (k *keeper) sweepIfDue(ctx context.Context) {
 	if request != s.begun.revision {
 		s.begun = sweepRequest{revision: request, at: time.Now()}
 	}
-	err := k.custodian.sweep(ctx, s.begun)
+	err := forbidden
+	if err == nil {
+		err = k.custodian.sweep(ctx, s.begun)
+	}
 	switch {
 	case err == nil:
 		s.done = request

@@ -143,7 +143,8 @@ func (c *bucketCustodian) endInterrupted(ctx context.Context, hold *catalogue.Sw
 	if err != nil {
 		return err
 	}
-	doomed, err := c.doom(ctx, hold, hold.Only, c.newGarbage(hold.Only...))
+	g := c.newGarbage(hold.Only...)
+	doomed, err := c.doom(ctx, hold, hold.Only, g)
 	if err != nil {
 		return err
 	}
@@ -151,7 +152,23 @@ func (c *bucketCustodian) endInterrupted(ctx context.Context, hold *catalogue.Sw
 	if err != nil {
 		return err
 	}
+	err = c.shelter(ctx, hold, g.unpacked)
+	if err != nil {
+		return err
+	}
 	return hold.End(ctx, 0)
+}
+
+// shelter moves to new keys the loose chunks of an interrupted step that their packs lack. The step may have read them there.
+func (c *bucketCustodian) shelter(ctx context.Context, hold *catalogue.Sweep, chunks []title.Hash) error {
+	if len(chunks) == 0 {
+		return nil
+	}
+	copies, err := c.copiesBehind(ctx, hold, chunks)
+	if err != nil {
+		return err
+	}
+	return c.bucket.Shelter(ctx, copies)
 }
 
 // sweepStep fences publishes off some of the garbage, and deletes what is still garbage then.
@@ -181,7 +198,12 @@ func (c *bucketCustodian) doom(ctx context.Context, hold *catalogue.Sweep, step 
 	if err != nil {
 		return nil, err
 	}
-	doomed, err := c.bucket.Copies(ctx, step)
+	return c.copiesBehind(ctx, hold, step)
+}
+
+// copiesBehind names some objects' copies, and fails unless the fence was still the hold's then.
+func (c *bucketCustodian) copiesBehind(ctx context.Context, hold *catalogue.Sweep, objects []title.Hash) ([]s3.Copy, error) {
+	copies, err := c.bucket.Copies(ctx, objects)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +211,7 @@ func (c *bucketCustodian) doom(ctx context.Context, hold *catalogue.Sweep, step 
 	if err != nil {
 		return nil, err
 	}
-	return doomed, hold.Confirm(ctx)
+	return copies, hold.Confirm(ctx)
 }
 
 // relieveSweepers lifts the fences of nodes that have failed in the middle of a step in the bucket,

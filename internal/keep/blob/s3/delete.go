@@ -139,6 +139,9 @@ func (s *Store) deleteCopy(ctx context.Context, c Copy) (settled bool, err error
 // deleteKey is settled if the bucket did it or refused it. After a server's error it may still be done.
 func (s *Store) deleteKey(ctx context.Context, key string) (settled bool, err error) {
 	err = s.deleter.RemoveObject(ctx, s.bucket, key, minio.RemoveObjectOptions{})
+	if absent(err) { // Amazon's answer is 204, but others say that the key has gone.
+		return true, nil
+	}
 	throttled := minio.ToErrorResponse(err).StatusCode == http.StatusTooManyRequests
 	return err == nil || throttled || refused(err), err
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -63,8 +64,9 @@ func (s *Store) generation(hash title.Hash) int {
 	return max(s.generations.of[hash], s.generations.floor)
 }
 
-func (s *Store) key(hash title.Hash) string {
-	generation := s.generation(hash)
+func (s *Store) key(hash title.Hash) string { return s.keyIn(hash, s.generation(hash)) }
+
+func (s *Store) keyIn(hash title.Hash, generation int) string {
 	if generation == 0 {
 		return s.firstKey(hash)
 	}
@@ -163,6 +165,25 @@ func (s *Store) Retire(ctx context.Context, copies []Copy) error {
 		record[i] = retirement{Hash: c.hash, Next: c.generation + 1}
 	}
 	return s.writeRecord(ctx, record)
+}
+
+// Shelter puts objects beyond the reach of every Destroy of these copies.
+func (s *Store) Shelter(ctx context.Context, copies []Copy) error {
+	err := each(ctx, len(copies), func(ctx context.Context, i int) error {
+		c := copies[i]
+		data, err := s.read(ctx, c.hash, s.readKey)
+		if blob.Lost(err) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		return s.put(ctx, s.keyIn(c.hash, c.generation+1), data)
+	})
+	if err != nil {
+		return err
+	}
+	return s.Retire(ctx, copies)
 }
 
 func (s *Store) writeRecord(ctx context.Context, record []retirement) error {

@@ -22,6 +22,7 @@ type Cache struct {
 	folder   *folder
 	outlines sync.Map // of a manifest's digest to its *Outline
 	loading  sync.Map // of a digest to a channel that is closed when its one reader is done
+	lost     sync.Map // of a lost manifest's digest to its []chunk.TrackID
 	tracks   *lru.Cache[chunk.TrackID, *title.Track]
 }
 
@@ -72,13 +73,13 @@ func (c *Cache) Track(ctx context.Context, manifest title.Hash, id chunk.TrackID
 	if track, isRecent := c.tracks.Get(id); isRecent {
 		return track, nil
 	}
-	track, err := title.DecodeTrack(id, c.folder.load(ctx, trackName(id)))
+	track, err := c.SavedTrack(ctx, id)
 	if err != nil && c.InMemory(manifest) == nil { // Whoever makes the outline saves the tracks too.
 		_, err = c.Outline(ctx, manifest)
 		if err != nil {
 			return nil, err
 		}
-		track, err = title.DecodeTrack(id, c.folder.load(ctx, trackName(id)))
+		track, err = c.SavedTrack(ctx, id)
 	}
 	if err != nil {
 		m, _, err := c.learn(ctx, manifest)
@@ -94,26 +95,61 @@ func (c *Cache) Track(ctx context.Context, manifest title.Hash, id chunk.TrackID
 	return track, nil
 }
 
+// SavedTracks lists the tracks in the folder.
+func (c *Cache) SavedTracks(ctx context.Context) (ids []chunk.TrackID) {
+	for _, file := range c.folder.list(ctx) {
+		if id, err := strconv.ParseUint(file.Name(), 10, 64); err == nil {
+			ids = append(ids, chunk.TrackID(id))
+		}
+	}
+	return ids
+}
+
+// SavedTrack reads a track from the folder, for a caller that knows no manifest of it.
+func (c *Cache) SavedTrack(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
+	return title.DecodeTrack(id, c.folder.load(ctx, trackName(id)))
+}
+
 // Has reports whether a manifest names a chunk.
 func (c *Cache) Has(ctx context.Context, manifest, hash title.Hash) (bool, error) {
 	o, err := c.Outline(ctx, manifest)
 	if err != nil {
-		return false, err
+		return c.hasWithoutOutline(ctx, manifest, hash, err)
 	}
 	for i, marks := range o.Marks {
 		first := slices.Index(marks, markOf(hash))
 		if first < 0 {
 			continue
 		}
-		track, err := c.Track(ctx, manifest, o.Tracks[i].ID)
-		if err != nil {
-			return false, err
-		}
-		if slices.ContainsFunc(track.Chunks[first:], func(c title.Chunk) bool { return c.Hash == hash }) {
-			return true, nil
+		has, err := c.trackHas(ctx, manifest, o.Tracks[i].ID, first, hash)
+		if has || err != nil {
+			return has, err
 		}
 	}
 	return false, nil
+}
+
+// hasWithoutOutline searches the saved tracks of a manifest that is lost. For any other, it gives the failure.
+func (c *Cache) hasWithoutOutline(ctx context.Context, manifest, hash title.Hash, failure error) (bool, error) {
+	ids, isLost := c.lost.Load(manifest)
+	if !isLost {
+		return false, failure
+	}
+	for _, id := range ids.([]chunk.TrackID) {
+		has, err := c.trackHas(ctx, manifest, id, 0, hash)
+		if has || err != nil {
+			return has, err
+		}
+	}
+	return false, nil
+}
+
+func (c *Cache) trackHas(ctx context.Context, manifest title.Hash, id chunk.TrackID, first int, hash title.Hash) (bool, error) {
+	track, err := c.Track(ctx, manifest, id)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(track.Chunks[first:], func(c title.Chunk) bool { return c.Hash == hash }), nil
 }
 
 func (c *Cache) learn(ctx context.Context, manifest title.Hash) (*title.Manifest, *Outline, error) {
@@ -139,13 +175,11 @@ func (c *Cache) Add(ctx context.Context, digest title.Hash, m *title.Manifest) *
 	return o
 }
 
-// Forget drops all that it has of a manifest with some tracks, and reports whether it may have given that out.
+// Forget drops the outline of a manifest that is lost, and reports whether it may have given that out. It keeps the
+// tracks, which may be all that still says which chunks are the title's.
 func (c *Cache) Forget(ctx context.Context, manifest title.Hash, tracks []chunk.TrackID) bool {
+	c.lost.Store(manifest, tracks)
 	c.folder.remove(ctx, manifest.String())
-	for _, id := range tracks {
-		c.folder.remove(ctx, trackName(id))
-		c.tracks.Remove(id)
-	}
 	_, wasInMemory := c.outlines.LoadAndDelete(manifest)
 	return wasInMemory
 }

@@ -67,12 +67,15 @@ func (f *folder) remove(ctx context.Context, name string) {
 	_ = call(ctx, f, func() error { return os.Remove(filepath.Join(f.dir, name)) })
 }
 
-func (f *folder) keep(ctx context.Context, names map[string]bool) {
-	files := call(ctx, f, func() []os.DirEntry {
+func (f *folder) list(ctx context.Context) []os.DirEntry {
+	return call(ctx, f, func() []os.DirEntry {
 		files, _ := os.ReadDir(f.dir)
 		return files
 	})
-	for _, file := range files {
+}
+
+func (f *folder) keep(ctx context.Context, names map[string]bool) {
+	for _, file := range f.list(ctx) {
 		if !names[file.Name()] {
 			f.remove(ctx, file.Name())
 		}

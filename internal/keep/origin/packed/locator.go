@@ -65,6 +65,8 @@ type locator struct {
 	stale      <-chan struct{}
 	caughtUp   *index.Index
 	tidied     time.Time
+	// enteredSaved has the tracks that were entered with no catalogue. catchingUp guards it too.
+	enteredSaved map[chunk.TrackID]*index.Index
 
 	mu        sync.Mutex
 	catalogue *catalogue.Catalogue
@@ -80,7 +82,7 @@ func newLocator(outlines *outline.Cache, dir string) *locator {
 	x, _ := index.Open(dir)                                      // It keeps its error.
 	return &locator{
 		outlines: outlines, recent: recent, catchingUp: semaphore.NewWeighted(1),
-		dir: dir, index: x, entered: map[title.Hash]*index.Index{},
+		dir: dir, index: x, entered: map[title.Hash]*index.Index{}, enteredSaved: map[chunk.TrackID]*index.Index{},
 	}
 }
 
@@ -144,7 +146,7 @@ func (l *locator) Learn(ctx context.Context, manifest title.Hash) error {
 		return err
 	}
 	for _, track := range tracks {
-		err := x.Add(uint64(track.ID), 0, func() []index.Hint { return hintsOf(track) }) // An ID is its track's fingerprint.
+		err := enter(x, track)
 		if err != nil {
 			return err
 		}
@@ -153,6 +155,23 @@ func (l *locator) Learn(ctx context.Context, manifest title.Hash) error {
 	defer l.mu.Unlock()
 	l.entered[manifest] = x
 	return nil
+}
+
+// learnSaved enters the tracks in the node's folder. One that starts on a full disk has no catalogue, and an empty index.
+func (l *locator) learnSaved(ctx context.Context, x *index.Index) {
+	for _, id := range l.outlines.SavedTracks(ctx) {
+		if l.enteredSaved[id] == x || ctx.Err() != nil {
+			continue
+		}
+		track, err := l.outlines.SavedTrack(ctx, id)
+		if err == nil && enter(x, track) == nil {
+			l.enteredSaved[id] = x
+		}
+	}
+}
+
+func enter(x *index.Index, track *title.Track) error {
+	return x.Add(uint64(track.ID), 0, func() []index.Hint { return hintsOf(track) }) // An ID is its track's fingerprint.
 }
 
 func hintsOf(track *title.Track) []index.Hint {
@@ -200,6 +219,7 @@ func (l *locator) CatchUp(ctx context.Context) error {
 	defer l.catchingUp.Release(1)
 	c, x := l.current()
 	if c == nil {
+		l.learnSaved(ctx, x)
 		return errNoCatalogue
 	}
 	select {

@@ -89,6 +89,14 @@ func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, e
 	return s.openInAnyPack(ctx, hash, err)
 }
 
+// HasAnyPack reports, from memory, whether the bucket has one.
+func (s *Store) HasAnyPack() bool {
+	for range s.written.Range {
+		return true
+	}
+	return false
+}
+
 func (s *Store) isLikely(at place) bool {
 	_, written := s.written.Load(at.pack.Name)
 	return written && !s.isDamaged(at)

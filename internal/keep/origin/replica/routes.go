@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	pathPut   = "/put"
-	pathSizes = "/sizes"
-	pathFetch = "/fetch"
-	pathLost  = "/lost"
-	pathList  = "/list"
+	pathPut    = "/put"
+	pathSizes  = "/sizes"
+	pathFetch  = "/fetch"
+	pathLost   = "/lost"
+	pathLosses = "/losses"
+	pathList   = "/list"
 
 	queryEvidence = "evidence"
 
@@ -29,6 +30,7 @@ func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handl
 	mux.Handle("POST "+s.path+pathFetch, protect(wire.Handler(s.serveFetch)))
 	mux.Handle("POST "+s.path+pathLost, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes,
 		func(r *http.Request, hash title.Hash) (struct{}, error) { return s.lostHere(r.Context(), hash) })))
+	mux.Handle("POST "+s.path+pathLosses, protect(wire.Query(wire.CBOR, s.serveLosses)))
 	mux.Handle("POST "+s.path+pathList, protect(wire.Query(wire.CBOR, func(r *http.Request) (listing, error) { return s.listHere(r.Context()) })))
 	mux.Handle("POST "+s.path+pathSizes, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes,
 		func(r *http.Request, hashes []title.Hash) ([]int64, error) {

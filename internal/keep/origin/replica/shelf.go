@@ -36,8 +36,8 @@ const (
 	hedgeWait = time.Second
 	// maxHashes is the most hashes in one request.
 	maxHashes = 1 << 16
-	// maxRead is the same for objects that must be read. At 3 MB each, a disk of 100 MB/s needs half of countWait.
-	maxRead = 256
+	// maxRead is the same for objects that must be read. At 3 MB each, a disk of 6.4 MB/s needs half of countWait.
+	maxRead = 16
 )
 
 // evidence is what a node goes by when it counts its copies.
@@ -58,9 +58,12 @@ type Shelf struct {
 	Arrivals     Arrivals
 	Purges       Purges
 
-	path    string
-	group   peer.Group
-	shared  bool
+	path   string
+	group  peer.Group
+	shared bool
+	// peers are the other nodes, even where a shared store has left them out of group.
+	peers   []peer.Peer
+	losses  atomic.Pointer[Losses]
 	backlog map[peer.Peer]*semaphore.Weighted
 	intake  *Intake
 	passes  passes
@@ -71,11 +74,12 @@ type Shelf struct {
 
 // New makes a shelf. A shared store is the same on every node, and keeps its own copies.
 func New(name string, store blob.Store, shared bool, group peer.Group, log *slog.Logger) *Shelf {
+	peers := group.Others()
 	if shared {
 		group.All = []peer.Peer{group.Self}
 	}
 	s := &Shelf{
-		Store: store, Damaged: make(chan struct{}, 1), path: "/peer/v1/" + name, group: group, shared: shared,
+		Store: store, Damaged: make(chan struct{}, 1), path: "/peer/v1/" + name, group: group, shared: shared, peers: peers,
 		backlog: map[peer.Peer]*semaphore.Weighted{}, intake: NewIntake(), checking: make(chan struct{}, 1), log: log,
 	}
 	s.passes.read = func() error { return s.checkPacks((*blob.Disk).CheckAll) }
@@ -174,12 +178,25 @@ func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []title.Objec
 // Sizes gives the size of each object that is on a majority of nodes, and blob.Absent for the
 // rest. Copies on the nodes named in skip do not count. If too few nodes answer, its error is a 503.
 func (s *Shelf) Sizes(ctx context.Context, hashes []title.Hash, skip []string) ([]int64, error) {
-	return s.sizes(ctx, slices.Chunk(hashes, maxHashes), skip, byIndex)
+	return s.sizes(ctx, slices.Chunk(hashes, maxHashes), skip, byIndex, holderWait)
 }
 
 // CheckedSizes is Sizes, but counts only the copies that each node has just read and found whole.
 func (s *Shelf) CheckedSizes(ctx context.Context, hashes []title.Hash, skip []string) ([]int64, error) {
-	return s.sizes(ctx, slices.Chunk(hashes, maxRead), skip, byReading)
+	if s.shared { // It has no time limit.
+		return s.sizes(ctx, slices.Chunk(hashes, maxHashes), skip, byReading, 0)
+	}
+	sizes, err := s.sizes(ctx, slices.Chunk(hashes, maxHashes), skip, byIndex, stragglerWait)
+	for first := 0; err == nil && first < len(hashes); first += maxRead {
+		end := min(first+maxRead, len(hashes))
+		if slices.Max(sizes[first:end]) == blob.Absent { // A new title needs no more round trips.
+			continue
+		}
+		var checked []int64
+		checked, err = s.sizes(ctx, slices.Chunk(hashes[first:end], maxRead), skip, byReading, stragglerWait)
+		copy(sizes[first:], checked)
+	}
+	return sizes, err
 }
 
 func (s *Shelf) sizesHere(ctx context.Context, hashes []title.Hash, by evidence) ([]int64, error) {
@@ -189,18 +206,14 @@ func (s *Shelf) sizesHere(ctx context.Context, hashes []title.Hash, by evidence)
 	// The asker stops at a majority. The other nodes read on, to mend their copies too.
 	reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), countWait)
 	defer cancel()
-	sizes, err := s.Store.Sizes(reading, hashes)
-	if err != nil || !slices.ContainsFunc(sizes, func(size int64) bool { return size != blob.Absent }) {
-		return sizes, err // Looking for a new object costs far more than finding an old one, so it is done once.
-	}
-	err = s.CheckHere(reading, hashes)
+	err := s.CheckHere(reading, hashes)
 	if err != nil {
 		return nil, err
 	}
 	return s.Store.Sizes(ctx, hashes)
 }
 
-func (s *Shelf) sizes(ctx context.Context, batches iter.Seq[[]title.Hash], skip []string, by evidence) (sizes []int64, err error) {
+func (s *Shelf) sizes(ctx context.Context, batches iter.Seq[[]title.Hash], skip []string, by evidence, patience time.Duration) (sizes []int64, err error) {
 	nodes := slices.DeleteFunc(slices.Clone(s.group.All), func(node peer.Peer) bool {
 		return slices.Contains(skip, node.Name) || s.shared && len(skip) > 0
 	})
@@ -212,7 +225,7 @@ func (s *Shelf) sizes(ctx context.Context, batches iter.Seq[[]title.Hash], skip 
 		count = s.countShared
 	}
 	for some := range batches {
-		found, err := count(ctx, nodes, some, by)
+		found, err := count(ctx, nodes, some, by, patience)
 		if err != nil {
 			return nil, err
 		}
@@ -223,7 +236,7 @@ func (s *Shelf) sizes(ctx context.Context, batches iter.Seq[[]title.Hash], skip 
 }
 
 // countShared takes as long as it must. A bucket may be slow, and its store ends a call that goes silent.
-func (s *Shelf) countShared(ctx context.Context, _ []peer.Peer, hashes []title.Hash, by evidence) (sizes []int64, err error) {
+func (s *Shelf) countShared(ctx context.Context, _ []peer.Peer, hashes []title.Hash, by evidence, _ time.Duration) (sizes []int64, err error) {
 	if by == byReading {
 		err = s.CheckHere(ctx, hashes)
 	}
@@ -236,7 +249,8 @@ func (s *Shelf) countShared(ctx context.Context, _ []peer.Peer, hashes []title.H
 	return sizes, nil
 }
 
-func (s *Shelf) count(caller context.Context, nodes []peer.Peer, hashes []title.Hash, by evidence) ([]int64, error) {
+// count waits with some patience for more than a majority's word, if that leaves an object absent.
+func (s *Shelf) count(caller context.Context, nodes []peer.Peer, hashes []title.Hash, by evidence, patience time.Duration) ([]int64, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(caller), countWait)
 	// To call the last request off at once would close its connection, and cost the next count a handshake.
 	defer time.AfterFunc(stragglerWait, cancel)
@@ -250,10 +264,7 @@ func (s *Shelf) count(caller context.Context, nodes []peer.Peer, hashes []title.
 	})
 	sizes, copies := slices.Repeat([]int64{blob.Absent}, len(hashes)), make([]int, len(hashes))
 	var failures []error
-	heard, patience := 0, stragglerWait
-	if by == byIndex {
-		patience = holderWait
-	}
+	heard := 0
 	for range nodes {
 		answer := <-answers
 		if answer.Err != nil || len(answer.Value) != len(hashes) {

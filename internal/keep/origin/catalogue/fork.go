@@ -1,0 +1,74 @@
+package catalogue
+
+import (
+	"context"
+	"maps"
+	"strconv"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Committed is the versions that a mirror had at some time. In their era, each leaves the catalogue only by a purge.
+type Committed struct {
+	Era uint32
+	// Rows names each manifest's row of versions.
+	Rows map[title.Hash]string
+}
+
+// Committed gives those that it has now.
+func (c *library) Committed() Committed {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return Committed{Era: c.cluster.rows[clusterName].value.Era, Rows: maps.Clone(c.manifests)}
+}
+
+// Vanished gives the manifests of the versions that have left with no purge, as they do when a stale majority
+// forks the history. The mirror must be current.
+func (c *library) Vanished(earlier Committed) (manifests []title.Hash) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if earlier.Era != c.cluster.rows[clusterName].value.Era {
+		return nil
+	}
+	for manifest, row := range earlier.Rows {
+		if c.manifests[manifest] != "" {
+			continue
+		}
+		name, digits, _ := strings.Cut(row, "\x00")
+		number, err := strconv.ParseUint(digits, 16, 64)
+		if err != nil { // It is a former manifest, whose version has a row of its own.
+			continue
+		}
+		_, givenAgain := c.versions.rows[row]
+		if givenAgain || c.title(name).Version < number {
+			manifests = append(manifests, manifest)
+		}
+	}
+	return manifests
+}
+
+// SetAside commits a new entry as withdrawn. The caller must have found its manifest on a majority of nodes since it
+// raised the fence.
+func (e *Edit) SetAside(ctx context.Context, fence Fence, tracks []chunk.TrackID) error {
+	e.State = originapi.Withdrawn
+	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks, OpenSince: e.Version})
+	return e.write(ctx, []clientv3.Cmp{fence.holds}, record, e.logged(ctx, "withdraw", "version %d, set aside", e.Version))
+}
+
+// FirstWithdrawn gives the first name that begins with a prefix, and is a withdrawn title's.
+func (c *library) FirstWithdrawn(prefix string) (first string, found bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for name, entry := range c.titles.rows {
+		matches := entry.value.State == originapi.Withdrawn && strings.HasPrefix(name, prefix)
+		if matches && (!found || name < first) {
+			first, found = name, true
+		}
+	}
+	return first, found
+}

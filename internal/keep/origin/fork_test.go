@@ -1,0 +1,98 @@
+package origin_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/keep/blob/blobtest"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+)
+
+// Every node's metadata goes back together, as the survivor's does when it rejoins a stale majority.
+func TestATitleThatAForkHasLostIsSetAside(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	host := mountedHost(c, 0)
+	c.StartAll()
+	publish(c, "purged", 2)
+	purge(t, c, "purged") // Each start now sweeps.
+	c.Stop(0, 1, 2)
+	stale := []string{copyOf(t, c, 0), copyOf(t, c, 1), copyOf(t, c, 2)}
+	c.StartAll()
+	film := publish(c, "film", 1)
+	c.AwaitHealed()
+	c.Stop(0, 1, 2)
+	const survivor = 1
+	for _, kept := range []string{"titles", "committed"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(stale[survivor], kept)))
+		_ = os.Rename(filepath.Join(c.Configs[survivor].Dir, kept), filepath.Join(stale[survivor], kept)) // The checks below show a failure.
+	}
+	for node, dir := range stale {
+		c.Configs[node].Dir = dir
+	}
+
+	c.StartAll()
+	require.Eventually(t, func() bool { return strings.Contains(fmt.Sprint(host.Load().Fault()), "with no purge") }, origintest.Patience, packPause)
+	c.AwaitHealed()
+	c.Stop(survivor)
+	for _, object := range film {
+		data, err := c.Operator.Chunk(t.Context(), chunkOf(object))
+		require.NoError(t, err)
+		require.Equal(t, object.Data, data)
+	}
+	titles, err := c.Operator.Titles(t.Context())
+	require.NoError(t, err)
+	require.Len(t, titles, 1)
+	require.Equal(t, originapi.Withdrawn, titles[0].State)
+
+	c.Publish(origintest.DraftOf("film", film), nil)
+	purge(t, c, titles[0].Name)
+	c.Await(func() error { return host.Load().Fault() })
+	requirePlays(t, c, "film", film)
+}
+
+// startsOnAnOlderCopy reports whether a lone node serves from a copy of its folder that lacks one change.
+func startsOnAnOlderCopy(t *testing.T, change func(*origintest.Cluster, *blobtest.Door)) (starts bool) {
+	c, _, doors := onBucket(t, 1)
+	c.StartAll()
+	publish(c, "film", 1)
+	c.Stop(0)
+	older := copyOf(t, c, 0)
+	c.StartAll()
+	change(c, doors[0])
+	c.Stop(0)
+	doors[0].Hook(func(*http.Request) int { return 0 })
+	c.Configs[0].Dir = older
+	c.Start(0)
+	c.Await(func() error {
+		starts = c.Ready(0) == nil
+		if starts {
+			return nil
+		}
+		return c.Failure(0, "gone back in time")
+	})
+	return starts
+}
+
+func TestALoneNodeNoticesThatItsFolderLacksItsLastChange(t *testing.T) {
+	t.Parallel()
+	require.False(t, startsOnAnOlderCopy(t, func(c *origintest.Cluster, _ *blobtest.Door) { publish(c, "later", 2) }))
+}
+
+func TestKnownIssueALoneNodeForgetsAChangeThatItsBucketRefused(t *testing.T) {
+	t.Parallel()
+	starts := startsOnAnOlderCopy(t, func(c *origintest.Cluster, door *blobtest.Door) {
+		door.Hook(func(*http.Request) int { return http.StatusForbidden })
+		_, err := c.Operator.Withdraw(t.Context(), "film")
+		require.NoError(t, err)
+	})
+	known.Bug(t, !starts, "the node serves a title that was withdrawn")
+}

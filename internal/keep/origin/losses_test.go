@@ -1,0 +1,186 @@
+package origin_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+func stopAndLoseManifest(t *testing.T, c *origintest.Cluster, name string) {
+	entry, err := c.Operator.Title(t.Context(), name)
+	require.NoError(t, err)
+	stopAndLose(t, c, "titles", entry.Manifest)
+}
+
+func stopAndLose(t *testing.T, c *origintest.Cluster, shelf string, object title.Hash) {
+	c.Stop(0)
+	store, err := blob.OpenDisk(filepath.Join(c.Configs[0].Dir, shelf), 0)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Delete(t.Context(), []title.Hash{object}))
+}
+
+func TestALostManifestHoldsUpNeitherPurgesNorItsViews(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	film, purged := publish(c, "lost", 1), publish(c, "purged", 2)
+	c.AwaitHealed()
+	view := beginView(t, c, "lost")
+	stopAndLoseManifest(t, c, "lost")
+	c.StartAll()
+	purge(t, c, "purged")
+	awaitLost(t, c, 1)
+	require.NoError(t, readChunk(t, c.Client(c.Authority.Bundle), film[0], view))
+	require.Eventually(t, func() bool { return len(copiesOnDisks(c, purged[0])) == 0 }, origintest.Patience, packPause)
+	for _, object := range film {
+		require.NoError(t, readChunk(t, c.Client(c.Authority.Bundle), object, view))
+	}
+}
+
+// copiesOnDisks gives the packs that have an object's bytes.
+func copiesOnDisks(c *origintest.Cluster, object title.Object) (packs []string) {
+	for _, config := range c.Configs {
+		all, _ := filepath.Glob(filepath.Join(config.Dir, "titles", "*.pack")) // The pattern is valid.
+		for _, pack := range all {
+			stored, _ := os.ReadFile(pack) // The sweep may have deleted it.
+			if bytes.Contains(stored, object.Data) {
+				packs = append(packs, pack)
+			}
+		}
+	}
+	return packs
+}
+
+// mountedHost has a node give out its latest Host.
+func mountedHost(c *origintest.Cluster, node int) *atomic.Pointer[origin.Host] {
+	host := new(atomic.Pointer[origin.Host])
+	c.Configs[node].Mount = func(_ context.Context, lent *origin.Host) (func(context.Context) error, error) {
+		host.Store(lent)
+		return func(context.Context) error { return nil }, nil
+	}
+	return host
+}
+
+func TestMendBringsBackABlob(t *testing.T) {
+	t.Parallel()
+	c, saved, data := origintest.New(t, 1), t.TempDir(), []byte("a part of the audit log")
+	host := mountedHost(c, 0)
+	c.StartAll()
+	digest, err := host.Load().PutBlob(t.Context(), data)
+	require.NoError(t, err)
+	save(t, c, saved)
+	stopAndLose(t, c, "blobs", digest)
+	c.StartAll()
+	awaitLost(t, c, 1)
+	mended, err := backup.Mend(t.Context(), c.Operator, saved)
+	require.NoError(t, err)
+	require.Equal(t, 1, mended)
+	got, err := host.Load().GetBlob(t.Context(), digest)
+	require.NoError(t, err)
+	require.Equal(t, data, got)
+}
+
+// lines is a log that a test may read.
+type lines struct{ all sync.Map }
+
+func (l *lines) Write(line []byte) (int, error) {
+	l.all.Store(string(line), true)
+	return len(line), nil
+}
+
+func (l *lines) with(text string) string {
+	for line := range l.all.Range {
+		if strings.Contains(line.(string), text) {
+			return line.(string)
+		}
+	}
+	return ""
+}
+
+func TestAPackThatAStartCannotReadIsNotCalledLost(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	film := publish(c, "film", 1)
+	c.Stop(0)
+	pack := copiesOnDisks(c, film[0])[0]
+	require.NoError(t, os.Rename(pack, pack+".away"))
+	require.NoError(t, os.Symlink(pack, pack))
+	var log lines
+	c.Configs[0].Log = slog.New(slog.NewTextHandler(&log, nil))
+	c.StartAll()
+	require.Eventually(t, func() bool { return log.with("objects are missing") != "" }, origintest.Patience, packPause)
+	assert.Contains(t, log.with("objects are missing"), "can't be read for now")
+	_, err := c.Client(c.Credential(trust.RoleOperator, "test"), 0).Chunk(t.Context(), chunkOf(film[0]))
+	assert.Equal(t, http.StatusInternalServerError, wire.Status(err))
+
+	require.NoError(t, os.Rename(pack+".away", pack))
+	c.AwaitHealed()
+	requirePlays(t, c, "film", film)
+}
+
+func TestKnownIssueAPurgeEmptiesAServingNodesCache(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	server, _ := c.AddServer()
+	isCached := func(object title.Object) bool {
+		_, err := os.Stat(filepath.Join(c.Configs[server].Dir, "cache", object.Hash.String()))
+		return err == nil
+	}
+	kept, purged := publish(c, "kept", 1), publish(c, "purged", 2)
+	c.AwaitReady(server)
+	requirePlays(t, c, "kept", kept, server)
+	requirePlays(t, c, "purged", purged, server)
+	purge(t, c, "purged")
+	require.Eventually(t, func() bool { return !slices.ContainsFunc(purged, isCached) }, origintest.Patience, packPause)
+	known.Bug(t, isCached(kept[0]), "another title's chunks have left the cache too")
+}
+
+func TestARestartHidesNoLostChunk(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	film := publish(c, "film", 1)
+	pack := copiesOnDisks(c, film[3])[0]
+	data, err := os.ReadFile(pack)
+	require.NoError(t, err)
+	data[bytes.Index(data, film[3].Data)]++
+	require.NoError(t, os.WriteFile(pack, data, 0o600))
+	_, err = c.Client(c.Credential(trust.RoleOperator, "test"), 0).Chunk(t.Context(), chunkOf(film[3]))
+	require.Error(t, err)
+	awaitLost(t, c, 1)
+	other := publish(c, "other", 2)
+	purge(t, c, "other") // Its sweep shows that the keeper has gone round once more.
+	require.Eventually(t, func() bool { return len(copiesOnDisks(c, other[0])) == 0 }, origintest.Patience, packPause)
+
+	c.Stop(0)
+	c.StartAll()
+	c.Await(func() error {
+		states, err := c.Operator.Nodes(t.Context())
+		require.NoError(t, err)
+		require.False(t, states[0].Healed)
+		if states[0].Missing != 1 {
+			return fmt.Errorf("the node says %+v", states[0])
+		}
+		return nil
+	})
+}

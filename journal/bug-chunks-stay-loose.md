@@ -1,0 +1,23 @@
+# Chunks stayed loose in a bucket
+
+Found by a check of the promises, and a review of the journal.
+
+## How it showed
+
+A check ended with 29 packed chunks that were also loose. Its record was not examined again, but a test shows one way there: a title that needed them loose was purged. And nothing at all was packed while one node was down.
+
+## Cause
+
+The packer never looked again at a version that it had done. Each round also needed every node's word that it reads packs.
+
+## Fix
+
+The packer looks at all its versions again after a purge, and every hour. A pack in the bucket shows that all nodes have given that word. The share of a node that is down still waits for it.
+
+## Cost
+
+One more listing on each node after a purge, and one an hour.
+
+## Test
+
+`TestAChunkThatWasLooseOnlyForAPurgedTitleGoes` and `TestPackingGoesOnWhileANodeIsDown` in internal/keep/origin.
