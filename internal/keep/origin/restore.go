@@ -34,7 +34,10 @@ func (s *service) snapshot(r *http.Request) (originapi.Snapshot, error) {
 	if s.member != nil {
 		snapshot.FoundedAt = s.member.FoundedAt()
 	}
-	return snapshot, err
+	if err != nil {
+		return snapshot, err
+	}
+	return snapshot, catalogue.HideSalts(snapshot.Records)
 }
 
 // Refounding prepares the folder of a new era's first node.

@@ -141,6 +141,7 @@ func (s *service) startChores(ctx context.Context, group *errgroup.Group, etcd *
 	group.Go(func() error { s.lessor.forgetFormerTerms(ctx); return nil })
 	group.Go(func() error { s.buryPurged(ctx); return nil })
 	group.Go(func() error { s.archiveAudit(ctx); return nil })
+	group.Go(func() error { s.catalogue.ExpireReceipts(ctx); return nil })
 }
 
 // awaitFounding returns once the mirror is current and the cluster has an era. The first node founds it.

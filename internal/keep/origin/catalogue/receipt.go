@@ -3,17 +3,22 @@ package catalogue
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
 )
 
 const (
-	// receiptPrefix is outside the root, since no mirror needs receipts. They have leases, so no backup has them either.
+	// receiptPrefix is outside the root, since no mirror needs receipts.
 	receiptPrefix = "receipts/"
 	// ReceiptLife is how late a copy of a request may come. It is traded against some 500 bytes of etcd for each command.
 	ReceiptLife = 7 * 24 * time.Hour
@@ -54,6 +59,24 @@ func (m *Command) readReceipt(ctx context.Context) error {
 	return decodeValue(m.key, found.Value, &m.receipt.value)
 }
 
+// HideSalts rewrites the receipts among a backup's records, so that no token follows from one and a guessed key.
+func HideSalts(records []originapi.Record) error {
+	for i, record := range records {
+		key := string(record.Key)
+		if !strings.HasPrefix(key, receiptPrefix) {
+			continue
+		}
+		var hidden receipt
+		err := decodeValue(key, record.Value, &hidden)
+		if err != nil {
+			return err
+		}
+		hidden.Salt = fmt.Sprintf("%.16x", sha256.Sum256([]byte(hidden.Salt)))
+		records[i].Value = []byte(encodeValue(key, hidden))
+	}
+	return nil
+}
+
 // sharedLease is the lease that a node gives its receipts for now.
 type sharedLease struct{ current atomic.Pointer[grant] }
 
@@ -62,9 +85,11 @@ type grant struct {
 	at time.Time
 }
 
+func (c *commands) leaseSharedFor() time.Duration { return min(leaseShared, c.KeepReceipts/10) }
+
 func (c *commands) receiptLease(ctx context.Context) (clientv3.LeaseID, error) {
 	last := c.lease.current.Load()
-	shared := min(leaseShared, c.KeepReceipts/10)
+	shared := c.leaseSharedFor()
 	if last != nil && time.Since(last.at) < shared {
 		return last.id, nil
 	}

@@ -42,7 +42,8 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 		wire.Progress(ctx)
 		for _, kv := range page.Kvs {
 			key := string(kv.Key)
-			if kv.Lease == 0 && !c.passing(key) {
+			lasts := kv.Lease == 0 || strings.HasPrefix(key, receiptPrefix) // A command's receipt goes wherever its effect does.
+			if lasts && !c.passing(key) {
 				snapshot.Records = append(snapshot.Records, forBackup(kv))
 			}
 			for _, apply := range []func(string, []byte, int64, bool) error{settings.apply, versions.apply, blobs.apply} {
