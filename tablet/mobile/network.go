@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -19,8 +20,8 @@ const (
 	Cellular = "cellular"
 )
 
-// connectWithin is what each of a name's addresses gets.
-const connectWithin = 5 * time.Second
+// Each of a name's addresses gets connectWithin, and the next is tried beside it after headStart (RFC 8305).
+const connectWithin, headStart = 5 * time.Second, 250 * time.Millisecond
 
 // Network is what only the app can do. Its methods are called on many threads at once.
 type Network interface {
@@ -48,17 +49,45 @@ func (d dialer) dial(ctx context.Context, protocol, address string) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	var failures error
+	var addresses []string
 	for text := range strings.SplitSeq(found, ",") {
 		ip, err := netip.ParseAddr(strings.TrimSpace(text))
 		if err != nil {
 			return nil, fmt.Errorf("the app's answer for %s is no IP address: %w", host, err)
 		}
-		conn, err := (&net.Dialer{Timeout: connectWithin, Control: d.bind}).DialContext(ctx, protocol, net.JoinHostPort(ip.String(), port))
-		if err == nil {
+		addresses = append(addresses, net.JoinHostPort(ip.String(), port))
+	}
+	return d.dialFirst(ctx, protocol, addresses)
+}
+
+// dialFirst gives the connection that is made first.
+func (d dialer) dialFirst(ctx context.Context, protocol string, addresses []string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	made, failed := make(chan net.Conn), make(chan error, len(addresses))
+	for i, address := range addresses {
+		go func() {
+			pause.For(ctx, time.Duration(i)*headStart)
+			conn, err := (&net.Dialer{Timeout: connectWithin, Control: d.bind}).DialContext(ctx, protocol, address)
+			if err != nil {
+				failed <- err
+				return
+			}
+			select {
+			case made <- conn:
+			case <-ctx.Done():
+				failed <- errors.Join(ctx.Err(), conn.Close())
+			}
+		}()
+	}
+	var failures error
+	for range addresses {
+		select {
+		case conn := <-made:
 			return conn, nil
+		case err := <-failed:
+			failures = errors.Join(failures, err)
 		}
-		failures = errors.Join(failures, err)
 	}
 	return nil, failures
 }

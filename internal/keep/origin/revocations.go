@@ -68,7 +68,9 @@ func readRevocations(path string, bundle *trust.Bundle) (*trust.RevocationList, 
 // It returns once the catalogue's revocations are complete, or ctx has ended.
 func (s *service) reinstateSaved(ctx context.Context) error {
 	list, unreadable := s.readRevocations()
-	for unreadable == nil && s.catalogue.Inherit(ctx, s.config.Authority, list) != nil {
+	// What a retired key signed may be a thief's, and is left behind, as devices leave it.
+	isTrusted := unreadable == nil && s.config.Authority.Bundle.CheckSeal(list) == nil
+	for isTrusted && s.catalogue.Inherit(ctx, s.config.Authority, list) != nil {
 		if !pause.For(ctx, settleWait) {
 			return ctx.Err()
 		}
