@@ -118,3 +118,15 @@ func TestAFullDiskCostsAChunkAndNotTheCellular(t *testing.T) {
 	require.True(t, wasFull.Load())
 	require.NoError(t, r.allowance.refusal())
 }
+
+func TestTheCapAndTheClaimsBeginAMonthTogether(t *testing.T) {
+	t.Parallel()
+	a, midnight := allowanceOf(0, viewing.Bytes{}), time.Date(2030, 3, 1, 0, 0, 0, 0, time.UTC)
+	for second := -2; second < 2; second++ {
+		own := midnight.Add(time.Duration(second) * time.Second)
+		a.turnMonth(own, own.Add(-time.Second))
+		a.spend(1)
+	}
+	_, claimed := a.read()
+	require.Equal(t, a.months, claimed)
+}

@@ -45,6 +45,9 @@ func (m *monthlyBytes) latest() string {
 // A clock that is before the latest month is wrong, and of two others the earlier holds. The tablet's alone may begin
 // a month on trial, since a capped tablet could otherwise never ask. The origin's first answer then settles it.
 func (m *monthlyBytes) turn(own, origins time.Time) {
+	if viewing.ClocksAgree(own, origins) { // The cap and the claims then turn at one moment.
+		origins = own
+	}
 	agree := viewing.IsSet(own) && viewing.MonthOf(own) == viewing.MonthOf(origins)
 	if agree {
 		m.takeBackTo(viewing.MonthOf(own))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/pause"
@@ -67,12 +68,14 @@ func (s *spending) keepSaving() {
 		if isDue && unsaved > 0 {
 			settled = time.Now()
 		}
+		var saves sync.WaitGroup // Begun together, the two files have the same bytes.
 		if isDue || unsaved >= settleBytes {
-			s.save()
+			saves.Go(s.save)
 		}
 		if isDue || unsaved >= settleBytes && !t.allowance.isBookedAhead() || t.allowance.hasFailed() {
 			t.allowance.settle()
 		}
+		saves.Wait()
 	}
 }
 
