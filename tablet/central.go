@@ -124,7 +124,7 @@ func (c *central) take(signed trust.Signed) {
 	c.taking.Lock()
 	defer c.taking.Unlock()
 	settings, err := fleetapi.VerifySettings(t.cfg.Bundle, signed)
-	if err != nil || !settings.Stamp.Replaces(c.stampToBeat()) {
+	if err != nil || !settings.Stamp.Succeeds(c.stampToBeat()) {
 		return
 	}
 	c.enforce(&signedSettings{settings, signed})

@@ -97,3 +97,12 @@ func TestALoweredCentralAgeLimitEndsNoViewThatHasBegun(t *testing.T) {
 	require.Equal(t, http.StatusOK, w.call(http.MethodGet, address+begun.Request.URL.Path, "").StatusCode)
 	require.Equal(t, http.StatusForbidden, w.call(http.MethodGet, address+TitlePath("film"), "").StatusCode)
 }
+
+func TestSettingsThatARestoreUndidDoNotComeBackFromAnotherSite(t *testing.T) {
+	w := newWorld(t)
+	r, limit := w.rider(), device.Values{"age-limit": "12"}
+	r.central.take(settingsBy(w.authority, 1, 10, limit))
+	r.central.take(settingsBy(w.authority, 2, 10, limit))
+	r.central.take(settingsBy(w.authority, 1, 20, nil))
+	require.Equal(t, new(12), r.central.ageLimit())
+}

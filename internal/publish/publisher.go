@@ -210,7 +210,7 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 		return a.Origin.CommitOnce(ctx, pkg.Manifest, request)
 	})
 	result.Ladders = laddersOf(pkg.Manifest)
-	state := result.Title.StateAt(time.Now())
+	state := result.StateAt(time.Now())
 	wasPurged := a.entry.State == originapi.Unknown && a.entry.Version > 0
 	if err == nil && wasPurged && state != originapi.Live {
 		slog.Warn("the title is "+string(state)+": its dates outlast a purge, and --from none or --until none lifts them", "title", a.item.Name)

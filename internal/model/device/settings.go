@@ -37,6 +37,12 @@ func (s Stamp) Replaces(other Stamp) bool {
 	return s.Era > other.Era && s.At != other.At
 }
 
+// Succeeds reports whether a tablet with other takes s. It takes the same change in a later era too, so that it
+// then refuses those which the restore has undone.
+func (s Stamp) Succeeds(other Stamp) bool {
+	return s.Replaces(other) || s.Era > other.Era && s.At != 0
+}
+
 // Settings are all that one device is told.
 type Settings struct {
 	Stamp  Stamp  `cbor:"1,keyasint"`

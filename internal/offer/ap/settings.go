@@ -143,7 +143,7 @@ func (s *settings) save() error {
 // greet passes on a tablet's check-in, and gives it the tablets' settings if it lacks them.
 func (s *settings) greet(r *http.Request, h *apapi.Hello, w *apapi.Welcome) {
 	told := s.told.Load()
-	if told.tablets.Replaces(h.Settings) {
+	if told.tablets.Succeeds(h.Settings) {
 		w.Settings = &told.Tablets
 	}
 	a := s.upstream.agent.Load()
