@@ -27,6 +27,8 @@ func (n *Node) fullDiskHandler() http.Handler {
 		}
 	}
 	mux := http.NewServeMux()
+	n.titles.FetchRoute(mux, n.peersOnly)
+	n.blobs.FetchRoute(mux, n.peersOnly)
 	mux.Handle("GET "+originapi.PathChunks+"{hash}", n.confirmedViewers(from(n.openUnlistedChunk)))
 	mux.Handle("GET "+originapi.PathBlobs+"{hash}", n.confirmedViewers(from(n.openUnlistedBlob)))
 	mux.Handle("/", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -271,5 +272,20 @@ func TestANodeThatStartsOnAFullDiskServesPackedChunks(t *testing.T) {
 		c.Start(0)
 		overrun(t, c, disks[0])
 		require.NoError(t, readChunk(t, c.Client(c.Credential(trust.RoleAP, "site"), 0), film[3], originapi.Grounds{Keeper: true}))
+	})
+}
+
+func TestAFullNodeGivesItsPeersTheLastCopy(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, disk := onOwnDisk(t, 3)
+		film := publish(c, "film", 1)
+		c.AwaitHealed()
+		overrun(t, c, disk)
+		for _, pack := range copiesOnDisks(c, film[0]) {
+			if !strings.HasPrefix(pack, string(disk)) {
+				require.NoError(t, os.Remove(pack))
+			}
+		}
+		require.NoError(t, readChunk(t, c.Client(c.Credential(trust.RoleOperator, "test"), 1), film[0], originapi.Grounds{}))
 	})
 }

@@ -27,7 +27,7 @@ const (
 // Routes adds what other nodes call. Only they may get through protect.
 func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handler) {
 	mux.Handle("POST "+s.path+pathPut, protect(wire.Handler(s.servePut)))
-	mux.Handle("POST "+s.path+pathFetch, protect(wire.Handler(s.serveFetch)))
+	s.FetchRoute(mux, protect)
 	mux.Handle("POST "+s.path+pathLost, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes,
 		func(r *http.Request, hash title.Hash) (struct{}, error) { return s.lostHere(r.Context(), hash) })))
 	mux.Handle("POST "+s.path+pathLosses, protect(wire.Query(wire.CBOR, s.serveLosses)))
@@ -36,6 +36,11 @@ func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handl
 		func(r *http.Request, hashes []title.Hash) ([]int64, error) {
 			return s.sizesHere(r.Context(), hashes, evidence(r.URL.Query().Get(queryEvidence)))
 		})))
+}
+
+// FetchRoute adds only the one by which they read copies, which needs no catalogue.
+func (s *Shelf) FetchRoute(mux *http.ServeMux, protect func(http.Handler) http.Handler) {
+	mux.Handle("POST "+s.path+pathFetch, protect(wire.Handler(s.serveFetch)))
 }
 
 func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request) error {
