@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -58,6 +59,7 @@ type conn struct {
 	mu        sync.Mutex
 	requests  int
 	idleSince time.Time
+	header    headerMeter
 }
 
 type connKey struct{}
@@ -140,7 +142,11 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.listening.Load() == nil {
 		c.listening.Store(new(time.Now()))
 	}
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if !c.chargeHeader(n) {
+		return 0, errors.Join(ErrOverloaded, c.Close())
+	}
+	return n, err
 }
 
 func (c *conn) Write(p []byte) (int, error) {

@@ -21,7 +21,9 @@ func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 		c.asked.Store(true)
 		c.count(1)
 		defer c.count(-1)
-		caller, _ := trust.Peer(r.TLS)
+		defer c.releaseHeader()
+		caller, isCertified := trust.Peer(r.TLS)
+		c.describeCaller(r.ProtoMajor > 1, isCertified || r.TLS == nil) // Only this machine's players come without TLS.
 		c.noAP.Store(caller.Role != trust.RoleAP)
 		if caller.Role == trust.RoleOrigin {
 			next.ServeHTTP(w, r)

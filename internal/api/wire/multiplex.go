@@ -16,6 +16,7 @@ func (l Limits) multiplex(ctx context.Context, server *http.Server) {
 	server.Protocols.SetHTTP2(true)
 	server.TLSConfig = preferring(multiplex.Protocol, server.TLSConfig)
 	serve := func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
+		secure.NetConn().(*conn).describeCaller(true, false) //nolint:forcetypeassert // The listener makes no other.
 		calls := callsOf(secure, handler, l.Alive)
 		defer context.AfterFunc(ctx, calls.Drain)()
 		calls.Serve(withConn(context.Background(), secure))

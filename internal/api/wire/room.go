@@ -106,6 +106,19 @@ func (r *room) hasSeatOf(host string) bool {
 	return r.byHost[host] > 0
 }
 
+func (r *room) sizeOf(s *seat) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return s.size
+}
+
+// shrink takes back a part of a seat, and never the whole.
+func (r *room) shrink(s *seat, by int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.grow(s, -min(by, max(s.size-1, 0)))
+}
+
 // leave frees a seat, unless it is free already.
 func (r *room) leave(s *seat) {
 	r.mu.Lock()
