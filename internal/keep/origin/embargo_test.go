@@ -87,7 +87,7 @@ func from(day time.Time) originapi.Licence { return originapi.Licence{From: &day
 
 var nextYear = time.Now().AddDate(1, 0, 0)
 
-// requireStatus tries every route as a tablet, and as an access point of release 04da27c.
+// requireStatus tries every route as a tablet, and as an access point that asks for a viewer.
 func (r release) requireStatus(want int) {
 	r.t.Helper()
 	byHash := originapi.PathChunks + r.objects[0].Hash.String()

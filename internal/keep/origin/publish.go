@@ -130,7 +130,7 @@ func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifes
 	}
 	object := title.NewObject(encoded)
 	edit.Manifest, edit.Bytes, edit.Chunks = object.Hash, manifest.Bytes(), len(chunksOf(manifest.Tracks))
-	edit.Published = time.Now().UTC().Truncate(time.Second)
+	edit.Published = s.Now().UTC().Truncate(time.Second)
 	return object, nil
 }
 

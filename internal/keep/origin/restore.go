@@ -103,12 +103,12 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		return 0, err
 	}
 	r.tell(fmt.Sprintf("taking %s, with %s", filepath.Join(from, chosen.Name), english.Plural(len(chosen.Manifests), "title version", "")))
-	r.tell(chosen.Notes...)
 	atRisk, err := datesAtRisk(chosen.Records, chosen.Written, time.Now())
 	if err != nil {
 		return 0, err
 	}
 	r.tell(atRisk...)
+	r.tell(chosen.Notes...)
 	if chosen.FoundedAt == 0 {
 		r.tell("if the origin is to use an outside etcd, delete its keys under " + outside.Prefix + " before you start any node")
 	}
