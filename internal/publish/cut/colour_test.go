@@ -10,7 +10,7 @@ func TestHDRThatOnlyTheContainerNamesIsConverted(t *testing.T) {
 	t.Parallel()
 	const hdr = "-color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc "
 	for name, coding := range map[string]string{"a.mkv": "libx265 -x265-params log-level=0:pools=1", "a.mov": "prores"} {
-		grey := "-f lavfi -i color=0x505050:s=96x64:d=0.2 -pix_fmt yuv422p10le -c:v " + coding + " "
+		grey := "-f lavfi -i color=0x909090:s=96x64:d=0.2 -pix_fmt yuv422p10le -c:v " + coding + " "
 		tagged := convertUp(t, made(t, grey+hdr+"-vf setparams=color_trc=smpte2084:color_primaries=bt2020:colorspace=bt2020nc "+name))
 		declared := convertUp(t, made(t, "-i "+made(t, grey+name)+" -c copy "+hdr+name))
 		require.InDelta(t, light(tagged.frames[0], 9, 9), light(declared.frames[0], 9, 9), 1, name)
