@@ -25,6 +25,8 @@ type markedSource struct {
 	// parts are the stretches of the film that it plays, in order.
 	parts   [][2]float64
 	hasCues bool
+	// cueExcess is the seconds by which it has lengthened each cue.
+	cueExcess float64
 }
 
 const steadyH264 = "-c:v libx264 -preset veryfast -g 25 -sc_threshold 0 "
@@ -42,7 +44,6 @@ func containerKinds() (kinds []sourceKind) {
 	for name, coding := range map[string]string{
 		"a.ts": steadyH264 + "-c:a ac3", "a.flv": steadyH264 + "-c:a aac", "a.mpg": "-bf 2", "a.wmv": "", "a.nut": "",
 		"a.avi": "-c:v mjpeg -c:a pcm_s16le", "a.mxf": "", "slides.ogv": "-c:v libtheora -g 500 -c:a libvorbis",
-		"fragments.mp4": steadyH264 + "-movflags frag_keyframe+delay_moov",
 	} {
 		kinds = append(kinds, sourceKind{name: name, make: func(m markedFilm) markedSource {
 			var offset float64
@@ -54,7 +55,7 @@ func containerKinds() (kinds []sourceKind) {
 	}
 	for name, coding := range map[string]string{
 		"a.mp4": steadyH264 + "-c:s mov_text", "a.mov": steadyH264 + "-c:a pcm_s16le -c:s mov_text", "a.mkv": steadyH264 + "-c:a aac -c:s ass",
-		"a.webm": "-c:v libvpx -deadline realtime -c:a libopus",
+		"a.webm": "-c:v libvpx -deadline realtime -c:a libopus", "fragments.mp4": steadyH264 + "-c:s mov_text -movflags delay_moov -frag_duration 30M",
 	} {
 		kinds = append(kinds, sourceKind{name: name, make: func(m markedFilm) markedSource {
 			lateSound := fmt.Sprintf("-af atrim=start=%f ", m.between(0, 0.8))
@@ -102,6 +103,9 @@ func trimmedKinds() (kinds []sourceKind) {
 			source := m.stored(m.picture()+m.sound()+steadyH264+"-bf 0 film.mp4",
 				fmt.Sprintf("-ss %f -i film.mp4 -ss %[1]f %s -c copy %s %s", from, m.subtitles(true), coding, name))
 			source.parts[0][0] = from
+			if name == "clip.mp4" { // ffmpeg adds to each what the first has before the cut.
+				source.cueExcess = from - 2.5
+			}
 			return source
 		}})
 	}

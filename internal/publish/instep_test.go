@@ -78,6 +78,7 @@ func (m markedFilm) subtitles(across bool) string {
 type viewing struct {
 	start, end           float64
 	flashes, beeps, cues []float64
+	cueSeconds           []float64
 }
 
 // view plays a title's first variant, its first sound and its first subtitles.
@@ -155,8 +156,9 @@ func (v *viewing) readCues(text string) {
 	if ticks := regexp.MustCompile(`MPEGTS:(\d+)`).FindStringSubmatch(text); ticks != nil {
 		shift = secondsIn(ticks[1])/90000 - secondsIn(regexp.MustCompile(`LOCAL:([\d:.]+)`).FindStringSubmatch(text)[1])
 	}
-	for _, cue := range regexp.MustCompile(`([\d:.]+) --> .*\nmark\n`).FindAllStringSubmatch(text, -1) {
+	for _, cue := range regexp.MustCompile(`([\d:.]+) --> ([\d:.]+).*\nmark\n`).FindAllStringSubmatch(text, -1) {
 		v.cues = append(v.cues, secondsIn(cue[1])+shift)
+		v.cueSeconds = append(v.cueSeconds, secondsIn(cue[2])-secondsIn(cue[1]))
 	}
 }
 
@@ -200,6 +202,9 @@ func (s markedSource) requireInStep(film markedFilm, v viewing) {
 	requireTimes("beeps", v.flashes, v.beeps, inStep)
 	if s.hasCues {
 		requireTimes("cues", v.flashes, v.cues, inStep)
+	}
+	for _, seconds := range v.cueSeconds {
+		require.InDelta(film.T, markSeconds+s.cueExcess, seconds, inStep, "how long a cue is shown")
 	}
 	require.InDelta(film.T, end, v.end, inPlace, "its end")
 }

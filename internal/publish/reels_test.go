@@ -130,3 +130,13 @@ func TestDASHMayNumberItsSegments(t *testing.T) {
 		}
 	}
 }
+
+func TestAListWhoseDurationsMakeItsReelsOverlapIsRefused(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, aReel+"a.mp4")
+	_, err := publishReels(t, f, "file a.mp4", "duration 1", "file a.mp4")
+	require.ErrorContains(t, err, "--drop-late-frames")
+	seconds, err := publishReels(t, f, "file a.mp4", "duration 4", "file a.mp4")
+	require.NoError(t, err)
+	require.InDelta(t, 8, seconds, 0.3)
+}

@@ -156,7 +156,7 @@ func lateFrames(r recording, t timeline) (lostAfter []float64) {
 		if f.at > latest {
 			latest, inARow = f.at, 0
 		}
-		leadsIn := r.reelFrames != nil || f.at == first && latest == first
+		leadsIn := r.reelsLeadIn() || f.at == first && latest == first
 		if isCrowdedOut || inARow > jitter && !leadsIn {
 			lostAfter = append(lostAfter, latest-first)
 		}

@@ -51,10 +51,11 @@ type recording struct {
 	parts splices
 	// isReel is set for a file of a list.
 	isReel bool
-	// reelFrames has the frames of a list's files, if they all record their lengths. Its clock then
-	// goes back only for the frames that lead up to the start of a trimmed one.
+	// reelFrames has the frames of a list's files, if they all record their lengths.
 	reelFrames frameSet
-	// leadIn is how many seconds of those frames the first file has, or an MP4 that ffmpeg doesn't trim itself.
+	// statesDurations is set for a list that places its files itself, so that they may overlap.
+	statesDurations bool
+	// leadIn is how many seconds lead up to the start of a list's first file, or of an MP4 that ffmpeg doesn't trim itself.
 	leadIn float64
 }
 
@@ -343,6 +344,9 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 			r.leadIn = -start
 		}
 		r.reelFrames, err = checkReels(ctx, dir, r)
+		if err == nil {
+			r.statesDurations, err = statesDurations(path)
+		}
 	}
 	if !r.isBroadcast() {
 		return r, err

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 )
 
@@ -46,6 +48,16 @@ func checkReels(ctx context.Context, dir string, list recording) (frames frameSe
 	}
 	return frames, nil
 }
+
+var durationLine = regexp.MustCompile(`(?m)^\s*duration\s`)
+
+func statesDurations(list string) (bool, error) {
+	text, err := os.ReadFile(list)
+	return durationLine.Match(text), err
+}
+
+// reelsLeadIn reports a list whose clock goes back only for what leads up to the start of a trimmed file.
+func (r recording) reelsLeadIn() bool { return r.reelFrames != nil && !r.statesDurations }
 
 func unlikeError(list recording, how string) error {
 	return fmt.Errorf("the parts of %s are not alike: %s. Convert them alike, or join them into one file with ffmpeg's concat filter", list.path, how)

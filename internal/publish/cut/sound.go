@@ -67,7 +67,7 @@ func lateSound(frames []span) (lost, at float64) {
 }
 
 func checkLateSound(r recording, t timeline) error {
-	if r.DropLateFrames || r.reelFrames != nil { // Each reel is checked alone, and one that is trimmed leads in.
+	if r.DropLateFrames || r.reelsLeadIn() {
 		return nil
 	}
 	for _, s := range r.sounds {

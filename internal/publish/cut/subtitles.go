@@ -26,6 +26,8 @@ type text struct {
 
 func subtitlesDump(s stream) string { return fmt.Sprintf("subtitles-%d", s.Index) }
 
+func storedFile(s stream) string { return fmt.Sprintf("stored-%d.txt", s.Index) }
+
 // readSubtitles takes the cues at the times that the file stores, and places them itself. ffmpeg would move them all
 // if the first came before the picture, or after the start of an edit.
 func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (texts []text, err error) {
@@ -36,6 +38,7 @@ func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (te
 	arguments := slices.Concat(words("-copyts"), r.forEachStream(r.source()))
 	for _, s := range r.subtitles {
 		arguments = append(arguments, dump(r.mapOf(s)+" -c:s ass", subtitlesDump(s))...)
+		arguments = append(arguments, words("%s -c copy -f framecrc %s", r.mapOf(s), storedFile(s))...)
 	}
 	var j judge
 	// The picture keeps the reports of progress coming while nobody speaks.
@@ -48,13 +51,33 @@ func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (te
 		return nil, failure{j.early.message}
 	}
 	for _, s := range r.subtitles {
-		events, err := readDump(dir, subtitlesDump(s))
+		events, err := readEvents(dir, s)
 		if err := cmp.Or(err, checkAllCues(r, s, len(events))); err != nil {
 			return nil, err
 		}
 		texts = append(texts, text{s, placeCues(r, t, s, events)})
 	}
 	return texts, nil
+}
+
+// readEvents gives a stream's cues. One that doesn't say how long it is, as in fragmented MP4, lasts until the next packet.
+func readEvents(dir string, s stream) ([]listedPacket, error) {
+	stored, err := readListing(dir, storedFile(s))
+	if err != nil {
+		return nil, err
+	}
+	events, err := readDump(dir, subtitlesDump(s))
+	for i, event := range events {
+		if event.lasts > 0 {
+			continue
+		}
+		events[i].lasts = math.Inf(1)
+		next := slices.IndexFunc(stored, func(p listedPacket) bool { return toMillis(p.shown-event.shown) > 0 })
+		if next >= 0 {
+			events[i].lasts = stored[next].shown - event.shown
+		}
+	}
+	return events, err
 }
 
 // checkAllCues refuses subtitles of which ffmpeg has decoded fewer than the file has.
@@ -77,6 +100,9 @@ func placeCues(r recording, t timeline, s stream, events []listedPacket) (cues [
 		lines := cueText(string(event.bytes), s.Codec)
 		for _, played := range r.edits[s.Index].place(event.span()) {
 			played = played.shifted(-t.origin)
+			if math.IsInf(played.to, 1) {
+				played.to = t.film().to
+			}
 			cues = append(cues, cue{span{toMillis(played.from), toMillis(played.to)}.shifted(-t.start), lines})
 		}
 	}
