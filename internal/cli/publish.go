@@ -74,7 +74,7 @@ The exit status is 1 if any title was not published.`,
 	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg (default: as before)")
 	flags.BoolVar(&f.cut.Capture, "capture", false, "take videos that stop anywhere, as live recordings do, unless they record a length")
 	flags.BoolVar(&f.cut.IgnoreTrailingBytes, "ignore-trailing-bytes", false, "leave out what follows the end of a video's container")
-	flags.BoolVar(&f.cut.DropLateFrames, "drop-late-frames", false, "leave out the frames whose time has passed, where a video's clock goes back")
+	flags.BoolVar(&f.cut.DropLateFrames, "drop-late-frames", false, "leave out the frames and sound whose time has passed, where a video's clock goes back")
 	flags.StringVar(&f.cut.Pauses, "pauses", "", "`keep|close` the gaps in the clock of MPEG-TS and MPEG-PS (default: as the file marks them)")
 	flags.StringSliceVar(&f.cut.LeaveOut, "leave-out", nil, "`kinds` of stream to leave out of a video if they can't be published: pictures, channels, sounds, subtitles")
 	flags.BoolVar(&f.browsersOnly, "browsers-only", false, "take packages whose encryption ExoPlayer can't play, such as AES-256")

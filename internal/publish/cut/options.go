@@ -12,7 +12,7 @@ type Options struct {
 	Capture bool
 	// IgnoreTrailingBytes leaves unread what follows the end of the container.
 	IgnoreTrailingBytes bool
-	// DropLateFrames leaves out the frames whose time has passed, once a clock has gone back.
+	// DropLateFrames leaves out the frames and the sound whose time has passed, once a clock has gone back.
 	DropLateFrames bool
 	// Pauses is "keep" or "close", for the long steps of a broadcast's clock. If it is empty, the file's marks decide.
 	Pauses string
