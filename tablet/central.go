@@ -211,11 +211,15 @@ func (c *central) run() {
 	}
 }
 
+// originUnderOwnCap gives a new client over cellular, which the central cap does not stop.
+func (t *Tablet) originUnderOwnCap() *originapi.Client {
+	options := originapi.Options{Dial: t.allowance.underOwnCap(t.cfg.Cellular.Dial), WrapTransport: t.cfg.Cellular.Wrap, Cellular: true}
+	return originapi.New(t.cfg.Origins, t.cfg.Bundle, options)
+}
+
 // checkInOverCellular is not held to the central cap, so that a wrong one can be put right.
 func (c *central) checkInOverCellular(ctx context.Context) error {
-	t := c.tablet
-	options := originapi.Options{Dial: t.allowance.underOwnCap(t.cfg.Cellular.Dial), WrapTransport: t.cfg.Cellular.Wrap, Cellular: true}
-	origin := originapi.New(t.cfg.Origins, t.cfg.Bundle, options)
+	origin := c.tablet.originUnderOwnCap()
 	defer origin.Close()
 	ctx, cancel := context.WithTimeout(ctx, seconds(cellularReport))
 	defer cancel()

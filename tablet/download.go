@@ -48,7 +48,7 @@ func newDownloads(t *Tablet) *downloads {
 type wantedBlob struct {
 	digest    title.Hash
 	orOutline bool
-	// isLeased has the pass shown to access points, which then do without the origin.
+	// isLeased marks the manifest of a view that begins by a lease.
 	isLeased bool
 }
 
@@ -108,7 +108,7 @@ func (all *downloads) join(want wantedBlob, pass originapi.Pass) *download {
 		ctx, cancel := context.WithCancel(all.tablet.life)
 		d = &download{want: want, cancel: cancel, done: make(chan struct{})}
 		d.overRadio.digest, d.overCellular.digest = want.digest, want.digest
-		d.overRadio.isLeased, d.overCellular.orOutline = want.isLeased, want.orOutline
+		d.overCellular.orOutline = want.orOutline
 		all.open[want] = d
 		earlier := all.takeUnfinished(want)
 		go func() {
@@ -168,7 +168,7 @@ func (all *downloads) isOutlining() bool {
 func (all *downloads) fetch(ctx context.Context, d *download, pass originapi.Pass) ([]byte, error) {
 	return race(ctx, all.tablet, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
 		accessPoint, isRadio := w.(*apapi.Client)
-		if isRadio && d.overRadio.isLeased {
+		if isRadio && pass != nil {
 			return d.overRadio.finish(ctx, func(ctx context.Context, digest title.Hash, from int64) (io.ReadCloser, error) {
 				return accessPoint.OpenBlobByPass(ctx, pass, digest, from)
 			})

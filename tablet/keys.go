@@ -24,7 +24,7 @@ func (t *Tablet) recallKeys() {
 func (t *Tablet) followKeysOverCellular() {
 	if t.origin != nil {
 		turn := func() time.Duration { return rand.N(trust.SlowRetry) } // An access point is likely to come first.
-		t.keys.Follow(t.life, t.origin, trust.Pace{Turn: turn, LongestRetry: trust.SlowRetry})
+		t.keys.Follow(t.life, t.keySource, trust.Pace{Turn: turn, LongestRetry: trust.SlowRetry})
 	}
 }
 

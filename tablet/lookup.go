@@ -64,6 +64,7 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 		return current, fmt.Errorf("%w: %w", ErrNoTitle, err)
 	}
 	current, err = t.lessee.lookUp(ctx, name)
+	t.noteLookUp(name, err)
 	t.keys.HearEra(current.Era)
 	if err == nil && current.isLeased {
 		t.clock.notePassed(time.Unix(current.At, 0))

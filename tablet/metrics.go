@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -25,7 +26,8 @@ func (s *server) routeMonitoring(mux *http.ServeMux) {
 }
 
 // ready gives the reason why no film could start now, as far as the tablet knows without trying.
-func (t *Tablet) ready(context.Context) error {
+func (t *Tablet) ready(ctx context.Context) error {
+	unanswered := t.checkLookUps(ctx)
 	err := t.checkSpoolWrites()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -39,7 +41,7 @@ func (t *Tablet) ready(context.Context) error {
 	case t.radio == nil && t.origin == nil:
 		return errors.New("no access point is in range, and there is no cellular")
 	}
-	return t.stranded()
+	return cmp.Or(t.stranded(), unanswered)
 }
 
 type collector struct{ *Tablet }

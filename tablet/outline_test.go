@@ -122,3 +122,38 @@ func TestAViewOutlastsARestartBeforeAndAfterItsWholeManifestHasCome(t *testing.T
 	require.Equal(t, http.StatusOK, last.StatusCode)
 	require.NotEmpty(t, last.body)
 }
+
+func TestAViewOnAnOutlineGetsItsWholeManifestByItsPass(t *testing.T) {
+	w := newWorld(t)
+	w.giveOutlines()
+	film := w.film(40, 4)
+	r := w.rider(withCellular(w))
+	view := r.watch(0)
+	r.play(view, film, 0, 1)
+	shown := originapi.Grounds{Pass: view.edition.pass()}.Request("/").Header
+	r.goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, request *http.Request) {
+		for name := range shown {
+			if request.Header.Get(name) != shown.Get(name) {
+				http.NotFound(rw, request) // The title has been withdrawn.
+				return
+			}
+		}
+		w.blob(rw, request)
+	}}))
+	r.until(view.edition.isWhole)
+}
+
+func TestAViewOnAnOutlineGetsItsRenewedPass(t *testing.T) {
+	w := newWorld(t)
+	w.giveOutlines()
+	w.film(40, 4)
+	r := w.rider(withCellular(w))
+	view := r.watch(0)
+	later, err := view.edition.pass().Verify(r.cfg.Bundle)
+	require.NoError(t, err)
+	later.At++
+	renewed, err := later.Sign(w.authority)
+	require.NoError(t, err)
+	r.renewer.keep(later.Manifest, renewed, nil)
+	require.EqualValues(t, renewed, view.edition.pass())
+}

@@ -148,8 +148,8 @@ func (r *renewer) keep(manifest title.Hash, pass originapi.Pass, wanted map[titl
 	renewed[manifest] = pass
 	r.renewed = renewed
 	r.mu.Unlock()
-	e := t.cfg.Shared.editions.get(manifest)
-	if e != nil {
+	// An outline is filed under its own hash.
+	for _, e := range t.cfg.Shared.editions.find(func(e *edition) bool { return e.digest == manifest }) {
 		e.takePass(t.cfg.Bundle, pass)
 	}
 	r.saver.Changed()

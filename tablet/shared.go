@@ -45,15 +45,15 @@ func (c *byDigest[T]) get(digest title.Hash) *T {
 	return pointer.Value()
 }
 
-func (c *byDigest[T]) has(matches func(*T) bool) bool {
+func (c *byDigest[T]) find(matches func(*T) bool) (found []*T) {
 	for _, value := range c.values.Range {
 		pointer, _ := value.(weak.Pointer[T])
 		known := pointer.Value()
 		if known != nil && matches(known) {
-			return true
+			found = append(found, known)
 		}
 	}
-	return false
+	return found
 }
 
 func (c *byDigest[T]) put(digest title.Hash, value *T) {

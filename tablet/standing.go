@@ -2,7 +2,9 @@ package tablet
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 )
@@ -15,6 +17,8 @@ type standing struct {
 	overruled bool
 	// unwritable is set if the last view, or the meter, could not be saved.
 	unwritable bool
+	// unanswered names the title of the last look-up, if that failed.
+	unanswered string
 }
 
 // noteOriginsWord takes the outcome of a call over cellular.
@@ -46,6 +50,34 @@ func (t *Tablet) refusal() error { return cmp.Or(t.standing.refusal, t.refusalBy
 
 // isShutOut reports a tablet whose credential is refused, with no cellular by which the origin could say otherwise.
 func (t *Tablet) isShutOut() bool { return t.refusal() != nil && !t.hasCellular() }
+
+func (t *Tablet) noteLookUp(name string, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.standing.unanswered = ""
+	if err != nil {
+		t.standing.unanswered = name
+	}
+}
+
+// checkLookUps asks again, if the last look-up has failed. The caller doesn't hold the lock.
+func (t *Tablet) checkLookUps(ctx context.Context) error {
+	const patience = 2 * time.Second
+	t.mu.Lock()
+	name := t.standing.unanswered
+	t.mu.Unlock()
+	if name == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := t.lessee.lookUp(ctx, name)
+	t.noteLookUp(name, err)
+	if err != nil {
+		return fmt.Errorf("the tablet can't ask the origin for a title: %w", err)
+	}
+	return nil
+}
 
 // checkSpoolWrites tries again to write, if that has failed. The caller doesn't hold the lock.
 func (t *Tablet) checkSpoolWrites() error {

@@ -30,9 +30,11 @@ var ErrClosed = errors.New("the view has ended")
 
 // Tablet fetches and holds chunks for its views. Its methods are safe for concurrent use.
 type Tablet struct {
-	cfg       Config
-	origin    *originapi.Client // nil without cellular
-	hangUp    func()
+	cfg    Config
+	origin *originapi.Client // nil without cellular
+	hangUp func()
+	// keySource is the origin over cellular too, but beyond the central cap: without its keys, no word could lift that.
+	keySource *originapi.Client
 	keys      *trust.Keeper
 	started   time.Time
 	run       uint64 // names this tablet in a history
@@ -122,7 +124,11 @@ func New(cfg Config) (*Tablet, error) {
 		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
 		t.origin = originapi.New(cfg.Origins, cfg.Bundle, options)
 		t.origin.HTTP.Transport = dateReader{t.origin.HTTP.Transport, t}
-		t.hangUp = t.origin.Close
+		t.keySource = t.originUnderOwnCap()
+		t.hangUp = func() {
+			t.origin.Close()
+			t.keySource.Close()
+		}
 		if cfg.Cellular.Wrap != nil {
 			t.origin.HTTP.Transport = cfg.Cellular.Wrap(t.origin.HTTP.Transport)
 		}

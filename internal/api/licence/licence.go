@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
@@ -33,6 +35,16 @@ var Headers = []string{"Content-Type", "Authorization", "Soapaction", "Customdat
 type Request struct {
 	Header http.Header `cbor:"1,keyasint"`
 	Body   []byte      `cbor:"2,keyasint"`
+}
+
+// UnmarshalCBOR takes a header's value as the bytes that it is in HTTP. Browsers send Latin-1.
+func (r *Request) UnmarshalCBOR(encoded []byte) error {
+	anyBytes, err := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	if err != nil {
+		return err
+	}
+	type fields Request
+	return anyBytes.Unmarshal(encoded, (*fields)(r))
 }
 
 // Answer is the server's, be it a licence or a refusal.
@@ -76,7 +88,7 @@ type Server struct {
 }
 
 // NewServer gives nil for no address. Dial may be nil.
-func NewServer(address string, dial func(ctx context.Context, network, address string) (net.Conn, error)) (*Server, error) {
+func NewServer(address string, dial wire.DialFunc) (*Server, error) {
 	if address == "" {
 		return nil, nil
 	}
@@ -85,9 +97,21 @@ func NewServer(address string, dial func(ctx context.Context, network, address s
 		return nil, errors.New("a licence server's address is a whole URL, such as https://drm.example/widevine")
 	}
 	return &Server{address, http.Client{
-		Transport:     &http.Transport{DialContext: dial, IdleConnTimeout: 30 * time.Second, MaxResponseHeaderBytes: MaxBodyBytes},
+		Transport:     &http.Transport{DialContext: withinWait(dial), TLSHandshakeTimeout: Wait, IdleConnTimeout: 30 * time.Second, MaxResponseHeaderBytes: MaxBodyBytes},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
+}
+
+// withinWait bounds a dial, which net/http lets outlive its request.
+func withinWait(dial wire.DialFunc) wire.DialFunc {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, Wait)
+		defer cancel()
+		return dial(ctx, network, address)
+	}
 }
 
 // Ask sends a request once. Its error leaves out the server's URL, which may hold a secret.

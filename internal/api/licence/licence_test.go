@@ -1,14 +1,20 @@
 package licence
 
 import (
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 func TestARequestGoesOnlyToTheNamedURL(t *testing.T) {
@@ -55,4 +61,29 @@ func TestAServerNeedsAWholeURL(t *testing.T) {
 		_, err := NewServer(address, nil)
 		require.ErrorContains(t, err, "whole URL", address)
 	}
+}
+
+func TestAServerThatNeverShakesHandsIsHungUpOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		server, err := NewServer("https://drm.example", func(context.Context, string, string) (net.Conn, error) { return near, nil })
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = server.Ask(ctx, Request{})
+		require.Error(t, err)
+		require.NoError(t, far.SetReadDeadline(time.Now().Add(Wait)))
+		_, err = io.Copy(io.Discard, far)
+		require.NoError(t, err)
+	})
+}
+
+func TestAHeaderInLatin1CrossesTheRadio(t *testing.T) {
+	sent := Request{http.Header{"Customdata": {"Jos\xe9"}}, []byte("challenge")}
+	encoded, err := wire.CBOR.Marshal(sent)
+	require.NoError(t, err)
+	var got Request
+	require.NoError(t, wire.CBOR.Unmarshal(encoded, &got))
+	require.Equal(t, sent, got)
 }

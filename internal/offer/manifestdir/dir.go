@@ -54,7 +54,7 @@ func (d Dir) Put(item Item, content []byte) error {
 	return durable.WriteFile(d.path(item), slices.Concat(content, sum[:]), 0o600)
 }
 
-// Get deletes an item that it finds damaged, so that it is fetched again.
+// Get empties an item that it finds damaged, so that it is fetched again.
 func (d Dir) Get(item Item) ([]byte, error) {
 	stored, err := durable.ReadFile(d.path(item), title.MaxManifestBytes)
 	if err != nil {
@@ -62,12 +62,12 @@ func (d Dir) Get(item Item) ([]byte, error) {
 	}
 	end := len(stored) - hashBytes
 	if end < 0 || title.Sum(stored[:end]) != title.Hash(stored[end:]) {
-		return nil, errors.Join(title.ErrWrongBytes, os.Remove(d.path(Item{Manifest: item.Manifest})))
+		return nil, errors.Join(title.ErrWrongBytes, os.Truncate(d.path(item), 0))
 	}
 	return stored[:end], nil
 }
 
-// Trim deletes all but the items of the manifests to keep. It gives the manifests that are left, and the bytes of
+// Trim deletes all but the items of the manifests to keep. It gives the manifests that are left with no emptied item, and the bytes of
 // all items. Don't call it beside Put.
 func (d Dir) Trim(keep func(title.Hash) bool) (left map[title.Hash]bool, bytes int64, err error) {
 	files, err := os.ReadDir(string(d))
@@ -75,6 +75,7 @@ func (d Dir) Trim(keep func(title.Hash) bool) (left map[title.Hash]bool, bytes i
 		return nil, 0, nil
 	}
 	left = map[title.Hash]bool{}
+	var emptied []title.Hash
 	for _, file := range files {
 		item, misnamed := ParseItem(file.Name())
 		info, gone := file.Info()
@@ -86,6 +87,12 @@ func (d Dir) Trim(keep func(title.Hash) bool) (left map[title.Hash]bool, bytes i
 		if !item.Card {
 			left[item.Manifest] = true
 		}
+		if info.Size() == 0 {
+			emptied = append(emptied, item.Manifest)
+		}
+	}
+	for _, manifest := range emptied {
+		delete(left, manifest)
 	}
 	return left, bytes, err
 }

@@ -29,6 +29,8 @@ func TestADamagedItemIsNeverGivenAndCountsAsLacking(t *testing.T) {
 		left, _, err = dir.Trim(all)
 		require.NoError(t, err)
 		require.Empty(t, left)
+		_, err = dir.Get(Item{manifest, !damaged.Card})
+		require.NoError(t, err, "the sound one stays")
 	}
 	_, bytes, err := dir.Trim(func(title.Hash) bool { return false })
 	require.NoError(t, err)

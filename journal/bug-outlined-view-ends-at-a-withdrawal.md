@@ -1,0 +1,23 @@
+# A view that began on an outline ended at a withdrawal
+
+Found by an independent test of views and players on real processes, by a model.
+
+## How it showed
+
+A view began over slow cellular, which was lost before the whole manifest had come. The title was withdrawn. At the next access point every chunk ended in 503.
+
+## Cause
+
+A download showed its pass to an access point only if the view had begun by a lease.
+
+## Fix
+
+It shows whatever pass it has, on either link.
+
+## Cost
+
+None.
+
+## Test
+
+`TestAViewOnAnOutlineGetsItsWholeManifestByItsPass` in tablet, which failed before.

@@ -1,0 +1,48 @@
+package tablet
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/device"
+)
+
+func TestATabletIsNotReadyWhileNoLookUpIsAnswered(t *testing.T) {
+	w := newWorld(t)
+	w.film(3, 4)
+	var answers atomic.Bool
+	r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, request *http.Request) {
+		if !answers.Load() {
+			rw.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.lookup(rw, request)
+	}}))
+	r.until(func() bool { return r.radio != nil })
+	briefly, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err := r.open(briefly, "film", 0)
+	require.Error(t, err)
+	require.ErrorContains(t, r.ready(briefly), "can't ask the origin")
+
+	answers.Store(true)
+	require.NoError(t, r.ready(t.Context()))
+}
+
+func TestACentralCapKeepsNoTabletFromTheOriginsKeys(t *testing.T) {
+	w := newWorld(t)
+	var asked atomic.Bool
+	origin := w.serve(w.credential(trust.RoleOrigin), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Store(true) }))
+	r := w.rider(func(c *Config) { c.Origins = []string{origin} })
+	r.allowance.spend(2000)
+	r.central.take(settingsBy(w.authority, 1, 10, device.Values{"cellular-cap": "1kB"}))
+	require.ErrorIs(t, r.allowance.refusal(), ErrCellularCap)
+	err := r.keySource.Steps(r.limit(), func([]trust.Signed) error { return nil })
+	require.True(t, asked.Load(), "%v", err)
+}
