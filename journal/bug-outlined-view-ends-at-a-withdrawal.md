@@ -14,10 +14,12 @@ A download showed its pass to an access point only if the view had begun by a le
 
 It shows whatever pass it has, on either link.
 
+The case then still failed: the access point fetched the manifest from the origin without the pass. It now shows it, and shares that fetch only among requests that a pass has cleared.
+
 ## Cost
 
-None.
+A site may fetch one manifest twice at once, with a pass and without.
 
 ## Test
 
-`TestAViewOnAnOutlineGetsItsWholeManifestByItsPass` in tablet, which failed before.
+`TestAViewOnAnOutlineGetsItsWholeManifestByItsPass` in tablet, and `TestAClosedTitlesManifestIsFetchedOnlyForAPass` in internal/offer/ap. Each failed before.

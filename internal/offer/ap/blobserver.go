@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -26,8 +27,8 @@ type blobServer struct {
 	filler   *filler
 }
 
-// serveBlob gives a cached part of a title only on the origin's word, unless the request isCleared by its pass.
-func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request, isCleared bool) error {
+// serveBlob gives a cached part of a title only on the origin's word, unless a pass has cleared the request.
+func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request, cleared originapi.Pass) error {
 	hash, err := title.ParseHash(r.PathValue("hash"))
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
@@ -37,7 +38,7 @@ func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request, isCleared
 		return wire.Errorf(http.StatusTooManyRequests, "a tablet may ask for %d blobs at once", blobsPerTablet)
 	}
 	defer allowance.open.Release(1)
-	reader, cached, err := s.openBlob(r.Context(), hash)
+	reader, cached, err := s.openBlob(r.Context(), hash, cleared)
 	if err != nil {
 		return err
 	}
@@ -48,7 +49,7 @@ func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request, isCleared
 	head := make([]byte, title.MagicBytes)
 	_, err = reader.ReadAt(head, 0)
 	mayBeOfTitle := title.IsManifest(head) || title.IsCard(head) || err != nil && !errors.Is(err, io.EOF)
-	if cached && mayBeOfTitle && !isCleared {
+	if cached && mayBeOfTitle && cleared == nil {
 		err := s.embargo.checkCached(r, hash)
 		if err != nil {
 			return passedOn(err)
@@ -67,16 +68,18 @@ func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request, isCleared
 func isBulk(head []byte, size int64) bool { return size > promptBytes && !title.IsManifest(head) }
 
 // openBlob fetches a blob if need be. The fetch outlives the request, for the next tablet's sake.
-func (s *blobServer) openBlob(ctx context.Context, hash title.Hash) (reader *store.Reader, cached bool, err error) {
+// One with a pass is shared only by requests that have been cleared.
+func (s *blobServer) openBlob(ctx context.Context, hash title.Hash, cleared originapi.Pass) (reader *store.Reader, cached bool, err error) {
 	b, id := s.blobs, blobID(hash)
 	reader, err = b.open(id)
 	if err == nil {
 		return reader, true, nil
 	}
+	key := fmt.Sprint(hash, cleared != nil)
 	select {
 	case <-ctx.Done():
 		return nil, false, ctx.Err()
-	case fetched := <-b.merged.DoChan(hash.String(), func() (any, error) { return nil, s.fetchBlob(hash) }):
+	case fetched := <-b.merged.DoChan(key, func() (any, error) { return nil, s.fetchBlob(hash, cleared) }):
 		if fetched.Err != nil {
 			return nil, false, passedOn(fetched.Err)
 		}
@@ -85,7 +88,7 @@ func (s *blobServer) openBlob(ctx context.Context, hash title.Hash) (reader *sto
 	}
 }
 
-func (s *blobServer) fetchBlob(hash title.Hash) error {
+func (s *blobServer) fetchBlob(hash title.Hash, pass originapi.Pass) error {
 	b := s.blobs
 	leave, err := b.beginFetch()
 	if err != nil {
@@ -99,7 +102,7 @@ func (s *blobServer) fetchBlob(hash title.Hash) error {
 	w := &window{backhaul: s.upstream.backhaul, usualTrip: s.cfg.Links.BackhaulRTT}
 	ctx, cancel := context.WithCancel(s.life)
 	defer cancel()
-	resp, err := s.upstream.origin.Do(w.fit(ctx), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + hash.String()})
+	resp, err := s.upstream.origin.Do(w.fit(ctx), originapi.Grounds{Pass: pass}.Request(originapi.PathBlobs+hash.String()))
 	if answered(err); err != nil {
 		return err
 	}

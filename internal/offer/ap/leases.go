@@ -82,14 +82,16 @@ func (l *leases) passGrant(r *http.Request, ask originapi.LeaseAsk) (none origin
 }
 
 // byPass lets a request for a blob that shows a pass have that version's manifest or card with no origin.
-func (l *leases) byPass(serveBlob func(w http.ResponseWriter, r *http.Request, isCleared bool) error) wire.Handler {
+func (l *leases) byPass(serveBlob func(w http.ResponseWriter, r *http.Request, cleared originapi.Pass) error) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		grounds, err := originapi.ReadGrounds(r)
 		if err != nil {
 			return err
 		}
-		isCleared := len(grounds.Pass) > 0 && l.prepare(r, grounds.Pass)
-		return serveBlob(w, r, isCleared)
+		if len(grounds.Pass) > 0 && l.prepare(r, grounds.Pass) {
+			return serveBlob(w, r, grounds.Pass)
+		}
+		return serveBlob(w, r, nil)
 	}
 }
 
@@ -106,7 +108,8 @@ func (l *leases) prepare(r *http.Request, pass originapi.Pass) bool {
 	}
 	item := manifestdir.Item{Manifest: lookup.Manifest, Card: hash != lookup.Manifest}
 	blobs := l.manifests.blobs
-	originWillDo := item.Card && l.upstream.connected() // A manifest is asked for by lease only if it has been slow.
+	terms, _ := l.upstream.passes.Terms()
+	originWillDo := (item.Card || !terms.Leases) && l.upstream.connected() // A manifest is asked for by lease only if it has been slow.
 	isOfVersion := func() bool { return !item.Card || l.cards.has(item.Manifest, hash) }
 	isReady := isOfVersion() && blobs.has(blobID(hash))
 	if !originWillDo && !isReady {

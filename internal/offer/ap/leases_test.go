@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -153,5 +154,35 @@ func TestNoLeaseIsPassedOnToATabletWhoseRevocationTheStreamHasYetToBring(t *test
 		s.revocations.Store(s.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/test": ""}}))
 		_, err = tablet.Grant(t.Context(), originapi.LeaseAsk{})
 		require.Equal(t, http.StatusForbidden, wire.Status(err))
+	})
+}
+
+// closedTransport answers for an origin that gives no blob without a pass.
+type closedTransport struct{ http.RoundTripper }
+
+func (c closedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	grounds, err := originapi.ReadGrounds(r)
+	if err != nil || len(grounds.Pass) > 0 || !strings.HasPrefix(r.URL.Path, originapi.PathBlobs) {
+		return c.RoundTripper.RoundTrip(r)
+	}
+	answer := httptest.NewRecorder()
+	http.NotFound(answer, r)
+	return answer.Result(), nil
+}
+
+func TestAClosedTitlesManifestIsFetchedOnlyForAPass(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newLeasedStreet(o)
+		s.terms.Store(&originapi.PassTerms{Now: time.Now().Unix()})
+		here := s.open(0, func(c *Config) {
+			c.WrapTransport = func(next http.RoundTripper) http.RoundTripper { return closedTransport{next} }
+		})
+		for range 2 {
+			_, err := s.blobAt(here, nil, s.manifest.Hash)
+			require.Error(t, err)
+			got, err := s.blobAt(here, s.passFor("a"), s.manifest.Hash)
+			require.NoError(t, err)
+			require.Equal(t, s.manifest.Data, got)
+		}
 	})
 }

@@ -48,7 +48,7 @@ func TestAStartOnAReadOnlyMountServesAndFillsOnceItIsWritable(t *testing.T) {
 	s.stop()
 	s.start()
 	require.True(t, s.visit(1, record).mustGet(held, 3))
-	reader, _, err := s.blobServer.openBlob(t.Context(), o.store(originapi.PathBlobs, []byte("a manifest")))
+	reader, _, err := s.blobServer.openBlob(t.Context(), o.store(originapi.PathBlobs, []byte("a manifest")), nil)
 	require.NoError(t, err)
 	reader.Close()
 	eventually(t, func() bool { return disk.ReadOnly(s.ready(t.Context())) })
