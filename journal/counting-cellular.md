@@ -30,6 +30,20 @@ A claim over cellular is itself cellular, so "until nothing is left" never ends.
 Viewing is claimed every five minutes and saved every four, which is too slow for a ration at a small allowance. Both ends therefore go early, at most every 30 s, once fresh bytes add over 1% to the month.
 In a city that holds only for about a month's first hour at the leader.
 
+## On real processes
+
+Three nodes, a site and three tablets ran across a month's end, on clocks that were all moved alike. In each of 14 or 15 rounds every tablet played a film, and one was stopped or killed.
+In most rounds the leader was also stopped or killed, or the site killed or frozen. In the third run, the nodes and the site were of the release before until the end.
+
+| run | bytes in the old month | in the new | seconds in each |
+| --- | --- | --- | --- |
+| 1 | 32,375,694 | 42,202,524 | 216 and 288 |
+| 2 | 26,058,305 | 46,418,043 | 216 and 324 |
+| 3 | 33,774,430 | 35,881,655 | 252 and 252 |
+
+The origin's figures equal the tablets' own to the byte and the second. At first they were up to 1,000 bytes apart, for two reasons. A `Date` is up to a second behind, so the cap's month turned before the claims' did.
+And the cap's file was written after the meter's, with the bytes that had come in between. Clocks that agree now turn both by one reading (`TestTheCapAndTheClaimsBeginAMonthTogether`), and the two writes begin together.
+
 ## Costs
 
 | cost | size |
@@ -37,6 +51,7 @@ In a city that holds only for about a month's first hour at the leader.
 | Claims at the leader | One more every five minutes for a tablet that spends anything, and up to one in 30 s early in its month |
 | Marks | Each start makes two meters, so the 262,144 marks of ended ones last half as long |
 | Writes at a tablet | Two small files every 10 s while it spends, or up to three each second during a download. No chunk waits for them |
+| Each read of a metered connection | 130 to 138 ns, against 69 to 70 before, in two alternating runs of a benchmark |
 | Formats | `*.spent` and its twin in the spool, key 4 of an entry, and a report's figure 15. An older leader's five-minute figures lack the cellular of upgraded tablets |
 
 ## What is left

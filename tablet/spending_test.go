@@ -113,3 +113,16 @@ func TestAnyAnswerOverCellularTellsTheOriginsClock(t *testing.T) {
 	newRationer(r.Tablet).ask()
 	require.WithinDuration(t, time.Now(), r.clock.origins(), time.Minute)
 }
+
+func TestARunningTabletSavesAndClaimsItsCellularUnasked(t *testing.T) {
+	w := newWorld(t)
+	origin, ap := w.teller()
+	r := w.rider(withSpool(t.TempDir())).goTo(ap)
+	r.allowance.spend(1000)
+	r.until(func() bool {
+		origin.mu.Lock()
+		defer origin.mu.Unlock()
+		return origin.bytes.Total() == 1000 && r.spending.unsaved == 0
+	})
+	require.Len(t, r.spool.listTwins(spentSuffix), 1)
+}
