@@ -12,7 +12,7 @@ Tables were read outside the guard against hangs, and only once.
 
 ## Fix
 
-Every table is read under that guard. A pack of which the start read nothing is tried again every 10 s. Meanwhile its chunks get 500, and the log gives the disk's error. A pack that was read in part waits for the next start, since its holds could not safely grow.
+Every table is read under that guard. A pack of which the start read nothing is tried again every 10 s. Meanwhile a chunk that the catalogue names gets 500, and the log gives the disk's error. A first form gave 500 for every unknown hash, which an existing test caught. A pack that was read in part waits for the next start, since its holds could not safely grow.
 
 ## Cost
 

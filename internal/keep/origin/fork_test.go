@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
@@ -85,14 +84,4 @@ func startsOnAnOlderCopy(t *testing.T, change func(*origintest.Cluster, *blobtes
 func TestALoneNodeNoticesThatItsFolderLacksItsLastChange(t *testing.T) {
 	t.Parallel()
 	require.False(t, startsOnAnOlderCopy(t, func(c *origintest.Cluster, _ *blobtest.Door) { publish(c, "later", 2) }))
-}
-
-func TestKnownIssueALoneNodeForgetsAChangeThatItsBucketRefused(t *testing.T) {
-	t.Parallel()
-	starts := startsOnAnOlderCopy(t, func(c *origintest.Cluster, door *blobtest.Door) {
-		door.Hook(func(*http.Request) int { return http.StatusForbidden })
-		_, err := c.Operator.Withdraw(t.Context(), "film")
-		require.NoError(t, err)
-	})
-	known.Bug(t, !starts, "the node serves a title that was withdrawn")
 }

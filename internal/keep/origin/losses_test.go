@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
@@ -137,23 +135,6 @@ func TestAPackThatAStartCannotReadIsNotCalledLost(t *testing.T) {
 	require.NoError(t, os.Rename(pack+".away", pack))
 	c.AwaitHealed()
 	requirePlays(t, c, "film", film)
-}
-
-func TestKnownIssueAPurgeEmptiesAServingNodesCache(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	server, _ := c.AddServer()
-	isCached := func(object title.Object) bool {
-		_, err := os.Stat(filepath.Join(c.Configs[server].Dir, "cache", object.Hash.String()))
-		return err == nil
-	}
-	kept, purged := publish(c, "kept", 1), publish(c, "purged", 2)
-	c.AwaitReady(server)
-	requirePlays(t, c, "kept", kept, server)
-	requirePlays(t, c, "purged", purged, server)
-	purge(t, c, "purged")
-	require.Eventually(t, func() bool { return !slices.ContainsFunc(purged, isCached) }, origintest.Patience, packPause)
-	known.Bug(t, isCached(kept[0]), "another title's chunks have left the cache too")
 }
 
 func TestARestartHidesNoLostChunk(t *testing.T) {

@@ -78,6 +78,23 @@ func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) ([]tit
 	return slices.Concat(lists...), err
 }
 
+// isInNoVersion reports whether the current catalogue is sure to have no such chunk.
+func (s *service) isInNoVersion(r *http.Request, hash title.Hash) bool {
+	ctx := r.Context()
+	if s.gates.askEtcd(ctx, s.catalogue.Sync) != nil {
+		return false
+	}
+	all := func() []title.Hash { return s.catalogue.Roots(catalogue.Titles) }
+	has := func(manifest title.Hash) (bool, error) {
+		if !s.catalogue.HasManifest(manifest) {
+			return false, nil
+		}
+		return s.outlines.Has(ctx, manifest, hash)
+	}
+	found, err := s.finder.find(ctx, r.RemoteAddr, all, has)
+	return !found && err == nil
+}
+
 // keepOutlines loads the outlines, so that a new leader need not, and then drops those of purged versions, until ctx ends.
 func (s *service) keepOutlines(ctx context.Context) {
 	var tidied time.Time

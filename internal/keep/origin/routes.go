@@ -94,7 +94,12 @@ func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return nil, err
 		}
-		return s.openChunk(ctx, hash)
+		reader, err := s.openChunk(ctx, hash)
+		mayBeUnread := errors.Is(err, blob.ErrNotFound) && blob.MayPass(err)
+		if mayBeUnread && s.isInNoVersion(r, hash) {
+			return nil, blob.ErrNotFound
+		}
+		return reader, err
 	})
 }
 
