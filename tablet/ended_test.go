@@ -108,3 +108,12 @@ func (r *rider) reportAfterEnds(before, after int) float64 {
 	r.halt()
 	return r.w.paidFor(r.cfg.Spool)
 }
+
+func TestATabletStartsWithMoreViewsThanItKeeps(t *testing.T) {
+	w := newWorld(t)
+	killed := w.unrun(t.TempDir())
+	for range rememberedViews + 1 { // It had saved a new one, and not yet deleted the oldest.
+		require.NoError(t, killed.spool.save(rand.Text()+viewSuffix, savedView{}))
+	}
+	require.Len(t, w.unrun(killed.cfg.Spool).names.views, rememberedViews)
+}

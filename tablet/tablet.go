@@ -104,6 +104,7 @@ func New(cfg Config) (*Tablet, error) {
 		return nil, err
 	}
 	t.names.tablet, t.visitor.tablet, t.placement.tablet, t.revoked.tablet = t, t, t, t
+	t.claimant.tablet = t // Opening the spool may end views.
 	t.downloads, t.renewer = newDownloads(t), newRenewer(t)
 	t.lessee = newLessee(t)
 	t.recallKeys()
@@ -115,7 +116,6 @@ func New(cfg Config) (*Tablet, error) {
 		t.server.recall()
 	}
 	t.reporter = newReporter(t)
-	t.claimant.tablet = t
 	t.claimant.recall()
 	t.spending.recall(t)
 	t.central.recall(t)
