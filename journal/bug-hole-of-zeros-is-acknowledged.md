@@ -14,10 +14,11 @@ Zeros within a container were left to the decoder. Arithmetic decoders make a pi
 
 holes.go reads the picture's packets. In codecs that have no long runs of zeros, 500 of them within a unit are damage. Padding at a unit's end is not: MPEG-2 at a constant rate had 24 kB, and AVC-Intra has some.
 A black JPEG with its own tables had 12 kB of zeros, so JPEG counts only if its tables rule that out. Every chunk of an AVI, and every packet head of a WMV, is followed too.
+Of seven sound codecs, only Opus and Vorbis let holes pass. There, a packet that begins with zeros and then goes on is damage.
 
 ## Test
 
-`TestAHoleOfZerosIsRefused`, `TestAnAVIThatLacksAFrameIsRefused` and `TestPaddingAndFlatPicturesAreNoHoles`.
+`TestAHoleOfZerosIsRefused`, `TestAHoleInASoundIsRefused`, `TestAnAVIThatLacksAFrameIsRefused` and `TestPaddingAndFlatPicturesAreNoHoles`.
 
 ## Cost
 
@@ -26,4 +27,4 @@ The file is read once more.
 ## What is left
 
 Zeros are valid in PCM and in uncompressed RGB, where they are silence and black: `TestKnownIssueAHoleInUncompressedVideoPassesForBlack`.
-In coded sound, ProRes, DNxHD and JPEG with such tables, a hole is still left to the decoder. So is one that ends exactly where a unit ends, or before a byte that makes a start code.
+Within one packet of sound, and in ProRes, DNxHD and JPEG with such tables, a hole is still left to the decoder. So is one that ends exactly where a unit ends, or before a byte that makes a start code.

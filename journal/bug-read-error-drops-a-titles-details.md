@@ -4,7 +4,7 @@ Found by an independent reading of the code, by a model.
 
 ## How it showed
 
-With an origin that answered 500 for the manifest, publishing again made a version without its age limit. For the card, it lost its synopsis.
+With an origin that answered 500 for the manifest, publishing again went through, though the age limit was not known. The card, with its poster and synopsis, had the same code.
 
 ## Cause
 

@@ -28,7 +28,7 @@ Three things were taken from ffmpeg, since a check alone would have refused ordi
 
 | option | outcome |
 | --- | --- |
-| A patch for each container | What had been done three times. Not tried again |
+| A patch for each container | What had been done before. Not tried again |
 | Compare the title's pixels and samples with the source's | Not built. Both would be read by the same ffmpeg, with the same wrong times |
 | Judge sound by its packets' durations | Not enough: in MP4 a duration is the step to the next packet, so overlaps vanish. The survey decodes the sound |
 | `ashowinfo` in the converting run | Not used. It logs a line in several pieces, which could hide a decoder's complaint. Each sound gets a `framecrc` file |
@@ -41,7 +41,7 @@ Three things were taken from ffmpeg, since a check alone would have refused ordi
 
 Of 71 ordinary files, none is newly refused, and 67 give the same bytes as before, so their titles can still be mended. Three differ: two trims that were wrong, and ASS with a comment. One was refused before, too.
 
-30 s of 720p, three runs of each in turn on four cores of a busy machine: 92, 94 and 104 s of processor time before, and 99, 101 and 98 after. The file is read up to three more times, or five if its edit lists need our own trimming.
+30 s of 720p, three runs of each in turn on four cores of a busy machine: 92, 94 and 104 s of processor time before, and 99, 101 and 98 after. The file is read once more for holes, and once each for edit lists, subtitles and any sound in Opus or Vorbis. Our own trimming adds two.
 
 ## Wrong guesses
 

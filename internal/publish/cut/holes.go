@@ -23,34 +23,54 @@ var denseCodecs = []string{
 	"dvvideo", "mjpeg",
 }
 
-// checkNoHoles reads the picture's packets as they are, and refuses one that has a hole.
-func checkNoHoles(ctx context.Context, dir string, r recording) error {
-	if !slices.Contains(denseCodecs, r.picture.Codec) {
-		return nil
+// lenientSounds are the codecs whose decoders take zeros for silence. Their packets may be smaller than a hole.
+var lenientSounds = []string{"opus", "vorbis"}
+
+// checkNoHoles refuses a hole in any stream whose decoder may not.
+func checkNoHoles(ctx context.Context, dir string, r recording) (err error) {
+	for _, s := range r.timed() {
+		switch {
+		case err != nil:
+		case slices.Contains(denseCodecs, s.Codec):
+			err = searchPackets(ctx, dir, r, s, hasHole)
+		case slices.Contains(lenientSounds, s.Codec):
+			err = searchPackets(ctx, dir, r, s, endsAHole)
+		}
 	}
+	return err
+}
+
+// searchPackets reads a stream's packets as they are stored.
+func searchPackets(ctx context.Context, dir string, r recording, s stream, isHoled func(packet []byte) bool) error {
 	var found error
 	search := func(all io.Reader) {
 		var packet bytes.Buffer
-		for i, p := range r.airings[r.picture.Index].packets {
+		for i, p := range r.airings[s.Index].packets {
 			packet.Reset()
 			if _, err := io.CopyN(&packet, all, p.size); err != nil {
 				found = errReadingsDiffer
 				return
 			}
-			if hasHole(packet.Bytes()) && !isFlatAsZeros(packet.Bytes()) {
-				found = damage{fmt.Errorf("frame %d of its picture has a hole of zeros: is it only partly copied?", i+1)}
+			if isHoled(packet.Bytes()) {
+				found = damage{fmt.Errorf("frame %d of %s has a hole of zeros: is it only partly copied?", i+1, s)}
 				return
 			}
 		}
 	}
-	arguments := slices.Concat(words("-nostdin -nostats -progress pipe:2"), r.source(), words("-map 0:%d -c copy -copyinkf -f data pipe:1", r.picture.Index))
+	arguments := slices.Concat(words("-nostdin -nostats -progress pipe:2"), r.source(), words("-map 0:%d -c copy -copyinkf -f data pipe:1", s.Index))
 	err := job{program: "ffmpeg", arguments: arguments, bytes: search, overruns: r.overruns()}.run(ctx, dir)
 	return cmp.Or(err, found)
 }
 
 func hasHole(packet []byte) bool {
 	isHoled := func(unit []byte) bool { return bytes.Contains(bytes.TrimRight(unit, "\x00"), hole) }
-	return isHoled(packet) && slices.ContainsFunc(unitsOf(packet), isHoled)
+	return isHoled(packet) && slices.ContainsFunc(unitsOf(packet), isHoled) && !isFlatAsZeros(packet)
+}
+
+// endsAHole reports a packet of sound that begins as padded silence does, and then goes on.
+func endsAHole(packet []byte) bool {
+	const headBytes = 8
+	return bytes.HasPrefix(packet, hole[:headBytes]) && !isZeros(packet)
 }
 
 // isFlatAsZeros reports a JPEG that has tables of its own, in which zeros are the code for the end of a block of luma.

@@ -47,3 +47,16 @@ func TestPaddingAndFlatPicturesAreNoHoles(t *testing.T) {
 		require.NoError(t, err, name)
 	}
 }
+
+func TestAHoleInASoundIsRefused(t *testing.T) {
+	t.Parallel()
+	const film = "-f lavfi -i color=s=32x18:r=1:d=2 -f lavfi -i anoisesrc=d=2:seed=1,volume=0:enable='lt(t,0.5)' -ac 2 -b:a 256k -c:a "
+	for _, coding := range []string{"libopus -vbr off", "libvorbis -minrate 256k"} {
+		b := contentOf(t, made(t, film+coding+" a.mp4"))
+		_, err := lengthOf(t, "a.mp4", b, Options{})
+		require.NoError(t, err, "silence that is padded with zeros, in %s", coding)
+		clear(b[len(b)*2/3:][:4096]) // after the last frame of the picture
+		_, err = lengthOf(t, "a.mp4", b, Options{})
+		require.ErrorContains(t, err, "hole", coding)
+	}
+}
