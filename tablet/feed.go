@@ -120,9 +120,14 @@ func (f *feed) checkIndex(index int32) error {
 
 // play waits for a verified chunk, and counts it. One that can't be counted is not given.
 func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Part, error) {
+	return f.playFrom(ctx, index, p, f.view.standpoint())
+}
+
+// playFrom is play for a request that was made earlier.
+func (f *feed) playFrom(ctx context.Context, index int32, p pace, asked *standpoint) ([]byte, fetch.Part, error) {
 	b, part, err := f.take(ctx, index, p)
 	if err == nil && !p.counted {
-		err = f.countGiven(part)
+		err = f.countGiven(part, asked)
 	}
 	if err != nil {
 		return nil, part, err

@@ -3,6 +3,7 @@ package tablet
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path"
 	"path/filepath"
@@ -176,4 +177,26 @@ func TestThePageIsPaidForWhatItShowsOfALostView(t *testing.T) {
 	s.run(video + `.play()`)
 	s.WaitFor(fmt.Sprint(video, `.currentTime > `, first+2))
 	require.InDelta(t, pause(), counted(s.r)+counted(next), 0.5)
+}
+
+func TestAnAnswerThatOthersHaveOvertakenIsNoRewind(t *testing.T) {
+	w := newWorld(t)
+	r := w.holdingFilm(6)
+	var want float64
+	for _, meanwhile := range [][]int{{1, 2, 3, 4, 5}, {2, 3, 4, 5}} {
+		file := r.beginFilm()
+		require.True(t, r.give(r.limit(), file, 0))
+		view := r.names.find(path.Base(path.Dir(file)))
+		slow := newReply(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, file, nil), false)
+		_, _, err := slow.await(view.feeds[0], 0, false)
+		require.NoError(t, err)
+		for _, index := range meanwhile {
+			require.True(t, r.give(r.limit(), file, index))
+		}
+		_, _, err = slow.await(view.feeds[0], 1, false)
+		require.NoError(t, err)
+		require.True(t, r.give(r.limit(), file, 5))
+		want += 24
+		r.locked(func() { require.InDelta(t, want, r.reporter.total[experience.PlayedSeconds], 1e-6, meanwhile) })
+	}
 }

@@ -43,6 +43,8 @@ type reply struct {
 	// feed and index name the chunk that it is at, once there is one.
 	feed  *feed
 	index int32
+	// asked is the view's standpoint at its first chunk.
+	asked *standpoint
 	// body is nil for a file that is always the same: one of several chunks, or a chunk that can have no filler.
 	body *body
 	// fillers is how many of the body's are behind it, and zeros how many beats of HTTP's framing have followed them.
@@ -129,8 +131,11 @@ func (w *reply) serve(f *feed, index int32, stop func()) ([]byte, fetch.Part, er
 
 // play is the feed's, for the one rung that the body may have.
 func (w *reply) play(ctx context.Context, f *feed, index int32, p pace) ([]byte, fetch.Part, error) {
+	if w.asked == nil {
+		w.asked = f.view.standpoint()
+	}
 	if w.body == nil {
-		return f.play(ctx, index, p)
+		return f.playFrom(ctx, index, p, w.asked)
 	}
 	for {
 		b, part, err := w.body.take(ctx, p)
@@ -138,7 +143,7 @@ func (w *reply) play(ctx context.Context, f *feed, index int32, p pace) ([]byte,
 			continue
 		}
 		if err == nil && !p.counted {
-			err = f.countGiven(part)
+			err = f.countGiven(part, w.asked)
 		}
 		return b, part, err
 	}

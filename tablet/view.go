@@ -49,6 +49,8 @@ type View struct {
 	// verbatim marks a view whose playlists are not respelled.
 	verbatim bool
 	given    []given
+	// counted has the chunks of picture that a stock player has had, while the view has been in memory.
+	counted []viewing.Span
 	// bodies is nil unless the view is served as HLS.
 	bodies *bodies
 	// gap is nil unless a player that skips has been refused a chunk.

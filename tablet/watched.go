@@ -31,8 +31,22 @@ type given struct {
 	byteRate float64
 }
 
+// A standpoint is how far a view had come when its player made a request.
+type standpoint struct {
+	passage viewing.Passage
+	// counted is the length of the view's list of that name.
+	counted int
+}
+
+// standpoint is for a caller that doesn't hold the lock.
+func (v *View) standpoint() *standpoint {
+	v.tablet.mu.Lock()
+	defer v.tablet.mu.Unlock()
+	return &standpoint{*v.passage, len(v.counted)}
+}
+
 // countGiven takes in a chunk that the player is about to be given. The caller doesn't hold the lock.
-func (f *feed) countGiven(part fetch.Part) error {
+func (f *feed) countGiven(part fetch.Part, asked *standpoint) error {
 	v, r := f.view, f.rungs[part.Rung]
 	playing := r.Chunks[part.Index].Duration().Seconds()
 	if !v.edition.viewed[r.Track] {
@@ -45,7 +59,11 @@ func (f *feed) countGiven(part fetch.Part) error {
 	largest := r.largest.Chunks[min(int(part.Index), len(r.largest.Chunks)-1)]
 	chunk := given{viewing.Span{From: start.Seconds(), To: f.starts[part.Index+1].Seconds()}, r.number, float64(largest.Size) / playing}
 	if !v.reports {
-		return v.tablet.claimant.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 { return p.Give(chunk.Span) })
+		return v.tablet.claimant.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 {
+			fresh := p.Answer(chunk.Span, &asked.passage, v.counted[asked.counted:])
+			v.counted = append(v.counted, chunk.Span)
+			return fresh
+		})
 	}
 	v.tablet.mu.Lock()
 	defer v.tablet.mu.Unlock()

@@ -63,25 +63,45 @@ func (p *Passage) Hear(sound string) {
 
 // Give takes in a chunk of picture that the player is given, and returns the seconds that count now.
 func (p *Passage) Give(chunk Span) float64 {
-	furthest := chunk
-	for _, s := range p.Recent {
-		if s.To > furthest.To {
-			furthest = s
-		}
-	}
-	isBehind := func(s Span) bool { return s.To < furthest.From-min(slack, (furthest.To-furthest.From)/2) }
+	furthest := p.furthest(chunk)
+	isBehind := furthest.hasLeft
 	if isBehind(chunk) {
 		p.Recent = []Span{chunk}
 		held := p.stepBack(furthest.To)
 		return held + p.lessRepeated(chunk, chunk.To-chunk.From)
 	}
 	fresh := p.uncovered(chunk)
-	if fresh < min(slack, (chunk.To-chunk.From)/2) {
+	if fresh == 0 {
 		return 0
 	}
 	p.Recent = slices.DeleteFunc(append(slices.Clone(p.Recent), chunk), isBehind)
-	slices.SortFunc(p.Recent, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	slices.SortFunc(p.Recent, byStart)
 	return p.lessRepeated(chunk, fresh)
+}
+
+func byStart(a, b Span) int { return cmp.Compare(a.From, b.From) }
+
+func (p *Passage) furthest(chunk Span) Span {
+	for _, s := range p.Recent {
+		if s.To > chunk.To {
+			chunk = s
+		}
+	}
+	return chunk
+}
+
+// hasLeft reports another that ends before this begins, and doesn't touch it.
+func (s Span) hasLeft(other Span) bool { return other.To < s.From-min(slack, (s.To-s.From)/2) }
+
+// Answer is Give for a request that came when the passage was as before, with the chunks that have been given since.
+// One that those have overtaken is no step back, since the player has not asked to go back.
+func (p *Passage) Answer(chunk Span, before *Passage, since []Span) float64 {
+	if before.furthest(chunk).hasLeft(chunk) || !p.furthest(chunk).hasLeft(chunk) {
+		return p.Give(chunk)
+	}
+	counted := Passage{Recent: slices.Concat(before.Recent, since)}
+	slices.SortFunc(counted.Recent, byStart)
+	return counted.uncovered(chunk)
 }
 
 // stepBack gives what the step before it still held.
@@ -115,12 +135,18 @@ func (p *Passage) lessRepeated(chunk Span, fresh float64) float64 {
 	return held + beyond
 }
 
-func (p *Passage) uncovered(rest Span) (seconds float64) {
+// uncovered gives 0 for a mere difference in rounding.
+func (p *Passage) uncovered(chunk Span) (seconds float64) {
+	rest := chunk
 	for _, s := range p.Recent {
 		seconds += max(min(s.From, rest.To)-rest.From, 0)
 		rest.From = max(rest.From, s.To)
 	}
-	return seconds + max(rest.To-rest.From, 0)
+	seconds += max(rest.To-rest.From, 0)
+	if seconds < min(slack, (chunk.To-chunk.From)/2) {
+		return 0
+	}
+	return seconds
 }
 
 // MayReport reports whether a player may yet say what it has shown.
