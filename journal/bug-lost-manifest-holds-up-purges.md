@@ -15,6 +15,8 @@ A sweep deletes what no manifest names, and stops at one that it can't read.
 Each node has since come to save every version's tracks in `outlines/`, and a track's ID in the catalogue is its hash. A node deleted them when it found the manifest lost.
 It now keeps them, so the sweep knows the title's chunks, and views that have begun go on after a restart.
 
+At first the manifest was then checked only once, so an outline that was being loaded just then could keep the title out of the status. Such a load is now dropped, and each heal checks again: `TestAnOutlineThatComesBackHidesNoLostManifest`.
+
 ## What is still open
 
 If a node has lost those tracks too, no chunk can be freed safely. Titles share chunks by their hashes, and only the manifest says which are a title's. So for any stored chunk there is a lost manifest that

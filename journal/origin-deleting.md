@@ -23,6 +23,9 @@ A pack in a bucket has no table, and the catalogue has forgotten its manifest. O
 
 A pack whose manifest is lost too goes unread. No reader could find a chunk in it.
 
+The first form failed the whole sweep at any failed read, and an independent test showed that one unreadable object then stopped every purge. Now such objects stay only while a pack lacks its manifest,
+and so does that pack. A copy that is to stay and can't be read is rescued. `TestGarbageThatCannotBeReadHoldsUpOnlyThePacksThatItMayDescribe` shows the first.
+
 ## Every place that deletes or overwrites
 
 Paths are under internal/keep.

@@ -213,7 +213,9 @@ func (s *service) lookAtBucket(ctx context.Context, write bool) error {
 // reachedNote keeps a slow write from lowering the count.
 type reachedNote struct {
 	writing *semaphore.Weighted
-	changes int64
+	// changes is the last count that was written, and identity whose it was. A node may run on through a salvage.
+	changes  int64
+	identity string
 }
 
 // setReached writes the note. Unless it must, it doesn't if this node has written as high a count.
@@ -224,6 +226,9 @@ func (s *service) setReached(ctx context.Context, changes int64, must bool) erro
 		return err
 	}
 	defer last.writing.Release(1)
+	if last.identity != s.identity {
+		last.changes, last.identity = 0, s.identity
+	}
 	if !must && changes <= last.changes {
 		return nil
 	}

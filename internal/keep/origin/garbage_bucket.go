@@ -55,14 +55,14 @@ func (g *garbage) spareNamed(ctx context.Context) error {
 func (g *garbage) spareNeeded(ctx context.Context) error { return g.spare(ctx, g.spareUnpacked) }
 
 // readyPacks lets the packs among the garbage be deleted: from now on, it rescues from them what each root has nowhere else.
-func (g *garbage) readyPacks(ctx context.Context) (err error) {
+func (g *garbage) readyPacks(ctx context.Context) error {
 	packs, loose := g.split()
 	if len(packs) == 0 {
 		return nil
 	}
-	g.leaving, err = g.stores.packed.Leaving(ctx, packs, loose)
-	if err != nil {
-		return err
+	g.leaving = g.stores.packed.Leaving(ctx, packs, loose)
+	for _, name := range g.leaving.Unknown {
+		delete(g.names, name)
 	}
 	clear(g.seen)
 	return g.spareNamed(ctx)

@@ -89,11 +89,8 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (map[title.H
 	leavesOf := map[title.Hash][]title.Chunk{}
 	objects = nil
 	for _, root := range roots {
-		if lacking[root] {
-			continue
-		}
-		leaves, err := k.leaves(ctx, root)
-		if errors.Is(err, errPurged) {
+		leaves, err := k.leaves(ctx, root) // That also keeps an outline from hiding a lost manifest.
+		if lacking[root] || errors.Is(err, errPurged) {
 			continue
 		}
 		if err == nil && k.damageSeen {

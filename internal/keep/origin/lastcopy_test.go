@@ -288,3 +288,32 @@ func TestPackingGoesOnWhileANodeIsDown(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return len(bucket.Keys(packKeys)) > 1 }, origintest.Patience, packPause)
 }
+
+func TestGarbageThatCannotBeReadHoldsUpOnlyThePacksThatItMayDescribe(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := packing(t, 1)
+	c.StartAll()
+	clip, first, second := publish(c, "clip", 1), publishLong(c, "first", 2), publishLong(c, "second", 3)
+	awaitKeys(c, bucket, 3+len(clip), 2)
+	failReadsOf := func(object title.Hash) {
+		doors[0].Hook(func(r *http.Request) int {
+			return map[string]int{http.MethodGet + looseKeys + object.String(): http.StatusForbidden}[r.Method+keyIn(r)]
+		})
+	}
+	stray := title.NewObject([]byte("an unfinished upload"))
+	bucket.Set(looseKeys+stray.Hash.String(), stray.Data)
+	failReadsOf(stray.Hash)
+	purge(t, c, "first")
+	awaitKey(c, bucket, packKey(first), false)
+	awaitKey(c, bucket, looseKeys+stray.Hash.String(), false)
+
+	entry, err := c.Operator.Title(t.Context(), "second")
+	require.NoError(t, err)
+	failReadsOf(entry.Manifest)
+	purge(t, c, "second")
+	purge(t, c, "clip")
+	awaitKeys(c, bucket, 1, 1)
+	require.NotNil(t, bucket.Get(packKey(second)))
+	failReadsOf(stray.Hash)
+	awaitKeys(c, bucket, 0, 0)
+}

@@ -165,3 +165,25 @@ func TestARestartHidesNoLostChunk(t *testing.T) {
 		return nil
 	})
 }
+
+// A load of the outline that was under way may end just after the loss was found.
+func TestAnOutlineThatComesBackHidesNoLostManifest(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 1)
+	host := mountedHost(c, 0)
+	c.Configs[0].ScrubBytesPerSecond = 1e-3 // No scrub ends, and so none checks the manifest.
+	c.StartAll()
+	entry := c.Publish(origintest.Draft("film", 1, 3, 100))
+	c.AwaitHealed()
+	path := filepath.Join(c.Configs[0].Dir, origin.OutlinesName, entry.Manifest.String())
+	stopAndLoseManifest(t, c, "film")
+	outline, err := os.ReadFile(path)
+	require.NoError(t, err)
+	c.StartAll()
+	awaitLost(t, c, 1)
+	require.NoError(t, os.WriteFile(path, outline, 0o600))
+	require.Eventually(t, func() bool {
+		titles, _, err := host.Load().Catalogue(t.Context())
+		return err == nil && len(titles[0].Unreadable) > 0
+	}, origintest.Patience, packPause)
+}

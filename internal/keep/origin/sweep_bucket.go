@@ -40,6 +40,9 @@ func (c *bucketCustodian) sweep(ctx context.Context, request sweepRequest) error
 	if err != nil {
 		return err
 	}
+	if g.leaving != nil && g.leaving.Unread != nil {
+		return errors.Join(g.leaving.Unread, c.sweepInSteps(ctx, hold, g, 0, unended))
+	}
 	if uploads == 0 {
 		return c.sweepInSteps(ctx, hold, g, request.revision, unended)
 	}

@@ -60,12 +60,15 @@ func (c *Cache) Outline(ctx context.Context, manifest title.Hash) (*Outline, err
 	defer close(loaded)
 	defer c.loading.Delete(manifest)
 	o, err := decode(manifest, c.folder.load(ctx, manifest.String()))
-	if err != nil {
-		_, o, err = c.learn(ctx, manifest)
-		return o, err
+	if err == nil {
+		c.outlines.Store(manifest, o)
+		if _, wasLost := c.lost.Load(manifest); !wasLost { // It is asked last, since Forget may have come during the load.
+			return o, nil
+		}
+		c.outlines.CompareAndDelete(manifest, o)
 	}
-	c.outlines.Store(manifest, o)
-	return o, nil
+	_, o, err = c.learn(ctx, manifest)
+	return o, err
 }
 
 // Track gives a track that a manifest is known to have. An ID is a hash of its track, so a saved one can't be another.

@@ -3,6 +3,8 @@ package packed
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -16,43 +18,68 @@ import (
 // Leaving is some packs that no version names. One may have the last good copy of a chunk that a version shares, so
 // each version is given to Rescue before they are deleted.
 type Leaving struct {
-	store *Store
-	packs map[title.Hash]bool
+	store  *Store
+	adding sync.Mutex
+	packs  map[title.Hash]bool
 	// stems has the start of the hash of each of their chunks. Where two share one, a chunk is read that need not be.
 	stems map[uint64]bool
 	// Manifests are all that says what is in the packs, so they must be deleted last.
 	Manifests []title.Hash
+	// Unknown must stay for now: the packs whose manifests were not found, and the objects that Unread may have hidden those in.
+	Unknown []title.Hash
+	Unread  error
 }
 
 func stemOf(c title.Chunk) uint64 { return binary.BigEndian.Uint64(c.Hash[:]) }
 
 // Leaving finds what is in some packs, from the manifests among some loose objects. No reader could find a chunk in a pack
 // that has none.
-func (s *Store) Leaving(ctx context.Context, packs, loose []title.Hash) (*Leaving, error) {
+func (s *Store) Leaving(ctx context.Context, packs, loose []title.Hash) *Leaving {
 	l := &Leaving{store: s, packs: map[title.Hash]bool{}, stems: map[uint64]bool{}}
 	for _, name := range packs {
 		l.packs[name] = true
 	}
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(copiers)
-	for _, hash := range loose {
-		group.Go(func() error {
-			named, err := l.packsNamedBy(ctx, hash)
-			mu.Lock()
-			defer mu.Unlock()
-			l.add(hash, named)
-			return err
-		})
+	undescribed := maps.Clone(l.packs)
+	unread, failure := tryEach(loose, func(hash title.Hash) error {
+		named, err := l.packsNamedBy(ctx, hash)
+		l.add(hash, named, undescribed)
+		return err
+	})
+	if failure != nil && len(undescribed) > 0 {
+		l.Unknown, l.Unread = slices.AppendSeq(unread, maps.Keys(undescribed)), failure
 	}
-	return l, group.Wait()
+	return l
 }
 
-func (l *Leaving) add(manifest title.Hash, packs []s3.Pack) {
+// tryEach tries several objects at once. It gives those that failed, and the error of one.
+func tryEach(objects []title.Hash, try func(title.Hash) error) (failed []title.Hash, failure error) {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(copiers)
+	for _, hash := range objects {
+		group.Go(func() error {
+			err := try(hash)
+			if err == nil {
+				return nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			failed = append(failed, hash)
+			return fmt.Errorf("object %s: %w", hash, err)
+		})
+	}
+	failure = group.Wait()
+	return failed, failure
+}
+
+func (l *Leaving) add(manifest title.Hash, packs []s3.Pack, undescribed map[title.Hash]bool) {
+	l.adding.Lock()
+	defer l.adding.Unlock()
 	if len(packs) > 0 {
 		l.Manifests = append(l.Manifests, manifest)
 	}
 	for _, pack := range packs {
+		delete(undescribed, pack.Name)
 		for _, c := range pack.Chunks {
 			l.stems[stemOf(c)] = true
 		}
@@ -78,7 +105,7 @@ func (l *Leaving) packsNamedBy(ctx context.Context, object title.Hash) (packs []
 
 func (l *Leaving) mayHave(c title.Chunk) bool { return l.stems[stemOf(c)] }
 
-// Rescue reads the copy by which a track holds each chunk that the packs have. If that is not whole, it puts theirs
+// Rescue reads the copy by which a track holds each chunk that the packs have. If that is not read whole, it puts theirs
 // loose. It gives the chunks that the track needs loose.
 func (l *Leaving) Rescue(ctx context.Context, track []title.Chunk) (loose []title.Chunk, err error) {
 	if !slices.ContainsFunc(track, l.mayHave) {
@@ -86,37 +113,33 @@ func (l *Leaving) Rescue(ctx context.Context, track []title.Chunk) (loose []titl
 	}
 	own := s3.PacksOf(track)
 	if len(own) == 0 {
-		loose = slices.DeleteFunc(slices.Clone(track), func(c title.Chunk) bool { return !l.mayHave(c) })
+		loose = l.shared(track)
 	}
 	for _, pack := range own {
 		unpacked, err := l.store.Unpacked(ctx, pack, l.mayHave)
 		if err != nil {
-			return nil, err
+			unpacked = l.shared(pack.Chunks)
 		}
 		loose = append(loose, unpacked...)
 	}
-	lost, err := l.store.lostLoose(ctx, loose)
-	if err != nil {
-		return nil, err
-	}
-	return loose, l.copyOut(ctx, lost)
+	return loose, l.copyOut(ctx, l.store.lostLoose(ctx, loose))
 }
 
-// lostLoose reads some chunks' loose copies, and picks those that are not whole.
-func (s *Store) lostLoose(ctx context.Context, chunks []title.Chunk) (map[title.Hash]bool, error) {
-	if len(chunks) == 0 {
-		return nil, nil
-	}
-	_, err := blob.Check(ctx, s.bucket, title.Hashes(chunks))
-	if err != nil {
-		return nil, err
-	}
-	lacking, err := blob.Lacking(ctx, s.bucket, chunks)
+func (l *Leaving) shared(chunks []title.Chunk) []title.Chunk {
+	return slices.DeleteFunc(slices.Clone(chunks), func(c title.Chunk) bool { return !l.mayHave(c) })
+}
+
+// lostLoose picks the chunks whose loose copies it can't read whole.
+func (s *Store) lostLoose(ctx context.Context, chunks []title.Chunk) map[title.Hash]bool {
+	unread, _ := tryEach(title.Hashes(chunks), func(hash title.Hash) error { // Whatever the cause, they are put anew.
+		_, err := blob.ReadAll(s.bucket.Open(ctx, hash))
+		return err
+	})
 	lost := map[title.Hash]bool{}
-	for _, c := range lacking {
-		lost[c.Hash] = true
+	for _, hash := range unread {
+		lost[hash] = true
 	}
-	return lost, err
+	return lost
 }
 
 // copyOut puts loose those of some chunks that the packs have whole. It reads the manifests again, since a night's
