@@ -14,10 +14,12 @@ mpv opens the start of every variant. The tablet answered the unused one's reque
 
 A chunk is a step back only if it was behind when its request came. One that was overtaken since counts for what no other chunk has covered, and leaves the player's place alone.
 
+The first form still counted 28 s in one view of eight. A request had come while the same stretch was being saved, which was then neither in its passage nor among the chunks since.
+
 ## Cost
 
 16 bytes of memory for each chunk of a view.
 
 ## Test
 
-`TestAnAnswerThatOthersHaveOvertakenIsNoRewind` in tablet.
+`TestAnAnswerThatOthersHaveOvertakenIsNoRewind` and `TestARequestThatComesWhileItsChunkIsBeingCountedAddsNothing` in tablet.

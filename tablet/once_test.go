@@ -2,18 +2,21 @@ package tablet
 
 import (
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/browsertest"
+	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/model/experience"
 )
 
@@ -199,4 +202,23 @@ func TestAnAnswerThatOthersHaveOvertakenIsNoRewind(t *testing.T) {
 		want += 24
 		r.locked(func() { require.InDelta(t, want, r.reporter.total[experience.PlayedSeconds], 1e-6, meanwhile) })
 	}
+}
+
+func TestARequestThatComesWhileItsChunkIsBeingCountedAddsNothing(t *testing.T) {
+	w := newWorld(t)
+	r := w.holdingFilm(6)
+	file := r.beginFilm()
+	view, write := r.names.find(path.Base(path.Dir(file))), *r.disk.Load()
+	firstSave := sync.OnceValue(view.standpoint)
+	r.replaceWrite(func(name string, b []byte, mode fs.FileMode) error {
+		if strings.HasSuffix(name, meterSuffix) {
+			firstSave()
+		}
+		return write(name, b, mode)
+	})
+	for index := range 6 {
+		require.True(t, r.give(r.limit(), file, index))
+	}
+	require.NoError(t, view.feeds[0].countGiven(fetch.Part{}, firstSave()))
+	r.locked(func() { require.InDelta(t, 24, r.reporter.total[experience.PlayedSeconds], 1e-6) })
 }

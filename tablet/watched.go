@@ -34,7 +34,7 @@ type given struct {
 // A standpoint is how far a view had come when its player made a request.
 type standpoint struct {
 	passage viewing.Passage
-	// counted is the length of the view's list of that name.
+	// counted is how many of the view's counted chunks the passage surely has. One more may have been on its way to the spool.
 	counted int
 }
 
@@ -42,7 +42,7 @@ type standpoint struct {
 func (v *View) standpoint() *standpoint {
 	v.tablet.mu.Lock()
 	defer v.tablet.mu.Unlock()
-	return &standpoint{*v.passage, len(v.counted)}
+	return &standpoint{*v.passage, max(len(v.counted)-1, 0)}
 }
 
 // countGiven takes in a chunk that the player is about to be given. The caller doesn't hold the lock.

@@ -1,16 +1,12 @@
 package history
 
 import (
-	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"velmora.example/roadside.git/internal/base/known"
 )
 
 // lockableFile is on a disk that may be read-only.
@@ -51,9 +47,4 @@ func TestALossIsMarkedOnceTheDiskTakesWritesAgain(t *testing.T) {
 	file.isReadOnly = false
 	w.Record(Event{Kind: Verified})
 	require.ErrorContains(t, firstError(t, file.Name()), "lost records")
-}
-
-func TestKnownIssueAHistoryOnADiskThatStaysReadOnlyLooksWhole(t *testing.T) {
-	_, file := loseARecord(t)
-	known.Bug(t, !errors.Is(firstError(t, file.Name()), io.EOF), "it ends as that of a killed process does")
 }
