@@ -14,10 +14,12 @@ Check-ins were beyond the central cap, but the fetching of new keys, which they 
 
 Both use a client that only the tablet's own cap stops.
 
+The case then still failed. The check-in was the first call to meet the new keys, and the next came five minutes later. It now takes the keys, and asks again.
+
 ## Cost
 
 A capped tablet spends a few handshakes on each rotation.
 
 ## Test
 
-`TestACentralCapKeepsNoTabletFromTheOriginsKeys` in tablet, which failed with the capped client as the keys' source.
+`TestACentralCapKeepsNoTabletFromTheOriginsKeys` in tablet, which failed with the capped client as the keys' source, and `TestACheckInFollowsARotationThatItIsTheFirstToMeet`, which failed before.

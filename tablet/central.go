@@ -211,15 +211,15 @@ func (c *central) run() {
 	}
 }
 
-// originUnderOwnCap gives a new client over cellular, which the central cap does not stop.
-func (t *Tablet) originUnderOwnCap() *originapi.Client {
-	options := originapi.Options{Dial: t.allowance.underOwnCap(t.cfg.Cellular.Dial), WrapTransport: t.cfg.Cellular.Wrap, Cellular: true}
+// originUnderOwnCap gives a new client over cellular, which the central cap does not stop. Keys is as in originapi.Options.
+func (t *Tablet) originUnderOwnCap(keys *trust.Bundle) *originapi.Client {
+	options := originapi.Options{Dial: t.allowance.underOwnCap(t.cfg.Cellular.Dial), WrapTransport: t.cfg.Cellular.Wrap, Cellular: true, Keys: keys}
 	return originapi.New(t.cfg.Origins, t.cfg.Bundle, options)
 }
 
 // checkInOverCellular is not held to the central cap, so that a wrong one can be put right.
 func (c *central) checkInOverCellular(ctx context.Context) error {
-	origin := c.tablet.originUnderOwnCap()
+	origin := c.tablet.originUnderOwnCap(c.tablet.cfg.Bundle)
 	defer origin.Close()
 	ctx, cancel := context.WithTimeout(ctx, seconds(cellularReport))
 	defer cancel()

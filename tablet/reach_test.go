@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/model/device"
 )
 
@@ -45,4 +47,18 @@ func TestACentralCapKeepsNoTabletFromTheOriginsKeys(t *testing.T) {
 	require.ErrorIs(t, r.allowance.refusal(), ErrCellularCap)
 	err := r.keySource.Steps(r.limit(), func([]trust.Signed) error { return nil })
 	require.True(t, asked.Load(), "%v", err)
+}
+
+func TestACheckInFollowsARotationThatItIsTheFirstToMeet(t *testing.T) {
+	keys := newRotation(t)
+	for range 3 {
+		_, err := keys.folder.Advance()
+		require.NoError(t, err)
+	}
+	origin := origintest.New(t, 1)
+	origin.Authority, origin.Configs[0].Authority = keys.folder.Authority, keys.folder.Authority
+	origin.StartAll()
+	r := keys.w.rider(func(c *Config) { c.Origins, c.Bundle = origin.Addresses, keys.w.authority.Bundle.Public() })
+	err := r.central.checkInOverCellular(t.Context())
+	require.Equal(t, http.StatusNotFound, wire.Status(err), "an origin with no fleet has no such route, but did not answer: %v", err)
 }

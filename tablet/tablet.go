@@ -124,7 +124,7 @@ func New(cfg Config) (*Tablet, error) {
 		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
 		t.origin = originapi.New(cfg.Origins, cfg.Bundle, options)
 		t.origin.HTTP.Transport = dateReader{t.origin.HTTP.Transport, t}
-		t.keySource = t.originUnderOwnCap()
+		t.keySource = t.originUnderOwnCap(nil)
 		t.hangUp = func() {
 			t.origin.Close()
 			t.keySource.Close()
