@@ -3,10 +3,12 @@ package tablet
 import (
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,9 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/base/browsertest"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
@@ -123,4 +127,62 @@ func TestKnownIssueAChunkThatHangsOnTheDiskStopsTheTablet(t *testing.T) {
 	})
 	r.watch(0)
 	known.Bug(t, <-goesOn, "the tablet's lock is held while a chunk's file hangs")
+}
+
+// ExoPlayer judges the link by the time from an answer's header to its end.
+func TestKnownIssueASlowChunkLooksInstantUnderOkHttp(t *testing.T) {
+	const onTheLink = 2 * time.Second
+	w := newWorld(t)
+	w.ladder(1, 4)
+	w.tamper = func(_ http.ResponseWriter, r *http.Request) bool { return !pause.For(r.Context(), onTheLink) }
+	r := w.rider(withCellular(w))
+	variants := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "").follow(t)
+	first := w.call(http.MethodGet, variants[0], "").follow(t)[0]
+	request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, first, nil)
+	require.NoError(t, err)
+	request.Header.Set("User-Agent", "okhttp/4.12.0")
+	asked := time.Now()
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	untilHeader := time.Since(asked)
+	_, err = io.Copy(io.Discard, response.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	seen := time.Since(asked) - untilHeader
+	known.Bug(t, seen > untilHeader, "a chunk that took %v seemed to take %v", time.Since(asked), seen)
+}
+
+func TestKnownIssueThePageWaitsForAKeyThatIsNotComing(t *testing.T) {
+	s := takeSeat(t)
+	// This is what a browser does at a fragment whose key it lacks.
+	s.run(video + `.playbackRate = 0; for (const type of ["waitingforkey", "waiting"]) ` + video + `.dispatchEvent(new Event(type))`)
+	s.WaitFor(`/connection|can't be played/i.test(notice.textContent)`)
+	said := browsertest.Eval[string](s.Browser, `notice.textContent.trim()`)
+	known.Bug(t, strings.Contains(said, "can't be played"), "the page says %.24q", said)
+}
+
+func TestKnownIssueABodyThatIsCutAfterItsBeatsEndsInZeros(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{lacks: func(*title.Track, int32) bool { return true }}))
+	r.chunkTimeout, r.ffmpegTimeout = 200*time.Millisecond, 2*time.Second
+	listener, err := portkeep.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: r.Handler()}}
+	server.Start()
+	defer server.Close()
+	first := w.call(http.MethodGet, "http://"+listener.Addr().String()+"/titles/film/published.m3u8", "").follow(t)[0]
+	request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, first, nil)
+	require.NoError(t, err)
+	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.SetDeadline(time.Now().Add(longEnough)))
+	require.NoError(t, request.Write(conn))
+	raw, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	_, body, _ := strings.Cut(string(raw), "\r\n\r\n")
+	known.Bug(t, body == "" || strings.Trim(body, "0") != "", "the body is %q, which a lenient client takes for a whole, empty one", body)
 }

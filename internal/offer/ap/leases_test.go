@@ -28,10 +28,12 @@ type leasedStreet struct {
 	manifest, card title.Object
 	// revocations come with each grant, and not by the stream.
 	revocations atomic.Pointer[trust.RevocationList]
+	term        time.Duration
+	embargoed   atomic.Bool
 }
 
 func newLeasedStreet(o *testOrigin, holders ...int) *leasedStreet {
-	s := &leasedStreet{street: newStreet(o, 2, 1000, holders...), card: title.NewObject(title.Card{Synopsis: "A film"}.Encode())}
+	s := &leasedStreet{term: time.Second, street: newStreet(o, 2, 1000, holders...), card: title.NewObject(title.Card{Synopsis: "A film"}.Encode())}
 	m := s.film.manifest
 	m.Tracks = append(m.Tracks, title.Track{Playlist: title.CardTrack, Chunks: []title.Chunk{{Hash: s.card.Hash, Size: int32(len(s.card.Data)), Micros: 1e6}}})
 	m.SetVersion(1)
@@ -46,12 +48,12 @@ func newLeasedStreet(o *testOrigin, holders ...int) *leasedStreet {
 
 func (s *leasedStreet) Grant(_ context.Context, ask originapi.LeaseAsk) (grant originapi.Grant, err error) {
 	source := lease.NewSource([]lease.Row{
-		{Entry: lease.Entry{Name: "a", Version: 1, Manifest: s.manifest.Hash, Tracks: []chunk.TrackID{s.film.id}}, Live: true},
+		{Entry: lease.Entry{Name: "a", Version: 1, Manifest: s.manifest.Hash, Tracks: []chunk.TrackID{s.film.id}}, Live: !s.embargoed.Load()},
 		{Entry: lease.Entry{Name: "other", Version: 1, Tracks: []chunk.TrackID{s.film.id + 1}}, Live: true},
 	}, 1, 1, time.Now())
 	grant.Revocations = s.revocations.Load()
 	grant.Changes, _ = wire.CBOR.Marshal(source.Whole())
-	grant.Lease, err = originapi.SignLease(s.authority, lease.Lease{Nonce: ask.Nonce, Term: time.Second, Mark: source.MarkAt(time.Now())}, nil)
+	grant.Lease, err = originapi.SignLease(s.authority, lease.Lease{Nonce: ask.Nonce, Term: s.term, Mark: source.MarkAt(time.Now())}, nil)
 	return grant, err
 }
 

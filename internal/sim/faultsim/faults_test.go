@@ -159,9 +159,11 @@ func (w *world) retire() {
 // restore takes a backup now, and later stops every origin node and goes back to it.
 func (w *world) restore() {
 	backup := w.registry.state
-	w.after(w.outage(), func() {
-		w.crashOrigins()
-		r := &w.registry
-		r.state, r.revision, r.era, r.leader, r.term, r.leaseUntil = backup, r.revision+1, r.era+1, nil, r.term+1, 0
-	})
+	w.after(w.outage(), func() { w.restoreTo(backup) })
+}
+
+func (w *world) restoreTo(backup []byte) {
+	w.crashOrigins()
+	r := &w.registry
+	r.state, r.revision, r.era, r.leader, r.term, r.leaseUntil = backup, r.revision+1, r.era+1, nil, r.term+1, 0
 }

@@ -2,7 +2,6 @@ package faultsim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +15,7 @@ func (w *world) uncopied() (none, all int) {
 	for _, e := range w.active().Table.Entries() {
 		for index := range e.Count() {
 			id := chunk.ID{Track: e.Track, Index: index}
-			if !slices.ContainsFunc(w.aps, func(a *accessPoint) bool { return a.holder.Offers(id) }) {
+			if !w.isOffered(id) {
 				none++
 			}
 			all++
