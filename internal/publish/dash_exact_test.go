@@ -161,3 +161,12 @@ func TestTheStreamsInAFolderOfDASHAreNoTitles(t *testing.T) {
 	_, _, err := Items(dir)
 	require.ErrorContains(t, err, "film.mpd")
 }
+
+func TestDASHWhoseSoundIsLongerOrBeginsLateIsCut(t *testing.T) {
+	t.Parallel()
+	for _, sound := range []string{"-f lavfi -i sine=d=15 ", "-itsoffset 6 -f lavfi -i sine=d=2 "} {
+		m, err := publishDASH(t, packaged(t, "-f lavfi -i testsrc2=s=96x54:r=10:d=8 "+sound+asDASH+"film.mpd"), cut.Options{})
+		require.NoError(t, err, sound)
+		require.Greater(t, secondsOf(&Package{Manifest: m}), 7.9)
+	}
+}

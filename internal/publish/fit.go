@@ -143,7 +143,7 @@ func (n *inspection) checkRenditions(top *hls.Playlist) error {
 		case hls.Variant, hls.Video:
 			err = n.checkSameFilm(n.byPath[r.Path], model, variantSlack)
 		case hls.Audio:
-			err = n.checkSameFilm(n.byPath[r.Path], model, soundSlack)
+			err = n.checkSoundFits(n.byPath[r.Path], model)
 		}
 		if err != nil {
 			return err
@@ -178,6 +178,14 @@ func (n *inspection) checkRole(top *hls.Playlist, r hls.Rendition) error {
 }
 
 // checkSameFilm holds a rendition's length, start and end to those of the model, however long the film is.
+func (n *inspection) checkSoundFits(sound, model *hls.Playlist) error {
+	err := n.checkSameFilm(sound, model, soundSlack)
+	if err != nil {
+		return unplayable{err}
+	}
+	return nil
+}
+
 func (n *inspection) checkSameFilm(p, model *hls.Playlist, slack float64) error {
 	length, modelLength := playingTime(p, n.facts[p]), playingTime(model, n.facts[model])
 	if math.Abs(length-modelLength) > slack {

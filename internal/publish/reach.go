@@ -19,7 +19,8 @@ type limit struct {
 	announced bool
 }
 
-// unplayable is the fault of a whole package whose codecs no browser plays.
+// unplayable is the fault of a package whose streams are each whole, and that no browser plays: for its codecs, or
+// since its sound and picture begin or end far apart.
 type unplayable struct{ error }
 
 func narrower(a, b limit) limit {

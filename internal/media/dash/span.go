@@ -60,9 +60,10 @@ func (s *stream) checkSpan(files Files, film float64) error {
 	if err != nil {
 		return err
 	}
-	held, slack := span{first.from, last.until}, pictureSlack
+	held := span{first.from, last.until}
+	end, slack := min(held.seconds(), s.seconds()), pictureSlack
 	if s.IsSound() {
-		slack = soundSlack
+		end, slack = s.delay(held)+end, soundSlack
 	}
 	if s.isNumbered() && held.seconds() < film-clockSlack {
 		unlisted := s.locate(s.fill(s.Template.Media, len(s.segments), 0), "")
@@ -70,10 +71,19 @@ func (s *stream) checkSpan(files Files, film float64) error {
 			return Unlisted(unlisted.Path)
 		}
 	}
-	if min(held.seconds(), s.seconds()) < film-slack {
-		return fmt.Errorf("it ends after %.1f s of the film's %.1f: %w", min(held.seconds(), s.seconds()), film, ErrEndsEarly)
+	if end < film-slack {
+		return fmt.Errorf("it ends after %.1f s of the film's %.1f: %w", end, film, ErrEndsEarly)
 	}
 	return s.checkNotClipped(held, film)
+}
+
+// delay gives how long after the film a stream begins. If an edit list delays it, only its timeline shows that.
+func (s *stream) delay(held span) float64 {
+	begins, listed := held.from, s.addressing()
+	if len(listed.Timeline) > 0 {
+		begins = number(listed.Timeline[0].Time) / listed.scale()
+	}
+	return max(begins-s.offset(), 0)
 }
 
 // Unlisted is the fault of a numbered segment that lies in the folder, after the last that its template counts.

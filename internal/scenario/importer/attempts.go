@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -8,6 +9,9 @@ import (
 )
 
 var failureStems = []string{"fail", "reject", "denied", "refused"}
+
+// noFailure matches, in a heading's key, what has such a stem and is no failure.
+var noFailure = regexp.MustCompile(`(not?|without)(fail|reject|denied|refused)|fail(ed)?over`)
 
 func hasStem(key string, stems []string) bool {
 	return slices.ContainsFunc(stems, func(stem string) bool { return strings.Contains(key, stem) })
@@ -21,6 +25,7 @@ func (j *job) failures(words *labels, rows int) []bool {
 		for i, word := range column {
 			if _, seen := known[word]; !seen {
 				key := table.HeadingKey(j.aps.withoutNames(word))
+				key = noFailure.ReplaceAllString(key, "")
 				known[word] = hasStem(key, failureStems) && !hasStem(key, leavingStems)
 			}
 			failed[i] = failed[i] || known[word]

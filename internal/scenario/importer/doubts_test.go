@@ -40,6 +40,8 @@ func TestAnUnlistedNameThatSoundsLikeAnEventIsRefusedUntilItIsGiven(t *testing.T
 	}
 	for text, want := range map[string]event{
 		"Roam to West End": joining, "Connection to Quay lost": leaving, "Disconnected from Lost Lane": leaving,
+		"Connection to AP lost": leaving, "Connection to access point lost": leaving, "Connection with client timed out": leaving,
+		"Association with station ended": leaving, "Inactivity Timeout: association removed": leaving,
 		"connection to ap12 lost": leaving, "Client Left: connected for 5 s": leaving, "Stop: connection closed": leaving,
 		"Connection state changed to Disconnected": leaving, "Association with Bus Stop failed": otherEvent,
 	} {

@@ -20,7 +20,7 @@ var namePlaces = []struct {
 	// Capitalised ones, after a preposition or a word such as "Joined".
 	{regexp.MustCompile(`(?i:\b(?:to|at|from|via|on|with) (?:AP )?|\b(?:joined|connected|associated|roamed)[ :(\[-]+)["']?` + capitalised), isEventWord},
 	// Any that say what was joined.
-	{regexp.MustCompile(`(?i)\b(?:(?:re)?(?:assoc|connect|join|roam)\w* (?:to|at|from|with)|joined) (?:AP )?["']?(\pL[\pL\pN -]*)`), beginsWithAWholeName.MatchString},
+	{regexp.MustCompile(`(?i)\b(?:(?:re)?(?:assoc|connect|join|roam)\w* (?:to|at|from|with)|joined) (?:AP ["']|["'])?(\pL[\pL\pN -]*)`), hidesNoName},
 	// Those that head the cell.
 	{regexp.MustCompile(`^\[?` + capitalised + `[\]:]`), headsAnEvent},
 }
@@ -28,8 +28,14 @@ var namePlaces = []struct {
 var (
 	// beginsWithAWholeName matches what withoutNames has left, or a label such as ap12.
 	beginsWithAWholeName = regexp.MustCompile(`^(it\b|\S*\d)`)
-	eventSubject         = regexp.MustCompile(`(?i)\b(client|station|sta|user|device|session)\b|assoc|connect|auth|roam|join|login`)
+	eventSubject         = regexp.MustCompile(`(?i)\b(client|station|sta|user|device|session|timeout)\b|assoc|connect|auth|roam|join|login`)
+	// nounAndVerb matches the likes of "access point lost".
+	nounAndVerb = regexp.MustCompile(`(?i)^(the )?(AP|access point|client|station|sta|device|network) (\pL+|timed out) *$`)
 )
+
+func hidesNoName(words string) bool {
+	return beginsWithAWholeName.MatchString(words) || nounAndVerb.MatchString(words)
+}
 
 func headsAnEvent(words string) bool { return isEventWord(words) || eventSubject.MatchString(words) }
 
