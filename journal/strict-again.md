@@ -1,7 +1,7 @@
 # Making eased tests strict again
 
 Several tests had been eased, each to get past a failure on a stalling machine. An independent reading listed them, and found that one easing hid a bug: a tablet's saves in series before its first chunk.
-A model put them back, and [another](#a-second-reading) read the result.
+A model put them back, and [another](second-reading-of-tests.md) read the result.
 
 | test | now |
 | --- | --- |

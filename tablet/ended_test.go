@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/model/viewing"
 )
 
@@ -82,13 +81,6 @@ func TestTheFirstReportOfAnEndedViewCountsOnATabletThatHasForgottenOthers(t *tes
 	w.film(2, 4)
 	r := w.rider(withSpool(t.TempDir()), withCellular(w))
 	require.InDelta(t, 30, r.reportAfterEnds(rememberedEnds+1, 0), 1e-6)
-}
-
-func TestKnownIssueAReportAfterAThousandLaterViewsIsLost(t *testing.T) {
-	w := newWorld(t)
-	w.film(2, 4)
-	counted := w.rider(withSpool(t.TempDir()), withCellular(w)).reportAfterEnds(0, rememberedEnds+1)
-	known.Bug(t, counted == 30, "%g of 30 s are counted", counted)
 }
 
 // reportAfterEnds ends a view between so many others, and gives what counts of its first report, of 30 s.

@@ -186,3 +186,10 @@ func TestKnownIssueABodyThatIsCutAfterItsBeatsEndsInZeros(t *testing.T) {
 	_, body, _ := strings.Cut(string(raw), "\r\n\r\n")
 	known.Bug(t, body == "" || strings.Trim(body, "0") != "", "the body is %q, which a lenient client takes for a whole, empty one", body)
 }
+
+func TestKnownIssueAReportAfterAThousandLaterViewsIsLost(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	counted := w.rider(withSpool(t.TempDir()), withCellular(w)).reportAfterEnds(0, rememberedEnds+1)
+	known.Bug(t, counted == 30, "%g of 30 s are counted", counted)
+}
