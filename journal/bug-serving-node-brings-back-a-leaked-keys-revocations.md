@@ -12,12 +12,12 @@ A node checks its saved list with retired keys too, since it is its own disk. It
 
 ## Fix
 
-It hands on only a list that an accepted key has signed, as devices do. The saved list still holds at that node until it has caught up.
+A serving node hands on only a list that an accepted key has signed, as devices do. The saved list still holds at that node until it has caught up.
 
 ## Cost
 
-If keys are retired between a node's last run and a restore, its folder no longer brings back true revocations either. The manual already asks for those to be repeated.
+If keys are retired between a serving node's last run and a restore, its folder no longer brings back true revocations either. The manual already asks for those to be repeated.
 
 ## Test
 
-`TestANodesOldFolderBringsBackNoRevocationOfALeakedKey` in internal/keep/origin, which failed before.
+`TestAServingNodesOldFolderBringsBackNoRevocationOfALeakedKey` in internal/keep/origin, which failed before.

@@ -68,8 +68,10 @@ func readRevocations(path string, bundle *trust.Bundle) (*trust.RevocationList, 
 // It returns once the catalogue's revocations are complete, or ctx has ended.
 func (s *service) reinstateSaved(ctx context.Context) error {
 	list, unreadable := s.readRevocations()
-	// What a retired key signed may be a thief's, and is left behind, as devices leave it.
-	isTrusted := unreadable == nil && s.config.Authority.Bundle.CheckSeal(list) == nil
+	// What a retired key signed may be a thief's, so a node that only serves leaves it behind, as devices do.
+	// A voter's folder is new after a restore, and has such a list only by the operator's choice.
+	votes := s.config.ServeOnly == ""
+	isTrusted := unreadable == nil && (votes || s.config.Authority.Bundle.CheckSeal(list) == nil)
 	for isTrusted && s.catalogue.Inherit(ctx, s.config.Authority, list) != nil {
 		if !pause.For(ctx, settleWait) {
 			return ctx.Err()
