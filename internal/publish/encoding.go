@@ -157,13 +157,30 @@ func (a attempt) sendFresh(ctx context.Context, e *encoding, dir string) (Result
 		return Result{}, sourceError{err}
 	}
 	isRecut := a.entry.Source == e.source && a.current != nil
-	if isRecut && !a.NewVersion && !slices.EqualFunc(a.current.Film(), pkg.Manifest.Tracks, sameChunks) {
-		return Result{}, sourceError{errCutDiffers}
+	if isRecut && !a.NewVersion {
+		pkg = pkg.mending(*a.current)
 	}
 	return a.send(ctx, pkg, e.source)
 }
 
-func sameChunks(a, b title.Track) bool { return slices.Equal(a.Chunks, b.Chunks) }
+// mending gives a title as it was published, with p as the source of the chunks that the origin lacks. The others may differ.
+func (p *Package) mending(published title.Manifest) *Package {
+	places := map[title.Hash]place{}
+	for track, t := range p.Manifest.Tracks {
+		for index, c := range t.Chunks {
+			places[c.Hash] = place{c, track, index}
+		}
+	}
+	published.Tracks = slices.Clone(published.Tracks)
+	read := func(track, index int, into []byte) error {
+		at, found := places[published.Tracks[track].Chunks[index].Hash]
+		if !found {
+			return errCutDiffers
+		}
+		return p.read(at.track, at.index, into)
+	}
+	return &Package{Manifest: &published, Warnings: p.Warnings, files: p.files, read: read}
+}
 
 // keptOrMade reads what an earlier run has left in the folder. If that is missing or damaged, it encodes afresh.
 func (e *encoding) keptOrMade(ctx context.Context, dir string) (*Package, error) {

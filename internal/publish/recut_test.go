@@ -1,12 +1,15 @@
 package publish
 
 import (
+	"bytes"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
 )
 
@@ -42,4 +45,30 @@ func TestAnotherWordOnPausesCutsAVideoAgain(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, i+1, result.Version)
 	}
+}
+
+func TestATitleIsMendedThoughItsSubtitlesNowComeOutOtherwise(t *testing.T) {
+	origin := newOrigin()
+	text := filepath.Join(files{"a.srt": "1\n00:00:00,500 --> 00:00:01,000\nWords\n"}.write(t), "a.srt")
+	dir := packaged(t, "-i "+text+" "+testPicture+testCoding+"-t 2 film.mkv").write(t)
+	p, item := Publisher{Origin: origin, Work: t.TempDir()}, Item{Name: "film", Source: filepath.Join(dir, "film.mkv")}
+	first, err := p.Publish(t.Context(), item)
+	require.NoError(t, err)
+
+	// Later cues stand for another release's reading of them.
+	script := "#!/bin/bash\nPATH=${PATH#*:}\n[[ $* == *'-c:s ass'* ]] && set -- -itsoffset 0.1 \"$@\"\nexec ffmpeg \"$@\"\n"
+	wrapper := files{"ffmpeg": script}.write(t)
+	require.NoError(t, os.Chmod(filepath.Join(wrapper, "ffmpeg"), 0o700))
+	t.Setenv("PATH", wrapper+":"+os.Getenv("PATH"))
+	whole := maps.Clone(origin.chunks)
+	maps.DeleteFunc(origin.chunks, func(_ title.Hash, b []byte) bool { return !bytes.HasPrefix(b, []byte("WEBVTT")) })
+	mended, err := p.Publish(t.Context(), item)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, mended.Version)
+	require.Equal(t, first.Manifest, mended.Manifest)
+	require.Equal(t, whole, origin.chunks)
+
+	clear(origin.chunks)
+	_, err = p.Publish(t.Context(), item)
+	require.ErrorIs(t, err, errCutDiffers, "the subtitles themselves are lost")
 }

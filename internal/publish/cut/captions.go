@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -21,22 +22,28 @@ func (r recording) carryCaptions() []string {
 // readCaptions gives subtitles for each channel of captions that has words, or refuses the file if any would be lost.
 func readCaptions(ctx context.Context, dir string, r recording, t timeline) (texts []text, err error) {
 	const name = "captions"
-	input := words("-copyts -f lavfi -i movie=%s[out0+subcc]", captionsFile)
-	if err := ffmpeg(func(int64) {}, input, dump("-map 0:s -c copy", name)).run(ctx, dir); err != nil {
+	input := words("-copyts -i %s", captionsFile)
+	if err := ffmpeg(func(int64) {}, input, dump("-map 0:v -c copy", name)).run(ctx, dir); err != nil {
 		return nil, err
 	}
 	packets, err := readDump(dir, name)
 	if err != nil {
 		return nil, err
 	}
-	var decoder caption.Decoder
 	var carried int
-	for _, p := range packets {
-		decoder.Read(p.shown-t.start, p.bytes)
-		carried += len(p.bytes)
+	for i, p := range packets {
+		packets[i].bytes = captionsIn(p.bytes)
+		carried += len(packets[i].bytes)
 	}
 	if carried < t.captionBytes {
 		return nil, r.leaveOutCaptions("closed captions")
+	}
+	if t.ragged {
+		dropSkippedCaptions(packets)
+	}
+	var decoder caption.Decoder
+	for _, p := range packets {
+		decoder.Read(p.shown-t.start, p.bytes)
 	}
 	for _, channel := range decoder.Finish(t.seconds()) {
 		var captions text
@@ -50,6 +57,35 @@ func readCaptions(ctx context.Context, dir string, r recording, t timeline) (tex
 		return texts, r.leaveOutCaptions("CEA-708 captions")
 	}
 	return texts, nil
+}
+
+// captionsIn gives the captions in a frame of x264's, which has them in a unit of their own. It goes by the unit's
+// size: their count has only five bits, and a decoder may give one frame the captions of many.
+func captionsIn(frame []byte) []byte {
+	const userData, label, countBytes, tailBytes = "\x06\x04", "GA94\x03", 2, 2
+	for unit := range bytes.SplitSeq(frame, []byte{0, 0, 1}) {
+		unit = bytes.ReplaceAll(bytes.TrimRight(unit, "\x00"), []byte{0, 0, 3}, []byte{0, 0})
+		_, body, _ := bytes.Cut(unit, []byte(label))
+		if bytes.HasPrefix(unit, []byte(userData)) && len(body) > countBytes+tailBytes {
+			return body[countBytes : len(body)-tailBytes]
+		}
+	}
+	return nil
+}
+
+// dropSkippedCaptions leaves the first frames of a ragged start no more captions than any later one has. The MPEG-2
+// decoder puts those of the frames that it skips before a frame's own, as they are stored, which jumbles their letters.
+func dropSkippedCaptions(frames []listedPacket) {
+	edge := min(edgeFrames, len(frames))
+	var most int
+	for _, f := range frames[edge:] {
+		most = max(most, len(f.bytes))
+	}
+	for i, f := range frames[:edge] {
+		if most > 0 && len(f.bytes) > most {
+			frames[i].bytes = f.bytes[len(f.bytes)-most:]
+		}
+	}
 }
 
 func (r recording) leaveOutCaptions(kind string) error {

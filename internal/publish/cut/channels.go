@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -65,6 +66,24 @@ func labelledSound(tracks []stream) (sound splitSound, hasParts bool) {
 	return sound, hasParts
 }
 
+// doubtfulCentre finds a mono track that may as well be a sound of its own, such as a commentary: one at either end of
+// a sound that has no LFE. It gives -1 if there is none.
+func (s splitSound) doubtfulCentre() int {
+	at := slices.IndexFunc(s.tracks, func(track stream) bool { return track.Layout == "mono" })
+	isWithin := at > 0 && at < len(s.tracks)-1
+	if isWithin || s.layout() == nil || slices.Contains(s.layout(), "LFE") {
+		return -1
+	}
+	return at
+}
+
+// isNamedApart reports whether the other tracks all have one name, and this one has another.
+func (s stream) isNamedApart(others []stream) bool {
+	name := func(s stream) string { return cmp.Or(s.Tags.Title, s.Tags.Name, s.Tags.Handler) }
+	differs := func(s stream) bool { return name(s) != name(others[0]) }
+	return differs(s) && !slices.ContainsFunc(others, differs)
+}
+
 // layout gives its speakers in ffmpeg's order, or nil if they make no sound that can be mixed down.
 func (s splitSound) layout() []string {
 	own := slices.Concat(s.speakers...)
@@ -81,6 +100,12 @@ func (r *recording) findSplitSounds() (loose []stream) {
 	var unlabelled []stream
 	for rest := r.sounds; len(rest) > 0; {
 		sound, hasParts := labelledSound(rest)
+		if at := sound.doubtfulCentre(); hasParts && at >= 0 {
+			if !rest[at].isNamedApart(without(sound.tracks, rest[at:at+1])) {
+				loose = append(loose, rest[at])
+			}
+			sound, hasParts = labelledSound(rest[:max(1, at)])
+		}
 		switch {
 		case !hasParts:
 			sound.tracks, unlabelled = rest[:1], append(unlabelled, rest[0])
@@ -91,7 +116,7 @@ func (r *recording) findSplitSounds() (loose []stream) {
 		}
 		rest = rest[len(sound.tracks):]
 	}
-	loose = append(loose, r.pairUnlabelled(unlabelled)...)
+	loose = append(loose, r.pairUnlabelled(without(unlabelled, loose))...)
 	r.sounds = without(r.sounds, loose)
 	return loose
 }

@@ -10,6 +10,7 @@ func TestTracksThatAreChannelsBecomeOneSoundOrAreRefused(t *testing.T) {
 	t.Parallel()
 	const film = "-f lavfi -i color=s=96x64:d=0.4 -f lavfi -i sine=r=48000:d=0.4 -map 0 -c:a pcm_s16le "
 	const split, two = "-filter_complex [1]pan=5.1|FC=c0,channelsplit=5.1", "-map 1 -map 1 "
+	const pair = "-filter_complex [1]pan=stereo|FL=c0,channelsplit=stereo[l][r] "
 	for _, c := range []struct {
 		arguments string
 		sounds    int
@@ -18,6 +19,10 @@ func TestTracksThatAreChannelsBecomeOneSoundOrAreRefused(t *testing.T) {
 		{split + ";[1]pan=stereo|FL=c0,channelsplit=stereo a.mov", 2, false},
 		{split + ";[1]pan=stereo|FL=c0 a.mov", 2, false},
 		{two + "-metadata:s:1 language=eng -metadata:s:2 language=fra a.mov", 2, false},
+		{pair + "-map [l] -map [r] -map 1 -metadata:s:a:2 handler_name=Commentary a.mov", 2, false},
+		{pair + "-map 1 -map [l] -map [r] -metadata:s:a:0 handler_name=Commentary a.mov", 2, false},
+		{pair + "-map [l] -map [r] -map 1 a.mov", 1, true},
+		{pair + "-map [l] -map 1 -map [r] a.mov", 1, false},
 		{two + "-c:a aac a.mp4", 2, false},
 		{two + two + two + "-c:a flac a.mkv", 1, true},
 		{two + "a.mov", 1, true},

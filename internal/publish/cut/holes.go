@@ -64,34 +64,20 @@ func searchPackets(ctx context.Context, dir string, r recording, s stream, isHol
 
 func hasHole(packet []byte) bool {
 	isHoled := func(unit []byte) bool { return bytes.Contains(bytes.TrimRight(unit, "\x00"), hole) }
-	return isHoled(packet) && slices.ContainsFunc(unitsOf(packet), isHoled) && !isFlatAsZeros(packet)
+	if !isHoled(packet) {
+		return false
+	}
+	if segments := jpegSegments(packet); segments != nil {
+		hasHoledScan := slices.ContainsFunc(segments, func(s jpegSegment) bool { return isHoled(s.coded) })
+		return hasHoledScan && !slices.ContainsFunc(segments, jpegSegment.makesFlatZeros)
+	}
+	return slices.ContainsFunc(unitsOf(packet), isHoled)
 }
 
 // endsAHole reports a packet of sound that begins as padded silence does, and then goes on.
 func endsAHole(packet []byte) bool {
 	const headBytes = 8
 	return bytes.HasPrefix(packet, hole[:headBytes]) && !isZeros(packet)
-}
-
-// isFlatAsZeros reports a JPEG that has tables of its own, in which zeros are the code for the end of a block of luma.
-func isFlatAsZeros(packet []byte) bool {
-	const start, tables, scan, lumaAC, symbolsAt = "\xff\xd8", 0xc4, 0xda, 0x10, 17
-	rest, isJPEG := bytes.CutPrefix(packet, []byte(start))
-	for isJPEG && len(rest) > 4 && rest[1] != scan {
-		end := min(len(rest), max(4, 2+int(number(rest[2:4]))))
-		for table := rest[4:end]; rest[1] == tables && len(table) > symbolsAt; {
-			if table[0] == lumaAC {
-				return table[symbolsAt] == 0
-			}
-			size := symbolsAt
-			for _, count := range table[1:symbolsAt] {
-				size += int(count)
-			}
-			table = table[min(size, len(table)):]
-		}
-		rest = rest[end:]
-	}
-	return false
 }
 
 // unitsOf splits a packet by the length before each unit if those add up, and otherwise at its start codes.

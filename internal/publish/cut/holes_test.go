@@ -2,8 +2,10 @@ package cut
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -59,4 +61,21 @@ func TestAHoleInASoundIsRefused(t *testing.T) {
 		_, err = lengthOf(t, "a.mp4", b, Options{})
 		require.ErrorContains(t, err, "hole", coding)
 	}
+}
+
+func TestZerosBesideAJPEGsScanAreNoHole(t *testing.T) {
+	t.Parallel()
+	photo := contentOf(t, made(t, grainyFilm+"-frames 1 -huffman default a.jpg"))
+	padded := slices.Concat(photo[:2], []byte("\xff\xe1\x08\x02"), make([]byte, 0x800), photo[2:])
+	for name, b := range map[string][]byte{
+		"padded EXIF":    slices.Clone(padded),
+		"a second image": slices.Concat(photo, padded),
+		"a trailer":      slices.Concat(photo, make([]byte, 600), []byte("camera")),
+	} {
+		assert.False(t, hasHole(b), name)
+		clear(b[len(b)*3/4:][:512])
+		assert.True(t, hasHole(b), name)
+	}
+	const progressive, scan = "\xff\xd8\xff\xc2\x00\x0b\x08\x04\x00\x04\x00\x01\x01\x11\x00", "\xff\xda\x00\x08\x01\x01\x00\x00\x00\x01"
+	assert.False(t, hasHole(slices.Concat([]byte(progressive+scan), make([]byte, 2048), []byte("\xff\xd9"))), "a flat progressive picture")
 }

@@ -107,6 +107,7 @@ type stream struct {
 		Language string `json:"language"`
 		Title    string `json:"title"`
 		Name     string `json:"name"`
+		Handler  string `json:"handler_name"`
 		ID       string `json:"id"`
 		Alpha    string `json:"alpha_mode"`
 	} `json:"tags"`

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -28,6 +30,8 @@ func subtitlesDump(s stream) string { return fmt.Sprintf("subtitles-%d", s.Index
 
 func storedFile(s stream) string { return fmt.Sprintf("stored-%d.txt", s.Index) }
 
+func scriptFile(s stream) string { return fmt.Sprintf("script-%d.ass", s.Index) }
+
 // readSubtitles takes the cues at the times that the file stores, and places them itself. ffmpeg would move them all
 // if the first came before the picture, or after the start of an edit.
 func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (texts []text, err error) {
@@ -39,6 +43,7 @@ func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (te
 	for _, s := range r.subtitles {
 		arguments = append(arguments, dump(r.mapOf(s)+" -c:s ass", subtitlesDump(s))...)
 		arguments = append(arguments, words("%s -c copy -f framecrc %s", r.mapOf(s), storedFile(s))...)
+		arguments = append(arguments, words("%s -c:s ass %s", r.mapOf(s), scriptFile(s))...)
 	}
 	var j judge
 	// The picture keeps the reports of progress coming while nobody speaks.
@@ -55,26 +60,35 @@ func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (te
 		if err := cmp.Or(err, checkAllCues(r, s, len(events))); err != nil {
 			return nil, err
 		}
-		texts = append(texts, text{s, placeCues(r, t, s, events)})
+		script, err := os.ReadFile(filepath.Join(dir, scriptFile(s)))
+		if err != nil {
+			return nil, err
+		}
+		texts = append(texts, text{s, placeCues(r, t, s, events, readStyles(string(script)))})
 	}
 	return texts, nil
 }
 
-// readEvents gives a stream's cues. One that doesn't say how long it is, as in fragmented MP4, lasts until the next packet.
+// readEvents gives a stream's cues. In MP4 each lasts until the next sample, and ffmpeg doesn't say how long that is in a fragment.
 func readEvents(dir string, s stream) ([]listedPacket, error) {
-	stored, err := readListing(dir, storedFile(s))
-	if err != nil {
-		return nil, err
-	}
 	events, err := readDump(dir, subtitlesDump(s))
+	if err != nil || s.Codec != "mov_text" {
+		return events, err
+	}
+	stored, err := readListing(dir, storedFile(s))
 	for i, event := range events {
-		if event.lasts > 0 {
+		isLater := func(p listedPacket) bool { return toMillis(p.shown-event.shown) > 0 }
+		isReplaced := i+1 < len(events) && !isLater(events[i+1])
+		if event.lasts > 0 || isReplaced {
 			continue
 		}
-		events[i].lasts = math.Inf(1)
-		next := slices.IndexFunc(stored, func(p listedPacket) bool { return toMillis(p.shown-event.shown) > 0 })
-		if next >= 0 {
-			events[i].lasts = stored[next].shown - event.shown
+		end, upToIt := math.Inf(1), stored
+		if next := slices.IndexFunc(stored, isLater); next >= 0 {
+			end, upToIt = stored[next].shown, stored[:next]
+		}
+		isErased := len(upToIt) > 0 && airing{kind: s.Kind}.isBlank(upToIt[len(upToIt)-1].airedPacket)
+		if !isErased {
+			events[i].lasts = end - event.shown
 		}
 	}
 	return events, err
@@ -95,9 +109,9 @@ func checkAllCues(r recording, s stream, decoded int) error {
 	return nil
 }
 
-func placeCues(r recording, t timeline, s stream, events []listedPacket) (cues []cue) {
+func placeCues(r recording, t timeline, s stream, events []listedPacket, styles styleSheet) (cues []cue) {
 	for _, event := range events {
-		lines := cueText(string(event.bytes), s.Codec)
+		lines := cueText(string(event.bytes), s.Codec, styles)
 		for _, played := range r.edits[s.Index].place(event.span()) {
 			played = played.shifted(-t.origin)
 			if math.IsInf(played.to, 1) {

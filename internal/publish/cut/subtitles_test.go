@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 )
 
 func TestALessThanSignInACueStaysText(t *testing.T) {
-	require.Equal(t, "<i>I &lt;3 you</i>, and 2 &lt; 3", cueText(`0,0,Default,,0,0,0,,{\i1}I <3 you{\i0}, and 2 < 3`, "subrip"))
+	require.Equal(t, "<i>I &lt;3 you</i>, and 2 &lt; 3", cueText(`0,0,Default,,0,0,0,,{\i1}I <3 you{\i0}, and 2 < 3`, "subrip", nil))
 }
 
 func TestOnlyWordsAndStylesOfACueAreShown(t *testing.T) {
@@ -20,7 +21,7 @@ func TestOnlyWordsAndStylesOfACueAreShown(t *testing.T) {
 		{"webvtt", `Quoi\h? \{a\} --> b`, "Quoi\u00a0? {a} --&gt; b"},
 		{"subrip", `{\an8}{sighs}`, "{sighs}"},
 	} {
-		require.Equal(t, c[2], cueText("0,0,Default,,0,0,0,,"+c[1], c[0]))
+		require.Equal(t, c[2], cueText("0,0,Default,,0,0,0,,"+c[1], c[0], nil))
 	}
 }
 
@@ -30,4 +31,49 @@ func TestSubtitlesReachTheTitleWithoutTheirMarkup(t *testing.T) {
 	out := filepath.Join(t.TempDir(), "cut")
 	require.NoError(t, Video(t.Context(), made(t, "-i "+text+" "+shortFilm+"-c:s copy a.mkv"), out, container.MP4, Options{}, func(int64) {}))
 	require.Contains(t, string(contentOf(t, filepath.Join(out, "subtitles1-00000.vtt"))), "Quoi\u00a0?")
+}
+
+// shownCues gives the lines of each cue of a file's only subtitles that is on the screen for any time.
+func shownCues(t *testing.T, file string) (lines []string) {
+	t.Helper()
+	_, film, err := prepare(t.Context(), t.TempDir(), file, Options{}, func(int64) {})
+	require.NoError(t, err)
+	require.Len(t, film.texts, 1)
+	for _, c := range film.texts[0].cues {
+		if c.to-c.from > 0.01 {
+			lines = append(lines, c.lines)
+		}
+	}
+	return lines
+}
+
+func TestACueThatEndsWhereItBeginsIsNotShown(t *testing.T) {
+	t.Parallel()
+	text := saved(t, "a.vtt", []byte("WEBVTT\n\n00:00.000 --> 00:00.000\nfirst\n\n00:00.500 --> 00:01.000\nwords\n\n00:01.500 --> 00:01.500\nlast\n"))
+	for _, coding := range []string{"srt a.mkv", "ass a.mkv", "mov_text a.mp4", "mov_text -movflags empty_moov a.mp4"} {
+		t.Run(coding, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, []string{"words"}, shownCues(t, made(t, "-i "+text+" "+shortFilm+"-c:s "+coding)))
+		})
+	}
+}
+
+func TestACueHasTheLookOfItsStyle(t *testing.T) {
+	t.Parallel()
+	script := "[Script Info]\nScriptType: v4.00+\n[V4+ Styles]\nFormat: Name, Italic, Fontsize, Bold, Underline\n" +
+		"Style: Default,0,20,0,0\nStyle: Voice off,-1,20,0,0\nStyle: Sign, 0, 20, -1, 1\n" +
+		"[Events]\nFormat: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text\n"
+	var want []string
+	for i, c := range [][3]string{
+		{"Default", "a", "a"},
+		{"Voice off", "a", "<i>a</i>"},
+		{"Voice off", `a{\i0}b{\i}c{\i0}d{\r}e`, "<i>a</i>b<i>c</i>d<i>e</i>"},
+		{"Default", `a{\rVoice off}b{\r}c`, "a<i>b</i>c"},
+		{"Sign", `a{\b0}b`, "<b><u>a</u></b><u>b</u>"},
+		{"Unknown", "a", "a"},
+	} {
+		script += fmt.Sprintf("Dialogue: 0,0:00:00.%d0,0:00:01.00,%s,,0,0,0,,%s\n", i, c[0], c[1])
+		want = append(want, c[2])
+	}
+	require.Equal(t, want, shownCues(t, made(t, "-i "+saved(t, "a.ass", []byte(script))+" "+shortFilm+"-c:s copy a.mkv")))
 }
