@@ -16,7 +16,7 @@ A put gives up a copy only if it has read that object's hash in the slot. A slot
 
 ## Cost
 
-A slot on a dead sector is never freed. Each sweep deletes the rest, and the status names the file until it is moved away or the disk replaced. A new purge no longer waits out the delay after such a failure. `BenchmarkPut` is the same within its noise: 63 to 75 ms before, and 66 to 76 ms after.
+A slot on a dead sector is never freed. Each sweep deletes the rest, and `roadside nodes` names the file until it is moved away or the disk replaced. At first only the leader's was named, as an independent test found: see `TestEachNodeNamesThePackThatItsSweepCannotRead`. A new purge no longer waits out the delay after such a failure. `BenchmarkPut` is the same within its noise: 63 to 75 ms before, and 66 to 76 ms after.
 
 ## Test
 

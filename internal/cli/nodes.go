@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,9 @@ func printNodes(out io.Writer, nodes []originapi.Node) error {
 	fmt.Fprintln(table, "NODE\tADDRESS\tHEALED\tMISSING\tSTATE")
 	for _, n := range nodes {
 		state := "serving"
+		if n.Unswept != "" {
+			state = "serving, but " + strings.ReplaceAll(n.Unswept, "\n", "; ")
+		}
 		if n.Checking {
 			state = "serving, and checking its packs: ask again"
 		}

@@ -140,6 +140,8 @@ type Node struct {
 	Checking bool `json:"checking,omitempty"`
 	// Missing counts the objects that it lacks and could not get from a peer.
 	Missing int `json:"missing"`
+	// Unswept says why it can't delete all that has been purged, if it can't.
+	Unswept string `json:"unswept,omitempty"`
 	// Keys is the trust.Bundle.KeysID of its key file, and KeyStep how far that has been rotated.
 	Keys    string     `json:"keys,omitempty"`
 	KeyStep trust.Step `json:"key_step,omitempty"`

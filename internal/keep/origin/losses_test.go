@@ -187,3 +187,19 @@ func TestAnOutlineThatComesBackHidesNoLostManifest(t *testing.T) {
 		return err == nil && len(titles[0].Unreadable) > 0
 	}, origintest.Patience, packPause)
 }
+
+func TestEachNodeNamesThePackThatItsSweepCannotRead(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	publish(c, "film", 1)
+	c.AwaitHealed()
+	hidePacks(t, c, 2)
+	purge(t, c, "film")
+	c.Await(func() error {
+		states, err := c.Operator.Nodes(t.Context())
+		if err == nil && !strings.Contains(states[2].Unswept, ".pack") {
+			return fmt.Errorf("the node says %+v", states[2])
+		}
+		return err
+	})
+}

@@ -309,7 +309,7 @@ func (n *Node) state(ctx context.Context, asker replica.Asker) originapi.Node {
 		if state.Problem == "" && confirmed {
 			state.Healed, state.Checking = s.healed(ctx, asker)
 		}
-		state.Missing = s.missing()
+		state.Missing, state.Unswept = s.missing(), s.unswept()
 	}
 	return state
 }
