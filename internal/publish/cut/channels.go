@@ -141,6 +141,36 @@ func (r *recording) pairUnlabelled(tracks []stream) (loose []stream) {
 	return loose
 }
 
+// unlessSilent gives the tracks, or none if they hold nothing but dither, as the spare tracks of a master do.
+func (r recording) unlessSilent(ctx context.Context, dir string, tracks []stream) ([]stream, error) {
+	const ditherDecibels = -80
+	if len(tracks) == 0 {
+		return nil, nil
+	}
+	var maps []string
+	for _, s := range tracks {
+		maps = append(maps, words("-map 0:%d", s.Index)...)
+	}
+	var peaks []float64
+	meter := ffmpeg(func(int64) {}, r.source(), maps, words("-af volumedetect -f null -"))
+	meter.log = func(_, message string) {
+		var peak float64
+		if _, err := fmt.Sscanf(message, "max_volume: %f dB", &peak); err == nil {
+			peaks = append(peaks, peak)
+		}
+	}
+	meter.overruns = r.overruns()
+	err := meter.run(ctx, dir)
+	if err != nil && !Refused(err) {
+		return nil, err
+	}
+	isSilent := err == nil && len(peaks) >= len(tracks) && slices.Max(peaks) <= ditherDecibels
+	if isSilent {
+		return nil, nil
+	}
+	return tracks, nil
+}
+
 func without(streams, others []stream) []stream {
 	return slices.DeleteFunc(slices.Clone(streams), func(s stream) bool {
 		return slices.ContainsFunc(others, func(other stream) bool { return other.Index == s.Index })

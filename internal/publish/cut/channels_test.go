@@ -11,6 +11,7 @@ func TestTracksThatAreChannelsBecomeOneSoundOrAreRefused(t *testing.T) {
 	const film = "-f lavfi -i color=s=96x64:d=0.4 -f lavfi -i sine=r=48000:d=0.4 -map 0 -c:a pcm_s16le "
 	const split, two = "-filter_complex [1]pan=5.1|FC=c0,channelsplit=5.1", "-map 1 -map 1 "
 	const pair = "-filter_complex [1]pan=stereo|FL=c0,channelsplit=stereo[l][r] "
+	const silent = "-filter:a:2 volume=0 "
 	for _, c := range []struct {
 		arguments string
 		sounds    int
@@ -27,6 +28,8 @@ func TestTracksThatAreChannelsBecomeOneSoundOrAreRefused(t *testing.T) {
 		{two + two + two + "-c:a flac a.mkv", 1, true},
 		{two + "a.mov", 1, true},
 		{two + two + "a.mxf", 1, true},
+		{two + two + silent + "-filter:a:3 volume=0 a.mxf", 1, false},
+		{two + two + silent + "-filter:a:3 volume=-40dB a.mxf", 1, true},
 	} {
 		t.Run(c.arguments, func(t *testing.T) {
 			t.Parallel()

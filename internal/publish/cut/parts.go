@@ -105,5 +105,6 @@ func (r recording) present(parts []string) (found []string, err error) {
 		}
 		readLater[stream] = cmp.Or(readLater[stream], part)
 	}
+	slices.Reverse(found)
 	return found, nil
 }

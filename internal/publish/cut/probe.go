@@ -53,6 +53,8 @@ type recording struct {
 	isReel bool
 	// reelFrames has the frames of a list's files, if they all record their lengths.
 	reelFrames frameSet
+	// reels has the files of a list whose subtitles ffmpeg would misplace.
+	reels []reel
 	// statesDurations is set for a list that places its files itself, so that they may overlap.
 	statesDurations bool
 	// leadIn is how many seconds lead up to the start of a list's first file, or of an MP4 that ffmpeg doesn't trim itself.
@@ -344,7 +346,7 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 		if start := fraction(d.Format.StartTime); start < -soundOverhang {
 			r.leadIn = -start
 		}
-		r.reelFrames, err = checkReels(ctx, dir, r)
+		err = r.readReels(ctx, dir)
 		if err == nil {
 			r.statesDurations, err = statesDurations(path)
 		}

@@ -11,42 +11,117 @@ import (
 	"slices"
 )
 
-// checkReels refuses an .ffconcat list unless each of its files would be published by itself, and has each of its
+// reel is a file of an .ffconcat list, as it is by itself.
+type reel struct {
+	recording
+	alone timeline
+}
+
+// readReels refuses a list unless each of its files would be published by itself, and has each of its
 // streams where the list has one of the same kind. ffmpeg reads every file as if it had the first one's header.
-// It gives their frames, or nil if one is a capture, whose ragged start comes out otherwise in a list.
-func checkReels(ctx context.Context, dir string, list recording) (frames frameSet, err error) {
-	paths, err := Parts(ctx, list.path, list.Options)
+func (r *recording) readReels(ctx context.Context, dir string) error {
+	paths, err := Parts(ctx, r.path, r.Options)
+	if err != nil {
+		return err
+	}
+	known := map[int]stream{}
+	for _, s := range r.kept() {
+		known[s.Index] = s
+	}
+	var reels []reel
+	for _, path := range paths {
+		var part reel
+		part.recording, err = probe(ctx, dir, path, r.Options)
+		if err == nil {
+			part.isReel = true
+			part.alone, err = survey(ctx, dir, part.recording)
+		}
+		if err != nil {
+			return fmt.Errorf("its part %s: %w", filepath.Base(path), err)
+		}
+		if difference := part.differenceFrom(*r, known); difference != "" {
+			return unlikeError(*r, filepath.Base(path)+" has "+difference)
+		}
+		reels = append(reels, part)
+	}
+	r.reelFrames = framesOf(reels)
+	if slices.ContainsFunc(reels, func(part reel) bool { return part.needsOwnEditing }) {
+		r.reels = reels
+	}
+	return nil
+}
+
+// framesOf gives nil if a reel is a capture, whose ragged start comes out otherwise in a list.
+func framesOf(reels []reel) frameSet {
+	frames := frameSet{}
+	for _, part := range reels {
+		if part.capture {
+			return nil
+		}
+		for _, f := range part.alone.source {
+			frames.add(f)
+		}
+	}
+	return frames
+}
+
+// playedReels gives a list's reels in its order, each as often as it is played.
+func (r recording) playedReels(ctx context.Context) (played []reel, err error) {
+	paths, err := readParts(ctx, r, r.source())
+	for _, path := range paths {
+		at := slices.IndexFunc(r.reels, func(part reel) bool { return part.path == path })
+		if at < 0 {
+			return nil, errReadingsDiffer
+		}
+		played = append(played, r.reels[at])
+	}
+	return played, err
+}
+
+// reelShifts gives how far a list moves each reel that it plays, or nil if it plays only a part of one.
+func (r recording) reelShifts(played []reel) (shifts []float64) {
+	rest := r.airings[r.picture.Index].packets
+	for _, part := range played {
+		own := part.airings[r.picture.Index].packets
+		if len(own) == 0 || len(own) > len(rest) {
+			return nil
+		}
+		shifts = append(shifts, rest[0].shown-own[0].shown)
+		rest = rest[len(own):]
+	}
+	if len(rest) > 0 {
+		return nil
+	}
+	return shifts
+}
+
+// readReelSubtitles reads those of each file by itself, and moves them as the list moves its picture.
+func readReelSubtitles(ctx context.Context, dir string, list recording, t timeline) (texts []text, err error) {
+	played, err := list.playedReels(ctx)
 	if err != nil {
 		return nil, err
 	}
-	known := map[int]stream{}
-	for _, s := range list.kept() {
-		known[s.Index] = s
+	shifts := list.reelShifts(played)
+	if shifts == nil {
+		return nil, unlikeError(list, "one has a trim that would put its subtitles out of step")
 	}
-	frames = frameSet{}
-	var hasCapture bool
-	for _, path := range paths {
-		reel, err := probe(ctx, dir, path, list.Options)
-		var alone timeline
-		if err == nil {
-			reel.isReel = true
-			alone, err = survey(ctx, dir, reel)
-		}
+	cues := map[int][]cue{}
+	for i, part := range played {
+		own, err := readSubtitles(ctx, dir, part.recording, part.alone)
 		if err != nil {
-			return nil, fmt.Errorf("its part %s: %w", filepath.Base(path), err)
+			return nil, err
 		}
-		hasCapture = hasCapture || reel.capture
-		for _, f := range alone.source {
-			frames.add(f)
-		}
-		if difference := reel.differenceFrom(list, known); difference != "" {
-			return nil, unlikeError(list, filepath.Base(path)+" has "+difference)
+		shift := part.alone.origin + part.alone.start + shifts[i] - t.origin - t.start
+		for _, subtitles := range own {
+			for _, c := range subtitles.cues {
+				cues[subtitles.Index] = append(cues[subtitles.Index], cue{c.shifted(shift), c.lines})
+			}
 		}
 	}
-	if hasCapture {
-		return nil, nil
+	for _, s := range list.subtitles {
+		texts = append(texts, text{s, cues[s.Index]})
 	}
-	return frames, nil
+	return texts, nil
 }
 
 var durationLine = regexp.MustCompile(`(?m)^\s*duration\s`)
@@ -111,7 +186,7 @@ func (r recording) differenceFrom(list recording, known map[int]stream) string {
 	if r.aperture != list.aperture {
 		return "a turn or a crop that would be lost"
 	}
-	if r.needsOwnEditing {
+	if r.editing != "" {
 		return "a trim that would put it out of step"
 	}
 	for _, s := range r.kept() {

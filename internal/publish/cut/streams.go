@@ -72,7 +72,11 @@ func (r *recording) chooseStreams(ctx context.Context, dir string, d description
 			lost[kind] = append(lost[kind], s.String())
 		}
 	}
-	for _, s := range r.findSplitSounds() {
+	loose, err := r.unlessSilent(ctx, dir, r.findSplitSounds())
+	if err != nil {
+		return err
+	}
+	for _, s := range loose {
 		lost[unreadSounds] = append(lost[unreadSounds], s.String())
 	}
 	slices.SortStableFunc(r.sounds, comparePreference)

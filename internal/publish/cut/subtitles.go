@@ -38,8 +38,11 @@ func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (te
 	if len(r.subtitles) == 0 {
 		return nil, nil
 	}
+	if r.reels != nil {
+		return readReelSubtitles(ctx, dir, r, t)
+	}
 	r.editing = ignoreEdits
-	arguments := slices.Concat(words("-copyts"), r.forEachStream(r.source()))
+	arguments := slices.Concat(words("-y -copyts"), r.forEachStream(r.source()))
 	for _, s := range r.subtitles {
 		arguments = append(arguments, dump(r.mapOf(s)+" -c:s ass", subtitlesDump(s))...)
 		arguments = append(arguments, words("%s -c copy -f framecrc %s", r.mapOf(s), storedFile(s))...)

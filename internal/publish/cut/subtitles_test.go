@@ -2,6 +2,7 @@ package cut
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -76,4 +77,30 @@ func TestACueHasTheLookOfItsStyle(t *testing.T) {
 		want = append(want, c[2])
 	}
 	require.Equal(t, want, shownCues(t, made(t, "-i "+saved(t, "a.ass", []byte(script))+" "+shortFilm+"-c:s copy a.mkv")))
+}
+
+func TestTheCuesOfATrimmedFileKeepTheirTimesInAList(t *testing.T) {
+	t.Parallel()
+	text := saved(t, "a.vtt", []byte("WEBVTT\n\n00:01.000 --> 00:02.000\none\n\n00:04.000 --> 00:05.000\ntwo\n\n00:06.000 --> 00:07.000\nthree\n"))
+	whole := made(t, "-f lavfi -i testsrc2=s=96x64:d=7 -f lavfi -i sine=d=7 -i "+text+" -g 50 -c:s mov_text a.mp4")
+	clip := made(t, "-ss 3 -i "+whole+" -map 0 -c copy clip.mp4")
+	list := filepath.Join(filepath.Dir(clip), "film.ffconcat")
+	require.NoError(t, os.Rename(whole, filepath.Join(filepath.Dir(clip), "whole.mp4")))
+	const lines = "ffconcat version 1.0\nfile whole.mp4\nfile clip.mp4\nfile clip.mp4\n"
+	require.NoError(t, os.WriteFile(list, []byte(lines), 0o600))
+	_, film, err := prepare(t.Context(), t.TempDir(), list, Options{}, func(int64) {})
+	require.NoError(t, err)
+	// ffmpeg wrote the clip with a last cue of 3 s, which makes it 6 s long.
+	said := []string{"one", "two", "three", "two", "three", "two", "three"}
+	at := []span{{1, 2}, {4, 5}, {6, 7}, {8, 9}, {10, 13}, {14, 15}, {16, 19}}
+	require.Len(t, film.texts[0].cues, len(said))
+	for i, c := range film.texts[0].cues {
+		require.Equal(t, said[i], c.lines)
+		require.InDelta(t, at[i].from, c.from, 0.05)
+		require.InDelta(t, at[i].to, c.to, 0.05)
+	}
+
+	require.NoError(t, os.WriteFile(list, []byte(lines+"outpoint 2\n"), 0o600))
+	_, _, err = prepare(t.Context(), t.TempDir(), list, Options{}, func(int64) {})
+	require.ErrorContains(t, err, "out of step")
 }
