@@ -20,6 +20,8 @@ import (
 
 const (
 	listFile = "titles"
+	// limitedFile is there while the saved list must not be shown without the central settings.
+	limitedFile = "titles.limited"
 	// listPatience is how long a passenger waits for a newer list when the tablet has one.
 	listPatience = time.Second
 )
@@ -33,6 +35,8 @@ type titleList struct {
 	asked   time.Time
 	// unsaved is the held list while the disk has yet to take it.
 	unsaved []byte
+	// isLimited says that limitedFile is there, or may be.
+	isLimited atomic.Bool
 }
 
 type heldList struct {
@@ -75,7 +79,7 @@ func (h heldList) within(ageLimit *int) *heldList {
 
 // current gives the list in hand, or nil, under the age limit as it is now. There is none while that limit is unknown.
 func (l *titleList) current() *heldList {
-	if l.tablet.central.areLost.Load() {
+	if l.tablet.central.areLost.Load() || l.isLimited.Load() && !l.hasSettings() {
 		return nil
 	}
 	held, ageLimit := l.held.Load(), l.tablet.central.ageLimit()
@@ -87,8 +91,24 @@ func (l *titleList) current() *heldList {
 	return sifted
 }
 
+func (l *titleList) hasSettings() bool { return l.tablet.central.held.Load().signed.Signature != nil }
+
+// markLimited follows a look-up, which has brought any settings. If it fails, the next tries again.
+func (l *titleList) markLimited() {
+	spool := &l.tablet.spool
+	switch {
+	case l.hasSettings() == l.isLimited.Load():
+	case l.hasSettings():
+		l.isLimited.Store(spool.keep(limitedFile, true) == nil)
+	default:
+		spool.discard(limitedFile)
+		l.isLimited.Store(false)
+	}
+}
+
 // recall takes up the list in the spool.
 func (l *titleList) recall() {
+	l.isLimited.Store(!errors.Is(l.tablet.spool.load(limitedFile, new(bool)), fs.ErrNotExist))
 	var encoded []byte
 	var list *heldList
 	err := l.tablet.spool.load(listFile, &encoded)
@@ -180,6 +200,7 @@ func (l *titleList) keep(asked time.Time, digest title.Hash, encoded []byte) err
 
 // save needs the lock. If it fails, the next look-up of the list tries again.
 func (l *titleList) save() {
+	l.markLimited()
 	if l.unsaved == nil {
 		return
 	}

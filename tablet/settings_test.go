@@ -106,3 +106,15 @@ func TestSettingsThatARestoreUndidDoNotComeBackFromAnotherSite(t *testing.T) {
 	r.central.take(settingsBy(w.authority, 1, 20, nil))
 	require.Equal(t, new(12), r.central.ageLimit())
 }
+
+func TestAListThatWasUnderSettingsIsNotShownWithoutThem(t *testing.T) {
+	w := newWorld(t)
+	spool := w.limitedSpool(0)
+	r := w.rider(withCellular(w), withSpool(spool))
+	require.NoError(t, r.server.list.refresh())
+	r.halt()
+	for _, name := range []string{"settings", "settings.twin"} {
+		require.NoError(t, os.Remove(filepath.Join(spool, name)))
+	}
+	require.Nil(t, w.rider(withSpool(spool)).server.list.current())
+}

@@ -82,6 +82,8 @@ type PassTerms struct {
 	// Leases says that they are on.
 	Leases bool   `cbor:"3,keyasint,omitempty"`
 	Era    uint32 `cbor:"4,keyasint,omitempty"`
+	// Lineage is the same for a cluster and all that are restored from it.
+	Lineage string `cbor:"5,keyasint,omitempty"`
 }
 
 // PurgeLife is how long a purge must be remembered. By then every pass from before it has ended, by any judge's clock.

@@ -45,6 +45,13 @@ type Ledger struct {
 	end     Cursor
 	grown   chan struct{}
 	isLost  bool
+	lineage string
+}
+
+// savedLedger is the file.
+type savedLedger struct {
+	Lineage string
+	Purges  []originapi.Purge
 }
 
 type entry struct {
@@ -59,14 +66,15 @@ type entry struct {
 func Open(path string, log *slog.Logger) *Ledger {
 	l := &Ledger{path: path, eras: map[chunk.TrackID]uint32{}, end: Cursor{Ledger: rand.Uint64()}, grown: make(chan struct{})}
 	l.saver = durable.NewSaver(l.save, func(err error) { log.Warn("the purged versions can't be saved yet", "error", err) })
-	var saved []originapi.Purge
+	var saved savedLedger
 	packed, err := os.ReadFile(path)
 	if err == nil {
 		err = fleetapi.Unpack(packed, &saved)
 	}
 	switch {
 	case err == nil:
-		l.add(saved)
+		l.lineage = saved.Lineage
+		l.add(saved.Purges)
 	case !errors.Is(err, fs.ErrNotExist):
 		log.Warn("the purged versions are lost, so no pass counts until the origin is reached", "file", path, "error", err)
 		l.isLost = true
@@ -88,6 +96,24 @@ func (l *Ledger) Hear(purges ...originapi.Purge) {
 	l.saver.Changed()
 	close(l.grown)
 	l.grown = make(chan struct{})
+}
+
+// Follow comes before a source's first purges, and forgets those of any other lineage. A cluster that is founded on
+// nothing numbers its versions from 1 again, so their tracks may have the IDs of purged ones. An empty lineage says nothing.
+func (l *Ledger) Follow(lineage string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if lineage == "" || lineage == l.lineage {
+		return
+	}
+	if len(l.entries) > 0 {
+		l.saver.Changed()
+	}
+	if l.lineage != "" {
+		l.entries = nil
+		clear(l.eras)
+	}
+	l.lineage = lineage
 }
 
 func (l *Ledger) add(purges []originapi.Purge) {
@@ -169,8 +195,11 @@ func (l *Ledger) save() error {
 	if l.path == "" {
 		return nil
 	}
+	l.mu.RLock()
+	lineage := l.lineage
+	l.mu.RUnlock()
 	all, end := l.After(Cursor{})
-	packed, err := fleetapi.Pack(all)
+	packed, err := fleetapi.Pack(savedLedger{Lineage: lineage, Purges: all})
 	if err != nil {
 		return err
 	}

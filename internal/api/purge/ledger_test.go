@@ -60,3 +60,18 @@ func TestNoDamagedFilePassesForAShorterList(t *testing.T) {
 		saved[bit/8] ^= 1 << (bit % 8)
 	}
 }
+
+func TestAClusterThatIsFoundedOnNothingInheritsNoPurge(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "purges")
+	l := purge.Open(path, slog.Default())
+	l.Follow("first")
+	l.Hear(originapi.Purge{Track: 7, Era: 1})
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	l.Run(stopped)
+	for lineage, isVoid := range map[string]bool{"first": true, "": true, "second": false} {
+		restarted := purge.Open(path, slog.Default())
+		restarted.Follow(lineage)
+		require.Equal(t, isVoid, restarted.Voids(7, 1), lineage)
+	}
+}

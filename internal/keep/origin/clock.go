@@ -25,7 +25,6 @@ var errClocksDiffer = wire.Errorf(http.StatusServiceUnavailable, "the origin nod
 // So a minority of wrong ones opens no title. It carries each peer's last reading on by the monotonic clock.
 type majorityClock struct {
 	group peer.Group
-	votes bool
 
 	mu       sync.RWMutex
 	readings map[peer.Peer]clockReading
@@ -37,7 +36,7 @@ type clockReading struct{ theirs, taken time.Time }
 type moment struct{ now, earliest, latest time.Time }
 
 func newMajorityClock(group peer.Group) *majorityClock {
-	return &majorityClock{group: group, votes: slices.Contains(group.All, group.Self), readings: map[peer.Peer]clockReading{}}
+	return &majorityClock{group: group, readings: map[peer.Peer]clockReading{}}
 }
 
 func (c *majorityClock) now() time.Time { return c.read().now }
@@ -50,7 +49,7 @@ func (c *majorityClock) read() moment {
 		leads = append(leads, r.theirs.Add(own.Sub(r.taken)).Sub(own))
 	}
 	c.mu.RUnlock()
-	if c.votes || len(leads) == 0 {
+	if len(leads) < len(c.group.All) { // A node that only serves stands in for a voter that it has not read.
 		leads = append(leads, 0)
 	}
 	return medianMoment(own, leads)

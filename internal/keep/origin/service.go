@@ -83,7 +83,8 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if s.borrower == nil {
 			_ = s.catalogue.RecordKeyStep(s.asItself(ctx), s.config.Authority)
 		}
-		n.purges.Hear() // The mirror has told of all.
+		n.purges.Follow(s.catalogue.Lineage())
+		s.catalogue.RetellPurges()
 		n.clock.awaitSecondOpinion(ctx)
 		s.routes()
 		s.lent = s.host(etcd)

@@ -66,6 +66,7 @@ func (p *Passes) hear(news *fleetapi.News) {
 	if p == nil || news.Passes == nil {
 		return
 	}
+	p.Purges.Follow(news.Passes.Lineage)
 	p.Purges.Hear(news.Purges...)
 	before := p.heard.Swap(&heardTerms{*news.Passes, time.Now()})
 	if before == nil || before.Now/saveTimeEvery != news.Passes.Now/saveTimeEvery {

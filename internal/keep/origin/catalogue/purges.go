@@ -1,8 +1,10 @@
 package catalogue
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -58,4 +60,21 @@ func (c *library) ForgetOldPurges(ctx context.Context) error {
 	}
 	c.mu.RUnlock()
 	return c.writeAll(ctx, nil, removals)
+}
+
+// Lineage names the line of clusters to which the purges belong. It is never empty.
+func (c *library) Lineage() string {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return cmp.Or(c.lineage.rows[strings.TrimPrefix(lineageKey, c.lineage.prefix)].value, "unnamed")
+}
+
+// RetellPurges gives OnPurge all that the mirror has, even if that is none.
+func (c *library) RetellPurges() {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	c.OnPurge()
+	for name, record := range c.purges.rows {
+		c.indexPurge(name, record.value, true)
+	}
 }

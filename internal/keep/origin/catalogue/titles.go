@@ -38,6 +38,7 @@ type library struct {
 	titles   *table[originapi.Title]
 	versions *table[version]
 	purges   *table[purgeRecord]
+	lineage  *table[string]
 	graves   graveyard
 	retitled chan struct{} // closed when a title changes
 
@@ -64,6 +65,7 @@ func newLibrary(m *mirror, log *auditLog, stores *shelves) *library {
 	})
 	c.versions.lost = func() { c.purged = time.Now() }
 	c.purges = mirrored(m, "purge", c.indexPurge)
+	c.lineage = mirrored[string](m, "lineage", nil)
 	c.graves = newGraveyard(m)
 	return c
 }

@@ -71,7 +71,9 @@ func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.
 	// Every request between nodes may be repeated. This lets net/http do so when it finds that a
 	// kept connection died with the peer's last run; the empty header is not sent.
 	req.Header["Idempotency-Key"] = nil
-	req.Header.Set(headerAddressee, to.URL)
+	if slices.Contains(g.All, g.Self) { // A node that only serves may know the voters by other names.
+		req.Header.Set(headerAddressee, to.URL)
+	}
 	resp, err := g.HTTP.Do(req)
 	if err == nil {
 		err = checkAnswer(resp, to)
