@@ -32,6 +32,7 @@ The time of the last loss stays in the terms. It covers versions that a restore 
 ## Cost
 
 An entry has about 14 bytes. At 1,400 purges a day a new stream begins with 20 kB more, by count. A purge wakes every stream, at up to 2,000 frames a second for each node. Neither was measured at a city's size.
+`BenchmarkAViewersRequests` ran five times in turn with c202f09c, on four cores of a loaded machine. A 1 kB chunk took a median of 294 µs against 291. A look-up took 689 (506 to 723) against 502 (449 to 822), which that noise doesn't settle.
 A site whose file is damaged, or whose full disk refused a purge, serves no pass after a restart until it reaches the origin.
 
 ## What is left
