@@ -24,6 +24,8 @@ type billing struct {
 	*tenure
 	passengers *passengers
 	saved      atomic.Pointer[tariff.Allowance]
+	// waiting is the month's claimed bytes whose marks could not be stored. They are shown and rationed, and not saved.
+	waiting atomic.Int64
 
 	// writing is held to change saved, after archive.writing. It guards counted, which is the bytes of this term's reports that saved has.
 	writing sync.Mutex
@@ -80,8 +82,20 @@ func (b *billing) adding(claimed viewing.Bytes) writer {
 	return func(conditions []clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
 		b.writing.Lock()
 		defer b.writing.Unlock()
+		b.waiting.Store(0)
 		return b.saveWith(b.write, b.saved.Load().Bytes, claimed, conditions, ops...)
 	}
+}
+
+// countWaiting takes all the claimed bytes that have failed to be saved.
+func (b *billing) countWaiting(claimed viewing.Bytes) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	bytes := claimed[viewing.MonthOf(b.node.Clock())]
+	if b.waiting.Swap(bytes) == bytes {
+		return nil
+	}
+	return b.save(b.write, b.saved.Load().Bytes)
 }
 
 // saveWith needs b.writing.
@@ -94,6 +108,12 @@ func (b *billing) saveWith(write writer, allowed int64, claimed viewing.Bytes, c
 		if month != present {
 			next.Spent[viewing.StartOf(month).Unix()] += bytes
 		}
+	}
+	if waiting := b.waiting.Load(); waiting > 0 {
+		withWaiting := next
+		withWaiting.Spent = maps.Clone(next.Spent)
+		withWaiting.Count(float64(at.Unix()), billingMonth(at), waiting)
+		next.Halvings = withWaiting.Halvings
 	}
 	packed, err := fleetapi.Pack(next)
 	if err != nil {
@@ -129,5 +149,6 @@ func (b *billing) raiseTo(later viewing.Bytes) error {
 
 func (b *billing) describe() fleetapi.CellularMonth {
 	a := b.saved.Load()
-	return fleetapi.CellularMonth{AllowanceBytes: a.Bytes, SpentBytes: a.Spent[billingMonth(b.node.Clock()).From], Ration: a.Halvings}
+	spent := a.Spent[billingMonth(b.node.Clock()).From] + b.waiting.Load()
+	return fleetapi.CellularMonth{AllowanceBytes: a.Bytes, SpentBytes: spent, Ration: a.Halvings}
 }

@@ -2,6 +2,8 @@ package fleet_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -89,4 +91,22 @@ func TestASalvageGoesOnFromTheLatestCellular(t *testing.T) {
 	r.claimCellular(2, 500)
 	r.requireViewing([]fleetapi.Viewing{})
 	require.EqualValues(t, 1100, r.spentAbove(0))
+}
+
+func TestCellularIsCountedAndRationedWhileNoBlobCanBeStored(t *testing.T) {
+	t.Parallel()
+	r := newOrigin(t, 1, fleet.Config{Note: 50 * time.Millisecond})
+	require.NoError(t, r.client.SetAllowance(t.Context(), 1000))
+	r.claimCellular(1, 600)
+	r.spentAbove(0)
+	blobs := filepath.Join(r.Configs[0].Dir, "blobs")
+	require.NoError(t, os.Rename(blobs, blobs+".away"))
+	r.claimCellular(2, 500)
+	require.EqualValues(t, 1100, r.spentAbove(600))
+	r.await(func(*fleetapi.Status) bool { return r.outlook().Ration == tariff.MostHalvings })
+	require.Zero(t, r.claimCellular(2, 500).Saved, "the tablet must keep its count")
+
+	require.NoError(t, os.Rename(blobs+".away", blobs))
+	r.await(func(*fleetapi.Status) bool { return r.claimCellular(2, 500).Saved == 1 })
+	require.EqualValues(t, 1100, r.spentAbove(600))
 }

@@ -48,8 +48,8 @@ type register struct {
 	// rowsOf counts the rows of each credential, and unlisted the contacts for which there was no room.
 	rowsOf   map[deviceKey]int
 	unlisted int
-	// turn is the page that was last given out to be saved.
-	turn int
+	// turns has, for each urgency, the page that was last given out to be saved.
+	turns [pagePressing + 1]int
 }
 
 // An urgency says how soon a page is to be saved.
@@ -171,11 +171,12 @@ func (r *register) takeUnsaved(least urgency) (number int, rows []lastSeen, foun
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for range r.pages {
-		r.turn = (r.turn + 1) % len(r.pages)
-		page := r.pages[r.turn]
+		number = (r.turns[least] + 1) % len(r.pages)
+		r.turns[least] = number
+		page := r.pages[number]
 		if page.urgency >= least {
 			page.urgency = pageSaved
-			return r.turn, slices.Collect(maps.Values(page.rows)), true
+			return number, slices.Collect(maps.Values(page.rows)), true
 		}
 	}
 	return 0, nil, false

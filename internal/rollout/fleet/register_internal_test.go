@@ -71,3 +71,19 @@ func TestAllVehiclesOfOneCredentialAreListedByTheNextLeaderToo(t *testing.T) {
 	}
 	require.Equal(t, map[int64]int{1700: 1, 1800: vehicles - 2, 1850: 1, 1900: 2}, byContact)
 }
+
+func TestPressingSavesTakeNoPagesTurn(t *testing.T) {
+	const pages = 3
+	var r register
+	var saved []int
+	for range pages {
+		r.page(pages - 1).changed(pagePressing)
+		r.takeUnsaved(pagePressing)
+		for number := range pages {
+			r.page(number).changed(pageInTurn)
+		}
+		number, _, _ := r.takeUnsaved(pageInTurn)
+		saved = append(saved, number)
+	}
+	require.ElementsMatch(t, []int{0, 1, 2}, saved)
+}

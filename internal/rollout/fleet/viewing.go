@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"sync"
@@ -113,6 +114,9 @@ func (v *viewingTime) saveViewing() error {
 		return err
 	}
 	err = v.storeViewing(batch)
+	if err != nil {
+		err = errors.Join(err, v.billing.countWaiting(batch.Cellular))
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if err != nil { // A write that may yet have happened has ended the term, and this ledger with it.
