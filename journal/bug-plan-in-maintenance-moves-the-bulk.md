@@ -16,7 +16,7 @@ All three ask `Notices.holdPlans`, as the manual already said.
 
 ## Cost
 
-A site that is added, resized or retired during maintenance waits for its end, or for the daily plan, which waits a day at most.
+A site that is added or enlarged during maintenance waits for its end, or for the daily plan, which waits a day at most.
 
 ## Test
 

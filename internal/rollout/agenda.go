@@ -204,8 +204,9 @@ func (a *agenda) outOfDate(now float64) bool {
 	if b == nil || b.Catalogue != a.catalogue || now-b.At >= a.notices.scheduled(a.ReplanSeconds) || a.notices.areNewsTo(b) {
 		return true
 	}
-	otherFleet := b.Retired != a.retired || a.census.newcomers+a.census.newlyRetired+a.census.resized > 0
-	return otherFleet && (a.snapshot.State.Active == nil || !a.notices.holdPlans())
+	losesRoom := b.Retired != a.retired || a.census.newlyRetired+a.census.shrunk > 0
+	gainsRoom := a.census.newcomers+a.census.grown > 0
+	return losesRoom || gainsRoom && (a.snapshot.State.Active == nil || !a.notices.holdPlans())
 }
 
 func (a *agenda) planDue(now float64) bool {

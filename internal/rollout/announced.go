@@ -44,7 +44,7 @@ func (k *knowledge) awayGraceLeft(now float64) float64 {
 	return max(until-now, 0)
 }
 
-// holdPlans reports whether plans, but for releases, wait for the return of any that are away. One without them would move their copies.
+// holdPlans reports whether plans that can wait do so, for the return of any that are away. One without them would move their copies.
 func (n *Notices) holdPlans() bool { return n.away > 0 }
 
 // soonestAfter gives the first start of the crowds and closures that came into view after a plan, or infinity.

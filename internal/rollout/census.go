@@ -22,8 +22,8 @@ type tally[N int | int8] struct {
 	cut, furtherCut N
 	// newcomers are usable, and no plan has considered them. The last plan still counts on the newlyRetired.
 	newcomers, newlyRetired N
-	// frozen counts those that are up and take no orders, and resized the usable ones whose disks the last plan was not made for.
-	frozen, resized N
+	// frozen counts those that are up and take no orders, and grown and shrunk the usable ones whose disks the last plan was not made for.
+	frozen, grown, shrunk N
 }
 
 // census is the tally of all members, and what follows from it.
@@ -113,7 +113,8 @@ func (c *census) replace(was, is *tally[int8]) {
 	c.newcomers += int(is.newcomers - was.newcomers)
 	c.newlyRetired += int(is.newlyRetired - was.newlyRetired)
 	c.frozen += int(is.frozen - was.frozen)
-	c.resized += int(is.resized - was.resized)
+	c.grown += int(is.grown - was.grown)
+	c.shrunk += int(is.shrunk - was.shrunk)
 }
 
 // tallyOf gives a member's part of the census, and notes its loss.
@@ -128,7 +129,8 @@ func (k *knowledge) tallyOf(now, emergencyGap float64, ap int32) (t tally[int8])
 	}
 	usable := k.usable(ap)
 	t.serving, t.up, t.frozen = 1, one(m.Health == Up), one(m.frozen)
-	t.resized, t.newcomers = one(usable && k.resizing(ap) != 0), one(usable && k.unplanned(ap))
+	resizing := k.resizing(ap)
+	t.grown, t.shrunk, t.newcomers = one(usable && resizing > 0), one(usable && resizing < 0), one(usable && k.unplanned(ap))
 	if active == nil || int(ap) >= len(active.Shares) {
 		return t
 	}

@@ -129,3 +129,17 @@ func TestOfTooManyAbsencesTheFirstIsCoveredByItself(t *testing.T) {
 		require.Equal(t, []bool{true, isCovered, false}, []bool{n.Away(0), n.Away(1), n.Away(2)})
 	}
 }
+
+func TestARetirementOrASmallerDiskDoesNotWaitForMaintenance(t *testing.T) {
+	const now = 1e6
+	for _, retires := range []bool{false, true} {
+		l, resize := plannedTown(t, now)
+		l.SetNotices(NoticesAt(now, []Announcement{awayFor3Minutes(0, now)}, DefaultGraceSeconds))
+		if retires {
+			l.SetFleet(3, []int32{1})
+		} else {
+			resize(1, 1<<10)
+		}
+		assert.True(t, l.agenda.outOfDate(now), "retires: %v", retires)
+	}
+}

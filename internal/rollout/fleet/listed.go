@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -59,15 +60,18 @@ func checkListed(names []fleetapi.SiteField) error {
 }
 
 // describe takes all of a registration but what the last list has said too.
-func (m *member) describe(site fleetapi.Registration) {
+func (m *member) describe(site fleetapi.Registration) { m.takeChanges(site, &m.Listed, m.Loaded) }
+
+// takeChanges compares a file with the last of its own kind or, if there was none, with that of the other.
+func (m *member) takeChanges(site fleetapi.Registration, last *lastListed, other lastListed) {
 	m.Name = site.Name
 	for i, f := range siteFields {
 		if slices.Contains(site.Listed, f.name) {
-			sum := f.sum(fromRow, site.Site)
-			if sum == m.Listed[i] {
+			before := cmp.Or(last[i], other[i])
+			last[i] = f.sum(fromRow, site.Site)
+			if last[i] == before {
 				continue
 			}
-			m.Listed[i] = sum
 		}
 		f.copy(&m.Site, &site.Site)
 	}
@@ -78,18 +82,20 @@ func (m *member) describe(site fleetapi.Registration) {
 func (m *member) load(site fleetapi.Registration, physics *scenario.Physics) (isOverruled bool) {
 	usual, reference := usualSite(*physics), usualSite(scenario.Reference())
 	for i, f := range siteFields {
-		followsCity := f.isAmount && m.Listed[i] == f.sum(fromCity, m.Site) && f.differs(usual, reference)
+		hasDefault := m.Listed[i] == 0 && m.Loaded[i] == 0 && (!f.differs(m.Site, usual) || !f.differs(m.Site, reference))
+		hasLastUsual := m.Loaded[i] == f.sum(fromCity, m.Site)
+		followsCity := f.isAmount && (hasDefault || hasLastUsual) && f.differs(usual, reference)
 		switch {
 		case slices.Contains(site.Listed, f.name):
 		case f.isAmount && f.differs(site.Site, usual):
 			site.Listed = append(site.Listed, f.name)
 		case m.Name == "" || followsCity:
-			m.Listed[i] = f.sum(fromCity, site.Site)
+			m.Loaded[i] = f.sum(fromCity, site.Site)
 		default:
 			f.copy(&site.Site, &m.Site)
 		}
 	}
-	m.describe(site)
+	m.takeChanges(site, &m.Loaded, m.Listed)
 	return m.Site != site.Site
 }
 

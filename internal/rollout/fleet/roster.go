@@ -20,7 +20,9 @@ type member struct {
 	// Address is where it last said that peers reach it.
 	Address string
 	Retired bool
-	Listed  lastListed `cbor:",omitzero"`
+	// Listed is of lists of sites, and Loaded of cities.
+	Listed lastListed `cbor:",omitzero"`
+	Loaded lastListed `cbor:",omitzero"`
 }
 
 // roster lists the access points by index. It never changes. In etcd, each fleetapi.PageSize of
