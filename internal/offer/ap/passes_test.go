@@ -60,13 +60,21 @@ func TestAPassFromBeforeAVersionWasLostIsLeftToTheOriginWhileItAnswers(t *testin
 }
 
 func TestAnUndatedPassCountsForNothing(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-		s, f := filledAhead(o)
-		pass := o.pass(time.Unix(0, 0), f.id)
-		s.visitWith(f, pass).mustBeRefused(f)
-		o.refusal.Store(http.StatusServiceUnavailable)
-		s.visitWith(f, pass).mustBeRefused(f)
-	})
+	for _, hasHeardTerms := range []bool{false, true} {
+		inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+			s, f := filledAhead(o)
+			if hasHeardTerms {
+				s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
+			}
+			pass := o.pass(time.Unix(0, 0), f.id)
+			v := s.visitWith(f, pass)
+			v.mustBeRefused(f)
+			o.refusal.Store(http.StatusServiceUnavailable)
+			s.visitWith(f, pass).mustBeRefused(f)
+			v.lookWith(f, pass)
+			v.mustBeRefused(f)
+		})
+	}
 }
 
 func TestASiteThatRestartsWithASlowClockGoesByTheTimeThatItLastHeard(t *testing.T) {

@@ -19,10 +19,13 @@ func TestASocketIsBusyJustWhileItHasBytesToCarry(t *testing.T) {
 	tablet, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer tablet.Close()
-	conn, err := listener.Accept()
+	shipped := newOrigin(t).site(0).contacts
+	door := contacts{Listener: listener, sendBuffer: shipped.sendBuffer, radioRTT: shipped.radioRTT, writesPace: shipped.writesPace}
+	accepted, err := door.Accept()
 	require.NoError(t, err)
+	c, _ := accepted.(*contact)
+	conn, link := c.socket, c.link
 	defer conn.Close()
-	link := newAirlink(conn, usualWindow, radioTrip, Config{}.WritesPace)
 
 	overTheBuffers := make([]byte, 64<<20)
 	require.NoError(t, conn.SetWriteDeadline(time.Now().Add(while)))
