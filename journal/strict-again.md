@@ -5,7 +5,8 @@ A model put them back, and [another](second-reading-of-tests.md) read the result
 
 | test | now |
 | --- | --- |
-| `…GivesNoStaleLookupWhileVotersFail`, `…WhileItFollowsAMinority`, `…RolledBackUnderIt` | They no longer wait for healing, only for the end of any pair, which they overhear in the nodes' reports. Without even that wait they meet [a known outage](origin-rollback.md#a-partner-fails-as-the-third-returns) by chance. `TestKnownIssueTheThirdCannotReplaceAPartner` meets it on purpose |
+| `…WhileItFollowsAMinority`, `…RolledBackUnderIt` | They wait only until the node is ready, as at first |
+| `…GivesNoStaleLookupWhileVotersFail` | It no longer waits for healing, only for the end of any pair, which it overhears in the nodes' reports. Without even that wait it meets [a known outage](origin-rollback.md#a-partner-fails-as-the-third-returns) by chance. `TestKnownIssueTheThirdCannotReplaceAPartner` meets it on purpose |
 | `test/players`, `test/outside` | Tablets have spools on the real disk |
 | The fleet's test tablets | One dial, and one try for each question |
 | `TestAPurgeOutlastsARollback` | One publish |

@@ -95,12 +95,10 @@ func TestAForgetfulNodeDoesNotVoteWithAStaleOne(t *testing.T) {
 
 func TestANodeStopsIfItsFolderIsRolledBackUnderIt(t *testing.T) {
 	t.Parallel()
-	voters := startTrio(t)
-	c := voters.Cluster
+	c := origintest.Start(t, 3, nil)
 	c.Stop(0)
 	old := copyOf(t, c, 0)
 	c.StartAll()
-	voters.awaitNoPair()
 	c.Stop(2)
 	objects := publish(c, "film", 1)
 	// The node may write its state anew just after one attempt.

@@ -6,19 +6,19 @@ import (
 	"testing"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
 // The voting node that is left keeps the watch alive.
 func TestANodeThatOnlyServesRefusesLookupsWhileItFollowsAMinority(t *testing.T) {
 	t.Parallel()
-	voters := startTrio(t)
-	c := voters.Cluster
+	c := origintest.Start(t, 3, nil)
 	server, _ := c.AddServer()
 	// Each stop moves it on to the next voting node, and so to the first.
 	c.Stop(1)
 	releaseOf(t, c, "film", objectsOf(1), originapi.Licence{}).requireFirstAnswer(server)
 	c.Start(1)
-	voters.awaitNoPair()
+	c.AwaitReady(1)
 	c.Stop(2)
 	film := releaseOf(t, c, "film", objectsOf(2), originapi.Licence{})
 	film.requireFirstAnswer(server)
