@@ -1,0 +1,51 @@
+# A second reading of changed tests
+
+A model that wrote none of the changes compared each [eased test](strict-again.md) with the commit that eased it. It then read every change to a test or helper of c202f09c, up to 1e9a35bd.
+A verdict rests on reading, unless its row names a run. Nobody else has read the reader's own repairs.
+
+## What was weaker
+
+| test | what it missed | outcome |
+| --- | --- | --- |
+| `…WhileItFollowsAMinority`, `…RolledBackUnderIt` | A stop just as the third node is ready, since they waited for a pair's end | Put back as at first. Each passed 6 of 6 with the race detector |
+| `…GivesNoStaleLookupWhileVotersFail` | A cut at that moment | **Still weaker.** Its first form passed 6 of 6, but [has failed](unsteady-tests.md) by an outage that is still open. The known-issue test meets that on purpose, though with no node that only serves |
+| `TestASocketIsBusyJustWhileItHasBytesToCarry` | It made its own link, and passed with `writesPace: true` planted in the daemon | It takes a site's settings and accepts as a site does, and fails with that fault |
+| `TestAnUndatedPassCountsForNothing` | A site that has heard the terms, and a pass that is shown again. It passed when such a site was made to honour the pass | Both are back, and it fails with that fault |
+| `TestALessThanSignInACueStaysText` | The cue's times | `TestASubRipCueReachesTheTitle…` follows text and times from a file to the title |
+
+I guessed that the first two needed their wait as the third does, and tried to make them fail by keeping the node away for 4 to 14 s, so that the others pair. Each passed 9 of 9. They stop a node, where the third cuts it off.
+
+## The other eased tests
+
+| test | verdict |
+| --- | --- |
+| `test/players`, and the folders of `test/outside` | Strict again. Both ways still set off together, which changes no limit |
+| The fleet's test tablets, and `TestASiteThatARestoredOriginRefuses…` | Strict again. The loops that remain were there before |
+| `TestAPurgeOutlastsARollback` | Stricter than at first, when it waited for the sweep's end |
+| A pass from before a purge | Strict again: the first request must be refused |
+| `TestAChunkThatIsHeldBack…`, the allowance, spending | Strict again |
+| `TestALadderLosesLess…` | Stricter: 6 cities, and 24 |
+| `TestFFmpegIsKeptWaiting…` | Its 50 ms are back |
+| The excuse for purged versions in `test/outside` | On purpose. It covers only a pass for a version that a purge may have taken |
+| `TestSitesThatOverstayAreRepaired` | Still accepts an empty round, as it always has. The strict form is a known-issue test, with the same city and 15 s |
+| Sites with a shaped radio | Still set `WritesPace`. The socket's test covers the reading, but not its effect on admissions under a slow radio |
+
+## Other changes
+
+| test | verdict |
+| --- | --- |
+| The origin's tests under `OnBothEtcds` | Stricter: the same bodies, seeds and limits, on two kinds of etcd |
+| `TestEmptyFoldersServeAnOutsideEtcd…` | On purpose: a majority must vouch. It asserts the refusal too |
+| `TestOthersWritesDoNotHide…`, `TestANodeWithOtherFlags…`, `TestAFolderThatGetsAnotherNumber…` | As strict. Only the founding has more nodes |
+| `purgeBesideALostManifest` | On purpose: it must lose the outline too, to hold up a sweep. The checks are the same |
+| `TestPurgedTitlesAreBuried…`, the status's word on upgrading, and reports without `KeepsLinks` or format versions | On purpose: 04da27c is refused, and new tests show that |
+| `TestANodeWithNoMajorityServesOnlyViews…` | On purpose: no pass, no chunk |
+| `TestChangesDoNotNameAnEmbargoedTitle`, `TestADamagedItemIsNeverGiven…`, and tables with more rows | Stricter |
+| `TestAGapWithNoMark…` | On purpose: it is refused first, and then has the same length within the same limit |
+| The tests of a polyline's heights | On purpose, and documented. None may be misread, but a third of flat ones are refused, where under 1% were |
+| `TestTimeOnWhoseMonthTheClocksDisagree…` | On purpose, and documented: one export has the row |
+| `TestAFullPageOfTheLongestNames…` | As strict: the product's page has 1,000 rows for 4,000, under the same limit |
+| `TestTheAllowanceAndItsCountOutlastTheLeader` | As strict. It now covers earlier tablets' reports, and a new test covers claims |
+| `TestAFailedAttemptIsNoContact…`, which is newer than c202f09c | As strict: harder words stand for success |
+| The test of a leaked key's revocations, which is newer too | Narrowed on purpose to a node that only serves. A voter honours a list that is copied into its folder, as a second test and the manual say |
+| Renamed calls, keys and fields, extracted helpers, two more routes in the table of roles | As strict |
