@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
@@ -111,4 +112,23 @@ func TestKnownIssueAPurgeEmptiesAServingNodesCache(t *testing.T) {
 	purge(t, c, "purged")
 	require.Eventually(t, func() bool { return !slices.ContainsFunc(purged, isCached) }, origintest.Patience, packPause)
 	known.Bug(t, isCached(kept[0]), "another title's chunks have left the cache too")
+}
+
+// The two are then just like a majority that starts after a power cut, with the third node dead.
+func TestKnownIssueAnOutsideEtcdGoesBackWithANodesFolder(t *testing.T) {
+	t.Parallel()
+	c := origintest.Outside.Start(t, 3, nil)
+	publish(c, "film", 1)
+	c.Stop(0, 1, 2)
+	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
+	c.Start(0, 1)
+	withdrawFilm(t, c)
+	c.Stop(0, 1)
+	c.MoveEtcd(olderEtcd)
+	c.Configs[1].Dir = olderFolder
+	c.Start(1, 2)
+	entry, err := c.Operator.Title(t.Context(), "film")
+	known.Bug(t, err != nil || entry.State == originapi.Withdrawn, "a film that was withdrawn is %s", entry.State)
+	c.Start(0)
+	awaitProblem(c, 1, "as origin1 has seen")
 }
