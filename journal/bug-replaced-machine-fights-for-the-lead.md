@@ -20,4 +20,4 @@ A peer gives its report only to the process that it finds at the asker's address
 
 ## Cost
 
-A node that its peers can't call does not serve. Of a lone node's two used folders, the one that starts first is the node.
+A node that its peers can't call does not serve. With a bucket, if a lone node has had two folders in one era, the one that starts first is the node. [Folders of an earlier era](bug-replaced-folders-follow-into-a-later-era.md) took a second fix.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
@@ -119,6 +120,7 @@ func TestKnownIssueAnOutsideEtcdGoesBackWithANodesFolder(t *testing.T) {
 	t.Parallel()
 	c := origintest.Outside.Start(t, 3, nil)
 	publish(c, "film", 1)
+	awaitBeat(t, *c.Configs[0].Etcd)
 	c.Stop(0, 1, 2)
 	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
 	c.Start(0, 1)
@@ -131,4 +133,16 @@ func TestKnownIssueAnOutsideEtcdGoesBackWithANodesFolder(t *testing.T) {
 	known.Bug(t, err != nil || entry.State == originapi.Withdrawn, "a film that was withdrawn is %s", entry.State)
 	c.Start(0)
 	awaitProblem(c, 1, "as origin1 has seen")
+}
+
+func TestKnownIssueAPublisherOpensAnEmbargoedFilmUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	film := releaseOf(t, c, "film", objectsOf(1), from(nextYear))
+	publisher := c.Client(c.Credential(trust.RolePublisher, "encoder"))
+	_, err := publisher.Commit(t.Context(), origintest.DraftOf("copy", film.objects), 1)
+	if err == nil {
+		err = readChunk(t, c.Client(c.Authority.Bundle), film.objects[0], originapi.Grounds{})
+	}
+	known.Bug(t, err != nil, "a tablet gets a chunk of an embargoed film, which a publisher named without sending it")
 }

@@ -3,6 +3,7 @@ package origin_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -232,4 +233,42 @@ func TestASlipInTheKindOfEtcdFoundsNoClusterBesideTheTitles(t *testing.T) {
 		c.StartAll()
 		requirePlays(t, c, "film", objects)
 	})
+}
+
+func TestAFolderThatALaterEraHasReplacedIsKeptOutThoughItStartsFirst(t *testing.T) {
+	t.Parallel()
+	for name, nodes := range map[string][]int{"restore": {0, 1, 2}, "salvage": {0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, dir := origintest.Outside.Start(t, len(nodes), nil), t.TempDir()
+			save(t, c, dir)
+			c.Stop(nodes...)
+			former := slices.Clone(c.Configs)
+			for _, node := range nodes {
+				c.Configs[node].Dir = t.TempDir()
+			}
+			r := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}
+			var err error
+			if name == "restore" {
+				c.EmptyEtcd()
+				_, err = r.Restore(t.Context(), dir, "")
+			} else {
+				_, err = r.SalvageOutside(t.Context(), *c.Configs[0].Etcd)
+			}
+			require.NoError(t, err)
+			c.StartAll()
+			objects := publish(c, "film", 1)
+			awaitBeat(t, *c.Configs[0].Etcd)
+			c.Stop(nodes...)
+
+			c.Configs, former = former, c.Configs
+			c.Start(nodes...)
+			requireWaits(t, c, nodes...)
+			awaitProblem(c, 0, "has gone on without it")
+			c.Stop(nodes...)
+			c.Configs = former
+			c.StartAll()
+			requirePlays(t, c, "film", objects)
+		})
+	}
 }

@@ -24,6 +24,8 @@ type reading struct {
 	progress
 	// folder and run are those that last wrote the node's key.
 	folder, run string
+	// restored is set if the era began in an empty etcd, and beatInEra if the node's key has been written since it began.
+	restored, beatInEra bool
 	// wentBack names the node that has found etcd behind, if any has.
 	wentBack string
 	// connections is the session's count of them before the reading.
@@ -48,14 +50,15 @@ func (s *session) read(ctx context.Context, node string) (reading, error) {
 		return now, fmt.Errorf("waiting for etcd at %v: %w", s.config.Etcd.Endpoints, err)
 	}
 	now.Revision = answer.Header.Revision
+	var eraBegan int64
 	for _, record := range answer.Responses[0].GetResponseRange().Kvs {
-		now.Era = catalogue.EraIn(record)
+		now.Era, now.restored, eraBegan = catalogue.EraIn(record), record.Version == 1, record.ModRevision
 	}
 	for _, record := range answer.Responses[1].GetResponseRange().Kvs {
 		now.Changes = record.Version
 	}
 	for _, record := range answer.Responses[2].GetResponseRange().Kvs {
-		now.Beats = record.Version
+		now.Beats, now.beatInEra = record.Version, record.ModRevision > eraBegan
 		now.folder, now.run, _ = strings.Cut(string(record.Value), " ")
 	}
 	for _, record := range answer.Responses[3].GetResponseRange().Kvs {
@@ -117,6 +120,10 @@ func (s *session) compare(ctx context.Context, seen mark, now reading) error {
 		}
 		return fmt.Errorf("%w: it lacks some of what this node saw up to revision %d", errWentBack, seen.Revision)
 	case now.Era > seen.Era && seen.Era > 0:
+		replaced := now.restored || now.beatInEra && now.folder != seen.folderName()
+		if replaced && !s.config.Folder.Empty() {
+			return errFormerFolder
+		}
 		s.marks.raise(progress{Era: now.Era})
 		return errNewEra
 	}

@@ -23,9 +23,11 @@ const (
 )
 
 var (
-	errWentBack = errors.New("etcd has gone back in time, and lacks changes that were acknowledged")
-	errNewEra   = errors.New("the cluster has begun a new era")
-	errStarting = errors.New("connecting to etcd")
+	errWentBack     = errors.New("etcd has gone back in time, and lacks changes that were acknowledged")
+	errNewEra       = errors.New("the cluster has begun a new era")
+	errStarting     = errors.New("connecting to etcd")
+	errFormerFolder = errors.New("this node's folder is from before a restore or a salvage, and the cluster has gone on without it. " +
+		"If this machine was replaced, stop its node. Otherwise start it on an empty folder")
 	// errUsedFolder keeps a new cluster from taking another's titles for leftovers.
 	errUsedFolder = errors.New("etcd is empty, and this node's folder has been another cluster's. If that one embeds its etcd, leave out --etcd. " +
 		"To move it to this etcd, back it up and restore it. A new cluster needs empty folders")
@@ -130,7 +132,7 @@ func (w *Witness) Run(ctx context.Context, serve func(context.Context, *clientv3
 		switch {
 		case errors.Is(err, errWentBack):
 			w.refuse(fmt.Errorf("%w. %s", err, remedy))
-		case errors.Is(err, errUsedFolder):
+		case errors.Is(err, errUsedFolder), errors.Is(err, errFormerFolder):
 			w.refuse(err)
 		case errors.Is(err, errReplaced): // If it exited, its unit would start it again.
 			w.refuse(err)
