@@ -1,0 +1,158 @@
+// Package diskcall bounds the wait for a disk, and the threads that it can tie up. The kernel can't be made to end a
+// call, so each runs beside its caller, and is left behind if it hangs.
+package diskcall
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// looks divides a wait, so that a pause of the whole process uses up only one part of it.
+const looks = 4
+
+// ErrHung is the error of a call that was left behind, and may yet take effect, or that was not begun.
+var ErrHung = errors.New("the disk does not answer")
+
+var errNotBegun = fmt.Errorf("%w, so it was not asked", ErrHung)
+
+// A Guard makes calls to a disk. Each names what it uses by a comparable key, such as a path. While a call hangs, no
+// other with its key begins. So a bad file is waited for once, and a late write overtakes no later one.
+type Guard struct {
+	patience time.Duration
+	turns    chan struct{}
+
+	mu sync.Mutex
+	// hung counts the calls that are left behind, by key, and allHung is their sum.
+	hung    map[any]int
+	allHung int
+	// owed counts, by key, the calls that Insist has put off.
+	owed map[any]int
+	// answered is signalled when a call that had hung ends.
+	answered sync.Cond
+}
+
+// NewGuard lets so many calls run at once. A caller's patience covers its wait for a turn too.
+func NewGuard(patience time.Duration, calls int) *Guard {
+	g := &Guard{patience: patience, turns: make(chan struct{}, calls), hung: map[any]int{}, owed: map[any]int{}}
+	g.answered.L = &g.mu
+	return g
+}
+
+// Hangs reports whether any call that was left behind has yet to end.
+func (g *Guard) Hangs() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.allHung > 0
+}
+
+// Stopped reports whether so many calls hang that no more are begun.
+func (g *Guard) Stopped() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.allHung >= cap(g.turns)
+}
+
+func (g *Guard) refuses(key any) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.hung[key] > 0 || g.owed[key] > 0 || g.allHung >= cap(g.turns)
+}
+
+func (g *Guard) countHung(key any, more int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.allHung += more
+	g.hung[key] += more
+	if g.hung[key] == 0 {
+		delete(g.hung, key)
+		g.answered.Broadcast()
+	}
+}
+
+// Do is Get for a call that gives no value.
+func (g *Guard) Do(key any, call func() error) error {
+	_, err := Get(g, key, func() (struct{}, error) { return struct{}{}, call() }, nil)
+	return err
+}
+
+// Insist is Do for a call that must not be left out, such as a deletion. If it can't begin now, it is made once the disk
+// answers, and before any later Get or Do with its key.
+func (g *Guard) Insist(key any, call func()) {
+	err := g.Do(key, func() error {
+		call()
+		return nil
+	})
+	if errors.Is(err, errNotBegun) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.owed[key]++
+		go g.catchUp(key, call)
+	}
+}
+
+func (g *Guard) catchUp(key any, call func()) {
+	g.mu.Lock()
+	for g.hung[key] > 0 {
+		g.answered.Wait()
+	}
+	g.mu.Unlock()
+
+	g.turns <- struct{}{}
+	call()
+	<-g.turns
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.owed[key]--
+	if g.owed[key] == 0 {
+		delete(g.owed, key)
+	}
+}
+
+type result[T any] struct {
+	value T
+	err   error
+}
+
+// Get gives the result of call, or ErrHung. The call may outlive Get, so it must use nothing that the caller changes
+// later. If it was left behind and then succeeds, discard gets its value, unless discard is nil.
+func Get[T any](g *Guard, key any, call func() (T, error), discard func(T)) (none T, err error) {
+	if g.refuses(key) {
+		return none, errNotBegun
+	}
+	ended := make(chan result[T], 1)
+	look := time.NewTicker(g.patience / looks)
+	defer look.Stop()
+	turns := g.turns // It is nil once the call has begun.
+	for looked := 0; looked < looks; {
+		select {
+		case turns <- struct{}{}:
+			turns = nil
+			go func() {
+				value, err := call()
+				<-g.turns
+				ended <- result[T]{value, err}
+			}()
+		case r := <-ended:
+			return r.value, r.err
+		case <-look.C:
+			looked++
+		}
+	}
+	if turns != nil {
+		return none, errNotBegun
+	}
+	g.countHung(key, 1)
+	go outlast(g, key, ended, discard)
+	return none, ErrHung
+}
+
+func outlast[T any](g *Guard, key any, ended <-chan result[T], discard func(T)) {
+	defer g.countHung(key, -1)
+	r := <-ended
+	if r.err == nil && discard != nil {
+		discard(r.value)
+	}
+}
