@@ -24,6 +24,8 @@ type Status struct {
 	// Frozen lists those that are up and take no orders. Retiring lists the retired ones that are not known
 	// to be down, and have copies that are yet to be replaced.
 	Frozen, Retiring []int32
+	// DiskFails lists those that are up and say so of their disks.
+	DiskFails []int32
 	// Missing lists the tracks with chunks that the origin could not give. The caller must not change it.
 	Missing []chunk.TrackID
 	// Release is nil with no plan under way, Rollout with no pending placement, and Repair with no copies lost.
@@ -128,6 +130,9 @@ func (l *Leader) Status(now float64) Status {
 		heard = heard && (m.Health != Unheard || letGo)
 		if m.frozen && !m.retired {
 			s.Frozen = append(s.Frozen, ap)
+		}
+		if m.Health == Up && !m.retired && m.Report.DiskFails {
+			s.DiskFails = append(s.DiskFails, ap)
 		}
 		if m.Health != Down && l.draining(ap) && (l.agenda.repaired < stages[ReasonBulk] || l.agenda.short.Copies > 0) {
 			s.Retiring = append(s.Retiring, ap)

@@ -71,6 +71,8 @@ type Fleet struct {
 	Switched int `json:"switched"`
 	// Frozen has those that are up and take no orders, as with a read-only disk. Nothing waits for them.
 	Frozen Named `json:"frozen,omitzero"`
+	// DiskFails has those that are up, and whose disks hang or fail their reads or writes.
+	DiskFails Named `json:"disk_fails,omitzero"`
 	// DiskDisagrees has those that say another size of disk than they are registered with. Plans go by the less.
 	DiskDisagrees Named `json:"disk_disagrees,omitzero"`
 	// Versions counts those that are up, by their software. A release that doesn't say counts as "unknown".

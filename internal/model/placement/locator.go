@@ -22,10 +22,15 @@ func NewLocator(file *TableFile) *Locator {
 	return &Locator{TableFile: file, recent: recent}
 }
 
+// Has reports whether a track's entry is at hand, which counts as a use.
+func (l *Locator) Has(track chunk.TrackID) bool {
+	_, loaded := l.recent.Get(track)
+	return loaded
+}
+
 // Load reads a track's entry, unless it is at hand.
 func (l *Locator) Load(track chunk.TrackID) error {
-	_, loaded := l.recent.Get(track)
-	if loaded {
+	if l.Has(track) {
 		return nil
 	}
 	one, err := l.track(track)

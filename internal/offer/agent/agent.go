@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
@@ -128,7 +129,10 @@ func New(config Config) *Agent {
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}}, catchingUp: semaphore.NewWeighted(1),
 		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(), inbox: inbox{filled: make(chan struct{}, 1)},
-		tables: tables{folder: config.TableFolder, inMemory: config.OpenTable, busy: config.Busy, open: map[placement.Digest]*placement.TableFile{}},
+		tables: tables{
+			folder: config.TableFolder, inMemory: config.OpenTable, busy: config.Busy,
+			reads: diskcall.NewGuard(readWait, mostReads), open: map[placement.Digest]*placement.TableFile{},
+		},
 	}
 }
 

@@ -9,10 +9,18 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/placement"
+)
+
+const (
+	// readWait is how long one read of a table may take. The table then counts as damaged, and is fetched again.
+	readWait  = 15 * time.Second
+	mostReads = 8
 )
 
 // tables keeps track tables as files, each named by its digest, so that a new share on a known
@@ -22,6 +30,7 @@ type tables struct {
 	// inMemory opens a table that the disk does not take. A full disk must not stop a switch.
 	inMemory TableOpener
 	busy     func() bool
+	reads    *diskcall.Guard
 
 	mu   sync.Mutex
 	open map[placement.Digest]*placement.TableFile
@@ -58,7 +67,7 @@ func (t *tables) lookUp(digest placement.Digest) *placement.TableFile {
 	if t.open[digest] != nil || t.folder == "" {
 		return t.open[digest]
 	}
-	table, err := (&fileAt{path: t.path(digest)}).open(t.busy)
+	table, err := (&fileAt{path: t.path(digest), reads: t.reads}).open(t.busy)
 	if err != nil || table.Digest() != digest {
 		return nil
 	}
@@ -90,7 +99,8 @@ func (t *tables) request(want placement.Digest, inUse []placement.Digest) *table
 
 // fileAt opens its path for each read, so that nobody has to know when a table's last reader is done.
 type fileAt struct {
-	path string
+	path  string
+	reads *diskcall.Guard
 	// opening is set while the table is first gone through.
 	opening *pause.Background
 }
@@ -99,12 +109,20 @@ func (f *fileAt) ReadAt(p []byte, off int64) (int, error) {
 	if f.opening != nil {
 		f.opening.Yield()
 	}
-	file, err := os.Open(f.path)
+	path := f.path
+	read, err := diskcall.Get(f.reads, f, func() ([]byte, error) { return readPart(path, off, len(p)) }, nil)
+	return copy(p, read), err
+}
+
+func readPart(path string, off int64, size int) ([]byte, error) {
+	file, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer file.Close()
-	return file.ReadAt(p, off)
+	part := make([]byte, size)
+	n, err := file.ReadAt(part, off)
+	return part[:n], err
 }
 
 func (f *fileAt) open(busy func() bool) (*placement.TableFile, error) {
@@ -161,7 +179,7 @@ func (t *tables) write(packed []byte) (*placement.TableFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored := &fileAt{path: file.Name()}
+	stored := &fileAt{path: file.Name(), reads: t.reads}
 	table, err := stored.open(t.busy)
 	if err != nil {
 		return nil, err

@@ -161,7 +161,7 @@ func (m *holderMap) useMap(table *placement.TableFile, encoded []byte) error {
 	before := m.tracks.locator.Swap(locator)
 	if before != nil { // Pulls that were admitted must go on finding their holders.
 		for _, track := range before.Loaded() {
-			m.tracks.locate(track)
+			_ = locator.Load(track) // Failing that, it is left to the origin.
 		}
 	}
 	m.update(func() {
@@ -189,10 +189,10 @@ func (m *holderMap) saveForRestart(name string, content []byte) {
 // locate reads a track's lanes from the disk, so that its holders can be named under the lock.
 func (t *tracks) locate(track chunk.TrackID) {
 	locator := t.locator.Load()
-	if locator == nil {
+	if locator == nil || locator.Has(track) {
 		return
 	}
-	err := locator.Load(track)
+	err := t.tableReads.Do(locator, func() error { return locator.Load(track) })
 	if err != nil {
 		t.log.Debug("a track is left to the origin", "track", track, "error", err)
 	}

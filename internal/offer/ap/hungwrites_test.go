@@ -56,12 +56,16 @@ func TestADiskWhoseWritesHangServesRefusesRelaysAndRecovers(t *testing.T) {
 		eventually(t, card.stuck.Load)
 		s.health.writes.age(hangLimit)
 		eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
+		report, _, _ := s.controller.station.State()
+		require.True(t, report.DiskFails)
 		_, err := v.ask(request(other.chunk(1), true))
 		requireRefusal(t, bidding.NoRoom, err)
 		require.True(t, v.mustGet(f, 0))
 
 		thaw()
 		eventually(t, func() bool { return o.settled(0) && s.ready(t.Context()) == nil })
+		report, _, _ = s.controller.station.State()
+		require.False(t, report.DiskFails)
 	})
 }
 

@@ -119,7 +119,7 @@ func (d *Daemon) assembleControl() {
 	d.holderMap = &holderMap{core: d.core, upstream: d.upstream, tracks: d.tracks, granter: d.granter, due: newSignal()}
 	d.controller = &controller{
 		core: d.core, upstream: d.upstream, keeper: d.keeper, revoked: d.revoked, openness: d.openness, settings: d.settings, busy: d.busy,
-		station: station{core: d.core, tracks: d.tracks, service: d.service, following: d.following},
+		station: station{core: d.core, tracks: d.tracks, service: d.service, health: d.health, following: d.following},
 	}
 	d.step, d.holderChanged, d.health.hung = d.granter.carryOut, d.followHolder, d.sender.withdrawAll
 }

@@ -15,6 +15,7 @@ type station struct {
 	*core
 	tracks    *tracks
 	service   *service
+	health    *diskHealth
 	following *following
 	busy      func() bool
 }
@@ -25,6 +26,7 @@ func (s station) State() (duty.Report, flow.Load, fleetapi.Service) {
 	load := s.scheduler.Load(s.now())
 	report := s.holder.Report(int64(load.BackhaulRate * max(1-load.Backhaul, float32(s.scheduler.Floor()))))
 	report.Rate = int64(load.BackhaulRate)
+	report.DiskFails = s.health.diskFault() != nil
 	return report, load, s.service.serviceAt(s.now())
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
@@ -27,6 +28,9 @@ const (
 	// mostTrackFetches bounds what tablets can make an access point ask the origin at once.
 	mostTrackFetches = 32
 	trackWait        = 20 * time.Second
+	// tableWait is how long a request waits for the track table. It can do without: its chunk then comes from the origin.
+	tableWait      = 500 * time.Millisecond
+	mostTableReads = 4
 )
 
 var (
@@ -43,7 +47,8 @@ type tracks struct {
 	blobs     *blobs
 	manifests *manifests
 	// locator is that of the map of holders, once one has come.
-	locator atomic.Pointer[placement.Locator]
+	locator    atomic.Pointer[placement.Locator]
+	tableReads *diskcall.Guard
 
 	mu       sync.Mutex
 	recent   *simplelru.LRU[chunk.TrackID, *trackFetch]
@@ -60,6 +65,7 @@ type trackFetch struct {
 
 func newTracks(m *manifests) *tracks {
 	t := &tracks{env: m.env, upstream: m.upstream, blobs: m.blobs, manifests: m, fetching: map[chunk.TrackID]*trackFetch{}}
+	t.tableReads = diskcall.NewGuard(tableWait, mostTableReads)
 	t.recent, _ = simplelru.NewLRU(math.MaxInt32, func(_ chunk.TrackID, f *trackFetch) { t.hashes -= len(f.track.Chunks) }) // The size is valid.
 	return t
 }

@@ -29,22 +29,29 @@ func (s *Store) SetState(state []byte) {
 	s.header.state, s.headerDirty = state, true
 }
 
-// Commit makes all changes so far durable, with at most two syncs. After an error, Kind tells what
+// Commit makes all changes so far durable, with two syncs on a sound disk. After an error, Kind tells what
 // became of each Written chunk: one that is still Written is tried again by the next Commit.
-func (s *Store) Commit() (err error) {
+func (s *Store) Commit() error {
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	err := s.commit()
+	if err == nil {
+		s.trySuspects()
+	}
+	return err
+}
+
+func (s *Store) commit() error {
 	s.watchStamp()
 	s.watchIndex()
 	if len(s.written) == 0 && len(s.deleted) == 0 && !s.headerDirty {
 		return nil
 	}
 	batch := slices.Clone(s.written)
-	err = s.unlocked(s.syncChunks)
+	err := s.noteSync(s.unlocked(s.syncChunks))
 	if err != nil {
-		s.failedSyncs++
 		err = fmt.Errorf("syncing chunks: %w", err)
 	}
 	need := s.snapshotBytes(batch)
@@ -52,6 +59,7 @@ func (s *Store) Commit() (err error) {
 	noRoom := !s.index.fits(0, need)
 	for _, e := range batch {
 		if e.kind == Written && (noRoom || e.syncs != s.failedSyncs) {
+			e.suspect = e.syncs != s.failedSyncs && blamesBlocks(s.syncErr)
 			s.remove(e)
 		}
 	}

@@ -19,6 +19,7 @@ type entry struct {
 	users       int32  // readers, plus one while the chunk is in the store or in the durable index
 	syncs       uint16 // Store.failedSyncs when its first byte was written
 	kind        Kind
+	suspect     bool // a write to its blocks may have failed
 }
 
 func newEntry(c Chunk, kind Kind, extents []extent) *entry {

@@ -22,9 +22,8 @@ func (s *Store) Probe() error {
 	if err != nil {
 		return err
 	}
-	err = s.unlocked(s.data.Sync)
+	err = s.noteSync(s.unlocked(s.data.Sync))
 	if err != nil {
-		s.failedSyncs++ // The failure is reported only once, and may have cost a written chunk.
 		return err
 	}
 	err = s.unlocked(func() error {

@@ -17,6 +17,8 @@ type extent struct{ first, count uint32 }
 
 func (x extent) end() uint32 { return x.first + x.count }
 
+func (x extent) bytes() int64 { return int64(x.count) * blockBytes }
+
 func blocksFor(size int32) uint32 { return uint32((int64(size) + blockBytes - 1) / blockBytes) }
 
 // space hands out blocks. It grows the file only when no block within it is free, so the file
@@ -91,7 +93,7 @@ func (s *space) give(extents []extent) {
 // transfer reads or writes p at offset off of the chunk that lies in the given extents.
 func transfer(call func([]byte, int64) (int, error), extents []extent, p []byte, off int64) error {
 	for _, x := range extents {
-		length := int64(x.count) * blockBytes
+		length := x.bytes()
 		if n := min(int64(len(p)), length-off); n > 0 {
 			if _, err := call(p[:n], int64(x.first)*blockBytes+off); err != nil {
 				return err

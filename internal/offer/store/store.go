@@ -63,6 +63,7 @@ type Store struct {
 	mu          sync.Mutex
 	tracks      map[chunk.TrackID][]*entry // each sorted by index
 	space       space
+	suspects    suspects
 	links       links
 	passing     passing
 	usage       Usage
@@ -72,11 +73,12 @@ type Store struct {
 	headerDirty bool
 	replaced    bool
 	failedSyncs uint16
+	syncErr     error // of the last that failed
 }
 
 // Usage says what the quota is spent on, in bytes.
 type Usage struct {
-	Quota  int64
+	Quota  int64 // less the blocks that are set aside after a failed write
 	Used   int64 // all chunks, also those still arriving or awaiting deletion
 	Copies int64
 	Spare  int64
@@ -88,7 +90,9 @@ type Usage struct {
 func (s *Store) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.links.once(s.usage)
+	usage := s.links.once(s.usage)
+	usage.Quota -= s.suspects.bytes
+	return usage
 }
 
 // Kind says how the store holds a chunk.
@@ -208,7 +212,7 @@ func (s *Store) reserve(c Chunk, kind Kind, inMemory bool) (*entry, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.usage.Used+int64(c.Size) > s.quota {
+	if s.usage.Used+int64(c.Size) > s.quota-s.suspects.bytes {
 		return nil, ErrNoRoom
 	}
 	s.usage.Used += int64(c.Size)
@@ -243,6 +247,7 @@ func (s *Store) write(e *entry, r io.Reader) error {
 		if err := transfer(s.data.WriteAt, e.extents(), piece, off); err != nil {
 			s.mu.Lock()
 			s.headerDirty = true // So the next Commit finds out whether the disk takes any write.
+			e.suspect = blamesBlocks(err)
 			s.mu.Unlock()
 			return fmt.Errorf("writing a chunk: %w", err)
 		}
@@ -314,7 +319,11 @@ func (s *Store) release(e *entry) {
 		return
 	}
 	s.usage.Used -= int64(e.size)
-	if !s.passing.drop(e) {
+	switch {
+	case s.passing.drop(e):
+	case e.suspect:
+		s.suspects.add(0, e.extents()...)
+	default:
 		s.space.give(e.extents())
 	}
 }

@@ -79,6 +79,7 @@ func (v *survey) status(last *survey) fleetapi.Status {
 	s.Fleet, byDesk = v.census()
 	s.Fleet.Switched = doing.Switched
 	s.Fleet.Frozen = v.named(doing.Frozen)
+	s.Fleet.DiskFails = v.named(doing.DiskFails)
 	s.Passengers = v.passengers.describe(&v.fleetView)
 	s.Cellular = v.cellular
 	nodes := slices.Clone(v.node.host.Peers)

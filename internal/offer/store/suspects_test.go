@@ -1,0 +1,94 @@
+package store
+
+import (
+	"bytes"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/offer/disk"
+)
+
+// wornDisk has blocks in one file that take no write. The next sync says so, or with atOnce the write itself.
+type wornDisk struct {
+	disk.FS
+	name   string
+	dead   []int64
+	atOnce bool
+}
+
+type wornFile struct {
+	disk.File
+	disk   *wornDisk
+	failed bool
+}
+
+func (d *wornDisk) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	if name == d.name {
+		f = &wornFile{File: f, disk: d}
+	}
+	return f, err
+}
+
+func (f *wornFile) WriteAt(p []byte, off int64) (int, error) {
+	for _, block := range f.disk.dead {
+		if off >= (block+1)*blockBytes || off+int64(len(p)) <= block*blockBytes {
+			continue
+		}
+		if f.disk.atOnce {
+			return 0, syscall.EIO
+		}
+		f.failed = true
+		return len(p), nil
+	}
+	return f.File.WriteAt(p, off)
+}
+
+func (f *wornFile) Sync() error {
+	if f.failed {
+		f.failed = false
+		return syscall.EIO
+	}
+	return f.File.Sync()
+}
+
+// fillInRounds puts the chunks that are missing, and commits, again and again as a filler does.
+func fillInRounds(s *Store, chunks, size, rounds int) {
+	for range rounds {
+		for n := range chunks {
+			c, b := content(n, size)
+			if s.Kind(c.ID) == Absent {
+				_ = s.Put(c, Written, bytes.NewReader(b))
+			}
+		}
+		_ = s.Commit()
+	}
+}
+
+func TestDeadSectorsCostOnlyTheRoomAroundThem(t *testing.T) {
+	const size, quota = 4 * blockBytes, 24 * 4 * blockBytes
+	for name, atOnce := range map[string]bool{"the write fails": true, "the sync fails": false} {
+		t.Run(name, func(t *testing.T) {
+			model := &disk.Model{}
+			fs := &wornDisk{FS: model, name: dataName, dead: []int64{2, 31}, atOnce: atOnce}
+			s := open(t, fs, quota)
+			fillInRounds(s, 20, size, 8)
+			require.Len(t, s.Copies(), 20)
+			after := open(t, model.Crash(nil), quota)
+			for _, id := range s.Copies() {
+				require.NoError(t, after.Verify(id))
+			}
+			length, err := s.data.Size()
+			require.NoError(t, err)
+			require.LessOrEqual(t, length, int64(quota+blockBytes))
+
+			fillInRounds(s, 0, size, 250)
+			require.EqualValues(t, quota-2*blockBytes, s.Usage().Quota, "only the dead blocks stay aside")
+			fs.dead = nil
+			fillInRounds(s, 0, size, 500)
+			require.EqualValues(t, quota, s.Usage().Quota)
+		})
+	}
+}
