@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -38,6 +39,15 @@ const (
 	bufferBytes = 32 << 20
 	// neverStall keeps a writer from waiting for a disk that is full. The index fails instead.
 	neverStall = 1000
+)
+
+const (
+	// findWait is how long a search waits for the disk. Giving up fails only that search, since a new survey would
+	// add to the work of a disk that may only be busy.
+	findWait = 10 * time.Second
+	// lasting is how long any call may hang before the index fails.
+	lasting   = time.Minute
+	mostCalls = 64
 )
 
 var errClosed = errors.New("the index is closed")
@@ -62,6 +72,8 @@ type Index struct {
 	// open is held for reading by each call, since Pebble must not be used once it is closed.
 	open sync.RWMutex
 	db   *pebble.DB
+	// finds waits for findWait, and changes for as long as lasting.
+	finds, changes *diskcall.Guard
 
 	sieve   sieve
 	filling sync.WaitGroup
@@ -69,12 +81,19 @@ type Index struct {
 
 // Open opens or creates the index in a folder. With none, it is in memory.
 func Open(dir string) (*Index, error) {
-	x := &Index{inMemory: dir == ""}
+	if dir == "" {
+		return openOn(vfs.NewMem(), dir)
+	}
+	return openOn(vfs.Default, dir)
+}
+
+func openOn(fs vfs.FS, dir string) (*Index, error) {
+	x := &Index{inMemory: dir == "", finds: diskcall.NewGuard(findWait, mostCalls), changes: diskcall.NewGuard(lasting, mostCalls)}
 	x.working, x.fail = context.WithCancelCause(context.Background())
 	byStem := *pebble.DefaultComparer
 	byStem.Name, byStem.Split = "roadside.1", func(key []byte) int { return min(len(key), stemBytes) }
 	options := &pebble.Options{
-		Comparer: &byStem, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
+		FS: lenientFS{fs}, Comparer: &byStem, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
 		CacheSize: cacheBytes, MemTableSize: bufferBytes, MemTableStopWritesThreshold: neverStall, L0StopWritesThreshold: neverStall,
 		Logger: failures(x.fail), EventListener: &pebble.EventListener{BackgroundError: x.failInBackground},
 	}
@@ -85,9 +104,6 @@ func Open(dir string) (*Index, error) {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = 4 << 20 // A merge then needs little free space.
 	}
-	if x.inMemory {
-		options.FS = vfs.NewMem()
-	}
 	return x, x.start(dir, options)
 }
 
@@ -95,7 +111,8 @@ func Open(dir string) (*Index, error) {
 func (x *Index) start(dir string, options *pebble.Options) error {
 	opened := make(chan *pebble.DB)
 	go func() {
-		db, err := pebble.Open(dir, options)
+		open := func() (*pebble.DB, error) { return pebble.Open(dir, options) }
+		db, err := diskcall.Get(x.changes, x, open, func(late *pebble.DB) { _ = late.Close() })
 		if err != nil {
 			x.fail(err)
 			return
@@ -136,8 +153,15 @@ func (x *Index) Failed() <-chan struct{} { return x.working.Done() }
 // Err gives that failure, or nil.
 func (x *Index) Err() error { return context.Cause(x.working) }
 
-// Close saves what it can.
+// Hangs reports whether so many searches hang that no more are begun.
+func (x *Index) Hangs() bool { return x.finds.Stopped() }
+
+// Close saves what it can. If the disk hangs, the folder stays locked until that ends.
 func (x *Index) Close() {
+	x.fail(diskcall.NewGuard(lasting, 1).Do(x, x.close))
+}
+
+func (x *Index) close() error {
 	if !x.inMemory {
 		_ = x.use(x.flush) // What is not saved is found again.
 	}
@@ -148,6 +172,7 @@ func (x *Index) Close() {
 		_ = x.db.Close()
 		x.db = nil
 	}
+	return errClosed
 }
 
 func (x *Index) flush() error {
@@ -163,6 +188,9 @@ func (x *Index) flush() error {
 }
 
 func (x *Index) use(call func() error) error {
+	if x.working.Err() != nil { // Close may be waiting for the lock, behind a call that hangs.
+		return x.Err()
+	}
 	x.open.RLock()
 	defer x.open.RUnlock()
 	if x.working.Err() != nil {
@@ -200,7 +228,25 @@ func (x *Index) Find(hash title.Hash) (places []Place, err error) {
 }
 
 // FindFirst is Find for the first of some objects that has any place. It also counts those before it.
+// A search that has failed with diskcall.ErrHung may still read the hashes.
 func (x *Index) FindFirst(hashes []title.Hash) (skipped int, places []Place, err error) {
+	if len(hashes) == 0 {
+		return 0, nil, x.Err()
+	}
+	type answer struct {
+		skipped int
+		places  []Place
+	}
+	found, err := diskcall.Get(x.finds, hashes[0], func() (a answer, err error) {
+		watch := time.AfterFunc(lasting, func() { x.fail(diskcall.ErrHung) })
+		defer watch.Stop()
+		a.skipped, a.places, err = x.search(hashes)
+		return a, err
+	}, nil)
+	return found.skipped, found.places, err
+}
+
+func (x *Index) search(hashes []title.Hash) (skipped int, places []Place, err error) {
 	filter := x.sieve.filter()
 	err = x.use(func() error {
 		keys, err := x.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
@@ -244,9 +290,12 @@ func (x *Index) Add(pack, fingerprint uint64, hints func() []Hint) error {
 		}
 		return batch.Set(packKey(pack), value, nil)
 	})
+	if err != nil {
+		return err
+	}
 	x.sieve.add(added)
 	x.grow(len(added))
-	return err
+	return nil
 }
 
 // Remove takes hints out. Their packs then have no fingerprint.
@@ -263,7 +312,16 @@ func (x *Index) Remove(hints []Hint) error {
 	})
 }
 
+// write fails the index if it gives up, since a hint may then be missing.
 func (x *Index) write(fill func(*pebble.Batch) error) error {
+	err := x.changes.Do(x, func() error { return x.commit(fill) })
+	if err != nil {
+		x.fail(err)
+	}
+	return err
+}
+
+func (x *Index) commit(fill func(*pebble.Batch) error) error {
 	return x.use(func() error {
 		batch := x.db.NewBatch()
 		defer batch.Close()

@@ -4,22 +4,34 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
 // leastBytes is what a file counts for, however small. That bounds their number.
 const leastBytes = 16 << 10
 
+const (
+	// diskWait is how long a request waits for each call to the disk. It can do without, since the voting nodes have every object.
+	diskWait  = 2 * time.Second
+	mostCalls = 32
+)
+
 // A Cache is a folder of the objects that were last read. Nothing in it is synced or trusted.
 type Cache struct {
-	dir string
+	dir           string
+	reads, writes *diskcall.Guard
+	warning       rate.Sometimes
 
 	mu    sync.Mutex
 	room  int64
@@ -28,7 +40,8 @@ type Cache struct {
 
 // OpenCache empties the folder, which may have what has been purged since.
 func OpenCache(dir string, bytes int64) (*Cache, error) {
-	c := &Cache{dir: dir, room: bytes}
+	c := &Cache{dir: dir, room: bytes, warning: rate.Sometimes{Interval: time.Minute}}
+	c.reads, c.writes = diskcall.NewGuard(diskWait, mostCalls), diskcall.NewGuard(diskWait, mostCalls)
 	c.sizes, _ = simplelru.NewLRU(math.MaxInt32, func(_ title.Hash, size int64) { c.room += size }) // The size is valid.
 	return c, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700))
 }
@@ -43,34 +56,63 @@ func (c *Cache) open(hash title.Hash) io.ReadSeekCloser {
 	if !has {
 		return nil
 	}
+	open := func() (io.ReadSeekCloser, error) { return c.openChecked(hash) }
+	file, err := diskcall.Get(c.reads, hash, open, func(late io.ReadSeekCloser) { _ = late.Close() })
+	c.warnIfHung(err)
+	return file
+}
+
+func (c *Cache) warnIfHung(err error) {
+	if errors.Is(err, diskcall.ErrHung) {
+		c.warning.Do(func() {
+			slog.Warn("doing without the cache, and asking the voting nodes", "folder", c.dir, "error", err.Error())
+		})
+	}
+}
+
+func (c *Cache) openChecked(hash title.Hash) (io.ReadSeekCloser, error) {
 	file, err := os.Open(c.path(hash))
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	sum := sha256.New()
 	_, unread := io.Copy(sum, file)
 	_, unwound := file.Seek(0, io.SeekStart)
 	if unread != nil || unwound != nil || title.Hash(sum.Sum(nil)) != hash {
 		_ = file.Close() // Nothing was written.
-		return nil
+		return nil, title.ErrWrongBytes
 	}
-	return file
+	return file, nil
 }
 
 // keep saves an object if the disk takes it. A file is never rewritten, since it may be being sent.
 func (c *Cache) keep(object title.Object) {
+	write := func() (string, error) { return c.path(object.Hash), c.write(object) }
+	_, err := diskcall.Get(c.writes, object.Hash, write, remove) // One that ends late may have been purged meanwhile.
+	if err != nil {
+		c.warnIfHung(err)
+		return
+	}
+	c.drop(c.add(object.Hash, max(int64(len(object.Data)), leastBytes)))
+}
+
+// remove leaves a file that it can't delete to the next start.
+func remove(path string) { _ = os.Remove(path) }
+
+func (c *Cache) write(object title.Object) error {
 	file, err := os.CreateTemp(c.dir, "new")
 	if err != nil {
-		return
+		return err
 	}
 	_, err = file.Write(object.Data)
-	if errors.Join(err, file.Close()) != nil || os.Rename(file.Name(), c.path(object.Hash)) != nil {
-		_ = os.Remove(file.Name()) // The next start does it otherwise.
-		return
+	err = errors.Join(err, file.Close())
+	if err == nil {
+		err = os.Rename(file.Name(), c.path(object.Hash))
 	}
-	for _, oldest := range c.add(object.Hash, max(int64(len(object.Data)), leastBytes)) {
-		c.drop(oldest)
+	if err != nil {
+		remove(file.Name())
 	}
+	return err
 }
 
 // add gives the objects that must go to make room.
@@ -87,19 +129,23 @@ func (c *Cache) add(hash title.Hash, size int64) (oldest []title.Hash) {
 	return oldest
 }
 
-func (c *Cache) drop(hash title.Hash) {
-	c.mu.Lock()
-	c.sizes.Remove(hash)
-	c.mu.Unlock()
-	_ = os.Remove(c.path(hash)) // The next start does it otherwise.
+// drop deletes the files of objects that are no longer listed.
+func (c *Cache) drop(hashes []title.Hash) {
+	if len(hashes) == 0 {
+		return
+	}
+	c.writes.Insist(hashes[0], func() {
+		for _, hash := range hashes {
+			remove(c.path(hash))
+		}
+	})
 }
 
-// Empty deletes all that it had at the call.
+// Empty forgets all that it has at once, and deletes it as soon as the disk lets it.
 func (c *Cache) Empty() {
 	c.mu.Lock()
 	hashes := c.sizes.Keys()
+	c.sizes.Purge()
 	c.mu.Unlock()
-	for _, hash := range hashes {
-		c.drop(hash)
-	}
+	c.drop(hashes)
 }

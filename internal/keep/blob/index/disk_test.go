@@ -1,0 +1,65 @@
+package index
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/diskcall"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+var savedHint = Hint{Hash: title.Sum([]byte("chunk")), Place: Place{Pack: 1, Slot: 2}}
+
+// reopened gives an index whose one hint is in a file. Each call to its disk first goes through fault.
+func reopened(t *testing.T, fault errorfs.InjectorFunc) *Index {
+	fs := errorfs.Wrap(vfs.NewMem(), fault)
+	x, err := openOn(fs, "index")
+	require.NoError(t, err)
+	require.NoError(t, x.Add(1, 1, func() []Hint { return []Hint{savedHint} }))
+	x.Close()
+	x, err = openOn(fs, "index")
+	require.NoError(t, err)
+	return x
+}
+
+func TestAFolderThatCannotBeSyncedStillHoldsTheIndex(t *testing.T) {
+	x := reopened(t, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && op.Path == "index" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	defer x.Close()
+	places, err := x.Find(savedHint.Hash)
+	require.NoError(t, err)
+	require.Equal(t, []Place{savedHint.Place}, places)
+}
+
+func TestASearchThatHangsIsGivenUpAndTheIndexKept(t *testing.T) {
+	t.Parallel()
+	var hangs atomic.Bool
+	answer := make(chan struct{})
+	x := reopened(t, func(op errorfs.Op) error {
+		if hangs.Load() && strings.HasSuffix(op.Path, ".sst") {
+			<-answer
+		}
+		return nil
+	})
+	defer x.Close()
+	hangs.Store(true)
+	_, err := x.Find(savedHint.Hash)
+	require.ErrorIs(t, err, diskcall.ErrHung)
+	require.NoError(t, x.Err())
+	close(answer)
+	require.Eventually(t, func() bool {
+		places, _ := x.Find(savedHint.Hash)
+		return len(places) == 1
+	}, time.Minute, time.Millisecond)
+}
