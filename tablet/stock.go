@@ -36,6 +36,11 @@ func openStock(t *Tablet) (*ownStock, error) {
 	}
 	var err error
 	s.dir, err = stockdir.Open(s.path, s.room)
+	if err != nil {
+		slog.Warn("doing without the stock until the next start, since its folder can't be listed", "error", err)
+		s.path, s.room = "", 0
+		s.dir, err = stockdir.Open(s.path, s.room)
+	}
 	if err == nil && t.cfg.Observer.Unstocked != nil {
 		s.dir.Deleted = func(id chunk.ID) { t.cfg.Observer.Unstocked(uint64(id.Track), id.Index) }
 	}
