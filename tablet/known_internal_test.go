@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"io"
+	"io/fs"
 	"maps"
 	"net"
 	"net/http"
@@ -95,6 +96,27 @@ type pausing struct {
 func (w pausing) Write(b []byte) (int, error) {
 	sendThenHang(1, false)(w.ResponseWriter, w.request, apapi.Ask{}, b)
 	return 1, w.request.Context().Err()
+}
+
+func TestKnownIssueAChunkThatIsHeldWaitsForSyncs(t *testing.T) {
+	w := newWorld(t)
+	w.film(1, 4)
+	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+	r.watch(0)
+	r.until(func() bool { return len(r.held.chunks) == 1 && r.placement.record != nil })
+	view, write := r.beginFilm(), *r.disk.Load()
+	var viewSaved, inSeries atomic.Bool
+	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
+		if strings.HasSuffix(path, viewSuffix) {
+			defer viewSaved.Store(true)
+		}
+		if strings.HasSuffix(path, meterSuffix) && viewSaved.Load() {
+			inSeries.Store(true)
+		}
+		return write(path, b, mode)
+	})
+	require.True(t, r.give(r.limit(), view, 0))
+	known.Bug(t, !inSeries.Load(), "the chunk waited for the view's two syncs, and then for the meter's")
 }
 
 // hangingShelf calls hang before it stores a chunk.

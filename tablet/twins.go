@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,12 +31,12 @@ func (s *spool) listTwins(suffix string) (names []string) {
 	return slices.Compact(names)
 }
 
+// keepTwins writes both at once, since a player waits for their syncs.
 func (s *spool) keepTwins(name string, value any) error {
+	twinErr := make(chan error, 1)
+	go func() { twinErr <- s.keep(name+twinSuffix, value) }()
 	err := s.keep(name, value)
-	if err != nil {
-		return err
-	}
-	return s.keep(name+twinSuffix, value)
+	return cmp.Or(err, <-twinErr)
 }
 
 // loadTwins may take either file. They differ only by a write that was not finished, and so by nothing that a player has had.
@@ -52,7 +53,7 @@ func loadTwins[T any](s *spool, name string) (T, error) {
 	return twin, twinErr
 }
 
-// removeTwins deletes the twin first, since that may be the older.
+// removeTwins deletes the twin first, since the other is the one that was read.
 func (s *spool) removeTwins(name string) error {
 	for _, file := range []string{name + twinSuffix, name} {
 		err := os.Remove(s.path(file))
