@@ -40,20 +40,6 @@ func NewGuard(patience time.Duration, calls int) *Guard {
 	return g
 }
 
-// Hangs reports whether any call that was left behind has yet to end.
-func (g *Guard) Hangs() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.allHung > 0
-}
-
-// Stopped reports whether so many calls hang that no more are begun.
-func (g *Guard) Stopped() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.allHung >= cap(g.turns)
-}
-
 func (g *Guard) refuses(key any) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -21,13 +21,10 @@ func TestAHungCallIsWaitedForOnceAndCostsOnlyItsKey(t *testing.T) {
 		}
 		require.Equal(t, time.Second, time.Since(began))
 		require.ErrorIs(t, g.Do("other", func() error { return io.EOF }), io.EOF)
-		require.True(t, g.Hangs())
-		require.False(t, g.Stopped())
 
 		answer <- 7
 		synctest.Wait()
 		require.Equal(t, 7, discarded)
-		require.False(t, g.Hangs())
 		require.NoError(t, g.Do("bad", func() error { return nil }))
 	})
 }
@@ -47,7 +44,6 @@ func TestACrowdTiesUpOnlySoManyThreads(t *testing.T) {
 		}
 		crowd.Wait()
 		require.ErrorIs(t, g.Do("later", hang), ErrHung)
-		require.True(t, g.Stopped())
 		require.EqualValues(t, 3, calls.Load())
 		require.Equal(t, time.Second, time.Since(began))
 	})

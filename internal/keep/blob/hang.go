@@ -61,7 +61,7 @@ func (r *reads) countHung(at location, more int) {
 func (d *Disk) Hangs() bool {
 	d.reads.mu.Lock()
 	defer d.reads.mu.Unlock()
-	return len(d.reads.hung) >= mostHung || d.survey.Load().index.Hangs()
+	return len(d.reads.hung) >= mostHung
 }
 
 type opened struct {

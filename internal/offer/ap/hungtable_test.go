@@ -37,7 +37,7 @@ func TestRequestsDoWithoutATrackTableThatHangs(t *testing.T) {
 	file, err := placement.OpenTableFile(card, int64(len(table.Encode())))
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
-		all := newTracks(&manifests{env: &env{log: slog.Default()}})
+		all := newTracks(&manifests{core: &core{env: &env{log: slog.Default()}}})
 		all.locator.Store(placement.NewLocator(file))
 		card.answer = make(chan struct{})
 		began := time.Now()

@@ -153,9 +153,6 @@ func (x *Index) Failed() <-chan struct{} { return x.working.Done() }
 // Err gives that failure, or nil.
 func (x *Index) Err() error { return context.Cause(x.working) }
 
-// Hangs reports whether so many searches hang that no more are begun.
-func (x *Index) Hangs() bool { return x.finds.Stopped() }
-
 // Close saves what it can. If the disk hangs, the folder stays locked until that ends.
 func (x *Index) Close() {
 	x.fail(diskcall.NewGuard(lasting, 1).Do(x, x.close))
