@@ -48,6 +48,8 @@ const (
 	// lasting is how long any call may hang before the index fails.
 	lasting   = time.Minute
 	mostCalls = 64
+	// releaseWait is how long a failed start waits for Pebble to unlock the folder, so that an index can be made anew there.
+	releaseWait = 2 * time.Second
 )
 
 var errClosed = errors.New("the index is closed")
@@ -110,7 +112,9 @@ func openOn(fs vfs.FS, dir string) (*Index, error) {
 // start gives up at the first failure. Pebble would wait for ever for a write that finds the disk full.
 func (x *Index) start(dir string, options *pebble.Options) error {
 	opened := make(chan *pebble.DB)
+	released := make(chan struct{})
 	go func() {
+		defer close(released)
 		open := func() (*pebble.DB, error) { return pebble.Open(dir, options) }
 		db, err := diskcall.Get(x.changes, x, open, func(late *pebble.DB) { _ = late.Close() })
 		if err != nil {
@@ -127,8 +131,12 @@ func (x *Index) start(dir string, options *pebble.Options) error {
 	case x.db = <-opened:
 		return nil
 	case <-x.Failed():
-		return x.Err()
 	}
+	select {
+	case <-released:
+	case <-time.After(releaseWait):
+	}
+	return x.Err()
 }
 
 // failInBackground also slows down Pebble, which would try again at once.
