@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/viewing"
 )
@@ -44,6 +45,12 @@ func (v *viewingTime) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 		}
 	}
 	rows = slices.DeleteFunc(rows, func(row fleetapi.Viewing) bool { return wanted != "" && !viewing.IsListedIn(row.Month, wanted) })
+	if origin.IsForMonitor(r) {
+		err = v.node.hideEmbargoed(r.Context(), rows)
+		if err != nil {
+			return nil, err
+		}
+	}
 	slices.SortFunc(rows, func(a, b fleetapi.Viewing) int {
 		return cmp.Or(strings.Compare(a.Month, b.Month), strings.Compare(a.Title, b.Title))
 	})

@@ -1,0 +1,25 @@
+package fleet
+
+import (
+	"context"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+)
+
+const hiddenName = "(under embargo)"
+
+// hideEmbargoed takes the name from each row whose title has since been put under embargo. Its time stays, so that sums are right.
+func (n *node) hideEmbargoed(ctx context.Context, rows []fleetapi.Viewing) error {
+	listings, changed, err := n.host.Catalogue(ctx)
+	if err != nil {
+		return err
+	}
+	now := n.Clock()
+	secret := newCatalogue(listings, changed, now).embargoedAt(now)
+	for i, row := range rows {
+		if secret[row.Title] {
+			rows[i].Title = hiddenName
+		}
+	}
+	return nil
+}
