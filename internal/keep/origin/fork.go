@@ -8,7 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -24,6 +24,9 @@ const (
 	// asidePrefix begins the name of a title that has been set aside.
 	asidePrefix = "set-aside-"
 )
+
+// asideName matches all of such a name. It leaves out the title's own, which may be under embargo.
+var asideName = regexp.MustCompile(`^` + asidePrefix + `[0-9a-f]{16}$`)
 
 // A forkWatch keeps the titles that this node saw acknowledged, and that a stale majority has since gone on without.
 // The two histories have no order, so such a title comes back withdrawn, and under a name of its own.
@@ -103,8 +106,7 @@ func (w *forkWatch) setAside(ctx context.Context, digest title.Hash) error {
 	if err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%s%.8s %s", asidePrefix, digest.String(), manifest.Name)
-	name = strings.ToValidUTF8(name[:min(len(name), title.MaxNameBytes)], "")
+	name := fmt.Sprintf("%s%.16s", asidePrefix, digest.String())
 	w.config.Log.Error("an acknowledged version has left the catalogue with no purge", "title", manifest.Name, "version", manifest.Version, "kept as", name)
 	manifest.Name = name
 	return w.catalogue.Update(ctx, func() error {
@@ -130,10 +132,10 @@ func (w *forkWatch) setAside(ctx context.Context, digest title.Hash) error {
 
 // forkFault is nil unless a title that was set aside has yet to be purged.
 func (s *service) forkFault() error {
-	name, found := s.catalogue.FirstWithdrawn(asidePrefix)
+	name, found := s.catalogue.FirstWithdrawn(asideName)
 	if !found {
 		return nil
 	}
 	return fmt.Errorf("an acknowledged title left the catalogue with no purge, as when a machine is put back with its memory, and other changes "+
-		"of that time may be lost too. Its chunks are kept as %q: publish it again, and then purge that", name)
+		"of that time may be lost too. Its chunks are kept as %q, and a node's log has its own name: publish it again, and then purge that", name)
 }

@@ -51,11 +51,24 @@ func TestATitleThatAForkHasLostIsSetAside(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, titles, 1)
 	require.Equal(t, originapi.Withdrawn, titles[0].State)
+	require.NotContains(t, titles[0].Name+host.Load().Fault().Error(), "film", "it may be under embargo")
 
 	c.Publish(origintest.DraftOf("film", film), nil)
 	purge(t, c, titles[0].Name)
 	c.Await(func() error { return host.Load().Fault() })
 	requirePlays(t, c, "film", film)
+}
+
+func TestATitleThatIsOnlyNamedLikeOneSetAsideRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 1)
+	host := mountedHost(c, 0)
+	c.StartAll()
+	publish(c, "set-aside-land", 1)
+	_, err := c.Operator.Withdraw(t.Context(), "set-aside-land")
+	require.NoError(t, err)
+	c.AwaitHealed()
+	require.NoError(t, host.Load().Fault())
 }
 
 // startsOnAnOlderCopy reports whether a lone node serves from a copy of its folder that lacks one change.

@@ -61,11 +61,15 @@ func (g *garbage) readyPacks(ctx context.Context) error {
 		return nil
 	}
 	g.leaving = g.stores.packed.Leaving(ctx, packs, loose)
+	g.keepUnknown()
+	clear(g.seen)
+	return g.spareNamed(ctx)
+}
+
+func (g *garbage) keepUnknown() {
 	for _, name := range g.leaving.Unknown {
 		delete(g.names, name)
 	}
-	clear(g.seen)
-	return g.spareNamed(ctx)
 }
 
 func (g *garbage) split() (packs, loose []title.Hash) {
@@ -94,6 +98,7 @@ func (g *garbage) rescue(ctx context.Context, track []title.Chunk) error {
 	}
 	loose, err := g.leaving.Rescue(ctx, track)
 	g.keep(loose)
+	g.keepUnknown()
 	return err
 }
 

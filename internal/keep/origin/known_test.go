@@ -3,6 +3,8 @@
 package origin_test
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"os"
@@ -145,4 +147,20 @@ func TestKnownIssueAPublisherOpensAnEmbargoedFilmUnderAnotherName(t *testing.T) 
 		err = readChunk(t, c.Client(c.Authority.Bundle), film.objects[0], originapi.Grounds{})
 	}
 	known.Bug(t, err != nil, "a tablet gets a chunk of an embargoed film, which a publisher named without sending it")
+}
+
+func TestKnownIssueAnUnreadablePackHidesAnothersGoodCopy(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := packing(t, 1)
+	c.StartAll()
+	old, live := publishCuts(c, bucket)
+	var failures error
+	for _, unreadable := range [][]title.Object{old, live} {
+		refuseReadsOf(doors[0], packKey(unreadable))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		_, err := c.Operator.Chunk(ctx, chunkOf(live[0]))
+		cancel()
+		failures = errors.Join(failures, err)
+	}
+	known.Bug(t, failures == nil, "a chunk that two packs have is not given: %v", failures)
 }

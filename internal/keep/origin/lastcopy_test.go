@@ -317,3 +317,29 @@ func TestGarbageThatCannotBeReadHoldsUpOnlyThePacksThatItMayDescribe(t *testing.
 	failReadsOf(stray.Hash)
 	awaitKeys(c, bucket, 0, 0)
 }
+
+func refuseReadsOf(door *blobtest.Door, keys ...string) {
+	door.Hook(func(r *http.Request) int {
+		if r.Method == http.MethodGet && slices.Contains(keys, keyIn(r)) {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+}
+
+func TestTwoPacksThatCannotBeReadHoldUpNoOtherPurge(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := packing(t, 1)
+	c.StartAll()
+	old, live := publishCuts(c, bucket)
+	other := publishLong(c, "other", 2)
+	awaitKeys(c, bucket, 3, 3)
+	refuseReadsOf(doors[0], packKey(old), packKey(live))
+	purge(t, c, "old")
+	purge(t, c, "other")
+	awaitKey(c, bucket, packKey(other), false)
+	awaitKeys(c, bucket, 2, 2)
+	refuseReadsOf(doors[0])
+	awaitKey(c, bucket, packKey(old), false)
+	requirePlays(t, c, "live", live)
+}

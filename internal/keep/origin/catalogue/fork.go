@@ -3,6 +3,7 @@ package catalogue
 import (
 	"context"
 	"maps"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -60,12 +61,12 @@ func (e *Edit) SetAside(ctx context.Context, fence Fence, tracks []chunk.TrackID
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, record, e.logged(ctx, "withdraw", "version %d, set aside", e.Version))
 }
 
-// FirstWithdrawn gives the first name that begins with a prefix, and is a withdrawn title's.
-func (c *library) FirstWithdrawn(prefix string) (first string, found bool) {
+// FirstWithdrawn gives the first name that matches a pattern, and is a withdrawn title's.
+func (c *library) FirstWithdrawn(pattern *regexp.Regexp) (first string, found bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for name, entry := range c.titles.rows {
-		matches := entry.value.State == originapi.Withdrawn && strings.HasPrefix(name, prefix)
+		matches := entry.value.State == originapi.Withdrawn && pattern.MatchString(name)
 		if matches && (!found || name < first) {
 			first, found = name, true
 		}

@@ -26,6 +26,7 @@ type Leaving struct {
 	// Manifests are all that says what is in the packs, so they must be deleted last.
 	Manifests []title.Hash
 	// Unknown must stay for now: the packs whose manifests were not found, and the objects that Unread may have hidden those in.
+	// Rescue adds each pack that it can't read, with its manifest.
 	Unknown []title.Hash
 	Unread  error
 }
@@ -151,7 +152,7 @@ func (l *Leaving) copyOut(ctx context.Context, lost map[title.Hash]bool) error {
 			return err
 		}
 		for _, pack := range packs {
-			err := l.copyOutOf(ctx, pack, lost)
+			err := l.copyOutOf(ctx, l.Manifests[i], pack, lost)
 			if err != nil {
 				return err
 			}
@@ -160,7 +161,7 @@ func (l *Leaving) copyOut(ctx context.Context, lost map[title.Hash]bool) error {
 	return nil
 }
 
-func (l *Leaving) copyOutOf(ctx context.Context, pack s3.Pack, lost map[title.Hash]bool) error {
+func (l *Leaving) copyOutOf(ctx context.Context, manifest title.Hash, pack s3.Pack, lost map[title.Hash]bool) error {
 	for i, c := range pack.Chunks {
 		if !lost[c.Hash] {
 			continue
@@ -169,9 +170,11 @@ func (l *Leaving) copyOutOf(ctx context.Context, pack s3.Pack, lost map[title.Ha
 		if blob.Lost(err) {
 			continue
 		}
-		if err == nil {
-			err = l.store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
+		if err != nil {
+			l.Unknown, l.Unread = append(l.Unknown, pack.Name, manifest), err
+			return nil
 		}
+		err = l.store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
 		if err != nil {
 			return err
 		}
