@@ -19,7 +19,8 @@ type entry struct {
 	users       int32  // readers, plus one while the chunk is in the store or in the durable index
 	syncs       uint16 // Store.failedSyncs when its first byte was written
 	kind        Kind
-	suspect     bool // a write to its blocks may have failed
+	suspect     bool // a sync of its blocks has failed
+	refused     bool // a write to them has
 }
 
 func newEntry(c Chunk, kind Kind, extents []extent) *entry {

@@ -216,6 +216,7 @@ func (s *Store) reserve(c Chunk, kind Kind, inMemory bool) (*entry, error) {
 		return nil, ErrNoRoom
 	}
 	s.usage.Used += int64(c.Size)
+	s.reuseRefused()
 	var e *entry
 	if inMemory {
 		e = s.passing.add(c)
@@ -247,7 +248,7 @@ func (s *Store) write(e *entry, r io.Reader) error {
 		if err := transfer(s.data.WriteAt, e.extents(), piece, off); err != nil {
 			s.mu.Lock()
 			s.headerDirty = true // So the next Commit finds out whether the disk takes any write.
-			e.suspect = blamesBlocks(err)
+			e.refused = blamesBlocks(err)
 			s.mu.Unlock()
 			return fmt.Errorf("writing a chunk: %w", err)
 		}
@@ -321,6 +322,8 @@ func (s *Store) release(e *entry) {
 	s.usage.Used -= int64(e.size)
 	switch {
 	case s.passing.drop(e):
+	case e.refused:
+		s.suspects.putLast(e.extents())
 	case e.suspect:
 		s.suspects.add(0, e.extents()...)
 	default:

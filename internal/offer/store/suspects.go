@@ -28,6 +28,10 @@ type suspect struct {
 type suspects struct {
 	waiting []suspect
 	bytes   int64
+	// refused has the blocks whose own write has failed, until their trial. They count against no quota, and are
+	// only used last, since a further failure there costs no other chunk.
+	refused      []extent
+	refusedBytes int64
 }
 
 // blamesBlocks reports whether a write's failure may be that of the place which it went to.
@@ -44,6 +48,28 @@ func (u *suspects) add(rest int, extents ...extent) {
 	}
 }
 
+func (u *suspects) putLast(extents []extent) {
+	for _, x := range extents {
+		u.refused = append(u.refused, x)
+		u.refusedBytes += x.bytes()
+	}
+}
+
+// reuseRefused frees the oldest of those, as far as the quota has no other room. It needs the lock.
+func (s *Store) reuseRefused() {
+	u := &s.suspects
+	for len(u.refused) > 0 && s.usage.Used+u.bytes+u.refusedBytes > s.quota {
+		s.space.give([]extent{u.takeRefused()})
+	}
+}
+
+func (u *suspects) takeRefused() extent {
+	oldest := u.refused[0]
+	u.refused = u.refused[1:]
+	u.refusedBytes -= oldest.bytes()
+	return oldest
+}
+
 // trySuspects frees those that take a write, and halves one that doesn't. It needs both locks, and a disk that has
 // taken the last commit.
 func (s *Store) trySuspects() {
@@ -53,6 +79,10 @@ func (s *Store) trySuspects() {
 	}
 	for range trialsPerCommit {
 		at := slices.IndexFunc(u.waiting, func(x suspect) bool { return x.rested > x.rest })
+		if at < 0 && len(u.refused) > 0 {
+			u.add(0, u.takeRefused())
+			at = len(u.waiting) - 1
+		}
 		if at < 0 {
 			return
 		}

@@ -92,3 +92,25 @@ func TestDeadSectorsCostOnlyTheRoomAroundThem(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesThatFailForAWhileLeaveAllTheRoom(t *testing.T) {
+	const chunks, size = 40, 4 * blockBytes
+	fs := &wornDisk{FS: &disk.Model{}, name: dataName, atOnce: true}
+	s := open(t, fs, chunks*size)
+	for block := range int64(5 * chunks) {
+		fs.dead = append(fs.dead, block)
+	}
+	for n := range 2 * chunks {
+		c, b := content(n, size)
+		require.ErrorIs(t, s.Put(c, Written, bytes.NewReader(b)), syscall.EIO)
+	}
+	fs.dead = nil
+	require.EqualValues(t, chunks*size, s.Usage().Quota)
+	for n := range chunks { // A store of blobs is never committed.
+		c, b := content(n, size)
+		require.NoError(t, s.Put(c, Written, bytes.NewReader(b)))
+	}
+	length, err := s.data.Size()
+	require.NoError(t, err)
+	require.LessOrEqual(t, length, int64(chunks*size+blockBytes))
+}
