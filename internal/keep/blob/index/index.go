@@ -161,12 +161,8 @@ func (x *Index) Failed() <-chan struct{} { return x.working.Done() }
 // Err gives that failure, or nil.
 func (x *Index) Err() error { return context.Cause(x.working) }
 
-// Close saves what it can. If the disk hangs, the folder stays locked until that ends.
+// Close saves what it can. It waits for a disk that hangs, since the folder is locked until then.
 func (x *Index) Close() {
-	x.fail(diskcall.NewGuard(lasting, 1).Do(x, x.close))
-}
-
-func (x *Index) close() error {
 	if !x.inMemory {
 		_ = x.use(x.flush) // What is not saved is found again.
 	}
@@ -177,7 +173,6 @@ func (x *Index) close() error {
 		_ = x.db.Close()
 		x.db = nil
 	}
-	return errClosed
 }
 
 func (x *Index) flush() error {
