@@ -1,6 +1,6 @@
-# GStreamer can't play a mixed ladder of single-file fMP4
+# GStreamer couldn't play a mixed ladder of single-file fMP4
 
-Open. Found by an independent test of the clients on real processes, by a model.
+Found by an independent test of the clients on real processes, by a model.
 
 ## How it showed
 
@@ -10,10 +10,14 @@ Open. Found by an independent test of the clients on real processes, by a model.
 
 It asks for the first chunk with the init section's range, since mixed chunks have none of their own.
 
-## A fix to try
+## Fix
 
-Give the init section a URL of its own. None has been tried.
+An init section that was published as a range gets a URL of its own, as one that names several keys did already. A mixed playlist thus has no range at all.
+
+## Cost
+
+None.
 
 ## Test
 
-`TestKnownIssueAMixedPlaylistKeepsItsInitSectionsRange`.
+`TestAMixedPlaylistHasNoRanges` in internal/media/mix, which was the known issue's test.

@@ -162,16 +162,24 @@ func (v *Variant) uriForAllKeys(tag hls.KeyTag) string {
 	return tag.URI
 }
 
-// Init gives a chunk's init section, made to ask for the variant's keys. It gives nil where the published one serves.
+// Init gives a chunk's init section, or nil where the published file serves.
 func (v *Variant) Init(index int32) []byte {
 	lead := v.rungs[0]
-	if v.keys == nil || int(index) >= len(lead.media.Segments) {
+	if int(index) >= len(lead.media.Segments) {
 		return nil
 	}
-	section := lead.inits[lead.media.Segments[index].Init]
-	if len(section.Keys()) == 0 {
-		return nil
+	named := lead.media.Segments[index].Init
+	section := lead.inits[named]
+	switch {
+	case v.keys != nil && len(section.Keys()) > 0:
+		return v.askingForAllKeys(section)
+	case named.Size != hls.WholeFile: // GStreamer would apply its range to the next chunk, which has none.
+		return section.published
 	}
+	return nil
+}
+
+func (v *Variant) askingForAllKeys(section initSection) []byte {
 	var headers [][]byte
 	common := container.CommonHeader
 	for _, b := range container.KeyHeaders(section.bytes) {

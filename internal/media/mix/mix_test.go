@@ -95,10 +95,13 @@ func TestMixedChunksDecodeToTheirOwnRungsPictures(t *testing.T) {
 				extension = ".mp4"
 			}
 			text := variant.Playlist(func(index int32) string { return fmt.Sprint(index, extension) })
-			text = []byte(strings.ReplaceAll(string(text), "?", "-"))
+			text = []byte(strings.NewReplacer("?", "-", mix.InitSuffix, mix.InitSuffix+extension).Replace(string(text)))
 			require.NoError(t, os.WriteFile(filepath.Join(dir, "mixed.m3u8"), text, 0o600))
 			playlist, err := hls.Parse("mixed.m3u8", text)
 			require.NoError(t, err)
+			if variant.Init(0) != nil {
+				require.NoError(t, os.WriteFile(filepath.Join(dir, playlist.Segments[0].Init.Path), variant.Init(0), 0o600))
+			}
 			var own [][]string
 			for rung := range 3 {
 				own = append(own, frames(t, dir, fmt.Sprintf("r%d-.m3u8", rung)))

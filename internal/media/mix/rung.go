@@ -32,9 +32,10 @@ type key struct {
 
 type initSection struct {
 	container.Init
-	bytes     []byte
-	sum       title.Hash
-	languages string
+	// bytes are the published ones, decrypted.
+	bytes, published []byte
+	sum              title.Hash
+	languages        string
 }
 
 func readRung(m *title.Manifest, track int, media *hls.Playlist) *rung {
@@ -77,11 +78,12 @@ func (r *rung) loadInit(m *title.Manifest, s hls.Segment) error {
 	if known || s.Init.Path == "" {
 		return nil
 	}
-	b, inline := m.Inline(s.Init.Range)
+	published, inline := m.Inline(s.Init.Range)
 	if !inline {
 		return errors.New("its init section is too large for the manifest")
 	}
 	var err error
+	b := published
 	if container.Sniff(b) != container.MP4 { // Packagers differ on whether a key before it applies to it.
 		b, err = r.decrypt(b, s.Init.Key, s.Sequence)
 	}
@@ -89,7 +91,7 @@ func (r *rung) loadInit(m *title.Manifest, s hls.Segment) error {
 		return err
 	}
 	init, err := container.ReadInit(b)
-	r.inits[s.Init] = initSection{init, b, title.Sum(b), init.Languages()}
+	r.inits[s.Init] = initSection{init, b, published, title.Sum(b), init.Languages()}
 	return err
 }
 
