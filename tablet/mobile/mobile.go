@@ -22,7 +22,7 @@ import (
 )
 
 // NoAgeLimit is the AgeLimit of a tablet that plays every title.
-const NoAgeLimit = -1
+const NoAgeLimit int32 = -1
 
 const enrolWithin = 30 * time.Second
 
@@ -147,6 +147,10 @@ func Start(c *Config, network Network) (*Tablet, error) {
 	if err != nil {
 		return nil, err
 	}
+	return run(cfg, listener)
+}
+
+func run(cfg tablet.Config, listener net.Listener) (*Tablet, error) {
 	device, err := tablet.New(cfg)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
@@ -164,8 +168,11 @@ func (t *Tablet) PageURL() string { return t.address + "/" }
 // TitleURL gives the address at which a player opens a title.
 func (t *Tablet) TitleURL(name string) string { return t.address + tablet.TitlePath(name) }
 
+// Await returns once the tablet has stopped, with the cause if it did so by itself. Java keeps the name "wait".
+func (t *Tablet) Await() error { return t.running.Wait() }
+
 // Stop returns once the tablet has stopped.
 func (t *Tablet) Stop() error {
 	t.stop()
-	return t.running.Wait()
+	return t.Await()
 }
