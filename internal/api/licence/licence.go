@@ -29,7 +29,10 @@ const (
 )
 
 // Headers are the only ones that are passed on. Vendors' servers take a viewer's entitlement in them.
-var Headers = []string{"Content-Type", "Authorization", "Soapaction", "Customdata", "Pallycon-Customdata-V2", "X-Axdrm-Message", "X-Dt-Auth-Token"}
+var Headers = []string{
+	"Content-Type", "Authorization", "Soapaction", "Customdata", "Http-Header-Customdata", "Pallycon-Customdata-V2", "X-Axdrm-Message",
+	"X-Dt-Auth-Token", "X-Dt-Custom-Data", "Dt-Custom-Data",
+}
 
 // Request is what a player has sent.
 type Request struct {
@@ -37,12 +40,10 @@ type Request struct {
 	Body   []byte      `cbor:"2,keyasint"`
 }
 
+var anyBytes, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // Only invalid options fail.
+
 // UnmarshalCBOR takes a header's value as the bytes that it is in HTTP. Browsers send Latin-1.
 func (r *Request) UnmarshalCBOR(encoded []byte) error {
-	anyBytes, err := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
-	if err != nil {
-		return err
-	}
 	type fields Request
 	return anyBytes.Unmarshal(encoded, (*fields)(r))
 }

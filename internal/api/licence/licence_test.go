@@ -87,3 +87,13 @@ func TestAHeaderInLatin1CrossesTheRadio(t *testing.T) {
 	require.NoError(t, wire.CBOR.Unmarshal(encoded, &got))
 	require.Equal(t, sent, got)
 }
+
+func TestAViewersCustomDataIsPassedOn(t *testing.T) {
+	for _, name := range []string{"x-dt-custom-data", "dt-custom-data", "http-header-CustomData"} {
+		sent := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/licence", nil)
+		sent.Header.Set(name, "viewer")
+		request, err := Read(sent)
+		require.NoError(t, err)
+		require.Equal(t, "viewer", request.Header.Get(name))
+	}
+}
