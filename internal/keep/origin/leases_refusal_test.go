@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/keep/origin"
 )
 
@@ -23,17 +24,19 @@ func TestAReadingAnewCostsAWaitForLeasesOnlyIfItFindsAChange(t *testing.T) {
 	}
 	l.StartAll()
 	etcd, refusal := <-mounted, clientv3.OpPut("origin/head", "refused")
-	l.requireAtOnce(l.publish("a", 1, undated), l.setTerm(time.Hour))
+	l.requireAtOnce(l.publish("a", 0, undated), l.publish("a", 1, undated), l.setTerm(time.Hour))
 	l.AwaitHealed()
 	held := l.grant()
+	readA := func(c *originapi.Client) error { _, err := c.Title(ctx, "a"); return err }
 
 	_, err := etcd.Txn(ctx).Then(refusal).Commit()
 	require.NoError(t, err)
-	l.requireAtOnce(l.publish("b", 2, undated))
+	l.requireAtOnce(l.publish("b", 2, undated), readA)
 
 	row, err := etcd.Get(ctx, "origin/title/a")
 	require.NoError(t, err)
 	_, err = etcd.Txn(ctx).Then(refusal, clientv3.OpPut("origin/title/a", string(row.Kvs[0].Value))).Commit()
 	require.NoError(t, err)
-	l.requireOutwaits(held, l.publish("c", 3, undated))
+	l.requireOutwaits(held, readA)
+	l.requireAtOnce(l.publish("c", 3, undated))
 }

@@ -59,8 +59,11 @@ func (h *Horizon) Miss(now time.Time) { h.unseenEnd = now.Add(h.WaitForAll(now))
 
 // Wait gives the time until no lease contradicts a subject as it is now.
 func (h *Horizon) Wait(now time.Time, subject string) time.Duration {
-	return max(h.ends[subject].Sub(now), h.unseenEnd.Sub(now), 0)
+	return max(h.ends[subject].Sub(now), h.WaitForMissed(now))
 }
+
+// WaitForMissed gives the time until no lease contradicts a change that the node has missed.
+func (h *Horizon) WaitForMissed(now time.Time) time.Duration { return max(h.unseenEnd.Sub(now), 0) }
 
 // WaitForFormer gives the time until no lease is longer than the term.
 func (h *Horizon) WaitForFormer(now time.Time) time.Duration { return max(h.formerEnd.Sub(now), 0) }

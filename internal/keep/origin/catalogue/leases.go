@@ -21,6 +21,8 @@ type leaseSetting struct {
 	Setting lease.Setting
 	// Era is that in which it was written.
 	Era uint32
+	// Outlasted is the latest era in which all leases of earlier ones were seen to have ended.
+	Outlasted uint32 `cbor:",omitempty"`
 }
 
 // Leases has the term of leases, and times the changes that they contradict as the mirror takes them in.
@@ -111,7 +113,25 @@ func (l *Leases) wait(key string) time.Duration {
 }
 
 // WaitForTitle gives the time until no lease contradicts a title as the mirror has it.
-func (l *Leases) WaitForTitle(name string) time.Duration { return l.wait(l.titleKey(name)) }
+func (l *Leases) WaitForTitle(name string) time.Duration {
+	if l.isNew(name) {
+		return 0
+	}
+	return l.wait(l.titleKey(name))
+}
+
+// isNew reports a title that any lease has as it is now, or not at all.
+func (l *Leases) isNew(name string) bool {
+	l.c.mu.RLock()
+	defer l.c.mu.RUnlock()
+	return l.c.named(name).Changes <= 1 && l.areAllOfThisEra()
+}
+
+// areAllOfThisEra reports that no lease can have a title which a restore has lost. It needs the lock.
+func (l *Leases) areAllOfThisEra() bool {
+	era := l.c.now().Era
+	return era == trust.FirstEra || l.settings.rows[leaseName].value.Outlasted == era
+}
 
 // titleKey is the same for either spelling of a name.
 func (l *Leases) titleKey(name string) string { return l.c.titles.prefix + title.Spelling(name) }
@@ -143,6 +163,7 @@ func (l *Leases) SetTerm(ctx context.Context, term time.Duration, mayLengthen fu
 	return l.c.Update(ctx, func() error {
 		l.c.mu.RLock()
 		was, era, unchanged := l.setting(), l.c.now().Era, l.settings.unchanged(leaseName)
+		outlasted := l.settings.rows[leaseName].value.Outlasted
 		l.c.mu.RUnlock()
 		if term > was.Term {
 			err := mayLengthen()
@@ -153,22 +174,24 @@ func (l *Leases) SetTerm(ctx context.Context, term time.Duration, mayLengthen fu
 		step := Step{Last: true, Answer: originapi.LeaseTerm{Seconds: term.Seconds()}}
 		writes := []clientv3.Op{l.c.logged(ctx, "lease", term.String())}
 		if term != was.Term { // Storing it again would begin the wait for a former term anew.
-			writes = append(writes, l.settings.put(leaseName, leaseSetting{was.WithTerm(term), era}))
+			writes = append(writes, l.settings.put(leaseName, leaseSetting{was.WithTerm(term), era, outlasted}))
 		}
 		return l.c.writeStep(ctx, step, []clientv3.Cmp{unchanged}, writes...)
 	})
 }
 
-// ForgetFormer strikes off a former term whose leases have ended, so that a node which starts need not wait for it.
+// ForgetFormer strikes off a former term or era whose leases have ended, so that a node which starts need not wait for it.
 func (l *Leases) ForgetFormer(ctx context.Context) error {
 	l.c.mu.RLock()
 	was, era, unchanged := l.setting(), l.c.now().Era, l.settings.unchanged(leaseName)
-	isOver := was.Former > 0 && l.horizon.WaitForFormer(time.Now()) == 0
+	now := time.Now()
+	hasFormer := was.Former > 0 || was.Term > 0 && !l.areAllOfThisEra()
+	isOver := hasFormer && l.horizon.WaitForFormer(now) == 0 && l.horizon.WaitForMissed(now) == 0
 	l.c.mu.RUnlock()
 	if !isOver {
 		return nil
 	}
-	return l.c.write(ctx, []clientv3.Cmp{unchanged, InEra(era)}, l.settings.put(leaseName, leaseSetting{lease.Setting{Term: was.Term}, era}))
+	return l.c.write(ctx, []clientv3.Cmp{unchanged, InEra(era)}, l.settings.put(leaseName, leaseSetting{lease.Setting{Term: was.Term}, era, era}))
 }
 
 // Keys gives how the keys begin on which a lease depends.
