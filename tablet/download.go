@@ -23,8 +23,8 @@ const (
 	downloadOutlasts = 10 * time.Second
 	// blobSilence ends a transfer that brings nothing. The next goes on from the same byte.
 	blobSilence = 6 * time.Second
-	// comingWithin is how lately a download must have had bytes to be worth a longer wait. Less than a roam takes would end it there.
-	comingWithin = 3 * time.Second
+	// comingWithin is how lately a download must have had bytes to be worth a longer wait. It covers a transfer that falls silent, and a new join.
+	comingWithin = blobSilence + 4*time.Second
 )
 
 var errStillComing = errors.New("it is coming slowly")
@@ -167,6 +167,7 @@ func (all *downloads) isOutlining() bool {
 
 func (all *downloads) fetch(ctx context.Context, d *download, pass originapi.Pass) ([]byte, error) {
 	return race(ctx, all.tablet, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
+		pass := all.tablet.renewer.orRenewed(d.want.digest, pass)
 		accessPoint, isRadio := w.(*apapi.Client)
 		if isRadio && pass != nil {
 			return d.overRadio.finish(ctx, func(ctx context.Context, digest title.Hash, from int64) (io.ReadCloser, error) {

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // trickle sends a byte at a time, too few for a manifest, until it is let go.
@@ -90,4 +93,30 @@ func TestAManifestThatHasStoppedComingIsNotWaitedFor(t *testing.T) {
 	}))
 	require.Equal(t, causeConnection, w.call(http.MethodGet, r.address()+TitlePath("film"), "").Header.Get(causeHeader))
 	require.EqualValues(t, 1, lookups.Load())
+}
+
+func TestARequestOutlastsAManifestThatPauses(t *testing.T) {
+	w := newWorld(t)
+	w.film(50, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+		// As when a full link is taken for lost, and joined again.
+		if r.Header.Get("Range") == "" {
+			w.blob(pausing{rw, r}, r)
+		} else if pause.For(r.Context(), 3*time.Second) {
+			w.blob(rw, r)
+		}
+	}}))
+	status := w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode
+	require.Equal(t, http.StatusOK, status)
+}
+
+// pausing sends one byte, and no more.
+type pausing struct {
+	http.ResponseWriter
+	request *http.Request
+}
+
+func (w pausing) Write(b []byte) (int, error) {
+	sendThenHang(1, false)(w.ResponseWriter, w.request, apapi.Ask{}, b)
+	return 1, w.request.Context().Err()
 }

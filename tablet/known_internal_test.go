@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/browsertest"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/base/pause"
@@ -70,32 +69,6 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 	close(rest)
 	require.NoError(t, <-whole)
 	known.Bug(t, early, "the tablet has all of a chunk but its last byte, and the player none")
-}
-
-func TestKnownIssueARequestGivesUpAManifestThatPauses(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
-		// As when a full link is taken for lost, and joined again.
-		if r.Header.Get("Range") == "" {
-			w.blob(pausing{rw, r}, r)
-		} else if pause.For(r.Context(), comingWithin) {
-			w.blob(rw, r)
-		}
-	}}))
-	status := w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode
-	known.Bug(t, status == http.StatusOK, "the request gets %d, though the manifest goes on", status)
-}
-
-// pausing sends one byte, and no more.
-type pausing struct {
-	http.ResponseWriter
-	request *http.Request
-}
-
-func (w pausing) Write(b []byte) (int, error) {
-	sendThenHang(1, false)(w.ResponseWriter, w.request, apapi.Ask{}, b)
-	return 1, w.request.Context().Err()
 }
 
 func TestKnownIssueAChunkThatIsHeldWaitsForSyncs(t *testing.T) {

@@ -52,9 +52,10 @@ func (g *get) learnHash(ctx context.Context) error {
 	if view.edition.completion == nil || g.want.Hash != (title.Hash{}) {
 		return nil
 	}
-	described, err := view.tablet.origin.DescribeFor(ctx, g.Request.Chunk, view.edition.pass())
+	pass := view.edition.pass()
+	described, err := view.tablet.origin.DescribeFor(ctx, g.Request.Chunk, pass)
 	if err != nil {
-		return err
+		return view.tablet.renewer.unlessRenewable(pass, err)
 	}
 	g.want.Hash = described.Hash
 	view.edition.completion.described.Store(g.Request.Chunk, described.Hash)

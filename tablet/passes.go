@@ -2,23 +2,26 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
+	"net/http"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
 // A rotation's third step voids what the old key signed. So from the second on, the tablet looks up again the title of
-// each view whose pass is the old key's. journal/embargo.md says why the origin doesn't just sign the old pass again.
+// each view whose pass is the old key's. If that version is no longer open, it asks the origin to renew the pass itself.
 
 const (
 	passesFile = "passes"
-	// renewWithin bounds a round of look-ups, and is the pause before the next if one was left.
+	// renewWithin bounds a round of look-ups, and is the time until the next if one was left.
 	renewWithin = 30 * time.Second
 	// renewHeadStart spares cellular, since a pass is in no hurry.
 	renewHeadStart = time.Second
@@ -29,8 +32,8 @@ type renewer struct {
 	tablet *Tablet
 	// due is sent to when the keys have changed.
 	due chan struct{}
-	// hopeless has the manifests that the origin no longer names. It belongs to run.
-	hopeless map[title.Hash]bool
+	// hopeless has as its keys the manifests for which the origin gives no pass.
+	hopeless sync.Map
 	saver    *durable.Saver
 
 	mu sync.Mutex
@@ -39,7 +42,7 @@ type renewer struct {
 }
 
 func newRenewer(t *Tablet) *renewer {
-	r := &renewer{tablet: t, due: make(chan struct{}, 1), hopeless: map[title.Hash]bool{}}
+	r := &renewer{tablet: t, due: make(chan struct{}, 1)}
 	r.saver = durable.NewSaver(r.save, func(err error) { slog.Warn("a renewed pass can't be saved yet", "error", err) })
 	if t.cfg.Spool != "" {
 		_ = t.spool.load(passesFile, &r.renewed) // What is lost is asked for again.
@@ -51,6 +54,15 @@ func (r *renewer) of(manifest title.Hash) originapi.Pass {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.renewed[manifest]
+}
+
+// orRenewed gives the pass that has taken one's place, if any has.
+func (r *renewer) orRenewed(manifest title.Hash, pass originapi.Pass) originapi.Pass {
+	renewed, bundle := r.of(manifest), r.tablet.cfg.Bundle
+	if pass == nil || pass.IsOfKeyInUse(bundle) || !renewed.IsOfKeyInUse(bundle) {
+		return pass
+	}
+	return renewed
 }
 
 func (r *renewer) wake() {
@@ -70,9 +82,9 @@ func (r *renewer) save() error {
 func (r *renewer) run() {
 	r.tablet.tasks.Go(func() { r.saver.Run(r.tablet.life) })
 	for life := r.tablet.life; life.Err() == nil; {
-		var again <-chan time.Time
-		if !r.round(life) {
-			again = time.After(renewWithin)
+		again := time.After(renewWithin)
+		if r.round(life) {
+			again = nil
 		}
 		select {
 		case <-life.Done():
@@ -88,43 +100,105 @@ func (r *renewer) round(ctx context.Context) (finished bool) {
 	defer cancel()
 	t, outgoing := r.tablet, r.outgoing()
 	finished = true
-	for manifest, name := range outgoing {
-		if r.hopeless[manifest] || r.of(manifest).IsOfKeyInUse(t.cfg.Bundle) {
+	for manifest, old := range outgoing {
+		if r.isHopeless(manifest) || r.of(manifest).IsOfKeyInUse(t.cfg.Bundle) {
 			continue
 		}
-		answer, err := t.lookUp(ctx, name, renewHeadStart)
+		pass, err := r.renew(ctx, old)
 		switch {
-		case err != nil:
-			return false
-		case answer.State != originapi.Live || answer.Manifest != manifest:
-			r.hopeless[manifest] = true
-		case !originapi.Pass(answer.signed).IsOfKeyInUse(t.cfg.Bundle): // That node has yet to take the step.
+		case errors.Is(err, errRefused):
+			r.hopeless.Store(manifest, true)
+		case err != nil || !pass.IsOfKeyInUse(t.cfg.Bundle): // That node may have yet to take the step.
 			finished = false
 		default:
-			r.keep(manifest, answer.signed, outgoing)
+			r.keep(manifest, pass, outgoing)
 		}
 	}
 	return finished
 }
 
-// outgoing gives the titles' names, by manifest, for the passes that are an earlier key's and may still be good.
-func (r *renewer) outgoing() map[title.Hash]string {
-	bundle, names := r.tablet.cfg.Bundle, map[title.Hash]string{}
-	if bundle.Step().Generation() == 1 {
-		return nil
+func (r *renewer) isHopeless(manifest title.Hash) bool {
+	_, isHopeless := r.hopeless.Load(manifest)
+	return isHopeless
+}
+
+// renew gives errRefused only for the origin's own word, since an access point's refusal is not signed.
+func (r *renewer) renew(ctx context.Context, old signedLookup) (originapi.Pass, error) {
+	t := r.tablet
+	current, err := t.lookUp(ctx, old.Name, renewHeadStart)
+	if err != nil || current.Manifest == old.Manifest {
+		return current.signed, err
 	}
+	t.mu.Lock()
+	inRange := t.radio
+	t.mu.Unlock()
+	pass, err := originapi.Pass(nil), errNoAccessPoint
+	if inRange != nil {
+		pass, err = r.renewBy(ctx, inRange.client.RenewPass, old)
+	}
+	if err == nil || t.origin == nil {
+		return pass, err
+	}
+	pass, err = r.renewBy(ctx, t.origin.RenewPass, old)
+	if wire.Status(err) == http.StatusGone {
+		return nil, errRefused
+	}
+	return pass, err
+}
+
+func (r *renewer) renewBy(ctx context.Context, ask func(context.Context, originapi.Pass) (originapi.Pass, error), old signedLookup) (originapi.Pass, error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	pass, err := ask(ctx, old.signed)
+	if err != nil {
+		return nil, err
+	}
+	renewed, err := pass.Verify(r.tablet.cfg.Bundle)
+	if err == nil && renewed.Manifest != old.Manifest {
+		err = errors.New("the renewed pass is for another version")
+	}
+	return pass, err
+}
+
+// asOutgoing reports a pass that is an earlier key's, and may still be good.
+func (r *renewer) asOutgoing(pass originapi.Pass) (old signedLookup, isOutgoing bool) {
+	bundle := r.tablet.cfg.Bundle
+	if bundle.Step().Generation() == 1 || pass.IsOfKeyInUse(bundle) {
+		return old, false
+	}
+	lookup, err := pass.Verify(bundle.WithRetired())
+	old = signedLookup{Lookup: lookup, signed: pass}
+	later := r.of(lookup.Manifest)
+	renewed, _ := later.Verify(bundle.WithRetired())
+	if renewed.At > lookup.At {
+		old = signedLookup{Lookup: renewed, signed: later}
+	}
+	return old, err == nil && time.Since(time.Unix(old.At, 0)) < originapi.PassLife
+}
+
+// outgoing gives the latest such pass for each manifest.
+func (r *renewer) outgoing() map[title.Hash]signedLookup {
+	passes := map[title.Hash]signedLookup{}
 	for _, pass := range r.inViews() {
-		lookup, err := pass.Verify(bundle.WithRetired())
-		if err != nil || pass.IsOfKeyInUse(bundle) {
-			continue
-		}
-		renewed, _ := r.of(lookup.Manifest).Verify(bundle.WithRetired())
-		at := max(lookup.At, renewed.At)
-		if time.Since(time.Unix(at, 0)) < originapi.PassLife {
-			names[lookup.Manifest] = lookup.Name
+		old, isOutgoing := r.asOutgoing(pass)
+		if isOutgoing && old.At > passes[old.Manifest].At {
+			passes[old.Manifest] = old
 		}
 	}
-	return names
+	return passes
+}
+
+// unlessRenewable takes the origin's answer to a request with a pass. A 404 is not final while that pass may be renewed.
+func (r *renewer) unlessRenewable(pass originapi.Pass, err error) error {
+	if wire.Status(err) != http.StatusNotFound {
+		return err
+	}
+	old, isOutgoing := r.asOutgoing(pass)
+	if !isOutgoing || r.isHopeless(old.Manifest) {
+		return err
+	}
+	r.wake()
+	return errors.New("the view's pass has yet to be renewed under the origin's new keys")
 }
 
 // inViews gives the passes of the views that players know by their URLs, and of any other that is playing.
@@ -140,11 +214,11 @@ func (r *renewer) inViews() []originapi.Pass {
 }
 
 // keep gives a pass to its views, and forgets those that are no longer wanted.
-func (r *renewer) keep(manifest title.Hash, pass originapi.Pass, wanted map[title.Hash]string) {
+func (r *renewer) keep(manifest title.Hash, pass originapi.Pass, wanted map[title.Hash]signedLookup) {
 	t, renewed := r.tablet, map[title.Hash]originapi.Pass{}
 	r.mu.Lock()
 	maps.Copy(renewed, r.renewed)
-	maps.DeleteFunc(renewed, func(other title.Hash, _ originapi.Pass) bool { return wanted[other] == "" })
+	maps.DeleteFunc(renewed, func(other title.Hash, _ originapi.Pass) bool { return wanted[other].signed == nil })
 	renewed[manifest] = pass
 	r.renewed = renewed
 	r.mu.Unlock()
@@ -153,6 +227,13 @@ func (r *renewer) keep(manifest title.Hash, pass originapi.Pass, wanted map[titl
 		e.takePass(t.cfg.Bundle, pass)
 	}
 	r.saver.Changed()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range t.streams {
+		if s.view.edition.digest == manifest { // The access point in range has seen only the old pass.
+			s.look(s.looks())
+		}
+	}
 }
 
 // takePass keeps the better of a pass and the edition's own: that of the key in use, or else the later.

@@ -39,22 +39,31 @@ func (v *vehicle) enter(ctx context.Context, address string) {
 	}
 }
 
-// addTablet starts a tablet, whose gateway address leads to the access point in its vehicle's range.
-func (t *town) addTablet(ctx context.Context, car *vehicle, cellular bool, group *sync.WaitGroup, flags ...string) (*node, error) {
+// listen gives an address that leads to whatever is in the vehicle's range.
+func (v *vehicle) listen(ctx context.Context, group *sync.WaitGroup) (string, error) {
 	gateway, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	context.AfterFunc(ctx, func() { _ = gateway.Close() })
 	group.Go(func() {
 		for conn, err := gateway.Accept(); err == nil; conn, err = gateway.Accept() {
-			go car.Load().carry(conn)
+			go v.Load().carry(conn)
 		}
 	})
+	return gateway.Addr().String(), nil
+}
+
+// addTablet starts a tablet, whose gateway address leads to the access point in its vehicle's range.
+func (t *town) addTablet(ctx context.Context, car *vehicle, cellular bool, group *sync.WaitGroup, flags ...string) (*node, error) {
+	gateway, err := car.listen(ctx, group)
+	if err != nil {
+		return nil, err
+	}
 	n := t.newNode("tablet" + strconv.Itoa(len(t.tablets)))
 	n.address = "127.0.0.1:" + strconv.Itoa(7480+len(t.tablets)) // The network is this process's own.
 	n.argv = []string{
-		"env", "GOMAXPROCS=2", t.binary, "tablet", "--listen", n.address, "--bundle", t.path(bundleFile), "--gateway", gateway.Addr().String(),
+		"env", "GOMAXPROCS=2", t.binary, "tablet", "--listen", n.address, "--bundle", t.path(bundleFile), "--gateway", gateway,
 		"--spool", t.path("spools", n.name), "--physics", t.path("city", "city.json"),
 	}
 	n.argv = append(n.argv, flags...)

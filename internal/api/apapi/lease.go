@@ -38,3 +38,14 @@ func (p Peers) Kept(ctx context.Context, address, item string) (io.ReadCloser, e
 	}
 	return body, err
 }
+
+// RenewPass has the access point ask the origin for a pass under the key in use.
+func (c *Client) RenewPass(ctx context.Context, old originapi.Pass) (originapi.Pass, error) {
+	request := originapi.Grounds{Pass: old}.Request(originapi.PathPass)
+	resp, err := c.open(ctx, request.Path, request.Header, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return wire.ReadAll(resp.Body, resp.ContentLength, originapi.MaxLookupBytes)
+}

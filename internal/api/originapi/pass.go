@@ -20,6 +20,10 @@ import (
 // the version is open, or the request has a pass for it.
 const PathOpen = "/v1/open/"
 
+// PathPass answers a GET that has a pass with the same under the key in use. It is a 410 if the origin will never give
+// that. Access points pass the request on.
+const PathPass = "/v1/pass"
+
 const (
 	// PassLife is how long a view goes on once its title is no longer open, counted from its look-up. A longer
 	// one would let a tablet that collects passes go on downloading, and a shorter one would cut off paused films.
@@ -84,6 +88,8 @@ type PassTerms struct {
 	Era    uint32 `cbor:"4,keyasint,omitempty"`
 	// Lineage is the same for a cluster and all that are restored from it.
 	Lineage string `cbor:"5,keyasint,omitempty"`
+	// Opened changes, while leases are on, whenever a version opens that may be placed already. It differs between nodes.
+	Opened int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // PurgeLife is how long a purge must be remembered. By then every pass from before it has ended, by any judge's clock.
@@ -148,4 +154,9 @@ func (c *Client) OpenTracks(ctx context.Context, id chunk.TrackID, pass Pass) (t
 	request := Grounds{Pass: pass}.Request(fmt.Sprint(PathOpen, id))
 	err = c.each(ctx, request, func(resp *http.Response) error { return wire.CBOR.Decode(resp, maxAnswerBytes, &tracks) })
 	return tracks, err
+}
+
+// RenewPass gives a pass under the key in use. It ends no later than the old one.
+func (c *Client) RenewPass(ctx context.Context, old Pass) (Pass, error) {
+	return c.read(ctx, Grounds{Pass: old}.Request(PathPass), MaxLookupBytes, nil)
 }

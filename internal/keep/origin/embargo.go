@@ -55,7 +55,11 @@ func (n *Node) passOf(who reader) (lookup originapi.Lookup, isGood bool) {
 // PassTerms is part of Host.
 func (s *service) PassTerms() originapi.PassTerms {
 	c := s.catalogue
-	return originapi.PassTerms{Now: s.clock.now().Unix(), Purged: c.LastPurge().Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
+	terms := originapi.PassTerms{Now: s.clock.now().Unix(), Purged: c.LastPurge().Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
+	if terms.Leases {
+		terms.Opened = s.lessor.lastOpening()
+	}
+	return terms
 }
 
 func (s *service) hasPassFor(who reader, version catalogue.TitleVersion) bool {

@@ -19,6 +19,8 @@ type lessor struct {
 
 	mu     sync.Mutex
 	latest *leasable
+	// opened is when the node last saw a version open that had been closed, or else when it first looked.
+	opened time.Time
 }
 
 // leasable is the titles, until one of them changes.
@@ -38,8 +40,19 @@ func (l *lessor) titlesAt(now time.Time) *leasable {
 		}
 	}
 	source, stale := l.s.catalogue.Leases.Source(now)
+	if l.latest == nil || source.OpensAny(l.latest.Source) {
+		l.opened = time.Now()
+	}
 	l.latest = &leasable{source, stale, sync.OnceValues(func() ([]byte, error) { return wire.CBOR.Marshal(source.Whole()) })}
 	return l.latest
+}
+
+// lastOpening gives the Opened of PassTerms.
+func (l *lessor) lastOpening() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.titlesAt(l.s.clock.read().earliest)
+	return l.opened.UnixMilli()
 }
 
 // titles gives them as the mirror has them now, and their mark.

@@ -272,3 +272,68 @@ func BenchmarkRenewals(b *testing.B) {
 		}
 	})
 }
+
+func TestANewTitleWaitsForNoLeaseAtANodeThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	l := startLessor(t, 1)
+	l.requireAtOnce(l.publish("a", 1, undated), l.publish("purged", 1, undated), l.setTerm(time.Hour))
+	held := l.grant()
+	l.acknowledgedAt(l.withdraw("purged"), func(c *originapi.Client) error { _, err := c.Purge(t.Context(), "purged"); return err })
+	l.Stop(0)
+	l.StartAll()
+	l.requireAtOnce(l.publish("new", 1, undated))
+	l.requireOutwaits(held, l.publish("purged", 2, undated))
+}
+
+func TestANewTitleWaitsOnlyForTheLeasesOfASalvagesLostTitles(t *testing.T) {
+	t.Parallel()
+	l, earlier := startLessor(t, 1), origin.Storage{Dir: t.TempDir()}
+	l.requireAtOnce(l.publish("a", 1, undated), l.setTerm(time.Second))
+	l.Stop(0)
+	require.NoError(t, os.CopyFS(earlier.Dir, os.DirFS(l.Configs[0].Dir)))
+	_, err := origin.Salvage(t.Context(), earlier, l.Authority.Bundle)
+	require.NoError(t, err)
+	l.StartAll()
+	l.requireAtOnce(l.publish("lost", 1, undated))
+	held := l.grant()
+	restart := func(longest time.Duration) {
+		l.Stop(0)
+		l.Configs[0].Storage, l.Configs[0].LongestLease = earlier, longest
+		l.StartAll()
+	}
+	restart(time.Hour)
+	l.requireOutwaits(held, l.publish("lost", 2, undated))
+
+	tries := 0
+	l.Await(func() error { // Once a node has waited those out, none does again.
+		restart(time.Second)
+		time.Sleep(3 * time.Second)
+		restart(time.Hour)
+		l.acknowledgedAt(l.setTerm(time.Hour))
+		tries++
+		wait := time.Until(l.acknowledgedAt(l.publish(fmt.Sprint("new", tries), 1, undated)))
+		if wait > 0 {
+			return fmt.Errorf("a new title waits %v", wait)
+		}
+		return nil
+	})
+}
+
+func TestAccessPointsAreToldWhenAClosedVersionOpens(t *testing.T) {
+	t.Parallel()
+	hosts := make(chan *origin.Host, 1)
+	l := startLessor(t, 1)
+	l.Stop(0)
+	l.Configs[0].Mount = func(_ context.Context, h *origin.Host) (func(context.Context) error, error) {
+		hosts <- h
+		return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+	}
+	l.StartAll()
+	l.requireAtOnce(l.setTerm(time.Hour))
+	host := <-hosts
+	before := host.PassTerms().Opened
+	l.acknowledgedAt(l.publish("new", 1, undated), l.publish("premiere", 1, from(nextYear)))
+	require.Equal(t, before, host.PassTerms().Opened, "no site has a new title yet")
+	l.acknowledgedAt(l.publish("premiere", 1, from(time.Now().Add(time.Second))))
+	require.Eventually(t, func() bool { return host.PassTerms().Opened != before }, origintest.Patience, 20*time.Millisecond)
+}

@@ -38,6 +38,7 @@ func (s *service) routes() {
 		"GET " + originapi.PathTracks + "{id}/{index}": wire.Query(wire.CBOR, s.describeChunk),
 		"GET " + originapi.PathOpen + "{id}":           wire.Query(wire.CBOR, s.serveOpen),
 		"GET " + originapi.PathLookup:                  s.serveLookup,
+		"GET " + originapi.PathPass:                    s.renewPass,
 	} {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
 	}

@@ -59,6 +59,15 @@ func (s *Source) HoldsAt(now time.Time) bool {
 	return !now.Before(s.made) && (s.nextDate.IsZero() || now.Before(s.nextDate))
 }
 
+// OpensAny reports a version that is open here, and that an earlier source had closed.
+func (s *Source) OpensAny(earlier *Source) bool {
+	closed := map[title.Hash]bool{}
+	for _, row := range earlier.rows {
+		closed[row.Entry.Manifest] = !row.isOpenAt(earlier.made)
+	}
+	return slices.ContainsFunc(s.entries, func(open Entry) bool { return closed[open.Manifest] })
+}
+
 // MarkAt needs a time at which the source holds.
 func (s *Source) MarkAt(now time.Time) Mark {
 	return Mark{Root: s.Root(), Era: s.era, Revision: s.revision, At: now.Unix()}

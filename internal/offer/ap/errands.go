@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
@@ -21,9 +22,24 @@ type errands struct {
 
 // lookup passes a title look-up to the origin. The answer is signed, and is never cached.
 func (e *errands) lookup(w http.ResponseWriter, r *http.Request) error {
+	return e.passSignedOn(w, r, func(ctx context.Context) ([]byte, error) {
+		return e.upstream.origin.Lookup(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"))
+	})
+}
+
+func (e *errands) renewPass(w http.ResponseWriter, r *http.Request) error {
+	grounds, err := originapi.ReadGrounds(r)
+	if err != nil {
+		return err
+	}
+	return e.passSignedOn(w, r, func(ctx context.Context) ([]byte, error) { return e.upstream.origin.RenewPass(ctx, grounds.Pass) })
+}
+
+// passSignedOn answers with what the origin signs for a viewer.
+func (e *errands) passSignedOn(w http.ResponseWriter, r *http.Request, ask func(context.Context) ([]byte, error)) error {
 	var answer []byte
 	err := e.upstream.askAsViewer(r.Context(), func(ctx context.Context) (err error) {
-		answer, err = e.upstream.origin.Lookup(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"))
+		answer, err = ask(ctx)
 		return err
 	})
 	if err != nil {

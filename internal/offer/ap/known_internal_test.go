@@ -61,19 +61,3 @@ func TestKnownIssueALargeAtlasIsWaitedForOnAHungSector(t *testing.T) {
 	time.Sleep(2 * blobReadWait)
 	known.Bug(t, ended.Load(), "its request still waits after %v", 2*blobReadWait)
 }
-
-func TestKnownIssueAPremieresManifestIsNotKeptForLeases(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-		s := newLeasedStreet(o, 1)
-		s.term = 15 * time.Minute
-		s.embargoed.Store(true)
-		holder := s.open(1, s.granting)
-		time.Sleep(time.Minute)
-		s.embargoed.Store(false)
-		time.Sleep(time.Minute)
-		isKeptSoon := s.isKeptAt(holder)
-		time.Sleep(s.term / 2)
-		require.True(t, s.isKeptAt(holder))
-		known.Bug(t, isKeptSoon, "a minute after its premiere, the film can't begin by lease")
-	})
-}

@@ -188,3 +188,18 @@ func TestAClosedTitlesManifestIsFetchedOnlyForAPass(t *testing.T) {
 		}
 	})
 }
+
+func TestAPremieresManifestIsKeptWithinSeconds(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newLeasedStreet(o, 1)
+		s.term = 15 * time.Minute
+		s.embargoed.Store(true)
+		holder := s.open(1, s.granting)
+		time.Sleep(time.Minute)
+		require.False(t, s.isKeptAt(holder))
+		s.embargoed.Store(false)
+		s.terms.Store(&originapi.PassTerms{Now: time.Now().Unix(), Leases: true, Opened: 1})
+		time.Sleep(20 * time.Second)
+		require.True(t, s.isKeptAt(holder))
+	})
+}

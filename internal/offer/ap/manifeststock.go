@@ -47,13 +47,19 @@ func newManifestStock(l *leases, filler *filler) *manifestStock {
 	return &manifestStock{core: l.core, upstream: l.upstream, filler: filler, leases: l, held: originapi.NoLease(lease.Mark{}, nil), wanted: map[title.Hash]time.Time{}}
 }
 
+// A stockCause changes when there may be more manifests to keep. A title that was filled ahead opens with no new table.
+type stockCause struct {
+	table  placement.Digest
+	opened int64
+}
+
 func (m *manifestStock) follow(ctx context.Context) {
 	var due time.Time
-	var stockedFor placement.Digest
+	var stockedFor stockCause
 	isEmptied := false
 	for retry := stockPoll; pause.For(ctx, stockPoll); {
 		terms, heard := m.upstream.passes.Terms()
-		table := m.table()
+		cause := stockCause{m.table(), terms.Opened}
 		switch {
 		case !heard || !m.upstream.connected():
 		case !terms.Leases && !isEmptied:
@@ -61,7 +67,7 @@ func (m *manifestStock) follow(ctx context.Context) {
 			isEmptied, due = err == nil, time.Time{}
 		case !terms.Leases:
 		case time.Now().After(due):
-			isEmptied, stockedFor = false, table
+			isEmptied, stockedFor = false, cause
 			err := m.refresh(ctx)
 			due, retry = time.Now().Add(retry+rand.N(retry)), min(2*retry, mapRetry)
 			if err == nil {
@@ -69,8 +75,8 @@ func (m *manifestStock) follow(ctx context.Context) {
 			} else {
 				m.log.Debug("some manifests for leases are not kept yet", "error", err)
 			}
-		case table != stockedFor:
-			stockedFor, due = table, time.Now().Add(min(rand.N(mapSpread), time.Until(due)))
+		case cause != stockedFor:
+			stockedFor, due = cause, time.Now().Add(min(rand.N(mapSpread), time.Until(due)))
 		}
 	}
 }

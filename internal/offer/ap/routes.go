@@ -29,6 +29,7 @@ func (d *Daemon) handler() http.Handler {
 		"GET " + apapi.PathBlobs + "{hash}":            d.leases.byPass(d.blobServer.serveBlob),
 		"POST " + originapi.PathGrant:                  wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.leases.passGrant),
 		"GET " + apapi.PathLookup:                      d.errands.lookup,
+		"GET " + originapi.PathPass:                    d.errands.renewPass,
 	} {
 		mux.Handle(route, guard.Viewers(d.contacts.limit(shares.limit(handler))))
 	}

@@ -24,7 +24,8 @@ func (sent *sentTerms) news(host *origin.Host) (*originapi.PassTerms, []originap
 	terms := host.PassTerms()
 	purges, next := host.Purges().After(sent.purges)
 	sameMinute := terms.Now/60 == sent.terms.Now/60
-	if sameMinute && len(purges) == 0 && terms.Purged == sent.terms.Purged && terms.Leases == sent.terms.Leases {
+	sameLeases := terms.Leases == sent.terms.Leases && terms.Opened == sent.terms.Opened
+	if sameMinute && sameLeases && len(purges) == 0 && terms.Purged == sent.terms.Purged {
 		return nil, nil
 	}
 	*sent = sentTerms{terms, next}

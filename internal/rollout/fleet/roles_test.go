@@ -53,7 +53,7 @@ var originAccess = access{
 		"POST /v1/settings", "POST /v1/allowance",
 	},
 	anyViewer: {
-		"GET /v1/chunks/1", "GET /v1/blobs/1", "GET /v1/tracks/1", "GET /v1/tracks/1/1", "GET /v1/open/1", "GET /v1/lookup",
+		"GET /v1/chunks/1", "GET /v1/blobs/1", "GET /v1/tracks/1", "GET /v1/tracks/1/1", "GET /v1/open/1", "GET /v1/lookup", "GET /v1/pass",
 		"GET /v1/outlook", "POST /v1/reports", "POST /v1/check-in", "POST /v1/viewing/claims", "POST /v1/credentials/reinstate",
 	},
 	"ap": {
@@ -76,7 +76,7 @@ var accessPointAccess = access{
 	"operator monitor": {"GET /metrics"},
 	anyViewer: {
 		"POST /v1/hello", "GET /v1/chunks/1/1", "POST /v1/stage", "POST /v1/manifest", "POST /v1/guide", "POST /v1/viewing/claims",
-		"POST /v1/credentials/reinstate", "POST /v1/licence", "POST /v1/lease/grant", "GET /v1/atlas", "GET /v1/blobs/1", "GET /v1/lookup",
+		"POST /v1/credentials/reinstate", "POST /v1/licence", "POST /v1/lease/grant", "GET /v1/atlas", "GET /v1/blobs/1", "GET /v1/lookup", "GET /v1/pass",
 	},
 	"ap origin": {"GET /v1/peer/chunks/1/1"},
 	"ap":        {"GET /v1/peer/relay/1/1", "GET /v1/peer/manifest/1/1", "POST /v1/peer/stage", "GET /v1/peer/kept/1"},

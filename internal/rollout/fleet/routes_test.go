@@ -46,7 +46,7 @@ type route struct {
 
 // notTheOperators are the routes of devices, and those that tell of one node.
 var notTheOperators = []string{
-	"GET /v1/chunks/{hash}", "GET /v1/blobs/{hash}", "GET /v1/tracks/{id}", "GET /v1/lookup", "POST /v1/enrol", "POST /v1/keys/renew",
+	"GET /v1/chunks/{hash}", "GET /v1/blobs/{hash}", "GET /v1/tracks/{id}", "GET /v1/lookup", "GET /v1/pass", "POST /v1/enrol", "POST /v1/keys/renew",
 	"POST /v1/credentials/reinstate", "GET /v1/outlook", "POST /v1/reports", "POST /v1/check-in", "POST /v1/viewing/claims", "POST /v1/lease/grant",
 }
 

@@ -24,6 +24,9 @@ type version struct {
 	ReplacedOpen int64 `cbor:",omitempty"`
 	// OpenSince is the earliest version since which the title has not been closed. No earlier one opens with this.
 	OpenSince uint64 `cbor:",omitempty"`
+	// Dated is when its dates were last set. WasOpen is when it was last open before its title's last change, if ever.
+	Dated   int64 `cbor:",omitempty"`
+	WasOpen int64 `cbor:",omitempty"`
 }
 
 // library has the titles and their versions.
@@ -226,9 +229,13 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 	}
 	e.State = originapi.Live
 	now := e.catalogue.Clock()
-	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks, OpenSince: e.openSince(now)})
+	record := e.catalogue.versions.put(versionName(e.Name, e.Version), e.versionRow(e.Manifest, tracks, now))
 	writes := append(e.noteReplaced(now), record, e.logged(ctx, "publish", "version %d", e.Version))
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, writes...)
+}
+
+func (e *Edit) versionRow(manifest title.Hash, tracks []chunk.TrackID, now time.Time) version {
+	return version{Manifest: manifest, Tracks: tracks, OpenSince: e.openSince(now), Dated: now.Unix(), WasOpen: e.before().LastOpen(now)}
 }
 
 // Amend commits the entry with another manifest for its version, which must have the same tracks. The
@@ -236,7 +243,7 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 // is kept until the version is purged, since a look-up may have just named it.
 func (e *Edit) Amend(ctx context.Context, fence Fence, manifest title.Hash) error {
 	versions, name := e.catalogue.versions, versionName(e.Name, e.Version)
-	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title), OpenSince: e.openSince(e.catalogue.Clock())})
+	amended := versions.put(name, e.versionRow(manifest, e.catalogue.Tracks(e.Title), e.catalogue.Clock()))
 	former := versions.put(formerName(e.Name, e.Version), version{Manifest: e.Manifest})
 	e.Manifest = manifest
 	e.Changes-- // No operator's change is the less right for this one, so none is to be refused for it.
@@ -249,7 +256,10 @@ func (e *Edit) Withdraw(ctx context.Context) error {
 		return e.notFound()
 	}
 	e.State = originapi.Withdrawn
-	return e.write(ctx, nil, e.logged(ctx, "withdraw", "version %d", e.Version))
+	closed := e.before()
+	closed.row.WasOpen = closed.LastOpen(e.catalogue.Clock())
+	record := e.catalogue.versions.put(versionName(e.Name, e.Version), closed.row)
+	return e.write(ctx, nil, record, e.logged(ctx, "withdraw", "version %d", e.Version))
 }
 
 // Purgeable gives the first version that Purge would keep.

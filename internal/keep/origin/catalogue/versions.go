@@ -19,10 +19,10 @@ type TitleVersion struct {
 	// Tracks must not be changed.
 	Tracks []chunk.TrackID
 
-	entry        originapi.Title
-	number       uint64
-	replacedOpen int64
-	openSince    uint64
+	entry     originapi.Title
+	number    uint64
+	row       version
+	openSince uint64
 }
 
 // VersionOf finds the version that has, or had, a manifest.
@@ -32,10 +32,37 @@ func (c *library) VersionOf(manifest title.Hash) (TitleVersion, bool) {
 	name, rest, exists := strings.Cut(c.manifests[manifest], "\x00")
 	digits, _, _ := strings.Cut(rest, "\x00")
 	number, _ := strconv.ParseUint(digits, 16, 64) // versionName wrote it.
+	return c.titleVersion(name, number), exists
+}
+
+func (c *library) titleVersion(name string, number uint64) TitleVersion {
 	row := c.versions.rows[versionName(name, number)].value
 	entry := c.title(name)
 	current := c.versions.rows[versionName(name, entry.Version)].value
-	return TitleVersion{Manifest: row.Manifest, Tracks: row.Tracks, entry: entry, number: number, replacedOpen: row.ReplacedOpen, openSince: current.OpenSince}, exists
+	return TitleVersion{Manifest: row.Manifest, Tracks: row.Tracks, entry: entry, number: number, row: row, openSince: current.OpenSince}
+}
+
+// Number counts its title's versions.
+func (v TitleVersion) Number() uint64 { return v.number }
+
+// LastOpen gives the latest time at which a view of the version could begin, in Unix seconds, or 0 if none is known.
+func (v TitleVersion) LastOpen(now time.Time) int64 {
+	state, isCurrent := v.entry.StateAt(now), v.number == v.entry.Version
+	began := max(v.row.Dated, v.entry.From.Unix())
+	switch {
+	case isCurrent && state == originapi.Live:
+		return now.Unix()
+	case isCurrent && state == originapi.NoLongerLicensed && v.entry.Until.Unix() > began:
+		return v.entry.Until.Unix()
+	}
+	return max(v.row.WasOpen, v.row.ReplacedOpen)
+}
+
+// before gives an edit's version as it is until the edit is committed.
+func (e *Edit) before() TitleVersion {
+	e.catalogue.mu.RLock()
+	defer e.catalogue.mu.RUnlock()
+	return e.catalogue.titleVersion(e.Name, e.Version)
 }
 
 // Name is its title's.
@@ -45,7 +72,7 @@ func (v TitleVersion) Name() string { return v.entry.Name }
 // would last, for the views that carry none, but only if it was open when it was replaced, and the title has not closed since.
 func (v TitleVersion) OpenAt(now time.Time) bool {
 	isCurrent := v.number == v.entry.Version
-	justReplaced := now.Before(time.Unix(v.replacedOpen, 0).Add(originapi.PassLife))
+	justReplaced := now.Before(time.Unix(v.row.ReplacedOpen, 0).Add(originapi.PassLife))
 	neverClosed := v.number >= v.openSince
 	return v.entry.StateAt(now) == originapi.Live && (isCurrent || justReplaced && neverClosed)
 }
@@ -69,7 +96,7 @@ func (c *library) LastPurge() time.Time {
 	return c.purged
 }
 
-// noteReplaced gives the write that marks the version which an edit replaces, if that is open.
+// noteReplaced gives the write that marks the version which an edit replaces, if that is or has been open.
 func (e *Edit) noteReplaced(now time.Time) []clientv3.Op {
 	c := e.catalogue
 	c.mu.RLock()
@@ -77,9 +104,12 @@ func (e *Edit) noteReplaced(now time.Time) []clientv3.Op {
 	before := c.title(e.Name)
 	name := versionName(e.Name, before.Version)
 	row, exists := c.versions.rows[name]
-	if !exists || before.Version == e.Version || before.StateAt(now) != originapi.Live {
+	row.value.WasOpen = c.titleVersion(e.Name, before.Version).LastOpen(now)
+	if !exists || before.Version == e.Version || row.value.WasOpen == 0 {
 		return nil
 	}
-	row.value.ReplacedOpen = now.Unix()
+	if before.StateAt(now) == originapi.Live {
+		row.value.ReplacedOpen = now.Unix()
+	}
 	return []clientv3.Op{c.versions.put(name, row.value)}
 }

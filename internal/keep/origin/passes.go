@@ -1,0 +1,45 @@
+package origin
+
+import (
+	"net/http"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+var errNoRenewal = wire.Errorf(http.StatusGone, "that is no pass for a version which has been open within a day")
+
+// renewPass lets a view of a closed version outlast a rotation. The old key may have been stolen, so the new pass says
+// only what the catalogue bears out: that the version was open then, when any tablet could have had such a pass.
+func (s *service) renewPass(w http.ResponseWriter, r *http.Request) error {
+	grounds, err := originapi.ReadGrounds(r)
+	if err != nil {
+		return err
+	}
+	old, err := grounds.Pass.Verify(s.config.Authority.Bundle.WithRetired())
+	if err != nil {
+		return errNoRenewal
+	}
+	err = s.gates.askEtcd(r.Context(), s.catalogue.Sync)
+	if err != nil {
+		return err
+	}
+	now := s.clock.read().earliest
+	version, exists := s.catalogue.VersionOf(old.Manifest)
+	// It has no nonce, so nobody can pass it off as the answer to a look-up.
+	renewed := originapi.Lookup{Name: version.Name(), State: originapi.Live, Version: version.Number(), Manifest: old.Manifest, Era: s.catalogue.Era()}
+	renewed.At = min(old.At, version.LastOpen(now))
+	if !exists || !renewed.IsGoodAt(now) {
+		return errNoRenewal
+	}
+	if len(version.Tracks) <= originapi.MaxPassTracks {
+		renewed.Tracks = version.Tracks
+	}
+	signed, err := renewed.Sign(s.config.Authority)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	wire.CBOR.WriteEncoded(w, signed)
+	return nil
+}
