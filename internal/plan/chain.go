@@ -61,9 +61,8 @@ func (s *start) link(chain *placement.Placement, dealt []batch, most int, single
 // secure has a placement that follows a new plan keep the copies which it still needs of the active one, and no others.
 func (s *start) secure(p *placement.Placement) {
 	if !slices.EqualFunc(p.Shares, p.Planned, sameShare) || slices.Contains(p.Unconfirmed, true) {
-		planned := placement.New(p.Table, p.Planned).Index()
-		dropReplaced(p, planned)
-		p.KeepLastCopies(planned, s.now.Index(), func(int32) bool { return true })
+		dropReplaced(p, placement.New(p.Table, p.Planned).Index())
+		p.KeepLastCopies(s.now.Index(), func(int32, chunk.ID) placement.Keeping { return placement.SurelyHas })
 	}
 	forgetOldTables(p)
 }

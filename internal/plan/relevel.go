@@ -21,6 +21,8 @@ const (
 	mostNew = 0.02
 	// To fit a disk, its lanes take turns in moving their cut-offs by a level, one in fitTurns at a time.
 	fitTurns = 16
+	// A lane's lowest cut-off begins to rise only after lastCopyTurns, on a disk that has little else to give up.
+	lastCopyTurns = levelsPerOctave * fitTurns
 )
 
 // relevelled is the active plan, with other levels in its table.
@@ -30,6 +32,9 @@ type relevelled struct {
 	// cuts are the planned ones, and raise says by how many turns each access point's must rise to fit its disk.
 	cuts  [][]placement.Cut
 	raise []int
+	// lowest has each lane's lowest cut-off. That one holds the lane's last copies, and stays unless the change is small.
+	// So whether a chunk has any copy follows from its level alone, which steps move only toward its goal.
+	lowest []int
 	// first is the lane at which the turns begin.
 	first int
 	// wholeLifelines says that the disks can afford a copy of all of the smallest rung.
@@ -51,6 +56,7 @@ func (s *start) relevel(change Change) (*relevelled, error) {
 	}
 	r := &relevelled{wholeLifelines: v.smallestBytes() <= lifelineShare*float64(sum(s.capacity))}
 	r.cuts = parallel.Map(len(s.used), func(ap int) []placement.Cut { return r.kept(s.now.Planned[ap], s.lanes) })
+	r.lowest = placement.LowestCutOffs(s.now.Table, r.cuts)
 	room := 0.0
 	for ap, cuts := range r.cuts {
 		if len(cuts) > 0 {
@@ -84,11 +90,13 @@ func (s *start) relevel(change Change) (*relevelled, error) {
 
 // suitsFleet reports whether the active plan was made for these disks, or nearly. Steps that have begun go on whoever has come.
 func (s *start) suitsFleet(change Change) bool {
-	unplanned := 0.0
+	unplanned, rises := 0.0, s.now.Table.Rises()
 	for ap, planned := range s.now.Planned {
 		bytes := held(s.lanes, planned)
 		// Withdrawn tracks count at their mean size, so a full disk may seem a little too full.
-		if float64(bytes) > (1+smallChange)*float64(s.capacity[ap]) {
+		overfull := float64(bytes) > (1+smallChange)*float64(s.capacity[ap])
+		waitsForEnd := rises && s.capacity[ap] > 0 && s.used[ap] <= s.in.APs[ap].Disk
+		if overfull && !waitsForEnd {
 			return false
 		}
 		if !s.fleet.down(ap) && 2*bytes < s.capacity[ap] {
@@ -138,8 +146,15 @@ func (v *values) smallestBytes() (bytes float64) {
 // cutOff gives an access point's cut-off after so many turns. Each table begins at another lane, or a
 // long run of small changes would wear the same ones down.
 func (r *relevelled) cutOff(ap int, c placement.Cut, turns int) int {
+	lowest := 0
+	if !r.small {
+		lowest = r.lowest[c.Lane()]
+	}
+	if int(c.Level()) == lowest {
+		turns = max(turns-lastCopyTurns, 0)
+	}
 	turn := (int(c.Lane()) + ap + r.first) % fitTurns
-	return min(max((int(c.Level())*fitTurns+turns+turn)/fitTurns, 1), levels)
+	return min(max((int(c.Level())*fitTurns+turns+turn)/fitTurns, lowest, 1), levels)
 }
 
 // fit gives the fewest turns after which an access point's cuts fit its disk, but no fewer than so many.

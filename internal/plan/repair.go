@@ -181,10 +181,10 @@ func (r *repair) shed() {
 		t := &r.tallies[lane]
 		for _, h := range t.holdings {
 			h.odd = slices.DeleteFunc(h.odd, func(at int32) bool {
-				if at < t.chunks[h.planned] || t.need[at] >= 0 {
+				if at < t.chunks[h.planned] || t.need[at] >= 0 || t.isLast(at) {
 					return false
 				}
-				t.need[at]++
+				t.lose(at)
 				r.changed[h.ap].Store(true)
 				return true
 			})

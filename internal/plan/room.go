@@ -65,7 +65,8 @@ func (r *repair) trim(wanted []int64, need int32, may func(t *tally, end int32) 
 				t.raise(h)
 				var places []int32
 				for _, at := range t.beyond(h) {
-					if at < end && t.need[at] < need {
+					mayGo := t.need[at] < 0 || !t.isLast(at)
+					if at < end && t.need[at] < need && mayGo {
 						places = append(places, at)
 					}
 				}
@@ -90,7 +91,7 @@ func (r *repair) drop(h *holding, places []int32) {
 		t.raise(h)
 	}
 	for _, at := range places {
-		t.need[at]++
+		t.lose(at)
 		r.freed[h.ap] += t.sizes[at]
 	}
 	h.flip(places)
@@ -157,7 +158,7 @@ func (a *assignment) handOver(ap int32, bytes int64, promised []int64) bool {
 		if at < 0 || !t.has(h, at) || t.sizes[at] < bytes || t.need[at] > 0 || t.capped[at] || !a.lean && at < t.chunks[h.planned] {
 			continue
 		}
-		if t.need[at] < 0 {
+		if t.need[at] < 0 && (a.lean || !t.isLast(at)) {
 			a.drop(h, []int32{at})
 			return true
 		}

@@ -31,9 +31,7 @@ func (m *model) start(fleet Fleet) *start {
 	s.capacity = m.in.Capacities()
 	p := s.now
 	p.Number, p.Base = placement.Number{}, placement.Number{}
-	for len(p.Shares) < len(m.in.APs) {
-		p.Shares, p.Planned, p.Unconfirmed = append(p.Shares, p.Table.Empty()), append(p.Planned, p.Table.Empty()), append(p.Unconfirmed, false)
-	}
+	p.Grow(len(m.in.APs))
 	s.returned = slices.Clone(p.Unconfirmed)
 	home := newHomecoming(s)
 	parallel.For(len(p.Shares), func(ap int) {

@@ -129,9 +129,15 @@ func (s *step) planAt(at point) (*placement.Placement, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := *s.goal
+	r, rises := *s.goal, table.Rises()
 	r.table, r.lanes = table, s.model.lanes(table)
-	r.raise = parallel.Map(len(r.cuts), func(ap int) int { return r.fit(ap, s.capacity[ap], max(s.goal.raise[ap], 0)) })
+	r.raise = parallel.Map(len(r.cuts), func(ap int) int {
+		turns := r.fit(ap, s.capacity[ap], max(s.goal.raise[ap], 0))
+		if turns > lastCopyTurns && rises {
+			return 0 // Only the end knows which last copies can go. Until then the disk has gaps.
+		}
+		return turns
+	})
 	return r.plan(s.model), nil
 }
 

@@ -18,6 +18,9 @@ type tally struct {
 	sizes []int64
 	// need is each chunk's target less its copies, so it is negative for a surplus.
 	need []int32
+	// copies counts each chunk's, as of the last count and the drops since. The plan has a copy of the first placed chunks.
+	copies []int32
+	placed int32
 	// capped marks the chunks that need fewer than that, since only exempt access points lack the rest.
 	capped []bool
 	// barred lists, in rising order, the places of Fleet.Missing. They need no copy.
@@ -63,6 +66,14 @@ func (s *start) tallies(scope []bool) []tally {
 			})
 		}
 	})
+	rises := table.Rises()
+	for _, c := range s.now.PlannedAnywhere().Cuts() {
+		t := &all[c.Lane()]
+		t.placed = t.chunks[c.Level()]
+		if rises { // The next step knows which of the others it wants.
+			t.placed = t.chunks[0]
+		}
+	}
 	for id := range s.fleet.Missing {
 		lane, level := table.Locate(id)
 		if level > 0 && scope[lane] {
@@ -145,7 +156,7 @@ func (t *tally) tidy(h *holding) {
 func (t *tally) count(able int) {
 	all := t.copiesOn(t.holdings)
 	onExempt := t.copiesOn(slices.DeleteFunc(slices.Clone(t.holdings), func(h *holding) bool { return !h.exempt }))
-	t.capped = make([]bool, len(t.need))
+	t.copies, t.capped = all, make([]bool, len(t.need))
 	for level := range levels {
 		for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
 			most := int32(able) + onExempt[at]
@@ -156,6 +167,16 @@ func (t *tally) count(able int) {
 	for _, at := range t.barred {
 		t.need[at], t.capped[at] = min(t.need[at], 0), false
 	}
+}
+
+// isLast reports whether a chunk that the plan places has one copy left. That stays, unless it is
+// an extra one and a lost access point's copies need its room.
+func (t *tally) isLast(at int32) bool { return at < t.placed && t.copies[at] <= 1 }
+
+// lose notes that a chunk has one copy fewer.
+func (t *tally) lose(at int32) {
+	t.need[at]++
+	t.copies[at]--
 }
 
 // copiesOn counts each place's copies in some holdings.

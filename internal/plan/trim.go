@@ -9,12 +9,7 @@ import (
 // trimmed gives the table without those parts of the ladders' smaller tracks that no cut selects.
 // Every access point keeps the whole table in memory, and most such tracks get no copy.
 func (c *catalogue) trimmed(table *placement.Table, cuts [][]placement.Cut) (*placement.Table, error) {
-	lowest := slices.Repeat([]int{levels}, int(table.Lanes()))
-	for _, share := range cuts {
-		for _, cut := range share {
-			lowest[cut.Lane()] = min(lowest[cut.Lane()], int(cut.Level()))
-		}
-	}
+	lowest := placement.LowestCutOffs(table, cuts)
 	var entries []placement.Entry
 	for _, e := range table.Entries() {
 		if c.in.Tracks[c.slots[e.Track]].Full != 0 {

@@ -17,6 +17,9 @@ func (l *Leader) choose(now float64) *Job {
 	if l.purgeIsDue(now) {
 		return l.jobs.purgeJob(now)
 	}
+	if l.restoring() {
+		return l.supersede(now)
+	}
 	repair := l.agenda.repairDue(now)
 	if repair == ReasonEarly && l.agenda.lossResumesRepair(now) {
 		return l.jobs.repairJob(now, repair)

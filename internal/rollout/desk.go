@@ -105,8 +105,8 @@ func (d *Desk) Set(s *Snapshot) {
 	d.snapshot = s
 }
 
-func recordActivation(sink history.Sink, s *Snapshot) {
-	sink.Record(history.Event{Kind: history.Activated, Number: s.Active.Number, Digest: history.Short(s.Active.Digest)})
+func recordActivation(sink history.Sink, s *Snapshot, down ...int32) {
+	sink.Record(history.Event{Kind: history.Activated, Number: s.Active.Number, Digest: history.Short(s.Active.Digest), Down: down})
 }
 
 // Snapshot gives the state that orders are made from.

@@ -77,8 +77,9 @@ type Job struct {
 	onlyPurges bool
 	// carriesOn says that it takes over the time that the pending placement has had.
 	carriesOn bool
-	// intact marks the access points that have all of their active share, and can keep single chunks of it.
-	intact []bool
+	// keepers and unknownDisks are as the leader's methods of those names gave them.
+	keepers      []placement.Keeping
+	unknownDisks []int32
 
 	// The results.
 	layout        *Layout
@@ -126,7 +127,7 @@ func (js *jobs) nextNumber() placement.Number {
 }
 
 func (js *jobs) newJob(reason Reason) *Job {
-	j := &Job{history: js.History, active: js.snapshot.Active}
+	j := &Job{history: js.History, active: js.snapshot.Active, keepers: js.keepers()}
 	if active := js.snapshot.State.Active; active != nil {
 		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
 		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred
@@ -243,27 +244,15 @@ func (j *Job) followCatalogue() {
 	}
 }
 
-// restoreJob gives the restored placement a number of the new era. Access points and tablets may
-// have seen numbers that the backup knows nothing of.
-func (js *jobs) restoreJob() *Job {
-	j := js.newJob(ReasonRestore)
-	if j.again = js.snapshot.Active; j.again == nil {
-		j.again, j.entry.Basis = js.snapshot.Pending, js.snapshot.State.Pending.Basis
-		j.entry.Disks = js.snapshot.State.Pending.Disks
-	}
-	return j
-}
-
 func (js *jobs) supersedeJob(now float64, p *progress) *Job {
 	j := js.newJob("")
 	j.carriesOn = true
 	j.denied = slices.DeleteFunc(slices.Clone(p.stuck), func(ap int32) bool { return !denied(js.members.all[ap].Report) })
 	j.again, j.verified, j.entry = js.snapshot.Pending, map[int32][]byte{}, *js.snapshot.State.Pending
 	j.entry.Record = placement.Record{Number: js.nextNumber()}
-	j.intact = make([]bool, len(j.again.Shares))
+	j.unknownDisks, j.missing = js.unknownDisks(), js.agenda.missing.barred(now)
 	for i, share := range j.again.Shares {
 		ap, m := int32(i), &js.members.all[i]
-		j.intact[ap] = m.intact()
 		if js.ready(ap) {
 			continue
 		}
@@ -278,7 +267,10 @@ func (js *jobs) supersedeJob(now float64, p *progress) *Job {
 			j.entry.LostSince = now
 		}
 	}
-	j.entry.GivenUp.Rounds++
 	j.entry.GivenUp.APs += len(j.verified)
+	if pending := js.snapshot.State.Pending; pending.isSearch() {
+		j.entry.GivenUp = pending.GivenUp
+	}
+	j.entry.GivenUp.Rounds++
 	return j
 }

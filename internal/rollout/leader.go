@@ -54,6 +54,8 @@ type Leader struct {
 	retryAt float64
 	// tookOverAt is when it began to listen to the fleet.
 	tookOverAt float64
+	// downAtActivation is for the history.
+	downAtActivation []int32
 }
 
 // Step is what the caller is to do next. At most one field is set.
@@ -139,8 +141,8 @@ func (l *Leader) Step(now float64) Step {
 		l.job = cmp.Or(repair, l.job)
 		return Step{Job: repair}
 	}
-	if l.next == nil && l.snapshot.Pending != nil && l.inEra() && l.step.allReady() {
-		l.next = l.activation(now)
+	if l.next == nil && l.snapshot.Pending != nil && l.inEra() && l.step.allReady() && !l.searchIsDue() {
+		l.next, l.downAtActivation = l.activation(now), l.knownDown()
 	}
 	if l.next != nil {
 		l.committing, l.next = l.next, nil
@@ -198,7 +200,7 @@ func (l *Leader) Committed(now float64) {
 	l.census.stale = true
 	l.lookForPurged()
 	if l.snapshot.Active != before.Active {
-		recordActivation(l.History, l.snapshot)
+		recordActivation(l.History, l.snapshot, l.downAtActivation...)
 		l.agenda.activated(now, l.snapshot.State.Active, l.snapshot.Active.doesWithout(before.Active))
 	}
 	if l.snapshot.Pending != before.Pending {
@@ -286,6 +288,8 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 	switch {
 	case l.committing != nil || l.next != nil || !l.inEra():
 		return nil, fmt.Errorf("%w committing a placement", ErrBusy)
+	case l.restoring() && !c.DryRun:
+		return nil, fmt.Errorf("%w rolling the restored placement out", ErrBusy)
 	case blind && now < l.tookOverAt+SilentSeconds:
 		return nil, fmt.Errorf("%w taking over", ErrBusy)
 	case blind:

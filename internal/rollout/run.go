@@ -45,9 +45,7 @@ func (j *Job) reduce() *placement.Placement {
 		}
 	}
 	j.findMissing(p)
-	if j.active != nil && len(j.verified) > 0 {
-		p.KeepLastCopies(j.again.index, j.active.index, func(ap int32) bool { return j.intact[ap] })
-	}
+	j.search(p)
 	if j.entry.Reason == ReasonBulk {
 		j.gaveUpEarly = plan.Short(p, p.Unconfirmed).EarlyCopies > plan.Short(j.again.Placement, p.Unconfirmed).EarlyCopies
 	}
@@ -209,19 +207,25 @@ func (j *Job) store(p *placement.Placement, blobs Blobs) error {
 	if p.Number, p.Base = j.entry.Record.Number, (placement.Number{}); j.active != nil {
 		p.Base = j.active.Number
 	}
+	index := j.keepLastCopies(p)
 	encoded := p.Encode()
 	if err := blobs.Put(encoded); err != nil {
 		return err
 	}
-	j.layout = layoutAfter(j.active, p, sha256.Sum256(encoded))
+	j.layout = layoutOf(p, index, sha256.Sum256(encoded))
 	j.layout.slow = j.entry.Slow
 	j.entry.Record.Placement, j.entry.Record.Root = j.layout.Digest, p.Tree().Root()
 	j.entry.NewTitles = j.newTitles(p.Table)
 	if j.entry.ShareBytes == 0 {
 		j.entry.ShareBytes = meanShare(p)
 	}
-	j.history.Record(history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p})
+	j.history.Record(history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p, NewPlan: j.beginsPlan()})
 	return nil
+}
+
+// beginsPlan reports whether the job's placement has another goal than the active one.
+func (j *Job) beginsPlan() bool {
+	return j.plansAnew || j.continuesSteps && !j.preview.KeptCutOffs || j.entry.Reason == ReasonRestore
 }
 
 // newTitles gives Entry.NewTitles for a table. A chain's first placement settles them.

@@ -145,7 +145,11 @@ func layoutAfter(earlier *Layout, p *placement.Placement, digest placement.Diges
 	if earlier != nil {
 		known = earlier.index
 	}
-	l := &Layout{Placement: p, Digest: digest, index: p.IndexAfter(known), tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
+	return layoutOf(p, p.IndexAfter(known), digest)
+}
+
+func layoutOf(p *placement.Placement, index *placement.Index, digest placement.Digest) *Layout {
+	l := &Layout{Placement: p, Digest: digest, index: index, tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
 	l.tree = sync.OnceValue(p.Tree)
 	for ap, s := range p.Shares {
 		l.tables[s.Table().Digest()] = s.Table()

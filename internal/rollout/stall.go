@@ -31,7 +31,7 @@ func (st *step) noteStalls(now float64, p *progress) {
 		m.stall = stall{at: now, filled: m.Report.Filled, underWay: underWay, catalogue: entry.Basis.Catalogue}
 	}
 	for _, ap := range p.stuck {
-		if m := &st.members.all[ap]; m.Report != nil && !denied(m.Report) {
+		if m := &st.members.all[ap]; m.Report != nil && !denied(m.Report) && !st.servesUnknown(ap) {
 			mark(m, 0)
 		}
 	}

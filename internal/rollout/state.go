@@ -113,6 +113,8 @@ type Entry struct {
 	MoreSteps bool `cbor:"43,keyasint,omitempty"`
 	// Unasked says that it is a release's step which no operator's command was answered with.
 	Unasked bool `cbor:"44,keyasint,omitempty"`
+	// Searched says that the disks have been searched for it, or by it, for copies that a restored origin knows nothing of.
+	Searched bool `cbor:"45,keyasint,omitempty"`
 	// Found is what the last repair that had nothing to add found, while it was active.
 	Found *Finding `cbor:"50,keyasint,omitempty"`
 }

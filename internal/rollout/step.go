@@ -85,7 +85,7 @@ func (st *step) noteFleetDone(now float64, p *progress) {
 
 // stepDeadline gives the time at which the pending placement is to be superseded, as far as is known yet.
 func (st *step) stepDeadline(now float64, p *progress) float64 {
-	if st.snapshot.State.Pending.GivenUp.Rounds > 0 {
+	if entry := st.snapshot.State.Pending; entry.GivenUp.Rounds > 0 || entry.isSearch() {
 		// A superseding placement asks nothing new, so its access points have only to answer afresh.
 		return st.began + progressSeconds
 	}

@@ -32,9 +32,9 @@ const (
 
 // What package rollout records.
 const (
-	// Proposed: a placement is about to be committed as pending. Digest, Placement.
+	// Proposed: a placement is about to be committed as pending. Digest, Placement, NewPlan.
 	Proposed Kind = "proposed"
-	// Activated: an origin node learned of an activation. Number, Digest.
+	// Activated: an origin node learned of an activation. Number, Digest, and Down from the leader that made it.
 	Activated Kind = "activated"
 	// Repaired: the leader holds that every chunk is back at its target copy count. Digest, Exempt.
 	Repaired Kind = "repaired"
@@ -114,6 +114,10 @@ type Event struct {
 	Digest Hash             `json:"digest,omitzero"`
 	// Exempt lists the access points that a repair did not wait for.
 	Exempt []int32 `json:"exempt,omitzero"`
+	// Down lists those that were known to be down when the leader decided on an activation.
+	Down []int32 `json:"down,omitzero"`
+	// NewPlan says that a placement is the first of its plan, so that it carries no earlier steps on.
+	NewPlan bool `json:"new_plan,omitzero"`
 	// Placement is written in its own encoding.
 	Placement *placement.Placement `json:"-"`
 }

@@ -8,48 +8,126 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
+// Keeping says how sure it is that an access point has a copy of its active share.
+type Keeping uint8
+
+// The degrees of that, in rising order.
+const (
+	Lacks Keeping = iota
+	MayHave
+	SurelyHas
+)
+
 // KeepLastCopies changes a placement that is to replace the active one, so that no chunk loses its
-// last copy before its replacement is stored.
+// last copy before its replacement is stored. It gives the index of the result.
 //
-// Intended is the same placement with nobody let off or out of reach. Where it places a chunk and p
-// does not, one of the chunk's active holders keeps it as a single, which takes no filling. Only
-// those that p requires and able accepts are asked. Able must be safe for concurrent use.
-func (p *Placement) KeepLastCopies(intended, active *Index, able func(ap int32) bool) {
-	type copyAt struct {
-		ap int32
-		id chunk.ID
+// For each chunk that p leaves Unheld, one of its active holders keeps it as a single, which takes
+// no filling. That is one of the surest among those that p requires. Keeping must be safe for concurrent use.
+func (p *Placement) KeepLastCopies(active *Index, keeping func(ap int32, id chunk.ID) Keeping) *Index {
+	index := p.IndexAfter(active)
+	unheld := slices.DeleteFunc(index.Unheld(), func(id chunk.ID) bool { return active.Table().Entry(id.Track) == nil })
+	if len(unheld) == 0 {
+		return index
 	}
-	sure, reached, entries := p.sureLevels(), intended.p.reachedLevels(), p.Table.Entries()
-	byTrack := parallel.Map(len(entries), func(i int) (kept []copyAt) {
-		var holders []int32
+	var returning []int32
+	for ap, unconfirmed := range active.p.Unconfirmed {
+		if unconfirmed && p.Requires(int32(ap)) {
+			returning = append(returning, int32(ap))
+		}
+	}
+	keepers := parallel.Map(len(unheld), func(i int) []int32 {
+		id := unheld[i]
+		holders := active.Holders(id, nil)
+		for _, ap := range returning {
+			if active.p.Shares[ap].Has(id) {
+				holders = append(holders, ap)
+			}
+		}
+		return p.surest(holders, func(ap int32) Keeping { return keeping(ap, id) })
+	})
+	byAP := make([][]chunk.ID, len(p.Shares))
+	for i, id := range unheld {
+		if len(keepers[i]) > 0 {
+			ap := keepers[i][int(id.Index)%len(keepers[i])]
+			byAP[ap] = append(byAP[ap], id)
+		}
+	}
+	parallel.For(len(byAP), func(ap int) { p.Shares[ap] = p.Shares[ap].With(byAP[ap]) })
+	return p.IndexAfter(index)
+}
+
+// surest gives those of some holders that p requires, and that are the likeliest to have a copy.
+func (p *Placement) surest(holders []int32, keeping func(ap int32) Keeping) (aps []int32) {
+	best := MayHave
+	for _, ap := range holders {
+		if !p.Requires(ap) {
+			continue
+		}
+		switch sure := keeping(ap); {
+		case sure > best:
+			aps, best = append(aps[:0], ap), sure
+		case sure == best:
+			aps = append(aps, ap)
+		}
+	}
+	return aps
+}
+
+// Unheld lists, in rising order, the chunks that have no required copy, though they are planned or will be once they have risen.
+func (x *Index) Unheld() []chunk.ID {
+	p := x.p
+	sure, entries := p.sureLevels(), p.Table.Entries()
+	planned := slices.Clone(sure)
+	for _, c := range p.PlannedAnywhere().cuts {
+		planned[c.Lane()] = min(planned[c.Lane()], int(c.Level()))
+	}
+	rises := p.Table.Rises()
+	if !rises && slices.Equal(planned, sure) {
+		return nil
+	}
+	return slices.Concat(parallel.Map(len(entries), func(i int) (unheld []chunk.ID) {
+		rise := 0
+		if rises {
+			rise = int(entries[i].Batch)
+		}
 		p.Table.Walk(&entries[i], func(index, lane int32, level Level) {
-			if int(level) >= sure[lane] || int(level) < reached[lane] {
+			if int(level) >= sure[lane] || int(level)+rise < planned[lane] {
 				return
 			}
 			id := chunk.ID{Track: entries[i].Track, Index: index}
-			if p.anyHolds(intended.Holding(lane, level), id) {
-				return
-			}
-			holders = intended.Holders(id, holders[:0])
-			if len(holders) == 0 || p.anyHolds(holders, id) {
-				return
-			}
-			holders = active.Holders(id, holders[:0])
-			if p.anyHolds(holders, id) {
-				return
-			}
-			holders = slices.DeleteFunc(holders, func(ap int32) bool { return !p.Requires(ap) || !able(ap) })
-			if len(holders) > 0 {
-				kept = append(kept, copyAt{holders[int(index)%len(holders)], id})
+			// The first test is only a quick way to the usual answer.
+			if !p.anyHolds(x.Holding(lane, level), id) && len(x.Holders(id, nil)) == 0 {
+				unheld = append(unheld, id)
 			}
 		})
-		return kept
-	})
-	byAP := make([][]chunk.ID, len(p.Shares))
-	for _, c := range slices.Concat(byTrack...) {
-		byAP[c.ap] = append(byAP[c.ap], c.id)
+		return unheld
+	})...)
+}
+
+// LowestCutOffs gives, for each of a table's lanes, the lowest among some access points' cuts, or math.MaxInt.
+func LowestCutOffs(table *Table, cuts [][]Cut) []int {
+	lowest := slices.Repeat([]int{math.MaxInt}, int(table.Lanes()))
+	for _, own := range cuts {
+		for _, c := range own {
+			lowest[c.Lane()] = min(lowest[c.Lane()], int(c.Level()))
+		}
 	}
-	parallel.For(len(byAP), func(ap int) { p.Shares[ap] = p.Shares[ap].With(byAP[ap]) })
+	return lowest
+}
+
+// PlannedAnywhere gives the share of every chunk that is planned at any access point.
+func (p *Placement) PlannedAnywhere() *Share {
+	planned := make([][]Cut, len(p.Planned))
+	for ap, s := range p.Planned {
+		planned[ap] = s.cuts
+	}
+	var cuts []Cut
+	for lane, level := range LowestCutOffs(p.Table, planned) {
+		if level != math.MaxInt {
+			cuts = append(cuts, NewCut(int32(lane), Level(level)))
+		}
+	}
+	return NewShare(p.Table, cuts, nil)
 }
 
 // sureLevels gives, for each lane, a level from which on every chunk has a required copy.
@@ -71,20 +149,6 @@ func (p *Placement) sureLevels() []int {
 		}
 	}
 	return sure
-}
-
-// reachedLevels gives, for each lane, a level below which no chunk has a required copy.
-func (p *Placement) reachedLevels() []int {
-	reached := slices.Repeat([]int{math.MaxInt}, int(p.Table.Lanes()))
-	for ap, s := range p.Shares {
-		if p.Unconfirmed[ap] {
-			continue
-		}
-		for _, c := range s.reach {
-			reached[c.Lane()] = min(reached[c.Lane()], int(c.Level()))
-		}
-	}
-	return reached
 }
 
 func (p *Placement) anyHolds(aps []int32, id chunk.ID) bool {

@@ -104,6 +104,14 @@ func (p *Placement) Clone() *Placement {
 	return &q
 }
 
+// Grow gives confirmed, empty shares to those of so many access points that joined after the plan was made.
+func (p *Placement) Grow(aps int) {
+	for len(p.Shares) < aps {
+		p.Shares, p.Planned = append(p.Shares, p.Table.Empty()), append(p.Planned, p.Table.Empty())
+		p.Unconfirmed = append(p.Unconfirmed, false)
+	}
+}
+
 // Share gives an access point's share, which is empty if it joined after the plan was made.
 func (p *Placement) Share(ap int32) *Share {
 	if ap < 0 || int(ap) >= len(p.Shares) {

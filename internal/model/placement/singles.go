@@ -44,6 +44,13 @@ func (s *Share) With(chunks []chunk.ID) *Share {
 	return newShare(s.table, s.cuts, s.gaps, sortedIDs(append(singles, s.singles...)))
 }
 
+// Including is With, but also closes the gaps at these chunks. It takes a walk of the whole share.
+func (s *Share) Including(chunks []chunk.ID) *Share {
+	chunks = sortedIDs(slices.Clone(chunks))
+	gapless := newShare(s.table, s.cuts, nil, s.singles).With(chunks)
+	return gapless.Restrict(func(id chunk.ID) bool { return s.Has(id) || listed(chunks, id) })
+}
+
 // Reach gives the lowest level of each lane that the cuts or the singles go down to, in rising order.
 // The caller must not change them.
 func (s *Share) Reach() []Cut { return s.reach }

@@ -137,6 +137,9 @@ func (n *node) tick() {
 		n.leader.SetFleet(len(n.aps), n.registry.retired)
 	}
 	n.leader.SetCatalogue(n.clock(&n.host), n.registry.catalogue, n.registry.held)
+	if n.registry.events != nil {
+		n.leader.SetNotices(n.notices())
+	}
 	if purged := n.registry.purged; purged != nil {
 		n.leader.SetPurged(func(id chunk.TrackID) bool { return purged[id] })
 	}
@@ -155,7 +158,7 @@ func (n *node) run(job *rollout.Job) {
 		seconds += n.planSeconds
 	}
 	n.on(&n.host, seconds, func() {
-		_, err := job.Run(n.input, store)
+		_, err := job.Run(n.inputWithEvents, store)
 		n.note("job", job.Reason(), job.Superseding(), err)
 		if !errors.Is(err, errStore) && !errors.Is(err, plan.ErrNoRoom) {
 			n.must(err)
@@ -199,6 +202,9 @@ func (n *node) noteCommit(s *rollout.Snapshot) {
 		n.note("prepared: "+string(p.Reason), p.Record.Number, p.Bytes, p.More, s.Pending.Unconfirmed)
 		if s.Pending.Table.InChain() {
 			n.note("link of a chain")
+		}
+		if s.Pending.Rises() {
+			n.note("step")
 		}
 	default:
 		n.note("active", a.Record.Number)

@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -38,13 +39,15 @@ type registry struct {
 	// purgedTo is the last of the tracks that nobody can fill, since the origin has deleted their hashes.
 	purgedTo chunk.TrackID
 	// purged has the tracks that the leader is told are purged, and missing the chunks that the origin has lost.
-	purged    map[chunk.TrackID]bool
-	missing   map[chunk.ID]bool
-	catalogue uint64
-	held      bool
-	retired   []int32
-	journeys  []scenario.Vehicle
-	diskBytes int64
+	purged                   map[chunk.TrackID]bool
+	missing                  map[chunk.ID]bool
+	catalogue, lastCatalogue uint64
+	held                     bool
+	retired                  []int32
+	journeys                 []scenario.Vehicle
+	diskBytes                int64
+	// events have their times in the world's seconds.
+	events []rollout.Announcement
 }
 
 var errStore = errors.New("the store is out of reach")
@@ -64,6 +67,12 @@ func (r *registry) Put(encoded []byte) error {
 	return nil
 }
 
+// changeCatalogue gives it a digest that it has never had, even before a restore.
+func (r *registry) changeCatalogue() {
+	r.lastCatalogue = max(r.lastCatalogue, r.catalogue) + 1
+	r.catalogue = r.lastCatalogue
+}
+
 func hashOf(id chunk.ID) history.Hash { return history.Hash(id.Track)<<32 | history.Hash(id.Index) }
 
 func (w *world) publish() { w.publishOf(4 + w.Int32N(20)) }
@@ -71,7 +80,7 @@ func (w *world) publish() { w.publishOf(4 + w.Int32N(20)) }
 func (w *world) publishOf(chunks int32) {
 	r := &w.registry
 	r.lastTrack++
-	r.catalogue++
+	r.changeCatalogue()
 	track := chunk.Track{ID: r.lastTrack, Count: chunks, Bytes: chunkBytes, Seconds: 4}
 	r.tracks = append(slices.Clone(r.tracks), plan.Track{Track: track, Title: uint64(track.ID), Forecast: w.between(1, 20)})
 	e := history.Event{Kind: history.Published, Title: fmt.Sprint("title", track.ID), Version: 1, Track: track.ID}
@@ -85,7 +94,7 @@ func (w *world) withdraw() {
 	if r := &w.registry; len(r.tracks) > 1 {
 		i := w.IntN(len(r.tracks))
 		r.tracks = slices.Delete(slices.Clone(r.tracks), i, i+1)
-		r.catalogue++
+		r.changeCatalogue()
 	}
 }
 

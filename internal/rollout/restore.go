@@ -1,0 +1,102 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+// After a restore the disks may be full of a later placement, of which the origin knows nothing. The restored one is
+// cut down to what they verify of it, as any step is. Before that is activated, the chunks that it leaves with no copy are
+// sought: one more pending placement asks every disk for all of them, and is cut down in turn. Repair then brings the rest.
+
+// A search asks an access point for at most mostSoughtEach chunks, and the fleet for mostSought. That bounds their memory.
+const mostSoughtEach, mostSought = 50_000, 8_000_000
+
+// restoreJob gives the restored placement a number of the new era. Access points and tablets may
+// have seen numbers that the backup knows nothing of.
+func (js *jobs) restoreJob() *Job {
+	j := js.newJob(ReasonRestore)
+	if j.again = js.snapshot.Active; j.again == nil {
+		j.again, j.entry.Basis = js.snapshot.Pending, js.snapshot.State.Pending.Basis
+		j.entry.Disks = js.snapshot.State.Pending.Disks
+	}
+	return j
+}
+
+// restoring reports whether the active placement is still the backup's, so that no plan can build on it.
+func (k *knowledge) restoring() bool {
+	return k.snapshot.Active != nil && k.snapshot.Active.Number.Era < k.Era
+}
+
+// servesUnknown reports whether an access point serves a placement that was activated after the backup.
+func (k *knowledge) servesUnknown(ap int32) bool {
+	var known placement.Number
+	if active := k.snapshot.Active; active != nil {
+		known = active.Number
+	}
+	report := k.members.all[ap].Report
+	return report != nil && known.Less(report.Serving)
+}
+
+// unknownDisks lists the access points that are up and do so.
+func (k *knowledge) unknownDisks() (aps []int32) {
+	for ap := range int32(k.registered) {
+		if k.members.all[ap].Health == Up && k.servesUnknown(ap) {
+			aps = append(aps, ap)
+		}
+	}
+	return aps
+}
+
+// searchIsDue reports whether the pending placement could take last copies that the leader knows nothing of.
+func (k *knowledge) searchIsDue() bool {
+	return !k.snapshot.State.Pending.Searched && len(k.unknownDisks()) > 0
+}
+
+// isSearch reports whether it asks for copies only to learn who has them.
+func (e *Entry) isSearch() bool { return e.Searched && e.GivenUp.Rounds == 0 }
+
+// search turns a superseding placement into a search, if there has been none, or an access point has dropped out since.
+func (j *Job) search(p *placement.Placement) {
+	isFirst := !j.entry.Searched
+	if len(j.unknownDisks) == 0 || !isFirst && slices.Equal(p.Unconfirmed, j.again.Unconfirmed) {
+		return
+	}
+	j.entry.Searched = true
+	sought := mostValuable(p.Table, p.Index().Unheld(), min(mostSoughtEach, mostSought/len(j.unknownDisks)))
+	if len(sought) == 0 {
+		return
+	}
+	j.entry.GivenUp.Rounds = 0
+	if isFirst {
+		requireAll(p, j.unknownDisks)
+	}
+	parallel.For(len(j.unknownDisks), func(i int) {
+		if ap := j.unknownDisks[i]; p.Requires(ap) {
+			p.Shares[ap] = p.Shares[ap].Including(sought)
+		}
+	})
+}
+
+// requireAll asks for their planned shares those of some access points that the backup's placement did without.
+func requireAll(p *placement.Placement, aps []int32) {
+	for _, ap := range aps {
+		p.Grow(int(ap) + 1)
+		if p.Unconfirmed[ap] {
+			p.Shares[ap], p.Unconfirmed[ap] = p.Planned[ap], false
+		}
+	}
+}
+
+func mostValuable(table *placement.Table, ids []chunk.ID, most int) []chunk.ID {
+	slices.SortStableFunc(ids, func(a, b chunk.ID) int {
+		_, levelOfA := table.Locate(a)
+		_, levelOfB := table.Locate(b)
+		return cmp.Compare(levelOfB, levelOfA)
+	})
+	return ids[:min(len(ids), most)]
+}
