@@ -12,7 +12,9 @@
 //   - One placement: an activation, or a switch or an offer under its number, before a required share was verified, or after
 //     it was collected; an activation on the word of a disk that had lost copies before the placement was prepared; a share
 //     reported as verified with a copy missing; an offer outside the share, or under a number that was never active;
-//     deleting a copy of the placement being served; a number going back; two successors of one placement.
+//     deleting a copy of the placement being served; a number going back; two successors of one placement; an activation
+//     that requires an access point which the leader knew to be down; a switch that takes the last live copy of a chunk which
+//     its own plan places, or which a later step of the same release brings back.
 //   - A prompt no: a wait of over 1 s for a request's verdict, for any word from an access point, or with no request to the
 //     origin for a chunk that the player needs; over 1% of live access points' verdicts (and over ten) taking more than 100
 //     ms; an admitted request still open 1 s after its deadline. Each limit is widened by the slack.
@@ -32,7 +34,7 @@
 //   - A history that lost records to a full disk is marked with a zero byte, and refused. An end that a dead disk or a real
 //     power cut took may look like a kill, and be judged.
 //   - Hashes are compared by their first 64 bits.
-//   - In a large city, copy counts are checked on a sample of the titles.
+//   - In a large city, copy counts and last copies are checked on a sample of the titles.
 //   - The city simulator has no bytes, and records only activations, switches and repairs.
 package check
 
@@ -125,6 +127,9 @@ type Checker struct {
 	resumed   []resumed
 	verdicts  verdicts
 	repair    repairRun
+	// replanned marks the placements beside which a new plan was prepared.
+	replanned  map[placement.Number]bool
+	lastCopies lastCopies
 	// file is the one that the latest event came from, if any.
 	file string
 }
@@ -141,6 +146,7 @@ func New(slack float64) *Checker {
 		slack: slack, tracks: map[chunk.TrackID]*track{}, titles: map[string]*title{}, proposed: map[history.Hash]*placement.Placement{},
 		active: map[placement.Number]*activation{}, aps: map[int32]*accessPoint{}, tablets: map[uint64]*tablet{},
 		proposedAt: map[history.Hash]float64{}, usedAt: map[placement.Number]float64{}, addresses: map[history.Hash]*history.Event{},
+		replanned: map[placement.Number]bool{}, lastCopies: newLastCopies(),
 	}
 	for i := range c.report.Promises {
 		c.report.Promises[i].Promise = Promise(i + 1).String()

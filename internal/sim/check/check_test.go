@@ -216,11 +216,14 @@ func TestAReplacedPlacementIsLetGoOnceItsActivationIsTaken(t *testing.T) {
 	taken := 0
 	for serial := range uint64(6) {
 		p := place(t, placement.Number{Serial: serial + 1}, placement.Number{Serial: serial}, 0)
+		p.Grow(2)
+		p.Shares[1] = p.Shares[0] // It keeps the last copies.
 		p.Shares[0] = p.Shares[0].Without([]chunk.ID{{Track: 1, Index: int32(serial % 2 * 2)}})
 		shares = append(shares, weak.Make(p.Shares[0]))
 		for _, e := range []history.Event{
 			{Kind: history.Proposed, Digest: history.Hash(serial), Placement: p},
 			{Kind: history.Verified, Digest: history.Short(p.Shares[0].Digest())},
+			{Kind: history.Verified, AP: 1, Digest: history.Short(p.Shares[1].Digest())},
 			{Kind: history.Activated, Number: p.Number, Digest: history.Hash(serial)},
 		} {
 			e.At = float64(serial + 1)

@@ -19,6 +19,7 @@ type accessPoint struct {
 	serving  placement.Number
 	// removedAt is when it last lost or deleted a copy, or started.
 	removedAt float64
+	bootedAt  float64
 	// verified has the latest verification of each share that it said it held.
 	verified map[history.Hash]*verification
 	damaged  int
@@ -90,7 +91,7 @@ func (c *Checker) booted(e *history.Event) {
 		ap.remove(e.At, track, chunks)
 	}
 	// Its disk may have been wiped or rolled back, so it may serve any number now.
-	ap.itemised, ap.serving = true, placement.Number{}
+	ap.itemised, ap.serving, ap.bootedAt = true, placement.Number{}, e.At
 }
 
 func (c *Checker) stored(e *history.Event) {
@@ -99,6 +100,9 @@ func (c *Checker) stored(e *history.Event) {
 		ap.have = map[chunk.TrackID]chunk.Set{}
 	}
 	ap.have[e.Track] = union(ap.have[e.Track], e.Chunks)
+	if e.At > ap.bootedAt+c.slack {
+		c.lastCopies.noteFill(e)
+	}
 }
 
 func (c *Checker) lost(e *history.Event) { entry(c.aps, e.AP).remove(e.At, e.Track, e.Chunks) }

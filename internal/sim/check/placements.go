@@ -24,6 +24,9 @@ func (c *Checker) propose(e *history.Event) {
 		c.proposedAt[e.Digest] = e.At
 	}
 	c.proposed[e.Digest] = e.Placement
+	if e.NewPlan {
+		c.replanned[e.Placement.Base] = true
+	}
 }
 
 // onceActive judges an event that takes its number for active. The activation may be recorded later, but counts from here.
@@ -36,6 +39,7 @@ func (c *Checker) onceActive(e *history.Event, judge func()) {
 }
 
 func (c *Checker) activated(e *history.Event) {
+	c.requiresNoneThatIsDown(e)
 	if a := c.active[e.Number]; a != nil {
 		c.expect(OnePlacement, a.digest == e.Digest, e, "two placements were activated as %s", e.Number)
 		return
@@ -53,9 +57,17 @@ func (c *Checker) activated(e *history.Event) {
 		c.report.Activations = append(c.report.Activations, Activation{e.At, p})
 		c.succession(e, p)
 		c.complete(e, p)
+		c.keepsLastCopies(e, p)
 		c.repairEnds(e, p)
 		maps.DeleteFunc(c.proposed, func(_ history.Hash, old *placement.Placement) bool { return old.Number.Less(p.Base) })
 	})
+}
+
+func (c *Checker) requiresNoneThatIsDown(e *history.Event) {
+	if p := c.proposed[e.Digest]; p != nil && len(e.Down) > 0 {
+		required := slices.DeleteFunc(slices.Clone(e.Down), func(ap int32) bool { return !p.Requires(ap) })
+		c.expect(OnePlacement, len(required) == 0, e, "placement %s was activated while access points %v were known to be down", e.Number, required)
+	}
 }
 
 // TakeActivations gives the activations since the last call, which Report then lacks, and lets go of the placements

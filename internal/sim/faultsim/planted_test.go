@@ -41,6 +41,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	plant(t, bugs, "-run", "TestSchedules|TestRepairGoesInOrder", ".", "-schedules", "8")
 }
 
+func TestPlantedBugsOfActivationAreCaught(t *testing.T) {
+	plant(t, []planted{
+		{
+			"the leader counts on a site that it knows to be down", "rollout/progress.go",
+			"m.Health != Down && hasAnswered", "hasAnswered", "one placement",
+		},
+		{
+			"the leader has nobody keep a last copy", "rollout/lastcopies.go",
+			"return j.keepers[ap]", "return placement.Lacks", "one placement",
+		},
+	}, "-run", "TestSmallCities", ".", "-cities", "16")
+}
+
 // plant runs go test with the given arguments once for each bug.
 func plant(t *testing.T, bugs []planted, args ...string) {
 	for _, bug := range bugs {
