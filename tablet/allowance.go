@@ -53,7 +53,7 @@ func (t *Tablet) recallAllowance() {
 	a.save = func(months viewing.Bytes) error { return t.spool.keep(cellularFile, months) }
 	var err error
 	if t.cfg.Spool != "" {
-		err = t.spool.load(cellularFile, &a.booked)
+		err = t.spool.awaitLoad(cellularFile, &a.booked)
 	}
 	a.months = a.booked.Plus(nil)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

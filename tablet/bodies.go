@@ -150,16 +150,20 @@ func (b *body) settle(rung int, ends container.Ends) error {
 	return nil
 }
 
-// begin must have succeeded before the chunk's first byte goes out.
-func (b *body) begin(rung int, chunk []byte) error {
+// begin settles the body, and starts to save it. saved waits for that, and must have succeeded before the chunk's first byte goes out.
+func (b *body) begin(rung int, chunk []byte) (saved func() error, err error) {
 	var ends container.Ends
 	if b.variant != nil {
 		ends = b.variant.Ends(b.feed.tracks[rung], b.index, chunk)
 	}
-	err := b.settle(rung, ends)
+	err = b.settle(rung, ends)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	return inBackground(b.lockAndFlush), nil
+}
+
+func (b *bodies) lockAndFlush() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.flush()
@@ -177,7 +181,7 @@ func (b *bodies) flush() error {
 	return nil
 }
 
-// take waits for the chunk, and begins it. One that is no longer held in the rung that it was begun in is fetched in that rung.
+// take waits for the chunk. One that is no longer held in the rung that it was begun in is fetched in that rung.
 func (b *body) take(ctx context.Context, p pace) ([]byte, fetch.Part, error) {
 	from := b.feed
 	only, begun := b.part()
@@ -191,9 +195,6 @@ func (b *body) take(ctx context.Context, p pace) ([]byte, fetch.Part, error) {
 	chunk, part, err := from.take(ctx, b.index, p)
 	if begun {
 		part = only
-	}
-	if err == nil {
-		err = b.begin(part.Rung, chunk)
 	}
 	return chunk, part, err
 }

@@ -38,6 +38,9 @@ func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
 // giveUpChunk deletes the chunk that is needed least, and keeps others from taking its room. It reports
 // false if the tablet holds none. The caller doesn't hold the lock.
 func (t *Tablet) giveUpChunk() bool {
+	t.storing.Lock()
+	defer t.storing.Unlock()
+	defer t.held.shelf.finishRemoving()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.stock.makeWay() {

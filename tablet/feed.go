@@ -162,11 +162,14 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 		}
 		if ok {
 			b := f.read(part)
-			if b == nil {
+			if b != nil {
+				f.hand(r, part, b)
+				return b, part, nil
+			}
+			if f.holding(part) == nil {
 				continue
 			}
-			f.hand(r, part, b)
-			return b, part, nil
+			retry = t.now() + readAgainAfter
 		}
 		noWayIn := f.isStranded(r) || f.isTurnedAway(r)
 		if f.hopeless || noWayIn && !r.skips {
@@ -339,6 +342,8 @@ func (f *feed) obstacle() error {
 		return errors.Join(t.refusal(), f.trouble)
 	}
 	switch {
+	case isHung(f.trouble):
+		return f.trouble
 	case t.capped:
 		return cmp.Or(t.stranded(), errors.Join(t.allowance.refusal(), errors.New("the access point in range has not sent it")))
 	case t.radio == nil && t.origin == nil:
@@ -414,14 +419,29 @@ func (f *feed) read(part fetch.Part) []byte {
 	b, err := t.held.shelf.get(f.chunk(part))
 	t.mu.Lock()
 	t.held.unpin(held)
+	if t.mustOutwait(err) {
+		f.trouble = fmt.Errorf("%w: %w", errSpool, err)
+		return nil
+	}
 	if err != nil {
-		slog.Warn("a held chunk is damaged, and will be fetched again", "title", f.view.edition.Name, "error", err)
+		slog.Warn("a held chunk is damaged or can't be read, and will be fetched again", "title", f.view.edition.Name, "error", err)
 		f.trouble = err
 		t.held.remove(held)
 		t.stopStreams() // any of them may count on it; they start again from what is left
 		return nil
 	}
+	if isHung(f.trouble) {
+		f.trouble = nil
+	}
 	return b
+}
+
+// readAgainAfter is the seconds between tries of a chunk whose file hangs.
+const readAgainAfter = 0.25
+
+// mustOutwait reports a read that hangs, of a chunk that can't be fetched again from where the tablet is.
+func (t *Tablet) mustOutwait(err error) bool {
+	return isHung(err) && t.radio == nil && !t.hasCellular()
 }
 
 // seen hashes bytes for the history, so that the checker doesn't have to take the tablet's word.

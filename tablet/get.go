@@ -50,6 +50,9 @@ type get struct {
 	// buffer is the shelf's, and holds bytes once any have come.
 	buffer []byte
 	shelf  shelf
+	// held is the chunk once it is stored, and unheld why it could not be.
+	held   *holding
+	unheld error
 	// digest takes the bytes as they come. All at the end, they would keep a core from the next verdict.
 	digest hash.Hash
 	// transfer says where the bytes come from, and tally when they came.
@@ -90,9 +93,16 @@ func (s *stream) start(order fetch.Get) {
 		if err == nil {
 			err = g.verify()
 		}
+		if err == nil {
+			t.storing.Lock()
+			defer t.storing.Unlock()
+		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.held.reserve(-coming)
+		if err == nil {
+			g.held, g.unheld = s.store(g)
+		}
 		s.ended(g, err)
 		g.shelf.reuse(g.buffer)
 	})

@@ -3,6 +3,7 @@ package tablet
 import (
 	"container/list"
 	"math"
+	"sync"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -14,6 +15,8 @@ const mostLoose = 1 << 15
 // holdings accounts for the tablet's capacity. A chunk that a view counts on is pinned. The others
 // stay, for a rewind or a resumed view, until their room is needed.
 type holdings struct {
+	// lock guards the holdings, and is given up for each write.
+	lock     sync.Locker
 	shelf    shelf
 	capacity int64
 	// makeWay frees a full disk of something that matters less than these chunks, or reports false.
@@ -48,7 +51,7 @@ func (h *holdings) recall(dir string) (found []*holding, err error) {
 	if err != nil {
 		return nil, err
 	}
-	h.shelf = newCheckedShelf(diskShelf(dir))
+	h.shelf = newGuardedShelf(newCheckedShelf(diskShelf(dir)))
 	for _, file := range files {
 		hash, err := title.ParseHash(file.stem)
 		if err == nil {
@@ -59,24 +62,34 @@ func (h *holdings) recall(dir string) (found []*holding, err error) {
 	return found, nil
 }
 
-// add stores a verified chunk, unpinned, unless it is there already.
+// add stores a verified chunk, unpinned, unless it is there already. It gives up the lock meanwhile, and calls must not overlap.
 func (h *holdings) add(c title.Chunk, b []byte) (*holding, error) {
 	if held := h.chunks[c.Hash]; held != nil {
 		return held, nil
 	}
 	h.makeRoom(int64(c.Size))
-	err := h.shelf.put(c.Hash, b)
+	err := h.write(c, b)
 	for isFull(err) && h.makeWay() {
-		err = h.shelf.put(c.Hash, b)
+		err = h.write(c, b)
 	}
 	for err != nil && h.loose.Len() > 0 { // the disk may be smaller than the capacity
 		h.evict()
-		err = h.shelf.put(c.Hash, b)
+		err = h.write(c, b)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return h.count(c), nil
+}
+
+func (h *holdings) write(c title.Chunk, b []byte) error {
+	shelf := h.shelf
+	h.reserved += int64(c.Size)
+	h.lock.Unlock()
+	err := shelf.put(c.Hash, b)
+	h.lock.Lock()
+	h.reserved -= int64(c.Size)
+	return err
 }
 
 // count takes in a chunk that is on the shelf.

@@ -171,7 +171,8 @@ func (c *claimant) saveMeter() error {
 
 // count is the only place where viewing is counted. advance moves a passage on, and gives the seconds that are new.
 // They count only once the spool has them. Otherwise they could be claimed now, and again after a restart.
-func (c *claimant) count(name string, of given, passage *viewing.Passage, advance func(*viewing.Passage) float64) error {
+// saves wait for the other files without which the player gets nothing. If one fails, nothing counts.
+func (c *claimant) count(name string, of given, passage *viewing.Passage, advance func(*viewing.Passage) float64, saves ...func() error) error {
 	t := c.tablet
 	c.saving.Lock()
 	defer c.saving.Unlock()
@@ -187,6 +188,10 @@ func (c *claimant) count(name string, of given, passage *viewing.Passage, advanc
 		if err != nil {
 			return fmt.Errorf("the viewing time can't be saved: %w: %w", errSpool, err)
 		}
+	}
+	err := c.awaitSaves(saves)
+	if err != nil {
+		return err
 	}
 	*passage = next
 	if fresh.Seconds > 0 {
@@ -210,6 +215,19 @@ func (c *claimant) saveAhead(fresh viewing.Entry, passage *viewing.Passage, next
 	c.tablet.mu.Unlock()
 	defer c.tablet.mu.Lock()
 	return c.writeMeter(file)
+}
+
+// awaitSaves takes back what was saved ahead, if one fails. It needs both locks, and gives up the tablet's meanwhile.
+func (c *claimant) awaitSaves(saves []func() error) (err error) {
+	c.tablet.mu.Unlock()
+	for _, saved := range saves {
+		err = cmp.Or(err, saved())
+	}
+	c.tablet.mu.Lock()
+	if err != nil {
+		_ = c.saveAhead(viewing.Entry{}, nil, viewing.Passage{}) // If this fails too, it is tried again.
+	}
+	return err
 }
 
 // writeMeter needs the lock for saving.

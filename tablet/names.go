@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"crypto/rand"
 	"log/slog"
 	"regexp"
@@ -27,8 +28,13 @@ var viewID = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
 // Its lock comes before the tablet's.
 type names struct {
 	tablet *Tablet
-	mu     sync.Mutex
-	views  []*namedView // least recently used first
+	// savingManifest is held while a manifest is saved. It comes before mu, which is not held for that.
+	savingManifest sync.Mutex
+
+	mu    sync.Mutex
+	views []*namedView // least recently used first
+	// arriving names the manifest of each view that is being saved, or that is being completed.
+	arriving []string
 	// orphans are the manifests that were in the spool at the start. A crash may have left one without a view.
 	orphans []spooledFile
 }
@@ -97,16 +103,15 @@ func (n *names) add(view *View) (string, error) {
 		named.saved = saved
 		named.saved.Manifest = encoded
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	err := n.saveManifest(named.manifest, encoded)
-	if err == nil {
-		err = t.spool.keep(named.id+viewSuffix, saved)
-	}
+	defer n.holdManifest(named.manifest)()
+	manifestSaved := inBackground(func() error { return n.saveManifest(named.manifest, encoded) })
+	err := cmp.Or(t.spool.keep(named.id+viewSuffix, saved), manifestSaved())
 	if err != nil {
-		n.dropManifest(named.manifest)
+		t.spool.discard(named.id + viewSuffix)
 		return "", err
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	t.claimant.bindPassage(named.id, view)
 	n.bindBodies(named, saved)
 	n.noteAddress(named)
@@ -120,25 +125,31 @@ func (n *names) add(view *View) (string, error) {
 	return named.id, nil
 }
 
-// find gives nil for a view that has ended. Any other stays open until it is released.
+// find gives nil for a view that has ended, or can't be read. Any other stays open until it is released.
 func (n *names) find(id string) *View {
+	view, _ := n.use(id, nil) // It has logged the cause.
+	return view
+}
+
+// use is find with the cause. The edition may be nil.
+func (n *names) use(id string, e *edition) (*View, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	at := n.index(id)
 	if at < 0 {
-		return nil
+		return nil, errViewEnded
 	}
 	found := n.views[at]
 	if found.view == nil {
-		err := n.reopen(found)
+		err := n.reopen(found, e)
 		if err != nil {
-			slog.Warn("a saved view can't go on", "error", err)
-			return nil
+			slog.Warn("a saved view can't be read", "error", err)
+			return nil, err
 		}
 	}
 	found.requests++
 	n.views = append(slices.Delete(n.views, at, at+1), found)
-	return found.view
+	return found.view, nil
 }
 
 // release ends the use of a view that find gave.
@@ -179,18 +190,19 @@ func (n *names) putAway() {
 	}
 }
 
-func (n *names) reopen(named *namedView) error {
+// reopen reads the manifest too, unless it is given its edition.
+func (n *names) reopen(named *namedView, e *edition) error {
 	t, saved := n.tablet, named.saved
 	if t.cfg.Spool != "" {
 		err := t.spool.load(named.id+viewSuffix, &saved)
-		if err == nil && saved.Digest != nil {
-			err = t.spool.load(manifestFile(*saved.Digest), &saved.Manifest)
-		}
 		if err != nil {
 			return err
 		}
 	}
-	e, err := t.cfg.Shared.decode(saved.Manifest)
+	var err error
+	if e == nil {
+		e, err = n.loadEdition(saved)
+	}
 	if err != nil {
 		return err
 	}

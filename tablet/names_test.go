@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,7 +55,8 @@ func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {
 
 func TestTinyChunksAreNotKeptWithoutLimit(t *testing.T) {
 	t.Parallel()
-	h := holdings{shelf: &NewShared().chunks, capacity: 1 << 30, chunks: map[title.Hash]*holding{}}
+	h := holdings{lock: new(sync.Mutex), shelf: &NewShared().chunks, capacity: 1 << 30, chunks: map[title.Hash]*holding{}}
+	h.lock.Lock()
 	for n := range mostLoose + 100 {
 		b := fmt.Append(nil, n)
 		_, err := h.add(title.Chunk{Hash: title.Sum(b), Size: int32(len(b))}, b)

@@ -12,7 +12,8 @@ import (
 
 const (
 	// The placement's record is kept twice, since nothing else can tell the tablet how far it had come.
-	placementFile, placementTwin = "placement", "placement.twin"
+	placementFile = "placement"
+	placementTwin = placementFile + twinSuffix
 	// saveWait is how long the answers that bring a record wait for the disk. Without it they would lose their placed copies.
 	saveWait = 500 * time.Millisecond
 )
@@ -90,10 +91,7 @@ func (k *recordKeeper) beginToFollow(record *placement.Record) *recordSave {
 }
 
 func (k *recordKeeper) save(record *placement.Record) (saved bool) {
-	t := k.tablet
-	err := t.spool.overChunks(func() error {
-		return errors.Join(t.spool.save(placementFile, record), t.spool.save(placementTwin, record))
-	})
+	err := k.tablet.spool.keepTwins(placementFile, record)
 	if err != nil && k.unsaved != record.Number {
 		k.unsaved = record.Number
 		slog.Warn("the tablet takes no copies under a new placement until it can save the number", "number", record.Number, "error", err)
@@ -106,7 +104,7 @@ func (k *recordKeeper) recall() {
 	var numbers []placement.Number
 	for _, name := range []string{placementFile, placementTwin} {
 		record := new(placement.Record)
-		err := k.tablet.spool.load(name, record)
+		err := k.tablet.spool.awaitLoad(name, record)
 		if err == nil {
 			err = fleetapi.VerifyRecord(k.tablet.cfg.Bundle, record)
 		}

@@ -141,14 +141,24 @@ func (s *stream) cut(g *get, err error) bool {
 	return true
 }
 
-// keep stores the verified chunk that a get has completed.
-func (s *stream) keep(g *get, cellular bool) {
+// store puts the verified chunk of a get on the shelf, pinned until keep. It gives up the lock meanwhile.
+// It gives nil for a chunk that is not worth its room.
+func (s *stream) store(g *get) (*holding, error) {
 	t := s.view.tablet
 	if s.stopped && !t.held.findsRoom(g.want) { // Nobody counts on the chunk, so no view stops for it.
-		return
+		return nil, nil
 	}
 	t.freeRoomFor(s.view, g.want)
 	held, err := t.held.add(g.want, g.bytes)
+	if err == nil {
+		t.held.pin(held)
+	}
+	return held, err
+}
+
+// keep gives the stream the chunk that a get has stored.
+func (s *stream) keep(g *get, cellular bool) {
+	t, held, err := s.view.tablet, g.held, g.unheld
 	if err != nil {
 		slog.Warn("can't hold a chunk; reading less far ahead", "error", err)
 		s.feed.trouble = fmt.Errorf("%w: %w", errSpool, err)
@@ -159,6 +169,10 @@ func (s *stream) keep(g *get, cellular bool) {
 		t.stopStreams()
 		return
 	}
+	if held == nil {
+		return
+	}
+	defer t.held.unpin(held)
 	held.cameAs, held.view = g.Request.Chunk, s.view.id
 	held.keptAs = Kept
 	if cellular {

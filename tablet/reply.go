@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -139,13 +140,20 @@ func (w *reply) play(ctx context.Context, f *feed, index int32, p pace) ([]byte,
 	}
 	for {
 		b, part, err := w.body.take(ctx, p)
+		var saved func() error
+		if err == nil {
+			saved, err = w.body.begin(part.Rung, b)
+		}
 		if errors.Is(err, errOtherRung) { // Another request has chosen meanwhile, or the chunk is no longer held.
 			continue
 		}
-		if err == nil && !p.counted {
-			err = f.countGiven(part, w.asked)
+		if err != nil {
+			return b, part, err
 		}
-		return b, part, err
+		if !p.counted {
+			err = f.countGiven(part, w.asked, saved)
+		}
+		return b, part, cmp.Or(saved(), err)
 	}
 }
 

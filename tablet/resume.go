@@ -69,7 +69,10 @@ func (w *reply) finish() error {
 	}
 	w.sendHeaderAsBefore(f.filler(index), true)
 	w.feed, w.index = f, index
-	err = w.body.begin(part.Rung, nil) // Only an earlier release has not, and that spliced nothing.
+	saved, err := w.body.begin(part.Rung, nil) // Only an earlier release has not, and that spliced nothing.
+	if err == nil {
+		err = saved()
+	}
 	if err != nil {
 		return err
 	}

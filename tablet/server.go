@@ -167,9 +167,12 @@ func (s *server) serveView(w http.ResponseWriter, r *http.Request) error {
 		portkeep.Keep(r)
 		defer s.letGo(r)
 	}
-	view := t.names.find(r.PathValue("id"))
-	if view == nil {
-		return errViewEnded
+	view, err := t.names.findOrMend(r.Context(), r.PathValue("id"))
+	switch {
+	case errors.Is(err, errViewEnded):
+		return err
+	case err != nil:
+		return unavailable(w, err)
 	}
 	defer t.names.release(r.PathValue("id"))
 	name := r.URL.Query().Get(mixedKey)

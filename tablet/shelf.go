@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -20,6 +19,8 @@ type shelf interface {
 	put(title.Hash, []byte) error
 	get(title.Chunk) ([]byte, error)
 	remove(title.Hash)
+	// finishRemoving waits for the room of the chunks that have been removed.
+	finishRemoving()
 	// buffer gives room for a chunk. Its caller, or that of get, may pass those bytes to reuse once it has done with them.
 	buffer(size int32) []byte
 	reuse([]byte)
@@ -68,6 +69,8 @@ func (s *memoryShelf) remove(hash title.Hash) {
 		delete(s.chunks, hash)
 	}
 }
+
+func (*memoryShelf) finishRemoving() {}
 
 func (*memoryShelf) buffer(size int32) []byte { return make([]byte, size) }
 
@@ -125,7 +128,7 @@ func (t *Tablet) checkSpool() {
 		b, err := t.held.shelf.get(held.Chunk)
 		t.held.shelf.reuse(b)
 		t.mu.Lock()
-		if err != nil && t.held.chunks[held.Hash] == held {
+		if err != nil && !isHung(err) && t.held.chunks[held.Hash] == held {
 			t.held.remove(held)
 			t.restartStreamsOn(held)
 		}
@@ -212,8 +215,6 @@ func (diskShelf) reuse(b []byte) {
 	}
 }
 
-func (s diskShelf) remove(hash title.Hash) {
-	if err := os.Remove(s.path(hash)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("can't delete a chunk from the spool", "error", err)
-	}
-}
+func (s diskShelf) remove(hash title.Hash) { discardFile(s.path(hash)) }
+
+func (diskShelf) finishRemoving() {}

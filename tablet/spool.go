@@ -9,9 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -22,6 +25,9 @@ const (
 	savedHeader = "RSTB\x00\x01"
 	// mostSavedBytes is more than any manifest takes.
 	mostSavedBytes = 256 << 20
+	// fileWriteWait covers a file's two syncs.
+	fileWriteWait, fileReadWait = 10 * time.Second, 5 * time.Second
+	mostFileCalls               = 16
 )
 
 // A spool is the folder of small files that a tablet keeps across restarts. Without a folder it saves nothing.
@@ -30,7 +36,18 @@ type spool struct {
 	// write replaces a file.
 	write func(path string, b []byte, mode fs.FileMode) error
 	// makeWay deletes a chunk from the disk, and reports false if there is none.
-	makeWay func() bool
+	makeWay       func() bool
+	reads, writes *diskcall.Guard
+	// crowded is held by the save for which chunks are being given up.
+	crowded sync.Mutex
+}
+
+func newSpool(dir string, makeWay func() bool) spool {
+	return spool{
+		dir: dir, write: durable.WriteFile, makeWay: makeWay,
+		reads:  diskcall.NewGuard(fileReadWait, mostFileCalls),
+		writes: diskcall.NewGuard(fileWriteWait, mostFileCalls),
+	}
 }
 
 // path is empty if there is no folder.
@@ -47,6 +64,7 @@ func savedSum(name string, body []byte) title.Hash {
 }
 
 // save replaces a file in the spool, if there is one, so that a power cut leaves the old or the new.
+// A save that fails may yet take effect, but never after a later one.
 func (s *spool) save(name string, value any) error {
 	if s.dir == "" {
 		return nil
@@ -56,7 +74,8 @@ func (s *spool) save(name string, value any) error {
 		return err
 	}
 	sum := savedSum(name, body)
-	return s.write(s.path(name), slices.Concat([]byte(savedHeader), sum[:], body), 0o600)
+	content := slices.Concat([]byte(savedHeader), sum[:], body)
+	return s.writes.Do(name, func() error { return s.write(s.path(name), content, 0o600) })
 }
 
 // leaveRoom frees the disk for the keys or the revocations, which their own packages write.
@@ -70,30 +89,46 @@ func (s *spool) tryRoom() error {
 		return nil
 	}
 	err := s.keep(name, make([]byte, enough))
-	_ = os.Remove(s.path(name))
+	_ = s.remove(name) // The next try replaces it.
 	return err
 }
 
-// keep is save for a file that matters more than chunks do.
+// keep is save for a file that matters more than chunks do, since those can be fetched again. It tries again for as
+// long as the disk is full and one can be given up. The caller doesn't hold the tablet's lock.
 func (s *spool) keep(name string, value any) error {
-	return s.overChunks(func() error { return s.save(name, value) })
-}
-
-// overChunks tries a write again for as long as the disk is full and a chunk can be given up, since chunks can
-// be fetched again. The caller doesn't hold the lock, and nor does the write.
-func (s *spool) overChunks(write func() error) error {
-	err := write()
+	err := s.save(name, value)
+	if !isFull(err) {
+		return err
+	}
+	s.crowded.Lock()
+	defer s.crowded.Unlock()
+	err = s.save(name, value) // Another save may have made room for both.
 	for isFull(err) && s.makeWay() {
-		err = write()
+		err = s.save(name, value)
 	}
 	return err
 }
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+func isHung(err error) bool { return errors.Is(err, diskcall.ErrHung) }
+
+// awaitLoad is load for a file that the tablet can't start without. It waits for as long as the disk hangs.
+func (s *spool) awaitLoad(name string, value any) error {
+	err := s.load(name, value)
+	if isHung(err) {
+		slog.Warn("the tablet can't start until it has read a file", "file", s.path(name), "error", err)
+	}
+	for isHung(err) {
+		time.Sleep(time.Second)
+		err = s.load(name, value)
+	}
+	return err
+}
+
 func (s *spool) load(name string, value any) error {
 	path := s.path(name)
-	b, err := durable.ReadFile(path, mostSavedBytes)
+	b, err := diskcall.Get(s.reads, name, func() ([]byte, error) { return durable.ReadFile(path, mostSavedBytes) }, nil)
 	if err != nil {
 		return err
 	}
@@ -105,12 +140,41 @@ func (s *spool) load(name string, value any) error {
 	return wire.CBOR.Unmarshal(b[hashBytes:], value)
 }
 
+// remove succeeds if the file is gone.
+func (s *spool) remove(name string) error {
+	return s.writes.Do(name, func() error { return removeFile(s.path(name)) })
+}
+
+// discard deletes a file now or, if the disk hangs, once it answers.
 func (s *spool) discard(name string) {
 	if s.dir == "" {
 		return
 	}
-	err := os.Remove(s.path(name))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("can't delete a view from the spool", "error", err)
+	s.writes.Insist(name, func() { discardFile(s.path(name)) })
+}
+
+func removeFile(path string) error {
+	err := os.Remove(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func discardFile(path string) {
+	err := removeFile(path)
+	if err != nil {
+		slog.Warn("can't delete a file from the spool", "error", err)
+	}
+}
+
+// inBackground begins a save, so that its syncs overlap another's. wait gives its result, as often as it is called.
+func inBackground(save func() error) (wait func() error) {
+	var err error
+	var saving sync.WaitGroup
+	saving.Go(func() { err = save() })
+	return func() error {
+		saving.Wait()
+		return err
 	}
 }

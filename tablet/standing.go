@@ -87,7 +87,10 @@ func (t *Tablet) checkSpoolWrites() error {
 	if !failed {
 		return nil
 	}
-	err := t.spool.tryRoom()
+	err := t.claimant.saveMeter()
+	if err == nil {
+		err = t.spool.tryRoom()
+	}
 	t.noteViewSaved(err)
 	if err != nil {
 		return fmt.Errorf("the tablet can't save a new view: %w", err)

@@ -95,30 +95,35 @@ func (s *ownStock) supply(to *stream, index int32) {
 func (s *ownStock) read(held *holding) []byte {
 	s.tablet.mu.Unlock()
 	b, err := s.dir.Read(held.cameAs, held.Chunk)
-	if err != nil && s.dir.Has(held.cameAs) {
+	s.tablet.mu.Lock()
+	if err == nil || s.tablet.mustOutwait(err) {
+		return b
+	}
+	s.tablet.mu.Unlock()
+	switch {
+	case !s.dir.Has(held.cameAs):
+	case isHung(err):
+		slog.Warn("a stocked chunk can't be read, and will be fetched again", "track", held.cameAs.Track, "error", err)
+		s.dir.Drop(held.cameAs)
+	default:
 		slog.Warn("a stocked chunk is damaged, and its track will be fetched again", "track", held.cameAs.Track, "error", err)
 		s.dir.DropTrack(held.cameAs.Track)
 	}
 	s.tablet.mu.Lock()
-	if err != nil {
-		s.forgetDropped()
-	}
-	return b
+	s.forgetDropped()
+	return nil
 }
 
-// makeWay deletes a chunk for the sake of a full disk, and reports false if there is none.
+// makeWay deletes a chunk for the sake of a full disk, and reports false if there is none. It gives up the lock meanwhile.
 func (s *ownStock) makeWay() bool {
-	if !s.dir.DropLeast() {
-		return false
-	}
-	s.rest()
-	t := s.tablet
-	t.spawn(func() { // Its caller may be a stream.
-		t.mu.Lock()
-		defer t.mu.Unlock()
+	s.tablet.mu.Unlock()
+	dropped := s.dir.DropLeast()
+	s.tablet.mu.Lock()
+	if dropped {
+		s.rest()
 		s.forgetDropped()
-	})
-	return true
+	}
+	return dropped
 }
 
 func (s *ownStock) rest() { s.restEnds = time.Now().Add(seconds(stock.ListEvery)) }

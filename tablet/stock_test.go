@@ -138,3 +138,18 @@ func TestAStockMakesWayOnAFullDiskAndInLessRoom(t *testing.T) {
 	w.rider(withSpool(spool), withRoom(100))
 	require.Empty(t, w.stockFiles(spool))
 }
+
+func TestAStocksListIsSavedOnceTheDiskTakesIt(t *testing.T) {
+	w := newWorld(t)
+	w.listForStock(w.film(20, 4))
+	r := w.rider(withStock(t.TempDir()))
+	list := filepath.Join(r.stock.path, "stock-list")
+	require.NoError(t, os.MkdirAll(filepath.Join(list, "in the way"), 0o700))
+	r.goTo(w.ap(&fakeAP{}))
+	r.until(func() bool { return r.stock.bytes() > 0 })
+	require.NoError(t, os.RemoveAll(list))
+	r.until(func() bool {
+		_, err := os.Stat(list)
+		return err == nil
+	})
+}

@@ -55,7 +55,8 @@ func (s *stocker) stay(r *radio) {
 		if t.now() >= s.listAt {
 			s.followList(r)
 		}
-		for id, ok := s.next(&filler); ok; id, ok = s.next(&filler) {
+		hasRoom := s.hasRoom()
+		for id, ok := s.next(&filler, hasRoom); ok; id, ok = s.next(&filler, hasRoom) {
 			ask := apapi.Ask{Tablet: t.visitor.alias, Record: t.placement.record, Request: stock.Request(id)}
 			requests.Go(func() {
 				verdict := s.bring(r, ask)
@@ -75,11 +76,19 @@ func (s *stocker) stay(r *radio) {
 	t.mu.Lock()
 }
 
-// next gives a chunk to ask for, unless the disk needs its room for views.
-func (s *stocker) next(filler *stock.Filler) (id chunk.ID, ok bool) {
+// hasRoom reports false if the disk needs its room for views. It gives up the lock meanwhile.
+func (s *stocker) hasRoom() bool {
 	t := s.tablet
 	forViews := max(t.held.capacity-t.held.stored, 0) + title.MaxChunkBytes
-	if time.Now().Before(s.restEnds) || lacksRoom(s.path, forViews) {
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	return !lacksRoom(s.path, forViews)
+}
+
+// next gives a chunk to ask for.
+func (s *stocker) next(filler *stock.Filler, hasRoom bool) (id chunk.ID, ok bool) {
+	t := s.tablet
+	if time.Now().Before(s.restEnds) || !hasRoom {
 		return id, false
 	}
 	s.dir.Inspect(func(shelf *stock.Shelf) { id, ok = filler.Next(t.now(), shelf) })
@@ -122,7 +131,7 @@ func (s *stocker) fetchList(r *radio) error {
 	case current.State != originapi.Live:
 		return ErrNoTitle
 	case current.Manifest == s.dir.Digest():
-		return nil
+		return s.dir.SaveList()
 	}
 	encoded, err := r.client.Blob(ctx, current.Manifest)
 	if err != nil {

@@ -19,7 +19,6 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
@@ -58,7 +57,10 @@ type Tablet struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	// mu guards all below, and all the state of views and streams.
+	// storing is held while a chunk is written, or given up for its room. It comes before mu.
+	storing sync.Mutex
+
+	// mu is never held for a call to the disk. It guards all below, and all the state of views and streams.
 	mu        sync.Mutex
 	held      holdings
 	stock     *ownStock
@@ -92,13 +94,13 @@ func New(cfg Config) (*Tablet, error) {
 		cfg.Shared = NewShared()
 	}
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
-	t.spool = spool{dir: cfg.Spool, write: durable.WriteFile, makeWay: t.giveUpChunk}
+	t.spool = newSpool(cfg.Spool, t.giveUpChunk)
 	t.chunkTimeout, t.ffmpegTimeout = chunkTimeout, ffmpegTimeout
 	t.stock, err = openStock(t)
 	if err != nil {
 		return nil, err
 	}
-	t.held = holdings{shelf: &cfg.Shared.chunks, makeWay: t.stock.makeWay, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
+	t.held = holdings{lock: &t.mu, shelf: &cfg.Shared.chunks, makeWay: t.stock.makeWay, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
 	t.server, err = newServer(t)
 	if err != nil {
 		return nil, err
@@ -167,8 +169,11 @@ func (t *Tablet) Run(ctx context.Context) error {
 	if t.origin != nil {
 		t.hangUp()
 	}
+	t.held.shelf.finishRemoving()
+	t.spool.writes.Wait() // A write that hangs would have the last ones refused.
 	t.spending.save()
 	t.allowance.close()
+	t.spool.writes.Wait() // The spool may be another tablet's next.
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 
 	"velmora.example/roadside.git/internal/model/viewing"
@@ -33,10 +32,8 @@ func (s *spool) listTwins(suffix string) (names []string) {
 
 // keepTwins writes both at once, since a player waits for their syncs.
 func (s *spool) keepTwins(name string, value any) error {
-	twinErr := make(chan error, 1)
-	go func() { twinErr <- s.keep(name+twinSuffix, value) }()
-	err := s.keep(name, value)
-	return cmp.Or(err, <-twinErr)
+	twinSaved := inBackground(func() error { return s.keep(name+twinSuffix, value) })
+	return cmp.Or(s.keep(name, value), twinSaved())
 }
 
 // loadTwins may take either file. They differ only by a write that was not finished, and so by nothing that a player has had.
@@ -56,8 +53,8 @@ func loadTwins[T any](s *spool, name string) (T, error) {
 // removeTwins deletes the twin first, since the other is the one that was read.
 func (s *spool) removeTwins(name string) error {
 	for _, file := range []string{name + twinSuffix, name} {
-		err := os.Remove(s.path(file))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := s.remove(file)
+		if err != nil {
 			return err
 		}
 	}

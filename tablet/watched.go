@@ -45,12 +45,13 @@ func (v *View) standpoint() *standpoint {
 	return &standpoint{*v.passage, max(len(v.counted)-1, 0)}
 }
 
-// countGiven takes in a chunk that the player is about to be given. The caller doesn't hold the lock.
-func (f *feed) countGiven(part fetch.Part, asked *standpoint) error {
+// countGiven takes in a chunk that the player is about to be given, provided that the saves under way succeed.
+// The caller doesn't hold the lock.
+func (f *feed) countGiven(part fetch.Part, asked *standpoint, saves ...func() error) error {
 	v, r := f.view, f.rungs[part.Rung]
 	playing := r.Chunks[part.Index].Duration().Seconds()
 	if !v.edition.viewed[r.Track] {
-		return v.noteSound(f.rungs[0].Track)
+		return v.noteSound(f.rungs[0].Track, saves)
 	}
 	if playing == 0 {
 		return nil
@@ -59,11 +60,7 @@ func (f *feed) countGiven(part fetch.Part, asked *standpoint) error {
 	largest := r.largest.Chunks[min(int(part.Index), len(r.largest.Chunks)-1)]
 	chunk := given{viewing.Span{From: start.Seconds(), To: f.starts[part.Index+1].Seconds()}, r.number, float64(largest.Size) / playing}
 	if !v.reports {
-		return v.tablet.claimant.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 {
-			fresh := p.Answer(chunk.Span, &asked.passage, v.counted[asked.counted:])
-			v.counted = append(v.counted, chunk.Span)
-			return fresh
-		})
+		return v.countChunk(chunk, asked, saves)
 	}
 	v.tablet.mu.Lock()
 	defer v.tablet.mu.Unlock()
@@ -71,8 +68,24 @@ func (f *feed) countGiven(part fetch.Part, asked *standpoint) error {
 	return nil
 }
 
+func (v *View) countChunk(chunk given, asked *standpoint, saves []func() error) error {
+	var at int
+	err := v.tablet.claimant.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 {
+		fresh := p.Answer(chunk.Span, &asked.passage, v.counted[asked.counted:])
+		at = len(v.counted)
+		v.counted = append(v.counted, chunk.Span)
+		return fresh
+	}, saves...)
+	if err != nil {
+		v.tablet.mu.Lock()
+		defer v.tablet.mu.Unlock()
+		v.counted[at] = viewing.Span{} // The next try must count it.
+	}
+	return err
+}
+
 // noteSound tells the passage of a chunk of a track, if that is one of several sounds. A language has one name at every rate.
-func (v *View) noteSound(track *title.Track) error {
+func (v *View) noteSound(track *title.Track, saves []func() error) error {
 	top := v.edition.Playlist(v.edition.Entry)
 	if v.reports || top == nil {
 		return nil
@@ -94,7 +107,7 @@ func (v *View) noteSound(track *title.Track) error {
 	return v.tablet.claimant.count(v.edition.Name, given{}, v.passage, func(p *viewing.Passage) float64 {
 		p.Hear(sound)
 		return 0
-	})
+	}, saves...)
 }
 
 func (r *reporter) countWatched(seconds float64, of given) {

@@ -29,7 +29,7 @@ type Guard struct {
 	allHung int
 	// owed counts, by key, the calls that Insist has put off.
 	owed map[any]int
-	// answered is signalled when a call that had hung ends.
+	// answered is signalled when a call that had hung, or was put off, ends.
 	answered sync.Cond
 }
 
@@ -40,7 +40,8 @@ func NewGuard(patience time.Duration, calls int) *Guard {
 	return g
 }
 
-func (g *Guard) refuses(key any) bool {
+// Refuses reports whether a call with that key would fail at once.
+func (g *Guard) Refuses(key any) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.hung[key] > 0 || g.owed[key] > 0 || g.allHung >= cap(g.turns)
@@ -54,6 +55,22 @@ func (g *Guard) countHung(key any, more int) {
 	if g.hung[key] == 0 {
 		delete(g.hung, key)
 		g.answered.Broadcast()
+	}
+}
+
+// IsHung reports whether a call that was left behind has yet to end.
+func (g *Guard) IsHung() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.allHung > 0
+}
+
+// Wait returns once no call is left behind or put off, however long that takes.
+func (g *Guard) Wait() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for g.allHung > 0 || len(g.owed) > 0 {
+		g.answered.Wait()
 	}
 }
 
@@ -94,6 +111,7 @@ func (g *Guard) catchUp(key any, call func()) {
 	g.owed[key]--
 	if g.owed[key] == 0 {
 		delete(g.owed, key)
+		g.answered.Broadcast()
 	}
 }
 
@@ -105,7 +123,7 @@ type result[T any] struct {
 // Get gives the result of call, or ErrHung. The call may outlive Get, so it must use nothing that the caller changes
 // later. If it was left behind and then succeeds, discard gets its value, unless discard is nil.
 func Get[T any](g *Guard, key any, call func() (T, error), discard func(T)) (none T, err error) {
-	if g.refuses(key) {
+	if g.Refuses(key) {
 		return none, errNotBegun
 	}
 	ended := make(chan result[T], 1)

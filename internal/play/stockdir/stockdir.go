@@ -14,7 +14,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -25,13 +27,19 @@ const (
 	listFile  = "stock-list"
 	suffix    = ".stock"
 	chunkFile = "%016x-%d" + suffix
+	// A player waits for a read. A write has two syncs, and the listing at a start gets as long.
+	readWait, writeWait = 3 * time.Second, 10 * time.Second
+	mostCalls           = 8
 )
 
-// Dir is safe for concurrent use. No call waits for another's reads or writes.
+// Dir is safe for concurrent use. No call waits for another's reads or writes, or for a disk that hangs.
 type Dir struct {
 	path string
 	// Deleted, if set, is told of each chunk that is.
-	Deleted func(chunk.ID)
+	Deleted       func(chunk.ID)
+	reads, writes *diskcall.Guard
+	// unsaved is the list that is followed, while the folder lacks it.
+	unsaved []byte
 
 	mu     sync.Mutex
 	shelf  *stock.Shelf
@@ -43,28 +51,17 @@ type Dir struct {
 
 // Open takes up what a folder has, as far as it fits in some room. The folder need not exist.
 func Open(path string, room int64) (*Dir, error) {
-	entries, err := os.ReadDir(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	d := &Dir{path: path, sizes: map[chunk.ID]int64{}}
+	d := &Dir{path: path, reads: diskcall.NewGuard(readWait, mostCalls), writes: diskcall.NewGuard(writeWait, mostCalls)}
 	d.shelf = stock.NewShelf(new(stock.List), room, func(id chunk.ID) int64 { return d.sizes[id] })
-	for _, entry := range entries {
-		var id chunk.ID
-		_, _ = fmt.Sscanf(entry.Name(), chunkFile, &id.Track, &id.Index) // The name is compared next.
-		info, err := entry.Info()
-		switch {
-		case err == nil && entry.Name() == Name(id):
-			d.sizes[id] = info.Size()
-		case strings.Contains(entry.Name(), suffix): // A power cut has ended its write.
-			remove(filepath.Join(path, entry.Name()))
-		}
+	err := d.findChunks()
+	if err != nil {
+		return nil, err
 	}
 	if room == 0 {
 		d.change(d.shelveFound)
 		return d, nil
 	}
-	encoded, err := os.ReadFile(filepath.Join(path, listFile))
+	encoded, err := diskcall.Get(d.reads, listFile, func() ([]byte, error) { return os.ReadFile(filepath.Join(path, listFile)) }, nil)
 	if err == nil {
 		err = d.follow(encoded)
 	}
@@ -72,6 +69,29 @@ func Open(path string, room int64) (*Dir, error) {
 		slog.Warn("the stock is of no use until its list has been fetched again", "error", err)
 	}
 	return d, nil
+}
+
+func (d *Dir) findChunks() error {
+	d.sizes = map[chunk.ID]int64{}
+	entries, err := diskcall.Get(d.writes, d.path, func() ([]fs.DirEntry, error) { return os.ReadDir(d.path) }, nil)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		var id chunk.ID
+		name := entry.Name()
+		_, _ = fmt.Sscanf(name, chunkFile, &id.Track, &id.Index) // The name is compared next.
+		info, err := diskcall.Get(d.writes, name, entry.Info, nil)
+		switch {
+		case errors.Is(err, diskcall.ErrHung):
+			return err
+		case err == nil && name == Name(id):
+			d.sizes[id] = info.Size()
+		case strings.Contains(name, suffix): // A power cut has ended its write.
+			d.writes.Insist(name, func() { remove(filepath.Join(d.path, name)) })
+		}
+	}
+	return nil
 }
 
 // Name gives that of a chunk's file.
@@ -94,7 +114,7 @@ func (d *Dir) change(do func()) {
 	d.dropped = nil
 	d.mu.Unlock()
 	for _, id := range dropped {
-		remove(d.file(id))
+		d.writes.Insist(id, func() { remove(d.file(id)) })
 		if d.Deleted != nil {
 			d.Deleted(id)
 		}
@@ -108,15 +128,29 @@ func (d *Dir) drop(id chunk.ID) {
 }
 
 // Follow moves to an encoded list, and deletes the chunks that it lacks. It does so even if the list can't be saved.
+// Its calls and those of SaveList must not overlap.
 func (d *Dir) Follow(encoded []byte) error {
 	err := d.follow(encoded)
-	if err == nil {
-		err = os.MkdirAll(d.path, 0o700)
-	}
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(d.path, listFile), encoded, 0o600)
+	d.unsaved = encoded
+	return d.SaveList()
+}
+
+// SaveList saves the list that is followed, unless the folder has it.
+func (d *Dir) SaveList() error {
+	encoded := d.unsaved
+	if encoded == nil {
+		return nil
+	}
+	err := d.writes.Do(listFile, func() error {
+		return errors.Join(os.MkdirAll(d.path, 0o700), durable.WriteFile(filepath.Join(d.path, listFile), encoded, 0o600))
+	})
+	if err == nil {
+		d.unsaved = nil
+	}
+	return err
 }
 
 func (d *Dir) follow(encoded []byte) error {
@@ -172,12 +206,13 @@ func (d *Dir) Has(id chunk.ID) (held bool) {
 	return held
 }
 
-// Put stores a chunk, in the place of less useful ones if need be. Calls for one chunk must not overlap.
+// Put stores a chunk, in the place of less useful ones if need be. Calls for one chunk must not overlap, and b must never change.
 func (d *Dir) Put(id chunk.ID, b []byte) error {
 	if d.Has(id) {
 		return nil
 	}
-	err := durable.WriteFile(d.file(id), b, 0o600)
+	write := func() (string, error) { return d.file(id), durable.WriteFile(d.file(id), b, 0o600) }
+	_, err := diskcall.Get(d.writes, id, write, remove)
 	if err != nil {
 		return err
 	}
@@ -190,7 +225,7 @@ func (d *Dir) Put(id chunk.ID, b []byte) error {
 
 // Read gives a chunk's bytes only if they are those that a manifest names.
 func (d *Dir) Read(id chunk.ID, want title.Chunk) ([]byte, error) {
-	b, err := durable.ReadFile(d.file(id), int64(want.Size))
+	b, err := diskcall.Get(d.reads, id, func() ([]byte, error) { return durable.ReadFile(d.file(id), int64(want.Size)) }, nil)
 	if err == nil {
 		err = want.Verify(b)
 	}
@@ -198,6 +233,15 @@ func (d *Dir) Read(id chunk.ID, want title.Chunk) ([]byte, error) {
 		return nil, err
 	}
 	return b, nil
+}
+
+// Drop deletes a chunk, if it is held.
+func (d *Dir) Drop(id chunk.ID) {
+	d.change(func() {
+		if d.shelf.Has(id) {
+			d.drop(id)
+		}
+	})
 }
 
 // DropTrack deletes all that is held of a track.
