@@ -5,23 +5,33 @@ package diskcall
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 )
 
-// looks divides a wait, so that a pause of the whole process uses up only one part of it.
-const looks = 4
+const (
+	// looks divides a wait, so that a pause of the whole process uses up only one part of it.
+	looks = 10
+	// haste divides the patience of Try.
+	haste = 40
+)
 
 // ErrHung is the error of a call that was left behind, and may yet take effect, or that was not begun.
 var ErrHung = errors.New("the disk does not answer")
 
 var errNotBegun = fmt.Errorf("%w, so it was not asked", ErrHung)
 
+// ErrShut is an ErrHung that says nothing of the call's own key: too many other calls hang.
+var ErrShut = fmt.Errorf("%w for anything", errNotBegun)
+
 // A Guard makes calls to a disk. Each names what it uses by a comparable key, such as a path. While a call hangs, no
 // other with its key begins. So a bad file is waited for once, and a late write overtakes no later one.
 type Guard struct {
 	patience time.Duration
 	turns    chan struct{}
+	// mostKeys may hang before the guard is shut.
+	mostKeys int
 
 	mu sync.Mutex
 	// hung counts the calls that are left behind, by key, and allHung is their sum.
@@ -35,17 +45,33 @@ type Guard struct {
 
 // NewGuard lets so many calls run at once. A caller's patience covers its wait for a turn too.
 func NewGuard(patience time.Duration, calls int) *Guard {
-	g := &Guard{patience: patience, turns: make(chan struct{}, calls), hung: map[any]int{}, owed: map[any]int{}}
+	g := &Guard{patience: patience, turns: make(chan struct{}, calls), mostKeys: calls, hung: map[any]int{}, owed: map[any]int{}}
 	g.answered.L = &g.mu
 	return g
 }
 
-// Refuses reports whether a call with that key would fail at once.
-func (g *Guard) Refuses(key any) bool {
+// NewWideGuard is for callers who take their turns elsewhere. It lets any number of calls run, until those of so many keys hang.
+func NewWideGuard(patience time.Duration, keys int) *Guard {
+	g := NewGuard(patience, math.MaxInt32)
+	g.mostKeys = keys
+	return g
+}
+
+// Refusal gives the error with which a call with that key would fail at once, or nil.
+func (g *Guard) Refusal(key any) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.hung[key] > 0 || g.owed[key] > 0 || g.allHung >= cap(g.turns)
+	switch {
+	case g.allHung >= cap(g.turns) || len(g.hung) >= g.mostKeys:
+		return ErrShut
+	case g.hung[key] > 0 || g.owed[key] > 0:
+		return errNotBegun
+	}
+	return nil
 }
+
+// IsShut reports whether so many calls hang that no more are begun.
+func (g *Guard) IsShut() bool { return errors.Is(g.Refusal(nil), ErrShut) }
 
 func (g *Guard) countHung(key any, more int) {
 	g.mu.Lock()
@@ -112,51 +138,5 @@ func (g *Guard) catchUp(key any, call func()) {
 	if g.owed[key] == 0 {
 		delete(g.owed, key)
 		g.answered.Broadcast()
-	}
-}
-
-type result[T any] struct {
-	value T
-	err   error
-}
-
-// Get gives the result of call, or ErrHung. The call may outlive Get, so it must use nothing that the caller changes
-// later. If it was left behind and then succeeds, discard gets its value, unless discard is nil.
-func Get[T any](g *Guard, key any, call func() (T, error), discard func(T)) (none T, err error) {
-	if g.Refuses(key) {
-		return none, errNotBegun
-	}
-	ended := make(chan result[T], 1)
-	look := time.NewTicker(g.patience / looks)
-	defer look.Stop()
-	turns := g.turns // It is nil once the call has begun.
-	for looked := 0; looked < looks; {
-		select {
-		case turns <- struct{}{}:
-			turns = nil
-			go func() {
-				value, err := call()
-				<-g.turns
-				ended <- result[T]{value, err}
-			}()
-		case r := <-ended:
-			return r.value, r.err
-		case <-look.C:
-			looked++
-		}
-	}
-	if turns != nil {
-		return none, errNotBegun
-	}
-	g.countHung(key, 1)
-	go outlast(g, key, ended, discard)
-	return none, ErrHung
-}
-
-func outlast[T any](g *Guard, key any, ended <-chan result[T], discard func(T)) {
-	defer g.countHung(key, -1)
-	r := <-ended
-	if r.err == nil && discard != nil {
-		discard(r.value)
 	}
 }

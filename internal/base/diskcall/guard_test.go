@@ -1,6 +1,7 @@
 package diskcall
 
 import (
+	"context"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -76,4 +77,26 @@ func BenchmarkCall(b *testing.B) {
 	for b.Loop() {
 		_ = g.Do("key", func() error { return nil })
 	}
+}
+
+func TestACallWhoseCallerHasLeftHangsOnlyAfterThePatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, answer, discarded := NewGuard(time.Minute, 2), make(chan int), 0
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := Try(ctx, g, "bad", func() (int, error) { return <-answer, nil }, func(n int) { discarded = n })
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.False(t, g.IsHung())
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, g.Refusal("bad"), ErrHung)
+
+		began := time.Now()
+		_, err = Try(t.Context(), g, "slow", func() (time.Time, error) { return <-time.After(time.Minute / 2), nil }, nil)
+		require.ErrorIs(t, err, ErrHung)
+		require.Equal(t, time.Minute/haste, time.Since(began))
+		time.Sleep(time.Minute)
+		answer <- 7
+		g.Wait()
+		require.Equal(t, 7, discarded)
+	})
 }
