@@ -25,8 +25,16 @@ func (t *Tablet) makeWayFor(v *View, track *title.Track) {
 	}
 }
 
-// freeRoomFor stops other views, even ones that players wait on, until a chunk can be stored.
+// freeRoomFor stops other views, even ones that players wait on, until a chunk can be stored. A chunk that is being
+// read keeps its room, so it may give up the lock to wait for that.
 func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
+	t.stopOthersFor(v, c)
+	for !t.held.findsRoom(c) && t.held.reads > 0 && t.await(t.life, &t.held.readEnded) == nil {
+		t.stopOthersFor(v, c)
+	}
+}
+
+func (t *Tablet) stopOthersFor(v *View, c title.Chunk) {
 	for _, s := range t.othersByNeed(v) {
 		if t.held.findsRoom(c) {
 			return

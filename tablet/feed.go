@@ -415,10 +415,13 @@ func (f *feed) read(part fetch.Part) []byte {
 		return t.stock.read(held)
 	}
 	t.held.pin(held)
+	t.held.reads++
 	t.mu.Unlock()
 	b, err := t.held.shelf.get(f.chunk(part))
 	t.mu.Lock()
 	t.held.unpin(held)
+	t.held.reads--
+	t.held.readEnded.raise()
 	if t.mustOutwait(err) {
 		f.trouble = fmt.Errorf("%w: %w", errSpool, err)
 		return nil

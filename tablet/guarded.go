@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -64,9 +65,7 @@ func (s *guardedShelf) checkReadable(hash title.Hash) error {
 	err := s.unread[hash]
 	delete(s.unread, hash)
 	s.mu.Unlock()
-	if s.reads.Refuses(hash) {
-		err = diskcall.ErrHung
-	}
+	err = cmp.Or(err, s.reads.Refusal(hash))
 	if err != nil {
 		s.writes.Insist(hash, func() { s.shelf.remove(hash) })
 	}

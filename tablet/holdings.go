@@ -27,6 +27,9 @@ type holdings struct {
 	manifests int64
 	// lacked is the size of the chunk for which the disk had no room, while the capacity is lowered for that.
 	lacked int32
+	// reads counts those under way for players. Each pins its chunk.
+	reads     int
+	readEnded signal
 
 	chunks map[title.Hash]*holding
 	loose  list.List // of *holding, longest unpinned first

@@ -23,7 +23,9 @@ func TestAChunkThatOutlivesItsStreamStopsNoOtherView(t *testing.T) {
 	require.NoError(t, err)
 	r.locked(func() {
 		r.held.capacity = int64(len(playing.main.stream.pinned)) * chunkBytes
-		stopped.keep(&get{want: film.Manifest.Tracks[0].Chunks[29], bytes: late}, false)
+		g := &get{want: film.Manifest.Tracks[0].Chunks[29], bytes: late}
+		g.held, g.unheld = stopped.store(g)
+		stopped.keep(g, false)
 		require.NotNil(t, playing.main.stream)
 		require.LessOrEqual(t, r.held.stored, r.held.capacity)
 	})
