@@ -20,6 +20,13 @@ Blocks that are aside count against the quota. A trial that fails also drops the
 
 `TestDeadSectorsCostOnlyTheRoomAroundThem` in internal/offer/store.
 
-## What is left
+## The stamp and the index
 
-The stamp and the index have fixed places. A dead sector under the stamp still fails every commit: `TestKnownIssueADeadSectorUnderTheStampStopsFilling`.
+Those have fixed places, so a dead sector under either still failed every commit.
+
+- **The stamp** is left out after a sync of chunks has failed, and tried by itself like any suspect. A start meanwhile finds it old, and verifies every copy. Giving it a new place was rejected: the index would have to name that, in a record which the last release takes for damage.
+- **A file of the index** in which two snapshots in a row have failed is replaced by a new one. The old one stays as `index.N.dead`, or the file system would hand its blocks out again. The new one is filled and synced before any name changes, so a disk that is full, or fails everywhere, changes nothing. A start does the same for a sector that can be neither read nor rewritten.
+
+While the stamp rests, an index that is put back to the stamp's last commit is found out only by the sample and the scrub.
+
+Tests: `TestADeadSectorUnderTheStampOrTheIndexStopsNoFilling`, `TestAnIndexGrowsPastADeadSector`, `TestAnIndexIsMendedThoughItsSectorTakesNoWrite` and `TestAFailureOrPowerCutAtEveryStepOfReplacingAnIndexFile`.

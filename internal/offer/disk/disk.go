@@ -17,7 +17,9 @@ import (
 type FS interface {
 	// Open opens a file for reading and writing, and creates it if it is missing.
 	Open(name string) (File, error)
-	// Sync makes the creation of the folder's files durable.
+	// Rename gives a file another's name. Both stay open, if they are.
+	Rename(from, to string) error
+	// Sync makes the names of the folder's files durable.
 	Sync() error
 }
 
@@ -84,6 +86,11 @@ func (d *Dir) openToWrite(name string) (File, error) {
 		return nil, err
 	}
 	return &realFile{File: f, turns: d.turns}, nil
+}
+
+// Rename implements FS.
+func (d *Dir) Rename(from, to string) error {
+	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
 }
 
 // Sync implements FS.

@@ -11,6 +11,9 @@ type Memory struct{}
 // Open implements FS. Each call gives a new, empty file.
 func (Memory) Open(string) (File, error) { return &memoryFile{}, nil }
 
+// Rename implements FS. Its files have no names.
+func (Memory) Rename(string, string) error { return nil }
+
 // Sync implements FS.
 func (Memory) Sync() error { return nil }
 

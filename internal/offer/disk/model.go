@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,8 +19,10 @@ const sector = 512
 // Model is a file system in memory that knows what has been synced. The zero value is an empty
 // disk without a size limit.
 type Model struct {
-	mu       waitingLock
-	files    map[string]*modelFile
+	mu    waitingLock
+	files map[string]*modelFile
+	// earlier has the names as they were before each Rename that is not synced.
+	earlier  []map[string]*modelFile
 	calls    int
 	failFrom int
 	failTo   int
@@ -97,8 +100,13 @@ func (m *Model) Crash(rng *rand.Rand) *Model {
 	defer m.mu.Unlock()
 	lucky := func(chance float64) bool { return rng != nil && rng.Float64() < chance }
 	after := &Model{files: map[string]*modelFile{}}
-	for _, name := range slices.Sorted(maps.Keys(m.files)) {
-		f := m.files[name]
+	files := m.files
+	lost := slices.IndexFunc(m.earlier, func(map[string]*modelFile) bool { return !lucky(0.5) })
+	if lost >= 0 {
+		files = m.earlier[lost]
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		f := files[name]
 		if !f.named && !lucky(0.5) {
 			continue
 		}
@@ -131,6 +139,23 @@ func (m *Model) Open(name string) (File, error) {
 	return m.files[name], nil
 }
 
+// Rename implements FS.
+func (m *Model) Rename(from, to string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f := m.files[from]
+	switch {
+	case m.fails():
+		return ErrInjected
+	case f == nil:
+		return fs.ErrNotExist
+	}
+	m.earlier = append(m.earlier, maps.Clone(m.files))
+	delete(m.files, from)
+	m.files[to], f.name = f, to
+	return nil
+}
+
 // Sync implements FS.
 func (m *Model) Sync() error {
 	m.mu.Lock()
@@ -141,6 +166,7 @@ func (m *Model) Sync() error {
 	for _, f := range m.files {
 		f.named = true
 	}
+	m.earlier = nil
 	return nil
 }
 

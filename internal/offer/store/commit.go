@@ -38,6 +38,7 @@ func (s *Store) Commit() error {
 	defer s.mu.Unlock()
 	err := s.commit()
 	if err == nil {
+		s.tryStamp()
 		s.trySuspects()
 	}
 	return err
@@ -97,6 +98,7 @@ func (s *Store) syncChunks() error {
 	next := stamp{begun: s.index.number + 1, ended: s.stamp.ended}
 	stampErr := s.writeStamp(next) // If it fails, the next start verifies every chunk.
 	err := s.data.Sync()
+	s.doubtStamp(err)
 	if err == nil && stampErr == nil {
 		s.lastSynced = next.begun
 	}

@@ -38,7 +38,9 @@ var (
 )
 
 type index struct {
+	fs      disk.FS
 	files   [2]disk.File
+	wear    [2]wear
 	sizes   [2]int64
 	current int
 	end     int64  // where the next change goes; 0 if a snapshot must come next
@@ -87,7 +89,7 @@ func parseFrame(b []byte) (frame, bool) {
 }
 
 func openIndex(fs disk.FS) (*index, error) {
-	x := &index{}
+	x := &index{fs: fs}
 	for i, name := range indexNames {
 		f, err := fs.Open(name)
 		if err == nil {
@@ -166,24 +168,51 @@ func (x *index) reserve(snapshotBytes int) error {
 	if x.capacity() >= int64(snapshotBytes+snapshotBytes/8+indexSlack/2) {
 		return nil
 	}
-	zeros := make([]byte, indexSlack)
 	for i, f := range x.files {
-		for x.sizes[i] < int64(snapshotBytes+snapshotBytes/4+indexSlack) {
-			if _, err := f.WriteAt(zeros, x.sizes[i]); err != nil {
-				return fmt.Errorf("growing the index: %w", err)
-			}
-			x.sizes[i] += indexSlack
+		var err error
+		x.sizes[i], err = grow(f, x.sizes[i], int64(snapshotBytes+snapshotBytes/4+indexSlack))
+		if err != nil {
+			return fmt.Errorf("growing the index: %w", err)
 		}
 	}
 	return nil
 }
 
+// grow adds zeros to a file until it has at least the wanted size, and gives the size that it has reached.
+func grow(f disk.File, size, wanted int64) (int64, error) {
+	zeros := make([]byte, indexSlack)
+	for off := size; size < wanted; off += indexSlack {
+		_, err := f.WriteAt(zeros, off)
+		switch {
+		case err == nil:
+			size = off + indexSlack
+		case off > size || !blamesBlocks(err): // One bad place is passed over, and the file is replaced when a snapshot meets it.
+			return size, err
+		}
+	}
+	return size, nil
+}
+
 // write makes a frame durable. After a failure the frame may or may not be.
 func (x *index) write(p payload) error {
-	target, off := x.current, x.end
-	if p.kind == frameSnapshot {
-		target, off = 1-x.current, 0
+	if p.kind != frameSnapshot {
+		return x.writeTo(x.current, x.end, p)
 	}
+	target := 1 - x.current
+	err := x.prepare(target)
+	if err != nil {
+		return fmt.Errorf("replacing %s: %w", indexNames[target], err)
+	}
+	err = x.writeTo(target, 0, p)
+	if blamesBlocks(err) {
+		x.wear[target].failures++
+	} else {
+		x.wear[target].failures = 0
+	}
+	return err
+}
+
+func (x *index) writeTo(target int, off int64, p payload) error {
 	x.number++
 	x.end = 0
 	f := x.files[target]

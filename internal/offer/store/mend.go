@@ -8,7 +8,8 @@ import (
 )
 
 // MendIndex writes zeros over the blocks of a closed store's index that can't be read. That has the
-// disk use other sectors, and Open then finds the index damaged, if it needed them. Call it only
+// disk use other sectors, or else the file is replaced.
+// Open then finds the index damaged, if it needed them. Call it only
 // once Open has given ErrUnreadable for a long time. If most blocks fail, the fault is not theirs,
 // and it changes nothing.
 func MendIndex(fs disk.FS) (err error) {
@@ -17,33 +18,46 @@ func MendIndex(fs disk.FS) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, x.close()) }()
-	type place struct {
-		file disk.File
-		off  int64
-		size int64
-	}
-	var bad []place
+	var contents [2][]byte
+	var bad [2][]int64
 	blocks := 0
-	block := make([]byte, blockBytes)
 	for i, f := range x.files {
+		contents[i] = make([]byte, x.sizes[i])
 		for off := int64(0); off < x.sizes[i]; off += blockBytes {
 			blocks++
-			size := min(blockBytes, x.sizes[i]-off)
-			_, failure := f.ReadAt(block[:size], off)
+			_, failure := f.ReadAt(blockAt(contents[i], off), off)
 			if failure != nil {
-				bad = append(bad, place{f, off, size})
+				clear(blockAt(contents[i], off))
+				bad[i] = append(bad[i], off)
 			}
 		}
 	}
-	if 2*len(bad) > blocks {
-		return fmt.Errorf("%w: %d of the index's %d blocks fail", ErrUnreadable, len(bad), blocks)
+	failing := len(bad[0]) + len(bad[1])
+	if 2*failing > blocks {
+		return fmt.Errorf("%w: %d of the index's %d blocks fail", ErrUnreadable, failing, blocks)
 	}
-	clear(block)
-	for _, p := range bad {
-		_, err = p.file.WriteAt(block[:p.size], p.off)
+	for i, f := range x.files {
+		err = rewrite(f, contents[i], bad[i])
+		if blamesBlocks(err) {
+			err = x.replace(i, contents[i])
+		}
 		if err != nil {
 			return err
 		}
 	}
-	return errors.Join(x.files[0].Sync(), x.files[1].Sync())
+	return nil
+}
+
+func blockAt(content []byte, off int64) []byte {
+	return content[off:min(off+blockBytes, int64(len(content)))]
+}
+
+func rewrite(f disk.File, content []byte, offsets []int64) error {
+	for _, off := range offsets {
+		_, err := f.WriteAt(blockAt(content, off), off)
+		if err != nil {
+			return err
+		}
+	}
+	return f.Sync()
 }

@@ -157,6 +157,7 @@ func (r *Reader) load(index int64) error {
 	r.store.mu.Lock()
 	defer r.store.mu.Unlock()
 	if r.entry.kind == Spare {
+		r.entry.refused = true // Its next copy must not get these blocks.
 		r.store.remove(r.entry)
 	}
 	return fmt.Errorf("%w: %w", ErrUnreadable, err)

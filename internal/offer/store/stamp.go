@@ -59,8 +59,39 @@ func (s *Store) writeStamp(next stamp) error {
 		return nil
 	}
 	s.stamp = next
+	if s.stampDoubt != nil {
+		return errNoStamp
+	}
 	_, err := s.data.WriteAt(next.encode(), 0)
 	return err
+}
+
+// doubtStamp follows a sync of chunks. One that fails doesn't say where, so the stamp is left out of the next ones,
+// or a dead sector under it would fail them all. It needs commitMu.
+func (s *Store) doubtStamp(syncErr error) {
+	if s.stamped && s.stampDoubt == nil && blamesBlocks(syncErr) {
+		s.stampDoubt = &suspect{extent: stampBlock}
+	}
+}
+
+// tryStamp writes a stamp that is in doubt by itself. It needs both locks, and a disk that has taken the last commit.
+func (s *Store) tryStamp() {
+	doubt := s.stampDoubt
+	if doubt == nil {
+		return
+	}
+	doubt.rested++
+	if doubt.rested <= doubt.rest {
+		return
+	}
+	s.stampDoubt = nil
+	err := s.unlocked(func() error { return s.writeStamp(s.stamp) })
+	if err == nil {
+		err = s.noteSync(s.unlocked(s.data.Sync))
+	}
+	if blamesBlocks(err) {
+		s.stampDoubt = &suspect{extent: stampBlock, rest: doubt.nextRest()}
+	}
 }
 
 // watchStamp notices that an older chunk file has been written over the open one. The index may

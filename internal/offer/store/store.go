@@ -54,11 +54,12 @@ type Store struct {
 	// withdraw is as OnDamage has set it, or nil.
 	withdraw func(id chunk.ID, cause error)
 
-	commitMu   sync.Mutex // guards the next four, and is taken before mu
+	commitMu   sync.Mutex // guards the next five, and is taken before mu
 	index      *index
 	stamped    bool // no chunk lies in the stamp's block
 	stamp      stamp
-	lastSynced uint64 // the newest commit that the stamp is known to have begun
+	stampDoubt *suspect // nil unless the stamp's block may be dead
+	lastSynced uint64   // the newest commit that the stamp is known to have begun
 
 	mu          sync.Mutex
 	tracks      map[chunk.TrackID][]*entry // each sorted by index
@@ -74,6 +75,7 @@ type Store struct {
 	replaced    bool
 	failedSyncs uint16
 	syncErr     error // of the last that failed
+	refusals    Refusals
 }
 
 // Usage says what the quota is spent on, in bytes.
@@ -93,6 +95,19 @@ func (s *Store) Usage() Usage {
 	usage := s.links.once(s.usage)
 	usage.Quota -= s.suspects.bytes
 	return usage
+}
+
+// Refusals counts the chunks whose writes the disk has failed since it last took one. A Commit may succeed all the while.
+type Refusals struct {
+	InARow int
+	Last   error
+}
+
+// Refusals reports those. A disk that is only full or read-only has none.
+func (s *Store) Refusals() Refusals {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.refusals
 }
 
 // Kind says how the store holds a chunk.
@@ -148,6 +163,9 @@ func (s *Store) put(c Chunk, kind Kind, inMemory bool, r io.Reader) error {
 	err = s.write(e, r)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err == nil && s.passing.find(e) == nil {
+		s.refusals = Refusals{}
+	}
 	old := s.find(c.ID)
 	if err != nil || old != nil && old.kind >= kind {
 		s.release(e)
@@ -249,6 +267,9 @@ func (s *Store) write(e *entry, r io.Reader) error {
 			s.mu.Lock()
 			s.headerDirty = true // So the next Commit finds out whether the disk takes any write.
 			e.refused = blamesBlocks(err)
+			if e.refused {
+				s.refusals = Refusals{InARow: s.refusals.InARow + 1, Last: err}
+			}
 			s.mu.Unlock()
 			return fmt.Errorf("writing a chunk: %w", err)
 		}

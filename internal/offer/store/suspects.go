@@ -23,12 +23,14 @@ type suspect struct {
 	rest, rested int
 }
 
+func (x suspect) nextRest() int { return min(max(2*x.rest, firstRest), longestRest) }
+
 // suspects are neither free nor in use, and count against the quota. No chunk gets their blocks until those have
 // taken a write by themselves, or one dead sector would fail every batch.
 type suspects struct {
 	waiting []suspect
 	bytes   int64
-	// refused has the blocks whose own write has failed, until their trial. They count against no quota, and are
+	// refused has the blocks whose own write, or read of a spare chunk, has failed, until their trial. They count against no quota, and are
 	// only used last, since a further failure there costs no other chunk.
 	refused      []extent
 	refusedBytes int64
@@ -92,8 +94,11 @@ func (s *Store) trySuspects() {
 		u.bytes -= x.bytes()
 		if blamesBlocks(err) {
 			half := extent{x.first, x.count / 2}
-			u.add(min(max(2*x.rest, firstRest), longestRest), half, extent{half.end(), x.count - half.count})
+			u.add(x.nextRest(), half, extent{half.end(), x.count - half.count})
 			return
+		}
+		if err == nil {
+			s.refusals = Refusals{}
 		}
 		s.space.give([]extent{x.extent})
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"syscall"
 	"testing"
 
@@ -30,6 +31,13 @@ func (d *wornDisk) Open(name string) (disk.File, error) {
 		f = &wornFile{File: f, disk: d}
 	}
 	return f, err
+}
+
+func (d *wornDisk) Rename(from, to string) error {
+	if from == d.name {
+		d.name = to
+	}
+	return d.FS.Rename(from, to)
 }
 
 func (f *wornFile) WriteAt(p []byte, off int64) (int, error) {
@@ -113,4 +121,73 @@ func TestWritesThatFailForAWhileLeaveAllTheRoom(t *testing.T) {
 	length, err := s.data.Size()
 	require.NoError(t, err)
 	require.LessOrEqual(t, length, int64(chunks*size+blockBytes))
+}
+
+func TestADeadSectorUnderTheStampOrTheIndexStopsNoFilling(t *testing.T) {
+	for _, name := range []string{dataName, indexNames[0], indexNames[1]} {
+		for _, atOnce := range []bool{true, false} {
+			model := &disk.Model{}
+			fs := &wornDisk{FS: model, name: name, atOnce: atOnce}
+			for run := 1; run <= 3; run++ { // Each start writes a snapshot.
+				s := open(t, fs, 1e6)
+				fs.dead = []int64{0}
+				fillInRounds(s, 10*run, blockBytes, 4)
+				require.Len(t, s.Copies(), 10*run, name)
+				after := open(t, model.Crash(nil), 1e6)
+				require.Equal(t, s.Copies(), after.Copies(), name)
+				require.Equal(t, s.Incarnation(), after.Incarnation(), name)
+			}
+		}
+	}
+}
+
+func TestTheStampIsKeptUpAgainAfterAFaultThatPasses(t *testing.T) {
+	fs := &wornDisk{FS: &disk.Model{}, name: dataName}
+	s := open(t, fs, 1e6)
+	fs.dead = []int64{0}
+	fillInRounds(s, 10, blockBytes, 4)
+	fs.dead = nil
+	fillInRounds(s, 20, blockBytes, firstRest)
+	found, err := s.readStamp()
+	require.NoError(t, err)
+	require.True(t, found.matches(s.index.number))
+}
+
+func TestAFailureOrPowerCutAtEveryStepOfReplacingAnIndexFile(t *testing.T) {
+	for n := 1; n < 40; n++ {
+		for _, failing := range []int{1, 1000} {
+			model, rng := &disk.Model{}, rand.New(rand.NewPCG(uint64(n), 0))
+			first := open(t, model, 1e6)
+			fillInRounds(first, 1, blockBytes, 1)
+			s := open(t, &wornDisk{FS: model, name: indexNames[1-first.index.current], dead: []int64{0}}, 1e6)
+			model.Fail(n, failing)
+			for chunks := 2; chunks <= 6; chunks++ {
+				fillInRounds(s, chunks, blockBytes, 1)
+				for _, cut := range []*disk.Model{model.Crash(nil), model.Crash(rng), model.Crash(rng)} {
+					require.Subset(t, open(t, cut, 1e6).Copies(), s.Copies(), "from call %d", n)
+				}
+			}
+			require.True(t, failing > 1 || len(s.Copies()) >= 5, "call %d has stopped the filling", n)
+		}
+	}
+}
+
+func TestAnIndexGrowsPastADeadSector(t *testing.T) {
+	fs := &wornDisk{FS: &disk.Model{}, name: indexNames[0], atOnce: true}
+	s := open(t, fs, 1e7)
+	fs.dead = []int64{s.index.sizes[0] / blockBytes}
+	fillInRounds(s, 2000, 100, 8)
+	require.Len(t, s.Copies(), 2000)
+}
+
+func TestAnIndexIsMendedThoughItsSectorTakesNoWrite(t *testing.T) {
+	model := &disk.Model{}
+	fillInRounds(open(t, model, 1e6), 10, blockBytes, 1)
+	const unused = 5
+	fs := &wornDisk{FS: model, name: indexNames[1], dead: []int64{unused}}
+	model.FailReads(func(name string, off int64, n int) bool {
+		return name == fs.name && off <= unused*blockBytes && unused*blockBytes < off+int64(n)
+	})
+	require.NoError(t, MendIndex(fs))
+	require.Len(t, open(t, fs, 1e6).Copies(), 10)
 }
