@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/dash"
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
@@ -66,13 +68,28 @@ func (p Publisher) mayCut(fault error) bool {
 	return isOtherForm || isUnplayable || p.Cut.Capture && errors.Is(fault, dash.ErrEndsEarly)
 }
 
+// checkOneKey refuses a stream that needs a key beyond that of its init section, which is the one that gets a tag.
+func checkOneKey(seen *inspection) error {
+	for _, playlist := range seen.playlists {
+		at := slices.IndexFunc(seen.facts[playlist], func(f container.Facts) bool { return f.HasOtherKey })
+		if at >= 0 {
+			return fmt.Errorf("the key changes at %s, and HLS players would not ask for the new one: "+
+				"package it with one key for each stream, or as HLS", where(playlist.Segments[at].Range))
+		}
+	}
+	return nil
+}
+
 // prepareDASH keeps CMAF as it is, and has other forms cut.
 func (p Publisher) prepareDASH(ctx context.Context, item Item) (sender, *witness, error) {
 	var pkg *Package
 	files := newWitness()
 	err := p.withDASH(item.Source, files, func(dir folder) (err error) {
 		pkg, err = readPackage(ctx, item.Name, dir, dash.Entry, p.Progress)
-		return err
+		if err != nil {
+			return err
+		}
+		return checkOneKey(pkg.seen)
 	})
 	cause, isToBeCut := errors.AsType[needsCutting](err)
 	if isToBeCut && ctx.Err() == nil {

@@ -76,13 +76,7 @@ func TestDASHWithDRMGetsItsKeyTagsAndOneLadder(t *testing.T) {
 			`$0<ContentProtection schemeIdUri="urn:uuid:E2719D58-A985-B3C9-781A-B030AF78D30E"/>`+
 				`<ContentProtection><cenc:pssh>`+base64.StdEncoding.EncodeToString([]byte(header))+`</cenc:pssh></ContentProtection>`)
 	}
-	for name := range f {
-		if strings.HasSuffix(name, ".m4s") {
-			b, err := os.ReadFile(filepath.Join(dir, name))
-			require.NoError(t, err)
-			f[name] = string(b)
-		}
-	}
+	f.takeSegments(t, dir)
 	m := requireKept(t, f)
 	media := m.Playlist("sound1.m3u8")
 	require.Regexp(t, `METHOD=SAMPLE-AES-CTR,.*KEYID=0xa2a2.*`+hls.Widevine+`.*\n.*`+hls.ClearKey, string(media.Text))
@@ -133,5 +127,25 @@ func TestATitleThatWasCutToTSIsMendedAsTS(t *testing.T) {
 		_, err = p.Publish(t.Context(), item)
 		require.NoError(t, err)
 		require.Equal(t, container.MP4, container.Sniff(origin.chunks[origin.titles["film"].Tracks[0].Chunks[0].Hash]))
+	}
+}
+
+func TestDASHWhoseFragmentsChangeTheKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	f := ladderInDASH(t, "-hls_playlist 1")
+	dir := f.write(t)
+	drmtest.Protection{Scheme: "cenc", KeyChangesAt: 2}.Apply(t, dir, "media_0.m3u8")
+	f.takeSegments(t, dir)
+	_, err := publishDASH(t, f, cut.Options{})
+	require.ErrorContains(t, err, "the key changes at chunk-stream0-00003.m4s")
+}
+
+func (f files) takeSegments(t *testing.T, dir string) {
+	for name := range f {
+		if strings.HasSuffix(name, ".m4s") {
+			b, err := os.ReadFile(filepath.Join(dir, name))
+			require.NoError(t, err)
+			f[name] = string(b)
+		}
 	}
 }

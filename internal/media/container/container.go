@@ -38,6 +38,9 @@ type Facts struct {
 	// Seconds is how long the longest stream plays, or 0 if that can't be told.
 	Seconds float64
 
+	// HasOtherKey is set if a fragment names a key that its init section does not.
+	HasOtherKey bool
+
 	// firstCount and lastCount are the continuity counters of each MPEG-TS stream.
 	firstCount, lastCount map[uint16]byte
 }

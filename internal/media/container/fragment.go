@@ -105,6 +105,7 @@ func (r *fragments) readTrack(traf []byte, moofAt int, first bool) error {
 			r.facts.Start, r.facts.HasStart = start, true
 		}
 	}
+	r.facts.HasOtherKey = r.facts.HasOtherKey || t.namesOtherKey(traf)
 	r.seconds[id] += 0 // a fragment may be empty
 	for _, trun := range all(traf, "trun") {
 		offset, samples, err := readRun(trun, t.defaults, len(r.segment))

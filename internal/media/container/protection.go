@@ -163,6 +163,18 @@ func soleGroup(sgpd []byte) keying {
 	return keying(f.take(size))
 }
 
+// namesOtherKey reports a track fragment that describes several keys, or one that is not the track's.
+func (t track) namesOtherKey(traf []byte) bool {
+	return slices.ContainsFunc(all(traf, "sgpd"), func(sgpd []byte) bool {
+		if !isKeyGroup(box{name: "sgpd", body: sgpd}) {
+			return false
+		}
+		named := soleGroup(sgpd)
+		isNamed := func(p protection) bool { return p.keying != "" && p.keying.key() == named.key() }
+		return !named.isWhole() || named.isEncrypted() && !slices.ContainsFunc(t.protections, isNamed)
+	})
+}
+
 func isAllInFirstGroup(sbgp []byte) bool {
 	f := fullBox(sbgp)
 	f.take(4) // its kind

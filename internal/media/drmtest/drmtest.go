@@ -35,6 +35,8 @@ type Protection struct {
 	Content string
 	// ClearLead is how many segments stay clear, under a sample description of their own.
 	ClearLead int
+	// KeyChangesAt, unless it is 0, is the first segment whose fragments name the next key. No tag does.
+	KeyChangesAt int
 }
 
 // ID gives that of a key.
@@ -70,6 +72,10 @@ func (p Protection) Apply(t testing.TB, dir, playlist string) {
 		rewrite(t, filepath.Join(dir, s.Path), func(f *mp4.File) {
 			segment := f.Segments[0]
 			segment.Sidx, segment.Sidxs = nil, nil
+			if p.KeyChangesAt > 0 && i >= p.KeyChangesAt {
+				id = ID(p.Key + 1)
+				nameKey(t, segment.Fragments[0].Moof.Traf, id, state.Tenc)
+			}
 			if i >= p.ClearLead {
 				iv, err = mp4.EncryptFragments(segment.Fragments, Secret(id), iv, state)
 				require.NoError(t, err)
@@ -84,6 +90,21 @@ func (p Protection) Apply(t testing.TB, dir, playlist string) {
 	entries := strings.Split(string(text), "#EXTINF")
 	entries[p.ClearLead] += tags
 	require.NoError(t, os.WriteFile(filepath.Join(dir, playlist), []byte(strings.Join(entries, "#EXTINF")), 0o600))
+}
+
+// nameKey puts all of a fragment's samples in a group that has a key of its own.
+func nameKey(t testing.TB, traf *mp4.TrafBox, id []byte, usual *mp4.TencBox) {
+	const ownFirstGroup = 0x10001
+	group := &mp4.SeigSampleGroupEntry{
+		CryptByteBlock: usual.DefaultCryptByteBlock, SkipByteBlock: usual.DefaultSkipByteBlock, IsProtected: 1,
+		PerSampleIVSize: usual.DefaultPerSampleIVSize, KID: id, ConstantIV: usual.DefaultConstantIV,
+	}
+	require.NoError(t, traf.AddChild(&mp4.SbgpBox{
+		GroupingType: "seig", SampleCounts: []uint32{traf.Trun.SampleCount()}, GroupDescriptionIndices: []uint32{ownFirstGroup},
+	}))
+	require.NoError(t, traf.AddChild(&mp4.SgpdBox{
+		Version: 1, GroupingType: "seig", DefaultLength: uint32(group.Size()), SampleGroupEntries: []mp4.SampleGroupEntry{group},
+	}))
 }
 
 func (p Protection) signalling(t testing.TB) (tags string, headers []*mp4.PsshBox) {
