@@ -1,6 +1,8 @@
 package tablet
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -13,7 +15,9 @@ import (
 )
 
 const (
-	bookmarksFile, languagesFile = "bookmarks", "languages"
+	bookmarksFile, languagesFile, historyFile = "bookmarks", "languages", "bookmarks.id"
+	// historyHeader gives the history's ID, and a change that names it as historyKey is made only in that history.
+	historyHeader, historyKey = "Roadside-History", "history"
 	// mostBookmarks keeps the file, which is written every few seconds of a film, within a page or two of flash.
 	mostBookmarks    = 24
 	maxBookmarkBytes = 1 << 10
@@ -27,7 +31,11 @@ type bookmarks struct {
 	marks  []bookmark // latest first
 	// last has the last title's languages, which outlast its bookmark. It is nil until a player has told them.
 	last *languages
+	// history is an ID that is drawn whenever all is cleared. It is empty while the tablet knows of no such time.
+	history string
 }
+
+var errHistoryCleared = wire.Errorf(http.StatusPreconditionFailed, "that history has been cleared")
 
 // languages are as in a place.
 type languages struct {
@@ -57,17 +65,19 @@ func (b *bookmarks) recall() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the next title may begin in other languages", "error", err)
 	}
+	err = b.tablet.spool.load(historyFile, &b.history)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("a film that has played since before the history was cleared may get a bookmark", "error", err)
+	}
 }
 
 func (b *bookmarks) mount(mux *http.ServeMux) {
 	mux.Handle("GET /bookmarks", wire.Handler(b.get))
 	mux.Handle("PUT /bookmarks/{name}", wire.Handler(b.put))
 	mux.Handle("DELETE /bookmarks/{name}", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
-		return b.change(func(marks []bookmark) []bookmark { return without(marks, r.PathValue("name")) })
+		return b.change(r, func(marks []bookmark) []bookmark { return without(marks, r.PathValue("name")) })
 	}))
-	mux.Handle("DELETE /bookmarks", wire.Handler(func(http.ResponseWriter, *http.Request) error {
-		return errors.Join(b.change(func([]bookmark) []bookmark { return nil }), b.setLanguages(nil))
-	}))
+	mux.Handle("DELETE /bookmarks", wire.Handler(func(http.ResponseWriter, *http.Request) error { return b.clear() }))
 	mux.Handle("GET /languages", wire.Handler(b.getLanguages))
 	mux.Handle("PUT /languages", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
 		var last languages
@@ -75,7 +85,7 @@ func (b *bookmarks) mount(mux *http.ServeMux) {
 		if err != nil {
 			return err
 		}
-		return b.setLanguages(&last)
+		return b.setLanguages(r, &last)
 	}))
 }
 
@@ -93,9 +103,26 @@ func (b *bookmarks) getLanguages(w http.ResponseWriter, _ *http.Request) error {
 	return wire.JSON.Write(w, last)
 }
 
-func (b *bookmarks) setLanguages(last *languages) error {
+func (b *bookmarks) clear() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.history, b.marks, b.last = rand.Text(), nil, nil
+	spool := &b.tablet.spool
+	return errors.Join(spool.keep(historyFile, b.history), spool.keep(bookmarksFile, b.marks), spool.keep(languagesFile, b.last))
+}
+
+// isForCleared reports a change that belongs to an earlier passenger. It needs the lock.
+func (b *bookmarks) isForCleared(r *http.Request) bool {
+	named := r.URL.Query().Get(historyKey)
+	return named != "" && b.history != "" && named != b.history
+}
+
+func (b *bookmarks) setLanguages(r *http.Request, last *languages) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isForCleared(r) {
+		return errHistoryCleared
+	}
 	b.last = last
 	return b.tablet.spool.keep(languagesFile, last)
 }
@@ -103,6 +130,7 @@ func (b *bookmarks) setLanguages(last *languages) error {
 func (b *bookmarks) get(w http.ResponseWriter, _ *http.Request) error {
 	b.mu.Lock()
 	marks := append([]bookmark{}, b.marks...)
+	w.Header().Set(historyHeader, cmp.Or(b.history, "first"))
 	b.mu.Unlock()
 	w.Header().Set("Cache-Control", "no-store")
 	return wire.JSON.Write(w, marks)
@@ -121,7 +149,7 @@ func (b *bookmarks) put(_ http.ResponseWriter, r *http.Request) error {
 	if mark.Place.Seconds < 0 {
 		return wire.Errorf(http.StatusBadRequest, "a place is %v seconds from the start, and can't be before it", mark.Place.Seconds)
 	}
-	return b.change(func(marks []bookmark) []bookmark {
+	return b.change(r, func(marks []bookmark) []bookmark {
 		marks = slices.Insert(without(marks, mark.Title), 0, mark)
 		return marks[:min(len(marks), mostBookmarks)]
 	})
@@ -132,9 +160,12 @@ func without(marks []bookmark, name string) []bookmark {
 }
 
 // change holds until the next restart even if it can't be saved.
-func (b *bookmarks) change(edit func([]bookmark) []bookmark) error {
+func (b *bookmarks) change(r *http.Request, edit func([]bookmark) []bookmark) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.isForCleared(r) {
+		return errHistoryCleared
+	}
 	b.marks = edit(b.marks)
 	return b.tablet.spool.keep(bookmarksFile, b.marks)
 }

@@ -94,13 +94,7 @@ func TestTheNextEpisodesOpeningComesAheadAndLeavesTheViewAlone(t *testing.T) {
 
 func TestAPassengerFindsASeriesByItsPosterAndGoesOnToTheNextEpisode(t *testing.T) {
 	w := newWorld(t)
-	w.series([]*int{new(6), new(18), new(6)}, func(name string, episode int) *publish.Package {
-		dir := t.TempDir()
-		ffmpeg(t, dir, fmt.Sprintf("-f lavfi -i testsrc=s=96x%d:r=10:d=60 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 40 -hls_playlist_type vod index.m3u8", 50+2*episode))
-		p, err := publish.ReadHLS(t.Context(), name, dir, nil)
-		require.NoError(t, err)
-		return p
-	})
+	w.series([]*int{new(6), new(18), new(6)}, w.realEpisode)
 	const portuguese = `{"language": "pt", "words": {"{count} episodes": "{count} <u>episódios</u>", "Next episode": "Próximo episódio"}}`
 	r := w.rider(withAgeLimit(12), func(c *Config) { c.Translations = [][]byte{[]byte(portuguese)} }).goTo(w.ap(&fakeAP{}))
 	b := openPage(t, w.site(r).url)

@@ -123,7 +123,24 @@ func (l *titleList) recall() {
 	}
 }
 
+// tag changes with the list, and with the age limit. It is weak, since an answer also says whether it is current.
+func (h heldList) tag() string { return fmt.Sprintf(`W/"%s-%d"`, h.digest, len(h.titles)) }
+
+// serveTag answers for the list in hand, and doesn't ask the origin.
+func (l *titleList) serveTag(w http.ResponseWriter) error {
+	list := l.current()
+	if list == nil {
+		return unavailable(w, errors.New("the tablet has no list of titles yet"))
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("ETag", list.tag())
+	return nil
+}
+
 func (l *titleList) serve(w http.ResponseWriter, r *http.Request) error {
+	if r.Method == http.MethodHead {
+		return l.serveTag(w)
+	}
 	var impatient <-chan time.Time
 	if l.current() != nil {
 		impatient = time.After(listPatience)
@@ -151,6 +168,7 @@ func (l *titleList) serve(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("ETag", list.tag())
 	return wire.JSON.Write(w, answer)
 }
 

@@ -19,16 +19,27 @@ function episodeRow(episode) {
   return withCard(row, episode, (card) => (synopsis.textContent = card.synopsis ?? ""));
 }
 
+let shown;
+
 export function showAbout(title) {
+  shown = title;
   const [poster, synopsis] = [element("div", { className: "poster" }), element("p", { dir: "auto" })];
-  const ways = title.episodes?.map(episodeRow) ?? [synopsis, element("a", { className: "play", href: playLink(title) }, tr("Play"))];
+  const ways = title.episodes?.map(episodeRow) ?? [element("a", { className: "play", href: playLink(title) }, tr("Play")), synopsis];
   const text = element("div", { className: "text" }, element("h2", { dir: "auto" }, title.name), element("small", {}, facts(title)), ...ways);
   withCard(text, title, (card) => {
     poster.append(...posterOf(card));
     synopsis.textContent = card.synopsis ?? "";
   });
   $("#about > div").replaceChildren(poster, text);
-  $("#about").showModal();
+  if (!$("#about").open) $("#about").showModal();
+}
+
+// An open sheet shows only what the list does.
+export function updateAbout(catalogue) {
+  if (!$("#about").open) return;
+  const listed = catalogue.again(shown);
+  if (!listed) $("#about").close();
+  else if (JSON.stringify(listed) !== JSON.stringify(shown)) showAbout(listed);
 }
 
 $("#close").addEventListener("click", () => $("#about").close());

@@ -24,11 +24,15 @@ async function ask(path, read, options) {
 
 const json = (answer) => answer.json();
 // What the tablet has yet to be told goes first, so that an answer is no older than what the passenger did.
-const askAfterChanges = (path) => flush().then(() => ask(path, json));
-export const getTitles = () => ask("titles", json);
+const askAfterChanges = (path, read) => flush().then(() => ask(path, read));
+const tagOf = (answer) => answer.headers.get("ETag");
+export const getTitles = () => ask("titles", async (answer) => ({ ...(await answer.json()), tag: tagOf(answer) }));
+// This is the tag of the list that the tablet has in hand. The origin is not asked.
+export const getListTag = () => ask("titles", tagOf, { method: "HEAD" });
 export const getCard = (address) => ask(address, json);
-export const getBookmarks = () => askAfterChanges("bookmarks");
-export const getLanguages = () => askAfterChanges("languages");
+export const getHistory = () =>
+  askAfterChanges("bookmarks", async (answer) => ({ id: answer.headers.get("Roadside-History"), bookmarks: await answer.json() }));
+export const getLanguages = () => askAfterChanges("languages", json);
 
 // Gives the address of a playlist that stays on one version of the title, and the view for putProgress.
 export const beginView = (name) =>
@@ -37,11 +41,12 @@ export const beginView = (name) =>
     view: { path: url.slice(new URL(".", location).href.length).split("/", 2).join("/"), title: name, counted: 0 },
   }));
 
-const bookmarkPath = (name) => `bookmarks/${encodeURIComponent(name)}`;
-export const putBookmark = (name, { ...place }) => post("PUT", bookmarkPath(name), () => place);
-export const deleteBookmark = (name) => post("DELETE", bookmarkPath(name));
+const inHistory = (history, path) => `${path}?${new URLSearchParams({ history })}`;
+const bookmarkPath = (history, name) => inHistory(history, `bookmarks/${encodeURIComponent(name)}`);
+export const putBookmark = (history, name, { ...place }) => post("PUT", bookmarkPath(history, name), () => place);
+export const deleteBookmark = (history, name) => post("DELETE", bookmarkPath(history, name));
 export const deleteBookmarks = () => post("DELETE", "bookmarks");
-export const putLanguages = (languages) => post("PUT", "languages", () => languages);
+export const putLanguages = (history, languages) => post("PUT", inHistory(history, "languages"), () => languages);
 
 // With the title and what has been counted, the time counts even if the tablet has lost the view.
 export function putProgress(view, progress) {

@@ -1,7 +1,7 @@
 // The screen on which a passenger finds a title.
 
-import { playLink, showAbout } from "./about.js";
-import { deleteBookmarks, getBookmarks, getTitles } from "./api.js";
+import { playLink, showAbout, updateAbout } from "./about.js";
+import { deleteBookmarks, getHistory, getListTag, getTitles } from "./api.js";
 import { fetchCards, posterOf, whenInSight } from "./cards.js";
 import { Catalogue } from "./catalogue.js";
 import { $, element, say } from "./dom.js";
@@ -12,19 +12,22 @@ const cardsAtOnce = 60;
 // In milliseconds. Asking costs the origin one look-up, and a screen may be left on all day.
 const refreshEvery = 15 * 60_000;
 const retryEvery = 3000;
-// The vehicle may clear the bookmarks at any moment. Asking for them costs only the tablet.
-const bookmarksEvery = 1000;
+// The bookmarks may be cleared, or the age limit lowered, at any moment. Asking about that costs only the tablet.
+const tabletEvery = 1000;
 // One miss may be a roam, or a new list on its way.
 const missesToTell = 3;
 
 const grid = $("#all .grid");
 let catalogue;
 let listed; // the list as it came, to tell whether it has changed
+let listTag;
+// Every title that has been listed, by name, so that an episode keeps its place in its series.
+const everListed = new Map();
 let order = "popular";
 let found = [];
 let timer;
 let unfinished; // as shown, to tell whether they have changed
-let bookmarksTimer;
+let tabletTimer;
 let misses = 0;
 
 function card(title, watched) {
@@ -75,9 +78,7 @@ function showOrHideUnfinished() {
 }
 
 async function showUnfinished() {
-  const bookmarks = await getBookmarks().catch(() => []);
-  clearTimeout(bookmarksTimer);
-  if (!$("#browse").inert) bookmarksTimer = setTimeout(showUnfinished, bookmarksEvery);
+  const { bookmarks } = await getHistory().catch(() => ({ bookmarks: [] }));
   const playable = bookmarks.filter(({ title }) => catalogue?.get(title));
   const text = JSON.stringify(playable.map(({ title, place }) => [catalogue.get(title), place.seconds]));
   if (text === unfinished) return;
@@ -89,11 +90,14 @@ async function showUnfinished() {
 // Gives whether the list is now the origin's current one.
 async function refreshTitles() {
   try {
-    const { current, titles } = await getTitles();
+    const { current, titles, tag } = await getTitles();
+    listTag = tag;
     const text = JSON.stringify(titles);
     if (text !== listed) {
       listed = text;
       catalogue = new Catalogue(titles);
+      for (const title of titles) everListed.set(title.name, title);
+      updateAbout(catalogue);
       grid.classList.toggle("posters", titles.some((title) => title.card));
       showTitles();
       await showUnfinished();
@@ -113,24 +117,33 @@ async function keepFresh() {
   if (!$("#browse").inert) timer = setTimeout(keepFresh, current && listed !== "[]" ? refreshEvery : retryEvery);
 }
 
+async function followTablet() {
+  await showUnfinished();
+  const tag = await getListTag().catch(() => listTag);
+  if (catalogue && tag !== listTag) await refreshTitles();
+  clearTimeout(tabletTimer);
+  if (!$("#browse").inert) tabletTimer = setTimeout(followTablet, tabletEvery);
+}
+
 export function showBrowse() {
   $("#browse").inert = false;
-  showUnfinished();
+  followTablet();
   fetchCards();
   keepFresh();
 }
 
-// Gives the name of the episode after a title, if there is one.
-export async function nextEpisode(name) {
-  if (!catalogue) await refreshTitles();
-  return catalogue?.get(name)?.next;
+// Gives the name of the episode after a title, if there is one. To be sure of that costs a look-up.
+export async function nextEpisode(name, { sure }) {
+  if (sure ? everListed.get(name)?.series : !catalogue) await refreshTitles();
+  const title = everListed.get(name);
+  return title && catalogue.episodeAfter(title)?.name;
 }
 
 // The screen stays under the player, so a passenger comes back to the same place in it.
 export function hideBrowse() {
   $("#browse").inert = true;
   clearTimeout(timer);
-  clearTimeout(bookmarksTimer);
+  clearTimeout(tabletTimer);
 }
 
 $("#search").addEventListener("input", () => {

@@ -19,9 +19,11 @@ const comparisons = {
 
 const searchable = (name) => ` ${wordsOf(name).join(" ")} `;
 
+const inEpisodeOrder = (a, b) => (a.season ?? 0) - (b.season ?? 0) || (a.episode ?? 0) - (b.episode ?? 0) || (a.name < b.name ? -1 : 1);
+
 // A series looks as the first of its episodes that has a card.
 function seriesOf(name, episodes) {
-  episodes.sort((a, b) => (a.season ?? 0) - (b.season ?? 0) || (a.episode ?? 0) - (b.episode ?? 0) || (a.name < b.name ? -1 : 1));
+  episodes.sort(inEpisodeOrder);
   const most = (key) => episodes.reduce((largest, episode) => Math.max(largest, episode[key] ?? 0), 0);
   const words = searchable(name) + episodes.map((episode) => episode.words.slice(1)).join("");
   return { name, episodes, words, published: most("published"), age: most("age"), card: episodes.find(({ card }) => card)?.card };
@@ -49,6 +51,20 @@ export class Catalogue {
 
   get(name) {
     return this.#titles.get(name);
+  }
+
+  // Gives this list's form of a film or series from an earlier one.
+  again({ name, episodes }) {
+    return episodes ? this.#series(name) : this.get(name);
+  }
+
+  // The title itself need no longer be listed.
+  episodeAfter(title) {
+    return this.#series(title.series)?.episodes.find((episode) => episode.name !== title.name && inEpisodeOrder(title, episode) < 0);
+  }
+
+  #series(name) {
+    return this.#shelf.find((entry) => entry.episodes && entry.name === name);
   }
 
   // Gives the titles that have every word of the query: first that very title, then those that begin

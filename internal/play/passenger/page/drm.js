@@ -14,7 +14,32 @@ export function generateRequest(initDataType, initData, { decryptdata }) {
   return { initDataType: "keyids", initData: new TextEncoder().encode(JSON.stringify({ kids })).buffer };
 }
 
-export const drmSettings = () => ({
-  emeEnabled: true,
-  drmSystems: { "com.widevine.alpha": { licenseUrl }, "org.w3.clearkey": { licenseUrl, generateRequest } },
-});
+// Follows one player's requests for licences, to tell a key that is slow from one that is not coming.
+export class Licences {
+  #underWay = 0;
+  #lastEnded = performance.now();
+  #keyWasMissing = false;
+
+  settings = {
+    emeEnabled: true,
+    drmSystems: { "com.widevine.alpha": { licenseUrl }, "org.w3.clearkey": { licenseUrl, generateRequest } },
+    licenseXhrSetup: (request) => this.#follow(request),
+  };
+
+  #follow(request) {
+    this.#underWay++;
+    request.addEventListener("loadend", () => {
+      this.#underWay--;
+      this.#lastEnded = performance.now();
+    });
+  }
+
+  noteMissingKey() {
+    this.#keyWasMissing = true;
+  }
+
+  // Gives whether the browser has lacked a key, and no licence has been on its way for so many milliseconds.
+  isMissingKeyFor(time) {
+    return this.#keyWasMissing && this.#underWay === 0 && performance.now() - this.#lastEnded > time;
+  }
+}

@@ -2,6 +2,7 @@
 
 import { hideBrowse, showBrowse } from "./browse.js";
 import { hidePlayer, showPlayer } from "./player.js";
+import { screenHasChanged } from "./taps.js";
 
 const titleToPlay = () => new URLSearchParams(location.hash.slice(1)).get("play");
 
@@ -13,9 +14,11 @@ async function follow() {
     showPlayer(name);
     return;
   }
+  if (document.fullscreenElement) document.exitFullscreen();
   await stopped; // The list of unfinished films shows the new place.
   if (!titleToPlay()) showBrowse();
 }
 
+addEventListener("hashchange", screenHasChanged);
 addEventListener("hashchange", follow);
 follow();

@@ -1,7 +1,7 @@
-// Plays one title with hls.js, keeps it going through failures, and keeps its bookmark.
+// Plays one title with hls.js, and keeps it going through failures.
 
-import { beginView, deleteBookmark, getBookmarks, getLanguages, putBookmark, putLanguages, putProgress } from "./api.js";
-import { drmSettings } from "./drm.js";
+import { beginView, putProgress } from "./api.js";
+import { Licences } from "./drm.js";
 import { sendAtOnce } from "./outbox.js";
 import { Stopwatch } from "./stopwatch.js";
 import { asides, messages } from "./words.js";
@@ -12,10 +12,10 @@ const retryAfter = 2000;
 // A shorter wait gets no spinner, and one of stalledAfter is explained.
 const loadingAfter = 500;
 const stalledAfter = 6000;
-// A film counts as seen once only its credits can be left.
-const seenAt = 0.97;
 // A start in a film's last frames never plays, so one leaves at least this many seconds.
 const leastLeft = 2;
+// A film that waits with this many seconds in its buffer does not wait for a chunk.
+const enoughToPlay = 1;
 
 // A choice is kept as "language/name", so that it carries over to a title with other names for its tracks.
 // Forced subtitles have only signs and foreign speech, so they and full ones stand in for each other last.
@@ -40,9 +40,8 @@ export class Playback {
   #mended = false;
   #stopped = new AbortController();
   #waitingSince;
-  #saved;
-  #saving;
-  #languages;
+  #bookmark;
+  #licences;
   // The view in hand, what it has shown, and what the tablet was last told of that.
   #view;
   #stopwatch;
@@ -58,8 +57,9 @@ export class Playback {
 
   // tell is given a message for the passenger, or nothing once the film plays. tellAside is the same for
   // a line that doesn't stop the film.
-  constructor(name, video, tell, tellAside) {
+  constructor(name, bookmark, video, tell, tellAside) {
     this.#name = name;
+    this.#bookmark = bookmark;
     this.#video = video;
     this.#tell = tell;
     this.#tellAside = tellAside;
@@ -71,6 +71,7 @@ export class Playback {
       this.#setStalled(this.#started && !video.seeking);
     });
     on(video, "seeking", () => (this.#waitingSince ??= performance.now()));
+    on(video, "waitingforkey", () => this.#licences?.noteMissingKey());
     on(video, "seeked", () => this.#ready());
     on(video, "pause", () => this.#save());
     on(video, "play", () => {
@@ -95,7 +96,7 @@ export class Playback {
     this.#save();
     this.#stopped.abort();
     this.#detach();
-    return this.#saving;
+    return this.#bookmark.saved;
   }
 
   get paused() {
@@ -137,16 +138,9 @@ export class Playback {
     this.#save();
   }
 
-  // A title with no bookmark begins in the languages of the last one.
-  async #findPlace() {
-    const bookmarks = await getBookmarks();
-    const own = bookmarks.find(({ title }) => title === this.#name);
-    return own?.place ?? { ...(await getLanguages()), seconds: 0 };
-  }
-
   async #open() {
     try {
-      this.#place ??= await this.#findPlace();
+      this.#place ??= await this.#bookmark.findPlace();
       const begun = await beginView(this.#name);
       if (!this.#stopped.signal.aborted) this.#attach(begun);
     } catch (failure) {
@@ -162,8 +156,9 @@ export class Playback {
     this.#stopwatch = new Stopwatch(this.#video);
     this.#tell(this.#unlessTabletFails(messages.starting));
     this.#waitingSince = performance.now();
+    this.#licences = new Licences();
     // hls.js looks for an interstitial beside the page, and begins the film from its start when that fails.
-    const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60, enableInterstitialPlayback: false, ...drmSettings() });
+    const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60, enableInterstitialPlayback: false, ...this.#licences.settings });
     this.#hls = hls;
     hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, () => {
       const index = indexOf(this.#place.sound, hls.audioTracks);
@@ -254,6 +249,11 @@ export class Playback {
 
   #explainWait() {
     const waited = performance.now() - (this.#waitingSince ?? Infinity);
+    if (waited > stalledAfter && this.#ahead() > enoughToPlay && this.#licences.isMissingKeyFor(stalledAfter)) {
+      this.#detach();
+      this.#tell(messages.unplayable);
+      return;
+    }
     if (waited > stalledAfter) this.#tell(this.#unlessTabletFails(this.#started ? messages.stalled : messages.slowStart));
     else if (waited > loadingAfter && this.#started) this.#tell(messages.loading);
   }
@@ -265,28 +265,25 @@ export class Playback {
   // Studios are paid for what is shown, and the tablet can't tell that from what it has given the player.
   #report() {
     if (!this.#stopwatch) return;
-    const { currentTime: at, paused, buffered } = this.#video;
+    const { currentTime: at, paused } = this.#video;
     const shown = this.#stopwatch.read();
     const stalled = this.#stalled;
     const state = `${this.#view.path} ${shown} ${paused} ${stalled}`;
     if (state === this.#reported) return;
     this.#reported = state;
+    putProgress(this.#view, { shown, at, ahead: this.#ahead(), paused, stalled });
+  }
+
+  #ahead() {
+    const { currentTime: at, buffered } = this.#video;
     const range = [...Array(buffered.length).keys()].find((i) => buffered.start(i) <= at && at <= buffered.end(i));
-    putProgress(this.#view, { shown, at, ahead: range === undefined ? 0 : buffered.end(range) - at, paused, stalled });
+    return range === undefined ? 0 : buffered.end(range) - at;
   }
 
   #save() {
     this.#report();
     if (!this.#started) return;
     this.#notePlace();
-    const { sound, subtitles } = this.#place;
-    const languages = JSON.stringify([sound, subtitles]);
-    if (languages !== this.#languages) putLanguages({ sound, subtitles });
-    this.#languages = languages;
-    const state = JSON.stringify(this.#place);
-    if (state === this.#saved) return;
-    this.#saved = state;
-    const seen = this.#place.seconds >= seenAt * this.#video.duration;
-    this.#saving = seen ? deleteBookmark(this.#name) : putBookmark(this.#name, this.#place);
+    this.#bookmark.save(this.#place, this.#video.duration);
   }
 }

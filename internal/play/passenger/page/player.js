@@ -1,6 +1,7 @@
 // The screen on which a title plays, and its controls.
 
 import { playLink } from "./about.js";
+import { Bookmark } from "./bookmark.js";
 import { nextEpisode } from "./browse.js";
 import { $, element, say } from "./dom.js";
 import { tr } from "./language.js";
@@ -15,19 +16,22 @@ const screen = $("#player");
 const video = $("video");
 let playback;
 let playing; // the title's name
-let next; // the next episode's
+let bookmark;
+// An episode that follows by itself is the same passenger's, so it is noted in the same history.
+let followsIn;
 let message; // the last that playback has told
 let idleTimer;
 let scrubbing = false;
 
 export function showPlayer(name) {
   playing = name;
-  next = undefined;
+  bookmark = new Bookmark(name, followsIn);
+  followsIn = undefined;
   $("#next").hidden = true;
   scrubbing = false;
   $("#playing").textContent = name;
   screen.hidden = false;
-  playback = new Playback(name, video, tell, tellAside);
+  playback = new Playback(name, bookmark, video, tell, tellAside);
   screen.focus();
 }
 
@@ -37,19 +41,20 @@ export async function hidePlayer() {
   playback = undefined;
   screen.hidden = true;
   $("#choices").close();
-  if (document.fullscreenElement) document.exitFullscreen();
   await stopped;
 }
 
 const hasFailed = () => Boolean(message) && !message.waiting;
 
 function tell(news) {
+  const isNews = news !== message;
   message = news;
   $("#retry").hidden = $("#leave").hidden = !hasFailed();
   $("#hold").hidden = hasFailed();
   screen.classList.toggle("unstarted", hasFailed() || !video.duration);
   showState();
   if (message?.advice || !message) wake();
+  if (isNews && hasFailed()) findNext({ sure: true });
 }
 
 function tellAside(text) {
@@ -107,9 +112,27 @@ function showChoices(fieldset, { tracks, chosen }, choose, noneName) {
 
 // An empty fragment would scroll the list to its top.
 const leave = () => location.replace("#films");
-const goOn = () => (next ? location.replace(playLink({ name: next })) : leave());
+
+// Gives whether the passenger is still at the same title.
+async function findNext({ sure }) {
+  const asker = playback;
+  const next = await nextEpisode(playing, { sure });
+  if (!playback || asker !== playback) return false;
+  bookmark.next = next;
+  $("#next").hidden = !next;
+  return true;
+}
+
+// The episode that was next at this one's start may have gone since.
+async function goOn(history) {
+  if (!(await findNext({ sure: true }))) return;
+  if (!bookmark.next) return leave();
+  followsIn = history;
+  location.replace(playLink({ name: bookmark.next }));
+}
+
 const clicks = {
-  next: goOn,
+  next: () => goOn(),
   back: leave,
   leave,
   retry() {
@@ -168,12 +191,6 @@ screen.addEventListener("click", ({ target }) => (target === video && !screen.ma
 for (const type of ["input", "change", "keydown"]) screen.addEventListener(type, wake);
 for (const type of ["timeupdate", "durationchange", "play", "pause", "volumechange"]) video.addEventListener(type, showState);
 video.addEventListener("pause", wake);
-video.addEventListener("ended", goOn);
+video.addEventListener("ended", () => goOn(bookmark.history));
 // A link to a title opens it before the list has come, and the list must not hold up its start.
-video.addEventListener("loadeddata", async () => {
-  const asked = playing;
-  const found = await nextEpisode(asked);
-  if (asked !== playing) return;
-  next = found;
-  $("#next").hidden = !next;
-});
+video.addEventListener("loadeddata", () => findNext({ sure: false }));
