@@ -31,11 +31,18 @@ func printAPs(out io.Writer, aps []fleetapi.AP) error {
 	w := newTable(out)
 	fmt.Fprintln(w, "NAME\tDISTRICT\tHEALTH\tPLACEMENT\tTO FILL\tTABLETS\tRADIO\tBACKHAUL\tLATE\tRADIO FAULT\tVERSION\tDISK")
 	for _, ap := range aps {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%.0f%%\t%.1f%%\t%s\t%s\t%s\n", ap.Name, printable(ap.District), ap.Health, ap.Placement,
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%.0f%%\t%.1f%%\t%s\t%s\t%s\n", ap.Name, printable(ap.District), healthOf(&ap), ap.Placement,
 			byteSize(ap.MissingBytes), ap.Load.Tablets, 100*ap.Load.Radio, 100*ap.Load.Backhaul, 100*ap.Load.LateShare,
 			cmp.Or(ap.RadioFault, "none"), cmp.Or(ap.Version, "unknown"), diskOf(&ap))
 	}
 	return w.Flush()
+}
+
+func healthOf(ap *fleetapi.AP) string {
+	if ap.Revoked && ap.Health != fleetapi.HealthRetired {
+		return "revoked"
+	}
+	return string(ap.Health)
 }
 
 func diskOf(ap *fleetapi.AP) string {

@@ -129,6 +129,8 @@ type AP struct {
 	Index int32 `json:"index"`
 	Site
 	Health Health `json:"health"`
+	// Revoked is set for one that has been shut out, and has not enrolled again.
+	Revoked bool `json:"revoked,omitzero"`
 	// DiskGB is the size that plans go by: the less of the registered StorageGB and OwnStorageGB, which is what it says itself.
 	DiskGB        float64 `json:"disk_gb,omitzero"`
 	OwnStorageGB  float64 `json:"own_storage_gb,omitzero"`

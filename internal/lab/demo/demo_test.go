@@ -67,6 +67,9 @@ func TestThePictureStepsDownInThePowerCutAndUpAfterIt(t *testing.T) {
 	b.WaitFor(status + `.matches(".cut") && / came in (180|90|54)p over cellular/.test(` + status + `.textContent)`)
 	b.WaitFor(`document.querySelector("#map .ap.dark")`)
 	b.Screenshot("demo-cut")
+	b.WaitFor(`!` + status + `.matches(".cut")`)
+	const buffered = `(v => v.buffered.end(v.buffered.length - 1) - v.currentTime)(document.querySelector("video"))`
+	require.Less(t, browsertest.Eval[float64](b, buffered), 16.0, "what the player holds stays small")
 	b.WaitFor(`!` + status + `.matches(".cut") && / came in 360p from access point/.test(` + status + `.textContent)`)
 	b.WaitFor(`Math.floor(document.querySelector("video").currentTime) % 4 === 2`) // The screen lags a chunk's start.
 	b.Screenshot("demo")
@@ -87,6 +90,9 @@ func TestPlayers(t *testing.T) {
 		b.WaitFor(`document.querySelector("video").currentTime > 1 && document.querySelector("#map .tag")`)
 		b.WaitFor(`/^Chunk \d+ came /.test(document.querySelector("#status").textContent)`)
 		b.Screenshot("demo-wide")
+		browsertest.Eval[bool](b, `window.there = fetch, window.tries = 0, Boolean(fetch = (url) => ++tries > 4 ? there(url) : Promise.reject())`)
+		b.WaitFor(`tries > 5 || document.querySelector("#status").textContent.includes("has ended")`)
+		require.NotContains(t, browsertest.Eval[string](b, `document.querySelector("#status").textContent`), "demo")
 		b.Do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile))
 		b.Screenshot("demo-phone")
 		require.Equal(t, "0px", browsertest.Eval[string](b, `getComputedStyle(document.querySelector("#chunks li")).fontSize`), "no number fits in its bar")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -210,6 +211,7 @@ func (s *surveyor) listAPs(r *http.Request) ([]fleetapi.AP, error) {
 		ap := int32(i)
 		m := v.leader.Member(ap)
 		aps[i] = fleetapi.AP{Index: ap, Site: registered.Site, Health: v.health(ap, m), Version: v.beats.of(ap).version}
+		aps[i].Revoked = s.node.host.Guard.Revocations.Has(trust.Identity{Role: trust.RoleAP, Name: registered.Name}.Subject(), "")
 		aps[i].RadioFault = string(v.passengers.radioFault(&v.fleetView, ap))
 		aps[i].RadioMbps = rounded(float32(v.passengers.board.Radios.Rate(ap) * 8e-6))
 		if m.Health == rollout.Up {

@@ -12,6 +12,9 @@ cells.forEach((cell, i) => (cell.dataset.number = i));
 const pictures = town.Rungs.map((rung) => `${rung.Resolution.split("x")[1]}p`);
 pictures.forEach((name) => addItem("#rungs", name));
 
+// The tablet keeps the cushion. It can replace a small chunk that it holds, but not one that the player has.
+const bufferSeconds = 8;
+
 let player;
 let ride; // its address, and when it began
 let failure;
@@ -22,7 +25,7 @@ function play() {
   player?.destroy();
   ride = failure = stalledSince = undefined;
   stalled = 0;
-  player = new Hls();
+  player = new Hls({ maxMaxBufferLength: bufferSeconds });
   player.on(Hls.Events.MANIFEST_LOADED, (_, { url }) => (ride = { url: url.replace(/views\/.*/, "progress") }));
   player.on(Hls.Events.ERROR, (_, { fatal, details }) => fatal && (failure = `The player stopped: ${details}. Reload to start again.`));
   player.loadSource("clip.m3u8");
@@ -91,9 +94,11 @@ for (;;) {
   if (answer?.ok) {
     const progress = await answer.json();
     show(progress, (current.since ??= progress.now));
-  } else if (current) {
-    $("#status").textContent = answer ? "A newer page has taken this tablet. Reload to start again." : "The demo has ended.";
+  } else if (answer) {
+    $("#status").textContent = "A newer page has taken this tablet. Reload to start again.";
     break;
+  } else if (current) {
+    $("#status").textContent = "The demo does not answer. This page goes on trying.";
   } else if (failure) {
     $("#status").textContent = failure;
   }

@@ -3,7 +3,7 @@
 
 const map = new CityMap(byId("map"));
 // Of the sites, aps are those that have a position.
-const state = { status: null, sites: [], aps: [], titles: [], layer: "Health", title: null, tracks: [], playlist: null, held: [] };
+const state = { status: null, sites: [], aps: [], titles: [], layer: "Health", title: null, tracks: [], counted: false, playlist: null, held: [] };
 
 const healthScale = {
   classes: [
@@ -16,25 +16,26 @@ const loadScale = shareScale([0.25, 0.5, 0.75, 0.9], "not up");
 const heldLayer = "Share of title held";
 const heldShares = shareScale([0.02, 0.1, 0.25, 0.5], "none", ["#cfe3d4", "#9ccbae", "#5fae8a", "#2b8a6e", "#0b5446"]);
 const heldScale = {
-  classes: [...heldShares.classes, { label: "down", colour: "#b3202c" }],
-  classOf: (value) => (value === "down" ? heldShares.classes.length : heldShares.classOf(value)),
+  classes: [...heldShares.classes, { label: "down", colour: "#b3202c" }, { label: "not counted", colour: "#7a5c3a" }],
+  classOf(value) { return typeof value === "string" ? this.classes.findIndex((c) => c.label === value) : heldShares.classOf(value); },
 };
 // The map shows one of a title's tracks at a time, since a whole rung is all that a passenger needs.
 // It begins with the first that has any copy: a title that few watch has none of its largest rung.
 const shownTrack = () => state.tracks.find((track) => track.playlist === state.playlist) ?? state.tracks.find(hasCopies);
 const hasCopies = (track) => track.by_position?.some(Boolean);
 const heldBy = (ap) => state.held[ap.index] ?? 0;
+const shareHeldBy = (ap) => (state.counted ? heldBy(ap) / shownTrack()?.by_position?.length || null : "not counted");
 const ifUp = (value) => (ap) => (ap.health === "up" ? value(ap) : null);
 const layers = {
   "Health": [healthScale, (ap) => faultWords[faultOf(ap)] ?? (ap.health === "up" && ap.missing_bytes > 0 ? "filling" : ap.health)],
   "Late share": [shareScale([0.01, 0.05, 0.1, 0.25], "not up"), ifUp((ap) => ap.load.late_share)],
   "Radio": [loadScale, ifUp((ap) => ap.load.radio)],
   "Backhaul": [loadScale, ifUp((ap) => ap.load.backhaul)],
-  [heldLayer]: [heldScale, (ap) => (ap.health === "down" ? "down" : heldBy(ap) / shownTrack()?.by_position?.length || null)],
+  [heldLayer]: [heldScale, (ap) => (ap.health === "down" ? "down" : shareHeldBy(ap))],
 };
 
 function describe(ap) {
-  const lines = [ap.name, `${ap.health}, in ${ap.district || "no district"}`];
+  const lines = [ap.name, `${ap.revoked ? "revoked" : ap.health}, in ${ap.district || "no district"}`];
   if (ap.health === "up") {
     lines.push(`${counted(ap.load.tablets, "tablet")}, ${percent(ap.load.late_share)} late`,
       `radio ${percent(ap.load.radio)}, backhaul ${percent(ap.load.backhaul)} (${percent(ap.load.fill)} for filling)`,
@@ -43,7 +44,7 @@ function describe(ap) {
   if (ap.radio_fault === "quiet") lines.push("radio quiet: vehicles pass, and none can join");
   else if (ap.radio_mbps) lines.push(`${ap.radio_fault ? "radio slow: " : ""}a tablet gets up to ${ap.radio_mbps.toFixed(1)} Mbps`);
   if (ap.version) lines.push(`version ${ap.version}`);
-  if (state.title !== null) {
+  if (state.counted) {
     const track = state.tracks.length > 1 ? ` (${shownTrack().playlist})` : "";
     lines.push(`${counted(heldBy(ap), "chunk")} of ${state.title}${track}`);
   }
@@ -56,61 +57,6 @@ function showMap() {
   map.show(aps, scale, (i) => value(aps[i]), (i) => describe(aps[i]));
   for (const button of byId("layers").children) button.ariaPressed = button.textContent === state.layer;
   for (const button of byId("copies").querySelectorAll("button")) button.ariaPressed = button.textContent === shownTrack().playlist;
-}
-
-function showMatches() {
-  const shown = 6, wanted = fold(byId("title").value);
-  const matches = state.titles.filter((title) => fold(title.name).includes(wanted));
-  matches.sort((a, b) => a.name.length - b.name.length);
-  byId("matches").replaceChildren(...matches.slice(0, shown).map(({ name }) =>
-    element("button", { onclick: () => chooseTitle(name) }, name)));
-  if (!matches.length) byId("matches").append(line("No title matches.", "faint"));
-}
-
-function chooseTitle(title) {
-  state.title = title;
-  state.playlist = null;
-  state.layer = heldLayer;
-  showTracks([], [line("Counting.", "faint")]);
-  feeds.copies.refresh();
-}
-
-// readCopies answers for a title that has been withdrawn too, since that is no failure of the origin's.
-async function readCopies() {
-  const { title } = state;
-  if (title === null) return { title };
-  try {
-    return await get(`copies?title=${encodeURIComponent(title)}`);
-  } catch (error) {
-    if (error.status === 404) return { title, gone: true };
-    throw error;
-  }
-}
-
-function showCopies({ title, gone, placement, tracks }) {
-  if (title === null || title !== state.title) return; // another was chosen meanwhile
-  if (gone) return showTracks([], [line(`${title} is no longer in the catalogue.`, "warn")]);
-  if (!tracks?.some(hasCopies)) {
-    return showTracks([], [line(`No access point that is up holds ${title}. It plays from the origin.`)]);
-  }
-  const curves = tracks.map((t) => ({ name: tracks.length > 1 ? t.playlist : title, copies: t.by_position ?? [] }));
-  showTracks(tracks, [
-    line(title),
-    line(`In placement ${placement}, on access points that are up:`, "faint"),
-    copiesChart(curves, 410, 150),
-    table(["track on the map", "copies of first chunk", "median", "fewest"], tracks.map(trackRow))]);
-}
-
-function trackRow({ playlist, by_position: copies }) {
-  const button = element("button", { onclick() { state.playlist = playlist; state.layer = heldLayer; showMap(); } }, playlist);
-  const sorted = Int32Array.from(copies ?? []).sort();
-  return [button, ...[copies?.[0], sorted[sorted.length >> 1], sorted[0]].map((n) => count(n ?? 0))];
-}
-
-function showTracks(tracks, parts) {
-  byId("copies").replaceChildren(...parts);
-  state.tracks = tracks;
-  showMap();
 }
 
 // followStatus reads the slower feeds again as soon as the status shows that they have changed.
@@ -140,6 +86,8 @@ function followSites(sites) {
 function showHeadline() {
   const failure = Object.values(feeds).find((feed) => feed.failure)?.failure;
   document.body.classList.toggle("stale", Boolean(failure));
+  if (feeds.status.failure && state.status) showOrigins(state.status.origins, () => ["unknown", "faint"]);
+  if (feeds.copies.failure && !state.counted) refill("copies", [line(`The copies of ${state.title} can't be counted just now.`, "warn")]);
   if (failure) showState(state.status ? `Out of date: ${failure}` : capitalised(failure), "bad");
   else if (state.status) showState(capitalised(state.status.state.text), state.status.state.level);
 }
@@ -163,7 +111,7 @@ byId("layers").append(...Object.keys(layers).map((name) =>
   element("button", { onclick() { state.layer = name; showMap(); } }, name)));
 byId("group").addEventListener("input", () => feeds.passengers.refresh());
 byId("device").addEventListener("input", () => feeds.devices.refresh());
-byId("site").addEventListener("input", showSites);
+byId("site").addEventListener("input", followSiteSearch);
 byId("title").addEventListener("input", showMatches);
 showMap();
 for (const feed of Object.values(feeds)) feed.start(showHeadline);

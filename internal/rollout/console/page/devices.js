@@ -7,7 +7,7 @@ function readDevices() {
 }
 
 function deviceRow(device) {
-  const contact = device.last_contact ? new Date(device.last_contact).toLocaleString([], { dateStyle: "short", timeStyle: "short" }) : "none";
+  const contact = device.last_contact ? when(device.last_contact) : "none";
   return [[device.name, device.vehicle].filter(Boolean).join(", "),
     element("span", { className: device.state === "quiet" ? "warn" : "" }, contact), device.version ?? ""];
 }
@@ -17,5 +17,6 @@ function showDevices({ access_points, tablets, matches, devices }) {
   refill("devices", [
     table(["", "heard", "quiet", "new", "old settings"], [counts("access points", access_points), counts("tablets", tablets)]),
     ...(devices.length ? [table(["device", "last contact", "version"], devices.map(deviceRow))] : []),
+    ...(!matches && byId("device").value.trim() ? [line("No device matches.", "faint")] : []),
     ...(matches > devices.length ? [line(`and ${count(matches - devices.length)} more`, "faint")] : [])]);
 }

@@ -27,15 +27,22 @@ function showStatus(status) {
   byId("repair").replaceChildren(...repairState(status.repair));
   byId("events").replaceChildren(...nextEvents(status.events));
   byId("cellular").replaceChildren(...cellularState(passengers, cellular));
-  byId("origins").replaceChildren(table(["node", "state", "access points", "version"], (origins ?? []).map((origin) => [
-    origin.name,
-    element("span", { className: origin.up ? "good" : "bad" }, origin.up ? (origin.leader ? "leader" : "up") : "down"),
-    count(origin.aps), element("span", { className: "version" }, origin.version)])));
+  showOrigins(origins, ({ up, leader }) => (up ? [leader ? "leader" : "up", "good"] : ["down", "bad"]));
 }
+
+// stateOf gives a node's state in a word, and its tone.
+function showOrigins(origins, stateOf) {
+  const row = (origin) => {
+    const [word, className] = stateOf(origin);
+    return [origin.name, element("span", { className }, word), count(origin.aps), element("span", { className: "version" }, origin.version)];
+  };
+  byId("origins").replaceChildren(table(["node", "state", "access points", "version"], (origins ?? []).map(row)));
+}
+
+const when = (time) => new Date(time).toLocaleString([], { dateStyle: "short", timeStyle: "short" });
 
 function nextEvents(events) {
   if (!events?.count) return [line("None is announced.", "faint")];
-  const when = (time) => new Date(time).toLocaleString([], { dateStyle: "short", timeStyle: "short" });
   const lines = events.next.map(({ kind, tablets, from, to, note, access_points: aps }) => line(
     `${capitalised(kind)}${tablets ? ` of ${count(tablets)}` : ""}: ${counted(aps.count, "access point")}, ${when(from)} to ${when(to)}. ${note ?? ""}`));
   return events.count > lines.length ? [...lines, line(`and ${count(events.count - lines.length)} more`, "faint")] : lines;

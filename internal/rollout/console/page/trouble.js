@@ -7,10 +7,17 @@ const faultWords = { quiet: "radio quiet", slow: "radio slow", down: "down", lat
 const fold = (text) => text.normalize("NFKD").replace(/[\u0300-\u036f]/g, "").toLowerCase().replace(/\s+/g, " ").trim();
 const faultOf = (ap) => ap.radio_fault ?? (ap.health === "down" ? "down" : null);
 
-// refill leaves a list alone while it says the same, so that a button isn't replaced under a finger.
+// refill leaves a list alone while it says the same, so that a button isn't replaced under a finger. Otherwise the
+// focus goes to the button with the same words, or else to the one in its place.
 function refill(id, parts) {
   const made = element("div", {}, ...parts);
-  if (made.innerHTML !== byId(id).innerHTML) byId(id).replaceChildren(...made.childNodes);
+  if (made.innerHTML === byId(id).innerHTML) return;
+  const focused = document.activeElement, place = [...byId(id).querySelectorAll("button")].indexOf(focused);
+  const buttons = [...made.querySelectorAll("button")];
+  byId(id).replaceChildren(...made.childNodes);
+  if (place < 0) return;
+  const heir = buttons.find((button) => button.textContent === focused.textContent) ?? buttons[place] ?? buttons.at(-1);
+  heir?.focus({ preventScroll: true });
 }
 
 const siteButton = (name) => element("button", { onclick: () => chooseSite(name) }, name);
@@ -55,13 +62,18 @@ function siteTable(heading, column, aps, value) {
   return [table([heading, column], aps.slice(0, mostRows).map((ap) => [siteButton(ap.name), value(ap)])), ...more(aps)];
 }
 
+function namedSite() {
+  const typed = byId("site").value, wanted = fold(typed);
+  return state.sites.find((ap) => ap.name === typed) ?? state.sites.find((ap) => fold(ap.name) === wanted);
+}
+
 function showSites() {
   const wanted = fold(byId("site").value), { sites } = state;
-  const condition = (ap) => faultWords[faultOf(ap)] ?? ap.health;
+  const condition = (ap) => (ap.revoked ? "revoked" : faultWords[faultOf(ap)] ?? ap.health);
   if (wanted) {
     const matches = sites.filter((ap) => [ap.name, ap.district, condition(ap)].some((text) => fold(text).includes(wanted)));
     matches.sort((a, b) => a.name.length - b.name.length);
-    const exact = matches.find((ap) => ap.name === byId("site").value) ?? matches.find((ap) => fold(ap.name) === wanted);
+    const exact = namedSite();
     return refill("sites", [...(exact ? [line(describe(exact), "lines")] : []),
       ...siteTable("match", "state", matches.filter((ap) => ap !== exact), condition),
       ...(matches.length ? [] : [line("No access point matches.", "faint")])]);
@@ -70,13 +82,18 @@ function showSites() {
   const late = sites.filter((ap) => lateRequests(ap) > 0).sort((a, b) => lateRequests(b) - lateRequests(a)).slice(0, mostRows);
   const parts = [
     ...siteTable("up, with a faulty radio", "", sites.filter((ap) => ap.radio_fault), condition),
-    ...siteTable("down", "district", sites.filter((ap) => ap.health === "down"), (ap) => ap.district),
+    ...siteTable("down", "district", sites.filter((ap) => ap.health === "down" && !ap.revoked), (ap) => ap.district),
+    ...siteTable("revoked", "district", sites.filter((ap) => ap.revoked && ap.health !== "retired"), (ap) => ap.district),
     ...siteTable("most requests not met in time", "of its own", late, (ap) => percent(ap.load.late_share))];
   refill("sites", parts.length ? parts : [line("None is down, late, quiet or slow.", "faint")]);
 }
 
 function chooseSite(name) {
   byId("site").value = name;
+  followSiteSearch();
+}
+
+function followSiteSearch() {
   showSites();
-  map.focus(state.aps.findIndex((ap) => ap.name === name));
+  map.focus(state.aps.indexOf(namedSite()));
 }
