@@ -1,19 +1,25 @@
-# A film whose key changes hangs on the page
+# A film whose key changes hung on the page
 
-Open. Found by an independent test of views on real processes, by a model.
+Found by an independent test of views on real processes.
 
 ## How it showed
 
-It froze at the change, and the page said that it was waiting for a connection.
+It froze at the change, with the rest in its buffer, and the page said that it was waiting for a connection.
 
 ## Cause
 
-The playlist has one key tag, and the page doesn't listen for `waitingforkey`. The test sends that event itself, and has no such film.
+DASH got one key tag, from its init section, while its fragments named further keys. The page took every wait for one of the network.
 
-## A fix to try
+## Fix
 
-Refuse such a package at its publishing, and have the page name the cause. None has been tried.
+Such DASH is refused, naming the segment. HLS can have a tag for each key, so it is still taken. The page says that a film can't be played once the browser has lacked a key, the buffer has over 1 s, and no licence has been on its way for 6 s.
+
+`waitingforkey` alone would not do: it also comes while a licence is merely slow.
+
+## Cost
+
+DASH with rotating keys must be packaged again.
 
 ## Test
 
-`TestKnownIssueThePageWaitsForAKeyThatIsNotComing`.
+`TestDASHWhoseFragmentsChangeTheKeyIsRefused` and `TestThePageSaysThatAKeyIsNotComing`

@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/base/browsertest"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
@@ -146,15 +145,6 @@ func TestKnownIssueASlowChunkLooksInstantUnderOkHttp(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.StatusCode)
 	seen := time.Since(asked) - untilHeader
 	known.Bug(t, seen > untilHeader, "a chunk that took %v seemed to take %v", time.Since(asked), seen)
-}
-
-func TestKnownIssueThePageWaitsForAKeyThatIsNotComing(t *testing.T) {
-	s := takeSeat(t)
-	// This is what a browser does at a fragment whose key it lacks.
-	s.run(video + `.playbackRate = 0; for (const type of ["waitingforkey", "waiting"]) ` + video + `.dispatchEvent(new Event(type))`)
-	s.WaitFor(`/connection|can't be played/i.test(notice.textContent)`)
-	said := browsertest.Eval[string](s.Browser, `notice.textContent.trim()`)
-	known.Bug(t, strings.Contains(said, "can't be played"), "the page says %.24q", said)
 }
 
 func TestKnownIssueABodyThatIsCutAfterItsBeatsEndsInZeros(t *testing.T) {
