@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -41,7 +42,11 @@ func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int
 		return 0, err
 	}
 	defer blobs.Close()
-	sent, lacking := map[title.Hash]bool{}, map[title.Hash]bool{}
+	sent, err := sendWrittenOff(ctx, client, blobs)
+	if err != nil {
+		return len(sent), err
+	}
+	lacking := map[title.Hash]bool{}
 	for sentAt := time.Now(); time.Since(sentAt) < healedWait; pause.For(ctx, healedEvery) {
 		lost, err := client.Lost(ctx)
 		if err != nil || len(lost) == 0 {
@@ -70,3 +75,33 @@ func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int
 	}
 	return len(sent), errors.New("the origin still lacks objects that it was sent: see roadside nodes")
 }
+
+// sendWrittenOff sends those of the blobs that the origin has written off which a backup has.
+func sendWrittenOff(ctx context.Context, client *originapi.Client, saved blob.Store) (sent map[title.Hash]bool, err error) {
+	snapshot, err := fetchSnapshot(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	writtenOff, err := catalogue.WrittenOffIn(snapshot.Records)
+	if err != nil {
+		return nil, err
+	}
+	sent = map[title.Hash]bool{}
+	for _, digest := range writtenOff {
+		data, err := blob.ReadAll(saved.Open(ctx, digest))
+		if hasNoCopy(err) {
+			continue
+		}
+		if err == nil {
+			err = client.Upload(ctx, []title.Object{{Hash: digest, Data: data}})
+		}
+		if err != nil {
+			return sent, fmt.Errorf("blob %s: %w", digest, err)
+		}
+		sent[digest] = true
+	}
+	return sent, nil
+}
+
+// hasNoCopy reports a read which proves that the backup has no good copy.
+func hasNoCopy(err error) bool { return blob.Lost(err) && !blob.MayPass(err) }

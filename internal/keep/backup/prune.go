@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,11 +17,12 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
 // prune drops all but the newest few snapshots, and then the objects that no other names. It spares a snapshot with
-// titles that the latest has lost, and gives a note for each of those.
+// titles or blobs that the latest has lost, and gives a note for each of those.
 func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originapi.Snapshot, keep int) (notes []string, err error) {
 	unlock, err := lockReaders(f.dir, os.O_WRONLY, syscall.LOCK_EX)
 	defer unlock()
@@ -34,6 +36,14 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 		return nil, err
 	}
 	readBlob := func(digest title.Hash) ([]byte, error) { return blob.ReadAll(f.blobs.Open(ctx, digest)) }
+	writtenOff, err := catalogue.WrittenOffIn(latest.Records)
+	if err != nil {
+		return nil, err
+	}
+	writtenOff = slices.DeleteFunc(writtenOff, func(digest title.Hash) bool {
+		_, err := readBlob(digest)
+		return hasNoCopy(err)
+	})
 	wanted := roots{manifests: map[title.Hash]string{}}
 	wanted.add(Latest, latest)
 	var dropped []string
@@ -43,14 +53,14 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 			return nil, fmt.Errorf("%w: %s", err, deleteAdvice)
 		}
 		if i >= keep {
-			lacking, err := lackingTitles(latest, snapshot, readBlob)
+			lost, err := lostIn(snapshot, latest, without(writtenOff, wanted.blobs), readBlob)
 			if err != nil {
 				return nil, err
-			} else if len(lacking) == 0 {
+			} else if lost == "" {
 				dropped = append(dropped, name)
 				continue
 			}
-			notes = append(notes, fmt.Sprintf("%s is kept until you delete it, since it holds %s, which the origin has lost", name, nameTitles(lacking)))
+			notes = append(notes, fmt.Sprintf("%s is kept until you delete it, since it holds %s, which the origin has lost", name, lost))
 		}
 		wanted.add(name, snapshot)
 	}
@@ -64,6 +74,20 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 			return notes, err
 		}
 	}
+}
+
+// lostIn names what a snapshot holds that the latest has lost, or gives "".
+func lostIn(snapshot, latest originapi.Snapshot, writtenOff []title.Hash, readBlob func(title.Hash) ([]byte, error)) (string, error) {
+	lacking, err := lackingTitles(latest, snapshot, readBlob)
+	switch {
+	case err != nil:
+		return "", err
+	case len(lacking) > 0:
+		return nameTitles(lacking), nil
+	case len(without(writtenOff, snapshot.Blobs)) < len(writtenOff):
+		return "viewing time, settings or entries of the audit log (roadside mend gives them back)", nil
+	}
+	return "", nil
 }
 
 const deleteAdvice = "delete that file, if you can do without it"

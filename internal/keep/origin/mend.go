@@ -94,10 +94,17 @@ func (s *service) serveLost(r *http.Request) ([]title.Hash, error) {
 	return slices.AppendSeq([]title.Hash{}, maps.Keys(lost)), nil
 }
 
-// mendBlobs puts on their own shelf those of an upload's objects that the catalogue keeps as blobs.
+// mendBlobs puts on their own shelf those of an upload's objects that the catalogue keeps as blobs, or has written off.
 func (s *service) mendBlobs(ctx context.Context, upload []title.Object) error {
 	var blobs []title.Object
 	for _, object := range upload {
+		if s.catalogue.IsWrittenOff(object.Hash) {
+			_, err := s.PutBlob(ctx, slices.Clone(object.Data))
+			if err != nil {
+				return err
+			}
+			continue
+		}
 		if s.catalogue.HasBlob(object.Hash) {
 			blobs = append(blobs, title.Object{Hash: object.Hash, Data: slices.Clone(object.Data)}) // The upload's memory is used again.
 		}

@@ -53,7 +53,7 @@ func (c *auditLog) stamped(actor Actor, action originapi.Action) originapi.Actio
 	c.mu.RUnlock()
 	const randomLetters = 8 // They tell apart the actions that begin at one revision.
 	action.ID = fmt.Sprintf("%08x-%012x.-%s%s", now.Era, now.Revision-1, rand.Text()[:randomLetters], unplaced)
-	action.Time, action.Who = time.Now().UTC(), actor.Who
+	action.Time, action.Who = c.Clock().UTC(), actor.Who
 	action.From = actor.From
 	return action
 }

@@ -49,18 +49,6 @@ func Lasting(snapshot originapi.Snapshot) originapi.Snapshot {
 	return snapshot
 }
 
-// WithoutBlobs gives a snapshot that no longer keeps some blobs.
-func WithoutBlobs(snapshot originapi.Snapshot, lost []title.Hash) originapi.Snapshot {
-	prefix := newTable[title.Hash]("blob", nil).prefix
-	keys := map[string]bool{}
-	for _, digest := range lost {
-		keys[prefix+digest.String()] = true
-	}
-	snapshot.Blobs = slices.DeleteFunc(slices.Clone(snapshot.Blobs), func(digest title.Hash) bool { return keys[prefix+digest.String()] })
-	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(r originapi.Record) bool { return keys[string(r.Key)] })
-	return snapshot
-}
-
 // Version says whose a manifest is.
 type Version struct {
 	Title string

@@ -28,7 +28,7 @@ func (c *shelves) KeepsStrays(shelf Shelf) bool {
 	return kept && shelf == Blobs
 }
 
-// DropLostBlobs forgets the blobs that read finds lost, while a condition holds. A salvaged catalogue may name some
+// DropLostBlobs writes off the blobs that read finds lost, while a condition holds. A salvaged catalogue may name some
 // that were swept long ago, and no node would ever be healed.
 func (c *shelves) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
 	for _, digest := range c.keptBlobs() {
@@ -40,7 +40,7 @@ func (c *shelves) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read fu
 			if !blob.Lost(err) {
 				return err
 			}
-			return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()))
+			return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.writtenOff.put(digest.String(), digest))
 		})
 		if err != nil {
 			return err

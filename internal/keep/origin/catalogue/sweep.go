@@ -25,16 +25,17 @@ const (
 // shelves has the blobs that are kept, the requests for sweeps, and the fences between those and publishes.
 type shelves struct {
 	*mirror
-	log      *auditLog
-	blobs    *table[title.Hash]
-	garbage  *table[struct{}]
-	sweepers *table[sweeper]
-	calms    map[string]calm // by a sweeper's name
+	log        *auditLog
+	blobs      *table[title.Hash]
+	writtenOff *table[title.Hash]
+	garbage    *table[struct{}]
+	sweepers   *table[sweeper]
+	calms      map[string]calm // by a sweeper's name
 }
 
 func newShelves(m *mirror, log *auditLog) *shelves {
 	c := &shelves{
-		mirror: m, log: log, calms: map[string]calm{},
+		mirror: m, log: log, calms: map[string]calm{}, writtenOff: mirrored[title.Hash](m, writtenOffTable, nil),
 		blobs: mirrored[title.Hash](m, "blob", nil), garbage: mirrored[struct{}](m, "garbage", nil), sweepers: mirrored[sweeper](m, "sweeper", nil),
 	}
 	m.takers = append(m.takers, c.noteSweeper)
@@ -198,7 +199,7 @@ func (c *shelves) HasBlob(digest title.Hash) bool {
 
 // KeepBlob records a blob that was found on a majority of nodes since the fence was raised.
 func (c *shelves) KeepBlob(ctx context.Context, fence Fence, digest title.Hash) error {
-	return c.write(ctx, []clientv3.Cmp{fence.holds}, c.blobs.put(digest.String(), digest))
+	return c.write(ctx, []clientv3.Cmp{fence.holds}, c.blobs.put(digest.String(), digest), c.writtenOff.remove(digest.String()))
 }
 
 // DropBlob forgets a blob while a condition holds, and has the nodes sweep.
@@ -207,6 +208,6 @@ func (c *shelves) DropBlob(ctx context.Context, digest title.Hash, while clientv
 		c.mu.RLock()
 		unchanged := c.blobs.unchanged(digest.String())
 		c.mu.RUnlock()
-		return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.requestSweep(Blobs))
+		return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.writtenOff.remove(digest.String()), c.requestSweep(Blobs))
 	})
 }
