@@ -62,6 +62,11 @@ func (s *service) archiveAudit(ctx context.Context) {
 	}
 }
 
+// Actions implements Services.
+func (s *service) Actions(ctx context.Context, after string) ([]originapi.Action, error) {
+	return s.catalogue.Actions(ctx, s, after, time.Time{})
+}
+
 func (s *service) actions(r *http.Request) ([]originapi.Action, error) {
 	query := r.URL.Query()
 	var since time.Time

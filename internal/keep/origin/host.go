@@ -117,6 +117,8 @@ type Services interface {
 	Track(ctx context.Context, id chunk.TrackID) (*title.Track, error)
 	// Purged reports, from memory, whether no version has a track. It knows at least what the last Catalogue did.
 	Purged(id chunk.TrackID) bool
+	// Actions gives the entries of the audit log that come next after the one with this ID, or for "" the first.
+	Actions(ctx context.Context, after string) ([]originapi.Action, error)
 	// Now gives the time by the clocks of most nodes.
 	Now() time.Time
 	// PassTerms gives, from memory, what access points judge passes by.

@@ -22,6 +22,23 @@ const (
 type allowances struct {
 	meters  map[uint64]time.Time
 	senders map[string]time.Time
+	// last is the clock's last reading.
+	last time.Time
+}
+
+// follow takes a reading of the clock. If that was set back, so is every allowance.
+func (a *allowances) follow(now time.Time) {
+	step := now.Sub(a.last)
+	a.last = now
+	if step > -time.Minute {
+		return
+	}
+	for meter, at := range a.meters {
+		a.meters[meter] = at.Add(step)
+	}
+	for sender, at := range a.senders {
+		a.senders[sender] = at.Add(step)
+	}
 }
 
 // meet starts a meter's allowance, unless it runs already. Idle is how long the meter is known to have had nothing counted.

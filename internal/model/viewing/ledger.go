@@ -83,6 +83,7 @@ func dayOf(at time.Time) int64 { return at.Unix() / (24 * 3600) }
 // Take counts what is new in a claim that has passed Check, as far as they could have been watched
 // by now. The rest are counted when they come again later. Sender names the credential that the claim came under.
 func (l *Ledger) Take(clock time.Time, sender string, c *Claim, unpublished Unpublished) (Receipt, error) {
+	l.allowed.follow(clock)
 	now := clock
 	if !IsSet(now) {
 		now = c.latestMonth()

@@ -48,6 +48,10 @@ func (a *archive) endingWith(ctx context.Context, answer any) func(settings) err
 }
 
 func (a *archive) putSettings(write writer, s settings) error {
+	err := a.endIfMended(s.irreplaceable()...)
+	if err != nil {
+		return err
+	}
 	if a.searching() == nil {
 		s.Written, s.Unordered = a.stamped, false
 	}

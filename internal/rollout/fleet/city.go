@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/title"
@@ -50,7 +51,7 @@ func (t *term) serveCity(r *http.Request) (json.RawMessage, error) {
 }
 
 // loadSites is the first part of loadCity. It gives each site's index.
-func (r *registry) loadSites(ctx context.Context, city *scenario.City, loaded *fleetapi.Loaded) ([]int32, error) {
+func (r *registry) loadSites(ctx context.Context, city *scenario.City, since *sinceLoad, loaded *fleetapi.Loaded) ([]int32, error) {
 	sites := fleetapi.Registrations(city)
 	command := origin.CommandOf(ctx)
 	resumed := command.Progress() > 0
@@ -61,6 +62,10 @@ func (r *registry) loadSites(ctx context.Context, city *scenario.City, loaded *f
 		err = r.describeSites(ctx, origin.Step{Progress: allPages, Answer: loaded}, sites, func(m *member, site fleetapi.Registration) {
 			before := *m
 			isOverruled := m.load(site, &city.Physics)
+			if since != nil && before.Name != "" && since.sites[trust.Identity{Role: trust.RoleAP, Name: before.Name}.Subject()] {
+				isOverruled = isOverruled || m.Site != before.Site
+				m.Site = before.Site
+			}
 			if !resumed {
 				countSite(loaded, &before, m, isOverruled)
 			}
@@ -96,7 +101,11 @@ func countSite(loaded *fleetapi.Loaded, before, after *member, isOverruled bool)
 // access points stay retired, sites and forecasts change only where the city has, and measured traffic stays.
 func (g *geography) loadCity(ctx context.Context, city *scenario.City, replace bool) (fleetapi.Loaded, error) {
 	loaded := fleetapi.Loaded{Retired: []string{}}
-	index, err := g.registry.loadSites(ctx, city, &loaded)
+	since, err := g.commandsSinceLoad(ctx)
+	if err != nil {
+		return loaded, err
+	}
+	index, err := g.registry.loadSites(ctx, city, since, &loaded)
 	if err != nil {
 		return loaded, err
 	}
@@ -114,7 +123,7 @@ func (g *geography) loadCity(ctx context.Context, city *scenario.City, replace b
 		if err = putSetting(g.archive, s, settingStreets, known.streets); err != nil {
 			return err
 		}
-		loaded.KeptForecasts, err = g.learning.loadForecasts(city.Titles, known, s)
+		loaded.KeptForecasts, err = g.learning.loadForecasts(city.Titles, since, known, s)
 		return err
 	})
 	return loaded, err

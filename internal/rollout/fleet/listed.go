@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -60,18 +59,19 @@ func checkListed(names []fleetapi.SiteField) error {
 }
 
 // describe takes all of a registration but what the last list has said too.
-func (m *member) describe(site fleetapi.Registration) { m.takeChanges(site, &m.Listed, m.Loaded) }
+func (m *member) describe(site fleetapi.Registration) { m.takeChanges(site, &m.Listed) }
 
-// takeChanges compares a file with the last of its own kind or, if there was none, with that of the other.
-func (m *member) takeChanges(site fleetapi.Registration, last *lastListed, other lastListed) {
+// takeChanges takes what differs from the last file of its own kind, unless one of the other kind has just brought that.
+func (m *member) takeChanges(site fleetapi.Registration, last *lastListed) {
 	m.Name = site.Name
 	for i, f := range siteFields {
 		if slices.Contains(site.Listed, f.name) {
-			before := cmp.Or(last[i], other[i])
+			before := last[i]
 			last[i] = f.sum(fromRow, site.Site)
-			if last[i] == before {
+			if last[i] == before || last[i] == m.Newest[i] {
 				continue
 			}
+			m.Newest[i] = last[i]
 		}
 		f.copy(&m.Site, &site.Site)
 	}
@@ -95,7 +95,7 @@ func (m *member) load(site fleetapi.Registration, physics *scenario.Physics) (is
 			f.copy(&site.Site, &m.Site)
 		}
 	}
-	m.takeChanges(site, &m.Loaded, m.Listed)
+	m.takeChanges(site, &m.Loaded)
 	return m.Site != site.Site
 }
 
@@ -105,10 +105,14 @@ func usualSite(physics scenario.Physics) fleetapi.Site {
 
 // loadForecasts is a change for revise. It takes those of a city's forecasts that are new, or have changed since the
 // last load, and names the titles that keep another.
-func (l *learning) loadForecasts(titles []scenario.Title, known *knowledge, s *settings) (kept fleetapi.Named, err error) {
+func (l *learning) loadForecasts(titles []scenario.Title, since *sinceLoad, known *knowledge, s *settings) (kept fleetapi.Named, err error) {
 	before, err := getOrDoWithout[map[string]float64](l.archive, s.ListedForecasts)
 	if err != nil {
 		return kept, err
+	}
+	if since != nil {
+		before = maps.Clone(known.forecasts)
+		maps.DeleteFunc(before, func(name string, _ float64) bool { return since.forecasts[name] })
 	}
 	listed := map[string]float64{}
 	maps.Copy(listed, before)

@@ -37,3 +37,16 @@ func TestASiteThatNoLoadHasSeenFollowsTheCitysUsualDisk(t *testing.T) {
 		require.Equal(t, want, m.StorageGB, "it had %v", had)
 	}
 }
+
+func TestAListThatWasJustAddedIsNoNewsInALoad(t *testing.T) {
+	var m member
+	physics := scenario.Reference()
+	m.load(quayWith(300, fleetapi.FieldStorage), &physics)
+	m.describe(quayWith(500, fleetapi.FieldStorage))
+	m.describe(quayWith(1000))
+	m.load(quayWith(500, fleetapi.FieldStorage), &physics)
+	require.EqualValues(t, 1000, m.StorageGB)
+	m.describe(quayWith(700, fleetapi.FieldStorage))
+	m.describe(quayWith(500, fleetapi.FieldStorage))
+	require.EqualValues(t, 500, m.StorageGB, "a list may go back")
+}

@@ -1,11 +1,15 @@
 package fleet_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -49,5 +53,45 @@ func TestACitysUsualDiskGoesOnlyToSitesThatHadItsLastOne(t *testing.T) {
 		_, aps, err := r.client.APsToChange(ctx)
 		require.NoError(t, err)
 		require.Equal(t, []float64{400, 1000}, []float64{aps[0].StorageGB, aps[1].StorageGB})
+	}
+}
+
+func TestTheFirstLoadAfterAnUpgradeTakesAllButWhatCommandsHaveSet(t *testing.T) {
+	t.Parallel()
+	var host *origin.Host
+	r, ctx := hosted(t, func(h *origin.Host) { host = h }), t.Context()
+	cityWith := func(amount float64) *scenario.City {
+		city := hamlet(200, amount)
+		city.Titles = append(city.Titles, scenario.Title{Name: "set", Chunks: 1, Forecast: amount})
+		city.APs[0].StorageGB, city.APs[1].StorageGB = amount, amount
+		return city
+	}
+	r.publish("final", 1)
+	r.publish("set", 2)
+	r.load(cityWith(10), false)
+	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "set", Views: 77}}))
+	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Mill", StorageGB: 77}}))
+
+	// The last release kept no record of what a load had listed.
+	stored, err := host.Etcd.Get(ctx, settingsKey)
+	require.NoError(t, err)
+	var released struct{ Streets, Traffic, Forecasts, Model title.Hash }
+	require.NoError(t, fleetapi.Unpack(stored.Kvs[0].Value, &released))
+	packed, err := fleetapi.Pack(released)
+	require.NoError(t, err)
+	_, err = host.Etcd.Txn(ctx).Then(clientv3.OpPut(settingsKey, string(packed)), clientv3.OpDelete("fleet/followed/leader")).Commit()
+	require.NoError(t, err)
+	r.Stop(0)
+	r.StartAll()
+
+	for range 2 {
+		loaded := r.load(cityWith(900), false)
+		require.Equal(t, []string{"set", "Mill"}, slices.Concat(loaded.KeptForecasts.Names, loaded.KeptSites.Names))
+		titles, err := r.Operator.Titles(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []float64{900, 77}, []float64{titles[0].ForecastInUse(), titles[1].ForecastInUse()})
+		_, aps, err := r.client.APsToChange(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []float64{900, 77}, []float64{aps[0].StorageGB, aps[1].StorageGB})
 	}
 }

@@ -2,12 +2,14 @@ package fleet
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -87,6 +89,21 @@ func getOrDoWithout[T any](a *archive, digest title.Hash) (T, error) {
 	return value, nil
 }
 
+var errMended = wire.Errorf(http.StatusServiceUnavailable, "a blob that was lost has been mended, so the leader begins again")
+
+// endIfMended ends the term if it does without a blob of the settings that can be read again, so that the next
+// reads all afresh. It passes over those that stay named.
+func (a *archive) endIfMended(staying ...title.Hash) error {
+	for _, digest := range a.currentSettings().irreplaceable() {
+		_, isLost := a.blobs.lost.Load(digest)
+		if isLost && !slices.Contains(staying, digest) && a.node.tryRead(a.ctx, digest) == nil {
+			a.end(errMended)
+			return errMended
+		}
+	}
+	return nil
+}
+
 // lostProblem names the settings that the leader does without.
 func (a *archive) lostProblem() string {
 	var problems []string
@@ -107,12 +124,13 @@ func (a *archive) lostProblem() string {
 }
 
 // remaker returns the chore that makes the atlas and the flow model anew, if they can't be read when the term begins.
-// It doesn't wait to learn whether they are lost, since making them again does no harm.
+// It doesn't wait to learn whether they are lost, since making them again does no harm. From then on it
+// looks for blobs that have been mended.
 func (g *geography) remaker() func() error {
 	checked := false
 	return func() error {
 		if checked {
-			return nil
+			return g.archive.endIfMended()
 		}
 		err := g.remakeAtlas()
 		if err == nil && g.node.tryRead(g.ctx, g.archive.currentSettings().Model) != nil {

@@ -23,6 +23,8 @@ type member struct {
 	// Listed is of lists of sites, and Loaded of cities.
 	Listed lastListed `cbor:",omitzero"`
 	Loaded lastListed `cbor:",omitzero"`
+	// Newest is what either kind last changed to.
+	Newest lastListed `cbor:",omitzero"`
 }
 
 // roster lists the access points by index. It never changes. In etcd, each fleetapi.PageSize of

@@ -177,7 +177,7 @@ func (sv *salvage) adopt(found foundSaves) error {
 		}
 	}
 	if found.unknownDamaged {
-		next.Viewing = markCutShort(next.Viewing, time.Now())
+		next.Viewing = markCutShort(next.Viewing, sv.node.Clock())
 	}
 	if next.Lines != before.Lines {
 		next.Atlas, err = sv.atlasWith(next.Lines)

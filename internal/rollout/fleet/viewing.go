@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"sync"
-	"time"
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -63,7 +62,7 @@ func (v *viewingTime) takeClaim(r *http.Request, claim viewing.Claim) (viewing.R
 	}
 	var receipt viewing.Receipt
 	err = v.withLedger(func(l *viewing.Ledger) (err error) {
-		receipt, err = l.Take(time.Now(), sender, &claim, unpublished)
+		receipt, err = l.Take(v.node.Clock().Round(0), sender, &claim, unpublished)
 		return err
 	})
 	if err != nil {
@@ -107,7 +106,7 @@ func (v *viewingTime) saveViewing() error {
 	defer v.archive.writing.Unlock()
 	var batch *viewing.Batch
 	err = v.withLedger(func(l *viewing.Ledger) error {
-		batch = l.Batch(time.Now())
+		batch = l.Batch(v.node.Clock())
 		return nil
 	})
 	if batch == nil {

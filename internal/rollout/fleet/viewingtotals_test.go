@@ -81,3 +81,18 @@ func TestTimeOnWhoseMonthTheClocksDisagreeIsShownApartInOneExport(t *testing.T) 
 		require.Equal(t, want, rows, month)
 	}
 }
+
+func TestTheMonthGoesByTheClockOfMostNodes(t *testing.T) {
+	t.Parallel()
+	var most wallClock
+	most.set(70 * 24 * time.Hour)
+	r := newOrigin(t, 1, fleet.Config{Clock: most.now})
+	r.havePublished("film")
+	later := most.now()
+	r.watchAt(later, 1, "film")
+	most.set(0)
+	r.watchAt(time.Now(), 2, "film")
+	rows, err := r.client.Viewing(t.Context(), "")
+	require.NoError(t, err)
+	require.Equal(t, append(filmWatched(4), fleetapi.Viewing{Month: viewing.MonthOf(later), Title: "film", Seconds: 4}), rows)
+}

@@ -1,0 +1,23 @@
+# The first load after an upgrade dropped forecasts, and undid commands
+
+Found by an independent test of the operator's tools.
+
+## How it showed
+
+The last release had loaded a forecast of 10. The list now said 9,000, and no load ever took that. The same load overwrote a later `aps add`.
+
+## Cause
+
+That release keeps no record of what a load has listed. We had guessed that every forecast was a command, and that no site's value was.
+
+## Fix
+
+The audit log says which they were. The first load reads it, and keeps just the sites and titles that a command has named since the last load.
+
+## Cost
+
+That load reads the whole audit log.
+
+## Test
+
+`TestTheFirstLoadAfterAnUpgradeTakesAllButWhatCommandsHaveSet`
