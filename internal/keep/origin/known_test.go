@@ -3,8 +3,6 @@
 package origin_test
 
 import (
-	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"os"
@@ -16,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
@@ -135,32 +132,4 @@ func TestKnownIssueAnOutsideEtcdGoesBackWithANodesFolder(t *testing.T) {
 	known.Bug(t, err != nil || entry.State == originapi.Withdrawn, "a film that was withdrawn is %s", entry.State)
 	c.Start(0)
 	awaitProblem(c, 1, "as origin1 has seen")
-}
-
-func TestKnownIssueAPublisherOpensAnEmbargoedFilmUnderAnotherName(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	film := releaseOf(t, c, "film", objectsOf(1), from(nextYear))
-	publisher := c.Client(c.Credential(trust.RolePublisher, "encoder"))
-	_, err := publisher.Commit(t.Context(), origintest.DraftOf("copy", film.objects), 1)
-	if err == nil {
-		err = readChunk(t, c.Client(c.Authority.Bundle), film.objects[0], originapi.Grounds{})
-	}
-	known.Bug(t, err != nil, "a tablet gets a chunk of an embargoed film, which a publisher named without sending it")
-}
-
-func TestKnownIssueAnUnreadablePackHidesAnothersGoodCopy(t *testing.T) {
-	t.Parallel()
-	c, bucket, doors := packing(t, 1)
-	c.StartAll()
-	old, live := publishCuts(c, bucket)
-	var failures error
-	for _, unreadable := range [][]title.Object{old, live} {
-		refuseReadsOf(doors[0], packKey(unreadable))
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		_, err := c.Operator.Chunk(ctx, chunkOf(live[0]))
-		cancel()
-		failures = errors.Join(failures, err)
-	}
-	known.Bug(t, failures == nil, "a chunk that two packs have is not given: %v", failures)
 }

@@ -33,6 +33,8 @@ type packer struct {
 	room  int64
 	// undropped has the versions that are done at the next drop.
 	undropped []title.Hash
+	// fresh has the packs that were written since the last drop.
+	fresh map[title.Hash]bool
 }
 
 // pack returns when ctx ends.
@@ -138,6 +140,7 @@ func (p *packer) write(ctx context.Context, pack s3.Pack, written bool, listing 
 		if err != nil {
 			return err
 		}
+		p.fresh[pack.Name] = true
 	}
 	p.twice.names[pack.Name] = true // Its version may have been purged and swept meanwhile.
 	for _, c := range pack.Chunks {
@@ -154,6 +157,7 @@ func (p *packer) write(ctx context.Context, pack s3.Pack, written bool, listing 
 
 func (p *packer) beginBatch() {
 	p.twice, p.room, p.undropped = p.newGarbage(), 0, nil
+	p.fresh = map[title.Hash]bool{}
 	titles, _ := p.catalogue.Titles()
 	for i := range titles {
 		p.room += titles[i].Bytes / twiceShare
@@ -162,8 +166,9 @@ func (p *packer) beginBatch() {
 
 // drop deletes the loose chunks that every version has in its own packs, and begins the next batch.
 func (p *packer) drop(ctx context.Context) (err error) {
+	var unread error
 	if len(p.twice.names) > 0 {
-		err = p.twice.spareNeeded(ctx)
+		unread, err = p.spareNeeded(ctx)
 	}
 	if err == nil && len(p.twice.names) > 0 {
 		err = p.betweenSweeps(ctx, func() error { return p.sweepOnly(ctx, p.twice) })
@@ -171,7 +176,23 @@ func (p *packer) drop(ctx context.Context) (err error) {
 	if err != nil {
 		return errors.Join(errUndropped, err)
 	}
-	maps.Copy(p.done, setOf(p.undropped))
+	if unread == nil {
+		maps.Copy(p.done, setOf(p.undropped))
+	}
 	p.beginBatch()
-	return nil
+	return unread
+}
+
+// spareNeeded keeps loose all the chunks of an earlier pack that can't be read, and gives that failure apart.
+func (p *packer) spareNeeded(ctx context.Context) (unread, err error) {
+	err = p.twice.spare(ctx, func(ctx context.Context, pack rootsPack) error {
+		err := p.twice.spareUnpacked(ctx, pack)
+		if err == nil || p.fresh[pack.Name] {
+			return err
+		}
+		p.twice.keep(pack.Chunks)
+		unread = err
+		return nil
+	})
+	return unread, err
 }

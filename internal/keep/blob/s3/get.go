@@ -61,3 +61,9 @@ func (s *Store) getOnce(ctx context.Context, key string, part minio.GetObjectOpt
 	defer wire.Progress(ctx)
 	return wire.ReadAll(body, info.Size, title.MaxBatchBytes)
 }
+
+// IsRefusal reports whether the bucket itself answered a read with a failure that does not say to come back later.
+func IsRefusal(err error) bool {
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	return answer.StatusCode == http.StatusInternalServerError || answer.StatusCode == http.StatusForbidden
+}

@@ -22,6 +22,9 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
+// mostFailedPacks is how many one read tries, while the bucket may be away.
+const mostFailedPacks = 2
+
 // Store is a blob.Store.
 type Store struct {
 	// OnDamage is told of each damaged copy in a pack, since Open hides that if another is whole. Set it before any use.
@@ -33,6 +36,8 @@ type Store struct {
 	written sync.Map
 	// damaged has each copyInPack that was wrong when last read, and untraced the hashes of those until TakeDamaged.
 	damaged, untraced sync.Map
+	// unreadable has the last *refusal of each pack that the bucket keeps, and does not give.
+	unreadable sync.Map
 }
 
 type copyInPack struct{ pack, chunk title.Hash }
@@ -61,24 +66,26 @@ type looseKey struct{}
 func OnlyLoose(ctx context.Context) context.Context { return context.WithValue(ctx, looseKey{}, true) }
 
 // Open implements blob.Store. It tries the packs last in any case, so it misses no chunk that moves into one meanwhile.
+// No copy's failure keeps it from the others.
 func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	if ctx.Value(looseKey{}) != nil {
 		return s.bucket.Open(ctx, hash)
 	}
+	failed := failedReads{}
 	for at, err := range s.places(ctx, hash) {
 		if err != nil || !s.isLikely(at) {
 			continue
 		}
-		reader, err := s.openAt(ctx, at)
-		if !blob.Lost(err) {
-			return reader, err
+		reader, err := s.openUnlessFailed(ctx, at, failed)
+		if err == nil {
+			return reader, nil
 		}
 	}
-	reader, err := s.bucket.Open(ctx, hash)
-	if !blob.Lost(err) {
-		return reader, err
+	reader, loose := s.bucket.Open(ctx, hash)
+	if loose == nil {
+		return reader, nil
 	}
-	reader, err = s.openInAnyPack(ctx, hash, err)
+	reader, err := s.openInAnyPack(ctx, hash, failed, loose)
 	if !blob.Lost(err) {
 		return reader, err
 	}
@@ -86,7 +93,24 @@ func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, e
 	if behind != nil {
 		return nil, behind
 	}
-	return s.openInAnyPack(ctx, hash, err)
+	return s.openInAnyPack(ctx, hash, failed, err)
+}
+
+// failedReads has, for one Open, the packs that failed with no sign of whether the bucket answers at all.
+type failedReads map[title.Hash]error
+
+// openUnlessFailed keeps a bucket that is away from being asked for each pack, since every film may have one chunk.
+func (s *Store) openUnlessFailed(ctx context.Context, at place, failed failedReads) (io.ReadSeekCloser, error) {
+	for pack, err := range failed {
+		if pack == at.pack.Name || len(failed) >= mostFailedPacks {
+			return nil, err
+		}
+	}
+	reader, err := s.openAt(ctx, at)
+	if err != nil && !blob.Lost(err) {
+		failed[at.pack.Name] = err
+	}
+	return reader, err
 }
 
 // HasAnyPack reports, from memory, whether the bucket has one.
@@ -104,29 +128,32 @@ func (s *Store) isLikely(at place) bool {
 
 func (s *Store) isDamaged(at place) bool {
 	_, damaged := s.damaged.Load(at.copy())
-	return damaged
+	return damaged || s.refusalOf(at.pack) != nil
 }
 
-func (s *Store) openInAnyPack(ctx context.Context, hash title.Hash, loss error) (io.ReadSeekCloser, error) {
+// openInAnyPack follows another read's failure. Its own is a loss only if every read has shown one.
+func (s *Store) openInAnyPack(ctx context.Context, hash title.Hash, failed failedReads, failure error) (io.ReadSeekCloser, error) {
 	doubt := s.CatchUp(ctx)
 	for at, err := range s.places(ctx, hash) {
 		if err != nil {
 			doubt = err
 			continue
 		}
-		reader, err := s.openAt(ctx, at)
-		if !blob.Lost(err) {
-			return reader, err
-		}
-		if errors.Is(err, title.ErrWrongBytes) {
-			loss = err
+		reader, err := s.openUnlessFailed(ctx, at, failed)
+		switch {
+		case err == nil:
+			return reader, nil
+		case !blob.Lost(err):
+			doubt = err
+		case blob.Lost(failure) && errors.Is(err, title.ErrWrongBytes):
+			failure = err
 		}
 	}
-	return nil, cmp.Or(doubt, loss)
+	return nil, cmp.Or(doubt, failure)
 }
 
 func (s *Store) openAt(ctx context.Context, at place) (io.ReadSeekCloser, error) {
-	data, damaged, err := s.bucket.ReadChunk(ctx, at.pack, at.index)
+	data, damaged, err := s.readChunk(ctx, at)
 	switch {
 	case damaged:
 		s.noteDamage(at)

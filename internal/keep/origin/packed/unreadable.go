@@ -1,0 +1,69 @@
+package packed
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// refusalLife is how long a refused read is not made again. Each takes seconds, since the client repeats it.
+const refusalLife = 2 * time.Second
+
+// A refusal is a read of a pack that failed while the bucket answered for another key. None of that pack's copies
+// counts until the same read succeeds, so they are mended as damaged ones are. Nothing is deleted on its word.
+type refusal struct {
+	index int
+	at    time.Time
+	err   error
+}
+
+// refusalOf gives nil for a pack that is not known to be unreadable.
+func (s *Store) refusalOf(pack s3.Pack) *refusal {
+	found, _ := s.unreadable.Load(pack.Name)
+	last, _ := found.(*refusal)
+	return last
+}
+
+// lastFailed gives the place whose read shows if a damaged one is whole again.
+func (s *Store) lastFailed(at place) place {
+	if last := s.refusalOf(at.pack); last != nil {
+		at.index = last.index
+	}
+	return at
+}
+
+// readChunk is the bucket's ReadChunk, and notes refusals.
+func (s *Store) readChunk(ctx context.Context, at place) (data []byte, damaged bool, err error) {
+	last := s.refusalOf(at.pack)
+	isRepeat := last != nil && last.index == at.index
+	if isRepeat && time.Since(last.at) < refusalLife {
+		return nil, false, last.err
+	}
+	data, damaged, err = s.bucket.ReadChunk(ctx, at.pack, at.index)
+	switch {
+	case isRepeat && (err == nil || blob.Lost(err)):
+		s.unreadable.CompareAndDelete(at.pack.Name, last)
+	case s3.IsRefusal(err) && s.answersFor(ctx, at.chunk().Hash):
+		err = s.noteRefusal(at, err)
+	}
+	return data, damaged, err
+}
+
+func (s *Store) answersFor(ctx context.Context, loose title.Hash) bool {
+	_, err := s.bucket.Head(ctx, loose, 1)
+	return err == nil || blob.Lost(err)
+}
+
+func (s *Store) noteRefusal(at place, cause error) error {
+	err := fmt.Errorf("the pack %s can't be read (%w), which counts as damage: %w", at.pack.Name, cause, title.ErrWrongBytes)
+	s.untraced.Store(at.chunk().Hash, true)
+	_, known := s.unreadable.Swap(at.pack.Name, &refusal{index: at.index, at: time.Now(), err: err})
+	if !known {
+		s.OnDamage(err)
+	}
+	return err
+}
