@@ -1,29 +1,19 @@
 package origin
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"regexp"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-const (
-	// committedName is the file with the versions that the node has seen committed.
-	committedName = "committed"
-	// asidePrefix begins the name of a title that has been set aside.
-	asidePrefix = "set-aside-"
-)
+// asidePrefix begins the name of a title that has been set aside.
+const asidePrefix = "set-aside-"
 
 // asideName matches all of such a name. It leaves out the title's own, which may be under embargo.
 var asideName = regexp.MustCompile(`^` + asidePrefix + `[0-9a-f]{16}$`)
@@ -32,63 +22,71 @@ var asideName = regexp.MustCompile(`^` + asidePrefix + `[0-9a-f]{16}$`)
 // The two histories have no order, so such a title comes back withdrawn, and under a name of its own.
 type forkWatch struct {
 	*service
-	seen catalogue.Committed
+	files *committedFiles
+	seen  catalogue.Committed
 	// saved is set while the file has what it has seen.
 	saved bool
 }
 
 func (s *service) newForkWatch() *forkWatch {
-	w := &forkWatch{service: s}
-	data, _ := os.ReadFile(w.path()) // With none, or a damaged one, it knows of nothing.
-	sum, encoded := data[:min(sha256.Size, len(data))], data[min(sha256.Size, len(data)):]
-	if want := title.Sum(encoded); bytes.Equal(sum, want[:]) {
-		w.saved = wire.CBOR.Unmarshal(encoded, &w.seen) == nil
-	}
+	w := &forkWatch{service: s, files: newCommittedFiles(s.config.Dir)}
+	w.seen, w.saved = readCommitted(w.files.path)
+	s.catalogue.OnCommit = w.files.note
 	return w
 }
-
-func (w *forkWatch) path() string { return filepath.Join(w.config.Dir, committedName) }
 
 // check returns nil once every version that it has seen is in the catalogue, or purged, or set aside. Until then,
 // nothing may be swept.
 func (w *forkWatch) check(ctx context.Context) error {
+	notes := w.files.notes()
 	now := w.catalogue.Committed()
-	if len(w.catalogue.Vanished(w.seen)) > 0 {
-		err := w.setAllAside(ctx)
+	var superseded []string
+	for _, path := range notes {
+		noted, _ := readCommitted(path)
+		err := w.setAllAside(ctx, noted)
 		if err != nil {
 			return err
 		}
+		if !w.hasLater(noted, now) {
+			superseded = append(superseded, path)
+		}
 	}
-	if w.saved && now.Era == w.seen.Era && maps.Equal(now.Rows, w.seen.Rows) {
-		return nil
+	err := w.setAllAside(ctx, w.seen)
+	if err != nil {
+		return err
 	}
-	w.seen = now
-	w.saved = w.save() == nil // A full disk must still be swept.
+	if !w.saved || now.Era != w.seen.Era || !maps.Equal(now.Rows, w.seen.Rows) {
+		w.seen = now
+		w.saved = w.files.save(now) == nil // A full disk must still be swept.
+	}
+	if w.saved {
+		removeNotes(superseded)
+	}
 	return nil
 }
 
-func (w *forkWatch) save() error {
-	encoded, err := wire.CBOR.Marshal(w.seen)
-	if err != nil {
-		return err
+// hasLater reports whether a note has a version that the mirror took in only after some time.
+func (w *forkWatch) hasLater(noted, then catalogue.Committed) bool {
+	for manifest := range noted.Rows {
+		if then.Rows[manifest] == "" && w.catalogue.HasManifest(manifest) {
+			return true
+		}
 	}
-	err = blob.CheckRoom(w.config.Dir, uint64(len(encoded)), keepFree/2)
-	if err != nil {
-		return err
-	}
-	sum := title.Sum(encoded)
-	return durable.WriteFile(w.path(), append(sum[:], encoded...), 0o600)
+	return false
 }
 
-func (w *forkWatch) setAllAside(ctx context.Context) error {
+func (w *forkWatch) setAllAside(ctx context.Context, seen catalogue.Committed) error {
+	if len(w.catalogue.Vanished(seen)) == 0 {
+		return nil
+	}
 	err := w.catalogue.Sync(ctx)
 	if err != nil {
 		return err
 	}
-	for _, manifest := range w.catalogue.Vanished(w.seen) {
+	for _, manifest := range w.catalogue.Vanished(seen) {
 		err := w.setAside(w.asItself(ctx), manifest)
 		if blob.Lost(err) && !blob.MayPass(err) {
-			w.config.Log.Error("an acknowledged version has left the catalogue with no purge, and is lost", "version", w.seen.Rows[manifest], "error", err)
+			w.config.Log.Error("an acknowledged version has left the catalogue with no purge, and is lost", "version", seen.Rows[manifest], "error", err)
 		} else if err != nil {
 			return fmt.Errorf("set aside the manifest %s, which has left the catalogue with no purge: %w", manifest, err)
 		}

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,13 +12,38 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
-// Every node's metadata goes back together, as the survivor's does when it rejoins a stale majority.
+const survivor = 1
+
 func TestATitleThatAForkHasLostIsSetAside(t *testing.T) {
 	t.Parallel()
+	requireSetAside(t, func(c *origintest.Cluster) string { return c.Configs[survivor].Dir })
+}
+
+func TestATitleSeenJustBeforeAKillIsSetAside(t *testing.T) {
+	t.Parallel()
+	requireSetAside(t, func(c *origintest.Cluster) string {
+		entry, err := c.Client(c.Credential(trust.RoleOperator, "ana"), survivor).Title(t.Context(), "film")
+		require.NoError(t, err)
+		require.Equal(t, originapi.Live, entry.State)
+		atTheKill, dir := t.TempDir(), c.Configs[survivor].Dir
+		require.NoError(t, os.Mkdir(filepath.Join(atTheKill, "committed.new"), 0o700))
+		notes, err := fs.Glob(os.DirFS(dir), "committed.new/*")
+		require.NoError(t, err)
+		for _, name := range append(notes, "committed") { // A note goes only once the file has its versions.
+			_ = os.Link(filepath.Join(dir, name), filepath.Join(atTheKill, name))
+		}
+		return atTheKill
+	})
+}
+
+// requireSetAside puts every node's metadata back together, as the survivor's is when it rejoins a stale majority.
+// afterPublish gives the folder that has what the survivor noted.
+func requireSetAside(t *testing.T, afterPublish func(*origintest.Cluster) string) {
 	c := origintest.New(t, 3)
 	host := mountedHost(c, 0)
 	c.StartAll()
@@ -27,12 +53,12 @@ func TestATitleThatAForkHasLostIsSetAside(t *testing.T) {
 	stale := []string{copyOf(t, c, 0), copyOf(t, c, 1), copyOf(t, c, 2)}
 	c.StartAll()
 	film := publish(c, "film", 1)
+	noted := afterPublish(c)
 	c.AwaitHealed()
 	c.Stop(0, 1, 2)
-	const survivor = 1
-	for _, kept := range []string{"titles", "committed"} {
+	for kept, from := range map[string]string{"titles": c.Configs[survivor].Dir, "committed": noted, "committed.new": noted} {
 		require.NoError(t, os.RemoveAll(filepath.Join(stale[survivor], kept)))
-		_ = os.Rename(filepath.Join(c.Configs[survivor].Dir, kept), filepath.Join(stale[survivor], kept)) // The checks below show a failure.
+		_ = os.Rename(filepath.Join(from, kept), filepath.Join(stale[survivor], kept)) // The checks below show a failure.
 	}
 	for node, dir := range stale {
 		c.Configs[node].Dir = dir

@@ -28,6 +28,25 @@ func (c *library) Committed() Committed {
 	return Committed{Era: c.cluster.rows[clusterName].value.Era, Rows: maps.Clone(c.manifests)}
 }
 
+// announceVersions tells OnCommit of those that some changes write. It leaves a damaged record for the tables to find.
+func (c *mirror) announceVersions(events []*clientv3.Event) {
+	c.mu.RLock()
+	arrived := Committed{Era: c.cluster.rows[clusterName].value.Era, Rows: map[title.Hash]string{}}
+	c.mu.RUnlock()
+	clusters := newTable("cluster", func(_ string, value cluster, _ bool) { arrived.Era = max(arrived.Era, value.Era) })
+	versions := newTable("version", func(name string, value version, present bool) {
+		setOrDelete(arrived.Rows, value.Manifest, name, present)
+	})
+	for _, event := range events {
+		key, deleted := string(event.Kv.Key), event.Type == clientv3.EventTypeDelete
+		_ = clusters.apply(key, event.Kv.Value, 0, deleted)
+		_ = versions.apply(key, event.Kv.Value, 0, deleted)
+	}
+	if len(arrived.Rows) > 0 {
+		c.OnCommit(arrived)
+	}
+}
+
 // Vanished gives the manifests of the versions that have left with no purge, as they do when a stale majority
 // forks the history. The mirror must be current.
 func (c *library) Vanished(earlier Committed) (manifests []title.Hash) {

@@ -46,6 +46,8 @@ type mirror struct {
 	Outside bool
 	// Clock is the one by which licences and tokens end. Replace it before any use.
 	Clock func() time.Time
+	// OnCommit is told of versions before the mirror takes them in, which waits for it. Replace it before any use.
+	OnCommit func(Committed)
 
 	etcd *clientv3.Client
 	full atomic.Bool // whether the last write met etcd's quota
@@ -173,6 +175,7 @@ func (c *mirror) watch(ctx context.Context, known revisions, from int64) error {
 
 // apply takes in whole revisions: etcd never splits one between two watch answers.
 func (c *mirror) apply(known revisions, events []*clientv3.Event, revision int64) error {
+	c.announceVersions(events)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, event := range events {

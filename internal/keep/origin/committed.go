@@ -1,0 +1,101 @@
+package origin
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	// committedName is the file with the versions that the node has seen committed.
+	committedName = "committed"
+	// notesName is the folder with those that it has seen since that file was written.
+	notesName = "committed.new"
+	// committedWait is how long a disk that hangs holds up the mirror, once.
+	committedWait = time.Second
+)
+
+// committedFiles keep the versions that a node has seen apart from etcd's files, which a rejoin replaces.
+type committedFiles struct {
+	path, notesDir string
+	calls          *diskcall.Guard
+	// writing keeps a note from being listed before it is whole.
+	writing sync.Mutex
+}
+
+func newCommittedFiles(dir string) *committedFiles {
+	return &committedFiles{path: filepath.Join(dir, committedName), notesDir: filepath.Join(dir, notesName), calls: diskcall.NewGuard(committedWait, 1)}
+}
+
+// note writes down some versions before the node tells anybody of them. It waits for no sync, since look-ups wait for
+// the mirror. If it fails, the next save has them.
+func (f *committedFiles) note(versions catalogue.Committed) {
+	_ = f.calls.Do(f.notesDir, func() error {
+		f.writing.Lock()
+		defer f.writing.Unlock()
+		data, err := f.encodeIfRoom(versions)
+		if err != nil {
+			return err
+		}
+		err = os.MkdirAll(f.notesDir, 0o700)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(f.notesDir, rand.Text()), data, 0o600)
+	})
+}
+
+// notes lists their paths.
+func (f *committedFiles) notes() (paths []string) {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	files, _ := os.ReadDir(f.notesDir) // There may never have been one.
+	for _, file := range files {
+		paths = append(paths, filepath.Join(f.notesDir, file.Name()))
+	}
+	return paths
+}
+
+func removeNotes(paths []string) {
+	for _, path := range paths {
+		_ = os.Remove(path) // One that stays is only read again.
+	}
+}
+
+// save replaces the file.
+func (f *committedFiles) save(versions catalogue.Committed) error {
+	data, err := f.encodeIfRoom(versions)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(f.path, data, 0o600)
+}
+
+func (f *committedFiles) encodeIfRoom(versions catalogue.Committed) ([]byte, error) {
+	encoded, err := wire.CBOR.Marshal(versions)
+	if err != nil {
+		return nil, err
+	}
+	sum := title.Sum(encoded)
+	return append(sum[:], encoded...), blob.CheckRoom(filepath.Dir(f.path), uint64(len(encoded)), keepFree/2)
+}
+
+// readCommitted gives none from a file that is absent or damaged.
+func readCommitted(path string) (versions catalogue.Committed, isSound bool) {
+	data, _ := os.ReadFile(path)
+	sum, encoded := data[:min(sha256.Size, len(data))], data[min(sha256.Size, len(data)):]
+	want := title.Sum(encoded)
+	isSound = bytes.Equal(sum, want[:]) && wire.CBOR.Unmarshal(encoded, &versions) == nil
+	return versions, isSound
+}
