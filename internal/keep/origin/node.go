@@ -33,17 +33,18 @@ const (
 
 // Node is one origin node.
 type Node struct {
-	config     Config
-	credential *trust.Credential
-	group      peer.Group
-	keyMatch   keyMatch
-	guard      wire.Guard
-	gates      gates
-	metrics    *metrics
-	turnedAway hostList
-	finder     *finder
-	purges     *purges
-	clock      *majorityClock
+	config      Config
+	credential  *trust.Credential
+	group       peer.Group
+	keyMatch    keyMatch
+	guard       wire.Guard
+	gates       gates
+	metrics     *metrics
+	turnedAway  hostList
+	finder      *finder
+	possessions *possessions
+	purges      *purges
+	clock       *majorityClock
 	// confirmed is a time at which the mirror of the titles was current, or nil.
 	confirmed atomic.Pointer[time.Time]
 	outlines  *outline.Cache
@@ -113,6 +114,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.metrics = newMetrics(n)
 	n.gates = newGates(c, n.shed)
 	n.finder = newFinder(n.shed)
+	n.possessions = newPossessions()
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
 	n.recallRevocations()
 	n.purges, n.clock = openPurges(c, n.group), newMajorityClock(n.group)
@@ -197,6 +199,7 @@ func (n *Node) handler() http.Handler {
 	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context(), replica.Operator), nil })))
 	mux.Handle("POST "+pathStanding, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveStanding)))
 	mux.Handle("POST "+pathPurges, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.purges.serve)))
+	mux.Handle("POST "+pathPossession, n.peersOnly(wire.Endpoint(wire.CBOR, commitBytes, n.possessions.serveUnsent)))
 	mux.Handle("POST "+pathClock, n.peersOnly(wire.Query(wire.CBOR, n.clock.serve)))
 	mux.Handle(routes.Nodes.Pattern(), routes.Nodes.Protect(&n.guard, wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
 		return n.Nodes(r.Context()), nil

@@ -25,7 +25,7 @@ func (s *service) serveMissing(r *http.Request, hashes []title.Hash) ([]title.Ha
 	sizes, err := s.titles.CheckedSizes(r.Context(), hashes, s.catalogue.Fence(catalogue.Titles).Against(hashes))
 	missing := []title.Hash{}
 	for i, size := range sizes {
-		if size == blob.Absent {
+		if s.possessions.takeOwed(r, hashes[i]) || size == blob.Absent {
 			missing = append(missing, hashes[i])
 		}
 	}
@@ -48,6 +48,7 @@ func (s *service) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	if err := s.titles.Put(r.Context(), batch.Objects, batch.Recycle); err != nil {
 		return err
 	}
+	s.possessions.noteUpload(r, batch.Objects)
 	s.metrics.uploaded.Add(float64(r.ContentLength))
 	return nil
 }
@@ -81,6 +82,9 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 		}
 		edit.Forecast = request.Forecast
 		edit.Source, edit.Stamp = request.Source, request.Stamp
+		if err := s.checkPossession(r, manifest); err != nil {
+			return err
+		}
 		fence := s.catalogue.Fence(catalogue.Titles)
 		if err := s.checkChunks(ctx, fence, manifest); err != nil {
 			return err
