@@ -52,7 +52,6 @@ That is within the noise. On a network, each write takes one more round trip to 
 ## Limits
 
 - If etcd and a node's folder go back together, a second node was away, and the node that knows better is down, two nodes clear the old data. The third stops them when it returns, if the snapshot has a beat of its folder.
-- Marks are written before an answer, and synced each second. A power cut of a majority may hide that a snapshot lacks the last second.
 
 ## The tests on both kinds
 

@@ -17,6 +17,8 @@ const (
 	keyBeats = catalogue.WitnessPrefix + "beats/"
 	// keyWentBack stops the nodes that have seen too little to tell for themselves.
 	keyWentBack = catalogue.WitnessPrefix + "went-back"
+	// keyFirstEra has the era that began in an empty etcd, once a salvage has ended it.
+	keyFirstEra = catalogue.WitnessPrefix + "first-era"
 )
 
 // reading is etcd at one moment, as it bears on one node.
@@ -24,8 +26,10 @@ type reading struct {
 	progress
 	// folder and run are those that last wrote the node's key.
 	folder, run string
-	// restored is set if the era began in an empty etcd, and beatInEra if the node's key has been written since it began.
-	restored, beatInEra bool
+	// firstEra is the one that began in an empty etcd, or 0 if that is not known.
+	firstEra uint32
+	// beatInEra is set if the node's key has been written since the present one began.
+	beatInEra bool
 	// wentBack names the node that has found etcd behind, if any has.
 	wentBack string
 	// connections is the session's count of them before the reading.
@@ -45,14 +49,19 @@ func (s *session) read(ctx context.Context, node string) (reading, error) {
 	ctx, cancel := ungated(ctx)
 	defer cancel()
 	now := reading{connections: s.connections.Load()}
-	answer, err := s.etcd.Txn(ctx).Then(catalogue.ReadEra(), catalogue.ReadChanges(), clientv3.OpGet(keyBeats+node), clientv3.OpGet(keyWentBack)).Commit()
+	answer, err := s.etcd.Txn(ctx).Then(
+		catalogue.ReadEra(), catalogue.ReadChanges(), clientv3.OpGet(keyBeats+node), clientv3.OpGet(keyWentBack), clientv3.OpGet(keyFirstEra),
+	).Commit()
 	if err != nil {
 		return now, fmt.Errorf("waiting for etcd at %v: %w", s.config.Etcd.Endpoints, err)
 	}
 	now.Revision = answer.Header.Revision
 	var eraBegan int64
 	for _, record := range answer.Responses[0].GetResponseRange().Kvs {
-		now.Era, now.restored, eraBegan = catalogue.EraIn(record), record.Version == 1, record.ModRevision
+		now.Era, eraBegan = catalogue.EraIn(record), record.ModRevision
+		if record.Version == 1 {
+			now.firstEra = now.Era
+		}
 	}
 	for _, record := range answer.Responses[1].GetResponseRange().Kvs {
 		now.Changes = record.Version
@@ -63,6 +72,9 @@ func (s *session) read(ctx context.Context, node string) (reading, error) {
 	}
 	for _, record := range answer.Responses[3].GetResponseRange().Kvs {
 		now.wentBack = string(record.Value)
+	}
+	for _, record := range answer.Responses[4].GetResponseRange().Kvs {
+		_, _ = fmt.Sscan(string(record.Value), &now.firstEra) // Salvaged wrote it.
 	}
 	return now, nil
 }
@@ -120,7 +132,7 @@ func (s *session) compare(ctx context.Context, seen mark, now reading) error {
 		}
 		return fmt.Errorf("%w: it lacks some of what this node saw up to revision %d", errWentBack, seen.Revision)
 	case now.Era > seen.Era && seen.Era > 0:
-		replaced := now.restored || now.beatInEra && now.folder != seen.folderName()
+		replaced := seen.Era < now.firstEra || now.beatInEra && now.folder != seen.folderName()
 		if replaced && !s.config.Folder.Empty() {
 			return errFormerFolder
 		}
@@ -139,8 +151,14 @@ func (s *session) stopOthers(ctx context.Context, behind reading) {
 	_, _ = s.etcd.Txn(ctx).If(unchanged, catalogue.InEra(behind.Era)).Then(clientv3.OpPut(keyWentBack, node)).Commit()
 }
 
-// Forgive is the part of a new era's first transaction that lets the nodes work on an etcd that went back.
-func Forgive() clientv3.Op { return clientv3.OpDelete(keyWentBack) }
+// Salvaged is the part of the transaction that ends an era which lets the nodes work on an etcd that went back. The
+// folders that a restore has left behind stay out.
+func Salvaged(era uint32) clientv3.Op {
+	forgive := clientv3.OpDelete(keyWentBack)
+	isFirst := clientv3.Compare(clientv3.Version(string(catalogue.ReadEra().KeyBytes())), "=", 1)
+	noteFirst := clientv3.OpPut(keyFirstEra, fmt.Sprint(era))
+	return clientv3.OpTxn([]clientv3.Cmp{isFirst}, []clientv3.Op{forgive, noteFirst}, []clientv3.Op{forgive})
+}
 
 func (s *session) keepBeating(ctx context.Context) {
 	for pause.For(ctx, beatEvery) {
@@ -151,13 +169,16 @@ func (s *session) keepBeating(ctx context.Context) {
 	}
 }
 
+// beating marks the context of a beat.
+type beating struct{}
+
 // beat writes the node's own key. The check that follows every write notes its count.
 func (s *session) beat(ctx context.Context) error {
 	now, err := s.check(ctx)
 	if err != nil || now.Era == 0 {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callWait)
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, beating{}, true), callWait)
 	defer cancel()
 	key := keyBeats + s.config.Group.Self.Name
 	unchanged := clientv3.Compare(clientv3.Version(key), "=", now.Beats)

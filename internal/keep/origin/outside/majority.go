@@ -12,13 +12,15 @@ import (
 // With the embedded etcd, "etcd answers" means that a majority of the nodes is there, and agrees on the history.
 // These rules make it mean the same here:
 //
-//  1. A write returns only once a majority has noted it in their marks (awaitNoted).
+//  1. A write returns only once a majority has synced it in their marks (awaitNoted).
 //  2. A connection is used only once etcd is known to have all that any majority has noted (verify).
 //  3. A call is made only if a majority has found etcd whole within agreementLife (mayCall).
 //  4. An empty folder is of no majority until it has joined, which takes a majority without it (mayJoin).
 
 // agreementLife outlasts a few lost questions.
 const agreementLife = 3 * time.Second
+
+var errUnsynced = errors.New("no majority of origin nodes has synced how far etcd has got")
 
 var errEmptyFolder = errors.New("this node's folder is empty, and etcd holds a cluster that has served from others")
 
@@ -141,10 +143,23 @@ func (s *session) explainWait(since time.Time) error {
 	return errors.New(wait)
 }
 
-// awaitNoted returns nil once a majority has noted all that etcd has now.
-func (s *session) awaitNoted(ctx context.Context) error {
+// awaitNoted returns nil once a majority has noted all that etcd has now, and has synced that up to a revision.
+func (s *session) awaitNoted(ctx context.Context, revision int64) error {
 	now := time.Now()
-	return s.await(ctx, func() error { return s.agreedSince(now) })
+	return s.await(ctx, func() error { return cmp.Or(s.agreedSince(now), s.syncedSince(now, revision)) })
+}
+
+func (s *session) syncedSince(since time.Time, revision int64) error {
+	synced := 0
+	for _, a := range s.poll.all() {
+		if a.countsSince(since) && (a.Unsynced == 0 || a.Unsynced > revision) {
+			synced++
+		}
+	}
+	if synced < s.config.Group.Majority() {
+		return errUnsynced
+	}
+	return nil
 }
 
 // awaitVerified returns nil once all that has come so far is known to be of the session's history.

@@ -8,12 +8,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"velmora.example/roadside.git/internal/base/pause"
 )
 
-// hangWait is far longer than a loaded disk takes over one small file.
-const hangWait = 5 * time.Second
+const (
+	// hangWait is far longer than a loaded disk takes over one small file.
+	hangWait = 5 * time.Second
+	// syncWait is how long a report waits for a sync. Reads need only the report, and must not wait for a slow disk.
+	syncWait = 250 * time.Millisecond
+)
 
 var errDiskHangs = errors.New("this node's disk does not answer")
 
@@ -21,14 +23,14 @@ var errDiskHangs = errors.New("this node's disk does not answer")
 type markFile struct {
 	file diskFile
 	log  *slog.Logger
-	// raised wakes the writer.
-	raised chan struct{}
+	// raised wakes the writer, and dirtied the one who syncs.
+	raised, dirtied chan struct{}
 	// hung counts the calls to the disk that have been out for hangWait.
 	hung atomic.Int32
 
-	mu            sync.Mutex
-	seen, written mark
-	// wrote is closed when written changes.
+	mu                    sync.Mutex
+	seen, written, synced mark
+	// wrote is closed when written or synced changes.
 	wrote chan struct{}
 }
 
@@ -43,7 +45,10 @@ func openMarkFile(path, node string, restored uint32, log *slog.Logger) (*markFi
 		seen = newMark()
 	}
 	seen = seen.under(node)
-	return &markFile{file: file, log: log, raised: make(chan struct{}, 1), seen: seen, written: seen, wrote: make(chan struct{})}, nil
+	return &markFile{
+		file: file, log: log, raised: make(chan struct{}, 1), dirtied: make(chan struct{}, 1),
+		seen: seen, written: seen, wrote: make(chan struct{}),
+	}, nil
 }
 
 func (f *markFile) close() error {
@@ -64,9 +69,31 @@ func (f *markFile) raise(reached progress) {
 		return
 	}
 	f.seen.progress = f.seen.with(reached)
+	nudge(f.raised)
+}
+
+func nudge(worker chan struct{}) {
 	select {
-	case f.raised <- struct{}{}:
+	case worker <- struct{}{}:
 	default:
+	}
+}
+
+// unsynced waits briefly for a mark to be synced. It gives 0 if that is, and else the first revision that a power cut would lose.
+func (f *markFile) unsynced(wanted progress) int64 {
+	giveUp := time.After(syncWait)
+	for {
+		f.mu.Lock()
+		synced, wrote := f.synced, f.wrote
+		f.mu.Unlock()
+		if synced.covers(wanted) {
+			return 0
+		}
+		select {
+		case <-wrote:
+		case <-giveUp:
+			return synced.with(progress{Era: wanted.Era}).Revision + 1
+		}
 	}
 }
 
@@ -107,14 +134,28 @@ func (f *markFile) keepWritten(ctx context.Context) {
 		close(f.wrote)
 		f.written, f.wrote = next, make(chan struct{})
 		f.mu.Unlock()
+		nudge(f.dirtied)
 	}
 }
 
+// keepSynced syncs an idle file too, which finds a disk that hangs.
 func (f *markFile) keepSynced(ctx context.Context) {
-	for pause.For(ctx, beatEvery) {
+	for ctx.Err() == nil {
+		f.mu.Lock()
+		next := f.written
+		f.mu.Unlock()
 		err := f.timed(f.file.Sync)
 		if err != nil {
 			f.log.Debug("can't sync how far etcd has got", "error", err)
+		}
+		f.mu.Lock()
+		close(f.wrote)
+		f.synced, f.wrote = next, make(chan struct{})
+		f.mu.Unlock()
+		select {
+		case <-f.dirtied:
+		case <-time.After(beatEvery):
+		case <-ctx.Done():
 		}
 	}
 }

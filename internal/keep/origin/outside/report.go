@@ -38,6 +38,8 @@ type report struct {
 	Verified bool
 	// Counts is set if it has written down how far etcd has got, and its folder is one of the cluster's.
 	Counts bool
+	// Unsynced is the first revision of Seen that a power cut would make it forget, or 0.
+	Unsynced int64
 }
 
 // Routes adds those that the other nodes call, behind a guard that admits only them.
@@ -75,7 +77,9 @@ func (s *session) report(ctx context.Context) (report, error) {
 	}
 	verified := verifiedAt == s.connections.Load()
 	counts := verified && (now.Era == 0 || !s.config.Folder.Empty())
-	return report{Era: now.Era, Seen: s.marks.get().progress, Verified: verified, Counts: counts}, s.marks.awaitWritten(ctx)
+	answer := report{Era: now.Era, Seen: s.marks.get().progress, Verified: verified, Counts: counts}
+	answer.Unsynced = s.marks.unsynced(answer.Seen)
+	return answer, s.marks.awaitWritten(ctx)
 }
 
 // inspect ends a node that does not belong in an era, and keeps s.served up to date while the folder is empty.

@@ -66,8 +66,11 @@ func (s *session) call(ctx context.Context, method string, request, reply any, c
 	if seen.Era == 0 || !writes(request, outcome.GetSucceeded()) { // Nothing is acknowledged before the cluster is founded.
 		return err
 	}
+	if ctx.Value(beating{}) != nil { // Nobody is told of it, and its failure on slow disks would hold up reads.
+		revision = 0
+	}
 	if err == nil {
-		err = s.awaitNoted(ctx)
+		err = s.awaitNoted(ctx, revision)
 	}
 	if err != nil {
 		s.unnoted.Store(new(time.Now()))

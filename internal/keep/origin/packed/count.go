@@ -171,7 +171,7 @@ func (s *Store) findInPacks(ctx context.Context, sizes []int64, places func(int)
 	for i, all := range candidates {
 		for _, at := range all {
 			if written[at.pack.Name] && s.isDamaged(at) {
-				_, _ = blob.ReadAll(s.openAt(ctx, s.lastFailed(at))) // It notes the result.
+				s.readAgain(ctx, at)
 			}
 			if written[at.pack.Name] && !s.isDamaged(at) {
 				sizes[i] = int64(at.chunk().Size)

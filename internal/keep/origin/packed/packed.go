@@ -23,7 +23,7 @@ import (
 )
 
 // mostFailedPacks is how many one read tries, while the bucket may be away.
-const mostFailedPacks = 2
+const mostFailedPacks = 3
 
 // Store is a blob.Store.
 type Store struct {
@@ -96,18 +96,19 @@ func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, e
 	return s.openInAnyPack(ctx, hash, failed, err)
 }
 
-// failedReads has, for one Open, the packs that failed with no sign of whether the bucket answers at all.
+// failedReads has, for one Open, the packs that could not be read.
 type failedReads map[title.Hash]error
 
 // openUnlessFailed keeps a bucket that is away from being asked for each pack, since every film may have one chunk.
 func (s *Store) openUnlessFailed(ctx context.Context, at place, failed failedReads) (io.ReadSeekCloser, error) {
-	for pack, err := range failed {
-		if pack == at.pack.Name || len(failed) >= mostFailedPacks {
-			return nil, err
-		}
+	if err := failed[at.pack.Name]; err != nil {
+		return nil, err
+	}
+	if len(failed) >= mostFailedPacks {
+		return nil, fmt.Errorf("S3: %d packs that have the chunk %s can't be read", len(failed), at.chunk().Hash)
 	}
 	reader, err := s.openAt(ctx, at)
-	if err != nil && !blob.Lost(err) {
+	if s3.IsRefusal(err) || err != nil && !blob.Lost(err) {
 		failed[at.pack.Name] = err
 	}
 	return reader, err

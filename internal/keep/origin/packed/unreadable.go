@@ -10,7 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// refusalLife is how long a refused read is not made again. Each takes seconds, since the client repeats it.
+// refusalLife is how long a count does not make a refused read again. Each takes seconds, since the client repeats it.
 const refusalLife = 2 * time.Second
 
 // A refusal is a read of a pack that failed while the bucket answered for another key. None of that pack's copies
@@ -18,7 +18,6 @@ const refusalLife = 2 * time.Second
 type refusal struct {
 	index int
 	at    time.Time
-	err   error
 }
 
 // refusalOf gives nil for a pack that is not known to be unreadable.
@@ -28,27 +27,29 @@ func (s *Store) refusalOf(pack s3.Pack) *refusal {
 	return last
 }
 
-// lastFailed gives the place whose read shows if a damaged one is whole again.
-func (s *Store) lastFailed(at place) place {
+// readAgain makes the read that shows if a damaged copy is whole again, and notes the result.
+func (s *Store) readAgain(ctx context.Context, at place) {
 	if last := s.refusalOf(at.pack); last != nil {
+		if time.Since(last.at) < refusalLife {
+			return
+		}
 		at.index = last.index
 	}
-	return at
+	_, _ = blob.ReadAll(s.openAt(ctx, at))
 }
 
 // readChunk is the bucket's ReadChunk, and notes refusals.
 func (s *Store) readChunk(ctx context.Context, at place) (data []byte, damaged bool, err error) {
 	last := s.refusalOf(at.pack)
 	isRepeat := last != nil && last.index == at.index
-	if isRepeat && time.Since(last.at) < refusalLife {
-		return nil, false, last.err
-	}
 	data, damaged, err = s.bucket.ReadChunk(ctx, at.pack, at.index)
 	switch {
 	case isRepeat && (err == nil || blob.Lost(err)):
 		s.unreadable.CompareAndDelete(at.pack.Name, last)
 	case s3.IsRefusal(err) && s.answersFor(ctx, at.chunk().Hash):
 		err = s.noteRefusal(at, err)
+	case isRepeat:
+		s.unreadable.Store(at.pack.Name, &refusal{index: at.index, at: time.Now()})
 	}
 	return data, damaged, err
 }
@@ -61,7 +62,7 @@ func (s *Store) answersFor(ctx context.Context, loose title.Hash) bool {
 func (s *Store) noteRefusal(at place, cause error) error {
 	err := fmt.Errorf("the pack %s can't be read (%w), which counts as damage: %w", at.pack.Name, cause, title.ErrWrongBytes)
 	s.untraced.Store(at.chunk().Hash, true)
-	_, known := s.unreadable.Swap(at.pack.Name, &refusal{index: at.index, at: time.Now(), err: err})
+	_, known := s.unreadable.Swap(at.pack.Name, &refusal{index: at.index, at: time.Now()})
 	if !known {
 		s.OnDamage(err)
 	}

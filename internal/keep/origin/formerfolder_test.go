@@ -1,0 +1,73 @@
+package origin_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+)
+
+func TestASalvageAdmitsNoFolderThatARestoreLeftBehind(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Outside.Start(t, 1, nil), t.TempDir()
+	save(t, c, dir)
+	c.Stop(0)
+	former, present := c.Configs[0].Dir, t.TempDir()
+	c.Configs[0].Dir = present
+	c.EmptyEtcd()
+	r := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}
+	_, err := r.Restore(t.Context(), dir, "")
+	require.NoError(t, err)
+	c.StartAll()
+	film := publish(c, "film", 1)
+	c.Stop(0)
+	for range 2 {
+		_, err = r.SalvageOutside(t.Context(), *c.Configs[0].Etcd)
+		require.NoError(t, err)
+	}
+
+	c.Configs[0].Dir = former
+	c.Start(0)
+	requireWaits(t, c, 0)
+	awaitProblem(c, 0, "has gone on without it")
+	c.Stop(0)
+	c.Configs[0].Dir = present
+	c.StartAll()
+	requirePlays(t, c, "film", film)
+}
+
+// With a bucket and an outside etcd a folder has no data, so it doesn't matter which of two starts first.
+func TestEitherFolderOfALoneNodeGivesAllThatTheOtherAcknowledged(t *testing.T) {
+	t.Parallel()
+	c, _, _ := onBucket(t, 1)
+	c.Configs[0].Etcd = outsideEtcd(t)
+	c.StartAll()
+	publish(c, "film", 1)
+	c.Stop(0)
+	older, newer := c.Configs[0].Dir, t.TempDir()
+	c.Configs[0].Dir = newer
+	c.StartAll()
+	later := publish(c, "later", 2)
+	withdrawFilm(t, c)
+	awaitBeat(t, *c.Configs[0].Etcd)
+	c.Stop(0)
+
+	c.Configs[0].Dir = older
+	c.StartAll()
+	entry, err := c.Operator.Title(t.Context(), "film")
+	require.NoError(t, err)
+	require.Equal(t, originapi.Withdrawn, entry.State)
+	purge(t, c, "film")
+	requirePlays(t, c, "later", later)
+	last := publish(c, "last", 3)
+	awaitBeat(t, *c.Configs[0].Etcd)
+	c.Stop(0)
+
+	c.Configs[0].Dir = newer
+	c.StartAll()
+	requirePlays(t, c, "later", later)
+	requirePlays(t, c, "last", last)
+}
