@@ -33,12 +33,14 @@ type Cursor struct {
 
 // A Ledger is the purges that one server has heard of. It is safe for concurrent use, and never waits for its disk.
 type Ledger struct {
-	path  string
-	saver *durable.Saver
-	// saved is how much the file has. It belongs to the saver.
-	saved Cursor
+	path       string
+	saver      *durable.Saver
+	sparePath  string
+	spareSaver *durable.Saver
 
 	mu sync.RWMutex
+	// saved is how much the file has.
+	saved Cursor
 	// entries are in the order heard.
 	entries []entry
 	eras    map[chunk.TrackID]uint32
@@ -80,6 +82,7 @@ func Open(path string, log *slog.Logger) *Ledger {
 		l.isLost = true
 	}
 	l.saved = l.end
+	l.openSpare(log)
 	return l
 }
 
@@ -94,6 +97,7 @@ func (l *Ledger) Hear(purges ...originapi.Purge) {
 	}
 	l.isLost = false
 	l.saver.Changed()
+	l.spareSaver.Changed()
 	close(l.grown)
 	l.grown = make(chan struct{})
 }
@@ -170,11 +174,13 @@ func (l *Ledger) Grown() <-chan struct{} {
 // Run keeps the file up with the ledger, and drops old entries, until ctx ends.
 func (l *Ledger) Run(ctx context.Context) {
 	var saving sync.WaitGroup
-	defer saving.Wait()
 	saving.Go(func() { l.saver.Run(ctx) })
+	saving.Go(func() { l.spareSaver.Run(ctx) })
 	for pause.For(ctx, ageEvery) {
 		l.dropOld()
 	}
+	saving.Wait()
+	l.spareSaver.Run(ctx) // The file's last save may have ended the need for it.
 }
 
 func (l *Ledger) dropOld() {
@@ -191,24 +197,37 @@ func (l *Ledger) dropOld() {
 	l.saver.Changed()
 }
 
-func (l *Ledger) save() error {
-	if l.path == "" {
-		return nil
-	}
+// pack gives the file's content, and how much that has.
+func (l *Ledger) pack() ([]byte, Cursor, error) {
 	l.mu.RLock()
 	lineage := l.lineage
 	l.mu.RUnlock()
 	all, end := l.After(Cursor{})
 	packed, err := fleetapi.Pack(savedLedger{Lineage: lineage, Purges: all})
+	return packed, end, err
+}
+
+func (l *Ledger) hasSaved(end Cursor) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.saved.Heard >= end.Heard
+}
+
+func (l *Ledger) save() error {
+	if l.path == "" {
+		return nil
+	}
+	packed, end, err := l.pack()
 	if err != nil {
 		return err
 	}
 	err = durable.WriteFile(l.path, packed, 0o600)
-	if err == nil {
-		l.saved = end
-	}
-	if l.saved != end { // A full disk takes an empty file, which the next start finds lost and not merely short.
+	if err != nil && !l.hasSaved(end) { // A full disk takes an empty file, which the next start finds lost and not merely short.
 		return errors.Join(err, os.WriteFile(l.path, nil, 0o600))
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.saved = end
+	l.spareSaver.Changed()
 	return err
 }

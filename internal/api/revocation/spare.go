@@ -1,11 +1,8 @@
 package revocation
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/trust"
@@ -21,14 +18,7 @@ type spare struct {
 	writing sync.Mutex
 }
 
-func sparePath(path string) string {
-	if path == "" {
-		return ""
-	}
-	path, _ = filepath.Abs(path) // It fails only where the ledger's own files can't be found either.
-	sum := sha256.Sum256([]byte(path))
-	return filepath.Join(os.TempDir(), fmt.Sprintf("roadside-revocations-%x", sum[:8]))
-}
+func sparePath(path string) string { return durable.SparePath("revocations", path) }
 
 // spareFile is what the spare copy holds.
 type spareFile struct {
