@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +17,6 @@ import (
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
-	"velmora.example/roadside.git/internal/media/title"
 )
 
 // happens reports whether something comes true within a span that is longer than an election.
@@ -95,23 +92,6 @@ func TestKnownIssueALoneNodeForgetsAChangeThatItsBucketRefused(t *testing.T) {
 		require.NoError(t, err)
 	})
 	known.Bug(t, !starts, "the node serves a title that was withdrawn")
-}
-
-func TestKnownIssueAPurgeEmptiesAServingNodesCache(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	server, _ := c.AddServer()
-	isCached := func(object title.Object) bool {
-		_, err := os.Stat(filepath.Join(c.Configs[server].Dir, "cache", object.Hash.String()))
-		return err == nil
-	}
-	kept, purged := publish(c, "kept", 1), publish(c, "purged", 2)
-	c.AwaitReady(server)
-	requirePlays(t, c, "kept", kept, server)
-	requirePlays(t, c, "purged", purged, server)
-	purge(t, c, "purged")
-	require.Eventually(t, func() bool { return !slices.ContainsFunc(purged, isCached) }, origintest.Patience, packPause)
-	known.Bug(t, isCached(kept[0]), "another title's chunks have left the cache too")
 }
 
 // The two are then just like a majority that starts after a power cut, with the third node dead.

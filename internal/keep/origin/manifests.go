@@ -40,6 +40,9 @@ func (s *service) tracksOf(ctx context.Context, manifest title.Hash) (tracks []*
 	}
 	for _, id := range version.Tracks {
 		track, err := s.outlines.Track(ctx, manifest, id)
+		if blob.Lost(err) && s.copyTrack(ctx, id) {
+			track, err = s.outlines.Track(ctx, manifest, id)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -95,19 +95,37 @@ func (b *borrower) run(ctx context.Context) error {
 		}
 		b.node.config.Log.Warn("reading the catalogue anew", "cause", upstream.ErrOtherHistory)
 		b.node.confirmed.Store(nil)
-		b.cache.Empty()
 	}
 }
 
-// followPurges empties the cache after each, until ctx ends.
+// followPurges sweeps the cache at once, and again after each, until ctx ends.
 func (b *borrower) followPurges(ctx context.Context, titles *catalogue.Catalogue) {
-	for last := titles.LastPurge(); pause.For(ctx, time.Second); {
+	var swept time.Time
+	for running := true; running; running = pause.For(ctx, time.Second) {
 		purged := titles.LastPurge()
-		if !purged.Equal(last) {
-			b.cache.Empty()
+		if !purged.Equal(swept) {
+			b.sweep(ctx, titles)
 		}
-		last = purged
+		swept = purged
 	}
+}
+
+// sweep drops from the cache all that the catalogue is not known to name.
+func (b *borrower) sweep(ctx context.Context, titles *catalogue.Catalogue) {
+	cached := b.cache.Hashes()
+	if len(cached) == 0 {
+		return
+	}
+	search := b.node.outlines.Search(cached)
+	for _, manifest := range titles.Roots(catalogue.Titles) {
+		_ = search.In(ctx, manifest) // The voting nodes have whatever is dropped in error.
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	isChunk := setOf(search.Found)
+	isNamed := func(hash title.Hash) bool { return isChunk[hash] || titles.HasManifest(hash) || titles.HasBlob(hash) }
+	b.cache.Forget(slices.DeleteFunc(cached, isNamed))
 }
 
 // askWhileCutOff ends a run of failures, which look-ups can't once they are refused. A watch that lives shows no majority.

@@ -113,6 +113,12 @@ func (c *Cache) SavedTrack(ctx context.Context, id chunk.TrackID) (*title.Track,
 	return title.DecodeTrack(id, c.folder.load(ctx, trackName(id)))
 }
 
+// AddTrack takes in one whose manifest is lost.
+func (c *Cache) AddTrack(ctx context.Context, track *title.Track) {
+	c.folder.save(ctx, trackName(track.ID), track.Encode())
+	c.tracks.Add(track.ID, track)
+}
+
 // Has reports whether a manifest names a chunk.
 func (c *Cache) Has(ctx context.Context, manifest, hash title.Hash) (bool, error) {
 	o, err := c.Outline(ctx, manifest)

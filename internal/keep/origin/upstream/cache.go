@@ -38,12 +38,26 @@ type Cache struct {
 	sizes *simplelru.LRU[title.Hash, int64]
 }
 
-// OpenCache empties the folder, which may have what has been purged since.
+// OpenCache takes over what the folder has. The caller must Forget what has been purged since.
 func OpenCache(dir string, bytes int64) (*Cache, error) {
 	c := &Cache{dir: dir, room: bytes, warning: rate.Sometimes{Interval: time.Minute}}
 	c.reads, c.writes = diskcall.NewGuard(diskWait, mostCalls), diskcall.NewGuard(diskWait, mostCalls)
 	c.sizes, _ = simplelru.NewLRU(math.MaxInt32, func(_ title.Hash, size int64) { c.room += size }) // The size is valid.
-	return c, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700))
+	return c, errors.Join(os.MkdirAll(dir, 0o700), c.recall())
+}
+
+func (c *Cache) recall() error {
+	files, err := os.ReadDir(c.dir)
+	for _, file := range files {
+		hash, unfinished := title.ParseHash(file.Name())
+		info, err := file.Info()
+		if unfinished != nil || err != nil {
+			remove(filepath.Join(c.dir, file.Name()))
+			continue
+		}
+		c.drop(c.add(hash, max(info.Size(), leastBytes)))
+	}
+	return err
 }
 
 func (c *Cache) path(hash title.Hash) string { return filepath.Join(c.dir, hash.String()) }
@@ -141,11 +155,19 @@ func (c *Cache) drop(hashes []title.Hash) {
 	})
 }
 
-// Empty forgets all that it has at once, and deletes it as soon as the disk lets it.
-func (c *Cache) Empty() {
+// Hashes lists what it has.
+func (c *Cache) Hashes() []title.Hash {
 	c.mu.Lock()
-	hashes := c.sizes.Keys()
-	c.sizes.Purge()
+	defer c.mu.Unlock()
+	return c.sizes.Keys()
+}
+
+// Forget gives up some objects at once, and deletes them as soon as the disk lets it.
+func (c *Cache) Forget(hashes []title.Hash) {
+	c.mu.Lock()
+	for _, hash := range hashes {
+		c.sizes.Remove(hash)
+	}
 	c.mu.Unlock()
 	c.drop(hashes)
 }

@@ -21,7 +21,7 @@ func TestACachedFileThatHangsIsDoneWithout(t *testing.T) {
 		require.Nil(t, cache.open(bad.Hash))
 	}
 	require.NoError(t, cache.open(sound.Hash).Close())
-	cache.Empty()
+	cache.Forget(cache.Hashes())
 	require.Nil(t, cache.open(sound.Hash))
 	require.NoFileExists(t, cache.path(sound.Hash))
 	require.EqualValues(t, 2*leastBytes, cache.room)
