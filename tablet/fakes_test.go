@@ -179,6 +179,8 @@ type fakeAP struct {
 	// listed is the version of the revocations that each welcome names, and routes may serve them.
 	listed trust.ListVersion
 	routes map[string]http.Handler
+	// wanted is what each welcome asks of them.
+	wanted *trust.ListVersion
 
 	// claim, if set, answers claims of viewing time.
 	claim func(*http.Request, viewing.Claim) (viewing.Receipt, error)
@@ -226,7 +228,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		a.carried.Store(h.Record)
 		a.proof.Store(&h.Proof)
-		welcome := apapi.Welcome{AP: a.index, Standing: standing, Revocations: a.listed, WantsManifest: a.manifest != nil && a.unasked == nil}
+		welcome := apapi.Welcome{AP: a.index, Standing: standing, Revocations: a.listed, WantsRevocations: a.wanted, WantsManifest: a.manifest != nil && a.unasked == nil}
 		welcome.Leases = a.routes[originapi.PathGrant] != nil
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))

@@ -131,6 +131,7 @@ func (r *radio) welcomed(w apapi.Welcome) {
 		t.lookAgain()
 	}
 	t.revoked.refresh(w.Revocations)
+	t.revoked.tell(w.Revocations, w.WantsRevocations)
 	t.lessee.welcomed(r, w.Leases)
 }
 

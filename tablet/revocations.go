@@ -22,6 +22,8 @@ type revocations struct {
 	ledger *revocation.Ledger
 	// asked lets each connection be asked once for each version.
 	asked asking
+	// told is the last connection that was given the list.
+	told *radio
 	// fetching is the connection whose download is under way, and handing is held while lists go back to the origin.
 	fetching *radio
 	handing  sync.Mutex
@@ -77,6 +79,19 @@ func (rs *revocations) refresh(theirs trust.ListVersion) {
 		if rs.fetching == r {
 			rs.fetching = nil
 		}
+	})
+}
+
+// tell gives the list to an access point that is behind and asks for it, once for each connection.
+func (rs *revocations) tell(theirs trust.ListVersion, wanted *trust.ListVersion) {
+	t := rs.tablet
+	r, ledger := t.radio, rs.ledger
+	if wanted == nil || rs.told == r || !theirs.Less(ledger.Version()) {
+		return
+	}
+	rs.told = r
+	t.spawn(func() {
+		_ = r.client.TellRevocations(r.ctx, ledger.Notices(*wanted)) // It goes on asking.
 	})
 }
 

@@ -89,6 +89,8 @@ type Welcome struct {
 	Offers []bidding.Offer
 	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
 	Revocations trust.ListVersion `cbor:",omitzero"`
+	// WantsRevocations is set if the access point has not heard the origin since its start. It asks for what follows that version.
+	WantsRevocations *trust.ListVersion `cbor:",omitempty"`
 	// CheckedIn says that the Hello's CheckIn is on its way.
 	CheckedIn bool `cbor:",omitzero"`
 	// Settings has the tablets' central ones, if they replace the Hello's.

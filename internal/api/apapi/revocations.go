@@ -69,3 +69,14 @@ func (c *Client) Revocations(ctx context.Context, has trust.ListVersion) (lists 
 func (c *Client) Reinstate(ctx context.Context, list *trust.RevocationList) error {
 	return c.post(ctx, originapi.PathReinstate, list.Notice, &struct{}{}, MaxRequestBytes)
 }
+
+// TellRevocations gives the access point the notices that its Welcome has asked for, in order.
+func (c *Client) TellRevocations(ctx context.Context, notices []trust.Signed) error {
+	for _, notice := range notices { // What a short contact leaves over, the next tablet brings.
+		err := c.post(ctx, PathRevocations, notice, &struct{}{}, MaxRequestBytes)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -28,6 +28,7 @@ type greeter struct {
 	service   *service
 	following *following
 	revoked   *revocation.Ledger
+	hearsay   *revocation.Hearsay
 	settings  *settings
 }
 
@@ -39,6 +40,7 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		return apapi.Welcome{}, err
 	}
 	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), Revocations: g.revoked.NoticeVersion()}
+	w.WantsRevocations = g.hearsay.Wants()
 	terms, _ := g.upstream.passes.Terms()
 	w.Leases = terms.Leases
 	h.Tablet = g.contacts.tablet(r, h.Tablet)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/demand"
@@ -97,6 +98,7 @@ func (d *Daemon) assembleServing() {
 	d.greeter = &greeter{
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
 		health: d.health, service: d.service, following: d.following, revoked: d.revoked, settings: d.settings,
+		hearsay: revocation.NewHearsay(d.revoked, d.upstream.wasHeard),
 	}
 	d.sender = &sender{
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,

@@ -64,3 +64,17 @@ func (e *errands) passNoticeBack(r *http.Request, notice trust.Signed) (done str
 		return e.upstream.origin.Reinstate(ctx, &trust.RevocationList{Notice: notice})
 	})
 }
+
+// wasHeard reports whether the origin's news has come since the start.
+func (u *upstream) wasHeard() bool {
+	_, heard := u.passes.Terms()
+	return heard
+}
+
+func (g *greeter) hearNotice(_ *http.Request, notice trust.Signed) (done struct{}, err error) {
+	err = g.hearsay.Hear(notice)
+	if err != nil {
+		return done, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return done, nil
+}

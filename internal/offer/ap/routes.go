@@ -24,6 +24,7 @@ func (d *Daemon) handler() http.Handler {
 		"POST " + apapi.PathGuide:                      d.errands.guide,
 		"POST " + viewing.Path:                         wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, d.errands.passClaim),
 		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, apapi.MaxNoticeBytes, d.errands.passNoticeBack),
+		"POST " + apapi.PathRevocations:                wire.Endpoint(wire.CBOR, apapi.MaxNoticeBytes, d.greeter.hearNotice),
 		"POST " + licence.Path:                         wire.Endpoint(wire.CBOR, licence.MaxBytes, drm.pass),
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.blobServer.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.leases.byPass(d.blobServer.serveBlob),
