@@ -170,6 +170,7 @@ func (c *diskCustodian) sweep(ctx context.Context, request sweepRequest) error {
 			return err
 		}
 	}
+	c.releaseAllBut(c.catalogue.Roots(c.name)) // The request may be later than the last follow.
 	err := c.eraseGarbage(ctx, request.at)
 	_, unrecorded := c.catalogue.SweepDue(c.name, c.group.Self.Name)
 	if err != nil || !unrecorded {
