@@ -89,7 +89,7 @@ func (r Refounding) checkIdle(ctx context.Context, stores *stores) error {
 	note = strings.TrimSuffix(note, noteQuestion)
 	atWork := r.anyServes(ctx, addressesIn(note))
 	if !atWork {
-		atWork, err = anyAnswers(ctx, stores.bucket(), note+noteQuestion, readTook)
+		atWork, err = anyAnswersTwice(ctx, stores.bucket(), note+noteQuestion, readTook)
 	}
 	if err != nil || !atWork {
 		return cmp.Or(err, ctx.Err())
@@ -108,6 +108,15 @@ func (r Refounding) anyServes(ctx context.Context, addresses []string) bool {
 		_, err := node.Lookup(ctx, originapi.ListName, originapi.NewNonce())
 		return err == nil || wire.CredentialRefused(err)
 	})
+}
+
+// anyAnswersTwice is not misled by a killed node's last write, which may land after the first question.
+func anyAnswersTwice(ctx context.Context, bucket *s3.Store, question string, readTook time.Duration) (bool, error) {
+	answered, err := anyAnswers(ctx, bucket, question, readTook)
+	if err != nil || !answered {
+		return false, err
+	}
+	return anyAnswers(ctx, bucket, question, readTook)
 }
 
 // anyAnswers puts a question in the cluster's note, which any node that has a majority then writes anew.

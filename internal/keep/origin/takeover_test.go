@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"os"
@@ -111,4 +112,25 @@ func TestANodeThatWasKilledInMidPurgeFreesAFullBucket(t *testing.T) {
 	room.Store(true)
 	c.Await(func() error { return publishMissing(t.Context(), c, "film", []title.Object{deleted}) })
 	require.NotEmpty(t, bucket.Keys("v1/titles/"+deleted.Hash.String()+"."))
+}
+
+func TestAKilledNodesLateWriteRefusesNoSalvage(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := onBucket(t, 1)
+	c.StartAll()
+	film := publish(c, "film", 1)
+	c.Stop(0)
+	const key = "v1/reached"
+	late := bucket.Get(key)
+	var landed atomic.Bool
+	doors[0].Hook(func(*http.Request) int {
+		if bytes.HasSuffix(bucket.Get(key), []byte("?")) && !landed.Swap(true) {
+			bucket.Set(key, late)
+		}
+		return 0
+	})
+	salvageLone(t, c)
+	require.True(t, landed.Load())
+	c.StartAll()
+	requirePlays(t, c, "film", film)
 }
