@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	pathClock = "/peer/v1/clock"
+	pathClock   = "/peer/v1/clock"
+	pathVerdict = "/peer/v1/clock-verdict"
 	// clocksAgreeWithin is well above the error of a reading, which is half of the time that it took.
 	clocksAgreeWithin = 2 * time.Second
 	// slowestReading is the longest round trip that replaces an earlier reading.
@@ -30,7 +31,17 @@ type majorityClock struct {
 	readings map[peer.Peer]clockReading
 }
 
-type clockReading struct{ theirs, taken time.Time }
+type clockReading struct {
+	theirs, taken time.Time
+	verdict       clockVerdict
+}
+
+// A clockVerdict says how far the present is ahead of a node's own clock, at least and at most.
+type clockVerdict struct {
+	Least, Most time.Duration
+	// IsSettled is set if that rests on most of the voters' clocks, with no tie among them.
+	IsSettled bool
+}
 
 // A moment is the present. Its earliest and latest differ only while half of the known clocks disagree with the rest.
 type moment struct{ now, earliest, latest time.Time }
@@ -41,18 +52,64 @@ func newMajorityClock(group peer.Group) *majorityClock {
 
 func (c *majorityClock) now() time.Time { return c.read().now }
 
+// read takes a peer's verdict where this node's own is a tie. One that only serves always does, since its --peers may
+// be only some of the voters.
 func (c *majorityClock) read() moment {
 	own := time.Now()
-	leads := make([]time.Duration, 0, 8)
 	c.mu.RLock()
-	for _, r := range c.readings {
-		leads = append(leads, r.theirs.Add(own.Sub(r.taken)).Sub(own))
+	defer c.mu.RUnlock()
+	present, isSettled := c.judge(own)
+	if isSettled {
+		return present
 	}
-	c.mu.RUnlock()
+	var newest clockReading
+	for _, r := range c.readings {
+		if r.verdict.IsSettled && r.taken.After(newest.taken) {
+			newest = r
+		}
+		if r.verdict.Least != r.verdict.Most {
+			present = present.widenedTo(r.momentAt(own))
+		}
+	}
+	if newest.verdict.IsSettled {
+		return newest.momentAt(own)
+	}
+	return present
+}
+
+// judge goes only by the clocks that this node has read itself. It needs the lock.
+func (c *majorityClock) judge(own time.Time) (present moment, isSettled bool) {
+	leads := make([]time.Duration, 0, 8)
+	for _, r := range c.readings {
+		leads = append(leads, r.leadAt(own))
+	}
 	if len(leads) < len(c.group.All) { // A node that only serves stands in for a voter that it has not read.
 		leads = append(leads, 0)
 	}
-	return medianMoment(own, leads)
+	present = medianMoment(own, leads)
+	knowsMost := slices.Contains(c.group.All, c.group.Self) && len(leads) >= c.group.Majority()
+	return present, knowsMost && present.doubt() <= clocksAgreeWithin
+}
+
+func (r clockReading) leadAt(own time.Time) time.Duration {
+	return r.theirs.Add(own.Sub(r.taken)).Sub(own)
+}
+
+func (r clockReading) momentAt(own time.Time) moment {
+	lead := r.leadAt(own)
+	return medianMoment(own, []time.Duration{lead + r.verdict.Least, lead + r.verdict.Most})
+}
+
+func (m moment) doubt() time.Duration { return m.latest.Sub(m.earliest) }
+
+func (m moment) widenedTo(other moment) moment {
+	if other.earliest.Before(m.earliest) {
+		m.earliest = other.earliest
+	}
+	if other.latest.After(m.latest) {
+		m.latest = other.latest
+	}
+	return m
 }
 
 // medianMoment takes how far each clock is ahead of this node's own, which it prefers to any that agrees with it.
@@ -72,6 +129,14 @@ func (c *majorityClock) serve(*http.Request) (unixMilli int64, err error) {
 	return time.Now().UnixMilli(), nil
 }
 
+func (c *majorityClock) serveVerdict(*http.Request) (clockVerdict, error) {
+	own := time.Now()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	present, isSettled := c.judge(own)
+	return clockVerdict{Least: present.earliest.Sub(own), Most: present.latest.Sub(own), IsSettled: isSettled}, nil
+}
+
 func (c *majorityClock) askPeer(ctx context.Context, node peer.Peer) error {
 	began := time.Now()
 	theirs, err := peer.Call[int64](ctx, c.group, node, pathClock, nil)
@@ -79,11 +144,15 @@ func (c *majorityClock) askPeer(ctx context.Context, node peer.Peer) error {
 		return err
 	}
 	took := time.Since(began)
+	verdict, err := peer.Call[clockVerdict](ctx, c.group, node, pathVerdict, nil)
+	if err != nil {
+		return err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, wasRead := c.readings[node]
 	if !wasRead || took <= slowestReading {
-		c.readings[node] = clockReading{theirs: time.UnixMilli(theirs), taken: began.Add(took / 2)}
+		c.readings[node] = clockReading{theirs: time.UnixMilli(theirs), taken: began.Add(took / 2), verdict: verdict}
 	}
 	return nil
 }

@@ -55,18 +55,24 @@ func TestARestoreSaysWhichDatesItMayHaveUndone(t *testing.T) {
 // withPeersAhead has the first node of three read the others' clocks as so far ahead of its own.
 func withPeersAhead(t *testing.T, lead *atomic.Int64) *origintest.Cluster {
 	c := origintest.New(t, 3)
-	clock := wire.Query(wire.CBOR, func(*http.Request) (int64, error) {
-		return time.Now().Add(time.Duration(lead.Load())).UnixMilli(), nil
-	})
-	for node := 1; node <= 2; node++ {
+	clockAt := func(sign time.Duration) http.Handler {
+		return wire.Query(wire.CBOR, func(*http.Request) (int64, error) {
+			return time.Now().Add(sign * time.Duration(lead.Load())).UnixMilli(), nil
+		})
+	}
+	for node := range c.Configs {
 		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				caller, _ := trust.Peer(r.TLS)
-				if r.URL.Path == "/peer/v1/clock" && caller.Name == "origin1" {
-					clock.ServeHTTP(w, r)
-					return
+				isForClock := r.URL.Path == "/peer/v1/clock"
+				switch {
+				case isForClock && caller.Name == "origin1":
+					clockAt(1).ServeHTTP(w, r)
+				case isForClock && node == 0:
+					clockAt(-1).ServeHTTP(w, r)
+				default:
+					next.ServeHTTP(w, r)
 				}
-				next.ServeHTTP(w, r)
 			})
 		}
 	}
@@ -101,9 +107,11 @@ func TestANodeWithAWrongClockOpensNoTitle(t *testing.T) {
 
 	// Of two clocks, either may be the wrong one.
 	c.Stop(2)
-	c.Stop(0)
-	c.Start(0)
-	c.AwaitReady(0, 1)
+	for _, node := range []int{1, 0} { // Neither may remember the third's, or the other's verdict.
+		c.Stop(node)
+		c.Start(node)
+		c.AwaitReady(0, 1)
+	}
 	_, err = firstNodesWord(t, c, "film")
 	require.ErrorContains(t, err, "clocks disagree")
 	requireWithheld()

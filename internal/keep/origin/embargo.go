@@ -49,13 +49,19 @@ func (n *Node) passOf(who reader) (lookup originapi.Lookup, isGood bool) {
 		return lookup, false
 	}
 	lookup, err := who.Pass.Verify(n.config.Authority.Bundle)
-	return lookup, err == nil && lookup.IsGoodAt(n.clock.now())
+	return lookup, err == nil && lookup.IsGoodAt(n.clock.read().latest)
+}
+
+func (n *Node) clocksDifferOnPass(who reader) bool {
+	present := n.clock.read()
+	lookup, err := who.Pass.Verify(n.config.Authority.Bundle)
+	return err == nil && lookup.IsGoodAt(present.earliest) != lookup.IsGoodAt(present.latest)
 }
 
 // PassTerms is part of Host.
 func (s *service) PassTerms() originapi.PassTerms {
 	c := s.catalogue
-	terms := originapi.PassTerms{Now: s.clock.now().Unix(), Purged: c.LastPurge().Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
+	terms := originapi.PassTerms{Now: s.clock.read().latest.Unix(), Purged: c.LastPurge().Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
 	if terms.Leases {
 		terms.Opened = s.lessor.lastOpening()
 	}
@@ -112,11 +118,14 @@ func (s *service) isConfirmed() bool {
 }
 
 // withCurrentMirror tries once more after errClosed, if the mirror turns out to have been behind.
-func (s *service) withCurrentMirror(ctx context.Context, try func() error) error {
+func (s *service) withCurrentMirror(ctx context.Context, who reader, try func() error) error {
 	advanced := s.catalogue.Advanced()
 	refusal := try()
 	if !errors.Is(refusal, errClosed) {
 		return refusal
+	}
+	if s.clocksDifferOnPass(who) {
+		return errClocksDiffer
 	}
 	err := s.gates.askEtcd(ctx, s.catalogue.Sync)
 	if err != nil {
@@ -132,7 +141,7 @@ func (s *service) withCurrentMirror(ctx context.Context, try func() error) error
 
 // versionFor gives the version that has a track, or errClosed.
 func (s *service) versionFor(ctx context.Context, who reader, id chunk.TrackID) (version catalogue.TitleVersion, err error) {
-	err = s.withCurrentMirror(ctx, func() error {
+	err = s.withCurrentMirror(ctx, who, func() error {
 		manifest, _ := s.catalogue.ManifestOf(id)
 		version, err = s.mayHave(ctx, who, manifest)
 		return err
@@ -200,7 +209,7 @@ func (s *service) openManifest(r *http.Request, manifest title.Hash) (io.ReadSee
 		return nil, err
 	}
 	who.Keeper = false
-	err = s.withCurrentMirror(r.Context(), func() error {
+	err = s.withCurrentMirror(r.Context(), who, func() error {
 		_, err := s.mayHave(r.Context(), who, manifest)
 		return err
 	})
@@ -236,7 +245,7 @@ func (s *service) checkChunk(r *http.Request, hash title.Hash) error {
 		_, err = s.mayHave(ctx, who, manifest)
 		return err == nil, err
 	}
-	return s.withCurrentMirror(ctx, func() (err error) {
+	return s.withCurrentMirror(ctx, who, func() (err error) {
 		var found bool
 		if who.Track != 0 {
 			manifest, _ := s.catalogue.ManifestOf(who.Track)

@@ -64,7 +64,7 @@ func (l *lessor) titles() (*leasable, lease.Mark, error) {
 	if !titles.HoldsAt(present.latest) {
 		return nil, lease.Mark{}, errClocksDiffer
 	}
-	return titles, titles.MarkAt(present.now), nil
+	return titles, titles.MarkAt(present.earliest), nil
 }
 
 func (t *leasable) changesSince(has lease.Mark) ([]byte, error) {

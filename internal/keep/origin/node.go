@@ -201,6 +201,7 @@ func (n *Node) handler() http.Handler {
 	mux.Handle("POST "+pathPurges, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.purges.serve)))
 	mux.Handle("POST "+pathPossession, n.peersOnly(wire.Endpoint(wire.CBOR, commitBytes, n.possessions.serveUnsent)))
 	mux.Handle("POST "+pathSavedTrack, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveSavedTrack)))
+	mux.Handle("POST "+pathVerdict, n.peersOnly(wire.Query(wire.CBOR, n.clock.serveVerdict)))
 	mux.Handle("POST "+pathClock, n.peersOnly(wire.Query(wire.CBOR, n.clock.serve)))
 	mux.Handle(routes.Nodes.Pattern(), routes.Nodes.Protect(&n.guard, wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
 		return n.Nodes(r.Context()), nil

@@ -253,7 +253,7 @@ func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, non
 	if entry.StateAt(present.earliest) != entry.StateAt(present.latest) {
 		return errClocksDiffer
 	}
-	now := present.now
+	now := present.earliest // A pass that is dated ahead would outlast its life, and a purge.
 	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: s.catalogue.Era(), Settings: settings}
 	if lookup.State == originapi.Live {
 		lookup.Manifest = entry.Manifest

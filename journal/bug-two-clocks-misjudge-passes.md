@@ -1,0 +1,26 @@
+# A node that knew too few clocks misjudged passes and dates
+
+Found by an independent test of [the median of clocks](bug-one-wrong-clock-opens-a-title.md), by a model.
+
+## How it showed
+
+- One voter was down, and another restarted two days slow. It gave a withdrawn film to a pass of two days ago, and dated new passes so that they were void.
+- A serving node had only one voter in `--peers`, whose clock was a day fast. It played an embargoed film.
+
+## Cause
+
+In a tie, all but dates went by the node's own clock. A serving node took its `--peers` for all the voters.
+
+## Fix
+
+Each voter is also asked for its median, of the clocks that it has read itself. A peer that stayed running still knows the absent one's, and so settles the tie. A serving node always takes a voter's median.
+
+If nobody can settle it, a pass is dated by the earlier clock and judged by the later. One on which they differ gets 503 and not 404. To refuse every look-up would turn one wrong clock and one dead node into an outage.
+
+## Cost
+
+In such a tie, a view may end at its title's withdrawal, and sites ask the origin about passes.
+
+## Test
+
+clock_internal_test.go in internal/keep/origin.
