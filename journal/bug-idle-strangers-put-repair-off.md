@@ -17,3 +17,7 @@ The first fix asked only for a byte, so an unfinished handshake still counted.
 
 ## Cost
 An atomic operation for each read, write and request. Strangers who displace each other's handshakes within 3 s would displace a slow access point's too, so that still counts as the origin's fault, for up to 5 minutes.
+
+## Tried and left
+I took out the rule that ten hosts which are turned away cast doubt on every silent site. A dead site was then found within 10 s among strangers. But a site that was silent while a node was short of room was called down after 7 s,
+which `TestSilenceProvesNothingWhileANodeIsHardOfHearing` forbids. The two tests give the leader the same input: a handshake that is displaced has shown no name, so a stranger looks just like the site at a new address. The rule stays.

@@ -28,4 +28,6 @@ A stop beside two nodes of which one is away and the other can't form a majority
 
 ## What is left
 
-`two-orderly-stops-at-once-make-no-pair`, from another independent test, in 4 of 10 trials and 3 of 12 with ad3c5b3. Each of two stopping nodes still hears the other, so neither pairs. No fix was tried: only one of them can pair with the third, and the other would wait for it all the same. `TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair` shows it.
+`two-orderly-stops-at-once-make-no-pair`, from another independent test, in 4 of 10 trials and 3 of 12 with ad3c5b3. Each of two stopping nodes still hears the other, so neither pairs. Only one of them could pair with the third, and the other would wait for it all the same.
+I tried letting a node start on the word of a third that has stayed running. The search then lost a title: the two had acknowledged it without the third, and one's disk was put back.
+A safe rule would have each stopping node leave the end of its log with the third, good for one start. That changes the admission protocol and its model, and was not built. `TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair` shows it.

@@ -33,7 +33,7 @@ A tester who didn't write it made 132,061 look-ups through one, under 109 kills 
 
 | | |
 | --- | --- |
-| It keeps | the chunks that were last read, in `cache/`: 20 GB unless `--cache-gb` says otherwise. Each is checked at every read. A start, a purge or a restore empties the folder |
+| It keeps | the chunks that were last read, in `cache/`: 20 GB unless `--cache-gb` says otherwise. Each is checked at every read. [What is purged is dropped](bug-purge-empties-a-serving-nodes-cache.md) |
 | It asks a voting node | for what the cache lacks, and for each look-up whether its catalogue is current. So no look-up is stale. If that node fails, it asks the next within 1.5 s |
 | With no majority of voting nodes | it serves views that have begun. After 3 s it refuses look-ups at once |
 
@@ -43,4 +43,3 @@ It is listed, also in `roadside status`, until 10 s after it has stopped. A new 
 ## Not done
 - A serving node doesn't read a bucket itself, so each miss crosses a voting node.
 - It keeps to one voting node, drawn at random, so misses are spread unevenly when there are few.
-- Any purge empties the whole cache.
