@@ -1,6 +1,6 @@
-# An announced crowd changes nothing
+# An announced crowd changed nothing
 
-Open. Found by an independent test of rollouts on real processes, by a model.
+Found by an independent test of rollouts on real processes, by a model.
 
 ## How it showed
 
@@ -8,12 +8,25 @@ A crowd was announced at one site of 30. The leader planned, kept the old placem
 
 ## Cause
 
-A plan goes out only if it cuts the whole city's miss share, which takes airtime to be plenty.
+A plan went out only if it cut the whole city's miss share, which takes airtime to be plenty. Any plan counted as the crowd's all the same, and by reading so did a rollback.
 
-## A fix to try
+## Fix
 
-Tell the planner that the plan is owed, as it is told of a resized disk. None has been tried.
+The planner is told that the plan is owed. At the crowd's sites it favours the smaller rungs as much as the copies in place. A rollback leaves the plan due.
 
-## Test
+| the plan | the lowest rung's part of the site | what the site fetches, of its share |
+| --- | --- | --- |
+| none | 0.02 | 0 |
+| owed, with the usual inertia. This was the first guess | 0.07 | not measured |
+| owed, with the smaller rungs favoured too. Chosen | 0.22 | 0.31 |
+| from nothing | 0.32 | 0.66 |
 
-`TestKnownIssueACrowdAtOneSiteChangesNoPlan`.
+Two thirds of a real disk take 15 hours of backhaul, so a plan from nothing would leave the site half empty when the crowd comes.
+
+## Cost
+
+Each announced crowd or closure now costs at least one placement.
+
+## Tests
+
+`TestACrowdAtOneSiteGetsItsPlan` in internal/plan, which failed before, and `TestOnlyAPlanThatIsMadeForACrowdSettlesIt` in internal/rollout.

@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -14,8 +15,8 @@ func (in *Input) Announce(announcements []scenario.Announcement) {
 	for _, a := range announcements {
 		switch {
 		case int(a.AP) >= len(in.APs):
-		case a.Kind == scenario.Crowd:
-			in.APs[a.AP].Crowd = max(in.APs[a.AP].Crowd, a.Tablets)
+		case a.Kind == scenario.Crowd && a.Tablets > in.APs[a.AP].Crowd:
+			in.APs[a.AP].Crowd, in.APs[a.AP].ExpectsCrowd = a.Tablets, true
 		case a.Kind == scenario.Closed:
 			closed[a.AP] = true
 		}
@@ -23,6 +24,18 @@ func (in *Input) Announce(announcements []scenario.Announcement) {
 	if len(closed) > 0 {
 		in.Vehicles = halfDiverted(in.Vehicles, closed)
 	}
+}
+
+// withSmallerRungs adds all of the smaller rungs to the cuts that an access point has in place. A re-plan then
+// favours those as much as what it holds, and so gives a crowd's site their part without moving the rest of its disk.
+func withSmallerRungs(table *placement.Table, inPlace []placement.Cut) []placement.Cut {
+	var smaller []placement.Cut
+	for i, b := range table.Layers()[0] {
+		for lane := table.FirstLane(0, i); b.Rung > 0 && lane < table.FirstLane(0, i+1); lane++ {
+			smaller = append(smaller, placement.NewCut(lane, 1))
+		}
+	}
+	return lower(inPlace, smaller, func(int32) bool { return true })
 }
 
 // halfDiverted has every second vehicle miss the closed access points. So their neighbours cover for them, and they

@@ -24,11 +24,11 @@ const (
 )
 
 // link gives a chain's next link: the placement in which as many more of its waiting batches have moved as fit.
-// Unless all do, it takes at most so many.
+// Unless all do, it takes at most so many. A single switch takes all, and leaves gaps where disks have no room.
 func (s *start) link(chain *placement.Placement, dealt []batch, most int, single bool) (*Result, error) {
-	taken := s.fitting(dealt, single)
-	if single && taken < len(dealt) {
-		return nil, fmt.Errorf("%w: only %d%% of the change fits beside the active placement", ErrNoRoom, 100*taken/len(dealt))
+	taken := len(dealt)
+	if !single {
+		taken = s.fitting(dealt, false)
 	}
 	if taken < len(dealt) {
 		// A batch that is too large goes in part. Later links ask for the rest.
@@ -56,6 +56,14 @@ func (s *start) link(chain *placement.Placement, dealt []batch, most int, single
 		result.Links += s.linksAfter(chain, dealt, taken)
 	}
 	return result, nil
+}
+
+// requireRoom refuses a single switch that does not fit.
+func (s *start) requireRoom(dealt []batch) error {
+	if taken := s.fitting(dealt, true); taken < len(dealt) {
+		return fmt.Errorf("%w: only %d%% of the change fits beside the active placement", ErrNoRoom, 100*taken/len(dealt))
+	}
+	return nil
 }
 
 // secure has a placement that follows a new plan keep the copies which it still needs of the active one, and no others.

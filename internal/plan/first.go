@@ -48,7 +48,11 @@ func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 		if fleet.down(int(ap)) {
 			capacity[ap] = 0
 		} else if fleet.Active != nil {
-			addHolder(holders, int(ap), translate(fleet.Active.Share(ap), table))
+			cuts := translate(fleet.Active.Share(ap), table)
+			if fleet.forCrowds && m.in.APs[ap].ExpectsCrowd {
+				cuts = withSmallerRungs(table, cuts)
+			}
+			addHolder(holders, int(ap), cuts)
 		}
 	}
 	k, err := m.market(table, capacity, holders, stay)

@@ -67,13 +67,14 @@ func (s *start) goal(now option, change Change) (option, error) {
 		return now, err
 	}
 	outdated := change.Resized || s.outdated(quick.Placement)
+	owed := outdated || change.Announced
 	best := now
-	if outdated || quick.beats(now) {
+	if owed || quick.beats(now) {
 		best = quick
 	}
 	if !change.inTime(best) {
 		best, err = s.affordable(quick, change)
-		if !outdated && best.miss >= now.miss {
+		if !owed && best.miss >= now.miss {
 			return now, err
 		}
 		return best, err
@@ -146,7 +147,7 @@ func (s *start) option(stay inertia, single bool) (option, error) {
 
 // optionWithin puts no more on each disk than its limit, if there are any.
 func (s *start) optionWithin(limits []int64, stay inertia, single bool) (option, error) {
-	p, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down, limits: limits}, stay)
+	p, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down, limits: limits, forCrowds: s.fleet.forCrowds}, stay)
 	if err != nil {
 		return option{}, err
 	}

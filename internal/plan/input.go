@@ -83,6 +83,8 @@ type AP struct {
 	Radio float64
 	// Crowd is how many tablets a tablet finds in range, on average.
 	Crowd float64
+	// ExpectsCrowd says that this is an announced one.
+	ExpectsCrowd bool
 	// Lon and Lat are both zero if unknown.
 	Lon, Lat float64
 }

@@ -50,6 +50,8 @@ type Fleet struct {
 	Progress Progress
 	// limits, if not nil, bounds the bytes that a plan puts on each disk.
 	limits []int64
+	// forCrowds is Change.Announced.
+	forCrowds bool
 }
 
 // Result is a proposed placement.
@@ -106,6 +108,9 @@ type Change struct {
 	// Resized says that a disk is larger than the active plan was made for, or of another size than Back was.
 	// The shares are then fitted to it, however little that gains.
 	Resized bool
+	// Announced says that the input has a crowd or a closure that the active plan was not made for. Such a plan goes out
+	// whatever it gains, since the miss share takes airtime to be plenty.
+	Announced bool
 }
 
 // Stage limits a repair to its more urgent parts. Each stage includes those before it.

@@ -27,6 +27,7 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 	if change.Continues {
 		in = in.plannedIn(fleet.Active.Table)
 	}
+	fleet.forCrowds = change.Announced
 	m := newModel(in)
 	if fleet.Active == nil {
 		return m.fromNothing(fleet)
@@ -111,6 +112,9 @@ func (s *start) toward(now, goal option, change Change) (*Result, error) {
 		return &Result{Incoming: make([]int64, len(s.used)), MissBefore: now.miss, MissAfter: now.miss}, nil
 	}
 	chain, dealt, opening, err := s.chainTo(goal.Placement)
+	if err == nil && change.SingleSwitch {
+		err = s.requireRoom(dealt)
+	}
 	if err != nil {
 		return nil, err
 	}

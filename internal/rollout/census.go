@@ -69,7 +69,10 @@ func (k *knowledge) reviewDisk(ap int32, m *member) {
 	refilling := m.Health == Up && wiped(m.Report)
 	outdated := refilling && bare(m.Report) && active != nil && int(ap) < len(active.Shares) && active.behind[ap]
 	isNew := outdated && !m.refilling && float64(m.Report.ActiveMissing) > nearlyAll*float64(shareBytes(m.Report))
-	m.refilling, m.blank = refilling, isNew || outdated && m.blank
+	// If most of the share was withdrawn, it lacks nothing and holds next to nothing.
+	hasLittleToRefill := m.Health == Up && !refilling && active != nil && m.Report.Serving == active.Number &&
+		active.isOutdatedAndLost(ap, m.Report) && m.Report.ActiveBytes <= m.Report.Capacity/10
+	m.refilling, m.blank = refilling, isNew || outdated && m.blank || hasLittleToRefill
 }
 
 func wiped(r *duty.Report) bool { return r.ActiveMissing > shareBytes(r)/10 }

@@ -43,6 +43,27 @@ func (j *Job) setDeadline(seconds float64) {
 	}
 }
 
+func (j *Job) setCommandedDeadline(seconds float64) {
+	j.setDeadline(seconds)
+	if j.entry.Deadline != nil {
+		j.entry.Deadline.Commanded = true
+	}
+}
+
+// commandedDeadline gives that of the steps under way, if an operator has set it and it has time left. A plan that takes their place keeps it.
+func (k *knowledge) commandedDeadline(now float64) *Deadline {
+	var deadline *Deadline
+	if pending := k.snapshot.State.Pending; pending != nil && pending.StepSeconds > 0 {
+		deadline = pending.Deadline
+	} else if k.snapshot.stepping() {
+		deadline = k.snapshot.State.Active.Deadline
+	}
+	if deadline == nil || !deadline.Commanded || now >= deadline.FilledBy {
+		return nil
+	}
+	return deadline
+}
+
 // secondsToFill gives the time that a job's plan has left, or zero if it has no deadline.
 func (j *Job) secondsToFill() float64 {
 	if j.entry.Deadline == nil {

@@ -133,7 +133,7 @@ func (d *Desk) Report(now float64, ap int32, report duty.Report) {
 func sameState(a, b *duty.Report) bool {
 	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
 		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) && a.Behind == b.Behind && a.Denied == b.Denied &&
-		a.DiskFails == b.DiskFails &&
+		a.DiskFails == b.DiskFails && a.Cramped == b.Cramped &&
 		a.TakesPatches == b.TakesPatches && (a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
 }
 

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -38,8 +39,8 @@ type Job struct {
 	former map[int]*placement.Share
 	// leaving lists the retired ones whose copies a repair replaces. They serve them until it has.
 	leaving []int32
-	// resized is as in plan.Change.
-	resized bool
+	// resized and announced are as in plan.Change.
+	resized, announced bool
 	// missing is as in plan.Fleet.
 	missing map[chunk.ID]bool
 	// progress is as in plan.Fleet, and a repair brings it up to date.
@@ -64,8 +65,8 @@ type Job struct {
 	// kept, if not nil, is the plan whose cut-offs it may keep.
 	kept *keptPlan
 
-	commanded, dryRun, singleSwitch bool
-	back                            *Entry
+	commanded, dryRun bool
+	back              *Entry
 	// again is the placement to be given a new number, in place of planning. In it, each key of
 	// verified is asked only for that encoded share, or is unconfirmed if there is none.
 	again    *Layout
@@ -133,6 +134,7 @@ func (js *jobs) newJob(reason Reason) *Job {
 		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred
 		j.entry.Disks, j.entry.NewTitles = active.Disks, active.NewTitles
 		j.entry.MoreSteps, j.entry.Pressed = active.MoreSteps, active.Pressed
+		j.entry.SingleSwitch = active.SingleSwitch && js.snapshot.continuing()
 		if reason.Urgent() {
 			j.entry.ShareBytes = active.ShareBytes
 		}
@@ -224,6 +226,8 @@ func (js *jobs) planJob(now float64, reason Reason) *Job {
 		seconds = js.notices.timeFor(now, js.basis(), seconds)
 	}
 	j.setDeadline(seconds)
+	j.entry.Deadline = cmp.Or(js.commandedDeadline(now), j.entry.Deadline)
+	j.announced = js.owesEvents()
 	j.entry.Disks = js.disksFor(j)
 	for ap, down := range j.down {
 		j.resized = j.resized || !down && js.resizing(int32(ap)) > 0

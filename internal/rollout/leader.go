@@ -300,9 +300,9 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 		return nil, fmt.Errorf("%w repairing a cut", ErrBusy)
 	}
 	j := l.jobs.planJob(now, l.agenda.planReason())
-	j.commanded, j.dryRun, j.singleSwitch = true, c.DryRun, c.SingleSwitch
+	j.commanded, j.dryRun, j.entry.SingleSwitch = true, c.DryRun, c.SingleSwitch
 	if c.DeadlineSeconds > 0 && !l.snapshot.continuing() {
-		j.setDeadline(c.DeadlineSeconds)
+		j.setCommandedDeadline(c.DeadlineSeconds)
 	}
 	if c.Rollback {
 		earlier := l.snapshot.State.Earlier
@@ -312,6 +312,9 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 		}
 		j.back, j.entry.Reason, j.entry.Basis.Reason = &earlier[i], ReasonRollback, ReasonRollback
 		j.entry.Deadline, j.resized = nil, j.entry.Disks.resizedSince(l.snapshot.State.earlierDisks(i))
+		if j.announced {
+			j.entry.Basis.At = l.basis().At // It is no plan for them, so one is still due.
+		}
 		// It undoes what has been planned. What a hold keeps back is still to be planned when that ends.
 		if l.held {
 			j.entry.Basis.Catalogue = cmp.Or(l.snapshot.State.Pending, l.snapshot.State.Active).Basis.Catalogue

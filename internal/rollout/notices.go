@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/scenario"
@@ -106,6 +107,12 @@ func (n *Notices) keepSoonest(most int, isCountedOn func(ap int32) bool) {
 	}
 	n.away, n.absences = slices.Index(starts, tooLate), maps.Clone(n.absences)
 	maps.DeleteFunc(n.absences, func(_ int32, a absence) bool { return a.away && a.goesAt >= tooLate })
+}
+
+// owesEvents reports whether there is a crowd or a closure that the active plan did not allow for.
+func (k *knowledge) owesEvents() bool {
+	basis := k.basis()
+	return basis != nil && !math.IsInf(k.notices.soonestAfter(basis), 1)
 }
 
 // Away reports an access point that is announced as away, now or soon. It is no fault for that one to be down.

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
@@ -12,7 +13,7 @@ type Feeder func(l *Layout, ap int32, share *placement.Share, lane int32) duty.F
 func (p *Patcher) Order(s *Snapshot, ap int32, has *duty.Report, feeds Feeder) duty.Order {
 	o, to := duty.Order{Seq: s.State.Seq}, addressee{patcher: p, snapshot: s, ap: ap, has: has, feeds: feeds}
 	if s.Active != nil {
-		share := s.Active.Share(ap)
+		share := s.Active.shareToServe(ap, has)
 		o.Record, o.Active = s.State.Active.Record, to.part(s.Active, share)
 		if has.Ready(share.Digest()) || has.Active == share.Digest() && has.ActiveMissing == 0 {
 			to.whole = share
@@ -26,6 +27,28 @@ func (p *Patcher) Order(s *Snapshot, ap int32, has *duty.Report, feeds Feeder) d
 		o.Ahead, o.Pressed = to.part(newest, newest.Ahead(ap)), s.Pressed(ap)
 	}
 	return o
+}
+
+// shareToServe gives an access point's active share. One that has missed a release and returns with a new disk
+// is given it without the tracks that have left since, so that it does not fetch those.
+func (l *Layout) shareToServe(ap int32, has *duty.Report) *placement.Share {
+	if !l.isOutdatedAndLost(ap, has) {
+		return l.Share(ap)
+	}
+	live := l.Shares[ap].WithoutTracks(func(track chunk.TrackID) bool { return l.Table.Entry(track) == nil })
+	isNewDisk := has.Seq == duty.Seq{} || has.Active == live.Digest()
+	if isNewDisk {
+		return live
+	}
+	return l.Shares[ap]
+}
+
+func (l *Layout) isOutdatedAndLost(ap int32, has *duty.Report) bool {
+	if int(ap) >= len(l.Shares) || !l.behind[ap] {
+		return false
+	}
+	digest := l.Shares[ap].Digest()
+	return has.Active != digest && has.Pending != digest
 }
 
 // addressee is the access point that an order is made for.

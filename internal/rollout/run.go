@@ -161,14 +161,15 @@ func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, er
 	j.entry.Basis, j.entry.Disks = j.displacedEntry.Basis, j.displacedEntry.Disks
 	j.entry.Deadline, j.entry.Deferred = j.displacedEntry.Deadline, j.displacedEntry.Deferred
 	j.entry.Link, j.entry.Links, j.entry.MoreSteps = 0, j.displacedEntry.Links, j.displacedEntry.MoreSteps
+	j.entry.SingleSwitch = j.displacedEntry.SingleSwitch
 	j.entry.Later = j.displacedEntry.Bytes + j.displacedEntry.Later
 	return plan.RepairToward(in, fleet, stages[j.entry.Reason], j.displaced.Placement)
 }
 
 func (j *Job) change() plan.Change {
-	change := plan.Change{SingleSwitch: j.singleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest, Resized: j.resized}
+	change := plan.Change{SingleSwitch: j.entry.SingleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest, Resized: j.resized}
 	change.TitlesOnly, change.Continues, change.Judged = j.titlesOnly(), j.continuesSteps, j.commanded
-	change.StepSeconds = min(j.stepSeconds, change.Seconds)
+	change.StepSeconds, change.Announced = min(j.stepSeconds, change.Seconds), j.announced
 	return change
 }
 

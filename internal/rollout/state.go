@@ -115,6 +115,8 @@ type Entry struct {
 	Unasked bool `cbor:"44,keyasint,omitempty"`
 	// Searched says that the disks have been searched for it, or by it, for copies that a restored origin knows nothing of.
 	Searched bool `cbor:"45,keyasint,omitempty"`
+	// SingleSwitch says that its plan is to move all titles in one placement, also once a repair has made a chain of it.
+	SingleSwitch bool `cbor:"46,keyasint,omitempty"`
 	// Found is what the last repair that had nothing to add found, while it was active.
 	Found *Finding `cbor:"50,keyasint,omitempty"`
 }
@@ -123,6 +125,8 @@ type Entry struct {
 type Deadline struct {
 	At       float64 `cbor:"1,keyasint"`
 	FilledBy float64 `cbor:"2,keyasint"`
+	// Commanded says that an operator has set it.
+	Commanded bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Urgent reports whether an access point's fill goes before staging on its backhaul.

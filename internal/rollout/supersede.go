@@ -120,7 +120,7 @@ func (st *step) waitsForOrigin(now float64, p *progress) bool {
 	unfed := 0
 	for _, ap := range p.stuck {
 		m := &st.members.all[ap]
-		unfed += count(m.Report != nil && !wiped(m.Report) && m.Report.Filled == m.filledBefore)
+		unfed += count(m.Report != nil && !wiped(m.Report) && !m.Report.Cramped && m.Report.Filled == m.filledBefore)
 	}
 	return 2*unfed > p.required && 3*st.bytesLeft(p.stuck) >= entry.Bytes
 }

@@ -21,7 +21,7 @@ func (e *Entry) shifted(seconds float64) *Entry {
 		shifted.LostSince += seconds
 	}
 	if d := e.Deadline; d != nil {
-		shifted.Deadline = &Deadline{At: d.At + seconds, FilledBy: d.FilledBy + seconds}
+		shifted.Deadline = &Deadline{At: d.At + seconds, FilledBy: d.FilledBy + seconds, Commanded: d.Commanded}
 	}
 	return &shifted
 }

@@ -113,6 +113,8 @@ type Report struct {
 	// Denied says that the origin has answered that it can't give a chunk, and that the disk has
 	// not been found full since, nor has any order been saved.
 	Denied bool `cbor:"41,keyasint,omitzero"`
+	// Cramped says that the disk has been found full since the last order was saved.
+	Cramped bool `cbor:"42,keyasint,omitzero"`
 	// DiskFails says that its disk hangs, or fails its reads or its writes. One that is only full does not.
 	DiskFails bool `cbor:"50,keyasint,omitzero"`
 	// TakesPatches says that a new share may come as a Patch.

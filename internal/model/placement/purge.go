@@ -36,6 +36,14 @@ func (t *Table) without(gone func(chunk.TrackID) bool) *Table {
 	return smaller
 }
 
+// WithoutTracks gives the share that has a gap for each track that is gone. It stays on its table.
+func (s *Share) WithoutTracks(gone func(chunk.TrackID) bool) *Share {
+	if !s.table.HasAny(gone) {
+		return s
+	}
+	return s.Restrict(func(id chunk.ID) bool { return !gone(id.Track) })
+}
+
 // on gives the share on a table that lacks some of its own table's tracks.
 func (s *Share) on(smaller *Table) *Share {
 	gone := func(id chunk.ID) bool { return smaller.Entry(id.Track) == nil }

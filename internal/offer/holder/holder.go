@@ -56,6 +56,7 @@ type Holder struct {
 	verified []byte
 	filled   int64
 	denied   bool
+	cramped  bool
 	// refused says that the last order was malformed, so the next is to have no patch.
 	refused bool
 }
@@ -185,6 +186,7 @@ func (h *Holder) Report(idle int64) duty.Report {
 		AheadMissing: h.ledger.missing[ahead],
 		ActiveBytes:  h.ledger.activeBytes,
 		Denied:       h.denied,
+		Cramped:      h.cramped,
 		TakesPatches: !h.refused,
 	}
 }
@@ -217,7 +219,7 @@ func (h *Holder) Done(err error) {
 		h.ledger.surplus = append(h.ledger.surplus, deleting...)
 	case saving != nil:
 		before := h.saved
-		h.saved, h.verified, h.denied = saving, nil, false
+		h.saved, h.verified, h.denied, h.cramped = saving, nil, false, false
 		if before.record.Number != saving.record.Number {
 			h.margin = 0
 			h.recordSwitch()

@@ -158,7 +158,7 @@ func (h *Holder) fillsAhead() bool {
 // Cramped says that the disk had no room for a fill. Call it after Failed. Some of the copies that
 // were filled ahead, if there are any, give way.
 func (h *Holder) Cramped(f Fill) {
-	h.denied = false
+	h.denied, h.cramped = false, true
 	if h.saved.parts[ahead].share != nil && h.margin < h.Capacity {
 		h.margin = max(h.margin, h.Capacity-h.ledger.used-h.ledger.owed) + max(h.Capacity/50, f.Bytes)
 		h.review()

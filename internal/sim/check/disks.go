@@ -111,7 +111,9 @@ func (c *Checker) collected(e *history.Event) {
 	ap := entry(c.aps, e.AP)
 	ap.remove(e.At, e.Track, e.Chunks)
 	if a := c.active[ap.serving]; a != nil && a.placement != nil {
-		c.expect(OnePlacement, !overlaps(a.placement.Share(e.AP), e), e,
+		// Only an unconfirmed share, on an older table, can still have such a track.
+		isWithdrawn := a.placement.Table.Entry(e.Track) == nil
+		c.expect(OnePlacement, isWithdrawn || !overlaps(a.placement.Share(e.AP), e), e,
 			"access point %d deleted copies of track %d that %s, which it serves, puts there", e.AP, e.Track, ap.serving)
 	}
 	for _, v := range ap.verified {

@@ -33,6 +33,8 @@ type accessPoint struct {
 	// refusesChunks fails only the writes of chunks. quota, if set, is less than its registered disk.
 	refusesChunks bool
 	quota         int64
+	// fullAt, if set, is how many chunks its file system has room for.
+	fullAt int
 
 	holder  *holder.Holder
 	origin  *node
@@ -175,7 +177,8 @@ func (a *accessPoint) fetch(fill holder.Fill) {
 		return
 	}
 	a.on(&a.host, a.slow*fillsAtOnce*chunkBytes/backhaul, func() {
-		if a.full || a.refusesChunks || int64(len(a.disk.intact)+1)*chunkBytes > a.holder.Capacity {
+		hasNoRoom := a.fullAt > 0 && len(a.disk.intact) >= a.fullAt
+		if a.full || a.refusesChunks || hasNoRoom || int64(len(a.disk.intact)+1)*chunkBytes > a.holder.Capacity {
 			end(false)
 			a.holder.Cramped(fill)
 			return

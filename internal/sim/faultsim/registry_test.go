@@ -111,7 +111,7 @@ func (w *world) drive() {
 }
 
 func (w *world) input() (*plan.Input, error) {
-	in := &plan.Input{Tracks: w.registry.tracks, Vehicles: w.registry.journeys, StartupS: 2, JoinS: 1, AnyCatalogue: w.inSteps}
+	in := &plan.Input{Tracks: w.registry.tracks, Vehicles: w.registry.journeys, StartupS: 2, JoinS: 1, AnyCatalogue: w.inSteps, Reserve: w.reserve}
 	for range w.aps {
 		in.APs = append(in.APs, plan.AP{Disk: w.registry.diskBytes, Backhaul: backhaul})
 	}

@@ -14,6 +14,8 @@ import (
 type world struct {
 	// inSteps has releases go out as those of a large catalogue do.
 	inSteps bool
+	// reserve is as in plan.Input.
+	reserve float64
 
 	// planSeconds is added to the time of each new plan but the first.
 	planSeconds float64

@@ -3,10 +3,10 @@ package faultsim
 import (
 	"testing"
 
-	"velmora.example/roadside.git/internal/base/known"
+	"github.com/stretchr/testify/require"
 )
 
-func TestKnownIssueANewDiskFetchesItsOldShareUntilItIsTakenBack(t *testing.T) {
+func TestANewDiskFetchesNoWithdrawnTitle(t *testing.T) {
 	w := roomyTown(t)
 	a, lastOld := w.aps[0], w.registry.lastTrack
 	a.up = false
@@ -31,5 +31,7 @@ func TestKnownIssueANewDiskFetchesItsOldShareUntilItIsTakenBack(t *testing.T) {
 		withdrawn = max(withdrawn, stored)
 		return w.active().Requires(0)
 	})
-	known.Bug(t, withdrawn == 0, "the new disk fetched %d chunks of withdrawn titles", withdrawn)
+	require.Zero(t, withdrawn)
+	require.NoError(t, w.settle())
+	w.requireAsFullAsOthers(t, a)
 }
