@@ -66,7 +66,7 @@ func (t *Tablet) Follow(ctx context.Context, route Route) ([]int32, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f := &t.follower
-	f.route = &route
+	f.route, f.next = &route, 0
 	t.trace()
 	if f.err != nil { // A newer atlas may know better.
 		f.askDue = time.Time{}
@@ -83,19 +83,37 @@ func (t *Tablet) Follow(ctx context.Context, route Route) ([]int32, error) {
 	return append([]int32{}, f.passes[f.next:]...), f.err
 }
 
-// trace turns the route into access points.
+// trace turns the route into access points, and keeps the tablet's place among them.
 func (t *Tablet) trace() {
 	f := &t.follower
+	behind := f.passes[:f.next]
 	f.line, f.passes, f.err = "", nil, ErrRouteKept
 	if f.atlas != nil {
 		f.passes, f.err = f.route.passes(f.atlas)
 		f.line = f.atlas.LineName(f.route.Line, f.route.Direction, f.route.Towards)
 	}
-	f.next = 0
+	f.next = placeAfter(behind, f.passes)
 	if t.radio != nil {
 		f.pass(t.radio.ap)
 	}
 	t.trip.SetRoute(f.ahead())
+}
+
+// placeAfter gives the place in a route's access points that follows those behind, which are from an older list of
+// them. It goes by the last that both have. The second time that the route came by one is still the second.
+func placeAfter(behind, passes []int32) int {
+	places, times := map[int32][]int{}, map[int32]int{}
+	for place, ap := range passes {
+		places[ap] = append(places[ap], place)
+	}
+	next := 0
+	for _, ap := range behind {
+		if times[ap] < len(places[ap]) {
+			next = places[ap][times[ap]] + 1
+		}
+		times[ap]++
+	}
+	return next
 }
 
 // ahead is nil if the route is not known.

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -112,4 +113,24 @@ func TestAFollowerKeepsItsPlaceOnARouteThatComesBack(t *testing.T) {
 		f.pass(step[0])
 		require.EqualValues(t, step[1], f.next, "step %d", i)
 	}
+}
+
+func TestANewAtlasKeepsTheTabletsPlaceOnTheWayBack(t *testing.T) {
+	w := newWorld(t)
+	old := w.street()
+	stops := []*fakeAP{w.apOnStreet(0, old), w.apOnStreet(1, old), w.apOnStreet(2, old), w.apOnStreet(3, old)}
+	r := w.rider().goTo(stops[0])
+	_, err := r.Follow(r.limit(), Route{Course: []Position{onStreet(0), onStreet(3), onStreet(0)}})
+	require.NoError(t, err)
+	r.goTo(stops[1]).goTo(stops[2]).goTo(stops[3]).goTo(stops[2])
+	r.until(func() bool { return len(r.follower.ahead()) == 2 })
+
+	newer := w.street("500")
+	stops[2].atlas.Store(newer)
+	r.locked(func() {
+		r.follower.askDue = time.Time{}
+		r.refreshAtlas()
+	})
+	r.until(func() bool { return r.follower.digest == *newer })
+	r.locked(func() { require.Equal(t, []int32{1, 0}, r.follower.ahead()) })
 }
