@@ -26,6 +26,8 @@ type edition struct {
 	ranks map[int]int
 	// viewed says which tracks are viewing time: the pictures, or the sound of a title that has none.
 	viewed map[*title.Track]bool
+	// sounds has the playlists that are listed as sound.
+	sounds map[string]bool
 	// mixed gives nil for a title that is served as it was published.
 	mixed func() *mix.Title
 }
@@ -45,13 +47,25 @@ func decodeEdition(encoded []byte) (*edition, error) {
 	m := e.Manifest
 	e.ladders = mix.Ladders(m)
 	e.ranks = mix.Ranks(m, e.ladders)
-	e.viewed = e.viewedTracks()
+	top := e.Playlist(e.Entry)
+	e.viewed, e.sounds = e.viewedTracks(top), soundsIn(top)
 	e.mixed = sync.OnceValue(func() *mix.Title { return mix.New(m, e.ladders) })
 	return e, nil
 }
 
-func (e *edition) viewedTracks() map[*title.Track]bool {
-	viewed, top := map[*title.Track]bool{}, e.Playlist(e.Entry)
+func soundsIn(top *hls.Playlist) map[string]bool {
+	if top == nil {
+		return nil
+	}
+	sounds := map[string]bool{}
+	for _, a := range top.Alternatives {
+		sounds[a.Path] = a.Role == hls.Audio
+	}
+	return sounds
+}
+
+func (e *edition) viewedTracks(top *hls.Playlist) map[*title.Track]bool {
+	viewed := map[*title.Track]bool{}
 	for i := range e.Tracks {
 		track := &e.Tracks[i]
 		isSide := func(r hls.Rendition) bool {

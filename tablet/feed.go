@@ -43,6 +43,11 @@ type feed struct {
 	inTurn      int32
 	// handed has the rung of each chunk that the player has had, so that a second read gives the same.
 	handed map[int32]int
+	// isSound marks the sound that goes with a picture. For each chunk of it that was asked for and is yet to be given,
+	// leadEnds has the time before which the wait is no stall. afterAsked follows the last of those.
+	isSound    bool
+	leadEnds   map[int32]float64
+	afterAsked int32
 	// following is the chunk after the last that the player has had.
 	following int32
 	// asked is when a stock player last asked for one.
@@ -84,7 +89,8 @@ func (v *View) feed(tracks ...int) *feed {
 		f.rungs = append(f.rungs, v.edition.rung(track))
 	}
 	f.playlist = sync.OnceValue(func() *hls.Playlist { return v.edition.Playlist(f.rungs[0].Playlist) })
-	f.outwaited = map[int32]int{}
+	f.outwaited, f.leadEnds = map[int32]int{}, map[int32]float64{}
+	f.isSound = v.edition.sounds[f.rungs[0].Playlist] && !f.rungs[0].isPicture
 	f.starts = []time.Duration{0}
 	for i, c := range f.rungs[0].Chunks {
 		f.starts = append(f.starts, f.starts[i]+c.Duration())

@@ -1,13 +1,16 @@
 package tablet
 
 import (
+	"math"
+	"time"
+
 	"velmora.example/roadside.git/internal/model/experience"
 )
 
 // leastStall is a wait that a player's own start-up hides, in seconds.
 const leastStall = 0.25
 
-// playhead works out what a view's passenger gets, from its player's requests for the picture. A stream's
+// playhead works out what a view's passenger gets, from its player's requests for picture and sound. A stream's
 // clock won't do: that is put forward to make chunks come sooner. The tablet's lock guards it.
 type playhead struct {
 	// lookup is the seconds that the title took to open, and firstAsked when a chunk was first asked for.
@@ -16,7 +19,11 @@ type playhead struct {
 	// The player has all before chunk next, and has played it by runsOut.
 	next    int32
 	runsOut float64
-	stalled bool
+	// nextStart is when in the film that chunk begins.
+	nextStart time.Duration
+	stalled   bool
+	// countedTo is the end of the stalled time that has been counted.
+	countedTo float64
 	// paused and saysStalled are known only of a player that reports.
 	paused, saysStalled bool
 }
@@ -40,6 +47,7 @@ func (p *playhead) takeWord(now float64, word progress) {
 func (f *feed) noteAsk(r *request) {
 	p := &f.view.playhead
 	if !f.rungs[0].isPicture {
+		f.noteSoundAsked(r)
 		return
 	}
 	if p.firstAsked == 0 {
@@ -57,13 +65,54 @@ func (f *feed) noteAsk(r *request) {
 	}
 }
 
+// needsBy gives when the player runs out without a chunk of sound.
+func (f *feed) needsBy(index int32) float64 {
+	p := &f.view.playhead
+	return p.runsOut - max(p.nextStart-f.starts[index], 0).Seconds()
+}
+
+// noteSoundAsked gives a lead to sound that the picture says nothing of: at a start or a seek, or after a pause.
+func (f *feed) noteSoundAsked(r *request) {
+	p := &f.view.playhead
+	if !f.isSound || f.view.reports {
+		return
+	}
+	_, wasAsked := f.leadEnds[r.index]
+	retrying := p.stalled && r.asked < p.countedTo+idleAfter
+	switch {
+	case wasAsked && (retrying || f.waiting[r.index] > 0):
+	case p.started && r.index == f.afterAsked && r.asked <= f.needsBy(r.index):
+		f.leadEnds[r.index] = f.leadEnds[r.index-1]
+	default:
+		f.leadEnds[r.index] = r.asked + resumeLead
+	}
+	f.afterAsked = r.index + 1
+}
+
+// soundRunsOut gives when the player stops for sound that it is waiting for, or infinity.
+func (v *View) soundRunsOut() float64 {
+	at := math.Inf(1)
+	for _, f := range v.feeds {
+		for index := range f.waiting {
+			leadEnds, isSound := f.leadEnds[index]
+			if isSound {
+				at = min(at, max(f.needsBy(index), leadEnds))
+			}
+		}
+	}
+	return at
+}
+
 // noteWait counts the time for which the player has had nothing to show.
 func (f *feed) noteWait() {
 	t, p := f.view.tablet, &f.view.playhead
-	late := t.now() - p.runsOut
+	now, stops := t.now(), f.view.soundRunsOut()
 	awaitsPicture := f.rungs[0].isPicture && f.waiting[p.next] > 0
-	awaited := awaitsPicture || p.saysStalled && len(f.waiting) > 0
-	if !awaited || !p.started || p.paused || late <= 0 || late < leastStall && !p.stalled {
+	if awaitsPicture || p.saysStalled && len(f.waiting) > 0 {
+		stops = min(stops, p.runsOut)
+	}
+	late := now - max(stops, p.countedTo)
+	if !p.started || p.paused || late <= 0 || late < leastStall && !p.stalled {
 		return
 	}
 	if !p.stalled {
@@ -71,13 +120,16 @@ func (f *feed) noteWait() {
 	}
 	t.reporter.count(experience.StalledSeconds, late)
 	p.runsOut += late
-	p.stalled = true
+	p.stalled, p.countedTo = true, now
 }
 
 // notePlayed moves the playhead past a chunk that the player is given, unless it is there already.
 func (f *feed) notePlayed(r *request) {
 	t, p := f.view.tablet, &f.view.playhead
 	again := p.started && r.index < p.next && r.index >= p.next-nearby
+	if f.isSound && !f.view.reports {
+		f.noteSoundPlayed(r)
+	}
 	if !f.rungs[0].isPicture || again {
 		return
 	}
@@ -98,6 +150,14 @@ func (f *feed) notePlayed(r *request) {
 	}
 	playing := f.rungs[0].Chunks[r.index].Duration().Seconds()
 	p.runsOut = max(p.runsOut, now) + playing
-	p.next = r.index + 1
-	p.started, p.stalled = true, false
+	p.next, p.nextStart = r.index+1, f.starts[r.index+1]
+	p.started, p.stalled = true, p.stalled && f.view.soundRunsOut() <= now
+}
+
+// noteSoundPlayed ends a stall that was only for this chunk.
+func (f *feed) noteSoundPlayed(r *request) {
+	p := &f.view.playhead
+	f.noteWait()
+	delete(f.leadEnds, r.index)
+	p.stalled = p.stalled && min(p.runsOut, f.view.soundRunsOut()) <= f.view.tablet.now()
 }
