@@ -15,6 +15,9 @@ import (
 // capPatience is the seconds for which a capped tablet waits for an access point, before it tells its player.
 const capPatience = 2
 
+// refusalPatience leaves a refused look-up time for another try.
+const refusalPatience = 500 * time.Millisecond
+
 var errNoAccessPoint = errors.New("no access point is in range")
 
 // hasCellular needs the tablet's lock.
@@ -59,13 +62,16 @@ func (t *Tablet) stranded() error {
 	return fmt.Errorf("%w, and %w", refusal, errNoAccessPoint)
 }
 
-// unlessStranded gives a context that ends, with the cause, if the tablet is stranded after capPatience.
+// unlessStranded gives a context that ends, with the cause, if the tablet is refused on every link, or stranded after capPatience.
 func (t *Tablet) unlessStranded(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for t.allowance.currentLimit() > 0 && pause.For(ctx, capPatience*time.Second) {
+		for began := time.Now(); pause.For(ctx, refusalPatience); {
 			t.mu.Lock()
-			err := t.stranded()
+			err := t.refusedSince(began)
+			if err == nil && time.Since(began) >= capPatience*time.Second {
+				err = t.stranded()
+			}
 			t.mu.Unlock()
 			if err != nil {
 				cancel(err)

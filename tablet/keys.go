@@ -38,6 +38,7 @@ func (t *Tablet) keysChanged() {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.standing.refusedAt, t.revoked.refusedAt = time.Unix(0, 0), time.Unix(0, 0) // The credential may be a new one.
 	if t.placement.record != nil && fleetapi.VerifyRecord(t.cfg.Bundle, t.placement.record) != nil {
 		t.placement.record = nil
 	}

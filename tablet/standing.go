@@ -3,6 +3,7 @@ package tablet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,13 +13,18 @@ import (
 // standing is what the tablet has last learned of its own fitness. The tablet's lock guards it.
 type standing struct {
 	// refusal is the origin's, of the tablet's credential.
-	refusal error
+	refusal   error
+	refusedAt time.Time
 	// overruled is set if the origin has accepted the credential since access points began to refuse it.
 	overruled bool
 	// unwritable is set if the last view, or the meter, could not be saved.
 	unwritable bool
-	// unanswered names the title of the last look-up, if that failed.
-	unanswered string
+	// lookedUp names the title of the last look-up, and lookUpFailure says why that failed, if it did.
+	lookedUp      string
+	lookUpFailure error
+	// isAskingAgain is set while that is repeated, and askedAgain is raised afterwards.
+	isAskingAgain bool
+	askedAgain    signal
 }
 
 // noteOriginsWord takes the outcome of a call over cellular.
@@ -35,6 +41,7 @@ func (t *Tablet) takeOriginsWord(err error) {
 		t.standing.refusal, t.standing.overruled = nil, t.revoked.refusal != nil
 	case wire.CredentialRefused(err):
 		t.standing.refusal, t.standing.overruled = fmt.Errorf("the origin refused this tablet: %w", err), false
+		t.standing.refusedAt = time.Now()
 	}
 }
 
@@ -51,32 +58,62 @@ func (t *Tablet) refusal() error { return cmp.Or(t.standing.refusal, t.refusalBy
 // isShutOut reports a tablet whose credential is refused, with no cellular by which the origin could say otherwise.
 func (t *Tablet) isShutOut() bool { return t.refusal() != nil && !t.hasCellular() }
 
-func (t *Tablet) noteLookUp(name string, err error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.standing.unanswered = ""
-	if err != nil {
-		t.standing.unanswered = name
+// refusedSince gives the refusal if every link that the tablet has now has brought one since a time.
+func (t *Tablet) refusedSince(since time.Time) error {
+	byOrigin := t.standing.refusal != nil && t.standing.refusedAt.After(since)
+	byAP := t.refusalByAP() != nil && t.revoked.refusedAt.After(since)
+	switch {
+	case t.cfg.Bundle.Behind(): // Its credential is being renewed.
+	case byOrigin && (byAP || t.radio == nil), byAP && !t.hasCellular():
+		return t.refusal()
 	}
+	return nil
 }
 
-// checkLookUps asks again, if the last look-up has failed. The caller doesn't hold the lock.
+func (t *Tablet) noteLookUp(name string, err error) {
+	if errors.Is(err, context.Canceled) { // Its player has left.
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.standing.lookedUp, t.standing.lookUpFailure = name, err
+}
+
+// checkLookUps asks again, if the last look-up has failed. That outlasts the check, so that a slow answer serves the
+// next. The caller doesn't hold the lock.
 func (t *Tablet) checkLookUps(ctx context.Context) error {
 	const patience = 2 * time.Second
 	t.mu.Lock()
-	name := t.standing.unanswered
-	t.mu.Unlock()
-	if name == "" {
+	defer t.mu.Unlock()
+	if t.standing.lookUpFailure == nil {
 		return nil
 	}
+	t.lookUpAgain()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := t.lessee.lookUp(ctx, name)
-	t.noteLookUp(name, err)
-	if err != nil {
-		return fmt.Errorf("the tablet can't ask the origin for a title: %w", err)
+	_ = t.await(ctx, &t.standing.askedAgain) // Without an answer, the last failure stands.
+	if t.standing.lookUpFailure != nil {
+		return fmt.Errorf("the tablet can't ask the origin for a title: %w", t.standing.lookUpFailure)
 	}
 	return nil
+}
+
+func (t *Tablet) lookUpAgain() {
+	s, name := &t.standing, t.standing.lookedUp
+	if s.isAskingAgain {
+		return
+	}
+	s.isAskingAgain = true
+	t.spawn(func() {
+		ctx, cancel := context.WithTimeout(t.life, openTimeout)
+		defer cancel()
+		_, err := t.lessee.lookUp(ctx, name)
+		t.noteLookUp(name, err)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		s.isAskingAgain = false
+		s.askedAgain.raise()
+	})
 }
 
 // checkSpoolWrites tries again to write, if that has failed. The caller doesn't hold the lock.

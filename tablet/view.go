@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/viewing"
@@ -120,7 +121,7 @@ func (t *Tablet) failedToOpen(ctx context.Context, name string, err error) error
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.reporter.count(experience.Failures, 1)
-	if errors.Is(cause, ErrCellularCap) {
+	if errors.Is(cause, ErrCellularCap) || wire.CredentialRefused(cause) {
 		return fmt.Errorf("can't open %q: %w", name, cause)
 	}
 	return err
