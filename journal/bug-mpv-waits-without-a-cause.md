@@ -1,6 +1,6 @@
 # mpv and ffmpeg waited 2 minutes and showed no cause
 
-Promise 4 says that a client is told promptly. It is partly fixed.
+Promise 4 says that a client is told promptly.
 
 ## How it showed
 
@@ -29,17 +29,30 @@ Subtitles or a picture that name the cause would be made-up bytes, which the fir
 
 The header has that cookie if the tablet knows why the chunk will not come soon: no link, a refusal, or a film that has ended at a gap. The tablet's log has the cause as soon as it is known.
 
-| real mpv, and the link is lost | mpv prints the cause | the tablet logs it |
+| with that alone: real mpv, and the link is lost | mpv prints the cause | the tablet logs it |
 | --- | --- | --- |
 | Wi-Fi alone, with chunks in hand | when it asks for the first missing chunk, before it has run out | 1 s later |
 | Wi-Fi alone, while it already waits | when the film ends | after 1 s |
 | cellular, in mid-chunk | when the film ends | after 14 s |
 
+## A link that fails during the wait
+
+We had thought that ffmpeg needs each header at once. But while the chunk before is missing, it has nothing to read anyway. So the tablet keeps the next header back until that chunk has come,
+or a cause is known, or 30 s have passed. ffmpeg doesn't open an encrypted chunk ahead, so there the chunk's own header waits. Cellular that stops in mid-chunk counts as a cause after 2 s.
+
+ICY metadata is a way into the body, but a client that sends `Icy-MetaData` and doesn't strip it would get wrong bytes. It was not tried.
+
+VLC was seen to exit 0 in an outage of 55 s. By its source it never asks for a chunk again, so it now waits 2 minutes and not 30 s, and its answer outlasts a restart. Only a stand-in was run.
+
+## The exit code
+
+A stand-in server failed the last two chunks of four. ffmpeg, also with `-xerror`, and mpv exited 0 after each of these: a 503, a 403, a cut body, a reset, a negative size of a piece, and a missing init section.
+
 ## Test
 
-`TestFFmpegPrintsWhyItMustWaitAsTheWaitBegins` and `TestFFmpegPrintsWhyAPurgedFilmEnds`, in tablet.
+`TestFFmpegPrintsWhyItMustWaitAsTheWaitBegins`, `TestFFmpegPrintsWhyAPurgedFilmEnds`, `TestVLCIsKeptWaitingForAChunkThatMayYetCome` and the three that begin with `TestFFmpegPrintsWhyItWaits`, in tablet.
 
 ## What is left
 
-A player that already has its headers asks for nothing more, and we found nothing in a body that it prints. mpv prints to its terminal, and not on the picture. An app around it can show `/readyz`, which names a missing link.
+The exit code, which `TestKnownIssueFFmpegExitsWithSuccessFromAFilmThatIsCutShort` shows. No header follows a film's last chunk, so a link that fails in the wait for that one still goes untold. mpv prints to its terminal, and not on the picture. An app around it can show `/readyz`, which names a missing link.
 The passenger's page shows causes itself.

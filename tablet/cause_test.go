@@ -2,11 +2,16 @@ package tablet
 
 import (
 	"bufio"
+	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/publish"
 )
 
 // ffmpegPrints reads a playlist, and reports whether ffmpeg prints a text before it ends.
@@ -46,4 +51,50 @@ func TestFFmpegPrintsWhyAPurgedFilmEnds(t *testing.T) {
 	}
 	r := w.rider(withCellular(w))
 	require.True(t, r.ffmpegPrints(r.address()+TitlePath("film"), errPastGap.Error()))
+}
+
+func TestFFmpegPrintsWhyItWaitsWhenTheLinkFailsMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	r := w.rider().goTo(w.ap(&fakeAP{lacks: func(*title.Track, int32) bool { return true }}))
+	playlist := w.call("GET", r.address()+TitlePath("film"), "").beside("picture.m3u8")
+	printed := make(chan bool)
+	go func() {
+		printed <- r.ffmpegPrints(playlist, `chunk 0 of "film" is missing: no access point is in range`)
+	}()
+	r.until(func() bool { return len(r.streams) > 0 && len(r.streams[0].feed.outwaited) == 2 })
+	r.goTo(nil)
+	require.True(t, <-printed)
+}
+
+func TestFFmpegPrintsWhyItWaitsWhenCellularFailsInMidChunk(t *testing.T) {
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Range") == "" {
+			sendThenHang(1, false)(rw, r, apapi.Ask{}, []byte(nullHeader))
+		}
+		<-r.Context().Done()
+		return true
+	}
+	r := w.rider(withCellular(w))
+	playlist := w.call("GET", r.address()+TitlePath("film"), "").beside("picture.m3u8")
+	require.True(t, r.ffmpegPrints(playlist, `chunk 0 of "film" is missing`))
+}
+
+func TestFFmpegPrintsWhyItWaitsForAnEncryptedChunk(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	ffmpeg(t, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=12 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
+		"-hls_time 4 -hls_playlist_type vod -hls_enc 1 -hls_enc_key 0123456789abcdef -hls_enc_iv 0123456789abcdef index.m3u8")
+	film, err := publish.ReadHLS(t.Context(), "film", dir, nil)
+	require.NoError(t, err)
+	w.publish(film)
+	r := w.rider().goTo(w.ap(&fakeAP{lacks: func(*title.Track, int32) bool { return true }}))
+	playlist, printed := r.address()+TitlePath("film"), make(chan bool)
+	go func() {
+		printed <- r.ffmpegPrints(playlist, `chunk 0 of "film" is missing: no access point is in range`)
+	}()
+	r.until(func() bool { return len(r.streams) > 0 })
+	r.goTo(nil)
+	require.True(t, <-printed)
 }

@@ -25,6 +25,17 @@ func TestExoPlayerChoosesAmongRungsOfMPEGTSItself(t *testing.T) {
 }
 
 func TestExoPlayerHasItsHeaderWhileTheLinkBringsTheChunk(t *testing.T) {
+	for name, header := range map[string]http.Header{
+		"by default":      {"User-Agent": {"Dalvik/2.1.0"}},
+		"under OkHttp":    {"User-Agent": {"okhttp/4.12.0"}},
+		"under Cronet":    {"User-Agent": {"org.example.seat/1 (Linux; U; Android 14; Cronet/120.0)"}},
+		"under its app's": {"User-Agent": {"Seat/1.0"}, "Accept-Encoding": {"identity"}},
+	} {
+		t.Run(name, func(t *testing.T) { checkHeaderComesWithTheLink(t, header) })
+	}
+}
+
+func checkHeaderComesWithTheLink(t *testing.T, header http.Header) {
 	w := newWorld(t)
 	film := w.ladder(2, 4)
 	rest := make(chan struct{})
@@ -46,7 +57,7 @@ func TestExoPlayerHasItsHeaderWhileTheLinkBringsTheChunk(t *testing.T) {
 	published := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
 	request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, published.beside("0-0.ts"), nil)
 	require.NoError(t, err)
-	request.Header.Set("User-Agent", "Dalvik/2.1.0")
+	request.Header = header
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()

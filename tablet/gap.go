@@ -13,7 +13,7 @@ import (
 
 // ffmpeg, and so mpv, leaves out a chunk that fails and goes on with the next, whatever the failure. So it waits
 // for up to ffmpegTimeout. If its chunk can't come, or hasn't by then, it is given nothing later, and the film ends there.
-// It asks for each chunk in turn as it goes, so only a passenger's seek passes one over.
+// It asks for each chunk in turn as it goes, so only a passenger's seek passes one over. VLC, which asks only once, waits too.
 
 // firstRetry is the pause after a chunk has failed for a while, as on a full disk. It doubles, since each try fetches the chunk.
 const firstRetry = 250 * time.Millisecond
@@ -108,7 +108,7 @@ func (f *feed) isShutOut() bool {
 
 // noteGap takes in the failure of an answer that had begun.
 func (w *reply) noteGap(cause error) {
-	if w.feed == nil || !isFFmpeg(w.request) || errors.Is(cause, ErrClosed) { // The next tablet finishes that one.
+	if w.feed == nil || !asksOnce(w.request) || errors.Is(cause, ErrClosed) { // The next tablet finishes that one.
 		return
 	}
 	t := w.feed.view.tablet

@@ -139,3 +139,20 @@ func TestAPlayerMaySeekOverAGap(t *testing.T) {
 		require.Equal(t, index == 1 || index == 2, w.call(http.MethodGet, urls[index], "", asFFmpeg...).err != nil, index)
 	}
 }
+
+func TestVLCIsKeptWaitingForAChunkThatMayYetCome(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	a := w.ap(&fakeAP{})
+	r := w.rider().goTo(a)
+	r.chunkTimeout = 20 * time.Millisecond
+	urls := r.chunkURLs()
+	r.goTo(nil)
+	answered := make(chan answer, 1)
+	go func() { answered <- w.call(http.MethodGet, urls[0], "", "User-Agent", "VLC/3.0.21 LibVLC/3.0.21") }()
+	r.until(func() bool { return r.reporter.total[experience.Failures] >= 3 || len(answered) > 0 })
+	r.goTo(a)
+	got := <-answered
+	require.Equal(t, http.StatusOK, got.StatusCode, got.body)
+	require.NoError(t, got.err)
+}

@@ -65,6 +65,8 @@ type get struct {
 	admittedAfter time.Duration
 	// received is the bytes that it has brought so far, for others than its task to read.
 	received atomic.Int64
+	// lastByteAfter is the time.Duration from sent to the last of those.
+	lastByteAfter atomic.Int64
 }
 
 // start carries out an order for a get.
@@ -179,7 +181,7 @@ func (g *get) overCellular(ctx context.Context) error {
 	grounds := originapi.Grounds{Track: g.Request.Chunk.Track, Pass: view.edition.pass()}
 	body, err := view.tablet.origin.OpenChunk(ctx, g.want, int64(len(g.bytes)), grounds)
 	if err != nil {
-		return err
+		return view.tablet.renewer.unlessRenewable(grounds.Pass, err)
 	}
 	stalled := time.AfterFunc(firstCellularByte, func() { cancel(errStalled) })
 	defer stalled.Stop()
@@ -249,6 +251,7 @@ func (g *get) receive(body io.ReadCloser, progress func()) error {
 			g.digest.Write(g.bytes[len(g.bytes)-n:])
 			g.tally.Count(n)
 			g.received.Add(int64(n))
+			g.lastByteAfter.Store(int64(g.heard.Sub(g.sent)))
 			progress()
 		}
 	}

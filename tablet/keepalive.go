@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strconv"
@@ -33,8 +34,19 @@ func (w *reply) keepFFmpeg(f *feed, index int32, wholeBody bool) (stop func()) {
 	if wholeBody {
 		filler = f.filler(index)
 	}
-	if w.canBeat(filler) && !portkeep.IsResumed(w.request) {
+	isNewlyOpen := w.canBeat(filler) && !portkeep.IsResumed(w.request)
+	if isNewlyOpen {
 		w.noteBeats(0, 0)
+	}
+	return w.meanwhile(func(ctx context.Context) {
+		w.tellCause(ctx, f, index)
+		defer w.beginBeating(f, filler, wholeBody, isNewlyOpen)()
+		<-ctx.Done()
+	})
+}
+
+func (w *reply) beginBeating(f *feed, filler []byte, wholeBody, isNewlyOpen bool) (stop func()) {
+	if isNewlyOpen {
 		w.sendOpenHeader(wholeBody)
 		return w.goOnBeating(f, filler, 0)
 	}
@@ -62,8 +74,15 @@ func (w *reply) sendZero() {
 	w.zeros++
 	socket := w.framing()
 	if socket != nil && w.zeros <= mostZeros {
+		w.resetIfCut()                   // Zeros with nothing after them read as the last piece.
 		_, _ = socket.Write([]byte("0")) // It fails only if the player has gone, which ends the wait too.
 	}
+}
+
+// resetIfCut is for a body that a plain close would pass off as whole.
+func (w *reply) resetIfCut() {
+	w.resets = true
+	portkeep.ResetAtClose(w.request, true)
 }
 
 // goOnBeating takes the time since the player last heard anything.
@@ -100,6 +119,9 @@ func (w *reply) sendHeaderAsBefore(filler []byte, wholeBody bool) (isOpen bool) 
 
 func (w *reply) sendOpenHeader(wholeBody bool) {
 	w.Header().Del("Content-Length")
+	if !w.request.ProtoAtLeast(1, 1) {
+		w.resetIfCut()
+	}
 	if wholeBody {
 		w.status = http.StatusOK
 		w.Header().Del("Content-Range")

@@ -1,11 +1,15 @@
 package tablet
 
 import (
+	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,4 +51,49 @@ func TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved(t *testing.T) {
 
 	unwritable.Store(false)
 	require.NoError(t, track.Chunks[1].Verify(<-body), "filler that can't be saved is not sent")
+}
+
+// A lenient client takes zeros and a close for a chunked body's last piece, and any client of HTTP/1.0 a close for the end.
+func TestACutBodyThatCouldPassForWholeEndsInAReset(t *testing.T) {
+	for name, c := range map[string]struct {
+		protocol string
+		// takesFiller is unset for a chunk whose beats are zeros.
+		takesFiller bool
+	}{
+		"after zeros":   {"HTTP/1.1", false},
+		"with no sizes": {"HTTP/1.0", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.film(2, 4)
+			if c.takesFiller {
+				w.ladder(2, 4)
+			}
+			r := w.rider().goTo(w.ap(&fakeAP{}))
+			r.chunkTimeout = 20 * time.Millisecond
+			address, _ := r.serveKept("127.0.0.1:0")
+			first := "http://" + address + "/titles/film/published.m3u8"
+			for strings.HasSuffix(first, ".m3u8") {
+				first = w.call(http.MethodGet, first, "").follow(t)[0]
+			}
+			r.goTo(nil)
+
+			conn, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			defer conn.Close()
+			require.NoError(t, conn.SetDeadline(time.Now().Add(longEnough)))
+			_, err = fmt.Fprintf(conn, "GET %s %s\r\nHost: %s\r\nIcy-MetaData: 1\r\n\r\n", first, c.protocol, address)
+			require.NoError(t, err)
+			raw := bufio.NewReader(conn)
+			for line := ""; line != "\r\n"; {
+				line, err = raw.ReadString('\n')
+				require.NoError(t, err)
+			}
+			_, err = raw.ReadByte() // A beat has come.
+			require.NoError(t, err)
+			r.locked(func() { r.standing.refusal = errRefused })
+			_, err = io.ReadAll(raw)
+			require.ErrorIs(t, err, syscall.ECONNRESET)
+		})
+	}
 }

@@ -4,10 +4,10 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,9 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/known"
-	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
@@ -123,58 +121,24 @@ func TestKnownIssueAChunkThatHangsOnTheDiskStopsTheTablet(t *testing.T) {
 	known.Bug(t, <-goesOn, "the tablet's lock is held while a chunk's file hangs")
 }
 
-// ExoPlayer judges the link by the time from an answer's header to its end.
-func TestKnownIssueASlowChunkLooksInstantUnderOkHttp(t *testing.T) {
-	const onTheLink = 2 * time.Second
-	w := newWorld(t)
-	w.ladder(1, 4)
-	w.tamper = func(_ http.ResponseWriter, r *http.Request) bool { return !pause.For(r.Context(), onTheLink) }
-	r := w.rider(withCellular(w))
-	variants := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "").follow(t)
-	first := w.call(http.MethodGet, variants[0], "").follow(t)[0]
-	request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, first, nil)
-	require.NoError(t, err)
-	request.Header.Set("User-Agent", "okhttp/4.12.0")
-	asked := time.Now()
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	untilHeader := time.Since(asked)
-	_, err = io.Copy(io.Discard, response.Body)
-	require.NoError(t, err)
-	require.Equal(t, http.StatusOK, response.StatusCode)
-	seen := time.Since(asked) - untilHeader
-	known.Bug(t, seen > untilHeader, "a chunk that took %v seemed to take %v", time.Since(asked), seen)
-}
-
-func TestKnownIssueABodyThatIsCutAfterItsBeatsEndsInZeros(t *testing.T) {
-	w := newWorld(t)
-	w.film(2, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{lacks: func(*title.Track, int32) bool { return true }}))
-	r.chunkTimeout, r.ffmpegTimeout = 200*time.Millisecond, 2*time.Second
-	listener, err := portkeep.Listen(t.Context(), "127.0.0.1:0")
-	require.NoError(t, err)
-	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: r.Handler()}}
-	server.Start()
-	defer server.Close()
-	first := w.call(http.MethodGet, "http://"+listener.Addr().String()+"/titles/film/published.m3u8", "").follow(t)[0]
-	request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, first, nil)
-	require.NoError(t, err)
-	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
-	conn, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer conn.Close()
-	require.NoError(t, conn.SetDeadline(time.Now().Add(longEnough)))
-	require.NoError(t, request.Write(conn))
-	raw, err := io.ReadAll(conn)
-	require.NoError(t, err)
-	_, body, _ := strings.Cut(string(raw), "\r\n\r\n")
-	known.Bug(t, body == "" || strings.Trim(body, "0") != "", "the body is %q, which a lenient client takes for a whole, empty one", body)
-}
-
 func TestKnownIssueAReportAfterAThousandLaterViewsIsLost(t *testing.T) {
 	w := newWorld(t)
 	w.film(2, 4)
 	counted := w.rider(withSpool(t.TempDir()), withCellular(w)).reportAfterEnds(0, rememberedEnds+1)
 	known.Bug(t, counted == 30, "%g of 30 s are counted", counted)
+}
+
+func TestKnownIssueFFmpegExitsWithSuccessFromAFilmThatIsCutShort(t *testing.T) {
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	for _, track := range w.tracks {
+		for _, c := range track.Chunks[1:] {
+			delete(w.blobs, c.Hash)
+		}
+	}
+	r := w.rider(withCellular(w))
+	command := exec.CommandContext(r.limit(), "ffmpeg", "-nostdin", "-i", r.address()+TitlePath("film"), "-map", "0:v", "-f", "null", "-")
+	said, err := command.CombinedOutput()
+	require.Contains(t, string(said), errPastGap.Error())
+	known.Bug(t, err != nil, "ffmpeg exits 0 after one chunk of 75")
 }

@@ -15,8 +15,8 @@ import (
 // file that it stands for, with the query mixed=top, mixed=VARIANT or mixed=VARIANT.CHUNK, which mix.InitSuffix may follow.
 const mixedKey, mixedTop = "mixed", "top"
 
-// exoPlayer matches ExoPlayer's own names, and Android's, which it sends unless its app sets another.
-var exoPlayer = regexp.MustCompile(`ExoPlayer|AndroidXMedia3|^Dalvik/`)
+// exoPlayer matches ExoPlayer's own names, and those of its HTTP libraries, which it sends unless its app sets another.
+var exoPlayer = regexp.MustCompile(`ExoPlayer|AndroidXMedia3|^Dalvik/|^okhttp/|Cronet/`)
 
 func isExoPlayer(r *http.Request) bool { return exoPlayer.MatchString(r.UserAgent()) }
 
@@ -109,7 +109,7 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 	if err == nil {
 		b, err = answer.body.fit(handed.Rung, b)
 	}
-	if err == nil && isFFmpeg(r) {
+	if err == nil && asksOnce(r) {
 		answer.noteBegun(f.tracks[handed.Rung], b)
 	}
 	if err == nil {

@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 const (
@@ -58,6 +59,8 @@ type reply struct {
 
 	status int
 	sent   bool
+	// resets is set if the connection ends with a reset, unless the answer is finished.
+	resets bool
 	// timeLeft gives the time over which to spread the rest of the chunk in hand. It is nil without one.
 	timeLeft  func() time.Duration
 	bytesLeft int
@@ -72,6 +75,16 @@ func newReply(w http.ResponseWriter, r *http.Request, playerChooses bool) *reply
 
 // isFFmpeg reports ffmpeg, and so mpv, by a header that it always sends.
 func isFFmpeg(r *http.Request) bool { return r.Header.Get("Icy-MetaData") != "" }
+
+func isVLC(r *http.Request) bool { return strings.Contains(r.UserAgent(), "LibVLC/") }
+
+// asksOnce reports a player that doesn't ask again for a chunk that has failed.
+func asksOnce(r *http.Request) bool { return isFFmpeg(r) || isVLC(r) }
+
+// timesBodies reports ExoPlayer also under a name that its app has chosen. It then still asks for no compression.
+func timesBodies(r *http.Request) bool {
+	return isExoPlayer(r) || r.UserAgent() != "" && r.Header.Get("Accept-Encoding") == "identity" && !isBrowser(r)
+}
 
 // isBrowser only decides what may help a player. No player gets wrong bytes by passing for one.
 func isBrowser(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Mozilla/") }
@@ -88,11 +101,12 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 	switch {
 	case isFFmpeg(w.request):
 		f.noteAsked(index)
-		w.tellCause(f, index)
 		stop = w.keepFFmpeg(f, index, wholeBody) // It opens the next chunk before it reads the one in hand.
 	case isBrowser(w.request) && wholeBody && f.hasTimedOut(index):
 		stop = w.fill(f.filler(index))
-	case isExoPlayer(w.request) && w.showsLink && !w.sent:
+	case isVLC(w.request):
+		f.noteAsked(index)
+	case timesBodies(w.request) && w.showsLink && !w.sent:
 		stop = w.sendHeaderWithTheLink(f, index, wholeBody)
 	}
 	b, part, err := w.serve(f, index, stop)
@@ -117,7 +131,7 @@ func (w *reply) putDown() {
 // serve waits for a chunk, and then ends what kept the player waiting.
 func (w *reply) serve(f *feed, index int32, stop func()) ([]byte, fetch.Part, error) {
 	defer stop()
-	if isFFmpeg(w.request) {
+	if asksOnce(w.request) {
 		b, part, err := w.outwait(f, index)
 		stop() // A beat amends the kept request too.
 		if err == nil {
@@ -218,16 +232,21 @@ func (w *reply) finishFiller() {
 
 // repeat calls do until the player has gone, or stop has returned.
 func (w *reply) repeat(after, every time.Duration, do func()) (stop func()) {
-	ctx, cancel := context.WithCancel(w.request.Context())
-	var filling sync.WaitGroup
-	filling.Go(func() {
+	return w.meanwhile(func(ctx context.Context) {
 		for wait := after; pause.For(ctx, wait); wait = every {
 			do()
 		}
 	})
+}
+
+// meanwhile runs a task beside the wait for a chunk. stop ends its context, and waits for it.
+func (w *reply) meanwhile(task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(w.request.Context())
+	var running sync.WaitGroup
+	running.Go(func() { task(ctx) })
 	return func() {
 		cancel()
-		filling.Wait()
+		running.Wait()
 	}
 }
 
@@ -281,6 +300,8 @@ func (w *reply) write(b []byte) (int, error) {
 func (w *reply) end(failure error) error {
 	w.putDown()
 	switch {
+	case failure == nil && w.resets:
+		portkeep.ResetAtClose(w.request, false)
 	case failure == nil:
 		w.sendHeader()
 	case w.request.Context().Err() != nil:

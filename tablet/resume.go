@@ -78,7 +78,7 @@ func (w *reply) finish() error {
 	}
 	b := f.readHeld(part)
 	if b == nil {
-		if isFFmpeg(w.request) {
+		if asksOnce(w.request) {
 			f.takePlace(index)
 		}
 		b, _, err = w.serve(f, index, func() {})

@@ -163,7 +163,7 @@ func (s *server) beginView(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) serveView(w http.ResponseWriter, r *http.Request) error {
 	t := s.tablet
-	if isFFmpeg(r) { // It would skip a chunk that a restart cuts short.
+	if asksOnce(r) { // It would lose a chunk that a restart cuts short.
 		portkeep.Keep(r)
 		defer s.letGo(r)
 	}

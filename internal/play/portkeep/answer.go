@@ -63,6 +63,20 @@ func Socket(r *http.Request) io.Writer {
 	return c
 }
 
+// ResetAtClose says whether a request's connection is to end with a reset, which no client takes for the end of a body.
+// That holds whichever process is the last to have the socket, and however it ends.
+func ResetAtClose(r *http.Request, resets bool) {
+	c := connOf(r)
+	if c == nil {
+		return
+	}
+	linger := -1
+	if resets {
+		linger = 0
+	}
+	_ = c.Conn.(*net.TCPConn).SetLinger(linger) // It fails only once the connection is closed.
+}
+
 // IsResumed reports a request that the last program had kept.
 func IsResumed(r *http.Request) bool {
 	c := connOf(r)
