@@ -10,11 +10,24 @@ const leastPrepareSeconds = 900
 
 // SetNotices gives what announcements ask for now. Call it about once a second.
 func (k *knowledge) SetNotices(n Notices) {
-	// The rest of the fleet could not stand in for most of it.
-	n.keepSoonest((k.registered-k.retired)/2, k.isCountedOn)
+	if n.away > 0 {
+		// The rest of the fleet could not stand in for most of it.
+		n.keepSoonest(k.inService()/2, k.isCountedOn)
+	}
 	isSame := maps.EqualFunc(n.absences, k.notices.absences, func(a, b absence) bool { return a.away == b.away })
 	k.census.stale = k.census.stale || !isSame
 	k.notices = n
+}
+
+// inService counts the access points that are not retired, less those that have neither reported nor been given a share.
+func (k *knowledge) inService() (n int) {
+	active := k.snapshot.Active
+	for i := range k.registered {
+		ap, m := int32(i), &k.members.all[i]
+		isUnused := active != nil && m.Report == nil && !active.Requires(ap) && !active.uses(ap)
+		n += count(!m.retired && !isUnused)
+	}
+	return n
 }
 
 func (k *knowledge) isCountedOn(ap int32) bool {

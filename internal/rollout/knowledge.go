@@ -23,6 +23,23 @@ func (k *knowledge) Expect(now float64, ap int32) {
 	k.members.all[ap].silentAt, k.members.all[ap].doubtedAt = now, now
 }
 
+// Down lists, in rising order, the access points that have been lost. Save it for the next leader's RecallDown.
+func (k *knowledge) Down() (aps []int32) {
+	for ap := range k.members.all {
+		if m := &k.members.all[ap]; m.IsDown() && m.silentAt != 0 {
+			aps = append(aps, int32(ap))
+		}
+	}
+	return aps
+}
+
+// RecallDown takes the last leader's Down, after SetFleet and before the first Summary.
+func (k *knowledge) RecallDown(aps []int32) {
+	for ap := range k.members.all {
+		k.members.all[ap].WasDown = listed(aps, int32(ap))
+	}
+}
+
 // SetFleet gives the number of access points that were ever registered, and the retired ones.
 func (k *knowledge) SetFleet(registered int, retired []int32) {
 	k.members.grow(registered)

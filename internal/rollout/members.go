@@ -34,7 +34,12 @@ type Member struct {
 	Desk uint64
 	// Report is the last that this leader has had, or nil.
 	Report *duty.Report
+	// WasDown says that the last leader had it as down, and that this one has yet to hear it.
+	WasDown bool
 }
+
+// IsDown reports what operators are told. Only plans give one that was down the time to reach a new leader.
+func (m Member) IsDown() bool { return m.Health == Down || m.WasDown }
 
 type member struct {
 	Member

@@ -67,7 +67,7 @@ type Straggler struct {
 
 // Repair is the state of the copies that went with unusable access points.
 type Repair struct {
-	// Stage is "approaches", "early", "grace", "bulk", "shortfall", "missing" or "done".
+	// Stage is "approaches", "early", "grace", "bulk", "shortfall", "missing", "exempt" or "done".
 	Stage string
 	Since float64
 	// LostBytes estimates the copies of the LostAPs.
@@ -92,8 +92,8 @@ func excusedCopies(fleet plan.Fleet, exempt []int32, short plan.Shortfall) Excus
 	if len(exempt) == 0 {
 		return Excused{}
 	}
-	all := plan.Short(fleet.Active, fleet.Down)
-	if all.Copies == short.Copies {
+	all := plan.Short(fleet.Active, downOrUnused(fleet.Active, fleet.Down))
+	if all.Copies <= short.Copies {
 		return Excused{}
 	}
 	return Excused{Copies: all.Copies - short.Copies, Bytes: all.Bytes - short.Bytes, APs: exempt}
@@ -118,7 +118,16 @@ func (k *knowledge) Member(ap int32) Member {
 
 // Holds reports whether an access point can be taken to have the share that the active placement
 // requires of it. One that is down, or is refilling a wiped disk, can't.
-func (k *knowledge) Holds(ap int32) bool { return int(ap) < len(k.members.all) && k.sound(ap) }
+func (k *knowledge) Holds(ap int32) bool { return !k.Member(ap).IsDown() && k.sound(ap) }
+
+// lostBefore counts the access points that the last leader had as down, and whose copies plans still count on.
+func (k *knowledge) lostBefore() (n int) {
+	for ap := range int32(k.registered) {
+		m := &k.members.all[ap]
+		n += count(m.WasDown && !m.retired && m.counted.out == 0 && k.snapshot.Active.uses(ap))
+	}
+	return n
+}
 
 // Status describes what the leader is doing.
 func (l *Leader) Status(now float64) Status {
@@ -152,7 +161,7 @@ func (l *Leader) Status(now float64) Status {
 		s.Problem = "most access points make no progress"
 	}
 	busy := s.Planning || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.agenda.planWanted(now)
-	repaired := s.Repair == nil || slices.Contains([]string{"grace", "shortfall", "missing", "done"}, s.Repair.Stage)
+	repaired := s.Repair == nil || slices.Contains([]string{"grace", "shortfall", "missing", "exempt", "done"}, s.Repair.Stage)
 	checked := s.Repair == nil || !l.agenda.checksInherited()
 	switched := s.Switched+l.census.frozen == l.census.up
 	s.Settled = !busy && l.purges.named == 0 && !l.census.stale && repaired && checked && heard && switched && l.census.lost+l.census.back == 0
@@ -211,13 +220,17 @@ func (st *step) rolloutStatus(now float64, release *Release) *Rollout {
 }
 
 func (l *Leader) repairStatus(now float64) *Repair {
-	a, c := &l.agenda, &l.census
-	if l.snapshot.Active == nil || c.out == 0 && (!c.altered || l.snapshot.continuing() || l.agenda.stepIsNext(now)) {
+	if l.snapshot.Active == nil {
+		return nil
+	}
+	a, c, lostBefore := &l.agenda, &l.census, l.lostBefore()
+	out := c.out + lostBefore
+	if out == 0 && (!c.altered || l.snapshot.continuing() || l.agenda.stepIsNext(now)) {
 		return nil
 	}
 	found := a.finding()
-	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.agenda.graceLeft(now), ShortfallBytes: found.NoRoomBytes}
-	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(c.out)
+	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: out, GraceSecondsLeft: l.agenda.graceLeft(now), ShortfallBytes: found.NoRoomBytes}
+	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(out)
 	r.Exempt = Excused{Copies: found.ExemptCopies, Bytes: found.ExemptBytes}
 	if a.repaired == plan.Bulk {
 		r.Exempt.APs = a.onExempt.APs
@@ -228,7 +241,7 @@ func (l *Leader) repairStatus(now float64) *Repair {
 		r.Stage, r.Since = "approaches", pending.LostSince
 	case pending != nil && pending.Reason == ReasonBulk:
 		r.Stage = "bulk"
-	case pending != nil && pending.Reason == ReasonEarly, found.Stage < stages[ReasonEarly], c.lost > 0:
+	case pending != nil && pending.Reason == ReasonEarly, found.Stage < stages[ReasonEarly], c.lost+lostBefore > 0:
 		r.Stage = "early"
 	case r.GraceSecondsLeft > 0:
 		r.Stage = "grace"
@@ -240,6 +253,8 @@ func (l *Leader) repairStatus(now float64) *Repair {
 		r.Stage = "shortfall"
 	case found.ShortCopies > 0:
 		r.Stage = "missing"
+	case found.ExemptCopies > 0:
+		r.Stage = "exempt"
 	default:
 		r.Stage = "done"
 	}

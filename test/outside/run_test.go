@@ -153,7 +153,7 @@ func (t *town) recover(ctx context.Context) (lost []int) {
 			err = errors.Join(err, t.aps[ap].kill())
 		}
 		return errors.Join(err, t.await(ctx, func(s *fleetapi.Status) bool {
-			return s.Settled && s.Repair != nil && s.Repair.LostAPs == len(lost) && slices.Contains([]string{"done", "shortfall"}, s.Repair.Stage)
+			return s.Settled && s.Repair != nil && s.Repair.LostAPs == len(lost) && slices.Contains([]string{"done", "exempt", "shortfall"}, s.Repair.Stage)
 		}))
 	})
 	return lost

@@ -70,7 +70,7 @@ func (s *Status) activity() Headline {
 		return Headline{"copies are short of their targets, and the disks have no room", LevelBad}
 	case s.Repair != nil && s.Repair.RefillingAPs > 0 && s.Repair.RefillingAPs == s.Repair.LostAPs:
 		return Headline{"refilling " + accessPoints(s.Repair.RefillingAPs), LevelWarn}
-	case s.Repair != nil && s.Repair.Stage == "grace" && s.Fleet.Down == 0 && s.Events.hasMaintenance():
+	case s.Repair != nil && s.Repair.Stage == "grace" && s.coversMaintenance():
 		return Headline{"early chunks are covered for maintenance", LevelWarn}
 	case s.Repair != nil && s.Repair.Stage == "grace":
 		return Headline{"copies are short of their targets, while power may yet return", LevelWarn}
@@ -81,6 +81,10 @@ func (s *Status) activity() Headline {
 	}
 	f := s.Fleet
 	return Headline{fmt.Sprintf("%s up, %d switched", someOf(f.Up, f.Total-f.Retired), f.Switched), LevelWarn}
+}
+
+func (s *Status) coversMaintenance() bool {
+	return s.Settled && s.Events.hasMaintenance() && s.Fleet.Down+s.Fleet.Frozen.Count+s.Fleet.Uncovered.Count == 0
 }
 
 func (s *Status) releasing() string {
@@ -119,6 +123,9 @@ func (s *Status) troubles() (found []Headline) {
 	}
 	if f.Away > 0 {
 		found = append(found, Headline{accessPoints(f.Away) + " away, as announced", LevelWarn})
+	}
+	if f.Uncovered.Count > 0 {
+		found = append(found, Headline{"early chunks are short of their targets without " + f.Uncovered.brief() + ", announced as away", LevelWarn})
 	}
 	if f.Frozen.Count > 0 {
 		found = append(found, Headline{"no orders are taken by " + f.Frozen.String(), LevelWarn})

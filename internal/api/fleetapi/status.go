@@ -17,7 +17,7 @@ type Status struct {
 	Passengers Passengers `json:"passengers"`
 	Cellular   Cellular   `json:"cellular"`
 	Events     Events     `json:"events"`
-	// Titles counts the titles in the catalogue, and Unplaced those that the active placement lacks.
+	// Titles counts the titles in the catalogue, and Unplaced those with no copy of any early chunk.
 	// These play from the origin.
 	Titles   int `json:"titles"`
 	Unplaced int `json:"unplaced_titles"`
@@ -73,6 +73,8 @@ type Fleet struct {
 	Frozen Named `json:"frozen,omitzero"`
 	// DiskFails has those that are up, and whose disks hang or fail their reads or writes.
 	DiskFails Named `json:"disk_fails,omitzero"`
+	// Uncovered has, once all is settled, those that are announced as away, and without which early chunks are short of their targets.
+	Uncovered Named `json:"uncovered,omitzero"`
 	// DiskDisagrees has those that say another size of disk than they are registered with. Plans go by the less.
 	DiskDisagrees Named `json:"disk_disagrees,omitzero"`
 	// Versions counts those that are up, by their software. A release that doesn't say counts as "unknown".

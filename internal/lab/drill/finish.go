@@ -69,7 +69,7 @@ func (d *Drill) settle(ctx context.Context) (err error) {
 }
 
 func atRest(s *fleetapi.Status) bool {
-	return settled(s) && (s.Repair == nil || s.Repair.Stage == "done" || s.Repair.Stage == "shortfall")
+	return settled(s) && (s.Repair == nil || s.Repair.Stage == "done" || s.Repair.Stage == "exempt" || s.Repair.Stage == "shortfall")
 }
 
 // awaitLeadingPart keeps this machine's nodes running until the leading part has audited the origin.

@@ -28,6 +28,26 @@ func sightingOfTablet(c device.Contact) sighting {
 	return sighting{Contact: c, Kind: trust.RoleTablet}
 }
 
+// A datedSighting is one on its way to the leader, which may be a long one.
+type datedSighting struct {
+	sighting
+	// AgeSeconds is how long it has waited at its node. Nodes' clocks needn't agree for that.
+	AgeSeconds uint32 `cbor:"21,keyasint,omitempty"`
+	heardAt    float64
+}
+
+func (box *tidings) addSighting(s sighting, at float64) {
+	box.Sightings = append(box.Sightings, datedSighting{sighting: s, heardAt: at})
+}
+
+// ageSightings comes before each attempt to send them.
+func (box *tidings) ageSightings(at float64) {
+	for i := range box.Sightings {
+		s := &box.Sightings[i]
+		s.AgeSeconds = uint32(at - s.heardAt)
+	}
+}
+
 // streamCheckIns is what the reader of an access point's stream remembers of it.
 type streamCheckIns struct {
 	settings device.Stamp
@@ -42,11 +62,11 @@ func (box *tidings) addSightings(s *stream, beat *fleetapi.Beat, may *rate.Limit
 	if at >= own.due && len(box.Sightings) < maxOutbox {
 		own.due = at + sightingSeconds
 		contact := device.Contact{Name: s.caller.Name, CheckIn: device.CheckIn{Version: s.version, Settings: own.settings}}
-		box.Sightings = append(box.Sightings, sighting{Contact: contact, Kind: trust.RoleAP})
+		box.addSighting(sighting{Contact: contact, Kind: trust.RoleAP}, at)
 	}
 	for _, contact := range allowed(beat.CheckIns, may, maxOutbox-len(box.Sightings)) {
 		if trust.CheckName(contact.Name) == nil {
-			box.Sightings = append(box.Sightings, sightingOfTablet(contact))
+			box.addSighting(sightingOfTablet(contact), at)
 		}
 	}
 }
@@ -62,7 +82,7 @@ func (o *office) checkIn(r *http.Request, checkIn device.CheckIn) (trust.Signed,
 	}
 	if refusal == nil {
 		contact := device.Contact{CheckIn: checkIn, Name: caller.Name, Serial: caller.Serial}
-		o.outbox.Sightings = append(o.outbox.Sightings, sightingOfTablet(contact))
+		o.outbox.addSighting(sightingOfTablet(contact), now())
 	}
 	return settings, nil
 }

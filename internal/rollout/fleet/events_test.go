@@ -115,3 +115,22 @@ func TestPlacementsDoWithoutASiteBeforeItGoes(t *testing.T) {
 	require.Greater(t, status.Repair.GraceSecondsLeft, 3000.0)
 	require.Contains(t, status.State.Text, "covered for maintenance")
 }
+
+func TestTheStatusNamesTheAwayThatNobodyStandsInFor(t *testing.T) {
+	t.Parallel()
+	r := newTown(t, 1, fleet.Config{})
+	var running []string
+	var boxed []fleetapi.Site
+	for _, ap := range r.city.APs {
+		running = append(running, ap.Name)
+		boxed = append(boxed, fleetapi.Site{Name: "spare-" + ap.Name})
+	}
+	require.NoError(t, r.client.Register(t.Context(), boxed))
+	r.announce(awayIn(time.Minute, running...))
+	r.publish("late", 99)
+	status := r.settle()
+	require.NotContains(t, status.State.Text, "covered")
+	require.Contains(t, status.State.Text, "early chunks are short of their targets without")
+	require.Zero(t, status.Unplaced)
+	require.Positive(t, r.copiesOf("late"), "sites that have never connected stand in for nobody")
+}

@@ -52,6 +52,18 @@ func (v *fleetView) named(aps []int32) (names fleetapi.Named) {
 	return names
 }
 
+// uncovered lists the access points that are announced as away, and without which early chunks are short of their targets.
+func (v *fleetView) uncovered(lacksEarlyCopies func() bool) (aps []int32) {
+	active := v.leader.Snapshot().Active
+	for i, share := range active.Shares {
+		ap := int32(i)
+		if v.notices.Away(ap) && !share.IsEmpty() && (active.Requires(ap) || lacksEarlyCopies()) {
+			aps = append(aps, ap)
+		}
+	}
+	return aps
+}
+
 // refilling counts the access points that are up and lack their share.
 func (v *fleetView) refilling() (n int) {
 	for ap := range int32(len(v.roster.members)) {
@@ -71,7 +83,7 @@ func (v *fleetView) health(ap int32, m rollout.Member) fleetapi.Health {
 	case m.Health == rollout.Up:
 		return fleetapi.HealthUp
 	// One that has just been registered is unheard too, until the leader's next step.
-	case m.Health == rollout.Unheard && (m.Report != nil || registered.Address != ""):
+	case !m.IsDown() && (m.Report != nil || registered.Address != ""):
 		return fleetapi.HealthReconnecting
 	case m.Report == nil && (registered.Address == "" || heard):
 		return fleetapi.HealthNew

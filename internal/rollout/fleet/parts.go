@@ -20,6 +20,7 @@ type parts struct {
 	planInputs *planInputs
 	planner    *planner
 	commands   *commands
+	downList   *downList
 	surveyor   *surveyor
 	events     *events
 	devices    *devices
@@ -39,7 +40,8 @@ func newParts(of *term, from *records) (p parts) {
 	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}
 	p.planner = &planner{tenure: of.tenure, inputs: p.planInputs, archive: p.archive}
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
-	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, taking: newRefresher[*survey]()}
+	p.downList = &downList{term: of}
+	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, downList: p.downList, taking: newRefresher[*survey]()}
 	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}
 	p.devices = &devices{registerKeeper: newRegisterKeeper(of.tenure), surveyor: p.surveyor, settings: newSettingsDesk(of.tenure, from)}
 	return p

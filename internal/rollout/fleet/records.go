@@ -26,6 +26,7 @@ const (
 	keyLeader    = followed + "leader"    // a claim
 	keyEvents    = followed + "events"    // a calendar
 	keyAllowance = followed + "allowance" // a tariff.Allowance
+	keyDown      = "fleet/down"           // []int32; see downList
 	keyBlobs     = "fleet/blobs/"         // then a digest; see (*archive).putListed
 	// A leader of a release that knew no viewing time drops it from the settings, and deletes what keyBlobs
 	// lists and they don't name. So it has a second record, and a list of its own.

@@ -122,12 +122,23 @@ func (r *register) urgencyOf(last, next lastSeen) urgency {
 	return pageSaved
 }
 
-func (r *register) hear(at time.Time, sightings []sighting) {
+func (r *register) hear(at time.Time, sightings []datedSighting) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range sightings {
-		r.put(lastSeen{Sighting: s, At: at.Unix()})
+		row := lastSeen{Sighting: s.sighting, At: at.Unix() - int64(s.AgeSeconds)}
+		if !r.hasLater(row, at) {
+			r.put(row)
+		}
 	}
+}
+
+// hasLater reports whether a later contact has overtaken one that waited. A date in the future is from a clock
+// that has been set back since, and doesn't count. It needs r.mu.
+func (r *register) hasLater(row lastSeen, present time.Time) bool {
+	key := row.Sighting.key()
+	page := r.pageOf[key]
+	return page != nil && row.At < page.rows[key].At && page.rows[key].At <= present.Unix()
 }
 
 // recall adds saved pages, and the rows of the release before, which had other pages. Call it before any page is saved.

@@ -16,7 +16,7 @@ func TestContactsWithinTenMinutesNeedNoWrite(t *testing.T) {
 	r := register{longSilence: time.Hour}
 	at, seat := time.Unix(1800, 0), sightingOfTablet(device.Contact{Name: "seat"})
 	needsWrite := func(after time.Duration) bool {
-		r.hear(at.Add(after), []sighting{seat})
+		r.hear(at.Add(after), []datedSighting{{sighting: seat}})
 		_, _, found := r.takeUnsaved(pageInTurn)
 		return found
 	}
@@ -37,7 +37,7 @@ func TestAFullPageOfTheLongestNamesFitsAValueOfEtcd(t *testing.T) {
 	var r register
 	for i := range 2 * rowsOnPage {
 		contact := device.Contact{Name: "depot", Serial: text(500), CheckIn: device.CheckIn{Version: text(500), Vehicle: fmt.Sprint(i, text(500))}}
-		r.hear(time.Now(), []sighting{sightingOfTablet(contact)})
+		r.hear(time.Now(), []datedSighting{{sighting: sightingOfTablet(contact)}})
 	}
 	_, rows, _ := r.takeUnsaved(pageInTurn)
 	require.Len(t, rows, rowsOnPage)
@@ -56,14 +56,14 @@ func TestAllVehiclesOfOneCredentialAreListedByTheNextLeaderToo(t *testing.T) {
 	}
 	var first, next register
 	for i := range vehicles {
-		first.hear(time.Unix(1800, 0), []sighting{seat(i)})
+		first.hear(time.Unix(1800, 0), []datedSighting{{sighting: seat(i)}})
 	}
 	saved := map[int][]lastSeen{}
 	for range vehicles / rowsOnPage {
 		number, rows, _ := first.takeUnsaved(pagePressing)
 		saved[number] = rows
 	}
-	next.hear(time.Unix(1900, 0), []sighting{seat(0), seat(-1)})
+	next.hear(time.Unix(1900, 0), []datedSighting{{sighting: seat(0)}, {sighting: seat(-1)}})
 	next.recall(saved, []lastSeen{{seat(1), 1700}, {seat(2), 1850}, {seat(-2), 1700}})
 	byContact := map[int64]int{}
 	for _, row := range next.sift(func(*lastSeen, int64) bool { return true }) {

@@ -21,15 +21,17 @@ func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.L
 		track := title.Tracks[title.Tracks[0].Largest].ID
 		switch {
 		case table.Entry(track) == nil: // It came too late for this plan.
-		case places(snapshot.Active, track):
+		case lists(snapshot.Active, track):
 			_, isNew := slices.BinarySearch(snapshot.State.Active.NewTitles, table.Entry(track).Title)
 			switch {
 			case isNew && snapshot.Active.Rises() && snapshot.Active.Table.Entry(track).Batch > 0:
 				out.Filling.Add(title.Name)
-			case isNew:
+			case isNew && places(snapshot.Active, title):
 				out.Placed.Add(title.Name)
+			case isNew:
+				out.Waiting.Add(title.Name)
 			}
-		case places(snapshot.Pending, track):
+		case lists(snapshot.Pending, track):
 			out.Filling.Add(title.Name)
 		default:
 			out.Waiting.Add(title.Name)

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAReleasesPlacedTitlesAreThoseThatItBroughtWhateverTheirTimes(t *testing.T) {
-	spans := []placement.Span{{End: 1}}
+	spans := []placement.Span{{End: 1, Level: 1}}
 	entries := []placement.Entry{{Track: 1, Title: 1, Bytes: 1, Spans: spans}, {Track: 2, Title: 2, Bytes: 1, Spans: spans}}
 	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, entries)
 	require.NoError(t, err)
@@ -25,11 +25,15 @@ func TestAReleasesPlacedTitlesAreThoseThatItBroughtWhateverTheirTimes(t *testing
 	titles := []origin.Listing{listing("old", 1, time.Now().Add(23*time.Hour)), listing("new", 2, time.Now())}
 	last := rollout.Entry{Basis: rollout.Basis{At: now() - 600}}
 	release := rollout.Release{Basis: rollout.Basis{Reason: rollout.ReasonRelease, At: now()}}
+	share := placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil)
 	placed := func(state *rollout.State) []string {
-		snapshot := &rollout.Snapshot{State: state, Active: &rollout.Layout{Placement: &placement.Placement{Table: table}}}
+		active := rollout.NewLayout(placement.New(table, []*placement.Share{share}), placement.Digest{})
+		snapshot := &rollout.Snapshot{State: state, Active: active}
 		return releaseOf(&release, snapshot, titles, 0).Placed.Names
 	}
 	require.Empty(t, placed(&rollout.State{Active: &last}), "before the first link")
 	link := rollout.Entry{Basis: release.Basis, NewTitles: []uint64{2}}
 	require.Equal(t, []string{"new"}, placed(&rollout.State{Active: &link, Earlier: []rollout.Entry{last}}))
+	share = table.Empty()
+	require.Empty(t, placed(&rollout.State{Active: &link}), "no access point has a copy")
 }

@@ -81,6 +81,9 @@ func (v *survey) status(last *survey) fleetapi.Status {
 	s.Fleet.Switched = doing.Switched
 	s.Fleet.Frozen = v.named(doing.Frozen)
 	s.Fleet.DiskFails = v.named(doing.DiskFails)
+	if doing.Settled && snapshot.Active != nil {
+		s.Fleet.Uncovered = v.named(v.uncovered(v.lacksEarlyCopies))
+	}
 	s.Passengers = v.passengers.describe(&v.fleetView)
 	s.Cellular = v.cellular
 	nodes := slices.Clone(v.node.host.Peers)
@@ -133,21 +136,27 @@ func (v *survey) missingProblem(tracks []chunk.TrackID, secret map[string]bool) 
 	return "the origin could not give chunks of " + titles.String() + ", so those lack copies"
 }
 
-// unplaced counts the titles that the active placement lacks, unless the last survey has.
+// unplaced counts the titles of which the active placement has no copy, unless the last survey has.
 func (v *survey) unplaced(last *survey) (count int) {
 	active := v.leader.Snapshot().Active
 	if last != nil && last.catalogue == v.catalogue && last.leader.Snapshot().Active == active {
 		return last.described.Unplaced
 	}
-	for _, title := range v.catalogue.titles {
-		if !places(active, title.Tracks[title.Tracks[0].Largest].ID) {
+	for i := range v.catalogue.titles {
+		if !places(active, &v.catalogue.titles[i]) {
 			count++
 		}
 	}
 	return count
 }
 
-func places(layout *rollout.Layout, track chunk.TrackID) bool {
+// places reports whether a placement has a title, with a copy of an early chunk in any rendition.
+func places(layout *rollout.Layout, title *origin.Listing) bool {
+	hasCopy := func(track origin.Track) bool { return layout.HasEarlyCopy(track.ID) }
+	return lists(layout, title.Tracks[title.Tracks[0].Largest].ID) && slices.ContainsFunc(title.Tracks, hasCopy)
+}
+
+func lists(layout *rollout.Layout, track chunk.TrackID) bool {
 	if layout == nil {
 		return false
 	}

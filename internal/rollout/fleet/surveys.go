@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,11 +25,12 @@ const (
 // surveyor answers operators' questions, from the last survey and without the leader's lock.
 type surveyor struct {
 	*tenure
-	term    *term
-	archive *archive
-	latest  atomic.Pointer[survey]
-	askedAt atomic.Pointer[time.Time]
-	taking  *refresher[*survey]
+	term     *term
+	archive  *archive
+	downList *downList
+	latest   atomic.Pointer[survey]
+	askedAt  atomic.Pointer[time.Time]
+	taking   *refresher[*survey]
 }
 
 // survey is a copy of what the leader knew at one moment, and the status that follows from it. It never changes.
@@ -48,6 +50,8 @@ type survey struct {
 
 	doing     rollout.Status
 	described fleetapi.Status
+	// lacksEarlyCopies is the active placement's. All its surveys share one answer.
+	lacksEarlyCopies func() bool
 
 	node       *node
 	passengers *passengers
@@ -77,7 +81,13 @@ func (s *surveyor) keepAhead() (err error) {
 func (s *surveyor) take() (*survey, error) {
 	v := s.term.copy()
 	v.doing = v.leader.Status(v.at)
-	v.described = v.status(s.latest.Load())
+	last, active := s.latest.Load(), v.leader.Snapshot().Active
+	v.lacksEarlyCopies = sync.OnceValue(active.LacksEarlyCopies)
+	if last != nil && last.leader.Snapshot().Active == active {
+		v.lacksEarlyCopies = last.lacksEarlyCopies
+	}
+	v.described = v.status(last)
+	s.downList.save()
 	s.latest.Store(v)
 	return v, nil
 }

@@ -34,3 +34,27 @@ func TestANewLeaderWaitsForASiteThatNoPlacementHasYet(t *testing.T) {
 	require.Equal(t, fleetapi.HealthReconnecting, aps[0].Health)
 	require.Equal(t, fleetapi.HealthNew, aps[1].Health)
 }
+
+func TestASiteThatWasDownStaysSoUnderANewLeader(t *testing.T) {
+	t.Parallel()
+	r := newTown(t, 1, fleet.Config{})
+	r.sites[3].stop()
+	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Down == 1 })
+	r.Stop(0)
+	r.StartAll()
+
+	status := r.await(func(*fleetapi.Status) bool { return true })
+	require.Equal(t, 1, status.Fleet.Down)
+	require.NotNil(t, status.Repair)
+	require.Equal(t, 1, status.Repair.LostAPs)
+	copies, err := r.client.Copies(t.Context(), "film 0")
+	require.NoError(t, err)
+	require.Zero(t, copies.Tracks[0].ByAP[3])
+
+	r.powerUp(3)
+	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == len(r.sites) })
+	r.Stop(0)
+	r.sites[3].stop()
+	r.StartAll()
+	require.Zero(t, r.await(func(*fleetapi.Status) bool { return true }).Fleet.Down, "it had come back")
+}

@@ -91,6 +91,10 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t.leader.SignAnew()
 	t.setRoster(t.roster)
+	err = t.downList.recall()
+	if err != nil {
+		return err
+	}
 	t.events.notify()
 	catalogue, err := t.titles.refresh(ctx)
 	if err != nil {
@@ -108,6 +112,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(stepEvery, func() error { t.advance(); return nil })
 	t.every(time.Second, t.followWallClock)
 	t.every(time.Second, t.events.follow)
+	t.every(time.Second, func() error { t.downList.save(); return nil })
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(surveyEvery, t.surveyor.keepAhead)
 	t.every(bulletinBuildEvery, t.bulletins.build)

@@ -48,7 +48,7 @@ type tidings struct {
 	Views     []apapi.View
 	Visits    []siteVisit         `cbor:",omitempty"`
 	Reports   []experience.Report `cbor:",omitempty"`
-	Sightings []sighting          `cbor:",omitempty"`
+	Sightings []datedSighting     `cbor:",omitempty"`
 	// Strangers names the callers that were turned away as not registered.
 	Strangers []string `cbor:",omitempty"`
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/experience"
@@ -16,11 +18,36 @@ import (
 func TestCheckInsAndReportsWaitForALeader(t *testing.T) {
 	n := &node{host: &origin.Host{Log: slog.New(slog.DiscardHandler)}, mirror: newMirror(nil), metrics: newMetrics()}
 	n.office = newOffice(n, rollout.NewDesk(1, nil))
-	earlier, later := sightingOfTablet(device.Contact{Name: "earlier"}), sightingOfTablet(device.Contact{Name: "later"})
+	earlier := datedSighting{sighting: sightingOfTablet(device.Contact{Name: "earlier"}), heardAt: 1}
+	later := datedSighting{sighting: sightingOfTablet(device.Contact{Name: "later"}), heardAt: 2}
 	reports := []experience.Report{{ID: 7}, {Vehicle: "of an earlier release"}}
-	n.office.outbox.Sightings = []sighting{later}
-	n.deliver(t.Context(), &summary{Tidings: tidings{Sightings: []sighting{earlier}, Reports: reports}})
-	require.Equal(t, tidings{Sightings: []sighting{earlier, later}, Reports: reports}, n.office.outbox)
+	n.office.outbox.Sightings = []datedSighting{later}
+	n.deliver(t.Context(), &summary{Tidings: tidings{Sightings: []datedSighting{earlier}, Reports: reports}})
+	require.Equal(t, tidings{Sightings: []datedSighting{earlier, later}, Reports: reports}, n.office.outbox)
+}
+
+func TestACheckInThatWaitedKeepsItsDate(t *testing.T) {
+	const heardAt = 50
+	var r register
+	present := time.Unix(1e6, 0)
+	dateAfter := func(waited float64) int64 {
+		var sent, received tidings
+		sent.addSighting(sightingOfTablet(device.Contact{Name: "seat"}), heardAt)
+		sent.ageSightings(heardAt + waited)
+		packed, err := fleetapi.Pack(sent)
+		require.NoError(t, err)
+		require.NoError(t, fleetapi.Unpack(packed, &received))
+		r.hear(present, received.Sightings)
+		rows := r.sift(func(*lastSeen, int64) bool { return true })
+		require.Len(t, rows, 1)
+		require.Equal(t, "seat", rows[0].Sighting.Name)
+		return rows[0].At
+	}
+	require.Equal(t, present.Unix()-600, dateAfter(600))
+	require.Equal(t, present.Unix()-5, dateAfter(5))
+	require.Equal(t, present.Unix()-5, dateAfter(900), "a later one has overtaken it")
+	present = present.Add(-time.Hour)
+	require.Equal(t, present.Unix(), dateAfter(0), "the clock has been set back")
 }
 
 func TestAReportThatCouldCountTwiceIsNotSentAgain(t *testing.T) {

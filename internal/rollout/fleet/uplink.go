@@ -73,6 +73,7 @@ func (n *node) summarise(ctx context.Context) {
 		select {
 		case s.Bulletin = <-idle:
 			s.Tidings, o.outbox = o.outbox, tidings{}
+			s.Tidings.ageSightings(now())
 			sending.Go(func() { idle <- n.deliver(ctx, &s) })
 		default:
 		}

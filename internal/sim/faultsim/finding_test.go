@@ -43,7 +43,7 @@ func TestANewLeaderDoesNotHideTheCopiesThatAnExemptSiteLacks(t *testing.T) {
 	w.aps[39].slow = 1e6
 	w.publish()
 	w.registry.tracks[len(w.registry.tracks)-1].Forecast = 1000 // so that every site is to hold it
-	w.restsAt(t, "done")
+	w.restsAt(t, "exempt")
 	before, last := w.status().Repair.Exempt, w.leading()
 	require.Positive(t, before.Copies)
 	last.crash(forever)

@@ -14,12 +14,23 @@ func TestTheStatusCountsTheCopiesThatOnlyAnExemptSiteLacks(t *testing.T) {
 	slow.slow = 1e6
 	w.publish()
 	w.registry.tracks[len(w.registry.tracks)-1].Forecast = 1000 // so that every site is to hold it
-	w.restsAt(t, "done")
+	w.restsAt(t, "exempt")
 
 	missing := w.belowTargets(w.aps)
 	require.Positive(t, missing)
 	want := rollout.Excused{Copies: int64(missing), Bytes: int64(missing) * chunkBytes, APs: []int32{slow.index}}
 	require.Equal(t, want, w.status().Repair.Exempt)
+}
+
+func TestNoCopyIsOwedByARetiredSite(t *testing.T) {
+	w := roomyTown(t)
+	w.publish()
+	w.registry.tracks[len(w.registry.tracks)-1].Forecast = 1000 // so that every site is to hold it
+	w.registry.retired = []int32{39}
+	require.NoError(t, w.settle())
+	w.cut(1, forever)
+	w.restsAt(t, "done")
+	require.Zero(t, w.status().Repair.Exempt)
 }
 
 func TestAChainKnowsItsNewTitlesThroughRepairsAndNewLeaders(t *testing.T) {
