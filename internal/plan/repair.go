@@ -16,6 +16,8 @@ const (
 	firstPart = 1.0 / 6
 	// A bulk of more than longBulk of all disks waits for a placement of the early copies alone.
 	longBulk = 0.005
+	// trifle is a part of the missing bytes for which more room hardly spreads the repair any better.
+	trifle = 0.05
 	// An access point gets ownGapSeconds of its idle backhaul to make good its own early chunks. That is
 	// about what a round takes anyway. Beyond it, the whole fleet is quicker, and stands in.
 	ownGapSeconds = 30
@@ -295,7 +297,8 @@ func (r *repair) replaceUpTo(stage Stage) bool {
 	}
 	mayMakeRoom := r.progress.mayMakeRoom(stage)
 	dropped := mayMakeRoom && r.makeRoom(r.cramped(due), stage)
-	if !dropped {
+	// What is dropped is free only in the next round, which is worth waiting for unless it is a trifle.
+	if !dropped || !r.needsRoom && float64(sum(r.freed)) < trifle*float64(due) {
 		a := r.newAssignment(stage)
 		a.standIn(due)
 		if mayMakeRoom && r.due(stage) > 0 {

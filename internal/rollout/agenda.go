@@ -58,6 +58,8 @@ type agenda struct {
 	// have replaced a placement since the last that was neither urgent nor a taking back.
 	cutAt, returnAt float64
 	interrupted     int
+	// bulkHasEnded says that this leader has seen the bulk of a repair to its end since the last cut.
+	bulkHasEnded bool
 	// putOff says that a cut has made an earlier loss wait for a further grace period.
 	putOff bool
 	turn   turn
@@ -84,6 +86,7 @@ func (a *agenda) finished(now float64, j *Job) {
 	if j.entry.Reason == ReasonBulk && j.layout == nil && j.short == j.noRoom {
 		a.missing = missing{}
 	}
+	a.bulkHasEnded = a.bulkHasEnded && j.entry.Reason != ReasonApproaches || j.entry.Reason == ReasonBulk && j.layout == nil
 	a.gaveUpEarly = j.gaveUpEarly || a.gaveUpEarly && j.Superseding()
 	a.putOff = a.putOff && j.entry.LostSince != 0 && (j.entry.Reason != ReasonBulk || j.layout != nil)
 	if j.entry.Reason.Repair() && !j.Superseding() {

@@ -230,6 +230,9 @@ func (l *Leader) repairStatus(now float64) *Repair {
 	}
 	found := a.finding()
 	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: out, GraceSecondsLeft: l.agenda.graceLeft(now), ShortfallBytes: found.NoRoomBytes}
+	if c.suspect && r.Since == 0 {
+		r.GraceSecondsLeft = 0 // It begins with the repair, and none is planned.
+	}
 	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(out)
 	r.Exempt = Excused{Copies: found.ExemptCopies, Bytes: found.ExemptBytes}
 	if a.repaired == plan.Bulk {

@@ -20,6 +20,9 @@ const (
 	// staleSeconds is how long a step runs before a change in the fleet may end it. That keeps the cost of
 	// ending steps to about a tenth of the time under steady failures.
 	staleSeconds = 10 * roundSeconds
+	// longestRoundSeconds is how long a round of repair may keep what it has filled from being offered. The slowest
+	// backhaul that is not stuck brings several chunks in that time, so each such round gains some.
+	longestRoundSeconds = 1800
 	// patienceSeconds lets the orders go out, and three reports of progress come back.
 	patienceSeconds = 3 * progressSeconds
 	// linkPatienceSeconds is enough in mid-chain, since the next link asks again for what is let off.
@@ -93,7 +96,16 @@ func (st *step) stepDeadline(now float64, p *progress) float64 {
 	if st.snapshot.State.Pending.Reason.Urgent() && st.cutAgain() {
 		return now
 	}
-	return min(st.pacedDeadline(now, p), st.neededAt(now, p), st.staleAt(p), st.releaseDeadline())
+	return min(st.pacedDeadline(now, p), st.neededAt(now, p), st.staleAt(p), st.roundLimit(), st.releaseDeadline())
+}
+
+// roundLimit gives the deadline that a round of repair has whatever its access points do.
+func (st *step) roundLimit() float64 {
+	entry := st.snapshot.State.Pending
+	if !entry.Reason.Repair() {
+		return math.Inf(1)
+	}
+	return entry.Since + longestRoundSeconds
 }
 
 // pacedDeadline follows the fleet's own pace, so it never cuts a step short that is slow for everybody.

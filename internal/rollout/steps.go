@@ -78,10 +78,15 @@ func (a *agenda) stepWaits(now float64, repair Reason) bool {
 }
 
 // bulkWaitsForStep reports whether the bulk of a repair is to wait. It gets a round between two steps if it is for a cut,
-// or once the release's time is over. It gets none for mere gaps, which the next step asks for.
+// or once the release's time is over. It gets none for mere gaps, which the next step asks for. Each step raises the
+// targets, so one round for each would never meet them: until they have been met once, a cut gets as many as it needs.
 func (a *agenda) bulkWaitsForStep(now float64) bool {
-	getsRound := a.census.out >= a.cutSize() || a.census.out > 0 && !a.snapshot.stepping()
-	return a.stepIsNext(now) && (a.steps.hadBulk || !getsRound)
+	isCut := a.census.out >= a.cutSize()
+	if !a.stepIsNext(now) || isCut && !a.bulkHasEnded {
+		return false
+	}
+	getsRound := isCut || a.census.out > 0 && !a.snapshot.stepping()
+	return a.steps.hadBulk || !getsRound
 }
 
 // roundEnds gives the deadline of a round of repair between two steps.

@@ -40,7 +40,7 @@ func TestSitesThatOverstayAreRepaired(t *testing.T) {
 	_, live := generate(t, func(c *citygen.Config) { maintenance(c); c.PowerBackS = 0 })
 	r := simulate(t, city, live, control.Options{GraceSeconds: shortGrace})
 	require.NotNil(t, r.RepairFullS)
-	first := slices.IndexFunc(r.Placements, func(p control.Rollout) bool { return p.Reason == rollout.ReasonBulk })
+	first := slices.IndexFunc(r.Placements, isBulk)
 	require.InDelta(t, backAt+shortGrace, r.Placements[first].PreparedS, 15)
 }
 
