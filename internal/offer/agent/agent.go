@@ -89,6 +89,8 @@ type Agent struct {
 	heardAt  atomic.Pointer[time.Time]
 	fill     fillMeter
 	guides   *guideLine
+	// tried lists the nodes that have been left or drawn since a stream last worked. Run and awaitBetter use it in turn.
+	tried []string
 	// catchingUp guards caughtUpAt, and is held during CatchUp's call.
 	catchingUp *semaphore.Weighted
 	caughtUpAt time.Time

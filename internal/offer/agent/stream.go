@@ -69,7 +69,7 @@ func (a *Agent) Run(ctx context.Context) {
 		err := a.converse(ctx, node)
 		// A stream that soon failed may be a sign of overload, which a quick return would add to.
 		if a.connected.Swap(false) && time.Since(began) >= steady {
-			backoff, warned = firstPause, false
+			backoff, warned, a.tried = firstPause, false, nil
 		}
 		if ctx.Err() != nil {
 			return
@@ -103,10 +103,19 @@ func (a *Agent) Run(ctx context.Context) {
 	}
 }
 
-// another draws one of the other nodes, or gives the only one.
+// another draws one of the other nodes, or gives the only one. None is drawn twice until all have been tried.
 func (a *Agent) another(node string) string {
-	all := a.config.Origin.All()
-	return all[(slices.Index(all, node)+1+rand.IntN(max(len(all)-1, 1)))%len(all)]
+	others := slices.DeleteFunc(slices.Clone(a.config.Origin.All()), func(other string) bool { return other == node })
+	if len(others) == 0 {
+		return node
+	}
+	untried := slices.DeleteFunc(slices.Clone(others), func(other string) bool { return slices.Contains(a.tried, other) })
+	if len(untried) == 0 {
+		untried, a.tried = others, nil
+	}
+	next := untried[rand.IntN(len(untried))]
+	a.tried = append(a.tried, node, next)
+	return next
 }
 
 func (a *Agent) home() string { return a.config.Origin.Home(int(a.config.Index)) }
@@ -148,7 +157,7 @@ func (a *Agent) awaitBetter(ctx context.Context, node string) error {
 	backoff := firstPause
 	for pause.For(ctx, max(silence-a.quiet(), 0)+rand.N(backoff)) {
 		if a.quiet() < silence {
-			backoff = firstPause
+			backoff, a.tried = firstPause, nil
 			continue
 		}
 		other := a.another(node)
