@@ -171,7 +171,11 @@ func TestNoRepairWaitsForTwoFaultySites(t *testing.T) {
 			w.cut(1, forever)
 			stage, err := w.rest()
 			require.NoError(t, err)
-			require.Equal(t, "done", stage)
+			want := "exempt"
+			if name == "diskless" {
+				want = "done" // No target counts on those.
+			}
+			require.Equal(t, want, stage)
 			require.Zero(t, w.belowTargets(w.aps[3:]))
 			require.NoError(t, w.judge())
 		})
