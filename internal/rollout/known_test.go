@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/rollout"
 )
@@ -32,4 +34,31 @@ func TestKnownIssueStrangersWhoDisplaceHandshakesPutRepairOff(t *testing.T) {
 		l.Step(now)
 	}
 	known.Bug(t, second-diesAt <= 10, "a dead site was declared down after %d s, and should be within 10", second-diesAt)
+}
+
+// A placement names its access points before they answer, so it becomes active only if none fails in between.
+func TestKnownIssueAFailureInEveryRoundPutsActivationOff(t *testing.T) {
+	const aps, rounds = 60, 10
+	s, ready := prepared(t, aps)
+	l, d := newLeader(s), newDesk(s)
+	dead := int32(1)
+	for now := 100.0; dead <= rounds && l.Snapshot().Active == nil; now++ {
+		require.Less(t, now, 2000.0)
+		ready.Seq = l.Snapshot().State.Seq
+		for ap := dead; ap < aps; ap++ {
+			d.Report(now, ap, ready)
+		}
+		exchange(now, d, l)
+		step := l.Step(now)
+		if step.Commit != nil {
+			l.Committed(now)
+		}
+		if step.Job != nil {
+			_, err := step.Job.Run(nil, oneBlob{})
+			require.NoError(t, err)
+			require.NoError(t, l.Finished(now, step.Job))
+			dead++
+		}
+	}
+	known.Bug(t, l.Snapshot().Active != nil, "nothing is active after %d superseding placements, though most were ready all along", rounds)
 }
