@@ -101,7 +101,7 @@ func openAccount(r recording, t timeline, s stream) account {
 	if r.clock.isMended() {
 		packets, origin = t.copied[s.Index].packets, 0
 	}
-	a := account{stream: s, isAllTimed: true, converted: noSpan}
+	a := account{stream: s, isAllTimed: true, decoded: t.decoded(s), converted: noSpan}
 	for _, p := range packets {
 		a.isAllTimed = a.isAllTimed && p.saysShown
 		if p.saysShown && !p.isHidden {
@@ -117,9 +117,6 @@ func checkAccounts(ctx context.Context, dir string, r recording, t timeline, enc
 	var accounts []account
 	if r.picture.Disposition.Cover == 0 { // Cover art has no time.
 		a := openAccount(r, t, r.picture)
-		for _, f := range t.source {
-			a.decoded = append(a.decoded, span{f.at, f.at})
-		}
 		a.converted = encoded.shifted(t.start)
 		accounts = append(accounts, a)
 	}
@@ -129,7 +126,6 @@ func checkAccounts(ctx context.Context, dir string, r recording, t timeline, enc
 			return err
 		}
 		a := openAccount(r, t, s)
-		a.decoded = t.heard[s.Index]
 		for _, p := range written[0].packets {
 			a.converted = a.converted.with(p.span().shifted(t.start))
 		}

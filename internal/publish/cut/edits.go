@@ -186,7 +186,6 @@ func (r *recording) followEdits(ctx context.Context, dir string, d description) 
 	}
 	film := span{math.Inf(-1), math.Inf(1)}
 	strays := func(s stream) bool { return !r.edits[s.Index].isFollowed(stored[s.Index], r.airings[s.Index], film) }
-	r.needsOwnEditing = slices.ContainsFunc(r.kept(), strays)
 	if !slices.ContainsFunc(r.timed(), strays) {
 		return nil
 	}

@@ -31,14 +31,14 @@ type recording struct {
 	// edits has an MP4's edit lists, by index, and editing the option by which ffmpeg reads them, if any.
 	edits   map[int]editList
 	editing string
-	// needsOwnEditing is set if ffmpeg, left to itself, would not follow them.
-	needsOwnEditing bool
 	// capture is set if the file doesn't record its length, so it may begin and end anywhere.
 	capture bool
 	// open is set if nothing but that length says where it ends.
 	open bool
 	// length is the seconds that the file records for what is kept, or 0.
 	length float64
+	// stated runs from the start that its header gives, for the duration that it gives.
+	stated span
 	format string
 	// stop is the byte at which ffmpeg must stop reading, or 0.
 	stop        int64
@@ -53,8 +53,9 @@ type recording struct {
 	isReel bool
 	// reelFrames has the frames of a list's files, if they all record their lengths.
 	reelFrames frameSet
-	// reels has the files of a list whose subtitles ffmpeg would misplace.
-	reels []reel
+	// reels has the entries of a list. needsExactList is set if ffmpeg would misplace them.
+	reels          []reel
+	needsExactList bool
 	// statesDurations is set for a list that places its files itself, so that they may overlap.
 	statesDurations bool
 	// leadIn is how many seconds lead up to the start of a list's first file, or of an MP4 that ffmpeg doesn't trim itself.
@@ -187,6 +188,9 @@ func input(path string) []string { return append(words(inputOptions), "file:"+pa
 
 // source opens the recording's container, and nothing after it.
 func (r recording) source() (arguments []string) {
+	if r.needsExactList {
+		return input(exactList)
+	}
 	switch r.format {
 	case "mpegts": // ffmpeg takes a tiny one for MPEG-PS.
 		arguments = words("-f mpegts")
@@ -293,6 +297,7 @@ func (r *recording) read(ctx context.Context, dir string) (description, map[int]
 		return d, nil, err
 	}
 	r.format = d.Format.Name
+	r.stated = span{0, fraction(d.Format.Duration)}.shifted(fraction(d.Format.StartTime))
 	r.dash.markRoles(d.Streams)
 	r.capture = d.Format.Duration == "" && r.format != "concat" || slices.Contains(captureFormats, r.format)
 	airings, err := twice(func() (map[int]airing, error) { return readAirings(ctx, dir, *r) })
@@ -317,7 +322,10 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 	if err == nil && !isText {
 		r.stop, err = checkExtent(&r, airings)
 	}
-	if r.stop > 0 {
+	if err == nil && r.format == "concat" {
+		err = r.readReels(ctx, dir)
+	}
+	if r.stop > 0 || err == nil && r.needsExactList {
 		d, airings, err = r.read(ctx, dir)
 	}
 	if err == nil {
@@ -346,10 +354,7 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 		if start := fraction(d.Format.StartTime); start < -soundOverhang {
 			r.leadIn = -start
 		}
-		err = r.readReels(ctx, dir)
-		if err == nil {
-			r.statesDurations, err = statesDurations(path)
-		}
+		err = r.checkReelsAlike()
 	}
 	if !r.isBroadcast() {
 		return r, err

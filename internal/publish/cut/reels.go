@@ -3,50 +3,89 @@ package cut
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
+	"strings"
 )
 
-// reel is a file of an .ffconcat list, as it is by itself.
+// reel is an entry of an .ffconcat list, with its file as that is by itself.
 type reel struct {
+	entry
 	recording
 	alone timeline
+	// stretch is its time on the list's clock, which is shift ahead of the file's.
+	stretch span
+	shift   float64
 }
 
-// readReels refuses a list unless each of its files would be published by itself, and has each of its
-// streams where the list has one of the same kind. ffmpeg reads every file as if it had the first one's header.
+// readReels refuses a list unless each of its files would be published by itself, and places them.
 func (r *recording) readReels(ctx context.Context, dir string) error {
-	paths, err := Parts(ctx, r.path, r.Options)
+	entries, err := readList(r.path)
 	if err != nil {
 		return err
 	}
+	files := map[string]reel{}
+	var end float64
+	for _, e := range entries {
+		part, isRead := files[e.name]
+		if !isRead {
+			part, err = readReel(ctx, dir, filepath.Join(filepath.Dir(r.path), e.name), r.Options)
+		}
+		if err != nil {
+			return fmt.Errorf("its part %s: %w", e.name, err)
+		}
+		files[e.name] = part
+		part.entry = e
+		r.statesDurations = r.statesDurations || e.duration != nil
+		r.needsExactList = part.place(end) || r.needsExactList
+		r.reels, end = append(r.reels, part), part.stretch.to
+	}
+	r.reelFrames = framesOf(r.reels)
+	if !r.needsExactList {
+		return nil
+	}
+	return writeExactList(dir, r.path, r.reels)
+}
+
+func readReel(ctx context.Context, dir, path string, options Options) (part reel, err error) {
+	_, isText, err := sniff(path, options)
+	if err != nil || isText {
+		return part, cmp.Or(err, errors.New("it names other files, and a list may name only videos and stills"))
+	}
+	part.recording, err = probe(ctx, dir, path, options)
+	if err != nil {
+		return part, err
+	}
+	part.isReel = true
+	part.alone, err = survey(ctx, dir, part.recording)
+	return part, err
+}
+
+// chooseAsFirstReel gives a list the streams that its first file keeps. ffmpeg's own description of them lacks their roles.
+func (r *recording) chooseAsFirstReel(d description) error {
+	first := r.reels[0]
+	if slices.ContainsFunc(first.kept(), func(s stream) bool { return s.Index >= len(d.Streams) }) {
+		return errReadingsDiffer
+	}
+	r.picture = d.Streams[first.picture.Index]
+	r.sounds, r.subtitles, r.splitSounds = slices.Clone(first.sounds), first.subtitles, first.splitSounds
+	return nil
+}
+
+// checkReelsAlike refuses a list unless each file has each of its streams where the list has one of the same kind.
+// ffmpeg reads every file as if it had the first one's header.
+func (r recording) checkReelsAlike() error {
 	known := map[int]stream{}
 	for _, s := range r.kept() {
 		known[s.Index] = s
 	}
-	var reels []reel
-	for _, path := range paths {
-		var part reel
-		part.recording, err = probe(ctx, dir, path, r.Options)
-		if err == nil {
-			part.isReel = true
-			part.alone, err = survey(ctx, dir, part.recording)
+	for _, part := range r.reels {
+		if difference := part.differenceFrom(r, known); difference != "" {
+			return unlikeError(r, part.name+" has "+difference)
 		}
-		if err != nil {
-			return fmt.Errorf("its part %s: %w", filepath.Base(path), err)
-		}
-		if difference := part.differenceFrom(*r, known); difference != "" {
-			return unlikeError(*r, filepath.Base(path)+" has "+difference)
-		}
-		reels = append(reels, part)
-	}
-	r.reelFrames = framesOf(reels)
-	if slices.ContainsFunc(reels, func(part reel) bool { return part.needsOwnEditing }) {
-		r.reels = reels
 	}
 	return nil
 }
@@ -63,72 +102,6 @@ func framesOf(reels []reel) frameSet {
 		}
 	}
 	return frames
-}
-
-// playedReels gives a list's reels in its order, each as often as it is played.
-func (r recording) playedReels(ctx context.Context) (played []reel, err error) {
-	paths, err := readParts(ctx, r, r.source())
-	for _, path := range paths {
-		at := slices.IndexFunc(r.reels, func(part reel) bool { return part.path == path })
-		if at < 0 {
-			return nil, errReadingsDiffer
-		}
-		played = append(played, r.reels[at])
-	}
-	return played, err
-}
-
-// reelShifts gives how far a list moves each reel that it plays, or nil if it plays only a part of one.
-func (r recording) reelShifts(played []reel) (shifts []float64) {
-	rest := r.airings[r.picture.Index].packets
-	for _, part := range played {
-		own := part.airings[r.picture.Index].packets
-		if len(own) == 0 || len(own) > len(rest) {
-			return nil
-		}
-		shifts = append(shifts, rest[0].shown-own[0].shown)
-		rest = rest[len(own):]
-	}
-	if len(rest) > 0 {
-		return nil
-	}
-	return shifts
-}
-
-// readReelSubtitles reads those of each file by itself, and moves them as the list moves its picture.
-func readReelSubtitles(ctx context.Context, dir string, list recording, t timeline) (texts []text, err error) {
-	played, err := list.playedReels(ctx)
-	if err != nil {
-		return nil, err
-	}
-	shifts := list.reelShifts(played)
-	if shifts == nil {
-		return nil, unlikeError(list, "one has a trim that would put its subtitles out of step")
-	}
-	cues := map[int][]cue{}
-	for i, part := range played {
-		own, err := readSubtitles(ctx, dir, part.recording, part.alone)
-		if err != nil {
-			return nil, err
-		}
-		shift := part.alone.origin + part.alone.start + shifts[i] - t.origin - t.start
-		for _, subtitles := range own {
-			for _, c := range subtitles.cues {
-				cues[subtitles.Index] = append(cues[subtitles.Index], cue{c.shifted(shift), c.lines})
-			}
-		}
-	}
-	for _, s := range list.subtitles {
-		texts = append(texts, text{s, cues[s.Index]})
-	}
-	return texts, nil
-}
-
-var durationLine = regexp.MustCompile(`(?m)^\s*duration\s`)
-
-func statesDurations(list string) (bool, error) {
-	text, err := os.ReadFile(list)
-	return durationLine.Match(text), err
 }
 
 // reelsLeadIn reports a list whose clock goes back only for what leads up to the start of a trimmed file.
@@ -200,6 +173,8 @@ func (r recording) differenceFrom(list recording, known map[int]stream) string {
 			{"coding", s.Codec, first.Codec},
 			{"unit of time", s.TimeBase, first.TimeBase},
 			{"language", cmp.Or(s.language(), first.language()), first.language()},
+			{"role", s.role(), first.role()},
+			{"speakers", r.speakersOf(s), list.speakersOf(s)},
 		}
 		if s.Codec == "vorbis" { // Its packets mean nothing without the codebooks there.
 			traits = append(traits, [3]string{"Vorbis header", s.Header, first.Header})
@@ -215,6 +190,31 @@ func (r recording) differenceFrom(list recording, known map[int]stream) string {
 		}
 	}
 	return ""
+}
+
+func (s stream) role() string {
+	switch {
+	case s.isPicture():
+		return "main"
+	case s.Disposition.Commentary != 0:
+		return "commentary"
+	case s.Disposition.Described != 0:
+		return "description"
+	case s.Disposition.Forced != 0 && s.Kind == "subtitle":
+		return "forced"
+	}
+	return "main"
+}
+
+// speakersOf names those of a track that is part of a sound.
+func (r recording) speakersOf(track stream) string {
+	for _, sound := range r.splitSounds {
+		at := slices.IndexFunc(sound.tracks, func(s stream) bool { return s.Index == track.Index })
+		if at >= 0 {
+			return strings.Join(sound.speakers[at], "+")
+		}
+	}
+	return "of a whole sound"
 }
 
 // language is empty if the stream names none.

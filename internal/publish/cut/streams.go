@@ -36,6 +36,9 @@ func (s stream) isPicture() bool { return s.Kind == "video" && s.Width > 0 }
 
 // chooseStreams finds those that are published, and refuses the file if another would be lost.
 func (r *recording) chooseStreams(ctx context.Context, dir string, d description, airings map[int]airing) error {
+	if r.reels != nil {
+		return r.chooseAsFirstReel(d)
+	}
 	pictures := slices.DeleteFunc(slices.Clone(d.Streams), func(s stream) bool { return !s.isPicture() })
 	if len(pictures) == 0 || slices.Contains(textFormats, r.format) {
 		return damage{errors.New("it has no picture")}

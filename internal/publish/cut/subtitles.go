@@ -49,8 +49,8 @@ func readSubtitles(ctx context.Context, dir string, r recording, t timeline) (te
 		arguments = append(arguments, words("%s -c:s ass %s", r.mapOf(s), scriptFile(s))...)
 	}
 	var j judge
-	// The picture keeps the reports of progress coming while nobody speaks.
-	reader := ffmpeg(func(int64) {}, arguments, words("%s -c copy -f null -", r.mapOf(r.picture)))
+	// The picture keeps the reports of progress coming while nobody speaks. Its times are replaced, so that nothing complains of them.
+	reader := ffmpeg(func(int64) {}, arguments, words("%s -c copy -bsf:v setts=ts=N -f null -", r.mapOf(r.picture)))
 	reader.log, reader.overruns = j.hear, r.overruns()
 	if err := reader.run(ctx, dir); err != nil {
 		return nil, err

@@ -90,9 +90,9 @@ func TestTheCuesOfATrimmedFileKeepTheirTimesInAList(t *testing.T) {
 	require.NoError(t, os.WriteFile(list, []byte(lines), 0o600))
 	_, film, err := prepare(t.Context(), t.TempDir(), list, Options{}, func(int64) {})
 	require.NoError(t, err)
-	// ffmpeg wrote the clip with a last cue of 3 s, which makes it 6 s long.
+	// ffmpeg wrote the clip with a last cue of 3 s, which outlasts its picture by 2 s.
 	said := []string{"one", "two", "three", "two", "three", "two", "three"}
-	at := []span{{1, 2}, {4, 5}, {6, 7}, {8, 9}, {10, 13}, {14, 15}, {16, 19}}
+	at := []span{{1, 2}, {4, 5}, {6, 7}, {8, 9}, {10, 11}, {12, 13}, {14, 15}}
 	require.Len(t, film.texts[0].cues, len(said))
 	for i, c := range film.texts[0].cues {
 		require.Equal(t, said[i], c.lines)
@@ -101,6 +101,7 @@ func TestTheCuesOfATrimmedFileKeepTheirTimesInAList(t *testing.T) {
 	}
 
 	require.NoError(t, os.WriteFile(list, []byte(lines+"outpoint 2\n"), 0o600))
-	_, _, err = prepare(t.Context(), t.TempDir(), list, Options{}, func(int64) {})
-	require.ErrorContains(t, err, "out of step")
+	_, shorter, err := prepare(t.Context(), t.TempDir(), list, Options{}, func(int64) {})
+	require.NoError(t, err)
+	require.Equal(t, film.texts[0].cues[:6], shorter.texts[0].cues)
 }

@@ -98,8 +98,11 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 			end = soundEnd
 		}
 	}
-	if err := cmp.Or(checkSteps(r, p.decoded), checkLateFrames(r, t), checkWhole(r, p, t.source, end), checkReelFrames(r, t), checkLateSound(r, t)); err != nil {
+	if err := cmp.Or(checkSteps(r, p.decoded), checkLateFrames(r, t), checkWhole(r, p, t.source, end), checkReelFrames(r, t), checkLateSound(r, t), checkInpoints(r, t)); err != nil {
 		return t, err
+	}
+	if listed := r.listedEnd(); listed > 0 && listed-t.origin > end+stepSlack {
+		end = listed - t.origin
 	}
 	if edited := r.editedEnd() - t.origin; end > edited+editSlack {
 		end = edited
