@@ -45,7 +45,7 @@ func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 		capacity[ap] = min(capacity[ap], limit)
 	}
 	for ap := range int32(len(capacity)) {
-		if fleet.down(int(ap)) {
+		if fleet.down(int(ap)) && !marked(fleet.Away, int(ap)) {
 			capacity[ap] = 0
 		} else if fleet.Active != nil {
 			cuts := translate(fleet.Active.Share(ap), table)

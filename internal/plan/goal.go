@@ -57,10 +57,7 @@ func (s *start) goal(now option, change Change) (option, error) {
 		if err != nil {
 			return now, err
 		}
-		// The estimate is of what the chain will end in, to which sites that are down add nothing.
-		end := s.withLeftOut(p)
-		copy(end.Unconfirmed, s.now.Unconfirmed)
-		return option{Placement: p, miss: s.missShare(end)}, nil
+		return option{Placement: p, miss: s.missAtEnd(s.withLeftOut(p))}, nil
 	}
 	quick, err := s.option(change.inertia(), change.SingleSwitch)
 	if err != nil {
@@ -92,6 +89,13 @@ func (s *start) goal(now option, change Change) (option, error) {
 		return s.quickest(quick, thorough, change)
 	}
 	return s.polished(best, thorough, change)
+}
+
+// missAtEnd estimates the miss share at the end of a chain to a plan. Sites that are down add nothing to that.
+func (s *start) missAtEnd(p *placement.Placement) float64 {
+	end := p.Clone()
+	copy(end.Unconfirmed, s.now.Unconfirmed)
+	return s.missShare(end)
 }
 
 // inertia gives that of the quickest plan.
@@ -147,7 +151,7 @@ func (s *start) option(stay inertia, single bool) (option, error) {
 
 // optionWithin puts no more on each disk than its limit, if there are any.
 func (s *start) optionWithin(limits []int64, stay inertia, single bool) (option, error) {
-	p, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down, limits: limits, forCrowds: s.fleet.forCrowds}, stay)
+	p, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down, Away: s.fleet.Away, limits: limits, forCrowds: s.fleet.forCrowds}, stay)
 	if err != nil {
 		return option{}, err
 	}
@@ -167,7 +171,7 @@ func (s *start) optionOf(p *placement.Placement, even, single bool) option {
 		s.holdBack(p, diff, s.incoming(p, diff), s.linkRoom)
 	}
 	seconds := chainOverhead * s.fillSeconds(bytes)
-	return option{Placement: p, miss: s.missShare(p), moved: moved, bytes: sum(bytes), seconds: seconds}
+	return option{Placement: p, miss: s.missAtEnd(p), moved: moved, bytes: sum(bytes), seconds: seconds}
 }
 
 // incoming gives the bytes that each reachable access point lacks of a plan.

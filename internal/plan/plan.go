@@ -25,6 +25,8 @@ type Fleet struct {
 	// Down marks the unreachable access points, and may be short or nil. They keep their shares,
 	// unconfirmed. Every other access point is confirmed.
 	Down []bool
+	// Away marks those of them that are announced to come back, and may be short or nil. A new plan has shares for them.
+	Away []bool
 	// Budget limits the bytes that each access point is asked to fetch: pass what its idle
 	// backhaul moves in the time that you allow. Nil sets no limit. Free disk always limits it too.
 	Budget []int64

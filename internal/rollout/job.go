@@ -30,9 +30,9 @@ type Job struct {
 	down           []bool
 	capacity, idle []int64
 	// These are as in plan.Fleet.
-	stuck, behind []bool
-	slow          []int32
-	lacking       map[int]int64
+	stuck, behind, away []bool
+	slow                []int32
+	lacking             map[int]int64
 	// emptied lists the access points whose active share is of no use.
 	emptied []int32
 	// former is as in plan.Fleet.
@@ -231,7 +231,9 @@ func (js *jobs) planJob(now float64, reason Reason) *Job {
 	j.entry.Disks = js.disksFor(j)
 	for ap, down := range j.down {
 		j.resized = j.resized || !down && js.resizing(int32(ap)) > 0
-		if down || js.members.all[ap].retired {
+		// A plan without one that is away would move its bulk, and drop other chunks for that.
+		j.away = append(j.away, js.notices.Away(int32(ap)) && !js.unplanned(int32(ap)))
+		if down && !j.away[ap] || js.members.all[ap].retired {
 			j.entry.Basis.Absent = append(j.entry.Basis.Absent, int32(ap))
 		}
 	}

@@ -101,7 +101,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 // survey brings the planner's input up to date with what the access points have reported.
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
-	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Lacking: j.lacking}
+	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Away: j.away, Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Lacking: j.lacking}
 	fleet.Missing, fleet.Former, fleet.Progress = j.missing, j.former, j.progress
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
@@ -188,7 +188,7 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 			}
 		}
 		// The earlier plan has its share for one that is only down, so its return needs no other.
-		j.entry.Basis.Absent = slices.DeleteFunc(j.entry.Basis.Absent, func(ap int32) bool {
+		j.entry.Basis.Absent = slices.DeleteFunc(j.absentOrAway(), func(ap int32) bool {
 			return int(ap) < len(change.Back.Planned) && !change.Back.Planned[ap].IsEmpty() && int(ap) < len(in.APs) && in.APs[ap].Disk > 0
 		})
 	}
@@ -202,6 +202,15 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 		j.keepCutOffs()
 	}
 	return result, nil
+}
+
+func (j *Job) absentOrAway() (aps []int32) {
+	for i, away := range j.away {
+		if ap := int32(i); away || listed(j.entry.Basis.Absent, ap) {
+			aps = append(aps, ap)
+		}
+	}
+	return aps
 }
 
 func (j *Job) store(p *placement.Placement, blobs Blobs) error {

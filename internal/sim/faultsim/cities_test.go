@@ -124,6 +124,10 @@ func runCity(seed uint64, trace func(string, ...any)) (*world, error) {
 		w.runUntil(w.now + w.ExpFloat64()*40)
 	}
 	w.runUntil(w.now + longestChange)
+	// A step that a repair has displaced waits for most of its time, which can be an hour.
+	for end := w.now + rollout.DefaultDeadlineSeconds; w.now < end && w.active().Rises(); {
+		w.runUntil(w.now + 60)
+	}
 	if err := w.settle(); err != nil {
 		return w, errors.Join(w.judge(), err)
 	}
@@ -137,14 +141,14 @@ func (w *world) offersItsTargets() error {
 	return nil
 }
 
-// plannedForDisks checks that no disk is overfilled, or left half empty while the catalogue could fill it.
-// Steps fill by whole levels, and on disks of some dozens of chunks one level is a large part.
+// plannedForDisks checks that no disk is overfilled or half empty, and that a resized one is nearly full. A plan may hold
+// another back by a quarter. Steps fill by whole levels, and on disks of some dozens of chunks one level is a large part.
 func (w *world) plannedForDisks() error {
-	least := 0.7
-	if w.inSteps {
-		least = 0.5
-	}
 	for _, a := range w.members() {
+		least := 0.5
+		if a.quota != 0 && !w.inSteps {
+			least = 0.7
+		}
 		disk, planned := cmp.Or(a.quota, w.registry.diskBytes), w.active().Planned[a.index].Bytes()
 		if planned > disk || float64(planned) < least*float64(disk) {
 			return fmt.Errorf("%s has a disk of %d bytes, and %d are planned for it", a.name, disk, planned)

@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 func (w *world) isOffered(id chunk.ID) bool {
@@ -108,4 +109,28 @@ func TestNoPlanBuildsOnTheBackupsPlacement(t *testing.T) {
 	n := w.leading()
 	_, err := n.leader.Command(w.clock(&n.host), rollout.Command{})
 	require.ErrorIs(t, err, rollout.ErrBusy)
+}
+
+func TestAReleaseInRollingMaintenancePlansForThoseThatAreAway(t *testing.T) {
+	t.Parallel()
+	const district, turn = 4, 1500.0
+	w := fullTown(t)
+	placed := func() int { return len(slices.Collect(w.active().PlannedAnywhere().Chunks())) }
+	for i, ap := range w.aps[:3*district] {
+		in := rollout.CoverSeconds + turn*float64(i/district)
+		w.announce(scenario.Away, ap, in, turn)
+		w.after(in+120, func() { ap.crash(turn-240, func() {}) })
+	}
+	w.runUntil(w.now + rollout.CoverSeconds + 600)
+	before := placed()
+	clear(w.counts)
+	w.publishOf(24)
+	w.await(t, 600, w.released)
+	during := placed()
+	w.runUntil(w.now + 3*turn)
+	require.NoError(t, w.settle())
+	t.Logf("%d, %d and %d chunks are placed before, in and after the maintenance, and %d copies were filled", before, during, placed(), w.counts["stored"])
+	require.InEpsilon(t, before, during, 0.05)
+	require.InEpsilon(t, before, placed(), 0.05)
+	require.NoError(t, w.offersItsTargets())
 }
