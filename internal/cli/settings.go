@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/model/device"
 )
 
@@ -47,7 +48,7 @@ func readAssignment(text string) (fleetapi.Setting, error) {
 func changeSettingsCommand(use, short string, read func(string) (fleetapi.Setting, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + "." + settingsHelp(), Args: cobra.MinimumNArgs(1)}
 	district := cmd.Flags().String("district", "", "only for the access points of the district with this `name`")
-	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, args []string) error {
+	return new(operatorFlags).change(cmd, func(operator *originapi.Client, args []string) error {
 		if cmd.Flags().Changed("district") && *district == "" {
 			return errors.New("--district is empty: leave it out to change the whole fleet")
 		}
@@ -60,11 +61,12 @@ func changeSettingsCommand(use, short string, read func(string) (fleetapi.Settin
 			change.District = *district
 			changes = append(changes, change)
 		}
-		err := client.ChangeSettings(ctx, changes...)
+		client := fleetapi.NewClient(operator)
+		err := client.ChangeSettings(cmd.Context(), changes...)
 		if err != nil {
 			return err
 		}
-		return showSettings(ctx, client, out, false)
+		return showSettings(cmd.Context(), client, cmd.OutOrStdout(), false)
 	})
 }
 

@@ -16,8 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/model/history"
 )
 
-// acknowledging serves a request whose answer may tell its caller that a change is in force. It is the one place that
-// keeps such an answer back until no lease contradicts the change, or else says how long that is.
+// acknowledging serves a request whose answer may tell its caller that a change is in force.
 func acknowledging[In, Out any](s *service, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var in In
@@ -33,16 +32,24 @@ func acknowledging[In, Out any](s *service, limit int64, run func(*http.Request,
 		if err != nil {
 			return err
 		}
-		if wait > 0 && httpguts.HeaderValuesContainsToken(r.Header["Prefer"], originapi.PreferAsync) {
-			tellWait(w, wait)
-			wire.SetType(w, wire.JSON.Type)
-			w.WriteHeader(http.StatusAccepted)
-		} else if !holdBack(r.Context(), wait) {
-			return wire.Errorf(http.StatusServiceUnavailable, "the change is committed, but a lease may still contradict it")
-		}
-		return wire.JSON.Write(w, out)
+		return Acknowledge(w, r, wait, out)
 	}
 }
+
+// Acknowledge is the one place that keeps an answer back until no lease contradicts its change, or else says how long that is.
+func Acknowledge(w http.ResponseWriter, r *http.Request, wait time.Duration, answer any) error {
+	if wait > 0 && httpguts.HeaderValuesContainsToken(r.Header["Prefer"], originapi.PreferAsync) {
+		tellWait(w, wait)
+		wire.SetType(w, wire.JSON.Type)
+		w.WriteHeader(http.StatusAccepted)
+	} else if !holdBack(r.Context(), wait) {
+		return wire.Errorf(http.StatusServiceUnavailable, "the change is committed, but a lease may still contradict it")
+	}
+	return wire.JSON.Write(w, answer)
+}
+
+// LeasesEnd is part of Host.
+func (s *service) LeasesEnd() time.Time { return time.Now().Add(s.catalogue.Leases.WaitForAll()) }
 
 func tellWait(w http.ResponseWriter, wait time.Duration) {
 	if wait > 0 {

@@ -123,6 +123,8 @@ type Services interface {
 	Now() time.Time
 	// PassTerms gives, from memory, what access points judge passes by.
 	PassTerms() originapi.PassTerms
+	// LeasesEnd gives, from memory, when every lease so far will have ended.
+	LeasesEnd() time.Time
 	// Purges has those that access points must know of.
 	Purges() *purge.Ledger
 	// NeverPublished gives those of some names that no title had before the call, not even one that has been purged.

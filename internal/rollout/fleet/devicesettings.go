@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -105,6 +106,14 @@ func (s deviceSettings) values(ofTablets bool, district string) device.Values {
 	return values
 }
 
+func (s deviceSettings) ageLimit() int {
+	limit, isSet := device.AgeLimit.In(s.values(true, ""))
+	if !isSet {
+		return math.MaxInt
+	}
+	return limit
+}
+
 func (s deviceSettings) forTablets(host *origin.Host) trust.Signed {
 	settings := device.Settings{Stamp: device.Stamp{Era: host.Era, At: s.TabletsAt}, Values: s.values(true, "")}
 	return fleetapi.SignSettings(host.Authority, settings)
@@ -127,10 +136,14 @@ type settingsDesk struct {
 	*tenure
 	writing sync.Mutex
 	current atomic.Pointer[deviceSettings]
+	// laxLeasesEnd is when the leases end that have a higher age limit. isLowered is set until it allows for
+	// the last change. Both need the lock.
+	laxLeasesEnd time.Time
+	isLowered    bool
 }
 
 func newSettingsDesk(of *tenure, from *records) *settingsDesk {
-	d := &settingsDesk{tenure: of}
+	d := &settingsDesk{tenure: of, laxLeasesEnd: of.node.host.LeasesEnd()} // The last leader may just have lowered it.
 	d.current.Store(&from.deviceSettings)
 	return d
 }
@@ -156,9 +169,50 @@ func (d *settingsDesk) change(ctx context.Context, changes []fleetapi.Setting) (
 	if err != nil {
 		return done{}, err
 	}
+	d.isLowered = d.isLowered || next.ageLimit() < d.current.Load().ageLimit()
 	_, err = d.stepOf(ctx, origin.Step{Last: true, Answer: done{}})(nil, clientv3.OpPut(keyDeviceSettings, string(packed)))
 	if err == nil {
 		d.current.Store(&next)
 	}
 	return done{}, err
+}
+
+// leasesAgainst gives the time for which a lease may let a view begin that some changes bar.
+func (d *settingsDesk) leasesAgainst(ctx context.Context, changes []fleetapi.Setting) (time.Duration, error) {
+	limitsAge := func(s fleetapi.Setting) bool { return s.Name == device.AgeLimit.Name && s.Value != "" }
+	if !slices.ContainsFunc(changes, limitsAge) {
+		return 0, nil
+	}
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	if d.isLowered {
+		err := d.node.host.SyncCatalogue(ctx)
+		if err != nil {
+			return 0, err
+		}
+		d.laxLeasesEnd, d.isLowered = d.node.host.LeasesEnd(), false
+	}
+	return time.Until(d.laxLeasesEnd), nil
+}
+
+// changeSettings is command for the one change of the fleet's that a lease may contradict.
+func changeSettings(t *term) http.Handler {
+	desk := t.devices.settings
+	return wire.WithProgress(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		var changes []fleetapi.Setting
+		err := wire.JSON.Read(r, maxCommandBytes, &changes)
+		if err != nil {
+			return err
+		}
+		defer t.atWork(r.Context())()
+		answer, err := t.once(r, changes, func(ctx context.Context) (any, error) { return desk.change(ctx, changes) })
+		if err != nil {
+			return err
+		}
+		wait, err := desk.leasesAgainst(r.Context(), changes)
+		if err != nil {
+			return err
+		}
+		return origin.Acknowledge(w, r, wait, answer)
+	}))
 }

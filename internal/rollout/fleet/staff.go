@@ -30,7 +30,7 @@ func (n *node) routeStaff() {
 	atLeader(routes.CancelEvents, func(t *term) http.Handler { return command(t, t.events.cancel) })
 	atLeader(routes.Devices, func(t *term) http.Handler { return query(t, t.devices.list) })
 	atLeader(routes.Settings, func(t *term) http.Handler { return query(t, t.devices.settings.list) })
-	atLeader(routes.ChangeSettings, func(t *term) http.Handler { return command(t, t.devices.settings.change) })
+	atLeader(routes.ChangeSettings, changeSettings)
 	atLeader(routes.Allowance, func(t *term) http.Handler { return command(t, t.billing.setAllowance) })
 	atLeader(routes.Hold, func(t *term) http.Handler { return command(t, t.commands.hold) })
 	atLeader(routes.Replan, func(t *term) http.Handler { return command(t, t.commands.replan) })
