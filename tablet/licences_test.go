@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -103,4 +104,20 @@ func TestThePagePlaysEveryRungOfALicensedFilmWithNoCellular(t *testing.T) {
 	browsertest.Eval[bool](b, `window.heights = [], Boolean(document.querySelector("video").onresize = ({target}) => heights.push(target.videoHeight))`)
 	close(watching)
 	b.WaitFor(`heights.join().endsWith("36,108,72,36")`)
+}
+
+func TestALicenceComesAfterTheModemsConnectionsHaveDied(t *testing.T) {
+	w := newWorld(t)
+	var used sync.Map
+	direct := w.licenceServer(func(rw http.ResponseWriter, r *http.Request) {
+		_, isDead := used.LoadOrStore(r.RemoteAddr, true)
+		if isDead {
+			<-r.Context().Done()
+		}
+		fmt.Fprint(rw, "licence")
+	})
+	address := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct }).address() + licencePath
+	for range 2 {
+		require.Equal(t, "licence", w.call(http.MethodPost, address, "").body)
+	}
 }

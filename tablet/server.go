@@ -83,7 +83,7 @@ func newServer(t *Tablet) (s *server, err error) {
 		}
 		s.translations = append(s.translations, translation)
 	}
-	s.licences.overCellular, err = licence.NewServer(t.cfg.LicenceServer, t.allowance.around(t.cfg.Cellular.Dial))
+	s.licences.overCellular, err = licence.NewCellularServer(t.cfg.LicenceServer, t.allowance.around(t.cfg.Cellular.Dial))
 	return s, err
 }
 

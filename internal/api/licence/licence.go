@@ -86,6 +86,7 @@ func passed(all http.Header) http.Header {
 type Server struct {
 	address string
 	client  http.Client
+	hangsUp bool
 }
 
 // NewServer gives nil for no address. Dial may be nil.
@@ -97,10 +98,20 @@ func NewServer(address string, dial wire.DialFunc) (*Server, error) {
 	if err != nil || u.Hostname() == "" || u.Scheme != "https" && u.Scheme != "http" {
 		return nil, errors.New("a licence server's address is a whole URL, such as https://drm.example/widevine")
 	}
-	return &Server{address, http.Client{
+	return &Server{address: address, client: http.Client{
 		Transport:     &http.Transport{DialContext: withinWait(dial), TLSHandshakeTimeout: Wait, IdleConnTimeout: 30 * time.Second, MaxResponseHeaderBytes: MaxBodyBytes},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
+}
+
+// NewCellularServer is NewServer for a link whose idle connections die without a word. It keeps none, since a
+// request that is sent again on a new one may be charged twice.
+func NewCellularServer(address string, dial wire.DialFunc) (*Server, error) {
+	s, err := NewServer(address, dial)
+	if s != nil {
+		s.hangsUp = true
+	}
+	return s, err
 }
 
 // withinWait bounds a dial, which net/http lets outlive its request.
@@ -121,7 +132,7 @@ func (s *Server) Ask(ctx context.Context, request Request) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	r.Header = passed(request.Header)
+	r.Header, r.Close = passed(request.Header), s.hangsUp
 	resp, err := s.client.Do(r)
 	if err != nil {
 		return Answer{}, fmt.Errorf("the licence server can't be reached: %w", errors.Unwrap(err))
