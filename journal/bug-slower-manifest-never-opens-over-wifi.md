@@ -19,6 +19,15 @@ A download was kept for as long as the radio alone brought it bytes, and the pag
 A download still ends 10 s after its last caller, so it blocks no other title. But the last one that ended half way is kept, and the next download of that blob goes on from its bytes.
 `TestAManifestThatNoLookUpCouldJoinGoesOnWhereItWas` was the known issue's test, with the same steps.
 
-## What is left
+## A request that asks only once
 
-The tablet takes the full link for lost about every 6 s, and joins again. A single request, as mpv makes, ends if the manifest has had no byte for 3 s at one of its checks. No fix was tried: the same signs of life tell a tablet that it has left an access point. `TestKnownIssueARequestGivesUpAManifestThatPauses` shows it.
+The tablet takes the full link for lost about every 6 s, and joins again. A single request, as mpv makes, ended if the manifest had had no byte for 3 s at one of its checks.
+It now allows 10 s, which covers a transfer that falls silent and a new join. The cost is that a link which is lost in mid-manifest gives its 503 after 15 s, and not 7.5. `TestARequestOutlastsAManifestThatPauses` was the known issue's test.
+
+| real processes, 150 kbit/s | before | after |
+| --- | --- | --- |
+| 600 kB, and a queue of 0.4 s | opened in 43 s | 45 s |
+| 600 kB, and a queue of 5 s | 503 after 8 s | opened in 49 s |
+| 1 MB, and a queue of 0.4 s | 503 after 53 s | the same |
+
+The last is the limit of 52 s, which ends the wait with its cause before mpv gives up. The next request goes on from those bytes.

@@ -136,3 +136,17 @@ func TestACachedManifestIsNotGivenOnceItsTitleHasClosed(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, wire.Status(err))
 	})
 }
+
+func TestWhileTheOriginIsSilentAPassWaitsForNothingAndNoPassUnderASecond(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		holder, stranger := s.visit(1, nil), s.visit(2, nil)
+		o.silent.Store(true)
+		began := time.Now()
+		holder.lookWith(f, o.pass(began, f.id))
+		holder.mustGet(f, 0)
+		require.Less(t, time.Since(began), 100*time.Millisecond)
+		stranger.mustBeRefused(f)
+		require.Less(t, time.Since(began), time.Second)
+	})
+}
