@@ -48,8 +48,10 @@ type central struct {
 	// areLost is set from finding the saved settings damaged until the origin's word has come.
 	areLost atomic.Bool
 	saver   *durable.Saver
-	// taking guards changes to held.
+	// taking guards changes to held, and overruled.
 	taking sync.Mutex
+	// overruled is the stamp of the last settings that the origin's own word has replaced.
+	overruled device.Stamp
 }
 
 type signedSettings struct {
@@ -119,12 +121,21 @@ func (c *central) stampToBeat() device.Stamp {
 }
 
 // take puts settings in force, if the origin has signed them since the last. The caller doesn't hold the tablet's lock.
-func (c *central) take(signed trust.Signed) {
+func (c *central) take(signed trust.Signed) { c.takeAfter(nil, signed) }
+
+// takeAfter is take for settings that the origin is known to have given after some others, which may be nil. They replace
+// those whatever the stamps say, since a cluster that is founded anew begins its stamps again.
+func (c *central) takeAfter(earlier *signedSettings, signed trust.Signed) {
 	t := c.tablet
 	c.taking.Lock()
 	defer c.taking.Unlock()
 	settings, err := fleetapi.VerifySettings(t.cfg.Bundle, signed)
-	if err != nil || !settings.Stamp.Succeeds(c.stampToBeat()) {
+	switch {
+	case err != nil:
+		return
+	case c.held.Load() == earlier && settings.Stamp != earlier.Stamp:
+		c.overruled = earlier.Stamp
+	case settings.Stamp == c.overruled || !settings.Stamp.Succeeds(c.stampToBeat()):
 		return
 	}
 	c.enforce(&signedSettings{settings, signed})
@@ -135,9 +146,10 @@ func (c *central) take(signed trust.Signed) {
 }
 
 // takeCurrent takes the settings in an answer of the origin's to this tablet. They are nil if none were ever made.
-func (c *central) takeCurrent(signed *trust.Signed) {
+// If the answer has the tablet's nonce, whenAsked is what it held when it drew that.
+func (c *central) takeCurrent(signed *trust.Signed, whenAsked *signedSettings) {
 	if signed != nil && !bytes.Equal(signed.Signature, c.held.Load().signed.Signature) {
-		c.take(*signed)
+		c.takeAfter(whenAsked, *signed)
 	}
 	if c.areLost.Swap(false) {
 		c.saver.Changed()
@@ -230,7 +242,7 @@ func (c *central) checkInOverCellular(ctx context.Context) error {
 		c.delivered(checkIn)
 	}
 	if err == nil {
-		c.takeCurrent(&signed)
+		c.takeCurrent(&signed, nil)
 	}
 	return err
 }

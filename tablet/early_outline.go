@@ -31,9 +31,9 @@ type earlyOutline struct {
 
 // lookUp is the tablet's, for a title that is about to be played.
 func (e *earlyOutlines) lookUp(ctx context.Context, name string) (signedLookup, error) {
-	nonce := originapi.NewNonce()
+	q := e.tablet.newQuestion(name)
 	return race(ctx, e.tablet, 0, func(ctx context.Context, w way) (signedLookup, error) {
-		return e.tablet.lookUpBy(ctx, e.wayFor(name, w), name, nonce)
+		return e.tablet.lookUpBy(ctx, e.wayFor(name, w), q)
 	})
 }
 

@@ -81,7 +81,7 @@ func (f *feed) settleDoubt(d *doubt, through *radio) {
 	t := f.view.tablet
 	ctx, cancel := context.WithTimeout(through.ctx, seconds(doubtEvery))
 	defer cancel()
-	answer, err := t.lookUpBy(ctx, through.client, f.view.edition.Name, originapi.NewNonce())
+	answer, err := t.lookUpBy(ctx, through.client, t.newQuestion(f.view.edition.Name))
 	if err != nil {
 		return
 	}

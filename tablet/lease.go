@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -82,13 +83,14 @@ func (l *lessee) renew(r *radio, last *originapi.HeldLease, asked time.Duration)
 	t := l.tablet
 	ctx, cancel := context.WithTimeout(r.ctx, grantWithin)
 	defer cancel()
+	settings := t.central.held.Load()
 	next, err := last.Renew(ctx, t.cfg.Bundle, r.client)
 	if err != nil {
 		slog.Debug("no lease came", "error", err)
 		l.renewIn(rand.N(cmp.Or(last.Term/retriesATerm, downloadRetry)))
 		return
 	}
-	t.central.takeCurrent(next.Settings)
+	t.central.takeCurrent(next.Settings, settings)
 	l.take(next, asked)
 	if next.Mark.Root != last.Mark.Root {
 		_ = t.spool.save(leasedFile, savedCatalogue{next.Mark, next.Catalogue.Entries()}) // It only spares a download.
@@ -174,6 +176,13 @@ func (l *lessee) hear(name string, manifest title.Hash, before heardLookup) {
 	}
 	now, _ := l.clock() // Without a clock nothing is covered.
 	l.heard[name] = heardLookup{now, manifest}
+}
+
+// isRunning reports a lease by which views can begin where the tablet is. The caller holds the lock.
+func (l *lessee) isRunning() bool {
+	now, err := l.clock()
+	isCovered := func(e lease.Entry) bool { return l.held.Covers(e, now-l.asked) }
+	return err == nil && l.tablet.radio != nil && slices.ContainsFunc(l.held.Catalogue.Entries(), isCovered)
 }
 
 // cover is the only way from a lease to a view. It gives a title's pass, if a view may begin by the lease now.

@@ -47,7 +47,7 @@ func TestARefusedLookUpIsNotedAsARefusedHelloIs(t *testing.T) {
 	for ctx, err := r.limit(), error(nil); wire.Status(err) != http.StatusForbidden; {
 		require.NoError(t, ctx.Err())
 		_, err = byRadio(ctx, r.Tablet, func(ctx context.Context, through way) (signedLookup, error) {
-			return r.lookUpBy(ctx, through, "film", originapi.NewNonce())
+			return r.lookUpBy(ctx, through, r.newQuestion("film"))
 		})
 	}
 	r.locked(func() { require.NotZero(t, r.revoked.refusedAt) })

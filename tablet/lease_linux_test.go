@@ -157,3 +157,18 @@ func TestAViewThatBeginsByLeaseIsUnderTheAgeLimit(t *testing.T) {
 	_, err := r.Open(r.limit(), Start{Title: "film"})
 	require.ErrorIs(t, err, ErrAgeLimit)
 }
+
+func TestATabletIsReadyWithNoOriginOnlyWhileItHasALease(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	a := w.leasingAP()
+	r := a.lessee()
+	a.away.Store(true)
+	brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	_, err := r.Open(brief, Start{Title: "in no lease"})
+	require.Error(t, err)
+	require.NoError(t, r.ready(t.Context()))
+	a.slept.Add(int64(leaseTerm))
+	require.Error(t, r.ready(t.Context()))
+}

@@ -179,6 +179,7 @@ func (l *titleList) refresh() error {
 	defer cancel()
 	asked := time.Now()
 	current, err := t.lookUp(ctx, originapi.ListName, manifestHeadStart)
+	t.noteLookUp(originapi.ListName, err)
 	if err != nil || l.keep(asked, current.Manifest, nil) == nil {
 		return err
 	}

@@ -108,17 +108,28 @@ type signedLookup struct {
 
 // lookUp gives an answer that the origin has signed since the call began.
 func (t *Tablet) lookUp(ctx context.Context, name string, headStart time.Duration) (signedLookup, error) {
-	nonce := originapi.NewNonce()
-	return race(ctx, t, headStart, func(ctx context.Context, w way) (signedLookup, error) { return t.lookUpBy(ctx, w, name, nonce) })
+	q := t.newQuestion(name)
+	return race(ctx, t, headStart, func(ctx context.Context, w way) (signedLookup, error) { return t.lookUpBy(ctx, w, q) })
 }
 
-func (t *Tablet) lookUpBy(ctx context.Context, w way, name, nonce string) (a signedLookup, err error) {
-	a.signed, err = w.Lookup(ctx, name, nonce)
+// A question is one look-up, however often it is sent.
+type question struct {
+	name, nonce string
+	// settings are those that the tablet had before it drew the nonce.
+	settings *signedSettings
+}
+
+func (t *Tablet) newQuestion(name string) question {
+	return question{name: name, settings: t.central.held.Load(), nonce: originapi.NewNonce()}
+}
+
+func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (a signedLookup, err error) {
+	a.signed, err = w.Lookup(ctx, q.name, q.nonce)
 	if err == nil {
-		a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, name, nonce)
+		a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, q.name, q.nonce)
 	}
 	if err == nil {
-		t.central.takeCurrent(a.Settings)
+		t.central.takeCurrent(a.Settings, q.settings)
 	}
 	return a, err
 }

@@ -118,3 +118,37 @@ func TestAListThatWasUnderSettingsIsNotShownWithoutThem(t *testing.T) {
 	}
 	require.Nil(t, w.rider(withSpool(spool)).server.list.current())
 }
+
+func TestAViewBeginsUnderItsOwnLookUpsSettingsWhateverTheirStamp(t *testing.T) {
+	w := newWorld(t)
+	w.series([]*int{new(18)}, w.madeUpEpisode)
+	r := w.rider(withCellular(w))
+	r.central.take(settingsBy(w.authority, 2, 20, device.Values{"age-limit": "18"})) // A lost cluster had been restored.
+	w.limitAge()
+	_, err := r.Open(r.limit(), Start{Title: "film"})
+	require.ErrorIs(t, err, ErrAgeLimit)
+}
+
+func TestASlowLookUpTakesBackNoSettingsThatCameMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	w.series([]*int{new(18)}, w.madeUpEpisode)
+	w.settings.Store(new(settingsBy(w.authority, 1, 5, device.Values{"age-limit": "18"})))
+	r := w.rider()
+	r.goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, request *http.Request) {
+		r.central.take(settingsBy(w.authority, 1, 10, device.Values{"age-limit": "12"}))
+		w.lookup(rw, request)
+	}}))
+	_, err := r.Open(r.limit(), Start{Title: "film"})
+	require.ErrorIs(t, err, ErrAgeLimit)
+}
+
+func TestASiteBringsBackNoSettingsThatTheOriginHasOverruled(t *testing.T) {
+	w := newWorld(t)
+	w.series([]*int{new(18)}, w.madeUpEpisode)
+	r, lost := w.rider(withCellular(w)), settingsBy(w.authority, 2, 20, device.Values{"age-limit": "18"})
+	r.central.take(lost)
+	w.limitAge()
+	require.NoError(t, r.server.list.refresh())
+	r.central.take(lost)
+	require.Equal(t, new(12), r.central.ageLimit())
+}

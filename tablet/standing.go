@@ -85,7 +85,7 @@ func (t *Tablet) checkLookUps(ctx context.Context) error {
 	const patience = 2 * time.Second
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.standing.lookUpFailure == nil {
+	if t.standing.lookUpFailure == nil || t.lessee.isRunning() {
 		return nil
 	}
 	t.lookUpAgain()

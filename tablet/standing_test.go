@@ -49,3 +49,10 @@ func TestATabletWithSlowLookUpsBecomesReadyAgain(t *testing.T) {
 	}}))
 	require.Eventually(t, func() bool { return r.ready(t.Context()) == nil }, longEnough/2, 10*time.Millisecond)
 }
+
+func TestATabletThatCantLookUpTheListIsNotReady(t *testing.T) {
+	w := newWorld(t)
+	r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) { wire.WriteError(rw, r, wire.ErrOverloaded) }}))
+	require.Error(t, r.server.list.refresh())
+	require.ErrorContains(t, r.ready(t.Context()), "can't ask the origin")
+}

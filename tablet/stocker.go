@@ -124,7 +124,7 @@ func (s *stocker) followList(r *radio) {
 func (s *stocker) fetchList(r *radio) error {
 	ctx, cancel := context.WithTimeout(r.ctx, seconds(stock.Within))
 	defer cancel()
-	current, err := s.tablet.lookUpBy(ctx, r.client, originapi.StockName, originapi.NewNonce())
+	current, err := s.tablet.lookUpBy(ctx, r.client, s.tablet.newQuestion(originapi.StockName))
 	switch {
 	case err != nil:
 		return err
