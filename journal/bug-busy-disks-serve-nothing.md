@@ -1,6 +1,6 @@
 # Overloaded disks read flat out, and clients got nothing
 
-Found by an independent test of the origin, by a model. It is fixed only in part.
+Found by an independent test of the origin, by a model.
 
 ## How it showed
 
@@ -16,14 +16,18 @@ The gate also allows the same queue whatever a turn takes. Here that was 1.2 s, 
 
 A disk's read keeps its turn until it ends, or has hung. Clients then got 135 of 600, and 54 of the last 100.
 
-## What is left
+The queue was the rest. In a model with turns of 1.3 s and three times as many callers as they can serve:
 
-The queue. We counted the callers inside the gate as part of it. Clients got 289 of 600, still under half, and it would have changed the shedding at access points and in the leader, so we left it out.
-Shortening each wait by the length of a turn was not tried: after a stall, a gate could then refuse every burst and never learn its pace again.
+| rule | turns that served their caller |
+| --- | --- |
+| The turn counts as part of the wait while the gate is shedding, and is worked out from the queue's pace | 597 of 1,000. A short queue shows too quick a pace |
+| The same, with turns timed | 836. Chosen |
+
+Only a node's reads use that rule. An earlier try counted the callers inside as part of the queue at every gate, and gave real clients 289 of 600. The fear was that a gate would refuse every burst after a stall, and never learn its pace again. So one caller may always wait, and the rule lapses 1.5 s after the last refusal.
 
 ## Test
 
-`TestAReadKeepsItsTurnWhenItsClientLeavesTheDiskAtWork` in internal/origin. `TestKnownIssueLongTurnsEndAfterTheirCallersHaveLeft` in internal/wire shows what is left.
+`TestAReadKeepsItsTurnWhenItsClientLeavesTheDiskAtWork` in internal/keep/origin, and `TestLongTurnsEndBeforeTheirCallersHaveLeft` in internal/api/wire.
 
 ## Cost
 

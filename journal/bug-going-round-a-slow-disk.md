@@ -28,4 +28,4 @@ The tests of going round went with the code. `TestAReadKeepsItsTurnWhenItsClient
 
 ## Cost
 
-[A client's read waits up to 10 s for a hung disk](bug-read-waits-for-a-hung-disk-or-paused-peer.md#what-is-left).
+A client's read waited up to 10 s for a hung disk, until [a later fix](bug-read-waits-for-a-hung-disk-or-paused-peer.md#a-clients-read).

@@ -14,16 +14,12 @@ Reads of chunks were timed, and by then so were writes of blobs. Reads of blobs 
 
 Once one piece of a blob has taken 2 s, its caller goes on as if the cache lacked it, and what is fetched goes to memory. Single reads are timed, and not the whole blob, so a slow card is not taken for a hung one.
 
-A blob that never goes to memory is still waited for: a manifest of over 4 MB, or an atlas of over 512 kB. The first fix went by size alone, and another independent test found `hung-manifest-read-blocks-a-large-atlas`: such an atlas got a 500 for as long as any read hung. Each blob is now marked as it is stored.
+At first a blob that never goes to memory was still waited for, as was any read in mid-send. A third independent test found that each request for a large atlas on a hung sector then kept one of its tablet's eight places, and one of the site's seats. Now every read of a piece is guarded. The blob is dropped, and its blocks are used last, so the next copy lies elsewhere. While four reads hang, no large blob is fetched.
 
 ## Test
 
-`TestABlobWhoseReadHangsIsKeptAgainInMemory` in internal/ap.
+`TestABlobWhoseReadHangsIsKeptAgainInMemory` and `TestALargeAtlasOnAHungSectorIsKeptAgainElsewhere` in internal/offer/ap.
 
 ## Cost
 
-A goroutine for each blob that is opened. While one read hangs, the site's manifests share 4 MB of memory.
-
-## What is left
-
-`hung-atlas-read-blocks-manifests`, from a third independent test: each of a tablet's requests for a large atlas on a hung sector keeps one of its eight places for blobs, and it then opens no new title there. ad3c5b3 fails sooner, and for every tablet. Giving such a read up was not tried again: with no room in memory, each request would fetch the atlas over the backhaul in vain. `TestKnownIssueALargeAtlasIsWaitedForOnAHungSector` shows it.
+A goroutine and a copy for each 64 kB of a blob. While one read hangs, the site's manifests share 4 MB of memory. A card that stalls for 2 s loses the blobs that were being read. In a cache that is full, the hung blocks come into use again, and cost another download.

@@ -19,13 +19,17 @@ For a caller who waits, the next peer is asked after 200 ms in which no byte has
 
 A node that restarts while a peer is already paused also answers 503, and names that peer. That is no bug: it [waits to check that its disk has not been rolled back](origin-rollback.md).
 
-## What is left
+## A client's read
 
-A client's read still waits for a hung disk. For a while it went round it after half a second, as the node's own do. [That made worse bugs, twice, and was undone](bug-going-round-a-slow-disk.md). The product's clients go on to the next node after 2 s.
+For a while it went round the disk after half a second, as the node's own do. [That made worse bugs, twice, and was undone](bug-going-round-a-slow-disk.md). The third try avoids each:
+
+- The node's own read keeps its turn and goes on, so its verdict is kept and reads can't pile up.
+- A peer is asked after 2.5 s. The product's clients have gone to the next node by then, so they cause no second read.
+- A node makes one such detour at a time. Beside a hung disk each takes milliseconds. Beside busy ones it adds one read to eight or more.
 
 ## Test
 
-`TestAReadGoesRoundAPausedPeerWellWithinASecond` in internal/origin/replica. `TestKnownIssueAClientsReadWaitsForADiskThatHangs` in internal/origin shows what is left.
+`TestAReadGoesRoundAPausedPeerWellWithinASecond` in internal/origin/replica. `TestAClientsReadGoesRoundADiskThatHangs` in internal/keep/origin.
 
 ## Cost
 

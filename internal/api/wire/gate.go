@@ -19,6 +19,7 @@ const paceMemory = 32
 // would come too late for its client is shed at once, so that the rest is still on time.
 type Gate struct {
 	room *semaphore.Weighted
+	size int
 	wait time.Duration
 	shed func()
 
@@ -28,18 +29,49 @@ type Gate struct {
 	pace time.Duration
 	// began is when the queue formed, and moved when it last did that or moved up.
 	began, moved time.Time
+	// refused is when it last turned a caller away.
+	refused time.Time
+	// turn is the usual length of those from EnterToFinish.
+	turn time.Duration
 }
 
 // NewGate lets in size callers at once, and keeps others waiting for at most wait. It calls shed
 // for each that it turns away.
 func NewGate(size int, wait time.Duration, shed func()) *Gate {
-	return &Gate{room: semaphore.NewWeighted(int64(size)), wait: wait, shed: shed}
+	return &Gate{room: semaphore.NewWeighted(int64(size)), size: size, wait: wait, shed: shed}
 }
 
 // Enter waits for a turn, which Leave ends, unless that would come too late. Its error is ErrOverloaded.
 func (g *Gate) Enter(ctx context.Context) error {
 	// Half of the wait is for a pace that slows.
 	return g.enter(ctx, g.wait/2)
+}
+
+// EnterToFinish is Enter for work that can be slow, and is wasted unless it has ended when its client gives up.
+// While the gate is turning callers away, the turn itself counts as part of the wait. leave takes the place of Leave.
+func (g *Gate) EnterToFinish(ctx context.Context) (leave func(), err error) {
+	if g.wouldEndLate() {
+		return nil, g.refuse()
+	}
+	err = g.Enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entered := time.Now()
+	return func() {
+		g.Leave()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.turn += (time.Since(entered) - g.turn) / paceMemory
+	}, nil
+}
+
+// wouldEndLate always lets one caller wait, so that no turn goes unused and their length stays known.
+func (g *Gate) wouldEndLate() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	queue := g.turn * time.Duration(g.waiting+1) / time.Duration(g.size)
+	return g.waiting > 0 && queue+g.turn > g.wait && time.Since(g.refused) < g.wait
 }
 
 // Queue is Enter for a caller that would come straight back if it were refused. It is refused only after the whole wait.
@@ -58,13 +90,20 @@ func (g *Gate) Pass(ctx context.Context) {
 func (g *Gate) enter(ctx context.Context, longestQueue time.Duration) error {
 	entered := g.take(ctx, longestQueue)
 	if !entered {
-		g.shed()
-		return ErrOverloaded
+		return g.refuse()
 	}
 	// Work that never blocks would end its turn before the next caller ran, and the crowd would
 	// stand in the run queue instead of here.
 	runtime.Gosched()
 	return nil
+}
+
+func (g *Gate) refuse() error {
+	g.shed()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.refused = time.Now()
+	return ErrOverloaded
 }
 
 // take reports whether the caller got a turn, at once or from the queue.

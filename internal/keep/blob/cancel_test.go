@@ -17,10 +17,10 @@ func TestNoReadBeginsForACallerThatHasGone(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		var begun atomic.Bool
-		_, err := new(reads).open(ctx, location{}, func(*atomic.Bool) (io.ReadSeekCloser, error) {
+		_, err := readCopy(ctx, &Disk{reads: newReads()}, location{}, func(*atomic.Bool) (io.ReadSeekCloser, error) {
 			begun.Store(true)
 			return InMemory(nil), nil
-		})
+		}, nil)
 		synctest.Wait()
 		require.False(t, begun.Load())
 		require.ErrorIs(t, err, context.Canceled)

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -54,7 +55,7 @@ type Disk struct {
 	replacements atomic.Int64
 	// unerased has the copies that have left the inventory, and unconfirmed the hints whose slots Delete could not read.
 	unerased, unconfirmed backlog
-	reads                 reads
+	reads                 *diskcall.Guard
 	writers               writers
 	gatherer              gatherer
 }
@@ -107,6 +108,7 @@ func surveyed(d *Disk, err error) (*Disk, error) {
 
 func (d *Disk) start(indexDir string) error {
 	d.inventory, d.listed = newInventory(), make(chan struct{})
+	d.reads = newReads()
 	err := d.beginSurvey(indexDir)
 	if err != nil {
 		return err
@@ -148,16 +150,12 @@ func (d *Disk) openSized(pack uint64) (packFile, int64, error) {
 
 // table reads a pack's slots. It gives up if they hang.
 func (d *Disk) table(pack uint64) ([]entry, error) {
-	var table []entry
-	var unread error
-	_, hung := d.reads.open(context.Background(), location{Pack: pack, Slot: wholeTable}, func(moved *atomic.Bool) (io.ReadSeekCloser, error) {
-		table, unread = d.readTable(pack, moved)
-		return InMemory(nil), nil
-	})
-	if hung != nil {
-		return nil, fmt.Errorf("%s: %w", d.path(pack), hung)
+	read := func(moved *atomic.Bool) ([]entry, error) { return d.readTable(pack, moved) }
+	table, err := readCopy(context.Background(), d, location{Pack: pack, Slot: wholeTable}, read, nil)
+	if errors.Is(err, diskcall.ErrHung) {
+		return nil, fmt.Errorf("%s: %w", d.path(pack), err)
 	}
-	return table, unread
+	return table, err
 }
 
 func (d *Disk) readTable(pack uint64, moved *atomic.Bool) ([]entry, error) {
@@ -171,7 +169,7 @@ func (d *Disk) readTable(pack uint64, moved *atomic.Bool) ([]entry, error) {
 
 // untried reports whether an error says nothing of the pack that was to be read.
 func untried(err error) bool {
-	return exhausted(err) || errors.Is(err, errHung) && !errors.Is(err, errHungRead)
+	return exhausted(err) || errors.Is(err, diskcall.ErrShut)
 }
 
 // exhausted reports whether an error is the process's own, and says nothing of the disk.

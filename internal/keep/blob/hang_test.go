@@ -11,51 +11,52 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
 func TestAHungReadIsDamageAndASlowOneIsNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var disk reads
+		disk := &Disk{reads: newReads()}
 		back := make(chan struct{})
 		hung := func(*atomic.Bool) (io.ReadSeekCloser, error) {
 			<-back
 			return InMemory(nil), nil
 		}
 		for slot := range uint32(mostHung) {
-			_, err := disk.open(t.Context(), location{Pack: 1, Slot: slot}, hung)
+			_, err := readCopy(t.Context(), disk, location{Pack: 1, Slot: slot}, hung, nil)
 			require.ErrorIs(t, err, title.ErrWrongBytes)
 			require.False(t, Lost(err), "a restore must not go on without it")
 			synctest.Wait()
 		}
-		_, err := disk.open(t.Context(), location{}, hung)
-		require.Equal(t, errHung, err, "no further thread is given to the disk")
+		_, err := readCopy(t.Context(), disk, location{}, hung, nil)
+		require.Equal(t, diskcall.ErrShut, err, "no further thread is given to the disk")
 
 		close(back)
 		synctest.Wait()
-		_, err = disk.open(t.Context(), location{}, func(moved *atomic.Bool) (io.ReadSeekCloser, error) {
+		_, err = readCopy(t.Context(), disk, location{}, func(moved *atomic.Bool) (io.ReadSeekCloser, error) {
 			for range 100 {
 				time.Sleep(5 * time.Second)
 				moved.Store(true)
 			}
 			return InMemory(nil), nil
-		})
+		}, nil)
 		require.NoError(t, err)
 	})
 }
 
 func TestACrowdAtOneHungSectorLeavesTheRestReadable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var disk Disk
+		disk := &Disk{reads: newReads()}
 		var crowd sync.WaitGroup
 		back := make(chan struct{})
 		defer close(back)
 		ask := func(at location) {
 			crowd.Go(func() {
-				_, err := disk.reads.open(t.Context(), at, func(*atomic.Bool) (io.ReadSeekCloser, error) {
+				_, err := readCopy(t.Context(), disk, at, func(*atomic.Bool) (io.ReadSeekCloser, error) {
 					<-back
 					return InMemory(nil), nil
-				})
+				}, nil)
 				assert.ErrorIs(t, err, title.ErrWrongBytes)
 			})
 		}
@@ -64,8 +65,9 @@ func TestACrowdAtOneHungSectorLeavesTheRestReadable(t *testing.T) {
 		}
 		crowd.Wait()
 		synctest.Wait()
-		require.Equal(t, errHungRead, disk.reads.refusal(location{}))
-		require.NoError(t, disk.reads.refusal(location{Slot: 1}))
+		_, err := readCopy[int](t.Context(), disk, location{}, nil, nil)
+		require.Equal(t, errHungRead, err)
+		require.NoError(t, disk.reads.Refusal(location{Slot: 1}))
 		require.False(t, disk.Hangs())
 
 		for slot := range uint32(mostHung - 1) {

@@ -60,19 +60,14 @@ func (d *Disk) locate(ctx context.Context, hashes []title.Hash, accept func(...e
 }
 
 func (d *Disk) readRun(ctx context.Context, from location, hashes []title.Hash) ([]entry, error) {
-	var run []entry
-	_, err := d.reads.open(ctx, from, func(moved *atomic.Bool) (io.ReadSeekCloser, error) {
-		file, found, err := d.openAt(from, hashes, moved)
+	return readCopy(ctx, d, from, func(moved *atomic.Bool) ([]entry, error) {
+		file, run, err := d.openAt(from, hashes, moved)
 		if err != nil {
 			return nil, err
 		}
-		run = found
-		return InMemory(nil), file.Close()
-	})
-	if err != nil {
-		return nil, err
-	}
-	return run, nil
+		_ = file.Close() // Nothing was written.
+		return run, nil
+	}, nil)
 }
 
 // openAt opens a pack, and reads its slots from one on, for as long as they have the hashes.
@@ -134,7 +129,7 @@ func (d *Disk) openCopy(ctx context.Context, hint entry) (io.ReadSeekCloser, err
 		return nil, ErrNotFound
 	}
 	wasDamaged := d.inventory.isDamaged(at)
-	reader, err := d.reads.open(ctx, at, func(moved *atomic.Bool) (io.ReadSeekCloser, error) {
+	reader, err := readCopy(ctx, d, at, func(moved *atomic.Bool) (io.ReadSeekCloser, error) {
 		file, run, err := d.openAt(at, []title.Hash{hint.Hash}, moved)
 		if err != nil {
 			return nil, err
@@ -143,7 +138,7 @@ func (d *Disk) openCopy(ctx context.Context, hint entry) (io.ReadSeekCloser, err
 			return nil, errors.Join(ErrNotFound, file.Close())
 		}
 		return check(io.NewSectionReader(watchedFile{file, moved}, run[0].offset, int64(run[0].size)), file, hint.Hash)
-	})
+	}, func(late io.ReadSeekCloser) { _ = late.Close() })
 	if err == nil && wasDamaged { // It was a read error that has passed.
 		d.inventory.setDamaged(at, false)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -62,15 +63,62 @@ func (f *finder) find(ctx context.Context, connection string, all func() []title
 	if hinted && try(last) {
 		return true, nil
 	}
-	err := f.searches.Enter(ctx)
+	turn := searchTurn{gate: f.searches}
+	defer turn.leave()
+	for _, list := range []func() []title.Hash{f.newestFirst, all} {
+		found, err := turn.search(ctx, list, try)
+		if found || err != nil {
+			return found, err
+		}
+	}
+	return false, failure
+}
+
+func (f *finder) newestFirst() []title.Hash {
+	manifests := f.recent.Keys()
+	slices.Reverse(manifests)
+	return manifests
+}
+
+// slowStep is far longer than the search of an outline that is in memory. A step that takes longer waits for a disk or a peer.
+const slowStep = 50 * time.Millisecond
+
+// A searchTurn is one search's turn, which it gives up while it only waits.
+type searchTurn struct {
+	gate *wire.Gate
+	held bool
+}
+
+func (t *searchTurn) search(ctx context.Context, list func() []title.Hash, try func(title.Hash) bool) (bool, error) {
+	err := t.enter(ctx)
 	if err != nil {
 		return false, err
 	}
-	defer f.searches.Leave()
-	newestFirst := f.recent.Keys()
-	slices.Reverse(newestFirst)
-	if slices.ContainsFunc(newestFirst, try) || slices.ContainsFunc(all(), try) {
-		return true, nil
+	for _, manifest := range list() {
+		err := t.enter(ctx)
+		if err != nil {
+			return false, err
+		}
+		giveUp := time.AfterFunc(slowStep, t.gate.Leave)
+		found := try(manifest)
+		t.held = giveUp.Stop()
+		if found {
+			return true, nil
+		}
 	}
-	return false, failure
+	return false, nil
+}
+
+func (t *searchTurn) enter(ctx context.Context) (err error) {
+	if !t.held {
+		err = t.gate.Enter(ctx)
+		t.held = err == nil
+	}
+	return err
+}
+
+func (t *searchTurn) leave() {
+	if t.held {
+		t.gate.Leave()
+	}
 }

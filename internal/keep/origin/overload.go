@@ -3,15 +3,14 @@ package origin
 import (
 	"context"
 	"crypto/tls"
-	"io"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/origin/replica"
-	"velmora.example/roadside.git/internal/media/title"
 )
 
 const (
@@ -33,6 +32,8 @@ type gates struct {
 	// nodeHandshakes lets a node that returns reach the others ahead of its own former clients.
 	nodeHandshakes *wire.Gate
 	nodeHost       string
+	// detours is held while a peer is asked for what this node's disk has yet to give.
+	detours *semaphore.Weighted
 }
 
 func newGates(c *Config, shed func(work string)) gates {
@@ -46,6 +47,7 @@ func newGates(c *Config, shed func(work string)) gates {
 	return gates{
 		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2), nodeHost: c.Authority.NodeHost(),
 		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups), renewals: gate("renewal", mostRenewals),
+		detours: semaphore.NewWeighted(mostDetours),
 	}
 }
 
@@ -107,16 +109,4 @@ func (g *gates) forHandshake(hello *tls.ClientHelloInfo) *wire.Gate {
 		return g.nodeHandshakes
 	}
 	return g.handshakes
-}
-
-// read opens an object for a client. Hashing this node's copy takes a turn, and waiting for a peer's does not.
-func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash) (io.ReadSeekCloser, error) {
-	if err := g.reads.Enter(ctx); err != nil {
-		return nil, err
-	}
-	reader, err := shelf.OpenToTheEnd(ctx, hash)
-	if g.reads.Leave(); err != nil {
-		return shelf.OpenElsewhere(ctx, hash, err)
-	}
-	return reader, nil
 }

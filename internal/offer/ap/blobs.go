@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/offer/disk"
@@ -32,23 +33,24 @@ const (
 // blobs caches manifests and atlases for tablets, and tracks. They are the spare
 // chunks of a store of their own, so they are verified, take no memory, and go in a restart.
 type blobs struct {
-	store   *store.Store
-	writes  diskCalls
-	reads   diskCalls
-	memory  *blobs                     // nil in that cache itself
-	recent  *lru.Cache[chunk.ID, bool] // says of each whether memory would take it
-	merged  singleflight.Group
-	fetches chan struct{}
+	store  *store.Store
+	writes diskcall.Timer
+	// puts guards those of whole blobs that a viewer waits for.
+	reads, puts *diskcall.Guard
+	memory      *blobs // nil in that cache itself
+	recent      *lru.Cache[chunk.ID, struct{}]
+	merged      singleflight.Group
+	fetches     chan struct{}
 	// radio paces the blobs of all tablets together.
 	radio *rate.Limiter
 }
 
 func openBlobs(path string) (*blobs, error) {
-	dir, err := disk.OpenDir(path)
+	b, err := openDiskBlobs(path)
 	if err != nil {
-		return nil, err
+		slog.Error("until the next start, only small manifests are served, from memory", "error", err)
+		b, err = openMemoryBlobs()
 	}
-	b, err := newBlobs(dir, blobQuota)
 	if err != nil {
 		return nil, err
 	}
@@ -56,13 +58,22 @@ func openBlobs(path string) (*blobs, error) {
 	return b, err
 }
 
-func newBlobs(fs disk.FS, quota int64) (b *blobs, err error) {
-	b = &blobs{fetches: make(chan struct{}, mostBlobFetches)}
-	b.store, err = openStore(timedWrites{timedReads{fs, &b.reads}, &b.writes}, quota, 0, slog.Default()) // Its index lists nothing that is worth waiting for.
+func openDiskBlobs(path string) (*blobs, error) {
+	dir, err := disk.OpenDir(path)
 	if err != nil {
 		return nil, err
 	}
-	b.recent, _ = lru.NewWithEvict(mostBlobs, func(id chunk.ID, _ bool) { b.store.Evict(id) }) // The size is valid.
+	return newBlobs(dir, blobQuota)
+}
+
+func newBlobs(fs disk.FS, quota int64) (b *blobs, err error) {
+	b = &blobs{fetches: make(chan struct{}, mostBlobFetches)}
+	b.reads, b.puts = diskcall.NewGuard(blobReadWait, disk.MaxCalls), diskcall.NewGuard(writeWait, mostBlobFetches)
+	b.store, err = openStore(timedWrites{guardedReads{fs, b.reads}, &b.writes}, quota, 0, slog.Default()) // Its index lists nothing that is worth waiting for.
+	if err != nil {
+		return nil, err
+	}
+	b.recent, _ = lru.NewWithEvict(mostBlobs, func(id chunk.ID, _ struct{}) { b.store.Evict(id) }) // The size is valid.
 	return b, nil
 }
 
@@ -70,9 +81,7 @@ func (b *blobs) open(id chunk.ID) (*store.Reader, error) {
 	if b.memory != nil && b.memory.store.Kind(id) != store.Absent {
 		return b.memory.open(id)
 	}
-	if fitsMemory, _ := b.recent.Get(id); fitsMemory {
-		return b.openPromptly(id)
-	}
+	b.recent.Get(id)
 	return b.store.Open(id)
 }
 
@@ -80,15 +89,15 @@ func (b *blobs) has(id chunk.ID) bool {
 	return b.store.Kind(id) != store.Absent || b.memory.store.Kind(id) != store.Absent
 }
 
-// put stores a blob that has nowhere else to go.
-func (b *blobs) put(c store.Chunk, body io.Reader) error { return b.add(c, body, false) }
-
-// add makes room for a blob, and stores it.
-func (b *blobs) add(c store.Chunk, body io.Reader, fitsMemory bool) error {
+// put makes room for a blob, and stores it. It reads none of the body for a disk that answers nothing.
+func (b *blobs) put(c store.Chunk, body io.Reader) error {
+	if b.reads.IsShut() || b.writes.Longest() >= hangLimit {
+		return diskcall.ErrShut
+	}
 	for {
 		err := b.store.Put(c, store.Spare, body)
 		if err == nil {
-			b.recent.Add(c.ID, fitsMemory)
+			b.recent.Add(c.ID, struct{}{})
 		}
 		if !errors.Is(err, store.ErrNoRoom) || b.recent.Len() == 0 {
 			return err

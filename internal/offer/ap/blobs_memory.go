@@ -39,17 +39,10 @@ func (b *blobs) keep(c store.Chunk, body io.Reader) error {
 // putPromptly reports whether the disk has taken a blob within writeWait. A write can't be interrupted, so a slower
 // one is left behind, and no more are begun until it ends. Nor is one that could not be read back.
 func (b *blobs) putPromptly(c store.Chunk, content []byte) bool {
-	if b.writes.longest() >= writeWait || b.readHangs() {
+	if b.writes.Longest() >= writeWait || b.reads.IsHung() {
 		return false
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- b.add(c, bytes.NewReader(content), true) }()
-	select {
-	case err := <-ended:
-		return err == nil
-	case <-time.After(writeWait):
-		return false
-	}
+	return b.puts.Do(c.ID, func() error { return b.put(c, bytes.NewReader(content)) }) == nil
 }
 
 func (b *blobs) close() error { return errors.Join(b.store.Close(), b.memory.store.Close()) }

@@ -2,9 +2,11 @@ package ap
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/offer/disk"
 	"velmora.example/roadside.git/internal/offer/store"
 )
@@ -12,59 +14,35 @@ import (
 // blobReadWait is how long a viewer waits for one piece of a blob. It leaves time to fetch that again.
 const blobReadWait = 2 * time.Second
 
-var errBlobReadHangs = errors.New("a read of a blob hangs")
-
-// timedReads is a folder whose reads are noted while they are under way.
-type timedReads struct {
+// guardedReads is a folder whose reads of a piece fail once they hang. So a blob on a slow card still comes, however large.
+type guardedReads struct {
 	disk.FS
-	calls *diskCalls
+	guard *diskcall.Guard
 }
 
-func (t timedReads) Open(name string) (disk.File, error) {
-	f, err := t.FS.Open(name)
-	if err != nil {
-		return nil, err
+func (g guardedReads) Open(name string) (disk.File, error) {
+	f, err := g.FS.Open(name)
+	if err != nil || name != store.DataName { // Only a start reads the others, and it may wait.
+		return f, err
 	}
-	return timedReadsFile{f, t.calls}, nil
+	return guardedFile{f, g.guard}, nil
 }
 
-type timedReadsFile struct {
+type guardedFile struct {
 	disk.File
-	calls *diskCalls
+	guard *diskcall.Guard
 }
 
-func (f timedReadsFile) ReadAt(p []byte, off int64) (int, error) {
-	defer f.calls.end(f.calls.begin())
-	return f.File.ReadAt(p, off)
-}
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (b *blobs) readHangs() bool { return b.reads.longest() >= blobReadWait }
-
-// openPromptly fails once a read hangs. That can't be interrupted, so it is left behind, and no more are begun until it ends.
-func (b *blobs) openPromptly(id chunk.ID) (*store.Reader, error) {
-	if b.readHangs() {
-		return nil, errBlobReadHangs
+// ReadAt reads into a buffer of its own, since a read that is left behind may yet fill that.
+func (f guardedFile) ReadAt(p []byte, off int64) (int, error) {
+	own := readBuffers.Get().(*[]byte)
+	*own = slices.Grow((*own)[:0], len(p))[:len(p)]
+	n, err := diskcall.Get(f.guard, off, func() (int, error) { return f.File.ReadAt(*own, off) }, nil)
+	if !errors.Is(err, diskcall.ErrHung) {
+		copy(p, (*own)[:n])
+		readBuffers.Put(own)
 	}
-	var reader *store.Reader
-	opened, left := make(chan error), make(chan struct{})
-	defer close(left)
-	go func() {
-		var err error
-		reader, err = b.store.Open(id)
-		select {
-		case opened <- err:
-		case <-left:
-			if err == nil {
-				reader.Close()
-			}
-		}
-	}()
-	for !b.readHangs() {
-		select {
-		case err := <-opened:
-			return reader, err
-		case <-time.After(blobReadWait / 8):
-		}
-	}
-	return nil, errBlobReadHangs
+	return n, err
 }

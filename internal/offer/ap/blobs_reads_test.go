@@ -1,9 +1,14 @@
 package ap
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,4 +83,60 @@ func TestABlobWhoseReadHangsIsKeptAgainInMemory(t *testing.T) {
 	reader, err = b.open(atlas.ID)
 	require.NoError(t, err)
 	reader.Close()
+}
+
+// hungSector is a disk on which one place of the chunk file never answers a read.
+type hungSector struct {
+	disk.FS
+	at       int64
+	released chan struct{}
+}
+
+func (d hungSector) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	return hungSectorFile{f, d}, err
+}
+
+type hungSectorFile struct {
+	disk.File
+	disk hungSector
+}
+
+func (f hungSectorFile) ReadAt(p []byte, off int64) (int, error) {
+	if off <= f.disk.at && f.disk.at < off+int64(len(p)) {
+		<-f.disk.released
+	}
+	return f.File.ReadAt(p, off)
+}
+
+func TestALargeAtlasOnAHungSectorIsKeptAgainElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		card := hungSector{FS: &disk.Model{}, at: promptBytes / 2, released: make(chan struct{})}
+		defer close(card.released)
+		b, err := newBlobs(card, blobQuota)
+		require.NoError(t, err)
+		streets := make([]byte, promptBytes+1)
+		atlas := store.Chunk{ID: blobID(title.Sum(streets)), Size: int32(len(streets)), Digest: title.Sum(streets)}
+		require.NoError(t, b.put(atlas, bytes.NewReader(streets)))
+		began := time.Now()
+		_, err = b.open(atlas.ID)
+		require.ErrorIs(t, err, store.ErrUnreadable)
+		require.NoError(t, b.put(atlas, bytes.NewReader(streets)))
+		reader, err := b.open(atlas.ID)
+		require.NoError(t, err)
+		reader.Close()
+		require.Equal(t, blobReadWait, time.Since(began))
+	})
+}
+
+func TestManifestsAreKeptInMemoryIfTheirFolderCannotBeOpened(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(path, "index.0"), 0o700))
+	b, err := openBlobs(path)
+	require.NoError(t, err)
+	defer b.close()
+	hash := title.Sum([]byte("m"))
+	require.NoError(t, b.keep(store.Chunk{ID: blobID(hash), Size: 1, Digest: hash}, strings.NewReader("m")))
+	require.True(t, b.has(blobID(hash)))
 }

@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/offer/agent"
 	"velmora.example/roadside.git/internal/offer/disk"
@@ -86,6 +87,7 @@ func (d *Daemon) openFolder() error {
 		return err
 	}
 	d.closers = append(d.closers, d.blobs.close)
+	d.health.reads = diskcall.NewWideGuard(chunkReadWait, disk.MaxCalls)
 	d.health.blobWrites = &d.blobs.writes
 	d.recallKeys()
 	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue)
@@ -159,6 +161,8 @@ func (d *Daemon) ready(context.Context) error {
 		return d.health.diskFault()
 	case d.health.diskErr != nil:
 		return d.health.diskErr
+	case d.health.refused != nil:
+		return d.health.refused
 	case a == nil || !a.Connected():
 		return fmt.Errorf("%w; stored copies are still served", d.controller.trouble.Cause())
 	}

@@ -1,10 +1,12 @@
 package ap
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
@@ -16,8 +18,9 @@ type diskHealth struct {
 	*core
 	// hung ends the sends that wait for the disk. It is called under the lock.
 	hung       func()
-	writes     diskCalls
-	blobWrites *diskCalls
+	reads      *diskcall.Guard
+	writes     diskcall.Timer
+	blobWrites *diskcall.Timer
 	scrubDue   signal
 	retrying   sync.Mutex // held for a whole round of retried reads
 
@@ -25,8 +28,10 @@ type diskHealth struct {
 	doubts     doubts
 	diskErr    error // of the last commit
 	writesHang bool
-	fullAt     int64 // the chunk bytes that the disk held when it was last found full
-	fullUntil  time.Time
+	// refused is set while the disk fails the writes of chunks. They go on being tried.
+	refused   error
+	fullAt    int64 // the chunk bytes that the disk held when it was last found full
+	fullUntil time.Time
 }
 
 // diskFault says why the disk can't be given new chunks. One that is only full can, in freed space.
@@ -40,6 +45,20 @@ func (d *diskHealth) diskFault() error {
 		return nil
 	}
 	return d.diskErr
+}
+
+// watchRefusals tells of a disk that takes no chunk, though it may take commits. The caller holds the lock.
+func (d *diskHealth) watchRefusals() {
+	const many = 8 // A dead sector costs fewer in a row.
+	refusals := d.store.Refusals()
+	switch {
+	case refusals.InARow >= many && d.refused == nil:
+		d.refused = fmt.Errorf("the disk takes no chunks; stored copies are still served: %w", refusals.Last)
+		d.log.Error("nothing is filled", "error", d.refused)
+	case refusals.InARow < many && d.refused != nil:
+		d.refused = nil
+		d.log.Info("the disk takes chunks again")
+	}
 }
 
 // diskFull makes spare chunks give way for a while, since space within the store needs no more disk.

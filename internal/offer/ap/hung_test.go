@@ -30,19 +30,10 @@ func hangWhen(t *testing.T, model *disk.Model, hangs func() bool) (wake func()) 
 	return wake
 }
 
-// age makes the calls that are under way seem to have lasted that long. To repeat it adds nothing.
-func (all *diskCalls) age(to time.Duration) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for call, began := range all.began {
-		all.began[call] = began.Add(-max(to-time.Since(began), 0))
-	}
-}
-
 // awaitHang waits for a call to the disk, and makes it seem to have lasted.
 func (s *site) awaitHang() {
 	eventually(s.t, func() bool {
-		s.health.doubts.calls.age(lasting)
+		s.health.doubts.calls.Age(lasting)
 		return s.origin.report(0).ActiveMissing > 0
 	})
 	require.Empty(s.t, s.Offered())
@@ -146,7 +137,7 @@ func TestABadSectorThatHangsBeforeItFailsCostsOneCopy(t *testing.T) {
 			if off != 7*stockBytes {
 				return false
 			}
-			s.health.doubts.calls.age(hangLimit)
+			s.health.doubts.calls.Age(hangLimit)
 			s.update(func() { s.health.diskGone(time.Now(), time.Now(), errHung) }) // as watchDisk does meanwhile
 			return true
 		})
@@ -187,4 +178,24 @@ func (w tellingWriter) Write(p []byte) (int, error) {
 		w.tell()
 	}
 	return w.ResponseWriter.Write(p)
+}
+
+func TestAChunkWhoseReadHangsIsRefusedLongBeforeItsDeadline(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		_, model, f, v := stocked(o)
+		hangWhen(t, model, func() bool { return true })
+		began := time.Now()
+		_, _, err := v.get(bidding.Request{Chunk: f.chunk(0), Within: 10, Stay: 10, Worth: 1})
+		require.ErrorAs(t, err, new(apapi.Refusal))
+		require.Less(t, time.Since(began), apapi.Patience)
+	})
+}
+
+func TestASendWhoseDiskHangsIsWithdrawnLongBeforeItsDeadline(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		_, _, rest, _ := midSend(t, o, 60)
+		began := time.Now()
+		require.ErrorAs(t, endOf(t, rest), new(apapi.Refusal))
+		require.Less(t, time.Since(began), 4*time.Second)
+	})
 }

@@ -3,6 +3,7 @@ package ap
 import (
 	"errors"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/offer/disk"
 )
 
@@ -11,7 +12,7 @@ var errWritesHang = errors.New("the disk ends no write; stored copies are still 
 // timedWrites is a folder whose writes and syncs are noted while they are under way.
 type timedWrites struct {
 	disk.FS
-	calls *diskCalls
+	calls *diskcall.Timer
 }
 
 func (t timedWrites) Open(name string) (disk.File, error) {
@@ -22,23 +23,29 @@ func (t timedWrites) Open(name string) (disk.File, error) {
 	return timedFile{f, t.calls}, nil
 }
 
-func (t timedWrites) Sync() error { return t.calls.time(t.FS.Sync) }
+func (t timedWrites) Sync() error {
+	defer t.calls.Begin()()
+	return t.FS.Sync()
+}
 
 type timedFile struct {
 	disk.File
-	calls *diskCalls
+	calls *diskcall.Timer
 }
 
 func (f timedFile) WriteAt(p []byte, off int64) (int, error) {
-	defer f.calls.end(f.calls.begin())
+	defer f.calls.Begin()()
 	return f.File.WriteAt(p, off)
 }
 
-func (f timedFile) Sync() error { return f.calls.time(f.File.Sync) }
+func (f timedFile) Sync() error {
+	defer f.calls.Begin()()
+	return f.File.Sync()
+}
 
 // watchWrites gives the disk no new chunks while a write hangs. The caller holds the lock.
 func (d *diskHealth) watchWrites() {
-	hang := max(d.writes.longest(), d.blobWrites.longest()) >= hangLimit
+	hang := max(d.writes.Longest(), d.blobWrites.Longest()) >= hangLimit
 	if hang == d.writesHang {
 		return
 	}

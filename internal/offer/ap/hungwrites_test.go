@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,7 +55,7 @@ func TestADiskWhoseWritesHangServesRefusesRelaysAndRecovers(t *testing.T) {
 		card.frozen.Store(true)
 		o.order(0, duty.Order{Record: *v.record, Active: o.part(duty.Origin, f), Pending: o.part(duty.Origin, f, other)})
 		eventually(t, card.stuck.Load)
-		s.health.writes.age(hangLimit)
+		s.health.writes.Age(hangLimit)
 		eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
 		report, _, _ := s.controller.station.State()
 		require.True(t, report.DiskFails)
@@ -96,10 +97,55 @@ func TestABlobIsKeptThoughWritesHang(t *testing.T) {
 func TestAWriteOfABlobThatHangsIsNoticed(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s := o.site(0)
-		write := s.blobs.writes.begin()
-		s.blobs.writes.age(hangLimit)
+		endWrite := s.blobs.writes.Begin()
+		s.blobs.writes.Age(hangLimit)
 		eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
-		s.blobs.writes.end(write)
+		endWrite()
 		eventually(t, func() bool { return s.ready(t.Context()) == nil })
+	})
+}
+
+// refuser is a disk whose chunk file takes no write while it fails. Its index and its syncs work.
+type refuser struct {
+	disk.FS
+	fails atomic.Bool
+}
+
+func (d *refuser) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	if name == "chunks" {
+		f = refusingFile{f, d}
+	}
+	return f, err
+}
+
+type refusingFile struct {
+	disk.File
+	disk *refuser
+}
+
+func (f refusingFile) WriteAt(p []byte, off int64) (int, error) {
+	if f.disk.fails.Load() {
+		return 0, syscall.EIO
+	}
+	return f.File.WriteAt(p, off)
+}
+
+func TestADiskThatTakesNoChunkIsToldOfUntilItDoes(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		card := &refuser{FS: &disk.Model{}}
+		s := o.site(0, func(c *Config) { c.Disk = card })
+		f, other := o.publish("a", 1, stockChunks, stockBytes), o.publish("b", 1, 12, stockBytes)
+		v := s.visit(1, o.place(0, 1, o.part(duty.Origin, f)))
+
+		card.fails.Store(true)
+		o.order(0, duty.Order{Record: *v.record, Active: o.part(duty.Origin, f), Pending: o.part(duty.Origin, f, other)})
+		eventually(t, func() bool { return errors.Is(s.ready(t.Context()), syscall.EIO) })
+		report, _, _ := s.controller.station.State()
+		require.True(t, report.DiskFails)
+		require.True(t, v.mustGet(f, 0))
+
+		card.fails.Store(false)
+		eventually(t, func() bool { return o.settled(0) && s.ready(t.Context()) == nil })
 	})
 }

@@ -1,20 +1,13 @@
 package ap
 
 import (
-	"bytes"
 	"sync/atomic"
 	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/known"
-	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
-	"velmora.example/roadside.git/internal/offer/disk"
-	"velmora.example/roadside.git/internal/offer/store"
 )
 
 // Each new order has the whole share reviewed, which takes up to half a second for a very large one. Here a small
@@ -40,24 +33,4 @@ func TestKnownIssueAJoinWaitsForTheReviewOfAShare(t *testing.T) {
 	eventually(t, reviewing.Load)
 	_, err := v.Hello(t.Context(), apapi.Hello{Tablet: 1})
 	known.Bug(t, err == nil, "a join failed while a share was reviewed: %v", err)
-}
-
-func TestKnownIssueALargeAtlasIsWaitedForOnAHungSector(t *testing.T) {
-	t.Parallel()
-	card := &stuckReads{FS: &disk.Model{}, released: make(chan struct{})}
-	b, err := newBlobs(card, blobQuota)
-	require.NoError(t, err)
-	defer b.store.Close()
-	defer close(card.released)
-	streets := make([]byte, promptBytes+1)
-	atlas := store.Chunk{ID: blobID(title.Sum(streets)), Size: int32(len(streets)), Digest: title.Sum(streets)}
-	require.NoError(t, b.put(atlas, bytes.NewReader(streets)))
-	card.stuck.Store(true)
-	var ended atomic.Bool
-	go func() {
-		_, _ = b.open(atlas.ID)
-		ended.Store(true)
-	}()
-	time.Sleep(2 * blobReadWait)
-	known.Bug(t, ended.Load(), "its request still waits after %v", 2*blobReadWait)
 }

@@ -2,12 +2,22 @@ package ap
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/offer/store"
 )
+
+// chunkReadWait is how long a send waits for one read. Its tablet is then told, and may go elsewhere or ask again.
+const chunkReadWait = 3 * time.Second
+
+// errDiskLags doesn't say that the chunk is not held, since a card that is only busy will give it soon.
+var errDiskLags = apapi.Refusal{Verdict: bidding.RadioBusy}
 
 // A reading is a verified chunk that is being sent. A read can't be interrupted, so each runs beside the request,
 // and is left behind when that ends. After an error, only close may be called.
@@ -16,13 +26,14 @@ type reading struct {
 	id     chunk.ID
 	// reader belongs to the read that is under way, if there is one. It is nil if the chunk could not be opened.
 	reader *store.Reader
-	// leftBehind, unless it is nil, is closed at the end of a read that nobody waits for.
-	leftBehind <-chan struct{}
+	// users counts the request, and a read that is under way. The last closes the reader.
+	users atomic.Int32
 }
 
 // open verifies a stored chunk.
 func (d *diskHealth) open(ctx context.Context, id chunk.ID) (*reading, error) {
 	r := &reading{health: d, id: id}
+	r.users.Store(1)
 	err := r.await(ctx, func() (err error) {
 		r.reader, err = d.store.Open(id)
 		return err
@@ -55,37 +66,28 @@ func (r *reading) slice(ctx context.Context, from, size int64) ([]byte, error) {
 
 // await gives the cause if ctx ends first. If the read fails, it withdraws the chunk, and gives a refusal.
 func (r *reading) await(ctx context.Context, read func() error) error {
-	d, ended := r.health, make(chan struct{})
-	var err error
-	go func() {
-		defer close(ended)
-		err = d.doubts.calls.time(read)
-		if err != nil {
-			d.lost(r.id, err)
-			err = apapi.Refusal{Verdict: bidding.NotHeld}
-		}
-	}()
-	select {
-	case <-ended:
-		return err
-	case <-ctx.Done():
-		r.leftBehind = ended
-		return context.Cause(ctx)
+	_, err := diskcall.Follow(ctx, r.health.reads, r.id, func(*atomic.Bool) (struct{}, error) { return struct{}{}, r.run(read) }, nil)
+	if errors.Is(err, diskcall.ErrHung) {
+		return errDiskLags
 	}
+	return err
+}
+
+func (r *reading) run(read func() error) error {
+	if !r.users.CompareAndSwap(1, 2) {
+		return errGone
+	}
+	defer r.close()
+	err := r.health.timeRead(read)
+	if err != nil {
+		r.health.lost(r.id, err)
+		return apapi.Refusal{Verdict: bidding.NotHeld}
+	}
+	return nil
 }
 
 func (r *reading) close() {
-	release := func() {
-		if r.reader != nil {
-			r.reader.Close()
-		}
+	if r.users.Add(-1) == 0 && r.reader != nil {
+		r.reader.Close()
 	}
-	if r.leftBehind == nil {
-		release()
-		return
-	}
-	go func() {
-		<-r.leftBehind
-		release()
-	}()
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// verdictWait is the longest that a verdict waits for a switch, and again for a track.
 	verdictWait = 30 * time.Millisecond
+	// firstReadWait is the longest that it waits for the disk.
+	firstReadWait = apapi.Patience - 100*time.Millisecond
 	// stallLimit is how long a tablet may take no bytes before its airtime goes to the others.
 	stallLimit = 1500 * time.Millisecond
 )
@@ -88,7 +90,7 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		defer sr.contacts.endIfGone(r, s)()
 		// If the chunk can go at once, damage is still in time for a plain refusal.
 		if !s.unchecked && s.valve.open() {
-			reader, err = sr.health.open(ctx, s.Request.Chunk)
+			reader, err = sr.openInTime(ctx, s, began)
 			if err != nil {
 				verdict = whyNotOpened(err)
 			}
@@ -116,6 +118,13 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		apapi.Withdraw(w, verdict)
 	}
 	return nil
+}
+
+// openInTime gives a read up while its tablet still waits for the verdict.
+func (sr *sender) openInTime(ctx context.Context, s *send, began time.Time) (*reading, error) {
+	ctx, cancel := context.WithDeadlineCause(ctx, began.Add(firstReadWait), errDiskLags)
+	defer cancel()
+	return sr.health.open(ctx, s.Request.Chunk)
 }
 
 // whyNotOpened gives the verdict on a request whose chunk failed, or that was withdrawn while it was read.

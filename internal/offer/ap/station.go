@@ -26,7 +26,7 @@ func (s station) State() (duty.Report, flow.Load, fleetapi.Service) {
 	load := s.scheduler.Load(s.now())
 	report := s.holder.Report(int64(load.BackhaulRate * max(1-load.Backhaul, float32(s.scheduler.Floor()))))
 	report.Rate = int64(load.BackhaulRate)
-	report.DiskFails = s.health.diskFault() != nil
+	report.DiskFails = s.health.diskFault() != nil || s.health.refused != nil
 	return report, load, s.service.serviceAt(s.now())
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/offer/disk"
@@ -38,7 +39,7 @@ type doubts struct {
 	// reported is set once that has lasted, and the holder tells the origin that every copy is missing.
 	reported bool
 	// calls has a lock of its own.
-	calls diskCalls
+	calls diskcall.Timer
 }
 
 func (u *doubts) covers(id chunk.ID) bool {
@@ -87,7 +88,7 @@ func (d *diskHealth) retryReads(ctx context.Context) {
 func (d *diskHealth) retryReadsAt(now time.Time) {
 	d.retrying.Lock()
 	defer d.retrying.Unlock()
-	if d.doubts.calls.longest() >= hangLimit { // Other reads that work don't bring the disk back.
+	if d.doubts.calls.Longest() >= hangLimit { // Other reads that work don't bring the disk back.
 		return
 	}
 	d.mu.Lock()
@@ -99,7 +100,7 @@ func (d *diskHealth) retryReadsAt(now time.Time) {
 	}
 	err := d.askWitnesses(wasGone)
 	// If it gives back what is written now, the copies are at fault, and each is judged by itself.
-	if err != nil && d.doubts.calls.time(d.store.Probe) != nil {
+	if err != nil && d.timeRead(d.store.Probe) != nil {
 		d.update(func() { d.diskGone(now, now, err) })
 		return
 	}
@@ -112,7 +113,7 @@ func (d *diskHealth) retryReadsAt(now time.Time) {
 }
 
 func (d *diskHealth) verify(id chunk.ID) error {
-	return d.doubts.calls.time(func() error { return d.store.Verify(id) })
+	return d.timeRead(func() error { return d.store.Verify(id) })
 }
 
 // askWitnesses fails if the disk as a whole can't be read. One that was gone must read half of

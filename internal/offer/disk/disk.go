@@ -37,8 +37,8 @@ type File interface {
 	Uncache()
 }
 
-// maxCalls bounds the reads in progress, and the writes, since each may tie up a thread.
-const maxCalls = 4
+// MaxCalls bounds the reads in progress, and the writes, since each may tie up a thread.
+const MaxCalls = 4
 
 // turns are apart for each kind of call, so that writes that hang hold up no read.
 type turns struct{ reads, writes chan struct{} }
@@ -57,7 +57,7 @@ func OpenDir(path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Dir{path: path, turns: turns{make(chan struct{}, maxCalls), make(chan struct{}, maxCalls)}}, nil
+	return &Dir{path: path, turns: turns{make(chan struct{}, MaxCalls), make(chan struct{}, MaxCalls)}}, nil
 }
 
 // ReadOnly reports whether err comes from a file system that is mounted read-only.

@@ -18,7 +18,7 @@ func TestAReadDoesNotWaitForWritesThatHang(t *testing.T) {
 		_, err = f.WriteAt([]byte("held"), 0)
 		require.NoError(t, err)
 
-		for range maxCalls {
+		for range MaxCalls {
 			dir.turns.writes <- struct{}{}
 		}
 		got := make([]byte, 4)

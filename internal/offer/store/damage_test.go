@@ -17,7 +17,7 @@ import (
 // A picture is the contents of a store's files, by name.
 type picture map[string][]byte
 
-var fileNames = []string{dataName, indexNames[0], indexNames[1]}
+var fileNames = []string{DataName, indexNames[0], indexNames[1]}
 
 func photograph(t *testing.T, fs disk.FS) picture {
 	p := picture{}
@@ -79,7 +79,7 @@ func TestAFlippedBitInAnyRecordIsNoticedOrHarmless(t *testing.T) {
 	swap(t, whole, 3)
 	swap(t, whole, 4)
 	before := photograph(t, fs)
-	used := map[string]int{dataName: stampBytes}
+	used := map[string]int{DataName: stampBytes}
 	for _, name := range indexNames {
 		used[name] = len(bytes.TrimRight(before[name], "\x00"))
 	}
@@ -128,7 +128,7 @@ func TestFilesOfAnyAgesNeverListAChunkThatIsNotThere(t *testing.T) {
 		for first := range ages {
 			for second := range ages {
 				when := fmt.Sprint("chunks of age ", data, ", index of ages ", first, " and ", second)
-				mixed := picture{dataName: ages[data][dataName], indexNames[0]: ages[first][indexNames[0]], indexNames[1]: ages[second][indexNames[1]]}
+				mixed := picture{DataName: ages[data][DataName], indexNames[0]: ages[first][indexNames[0]], indexNames[1]: ages[second][indexNames[1]]}
 				after := checkAges(t, mixed.writeTo(t, &disk.Model{}))
 				requireHonest(t, after, when)
 				if after.Incarnation() == s.Incarnation() {
@@ -174,7 +174,7 @@ func TestAnIndexThatIsRolledBackAloneUnderTheOpenStoreIsWrittenAgain(t *testing.
 	s := open(t, fs, 1e6)
 	swap(t, s, 2)
 	old := photograph(t, fs)
-	delete(old, dataName)
+	delete(old, DataName)
 	swap(t, s, 3)
 	swap(t, s, 4)
 
@@ -226,7 +226,7 @@ func TestReadErrorsDropNoCopyWhileRunningOrAtAStart(t *testing.T) {
 	s := open(t, fs, 1e6)
 	kept, spare := put(t, s, 1, 5000, Written), put(t, s, 2, 5000, Spare)
 	commit(t, s)
-	fs.FailReads(func(name string, _ int64, _ int) bool { return name == dataName })
+	fs.FailReads(func(name string, _ int64, _ int) bool { return name == DataName })
 	require.ErrorIs(t, s.Verify(kept), ErrUnreadable)
 	require.ErrorIs(t, s.Verify(spare), ErrUnreadable)
 	require.Equal(t, Absent, s.Kind(spare), "it can be pulled again")
@@ -251,7 +251,7 @@ func TestAShortReadCondemnsOnlyWhatLiesBeyondTheFile(t *testing.T) {
 	require.ErrorIs(t, s.Verify(second), ErrUnreadable)
 
 	cut := photograph(t, fs)
-	cut[dataName] = cut[dataName][:len(cut[dataName])-1]
+	cut[DataName] = cut[DataName][:len(cut[DataName])-1]
 	require.Equal(t, []chunk.ID{first}, open(t, cut.writeTo(t, &disk.Model{}), 1e6).Copies())
 }
 

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	dataName = "chunks"
+	// DataName is the file that has the chunks.
+	DataName = "chunks"
 
 	// sampleBytes is how much of the store Open verifies to learn whether the rest can be trusted.
 	// It is about ten chunks, which keeps a restart under a second on a slow disk.
@@ -79,7 +80,7 @@ func load(fs disk.FS) (s *Store, damaged bool, err error) {
 	if s.index, err = openIndex(fs); err != nil {
 		return nil, false, err
 	}
-	if s.data, err = fs.Open(dataName); err != nil {
+	if s.data, err = fs.Open(DataName); err != nil {
 		return nil, false, errors.Join(err, s.index.close())
 	}
 	if damaged, err = s.index.replay(s.apply); err != nil {

@@ -80,7 +80,7 @@ func TestDeadSectorsCostOnlyTheRoomAroundThem(t *testing.T) {
 	for name, atOnce := range map[string]bool{"the write fails": true, "the sync fails": false} {
 		t.Run(name, func(t *testing.T) {
 			model := &disk.Model{}
-			fs := &wornDisk{FS: model, name: dataName, dead: []int64{2, 31}, atOnce: atOnce}
+			fs := &wornDisk{FS: model, name: DataName, dead: []int64{2, 31}, atOnce: atOnce}
 			s := open(t, fs, quota)
 			fillInRounds(s, 20, size, 8)
 			require.Len(t, s.Copies(), 20)
@@ -103,7 +103,7 @@ func TestDeadSectorsCostOnlyTheRoomAroundThem(t *testing.T) {
 
 func TestWritesThatFailForAWhileLeaveAllTheRoom(t *testing.T) {
 	const chunks, size = 40, 4 * blockBytes
-	fs := &wornDisk{FS: &disk.Model{}, name: dataName, atOnce: true}
+	fs := &wornDisk{FS: &disk.Model{}, name: DataName, atOnce: true}
 	s := open(t, fs, chunks*size)
 	for block := range int64(5 * chunks) {
 		fs.dead = append(fs.dead, block)
@@ -124,7 +124,7 @@ func TestWritesThatFailForAWhileLeaveAllTheRoom(t *testing.T) {
 }
 
 func TestADeadSectorUnderTheStampOrTheIndexStopsNoFilling(t *testing.T) {
-	for _, name := range []string{dataName, indexNames[0], indexNames[1]} {
+	for _, name := range []string{DataName, indexNames[0], indexNames[1]} {
 		for _, atOnce := range []bool{true, false} {
 			model := &disk.Model{}
 			fs := &wornDisk{FS: model, name: name, atOnce: atOnce}
@@ -142,7 +142,7 @@ func TestADeadSectorUnderTheStampOrTheIndexStopsNoFilling(t *testing.T) {
 }
 
 func TestTheStampIsKeptUpAgainAfterAFaultThatPasses(t *testing.T) {
-	fs := &wornDisk{FS: &disk.Model{}, name: dataName}
+	fs := &wornDisk{FS: &disk.Model{}, name: DataName}
 	s := open(t, fs, 1e6)
 	fs.dead = []int64{0}
 	fillInRounds(s, 10, blockBytes, 4)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"os"
-	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -26,27 +25,11 @@ const diskWait = hangWait + answerWait
 // other two would never pair, and neither could restart. So it counts as absent for both.
 var errDiskHangs = wire.Errorf(http.StatusServiceUnavailable, "this node's disk does not answer")
 
-// diskCalls has the times at which the calls to the disk began that have not returned.
-type diskCalls struct{ began sync.Map }
-
-func (d *diskCalls) begin() (end func()) {
-	now := new(time.Now())
-	d.began.Store(now, nil)
-	return func() { d.began.Delete(now) }
-}
-
-func (d *diskCalls) hang() bool {
-	for began := range d.began.Range {
-		if time.Since(*began.(*time.Time)) > hangWait {
-			return true
-		}
-	}
-	return false
-}
+func (m *Member) diskHangs() bool { return m.disk.Longest() > hangWait }
 
 // tryDisk reads and writes, and changes no file. An error is an answer too, so it gives none.
 func (m *Member) tryDisk() {
-	defer m.disk.begin()()
+	defer m.disk.Begin()()
 	_, _ = m.folder.read()
 	_ = os.Chtimes(m.Dir, time.Time{}, time.Now())
 	_ = durable.SyncDir(m.Dir)
@@ -59,7 +42,7 @@ func (m *Member) serveDisk(r *http.Request) (struct{}, error) {
 		defer close(tried)
 		m.tryDisk()
 	}()
-	for !m.disk.hang() {
+	for !m.diskHangs() {
 		select {
 		case <-tried:
 			return struct{}{}, nil

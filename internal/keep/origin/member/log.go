@@ -100,7 +100,7 @@ func (f folder) checkLog(s state) (raftLog, error) {
 
 // ownLog reads this node's log, whether or not etcd runs.
 func (m *Member) ownLog() (raftLog, error) {
-	defer m.disk.begin()()
+	defer m.disk.Begin()()
 	live := m.live.Load()
 	if live == nil {
 		return m.folder.checkLog(m.saved())

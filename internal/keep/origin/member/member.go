@@ -24,6 +24,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
@@ -63,7 +64,7 @@ type Member struct {
 	live   atomic.Pointer[running]
 	times  *timekeeper
 	roll   roll
-	disk   diskCalls
+	disk   diskcall.Timer
 
 	unapplied unapplied
 	// Only Run uses these.

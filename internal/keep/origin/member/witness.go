@@ -52,7 +52,7 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 
 // answer gives this node's report. To a node that asks as a stopped one, it also shows what this one holds now.
 func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report, error) {
-	if m.disk.hang() {
+	if m.diskHangs() {
 		return admit.Report{}, errDiskHangs
 	}
 	m.witness(from)
@@ -120,7 +120,7 @@ func (m *Member) witness(r admit.Report) {
 func (m *Member) save(change func(*state)) error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
-	defer m.disk.begin()()
+	defer m.disk.Begin()()
 	m.mu.Lock()
 	next := m.state
 	next.Seen = maps.Clone(next.Seen)
@@ -214,7 +214,7 @@ func (m *Member) keepBeating(ctx context.Context, live *running) error {
 // checkFiles notices a folder that was emptied or rolled back under the running node, whose writes
 // then go to files that no restart would find. The next beat rewrites a state that is only damaged.
 func (m *Member) checkFiles() error {
-	defer m.disk.begin()()
+	defer m.disk.Begin()()
 	want := m.saved().Mark
 	onDisk, readErr := m.folder.read()
 	rolledBack := readErr == nil && onDisk.Name != "" && onDisk.Mark < want

@@ -2,12 +2,13 @@ package outline
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/keep/blob"
 )
 
@@ -20,58 +21,43 @@ const (
 
 // folder has files that may be missing or torn, since their readers check them. So no failure of it is an error.
 type folder struct {
-	dir      string
-	keepFree uint64
-	calls    *semaphore.Weighted
+	dir           string
+	keepFree      uint64
+	reads, writes *diskcall.Guard
 }
 
 func newFolder(dir string, keepFree uint64) *folder {
-	return &folder{dir: dir, keepFree: keepFree, calls: semaphore.NewWeighted(mostCalls)}
-}
-
-// call gives the zero value if the disk does not answer.
-func call[T any](ctx context.Context, f *folder, do func() T) (result T) {
-	ctx, cancel := context.WithTimeout(ctx, diskWait)
-	defer cancel()
-	if f.calls.Acquire(ctx, 1) != nil {
-		return result
-	}
-	done := make(chan T, 1)
-	go func() {
-		defer f.calls.Release(1)
-		done <- do()
-	}()
-	select {
-	case result = <-done:
-	case <-ctx.Done():
-	}
-	return result
+	return &folder{dir: dir, keepFree: keepFree, reads: diskcall.NewGuard(diskWait, mostCalls), writes: diskcall.NewGuard(diskWait, mostCalls)}
 }
 
 func (f *folder) load(ctx context.Context, name string) []byte {
-	return call(ctx, f, func() []byte {
-		data, _ := os.ReadFile(filepath.Join(f.dir, name))
-		return data
-	})
+	data, _ := diskcall.Try(ctx, f.reads, name, func() ([]byte, error) { return os.ReadFile(filepath.Join(f.dir, name)) }, nil)
+	return data
 }
 
 // save goes on for a caller who has gone, since the decoding is paid for.
 func (f *folder) save(ctx context.Context, name string, data []byte) {
-	call(context.WithoutCancel(ctx), f, func() bool {
-		hasRoom := os.MkdirAll(f.dir, 0o700) == nil && blob.CheckRoom(f.dir, uint64(len(data)), f.keepFree) == nil
-		return hasRoom && os.WriteFile(filepath.Join(f.dir, name), data, 0o600) == nil
-	})
+	_, _ = diskcall.Try(context.WithoutCancel(ctx), f.writes, name, func() (struct{}, error) { return struct{}{}, f.write(name, data) }, nil)
+}
+
+func (f *folder) write(name string, data []byte) error {
+	err := errors.Join(os.MkdirAll(f.dir, 0o700), blob.CheckRoom(f.dir, uint64(len(data)), f.keepFree))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(f.dir, name), data, 0o600)
 }
 
 func (f *folder) remove(ctx context.Context, name string) {
-	_ = call(ctx, f, func() error { return os.Remove(filepath.Join(f.dir, name)) })
+	if ctx.Err() != nil {
+		return
+	}
+	f.writes.Insist(name, func() { _ = os.Remove(filepath.Join(f.dir, name)) })
 }
 
 func (f *folder) list(ctx context.Context) []os.DirEntry {
-	return call(ctx, f, func() []os.DirEntry {
-		files, _ := os.ReadDir(f.dir)
-		return files
-	})
+	files, _ := diskcall.Follow(ctx, f.reads, f.dir, func(*atomic.Bool) ([]os.DirEntry, error) { return os.ReadDir(f.dir) }, nil)
+	return files
 }
 
 func (f *folder) keep(ctx context.Context, names map[string]bool) {

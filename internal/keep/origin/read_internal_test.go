@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"net/http"
@@ -13,14 +12,13 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-func TestKnownIssueAClientsReadWaitsForADiskThatHangs(t *testing.T) {
+func TestAClientsReadGoesRoundADiskThatHangs(t *testing.T) {
 	t.Parallel()
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
@@ -46,5 +44,6 @@ func TestKnownIssueAClientsReadWaitsForADiskThatHangs(t *testing.T) {
 	defer cancel()
 	gates := newGates(&Config{Authority: authority}, func(string) {})
 	data, err := blob.ReadAll(gates.read(ctx, shelfOf(1, hungDisk{back: ctx.Done()}), object.Hash))
-	known.Bug(t, bytes.Equal(object.Data, data), "though a peer has it, a read gives %v", err)
+	require.NoError(t, err)
+	require.Equal(t, object.Data, data)
 }

@@ -8,11 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"velmora.example/roadside.git/internal/base/known"
+	"github.com/stretchr/testify/require"
 )
 
 // A turn alone takes over half of the clients' 2 s, as on a disk that is nearly worn out.
-func TestKnownIssueLongTurnsEndAfterTheirCallersHaveLeft(t *testing.T) {
+func TestLongTurnsEndBeforeTheirCallersHaveLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size, turn, patience, turns = 8, 1300 * time.Millisecond, 2 * time.Second, 1000
 		gate := NewGate(size, 1500*time.Millisecond, func() {})
@@ -23,16 +23,17 @@ func TestKnownIssueLongTurnsEndAfterTheirCallersHaveLeft(t *testing.T) {
 			crowd.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
 				defer cancel()
-				if gate.Enter(ctx) != nil {
+				leave, err := gate.EnterToFinish(ctx)
+				if err != nil {
 					return
 				}
-				defer gate.Leave()
+				defer leave()
 				if time.Sleep(turn); ctx.Err() == nil {
 					served.Add(1)
 				}
 			})
 		}
 		crowd.Wait()
-		known.Bug(t, served.Load() > turns/2, "%d of %d turns served their callers", served.Load(), turns)
+		require.Greater(t, served.Load(), int32(turns/2))
 	})
 }
