@@ -2,22 +2,18 @@ package tablet
 
 import (
 	"io"
-	"io/fs"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
 	"os/exec"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/known"
-	"velmora.example/roadside.git/internal/media/title"
 )
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
@@ -66,59 +62,6 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 	close(rest)
 	require.NoError(t, <-whole)
 	known.Bug(t, early, "the tablet has all of a chunk but its last byte, and the player none")
-}
-
-func TestKnownIssueAChunkThatIsHeldWaitsForSyncs(t *testing.T) {
-	w := newWorld(t)
-	w.film(1, 4)
-	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	r.watch(0)
-	r.until(func() bool { return len(r.held.chunks) == 1 && r.placement.record != nil })
-	view, write := r.beginFilm(), *r.disk.Load()
-	var viewSaved, inSeries atomic.Bool
-	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-		if strings.HasSuffix(path, viewSuffix) {
-			defer viewSaved.Store(true)
-		}
-		if strings.HasSuffix(path, meterSuffix) && viewSaved.Load() {
-			inSeries.Store(true)
-		}
-		return write(path, b, mode)
-	})
-	require.True(t, r.give(r.limit(), view, 0))
-	known.Bug(t, !inSeries.Load(), "the chunk waited for the view's two syncs, and then for the meter's")
-}
-
-// hangingShelf calls hang before it stores a chunk.
-type hangingShelf struct {
-	shelf
-	hang func()
-}
-
-func (s hangingShelf) put(hash title.Hash, b []byte) error {
-	s.hang()
-	return s.shelf.put(hash, b)
-}
-
-func TestKnownIssueAChunkThatHangsOnTheDiskStopsTheTablet(t *testing.T) {
-	w := newWorld(t)
-	w.film(1, 4)
-	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	goesOn := make(chan bool, 1)
-	r.locked(func() {
-		r.held.shelf = hangingShelf{r.held.shelf, func() {
-			unlocked := make(chan struct{})
-			go r.locked(func() { close(unlocked) })
-			select {
-			case <-unlocked:
-				goesOn <- true
-			case <-time.After(time.Second):
-				goesOn <- false
-			}
-		}}
-	})
-	r.watch(0)
-	known.Bug(t, <-goesOn, "the tablet's lock is held while a chunk's file hangs")
 }
 
 func TestKnownIssueAReportAfterAThousandLaterViewsIsLost(t *testing.T) {

@@ -3,7 +3,10 @@ package origin
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -11,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 )
@@ -51,9 +55,13 @@ func newMetrics(n *Node) *metrics {
 		titles, _ := s.catalogue.Titles()
 		return float64(len(titles))
 	}))
+	disk := diskcall.NewGuard(time.Second, 1)
 	gauge("disk_free_bytes", "Free space in the node's folder.", func() float64 {
-		free, _ := durable.FreeBytes(n.config.Dir) // A folder that is gone has no free space.
-		return float64(free)
+		free, err := diskcall.Get(disk, n, func() (uint64, error) { return durable.FreeBytes(n.config.Dir) }, nil)
+		if errors.Is(err, diskcall.ErrHung) {
+			return math.NaN()
+		}
+		return float64(free) // A folder that is gone has no free space.
 	})
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "damaged_reads_total", Help: "Reads that found a damaged copy."},
 		func() float64 { return float64(n.titles.DamagedReads.Load() + n.blobs.DamagedReads.Load()) })

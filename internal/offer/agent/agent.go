@@ -133,7 +133,8 @@ func New(config Config) *Agent {
 		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(), inbox: inbox{filled: make(chan struct{}, 1)},
 		tables: tables{
 			folder: config.TableFolder, inMemory: config.OpenTable, busy: config.Busy,
-			reads: diskcall.NewGuard(readWait, mostReads), open: map[placement.Digest]*placement.TableFile{},
+			reads: diskcall.NewGuard(readWait, mostReads), writes: diskcall.NewGuard(writeWait, 1),
+			open: map[placement.Digest]*placement.TableFile{},
 		},
 	}
 }

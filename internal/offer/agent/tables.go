@@ -21,6 +21,8 @@ const (
 	// readWait is how long one read of a table may take. The table then counts as damaged, and is fetched again.
 	readWait  = 15 * time.Second
 	mostReads = 8
+	// writeWait is the same for a write, after which the table is kept in memory.
+	writeWait = 5 * time.Second
 )
 
 // tables keeps track tables as files, each named by its digest, so that a new share on a known
@@ -30,7 +32,8 @@ type tables struct {
 	// inMemory opens a table that the disk does not take. A full disk must not stop a switch.
 	inMemory TableOpener
 	busy     func() bool
-	reads    *diskcall.Guard
+	// All writes have one key, so none begins while another hangs.
+	reads, writes *diskcall.Guard
 
 	mu   sync.Mutex
 	open map[placement.Digest]*placement.TableFile
@@ -128,7 +131,8 @@ func readPart(path string, off int64, size int) ([]byte, error) {
 func (f *fileAt) open(busy func() bool) (*placement.TableFile, error) {
 	f.opening = &pause.Background{Needed: busy}
 	defer func() { f.opening = nil }()
-	info, err := os.Stat(f.path)
+	path := f.path
+	info, err := diskcall.Get(f.reads, f, func() (os.FileInfo, error) { return os.Stat(path) }, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -165,17 +169,13 @@ func (t *tables) write(packed []byte) (*placement.TableFile, error) {
 	if t.folder == "" {
 		return nil, errors.ErrUnsupported
 	}
-	err := os.MkdirAll(t.folder, 0o700)
+	file, err := diskcall.Get(t.writes, t, t.create, discard)
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(t.folder, "incoming")
-	if err != nil {
-		return nil, err
-	}
-	defer os.Remove(file.Name()) // It has another name by then, unless this fails.
-	err = fleetapi.UnpackTable(packed, t.lookUp, &yieldingWriter{file, pause.Background{Needed: t.busy}})
-	err = errors.Join(err, file.Close())
+	defer t.writes.Insist(t, func() { discard(file) }) // It has another name by then, unless this fails.
+	err = fleetapi.UnpackTable(packed, t.lookUp, &yieldingWriter{guardedWriter{file, t}, pause.Background{Needed: t.busy}})
+	err = errors.Join(err, t.writes.Do(t, file.Close))
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +185,30 @@ func (t *tables) write(packed []byte) (*placement.TableFile, error) {
 		return nil, err
 	}
 	stored.path = t.path(table.Digest())
-	return table, os.Rename(file.Name(), stored.path)
+	return table, t.writes.Do(t, func() error { return os.Rename(file.Name(), stored.path) })
+}
+
+func (t *tables) create() (*os.File, error) {
+	err := os.MkdirAll(t.folder, 0o700)
+	if err != nil {
+		return nil, err
+	}
+	return os.CreateTemp(t.folder, "incoming")
+}
+
+func discard(file *os.File) {
+	_ = file.Close()
+	_ = os.Remove(file.Name())
+}
+
+type guardedWriter struct {
+	file   *os.File
+	tables *tables
+}
+
+func (w guardedWriter) Write(p []byte) (int, error) {
+	own := slices.Clone(p)
+	return diskcall.Get(w.tables.writes, w.tables, func() (int, error) { return w.file.Write(own) }, nil)
 }
 
 // doubt has every table hashed again before its next use.
@@ -200,10 +223,15 @@ func (t *tables) keepOnly(digests []placement.Digest) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	maps.DeleteFunc(t.open, func(digest placement.Digest, _ *placement.TableFile) bool { return !slices.Contains(digests, digest) })
-	files, _ := os.ReadDir(t.folder) // What is left over goes at the next order.
+	_ = t.writes.Do(t, func() error { return t.removeOthers(digests) }) // What is left over goes at the next order.
+}
+
+func (t *tables) removeOthers(digests []placement.Digest) error {
+	files, err := os.ReadDir(t.folder)
 	for _, file := range files {
 		if !slices.ContainsFunc(digests, func(d placement.Digest) bool { return d.String() == file.Name() }) {
 			_ = os.Remove(filepath.Join(t.folder, file.Name()))
 		}
 	}
+	return err
 }

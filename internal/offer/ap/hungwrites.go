@@ -5,11 +5,12 @@ import (
 
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/offer/disk"
+	"velmora.example/roadside.git/internal/offer/store"
 )
 
 var errWritesHang = errors.New("the disk ends no write; stored copies are still served")
 
-// timedWrites is a folder whose writes and syncs are noted while they are under way.
+// timedWrites is a folder whose writes and syncs are noted while they are under way, and the reads that a commit makes.
 type timedWrites struct {
 	disk.FS
 	calls *diskcall.Timer
@@ -20,7 +21,7 @@ func (t timedWrites) Open(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return timedFile{f, t.calls}, nil
+	return timedFile{f, t.calls, name != store.DataName}, nil
 }
 
 func (t timedWrites) Sync() error {
@@ -30,7 +31,16 @@ func (t timedWrites) Sync() error {
 
 type timedFile struct {
 	disk.File
-	calls *diskcall.Timer
+	calls   *diskcall.Timer
+	isIndex bool
+}
+
+func (f timedFile) ReadAt(p []byte, off int64) (int, error) {
+	isStamp := off == 0
+	if f.isIndex || isStamp {
+		defer f.calls.Begin()()
+	}
+	return f.File.ReadAt(p, off)
 }
 
 func (f timedFile) WriteAt(p []byte, off int64) (int, error) {

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
@@ -36,6 +37,7 @@ type leases struct {
 	tracks     *tracks
 	revoked    *revocation.Ledger
 	dir        manifestdir.Dir
+	reads      *diskcall.Guard
 
 	grants, lending *wire.Gate
 	cards           knownCards
@@ -121,6 +123,11 @@ func (l *leases) prepare(r *http.Request, pass originapi.Pass) bool {
 	return isOfVersion()
 }
 
+// read gives an item from this access point's folder.
+func (l *leases) read(item manifestdir.Item) ([]byte, error) {
+	return diskcall.Get(l.reads, item, func() ([]byte, error) { return l.dir.Get(item) }, nil)
+}
+
 // cache puts an item among the blobs, from this access point's folder or a neighbour's.
 func (l *leases) cache(item manifestdir.Item, hash title.Hash, tracks []chunk.TrackID) error {
 	blobs := l.manifests.blobs
@@ -129,7 +136,7 @@ func (l *leases) cache(item manifestdir.Item, hash title.Hash, tracks []chunk.Tr
 		return err
 	}
 	defer leave()
-	content, err := l.dir.Get(item)
+	content, err := l.read(item)
 	if err != nil {
 		content, err = l.borrow(item, hash, tracks)
 	}
@@ -224,7 +231,7 @@ func (l *leases) readToLend(r *http.Request, item manifestdir.Item) ([]byte, err
 		return nil, err
 	}
 	defer l.lending.Leave()
-	content, err := l.dir.Get(item)
+	content, err := l.read(item)
 	if err != nil {
 		return nil, err
 	}

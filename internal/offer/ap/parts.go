@@ -10,9 +10,11 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/offer/agent"
+	"velmora.example/roadside.git/internal/offer/disk"
 	"velmora.example/roadside.git/internal/offer/manifestdir"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -129,7 +131,8 @@ func (d *Daemon) assembleControl() {
 func (d *Daemon) assembleLeases() {
 	d.leases = &leases{
 		core: d.core, upstream: d.upstream, neighbours: d.neighbours, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks, revoked: d.revoked,
-		dir: manifestdir.Dir(filepath.Join(d.cfg.Dir, "manifests")), grants: d.gate("lease", grantsAtOnce), lending: d.gate("manifest", manifestsAtOnce),
+		reads: diskcall.NewGuard(blobReadWait, disk.MaxCalls),
+		dir:   manifestdir.Dir(filepath.Join(d.cfg.Dir, "manifests")), grants: d.gate("lease", grantsAtOnce), lending: d.gate("manifest", manifestsAtOnce),
 	}
 	d.manifestStock = newManifestStock(d.leases, d.filler)
 }

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -71,7 +72,7 @@ func (c *Cache) open(hash title.Hash) io.ReadSeekCloser {
 		return nil
 	}
 	open := func() (io.ReadSeekCloser, error) { return c.openChecked(hash) }
-	file, err := diskcall.Get(c.reads, hash, open, func(late io.ReadSeekCloser) { _ = late.Close() })
+	file, err := diskcall.Try(context.Background(), c.reads, hash, open, func(late io.ReadSeekCloser) { _ = late.Close() })
 	c.warnIfHung(err)
 	return file
 }
@@ -102,7 +103,7 @@ func (c *Cache) openChecked(hash title.Hash) (io.ReadSeekCloser, error) {
 // keep saves an object if the disk takes it. A file is never rewritten, since it may be being sent.
 func (c *Cache) keep(object title.Object) {
 	write := func() (string, error) { return c.path(object.Hash), c.write(object) }
-	_, err := diskcall.Get(c.writes, object.Hash, write, remove) // One that ends late may have been purged meanwhile.
+	_, err := diskcall.Try(context.Background(), c.writes, object.Hash, write, remove) // One that ends late may have been purged meanwhile.
 	if err != nil {
 		c.warnIfHung(err)
 		return
