@@ -17,6 +17,10 @@ One title is published while 4 of 24 sites are away, and 278 chunks are placed:
 | before | 261 | 268 | 316 |
 | now | 270 | 270 | 334 |
 
+## Wrong turn
+
+At first the plan for a retirement counted on them too. The retired site then kept last copies until they returned, which an earlier test on real processes showed. Such a plan, or one for a shrunk disk, goes without them.
+
 ## Cost
 
 A new title's later chunks play from the origin while their only planned holders are away.

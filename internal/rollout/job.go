@@ -231,8 +231,7 @@ func (js *jobs) planJob(now float64, reason Reason) *Job {
 	j.entry.Disks = js.disksFor(j)
 	for ap, down := range j.down {
 		j.resized = j.resized || !down && js.resizing(int32(ap)) > 0
-		// A plan without one that is away would move its bulk, and drop other chunks for that.
-		j.away = append(j.away, js.notices.Away(int32(ap)) && !js.unplanned(int32(ap)))
+		j.away = append(j.away, js.staysInPlan(int32(ap)))
 		if down && !j.away[ap] || js.members.all[ap].retired {
 			j.entry.Basis.Absent = append(j.entry.Basis.Absent, int32(ap))
 		}

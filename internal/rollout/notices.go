@@ -115,6 +115,13 @@ func (k *knowledge) owesEvents() bool {
 	return basis != nil && !math.IsInf(k.notices.soonestAfter(basis), 1)
 }
 
+// staysInPlan reports whether a new plan has a share for an access point although it is away. One without it would move
+// its bulk, and drop other chunks for that. But the copies of a retired site or a shrunk disk can't wait for its return.
+func (k *knowledge) staysInPlan(ap int32) bool {
+	mustMoveCopies := k.census.newlyRetired+k.census.draining+k.census.shrunk > 0
+	return k.notices.Away(ap) && !k.unplanned(ap) && !mustMoveCopies
+}
+
 // Away reports an access point that is announced as away, now or soon. It is no fault for that one to be down.
 func (n *Notices) Away(ap int32) bool { return n.absences[ap].away }
 

@@ -111,6 +111,18 @@ func TestNoPlanBuildsOnTheBackupsPlacement(t *testing.T) {
 	require.ErrorIs(t, err, rollout.ErrBusy)
 }
 
+func TestARetirementDoesNotWaitForThoseThatAreAway(t *testing.T) {
+	t.Parallel()
+	w := fullTown(t)
+	for _, ap := range w.aps[:8] {
+		w.announce(scenario.Away, ap, 60, 7200)
+	}
+	w.runUntil(w.now + 600)
+	w.registry.retired = []int32{21, 22, 23}
+	hasCopies := func(a *accessPoint) bool { return len(a.disk.intact) > 0 }
+	w.await(t, 900, func() bool { return !slices.ContainsFunc(w.aps[21:], hasCopies) })
+}
+
 func TestAReleaseInRollingMaintenancePlansForThoseThatAreAway(t *testing.T) {
 	t.Parallel()
 	const district, turn = 4, 1500.0
