@@ -21,6 +21,8 @@ const (
 	// orderWait is how long a stream waits for its turn to make an order, before it answers without.
 	// An agent that hears nothing for two beats leaves.
 	orderWait = time.Second
+	// Streams never give up their places, so they leave spareConnections of a node's to operators, tablets and other nodes.
+	spareConnections = 64
 )
 
 // office is what a node keeps for the access points that it looks after: a rollout.Desk, their
@@ -29,10 +31,11 @@ type office struct {
 	node *node
 	// ordering lets a few goroutines at a time make orders. After an activation, thousands would
 	// otherwise stand between the desk and its next summary.
-	ordering *wire.Gate
-	tables   *packedTables
-	servers  serverList
-	old      oldSites
+	ordering    *wire.Gate
+	tables      *packedTables
+	servers     serverList
+	old         oldSites
+	mostStreams int
 
 	mu      sync.Mutex
 	desk    *rollout.Desk
@@ -47,10 +50,11 @@ type office struct {
 }
 
 func newOffice(n *node, desk *rollout.Desk) *office {
+	connections := wire.ServerLimits().Connections
 	return &office{
 		node: n, desk: desk, answered: time.Now(), tables: newPackedTables(),
 		ordering: wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), orderWait, func() {}),
-		streams:  map[int32]*stream{}, allowances: map[int32]allowance{},
+		streams:  map[int32]*stream{}, allowances: map[int32]allowance{}, mostStreams: max(connections-spareConnections, connections/2),
 	}
 }
 
@@ -113,6 +117,9 @@ func (o *office) attach(s *stream) error {
 	}
 	if old := o.streams[s.ap]; old != nil {
 		old.end()
+	} else if len(o.streams) >= o.mostStreams {
+		o.desk.Full(now())
+		return wire.ErrOverloaded
 	}
 	o.streams[s.ap] = s
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -51,4 +52,15 @@ func TestANodeTellsTheLeaderWhomItSendsAway(t *testing.T) {
 		require.True(t, ended)
 		require.Equal(t, []string{s.host}, o.desk.Summary(now()).TurnedAway)
 	})
+}
+
+func TestStreamsLeaveSomeOfANodesConnectionsToOthers(t *testing.T) {
+	o := newOffice(&node{host: &origin.Host{}}, rollout.NewDesk(1, nil))
+	var err error
+	for ap := range int32(wire.ServerLimits().Connections) {
+		err = o.attach(&stream{ap: ap, end: func() {}})
+	}
+	require.ErrorIs(t, err, wire.ErrOverloaded)
+	require.True(t, o.desk.Summary(now()).Deaf, "one that is turned away is not down")
+	require.NoError(t, o.attach(&stream{ap: 0}), "a stream may replace its own")
 }
