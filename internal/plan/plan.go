@@ -27,6 +27,8 @@ type Fleet struct {
 	Down []bool
 	// Away marks those of them that are announced to come back, and may be short or nil. A new plan has shares for them.
 	Away []bool
+	// Awaited lists those of Down that have been announced to return. A repair replaces only their early chunks.
+	Awaited []int32
 	// Budget limits the bytes that each access point is asked to fetch: pass what its idle
 	// backhaul moves in the time that you allow. Nil sets no limit. Free disk always limits it too.
 	Budget []int64

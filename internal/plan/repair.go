@@ -102,7 +102,7 @@ func (s *start) repair(stage Stage) *Result {
 
 // work reports whether it has asked for any copy, or made room for one.
 func (r *repair) work() bool {
-	r.progress.review(r.fleetDigest(), r.deficit())
+	r.progress.review(r.fleetDigest(), r.fleet.Slow, r.deficit())
 	r.shed()
 	if r.stage >= Early && !r.gapsWaitForStep() {
 		r.makeGood()
@@ -166,12 +166,29 @@ func newRepair(s *start, stage Stage, narrow bool) *repair {
 		}
 	}
 	r.able = r.reachable - len(r.exempt)
+	r.noteAwaited()
 	wanted := targets(r.now, r.reachable)
 	parallel.For(len(r.tallies), func(lane int) {
 		r.tallies[lane].targets = &wanted[lane]
 		r.tallies[lane].count(r.able)
 	})
 	return r
+}
+
+func (r *repair) noteAwaited() {
+	var shares []*placement.Share
+	for _, ap := range r.fleet.Awaited {
+		shares = append(shares, r.now.Planned[ap])
+	}
+	if len(shares) == 0 {
+		return
+	}
+	awaited := copies(r.now.Table.Lanes(), shares)
+	for lane := range r.tallies {
+		if t := &r.tallies[lane]; !t.early {
+			t.awaited = &awaited[lane]
+		}
+	}
 }
 
 func (r *repair) isExempt(ap int32) bool { return listed(r.exempt, int(ap)) }
@@ -306,7 +323,7 @@ func (r *repair) replaceUpTo(stage Stage) bool {
 		}
 	}
 	if sum(r.freed) > 0 {
-		r.progress.madeRoom[stage]++
+		r.progress.MadeRoom[stage]++
 		return true
 	}
 	return sum(r.incoming) > incoming

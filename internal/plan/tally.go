@@ -24,8 +24,10 @@ type tally struct {
 	// capped marks the chunks that need fewer than that, since only exempt access points lack the rest.
 	capped []bool
 	// barred lists, in rising order, the places of Fleet.Missing. They need no copy.
-	barred   []int32
-	targets  *counts
+	barred  []int32
+	targets *counts
+	// awaited, if not nil, counts the planned copies of Fleet.Awaited. They need no stand-in.
+	awaited  *counts
 	holdings []*holding
 }
 
@@ -162,6 +164,9 @@ func (t *tally) count(able int) {
 			most := int32(able) + onExempt[at]
 			t.need[at] = min(t.targets[level], most) - all[at]
 			t.capped[at] = t.targets[level] > most
+			if t.awaited != nil && t.need[at] > 0 {
+				t.need[at] = max(t.need[at]-t.awaited[level], 0)
+			}
 		}
 	}
 	for _, at := range t.barred {

@@ -48,8 +48,8 @@ type agenda struct {
 	short, noRoom plan.Shortfall
 	// onExempt is what it left beside those.
 	onExempt Excused
-	// progress is the last repair's. It bounds the rounds that gain nothing.
-	progress plan.Progress
+	// leftAway lists the access points whose later chunks it left for their announced return.
+	leftAway []int32
 	// excused says that the last repair did not wait for a slow access point, which may have caught up since.
 	excused bool
 	// gaveUpEarly is the job's flag of that name, for the pending placement.
@@ -83,7 +83,7 @@ var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: 
 func (a *agenda) finished(now float64, j *Job) {
 	a.missing.add(now, j.foundMissing)
 	a.steps.prepared += count(j.entry.StepSeconds > 0 && !j.Superseding())
-	if j.entry.Reason == ReasonBulk && j.layout == nil && j.short == j.noRoom {
+	if j.repairsAll() && j.layout == nil && j.short == j.noRoom {
 		a.missing = missing{}
 	}
 	a.bulkHasEnded = a.bulkHasEnded && j.entry.Reason != ReasonApproaches || j.entry.Reason == ReasonBulk && j.layout == nil
@@ -94,7 +94,7 @@ func (a *agenda) finished(now float64, j *Job) {
 	}
 	switch {
 	case j.entry.Reason.Repair() && !j.Superseding():
-		a.short, a.noRoom, a.onExempt, a.progress = j.short, j.noRoom, j.onExempt, j.progress
+		a.short, a.noRoom, a.onExempt, a.leftAway = j.short, j.noRoom, j.onExempt, j.awaited
 		if j.layout == nil {
 			a.repaired, a.repairedAt = stages[j.entry.Reason], now
 		}
@@ -145,6 +145,10 @@ func (a *agenda) followFleet(now float64) {
 	if is.leaving > was.leaving {
 		a.repaired = min(a.repaired, plan.Early)
 	}
+	// One that has overstayed its absence is awaited no longer.
+	if a.repaired == plan.Bulk && len(a.leftAway) > 0 && !allListed(a.leftAway, a.awaited(now)) {
+		a.repaired = plan.Early
+	}
 	// One that fills again may have room too, and early chunks may be among those.
 	if recovered && is.lost == 0 {
 		a.repaired = noStage
@@ -162,7 +166,7 @@ func (a *agenda) repairDue(now float64) Reason {
 	}
 	rested := now-a.repairedAt >= repairGapSeconds
 	changed := c.lost+c.back > 0
-	bulkWaits := a.graceLeft(now) > 0 || a.snapshot.continuing() || a.bulkWaitsForStep(now)
+	bulkWaits := a.lossGraceLeft(now) > 0 || a.snapshot.continuing() || a.bulkWaitsForStep(now)
 	switch {
 	case !bulkWaits && a.repaired == plan.Early && c.lost == 0:
 		return ReasonBulk
@@ -171,23 +175,35 @@ func (a *agenda) repairDue(now float64) Reason {
 	// An early chunk that the origin could not give does not wait for the bulk. Links ask again by themselves.
 	case a.repaired == plan.Early && a.snapshot.Pending == nil && !a.snapshot.continuing() && a.missing.freedSince(a.repairedAt, now):
 		return ReasonEarly
-	case a.repaired == plan.Bulk && (a.short.Copies > 0 || a.excused || c.out == 0) && now-a.repairedAt >= recheckSeconds:
+	case a.repaired == plan.Bulk && (a.short.Copies > 0 || len(a.leftAway) > 0 || a.excused || c.out == 0) && now-a.repairedAt >= recheckSeconds:
 		return ReasonBulk
 	}
 	return ""
 }
 
-// graceLeft gives the time for which the bulk of a repair has yet to wait. A retired access point is about to
-// be switched off, so its copies don't wait for another's power to return.
+// hasGrace reports whether the bulk of a repair waits at all. A retired access point is about to be
+// switched off, so its copies don't wait for another's power to return.
+func (a *agenda) hasGrace() bool { return a.census.out != a.census.leaving && a.census.draining == 0 }
+
+// graceLeft gives the time for which any part of the bulk of a repair has yet to wait.
 func (a *agenda) graceLeft(now float64) float64 {
-	if a.census.out == a.census.leaving || a.census.draining > 0 {
+	left := a.lossGraceLeft(now)
+	for ap := range a.notices.absences {
+		left = max(left, a.awayGraceLeft(now, ap))
+	}
+	return left
+}
+
+// lossGraceLeft gives the time for which all of it has.
+func (a *agenda) lossGraceLeft(now float64) float64 {
+	if !a.hasGrace() {
 		return 0
 	}
 	left := float64(count(a.census.lost > 0)) * a.GraceSeconds
 	if since := a.snapshot.State.Active.LostSince; since != 0 {
 		left = min(max(since+a.GraceSeconds-now, 0), a.GraceSeconds)
 	}
-	return max(left, a.awayGraceLeft(now))
+	return left
 }
 
 // planWanted reports whether the active plan is unfinished or out of date.

@@ -3,6 +3,7 @@ package rollout
 import (
 	"maps"
 	"math"
+	"slices"
 )
 
 // leastPrepareSeconds is the time that a plan for a crowd or a closure has to be rolled out, however late the announcement.
@@ -42,19 +43,28 @@ func (k *knowledge) usable(ap int32) bool {
 	return !isExcused && k.sound(ap)
 }
 
-// awayGraceLeft gives the time for which the bulk of a repair has yet to wait for access points that are away.
-// A run of absences must not put off the repair of other losses for good.
-func (k *knowledge) awayGraceLeft(now float64) float64 {
-	until := now
-	for ap, a := range k.notices.absences {
-		if int(ap) < k.registered && k.members.all[ap].counted.out > 0 {
-			until = max(until, a.graceEnds)
-		}
+// awayGraceLeft gives the time for which an access point's later chunks have yet to wait for its announced return.
+// A run of absences must not put their repair off for good.
+func (a *agenda) awayGraceLeft(now float64, ap int32) float64 {
+	if !a.hasGrace() || int(ap) >= a.registered || a.members.all[ap].counted.out == 0 {
+		return 0
 	}
-	if since := k.snapshot.State.Active.LostSince; since != 0 {
+	until := a.notices.absences[ap].graceEnds
+	if since := a.snapshot.State.Active.LostSince; since != 0 {
 		until = min(until, since+2*LongestAwaySeconds)
 	}
 	return max(until-now, 0)
+}
+
+// awaited lists, in rising order, the access points that have such time left.
+func (a *agenda) awaited(now float64) (aps []int32) {
+	for ap := range a.notices.absences {
+		if a.awayGraceLeft(now, ap) > 0 {
+			aps = append(aps, ap)
+		}
+	}
+	slices.Sort(aps)
+	return aps
 }
 
 // holdPlans reports whether plans that can wait do so, for the return of any that are away. One without them would move their copies.

@@ -40,6 +40,9 @@ func (a *agenda) finding() Finding {
 	if a.repaired == plan.Bulk {
 		found.ExemptCopies, found.ExemptBytes = a.onExempt.Copies, a.onExempt.Bytes
 	}
+	if len(a.leftAway) > 0 {
+		found.Stage = min(found.Stage, plan.Early)
+	}
 	return found
 }
 

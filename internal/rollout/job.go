@@ -43,8 +43,8 @@ type Job struct {
 	resized, announced bool
 	// missing is as in plan.Fleet.
 	missing map[chunk.ID]bool
-	// progress is as in plan.Fleet, and a repair brings it up to date.
-	progress plan.Progress
+	// awaited is as in plan.Fleet.
+	awaited []int32
 	// catalogue is the digest of the one that it plans with.
 	catalogue uint64
 
@@ -116,6 +116,9 @@ func (j *Job) Reason() Reason { return j.entry.Reason }
 // Superseding reports whether the job only drops requirements, which takes no planning.
 func (j *Job) Superseding() bool { return j.again != nil }
 
+// repairsAll reports whether the job is to replace every missing copy, so that a repair has ended if it finds nothing to do.
+func (j *Job) repairsAll() bool { return j.entry.Reason == ReasonBulk && len(j.awaited) == 0 }
+
 // jobs copies what the leader knows into each Job.
 type jobs struct {
 	*knowledge
@@ -151,7 +154,7 @@ func (js *jobs) fleetJob(now float64, reason Reason) *Job {
 	if reason.Urgent() {
 		js.members.askedToRepair()
 	}
-	j.progress, j.purged = js.agenda.progress, js.purges.test
+	j.purged = js.purges.test
 	j.former = map[int]*placement.Share{}
 	usualIdle := js.usualIdle()
 	for i := range js.registered {
@@ -196,6 +199,10 @@ func (js *jobs) repairJob(now float64, reason Reason) *Job {
 	js.agenda.turn.toRepairs(now)
 	j := js.fleetJob(now, reason)
 	pending, entry := js.snapshot.Pending, js.snapshot.State.Pending
+	j.entry.Progress = cmp.Or(entry, js.snapshot.State.Active).Progress
+	if reason == ReasonBulk {
+		j.awaited = js.agenda.awaited(now)
+	}
 	if pending == nil {
 		return j
 	}

@@ -247,7 +247,7 @@ func (l *Leader) Finished(now float64, j *Job) error {
 		l.next = l.keepingActive(&j.entry)
 	case state.Active != nil:
 		l.next = l.savingFinding()
-		if j.entry.Reason == ReasonBulk && j.short.Copies == 0 && !l.countsOnRetired() {
+		if j.repairsAll() && j.short.Copies == 0 && !l.countsOnRetired() {
 			l.History.Record(history.Event{Kind: history.Repaired, Digest: history.Short(l.snapshot.Active.Digest), Exempt: j.exempt})
 		}
 	}

@@ -102,7 +102,8 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
 	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Away: j.away, Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Lacking: j.lacking}
-	fleet.Missing, fleet.Former, fleet.Progress = j.missing, j.former, j.progress
+	fleet.Missing, fleet.Former, fleet.Progress = j.missing, j.former, j.entry.Progress
+	fleet.Awaited = j.awaited
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
 		// An access point can claim less than it was registered with, but no more.
@@ -133,11 +134,11 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	j.progress = result.Progress
+	j.entry.Progress = result.Progress
 	if j.resumes || result.Placement != nil && j.displaced != nil {
 		return j.repairOnTheWay(in, fleet)
 	}
-	if result.Placement != nil || j.entry.Reason != ReasonBulk {
+	if result.Placement != nil || !j.repairsAll() {
 		return result, nil
 	}
 	j.exempt = result.Exempt

@@ -17,6 +17,7 @@ import (
 
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/plan"
 )
 
 const (
@@ -117,6 +118,8 @@ type Entry struct {
 	Searched bool `cbor:"45,keyasint,omitempty"`
 	// SingleSwitch says that its plan is to move all titles in one placement, also once a repair has made a chain of it.
 	SingleSwitch bool `cbor:"46,keyasint,omitempty"`
+	// Progress is that of the last round of repair. It bounds the rounds that gain nothing.
+	Progress plan.Progress `cbor:"51,keyasint,omitzero"`
 	// Found is what the last repair that had nothing to add found, while it was active.
 	Found *Finding `cbor:"50,keyasint,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/citygen"
 	"velmora.example/roadside.git/internal/sim/control"
 )
@@ -42,6 +43,30 @@ func TestSitesThatOverstayAreRepaired(t *testing.T) {
 	require.NotNil(t, r.RepairFullS)
 	first := slices.IndexFunc(r.Placements, isBulk)
 	require.InDelta(t, backAt+shortGrace, r.Placements[first].PreparedS, 15)
+}
+
+func TestAnotherLossIsRepairedInFullDuringMaintenance(t *testing.T) {
+	const lostAt, longAbsence = goAt + 100, 3000
+	city, live := generate(t, func(c *citygen.Config) { maintenance(c); c.PowerBackS, c.ScoredS = longAbsence, longAbsence+180 })
+	lost := int32(0)
+	for slices.ContainsFunc(live.Events, func(e scenario.Event) bool { return e.Target == lost }) {
+		lost++
+	}
+	alone := *live
+	alone.Events = []scenario.Event{{At: lostAt, Kind: scenario.APDown, Target: lost}}
+	firstReturn := slices.IndexFunc(live.Events, func(e scenario.Event) bool { return e.At > lostAt })
+	live.Events = slices.Insert(live.Events, firstReturn, alone.Events...)
+
+	var moved int64
+	for _, p := range simulate(t, city, live, control.Options{GraceSeconds: shortGrace}).Placements {
+		if isBulk(p) && p.ActiveS < goAt+longAbsence {
+			require.Greater(t, p.PreparedS, float64(lostAt+shortGrace), "the loss has a grace period of its own")
+			moved += p.Bytes
+		}
+	}
+	short := belowTargets(t, city, &alone)
+	require.GreaterOrEqual(t, moved, (short.Copies-short.EarlyCopies)*city.ChunkBytes)
+	require.Less(t, float64(moved), city.APs[lost].StorageGB*1e9, "the later chunks of those that are away stay where they are")
 }
 
 func TestMaintenanceThatNeverComesCostsOnlyTheEarlyChunks(t *testing.T) {
