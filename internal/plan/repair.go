@@ -104,17 +104,15 @@ func (s *start) repair(stage Stage) *Result {
 func (r *repair) work() bool {
 	r.progress.review(r.fleetDigest(), r.fleet.Slow, r.deficit())
 	r.shed()
-	if r.stage >= Early && !r.gapsWaitForStep() {
+	if r.stage >= Early {
 		r.makeGood()
 	}
 	return r.stage > Settle && r.replace() || sum(r.incoming) > 0
 }
 
-// gapsWaitForStep reports an early round between steps that finds a stand-in for every gap. The next step asks
-// for those gaps anyway, and rounds for them alone would each cost the fleet a switch for a few chunks.
-func (r *repair) gapsWaitForStep() bool {
-	return r.stage == Early && r.now.Table.Rises() && r.due(Early) == 0
-}
+// gapsWaitForStep reports an early round between steps. It leaves the gaps that have a stand-in to the next step.
+// Those are on the busiest access points, and would keep the missing copies there waiting for a further round.
+func (r *repair) gapsWaitForStep() bool { return r.stage == Early && r.now.Table.Rises() }
 
 // narrowScope marks the early lanes, and those in which there may be stand-ins to shed. Between steps there is room
 // for those, so they wait for the bulk.
@@ -237,7 +235,7 @@ func (r *repair) giveBack(ap int) {
 	if r.stage == Early && ap < len(r.fleet.Idle) {
 		limit = min(limit, ownGapSeconds*r.fleet.Idle[ap])
 	}
-	gained := make([][]int32, len(wants))
+	gained, gapsWait := make([][]int32, len(wants)), r.gapsWaitForStep()
 	for level := levels - 1; level > 0; level-- {
 		for i, h := range wants {
 			if level < int(h.cutOff) && (onlyGaps || level < int(h.planned)) {
@@ -245,7 +243,8 @@ func (r *repair) giveBack(ap int) {
 			}
 			t := &r.tallies[h.lane]
 			for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
-				if !t.has(h, at) && !listed(t.barred, int(at)) && t.sizes[at] <= limit-r.incoming[ap] {
+				waits := listed(t.barred, int(at)) || gapsWait && t.need[at] <= 0
+				if !t.has(h, at) && !waits && t.sizes[at] <= limit-r.incoming[ap] {
 					gained[i], r.incoming[ap] = append(gained[i], at), r.incoming[ap]+t.sizes[at]
 					r.changed[ap].Store(true)
 				}

@@ -37,4 +37,10 @@ func TestAnEarlyGapThatHasAStandInWaitsForTheNextStep(t *testing.T) {
 	next, err := plan.Replan(in, fleet, plan.Change{TitlesOnly: true, StepSeconds: 600, Continues: true})
 	require.NoError(t, err)
 	require.True(t, next.Placement.Shares[letOff].Has(gap))
+
+	missing := own[slices.IndexFunc(own, func(id chunk.ID) bool { return id.Index == 0 && id != gap })]
+	shares[letOff] = shares[letOff].Without([]chunk.ID{missing})
+	asked := round(plan.Early).Shares[letOff]
+	require.True(t, asked.Has(missing))
+	require.False(t, asked.Has(gap), "it would compete with the missing copy")
 }
