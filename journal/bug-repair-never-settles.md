@@ -50,5 +50,5 @@ To look for a placement that comes again would have been cheaper, but passes a r
 
 ## What is left
 
-The count is in the leader's memory, so each new leader may spend those rounds again, and so may a site that keeps crossing the line to slow.
+The count began again with each new leader, or when a site crossed the line to slow. That is [fixed](bug-bound-on-futile-rounds-starts-again.md).
 Rounds that ask for copies and get none, as when the origin lacks a chunk, move nothing. They are [retried by design](../docs/rollout.md#when-a-step-ends), and the checker passes them.

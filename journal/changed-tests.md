@@ -267,7 +267,7 @@ These are as strict.
 | `TestSitesThatOverstayAreRepaired` | Eased: three empty rounds delay the first bytes by 21 s, in unannounced cuts too | Its first form is a known issue. The cause is not found |
 | A plan that is due follows a release | The new row follows no release | Open: it wants a test in faultsim |
 
-It also saw 6 to 8 early copies stay short for 1,600 s at a site that is 75 times slower than it knows, while later chunks arrived. That is not traced.
+It also saw 6 to 8 early copies stay short for 1,600 s at a site that is 75 times slower than it knows, while later chunks arrived. That was [traced later](bug-repair-is-done-with-copies-missing.md#early-copies-that-stayed-short-at-a-slow-site).
 
 ## A fourth reader, of the changes since b28e8f6a
 | test | verdict | why |

@@ -6,7 +6,6 @@
 
 Each was seen once or twice, or only read, by an independent test, by a model.
 
-- **Origin.** With two of five nodes frozen, a sound site was `down` for 0.5 s.
 - **Origin.** A node's own reads, as for a plan, are called off when a peer's copy comes first, so they don't report a sector that takes over a second to fail. Clients' reads and the scrubber do.
   A lone node whose disk only hangs logs that no node has a good copy. A first start on an outside etcd can log a passing error that advises a salvage.
   A republish must read 256 chunks in 15 s, which a disk of under 50 MB/s may never do.
@@ -16,7 +15,6 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Buckets.** Each key whose delete got a 5xx is retired for good, so years of purges on a throttling bucket [pile up records](bug-s3-slowdown-stops-a-purge.md).
   A lone node with its own etcd and a bucket [doesn't notice](bug-salvage-takes-a-stopped-clusters-bucket.md#cost) a copy of its folder from its last 2 s.
 - **Origin.** `TestANodeThatBeginsNoMoreReadsIsNotHealed` failed once under load, and not in 72 further runs. [Two gaps were closed](bug-crowd-at-hung-sector-healed-but-reads-nothing.md), neither shown to be the cause.
-- **Fleet.** With the origin's own process starved, 1 to 29 of 300 sound stand-ins were [`down`](unsteady-tests.md).
 
 ## Leads that came to nothing
 

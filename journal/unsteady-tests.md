@@ -106,7 +106,6 @@ What is left:
 - The crowd ran out of time in 1 of 3 runs, when two other test processes shared its cores.
 - A node that stops while every disk hangs for 6 s makes no pair, which failed `TestAimedDamageToAStoppedNode` once.
 - A node that reads anew just after another's next write still has new titles wait a term.
-- A check-in is dated when the leader gets it, so one that waited looks later than it was.
 
 ## A second reading of these changes
 A model that had written none of them found no limit or seed loosened, but four losses of cover.
