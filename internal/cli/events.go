@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -60,6 +61,7 @@ func (f *eventFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.District, "district", "", "all the access points of the district of this `name`")
 	flags.Float64SliceVar(&f.near, "near", nil, "all the access points around this `longitude,latitude`")
 	flags.Float64Var(&f.metres, "within", 500, "`metres` from --near")
+	program.MayBeThousands(flags, "within")
 	flags.StringVar(&f.Note, "note", "", "`text` that says what it is")
 	_ = cmd.MarkFlagRequired("from") // The flag exists.
 	cmd.MarkFlagsOneRequired("to", "for")
@@ -69,6 +71,7 @@ func (f *eventFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("sites", "district", "within")
 	if f.Kind == scenario.Crowd {
 		flags.Float64Var(&f.Tablets, "tablets", 0, "`number` of tablets in range of each access point at a time")
+		program.MayBeThousands(flags, "tablets")
 		_ = cmd.MarkFlagRequired("tablets") // The flag exists.
 	}
 }

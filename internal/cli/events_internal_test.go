@@ -6,6 +6,8 @@ import (
 	_ "time/tzdata"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
 )
 
 func TestALocalTimeMustNameOneMoment(t *testing.T) {
@@ -20,4 +22,11 @@ func TestALocalTimeMustNameOneMoment(t *testing.T) {
 		_, err := parseEventTime(skippedOrRepeated, lisbon)
 		require.ErrorContains(t, err, "the clocks change")
 	}
+}
+
+func TestAnOffsetOfAWholeDayIsRefused(t *testing.T) {
+	from, err := parseEventTime("2027-05-01T20:00:00+24:00", time.UTC)
+	require.NoError(t, err)
+	event := fleetapi.Event{Kind: "away", District: "north", From: from, To: from.Add(time.Hour)}
+	require.ErrorContains(t, event.Check(), "offset")
 }

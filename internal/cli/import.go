@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/importer"
 )
@@ -67,6 +68,7 @@ func importCommand() *cobra.Command {
 	f.Float64Var(&c.WarmupS, "warmup", c.WarmupS, "seconds of the run before scoring begins")
 	f.Float64Var(&c.ScoredS, "scored", c.ScoredS, "scored seconds")
 	f.Float64Var(&c.RangeM, "range", c.RangeM, "metres that an access point reaches")
+	program.MayBeThousands(f, "history", "warmup", "scored", "range")
 	f.Uint64Var(&c.Seed, "seed", c.Seed, "random seed for what is made up")
 	f.BoolVar(&asJSON, "json", false, "print the counts and notes as one JSON object")
 	return cmd

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/memory"
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/member"
@@ -128,6 +129,7 @@ func originCommand() *cobra.Command {
 	flags.Float64Var(&f.config.RequestsPerSecond, "request-rate", origin.DefaultRequestsPerSecond, "requests a second allowed to each client")
 	flags.Float64Var(&f.memoryGiB, "request-memory", wire.DefaultMemory>>30, "GiB that open requests may hold")
 	flags.Float64Var(&f.scrubMB, "scrub-rate", 0, "MB a second at which stored objects are checked (default: 50, or enough to be through in 3 days)")
+	program.MayBeThousands(flags, "cache-gb", "request-rate", "scrub-rate")
 	flags.DurationVar(&f.config.ScrubPause, "scrub-pause", origin.DefaultScrubPause, "time between two checks of the whole store")
 	flags.DurationVar(&f.config.KeepReceipts, "keep-receipts", origin.DefaultKeepReceipts, "time for which a repeated command is not carried out again; each takes 500 bytes of etcd")
 	flags.StringVar(&f.history, "history", "", "append events for roadside check to this `file`")

@@ -42,6 +42,11 @@ func TestANumberThatReadsInTwoWaysIsRefused(t *testing.T) {
 		"forecast final 90.000":                        "ambiguous",
 		"publish film --forecast 90.000":               "ambiguous",
 		"aps add a --lon 1 --lat 1 --storage-gb 2.000": "ambiguous",
+		"backup saved --keep 010":                      "octal",
+		"events crowd --within 1.500":                  "ambiguous",
+		"events crowd --tablets 1.000":                 "ambiguous",
+		"report city --site-price 1.200":               "ambiguous",
+		"import city --history 3.600":                  "ambiguous",
 		"tablet --age-limit 012":                       "octal",
 	} {
 		_, err := d.try(strings.Fields(line)...)

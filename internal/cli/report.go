@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/report"
 )
@@ -82,6 +83,7 @@ func reportCommand() *cobra.Command {
 	f.Float64Var(&m.Hours, "hours", m.Hours, "hours like the scored ones that make a month")
 	f.BoolVar(&asJSON, "json", false, "also print the figures, as one JSON object")
 	f.BoolVar(&opt.SkipUpgrades, "no-upgrades", false, "leave out what more equipment would buy, which takes six more runs")
+	program.MayBeThousands(f, "site-price", "backhaul-price", "backhaul-mbps", "disk-price", "tablet-price", "tablet-gb")
 	cmd.MarkFlagsMutuallyExclusive("no-upgrades", "aps-out")
 	return cmd
 }

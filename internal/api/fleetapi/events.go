@@ -79,6 +79,8 @@ func (e *Event) Check() error {
 	switch {
 	case !isCrowd && e.Kind != scenario.Closed && e.Kind != scenario.Away:
 		return fmt.Errorf("the kind of an event is crowd, closed or away, not %.40q", e.Kind)
+	case !isWritable(e.From) || !isWritable(e.To):
+		return errors.New("an event's times need a year up to 9999, and an offset of under 24 hours")
 	case !e.To.After(e.From):
 		return errors.New("an event must end after it begins")
 	case isCrowd && !(e.Tablets >= 1 && e.Tablets <= scenario.MaxCrowd):
@@ -93,6 +95,11 @@ func (e *Event) Check() error {
 		return errors.New("near takes a longitude from -180 to 180, a latitude from -90 to 90, and from 1 to 50,000 metres")
 	}
 	return nil
+}
+
+func isWritable(at time.Time) bool {
+	_, err := at.MarshalText()
+	return err == nil
 }
 
 func (c *Circle) isOnEarth() bool {

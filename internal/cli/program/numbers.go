@@ -3,7 +3,6 @@ package program
 import (
 	"errors"
 	"regexp"
-	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -37,6 +36,8 @@ func MayBeThousands(flags *pflag.FlagSet, names ...string) {
 // octal matches the whole numbers that pflag would read as another than a person does, such as 010 as 8.
 var octal = regexp.MustCompile(`^[-+]?0+[1-9][0-9]`)
 
+var wholeTypes = regexp.MustCompile(`^u?int\d*$`)
+
 // refuseOctal covers a command and those under it.
 func refuseOctal(cmd *cobra.Command) {
 	check := func(text string) error {
@@ -46,7 +47,7 @@ func refuseOctal(cmd *cobra.Command) {
 		return nil
 	}
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, f.Value.Type()) {
+		if wholeTypes.MatchString(f.Value.Type()) {
 			f.Value = checkedValue{f.Value, check}
 		}
 	})

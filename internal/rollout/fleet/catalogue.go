@@ -12,12 +12,16 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
+// unreadableLife is how long a catalogue with lost manifests stands. Mending one changes no title.
+const unreadableLife = 5 * time.Second
+
 // catalogue is the live titles at one moment, with those whose licence is yet to begin. It never changes.
 type catalogue struct {
 	titles []origin.Listing
 	tracks map[chunk.TrackID]trackRef
 	// unreadable names the titles whose manifests are lost.
 	unreadable []string
+	made       time.Time
 	// upcoming has the first days that were yet to come, by title.
 	upcoming map[string]time.Time
 	// digest stands for the set of tracks and their ladders, and is 0 for none.
@@ -36,6 +40,7 @@ type trackRef struct {
 
 func newCatalogue(listings []origin.Listing, changed <-chan struct{}, now time.Time) *catalogue {
 	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), upcoming: map[string]time.Time{}, changed: changed}
+	c.made = time.Now()
 	for i := range listings {
 		title := &listings[i]
 		if len(title.Unreadable) > 0 {
@@ -86,7 +91,7 @@ func (c *catalogue) isCurrent(now time.Time) bool {
 	case <-c.changed:
 		return false
 	default:
-		return c.rightAt(now)
+		return c.rightAt(now) && (len(c.unreadable) == 0 || time.Since(c.made) < unreadableLife)
 	}
 }
 
@@ -139,7 +144,7 @@ func (r *catalogueReader) follow() {
 
 // awaitChange looks at the wall clock each second, since a timer would not notice it being set.
 func (r *catalogueReader) awaitChange(c *catalogue) {
-	for c.rightAt(r.node.Clock()) {
+	for c.isCurrent(r.node.Clock()) {
 		select {
 		case <-c.changed:
 			return

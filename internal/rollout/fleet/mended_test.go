@@ -97,3 +97,15 @@ func (r *rig) restoreWithoutBlobs() {
 	require.ErrorIs(r.t, err, backup.ErrIncomplete)
 	r.StartAll()
 }
+
+func TestTheLeaderSeesAMendedManifest(t *testing.T) {
+	t.Parallel()
+	r, dir := newOrigin(t, 1, fleet.Config{}), t.TempDir()
+	r.publish("film", 1)
+	_, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, dir)
+	require.NoError(t, err)
+	r.lose(catalogue.Titles)
+	r.await(func(s *fleetapi.Status) bool { return s.Problem != "" })
+	r.mendFrom(dir)
+	r.await(func(s *fleetapi.Status) bool { return s.Problem == "" && s.Titles == 1 })
+}

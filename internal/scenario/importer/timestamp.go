@@ -47,6 +47,8 @@ type clock struct {
 	layout string // the last that fitted
 	zones
 	small smallNumbers
+	// longestBare is the time of day with the most digits, of those that are a number beside a date.
+	longestBare string
 }
 
 // given reports whether a row has a time. Databases write zeros for none.
@@ -83,6 +85,21 @@ func saysUTC(heading string) bool {
 	return strings.HasSuffix(key, "utc") || strings.HasSuffix(key, "gmt")
 }
 
+var headingOffset = regexp.MustCompile(`(?i)(?:UTC|GMT) ?([+-]\d\d?)(?::?(\d\d))?\b`)
+
+// offsetIn reads a heading such as "Time (UTC+1)".
+func offsetIn(heading string) (offset time.Duration, found bool) {
+	if !strings.ContainsAny(heading, "+-") {
+		return 0, false
+	}
+	parts := headingOffset.FindStringSubmatch(heading)
+	if parts == nil {
+		return 0, false
+	}
+	offset, err := time.ParseDuration(parts[1] + "h0" + parts[2] + "m")
+	return offset, err == nil
+}
+
 func (c *clock) read(row *table.Row, column int) float64 {
 	text := row.Text(column)
 	const compactDigits = len("20270131170509")
@@ -93,6 +110,9 @@ func (c *clock) read(row *table.Row, column int) float64 {
 		text, afterMidnight = row.Text(c.date)+" 00:00:00", readAfterMidnight(row, column)
 	case c.dated(row, column):
 		if onlyNumber.MatchString(text) {
+			if len(text) > len(c.longestBare) {
+				c.longestBare = text
+			}
 			text = strings.Repeat("0", len("170509")-len(whole)) + text // A spreadsheet drops the zeros before 09:00.
 		}
 		text = row.Text(c.date) + " " + text
@@ -119,8 +139,11 @@ func (c *clock) read(row *table.Row, column int) float64 {
 // noteParsed is note for a time that the last layout has given.
 func (c *clock) noteParsed(at time.Time, heading string) float64 {
 	name, offset := at.Zone()
+	stated, hasOffset := offsetIn(heading)
 	switch {
 	case strings.Contains(c.layout, "Z07"):
+	case !strings.Contains(c.layout, "MST") && hasOffset:
+		at, offset = at.Add(-stated), int(stated.Seconds())
 	case !strings.Contains(c.layout, "MST") && !saysUTC(heading):
 		return c.note(at, zone{name: noZone})
 	case strings.HasPrefix(name, "GMT"):
@@ -231,6 +254,9 @@ func (c *clock) check(file string) error {
 		// A recording of under half a minute is no use as seconds, while one of a month is common.
 		mostDays = 31
 	)
+	if strings.Trim(c.longestBare, "0") != "" && len(c.longestBare) <= len("1705") {
+		return fmt.Errorf("%s has only times such as %s, which may be hours and minutes: write them such as 17:05:09", file, c.longestBare)
+	}
 	s := c.small
 	nearlyAll := func(count int) bool { return count == s.count || table.Few(s.count-count, s.count) && s.count >= 100 }
 	var looks string

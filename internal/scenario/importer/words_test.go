@@ -106,3 +106,12 @@ func TestOneVehicleInUTCLeavesLocalTimeAlone(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "bus17", live.Vehicles[0].Name)
 }
+
+func TestAFailureThatOnlyGivesAReasonIsNoFailedAttempt(t *testing.T) {
+	for word, want := range map[string]event{
+		"Disconnected due to link failure": leaving, "deauth (key handshake failure)": leaving, "Connected (failover)": joining,
+		"Association failed: timeout": otherEvent,
+	} {
+		require.Equal(t, want, eventOf("event", word), word)
+	}
+}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,4 +115,13 @@ func TestADateAndAHeadingCountTowardsATime(t *testing.T) {
 	}
 	_, _, err := read("date,at_s", "2027-02-01,400000", "")
 	require.ErrorContains(t, err, "another start")
+	_, east, err := read("Timestamp (UTC+5:30)", "2027-02-01 17:05:09", "")
+	require.NoError(t, err)
+	require.Equal(t, []map[int]int{{19800: 1}}, slices.Collect(maps.Values(east.offsets)))
+	_, short, err := read("date,time", "2027-02-01,1600\n2027-02-01,905", "")
+	require.NoError(t, err)
+	require.ErrorContains(t, short.check("times.csv"), "hours and minutes")
+	_, long, err := read("date,time", "2027-02-01,1600\n2027-02-01,10905", "")
+	require.NoError(t, err)
+	require.NoError(t, long.check("times.csv"))
 }
