@@ -87,7 +87,7 @@ own closing would lose a frame or fail its check, so every other video is cut as
 | MPEG-TS or MPEG-PS has a gap that could be a pause or a jump, or has an unmarked jump beside a pause, or would freeze at one | `--pauses keep` or `close` | Holds the picture through every gap, or closes those of over 10 s |
 
 In MPEG-TS and MPEG-PS, a step back is a jump, and is closed. So is a gap of over 1 s at a discontinuity flag or a broken counter, unless sound plays in it.
-Other gaps are pauses, if they last up to 10 s, have sound, or are in silent MPEG-TS that marks another gap as a jump. Later rules are in [following each stream](following-each-stream.md).
+Other gaps are pauses, if they last up to 10 s, or have sound. Later rules are in [following each stream](following-each-stream.md).
 
 | file | why |
 | --- | --- |
@@ -100,6 +100,5 @@ Other gaps are pauses, if they last up to 10 s, have sound, or are in silent MPE
 
 - MPEG-TS, MPEG-PS, FLV, live WebM, GIF or a bare stream that stops exactly between frames passes, unless it misses a recorded length by over 2 s.
 - Bytes after a bare H.264 stream are part of its last frame to ffmpeg, and pass if such a stream could hold them.
-- In silent MPEG-TS that marks one jump, another with no mark is a pause.
 - MPEG-TS that is joined with `cat`, with no discontinuity flag, is mostly refused for its broken counters, as before. An `.ffconcat` list publishes it.
 - A DASH manifest that ffmpeg wrote is the same for 8.00 and 8.04 s, so a lost last segment that short doesn't show.

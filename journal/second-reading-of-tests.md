@@ -49,3 +49,7 @@ I guessed that the first two needed their wait as the third does, and tried to m
 | `TestAFailedAttemptIsNoContact…`, which is newer than c202f09c | As strict: harder words stand for success |
 | The test of a leaked key's revocations, which is newer too | Narrowed on purpose to a node that only serves. A voter honours a list that is copied into its folder, as a second test and the manual say |
 | Renamed calls, keys and fields, extracted helpers, two more routes in the table of roles | As strict |
+
+## The cues of a trimmed reel
+
+`TestTheCuesOfATrimmedFileKeepTheirTimesInAList` expected a clip to last as long as its last cue. An independent reader, a model, found that wrong on the real programs: 15 s of reels became 17 s, with a freeze. It finds the new form as strict, with the same cues and tolerance.

@@ -22,7 +22,7 @@ import (
 type fleetFlags struct{ fleet.Config }
 
 func (f *fleetFlags) add(cmd *cobra.Command) {
-	cmd.Flags().Float64Var(&f.Reserve, "reserve", plan.DefaultReserve, "share of each access point's disk that plans leave free")
+	cmd.Flags().Float64Var(&f.Reserve, "reserve", plan.DefaultReserve, "share of each access point's disk that plans keep free of target copies")
 	cmd.Flags().DurationVar(&f.Grace, "grace", 15*time.Minute, "how long the bulk of a repair waits for power to return")
 	cmd.Flags().DurationVar(&f.Replan, "replan-every", 24*time.Hour, "time between plans from measured traffic")
 	cmd.Flags().DurationVar(&f.Deadline, "release-deadline", 6*time.Hour, "time in which a release or other plan is rolled out; later idle hours do what does not fit")

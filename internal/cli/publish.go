@@ -46,9 +46,11 @@ func publishCommand() *cobra.Command {
 		Long: `Publish sends titles to the origin. SOURCE is one of:
 
   an HLS playlist, or a folder with one   one title, byte for byte
+  a DASH manifest (.mpd)                  one title, byte for byte if it is CMAF
   a video file                            one title, which ffmpeg cuts into a ladder of four sizes
   a folder of such folders and videos     a title for each
-  a .csv list                             the columns title and path, and optionally forecast, shares, from and until
+  a .csv list                             the columns title and path, and optionally forecast, shares, from, until,
+                                          poster, synopsis, series, season, episode and age
 
 A title appears only when all of it is safe at the origin. After an interruption, run the same
 command again: it sends only what is missing, and an unchanged title keeps its version. A title also

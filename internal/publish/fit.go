@@ -11,16 +11,6 @@ import (
 	"velmora.example/roadside.git/internal/media/hls"
 )
 
-// How far times may disagree, in seconds.
-const (
-	// segmentSlack allows for durations that are written as whole seconds.
-	segmentSlack = 1.0
-	// variantSlack is below the length of a usual segment, so that one left out shows.
-	variantSlack = 1.9
-	// soundSlack allows for a film that fades out in silence. Players wait for sound that ends much earlier.
-	soundSlack = 5.0
-)
-
 // checkPlaylist checks that the segments of a media playlist make one stream.
 func checkPlaylist(p *hls.Playlist, facts []container.Facts) error {
 	if err := checkFormats(p, facts); err != nil {
@@ -80,7 +70,7 @@ func checkStreams(p *hls.Playlist, facts []container.Facts) error {
 		s := p.Segments[i]
 		ending := i == len(facts)-1 && (f.Picture || f.Sound)
 		switch {
-		case !known(f) || ending || seconds(s) <= segmentSlack:
+		case !known(f) || ending || seconds(s) <= hls.RoundingSlack:
 		case has.Sound && !f.Sound:
 			return fmt.Errorf("the segment %s has no sound, and others do, so players stall there: pad the sound with silence, or publish the video file itself", where(s.Range))
 		case has.Picture && !f.Picture:
@@ -107,7 +97,7 @@ func checkTimes(segments []hls.Segment, facts []container.Facts) error {
 	due := seconds(s)
 	if len(segments) > 1 && !segments[1].Break && f.HasStart && facts[1].HasStart {
 		step := after(f, facts[1])
-		slack := min(segmentSlack, max(due, seconds(segments[1]))*0.9) // below one segment, however short
+		slack := min(hls.RoundingSlack, max(due, seconds(segments[1]))*0.9) // below one segment, however short
 		asListed := math.Abs(step-due) <= slack
 		asPlayed := f.Seconds > 0 && math.Abs(step-f.Seconds) <= slack
 		if !asListed && !asPlayed {
@@ -119,7 +109,7 @@ func checkTimes(segments []hls.Segment, facts []container.Facts) error {
 		}
 		due = min(due, step)
 	}
-	if f.Seconds > 0 && f.Seconds < due-segmentSlack {
+	if f.Seconds > 0 && f.Seconds < due-hls.RoundingSlack {
 		return fmt.Errorf("the segment %s is cut short, or doesn't go with its init section: it holds %.1f s of %.1f", where(s.Range), f.Seconds, due)
 	}
 	return nil
@@ -141,7 +131,7 @@ func (n *inspection) checkRenditions(top *hls.Playlist) error {
 		var err error
 		switch r.Role {
 		case hls.Variant, hls.Video:
-			err = n.checkSameFilm(n.byPath[r.Path], model, variantSlack)
+			err = n.checkSameFilm(n.byPath[r.Path], model, hls.PictureSlack)
 		case hls.Audio:
 			err = n.checkSoundFits(n.byPath[r.Path], model)
 		}
@@ -179,7 +169,7 @@ func (n *inspection) checkRole(top *hls.Playlist, r hls.Rendition) error {
 
 // checkSameFilm holds a rendition's length, start and end to those of the model, however long the film is.
 func (n *inspection) checkSoundFits(sound, model *hls.Playlist) error {
-	err := n.checkSameFilm(sound, model, soundSlack)
+	err := n.checkSameFilm(sound, model, hls.SoundSlack)
 	if err != nil {
 		return unplayable{err}
 	}
@@ -217,7 +207,7 @@ func playingTime(p *hls.Playlist, facts []container.Facts) float64 {
 		switch {
 		case runsOn && !isCounted:
 			total += after(f, facts[i+1]) - listed
-		case f.Seconds > 0 && f.Seconds < listed+segmentSlack: // A pause inflates the estimate for MPEG-TS.
+		case f.Seconds > 0 && f.Seconds < listed+hls.RoundingSlack: // A pause inflates the estimate for MPEG-TS.
 			total += f.Seconds - listed
 		}
 	}

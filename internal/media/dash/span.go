@@ -9,15 +9,8 @@ import (
 	"velmora.example/roadside.git/internal/media/hls"
 )
 
-// By how many seconds the segments may differ from the film that the manifest presents.
-const (
-	// leadSlack allows for an encoder's lead-in.
-	leadSlack = 0.5
-	// surplusSlack allows for a length that is written in whole seconds.
-	surplusSlack = 1.0
-	// pictureSlack is below the length of a usual segment, and soundSlack allows for a silent end.
-	pictureSlack, soundSlack = 1.9, 5.0
-)
+// leadSlack is the seconds of an encoder's lead-in that segments may have before the film.
+const leadSlack = 0.5
 
 // ErrEndsEarly is the fault of a stream that lacks its end, as that of a stopped recording does.
 var ErrEndsEarly = errors.New("is it only half copied? If that stream does end early, give --capture")
@@ -39,7 +32,7 @@ func (r Representation) checkNotClipped(held span, film float64) error {
 	switch {
 	case r.offset()-held.from > leadSlack:
 		return fmt.Errorf("its presentationTimeOffset skips up to %.1f s of its segments, %s", r.offset()-held.from, advice)
-	case isPicture && film > 0 && held.seconds() > film+surplusSlack:
+	case isPicture && film > 0 && held.seconds() > film+hls.RoundingSlack:
 		return fmt.Errorf("it has %.1f s, the manifest's duration is %.1f s, %s", held.seconds(), film, advice)
 	}
 	return nil
@@ -61,9 +54,9 @@ func (s *stream) checkSpan(files Files, film float64) error {
 		return err
 	}
 	held := span{first.from, last.until}
-	end, slack := min(held.seconds(), s.seconds()), pictureSlack
+	end, slack := min(held.seconds(), s.seconds()), hls.PictureSlack
 	if s.IsSound() {
-		end, slack = s.delay(held)+end, soundSlack
+		end, slack = s.delay(held)+end, hls.SoundSlack
 	}
 	if s.isNumbered() && held.seconds() < film-clockSlack {
 		unlisted := s.locate(s.fill(s.Template.Media, len(s.segments), 0), "")

@@ -45,12 +45,11 @@ func unsettled(r recording, what string) error {
 }
 
 // readClock tells a broadcast's jumps from its pauses. A step back is a jump. A gap is a pause if a sound plays in it, and
-// otherwise a jump if MPEG-TS marks a break there. A long one with no mark is a pause only in silent MPEG-TS that marks its jumps.
+// otherwise a jump if MPEG-TS marks a break there. A long one with no mark could be either.
 func readClock(r recording, airings map[int]airing) (c clock, err error) {
 	picture := airings[r.picture.Index].packets
 	c.usual, c.steps = airings[r.picture.Index].usualStep(), make([]float64, len(picture))
 	leastJump := math.Inf(1)
-	var marksJumps, mayBeAJump bool
 	for i := 1; i < len(picture); i++ {
 		before, after := picture[i-1], picture[i]
 		c.steps[i] = after.decoded - before.decoded
@@ -62,14 +61,10 @@ func readClock(r recording, airings map[int]airing) (c clock, err error) {
 			c.steps[i], leastJump = math.NaN(), min(leastJump, 2*jumpSeconds)
 		case gap < longestBurst || r.soundsBetween(airings, before.decoded+gap/4, after.decoded-gap/4):
 		case r.breaksBetween(before, after):
-			c.steps[i], leastJump, marksJumps = math.NaN(), min(leastJump, gap), true
+			c.steps[i], leastJump = math.NaN(), min(leastJump, gap)
 		case gap > jumpSeconds:
-			mayBeAJump = mayBeAJump || r.soundsBetween(airings, after.decoded, math.Inf(1))
 			err = unsettled(r, fmt.Sprintf("has a gap of %.0f s near byte %d, and nothing says whether that is a pause or a jump of its clock", gap, after.at))
 		}
-	}
-	if marksJumps && !mayBeAJump {
-		err = nil
 	}
 	if !math.IsInf(leastJump, 1) {
 		c.closeAbove = min(jumpSeconds, 0.9*leastJump)

@@ -39,11 +39,7 @@ func TestGapsThatNoMarkSettlesNeedTheOperatorsWord(t *testing.T) {
 
 	const marked = "-mpegts_flags initial_discontinuity "
 	both := slices.Concat(contentOf(t, made(t, fadingSlides+marked+"a.ts")), contentOf(t, made(t, fadingSlides+marked+"-output_ts_offset 40 a.ts")))
-	for pauses, want := range map[string]float64{"": 48.8, keepPauses: 64.4} { // Its marks tell the jump from the pauses.
-		seconds, err := lengthOf(t, "a.ts", both, Options{Pauses: pauses})
-		require.NoError(t, err)
-		require.InDelta(t, want, seconds, 0.1)
-	}
+	requireSettled(t, "a.ts", both, "--pauses keep", Options{Pauses: keepPauses}, 64.4, 0.1) // One mark says nothing of the other gaps.
 
 	unmarked := made(t, shortFilm+"-vf setpts=PTS+gte(T\\,1)*60/TB -af asetpts=PTS+gte(T\\,1)*60/TB -fps_mode passthrough -c:v libx264 -bf 0 a.ts")
 	requireSettled(t, "a.ts", contentOf(t, unmarked), "--pauses close", Options{Pauses: closePauses}, 3, 0.1)

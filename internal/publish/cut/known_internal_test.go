@@ -33,3 +33,15 @@ func TestKnownIssueAHoleInUncompressedVideoPassesForBlack(t *testing.T) {
 	_, err := lengthOf(t, "a.mov", b, Options{})
 	known.Bug(t, err != nil, "it is published with a black stripe")
 }
+
+func TestKnownIssueAHoleWithinAVorbisPacketPasses(t *testing.T) {
+	t.Parallel()
+	file := made(t, "-f lavfi -i color=s=32x18:r=1:d=2 -f lavfi -i anoisesrc=d=2:seed=1 -ac 2 -b:a 256k -c:a libvorbis a.mp4")
+	airings, err := readAirings(t.Context(), t.TempDir(), recording{path: file})
+	require.NoError(t, err)
+	packet := slices.MaxFunc(airings[1].packets, func(a, b airedPacket) int { return int(a.size - b.size) })
+	b := contentOf(t, file)
+	clear(b[packet.at+packet.size/4:][:packet.size/2])
+	_, err = lengthOf(t, "a.mp4", b, Options{})
+	known.Bug(t, err != nil, "it is published with a garbled packet")
+}

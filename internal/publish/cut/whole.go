@@ -4,13 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 // lengthSlack is by how many seconds a whole file's header may overstate its length, as some recorders' do.
 const lengthSlack = 2
-
-// clipSlack is by how many seconds the picture of DASH may outlast its manifest, which may be rounded to whole ones.
-const clipSlack = 1
 
 // checkWhole refuses a recording of which ffmpeg has found only a part, without complaint. The last stream ends at end.
 func checkWhole(r recording, p packets, frames []frame, end float64) error {
@@ -22,7 +21,7 @@ func checkWhole(r recording, p packets, frames []frame, end float64) error {
 	if end+longestHold(frames) < r.length-lengthSlack {
 		return damage{fmt.Errorf("it ends after %.1f s, and its header gives %.1f s: is it only half copied?", end, r.length)}
 	}
-	if r.format == "dash" && r.length > 0 && p.ends[0] > r.length+clipSlack {
+	if r.format == "dash" && r.length > 0 && p.ends[0] > r.length+hls.RoundingSlack {
 		return misread(r, r.picture, fmt.Sprintf("would last %.1f s, and the manifest ends it after %.1f s", p.ends[0], r.length))
 	}
 	return checkBlanks(r, p)
