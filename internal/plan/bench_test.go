@@ -82,6 +82,25 @@ func BenchmarkRepair(b *testing.B) {
 	}
 }
 
+// BenchmarkLastCopies times the look for last copies in a cut's first repair, beside the index that it includes.
+func BenchmarkLastCopies(b *testing.B) {
+	c := benchCity()
+	fleet := plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 6*len(c.APs)/100)}
+	r, err := plan.Repair(c.input(false), fleet, plan.Approaches)
+	require.NoError(b, err)
+	active := c.first.Index()
+	b.Run("index", func(b *testing.B) {
+		for b.Loop() {
+			r.Placement.IndexAfter(active)
+		}
+	})
+	b.Run("keep", func(b *testing.B) {
+		for b.Loop() {
+			r.Placement.KeepLastCopies(active, func(int32, chunk.ID) placement.Keeping { return placement.SurelyHas })
+		}
+	})
+}
+
 // follow re-plans to the end of a chain.
 func follow(b *testing.B, in *plan.Input, active *placement.Placement) {
 	var incoming []int64

@@ -232,6 +232,10 @@ func (r *repair) giveBack(ap int) {
 		}
 	}
 	limit := r.limit[ap]
+	// With every holder up, stand-ins go once the gaps are filled. Two disks must not wait for each other's last copies to go.
+	if !r.lean && r.stage == Bulk {
+		limit = min(r.budget(ap), r.linkRoom(ap))
+	}
 	if r.stage == Early && ap < len(r.fleet.Idle) {
 		limit = min(limit, ownGapSeconds*r.fleet.Idle[ap])
 	}
@@ -254,6 +258,7 @@ func (r *repair) giveBack(ap int) {
 	for i, h := range wants {
 		h.flip(gained[i])
 	}
+	r.limit[ap] = max(r.limit[ap], r.incoming[ap])
 }
 
 // replace finds stand-ins for the stage's missing copies, or room for them. It reports whether it did.

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// resizedShare is the change in a disk's size that is worth a plan of its own.
-	resizedShare = 0.1
+	// A disk is worth a plan of its own once it has grown by grownShare, or shrunk by shrunkShare, which is half of what plans leave free.
+	grownShare, shrunkShare = 0.1, 0.01
 	// sizeSteps to each doubling keep any size to a thousandth, in two bytes.
 	sizeSteps = 1024
 )
@@ -137,7 +137,11 @@ func (k *knowledge) plannedDisk(ap int32) int64 {
 }
 
 func resized(was, is int64) int {
-	if was <= 0 || math.Abs(float64(is-was)) <= max(resizedShare*float64(was), 1) {
+	least := grownShare
+	if is < was {
+		least = shrunkShare
+	}
+	if was <= 0 || math.Abs(float64(is-was)) <= max(least*float64(was), 1) {
 		return 0
 	}
 	return cmp.Compare(is, was)
