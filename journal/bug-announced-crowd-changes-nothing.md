@@ -23,6 +23,12 @@ The planner is told that the plan is owed. At the crowd's sites it favours the s
 
 Two thirds of a real disk take 15 hours of backhaul, so a plan from nothing would leave the site half empty when the crowd comes.
 
+## Other ways to lose an event
+
+- Its plan waited for any site that was away, which can outlast the crowd. A plan now [has shares for those](bug-release-in-maintenance-places-fewer-chunks.md), so it goes at once. `TestACrowdBringsOnePlanInTimeForIt` asked for the wait, and now asks for the plan.
+- It waited up to an hour for a pending step of a release's rest. It now takes its place: `TestACrowdDoesNotWaitForAStepOfTheRest` in internal/sim/faultsim, which failed before.
+- It still waits for a hold or a release, but the status now says so: `TestACrowdThatAHoldKeepsWaitingIsReported` in internal/rollout/fleet.
+
 ## Cost
 
 Each announced crowd or closure now costs at least one placement.

@@ -28,6 +28,11 @@ The [small cities](last-copies.md) showed two. A site was not asked for a chunk 
 
 A restore over later placements takes up to two more numbers, and about 15 s longer. The state has one more optional field.
 
+## What is left
+
+The search asks a site for at most 50,000 chunks, and the fleet for 8 million, the most valuable first. Going through the rest in turn was worked out, and not built: at 12,000 sites a turn has 666 chunks and takes 15 s, so the 1.5 million of a night's withdrawn titles would hold the restore up for nine hours.
+By reading, a release in steps leaves last copies on the same sites, so it takes a plan that ranked anew. Such a chunk plays from the origin until repair has brought it back.
+
 ## Tests
 
 `TestARestoreOverFullDisksActivatesOnlyWhatTheyHold` and `TestNoPlanBuildsOnTheBackupsPlacement` in internal/sim/faultsim. Both failed before.

@@ -34,7 +34,17 @@ The first form of the wait for the last step missed that a step with nothing lef
 | 3 | 8,423 | 8,401 | 0.0413 | 0.0412 |
 | 7 | 24,296 | 24,156 | 0.0521 | 0.0518 |
 
-A copy that is not a chunk's last can still be dropped by one step and wanted by a later one.
+A night's release of 1,500 titles at 400 sites, in the city simulator, gave nearly the same figures. Each is one run, with `--stop-with-viewers`:
+
+| | before | after |
+| --- | --- | --- |
+| moved | 25.93 TB | 25.94 |
+| the last placement's miss share | 0.4605 | 0.4602 |
+| `viewing_loss` | 0.00346 | 0.00342 |
+| backhaul that idles while copies are wanted | 1.35% | 1.36% |
+| placements | 73 | 65 |
+
+The whole city was not run. A copy that is not a chunk's last can still be dropped by one step and wanted by a later one.
 
 ## Test
 

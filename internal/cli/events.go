@@ -176,12 +176,19 @@ func placeWords(e *fleetapi.Announced) string {
 	return e.APs.String()
 }
 
+func waitWords(e *fleetapi.Announced) string {
+	if e.AwaitsPlan {
+		return " (not yet planned for)"
+	}
+	return ""
+}
+
 func printEvents(out io.Writer, events []fleetapi.Announced) error {
 	w := newTable(out)
 	fmt.Fprintln(w, "ID\tKIND\tFROM\tTO\tPLACE\tNOTE")
 	for i := range events {
 		e := &events[i]
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\n", e.ID, kindWords(&e.Event), e.From.Local().Format(eventTime), e.To.Local().Format(eventTime), placeWords(e), printable(e.Note))
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\n", e.ID, kindWords(&e.Event), e.From.Local().Format(eventTime), e.To.Local().Format(eventTime), placeWords(e)+waitWords(e), printable(e.Note))
 	}
 	return w.Flush()
 }
@@ -190,7 +197,7 @@ func printEvents(out io.Writer, events []fleetapi.Announced) error {
 func printNextEvents(w io.Writer, events fleetapi.Events) {
 	for i := range events.Next {
 		e := &events.Next[i]
-		fmt.Fprintf(w, "event %d\t%s: %s\n", e.ID, eventWords(&e.Event), placeWords(e))
+		fmt.Fprintf(w, "event %d\t%s: %s%s\n", e.ID, eventWords(&e.Event), placeWords(e), waitWords(e))
 	}
 	if more := events.Count - len(events.Next); more > 0 {
 		fmt.Fprintf(w, "\tand %d more, which `roadside events` lists\n", more)

@@ -83,7 +83,7 @@ func (n *Notices) soonestAfter(b *Basis) float64 {
 
 // areNewsTo reports whether a plan is due for a crowd or a closure that the given one did not allow for.
 func (n *Notices) areNewsTo(b *Basis) bool {
-	return b != nil && !math.IsInf(n.soonestAfter(b), 1) && !n.holdPlans()
+	return b != nil && !math.IsInf(n.soonestAfter(b), 1)
 }
 
 // scheduled gives the time between plans from measured traffic. They too wait for those that are away, but not for good.

@@ -21,13 +21,15 @@ func TestOnlyAPlanThatIsMadeForACrowdSettlesIt(t *testing.T) {
 	l.SetNotices(NoticesAt(now, []Announcement{crowdAt(now+7200, now), awayFor3Minutes(0, now)}, DefaultGraceSeconds))
 	replan, err := l.Command(now, Command{})
 	require.NoError(t, err)
-	require.True(t, replan.change().Announced, "it counts as the crowd's plan, in maintenance too")
+	require.True(t, replan.change().Announced)
+	require.Equal(t, []bool{true, false, false}, replan.away)
+	require.Empty(t, replan.entry.Basis.Absent, "it leaves no site out")
 
 	rollback, err := l.Command(now, Command{Rollback: true})
 	require.NoError(t, err)
 	l.snapshot.State.Active = &rollback.entry
-	require.True(t, l.owesEvents())
+	require.True(t, l.agenda.outOfDate(now))
 
 	l.snapshot.State.Active = &replan.entry
-	require.False(t, l.owesEvents())
+	require.False(t, l.agenda.outOfDate(now))
 }

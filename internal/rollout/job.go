@@ -234,7 +234,7 @@ func (js *jobs) planJob(now float64, reason Reason) *Job {
 	}
 	j.setDeadline(seconds)
 	j.entry.Deadline = cmp.Or(js.commandedDeadline(now), j.entry.Deadline)
-	j.announced = js.owesEvents()
+	j.announced = js.notices.areNewsTo(js.basis())
 	j.entry.Disks = js.disksFor(j)
 	for ap, down := range j.down {
 		j.resized = j.resized || !down && js.resizing(int32(ap)) > 0

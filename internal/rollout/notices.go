@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/scenario"
@@ -26,6 +25,17 @@ type Announcement struct {
 	scenario.Announcement
 	// Made is when the leader learned of it.
 	Made float64
+}
+
+// inView gives the time from which plans allow for a crowd or a closure.
+func (a *Announcement) inView() float64 { return max(a.From-prepareSeconds, a.Made) }
+
+// AwaitsPlan reports a crowd or a closure whose plan is due and has not begun to go out, as in a hold or a release.
+func (a *Announcement) AwaitsPlan(now float64, s *Snapshot) bool {
+	if a.Kind == scenario.Away || now < a.From-prepareSeconds {
+		return false
+	}
+	return s.Active == nil || s.State.Active.Basis.At < a.inView()
 }
 
 // Notices is what announcements ask for at one moment. It is never saved, since it follows from them and the time,
@@ -62,7 +72,7 @@ func NoticesAt(now float64, all []Announcement, graceSeconds float64) Notices {
 }
 
 func (n *Notices) addTraffic(now float64, a Announcement) {
-	inView := max(a.From-prepareSeconds, a.Made)
+	inView := a.inView()
 	if now < inView || now >= a.To {
 		return
 	}
@@ -107,12 +117,6 @@ func (n *Notices) keepSoonest(most int, isCountedOn func(ap int32) bool) {
 	}
 	n.away, n.absences = slices.Index(starts, tooLate), maps.Clone(n.absences)
 	maps.DeleteFunc(n.absences, func(_ int32, a absence) bool { return a.away && a.goesAt >= tooLate })
-}
-
-// owesEvents reports whether there is a crowd or a closure that the active plan did not allow for.
-func (k *knowledge) owesEvents() bool {
-	basis := k.basis()
-	return basis != nil && !math.IsInf(k.notices.soonestAfter(basis), 1)
 }
 
 // staysInPlan reports whether a new plan has a share for an access point although it is away. One without it would move

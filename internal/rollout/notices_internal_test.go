@@ -27,7 +27,7 @@ func TestACrowdBringsOnePlanInTimeForIt(t *testing.T) {
 	}
 	require.False(t, wanted(planned+5*hour, in(30, scenario.Crowd)), "it is over a day away")
 	require.True(t, wanted(planned+7*hour, in(30, scenario.Crowd)))
-	require.False(t, wanted(planned+7*hour, in(30, scenario.Crowd), in(7, scenario.Away)), "a plan would leave that site out")
+	require.True(t, wanted(planned+7*hour, in(30, scenario.Crowd), in(7, scenario.Away)), "maintenance may outlast the crowd")
 
 	require.True(t, wanted(planned+hour, in(3, scenario.Crowd)))
 	require.InDelta(t, 2*hour, l.notices.timeFor(planned+hour, basis, 6*hour), 1)
@@ -102,6 +102,15 @@ func TestAResizedDiskBringsOnePlanHoweverSmallItIs(t *testing.T) {
 		resize(0, disk)
 		require.False(t, l.agenda.outOfDate(now), disk)
 	}
+}
+
+func TestADiskThatShrinksBelowItsPlanGetsAnother(t *testing.T) {
+	const now = 1e6
+	l, resize := plannedTown(t, now)
+	resize(0, 1<<20*105/100)
+	require.False(t, l.agenda.outOfDate(now))
+	resize(0, 1<<20*97/100)
+	require.True(t, l.agenda.outOfDate(now), "plans fill 98%")
 }
 
 func TestADiskThatGrowsInMaintenanceGetsItsPlanAfterwards(t *testing.T) {

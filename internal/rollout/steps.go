@@ -99,10 +99,12 @@ func (a *agenda) roundEnds() float64 {
 }
 
 // stepIsOutdated reports whether to replace a pending step, which may have an hour to go, with the first of another catalogue.
+// One of the rest also makes way for the plan for a crowd or a closure.
 func (a *agenda) stepIsOutdated(now float64) bool {
 	e := a.snapshot.State.Pending
 	farToGo := e.GivenUp.Rounds == 0 && now < e.Since+e.StepSeconds-shortStepSeconds
-	return farToGo && a.titlesChanged(e) && a.titleChanges.over(now)
+	keepsEventWaiting := e.Reason == ReasonRest && !a.held && a.notices.areNewsTo(&e.Basis)
+	return farToGo && (a.titlesChanged(e) && a.titleChanges.over(now) || keepsEventWaiting)
 }
 
 // dueJob gives the job for a plan that no operator has asked for.

@@ -49,6 +49,8 @@ type Announced struct {
 	Event
 	// APs has the access points that were in its place when it was announced.
 	APs Named `json:"access_points"`
+	// AwaitsPlan says that a crowd or a closure is under a day off, and that no active placement allows for it yet.
+	AwaitsPlan bool `json:"awaits_plan,omitempty"`
 }
 
 // Events sums up those that are not over.

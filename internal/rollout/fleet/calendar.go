@@ -137,27 +137,34 @@ func (c calendar) from(at time.Time) calendar {
 
 // announcements gives the events as the leader takes them.
 func (c calendar) announcements(offset wallOffset) (all []rollout.Announcement) {
-	ahead := float64(offset)
 	for i := range c.Events {
-		e := &c.Events[i]
-		for _, ap := range e.APs {
-			a := scenario.Announcement{From: e.From - ahead, To: e.To - ahead, Kind: e.Kind, AP: ap, Tablets: e.Tablets}
-			all = append(all, rollout.Announcement{Announcement: a, Made: e.Made - ahead})
+		a := c.Events[i].announcement(offset)
+		for _, a.AP = range c.Events[i].APs {
+			all = append(all, a)
 		}
 	}
 	return all
 }
 
-func (c calendar) list(r *roster) []fleetapi.Announced {
+// announcement leaves the access point to the caller.
+func (e *event) announcement(offset wallOffset) rollout.Announcement {
+	ahead := float64(offset)
+	a := scenario.Announcement{From: e.From - ahead, To: e.To - ahead, Kind: e.Kind, Tablets: e.Tablets}
+	return rollout.Announcement{Announcement: a, Made: e.Made - ahead}
+}
+
+func (c calendar) list(v *survey) []fleetapi.Announced {
 	list := make([]fleetapi.Announced, len(c.Events))
 	for i := range c.Events {
-		list[i] = c.Events[i].describe(r)
+		list[i] = c.Events[i].describe(v.roster)
+		announcement := c.Events[i].announcement(v.offset)
+		list[i].AwaitsPlan = announcement.AwaitsPlan(v.at, v.leader.Snapshot())
 	}
 	return list
 }
 
-func (c calendar) summary(r *roster) fleetapi.Events {
-	next := calendar{Events: c.Events[:min(len(c.Events), shownEvents)]}.list(r)
+func (c calendar) summary(v *survey) fleetapi.Events {
+	next := calendar{Events: c.Events[:min(len(c.Events), shownEvents)]}.list(v)
 	for i := range next {
 		next[i].Sites = nil
 	}

@@ -54,7 +54,7 @@ func (e *events) list(r *http.Request) ([]fleetapi.Announced, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.calendar.from(e.node.Clock()).list(v.roster), nil
+	return v.calendar.from(e.node.Clock()).list(v), nil
 }
 
 func (e *events) announce(ctx context.Context, further []fleetapi.Event) (fleetapi.EventIDs, error) {

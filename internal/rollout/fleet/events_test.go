@@ -92,6 +92,19 @@ func TestOneBadEventRefusesAll(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, wire.Status(r.client.CancelEvents(t.Context(), 1)))
 }
 
+func TestACrowdThatAHoldKeepsWaitingIsReported(t *testing.T) {
+	t.Parallel()
+	r := newTown(t, 1, fleet.Config{})
+	require.NoError(t, r.client.Hold(t.Context(), fleetapi.Hold{Held: true}))
+	crowd := awayIn(time.Hour, r.city.APs[3].Name)
+	crowd.Kind, crowd.Tablets = scenario.Crowd, 200
+	r.announce(crowd)
+	require.True(t, r.events()[0].AwaitsPlan)
+
+	require.NoError(t, r.client.Hold(t.Context(), fleetapi.Hold{}))
+	r.await(func(s *fleetapi.Status) bool { return !s.Events.Next[0].AwaitsPlan })
+}
+
 func TestSitesThatAreAwayAreNotDown(t *testing.T) {
 	t.Parallel()
 	r := newTown(t, 1, fleet.Config{})

@@ -43,7 +43,7 @@ func (s *surveyor) describe(namesEmbargoed bool) (fleetapi.Status, error) {
 		status.Release = releaseWithout(status.Release, secret)
 	}
 	status.Problem = v.problem(s.archive.lostProblem(), secret)
-	status.Events = v.calendar.from(status.Time).summary(v.roster)
+	status.Events = v.calendar.from(status.Time).summary(v)
 	status.Cellular.Month = s.term.billing.describe()
 	status.State = status.Summarise()
 	return status, nil

@@ -78,7 +78,8 @@ func (w *world) resize() {
 	ap.crash(w.outage(), func() { ap.quota = int64(w.between(0.5, 1) * float64(w.registry.diskBytes)) })
 }
 
-// killOnceReady has a site lose power just after it has reported its next pending share as verified.
+// killOnceReady has a site lose power just after it has reported its next pending share as verified. The others
+// finish theirs only once the leader can know of that.
 func (w *world) killOnceReady() {
 	ap, until := pick(w, w.aps), w.now+300
 	var watch func()
@@ -88,6 +89,7 @@ func (w *world) killOnceReady() {
 				w.note("died once ready", ap.name)
 				ap.report()
 				ap.crash(w.between(20, 300), func() {})
+				w.delayFilling(rollout.SilentSeconds + 2)
 				return
 			}
 		}
@@ -97,6 +99,13 @@ func (w *world) killOnceReady() {
 	}
 	watch()
 	w.release()
+}
+
+func (w *world) delayFilling(seconds float64) {
+	for _, ap := range w.aps {
+		ap.refusesChunks = true
+		w.after(seconds, func() { ap.refusesChunks = false })
+	}
 }
 
 // smallCity gives a settled one with full disks. Every second one has its releases go out in steps.

@@ -1,11 +1,15 @@
 package faultsim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 // startRelease ends a hold with a command.
@@ -28,6 +32,35 @@ func TestAPublishInMidReleaseKeepsTheCommandsDeadline(t *testing.T) {
 	w.await(t, 90, w.released)
 	require.InDelta(t, began+deadline-w.now, w.state().Active.Deadline.At-w.clock(&w.leading().host), 100, "the nodes' clocks differ")
 	w.await(t, began+deadline-w.now, w.releaseHasEnded)
+}
+
+func TestACrowdDoesNotWaitForAStepOfTheRest(t *testing.T) {
+	w, _ := steppedTown(t, 300)
+	w.await(t, 900, w.pendingFor(rollout.ReasonRest))
+	w.runUntil(w.now + 10)
+	for _, a := range w.aps {
+		a.slow = 100
+	}
+	n := w.leading()
+	n.offset, n.rate = w.clock(&n.host)-w.now, 1
+	w.announce(scenario.Crowd, w.aps[0], 1200, 3600)
+	w.await(t, 30, w.pendingFor(rollout.ReasonPlan))
+}
+
+func TestTheNextPlacementFreesAWithdrawnTitlesRoom(t *testing.T) {
+	w, _ := steppedTown(t, 0)
+	for _, midRelease := range []bool{true, false} {
+		if !midRelease {
+			w.finishSteps(t)
+		}
+		track := w.aps[0].disk.chunks()[0].Track
+		w.registry.tracks = slices.DeleteFunc(slices.Clone(w.registry.tracks), func(t plan.Track) bool { return t.ID == track })
+		w.registry.changeCatalogue()
+		w.runUntil(w.now + 90)
+		for _, a := range w.aps {
+			require.False(t, slices.ContainsFunc(a.disk.chunks(), func(id chunk.ID) bool { return id.Track == track }), "in mid-release: %v", midRelease)
+		}
+	}
 }
 
 func TestASingleSwitchStaysOneAfterARepairHasTakenItsRoom(t *testing.T) {

@@ -7,8 +7,9 @@
 //
 //	go test ./internal/sim/faultsim -run Schedules -schedules 10000
 //	go test ./internal/sim/faultsim -run Schedules -seed 1234 -v    # replays one, with a trace
+//	go test ./internal/sim/faultsim -run SmallCities -cities 1000   # restores, events, steps and resizes
 //	go test ./internal/sim/faultsim -tags drill -run Daemons -v     # bugs planted in real processes
 //
-// With no flags it runs 200 schedules, and the planted bugs. Such a bug is one edit to the product's source that exists only
+// With no flags it runs 200 schedules, 60 cities and the planted bugs. Such a bug is one edit to the product's source that exists only
 // in its test's build. The test passes if the checker names the promise that it breaks.
 package faultsim

@@ -33,7 +33,7 @@ var bugs = []planted{
 	},
 	{
 		"the leader calls a shortfall repaired", "rollout/leader.go",
-		"j.entry.Reason == ReasonBulk && j.short.Copies == 0", "j.entry.Reason.Repair()", "nothing lost",
+		"j.repairsAll() && j.short.Copies == 0", "j.entry.Reason.Repair()", "nothing lost",
 	},
 }
 

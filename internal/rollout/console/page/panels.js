@@ -43,8 +43,8 @@ const when = (time) => new Date(time).toLocaleString([], { dateStyle: "short", t
 
 function nextEvents(events) {
   if (!events?.count) return [line("None is announced.", "faint")];
-  const lines = events.next.map(({ kind, tablets, from, to, note, access_points: aps }) => line(
-    `${capitalised(kind)}${tablets ? ` of ${count(tablets)}` : ""}: ${counted(aps.count, "access point")}, ${when(from)} to ${when(to)}. ${note ?? ""}`));
+  const lines = events.next.map(({ kind, tablets, from, to, note, access_points: aps, awaits_plan: waits }) => line(
+    `${capitalised(kind)}${tablets ? ` of ${count(tablets)}` : ""}: ${counted(aps.count, "access point")}, ${when(from)} to ${when(to)}${waits ? ", not yet planned for" : ""}. ${note ?? ""}`));
   return events.count > lines.length ? [...lines, line(`and ${count(events.count - lines.length)} more`, "faint")] : lines;
 }
 
