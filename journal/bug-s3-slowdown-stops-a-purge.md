@@ -28,6 +28,7 @@ The library's own repeats hide from us that a first attempt got no clear answer,
 
 A 503 with the code SlowDown could count as a refusal, and so spare the key. We found no promise that such a request is never carried out, and a wrong guess deletes a published chunk.
 So each throttled key costs an entry in a record for good, and each step that met one costs a record. Over years of nightly purges on a throttling bucket, those would need compacting.
+That was weighed and not built. No entry can be dropped while its delete may land. Merging records would break the rule that replaces a damaged one, which takes their number for a bound on every generation. A listing that passed a merge could also miss both forms.
 
 ## Test
 
