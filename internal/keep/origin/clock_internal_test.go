@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
 
@@ -63,4 +64,12 @@ func TestAPassThatHasEndedByEitherOfTwoClocksCountsForNothing(t *testing.T) {
 	n.clock.readings[n.clock.group.All[0]] = voterWith(t, twoDays, 0)
 	_, isGood = n.passOf(who)
 	require.False(t, isGood)
+}
+
+func TestTheLastLossIsDatedByTheClockThatDatesPasses(t *testing.T) {
+	clock := newMajorityClock(peer.NewGroup([]string{"a:1", "b:1", "c:1"}, 2, nil))
+	clock.readings[clock.group.All[0]] = voterWith(t, twoDays, 0, twoDays)
+	s := &service{Node: &Node{clock: clock}, catalogue: catalogue.New(nil, new(trust.Revocations))}
+	terms := s.PassTerms()
+	require.InDelta(t, terms.Now, terms.Purged, time.Hour.Seconds())
 }

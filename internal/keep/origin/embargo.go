@@ -61,7 +61,10 @@ func (n *Node) clocksDifferOnPass(who reader) bool {
 // PassTerms is part of Host.
 func (s *service) PassTerms() originapi.PassTerms {
 	c := s.catalogue
-	terms := originapi.PassTerms{Now: s.clock.read().latest.Unix(), Purged: c.LastPurge().Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
+	sincePurge := time.Since(c.LastPurge())
+	now := s.clock.read().latest
+	purged := now.Add(-sincePurge)
+	terms := originapi.PassTerms{Now: now.Unix(), Purged: purged.Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
 	if terms.Leases {
 		terms.Opened = s.lessor.lastOpening()
 	}
