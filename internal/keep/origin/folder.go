@@ -32,7 +32,7 @@ type folder struct {
 func (n *Node) openWitness(ctx context.Context) (*outside.Witness, error) {
 	c, f := &n.config, &folder{node: n}
 	config := outside.Config{
-		Etcd: *c.Etcd, Group: n.group, Path: filepath.Join(c.Dir, "witness"), Folder: f, Bucket: c.S3 != nil,
+		Etcd: *c.Etcd, Group: n.group, Path: c.witnessPath(), Folder: f, Bucket: c.S3 != nil,
 		AskEarlierRelease: n.askIfCurrent, Log: c.Log,
 	}
 	restored, err := readStaged(c.Dir, c.Authority.Bundle)
@@ -58,6 +58,8 @@ func (n *Node) askIfCurrent(ctx context.Context, node peer.Peer) error {
 	}
 	return err
 }
+
+func (s Storage) witnessPath() string { return filepath.Join(s.Dir, "witness") }
 
 func (s Storage) servedPath() string {
 	return filepath.Join(s.Dir, string(catalogue.Blobs), servedName)

@@ -71,3 +71,29 @@ func TestEitherFolderOfALoneNodeGivesAllThatTheOtherAcknowledged(t *testing.T) {
 	requirePlays(t, c, "later", later)
 	requirePlays(t, c, "last", last)
 }
+
+func TestAReplacedFolderComesBackOnlyByItsOwnSalvage(t *testing.T) {
+	t.Parallel()
+	c := origintest.Outside.Start(t, 1, nil)
+	salvage := func() {
+		_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}.SalvageOutside(t.Context(), *c.Configs[0].Etcd)
+		require.NoError(t, err)
+	}
+	c.Stop(0)
+	former := c.Configs[0].Dir
+	c.Configs[0].Dir = t.TempDir()
+	salvage()
+	c.StartAll()
+	awaitBeat(t, *c.Configs[0].Etcd)
+	c.Stop(0)
+	salvage()
+
+	c.Configs[0].Dir = former
+	c.Start(0)
+	requireWaits(t, c, 0)
+	awaitProblem(c, 0, "has gone on without it")
+	c.Stop(0)
+	salvage()
+	c.StartAll()
+	requirePlays(t, c, "film", publish(c, "film", 1))
+}

@@ -223,7 +223,7 @@ func (r Refounding) SalvageOutside(ctx context.Context, config clientv3.Config) 
 	if err != nil {
 		return 0, err
 	}
-	return next.era, forgetAttempts(r.Dir)
+	return next.era, errors.Join(outside.NoteSalvage(r.witnessPath(), next.era), forgetAttempts(r.Dir))
 }
 
 // successor is the cluster that is to follow a salvaged one.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -28,8 +27,8 @@ type reading struct {
 	folder, run string
 	// firstEra is the one that began in an empty etcd, or 0 if that is not known.
 	firstEra uint32
-	// beatInEra is set if the node's key has been written since the present one began.
-	beatInEra bool
+	// beatEra is the one in which the node's key was last written, or 0 if that is not known.
+	beatEra uint32
 	// wentBack names the node that has found etcd behind, if any has.
 	wentBack string
 	// connections is the session's count of them before the reading.
@@ -67,8 +66,11 @@ func (s *session) read(ctx context.Context, node string) (reading, error) {
 		now.Changes = record.Version
 	}
 	for _, record := range answer.Responses[2].GetResponseRange().Kvs {
-		now.Beats, now.beatInEra = record.Version, record.ModRevision > eraBegan
-		now.folder, now.run, _ = strings.Cut(string(record.Value), " ")
+		now.Beats = record.Version
+		_, _ = fmt.Sscan(string(record.Value), &now.folder, &now.run, &now.beatEra) // An earlier release writes no era.
+		if record.ModRevision > eraBegan {
+			now.beatEra = now.Era
+		}
 	}
 	for _, record := range answer.Responses[3].GetResponseRange().Kvs {
 		now.wentBack = string(record.Value)
@@ -132,7 +134,7 @@ func (s *session) compare(ctx context.Context, seen mark, now reading) error {
 		}
 		return fmt.Errorf("%w: it lacks some of what this node saw up to revision %d", errWentBack, seen.Revision)
 	case now.Era > seen.Era && seen.Era > 0:
-		replaced := seen.Era < now.firstEra || now.beatInEra && now.folder != seen.folderName()
+		replaced := seen.Era < now.firstEra || seen.Era < now.beatEra && now.folder != seen.folderName()
 		if replaced && !s.config.Folder.Empty() {
 			return errFormerFolder
 		}
@@ -181,7 +183,8 @@ func (s *session) beat(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, beating{}, true), callWait)
 	defer cancel()
 	key := keyBeats + s.config.Group.Self.Name
+	value := fmt.Sprintf("%s %s %d", s.marks.get().folderName(), s.run, now.Era)
 	unchanged := clientv3.Compare(clientv3.Version(key), "=", now.Beats)
-	_, err = s.etcd.Txn(ctx).If(unchanged).Then(clientv3.OpPut(key, s.marks.get().folderName()+" "+s.run)).Commit()
+	_, err = s.etcd.Txn(ctx).If(unchanged).Then(clientv3.OpPut(key, value)).Commit()
 	return err
 }

@@ -2,10 +2,13 @@ package outside
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"math"
 	"math/rand/v2"
+	"os"
 )
 
 // progress is how far etcd has got, as one node can tell.
@@ -109,4 +112,17 @@ func (m mark) write(file diskFile) error {
 	}
 	_, err := file.WriteAt(data, 0)
 	return err
+}
+
+// NoteSalvage makes the mark at a path one of a new era, so that its folder is never taken for a replaced one.
+func NoteSalvage(path string, era uint32) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) { // Nor is one with no mark.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	m := readMark(file)
+	m.progress = progress{Era: era}
+	return errors.Join(m.write(file), file.Sync(), file.Close())
 }
