@@ -1,11 +1,13 @@
 package origin_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -123,4 +125,40 @@ func startsOnAnOlderCopy(t *testing.T, change func(*origintest.Cluster, *blobtes
 func TestALoneNodeNoticesThatItsFolderLacksItsLastChange(t *testing.T) {
 	t.Parallel()
 	require.False(t, startsOnAnOlderCopy(t, func(c *origintest.Cluster, _ *blobtest.Door) { publish(c, "later", 2) }))
+}
+
+func TestANodeWhoseLogHasForkedRejoinsAndKeepsItsTitle(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	c.Stop(0, 1, 2)
+	stale := []string{copyOf(t, c, 0), copyOf(t, c, 1)}
+	c.StartAll()
+	film := publish(c, "film", 1)
+	c.AwaitHealed()
+	c.Stop(2, 1, 0)
+
+	for node, dir := range stale {
+		c.Configs[node].Dir, c.Configs[node].TrustDisk = dir, true
+	}
+	c.Start(0, 1)
+	c.AwaitReady(0, 1)
+	for term := range 4 { // Their log must come to be the newer.
+		c.Stop(0, 1)
+		c.Configs[0].TrustWord, c.Configs[1].TrustWord = fmt.Sprint(term), fmt.Sprint(term)
+		c.Start(0, 1)
+		c.AwaitReady(0, 1)
+		for i := range 10 {
+			publish(c, fmt.Sprint("other", term, i), 2)
+		}
+	}
+	c.StartAll()
+	c.Await(func() error {
+		titles, err := c.Operator.Titles(t.Context())
+		if slices.ContainsFunc(titles, func(entry originapi.Title) bool { return entry.State == originapi.Withdrawn }) {
+			return nil
+		}
+		return errors.Join(err, errors.New("nothing is set aside"))
+	})
+	c.AwaitHealed()
+	require.Len(t, copiesOnDisks(c, film[0]), 3)
 }

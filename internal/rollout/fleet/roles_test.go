@@ -62,7 +62,7 @@ var originAccess = access{
 	},
 	"origin": {
 		"POST /v1/fleet/summary", "GET /peer/v1/stock", "POST /peer/v1/viewing/save", "POST /peer/v1/revocations", "POST /peer/v1/state",
-		"POST /peer/v1/purges", "POST /peer/v1/clock", "POST /peer/v1/clock-verdict", "POST /peer/v1/possession", "POST /peer/v1/saved-track",
+		"POST /peer/v1/purges", "POST /peer/v1/clock", "POST /peer/v1/clock-verdict", "POST /peer/v1/possession", "POST /peer/v1/saved-track", "POST /peer/v1/committed-term",
 		"POST /peer/v1/standing", "POST /peer/v1/report", "POST /peer/v1/rejoin", "POST /peer/v1/digest", "POST /peer/v1/disk", "POST /peer/v1/audit",
 		"POST /peer/v1/titles/put", "POST /peer/v1/titles/fetch", "POST /peer/v1/titles/lost", "POST /peer/v1/titles/list", "POST /peer/v1/titles/sizes",
 		"POST /peer/v1/metadata/range", "POST /peer/v1/metadata/txn", "POST /peer/v1/metadata/watch", "GET /peer/v1/objects/titles/1", "GET /peer/v1/objects/blobs/1",

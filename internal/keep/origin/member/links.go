@@ -137,6 +137,9 @@ func (m *Member) steer(ctx context.Context, live *running) error {
 	if v.RolledBack() {
 		return fmt.Errorf("%w: another node shows that this one was rolled back", ErrDamaged)
 	}
+	if m.hasForked(ctx, live, v) {
+		return fmt.Errorf("%w: a working majority has committed other entries than this node has", ErrDamaged)
+	}
 	m.relink(ctx, live, v)
 	if !v.Self.Quorum {
 		m.setProblem(v.Explain().String())

@@ -39,6 +39,7 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 	mux.Handle("POST "+pathDigest, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, func(r *http.Request, revision int64) (digest, error) {
 		return m.digest(r.Context(), revision)
 	})))
+	mux.Handle("POST "+pathTerm, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.serveTerm)))
 	mux.Handle("POST "+pathDisk, protect(wire.Query(wire.CBOR, m.serveDisk)))
 	etcd := protect(wire.Handler(m.passToEtcd))
 	for _, path := range []string{"/raft", "/raft/", "/members/", "/leases", "/leases/", "/downgrade/"} {
