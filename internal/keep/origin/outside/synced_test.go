@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,7 +38,11 @@ func TestAWriteReturnsOnlyOnceItsMarkOutlastsAPowerCut(t *testing.T) {
 	disk, errDone := w.OnSlowDisk(), errors.New("done")
 	require.ErrorIs(t, w.Run(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
 		records := catalogue.New(etcd, new(trust.Revocations))
-		go records.Follow(ctx) //nolint:errcheck // It ends with the session.
+		var following sync.WaitGroup
+		defer following.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		following.Go(func() { _ = records.Follow(ctx) }) // Found shows its failure.
 		require.NoError(t, records.Found(ctx, 1, nil))
 		for range 5 {
 			put, err := etcd.Put(ctx, "key", "value")
