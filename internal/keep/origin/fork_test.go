@@ -133,9 +133,15 @@ func TestANodeWhoseLogHasForkedRejoinsAndKeepsItsTitle(t *testing.T) {
 	c.Stop(0, 1, 2)
 	stale := []string{copyOf(t, c, 0), copyOf(t, c, 1)}
 	c.StartAll()
+	c.Stop(0, 1, 2) // The two histories are to have other terms at one index.
+	c.StartAll()
 	film := publish(c, "film", 1)
 	c.AwaitHealed()
 	c.Stop(2, 1, 0)
+	state := readState(t, c.Configs[2].Dir)
+	require.Contains(t, state, "seen")
+	delete(state, "seen") // It is as if the others' marks had had the time to pass these.
+	writeState(t, c.Configs[2].Dir, state)
 
 	for node, dir := range stale {
 		c.Configs[node].Dir, c.Configs[node].TrustDisk = dir, true
