@@ -17,6 +17,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -69,7 +70,7 @@ func Open(path string, log *slog.Logger) *Ledger {
 	l := &Ledger{path: path, eras: map[chunk.TrackID]uint32{}, end: Cursor{Ledger: rand.Uint64()}, grown: make(chan struct{})}
 	l.saver = durable.NewSaver(l.save, func(err error) { log.Warn("the purged versions can't be saved yet", "error", err) })
 	var saved savedLedger
-	packed, err := os.ReadFile(path)
+	packed, err := diskcall.ReadRequired(path)
 	if err == nil {
 		err = fleetapi.Unpack(packed, &saved)
 	}

@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 )
 
@@ -36,7 +37,7 @@ func copiesAt(path string) copies {
 func (c *copies) read(bundle *trust.Bundle) (newest []*part, damage error) {
 	var sound [][]byte
 	for _, path := range c.paths {
-		content, err := os.ReadFile(path)
+		content, err := diskcall.ReadRequired(path)
 		if err == nil && len(sound) > 0 && bytes.Equal(content, sound[0]) {
 			c.stale = !isSequence(content)
 			return newest, nil

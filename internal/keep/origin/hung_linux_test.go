@@ -50,6 +50,7 @@ func testHungReads(t *testing.T) {
 		})
 	}
 	require.NoError(t, asking.Wait(), "a peer's copy is given in the end")
+	time.Sleep(10 * time.Second) // It comes before the node's own read has gone on for this long, and counts as hung.
 	for _, pack := range packs {
 		require.NoError(t, os.Rename(pack+".kept", pack))
 	}

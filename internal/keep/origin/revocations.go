@@ -14,6 +14,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 )
@@ -52,7 +53,7 @@ func (n *Node) readRevocations() (*trust.RevocationList, error) {
 }
 
 func readRevocations(path string, bundle *trust.Bundle) (*trust.RevocationList, error) {
-	saved, err := os.ReadFile(path)
+	saved, err := diskcall.ReadRequired(path)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/purge"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 )
 
@@ -45,7 +45,7 @@ func LoadPasses(dir string, log *slog.Logger) *Passes {
 	p := &Passes{Purges: purge.Open(filepath.Join(dir, "purges"), log), timePath: filepath.Join(dir, "time")}
 	p.saver = durable.NewSaver(p.saveTime, func(err error) { log.Warn("the origin's time can't be saved yet", "error", err) })
 	p.recalled.at = time.Now()
-	packed, err := os.ReadFile(p.timePath)
+	packed, err := diskcall.ReadRequired(p.timePath)
 	if err == nil {
 		_ = fleetapi.Unpack(packed, &p.recalled.Now) // Without it there is the machine's own clock.
 	}

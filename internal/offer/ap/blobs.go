@@ -46,7 +46,8 @@ type blobs struct {
 }
 
 func openBlobs(path string) (*blobs, error) {
-	b, err := openDiskBlobs(path)
+	open := func() (*blobs, error) { return openDiskBlobs(path) }
+	b, err := diskcall.Get(diskcall.NewGuard(2*hangLimit, 1), path, open, func(late *blobs) { _ = late.store.Close() })
 	if err != nil {
 		slog.Error("until the next start, only small manifests are served, from memory", "error", err)
 		b, err = openMemoryBlobs()

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 )
@@ -147,6 +148,6 @@ func (e Enrolment) enrol(ctx context.Context, bundle *trust.Bundle, patience tim
 func (e Enrolment) usedPath() string { return e.Path + ".token" }
 
 func (e Enrolment) tokenIsNew() bool {
-	used, _ := os.ReadFile(e.usedPath()) // If it can't be read, the origin knows.
+	used, _ := diskcall.ReadOptional(e.usedPath()) // If it can't be read, the origin knows.
 	return e.Token != "" && string(used) != e.Token.Digest()
 }

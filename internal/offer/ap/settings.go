@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/scenario"
@@ -59,7 +59,7 @@ func (s *settings) recall() {
 		s.ownLevel = s.cfg.LogLevel.Level()
 	}
 	var told fleetapi.Told
-	encoded, err := os.ReadFile(s.path())
+	encoded, err := diskcall.ReadOptional(s.path())
 	if err == nil {
 		err = wire.CBOR.Unmarshal(encoded, &told)
 	}
