@@ -60,6 +60,8 @@ linters:
           msg: log with log/slog
         - pattern: \.Skip(f|Now)?$
           msg: a test that lacks a program fails, and names it
+        - pattern: ^(os\.(Open|Create|Read(File|Dir|link)|WriteFile|Remove|Rename|L?[sS]tat$|Mkdir|Chtimes|Truncate|Link$|Symlink|CopyFS|DirFS).*|durable\.(WriteFile|ReadFile|Rewrite|Append|MakeDir|Sync.*|FreeBytes)|filepath\.(Walk.*|Glob)|(unix|syscall)\.Statfs)$
+          msg: a daemon reaches its disk through a diskcall.Guard
     depguard:
       rules:
         # The daemons and the simulator run the same decisions, so these have no I/O and no clock.
@@ -189,3 +191,18 @@ linters:
     rules:
       - path: _test\.go
         linters: [dupl, gocognit, unparam]
+      # The rule on a daemon's disk holds in these packages,
+      - text: &disk diskcall\.Guard
+        linters: [forbidigo]
+        path-except: ^(tablet|internal/(offer|play|keep/(origin|blob)|rollout/(fleet|console)))/
+      - {text: *disk, linters: [forbidigo], path: '_test\.go$|/(origin|blob)test/'}
+      # but for the files whose calls a guard or a timer covers,
+      - {text: *disk, linters: [forbidigo], path: '^(tablet/(shelf|spool)|internal/play/stockdir/stockdir)\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/disk|origin/(committed|metrics|outline/folder|upstream/cache))\.go$'}
+      # those of a voter's writes, where a request waits only for a majority,
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(erase|pack|put)\.go$|origin/(member/|outside/markfile\.go$))'}
+      # and those that only a start, an operator's tool or a task of their own runs.
+      - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|os_linux)\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/(openness|passes)|ap/(enrol|holders|settings))\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|fork|lostnote|packed/locator|restore|revocations|scrub|storage|takeover))\.go$'}

@@ -4,7 +4,7 @@ TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
 # These tests hold real nodes to real deadlines, so each package has the machine and its disk to itself.
 DAEMONS      := ./internal/offer/ap ./internal/rollout/fleet ./internal/keep/origin ./tablet
-TOWNS        := ./internal/lab/demo ./internal/lab/drill ./internal/lab/field ./test/outside ./test/players
+TOWNS        := ./internal/lab/demo ./internal/lab/drill ./internal/lab/field ./test/disks ./test/outside ./test/players
 # LANES=2 runs the two lists side by side, which nearly halves the time. It is off because the towns' writes can stall
 # the daemons' syncs for seconds. Turn it on with 32 processors and a fast disk. See journal/unsteady-tests.md.
 LANES        ?= 1
