@@ -17,7 +17,7 @@ type Status struct {
 	Passengers Passengers `json:"passengers"`
 	Cellular   Cellular   `json:"cellular"`
 	Events     Events     `json:"events"`
-	// Titles counts the titles in the catalogue, and Unplaced those with no copy of any early chunk.
+	// Titles counts the titles in the catalogue, and Unplaced those that wait for their first copies.
 	// These play from the origin.
 	Titles   int `json:"titles"`
 	Unplaced int `json:"unplaced_titles"`

@@ -37,3 +37,27 @@ func TestAReleasesPlacedTitlesAreThoseThatItBroughtWhateverTheirTimes(t *testing
 	share = table.Empty()
 	require.Empty(t, placed(&rollout.State{Active: &link}), "no access point has a copy")
 }
+
+func TestATitleIsUnplacedWhileItWaitsForItsFirstCopy(t *testing.T) {
+	title := &origin.Listing{Tracks: []origin.Track{{Track: &chunk.Track{ID: 1}}}}
+	for name, c := range map[string]struct{ held, rises, unconfirmed, waits bool }{
+		"a step has yet to bring one": {rises: true, waits: true},
+		"a step has brought one":      {rises: true, held: true},
+		"no site is confirmed":        {held: true, unconfirmed: true, waits: true},
+		"the plan has no use for one": {},
+	} {
+		entry := placement.Entry{Track: 1, Bytes: 1, Spans: []placement.Span{{End: 1, Level: 1}}}
+		if c.rises {
+			entry.Batch = 5
+		}
+		table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, []placement.Entry{entry})
+		require.NoError(t, err)
+		share := table.Empty()
+		if c.held {
+			share = placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil)
+		}
+		p := placement.New(table, []*placement.Share{share})
+		p.Unconfirmed[0] = c.unconfirmed
+		require.Equal(t, c.waits, awaitsCopies(rollout.NewLayout(p, placement.Digest{}), title), name)
+	}
+}

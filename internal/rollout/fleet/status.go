@@ -136,18 +136,31 @@ func (v *survey) missingProblem(tracks []chunk.TrackID, secret map[string]bool) 
 	return "the origin could not give chunks of " + titles.String() + ", so those lack copies"
 }
 
-// unplaced counts the titles of which the active placement has no copy, unless the last survey has.
+// unplaced counts the titles that wait for their first copies, unless the last survey has.
 func (v *survey) unplaced(last *survey) (count int) {
 	active := v.leader.Snapshot().Active
 	if last != nil && last.catalogue == v.catalogue && last.leader.Snapshot().Active == active {
 		return last.described.Unplaced
 	}
 	for i := range v.catalogue.titles {
-		if !places(active, &v.catalogue.titles[i]) {
+		if awaitsCopies(active, &v.catalogue.titles[i]) {
 			count++
 		}
 	}
 	return count
+}
+
+// awaitsCopies reports whether a title has no copy, and a later placement is to decide on some. That is
+// not so for one which a whole plan has left to the origin, since the disks are better spent on others.
+func awaitsCopies(layout *rollout.Layout, title *origin.Listing) bool {
+	if !lists(layout, title.Tracks[title.Tracks[0].Largest].ID) {
+		return true
+	}
+	rises := func(track origin.Track) bool {
+		return layout.Rises() && lists(layout, track.ID) && layout.Table.Entry(track.ID).Batch > 0
+	}
+	nobodyIsConfirmed := !slices.Contains(layout.Unconfirmed, false)
+	return (nobodyIsConfirmed || slices.ContainsFunc(title.Tracks, rises)) && !places(layout, title)
 }
 
 // places reports whether a placement has a title, with a copy of an early chunk in any rendition.
