@@ -41,6 +41,17 @@ func (s *service) DeleteBlob(ctx context.Context, digest title.Hash, while clien
 	return s.catalogue.DropBlob(ctx, digest, while)
 }
 
+// WriteOffBlob implements Services.
+func (s *service) WriteOffBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
+	return s.catalogue.WriteOff(ctx, digest, while, func(digest title.Hash) error {
+		_, err := s.GetBlob(ctx, digest)
+		return err
+	})
+}
+
+// IsWrittenOff implements Services.
+func (s *service) IsWrittenOff(digest title.Hash) bool { return s.catalogue.IsWrittenOff(digest) }
+
 // Salvaged implements Services.
 func (s *service) Salvaged() bool { return s.catalogue.KeepsStrays(catalogue.Blobs) }
 

@@ -101,6 +101,9 @@ type Services interface {
 	GetBlob(ctx context.Context, digest title.Hash) ([]byte, error)
 	// DeleteBlob lets go of a blob, while a condition holds. Blobs are not counted: one call undoes every PutBlob of those bytes.
 	DeleteBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error
+	// WriteOffBlob stops counting a lost blob as missing, while a condition holds. A mend can still bring it back.
+	WriteOffBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error
+	IsWrittenOff(digest title.Hash) bool
 	// Salvaged is true from a salvage until EndSalvage. The stores may then have later blobs than the metadata
 	// names, and none is swept. StoredBlobs lists what any node has, and needs them all to answer. EndSalvage lets go of
 	// the blobs that read finds lost.

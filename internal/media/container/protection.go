@@ -152,26 +152,44 @@ func readEncryption(boxes []box, described keying) (e encryption, err error) {
 	return e, e.readStretches()
 }
 
-// soleGroup gives the description in an sgpd box that has just one.
-func soleGroup(sgpd []byte) keying {
+// groupsIn gives the descriptions in an sgpd box, or nil if it is cut short or doesn't give their sizes.
+func groupsIn(sgpd []byte) (groups []keying) {
 	f := fullBox(sgpd)
 	f.take(4) // its kind
-	size := f.next(4)
-	if f.version != 1 || f.next(4) != 1 {
-		return ""
+	usualSize := f.next(4)
+	if f.version > 1 {
+		f.take(4) // the default group
 	}
-	return keying(f.take(size))
+	for left := f.next(4); left > 0 && !f.short; left-- {
+		size := usualSize
+		if size == 0 {
+			size = f.next(4)
+		}
+		groups = append(groups, keying(f.take(size)))
+	}
+	if f.short || f.version == 0 {
+		return nil
+	}
+	return groups
 }
 
-// namesOtherKey reports a track fragment that describes several keys, or one that is not the track's.
+// soleGroup gives the description in an sgpd box that has just one.
+func soleGroup(sgpd []byte) keying {
+	groups := groupsIn(sgpd)
+	if fullBox(sgpd).version != 1 || len(groups) != 1 {
+		return ""
+	}
+	return groups[0]
+}
+
+// namesOtherKey reports a track fragment that describes a key which is not the track's.
 func (t track) namesOtherKey(traf []byte) bool {
-	return slices.ContainsFunc(all(traf, "sgpd"), func(sgpd []byte) bool {
-		if !isKeyGroup(box{name: "sgpd", body: sgpd}) {
-			return false
-		}
-		named := soleGroup(sgpd)
+	isOther := func(named keying) bool {
 		isNamed := func(p protection) bool { return p.keying != "" && p.keying.key() == named.key() }
-		return !named.isWhole() || named.isEncrypted() && !slices.ContainsFunc(t.protections, isNamed)
+		return named.isWhole() && named.isEncrypted() && !slices.ContainsFunc(t.protections, isNamed)
+	}
+	return slices.ContainsFunc(all(traf, "sgpd"), func(sgpd []byte) bool {
+		return isKeyGroup(box{name: "sgpd", body: sgpd}) && slices.ContainsFunc(groupsIn(sgpd), isOther)
 	})
 }
 

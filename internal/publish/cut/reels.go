@@ -29,7 +29,7 @@ func (r *recording) readReels(ctx context.Context, dir string) error {
 	}
 	files := map[string]reel{}
 	var end float64
-	for _, e := range entries {
+	for i, e := range entries {
 		part, isRead := files[e.name]
 		if !isRead {
 			part, err = readReel(ctx, dir, filepath.Join(filepath.Dir(r.path), e.name), r.Options)
@@ -39,8 +39,12 @@ func (r *recording) readReels(ctx context.Context, dir string) error {
 		}
 		files[e.name] = part
 		part.entry = e
+		err = part.checkPoints()
+		if err != nil {
+			return err
+		}
 		r.statesDurations = r.statesDurations || e.duration != nil
-		r.needsExactList = part.place(end) || r.needsExactList
+		r.needsExactList = part.place(end, i == len(entries)-1) || r.needsExactList
 		r.reels, end = append(r.reels, part), part.stretch.to
 	}
 	r.reelFrames = framesOf(r.reels)

@@ -39,6 +39,8 @@ func TestEachReelTakesJustItsOwnTime(t *testing.T) {
 		{"file p0.mkv", "file p1.mkv", "file p2.mkv"},
 		{"file p0.ts", "file p1.ts", "file p2.ts"},
 		{"file p0.mp4", "outpoint 1:00", "file a.mp4", "inpoint 4000ms"},
+		{"file p0.ts", "outpoint 60", "file p1.ts", "file p2.ts"},
+		{"file a.png", "outpoint 6", "file a.png", "outpoint 6"},
 		{"file a.png", "duration 5", "file a.png", "duration 00:00:07"},
 	} {
 		_, film, err := prepareList(t, dir, lines...)
@@ -71,10 +73,12 @@ func TestAListThatWouldPlayOtherSoundIsRefused(t *testing.T) {
 		twoSounds+inOrder("FL", "FR")+" a.mov", twoSounds+inOrder("FR", "FL")+" b.mov",
 		twelveSeconds+"-g 500 -sc_threshold 0 a.mp4", twelveSeconds+"-t 4 -an card.mp4")
 	for cause, lines := range map[string][]string{
-		"b.mkv has the role":     {"file a.mkv", "file b.mkv"},
-		"b.mov has the speakers": {"file a.mov", "file b.mov"},
-		"before its inpoint":     {"file a.mp4", "file card.mp4", "file a.mp4", "inpoint 9"},
-		`"stream"`:               {"stream", "exact_stream_id 1", "file a.mp4"},
+		"b.mkv has the role":        {"file a.mkv", "file b.mkv"},
+		"b.mov has the speakers":    {"file a.mov", "file b.mov"},
+		"before its inpoint":        {"file a.mp4", "file card.mp4", "file a.mp4", "inpoint 9"},
+		"plays nothing of a.mp4":    {"file a.mp4", "inpoint 30", "file a.mp4"},
+		"plays nothing of card.mp4": {"file a.mp4", "file card.mp4", "outpoint 0"},
+		`"stream"`:                  {"stream", "exact_stream_id 1", "file a.mp4"},
 	} {
 		_, _, err := prepareList(t, dir, lines...)
 		require.ErrorContains(t, err, cause)
@@ -91,6 +95,10 @@ func TestAListCutsCuesWhereItCutsTheirReel(t *testing.T) {
 		times = append(times, c.from, c.to)
 	}
 	require.InDeltaSlice(t, []float64{1, 2, 7, 8, 8, 10}, times, 0.1)
+
+	_, film, err = prepareList(t, dir, "file a.mp4", "duration 4")
+	require.NoError(t, err)
+	require.Len(t, film.texts[0].cues, 2, "nothing follows the last reel, so it plays to its end")
 }
 
 func TestSubtitlesAreReadBesideTwoFramesOfOneTime(t *testing.T) {

@@ -11,26 +11,50 @@ import (
 
 // place gives a reel its stretch, from a time on. It reports whether ffmpeg has to be told the length. By itself,
 // that goes by the file's header, which may give the time of the end, or of the last cue's.
-func (part *reel) place(from float64) (needsDuration bool) {
-	in := part.stated.from
-	if part.inpoint != nil {
-		in = *part.inpoint
-	}
-	ownEnd, end := part.alone.origin+part.alone.film().to, part.stated.to
+func (part *reel) place(from float64, isLast bool) (needsDuration bool) {
+	played, end := part.played(), part.stated.to
 	if part.outpoint != nil {
-		ownEnd, end = min(ownEnd, *part.outpoint), *part.outpoint
+		end = *part.outpoint
 	}
 	switch {
+	case part.duration != nil && isLast:
+		end = max(played.from+*part.duration, played.to)
 	case part.duration != nil:
-		end = in + *part.duration
-	case part.capture && len(part.subtitles) == 0: // ffmpeg finds its end.
-		end = ownEnd
-	case math.Abs(end-ownEnd) > stepSlack:
-		end, part.duration, needsDuration = ownEnd, new(max(0, ownEnd-in)), true
+		end = played.from + *part.duration
+	case part.capture && part.outpoint == nil && len(part.subtitles) == 0: // ffmpeg finds its end.
+		end = played.to
+	case math.Abs(end-played.to) > stepSlack:
+		end, part.duration, needsDuration = played.to, new(played.to-played.from), true
 	}
-	part.shift = from - in
-	part.stretch = span{in, max(in, end)}.shifted(part.shift)
+	part.shift = from - played.from
+	part.stretch = span{played.from, end}.shifted(part.shift)
 	return needsDuration
+}
+
+// played gives what the list takes of a reel, on the file's clock. A still lasts until its outpoint.
+func (part *reel) played() span {
+	played := span{part.stated.from, part.alone.origin + part.alone.film().to}
+	if part.inpoint != nil {
+		played.from = *part.inpoint
+	}
+	if part.outpoint != nil && (*part.outpoint < played.to || len(part.alone.source) == 1) {
+		played.to = *part.outpoint
+	}
+	return played
+}
+
+// checkPoints refuses times that are not on the file's own clock, which need not begin at 0.
+func (part *reel) checkPoints() error {
+	played := part.played()
+	isEmpty := played.isEmpty() || part.duration != nil && *part.duration <= 0
+	own := fmt.Sprintf("whose own times run from %.1f to %.1f s", part.stated.from, part.alone.origin+part.alone.film().to)
+	switch {
+	case isEmpty:
+		return fmt.Errorf("the list plays nothing of %s, %s", part.name, own)
+	case played.from < part.stated.from-stepSlack:
+		return fmt.Errorf("the list has an inpoint before the start of %s, %s", part.name, own)
+	}
+	return nil
 }
 
 // toList gives what moves a time of the reel's survey onto the clock of its list's.
@@ -38,10 +62,14 @@ func (part *reel) toList(list timeline) float64 { return part.alone.origin + par
 
 // listedEnd gives the time to which a list holds its last picture, or 0.
 func (r recording) listedEnd() float64 {
-	if len(r.reels) == 0 || r.reels[len(r.reels)-1].duration == nil {
+	if len(r.reels) == 0 {
 		return 0
 	}
-	return r.reels[len(r.reels)-1].stretch.to
+	last := r.reels[len(r.reels)-1]
+	if last.duration == nil && last.outpoint == nil {
+		return 0
+	}
+	return last.stretch.to
 }
 
 // readReelSubtitles reads those of each file by itself, with its own styles and edits.

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // archive keeps a term's settings, and the blobs that they and the placements name.
@@ -48,7 +50,7 @@ func (a *archive) endingWith(ctx context.Context, answer any) func(settings) err
 }
 
 func (a *archive) putSettings(write writer, s settings) error {
-	err := a.endIfMended(s.irreplaceable()...)
+	err := a.endIfMended(slices.DeleteFunc(s.irreplaceable(), func(digest title.Hash) bool { return digest == s.LostForecasts })...)
 	if err != nil {
 		return err
 	}

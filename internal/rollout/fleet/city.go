@@ -223,6 +223,9 @@ func (k *knowledge) forecastOf(t origin.Listing) float64 {
 
 // storeForecasts is a change for revise. Other titles keep their forecasts.
 func (l *learning) storeForecasts(forecasts []fleetapi.Forecast, known *knowledge, s *settings) error {
+	if _, isLost := l.archive.blobs.lost.Load(s.Forecasts); isLost {
+		s.LostForecasts = s.Forecasts
+	}
 	next := map[string]float64{}
 	maps.Copy(next, known.forecasts)
 	for _, f := range forecasts {

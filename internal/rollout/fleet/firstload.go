@@ -43,7 +43,7 @@ func (s *sinceLoad) note(action originapi.Action) {
 	for _, object := range action.Objects {
 		switch {
 		case was(fleetapi.PathAPs):
-			s.sites[object] = true
+			s.sites[object] = len(action.Objects) == 1 // Several came from a list, which the next list replaces.
 		case was(fleetapi.PathForecasts):
 			s.forecasts[object] = true
 		}

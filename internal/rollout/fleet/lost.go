@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -104,6 +106,26 @@ func (a *archive) endIfMended(staying ...title.Hash) error {
 	return nil
 }
 
+// takeBackForecasts puts lost forecasts under those that were set since, once they are mended. Until then they are written off.
+func (l *learning) takeBackForecasts() error {
+	digest := l.archive.currentSettings().LostForecasts
+	if digest == (title.Hash{}) || l.node.host.IsWrittenOff(digest) {
+		return nil
+	}
+	earlier, err := getValue[map[string]float64](l.archive, digest)
+	if blob.Lost(err) {
+		return l.node.host.WriteOffBlob(l.ctx, digest, l.fence)
+	} else if err != nil {
+		return err
+	}
+	return l.revise(l.archive.saveSettings, func(known *knowledge, s *settings) error {
+		later := known.forecasts
+		known.forecasts, s.LostForecasts = bySpelling(earlier), title.Hash{}
+		maps.Copy(known.forecasts, later)
+		return l.storeForecasts(nil, known, s)
+	})
+}
+
 // lostProblem names the settings that the leader does without.
 func (a *archive) lostProblem() string {
 	var problems []string
@@ -130,7 +152,7 @@ func (g *geography) remaker() func() error {
 	checked := false
 	return func() error {
 		if checked {
-			return g.archive.endIfMended()
+			return cmp.Or(g.archive.endIfMended(), g.learning.takeBackForecasts())
 		}
 		err := g.remakeAtlas()
 		if err == nil && g.node.tryRead(g.ctx, g.archive.currentSettings().Model) != nil {

@@ -1,6 +1,7 @@
 package fleet_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -108,4 +109,28 @@ func TestTheLeaderSeesAMendedManifest(t *testing.T) {
 	r.await(func(s *fleetapi.Status) bool { return s.Problem != "" })
 	r.mendFrom(dir)
 	r.await(func(s *fleetapi.Status) bool { return s.Problem == "" && s.Titles == 1 })
+}
+
+func TestMendedForecastsJoinThoseThatWereSetMeanwhile(t *testing.T) {
+	t.Parallel()
+	r, ctx, dir := newOrigin(t, 1, fleet.Config{}), t.Context(), t.TempDir()
+	r.publish("film", 1)
+	r.publish("other", 2)
+	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "film", Views: 7777}, {Title: "other", Views: 8888}}))
+	_, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, dir)
+	require.NoError(t, err)
+	r.lose(catalogue.Blobs)
+	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "other", Views: 5}}))
+	r.Await(func() error { // With no backup to mend from, this is how an origin becomes whole again.
+		_, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, t.TempDir())
+		return err
+	})
+	r.mendFrom(dir)
+	r.Await(func() error {
+		titles, err := r.Operator.Titles(ctx)
+		if err == nil && (titles[0].ForecastInUse() != 7777 || titles[1].ForecastInUse() != 5) {
+			err = fmt.Errorf("the forecasts are %v and %v", titles[0].ForecastInUse(), titles[1].ForecastInUse())
+		}
+		return err
+	})
 }

@@ -48,6 +48,8 @@ type settings struct {
 	Lines, Atlas title.Hash `cbor:",omitzero"`
 	// ListedForecasts names the forecasts, by title, that loads have last given.
 	ListedForecasts title.Hash `cbor:",omitzero"`
+	// LostForecasts names those that were lost when others were set.
+	LostForecasts title.Hash `cbor:",omitzero"`
 	// Notes name the blobs that hold what was reported after Traffic was saved, each a tidings.
 	Notes []title.Hash `cbor:",omitempty"`
 	// Viewing names each month's viewing.Seconds, and Meters the viewing.Marks of all that those include.
@@ -66,7 +68,7 @@ func (s settings) blobs() []title.Hash {
 
 // irreplaceable lists those that can't be made anew.
 func (s settings) irreplaceable() []title.Hash {
-	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.ListedForecasts, s.Lines, s.Meters}
+	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.ListedForecasts, s.LostForecasts, s.Lines, s.Meters}
 	return slices.Concat(single, s.Notes, slices.Collect(maps.Values(s.Viewing)))
 }
 

@@ -32,21 +32,26 @@ func (c *shelves) KeepsStrays(shelf Shelf) bool {
 // that were swept long ago, and no node would ever be healed.
 func (c *shelves) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
 	for _, digest := range c.keptBlobs() {
-		err := c.Update(ctx, func() error {
-			c.mu.RLock()
-			unchanged := c.blobs.unchanged(digest.String()) // It may be put again after the read.
-			c.mu.RUnlock()
-			err := read(digest)
-			if !blob.Lost(err) {
-				return err
-			}
-			return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.writtenOff.put(digest.String(), digest))
-		})
+		err := c.WriteOff(ctx, digest, while, read)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// WriteOff is DropLostBlobs for one.
+func (c *shelves) WriteOff(ctx context.Context, digest title.Hash, while clientv3.Cmp, read func(title.Hash) error) error {
+	return c.Update(ctx, func() error {
+		c.mu.RLock()
+		unchanged := c.blobs.unchanged(digest.String()) // It may be put again after the read.
+		c.mu.RUnlock()
+		err := read(digest)
+		if !blob.Lost(err) {
+			return err
+		}
+		return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.writtenOff.put(digest.String(), digest))
+	})
 }
 
 // ReleaseStrays lets blobs be swept again, while a condition holds.
