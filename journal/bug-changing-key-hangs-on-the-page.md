@@ -23,3 +23,5 @@ DASH with rotating keys must be packaged again.
 ## Test
 
 `TestDASHWhoseFragmentsChangeTheKeyIsRefused` and `TestThePageSaysThatAKeyIsNotComing`
+
+Our first check refused any fragment with two groups, even of one key. An independent test found that, and `TestOnlyAGroupWithAnotherKeyChangesTheKey` shows it.

@@ -21,3 +21,7 @@ That load reads the whole audit log.
 ## Test
 
 `TestTheFirstLoadAfterAnUpgradeTakesAllButWhatCommandsHaveSet`
+
+## Our first try
+
+It took every row of an old `aps add --list` for a command, so that no load could change those sites. An independent test found that. Only a command that names one site now counts.

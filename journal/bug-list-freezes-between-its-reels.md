@@ -21,3 +21,7 @@ A list with any other directive, or one that names a list or a manifest, is refu
 ## Test
 
 `TestEachReelTakesJustItsOwnTime`
+
+## What a test of this fix found
+
+A last reel with a short `duration` played on without its cues, which we had caused. A last still lost its `outpoint`. An entry whose points lay outside its file's own clock had a negative length, and ate later reels. The first two now play whole, and the third is refused.

@@ -21,3 +21,7 @@ One election after such a mend.
 ## Test
 
 `TestACommandAfterAMendBuildsOnWhatWasMended` and `TestTheStatusNoLongerCallsAMendedBlobLost`
+
+## The other order
+
+A test of this fix set one forecast before the mend, and the rest never came back. The settings now name the lost blob, which is written off, and its forecasts go under the later ones once it is mended. `TestMendedForecastsJoinThoseThatWereSetMeanwhile` shows it.
