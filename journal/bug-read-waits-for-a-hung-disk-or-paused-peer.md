@@ -27,6 +27,8 @@ For a while it went round the disk after half a second, as the node's own do. [T
 - A peer is asked after 2.5 s. The product's clients have gone to the next node by then, so they cause no second read.
 - A node makes one such detour at a time. Beside a hung disk each takes milliseconds. Beside busy ones it adds one read to eight or more.
 
+That try broke an earlier fault test at first. Clients that were answered early asked again while the hung reads still held every turn, and 8 of 16 got 503. A read that gets no turn now takes the detour too, if peers have answered for half of the turns.
+
 ## Test
 
 `TestAReadGoesRoundAPausedPeerWellWithinASecond` in internal/origin/replica. `TestAClientsReadGoesRoundADiskThatHangs` in internal/keep/origin.

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
@@ -32,8 +30,7 @@ type gates struct {
 	// nodeHandshakes lets a node that returns reach the others ahead of its own former clients.
 	nodeHandshakes *wire.Gate
 	nodeHost       string
-	// detours is held while a peer is asked for what this node's disk has yet to give.
-	detours *semaphore.Weighted
+	detours        *detours
 }
 
 func newGates(c *Config, shed func(work string)) gates {
@@ -47,7 +44,7 @@ func newGates(c *Config, shed func(work string)) gates {
 	return gates{
 		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2), nodeHost: c.Authority.NodeHost(),
 		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups), renewals: gate("renewal", mostRenewals),
-		detours: semaphore.NewWeighted(mostDetours),
+		detours: newDetours(cores * readsPerCore),
 	}
 }
 

@@ -3,7 +3,10 @@ package origin
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
@@ -17,6 +20,18 @@ const (
 	mostDetours = 1
 )
 
+// detours ask a peer for what this node's disk has yet to give.
+type detours struct {
+	room *semaphore.Weighted
+	// overtaken counts the reads that still hold one of so many turns, though a peer has answered for them.
+	overtaken atomic.Int64
+	turns     int64
+}
+
+func newDetours(turns int) *detours {
+	return &detours{room: semaphore.NewWeighted(mostDetours), turns: int64(turns)}
+}
+
 type opened struct {
 	reader io.ReadSeekCloser
 	err    error
@@ -27,13 +42,15 @@ type opened struct {
 func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash) (io.ReadSeekCloser, error) {
 	leave, err := g.reads.EnterToFinish(ctx)
 	if err != nil {
-		return nil, err
+		return g.detours.insteadOfShedding(ctx, shelf, hash, err)
 	}
+	reading, endRead := context.WithCancel(context.Background())
 	here, elsewhere, answered := make(chan opened), make(chan io.ReadSeekCloser, 1), make(chan struct{})
 	defer close(answered)
 	go func() {
 		reader, err := shelf.OpenToTheEnd(ctx, hash)
 		leave()
+		endRead()
 		select {
 		case here <- opened{reader, err}:
 		case <-answered:
@@ -44,9 +61,16 @@ func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash)
 	}()
 	detouring, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(detourAfter, func() { g.detour(detouring, shelf, hash, elsewhere) }).Stop()
+	defer time.AfterFunc(detourAfter, func() {
+		inMemory, err := g.detours.open(detouring, shelf, hash)
+		if err == nil {
+			elsewhere <- inMemory
+		}
+	}).Stop()
 	select {
 	case reader := <-elsewhere:
+		g.detours.overtaken.Add(1)
+		context.AfterFunc(reading, func() { g.detours.overtaken.Add(-1) })
 		return reader, nil
 	case own := <-here:
 		cancel()
@@ -57,13 +81,25 @@ func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash)
 	}
 }
 
-func (g *gates) detour(ctx context.Context, shelf *replica.Shelf, hash title.Hash, found chan<- io.ReadSeekCloser) {
-	if g.detours.Acquire(ctx, 1) != nil {
-		return
+func (d *detours) open(ctx context.Context, shelf *replica.Shelf, hash title.Hash) (io.ReadSeekCloser, error) {
+	err := d.room.Acquire(ctx, 1)
+	if err != nil {
+		return nil, err
 	}
-	defer g.detours.Release(1)
-	inMemory, err := shelf.OpenElsewhere(ctx, hash, blob.ErrNotFound)
-	if err == nil {
-		found <- inMemory
+	defer d.room.Release(1)
+	return shelf.OpenElsewhere(ctx, hash, blob.ErrNotFound)
+}
+
+// insteadOfShedding asks a peer for a read that got no turn, if the turns are stuck rather than in demand.
+func (d *detours) insteadOfShedding(ctx context.Context, shelf *replica.Shelf, hash title.Hash, refusal error) (io.ReadSeekCloser, error) {
+	if 2*d.overtaken.Load() < d.turns {
+		return nil, refusal
 	}
+	ctx, cancel := context.WithTimeout(ctx, detourAfter)
+	defer cancel()
+	reader, err := d.open(ctx, shelf, hash)
+	if err != nil {
+		return nil, refusal
+	}
+	return reader, nil
 }

@@ -5,9 +5,12 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
@@ -40,10 +43,19 @@ func TestAClientsReadGoesRoundADiskThatHangs(t *testing.T) {
 	}
 	shelfOf(2, disk).Routes(mux, func(next http.Handler) http.Handler { return next })
 
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	gates := newGates(&Config{Authority: authority}, func(string) {})
-	data, err := blob.ReadAll(gates.read(ctx, shelfOf(1, hungDisk{back: ctx.Done()}), object.Hash))
-	require.NoError(t, err)
-	require.Equal(t, object.Data, data)
+	hung := shelfOf(1, hungDisk{back: ctx.Done()})
+	for range 2 { // The first crowd leaves every turn with the disk.
+		var crowd sync.WaitGroup
+		for range runtime.GOMAXPROCS(0) * diskReadsPerCore {
+			crowd.Go(func() {
+				data, err := blob.ReadAll(gates.read(ctx, hung, object.Hash))
+				assert.NoError(t, err)
+				assert.Equal(t, object.Data, data)
+			})
+		}
+		crowd.Wait()
+	}
 }
