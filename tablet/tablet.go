@@ -170,7 +170,8 @@ func (t *Tablet) Run(ctx context.Context) error {
 		t.hangUp()
 	}
 	t.held.shelf.finishRemoving()
-	t.spool.writes.Wait() // A write that hangs would have the last ones refused.
+	t.spool.writes.Wait()      // A write that hangs would have the last ones refused.
+	_ = t.claimant.saveMeter() // A write that ended late may have a chunk that no player has had.
 	t.spending.save()
 	t.allowance.close()
 	t.spool.writes.Wait() // The spool may be another tablet's next.

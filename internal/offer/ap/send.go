@@ -120,9 +120,10 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// openInTime gives a read up while its tablet still waits for the verdict.
+// openInTime gives a read up while its tablet still waits for the verdict. The disk gets some time even
+// if the origin has used it all up.
 func (sr *sender) openInTime(ctx context.Context, s *send, began time.Time) (*reading, error) {
-	ctx, cancel := context.WithDeadlineCause(ctx, began.Add(firstReadWait), errDiskLags)
+	ctx, cancel := context.WithTimeoutCause(ctx, max(firstReadWait-time.Since(began), firstReadWait/2), errDiskLags)
 	defer cancel()
 	return sr.health.open(ctx, s.Request.Chunk)
 }
