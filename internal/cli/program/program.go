@@ -4,6 +4,7 @@ package program
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -47,6 +48,9 @@ func Main(root *cobra.Command) {
 	// senders that signal both a process and its group.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 	err := root.ExecuteContext(ctx)
+	if err == nil && ctx.Err() != nil {
+		slog.Info("stopped", "cause", context.Cause(ctx))
+	}
 	stop()
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
