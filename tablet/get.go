@@ -235,7 +235,10 @@ func (g *get) admitted(answer apapi.Answer) error {
 // receive reads the rest of the chunk, and never more than that.
 func (g *get) receive(body io.ReadCloser, progress func()) error {
 	defer body.Close()
-	size, coming := int(g.want.Size), bufio.NewReaderSize(body, 0) // Large reads pass its few bytes by.
+	size := int(g.want.Size)
+	timed := &talliedReader{io.LimitReader(body, int64(size-len(g.bytes))), g.tally}
+	defer func() { g.tally = timed.tally }()
+	coming := bufio.NewReaderSize(timed, 0) // Large reads pass its few bytes by.
 	// A chunk that waits for its turn takes no memory.
 	_, err := coming.Peek(1)
 	if err == nil && g.buffer == nil {
@@ -249,7 +252,6 @@ func (g *get) receive(body io.ReadCloser, progress func()) error {
 			g.heard = time.Now()
 			g.bytes = g.bytes[:len(g.bytes)+n]
 			g.digest.Write(g.bytes[len(g.bytes)-n:])
-			g.tally.Count(n)
 			g.received.Add(int64(n))
 			g.lastByteAfter.Store(int64(g.heard.Sub(g.sent)))
 			progress()
