@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -63,8 +64,23 @@ func (c *Client) Manifest(ctx context.Context, digest title.Hash) (*title.Manife
 }
 
 // Track fetches and checks a track of any version that has not been purged. An unknown ID is a 404, and so for a tablet is one that is not open.
-func (c *Client) Track(ctx context.Context, id chunk.TrackID) (track *title.Track, err error) {
+func (c *Client) Track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
+	return c.track(ctx, id, 0)
+}
+
+// TrackSoon is Track for a caller in a hurry. It first gives each node only a short wait, and the usual one
+// if none has answered in that.
+func (c *Client) TrackSoon(ctx context.Context, id chunk.TrackID, wait time.Duration) (*title.Track, error) {
+	track, err := c.track(ctx, id, wait)
+	if err == nil || final(err) || wire.Overloaded(err) || ctx.Err() != nil {
+		return track, err
+	}
+	return c.Track(ctx, id)
+}
+
+func (c *Client) track(ctx context.Context, id chunk.TrackID, wait time.Duration) (track *title.Track, err error) {
 	request := Grounds{Keeper: true}.Request(PathTracks + strconv.FormatUint(uint64(id), 10))
+	request.Wait = wait
 	_, err = c.read(ctx, request, title.MaxManifestBytes, func(encoded []byte) (err error) {
 		track, err = title.DecodeTrack(id, encoded)
 		return err

@@ -112,6 +112,9 @@ func (b *backhaul) rate() float64 { return b.outlook().Rate }
 // up reports whether the origin is worth asking.
 func (b *backhaul) up() bool { return b.outlook().origin != relay.Down }
 
+// nodePatience is how long one origin node may keep a relay waiting, before the next is asked.
+func (b *backhaul) nodePatience() time.Duration { return answerWait + seconds(3*b.outlook().Latency) }
+
 // change runs a change under the lock, and has the scheduler told if there is news.
 func (b *backhaul) change(f func()) {
 	before := b.outlook()

@@ -45,6 +45,8 @@ type testOrigin struct {
 	silent    atomic.Bool
 	// refusal, unless it is 0, is the status of all answers but that for health.
 	refusal atomic.Int32
+	// beforeObject, if set, may hold up the answer for a track, blob or chunk.
+	beforeObject atomic.Pointer[func(*http.Request)]
 	// closed has the IDs of the tracks that are not open.
 	closed sync.Map
 	// live is the one title that a real tablet can look up, if any.
@@ -152,6 +154,9 @@ func caller(r *http.Request) int {
 }
 
 func (o *testOrigin) object(w http.ResponseWriter, r *http.Request) {
+	if before := o.beforeObject.Load(); before != nil {
+		(*before)(r)
+	}
 	o.mu.Lock()
 	content, ok := o.objects[r.URL.Path]
 	fault := o.fault

@@ -74,7 +74,7 @@ func (s *source) try() (err error) {
 	s.most = math.Inf(1)
 	if s.from == duty.Origin {
 		if s.kind == store.Spare && len(d.upstream.origin.URLs) > 1 {
-			s.watchdog.Reset((answerWait + seconds(3*d.backhaul.outlook().Latency)) * time.Duration(s.attempts))
+			s.watchdog.Reset(d.backhaul.nodePatience() * time.Duration(s.attempts))
 		}
 		grounds := originapi.Grounds{Track: s.chunk.ID.Track, Keeper: true}
 		answered := d.backhaul.expect()

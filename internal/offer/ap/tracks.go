@@ -132,7 +132,7 @@ func (t *tracks) learnTrack(ctx context.Context, id chunk.TrackID) (*title.Track
 		return nil, errNoBackhaul
 	}
 	answered := t.upstream.backhaul.expect()
-	track, err := t.upstream.origin.Track(ctx, id)
+	track, err := t.upstream.origin.TrackSoon(ctx, id, t.upstream.backhaul.nodePatience())
 	answered(err)
 	if err != nil && t.manifests.signed.Contains(id) { // It came meanwhile.
 		return t.manifests.signedTrack(id)
