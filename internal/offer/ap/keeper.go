@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/offer/disk"
 	"velmora.example/roadside.git/internal/offer/holder"
 )
@@ -26,6 +27,8 @@ type keeper struct {
 	*core
 	filler *filler
 	health *diskHealth
+	// review is holder.Review.Run. A test gives one that lasts.
+	review func(*holder.Review)
 }
 
 // stateHead begins the store's state. The access point's index and the holder's state follow.
@@ -90,6 +93,7 @@ func (k *keeper) commit() error {
 	k.mu.Lock()
 	h, synced := k.holder, len(k.filler.unsynced)
 	work, working := h.Work()
+	k.collect(work.Delete)
 	k.mu.Unlock()
 
 	before := k.store.State()
@@ -98,34 +102,40 @@ func (k *keeper) commit() error {
 		// This takes no second copy if Save has room to spare.
 		k.store.SetState(slices.Insert(work.Save, 0, binary.BigEndian.AppendUint32(k.stateHead(), uint32(h.AP))...))
 	}
-	if len(work.Delete) > 0 {
-		k.offersChanged()
-	}
-	for _, id := range work.Delete {
-		k.store.Delete(id)
-	}
 	err := k.store.Commit()
 	if err != nil && saving {
 		k.store.SetState(before) // One that does not fit must not hold up deletions.
+	}
+	if err == nil && saving {
+		k.review(work.Review)
 	}
 
 	k.update(func() {
 		if k.health.diskErr = err; !working && synced == 0 {
 			return
 		}
-		k.filler.unsynced = slices.DeleteFunc(k.filler.unsynced, k.filler.settleFill)
 		if working {
-			for _, id := range work.Delete {
-				k.recount(id) // It may have been relayed too.
-			}
 			h.Done(err)
 			close(k.saved)
 			k.saved = make(chan struct{})
 			k.keeperDue.raise()
 		}
+		k.filler.unsynced = slices.DeleteFunc(k.filler.unsynced, k.filler.settleFill) // Before Done, it would outdate the review.
 		k.holderChanged()
 	})
 	return err
+}
+
+// collect deletes copies, which touches no disk. A copy may have been relayed too, so the scheduler hears of it under
+// the same lock, and admits no request for one that is gone.
+func (k *keeper) collect(ids []chunk.ID) {
+	if len(ids) > 0 {
+		k.offersChanged()
+	}
+	for _, id := range ids {
+		k.store.Delete(id)
+		k.recount(id)
+	}
 }
 
 // takeIndex starts afresh under an index, with the copies that are on the disk.

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/offer/agent"
 	"velmora.example/roadside.git/internal/offer/disk"
+	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/manifestdir"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -92,7 +93,7 @@ func (d *Daemon) assembleIntake() {
 	downloads := &downloader{core: d.core, upstream: d.upstream, neighbours: d.neighbours, tracks: d.tracks, health: d.health, busy: d.busy}
 	d.puller = &puller{core: d.core, upstream: d.upstream, neighbours: d.neighbours, tracks: d.tracks, downloader: downloads, pulls: map[chunk.ID]*pull{}}
 	d.filler = &filler{core: d.core, upstream: d.upstream, downloader: downloads, health: d.health}
-	d.keeper = &keeper{core: d.core, filler: d.filler, health: d.health}
+	d.keeper = &keeper{core: d.core, filler: d.filler, health: d.health, review: (*holder.Review).Run}
 }
 
 func (d *Daemon) assembleServing() {

@@ -21,6 +21,7 @@ type station struct {
 }
 
 func (s station) State() (duty.Report, flow.Load, fleetapi.Service) {
+	s.listVerified()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	load := s.scheduler.Load(s.now())
@@ -28,6 +29,14 @@ func (s station) State() (duty.Report, flow.Load, fleetapi.Service) {
 	report.Rate = int64(load.BackhaulRate)
 	report.DiskFails = s.health.diskFault() != nil || s.health.refused != nil
 	return report, load, s.service.serviceAt(s.now())
+}
+
+// listVerified does the long part of a report without the lock.
+func (s station) listVerified() {
+	s.mu.Lock()
+	list := s.holder.Verified()
+	s.mu.Unlock()
+	list()
 }
 
 func (s station) lackedShares(order *duty.Order) [][]byte {

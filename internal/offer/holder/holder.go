@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -49,11 +50,13 @@ type Holder struct {
 	deleting              []chunk.ID
 	ledger                ledger
 	queue                 queue
+	// reviewing is the review of saving, for as long as nothing has outdated it.
+	reviewing *Review
 	// margin is the room that the ledger counts on and the disk has turned out not to have.
 	margin int64
 
 	asked    bool
-	verified []byte
+	verified func() []byte
 	filled   int64
 	denied   bool
 	cramped  bool
@@ -170,18 +173,29 @@ func (h *Holder) Offers(id chunk.ID) bool {
 // Has reports whether a chunk is stored, and so may be given to a peer.
 func (h *Holder) Has(id chunk.ID) bool { return h.have.has(id) }
 
+// Verified gives a function that lists the stored part of the pending share, if the origin has asked for that. Its
+// first call takes as long as a Review, and needs no lock. Report makes that call if the caller hasn't.
+func (h *Holder) Verified() (list func() []byte) {
+	share := h.saved.parts[pending].share
+	if h.asked && h.verified == nil && h.saved == h.newest && share != nil {
+		have := slices.Clone(h.have)
+		h.verified = sync.OnceValue(func() []byte { return share.Restrict(have.has) })
+	}
+	if h.verified == nil {
+		return func() []byte { return nil }
+	}
+	return h.verified
+}
+
 // Report gives the state to send to the origin. Idle is the caller's measure of the bytes a second
 // that viewers leave of the downlink, over the last minute or so.
 func (h *Holder) Report(idle int64) duty.Report {
 	s := h.saved
-	if h.asked && h.verified == nil && s == h.newest && s.parts[pending].share != nil {
-		h.verified = s.parts[pending].share.Restrict(h.have.has)
-	}
 	return duty.Report{
 		Incarnation: h.Incarnation, Seq: s.seq, Serving: s.record.Number,
 		Active: s.parts[active].digest(), Pending: s.parts[pending].digest(), Ahead: s.parts[ahead].digest(),
 		ActiveMissing: h.ledger.missing[active], PendingMissing: h.ledger.missing[pending],
-		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.verified,
+		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.Verified()(),
 		Behind:       h.fillsAhead(),
 		AheadMissing: h.ledger.missing[ahead],
 		ActiveBytes:  h.ledger.activeBytes,
@@ -199,7 +213,8 @@ func (h *Holder) Work() (Work, bool) {
 	// A save that failed may have been short of space, so collecting gets a turn.
 	case h.newest != h.saved && (!h.saveFailed || len(h.ledger.surplus) == 0):
 		h.saving = h.newest
-		return Work{Save: h.saving.encode()}, true
+		h.reviewing = h.reviewOf(h.saving)
+		return Work{Save: h.saving.encode(), Review: h.reviewing}, true
 	case len(h.ledger.surplus) == 0:
 		return Work{}, false
 	}
@@ -216,12 +231,13 @@ func (h *Holder) Done(err error) {
 	h.saving, h.deleting, h.saveFailed = nil, nil, saving != nil && err != nil
 	switch {
 	case err != nil:
+		h.reviewing = nil
 		h.ledger.surplus = append(h.ledger.surplus, deleting...)
 	case saving != nil:
 		before := h.saved
+		h.margin = h.marginUnder(saving)
 		h.saved, h.verified, h.denied, h.cramped = saving, nil, false, false
 		if before.record.Number != saving.record.Number {
-			h.margin = 0
 			h.recordSwitch()
 		}
 		h.review()
@@ -246,6 +262,7 @@ func (h *Holder) Stored(f Fill) {
 	if h.have.has(f.ID) {
 		return
 	}
+	h.outdateReview()
 	h.have.add(f.ID)
 	h.filled += f.Bytes
 	h.recordChunks(history.Stored, f.ID)
@@ -263,6 +280,7 @@ func (h *Holder) Denied() { h.denied = true }
 // Lost says that stored chunks were found damaged, or can no longer be read. They are no
 // longer offered, and are filled again.
 func (h *Holder) Lost(ids ...chunk.ID) {
+	h.outdateReview()
 	h.have.removeAll(ids)
 	h.recordChunks(history.Lost, ids...)
 	h.verified = nil
@@ -271,6 +289,7 @@ func (h *Holder) Lost(ids ...chunk.ID) {
 
 // Found says that chunks which were given as Lost are on the disk after all.
 func (h *Holder) Found(ids ...chunk.ID) {
+	h.outdateReview()
 	h.have.addAll(ids)
 	h.recordChunks(history.Stored, ids...)
 	h.verified = nil

@@ -1,12 +1,6 @@
 package holder
 
-import (
-	"slices"
-
-	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/model/duty"
-	"velmora.example/roadside.git/internal/model/placement"
-)
+import "velmora.example/roadside.git/internal/media/chunk"
 
 // StagingRoom is the share of a disk that filling ahead leaves free, as a link of a chain does.
 const StagingRoom = 0.01
@@ -49,84 +43,6 @@ func (l *ledger) gain(s *setting, f Fill) bool {
 // size never gives 0, so that no bytes missing means no chunk missing.
 func size(meanBytes int64) int64 { return max(meanBytes, 1) }
 
-// walks go through several shares together.
-type walks []placement.Walk
-
-// walk begins one through the first so many tiers.
-func (s *setting) walk(tiers int) (all walks) {
-	for _, p := range s.parts[:tiers] {
-		if p.share != nil {
-			all = append(all, p.share.Walk())
-		}
-	}
-	return all
-}
-
-// has reports whether any of the shares has a chunk. It must be asked in rising order.
-func (all walks) has(id chunk.ID) bool {
-	for i := range all {
-		if all[i].Has(id) {
-			return true
-		}
-	}
-	return false
-}
-
-// review works out the ledger and the queue afresh. Verdicts wait for it, so it searches for nothing that is stored.
-func (h *Holder) review() {
-	var l ledger
-	var wants, early []want
-	for tier, p := range h.saved.parts {
-		if p.share == nil {
-			continue
-		}
-		have, earlier := h.have, h.saved.walk(tier)
-		for c := range p.share.Copies() {
-			w := want{id: c.ID, bytes: size(c.Bytes), tier: uint8(tier)}
-			if tier == active {
-				l.activeBytes += w.bytes
-			}
-			stored := have.skipTo(c.ID)
-			if !stored {
-				l.missing[tier] += w.bytes
-			}
-			if earlier.has(c.ID) {
-				continue
-			}
-			switch {
-			case stored:
-				if l.used += w.bytes; tier == ahead {
-					early = append(early, w)
-				}
-			case tier == ahead:
-				wants = append(wants, w)
-			default:
-				wants, l.owed = append(wants, w), l.owed+w.bytes
-			}
-		}
-	}
-	// Before its first order, a holder can't tell what is surplus.
-	if h.saved.seq != (duty.Seq{}) {
-		wanted := h.saved.walk(tiers)
-		for _, id := range h.have {
-			if !wanted.has(id) {
-				l.surplus = append(l.surplus, id)
-			}
-		}
-	}
-	// Copies that were filled ahead give way to those that are required now.
-	sortWants(early, h.saved)
-	for _, w := range slices.Backward(early) {
-		if l.used+l.owed+h.margin <= h.Capacity {
-			break
-		}
-		l.surplus, l.used, l.missing[ahead] = append(l.surplus, w.id), l.used-w.bytes, l.missing[ahead]+w.bytes
-	}
-	h.ledger = l
-	h.queue.reset(wants, h.saved)
-	h.recordVerified()
-}
-
 // fits reports whether to fill w. The ledger counts each chunk as its track's mean, so it only keeps
 // the lower tiers out of the way. Whether the first one fits is for the disk to say.
 func (h *Holder) fits(w *want) bool {
@@ -160,6 +76,7 @@ func (h *Holder) fillsAhead() bool {
 func (h *Holder) Cramped(f Fill) {
 	h.denied, h.cramped = false, true
 	if h.saved.parts[ahead].share != nil && h.margin < h.Capacity {
+		h.outdateReview()
 		h.margin = max(h.margin, h.Capacity-h.ledger.used-h.ledger.owed) + max(h.Capacity/50, f.Bytes)
 		h.review()
 	}

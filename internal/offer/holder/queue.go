@@ -89,6 +89,7 @@ type queue struct {
 	inSteps bool
 }
 
+// reset takes the wants in the order of filling.
 func (q *queue) reset(wants []want, s *setting) {
 	if q.flying == nil {
 		q.flying = map[chunk.ID]flight{}
@@ -96,7 +97,6 @@ func (q *queue) reset(wants []want, s *setting) {
 	for id, f := range q.flying {
 		q.flying[id] = flight{want: f.want, began: f.began}
 	}
-	sortWants(wants, s)
 	unfinished := slices.ContainsFunc(q.streams, func(s *stream) bool { return len(s.wants) > 0 })
 	q.streams, q.inSteps = nil, len(wants) > 0 && wants[len(wants)-1].byValue
 	byLane, total := map[[2]int32]*stream{}, int64(0)

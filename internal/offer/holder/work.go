@@ -14,10 +14,12 @@ type Fill struct {
 	Urgent bool
 }
 
-// Work is the next step on the disk. One of its fields is set.
+// Work is the next step on the disk. It has either Save and Review, or Delete.
 type Work struct {
 	// Save replaces the saved state, atomically and durably.
 	Save []byte
+	// Review may be run without the lock, which spares Done the work.
+	Review *Review
 	// Delete lists copies that are no longer offered.
 	Delete []chunk.ID
 }

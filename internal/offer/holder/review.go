@@ -1,0 +1,133 @@
+package holder
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+// A Review compares the stored chunks with a setting. For a large share on a small processor, that takes longer than a
+// tablet waits for a sign of life.
+type Review struct {
+	setting *setting
+	// have is shared with the holder, which copies it before any change.
+	have stock
+	room int64
+
+	hasRun bool
+	ledger ledger
+	wants  []want // in the order of filling
+}
+
+// Run does the review. It is the one call that needs no lock, and must have returned before Done.
+func (r *Review) Run() {
+	var l ledger
+	var wants, early []want
+	for tier, p := range r.setting.parts {
+		if p.share == nil {
+			continue
+		}
+		have, earlier := r.have, r.setting.walk(tier)
+		for c := range p.share.Copies() {
+			w := want{id: c.ID, bytes: size(c.Bytes), tier: uint8(tier)}
+			if tier == active {
+				l.activeBytes += w.bytes
+			}
+			stored := have.skipTo(c.ID)
+			if !stored {
+				l.missing[tier] += w.bytes
+			}
+			if earlier.has(c.ID) {
+				continue
+			}
+			switch {
+			case stored:
+				if l.used += w.bytes; tier == ahead {
+					early = append(early, w)
+				}
+			case tier == ahead:
+				wants = append(wants, w)
+			default:
+				wants, l.owed = append(wants, w), l.owed+w.bytes
+			}
+		}
+	}
+	// Before its first order, a holder can't tell what is surplus.
+	if r.setting.seq != (duty.Seq{}) {
+		wanted := r.setting.walk(tiers)
+		for _, id := range r.have {
+			if !wanted.has(id) {
+				l.surplus = append(l.surplus, id)
+			}
+		}
+	}
+	// Copies that were filled ahead give way to those that are required now.
+	sortWants(early, r.setting)
+	for _, w := range slices.Backward(early) {
+		if l.used+l.owed <= r.room {
+			break
+		}
+		l.surplus, l.used, l.missing[ahead] = append(l.surplus, w.id), l.used-w.bytes, l.missing[ahead]+w.bytes
+	}
+	sortWants(wants, r.setting)
+	r.ledger, r.wants, r.hasRun = l, wants, true
+}
+
+// reviewOf gives the review that will be due once a setting is the saved one.
+func (h *Holder) reviewOf(s *setting) *Review {
+	return &Review{setting: s, have: h.have, room: h.Capacity - h.marginUnder(s)}
+}
+
+// marginUnder lets each new placement try the whole disk again.
+func (h *Holder) marginUnder(s *setting) int64 {
+	if s.record.Number != h.saved.record.Number {
+		return 0
+	}
+	return h.margin
+}
+
+// outdateReview comes before any change to the stock or the margin. Done then does the review again.
+func (h *Holder) outdateReview() {
+	if h.reviewing != nil {
+		h.reviewing = nil
+		h.have = slices.Clone(h.have)
+	}
+}
+
+// review works out the ledger and the queue afresh, unless the caller has done so.
+func (h *Holder) review() {
+	r := h.reviewing
+	h.reviewing = nil
+	if r == nil || !r.hasRun {
+		r = h.reviewOf(h.saved)
+		r.Run()
+	}
+	h.ledger = r.ledger
+	h.queue.reset(r.wants, h.saved)
+	h.recordVerified()
+}
+
+// walks go through several shares together.
+type walks []placement.Walk
+
+// walk begins one through the first so many tiers.
+func (s *setting) walk(tiers int) (all walks) {
+	for _, p := range s.parts[:tiers] {
+		if p.share != nil {
+			all = append(all, p.share.Walk())
+		}
+	}
+	return all
+}
+
+// has reports whether any of the shares has a chunk. It must be asked in rising order.
+func (all walks) has(id chunk.ID) bool {
+	for i := range all {
+		if all[i].Has(id) {
+			return true
+		}
+	}
+	return false
+}
