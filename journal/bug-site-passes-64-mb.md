@@ -17,7 +17,7 @@ A soft limit for the collector saved 2 MB more, but a site with a larger disk wo
 ## Still open
 `BenchmarkLadders`, whose links follow each other at once, reaches 72 MB with the fullest share, where it reached 87, and 69 with 80,000 titles in ladders. Its failed joins are tablets that heard nothing for 0.85 s.
 With the fullest share, the daemon's lock was held for 0.3 to 0.5 s about every 2 s, and the profile has that time in `holder.review`. The machine was overloaded too, so the two causes were not told apart.
-`TestKnownIssueAJoinWaitsForTheReviewOfAShare` holds a review up, and shows that a join fails meanwhile. The peak depends on when the collector runs, so only the benchmark shows that.
+[The review has since left the lock](bug-join-waits-for-a-review.md). The peak depends on when the collector runs, so only the benchmark shows that.
 
 ## Test
 `TestASnapshotIsNeverWholeInMemory` and `TestAReaderThatRestsHoldsNoBufferAndGoesOn` in `internal/store`.

@@ -1,0 +1,38 @@
+# A relay of an unlearnt track waited 2 s for a silent origin node
+
+Found by [the seventh independent check](seventh-check.md).
+
+## How it showed
+
+With one origin node paused, an admitted relay began 2 s late if its site had yet to learn the track. That is all the time that a start has. Any other relay lost 0.5 s.
+
+## Cause
+
+A pull passes over a silent node by a timer of its own. The fetch of the track, which comes before it, had the origin client's usual 2 s.
+
+## Fix
+
+Both take their wait from `backhaul.nodePatience`. A node may have to load a manifest before it can give a track, so the short wait alone would fail where all nodes are merely slow.
+If none answers in it, each gets the usual 2 s.
+
+## Test
+
+`TestLearningATrackPassesOverASilentOriginNode` took 2 s before the fix. `TestATrackIsLearntThoughEveryOriginNodeIsSlow` guards the second round.
+
+## Cost
+
+Where every node takes over half a second, a track comes that much later for each node, and is asked for again.
+
+## What is left
+
+An idle site still admits a relay just after its backhaul has failed: `TestKnownIssueARelayIsAdmittedJustAfterTheBackhaulHasFailed`.
+Until a round trip has gone unanswered, such a site has seen exactly what a sound one has. Once that first relay has waited 0.65 s, it promises no more from the origin.
+
+| option | why not |
+| --- | --- |
+| Test the link before each verdict | Verdicts are due in 0.1 s, and silence counts only after 0.15. The link can also fail just after the test |
+| Test it at each hello | 60,000 vehicles would add thousands of requests a second at the origin, and the first ask follows the hello by 10 ms |
+| Withdraw at 0.65 s, not at 3 | One paused origin node looks the same by then, and those relays now arrive |
+
+None of these was built. The tablet doesn't depend on the withdrawal: it turns to cellular at the chunk's last call, whatever was promised.
+`TestAViewStartsInTimeWhateverItsAccessPointLeavesUnanswered` shows that.
