@@ -201,7 +201,7 @@ linters:
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/disk|origin/(committed|metrics|outline/folder|upstream/cache))\.go$'}
       # those of a voter's writes, where a request waits only for a majority,
-      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(erase|pack|put)\.go$|origin/(member/|outside/markfile\.go$))'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(erase|pack|put)\.go$|origin/(member/|outside/mark(file)?\.go$))'}
       # and those that only a start, an operator's tool or a task of their own runs.
       - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|os_linux)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/(openness|passes)|ap/(enrol|holders|settings))\.go$'}
