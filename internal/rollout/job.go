@@ -62,6 +62,9 @@ type Job struct {
 	continuesSteps bool
 	stepSeconds    float64
 
+	// disks and absent are as in the Entry and the Basis of a plan that ranks the lanes anew.
+	disks  Disks
+	absent []int32
 	// kept, if not nil, is the plan whose cut-offs it may keep.
 	kept *keptPlan
 
@@ -235,15 +238,23 @@ func (js *jobs) planJob(now float64, reason Reason) *Job {
 	j.setDeadline(seconds)
 	j.entry.Deadline = cmp.Or(js.commandedDeadline(now), j.entry.Deadline)
 	j.announced = js.notices.areNewsTo(js.basis())
-	j.entry.Disks = js.disksFor(j)
+	js.notePlannedFleet(j)
+	j.entry.Disks, j.entry.Basis.Absent = j.disks, j.absent
 	for ap, down := range j.down {
 		j.resized = j.resized || !down && js.resizing(int32(ap)) > 0
-		j.away = append(j.away, js.staysInPlan(int32(ap)))
-		if down && !j.away[ap] || js.members.all[ap].retired {
-			j.entry.Basis.Absent = append(j.entry.Basis.Absent, int32(ap))
-		}
 	}
 	return j
+}
+
+// notePlannedFleet tells a job what it plans for, if it ranks the lanes anew.
+func (js *jobs) notePlannedFleet(j *Job) {
+	j.disks = js.disksFor(j)
+	for ap, down := range j.down {
+		j.away = append(j.away, js.staysInPlan(int32(ap)))
+		if down && !j.away[ap] || js.members.all[ap].retired {
+			j.absent = append(j.absent, int32(ap))
+		}
+	}
 }
 
 // followCatalogue keeps a basis from naming a catalogue that its placement may lack titles of. Every placement

@@ -201,6 +201,8 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 	j.preview.KeptCutOffs = result.KeptCutOffs
 	if result.KeptCutOffs {
 		j.keepCutOffs()
+	} else if j.continuesSteps { // A retirement or a shrunk disk has made a new plan of the step.
+		j.entry.Disks, j.entry.Basis.Absent = j.disks, j.absent
 	}
 	return result, nil
 }

@@ -120,6 +120,7 @@ func (js *jobs) dueJob(now float64) *Job {
 		j.entry.Link, j.entry.Basis.Reason = 0, ReasonRest
 		j.setDeadline(restSeconds)
 	}
+	js.notePlannedFleet(j)
 	j.continuesSteps, j.lacking, j.entry.Deferred = true, js.lacking(), 0
 	j.stepSeconds = max(js.agenda.stepEnds()-now, shortStepSeconds)
 	return j

@@ -133,6 +133,25 @@ func TestAHoldLetsStepsEndButKeepsNewTitlesOut(t *testing.T) {
 	w.finishSteps(t)
 }
 
+func TestASiteThatIsDownWhenStepsRankAnewGetsAPlanOnItsReturn(t *testing.T) {
+	w, _ := steppedTown(t, 0)
+	down, shrunk := w.aps[0], w.aps[1]
+	down.up = false
+	w.runUntil(w.now + 30)
+	shrunk.crash(1, func() { shrunk.quota = w.registry.diskBytes / 2 })
+	w.await(t, 3600, func() bool { return !w.active().Rises() })
+	down.start()
+	shrunk.crash(1, func() { shrunk.quota = 0 })
+	for _, a := range w.aps {
+		a.slow, a.busy = 0.2, false
+	}
+	w.runUntil(w.now + 15)
+	require.NoError(t, w.settle())
+	for _, a := range []*accessPoint{down, shrunk} {
+		require.InEpsilon(t, w.registry.diskBytes, w.active().Planned[a.index].Bytes(), 0.15, a.name)
+	}
+}
+
 func TestATitleDoesNotWaitForAPendingStep(t *testing.T) {
 	w, _ := steppedTown(t, 0)
 	w.await(t, 400, w.pendingFor(rollout.ReasonRelease))
