@@ -163,6 +163,7 @@ func TestATabletIsReadyWithNoOriginOnlyWhileItHasALease(t *testing.T) {
 	w.film(2, 4)
 	a := w.leasingAP()
 	r := a.lessee()
+	r.until(func() bool { return r.standing.lookedUp == originapi.ListName }) // That follows a first lease.
 	a.away.Store(true)
 	brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
