@@ -32,7 +32,11 @@ func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err er
 	t, p := f.view.tablet, f.paceFor(w.playerChooses)
 	p.skips = true
 	p.counted = w.wasCounted()
-	whole, cancel := context.WithTimeout(w.request.Context(), t.ffmpegTimeout)
+	patience := t.ffmpegTimeout
+	if p.counted { // It gets no beats. After twice chunkTimeout, mpv would go on without hanging up, and so leave no gap.
+		patience = t.chunkTimeout * 5 / 4
+	}
+	whole, cancel := context.WithTimeout(w.request.Context(), patience)
 	defer cancel()
 	defer w.logCause(f, index)()
 	release := f.keepPlace(index)

@@ -61,6 +61,8 @@ type reply struct {
 	sent   bool
 	// resets is set if the connection ends with a reset, unless the answer is finished.
 	resets bool
+	// isBroken is set once a write has failed.
+	isBroken bool
 	// timeLeft gives the time over which to spread the rest of the chunk in hand. It is nil without one.
 	timeLeft  func() time.Duration
 	bytesLeft int
@@ -293,17 +295,29 @@ func (w *reply) write(b []byte) (int, error) {
 	if err == nil {
 		err = http.NewResponseController(w.ResponseWriter).Flush()
 	}
+	w.isBroken = w.isBroken || err != nil
 	return n, err
+}
+
+func (w *reply) endWhole() {
+	w.sendHeader()
+	if w.isBroken {
+		return
+	}
+	if w.resets {
+		portkeep.ResetAtClose(w.request, false)
+	}
+	if w.feed != nil && asksOnce(w.request) {
+		w.noteSent()
+	}
 }
 
 // end finishes the answer, or tells the player why it can't be.
 func (w *reply) end(failure error) error {
 	w.putDown()
 	switch {
-	case failure == nil && w.resets:
-		portkeep.ResetAtClose(w.request, false)
 	case failure == nil:
-		w.sendHeader()
+		w.endWhole()
 	case w.request.Context().Err() != nil:
 	case w.sent:
 		slog.Warn("cutting a player's download short", "error", failure)

@@ -47,6 +47,28 @@ func (w *reply) noteCounted() {
 	}
 }
 
+// sentHeader, in such a request, says that all of a body with no length has been written, and in how many bytes. Only
+// its last piece may be missing, so it needs no chunk, and that may be gone by then.
+const sentHeader = "Roadside-Sent"
+
+func (w *reply) noteSent() {
+	written, isKnown := portkeep.Written(w.request)
+	if isKnown && w.framing() != nil && w.Header().Get("Content-Length") == "" {
+		w.amend(sentHeader, strconv.FormatUint(written, 10))
+	}
+}
+
+// endIfSent reports whether a request needed nothing but the end of its answer.
+func endIfSent(w http.ResponseWriter, r *http.Request) bool {
+	written, err := strconv.ParseUint(r.Header.Get(sentHeader), 10, 64)
+	if err != nil || !portkeep.IsResumed(r) {
+		return false
+	}
+	portkeep.GoOnFrom(r, written)
+	_ = http.NewResponseController(w).Flush() // It fails only if the player has gone.
+	return true
+}
+
 // amend sets headers of the request that the next tablet would be given, all at once. It takes each name before its value.
 func (w *reply) amend(pairs ...string) {
 	if w.kept == nil {

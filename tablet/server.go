@@ -167,6 +167,9 @@ func (s *server) serveView(w http.ResponseWriter, r *http.Request) error {
 		portkeep.Keep(r)
 		defer s.letGo(r)
 	}
+	if endIfSent(w, r) {
+		return nil
+	}
 	view, err := t.names.findOrMend(r.Context(), r.PathValue("id"))
 	switch {
 	case errors.Is(err, errViewEnded):

@@ -77,6 +77,27 @@ func ResetAtClose(r *http.Request, resets bool) {
 	_ = c.Conn.(*net.TCPConn).SetLinger(linger) // It fails only once the connection is closed.
 }
 
+// Written gives the bytes of a kept answer's body that its handler has written, with their framing.
+func Written(r *http.Request) (n uint64, isKnown bool) {
+	c := connOf(r)
+	if c == nil {
+		return 0, false
+	}
+	total, err := written(c.socket)
+	if c.resumed != nil {
+		total -= c.resumed.had
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return total - c.answer.bodyAt, err == nil && c.kept && total >= c.answer.bodyAt
+}
+
+// GoOnFrom says that the handler of a resumed request will not write again what Written had counted.
+func GoOnFrom(r *http.Request, n uint64) {
+	resumed := connOf(r).resumed
+	resumed.had -= min(n, resumed.had)
+}
+
 // IsResumed reports a request that the last program had kept.
 func IsResumed(r *http.Request) bool {
 	c := connOf(r)
