@@ -156,7 +156,7 @@ func (d *Desk) Due(ap int32) bool {
 		return false
 	}
 	has, seq := d.rows[ap].report, d.snapshot.State.Seq
-	return has.Seq.Less(seq) || has.Seq == seq && d.asked(ap) != (len(has.Verified) > 0)
+	return has.Seq.Less(seq) || has.Seq == seq && d.Asked(ap) != (len(has.Verified) > 0)
 }
 
 // Order gives an access point's order, if one is due.
@@ -172,7 +172,7 @@ func (d *Desk) Draft(ap int32) (func() duty.Order, bool) {
 	if !d.Due(ap) {
 		return nil, false
 	}
-	snapshot, has, ask := d.snapshot, d.rows[ap].report, d.asked(ap)
+	snapshot, has, ask := d.snapshot, d.rows[ap].report, d.Asked(ap)
 	return func() duty.Order {
 		o := d.patcher.Order(snapshot, ap, has, (*Layout).Feeds)
 		o.Ask = ask
@@ -180,7 +180,8 @@ func (d *Desk) Draft(ap int32) (func() duty.Order, bool) {
 	}, true
 }
 
-func (d *Desk) asked(ap int32) bool {
+// Asked reports whether the leader wants to know what an access point has verified.
+func (d *Desk) Asked(ap int32) bool {
 	_, found := slices.BinarySearch(d.ask, ap)
 	return found
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -85,6 +86,7 @@ func (x *Index) Unheld() []chunk.ID {
 	if !rises && slices.Equal(planned, sure) {
 		return nil
 	}
+	singles := sync.OnceValue(p.requiredSingles)
 	return slices.Concat(parallel.Map(len(entries), func(i int) (unheld []chunk.ID) {
 		rise := 0
 		if rises {
@@ -95,13 +97,33 @@ func (x *Index) Unheld() []chunk.ID {
 				return
 			}
 			id := chunk.ID{Track: entries[i].Track, Index: index}
-			// The first test is only a quick way to the usual answer.
-			if !p.anyHolds(x.Holding(lane, level), id) && len(x.Holders(id, nil)) == 0 {
+			if p.anyHolds(x.Holding(lane, level), id) {
+				return
+			}
+			if isSingle := singles()[id.Track]; isSingle == nil || !isSingle[index] {
 				unheld = append(unheld, id)
 			}
 		})
 		return unheld
 	})...)
+}
+
+// requiredSingles marks, by track, the chunks that any confirmed access point has as singles. A city's repair
+// can have tens of millions, so to search the shares for each chunk would take minutes.
+func (p *Placement) requiredSingles() map[chunk.TrackID][]bool {
+	marks := map[chunk.TrackID][]bool{}
+	for ap, s := range p.Shares {
+		if p.Unconfirmed[ap] {
+			continue
+		}
+		for _, id := range s.singles {
+			if marks[id.Track] == nil {
+				marks[id.Track] = make([]bool, s.table.Entry(id.Track).Count())
+			}
+			marks[id.Track][id.Index] = true
+		}
+	}
+	return marks
 }
 
 // LowestCutOffs gives, for each of a table's lanes, the lowest among some access points' cuts, or math.MaxInt.

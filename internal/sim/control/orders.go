@@ -28,8 +28,9 @@ func (p *Plane) deliverOrders(rows *score.Shard) {
 		case behind || a.outdated:
 			due = append(due, a)
 		case (o.asking || a.verified != nil) && !a.news:
-			if order, ok := o.desks[o.nodeFor(i)].Order(a.index); ok && order.Seq == a.seq {
-				if a.verified, a.news = nil, true; order.Ask && a.pending != nil {
+			desk := o.desks[o.nodeFor(i)]
+			if desk.Due(a.index) && desk.Snapshot().State.Seq == a.seq {
+				if a.verified, a.news = nil, true; desk.Asked(a.index) && a.pending != nil {
 					asked = append(asked, a)
 				}
 			}
