@@ -94,6 +94,20 @@ func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
 	}
 }
 
+// firstNewsWait is how long an access point that starts waits for its own node, before it asks them all.
+const firstNewsWait = 150 * time.Millisecond
+
+// hurryFirstNews keeps a paused node from hiding the purges and revocations that came while the access point was off.
+func (a *Agent) hurryFirstNews(ctx context.Context) {
+	if a.config.Passes == nil || len(a.config.Origin.URLs) < 2 || !pause.For(ctx, firstNewsWait) {
+		return
+	}
+	_, wereHeard := a.config.Passes.Terms()
+	if !wereHeard {
+		a.askAccessOnce(ctx, 0)
+	}
+}
+
 // askAccessOnce fills the pause after a node has answered that it takes no streams. It or another may still
 // answer lookups. With no majority none can tell whether its list is the latest, so each is asked. Asking only once
 // spares an origin that has the whole fleet waiting for it.

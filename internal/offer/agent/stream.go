@@ -60,9 +60,10 @@ func (a *Agent) Run(ctx context.Context) {
 		a.config.Log.Error("no origin address is set")
 		return
 	}
-	var disk sync.WaitGroup
-	defer disk.Wait()
-	disk.Go(func() { a.workOnDisk(ctx) })
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { a.workOnDisk(ctx) })
+	beside.Go(func() { a.hurryFirstNews(ctx) })
 	node, backoff, warned := a.home(), firstPause, false
 	for {
 		began := time.Now()
