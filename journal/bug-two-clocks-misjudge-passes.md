@@ -17,9 +17,11 @@ Each voter is also asked for its median, of the clocks that it has read itself. 
 
 If nobody can settle it, a pass is dated by the earlier clock and judged by the later. One on which they differ gets 503 and not 404. To refuse every look-up would turn one wrong clock and one dead node into an outage.
 
+The tester broke my first form twice. It dropped the clock of an older peer that gives no median, and a serving node took the clock of a voter that had just started alone. That clock now counts, and a serving node with no settled median sets its own against it.
+
 ## Cost
 
-In such a tie, a view may end at its title's withdrawal, and sites ask the origin about passes.
+In such a tie, a view may end at its title's withdrawal, and sites ask the origin about passes. Each reading takes a second request. In three runs in turn with 15b209ea on an overloaded machine, a chunk took 188 to 338 µs against 170 to 320.
 
 ## Test
 

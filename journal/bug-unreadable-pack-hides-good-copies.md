@@ -17,6 +17,7 @@ A read stopped at the first failure that did not show a loss. A count asked only
 - The packer keeps those loose copies, and goes on with other titles. A pack that it has just written, and can't read, still ends its round, or a bucket that gives nothing would come to hold everything twice.
 
 I first had every repeat of a refused read fail at once for 2 s. The test then failed a viewer whose pack had just recovered, so now only counts wait.
+My error also had the words for wrong bytes. An independent tester saw a backup take 5 s of 403 for a lost film. It fails again now, and keeps its last snapshot: `TestAPackThatIsRefusedForAWhileSpoilsNoBackup`.
 
 ## Cost
 

@@ -74,6 +74,9 @@ func (c *majorityClock) read() moment {
 	if newest.verdict.IsSettled {
 		return newest.momentAt(own)
 	}
+	if !c.votes() {
+		return present.widenedTo(moment{earliest: own, latest: own})
+	}
 	return present
 }
 
@@ -87,9 +90,11 @@ func (c *majorityClock) judge(own time.Time) (present moment, isSettled bool) {
 		leads = append(leads, 0)
 	}
 	present = medianMoment(own, leads)
-	knowsMost := slices.Contains(c.group.All, c.group.Self) && len(leads) >= c.group.Majority()
+	knowsMost := c.votes() && len(leads) >= c.group.Majority()
 	return present, knowsMost && present.doubt() <= clocksAgreeWithin
 }
+
+func (c *majorityClock) votes() bool { return slices.Contains(c.group.All, c.group.Self) }
 
 func (r clockReading) leadAt(own time.Time) time.Duration {
 	return r.theirs.Add(own.Sub(r.taken)).Sub(own)
@@ -144,10 +149,7 @@ func (c *majorityClock) askPeer(ctx context.Context, node peer.Peer) error {
 		return err
 	}
 	took := time.Since(began)
-	verdict, err := peer.Call[clockVerdict](ctx, c.group, node, pathVerdict, nil)
-	if err != nil {
-		return err
-	}
+	verdict, _ := peer.Call[clockVerdict](ctx, c.group, node, pathVerdict, nil) // The clock counts without it.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, wasRead := c.readings[node]

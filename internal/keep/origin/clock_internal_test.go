@@ -50,6 +50,8 @@ func TestANodeThatOnlyServesTakesItsOnePeersMedianAndNotItsClock(t *testing.T) {
 	require.WithinDuration(t, time.Now(), clock.read().latest, time.Hour)
 	clock.readings[group.All[0]] = voterWith(t, twoDays, 0)
 	require.WithinDuration(t, time.Now(), clock.read().earliest, time.Hour)
+	clock.readings[group.All[0]] = voterWith(t, twoDays)
+	require.WithinDuration(t, time.Now(), clock.read().earliest, time.Hour, "the voter has just started")
 }
 
 func TestAPassThatHasEndedByEitherOfTwoClocksCountsForNothing(t *testing.T) {

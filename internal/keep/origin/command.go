@@ -31,6 +31,12 @@ func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(
 	if err != nil {
 		return nil, err
 	}
+	if s.witness != nil {
+		err = s.witness.AwaitSynced(r.Context())
+	}
+	if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "the change is committed, but %v", err)
+	}
 	s.noteBeforeAnswer(r.Context())
 	if order.Intent.What != "revoke" {
 		return answer, nil

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,7 +54,7 @@ func TestARestoreSaysWhichDatesItMayHaveUndone(t *testing.T) {
 }
 
 // withPeersAhead has the first node of three read the others' clocks as so far ahead of its own.
-func withPeersAhead(t *testing.T, lead *atomic.Int64) *origintest.Cluster {
+func withPeersAhead(t *testing.T, lead *atomic.Int64, lackedRoutes ...string) *origintest.Cluster {
 	c := origintest.New(t, 3)
 	clockAt := func(sign time.Duration) http.Handler {
 		return wire.Query(wire.CBOR, func(*http.Request) (int64, error) {
@@ -66,6 +67,8 @@ func withPeersAhead(t *testing.T, lead *atomic.Int64) *origintest.Cluster {
 				caller, _ := trust.Peer(r.TLS)
 				isForClock := r.URL.Path == "/peer/v1/clock"
 				switch {
+				case slices.Contains(lackedRoutes, r.URL.Path):
+					http.NotFound(w, r)
 				case isForClock && caller.Name == "origin1":
 					clockAt(1).ServeHTTP(w, r)
 				case isForClock && node == 0:
@@ -105,8 +108,17 @@ func TestANodeWithAWrongClockOpensNoTitle(t *testing.T) {
 	require.Equal(t, originapi.NotYetLicensed, lookup.State)
 	requireWithheld()
 
-	// Of two clocks, either may be the wrong one.
+	// The node that has stayed running still knows the third's.
 	c.Stop(2)
+	c.Stop(0)
+	c.Start(0)
+	c.AwaitReady(0, 1)
+	lookup, err = firstNodesWord(t, c, "film")
+	require.NoError(t, err)
+	require.Equal(t, originapi.NotYetLicensed, lookup.State)
+	requireWithheld()
+
+	// Of two clocks, either may be the wrong one.
 	for _, node := range []int{1, 0} { // Neither may remember the third's, or the other's verdict.
 		c.Stop(node)
 		c.Start(node)
@@ -139,4 +151,14 @@ func TestTheListFollowsAClockThatIsSetBack(t *testing.T) {
 		return err == nil && later.At <= time.Now().Unix()
 	}, origintest.Patience, 50*time.Millisecond)
 	require.Equal(t, empty.Manifest, later.Manifest)
+}
+
+func TestAClockCountsThoughItsNodeGivesNoVerdict(t *testing.T) {
+	t.Parallel()
+	var lead atomic.Int64
+	lead.Store(int64(-3 * time.Hour))
+	c := withPeersAhead(t, &lead, "/peer/v1/clock-verdict")
+	releaseOf(t, c, "film", objectsOf(1), from(time.Now().Add(-time.Hour)))
+	lookup, err := firstNodesWord(t, c, "film")
+	require.NotEqual(t, originapi.Live, lookup.State, err)
 }

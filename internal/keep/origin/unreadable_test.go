@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -58,4 +59,19 @@ func TestAnUnreadablePackIsMissingUntilItIsMended(t *testing.T) {
 			requirePlays(t, c, "film", film)
 		})
 	}
+}
+
+func TestAPackThatIsRefusedForAWhileSpoilsNoBackup(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := packing(t, 1)
+	c.StartAll()
+	saved := t.TempDir()
+	save(t, c, saved)
+	film := publishLong(c, "film", 1)
+	awaitKeys(c, bucket, 1, 1)
+	refuseReadsOf(doors[0], packKey(film))
+	_, err := backup.Save(t.Context(), c.Operator, c.Authority.Bundle, saved)
+	require.ErrorContains(t, err, "can't be read")
+	_, err = origin.Restore(t.Context(), saved, origin.Storage{Dir: t.TempDir()}, c.Authority.Bundle)
+	require.NoError(t, err)
 }

@@ -3,6 +3,7 @@ package outside
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // A SlowDisk stands before a witness's file, and knows what a power cut would leave.
@@ -10,6 +11,7 @@ type SlowDisk struct {
 	diskFile
 	// Syncs holds up each while it is locked.
 	Syncs sync.Mutex
+	Fails atomic.Bool
 	// Lasting is the revision that has been synced.
 	Lasting atomic.Int64
 	written atomic.Int64
@@ -31,6 +33,9 @@ func (d *SlowDisk) Sync() error {
 	written := d.written.Load()
 	d.Syncs.Lock()
 	defer d.Syncs.Unlock()
+	if d.Fails.Load() {
+		return syscall.EIO
+	}
 	d.Lasting.Store(written)
 	return nil
 }

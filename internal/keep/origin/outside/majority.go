@@ -146,13 +146,13 @@ func (s *session) explainWait(since time.Time) error {
 // awaitNoted returns nil once a majority has noted all that etcd has now, and has synced that up to a revision.
 func (s *session) awaitNoted(ctx context.Context, revision int64) error {
 	now := time.Now()
-	return s.await(ctx, func() error { return cmp.Or(s.agreedSince(now), s.syncedSince(now, revision)) })
+	return s.await(ctx, func() error { return cmp.Or(s.agreedSince(now), s.synced(revision)) })
 }
 
-func (s *session) syncedSince(since time.Time, revision int64) error {
+func (s *session) synced(revision int64) error {
 	synced := 0
 	for _, a := range s.poll.all() {
-		if a.countsSince(since) && (a.Unsynced == 0 || a.Unsynced > revision) {
+		if a.err == nil && a.Counts && a.Seen.Revision >= revision && (a.Unsynced == 0 || a.Unsynced > revision) {
 			synced++
 		}
 	}

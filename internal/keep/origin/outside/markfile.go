@@ -142,11 +142,12 @@ func (f *markFile) keepWritten(ctx context.Context) {
 func (f *markFile) keepSynced(ctx context.Context) {
 	for ctx.Err() == nil {
 		f.mu.Lock()
-		next := f.written
+		last, next := f.synced, f.written
 		f.mu.Unlock()
 		err := f.timed(f.file.Sync)
 		if err != nil {
 			f.log.Debug("can't sync how far etcd has got", "error", err)
+			next = last
 		}
 		f.mu.Lock()
 		close(f.wrote)

@@ -50,12 +50,18 @@ func TestAWriteReturnsOnlyOnceItsMarkOutlastsAPowerCut(t *testing.T) {
 			require.GreaterOrEqual(t, disk.Lasting.Load(), put.Header.Revision)
 		}
 
-		disk.Syncs.Lock()
-		defer disk.Syncs.Unlock()
+		require.NoError(t, w.AwaitSynced(ctx))
+
+		disk.Fails.Store(true)
+		failing, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, err := etcd.Put(failing, "key", "unsynced")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 		brief, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		_, err := etcd.Put(brief, "key", "unsynced")
-		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.ErrorIs(t, w.AwaitSynced(brief), context.DeadlineExceeded, "a repeat finds the write done")
+		disk.Syncs.Lock()
+		defer disk.Syncs.Unlock()
 		patient, cancel := context.WithTimeout(ctx, origintest.Patience)
 		defer cancel()
 		_, err = etcd.Get(patient, "key")

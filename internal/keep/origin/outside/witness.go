@@ -188,3 +188,16 @@ func (s *session) logWaits(ctx context.Context) {
 		}
 	}
 }
+
+// AwaitSynced returns nil once a majority has synced all that this node has seen. An answer needs that if it may rest
+// on a write that failed, and was then found done.
+func (w *Witness) AwaitSynced(ctx context.Context) error {
+	s, err := w.current()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*hangWait)
+	defer cancel()
+	revision := w.marks.get().Revision
+	return s.await(ctx, func() error { return s.synced(revision) })
+}

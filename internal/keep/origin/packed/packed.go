@@ -146,7 +146,7 @@ func (s *Store) openInAnyPack(ctx context.Context, hash title.Hash, failed faile
 			return reader, nil
 		case !blob.Lost(err):
 			doubt = err
-		case blob.Lost(failure) && errors.Is(err, title.ErrWrongBytes):
+		case blob.Lost(failure) && !s3.IsRefusal(failure) && errors.Is(err, title.ErrWrongBytes):
 			failure = err
 		}
 	}

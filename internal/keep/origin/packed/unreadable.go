@@ -20,6 +20,11 @@ type refusal struct {
 	at    time.Time
 }
 
+// A refusedError counts as damage within the node. Its text does not say so, since a backup would take that for a loss.
+type refusedError struct{ error }
+
+func (e refusedError) Unwrap() []error { return []error{e.error, title.ErrWrongBytes} }
+
 // refusalOf gives nil for a pack that is not known to be unreadable.
 func (s *Store) refusalOf(pack s3.Pack) *refusal {
 	found, _ := s.unreadable.Load(pack.Name)
@@ -60,7 +65,7 @@ func (s *Store) answersFor(ctx context.Context, loose title.Hash) bool {
 }
 
 func (s *Store) noteRefusal(at place, cause error) error {
-	err := fmt.Errorf("the pack %s can't be read (%w), which counts as damage: %w", at.pack.Name, cause, title.ErrWrongBytes)
+	err := refusedError{fmt.Errorf("the pack %s can't be read: %w", at.pack.Name, cause)}
 	s.untraced.Store(at.chunk().Hash, true)
 	_, known := s.unreadable.Swap(at.pack.Name, &refusal{index: at.index, at: time.Now()})
 	if !known {
