@@ -179,11 +179,12 @@ func TestAnAnswerIsNotDrainedWhileItsClientHasPaused(t *testing.T) {
 	require.NoError(t, err)
 	defer port.Leave()
 	waited := make(chan error)
+	huge := append([]byte("HTTP/1.1 200 OK\r\n\r\n"), make([]byte, 48<<20)...) // Making it may take longer than the write has.
 	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn, _, _ := http.NewResponseController(w).Hijack() // The server would close it after a failed write.
 		defer conn.Close()
 		_ = conn.SetWriteDeadline(time.Now().Add(time.Second / 2))
-		_, _ = conn.Write(append([]byte("HTTP/1.1 200 OK\r\n\r\n"), make([]byte, 48<<20)...)) // This fills the socket.
+		_, _ = conn.Write(huge) // This fills the socket.
 		soon, cancel := context.WithTimeout(t.Context(), time.Second/10)
 		defer cancel()
 		portkeep.Drain(soon, r)
