@@ -40,6 +40,8 @@ The header has that cookie if the tablet knows why the chunk will not come soon:
 We had thought that ffmpeg needs each header at once. But while the chunk before is missing, it has nothing to read anyway. So the tablet keeps the next header back until that chunk has come,
 or a cause is known, or 30 s have passed. ffmpeg doesn't open an encrypted chunk ahead, so there the chunk's own header waits. Cellular that stops in mid-chunk counts as a cause after 2 s.
 
+An independent test then found that a restart began those 30 s again, so mpv timed out after 60 and skipped a scene. A resumed request's header now goes at once, which `TestAHeaderThatWasHeldBackGoesAtOnceAfterARestart` shows.
+
 ICY metadata is a way into the body, but a client that sends `Icy-MetaData` and doesn't strip it would get wrong bytes. It was not tried.
 
 VLC was seen to exit 0 in an outage of 55 s. By its source it never asks for a chunk again, so it now waits 2 minutes and not 30 s, and its answer outlasts a restart. Only a stand-in was run.

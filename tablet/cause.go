@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // ffmpeg must have its header at once, and leaves out a chunk whose status is an error. So a cause can only go with
@@ -29,7 +31,11 @@ var asCookie = strings.NewReplacer("=", " ", "\n", ": ")
 
 // tellCause must come before the header.
 func (w *reply) tellCause(ctx context.Context, f *feed, index int32) {
-	cause := f.awaitCause(ctx, index)
+	patience := f.view.tablet.chunkTimeout
+	if portkeep.IsResumed(w.request) { // The last tablet and the restart may have used up the player's.
+		patience = 0
+	}
+	cause := f.awaitCause(ctx, index, patience)
 	if cause == nil {
 		return
 	}
@@ -38,9 +44,9 @@ func (w *reply) tellCause(ctx context.Context, f *feed, index int32) {
 
 // awaitCause keeps a chunk's header back while the player has nothing to read anyway, since nothing after the header
 // can carry a cause. It gives nil if there is none to tell. The caller doesn't hold the lock.
-func (f *feed) awaitCause(ctx context.Context, index int32) error {
+func (f *feed) awaitCause(ctx context.Context, index int32, patience time.Duration) error {
 	t, wanted := f.view.tablet, f.readAfterHeader(index)
-	ctx, cancel := context.WithTimeout(ctx, t.chunkTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	t.mu.Lock()
 	defer t.mu.Unlock()

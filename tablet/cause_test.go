@@ -82,13 +82,18 @@ func TestFFmpegPrintsWhyItWaitsWhenCellularFailsInMidChunk(t *testing.T) {
 	require.True(t, r.ffmpegPrints(playlist, `chunk 0 of "film" is missing`))
 }
 
-func TestFFmpegPrintsWhyItWaitsForAnEncryptedChunk(t *testing.T) {
-	w, dir := newWorld(t), t.TempDir()
-	ffmpeg(t, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=12 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
+func (w *world) encryptedFilm() {
+	dir := w.TempDir()
+	ffmpeg(w.T, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=12 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
 		"-hls_time 4 -hls_playlist_type vod -hls_enc 1 -hls_enc_key 0123456789abcdef -hls_enc_iv 0123456789abcdef index.m3u8")
-	film, err := publish.ReadHLS(t.Context(), "film", dir, nil)
-	require.NoError(t, err)
+	film, err := publish.ReadHLS(w.Context(), "film", dir, nil)
+	require.NoError(w, err)
 	w.publish(film)
+}
+
+func TestFFmpegPrintsWhyItWaitsForAnEncryptedChunk(t *testing.T) {
+	w := newWorld(t)
+	w.encryptedFilm()
 	r := w.rider().goTo(w.ap(&fakeAP{lacks: func(*title.Track, int32) bool { return true }}))
 	playlist, printed := r.address()+TitlePath("film"), make(chan bool)
 	go func() {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // restartWithoutTheChunk has a tablet send ffmpeg so many bytes of a chunk, and end. The next has neither that chunk nor a link.
@@ -102,4 +103,32 @@ func TestAnAnswerThatEndedAsItsTabletStoppedIsNotEndedTwice(t *testing.T) {
 	rest, err := io.ReadAll(raw)
 	require.NoError(t, err)
 	require.Empty(t, rest)
+}
+
+// The player's patience runs on through the restart.
+func TestAHeaderThatWasHeldBackGoesAtOnceAfterARestart(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	w.encryptedFilm()
+	empty := w.ap(&fakeAP{lacks: func(*title.Track, int32) bool { return true }})
+	r := w.rider(withSpool(spool)).goTo(empty)
+	port, err := portkeep.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	server := &http.Server{Handler: r.Handler(), ReadHeaderTimeout: longEnough}
+	r.chunkTimeout = time.Hour
+	go func() { _ = server.Serve(port) }() // It ends with Leave.
+	defer server.Close()
+	address := port.Addr().String()
+	top := w.call(http.MethodGet, "http://"+address+"/titles/film/published.m3u8", "")
+	headed := make(chan struct{})
+	go func() {
+		defer close(headed)
+		w.openAsFFmpeg(r.limit(), top.beside("index0.ts"))
+	}()
+	r.until(func() bool { return len(r.streams) > 0 })
+
+	port.Leave() // The first is not stopped, which would send the header.
+	next := w.rider(withSpool(r.copied())).goTo(empty)
+	next.chunkTimeout = time.Hour
+	next.serveKept(address)
+	<-headed
 }
