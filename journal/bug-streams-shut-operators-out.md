@@ -10,13 +10,15 @@ A small run shows it: three nodes and 900 agents, with the leader killed, and th
 | --- | --- | --- | --- |
 | 2,500 | all | 382 of 382 | 191 of 191 |
 | 450 | all | 1 of 20 | 5 of 10 |
-| 450 | **all but 64** | 378 of 378 | 189 of 189 |
+| 450 | all but 64 | 378 of 378 | 189 of 189 |
+| 450 | **all but 2%** | 386 of 386 | 193 of 193 |
 
 ## Fix
-Streams leave 64 places. A further one is refused as by a full node, so its site counts as `reconnecting`.
+Streams leave 2% of the places. A further one is refused as by a full node, so its site counts as `reconnecting`.
+A fixed 64 came first, and shut half of the sites out of a very small node.
 
 ## Cost
-A node that is short of descriptors carries 64 sites fewer. In the last row, 128 sites were left without a node. The 48,000 have not been run again.
+A node that is short of descriptors carries 2% fewer sites, so in the last row not all found one. The 48,000 have not been run again.
 
 ## Test
 `TestStreamsLeaveSomeOfANodesConnectionsToOthers`, in internal/rollout/fleet.

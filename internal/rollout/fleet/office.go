@@ -21,8 +21,8 @@ const (
 	// orderWait is how long a stream waits for its turn to make an order, before it answers without.
 	// An agent that hears nothing for two beats leaves.
 	orderWait = time.Second
-	// Streams never give up their places, so they leave spareConnections of a node's to operators, tablets and other nodes.
-	spareConnections = 64
+	// Streams never give up their places, so they leave one in spareOneIn of a node's connections to operators, tablets and other nodes.
+	spareOneIn = 50
 )
 
 // office is what a node keeps for the access points that it looks after: a rollout.Desk, their
@@ -54,7 +54,7 @@ func newOffice(n *node, desk *rollout.Desk) *office {
 	return &office{
 		node: n, desk: desk, answered: time.Now(), tables: newPackedTables(),
 		ordering: wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), orderWait, func() {}),
-		streams:  map[int32]*stream{}, allowances: map[int32]allowance{}, mostStreams: max(connections-spareConnections, connections/2),
+		streams:  map[int32]*stream{}, allowances: map[int32]allowance{}, mostStreams: connections - connections/spareOneIn,
 	}
 }
 
