@@ -20,6 +20,8 @@ Writing behind the transfer's back was not built: a full disk would then be foun
 
 A wrong guess: fetching a chunk again seemed enough for a read that hangs. But the new copy has the same name, whose read was still refused, and the test fetched it until it timed out. Such a chunk now goes to memory.
 
+An independent test then found a regression. Reads were given up after 3 s, so with 3.2 s for each, a film that used to play got no chunk: each late result was thrown away. The next read now gets it, and the limit is 6 s, which is longer than a chunk plays. `TestAChunkWhoseReadsAreAllLateComesAtTheSecondTry` shows it.
+
 A start still waits for the placement's record and the count of cellular, and logs that. Without the first its number could go back, and without the second a stall would shut cellular off for a month.
 
 ## Cost

@@ -19,6 +19,7 @@ A guard has a patience and a number of turns. A call names a key, and while it h
 | `Get`, `Do` | Most uses |
 | `Insist` | A deletion. One that is refused would leave purged bytes behind, so it is put off |
 | `Follow` | A long read, which has hung only when no byte comes, or one whose caller may leave |
+| `Reader.Read` | A file that never changes. What a late read brings goes to the next |
 | `Try` | A cache. While any call hangs it waits a fortieth as long, or each new file of a dead disk would cost its request 2 s |
 
 A `Timer` only measures, for a daemon's verdict on its disk as a whole. Sites and voters each had their own.
@@ -29,7 +30,7 @@ The linter refuses `os` and `durable` calls in the daemons' packages, except in 
 
 ## Cost
 
-A read of 12 kB through the index takes 67 µs (62 to 70), against 58 (54 to 60) at c202f09c. Those are five runs each of `BenchmarkReadThroughTheIndex`, in turn, on an idle machine with 32 cores.
+A guarded call takes 2.7 µs. A read of 12 kB through the index takes 51 µs (48 to 57), against 39 (38 to 49) at c202f09c. Those are three runs each of `BenchmarkReadThroughTheIndex`, in turn, on eight cores of a loaded machine. Whole sends at a site and a tablet were not timed.
 
 ## What is left
 

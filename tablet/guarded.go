@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A write that is given up costs only memory. A read costs a download, so it gets longer.
-	chunkWriteWait, chunkReadWait = time.Second, 3 * time.Second
+	// A write that is given up costs only memory. A read costs a download, so it gets longer than a chunk plays.
+	chunkWriteWait, chunkReadWait = time.Second, 6 * time.Second
 	mostChunkCalls                = 4
 	// mostUnwritten is the bytes of chunks that memory holds for a disk which hangs or fails: some 40 s of film.
 	mostUnwritten = 32 << 20
@@ -25,7 +25,8 @@ const (
 // Its remove never waits. Calls of put must not overlap.
 type guardedShelf struct {
 	shelf
-	reads, writes *diskcall.Guard
+	reads  *diskcall.Reader
+	writes *diskcall.Guard
 	// deleting is held while chunks that have left removed are deleted.
 	deleting sync.Mutex
 
@@ -39,7 +40,7 @@ type guardedShelf struct {
 func newGuardedShelf(under shelf) *guardedShelf {
 	return &guardedShelf{
 		shelf:     under,
-		reads:     diskcall.NewGuard(chunkReadWait, mostChunkCalls),
+		reads:     diskcall.NewReader(chunkReadWait, mostChunkCalls),
 		writes:    diskcall.NewGuard(chunkWriteWait, mostChunkCalls),
 		unwritten: map[title.Hash][]byte{},
 		unread:    map[title.Hash]error{},
@@ -102,7 +103,7 @@ func (s *guardedShelf) get(c title.Chunk) ([]byte, error) {
 	if inMemory {
 		return slices.Clone(b), nil
 	}
-	b, err := diskcall.Get(s.reads, c.Hash, func() ([]byte, error) { return s.shelf.get(c) }, nil)
+	b, err := s.reads.Read(c.Hash, func() ([]byte, error) { return s.shelf.get(c) })
 	if errors.Is(err, syscall.EIO) {
 		s.mu.Lock()
 		defer s.mu.Unlock()

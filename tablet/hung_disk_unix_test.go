@@ -84,3 +84,31 @@ func TestASaveThatHangsFailsAndIsNotOvertaken(t *testing.T) {
 		require.NoError(t, s.keep("file", 3))
 	})
 }
+
+// slowShelf gives each chunk just after its reader has given up.
+type slowShelf struct{ shelf }
+
+func (s slowShelf) get(c title.Chunk) ([]byte, error) {
+	time.Sleep(chunkReadWait + time.Second)
+	return s.shelf.get(c)
+}
+
+func TestAChunkWhoseReadsAreAllLateComesAtTheSecondTry(t *testing.T) {
+	for _, fetchedAgain := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, c, content := newGuardedShelf(slowShelf{&NewShared().chunks}), title.Chunk{Hash: title.Hash{1}}, []byte("a chunk")
+			defer s.reads.Wait()
+			require.NoError(t, s.put(c.Hash, content))
+			_, err := s.get(c)
+			require.True(t, isHung(err))
+			s.reads.Wait()
+			if fetchedAgain {
+				s.remove(c.Hash)
+				require.NoError(t, s.put(c.Hash, content))
+			}
+			got, err := s.get(c)
+			require.NoError(t, err)
+			require.Equal(t, content, got)
+		})
+	}
+}

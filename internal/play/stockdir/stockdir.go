@@ -28,7 +28,7 @@ const (
 	suffix    = ".stock"
 	chunkFile = "%016x-%d" + suffix
 	// A player waits for a read. A write has two syncs, and the listing at a start gets as long.
-	readWait, writeWait = 3 * time.Second, 10 * time.Second
+	readWait, writeWait = 6 * time.Second, 10 * time.Second
 	mostCalls           = 8
 )
 
@@ -36,8 +36,9 @@ const (
 type Dir struct {
 	path string
 	// Deleted, if set, is told of each chunk that is.
-	Deleted       func(chunk.ID)
-	reads, writes *diskcall.Guard
+	Deleted func(chunk.ID)
+	reads   *diskcall.Reader
+	writes  *diskcall.Guard
 	// unsaved is the list that is followed, while the folder lacks it.
 	unsaved []byte
 
@@ -51,7 +52,7 @@ type Dir struct {
 
 // Open takes up what a folder has, as far as it fits in some room. The folder need not exist.
 func Open(path string, room int64) (*Dir, error) {
-	d := &Dir{path: path, reads: diskcall.NewGuard(readWait, mostCalls), writes: diskcall.NewGuard(writeWait, mostCalls)}
+	d := &Dir{path: path, reads: diskcall.NewReader(readWait, mostCalls), writes: diskcall.NewGuard(writeWait, mostCalls)}
 	d.shelf = stock.NewShelf(new(stock.List), room, func(id chunk.ID) int64 { return d.sizes[id] })
 	err := d.findChunks()
 	if err != nil {
@@ -61,7 +62,7 @@ func Open(path string, room int64) (*Dir, error) {
 		d.change(d.shelveFound)
 		return d, nil
 	}
-	encoded, err := diskcall.Get(d.reads, listFile, func() ([]byte, error) { return os.ReadFile(filepath.Join(path, listFile)) }, nil)
+	encoded, err := diskcall.ReadOptional(filepath.Join(path, listFile))
 	if err == nil {
 		err = d.follow(encoded)
 	}
@@ -225,7 +226,7 @@ func (d *Dir) Put(id chunk.ID, b []byte) error {
 
 // Read gives a chunk's bytes only if they are those that a manifest names.
 func (d *Dir) Read(id chunk.ID, want title.Chunk) ([]byte, error) {
-	b, err := diskcall.Get(d.reads, id, func() ([]byte, error) { return durable.ReadFile(d.file(id), int64(want.Size)) }, nil)
+	b, err := d.reads.Read(id, func() ([]byte, error) { return durable.ReadFile(d.file(id), int64(want.Size)) })
 	if err == nil {
 		err = want.Verify(b)
 	}
