@@ -51,3 +51,16 @@ func TestKnownIssueGreedyWinsInASmallCrowdedCity(t *testing.T) {
 	greedy := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Greedy})
 	known.Bug(t, ours.LateShare <= greedy.LateShare, "the late share is %.3f with our tablet, and %.3f with greedy", ours.LateShare, greedy.LateShare)
 }
+
+func TestKnownIssueTheWorstEveningBreaksManyAdmissions(t *testing.T) {
+	t.Parallel()
+	city, live := district(t, func(c *citygen.Config) {
+		*c = citygen.Default(60).Street()
+		c.Kind, c.Titles, c.Chunks, c.DiskShare = citygen.Worst, 40, 300, 0.075
+		c.WarmupS, c.ScoredS = 60, 180
+	})
+	options := ourTablet
+	options.StopWithViewers = true
+	broken := simulate(t, city, live, sim.Scatter, options).BrokenAdmissions
+	known.Bug(t, broken <= 0.003, "%.2f%% of admissions broke, and the aim is at most 0.3%%", 100*broken)
+}
