@@ -11,7 +11,6 @@ Each was seen once or twice, or only read, by an independent test, by a model.
   A republish must read 256 chunks in 15 s, which a disk of under 50 MB/s may never do.
   A lone partner answers no lookups while both other nodes are away, and the manual can be read as if it did.
 - **Access points.** After a restore to one node, sites that still list three took 10 to 58 s to settle.
-  Just after a switch of placement, a site once refused a relay as `not-held` 25 ms after it had admitted the same chunk. That was one request of 18,199.
 - **Buckets.** Each key whose delete got a 5xx is retired for good, so years of purges on a throttling bucket [pile up records](bug-s3-slowdown-stops-a-purge.md).
   A lone node with its own etcd and a bucket [doesn't notice](bug-salvage-takes-a-stopped-clusters-bucket.md#cost) a copy of its folder from its last 2 s.
 - **Origin.** `TestANodeThatBeginsNoMoreReadsIsNotHealed` failed once under load, and not in 72 further runs. [Two gaps were closed](bug-crowd-at-hung-sector-healed-but-reads-nothing.md), neither shown to be the cause.

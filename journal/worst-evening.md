@@ -139,4 +139,4 @@ The old placement serves meanwhile, and a cut's repair displaces the rounds: it 
 - **The stalls and starts after the cut** are eased, and not cured. What would cure them is minutes of the lowest rung in every view of a jam, before any cut, which [costs the usual rush its picture](jams.md#the-unseen-jam-again-triage-and-a-warning). Or batteries at the corridor's sites.
 - Lit sites in a district that is mostly dark stall too, from about six minutes after the cut: a fifth of D's stalls at its end. That was [traced later](lit-sites-beside-a-cut.md).
 - The drill's tablets buy more of the smallest rung than the simulator's in the first three minutes: on 700 points the first scored minute lost 0.60, for 0.47. A rush with no release shows no such gap.
-- The referee refuses three pieces at 12,000.
+- [Later, smaller runs](broken-admissions.md) sort the violations and broken admissions by cause, and explain [the three pieces](bug-piece-timed-after-its-contact.md).
