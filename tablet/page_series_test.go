@@ -145,6 +145,7 @@ func TestTheSecondOfTwoQuickTapsDoesNothingOnTheNewScreen(t *testing.T) {
 
 func TestPlayIsInSightAboveALongSynopsis(t *testing.T) {
 	s := enterSeries(t, "")
+	s.WaitFor(`document.querySelector(".grid .card")`) // A new list closes the sheet of a title that it lacks.
 	s.Do(chromedp.EmulateViewport(800, 480, chromedp.EmulateMobile, chromedp.EmulateTouch))
 	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 		isCard := r.URL.Path == "/long"
