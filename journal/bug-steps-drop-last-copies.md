@@ -44,7 +44,8 @@ A night's release of 1,500 titles at 400 sites, in the city simulator, gave near
 | backhaul that idles while copies are wanted | 1.35% | 1.36% |
 | placements | 73 | 65 |
 
-The whole city was not run. A copy that is not a chunk's last can still be dropped by one step and wanted by a later one.
+The whole city was not run. A copy that is not a chunk's last can still be dropped by one step and wanted by a later one: on real processes, with seven sites, 375 were fetched twice where 626 had been.
+`roadside check` flagged the 396 chunks that the earlier programs left without a copy in that run, and passes the new ones.
 
 ## Test
 

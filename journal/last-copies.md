@@ -19,6 +19,26 @@ The manual promised that a chunk keeps its last copy until its replacement is st
 | No repair drops any planned last copy | A simulated 6% cut of 80 sites ended 104 copies short of its targets. The reserve is filled with extra copies, and some of those are a chunk's only one |
 | A repair of lost sites may drop a last copy whose target is zero. Chosen | That cut is repaired in full. A last copy with a target stays, even where an early chunk needs its room |
 
+At 12,000 sites the look for last copies adds about 10 ms to the 126 that a placement's index takes (`BenchmarkLastCopies` in internal/plan, one run on 8 busy cores).
+
+## A thousand cities
+
+    go test ./internal/sim/faultsim -run SmallCities -cities 1000 -timeout 30m
+
+All keep the rules: no breach in the history, every target on offer once settled, and a plan for each crowd and disk. They had 626 restores, 676 crowds, 404 absences, 681 resizes, and 913 sites that died once ready. Their titles have one rendition, so they show that a crowd is planned for, and not what that plan places.
+
+That was the third run. Six cities failed in the first two:
+
+| cities | what showed | what changed |
+| --- | --- | --- |
+| 2 | After a restore, a site had filled a planned copy ahead that no repair asked for | With every holder up, the bulk gives a site its own copies back in the room that a link would have |
+| 1 of those | [A slightly smaller disk got no plan](bug-slightly-smaller-disk-gets-no-plan.md) | The product |
+| 1 | [A site had no share](bug-step-that-ranks-anew-forgets-its-fleet.md) | The product |
+| 2 | A disk that was never resized was under 70% full | The test. A plan may hold a site back by a quarter, so it asks that only of resized disks outside steps, and half of others |
+| 1 | A step that a repair had displaced waited for half an hour | The test, which now gives steps until the release's deadline |
+
+At first a planted leader that counted on dead sites passed 16 cities, since the others had filled before the death was known. They are now held up until then, and it is caught.
+
 ## What the check can't know
 
 Five fault schedules were flagged in which a wiped site said that it lacked a chunk, and refilled it just before the switch. That copy went with the disk, and the leader acted on the last word that it had. So a copy that was refilled since the last switch is not counted as live.

@@ -7,7 +7,7 @@
 //
 //	go test ./internal/sim/faultsim -run Schedules -schedules 10000
 //	go test ./internal/sim/faultsim -run Schedules -seed 1234 -v    # replays one, with a trace
-//	go test ./internal/sim/faultsim -run SmallCities -cities 1000   # restores, events, steps and resizes
+//	go test ./internal/sim/faultsim -run SmallCities -cities 1000 -timeout 30m   # restores, events, steps and resizes
 //	go test ./internal/sim/faultsim -tags drill -run Daemons -v     # bugs planted in real processes
 //
 // With no flags it runs 200 schedules, 60 cities and the planted bugs. Such a bug is one edit to the product's source that exists only
