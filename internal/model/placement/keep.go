@@ -36,9 +36,13 @@ func (p *Placement) KeepLastCopies(active *Index, keeping func(ap int32, id chun
 			returning = append(returning, int32(ap))
 		}
 	}
+	wasHeld := active.heldTest()
 	keepers := parallel.Map(len(unheld), func(i int) []int32 {
 		id := unheld[i]
-		holders := active.Holders(id, nil)
+		var holders []int32
+		if lane, level := active.Table().Locate(id); level > 0 && wasHeld(id, lane, level) {
+			holders = active.Holders(id, nil)
+		}
 		for _, ap := range returning {
 			if active.p.Shares[ap].Has(id) {
 				holders = append(holders, ap)
@@ -86,7 +90,7 @@ func (x *Index) Unheld() []chunk.ID {
 	if !rises && slices.Equal(planned, sure) {
 		return nil
 	}
-	singles := sync.OnceValue(p.requiredSingles)
+	isHeld := x.heldTest()
 	return slices.Concat(parallel.Map(len(entries), func(i int) (unheld []chunk.ID) {
 		rise := 0
 		if rises {
@@ -97,10 +101,7 @@ func (x *Index) Unheld() []chunk.ID {
 				return
 			}
 			id := chunk.ID{Track: entries[i].Track, Index: index}
-			if p.anyHolds(x.Holding(lane, level), id) {
-				return
-			}
-			if isSingle := singles()[id.Track]; isSingle == nil || !isSingle[index] {
+			if !isHeld(id, lane, level) {
 				unheld = append(unheld, id)
 			}
 		})
@@ -108,8 +109,20 @@ func (x *Index) Unheld() []chunk.ID {
 	})...)
 }
 
-// requiredSingles marks, by track, the chunks that any confirmed access point has as singles. A city's repair
-// can have tens of millions, so to search the shares for each chunk would take minutes.
+// heldTest gives a test of whether a chunk has any required copy, which is safe for concurrent use. A city's repair
+// can have tens of millions of singles, so to call Holders for each chunk would take minutes.
+func (x *Index) heldTest() func(id chunk.ID, lane int32, level Level) bool {
+	singles := sync.OnceValue(x.p.requiredSingles)
+	return func(id chunk.ID, lane int32, level Level) bool {
+		if x.p.anyHolds(x.Holding(lane, level), id) {
+			return true
+		}
+		isSingle := singles()[id.Track]
+		return isSingle != nil && isSingle[id.Index]
+	}
+}
+
+// requiredSingles marks, by track, the chunks that any confirmed access point has as singles.
 func (p *Placement) requiredSingles() map[chunk.TrackID][]bool {
 	marks := map[chunk.TrackID][]bool{}
 	for ap, s := range p.Shares {
