@@ -59,9 +59,12 @@ func TestACutBodyThatCouldPassForWholeEndsInAReset(t *testing.T) {
 		protocol string
 		// takesFiller is unset for a chunk whose beats are zeros.
 		takesFiller bool
+		// isRefused is unset for a wait that runs out.
+		isRefused bool
 	}{
-		"after zeros":   {"HTTP/1.1", false},
-		"with no sizes": {"HTTP/1.0", true},
+		"after zeros, in vain":       {protocol: "HTTP/1.1"},
+		"after zeros, and a refusal": {protocol: "HTTP/1.1", isRefused: true},
+		"with no sizes":              {protocol: "HTTP/1.0", takesFiller: true, isRefused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -71,6 +74,9 @@ func TestACutBodyThatCouldPassForWholeEndsInAReset(t *testing.T) {
 			}
 			r := w.rider().goTo(w.ap(&fakeAP{}))
 			r.chunkTimeout = 20 * time.Millisecond
+			if !c.isRefused {
+				r.chunkTimeout, r.ffmpegTimeout = 200*time.Millisecond, 2*time.Second
+			}
 			address, _ := r.serveKept("127.0.0.1:0")
 			first := "http://" + address + "/titles/film/published.m3u8"
 			for strings.HasSuffix(first, ".m3u8") {
@@ -91,7 +97,9 @@ func TestACutBodyThatCouldPassForWholeEndsInAReset(t *testing.T) {
 			}
 			_, err = raw.ReadByte() // A beat has come.
 			require.NoError(t, err)
-			r.locked(func() { r.standing.refusal = errRefused })
+			if c.isRefused {
+				r.locked(func() { r.standing.refusal = errRefused })
+			}
 			_, err = io.ReadAll(raw)
 			require.ErrorIs(t, err, syscall.ECONNRESET)
 		})
