@@ -3,6 +3,7 @@ package ap
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -23,6 +24,8 @@ type diskHealth struct {
 	blobWrites *diskcall.Timer
 	scrubDue   signal
 	retrying   sync.Mutex // held for a whole round of retried reads
+	// opensSlowly is set if the last chunk took too long to verify for a verdict to wait for that.
+	opensSlowly atomic.Bool
 
 	// The core's lock guards the rest.
 	doubts     doubts

@@ -199,3 +199,22 @@ func TestASendWhoseDiskHangsIsWithdrawnLongBeforeItsDeadline(t *testing.T) {
 		require.Less(t, time.Since(began), 4*time.Second)
 	})
 }
+
+func TestADiskThatIsOnlySlowStillGivesItsChunks(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		_, model, f, v := stocked(o)
+		model.FailReads(func(string, int64, int) bool {
+			time.Sleep(800 * time.Millisecond) // 3 MB at under 4 MB/s. The scrub takes its turns too.
+			return false
+		})
+		ask := bidding.Request{Chunk: f.chunk(0), Within: 10, Stay: 10, Worth: 1}
+		_, _, err := v.get(ask)
+		require.ErrorAs(t, err, new(apapi.Refusal), "until a read has ended, it may be hung")
+		time.Sleep(time.Second)
+		for range 2 {
+			got, _, err := v.get(ask)
+			require.NoError(t, err)
+			require.Equal(t, f.chunks[0], got)
+		}
+	})
+}

@@ -35,7 +35,9 @@ func (d *diskHealth) open(ctx context.Context, id chunk.ID) (*reading, error) {
 	r := &reading{health: d, id: id}
 	r.users.Store(1)
 	err := r.await(ctx, func() (err error) {
+		began := time.Now()
 		r.reader, err = d.store.Open(id)
+		d.opensSlowly.Store(time.Since(began) > firstReadWait/2)
 		return err
 	})
 	if err != nil {
