@@ -23,5 +23,5 @@ Having the holder skip such chunks would have changed two formats. It was a wron
 Giving that to a rolled-back disk too made it delete copies of the placement that it served, which the checker caught in 13 schedules.
 
 ## Cost
-An order that was made for a late report can reach a disk that is no longer new, which then deletes withdrawn titles early. The checker now allows that of a track that the placement's own table lacks.
+An order that was made for a late report can reach a disk that is no longer new, which then deletes withdrawn titles early. The checker allows that of a track that the placement's own table lacks, for 10 minutes after a start on an empty disk. It first allowed it of any disk, which a second reader, a model, found too weak.
 Each order to such a site takes one walk of its share. After a very large release few of its lanes are left, until the next plan.

@@ -288,12 +288,12 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 	switch {
 	case l.committing != nil || l.next != nil || !l.inEra():
 		return nil, fmt.Errorf("%w committing a placement", ErrBusy)
-	case l.restoring() && !c.DryRun:
-		return nil, fmt.Errorf("%w rolling the restored placement out", ErrBusy)
 	case blind && now < l.tookOverAt+SilentSeconds:
 		return nil, fmt.Errorf("%w taking over", ErrBusy)
 	case blind:
 		return nil, errors.New("most access points are out of reach")
+	case l.restoring() && !c.DryRun:
+		return nil, fmt.Errorf("%w rolling the restored placement out", ErrBusy)
 	case l.snapshot.continuing() && !c.DryRun:
 		return nil, errors.New("a chain of placements is being rolled out: wait for its end")
 	case l.agenda.repairsCut(now) && !c.DryRun:

@@ -92,6 +92,10 @@ func (st *step) stepDeadline(now float64, p *progress) float64 {
 		// A superseding placement asks nothing new, so its access points have only to answer afresh.
 		return st.began + progressSeconds
 	}
+	// Commands and repair wait for a restored placement, and repair brings whatever it is let off.
+	if st.restoring() {
+		return st.snapshot.State.Pending.Since + patienceSeconds
+	}
 	// Replacing the round would throw away the copies that it has brought, and ending it keeps them.
 	if st.snapshot.State.Pending.Reason.Urgent() && st.cutAgain() {
 		return now

@@ -20,6 +20,8 @@ type accessPoint struct {
 	// removedAt is when it last lost or deleted a copy, or started.
 	removedAt float64
 	bootedAt  float64
+	// bootedEmpty says that it then had no copy.
+	bootedEmpty bool
 	// verified has the latest verification of each share that it said it held.
 	verified map[history.Hash]*verification
 	damaged  int
@@ -92,6 +94,7 @@ func (c *Checker) booted(e *history.Event) {
 	}
 	// Its disk may have been wiped or rolled back, so it may serve any number now.
 	ap.itemised, ap.serving, ap.bootedAt = true, placement.Number{}, e.At
+	ap.bootedEmpty = true
 }
 
 func (c *Checker) stored(e *history.Event) {
@@ -102,6 +105,8 @@ func (c *Checker) stored(e *history.Event) {
 	ap.have[e.Track] = union(ap.have[e.Track], e.Chunks)
 	if e.At > ap.bootedAt+c.slack {
 		c.lastCopies.noteFill(e)
+	} else {
+		ap.bootedEmpty = false
 	}
 }
 
@@ -111,9 +116,10 @@ func (c *Checker) collected(e *history.Event) {
 	ap := entry(c.aps, e.AP)
 	ap.remove(e.At, e.Track, e.Chunks)
 	if a := c.active[ap.serving]; a != nil && a.placement != nil {
-		// Only an unconfirmed share, on an older table, can still have such a track.
+		// A new disk is given an outdated share without the tracks that have left since.
+		isNewDisk := ap.bootedEmpty && e.At < ap.bootedAt+goneSeconds
 		isWithdrawn := a.placement.Table.Entry(e.Track) == nil
-		c.expect(OnePlacement, isWithdrawn || !overlaps(a.placement.Share(e.AP), e), e,
+		c.expect(OnePlacement, isNewDisk && isWithdrawn || !overlaps(a.placement.Share(e.AP), e), e,
 			"access point %d deleted copies of track %d that %s, which it serves, puts there", e.AP, e.Track, ap.serving)
 	}
 	for _, v := range ap.verified {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/sim/check"
@@ -58,6 +59,23 @@ func TestAStepThatDropsWhatALaterOneWantsIsCaught(t *testing.T) {
 	events[8].NewPlan = true
 	require.Zero(t, judge(t, events).Violations, "another plan wants it")
 	require.Zero(t, judge(t, activating(stepOf(t, 10, 10), stepOf(t, 10, 12), stepOf(t, 12, 12))).Violations, "it has gained in value")
+}
+
+func TestOnlyANewDiskMayDeleteWithdrawnTitlesOfItsShare(t *testing.T) {
+	for _, isNew := range []bool{true, false} {
+		old := stepOf(t, 10, 10)
+		p := old.WithoutTracks(func(chunk.TrackID) bool { return true })
+		p.Shares[0], p.Unconfirmed[0] = old.Shares[0], true
+		stored := history.Event{At: 990, Kind: history.Stored, Track: 1, Chunks: chunk.Set{1}}
+		if isNew {
+			stored.At += 5
+		}
+		events := append([]history.Event{{At: 990, Kind: history.Booted}, stored}, activating(p)...)
+		events = append(events,
+			history.Event{At: 1001, Kind: history.Switched, Number: p.Number},
+			history.Event{At: 1002, Kind: history.Collected, Track: 1, Chunks: chunk.Set{1}})
+		require.Equal(t, isNew, judge(t, events).Violations == 0)
+	}
 }
 
 func TestAnActivationThatRequiresADeadSiteIsCaught(t *testing.T) {

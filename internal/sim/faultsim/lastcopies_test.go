@@ -111,6 +111,25 @@ func TestNoPlanBuildsOnTheBackupsPlacement(t *testing.T) {
 	require.ErrorIs(t, err, rollout.ErrBusy)
 }
 
+func TestARestoreOnThinBackhaulKeepsNoRepairWaiting(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, 3, 8)
+	w.reserve = 0.4
+	for range 40 {
+		w.publish()
+	}
+	require.NoError(t, w.settle())
+	restore := w.replaceHalf(t)
+	for _, a := range w.aps {
+		a.slow = 40
+	}
+	restore()
+	w.await(t, 300, func() bool { return w.leading().leader != nil && w.pendingFor(rollout.ReasonRestore)() })
+	w.cut(1, forever)
+	w.await(t, 120, w.pendingFor(rollout.ReasonEarly))
+	require.NoError(t, w.judge())
+}
+
 func TestARetirementDoesNotWaitForThoseThatAreAway(t *testing.T) {
 	t.Parallel()
 	w := fullTown(t)
