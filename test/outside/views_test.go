@@ -210,10 +210,11 @@ func (r *ride) open(ctx context.Context, want int) error {
 }
 
 func (t *town) makeChange(ctx context.Context, change int, rides []*ride) error {
+	// In a batch, no change waits for the leases to end.
+	operator := originapi.New(strings.Split(t.peers(), ","), t.operator, originapi.Options{Patience: time.Minute, Batch: new(originapi.Batch)})
+	defer operator.Close()
 	switch everyPair[change] {
-	case withdrawal: // In a batch, it doesn't wait for the leases to end.
-		operator := originapi.New(strings.Split(t.peers(), ","), t.operator, originapi.Options{Patience: time.Minute, Batch: new(originapi.Batch)})
-		defer operator.Close()
+	case withdrawal:
 		var films []string
 		for _, r := range rides {
 			films = append(films, r.film)
@@ -221,8 +222,8 @@ func (t *town) makeChange(ctx context.Context, change int, rides []*ride) error 
 		slices.Sort(films)
 		return operator.WithdrawEach(ctx, slices.Compact(films), func(string, originapi.Title) {})
 	case newSetting:
-		_, err := t.roadside(ctx, "settings", "set", fmt.Sprint("age-limit=", firstRating-change-1), fmt.Sprint("cellular-cap=", 1+change, "GB"))
-		return err
+		ageLimit := fleetapi.Setting{Name: "age-limit", Value: fmt.Sprint(firstRating - change - 1)}
+		return fleetapi.NewClient(operator).ChangeSettings(ctx, ageLimit, fleetapi.Setting{Name: "cellular-cap", Value: fmt.Sprint(1+change, "GB")})
 	case rotation:
 		return t.leapSteps(ctx)
 	}
