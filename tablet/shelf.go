@@ -114,6 +114,7 @@ func (t *Tablet) openSpool() error {
 	if err != nil {
 		return err
 	}
+	defer t.held.shelf.finishRemoving() // The files that a start saves may need the room.
 	t.revoked.recall()
 	t.placement.recall()
 	return t.names.recall()
