@@ -116,3 +116,13 @@ A model that had written none of them found no limit or seed loosened, but four 
 | The players' short roads have no spool, so only `-full` compares a tablet that writes to disk | Left |
 | The access point's tests in virtual time run on one thread and without TCP | Left. The drills and the outside check use real ones |
 | Three of the origin's tests wait until all is healed, so their next fault no longer falls during healing | Left. Waiting only for the pair's end would do |
+
+## Four more, at a load of over 200
+The first three failed at once with a delay planted at the suspected place, and pass with that delay now.
+
+| test | planted delay | cause | change |
+| --- | --- | --- | --- |
+| `TestRestartDropsSpoiltChunks…` | 200 ms before deletions | [A bug of the tablet](bug-tablet-starts-before-it-has-made-room.md) | None to the test |
+| `TestEitherFolderOfALoneNode…` | A sweep's listing falls between an upload and its commit | The stand-in bucket dates every object 1970, so the sweep took new uploads for abandoned ones | The bucket lists them as new. The publish still runs beside the sweep, with one try |
+| `TestARepublishFetchesOnlyTheChunksThatChanged` | 1 s before the origin's word | Its tablet had no pass, and had been given one try again | It shows passes, as a real one does, and still has one try |
+| `TestAPurgeInTheMiddleOfAKeepersTurn…` | None. It failed in 1 of 5 runs | It put its pipe in a folder that only a node's first note makes | It makes the folder |

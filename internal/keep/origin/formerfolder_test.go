@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +43,7 @@ func TestASalvageAdmitsNoFolderThatARestoreLeftBehind(t *testing.T) {
 // With a bucket and an outside etcd a folder has no data, so it doesn't matter which of two starts first.
 func TestEitherFolderOfALoneNodeGivesAllThatTheOtherAcknowledged(t *testing.T) {
 	t.Parallel()
-	c, _, _ := onBucket(t, 1)
+	c, bucket, _ := onBucket(t, 1)
 	c.Configs[0].Etcd = outsideEtcd(t)
 	c.StartAll()
 	publish(c, "film", 1)
@@ -62,7 +63,11 @@ func TestEitherFolderOfALoneNodeGivesAllThatTheOtherAcknowledged(t *testing.T) {
 	require.Equal(t, originapi.Withdrawn, entry.State)
 	purge(t, c, "film")
 	requirePlays(t, c, "later", later)
-	last := publish(c, "last", 3)
+	draft, last := origintest.Draft("last", 3, 8, 5000)
+	for _, upload := range last { // The purge's sweep may still run, and spares only what the bucket lists as new.
+		bucket.SetWritten(looseKeys+upload.Hash.String(), time.Now().Add(origintest.Patience))
+	}
+	c.Publish(draft, last)
 	awaitBeat(t, *c.Configs[0].Etcd)
 	c.Stop(0)
 

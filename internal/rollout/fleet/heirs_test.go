@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -22,6 +23,7 @@ func TestARepublishFetchesOnlyTheChunksThatChanged(t *testing.T) {
 		before := r.settle()
 		first := r.filled.Load()
 		published := map[chunk.TrackID][]title.Object{}
+		passes := map[chunk.TrackID]originapi.Pass{}
 		r.hold(true)
 		for i := range titles {
 			name := fmt.Sprint("film ", i)
@@ -30,13 +32,14 @@ func TestARepublishFetchesOnlyTheChunksThatChanged(t *testing.T) {
 			draft := origintest.DraftOf(name, objects)
 			draft.SetVersion(r.Publish(draft, objects).Version)
 			published[draft.Tracks[0].ID] = objects
+			passes[draft.Tracks[0].ID] = r.passFor(name)
 		}
 		r.hold(false)
 		after := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Active.Digest != before.Active.Digest })
 		r.requireServed(after)
 		offered := 0
 		for _, s := range r.sites {
-			offered += r.requireOffersAre(s, published)
+			offered += r.requireOffersAre(s, published, passes)
 		}
 		fetched := int(r.filled.Load()-first) / chunkBytes
 		t.Logf("%d of %d copies were fetched", fetched, offered)
@@ -46,9 +49,12 @@ func TestARepublishFetchesOnlyTheChunksThatChanged(t *testing.T) {
 }
 
 // requireOffersAre takes every copy that a site offers, as a tablet does, and counts them.
-func (r *rig) requireOffersAre(s *site, published map[chunk.TrackID][]title.Object) int {
+func (r *rig) requireOffersAre(s *site, published map[chunk.TrackID][]title.Object, passes map[chunk.TrackID]originapi.Pass) int {
 	tablet := r.visit(s.config.Address, r.Authority.Bundle)
 	defer tablet.leave()
+	for track, pass := range passes {
+		tablet.show(pass, track)
+	}
 	offered := s.daemon.Offered()
 	for _, id := range offered {
 		require.Contains(r.t, published, id.Track)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
@@ -33,6 +34,19 @@ func (v *visitor) hello(hello apapi.Hello) (apapi.Welcome, error) {
 func (v *visitor) lookUp(name, nonce string) error {
 	_, err := v.Lookup(v.rig.t.Context(), name, nonce)
 	return err
+}
+
+// passFor looks a title up at the origin.
+func (r *rig) passFor(name string) originapi.Pass {
+	pass, err := r.Client(r.Authority.Bundle).Lookup(r.t.Context(), name, originapi.NewNonce())
+	require.NoError(r.t, err)
+	return pass
+}
+
+// show gives a track's pass, without which the access point needs the origin's word in time. It counts as no visit.
+func (v *visitor) show(pass originapi.Pass, track chunk.TrackID) {
+	_, err := v.hello(apapi.Hello{Tablet: 1, Pass: pass, Looks: []bidding.Look{{Track: track}}})
+	require.NoError(v.rig.t, err)
 }
 
 // take fetches a chunk that the access point must give.
