@@ -25,9 +25,9 @@ At 12,000 sites the look for last copies adds about 10 ms to the 126 that a plac
 
     go test ./internal/sim/faultsim -run SmallCities -cities 1000 -timeout 30m
 
-All keep the rules: no breach in the history, every target on offer once settled, and a plan for each crowd and disk. They had 626 restores, 676 crowds, 404 absences, 681 resizes, and 913 sites that died once ready. Their titles have one rendition, so they show that a crowd is planned for, and not what that plan places.
+All keep the rules: no breach in the history, every target on offer once settled, and a plan for each crowd and disk. They had 628 restores, 672 crowds, 408 absences, 677 resizes, and 915 sites that died once ready. Their titles have one rendition, so they show that a crowd is planned for, and not what that plan places.
 
-That was the third run. Six cities failed in the first two:
+That was the fourth run, and the third passed too. Six cities failed in the first two:
 
 | cities | what showed | what changed |
 | --- | --- | --- |
