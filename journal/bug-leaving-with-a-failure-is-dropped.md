@@ -21,3 +21,5 @@ None.
 ## Test
 
 `TestAFailureThatOnlyGivesAReasonIsNoFailedAttempt`
+
+An independent test then found "BusMilano failed" read as "no fail". That exception now needs a whole word.

@@ -181,3 +181,9 @@ func (c *majorityClock) awaitSecondOpinion(ctx context.Context) {
 
 // Now implements Services.
 func (s *service) Now() time.Time { return s.clock.now() }
+
+// ClockMayLead implements Services.
+func (s *service) ClockMayLead() time.Duration {
+	present := s.clock.read()
+	return present.now.Sub(present.earliest)
+}

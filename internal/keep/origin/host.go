@@ -124,6 +124,8 @@ type Services interface {
 	Actions(ctx context.Context, after string) ([]originapi.Action, error)
 	// Now gives the time by the clocks of most nodes.
 	Now() time.Time
+	// ClockMayLead gives how far that may be ahead, while the known clocks tie.
+	ClockMayLead() time.Duration
 	// PassTerms gives, from memory, what access points judge passes by.
 	PassTerms() originapi.PassTerms
 	// LeasesEnd gives, from memory, when every lease so far will have ended.

@@ -130,7 +130,7 @@ func (s *stockLists) relist(t *term) error {
 	if of.catalogue == nil || len(of.roster.members) == 0 {
 		return errNoLeader
 	}
-	began, today := time.Now(), s.node.Clock()
+	began, today := time.Now(), s.node.Clock().Add(-s.node.host.ClockMayLead())
 	titles := of.catalogue.openDigest(today)
 	isCurrent := titles == s.titles && began.Sub(s.madeAt) < relistEvery
 	if s.made == s.latest.Load() && (isCurrent || began.Before(s.restEnds)) {

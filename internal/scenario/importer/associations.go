@@ -68,7 +68,7 @@ func eventOf(heading, word string) event {
 	if code, isCode := radiusCodes[key]; isCode && strings.HasSuffix(table.HeadingKey(heading), "statustype") {
 		return code
 	}
-	key = withoutReason(key)
+	key = withoutReason(eventKey(word))
 	for _, kind := range eventStems {
 		if hasStem(key, kind.stems) {
 			return kind.event.unlessUndone(word)

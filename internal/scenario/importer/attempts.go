@@ -10,8 +10,11 @@ import (
 
 var failureStems = []string{"fail", "reject", "denied", "refused"}
 
-// noFailure matches, in a heading's key, what has such a stem and is no failure.
-var noFailure = regexp.MustCompile(`(not?|without)(fail|reject|denied|refused)|fail(ed)?over`)
+// noFailure matches the words that have such a stem and are no failure.
+var noFailure = regexp.MustCompile(`(?i)(^|\PL)(not?|without)\PL*(fail|reject|denied|refused)|fail(ed)?\PL*over`)
+
+// eventKey gives the key of an event's words, without those.
+func eventKey(words string) string { return table.HeadingKey(noFailure.ReplaceAllString(words, " ")) }
 
 func hasStem(key string, stems []string) bool {
 	return slices.ContainsFunc(stems, func(stem string) bool { return strings.Contains(key, stem) })
@@ -20,9 +23,9 @@ func hasStem(key string, stems []string) bool {
 // reasonedLeaving matches a key that begins with a leaving, and goes on to a failure.
 var reasonedLeaving = regexp.MustCompile(`^((?:client|station|sta|session|user)?(?:` + strings.Join(leavingStems, "|") + `)).*(?:` + strings.Join(failureStems, "|") + `).*`)
 
-// withoutReason takes out of an event's key the failure that is none, or that only says why a client left.
+// withoutReason takes out of an event's key a failure that only says why a client left.
 func withoutReason(key string) string {
-	return reasonedLeaving.ReplaceAllString(noFailure.ReplaceAllString(key, ""), "$1")
+	return reasonedLeaving.ReplaceAllString(key, "$1")
 }
 
 // failures reports, for each row of a log, whether any of its words says that it failed.
@@ -32,8 +35,7 @@ func (j *job) failures(words *labels, rows int) []bool {
 	for _, column := range words.columns {
 		for i, word := range column {
 			if _, seen := known[word]; !seen {
-				key := table.HeadingKey(j.aps.withoutNames(word))
-				key = noFailure.ReplaceAllString(key, "")
+				key := eventKey(j.aps.withoutNames(word))
 				known[word] = hasStem(key, failureStems) && !hasStem(key, leavingStems)
 			}
 			failed[i] = failed[i] || known[word]

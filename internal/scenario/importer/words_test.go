@@ -110,7 +110,7 @@ func TestOneVehicleInUTCLeavesLocalTimeAlone(t *testing.T) {
 func TestAFailureThatOnlyGivesAReasonIsNoFailedAttempt(t *testing.T) {
 	for word, want := range map[string]event{
 		"Disconnected due to link failure": leaving, "deauth (key handshake failure)": leaving, "Connected (failover)": joining,
-		"Association failed: timeout": otherEvent,
+		"Association failed: timeout": otherEvent, "Association to SSID BusMilano failed": otherEvent,
 	} {
 		require.Equal(t, want, eventOf("event", word), word)
 	}

@@ -228,7 +228,7 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 		}
 	}
 	e.State = originapi.Live
-	now := e.catalogue.Clock()
+	now := e.earliestNow()
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), e.versionRow(e.Manifest, tracks, now))
 	writes := append(e.noteReplaced(now), record, e.logged(ctx, "publish", "version %d", e.Version))
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, writes...)
@@ -243,7 +243,7 @@ func (e *Edit) versionRow(manifest title.Hash, tracks []chunk.TrackID, now time.
 // is kept until the version is purged, since a look-up may have just named it.
 func (e *Edit) Amend(ctx context.Context, fence Fence, manifest title.Hash) error {
 	versions, name := e.catalogue.versions, versionName(e.Name, e.Version)
-	amended := versions.put(name, e.versionRow(manifest, e.catalogue.Tracks(e.Title), e.catalogue.Clock()))
+	amended := versions.put(name, e.versionRow(manifest, e.catalogue.Tracks(e.Title), e.earliestNow()))
 	former := versions.put(formerName(e.Name, e.Version), version{Manifest: e.Manifest})
 	e.Manifest = manifest
 	e.Changes-- // No operator's change is the less right for this one, so none is to be refused for it.
@@ -257,7 +257,7 @@ func (e *Edit) Withdraw(ctx context.Context) error {
 	}
 	e.State = originapi.Withdrawn
 	closed := e.before()
-	closed.row.WasOpen = closed.LastOpen(e.catalogue.Clock())
+	closed.row.WasOpen = closed.LastOpen(e.earliestNow())
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), closed.row)
 	return e.write(ctx, nil, record, e.logged(ctx, "withdraw", "version %d", e.Version))
 }

@@ -77,6 +77,9 @@ func (v TitleVersion) OpenAt(now time.Time) bool {
 	return v.entry.StateAt(now) == originapi.Live && (isCurrent || justReplaced && neverClosed)
 }
 
+// earliestNow is the time by which an edit notes that a version was open. No clock that counts is behind it.
+func (e *Edit) earliestNow() time.Time { return e.catalogue.Clock().Add(-e.catalogue.ClockMayLead()) }
+
 // openSince gives the OpenSince of an edit's version.
 func (e *Edit) openSince(now time.Time) uint64 {
 	c := e.catalogue
