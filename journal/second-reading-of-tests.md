@@ -53,3 +53,15 @@ I guessed that the first two needed their wait as the third does, and tried to m
 ## The cues of a trimmed reel
 
 `TestTheCuesOfATrimmedFileKeepTheirTimesInAList` expected a clip to last as long as its last cue. An independent reader, a model, found that wrong on the real programs: 15 s of reels became 17 s, with a freeze. It finds the new form as strict, with the same cues and tolerance.
+
+## Tests that later fixes changed
+
+Three more independent readers, all models, read those of the origin, the rollout and the tablet. They found most as strict or stricter, and these narrower:
+
+| test | what it had lost | since |
+| --- | --- | --- |
+| `TestANodeWithAWrongClockOpensNoTitle` | The case in which only the wrong node restarts | Put back |
+| The checker's rule for deleted copies | It excused any site that deletes a withdrawn title | Only a new disk is excused |
+| The test of a cut body | A cut by the tablet's own time limit | Put back |
+| `TestARequestOutlastsAManifestThatPauses` | It pauses for 3 s, so the new limit of 10 s is unchecked | As it is |
+| The test of a large atlas | It hangs one sector, and not every read | As it is |
