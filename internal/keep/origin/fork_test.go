@@ -129,6 +129,16 @@ func TestALoneNodeNoticesThatItsFolderLacksItsLastChange(t *testing.T) {
 
 func TestANodeWhoseLogHasForkedRejoinsAndKeepsItsTitle(t *testing.T) {
 	t.Parallel()
+	requireRejoinAfterFork(t, 0, 10)
+}
+
+func TestANodeWhoseForkedLogIsTheLongerRejoinsAndCrashesNoLeader(t *testing.T) {
+	t.Parallel()
+	requireRejoinAfterFork(t, 150, 0)
+}
+
+// requireRejoinAfterFork lengthens the lost history by some edits, and each term of the other by some titles.
+func requireRejoinAfterFork(t *testing.T, lostEdits, titlesPerTerm int) {
 	c := origintest.Start(t, 3, nil)
 	c.Stop(0, 1, 2)
 	stale := []string{copyOf(t, c, 0), copyOf(t, c, 1)}
@@ -136,6 +146,10 @@ func TestANodeWhoseLogHasForkedRejoinsAndKeepsItsTitle(t *testing.T) {
 	c.Stop(0, 1, 2) // The two histories are to have other terms at one index.
 	c.StartAll()
 	film := publish(c, "film", 1)
+	for i := range lostEdits {
+		_, err := c.Operator.Commit(t.Context(), origintest.DraftOf("film", film), float64(i))
+		require.NoError(t, err)
+	}
 	c.AwaitHealed()
 	c.Stop(2, 1, 0)
 	state := readState(t, c.Configs[2].Dir)
@@ -153,7 +167,7 @@ func TestANodeWhoseLogHasForkedRejoinsAndKeepsItsTitle(t *testing.T) {
 		c.Configs[0].TrustWord, c.Configs[1].TrustWord = fmt.Sprint(term), fmt.Sprint(term)
 		c.Start(0, 1)
 		c.AwaitReady(0, 1)
-		for i := range 10 {
+		for i := range titlesPerTerm {
 			publish(c, fmt.Sprint("other", term, i), 2)
 		}
 	}

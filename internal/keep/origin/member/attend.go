@@ -26,6 +26,8 @@ type running struct {
 	ledger  *ledger
 	log     *raft.MemoryStorage
 	handler http.Handler
+	// committedAtStart is an entry of the log. A later one may be on its way to being replaced.
+	committedAtStart uint64
 	// stored is an entry of the log that the database's file has been seen to reflect.
 	stored atomic.Uint64
 }
@@ -103,7 +105,7 @@ func (m *Member) attendToTheEnd(ctx context.Context, server *embed.Etcd, failed 
 	client := v3client.New(server.Server)
 	live := &running{
 		server: server, client: client, log: log, ledger: newLedger(client.KV, fail),
-		handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server),
+		handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server), committedAtStart: committedAtStart(log),
 	}
 	client.KV = live.ledger
 	m.live.Store(live)

@@ -4,7 +4,8 @@ import (
 	"context"
 	"net/http"
 
-	"velmora.example/roadside.git/internal/api/wire"
+	"go.etcd.io/raft/v3"
+
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
@@ -14,11 +15,25 @@ import (
 
 const pathTerm = "/peer/v1/committed-term"
 
-// serveTerm gives the term of a committed entry.
-func (m *Member) serveTerm(_ *http.Request, index uint64) (uint64, error) {
+func committedAtStart(log *raft.MemoryStorage) uint64 {
+	log.Lock() // InitialState does not take it.
+	defer log.Unlock()
+	state, _, _ := log.InitialState() // It never fails.
+	return state.GetCommit()
+}
+
+// serveTerm gives the term of a committed entry, or 0 if its majority has committed none so late.
+func (m *Member) serveTerm(r *http.Request, index uint64) (uint64, error) {
 	live := m.live.Load()
-	if live == nil || index > live.server.Server.AppliedIndex() {
-		return 0, wire.Errorf(http.StatusServiceUnavailable, "this node has not applied entry %d", index)
+	if live == nil {
+		return 0, errStopped
+	}
+	err := live.catchUp(r.Context())
+	if err != nil {
+		return 0, unavailable(err)
+	}
+	if index > live.server.Server.AppliedIndex() {
+		return 0, nil
 	}
 	term, err := live.log.Term(index)
 	if err != nil { // The asker will be sent a snapshot.
@@ -32,8 +47,7 @@ func (m *Member) hasForked(ctx context.Context, live *running, v admit.View) boo
 	if v.Self.Quorum || !v.Self.Links.Behind() {
 		return false
 	}
-	atStart, _, _ := live.log.InitialState() // It never fails. A later entry may be on its way to being replaced.
-	index := atStart.GetCommit()
+	index := live.committedAtStart
 	own, err := live.log.Term(index)
 	if err != nil {
 		return false

@@ -103,6 +103,9 @@ func (m *Member) report() admit.Report {
 		Running: m.status.running, Quorum: m.status.quorum, Links: m.status.links, Hears: m.roll.present(),
 	}
 	m.times.describe(&r)
+	if live := m.live.Load(); live != nil {
+		r.CommittedAtStart, r.Applied = live.committedAtStart, live.server.Server.AppliedIndex()
+	}
 	if m.status.damaged {
 		r.Phase = admit.Rejoining
 	}
