@@ -21,3 +21,7 @@ On such a disk, damage or a hang shows as a withdrawal, and not as a refusal. On
 ## Test
 
 `TestADiskThatIsOnlySlowStillGivesItsChunks`
+
+## Our first form
+
+Any quick read cleared it, so another tablet's small chunks had the large ones refused again. It now goes by size: `TestASmallChunkDoesNotShowThatASlowDiskIsQuickAgain`.

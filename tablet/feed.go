@@ -428,7 +428,7 @@ func (f *feed) read(part fetch.Part) []byte {
 	t.held.unpin(held)
 	t.held.reads--
 	t.held.readEnded.raise()
-	if t.mustOutwait(err) {
+	if t.mustOutwait(held, err) {
 		f.trouble = fmt.Errorf("%w: %w", errSpool, err)
 		return nil
 	}
@@ -448,9 +448,17 @@ func (f *feed) read(part fetch.Part) []byte {
 // readAgainAfter is the seconds between tries of a chunk whose file hangs.
 const readAgainAfter = 0.25
 
-// mustOutwait reports a read that hangs, of a chunk that can't be fetched again from where the tablet is.
-func (t *Tablet) mustOutwait(err error) bool {
-	return isHung(err) && t.radio == nil && !t.hasCellular()
+// mustOutwait reports a read that hangs, of a chunk that can't be fetched again from where the tablet is. Cellular
+// may be down, so with only that the read gets as long again.
+func (t *Tablet) mustOutwait(held *holding, err error) bool {
+	if !isHung(err) {
+		held.hungSince = time.Time{}
+		return false
+	}
+	if held.hungSince.IsZero() {
+		held.hungSince = time.Now()
+	}
+	return t.radio == nil && (!t.hasCellular() || time.Since(held.hungSince) < chunkReadWait)
 }
 
 // seen hashes bytes for the history, so that the checker doesn't have to take the tablet's word.

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"math"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -46,6 +47,8 @@ type holding struct {
 	view   uint64
 	// stocked marks one of the tablet's own stock, which the holdings don't count.
 	stocked bool
+	// hungSince is when a read of it was first given up, unless one has ended since.
+	hungSince time.Time
 }
 
 // recall moves the holdings to a folder, and gives the chunks that were in it, oldest first. They have yet to be checked.

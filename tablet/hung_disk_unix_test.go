@@ -112,3 +112,16 @@ func TestAChunkWhoseReadsAreAllLateComesAtTheSecondTry(t *testing.T) {
 		})
 	}
 }
+
+func TestALateReadInATunnelCostsNoChunk(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(1, 4)
+	r := w.rider(withCellular(w), withSpool(t.TempDir()))
+	r.locked(func() { r.held.shelf = newGuardedShelf(slowShelf{diskShelf(r.cfg.Spool)}) })
+	view := r.watch(0)
+	r.until(func() bool { return len(r.held.chunks) == 1 })
+	w.mu.Lock()
+	delete(w.blobs, film.Manifest.Tracks[0].Chunks[0].Hash)
+	w.mu.Unlock()
+	r.play(view, film, 0, 1)
+}

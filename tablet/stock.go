@@ -96,7 +96,7 @@ func (s *ownStock) read(held *holding) []byte {
 	s.tablet.mu.Unlock()
 	b, err := s.dir.Read(held.cameAs, held.Chunk)
 	s.tablet.mu.Lock()
-	if err == nil || s.tablet.mustOutwait(err) {
+	if err == nil || s.tablet.mustOutwait(held, err) {
 		return b
 	}
 	s.tablet.mu.Unlock()

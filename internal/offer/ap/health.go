@@ -3,7 +3,6 @@ package ap
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -24,8 +23,7 @@ type diskHealth struct {
 	blobWrites *diskcall.Timer
 	scrubDue   signal
 	retrying   sync.Mutex // held for a whole round of retried reads
-	// opensSlowly is set if the last chunk took too long to verify for a verdict to wait for that.
-	opensSlowly atomic.Bool
+	slowOpens  slowOpens
 
 	// The core's lock guards the rest.
 	doubts     doubts

@@ -218,3 +218,13 @@ func TestADiskThatIsOnlySlowStillGivesItsChunks(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallChunkDoesNotShowThatASlowDiskIsQuickAgain(t *testing.T) {
+	var opens slowOpens
+	opens.note(4_000_000, time.Second)
+	opens.note(100_000, 25*time.Millisecond)
+	require.True(t, opens.expected(3_000_000))
+	require.False(t, opens.expected(100_000))
+	opens.note(3_000_000, 25*time.Millisecond)
+	require.False(t, opens.expected(4_000_000))
+}

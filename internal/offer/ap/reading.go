@@ -19,6 +19,23 @@ const chunkReadWait = 3 * time.Second
 // errDiskLags doesn't say that the chunk is not held, since a card that is only busy will give it soon.
 var errDiskLags = apapi.Refusal{Verdict: bidding.RadioBusy}
 
+// slowOpens has the size of the last chunk that took too long to verify for a verdict to wait for that, or 0.
+type slowOpens struct{ bytes atomic.Int64 }
+
+func (s *slowOpens) note(bytes int64, took time.Duration) {
+	if took > firstReadWait/2 {
+		s.bytes.Store(bytes)
+	} else if s.expected(bytes) {
+		s.bytes.Store(0)
+	}
+}
+
+// expected reports a chunk of at least half that size.
+func (s *slowOpens) expected(bytes int64) bool {
+	slow := s.bytes.Load()
+	return slow > 0 && 2*bytes >= slow
+}
+
 // A reading is a verified chunk that is being sent. A read can't be interrupted, so each runs beside the request,
 // and is left behind when that ends. After an error, only close may be called.
 type reading struct {
@@ -37,7 +54,9 @@ func (d *diskHealth) open(ctx context.Context, id chunk.ID) (*reading, error) {
 	err := r.await(ctx, func() (err error) {
 		began := time.Now()
 		r.reader, err = d.store.Open(id)
-		d.opensSlowly.Store(time.Since(began) > firstReadWait/2)
+		if err == nil {
+			d.slowOpens.note(int64(r.reader.Chunk().Size), time.Since(began))
+		}
 		return err
 	})
 	if err != nil {

@@ -89,7 +89,7 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		defer sr.finish(s)
 		defer sr.contacts.endIfGone(r, s)()
 		// If the chunk can go at once, damage is still in time for a plain refusal.
-		if !s.unchecked && s.valve.open() && !sr.health.opensSlowly.Load() {
+		if !s.unchecked && s.valve.open() && !sr.health.slowOpens.expected(s.size) {
 			reader, err = sr.openInTime(ctx, s, began)
 			if err != nil {
 				verdict = whyNotOpened(err)
