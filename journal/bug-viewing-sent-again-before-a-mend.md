@@ -1,6 +1,6 @@
-# Viewing that is sent again before a mend counts twice
+# Viewing that was sent again before a mend counted twice
 
-Open. Found by an independent test of the fixes to lost blobs.
+Found by an independent test of the fixes to lost blobs.
 
 ## How it showed
 
@@ -8,12 +8,23 @@ A lone node lost a month's totals and the meters' marks. A tablet with no receip
 
 ## Cause
 
-Without the marks, a repeat looks new. The lost month is set aside and later added, but the marks are simply replaced.
+Without the marks, a repeat looks new. The lost month was set aside and later added, but the marks were simply replaced.
 
-## A fix to try
+## Fix
 
-While the marks are lost, keep each unknown meter's first claim apart, and drop what mended marks cover. That record needs a bound, since the marks may never come back. Refusing claims meanwhile would stop all counting where there is no backup. Neither has been tried.
+The settings go on naming lost marks, as they do lost forecasts, so a mend can bring them back. Meanwhile each save keeps what was counted of each meter before its first receipt, in the blob of the marks.
+Once the lost marks are back, the ledger takes out of the books what they cover, seconds and bytes alike, and adds them to its own. So a repeat that comes after the mend counts once too.
 
-## Test
+Refusing claims meanwhile was ruled out by reading: it would stop all counting where there is no backup.
 
-`TestKnownIssueViewingThatIsSentAgainBeforeAMendCountsTwice`.
+## Cost
+
+None until marks are lost. From then until a mend, each save has up to 131,072 statements more. The settings and the marks each have a new field, which the release before ignores.
+
+## What is left
+
+If the marks never come back, nothing tells a repeat from a first statement. Only the latest loss is remembered, and only that many statements.
+
+## Tests
+
+`TestViewingThatIsSentAgainBeforeAMendCountsOnce`, which counted 12 s of 8 before, and `TestMarksThatComeBackTakeOutJustWhatWasRepeated`.

@@ -54,6 +54,8 @@ type Ledger struct {
 	// unsaved is set if a statement has been taken since the last batch, even one of which nothing counts.
 	unsaved bool
 	allowed allowances
+	// unchecked is nil unless earlier marks are lost.
+	unchecked *Unchecked
 }
 
 // A Batch is what to save, all or nothing: time to add to each book, bytes to add to each month, and marks to replace the old.
@@ -61,6 +63,8 @@ type Batch struct {
 	Months   map[string]Seconds
 	Cellular Bytes
 	Marks    Marks
+	// Unchecked is saved with the marks.
+	Unchecked *Unchecked
 }
 
 // Unpublished says which of a claim's titles the catalogue has never had. Their time is dropped.
@@ -113,15 +117,26 @@ func (l *Ledger) Take(clock time.Time, sender string, c *Claim, unpublished Unpu
 		}
 		l.counted[c.Meter] = Mark{Number: s.Number, Day: dayOf(now)}
 		l.unsaved = true
-		for _, e := range s.Entries {
-			if e.isCellular() {
-				l.cellular[monthOfBytes(e.Month, now)] += e.Bytes
-			} else {
-				l.file(now, periodOf(e.Month, c.Clock, now), e, unpublished)
-			}
+		taken := Taken{Meter: c.Meter, Statement: s, Clock: c.Clock, Now: now.Unix(), Unpublished: unpublished}
+		l.enter(taken, 1)
+		if l.saved[c.Meter].Number == 0 {
+			l.unchecked.note(taken)
 		}
 	}
 	return Receipt{Saved: l.saved[c.Meter].Number}, nil
+}
+
+// enter adds a statement to the books, or with a sign of -1 takes it out.
+func (l *Ledger) enter(taken Taken, sign int64) {
+	now := time.Unix(taken.Now, 0)
+	for _, e := range taken.Statement.Entries {
+		if e.isCellular() {
+			l.cellular[monthOfBytes(e.Month, now)] += sign * e.Bytes
+			continue
+		}
+		e.Seconds *= float64(sign)
+		l.file(now, periodOf(e.Month, taken.Clock, now), e, taken.Unpublished)
+	}
 }
 
 // latestMonth gives the start of the latest month that a claim names.
@@ -162,7 +177,7 @@ func (l *Ledger) Batch(now time.Time) *Batch {
 		return nil
 	}
 	l.forget(now)
-	b := &Batch{Months: l.pending, Cellular: l.cellular, Marks: maps.Clone(l.counted)}
+	b := &Batch{Months: l.pending, Cellular: l.cellular, Marks: maps.Clone(l.counted), Unchecked: l.unchecked.clone()}
 	l.pending, l.entries, l.unsaved = map[string]Seconds{}, 0, false
 	l.cellular = Bytes{}
 	return b

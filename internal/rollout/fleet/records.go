@@ -55,6 +55,8 @@ type settings struct {
 	// Viewing names each month's viewing.Seconds, and Meters the viewing.Marks of all that those include.
 	Viewing map[string]title.Hash `cbor:",omitempty"`
 	Meters  title.Hash            `cbor:",omitzero"`
+	// LostMeters names marks that were lost when others were saved.
+	LostMeters title.Hash `cbor:",omitzero"`
 	// Written is at or after the stamp of every save that these settings name or have replaced.
 	Written stamp `cbor:",omitzero"`
 	// Unordered says that an earlier release, which stamps nothing, may have saved since then.
@@ -68,7 +70,7 @@ func (s settings) blobs() []title.Hash {
 
 // irreplaceable lists those that can't be made anew.
 func (s settings) irreplaceable() []title.Hash {
-	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.ListedForecasts, s.LostForecasts, s.Lines, s.Meters}
+	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.ListedForecasts, s.LostForecasts, s.Lines, s.Meters, s.LostMeters}
 	return slices.Concat(single, s.Notes, slices.Collect(maps.Values(s.Viewing)))
 }
 

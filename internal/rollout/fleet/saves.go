@@ -96,6 +96,8 @@ type savedMarks struct {
 	Save viewingSave
 	// Spares repeats the blobs of the months that the save has changed.
 	Spares map[title.Hash][]byte
+	// Unchecked is nil unless the settings name LostMeters.
+	Unchecked *viewing.Unchecked `cbor:",omitempty"`
 }
 
 // putMarks stores the last blob of a save. It needs v.archive.writing, as putValue does.
@@ -105,7 +107,7 @@ func (v *viewingTime) putMarks(batch *viewing.Batch, months map[string]title.Has
 		return title.Hash{}, err
 	}
 	save := viewingSave{at, months, v.billing.months().Plus(batch.Cellular)}
-	marks := savedMarks{salted[viewing.Marks]{rand.Text(), batch.Marks}, save, map[title.Hash][]byte{}}
+	marks := savedMarks{salted[viewing.Marks]{rand.Text(), batch.Marks}, save, map[title.Hash][]byte{}, batch.Unchecked}
 	for month := range batch.Months {
 		marks.Spares[months[month]], err = v.archive.placements().Get(placement.Digest(months[month]))
 		if err != nil {
@@ -119,6 +121,15 @@ func (v *viewingTime) putMarks(batch *viewing.Batch, months map[string]title.Has
 	return v.archive.putListed(keyViewingBlobs, packed, 0)
 }
 
+// readLastSave reads some fields of the last savedMarks.
+func (v *viewingTime) readLastSave(into any) error {
+	packed, err := v.archive.placements().Get(placement.Digest(v.archive.currentSettings().Meters))
+	if err != nil {
+		return err
+	}
+	return fleetapi.Unpack(packed, into)
+}
+
 // getMonth reads a month's totals. If they are lost and the last save has a spare, it stores that. It needs v.archive.writing.
 func (v *viewingTime) getMonth(digest title.Hash) (viewing.Seconds, error) {
 	seconds, failure := getValue[viewing.Seconds](v.archive, digest)
@@ -126,10 +137,7 @@ func (v *viewingTime) getMonth(digest title.Hash) (viewing.Seconds, error) {
 		return seconds, failure
 	}
 	var marks struct{ Spares map[title.Hash][]byte }
-	packed, err := v.archive.placements().Get(placement.Digest(v.archive.currentSettings().Meters))
-	if err == nil {
-		err = fleetapi.Unpack(packed, &marks)
-	}
+	err := v.readLastSave(&marks)
 	if err != nil || marks.Spares[digest] == nil {
 		return nil, cmp.Or(err, failure)
 	}

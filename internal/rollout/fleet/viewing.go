@@ -76,11 +76,11 @@ func (v *viewingTime) withLedger(use func(*viewing.Ledger) error) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.ledger == nil {
-		marks, err := getOrDoWithout[viewing.Marks](v.archive, v.archive.currentSettings().Meters)
+		opened, err := v.openLedger()
 		if err != nil {
 			return err
 		}
-		v.ledger = viewing.NewLedger(marks)
+		v.ledger = opened
 	}
 	return use(v.ledger)
 }
@@ -104,6 +104,10 @@ func (v *viewingTime) saveViewing() error {
 	}
 	v.archive.writing.Lock()
 	defer v.archive.writing.Unlock()
+	err = v.takeBackMarks()
+	if err != nil {
+		return err
+	}
 	var batch *viewing.Batch
 	err = v.withLedger(func(l *viewing.Ledger) error {
 		batch = l.Batch(v.node.Clock())
@@ -142,7 +146,7 @@ func (v *viewingTime) storeViewing(batch *viewing.Batch) (err error) {
 			return err
 		}
 	}
-	settings.Viewing = months
+	settings.Viewing, settings.LostMeters = months, v.lostMarksAfter(settings, batch)
 	settings.Meters, err = v.putMarks(batch, months)
 	if err != nil {
 		return err

@@ -45,7 +45,7 @@ func (a *Allowance) Count(now float64, month Month, bytes int64) {
 		a.Spent, a.At = map[int64]int64{}, now
 	}
 	if !a.IsSpent(month) { // The lowest rung says nothing of what is wanted.
-		a.learn(max(now-a.At, 0), float64(bytes), month)
+		a.learn(max(now-a.At, 0), float64(max(bytes, 0)), month) // Below zero, a repeat is taken out.
 	}
 	a.At = now
 	a.Spent[month.From] += bytes

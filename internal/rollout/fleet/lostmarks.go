@@ -1,0 +1,68 @@
+package fleet
+
+import (
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// Counting goes on when the meters' marks are lost. The settings still name them, and each save has what was
+// counted unchecked. So if they are mended, no repeat stays in the books.
+
+// openLedger continues from the last save.
+func (v *viewingTime) openLedger() (*viewing.Ledger, error) {
+	s := v.archive.currentSettings()
+	marks, err := getOrDoWithout[viewing.Marks](v.archive, s.Meters)
+	if err != nil {
+		return nil, err
+	}
+	var saved struct{ Unchecked *viewing.Unchecked }
+	switch {
+	case v.lacksMarks(s):
+		saved.Unchecked = &viewing.Unchecked{}
+	case s.LostMeters != title.Hash{}:
+		err = v.readLastSave(&saved)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ledger := viewing.NewLedger(marks)
+	ledger.DoWithout(saved.Unchecked)
+	return ledger, nil
+}
+
+func (v *viewingTime) lacksMarks(s settings) bool {
+	_, isLost := v.archive.blobs.lost.Load(s.Meters)
+	return isLost
+}
+
+// lostMarksAfter gives the settings' LostMeters for the save of a batch.
+func (v *viewingTime) lostMarksAfter(s settings, batch *viewing.Batch) title.Hash {
+	switch {
+	case batch.Unchecked == nil:
+		return title.Hash{}
+	case v.lacksMarks(s):
+		return s.Meters
+	}
+	return s.LostMeters
+}
+
+// takeBackMarks gives the ledger lost marks once they are mended. Until then they are written off.
+// It needs v.archive.writing.
+func (v *viewingTime) takeBackMarks() error {
+	digest := v.archive.currentSettings().LostMeters
+	if digest == (title.Hash{}) || v.node.host.IsWrittenOff(digest) {
+		return nil
+	}
+	found, err := getValue[viewing.Marks](v.archive, digest)
+	if blob.Lost(err) {
+		return v.node.host.WriteOffBlob(v.ctx, digest, v.fence)
+	} else if err != nil {
+		return err
+	}
+	v.archive.blobs.lost.Delete(digest)
+	return v.withLedger(func(l *viewing.Ledger) error {
+		l.TakeBack(found)
+		return nil
+	})
+}
