@@ -126,6 +126,7 @@ func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fle
 	if err != nil {
 		return err
 	}
+	countFlagsAsCells(cmd, city)
 	health := map[string]fleetapi.Health{}
 	for _, ap := range known {
 		health[ap.Name] = ap.Health
@@ -149,6 +150,15 @@ func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fle
 	fmt.Fprintf(cmd.ErrOrStderr(), "registered %s: %d yet to connect, %d still retired\n",
 		accessPoints(len(sites)), len(waiting), len(city.APs)-len(sites))
 	return printTokens(ctx, client, cmd.OutOrStdout(), fleetapi.TokenRequest{Names: waiting})
+}
+
+// countFlagsAsCells makes a flag part of the list, so that it is an order only where the last list gave another value.
+func countFlagsAsCells(cmd *cobra.Command, city *scenario.City) {
+	for i := range city.APs {
+		ap := &city.APs[i]
+		ap.OwnStorage = ap.OwnStorage || cmd.Flags().Changed("storage-gb")
+		ap.OwnBackhaul = ap.OwnBackhaul || cmd.Flags().Changed("backhaul-mbps")
+	}
 }
 
 func sitesByName(aps []fleetapi.AP) map[string]fleetapi.Site {

@@ -46,3 +46,20 @@ func TestAListUndoesALaterCommandOnlyWhereItHasChanged(t *testing.T) {
 		})
 	}
 }
+
+func TestAListsFlagsUndoALaterCommandOnlyWhereTheyHaveChanged(t *testing.T) {
+	d := newDesk(t, fleet.Config{}.Mount)
+	list := d.write("aps.csv", "name,lon,lat", "Quay,10.01,50", "Mill,10.02,50")
+	d.do("aps", "add", "--list", list, "--storage-gb", "64", "--backhaul-mbps", "10")
+	d.do("aps", "add", "Quay", "--lon", "10.01", "--lat", "50", "--storage-gb", "1000", "--backhaul-mbps", "2")
+	want := d.sites()
+	require.Contains(t, d.do("aps", "add", "--list", list, "--storage-gb", "64", "--backhaul-mbps", "10"), "the file differs: Quay")
+	require.Equal(t, want, d.sites())
+
+	d.do("aps", "add", "--list", list, "--storage-gb", "128", "--backhaul-mbps", "10")
+	for name, site := range want {
+		site.StorageGB = 128
+		want[name] = site
+	}
+	require.Equal(t, want, d.sites())
+}
