@@ -6,7 +6,7 @@ A model put them back, and [another](second-reading-of-tests.md) read the result
 | test | now |
 | --- | --- |
 | `…WhileItFollowsAMinority`, `…RolledBackUnderIt` | They wait only until the node is ready, as at first |
-| `…GivesNoStaleLookupWhileVotersFail` | It no longer waits for healing, only for the end of any pair, which it overhears in the nodes' reports. Without even that wait it meets [a known outage](origin-rollback.md#a-partner-fails-as-the-third-returns) by chance. `TestKnownIssueTheThirdCannotReplaceAPartner` meets it on purpose |
+| `…GivesNoStaleLookupWhileVotersFail` | It no longer waits for healing, only for the end of any pair, which it overhears in the nodes' reports. Without even that wait it meets [a known outage](origin-rollback.md#a-partner-fails-as-the-third-returns) by chance. `…FailInMidHealing` has the first form's timing, and ends a cut early only if a node names that outage. It passed 8 of 8 under load, and never met it |
 | `test/players`, `test/outside` | Tablets have spools on the real disk |
 | The fleet's test tablets | One dial, and one try for each question |
 | `TestAPurgeOutlastsARollback` | One publish |
@@ -16,7 +16,7 @@ A model put them back, and [another](second-reading-of-tests.md) read the result
 | `TestFFmpegIsKeptWaiting…` | 50 ms |
 | The test of a pass from before a purge | `TestAPassFromBeforeAVersionWasLost…` has its strict form |
 | `TestSitesThatOverstayAreRepaired` | Unchanged. Its strict form is `TestKnownIssueABulkRepairBeginsWithEmptyRounds` |
-| Sites with a shaped radio set `WritesPace` | Unchanged, since their radio stands before the socket, which is then rightly idle. `TestASocketIsBusyJustWhileItHasBytesToCarry` holds the shipped reading to a real socket |
+| Sites with a shaped radio set `WritesPace` | The access point's own tests no longer do. They run in virtual time, where no socket is read. The drill's sites still do, since their radio stands before the socket, which is then rightly idle. The shipped reading is held to real sockets by `TestASocketIsBusy…`, `TestRadioIsMeasuredUnderKernelShaping` and `TestShippedProgramsPlayATown` |
 | `test/outside` excuses a pass its purged versions | Unchanged, since a purge must stop passes. Tablets probe all titles, and the operator's probe has no excuse |
 
 ## Runs

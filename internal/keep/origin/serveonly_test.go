@@ -1,19 +1,25 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
 
 func lookUpFilmAt(t *testing.T, c *origintest.Cluster, node int) (originapi.Lookup, error) {
@@ -57,6 +63,45 @@ func TestANodeThatOnlyServesGivesNoStaleLookupWhileVotersFail(t *testing.T) {
 	c.Stop(0, 1, 2)
 	_, err := lookUpFilmAt(t, c, server)
 	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+}
+
+// Each cut comes as soon as the last one's node is ready, when the other two may still be a pair.
+func TestANodeThatOnlyServesGivesNoStaleLookupWhileVotersFailInMidHealing(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	server, _ := c.AddServer()
+	for seed := range uint64(10) {
+		releaseOf(t, c, "film", objectsOf(seed), originapi.Licence{}).requireFirstAnswer(server)
+	}
+	for voter := range 3 {
+		whileIsolated(t, c, voter, func() {
+			releaseOf(t, c, "film", objectsOf(uint64(10+voter)), originapi.Licence{}).requireFirstAnswer(server)
+		})
+		c.AwaitReady(0, 1, 2)
+	}
+}
+
+// whileIsolated ends the cut early only for the outage of TestKnownIssueTheThirdCannotReplaceAPartner.
+func whileIsolated(t *testing.T, c *origintest.Cluster, voter int, do func()) {
+	isAwaitedBy := func(node int) bool {
+		err := c.Ready(node)
+		return err != nil && strings.Contains(err.Error(), "waiting for ["+peer.Name(voter+1)+"], to end the pair")
+	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, done := context.WithCancel(t.Context())
+	defer done()
+	c.Isolate(voter)
+	watching.Go(func() {
+		defer c.Reconnect()
+		for pause.For(ctx, time.Second) {
+			if isAwaitedBy((voter+1)%3) || isAwaitedBy((voter+2)%3) {
+				t.Logf("node %d is cut off from its partner", voter)
+				return
+			}
+		}
+	})
+	do()
 }
 
 func TestANodeThatOnlyServesKeepsEmbargoesPurgesAndRevocations(t *testing.T) {

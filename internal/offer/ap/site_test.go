@@ -61,7 +61,6 @@ func radioOf(rate float64) func(*Config) {
 	return func(c *Config) {
 		c.Links.RadioRate, c.Links.LinkRate = rate, rate
 		radio := []*shape.Pipe{shape.NewRadio(3e6, rate/scenario.Payload)}
-		c.WritesPace = true
 		c.WrapHandler = func(next http.Handler) http.Handler {
 			return shape.Handler(next, func(r *http.Request) []*shape.Pipe {
 				if apapi.IsChunk(r) {
