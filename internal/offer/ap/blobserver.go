@@ -68,7 +68,8 @@ func (s *blobServer) serveBlob(w http.ResponseWriter, r *http.Request, cleared o
 func isBulk(head []byte, size int64) bool { return size > promptBytes && !title.IsManifest(head) }
 
 // openBlob fetches a blob if need be. The fetch outlives the request, for the next tablet's sake.
-// One with a pass is shared only by requests that have been cleared.
+// One with a pass is shared only by requests that have been cleared. A shared one counts as cached, since the
+// origin may have answered it before this request came.
 func (s *blobServer) openBlob(ctx context.Context, hash title.Hash, cleared originapi.Pass) (reader *store.Reader, cached bool, err error) {
 	b, id := s.blobs, blobID(hash)
 	reader, err = b.open(id)
@@ -84,7 +85,7 @@ func (s *blobServer) openBlob(ctx context.Context, hash title.Hash, cleared orig
 			return nil, false, passedOn(fetched.Err)
 		}
 		reader, err = b.open(id)
-		return reader, false, err
+		return reader, fetched.Shared, err
 	}
 }
 

@@ -26,26 +26,30 @@ type permit struct {
 	// first is the version's first track, and era that of the pass or word which the permit rests on.
 	first chunk.TrackID
 	era   uint32
-	until time.Time
+	// until is when it is due for another check, and passEnd when its pass runs out.
+	until, passEnd time.Time
 }
 
 // newPermit gives one that has ended if there are no tracks.
-func newPermit(tracks []chunk.TrackID, era uint32) permit {
+func newPermit(tracks []chunk.TrackID, era uint32, passEnd time.Time) permit {
 	if len(tracks) == 0 {
 		return permit{}
 	}
-	return permit{first: tracks[0], era: era, until: time.Now().Add(clearanceLife)}
+	return permit{first: tracks[0], era: era, until: time.Now().Add(clearanceLife), passEnd: passEnd}
 }
 
 // clearance is what one connection may be given.
 type clearance struct {
-	mu      sync.Mutex
+	mu sync.Mutex
+	// permits each rest on a pass.
 	permits map[chunk.TrackID]permit
+	// foundOpen has when the origin said yes, unless a later question has failed. It will do for an offer, and for no byte.
+	foundOpen map[chunk.TrackID]time.Time
 	// asking has the questions that the origin has yet to answer.
 	asking map[chunk.TrackID]*inquiry
-	// doubted has the passes that only the origin can judge, by their tracks. lastDoubted may be one that names none.
-	doubted     map[chunk.TrackID]*doubtedPass
-	lastDoubted originapi.Pass
+	// doubted has the passes that only the origin can judge, by their tracks. trackless is the last that names none.
+	doubted   map[chunk.TrackID]*doubtedPass
+	trackless originapi.Pass
 	// lookedUp is the manifest that the origin named in the connection's last look-up, which gave lookupPermit.
 	lookedUp     title.Hash
 	lookupPermit permit
@@ -66,7 +70,10 @@ type inquiry struct {
 }
 
 func newClearance() *clearance {
-	return &clearance{permits: map[chunk.TrackID]permit{}, asking: map[chunk.TrackID]*inquiry{}, doubted: map[chunk.TrackID]*doubtedPass{}}
+	return &clearance{
+		permits: map[chunk.TrackID]permit{}, foundOpen: map[chunk.TrackID]time.Time{},
+		asking: map[chunk.TrackID]*inquiry{}, doubted: map[chunk.TrackID]*doubtedPass{},
+	}
 }
 
 func (cs *contacts) clearance(r *http.Request) *clearance {
@@ -84,16 +91,52 @@ func (c *clearance) permit(id chunk.TrackID) permit {
 }
 
 // add takes all the tracks of one version.
-func (c *clearance) add(tracks []chunk.TrackID, era uint32) {
+func (c *clearance) add(tracks []chunk.TrackID, p permit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.permits)+len(tracks) > mostCleared {
-		clear(c.permits)
+	setAll(c.permits, tracks, p)
+}
+
+// setAll keeps a map within mostCleared.
+func setAll[V any](byTrack map[chunk.TrackID]V, tracks []chunk.TrackID, value V) {
+	if len(byTrack)+len(tracks) > mostCleared {
+		clear(byTrack)
 	}
-	p := newPermit(tracks, era)
 	for _, id := range tracks {
-		c.permits[id] = p
+		byTrack[id] = value
 	}
+}
+
+// noteYes takes the origin's yes to a question that showed a pass, or the zero value. An open title gets a yes whatever
+// is shown, so it lasts only for a pass that would do for a closed one.
+func (c *clearance) noteYes(shown doubtedPass, tracks []chunk.TrackID, era uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	setAll(c.foundOpen, tracks, time.Now())
+	if shown.isGood && time.Now().Before(shown.permit.passEnd) {
+		setAll(c.permits, tracks, newPermit(tracks, era, shown.permit.passEnd))
+	}
+}
+
+// endInquiry takes the outcome of a question that showed a pass, which may be nil.
+func (c *clearance) endInquiry(id chunk.TrackID, pass originapi.Pass, outcome error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.asking, id)
+	if outcome != nil {
+		delete(c.foundOpen, id)
+	}
+	shown := c.doubted[id]
+	wasRefused := wire.Status(outcome) == http.StatusNotFound && shown != nil && bytes.Equal(pass, shown.pass)
+	if wasRefused {
+		shown.permit = permit{}
+	}
+}
+
+func (c *clearance) wasOpenLately(id chunk.TrackID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.foundOpen[id]) < clearanceLife/2
 }
 
 func (c *clearance) doubt(doubted *doubtedPass, tracks []chunk.TrackID) {
@@ -102,7 +145,9 @@ func (c *clearance) doubt(doubted *doubtedPass, tracks []chunk.TrackID) {
 	if len(c.doubted)+len(tracks) > mostCleared {
 		clear(c.doubted)
 	}
-	c.lastDoubted = doubted.pass
+	if len(tracks) == 0 {
+		c.trackless = doubted.pass
+	}
 	for _, id := range tracks {
 		earlier := c.doubted[id]
 		staysRefused := earlier != nil && earlier.isGood && earlier.permit == permit{} && bytes.Equal(earlier.pass, doubted.pass)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +16,7 @@ func TestShowingARefusedPassAgainDoesNotRenewIt(t *testing.T) {
 	const track = 7
 	c, e := newClearance(), &embargo{purges: purge.Open("", slog.Default())}
 	show := func(pass string) {
-		c.doubt(&doubtedPass{pass: []byte(pass), isGood: true, permit: newPermit([]chunk.TrackID{track}, 1)}, []chunk.TrackID{track})
+		c.doubt(&doubtedPass{pass: []byte(pass), isGood: true, permit: newPermit([]chunk.TrackID{track}, 1, time.Now().Add(time.Hour))}, []chunk.TrackID{track})
 	}
 	require.Equal(t, wordWait, c.doubtedFor(track).patience())
 	show("first")

@@ -1,7 +1,6 @@
 package ap
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,7 +19,8 @@ import (
 )
 
 // An access point holds titles before their first day and after their last, and knows no dates. A connection is given a
-// track only once it is cleared for it: by a pass that it has shown, or else by the origin's word, which is asked for it alone.
+// track only by a pass that it has shown, or else by the origin's word. That is asked for after the request has come, and
+// serves no later one, since the title may close at any moment.
 // Nothing of this outlasts the connection, so a restart or an outage leaves no stale yes behind.
 // A purge that the access point has heard of ends all of it at once.
 
@@ -64,15 +64,17 @@ func (e *embargo) takePass(c *clearance, pass originapi.Pass, lookup originapi.L
 	now := time.Unix(terms.Now, 0)
 	canJudge := !e.purges.IsLost()
 	isGood := canJudge && lookup.IsGoodAt(now)
+	lifeLeft := time.Unix(lookup.At, 0).Add(originapi.PassLife).Sub(now)
+	granted := newPermit(tracks, lookup.Era, time.Now().Add(lifeLeft))
 	if isGood && lookup.At > terms.Purged {
-		c.add(tracks, lookup.Era)
+		c.add(tracks, granted)
 		return
 	}
 	// A cabinet may boot with its clock at 1970.
 	clockIsBehind := canJudge && !heard && lookup.IsAfter(now)
 	doubted := &doubtedPass{pass: pass, isGood: isGood}
 	if isGood || clockIsBehind {
-		doubted.permit = newPermit(tracks, lookup.Era)
+		doubted.permit = granted
 	}
 	c.doubt(doubted, tracks)
 }
@@ -82,7 +84,7 @@ func (e *embargo) isVoid(p permit) bool { return e.purges.Voids(p.first, p.era) 
 
 // timeLeft is not above 0 for a permit that has ended, or is void.
 func (e *embargo) timeLeft(p permit) time.Duration {
-	if e.isVoid(p) {
+	if e.isVoid(p) || time.Until(p.passEnd) <= 0 {
 		return 0
 	}
 	return time.Until(p.until)
@@ -97,7 +99,14 @@ func (e *embargo) checkCleared(r *http.Request, id chunk.TrackID) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), c.doubtedFor(id).patience())
 	defer cancel()
-	return e.conclude(c, id, e.inquire(c, id).await(ctx))
+	q, isNew := e.inquire(c, id)
+	outcome := q.await(ctx)
+	yesMayBeStale := outcome == nil && !isNew && e.timeLeft(c.permit(id)) <= 0
+	if yesMayBeStale {
+		q, _ = e.inquire(c, id)
+		outcome = q.await(ctx)
+	}
+	return e.conclude(c, id, outcome)
 }
 
 // patience gives how long a request waits for the origin's word.
@@ -109,11 +118,10 @@ func (d doubtedPass) patience() time.Duration {
 }
 
 // conclude takes the outcome of asking the origin. A view with a doubted pass outlives any failure but the origin's no.
-// Nothing outlives a purge, not even the yes of a node that has yet to hear of it.
 func (e *embargo) conclude(c *clearance, id chunk.TrackID, outcome error) error {
 	cleared, doubted := c.permit(id), c.doubtedFor(id).permit
 	switch {
-	case outcome == nil && !e.isVoid(cleared):
+	case outcome == nil:
 		return nil
 	case errors.Is(outcome, errNotInCatalogue), e.isVoid(cleared), e.isVoid(doubted):
 		return errNotInCatalogue
@@ -139,49 +147,55 @@ func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chun
 	defer cancel()
 	for i, id := range tracks {
 		switch {
-		case !isDue(id):
+		case !isDue(id), c.wasOpenLately(id) && !e.isVoid(c.permit(id)):
 		case ctx.Err() != nil || c.isAsking():
 			outcomes[i] = e.conclude(c, id, errTooManyFetches)
 		default:
-			outcomes[i] = e.conclude(c, id, e.inquire(c, id).await(ctx))
+			q, _ := e.inquire(c, id)
+			outcomes[i] = e.conclude(c, id, q.await(ctx))
 		}
 	}
 	return outcomes
 }
 
-// inquire has the origin asked about a track. The question outlives its request, so that a slow answer serves the next.
-func (e *embargo) inquire(c *clearance, id chunk.TrackID) *inquiry {
+// inquire has the origin asked about a track, unless that is under way. The question outlives its request, so that a slow
+// answer still settles a doubted pass.
+func (e *embargo) inquire(c *clearance, id chunk.TrackID) (q *inquiry, isNew bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.asking[id] != nil {
-		return c.asking[id]
+		return c.asking[id], false
 	}
-	q := &inquiry{done: make(chan struct{})}
-	pass := cmp.Or(c.doubted[id], &doubtedPass{pass: c.lastDoubted}).pass
+	q = &inquiry{done: make(chan struct{})}
+	shown := *cmp.Or(c.doubted[id], &doubtedPass{pass: c.trackless})
 	c.asking[id] = q
-	terms, _ := e.upstream.passes.Terms()
 	go func() {
 		defer close(q.done)
-		q.err = e.upstream.askAsViewer(e.life, func(ctx context.Context) error {
-			tracks, err := e.upstream.origin.OpenTracks(ctx, id, pass)
-			if err == nil {
-				c.add(tracks, terms.Era)
-			}
-			return err
-		})
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.asking, id)
-		shown := c.doubted[id]
-		wasRefused := wire.Status(q.err) == http.StatusNotFound && shown != nil && bytes.Equal(pass, shown.pass)
-		if wasRefused {
-			shown.permit = permit{}
-		}
+		q.err = e.askOrigin(c, id, shown)
+		c.endInquiry(id, shown.pass, q.err)
 	}()
-	return q
+	return q, true
 }
 
-// noteLookup remembers which manifest the origin has just named to a connection.
+// askOrigin returns nil for a yes. Nothing outlives a purge, not even the yes of a node that has yet to hear of it.
+func (e *embargo) askOrigin(c *clearance, id chunk.TrackID, shown doubtedPass) error {
+	terms, _ := e.upstream.passes.Terms()
+	var tracks []chunk.TrackID
+	err := e.upstream.askAsViewer(e.life, func(ctx context.Context) (err error) {
+		tracks, err = e.upstream.origin.OpenTracks(ctx, id, shown.pass)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if len(tracks) == 0 || e.purges.Voids(tracks[0], terms.Era) {
+		return errNotInCatalogue
+	}
+	c.noteYes(shown, tracks, terms.Era)
+	return nil
+}
+
+// noteLookup remembers which manifest the origin has just named to a connection, in a pass.
 func (e *embargo) noteLookup(r *http.Request, answer originapi.Pass) {
 	lookup, err := answer.Verify(e.cfg.Credential.Bundle)
 	if err != nil {
@@ -190,7 +204,7 @@ func (e *embargo) noteLookup(r *http.Request, answer originapi.Pass) {
 	c := e.contacts.clearance(r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lookedUp, c.lookupPermit = lookup.Manifest, newPermit(lookup.Tracks, lookup.Era)
+	c.lookedUp, c.lookupPermit = lookup.Manifest, newPermit(lookup.Tracks, lookup.Era, time.Now().Add(originapi.PassLife))
 }
 
 // checkCached returns nil if a request may have a manifest or a card from the cache, whose title may have closed since it came.

@@ -43,6 +43,8 @@ type testOrigin struct {
 	// chunkGets counts requests for chunks, and silent leaves all requests unanswered.
 	chunkGets atomic.Int64
 	silent    atomic.Bool
+	// lag is the time.Duration that a short answer takes on its way.
+	lag atomic.Int64
 	// refusal, unless it is 0, is the status of all answers but that for health.
 	refusal atomic.Int32
 	// beforeObject, if set, may hold up the answer for a track, blob or chunk.
@@ -113,6 +115,7 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 			return
 		}
 		mux.ServeHTTP(w, r)
+		pause.For(r.Context(), time.Duration(o.lag.Load()))
 	}))
 	return o
 }
