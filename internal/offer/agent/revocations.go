@@ -34,6 +34,9 @@ func (a *Agent) hearAccess(news *fleetapi.News) {
 	} else if a.config.Revocations != nil {
 		_ = a.config.Revocations.Flush() // A failure was logged when it first came.
 	}
+	if a.config.Passes != nil && (news.Passes != nil || news.Revocations != nil) {
+		a.config.Passes.endSeeking()
+	}
 }
 
 // FollowAccess keeps only a Config's Revocations, Openness and Passes up with the origin, until ctx ends. It is for an access
@@ -94,20 +97,6 @@ func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
 	}
 }
 
-// firstNewsWait is how long an access point that starts waits for its own node, before it asks them all.
-const firstNewsWait = 150 * time.Millisecond
-
-// hurryFirstNews keeps a paused node from hiding the purges and revocations that came while the access point was off.
-func (a *Agent) hurryFirstNews(ctx context.Context) {
-	if a.config.Passes == nil || len(a.config.Origin.URLs) < 2 || !pause.For(ctx, firstNewsWait) {
-		return
-	}
-	_, wereHeard := a.config.Passes.Terms()
-	if !wereHeard {
-		a.askAccessOnce(ctx, 0)
-	}
-}
-
 // askAccessOnce fills the pause after a node has answered that it takes no streams. It or another may still
 // answer lookups. With no majority none can tell whether its list is the latest, so each is asked. Asking only once
 // spares an origin that has the whole fleet waiting for it.
@@ -115,12 +104,18 @@ func (a *Agent) askAccessOnce(ctx context.Context, wait time.Duration) {
 	end := time.Now().Add(wait)
 	asking, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
+	a.askEveryNode(asking)
+	pause.For(ctx, time.Until(end))
+}
+
+// askEveryNode takes each one's word on who may be let in, as it comes.
+func (a *Agent) askEveryNode(ctx context.Context) {
 	urls, wanted := a.config.Origin.URLs, a.wantedRevocations()
 	answers := make(chan *fleetapi.News, len(urls))
 	for _, url := range urls {
 		go func() {
 			news, node := new(fleetapi.News), &originapi.Client{URLs: []string{url}, HTTP: a.config.Origin.HTTP}
-			if node.Call(asking, wire.CBOR, http.MethodPost, fleetapi.PathAccess, wanted, news) != nil {
+			if node.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, wanted, news) != nil {
 				news = new(fleetapi.News)
 			}
 			answers <- news
@@ -131,7 +126,6 @@ func (a *Agent) askAccessOnce(ctx context.Context, wait time.Duration) {
 		a.hearAccess(news)
 		a.inbox.put(news)
 	}
-	pause.For(ctx, time.Until(end))
 }
 
 func (a *Agent) takeRevocations(list *trust.RevocationList) {

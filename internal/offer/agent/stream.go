@@ -63,7 +63,6 @@ func (a *Agent) Run(ctx context.Context) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { a.workOnDisk(ctx) })
-	beside.Go(func() { a.hurryFirstNews(ctx) })
 	node, backoff, warned := a.home(), firstPause, false
 	for {
 		began := time.Now()

@@ -58,10 +58,15 @@ func (c *controller) identifyFirst(ctx context.Context) (index int32, ok bool) {
 	defer following.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	following.Go(func() {
-		agent.FollowAccess(ctx, agent.Config{Origin: c.upstream.origin, Revocations: c.revoked, Openness: c.openness, Passes: c.upstream.passes, Log: c.log})
-	})
+	following.Go(func() { agent.FollowAccess(ctx, c.access()) })
 	return c.identify(ctx)
+}
+
+func (c *controller) seekFirstNews(ctx context.Context) { agent.SeekFirstNews(ctx, c.access()) }
+
+// access gives the part of an agent's Config that says who may be let in.
+func (c *controller) access() agent.Config {
+	return agent.Config{Origin: c.upstream.origin, Revocations: c.revoked, Openness: c.openness, Passes: c.upstream.passes, Log: c.log}
 }
 
 // identify asks the origin for the index until it answers, or ctx ends.

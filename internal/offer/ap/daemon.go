@@ -107,7 +107,7 @@ func (d *Daemon) hangUp() {
 
 func (d *Daemon) loops() []func(context.Context) {
 	return []func(context.Context){
-		d.controller.control, d.followKeys, d.keeper.keep, d.filler.fill, d.following.stock,
+		d.controller.control, d.controller.seekFirstNews, d.followKeys, d.keeper.keep, d.filler.fill, d.following.stock,
 		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.saver.Run, d.upstream.passes.Save,
 		d.granter.stepWhenDue, d.granter.meterBackhaul, d.backhaul.soundWhenDue, d.upstream.testBackhaul, d.puller.watchQueue,
 		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow,

@@ -59,7 +59,10 @@ func (e *embargo) ifCleared(next wire.Handler) wire.Handler {
 }
 
 // takePass clears a connection for the tracks of a verified pass that the origin is sure to accept. It leaves any other to the origin.
-func (e *embargo) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
+func (e *embargo) takePass(ctx context.Context, c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
+	if e.upstream.passes.AwaitFirstNews(ctx) != nil {
+		return
+	}
 	terms, heard := e.upstream.passes.Terms()
 	now := time.Unix(terms.Now, 0)
 	canJudge := !e.purges.IsLost()
@@ -141,7 +144,7 @@ func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chun
 	}
 	lookup, err := pass.Verify(e.cfg.Credential.Bundle)
 	if err == nil {
-		e.takePass(c, pass, lookup, lookup.Tracks)
+		e.takePass(r.Context(), c, pass, lookup, lookup.Tracks)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*verdictWait)
 	defer cancel()

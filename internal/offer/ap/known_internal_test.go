@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/base/known"
-	"velmora.example/roadside.git/internal/media/chunk"
 )
 
 // Only a round trip shows that a link has failed, and a verdict can't wait for one.
@@ -22,18 +21,4 @@ func TestKnownIssueARelayIsAdmittedJustAfterTheBackhaulHasFailed(t *testing.T) {
 		admitted = err == nil
 	})
 	known.Bug(t, !admitted, "a relay was admitted a second after the backhaul had failed")
-}
-
-// Until an answer comes, a backhaul that is slow looks like one that is cut.
-func TestKnownIssueASiteThatStartsHonoursAPassUntilItsFirstNews(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-		s, f := filledAhead(o)
-		pass := o.pass(time.Now(), f.id)
-		s.stop()
-		o.purge(f)
-		o.silent.Store(true)
-		s.start()
-		_, err := s.visitWith(f, pass).ask(request(chunk.ID{Track: f.id}, false))
-		known.Bug(t, err != nil, "a film that was purged while the site was off is given to an old pass")
-	})
 }

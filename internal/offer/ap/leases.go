@@ -104,7 +104,7 @@ func (l *leases) prepare(r *http.Request, pass originapi.Pass) bool {
 	if malformed != nil || err != nil || len(lookup.Tracks) == 0 {
 		return false
 	}
-	l.embargo.takePass(l.embargo.contacts.clearance(r), pass, lookup, lookup.Tracks)
+	l.embargo.takePass(r.Context(), l.embargo.contacts.clearance(r), pass, lookup, lookup.Tracks)
 	if l.embargo.checkCleared(r, lookup.Tracks[0]) != nil {
 		return false
 	}

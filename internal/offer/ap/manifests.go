@@ -97,7 +97,7 @@ func (ms *manifests) keepManifest(ctx context.Context, encoded []byte, sender *c
 	if err != nil {
 		return err
 	}
-	ms.embargo.takePass(sender, signed.Lookup, lookup, tracks)
+	ms.embargo.takePass(ctx, sender, signed.Lookup, lookup, tracks)
 	lacked := func(id chunk.TrackID) bool { return !ms.hasSigned(id) }
 	if !slices.ContainsFunc(tracks, lacked) {
 		return nil

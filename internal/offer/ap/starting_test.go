@@ -1,15 +1,20 @@
 package ap
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 func TestAPausedOriginNodeKeepsNoPurgeFromASiteThatStarts(t *testing.T) {
@@ -31,4 +36,53 @@ func TestAPausedOriginNodeKeepsNoPurgeFromASiteThatStarts(t *testing.T) {
 			s.visitWith(f, pass).mustBeRefused(f)
 		})
 	}
+}
+
+func TestASiteThatStartsHearsASlowOriginBeforeItHonoursAPass(t *testing.T) {
+	for _, dialing := range []time.Duration{10 * time.Millisecond, 2 * time.Second} {
+		inVirtualTime(t, func(_ *testing.T, o *testOrigin) {
+			s, f := filledAhead(o)
+			pass := o.pass(time.Now(), f.id)
+			s.stop()
+			o.purge(f)
+			s.config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+				pause.For(ctx, dialing)
+				return o.network.dial(ctx, network, address)
+			}
+			s.start()
+			s.visitWith(f, pass).mustBeRefused(f)
+		})
+	}
+}
+
+func TestASiteThatStartsCutOffSoonServesBegunViews(t *testing.T) {
+	for failsAfter, within := range map[time.Duration]time.Duration{0: 500 * time.Millisecond, time.Minute: 3 * time.Second} {
+		inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+			s, f := filledAhead(o)
+			s.stop()
+			s.config.Dial = func(context.Context, string, string) (net.Conn, error) {
+				pause.For(t.Context(), failsAfter)
+				return nil, net.ErrClosed
+			}
+			began := time.Now()
+			s.start()
+			s.visitWith(f, o.pass(began, f.id)).mustGet(f, 0)
+			require.Less(t, time.Since(began), within)
+		})
+	}
+}
+
+func TestASiteThatStartsOutwaitsANodeThatHasShakenHands(t *testing.T) {
+	inVirtualTime(t, func(_ *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		s.stop()
+		mux := http.NewServeMux()
+		mux.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(r *http.Request) (fleetapi.News, error) {
+			pause.For(r.Context(), 4*time.Second)
+			return fleetapi.News{Passes: &originapi.PassTerms{Now: time.Now().Unix()}, Purges: []originapi.Purge{{Track: f.id}}}, nil
+		}))
+		s.config.Origins = []string{o.serve(trust.RoleOrigin, "origin2", mux)}
+		s.start()
+		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
+	})
 }
