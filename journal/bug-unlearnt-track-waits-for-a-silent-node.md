@@ -22,17 +22,3 @@ If none answers in it, each gets the usual 2 s.
 ## Cost
 
 Where every node takes over half a second, a track comes that much later for each node, and is asked for again.
-
-## What is left
-
-An idle site still admits a relay just after its backhaul has failed: `TestKnownIssueARelayIsAdmittedJustAfterTheBackhaulHasFailed`.
-Until a round trip has gone unanswered, such a site has seen exactly what a sound one has. Once that first relay has waited 0.65 s, it promises no more from the origin.
-
-| option | why not |
-| --- | --- |
-| Test the link before each verdict | Verdicts are due in 0.1 s, and silence counts only after 0.15. The link can also fail just after the test |
-| Test it at each hello | 60,000 vehicles would add thousands of requests a second at the origin, and the first ask follows the hello by 10 ms |
-| Withdraw at 0.65 s, not at 3 | One paused origin node looks the same by then, and those relays now arrive |
-
-None of these was built. The tablet doesn't depend on the withdrawal: it turns to cellular at the chunk's last call, whatever was promised.
-`TestAViewStartsInTimeWhateverItsAccessPointLeavesUnanswered` shows that.

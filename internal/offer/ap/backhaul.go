@@ -31,6 +31,7 @@ type backhaul struct {
 	// that the outlook may have changed, and reliedOn that a relay has been promised.
 	alarm, doubted, measured, reliedOn signal
 
+	life      lifeSigns
 	path      *path
 	handshake handshake
 	// On a long path, whole holds all downloads together to the configured rate, and ungranted is what pulls
@@ -96,6 +97,7 @@ func (b *backhaul) outlook() outlook {
 }
 
 func (b *backhaul) heardNeighbour(ap int32) {
+	b.life.note()
 	b.change(func() { b.neighbour, b.neighbourAt = ap, time.Now() })
 }
 
@@ -138,6 +140,7 @@ func (b *backhaul) expect() (answered func(error)) {
 	asked, timer := time.Now(), time.AfterFunc(b.path.allowTrips(answerWait), b.alarm.raise)
 	return func(err error) {
 		if timer.Stop(); err == nil {
+			b.life.note()
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			b.gauge.Answered(time.Since(asked).Seconds())

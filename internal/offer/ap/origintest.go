@@ -84,6 +84,7 @@ func (u *upstream) reachOrigin(ctx context.Context) error {
 	} else if status := wire.Status(err); status != http.StatusBadRequest && status != http.StatusNotFound {
 		return err
 	}
+	u.backhaul.life.note()
 	u.backhaul.change(func() { u.backhaul.heard = time.Now() })
 	return nil
 }

@@ -86,6 +86,7 @@ func (p *pull) Read(b []byte) (int, error) {
 		from := p.leg.from
 		n, err := p.leg.Read(b)
 		if n > 0 {
+			p.puller.backhaul.life.note()
 			p.advance(int64(n))
 			if !slices.Contains(p.senders, from) {
 				p.senders = append(p.senders, from)

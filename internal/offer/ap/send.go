@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -35,6 +36,8 @@ type send struct {
 	size   int64
 	// unchecked is set while the size is only the tablet's word.
 	unchecked bool
+	// isRelay is set if the chunk was not stored when it was asked for.
+	isRelay bool
 	// largestPiece is the most to write at once, and unreported what has been written since the scheduler last heard.
 	largestPiece int64
 	unreported   atomic.Int64
@@ -88,12 +91,9 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	if verdict == bidding.Admitted {
 		defer sr.finish(s)
 		defer sr.contacts.endIfGone(r, s)()
-		// If the chunk can go at once, damage is still in time for a plain refusal.
-		if !s.unchecked && s.valve.open() && !sr.health.slowOpens.expected(s.size) {
-			reader, err = sr.openInTime(ctx, s, began)
-			if err != nil {
-				verdict = whyNotOpened(err)
-			}
+		reader, err = sr.confirm(ctx, s, began)
+		if err != nil {
+			verdict = whyNotOpened(err)
 		}
 	}
 	if !s.Request.Idle {
@@ -120,6 +120,18 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// confirm finds the faults that are still in time for a plain refusal: a dead backhaul, and damage to a chunk that can go at once.
+// It gives a reader only for such a chunk.
+func (sr *sender) confirm(ctx context.Context, s *send, began time.Time) (reader *reading, err error) {
+	switch {
+	case s.isRelay && !sr.backhaul.bearsOutRelay(ctx, began.Add(wordWait)):
+		err = cmp.Or[error](context.Cause(ctx), apapi.Refusal{Verdict: bidding.BackhaulBusy})
+	case !s.unchecked && s.valve.open() && !sr.health.slowOpens.expected(s.size):
+		reader, err = sr.openInTime(ctx, s, began)
+	}
+	return reader, err
+}
+
 // openInTime gives a read up while its tablet still waits for the verdict. The disk gets some time even
 // if the origin has used it all up.
 func (sr *sender) openInTime(ctx context.Context, s *send, began time.Time) (*reading, error) {
@@ -144,6 +156,7 @@ func (sr *sender) admit(ctx context.Context, s *send, began time.Time) bidding.V
 	id := s.Request.Chunk
 	s.size = sr.store.Size(id)
 	stored := s.size > 0
+	s.isRelay = !stored
 	if !stored {
 		if !s.Request.Relay {
 			return bidding.NotHeld
