@@ -46,13 +46,19 @@ func (l *Ledger) updateSpare() error {
 	if l.path == "" {
 		return nil
 	}
-	packed, end, err := l.pack()
-	if err != nil {
-		return err
-	}
-	if l.hasSaved(end) {
+	if l.isSaved() {
 		_ = os.Remove(l.sparePath) // One that is left has nothing more.
 		return nil
 	}
+	packed, _, err := l.pack()
+	if err != nil {
+		return err
+	}
 	return durable.WriteFile(l.sparePath, packed, spareMode)
+}
+
+func (l *Ledger) isSaved() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.saved == l.end
 }
