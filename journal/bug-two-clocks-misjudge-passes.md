@@ -23,6 +23,14 @@ The tester broke my first form twice. It dropped the clock of an older peer that
 
 In such a tie, a view may end at its title's withdrawal, and sites ask the origin about passes. Each reading takes a second request. In three runs in turn with 15b209ea on an overloaded machine, a chunk took 188 to 338 µs against 170 to 320.
 
+## What is left
+
+Take a pass dated noon by the absent voter, and two nodes that have restarted since, whose clocks say a minute past noon, and two days later. Either may be right, and they have seen the same in both cases.
+The pass is a minute old in one and has ended in the other, so any answer is wrong in one of them. We keep what must be withheld.
+
+A pass that is signed during the tie could carry both dates. But once the clocks are set right no judge knows which was true, so it would live twice.
+Its signer's uptime would tell, until that node restarts, but each access point would have to follow every node's. That was not built.
+
 ## Test
 
 clock_internal_test.go in internal/keep/origin.

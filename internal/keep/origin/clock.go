@@ -18,6 +18,8 @@ const (
 	clocksAgreeWithin = 2 * time.Second
 	// slowestReading is the longest round trip that replaces an earlier reading.
 	slowestReading = time.Second
+	// silentAfter is the age of a reading whose node has missed several.
+	silentAfter = 3 * time.Second
 )
 
 var errClocksDiffer = wire.Errorf(http.StatusServiceUnavailable, "the origin nodes' clocks disagree on whether a licence has begun or ended: set them right")
@@ -52,6 +54,11 @@ func newMajorityClock(group peer.Group) *majorityClock {
 
 func (c *majorityClock) now() time.Time { return c.read().now }
 
+func (c *majorityClock) bounds() (earliest, latest time.Time) {
+	present := c.read()
+	return present.earliest, present.latest
+}
+
 // read takes a peer's verdict where this node's own is a tie. One that only serves always does, since its --peers may
 // be only some of the voters.
 func (c *majorityClock) read() moment {
@@ -64,7 +71,7 @@ func (c *majorityClock) read() moment {
 	}
 	var newest clockReading
 	for _, r := range c.readings {
-		if r.verdict.IsSettled && r.taken.After(newest.taken) {
+		if c.counts(r, own) && r.verdict.IsSettled && r.taken.After(newest.taken) {
 			newest = r
 		}
 		if r.verdict.Least != r.verdict.Most {
@@ -84,7 +91,9 @@ func (c *majorityClock) read() moment {
 func (c *majorityClock) judge(own time.Time) (present moment, isSettled bool) {
 	leads := make([]time.Duration, 0, 8)
 	for _, r := range c.readings {
-		leads = append(leads, r.leadAt(own))
+		if c.counts(r, own) {
+			leads = append(leads, r.leadAt(own))
+		}
 	}
 	if len(leads) < len(c.group.All) { // A node that only serves stands in for a voter that it has not read.
 		leads = append(leads, 0)
@@ -92,6 +101,13 @@ func (c *majorityClock) judge(own time.Time) (present moment, isSettled bool) {
 	present = medianMoment(own, leads)
 	knowsMost := c.votes() && len(leads) >= c.group.Majority()
 	return present, knowsMost && present.doubt() <= clocksAgreeWithin
+}
+
+// counts is false, among voters, for one that was outvoted and has since fallen silent. Its last word would make a
+// majority with the next clock to go wrong.
+func (c *majorityClock) counts(r clockReading, own time.Time) bool {
+	wasOutvoted := r.verdict.IsSettled && r.verdict.Least != 0
+	return !wasOutvoted || own.Sub(r.taken) <= silentAfter || !c.votes()
 }
 
 func (c *majorityClock) votes() bool { return slices.Contains(c.group.All, c.group.Self) }

@@ -75,3 +75,16 @@ func TestTheLastLossIsDatedByTheClockThatDatesPasses(t *testing.T) {
 	terms := s.PassTerms()
 	require.InDelta(t, terms.Now, terms.Purged, time.Hour.Seconds())
 }
+
+func TestAWrongClockThatHasLeftMakesNoMajorityWithALaterOne(t *testing.T) {
+	for _, departed := range []time.Duration{0, twoDays} {
+		clock := newMajorityClock(peer.NewGroup([]string{"a:1", "b:1", "c:1"}, 2, nil))
+		last := voterWith(t, departed, 0, 0)
+		last.theirs, last.taken = last.theirs.Add(-time.Minute), last.taken.Add(-time.Minute)
+		clock.readings[clock.group.All[2]] = last
+		clock.readings[clock.group.All[0]] = voterWith(t, twoDays, 0)
+		present := clock.read()
+		require.WithinDuration(t, time.Now(), present.earliest, time.Hour)
+		require.InDelta(t, departed.Hours(), present.doubt().Hours(), 1, "a right one that has left still settles the tie")
+	}
+}

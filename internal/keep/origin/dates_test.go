@@ -169,12 +169,7 @@ func TestAVersionThatIsReplacedWhileClocksTieWasNotOpen(t *testing.T) {
 	lead.Store(int64(-3 * time.Hour))
 	c := withPeersAhead(t, &lead)
 	film := releaseOf(t, c, "film", objectsOf(1), from(time.Now().Add(-time.Hour)))
-	c.Stop(2)
-	for _, node := range []int{0, 1, 0} {
-		c.Stop(node)
-		c.Start(node)
-		c.AwaitReady(0, 1)
-	}
+	leaveTwoClocks(c)
 	c.Operator = c.Client(c.Credential(trust.RoleOperator, "second"), 0)
 	releaseOf(t, c, "film", objectsOf(2), from(time.Time{}))
 	err := readChunk(t, c.Client(c.Authority.Bundle, 0), film.objects[0], originapi.Grounds{Track: film.track})

@@ -24,7 +24,11 @@ func (s *service) renewPass(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	now := s.clock.read().earliest
+	present := s.clock.read()
+	now := present.earliest
+	if present.doubt() > clocksAgreeWithin && old.At > now.Unix() { // The new pass would end sooner than the old.
+		return errClocksDiffer
+	}
 	version, exists := s.catalogue.VersionOf(old.Manifest)
 	// It has no nonce, so nobody can pass it off as the answer to a look-up.
 	renewed := originapi.Lookup{Name: version.Name(), State: originapi.Live, Version: version.Number(), Manifest: old.Manifest, Era: s.catalogue.Era()}

@@ -50,7 +50,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 	s.catalogue.Outside, s.catalogue.KeepReceipts = n.witness != nil, n.config.KeepReceipts
 	s.catalogue.Leases.Longest, s.lessor.s = n.config.LongestLease, s
 	s.catalogue.Clock, s.catalogue.OnPurge = n.clock.now, n.purges.Hear
-	s.catalogue.ClockMayLead = s.ClockMayLead
+	s.catalogue.Present = n.clock.bounds
 	s.ahead.mirrored = s.catalogue.Reached
 	if n.borrower == nil {
 		s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}

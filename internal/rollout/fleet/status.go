@@ -39,7 +39,7 @@ func (s *surveyor) describe(namesEmbargoed bool) (fleetapi.Status, error) {
 	status.Time = s.node.Clock().UTC()
 	var secret map[string]bool
 	if !namesEmbargoed {
-		secret = v.catalogue.embargoedAt(status.Time)
+		secret = v.catalogue.embargoedAt(s.node.earliestNow())
 		status.Release = releaseWithout(status.Release, secret)
 	}
 	status.Problem = v.problem(s.archive.lostProblem(), secret)
@@ -257,7 +257,7 @@ func (s *surveyor) copies(r *http.Request) (fleetapi.Copies, error) {
 		return fleetapi.Copies{}, err
 	}
 	i := slices.IndexFunc(c.titles, func(l origin.Listing) bool { return l.Name == name })
-	if i < 0 || origin.IsForMonitor(r) && c.titles[i].IsUnderEmbargoAt(s.node.Clock()) {
+	if i < 0 || origin.IsForMonitor(r) && c.titles[i].IsUnderEmbargoAt(s.node.earliestNow()) {
 		return fleetapi.Copies{}, wire.Errorf(http.StatusNotFound, "no live title is named %.140q", name)
 	}
 	v, err := s.survey(r.Context())

@@ -130,7 +130,7 @@ func (s *stockLists) relist(t *term) error {
 	if of.catalogue == nil || len(of.roster.members) == 0 {
 		return errNoLeader
 	}
-	began, today := time.Now(), s.node.Clock().Add(-s.node.host.ClockMayLead())
+	began, today := time.Now(), s.node.earliestNow()
 	titles := of.catalogue.openDigest(today)
 	isCurrent := titles == s.titles && began.Sub(s.madeAt) < relistEvery
 	if s.made == s.latest.Load() && (isCurrent || began.Before(s.restEnds)) {
@@ -178,7 +178,7 @@ func (s *stockLists) tell(in *plan.Input, c *catalogue) (err error) {
 		return nil
 	}
 	if s.list() == nil { // A repair doesn't wait for a newer one.
-		err = s.make(*in, c, s.node.Clock())
+		err = s.make(*in, c, s.node.earliestNow())
 	}
 	in.Stock = s.list()
 	return err

@@ -28,7 +28,10 @@ type Catalogue struct {
 // New makes an empty one, which Follow fills. It keeps revocations up to date.
 func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c := &Catalogue{mirror: &mirror{Clock: time.Now, OnCommit: func(Committed) {}, etcd: etcd, advanced: make(chan struct{})}}
-	c.ClockMayLead = func() time.Duration { return 0 }
+	c.Present = func() (earliest, latest time.Time) {
+		now := c.Clock()
+		return now, now
+	}
 	c.cluster = mirrored[cluster](c.mirror, "cluster", nil)
 	c.Leases = newLeases(c)
 	c.auditLog = newAuditLog(c.mirror, func(blob title.Hash) bool { return c.HasBlob(blob) })

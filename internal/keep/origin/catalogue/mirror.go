@@ -46,8 +46,8 @@ type mirror struct {
 	Outside bool
 	// Clock is the one by which licences and tokens end. Replace it before any use.
 	Clock func() time.Time
-	// ClockMayLead gives how far that may be ahead, while the nodes' clocks tie.
-	ClockMayLead func() time.Duration
+	// Present gives the bounds of that time, which differ while the nodes' clocks tie.
+	Present func() (earliest, latest time.Time)
 	// OnCommit is told of versions before the mirror takes them in, which waits for it. Replace it before any use.
 	OnCommit func(Committed)
 

@@ -35,7 +35,8 @@ func (e *Edit) notePurged() []clientv3.Op {
 	c := e.catalogue
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	record := purgeRecord{Era: c.now().Era, At: c.Clock().Unix()}
+	_, latest := c.Present()
+	record := purgeRecord{Era: c.now().Era, At: latest.Unix()}
 	for number := range e.Purgeable() {
 		tracks := c.versions.rows[versionName(e.Name, number)].value.Tracks
 		if len(tracks) > 0 {
@@ -51,7 +52,8 @@ func (e *Edit) notePurged() []clientv3.Op {
 // ForgetOldPurges deletes the records of those that no pass has outlasted.
 func (c *library) ForgetOldPurges(ctx context.Context) error {
 	var removals []clientv3.Op
-	oldest := c.Clock().Add(-originapi.PurgeLife).Unix()
+	earliest, _ := c.Present()
+	oldest := earliest.Add(-originapi.PurgeLife).Unix()
 	c.mu.RLock()
 	for name, record := range c.purges.rows {
 		if record.value.At < oldest {

@@ -84,6 +84,15 @@ func checkAge(subject string, expires, now time.Time) error {
 	return nil
 }
 
+// checkAgeByEachClock gives a 503 for a token on which tied clocks differ.
+func (c *credentials) checkAgeByEachClock(subject string, expires time.Time) error {
+	earliest, latest := c.Present()
+	if earliest.After(expires) != latest.After(expires) {
+		return wire.Errorf(http.StatusServiceUnavailable, "the origin nodes' clocks disagree on whether the enrolment token of %s has expired: set them right", subject)
+	}
+	return checkAge(subject, expires, c.Clock())
+}
+
 // IssueTokens makes a one-time enrolment token for each name. Its unused ones stay good, unless the
 // request replaces them. Every copy of a command gives the same tokens, though none is stored.
 func (c *credentials) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
@@ -181,7 +190,7 @@ func (c *credentials) Enrol(ctx context.Context, authority *trust.Authority, enr
 		case record.Certificate != nil:
 			return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has been used", key)
 		}
-		err := checkAge(key, record.expiries()[digest], c.Clock())
+		err := c.checkAgeByEachClock(key, record.expiries()[digest])
 		if err != nil {
 			return err
 		}

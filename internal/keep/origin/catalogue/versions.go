@@ -78,7 +78,10 @@ func (v TitleVersion) OpenAt(now time.Time) bool {
 }
 
 // earliestNow is the time by which an edit notes that a version was open. No clock that counts is behind it.
-func (e *Edit) earliestNow() time.Time { return e.catalogue.Clock().Add(-e.catalogue.ClockMayLead()) }
+func (e *Edit) earliestNow() time.Time {
+	earliest, _ := e.catalogue.Present()
+	return earliest
+}
 
 // openSince gives the OpenSince of an edit's version.
 func (e *Edit) openSince(now time.Time) uint64 {
