@@ -14,7 +14,7 @@ It could send no beats meanwhile. mpv timed out, sent its next request on the sa
 ## Fix
 
 The kept request now says when all of its body has been written, and the next tablet then only ends it.
-An answer that was half sent still needs its chunk. It waits 37 s, which with the restart is under mpv's 60, and the film then ends there with its cause.
+An answer that was half sent still needs its chunk. It waits 37 s, which with the restart is under mpv's 60, and the film then ends there with its cause. [The chunk now goes with the request](bug-restarts-still-make-players-skip.md).
 
 Our first form only marked the request. At an orderly stop the body's end goes out too, so it went twice, and ffmpeg lost 120 frames of 600 in an earlier test's script. The mark now counts the bytes.
 
@@ -26,4 +26,4 @@ One more message to the port's keeper for each chunk. In that last case, ffmpeg'
 
 ## Test
 
-`TestAnAnswerThatWasAllSentNeedsNoChunkAfterARestart` and `TestAnAnswerThatWasHalfSentIsCutBeforeItsPlayerTimesOut`, in tablet. Both failed before. `TestAnAnswerThatEndedAsItsTabletStoppedIsNotEndedTwice` guards against the first form.
+`TestAnAnswerThatWasAllSentNeedsNoChunkAfterARestart` and `TestAnAnswerThatAnEarlierReleaseHalfSentIsCutBeforeItsPlayerTimesOut`, in tablet. Both failed before. `TestAnAnswerThatEndedAsItsTabletStoppedIsNotEndedTwice` guards against the first form.

@@ -23,6 +23,8 @@ var errOtherRung = errors.New("the chunk was begun in another rung")
 type bodies struct {
 	mu    sync.Mutex
 	feeds []savedBodies
+	// gap is the view's, as feeds has it.
+	gap *gap
 	// unsaved is set while the spool lacks some of that.
 	unsaved bool
 	save    func([]savedBodies) error
@@ -39,6 +41,7 @@ type savedBodies struct {
 	Edges map[int32]container.Counters `cbor:"5,keyasint,omitempty"`
 	// Splices has the ends of each chunk that was fitted to a neighbour in another rung.
 	Splices map[int32]container.Ends `cbor:"6,keyasint,omitempty"`
+	Gap     *savedGap                `cbor:"7,keyasint,omitempty"`
 }
 
 // join fits a chunk that has just been begun to its neighbours.

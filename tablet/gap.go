@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // ffmpeg, and so mpv, leaves out a chunk that fails and goes on with the next, whatever the failure. So it waits
@@ -27,20 +28,48 @@ type gap struct {
 	cause error
 }
 
-// outwait gives a chunk to a player that skips. It fails only if waiting can't help, or has not.
+// cutHeader, in a request that is kept for the next tablet, says that its chunk has been given up. Later ones may have
+// been refused for that, so it must not come after all.
+const cutHeader = "Roadside-Cut"
+
+var errGivenUp = errors.New("the chunk was given up before a restart")
+
+// serveOnce is serve for a player that skips.
+func (w *reply) serveOnce(f *feed, index int32, stop func()) ([]byte, fetch.Part, error) {
+	release := f.keepPlace(index)
+	b, part, err := w.outwait(f, index)
+	hungUp := w.request.Context().Err() != nil
+	switch {
+	case err == nil:
+	case portkeep.IsLeft(w.request):
+		err = ErrClosed
+	case !hungUp && !errors.Is(err, ErrClosed):
+		w.amend(cutHeader, "1")
+	}
+	release(err, hungUp)
+	f.view.saveGap()
+	stop() // No beat may follow the count.
+	if err == nil {
+		w.noteCounted(b)
+	}
+	return b, part, err
+}
+
+// outwait fails only if waiting can't help, or has not.
 func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err error) {
+	if w.request.Header.Get(cutHeader) != "" {
+		return nil, part, errGivenUp
+	}
+	b, part = w.carried(f, index)
+	if b != nil {
+		return b, part, nil
+	}
 	t, p := f.view.tablet, f.paceFor(w.playerChooses)
 	p.skips = true
 	p.counted = w.wasCounted()
-	patience := t.ffmpegTimeout
-	if p.counted { // It gets no beats. After twice chunkTimeout, mpv would go on without hanging up, and so leave no gap.
-		patience = t.chunkTimeout * 5 / 4
-	}
-	whole, cancel := context.WithTimeout(w.request.Context(), patience)
+	whole, cancel := context.WithTimeout(w.request.Context(), w.patience(t))
 	defer cancel()
 	defer w.logCause(f, index)()
-	release := f.keepPlace(index)
-	defer func() { release(err, w.request.Context().Err() != nil) }()
 	for retry := firstRetry; ; {
 		ctx, cancel := context.WithTimeout(whole, t.chunkTimeout)
 		b, part, err = w.play(ctx, f, index, p)
@@ -59,7 +88,7 @@ func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err er
 }
 
 // takePlace keeps the request for the next chunk from getting in before this one, between two tries, or before a
-// failure is a gap. outwait must follow, and gives the place up.
+// failure is a gap. serveOnce must follow, and gives the place up.
 func (f *feed) takePlace(index int32) {
 	t := f.view.tablet
 	t.mu.Lock()
@@ -89,7 +118,7 @@ func (f *feed) keepPlace(index int32) (release func(failure error, hungUp bool))
 	}
 }
 
-// noteAsked takes the request's place, and forgets the gap if the player has sought forward. It comes before the
+// noteAsked takes the request's place, and forgets the gap if the player has sought over it, or tries it again. It comes before the
 // answer's header, which the player awaits before it asks for more.
 func (f *feed) noteAsked(index int32) {
 	f.takePlace(index)
@@ -99,6 +128,7 @@ func (f *feed) noteAsked(index int32) {
 	if f.inTurn > 0 && index > f.inTurn {
 		f.view.gap = nil
 	}
+	f.closeGap(index) // It asks for the next before it knows whether this one comes.
 	f.inTurn = index + 1
 }
 
@@ -117,8 +147,9 @@ func (w *reply) noteGap(cause error) {
 	}
 	t := w.feed.view.tablet
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	w.feed.noteGap(w.index, cause)
+	t.mu.Unlock()
+	w.feed.view.saveGap()
 }
 
 func (f *feed) noteGap(index int32, cause error) {
@@ -127,7 +158,7 @@ func (f *feed) noteGap(index int32, cause error) {
 	}
 }
 
-// closeGap takes in a chunk that the player has been given.
+// closeGap takes in a chunk that the player asks for again, or has been given.
 func (f *feed) closeGap(index int32) {
 	g := f.view.gap
 	if g != nil && g.feed == f && g.index == index {
@@ -147,4 +178,47 @@ func (f *feed) pastGap(r *request) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", errPastGap, f.view.gap.cause)
+}
+
+// savedGap is a gap in its feed's part of the view's file.
+type savedGap struct {
+	Index int32  `cbor:"1,keyasint"`
+	Cause []byte `cbor:"2,keyasint"`
+}
+
+// saveGap lets a gap, or its end, outlast a restart. The caller doesn't hold the lock.
+func (v *View) saveGap() {
+	b := v.bodies
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	v.tablet.mu.Lock()
+	g := v.gap
+	v.tablet.mu.Unlock()
+	if g == b.gap {
+		return
+	}
+	b.gap, b.unsaved = g, true
+	for i := range b.feeds {
+		b.feeds[i].Gap = nil
+	}
+	if g != nil {
+		b.of(g.feed).Gap = &savedGap{g.index, []byte(g.cause.Error())}
+	}
+	err := b.flush()
+	if err != nil {
+		slog.Warn("a restart would forget where a film has ended", "error", err)
+	}
+}
+
+// recallGap is for a view that has just been given its bodies.
+func (v *View) recallGap() {
+	b := v.bodies
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, saved := range b.feeds {
+		if saved.Gap != nil {
+			v.gap = &gap{v.feedOf(saved.Tracks...), saved.Gap.Index, errors.New(string(saved.Gap.Cause))}
+		}
+	}
+	b.gap = v.gap
 }

@@ -14,10 +14,16 @@ import (
 	"velmora.example/roadside.git/internal/model/experience"
 )
 
+var asVLC = []string{"User-Agent", "VLC/3.0.21 LibVLC/3.0.21"}
+
 func (w *world) openAsFFmpeg(ctx context.Context, address string) io.Reader {
+	return w.openAs(ctx, asFFmpeg, address)
+}
+
+func (w *world) openAs(ctx context.Context, player []string, address string) io.Reader {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	require.NoError(w, err)
-	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
+	request.Header.Set(player[0], player[1])
 	request.Header.Set("Range", "bytes=0-")
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(w, err)
@@ -140,6 +146,31 @@ func TestAPlayerMaySeekOverAGap(t *testing.T) {
 	}
 }
 
+// ffmpeg asks for the next chunk while it waits for the gap's.
+func TestAPlayerThatComesBackToAGapSkipsNothingOnceThatIsFilled(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 0.2)
+	a := w.ap(&fakeAP{})
+	r := w.rider().goTo(a)
+	urls := r.chunkURLs()
+	r.goTo(nil)
+	gone, leave := context.WithCancel(r.limit())
+	w.openAsFFmpeg(gone, urls[0])
+	var f *feed
+	r.until(func() bool { return len(r.streams) > 0 })
+	r.locked(func() { f = r.streams[0].feed })
+	leave()
+	r.until(func() bool { return len(f.outwaited) == 0 })
+	r.locked(func() { f.noteGap(0, errNoAccessPoint) })
+
+	bodies := []io.Reader{w.openAsFFmpeg(r.limit(), urls[0]), w.openAsFFmpeg(r.limit(), urls[1])}
+	r.goTo(a)
+	for _, body := range bodies {
+		_, err := io.ReadAll(body)
+		require.NoError(t, err)
+	}
+}
+
 func TestVLCIsKeptWaitingForAChunkThatMayYetCome(t *testing.T) {
 	w := newWorld(t)
 	w.ladder(2, 4)
@@ -149,7 +180,7 @@ func TestVLCIsKeptWaitingForAChunkThatMayYetCome(t *testing.T) {
 	urls := r.chunkURLs()
 	r.goTo(nil)
 	answered := make(chan answer, 1)
-	go func() { answered <- w.call(http.MethodGet, urls[0], "", "User-Agent", "VLC/3.0.21 LibVLC/3.0.21") }()
+	go func() { answered <- w.call(http.MethodGet, urls[0], "", asVLC...) }()
 	r.until(func() bool { return r.reporter.total[experience.Failures] >= 3 || len(answered) > 0 })
 	r.goTo(a)
 	got := <-answered

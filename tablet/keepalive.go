@@ -34,7 +34,7 @@ func (w *reply) keepFFmpeg(f *feed, index int32, wholeBody bool) (stop func()) {
 	if wholeBody {
 		filler = f.filler(index)
 	}
-	isNewlyOpen := w.canBeat(filler) && !portkeep.IsResumed(w.request)
+	isNewlyOpen := w.canBeat(filler) && !portkeep.HasBegun(w.request)
 	if isNewlyOpen {
 		w.noteBeats(0, 0)
 	}

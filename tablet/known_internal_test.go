@@ -3,21 +3,17 @@ package tablet
 import (
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
-	"os"
 	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/known"
-	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
@@ -88,19 +84,4 @@ func TestKnownIssueFFmpegExitsWithSuccessFromAFilmThatIsCutShort(t *testing.T) {
 	said, err := command.CombinedOutput()
 	require.Contains(t, string(said), errPastGap.Error())
 	known.Bug(t, err != nil, "ffmpeg exits 0 after one chunk of 75")
-}
-
-func TestKnownIssueARestartDropsAConnectionThatHasYetToAsk(t *testing.T) {
-	port, err := portkeep.Listen(t.Context(), "127.0.0.1:0")
-	require.NoError(t, err)
-	player, err := net.Dial("tcp", port.Addr().String())
-	require.NoError(t, err)
-	defer player.Close()
-	accepted, err := port.Accept()
-	require.NoError(t, err)
-	port.Leave()
-	require.NoError(t, accepted.Close())
-	require.NoError(t, player.SetReadDeadline(time.Now().Add(5*time.Second)))
-	_, err = player.Read(make([]byte, 1))
-	known.Bug(t, os.IsTimeout(err), "the player gets %v", err)
 }

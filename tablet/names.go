@@ -240,6 +240,7 @@ func (n *names) bindBodies(named *namedView, saved savedView) {
 		}}
 	}
 	named.view.bodies = named.bodies
+	named.view.recallGap()
 }
 
 // noteAddress lets a history follow a view through a restart, after which only its ID is the same.

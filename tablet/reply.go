@@ -36,7 +36,8 @@ type reply struct {
 	http.ResponseWriter
 	request *http.Request
 	// kept is the request as the next tablet would be given it, once that differs.
-	kept *http.Request
+	kept     *http.Request
+	amending sync.Mutex
 	// playerChooses is set if the player has variants to choose from.
 	playerChooses bool
 	// showsLink is set if it must see the link's pace: to choose those, or only its sound.
@@ -134,12 +135,7 @@ func (w *reply) putDown() {
 func (w *reply) serve(f *feed, index int32, stop func()) ([]byte, fetch.Part, error) {
 	defer stop()
 	if asksOnce(w.request) {
-		b, part, err := w.outwait(f, index)
-		stop() // A beat amends the kept request too.
-		if err == nil {
-			w.noteCounted()
-		}
-		return b, part, err
+		return w.serveOnce(f, index, stop)
 	}
 	ctx, cancel := context.WithTimeout(w.request.Context(), f.view.tablet.chunkTimeout)
 	defer cancel()

@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/play/portkeep"
 )
@@ -39,12 +41,51 @@ func (w *reply) wasCounted() bool {
 
 // noteCounted must come before a chunk's first byte. After a crash before it, the player is still at that chunk,
 // and the passage knows it.
-func (w *reply) noteCounted() {
+//
+// Once a chunk is begun, no beat can keep its player waiting. So the chunk goes with the request, and the next tablet
+// needs neither the spool's copy nor a link.
+func (w *reply) noteCounted(chunk []byte) {
 	isNew := !w.wasCounted()
 	w.chunks++
 	if isNew {
+		portkeep.Attach(w.request, chunk)
 		w.amend(countedHeader, strconv.Itoa(w.chunks))
 	}
+}
+
+// carried gives the chunk that came with a resumed request, if it is the one that is wanted. Otherwise it gives nil.
+func (w *reply) carried(f *feed, index int32) ([]byte, fetch.Part) {
+	part := fetch.Part{Index: index}
+	if w.request.Header.Get(countedHeader) != strconv.Itoa(w.chunks+1) {
+		return nil, part
+	}
+	if w.body != nil {
+		part, _ = w.body.part()
+	}
+	b := portkeep.Attached(w.request)
+	if f.chunk(part).Verify(b) != nil {
+		return nil, part
+	}
+	return b, part
+}
+
+// resumedHeader, in such a request, says when a tablet first had to wait for a chunk that was begun.
+const resumedHeader = "Roadside-Resumed"
+
+// patience is how long a player that skips can still be kept waiting. Its own runs on through every restart.
+func (w *reply) patience(t *Tablet) time.Duration {
+	if !w.wasCounted() {
+		zeros, _ := strconv.Atoi(w.request.Header.Get(zerosHeader))
+		return min(t.ffmpegTimeout, time.Duration(mostZeros-zeros)*chunkTimeout)
+	}
+	// An earlier release has left no chunk with the request, and it gets no beats. After twice chunkTimeout,
+	// mpv would go on without hanging up, and so leave no gap.
+	since, err := time.Parse(time.RFC3339Nano, w.request.Header.Get(resumedHeader))
+	if err != nil {
+		since = time.Now()
+		w.amend(resumedHeader, since.Format(time.RFC3339Nano))
+	}
+	return t.chunkTimeout*5/4 - max(time.Since(since), 0)
 }
 
 // sentHeader, in such a request, says that all of a body with no length has been written, and in how many bytes. Only
@@ -71,6 +112,8 @@ func endIfSent(w http.ResponseWriter, r *http.Request) bool {
 
 // amend sets headers of the request that the next tablet would be given, all at once. It takes each name before its value.
 func (w *reply) amend(pairs ...string) {
+	w.amending.Lock()
+	defer w.amending.Unlock()
 	if w.kept == nil {
 		w.kept = w.request.Clone(w.request.Context())
 	}
@@ -89,7 +132,9 @@ func (w *reply) finish() error {
 	if err != nil || part.Rung < 0 {
 		return fmt.Errorf("%s names no rung of this variant", begunHeader)
 	}
-	w.sendHeaderAsBefore(f.filler(index), true)
+	if isFFmpeg(w.request) || !isVLC(w.request) { // VLC's went with the chunk, and so had a length.
+		w.sendHeaderAsBefore(f.filler(index), true)
+	}
 	w.feed, w.index = f, index
 	saved, err := w.body.begin(part.Rung, nil) // Only an earlier release has not, and that spliced nothing.
 	if err == nil {
@@ -129,6 +174,25 @@ func (f *feed) readHeld(part fetch.Part) []byte {
 	return f.read(part)
 }
 
+// keeping has the next tablet finish what a restart cuts short, for a player that would not ask again.
+func (s *server) keeping(serve wire.Handler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if !asksOnce(r) {
+			return serve(w, r)
+		}
+		portkeep.Keep(r)
+		defer s.letGo(r)
+		err := serve(w, r)
+		if err != nil && portkeep.IsLeft(r) {
+			panic(http.ErrAbortHandler) // The next tablet may do better than an error.
+		}
+		if err == nil {
+			_ = http.NewResponseController(w).Flush() // It fails only if the player has gone.
+		}
+		return err
+	}
+}
+
 // letGo ends the keeping of a request's answer once the player has it, unless the tablet's stopping may have cut that short.
 func (s *server) letGo(r *http.Request) {
 	t := s.tablet
@@ -136,7 +200,7 @@ func (s *server) letGo(r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(t.life, cancel)()
 	portkeep.Drain(ctx, r)
-	if t.life.Err() == nil {
+	if t.life.Err() == nil && !portkeep.IsLeft(r) {
 		portkeep.Release(r)
 	}
 }

@@ -2,46 +2,89 @@ package tablet
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
-// restartWithoutTheChunk has a tablet send ffmpeg so many bytes of a chunk, and end. The next has neither that chunk nor a link.
-func restartWithoutTheChunk(w *world, hasSent int) (want title.Chunk, body io.Reader) {
-	film, spool := w.ladderOf(2*sendPiece, 2, 4), w.TempDir()
-	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{}))
+// A cutShort is an answer in the middle of which its tablet has ended.
+type cutShort struct {
+	w              *world
+	address, spool string
+	want           title.Chunk
+	body           io.Reader
+}
+
+// endInMidChunk has a tablet send a player so many bytes of a chunk, and end. Its spool then lacks that chunk.
+// An earlier release leaves no chunk with the request either.
+func endInMidChunk(w *world, entry string, player []string, hasSent int, isEarlier bool) *cutShort {
+	film, c := w.ladderOf(2*sendPiece, 2, 4), &cutShort{w: w, spool: w.TempDir()}
+	c.want = film.Manifest.Tracks[2].Chunks[0]
+	r := w.rider(withSpool(c.spool)).goTo(w.ap(&fakeAP{lacks: func(track *title.Track, _ int32) bool { return track.Chunks[0].Hash != c.want.Hash }}))
 	handler, sent, returned := r.Handler(), new(atomic.Int64), make(chan struct{})
 	address, crash := r.serveKeptBy(http.HandlerFunc(func(rw http.ResponseWriter, request *http.Request) {
-		if !isFFmpeg(request) {
+		if !asksOnce(request) {
 			handler.ServeHTTP(rw, request)
 			return
 		}
 		handler.ServeHTTP(dyingWriter{rw, sent, hasSent, r.halt}, request)
+		if isEarlier {
+			portkeep.Attach(request, nil)
+		}
 		close(returned)
 		<-w.Context().Done()
 	}), "127.0.0.1:0")
-	top := w.call(http.MethodGet, "http://"+address+"/titles/film/published.m3u8", "")
-	body = w.openAsFFmpeg(r.limit(), top.beside("0-0.ts"))
+	top := w.call(http.MethodGet, "http://"+address+"/titles/film/"+entry+".m3u8", "")
+	first := top.beside("0-0.ts")
+	if entry == "index" {
+		first = w.call(http.MethodGet, top.follow(w.T)[0], "").follow(w.T)[0]
+	}
+	c.address, c.body = address, w.openAs(r.limit(), player, first)
 	<-returned
 	crash()
-	want = film.Manifest.Tracks[2].Chunks[0]
-	require.NoError(w, os.Remove(filepath.Join(spool, want.Hash.String()+spoolSuffix)))
-	r = w.rider(withSpool(spool))
-	r.chunkTimeout = 100 * time.Millisecond
-	r.serveKept(address)
-	return want, body
+	require.NoError(w, os.Remove(filepath.Join(c.spool, c.want.Hash.String()+spoolSuffix)))
+	return c
+}
+
+// restart starts a tablet with no link. Each request goes to see first, which says whether it is to be answered.
+func (c *cutShort) restart(timeout time.Duration, see func(*http.Request) bool) (r *rider, crash func()) {
+	r = c.w.rider(withSpool(c.spool))
+	r.chunkTimeout = timeout
+	handler := r.Handler()
+	_, crash = r.serveKeptBy(http.HandlerFunc(func(rw http.ResponseWriter, request *http.Request) {
+		if see(request) {
+			handler.ServeHTTP(rw, request)
+		}
+	}), c.address)
+	return r, crash
+}
+
+func answerAll(*http.Request) bool { return true }
+
+func answerNone(r *http.Request) bool {
+	<-r.Context().Done()
+	return false
+}
+
+func (c *cutShort) requireWhole() {
+	b, err := io.ReadAll(c.body)
+	require.NoError(c.w, err)
+	require.NoError(c.w, c.want.Verify(b))
 }
 
 // A dyingWriter stops its tablet once it has sent so many bytes, and sends no more.
@@ -66,17 +109,98 @@ func (w dyingWriter) Write(b []byte) (int, error) {
 func (w dyingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func TestAnAnswerThatWasAllSentNeedsNoChunkAfterARestart(t *testing.T) {
-	want, body := restartWithoutTheChunk(newWorld(t), 2*sendPiece)
-	b, err := io.ReadAll(body)
-	require.NoError(t, err)
-	require.NoError(t, want.Verify(b))
+	c := endInMidChunk(newWorld(t), "published", asFFmpeg, 2*sendPiece, true)
+	c.restart(100*time.Millisecond, answerAll)
+	c.requireWhole()
+}
+
+func TestAnAnswerThatWasHalfSentIsFinishedAfterRestartsWithNoLink(t *testing.T) {
+	t.Parallel()
+	for name, player := range map[string][]string{"ffmpeg": asFFmpeg, "VLC": asVLC} {
+		for _, entry := range []string{"index", "published"} {
+			t.Run(name+" "+entry, func(t *testing.T) {
+				c := endInMidChunk(newWorld(t), entry, player, sendPiece, false)
+				_, crash := c.restart(time.Hour, answerNone)
+				crash()
+				c.restart(100*time.Millisecond, answerAll)
+				c.requireWhole()
+			})
+		}
+	}
 }
 
 // It can get no beats, so mpv would time out, and go on without the rest.
-func TestAnAnswerThatWasHalfSentIsCutBeforeItsPlayerTimesOut(t *testing.T) {
-	_, body := restartWithoutTheChunk(newWorld(t), sendPiece)
-	_, err := io.ReadAll(body)
+func TestAnAnswerThatAnEarlierReleaseHalfSentIsCutBeforeItsPlayerTimesOut(t *testing.T) {
+	c := endInMidChunk(newWorld(t), "published", asFFmpeg, sendPiece, true)
+	c.restart(100*time.Millisecond, answerAll)
+	_, err := io.ReadAll(c.body)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestASecondRestartDoesNotRenewTheWaitOfAnAnswerWithoutBeats(t *testing.T) {
+	c := endInMidChunk(newWorld(t), "published", asFFmpeg, sendPiece, true)
+	r, crash := c.restart(time.Hour, answerAll)
+	r.until(func() bool { return len(r.streams) > 0 })
+	crash()
+	c.restart(time.Hour, func(request *http.Request) bool { // Two hours have passed.
+		since, err := time.Parse(time.RFC3339Nano, request.Header.Get(resumedHeader))
+		assert.NoError(t, err)
+		request.Header.Set(resumedHeader, since.Add(-2*time.Hour).Format(time.RFC3339Nano))
+		return true
+	})
+	_, err := io.ReadAll(c.body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestVLCIsNotRefusedByATabletThatStops(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	w.ladder(2, 4)
+	a := w.ap(&fakeAP{})
+	r := w.rider(withSpool(spool)).goTo(a)
+	running, stop := context.WithCancel(t.Context())
+	defer stop()
+	port, err := portkeep.Listen(running, "127.0.0.1:0")
+	require.NoError(t, err)
+	stopped := make(chan error)
+	go func() { stopped <- wire.PlayerLimits().Serve(running, port, nil, r.Handler()) }()
+	first := w.call(http.MethodGet, "http://"+port.Addr().String()+"/titles/film/published.m3u8", "").beside("0-0.ts")
+	r.goTo(nil)
+	answered := make(chan answer, 1)
+	go func() { answered <- w.call(http.MethodGet, first, "", asVLC...) }()
+	r.until(func() bool { return len(r.streams) > 0 })
+	stop()
+	r.halt()
+	require.NoError(t, <-stopped)
+	port.Leave()
+
+	w.rider(withSpool(spool)).goTo(a).serveKept(port.Addr().String())
+	got := <-answered
+	require.Equal(t, http.StatusOK, got.StatusCode, got.body)
+	require.NoError(t, got.err)
+}
+
+func TestAFilmThatHasEndedAtAGapDoesNotGoOnAfterARestart(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	for _, track := range w.ladder(6, 0.2).Manifest.Tracks {
+		delete(w.blobs, track.Chunks[1].Hash)
+	}
+	r := w.rider(withSpool(spool), withCellular(w))
+	urls := r.chunkURLs()
+	isGiven := func(index int) bool {
+		_, path, _ := strings.Cut(urls[index], "/views/")
+		return w.call(http.MethodGet, r.address()+"/views/"+path, "", asFFmpeg...).err == nil
+	}
+	restart := func() {
+		r.halt()
+		r = w.rider(withSpool(spool), withCellular(w))
+	}
+	require.True(t, isGiven(0))
+	require.False(t, isGiven(1))
+	restart()
+	require.False(t, isGiven(2))
+	require.True(t, isGiven(4), "it may seek over the gap")
+	restart()
+	require.True(t, isGiven(5))
 }
 
 func TestAnAnswerThatEndedAsItsTabletStoppedIsNotEndedTwice(t *testing.T) {

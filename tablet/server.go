@@ -12,7 +12,6 @@ import (
 	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/play/passenger"
-	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 const (
@@ -100,9 +99,9 @@ func (s *server) handler() http.Handler {
 	mux.Handle("GET /titles", wire.Handler(s.list.serve))
 	mux.Handle("GET /cards/{digest}", wire.Handler(newCards(&s.list).serve))
 	mux.Handle("GET /translations", wire.Query(wire.JSON, func(*http.Request) ([]passenger.Translation, error) { return s.translations, nil }))
-	mux.Handle("GET /titles/{name}/index.m3u8", wire.Handler(s.beginView))
-	mux.Handle("GET /titles/{name}/published.m3u8", wire.Handler(s.beginView))
-	mux.Handle("GET /views/{id}/{path...}", wire.Handler(s.serveView))
+	mux.Handle("GET /titles/{name}/index.m3u8", s.keeping(s.beginView))
+	mux.Handle("GET /titles/{name}/published.m3u8", s.keeping(s.beginView))
+	mux.Handle("GET /views/{id}/{path...}", s.keeping(s.serveView))
 	mux.Handle("PUT /views/{id}", wire.Handler(s.putProgress))
 	mux.Handle("POST "+licencePath, wire.Handler(s.licences.serve))
 	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(s.putRoute)))
@@ -157,16 +156,13 @@ func (s *server) beginView(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Location", location.String())
 	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Length", "0")
 	w.WriteHeader(http.StatusFound)
 	return nil
 }
 
 func (s *server) serveView(w http.ResponseWriter, r *http.Request) error {
 	t := s.tablet
-	if asksOnce(r) { // It would lose a chunk that a restart cuts short.
-		portkeep.Keep(r)
-		defer s.letGo(r)
-	}
 	if endIfSent(w, r) {
 		return nil
 	}

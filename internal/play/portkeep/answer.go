@@ -1,17 +1,12 @@
 package portkeep
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"math"
 	"net"
 	"net/http"
-	"slices"
-	"sync"
-	"syscall"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/pause"
@@ -27,7 +22,7 @@ const notBegun = math.MaxUint64
 
 // An answer is one that the next program is to finish if this one ends.
 type answer struct {
-	// request is as it goes over the wire, and so is header, which is empty if the answer has not begun.
+	// request is as it goes over the wire, and so is header. Each is empty until there is one.
 	request, header []byte
 	// bodyAt is how many bytes go over the connection before the answer's body.
 	bodyAt uint64
@@ -41,7 +36,7 @@ type answer struct {
 func Keep(r *http.Request) {
 	c := connOf(r)
 	if c != nil {
-		warn(c.keep(r, c.resumed == nil))
+		warn(c.keep(r))
 	}
 }
 
@@ -49,8 +44,25 @@ func Keep(r *http.Request) {
 func Amend(r *http.Request) {
 	c := connOf(r)
 	if c != nil {
-		warn(c.keep(r, false))
+		warn(c.amend(r))
 	}
+}
+
+// Attach keeps a copy of b with a kept answer, in place of any before. It is in memory, so it needs no room on a disk.
+func Attach(r *http.Request, b []byte) {
+	c := connOf(r)
+	if c != nil {
+		warn(c.attach(b))
+	}
+}
+
+// Attached gives what was attached to a resumed answer, or nil. It gives that only once.
+func Attached(r *http.Request) (b []byte) {
+	if IsResumed(r) {
+		resumed := connOf(r).resumed
+		b, resumed.attached = resumed.attached, nil
+	}
+	return b
 }
 
 // Socket writes to a request's connection past the server, and is nil for one that didn't come to a Port. Those bytes are
@@ -89,7 +101,7 @@ func Written(r *http.Request) (n uint64, isKnown bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return total - c.answer.bodyAt, err == nil && c.kept && total >= c.answer.bodyAt
+	return total - c.answer.bodyAt, err == nil && c.state == kept && total >= c.answer.bodyAt
 }
 
 // GoOnFrom says that the handler of a resumed request will not write again what Written had counted.
@@ -98,10 +110,24 @@ func GoOnFrom(r *http.Request, n uint64) {
 	resumed.had -= min(n, resumed.had)
 }
 
-// IsResumed reports a request that the last program had kept.
+// IsResumed reports a request that the last program had left.
 func IsResumed(r *http.Request) bool {
 	c := connOf(r)
 	return c != nil && c.resumed != nil
+}
+
+// HasBegun reports a resumed request whose client has had some of the answer.
+func HasBegun(r *http.Request) bool { return IsResumed(r) && connOf(r).resumed.begun }
+
+// IsLeft reports a kept request whose program is stopping. If its handler aborts, the next program answers it.
+func IsLeft(r *http.Request) bool {
+	c := connOf(r)
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state == kept && c.port.isLeaving() && c.port.keeper.Load() != nil
 }
 
 func warn(err error) {
@@ -120,164 +146,10 @@ func Drain(ctx context.Context, r *http.Request) {
 }
 
 // Release undoes Keep, if that was called. Until then the client doesn't see its connection closed.
+// Flush the answer first. The last piece of a chunked one is waited for, since only the server can write that.
 func Release(r *http.Request) {
 	c := connOf(r)
 	if c != nil {
-		c.release()
+		c.finish()
 	}
-}
-
-// conn is a connection to a Port.
-type conn struct {
-	net.Conn
-	socket syscall.Conn
-	port   *Port
-	id     uint64
-
-	mu sync.Mutex
-	// The keeper has answer while kept is set.
-	kept   bool
-	answer answer
-	// resumed is nil unless the connection came from the last program.
-	resumed *resumption
-}
-
-// A resumption is an answer that the last program began.
-type resumption struct {
-	unread *bytes.Reader
-	// begun is set if the client has had some of a header.
-	begun bool
-	// owed is the end of that header, if the client lacks it.
-	owed []byte
-	// header is what has been written again of that, and had the bytes of the body that are still to be left out.
-	header []byte
-	had    uint64
-}
-
-// ownAddress leads from a request to its connection: net/http gives handlers nothing else of it.
-type ownAddress struct {
-	net.Addr
-	conn *conn
-}
-
-func (c *conn) LocalAddr() net.Addr { return ownAddress{c.Conn.LocalAddr(), c} }
-
-func connOf(r *http.Request) *conn {
-	address, _ := r.Context().Value(http.LocalAddrContextKey).(ownAddress)
-	return address.conn
-}
-
-func (c *conn) keep(r *http.Request, isNew bool) error {
-	again := r.Clone(r.Context())
-	again.Header.Set("Connection", "close") // The last program may have read some of the client's next request.
-	var request bytes.Buffer
-	err := again.Write(&request)
-	if err != nil {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if isNew {
-		c.answer = answer{bodyAt: notBegun}
-	}
-	c.answer.request = request.Bytes()
-	return c.entrust()
-}
-
-// entrust needs the lock.
-func (c *conn) entrust() error {
-	if c.port.keeper == nil {
-		return nil
-	}
-	c.kept = true
-	return c.port.keeper.hold(c.id, c.socket, c.answer)
-}
-
-// noteHeader tells the keeper of a kept answer's first write before the client can see it.
-func (c *conn) noteHeader(b []byte) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.kept || c.answer.bodyAt != notBegun {
-		return nil
-	}
-	before, err := written(c.socket)
-	if err != nil {
-		return err
-	}
-	header, _, _ := bytes.Cut(b, []byte(headerEnd))
-	c.answer.header = slices.Concat(header, []byte(headerEnd))
-	c.answer.bodyAt = before + uint64(len(c.answer.header))
-	return c.entrust()
-}
-
-func (c *conn) release() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.kept {
-		c.kept = false
-		c.port.keeper.drop(c.id)
-	}
-}
-
-// resume takes up a connection that is in the middle of an answer.
-func (c *conn) resume(a answer) error {
-	total, err := written(c.socket)
-	if err != nil {
-		return err
-	}
-	c.resumed = &resumption{unread: bytes.NewReader(a.request), begun: a.bodyAt != notBegun}
-	switch {
-	case total >= a.bodyAt:
-		c.resumed.had = total - a.bodyAt
-	case a.bodyAt-total == uint64(len(a.header)), !c.resumed.begun:
-		c.resumed.begun = false
-		a.header, a.bodyAt = nil, notBegun
-	default:
-		c.resumed.owed = a.header[uint64(len(a.header))-min(a.bodyAt-total, uint64(len(a.header))):]
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.answer = a
-	return c.entrust()
-}
-
-func (c *conn) Read(b []byte) (int, error) {
-	if c.resumed != nil && c.resumed.unread.Len() > 0 {
-		return c.resumed.unread.Read(b)
-	}
-	return c.Conn.Read(b)
-}
-
-func (c *conn) Write(b []byte) (int, error) {
-	if c.resumed == nil || !c.resumed.begun {
-		warn(c.noteHeader(b))
-		return c.Conn.Write(b)
-	}
-	rest, err := c.resumed.leaveOut(b)
-	if err == nil && len(c.resumed.owed) > 0 {
-		_, err = c.Conn.Write(c.resumed.owed)
-		c.resumed.owed = nil
-	}
-	if err != nil {
-		c.release()
-		return 0, err
-	}
-	n, err := c.Conn.Write(rest)
-	return len(b) - len(rest) + n, err
-}
-
-var errRefused = errors.New("an answer that had begun has now been refused")
-
-// leaveOut gives the part of a write that the client has not had.
-func (r *resumption) leaveOut(b []byte) ([]byte, error) {
-	for len(b) > 0 && !bytes.HasSuffix(r.header, []byte(headerEnd)) {
-		r.header = append(r.header, b[0])
-		b = b[1:]
-	}
-	if len(b) > 0 && !bytes.HasPrefix(r.header, []byte("HTTP/1.1 2")) {
-		return nil, errRefused
-	}
-	had := min(r.had, uint64(len(b)))
-	r.had -= had
-	return b[had:], nil
 }

@@ -4,11 +4,8 @@ import (
 	"errors"
 	"net"
 	"os"
-	"os/exec"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -21,6 +18,10 @@ const (
 	lastWait = 500 * time.Millisecond
 	// handOverWithin bounds the wait for a keeper that has been stopped.
 	handOverWithin = 3 * time.Second
+	// inheritVariable gives a keeper the address that it is to take over.
+	inheritVariable = "ROADSIDE_INHERIT"
+	// A keeper tries again, since that of a program which ended as it began may be taking over just then.
+	takeOverFor, takeOverPause = 2 * time.Second, 20 * time.Millisecond
 	// packets is the kind of Unix socket that keeps messages apart.
 	packets = "unixpacket"
 )
@@ -46,81 +47,40 @@ func meetingPoint(address net.Addr) *net.UnixAddr {
 	return &net.UnixAddr{Net: packets, Name: "@" + keeperName + "/" + name}
 }
 
-// keeper is a program's line to its keeper.
-type keeper struct{ line *net.UnixConn }
-
-// hold has the keeper hold an answer's socket, in place of any with the same ID.
-func (k *keeper) hold(id uint64, socket syscall.Conn, a answer) error {
-	return send(k.line, message{id, a}, socket)
+// holder is the keeper's own process.
+type holder struct {
+	listener, meeting net.Listener
+	answers           heldAnswers
 }
 
-func (k *keeper) drop(id uint64) {
-	_ = send(k.line, message{id: id}, nil) // A keeper that has gone holds nothing.
-}
-
-// leave tells the keeper that this program has ended.
-func (k *keeper) leave() { k.line.Close() }
-
-// startKeeper opens the meeting point itself, so that it is there however soon this program ends.
-func startKeeper(listener net.Listener) (*keeper, error) {
-	meeting, err := net.ListenUnix(packets, meetingPoint(listener.Addr()))
-	if err != nil {
-		return nil, err
-	}
-	defer meeting.Close()
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	theirs := os.NewFile(uintptr(ends[1]), "program")
-	defer theirs.Close()
-	ours, err := unixConn(os.NewFile(uintptr(ends[0]), "keeper"))
-	if err != nil {
-		return nil, err
-	}
-	process := &exec.Cmd{Path: "/proc/self/exe", Args: []string{keeperName}, Dir: "/", Env: []string{"GOMAXPROCS=1"}, Stdin: theirs}
-	err = errors.Join(sendListener(ours, listener), sendListener(ours, meeting))
-	if err == nil {
-		err = process.Start()
-	}
-	if err != nil {
-		return nil, errors.Join(err, ours.Close())
-	}
-	go func() { _ = process.Wait() }() // It has nothing to report.
-	return &keeper{ours}, nil
-}
-
-// runKeeper gets the port and the meeting point from its standard input, which stays open for as long as the program runs.
+// runKeeper hears from the program on its standard input, which stays open for as long as that runs.
 func runKeeper() error {
 	program, err := unixConn(os.Stdin)
 	if err != nil {
 		return err
 	}
-	listener, err := receiveListener(program)
+	h := holder{answers: heldAnswers{}}
+	err = h.begin(program)
 	if err != nil {
 		return err
 	}
-	meeting, err := receiveListener(program)
-	if err != nil {
-		return err
-	}
-	var answers map[uint64]heldAnswer
 	ended := make(chan struct{})
 	go func() {
-		answers = holdAnswers(program)
+		h.obey(program)
 		close(ended)
-		time.AfterFunc(keepFor, func() { meeting.Close() })
+		time.AfterFunc(keepFor, func() { h.meeting.Close() })
 	}()
 	for {
-		next, err := meeting.(*net.UnixListener).AcceptUnix() // startKeeper sent one.
+		next, err := h.meeting.(*net.UnixListener).AcceptUnix() // A meeting point is one.
 		if err != nil {
 			return err
 		}
 		select {
 		case <-ended:
 			if isOurs(next) {
-				meeting.Close() // The next keeper needs the name.
-				return handOver(next, listener, answers)
+				defer next.Close()
+				h.meeting.Close() // The next keeper needs the name.
+				return h.handOver(next)
 			}
 		case <-time.After(lastWait):
 		}
@@ -128,67 +88,134 @@ func runKeeper() error {
 	}
 }
 
-// holdAnswers keeps the sockets that the other side sends, by their IDs, until it has gone.
-func holdAnswers(from *net.UnixConn) map[uint64]heldAnswer {
-	held := map[uint64]heldAnswer{}
+// begin gets the port and the meeting point, from the program or else from the last keeper.
+func (h *holder) begin(program *net.UnixConn) (err error) {
+	address, inherits := os.LookupEnv(inheritVariable)
+	if !inherits {
+		h.listener, err = receiveListener(program)
+		if err == nil {
+			h.meeting, err = receiveListener(program)
+		}
+		return err
+	}
+	err = h.takeOver(address)
+	for end := time.Now().Add(takeOverFor); err != nil && time.Now().Before(end); {
+		time.Sleep(takeOverPause)
+		err = h.takeOver(address)
+	}
+	if err != nil {
+		return err
+	}
+	if h.handOver(program) == nil { // A program that has ended already leaves it all to the next.
+		_ = send(program, message{}, nil)
+	}
+	return nil
+}
+
+// takeOver fails if no keeper has the address, or its program still runs.
+func (h *holder) takeOver(address string) error {
+	wanted, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return err
+	}
+	last, err := net.DialUnix(packets, nil, meetingPoint(wanted))
+	if err != nil {
+		return err
+	}
+	defer last.Close()
+	if !isOurs(last) {
+		return os.ErrPermission
+	}
+	h.listener, err = h.answers.receiveAll(last, handOverWithin)
+	if err != nil {
+		return err
+	}
+	h.meeting, err = net.ListenUnix(packets, meetingPoint(wanted))
+	return err
+}
+
+// obey returns once the program has gone.
+func (h *holder) obey(program *net.UnixConn) {
 	for {
-		m, socket, err := receive(from)
-		if err != nil {
-			return held
-		}
-		former, known := held[m.id]
-		if known {
-			former.socket.Close()
-			delete(held, m.id)
-		}
-		if socket != nil {
-			held[m.id] = heldAnswer{m, socket}
+		m, file, err := receive(program)
+		switch {
+		case errors.Is(err, syscall.ECONNRESET): // It has left a message unread. Its own last ones follow.
+		case err != nil:
+			return
+		case m.bodyAt == toAccept:
+			h.accept(m.id, program)
+		default:
+			h.answers.take(m, file)
 		}
 	}
 }
 
-type heldAnswer struct {
-	message
-	socket *os.File
+// accept sends no socket if it gets none. Sending fails only if the program has gone.
+func (h *holder) accept(id uint64, program *net.UnixConn) {
+	m := message{id, answer{bodyAt: notBegun}}
+	socket, err := acceptSocket(h.listener)
+	if err != nil {
+		_ = send(program, m, nil)
+		return
+	}
+	h.answers.take(m, socket)
+	_ = send(program, m, socket)
 }
 
-func handOver(next *net.UnixConn, listener net.Listener, answers map[uint64]heldAnswer) error {
-	err := sendListener(next, listener)
-	for _, a := range answers {
-		err = errors.Join(err, send(next, a.message, a.socket))
+func (h *holder) handOver(next *net.UnixConn) error {
+	err := sendListener(next, h.listener)
+	for id, a := range h.answers {
+		if a.attached != nil { // It goes first, so that an earlier release takes the socket in its place.
+			err = errors.Join(err, send(next, message{id, answer{bodyAt: toAttach}}, a.attached))
+		}
+		err = errors.Join(err, send(next, message{id, a.answer}, a.socket))
 	}
 	return err
 }
 
-// takeOver gives nil if no keeper has the address, or its program still runs.
-func takeOver(address string) (net.Listener, []unfinished) {
-	wanted, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return nil, nil
-	}
-	last, err := net.DialUnix(packets, nil, meetingPoint(wanted))
-	if err != nil {
-		return nil, nil
-	}
-	defer last.Close()
-	if !isOurs(last) || last.SetDeadline(time.Now().Add(handOverWithin)) != nil {
-		return nil, nil
-	}
-	listener, err := receiveListener(last)
-	if err != nil {
-		return nil, nil
-	}
-	var answers []unfinished
-	for _, a := range holdAnswers(last) {
-		conn, err := net.FileConn(a.socket)
+// heldAnswers go by their IDs.
+type heldAnswers map[uint64]heldAnswer
+
+type heldAnswer struct {
+	answer
+	// attached may be nil.
+	socket, attached *os.File
+}
+
+// take relies on a nil file's being safe to close.
+func (held heldAnswers) take(m message, file *os.File) {
+	a := held[m.id]
+	switch {
+	case file == nil:
 		a.socket.Close()
-		switch {
-		case err != nil:
-		case conn.RemoteAddr() == nil: // Its client has reset it, and a server takes every connection to have an address.
-			conn.Close()
-		default:
-			answers = append(answers, unfinished{a.answer, conn})
-		}
+		a.attached.Close()
+		delete(held, m.id)
+		return
+	case m.bodyAt == toAttach:
+		a.attached.Close()
+		a.attached = file
+	default:
+		a.socket.Close()
+		a.answer, a.socket = m.answer, file
 	}
-	return listener, answers
+	held[m.id] = a
+}
+
+// receiveAll takes what handOver sends.
+func (held heldAnswers) receiveAll(from *net.UnixConn, within time.Duration) (net.Listener, error) {
+	err := from.SetReadDeadline(time.Now().Add(within))
+	if err != nil {
+		return nil, err
+	}
+	listener, err := receiveListener(from)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		m, file, err := receive(from)
+		if err != nil || m.id == 0 {
+			return listener, nil //nolint:nilerr // A keeper that has handed over just ends.
+		}
+		held.take(m, file)
+	}
 }

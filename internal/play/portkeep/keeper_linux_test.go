@@ -15,11 +15,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/play/portkeep"
@@ -52,7 +54,7 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func startServer(t *testing.T, address string) (*exec.Cmd, string) {
+func spawnServer(t *testing.T, address string) (*exec.Cmd, io.Reader) {
 	server := exec.CommandContext(t.Context(), os.Args[0])
 	server.Env = append(os.Environ(), addressVariable+"="+address)
 	server.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -60,6 +62,11 @@ func startServer(t *testing.T, address string) (*exec.Cmd, string) {
 	require.NoError(t, err)
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = syscall.Kill(-server.Process.Pid, syscall.SIGKILL) }) // It may have gone, with its keeper.
+	return server, out
+}
+
+func startServer(t *testing.T, address string) (*exec.Cmd, string) {
+	server, out := spawnServer(t, address)
 	line, _, err := bufio.NewReader(out).ReadLine()
 	require.NoError(t, err)
 	return server, string(line)
@@ -236,4 +243,84 @@ func TestAnAnswerGoesOnThroughEveryRestart(t *testing.T) {
 	_, err = got["/once"].ReadFrom(bodies["/once"])
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	require.True(t, bytes.HasPrefix(want, got["/once"].Bytes()))
+}
+
+func TestARestartLosesNoConnectionThatHasYetToBeAnswered(t *testing.T) {
+	const request = "GET /film HTTP/1.0\r\n\r\n"
+	for name, c := range map[string]struct{ sent, read int }{
+		"before it asks": {0, 0}, "unread": {len(request), 0}, "half read": {len(request), 5}, "read": {len(request), len(request)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			port := listen(t, "127.0.0.1:0")
+			client := dial(t, port.Addr().String())
+			require.NoError(t, client.SetDeadline(time.Now().Add(15*time.Second)))
+			fmt.Fprint(client, request[:c.sent])
+			accepted, err := port.Accept()
+			require.NoError(t, err)
+			_, err = io.ReadFull(accepted, make([]byte, c.read))
+			require.NoError(t, errors.Join(err, port.Close(), accepted.Close()))
+			port.Leave()
+
+			echo := func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Proto, r.URL.Path) }
+			next := listen(t, port.Addr().String())
+			go func() { _ = wire.PlayerLimits().Serve(t.Context(), next, nil, http.HandlerFunc(echo)) }()
+			fmt.Fprint(client, request[c.sent:])
+			answer, err := io.ReadAll(client)
+			require.NoError(t, err)
+			require.True(t, bytes.HasSuffix(answer, []byte("\r\n\r\nHTTP/1.0/film")), "%q", answer)
+		})
+	}
+}
+
+func listen(t *testing.T, address string) *portkeep.Port {
+	port, err := portkeep.Listen(t.Context(), address)
+	require.NoError(t, err)
+	t.Cleanup(port.Leave)
+	return port
+}
+
+// Some of the kills fall in a program's start, while the port is being handed over.
+func TestNoRequestFailsWheneverItsProgramIsKilled(t *testing.T) {
+	t.Setenv(httpVariable, "yes")
+	server, address := startServer(t, "127.0.0.1:0")
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: time.Minute}
+	ask := func() error {
+		response, err := client.Get("http://" + address + "/crash/after")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err == nil && string(body) != "whole" {
+			return fmt.Errorf("the answer is %q", body)
+		}
+		return err
+	}
+	require.NoError(t, ask())
+	var clients errgroup.Group
+	var done atomic.Bool
+	for range 2 {
+		clients.Go(func() (err error) {
+			for err == nil && !done.Load() {
+				err = ask()
+			}
+			return err
+		})
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 10 {
+		for _, isWaitedFor := range []bool{false, true} {
+			time.Sleep(time.Duration(random.Int64N(int64(20 * time.Millisecond))))
+			require.NoError(t, server.Process.Kill())
+			require.Error(t, server.Wait())
+			if isWaitedFor {
+				server, _ = startServer(t, address)
+			} else {
+				server, _ = spawnServer(t, address)
+			}
+		}
+	}
+	done.Store(true)
+	require.NoError(t, clients.Wait())
 }

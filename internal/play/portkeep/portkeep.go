@@ -2,14 +2,20 @@
 // kernel's queue and are not refused. It also keeps the HTTP answers that a client would not ask for again.
 //
 // The program starts a second copy of itself, the keeper, which only holds sockets. When the
-// program has ended, the keeper hands them to the next one of the same user that asks for that
+// program has ended, the keeper hands them to that of the next one of the same user that asks for that
 // address, or ends by itself. On other systems than Linux there is no keeper.
+//
+// The program may end at any instant, so it is never alone in having what the next one needs. The keeper accepts each
+// connection, has its first request before that leaves the socket, and takes over from the last keeper by itself.
+// A connection that has had an answer may be dropped between two requests, after which a client asks again (RFC 9112, 9.3.1).
 package portkeep
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,77 +26,169 @@ import (
 // Port is a listener that outlasts its process.
 type Port struct {
 	net.Listener
-	once sync.Once
-	// keeper is nil until there is one.
-	keeper *keeper
+	bell *bell
+	// The program is leaving once stopping has ended, or closed is set.
+	stopping <-chan struct{}
+	closed   atomic.Bool
+	// keeper is nil while there is none.
+	keeper atomic.Pointer[keeper]
+
+	// accepting guards all below, and the change of keeper.
+	accepting sync.Mutex
 	// resumed are the last program's connections that are yet to be accepted.
-	resumed chan *conn
-	lastID  atomic.Uint64
+	resumed []*conn
+	lastID  uint64
+	// isUnkept is set once a keeper has failed to start.
+	isUnkept bool
 }
 
 // unfinished is an answer that the last program left, on its connection.
 type unfinished struct {
 	answer
-	conn net.Conn
+	id       uint64
+	conn     net.Conn
+	attached []byte
 }
 
-// Listen takes a port over from its keeper, or else opens it. A new port gets a keeper with its first client.
+// Listen opens a port, or takes it over from its keeper. A new port gets a keeper with its first client.
+// The end of ctx says that the program is stopping, so what it closes from then on is left to the next.
 func Listen(ctx context.Context, address string) (*Port, error) {
-	kept, answers := takeOver(address)
-	if kept == nil {
-		listener, err := wire.Listen(ctx, address)
-		if err != nil {
-			return nil, err
-		}
-		return &Port{Listener: listener}, nil
+	p := &Port{stopping: ctx.Done()}
+	var err error
+	p.Listener, err = wire.Listen(ctx, address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		err = p.takeOver(address)
 	}
-	p := &Port{Listener: kept, resumed: make(chan *conn, len(answers))}
-	p.once.Do(p.keep)
+	if err != nil { // The keeper may just have ended.
+		p.Listener, err = wire.Listen(ctx, address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.bell, err = newBell(p.Listener)
+	if err != nil {
+		return nil, errors.Join(err, p.Listener.Close())
+	}
+	return p, nil
+}
+
+func (p *Port) takeOver(address string) error {
+	heir, listener, answers, err := inherit(address)
+	if err != nil {
+		return err
+	}
+	p.Listener = listener
+	p.keeper.Store(heir)
 	for _, left := range answers {
-		c := p.adopt(left.conn)
-		err := c.resume(left.answer)
+		p.lastID = max(p.lastID, left.id)
+		c := p.adopt(left.id, left.conn)
+		err := c.resume(left)
 		if err != nil {
 			slog.Warn("an answer from before the restart can't be finished", "error", err)
 			c.Close()
 			continue
 		}
-		p.resumed <- c
+		p.resumed = append(p.resumed, c)
 	}
-	return p, nil
+	return nil
 }
+
+var errNoClient = errors.New("no client is waiting")
 
 // Accept implements net.Listener.
 func (p *Port) Accept() (net.Conn, error) {
-	select {
-	case c := <-p.resumed:
-		return c, nil
-	default:
+	for {
+		c, err := p.acceptNow()
+		if !errors.Is(err, errNoClient) {
+			return c, err
+		}
+		err = p.bell.await()
+		if err != nil && !p.closed.Load() {
+			return nil, err
+		}
 	}
-	accepted, err := p.Listener.Accept()
+}
+
+func (p *Port) acceptNow() (net.Conn, error) {
+	p.accepting.Lock()
+	defer p.accepting.Unlock()
+	switch {
+	case p.closed.Load():
+		return nil, net.ErrClosed
+	case len(p.resumed) > 0:
+		c := p.resumed[0]
+		p.resumed = slices.Delete(p.resumed, 0, 1)
+		return c, nil
+	case !p.bell.rings():
+		return nil, errNoClient
+	}
+	p.lastID++
+	accepted, err := p.acceptAs(p.lastID)
 	if err != nil {
 		return nil, err
 	}
-	p.once.Do(p.keep)
-	return p.adopt(accepted), nil
+	return p.adopt(p.lastID, accepted), nil
 }
 
-func (p *Port) adopt(c net.Conn) *conn {
-	return &conn{Conn: c, socket: c.(syscall.Conn), port: p, id: p.lastID.Add(1)} // All of package net's have a socket.
+// acceptAs does without a keeper that fails. The next client gets a new one.
+func (p *Port) acceptAs(id uint64) (net.Conn, error) {
+	k := p.needKeeper()
+	if k == nil {
+		return p.Listener.Accept()
+	}
+	accepted, err := k.accept(id)
+	if err != nil && !errors.Is(err, errNoClient) {
+		warn(err)
+		p.keeper.Store(nil)
+		k.end()
+		if !p.bell.rings() {
+			return nil, errNoClient
+		}
+		return p.Listener.Accept()
+	}
+	return accepted, err
 }
 
-func (p *Port) keep() {
-	var err error
-	p.keeper, err = startKeeper(p.Listener)
-	if err != nil {
-		slog.Warn("a restart would refuse this port's clients", "address", p.Addr(), "error", err)
+func (p *Port) needKeeper() *keeper {
+	if p.keeper.Load() == nil && !p.isUnkept {
+		started, err := startKeeper(p.Listener)
+		if err != nil {
+			slog.Warn("a restart would refuse this port's clients", "address", p.Addr(), "error", err)
+		}
+		p.keeper.Store(started)
+		p.isUnkept = err != nil
+	}
+	return p.keeper.Load()
+}
+
+func (p *Port) adopt(id uint64, c net.Conn) *conn {
+	socket, _ := c.(syscall.Conn) // All of package net's have one.
+	return &conn{Conn: c, socket: socket, port: p, id: id, state: unanswered, answer: answer{bodyAt: notBegun}}
+}
+
+func (p *Port) isLeaving() bool {
+	select {
+	case <-p.stopping:
+		return true
+	default:
+		return p.closed.Load()
 	}
 }
 
-// Leave leaves the port to the next program, as the end of the process does. Close only stops accepting.
+// Close only stops accepting.
+func (p *Port) Close() error {
+	p.closed.Store(true)
+	p.bell.close()
+	return p.Listener.Close()
+}
+
+// Leave leaves the port to the next program, as the end of the process does.
 func (p *Port) Leave() {
-	p.once.Do(func() {})
 	_ = p.Close() // It may be closed already.
-	if p.keeper != nil {
-		p.keeper.leave()
+	p.accepting.Lock()
+	defer p.accepting.Unlock()
+	k := p.keeper.Load()
+	if k != nil {
+		k.leave()
 	}
 }

@@ -14,16 +14,20 @@ import (
 )
 
 // A message goes between a program and a keeper, with a socket or without. It is an ID and an answer's bodyAt, of 8 bytes
-// each, and then its request and its header. A program sends an answer's ID alone when it is done with it. Listeners have the ID 0.
+// each, and then its request and its header. A program sends an answer's ID alone when it is done with it. Listeners have the ID 0,
+// which alone ends a handover.
 type message struct {
 	id uint64
 	answer
 }
 
 const (
+	// In place of a bodyAt, toAccept asks for a new connection under the ID, and toAttach comes with a file for its answer.
+	toAccept, toAttach = notBegun - 1, notBegun - 2
+
 	messageHead = 16
-	// mostMessage is well over the largest request that a server of package wire takes.
-	mostMessage = 64 << 10
+	// mostRequest is the largest that a server of package wire takes.
+	mostRequest, mostMessage = 20 << 10, 64 << 10
 )
 
 // send takes a nil socket for none.
@@ -81,16 +85,70 @@ func sendListener(to *net.UnixConn, listener net.Listener) error {
 	return send(to, message{}, listener.(syscall.Conn)) // All of package net's are.
 }
 
-func receiveListener(from *net.UnixConn) (net.Listener, error) {
+func receiveSocket(from *net.UnixConn) (*os.File, error) {
 	_, socket, err := receive(from)
+	if err == nil && socket == nil {
+		err = errors.New("no socket was sent")
+	}
+	return socket, err
+}
+
+func receiveListener(from *net.UnixConn) (net.Listener, error) {
+	socket, err := receiveSocket(from)
 	if err != nil {
 		return nil, err
 	}
-	if socket == nil {
-		return nil, errors.New("no socket was sent")
-	}
 	defer socket.Close()
 	return net.FileListener(socket)
+}
+
+// acceptSocket doesn't wait.
+func acceptSocket(listener net.Listener) (socket *os.File, err error) {
+	err = control(listener.(syscall.Conn), func(fd int) error { // All of package net's are.
+		accepted, _, err := unix.Accept4(fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		if err == nil {
+			socket = os.NewFile(uintptr(accepted), "socket")
+		}
+		return err
+	})
+	return socket, err
+}
+
+// clientOn closes the file.
+func clientOn(socket *os.File) (net.Conn, error) {
+	if socket == nil {
+		return nil, errNoClient
+	}
+	defer socket.Close()
+	conn, err := net.FileConn(socket)
+	if err == nil && conn.RemoteAddr() == nil { // Its client has reset it, and a server takes every connection to have an address.
+		return nil, errors.Join(errNoClient, conn.Close())
+	}
+	return conn, err
+}
+
+// peek waits for bytes, and leaves them in the socket.
+func peek(socket syscall.Conn) ([]byte, error) {
+	err := awaitReadable(socket)
+	if err != nil {
+		return nil, err
+	}
+	return readNow(socket, unix.MSG_PEEK)
+}
+
+// discardUnread keeps a later close from being a reset.
+func discardUnread(socket syscall.Conn) {
+	_, _ = readNow(socket, 0) // It fails if there is nothing.
+}
+
+func readNow(socket syscall.Conn, flags int) ([]byte, error) {
+	b := make([]byte, mostRequest)
+	err := control(socket, func(fd int) error {
+		n, _, err := unix.Recvfrom(fd, b, flags|unix.MSG_DONTWAIT)
+		b = b[:max(n, 0)]
+		return err
+	})
+	return b, err
 }
 
 // written gives the bytes that all processes have written to a TCP socket: those that the peer has
