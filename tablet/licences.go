@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/licence"
@@ -48,28 +49,47 @@ func (l *licences) serve(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// ask tries the access point in range, and then cellular. A refusal is not signed, so cellular has the last word on one.
+// licenceResult is what one way has brought.
+type licenceResult struct {
+	licence.Answer
+	err error
+}
+
+func (r licenceResult) isGranted() bool { return r.err == nil && r.Status < http.StatusBadRequest }
+
+// ask tries the access point in range, and then cellular. A slow access point is still heard meanwhile, since it may be
+// the server that is slow. A refusal is not signed, so cellular has the last word on one.
 func (l *licences) ask(ctx context.Context, request licence.Request) (licence.Answer, error) {
 	t := l.tablet
 	t.mu.Lock()
 	inRange, hasCellular := t.radio, t.hasCellular() && l.overCellular != nil
 	t.mu.Unlock()
-	answer, err := licence.Answer{}, errNoAccessPoint
-	if inRange != nil {
-		ctx, cancel := context.WithTimeout(ctx, licence.Wait)
-		defer cancel()
-		answer, err = inRange.client.AskLicence(ctx, request)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	headStart, endHeadStart := context.WithTimeout(ctx, licence.Wait)
+	roadside := licenceResult{err: errNoAccessPoint}
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		defer endHeadStart()
+		if inRange != nil {
+			roadside.Answer, roadside.err = inRange.client.AskLicence(ctx, request)
+		}
+		if roadside.isGranted() {
+			cancel()
+		}
+	})
+	<-headStart.Done()
+	var failure error
+	if hasCellular && ctx.Err() == nil {
+		direct, err := l.overCellular.Ask(ctx, request)
+		if err == nil {
+			return direct, nil
+		}
+		failure = fmt.Errorf("over cellular: %w", err)
 	}
-	isGranted := err == nil && answer.Status < http.StatusBadRequest
-	if isGranted || !hasCellular {
-		return answer, err
+	asking.Wait()
+	if roadside.err != nil {
+		return roadside.Answer, errors.Join(roadside.err, failure)
 	}
-	direct, failure := l.overCellular.Ask(ctx, request)
-	switch {
-	case failure == nil:
-		return direct, nil
-	case err == nil:
-		return answer, nil
-	}
-	return answer, errors.Join(err, fmt.Errorf("over cellular: %w", failure))
+	return roadside.Answer, nil
 }

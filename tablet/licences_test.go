@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -120,4 +121,29 @@ func TestALicenceComesAfterTheModemsConnectionsHaveDied(t *testing.T) {
 	for range 2 {
 		require.Equal(t, "licence", w.call(http.MethodPost, address, "").body)
 	}
+}
+
+func TestASlowLicenceServerIsHeardThroughTheAccessPoint(t *testing.T) {
+	w := newWorld(t)
+	overdue := make(chan struct{})
+	noteOverdue := sync.OnceFunc(func() { close(overdue) })
+	direct := w.licenceServer(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body) // Only then does a server see its client go.
+		noteOverdue()
+		<-r.Context().Done()
+	})
+	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
+	r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(rw http.ResponseWriter, _ *http.Request) {
+		<-overdue
+		fmt.Fprint(rw, "roadside")
+	})}))
+	require.Equal(t, "roadside", w.call(http.MethodPost, r.address()+licencePath, "challenge").body)
+}
+
+func TestALicenceComesOverCellularBesideASilentAccessPoint(t *testing.T) {
+	w := newWorld(t)
+	direct := w.licenceServer(func(rw http.ResponseWriter, _ *http.Request) { fmt.Fprint(rw, "cellular") })
+	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
+	r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}))
+	require.Equal(t, "cellular", w.call(http.MethodPost, r.address()+licencePath, "").body)
 }

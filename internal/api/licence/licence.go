@@ -26,6 +26,8 @@ const (
 	MaxBytes = 2 * MaxBodyBytes
 	// Wait lets a tablet try the roadside and then cellular within the 8 s for which ExoPlayer waits.
 	Wait = 3500 * time.Millisecond
+	// MostWait is how long the roadside's answer is still of use, beside cellular.
+	MostWait = 7 * time.Second
 )
 
 // Headers are the only ones that are passed on. Vendors' servers take a viewer's entitlement in them.

@@ -23,7 +23,7 @@ func (l licences) pass(r *http.Request, request licence.Request) (none licence.A
 	case !open || !c.guides.Allow(): // All that crosses the backhaul for a tablet shares one allowance.
 		return none, wire.Errorf(http.StatusTooManyRequests, "a tablet may ask for about one licence a second")
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), licence.Wait)
+	ctx, cancel := context.WithTimeout(r.Context(), licence.MostWait)
 	defer cancel()
 	err = l.turns.Enter(ctx)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +17,9 @@ func TestALicenceComesWithoutTheOriginAndAtEachTabletsOwnRate(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		echo := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
+			if string(body) == "slow" {
+				time.Sleep(6 * time.Second)
+			}
 			_, _ = w.Write(body)
 		}))
 		require.NoError(t, echo.Listener.Close())
@@ -36,6 +40,10 @@ func TestALicenceComesWithoutTheOriginAndAtEachTabletsOwnRate(t *testing.T) {
 		answer, err := other.AskLicence(t.Context(), largest)
 		require.NoError(t, err)
 		require.Equal(t, licence.Answer{Status: http.StatusOK, Body: largest.Body}, answer)
+
+		answer, err = other.AskLicence(t.Context(), licence.Request{Body: []byte("slow")})
+		require.NoError(t, err)
+		require.Equal(t, "slow", string(answer.Body))
 
 		_, err = elsewhere.AskLicence(t.Context(), licence.Request{})
 		require.ErrorContains(t, err, "--licence-server")
