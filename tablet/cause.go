@@ -99,7 +99,7 @@ func (w *reply) logCause(f *feed, index int32) (stop func()) {
 // foreseenCause says why a chunk will not come soon, if the tablet knows that already.
 func (f *feed) foreseenCause(index int32) error {
 	t := f.view.tablet
-	err := f.pastGap(&request{pace: pace{skips: true}, index: index})
+	err := f.barred(&request{pace: pace{skips: true}, index: index})
 	if err != nil {
 		return err
 	}

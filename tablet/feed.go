@@ -154,7 +154,7 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 	defer f.leave(ctx, r)
 
 	for !f.view.closed && t.life.Err() == nil {
-		err = f.pastGap(r)
+		err = f.barred(r)
 		if err != nil {
 			return nil, fetch.Part{}, err
 		}
@@ -204,7 +204,7 @@ func (f *feed) lastWord(r *request) ([]byte, fetch.Part, error) {
 	if r.only != nil {
 		part, held = *r.only, f.holding(*r.only)
 	}
-	if held == nil || f.view.closed || !r.isStockPlayer() || f.pastGap(r) != nil {
+	if held == nil || f.view.closed || !r.isStockPlayer() || f.barred(r) != nil {
 		return nil, part, ErrClosed
 	}
 	b := f.read(part)

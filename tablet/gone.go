@@ -70,7 +70,7 @@ func (f *feed) gone(r *request) error {
 	switch {
 	case d.word == nil:
 	case d.word.State == originapi.Unknown:
-		return fmt.Errorf("%w: the title has been purged", errRefused)
+		return errPurged
 	case d.word.Version != e.Version && waitedLong:
 		return fmt.Errorf("%w: version %d has replaced this one", errRefused, d.word.Version)
 	}

@@ -68,6 +68,7 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 	t.keys.HearEra(current.Era)
 	if err == nil && current.isLeased {
 		t.clock.notePassed(time.Unix(current.At, 0))
+		t.notePurge(current)
 	} else if err == nil {
 		t.noteOriginsClock(time.Unix(current.At, 0))
 	}
@@ -130,6 +131,7 @@ func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (a signedLooku
 	}
 	if err == nil {
 		t.central.takeCurrent(a.Settings, q.settings)
+		t.notePurge(a)
 	}
 	return a, err
 }

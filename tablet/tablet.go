@@ -46,6 +46,7 @@ type Tablet struct {
 	need      apapi.Need
 	renewer   *renewer
 	lessee    *lessee
+	purges    purges
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	spool     spool
@@ -109,6 +110,7 @@ func New(cfg Config) (*Tablet, error) {
 	t.claimant.tablet = t // Opening the spool may end views.
 	t.downloads, t.renewer = newDownloads(t), newRenewer(t)
 	t.lessee = newLessee(t)
+	t.purges.recall(&t.spool)
 	t.recallKeys()
 	if cfg.Spool != "" {
 		err := t.openSpool()
@@ -145,6 +147,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.checkSpool)
 	t.tasks.Go(t.followKeysOverCellular)
 	t.tasks.Go(t.renewer.run)
+	t.tasks.Go(func() { t.purges.saver.Run(t.life) })
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimant.keepClaiming)
 	t.tasks.Go(t.spending.keepClaiming)
