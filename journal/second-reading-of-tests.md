@@ -63,5 +63,5 @@ Three more independent readers, all models, read those of the origin, the rollou
 | `TestANodeWithAWrongClockOpensNoTitle` | The case in which only the wrong node restarts | Put back |
 | The checker's rule for deleted copies | It excused any site that deletes a withdrawn title | Only a new disk is excused |
 | The test of a cut body | A cut by the tablet's own time limit | Put back |
-| `TestARequestOutlastsAManifestThatPauses` | It pauses for 3 s, so the new limit of 10 s is unchecked | As it is |
-| The test of a large atlas | It hangs one sector, and not every read | As it is |
+| `TestARequestOutlastsAManifestThatPauses` | It pauses for 3 s, so the new limit of 10 s is unchecked | `TestAManifestThatHasPausedForTenSecondsIsNoLongerWaitedFor` checks both sides of it |
+| The test of a large atlas | It hangs one sector, and not every read | `TestALargeAtlasIsGivenUpInTimeWhenEveryReadHangs` hangs them all |

@@ -129,6 +129,25 @@ func TestALargeAtlasOnAHungSectorIsKeptAgainElsewhere(t *testing.T) {
 	})
 }
 
+func TestALargeAtlasIsGivenUpInTimeWhenEveryReadHangs(t *testing.T) {
+	for _, size := range []int{promptBytes + 1, 8 * promptBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			card := &stuckReads{FS: &disk.Model{}, released: make(chan struct{})}
+			defer close(card.released)
+			b, err := newBlobs(card, blobQuota)
+			require.NoError(t, err)
+			streets := make([]byte, size)
+			atlas := store.Chunk{ID: blobID(title.Sum(streets)), Size: int32(size), Digest: title.Sum(streets)}
+			require.NoError(t, b.put(atlas, bytes.NewReader(streets)))
+			card.stuck.Store(true)
+			began := time.Now()
+			_, err = b.open(atlas.ID)
+			require.Error(t, err)
+			require.Less(t, time.Since(began), 2*blobReadWait)
+		})
+	}
+}
+
 func TestManifestsAreKeptInMemoryIfTheirFolderCannotBeOpened(t *testing.T) {
 	t.Parallel()
 	path := t.TempDir()
