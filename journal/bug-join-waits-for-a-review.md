@@ -33,4 +33,4 @@ The new one holds up the review itself, and also asks for a chunk. `TestDoneDoes
 
 ## Cost
 
-The copy for a report is 2 MB with the fullest share, and lasts while the list is made. A damaged chunk or a full disk still has the share reviewed under the lock.
+The copy for a report is 2 MB with the fullest share, and lasts while the list is made. Damage and a full disk [were left for later](bug-damage-reviews-a-share-under-the-lock.md).

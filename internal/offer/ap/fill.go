@@ -173,6 +173,7 @@ func (fl *filler) endFill(f holder.Fill, err error) {
 			switch {
 			case errors.Is(err, store.ErrNoRoom):
 				fl.holder.Cramped(f)
+				fl.keeperDue.raise()
 			case f.From == duty.Origin && wire.Status(err) != 0:
 				fl.holder.Denied()
 			}

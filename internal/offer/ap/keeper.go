@@ -106,7 +106,7 @@ func (k *keeper) commit() error {
 	if err != nil && saving {
 		k.store.SetState(before) // One that does not fit must not hold up deletions.
 	}
-	if err == nil && saving {
+	if work.Review != nil && (err == nil || !saving) {
 		k.review(work.Review)
 	}
 

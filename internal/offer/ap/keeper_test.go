@@ -70,3 +70,24 @@ func TestATabletJoinsAndIsServedWhileAShareIsReviewed(t *testing.T) {
 		require.True(t, v.mustGet(f, 0))
 	})
 }
+
+func TestATabletJoinsWhileDamageIsReviewed(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, stockChunks, stockBytes)
+		record := o.place(0, 1, o.part(duty.Origin, f))
+		var reviewing atomic.Bool
+		goOn := make(chan struct{})
+		defer close(goOn)
+		s.update(func() {
+			s.keeper.review = func(r *holder.Review) {
+				reviewing.Store(true)
+				<-goOn
+				r.Run()
+			}
+			s.withdraw(s.store.Copies()[0])
+		})
+		eventually(t, reviewing.Load)
+		_, offer := s.visit(1, record).look(f)
+		require.Equal(t, stockChunks-1, offer.Placed.Len())
+	})
+}

@@ -6,7 +6,7 @@
 //   - Do each Work on the disk, one at a time, and then call Done.
 //   - Fetch each Fill, a few at a time. Call Stored once the chunk is verified and synced, and
 //     Failed otherwise, and then Cramped if the disk was full, or Denied if the origin said no.
-//   - Call Lost for a stored chunk that fails its hash.
+//   - Call Lost for a stored chunk that fails its hash. Ask for Work after Lost, Found and Cramped.
 //   - Send the Report after each Done, when the last fill ends, and every HeartbeatSeconds.
 //
 // A Holder acts only on what the disk has synced, so a crash at any point loses nothing that it
@@ -50,8 +50,10 @@ type Holder struct {
 	deleting              []chunk.ID
 	ledger                ledger
 	queue                 queue
-	// reviewing is the review of saving, for as long as nothing has outdated it.
+	// reviewing is that of the Work under way.
 	reviewing *Review
+	// reviewIsDue says that the queue and the surplus are behind the stock or the margin. The ledger's sums never are.
+	reviewIsDue bool
 	// margin is the room that the ledger counts on and the disk has turned out not to have.
 	margin int64
 
@@ -208,13 +210,16 @@ func (h *Holder) Report(idle int64) duty.Report {
 // Work gives the next step on the disk, if there is one and the last is done.
 func (h *Holder) Work() (Work, bool) {
 	switch {
-	case h.saving != nil || h.deleting != nil:
+	case h.reviewing != nil || h.deleting != nil:
 		return Work{}, false
 	// A save that failed may have been short of space, so collecting gets a turn.
-	case h.newest != h.saved && (!h.saveFailed || len(h.ledger.surplus) == 0):
+	case h.newest != h.saved && (!h.saveFailed || !h.mayCollect()):
 		h.saving = h.newest
 		h.reviewing = h.reviewOf(h.saving)
 		return Work{Save: h.saving.encode(), Review: h.reviewing}, true
+	case h.reviewIsDue:
+		h.reviewing = h.reviewOf(h.saved)
+		return Work{Review: h.reviewing}, true
 	case len(h.ledger.surplus) == 0:
 		return Work{}, false
 	}
@@ -225,11 +230,15 @@ func (h *Holder) Work() (Work, bool) {
 	return Work{Delete: h.deleting}, true
 }
 
+func (h *Holder) mayCollect() bool { return h.reviewIsDue || len(h.ledger.surplus) > 0 }
+
 // Done ends the last Work. If it failed, it is given again: the caller should wait a little first.
 func (h *Holder) Done(err error) {
 	saving, deleting := h.saving, h.deleting
 	h.saving, h.deleting, h.saveFailed = nil, nil, saving != nil && err != nil
 	switch {
+	case saving == nil && h.reviewing != nil: // It needed no disk.
+		h.review()
 	case err != nil:
 		h.reviewing = nil
 		h.ledger.surplus = append(h.ledger.surplus, deleting...)
@@ -248,7 +257,7 @@ func (h *Holder) Done(err error) {
 // least every quarter of a second.
 func (h *Holder) NextFill(now float64) (Fill, bool) {
 	// Collecting makes the room, and must not race with storing the same chunk.
-	if h.deleting != nil || len(h.ledger.surplus) > 0 {
+	if h.deleting != nil || h.mayCollect() {
 		return Fill{}, false
 	}
 	f, tier, ok := h.queue.next(now, h.fits)
@@ -262,11 +271,11 @@ func (h *Holder) Stored(f Fill) {
 	if h.have.has(f.ID) {
 		return
 	}
-	h.outdateReview()
+	h.noteChange(change{[]chunk.ID{f.ID}, gained})
 	h.have.add(f.ID)
 	h.filled += f.Bytes
 	h.recordChunks(history.Stored, f.ID)
-	if h.ledger.gain(h.saved, f) {
+	if h.ledger.count(h.saved, f.ID, gained) {
 		h.recordVerified()
 	}
 }
@@ -280,20 +289,27 @@ func (h *Holder) Denied() { h.denied = true }
 // Lost says that stored chunks were found damaged, or can no longer be read. They are no
 // longer offered, and are filled again.
 func (h *Holder) Lost(ids ...chunk.ID) {
-	h.outdateReview()
+	h.recount(ids, lost)
 	h.have.removeAll(ids)
 	h.recordChunks(history.Lost, ids...)
-	h.verified = nil
-	h.review()
+	h.recordVerified()
 }
 
 // Found says that chunks which were given as Lost are on the disk after all.
 func (h *Holder) Found(ids ...chunk.ID) {
-	h.outdateReview()
+	h.recount(ids, gained)
 	h.have.addAll(ids)
 	h.recordChunks(history.Stored, ids...)
-	h.verified = nil
-	h.review()
+	h.recordVerified()
+}
+
+// recount keeps reports true when chunks come or go by themselves, and leaves the rest to a review. It comes before the stock changes.
+func (h *Holder) recount(ids []chunk.ID, way direction) {
+	isNoNews := func(id chunk.ID) bool { return h.have.has(id) == (way == gained) }
+	c := change{slices.DeleteFunc(stockOf(slices.Values(ids)), isNoNews), way}
+	h.noteChange(c)
+	h.ledger.apply(h.saved, c)
+	h.verified, h.reviewIsDue = nil, true
 }
 
 func (h *Holder) record(e history.Event) {

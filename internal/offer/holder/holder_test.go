@@ -140,6 +140,7 @@ func TestALostCopyIsWithdrawnAndFilledAgain(t *testing.T) {
 	r.Lost(lost)
 	require.Equal(t, 3, r.offers())
 	require.False(t, r.ready(lanes(0)))
+	r.work()
 	require.Equal(t, lost, r.fill()[0].ID)
 	require.Equal(t, 4, r.offers())
 }

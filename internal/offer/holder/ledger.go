@@ -1,6 +1,10 @@
 package holder
 
-import "velmora.example/roadside.git/internal/media/chunk"
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+)
 
 // StagingRoom is the share of a disk that filling ahead leaves free, as a link of a chain does.
 const StagingRoom = 0.01
@@ -17,26 +21,45 @@ type ledger struct {
 	surplus []chunk.ID
 }
 
-// gain accounts for a chunk that was just stored, and reports whether the pending share has it.
-func (l *ledger) gain(s *setting, f Fill) bool {
+// A change is of chunks that have entered the stock, or left it.
+type change struct {
+	ids []chunk.ID
+	way direction
+}
+
+type direction int64
+
+const (
+	gained direction = 1
+	lost   direction = -1
+)
+
+func (l *ledger) apply(s *setting, c change) {
+	for _, id := range c.ids {
+		l.count(s, id, c.way)
+	}
+}
+
+// count accounts for one such chunk, and reports whether the pending share has it.
+func (l *ledger) count(s *setting, id chunk.ID, way direction) bool {
 	var in [tiers]bool
-	for tier, p := range s.parts {
+	var bytes int64 // by the first tier that has it, as in a review
+	for tier, p := range slices.Backward(s.parts[:]) {
 		if p.share == nil {
 			continue
 		}
-		if c, ok := p.share.Find(f.ID); ok {
-			in[tier] = true
-			l.missing[tier] -= size(c.Bytes)
+		if c, ok := p.share.Find(id); ok {
+			in[tier], bytes = true, int64(way)*size(c.Bytes)
+			l.missing[tier] -= bytes
 		}
 	}
 	if in[active] || in[pending] {
-		l.owed -= f.Bytes
+		l.owed -= bytes
 	}
-	if in == [tiers]bool{} {
-		l.surplus = append(l.surplus, f.ID)
-	} else {
-		l.used += f.Bytes
+	if in == [tiers]bool{} && way == gained {
+		l.surplus = append(l.surplus, id)
 	}
+	l.used += bytes
 	return in[pending]
 }
 
@@ -76,8 +99,7 @@ func (h *Holder) fillsAhead() bool {
 func (h *Holder) Cramped(f Fill) {
 	h.denied, h.cramped = false, true
 	if h.saved.parts[ahead].share != nil && h.margin < h.Capacity {
-		h.outdateReview()
 		h.margin = max(h.margin, h.Capacity-h.ledger.used-h.ledger.owed) + max(h.Capacity/50, f.Bytes)
-		h.review()
+		h.reviewIsDue = true
 	}
 }

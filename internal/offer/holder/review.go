@@ -15,6 +15,8 @@ type Review struct {
 	// have is shared with the holder, which copies it before any change.
 	have stock
 	room int64
+	// since has what the holder's stock has been through meanwhile. Run does not use it.
+	since []change
 
 	hasRun bool
 	ledger ledger
@@ -88,12 +90,16 @@ func (h *Holder) marginUnder(s *setting) int64 {
 	return h.margin
 }
 
-// outdateReview comes before any change to the stock or the margin. Done then does the review again.
-func (h *Holder) outdateReview() {
-	if h.reviewing != nil {
-		h.reviewing = nil
+// noteChange comes before any change to the stock, of which a review may be under way.
+func (h *Holder) noteChange(c change) {
+	r := h.reviewing
+	if r == nil {
+		return
+	}
+	if len(r.since) == 0 {
 		h.have = slices.Clone(h.have)
 	}
+	r.since = append(r.since, c)
 }
 
 // review works out the ledger and the queue afresh, unless the caller has done so.
@@ -105,6 +111,10 @@ func (h *Holder) review() {
 		r.Run()
 	}
 	h.ledger = r.ledger
+	for _, c := range r.since {
+		h.ledger.apply(h.saved, c)
+	}
+	h.reviewIsDue = len(r.since) > 0 || r.room != h.Capacity-h.margin
 	h.queue.reset(r.wants, h.saved)
 	h.recordVerified()
 }

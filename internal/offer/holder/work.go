@@ -14,7 +14,7 @@ type Fill struct {
 	Urgent bool
 }
 
-// Work is the next step on the disk. It has either Save and Review, or Delete.
+// Work is the next step that takes too long for the lock. It has Save and Review, or only Review, or Delete.
 type Work struct {
 	// Save replaces the saved state, atomically and durably.
 	Save []byte
