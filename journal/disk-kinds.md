@@ -22,10 +22,8 @@ A new kind gets the strictest rule: the daemon must serve and start without it. 
 - A site whose index hung said that it was ready for as long as we watched, 93 s. A commit first reads the index and the stamp, and only its writes were timed.
 - A site never started if `settings`, `ap.pem.token` or a file in `blobs/` hung. It now does without them.
 - Starts waited in silence for the revocations and the origin's time. They still wait, since a stall must not make a daemon forget those, but now log the file.
-- A voter froze whole when a page of etcd's database hung. That is open, and the test spoils only that file's syncs.
+- A voter [froze whole when a page of etcd's database hung](bug-hung-page-of-etcd-freezes-the-node.md), and [did not say that its `member.json` hung](bug-hung-state-file-is-not-named.md).
 
 ## What is left
-
-etcd maps its database. A goroutine in a page fault keeps its core and can't be stopped for the collector, so the process stands still, and the others take it for paused. No guard can help. Locking the file in memory needs a limit that services don't have by default, and was not built. `TestKnownIssueAPageOfEtcdThatHangsFreezesItsNode` shows it.
 
 The survey finds only what its workload makes a daemon write: not the files of a rotation of keys, a bucket, an outside etcd, or an index large enough to have tables. Changes of names never hang, since the kernel holds the folder's lock over them.

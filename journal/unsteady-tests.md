@@ -127,5 +127,5 @@ The first three failed at once with a delay planted at the suspected place, and 
 | `TestARepublishFetchesOnlyTheChunksThatChanged` | 1 s before the origin's word | Its tablet had no pass, and had been given one try again | It shows passes, as a real one does, and still has one try |
 | `TestAPurgeInTheMiddleOfAKeepersTurn…` | None. It failed in 1 of 5 runs | It put its pipe in a folder that only a node's first note makes | It makes the folder |
 
-The same repeats found [a crash of the leader](bug-longer-forked-log-crashes-the-leader.md), and one race that is left. `TestEachKindOfFileHangsFailsAndFills` wants a voter to serve while its `member.json` hangs,
+The same repeats found [a crash of the leader](bug-longer-forked-log-crashes-the-leader.md), and [one race in a trial](bug-hung-state-file-is-not-named.md). `TestEachKindOfFileHangsFailsAndFills` wants a voter to serve while its `member.json` hangs,
 but by design the other two shut it out, after about 17 s. The trial's changes take about 7 s, so it passes unless it is starved. With a planted delay of 10 s it passed, and with 25 s it failed.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path"
 	"sync"
@@ -51,6 +53,35 @@ func readAt(node string) func(*town, string) error {
 		}
 		return reads.Wait()
 	}
+}
+
+// goOnWatching begins a view at another node, and asks this one for its chunks.
+func (w *town) goOnWatching(d *daemon, film string) error {
+	other, node := originapi.New(w.origins[1:], w.bundle, originapi.Options{}), originapi.New([]string{d.address}, w.bundle, originapi.Options{})
+	defer other.Close()
+	defer node.Close()
+	ctx, cancel := context.WithTimeout(w.Context(), answerLimit)
+	defer cancel()
+	pass, err := other.Lookup(ctx, film, rand.Text())
+	if err != nil {
+		return err
+	}
+	for i := range chunks {
+		want := chunkOf(film, i)
+		body, err := node.OpenChunk(ctx, title.Chunk{Hash: title.Sum(want), Size: int32(len(want))}, 0, originapi.Grounds{Pass: pass})
+		if err != nil {
+			return err
+		}
+		got, err := io.ReadAll(body)
+		err = errors.Join(err, body.Close())
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(got, want) {
+			return errWrongBytes
+		}
+	}
+	return nil
 }
 
 // useTablet does what the passenger's page does. A film matters, and the rest need only be answered.

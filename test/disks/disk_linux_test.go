@@ -2,10 +2,13 @@ package disks
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"os"
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -28,7 +31,6 @@ const (
 // wholeFolder stands for all of a daemon's kinds at once.
 const wholeFolder = "**"
 
-// mappedByEtcd is read by page faults, which no guard can bound. See known_test.go.
 const mappedByEtcd = "etcd/member/snap/db"
 
 // varying matches what tells two files of a kind apart: an ID, a hash or a number.
@@ -44,8 +46,6 @@ func kindOf(file string) (folder, kind string) {
 type disk struct {
 	dir  string
 	root *node
-	// cached is a kind whose pages stay in memory, so that only its syncs can hang or fail.
-	cached string
 
 	mu sync.Mutex
 	// kinds has those that have ever been written in each folder.
@@ -61,12 +61,13 @@ type trouble struct {
 }
 
 func newDisk(t *testing.T) *disk {
-	d := &disk{dir: t.TempDir(), cached: mappedByEtcd, kinds: map[string]map[string]bool{}}
+	d := &disk{dir: t.TempDir(), kinds: map[string]map[string]bool{}}
 	platter, err := fs.NewLoopbackRoot(t.TempDir())
 	require.NoError(t, err)
 	d.root = &node{platter.(*fs.LoopbackNode), d}
 	options := &fs.Options{EntryTimeout: new(time.Hour), AttrTimeout: new(time.Hour)}
 	options.MountOptions = fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true, MaxBackground: 1024, DisabledCapabilities: fuse.CAP_PASSTHROUGH}
+	options.ExplicitDataCacheControl = true
 	server, err := fs.Mount(d.dir, d.root, options)
 	require.NoError(t, err, "this test needs /dev/fuse")
 	t.Cleanup(func() {
@@ -93,9 +94,9 @@ func (d *disk) kindsIn(folder string) []string {
 }
 
 // spoil gives a kind of file a fault until mend, which says how many calls have met it.
-func (d *disk) spoil(folder, kind string, f fault) (mend func() (calls int)) {
-	tr := &trouble{folder: folder, kind: kind, fault: f, over: make(chan struct{})}
-	d.uncache(d.root.EmbeddedInode(), tr)
+func (d *disk) spoil(of *daemon, kind string, f fault) (mend func() (calls int)) {
+	tr := &trouble{folder: of.name, kind: kind, fault: f, over: make(chan struct{})}
+	d.uncache(d.root.EmbeddedInode(), tr, lockedBy(of.pid))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.trouble = tr
@@ -113,15 +114,28 @@ func (tr *trouble) covers(file string) bool {
 	return tr != nil && folder == tr.folder && (kind == tr.kind || tr.kind == wholeFolder)
 }
 
-// uncache has the next reads go to the disk.
-func (d *disk) uncache(at *fs.Inode, tr *trouble) {
+// uncache has the next reads go to the disk. Like a shortage of memory, it drops every page that no process has locked.
+func (d *disk) uncache(at *fs.Inode, tr *trouble, locked map[string]int64) {
 	for _, child := range at.Children() {
-		d.uncache(child, tr)
+		d.uncache(child, tr, locked)
 	}
-	_, kind := kindOf(at.Path(nil))
-	if !at.IsDir() && tr.covers(at.Path(nil)) && kind != d.cached {
-		_ = at.NotifyContent(0, 0) // It fails for a file of which the kernel has nothing.
+	if !at.IsDir() && tr.covers(at.Path(nil)) {
+		_ = at.NotifyContent(locked[path.Join(d.dir, at.Path(nil))], 0) // It fails for a file of which the kernel has nothing.
 	}
+}
+
+// lockedStart matches, in smaps, a mapping of a file's start, and the kilobytes of it that are in memory.
+var lockedStart = regexp.MustCompile(`(?m)^\S+ \S+ 0+ \S+ \d+ +(/.*)\n(?:[A-Z].*\n)*?Rss: +(\d+) kB\n(?:[A-Z].*\n)*?VmFlags:.* lo\b`)
+
+// lockedBy gives, by file, how many of its first bytes a process has locked in memory.
+func lockedBy(pid int) map[string]int64 {
+	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid)) // One that has ended has none.
+	locked := map[string]int64{}
+	for _, match := range lockedStart.FindAllStringSubmatch(string(mappings), -1) {
+		kilobytes, _ := strconv.ParseInt(match[2], 10, 64)
+		locked[match[1]] = kilobytes << 10
+	}
+	return locked
 }
 
 type call int
@@ -134,17 +148,9 @@ const (
 
 // meet comes before each call on a file, and gives its error if it has one.
 func (d *disk) meet(file string, c call) syscall.Errno {
-	_, kind := kindOf(file)
 	d.mu.Lock()
 	tr := d.trouble
-	var isMet bool
-	switch {
-	case !tr.covers(file):
-	case tr.fault == fill:
-		isMet = c == growth
-	default:
-		isMet = c == syncing || kind != d.cached
-	}
+	isMet := tr.covers(file) && (tr.fault != fill || c == growth)
 	if isMet {
 		tr.calls++
 	}
@@ -177,6 +183,15 @@ func (n *node) Rename(ctx context.Context, name string, to fs.InodeEmbedder, new
 		n.disk.note(path.Join(to.EmbeddedInode().Path(nil), newName))
 	}
 	return n.LoopbackNode.Rename(ctx, name, to, newName, flags)
+}
+
+// Open keeps the pages of a file that is mapped, as a local file system does. FUSE would drop even locked ones.
+func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	file, fuseFlags, errno := n.LoopbackNode.Open(ctx, flags)
+	if strings.HasSuffix(n.Path(nil), mappedByEtcd) {
+		fuseFlags |= fuse.FOPEN_KEEP_CACHE
+	}
+	return file, fuseFlags, errno
 }
 
 func (n *node) Read(ctx context.Context, f fs.FileHandle, into []byte, off int64) (fuse.ReadResult, syscall.Errno) {

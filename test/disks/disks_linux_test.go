@@ -58,6 +58,8 @@ type role struct {
 	needs, tells, endsOn string
 	// needsRoomFor matches further kinds for which a full disk may have it refuse, and needsToStart those that a start may wait for, or fail on.
 	needsRoomFor, needsToStart string
+	// leavesOn matches the kinds whose hanging has the other voters go on without it. It then can't know what may be watched.
+	leavesOn string
 }
 
 var roles = []role{
@@ -72,7 +74,7 @@ var roles = []role{
 	},
 	{
 		folder: "voter1", build: func(w *town) { w.addVoters(3) }, serve: readAt("voter1"),
-		needs: `etcd/.*`, tells: `etcd/member/wal/\*-\*\.wal`, endsOn: `etcd/.*`,
+		needs: `etcd/.*`, tells: `etcd/member/wal/\*-\*\.wal`, endsOn: `etcd/.*`, leavesOn: `member\.json`,
 		needsToStart: `etcd/.*|index/.*|member\.json|committed.*|revocations|.*\.pem`,
 	},
 	{
@@ -170,13 +172,14 @@ func (r role) startWithout(w *town, kind string, f fault) {
 }
 
 func (w *town) spoil(folder, kind string, f fault) (mend func()) {
-	began, countCalls := time.Now(), w.disk.spoil(folder, kind, f)
+	began, countCalls := time.Now(), w.disk.spoil(w.daemons[folder], kind, f)
 	return func() { w.Logf("%s: %d calls met it in %.0f s", f, countCalls(), time.Since(began).Seconds()) }
 }
 
 // endure makes changes and requests while a fault lasts.
 func (r role) endure(w *town, kind string, f fault) {
 	d := w.daemons[r.folder]
+	leaves := f == hang && kind != wholeFolder && matches(r.leavesOn, kind)
 	defer w.spoil(r.folder, kind, f)()
 	isAnswer := func(err error) bool {
 		mayHaveEnded := f != hang && matches(r.endsOn, kind) && errors.As(err, new(*url.Error)) && !os.IsTimeout(err)
@@ -191,11 +194,14 @@ func (r role) endure(w *town, kind string, f fault) {
 		w.await(func() error {
 			err := r.serve(w, film)
 			require.True(w, isAnswer(err), "%s: %v", f, err)
-			if matches(r.needs, kind) || f == fill && matches(r.needsRoomFor, kind) {
+			if leaves || matches(r.needs, kind) || f == fill && matches(r.needsRoomFor, kind) {
 				return nil
 			}
 			return err
 		})
+	}
+	if leaves {
+		w.awaitAbsence(d)
 	}
 	w.await(func() error {
 		err := d.ready()
@@ -205,4 +211,16 @@ func (r role) endure(w *town, kind string, f fault) {
 		}
 		return nil
 	})
+}
+
+// awaitAbsence waits until a voter has lost its majority, and blames its disk. It must still serve views that have begun.
+func (w *town) awaitAbsence(d *daemon) {
+	w.await(func() error {
+		err := d.ready()
+		if !errors.Is(err, errRefused) || !strings.Contains(err.Error(), "disk does not answer") {
+			return errors.Join(errors.New("/readyz does not name the disk"), err)
+		}
+		return nil
+	})
+	w.await(func() error { return w.goOnWatching(d, w.films[0]) })
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -38,6 +39,8 @@ type town struct {
 	disk        *disk
 	origins     []string
 	cores       int
+	// launcher comes before each command line.
+	launcher []string
 	// daemons are by their folders.
 	daemons map[string]*daemon
 	bundle  *trust.Bundle
@@ -49,6 +52,7 @@ type daemon struct {
 	name, address, scheme string
 	args                  []string
 	client                *http.Client
+	pid                   int
 	exited                chan struct{}
 	kill                  func()
 }
@@ -63,7 +67,8 @@ func newTown(t *testing.T, binary string) *town {
 }
 
 func (w *town) command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, w.binary, args...)
+	line := slices.Concat(w.launcher, []string{w.binary}, args)
+	cmd := exec.CommandContext(ctx, line[0], line[1:]...)
 	cmd.Dir = w.dir
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", w.cores), "XDG_CACHE_HOME="+w.dir, "ROADSIDE_ORIGIN="+strings.Join(w.origins, ","))
 	return cmd
@@ -112,7 +117,7 @@ func (w *town) start(d *daemon) {
 		defer close(exited)
 		_ = cmd.Wait() // Its log says why.
 	}()
-	d.exited = exited
+	d.pid, d.exited = cmd.Process.Pid, exited
 	d.kill = sync.OnceFunc(func() {
 		if !isClosed(exited) {
 			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // A tablet's group has the keeper of its port too.

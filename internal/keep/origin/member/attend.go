@@ -130,6 +130,8 @@ func (m *Member) attendToTheEnd(ctx context.Context, server *embed.Etcd, failed 
 		case <-ctx.Done():
 		}
 	})
+	helpers.Go(func() { m.keepResident(ctx, live) })
+	helpers.Go(func() { m.watchDisk(ctx) })
 	helpers.Go(func() { m.watchRoom(ctx, cancel) })
 	helpers.Go(func() { m.watchClocks(ctx, cancel) })
 	err = m.takePlace(ctx, live)

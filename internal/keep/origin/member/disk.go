@@ -27,6 +27,18 @@ var errDiskHangs = wire.Errorf(http.StatusServiceUnavailable, "this node's disk 
 
 func (m *Member) diskHangs() bool { return m.disk.Longest() > hangWait }
 
+// watchDisk logs each time that the disk begins to hang.
+func (m *Member) watchDisk(ctx context.Context) {
+	hung := false
+	for pause.For(ctx, beatEvery) {
+		hangs := m.diskHangs()
+		if hangs && !hung {
+			m.Log.Error("this node counts as absent", "error", errDiskHangs, "folder", m.Dir)
+		}
+		hung = hangs
+	}
+}
+
 // tryDisk reads and writes, and changes no file. An error is an answer too, so it gives none.
 func (m *Member) tryDisk() {
 	defer m.disk.Begin()()

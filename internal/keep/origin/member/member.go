@@ -131,6 +131,9 @@ func (m *Member) FoundedAt() int64 { return m.saved().Founding.At }
 // Problem says why the member is not part of a working majority, or is empty. It is a sentence for an
 // operator that names the nodes waited for. It begins with "stopped" if waiting will not end it.
 func (m *Member) Problem() string {
+	if m.diskHangs() { // Whoever would note any other problem is waiting for it.
+		return errDiskHangs.Error()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return cmp.Or(m.status.problem, m.status.doubt)
