@@ -189,7 +189,9 @@ func tellKept(cmd *cobra.Command, client *fleetapi.Client, sites []fleetapi.Regi
 	var kept fleetapi.Named
 	registered := sitesByName(aps)
 	for _, site := range sites {
-		if registered[site.Name] != site.Site {
+		now := registered[site.Name]
+		now.District, site.District = scenario.DistrictKey(now.District), scenario.DistrictKey(site.District)
+		if now != site.Site {
 			kept.Add(site.Name)
 		}
 	}

@@ -21,11 +21,13 @@ func (d desk) loadList(list string, titles ...string) string {
 	return d.do("load", city)
 }
 
+var listReaders = map[string]func(desk, string) string{
+	"load":    func(d desk, list string) string { return d.loadList(list) },
+	"aps add": func(d desk, list string) string { return d.do("aps", "add", "--list", list) },
+}
+
 func TestAListUndoesALaterCommandOnlyWhereItHasChanged(t *testing.T) {
-	for name, read := range map[string]func(desk, string) string{
-		"load":    func(d desk, list string) string { return d.loadList(list) },
-		"aps add": func(d desk, list string) string { return d.do("aps", "add", "--list", list) },
-	} {
+	for name, read := range listReaders {
 		t.Run(name, func(t *testing.T) {
 			const heading, mill = "name,lon,lat,district,storage_gb,backhaul_mbps", "Mill,10.02,50,,,"
 			d := newDesk(t, fleet.Config{}.Mount)
@@ -62,4 +64,19 @@ func TestAListsFlagsUndoALaterCommandOnlyWhereTheyHaveChanged(t *testing.T) {
 		want[name] = site
 	}
 	require.Equal(t, want, d.sites())
+}
+
+func TestANewRowsSpellingRenamesNoDistrict(t *testing.T) {
+	for name, read := range listReaders {
+		t.Run(name, func(t *testing.T) {
+			const heading, quay, mill = "name,lon,lat,district", "Quay,10.01,50,north", "Mill,10.02,50,north"
+			d := newDesk(t, fleet.Config{}.Mount)
+			read(d, d.write("monday.csv", heading, quay, mill))
+			d.do("aps", "add", "Mill", "--lon", "10.02", "--lat", "50", "--district", "south")
+			require.Contains(t, read(d, d.write("tuesday.csv", heading, "Abbey,10.03,50,North", quay, mill)), "the file differs: Mill;")
+			for site, district := range map[string]string{"Abbey": "north", "Quay": "north", "Mill": "south"} {
+				require.Equal(t, district, d.sites()[site].District, site)
+			}
+		})
+	}
 }

@@ -130,7 +130,7 @@ func (r *registry) describeSites(ctx context.Context, last origin.Step, sites []
 	}
 	return r.amend(ctx, last, func(a *amendment) error {
 		free := int32(len(a.base.members))
-		for _, site := range sites {
+		for _, site := range a.base.inRegisteredSpelling(sites) {
 			ap, known := a.base.byName[site.Name]
 			if !known {
 				if ap, free = free, free+1; free > maxAPs {

@@ -274,7 +274,7 @@ func (l *apList) assignDistricts(districts []string) {
 			name = "other"
 			l.job.count(l.file, `access points have no district, and are put in "other"`, city.APs[i].Name)
 		}
-		key := nameKey(strings.TrimRight(name, "."))
+		key := scenario.DistrictKey(name)
 		if _, known := index[key]; !known {
 			index[key] = int32(len(city.Districts))
 			city.Districts = append(city.Districts, name)

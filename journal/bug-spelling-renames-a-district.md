@@ -1,0 +1,23 @@
+# One row's spelling renamed a district
+
+Found by an independent test of the operator's tools.
+
+## How it showed
+
+A list got a new first row in "North". All its unchanged rows moved there from "north": the district's setting lapsed, and an `aps add --district south` was undone.
+
+## Cause
+
+The importer gives all rows the file's first spelling, and the origin took that for another district.
+
+## Fix
+
+The origin gives every listed district the spelling that is registered, for `load` and `aps add --list` alike. The importer and the origin share one rule for what is the same name.
+
+## Cost
+
+A list can't change a district's letter case. `aps add` still can, site by site.
+
+## Test
+
+`TestANewRowsSpellingRenamesNoDistrict`, which failed for both commands.
