@@ -36,6 +36,18 @@ func (d *Decoder) Read(at float64, data []byte) {
 	}
 }
 
+// Clear takes all words off the screens, as at the end of a reel. What has been loaded for later stays, unless the reel was cut.
+func (d *Decoder) Clear(at float64, isCut bool) {
+	for i := range 4 {
+		s := &d.fields[i/2].screens[i%2]
+		s.endCue(at)
+		s.shown = page{}
+		if isCut {
+			s.hidden = page{}
+		}
+	}
+}
+
 // Finish ends what is still on the screen, and gives the channels that had words.
 func (d *Decoder) Finish(at float64) (channels []Channel) {
 	d.digital.endPacket()

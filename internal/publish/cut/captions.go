@@ -41,10 +41,7 @@ func readCaptions(ctx context.Context, dir string, r recording, t timeline) (tex
 	if t.ragged {
 		dropSkippedCaptions(packets)
 	}
-	var decoder caption.Decoder
-	for _, p := range packets {
-		decoder.Read(p.shown-t.start, p.bytes)
-	}
+	decoder := decodeCaptions(packets, r, t)
 	for _, channel := range decoder.Finish(t.seconds()) {
 		var captions text
 		captions.Tags.Title = channel.Name
@@ -57,6 +54,21 @@ func readCaptions(ctx context.Context, dir string, r recording, t timeline) (tex
 		return texts, r.leaveOutCaptions("CEA-708 captions")
 	}
 	return texts, nil
+}
+
+// decodeCaptions ends each caption with its reel.
+func decodeCaptions(frames []listedPacket, r recording, t timeline) *caption.Decoder {
+	var decoder caption.Decoder
+	reels := r.reels
+	for _, f := range frames {
+		for len(reels) > 1 && f.shown >= reels[0].stretch.to-t.origin {
+			isCut := reels[0].outpoint != nil || reels[1].inpoint != nil
+			decoder.Clear(reels[0].stretch.to-t.origin-t.start, isCut)
+			reels = reels[1:]
+		}
+		decoder.Read(f.shown-t.start, f.bytes)
+	}
+	return &decoder
 }
 
 // captionsIn gives the captions in a frame of x264's, which has them in a unit of their own. It goes by the unit's
