@@ -170,3 +170,13 @@ func TestDASHWhoseSoundIsLongerOrBeginsLateIsCut(t *testing.T) {
 		require.Greater(t, secondsOf(&Package{Manifest: m}), 7.9)
 	}
 }
+
+func TestDASHThatOnlyAnEditListKeepsInStepIsCut(t *testing.T) {
+	t.Parallel()
+	const picture, sound, late = "-f lavfi -i testsrc2=s=96x54:r=10:d=6 ", "-f lavfi -i sine=d=6 ", "-itsoffset 0.8 "
+	for _, streams := range []string{picture + late + sound, late + picture + sound + "-fps_mode passthrough "} {
+		m, err := publishDASH(t, packaged(t, streams+asDASH+"film.mpd"), cut.Options{})
+		require.NoError(t, err, streams)
+		require.NotEqual(t, dash.Entry, m.Entry, streams)
+	}
+}

@@ -13,6 +13,8 @@ type Init struct {
 	// PictureSetup is the H.264 or HEVC configuration, where it is the only one that the segments
 	// have. It fixes the picture's size.
 	PictureSetup string
+	// Delay is the most seconds by which an edit list puts off a track, beyond the times in its segments.
+	Delay float64
 
 	tracks map[uint64]track
 	order  []uint64 // of the tracks' IDs
@@ -74,6 +76,7 @@ func readMovie(moov []byte) (Init, error) {
 		init.tracks[id] = t
 		init.order = append(init.order, id)
 		init.PictureSetup += setup
+		init.Delay = max(init.Delay, t.delay(moov))
 	}
 	defaults := all(find(moov, "mvex"), "trex")
 	switch {

@@ -1,6 +1,7 @@
 package dash
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,9 @@ import (
 
 // leadSlack is the seconds of an encoder's lead-in that segments may have before the film.
 const leadSlack = 0.5
+
+// stepSlack is the seconds by which streams may be out of step, before a viewer notices.
+const stepSlack = 0.125
 
 // ErrEndsEarly is the fault of a stream that lacks its end, as that of a stopped recording does.
 var ErrEndsEarly = errors.New("is it only half copied? If that stream does end early, give --capture")
@@ -77,6 +81,18 @@ func (s *stream) delay(held span) float64 {
 		begins = number(listed.Timeline[0].Time) / listed.scale()
 	}
 	return max(begins-s.offset(), 0)
+}
+
+// checkInStep finds a stream that is put off only by its edit list, which hls.js ignores.
+func checkInStep(streams []*stream) error {
+	byDelay := func(a, b *stream) int { return cmp.Compare(a.setup.Delay, b.setup.Delay) }
+	first, last := slices.MinFunc(streams, byDelay), slices.MaxFunc(streams, byDelay)
+	apart := last.setup.Delay - first.setup.Delay
+	if apart <= stepSlack {
+		return nil
+	}
+	return OtherForm{fmt.Errorf("an edit list puts representation %.40q %.1f s after %.40q, and browsers would play it that much early: "+
+		"package the film with that time in its segments", last.ID, apart, first.ID)}
 }
 
 // Unlisted is the fault of a numbered segment that lies in the folder, after the last that its template counts.
