@@ -44,6 +44,10 @@ In most rounds the leader was also stopped or killed, or the site killed or froz
 The origin's figures equal the tablets' own to the byte and the second. At first they were up to 1,000 bytes apart, for two reasons. A `Date` is up to a second behind, so the cap's month turned before the claims' did.
 And the cap's file was written after the meter's, with the bytes that had come in between. Clocks that agree now turn both by one reading (`TestTheCapAndTheClaimsBeginAMonthTogether`), and the two writes begin together.
 
+Later runs had 20 to 29 rounds, and compared more. Viewing was exact in all. Two in which tablets were only stopped had each month's bytes exact too.
+Where tablets were killed, the origin had 210 to 2,639 bytes more than their files of the cap, of about 100 MB, in eight runs. Those bytes were really spent: a claim may go before the save, and a ping of 105 bytes often falls between the two files' readings.
+Three of those runs read each tablet's own count just before its kill. At least 19,961 bytes had been spent and not yet saved, and at most 1,633 of them had reached the origin. Holding claims back would only lose more.
+
 ## Costs
 
 | cost | size |
