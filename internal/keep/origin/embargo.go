@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
@@ -299,7 +300,7 @@ func (n *Node) passedManifest(ctx context.Context, who reader) (manifest title.H
 	if err != nil || len(known.Tracks) == 0 {
 		return manifest, false
 	}
-	return pass.Manifest, !n.purges.Voids(known.Tracks[0].ID, pass.Era)
+	return pass.Manifest, !n.purges.VoidsPass(purge.MarkOf(pass.Name), known.Tracks[0].ID, pass.Era)
 }
 
 // hasChunk reports whether a manifest names a chunk. One that is lost names none.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -26,6 +27,8 @@ type permit struct {
 	// first is the version's first track, and era that of the pass or word which the permit rests on.
 	first chunk.TrackID
 	era   uint32
+	// title is zero if the origin has just vouched for the version.
+	title purge.Mark
 	// until is when it is due for another check, and passEnd when its pass runs out.
 	until, passEnd time.Time
 }

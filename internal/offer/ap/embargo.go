@@ -69,6 +69,7 @@ func (e *embargo) takePass(ctx context.Context, c *clearance, pass originapi.Pas
 	isGood := canJudge && lookup.IsGoodAt(now)
 	lifeLeft := time.Unix(lookup.At, 0).Add(originapi.PassLife).Sub(now)
 	granted := newPermit(tracks, lookup.Era, time.Now().Add(lifeLeft))
+	granted.title = purge.MarkOf(lookup.Name)
 	if isGood && lookup.At > terms.Purged {
 		c.add(tracks, granted)
 		return
@@ -83,7 +84,7 @@ func (e *embargo) takePass(ctx context.Context, c *clearance, pass originapi.Pas
 }
 
 // isVoid reports a permit whose version has been purged since.
-func (e *embargo) isVoid(p permit) bool { return e.purges.Voids(p.first, p.era) }
+func (e *embargo) isVoid(p permit) bool { return e.purges.VoidsPass(p.title, p.first, p.era) }
 
 // timeLeft is not above 0 for a permit that has ended, or is void.
 func (e *embargo) timeLeft(p permit) time.Duration {

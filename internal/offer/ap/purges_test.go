@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
 )
@@ -72,5 +73,16 @@ func TestASiteWhosePurgesAreDamagedHonoursNoPassUntilItHasThemAgain(t *testing.T
 		s.stop()
 		s.start()
 		s.visitWith(f, o.pass(time.Now(), f.id)).mustGet(f, 0)
+	})
+}
+
+func TestASiteHonoursNoPassForALostVersionOfAPurgedTitle(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		o.purge(film{id: purge.Marks("a", nil)[0]})
+		o.silent.Store(true)
+		pass, err := originapi.Lookup{Name: "a", State: originapi.Live, At: time.Now().Unix() - 60, Tracks: []chunk.TrackID{f.id}, Era: 1}.Sign(o.authority)
+		require.NoError(t, err)
+		s.visitWith(f, pass).mustBeRefused(f)
 	})
 }

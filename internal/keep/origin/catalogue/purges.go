@@ -9,12 +9,14 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/purge"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
 // A purgeRecord is committed with a purge, and stays for as long as a pass may name one of its versions.
 type purgeRecord struct {
-	// Tracks has the first of each version.
+	// Tracks has the first of each version, or else a title's purge.Marks.
 	Tracks []chunk.TrackID
 	Era    uint32
 	// At is in Unix seconds.
@@ -30,8 +32,8 @@ func (c *library) indexPurge(_ string, record purgeRecord, present bool) {
 	}
 }
 
-// notePurged gives the write that records the versions which Purge forgets, if there are any.
-func (e *Edit) notePurged() []clientv3.Op {
+// notePurged gives the writes that record the versions which Purge forgets, and those which a restore may have lost.
+func (e *Edit) notePurged() (writes []clientv3.Op) {
 	c := e.catalogue
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -43,10 +45,19 @@ func (e *Edit) notePurged() []clientv3.Op {
 			record.Tracks = append(record.Tracks, tracks[0])
 		}
 	}
-	if len(record.Tracks) == 0 {
-		return nil
+	if len(record.Tracks) > 0 {
+		writes = append(writes, c.putPurge(record.Tracks[0], record))
 	}
-	return []clientv3.Op{c.purges.put(fmt.Sprintf("%016x", uint64(record.Tracks[0])), record)}
+	if record.Era == trust.FirstEra {
+		return writes
+	}
+	kept := c.versions.rows[versionName(e.Name, e.Purgeable())].value.Tracks
+	lost := purgeRecord{Tracks: purge.Marks(e.Name, kept), Era: record.Era - 1, At: record.At}
+	return append(writes, c.putPurge(chunk.TrackID(purge.MarkOf(e.Name)), lost))
+}
+
+func (c *library) putPurge(key chunk.TrackID, record purgeRecord) clientv3.Op {
+	return c.purges.put(fmt.Sprintf("%016x", uint64(key)), record)
 }
 
 // ForgetOldPurges deletes the records of those that no pass has outlasted.
