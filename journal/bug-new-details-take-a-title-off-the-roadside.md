@@ -1,6 +1,6 @@
-# New details take a title off the roadside until the next placement
+# New details took a title off the roadside until the hold ended
 
-Open. Found by an independent test of the pages.
+Found by an independent test of the pages.
 
 ## How it showed
 
@@ -8,12 +8,19 @@ In a hold, a placed film got a new synopsis. A site that held all of it pulled a
 
 ## Cause
 
-A track's ID covers its version. Only a fill looks for the same bytes under another ID.
+A track's ID covers its version. Only a plan gave the new IDs the old ones' lanes, and a hold stops plans.
 
-## A fix to try
+## Fix
 
-Let a pull read a twin from the site's own store, as a fill links one. Tablets would still not be offered it. None has been tried.
+In a hold the leader rolls the active placement out again, with the new IDs of every title in which no chunk has changed. Sites link the bytes that they have, and fetch nothing. Titles with new bytes stay held back.
+The status is not `settled` until the leader has looked.
+
+The first idea was to let a pull read the same bytes from the site's own store. It was not built: no site would offer the title, no guide would lead to it, and each pull would still be admitted against the backhaul.
+
+## Cost
+
+A switch and a table for the fleet, for each run of such changes. Until that is active the title plays from the origin, as it does outside a hold. It waits for a pending round of repair, or a link.
 
 ## Test
 
-`TestKnownIssueNewDetailsInAHoldTakeATitleOffTheRoadside`.
+`TestNewDetailsInAHoldLeaveATitleOnTheRoadside` in internal/rollout/fleet, on full disks. Without the fix it finds 0 of 146 copies.

@@ -17,6 +17,28 @@ type Heir struct {
 	Changed []int32
 }
 
+// Rename gives the placement in which the titles that were republished with no chunk changed have their new
+// tracks' IDs, or nil if there are none. Every chunk keeps its holders and its target, so nothing has to be fetched.
+func Rename(in *Input, p *placement.Placement) (*placement.Placement, error) {
+	titleOf, edited := map[chunk.TrackID]uint64{}, map[uint64]bool{}
+	for i := range in.Tracks {
+		titleOf[in.Tracks[i].ID] = in.Tracks[i].Title
+	}
+	heirs := in.Heirs(p.Table)
+	for _, heir := range heirs {
+		if len(heir.Changed) > 0 {
+			edited[titleOf[heir.Track]] = true
+		}
+	}
+	heirs = slices.DeleteFunc(heirs, func(heir Heir) bool { return edited[titleOf[heir.Track]] })
+	if len(heirs) == 0 {
+		return nil, nil
+	}
+	unedited := *in
+	unedited.Heirs = func(*placement.Table) []Heir { return heirs }
+	return newCatalogue(&unedited).inherit(p, Fleet{Down: p.Unconfirmed})
+}
+
 // startWithHeirs gives a start in which the copies of republished tracks count as their heirs'.
 func (m *model) startWithHeirs(fleet Fleet) (*start, error) {
 	stored := m.start(fleet)

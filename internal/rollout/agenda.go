@@ -82,6 +82,9 @@ var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: 
 
 func (a *agenda) finished(now float64, j *Job) {
 	a.missing.add(now, j.foundMissing)
+	if j.examines != 0 && j.layout == nil {
+		a.republished.examined = j.examines
+	}
 	a.steps.prepared += count(j.entry.StepSeconds > 0 && !j.Superseding())
 	if j.repairsAll() && j.layout == nil && j.short == j.noRoom {
 		a.missing = missing{}

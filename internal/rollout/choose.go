@@ -28,6 +28,9 @@ func (l *Leader) choose(now float64) *Job {
 		l.agenda.turn.noteYield(l.step.pendingBytesLeft())
 		return l.jobs.repairJob(now, repair)
 	}
+	if repair != ReasonEarly && l.detailsAreDue(now) {
+		return l.jobs.detailsJob()
+	}
 	if l.snapshot.Pending != nil && l.aside.job == nil && l.agenda.stepIsOutdated(now) {
 		return l.jobs.dueJob(now)
 	}

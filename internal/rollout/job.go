@@ -79,6 +79,8 @@ type Job struct {
 	// purged, if not nil, tells the tracks that are to leave its placement. onlyPurges says that nothing else changes.
 	purged     func(chunk.TrackID) bool
 	onlyPurges bool
+	// examines, if not zero, stands for the republished tracks that it is to rename if it can.
+	examines uint64
 	// carriesOn says that it takes over the time that the pending placement has had.
 	carriesOn bool
 	// keepers and unknownDisks are as the leader's methods of those names gave them.
@@ -209,8 +211,7 @@ func (js *jobs) repairJob(now float64, reason Reason) *Job {
 	if pending == nil {
 		return j
 	}
-	filledAhead := js.snapshot.continuing() || entry.StepSeconds > 0 && (js.snapshot.stepping() || j.active.rises)
-	if !filledAhead && (!entry.Reason.Repair() || pending.Table.InChain()) {
+	if !js.snapshot.pendingIsFilledAhead() && (!entry.Reason.Repair() || pending.Table.InChain()) {
 		j.displaced, j.displacedEntry = pending, entry
 	}
 	return j

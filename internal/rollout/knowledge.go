@@ -11,6 +11,7 @@ type knowledge struct {
 	catalogue           uint64
 	held                bool
 	purges              purges
+	republished         republished
 	notices             Notices
 	// idleBasis is a basis for which there was nothing to place.
 	idleBasis *Basis

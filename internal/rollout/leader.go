@@ -35,7 +35,7 @@ type Config struct {
 
 // Leader decides what the cluster does next. Make a new one on winning an election, from a state
 // read after that. It is not safe for concurrent use. The caller's duties:
-//   - Call SetFleet, SetDisks, SetCatalogue and SetPurged at the start, and on each change.
+//   - Call SetFleet, SetDisks, SetCatalogue, SetPurged and SetRepublished at the start, and on each change.
 //   - Pass on each desk's Summary, and return the Ack.
 //   - Call Step about ten times a second, and do what it gives.
 type Leader struct {
@@ -199,6 +199,7 @@ func (l *Leader) Committed(now float64) {
 	l.snapshot, l.committing = l.committing, nil
 	l.census.stale = true
 	l.lookForPurged()
+	l.lookForRepublished()
 	if l.snapshot.Active != before.Active {
 		recordActivation(l.History, l.snapshot, l.downAtActivation...)
 		l.agenda.activated(now, l.snapshot.State.Active, l.snapshot.Active.doesWithout(before.Active))

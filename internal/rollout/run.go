@@ -17,6 +17,8 @@ func (j *Job) Run(input func() (*plan.Input, error), blobs Blobs) (Preview, erro
 	switch {
 	case j.onlyPurges:
 		p = j.again.Clone()
+	case j.examines != 0:
+		p, j.err = j.rename(input)
 	case j.again != nil:
 		p = j.reduce()
 	default:

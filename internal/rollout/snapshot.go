@@ -250,3 +250,8 @@ func (s *Snapshot) stepping() bool {
 
 // underWay reports whether a plan has begun to go out, and goes on whatever is held back.
 func (s *Snapshot) underWay() bool { return s.continuing() || s.stepping() }
+
+// pendingIsFilledAhead reports whether the access points would go on filling the pending placement's copies without it.
+func (s *Snapshot) pendingIsFilledAhead() bool {
+	return s.continuing() || s.Active != nil && s.State.Pending.StepSeconds > 0 && (s.stepping() || s.Active.rises)
+}

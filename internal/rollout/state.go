@@ -52,6 +52,7 @@ const (
 	ReasonRollback   Reason = "rollback"
 	ReasonRestore    Reason = "restore" // the restored placement again, in the new era
 	ReasonPurge      Reason = "purge"   // the active placement again, without the purged tracks
+	ReasonDetails    Reason = "details" // the active placement again, with the new IDs of titles that have kept their bytes
 	ReasonSettle     Reason = "take back"
 	ReasonApproaches Reason = "repair approaches"
 	ReasonEarly      Reason = "repair early"
@@ -63,7 +64,7 @@ func (r Reason) Urgent() bool { return r == ReasonApproaches || r == ReasonEarly
 
 // Repair reports whether such a placement keeps the target copy counts of the one before it.
 func (r Reason) Repair() bool {
-	return r.Urgent() || r == ReasonBulk || r == ReasonSettle || r == ReasonPurge
+	return r.Urgent() || r == ReasonBulk || r == ReasonSettle || r == ReasonPurge || r == ReasonDetails
 }
 
 // Entry describes a stored placement.

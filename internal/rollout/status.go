@@ -160,7 +160,7 @@ func (l *Leader) Status(now float64) Status {
 	case s.Rollout != nil && len(l.step.progress(now).stuck)*2 > s.Rollout.Required:
 		s.Problem = "most access points make no progress"
 	}
-	busy := s.Planning || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.agenda.planWanted(now)
+	busy := s.Planning || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.agenda.planWanted(now) || l.detailsWait()
 	repaired := s.Repair == nil || slices.Contains([]string{"grace", "shortfall", "missing", "exempt", "done"}, s.Repair.Stage)
 	checked := s.Repair == nil || !l.agenda.checksInherited()
 	switched := s.Switched+l.census.frozen == l.census.up

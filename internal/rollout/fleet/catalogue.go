@@ -19,6 +19,8 @@ const unreadableLife = 5 * time.Second
 type catalogue struct {
 	titles []origin.Listing
 	tracks map[chunk.TrackID]trackRef
+	// republished has the tracks of the titles that have had an earlier version.
+	republished []chunk.TrackID
 	// unreadable names the titles whose manifests are lost.
 	unreadable []string
 	made       time.Time
@@ -62,6 +64,9 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}, now time.T
 		}
 		for position, track := range title.Tracks {
 			c.tracks[track.ID] = trackRef{title, position}
+			if title.Version > 1 {
+				c.republished = append(c.republished, track.ID)
+			}
 			c.digest += uint64(track.ID) // Track IDs are hashes already, so their sum is as good as a hash of the set.
 			// Examining a title keeps its track IDs, and groups them into ladders.
 			if track.Largest != position {

@@ -48,6 +48,31 @@ func TestARepublishFetchesOnlyTheChunksThatChanged(t *testing.T) {
 	}
 }
 
+func TestNewDetailsInAHoldLeaveATitleOnTheRoadside(t *testing.T) {
+	t.Parallel()
+	r := newTown(t, 1, fleet.Config{})
+	copies, filled := r.copiesOf("film 1"), r.filled.Load()
+	require.Positive(t, copies)
+	r.hold(true)
+	_, objects := origintest.Draft("film 0", 0, chunks, chunkBytes)
+	objects[1] = title.NewObject(make([]byte, chunkBytes))
+	r.Publish(origintest.DraftOf("film 0", objects), objects)
+	r.publish("newcomer", titles)
+	for i := 1; i < titles; i++ {
+		draft, objects := origintest.Draft(fmt.Sprint("film ", i), uint64(i), chunks, chunkBytes)
+		draft.Details.Series = "Harbour"
+		r.Publish(draft, objects)
+	}
+	r.requireServed(r.settle())
+	require.Equal(t, copies, r.copiesOf("film 1"))
+	require.Equal(t, filled, r.filled.Load())
+	require.Zero(t, r.copiesOf("film 0")+r.copiesOf("newcomer"), "the hold keeps new bytes back")
+
+	r.hold(false)
+	r.requireServed(r.settle())
+	require.Positive(t, r.copiesOf("film 0"))
+}
+
 // requireOffersAre takes every copy that a site offers, as a tablet does, and counts them.
 func (r *rig) requireOffersAre(s *site, published map[chunk.TrackID][]title.Object, passes map[chunk.TrackID]originapi.Pass) int {
 	tablet := r.visit(s.config.Address, r.Authority.Bundle)

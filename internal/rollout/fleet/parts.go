@@ -80,6 +80,7 @@ func (t *term) setCatalogue(c *catalogue) {
 	t.catalogue = c
 	t.decisions.Add(1)
 	t.leader.SetCatalogue(now(), c.digest, t.held)
+	t.leader.SetRepublished(c.republished)
 	t.leader.SetPurged(func(id chunk.TrackID) bool { return c.tracks[id].title == nil && t.node.host.Purged(id) })
 }
 
