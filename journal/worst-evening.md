@@ -123,6 +123,8 @@ I had chosen 15. On seed 1 that cost the rush 0.0009 and 0.002 of cellular load,
 | its cut | 0.1874, 0.001%, 2.5 s | 0.1876, 0.002%, 2.5 s |
 
 ## Why superseding is left as it is
+The second option below [was later made safe, and built](bug-steady-failures-put-activation-off.md).
+
 Each round needs a new answer from every site, which takes 3 to 5 s at 12,000. With a site failing every 1.5 s the drill took 16 rounds and 85 s, and during the cut 13 and 70 s.
 That is just what chance gives. A placement names its sites before they answer, so a round succeeds only if none fails between its last word and its next: e^(-4/1.5), or one in 14.
 

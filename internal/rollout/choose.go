@@ -78,5 +78,9 @@ func (l *Leader) supersede(now float64) *Job {
 	if last == nil {
 		return nil
 	}
-	return l.jobs.supersedeJob(now, last)
+	j := l.jobs.supersedeJob(now, last)
+	if l.step.mayConclude() {
+		l.step.conclude(j)
+	}
+	return j
 }

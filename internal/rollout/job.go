@@ -81,6 +81,8 @@ type Job struct {
 	onlyPurges bool
 	// examines, if not zero, stands for the republished tracks that it is to rename if it can.
 	examines uint64
+	// concludes says that its placement is to be activated in place of the pending one, with no further round.
+	concludes bool
 	// carriesOn says that it takes over the time that the pending placement has had.
 	carriesOn bool
 	// keepers and unknownDisks are as the leader's methods of those names gave them.

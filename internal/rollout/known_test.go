@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -36,17 +37,19 @@ func TestKnownIssueStrangersWhoDisplaceHandshakesPutRepairOff(t *testing.T) {
 	known.Bug(t, second-diesAt <= 10, "a dead site was declared down after %d s, and should be within 10", second-diesAt)
 }
 
-// A placement names its access points before they answer, so it becomes active only if none fails in between.
-func TestKnownIssueAFailureInEveryRoundPutsActivationOff(t *testing.T) {
+// No disk has the placement's chunk, and any that fails may have held another's only known copy.
+func TestKnownIssueAFailureInEverySearchPutsARestoreOff(t *testing.T) {
 	const aps, rounds = 60, 10
-	s, ready := prepared(t, aps)
+	s, report := prepared(t, aps)
 	l, d := newLeader(s), newDesk(s)
+	report.Serving, report.Verified = placement.Number{Serial: 9}, s.Pending.Table.Empty().Encode()
 	dead := int32(1)
 	for now := 100.0; dead <= rounds && l.Snapshot().Active == nil; now++ {
 		require.Less(t, now, 2000.0)
-		ready.Seq = l.Snapshot().State.Seq
 		for ap := dead; ap < aps; ap++ {
-			d.Report(now, ap, ready)
+			share := l.Snapshot().Pending.Share(ap)
+			report.Seq, report.Pending, report.PendingMissing = l.Snapshot().State.Seq, share.Digest(), share.Bytes()
+			d.Report(now, ap, report)
 		}
 		exchange(now, d, l)
 		step := l.Step(now)
@@ -54,11 +57,9 @@ func TestKnownIssueAFailureInEveryRoundPutsActivationOff(t *testing.T) {
 			l.Committed(now)
 		}
 		if step.Job != nil {
-			_, err := step.Job.Run(nil, oneBlob{})
-			require.NoError(t, err)
-			require.NoError(t, l.Finished(now, step.Job))
+			finish(t, now, l, step.Job)
 			dead++
 		}
 	}
-	known.Bug(t, l.Snapshot().Active != nil, "nothing is active after %d superseding placements, though most were ready all along", rounds)
+	known.Bug(t, l.Snapshot().Active != nil, "nothing is active after %d searches", rounds)
 }

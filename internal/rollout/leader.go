@@ -141,8 +141,10 @@ func (l *Leader) Step(now float64) Step {
 		l.job = cmp.Or(repair, l.job)
 		return Step{Job: repair}
 	}
-	if l.next == nil && l.snapshot.Pending != nil && l.inEra() && l.step.allReady() && !l.searchIsDue() {
-		l.next, l.downAtActivation = l.activation(now), l.knownDown()
+	if l.next == nil && l.snapshot.Pending != nil && l.inEra() {
+		if layout, entry := l.step.toActivate(); layout != nil {
+			l.next, l.downAtActivation = l.activation(now, layout, *entry), l.knownDown()
+		}
 	}
 	if l.next != nil {
 		l.committing, l.next = l.next, nil
@@ -157,16 +159,16 @@ func (l *Leader) nextSeq() duty.Seq {
 	return duty.Seq{Era: max(seq.Era, l.Era), Count: seq.Count + 1}
 }
 
-func (l *Leader) activation(now float64) *Snapshot {
-	state, entry := *l.snapshot.State, *l.snapshot.State.Pending
+func (l *Leader) activation(now float64, layout *Layout, entry Entry) *Snapshot {
+	state := *l.snapshot.State
 	entry.Since, entry.Record.Signature = now, l.Sign(entry.Record.Message())
-	if !l.snapshot.Pending.rises {
+	if !layout.rises {
 		entry.Pressed = nil
 	}
 	entry.Found = nil
 	entry.closeSteps(now)
 	// A rollback goes back to a whole plan, as it last stood before the next one began.
-	newPlan := !entry.Reason.Repair() && entry.Reason != ReasonRestore || l.snapshot.Pending.Table.InChain()
+	newPlan := !entry.Reason.Repair() && entry.Reason != ReasonRestore || layout.Table.InChain()
 	// The rest of a release is a part of it.
 	if l.snapshot.Active != nil && !l.snapshot.underWay() && newPlan && entry.Basis.Reason != ReasonRest {
 		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)
@@ -175,7 +177,7 @@ func (l *Leader) activation(now float64) *Snapshot {
 		}
 	}
 	state.Seq, state.Active, state.Pending = l.nextSeq(), &entry, nil
-	return &Snapshot{State: &state, Active: l.snapshot.Pending}
+	return &Snapshot{State: &state, Active: layout}
 }
 
 // SignAnew has the first Step commit the active record with this leader's signature, unless it has that.
@@ -235,6 +237,8 @@ func (l *Leader) Finished(now float64, j *Job) error {
 	l.members.news.all = true
 	state := *l.snapshot.State
 	switch {
+	case j.concludes:
+		l.step.conclusion.made = j
 	case j.layout != nil:
 		entry := j.entry
 		state.Seq = l.nextSeq()

@@ -90,11 +90,13 @@ func (st *step) bytesLeft(aps []int32) (left int64) {
 }
 
 // anyInDoubt reports whether superseding could take a sound access point for dead. Those that a fault
-// at the origin silences go within a heartbeat of each other, and only then does that fault show.
+// at the origin silences go within a heartbeat of each other, and only then does that fault show. Under
+// steady failures some verdict is always that new, so those are waited for only at first.
 func (st *step) anyInDoubt(now float64, p *progress) bool {
+	justOver := now-st.poll.overAt < progressSeconds
 	return slices.ContainsFunc(slices.Concat(p.moving, p.stuck, p.down), func(ap int32) bool {
 		m := &st.members.all[ap]
-		return m.Health == Unheard || m.Health == Down && now-m.downAt < duty.HeartbeatSeconds
+		return m.Health == Unheard || justOver && m.Health == Down && now-m.downAt < duty.HeartbeatSeconds
 	})
 }
 

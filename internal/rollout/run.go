@@ -234,7 +234,11 @@ func (j *Job) store(p *placement.Placement, blobs Blobs) error {
 	if j.entry.ShareBytes == 0 {
 		j.entry.ShareBytes = meanShare(p)
 	}
-	j.history.Record(history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p, NewPlan: j.beginsPlan()})
+	proposed := history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p, NewPlan: j.beginsPlan()}
+	if j.concludes {
+		proposed.Concludes = history.Short(j.again.Digest)
+	}
+	j.history.Record(proposed)
 	return nil
 }
 

@@ -52,6 +52,7 @@ type step struct {
 	// fleetDoneAt is when the fleet had done its part, or 0 until then.
 	fleetDoneAt float64
 	poll        poll
+	conclusion  conclusion
 }
 
 // standsIn reports whether the pending placement replaces lost copies.

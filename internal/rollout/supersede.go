@@ -1,6 +1,9 @@
 package rollout
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // lastAnswerSeconds is how much later than the rest an access point may answer in a step that has been superseded twice.
 // More makes it likelier that another fails meanwhile, and less that a sound one is left unconfirmed until the next repair.
@@ -19,6 +22,8 @@ const manyFilling = 1000
 
 // poll asks the access points that are not ready what they have verified.
 type poll struct {
+	// overAt is when the step was found to be over, or 0.
+	overAt float64
 	// askedAt is 0 until they are asked.
 	askedAt float64
 	asked   []int32
@@ -53,7 +58,12 @@ func (st *step) end(now float64) *progress {
 	st.noteFleetDone(now, &p)
 	handingOut := now-st.members.takenAt < answerSeconds
 	over := len(p.moving) == 0 || st.poll.askedAt != 0 || !handingOut && now >= st.stepDeadline(now, &p)
-	if !over || st.anyInDoubt(now, &p) {
+	if !over {
+		st.poll.overAt = 0
+		return nil
+	}
+	st.poll.overAt = cmp.Or(st.poll.overAt, now)
+	if st.anyInDoubt(now, &p) {
 		return nil
 	}
 	if st.poll.askedAt == 0 && st.snapshot.State.Pending.GivenUp.Rounds == 0 {
@@ -77,7 +87,7 @@ func (st *step) justLookedAtMany(now float64) bool {
 // fallen silent. Each placement needs a new answer from everybody, so the longer this one waits, the likelier
 // it is that the next has a further failure to wait for.
 func (st *step) lastAnswerIsIn(now float64, p *progress) bool {
-	if st.snapshot.State.Pending.GivenUp.Rounds < 2 {
+	if st.snapshot.State.Pending.GivenUp.Rounds < roundsBeforeConcluding {
 		return false
 	}
 	unready := slices.Concat(p.moving, p.stuck, p.down)

@@ -13,19 +13,24 @@ import (
 	"velmora.example/roadside.git/internal/rollout"
 )
 
+// movingTheOnlyCopy gives a state whose pending placement does that to a chunk.
+func movingTheOnlyCopy(t *testing.T, aps, oldHolder, newHolder int) *rollout.Snapshot {
+	s, _ := prepared(t, aps)
+	only, table := s.Pending.Shares[0], s.Pending.Table
+	heldBy := func(ap int) *rollout.Layout {
+		shares := slices.Repeat([]*placement.Share{table.Empty()}, aps)
+		shares[ap] = only
+		return rollout.NewLayout(placement.New(table, shares), placement.Digest{byte(ap)})
+	}
+	s.Active, s.Pending = heldBy(oldHolder), heldBy(newHolder)
+	s.State.Active = &rollout.Entry{}
+	return s
+}
+
 func TestALastCopyStaysWhenItsNewHolderIsLetOff(t *testing.T) {
 	const aps, oldHolder, newHolder = 20, 3, 4
 	for _, newHolderIs := range []string{"stuck", "down", "stuck, while the old one reconnects"} {
-		// The pending placement moves the only copy of a chunk.
-		s, _ := prepared(t, aps)
-		only, table := s.Pending.Shares[0], s.Pending.Table
-		heldBy := func(ap int) *rollout.Layout {
-			shares := slices.Repeat([]*placement.Share{table.Empty()}, aps)
-			shares[ap] = only
-			return rollout.NewLayout(placement.New(table, shares), placement.Digest{byte(ap)})
-		}
-		s.Active, s.Pending = heldBy(oldHolder), heldBy(newHolder)
-		s.State.Active = &rollout.Entry{}
+		s := movingTheOnlyCopy(t, aps, oldHolder, newHolder)
 		l, d := newLeader(s), newDesk(s)
 
 		reconnects := strings.HasSuffix(newHolderIs, "reconnects")
@@ -39,7 +44,7 @@ func TestALastCopyStaysWhenItsNewHolderIsLetOff(t *testing.T) {
 			for ap := range int32(aps) {
 				r := duty.Report{Seq: s.State.Seq, Pending: s.Pending.Shares[ap].Digest(), Capacity: 100}
 				if ap == newHolder {
-					r.PendingMissing, r.Verified = 1, table.Empty().Encode()
+					r.PendingMissing, r.Verified = 1, s.Pending.Table.Empty().Encode()
 				}
 				silent := ap == newHolder && newHolderIs == "down" || ap == oldHolder && reconnects && now > 100
 				if !silent {

@@ -118,6 +118,8 @@ type Event struct {
 	Down []int32 `json:"down,omitzero"`
 	// NewPlan says that a placement is the first of its plan, so that it carries no earlier steps on.
 	NewPlan bool `json:"new_plan,omitzero"`
+	// Concludes names the pending placement of the same number that a proposed one is cut down from, to be activated on its answers.
+	Concludes Hash `json:"concludes,omitzero"`
 	// Placement is written in its own encoding.
 	Placement *placement.Placement `json:"-"`
 }

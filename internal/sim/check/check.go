@@ -127,6 +127,8 @@ type Checker struct {
 	resumed   []resumed
 	verdicts  verdicts
 	repair    repairRun
+	// concludes has each proposal's field of that name.
+	concludes map[history.Hash]history.Hash
 	// replanned marks the placements beside which a new plan was prepared.
 	replanned  map[placement.Number]bool
 	lastCopies lastCopies
@@ -146,7 +148,7 @@ func New(slack float64) *Checker {
 		slack: slack, tracks: map[chunk.TrackID]*track{}, titles: map[string]*title{}, proposed: map[history.Hash]*placement.Placement{},
 		active: map[placement.Number]*activation{}, aps: map[int32]*accessPoint{}, tablets: map[uint64]*tablet{},
 		proposedAt: map[history.Hash]float64{}, usedAt: map[placement.Number]float64{}, addresses: map[history.Hash]*history.Event{},
-		replanned: map[placement.Number]bool{}, lastCopies: newLastCopies(),
+		concludes: map[history.Hash]history.Hash{}, replanned: map[placement.Number]bool{}, lastCopies: newLastCopies(),
 	}
 	for i := range c.report.Promises {
 		c.report.Promises[i].Promise = Promise(i + 1).String()

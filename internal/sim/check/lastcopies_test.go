@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,4 +87,27 @@ func TestAnActivationThatRequiresADeadSiteIsCaught(t *testing.T) {
 
 	p.Unconfirmed[0] = true
 	require.Zero(t, judge(t, events).Violations)
+}
+
+func TestAConclusionAddsOnlyCopiesThatWereServed(t *testing.T) {
+	// The pending placement moves the chunk to the second access point, which the conclusion does without.
+	concluding := func(active *placement.Placement) []history.Event {
+		pending := stepOf(t, 10, 10)
+		slices.Reverse(pending.Shares)
+		events := activating(active, pending)
+		concluded := pending.Clone()
+		concluded.Shares[0], concluded.Unconfirmed[1] = pending.Shares[1], true
+		events[6] = history.Event{At: 1001, Kind: history.Proposed, Digest: 3, Placement: concluded, Concludes: 2}
+		events[7].Digest = 3
+		return events
+	}
+	require.Zero(t, judge(t, concluding(stepOf(t, 10, 10))).Violations)
+	requireBreach(t, "had not verified", concluding(stepOf(t, 10, 12)))
+
+	unanswered := slices.Delete(concluding(stepOf(t, 10, 10)), 5, 6)
+	requireBreach(t, "had not verified", unanswered)
+
+	renumbered := concluding(stepOf(t, 10, 10))
+	renumbered[6].Placement.Number.Serial, renumbered[7].Number.Serial = 3, 3
+	requireBreach(t, "had not verified", renumbered)
 }

@@ -24,6 +24,9 @@ func (c *Checker) propose(e *history.Event) {
 		c.proposedAt[e.Digest] = e.At
 	}
 	c.proposed[e.Digest] = e.Placement
+	if e.Concludes != 0 {
+		c.concludes[e.Digest] = e.Concludes
+	}
 	if e.NewPlan {
 		c.replanned[e.Placement.Base] = true
 	}
@@ -107,16 +110,34 @@ func (c *Checker) complete(e *history.Event, p *placement.Placement) {
 		at = e.At
 	}
 	unready, example := 0, 0
-	for ap, share := range p.Shares {
-		if p.Unconfirmed[ap] {
-			continue
-		}
-		if !c.wasReady(entry(c.aps, int32(ap)), share, c.proposedAt[e.Digest], at) {
+	for ap := range p.Shares {
+		if !p.Unconfirmed[ap] && !c.answeredFor(int32(ap), e.Digest, p, at) {
 			unready, example = unready+1, ap
 		}
 	}
 	c.expect(OnePlacement, unready == 0, e,
 		"placement %s was activated while %d access points, such as %d, had not verified their shares", p.Number, unready, example)
+}
+
+// answeredFor is wasReady for any placement. For a conclusion the access point must have been ready for the pending
+// placement of that number, and any further copy must be one of the share that it served.
+func (c *Checker) answeredFor(index int32, digest history.Hash, p *placement.Placement, active float64) bool {
+	ap, share := entry(c.aps, index), p.Shares[index]
+	from, isConclusion := c.concludes[digest]
+	if !isConclusion {
+		return c.wasReady(ap, share, c.proposedAt[digest], active)
+	}
+	pending, base := c.proposed[from], c.active[p.Base]
+	if pending == nil || pending.Number != p.Number || !c.wasReady(ap, pending.Share(index), c.proposedAt[from], active) {
+		return false
+	}
+	for id := range share.Minus(pending.Share(index)) {
+		wasServed := base != nil && base.placement != nil && base.placement.Share(index).Has(id)
+		if !wasServed || ap.itemised && !ap.heldSince(id.Track, c.proposedAt[from]-c.slack).Has(id.Index) {
+			return false
+		}
+	}
+	return true
 }
 
 // wasReady reports whether an access point had verified its share of a placement by the time that this became active.
