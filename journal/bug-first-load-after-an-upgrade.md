@@ -25,3 +25,5 @@ That load reads the whole audit log.
 ## Our first try
 
 It took every row of an old `aps add --list` for a command, so that no load could change those sites. An independent test found that. Only a command that names one site now counts.
+
+The second let any later list that named the site strike that command off, as another independent test found. The audit log does not say which columns a list had, so the command now stands, and the load names the site as kept.

@@ -21,4 +21,4 @@ A fixed 64 came first, and shut half of the sites out of a very small node.
 A node that is short of descriptors carries 2% fewer sites, so in the last row not all found one. The 48,000 have not been run again.
 
 ## Test
-`TestStreamsLeaveSomeOfANodesConnectionsToOthers`, in internal/rollout/fleet.
+`TestStreamsLeaveSomeOfANodesConnectionsToOthers`, in internal/rollout/fleet. It fails if streams may take every place.

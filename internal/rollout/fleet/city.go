@@ -12,7 +12,6 @@ import (
 	"strconv"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/title"
@@ -61,11 +60,7 @@ func (r *registry) loadSites(ctx context.Context, city *scenario.City, since *si
 	} else if err == nil {
 		err = r.describeSites(ctx, origin.Step{Progress: allPages, Answer: loaded}, sites, func(m *member, site fleetapi.Registration) {
 			before := *m
-			isOverruled := m.load(site, &city.Physics)
-			if since != nil && before.Name != "" && since.sites[trust.Identity{Role: trust.RoleAP, Name: before.Name}.Subject()] {
-				isOverruled = isOverruled || m.Site != before.Site
-				m.Site = before.Site
-			}
+			isOverruled := m.load(site, &city.Physics, since)
 			if !resumed {
 				countSite(loaded, &before, m, isOverruled)
 			}

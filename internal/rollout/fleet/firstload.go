@@ -6,6 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -42,10 +43,15 @@ func (s *sinceLoad) note(action originapi.Action) {
 	}
 	for _, object := range action.Objects {
 		switch {
-		case was(fleetapi.PathAPs):
-			s.sites[object] = len(action.Objects) == 1 // Several came from a list, which the next list replaces.
+		case was(fleetapi.PathAPs) && len(action.Objects) == 1: // Several came from a list, which the next list replaces.
+			s.sites[object] = true
 		case was(fleetapi.PathForecasts):
 			s.forecasts[object] = true
 		}
 	}
+}
+
+// names reports whether a command has named a site. A nil sinceLoad names none.
+func (s *sinceLoad) names(site string) bool {
+	return s != nil && s.sites[trust.Identity{Role: trust.RoleAP, Name: site}.Subject()]
 }

@@ -79,7 +79,8 @@ func (m *member) takeChanges(site fleetapi.Registration, last *lastListed) {
 
 // load is describe for a city's access point, of which what its row doesn't give is only a default. That fills in
 // a new site. A city's own usual amount also replaces its earlier one. It reports a row that a later command overrules.
-func (m *member) load(site fleetapi.Registration, physics *scenario.Physics) (isOverruled bool) {
+func (m *member) load(site fleetapi.Registration, physics *scenario.Physics, since *sinceLoad) (isOverruled bool) {
+	before := m.Site
 	usual, reference := usualSite(*physics), usualSite(scenario.Reference())
 	for i, f := range siteFields {
 		hasDefault := m.Listed[i] == 0 && m.Loaded[i] == 0 && (!f.differs(m.Site, usual) || !f.differs(m.Site, reference))
@@ -96,6 +97,9 @@ func (m *member) load(site fleetapi.Registration, physics *scenario.Physics) (is
 		}
 	}
 	m.takeChanges(site, &m.Loaded)
+	if since.names(before.Name) {
+		m.Site = before
+	}
 	return m.Site != site.Site
 }
 

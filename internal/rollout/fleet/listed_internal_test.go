@@ -18,11 +18,11 @@ func quayWith(storageGB float64, listed ...fleetapi.SiteField) fleetapi.Registra
 func TestAnUnchangedLoadAndAnUnchangedListUndoNothingOfEachOthers(t *testing.T) {
 	var m member
 	physics := scenario.Reference()
-	m.load(quayWith(300, fleetapi.FieldStorage), &physics)
+	m.load(quayWith(300, fleetapi.FieldStorage), &physics, nil)
 	m.describe(quayWith(900, fleetapi.FieldStorage))
-	m.load(quayWith(300, fleetapi.FieldStorage), &physics)
+	m.load(quayWith(300, fleetapi.FieldStorage), &physics, nil)
 	require.EqualValues(t, 900, m.StorageGB)
-	m.load(quayWith(400, fleetapi.FieldStorage), &physics)
+	m.load(quayWith(400, fleetapi.FieldStorage), &physics, nil)
 	m.describe(quayWith(900, fleetapi.FieldStorage))
 	require.EqualValues(t, 400, m.StorageGB)
 }
@@ -32,7 +32,7 @@ func TestASiteThatNoLoadHasSeenFollowsTheCitysUsualDisk(t *testing.T) {
 		m, physics := member{Site: quayWith(had).Site}, scenario.Reference()
 		for _, usual := range []float64{300, 1000} {
 			physics.StorageGB = usual
-			m.load(quayWith(usual), &physics)
+			m.load(quayWith(usual), &physics, nil)
 		}
 		require.Equal(t, want, m.StorageGB, "it had %v", had)
 	}
@@ -41,10 +41,10 @@ func TestASiteThatNoLoadHasSeenFollowsTheCitysUsualDisk(t *testing.T) {
 func TestAListThatWasJustAddedIsNoNewsInALoad(t *testing.T) {
 	var m member
 	physics := scenario.Reference()
-	m.load(quayWith(300, fleetapi.FieldStorage), &physics)
+	m.load(quayWith(300, fleetapi.FieldStorage), &physics, nil)
 	m.describe(quayWith(500, fleetapi.FieldStorage))
 	m.describe(quayWith(1000))
-	m.load(quayWith(500, fleetapi.FieldStorage), &physics)
+	m.load(quayWith(500, fleetapi.FieldStorage), &physics, nil)
 	require.EqualValues(t, 1000, m.StorageGB)
 	m.describe(quayWith(700, fleetapi.FieldStorage))
 	m.describe(quayWith(500, fleetapi.FieldStorage))

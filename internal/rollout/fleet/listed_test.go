@@ -72,6 +72,7 @@ func TestTheFirstLoadAfterAnUpgradeTakesAllButWhatCommandsHaveSet(t *testing.T) 
 	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "set", Views: 77}}))
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Quay", District: "north", StorageGB: 10}, {Name: "Mill", StorageGB: 10}}), "a list")
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Mill", StorageGB: 77}}))
+	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Quay", District: "north", StorageGB: 10}, {Name: "Mill", StorageGB: 77}}), "one that only names it")
 
 	// The last release kept no record of what a load had listed.
 	stored, err := host.Etcd.Get(ctx, settingsKey)

@@ -57,9 +57,11 @@ func TestANodeTellsTheLeaderWhomItSendsAway(t *testing.T) {
 func TestStreamsLeaveSomeOfANodesConnectionsToOthers(t *testing.T) {
 	o := newOffice(&node{host: &origin.Host{}}, rollout.NewDesk(1, nil))
 	var err error
-	for ap := range int32(wire.ServerLimits().Connections) {
+	places := wire.ServerLimits().Connections
+	for ap := range int32(places) {
 		err = o.attach(&stream{ap: ap, end: func() {}})
 	}
+	require.InDelta(t, 0.98*float64(places), len(o.streams), 1)
 	require.ErrorIs(t, err, wire.ErrOverloaded)
 	require.True(t, o.desk.Summary(now()).Deaf, "one that is turned away is not down")
 	require.NoError(t, o.attach(&stream{ap: 0}), "a stream may replace its own")
