@@ -28,6 +28,7 @@ type edition struct {
 	viewed map[*title.Track]bool
 	// sounds has the playlists that are listed as sound.
 	sounds map[string]bool
+	dubs   dubs
 	// mixed gives nil for a title that is served as it was published.
 	mixed func() *mix.Title
 }
@@ -49,6 +50,7 @@ func decodeEdition(encoded []byte) (*edition, error) {
 	e.ranks = mix.Ranks(m, e.ladders)
 	top := e.Playlist(e.Entry)
 	e.viewed, e.sounds = e.viewedTracks(top), soundsIn(top)
+	e.dubs = e.dubsIn(top)
 	e.mixed = sync.OnceValue(func() *mix.Title { return mix.New(m, e.ladders) })
 	return e, nil
 }

@@ -13,7 +13,7 @@ import (
 // withLateSound gives a rider whose player has had two chunks of picture and sound. The third of sound comes on release.
 func withLateSound(t *testing.T) (r *rider, ask func(chunk string), release func()) {
 	w, released := newWorld(t), make(chan struct{})
-	w.dubbedFilm()
+	w.dubbedFilm(dubbedPlaylist)
 	w.tamper = func(_ http.ResponseWriter, r *http.Request) bool {
 		for _, track := range w.tracks {
 			if track.Playlist == "e.m3u8" && r.PathValue("hash") == track.Chunks[2].Hash.String() {

@@ -22,7 +22,7 @@ p.m3u8
 `
 
 // dubbedFilm publishes 8 chunks of 0.25 s in the tracks p, e and f: a picture, and English and French sound.
-func (w *world) dubbedFilm() {
+func (w *world) dubbedFilm(top string) {
 	dir := w.TempDir()
 	write := func(name, text string) {
 		require.NoError(w, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
@@ -36,7 +36,7 @@ func (w *world) dubbedFilm() {
 		}
 		write(string(track)+".m3u8", media+"#EXT-X-ENDLIST\n")
 	}
-	write("index.m3u8", dubbedPlaylist)
+	write("index.m3u8", top)
 	p, err := publish.ReadHLS(w.Context(), "film", dir, nil)
 	require.NoError(w, err)
 	nameAsTS(p.Manifest)
@@ -59,23 +59,50 @@ func TestAStepBackCountsAgainUnlessItComesWithAnotherSound(t *testing.T) {
 		"a rewind after change": {"f4 p4 f5 p5 f6 p6 f7 p7 p3 f3 p4 f4 p5 f5 p6 f6 p7 f7", 13},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			w.dubbedFilm()
-			a := w.ap(&fakeAP{})
-			r := w.rider(withSpool(t.TempDir())).goTo(a)
-			view := w.call(http.MethodGet, r.address()+TitlePath("film"), "").Request.URL.JoinPath("..").Path
-			for chunk := range strings.FieldsSeq(opening + c.requests) {
-				if chunk == "restart" {
-					r.halt()
-					r = w.rider(withSpool(r.cfg.Spool)).goTo(a)
-					continue
-				}
-				got := w.call(http.MethodGet, r.address()+view+"/"+chunk+".ts", "", asFFmpeg...)
-				require.NoError(t, got.err)
-				require.Equal(t, http.StatusOK, got.StatusCode)
-			}
+			requireCounted(t, dubbedPlaylist, opening+c.requests, c.chunks)
+		})
+	}
+}
+
+func requireCounted(t *testing.T, top, requests string, chunks float64) {
+	w := newWorld(t)
+	w.dubbedFilm(top)
+	a := w.ap(&fakeAP{})
+	r := w.rider(withSpool(t.TempDir())).goTo(a)
+	view := w.call(http.MethodGet, r.address()+TitlePath("film"), "").Request.URL.JoinPath("..").Path
+	for chunk := range strings.FieldsSeq(requests) {
+		if chunk == "restart" {
 			r.halt()
-			require.InDelta(t, c.chunks*0.25, w.paidFor(r.cfg.Spool), 1e-6)
+			r = w.rider(withSpool(r.cfg.Spool)).goTo(a)
+			continue
+		}
+		got := w.call(http.MethodGet, r.address()+view+"/"+chunk+".ts", "", asFFmpeg...)
+		require.NoError(t, got.err)
+		require.Equal(t, http.StatusOK, got.StatusCode)
+	}
+	r.halt()
+	require.InDelta(t, chunks*0.25, w.paidFor(r.cfg.Spool), 1e-6)
+}
+
+func TestAChangeFromOrToThePicturesOwnSoundIsNoRewind(t *testing.T) {
+	const english, french = "p0 f0 f1 p1 p2 p3 p4 p5 p6 p7 ", "p0 f0 f1 p1 f2 p2 f3 p3 f4 p4 f5 p5 f6 f7 p6 p7 "
+	const againInEnglish, againInFrench = "p1 p2 p3 p4 p5 p6 p7 ", "f1 f2 p1 p2 f3 p3 f4 p4 f5 p5 f6 p6 f7 p7 "
+	for name, c := range map[string]struct {
+		requests string
+		chunks   float64
+	}{
+		"from it":               {english + againInFrench, 8},
+		"the picture first":     {english + "p1 p2 f1 f2 f3 p3 f4 p4 f5 p5 f6 p6 f7 p7", 8},
+		"with no other tried":   {"p0 " + againInEnglish + againInFrench, 8},
+		"to it":                 {french + againInEnglish, 8},
+		"and back again":        {english + againInFrench + "p1 restart p2 restart p3 p4 p5 p6 p7", 8},
+		"a rewind":              {english + againInEnglish, 15},
+		"a short rewind":        {english + "p5 p6 p7", 11},
+		"an early rewind":       {"p0 f0 f1 p1 p2 p3 " + againInEnglish, 11},
+		"a rewind in the other": {french + "p1 p2 f1 f2 f3 p3 f4 p4 f5 p5 f6 p6 f7 p7", 15},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireCounted(t, strings.Replace(dubbedPlaylist, `,URI="e.m3u8"`, "", 1), c.requests, c.chunks)
 		})
 	}
 }

@@ -60,7 +60,7 @@ func (f *feed) countGiven(part fetch.Part, asked *standpoint, saves ...func() er
 	largest := r.largest.Chunks[min(int(part.Index), len(r.largest.Chunks)-1)]
 	chunk := given{viewing.Span{From: start.Seconds(), To: f.starts[part.Index+1].Seconds()}, r.number, float64(largest.Size) / playing}
 	if !v.reports {
-		return v.countChunk(chunk, asked, saves)
+		return v.countChunk(chunk, len(r.Chunks), asked, saves)
 	}
 	v.tablet.mu.Lock()
 	defer v.tablet.mu.Unlock()
@@ -68,9 +68,14 @@ func (f *feed) countGiven(part fetch.Part, asked *standpoint, saves ...func() er
 	return nil
 }
 
-func (v *View) countChunk(chunk given, asked *standpoint, saves []func() error) error {
+// countChunk takes one of a picture that has so many.
+func (v *View) countChunk(chunk given, chunks int, asked *standpoint, saves []func() error) error {
 	var at int
 	err := v.tablet.claimant.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 {
+		spoken := v.edition.dubs
+		if spoken.inPicture != "" && spoken.fewestChunks > 0 {
+			p.HearWithin(chunk.Span, spoken.inPicture, max((chunks+spoken.fewestChunks/2)/spoken.fewestChunks, 1))
+		}
 		fresh := p.Answer(chunk.Span, &asked.passage, v.counted[asked.counted:])
 		at = len(v.counted)
 		v.counted = append(v.counted, chunk.Span)
@@ -84,24 +89,43 @@ func (v *View) countChunk(chunk given, asked *standpoint, saves []func() error) 
 	return err
 }
 
-// noteSound tells the passage of a chunk of a track, if that is one of several sounds. A language has one name at every rate.
-func (v *View) noteSound(track *title.Track, saves []func() error) error {
-	top := v.edition.Playlist(v.edition.Entry)
-	if v.reports || top == nil {
-		return nil
+// dubs are a title's sounds, if it has several. A language has one name at every rate.
+type dubs struct {
+	byPlaylist map[string]string
+	// inPicture names the one that has no playlist, if there is one.
+	inPicture string
+	// fewestChunks is the least that any other's track has.
+	fewestChunks int
+}
+
+func (e *edition) dubsIn(top *hls.Playlist) dubs {
+	if top == nil {
+		return dubs{}
 	}
-	var sound string
-	sounds := map[string]bool{}
+	l, names := dubs{byPlaylist: map[string]string{}}, map[string]bool{}
 	for _, a := range top.Alternatives {
 		if a.Role != hls.Audio {
 			continue
 		}
-		sounds[a.Name] = true
-		if a.Path == track.Playlist {
-			sound = a.Name
+		names[a.Name], l.byPlaylist[a.Path] = true, a.Name
+		at := slices.IndexFunc(e.Tracks, func(track title.Track) bool { return track.Playlist == a.Path })
+		switch {
+		case at < 0 || e.viewed[&e.Tracks[at]]:
+			l.inPicture = a.Name
+		case l.fewestChunks == 0 || len(e.Tracks[at].Chunks) < l.fewestChunks:
+			l.fewestChunks = len(e.Tracks[at].Chunks)
 		}
 	}
-	if sound == "" || len(sounds) < 2 {
+	if len(names) < 2 {
+		return dubs{}
+	}
+	return l
+}
+
+// noteSound tells the passage of a chunk of a track, if that is one of several sounds.
+func (v *View) noteSound(track *title.Track, saves []func() error) error {
+	sound := v.edition.dubs.byPlaylist[track.Playlist]
+	if v.reports || sound == "" {
 		return nil
 	}
 	return v.tablet.claimant.count(v.edition.Name, given{}, v.passage, func(p *viewing.Passage) float64 {

@@ -20,6 +20,17 @@ func TestKnownIssueARewindWithAChangeOfLanguageIsNotCounted(t *testing.T) {
 	known.Bug(t, counted == 80, "%g of 80 s are counted", counted)
 }
 
+func TestKnownIssueAChangeOfLanguageWithinThePictureCountsAsARewind(t *testing.T) {
+	var p Passage
+	var counted float64
+	for _, from := range []float64{0, 8} { // mpv has read to the end when the passenger changes the language, at 8 s.
+		for at := from; at < 40; at += 4 {
+			counted += p.Give(Span{From: at, To: at + 4})
+		}
+	}
+	known.Bug(t, counted == 40, "%g s are counted of 40", counted)
+}
+
 func TestKnownIssueARepeatCountsTwiceIfTheMarksAreLostForGood(t *testing.T) {
 	claim := &Claim{Meter: 7, Statements: []Statement{{1, []Entry{{Month: "2030-03", Title: "film", Seconds: 4}}}}}
 	without := NewLedger(nil)

@@ -37,6 +37,8 @@ type Passage struct {
 	Back     StepBack `cbor:"6,keyasint,omitzero"`
 	// Reports is set for a player that is to report, even before it has.
 	Reports bool `cbor:"7,keyasint,omitempty"`
+	// Unheard counts the chunks of picture since the last of sound, or since a step back.
+	Unheard int `cbor:"8,keyasint,omitempty"`
 }
 
 // A StepBack is one that has come with another sound, or still may.
@@ -58,7 +60,22 @@ func (p *Passage) Hear(sound string) {
 	default:
 		p.NewSound = inStep
 	}
-	p.Sound = sound
+	p.Sound, p.Unheard = sound, 0
+}
+
+// HearWithin comes before Give for a picture that has a sound of its own. A player asks for nothing to play that. So it
+// has chosen it once it goes on without any other, each of whose chunks lasts for so many of the picture's.
+func (p *Passage) HearWithin(chunk Span, own string, picturesPerSound int) {
+	switch {
+	case p.furthest(chunk).hasLeft(chunk):
+		p.Unheard = 1
+	case p.uncovered(chunk) > 0:
+		p.Unheard++
+	}
+	if p.Unheard >= inStep*picturesPerSound {
+		p.Hear(own)
+		p.NewSound = 0 // Any step back that came with the change has been made.
+	}
 }
 
 // Give takes in a chunk of picture that the player is given, and returns the seconds that count now.
