@@ -16,7 +16,7 @@ The page goes on trying. Its player buffers 8 s. In one run of each, the full pi
 
 ## Cost
 
-The passenger's page keeps the long buffer, which outlasts a tablet's restart. A seek in the cut can still stall, since it throws the cushion away.
+The passenger's page keeps the long buffer, which outlasts a tablet's restart.
 
 ## Test
 

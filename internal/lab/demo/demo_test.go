@@ -97,6 +97,8 @@ func TestPlayers(t *testing.T) {
 		b.Screenshot("demo-phone")
 		require.Equal(t, "0px", browsertest.Eval[string](b, `getComputedStyle(document.querySelector("#chunks li")).fontSize`), "no number fits in its bar")
 		require.LessOrEqual(t, browsertest.Eval[int](b, `document.documentElement.scrollWidth`), 360)
+		const seek = `new Promise((resolve) => Object.assign(document.querySelector("video"), {onseeked: (e) => resolve(e.target.currentTime), playbackRate: 0, currentTime: 163.5}))`
+		require.InDelta(t, 160, browsertest.Eval[float64](b, seek), 0.5, "a whole chunk lies ahead of a seek")
 
 		tour := startTour(t, d)
 		b.Do(chromedp.Navigate(site + "/page/hls.js/LICENSE"))

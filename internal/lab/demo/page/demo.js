@@ -41,6 +41,15 @@ video.addEventListener("playing", () => {
   stalledSince = undefined;
 });
 
+// A seek out of the buffer goes to its chunk's start. In the cut, less than a whole chunk would run out before the next has come.
+video.addEventListener("seeking", () => {
+  const margin = 0.25; // hls.js takes a time this near an edge for either chunk.
+  const { currentTime: at, buffered } = video;
+  const isBuffered = Array.from({ length: buffered.length }).some((_, i) => buffered.start(i) <= at && at <= buffered.end(i));
+  const chunk = player.latestLevelDetails?.fragments.findLast(({ start }) => start <= at);
+  if (!isBuffered && chunk && at > chunk.start + 2 * margin) video.currentTime = chunk.start + margin;
+});
+
 // Gives, for each chunk that is whole in a rung, its last piece: it may have begun at an earlier access point.
 function arrivalsIn(rung, pieces) {
   const sizes = town.Rungs[rung].Chunks;
