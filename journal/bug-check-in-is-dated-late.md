@@ -6,3 +6,4 @@ A node now sends each with its age, by its steady clock, so clocks needn't agree
 The age is a new key in the nodes' summaries, which an earlier leader ignores.
 
 `TestACheckInThatWaitedKeepsItsDate`, in internal/rollout/fleet.
+It passes if the node never sends the age, so `TestACheckInAgesWhileItWaitsForALeader` checks that.

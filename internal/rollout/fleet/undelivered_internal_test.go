@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,15 +16,36 @@ import (
 	"velmora.example/roadside.git/internal/rollout"
 )
 
-func TestCheckInsAndReportsWaitForALeader(t *testing.T) {
+type idleServices struct{ origin.Services }
+
+func (idleServices) TurnedAway() []string { return nil }
+
+func leaderless() *node {
 	n := &node{host: &origin.Host{Log: slog.New(slog.DiscardHandler)}, mirror: newMirror(nil), metrics: newMetrics()}
 	n.office = newOffice(n, rollout.NewDesk(1, nil))
+	n.host.Services = idleServices{}
+	return n
+}
+
+func TestCheckInsAndReportsWaitForALeader(t *testing.T) {
+	n := leaderless()
 	earlier := datedSighting{sighting: sightingOfTablet(device.Contact{Name: "earlier"}), heardAt: 1}
 	later := datedSighting{sighting: sightingOfTablet(device.Contact{Name: "later"}), heardAt: 2}
 	reports := []experience.Report{{ID: 7}, {Vehicle: "of an earlier release"}}
 	n.office.outbox.Sightings = []datedSighting{later}
 	n.deliver(t.Context(), &summary{Tidings: tidings{Sightings: []datedSighting{earlier}, Reports: reports}})
 	require.Equal(t, tidings{Sightings: []datedSighting{earlier, later}, Reports: reports}, n.office.outbox)
+}
+
+func TestACheckInAgesWhileItWaitsForALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := leaderless()
+		n.office.outbox.addSighting(sightingOfTablet(device.Contact{Name: "seat"}), now())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		n.summarise(ctx)
+		require.InDelta(t, 60, n.office.outbox.Sightings[0].AgeSeconds, summaryEvery.Seconds()+1)
+	})
 }
 
 func TestACheckInThatWaitedKeepsItsDate(t *testing.T) {
