@@ -19,6 +19,8 @@ Neither Debian's main archive nor conda-forge had an NDK, so `gomobile bind` sto
 Its other steps were run by hand for linux/amd64: `gobind`, `javac` on its classes, and a shared library from its Go and C, with the JDK's `jni.h` and a stand-in for Android's log.
 The manual's Kotlin compiled against those and three stand-in classes. On the JVM it enrolled with a real origin, started, listed the titles and stopped.
 
+A second search found no SDK platform in either, as we could reach them. Debian 12's `android-sdk` has only build and platform tools, and the `android-sdk-platform-23` that it suggests is absent.
+
 ## Cost
 
 The test builds `gobind`, in a few seconds.

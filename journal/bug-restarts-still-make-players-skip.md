@@ -11,6 +11,7 @@ Found by an independent test of the fixes for players.
 | mpv, room for two chunks, and a restart as an outage of 48 s begins | 144 frames of 480 | 480 |
 | The same, with two restarts in 80 s | 143 | 480 |
 | The same, with six in 100 s | not run | 480 |
+| VLC 3.0.24, and an orderly restart in an outage of 60 s | it ended at chunk 5 of 20 | it took all 20 |
 
 We had caused the third row, by [cutting a half-sent answer](bug-mpv-skips-when-a-restart-lacks-its-chunk.md) after 37 s.
 
