@@ -49,6 +49,27 @@ func (s *service) WriteOffBlob(ctx context.Context, digest title.Hash, while cli
 	})
 }
 
+// keepReturnedBlobs takes back those that were written off and that this node has again, as when its disk is put back.
+func (s *service) keepReturnedBlobs(ctx context.Context) error {
+	for _, digest := range s.catalogue.WrittenOff() {
+		sizes, err := s.blobs.Store.Sizes(ctx, []title.Hash{digest})
+		if err != nil {
+			return err
+		}
+		if sizes[0] == blob.Absent {
+			continue
+		}
+		data, err := s.blobs.Read(ctx, digest)
+		if err == nil {
+			_, err = s.PutBlob(ctx, data)
+		}
+		if err != nil && !blob.Lost(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // IsWrittenOff implements Services.
 func (s *service) IsWrittenOff(digest title.Hash) bool { return s.catalogue.IsWrittenOff(digest) }
 

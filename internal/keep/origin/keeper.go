@@ -94,7 +94,7 @@ func (s *service) titleKeeper() *keeper {
 func (s *service) blobKeeper() *keeper {
 	k := s.newKeeper(catalogue.Blobs, s.blobs)
 	k.leaves = func(context.Context, title.Hash) ([]title.Chunk, error) { return nil, nil }
-	k.maySweep = func(context.Context) error { return nil }
+	k.maySweep = s.keepReturnedBlobs
 	k.sweeps.grace = blobGrace
 	return k
 }

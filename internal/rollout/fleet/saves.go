@@ -130,8 +130,17 @@ func (v *viewingTime) readLastSave(into any) error {
 	return fleetapi.Unpack(packed, into)
 }
 
-// getMonth reads a month's totals. If they are lost and the last save has a spare, it stores that. It needs v.archive.writing.
+// getMonth reads a month's totals, or writes them off until they are mended. It needs v.archive.writing.
 func (v *viewingTime) getMonth(digest title.Hash) (viewing.Seconds, error) {
+	seconds, failure := v.getMonthOrSpare(digest)
+	if !blob.Lost(failure) || v.node.host.IsWrittenOff(digest) {
+		return seconds, failure
+	}
+	return nil, cmp.Or(v.node.host.WriteOffBlob(v.ctx, digest, v.fence), failure)
+}
+
+// getMonthOrSpare stores the last save's spare of totals that are lost.
+func (v *viewingTime) getMonthOrSpare(digest title.Hash) (viewing.Seconds, error) {
 	seconds, failure := getValue[viewing.Seconds](v.archive, digest)
 	if !blob.Lost(failure) {
 		return seconds, failure

@@ -108,8 +108,18 @@ func (v *viewingTime) saveViewing() error {
 	if err != nil {
 		return err
 	}
+	wasLost := v.archive.currentSettings().LostMeters
+	err = v.saveBatch()
+	if err != nil || v.archive.currentSettings().LostMeters == wasLost {
+		return err
+	}
+	return v.takeBackMarks()
+}
+
+// saveBatch needs v.archive.writing.
+func (v *viewingTime) saveBatch() error {
 	var batch *viewing.Batch
-	err = v.withLedger(func(l *viewing.Ledger) error {
+	err := v.withLedger(func(l *viewing.Ledger) error {
 		batch = l.Batch(v.node.Clock())
 		return nil
 	})

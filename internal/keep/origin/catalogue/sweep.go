@@ -161,10 +161,12 @@ func (c *shelves) sweeperAt(ctx context.Context, key string, revision int64) (re
 	return record, decodeValue(key, found.Kvs[0].Value, &record.value)
 }
 
-func (c *shelves) keptBlobs() (digests []title.Hash) {
+func (c *shelves) keptBlobs() []title.Hash { return c.digestsIn(c.blobs) }
+
+func (c *shelves) digestsIn(blobs *table[title.Hash]) (digests []title.Hash) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, record := range c.blobs.rows {
+	for _, record := range blobs.rows {
 		digests = append(digests, record.value)
 	}
 	return digests

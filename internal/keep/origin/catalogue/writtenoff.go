@@ -43,6 +43,9 @@ func WrittenOffIn(records []originapi.Record) ([]title.Hash, error) {
 	return slices.Collect(maps.Keys(found)), nil
 }
 
+// WrittenOff lists those of the catalogue.
+func (c *shelves) WrittenOff() []title.Hash { return c.digestsIn(c.writtenOff) }
+
 // IsWrittenOff reports such a blob.
 func (c *shelves) IsWrittenOff(digest title.Hash) bool {
 	c.mu.RLock()
