@@ -106,6 +106,17 @@ func TestFullSubtitlesCarryOverToFullOnes(t *testing.T) {
 	require.Equal(t, "1,1,0", browsertest.Eval[string](s.Browser, `found`))
 }
 
+func TestALanguageCarriesOverToItsMainSoundAndADescriptionToADescription(t *testing.T) {
+	s := takeSeat(t)
+	found := browsertest.Eval[[]string](s.Browser, `import("/page/playback.js").then(({ indexOf }) => {
+		const described = { lang: "en", name: "described", characteristics: "public.accessibility.describes-video" };
+		const tracks = [described, { lang: "en", name: "commentary" }, { lang: "en", name: "main", default: true }];
+		const choices = [["en/English", tracks], ["en/English", tracks.slice(0, 2)], ["en/AD/described", tracks.toReversed()], ["en/described", tracks]];
+		return choices.map(([key, among]) => among[indexOf(key, among)].name);
+	})`)
+	require.Equal(t, []string{"main", "commentary", "described", "described"}, found)
+}
+
 func TestThePageKeepsItsViewWhileAChunkCantBeHad(t *testing.T) {
 	s := takeSeat(t)
 	tablet := s.r.Handler()

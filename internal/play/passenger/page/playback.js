@@ -19,13 +19,23 @@ const enoughToPlay = 1;
 
 // A choice is kept as "language/name", so that it carries over to a title with other names for its tracks.
 // Forced subtitles have only signs and foreign speech, so they and full ones stand in for each other last.
+// So do a description of the picture and the plain sound.
 const forcedMark = "/forced";
-const keyOf = (track) => (track ? `${track.lang ?? ""}/${track.name}${track.forced ? forcedMark : ""}` : "");
+const describedMark = "/described";
+
+function markOf(track) {
+  if (track.forced) return forcedMark;
+  return track.characteristics?.includes("public.accessibility.describes-video") ? describedMark : "";
+}
+
+const keyOf = (track) => (track ? `${track.lang ?? ""}/${track.name}${markOf(track)}` : "");
 
 export function indexOf(key, tracks) {
+  const mark = [forcedMark, describedMark].find((ending) => key.endsWith(ending)) ?? "";
+  const isSame = (track) => [key, key + describedMark].includes(keyOf(track)); // An earlier release marked no description.
   const inLanguage = (track) => track.lang && key.startsWith(`${track.lang}/`);
-  const ofKind = (track) => inLanguage(track) && Boolean(track.forced) === key.endsWith(forcedMark);
-  const found = [(track) => keyOf(track) === key, ofKind, inLanguage].map((fits) => tracks.findIndex(fits));
+  const ofKind = (track) => inLanguage(track) && markOf(track) === mark;
+  const found = [isSame, (track) => ofKind(track) && track.default, ofKind, inLanguage].map((fits) => tracks.findIndex(fits));
   return found.find((index) => index >= 0) ?? -1;
 }
 
