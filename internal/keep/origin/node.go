@@ -57,6 +57,8 @@ type Node struct {
 	// bucketFault is set while the last look at the bucket has failed.
 	bucketFault atomic.Pointer[error]
 
+	// listFault is set while the node waits for its saved revocations.
+	listFault atomic.Pointer[string]
 	// hasOwnRevocations is set once the guard has every revocation that this node has ever acknowledged.
 	hasOwnRevocations atomic.Bool
 
@@ -250,6 +252,9 @@ func (n *Node) notReady() error {
 
 // problem says why there is no service.
 func (n *Node) problem() string {
+	if fault := n.listFault.Load(); fault != nil {
+		return *fault
+	}
 	if n.borrower != nil {
 		return n.withKeys(n.borrower.problem())
 	}

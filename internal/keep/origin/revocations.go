@@ -68,11 +68,14 @@ func readRevocations(path string, bundle *trust.Bundle) (*trust.RevocationList, 
 // reinstateSaved gives the catalogue the saved list, which may have survived from before a restore.
 // It returns once the catalogue's revocations are complete, or ctx has ended.
 func (s *service) reinstateSaved(ctx context.Context) error {
-	list, unreadable := s.readRevocations()
+	list, err := s.awaitSavedList(ctx)
+	if err != nil {
+		return err
+	}
 	// What a retired key signed may be a thief's, so a node that only serves leaves it behind, as devices do.
 	// A voter's folder is new after a restore, and has such a list only by the operator's choice.
 	votes := s.config.ServeOnly == ""
-	isTrusted := unreadable == nil && (votes || s.config.Authority.Bundle.CheckSeal(list) == nil)
+	isTrusted := list != nil && (votes || s.config.Authority.Bundle.CheckSeal(list) == nil)
 	for isTrusted && s.catalogue.Inherit(ctx, s.config.Authority, list) != nil {
 		if !pause.For(ctx, settleWait) {
 			return ctx.Err()
@@ -81,6 +84,41 @@ func (s *service) reinstateSaved(ctx context.Context) error {
 	s.guard.Revocations.Unknown.Store(false)
 	s.hasOwnRevocations.Store(true)
 	return nil
+}
+
+// awaitSavedList gives nil if the node can do without the saved list, which is then replaced.
+func (s *service) awaitSavedList(ctx context.Context) (*trust.RevocationList, error) {
+	defer s.listFault.Store(nil)
+	for {
+		list, err := s.readRevocations()
+		if err == nil {
+			return list, nil
+		}
+		if !s.mayHideRevocations(err) {
+			return nil, nil
+		}
+		fault := fmt.Sprintf("stopped: %s may have revocations from before a restore, and can't be used (%v). "+
+			"Let this node's user read a whole copy, or to give those up, delete it", s.revocationsPath(), err)
+		if s.listFault.Swap(&fault) == nil {
+			s.config.Log.Error(fault)
+		}
+		if !pause.For(ctx, settleWait) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// mayHideRevocations reports whether a list whose read has failed may have more than the catalogue. One that the node
+// may not read is not its own. Nor is one that a voter finds before it has served in the era of a restore.
+func (s *service) mayHideRevocations(failure error) bool {
+	if errors.Is(failure, fs.ErrPermission) {
+		return true
+	}
+	if errors.Is(failure, fs.ErrNotExist) || s.config.ServeOnly != "" {
+		return false
+	}
+	served, _ := readCommitted(filepath.Join(s.config.Dir, committedName))
+	return s.catalogue.Era() > max(served.Era, 1)
 }
 
 // reinstate takes a list from before a restore. Only its signature counts, not who brings it.
