@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -82,6 +81,8 @@ type Options struct {
 	Reread int64
 	// Keep, unless it is 0, is how many snapshots it leaves.
 	Keep int
+	// Patience, unless it is 0, replaces the time for which it waits for a chunk that the origin can't read.
+	Patience time.Duration
 }
 
 // Save is Options.Save with DefaultReread, and keeps every snapshot.
@@ -110,7 +111,7 @@ func (o Options) Save(ctx context.Context, client *originapi.Client, bundle *tru
 	if err != nil {
 		return saved, err
 	}
-	answer, lost, err := to.fill(ctx, client, o.Reread, func(snapshot originapi.Snapshot) error {
+	answer, lost, err := to.fill(ctx, client, o, func(snapshot originapi.Snapshot) error {
 		err := CheckFollows(earlier, snapshot)
 		if err != nil {
 			return fmt.Errorf("%s is the backup of another origin, and is left as it was: %w. Restore from it, or back up to a new folder", dir, err)
@@ -154,8 +155,8 @@ func (o Options) Save(ctx context.Context, client *originapi.Client, bundle *tru
 }
 
 // fill copies the objects of an origin's snapshot. It takes a newer one if some have been purged meanwhile.
-func (f folder) fill(ctx context.Context, client *originapi.Client, reread int64, accept func(originapi.Snapshot) error) (Answer, *losses, error) {
-	from := source{chunk: client.Chunk, batch: client.Download, manifest: client.Blob, blob: client.Blob, lacks: originLacks}
+func (f folder) fill(ctx context.Context, client *originapi.Client, o Options, accept func(originapi.Snapshot) error) (Answer, *losses, error) {
+	from := originSource(client, cmp.Or(o.Patience, defaultPatience))
 	var copied Answer
 	var lost *losses
 	for {
@@ -167,7 +168,7 @@ func (f folder) fill(ctx context.Context, client *originapi.Client, reread int64
 			return copied, lost, err
 		}
 		copied = answer
-		lost, copied.unread, err = f.update(ctx, from, answer.Snapshot, reread)
+		lost, copied.unread, err = f.update(ctx, from, answer.Snapshot, o.Reread)
 		if droppedSince(ctx, client, err) {
 			lost = nil
 			continue
@@ -197,12 +198,6 @@ func fetchSnapshot(ctx context.Context, client *originapi.Client) (snapshot Answ
 	}
 	err = wire.CBOR.Decode(answer, mostSnapshotBytes, &snapshot)
 	return snapshot, err
-}
-
-// originLacks reports whether the origin has answered that no node has a good copy. Damage has no status of its own.
-func originLacks(err error) bool {
-	status := wire.Status(err)
-	return status == http.StatusNotFound || status == http.StatusInternalServerError && strings.Contains(err.Error(), title.ErrWrongBytes.Error())
 }
 
 // Choose reads the snapshot that a restore is to take: the named file of the backup, or with no name the latest.

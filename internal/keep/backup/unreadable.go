@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	defaultPatience = 20 * time.Second
+	askAgainAfter   = time.Second
+)
+
+var errGivenUp = errors.New("the origin can't read it, and counts it as lost")
+
+// originReader waits for a chunk that the origin can't read, since a bucket may refuse a pack only for a moment.
+// If that lasts, and the origin counts the chunk as lost, it gives up all that the origin counts so.
+type originReader struct {
+	client   *originapi.Client
+	patience time.Duration
+	givenUp  sync.Map // of title.Hash
+}
+
+func originSource(client *originapi.Client, patience time.Duration) source {
+	r := &originReader{client: client, patience: patience}
+	return source{chunk: r.chunk, batch: r.batch, manifest: client.Blob, blob: client.Blob, lacks: originLacks}
+}
+
+// originLacks reports whether the origin has answered that no node has a good copy. Damage has no status of its own.
+func originLacks(err error) bool {
+	status := wire.Status(err)
+	damaged := status == http.StatusInternalServerError && strings.Contains(err.Error(), title.ErrWrongBytes.Error())
+	return damaged || status == http.StatusNotFound || errors.Is(err, errGivenUp)
+}
+
+func (r *originReader) isGivenUp(hash title.Hash) bool {
+	_, found := r.givenUp.Load(hash)
+	return found
+}
+
+func (r *originReader) batch(ctx context.Context, hashes []title.Hash) map[title.Hash][]byte {
+	return r.client.Download(ctx, slices.DeleteFunc(slices.Clone(hashes), r.isGivenUp))
+}
+
+func (r *originReader) chunk(ctx context.Context, c title.Chunk) ([]byte, error) {
+	for began := time.Now(); !r.isGivenUp(c.Hash); pause.For(ctx, askAgainAfter) {
+		data, err := r.client.Chunk(ctx, c)
+		if err == nil || originLacks(err) {
+			return data, err
+		}
+		lost, _ := r.client.Lost(ctx) // With no answer, nothing is given up.
+		isLost, isLate := slices.Contains(lost, c.Hash), time.Since(began) > r.patience
+		switch {
+		case isLost && isLate:
+			r.giveUp(lost)
+		case !isLost && (isLate || wire.Status(err) != http.StatusInternalServerError):
+			return nil, err
+		}
+	}
+	return nil, errGivenUp
+}
+
+func (r *originReader) giveUp(hashes []title.Hash) {
+	for _, hash := range hashes {
+		r.givenUp.Store(hash, true)
+	}
+}
