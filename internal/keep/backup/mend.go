@@ -56,19 +56,13 @@ func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int
 			return len(sent), fmt.Errorf("%s has no good copy of %s: try another backup, or publish the titles again", dir, english.Plural(len(lost), "lost object", ""))
 		}
 		for _, hash := range slices.DeleteFunc(lost, func(hash title.Hash) bool { return sent[hash] || lacking[hash] }) {
-			data, err := blob.ReadAll(saved.Open(ctx, hash))
-			if blob.Lost(err) {
-				data, err = blob.ReadAll(blobs.Open(ctx, hash))
-			}
+			err := send(ctx, client, hash, saved, blobs)
 			if blob.Lost(err) {
 				lacking[hash] = true
 				continue
 			}
-			if err == nil {
-				err = client.Upload(ctx, []title.Object{{Hash: hash, Data: data}})
-			}
 			if err != nil {
-				return len(sent), fmt.Errorf("object %s: %w", hash, err)
+				return len(sent), err
 			}
 			sent[hash], sentAt = true, time.Now()
 		}
@@ -88,19 +82,34 @@ func sendWrittenOff(ctx context.Context, client *originapi.Client, saved blob.St
 	}
 	sent = map[title.Hash]bool{}
 	for _, digest := range writtenOff {
-		data, err := blob.ReadAll(saved.Open(ctx, digest))
+		err := send(ctx, client, digest, saved)
 		if hasNoCopy(err) {
 			continue
 		}
-		if err == nil {
-			err = client.Upload(ctx, []title.Object{{Hash: digest, Data: data}})
-		}
 		if err != nil {
-			return sent, fmt.Errorf("blob %s: %w", digest, err)
+			return sent, err
 		}
 		sent[digest] = true
 	}
 	return sent, nil
+}
+
+// send uploads an object from the first of a backup's stores that has not lost it.
+func send(ctx context.Context, client *originapi.Client, hash title.Hash, stores ...blob.Store) (err error) {
+	var data []byte
+	for _, store := range stores {
+		data, err = blob.ReadAll(store.Open(ctx, hash))
+		if !blob.Lost(err) {
+			break
+		}
+	}
+	if err == nil {
+		err = client.Upload(ctx, []title.Object{{Hash: hash, Data: data}})
+	}
+	if err != nil {
+		return fmt.Errorf("object %s: %w", hash, err)
+	}
+	return nil
 }
 
 // hasNoCopy reports a read which proves that the backup has no good copy.

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -91,6 +90,9 @@ func getOrDoWithout[T any](a *archive, digest title.Hash) (T, error) {
 	return value, nil
 }
 
+// mendedEvery is the time between two looks for lost blobs that have been mended.
+const mendedEvery = atlasEvery
+
 var errMended = wire.Errorf(http.StatusServiceUnavailable, "a blob that was lost has been mended, so the leader begins again")
 
 // endIfMended ends the term if it does without a blob of the settings that can be read again, so that the next
@@ -146,13 +148,12 @@ func (a *archive) lostProblem() string {
 }
 
 // remaker returns the chore that makes the atlas and the flow model anew, if they can't be read when the term begins.
-// It doesn't wait to learn whether they are lost, since making them again does no harm. From then on it
-// looks for blobs that have been mended.
+// It doesn't wait to learn whether they are lost, since making them again does no harm.
 func (g *geography) remaker() func() error {
 	checked := false
 	return func() error {
 		if checked {
-			return cmp.Or(g.archive.endIfMended(), g.learning.takeBackForecasts())
+			return nil
 		}
 		err := g.remakeAtlas()
 		if err == nil && g.node.tryRead(g.ctx, g.archive.currentSettings().Model) != nil {

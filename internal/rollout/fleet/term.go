@@ -118,6 +118,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(bulletinBuildEvery, t.bulletins.build)
 	t.every(atlasEvery, t.geography.atlasKeeper())
 	t.every(atlasEvery, t.geography.remaker())
+	t.every(mendedEvery, func() error { return t.archive.endIfMended() })
+	t.every(mendedEvery, t.learning.takeBackForecasts)
 	t.every(n.Learn, t.learning.learn)
 	t.every(n.Note, t.learning.note)
 	t.every(n.Note/turnsPerNote, t.devices.saveTurn)
