@@ -129,16 +129,34 @@ func TestALoneNodeNoticesThatItsFolderLacksItsLastChange(t *testing.T) {
 
 func TestANodeWhoseLogHasForkedRejoinsAndKeepsItsTitle(t *testing.T) {
 	t.Parallel()
-	requireRejoinAfterFork(t, 0, 10)
+	fork{titlesPerTerm: 10}.requireRejoin(t)
 }
 
 func TestANodeWhoseForkedLogIsTheLongerRejoinsAndCrashesNoLeader(t *testing.T) {
 	t.Parallel()
-	requireRejoinAfterFork(t, 150, 0)
+	fork{lostEdits: 150}.requireRejoin(t)
 }
 
-// requireRejoinAfterFork lengthens the lost history by some edits, and each term of the other by some titles.
-func requireRejoinAfterFork(t *testing.T, lostEdits, titlesPerTerm int) {
+func TestANodeThatRanThroughAForkRejoinsAndCrashesNoLeader(t *testing.T) {
+	t.Parallel()
+	fork{lostEdits: 150, onlyCutOff: true}.requireRejoin(t)
+}
+
+func TestAForkedNodeThatIsLinkedBeforeAnElectionCrashesNoLeader(t *testing.T) {
+	t.Parallel()
+	fork{lostEdits: 150, meetsElection: true}.requireRejoin(t)
+}
+
+// A fork lengthens the lost history by some edits, and each term of the other by some titles.
+type fork struct {
+	lostEdits, titlesPerTerm int
+	// onlyCutOff has the node with the lost history run throughout, so that it has no cause to doubt its log.
+	onlyCutOff bool
+	// meetsElection has the other two start again as it returns.
+	meetsElection bool
+}
+
+func (f fork) requireRejoin(t *testing.T) {
 	c := origintest.Start(t, 3, nil)
 	c.Stop(0, 1, 2)
 	stale := []string{copyOf(t, c, 0), copyOf(t, c, 1)}
@@ -146,18 +164,22 @@ func requireRejoinAfterFork(t *testing.T, lostEdits, titlesPerTerm int) {
 	c.Stop(0, 1, 2) // The two histories are to have other terms at one index.
 	c.StartAll()
 	film := publish(c, "film", 1)
-	for i := range lostEdits {
+	for i := range f.lostEdits {
 		_, err := c.Operator.Commit(t.Context(), origintest.DraftOf("film", film), float64(i))
 		require.NoError(t, err)
 	}
 	c.AwaitHealed()
-	c.Stop(2, 1, 0)
-	state := readState(t, c.Configs[2].Dir)
-	require.Contains(t, state, "seen")
-	delete(state, "seen") // It is as if the others' marks had had the time to pass these.
-	writeState(t, c.Configs[2].Dir, state)
+	if f.onlyCutOff {
+		c.Isolate(2)
+	} else {
+		c.Stop(2)
+	}
+	c.Stop(1, 0)
 
 	for node, dir := range stale {
+		state := readState(t, dir)
+		state["mark"] = readState(t, c.Configs[node].Dir)["mark"] // It is as if its mark had had the time to come so far.
+		writeState(t, dir, state)
 		c.Configs[node].Dir, c.Configs[node].TrustDisk = dir, true
 	}
 	c.Start(0, 1)
@@ -167,10 +189,14 @@ func requireRejoinAfterFork(t *testing.T, lostEdits, titlesPerTerm int) {
 		c.Configs[0].TrustWord, c.Configs[1].TrustWord = fmt.Sprint(term), fmt.Sprint(term)
 		c.Start(0, 1)
 		c.AwaitReady(0, 1)
-		for i := range titlesPerTerm {
+		for i := range f.titlesPerTerm {
 			publish(c, fmt.Sprint("other", term, i), 2)
 		}
 	}
+	if f.meetsElection {
+		c.Stop(0, 1)
+	}
+	c.Reconnect()
 	c.StartAll()
 	c.Await(func() error {
 		titles, err := c.Operator.Titles(t.Context())

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"go.etcd.io/raft/v3"
@@ -11,15 +12,44 @@ import (
 )
 
 // Raft never replaces a committed entry. So once a stale majority has gone on without some, the node that has those
-// would wait for good to catch up.
+// would wait for good to catch up. It would also acknowledge entries that the leader never sent, at which Raft
+// miscounts, or ends the leader's process. So a leader has no link to a node whose last committed entry it lacks.
 
-const pathTerm = "/peer/v1/committed-term"
+const (
+	pathTerm = "/peer/v1/committed-term"
+	// termWait is how long a peer gets to catch up, and then to answer.
+	termWait = 2 * answerWait
+)
 
 func committedAtStart(log *raft.MemoryStorage) uint64 {
 	log.Lock() // InitialState does not take it.
 	defer log.Unlock()
 	state, _, _ := log.InitialState() // It never fails.
 	return state.GetCommit()
+}
+
+// lastCommitted may have the term of an entry that is just being replaced, unless isSettled says otherwise.
+func (live *running) lastCommitted() admit.LogEnd {
+	index := min(max(live.committedAtStart, live.server.Server.CommittedIndex()), live.lastIndex())
+	term, err := live.log.Term(index)
+	if err != nil {
+		return admit.LogEnd{}
+	}
+	return admit.LogEnd{Term: term, Index: index}
+}
+
+func (live *running) isSettled(entry admit.LogEnd) bool {
+	applied := admit.LogEnd{Index: live.server.Server.AppliedIndex(), Term: live.server.Server.Term()}
+	return entry.Index != 0 && (entry.Index == live.committedAtStart || entry == applied)
+}
+
+// leadsWithout reports whether this node leads, and lacks an entry. One from before its log is replaced by a snapshot.
+func (live *running) leadsWithout(entry admit.LogEnd) bool {
+	if live.server.Server.Leader() != live.server.Server.MemberID() {
+		return false
+	}
+	term, err := live.log.Term(entry.Index)
+	return term != entry.Term && !errors.Is(err, raft.ErrCompacted)
 }
 
 // serveTerm gives the term of a committed entry, or 0 if its majority has committed none so late.
@@ -42,27 +72,33 @@ func (m *Member) serveTerm(r *http.Request, index uint64) (uint64, error) {
 	return term, nil
 }
 
-// hasForked reports whether a node that is catching up started with another committed entry than a working majority.
+// hasForked reports whether a node with no majority has committed another entry than a working majority has.
 func (m *Member) hasForked(ctx context.Context, live *running, v admit.View) bool {
-	if v.Self.Quorum || !v.Self.Links.Behind() {
-		return false
-	}
-	index := live.committedAtStart
-	own, err := live.log.Term(index)
-	if err != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
-	defer cancel()
-	differing := 0
+	var atWork []peer.Peer
 	for _, node := range v.Heard {
-		if !node.Quorum || !node.Founding.Same(v.Self.Founding) {
+		if node.Quorum && node.Founding.Same(v.Self.Founding) {
+			atWork = append(atWork, m.named(node.Name))
+		}
+	}
+	own := v.Self.Committed
+	if v.Self.Quorum || len(atWork) < m.Group.Majority() || !live.isSettled(own) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, termWait)
+	defer cancel()
+	answers := peer.Ask(atWork, func(node peer.Peer) (uint64, error) {
+		return peer.Call[uint64](ctx, m.Group, node, pathTerm, own.Index)
+	})
+	differing := 0
+	for range atWork {
+		answer := <-answers
+		if answer.Err != nil {
 			continue
 		}
-		theirs, err := peer.Call[uint64](ctx, m.Group, m.named(node.Name), pathTerm, index)
-		if err == nil && theirs != own {
-			differing++
+		if answer.Value == own.Term {
+			return false
 		}
+		differing++
 	}
 	return differing >= m.Group.Majority()
 }

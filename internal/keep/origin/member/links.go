@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	httptypes "go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3"
@@ -54,7 +56,7 @@ func (m *Member) passToEtcd(w http.ResponseWriter, r *http.Request) error {
 	}
 	if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
 		wire.GiveUpAfter(wire.ConnOf(r), streamSilence)
-		w = stream{ResponseWriter: w, shut: func() bool { return m.links().ShutsOut(sender.Name) }}
+		w = stream{ResponseWriter: w, check: m.streamCheck(r, live, sender.Name)}
 	}
 	live.servePeer(w, r)
 	return nil
@@ -102,22 +104,43 @@ func (m *Member) checkLink(ctx context.Context, name string) error {
 	if !m.times.inStep(name) {
 		return unavailable(errLostTime)
 	}
-	own := m.report()
+	own := m.reportFor(other)
 	if !admit.Linked(&own, &other) {
 		return errUnlinked
 	}
 	return nil
 }
 
-// stream carries Raft's messages to a peer until that is shut out. It may be older than the pair.
+// streamCheck gives the check before each write to a peer's stream, which may be older than a pair, or than that peer's lead.
+func (m *Member) streamCheck(r *http.Request, live *running, name string) func() error {
+	receiver, _ := types.IDFromString(path.Base(r.URL.Path)) // etcd refuses a stream with no ID.
+	led := false
+	return func() error {
+		if m.links().ShutsOut(name) {
+			return errUnlinked
+		}
+		leads := live.server.Server.Leader() == receiver
+		if leads && !led {
+			err := m.checkLink(r.Context(), name)
+			if err != nil {
+				return err
+			}
+		}
+		led = leads
+		return nil
+	}
+}
+
+// stream carries Raft's messages to a peer until its check fails.
 type stream struct {
 	http.ResponseWriter
-	shut func() bool
+	check func() error
 }
 
 func (s stream) Write(message []byte) (int, error) {
-	if s.shut() {
-		return 0, errUnlinked
+	err := s.check()
+	if err != nil {
+		return 0, err
 	}
 	return s.ResponseWriter.Write(message)
 }

@@ -57,7 +57,7 @@ func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report,
 		return admit.Report{}, errDiskHangs
 	}
 	m.witness(from)
-	own := m.report()
+	own := m.reportFor(from)
 	if from.Running || !own.HasLog() {
 		return own, nil
 	}
@@ -104,12 +104,19 @@ func (m *Member) report() admit.Report {
 	}
 	m.times.describe(&r)
 	if live := m.live.Load(); live != nil {
-		r.CommittedAtStart, r.Applied = live.committedAtStart, live.server.Server.AppliedIndex()
+		r.Committed = live.lastCommitted()
 	}
 	if m.status.damaged {
 		r.Phase = admit.Rejoining
 	}
 	return r
+}
+
+// reportFor gives the report in answer to another node's.
+func (m *Member) reportFor(other admit.Report) admit.Report {
+	own, live := m.report(), m.live.Load()
+	own.Disowns = live != nil && live.leadsWithout(other.Committed)
+	return own
 }
 
 func (m *Member) witness(r admit.Report) {

@@ -102,9 +102,10 @@ type Report struct {
 	// Acknowledged is how far the leader knows the asking node's log to have come.
 	Acknowledged uint64
 	Links        Links
-	// CommittedAtStart is the last entry that a running node knew to be committed when it started, and Applied the last
-	// that it has applied. Either is 0 if it is not known.
-	CommittedAtStart, Applied uint64
+	// Committed is the last entry that a running node knows to be committed, or zero. Disowns means that the node
+	// leads, and yet lacks the entry that the asking one gave there.
+	Committed LogEnd
+	Disowns   bool
 	// Hears names the nodes that answered this one last.
 	Hears []string
 	// Life names the time since the node last started afresh, and Uptime is its steady clock. Lagging
@@ -145,14 +146,8 @@ func Linked(a, b *Report) bool {
 }
 
 func (r *Report) admits(other *Report) bool {
-	if r.Links.ShutsOut(other.Name) || r.outruns(other) {
+	if r.Links.ShutsOut(other.Name) || r.Disowns {
 		return false
 	}
 	return !r.Links.Behind() || slices.Contains(r.Links.Sources, other.source())
-}
-
-// outruns reports a node that is catching up, and yet has committed more than one of a working majority. After a fork,
-// it would acknowledge entries that the leader never had, at which Raft ends the leader's process.
-func (r *Report) outruns(other *Report) bool {
-	return r.Links.Behind() && other.Quorum && other.Applied != 0 && other.Applied < r.CommittedAtStart
 }
