@@ -28,9 +28,12 @@ type markFile struct {
 	// hung counts the calls to the disk that have been out for hangWait.
 	hung atomic.Int32
 
-	mu                    sync.Mutex
-	seen, written, synced mark
-	// wrote is closed when written or synced changes.
+	mu sync.Mutex
+	// tried is the last mark whose write has ended, and written the last that a sync would save.
+	seen, tried, written, synced mark
+	// failedSyncs counts those, since each may have dropped what was written before it ended.
+	failedSyncs int
+	// wrote is closed when tried or synced changes.
 	wrote chan struct{}
 }
 
@@ -47,7 +50,7 @@ func openMarkFile(path, node string, restored uint32, log *slog.Logger) (*markFi
 	seen = seen.under(node)
 	return &markFile{
 		file: file, log: log, raised: make(chan struct{}, 1), dirtied: make(chan struct{}, 1),
-		seen: seen, written: seen, wrote: make(chan struct{}),
+		seen: seen, tried: seen, written: seen, wrote: make(chan struct{}),
 	}, nil
 }
 
@@ -97,12 +100,12 @@ func (f *markFile) unsynced(wanted progress) int64 {
 	}
 }
 
-// awaitWritten returns nil once the mark of this moment would outlast the process.
+// awaitWritten returns nil once the mark of this moment would outlast the process, or the disk has refused it.
 func (f *markFile) awaitWritten(ctx context.Context) error {
 	wanted := f.get()
 	for {
 		f.mu.Lock()
-		done, wrote := f.written.covers(wanted.progress), f.wrote
+		done, wrote := f.tried.covers(wanted.progress), f.wrote
 		f.mu.Unlock()
 		if f.hangs() {
 			return errDiskHangs
@@ -124,7 +127,9 @@ func (f *markFile) keepWritten(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		next := f.get()
+		f.mu.Lock()
+		next, failedSyncs := f.seen, f.failedSyncs
+		f.mu.Unlock()
 		err := f.timed(func() error { return next.write(f.file) })
 		if err != nil && !failing { // The mark in memory still holds, as do the other nodes'.
 			f.log.Warn("can't note how far etcd has got", "error", err)
@@ -132,13 +137,16 @@ func (f *markFile) keepWritten(ctx context.Context) {
 		failing = err != nil
 		f.mu.Lock()
 		close(f.wrote)
-		f.written, f.wrote = next, make(chan struct{})
+		f.tried, f.wrote = next, make(chan struct{})
+		if !failing && failedSyncs == f.failedSyncs {
+			f.written = next
+		}
 		f.mu.Unlock()
 		nudge(f.dirtied)
 	}
 }
 
-// keepSynced syncs an idle file too, which finds a disk that hangs.
+// keepSynced syncs an idle file too, which finds a disk that hangs. It has a mark that the disk refused written again.
 func (f *markFile) keepSynced(ctx context.Context) {
 	for ctx.Err() == nil {
 		f.mu.Lock()
@@ -150,12 +158,19 @@ func (f *markFile) keepSynced(ctx context.Context) {
 			next = last
 		}
 		f.mu.Lock()
+		if err != nil {
+			f.written = last
+			f.failedSyncs++
+		}
 		close(f.wrote)
 		f.synced, f.wrote = next, make(chan struct{})
 		f.mu.Unlock()
 		select {
 		case <-f.dirtied:
 		case <-time.After(beatEvery):
+			if !next.covers(f.get().progress) {
+				nudge(f.raised)
+			}
 		case <-ctx.Done():
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +73,63 @@ func TestAMarkOutlastsAnUpgradeAndADowngrade(t *testing.T) {
 	marks = openMarks(t, path)
 	defer marks.close()
 	require.EqualValues(t, 7, marks.get().Changes)
+}
+
+// failingFile fails its writes or its syncs. As Linux does, a sync that fails drops what was written since the last.
+type failingFile struct {
+	diskFile
+	mu      sync.Mutex
+	failing string
+	dirty   []byte
+}
+
+func (f *failingFile) fail(call string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failing = call
+}
+
+func (f *failingFile) WriteAt(data []byte, _ int64) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.failing == "write" {
+		return 0, syscall.EIO
+	}
+	f.dirty = data
+	return len(data), nil
+}
+
+func (f *failingFile) Sync() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer func() { f.dirty = nil }()
+	if f.failing == "sync" {
+		return syscall.EIO
+	}
+	_, err := f.diskFile.WriteAt(f.dirty, 0)
+	return err
+}
+
+func TestAMarkThatTheDiskRefusedCountsOnlyOnceItIsThere(t *testing.T) {
+	for _, call := range []string{"write", "sync"} {
+		t.Run(call, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				marks := openMarks(t, filepath.Join(t.TempDir(), "witness"))
+				defer marks.close()
+				disk := &failingFile{diskFile: marks.file, failing: call}
+				marks.file = disk
+				go marks.keepWritten(t.Context())
+				go marks.keepSynced(t.Context())
+				reached := progress{Era: 1, Revision: 5}
+				marks.raise(reached)
+				require.NotZero(t, marks.unsynced(reached))
+				require.NoError(t, marks.awaitWritten(t.Context()), "reads go on")
+
+				disk.fail("")
+				time.Sleep(3 * beatEvery)
+				require.Zero(t, marks.unsynced(reached))
+				require.Equal(t, marks.get(), readMark(disk))
+			})
+		})
+	}
 }
