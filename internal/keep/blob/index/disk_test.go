@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,47 @@ func TestASearchThatHangsIsGivenUpAndTheIndexKept(t *testing.T) {
 		places, _ := x.Find(savedHint.Hash)
 		return len(places) == 1
 	}, time.Minute, time.Millisecond)
+}
+
+func TestAFailedSyncOfTheManifestLeavesNoTableTwice(t *testing.T) {
+	t.Parallel()
+	var armed atomic.Bool
+	var tables atomic.Int32
+	x := reopened(t, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			tables.Add(1)
+		}
+		return failManifestOnce(op, &armed)
+	})
+	require.NoError(t, x.Add(2, 1, func() []Hint { return nil }))
+	tables.Store(0)
+	armed.Store(true)
+	require.NoError(t, x.flush())
+	require.Error(t, x.Err())
+	time.Sleep(500 * time.Millisecond) // Pebble tries again after a tenth of a second.
+	x.Close()
+	require.EqualValues(t, 1, tables.Load())
+}
+
+func failManifestOnce(op errorfs.Op, armed *atomic.Bool) error {
+	if op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") && armed.Swap(false) {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func TestAnIndexThatAnEarlierReleaseLeftWithATableTwiceIsRefused(t *testing.T) {
+	var armed atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error { return failManifestOnce(op, &armed) }))
+	db, err := pebble.Open("index", &pebble.Options{
+		FS: fs, Comparer: byStem(), DisableWAL: true, DisableAutomaticCompactions: true, Logger: failures(func(error) {}),
+	})
+	require.NoError(t, err)
+	require.NoError(t, db.Set(savedHint.key(), nil, pebble.NoSync))
+	armed.Store(true)
+	require.NoError(t, db.Flush())
+	require.NoError(t, db.Close())
+
+	_, err = openOn(fs, "index")
+	require.ErrorIs(t, err, errTableTwice)
 }

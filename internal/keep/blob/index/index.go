@@ -92,10 +92,8 @@ func Open(dir string) (*Index, error) {
 func openOn(fs vfs.FS, dir string) (*Index, error) {
 	x := &Index{inMemory: dir == "", finds: diskcall.NewGuard(findWait, mostCalls), changes: diskcall.NewGuard(lasting, mostCalls)}
 	x.working, x.fail = context.WithCancelCause(context.Background())
-	byStem := *pebble.DefaultComparer
-	byStem.Name, byStem.Split = "roadside.1", func(key []byte) int { return min(len(key), stemBytes) }
 	options := &pebble.Options{
-		FS: lenientFS{fs}, Comparer: &byStem, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
+		FS: haltingFS{lenientFS{fs}, x.Err}, Comparer: byStem(), FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
 		CacheSize: cacheBytes, MemTableSize: bufferBytes, MemTableStopWritesThreshold: neverStall, L0StopWritesThreshold: neverStall,
 		Logger: failures(x.fail), EventListener: &pebble.EventListener{BackgroundError: x.failInBackground},
 	}
@@ -109,13 +107,19 @@ func openOn(fs vfs.FS, dir string) (*Index, error) {
 	return x, x.start(dir, options)
 }
 
+func byStem() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Name, comparer.Split = "roadside.1", func(key []byte) int { return min(len(key), stemBytes) }
+	return &comparer
+}
+
 // start gives up at the first failure. Pebble would wait for ever for a write that finds the disk full.
 func (x *Index) start(dir string, options *pebble.Options) error {
 	opened := make(chan *pebble.DB)
 	released := make(chan struct{})
 	go func() {
 		defer close(released)
-		open := func() (*pebble.DB, error) { return pebble.Open(dir, options) }
+		open := func() (*pebble.DB, error) { return openChecked(dir, options) }
 		db, err := diskcall.Get(x.changes, x, open, func(late *pebble.DB) { _ = late.Close() })
 		if err != nil {
 			x.fail(err)
