@@ -12,7 +12,7 @@ The packer never looked again at a version that it had done. Each round also nee
 
 ## Fix
 
-The packer looks at all its versions again after a purge, and every hour. A pack in the bucket shows that all nodes have given that word. The share of a node that is down still waits for it.
+The packer looks at all its versions again after a purge, and every hour. A pack in the bucket shows that all nodes have given that word. The share of a node that is down [came later](bug-absent-nodes-share-is-never-packed.md).
 
 ## Cost
 

@@ -81,5 +81,4 @@ A bucket that only refuses writes, as at its quota, is still read and purged. Th
 ## What is left
 
 - After a restore or a salvage into a used bucket, each node moves one pack at a time through its memory. A copy within the bucket would be far quicker.
-- The share of a node that is down is not packed.
 - The scrubber still makes one request for each chunk.

@@ -283,10 +283,14 @@ func TestPackingGoesOnWhileANodeIsDown(t *testing.T) {
 	requirePlays(t, c, "first", first, 0)
 	requirePlays(t, c, "first", first, 1)
 	c.Stop(2)
+	films := map[string][]title.Object{}
 	for film := range uint64(12) {
-		publishLong(c, fmt.Sprint(film), 1+film)
+		films[fmt.Sprint(film)] = publishLong(c, fmt.Sprint(film), 1+film)
 	}
-	require.Eventually(t, func() bool { return len(bucket.Keys(packKeys)) > 1 }, origintest.Patience, packPause)
+	awaitKeys(c, bucket, 13, 13)
+	for name, film := range films {
+		requirePlays(t, c, name, film, 0)
+	}
 }
 
 func TestGarbageThatCannotBeReadHoldsUpOnlyThePacksThatItMayDescribe(t *testing.T) {

@@ -25,6 +25,7 @@ const (
 // a pack is written whole or not at all, and loose chunks go by a sweep's steps, once they have been read from their packs.
 type packer struct {
 	*bucketCustodian
+	shares shares
 	// done is emptied now and then, since a purge or a late upload may leave a packed chunk loose too.
 	done    map[title.Hash]bool
 	emptied time.Time
@@ -39,12 +40,15 @@ type packer struct {
 
 // pack returns when ctx ends.
 func (c *bucketCustodian) pack(ctx context.Context) {
-	p := &packer{bucketCustodian: c, emptied: time.Now()}
+	p := &packer{bucketCustodian: c, shares: make(shares, len(c.group.All)), emptied: time.Now()}
 	select {
 	case p.done = <-c.packedAtStart:
 	case <-ctx.Done():
 	}
-	for wait := c.config.PackPause; pause.For(ctx, wait); {
+	for wait, round := c.config.PackPause, 1; pause.For(ctx, wait); round++ {
+		if round%roundsPerLook == 0 {
+			p.shares.look(c.Nodes(ctx))
+		}
 		c.stores.packed.Tidy(ctx)
 		err := p.round(ctx)
 		if err == nil {
@@ -65,7 +69,7 @@ func (p *packer) due() []title.Hash {
 	roots := p.catalogue.Roots(p.name)
 	slices.SortFunc(roots, func(a, b title.Hash) int { return slices.Compare(a[:], b[:]) })
 	return slices.DeleteFunc(roots, func(root title.Hash) bool {
-		isOwn := p.group.All[int(root[0])%len(p.group.All)] == p.group.Self
+		isOwn := p.group.All[p.shares.packerOf(root)] == p.group.Self
 		return !isOwn || p.done[root] || !p.isWhole(root)
 	})
 }
