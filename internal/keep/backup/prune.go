@@ -22,7 +22,7 @@ import (
 )
 
 // prune drops all but the newest few snapshots, and then the objects that no other names. It spares a snapshot with
-// titles or blobs that the latest has lost, and gives a note for each of those.
+// titles, blobs or changes that the latest has lost, and gives a note for each of those.
 func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originapi.Snapshot, keep int) (notes []string, err error) {
 	unlock, err := lockReaders(f.dir, os.O_WRONLY, syscall.LOCK_EX)
 	defer unlock()
@@ -47,6 +47,7 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 	wanted := roots{manifests: map[title.Hash]string{}}
 	wanted.add(Latest, latest)
 	var dropped []string
+	keptEras := map[uint32]bool{latest.Era: true}
 	for i, name := range names {
 		snapshot, err := readSaved(f.dir, name, bundle)
 		if err != nil {
@@ -54,6 +55,9 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 		}
 		if i >= keep {
 			lost, err := lostIn(snapshot, latest, without(writtenOff, wanted.blobs), readBlob)
+			if err == nil && lost == "" && !keptEras[snapshot.Era] { // An era's later snapshots go on from its earlier ones.
+				lost, err = leftBehindIn(snapshot, latest, readBlob)
+			}
 			if err != nil {
 				return nil, err
 			} else if lost == "" {
@@ -63,6 +67,7 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 			notes = append(notes, fmt.Sprintf("%s is kept until you delete it, since it holds %s, which the origin has lost", name, lost))
 		}
 		wanted.add(name, snapshot)
+		keptEras[snapshot.Era] = true
 	}
 	err = f.dropSnapshots(dropped)
 	if err != nil {
@@ -88,6 +93,23 @@ func lostIn(snapshot, latest originapi.Snapshot, writtenOff []title.Hash, readBl
 		return "viewing time, settings or entries of the audit log (roadside mend gives them back)", nil
 	}
 	return "", nil
+}
+
+// leftBehindIn is lostIn for the last snapshot of an era that has ended. The next may have begun on an earlier state.
+func leftBehindIn(snapshot, latest originapi.Snapshot, readBlob func(title.Hash) ([]byte, error)) (string, error) {
+	reached, err := catalogue.ExtentIn(snapshot.Records, snapshot.Era)
+	if err != nil {
+		return "", err
+	}
+	taken, err := catalogue.ExtentIn(latest.Records, snapshot.Era)
+	if err != nil {
+		return "", err
+	}
+	undone, err := catalogue.UndoneIn(latest.Records, snapshot.Records, readBlob)
+	if err != nil || reached <= taken && !undone.Any() {
+		return "", err
+	}
+	return "viewing time or other changes from after the state that was restored or salvaged", nil
 }
 
 const deleteAdvice = "delete that file, if you can do without it"

@@ -151,3 +151,34 @@ func TestARestoreThatMetAReadErrorIsRunAgain(t *testing.T) {
 	c.StartAll()
 	requirePlays(t, c, "film", objects)
 }
+
+func TestASnapshotIsSparedOnlyIfTheNextEraBeganOnAnEarlierState(t *testing.T) {
+	t.Parallel()
+	for name, spared := range map[string]int{"behind": 1, "current": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, dir := origintest.New(t, 1), t.TempDir()
+			host := mountedHost(c, 0)
+			c.StartAll()
+			c.Stop(0)
+			folders := map[string]string{"behind": copyOf(t, c, 0), "current": c.Configs[0].Dir}
+			c.StartAll()
+			for _, viewing := range []string{"a month's viewing time", "and some more"} { // The audit log has neither.
+				_, err := host.Load().PutBlob(t.Context(), []byte(viewing))
+				require.NoError(t, err)
+				save(t, c, dir)
+			}
+			c.Stop(0)
+			c.Configs[0].Dir = folders[name]
+			_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}.Salvage(t.Context())
+			require.NoError(t, err)
+			c.StartAll()
+			saved, err := backup.Options{Keep: 1}.Save(t.Context(), c.Operator, c.Authority.Bundle, dir)
+			require.NoError(t, err)
+			require.Len(t, saved.Notes, spared)
+			left, err := os.ReadDir(filepath.Join(dir, "snapshots"))
+			require.NoError(t, err)
+			require.Len(t, left, 1+spared)
+		})
+	}
+}

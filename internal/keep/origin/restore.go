@@ -219,7 +219,7 @@ func (r Refounding) SalvageOutside(ctx context.Context, config clientv3.Config) 
 	if err != nil {
 		return 0, err
 	}
-	err = records.Refound(ctx, next.snapshot.Era, r.layout(next.era), next.identity, outside.Salvaged(next.snapshot.Era))
+	err = records.Refound(ctx, next.snapshot, r.layout(next.era), next.identity, outside.Salvaged(next.snapshot.Era))
 	if err != nil {
 		return 0, err
 	}

@@ -13,8 +13,14 @@ import (
 )
 
 // Refound takes a cluster from one era to another where it is, as a salvage does. It needs no mirror.
-func (c *Catalogue) Refound(ctx context.Context, from uint32, to Layout, identity string, also clientv3.Op) error {
-	return c.write(ctx, []clientv3.Cmp{InEra(from)}, also, clientv3.OpDelete(c.tokens.prefix, clientv3.WithPrefix()),
+func (c *Catalogue) Refound(ctx context.Context, from originapi.Snapshot, to Layout, identity string, also clientv3.Op) error {
+	revision, err := ExtentIn(from.Records, from.Era)
+	if err != nil {
+		return err
+	}
+	extent := extentRecord(from.Era, revision)
+	return c.write(ctx, []clientv3.Cmp{InEra(from.Era)}, also, clientv3.OpDelete(c.tokens.prefix, clientv3.WithPrefix()),
+		clientv3.OpPut(string(extent.Key), string(extent.Value)),
 		c.cluster.put(identityName, cluster{Identity: identity}), c.cluster.put(clusterName, cluster{Era: to.Era}),
 		clientv3.OpPut(layoutKey, encodeValue(layoutKey, to)), c.garbage.put(straysName, struct{}{}))
 }
@@ -53,6 +59,7 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 			}
 		}
 	}
+	snapshot.Records = append(snapshot.Records, extentRecord(snapshot.Era, all.Header.Revision))
 	return snapshot, nil
 }
 
