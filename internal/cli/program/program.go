@@ -43,7 +43,7 @@ func Alone(cmd *cobra.Command) *cobra.Command {
 
 // Main runs a program until it ends or is signalled. If it fails, Main says why and exits with status 1.
 func Main(root *cobra.Command) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	// Some work, such as planning, runs to its end. A later signal stops that too. The pause is for
 	// senders that signal both a process and its group.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
@@ -56,4 +56,13 @@ func Main(root *cobra.Command) {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
 		os.Exit(1)
 	}
+}
+
+// stopSignals include that of a closed terminal, unless the program runs under nohup.
+func stopSignals() []os.Signal {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if signal.Ignored(syscall.SIGHUP) {
+		return signals
+	}
+	return append(signals, syscall.SIGHUP)
 }

@@ -3,26 +3,34 @@ package program_test
 import (
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/cli/program"
 )
 
 func TestADaemonThatEndsWithSuccessNamesTheSignal(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
-	daemon := program.New(&cobra.Command{Use: "daemon", RunE: func(cmd *cobra.Command, _ []string) error {
-		require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGTERM))
-		<-cmd.Context().Done()
-		return nil
-	}})
-	var log strings.Builder
-	daemon.SetErr(&log)
-	daemon.SetArgs([]string{})
-	program.Main(daemon)
-	require.Contains(t, log.String(), syscall.SIGTERM.String())
+	for _, sent := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP} {
+		heard := make(chan os.Signal, 1)
+		signal.Notify(heard, sent) // The tests may run under nohup.
+		daemon := program.New(&cobra.Command{Use: "daemon", RunE: func(cmd *cobra.Command, _ []string) error {
+			require.NoError(t, syscall.Kill(os.Getpid(), sent))
+			pause.For(cmd.Context(), 20*time.Second)
+			return nil
+		}})
+		var log strings.Builder
+		daemon.SetErr(&log)
+		daemon.SetArgs([]string{})
+		program.Main(daemon)
+		require.Contains(t, log.String(), sent.String())
+		signal.Stop(heard)
+	}
 }
