@@ -20,8 +20,14 @@ func hasStem(key string, stems []string) bool {
 	return slices.ContainsFunc(stems, func(stem string) bool { return strings.Contains(key, stem) })
 }
 
-// reasonedLeaving matches a key that begins with a leaving, and goes on to a failure.
-var reasonedLeaving = regexp.MustCompile(`^((?:client|station|sta|session|user)?(?:` + strings.Join(leavingStems, "|") + `)).*(?:` + strings.Join(failureStems, "|") + `).*`)
+// plainLeaving matches up to a word that is a leaving wherever it stands, as after the name of an interface.
+const plainLeaving = `.*?(?:disas|deassoc|dissoc|deauth|disconn|connection(?:lost|closed|dropped|reset|terminated))`
+
+var (
+	firstLeaving = `(?:client|station|sta|session|user)?(?:` + strings.Join(leavingStems, "|") + `)`
+	// reasonedLeaving matches a key that has a leaving, and goes on to a failure.
+	reasonedLeaving = regexp.MustCompile(`^(` + firstLeaving + `|` + plainLeaving + `).*(?:` + strings.Join(failureStems, "|") + `).*`)
+)
 
 // withoutReason takes out of an event's key a failure that only says why a client left.
 func withoutReason(key string) string {
@@ -35,7 +41,7 @@ func (j *job) failures(words *labels, rows int) []bool {
 	for _, column := range words.columns {
 		for i, word := range column {
 			if _, seen := known[word]; !seen {
-				key := eventKey(j.aps.withoutNames(word))
+				key := withoutReason(eventKey(j.aps.withoutNames(word)))
 				known[word] = hasStem(key, failureStems) && !hasStem(key, leavingStems)
 			}
 			failed[i] = failed[i] || known[word]
