@@ -167,7 +167,6 @@ func (n *inspection) checkRole(top *hls.Playlist, r hls.Rendition) error {
 	return nil
 }
 
-// checkSameFilm holds a rendition's length, start and end to those of the model, however long the film is.
 func (n *inspection) checkSoundFits(sound, model *hls.Playlist) error {
 	err := n.checkSameFilm(sound, model, hls.SoundSlack)
 	if err != nil {
@@ -176,9 +175,11 @@ func (n *inspection) checkSoundFits(sound, model *hls.Playlist) error {
 	return nil
 }
 
+// checkSameFilm holds a rendition's length, start and end to those of the model, however long the film is.
 func (n *inspection) checkSameFilm(p, model *hls.Playlist, slack float64) error {
 	length, modelLength := playingTime(p, n.facts[p]), playingTime(model, n.facts[model])
-	if math.Abs(length-modelLength) > slack {
+	rounding := n.roundingOf(p) + n.roundingOf(model)
+	if math.Abs(length-modelLength) > slack+rounding {
 		return fmt.Errorf("%s lasts %.1f s and %s lasts %.1f s, so players stall where one ends: a part is left out, or is from another film",
 			p.Path, length, model.Path, modelLength)
 	}
@@ -190,10 +191,21 @@ func (n *inspection) checkSameFilm(p, model *hls.Playlist, slack float64) error 
 	if math.Abs(late) > slack {
 		return fmt.Errorf("the timestamps of %s begin %.1f s from those of %s, so players can't play them together", p.Path, late, model.Path)
 	}
-	if overhang := late + length - modelLength; math.Abs(overhang) > slack {
+	if overhang := late + length - modelLength; math.Abs(overhang) > slack+rounding {
 		return fmt.Errorf("the timestamps of %s end %.1f s from those of %s, so players stall where one ends", p.Path, overhang, model.Path)
 	}
 	return nil
+}
+
+// roundingOf gives the most seconds by which playingTime may be off, since only the playlist speaks for segments that can't be read.
+func (n *inspection) roundingOf(p *hls.Playlist) (seconds float64) {
+	const fewestDecimals = 2
+	for _, f := range n.facts[p] {
+		if f.Seconds == 0 && !f.HasStart {
+			seconds += math.Pow10(-max(p.Decimals, fewestDecimals)) / 2
+		}
+	}
+	return seconds
 }
 
 // playingTime gives a rendition's seconds by its segments' own timestamps, since a playlist's rounding adds up. The

@@ -2,13 +2,39 @@ package publish
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 // Short segments make as many of them as a long film has.
+func TestSegmentsThatCannotBeReadMayDifferJustByTheirRounding(t *testing.T) {
+	t.Parallel()
+	const segments = 1200
+	sealed := func(duration string) string {
+		const head = "#EXTM3U\n#EXT-X-TARGETDURATION:5\n#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.example/key\"\n"
+		var list strings.Builder
+		for i := range segments {
+			fmt.Fprintf(&list, "#EXTINF:%s,\n#EXT-X-BYTERANGE:192@%d\nsealed.ts\n", duration, i*192)
+		}
+		return head + list.String() + "#EXT-X-ENDLIST\n"
+	}
+	noise := make([]byte, segments*192)
+	_, err := rand.NewChaCha8([32]byte{}).Read(noise)
+	require.NoError(t, err)
+	film := func(picture, sound string) files {
+		top := multivariant(`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",URI="a.m3u8"`, `#EXT-X-STREAM-INF:BANDWIDTH=2,AUDIO="a"`, "v.m3u8")
+		return files{"index.m3u8": top, "v.m3u8": sealed(picture), "a.m3u8": sealed(sound), "sealed.ts": string(noise)}
+	}
+	requireCauses(t, film("4.00", "4.01"), map[string]files{
+		"a.m3u8 lasts 4812.0 s": film("4.000", "4.010"),
+		"a.m3u8 lasts 4824.0 s": film("4", "4.02"),
+	})
+}
+
 func TestAFilmOfManySegmentsMayLackNoMoreThanAShortOne(t *testing.T) {
 	t.Parallel()
 	const cutUp = "-hls_time 0.1 -hls_playlist_type vod -hls_segment_type fmp4 -hls_flags single_file "

@@ -173,6 +173,8 @@ func (p *parser) duration(value string) error {
 	if err != nil || !(seconds >= 0 && seconds <= 3600) {
 		return fmt.Errorf("%.40q is not a segment's duration, from 0 to 3600 seconds", text)
 	}
+	_, fraction, _ := strings.Cut(strings.TrimSpace(text), ".")
+	p.Decimals = max(p.Decimals, len(fraction))
 	p.next.Micros = max(1, uint32(math.Round(seconds*1e6)))
 	return nil
 }

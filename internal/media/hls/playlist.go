@@ -27,6 +27,8 @@ type Playlist struct {
 	HasTargetDuration bool
 	// Duration includes the gaps.
 	Duration time.Duration
+	// Decimals is the most places to which a segment's duration is written.
+	Decimals int
 
 	// Flaw is the first fault that left the rest readable. A publisher refuses such a playlist,
 	// and a reader of one that is already published makes the best of it.
