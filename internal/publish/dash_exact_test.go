@@ -180,3 +180,22 @@ func TestDASHThatOnlyAnEditListKeepsInStepIsCut(t *testing.T) {
 		require.NotEqual(t, dash.Entry, m.Entry, streams)
 	}
 }
+
+func TestANumberedStreamThatOutlastsItsManifestIsRefused(t *testing.T) {
+	t.Parallel()
+	numbered := func(seconds string) files {
+		return packaged(t, testPicture+testSound+"-t "+seconds+" "+asDASH+"-use_timeline 0 film.mpd")
+	}
+	long := numbered("12")
+	requireDASHRefused(t, map[string]files{"would be left out": long.edit("film.mpd", "PT12.0S", "PT7.5S")})
+	_, err := publishDASH(t, long.with(numbered("7")), cut.Options{})
+	require.NoError(t, err, "the files of an earlier packaging don't go on from its end")
+}
+
+func TestAnEncodersOffsetInOneStreamOfDASHIsKept(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, testPicture+testSound+"-t 4 "+asDASH+"film.mpd")
+	m, err := publishDASH(t, f.edit("film.mpd", "<SegmentTemplate ", `<SegmentTemplate presentationTimeOffset="1024" `), cut.Options{})
+	require.NoError(t, err)
+	require.Equal(t, dash.Entry, m.Entry)
+}

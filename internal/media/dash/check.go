@@ -42,7 +42,7 @@ func (m Manifest) Check() error {
 		if err != nil {
 			return r.blame(err)
 		}
-		if math.Abs(r.offset()-streams[0].offset()) > clockSlack {
+		if math.Abs(r.offset()-streams[0].offset()) > stepSlack {
 			return fmt.Errorf("representations %.40q and %.40q differ in their presentationTimeOffset, and a title has one clock: package the film with one", streams[0].ID, r.ID)
 		}
 	}

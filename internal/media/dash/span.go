@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/container"
@@ -62,16 +63,32 @@ func (s *stream) checkSpan(files Files, film float64) error {
 	if s.IsSound() {
 		end, slack = s.delay(held)+end, hls.SoundSlack
 	}
-	if s.isNumbered() && held.seconds() < film-clockSlack {
-		unlisted := s.locate(s.fill(s.Template.Media, len(s.segments), 0), "")
-		if exists(files, unlisted.Path) {
-			return Unlisted(unlisted.Path)
-		}
+	err = s.checkNoneUnlisted(files, held, film)
+	if err != nil {
+		return err
 	}
 	if end < film-slack {
 		return fmt.Errorf("it ends after %.1f s of the film's %.1f: %w", end, film, ErrEndsEarly)
 	}
 	return s.checkNotClipped(held, film)
+}
+
+// checkNoneUnlisted passes a file with the next number only if it is left from an earlier packaging:
+// the listed ones have the whole film, and it doesn't go on from their end.
+func (s *stream) checkNoneUnlisted(files Files, held span, film float64) error {
+	if !s.isNumbered() {
+		return nil
+	}
+	unlisted := s.locate(s.fill(s.Template.Media, len(s.segments), 0), "")
+	if !exists(files, unlisted.Path) {
+		return nil
+	}
+	next, err := s.readSpan(files, unlisted)
+	goesOn := err == nil && math.Abs(next.from-held.until) < clockSlack
+	if goesOn || held.seconds() < film-clockSlack {
+		return Unlisted(unlisted.Path)
+	}
+	return nil
 }
 
 // delay gives how long after the film a stream begins. If an edit list delays it, only its timeline shows that.
