@@ -42,8 +42,8 @@ func (k *knowledge) disksFor(j *Job) Disks {
 	return newDisks(sizes)
 }
 
-// of gives an access point's size, or 0 if it is unknown.
-func (d Disks) of(ap int32) int64 {
+// Of gives an access point's size, or 0 if it is unknown.
+func (d Disks) Of(ap int32) int64 {
 	if int(ap) >= len(d)/2 {
 		return 0
 	}
@@ -57,7 +57,7 @@ func (d Disks) of(ap int32) int64 {
 // resizedSince reports whether any disk has grown or shrunk by enough for a plan.
 func (d Disks) resizedSince(before Disks) bool {
 	for ap := range int32(len(d) / 2) {
-		if resized(before.of(ap), d.of(ap)) != 0 {
+		if resized(before.Of(ap), d.Of(ap)) != 0 {
 			return true
 		}
 	}
@@ -111,7 +111,7 @@ func (k *knowledge) disk(ap int32) int64 {
 		return m.allowed(m.Report.Capacity)
 	}
 	if newest := cmp.Or(k.snapshot.State.Pending, k.snapshot.State.Active); newest != nil {
-		return cmp.Or(m.allowed(newest.Disks.of(ap)), -1)
+		return cmp.Or(m.allowed(newest.Disks.Of(ap)), -1)
 	}
 	return -1
 }
@@ -133,7 +133,7 @@ func (k *knowledge) resizing(ap int32) int {
 
 func (k *knowledge) plannedDisk(ap int32) int64 {
 	// An earlier release kept no sizes.
-	return cmp.Or(k.snapshot.State.Active.Disks.of(ap), k.members.all[ap].firstDisk)
+	return cmp.Or(k.snapshot.State.Active.Disks.Of(ap), k.members.all[ap].firstDisk)
 }
 
 func resized(was, is int64) int {

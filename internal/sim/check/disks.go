@@ -20,7 +20,7 @@ type accessPoint struct {
 	// removedAt is when it last lost or deleted a copy, or started.
 	removedAt float64
 	bootedAt  float64
-	// bootedEmpty says that it then had no copy.
+	// bootedEmpty says that it then had no copy, and has served no placement since that required it.
 	bootedEmpty bool
 	// verified has the latest verification of each share that it said it held.
 	verified map[history.Hash]*verification
@@ -117,7 +117,7 @@ func (c *Checker) collected(e *history.Event) {
 	ap.remove(e.At, e.Track, e.Chunks)
 	if a := c.active[ap.serving]; a != nil && a.placement != nil {
 		// A new disk is given an outdated share without the tracks that have left since.
-		isNewDisk := ap.bootedEmpty && e.At < ap.bootedAt+goneSeconds
+		isNewDisk := ap.bootedEmpty && !a.placement.Requires(e.AP) && e.At < ap.bootedAt+goneSeconds
 		isWithdrawn := a.placement.Table.Entry(e.Track) == nil
 		c.expect(OnePlacement, isNewDisk && isWithdrawn || !overlaps(a.placement.Share(e.AP), e), e,
 			"access point %d deleted copies of track %d that %s, which it serves, puts there", e.AP, e.Track, ap.serving)
@@ -173,7 +173,11 @@ func (c *Checker) switched(e *history.Event) {
 	c.expect(OnePlacement, !e.Number.Less(ap.serving), e, "access point %d went back from placement %s to %s", e.AP, ap.serving, e.Number)
 	ap.serving = e.Number
 	c.onceActive(e, func() {
-		c.expect(OnePlacement, c.active[e.Number] != nil, e, "access point %d switched to %s, which was not active", e.AP, e.Number)
+		a := c.active[e.Number]
+		if a != nil && a.placement != nil && a.placement.Requires(e.AP) && ap.bootedAt <= e.At {
+			ap.bootedEmpty = false
+		}
+		c.expect(OnePlacement, a != nil, e, "access point %d switched to %s, which was not active", e.AP, e.Number)
 	})
 }
 

@@ -63,19 +63,22 @@ func TestAStepThatDropsWhatALaterOneWantsIsCaught(t *testing.T) {
 }
 
 func TestOnlyANewDiskMayDeleteWithdrawnTitlesOfItsShare(t *testing.T) {
-	for _, isNew := range []bool{true, false} {
+	for _, disk := range []string{"new", "old", "required", "required earlier"} {
 		old := stepOf(t, 10, 10)
 		p := old.WithoutTracks(func(chunk.TrackID) bool { return true })
-		p.Shares[0], p.Unconfirmed[0] = old.Shares[0], true
-		stored := history.Event{At: 990, Kind: history.Stored, Track: 1, Chunks: chunk.Set{1}}
-		if isNew {
-			stored.At += 5
+		p.Shares[0], p.Unconfirmed[0] = old.Shares[0], disk != "required"
+		stored := history.Event{At: 995, Kind: history.Stored, Track: 1, Chunks: chunk.Set{1}}
+		if disk == "old" {
+			stored.At = 990
 		}
-		events := append([]history.Event{{At: 990, Kind: history.Booted}, stored}, activating(p)...)
+		events := append([]history.Event{{At: 990, Kind: history.Booted}, stored}, activating(old, p)...)
+		if disk == "required earlier" {
+			events = append(events, history.Event{At: 1001, Kind: history.Switched, Number: old.Number})
+		}
 		events = append(events,
 			history.Event{At: 1001, Kind: history.Switched, Number: p.Number},
 			history.Event{At: 1002, Kind: history.Collected, Track: 1, Chunks: chunk.Set{1}})
-		require.Equal(t, isNew, judge(t, events).Violations == 0)
+		require.Equal(t, disk == "new", judge(t, events).Violations == 0, disk)
 	}
 }
 

@@ -134,7 +134,7 @@ func runCity(seed uint64, trace func(string, ...any)) (*world, error) {
 	}
 	w.runUntil(w.now + longestChange)
 	// A step that a repair has displaced waits for most of its time, which can be an hour.
-	for end := w.now + rollout.DefaultDeadlineSeconds; w.now < end && w.active().Rises(); {
+	for end := w.now + 3600; w.now < end && w.active().Rises(); {
 		w.runUntil(w.now + 60)
 	}
 	if err := w.settle(); err != nil {
@@ -150,15 +150,22 @@ func (w *world) offersItsTargets() error {
 	return nil
 }
 
-// plannedForDisks checks that no disk is overfilled or half empty, and that a resized one is nearly full. A plan may hold
-// another back by a quarter. Steps fill by whole levels, and on disks of some dozens of chunks one level is a large part.
+// plannedForDisks checks that the last plan was made for each disk's size, and that none is overfilled. A resized one is nearly
+// full, and a plan may hold another back by a quarter. Steps fill by whole levels, and on disks of some dozens of chunks one level is a large part.
 func (w *world) plannedForDisks() error {
 	for _, a := range w.members() {
-		least := 0.5
-		if a.quota != 0 && !w.inSteps {
+		least := 0.65
+		switch {
+		case w.inSteps:
+			least = 0.5
+		case a.quota != 0:
 			least = 0.7
 		}
 		disk, planned := cmp.Or(a.quota, w.registry.diskBytes), w.active().Planned[a.index].Bytes()
+		plannedFor := w.state().Active.Disks.Of(a.index)
+		if change := float64(disk) / float64(plannedFor); change < 0.99 || change > 1.1 {
+			return fmt.Errorf("%s has a disk of %d bytes, and the plan is for %d", a.name, disk, plannedFor)
+		}
 		if planned > disk || float64(planned) < least*float64(disk) {
 			return fmt.Errorf("%s has a disk of %d bytes, and %d are planned for it", a.name, disk, planned)
 		}
