@@ -28,11 +28,20 @@ The [small cities](last-copies.md) showed two. A site was not asked for a chunk 
 
 A restore over later placements takes up to two more numbers, and about 15 s longer. The state has one more optional field.
 
-## What is left
+## Seeking all of them
 
-The search asks a site for at most 50,000 chunks, and the fleet for 8 million, the most valuable first. Going through the rest in turn was worked out, and not built: at 12,000 sites a turn has 666 chunks and takes 15 s, so the 1.5 million of a night's withdrawn titles would hold the restore up for nine hours.
-By reading, a release in steps leaves last copies on the same sites, so it takes a plan that ranked anew. Such a chunk plays from the origin until repair has brought it back.
+At first the search had only its placement, which can ask a site for at most 50,000 chunks, and the fleet for 8 million. That is 666 at 12,000 sites, so the less valuable still lost their last copies.
+
+| option | reckoned for the 1.5 million chunks of a night's withdrawn titles |
+| --- | --- |
+| More such placements, in turn | Nine hours, with no repair meanwhile |
+| Each site lists its disk | Gigabytes at the leader |
+| The order that asks what a site has verified also has a bit for each chunk that is sought. Chosen | About 200 kB to each site, and a byte or two back for each chunk that it has. No further round |
+
+One finder keeps each chunk, and verifies it in the next round as usual. An answer breaks off at 256 KiB, and the search is then made again for the rest.
+Sites and nodes of the last release ignore the new fields, and so find only what the placement names. This has not been run at 12,000 sites.
 
 ## Tests
 
 `TestARestoreOverFullDisksActivatesOnlyWhatTheyHold` and `TestNoPlanBuildsOnTheBackupsPlacement` in internal/sim/faultsim. Both failed before.
+`TestARestoreKeepsEveryLastCopy` in internal/rollout keeps 322,144 chunks, and 50,000 without the bits.

@@ -32,7 +32,7 @@ func (st *step) toActivate() (*Layout, *Entry) {
 	made := st.conclusion.made
 	st.conclusion.made = nil
 	switch {
-	case st.allReady() && !st.searchIsDue():
+	case st.allReady() && !st.searchIsDue() && !st.snapshot.searches():
 		return st.snapshot.Pending, st.snapshot.State.Pending
 	case made != nil && st.allHold(made.layout):
 		return made.layout, &made.entry

@@ -133,7 +133,7 @@ func (d *Desk) Report(now float64, ap int32, report duty.Report) {
 func sameState(a, b *duty.Report) bool {
 	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
 		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) && a.Behind == b.Behind && a.Denied == b.Denied &&
-		a.DiskFails == b.DiskFails && a.Cramped == b.Cramped &&
+		a.DiskFails == b.DiskFails && a.Cramped == b.Cramped && bytes.Equal(a.Found, b.Found) &&
 		a.TakesPatches == b.TakesPatches && (a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
 }
 
@@ -176,6 +176,9 @@ func (d *Desk) Draft(ap int32) (func() duty.Order, bool) {
 	return func() duty.Order {
 		o := d.patcher.Order(snapshot, ap, has, (*Layout).Feeds)
 		o.Ask = ask
+		if ask && snapshot.searches() {
+			o.Search = snapshot.Pending.search()
+		}
 		return o
 	}, true
 }

@@ -74,6 +74,8 @@ type Job struct {
 	// verified is asked only for that encoded share, or is unconfirmed if there is none.
 	again    *Layout
 	verified map[int32][]byte
+	// found has each access point's answer, if again is a search.
+	found [][]byte
 	// denied lists those of them that have all but what the origin can't give.
 	denied []int32
 	// purged, if not nil, tells the tracks that are to leave its placement. onlyPurges says that nothing else changes.
@@ -277,6 +279,7 @@ func (js *jobs) supersedeJob(now float64, p *progress) *Job {
 	j.again, j.verified, j.entry = js.snapshot.Pending, map[int32][]byte{}, *js.snapshot.State.Pending
 	j.entry.Record = placement.Record{Number: js.nextNumber()}
 	j.unknownDisks, j.missing = js.unknownDisks(), js.agenda.missing.barred(now)
+	j.found = js.answersToSearch()
 	for i, share := range j.again.Shares {
 		ap, m := int32(i), &js.members.all[i]
 		if js.ready(ap) {

@@ -107,8 +107,13 @@ func (k *knowledge) ready(ap int32) bool {
 	if !p.Requires(ap) {
 		return true
 	}
-	hasAnswered := m.Report != nil && !m.Report.Seq.Less(k.snapshot.State.Pending.From)
-	return m.Health != Down && hasAnswered && m.Report.Ready(p.Shares[ap].Digest())
+	return m.Health != Down && k.hasAnswered(ap) && m.Report.Ready(p.Shares[ap].Digest())
+}
+
+// hasAnswered reports whether an access point's last report is from after the pending placement was prepared.
+func (k *knowledge) hasAnswered(ap int32) bool {
+	report := k.members.all[ap].Report
+	return report != nil && !report.Seq.Less(k.snapshot.State.Pending.From)
 }
 
 func (st *step) allReady() bool {

@@ -6,14 +6,16 @@ import (
 
 	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // After a restore the disks may be full of a later placement, of which the origin knows nothing. The restored one is
 // cut down to what they verify of it, as any step is. Before that is activated, the chunks that it leaves with no copy are
-// sought: one more pending placement asks every disk for all of them, and is cut down in turn. Repair then brings the rest.
+// sought: one more pending placement asks every disk for the most valuable, which any release can answer, and the orders ask
+// for all others. It is cut down in turn, and keeps a copy of each chunk that was found. Repair then brings the rest.
 
-// A search asks an access point for at most mostSoughtEach chunks, and the fleet for mostSought. That bounds their memory.
+// A search's placement asks an access point for at most mostSoughtEach chunks, and the fleet for mostSought. That bounds their memory.
 const mostSoughtEach, mostSought = 50_000, 8_000_000
 
 // restoreJob gives the restored placement a number of the new era. Access points and tablets may
@@ -60,10 +62,57 @@ func (k *knowledge) searchIsDue() bool {
 // isSearch reports whether it asks for copies only to learn who has them.
 func (e *Entry) isSearch() bool { return e.Searched && e.GivenUp.Rounds == 0 }
 
-// search turns a superseding placement into a search, if there has been none, or an access point has dropped out since.
-func (j *Job) search(p *placement.Placement) {
+func (s *Snapshot) searches() bool { return s.Pending != nil && s.State.Pending.isSearch() }
+
+func (k *knowledge) answersToSearch() [][]byte {
+	if !k.snapshot.searches() {
+		return nil
+	}
+	answers := make([][]byte, len(k.snapshot.Pending.Shares))
+	for ap := range answers {
+		if k.hasAnswered(int32(ap)) {
+			answers[ap] = k.members.all[ap].Report.Found
+		}
+	}
+	return answers
+}
+
+// keepFound gives each chunk that the search has found to one of those who have it. It reports whether
+// an answer that named any broke off, so that there may be more.
+func (j *Job) keepFound(p *placement.Placement) (brokeOff bool) {
+	type keeper struct{ ap, among int32 }
+	keepers := map[chunk.ID]keeper{}
+	for ap, answer := range j.found {
+		if p.Unconfirmed[ap] {
+			continue
+		}
+		for id := range j.again.search().Found(answer) {
+			brokeOff = brokeOff || len(answer) >= duty.FullAnswerBytes
+			k := keepers[id]
+			k.among++
+			// They take turns, so that no disk is left with all of them.
+			if (uint64(id.Track)+uint64(id.Index))%uint64(k.among) == 0 {
+				k.ap = int32(ap)
+			}
+			keepers[id] = k
+		}
+	}
+	kept := make([][]chunk.ID, len(j.found))
+	for id, k := range keepers {
+		kept[k.ap] = append(kept[k.ap], id)
+	}
+	parallel.For(len(kept), func(ap int) {
+		if len(kept[ap]) > 0 {
+			p.Shares[ap] = p.Shares[ap].Including(kept[ap])
+		}
+	})
+	return brokeOff
+}
+
+// search turns a superseding placement into a search, if there has been none, or an answer broke off, or an access point has dropped out since.
+func (j *Job) search(p *placement.Placement, brokeOff bool) {
 	isFirst := !j.entry.Searched
-	if len(j.unknownDisks) == 0 || !isFirst && slices.Equal(p.Unconfirmed, j.again.Unconfirmed) {
+	if len(j.unknownDisks) == 0 || !isFirst && !brokeOff && slices.Equal(p.Unconfirmed, j.again.Unconfirmed) {
 		return
 	}
 	j.entry.Searched = true

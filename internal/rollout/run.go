@@ -47,7 +47,8 @@ func (j *Job) reduce() *placement.Placement {
 		}
 	}
 	j.findMissing(p)
-	j.search(p)
+	brokeOff := j.keepFound(p)
+	j.search(p, brokeOff)
 	if j.entry.Reason == ReasonBulk {
 		j.gaveUpEarly = plan.Short(p, p.Unconfirmed).EarlyCopies > plan.Short(j.again.Placement, p.Unconfirmed).EarlyCopies
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -112,6 +113,8 @@ type Layout struct {
 	index  *placement.Index
 	tree   func() *placement.Tree
 	tables map[placement.Digest]*placement.Table
+	// search is for the planned chunks that it has no copy of.
+	search func() duty.Search
 	// end is the table that its chain ends with, but with its own lanes. If it is a step, and rises, end is the
 	// risen table. Otherwise it is nil.
 	end   *placement.Table
@@ -151,6 +154,7 @@ func layoutAfter(earlier *Layout, p *placement.Placement, digest placement.Diges
 func layoutOf(p *placement.Placement, index *placement.Index, digest placement.Digest) *Layout {
 	l := &Layout{Placement: p, Digest: digest, index: index, tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
 	l.tree = sync.OnceValue(p.Tree)
+	l.search = sync.OnceValue(func() duty.Search { return duty.NewSearch(index.Unheld()) })
 	for ap, s := range p.Shares {
 		l.tables[s.Table().Digest()] = s.Table()
 		l.holds = append(l.holds, !s.IsEmpty() || !p.Planned[ap].IsEmpty())

@@ -135,11 +135,16 @@ func (st *step) waitsForOrigin(now float64, p *progress) bool {
 	return 2*unfed > p.required && 3*st.bytesLeft(p.stuck) >= entry.Bytes
 }
 
+// hasMoreToSay reports whether an access point's readiness leaves the leader in any doubt of what it holds.
+func (st *step) hasMoreToSay(ap int32) bool {
+	return !st.ready(ap) || st.snapshot.searches() && st.snapshot.Pending.Requires(ap)
+}
+
 func (st *step) ask(now float64) {
 	poll := &st.poll
 	poll.askedAt = now
 	for i := range st.snapshot.Pending.Shares {
-		if ap := int32(i); !st.ready(ap) && st.members.all[ap].Health == Up && !st.absent(ap) {
+		if ap := int32(i); st.hasMoreToSay(ap) && st.members.all[ap].Health == Up && !st.absent(ap) {
 			poll.asked = append(poll.asked, ap)
 		}
 	}
@@ -151,7 +156,7 @@ func (st *step) answersDue(now float64) bool {
 	s, silent := &st.poll, 0
 	for _, ap := range s.asked {
 		m := &st.members.all[ap]
-		silent += count(m.Health == Up && !st.ready(ap) && len(m.Report.Verified) == 0)
+		silent += count(m.Health == Up && st.hasMoreToSay(ap) && len(m.Report.Verified) == 0)
 	}
 	s.noteSilent(now, silent)
 	return silent > 0 && now-s.answeredAt < answerSeconds && now-s.askedAt < patienceSeconds

@@ -45,6 +45,8 @@ type Order struct {
 	Ask bool `cbor:"8,keyasint,omitzero"`
 	// Pressed says that Ahead is to be filled like urgent repair, since viewers would leave it no backhaul.
 	Pressed bool `cbor:"9,keyasint,omitzero"`
+	// Search comes with Ask after a restore, and asks for Report.Found.
+	Search Search `cbor:"20,keyasint,omitempty"`
 }
 
 // Part is one share in an order. The zero Part is none.
@@ -101,6 +103,8 @@ type Report struct {
 	Idle int64 `cbor:"11,keyasint"`
 	// Verified is the encoded part of Pending that it holds, once the order has asked for that.
 	Verified []byte `cbor:"12,keyasint,omitempty"`
+	// Found comes with Verified, and answers the order's Search. An earlier release finds nothing.
+	Found []byte `cbor:"60,keyasint,omitempty"`
 	// Rate is the whole backhaul as it was last measured, in bytes a second, or zero if unknown.
 	Rate int64 `cbor:"13,keyasint,omitzero"`
 	// Keys 20 and 22 were the newest formats that it read.

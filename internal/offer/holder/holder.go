@@ -58,7 +58,8 @@ type Holder struct {
 	margin int64
 
 	asked    bool
-	verified func() []byte
+	search   duty.Search
+	verified func() (share, found []byte)
 	filled   int64
 	denied   bool
 	cramped  bool
@@ -102,7 +103,8 @@ func (h *Holder) Order(o *duty.Order, lists ...*placement.List) error {
 	if o.Seq.Less(h.newest.seq) {
 		return nil
 	}
-	if h.asked = o.Ask; !o.Ask {
+	h.asked, h.search = o.Ask, o.Search
+	if !o.Ask {
 		h.verified = nil
 	}
 	if o.Seq == h.newest.seq {
@@ -175,16 +177,16 @@ func (h *Holder) Offers(id chunk.ID) bool {
 // Has reports whether a chunk is stored, and so may be given to a peer.
 func (h *Holder) Has(id chunk.ID) bool { return h.have.has(id) }
 
-// Verified gives a function that lists the stored part of the pending share, if the origin has asked for that. Its
-// first call takes as long as a Review, and needs no lock. Report makes that call if the caller hasn't.
-func (h *Holder) Verified() (list func() []byte) {
+// Verified gives a function that lists the stored part of the pending share and of any search, if the origin has asked for that.
+// Its first call takes as long as a Review, and needs no lock. Report makes that call if the caller hasn't.
+func (h *Holder) Verified() (list func() (share, found []byte)) {
 	share := h.saved.parts[pending].share
 	if h.asked && h.verified == nil && h.saved == h.newest && share != nil {
-		have := slices.Clone(h.have)
-		h.verified = sync.OnceValue(func() []byte { return share.Restrict(have.has) })
+		have, search := slices.Clone(h.have), h.search
+		h.verified = sync.OnceValues(func() ([]byte, []byte) { return share.Restrict(have.has), search.Answer(have.of) })
 	}
 	if h.verified == nil {
-		return func() []byte { return nil }
+		return func() ([]byte, []byte) { return nil, nil }
 	}
 	return h.verified
 }
@@ -193,11 +195,12 @@ func (h *Holder) Verified() (list func() []byte) {
 // that viewers leave of the downlink, over the last minute or so.
 func (h *Holder) Report(idle int64) duty.Report {
 	s := h.saved
+	verified, found := h.Verified()()
 	return duty.Report{
 		Incarnation: h.Incarnation, Seq: s.seq, Serving: s.record.Number,
 		Active: s.parts[active].digest(), Pending: s.parts[pending].digest(), Ahead: s.parts[ahead].digest(),
 		ActiveMissing: h.ledger.missing[active], PendingMissing: h.ledger.missing[pending],
-		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.Verified()(),
+		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: verified, Found: found,
 		Behind:       h.fillsAhead(),
 		AheadMissing: h.ledger.missing[ahead],
 		ActiveBytes:  h.ledger.activeBytes,

@@ -115,12 +115,13 @@ func TestAReportTakesAListThatWasMadeAheadUnlessAChunkHasBeenLost(t *testing.T) 
 	r.Lost(fills[0].ID)
 	asking.Ask = true
 	r.take(asking)
-	early := r.Verified()()
+	early, _ := r.Verified()()
 	require.Same(t, &early[0], &r.Report(0).Verified[0])
 
 	r.Found(fills[0].ID)
 	list := r.Verified()
 	r.Lost(fills[0].ID)
-	require.Equal(t, lanes(0, 1).Encode(), list())
+	listed, _ := list()
+	require.Equal(t, lanes(0, 1).Encode(), listed)
 	require.Equal(t, early, r.Report(0).Verified)
 }

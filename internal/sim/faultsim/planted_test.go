@@ -45,7 +45,7 @@ func TestPlantedBugsOfActivationAreCaught(t *testing.T) {
 	plant(t, []planted{
 		{
 			"the leader counts on a site that it knows to be down", "rollout/progress.go",
-			"m.Health != Down && hasAnswered", "hasAnswered", "one placement",
+			"m.Health != Down && k.hasAnswered(ap)", "k.hasAnswered(ap)", "one placement",
 		},
 		{
 			"the leader has nobody keep a last copy", "rollout/lastcopies.go",
