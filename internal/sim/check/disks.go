@@ -20,7 +20,7 @@ type accessPoint struct {
 	// removedAt is when it last lost or deleted a copy, or started.
 	removedAt float64
 	bootedAt  float64
-	// bootedEmpty says that it then had no copy, and has served no placement since that required it.
+	// bootedEmpty says that it then had no copy, and that no placement has been activated on its word since.
 	bootedEmpty bool
 	// verified has the latest verification of each share that it said it held.
 	verified map[history.Hash]*verification
@@ -110,6 +110,16 @@ func (c *Checker) stored(e *history.Event) {
 	}
 }
 
+// noteProvenDisks takes an activated placement. A disk that has verified its share of that is new no longer.
+func (c *Checker) noteProvenDisks(p *placement.Placement) {
+	for index, ap := range c.aps {
+		v := ap.verified[history.Short(p.Share(index).Digest())]
+		if p.Requires(index) && v != nil && v.last > ap.bootedAt {
+			ap.bootedEmpty = false
+		}
+	}
+}
+
 func (c *Checker) lost(e *history.Event) { entry(c.aps, e.AP).remove(e.At, e.Track, e.Chunks) }
 
 func (c *Checker) collected(e *history.Event) {
@@ -173,11 +183,7 @@ func (c *Checker) switched(e *history.Event) {
 	c.expect(OnePlacement, !e.Number.Less(ap.serving), e, "access point %d went back from placement %s to %s", e.AP, ap.serving, e.Number)
 	ap.serving = e.Number
 	c.onceActive(e, func() {
-		a := c.active[e.Number]
-		if a != nil && a.placement != nil && a.placement.Requires(e.AP) && ap.bootedAt <= e.At {
-			ap.bootedEmpty = false
-		}
-		c.expect(OnePlacement, a != nil, e, "access point %d switched to %s, which was not active", e.AP, e.Number)
+		c.expect(OnePlacement, c.active[e.Number] != nil, e, "access point %d switched to %s, which was not active", e.AP, e.Number)
 	})
 }
 

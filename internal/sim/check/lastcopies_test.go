@@ -67,14 +67,12 @@ func TestOnlyANewDiskMayDeleteWithdrawnTitlesOfItsShare(t *testing.T) {
 		old := stepOf(t, 10, 10)
 		p := old.WithoutTracks(func(chunk.TrackID) bool { return true })
 		p.Shares[0], p.Unconfirmed[0] = old.Shares[0], disk != "required"
+		old.Unconfirmed[0] = disk != "required earlier"
 		stored := history.Event{At: 995, Kind: history.Stored, Track: 1, Chunks: chunk.Set{1}}
 		if disk == "old" {
 			stored.At = 990
 		}
 		events := append([]history.Event{{At: 990, Kind: history.Booted}, stored}, activating(old, p)...)
-		if disk == "required earlier" {
-			events = append(events, history.Event{At: 1001, Kind: history.Switched, Number: old.Number})
-		}
 		events = append(events,
 			history.Event{At: 1001, Kind: history.Switched, Number: p.Number},
 			history.Event{At: 1002, Kind: history.Collected, Track: 1, Chunks: chunk.Set{1}})

@@ -60,6 +60,7 @@ func (c *Checker) activated(e *history.Event) {
 		c.report.Activations = append(c.report.Activations, Activation{e.At, p})
 		c.succession(e, p)
 		c.complete(e, p)
+		c.noteProvenDisks(p)
 		c.keepsLastCopies(e, p)
 		c.repairEnds(e, p)
 		maps.DeleteFunc(c.proposed, func(_ history.Hash, old *placement.Placement) bool { return old.Number.Less(p.Base) })
