@@ -24,7 +24,7 @@ The street city was tried first, and given up after half an hour, in its second 
 
 ## What is left
 - Each placement of that size took the simulator one to four minutes of a busy machine, where its model charges the leader 5 s. That covers 12,000 sites' work too. A real leader's time for them has not been measured.
-- The run has not been taken to its end, nor made with viewers throughout.
+- The run has not been made with viewers throughout. Taken to its end, it gave a `repair_full_s` of 5,518, and no violation.
 
 ## Test
 `TestACutInMidReleaseIsRepairedToItsTargetsBeforeTheReleaseEnds`, in internal/sim/faultsim.
