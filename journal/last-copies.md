@@ -39,6 +39,19 @@ That was the fourth run, and the third passed too. Six cities failed in the firs
 
 At first a planted leader that counted on dead sites passed 16 cities, since the others had filled before the death was known. They are now held up until then, and it is caught.
 
+## A second reading
+
+A model that had written none of it judged the three checks that were loosened.
+
+| loosened | verdict | now |
+| --- | --- | --- |
+| [A new disk may delete a withdrawn title](bug-new-disk-fetches-withdrawn-titles.md#cost) of the share that it serves | Too loose. Such a chunk is not to stay placed, so no last copy was at stake. But every site starts empty, so for 10 minutes it also excused those that a placement counted on | Only an unconfirmed site may, and only until a placement has been activated on that disk's word |
+| Steps had the release's six hours | It kept the rule that repair ends, but was six times what its cause needs | One hour, the longest step |
+| A disk that was never resized may be half empty | No rule says how full a disk is. But fullness was the only sign that a resize had been planned for, and a weak one | The last plan must have been made for each disk's size. Outside steps a disk is at least 56% full, which is the planner's own floor |
+
+Two first tries were wrong. A disk was taken to be new only until it served a placement that required it, which flagged two schedules: a wiped disk does serve what its predecessor had verified.
+And the floor was reckoned at 65%. Of 1,000 cities, 999 passed, and one had a disk 59% full. The planner holds a site back by a quarter of what it has, not of its plan, and it may have only 82% of that.
+
 ## What the check can't know
 
 Five fault schedules were flagged in which a wiped site said that it lacked a chunk, and refilled it just before the switch. That copy went with the disk, and the leader acted on the last word that it had. So a copy that was refilled since the last switch is not counted as live.

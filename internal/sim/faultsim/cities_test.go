@@ -154,7 +154,7 @@ func (w *world) offersItsTargets() error {
 // full, and a plan may hold another back by a quarter. Steps fill by whole levels, and on disks of some dozens of chunks one level is a large part.
 func (w *world) plannedForDisks() error {
 	for _, a := range w.members() {
-		least := 0.65
+		least := 0.75 * (1 - 2*plan.DefaultReserve) * (1 - plan.DefaultReserve) // An emptier one is not held back.
 		switch {
 		case w.inSteps:
 			least = 0.5
