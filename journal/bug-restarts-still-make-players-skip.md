@@ -40,6 +40,8 @@ as a file in memory, and the next tablet checks it against its hash. The gap is 
 | Pin the half-sent chunk in the spool | Not built. Two would take all the room of the smallest tablet, and a damaged file would still end the film |
 | A new keeper tries three times to take over | It failed under the race detector, when the keeper of a tablet that was killed as it began was taking over too. It now tries for 2 s |
 
+Our first form left the keeper holding each connection that was reset before it was accepted. Counting its descriptors under 800 clients showed that, as `TestTheKeeperHoldsNoClientThatLeftBeforeItWasAccepted` does.
+
 ## Cost
 
 Medians of 200 in turn, on three busy cores, against c202f09c: a held chunk of 3 MB takes ffmpeg 10.6 ms for 8.4, and a request on a new connection 0.98 ms for 0.76.

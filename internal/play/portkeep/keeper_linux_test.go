@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -323,4 +324,50 @@ func TestNoRequestFailsWheneverItsProgramIsKilled(t *testing.T) {
 	}
 	done.Store(true)
 	require.NoError(t, clients.Wait())
+}
+
+// keeperOf gives 0 for none.
+func keeperOf(server *exec.Cmd) int {
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	for _, process := range processes {
+		status, _ := os.ReadFile(process + "/status") // It may have ended.
+		if strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", server.Process.Pid)) {
+			id, _ := strconv.Atoi(filepath.Base(process))
+			return id
+		}
+	}
+	return 0
+}
+
+func TestTheKeeperHoldsNoClientThatLeftBeforeItWasAccepted(t *testing.T) {
+	server, address := startServer(t, "127.0.0.1:0")
+	countFiles := func() int {
+		requireAnswer(t, dial(t, address), server)
+		files, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", keeperOf(server)))
+		require.NoError(t, err)
+		return len(files)
+	}
+	before := countFiles()
+	require.NoError(t, server.Process.Signal(syscall.SIGSTOP))
+	for range 20 {
+		conn := dial(t, address).(*net.TCPConn)
+		require.NoError(t, errors.Join(conn.SetLinger(0), conn.Close()))
+	}
+	require.NoError(t, server.Process.Signal(syscall.SIGCONT))
+	require.Equal(t, before, countFiles())
+}
+
+func TestAKeeperThatHasEndedIsReplacedAtTheNextClient(t *testing.T) {
+	server, address := startServer(t, "127.0.0.1:0")
+	requireAnswer(t, dial(t, address), server)
+	first := keeperOf(server)
+	require.Positive(t, first)
+	require.NoError(t, syscall.Kill(first, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return keeperOf(server) == 0 }, time.Minute, 10*time.Millisecond)
+	requireAnswer(t, dial(t, address), server)
+	require.NoError(t, server.Process.Kill())
+	require.Error(t, server.Wait())
+	waiting := dial(t, address)
+	server, _ = startServer(t, address)
+	requireAnswer(t, waiting, server)
 }

@@ -47,9 +47,8 @@ func inherit(address string) (*keeper, net.Listener, []unfinished, error) {
 	var answers []unfinished
 	for id, a := range held {
 		attached := readMemoryFile(a.attached)
-		conn, err := clientOn(a.socket)
+		conn, err := k.clientOn(id, a.socket)
 		if err != nil {
-			k.drop(id)
 			continue
 		}
 		answers = append(answers, unfinished{a.answer, id, conn, attached})
@@ -100,7 +99,16 @@ func (k *keeper) accept(id uint64) (net.Conn, error) {
 		return nil, fmt.Errorf("the port's keeper has failed: %w", err)
 	}
 	k.patience = handOverWithin
-	return clientOn(socket)
+	return k.clientOn(id, socket)
+}
+
+// clientOn has the keeper let go of a socket that is of no use.
+func (k *keeper) clientOn(id uint64, socket *os.File) (net.Conn, error) {
+	conn, err := clientOn(socket)
+	if err != nil {
+		k.drop(id)
+	}
+	return conn, err
 }
 
 // hold has the keeper hold an answer's socket, in place of any with the same ID.

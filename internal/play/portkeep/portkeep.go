@@ -130,7 +130,7 @@ func (p *Port) acceptNow() (net.Conn, error) {
 	return p.adopt(p.lastID, accepted), nil
 }
 
-// acceptAs does without a keeper that fails. The next client gets a new one.
+// acceptAs replaces a keeper that fails, and then accepts by itself, since the new one may fail too.
 func (p *Port) acceptAs(id uint64) (net.Conn, error) {
 	k := p.needKeeper()
 	if k == nil {
@@ -141,6 +141,7 @@ func (p *Port) acceptAs(id uint64) (net.Conn, error) {
 		warn(err)
 		p.keeper.Store(nil)
 		k.end()
+		p.needKeeper()
 		if !p.bell.rings() {
 			return nil, errNoClient
 		}
