@@ -11,6 +11,8 @@ const (
 	// inStep is one more than the chunks of picture or of sound that a player asks for ahead of the other kind.
 	// A step back leaves at least so many to the film's end.
 	inStep = 3
+	// mostStretches bounds a passage's size. Each seek forward may add one.
+	mostStretches = 32
 )
 
 // A Span is a stretch of a film, in seconds from its start.
@@ -39,6 +41,8 @@ type Passage struct {
 	Reports bool `cbor:"7,keyasint,omitempty"`
 	// Unheard counts the chunks of picture since the last of sound, or since a step back.
 	Unheard int `cbor:"8,keyasint,omitempty"`
+	// Given has the stretches that the player has ever been given, in order. Only those can be repeats.
+	Given []Span `cbor:"9,keyasint,omitempty"`
 }
 
 // A StepBack is one that has come with another sound, or still may.
@@ -69,7 +73,7 @@ func (p *Passage) HearWithin(chunk Span, own string, picturesPerSound int) {
 	switch {
 	case p.furthest(chunk).hasLeft(chunk):
 		p.Unheard = 1
-	case p.uncovered(chunk) > 0:
+	case chunk.outside(p.Recent) > 0:
 		p.Unheard++
 	}
 	if p.Unheard >= inStep*picturesPerSound {
@@ -80,6 +84,7 @@ func (p *Passage) HearWithin(chunk Span, own string, picturesPerSound int) {
 
 // Give takes in a chunk of picture that the player is given, and returns the seconds that count now.
 func (p *Passage) Give(chunk Span) float64 {
+	defer p.noteGiven(chunk)
 	furthest := p.furthest(chunk)
 	isBehind := furthest.hasLeft
 	if isBehind(chunk) {
@@ -87,13 +92,32 @@ func (p *Passage) Give(chunk Span) float64 {
 		held := p.stepBack(furthest.To)
 		return held + p.lessRepeated(chunk, chunk.To-chunk.From)
 	}
-	fresh := p.uncovered(chunk)
+	fresh := chunk.outside(p.Recent)
 	if fresh == 0 {
 		return 0
 	}
 	p.Recent = slices.DeleteFunc(append(slices.Clone(p.Recent), chunk), isBehind)
 	slices.SortFunc(p.Recent, byStart)
 	return p.lessRepeated(chunk, fresh)
+}
+
+// noteGiven forgets the shortest stretch if there are too many.
+func (p *Passage) noteGiven(chunk Span) {
+	var apart []Span
+	for _, s := range p.Given {
+		if s.To < chunk.From-slack || s.From > chunk.To+slack {
+			apart = append(apart, s)
+		} else {
+			chunk = Span{min(s.From, chunk.From), max(s.To, chunk.To)}
+		}
+	}
+	if len(apart) >= mostStretches {
+		slices.SortFunc(apart, func(a, b Span) int { return cmp.Compare(a.To-a.From, b.To-b.From) })
+		apart = apart[1:]
+	}
+	apart = append(apart, chunk)
+	slices.SortFunc(apart, byStart)
+	p.Given = apart
 }
 
 func byStart(a, b Span) int { return cmp.Compare(a.From, b.From) }
@@ -116,9 +140,10 @@ func (p *Passage) Answer(chunk Span, before *Passage, since []Span) float64 {
 	if before.furthest(chunk).hasLeft(chunk) || !p.furthest(chunk).hasLeft(chunk) {
 		return p.Give(chunk)
 	}
-	counted := Passage{Recent: slices.Concat(before.Recent, since)}
-	slices.SortFunc(counted.Recent, byStart)
-	return counted.uncovered(chunk)
+	p.noteGiven(chunk)
+	counted := slices.Concat(before.Recent, since)
+	slices.SortFunc(counted, byStart)
+	return chunk.outside(counted)
 }
 
 // stepBack gives what the step before it still held.
@@ -138,7 +163,7 @@ func (p *Passage) stepBack(from float64) (held float64) {
 
 // lessRepeated gives the seconds that count, for some of a chunk that are new since the last step back.
 func (p *Passage) lessRepeated(chunk Span, fresh float64) float64 {
-	beyond := min(fresh, max(chunk.To-p.Back.Until, 0))
+	beyond := min(fresh, max(chunk.To-p.Back.Until, chunk.outside(p.Given)))
 	if p.Back.Wait == 0 {
 		return beyond
 	}
@@ -152,15 +177,15 @@ func (p *Passage) lessRepeated(chunk Span, fresh float64) float64 {
 	return held + beyond
 }
 
-// uncovered gives 0 for a mere difference in rounding.
-func (p *Passage) uncovered(chunk Span) (seconds float64) {
-	rest := chunk
-	for _, s := range p.Recent {
-		seconds += max(min(s.From, rest.To)-rest.From, 0)
-		rest.From = max(rest.From, s.To)
+// outside takes spans in order. It gives 0 for a mere difference in rounding.
+func (s Span) outside(others []Span) (seconds float64) {
+	rest := s
+	for _, other := range others {
+		seconds += max(min(other.From, rest.To)-rest.From, 0)
+		rest.From = max(rest.From, other.To)
 	}
 	seconds += max(rest.To-rest.From, 0)
-	if seconds < min(slack, (chunk.To-chunk.From)/2) {
+	if seconds < min(slack, (s.To-s.From)/2) {
 		return 0
 	}
 	return seconds

@@ -33,3 +33,21 @@ func TestEndedMetersMakeWayOldestFirstAndOthersStay(t *testing.T) {
 	require.Len(t, kept, mostEnded+2)
 	require.Equal(t, []uint64{1, 0, 1}, []uint64{kept[0].Number, kept[1].Number, kept[2].Number})
 }
+
+func TestWhatWasNeverGivenCountsAfterAChangeOfLanguage(t *testing.T) {
+	for _, earlier := range [][]Span{{{100, 120}}, {{0, 12}, {60, 68}, {100, 120}}} {
+		var p Passage
+		var counted float64
+		play := func(sound string, stretch Span) {
+			for at := stretch.From; at < stretch.To; at += 4 {
+				p.Hear(sound)
+				counted += p.Give(Span{at, at + 4})
+			}
+		}
+		for _, stretch := range earlier {
+			play("English", stretch)
+		}
+		play("French", Span{0, 120})
+		require.InDelta(t, 120, counted, 0)
+	}
+}
