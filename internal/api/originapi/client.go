@@ -191,7 +191,7 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 	if len(c.URLs) == 0 {
 		return errors.New("no origin address is set")
 	}
-	giveUp := time.Now().Add(c.patience)
+	patience := newPatience(c.patience)
 	for round := 1; ; round++ {
 		var failures []error
 		first, hopeless, silent := int(c.preferred.Load()), true, false
@@ -199,11 +199,13 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 		nodes := len(c.All())
 		for i := range nodes {
 			node := (first + i) % nodes
+			began := time.Now()
 			err := c.try(ctx, node, request, wait, use)
 			shed := request.optional && wire.Overloaded(err)
 			if err == nil || final(err) || shed || ctx.Err() != nil {
 				return err
 			}
+			patience.noteFailure(err, began, wait)
 			c.passOver(node)
 			failures, hopeless = append(failures, err), hopeless && lasting(err)
 			silent = silent || errors.Is(err, errSilent)
@@ -211,7 +213,7 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 		if silent && request.quick() {
 			c.lag.unanswered(wait)
 		}
-		if hopeless || time.Now().After(giveUp) {
+		if hopeless || patience.hasEnded() {
 			return summarise(failures)
 		}
 		if !pause.For(ctx, roundPause*time.Duration(min(round, 5))+rand.N(roundPause)) {
