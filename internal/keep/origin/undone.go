@@ -2,6 +2,7 @@ package origin
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -9,16 +10,17 @@ import (
 )
 
 // datesAtRisk tells an operator which dates a snapshot brings back. Nothing that is left knows of later changes, so
-// it names each title that was under embargo when the snapshot was written.
+// it names each title that was under embargo at the snapshot's last change.
 func datesAtRisk(records []originapi.Record, written, now time.Time) ([]string, error) {
 	entries, err := catalogue.TitlesIn(records)
 	if err != nil {
 		return nil, err
 	}
-	lines := []string{fmt.Sprintf("every change of dates, withdrawal and purge since %s is undone: repeat those before devices reach this origin", written.UTC().Format(time.RFC3339))}
 	titles, _ := entries.Titles()
+	since := lastChange(records, titles, written)
+	lines := []string{fmt.Sprintf("every change of dates, withdrawal and purge since %s is undone: repeat those before devices reach this origin", since.UTC().Format(time.RFC3339))}
 	for _, entry := range titles {
-		if entry.StateAt(written) != originapi.NotYetLicensed {
+		if entry.StateAt(since) != originapi.NotYetLicensed {
 			continue
 		}
 		opens := "will be open at once, since its embargo ended at"
@@ -28,4 +30,17 @@ func datesAtRisk(records []originapi.Record, written, now time.Time) ([]string, 
 		lines = append(lines, fmt.Sprintf("%q %s %s", entry.Name, opens, entry.From.UTC().Format(time.RFC3339)))
 	}
 	return lines, nil
+}
+
+// lastChange gives a time before which a snapshot has every change. That of its file is only a bound, since it is
+// written at the end of a backup, and may have been copied.
+func lastChange(records []originapi.Record, titles []originapi.Title, written time.Time) time.Time {
+	last := catalogue.LastActionIn(records)
+	if last.IsZero() && len(titles) > 0 {
+		last = slices.MaxFunc(titles, func(a, b originapi.Title) int { return a.Published.Compare(b.Published) }).Published
+	}
+	if last.After(written) {
+		return written
+	}
+	return last
 }
