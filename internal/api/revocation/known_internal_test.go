@@ -18,3 +18,15 @@ func TestKnownIssueARevocationThatNoDiskTookIsForgottenAtAPowerCut(t *testing.T)
 	err := b.restart()
 	known.Bug(t, err != nil || b.refuses("stolen", "1"), "after a power cut the list from before the revocation is taken for the latest")
 }
+
+// A thief of the retired key could have signed the same list.
+func TestKnownIssueARevocationThatSleptThroughARotationIsLostAtARestore(t *testing.T) {
+	b, step := newRotatingBench(t)
+	require.NoError(t, b.Take(b.sign(whole, at(1, 5), "", "stolen")))
+	for range 3 {
+		step()
+	}
+	require.True(t, b.refuses("stolen", "1"))
+	require.NoError(t, b.Take(b.sign(whole, at(2, 0), "")))
+	known.Bug(t, b.refuses("stolen", "1"), "the restored origin's list replaces one that only a retired key has signed")
+}
