@@ -208,8 +208,27 @@ func (c *bucketCustodian) stillHas(ctx context.Context, root title.Hash) bool {
 	return err == nil && c.stores.packed.Holds(ctx, tracks)
 }
 
-// look reads what other nodes have found lost in a root that this one takes for whole.
+// traceMisses doubts a root for each object that a read has not found.
+func (c *bucketCustodian) traceMisses(ctx context.Context) {
+	missed := c.shelf.Misses.Take()
+	if len(missed) == 0 {
+		return
+	}
+	isMissed, search := setOf(missed), c.outlines.Search(missed)
+	for _, root := range c.catalogue.Roots(c.name) {
+		found := len(search.Found)
+		if c.name == catalogue.Titles {
+			_ = search.In(ctx, root) // The healer tells of a manifest that can't be read.
+		}
+		if isMissed[root] || len(search.Found) > found {
+			c.doubt(root)
+		}
+	}
+}
+
+// look goes by what reads have missed, and what other nodes have found lost in a root that this one takes for whole.
 func (c *bucketCustodian) look(ctx context.Context) error {
+	c.traceMisses(ctx)
 	told := c.shelf.PeersLosses(ctx)
 	if !slices.ContainsFunc(told.Roots, c.isWhole) {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -202,4 +203,39 @@ func TestEachNodeNamesThePackThatItsSweepCannotRead(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestMendBringsBackAPackThatHasLeftTheBucket(t *testing.T) {
+	t.Parallel()
+	for _, shownBy := range []string{"a read", "a slow start"} {
+		t.Run(shownBy, func(t *testing.T) {
+			t.Parallel()
+			c, bucket, doors := packing(t, 1)
+			c.Configs[0].ScrubPause = time.Hour
+			c.StartAll()
+			film, saved := publishLong(c, "film", 1), t.TempDir()
+			awaitKeys(c, bucket, 1, 1)
+			c.AwaitHealed()
+			save(t, c, saved)
+			bucket.Set(packKey(film), nil)
+			require.Empty(t, bucket.Keys(packKeys))
+			if shownBy == "a read" {
+				_, err := c.Operator.Chunk(t.Context(), chunkOf(film[1]))
+				require.Error(t, err)
+			} else {
+				c.Stop(0)
+				doors[0].Hook(func(r *http.Request) int {
+					if r.URL.Query().Get("prefix") == packKeys {
+						time.Sleep(2 * time.Second)
+					}
+					return 0
+				})
+				c.StartAll()
+			}
+			mended, err := backup.Mend(t.Context(), c.Operator, saved)
+			require.NoError(t, err)
+			require.Equal(t, len(film), mended)
+			requirePlays(t, c, "film", film)
+		})
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -78,12 +80,13 @@ func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk) {
 	return chunks
 }
 
-// serveLost lists the objects that any node could get from no other.
+// serveLost lists the objects that any node could get from no other. It gives none only if this node has judged all.
 func (s *service) serveLost(r *http.Request) ([]title.Hash, error) {
-	told := make([]replica.Losses, len(s.keepers))
+	told, judged := make([]replica.Losses, len(s.keepers)), make([]bool, len(s.keepers))
 	var asking sync.WaitGroup
 	for i, k := range s.keepers {
 		asking.Go(func() { told[i] = k.shelf.PeersLosses(r.Context()) })
+		asking.Go(func() { judged[i] = k.awaitVerdict(r.Context()) })
 	}
 	asking.Wait()
 	lost := map[title.Hash]bool{}
@@ -91,7 +94,30 @@ func (s *service) serveLost(r *http.Request) ([]title.Hash, error) {
 		maps.Copy(lost, setOf(told[i].Objects))
 		maps.Copy(lost, k.lacks().lost)
 	}
+	if len(lost) == 0 && slices.Contains(judged, false) {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "%s is still finding out what it lacks", s.group.Self.Name)
+	}
 	return slices.AppendSeq([]title.Hash{}, maps.Keys(lost)), nil
+}
+
+// awaitVerdict reports whether the keeper soon finds every root whole, or knows what it lacks.
+func (k *keeper) awaitVerdict(ctx context.Context) bool {
+	if shared, isBucket := k.custodian.(*bucketCustodian); isBucket {
+		shared.traceMisses(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, stateWait)
+	defer cancel()
+	roots := k.catalogue.Roots(k.name)
+	for k.lacks().objects() == 0 {
+		roots = k.unchecked(roots)
+		if len(roots) == 0 {
+			break
+		}
+		if !pause.For(ctx, settleWait/5) {
+			return false
+		}
+	}
+	return true
 }
 
 // mendBlobs puts on their own shelf those of an upload's objects that the catalogue keeps as blobs, or has written off.

@@ -32,6 +32,9 @@ func (s *Shelf) OpenHere(ctx context.Context, hash title.Hash) (io.ReadSeekClose
 	if errors.Is(err, title.ErrWrongBytes) {
 		s.TellDamage(err)
 	}
+	if s.shared && errors.Is(err, blob.ErrNotFound) {
+		s.Misses.note(hash)
+	}
 	return reader, err
 }
 

@@ -55,6 +55,7 @@ type Shelf struct {
 	Damaged chan struct{}
 	// DamagedReads counts such reads.
 	DamagedReads atomic.Int64
+	Misses       Misses
 	Arrivals     Arrivals
 	Purges       Purges
 
