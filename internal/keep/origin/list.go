@@ -16,6 +16,9 @@ import (
 // keptLists lets a tablet fetch the list that its look-up named, though a release has changed it since.
 const keptLists = 8
 
+// relistAfter is the life of a list that lacks a title whose manifest is lost, since a mend changes no title.
+const relistAfter = 5 * time.Second
+
 // passengerLists has the latest lists of what may be watched. They are in memory only: each node
 // makes the same one from the catalogue.
 type passengerLists struct {
@@ -27,6 +30,7 @@ type passengerLists struct {
 	cards map[title.Hash]bool
 	// No licence begins or ends from made to until, which is zero if none ever does.
 	made, until time.Time
+	lacksTitle  bool
 }
 
 // currentList makes the list anew if a title or a forecast has changed, or a licence has begun or ended.
@@ -62,10 +66,14 @@ func (s *service) currentList(ctx context.Context) (title.Object, error) {
 	l.recent = append(l.recent[max(0, len(l.recent)-keptLists+1):], list)
 	l.stale, l.made, l.until = changed, now, until
 	l.forecasts, l.cards = forecasts, cards
+	l.lacksTitle = slices.ContainsFunc(listings, func(listing Listing) bool { return len(listing.Unreadable) > 0 })
 	return list, nil
 }
 
 func (l *passengerLists) isCurrent(now time.Time) bool {
+	if l.lacksTitle && now.Sub(l.made) > relistAfter {
+		return false
+	}
 	select {
 	case <-l.stale:
 		return false

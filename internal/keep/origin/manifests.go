@@ -64,6 +64,7 @@ func (s *service) checkManifest(ctx context.Context, manifest title.Hash) error 
 	if err != nil {
 		return fmt.Errorf("manifest %s: %w", manifest, err)
 	}
+	s.outlines.Found(ctx, manifest)
 	return nil
 }
 

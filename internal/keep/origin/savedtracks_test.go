@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 func TestOneNodesSavedTracksLetAllPurgeBesideALostManifest(t *testing.T) {
@@ -16,7 +19,7 @@ func TestOneNodesSavedTracksLetAllPurgeBesideALostManifest(t *testing.T) {
 	c := origintest.Start(t, 3, nil)
 	lost, purged := publish(c, "lost", 1), publish(c, "purged", 2)
 	c.AwaitHealed()
-	stopAndLoseManifest(t, c, "lost")
+	stopAndLoseManifestEverywhere(t, c, "lost")
 	for node := range 2 {
 		require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[node].Dir, origin.OutlinesName)))
 	}
@@ -25,5 +28,66 @@ func TestOneNodesSavedTracksLetAllPurgeBesideALostManifest(t *testing.T) {
 	require.Eventually(t, func() bool { return len(copiesOnDisks(c, purged[0])) == 0 }, origintest.Patience, packPause)
 	for _, object := range lost {
 		require.Len(t, copiesOnDisks(c, object), 3)
+	}
+}
+
+func TestALostManifestAndAStoppedNodeLeaveTheRestOfTheCatalogue(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	host := mountedHost(c, 0)
+	c.StartAll()
+	publish(c, "lost", 1)
+	publish(c, "other", 2)
+	c.AwaitHealed()
+	stopAndLoseManifestEverywhere(t, c, "lost")
+	c.StartAll()
+	require.Eventually(t, func() bool {
+		listings, _, err := host.Load().Catalogue(t.Context())
+		return err == nil && len(listings[0].Unreadable) > 0
+	}, origintest.Patience, packPause)
+
+	c.Stop(2)
+	for range 2 {
+		c.Await(func() error {
+			listings, _, err := host.Load().Catalogue(t.Context())
+			if err == nil {
+				require.NotEmpty(t, listings[0].Unreadable)
+				require.NotEmpty(t, listings[1].Tracks)
+			}
+			return err
+		})
+		c.Stop(0)
+		c.Start(0)
+		c.AwaitReady(0)
+	}
+}
+
+func TestATitleIsListedAgainOnceItsManifestIsMended(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 1, nil), t.TempDir()
+	publish(c, "film", 1)
+	save(t, c, saved)
+	list := func() title.Hash {
+		answer, err := lookUp(t.Context(), c.Authority.Bundle, c.Operator, originapi.ListName)
+		require.NoError(t, err)
+		return answer.Manifest
+	}
+	whole := list()
+	stopAndLoseManifest(t, c, "film")
+	c.StartAll()
+	require.Eventually(t, func() bool { return list() != whole }, origintest.Patience, packPause)
+	_, err := backup.Mend(t.Context(), c.Operator, saved)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return list() == whole }, origintest.Patience, packPause)
+}
+
+func stopAndLoseManifestEverywhere(t *testing.T, c *origintest.Cluster, name string) {
+	entry, err := c.Operator.Title(t.Context(), name)
+	require.NoError(t, err)
+	manifest, err := c.Operator.Blob(t.Context(), entry.Manifest)
+	require.NoError(t, err)
+	c.Stop(0, 1, 2)
+	for node := range c.Configs {
+		flip(t, packs(c, node), manifest)
 	}
 }

@@ -23,6 +23,7 @@ type Cache struct {
 	outlines sync.Map // of a manifest's digest to its *Outline
 	loading  sync.Map // of a digest to a channel that is closed when its one reader is done
 	lost     sync.Map // of a lost manifest's digest to its []chunk.TrackID
+	verdicts sync.Map // of the digests of lost manifests that have not been read since
 	tracks   *lru.Cache[chunk.TrackID, *title.Track]
 }
 
@@ -162,7 +163,7 @@ func (c *Cache) trackHas(ctx context.Context, manifest title.Hash, id chunk.Trac
 }
 
 func (c *Cache) learn(ctx context.Context, manifest title.Hash) (*title.Manifest, *Outline, error) {
-	encoded, err := c.read(ctx, manifest)
+	encoded, err := c.readManifest(ctx, manifest)
 	if err != nil {
 		return nil, nil, fmt.Errorf("manifest %s: %w", manifest, err)
 	}
@@ -181,16 +182,8 @@ func (c *Cache) Add(ctx context.Context, digest title.Hash, m *title.Manifest) *
 	}
 	c.folder.save(ctx, digest.String(), o.encode(digest))
 	c.outlines.Store(digest, o)
+	c.verdicts.Delete(digest)
 	return o
-}
-
-// Forget drops the outline of a manifest that is lost, and reports whether it may have given that out. It keeps the
-// tracks, which may be all that still says which chunks are the title's.
-func (c *Cache) Forget(ctx context.Context, manifest title.Hash, tracks []chunk.TrackID) bool {
-	c.lost.Store(manifest, tracks)
-	c.folder.remove(ctx, manifest.String())
-	_, wasInMemory := c.outlines.LoadAndDelete(manifest)
-	return wasInMemory
 }
 
 // Keep drops all but some manifests, whose tracks are given.
