@@ -24,4 +24,8 @@ A lock and a look in a map for each read.
 
 ## A failure on a busy machine
 
-`TestANodeThatBeginsNoMoreReadsIsNotHealed` failed once, with `HEALED` just after the sixteenth read had hung, and not in 72 further runs on two cores. Reading showed two gaps, and both are closed: a hung read was counted only after its caller had been told, and `HEALED` looked at the count only before it waited for the keeper. Neither was shown to be the cause. The test is unchanged.
+`TestANodeThatBeginsNoMoreReadsIsNotHealed` failed once, with `HEALED` just after the sixteenth read had hung, and not in 72 further runs on two cores. Reading showed two gaps, and both are closed: a hung read was counted only after its caller had been told, and `HEALED` looked at the count only before it waited for the keeper. Neither was shown to be the cause.
+
+The test's own fault can end by itself. Its reads hang in the `open` of a pipe, and it then puts the pack back. A signal restarts each `open`, which finds the pack.
+On real processes, a node with 10 such calls hung was not `HEALED`, though one of c202f09c was. After a stop and a continue it had none, said `HEALED`, and gave all 16 chunks with its peers killed.
+So that answer is true. The test has a process of its own, which other tests' signals don't reach.

@@ -36,3 +36,4 @@ so a commit at that moment was told to upload them again. After a failure, a swe
 ## Test
 
 `TestALostManifestHoldsUpNeitherPurgesNorItsViews`, and for the rest `TestKnownIssueALostManifestHoldsUpPurges`, in internal/keep/origin.
+The first fails if the saved tracks are deleted with the outline.

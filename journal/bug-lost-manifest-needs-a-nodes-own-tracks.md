@@ -21,3 +21,4 @@ One route between nodes.
 ## Test
 
 `TestOneNodesSavedTracksLetAllPurgeBesideALostManifest` in internal/keep/origin.
+Its first form lost the manifest on one node only, which then healed. It now loses all three copies, and fails if peers are not asked.

@@ -21,3 +21,4 @@ One pass over the outlines for each purge, at most once a second. A start lists 
 ## Test
 
 `TestAServingNodeDropsOnlyWhatWasPurged` in internal/keep/origin.
+Both of its forms fail if the sweep empties the cache.

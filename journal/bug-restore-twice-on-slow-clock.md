@@ -33,4 +33,6 @@ With other copies of both and other stores, a clock between the backup and the f
 
 In both, `restore` reads the same bytes and the same clock at A, and the devices tell A the same, signed or not. So to raise the era on their word would mend the first case by breaking the second, which is what eras are for. Only the operator knows which it is.
 
+That rule was tried on real processes, by a script that restored A again with the era that its device named. In the second case A took the fleet, a film that B had withdrawn was live again, and the device then refused B.
+
 The status therefore names the devices' era, and the `--era` by which the operator puts this origin above it. That was at first a number to write into `origin.pem.era`. The flag is only a floor, so it can't lower an era, and one near the end of the 32 bits is refused. Until then devices serve what they have. `TestKnownIssueACopyOfABackupRestoresToALowerEra` shows it.

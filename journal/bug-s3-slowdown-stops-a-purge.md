@@ -28,7 +28,14 @@ The library's own repeats hide from us that a first attempt got no clear answer,
 
 A 503 with the code SlowDown could count as a refusal, and so spare the key. We found no promise that such a request is never carried out, and a wrong guess deletes a published chunk.
 So each throttled key costs an entry in a record for good, and each step that met one costs a record. Over years of nightly purges on a throttling bucket, those would need compacting.
-That was weighed and not built. No entry can be dropped while its delete may land. Merging records would break the rule that replaces a damaged one, which takes their number for a bound on every generation. A listing that passed a merge could also miss both forms.
+No entry can be dropped while its delete may land. Two ways were built, and neither was kept:
+
+| way | result |
+| --- | --- |
+| A 503 settles its delete | No record is left, and the store's other tests pass. But it rests on the guess above |
+| Merge the records, and leave as many as the highest generation | 50 became 2, and an object was lost. Another process raised the floor by the count from before the merge. When that record was damaged, its replacement was lower, and the object's key was not found. Without the merge it was read |
+
+By reading, a listing that passes a merge can also miss both forms, and c202f09c would not notice. So merging needs a new format, which that release refuses.
 
 ## Test
 

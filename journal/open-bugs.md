@@ -13,10 +13,11 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Access points.** After a restore to one node, sites that still list three took 10 to 58 s to settle.
 - **Buckets.** Each key whose delete got a 5xx is retired for good, so years of purges on a throttling bucket [pile up records](bug-s3-slowdown-stops-a-purge.md).
   A lone node with its own etcd and a bucket [doesn't notice](bug-salvage-takes-a-stopped-clusters-bucket.md#cost) a copy of its folder from its last 2 s.
-- **Origin.** `TestANodeThatBeginsNoMoreReadsIsNotHealed` failed once under load, and not in 72 further runs. [Two gaps were closed](bug-crowd-at-hung-sector-healed-but-reads-nothing.md), neither shown to be the cause.
 
 ## Leads that came to nothing
 
+- **A node said `HEALED` with all its reads hung**, once, in a test. [A signal ends that test's hang](bug-crowd-at-hung-sector-healed-but-reads-nothing.md#a-failure-on-a-busy-machine).
+- **A revoked operator got 503, and not 403.** It repeats on real processes while the node's two peers are paused, with 403 before and after, and the operator is never let in. A credential that another node has just issued looks revoked too, so a node that can't catch up must not say 403.
 - **A restored origin took 80 to 105 s to settle, with unregistered access points calling.** With four registered sites and six such callers, it settled in 8 s. It took 65 s, and 85 s with a new title, only when a registered site was off, and as long with no callers: that site was [`reconnecting` for 35 s](../docs/rollout.md#who-is-down), and each placement then took 20 s to settle. The first test's script is lost, so that may not have been its cause.
 - **A list with no final line end and an empty last date is refused.** Its bytes are those of a list that was [cut just before that date](bug-release-list-cut-in-mid-row.md), which would publish an embargoed title. It stays refused, and the message says to write `none`.
 - **`check` forgets a site's number at each boot.** The third promise lets a disk that was rolled back serve its old number, and a history can't tell that from a restart.
