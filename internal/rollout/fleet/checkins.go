@@ -96,12 +96,12 @@ type sentSettings struct {
 
 // news gives nil while those that were sent still hold.
 func (sent *sentSettings) news(host *origin.Host, records *records, ap int32) *fleetapi.Told {
-	all, district := records.deviceSettings, records.roster.members[ap].District
-	current := sentSettings{ever: true, apsAt: all.APsAt, tabletsAt: all.TabletsAt, district: district}
+	all, m := records.deviceSettings, &records.roster.members[ap]
+	current := sentSettings{ever: true, apsAt: all.stampOf(m), tabletsAt: all.TabletsAt, district: m.District}
 	if current == *sent {
 		return nil
 	}
 	*sent = current
-	own := device.Settings{Stamp: device.Stamp{Era: host.Era, At: all.APsAt}, Values: all.values(false, district)}
+	own := device.Settings{Stamp: device.Stamp{Era: host.Era, At: current.apsAt}, Values: all.values(false, m.District)}
 	return &fleetapi.Told{Own: own, Tablets: all.forTablets(host)}
 }

@@ -78,7 +78,8 @@ func (d *devices) all(ctx context.Context) ([]fleetapi.Device, error) {
 	excused := excusedSince(v.calendar, v.roster, at, apQuiet)
 	for _, row := range rows {
 		if row.Sighting.Kind == trust.RoleAP {
-			aps[row.Sighting.Name] = row.describe(cmp.Or(excused[row.Sighting.Name], at).Add(-apQuiet), settings.APsAt)
+			stamp := settings.stampOf(v.roster.named(row.Sighting.Name))
+			aps[row.Sighting.Name] = row.describe(cmp.Or(excused[row.Sighting.Name], at).Add(-apQuiet), stamp)
 		} else {
 			list = append(list, row.describe(at.Add(-d.node.QuietAfter), settings.TabletsAt))
 			delete(unheard, row.Sighting.Name)

@@ -91,6 +91,14 @@ func checkDistrict(definition device.Definition, district string, roster *roster
 	return nil
 }
 
+// stampOf gives that of a site's own settings, which also change when it moves to another district.
+func (s deviceSettings) stampOf(m *member) int64 {
+	if s.APsAt == 0 {
+		return 0
+	}
+	return s.APsAt + m.Moves
+}
+
 // values has a district's own in place of those for all.
 func (s deviceSettings) values(ofTablets bool, district string) device.Values {
 	values := device.Values{}

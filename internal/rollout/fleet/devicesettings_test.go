@@ -73,3 +73,22 @@ func TestASettingReachesItsDistrictAndASiteThatWasAway(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []fleetapi.Setting{forNorth}, settings)
 }
+
+func TestASiteThatIsMovedUnderASettingIsBehindUntilItHears(t *testing.T) {
+	t.Parallel()
+	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+	sites := []fleetapi.Site{{Name: "a", District: "north"}, {Name: "b", District: "south"}}
+	require.NoError(t, r.client.Register(ctx, sites))
+	r.enrol("a")
+	r.enrol("b")
+	require.NoError(t, r.client.ChangeSettings(ctx, fleetapi.Setting{Name: "log-level", Value: "debug", District: "north"}))
+	r.awaitDevices(nil, "ap/a/ heard behind=false", "ap/b/ heard behind=false")
+	r.sites[1].stop()
+	sites[1].District = "north"
+	require.NoError(t, r.client.Register(ctx, sites))
+	devices, err := r.client.Devices(ctx, nil)
+	require.NoError(t, err)
+	require.True(t, devices.List[1].Behind)
+	r.powerUp(1)
+	r.awaitDevices(nil, "ap/a/ heard behind=false", "ap/b/ heard behind=false")
+}

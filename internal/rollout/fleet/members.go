@@ -137,7 +137,11 @@ func (r *registry) describeSites(ctx context.Context, last origin.Step, sites []
 					return wire.Errorf(http.StatusBadRequest, "a fleet can have at most %d access points", maxAPs)
 				}
 			}
-			describe(a.at(ap), site)
+			m := a.at(ap)
+			describe(m, site)
+			if known && m.District != a.base.members[ap].District {
+				m.Moves++
+			}
 		}
 		return nil
 	})

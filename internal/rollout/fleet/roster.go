@@ -25,6 +25,8 @@ type member struct {
 	Loaded lastListed `cbor:",omitzero"`
 	// Newest is what either kind last changed to.
 	Newest lastListed `cbor:",omitzero"`
+	// Moves counts its changes of district.
+	Moves int64 `cbor:",omitempty"`
 }
 
 // roster lists the access points by index. It never changes. In etcd, each fleetapi.PageSize of
@@ -34,6 +36,15 @@ type roster struct {
 	byName  map[string]int32
 	// versions has a checksum of each page of the directory, which is never 0.
 	versions []uint32
+}
+
+// named gives an empty member for a name that is not registered.
+func (r *roster) named(name string) *member {
+	ap, known := r.byName[name]
+	if !known {
+		return &member{}
+	}
+	return &r.members[ap]
 }
 
 func pageKey(page int) string { return keyMembers + strconv.Itoa(page) }
