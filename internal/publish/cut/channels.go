@@ -122,19 +122,22 @@ func (r *recording) findSplitSounds() (loose []stream) {
 }
 
 // pairUnlabelled looks for mono tracks that nothing tells apart, and that are uncompressed or as many as surround has.
-// Of those it keeps the first, or in MXF the first two, which broadcasters use for left and right. It returns the rest.
+// Stereo tracks must be both. Of those it keeps the first, or in MXF the first two mono ones, which broadcasters use
+// for left and right. It returns the rest.
 func (r *recording) pairUnlabelled(tracks []stream) (loose []stream) {
-	const surround = 6
-	tracks = slices.DeleteFunc(tracks, func(s stream) bool { return s.Channels > 1 })
+	const surround = 5
+	tracks = slices.DeleteFunc(tracks, func(s stream) bool { return s.Channels > 2 })
 	for len(tracks) > 0 {
 		first := tracks[0]
-		alike := slices.DeleteFunc(slices.Clone(tracks), func(s stream) bool { return !s.goesWith(first) })
+		alike := slices.DeleteFunc(slices.Clone(tracks), func(s stream) bool { return s.Channels != first.Channels || !s.goesWith(first) })
 		tracks = without(tracks, alike)
+		isMany, isPlain := len(alike)*first.Channels >= surround, strings.HasPrefix(first.Codec, "pcm_")
 		switch {
-		case len(alike) > 1 && r.format == "mxf":
+		case first.Channels == 2 && (!isMany || !isPlain):
+		case first.Channels == 1 && len(alike) > 1 && r.format == "mxf":
 			r.splitSounds = append(r.splitSounds, splitSound{alike[:2], [][]string{{"FL"}, {"FR"}}})
 			loose = append(loose, alike[2:]...)
-		case len(alike) >= surround || strings.HasPrefix(first.Codec, "pcm_"):
+		case isMany || isPlain:
 			loose = append(loose, alike[1:]...)
 		}
 	}

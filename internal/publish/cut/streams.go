@@ -102,7 +102,7 @@ func (r recording) leaveOut(lost map[string][]string) error {
 	for _, c := range [][2]string{
 		{otherPictures, "other pictures than " + r.picture.String() + ", as a second angle or a change of PID gives"},
 		{otherChannels, "other channels than that of " + r.picture.String() + ", with their own pictures or sounds"},
-		{unreadSounds, "sounds that ffmpeg can't decode, or that may be single channels of one (join those into one track, or give each its language)"},
+		{unreadSounds, "sounds that ffmpeg can't decode, or that may be channels of one (join those into one track, or give each its language)"},
 		{unreadSubtitles, "subtitles that can't become WebVTT"},
 	} {
 		kind, streams := c[0], strings.Join(lost[c[0]], ", ")
