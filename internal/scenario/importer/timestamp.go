@@ -46,7 +46,9 @@ type clock struct {
 	order  string
 	layout string // the last that fitted
 	zones
-	small smallNumbers
+	// headed has the zones of the headings of a time and its date.
+	headed map[[2]string]zone
+	small  smallNumbers
 	// longestBare is the time of day with the most digits, of those that are a number beside a date.
 	longestBare string
 }
@@ -79,36 +81,17 @@ func readAfterMidnight(row *table.Row, column int) time.Duration {
 	return time.Duration(math.Round(seconds*1000)) * time.Millisecond
 }
 
-// saysUTC reports a heading such as timestamp_utc.
-func saysUTC(heading string) bool {
-	key := table.HeadingKey(heading)
-	return strings.HasSuffix(key, "utc") || strings.HasSuffix(key, "gmt")
-}
-
-var headingOffset = regexp.MustCompile(`(?i)(?:UTC|GMT) ?([+-]\d\d?)(?::?(\d\d))?\b`)
-
-// offsetIn reads a heading such as "Time (UTC+1)".
-func offsetIn(heading string) (offset time.Duration, found bool) {
-	if !strings.ContainsAny(heading, "+-") {
-		return 0, false
-	}
-	parts := headingOffset.FindStringSubmatch(heading)
-	if parts == nil {
-		return 0, false
-	}
-	offset, err := time.ParseDuration(parts[1] + "h0" + parts[2] + "m")
-	return offset, err == nil
-}
-
 func (c *clock) read(row *table.Row, column int) float64 {
 	text := row.Text(column)
 	const compactDigits = len("20270131170509")
 	whole, _, _ := strings.Cut(text, ".")
 	var afterMidnight time.Duration
+	fromMidnight := c.countsFromMidnight(row, column)
+	isDated := fromMidnight || c.dated(row, column)
 	switch {
-	case c.countsFromMidnight(row, column):
+	case fromMidnight:
 		text, afterMidnight = row.Text(c.date)+" 00:00:00", readAfterMidnight(row, column)
-	case c.dated(row, column):
+	case isDated:
 		if onlyNumber.MatchString(text) {
 			if len(text) > len(c.longestBare) {
 				c.longestBare = text
@@ -133,19 +116,16 @@ func (c *clock) read(row *table.Row, column int) float64 {
 		row.Fail(column, "is not a time such as 2027-01-31 17:05:09, with a date and seconds, nor seconds since 1970")
 		return 0
 	}
-	return c.noteParsed(at.Add(afterMidnight), row.Heading(column))
+	return c.noteParsed(at.Add(afterMidnight), c.headedZone(row, column, isDated))
 }
 
 // noteParsed is note for a time that the last layout has given.
-func (c *clock) noteParsed(at time.Time, heading string) float64 {
+func (c *clock) noteParsed(at time.Time, headed zone) float64 {
 	name, offset := at.Zone()
-	stated, hasOffset := offsetIn(heading)
 	switch {
 	case strings.Contains(c.layout, "Z07"):
-	case !strings.Contains(c.layout, "MST") && hasOffset:
-		at, offset = at.Add(-stated), int(stated.Seconds())
-	case !strings.Contains(c.layout, "MST") && !saysUTC(heading):
-		return c.note(at, zone{name: noZone})
+	case !strings.Contains(c.layout, "MST"):
+		return c.note(at.Add(-time.Duration(headed.offset)*time.Second), headed)
 	case strings.HasPrefix(name, "GMT"):
 		at = at.Add(-time.Duration(offset) * time.Second) // Go reads GMT+1 as the zone, but leaves the time as if in UTC.
 	case name != "UTC":

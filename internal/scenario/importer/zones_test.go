@@ -107,6 +107,9 @@ func TestADateAndAHeadingCountTowardsATime(t *testing.T) {
 		{"date,timestamp_ms", "2027-02-01,61509000", "", false},
 		{"date,at_s", fmt.Sprintf("2027-02-01,%.0f", want), "", true},
 		{"timestamp_utc", "2027-02-01 17:05:09", "", true},
+		{"date (UTC),time", "2027-02-01,17:05:09", "", true},
+		{"time (Z)", "2027-02-01 17:05:09", "", true},
+		{"time (UTC + 2)", "2027-02-01 17:05:09", "", true},
 	} {
 		at, clock, err := read(c.heading, c.cells, c.order)
 		require.NoError(t, err, c)
@@ -118,6 +121,9 @@ func TestADateAndAHeadingCountTowardsATime(t *testing.T) {
 	_, east, err := read("Timestamp (UTC+5:30)", "2027-02-01 17:05:09", "")
 	require.NoError(t, err)
 	require.Equal(t, []map[int]int{{19800: 1}}, slices.Collect(maps.Values(east.offsets)))
+	_, named, err := read("time (EST)", "2027-02-01 17:05:09", "")
+	require.NoError(t, err)
+	require.Contains(t, named.hours, zone{name: "EST"})
 	_, short, err := read("date,time", "2027-02-01,1600\n2027-02-01,905", "")
 	require.NoError(t, err)
 	require.ErrorContains(t, short.check("times.csv"), "hours and minutes")
