@@ -39,6 +39,7 @@ type Disk struct {
 	keepFree uint64
 	readOnly bool
 	openPack func(path string) (packFile, error)
+	syncDir  func(path string) error
 
 	// open ends with Close, or with a survey that can't go on.
 	open     context.Context
@@ -55,7 +56,7 @@ type Disk struct {
 	replacements atomic.Int64
 	// unerased has the copies that have left the inventory, and unconfirmed the hints whose slots Delete could not read.
 	unerased, unconfirmed backlog
-	reads                 *diskcall.Guard
+	reads, writes         *diskcall.Guard
 	writers               writers
 	gatherer              gatherer
 }
@@ -108,7 +109,8 @@ func surveyed(d *Disk, err error) (*Disk, error) {
 
 func (d *Disk) start(indexDir string) error {
 	d.inventory, d.listed = newInventory(), make(chan struct{})
-	d.reads = newReads()
+	d.reads, d.writes = newReads(), diskcall.NewGuard(writeWait, mostWrites)
+	d.syncDir = durable.SyncDir
 	err := d.beginSurvey(indexDir)
 	if err != nil {
 		return err
@@ -118,10 +120,12 @@ func (d *Disk) start(indexDir string) error {
 	return nil
 }
 
-// Close saves the index. Without it, the next start finds the newest objects a little later.
+// Close saves the index. Without it, the next start finds the newest objects a little later. It waits for writes
+// that hang, since those go on to remove packs that the next start would count.
 func (d *Disk) Close() error {
 	d.shut(fs.ErrClosed)
 	d.surveyor.Wait()
+	d.writes.Wait()
 	d.survey.Load().index.Close()
 	return nil
 }

@@ -90,8 +90,9 @@ func (d *Disk) erase(dead []entry) (replaced, deleted error) {
 
 // eraseIn removes a pack's file only if its table has just been read, and has no other copies.
 func (d *Disk) eraseIn(pack uint64, dead []entry) error {
+	emptySlots := func() error { return eraseSlots(d.path(pack), dead) }
 	if d.inventory.needs(pack) {
-		return eraseSlots(d.path(pack), dead)
+		return d.writes.Do(pack, emptySlots)
 	}
 	table, err := d.table(pack)
 	if err != nil {
@@ -102,9 +103,9 @@ func (d *Disk) eraseIn(pack uint64, dead []entry) error {
 		isDead[e.Hint] = true
 	}
 	if slices.ContainsFunc(table, func(e entry) bool { return !isDead[e.Hint] }) {
-		return eraseSlots(d.path(pack), dead)
+		return d.writes.Do(pack, emptySlots)
 	}
-	return os.Remove(d.path(pack))
+	return d.writes.Do(pack, func() error { return os.Remove(d.path(pack)) })
 }
 
 func (d *Disk) isDeleted(e entry) bool {

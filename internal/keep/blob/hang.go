@@ -16,6 +16,10 @@ const (
 	hangWait = 10 * time.Second
 	// mostHung copies whose reads hang show a disk that answers nothing. It is then given no more threads.
 	mostHung = 16
+	// writeWait is for each step of a write. The longest is the sync of a whole pack, on a disk that may be slow and busy.
+	writeWait = time.Minute
+	// mostWrites run at once. Each that hangs keeps a thread, and its objects' memory.
+	mostWrites = 32
 )
 
 var errHungRead = errors.Join(title.ErrWrongBytes, diskcall.ErrHung)

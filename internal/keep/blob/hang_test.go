@@ -2,6 +2,7 @@ package blob
 
 import (
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -77,4 +78,32 @@ func TestACrowdAtOneHungSectorLeavesTheRestReadable(t *testing.T) {
 		synctest.Wait()
 		require.True(t, disk.Hangs())
 	})
+}
+
+func TestWritesThatHangAreGivenUpAndLeaveNoPack(t *testing.T) {
+	disk, err := OpenDisk(t.TempDir(), 0)
+	require.NoError(t, err)
+	disk.writes = diskcall.NewGuard(100*time.Millisecond, mostWrites)
+	var calls atomic.Int32
+	back := make(chan struct{})
+	disk.syncDir = func(string) error {
+		calls.Add(1)
+		<-back
+		return nil
+	}
+	var crowd sync.WaitGroup
+	for i := range 2 * mostWrites {
+		crowd.Go(func() {
+			object := title.NewObject(make([]byte, smallPutBytes-4+i))
+			assert.ErrorIs(t, disk.Put(t.Context(), []title.Object{object}), diskcall.ErrHung)
+		})
+	}
+	crowd.Wait()
+
+	close(back)
+	require.NoError(t, disk.Close())
+	require.LessOrEqual(t, int(calls.Load()), mostWrites)
+	left, err := os.ReadDir(disk.dir)
+	require.NoError(t, err)
+	require.Empty(t, left)
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/keep/blob/index"
 	"velmora.example/roadside.git/internal/media/title"
@@ -76,8 +77,9 @@ func intact(record []byte) bool {
 	return crc32.Checksum(record[:end], castagnoli) == binary.BigEndian.Uint32(record[end:])
 }
 
-// writePack writes and syncs a new file.
-func writePack(path string, pack uint64, objects []title.Object) ([]entry, error) {
+// writePack writes and syncs a new file. It sets moved after each step.
+func writePack(path string, pack uint64, objects []title.Object, moved *atomic.Bool) ([]entry, error) {
+	defer moved.Store(true)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
@@ -96,6 +98,7 @@ func writePack(path string, pack uint64, objects []title.Object) ([]entry, error
 	}
 	for _, object := range objects {
 		_, _ = out.Write(object.Data)
+		moved.Store(true)
 	}
 	return entries, errors.Join(out.Flush(), file.Sync(), file.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestAStartFindsEverySlotThatAReadFinds(t *testing.T) {
 		objects = append(objects, title.NewObject([]byte{byte(i)}))
 	}
 	path := filepath.Join(t.TempDir(), "pack")
-	written, err := writePack(path, 1, objects)
+	written, err := writePack(path, 1, objects, new(atomic.Bool))
 	require.NoError(t, err)
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -8,9 +8,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -88,7 +90,8 @@ func (d *Disk) lacking(ctx context.Context, objects []title.Object) (lacking []t
 }
 
 func (d *Disk) addPack(objects []title.Object) ([]entry, error) {
-	table, err := d.write(objects)
+	write := func(moved *atomic.Bool) ([]entry, error) { return d.write(objects, moved) }
+	table, err := diskcall.Follow(context.Background(), d.writes, &objects, write, d.removeLatePack) // Each has a new file, and so its own key.
 	if err != nil {
 		return nil, err
 	}
@@ -96,14 +99,19 @@ func (d *Disk) addPack(objects []title.Object) ([]entry, error) {
 	return table, d.addHints(table)
 }
 
+// removeLatePack undoes a write that was given up. Nothing counts its copies, so no purge would find them.
+func (d *Disk) removeLatePack(table []entry) {
+	_ = os.Remove(d.path(table[0].Pack)) // Failing that, the next start takes it in.
+}
+
 // write makes a pack that survives a power cut.
-func (d *Disk) write(objects []title.Object) ([]entry, error) {
+func (d *Disk) write(objects []title.Object, moved *atomic.Bool) ([]entry, error) {
 	if err := CheckRoom(d.dir, bytesOf(objects), d.keepFree); err != nil {
 		return nil, err
 	}
 	pack := d.lastPack.Add(1)
 	partial := d.path(pack) + partialSuffix
-	table, err := writePack(partial, pack, objects)
+	table, err := writePack(partial, pack, objects, moved)
 	if err == nil {
 		pack, err = d.renameToFree(partial, pack)
 	}
@@ -111,7 +119,7 @@ func (d *Disk) write(objects []title.Object) ([]entry, error) {
 		table[i].Pack = pack
 	}
 	if err == nil {
-		err = durable.SyncDir(d.dir)
+		err = d.syncDir(d.dir)
 	}
 	if err != nil {
 		_ = os.Remove(partial) // Failing that, the next start removes it.

@@ -28,7 +28,7 @@ var ErrNotFound = errors.New("no such object")
 type Store interface {
 	// Put stores objects, which survive a power cut once it returns nil. If one does not match
 	// its hash, Put stores none and returns title.ErrWrongBytes. It replaces a copy that is damaged,
-	// whether or not a read has found that yet.
+	// whether or not a read has found that yet. After an error it may still be reading the objects.
 	Put(ctx context.Context, objects []title.Object) error
 	// Open checks an object against its hash, and returns a reader that gives only those bytes.
 	// Its errors include ErrNotFound and title.ErrWrongBytes. A damaged object is kept, but

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/offer/store"
 )
 
-// hangLimit is how long the disk may take over one chunk before it counts as gone. A slow card that is busy
-// with writes takes a few seconds. If the read ends after all, the copies are only off offer meanwhile.
-const hangLimit = 15 * time.Second
+// hangLimit is for the read of a whole chunk too. If that ends after all, the copies are only off offer meanwhile.
+const hangLimit = store.HangLimit
 
 var (
 	errHung = errors.New("the disk does not answer; its copies are kept, and offered again once it does")

@@ -76,7 +76,7 @@ func (s *Store) check(indexDamaged bool, sample int64) {
 
 // load reads a store without writing to it.
 func load(fs disk.FS) (s *Store, damaged bool, err error) {
-	s = &Store{tracks: map[chunk.TrackID][]*entry{}}
+	s = &Store{writes: newWrites(), tracks: map[chunk.TrackID][]*entry{}}
 	if s.index, err = openIndex(fs); err != nil {
 		return nil, false, err
 	}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/offer/disk"
 )
@@ -49,8 +50,9 @@ const (
 
 // Store is an open chunk store. Its methods may be called concurrently.
 type Store struct {
-	data  disk.File
-	quota int64
+	data   disk.File
+	writes *diskcall.Guard
+	quota  int64
 	// withdraw is as OnDamage has set it, or nil.
 	withdraw func(id chunk.ID, cause error)
 
@@ -151,7 +153,7 @@ func (s *Store) Copies() []chunk.ID {
 }
 
 // Put reads exactly c.Size bytes from r and, if they match c.Digest, holds them as Spare or
-// Written. It returns ErrNoRoom before it reads anything. A chunk that is already held keeps
+// Written. It returns ErrNoRoom before it reads anything, and diskcall.ErrHung if a write hangs. A chunk that is already held keeps
 // its bytes, and the stronger of the two kinds.
 func (s *Store) Put(c Chunk, kind Kind, r io.Reader) error { return s.put(c, kind, false, r) }
 
@@ -217,8 +219,9 @@ func (s *Store) Delete(id chunk.ID) {
 	}
 }
 
-// Close releases the files. It commits nothing.
+// Close releases the files. It commits nothing. It waits for a write that hangs, which might land among a later run's.
 func (s *Store) Close() error {
+	s.writes.Wait()
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
 	return errors.Join(s.data.Close(), s.index.close())
@@ -244,39 +247,6 @@ func (s *Store) reserve(c Chunk, kind Kind, inMemory bool) (*entry, error) {
 	}
 	e.syncs = s.failedSyncs
 	return e, nil
-}
-
-func (s *Store) write(e *entry, r io.Reader) error {
-	buf := buffers.Get().(*buffer)
-	defer buffers.Put(buf)
-	s.mu.Lock()
-	memory := s.passing.find(e)
-	s.mu.Unlock()
-	check := newChecker(e)
-	for off := int64(0); off < int64(e.size); off += pieceBytes {
-		piece := buf[:min(pieceBytes, int64(e.size)-off)]
-		if _, err := io.ReadFull(r, piece); err != nil {
-			return fmt.Errorf("the chunk ended early: %w", err)
-		}
-		check.add(piece)
-		if memory != nil {
-			copy(memory.pieces[off/pieceBytes][:], piece)
-			continue
-		}
-		if err := transfer(s.data.WriteAt, e.extents(), piece, off); err != nil {
-			s.mu.Lock()
-			s.headerDirty = true // So the next Commit finds out whether the disk takes any write.
-			e.refused = blamesBlocks(err)
-			if e.refused {
-				s.refusals = Refusals{InARow: s.refusals.InARow + 1, Last: err}
-			}
-			s.mu.Unlock()
-			return fmt.Errorf("writing a chunk: %w", err)
-		}
-	}
-	err := check.end()
-	e.fingerprint = check.fingerprint
-	return err
 }
 
 func (s *Store) position(id chunk.ID) (int, bool) {
