@@ -194,15 +194,17 @@ linters:
       # The rule on a daemon's disk holds in these packages,
       - text: &disk diskcall\.Guard
         linters: [forbidigo]
-        path-except: ^(tablet|internal/(offer|play|keep/(origin|blob)|rollout/(fleet|console)))/
+        path-except: ^(tablet|internal/(api|offer|play|keep/(origin|blob)|rollout/(fleet|console)))/
       - {text: *disk, linters: [forbidigo], path: '_test\.go$|/(origin|blob)test/'}
       # but for the files whose calls a guard or a timer covers,
       - {text: *disk, linters: [forbidigo], path: '^(tablet/(shelf|spool)|internal/play/stockdir/stockdir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/disk|origin/(committed|metrics|outline/folder|upstream/cache))\.go$'}
-      # those of a voter's writes, where a request waits only for a majority,
-      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(erase|pack|put)\.go$|origin/(member/|outside/mark(file)?\.go$))'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|origin/(committed|metrics|outline/folder|upstream/cache))\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/api/(revocation/(copies|spare)|trust/keeper)\.go$'}
+      # those of a voter's metadata, where a request waits only for a majority,
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/origin/(member/|outside/mark(file)?\.go$)'}
       # and those that only a start, an operator's tool or a task of their own runs.
+      - {text: *disk, linters: [forbidigo], path: '^internal/api/(purge/(ledger|spare)|trust/(application|authority|bundle|credential|init|pem|rotate))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|os_linux)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/(openness|passes)|ap/(enrol|holders|settings))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|fork|lostnote|packed/locator|restore|revocations|scrub|storage|takeover))\.go$'}

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -22,7 +23,7 @@ import (
 
 var (
 	givenBinary = flag.String("binary", "", "the roadside to run (default: build this checkout)")
-	mostTowns   = flag.Int("towns", 24, "how many trials run at once")
+	mostTowns   = flag.Int("towns", 32, "how many trials run at once")
 )
 
 func TestMain(m *testing.M) {
@@ -49,8 +50,9 @@ func built(t *testing.T) string {
 
 // A role says what one daemon owes its clients. It must serve them whatever kind of file is bad, unless it needs that kind.
 type role struct {
-	folder string
-	build  func(*town)
+	folder   string
+	build    func(*town)
+	variants []variant
 	// serve makes a client's requests for a film, and gives an error unless they all succeed.
 	serve func(w *town, film string) error
 	// needs matches the kinds without which it may refuse, tells those whose hanging or failing /readyz must tell of,
@@ -58,28 +60,30 @@ type role struct {
 	needs, tells, endsOn string
 	// needsRoomFor matches further kinds for which a full disk may have it refuse, and needsToStart those that a start may wait for, or fail on.
 	needsRoomFor, needsToStart string
+	// startWaitsFor matches further kinds that a start may wait for, though it must do without them if they fail.
+	startWaitsFor string
 	// leavesOn matches the kinds whose hanging has the other voters go on without it. It then can't know what may be watched.
 	leavesOn string
 }
 
 var roles = []role{
 	{
-		folder: "tablet", build: func(w *town) { w.addStreet(); w.addTablet() }, serve: useTablet,
+		folder: "tablet", build: func(w *town) { w.addStreet(); w.addTablet() }, serve: useTablet, variants: []variant{plain, rotation},
 		needs: `\*\.(view|manifest|meter|meter\.twin)`, tells: `\*\.meter.*`,
-		needsRoomFor: `\*\.chunk`, needsToStart: `placement.*|cellular|revocations.*`,
+		needsRoomFor: `\*\.chunk`, needsToStart: `placement.*|cellular|revocations.*`, startWaitsFor: `keys`,
 	},
 	{
-		folder: "site", build: (*town).addStreet, serve: passSite,
-		needs: `store/chunks`, tells: `store/(chunks|index\.\*)`, needsToStart: `ap\.pem|store/.*|revocations.*|purges|time`,
+		folder: "site", build: (*town).addStreet, serve: passSite, variants: []variant{plain, rotation},
+		needs: `store/chunks`, tells: `store/(chunks|index\.\*)`, needsToStart: `ap\.pem|store/.*|revocations.*|purges|time`, startWaitsFor: `keys`,
 	},
 	{
-		folder: "voter1", build: func(w *town) { w.addVoters(3) }, serve: readAt("voter1"),
-		needs: `etcd/.*`, tells: `etcd/member/wal/\*-\*\.wal`, endsOn: `etcd/.*`, leavesOn: `member\.json`,
-		needsToStart: `etcd/.*|index/.*|member\.json|committed.*|revocations|.*\.pem`,
+		folder: "voter1", build: func(w *town) { w.addVoters(3) }, serve: readAt("voter1"), variants: []variant{plain, rotation, bucket, outside},
+		needs: `etcd/.*`, tells: `etcd/member/wal/\*-\*\.wal`, endsOn: `etcd/.*`, leavesOn: `member\.json|witness`,
+		needsToStart: `etcd/.*|index/.*|member\.json|committed.*|revocations|.*\.pem`, startWaitsFor: `purges|witness|bucket-index/.*`,
 	},
 	{
-		folder: "server", build: func(w *town) { w.addVoters(3); w.addServer() }, serve: readAt("server"),
-		needsToStart: `revocations`,
+		folder: "server", build: func(w *town) { w.addVoters(3); w.addServer() }, serve: readAt("server"), variants: []variant{plain, rotation, bucket, outside},
+		needsToStart: `revocations`, startWaitsFor: `purges`,
 	},
 }
 
@@ -94,28 +98,43 @@ func TestEachKindOfFileHangsFailsAndFills(t *testing.T) {
 	trials.SetLimit(*mostTowns)
 	var surveys sync.WaitGroup
 	for _, r := range roles {
-		surveys.Go(func() {
-			var kinds []string
-			t.Run(r.folder+" survey", func(t *testing.T) {
-				kinds = r.survey(r.settledTown(t, binary))
-				require.NotEmpty(t, kinds)
-				t.Log(kinds)
+		plainKinds := sync.OnceValue(func() []string { return append([]string{wholeFolder}, r.kindsIn(t, binary, plain)...) })
+		for _, v := range r.variants {
+			surveys.Go(func() {
+				var kinds []string
+				if v.name == plain.name {
+					kinds = plainKinds()
+				} else {
+					kinds = slices.DeleteFunc(r.kindsIn(t, binary, v), func(kind string) bool { return slices.Contains(plainKinds(), kind) })
+				}
+				for _, kind := range kinds {
+					trials.Go(func() error {
+						t.Run(r.folder+" "+strings.ReplaceAll(kind, "/", ":"), func(t *testing.T) { r.try(r.settledTown(t, binary, v), kind) })
+						return nil
+					})
+				}
 			})
-			for _, kind := range append([]string{wholeFolder}, kinds...) {
-				trials.Go(func() error {
-					t.Run(r.folder+" "+strings.ReplaceAll(kind, "/", ":"), func(t *testing.T) { r.try(r.settledTown(t, binary), kind) })
-					return nil
-				})
-			}
-		})
+		}
 	}
 	surveys.Wait()
 	require.NoError(t, trials.Wait())
 }
 
-func (r role) settledTown(t *testing.T, binary string) *town {
+func (r role) kindsIn(t *testing.T, binary string, v variant) (kinds []string) {
+	t.Run(r.folder+" survey "+v.name, func(t *testing.T) {
+		kinds = r.survey(r.settledTown(t, binary, v))
+		require.NotEmpty(t, kinds)
+		t.Log(kinds)
+	})
+	return kinds
+}
+
+func (r role) settledTown(t *testing.T, binary string, v variant) *town {
 	w := newTown(t, binary)
+	w.variant = v
+	w.do(v.prepare)
 	r.build(w)
+	w.do(v.settle)
 	w.change()
 	r.awaitSound(w)
 	return w
@@ -156,8 +175,11 @@ func (r role) try(w *town, kind string) {
 		})
 		r.awaitSound(w)
 	}
-	if !matches(r.needsToStart, kind) && !matches(r.needs, kind) {
-		r.startWithout(w, kind, fail)
+	if matches(r.needsToStart, kind) || matches(r.needs, kind) {
+		return
+	}
+	r.startWithout(w, kind, fail)
+	if !matches(r.startWaitsFor, kind) {
 		r.startWithout(w, kind, hang)
 	}
 }
@@ -185,6 +207,7 @@ func (r role) endure(w *town, kind string, f fault) {
 		mayHaveEnded := f != hang && matches(r.endsOn, kind) && errors.As(err, new(*url.Error)) && !os.IsTimeout(err)
 		return err == nil || errors.Is(err, errRefused) || mayHaveEnded
 	}
+	w.do(w.variant.stir)
 	w.change()
 	films := []string{w.films[0], w.films[len(w.films)-1]}
 	if r.folder == "site" && matches(r.tells, kind) { // It can neither fill nor relay.

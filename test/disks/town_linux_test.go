@@ -3,9 +3,11 @@ package disks
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -40,7 +42,9 @@ type town struct {
 	origins     []string
 	cores       int
 	// launcher comes before each command line.
-	launcher []string
+	launcher        []string
+	variant         variant
+	env, voterFlags []string
 	// daemons are by their folders.
 	daemons map[string]*daemon
 	bundle  *trust.Bundle
@@ -60,10 +64,22 @@ type daemon struct {
 func newTown(t *testing.T, binary string) *town {
 	w := &town{T: t, binary: binary, cores: 2, dir: t.TempDir(), disk: newDisk(t), daemons: map[string]*daemon{}}
 	w.run("init")
+	require.NoError(t, os.CopyFS(filepath.Join(w.dir, "first-keys"), os.DirFS(filepath.Join(w.dir, "keys"))))
+	w.loadBundle()
+	return w
+}
+
+func (w *town) loadBundle() {
 	var err error
 	w.bundle, err = trust.LoadTabletBundle(filepath.Join(w.dir, "keys/bundle.pem"))
-	require.NoError(t, err)
-	return w
+	require.NoError(w, err)
+}
+
+// secured gives a transport that follows the town's keys.
+func (w *town) secured(config func(*trust.Bundle) *tls.Config) *http.Transport {
+	return &http.Transport{DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		return (&tls.Dialer{Config: config(w.bundle)}).DialContext(ctx, network, address)
+	}}
 }
 
 func (w *town) command(ctx context.Context, args ...string) *exec.Cmd {
@@ -71,6 +87,7 @@ func (w *town) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, line[0], line[1:]...)
 	cmd.Dir = w.dir
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", w.cores), "XDG_CACHE_HOME="+w.dir, "ROADSIDE_ORIGIN="+strings.Join(w.origins, ","))
+	cmd.Env = append(cmd.Env, w.env...)
 	return cmd
 }
 
@@ -100,7 +117,7 @@ func (w *town) add(name, address string, transport *http.Transport, args ...stri
 	d := &daemon{name: name, address: address, scheme: "https", args: append(args, "--listen", address)}
 	d.client = &http.Client{Transport: transport, Timeout: answerLimit}
 	transport.DisableKeepAlives = true
-	if transport.TLSClientConfig == nil {
+	if transport.DialTLSContext == nil {
 		d.scheme = "http"
 	}
 	w.daemons[name] = d
@@ -145,11 +162,11 @@ func (w *town) addVoters(count int, args ...string) {
 	}
 	for i, address := range w.origins {
 		name := fmt.Sprint("voter", i+1)
-		own := append([]string{"origin", "--data", w.folder(name)}, args...)
+		own := slices.Concat([]string{"origin", "--data", w.folder(name)}, w.voterFlags, args)
 		if count > 1 {
 			own = append(own, "--peers", strings.Join(w.origins, ","), "--node", strconv.Itoa(i+1))
 		}
-		w.add(name, address, &http.Transport{TLSClientConfig: w.bundle.OriginTLS()}, own...)
+		w.add(name, address, w.secured((*trust.Bundle).OriginTLS), own...)
 	}
 	for _, d := range w.daemons {
 		w.await(d.ready)
@@ -158,7 +175,7 @@ func (w *town) addVoters(count int, args ...string) {
 
 func (w *town) addServer() {
 	address := w.newAddress()
-	w.await(w.add("server", address, &http.Transport{TLSClientConfig: w.bundle.OriginTLS()},
+	w.await(w.add("server", address, w.secured((*trust.Bundle).OriginTLS),
 		"origin", "--serve-only", address, "--peers", strings.Join(w.origins, ","), "--data", w.folder("server")).ready)
 }
 
@@ -166,14 +183,14 @@ func (w *town) addSite() {
 	w.run("aps", "add", "site", "--lon", "0", "--lat", "0", "--storage-gb", "1", "--backhaul-mbps", "200")
 	listed := strings.TrimSpace(w.run("aps", "tokens", "site"))
 	token := listed[strings.LastIndexAny(listed, ", \n")+1:]
-	w.await(w.add("site", w.newAddress(), &http.Transport{TLSClientConfig: w.bundle.APTLS("site")},
-		"ap", "--dir", w.folder("site"), "--origin", w.origins[0], "--trust", "keys/bundle.pem", "--token", token,
+	w.await(w.add("site", w.newAddress(), w.secured(func(b *trust.Bundle) *tls.Config { return b.APTLS("site") }),
+		"ap", "--dir", w.folder("site"), "--origin", w.origins[0], "--trust", "first-keys/bundle.pem", "--token", token,
 		"--storage-gb", "1", "--backhaul-mbps", "200").ready)
 }
 
 func (w *town) addTablet() {
 	w.await(w.add("tablet", w.newAddress(), &http.Transport{},
-		"tablet", "--bundle", "keys/bundle.pem", "--gateway", w.daemons["site"].address, "--spool", w.folder("tablet"),
+		"tablet", "--bundle", "first-keys/bundle.pem", "--gateway", w.daemons["site"].address, "--spool", w.folder("tablet"),
 		"--origin", w.origins[0], "--cellular-cap", "5GB", "--tablet-gb", "2.5").ready)
 }
 
@@ -210,6 +227,7 @@ func (w *town) change() {
 	w.films = append(w.films, fmt.Sprint("film", round))
 	w.publish(w.films[round])
 	w.publish(fmt.Sprint("scrap", round))
+	w.run("withdraw", fmt.Sprint("scrap", round))
 	w.run("purge", fmt.Sprint("scrap", round))
 	w.run("settings", "set", fmt.Sprintf("cellular-cap=%dGB", 10+round))
 	w.run("credentials", "token", "tablet", fmt.Sprint("stolen", round))

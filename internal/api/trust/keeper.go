@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 )
@@ -148,12 +149,16 @@ func (b *Bundle) takeCertificate(certificate []byte) error {
 	})
 }
 
+// saveWait is how long a Keeper waits for its disk, and before it tries that again.
+const saveWait = 2 * time.Second
+
 // Keeper keeps a daemon's bundle up with the origin's keys. What it learns is public, and goes into a
 // file of its own, so the files that the daemon was given may be read-only.
 type Keeper struct {
 	bundle  *Bundle
 	path    string
 	changed func()
+	disk    *diskcall.Guard
 
 	// era is the origin's at its last word, and recordedIn the last one in which it had the credential on record.
 	era, recordedIn atomic.Uint32
@@ -173,7 +178,7 @@ type kept struct {
 // NewKeeper brings a bundle as far as the file at path has it. Path may be empty. Follow calls changed,
 // one call at a time, after the bundle has moved on: connections from before are then best closed.
 func NewKeeper(bundle *Bundle, path string, changed func()) *Keeper {
-	k := &Keeper{bundle: bundle, path: path, changed: changed}
+	k := &Keeper{bundle: bundle, path: path, changed: changed, disk: diskcall.NewGuard(saveWait, 1)}
 	err := k.recall()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the origin's newer keys have to be learned again", "file", path, "error", err)
@@ -184,7 +189,7 @@ func NewKeeper(bundle *Bundle, path string, changed func()) *Keeper {
 }
 
 func (k *Keeper) recall() error {
-	text, err := durable.ReadFile(k.path, maxFileBytes)
+	text, err := diskcall.ReadRequired(k.path) // Without it, retired keys would be trusted again.
 	if err != nil {
 		return err
 	}
@@ -262,12 +267,13 @@ func (k *Keeper) Follow(ctx context.Context, source Source, pace Pace) {
 		if failures == 0 && pace.Turn != nil {
 			k.bundle.awaitTurn(ctx, pace.Turn())
 		}
-		err := errors.Join(k.bundle.CatchUp(ctx, source), k.getOnRecord(ctx, source), k.settle())
+		err := errors.Join(k.bundle.CatchUp(ctx, source), k.getOnRecord(ctx, source))
 		if err == nil {
 			wait, failures = firstRetry, 0
-			awaitNews(ctx, news)
+			k.settleUntil(ctx, news)
 			continue
 		}
+		err = errors.Join(err, k.settle())
 		failures++
 		refused := errors.Is(err, ErrRefused)
 		if refused {
@@ -279,6 +285,24 @@ func (k *Keeper) Follow(ctx context.Context, source Source, pace Pace) {
 		pause.For(ctx, wait/2+rand.N(wait))
 		wait = min(2*wait, pace.LongestRetry)
 	}
+}
+
+// settleUntil returns at the next news, which a disk that fails must not put off.
+func (k *Keeper) settleUntil(ctx context.Context, news <-chan struct{}) {
+	err := k.settle()
+	if err != nil {
+		slog.Warn("the origin's newer keys can't be saved yet", "file", k.path, "error", err)
+	}
+	for ; err != nil; err = k.settle() {
+		select {
+		case <-news:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(saveWait):
+		}
+	}
+	awaitNews(ctx, news)
 }
 
 func (k *Keeper) settle() error {
@@ -300,7 +324,7 @@ func (k *Keeper) settle() error {
 	}
 	text, err := json.Marshal(file)
 	if err == nil {
-		err = durable.WriteFile(k.path, text, 0o600)
+		err = k.disk.Do(k.path, func() error { return durable.WriteFile(k.path, text, 0o600) })
 	}
 	if err == nil {
 		k.saved, k.savedEra = now, file.RecordedIn
