@@ -23,3 +23,10 @@ A site's commit is still only timed. One task makes it, and no later commit may 
 
 ## Cost
 
+Medians of three runs in turn with c202f09c, on a busy machine. A site pays about 4 µs for each write of up to 64 kB. The packs' differences are within the runs' spread.
+
+| | before | now |
+| --- | --- | --- |
+| `BenchmarkFill`, small chunks a second | 49,700 | 40,900 |
+| `BenchmarkPut` of 12 kB objects, MB/s | 855 | 789 |
+| The same of 3 MB | 913 | 867 |

@@ -15,6 +15,8 @@ Each fault test hung one file, and each fix guarded that one. The next features 
 
 A survey uses each daemon until no new kind turns up. A kind is a path with its numbers, IDs and hashes taken out. Each of the 50 or so, and each whole folder, then gets a town of its own, where it hangs, fails and is full in turn, during a publish, a purge, a revocation, a change of settings and clients' requests. Then the daemon is started with it failing, and with it hanging.
 
+Each daemon is also surveyed after a step of a rotation, and origin nodes with a bucket and with an outside etcd. Only the kinds that are new there are tried there, which adds six towns.
+
 A new kind gets the strictest rule: the daemon must serve and start without it. The test's table of roles lists the exceptions. Under every rule an answer must come within 30 s, no bytes may be wrong, and the daemon must recover.
 
 ## What it found
@@ -23,7 +25,11 @@ A new kind gets the strictest rule: the daemon must serve and start without it. 
 - A site never started if `settings`, `ap.pem.token` or a file in `blobs/` hung. It now does without them.
 - Starts waited in silence for the revocations and the origin's time. They still wait, since a stall must not make a daemon forget those, but now log the file.
 - A voter [froze whole when a page of etcd's database hung](bug-hung-page-of-etcd-freezes-the-node.md), and [did not say that its `member.json` hung](bug-hung-state-file-is-not-named.md).
+- A site whose `keys` hung [followed no further step of a rotation](bug-hung-keys-file-stops-a-rotation.md). Starts waited in silence for `keys` and `witness`, and now log the file.
+- The test's own purges deleted nothing, since their titles were live, so no daemon wrote `purges`. It now withdraws them first.
 
 ## What is left
 
-The survey finds only what its workload makes a daemon write: not the files of a rotation of keys, a bucket, an outside etcd, or an index large enough to have tables. Changes of names never hang, since the kernel holds the folder's lock over them.
+The survey finds only what its workload makes a daemon write: not the files of a restore, of a scrub or of lost objects, nor an index large enough to have tables. Changes of names never hang, since the kernel holds the folder's lock over them.
+
+A voter's start waits for an `index/` or `bucket-index/` that hangs, for over a minute, though it could do without them. A shorter wait would put a large index into memory on a disk that is only slow.

@@ -16,7 +16,12 @@ func ReadOptional(path string) ([]byte, error) {
 
 // ReadRequired reads a file without which a daemon might answer wrongly. It waits for as long as that takes, and logs why.
 func ReadRequired(path string) ([]byte, error) {
-	warning := time.AfterFunc(startWait, func() { slog.Warn("the start waits for a file", "file", path, "error", ErrHung) })
-	defer warning.Stop()
+	defer AwaitRequired(path)()
 	return os.ReadFile(path)
+}
+
+// AwaitRequired logs such a file if done is long in coming.
+func AwaitRequired(path string) (done func()) {
+	warning := time.AfterFunc(startWait, func() { slog.Warn("the start waits for a file", "file", path, "error", ErrHung) })
+	return func() { warning.Stop() }
 }
