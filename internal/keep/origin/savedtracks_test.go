@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
@@ -62,6 +63,32 @@ func TestALostManifestAndAStoppedNodeLeaveTheRestOfTheCatalogue(t *testing.T) {
 	}
 }
 
+func TestALostBlobStaysLostWhileANodeIsAwayUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	c, saved, data := origintest.New(t, 3), t.TempDir(), []byte("the operators' forecasts")
+	host := mountedHost(c, 0)
+	c.StartAll()
+	digest, err := host.Load().PutBlob(t.Context(), data)
+	require.NoError(t, err)
+	c.AwaitHealed()
+	save(t, c, saved)
+	stopAndLoseEverywhere(t, c, data)
+	c.StartAll()
+	require.Eventually(t, func() bool {
+		_, err := host.Load().GetBlob(t.Context(), digest)
+		return blob.Lost(err)
+	}, origintest.Patience, packPause)
+	c.Stop(2)
+	_, err = host.Load().GetBlob(t.Context(), digest)
+	require.True(t, blob.Lost(err), "%v", err)
+
+	_, err = backup.Mend(t.Context(), c.Operator, saved)
+	require.NoError(t, err)
+	mended, err := host.Load().GetBlob(t.Context(), digest)
+	require.NoError(t, err)
+	require.Equal(t, data, mended)
+}
+
 func TestATitleIsListedAgainOnceItsManifestIsMended(t *testing.T) {
 	t.Parallel()
 	c, saved := origintest.Start(t, 1, nil), t.TempDir()
@@ -86,8 +113,12 @@ func stopAndLoseManifestEverywhere(t *testing.T, c *origintest.Cluster, name str
 	require.NoError(t, err)
 	manifest, err := c.Operator.Blob(t.Context(), entry.Manifest)
 	require.NoError(t, err)
+	stopAndLoseEverywhere(t, c, manifest)
+}
+
+func stopAndLoseEverywhere(t *testing.T, c *origintest.Cluster, object []byte) {
 	c.Stop(0, 1, 2)
-	for node := range c.Configs {
-		flip(t, packs(c, node), manifest)
+	for _, config := range c.Configs {
+		flip(t, filepath.Join(config.Dir, "*", "*.pack"), object)
 	}
 }

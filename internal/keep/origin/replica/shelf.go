@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,8 @@ type Shelf struct {
 	backlog map[peer.Peer]*semaphore.Weighted
 	intake  *Intake
 	passes  passes
+	// verdicts has the hashes that were confirmed to be lost.
+	verdicts sync.Map
 	// checking is held during a checkNewest.
 	checking chan struct{}
 	log      *slog.Logger
