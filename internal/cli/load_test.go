@@ -80,3 +80,17 @@ func TestANewRowsSpellingRenamesNoDistrict(t *testing.T) {
 		})
 	}
 }
+
+func TestAListInAnotherSpellingIsNoNewsOnceItsDistrictHasGone(t *testing.T) {
+	for name, read := range listReaders {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t, fleet.Config{}.Mount)
+			list := d.write("aps.csv", "name,lon,lat,district", "Quay,10.01,50,North", "Mill,10.02,50,East")
+			for _, district := range []string{"north", "south"} {
+				d.do("aps", "add", "Quay", "--lon", "10.01", "--lat", "50", "--district", district)
+				read(d, list)
+				require.Equal(t, district, d.sites()["Quay"].District)
+			}
+		})
+	}
+}

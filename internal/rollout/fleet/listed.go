@@ -39,7 +39,7 @@ const fromRow, fromCity = "row", "city"
 func (f siteField) sum(source string, site fleetapi.Site) uint64 {
 	var s fleetapi.Site
 	f.copy(&s, &site)
-	sum := sha256.Sum256(fmt.Appendln(nil, source, s.Lon, s.Lat, s.StorageGB, s.BackhaulMbps, s.District))
+	sum := sha256.Sum256(fmt.Appendln(nil, source, s.Lon, s.Lat, s.StorageGB, s.BackhaulMbps, scenario.DistrictKey(s.District)))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
