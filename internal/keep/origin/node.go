@@ -287,7 +287,10 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err != nil || s == nil {
 		return err
 	}
-	return cmp.Or(s.catalogue.Writable(), n.lacksBucket())
+	if n.witness != nil {
+		err = n.witness.Writable(ctx)
+	}
+	return cmp.Or(err, s.catalogue.Writable(), n.lacksBucket())
 }
 
 // catchUp returns nil once the node has every change that was acknowledged before the call.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -21,6 +22,8 @@ import (
 const agreementLife = 3 * time.Second
 
 var errUnsynced = errors.New("no majority of origin nodes has synced how far etcd has got")
+
+var errDisksLag = errors.New("waiting for the disks of")
 
 var errEmptyFolder = errors.New("this node's folder is empty, and etcd holds a cluster that has served from others")
 
@@ -151,15 +154,24 @@ func (s *session) awaitNoted(ctx context.Context, revision int64) error {
 
 func (s *session) synced(revision int64) error {
 	synced := 0
-	for _, a := range s.poll.all() {
-		if a.err == nil && a.Counts && a.Seen.Revision >= revision && (a.Unsynced == 0 || a.Unsynced > revision) {
+	var lagging []string
+	for node, a := range s.poll.all() {
+		switch {
+		case a.err != nil || !a.Counts || a.Seen.Revision < revision:
+		case a.Unsynced == 0 || a.Unsynced > revision:
 			synced++
+		default:
+			lagging = append(lagging, node.Name)
 		}
 	}
-	if synced < s.config.Group.Majority() {
+	switch {
+	case synced >= s.config.Group.Majority():
+		return nil
+	case len(lagging) == 0:
 		return errUnsynced
 	}
-	return nil
+	slices.Sort(lagging)
+	return fmt.Errorf("%w: %w %v", errUnsynced, errDisksLag, lagging)
 }
 
 // awaitVerified returns nil once all that has come so far is known to be of the session's history.

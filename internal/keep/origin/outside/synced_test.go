@@ -51,6 +51,7 @@ func TestAWriteReturnsOnlyOnceItsMarkOutlastsAPowerCut(t *testing.T) {
 		}
 
 		require.NoError(t, w.AwaitSynced(ctx))
+		require.NoError(t, w.Writable(ctx))
 
 		disk.Fails.Store(true)
 		failing, cancel := context.WithTimeout(ctx, time.Second)
@@ -60,6 +61,7 @@ func TestAWriteReturnsOnlyOnceItsMarkOutlastsAPowerCut(t *testing.T) {
 		brief, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		require.ErrorIs(t, w.AwaitSynced(brief), context.DeadlineExceeded, "a repeat finds the write done")
+		require.ErrorContains(t, w.Writable(ctx), "the disks of [origin1]")
 		disk.Syncs.Lock()
 		defer disk.Syncs.Unlock()
 		patient, cancel := context.WithTimeout(ctx, origintest.Patience)

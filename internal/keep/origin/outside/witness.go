@@ -98,6 +98,17 @@ func (w *Witness) Problem() error {
 	return s.mayCall()
 }
 
+// Writable names the nodes whose disks keep every write from being acknowledged, if any do.
+func (w *Witness) Writable(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, agreementLife)
+	defer cancel()
+	err := w.AwaitSynced(ctx)
+	if errors.Is(err, errDisksLag) {
+		return err
+	}
+	return nil
+}
+
 // Founded reports whether the node has seen a cluster in etcd.
 func (w *Witness) Founded() bool { return w.marks.get().Era > 0 }
 
