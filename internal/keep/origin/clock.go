@@ -81,7 +81,7 @@ func (c *majorityClock) read() moment {
 	if newest.verdict.IsSettled {
 		return newest.momentAt(own)
 	}
-	if !c.votes() {
+	if !c.group.Votes() {
 		return present.widenedTo(moment{earliest: own, latest: own})
 	}
 	return present
@@ -99,7 +99,7 @@ func (c *majorityClock) judge(own time.Time) (present moment, isSettled bool) {
 		leads = append(leads, 0)
 	}
 	present = medianMoment(own, leads)
-	knowsMost := c.votes() && len(leads) >= c.group.Majority()
+	knowsMost := c.group.Votes() && len(leads) >= c.group.Majority()
 	return present, knowsMost && present.doubt() <= clocksAgreeWithin
 }
 
@@ -107,10 +107,8 @@ func (c *majorityClock) judge(own time.Time) (present moment, isSettled bool) {
 // majority with the next clock to go wrong.
 func (c *majorityClock) counts(r clockReading, own time.Time) bool {
 	wasOutvoted := r.verdict.IsSettled && r.verdict.Least != 0
-	return !wasOutvoted || own.Sub(r.taken) <= silentAfter || !c.votes()
+	return !wasOutvoted || own.Sub(r.taken) <= silentAfter || !c.group.Votes()
 }
-
-func (c *majorityClock) votes() bool { return slices.Contains(c.group.All, c.group.Self) }
 
 func (r clockReading) leadAt(own time.Time) time.Duration {
 	return r.theirs.Add(own.Sub(r.taken)).Sub(own)

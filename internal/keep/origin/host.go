@@ -54,6 +54,8 @@ type Host struct {
 	// Self is this node, and Peers all those that vote, in the same order on each.
 	Self  Peer
 	Peers []Peer
+	// URLOf gives that of a voter, or "" for another name.
+	URLOf func(name string) string
 	// ServesOnly is set for a node that is not among Peers, and must not lead. Its name is its address.
 	ServesOnly bool
 	// PeerHTTP calls other nodes as trust.RoleOrigin.

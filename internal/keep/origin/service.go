@@ -176,7 +176,7 @@ func (s *service) awaitFounding(ctx context.Context) error {
 
 func (s *service) host(etcd *clientv3.Client) *Host {
 	return &Host{
-		Services: s, Self: s.group.Self, Peers: s.group.All, PeerHTTP: s.group.HTTP, Etcd: etcd, Era: s.catalogue.Era(), Memory: s.config.Memory,
+		Services: s, Self: s.group.Self, Peers: s.group.All, URLOf: s.group.URLOf, PeerHTTP: s.group.HTTP, Etcd: etcd, Era: s.catalogue.Era(), Memory: s.config.Memory,
 		Mux: s.mux, Guard: &s.guard, Authority: s.config.Authority, Metrics: s.mounted, History: s.config.History, Log: s.config.Log,
 		Forecasts: noForecasts{}, ServesOnly: s.borrower != nil,
 	}

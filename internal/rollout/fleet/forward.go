@@ -150,8 +150,8 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
 func (n *node) towardLeader(ctx context.Context) (context.Context, string, context.CancelFunc, error) {
 	records, changed := n.mirror.watch()
 	name := records.claim.node()
-	i := slices.IndexFunc(n.host.Peers, func(p origin.Peer) bool { return p.Name == name })
-	if i < 0 || name == n.host.Self.Name {
+	address := n.host.URLOf(name)
+	if address == "" || name == n.host.Self.Name {
 		return nil, "", nil, errNoLeader
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -166,5 +166,5 @@ func (n *node) towardLeader(ctx context.Context) (context.Context, string, conte
 			}
 		}
 	}()
-	return ctx, n.host.Peers[i].URL, stop, nil
+	return ctx, address, stop, nil
 }

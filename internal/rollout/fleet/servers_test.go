@@ -42,3 +42,12 @@ func TestNodesThatOnlyServeTakeAShareAndCanBeStopped(t *testing.T) {
 	require.Len(t, r.sites, status.Fleet.Switched)
 	require.Nil(t, status.Repair)
 }
+
+func TestANodeThatOnlyServesTakesItsPeersInAnyOrder(t *testing.T) {
+	t.Parallel()
+	r := newOrigin(t, 3, fleet.Config{})
+	voters := r.Configs[0].Peers
+	r.Configs[0].Peers = slices.Concat(voters[1:], voters[:1]) // The new node copies these.
+	r.AddServer()
+	r.await(func(s *fleetapi.Status) bool { return len(s.Origins) == 4 })
+}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -34,11 +35,13 @@ type Group struct {
 	Self Peer
 	All  []Peer
 	HTTP *http.Client
+	// answered has, at a node that only serves, the URL at which each voter has given its name.
+	answered *sync.Map
 }
 
 // NewGroup names the nodes at the given host:port addresses origin1, origin2 and so on. Self counts from 1.
 func NewGroup(addresses []string, self int, client *http.Client) Group {
-	group := Group{HTTP: client}
+	group := Group{HTTP: client, answered: new(sync.Map)}
 	for i, address := range addresses {
 		group.All = append(group.All, Peer{Name: Name(i + 1), URL: "https://" + address})
 	}
@@ -52,6 +55,20 @@ func Name(number int) string { return fmt.Sprintf("origin%d", number) }
 // Others lists every node but this one.
 func (g Group) Others() []Peer {
 	return slices.DeleteFunc(slices.Clone(g.All), func(p Peer) bool { return p == g.Self })
+}
+
+// Votes is false at a node that only serves, which may know the voters by other addresses, and in another order.
+func (g Group) Votes() bool { return slices.Contains(g.All, g.Self) }
+
+// URLOf gives that of a voter, or "" for another name.
+func (g Group) URLOf(name string) string {
+	found, _ := g.answered.Load(name)
+	url, hasAnswered := found.(string)
+	at := slices.IndexFunc(g.All, func(p Peer) bool { return p.Name == name })
+	if hasAnswered || at < 0 {
+		return url
+	}
+	return g.All[at].URL
 }
 
 // Majority is the least number of nodes that is more than half.
@@ -71,12 +88,12 @@ func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.
 	// Every request between nodes may be repeated. This lets net/http do so when it finds that a
 	// kept connection died with the peer's last run; the empty header is not sent.
 	req.Header["Idempotency-Key"] = nil
-	if slices.Contains(g.All, g.Self) { // A node that only serves may know the voters by other names.
+	if g.Votes() {
 		req.Header.Set(headerAddressee, to.URL)
 	}
 	resp, err := g.HTTP.Do(req)
 	if err == nil {
-		err = checkAnswer(resp, to)
+		err = g.checkAnswer(resp, to)
 	}
 	if err != nil {
 		watch.end()
@@ -86,8 +103,12 @@ func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.
 	return resp, nil
 }
 
-func checkAnswer(resp *http.Response, from Peer) error {
-	if proven := trust.Server(resp.TLS).Name; proven != from.Name {
+func (g Group) checkAnswer(resp *http.Response, from Peer) error {
+	proven := trust.Server(resp.TLS).Name
+	switch {
+	case !g.Votes():
+		g.answered.Store(proven, from.URL)
+	case proven != from.Name:
 		return errors.Join(fmt.Errorf("%s %w: it leads to %s", from.URL, ErrWrongNode, proven), resp.Body.Close())
 	}
 	return wire.Check(resp)
