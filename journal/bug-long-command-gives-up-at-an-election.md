@@ -12,11 +12,11 @@ A call's 15 s of patience ran from its start, so its own work used them up.
 
 ## Fix
 
-A try on which a node has worked for over half of the patience renews it, at most three times. Renewing at each word of progress would never end on a node that works and then fails.
+A try on which a node has worked for over half of the patience renews it, at most twice. Renewing at each word of progress would never end on a node that works and then fails.
 
 ## Cost
 
-A long command that can't succeed is tried up to four times before it says so.
+A long command that can't succeed is tried for longer before it says so: with three renewals, one that had failed in 20 s outlasted a tester's wait.
 
 ## Test
 

@@ -6,7 +6,7 @@ import (
 )
 
 // mostRenewals ends a call whose work fails again and again.
-const mostRenewals = 3
+const mostRenewals = 2
 
 // patience says when a call gives up. It is for an election, and the time for which a node has worked must not use it up.
 type patience struct {
