@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/licence"
@@ -49,7 +48,7 @@ func (l *licences) serve(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// licenceResult is what one way has brought.
+// licenceResult is what one request has brought.
 type licenceResult struct {
 	licence.Answer
 	err error
@@ -57,39 +56,72 @@ type licenceResult struct {
 
 func (r licenceResult) isGranted() bool { return r.err == nil && r.Status < http.StatusBadRequest }
 
-// ask tries the access point in range, and then cellular. A slow access point is still heard meanwhile, since it may be
-// the server that is slow. A refusal is not signed, so cellular has the last word on one.
-func (l *licences) ask(ctx context.Context, request licence.Request) (licence.Answer, error) {
+// A licenceWay sends a request once.
+type licenceWay func(context.Context, licence.Request) (licence.Answer, error)
+
+// ways gives those that the tablet has now: the access point in range, and then cellular.
+func (l *licences) ways() (ways []licenceWay) {
 	t := l.tablet
 	t.mu.Lock()
-	inRange, hasCellular := t.radio, t.hasCellular() && l.overCellular != nil
-	t.mu.Unlock()
+	defer t.mu.Unlock()
+	if t.radio != nil {
+		ways = append(ways, t.radio.client.AskLicence)
+	}
+	if t.hasCellular() && l.overCellular != nil {
+		ways = append(ways, l.askOverCellular)
+	}
+	return ways
+}
+
+func (l *licences) askOverCellular(ctx context.Context, request licence.Request) (licence.Answer, error) {
+	answer, err := l.overCellular.Ask(ctx, request)
+	if err != nil {
+		err = fmt.Errorf("over cellular: %w", err)
+	}
+	return answer, err
+}
+
+// ask sends a request by the first way. It repeats it by the last if that is another, or the first request is overdue.
+// Only a licence ends the wait for the other request: the server may be slow, and refuse a repeat.
+func (l *licences) ask(ctx context.Context, request licence.Request) (licence.Answer, error) {
+	ways := l.ways()
+	if len(ways) == 0 {
+		return licence.Answer{}, errNoAccessPoint
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	headStart, endHeadStart := context.WithTimeout(ctx, licence.Wait)
-	roadside := licenceResult{err: errNoAccessPoint}
-	var asking sync.WaitGroup
-	asking.Go(func() {
-		defer endHeadStart()
-		if inRange != nil {
-			roadside.Answer, roadside.err = inRange.client.AskLicence(ctx, request)
-		}
-		if roadside.isGranted() {
+	send := func(way licenceWay) (result licenceResult) {
+		result.Answer, result.err = way(ctx, request)
+		if result.isGranted() {
 			cancel()
 		}
-	})
+		return result
+	}
+	headStart, endHeadStart := context.WithTimeout(ctx, licence.Wait)
+	answered := make(chan licenceResult, 1)
+	go func() {
+		defer endHeadStart()
+		answered <- send(ways[0])
+	}()
 	<-headStart.Done()
-	var failure error
-	if hasCellular && ctx.Err() == nil {
-		direct, err := l.overCellular.Ask(ctx, request)
-		if err == nil {
-			return direct, nil
-		}
-		failure = fmt.Errorf("over cellular: %w", err)
+	isOverdue := errors.Is(headStart.Err(), context.DeadlineExceeded)
+	mayHelp := ctx.Err() == nil && (isOverdue || len(ways) > 1)
+	left := l.ways()
+	if !mayHelp || len(left) == 0 {
+		first := <-answered
+		return first.Answer, first.err
 	}
-	asking.Wait()
-	if roadside.err != nil {
-		return roadside.Answer, errors.Join(roadside.err, failure)
+	repeat := send(left[len(left)-1])
+	return betterLicence(<-answered, repeat)
+}
+
+// betterLicence leaves the last word on a refusal to the repeat, and so to cellular, since a refusal is not signed.
+func betterLicence(first, repeat licenceResult) (licence.Answer, error) {
+	switch {
+	case repeat.err == nil && !first.isGranted():
+		return repeat.Answer, nil
+	case first.err == nil:
+		return first.Answer, nil
 	}
-	return roadside.Answer, nil
+	return licence.Answer{}, errors.Join(first.err, repeat.err)
 }

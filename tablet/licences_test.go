@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -146,4 +147,44 @@ func TestALicenceComesOverCellularBesideASilentAccessPoint(t *testing.T) {
 	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
 	r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}))
 	require.Equal(t, "cellular", w.call(http.MethodPost, r.address()+licencePath, "").body)
+}
+
+// The first request is answered only after its repeat, if at all.
+func TestTheLicenceOfEitherOfTwoRequestsIsTaken(t *testing.T) {
+	t.Parallel()
+	for _, ways := range []string{"roadside", "cellular", "roadside and cellular"} {
+		for name, refusesRepeats := range map[string]bool{"the first hangs": false, "the repeat is refused": true} {
+			t.Run(ways+", "+name, func(t *testing.T) {
+				w := newWorld(t)
+				var asked atomic.Int32
+				refused := make(chan struct{})
+				noteRefused := sync.OnceFunc(func() { close(refused) })
+				vendor := func(rw http.ResponseWriter, r *http.Request) {
+					_, _ = io.Copy(io.Discard, r.Body)
+					switch {
+					case asked.Add(1) == 1:
+						select {
+						case <-refused:
+						case <-r.Context().Done():
+						}
+					case refusesRepeats:
+						http.Error(rw, "a repeat", http.StatusForbidden)
+						time.AfterFunc(200*time.Millisecond, noteRefused)
+						return
+					}
+					fmt.Fprint(rw, "licence")
+				}
+				r := w.rider(withCellular(w), func(c *Config) {
+					if ways != "roadside" {
+						c.LicenceServer = w.licenceServer(vendor)
+					}
+				})
+				if ways != "cellular" {
+					r.goTo(w.ap(&fakeAP{routes: w.passingLicences(vendor)}))
+				}
+				require.Equal(t, "licence", w.call(http.MethodPost, r.address()+licencePath, "challenge").body)
+				require.EqualValues(t, 2, asked.Load())
+			})
+		}
+	}
 }
