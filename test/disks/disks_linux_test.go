@@ -42,7 +42,9 @@ func built(t *testing.T) string {
 	binary := *givenBinary
 	if binary == "" {
 		binary = filepath.Join(t.TempDir(), "roadside")
-		out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", binary, "../../cmd/roadside").CombinedOutput()
+		build := exec.CommandContext(t.Context(), "go", "build", "-trimpath", "-buildvcs=false", "-o", binary, "../../cmd/roadside")
+		build.Env = append(os.Environ(), "CGO_ENABLED=0") // As it is shipped.
+		out, err := build.CombinedOutput()
 		require.NoError(t, err, string(out))
 	}
 	return binary

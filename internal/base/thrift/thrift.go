@@ -35,9 +35,13 @@ type Config struct {
 	Garbage int64
 }
 
-// Keep holds the process to what it needs, until ctx ends.
-func (c Config) Keep(ctx context.Context) {
+// Start holds the process to what it needs, until ctx ends. It must come before any call to a disk that may be left behind.
+func (c Config) Start(ctx context.Context) {
 	SlackenTimers(UsualSlack)
+	go c.keep(ctx)
+}
+
+func (c Config) keep(ctx context.Context) {
 	most := min(runtime.GOMAXPROCS(0), c.Cores)
 	cores, garbage := 1, leastGarbage
 	runtime.GOMAXPROCS(cores)

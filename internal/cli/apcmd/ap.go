@@ -69,7 +69,7 @@ The credential that it gets is kept in the folder. A new token at a later start 
 		}
 		enrolment.Path = cmp.Or(enrolment.Path, filepath.Join(cfg.Dir, "ap.pem"))
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
-		go apRuntime.Keep(cmd.Context())
+		apRuntime.Start(cmd.Context())
 		err := os.MkdirAll(cfg.Dir, 0o700)
 		if err != nil {
 			return err

@@ -152,7 +152,7 @@ func linkOn(name string) tablet.Link {
 }
 
 func (f *tabletFlags) run(cmd *cobra.Command) error {
-	go tabletRuntime.Keep(cmd.Context())
+	tabletRuntime.Start(cmd.Context())
 	listener, err := portkeep.Listen(cmd.Context(), f.listen)
 	if err != nil {
 		return err
