@@ -146,6 +146,7 @@ func (w *reply) serve(f *feed, index int32, stop func()) ([]byte, fetch.Part, er
 func (w *reply) play(ctx context.Context, f *feed, index int32, p pace) ([]byte, fetch.Part, error) {
 	if w.asked == nil {
 		w.asked = f.view.standpoint()
+		w.asked.keepsSound = isBrowser(w.request)
 	}
 	if w.body == nil {
 		return f.playFrom(ctx, index, p, w.asked)

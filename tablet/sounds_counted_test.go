@@ -59,12 +59,12 @@ func TestAStepBackCountsAgainUnlessItComesWithAnotherSound(t *testing.T) {
 		"a rewind after change": {"f4 p4 f5 p5 f6 p6 f7 p7 p3 f3 p4 f4 p5 f5 p6 f6 p7 f7", 13},
 	} {
 		t.Run(name, func(t *testing.T) {
-			requireCounted(t, dubbedPlaylist, opening+c.requests, c.chunks)
+			requireCounted(t, asFFmpeg, dubbedPlaylist, opening+c.requests, c.chunks)
 		})
 	}
 }
 
-func requireCounted(t *testing.T, top, requests string, chunks float64) {
+func requireCounted(t *testing.T, player []string, top, requests string, chunks float64) {
 	w := newWorld(t)
 	w.dubbedFilm(top)
 	a := w.ap(&fakeAP{})
@@ -76,7 +76,7 @@ func requireCounted(t *testing.T, top, requests string, chunks float64) {
 			r = w.rider(withSpool(r.cfg.Spool)).goTo(a)
 			continue
 		}
-		got := w.call(http.MethodGet, r.address()+view+"/"+chunk+".ts", "", asFFmpeg...)
+		got := w.call(http.MethodGet, r.address()+view+"/"+chunk+".ts", "", player...)
 		require.NoError(t, got.err)
 		require.Equal(t, http.StatusOK, got.StatusCode)
 	}
@@ -102,7 +102,7 @@ func TestAChangeFromOrToThePicturesOwnSoundIsNoRewind(t *testing.T) {
 		"a rewind in the other": {french + "p1 p2 f1 f2 f3 p3 f4 p4 f5 p5 f6 p6 f7 p7", 15},
 	} {
 		t.Run(name, func(t *testing.T) {
-			requireCounted(t, strings.Replace(dubbedPlaylist, `,URI="e.m3u8"`, "", 1), c.requests, c.chunks)
+			requireCounted(t, asFFmpeg, strings.Replace(dubbedPlaylist, `,URI="e.m3u8"`, "", 1), c.requests, c.chunks)
 		})
 	}
 }
@@ -121,4 +121,9 @@ func TestAReportWhoseAnswerIsLostCountsOnce(t *testing.T) {
 	}
 	board.Hear(0, r.reported())
 	require.InDelta(t, 400, board.Total[experience.Starts], 0)
+}
+
+func TestABrowsersRewindInADubCountsThoughItHasKeptTheSound(t *testing.T) {
+	const french, again = "p0 f0 f1 p1 f2 p2 f3 p3 f4 p4 f5 p5 f6 f7 p6 p7 ", "p1 p2 p3 p4 p5 p6 p7"
+	requireCounted(t, []string{"User-Agent", "Mozilla/5.0"}, strings.Replace(dubbedPlaylist, `,URI="e.m3u8"`, "", 1), french+again, 15)
 }

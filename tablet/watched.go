@@ -36,13 +36,15 @@ type standpoint struct {
 	passage viewing.Passage
 	// counted is how many of the view's counted chunks the passage surely has. One more may have been on its way to the spool.
 	counted int
+	// keepsSound is set for a browser, which after a rewind may ask only for the picture.
+	keepsSound bool
 }
 
 // standpoint is for a caller that doesn't hold the lock.
 func (v *View) standpoint() *standpoint {
 	v.tablet.mu.Lock()
 	defer v.tablet.mu.Unlock()
-	return &standpoint{*v.passage, max(len(v.counted)-1, 0)}
+	return &standpoint{passage: *v.passage, counted: max(len(v.counted)-1, 0)}
 }
 
 // countGiven takes in a chunk that the player is about to be given, provided that the saves under way succeed.
@@ -73,7 +75,7 @@ func (v *View) countChunk(chunk given, chunks int, asked *standpoint, saves []fu
 	var at int
 	err := v.tablet.claimant.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 {
 		spoken := v.edition.dubs
-		if spoken.inPicture != "" && spoken.fewestChunks > 0 {
+		if spoken.inPicture != "" && spoken.fewestChunks > 0 && !asked.keepsSound {
 			p.HearWithin(chunk.Span, spoken.inPicture, max((chunks+spoken.fewestChunks/2)/spoken.fewestChunks, 1))
 		}
 		fresh := p.Answer(chunk.Span, &asked.passage, v.counted[asked.counted:])
