@@ -21,3 +21,7 @@ None.
 ## Test
 
 `TestAFailedAttemptIsNoContactWhateverItsTimes`, with two more logs.
+
+## What an independent test of the fix found
+
+A status of "Connection closed: authentication failed" became a stay, and "unprotected deauth frame rejected" ended one. A status is judged as before again, and after a prefix only a leaving in the past tense counts.

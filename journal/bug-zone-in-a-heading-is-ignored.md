@@ -21,3 +21,7 @@ None.
 ## Test
 
 `TestADateAndAHeadingCountTowardsATime`, with four more headings.
+
+## What an independent test of the fix found
+
+Taking capitals for a zone was a guess: "Logout time (OUT)" was refused. That is undone, and such times are local, as one who writes "time (EST)" would expect. A date's zone no longer overrides "time (local)". Three more forms of an offset are read.

@@ -21,7 +21,7 @@ func hasStem(key string, stems []string) bool {
 }
 
 // plainLeaving matches up to a word that is a leaving wherever it stands, as after the name of an interface.
-const plainLeaving = `.*?(?:disas|deassoc|dissoc|deauth|disconn|connection(?:lost|closed|dropped|reset|terminated))`
+const plainLeaving = `.*?(?:disassociated|deauthenticated|disconnected|connectionlost)`
 
 var (
 	firstLeaving = `(?:client|station|sta|session|user)?(?:` + strings.Join(leavingStems, "|") + `)`
@@ -41,7 +41,7 @@ func (j *job) failures(words *labels, rows int) []bool {
 	for _, column := range words.columns {
 		for i, word := range column {
 			if _, seen := known[word]; !seen {
-				key := withoutReason(eventKey(j.aps.withoutNames(word)))
+				key := eventKey(j.aps.withoutNames(word))
 				known[word] = hasStem(key, failureStems) && !hasStem(key, leavingStems)
 			}
 			failed[i] = failed[i] || known[word]

@@ -2,32 +2,32 @@ package importer
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
-	"time"
 
 	"velmora.example/roadside.git/internal/base/table"
 )
 
 var (
-	headingOffset = regexp.MustCompile(`(?i)(?:UTC|GMT) ?([+-]) ?(\d\d?)(?::?(\d\d))?\b`)
-	headingName   = regexp.MustCompile(`[(\[](Z|[A-Z]{1,4}T)[)\]]`)
+	headingOffset = regexp.MustCompile(`(?i)(?:UTC|GMT|[(\[]) ?([+-]) ?(\d\d?(?:\.(?:5|75))?)(?:[:.]?(\d\d))?\b`)
+	headingUTC    = regexp.MustCompile(`(?i)(^|\PL)(UTC|GMT)\PL|(UTC|GMT)\PL*$|[(\[]Z[)\]]`)
 )
 
-// zoneIn reads a heading such as "Time (UTC+1)", "timestamp_utc" or "time (EST)".
+// zoneIn reads a heading such as "Time (UTC+1)" or "timestamp_utc". Any other remark leaves times local.
 func zoneIn(heading string) zone {
-	key := table.HeadingKey(heading)
-	offset, name := headingOffset.FindStringSubmatch(heading), headingName.FindStringSubmatch(heading)
+	offset := headingOffset.FindStringSubmatch(heading)
 	switch {
 	case offset != nil:
-		east, _ := time.ParseDuration(offset[1] + offset[2] + "h0" + offset[3] + "m") // It matches as one.
-		return zone{offset: int(east.Seconds())}
-	case strings.HasSuffix(key, "utc") || strings.HasSuffix(key, "gmt") || name != nil && name[1] == "Z":
+		hours, _ := strconv.ParseFloat(offset[1]+offset[2], 64) // Both match as numbers.
+		minutes, _ := strconv.Atoi(offset[1] + "0" + offset[3])
+		return zone{offset: int(hours*3600) + minutes*60}
+	case headingUTC.MatchString(heading) && !saysLocal(heading):
 		return zone{}
-	case name != nil:
-		return zone{name: name[1]}
 	}
 	return zone{name: noZone}
 }
+
+func saysLocal(heading string) bool { return strings.Contains(strings.ToLower(heading), "local") }
 
 // headedZone gives the zone that a column's heading names, or else that of the column of dates.
 func (c *clock) headedZone(row *table.Row, column int, isDated bool) zone {
@@ -43,7 +43,7 @@ func (c *clock) headedZone(row *table.Row, column int, isDated bool) zone {
 		return named
 	}
 	named = zoneIn(headings[0])
-	if named.name == noZone {
+	if named.name == noZone && !saysLocal(headings[0]) {
 		named = zoneIn(headings[1])
 	}
 	c.headed[headings] = named

@@ -12,6 +12,8 @@ import (
 func TestAFailedAttemptIsNoContactWhateverItsTimes(t *testing.T) {
 	for _, log := range []string{
 		"mac,ap,start,end,status\nAA:01,A,500,520,Disconnected\nAA:01,A,600,630,Disconnected: link failure\nAA:01,B,640,650,Authentication failed\n",
+		"mac,ap,start,end,status\nAA:01,A,500,520,ok\nAA:01,A,600,630,ok\nAA:01,B,640,650,Connection closed: authentication failed\n",
+		"mac,ap,time,event,status\nAA:01,A,500,assoc,ok\nAA:01,A,520,disassoc,ok\nAA:01,A,600,assoc,ok\nAA:01,A,605,unprotected deauth frame rejected,ok\nAA:01,A,630,disassoc,ok\nAA:01,B,640,assoc,denied\n",
 		"mac,ap,start,duration,status\nAA:01,A,500,20,Failover\nAA:01,A,600,30,No failure\nAA:01,B,640,10,rejected\n",
 		"mac,ap,time,event,status\nAA:01,A,500,assoc,ok\nAA:01,A,520,disassoc,ok\nAA:01,A,600,assoc,ok\nAA:01,A,630,disassoc,failure\nAA:01,B,640,assoc,denied\n",
 		"mac,ap,time,event,status\nAA:01,A,500,assoc,ok\nAA:01,A,520,disassoc,ok\nAA:01,A,600,assoc,ok\nAA:01,A,630,IEEE 802.11: disassociated (802.1X failed),ok\nAA:01,B,640,assoc,denied\n",

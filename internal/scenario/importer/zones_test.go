@@ -108,6 +108,7 @@ func TestADateAndAHeadingCountTowardsATime(t *testing.T) {
 		{"date,at_s", fmt.Sprintf("2027-02-01,%.0f", want), "", true},
 		{"timestamp_utc", "2027-02-01 17:05:09", "", true},
 		{"date (UTC),time", "2027-02-01,17:05:09", "", true},
+		{"date (UTC),time (local)", "2027-02-01,17:05:09", "", false},
 		{"time (Z)", "2027-02-01 17:05:09", "", true},
 		{"time (UTC + 2)", "2027-02-01 17:05:09", "", true},
 	} {
@@ -121,9 +122,13 @@ func TestADateAndAHeadingCountTowardsATime(t *testing.T) {
 	_, east, err := read("Timestamp (UTC+5:30)", "2027-02-01 17:05:09", "")
 	require.NoError(t, err)
 	require.Equal(t, []map[int]int{{19800: 1}}, slices.Collect(maps.Values(east.offsets)))
-	_, named, err := read("time (EST)", "2027-02-01 17:05:09", "")
-	require.NoError(t, err)
-	require.Contains(t, named.hours, zone{name: "EST"})
+	for heading, named := range map[string]zone{
+		"time (+05:30)": {offset: 19800}, "time (UTC+5.5)": {offset: 19800}, "Timestamp UTC (yyyy-mm-dd hh:mm:ss)": {}, "time (OUT)": {name: noZone},
+	} {
+		_, headed, err := read(heading, "2027-02-01 17:05:09", "")
+		require.NoError(t, err)
+		require.Contains(t, headed.hours, named, heading)
+	}
 	_, short, err := read("date,time", "2027-02-01,1600\n2027-02-01,905", "")
 	require.NoError(t, err)
 	require.ErrorContains(t, short.check("times.csv"), "hours and minutes")
