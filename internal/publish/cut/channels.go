@@ -77,10 +77,11 @@ func (s splitSound) doubtfulCentre() int {
 	return at
 }
 
+func (s stream) title() string { return cmp.Or(s.Tags.Title, s.Tags.Name, s.Tags.Handler) }
+
 // isNamedApart reports whether the other tracks all have one name, and this one has another.
 func (s stream) isNamedApart(others []stream) bool {
-	name := func(s stream) string { return cmp.Or(s.Tags.Title, s.Tags.Name, s.Tags.Handler) }
-	differs := func(s stream) bool { return name(s) != name(others[0]) }
+	differs := func(s stream) bool { return s.title() != others[0].title() }
 	return differs(s) && !slices.ContainsFunc(others, differs)
 }
 
@@ -122,8 +123,8 @@ func (r *recording) findSplitSounds() (loose []stream) {
 }
 
 // pairUnlabelled looks for mono tracks that nothing tells apart, and that are uncompressed or as many as surround has.
-// Stereo tracks must be both. Of those it keeps the first, or in MXF the first two mono ones, which broadcasters use
-// for left and right. It returns the rest.
+// Stereo tracks must be both, and have one title. Of those it keeps the first, or in MXF the first two mono ones,
+// which broadcasters use for left and right. It returns the rest.
 func (r *recording) pairUnlabelled(tracks []stream) (loose []stream) {
 	const surround = 5
 	tracks = slices.DeleteFunc(tracks, func(s stream) bool { return s.Channels > 2 })
@@ -133,7 +134,7 @@ func (r *recording) pairUnlabelled(tracks []stream) (loose []stream) {
 		tracks = without(tracks, alike)
 		isMany, isPlain := len(alike)*first.Channels >= surround, strings.HasPrefix(first.Codec, "pcm_")
 		switch {
-		case first.Channels == 2 && (!isMany || !isPlain):
+		case first.Channels == 2 && (!isMany || !isPlain || first.title() != alike[1].title()):
 		case first.Channels == 1 && len(alike) > 1 && r.format == "mxf":
 			r.splitSounds = append(r.splitSounds, splitSound{alike[:2], [][]string{{"FL"}, {"FR"}}})
 			loose = append(loose, alike[2:]...)
