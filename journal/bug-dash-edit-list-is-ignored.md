@@ -21,3 +21,7 @@ Such DASH is encoded again, or refused if it has DRM. With the sound late, the f
 ## Test
 
 `TestDASHThatOnlyAnEditListKeepsInStepIsCut`.
+
+## What an independent test of the fix found
+
+fMP4 HLS had the same fault. The check now stands once, where all packages pass, and such HLS is refused (`TestHLSThatOnlyAnEditListKeepsInStepIsRefused`). Subtitles are not compared.

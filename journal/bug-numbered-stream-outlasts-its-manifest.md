@@ -21,3 +21,7 @@ One more segment may be read.
 ## Test
 
 `TestANumberedStreamThatOutlastsItsManifestIsRefused`.
+
+## What an independent test of the fix found
+
+Whole DASH was refused for a last segment with 60 ms of sound after the film's end. One of up to 0.125 s now passes.

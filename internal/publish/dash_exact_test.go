@@ -190,6 +190,8 @@ func TestANumberedStreamThatOutlastsItsManifestIsRefused(t *testing.T) {
 	requireDASHRefused(t, map[string]files{"would be left out": long.edit("film.mpd", "PT12.0S", "PT7.5S")})
 	_, err := publishDASH(t, long.with(numbered("7")), cut.Options{})
 	require.NoError(t, err, "the files of an earlier packaging don't go on from its end")
+	_, err = publishDASH(t, packaged(t, "-f lavfi -i testsrc2=s=96x54:r=10:d=3.8 -f lavfi -i sine=d=4.08 "+asDASH+"-use_timeline 0 film.mpd"), cut.Options{})
+	require.NoError(t, err, "a frame of sound after the film's end is no part of it")
 }
 
 func TestAnEncodersOffsetInOneStreamOfDASHIsKept(t *testing.T) {

@@ -142,6 +142,22 @@ func (n *inspection) checkRenditions(top *hls.Playlist) error {
 	return n.checkInitsDiffer(top)
 }
 
+func (n *inspection) checkInStep() error {
+	var inits []container.Init
+	for _, p := range n.playlists {
+		has := streamsOf(n.facts[p])
+		if !p.SideTrack && (has.Picture || has.Sound) {
+			inits = append(inits, n.inits[p.Segments[0].Init])
+		}
+	}
+	apart := container.EditedApart(inits)
+	if apart <= container.StepSlack {
+		return nil
+	}
+	return unplayable{fmt.Errorf("only an edit list says that its picture or a sound begins %.1f s late, so browsers would play them out of step: "+
+		"publish the video file itself, or package it as MPEG-TS", apart)}
+}
+
 func (n *inspection) checkRole(top *hls.Playlist, r hls.Rendition) error {
 	p := n.byPath[r.Path]
 	facts := n.facts[p]

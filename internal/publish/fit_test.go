@@ -54,3 +54,13 @@ func TestAFilmOfManySegmentsMayLackNoMoreThanAShortOne(t *testing.T) {
 	rounded := regexp.MustCompile(`EXTINF:[\d.]+`).ReplaceAllString(f["sound.m3u8"], "EXTINF:0.1")
 	require.NoError(t, readIndex(t, with("whole.m3u8", "sound.m3u8").with(files{"sound.m3u8": rounded})), "its timestamps show that it is whole")
 }
+
+func TestHLSThatOnlyAnEditListKeepsInStepIsRefused(t *testing.T) {
+	t.Parallel()
+	const picture, sound, late = "-f lavfi -i testsrc2=s=96x54:r=10:d=6 ", "-f lavfi -i sine=d=6 ", "-itsoffset 0.4 "
+	const asHLS = "-fps_mode passthrough -c:v libx264 -g 10 -hls_playlist_type vod -hls_segment_type fmp4 index.m3u8"
+	requireCauses(t, packaged(t, picture+sound+asHLS), map[string]files{
+		"edit list":   packaged(t, late+picture+sound+asHLS),
+		"out of step": packaged(t, picture+late+sound+asHLS),
+	})
+}

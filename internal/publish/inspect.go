@@ -156,6 +156,9 @@ func (n *inspection) finish(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", p.Path, err)
 		}
 	}
+	if err := n.checkInStep(); err != nil {
+		return err
+	}
 	for _, top := range n.tops {
 		if err := n.checkRenditions(top); err != nil {
 			return fmt.Errorf("%s: %w", top.Path, err)

@@ -13,8 +13,6 @@ type Init struct {
 	// PictureSetup is the H.264 or HEVC configuration, where it is the only one that the segments
 	// have. It fixes the picture's size.
 	PictureSetup string
-	// Delay is the most seconds by which an edit list puts off a track, beyond the times in its segments.
-	Delay float64
 
 	tracks map[uint64]track
 	order  []uint64 // of the tracks' IDs
@@ -24,6 +22,7 @@ type track struct {
 	handler   string
 	coding    string
 	timescale uint64
+	delay     delay
 	// lengthBytes is the size of the length before each NAL unit, or 0 if samples aren't made of those.
 	lengthBytes int
 	defaults    sample
@@ -73,10 +72,10 @@ func readMovie(moov []byte) (Init, error) {
 			return init, fmt.Errorf("it doesn't say how track %d is timed and coded", id)
 		}
 		t.trak = trak
+		t.delay = t.readDelay(moov)
 		init.tracks[id] = t
 		init.order = append(init.order, id)
 		init.PictureSetup += setup
-		init.Delay = max(init.Delay, t.delay(moov))
 	}
 	defaults := all(find(moov, "mvex"), "trex")
 	switch {

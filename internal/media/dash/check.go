@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"velmora.example/roadside.git/internal/media/container"
 )
 
 // clockSlack is below a frame, in seconds.
@@ -42,7 +44,7 @@ func (m Manifest) Check() error {
 		if err != nil {
 			return r.blame(err)
 		}
-		if math.Abs(r.offset()-streams[0].offset()) > stepSlack {
+		if math.Abs(r.offset()-streams[0].offset()) > container.StepSlack {
 			return fmt.Errorf("representations %.40q and %.40q differ in their presentationTimeOffset, and a title has one clock: package the film with one", streams[0].ID, r.ID)
 		}
 	}

@@ -107,7 +107,7 @@ func (c *converter) check(seconds float64) error {
 			return OtherForm{fmt.Errorf("representations %.40q and %.40q may be two pictures: if they are one, put them into one adaptation set", first.ID, s.ID)}
 		}
 	}
-	return checkInStep(slices.Concat(c.pictures, c.sounds, c.texts))
+	return nil
 }
 
 // isSamePictureAs reports whether the manifest shows why one picture would be in two sets: DASH parts codecs and keys.

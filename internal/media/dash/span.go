@@ -1,7 +1,6 @@
 package dash
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -13,9 +12,6 @@ import (
 
 // leadSlack is the seconds of an encoder's lead-in that segments may have before the film.
 const leadSlack = 0.5
-
-// stepSlack is the seconds by which streams may be out of step, before a viewer notices.
-const stepSlack = 0.125
 
 // ErrEndsEarly is the fault of a stream that lacks its end, as that of a stopped recording does.
 var ErrEndsEarly = errors.New("is it only half copied? If that stream does end early, give --capture")
@@ -74,7 +70,7 @@ func (s *stream) checkSpan(files Files, film float64) error {
 }
 
 // checkNoneUnlisted passes a file with the next number only if it is left from an earlier packaging:
-// the listed ones have the whole film, and it doesn't go on from their end.
+// the listed ones have the whole film, and it doesn't go on from their end, or only for a moment.
 func (s *stream) checkNoneUnlisted(files Files, held span, film float64) error {
 	if !s.isNumbered() {
 		return nil
@@ -84,7 +80,7 @@ func (s *stream) checkNoneUnlisted(files Files, held span, film float64) error {
 		return nil
 	}
 	next, err := s.readSpan(files, unlisted)
-	goesOn := err == nil && math.Abs(next.from-held.until) < clockSlack
+	goesOn := err == nil && math.Abs(next.from-held.until) < clockSlack && next.seconds() > container.StepSlack
 	if goesOn || held.seconds() < film-clockSlack {
 		return Unlisted(unlisted.Path)
 	}
@@ -98,18 +94,6 @@ func (s *stream) delay(held span) float64 {
 		begins = number(listed.Timeline[0].Time) / listed.scale()
 	}
 	return max(begins-s.offset(), 0)
-}
-
-// checkInStep finds a stream that is put off only by its edit list, which hls.js ignores.
-func checkInStep(streams []*stream) error {
-	byDelay := func(a, b *stream) int { return cmp.Compare(a.setup.Delay, b.setup.Delay) }
-	first, last := slices.MinFunc(streams, byDelay), slices.MaxFunc(streams, byDelay)
-	apart := last.setup.Delay - first.setup.Delay
-	if apart <= stepSlack {
-		return nil
-	}
-	return OtherForm{fmt.Errorf("an edit list puts representation %.40q %.1f s after %.40q, and browsers would play it that much early: "+
-		"package the film with that time in its segments", last.ID, apart, first.ID)}
 }
 
 // Unlisted is the fault of a numbered segment that lies in the folder, after the last that its template counts.
