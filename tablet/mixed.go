@@ -26,6 +26,9 @@ func canFollow(player *http.Request, mixed *mix.Title) bool {
 	if mixed == nil {
 		return false
 	}
+	if mixed.HasOnePicture() { // Only its sound alone is left out, which ffmpeg may play beside it.
+		return isBrowser(player) && !isApples(player)
+	}
 	if isApples(player) {
 		return !mixed.MixesProtected()
 	}

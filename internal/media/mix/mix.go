@@ -49,7 +49,7 @@ type Variant struct {
 // another kind, such as camera angles.
 func New(m *title.Manifest, ladders []title.Ladder) *Title {
 	t := &Title{top: m.Playlist(m.Entry), rates: map[string]float64{}}
-	if len(slices.Concat(ladders...)) < 2 || hasAngles(t.top) {
+	if len(ladders) == 0 || !hasOtherVariant(t.top, ladders[0][0].Playlist) || hasAngles(t.top) {
 		return nil
 	}
 	for _, ladder := range ladders {
@@ -91,6 +91,9 @@ func readVariant(m *title.Manifest, ladder title.Ladder) *Variant {
 	return v
 }
 
+// HasOnePicture reports a title that has no rungs to mix.
+func (t *Title) HasOnePicture() bool { return len(t.Variants) == 1 && len(t.Variants[0].rungs) == 1 }
+
 // MixesTS reports whether a variant has several rungs of MPEG-TS, in which no init section declares the largest picture.
 func (t *Title) MixesTS() bool {
 	return slices.ContainsFunc(t.Variants, func(v *Variant) bool {
@@ -123,6 +126,11 @@ func (v *Variant) speaksAs(other *Variant) bool {
 // isFragmented reports fMP4, whose languages are in its init sections.
 func (r *rung) isFragmented() bool {
 	return !slices.ContainsFunc(r.media.Segments, func(s hls.Segment) bool { return r.inits[s.Init].Format != container.MP4 })
+}
+
+// hasOtherVariant counts one that is sound alone too, which players must not be shown.
+func hasOtherVariant(top *hls.Playlist, playlist string) bool {
+	return slices.ContainsFunc(top.Renditions, func(r hls.Rendition) bool { return r.Role == hls.Variant && r.Path != playlist })
 }
 
 // hasAngles reports an alternative picture that is no variant's own.
