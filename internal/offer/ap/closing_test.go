@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/stock"
 )
 
 // filledAndOpen gives a site that holds a film which is open.
@@ -86,5 +87,19 @@ func TestAManifestThatWasOnItsWayAtTheClosingGoesToNoLaterRequest(t *testing.T) 
 		o.with(func() { delete(o.objects, originapi.PathBlobs+digest.String()) })
 		_, err = s.visit(2, nil).Blob(t.Context(), digest)
 		require.Equal(t, http.StatusNotFound, wire.Status(err))
+	})
+}
+
+func TestAStockWaitsForTheWordOfADistantOrigin(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAndOpen(o)
+		o.lag.Store(int64(time.Second))
+		v := s.visitWith(f, nil)
+		b, _, err := v.get(stock.Request(f.chunk(0)))
+		require.NoError(t, err)
+		require.Equal(t, f.chunks[0], b)
+		o.closed.Store(f.id, true)
+		_, _, err = v.get(stock.Request(f.chunk(1)))
+		require.Error(t, err)
 	})
 }

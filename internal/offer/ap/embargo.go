@@ -97,11 +97,16 @@ func (e *embargo) timeLeft(p permit) time.Duration {
 // checkCleared returns nil if a request's connection may have a track. It gives errNotInCatalogue if the origin says no, and
 // otherwise the reason why that can't be known within wordWait.
 func (e *embargo) checkCleared(r *http.Request, id chunk.TrackID) error {
+	return e.awaitCleared(r, id, 0)
+}
+
+// awaitCleared is checkCleared for a caller that can wait longer.
+func (e *embargo) awaitCleared(r *http.Request, id chunk.TrackID, patience time.Duration) error {
 	c := e.contacts.clearance(r)
 	if e.timeLeft(c.permit(id)) > 0 || e.isTrusted(r) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), c.doubtedFor(id).patience())
+	ctx, cancel := context.WithTimeout(r.Context(), max(patience, c.doubtedFor(id).patience()))
 	defer cancel()
 	q, isNew := e.inquire(c, id)
 	outcome := q.await(ctx)

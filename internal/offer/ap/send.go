@@ -81,7 +81,7 @@ func (sr *sender) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	var verdict bidding.Verdict
-	err = sr.embargo.checkCleared(r, s.Request.Chunk.Track)
+	began, err = sr.checkCleared(r, s.Request, began)
 	if err == nil {
 		verdict = sr.admit(ctx, s, began)
 	} else {
@@ -276,4 +276,13 @@ func (sr *sender) deliver(ctx context.Context, w http.ResponseWriter, s *send, r
 		return told
 	}
 	return sr.transmit(ctx, out, reader, s)
+}
+
+// checkCleared also gives the time from which the verdict's waits count. No passenger waits for a stock's, and that has no pass.
+func (sr *sender) checkCleared(r *http.Request, request bidding.Request, began time.Time) (time.Time, error) {
+	if !request.Idle {
+		return began, sr.embargo.checkCleared(r, request.Chunk.Track)
+	}
+	err := sr.embargo.awaitCleared(r, request.Chunk.Track, lookupWait)
+	return time.Now(), err
 }
