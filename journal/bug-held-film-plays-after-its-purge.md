@@ -14,7 +14,7 @@ Only a wait for a missing chunk asked about a purge, and the answer was kept for
 
 Every signed look-up that shows a purge is noted and saved, with the title's last version. No chunk of that version or an earlier one is given. A later look-up that shows such a version as live, as after a restore, undoes that.
 
-A look-up doesn't say whether a replaced version has been purged, and a tablet makes none for a film that it holds. So such a film plays until the tablet next asks about its title, and finds it gone.
+That left out [replaced versions](bug-held-film-plays-after-it-is-replaced-and-purged.md), and [undid too much](bug-restore-revives-a-purged-held-film.md).
 
 ## Cost
 

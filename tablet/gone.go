@@ -62,7 +62,7 @@ func (f *feed) gone(r *request) error {
 		d.asked = now
 		t.spawn(func() { f.settleDoubt(d, through) })
 	}
-	// A look-up doesn't say whether a replaced version has been purged, so access points get time to bring the chunk:
+	// An earlier release doesn't say whether a replaced version has been purged, so access points get time to bring the chunk:
 	// the one in range, or half as long after many short contacts. A player that skips has its own limit.
 	here := now - d.joined
 	tried := seconds(here) >= t.chunkTimeout/3 || seconds(here) >= t.chunkTimeout/6 && seconds(d.earlier+here) >= t.chunkTimeout

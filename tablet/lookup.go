@@ -131,6 +131,7 @@ func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (a signedLooku
 	}
 	if err == nil {
 		t.central.takeCurrent(a.Settings, q.settings)
+		t.ban.set(false)
 		t.notePurge(a)
 	}
 	return a, err

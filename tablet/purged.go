@@ -22,7 +22,7 @@ const (
 
 var errPurged = fmt.Errorf("%w: the title has been purged", errRefused)
 
-// purges has the titles that a look-up has shown to be purged. No view of one is given a chunk, even if that is held.
+// purges has the versions that a look-up has shown to be purged. No view of one is given a chunk, even if that is held.
 type purges struct {
 	spool *spool
 	saver *durable.Saver
@@ -32,11 +32,14 @@ type purges struct {
 	known atomic.Pointer[map[string]purgeWord]
 }
 
-// A purgeWord is what the origin has said of a purged title: its last version, and when that was said.
+// A purgeWord is what the origin has said of a title: its last purged version, and when that was said.
 type purgeWord struct {
 	Version uint64 `cbor:"1,keyasint"`
 	At      int64  `cbor:"2,keyasint"`
 	Era     uint32 `cbor:"3,keyasint"`
+	// Revived has the versions up to that one which have been live since, by their manifests. A restore or a new
+	// cluster uses the numbers again.
+	Revived map[title.Hash]uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 func (p *purges) recall(s *spool) {
@@ -57,30 +60,45 @@ func (p *purges) save() error {
 
 func (p *purges) covers(e *edition) bool {
 	word, isKnown := (*p.known.Load())[title.Spelling(e.Name)]
-	return isKnown && e.Version <= word.Version
+	_, isRevived := word.Revived[e.digest]
+	return isKnown && e.Version <= word.Version && !isRevived
 }
 
-// take reports whether a look-up has changed anything. A version comes back with a restore, or in a new cluster.
+// after gives the word with a look-up taken in, and reports whether that has changed it.
+func (w purgeWord) after(l signedLookup) (next purgeWord, isChanged bool) {
+	lastPurged := max(l.Oldest, 1) - 1
+	if l.State == originapi.Unknown {
+		lastPurged = l.Version
+	}
+	next = purgeWord{max(w.Version, lastPurged), l.At, l.Era, map[title.Hash]uint64{}}
+	for manifest, version := range w.Revived {
+		if version > lastPurged {
+			next.Revived[manifest] = version
+		}
+	}
+	isLater := !l.isLeased || l.At > w.At || l.Era > w.Era
+	if l.State == originapi.Live && l.Version <= w.Version && isLater {
+		next.Revived[l.Manifest] = l.Version
+	}
+	return next, next.Version != w.Version || !maps.Equal(next.Revived, w.Revived)
+}
+
+// take reports whether a look-up has changed anything.
 func (p *purges) take(l signedLookup) bool {
 	p.changing.Lock()
 	defer p.changing.Unlock()
 	known, name := *p.known.Load(), title.Spelling(l.Name)
-	word, isKnown := known[name]
-	isLater := !l.isLeased || l.At > word.At || l.Era > word.Era
-	switch {
-	case l.State == originapi.Unknown && l.Version > word.Version:
-		known = maps.Clone(known)
-		if len(known) >= mostPurges {
-			byAge := func(a, b string) int { return cmp.Compare(known[a].At, known[b].At) }
-			delete(known, slices.MinFunc(slices.Collect(maps.Keys(known)), byAge))
-		}
-		known[name] = purgeWord{l.Version, l.At, l.Era}
-	case l.State == originapi.Live && isKnown && l.Version <= word.Version && isLater:
-		known = maps.Clone(known)
-		delete(known, name)
-	default:
+	word, isChanged := known[name].after(l)
+	if !isChanged {
 		return false
 	}
+	known = maps.Clone(known)
+	delete(known, name)
+	if len(known) >= mostPurges {
+		byAge := func(a, b string) int { return cmp.Compare(known[a].At, known[b].At) }
+		delete(known, slices.MinFunc(slices.Collect(maps.Keys(known)), byAge))
+	}
+	known[name] = word
 	p.known.Store(&known)
 	return true
 }
@@ -95,7 +113,7 @@ func (t *Tablet) notePurge(l signedLookup) {
 		s.view.changed.raise()
 	}
 	t.mu.Unlock()
-	if t.purges.save() != nil {
+	if l.State == originapi.Live || t.purges.save() != nil { // No view waits for the disk to begin.
 		t.purges.saver.Changed()
 	}
 }
@@ -104,6 +122,9 @@ func (t *Tablet) notePurge(l signedLookup) {
 func (f *feed) barred(r *request) error {
 	if f.view.tablet.purges.covers(f.view.edition) {
 		return errPurged
+	}
+	if f.view.tablet.ban.holds.Load() {
+		return errRevoked
 	}
 	return f.pastGap(r)
 }

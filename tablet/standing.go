@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -42,6 +43,9 @@ func (t *Tablet) takeOriginsWord(err error) {
 	case wire.CredentialRefused(err):
 		t.standing.refusal, t.standing.overruled = fmt.Errorf("the origin refused this tablet: %w", err), false
 		t.standing.refusedAt = time.Now()
+	}
+	if wire.Status(err) == http.StatusForbidden { // One that only has to be renewed gets a 401.
+		t.ban.set(true)
 	}
 }
 

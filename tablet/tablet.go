@@ -47,6 +47,7 @@ type Tablet struct {
 	renewer   *renewer
 	lessee    *lessee
 	purges    purges
+	ban       ban
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	spool     spool
@@ -111,6 +112,7 @@ func New(cfg Config) (*Tablet, error) {
 	t.downloads, t.renewer = newDownloads(t), newRenewer(t)
 	t.lessee = newLessee(t)
 	t.purges.recall(&t.spool)
+	t.ban.recall(&t.spool)
 	t.recallKeys()
 	if cfg.Spool != "" {
 		err := t.openSpool()
@@ -148,6 +150,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.followKeysOverCellular)
 	t.tasks.Go(t.renewer.run)
 	t.tasks.Go(func() { t.purges.saver.Run(t.life) })
+	t.tasks.Go(func() { t.ban.saver.Run(t.life) })
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimant.keepClaiming)
 	t.tasks.Go(t.spending.keepClaiming)

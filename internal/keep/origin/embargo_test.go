@@ -220,3 +220,21 @@ func TestAPurgedChunkIsRefusedThoughALostManifestKeepsItOnTheDisk(t *testing.T) 
 		return isWithheld(err)
 	}, origintest.Patience, 50*time.Millisecond)
 }
+
+func TestALookUpNamesTheOldestVersionThatIsNotPurged(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	oldestAfterPublishing := func(seed uint64) uint64 {
+		c.Publish(origintest.Draft("film", seed, 1, 10))
+		lookup, _ := lookUpAsTablet(t, c, "film")
+		return lookup.Oldest
+	}
+	for seed := range uint64(3) {
+		require.EqualValues(t, 1, oldestAfterPublishing(seed))
+	}
+	_, err := c.Operator.Purge(t.Context(), "film")
+	require.NoError(t, err)
+	require.EqualValues(t, 3, oldestAfterPublishing(3))
+	purge(t, c, "film")
+	require.EqualValues(t, 5, oldestAfterPublishing(4))
+}

@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -40,6 +41,21 @@ func (c *library) titleVersion(name string, number uint64) TitleVersion {
 	entry := c.title(name)
 	current := c.versions.rows[versionName(name, entry.Version)].value
 	return TitleVersion{Manifest: row.Manifest, Tracks: row.Tracks, entry: entry, number: number, row: row, openSince: current.OpenSince}
+}
+
+// Oldest gives a title's first version that has not been purged, or 0. All from there to the current one are kept.
+func (c *library) Oldest(name string) uint64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	entry := c.title(name)
+	if entry.State == originapi.Unknown {
+		return 0
+	}
+	isKept := func(number int) bool {
+		_, exists := c.versions.rows[versionName(name, uint64(number))]
+		return exists
+	}
+	return uint64(sort.Search(int(entry.Version), isKept))
 }
 
 // Number counts its title's versions.
