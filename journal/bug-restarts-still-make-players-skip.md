@@ -47,7 +47,12 @@ Our first form left the keeper holding each connection that was reset before it 
 Medians of 200 in turn, on three busy cores, against c202f09c: a held chunk of 3 MB takes ffmpeg 10.6 ms for 8.4, and a request on a new connection 0.98 ms for 0.76.
 The keeper has a chunk in memory for each open answer to mpv, ffmpeg or VLC. A port that is taken is reported after 2 s. A keeper that is paused holds one connection up for 3 s, and is then replaced.
 
+## What is left
+
 c202f09c leaves no chunk with its answers. So at the upgrade itself, a half-sent chunk that is no longer held still has 37 s to come. An upgrade and a downgrade in mid-film each gave mpv all 480 frames.
+
+mpv skips after 60 s without a byte. If the answer was cut within one of HTTP's pieces, the only byte that may follow is the chunk's own, which nobody has. A longer wait would then skip a scene.
+If it was cut between two, leading zeros of the next size could be beats. That was not built: every later restart would have to replay them at the same offset, and c202f09c would tear the chunk after a downgrade.
 
 ## Test
 

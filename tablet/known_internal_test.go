@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,4 +85,30 @@ func TestKnownIssueFFmpegExitsWithSuccessFromAFilmThatIsCutShort(t *testing.T) {
 	said, err := command.CombinedOutput()
 	require.Contains(t, string(said), errPastGap.Error())
 	known.Bug(t, err != nil, "ffmpeg exits 0 after one chunk of 75")
+}
+
+func TestKnownIssueAHeldFilmPlaysUntilItsTabletAsksTheOrigin(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	h.setLookUp(otherFilm(2, 2))
+	h.restart()
+	known.Bug(t, h.first().StatusCode != http.StatusOK, "a chunk of a purged version was played")
+}
+
+func TestKnownIssueAHeldFilmPlaysWhileOnlyAccessPointsRefuseItsTablet(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	h.halt()
+	h.rider = h.w.rider(withSpool(h.spool))
+	h.locked(func() { h.revoked.noteRefusal(errRevoked) })
+	known.Bug(t, h.first().StatusCode != http.StatusOK, "a revoked tablet played a chunk")
+}
+
+func TestKnownIssueAChunkThatTheLastReleaseHalfSentIsGivenUpEarly(t *testing.T) {
+	c := endInMidChunk(newWorld(t), "published", asFFmpeg, sendPiece, true)
+	patience := make(chan time.Duration, 1)
+	c.restart(time.Millisecond, func(r *http.Request) bool {
+		patience <- newReply(nil, r, false).patience(&Tablet{chunkTimeout: chunkTimeout, ffmpegTimeout: ffmpegTimeout})
+		return true
+	})
+	got := <-patience
+	known.Bug(t, got >= ffmpegTimeout, "it is given up after %v", got.Round(time.Second))
 }

@@ -2,8 +2,12 @@ package ap
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/model/stock"
 )
 
 // There a sound link may be as silent, for all the time that a verdict has.
@@ -15,4 +19,21 @@ func TestKnownIssueARelayIsAdmittedJustAfterALongBackhaulHasFailed(t *testing.T)
 		_, err = askJustAfterFailure(o, s)
 	})
 	known.Bug(t, err != nil, "a relay was admitted a second after the backhaul had failed")
+}
+
+func TestKnownIssueEachChunkOfAStockWaitsForTheOrigin(t *testing.T) {
+	const lag = 300 * time.Millisecond
+	var took time.Duration
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAndOpen(o)
+		o.lag.Store(int64(lag))
+		v := s.visitWith(f, nil)
+		for index := range int32(2) {
+			asked := time.Now()
+			_, _, err := v.get(stock.Request(f.chunk(index)))
+			require.NoError(t, err)
+			took = time.Since(asked)
+		}
+	})
+	known.Bug(t, took < lag, "a title's second chunk took %v", took)
 }
