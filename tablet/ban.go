@@ -1,17 +1,16 @@
 package tablet
 
 import (
+	"fmt"
 	"log/slog"
-	"net/http"
 	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/durable"
 )
 
 const banFile = "ban"
 
-var errRevoked = wire.Errorf(http.StatusForbidden, "the origin refused this tablet, since it was revoked")
+var errRevoked = fmt.Errorf("%w to this tablet, since it was revoked", errRefused)
 
 // A ban is the origin's own word that the tablet is revoked. No view is given a chunk until a look-up succeeds again.
 // An access point's refusal makes none: it is not signed, and may be out of date.

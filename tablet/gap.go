@@ -75,7 +75,7 @@ func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err er
 		b, part, err = w.play(ctx, f, index, p)
 		timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
 		cancel()
-		lasting := errors.Is(err, ErrClosed) || errors.Is(err, errPastGap) || errors.Is(err, errRevoked) || errors.Is(err, errRefused) && !timedOut
+		lasting := errors.Is(err, ErrClosed) || errors.Is(err, errPastGap) || errors.Is(err, errRefused) && !timedOut
 		if err == nil || lasting || whole.Err() != nil || f.isShutOut() {
 			return b, part, err
 		}

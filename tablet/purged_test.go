@@ -127,7 +127,7 @@ func TestAHeldFilmStopsOnceTheOriginHasSaidThatTheTabletIsRevoked(t *testing.T) 
 	h.noteOriginsWord(wire.Errorf(http.StatusForbidden, "it is revoked"))
 	for range 2 {
 		got := h.first()
-		require.Equal(t, causeTablet, got.Header.Get(causeHeader))
+		require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 		require.Contains(t, got.body, "revoked")
 		h.restart()
 	}
