@@ -112,9 +112,10 @@ func TestALanguageCarriesOverToItsMainSoundAndADescriptionToADescription(t *test
 		const described = { lang: "en", name: "described", characteristics: "public.accessibility.describes-video" };
 		const tracks = [described, { lang: "en", name: "commentary" }, { lang: "en", name: "main", default: true }];
 		const choices = [["en/English", tracks], ["en/English", tracks.slice(0, 2)], ["en/AD/described", tracks.toReversed()], ["en/described", tracks]];
+		choices.push(["en/English", [{ ...described, name: "English" }, tracks[1], { lang: "en", name: "dub", autoselect: true }]]);
 		return choices.map(([key, among]) => among[indexOf(key, among)].name);
 	})`)
-	require.Equal(t, []string{"main", "commentary", "described", "described"}, found)
+	require.Equal(t, []string{"main", "commentary", "described", "described", "dub"}, found)
 }
 
 func TestThePageKeepsItsViewWhileAChunkCantBeHad(t *testing.T) {

@@ -32,10 +32,13 @@ const keyOf = (track) => (track ? `${track.lang ?? ""}/${track.name}${markOf(tra
 
 export function indexOf(key, tracks) {
   const mark = [forcedMark, describedMark].find((ending) => key.endsWith(ending)) ?? "";
-  const isSame = (track) => [key, key + describedMark].includes(keyOf(track)); // An earlier release marked no description.
+  const isSame = (track) => keyOf(track) === key;
+  const wasSame = (track) => keyOf(track) === key + describedMark; // An earlier release marked no description.
   const inLanguage = (track) => track.lang && key.startsWith(`${track.lang}/`);
   const ofKind = (track) => inLanguage(track) && markOf(track) === mark;
-  const found = [isSame, (track) => ofKind(track) && track.default, ofKind, inLanguage].map((fits) => tracks.findIndex(fits));
+  const isPlain = (track) => ofKind(track) && track.autoselect;
+  const isMain = (track) => ofKind(track) && track.default;
+  const found = [isSame, (track) => isPlain(track) && isMain(track), isPlain, wasSame, isMain, ofKind, inLanguage].map((fits) => tracks.findIndex(fits));
   return found.find((index) => index >= 0) ?? -1;
 }
 
