@@ -21,3 +21,5 @@ None.
 ## Test
 
 `TestABrowsersRewindInADubCountsThoughItHasKeptTheSound`.
+
+mpv's rewind was missed too, since it asks for two chunks of sound and then three of picture. A step back of the sound now shows that it is still wanted (`TestAChangeFromOrToThePicturesOwnSoundIsNoRewind/its_sound_first`).

@@ -99,6 +99,7 @@ func TestAChangeFromOrToThePicturesOwnSoundIsNoRewind(t *testing.T) {
 		"a rewind":              {english + againInEnglish, 15},
 		"a short rewind":        {english + "p5 p6 p7", 11},
 		"an early rewind":       {"p0 f0 f1 p1 p2 p3 " + againInEnglish, 11},
+		"its sound first":       {french + "f0 f1 p0 p1 p2 f2 f3 p3 f4 p4 f5 p5 f6 p6 f7 p7", 16},
 		"a rewind in the other": {french + "p1 p2 f1 f2 f3 p3 f4 p4 f5 p5 f6 p6 f7 p7", 15},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -53,7 +53,7 @@ func (f *feed) countGiven(part fetch.Part, asked *standpoint, saves ...func() er
 	v, r := f.view, f.rungs[part.Rung]
 	playing := r.Chunks[part.Index].Duration().Seconds()
 	if !v.edition.viewed[r.Track] {
-		return v.noteSound(f.rungs[0].Track, saves)
+		return v.noteSound(f.rungs[0].Track, part.Index, saves)
 	}
 	if playing == 0 {
 		return nil
@@ -125,13 +125,13 @@ func (e *edition) dubsIn(top *hls.Playlist) dubs {
 }
 
 // noteSound tells the passage of a chunk of a track, if that is one of several sounds.
-func (v *View) noteSound(track *title.Track, saves []func() error) error {
+func (v *View) noteSound(track *title.Track, index int32, saves []func() error) error {
 	sound := v.edition.dubs.byPlaylist[track.Playlist]
 	if v.reports || sound == "" {
 		return nil
 	}
 	return v.tablet.claimant.count(v.edition.Name, given{}, v.passage, func(p *viewing.Passage) float64 {
-		p.Hear(sound)
+		p.HearAt(sound, index)
 		return 0
 	}, saves...)
 }

@@ -43,6 +43,9 @@ type Passage struct {
 	Unheard int `cbor:"8,keyasint,omitempty"`
 	// Given has the stretches that the player has ever been given, in order. Only those can be repeats.
 	Given []Span `cbor:"9,keyasint,omitempty"`
+	// SoundAt is the number of the last chunk of sound. SoundWentBack is set if that has fallen since the last of picture.
+	SoundAt       int32 `cbor:"10,keyasint,omitempty"`
+	SoundWentBack bool  `cbor:"11,keyasint,omitempty"`
 }
 
 // A StepBack is one that has come with another sound, or still may.
@@ -67,10 +70,19 @@ func (p *Passage) Hear(sound string) {
 	p.Sound, p.Unheard = sound, 0
 }
 
+// HearAt is Hear for the chunk with a number.
+func (p *Passage) HearAt(sound string, number int32) {
+	p.SoundWentBack = p.SoundWentBack || number < p.SoundAt
+	p.SoundAt = number
+	p.Hear(sound)
+}
+
 // HearWithin comes before Give for a picture that has a sound of its own. A player asks for nothing to play that. So it
 // has chosen it once it goes on without any other, each of whose chunks lasts for so many of the picture's.
 func (p *Passage) HearWithin(chunk Span, own string, picturesPerSound int) {
 	switch {
+	case p.SoundWentBack: // It has fetched that ahead of the picture.
+		p.Unheard, p.SoundWentBack = 1-inStep*picturesPerSound, false
 	case p.furthest(chunk).hasLeft(chunk):
 		p.Unheard = 1
 	case chunk.outside(p.Recent) > 0:
@@ -84,6 +96,9 @@ func (p *Passage) HearWithin(chunk Span, own string, picturesPerSound int) {
 
 // Give takes in a chunk of picture that the player is given, and returns the seconds that count now.
 func (p *Passage) Give(chunk Span) float64 {
+	if len(p.Given) == 0 && len(p.Recent) > 0 { // Release c202f09c saved only the place.
+		p.Given = []Span{{To: max(p.furthest(Span{}).To, p.Back.Until)}}
+	}
 	defer p.noteGiven(chunk)
 	furthest := p.furthest(chunk)
 	isBehind := furthest.hasLeft

@@ -51,3 +51,11 @@ func TestWhatWasNeverGivenCountsAfterAChangeOfLanguage(t *testing.T) {
 		require.InDelta(t, 120, counted, 0)
 	}
 }
+
+func TestAPassageOfTheReleaseBeforeHasBeenGivenAllUpToItsPlace(t *testing.T) {
+	p := Passage{Recent: []Span{{36, 40}}, Sound: "English"}
+	for at := 8.0; at < 40; at += 4 {
+		p.Hear("French")
+		require.Zero(t, p.Give(Span{at, at + 4}))
+	}
+}
