@@ -21,3 +21,5 @@ None.
 ## Test
 
 `TestADaemonThatEndsWithSuccessNamesTheSignal`.
+
+With its output in a pipe, SIGPIPE still ended the demo first. It now ignores that. Only the finder's case shows this.

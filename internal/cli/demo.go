@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,6 +56,7 @@ func (f *demoFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer listener.Close()
+	signal.Ignore(syscall.SIGPIPE) // It would end the demo before that has removed its folder.
 	dir, err := os.MkdirTemp("", "roadside-demo-")
 	if err != nil {
 		return err
