@@ -25,3 +25,5 @@ A master with three whole mixes in PCM and no languages now needs its languages,
 ## What an independent test of the fix found
 
 Two mixes beside silent spare tracks were refused, and so were three with titles of their own. Different titles now mark whole sounds. Passing over silent pairs was tried too, and brought the first bug back: surround with silent rear channels looks the same. So that file still needs its languages, or the flag.
+
+Pairs in FLAC still had no speech, so all lossless codecs are now doubted.

@@ -201,3 +201,9 @@ func TestAnEncodersOffsetInOneStreamOfDASHIsKept(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, dash.Entry, m.Entry)
 }
+
+func TestDASHWhoseSegmentsOutlastTheirNominalDurationIsNotCalledHalfCopied(t *testing.T) {
+	t.Parallel()
+	const inOneFile = "-c:v libx264 -g 20 -sc_threshold 0 -f dash -seg_duration 5 -single_file 1 film.mpd"
+	requireDASHRefused(t, map[string]files{"lists them as 20.0 s": packaged(t, "-f lavfi -i testsrc2=s=96x54:r=10:d=23 "+inOneFile)})
+}

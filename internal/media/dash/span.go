@@ -63,6 +63,10 @@ func (s *stream) checkSpan(files Files, film float64) error {
 	if err != nil {
 		return err
 	}
+	if end < film-slack && held.seconds() >= film-slack {
+		return fmt.Errorf("its segments hold %.1f s, and the manifest lists them as %.1f s: "+
+			"package the film with a SegmentTimeline, or with a key frame at each segment's nominal start", held.seconds(), s.seconds())
+	}
 	if end < film-slack {
 		return fmt.Errorf("it ends after %.1f s of the film's %.1f: %w", end, film, ErrEndsEarly)
 	}

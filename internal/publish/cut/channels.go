@@ -123,7 +123,7 @@ func (r *recording) findSplitSounds() (loose []stream) {
 }
 
 // pairUnlabelled looks for mono tracks that nothing tells apart, and that are uncompressed or as many as surround has.
-// Stereo tracks must be both, and have one title. Of those it keeps the first, or in MXF the first two mono ones,
+// Stereo tracks must be lossless and as many, and have one title. Of those it keeps the first, or in MXF the first two mono ones,
 // which broadcasters use for left and right. It returns the rest.
 func (r *recording) pairUnlabelled(tracks []stream) (loose []stream) {
 	const surround = 5
@@ -133,8 +133,9 @@ func (r *recording) pairUnlabelled(tracks []stream) (loose []stream) {
 		alike := slices.DeleteFunc(slices.Clone(tracks), func(s stream) bool { return s.Channels != first.Channels || !s.goesWith(first) })
 		tracks = without(tracks, alike)
 		isMany, isPlain := len(alike)*first.Channels >= surround, strings.HasPrefix(first.Codec, "pcm_")
+		isLossless := isPlain || slices.Contains([]string{"flac", "alac", "wavpack", "tta"}, first.Codec)
 		switch {
-		case first.Channels == 2 && (!isMany || !isPlain || first.title() != alike[1].title()):
+		case first.Channels == 2 && (!isMany || !isLossless || first.title() != alike[1].title()):
 		case first.Channels == 1 && len(alike) > 1 && r.format == "mxf":
 			r.splitSounds = append(r.splitSounds, splitSound{alike[:2], [][]string{{"FL"}, {"FR"}}})
 			loose = append(loose, alike[2:]...)

@@ -30,6 +30,7 @@ func TestTracksThatAreChannelsBecomeOneSoundOrAreRefused(t *testing.T) {
 		{two + "-map 1 -ac 2 a.mxf", 1, true},
 		{two + "-map 1 -ac 2 " + silent + "a.mxf", 1, true},
 		{two + "-map 1 -ac 2 -metadata:s:1 title=English -metadata:s:2 title=Deutsch -metadata:s:3 title=Polski a.mkv", 3, false},
+		{two + "-map 1 -ac 2 -c:a flac a.mkv", 1, true},
 		{two + "-ac 2 a.mxf", 2, false},
 		{two + "-map 1 -ac 2 -c:a aac a.mp4", 3, false},
 		{two + "a.mov", 1, true},
