@@ -22,8 +22,8 @@ const (
 
 var errGivenUp = errors.New("the origin can't read it, and counts it as lost")
 
-// originReader waits for a chunk that the origin can't read, since a bucket may refuse a pack only for a moment.
-// If that lasts, and the origin counts the chunk as lost, it gives up all that the origin counts so.
+// originReader waits for an object that the origin can't read, since a bucket may refuse a pack, or a node be away, only for a moment.
+// If that lasts, and the origin counts the object as lost, it gives up all that the origin counts so.
 type originReader struct {
 	client   *originapi.Client
 	patience time.Duration
@@ -32,7 +32,7 @@ type originReader struct {
 
 func originSource(client *originapi.Client, patience time.Duration) source {
 	r := &originReader{client: client, patience: patience}
-	return source{chunk: r.chunk, batch: r.batch, manifest: client.Blob, blob: client.Blob, lacks: originLacks}
+	return source{chunk: r.chunk, batch: r.batch, manifest: r.blob, blob: r.blob, lacks: originLacks}
 }
 
 // originLacks reports whether the origin has answered that no node has a good copy. Damage has no status of its own.
@@ -52,13 +52,21 @@ func (r *originReader) batch(ctx context.Context, hashes []title.Hash) map[title
 }
 
 func (r *originReader) chunk(ctx context.Context, c title.Chunk) ([]byte, error) {
-	for began := time.Now(); !r.isGivenUp(c.Hash); pause.For(ctx, askAgainAfter) {
-		data, err := r.client.Chunk(ctx, c)
+	return r.await(ctx, c.Hash, func() ([]byte, error) { return r.client.Chunk(ctx, c) })
+}
+
+func (r *originReader) blob(ctx context.Context, digest title.Hash) ([]byte, error) {
+	return r.await(ctx, digest, func() ([]byte, error) { return r.client.Blob(ctx, digest) })
+}
+
+func (r *originReader) await(ctx context.Context, hash title.Hash, read func() ([]byte, error)) ([]byte, error) {
+	for began := time.Now(); !r.isGivenUp(hash); pause.For(ctx, askAgainAfter) {
+		data, err := read()
 		if err == nil || originLacks(err) {
 			return data, err
 		}
 		lost, _ := r.client.Lost(ctx) // With no answer, nothing is given up.
-		isLost, isLate := slices.Contains(lost, c.Hash), time.Since(began) > r.patience
+		isLost, isLate := slices.Contains(lost, hash), time.Since(began) > r.patience
 		switch {
 		case isLost && isLate:
 			r.giveUp(lost)
