@@ -67,6 +67,8 @@ type agenda struct {
 	// waitingSince is the last time at which no change to the catalogue waited for a plan.
 	waitingSince float64
 	missing      missing
+	// breatherEnds is as long after the last plan from measured traffic as that took. No plan is too old before then.
+	breatherEnds float64
 }
 
 func newAgenda(now float64, inherited Finding) agenda {
@@ -82,6 +84,9 @@ var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: 
 
 func (a *agenda) finished(now float64, j *Job) {
 	a.missing.add(now, j.foundMissing)
+	if j.entry.Basis.At == j.began {
+		a.breatherEnds = now + (now - j.began)
+	}
 	if j.examines != 0 && j.layout == nil {
 		a.republished.examined = j.examines
 	}
@@ -223,12 +228,16 @@ func (a *agenda) planWanted(now float64) bool {
 // outOfDate reports whether the last plan is too old, or was made for another catalogue or fleet.
 func (a *agenda) outOfDate(now float64) bool {
 	b := a.basis()
-	if b == nil || b.Catalogue != a.catalogue || now-b.At >= a.notices.scheduled(a.ReplanSeconds) || a.notices.areNewsTo(b) {
+	if b == nil || b.Catalogue != a.catalogue || a.isTooOld(now, b) || a.notices.areNewsTo(b) {
 		return true
 	}
 	losesRoom := b.Retired != a.retired || a.census.newlyRetired+a.census.shrunk > 0
 	gainsRoom := a.census.newcomers+a.census.grown > 0
 	return losesRoom || gainsRoom && (a.snapshot.State.Active == nil || !a.notices.holdPlans())
+}
+
+func (a *agenda) isTooOld(now float64, b *Basis) bool {
+	return now-b.At >= a.notices.scheduled(a.ReplanSeconds) && now >= a.breatherEnds
 }
 
 func (a *agenda) planDue(now float64) bool {
