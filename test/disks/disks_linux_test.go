@@ -210,6 +210,9 @@ func (r role) endure(w *town, kind string, f fault) {
 		return err == nil || errors.Is(err, errRefused) || mayHaveEnded
 	}
 	w.do(w.variant.stir)
+	if leaves { // Until it has left, it must serve.
+		w.await(func() error { return r.serve(w, w.films[0]) })
+	}
 	w.change()
 	films := []string{w.films[0], w.films[len(w.films)-1]}
 	if r.folder == "site" && matches(r.tells, kind) { // It can neither fill nor relay.

@@ -143,7 +143,7 @@ func TestALargeAtlasIsGivenUpInTimeWhenEveryReadHangs(t *testing.T) {
 			began := time.Now()
 			_, err = b.open(atlas.ID)
 			require.Error(t, err)
-			require.Less(t, time.Since(began), 2*blobReadWait)
+			require.Equal(t, blobReadWait, time.Since(began))
 		})
 	}
 }
