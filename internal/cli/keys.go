@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // shownNames is how many holders a line names.
@@ -138,6 +140,9 @@ It refuses until every node, and every access point that is up, has taken the la
 			err = op.call(cmd.Context(), func(client *originapi.Client) error {
 				err := checkTaken(cmd.Context(), client, folder.Authority.Bundle)
 				if err == nil {
+					err = carryRevocations(cmd.Context(), client, folder.Authority)
+				}
+				if err == nil {
 					leases, err = runningLeases(cmd.Context(), client)
 				}
 				return err
@@ -157,6 +162,21 @@ It refuses until every node, and every access point that is up, has taken the la
 		return outwaitLeases(cmd.Context(), cmd.ErrOrStderr(), leases) // The retired key may have signed some.
 	}
 	return cmd
+}
+
+// carryRevocations gives the keys the origin's list, if the next step retires a key that has signed revocations.
+func carryRevocations(ctx context.Context, client *originapi.Client, keys *trust.Authority) error {
+	if keys.Bundle.Step().Stage() != trust.Switched {
+		return nil
+	}
+	list, err := client.Revoked(ctx)
+	if wire.Status(err) == http.StatusNotFound { // An earlier release gives none.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return keys.Carry(&list)
 }
 
 // finishStep mends the files of a step that was cut short, and says that it took no other.

@@ -14,6 +14,7 @@ const (
 	PathKeys    = "/v1/keys"         // GET: the steps so far, as CBOR
 	PathRenew   = "/v1/keys/renew"   // POST a certificate, as CBOR: the same under the keys in use
 	PathHolders = "/v1/keys/holders" // GET, for operators: []Holder
+	PathRevoked = "/v1/keys/revoked" // GET, for operators: trust.RevocationList
 )
 
 // Limits on the bodies of those.
@@ -32,6 +33,12 @@ type Holder struct {
 func (c *Client) Holders(ctx context.Context) (holders []Holder, err error) {
 	err = c.Call(ctx, wire.JSON, http.MethodGet, PathHolders, nil, &holders)
 	return holders, err
+}
+
+// Revoked gives the whole list of revocations, as the origin has sealed it.
+func (c *Client) Revoked(ctx context.Context) (list trust.RevocationList, err error) {
+	err = c.Call(ctx, wire.JSON, http.MethodGet, PathRevoked, nil, &list)
+	return list, err
 }
 
 // Greet shakes hands with a node, which tells the client's bundle of any later keys.

@@ -99,6 +99,7 @@ var (
 	Tokens  = command[originapi.TokenRequest, []trust.Token]("issueTokens", originapi.PathTokens, "Get an enrolment token for each name, in order")
 	Revoke  = command[originapi.Subject, originapi.Revoked]("revoke", originapi.PathRevoke, "End a name's credentials and tokens")
 	Holders = read[[]originapi.Holder]("listHolders", originapi.PathHolders, "The credentials on record, and how far each has followed the keys")
+	Revoked = read[trust.RevocationList]("listRevoked", originapi.PathRevoked, "The sealed list of revocations, for roadside keys rotate")
 
 	Audit = read[[]originapi.Action]("listAudit", originapi.PathAudit, "A page of the audit log").
 		takes("after", "Only the entries after the one with this ID").takes("since", "Only those since this time, in RFC 3339")

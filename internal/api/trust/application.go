@@ -56,7 +56,7 @@ func Apply(credentialPath string, token Token) (*Application, error) {
 }
 
 func loadApplication(credentialPath string) (*Application, error) {
-	return load(applicationPath(credentialPath), "an enrolment", func(b blocks) (*Application, error) {
+	return load(applicationPath(credentialPath), "an enrolment", maxFileBytes, func(b blocks) (*Application, error) {
 		key, err := privateKey[*ecdsa.PrivateKey](b, blockKey)
 		if err != nil {
 			return nil, err

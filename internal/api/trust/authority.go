@@ -32,6 +32,8 @@ type Authority struct {
 	secrets
 	// known is for Known.
 	known []*x509.Certificate
+	// carried is for Carried.
+	carried *RevocationList
 }
 
 // secrets is the half of a generation that origin nodes have.
@@ -118,7 +120,7 @@ func NewAuthority() (*Authority, error) {
 
 // LoadAuthority reads the origin nodes' secret file.
 func LoadAuthority(path string) (*Authority, error) {
-	return load(path, "the origin's key file", func(b blocks) (*Authority, error) {
+	return load(path, "the origin's key file", maxAuthorityBytes, func(b blocks) (*Authority, error) {
 		if b.last(blockRotationKey) != nil {
 			return nil, fmt.Errorf("it has the rotation key, which must stay off origin nodes: give them %s", AuthorityFile)
 		}
@@ -143,7 +145,7 @@ func parseAuthority(b blocks) (*Authority, error) {
 		}
 		a.known = append(a.known, cert)
 	}
-	return a, nil
+	return a, a.parseCarried(b)
 }
 
 func (a *Authority) pem() []byte {
@@ -151,7 +153,7 @@ func (a *Authority) pem() []byte {
 	for _, cert := range a.known {
 		text = append(text, encodeBlock(blockKnown, cert.Raw)...)
 	}
-	return text
+	return append(text, a.carriedPEM()...)
 }
 
 // Save writes the authority, readable only by its owner.

@@ -45,7 +45,9 @@ func newBundle(k *keys) *Bundle {
 func (b *Bundle) keys() *keys { return b.ring.keys.Load() }
 
 // LoadBundle reads a bundle from any kind of file.
-func LoadBundle(path string) (*Bundle, error) { return load(path, "a trust bundle", parseBundle) }
+func LoadBundle(path string) (*Bundle, error) {
+	return load(path, "a trust bundle", maxFileBytes, parseBundle)
+}
 
 func parseBundle(b blocks) (*Bundle, error) {
 	root, rotated := b.last(blockFirstRoot), true

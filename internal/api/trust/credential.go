@@ -23,7 +23,7 @@ type Credential struct {
 
 // LoadCredential reads an operator's or access point's secret file.
 func LoadCredential(path string) (*Credential, error) {
-	return load(path, "a credential", parseCredential)
+	return load(path, "a credential", maxFileBytes, parseCredential)
 }
 
 func parseCredential(b blocks) (*Credential, error) {

@@ -22,6 +22,7 @@ const (
 	blockFirstRoot      = "ROADSIDE FIRST AUTHORITY"
 	blockStep           = "ROADSIDE ROTATION STEP"
 	blockKnown          = "ROADSIDE KNOWN CREDENTIAL"
+	blockRevocations    = "ROADSIDE REVOCATIONS"
 	blockRotationKey    = "ROADSIDE ROTATION KEY"
 	blockNextIssuingKey = "ROADSIDE NEXT ISSUING KEY"
 	blockNextSigningKey = "ROADSIDE NEXT SIGNING KEY"
@@ -30,6 +31,8 @@ const (
 	formatFirst, formatRotated = 1, 2
 	// maxFileBytes holds several hundred rotations.
 	maxFileBytes = 1 << 20
+	// maxAuthorityBytes holds a list of revocations too.
+	maxAuthorityBytes = 256 << 20
 )
 
 // blocks holds the contents of a PEM file by block type, in the file's order.
@@ -84,13 +87,13 @@ func encodeKey(kind string, key any) []byte {
 	return encodeBlock(kind, der)
 }
 
-func load[T any](path, what string, parse func(blocks) (*T, error)) (*T, error) {
+func load[T any](path, what string, limit int64, parse func(blocks) (*T, error)) (*T, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", what, err)
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	data, err := io.ReadAll(io.LimitReader(file, limit))
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", what, err)
 	}

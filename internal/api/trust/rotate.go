@@ -29,7 +29,7 @@ type Folder struct {
 // OpenFolder reads a cluster's keys for a rotation.
 func OpenFolder(dir string) (*Folder, error) {
 	master, nodes := filepath.Join(dir, RotationFile), filepath.Join(dir, AuthorityFile)
-	f, err := load(master, "the rotation file", parseFolder)
+	f, err := load(master, "the rotation file", maxAuthorityBytes, parseFolder)
 	given, givenErr := LoadAuthority(nodes)
 	switch {
 	case err == nil && givenErr == nil && !f.Authority.Bundle.follows(given.Bundle):

@@ -65,7 +65,7 @@ func readRevocations(path string, bundle *trust.Bundle) (*trust.RevocationList, 
 	return &list, bundle.WithRetired().CheckSeal(&list)
 }
 
-// reinstateSaved gives the catalogue the saved list, which may have survived from before a restore.
+// reinstateSaved gives the catalogue the saved list and that of the keys, which may be from before a restore.
 // It returns once the catalogue's revocations are complete, or ctx has ended.
 func (s *service) reinstateSaved(ctx context.Context) error {
 	list, err := s.awaitSavedList(ctx)
@@ -75,8 +75,10 @@ func (s *service) reinstateSaved(ctx context.Context) error {
 	// What a retired key signed may be a thief's, so a node that only serves leaves it behind, as devices do.
 	// A voter's folder is new after a restore, and has such a list only by the operator's choice.
 	votes := s.config.ServeOnly == ""
-	isTrusted := list != nil && (votes || s.config.Authority.Bundle.CheckSeal(list) == nil)
-	for isTrusted && s.catalogue.Inherit(ctx, s.config.Authority, list) != nil {
+	if list != nil && !votes && s.config.Authority.Bundle.CheckSeal(list) != nil {
+		list = nil
+	}
+	for s.inherit(ctx, list) != nil {
 		if !pause.For(ctx, settleWait) {
 			return ctx.Err()
 		}
@@ -84,6 +86,19 @@ func (s *service) reinstateSaved(ctx context.Context) error {
 	s.guard.Revocations.Unknown.Store(false)
 	s.hasOwnRevocations.Store(true)
 	return nil
+}
+
+// inherit takes in the saved list, which may be nil, and any that the keys carry.
+func (s *service) inherit(ctx context.Context, saved *trust.RevocationList) (err error) {
+	authority := s.config.Authority
+	if saved != nil {
+		err = s.catalogue.Inherit(ctx, authority, saved)
+	}
+	carried := authority.Carried()
+	if err != nil || carried == nil {
+		return err
+	}
+	return s.catalogue.Reinstate(ctx, authority, carried)
 }
 
 // awaitSavedList gives nil if the node can do without the saved list, which is then replaced.
@@ -119,6 +134,10 @@ func (s *service) mayHideRevocations(failure error) bool {
 	}
 	served, _ := readCommitted(filepath.Join(s.config.Dir, committedName))
 	return s.catalogue.Era() > max(served.Era, 1)
+}
+
+func (s *service) serveRevoked(*http.Request) (trust.RevocationList, error) {
+	return *s.RevocationsAfter(trust.ListVersion{}), nil
 }
 
 // reinstate takes a list from before a restore. Only its signature counts, not who brings it.

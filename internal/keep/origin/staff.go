@@ -38,6 +38,7 @@ func (s *service) routeStaff() {
 		}),
 		routes.OpenAPI:  wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
 		routes.Holders:  wire.Query(wire.JSON, s.holders),
+		routes.Revoked:  wire.Query(wire.JSON, s.serveRevoked),
 		routes.Audit:    wire.Query(wire.JSON, s.actions),
 		routes.Backup:   wire.Query(wire.CBOR, s.backUp),
 		routes.Download: s.serveDownload,

@@ -77,7 +77,7 @@ func operatorRoutes(city *scenario.City) []route {
 		get(fleetapi.PathPassengers, "", true), get(fleetapi.PathViewing, "", true), get(fleetapi.PathRoads, "", true),
 		get(originapi.PathTitle, "?name=short", false), get(originapi.PathTitles, "", false), get(originapi.PathAudit, "", false),
 		get(originapi.PathHolders, "", false), get(originapi.PathBackup, "", false), get(originapi.PathMark, "", false),
-		get(originapi.PathLost, "", false), get(fleetapi.PathEvents, "", true),
+		get(originapi.PathLost, "", false), get(originapi.PathRevoked, "", false), get(fleetapi.PathEvents, "", true),
 		get(originapi.PathManifest, "", false), get(originapi.PathCard, "", false), get(originapi.PathLease, "", false), get(fleetapi.PathDevices, "", true), get(fleetapi.PathSettings, "", true),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
 		post(originapi.PathDownload, []title.Hash{objects[0].Hash}),
