@@ -65,3 +65,21 @@ Three more independent readers, all models, read those of the origin, the rollou
 | The test of a cut body | A cut by the tablet's own time limit | Put back |
 | `TestARequestOutlastsAManifestThatPauses` | It pauses for 3 s, so the new limit of 10 s is unchecked | `TestAManifestThatHasPausedForTenSecondsIsNoLongerWaitedFor` checks both sides of it |
 | The test of a large atlas | It hangs one sector, and not every read | `TestALargeAtlasIsGivenUpInTimeWhenEveryReadHangs` hangs them all |
+
+## Tests that changed after a7a19244
+
+A model that had written none of them read each change to an existing test. Those that are not named here only gained cases, or follow a new signature.
+
+| test | verdict |
+| --- | --- |
+| `…GivesNoStaleLookupWhileVotersFail`, with `…InMidHealing` | Together they have the first form's timing and checks. Only the known outage is excused, once a node names it |
+| Sites with a shaped radio | The access point's tests set no `WritesPace`, but read no socket either. The drill's sites still set it, so **they are still weaker** |
+| `TestSitesThatOverstayAreRepaired` | Strict: the first bulk placement, within 15 s |
+| The paused manifest | As strict. It checks both sides of the 10 s, though without a connection |
+| The large atlas | With every read hung it allowed twice the limit. It now wants the limit itself |
+| A voter whose `member.json` hangs | It excused a refusal from the start. The voter must now serve before it leaves. Later it need only name its disk and serve begun views |
+| `TestAPackThatIsRefusedForAWhile…` | As strict for a refusal that passes. One that lasts has another outcome by design, and its own test |
+| The forked logs | As strict. Another edit hides the fork from the marks |
+| `TestALostCopyIsWithdrawnAndFilledAgain` | As strict. The withdrawal is still checked before the review |
+| Packing beside a node that is down, the disks' floor, the checker's new disks, the streams' share, one node's saved tracks | Stricter |
+| The known issues of a relay, and of steady failures | Each now shows only the part that is still open |

@@ -129,3 +129,9 @@ The first three failed at once with a delay planted at the suspected place, and 
 
 The same repeats found [a crash of the leader](bug-longer-forked-log-crashes-the-leader.md), and [one race in a trial](bug-hung-state-file-is-not-named.md). `TestEachKindOfFileHangsFailsAndFills` wants a voter to serve while its `member.json` hangs,
 but by design the other two shut it out, after about 17 s. The trial's changes take about 7 s, so it passes unless it is starved. With a planted delay of 10 s it passed, and with 25 s it failed.
+
+## Two of the fleet's
+`TestCluster/plans_learn_from_reports` failed 3 of 12 runs, six at once on two cores, by [a bug of the leader](bug-slow-plans-never-let-the-fleet-settle.md). With the fix it passed 18 of 18.
+
+`TestATitleThatAllWatchGetsSpareCopies…` met a silent access point once, in a full run at a load of about 50. It passed 6 of 6 with three at once on two cores, and its cause is still open.
+A ping waits for the site's lock, and the holder writes the test's history to a file, so a stalled write is one suspect. A stalled thread is the other.
