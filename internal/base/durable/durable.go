@@ -11,7 +11,11 @@ import (
 
 // WriteFile replaces the file at path in one step. Calls for one path must not overlap.
 func WriteFile(path string, data []byte, mode os.FileMode) error {
-	temp := path + ".new"
+	return WriteFileVia(path+".new", path, data, mode)
+}
+
+// WriteFileVia is WriteFile for a path whose usual temporary name, which ends in ".new", has another use.
+func WriteFileVia(temp, path string, data []byte, mode os.FileMode) error {
 	_ = os.Remove(temp) // A crash may have left one, with another mode.
 	file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {

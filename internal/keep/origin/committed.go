@@ -79,7 +79,7 @@ func (f *committedFiles) save(versions catalogue.Committed) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(f.path, data, 0o600)
+	return durable.WriteFileVia(f.path+".saving", f.path, data, 0o600)
 }
 
 func (f *committedFiles) encodeIfRoom(versions catalogue.Committed) ([]byte, error) {
