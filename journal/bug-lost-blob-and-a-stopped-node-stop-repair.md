@@ -16,7 +16,7 @@ Each node's healer confirms the loss of a blob while all nodes answer. From then
 
 ## Cost
 
-One call to each peer for each lost blob. The verdict is in memory, so a node that restarts while another is away waits for that one again.
+One call to each peer for each lost blob. At first the verdict was [only in memory](bug-restart-forgets-that-a-blob-is-lost.md).
 
 ## Test
 

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -29,14 +28,7 @@ func (s *service) PutBlob(ctx context.Context, data []byte) (title.Hash, error) 
 
 // GetBlob implements Services.
 func (s *service) GetBlob(ctx context.Context, digest title.Hash) ([]byte, error) {
-	if s.blobs.StaysLost(ctx, digest) {
-		return nil, blob.ErrNotFound
-	}
-	data, err := s.blobs.Read(ctx, digest)
-	if blob.Lost(err) { // The leader then goes on without it, for good.
-		err = cmp.Or(s.blobs.ConfirmLost(ctx, digest), err)
-	}
-	return data, err
+	return s.blobs.ReadOrConfirmLost(ctx, digest)
 }
 
 // DeleteBlob implements Services.

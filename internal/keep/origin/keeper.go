@@ -3,7 +3,6 @@ package origin
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -104,7 +103,7 @@ func (k *keeper) keep(ctx context.Context) {
 	defer k.custodian.release()
 	defer func() { _ = k.maySweep(ctx) }() // It notes the last versions.
 	k.sweeps.next = time.Now().Add(k.sweeps.grace)
-	note := &lostNote{path: filepath.Join(k.config.Dir, lostPrefix+string(k.name)), shelf: k.shelf}
+	note := k.openLostNote()
 	if disk, local := k.shelf.Store.(*blob.Disk); local {
 		_ = disk.Surveyed(ctx) // Its failure ends the node.
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
-	"os"
+	"path/filepath"
+	"slices"
 
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
@@ -14,45 +16,78 @@ import (
 const (
 	// lostPrefix and a shelf name the file with the hashes of its lost objects.
 	lostPrefix = "lost."
-	// mostNotedLost bounds that file. Each that is found again has its whole title read.
+	// verdictsPrefix does so for those that every node was found to lack.
+	verdictsPrefix = "verdicts."
+	// mostNotedLost bounds those files. Each that is found again has its whole title read.
 	mostNotedLost = 1 << 14
 )
 
 // A lostNote keeps a restart from hiding damage, which only a read shows. It is a hint: the objects are read again.
+// It also keeps the shelf's verdicts, which can't be had again while a node is away.
 type lostNote struct {
-	path  string
-	shelf *replica.Shelf
-	// noted is nil until those in the file have been read.
-	noted map[title.Hash]bool
+	shelf          *replica.Shelf
+	lost, verdicts hashFile
+	recalled       bool
+}
+
+// openLostNote gives the shelf its verdicts back, but for those from before a salvage: that node may have missed a mend.
+func (k *keeper) openLostNote() *lostNote {
+	n := &lostNote{
+		shelf:    k.shelf,
+		lost:     readHashFile(filepath.Join(k.config.Dir, lostPrefix+string(k.name))),
+		verdicts: readHashFile(filepath.Join(k.config.Dir, verdictsPrefix+string(k.name))),
+	}
+	if !k.Salvaged() {
+		k.shelf.RecallVerdicts(n.verdicts.noted)
+	}
+	return n
 }
 
 // recall reads the objects in the file, unless it has.
 func (n *lostNote) recall(ctx context.Context) {
-	if n.noted != nil {
+	if n.recalled {
 		return
 	}
-	data, _ := os.ReadFile(n.path) // With none, the scrub finds them.
-	var hashes []title.Hash
-	for ; len(data) >= sha256.Size; data = data[sha256.Size:] {
-		hashes = append(hashes, title.Hash(data))
-	}
-	if len(hashes) == 0 || n.shelf.CheckHere(ctx, hashes) == nil {
-		n.noted = setOf(hashes)
-	}
+	hashes := slices.Collect(maps.Keys(n.lost.noted))
+	n.recalled = len(hashes) == 0 || n.shelf.CheckHere(ctx, hashes) == nil
 }
 
-// save takes what a heal has left, unless that was cut short. It tries again at the next call if the disk refuses.
+// save takes what a heal has left, unless that was cut short.
 func (n *lostNote) save(ctx context.Context, lost map[title.Hash]bool) {
-	if ctx.Err() != nil || n.noted == nil || maps.Equal(n.noted, lost) {
+	if ctx.Err() != nil || !n.recalled {
+		return
+	}
+	n.lost.save(lost)
+	n.verdicts.save(n.shelf.VerdictsOn(lost))
+}
+
+// A hashFile is a set of hashes that a node can do without.
+type hashFile struct {
+	path  string
+	noted map[title.Hash]bool
+}
+
+func readHashFile(path string) hashFile {
+	f := hashFile{path: path, noted: map[title.Hash]bool{}}
+	data, _ := diskcall.ReadOptional(path) // With none, the scrub finds them.
+	for ; len(data) >= sha256.Size; data = data[sha256.Size:] {
+		f.noted[title.Hash(data)] = true
+	}
+	return f
+}
+
+// save tries again at the next call if the disk refuses.
+func (f *hashFile) save(hashes map[title.Hash]bool) {
+	if maps.Equal(f.noted, hashes) {
 		return
 	}
 	var data []byte
-	for hash := range lost {
+	for hash := range hashes {
 		if len(data) < mostNotedLost*sha256.Size {
 			data = append(data, hash[:]...)
 		}
 	}
-	if durable.WriteFile(n.path, data, 0o600) == nil {
-		n.noted = lost
+	if durable.WriteFile(f.path, data, 0o600) == nil {
+		f.noted = hashes
 	}
 }

@@ -1,15 +1,32 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/media/title"
 )
+
+// returnWait bounds a look for an object that is lost, since a node may be silent.
+const returnWait = time.Second
+
+// ReadOrConfirmLost is Read for a caller who goes on for good without an object that is lost.
+func (s *Shelf) ReadOrConfirmLost(ctx context.Context, hash title.Hash) ([]byte, error) {
+	if s.staysLost(ctx, hash) {
+		return s.readIfBack(ctx, hash)
+	}
+	data, err := s.Read(ctx, hash)
+	if blob.Lost(err) {
+		err = cmp.Or(s.ConfirmLost(ctx, hash), err)
+	}
+	return data, err
+}
 
 // ConfirmLost returns nil only if every node has looked, and surely has no good copy. A disk that hangs or can't be
 // read may yet have one, though healing takes that for damage.
@@ -21,13 +38,42 @@ func (s *Shelf) ConfirmLost(ctx context.Context, hash title.Hash) error {
 	return err
 }
 
-// StaysLost reports whether an object was confirmed to be lost, and has not been mended since. A mend reaches a majority,
+// staysLost reports whether an object was confirmed to be lost, and has not been mended since. A mend reaches a majority,
 // so that needs no word from a node that is away.
-func (s *Shelf) StaysLost(ctx context.Context, hash title.Hash) bool {
+func (s *Shelf) staysLost(ctx context.Context, hash title.Hash) bool {
 	_, wasLost := s.verdicts.Load(hash)
 	ctx, cancel := context.WithTimeout(ctx, lossesWait)
 	defer cancel()
 	return wasLost && s.lostAt(ctx, hash, s.group.Majority()) == nil
+}
+
+// readIfBack is Read for an object that stays lost. One node's disk may have brought it back, but none is waited for long.
+func (s *Shelf) readIfBack(ctx context.Context, hash title.Hash) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, returnWait)
+	defer cancel()
+	data, err := s.Read(ctx, hash)
+	if err != nil {
+		return nil, blob.ErrNotFound
+	}
+	return data, nil
+}
+
+// VerdictsOn picks the objects that were confirmed to be lost.
+func (s *Shelf) VerdictsOn(objects map[title.Hash]bool) map[title.Hash]bool {
+	judged := map[title.Hash]bool{}
+	for hash := range objects {
+		if _, isJudged := s.verdicts.Load(hash); isJudged {
+			judged[hash] = true
+		}
+	}
+	return judged
+}
+
+// RecallVerdicts takes what VerdictsOn gave before a restart.
+func (s *Shelf) RecallVerdicts(judged map[title.Hash]bool) {
+	for hash := range judged {
+		s.verdicts.Store(hash, true)
+	}
 }
 
 // JudgeLosses takes all that this node lacks, and confirms those losses while every node can be asked.
