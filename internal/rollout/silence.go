@@ -140,16 +140,20 @@ func (ms *members) noticeStorm(now float64, returned int) {
 	}
 }
 
-// noticeBlindness looks for the end of a time in which most of a placement's access points were out of reach.
+// noticeBlindness looks for the end of a time in which most of the fleet was out of reach. Every access point that is
+// heard counts. A silent one counts only if the placement requires it, since the loss of any other is no news.
 func (ms *members) noticeBlindness(now float64, layout *Layout) {
-	required, heard := 0, 0
-	for ap := range layout.Shares {
-		if layout.Requires(int32(ap)) && !ms.all[ap].retired {
-			required++
-			heard += count(ms.all[ap].Health == Up)
+	heard, silent := 0, 0
+	for ap := range ms.all {
+		switch m := &ms.all[ap]; {
+		case m.retired:
+		case m.Health == Up:
+			heard++
+		case ap < len(layout.Shares) && layout.Requires(int32(ap)):
+			silent++
 		}
 	}
-	blind := 2*heard < required
+	blind := heard < silent
 	switch {
 	case blind && ms.blindSince == 0:
 		ms.blindSince = now

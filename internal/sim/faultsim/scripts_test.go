@@ -66,6 +66,31 @@ func TestALeaderThatLosesMostOfTheFleetSuspectsItself(t *testing.T) {
 	require.Zero(t, w.counts["proposed"])
 }
 
+func TestADistrictThatReturnsAsAnotherGoesOffBlindsNoLeader(t *testing.T) {
+	// Each earlier cut reaches up to a site. The last takes the next six, which in the second case are all that are required.
+	for name, reaches := range map[string][]int{"most": {9}, "all": {9, 14}} {
+		t.Run(name, func(t *testing.T) {
+			w, off := town(t), 0
+			returnAt := w.now + 600*float64(len(reaches))
+			for _, reach := range reaches {
+				for ; off < reach; off++ {
+					w.aps[off].crash(returnAt-w.now, func() {})
+				}
+				w.runUntil(w.now + 599)
+				require.NotContains(t, w.leading().desk.Snapshot().Active.Unconfirmed[:off], false)
+			}
+			lost := make([]bool, len(w.aps))
+			for _, ap := range w.aps[off : off+6] {
+				ap.crash(1e6, func() {})
+				lost[ap.index] = true
+			}
+			w.runUntil(w.now + 600)
+			require.NotContains(t, w.status().Problem, "suspects itself")
+			require.Equal(t, lost, w.leading().desk.Snapshot().Active.Unconfirmed)
+		})
+	}
+}
+
 func TestRepairGoesInOrderAndTheBulkWaits(t *testing.T) {
 	w := town(t)
 	w.cut(3, 1e6)
