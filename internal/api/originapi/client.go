@@ -200,7 +200,7 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 		for i := range nodes {
 			node := (first + i) % nodes
 			began := time.Now()
-			err := c.try(ctx, node, request, wait, use)
+			err := c.try(patience.watch(ctx), node, request, wait, use)
 			shed := request.optional && wire.Overloaded(err)
 			if err == nil || final(err) || shed || ctx.Err() != nil {
 				return err

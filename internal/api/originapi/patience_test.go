@@ -1,7 +1,9 @@
 package originapi_test
 
 import (
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -47,4 +49,27 @@ func TestALongCommandOutlastsSomeElections(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHandshakesThatTimeOutRenewNoPatience(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		const patience, handshake = 15 * time.Second, 10 * time.Second
+		paused := func(http.RoundTripper) http.RoundTripper {
+			return &http.Transport{TLSHandshakeTimeout: handshake, DialContext: func(context.Context, string, string) (net.Conn, error) {
+				unread, _ := net.Pipe()
+				return unread, nil
+			}}
+		}
+		client := originapi.New([]string{"origin.example"}, authority.Bundle, originapi.Options{Patience: patience, WrapTransport: paused})
+		defer client.Close()
+		began := time.Now()
+		answer, err := client.Do(t.Context(), originapi.Request{Method: http.MethodPost, Path: originapi.PathRevoke})
+		if err == nil {
+			require.NoError(t, answer.Body.Close())
+		}
+		require.Error(t, err)
+		require.Less(t, time.Since(began), patience+handshake)
+	})
 }
