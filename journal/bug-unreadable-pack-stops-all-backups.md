@@ -18,7 +18,7 @@ Giving up on any chunk that keeps failing would write a hollow snapshot in an ou
 
 ## Cost
 
-A backup that fails on a chunk's 500 does so 20 s later. Beside a pack that gives 500, which the S3 client asks for again and again, a run on three nodes took almost 2 minutes. A loose object that is refused is not listed as lost, and still fails the run.
+A backup that fails on a chunk's 500 does so 20 s later. Beside a pack that gives 500, which the S3 client asks for again and again, a run on three nodes took almost 2 minutes. A loose object that is refused is not listed as lost, and [still fails the run](bug-refused-loose-object-stops-all-backups.md).
 
 ## Test
 

@@ -3,9 +3,13 @@
 package origin_test
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,4 +116,49 @@ func TestKnownIssueAnOutsideEtcdGoesBackWithANodesFolder(t *testing.T) {
 	known.Bug(t, err != nil || entry.State == originapi.Withdrawn, "a film that was withdrawn is %s", entry.State)
 	c.Start(0)
 	awaitProblem(c, 1, "as origin1 has seen")
+}
+
+func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	host := mountedHost(c, 0)
+	c.StartAll()
+	publish(c, "film", 1)
+	publish(c, "other", 2)
+	c.AwaitHealed()
+	entry, err := c.Operator.Title(t.Context(), "film")
+	require.NoError(t, err)
+	manifest, err := c.Operator.Blob(t.Context(), entry.Manifest)
+	require.NoError(t, err)
+	c.Stop(2)
+	c.Stop(0)
+	for node := range 2 {
+		flip(t, packs(c, node), manifest)
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[0].Dir, origin.OutlinesName)))
+	c.Start(0)
+	c.AwaitReady(0)
+	list := func() error {
+		_, _, err := host.Load().Catalogue(t.Context())
+		return err
+	}
+	listed := happens(func() bool { return list() == nil })
+	known.Bug(t, listed, "no title is listed: %v", list())
+	c.Start(2)
+	c.Await(list)
+}
+
+func TestKnownIssueARefusedLooseChunkFailsAWholeBackup(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := onBucket(t, 1)
+	c.Configs[0].PackPause = time.Hour
+	c.StartAll()
+	film := publish(c, "film", 1)
+	publish(c, "other", 2)
+	keys := slices.DeleteFunc(bucket.Keys(""), func(key string) bool { return !strings.Contains(key, film[1].Hash.String()) })
+	require.Len(t, keys, 1)
+	refuseReadsOf(doors[0], keys...)
+	_, err := backup.Options{Patience: time.Millisecond}.Save(t.Context(), c.Operator, c.Authority.Bundle, t.TempDir())
+	require.Error(t, err)
+	known.Bug(t, errors.Is(err, backup.ErrIncomplete), "no snapshot is written: %v", err)
 }
