@@ -24,6 +24,7 @@ func leaderless() *node {
 	n := &node{host: &origin.Host{Log: slog.New(slog.DiscardHandler)}, mirror: newMirror(nil), metrics: newMetrics()}
 	n.office = newOffice(n, rollout.NewDesk(1, nil))
 	n.host.Services = idleServices{}
+	n.host.URLOf = func(string) string { return "" }
 	return n
 }
 
