@@ -25,10 +25,10 @@ func SeekFirstNews(ctx context.Context, config Config) {
 	defer config.Passes.endSeeking()
 	ctx, cancel := context.WithTimeout(ctx, firstNewsWait)
 	defer cancel()
-	defer context.AfterFunc(config.Passes.seeking, cancel)()
+	isSought := func() bool { return config.Passes.seeking.Err() == nil }
 	cutOff := time.AfterFunc(handshakeWait, cancel)
 	defer cutOff.Stop()
-	if !pause.For(ctx, ownNodeWait) {
+	if !pause.For(ctx, ownNodeWait) || !isSought() {
 		return
 	}
 	var wasReached atomic.Bool
@@ -37,8 +37,8 @@ func SeekFirstNews(ctx context.Context, config Config) {
 		cutOff.Stop()
 	}})
 	a := New(config)
-	a.askEveryNode(ctx)
-	for wasReached.Load() && pause.For(ctx, askAgainAfter) {
+	a.askEveryNode(ctx) // It hears them all, since the first may have missed a purge.
+	for wasReached.Load() && pause.For(ctx, askAgainAfter) && isSought() {
 		a.askEveryNode(ctx)
 	}
 }

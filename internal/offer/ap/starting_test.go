@@ -86,3 +86,24 @@ func TestASiteThatStartsOutwaitsANodeThatHasShakenHands(t *testing.T) {
 		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
 	})
 }
+
+func TestANodeThatHasMissedAPurgeHidesNoOthersWordFromASiteThatStarts(t *testing.T) {
+	inVirtualTime(t, func(_ *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		pass := o.pass(time.Now(), f.id)
+		s.stop()
+		o.purge(f)
+		node := func(name string, takes time.Duration, purges ...originapi.Purge) string {
+			mux := http.NewServeMux()
+			mux.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(*http.Request) (fleetapi.News, error) {
+				time.Sleep(takes)
+				return fleetapi.News{Passes: o.terms.Load(), Purges: purges}, nil
+			}))
+			return o.serve(trust.RoleOrigin, name, mux)
+		}
+		s.config.Origins = []string{node("origin2", 0), node("origin3", 50*time.Millisecond, originapi.Purge{Track: f.id, Era: 1})}
+		s.start()
+		time.Sleep(250 * time.Millisecond)
+		s.visitWith(f, pass).mustBeRefused(f)
+	})
+}
