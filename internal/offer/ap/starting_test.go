@@ -88,7 +88,7 @@ func TestASiteThatStartsOutwaitsANodeThatHasShakenHands(t *testing.T) {
 }
 
 func TestANodeThatHasMissedAPurgeHidesNoOthersWordFromASiteThatStarts(t *testing.T) {
-	inVirtualTime(t, func(_ *testing.T, o *testOrigin) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := filledAhead(o)
 		pass := o.pass(time.Now(), f.id)
 		s.stop()
@@ -99,6 +99,7 @@ func TestANodeThatHasMissedAPurgeHidesNoOthersWordFromASiteThatStarts(t *testing
 				time.Sleep(takes)
 				return fleetapi.News{Passes: o.terms.Load(), Purges: purges}, nil
 			}))
+			mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
 			return o.serve(trust.RoleOrigin, name, mux)
 		}
 		s.config.Origins = []string{node("origin2", 0), node("origin3", 50*time.Millisecond, originapi.Purge{Track: f.id, Era: 1})}
