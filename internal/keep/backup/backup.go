@@ -70,6 +70,8 @@ func open(dir string) (f folder, err error) {
 	if err != nil {
 		return f, errors.Join(err, f.titles.Close(), f.lock.Close())
 	}
+	f.titles.WaitForWrites()
+	f.blobs.WaitForWrites()
 	return f, nil
 }
 

@@ -27,6 +27,9 @@ var errHungRead = errors.Join(title.ErrWrongBytes, diskcall.ErrHung)
 // newReads counts hung reads by copy, since a crowd may have asked for one bad sector.
 func newReads() *diskcall.Guard { return diskcall.NewWideGuard(hangWait, mostHung) }
 
+// WaitForWrites is for a store that nobody but its writer waits for, such as a backup's. Call it before the first write.
+func (d *Disk) WaitForWrites() { d.writes = diskcall.NewGuard(24*time.Hour, mostWrites) }
+
 // Hangs reports whether so many reads have hung that no more are begun.
 func (d *Disk) Hangs() bool { return d.reads.IsShut() }
 

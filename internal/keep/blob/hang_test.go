@@ -107,3 +107,16 @@ func TestWritesThatHangAreGivenUpAndLeaveNoPack(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, left)
 }
+
+func TestAStoreThatWaitsForWritesKeepsASlowOne(t *testing.T) {
+	disk, err := OpenDisk(t.TempDir(), 0)
+	require.NoError(t, err)
+	disk.writes = diskcall.NewGuard(50*time.Millisecond, mostWrites)
+	disk.WaitForWrites()
+	disk.syncDir = func(string) error {
+		time.Sleep(500 * time.Millisecond)
+		return nil
+	}
+	require.NoError(t, disk.Put(t.Context(), []title.Object{title.NewObject([]byte("chunk"))}))
+	require.NoError(t, disk.Close())
+}
