@@ -12,11 +12,13 @@ Readiness asked only whether a majority had checked etcd. A write also waits unt
 
 ## Fix
 
-Readiness waits for that too, and the error names the nodes whose disks lag.
+A node that has synced nothing more for 10 s, though it has something to sync, no longer counts toward readiness. The error names it.
+
+The first fix had `/readyz` itself wait 3 s for a sync. An independent test found that with syncs of 2 s, 46 of 74 probes failed while every publish succeeded. Going by the last failed write was no better: 56 of 134 failed.
 
 ## Cost
 
-`/readyz` asks the peers once more, and takes 3 s to fail.
+Nodes stay ready for those 10 s.
 
 ## Test
 

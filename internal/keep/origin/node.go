@@ -288,7 +288,7 @@ func (n *Node) Ready(ctx context.Context) error {
 		return err
 	}
 	if n.witness != nil {
-		err = n.witness.Writable(ctx)
+		err = n.witness.Writable()
 	}
 	return cmp.Or(err, s.catalogue.Writable(), n.lacksBucket())
 }

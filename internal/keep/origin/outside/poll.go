@@ -18,6 +18,8 @@ type answer struct {
 	// askedAt and connections are from before the question.
 	askedAt     time.Time
 	connections int64
+	// unsyncedSince is when the node first gave this Unsynced.
+	unsyncedSince time.Time
 }
 
 // poll has each node's last answer, this node's too.
@@ -48,6 +50,10 @@ func (p *poll) record(node peer.Peer, next answer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	answers := maps.Clone(p.all())
+	next.unsyncedSince = next.askedAt
+	if answers[node].Unsynced == next.Unsynced {
+		next.unsyncedSince = answers[node].unsyncedSince
+	}
 	answers[node] = next
 	p.answers.Store(&answers)
 }
@@ -91,3 +97,6 @@ func (p *poll) rest(ctx context.Context, node peer.Peer, most time.Duration) {
 func (a answer) countsSince(since time.Time) bool {
 	return a.err == nil && a.Counts && !a.askedAt.Before(since)
 }
+
+// isStuck reports a node whose syncs fail. One that is merely slow gets further within hangWait.
+func (a answer) isStuck() bool { return a.Unsynced != 0 && a.askedAt.Sub(a.unsyncedSince) > 2*hangWait }

@@ -51,7 +51,7 @@ func TestAWriteReturnsOnlyOnceItsMarkOutlastsAPowerCut(t *testing.T) {
 		}
 
 		require.NoError(t, w.AwaitSynced(ctx))
-		require.NoError(t, w.Writable(ctx))
+		require.NoError(t, w.Writable())
 
 		disk.Fails.Store(true)
 		failing, cancel := context.WithTimeout(ctx, time.Second)
@@ -61,7 +61,9 @@ func TestAWriteReturnsOnlyOnceItsMarkOutlastsAPowerCut(t *testing.T) {
 		brief, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		require.ErrorIs(t, w.AwaitSynced(brief), context.DeadlineExceeded, "a repeat finds the write done")
-		require.ErrorContains(t, w.Writable(ctx), "the disks of [origin1]")
+		require.NoError(t, w.Writable(), "the disk may only be slow")
+		require.Eventually(t, func() bool { return w.Writable() != nil }, origintest.Patience, 100*time.Millisecond)
+		require.ErrorContains(t, w.Writable(), "the disks of [origin1]")
 		disk.Syncs.Lock()
 		defer disk.Syncs.Unlock()
 		patient, cancel := context.WithTimeout(ctx, origintest.Patience)

@@ -99,14 +99,27 @@ func (w *Witness) Problem() error {
 }
 
 // Writable names the nodes whose disks keep every write from being acknowledged, if any do.
-func (w *Witness) Writable(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, agreementLife)
-	defer cancel()
-	err := w.AwaitSynced(ctx)
-	if errors.Is(err, errDisksLag) {
-		return err
+func (w *Witness) Writable() error {
+	s := w.session.Load()
+	if s == nil {
+		return nil
 	}
-	return nil
+	sound := 0
+	var stuck []string
+	answers := s.poll.all()
+	for _, node := range s.config.Group.All {
+		switch a := answers[node]; {
+		case a.err != nil || !a.Counts:
+		case a.isStuck():
+			stuck = append(stuck, node.Name)
+		default:
+			sound++
+		}
+	}
+	if len(stuck) == 0 || sound >= s.config.Group.Majority() {
+		return nil
+	}
+	return fmt.Errorf("%w: %w %v", errUnsynced, errDisksLag, stuck)
 }
 
 // Founded reports whether the node has seen a cluster in etcd.
