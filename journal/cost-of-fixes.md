@@ -43,3 +43,7 @@ The same way, at 55ea124. One of its runs waited 150 s for the host's processors
 | planning a release of the test city, ms | 715 (663 to 798) | 744 (721 to 802) |
 
 Every pair of ranges overlaps. The access point's median is a fifth lower, so it was timed again at 59ae007, five times each, on a quiet host: 4.84 (4.35 to 5.27) against 4.57 (4.19 to 4.86), or 6% lower.
+
+## The fixes since c202f09c
+
+`ONLY='^BenchmarkRouter$/^full$' bench/router.sh` ran in turn on an idle machine, three times each, on the fixes up to about a7a19244. The median was 3.18 ms/MB against 3.11, which is inside c202f09c's own range.
