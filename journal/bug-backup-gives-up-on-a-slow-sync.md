@@ -12,7 +12,7 @@ A voter's limit of a minute for a write also applied to a backup's store.
 
 ## Fix
 
-A backup's store waits, since no request or lock waits behind it.
+A backup's store waits, since no request or lock waits behind it. The wait is set before the store starts: a first form, which set it afterwards, raced with the survey.
 
 ## Cost
 
@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`TestAStoreThatWaitsForWritesKeepsASlowOne`. It can't be built without the fix, so only the finder's case was seen to fail.
+`TestAPatientStoreKeepsASlowWrite`.

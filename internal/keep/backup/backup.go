@@ -62,16 +62,14 @@ func open(dir string) (f folder, err error) {
 	if err != nil {
 		return f, fmt.Errorf("lock the backup in %s: %w", dir, err)
 	}
-	f.titles, err = blob.OpenIndexed(filepath.Join(dir, "titles"), filepath.Join(dir, "index"), 0)
+	f.titles, err = blob.OpenPatient(filepath.Join(dir, "titles"), filepath.Join(dir, "index"))
 	if err != nil {
 		return f, errors.Join(err, f.lock.Close())
 	}
-	f.blobs, err = blob.OpenDisk(filepath.Join(dir, "blobs"), 0)
+	f.blobs, err = blob.OpenPatient(filepath.Join(dir, "blobs"), "")
 	if err != nil {
 		return f, errors.Join(err, f.titles.Close(), f.lock.Close())
 	}
-	f.titles.WaitForWrites()
-	f.blobs.WaitForWrites()
 	return f, nil
 }
 

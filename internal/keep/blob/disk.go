@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
@@ -74,6 +75,20 @@ func openFile(path string) (packFile, error) { return os.Open(path) }
 // tables in the background: see Surveyed. Put refuses to leave less than keepFree bytes on the file system. Only one
 // Disk may use a folder at a time.
 func OpenIndexed(dir, indexDir string, keepFree uint64) (*Disk, error) {
+	return openWritable(dir, indexDir, keepFree, writeWait)
+}
+
+// OpenPatient opens a store that only its writer waits for, such as a backup's, and so lets a slow write finish.
+// With no indexDir it returns as OpenDisk does.
+func OpenPatient(dir, indexDir string) (*Disk, error) {
+	d, err := openWritable(dir, indexDir, 0, patientWait)
+	if indexDir == "" {
+		return surveyed(d, err)
+	}
+	return d, err
+}
+
+func openWritable(dir, indexDir string, keepFree uint64, wait time.Duration) (*Disk, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
@@ -82,7 +97,7 @@ func OpenIndexed(dir, indexDir string, keepFree uint64) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{dir: dir, keepFree: keepFree, openPack: openFile}
-	return d, d.start(indexDir)
+	return d, d.start(indexDir, wait)
 }
 
 // OpenDisk is OpenIndexed with an index in memory. It returns once that is complete.
@@ -93,7 +108,7 @@ func OpenDisk(dir string, keepFree uint64) (*Disk, error) {
 // ReadDisk is OpenDisk for a caller that only reads, and changes nothing. A folder that is absent is empty.
 func ReadDisk(dir string) (*Disk, error) {
 	d := &Disk{dir: dir, readOnly: true, openPack: openFile}
-	return surveyed(d, d.start(""))
+	return surveyed(d, d.start("", writeWait))
 }
 
 func surveyed(d *Disk, err error) (*Disk, error) {
@@ -107,9 +122,9 @@ func surveyed(d *Disk, err error) (*Disk, error) {
 	return d, nil
 }
 
-func (d *Disk) start(indexDir string) error {
+func (d *Disk) start(indexDir string, wait time.Duration) error {
 	d.inventory, d.listed = newInventory(), make(chan struct{})
-	d.reads, d.writes = newReads(), diskcall.NewGuard(writeWait, mostWrites)
+	d.reads, d.writes = newReads(), diskcall.NewGuard(wait, mostWrites)
 	d.syncDir = durable.SyncDir
 	err := d.beginSurvey(indexDir)
 	if err != nil {

@@ -130,7 +130,7 @@ func TestATableThatHangsHoldsUpNoOtherPackAndIsReadLater(t *testing.T) {
 			return openFile(path)
 		}
 		wake := sync.OnceFunc(func() { close(back) })
-		require.NoError(t, d.start(""))
+		require.NoError(t, d.start("", writeWait))
 		defer d.Close()
 		defer wake()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -18,6 +18,8 @@ const (
 	mostHung = 16
 	// writeWait is for each step of a write. The longest is the sync of a whole pack, on a disk that may be slow and busy.
 	writeWait = time.Minute
+	// patientWait is writeWait where to give up helps nobody.
+	patientWait = 24 * time.Hour
 	// mostWrites run at once. Each that hangs keeps a thread, and its objects' memory.
 	mostWrites = 32
 )
@@ -26,9 +28,6 @@ var errHungRead = errors.Join(title.ErrWrongBytes, diskcall.ErrHung)
 
 // newReads counts hung reads by copy, since a crowd may have asked for one bad sector.
 func newReads() *diskcall.Guard { return diskcall.NewWideGuard(hangWait, mostHung) }
-
-// WaitForWrites is for a store that nobody but its writer waits for, such as a backup's. Call it before the first write.
-func (d *Disk) WaitForWrites() { d.writes = diskcall.NewGuard(24*time.Hour, mostWrites) }
 
 // Hangs reports whether so many reads have hung that no more are begun.
 func (d *Disk) Hangs() bool { return d.reads.IsShut() }

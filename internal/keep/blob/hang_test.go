@@ -108,15 +108,15 @@ func TestWritesThatHangAreGivenUpAndLeaveNoPack(t *testing.T) {
 	require.Empty(t, left)
 }
 
-func TestAStoreThatWaitsForWritesKeepsASlowOne(t *testing.T) {
-	disk, err := OpenDisk(t.TempDir(), 0)
-	require.NoError(t, err)
-	disk.writes = diskcall.NewGuard(50*time.Millisecond, mostWrites)
-	disk.WaitForWrites()
-	disk.syncDir = func(string) error {
-		time.Sleep(500 * time.Millisecond)
-		return nil
-	}
-	require.NoError(t, disk.Put(t.Context(), []title.Object{title.NewObject([]byte("chunk"))}))
-	require.NoError(t, disk.Close())
+func TestAPatientStoreKeepsASlowWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, err := OpenPatient(t.TempDir(), "")
+		require.NoError(t, err)
+		defer func() { require.NoError(t, disk.Close()) }()
+		disk.syncDir = func(string) error {
+			time.Sleep(10 * writeWait)
+			return nil
+		}
+		require.NoError(t, disk.Put(t.Context(), []title.Object{title.NewObject([]byte("chunk"))}))
+	})
 }

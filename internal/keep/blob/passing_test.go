@@ -36,7 +36,7 @@ func startFailing(t *testing.T, dir string, pack uint64, from, to int64) *Disk {
 		}
 		return file, err
 	}
-	require.NoError(t, d.start(""))
+	require.NoError(t, d.start("", writeWait))
 	require.NoError(t, d.Surveyed(t.Context()))
 	d.openPack = openFile
 	return d

@@ -25,7 +25,7 @@ func TestAStartServesAtOnceAndCallsNothingLostBeforeItHasLooked(t *testing.T) {
 		}
 		return openFile(path)
 	}
-	require.NoError(t, d.start(indexDir))
+	require.NoError(t, d.start(indexDir, writeWait))
 	requireGives(t, d, indexed)
 	_, err = d.Open(t.Context(), later.Hash)
 	require.Error(t, err)
