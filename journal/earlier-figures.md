@@ -212,3 +212,28 @@ Of our 3.00 points, 2.46 have no copy within reach and no free backhaul. What is
 | power cut | 0.215, 0.048 | 0.165, 0.075 | 0.33 or more |
 
 None of these stalls over 0.01%. A pinned rung is not held to the budget, and wins only by spending two to six times as much on cellular. The twelfth city has one rendition, and is 5.0% late.
+
+## The fourth release against the third
+
+The last column is from 04da27c's own simulator, which [charges a little less](simulator-charges.md). The scenarios are those of [the city's figures](../docs/performance/city.md).
+
+| scenario | 6d35d4f: loss, stall | 04da27c: loss, stall |
+| --- | --- | --- |
+| street evening | 0.084, 0.002% | 0.091, 0.002% |
+| with `random`, `greedy` | 0.219, 0.010% | 0.230, 0.010% |
+| with short rides, poor forecasts and a fuller centre | 0.196, 0.002% | 0.196, 0.003% |
+| street rush | 0.177, 0.004% | 0.188, 0.020% |
+| a jam where the history shows none | 0.324, 0.61% | stall 1.21% |
+
+| plain evening | 6d35d4f: late, stall | 04da27c: late, stall |
+| --- | --- | --- |
+| ours | 2.92%, 0.11% | 3.18%, 0.48% |
+| `random`, `greedy` | 11.3%, 5.3% | 12.4%, 5.8% |
+
+The origin, by [its benchmark](../docs/performance/origin.md):
+
+| `TITLES=500 NIGHTLY=400`, three runs on 32 idle cores | the fourth | 04da27c, with `ROADSIDE=`; one run was stopped at 300 s |
+| --- | --- | --- |
+| `ready_s`; `resident_gb` | 0.9 to 1.7; 0.65 to 0.66 | 4.6, 5.2; 1.9, 2.0 |
+| `failed_in_night` | 0 | 676, 694 |
+| a start's p99, night over day | 1.6 to 1.8 | 213, 331 |
