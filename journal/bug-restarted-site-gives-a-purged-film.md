@@ -37,4 +37,4 @@ internal/offer/ap/starting_test.go.
 ## A node that has missed the purge
 
 In one of eight runs of an independent test, a site that started beside a partitioned node served a purged chunk for up to 10.7 s. The first answer had ended the questions to all other nodes.
-Those now run on (`TestANodeThatHasMissedAPurgeHidesNoOthersWordFromASiteThatStarts`). A site whose own node is the partitioned one still goes by that node's word, until it is sent away.
+Those now run on (`TestANodeThatHasMissedAPurgeHidesNoOthersWordFromASiteThatStarts`). That left a site [whose own node is the partitioned one](bug-starting-site-goes-by-a-partitioned-node.md).

@@ -22,10 +22,7 @@ const saveTimeEvery = 3600
 type Passes struct {
 	Purges *purge.Ledger
 
-	// seeking ends once the origin's first word on who may be let in is in force, or is given up.
-	seeking    context.Context //nolint:containedctx // It is a state, and no call's.
-	endSeeking context.CancelFunc
-
+	first *firstNews
 	heard atomic.Pointer[heardTerms]
 	// recalled has the origin's time as it was saved before this start.
 	recalled heardTerms
@@ -48,7 +45,7 @@ func (h heardTerms) current() originapi.PassTerms {
 func LoadPasses(dir string, log *slog.Logger) *Passes {
 	p := &Passes{Purges: purge.Open(filepath.Join(dir, "purges"), log), timePath: filepath.Join(dir, "time")}
 	p.saver = durable.NewSaver(p.saveTime, func(err error) { log.Warn("the origin's time can't be saved yet", "error", err) })
-	p.seeking, p.endSeeking = context.WithCancel(context.Background())
+	p.first = newFirstNews()
 	p.recalled.at = time.Now()
 	packed, err := diskcall.ReadRequired(p.timePath)
 	if err == nil {

@@ -34,9 +34,6 @@ func (a *Agent) hearAccess(news *fleetapi.News) {
 	} else if a.config.Revocations != nil {
 		_ = a.config.Revocations.Flush() // A failure was logged when it first came.
 	}
-	if a.config.Passes != nil && (news.Passes != nil || news.Revocations != nil) {
-		a.config.Passes.endSeeking()
-	}
 }
 
 // FollowAccess keeps only a Config's Revocations, Openness and Passes up with the origin, until ctx ends. It is for an access
@@ -110,22 +107,25 @@ func (a *Agent) askAccessOnce(ctx context.Context, wait time.Duration) {
 
 // askEveryNode takes each one's word on who may be let in, as it comes.
 func (a *Agent) askEveryNode(ctx context.Context) {
-	urls, wanted := a.config.Origin.URLs, a.wantedRevocations()
+	urls := a.config.Origin.URLs
 	answers := make(chan *fleetapi.News, len(urls))
 	for _, url := range urls {
-		go func() {
-			news, node := new(fleetapi.News), &originapi.Client{URLs: []string{url}, HTTP: a.config.Origin.HTTP}
-			if node.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, wanted, news) != nil {
-				news = new(fleetapi.News)
-			}
-			answers <- news
-		}()
+		go func() { answers <- a.askNode(ctx, url) }()
 	}
 	for range urls {
 		news := <-answers
 		a.hearAccess(news)
 		a.inbox.put(news)
 	}
+}
+
+// askNode gives one node's word on who may be let in, which is empty if it has given none.
+func (a *Agent) askNode(ctx context.Context, url string) *fleetapi.News {
+	news, node := new(fleetapi.News), &originapi.Client{URLs: []string{url}, HTTP: a.config.Origin.HTTP}
+	if node.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, a.wantedRevocations(), news) != nil {
+		return new(fleetapi.News)
+	}
+	return news
 }
 
 func (a *Agent) takeRevocations(list *trust.RevocationList) {

@@ -133,7 +133,7 @@ func (a *Agent) converse(ctx context.Context, node string) error {
 			return err
 		}
 		defer stream.Close()
-		return a.listen(stream, rehoused)
+		return a.listen(node, stream, rehoused)
 	})
 	if err == nil {
 		group.Go(func() error { return a.speak(ctx, stream) })
@@ -170,7 +170,7 @@ func (a *Agent) awaitBetter(ctx context.Context, node string) error {
 	return ctx.Err()
 }
 
-func (a *Agent) listen(stream *fleetapi.Stream, rehoused chan<- struct{}) error {
+func (a *Agent) listen(node string, stream *fleetapi.Stream, rehoused chan<- struct{}) error {
 	defer a.guides.lose()
 	for {
 		var news fleetapi.News
@@ -184,6 +184,7 @@ func (a *Agent) listen(stream *fleetapi.Stream, rehoused chan<- struct{}) error 
 		a.connected.Store(true)
 		a.config.Trouble.Clear()
 		a.hear(&news)
+		a.noteWord(node, &news)
 		if news.Servers != nil && a.learn(*news.Servers) && len(rehoused) == 0 {
 			rehoused <- struct{}{}
 		}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,5 +107,61 @@ func TestANodeThatHasMissedAPurgeHidesNoOthersWordFromASiteThatStarts(t *testing
 		s.start()
 		time.Sleep(250 * time.Millisecond)
 		s.visitWith(f, pass).mustBeRefused(f)
+	})
+}
+
+// soundNode has heard of a film's purge. It sheds its first few requests, and takes a time for the others.
+func (o *testOrigin) soundNode(name string, f film, sheds int32, takes time.Duration) (address string) {
+	var asked atomic.Int32
+	mux := http.NewServeMux()
+	mux.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(r *http.Request) (fleetapi.News, error) {
+		if asked.Add(1) <= sheds {
+			return fleetapi.News{}, wire.ErrOverloaded
+		}
+		pause.For(r.Context(), takes)
+		return fleetapi.News{Passes: &originapi.PassTerms{Now: time.Now().Unix(), Era: 1}, Purges: []originapi.Purge{{Track: f.id, Era: 1}}}, nil
+	}))
+	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { <-o.t.Context().Done() })
+	return o.serve(trust.RoleOrigin, name, mux)
+}
+
+func TestASiteThatStartsDoesNotGoByItsOwnNodeAlone(t *testing.T) {
+	for sheds := range int32(2) {
+		inVirtualTime(t, func(_ *testing.T, o *testOrigin) {
+			s, f := filledAndOpen(o) // Its own node is cut off from the others, and knows of no purge.
+			s.stop()
+			s.config.Origins = []string{o.address, o.soundNode("origin2", f, sheds, time.Second), o.soundNode("origin3", f, sheds, time.Second)}
+			s.start()
+			s.visitWith(f, o.pass(time.Now().Add(-time.Second), f.id)).mustBeRefused(f)
+		})
+	}
+}
+
+func TestASiteThatStartsWaitsForNoMinorityOfTheNodes(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAndOpen(o)
+		s.stop()
+		other := film{id: f.id + 1}
+		s.config.Origins = []string{o.address, o.soundNode("origin2", other, 0, time.Hour), o.soundNode("origin3", other, 0, 0)}
+		began := time.Now()
+		s.start()
+		s.visitWith(f, o.pass(began, f.id)).mustGet(f, 0)
+		require.Less(t, time.Since(began), 150*time.Millisecond)
+	})
+}
+
+func TestASiteThatStartsCountsTheAnswersOfTheLastReleasesNodes(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAndOpen(o)
+		s.stop()
+		mux := http.NewServeMux()
+		mux.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(*http.Request) (fleetapi.News, error) {
+			return fleetapi.News{OpenCatalogue: new(false)}, nil
+		}))
+		s.config.Origins = []string{o.address, o.serve(trust.RoleOrigin, "origin2", mux), o.serve(trust.RoleOrigin, "origin3", mux)}
+		began := time.Now()
+		s.start()
+		s.visitWith(f, o.pass(began, f.id)).mustGet(f, 0)
+		require.Less(t, time.Since(began), 150*time.Millisecond)
 	})
 }
