@@ -28,7 +28,7 @@ Neither was built. Tablets of c202f09c send their pass with each hello, so their
 
 ## Cost
 
-A request with a pass reads the clock once more. One without waits a round trip of the backhaul, or two if a question is under way, and costs the origin one small request.
+A request with a pass reads the clock once more. One without waits a round trip of the backhaul, or two if two questions are under way, and costs the origin one small request.
 Those are a tablet's stock, and views that are over a day old. Where the origin takes over 750 ms they are now refused every time, and not only the first.
 
 ## Test

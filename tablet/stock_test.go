@@ -153,3 +153,16 @@ func TestAStocksListIsSavedOnceTheDiskTakesIt(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestAStockAsksAheadOfSlowVerdicts(t *testing.T) {
+	w := newWorld(t)
+	var open atomic.Int32
+	var askedAhead atomic.Bool
+	w.stockedSpool(w.film(20, 4), &fakeAP{send: func(rw http.ResponseWriter, _ *http.Request, _ apapi.Ask, rest []byte) {
+		askedAhead.CompareAndSwap(false, open.Add(1) > stock.AtOnce)
+		time.Sleep(time.Second) // The verdict leaves with the first byte.
+		open.Add(-1)
+		_, _ = rw.Write(rest)
+	}})
+	require.True(t, askedAhead.Load())
+}

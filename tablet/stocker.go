@@ -27,11 +27,13 @@ type stocker struct {
 	*ownStock
 	// The list is next looked up at listAt, which is listRetry after a failure.
 	listAt, listRetry float64
+	writing           chan struct{}
 }
 
 // run returns when the tablet stops.
 func (s *stocker) run() {
 	t := s.tablet
+	s.writing = make(chan struct{}, stock.AtOnce)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var last *radio
@@ -59,9 +61,11 @@ func (s *stocker) stay(r *radio) {
 		for id, ok := s.next(&filler, hasRoom); ok; id, ok = s.next(&filler, hasRoom) {
 			ask := apapi.Ask{Tablet: t.visitor.alias, Record: t.placement.record, Request: stock.Request(id)}
 			requests.Go(func() {
-				verdict := s.bring(r, ask)
+				var came arrival
+				verdict := s.bring(r, ask, &came)
 				t.mu.Lock()
 				defer t.mu.Unlock()
+				filler.Timed(came.verdictTook.Seconds(), came.bytesTook.Seconds())
 				filler.Ended(t.now(), id, verdict)
 				ended.raise()
 			})
@@ -141,13 +145,12 @@ func (s *stocker) fetchList(r *radio) error {
 }
 
 // bring fetches and stores a chunk, and gives Admitted or why not. The caller doesn't hold the lock.
-func (s *stocker) bring(r *radio, ask apapi.Ask) bidding.Verdict {
+func (s *stocker) bring(r *radio, ask apapi.Ask, came *arrival) bidding.Verdict {
 	t, id := s.tablet, ask.Request.Chunk
-	var came talliedReader
-	b, err := s.receive(r, ask, &came)
+	b, err := s.receive(r, ask, came)
 	var unsaved error
 	if err == nil {
-		unsaved = s.dir.Put(id, b)
+		unsaved = s.put(id, b)
 	}
 
 	t.mu.Lock()
@@ -179,21 +182,37 @@ func (s *stocker) bring(r *radio, ask apapi.Ask) bidding.Verdict {
 	return bidding.Admitted
 }
 
-func (s *stocker) receive(r *radio, ask apapi.Ask, came *talliedReader) ([]byte, error) {
+// put waits its turn, since the disk has room for only so many chunks that are being written.
+func (s *stocker) put(id chunk.ID, b []byte) error {
+	s.writing <- struct{}{}
+	defer func() { <-s.writing }()
+	return s.dir.Put(id, b)
+}
+
+func (s *stocker) receive(r *radio, ask apapi.Ask, came *arrival) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, seconds(stock.Within)+overdueGrace)
 	defer cancel()
+	asked := time.Now()
 	delivery, err := r.client.Chunk(ctx, ask)
 	if err != nil {
 		return nil, err
 	}
 	defer delivery.Close()
+	came.verdictTook = time.Since(asked)
 	s.tablet.placement.follow(delivery.Record)
 	came.Reader = delivery
 	b, err := wire.ReadAll(came, delivery.Length, title.MaxChunkBytes)
+	came.bytesTook = time.Since(asked) - came.verdictTook
 	if err == nil && int64(len(b)) != delivery.Length {
 		err = io.ErrUnexpectedEOF
 	}
 	return b, err
+}
+
+// An arrival is how one request went.
+type arrival struct {
+	talliedReader
+	verdictTook, bytesTook time.Duration
 }
 
 // A talliedReader notes when its bytes came.

@@ -17,6 +17,8 @@ const (
 
 	// AtOnce requests are open, so that one is pulled while the other is sent.
 	AtOnce = 2
+	// More are, up to all that an access point admits, while verdicts take longer than chunks. A chunk counts for at least quickest.
+	mostAtOnce, quickest = 8, 0.05
 	// An access point that refuses is left alone for firstRest, and then twice as long each time, so a crowd costs it little.
 	firstRest, longestRest = 3, 60
 	// mostMisses chunks in a row are tried where only the backhaul is busy. Each costs a round trip, and one may be held there.
@@ -33,6 +35,8 @@ func Request(id chunk.ID) bidding.Request {
 // A Filler chooses what to ask one access point for. The zero value is for a contact that has just begun.
 type Filler struct {
 	open []chunk.ID
+	// ahead is how many more than AtOnce may be open.
+	ahead int
 	// from is the rank at which the search for a lacking chunk begins.
 	from           int32
 	misses         int
@@ -41,7 +45,7 @@ type Filler struct {
 
 // Next gives a chunk to ask for now, if there is one. The caller reports the request's end with Ended.
 func (f *Filler) Next(now float64, s *Shelf) (id chunk.ID, ok bool) {
-	if len(f.open) >= AtOnce || now < f.restEnds {
+	if len(f.open) >= AtOnce+f.ahead || now < f.restEnds {
 		return id, false
 	}
 	for _, from := range [...]int32{max(f.from, s.whole), s.whole} {
@@ -56,10 +60,19 @@ func (f *Filler) Next(now float64, s *Shelf) (id chunk.ID, ok bool) {
 	return id, false
 }
 
+// Timed reports how long a whole chunk's verdict took, and then its bytes. A stock has no pass, so each verdict waits for the
+// origin. Enough requests are kept open that the radio is busy meanwhile.
+func (f *Filler) Timed(verdict, bytes float64) {
+	f.ahead = int(min(verdict/max(bytes, quickest), mostAtOnce-AtOnce))
+}
+
 // Ended reports the end of a request: Admitted if the whole chunk came, and otherwise why not.
 func (f *Filler) Ended(now float64, id chunk.ID, verdict bidding.Verdict) {
 	f.open = slices.DeleteFunc(f.open, func(open chunk.ID) bool { return open == id })
 	mayHoldOthers := verdict == bidding.NotHeld || verdict == bidding.BackhaulBusy
+	if verdict != bidding.Admitted {
+		f.ahead = 0
+	}
 	switch {
 	case verdict == bidding.Admitted:
 		f.misses, f.rest = 0, 0

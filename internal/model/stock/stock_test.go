@@ -120,3 +120,22 @@ func TestAFillerLeavesABusyAccessPointAloneEverLonger(t *testing.T) {
 	}
 	require.Equal(t, []float64{0, 3, 9, 21}, asked)
 }
+
+func TestAFillerAsksAheadOnlyWhileVerdictsOutlastChunks(t *testing.T) {
+	openAfter := func(verdictTook, bytesTook float64, verdict bidding.Verdict) (open int) {
+		shelf := stock.NewShelf(listOf(t, 1), math.MaxInt64, nil)
+		var filler stock.Filler
+		first, _ := filler.Next(0, shelf)
+		filler.Timed(verdictTook, bytesTook)
+		filler.Ended(0, first, verdict)
+		for _, ok := filler.Next(0, shelf); ok; _, ok = filler.Next(0, shelf) {
+			open++
+		}
+		return open
+	}
+	require.Equal(t, stock.AtOnce, openAfter(0.02, 0.001, bidding.Admitted), "a short backhaul")
+	require.Equal(t, stock.AtOnce, openAfter(0.8, 2, bidding.Admitted), "a relay")
+	require.Equal(t, stock.AtOnce, openAfter(0.8, 0, bidding.NotHeld))
+	require.Equal(t, 4, openAfter(0.8, 0.3, bidding.Admitted))
+	require.Equal(t, 8, openAfter(5, 0, bidding.Admitted))
+}

@@ -2,14 +2,12 @@ package ap
 
 import (
 	"bytes"
-	"context"
 	"net/http"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/purge"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -48,8 +46,8 @@ type clearance struct {
 	permits map[chunk.TrackID]permit
 	// foundOpen has when the origin said yes, unless a later question has failed. It will do for an offer, and for no byte.
 	foundOpen map[chunk.TrackID]time.Time
-	// asking has the questions that the origin has yet to answer.
-	asking map[chunk.TrackID]*inquiry
+	// asking has the questions that the origin has yet to answer, the oldest first.
+	asking map[chunk.TrackID][]*inquiry
 	// doubted has the passes that only the origin can judge, by their tracks. trackless is the last that names none.
 	doubted   map[chunk.TrackID]*doubtedPass
 	trackless originapi.Pass
@@ -66,16 +64,10 @@ type doubtedPass struct {
 	isGood bool
 }
 
-// An inquiry asks the origin about one track. Its err is set before done is closed.
-type inquiry struct {
-	done chan struct{}
-	err  error
-}
-
 func newClearance() *clearance {
 	return &clearance{
 		permits: map[chunk.TrackID]permit{}, foundOpen: map[chunk.TrackID]time.Time{},
-		asking: map[chunk.TrackID]*inquiry{}, doubted: map[chunk.TrackID]*doubtedPass{},
+		asking: map[chunk.TrackID][]*inquiry{}, doubted: map[chunk.TrackID]*doubtedPass{},
 	}
 }
 
@@ -121,21 +113,6 @@ func (c *clearance) noteYes(shown doubtedPass, tracks []chunk.TrackID, era uint3
 	}
 }
 
-// endInquiry takes the outcome of a question that showed a pass, which may be nil.
-func (c *clearance) endInquiry(id chunk.TrackID, pass originapi.Pass, outcome error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.asking, id)
-	if outcome != nil {
-		delete(c.foundOpen, id)
-	}
-	shown := c.doubted[id]
-	wasRefused := wire.Status(outcome) == http.StatusNotFound && shown != nil && bytes.Equal(pass, shown.pass)
-	if wasRefused {
-		shown.permit = permit{}
-	}
-}
-
 func (c *clearance) wasOpenLately(id chunk.TrackID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -168,25 +145,4 @@ func (c *clearance) doubtedFor(id chunk.TrackID) doubtedPass {
 		return doubtedPass{}
 	}
 	return *c.doubted[id]
-}
-
-func (c *clearance) isAsking() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.asking) > 0
-}
-
-func (q *inquiry) await(ctx context.Context) error {
-	select {
-	case <-q.done:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	switch {
-	case wire.Status(q.err) == http.StatusNotFound:
-		return errNotInCatalogue
-	case wire.Overloaded(q.err):
-		return errTooManyFetches
-	}
-	return q.err
 }

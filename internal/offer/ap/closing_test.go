@@ -2,9 +2,11 @@ package ap
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -101,5 +103,48 @@ func TestAStockWaitsForTheWordOfADistantOrigin(t *testing.T) {
 		o.closed.Store(f.id, true)
 		_, _, err = v.get(stock.Request(f.chunk(1)))
 		require.Error(t, err)
+	})
+}
+
+func TestARequestWithNoPassWaitsForNoEarlierQuestion(t *testing.T) {
+	const lag = 500 * time.Millisecond
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAndOpen(o)
+		o.lag.Store(int64(lag))
+		v := s.visitWith(f, nil) // The hello's question is still under way.
+		asked := time.Now()
+		v.mustGet(f, 0)
+		require.Less(t, time.Since(asked), lag+lag/5)
+	})
+}
+
+func TestRequestsThatComeTogetherShareAQuestionThatIsSentAfterThem(t *testing.T) {
+	const lag = time.Second
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAndOpen(o)
+		v := s.visitWith(f, nil)
+		o.lag.Store(int64(lag))
+		askSix := func(wantsChunks bool) {
+			var asking sync.WaitGroup
+			for range 6 {
+				asking.Go(func() {
+					_, _, err := v.get(stock.Request(f.chunk(0)))
+					assert.Equal(t, wantsChunks, err == nil, "got %v", err)
+				})
+			}
+			asking.Wait()
+		}
+		began := time.Now()
+		askSix(true)
+		require.Less(t, time.Since(began), lag+lag/2)
+
+		var early sync.WaitGroup
+		defer early.Wait()
+		for range mostQuestions + 1 {
+			early.Go(func() { _, _, _ = v.get(stock.Request(f.chunk(1))) })
+			time.Sleep(lag / 10)
+		}
+		o.closed.Store(f.id, true)
+		askSix(false)
 	})
 }

@@ -1,7 +1,6 @@
 package ap
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -108,9 +107,9 @@ func (e *embargo) awaitCleared(r *http.Request, id chunk.TrackID, patience time.
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), max(patience, c.doubtedFor(id).patience()))
 	defer cancel()
-	q, isNew := e.inquire(c, id)
+	q, isFresh := e.inquire(c, id)
 	outcome := q.await(ctx)
-	yesMayBeStale := outcome == nil && !isNew && e.timeLeft(c.permit(id)) <= 0
+	yesMayBeStale := outcome == nil && !isFresh && e.timeLeft(c.permit(id)) <= 0
 	if yesMayBeStale {
 		q, _ = e.inquire(c, id)
 		outcome = q.await(ctx)
@@ -165,25 +164,6 @@ func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chun
 		}
 	}
 	return outcomes
-}
-
-// inquire has the origin asked about a track, unless that is under way. The question outlives its request, so that a slow
-// answer still settles a doubted pass.
-func (e *embargo) inquire(c *clearance, id chunk.TrackID) (q *inquiry, isNew bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.asking[id] != nil {
-		return c.asking[id], false
-	}
-	q = &inquiry{done: make(chan struct{})}
-	shown := *cmp.Or(c.doubted[id], &doubtedPass{pass: c.trackless})
-	c.asking[id] = q
-	go func() {
-		defer close(q.done)
-		q.err = e.askOrigin(c, id, shown)
-		c.endInquiry(id, shown.pass, q.err)
-	}()
-	return q, true
 }
 
 // askOrigin returns nil for a yes. Nothing outlives a purge, not even the yes of a node that has yet to hear of it.

@@ -37,3 +37,21 @@ func TestKnownIssueEachChunkOfAStockWaitsForTheOrigin(t *testing.T) {
 	})
 	known.Bug(t, took < lag, "a title's second chunk took %v", took)
 }
+
+// Until then a backhaul that has just failed looks like a sound one.
+func TestKnownIssueAnIdleSitesVerdictOnARelayWaitsForItsSource(t *testing.T) {
+	const lag = 300 * time.Millisecond
+	var took time.Duration
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 1, 1000)
+		s.knows(f)
+		v := s.visitWith(f, o.pass(time.Now(), f.id))
+		o.lag.Store(int64(lag))
+		time.Sleep(time.Second)
+		asked := time.Now()
+		_, err := v.ask(request(f.chunk(0), true))
+		require.NoError(t, err)
+		took = time.Since(asked)
+	})
+	known.Bug(t, took < lag, "the verdict took %v", took)
+}
