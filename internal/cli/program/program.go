@@ -41,13 +41,14 @@ func Alone(cmd *cobra.Command) *cobra.Command {
 	return New(cmd)
 }
 
-// Main runs a program until it ends or is signalled. If it fails, Main says why and exits with status 1.
+// Main runs a program until it ends or is signalled. If it fails, or its output can't be written, Main says why and exits with status 1.
 func Main(root *cobra.Command) {
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	// Some work, such as planning, runs to its end. A later signal stops that too. The pause is for
 	// senders that signal both a process and its group.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
-	err := root.ExecuteContext(ctx)
+	checkOutput := watchOutput(root)
+	err := checkOutput(root.ExecuteContext(ctx))
 	if err == nil && ctx.Err() != nil {
 		slog.Info("stopped", "cause", context.Cause(ctx))
 	}
