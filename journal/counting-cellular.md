@@ -46,7 +46,7 @@ And the cap's file was written after the meter's, with the bytes that had come i
 
 Later runs had 20 to 29 rounds, and compared more. Viewing was exact in all. Two in which tablets were only stopped had each month's bytes exact too.
 Where tablets were killed, the origin had 210 to 2,639 bytes more than their files of the cap, of about 100 MB, in eight runs. Those bytes were really spent: a claim may go before the save, and a ping of 105 bytes often falls between the two files' readings.
-Three of those runs read each tablet's own count just before its kill. At least 19,961 bytes had been spent and not yet saved, and at most 1,633 of them had reached the origin. Holding claims back would only lose more.
+Three of those runs read each tablet's own count just before its kill. At least 19,961 bytes had been spent and not yet saved, and at most 1,633 of them had reached the origin. We first left it so, and then [made them equal](bug-cellular-is-claimed-before-it-is-saved.md).
 
 ## Costs
 
@@ -54,7 +54,7 @@ Three of those runs read each tablet's own count just before its kill. At least 
 | --- | --- |
 | Claims at the leader | One more every five minutes for a tablet that spends anything, and up to one in 30 s early in its month |
 | Marks | Each start makes two meters, so the 262,144 marks of ended ones last half as long |
-| Writes at a tablet | Two small files every 10 s while it spends, or up to three each second during a download. No chunk waits for them |
+| Writes at a tablet | Three small files every 10 s while it spends and before a claim, or up to three each second during a download. No chunk waits for them |
 | Each read of a metered connection | 130 to 138 ns, against 69 to 70 before, in two alternating runs of a benchmark |
 | Formats | `*.spent` and its twin in the spool, key 4 of an entry, and a report's figure 15. An older leader's five-minute figures lack the cellular of upgraded tablets |
 

@@ -42,6 +42,8 @@ type allowance struct {
 	monthlyBytes
 	// booked is what the file has, and untold what the meter has not had.
 	booked, untold viewing.Bytes
+	// filed is what the file was last known to have, and asRead the count at the last read.
+	filed, asRead viewing.Bytes
 	// unsaved is why the last write failed.
 	unsaved error
 }
@@ -60,6 +62,8 @@ func (t *Tablet) recallAllowance() {
 		slog.Warn("the count of cellular bytes is lost, so any cap counts as reached for this month: delete the file to start from 0", "error", err)
 		a.months = lostCount()
 	}
+	a.filed = maps.Clone(a.months)
+	a.months = t.spending.caughtUp(a.months)
 	a.turnMonth(time.Now(), time.Time{})
 	t.capped = a.refusal() != nil
 }
@@ -128,12 +132,15 @@ func (a *allowance) ahead() viewing.Bytes {
 	return a.months.Plus(viewing.Bytes{a.into: min(bookAhead, max(a.limit-a.spent(), 0)/2)})
 }
 
-// exact gives the true count, or nil if the file has that.
-func (a *allowance) exact() viewing.Bytes {
-	if a.unsaved == nil && maps.Equal(a.months, a.booked) {
+// exact gives a reading, or nil if the file has that. Under a cap the file may not fall behind, so it takes a new one.
+func (a *allowance) exact(reading viewing.Bytes) viewing.Bytes {
+	if a.limit > 0 {
+		reading = maps.Clone(a.months)
+	}
+	if a.unsaved == nil && maps.Equal(reading, a.booked) {
 		return nil
 	}
-	return maps.Clone(a.months)
+	return reading
 }
 
 // book saves the count that it is given when its turn has come, if any.
@@ -154,7 +161,7 @@ func (a *allowance) book(count func() viewing.Bytes) {
 	defer a.mu.Unlock()
 	a.unsaved = err
 	if err == nil {
-		a.booked = months
+		a.booked, a.filed = months, months
 	}
 }
 
@@ -172,12 +179,13 @@ func (a *allowance) hasFailed() bool {
 	return a.unsaved != nil
 }
 
-// settle saves the true count.
-func (a *allowance) settle() { a.book(a.exact) }
+// settle saves a reading of the count, with nothing to spare.
+func (a *allowance) settle(reading viewing.Bytes) {
+	a.book(func() viewing.Bytes { return a.exact(reading) })
+}
 
-// close settles for the last time. The spool may then be another tablet's.
+// close ends the writes. The spool may then be another tablet's.
 func (a *allowance) close() {
-	a.settle()
 	a.saving.Lock()
 	defer a.saving.Unlock()
 	a.save = func(viewing.Bytes) error { return nil }
@@ -188,5 +196,13 @@ func (a *allowance) read() (month int64, fresh viewing.Bytes) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	fresh, a.untold = a.untold, viewing.Bytes{}
+	a.asRead = maps.Clone(a.months)
 	return a.spent(), fresh
+}
+
+// nextWrite gives the write that would bring the file up to the last read.
+func (a *allowance) nextWrite() countWrite {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return countWrite{Before: a.filed, After: a.asRead}
 }

@@ -97,7 +97,7 @@ func (c courier) claimEarlier(meters map[string]*viewing.Meter, mayDelete func()
 	return sent, nil
 }
 
-// claim needs no save first. If a restart ends a statement at another reading, the origin takes the overlap once.
+// claim need not save the statements that it makes. If a restart ends a statement at another reading, the origin takes the overlap once.
 func (c courier) claim(meter *viewing.Meter) error {
 	c.tablet.mu.Lock()
 	defer c.tablet.mu.Unlock()

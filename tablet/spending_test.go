@@ -4,9 +4,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +26,8 @@ type teller struct {
 	ledger  *viewing.Ledger
 	bytes   viewing.Bytes
 	seconds float64
+	// deafTo is the meter of a tablet that counts as killed.
+	deafTo uint64
 }
 
 func (w *world) teller() (*teller, *fakeAP) {
@@ -29,6 +35,9 @@ func (w *world) teller() (*teller, *fakeAP) {
 	return o, w.ap(&fakeAP{claim: func(_ *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
+		if claim.Meter == o.deafTo {
+			return viewing.Receipt{}, errors.New("it was never sent")
+		}
 		receipt, err := o.ledger.Take(time.Now(), "ap/stop", &claim, viewing.Unpublished{})
 		receipt.Signature = w.authority.Sign(trust.DomainViewing, receipt.Message(claim.Meter)).Signature
 		if batch := o.ledger.Batch(time.Now()); batch != nil {
@@ -125,4 +134,70 @@ func TestARunningTabletSavesAndClaimsItsCellularUnasked(t *testing.T) {
 		return origin.bytes.Total() == 1000 && r.spending.unsaved == 0
 	})
 	require.Len(t, r.spool.listTwins(spentSuffix), 1)
+}
+
+// failWrites has the spool refuse the files whose names hold a word.
+func (r *rider) failWrites(word string) {
+	write := *r.disk.Load()
+	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
+		if strings.Contains(filepath.Base(path), word) {
+			return syscall.EIO
+		}
+		return write(path, b, mode)
+	})
+}
+
+func TestAKillAtAnyWriteLeavesTheOriginWithWhatTheTabletSaved(t *testing.T) {
+	w := newWorld(t)
+	for kill := range 8 {
+		origin, ap := w.teller()
+		r := w.rider(withSpool(t.TempDir())).goTo(ap)
+		write, left := *r.disk.Load(), t.TempDir()
+		var disk sync.Mutex
+		var writes int
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
+			disk.Lock()
+			defer disk.Unlock()
+			if name := filepath.Base(path); name != cellularFile && !strings.Contains(name, spentSuffix) {
+				return write(path, b, mode)
+			}
+			r.allowance.spend(7) // The link is never quiet.
+			writes++
+			if writes > kill {
+				origin.mu.Lock()
+				origin.deafTo = r.spending.meter.Claim.Meter
+				origin.mu.Unlock()
+				return nil
+			}
+			return write(filepath.Join(left, filepath.Base(path)), b, mode)
+		})
+		for range 2 {
+			r.allowance.spend(1000)
+			r.followAllowance()
+			_ = r.spending.sendClaims(courier{tablet: r.Tablet}) // It fails after the kill.
+		}
+		r.halt()
+		origin.mu.Lock()
+		origin.deafTo = 0
+		origin.mu.Unlock()
+		r = w.rider(withSpool(left)).goTo(ap)
+		require.NoError(t, r.spending.sendClaims(courier{tablet: r.Tablet}))
+		r.halt()
+		require.Equal(t, w.unrun(left).allowance.spent(), origin.bytes.Total(), "killed after %d writes", kill)
+	}
+}
+
+func TestCellularThatTheDiskRefusesIsStillClaimed(t *testing.T) {
+	w := newWorld(t)
+	for _, file := range []string{spentSuffix, cellularFile} {
+		origin, ap := w.teller()
+		r := w.rider(withSpool(t.TempDir())).goTo(ap)
+		r.failWrites(file)
+		for range 2 {
+			r.allowance.spend(1000)
+			require.NoError(t, r.spending.sendClaims(courier{tablet: r.Tablet}))
+		}
+		r.halt()
+		require.EqualValues(t, 2000, origin.bytes.Total(), file)
+	}
 }
