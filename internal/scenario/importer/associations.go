@@ -90,8 +90,8 @@ var (
 	// stemEnding matches what makes a word of one of the eventStems.
 	stemEnding = regexp.MustCompile(`^(soc)?(iat|ect|enticat|ori[sz]|p)?(e|e?d|s|ing|(at)?ion|ure|ance)?$`)
 	// undoingRemark leaves out the words that are common in names and details, unless they are all that it says.
-	undoingRemark = regexp.MustCompile(`(?i:\b(lost|loss|closed|dropped|reset|broken|expired|aborted|terminat\w*|(un|not )(assoc|connect|join|auth)\w*)\b)|\bdown$|^(?i:no|down|end|close|drop)$`)
-	undoing       = regexp.MustCompile(`(?i)^(not?|non|lost|loss|closed?|drop(ped)?|down|end(s|ing)?|reset|broken|expired?|aborted|terminat.*|(un|not|non)(assoc|connect|join|auth).*)$`)
+	undoingRemark = regexp.MustCompile(`(?i:\b(lost|loss|closed|dropped|reset|broken|expired|aborted|interrupted|terminat\w*|(un|not )(assoc|connect|join|auth)\w*)\b)|\bdown$|^(?i:no|down|end|close|drop)$`)
+	undoing       = regexp.MustCompile(`(?i)^(not?|non|lost|loss|closed?|drop(ped)?|down|end(s|ing)?|reset|broken|expired?|aborted|interrupted|terminat.*|(un|not|non)(assoc|connect|join|auth).*)$`)
 )
 
 // withoutNames puts "it" for each access point that a text names, since the words of "Roam to Lost Lane" or
@@ -238,6 +238,10 @@ func (j *job) readAssociations(path string) ([]*recording, error) {
 	for i, failed := range j.failures(words, len(rows)) {
 		rows[i].failed = failed
 	}
+	err = j.checkJoinings(path, rows, events, words)
+	if err != nil {
+		return nil, err
+	}
 	entries := j.entriesByClient(path, rows, names, events, words.columns)
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if stays := j.stays(path, entries[name]); len(stays) > 0 {
@@ -284,6 +288,7 @@ func (j *job) events(file string, words *labels, rows int) ([]event, error) {
 		}
 		if slices.Min(events) < unsaid || strings.HasPrefix(table.HeadingKey(heading), "event") {
 			words.columns[0], words.columns[column] = words.columns[column], words.columns[0]
+			words.headings[0], words.headings[column] = heading, words.headings[0]
 			return settleAuthentications(events), nil
 		}
 		j.tell(file, "the column %q is not used: it has no word for joining or leaving", heading)

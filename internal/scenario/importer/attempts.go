@@ -8,7 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/base/table"
 )
 
-var failureStems = []string{"fail", "reject", "denied", "refused"}
+var failureStems = []string{"fail", "reject", "denied", "refused", "unsuccess"}
 
 // noFailure matches the words that have such a stem and are no failure.
 var noFailure = regexp.MustCompile(`(?i)(^|\PL)(not?|without)\PL*(fail|reject|denied|refused)|fail(ed)?\PL*over`)
