@@ -60,6 +60,8 @@ type recording struct {
 	statesDurations bool
 	// leadIn is how many seconds lead up to the start of a list's first file, or of an MP4 that ffmpeg doesn't trim itself.
 	leadIn float64
+	// lag is the seconds by which ffmpeg would show the picture late.
+	lag float64
 }
 
 func (r recording) isBroadcast() bool { return r.format == "mpegts" || r.format == "mpeg" }
@@ -92,6 +94,7 @@ type stream struct {
 	Frames      string `json:"nb_frames"`
 	BaseRate    string `json:"r_frame_rate"`
 	MeanRate    string `json:"avg_frame_rate"`
+	Delay       int    `json:"has_b_frames"`
 	SideData    []struct {
 		Matrix             string `json:"displaymatrix"`
 		DolbyVisionProfile int    `json:"dv_profile"`
@@ -158,6 +161,9 @@ type description struct {
 		Name      string `json:"format_name"`
 		Duration  string `json:"duration"`
 		StartTime string `json:"start_time"`
+		Tags      struct {
+			Software string `json:"software"`
+		} `json:"tags"`
 	} `json:"format"`
 }
 
@@ -334,6 +340,9 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 	}
 	if err == nil && r.format == mp4Format {
 		err = r.followEdits(ctx, dir, d)
+	}
+	if err == nil {
+		r.lag, err = findLag(r, d.Format.Tags.Software)
 	}
 	if err == nil {
 		r.declared, err = declaredColour(ctx, dir, r)
