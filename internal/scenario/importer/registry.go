@@ -48,16 +48,38 @@ type Registry struct {
 
 var (
 	lineNumberName = regexp.MustCompile(`^(line|feature)\d+$`)
-	// nameSuffix is what tells apart access points that are listed under one name.
-	nameSuffix = regexp.MustCompile(`( \((line |feature )?\d+\))+$`)
+	// placeSuffix tells apart the rows of one list that have one name. numberSuffix may be nameTheNew's, or the operator's own.
+	placeSuffix  = regexp.MustCompile(`( \((line|feature) \d+\))+$`)
+	numberSuffix = regexp.MustCompile(` \(\d+\)$`)
 )
 
 // ownNames gives the keys of the names that an access point goes by, without those made of its place in a file.
 func ownNames(names ...string) (keys []string) {
 	for _, name := range names {
-		bare := nameSuffix.ReplaceAllString(name, "")
-		if bare != "" && !lineNumberName.MatchString(bare) {
+		bare := placeSuffix.ReplaceAllString(name, "")
+		if bare != "" && !lineNumberName.MatchString(numberSuffix.ReplaceAllString(bare, "")) {
 			keys = append(keys, nameKey(name), nameKey(bare))
+		}
+	}
+	return keys
+}
+
+// registeredNames gives the ownNames of each. One such as "Quay (2)" also goes by "Quay" if it may have got its number
+// because that name was taken, unless the list has it with its number.
+func (r Registry) registeredNames(listed []scenario.AP) [][]string {
+	isTaken, isListed := map[string]bool{}, map[string]bool{}
+	for _, ap := range r.APs {
+		isTaken[ap.Name] = true
+	}
+	for _, ap := range listed {
+		isListed[nameKey(ap.Name)] = true
+	}
+	keys := make([][]string, len(r.APs))
+	for i, ap := range r.APs {
+		keys[i] = ownNames(ap.Name)
+		unnumbered := numberSuffix.ReplaceAllString(ap.Name, "")
+		if isTaken[unnumbered] && !isListed[nameKey(ap.Name)] {
+			keys[i] = ownNames(ap.Name, unnumbered)
 		}
 	}
 	return keys
@@ -132,10 +154,9 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 	plane := geo.PlaneAt(r.APs[0].Lon, r.APs[0].Lat)
 	near := geo.NewIndex(surveyM)
 	byName := map[string][]int{}
-	keys := make([][]string, len(r.APs))
+	keys := r.registeredNames(listed)
 	for i, ap := range r.APs {
 		near.Add(plane.Point(ap.Lon, ap.Lat))
-		keys[i] = ownNames(ap.Name)
 		if keys[i] != nil {
 			byName[nameKey(ap.Name)] = append(byName[nameKey(ap.Name)], i)
 		}

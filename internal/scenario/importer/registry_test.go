@@ -18,7 +18,7 @@ func edition(t *testing.T, rows string, registry Registry) (*scenario.City, erro
 	t.Helper()
 	heading, rest, _ := strings.Cut(rows, " ")
 	path := filepath.Join(t.TempDir(), "sites.csv")
-	require.NoError(t, os.WriteFile(path, []byte(heading+",lon,lat\n"+strings.ReplaceAll(rest, " ", ",50\n")+",50\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(heading+",lon,lat\n"+strings.NewReplacer(" ", ",50\n", "(", " (").Replace(rest)+",50\n"), 0o600))
 	city, _, err := ReadAPs(path, scenario.Reference(), registry)
 	return city, err
 }
@@ -58,6 +58,11 @@ func TestANewerListMovesAndDoublesNothing(t *testing.T) {
 		"a column before the id":     {named, "ap,id x,11,10.01 y,14,10.04", Refuse, `["11" "14"]`},
 		"one name for several":       {"name Quay,10.01 Quay,10.02 Quay,10.03", "name Quay,10.03 Quay,10.02", Refuse, `["Quay (line 4)" "Quay (line 3)"]`},
 		"another spelling":           {"ap North,10.01 7,10.02", "ap NORTH,10.01 7.0,10.02", Refuse, `["North" "7"]`},
+		"a numbered neighbour":       {"name Quay,10.01", "name Quay(2),10.0104", Refuse, `["Quay (2)"]`},
+		"beside a numbered one":      {"name Quay(2),10.01", "name Quay,10.0104", Refuse, `["Quay"]`},
+		"numbered, a new survey":     {"name Hall(1),10 Hall(2),10.0002", "name Hall(1),10.00018 Hall(2),10.00038", Refuse, `["Hall (1)" "Hall (2)"]`},
+		"one numbered, a survey":     {"name Hall,10 Hall(2),10.0002", "name Hall,10.00018 Hall(2),10.00038", Refuse, `["Hall" "Hall (2)"]`},
+		"numbered for a namesake":    {"name Quay,10.01 Quay(2),10.02", "name Quay,10.0201", Refuse, `["Quay (2)"]`},
 		"a new survey":               {named, "id 11,10.0104 12,10.02", Refuse, `["11" "12"]`},
 		"a second on the mast":       {named, "id 14,10.01 11,10.01", Refuse, `["14" "11"]`},
 		"numbered afresh":            {named, "id 11,10.02 12,10.03", Refuse, `2 of 2 access points, so nothing was changed: "11" is listed 0 m from where "12"`},
