@@ -27,3 +27,9 @@ That load reads the whole audit log.
 It took every row of an old `aps add --list` for a command, so that no load could change those sites. An independent test found that. Only a command that names one site now counts.
 
 The second let any later list that named the site strike that command off, as another independent test found. The audit log does not say which columns a list had, so the command now stands, and the load names the site as kept.
+
+That kept all of such a site, even a disk that a later list had resized, as a third test found. The log does have the values of the command, so a field is now kept only while it still has that value (`TestTheFirstLoadAfterAnUpgradeReplacesWhatAListHasSetSinceACommand`).
+
+## What is left
+
+The last release's `aps add` sends every field, with the site's own values for those that were not given, and nothing recorded what the load before it had set. So a field that the command only repeated is kept too, and the load names the site.

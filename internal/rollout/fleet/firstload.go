@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
 	"strings"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
@@ -13,7 +14,9 @@ import (
 // sinceLoad has the objects of the commands that followed a load which left no record of what it listed. Only the
 // audit log tells those commands' values from that load's.
 type sinceLoad struct {
-	sites, forecasts map[string]bool
+	// sites has each as its last command left it, where that is known.
+	sites     map[string]*fleetapi.Site
+	forecasts map[string]bool
 }
 
 // commandsSinceLoad gives nil if the last load has left its record, or there was none.
@@ -22,7 +25,7 @@ func (g *geography) commandsSinceLoad(ctx context.Context) (*sinceLoad, error) {
 	if s.Streets == (title.Hash{}) || s.ListedForecasts != (title.Hash{}) {
 		return nil, nil
 	}
-	since := &sinceLoad{sites: map[string]bool{}, forecasts: map[string]bool{}}
+	since := &sinceLoad{sites: map[string]*fleetapi.Site{}, forecasts: map[string]bool{}}
 	for after := ""; ; {
 		actions, err := g.node.host.Actions(ctx, after)
 		if err != nil || len(actions) == 0 {
@@ -44,14 +47,28 @@ func (s *sinceLoad) note(action originapi.Action) {
 	for _, object := range action.Objects {
 		switch {
 		case was(fleetapi.PathAPs) && len(action.Objects) == 1: // Several came from a list, which the next list replaces.
-			s.sites[object] = true
+			s.sites[object] = soleSite(action)
 		case was(fleetapi.PathForecasts):
 			s.forecasts[object] = true
 		}
 	}
 }
 
-// names reports whether a command has named a site. A nil sinceLoad names none.
-func (s *sinceLoad) names(site string) bool {
-	return s != nil && s.sites[trust.Identity{Role: trust.RoleAP, Name: site}.Subject()]
+// soleSite gives the site of a request for one, or nil if the audit log doesn't have all of it.
+func soleSite(action originapi.Action) *fleetapi.Site {
+	var sites []fleetapi.Site
+	err := json.Unmarshal([]byte(action.Detail), &sites)
+	if err != nil || len(sites) != 1 {
+		return nil
+	}
+	return &sites[0]
+}
+
+// hasSet reports whether a field of a site is still as a command has left it. A nil sinceLoad has set none.
+func (s *sinceLoad) hasSet(f siteField, site fleetapi.Site) bool {
+	if s == nil {
+		return false
+	}
+	left, isNamed := s.sites[trust.Identity{Role: trust.RoleAP, Name: site.Name}.Subject()]
+	return isNamed && (left == nil || f.sum(fromRow, *left) == f.sum(fromRow, site))
 }

@@ -97,8 +97,10 @@ func (m *member) load(site fleetapi.Registration, physics *scenario.Physics, sin
 		}
 	}
 	m.takeChanges(site, &m.Loaded)
-	if since.names(before.Name) {
-		m.Site = before
+	for _, f := range siteFields {
+		if since.hasSet(f, before) {
+			f.copy(&m.Site, &before)
+		}
 	}
 	return m.Site != site.Site
 }

@@ -74,18 +74,7 @@ func TestTheFirstLoadAfterAnUpgradeTakesAllButWhatCommandsHaveSet(t *testing.T) 
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Mill", StorageGB: 77}}))
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Quay", District: "north", StorageGB: 10}, {Name: "Mill", StorageGB: 77}}), "one that only names it")
 
-	// The last release kept no record of what a load had listed.
-	stored, err := host.Etcd.Get(ctx, settingsKey)
-	require.NoError(t, err)
-	var released struct{ Streets, Traffic, Forecasts, Model title.Hash }
-	require.NoError(t, fleetapi.Unpack(stored.Kvs[0].Value, &released))
-	packed, err := fleetapi.Pack(released)
-	require.NoError(t, err)
-	_, err = host.Etcd.Txn(ctx).Then(clientv3.OpPut(settingsKey, string(packed)), clientv3.OpDelete("fleet/followed/leader")).Commit()
-	require.NoError(t, err)
-	r.Stop(0)
-	r.StartAll()
-
+	r.forgetLoad(host)
 	for range 2 {
 		loaded := r.load(cityWith(900), false)
 		require.Equal(t, []string{"set", "Mill"}, slices.Concat(loaded.KeptForecasts.Names, loaded.KeptSites.Names))
@@ -96,4 +85,43 @@ func TestTheFirstLoadAfterAnUpgradeTakesAllButWhatCommandsHaveSet(t *testing.T) 
 		require.NoError(t, err)
 		require.Equal(t, []float64{900, 77}, []float64{aps[0].StorageGB, aps[1].StorageGB})
 	}
+}
+
+// forgetLoad restarts the origin with what the last release kept, which was no record of what a load had listed.
+func (r *rig) forgetLoad(host *origin.Host) {
+	stored, err := host.Etcd.Get(r.t.Context(), settingsKey)
+	require.NoError(r.t, err)
+	var released struct{ Streets, Traffic, Forecasts, Model title.Hash }
+	require.NoError(r.t, fleetapi.Unpack(stored.Kvs[0].Value, &released))
+	packed, err := fleetapi.Pack(released)
+	require.NoError(r.t, err)
+	_, err = host.Etcd.Txn(r.t.Context()).Then(clientv3.OpPut(settingsKey, string(packed)), clientv3.OpDelete("fleet/followed/leader")).Commit()
+	require.NoError(r.t, err)
+	r.Stop(0)
+	r.StartAll()
+}
+
+// quayAfterAnUpgrade has the last release load disks of 64 GB, and take some requests. It gives Quay after a load of 500.
+func quayAfterAnUpgrade(t *testing.T, requests ...[]fleetapi.Site) fleetapi.Site {
+	var host *origin.Host
+	r := hosted(t, func(h *origin.Host) { host = h })
+	r.load(hamlet(64, 1), false)
+	for _, sites := range requests {
+		require.NoError(t, r.client.Register(t.Context(), sites))
+	}
+	r.forgetLoad(host)
+	city := hamlet(64, 1)
+	city.APs[0].StorageGB, city.APs[0].BackhaulMbps = 500, 50
+	r.load(city, false)
+	_, aps, err := r.client.APsToChange(t.Context())
+	require.NoError(t, err)
+	return aps[0].Site
+}
+
+func TestTheFirstLoadAfterAnUpgradeReplacesWhatAListHasSetSinceACommand(t *testing.T) {
+	t.Parallel()
+	command := []fleetapi.Site{{Name: "Quay", StorageGB: 64, BackhaulMbps: 5}}
+	list := []fleetapi.Site{{Name: "Quay", StorageGB: 128, BackhaulMbps: 5}, {Name: "Mill", StorageGB: 128}}
+	quay := quayAfterAnUpgrade(t, command, list)
+	require.Equal(t, []float64{500, 5}, []float64{quay.StorageGB, quay.BackhaulMbps})
 }
