@@ -73,11 +73,20 @@ func matchRow(text []byte, columns []Column) (best *header, length int) {
 		rowLength := row.next(text, false)
 		head := matchHeadings(row.cells, columns)
 		head.separator = separator
-		if best == nil || head.found > best.found {
+		if best == nil || head.isBetterThan(best) {
 			best, length = head, rowLength
 		}
 	}
 	return best, length
+}
+
+// isBetterThan compares two readings of one row. Headings are matched without their punctuation, so "name;" matches
+// whole too. The reading that splits it is then the right one.
+func (h *header) isBetterThan(other *header) bool {
+	if h.found != other.found {
+		return h.found > other.found
+	}
+	return h.found > 0 && len(h.headings) > 1 && len(other.headings) == 1
 }
 
 func matchHeadings(headings []string, columns []Column) *header {

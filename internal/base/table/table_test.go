@@ -206,3 +206,13 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestOneWantedColumnBesideOneWithNoHeading(t *testing.T) {
+	for _, separator := range []string{",", ";", "\t", "|"} {
+		var names []string
+		text := strings.ReplaceAll("name;\r\nbus-1;\r\n;\r\nbus-2;in repair\r\nbus-3\r\n", ";", separator)
+		err := table.Reader{}.Read("t.csv", strings.NewReader(text), table.Columns("name"), func(row *table.Row) { names = append(names, row.Text(0)) })
+		require.NoError(t, err, separator)
+		require.Equal(t, []string{"bus-1", "bus-2", "bus-3"}, names, separator)
+	}
+}
