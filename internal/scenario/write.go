@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/base/table"
 )
 
@@ -190,7 +191,11 @@ func override(isOwn bool, value, usual float64) string {
 	if value == usual && !isOwn {
 		return ""
 	}
-	return decimal(value)
+	text := decimal(value)
+	if numeral.Check(text) != nil { // An import would not know 2.048 from two thousand.
+		return text + "0"
+	}
+	return text
 }
 
 // share leaves the cell of a full link empty, and rounds away what storing a share as its fade adds.

@@ -116,3 +116,13 @@ func TestANumberedNameElsewhereIsANewSite(t *testing.T) {
 	require.NoError(t, registryOf(t, "name Quay,10.01", ByName).Rename(city))
 	require.Equal(t, `["Quay (2)"]`, namesIn(city))
 }
+
+func TestAListThatWeWroteCanBeReadAgain(t *testing.T) {
+	city, err := edition(t, "name,storage_mb,backhaul_kbps a,476941,2048,10.01 b,200000,20000,10.02", Registry{})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "aps.csv")
+	require.NoError(t, scenario.WriteAPs(path, city))
+	again, _, err := ReadAPs(path, scenario.Reference(), Registry{})
+	require.NoError(t, err)
+	require.Equal(t, []float64{476.941, 2.048}, []float64{again.APs[0].StorageGB, again.APs[0].BackhaulMbps})
+}
