@@ -219,7 +219,7 @@ func (j *job) readAssociations(path string) ([]*recording, error) {
 	if errors.Is(err, table.ErrPoint) {
 		return nil, fmt.Errorf("%w. If its points are decimal, give --decimal-point", err)
 	}
-	if err = cmp.Or(err, clock.check(path)); err != nil {
+	if err = cmp.Or(err, clock.check(path), checkLengths(path, rows)); err != nil {
 		return nil, err
 	}
 	shifts, err := j.localTime(path, &clock)

@@ -130,7 +130,7 @@ func (j *job) closeStays(file string, stays []stay) (legs []leg) {
 				j.count(file, "stays shortened: the client's next had begun", wallClock(s.from))
 			}
 		}
-		if s.to > s.from {
+		if s.to-s.from >= shortestStayS {
 			legs = append(legs, s.leg)
 		} else {
 			j.count(file, "stays dropped: they take no time", wallClock(s.from))
