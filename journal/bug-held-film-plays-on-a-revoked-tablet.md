@@ -12,7 +12,7 @@ Only a wait for a missing chunk took the refusal into account.
 
 ## Fix
 
-The origin's 403 over cellular is saved, and no chunk is given until a look-up succeeds again, as after a new enrolment. A 401, which only asks for a renewal, ends nothing.
+The origin's 403 over cellular is saved, and no chunk is given until a look-up succeeds again, or [the tablet is enrolled again](bug-enrolled-again-tablet-stays-barred.md). A 401, which only asks for a renewal, ends nothing.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -12,21 +13,27 @@ const banFile = "ban"
 
 var errRevoked = fmt.Errorf("%w to this tablet, since it was revoked", errRefused)
 
-// A ban is the origin's own word that the tablet is revoked. No view is given a chunk until a look-up succeeds again.
+// A ban is the origin's own word that the tablet's credential is revoked. No view is given a chunk until a look-up succeeds again.
 // An access point's refusal makes none: it is not signed, and may be out of date.
 type ban struct {
 	holds atomic.Bool
 	saver *durable.Saver
 }
 
-func (b *ban) recall(s *spool) {
-	save := func() error { return s.keep(banFile, b.holds.Load()) }
+// savedBan names the credential by its key, since a tablet that has been enrolled again keeps its spool.
+type savedBan struct {
+	Holds bool   `cbor:"1,keyasint"`
+	Key   []byte `cbor:"2,keyasint"`
+}
+
+func (b *ban) recall(s *spool, key []byte) {
+	save := func() error { return s.keep(banFile, savedBan{b.holds.Load(), key}) }
 	b.saver = durable.NewSaver(save, func(err error) { slog.Warn("the tablet's revocation can't be saved yet", "error", err) })
-	var holds bool
+	var saved savedBan
 	if s.dir != "" {
-		_ = s.load(banFile, &holds) // The next look-up says it again.
+		_ = s.load(banFile, &saved) // The origin's next answer says it again.
 	}
-	b.holds.Store(holds)
+	b.holds.Store(saved.Holds && bytes.Equal(saved.Key, key))
 }
 
 func (b *ban) set(holds bool) {

@@ -2,14 +2,18 @@ package tablet
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -40,6 +44,9 @@ type purgeWord struct {
 	// Revived has the versions up to that one which have been live since, by their manifests. A restore or a new
 	// cluster uses the numbers again.
 	Revived map[title.Hash]uint64 `cbor:"4,keyasint,omitempty"`
+	// LostBefore is an era in which the title had no version left but those in Revived. A restore has lost any other
+	// of an earlier era, whatever its number, and the purge covers those too.
+	LostBefore uint32 `cbor:"5,keyasint,omitempty"`
 }
 
 func (p *purges) recall(s *spool) {
@@ -58,29 +65,57 @@ func (p *purges) save() error {
 	return p.spool.keep(purgesFile, *p.known.Load())
 }
 
-func (p *purges) covers(e *edition) bool {
+func (p *purges) covers(e *edition, bundle *trust.Bundle) bool {
 	word, isKnown := (*p.known.Load())[title.Spelling(e.Name)]
 	_, isRevived := word.Revived[e.digest]
-	return isKnown && e.Version <= word.Version && !isRevived
+	if !isKnown || isRevived {
+		return false
+	}
+	if e.Version <= word.Version {
+		return true
+	}
+	return word.LostBefore != 0 && e.isFromBefore(word.LostBefore, bundle)
+}
+
+func (e *edition) isFromBefore(era uint32, bundle *trust.Bundle) bool {
+	begun, err := e.pass().Verify(bundle.WithRetired())
+	return err == nil && begun.Era < era
+}
+
+// lastPurged gives 0 if no version has been purged.
+func (l signedLookup) lastPurged() uint64 {
+	if l.State == originapi.Unknown {
+		return l.Version
+	}
+	return max(l.Oldest, 1) - 1
+}
+
+// showsWholePurge reports a purge, new to the word, that has left no version but the one which the look-up names.
+func (l signedLookup) showsWholePurge(w purgeWord) bool {
+	if l.State == originapi.Unknown {
+		return l.lastPurged() > 0
+	}
+	return l.State == originapi.Live && l.Version == l.Oldest && l.lastPurged() > w.Version
 }
 
 // after gives the word with a look-up taken in, and reports whether that has changed it.
 func (w purgeWord) after(l signedLookup) (next purgeWord, isChanged bool) {
-	lastPurged := max(l.Oldest, 1) - 1
-	if l.State == originapi.Unknown {
-		lastPurged = l.Version
+	lastPurged := l.lastPurged()
+	next = purgeWord{max(w.Version, lastPurged), l.At, l.Era, map[title.Hash]uint64{}, w.LostBefore}
+	if l.Era > trust.FirstEra && l.showsWholePurge(w) {
+		next.LostBefore = max(w.LostBefore, l.Era)
 	}
-	next = purgeWord{max(w.Version, lastPurged), l.At, l.Era, map[title.Hash]uint64{}}
 	for manifest, version := range w.Revived {
-		if version > lastPurged {
+		if version > lastPurged && next.LostBefore == w.LostBefore {
 			next.Revived[manifest] = version
 		}
 	}
 	isLater := !l.isLeased || l.At > w.At || l.Era > w.Era
-	if l.State == originapi.Live && l.Version <= w.Version && isLater {
+	mayBeCovered := l.Version <= w.Version || next.LostBefore != 0
+	if l.State == originapi.Live && mayBeCovered && isLater {
 		next.Revived[l.Manifest] = l.Version
 	}
-	return next, next.Version != w.Version || !maps.Equal(next.Revived, w.Revived)
+	return next, next.Version != w.Version || next.LostBefore != w.LostBefore || !maps.Equal(next.Revived, w.Revived)
 }
 
 // take reports whether a look-up has changed anything.
@@ -118,9 +153,20 @@ func (t *Tablet) notePurge(l signedLookup) {
 	}
 }
 
+func (v *View) isPurged() bool { return v.tablet.purges.covers(v.edition, v.tablet.cfg.Bundle) }
+
+// askIfPurged follows the origin's refusal of a chunk, which names no cause. The caller doesn't hold the lock.
+func (v *View) askIfPurged(ctx context.Context, refusal error) {
+	t, status := v.tablet, wire.Status(refusal)
+	if status != http.StatusNotFound && status != http.StatusGone || v.isPurged() {
+		return
+	}
+	_, _ = t.lookUpBy(ctx, t.origin, t.newQuestion(v.edition.Name)) // The next refusal asks again.
+}
+
 // barred gives an error for a request that gets no chunk, whether or not that is held.
 func (f *feed) barred(r *request) error {
-	if f.view.tablet.purges.covers(f.view.edition) {
+	if f.view.isPurged() {
 		return errPurged
 	}
 	if f.view.tablet.ban.holds.Load() {

@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 func TestAHeldFilmStopsOnceTheTabletKnowsThatItIsPurged(t *testing.T) {
@@ -133,4 +135,88 @@ func TestAHeldFilmStopsOnceTheOriginHasSaidThatTheTabletIsRevoked(t *testing.T) 
 	}
 	h.openAgain()
 	require.Equal(t, http.StatusOK, h.first().StatusCode, "it has been enrolled again")
+}
+
+func TestAPurgeCoversAHeldVersionThatARestoreHadLost(t *testing.T) {
+	replacedAndPurged := otherFilm(2, 2)
+	replacedAndPurged.Era = 2
+	for name, c := range map[string]struct {
+		now   originapi.Lookup
+		plays bool
+	}{
+		"only lost":            {originapi.Lookup{State: originapi.Unknown, Era: 2}, true},
+		"lost and withdrawn":   {originapi.Lookup{State: originapi.Withdrawn, Version: 1, Oldest: 1, Era: 2}, true},
+		"lost and purged":      {originapi.Lookup{State: originapi.Unknown, Version: 1, Era: 2}, false},
+		"its number used anew": {replacedAndPurged, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.ladder(2, 0.2)
+			h := holdFilm(w)
+			require.EqualValues(t, 2, h.live.Version)
+			require.Equal(t, c.plays, h.playsAfter(c.now))
+			h.live.Era = 3
+			require.True(t, h.playsAfter(h.live), "a second restore has brought it back")
+		})
+	}
+}
+
+func TestAPurgeAfterARestoreSparesTheHeldVersionThatIsLive(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 0.2)
+	h := holdFilm(w)
+	h.live.Oldest, h.live.Era = 2, 2
+	require.True(t, h.playsAfter(h.live))
+	replaced := otherFilm(2, 3)
+	replaced.Era = 2
+	require.True(t, h.playsAfter(replaced))
+}
+
+func TestAHeldFilmStopsOnceTheOriginHasRefusedAChunkForItsPurge(t *testing.T) {
+	for state, want := range map[originapi.State]int{originapi.Unknown: http.StatusServiceUnavailable, originapi.Withdrawn: http.StatusOK} {
+		t.Run(string(state), func(t *testing.T) {
+			w := newWorld(t)
+			w.ladder(40, 4)
+			r := w.rider(withSpool(t.TempDir()), withCellular(w))
+			urls := r.chunkURLs()
+			require.Equal(t, http.StatusOK, w.call(http.MethodGet, urls[0], "").StatusCode)
+			w.mu.Lock()
+			w.current["film"] = originapi.Lookup{State: state, Version: 1}
+			clear(w.blobs)
+			w.mu.Unlock()
+			require.Equal(t, http.StatusServiceUnavailable, w.call(http.MethodGet, urls[39], "").StatusCode)
+			require.Equal(t, want, w.call(http.MethodGet, urls[0], "").StatusCode)
+		})
+	}
+}
+
+func TestAnyCallOverCellularMayShowThatTheTabletIsRevoked(t *testing.T) {
+	for name, call := range map[string]func(*heldFilm) error{
+		"a claim": func(h *heldFilm) error {
+			_, err := courier{tablet: h.Tablet, mayDial: true}.sendClaim(&viewing.Claim{})
+			return err
+		},
+		"a check-in": func(h *heldFilm) error { return h.central.checkInOverCellular(h.limit()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := holdFilm(newWorld(t))
+			h.w.origin = h.w.serve(h.w.credential(trust.RoleOrigin), wire.Handler(func(http.ResponseWriter, *http.Request) error {
+				return wire.Errorf(http.StatusForbidden, "it is revoked")
+			}))
+			h.restart()
+			require.Error(t, call(h))
+			require.Contains(t, h.first().body, "revoked")
+			require.ErrorContains(t, h.ready(t.Context()), "revoked")
+		})
+	}
+}
+
+func TestATabletThatIsEnrolledAgainGoesOnWithItsView(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	h.noteOriginsWord(wire.Errorf(http.StatusForbidden, "it is revoked"))
+	h.halt()
+	enrolled, err := h.w.authority.TabletBundle("bus")
+	require.NoError(t, err)
+	h.rider = h.w.rider(withSpool(h.spool), withCellular(h.w), func(c *Config) { c.Bundle = enrolled })
+	require.Equal(t, http.StatusOK, h.first().StatusCode)
 }

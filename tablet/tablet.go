@@ -112,7 +112,7 @@ func New(cfg Config) (*Tablet, error) {
 	t.downloads, t.renewer = newDownloads(t), newRenewer(t)
 	t.lessee = newLessee(t)
 	t.purges.recall(&t.spool)
-	t.ban.recall(&t.spool)
+	t.ban.recall(&t.spool, cfg.Bundle.ShownKey())
 	t.recallKeys()
 	if cfg.Spool != "" {
 		err := t.openSpool()
@@ -128,6 +128,7 @@ func New(cfg Config) (*Tablet, error) {
 	t.recallAllowance()
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
 		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
+		options.OnForbidden = t.noteOriginsWord
 		t.origin = originapi.New(cfg.Origins, cfg.Bundle, options)
 		t.origin.HTTP.Transport = dateReader{t.origin.HTTP.Transport, t}
 		t.keySource = t.originUnderOwnCap(nil)

@@ -54,6 +54,8 @@ type Options struct {
 	Keys *trust.Bundle
 	// Batch, if set, has changes answered before they are acknowledged. The caller must wait for it.
 	Batch *Batch
+	// OnForbidden, if set, is given each 403, before the call returns.
+	OnForbidden func(error)
 }
 
 // Client calls an origin. It keeps to one node, and moves to the next when that one fails, is
@@ -71,6 +73,7 @@ type Client struct {
 	patience  time.Duration
 	keys      *trust.Bundle
 	batch     *Batch
+	forbidden func(error)
 	preferred atomic.Int32
 	uploads   spread
 	servers   servers
@@ -82,6 +85,7 @@ func New(addresses []string, who trust.Dialer, options Options) *Client {
 	transport := wire.NewTransport(who.OriginTLS(), options.Dial)
 	transport.MaxIdleConnsPerHost = cmp.Or(options.IdleConnections, transport.MaxIdleConnsPerHost)
 	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience, keys: options.Keys, batch: options.Batch}
+	c.forbidden = options.OnForbidden
 	if options.Cellular {
 		c.lag = new(lag)
 	}
@@ -249,6 +253,9 @@ func (c *Client) try(ctx context.Context, node int, request Request, wait time.D
 	}
 	if err == nil {
 		err = wire.Check(resp)
+	}
+	if c.forbidden != nil && wire.Status(err) == http.StatusForbidden {
+		c.forbidden(err)
 	}
 	if err == nil {
 		err = c.batch.note(resp)

@@ -49,5 +49,13 @@ func (c *Credential) AsBundle() *Bundle { return &Bundle{ring: c.Bundle.ring, sh
 // Anonymous reports whether the bundle shows no credential.
 func (b *Bundle) Anonymous() bool { return b.shown == nil }
 
+// ShownKey gives the public key of its credential, if it has one. A renewal keeps that, and an enrolment makes another.
+func (b *Bundle) ShownKey() []byte {
+	if b.Anonymous() {
+		return nil
+	}
+	return b.shown.Load().Leaf.RawSubjectPublicKeyInfo
+}
+
 // Public gives the bundle without a credential.
 func (b *Bundle) Public() *Bundle { return newBundle(b.keys()) }
