@@ -228,3 +228,18 @@ func TestANeighbourWaitsForASlowSiteToTakeWhatTheKernelHolds(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, title.Sum(s.film.chunks[0]), title.Sum(got.Bytes()))
 }
+
+func TestARelayIsNotCalledUnheldWhileTheOriginIsOnlySlow(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newStreet(o, 4, 100_000, 1)
+		unplaced, here := s.publish("b", 1, 1, 1000), s.open(0)
+		here.knows(unplaced)
+		v := here.visitWith(unplaced, o.pass(time.Now(), unplaced.id))
+		o.lag.Store(int64(900 * time.Millisecond)) // as when the first node that it tries is silent
+		here.backhaul.alarm.raise()
+		eventually(t, func() bool { return here.backhaul.outlook().origin == relay.Suspect })
+		time.Sleep(10 * time.Millisecond)
+		_, err := v.ask(request(unplaced.chunk(0), true))
+		requireRefusal(t, bidding.BackhaulBusy, err)
+	})
+}

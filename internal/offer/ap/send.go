@@ -176,7 +176,7 @@ func (sr *sender) admit(ctx context.Context, s *send, began time.Time) bidding.V
 		return bidding.NotHeld
 	}
 	if !stored && sr.outlook.Rate > 0 && !sr.sources.Has(sr.now(), id) {
-		return bidding.NotHeld // Other chunks can still be relayed.
+		return sr.sources.WhyNot(sr.now(), id)
 	}
 	standing, current := sr.standing(s.Record)
 	s.answer = apapi.Answer{Standing: standing, Placed: current && sr.holder.Offers(id)}

@@ -221,9 +221,10 @@ func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float
 	return try
 }
 
-// WhyNot gives what tablets are told when a search has found no source. Other chunks can still be relayed.
+// WhyNot gives what tablets are told when a chunk has no source. Other chunks can still be relayed. An origin that is only
+// Suspect may have one silent node, and the chunk may be had in a moment.
 func (s *Sources) WhyNot(now float64, id chunk.ID) bidding.Verdict {
-	if s.HasHolder(now, id) {
+	if s.HasHolder(now, id) || s.Origin == Suspect {
 		return bidding.BackhaulBusy
 	}
 	return bidding.NotHeld
