@@ -45,7 +45,7 @@ Our first form left the keeper holding each connection that was reset before it 
 ## Cost
 
 Medians of 200 in turn, on three busy cores, against c202f09c: a held chunk of 3 MB takes ffmpeg 10.6 ms for 8.4, and a request on a new connection 0.98 ms for 0.76.
-The keeper has a chunk in memory for each open answer to mpv, ffmpeg or VLC. A port that is taken is reported after 2 s. A keeper that is paused holds one connection up for 3 s, and is then replaced.
+The keeper has a chunk in memory for each open answer to mpv, ffmpeg or VLC. A port that is taken is reported after 2 s. A keeper that is paused holds one connection up for 3 s, and is then replaced. That held [only for a new connection](bug-paused-port-keeper-stalls-a-film.md).
 
 ## What is left
 

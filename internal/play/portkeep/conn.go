@@ -65,6 +65,7 @@ func connOf(r *http.Request) *conn {
 }
 
 func (c *conn) keep(r *http.Request) error {
+	c.port.mendKeeper()
 	c.mu.Lock()
 	c.state = kept
 	if c.resumed == nil {

@@ -357,17 +357,64 @@ func TestTheKeeperHoldsNoClientThatLeftBeforeItWasAccepted(t *testing.T) {
 	require.Equal(t, before, countFiles())
 }
 
+func killKeeper(t *testing.T, server *exec.Cmd) {
+	keeper := keeperOf(server)
+	require.Positive(t, keeper)
+	require.NoError(t, syscall.Kill(keeper, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return keeperOf(server) == 0 }, time.Minute, 10*time.Millisecond)
+}
+
 func TestAKeeperThatHasEndedIsReplacedAtTheNextClient(t *testing.T) {
 	server, address := startServer(t, "127.0.0.1:0")
 	requireAnswer(t, dial(t, address), server)
-	first := keeperOf(server)
-	require.Positive(t, first)
-	require.NoError(t, syscall.Kill(first, syscall.SIGKILL))
-	require.Eventually(t, func() bool { return keeperOf(server) == 0 }, time.Minute, 10*time.Millisecond)
+	killKeeper(t, server)
 	requireAnswer(t, dial(t, address), server)
 	require.NoError(t, server.Process.Kill())
 	require.Error(t, server.Wait())
 	waiting := dial(t, address)
 	server, _ = startServer(t, address)
 	requireAnswer(t, waiting, server)
+}
+
+// keptAlive starts a server, and gives a function that asks it for a path over one connection.
+func keptAlive(t *testing.T) (server *exec.Cmd, address string, get func(path string) *http.Response) {
+	t.Setenv(httpVariable, "1")
+	server, address = startServer(t, "127.0.0.1:0")
+	conn := dial(t, address)
+	require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	answers := bufio.NewReader(conn)
+	return server, address, func(path string) *http.Response {
+		fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path)
+		resp, err := http.ReadResponse(answers, nil)
+		require.NoError(t, err)
+		return resp
+	}
+}
+
+func requireWhole(t *testing.T, resp *http.Response) {
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	require.NoError(t, err)
+	require.Equal(t, "whole", string(body))
+}
+
+func TestAKeeperThatHasEndedIsReplacedAtTheNextAnswerToKeep(t *testing.T) {
+	server, address, get := keptAlive(t)
+	requireWhole(t, get("/crash/before")) //nolint:bodyclose // It does.
+	killKeeper(t, server)
+	begun := get(fmt.Sprint("/crash/after?", server.Process.Pid)) //nolint:bodyclose // requireWhole does.
+	require.Error(t, server.Wait())
+	startServer(t, address)
+	requireWhole(t, begun)
+}
+
+func TestAPausedKeeperHoldsAConnectionUpOnlyOnce(t *testing.T) {
+	server, _, get := keptAlive(t)
+	requireWhole(t, get("/crash/before")) //nolint:bodyclose // It does.
+	paused := keeperOf(server)
+	require.Positive(t, paused)
+	require.NoError(t, syscall.Kill(paused, syscall.SIGSTOP))
+	for slices.Contains([]int{0, paused}, keeperOf(server)) { // Its line fills up first.
+		requireWhole(t, get("/crash/before")) //nolint:bodyclose // It does.
+	}
 }

@@ -26,6 +26,7 @@ func (*keeper) accept(uint64) (net.Conn, error)         { return nil, errNeedsLi
 func (*keeper) hold(uint64, syscall.Conn, answer) error { return errNeedsLinux }
 func (*keeper) attach(uint64, []byte) error             { return errNeedsLinux }
 func (*keeper) drop(uint64)                             {}
+func (*keeper) hasEnded() bool                          { return false }
 func (*keeper) leave()                                  {}
 func (*keeper) end()                                    {}
 

@@ -113,7 +113,7 @@ func (k *keeper) clientOn(id uint64, socket *os.File) (net.Conn, error) {
 
 // hold has the keeper hold an answer's socket, in place of any with the same ID.
 func (k *keeper) hold(id uint64, socket syscall.Conn, a answer) error {
-	return send(k.line, message{id, a}, socket)
+	return k.tell(message{id, a}, socket)
 }
 
 // attach has the keeper hold bytes beside an answer, in place of any before.
@@ -123,11 +123,29 @@ func (k *keeper) attach(id uint64, b []byte) error {
 		return err
 	}
 	defer file.Close()
-	return send(k.line, message{id, answer{bodyAt: toAttach}}, file)
+	return k.tell(message{id, answer{bodyAt: toAttach}}, file)
 }
 
 func (k *keeper) drop(id uint64) {
-	_ = send(k.line, message{id: id}, nil) // A keeper that has gone holds nothing.
+	_ = k.tell(message{id: id}, nil) // A keeper that has gone holds nothing.
+}
+
+// tell ends a keeper that takes no messages, since each would hold an answer up.
+func (k *keeper) tell(m message, socket syscall.Conn) error {
+	err := send(k.line, m, socket)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		k.end()
+	}
+	return err
+}
+
+func (k *keeper) hasEnded() bool {
+	select {
+	case <-k.ended:
+		return true
+	default:
+		return false
+	}
 }
 
 // leave tells the keeper that this program has ended.

@@ -139,15 +139,32 @@ func (p *Port) acceptAs(id uint64) (net.Conn, error) {
 	accepted, err := k.accept(id)
 	if err != nil && !errors.Is(err, errNoClient) {
 		warn(err)
-		p.keeper.Store(nil)
-		k.end()
-		p.needKeeper()
+		p.replace(k)
 		if !p.bell.rings() {
 			return nil, errNoClient
 		}
 		return p.Listener.Accept()
 	}
 	return accepted, err
+}
+
+func (p *Port) replace(failed *keeper) {
+	p.keeper.Store(nil)
+	failed.end()
+	p.needKeeper()
+}
+
+// mendKeeper replaces one that has ended, since a player may need no new connection for a whole film. It leaves that to
+// an Accept that is under way.
+func (p *Port) mendKeeper() {
+	k := p.keeper.Load()
+	if k == nil || !k.hasEnded() || !p.accepting.TryLock() {
+		return
+	}
+	defer p.accepting.Unlock()
+	if p.keeper.Load() == k && !p.isLeaving() {
+		p.replace(k)
+	}
 }
 
 func (p *Port) needKeeper() *keeper {
