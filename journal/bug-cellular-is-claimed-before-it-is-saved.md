@@ -16,6 +16,10 @@ One reading goes to the meter's file, then to the cap's, and only then into the 
 
 If a write fails, or hangs for 10 s, the bytes are claimed all the same, since the origin is then the only place for them. Only the tasks that save and claim wait for the disk.
 
+## On real processes
+
+One more run before the fix had 1,551 bytes too many. Six runs with it, of 17 to 25 rounds and 61 kills of tablets in all, had each month's bytes and the viewing exact.
+
 ## Ruled out by reading
 
 - Keeping the higher of the two files' counts for each month. Bytes move between months when a clock is put right, and would then count twice.
