@@ -40,3 +40,25 @@ func TestAnAgentAsksASilentNodeOnlyOnceWhileOthersAreUntried(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAgentThatGoesHomeStaysConnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var streams atomic.Int32
+		home := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != wire.PathReady && streams.Add(1) == 1 {
+				panic(http.ErrAbortHandler)
+			}
+			time.Sleep(time.Second)
+			node(false)(w, r)
+		})
+		a := New(Config{Origin: clientOf(t, home, node(false)), Station: &station{}, Log: slog.New(slog.DiscardHandler)})
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		running.Go(func() { a.Run(ctx) })
+		require.Eventually(t, a.Connected, patience, poll)
+		require.Never(t, func() bool { return !a.Connected() }, 2*homesick, 100*time.Millisecond)
+		require.EqualValues(t, 2, streams.Load())
+	})
+}

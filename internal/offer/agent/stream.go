@@ -67,15 +67,18 @@ func (a *Agent) Run(ctx context.Context) {
 	for {
 		began := time.Now()
 		err := a.converse(ctx, node)
+		to, moving := errors.AsType[*move](err)
+		goesHome := moving && to.cause == nil && ctx.Err() == nil
+		wasConnected := a.connected.Load()
+		a.connected.Store(wasConnected && goesHome) // Both nodes have just answered.
 		// A stream that soon failed may be a sign of overload, which a quick return would add to.
-		if a.connected.Swap(false) && time.Since(began) >= steady {
+		if wasConnected && time.Since(began) >= steady {
 			backoff, warned, a.tried = firstPause, false, nil
 		}
 		if ctx.Err() != nil {
 			return
 		}
-		to, moving := errors.AsType[*move](err)
-		if moving && to.cause == nil {
+		if goesHome {
 			node = to.node
 			continue
 		}
