@@ -82,25 +82,17 @@ func (e *edition) isFromBefore(era uint32, bundle *trust.Bundle) bool {
 	return err == nil && begun.Era < era
 }
 
-// lastPurged gives 0 if no version has been purged.
-func (l signedLookup) lastPurged() uint64 {
-	if l.State == originapi.Unknown {
-		return l.Version
-	}
-	return max(l.Oldest, 1) - 1
-}
-
 // showsWholePurge reports a purge, new to the word, that has left no version but the one which the look-up names.
 func (l signedLookup) showsWholePurge(w purgeWord) bool {
 	if l.State == originapi.Unknown {
-		return l.lastPurged() > 0
+		return l.LastPurged() > 0
 	}
-	return l.State == originapi.Live && l.Version == l.Oldest && l.lastPurged() > w.Version
+	return l.State == originapi.Live && l.Version == l.Oldest && l.LastPurged() > w.Version
 }
 
 // after gives the word with a look-up taken in, and reports whether that has changed it.
 func (w purgeWord) after(l signedLookup) (next purgeWord, isChanged bool) {
-	lastPurged := l.lastPurged()
+	lastPurged := l.LastPurged()
 	next = purgeWord{max(w.Version, lastPurged), l.At, l.Era, map[title.Hash]uint64{}, w.LostBefore}
 	if l.Era > trust.FirstEra && l.showsWholePurge(w) {
 		next.LostBefore = max(w.LostBefore, l.Era)

@@ -41,6 +41,14 @@ type Lookup struct {
 	Oldest uint64 `cbor:",omitempty"`
 }
 
+// LastPurged gives the title's last version that has been purged, as have all before it. It is 0 if there is none.
+func (l Lookup) LastPurged() uint64 {
+	if l.State == Unknown {
+		return l.Version
+	}
+	return max(l.Oldest, 1) - 1
+}
+
 // NewNonce draws the nonce for one lookup.
 func NewNonce() string { return rand.Text() }
 

@@ -27,6 +27,8 @@ type permit struct {
 	era   uint32
 	// title is zero if the origin has just vouched for the version.
 	title purge.Mark
+	// signed is what its pass says.
+	signed signedVersion
 	// until is when it is due for another check, and passEnd when its pass runs out.
 	until, passEnd time.Time
 }
@@ -57,7 +59,8 @@ type clearance struct {
 }
 
 type doubtedPass struct {
-	pass originapi.Pass
+	pass   originapi.Pass
+	signed signedVersion
 	// permit holds while the origin can't judge. It is zero if the pass is known to be out of date.
 	permit permit
 	// isGood says that it is within its life. Its view had begun, so no verdict waits long for the origin.
@@ -109,7 +112,9 @@ func (c *clearance) noteYes(shown doubtedPass, tracks []chunk.TrackID, era uint3
 	defer c.mu.Unlock()
 	setAll(c.foundOpen, tracks, time.Now())
 	if shown.isGood && time.Now().Before(shown.permit.passEnd) {
-		setAll(c.permits, tracks, newPermit(tracks, era, shown.permit.passEnd))
+		vouched := newPermit(tracks, era, shown.permit.passEnd)
+		vouched.signed = shown.signed
+		setAll(c.permits, tracks, vouched)
 	}
 }
 

@@ -33,6 +33,7 @@ type embargo struct {
 	contacts *contacts
 	guard    *wire.Guard
 	purges   *purge.Ledger
+	words    purgeWords
 }
 
 // isTrusted reports a caller who may have anything that is here.
@@ -68,14 +69,14 @@ func (e *embargo) takePass(ctx context.Context, c *clearance, pass originapi.Pas
 	isGood := canJudge && lookup.IsGoodAt(now)
 	lifeLeft := time.Unix(lookup.At, 0).Add(originapi.PassLife).Sub(now)
 	granted := newPermit(tracks, lookup.Era, time.Now().Add(lifeLeft))
-	granted.title = purge.MarkOf(lookup.Name)
+	granted.title, granted.signed = purge.MarkOf(lookup.Name), versionIn(lookup)
 	if isGood && lookup.At > terms.Purged {
 		c.add(tracks, granted)
 		return
 	}
 	// A cabinet may boot with its clock at 1970.
 	clockIsBehind := canJudge && !heard && lookup.IsAfter(now)
-	doubted := &doubtedPass{pass: pass, isGood: isGood}
+	doubted := &doubtedPass{pass: pass, signed: granted.signed, isGood: isGood}
 	if isGood || clockIsBehind {
 		doubted.permit = granted
 	}
@@ -83,7 +84,9 @@ func (e *embargo) takePass(ctx context.Context, c *clearance, pass originapi.Pas
 }
 
 // isVoid reports a permit whose version has been purged since.
-func (e *embargo) isVoid(p permit) bool { return e.purges.VoidsPass(p.title, p.first, p.era) }
+func (e *embargo) isVoid(p permit) bool {
+	return e.purges.VoidsPass(p.title, p.first, p.era) || e.words.voids(p.signed)
+}
 
 // timeLeft is not above 0 for a permit that has ended, or is void.
 func (e *embargo) timeLeft(p permit) time.Duration {
@@ -177,23 +180,28 @@ func (e *embargo) askOrigin(c *clearance, id chunk.TrackID, shown doubtedPass) e
 	if err != nil {
 		return err
 	}
-	if len(tracks) == 0 || e.purges.Voids(tracks[0], terms.Era) {
+	if len(tracks) == 0 || e.purges.Voids(tracks[0], terms.Era) || e.words.voids(shown.signed) {
 		return errNotInCatalogue
 	}
 	c.noteYes(shown, tracks, terms.Era)
 	return nil
 }
 
-// noteLookup remembers which manifest the origin has just named to a connection, in a pass.
-func (e *embargo) noteLookup(r *http.Request, answer originapi.Pass) {
-	lookup, err := answer.Verify(e.cfg.Credential.Bundle)
+// noteLookup remembers which manifest the origin has just named to a connection, in a pass, and what it has said of purges.
+func (e *embargo) noteLookup(r *http.Request, answer []byte) {
+	lookup, err := originapi.VerifyLookup(e.cfg.Credential.Bundle, answer)
 	if err != nil {
+		return
+	}
+	e.words.hear(lookup)
+	if lookup.State != originapi.Live {
 		return
 	}
 	c := e.contacts.clearance(r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lookedUp, c.lookupPermit = lookup.Manifest, newPermit(lookup.Tracks, lookup.Era, time.Now().Add(originapi.PassLife))
+	c.lookupPermit.signed = versionIn(lookup)
 }
 
 // checkCached returns nil if a request may have a manifest or a card from the cache, whose title may have closed since it came.

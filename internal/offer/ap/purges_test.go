@@ -86,3 +86,34 @@ func TestASiteHonoursNoPassForALostVersionOfAPurgedTitle(t *testing.T) {
 		s.visitWith(f, pass).mustBeRefused(f)
 	})
 }
+
+func TestASiteThatHasPassedOnWordOfAPurgeHonoursNoPassForIt(t *testing.T) {
+	withdrawnAndPurged := originapi.Lookup{Name: "a", State: originapi.Unknown, Version: 1}
+	replacedAndPurged := originapi.Lookup{Name: "a", State: originapi.Live, Version: 2, Oldest: 2}
+	for _, word := range []originapi.Lookup{withdrawnAndPurged, replacedAndPurged} {
+		for _, sinceOtherPurge := range []time.Duration{0, time.Hour} {
+			inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+				s, f := filledAndOpen(o) // Its stream's node is cut off, and says yes throughout.
+				began := time.Now()
+				s.tell(t, o, began, began.Add(-sinceOtherPurge))
+				passOf := func(version uint64, at time.Time) originapi.Pass {
+					pass, err := originapi.Lookup{Name: "a", State: originapi.Live, Version: version, At: at.Unix(), Tracks: []chunk.TrackID{f.id}}.Sign(o.authority)
+					require.NoError(t, err)
+					return pass
+				}
+				cleared := s.visitWith(f, passOf(1, began))
+				cleared.mustGet(f, 0)
+				o.live.Store(&word)
+				_, err := s.visit(9, nil).Lookup(t.Context(), "a", "nonce")
+				require.NoError(t, err)
+
+				o.closed.Store(f.id, sinceOtherPurge > 0) // Only a doubted pass is shown to the node.
+				cleared.mustBeRefused(f)
+				s.visitWith(f, passOf(1, began)).mustBeRefused(f)
+				o.closed.Delete(f.id)
+				s.visitWith(f, passOf(2, began)).mustGet(f, 0)
+				s.visitWith(f, passOf(1, time.Now().Add(time.Minute))).mustGet(f, 0) // as from a new cluster
+			})
+		}
+	}
+}
