@@ -31,7 +31,10 @@ Their median was 7 to 10 ms, against 7. In the run that was counted, 8 of 7,966 
 ## What is left
 
 The test lags after eight round trips, and at least 0.65 s, since it may need a new connection. With a round trip of over 60 ms that is after the verdict is due, so there the relay is still admitted.
-To refuse on silence alone would refuse every first relay on a sound link whose handshake is that slow. Any link can also fail just after the verdict.
+Any link can also fail just after the verdict.
+
+Refusing on silence alone was tried, in virtual time. It ended the wrong admission, and a sound link with a round trip of 0.4 s still gave 8 relays of 8, asked 4 s apart. But one of 0.8 s gave none of 8, where it now gives all.
+Refusing on silence only below some round trip was not built. It would move the limit and not end it, and refuse the first relay wherever a new connection takes over 750 ms.
 
 The tablet doesn't depend on the withdrawal: it turns to cellular at the chunk's last call, whatever was promised. `TestAViewStartsInTimeWhateverItsAccessPointLeavesUnanswered` shows that.
 
