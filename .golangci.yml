@@ -199,7 +199,7 @@ linters:
       # but for the files whose calls a guard or a timer covers,
       - {text: *disk, linters: [forbidigo], path: '^(tablet/(shelf|spool)|internal/play/stockdir/stockdir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|origin/(committed|metrics|outline/folder|upstream/cache))\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|origin/(committed|metrics|outline/folder|sidefiles|upstream/cache))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/api/(revocation/(copies|spare)|trust/keeper)\.go$'}
       # those of a voter's metadata, where a request waits only for a majority,
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/origin/(member/|outside/mark(file)?\.go$)'}
@@ -207,4 +207,4 @@ linters:
       - {text: *disk, linters: [forbidigo], path: '^internal/api/(purge/(ledger|spare)|trust/(application|authority|bundle|credential|init|pem|rotate))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|os_linux)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/(openness|passes)|ap/(enrol|holders|settings))\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|fork|lostnote|packed/locator|restore|revocations|scrub|storage|takeover))\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|packed/locator|restore|revocations|storage|takeover))\.go$'}

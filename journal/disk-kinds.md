@@ -17,6 +17,8 @@ A survey uses each daemon until no new kind turns up. A kind is a path with its 
 
 Each daemon is also surveyed after a step of a rotation, and origin nodes with a bucket and with an outside etcd. Only the kinds that are new there are tried there, which adds six towns.
 
+An aged voter adds five more. It scrubs all the time, has lost chunks, and has been stopped in order, which gives its index a table. During each fault it must count two further losses. A restore's files are gone once a node serves, so a test of their own fails and fills each kind during a restore, and spoils `restore.cbor` at the first start.
+
 A new kind gets the strictest rule: the daemon must serve and start without it. The test's table of roles lists the exceptions. Under every rule an answer must come within 30 s, no bytes may be wrong, and the daemon must recover.
 
 ## What it found
@@ -30,6 +32,4 @@ A new kind gets the strictest rule: the daemon must serve and start without it. 
 
 ## What is left
 
-The survey finds only what its workload makes a daemon write: not the files of a restore, of a scrub or of lost objects, nor an index large enough to have tables. Changes of names never hang, since the kernel holds the folder's lock over them.
-
-A voter's start waits for an `index/` or `bucket-index/` that hangs, for over a minute, though it could do without them. A shorter wait would put a large index into memory on a disk that is only slow.
+The survey finds only what its workload makes a daemon write: not the notes of the blobs' shelf, whose code is that of the titles', nor a bucket's index tables, `restore.attempts` or `restore.incomplete`. Changes of names never hang, since the kernel holds the folder's lock over them.

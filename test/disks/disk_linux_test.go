@@ -109,6 +109,16 @@ func (d *disk) spoil(of *daemon, kind string, f fault) (mend func() (calls int))
 	})
 }
 
+// wasMet returns nil once a call has met the present fault.
+func (d *disk) wasMet() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.trouble.calls == 0 {
+		return fmt.Errorf("no call has met %s", d.trouble.kind)
+	}
+	return nil
+}
+
 func (tr *trouble) covers(file string) bool {
 	folder, kind := kindOf(file)
 	return tr != nil && folder == tr.folder && (kind == tr.kind || tr.kind == wholeFolder)

@@ -79,9 +79,9 @@ var roles = []role{
 		needs: `store/chunks`, tells: `store/(chunks|index\.\*)`, needsToStart: `ap\.pem|store/.*|revocations.*|purges|time`, startWaitsFor: `keys`,
 	},
 	{
-		folder: "voter1", build: func(w *town) { w.addVoters(3) }, serve: readAt("voter1"), variants: []variant{plain, rotation, bucket, outside},
+		folder: "voter1", build: func(w *town) { w.addVoters(3) }, serve: readAt("voter1"), variants: []variant{plain, rotation, bucket, outside, aged},
 		needs: `etcd/.*`, tells: `etcd/member/wal/\*-\*\.wal`, endsOn: `etcd/.*`, leavesOn: `member\.json|witness`,
-		needsToStart: `etcd/.*|index/.*|member\.json|committed.*|revocations|.*\.pem`, startWaitsFor: `purges|witness|bucket-index/.*`,
+		needsToStart: `etcd/.*|member\.json|committed.*|revocations|.*\.pem`, startWaitsFor: `purges|witness`,
 	},
 	{
 		folder: "server", build: func(w *town) { w.addVoters(3); w.addServer() }, serve: readAt("server"), variants: []variant{plain, rotation, bucket, outside},

@@ -44,22 +44,3 @@ func hangDatabase(w *town) *daemon {
 	}
 	return node
 }
-
-func TestKnownIssueAStartWaitsForAnIndexThatHangs(t *testing.T) {
-	t.Parallel()
-	const wait = 15 * time.Second
-	w := newTown(t, built(t))
-	w.addVoters(1)
-	w.publish("film")
-	node := w.daemons["voter1"]
-	node.kill()
-	mend := w.disk.spoil(node, "index/MANIFEST-*", hang)
-	defer mend()
-	w.start(node)
-	node.client.Timeout = 5 * time.Second
-	time.Sleep(wait - node.client.Timeout)
-	err := readAt(node.name)(w, "film")
-	require.Positive(t, mend(), "the start reads the index")
-	w.await(func() error { return readAt(node.name)(w, "film") })
-	known.Bug(t, err == nil, "%v after its start, the node serves nothing: %v", wait, err)
-}

@@ -50,6 +50,8 @@ type town struct {
 	bundle  *trust.Bundle
 	// films are the titles that have been published, in order.
 	films []string
+	// losses counts the chunks of which every copy has been damaged.
+	losses int
 }
 
 type daemon struct {

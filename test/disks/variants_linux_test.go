@@ -26,6 +26,7 @@ var (
 	rotation = variant{name: "rotation", settle: (*town).stepKeys, stir: (*town).rotateKeys}
 	bucket   = variant{name: "bucket", prepare: (*town).useBucket}
 	outside  = variant{name: "outside", prepare: (*town).useOutsideEtcd}
+	aged     = variant{name: "aged", prepare: (*town).scrubOften, settle: (*town).age, stir: (*town).loseChunks}
 )
 
 func (w *town) do(step func(*town)) {

@@ -39,8 +39,10 @@ type Disk struct {
 	dir      string
 	keepFree uint64
 	readOnly bool
-	openPack func(path string) (packFile, error)
-	syncDir  func(path string) error
+	// mayStandIn lets an index in memory serve while the saved one is slow to open.
+	mayStandIn bool
+	openPack   func(path string) (packFile, error)
+	syncDir    func(path string) error
 
 	// open ends with Close, or with a survey that can't go on.
 	open     context.Context
@@ -75,28 +77,28 @@ func openFile(path string) (packFile, error) { return os.Open(path) }
 // tables in the background: see Surveyed. Put refuses to leave less than keepFree bytes on the file system. Only one
 // Disk may use a folder at a time.
 func OpenIndexed(dir, indexDir string, keepFree uint64) (*Disk, error) {
-	return openWritable(dir, indexDir, keepFree, writeWait)
+	return openWritable(&Disk{dir: dir, keepFree: keepFree, mayStandIn: true}, indexDir, writeWait)
 }
 
 // OpenPatient opens a store that only its writer waits for, such as a backup's, and so lets a slow write finish.
 // With no indexDir it returns as OpenDisk does.
 func OpenPatient(dir, indexDir string) (*Disk, error) {
-	d, err := openWritable(dir, indexDir, 0, patientWait)
+	d, err := openWritable(&Disk{dir: dir}, indexDir, patientWait)
 	if indexDir == "" {
 		return surveyed(d, err)
 	}
 	return d, err
 }
 
-func openWritable(dir, indexDir string, keepFree uint64, wait time.Duration) (*Disk, error) {
-	if err := durable.MakeDir(dir); err != nil {
+func openWritable(d *Disk, indexDir string, wait time.Duration) (*Disk, error) {
+	if err := durable.MakeDir(d.dir); err != nil {
 		return nil, err
 	}
 	// A killed process may have left names that are visible, but not yet durable.
-	if err := durable.SyncDir(dir); err != nil {
+	if err := durable.SyncDir(d.dir); err != nil {
 		return nil, err
 	}
-	d := &Disk{dir: dir, keepFree: keepFree, openPack: openFile}
+	d.openPack = openFile
 	return d, d.start(indexDir, wait)
 }
 
@@ -126,12 +128,12 @@ func (d *Disk) start(indexDir string, wait time.Duration) error {
 	d.inventory, d.listed = newInventory(), make(chan struct{})
 	d.reads, d.writes = newReads(), diskcall.NewGuard(wait, mostWrites)
 	d.syncDir = durable.SyncDir
-	err := d.beginSurvey(indexDir)
+	late, err := d.beginFirstSurvey(indexDir)
 	if err != nil {
 		return err
 	}
 	d.open, d.shut = context.WithCancelCause(context.Background())
-	d.surveyor.Go(func() { d.shut(d.keepSurveyed(d.open, indexDir)) })
+	d.surveyor.Go(func() { d.shut(d.keepSurveyed(d.open, late, indexDir)) })
 	return nil
 }
 

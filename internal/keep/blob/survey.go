@@ -69,8 +69,18 @@ func (d *Disk) Surveyed(ctx context.Context) error {
 	}
 }
 
-// beginSurvey opens the index. One that can't be opened is made anew, and in memory if the disk won't take it.
-func (d *Disk) beginSurvey(dir string) error {
+func (d *Disk) beginSurvey(indexDir string) error { return d.surveyWith(d.openIndex(indexDir)) }
+
+// surveyWith begins a survey, unless its index has failed to open.
+func (d *Disk) surveyWith(x *index.Index, err error) error {
+	if err == nil {
+		d.survey.Store(&survey{index: x, ended: make(chan struct{})})
+	}
+	return err
+}
+
+// openIndex makes one anew that can't be opened, and in memory if the disk won't take it.
+func (d *Disk) openIndex(dir string) (*index.Index, error) {
 	if dir != "" && !d.hasRoomForIndex() {
 		slog.Warn("keeping the index in memory until the next start, since the disk is full", "folder", dir)
 		dir = ""
@@ -85,17 +95,14 @@ func (d *Disk) beginSurvey(dir string) error {
 		slog.Warn("keeping the index in memory until the next start", "folder", dir, "error", err.Error())
 		x, err = index.Open("")
 	}
-	if err == nil {
-		d.survey.Store(&survey{index: x, ended: make(chan struct{})})
-	}
-	return err
+	return x, err
 }
 
 func (d *Disk) hasRoomForIndex() bool { return CheckRoom(d.dir, 0, d.keepFree/2) == nil }
 
 // keepSurveyed surveys the folder, and does so again whenever the index fails, until ctx ends.
-func (d *Disk) keepSurveyed(ctx context.Context, indexDir string) error {
-	err := d.takeInventory(ctx)
+func (d *Disk) keepSurveyed(ctx context.Context, late index.Late, indexDir string) error {
+	err := d.takeFirstInventory(ctx, late, indexDir)
 	failures, failedAt := 0, time.Now()
 	for err == nil {
 		s := d.survey.Load()
@@ -120,10 +127,15 @@ func (d *Disk) keepSurveyed(ctx context.Context, indexDir string) error {
 		}
 		err = untilTried(ctx, func() error { return d.beginSurvey(indexDir) })
 		if err == nil {
-			err = d.indexTables(ctx, d.inventory.packsFrom(0), func(uint64, []entry, error) {})
+			err = d.indexAgain(ctx)
 		}
 	}
 	return err
+}
+
+// indexAgain gives a new index the packs of the inventory.
+func (d *Disk) indexAgain(ctx context.Context) error {
+	return d.indexTables(ctx, d.inventory.packsFrom(0), func(uint64, []entry, error) {})
 }
 
 func untilTried(ctx context.Context, attempt func() error) error {

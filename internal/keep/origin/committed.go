@@ -2,11 +2,13 @@ package origin
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -29,13 +31,18 @@ const (
 // committedFiles keep the versions that a node has seen apart from etcd's files, which a rejoin replaces.
 type committedFiles struct {
 	path, notesDir string
-	calls          *diskcall.Guard
+	// calls guards the mirror's notes, and side the keeper's work.
+	calls *diskcall.Guard
+	side  sideFiles
 	// writing keeps a note from being listed before it is whole.
 	writing sync.Mutex
 }
 
-func newCommittedFiles(dir string) *committedFiles {
-	return &committedFiles{path: filepath.Join(dir, committedName), notesDir: filepath.Join(dir, notesName), calls: diskcall.NewGuard(committedWait, 1)}
+func newCommittedFiles(dir string, side sideFiles) *committedFiles {
+	return &committedFiles{
+		path: filepath.Join(dir, committedName), notesDir: filepath.Join(dir, notesName),
+		calls: diskcall.NewGuard(committedWait, 1), side: side,
+	}
 }
 
 // note writes down some versions before the node tells anybody of them. It waits for no sync, since look-ups wait for
@@ -56,8 +63,19 @@ func (f *committedFiles) note(versions catalogue.Committed) {
 	})
 }
 
-// notes lists their paths.
-func (f *committedFiles) notes() (paths []string) {
+// notes gives them by their paths, unless one hangs.
+func (f *committedFiles) notes() (map[string]catalogue.Committed, error) {
+	return diskcall.Follow(context.Background(), f.side.Guard, f.notesDir, func(moved *atomic.Bool) (map[string]catalogue.Committed, error) {
+		notes := map[string]catalogue.Committed{}
+		for _, path := range f.listNotes() {
+			moved.Store(true)
+			notes[path], _ = readCommitted(path)
+		}
+		return notes, nil
+	}, nil)
+}
+
+func (f *committedFiles) listNotes() (paths []string) {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	files, _ := os.ReadDir(f.notesDir) // There may never have been one.
@@ -67,19 +85,25 @@ func (f *committedFiles) notes() (paths []string) {
 	return paths
 }
 
-func removeNotes(paths []string) {
-	for _, path := range paths {
-		_ = os.Remove(path) // One that stays is only read again.
-	}
+// removeNotes may leave some, which are only read again.
+func (f *committedFiles) removeNotes(paths []string) {
+	_ = f.side.Do(f.notesDir, func() error {
+		for _, path := range paths {
+			_ = os.Remove(path)
+		}
+		return nil
+	})
 }
 
 // save replaces the file.
 func (f *committedFiles) save(versions catalogue.Committed) error {
-	data, err := f.encodeIfRoom(versions)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFileVia(f.path+".saving", f.path, data, 0o600)
+	return f.side.Do(f.path, func() error {
+		data, err := f.encodeIfRoom(versions)
+		if err != nil {
+			return err
+		}
+		return durable.WriteFileVia(f.path+".saving", f.path, data, 0o600)
+	})
 }
 
 func (f *committedFiles) encodeIfRoom(versions catalogue.Committed) ([]byte, error) {

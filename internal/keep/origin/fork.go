@@ -29,7 +29,7 @@ type forkWatch struct {
 }
 
 func (s *service) newForkWatch() *forkWatch {
-	w := &forkWatch{service: s, files: newCommittedFiles(s.config.Dir)}
+	w := &forkWatch{service: s, files: newCommittedFiles(s.config.Dir, s.sideFiles)}
 	w.seen, w.saved = readCommitted(w.files.path)
 	s.catalogue.OnCommit = w.files.note
 	return w
@@ -38,11 +38,13 @@ func (s *service) newForkWatch() *forkWatch {
 // check returns nil once every version that it has seen is in the catalogue, or purged, or set aside. Until then,
 // nothing may be swept.
 func (w *forkWatch) check(ctx context.Context) error {
-	notes := w.files.notes()
+	notes, err := w.files.notes()
+	if err != nil {
+		return fmt.Errorf("%s: %w", w.files.notesDir, err)
+	}
 	now := w.catalogue.Committed()
 	var superseded []string
-	for _, path := range notes {
-		noted, _ := readCommitted(path)
+	for path, noted := range notes {
 		err := w.setAllAside(ctx, noted)
 		if err != nil {
 			return err
@@ -51,7 +53,7 @@ func (w *forkWatch) check(ctx context.Context) error {
 			superseded = append(superseded, path)
 		}
 	}
-	err := w.setAllAside(ctx, w.seen)
+	err = w.setAllAside(ctx, w.seen)
 	if err != nil {
 		return err
 	}
@@ -60,7 +62,7 @@ func (w *forkWatch) check(ctx context.Context) error {
 		w.saved = w.files.save(now) == nil // A full disk must still be swept.
 	}
 	if w.saved {
-		removeNotes(superseded)
+		w.files.removeNotes(superseded)
 	}
 	return nil
 }

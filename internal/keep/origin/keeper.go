@@ -103,7 +103,7 @@ func (k *keeper) keep(ctx context.Context) {
 	defer k.custodian.release()
 	defer func() { _ = k.maySweep(ctx) }() // It notes the last versions.
 	k.sweeps.next = time.Now().Add(k.sweeps.grace)
-	note := k.openLostNote()
+	note := k.openLostNote(ctx)
 	if disk, local := k.shelf.Store.(*blob.Disk); local {
 		_ = disk.Surveyed(ctx) // Its failure ends the node.
 	}

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"velmora.example/roadside.git/internal/base/diskcall"
-	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -31,11 +29,11 @@ type lostNote struct {
 }
 
 // openLostNote gives the shelf its verdicts back, but for those from before a salvage: that node may have missed a mend.
-func (k *keeper) openLostNote() *lostNote {
+func (k *keeper) openLostNote(ctx context.Context) *lostNote {
 	n := &lostNote{
 		shelf:    k.shelf,
-		lost:     readHashFile(filepath.Join(k.config.Dir, lostPrefix+string(k.name))),
-		verdicts: readHashFile(filepath.Join(k.config.Dir, verdictsPrefix+string(k.name))),
+		lost:     readHashFile(ctx, k.sideFiles, filepath.Join(k.config.Dir, lostPrefix+string(k.name))),
+		verdicts: readHashFile(ctx, k.sideFiles, filepath.Join(k.config.Dir, verdictsPrefix+string(k.name))),
 	}
 	if !k.Salvaged() {
 		k.shelf.RecallVerdicts(n.verdicts.noted)
@@ -63,13 +61,16 @@ func (n *lostNote) save(ctx context.Context, lost map[title.Hash]bool) {
 
 // A hashFile is a set of hashes that a node can do without.
 type hashFile struct {
+	files sideFiles
 	path  string
 	noted map[title.Hash]bool
+	// inDoubt is set after a write that failed, and so may yet have happened.
+	inDoubt bool
 }
 
-func readHashFile(path string) hashFile {
-	f := hashFile{path: path, noted: map[title.Hash]bool{}}
-	data, _ := diskcall.ReadOptional(path) // With none, the scrub finds them.
+func readHashFile(ctx context.Context, files sideFiles, path string) hashFile {
+	f := hashFile{files: files, path: path, noted: map[title.Hash]bool{}}
+	data := files.read(ctx, path) // With none, the scrub finds them.
 	for ; len(data) >= sha256.Size; data = data[sha256.Size:] {
 		f.noted[title.Hash(data)] = true
 	}
@@ -78,7 +79,7 @@ func readHashFile(path string) hashFile {
 
 // save tries again at the next call if the disk refuses.
 func (f *hashFile) save(hashes map[title.Hash]bool) {
-	if maps.Equal(f.noted, hashes) {
+	if !f.inDoubt && maps.Equal(f.noted, hashes) {
 		return
 	}
 	var data []byte
@@ -87,7 +88,6 @@ func (f *hashFile) save(hashes map[title.Hash]bool) {
 			data = append(data, hash[:]...)
 		}
 	}
-	if durable.WriteFile(f.path, data, 0o600) == nil {
-		f.noted = hashes
-	}
+	err := f.files.write(f.path, data)
+	f.noted, f.inDoubt = hashes, err != nil
 }

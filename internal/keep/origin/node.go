@@ -50,6 +50,7 @@ type Node struct {
 	outlines  *outline.Cache
 
 	stores        *stores
+	sideFiles     sideFiles
 	titles, blobs *replica.Shelf
 	member        *member.Member   // nil with an outside etcd
 	witness       *outside.Witness // nil with the embedded one
@@ -76,7 +77,7 @@ func New(ctx context.Context, config Config) (n *Node, err error) {
 			return nil, err
 		}
 	}
-	n = &Node{config: config}
+	n = &Node{config: config, sideFiles: newSideFiles()}
 	if err := n.open(ctx); err != nil {
 		return nil, errors.Join(err, config.Listener.Close())
 	}

@@ -94,6 +94,10 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		return 0, err
 	}
 	defer stores.Close()
+	err = stores.awaitSurvey(ctx) // Until then, an index may be replaced by one that lacks what has been put.
+	if err != nil {
+		return 0, err
+	}
 	_, err = r.mayTakeBucket(ctx, stores)
 	if err != nil {
 		return 0, err

@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -50,7 +48,7 @@ func (k *keeper) scrub(ctx context.Context) {
 // scrubOnce goes on from where the node last got to, until it is through.
 func (k *keeper) scrubOnce(ctx context.Context) error {
 	path := filepath.Join(k.config.Dir, scrubPrefix+string(k.name))
-	after, _ := os.ReadFile(path) // With none, it begins.
+	after := k.sideFiles.read(ctx, path) // With none, it begins.
 	pace := rate.NewLimiter(k.scrubRate(), title.MaxObjectBytes)
 	pace.AllowN(time.Now(), pace.Burst()) // It begins with nothing in hand.
 	var readers errgroup.Group
@@ -68,7 +66,7 @@ func (k *keeper) scrubOnce(ctx context.Context) error {
 		}
 		_ = readers.Wait() // The group keeps its first failure for the end.
 		if ctx.Err() == nil {
-			_ = durable.WriteFile(path, []byte(page.End), 0o600) // On a full disk, a restart repeats some.
+			_ = k.sideFiles.write(path, []byte(page.End)) // Failing that, a restart repeats some.
 		}
 		noted = time.Now()
 	}
@@ -76,7 +74,7 @@ func (k *keeper) scrubOnce(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return errors.Join(err, os.RemoveAll(path))
+	return errors.Join(err, k.sideFiles.remove(path))
 }
 
 // scrubRate is the one that was asked for, or else enough to read all the titles in ScrubWithin.

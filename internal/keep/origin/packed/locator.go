@@ -35,7 +35,10 @@ const (
 	confirmWait = 1500 * time.Millisecond
 )
 
-var errNoCatalogue = wire.Errorf(http.StatusServiceUnavailable, "the object may be in a pack, and this node has no catalogue yet")
+var (
+	errNoCatalogue = wire.Errorf(http.StatusServiceUnavailable, "the object may be in a pack, and this node has no catalogue yet")
+	errNewIndex    = wire.Errorf(http.StatusServiceUnavailable, "the object may be in a pack, and this node's index has just been replaced")
+)
 
 // place is where a chunk is once its pack has been written.
 type place struct {
@@ -67,10 +70,12 @@ type locator struct {
 	tidied     time.Time
 	// enteredSaved has the tracks that were entered with no catalogue. catchingUp guards it too.
 	enteredSaved map[chunk.TrackID]*index.Index
+	dir          string
+	// chores open and delete the index on disk, beside the requests.
+	chores sync.WaitGroup
 
 	mu        sync.Mutex
 	catalogue *catalogue.Catalogue
-	dir       string
 	index     *index.Index
 	closed    bool
 	// entered has the manifests whose tracks are all in an index.
@@ -79,11 +84,38 @@ type locator struct {
 
 func newLocator(outlines *outline.Cache, dir string) *locator {
 	recent, _ := lru.New[chunk.TrackID, []s3.Pack](recentTracks) // The size is valid.
-	x, _ := index.Open(dir)                                      // It keeps its error.
-	return &locator{
+	// An index keeps its error.
+	x, late, _ := index.OpenOrStandIn(func() (*index.Index, error) { return index.Open(dir) })
+	l := &locator{
 		outlines: outlines, recent: recent, catchingUp: semaphore.NewWeighted(1),
 		dir: dir, index: x, entered: map[title.Hash]*index.Index{}, enteredSaved: map[chunk.TrackID]*index.Index{},
 	}
+	if late != nil {
+		l.chores.Go(func() { l.adopt(late) })
+	}
+	return l
+}
+
+// adopt puts the saved index in its stand-in's place, unless it fails to open.
+func (l *locator) adopt(late index.Late) {
+	saved, err := late()
+	if err != nil {
+		l.discard(saved)
+		return
+	}
+	unused := saved
+	l.mu.Lock()
+	if !l.closed {
+		unused, l.index = l.index, saved
+	}
+	l.mu.Unlock()
+	unused.Close()
+}
+
+// discard waits for a disk that hangs, so it must not hold l.mu.
+func (l *locator) discard(failed *index.Index) {
+	failed.Close()
+	_ = os.RemoveAll(l.dir) // Failing that, it fails again at the next start.
 }
 
 // Follow sets the catalogue, which must have been loaded. Until then, nothing is known to be absent.
@@ -101,6 +133,7 @@ func (l *locator) Follow(ctx context.Context, c *catalogue.Catalogue) error {
 
 // Close saves the index.
 func (l *locator) Close() {
+	defer l.chores.Wait()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
@@ -113,8 +146,8 @@ func (l *locator) current() (*catalogue.Catalogue, *index.Index) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.index.Err() != nil && !l.closed {
-		l.index.Close()
-		_ = os.RemoveAll(l.dir) // Failing that, it fails again at the next start.
+		failed := l.index
+		l.chores.Go(func() { l.discard(failed) })
 		l.index, _ = index.Open("")
 	}
 	return l.catalogue, l.index

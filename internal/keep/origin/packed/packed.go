@@ -134,6 +134,7 @@ func (s *Store) isDamaged(at place) bool {
 
 // openInAnyPack follows another read's failure. Its own is a loss only if every read has shown one.
 func (s *Store) openInAnyPack(ctx context.Context, hash title.Hash, failed failedReads, failure error) (io.ReadSeekCloser, error) {
+	_, caughtUp := s.current()
 	doubt := s.CatchUp(ctx)
 	for at, err := range s.places(ctx, hash) {
 		if err != nil {
@@ -149,6 +150,9 @@ func (s *Store) openInAnyPack(ctx context.Context, hash title.Hash, failed faile
 		case blob.Lost(failure) && !s3.IsRefusal(failure) && errors.Is(err, title.ErrWrongBytes):
 			failure = err
 		}
+	}
+	if _, searched := s.current(); searched != caughtUp {
+		doubt = errNewIndex
 	}
 	return nil, cmp.Or(doubt, failure)
 }
