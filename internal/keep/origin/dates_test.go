@@ -53,6 +53,18 @@ func TestARestoreSaysWhichDatesItMayHaveUndone(t *testing.T) {
 	require.NotContains(t, told, "classic")
 }
 
+func TestARestoreOfAnEmptyBackupNamesNoDate(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), t.TempDir()
+	save(t, c, dir)
+	var told string
+	restore := origin.Refounding{Storage: origin.Storage{Dir: t.TempDir()}, Bundle: c.Authority.Bundle, Tell: func(line string) { told += line + "\n" }}
+	_, err := restore.Restore(t.Context(), dir, "")
+	require.NoError(t, err)
+	require.Contains(t, told, "0 title versions")
+	require.NotContains(t, told, "since")
+}
+
 // withPeersAhead has the first node of three read the others' clocks as so far ahead of its own.
 func withPeersAhead(t *testing.T, lead *atomic.Int64, lackedRoutes ...string) *origintest.Cluster {
 	c := origintest.New(t, 3)

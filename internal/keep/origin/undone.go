@@ -18,6 +18,9 @@ func datesAtRisk(records []originapi.Record, written, now time.Time) ([]string, 
 	}
 	titles, _ := entries.Titles()
 	since := lastChange(records, titles, written)
+	if since.IsZero() { // It has never had a title, so it brings back no date.
+		return nil, nil
+	}
 	lines := []string{fmt.Sprintf("every change of dates, withdrawal and purge since %s is undone: repeat those before devices reach this origin", since.UTC().Format(time.RFC3339))}
 	for _, entry := range titles {
 		if entry.StateAt(since) != originapi.NotYetLicensed {
