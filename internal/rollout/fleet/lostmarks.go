@@ -47,6 +47,15 @@ func (v *viewingTime) lostMarksAfter(s settings, batch *viewing.Batch) title.Has
 	return s.LostMeters
 }
 
+// writeOffLastMarks keeps lost marks that no save has replaced from counting as missing. It needs v.archive.writing.
+func (v *viewingTime) writeOffLastMarks() error {
+	s := v.archive.currentSettings()
+	if !v.lacksMarks(s) || v.node.host.IsWrittenOff(s.Meters) {
+		return nil
+	}
+	return v.node.host.WriteOffBlob(v.ctx, s.Meters, v.fence)
+}
+
 // takeBackMarks gives the ledger lost marks once they are mended. Until then they are written off.
 // It needs v.archive.writing.
 func (v *viewingTime) takeBackMarks() error {

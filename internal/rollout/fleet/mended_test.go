@@ -77,6 +77,23 @@ func TestViewingTimeThatANewEraWroteOffOutlastsPruningAndCanBeMended(t *testing.
 	}
 }
 
+func TestLostMarksAreWrittenOffThoughNobodyWatches(t *testing.T) {
+	t.Parallel()
+	r, ctx, dir := newOrigin(t, 1, fleet.Config{}), t.Context(), t.TempDir()
+	r.watchFilm(1)
+	_, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, dir)
+	require.NoError(t, err)
+	r.lose(catalogue.Blobs)
+	rows, err := r.client.Viewing(ctx, "")
+	require.NoError(t, err)
+	require.True(t, rows[0].Incomplete)
+	r.AwaitHealed()
+
+	r.mendFrom(dir)
+	r.watchFilm(1)
+	require.Equal(t, filmWatched(8), r.watchFilm(2), "the mended marks still tell a repeat")
+}
+
 func (r *rig) salvageWithoutBlobs() {
 	r.lose(catalogue.Blobs)
 	r.Stop(0)

@@ -110,8 +110,11 @@ func (v *viewingTime) saveViewing() error {
 	}
 	wasLost := v.archive.currentSettings().LostMeters
 	err = v.saveBatch()
-	if err != nil || v.archive.currentSettings().LostMeters == wasLost {
+	if err != nil {
 		return err
+	}
+	if v.archive.currentSettings().LostMeters == wasLost {
+		return v.writeOffLastMarks()
 	}
 	return v.takeBackMarks()
 }
