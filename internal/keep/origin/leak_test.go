@@ -95,3 +95,23 @@ func TestACopiedListThatCannotBeUsedIsNotGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatHasServedSinceARestoreDoesWithoutItsDamagedFiles(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 1, nil), t.TempDir()
+	save(t, c, saved)
+	c.Stop(0)
+	c.Configs[0].Dir = t.TempDir()
+	_, err := origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(t, err)
+	c.StartAll()
+	revoked := c.Client(c.Credential(trust.RoleOperator, "eve"), 0)
+	require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleOperator, Name: "eve"}))
+	c.Stop(0)
+	for _, name := range []string{"committed", "revocations"} {
+		require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, name), []byte("damage"), 0o600))
+	}
+	c.StartAll()
+	_, err = revoked.Titles(t.Context())
+	require.ErrorContains(t, err, "revoked")
+}

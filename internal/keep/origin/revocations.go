@@ -129,11 +129,25 @@ func (s *service) mayHideRevocations(failure error) bool {
 	if errors.Is(failure, fs.ErrPermission) {
 		return true
 	}
-	if errors.Is(failure, fs.ErrNotExist) || s.config.ServeOnly != "" {
+	if errors.Is(failure, fs.ErrNotExist) || s.config.ServeOnly != "" || s.hasServedInEra() {
 		return false
 	}
-	served, _ := readCommitted(filepath.Join(s.config.Dir, committedName))
-	return s.catalogue.Era() > max(served.Era, 1)
+	served, _ := readCommitted(filepath.Join(s.config.Dir, committedName)) // An earlier release left only this sign.
+	return s.catalogue.Era() > served.Era
+}
+
+// eraName is that of an empty file, which has no bytes to be damaged, in a folder that has served in this era.
+func (s *service) eraName() string { return fmt.Sprint("era.", s.catalogue.Era()) }
+
+func (s *service) hasServedInEra() bool {
+	return s.catalogue.Era() == 1 || s.config.hasAny(s.eraName())
+}
+
+// noteEra follows reinstateSaved.
+func (s *service) noteEra() {
+	if !s.hasServedInEra() {
+		_ = s.sideFiles.write(filepath.Join(s.config.Dir, s.eraName()), nil) // Failing that, the committed versions show it.
+	}
 }
 
 func (s *service) serveRevoked(*http.Request) (trust.RevocationList, error) {

@@ -138,6 +138,7 @@ func (s *service) startChores(ctx context.Context, group *errgroup.Group, etcd *
 		return
 	}
 	s.lend(upstream.Lender{Etcd: etcd, Era: s.catalogue.Era()})
+	group.Go(func() error { s.noteEra(); return nil })
 	group.Go(func() error { s.examineTitles(ctx); return nil })
 	group.Go(func() error { s.recordKeys(ctx); return nil })
 	group.Go(func() error { s.lessor.forgetFormerTerms(ctx); return nil })
