@@ -131,6 +131,7 @@ func (n *Node) openTitles(shared bool) {
 	n.titles = replica.New(string(catalogue.Titles), store, shared, n.group, c.Log)
 	if c.S3 != nil {
 		n.stores.packed.OnDamage = n.titles.TellDamage
+		n.stores.packed.CopyTrack = n.copyTrack
 	}
 }
 

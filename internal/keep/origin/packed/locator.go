@@ -61,6 +61,11 @@ func placesIn(pack s3.Pack) []place {
 // A locator finds the tracks that have a chunk. Its index is made from the manifests, and gives only hints: a hint's
 // pack is a track's ID, and its slot a chunk's number there.
 type locator struct {
+	// CopyTrack reports whether another node has given the outlines a track. Set it before any use.
+	CopyTrack func(context.Context, chunk.TrackID) bool
+	// sought has the tracks of lost manifests that no other node has given.
+	sought sync.Map
+
 	outlines *outline.Cache
 	recent   *lru.Cache[chunk.TrackID, []s3.Pack]
 	// catchingUp is held during CatchUp, and guards caughtUp: the index that lacks nothing until stale is closed.
@@ -243,7 +248,7 @@ func (l *locator) confirm(ctx context.Context) error {
 	return nil
 }
 
-// CatchUp returns nil once the index has every version in the mirror whose manifest is not lost.
+// CatchUp returns nil once the index has every version in the mirror, but for tracks that are lost.
 func (l *locator) CatchUp(ctx context.Context) error {
 	err := l.catchingUp.Acquire(ctx, 1)
 	if err != nil {
@@ -271,7 +276,7 @@ func (l *locator) CatchUp(ctx context.Context) error {
 			if err := l.Learn(ctx, manifest); !blob.Lost(err) {
 				return err
 			}
-			return nil
+			return l.learnLost(ctx, c, x, manifest)
 		})
 	}
 	err = group.Wait()
