@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -41,12 +42,15 @@ func (w *town) age() {
 	})
 }
 
+// hasEnded matches the status of a process whose first thread has ended, or is the only one that the disk keeps.
+var hasEnded = regexp.MustCompile(`\(zombie\)|\nThreads:\t1\n`)
+
 // stop returns once a daemon has ended, but for any threads that the disk keeps.
 func (w *town) stop(d *daemon) {
 	require.NoError(w, syscall.Kill(d.pid, syscall.SIGTERM))
 	require.Eventually(w, func() bool {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", d.pid)) // One that has been waited for has none.
-		return isClosed(d.exited) || strings.Contains(string(status), "(zombie)")
+		return isClosed(d.exited) || hasEnded.Match(status)
 	}, answerLimit, 50*time.Millisecond, "it does not stop")
 }
 
