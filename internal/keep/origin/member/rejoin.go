@@ -26,13 +26,15 @@ const (
 	silenceWait = 20 * time.Second
 )
 
+const catchingUp = "catching up from the other nodes as a learner"
+
 var errUnheard = errors.New("no leader has been heard from")
 
 // rejoin has a peer swap this node's old membership for a learner's, and starts from nothing.
 func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(context.Context, *clientv3.Client) error) error {
 	// The peer checks that this node wants to. A suspect's log counts until its place is gone.
 	m.setStatus(func(s *status) { s.damaged = s.damaged || !s.suspect })
-	m.setProblem("catching up from the other nodes as a learner")
+	m.setProblem(catchingUp)
 	call, cancel := context.WithTimeout(ctx, changeWait+m.rejoinSlack)
 	defer cancel()
 	members, err := peer.Call[string](call, m.Group, m.named(how.Via), pathRejoin, m.Group.Self.Name)
@@ -57,6 +59,10 @@ func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(conte
 	if err := m.folder.setAside(); err != nil {
 		return err
 	}
+	if !m.awaitSoundDisk(ctx) {
+		return nil
+	}
+	m.setProblem(catchingUp)
 	server, failed, err := m.startEtcd(members, embed.ClusterStateFlagExisting)
 	if err != nil {
 		m.Log.Warn("can't rejoin yet", "error", err)
