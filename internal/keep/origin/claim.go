@@ -40,7 +40,7 @@ func (s *service) isPublishedAs(ctx context.Context, entry originapi.Title, stam
 	if entry.State != originapi.Live || stamp == (title.Hash{}) || entry.Stamp != stamp {
 		return false
 	}
-	encoded, err := s.titles.Read(ctx, entry.Manifest)
+	encoded, err := s.readPrevious(ctx, entry.Manifest)
 	if err != nil {
 		return false
 	}

@@ -57,9 +57,8 @@ func (k *keeper) heal(ctx context.Context) {
 	before := k.lacks()
 	k.shortfall.Store(&short)
 	k.tellLosses(short.lost, unchecked)
-	if k.shelf == k.blobs { // This node may have to lead without them.
-		k.shelf.JudgeLosses(ctx, short.lost)
-	}
+	lostRoots := slices.DeleteFunc(slices.Clone(unchecked), func(root title.Hash) bool { return !short.lost[root] })
+	k.shelf.JudgeLosses(ctx, setOf(lostRoots)) // This node may have to lead or publish without them.
 	if len(short.lost) > 0 && len(short.lost) != len(before.lost) && ctx.Err() == nil {
 		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", len(short.lost), "error", k.whyLost(ctx, short.lost, cause))
 	}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"net/http"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -12,6 +13,14 @@ import (
 // This file has all that a publisher may read of a title: what a new version takes over from the one before.
 
 var errNoCard = wire.Errorf(http.StatusGone, "that version has no poster or synopsis")
+
+// readPrevious reads the manifest that a publish follows. For one that is known to be lost, it needs no node that is away.
+func (s *service) readPrevious(ctx context.Context, manifest title.Hash) ([]byte, error) {
+	if s.titles.StaysLost(ctx, manifest) {
+		return nil, blob.ErrNotFound
+	}
+	return s.titles.Read(ctx, manifest)
+}
 
 func (s *service) serveManifest(w http.ResponseWriter, r *http.Request) error {
 	encoded, err := s.manifestIn(r)
@@ -60,9 +69,13 @@ func (s *service) manifestIn(r *http.Request) ([]byte, error) {
 
 // readWhole gives a 410 only for a certain loss, since a publisher then goes on without what it asked for.
 func (s *service) readWhole(r *http.Request, hash title.Hash) ([]byte, error) {
+	gone := wire.Errorf(http.StatusGone, "the origin has no good copy of %s", hash)
+	if s.titles.StaysLost(r.Context(), hash) {
+		return nil, gone
+	}
 	data, err := blob.ReadAll(s.openChunk(r.Context(), hash))
 	if blob.Lost(err) && !blob.MayPass(err) {
-		return nil, wire.Errorf(http.StatusGone, "the origin has no good copy of %s", hash)
+		return nil, gone
 	}
 	return data, err
 }

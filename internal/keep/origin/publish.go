@@ -112,7 +112,7 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 // of the current version keeps that version, and so its track IDs and its copies in the city.
 func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
 	if edit.State != originapi.Unknown {
-		encoded, err := s.titles.Read(ctx, edit.Manifest)
+		encoded, err := s.readPrevious(ctx, edit.Manifest)
 		// A manifest that is lost beyond the fault budget must not keep the title from being published anew.
 		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, title.ErrWrongBytes) {
 			return title.Object{}, err

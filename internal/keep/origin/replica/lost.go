@@ -18,7 +18,7 @@ const returnWait = time.Second
 
 // ReadOrConfirmLost is Read for a caller who goes on for good without an object that is lost.
 func (s *Shelf) ReadOrConfirmLost(ctx context.Context, hash title.Hash) ([]byte, error) {
-	if s.staysLost(ctx, hash) {
+	if s.StaysLost(ctx, hash) {
 		return s.readIfBack(ctx, hash)
 	}
 	data, err := s.Read(ctx, hash)
@@ -38,9 +38,9 @@ func (s *Shelf) ConfirmLost(ctx context.Context, hash title.Hash) error {
 	return err
 }
 
-// staysLost reports whether an object was confirmed to be lost, and has not been mended since. A mend reaches a majority,
+// StaysLost reports whether an object was confirmed to be lost, and has not been mended since. A mend reaches a majority,
 // so that needs no word from a node that is away.
-func (s *Shelf) staysLost(ctx context.Context, hash title.Hash) bool {
+func (s *Shelf) StaysLost(ctx context.Context, hash title.Hash) bool {
 	_, wasLost := s.verdicts.Load(hash)
 	ctx, cancel := context.WithTimeout(ctx, lossesWait)
 	defer cancel()
