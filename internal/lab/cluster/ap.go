@@ -39,6 +39,7 @@ type apNode struct {
 	backhaul                *shape.Link
 	uplink, downlink, radio *shape.Pipe
 	links                   tabletLinks
+	airtimes                airtimes
 	trace                   *trace.Writer
 	offers                  ap.OfferWatch
 	shaped                  atomic.Bool
@@ -69,8 +70,8 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		WrapTransport: func(next http.RoundTripper) http.RoundTripper {
 			return &depot{s.Depot, &n.shaped, n.backhaul.Transport(next, IsChunk)}
 		},
-		WritesPace:  true,
-		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipesFor) },
+		RadioBusy:   func(tablet string) time.Duration { return n.airtimes.of(tablet).busy() },
+		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(n.airtimes.handler(next), n.pipesFor) },
 	}
 	if score.Audited(int32(s.Index)) {
 		config.OnOffers = n.offers.Note

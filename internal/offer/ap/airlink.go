@@ -85,12 +85,12 @@ type airlink struct {
 	idle   float64
 }
 
-func newAirlink(conn net.Conn, buffer int, usualTrip float64, writesPace bool) *airlink {
+func newAirlink(conn net.Conn, buffer int, usualTrip float64, radioBusy func(tablet string) time.Duration) *airlink {
 	l := &airlink{usualTrip: usualTrip}
 	l.state = func() (state socketState) {
 		wire.OnSocket(conn, func(fd int) { state = stateOf(fd) })
-		if writesPace {
-			state.busy = 0
+		if radioBusy != nil {
+			state.busy = radioBusy(conn.RemoteAddr().String())
 		}
 		return state
 	}

@@ -39,8 +39,9 @@ type Config struct {
 	Dial          wire.DialFunc
 	WrapTransport func(http.RoundTripper) http.RoundTripper
 	WrapHandler   func(http.Handler) http.Handler
-	// WritesPace says that WrapHandler stands in for the radio, so an empty socket is no sign that bytes are short.
-	WritesPace bool
+	// RadioBusy is for a WrapHandler that stands in for the radio. It gives all the time for which that has had
+	// bytes to carry to a tablet's address, as the kernel otherwise does.
+	RadioBusy func(tablet string) time.Duration
 	// PromptBlobs leaves even large blobs unpaced, for drills whose rates are scaled down with their chunks.
 	PromptBlobs bool
 	// Stocking reports whether to fill from the origin alone. A drill does before its time 0, when

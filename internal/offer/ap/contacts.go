@@ -39,7 +39,7 @@ type contacts struct {
 	sendBuffer int
 	linkRate   float64
 	radioRTT   float64
-	writesPace bool
+	radioBusy  func(tablet string) time.Duration
 	ended      func(tablet bidding.Tablet, enter, leave time.Time)
 	// left is called when a client has no connection any more.
 	left  func(tablet bidding.Tablet, heard time.Time)
@@ -84,7 +84,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	c.blobs = newBlobAllowance(cs.linkRate)
 	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
 	c.nameless = bidding.Tablet(rand.Uint64())
-	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT, cs.writesPace)
+	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT, cs.radioBusy)
 	c.absence.link = c.link
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	cs.count.Add(1)
@@ -149,7 +149,7 @@ func (cs *contacts) endIfGone(r *http.Request, s *send) (stop func()) {
 func (cs *contacts) airlink(r *http.Request) *airlink {
 	c, open := cs.of(r)
 	if !open { // Nothing can be sent any more.
-		return newAirlink(nil, 0, 0, false)
+		return newAirlink(nil, 0, 0, nil)
 	}
 	return c.link
 }

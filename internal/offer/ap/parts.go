@@ -73,7 +73,7 @@ func (d *Daemon) assembleLinks() {
 	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
 	d.contacts = &contacts{
 		sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT,
-		writesPace: cfg.WritesPace, ended: d.upstream.reportContact, left: d.service.noteDeparture,
+		radioBusy: cfg.RadioBusy, ended: d.upstream.reportContact, left: d.service.noteDeparture,
 	}
 	d.uploader = &uploader{core: d.core, contacts: d.contacts, health: d.health}
 	d.uploader.uplink.configure(cfg.Links.BackhaulRate)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The tests with a shaped radio hide this reading, since their radio stands before the socket.
+// The tests with a shaped radio have no use for this reading, since their radio stands before the socket.
 func TestASocketIsBusyJustWhileItHasBytesToCarry(t *testing.T) {
 	const while = 200 * time.Millisecond
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -20,7 +20,7 @@ func TestASocketIsBusyJustWhileItHasBytesToCarry(t *testing.T) {
 	require.NoError(t, err)
 	defer tablet.Close()
 	shipped := newOrigin(t).site(0).contacts
-	door := contacts{Listener: listener, sendBuffer: shipped.sendBuffer, radioRTT: shipped.radioRTT, writesPace: shipped.writesPace}
+	door := contacts{Listener: listener, sendBuffer: shipped.sendBuffer, radioRTT: shipped.radioRTT, radioBusy: shipped.radioBusy}
 	accepted, err := door.Accept()
 	require.NoError(t, err)
 	c, _ := accepted.(*contact)
