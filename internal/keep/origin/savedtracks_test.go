@@ -63,9 +63,8 @@ func TestALostManifestAndAStoppedNodeLeaveTheRestOfTheCatalogue(t *testing.T) {
 	}
 }
 
-func TestALostBlobStaysLostWhileANodeIsAwayUntilItIsMended(t *testing.T) {
-	t.Parallel()
-	c, saved, data := origintest.New(t, 3), t.TempDir(), []byte("the operators' forecasts")
+// loseSavedBlob backs a blob up, loses every node's copy, and starts the nodes again. get reads it at the first.
+func loseSavedBlob(t *testing.T, c *origintest.Cluster, saved string, data []byte) (get func() ([]byte, error)) {
 	host := mountedHost(c, 0)
 	c.StartAll()
 	digest, err := host.Load().PutBlob(t.Context(), data)
@@ -74,17 +73,24 @@ func TestALostBlobStaysLostWhileANodeIsAwayUntilItIsMended(t *testing.T) {
 	save(t, c, saved)
 	stopAndLoseEverywhere(t, c, data)
 	c.StartAll()
+	return func() ([]byte, error) { return host.Load().GetBlob(t.Context(), digest) }
+}
+
+func TestALostBlobStaysLostWhileANodeIsAwayUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	c, saved, data := origintest.New(t, 3), t.TempDir(), []byte("the operators' forecasts")
+	get := loseSavedBlob(t, c, saved, data)
 	require.Eventually(t, func() bool {
-		_, err := host.Load().GetBlob(t.Context(), digest)
+		_, err := get()
 		return blob.Lost(err)
 	}, origintest.Patience, packPause)
 	c.Stop(2)
-	_, err = host.Load().GetBlob(t.Context(), digest)
+	_, err := get()
 	require.True(t, blob.Lost(err), "%v", err)
 
 	_, err = backup.Mend(t.Context(), c.Operator, saved)
 	require.NoError(t, err)
-	mended, err := host.Load().GetBlob(t.Context(), digest)
+	mended, err := get()
 	require.NoError(t, err)
 	require.Equal(t, data, mended)
 }

@@ -15,18 +15,11 @@ import (
 func TestABlobStaysLostThroughRestartsWhileANodeIsAway(t *testing.T) {
 	t.Parallel()
 	c, saved, data := origintest.New(t, 3), t.TempDir(), []byte("the operators' forecasts")
-	host := mountedHost(c, 0)
-	c.StartAll()
-	digest, err := host.Load().PutBlob(t.Context(), data)
-	require.NoError(t, err)
-	c.AwaitHealed()
-	save(t, c, saved)
-	stopAndLoseEverywhere(t, c, data)
+	get := loseSavedBlob(t, c, saved, data)
 	isLost := func() bool {
-		_, err := host.Load().GetBlob(t.Context(), digest)
+		_, err := get()
 		return blob.Lost(err)
 	}
-	c.StartAll()
 	require.Eventually(t, func() bool {
 		noted, _ := os.ReadFile(filepath.Join(c.Configs[0].Dir, "verdicts.blobs"))
 		return isLost() && len(noted) > 0
@@ -43,7 +36,7 @@ func TestABlobStaysLostThroughRestartsWhileANodeIsAway(t *testing.T) {
 		_, err := backup.Mend(t.Context(), c.Operator, saved)
 		return err
 	})
-	mended, err := host.Load().GetBlob(t.Context(), digest)
+	mended, err := get()
 	require.NoError(t, err)
 	require.Equal(t, data, mended)
 }

@@ -47,21 +47,25 @@ func TestACopyThatIsBeingCollectedIsNotOfferedAndCanBeRelayed(t *testing.T) {
 	})
 }
 
+// holdReviews keeps the site's reviews waiting until the test ends. The flag is set once one has begun.
+func (s *site) holdReviews(t *testing.T) (reviewing *atomic.Bool) {
+	reviewing = new(atomic.Bool)
+	s.update(func() {
+		s.keeper.review = func(r *holder.Review) {
+			reviewing.Store(true)
+			<-t.Context().Done()
+			r.Run()
+		}
+	})
+	return reviewing
+}
+
 func TestATabletJoinsAndIsServedWhileAShareIsReviewed(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := o.site(0), o.publish("a", 1, stockChunks, stockBytes)
 		part := o.part(duty.Origin, f)
 		record := o.place(0, 1, part)
-		var reviewing atomic.Bool
-		goOn := make(chan struct{})
-		defer close(goOn)
-		s.update(func() {
-			s.keeper.review = func(r *holder.Review) {
-				reviewing.Store(true)
-				<-goOn
-				r.Run()
-			}
-		})
+		reviewing := s.holdReviews(t)
 		o.order(0, duty.Order{Record: *record, Active: part, Pending: part})
 		eventually(t, reviewing.Load)
 		v := s.visit(1, record)
@@ -75,17 +79,8 @@ func TestATabletJoinsWhileDamageIsReviewed(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := o.site(0), o.publish("a", 1, stockChunks, stockBytes)
 		record := o.place(0, 1, o.part(duty.Origin, f))
-		var reviewing atomic.Bool
-		goOn := make(chan struct{})
-		defer close(goOn)
-		s.update(func() {
-			s.keeper.review = func(r *holder.Review) {
-				reviewing.Store(true)
-				<-goOn
-				r.Run()
-			}
-			s.withdraw(s.store.Copies()[0])
-		})
+		reviewing := s.holdReviews(t)
+		s.update(func() { s.withdraw(s.store.Copies()[0]) })
 		eventually(t, reviewing.Load)
 		_, offer := s.visit(1, record).look(f)
 		require.Equal(t, stockChunks-1, offer.Placed.Len())
