@@ -41,14 +41,18 @@ func TestFFmpegPrintsWhyItMustWaitAsTheWaitBegins(t *testing.T) {
 	require.True(t, r.ffmpegPrints(playlist, `chunk 0 of "film" is missing: no access point is in range, and there is no cellular`))
 }
 
-func TestFFmpegPrintsWhyAPurgedFilmEnds(t *testing.T) {
-	w := newWorld(t)
+func (w *world) filmPurgedAfterItsFirstChunk() {
 	w.subtitledFilms("film")
 	for _, track := range w.tracks {
 		for _, c := range track.Chunks[1:] {
 			delete(w.blobs, c.Hash)
 		}
 	}
+}
+
+func TestFFmpegPrintsWhyAPurgedFilmEnds(t *testing.T) {
+	w := newWorld(t)
+	w.filmPurgedAfterItsFirstChunk()
 	r := w.rider(withCellular(w))
 	require.True(t, r.ffmpegPrints(r.address()+TitlePath("film"), errPastGap.Error()))
 }

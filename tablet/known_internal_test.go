@@ -74,12 +74,7 @@ func TestKnownIssueAReportAfterAThousandLaterViewsIsLost(t *testing.T) {
 
 func TestKnownIssueFFmpegExitsWithSuccessFromAFilmThatIsCutShort(t *testing.T) {
 	w := newWorld(t)
-	w.subtitledFilms("film")
-	for _, track := range w.tracks {
-		for _, c := range track.Chunks[1:] {
-			delete(w.blobs, c.Hash)
-		}
-	}
+	w.filmPurgedAfterItsFirstChunk()
 	r := w.rider(withCellular(w))
 	command := exec.CommandContext(r.limit(), "ffmpeg", "-nostdin", "-i", r.address()+TitlePath("film"), "-map", "0:v", "-f", "null", "-")
 	said, err := command.CombinedOutput()
