@@ -20,6 +20,7 @@ const (
 
 // A watch notices silence. It costs nothing while no call is open, unlike HTTP/2's own pings.
 type watch struct {
+	patience      time.Duration
 	probe, giveUp func()
 
 	mu   sync.Mutex
@@ -108,11 +109,11 @@ func (w *watch) check() {
 	}
 	switch quiet := time.Since(w.heard); {
 	case w.open == 0:
-	case quiet >= Patience:
+	case quiet >= w.patience:
 		go w.giveUp()
 	case quiet >= probeAfter:
 		go w.probe()
-		w.checkAfter(min(probeAfter, Patience-quiet))
+		w.checkAfter(min(probeAfter, w.patience-quiet))
 	default:
 		w.checkAfter(probeAfter - quiet)
 	}

@@ -5,9 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
 	"velmora.example/roadside.git/internal/offer/store"
@@ -78,5 +82,26 @@ func TestChunksThatAreRelayedWhileTheirCopiesAreDeletedCanStillBeEvicted(t *test
 			old = next
 		}
 		require.Positive(t, s.store.Usage().Spare)
+	})
+}
+
+func TestASiteAnswersAtOnceWhileItStocksAHotTitle(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const chunks = 40
+		s, hit := o.site(0), o.publish("hit", 1, chunks, 4096)
+		o.place(0, 1, o.part(duty.Origin, o.publish("forecast", 1, chunks, 4096)))
+		v, began := s.visit(1, nil), time.Now()
+		for hellos, spare := 0, 0; spare < chunks; hellos++ {
+			require.Less(t, time.Since(began), time.Minute, "it has %d spare chunks", spare)
+			if hellos == 100 {
+				s.controller.station.SetHot([]demand.Hot{{Track: hit.id, Share: 1}})
+			}
+			asked := time.Now()
+			welcome, err := v.Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: hit.id, Stay: 10}}})
+			require.NoError(t, err)
+			require.Less(t, time.Since(asked), apapi.Patience)
+			spare = welcome.Offers[0].Spare.Len()
+			time.Sleep(10 * time.Millisecond)
+		}
 	})
 }
