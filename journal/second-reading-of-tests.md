@@ -83,3 +83,29 @@ A model that had written none of them read each change to an existing test. Thos
 | `TestALostCopyIsWithdrawnAndFilledAgain` | As strict. The withdrawal is still checked before the review |
 | Packing beside a node that is down, the disks' floor, the checker's new disks, the streams' share, one node's saved tracks | Stricter |
 | The known issues of a relay, and of steady failures | Each now shows only the part that is still open |
+
+## Tests that changed from 742dd95c to 8974fef3
+
+Another model, which had written none of them, read each change. None eased a test, and no shared test code changed.
+
+| test | verdict |
+| --- | --- |
+| The large atlas | Stricter: exactly the limit, in virtual time |
+| A voter whose `member.json` hangs | Stricter: one more check, and none removed |
+| The tables of roles and routes | Stricter: one more route, for operators alone |
+| The node with no leader | As strict. It has no address for the leader, which is the case that it tests |
+| `TestANodeThatHasMissedAPurge…`, whose nodes now hold all other calls | Stricter. It fails with the code from before its fix |
+| `TestPackingGoesOnWhileANodeIsDown`, changed in 8b01dc8e | Stricter. It waited for any second pack. It now waits as long for all 13, with no chunk left loose, and plays each film |
+
+## The drill's radio
+
+`WritesPace` hid all idle time from a drill's sites. The drill's tests passed with it simply removed, but the drill was then wrong: sites took each wait of the shaper for a shortage of their own.
+So the shaper now says for how long it has had bytes to carry, as the kernel does of a real radio, and the shipped rules judge the rest. Only the kernel's counter is left to `TestASocketIsBusy…`.
+
+| a jam of 8 sites and 40 vehicles, one run each, side by side on a busy machine | on time | late | withdrawn |
+| --- | --- | --- | --- |
+| `WritesPace` | 634 | 1 | 48 |
+| The socket's busy time | 431 | 10 | 125 |
+| The shaper's busy time | 637 | 0 | 51 |
+
+All three broke "a prompt no" at that load. The measured drills in the manual were not run again. `TestAShapedRadioIsBusyJustWhileItHasBytesToCarry` checks the count.

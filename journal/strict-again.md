@@ -16,7 +16,7 @@ A model put them back, and [another](second-reading-of-tests.md) read the result
 | `TestFFmpegIsKeptWaiting…` | 50 ms |
 | The test of a pass from before a purge | `TestAPassFromBeforeAVersionWasLost…` has its strict form |
 | `TestSitesThatOverstayAreRepaired` | Its strict form was a known-issue test, until the empty rounds were fixed |
-| Sites with a shaped radio set `WritesPace` | The access point's own tests no longer do. They run in virtual time, where no socket is read. The drill's sites still do, since their radio stands before the socket, which is then rightly idle. The shipped reading is held to real sockets by `TestASocketIsBusy…`, `TestRadioIsMeasuredUnderKernelShaping` and `TestShippedProgramsPlayATown` |
+| Sites with a shaped radio set `WritesPace` | The access point's own tests no longer do. They run in virtual time, where no socket is read. The drill's radio stands before the socket, and now [says when it is busy](second-reading-of-tests.md#the-drills-radio). The shipped reading is held to real sockets by `TestASocketIsBusy…`, `TestRadioIsMeasuredUnderKernelShaping` and `TestShippedProgramsPlayATown` |
 | `test/outside` excuses a pass its purged versions | Unchanged, since a purge must stop passes. Tablets probe all titles, and the operator's probe has no excuse |
 
 ## Runs

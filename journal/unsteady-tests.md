@@ -133,5 +133,21 @@ but by design the other two shut it out, after about 17 s. The trial's changes t
 ## Two of the fleet's
 `TestCluster/plans_learn_from_reports` failed 3 of 12 runs, six at once on two cores, by [a bug of the leader](bug-slow-plans-never-let-the-fleet-settle.md). With the fix it passed 18 of 18.
 
-`TestATitleThatAllWatchGetsSpareCopies…` met a silent access point once, in a full run at a load of about 50. It passed 6 of 6 with three at once on two cores, and its cause is still open.
-A ping waits for the site's lock, and the holder writes the test's history to a file, so a stalled write is one suspect. A stalled thread is the other.
+`TestATitleThatAllWatchGetsSpareCopies…` met a silent access point once, in a full run at a load of about 50. It passed 6 of 6 with three at once on two cores.
+
+## The silent site in the test of spare copies
+The test was wrong. It says hello without a break for 15 s, and each hello had 850 ms of real time. A tablet allows for a pause of its whole process, but not for one thread that stands still while its timers run. The site in the same process is then truly silent.
+With a running thread stopped for 1.3 s in every 2, eight times, 2 of 3 runs failed with the same words at the same line.
+
+| guess | what showed it wrong |
+| --- | --- |
+| The history's write under the site's lock | By reading, spare chunks are not recorded |
+| Other tests in its process. Six copies in one did meet a silence | With the process to itself it failed 1 of 20, at a load of 120 to 320. That change was dropped |
+| A storm of handshakes when the title turns hot | A profile shows none. In two runs an echo within the process took at most 76 ms |
+
+Its tablets now have the cluster's patience, and still one dial and one try. `TestASiteAnswersAtOnceWhileItStocksAHotTitle` has the 850 ms in virtual time, for one site, and hangs with a sleep planted under the stocking's lock.
+The test then passed 20 of 20, two at once on four shared cores at a load of about 190, in 26 to 98 s each.
+
+Two things are left:
+- With the stopped threads, none of 3 runs met a silence, but in 2 a site had only 5 or 6 of its 10 spare chunks after 90 s. The cause is not known. No run without those stops has shown it.
+- In another test's process, a tablet once gave up with an answer unread in its socket. That costs a handshake. Unread bytes were not made a sign of life, since a drill's dead links hold them too.
