@@ -52,6 +52,9 @@ type wantedBlob struct {
 	isLeased bool
 }
 
+// followsLookUp reports the manifest of a view that begins by the origin's own answer.
+func (w wantedBlob) followsLookUp() bool { return w.orOutline && !w.isLeased }
+
 func (w wantedBlob) is(b []byte) bool {
 	return title.Sum(b) == w.digest || w.orOutline && title.IsOutlineOf(b, w.digest)
 }
@@ -165,21 +168,35 @@ func (all *downloads) isOutlining() bool {
 	return false
 }
 
+// fetch shows a fresh look-up's pass only once the title has closed, since a request without one may share an access point's copy.
 func (all *downloads) fetch(ctx context.Context, d *download, pass originapi.Pass) ([]byte, error) {
+	var needsPass atomic.Bool
+	needsPass.Store(!d.want.followsLookUp())
 	return race(ctx, all.tablet, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
-		pass := all.tablet.renewer.orRenewed(d.want.digest, pass)
-		accessPoint, isRadio := w.(*apapi.Client)
-		if isRadio && pass != nil {
-			return d.overRadio.finish(ctx, func(ctx context.Context, digest title.Hash, from int64) (io.ReadCloser, error) {
-				return accessPoint.OpenBlobByPass(ctx, pass, digest, from)
-			})
+		var shown originapi.Pass
+		if needsPass.Load() {
+			shown = all.tablet.renewer.orRenewed(d.want.digest, pass)
 		}
-		if isRadio {
-			return d.overRadio.finish(ctx, accessPoint.OpenBlob)
+		b, err := all.fetchBy(ctx, w, d, shown)
+		if wire.Status(err) == http.StatusNotFound {
+			needsPass.Store(true)
 		}
-		return d.overCellular.finish(ctx, func(ctx context.Context, _ title.Hash, from int64) (io.ReadCloser, error) {
-			return all.openAtOrigin(ctx, d.overCellular.wantedBlob, pass, from)
+		return b, err
+	})
+}
+
+func (all *downloads) fetchBy(ctx context.Context, w way, d *download, pass originapi.Pass) ([]byte, error) {
+	accessPoint, isRadio := w.(*apapi.Client)
+	if isRadio && pass != nil {
+		return d.overRadio.finish(ctx, func(ctx context.Context, digest title.Hash, from int64) (io.ReadCloser, error) {
+			return accessPoint.OpenBlobByPass(ctx, pass, digest, from)
 		})
+	}
+	if isRadio {
+		return d.overRadio.finish(ctx, accessPoint.OpenBlob)
+	}
+	return d.overCellular.finish(ctx, func(ctx context.Context, _ title.Hash, from int64) (io.ReadCloser, error) {
+		return all.openAtOrigin(ctx, d.overCellular.wantedBlob, pass, from)
 	})
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 )
 
@@ -139,4 +141,21 @@ type pausing struct {
 func (w pausing) Write(b []byte) (int, error) {
 	sendThenHang(1, false)(w.ResponseWriter, w.request, apapi.Ask{}, b)
 	return 1, w.request.Context().Err()
+}
+
+func TestAViewBeginsByItsPassIfItsTitleClosesAfterTheLookUp(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	var passless atomic.Int32
+	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+		grounds, _ := originapi.ReadGrounds(r)
+		if len(grounds.Pass) == 0 {
+			passless.Add(1)
+			wire.WriteError(rw, r, wire.Errorf(http.StatusNotFound, "it is withdrawn"))
+			return
+		}
+		w.blob(rw, r)
+	}}))
+	require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
+	require.EqualValues(t, 1, passless.Load())
 }

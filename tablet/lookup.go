@@ -84,10 +84,7 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 }
 
 func (t *Tablet) editionOf(ctx context.Context, name string, current signedLookup) (*edition, error) {
-	var pass originapi.Pass
-	if current.isLeased {
-		pass = current.signed
-	}
+	pass := originapi.Pass(current.signed)
 	e, err := t.fetchEdition(ctx, wantedBlob{digest: current.Manifest, orOutline: true, isLeased: current.isLeased}, pass)
 	if err != nil {
 		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
