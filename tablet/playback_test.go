@@ -118,6 +118,15 @@ func TestALanguageCarriesOverToItsMainSoundAndADescriptionToADescription(t *test
 	require.Equal(t, []string{"main", "commentary", "described", "described", "dub"}, found)
 }
 
+func TestALanguageDoesNotCarryOverToALoneCommentary(t *testing.T) {
+	s := takeSeat(t)
+	found := browsertest.Eval[[]int](s.Browser, `import("/page/playback.js").then(({ indexOf }) => {
+		const commentary = { lang: "en", name: "Director", autoselect: true, characteristics: "public.auxiliary-content" };
+		return ["en/English", "en/Director"].map((key) => indexOf(key, [{ lang: "de", name: "Deutsch", default: true }, commentary]));
+	})`)
+	require.Equal(t, []int{-1, 1}, found)
+}
+
 func TestThePageKeepsItsViewWhileAChunkCantBeHad(t *testing.T) {
 	s := takeSeat(t)
 	tablet := s.r.Handler()

@@ -124,6 +124,14 @@ func TestADescriptionOrADubIsNotTheDefaultSoundOfDASH(t *testing.T) {
 	}
 }
 
+func TestACommentaryOfDASHIsMarkedAsSuch(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, twoSounds+asDASH+"film.mpd").rewriteManifest(`<AdaptationSet id="2".*?>`, `$0<Role value="commentary"/>`)
+	m, err := publishDASH(t, f, cut.Options{})
+	require.NoError(t, err)
+	require.Regexp(t, `LANGUAGE="en".*public.auxiliary-content`, string(m.Playlist(m.Entry).Text))
+}
+
 func TestNoChoiceOfCodecChangesTheLanguageOfDASH(t *testing.T) {
 	t.Parallel()
 	for other := range 2 {

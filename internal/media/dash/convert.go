@@ -197,7 +197,10 @@ func (c *converter) groupTags(role hls.Role, group string, members []*stream) (t
 			tag += ",AUTOSELECT=YES"
 		}
 		if role == hls.Audio && s.role() == description {
-			tag += `,CHARACTERISTICS="public.accessibility.describes-video"`
+			tag += hls.Described
+		}
+		if role == hls.Audio && s.role() == "commentary" {
+			tag += hls.Commentary
 		}
 		tags = append(tags, tag)
 	}

@@ -38,3 +38,9 @@ func Language(code string) string {
 	}
 	return tag.String()
 }
+
+// These follow the other attributes of a sound that is not the film's own, so that no player takes it for a dub.
+const (
+	Described  = `,CHARACTERISTICS="public.accessibility.describes-video"`
+	Commentary = `,CHARACTERISTICS="public.auxiliary-content"`
+)

@@ -77,6 +77,11 @@ func (p packer) soundTags() (tags []string) {
 	}
 	for i, label := range labels(p.sounds, "Sound") {
 		tag := fmt.Sprintf(`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound",%s,DEFAULT=%s,AUTOSELECT=YES,CHANNELS="2"`, label, yesIf(i == 0))
+		if p.sounds[i].Disposition.Commentary != 0 {
+			tag += hls.Commentary
+		} else if p.sounds[i].Disposition.Described != 0 {
+			tag += hls.Described
+		}
 		if !p.soundIsInChunks() {
 			tag += `,URI="` + soundName(i) + `.m3u8"`
 		}

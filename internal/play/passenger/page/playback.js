@@ -4,7 +4,7 @@ import { beginView, putProgress } from "./api.js";
 import { Licences } from "./drm.js";
 import { sendAtOnce } from "./outbox.js";
 import { Stopwatch } from "./stopwatch.js";
-import { asides, messages } from "./words.js";
+import { asides, isCommentary, messages } from "./words.js";
 
 // These are in milliseconds. A power cut loses at most saveEvery of the passenger's place.
 const saveEvery = 5000;
@@ -34,7 +34,7 @@ export function indexOf(key, tracks) {
   const mark = [forcedMark, describedMark].find((ending) => key.endsWith(ending)) ?? "";
   const isSame = (track) => keyOf(track) === key;
   const wasSame = (track) => keyOf(track) === key + describedMark; // An earlier release marked no description.
-  const inLanguage = (track) => track.lang && key.startsWith(`${track.lang}/`);
+  const inLanguage = (track) => track.lang && !isCommentary(track) && key.startsWith(`${track.lang}/`);
   const ofKind = (track) => inLanguage(track) && markOf(track) === mark;
   const isPlain = (track) => ofKind(track) && track.autoselect;
   const isMain = (track) => ofKind(track) && track.default;

@@ -54,6 +54,8 @@ export function clock(seconds) {
   return `${lead}:${twoDigits(seconds % 60)}`;
 }
 
+export const isCommentary = (track) => Boolean(track.characteristics?.includes("public.auxiliary-content"));
+
 // A track goes by its language. Its publisher's name for it is added where that alone is not clear.
 export const trackName = (track, tracks) => (track.forced ? tr("{language}, signs only", { language: plainName(track, tracks) }) : plainName(track, tracks));
 
@@ -61,5 +63,5 @@ function plainName(track, tracks) {
   const language = ownName(track.lang);
   if (!language) return track.name;
   const shared = tracks.some((other) => other !== track && other.lang === track.lang);
-  return shared && track.name !== language ? `${language} (${track.name})` : language;
+  return (shared || isCommentary(track)) && track.name !== language ? `${language} (${track.name})` : language;
 }
