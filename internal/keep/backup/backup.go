@@ -58,6 +58,10 @@ type folder struct {
 
 func open(dir string) (f folder, err error) {
 	f.dir = dir
+	err = checkNotNodes(dir)
+	if err != nil {
+		return f, err
+	}
 	f.lock, err = fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return f, fmt.Errorf("lock the backup in %s: %w", dir, err)
@@ -103,7 +107,20 @@ func (o Options) Save(ctx context.Context, client *originapi.Client, bundle *tru
 		return saved, err
 	}
 	defer to.Close()
-	err = keepLatest(dir, bundle) // An earlier release kept none.
+	saved, err = o.saveTo(ctx, client, bundle, to)
+	if o.Keep == 0 || !wire.DiskFull(err) {
+		return saved, err
+	}
+	roomErr := to.makeRoom(ctx, bundle, o.Keep)
+	if roomErr != nil {
+		return saved, fmt.Errorf("%w, and no room can be made: %w", err, roomErr)
+	}
+	return o.saveTo(ctx, client, bundle, to)
+}
+
+func (o Options) saveTo(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, to folder) (Snapshot, error) {
+	saved, dir := Snapshot{Name: Latest}, to.dir
+	err := keepLatest(dir, bundle) // An earlier release kept none.
 	if err != nil {
 		return saved, err
 	}

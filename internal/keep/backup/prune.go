@@ -81,6 +81,23 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 	}
 }
 
+// makeRoom prunes by the snapshot that the backup has already, if that was whole.
+func (f folder) makeRoom(ctx context.Context, bundle *trust.Bundle, keep int) error {
+	latest, err := readSaved(f.dir, Latest, bundle)
+	if err != nil {
+		return err
+	}
+	whole, err := f.readChecked(ctx)
+	if err != nil {
+		return err
+	}
+	if len(without(latest.Manifests, whole)) > 0 {
+		return errors.New("the latest snapshot is not known to be whole, so the older ones stay")
+	}
+	_, err = f.prune(ctx, bundle, latest, keep) // The run's own pruning gives its notes.
+	return err
+}
+
 // lostIn names what a snapshot holds that the latest has lost, or gives "".
 func lostIn(snapshot, latest originapi.Snapshot, writtenOff []title.Hash, readBlob func(title.Hash) ([]byte, error)) (string, error) {
 	lacking, err := lackingTitles(latest, snapshot, readBlob)
