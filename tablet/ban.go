@@ -27,12 +27,9 @@ type savedBan struct {
 }
 
 func (b *ban) recall(s *spool, key []byte) {
-	save := func() error { return s.keep(banFile, savedBan{b.holds.Load(), key}) }
+	save := func() error { return s.keepTwins(banFile, savedBan{b.holds.Load(), key}) }
 	b.saver = durable.NewSaver(save, func(err error) { slog.Warn("the tablet's revocation can't be saved yet", "error", err) })
-	var saved savedBan
-	if s.dir != "" {
-		_ = s.load(banFile, &saved) // The origin's next answer says it again.
-	}
+	saved := recallWord[savedBan](s, banFile)
 	b.holds.Store(saved.Holds && bytes.Equal(saved.Key, key))
 }
 

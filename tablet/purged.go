@@ -53,16 +53,14 @@ func (p *purges) recall(s *spool) {
 	p.spool = s
 	p.saver = durable.NewSaver(p.save, func(err error) { slog.Warn("a purge can't be saved yet", "error", err) })
 	known := map[string]purgeWord{}
-	if s.dir != "" {
-		_ = s.load(purgesFile, &known) // The title's next look-up says it again.
-	}
+	maps.Copy(known, recallWord[map[string]purgeWord](s, purgesFile))
 	p.known.Store(&known)
 }
 
 func (p *purges) save() error {
 	p.saving.Lock()
 	defer p.saving.Unlock()
-	return p.spool.keep(purgesFile, *p.known.Load())
+	return p.spool.keepTwins(purgesFile, *p.known.Load())
 }
 
 func (p *purges) covers(e *edition, bundle *trust.Bundle) bool {

@@ -2,6 +2,8 @@ package tablet
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -219,4 +221,20 @@ func TestATabletThatIsEnrolledAgainGoesOnWithItsView(t *testing.T) {
 	require.NoError(t, err)
 	h.rider = h.w.rider(withSpool(h.spool), withCellular(h.w), func(c *Config) { c.Bundle = enrolled })
 	require.Equal(t, http.StatusOK, h.first().StatusCode)
+}
+
+func TestADamagedFileLiftsNoBar(t *testing.T) {
+	for file, bar := range map[string]func(*heldFilm){
+		purgesFile: func(h *heldFilm) { require.False(h.w, h.playsAfter(otherFilm(2, 2))) },
+		banFile:    func(h *heldFilm) { h.noteOriginsWord(wire.Errorf(http.StatusForbidden, "it is revoked")) },
+	} {
+		t.Run(file, func(t *testing.T) {
+			h := holdFilm(newWorld(t))
+			bar(h)
+			h.halt()
+			require.NoError(t, os.Truncate(filepath.Join(h.spool, file), 10))
+			h.rider = h.w.rider(withSpool(h.spool))
+			require.Equal(t, http.StatusServiceUnavailable, h.first().StatusCode)
+		})
+	}
 }

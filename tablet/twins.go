@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 
 	"velmora.example/roadside.git/internal/model/viewing"
 )
 
-// A meter is kept twice, since nothing else has its count. twinSuffix follows the name of the first file.
+// A meter is kept twice, since nothing else has its count, and so is what bars a view. twinSuffix follows the name of the first file.
 const twinSuffix = ".twin"
 
 // meterFile names the first file of a meter.
@@ -48,6 +49,18 @@ func loadTwins[T any](s *spool, name string) (T, error) {
 		return twin, err
 	}
 	return twin, twinErr
+}
+
+// recallWord loads what the origin has said. If both files are lost, the tablet starts without it.
+func recallWord[T any](s *spool, name string) (word T) {
+	if s.dir == "" {
+		return word
+	}
+	word, err := loadTwins[T](s, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("what the origin had said is lost, until it says it again", "file", s.path(name), "error", err)
+	}
+	return word
 }
 
 // removeTwins deletes the twin first, since the other is the one that was read.
