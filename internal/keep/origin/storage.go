@@ -14,6 +14,7 @@ import (
 
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -54,6 +55,9 @@ func (s Storage) openAsItIs(ctx context.Context) (*stores, error) { return s.ope
 
 // lockFolder opens no store.
 func (s Storage) lockFolder(ctx context.Context) (*stores, error) {
+	if err := backup.CheckNotBackup(s.Dir); err != nil {
+		return nil, err
+	}
 	if err := durable.MakeDir(s.Dir); err != nil {
 		return nil, err
 	}
