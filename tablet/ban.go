@@ -2,14 +2,22 @@ package tablet
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
+	"time"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/durable"
 )
 
-const banFile = "ban"
+const (
+	banFile = "ban"
+	// appealEvery is the least time between a banned tablet's questions to the origin, and appealWithin the wait for each.
+	appealEvery, appealWithin = 5 * time.Second, 2 * time.Second
+)
 
 var errRevoked = fmt.Errorf("%w to this tablet, since it was revoked", errRefused)
 
@@ -18,6 +26,9 @@ var errRevoked = fmt.Errorf("%w to this tablet, since it was revoked", errRefuse
 type ban struct {
 	holds atomic.Bool
 	saver *durable.Saver
+	// appealing is held for an appeal, and guards appealed.
+	appealing sync.Mutex
+	appealed  time.Time
 }
 
 // savedBan names the credential by its key, since a tablet that has been enrolled again keeps its spool.
@@ -37,4 +48,23 @@ func (b *ban) set(holds bool) {
 	if b.holds.Swap(holds) != holds {
 		b.saver.Changed()
 	}
+}
+
+// appeal asks whether a ban still holds, since a restored origin may refuse a sound credential until it has its
+// revocations back. The caller doesn't hold the lock.
+func (t *Tablet) appeal() {
+	b := &t.ban
+	if !b.holds.Load() || t.origin == nil {
+		return
+	}
+	b.appealing.Lock()
+	defer b.appealing.Unlock()
+	if time.Since(b.appealed) < appealEvery {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.life, appealWithin)
+	defer cancel()
+	_, err := t.lookUpBy(ctx, t.origin, t.newQuestion(originapi.ListName))
+	t.noteOriginsWord(err)
+	b.appealed = time.Now()
 }

@@ -56,6 +56,8 @@ type world struct {
 	tracks  map[chunk.TrackID]*title.Track
 	// settings go with each look-up and lease.
 	settings atomic.Pointer[trust.Signed]
+	// revoked has it refuse all look-ups.
+	revoked atomic.Bool
 	// tamper, if set, may answer a request to the origin in its place.
 	tamper func(http.ResponseWriter, *http.Request) bool
 }
@@ -100,6 +102,10 @@ func (w *world) background(run func(context.Context) error) {
 }
 
 func (w *world) lookup(rw http.ResponseWriter, r *http.Request) {
+	if w.revoked.Load() {
+		wire.WriteError(rw, r, wire.Errorf(http.StatusForbidden, "it is revoked"))
+		return
+	}
 	w.mu.Lock()
 	answer, ok := w.current[r.FormValue("name")]
 	w.mu.Unlock()

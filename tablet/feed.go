@@ -147,6 +147,7 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 		return nil, fetch.Part{}, err
 	}
 	t := f.view.tablet
+	t.appeal()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := &request{pace: p, index: index, asked: t.now()}

@@ -27,6 +27,7 @@ func (s *server) routeMonitoring(mux *http.ServeMux) {
 
 // ready gives the reason why no film could start now, as far as the tablet knows without trying.
 func (t *Tablet) ready(ctx context.Context) error {
+	t.appeal()
 	unanswered := t.checkLookUps(ctx)
 	err := t.checkSpoolWrites()
 	t.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -86,6 +87,11 @@ func (h *heldFilm) restart() {
 	h.rider = h.w.rider(withSpool(h.spool), withCellular(h.w))
 }
 
+func (h *heldFilm) revoke() {
+	h.w.revoked.Store(true)
+	h.noteOriginsWord(wire.Errorf(http.StatusForbidden, "it is revoked"))
+}
+
 func (h *heldFilm) openAgain() { h.w.call(http.MethodGet, h.address()+TitlePath("film"), "") }
 
 func (h *heldFilm) setLookUp(now originapi.Lookup) {
@@ -128,13 +134,14 @@ func TestAHeldFilmStopsOnceTheOriginHasSaidThatTheTabletIsRevoked(t *testing.T) 
 	h := holdFilm(newWorld(t))
 	h.noteOriginsWord(wire.Errorf(http.StatusUnauthorized, "it must be renewed"))
 	require.Equal(t, http.StatusOK, h.first().StatusCode)
-	h.noteOriginsWord(wire.Errorf(http.StatusForbidden, "it is revoked"))
+	h.revoke()
 	for range 2 {
 		got := h.first()
 		require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 		require.Contains(t, got.body, "revoked")
 		h.restart()
 	}
+	h.w.revoked.Store(false)
 	h.openAgain()
 	require.Equal(t, http.StatusOK, h.first().StatusCode, "it has been enrolled again")
 }
@@ -215,18 +222,18 @@ func TestAnyCallOverCellularMayShowThatTheTabletIsRevoked(t *testing.T) {
 
 func TestATabletThatIsEnrolledAgainGoesOnWithItsView(t *testing.T) {
 	h := holdFilm(newWorld(t))
-	h.noteOriginsWord(wire.Errorf(http.StatusForbidden, "it is revoked"))
+	h.revoke()
 	h.halt()
 	enrolled, err := h.w.authority.TabletBundle("bus")
 	require.NoError(t, err)
-	h.rider = h.w.rider(withSpool(h.spool), withCellular(h.w), func(c *Config) { c.Bundle = enrolled })
+	h.rider = h.w.rider(withSpool(h.spool), func(c *Config) { c.Bundle = enrolled })
 	require.Equal(t, http.StatusOK, h.first().StatusCode)
 }
 
 func TestADamagedFileLiftsNoBar(t *testing.T) {
 	for file, bar := range map[string]func(*heldFilm){
 		purgesFile: func(h *heldFilm) { require.False(h.w, h.playsAfter(otherFilm(2, 2))) },
-		banFile:    func(h *heldFilm) { h.noteOriginsWord(wire.Errorf(http.StatusForbidden, "it is revoked")) },
+		banFile:    (*heldFilm).revoke,
 	} {
 		t.Run(file, func(t *testing.T) {
 			h := holdFilm(newWorld(t))
@@ -235,6 +242,22 @@ func TestADamagedFileLiftsNoBar(t *testing.T) {
 			require.NoError(t, os.Truncate(filepath.Join(h.spool, file), 10))
 			h.rider = h.w.rider(withSpool(h.spool))
 			require.Equal(t, http.StatusServiceUnavailable, h.first().StatusCode)
+		})
+	}
+}
+
+func TestABanEndsOnceTheOriginAcceptsTheTabletAgain(t *testing.T) {
+	for name, works := range map[string]func(*heldFilm) bool{
+		"a view":    func(h *heldFilm) bool { return h.first().StatusCode == http.StatusOK },
+		"readiness": func(h *heldFilm) bool { return h.ready(h.limit()) == nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := holdFilm(newWorld(t))
+			h.revoke()
+			require.False(t, works(h))
+			h.w.revoked.Store(false)
+			time.Sleep(appealEvery)
+			require.True(t, works(h))
 		})
 	}
 }
