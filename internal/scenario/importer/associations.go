@@ -230,7 +230,10 @@ func (j *job) readAssociations(path string) ([]*recording, error) {
 	if len(rows) == 0 {
 		return []*recording{r}, nil
 	}
-	names := clients.choose(j, path, "clients", func(names []string) bool { return mostlyFilled(names) && !namesTheAP(names, rows) })
+	names, err := clients.choose(j, path, "clients", func(names []string) bool { return mostlyFilled(names) && !namesTheAP(names, rows) })
+	if err != nil {
+		return nil, err
+	}
 	events, err := j.events(path, words, len(rows))
 	if err != nil {
 		return nil, err

@@ -57,7 +57,10 @@ func (j *job) readTraces(path string) ([]*recording, error) {
 	if err != nil {
 		return nil, err
 	}
-	vehicles := names.choose(j, path, "vehicles", mostlyFilled)
+	vehicles, err := names.choose(j, path, "vehicles", mostlyFilled)
+	if err != nil {
+		return nil, err
+	}
 	fixes, known := map[string]traffic.Path{}, map[string]bool{}
 	for i, vehicle := range vehicles {
 		vehicle = norm.NFC.String(vehicle)

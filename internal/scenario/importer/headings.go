@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -102,13 +103,24 @@ func (l *labels) keep() {
 }
 
 // choose gives the first column that is sound, or else the first of all. It notes the choice, if there was one.
-func (l *labels) choose(j *job, file, things string, sound func(values []string) bool) []string {
+func (l *labels) choose(j *job, file, things string, sound func(values []string) bool) ([]string, error) {
 	chosen := max(0, slices.IndexFunc(l.columns, sound))
+	rounded := slices.IndexFunc(l.columns[chosen], isRounded)
+	if rounded >= 0 {
+		return nil, fmt.Errorf("%s: %q in the column %q has been rounded by a spreadsheet, and tells no %s apart: export that column as text",
+			file, l.columns[chosen][rounded], l.headings[chosen], things)
+	}
 	if len(l.columns) > 1 {
 		others := slices.Delete(slices.Clone(l.headings), chosen, chosen+1)
 		j.tell(file, "%s are told apart by the column %q, and not by %q", things, l.headings[chosen], others)
 	}
-	return l.columns[chosen]
+	return l.columns[chosen], nil
+}
+
+var roundedNumber = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
+
+func isRounded(name string) bool {
+	return strings.Contains(name, "+") && roundedNumber.MatchString(name)
 }
 
 func mostlyFilled(values []string) bool {

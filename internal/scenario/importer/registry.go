@@ -163,7 +163,8 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 	}
 	for i, ap := range listed {
 		at := geo.Position{Lon: ap.Lon, Lat: ap.Lat}
-		own := append(ownNames(ap.Name), ownNames(labels[int32(i)]...)...)
+		names := namesOfRow(ap.Name, labels[int32(i)])
+		own := ownNames(names...)
 		for other := range near.Within(plane.Point(ap.Lon, ap.Lat)) {
 			metres := at.Distance(r.APs[other].Position)
 			how, alike := resemble(own, keys[other], metres)
@@ -171,7 +172,7 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 				all = append(all, pairing{i, int(other), how, metres})
 			}
 		}
-		for _, name := range namesAtADistance(ap.Name, labels[int32(i)]) {
+		for _, name := range names {
 			for _, other := range byName[nameKey(name)] {
 				all = append(all, pairing{i, other, sameNameElsewhere, at.Distance(r.APs[other].Position)})
 			}
@@ -196,9 +197,9 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 	return all
 }
 
-// namesAtADistance gives the names that tie a row to an access point somewhere else. With no position to bear it out, a name
-// must be whole, and a number counts only if the row goes by it: in another column it may be an export's count of its rows.
-func namesAtADistance(name string, labels []string) []string {
+// namesOfRow gives the names that may tie a row to an access point. A number counts only if the row goes by it: in
+// another column it may be an export's count of its rows.
+func namesOfRow(name string, labels []string) []string {
 	return append([]string{name}, slices.DeleteFunc(slices.Clone(labels), onlyNumber.MatchString)...)
 }
 

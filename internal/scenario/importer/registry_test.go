@@ -126,3 +126,11 @@ func TestAListThatWeWroteCanBeReadAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []float64{476.941, 2.048}, []float64{again.APs[0].StorageGB, again.APs[0].BackhaulMbps})
 }
+
+func TestAnExportsCountOfItsRowsNamesNoNeighbour(t *testing.T) {
+	registry := registryOf(t, "id 1,10.01 2,10.02", Refuse)
+	registry.Column = "id"
+	city, err := edition(t, "id,objectid 4,1,10.0104", registry)
+	require.NoError(t, err)
+	require.Equal(t, `["4"]`, namesIn(city))
+}
