@@ -20,4 +20,4 @@ At most one look-up in 5 s, while a player or a probe asks. A refusal may wait 2
 
 ## Test
 
-`TestABanEndsOnceTheOriginAcceptsTheTabletAgain` in tablet. The earlier test's origin accepted the tablet that it had called revoked, and now refuses it.
+`TestABanEndsOnceTheOriginAcceptsTheTabletAgain` in tablet. In two earlier tests the origin answered the look-ups of a tablet that it had called revoked, and now refuses them.

@@ -103,7 +103,7 @@ func (w *world) background(run func(context.Context) error) {
 
 func (w *world) lookup(rw http.ResponseWriter, r *http.Request) {
 	if w.revoked.Load() {
-		wire.WriteError(rw, r, wire.Errorf(http.StatusForbidden, "it is revoked"))
+		wire.WriteError(rw, r, wire.Errorf(http.StatusForbidden, "it was revoked"))
 		return
 	}
 	w.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"net/http/httptrace"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/publish"
 )
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
@@ -106,4 +108,25 @@ func TestKnownIssueAChunkThatTheLastReleaseHalfSentIsGivenUpEarly(t *testing.T) 
 	})
 	got := <-patience
 	known.Bug(t, got >= ffmpegTimeout, "it is given up after %v", got.Round(time.Second))
+}
+
+func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	if !strings.HasPrefix(ffmpeg(t, dir, "-version"), "ffmpeg version 5.") {
+		t.Skip("this needs ffmpeg 5")
+	}
+	ffmpeg(t, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=120 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
+		"-hls_time 4 -hls_playlist_type vod -hls_segment_type fmp4 index.m3u8")
+	film, err := publish.ReadHLS(t.Context(), "film", dir, nil)
+	require.NoError(t, err)
+	w.publish(film)
+	r := w.rider(withCellular(w))
+	frames := func(options ...string) int {
+		options = append(options, "-nostdin", "-i", r.address()+TitlePath("film"), "-frames:v", "10", "-f", "framecrc", "-")
+		said, _ := exec.CommandContext(r.limit(), "ffmpeg", options...).Output() // The frames tell.
+		return strings.Count(string(said), "\n0,")
+	}
+	require.Equal(t, 10, frames())
+	got := frames("-ss", "60")
+	known.Bug(t, got == 10, "%d of 10 frames follow a seek", got)
 }

@@ -186,10 +186,12 @@ func TestReadinessFollowsWhatTheTabletLastLearned(t *testing.T) {
 
 	revoked.Store(true)
 	v := r.watch(0)
+	w.revoked.Store(true)
 	_, err := v.Chunk(r.limit(), 0)
 	require.Error(t, err)
 	require.ErrorContains(t, r.ready(t.Context()), "it was revoked")
 	revoked.Store(false)
+	w.revoked.Store(false)
 	v.Close()
 	r.until(func() bool { return r.held.reserved == 0 })
 
