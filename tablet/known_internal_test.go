@@ -112,9 +112,6 @@ func TestKnownIssueAChunkThatTheLastReleaseHalfSentIsGivenUpEarly(t *testing.T) 
 
 func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	w, dir := newWorld(t), t.TempDir()
-	if !strings.HasPrefix(ffmpeg(t, dir, "-version"), "ffmpeg version 5.") {
-		t.Skip("this needs ffmpeg 5")
-	}
 	ffmpeg(t, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=120 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
 		"-hls_time 4 -hls_playlist_type vod -hls_segment_type fmp4 index.m3u8")
 	film, err := publish.ReadHLS(t.Context(), "film", dir, nil)
@@ -128,5 +125,6 @@ func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	}
 	require.Equal(t, 10, frames())
 	got := frames("-ss", "60")
-	known.Bug(t, got == 10, "%d of 10 frames follow a seek", got)
+	isFive := strings.HasPrefix(ffmpeg(t, dir, "-version"), "ffmpeg version 5.")
+	known.Bug(t, isFive && got == 10, "with ffmpeg 5 no frame follows a seek, and with this one %d of 10 do", got)
 }
