@@ -27,12 +27,20 @@ func (st *step) conclude(j *Job) {
 	j.concludes, j.entry.Record.Number = true, j.again.Number
 }
 
+// isComplete reports whether the pending placement needs nothing more of the access points.
+func (st *step) isComplete() bool {
+	return st.allReady() && !st.searchIsDue() && !st.snapshot.searches()
+}
+
 // toActivate gives the pending placement or its conclusion, if every access point that it requires has verified its share. Otherwise it gives nil.
-func (st *step) toActivate() (*Layout, *Entry) {
+func (st *step) toActivate(now float64) (*Layout, *Entry) {
 	made := st.conclusion.made
 	st.conclusion.made = nil
 	switch {
-	case st.allReady() && !st.searchIsDue() && !st.snapshot.searches():
+	case st.isComplete():
+		if st.waitsForMending(now) {
+			return nil, nil
+		}
 		return st.snapshot.Pending, st.snapshot.State.Pending
 	case made != nil && st.allHold(made.layout):
 		return made.layout, &made.entry

@@ -83,7 +83,8 @@ type Host struct {
 	// BeforeBackup may be set by Mount, to save what the part has only in memory. A backup goes on if it fails.
 	BeforeBackup func(context.Context) error
 	// FromCity may be set by Mount, to fetch from access points a chunk that no node has. It checks the bytes.
-	FromCity func(ctx context.Context, id chunk.ID, want title.Chunk) (data []byte, found bool)
+	// Any error but ErrNotInCity leaves it open whether they have a copy.
+	FromCity func(ctx context.Context, id chunk.ID, want title.Chunk) ([]byte, error)
 	// Forecasts may be replaced by Mount.
 	Forecasts ForecastSource
 	// Stock may be set by Mount.
@@ -92,6 +93,9 @@ type Host struct {
 	TabletSettings *TabletSettings
 	// Servers is for the mounted part to fill, with the addresses of the nodes that only serve.
 	Servers atomic.Pointer[[]string]
+
+	// sought is nil until the node knows that it has lost no chunk, or has had an answer from FromCity for each.
+	sought atomic.Pointer[cityRound]
 }
 
 // Services are the node's operations that a mounted part may call.

@@ -2,7 +2,9 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -30,28 +32,48 @@ type lostChunk struct {
 	id chunk.ID
 }
 
+// ErrNotInCity says that each access point that was asked has no good copy of a chunk.
+var ErrNotInCity = errors.New("no access point has a copy")
+
+// A cityRound has had an answer for every lost chunk.
+type cityRound struct {
+	began       time.Time
+	nothingLost bool
+}
+
+// Unsought gives the time since the node began to ask FromCity for each chunk that it has lost, the last time that all
+// were answered. It is zero if none is lost, and the longest duration before such a round.
+func (h *Host) Unsought() time.Duration {
+	round := h.sought.Load()
+	switch {
+	case round == nil:
+		return math.MaxInt64
+	case round.nothingLost:
+		return 0
+	}
+	return time.Since(round.began)
+}
+
 // mendFromCity stores the lost chunks that access points still have. The other nodes then heal from this one.
 func (k *keeper) mendFromCity(ctx context.Context) {
-	wanted := k.name == catalogue.Titles && len(k.lacks().lost) > 0
-	if !wanted || k.lent.FromCity == nil || time.Since(k.cityFailedAt) < cityRest {
+	hasHealed := k.shortfall.Load() != nil
+	if k.name != catalogue.Titles || k.lent.FromCity == nil || !hasHealed {
 		return
 	}
-	round, cancel := context.WithTimeout(ctx, cityWait)
-	defer cancel()
-	lost := k.lostChunks(round)
-	rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] }) // Those that stall must not use up every round.
-	mended := 0
-	for _, c := range lost {
-		data, found := k.lent.FromCity(round, c.id, c.Chunk)
-		if !found {
-			continue
-		}
-		err := k.shelf.Store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
-		if err != nil {
-			k.config.Log.Error("can't store a lost chunk that an access point has given", "error", err)
-			break
-		}
-		mended++
+	if len(k.lacks().lost) == 0 {
+		k.lent.sought.Store(&cityRound{nothingLost: true})
+		return
+	}
+	if k.lent.Unsought() == 0 {
+		k.lent.sought.Store(nil)
+	}
+	if time.Since(k.cityFailedAt) < cityRest {
+		return
+	}
+	began := time.Now()
+	mended, allAnswered := k.askCity(ctx)
+	if allAnswered {
+		k.lent.sought.Store(&cityRound{began: began})
 	}
 	if mended == 0 {
 		k.cityFailedAt = time.Now()
@@ -59,6 +81,29 @@ func (k *keeper) mendFromCity(ctx context.Context) {
 	}
 	k.metrics.healed.Add(float64(mended))
 	k.config.Log.Info("mended lost chunks from access points", "chunks", mended)
+}
+
+// askCity is one round.
+func (k *keeper) askCity(ctx context.Context) (mended int, allAnswered bool) {
+	round, cancel := context.WithTimeout(ctx, cityWait)
+	defer cancel()
+	lost := k.lostChunks(round)
+	rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] }) // Those that stall must not use up every round.
+	allAnswered = round.Err() == nil
+	for _, c := range lost {
+		data, err := k.lent.FromCity(round, c.id, c.Chunk)
+		if err != nil {
+			allAnswered = allAnswered && errors.Is(err, ErrNotInCity)
+			continue
+		}
+		err = k.shelf.Store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
+		if err != nil {
+			k.config.Log.Error("can't store a lost chunk that an access point has given", "error", err)
+			return mended, false
+		}
+		mended++
+	}
+	return mended, allAnswered
 }
 
 // lostChunks finds what the last heal lacked in the tracks of the titles that are not whole.

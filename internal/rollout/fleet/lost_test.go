@@ -23,6 +23,11 @@ import (
 // lose restarts a lone origin without some of a shelf's objects, or with no digests without all.
 func (r *rig) lose(shelf catalogue.Shelf, digests ...title.Hash) {
 	r.Stop(0)
+	r.startWithout(shelf, digests...)
+}
+
+// startWithout is lose for an origin that is stopped.
+func (r *rig) startWithout(shelf catalogue.Shelf, digests ...title.Hash) {
 	store, err := blob.OpenDisk(r.Configs[0].Dir+"/"+string(shelf), 0)
 	require.NoError(r.t, err)
 	if digests == nil {

@@ -1,43 +1,57 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 const (
 	// holdersAsked is how many access points one attempt at a lost chunk tries. The next attempt draws others.
 	holdersAsked = 3
+	// unknownAtOnce is how many are asked at a time after a restore, when any may have it and few do.
+	unknownAtOnce = 32
 	// holderWait lets a chunk of 3 MB come at 1 Mbps.
 	holderWait = 30 * time.Second
 )
 
 // fromCity is origin.Host's FromCity. Only the leader fetches, so that a chunk crosses the backhaul once.
-func (n *node) fromCity(ctx context.Context, id chunk.ID, want title.Chunk) (data []byte, found bool) {
+func (n *node) fromCity(ctx context.Context, id chunk.ID, want title.Chunk) ([]byte, error) {
 	t := n.leading()
-	if t == nil || ctx.Err() != nil {
-		return nil, false
+	if t == nil {
+		return nil, errNoLeader
 	}
-	for _, address := range t.someHolders(id) {
-		data, err := n.fetchCopy(ctx, address, id, want)
-		if err == nil {
-			return data, true
-		}
-		n.host.Log.Debug("an access point gave no copy of a lost chunk", "address", address, "error", err)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
-	return nil, false
+	data, err := n.firstCopy(ctx, t.someHolders(id), 1, id, want)
+	if err == nil {
+		return data, nil
+	}
+	unknown := t.unknownDisks()
+	if len(unknown) == 0 {
+		return nil, err
+	}
+	return n.firstCopy(ctx, unknown, unknownAtOnce, id, want)
 }
 
 // someHolders gives the addresses of a few working access points that the active placement has given a chunk.
-func (t *term) someHolders(id chunk.ID) (addresses []string) {
+func (t *term) someHolders(id chunk.ID) []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	active := t.leader.Snapshot().Active
@@ -45,23 +59,76 @@ func (t *term) someHolders(id chunk.ID) (addresses []string) {
 		return nil
 	}
 	holders := slices.DeleteFunc(active.Index().Holders(id, nil), func(ap int32) bool { return !t.leader.Holds(ap) })
-	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
-	for _, ap := range holders[:min(len(holders), holdersAsked)] {
+	return t.drawAddresses(holders, holdersAsked)
+}
+
+// unknownDisks gives the addresses of those that may have any chunk, since they serve a placement from after the backup.
+func (t *term) unknownDisks() []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	aps := t.leader.MayHoldAnything(now())
+	return t.drawAddresses(aps, len(aps))
+}
+
+// drawAddresses needs t.mu.
+func (t *term) drawAddresses(aps []int32, most int) (addresses []string) {
+	rand.Shuffle(len(aps), func(i, j int) { aps[i], aps[j] = aps[j], aps[i] })
+	for _, ap := range aps[:min(len(aps), most)] {
 		addresses = append(addresses, t.roster.members[ap].Address)
 	}
 	return addresses
 }
 
-func (n *node) fetchCopy(ctx context.Context, address string, id chunk.ID, want title.Chunk) ([]byte, error) {
+// firstCopy asks so many access points at a time, until one gives a good copy. Its errors are those of FromCity.
+func (n *node) firstCopy(ctx context.Context, addresses []string, atOnce int, id chunk.ID, want title.Chunk) ([]byte, error) {
+	if len(addresses) == 0 {
+		return nil, origin.ErrNotInCity
+	}
 	credential, err := n.host.Authority.Issue(trust.RoleOrigin, n.host.Self.Name)
 	if err != nil {
 		return nil, err
 	}
 	transport := wire.NewTransport(credential.APTLS(""), nil)
+	transport.DisableKeepAlives = true
 	defer transport.CloseIdleConnections()
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	var found atomic.Pointer[[]byte]
+	var askers errgroup.Group
+	askers.SetLimit(atOnce)
+	for _, address := range addresses {
+		if asking.Err() != nil {
+			break
+		}
+		askers.Go(func() error {
+			data, err := fetchCopy(asking, transport, address, id, want)
+			if err == nil {
+				found.Store(&data)
+				stop()
+				return nil
+			}
+			n.host.Log.Debug("an access point gave no copy of a lost chunk", "address", address, "error", err)
+			if errors.Is(err, origin.ErrNotInCity) {
+				return nil
+			}
+			return err
+		})
+	}
+	unanswered := askers.Wait()
+	if data := found.Load(); data != nil {
+		return *data, nil
+	}
+	return nil, cmp.Or(unanswered, ctx.Err(), origin.ErrNotInCity)
+}
+
+// fetchCopy gives origin.ErrNotInCity if the access point has no good copy. One that is only busy may have.
+func fetchCopy(ctx context.Context, transport *http.Transport, address string, id chunk.ID, want title.Chunk) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, holderWait)
 	defer cancel()
 	body, err := apapi.Peers{Transport: transport}.Chunk(ctx, address, id)
+	if verdict, refused := apapi.Refused(err); refused && verdict == bidding.NotHeld {
+		return nil, origin.ErrNotInCity
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -70,5 +137,9 @@ func (n *node) fetchCopy(ctx context.Context, address string, id chunk.ID, want 
 	if err != nil {
 		return nil, err
 	}
-	return data, title.Verify(title.Object{Hash: want.Hash, Data: data})
+	err = title.Verify(title.Object{Hash: want.Hash, Data: data})
+	if err != nil {
+		return nil, errors.Join(origin.ErrNotInCity, err)
+	}
+	return data, nil
 }

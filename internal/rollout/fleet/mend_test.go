@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 )
 
@@ -25,4 +27,32 @@ func TestTheOriginMendsLostChunksFromAccessPoints(t *testing.T) {
 	after, err := r.Operator.Title(t.Context(), entries[0].Name)
 	require.NoError(t, err)
 	require.Equal(t, entries[0].Manifest, after.Manifest)
+}
+
+func TestARestoreMendsLostChunksFromALaterPlacement(t *testing.T) {
+	t.Parallel()
+	r, saved := roomyTown(t), t.TempDir()
+	r.hold(true)
+	r.publish("late", 1)
+	_, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, saved)
+	require.NoError(t, err)
+	r.hold(false)
+	r.await(func(s *fleetapi.Status) bool {
+		return s.Settled && s.Titles == 2 && s.Unplaced == 0 && s.Fleet.Switched == len(r.sites)
+	})
+	entry, err := r.Operator.Title(t.Context(), "late")
+	require.NoError(t, err)
+	manifest, err := r.Operator.Manifest(t.Context(), entry.Manifest)
+	require.NoError(t, err)
+	stored := manifest.Tracks[0].Chunks
+
+	r.Stop(0)
+	r.Configs[0].Dir = t.TempDir()
+	_, err = origin.Restore(t.Context(), saved, r.Configs[0].Storage, r.Authority.Bundle)
+	require.NoError(t, err)
+	r.startWithout(catalogue.Titles, stored[0].Hash, stored[len(stored)-1].Hash)
+
+	r.AwaitHealed()
+	_, err = backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
+	require.NoError(t, err)
 }
