@@ -59,6 +59,12 @@ func (c *bucketCustodian) isWhole(root title.Hash) bool {
 	return c.found[root] && c.traced == c.shelf.DamagedReads.Load()
 }
 
+func (c *bucketCustodian) wasWhole(root title.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.found[root]
+}
+
 // tracks gives those of a root, or errPurged. A blob has none.
 func (c *bucketCustodian) tracks(ctx context.Context, root title.Hash) (tracks []title.Track, err error) {
 	if c.name == catalogue.Blobs {

@@ -53,6 +53,8 @@ func (c *diskCustodian) isWhole(root title.Hash) bool {
 	return hold != nil && hold.Whole()
 }
 
+func (c *diskCustodian) wasWhole(root title.Hash) bool { return c.isWhole(root) }
+
 // follow returns nil once each root that was in the catalogue has a hold that was not stale, and no other has any.
 func (c *diskCustodian) follow(ctx context.Context) error {
 	roots := c.catalogue.Roots(c.name)

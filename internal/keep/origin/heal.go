@@ -41,7 +41,7 @@ type shortfall struct {
 func (k *keeper) heal(ctx context.Context) {
 	short := shortfall{lost: map[title.Hash]bool{}}
 	var cause error
-	unchecked := k.unchecked(k.catalogue.Roots(k.name))
+	unchecked := k.unchecked(slices.DeleteFunc(k.catalogue.Roots(k.name), k.custodian.wasWhole))
 	if len(unchecked) > 0 {
 		k.shelf.Arrivals.Await(ctx)
 	}

@@ -53,6 +53,8 @@ type custodian interface {
 	look(ctx context.Context) error
 	// isWhole reports whether a root has been found whole since the node's start, and has lost nothing since.
 	isWhole(root title.Hash) bool
+	// wasWhole is isWhole as of the last follow. Damage that has been read since brings another.
+	wasWhole(root title.Hash) bool
 	// stillHas asks the store again for each copy that a root rests on.
 	stillHas(ctx context.Context, root title.Hash) bool
 	// foundWhole follows a heal, and doubt a scrub that has missed something.
