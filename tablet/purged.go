@@ -100,7 +100,7 @@ func (w purgeWord) after(l signedLookup) (next purgeWord, isChanged bool) {
 			next.Revived[manifest] = version
 		}
 	}
-	isLater := !l.isLeased || l.At > w.At || l.Era > w.Era
+	isLater := l.At > w.At || l.Era > w.Era || l.At == w.At && !l.isLeased
 	mayBeCovered := l.Version <= w.Version || next.LostBefore != 0
 	if l.State == originapi.Live && mayBeCovered && isLater {
 		next.Revived[l.Manifest] = l.Version

@@ -261,3 +261,11 @@ func TestABanEndsOnceTheOriginAcceptsTheTabletAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestALiveAnswerThatAPurgeHasOvertakenBringsNothingBack(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	now := time.Now().Unix()
+	require.False(t, h.playsAfter(originapi.Lookup{State: originapi.Unknown, Version: 1, At: now}))
+	h.live.At = now - 1
+	require.False(t, h.playsAfter(h.live))
+}

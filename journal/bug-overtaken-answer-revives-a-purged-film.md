@@ -1,0 +1,23 @@
+# An answer that a purge had overtaken revived a held film
+
+Found by an independent test of the tablet, by reading.
+
+## How it showed
+
+It was not seen on the real programs. In a test, a look-up from before a purge came after one that showed the purge, and the held film played again.
+
+## Cause
+
+Any answer that was not a lease's counted as the latest.
+
+## Fix
+
+A live answer revives a version only if it is of a later era, or not dated before the purge was shown.
+
+## Cost
+
+None. Dates are in seconds, so an answer from the same second still counts.
+
+## Test
+
+`TestALiveAnswerThatAPurgeHasOvertakenBringsNothingBack` in tablet.
