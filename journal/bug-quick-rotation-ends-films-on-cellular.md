@@ -1,6 +1,6 @@
 # A quick rotation ends films on cellular
 
-Found by an independent fault test. It is open, and c202f09c has it too.
+Found by an independent fault test. c202f09c has it too.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ Twelve tablets played to ffmpeg over cellular, while the three steps were taken 
 
 ## Cause
 
-It is known only in part. A tablet whose certificate is retired connects as a stranger. If another call finishes the renewal first, the client does not try again after the 401, and the tablet takes that for a lasting refusal.
+A tablet whose certificate is retired connects as a stranger. If another call finishes the renewal first, the client does not try again after the 401, and the tablet takes that for a lasting refusal. Its connection and its TLS session also outlive the renewal.
 
 ## Tried
 
@@ -18,8 +18,18 @@ It is known only in part. A tablet whose certificate is retired connects as a st
 | After a rotation, a 401 closes the idle connections, and is tried again up to three times | 1, 0 |
 | The same, and the TLS session is forgotten, in case a stranger's ticket came after the renewal | 0, 0, 0, 3 |
 
-Neither was kept, since films still ended. Not tried: a tablet that has a credential could wait out a 401 for a chunk, as it does a 503.
+Neither was enough, since a renewal can take longer than any few tries.
 
-## Test
+## Fix
 
-`TestKnownIssueACallThatWentOutBeforeARenewalIsRefusedForGood` in internal/api/originapi shows the cause that is known.
+A tablet that has a credential waits out a 401, as it does a 503. Each 401 ends the client's idle connections and its TLS session. A client that keeps its own keys tries once more.
+
+In four runs, one of them through a tunnel, none of 48 films ended. Beside them, the unfixed code ended 3 of 12.
+
+## Cost
+
+A tablet whose credential can never be renewed gives up on a chunk after the usual wait, and not at once.
+
+## Tests
+
+`TestAFilmOutlastsThe401sOfARenewal` in tablet, and `TestACallThatWentOutBeforeARenewalIsRepeated` and `TestNoConnectionOrSessionOutlastsA401` in internal/api/originapi.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -125,7 +124,7 @@ func (n *names) fetchAgain(ctx context.Context, saved savedView) (*edition, erro
 	}
 	e, err := t.fetchEdition(ctx, wantedBlob{digest: *saved.Digest}, pass)
 	switch {
-	case slices.Contains(lastingRefusals, wire.Status(err)):
+	case t.isLasting(err):
 		return nil, errViewEnded
 	case err != nil:
 		return nil, fmt.Errorf("the view's manifest must be fetched again: %w", err)

@@ -64,6 +64,9 @@ func (s *stream) ended(g *get, err error) {
 	switch {
 	case err == nil:
 		outcome = fetch.Whole
+		if g.Cellular {
+			t.takeOriginsWord(nil)
+		}
 		partlyCellular := g.Request.From > 0 && s.pieces[part].cellular
 		s.settle(part)
 		t.cfg.Observer.transfers(g.transfers()...)
@@ -105,10 +108,19 @@ func (g *get) sourceName() string {
 	return g.radio.client.Identity().Name
 }
 
-// lastingRefusals are the origin's answers that waiting doesn't change: a purged title or a revoked tablet.
-var lastingRefusals = []int{http.StatusNotFound, http.StatusGone, http.StatusUnauthorized, http.StatusForbidden}
+// isLasting reports an answer of the origin that waiting doesn't change: a purged title, a revoked tablet, or one with
+// no credential. One that has any gets a 401 only until that is renewed.
+func (t *Tablet) isLasting(refusal error) bool {
+	switch wire.Status(refusal) {
+	case http.StatusNotFound, http.StatusGone, http.StatusForbidden:
+		return true
+	case http.StatusUnauthorized:
+		return t.cfg.Bundle.Anonymous()
+	}
+	return false
+}
 
-// errRefused marks one of those.
+// errRefused marks such an answer.
 var errRefused = errors.New("the origin refuses it")
 
 var errSpool = errors.New("the spool can't take it")
@@ -120,7 +132,7 @@ func (s *stream) cut(g *get, err error) bool {
 	if g.Cellular && wire.CredentialRefused(err) {
 		t.takeOriginsWord(err)
 	}
-	if g.Cellular && part.Index == s.next && slices.Contains(lastingRefusals, wire.Status(err)) {
+	if g.Cellular && part.Index == s.next && t.isLasting(err) {
 		s.giveUp(fmt.Errorf("%w: %w", errRefused, err))
 	}
 	p := s.pieces[part]

@@ -254,6 +254,9 @@ func (c *Client) try(ctx context.Context, node int, request Request, wait time.D
 	if err == nil {
 		err = wire.Check(resp)
 	}
+	if wire.Status(err) == http.StatusUnauthorized {
+		c.startAfresh()
+	}
 	if c.forbidden != nil && wire.Status(err) == http.StatusForbidden {
 		c.forbidden(err)
 	}

@@ -79,7 +79,13 @@ func exchange[T any](ctx context.Context, c *Client, request Request, limit int6
 func (c *Client) each(ctx context.Context, request Request, use func(*http.Response) error) error {
 	request = request.named(ctx)
 	err := c.rounds(ctx, request, use)
-	if err == nil || c.keys == nil || !c.keys.Behind() {
+	if err == nil || c.keys == nil {
+		return err
+	}
+	if !c.keys.Behind() {
+		if wire.Status(err) == http.StatusUnauthorized { // Another call may have caught up meanwhile.
+			return c.rounds(ctx, request, use)
+		}
 		return err
 	}
 	err = c.keys.CatchUp(ctx, c)
@@ -88,4 +94,13 @@ func (c *Client) each(ctx context.Context, request Request, use func(*http.Respo
 	}
 	c.Close()
 	return c.rounds(ctx, request, use)
+}
+
+// startAfresh follows a 401. A connection or a TLS session from before a renewal would go on showing no credential.
+func (c *Client) startAfresh() {
+	config := c.transport.TLSClientConfig
+	if config.ClientSessionCache != nil {
+		config.ClientSessionCache.Put(config.ServerName, nil)
+	}
+	c.transport.CloseIdleConnections()
 }

@@ -8,10 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/base/known"
 )
 
-func TestKnownIssueACallThatWentOutBeforeARenewalIsRefusedForGood(t *testing.T) {
+func TestACallThatWentOutBeforeARenewalIsRepeated(t *testing.T) {
 	keys := t.TempDir()
 	_, err := trust.Init(keys)
 	require.NoError(t, err)
@@ -28,6 +27,17 @@ func TestKnownIssueACallThatWentOutBeforeARenewalIsRefusedForGood(t *testing.T) 
 	})
 	client.keys = folder.Authority.Bundle.Public() // Another call has caught up.
 	strangers.Store(1)
-	err = client.Greet(t.Context())
-	known.Bug(t, err == nil, "a call on a connection from before the renewal ended with %v", err)
+	require.NoError(t, client.Greet(t.Context()))
+}
+
+func TestNoConnectionOrSessionOutlastsA401(t *testing.T) {
+	var stranger atomic.Pointer[string]
+	client := clientOf(t, func(w http.ResponseWriter, r *http.Request) {
+		stranger.CompareAndSwap(nil, &r.RemoteAddr)
+		if r.RemoteAddr == *stranger.Load() || r.TLS.DidResume {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	})
+	require.Error(t, client.Greet(t.Context()))
+	require.NoError(t, client.Greet(t.Context()))
 }
