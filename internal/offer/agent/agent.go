@@ -221,7 +221,7 @@ func (a *Agent) hear(news *fleetapi.News) {
 		a.config.Settings.Take(news.Settings)
 	}
 	a.passOnHot(news)
-	a.hearAccess(news)
+	a.hearAccess(news, fromStream)
 	a.inbox.put(news)
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -97,7 +97,7 @@ func (a *Agent) seekFrom(ctx context.Context, node string, reached func()) {
 	first := a.config.Passes.first
 	for {
 		news := a.askNode(ctx, node)
-		a.hearAccess(news)
+		a.hearAccess(news, fromAnyNode)
 		a.noteWord(node, news)
 		isDone := first.hasHeard(node) && first.hasTerms.Load()
 		if isDone || !wasReached.Load() || !pause.For(ctx, askAgainAfter) || !first.isSought() {

@@ -23,6 +23,11 @@ type Openness struct {
 	// heardOpen is the origin's last word.
 	heardOpen atomic.Bool
 
+	// hearing guards isStreamed, and each change of heardOpen and inForce.
+	hearing sync.Mutex
+	// isStreamed is set while heardOpen is the word of an open stream.
+	isStreamed bool
+
 	saving sync.Mutex
 	// savedOpen is what the file says now, and failing is set while the disk refuses to change that.
 	savedOpen, failing bool
@@ -39,13 +44,38 @@ func LoadOpenness(path string, bundle *trust.Bundle, inForce *atomic.Bool) *Open
 }
 
 // takeOpenness puts a new word in force once it is saved, or the disk has failed or hung.
-func (a *Agent) takeOpenness(open bool) {
+func (a *Agent) takeOpenness(open bool, from source) {
 	o := a.config.Openness
-	if o == nil || o.heardOpen.Swap(open) == open {
+	if o == nil || !o.hear(open, from) {
 		return
 	}
 	revocation.AwaitDisk(a.saveOpenness)
-	o.inForce.Store(open)
+	o.hearing.Lock()
+	defer o.hearing.Unlock()
+	o.inForce.Store(o.heardOpen.Load()) // Another word may have come meanwhile.
+}
+
+// hear reports whether a word counts, and differs from the last.
+func (o *Openness) hear(open bool, from source) bool {
+	o.hearing.Lock()
+	defer o.hearing.Unlock()
+	switch {
+	case from == fromStream:
+		o.isStreamed = true
+	case o.isStreamed, from == fromAnyNode && open:
+		return false
+	}
+	return o.heardOpen.Swap(open) != open
+}
+
+// forgetStream does nothing for a nil Openness.
+func (o *Openness) forgetStream() {
+	if o == nil {
+		return
+	}
+	o.hearing.Lock()
+	defer o.hearing.Unlock()
+	o.isStreamed = false
 }
 
 // saveOpenness brings the file up with the origin's word. The origin does not say it twice, so call it again after a failure.

@@ -28,6 +28,11 @@ type Passes struct {
 	recalled heardTerms
 	timePath string
 	saver    *durable.Saver
+
+	// hearing guards isStreamed, and each change of heard.
+	hearing sync.Mutex
+	// isStreamed is set while heard is the word of an open stream.
+	isStreamed bool
 }
 
 type heardTerms struct {
@@ -64,16 +69,48 @@ func (p *Passes) Terms() (terms originapi.PassTerms, wereHeard bool) {
 }
 
 // hear does nothing for a nil Passes.
-func (p *Passes) hear(news *fleetapi.News) {
+func (p *Passes) hear(news *fleetapi.News, from source) {
 	if p == nil || news.Passes == nil {
+		return
+	}
+	p.hearing.Lock()
+	defer p.hearing.Unlock()
+	before := p.heard.Load()
+	switch {
+	case from == fromStream:
+		p.isStreamed = true
+	case p.isStreamed, from == fromAnyNode && before != nil:
+		p.addLosses(*before, news)
 		return
 	}
 	p.Purges.Follow(news.Passes.Lineage)
 	p.Purges.Hear(news.Purges...)
-	before := p.heard.Swap(&heardTerms{*news.Passes, time.Now()})
+	p.heard.Store(&heardTerms{*news.Passes, time.Now()})
 	if before == nil || before.Now/saveTimeEvery != news.Passes.Now/saveTimeEvery {
 		p.saver.Changed()
 	}
+}
+
+// addLosses takes only what some news says of lost versions, and leaves the other terms as they are.
+func (p *Passes) addLosses(terms heardTerms, news *fleetapi.News) {
+	lineage := news.Passes.Lineage
+	isOfOtherCluster := lineage != "" && terms.Lineage != "" && lineage != terms.Lineage
+	if isOfOtherCluster {
+		return
+	}
+	p.Purges.Hear(news.Purges...)
+	terms.Purged = max(terms.Purged, news.Passes.Purged)
+	p.heard.Store(&terms)
+}
+
+// forgetStream does nothing for a nil Passes.
+func (p *Passes) forgetStream() {
+	if p == nil {
+		return
+	}
+	p.hearing.Lock()
+	defer p.hearing.Unlock()
+	p.isStreamed = false
 }
 
 func (p *Passes) saveTime() error {

@@ -24,10 +24,10 @@ func (a *Agent) wantedRevocations() trust.ListVersion {
 }
 
 // hearAccess takes the part of some news that says who may be let in.
-func (a *Agent) hearAccess(news *fleetapi.News) {
-	a.config.Passes.hear(news)
+func (a *Agent) hearAccess(news *fleetapi.News, from source) {
+	a.config.Passes.hear(news, from)
 	if news.OpenCatalogue != nil {
-		a.takeOpenness(*news.OpenCatalogue)
+		a.takeOpenness(*news.OpenCatalogue, from)
 	}
 	if news.Revocations != nil {
 		a.takeRevocations(news.Revocations)
@@ -72,7 +72,7 @@ func (a *Agent) CatchUp(ctx context.Context) error {
 func (a *Agent) fetchAccess(ctx context.Context) error {
 	var news fleetapi.News
 	err := a.config.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, a.wantedRevocations(), &news)
-	a.hearAccess(&news)
+	a.hearAccess(&news, fromStandIn)
 	a.inbox.put(&news)
 	return err
 }
@@ -114,7 +114,7 @@ func (a *Agent) askEveryNode(ctx context.Context) {
 	}
 	for range urls {
 		news := <-answers
-		a.hearAccess(news)
+		a.hearAccess(news, fromStandIn)
 		a.inbox.put(news)
 	}
 }

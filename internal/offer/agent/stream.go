@@ -175,6 +175,7 @@ func (a *Agent) awaitBetter(ctx context.Context, node string) error {
 
 func (a *Agent) listen(node string, stream *fleetapi.Stream, rehoused chan<- struct{}) error {
 	defer a.guides.lose()
+	defer a.forgetStream()
 	for {
 		var news fleetapi.News
 		if err := stream.Receive(maxNewsBytes, &news); err != nil {
