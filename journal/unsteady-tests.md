@@ -136,7 +136,7 @@ but by design the other two shut it out, after about 17 s. The trial's changes t
 `TestATitleThatAllWatchGetsSpareCopies…` met a silent access point once, in a full run at a load of about 50. It passed 6 of 6 with three at once on two cores.
 
 ## The silent site in the test of spare copies
-The test was wrong. It says hello without a break for 15 s, and each hello had 850 ms of real time. A tablet allows for a pause of its whole process, but not for one thread that stands still while its timers run. The site in the same process is then truly silent.
+The test says hello without a break for 15 s, and each hello has 850 ms of real time. A tablet allows for a pause of its whole process, but not for one thread that stands still while its timers run. The site in the same process is then truly silent.
 With a running thread stopped for 1.3 s in every 2, eight times, 2 of 3 runs failed with the same words at the same line.
 
 | guess | what showed it wrong |
@@ -145,9 +145,17 @@ With a running thread stopped for 1.3 s in every 2, eight times, 2 of 3 runs fai
 | Other tests in its process. Six copies in one did meet a silence | With the process to itself it failed 1 of 20, at a load of 120 to 320. That change was dropped |
 | A storm of handshakes when the title turns hot | A profile shows none. In two runs an echo within the process took at most 76 ms |
 
-Its tablets now have the cluster's patience, and still one dial and one try. `TestASiteAnswersAtOnceWhileItStocksAHotTitle` has the 850 ms in virtual time, for one site, and hangs with a sleep planted under the stocking's lock.
-The test then passed 20 of 20, two at once on four shared cores at a load of about 190, in 26 to 98 s each.
+Its tablets were then given the cluster's patience of 90 s, and `TestASiteAnswersAtOnceWhileItStocksAHotTitle` took over the 850 ms in virtual time. The test so passed 20 of 20, at a load of about 190.
+**That was an easing, and is undone.** A second reader planted a system call of 2 s under the site's lock, in the stocking. Both tests passed, and the old form failed. Virtual time stands still during a system call or a computation, and had caught only a planted `time.Sleep`.
+
+| other way | why not, by reasoning alone |
+| --- | --- |
+| Take off the time in which the whole process stood still | The tablet does so already. What fails the test is one thread |
+| Take off the time that each thread waited for a core | On a busy machine that would excuse the planted call too |
+| Block the stocking's disk call, and say hello with no clock | It shows one known call, and not a new one |
+
+So the test has its 850 ms of real time again, and can still fail where a thread is starved for as long. The test in virtual time stays beside it.
 
 Two things are left:
-- With the stopped threads, none of 3 runs met a silence, but in 2 a site had only 5 or 6 of its 10 spare chunks after 90 s. The cause is not known. No run without those stops has shown it.
+- With the stopped threads and the longer patience, none of 3 runs met a silence, but in 2 a site had only 5 or 6 of its 10 spare chunks after 90 s. The cause is not known. No run without those stops has shown it.
 - In another test's process, a tablet once gave up with an answer unread in its socket. That costs a handshake. Unread bytes were not made a sign of life, since a drill's dead links hold them too.

@@ -36,8 +36,6 @@ type Config struct {
 	// Dial and WrapTransport may be nil.
 	Dial          wire.DialFunc
 	WrapTransport func(http.RoundTripper) http.RoundTripper
-	// Patience, if not zero, takes the place of the constant.
-	Patience time.Duration
 }
 
 // Client is one contact: a single connection, so it never drifts to another access point.
@@ -69,7 +67,6 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	defer cancel()
 	c := &Client{config: cfg}
 	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
-	c.watch.patience = cmp.Or(cfg.Patience, Patience)
 	c.watch.probe = c.probe
 	c.watch.giveUp = func() {
 		c.silent.Store(true)

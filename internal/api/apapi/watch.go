@@ -20,7 +20,6 @@ const (
 
 // A watch notices silence. It costs nothing while no call is open, unlike HTTP/2's own pings.
 type watch struct {
-	patience      time.Duration
 	probe, giveUp func()
 
 	mu   sync.Mutex
@@ -109,11 +108,11 @@ func (w *watch) check() {
 	}
 	switch quiet := time.Since(w.heard); {
 	case w.open == 0:
-	case quiet >= w.patience:
+	case quiet >= Patience:
 		go w.giveUp()
 	case quiet >= probeAfter:
 		go w.probe()
-		w.checkAfter(min(probeAfter, w.patience-quiet))
+		w.checkAfter(min(probeAfter, Patience-quiet))
 	default:
 		w.checkAfter(probeAfter - quiet)
 	}

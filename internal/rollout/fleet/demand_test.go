@@ -39,8 +39,7 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 
 	var tablets []*visitor
 	for _, s := range r.sites {
-		// A busy machine can outlast a tablet's patience. TestASiteAnswersAtOnceWhileItStocksAHotTitle has that limit.
-		tablets = append(tablets, r.visitBy(apapi.Config{Address: s.config.Address, Trust: r.Authority.Bundle, Patience: origintest.Patience}))
+		tablets = append(tablets, r.visit(s.config.Address, r.Authority.Bundle))
 	}
 	offers := make([]bidding.Offer, sites)
 	r.Await(func() (lacking error) {

@@ -19,11 +19,7 @@ type visitor struct {
 }
 
 func (r *rig) visit(address string, who trust.Dialer) *visitor {
-	return r.visitBy(apapi.Config{Address: address, Trust: who})
-}
-
-func (r *rig) visitBy(config apapi.Config) *visitor {
-	client, err := apapi.Dial(r.t.Context(), config)
+	client, err := apapi.Dial(r.t.Context(), apapi.Config{Address: address, Trust: who})
 	require.NoError(r.t, err)
 	r.t.Cleanup(client.Close)
 	return &visitor{Client: client, rig: r}
