@@ -12,23 +12,25 @@ AVI says only when a frame is decoded. With B-frames, ffmpeg shows each frame at
 
 ## Fix
 
-In a file that ffmpeg wrote, the lag is the same throughout, and the first packets give it. It is taken out of the picture. Other writers, and Xvid, store frames so that the lag changes with the rate. Such a file is refused if its rate changes, as is one with a lag in a list, whose files share one filter.
-
-A lag of up to 0.13 s is left, so that ordinary files give the same bytes as before, and publishing again still mends them.
+An AVI with B-frames is refused, with the cause, if every frame of some four in a row lasts over a twelfth of a second longer than every frame of another four. A late start or a lone gap is no change of rate. Every other AVI is cut as it always was.
 
 ## Tried and failed
 
-- Taking the wait for the first frame as the lag. A picture that begins 1 s late then came 1 s early. The wait now counts only if the first frames last as long.
+- Taking the lag out, as measured from the first packets. This went in, and was undone when an independent test of it found three new bugs:
+  - MEncoder has made up for the lag already, so its steady files came 0.13 to 0.4 s early at 15 frames a second or fewer.
+  - A steady file at 15 frames a second, whose picture began 0.5 s late, was refused for a changing rate.
+  - Steady files at 15 frames a second were cut to other bytes than before, so publishing again no longer mended them.
+- Before that, taking the wait for the first frame as the lag. A picture that begins 1 s late then came 1 s early.
 - The same rule for WMV. Its files were in step already.
 
 ## Cost
 
-Some files that were published late are now refused, among them Xvid at a steady 5 frames a second. A title that was published late stays so until it is cut again.
+Such a file is refused even where it would have been in step, as one from ffmpeg is whose slow part comes later. A title that was published late stays so until it is exported and published again.
 
 ## What is left
 
-The file has no times for its last one or two frames, so ffmpeg shows those straight after the one before.
+A file from ffmpeg at a low, steady rate is still late: 0.8 s at 2.5 frames a second. So may one be whose slow stretch has under four frames. Only the writer's name hints at whether the lag has been made up for, and to refuse all of them would refuse MEncoder's sound files too.
 
 ## Test
 
-`TestAnAVIWhoseFramesAreReorderedKeepsInStep`, `TestAnAVIWhoseTimesCanBeReadInTwoWaysIsRefused`, `TestAListIsRefusedIfAFileWouldBeLateInIt`
+`TestOnlyAnAVIWithBFramesAndAChangingRateIsRefused`, `TestASteadyAVIWhosePictureBeginsLateKeepsInStep` and `TestKnownIssueASlowAVIWithBFramesPlaysLate`, in internal/publish/cut.

@@ -101,9 +101,6 @@ func openAccount(r recording, t timeline, s stream) account {
 	if r.clock.isMended() {
 		packets, origin = t.copied[s.Index].packets, 0
 	}
-	if s.isPicture() {
-		origin += r.lag
-	}
 	a := account{stream: s, isAllTimed: true, decoded: t.decoded(s), converted: noSpan}
 	for _, p := range packets {
 		a.isAllTimed = a.isAllTimed && p.saysShown

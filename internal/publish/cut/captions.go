@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"strings"
 
 	"velmora.example/roadside.git/internal/media/caption"
 )
@@ -16,9 +15,8 @@ const captionsFile = "captions.nut"
 
 // carryCaptions gives the output of a tiny picture that has each frame's captions, on ffmpeg's clock.
 func (r recording) carryCaptions() []string {
-	filters := strings.Join(append(r.onTime(), "scale=16:16,format=yuv420p"), ",")
-	return words("-map 0:%d %s -vf %s -fps_mode passthrough -enc_time_base %s -c:v libx264 -preset ultrafast -threads 1 %s",
-		r.picture.Index, bare, filters, fineClock, captionsFile)
+	return words("-map 0:%d %s -vf scale=16:16,format=yuv420p -fps_mode passthrough -enc_time_base %s -c:v libx264 -preset ultrafast -threads 1 %s",
+		r.picture.Index, bare, fineClock, captionsFile)
 }
 
 // readCaptions gives subtitles for each channel of captions that has words, or refuses the file if any would be lost.

@@ -84,7 +84,7 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 // pictureFilters make each frame as a player shows it, on one canvas. They keep no state, since they start
 // again whenever the frames change their size.
 func pictureFilters(r recording, t timeline) string {
-	filters := append(r.onTime(), markFrames)
+	filters := []string{markFrames}
 	if r.picture.Disposition.Cover != 0 { // it has no time
 		filters = append(filters, "setpts=0")
 	}

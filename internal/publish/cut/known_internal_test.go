@@ -45,3 +45,9 @@ func TestKnownIssueAHoleWithinAVorbisPacketPasses(t *testing.T) {
 	_, err = lengthOf(t, "a.mp4", b, Options{})
 	known.Bug(t, err != nil, "it is published with a garbled packet")
 }
+
+func TestKnownIssueASlowAVIWithBFramesPlaysLate(t *testing.T) {
+	t.Parallel()
+	late := turnsWhiteAt(t, thinned(t, "0", "-c:v libx264 a.avi")) - 4
+	known.Bug(t, late < 0.1, "the picture is %.1f s late", late)
+}

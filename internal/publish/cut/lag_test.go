@@ -13,36 +13,48 @@ func thinned(t *testing.T, keepsAll, output string) string {
 		"-vf drawbox=c=white:t=fill:enable='gte(n,100)',select='"+keepsAll+"+not(mod(n,10))' "+output)
 }
 
-func TestAnAVIWhoseFramesAreReorderedKeepsInStep(t *testing.T) {
+// turnsWhiteAt cuts a file, and gives the second of its first white frame.
+func turnsWhiteAt(t *testing.T, file string) float64 {
+	t.Helper()
+	dir := t.TempDir()
+	_, line, err := prepare(t.Context(), dir, file, Options{}, func(int64) {})
+	require.NoError(t, err)
+	const pixels = 64 * 48
+	picture := contentOf(t, made(t, "-i "+dir+"/"+pictureFile+" -s 64x48 -pix_fmt gray -f rawvideo a.raw"))
+	var black int
+	for picture[black*pixels] < 128 {
+		black++
+	}
+	return float64(black) / line.perSecond()
+}
+
+func TestOnlyAnAVIWithBFramesAndAChangingRateIsRefused(t *testing.T) {
 	t.Parallel()
-	const slowAtFirst, lateAtFirst = "gt(t,3)", "if(lt(t,1),-not(mod(n,10)),1)"
-	for _, c := range [][2]string{{slowAtFirst, "libx264"}, {slowAtFirst, "mpeg4 -bf 2"}, {slowAtFirst, "mpeg2video -bf 2"}, {lateAtFirst, "libx264"}} {
-		dir := t.TempDir()
-		_, line, err := prepare(t.Context(), dir, thinned(t, c[0], "-c:v "+c[1]+" a.avi"), Options{}, func(int64) {})
-		require.NoError(t, err, c)
-		const pixels = 64 * 48
-		picture := contentOf(t, made(t, "-i "+dir+"/"+pictureFile+" -s 64x48 -pix_fmt gray -f rawvideo a.raw"))
-		var black int
-		for picture[black*pixels] < 128 {
-			black++
+	const slowAtFirst, slowLater, withAGap = "gt(t,3)", "lt(t,1)", "not(between(t,2,3))"
+	for _, c := range []struct {
+		keepsAll, output string
+		isRefused        bool
+	}{
+		{slowAtFirst, "libx264 a.avi", true},
+		{slowAtFirst, "mpeg4 -bf 2 a.avi", true},
+		{slowLater, "libx264 a.avi", true},
+		{slowAtFirst, "libx264 -bf 0 a.avi", false},
+		{slowAtFirst, "libx264 a.mkv", false},
+		{withAGap, "libx264 a.avi", false},
+		{"0", "libx264 a.avi", false},
+	} {
+		_, err := probe(t.Context(), t.TempDir(), thinned(t, c.keepsAll, "-c:v "+c.output), Options{})
+		if c.isRefused {
+			require.ErrorContains(t, err, "B-frames and a changing frame rate", c)
+		} else {
+			require.NoError(t, err, c)
 		}
-		require.InDelta(t, 4, float64(black)/line.perSecond(), 0.05, c)
 	}
 }
 
-func TestAListIsRefusedIfAFileWouldBeLateInIt(t *testing.T) {
+func TestASteadyAVIWhosePictureBeginsLateKeepsInStep(t *testing.T) {
 	t.Parallel()
-	_, err := readReel(t.Context(), t.TempDir(), thinned(t, "0", "-c:v libx264 a.avi"), Options{})
-	require.ErrorContains(t, err, "0.8 s late")
-}
-
-func TestAnAVIWhoseTimesCanBeReadInTwoWaysIsRefused(t *testing.T) {
-	t.Parallel()
-	const ofAnotherProgram = "-c:v libx264 -fflags +bitexact a.avi"
-	_, err := probe(t.Context(), t.TempDir(), thinned(t, "lt(t,1)", ofAnotherProgram), Options{})
-	require.ErrorContains(t, err, "changing frame rate")
-	for _, isKept := range []string{"1", "0", "not(between(t,2,3))"} {
-		_, err = probe(t.Context(), t.TempDir(), thinned(t, isKept, ofAnotherProgram), Options{})
-		require.NoError(t, err, isKept)
-	}
+	file := made(t, "-f lavfi -i color=black:s=64x48:r=15:d=6 -f lavfi -i sine=d=6 -fps_mode passthrough -c:a pcm_s16le "+
+		"-vf drawbox=c=white:t=fill:enable='gte(t,4)',select='gte(t,0.5)' -c:v libx264 a.avi")
+	require.InDelta(t, 4, turnsWhiteAt(t, file), 0.05)
 }

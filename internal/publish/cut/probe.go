@@ -60,8 +60,6 @@ type recording struct {
 	statesDurations bool
 	// leadIn is how many seconds lead up to the start of a list's first file, or of an MP4 that ffmpeg doesn't trim itself.
 	leadIn float64
-	// lag is the seconds by which ffmpeg would show the picture late.
-	lag float64
 }
 
 func (r recording) isBroadcast() bool { return r.format == "mpegts" || r.format == "mpeg" }
@@ -161,9 +159,6 @@ type description struct {
 		Name      string `json:"format_name"`
 		Duration  string `json:"duration"`
 		StartTime string `json:"start_time"`
-		Tags      struct {
-			Software string `json:"software"`
-		} `json:"tags"`
 	} `json:"format"`
 }
 
@@ -342,7 +337,7 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 		err = r.followEdits(ctx, dir, d)
 	}
 	if err == nil {
-		r.lag, err = findLag(r, d.Format.Tags.Software)
+		err = checkLag(r)
 	}
 	if err == nil {
 		r.declared, err = declaredColour(ctx, dir, r)

@@ -63,9 +63,6 @@ func readReel(ctx context.Context, dir, path string, options Options) (part reel
 	if err != nil {
 		return part, err
 	}
-	if part.lag > 0 {
-		return part, fmt.Errorf("its picture would be %.1f s late in a list: export it again as a plain MP4", part.lag)
-	}
 	part.isReel = true
 	part.alone, err = survey(ctx, dir, part.recording)
 	return part, err

@@ -64,7 +64,7 @@ const leastBlankBytes = 256
 func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	p := packets{listing: listing{}, all: map[int][]airedPacket{}, ends: map[int]float64{}}
 	decoded := frameLog{colours: map[colour]*colour{}, declared: r.declared}
-	filters := strings.Join(slices.Concat(r.onTime(), r.aperture.filters(), []string{showFrames(r.isReel || r.reelFrames != nil)}), ",")
+	filters := strings.Join(append(r.aperture.filters(), showFrames(r.isReel || r.reelFrames != nil)), ",")
 	arguments := slices.Concat(words("-y -nostdin -nostats -threads %d", decoderThreads), r.input(),
 		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"), r.hearing(),
 		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, filters, fineClock))
