@@ -65,24 +65,44 @@ func ownNames(names ...string) (keys []string) {
 }
 
 // registeredNames gives the ownNames of each. One such as "Quay (2)" also goes by "Quay" if it may have got its number
-// because that name was taken, unless the list has it with its number.
-func (r Registry) registeredNames(listed []scenario.AP) [][]string {
-	isTaken, isListed := map[string]bool{}, map[string]bool{}
+// because that name was taken, unless the list has it with its number, or has "Quay" only for Quay itself.
+func (r Registry) registeredNames(listed []scenario.AP, labels map[int32][]string) [][]string {
+	named, isListed := map[string]Registered{}, map[string]bool{}
 	for _, ap := range r.APs {
-		isTaken[ap.Name] = true
+		named[ap.Name] = ap
 	}
-	for _, ap := range listed {
+	rows := map[string][]geo.Position{}
+	for i, ap := range listed {
 		isListed[nameKey(ap.Name)] = true
+		own := ownNames(namesOfRow(ap.Name, labels[int32(i)])...)
+		slices.Sort(own)
+		for _, key := range slices.Compact(own) {
+			rows[key] = append(rows[key], geo.Position{Lon: ap.Lon, Lat: ap.Lat})
+		}
 	}
 	keys := make([][]string, len(r.APs))
 	for i, ap := range r.APs {
 		keys[i] = ownNames(ap.Name)
-		unnumbered := numberSuffix.ReplaceAllString(ap.Name, "")
-		if isTaken[unnumbered] && !isListed[nameKey(ap.Name)] {
-			keys[i] = ownNames(ap.Name, unnumbered)
+		namesake, isTaken := named[numberSuffix.ReplaceAllString(ap.Name, "")]
+		if isTaken && !isListed[nameKey(ap.Name)] && !namesake.hasOnlyRow(rows[nameKey(namesake.Name)], ap) {
+			keys[i] = ownNames(ap.Name, namesake.Name)
 		}
 	}
 	return keys
+}
+
+// hasOnlyRow reports whether, of the rows with its name, one is near it and no other is near it or its neighbour.
+func (ap Registered) hasOnlyRow(rows []geo.Position, neighbour Registered) bool {
+	var own, others int
+	for _, row := range rows {
+		switch {
+		case row.Distance(ap.Position) <= surveyM:
+			own++
+		case row.Distance(neighbour.Position) <= surveyM:
+			others++
+		}
+	}
+	return !ap.Retired && own == 1 && others == 0
 }
 
 // likeness is how a listed access point resembles a registered one, the strongest first.
@@ -154,7 +174,7 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 	plane := geo.PlaneAt(r.APs[0].Lon, r.APs[0].Lat)
 	near := geo.NewIndex(surveyM)
 	byName := map[string][]int{}
-	keys := r.registeredNames(listed)
+	keys := r.registeredNames(listed, labels)
 	for i, ap := range r.APs {
 		near.Add(plane.Point(ap.Lon, ap.Lat))
 		if keys[i] != nil {
