@@ -116,8 +116,15 @@ func (c *clock) read(row *table.Row, column int) float64 {
 		row.Fail(column, "is not a time such as 2027-01-31 17:05:09, with a date and seconds, nor seconds since 1970")
 		return 0
 	}
+	if !isDated && c.hasDate(row, column) && isSpreadsheetsStart(at) {
+		row.Fail(column, "has a spreadsheet's first day, which disagrees with the column of dates: save it as a time alone, such as 17:05:09")
+		return 0
+	}
 	return c.noteParsed(at.Add(afterMidnight), c.headedZone(row, column, isDated))
 }
+
+// isSpreadsheetsStart reports a time in the years from which spreadsheets count. They give such a day to a time that has none.
+func isSpreadsheetsStart(at time.Time) bool { return at.Year() >= 1899 && at.Year() <= 1904 }
 
 // noteParsed is note for a time that the last layout has given.
 func (c *clock) noteParsed(at time.Time, headed zone) float64 {

@@ -119,6 +119,12 @@ func TestADateAndAHeadingCountTowardsATime(t *testing.T) {
 	}
 	_, _, err := read("date,at_s", "2027-02-01,400000", "")
 	require.ErrorContains(t, err, "another start")
+	for _, day := range []string{"1899-12-30", "1899-12-31", "1900-01-01", "1904-01-01"} {
+		_, _, err = read("date,time", "2027-02-01,"+day+" 17:00:00", "")
+		require.ErrorContains(t, err, "a spreadsheet's first day", day)
+		_, _, err = read("time", day+" 17:00:00", "")
+		require.NoError(t, err, day)
+	}
 	_, east, err := read("Timestamp (UTC+5:30)", "2027-02-01 17:05:09", "")
 	require.NoError(t, err)
 	require.Equal(t, []map[int]int{{19800: 1}}, slices.Collect(maps.Values(east.offsets)))
