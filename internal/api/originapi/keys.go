@@ -98,6 +98,9 @@ func (c *Client) each(ctx context.Context, request Request, use func(*http.Respo
 
 // startAfresh follows a 401. A connection or a TLS session from before a renewal would go on showing no credential.
 func (c *Client) startAfresh() {
+	if c.transport == nil { // It borrows its connections, and their owner sees to them.
+		return
+	}
 	config := c.transport.TLSClientConfig
 	if config.ClientSessionCache != nil {
 		config.ClientSessionCache.Put(config.ServerName, nil)

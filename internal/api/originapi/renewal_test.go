@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 func TestACallThatWentOutBeforeARenewalIsRepeated(t *testing.T) {
@@ -40,4 +41,10 @@ func TestNoConnectionOrSessionOutlastsA401(t *testing.T) {
 	})
 	require.Error(t, client.Greet(t.Context()))
 	require.NoError(t, client.Greet(t.Context()))
+}
+
+func TestAClientThatBorrowsItsConnectionsReportsA401(t *testing.T) {
+	lender := clientOf(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	borrower := &Client{URLs: lender.URLs, HTTP: lender.HTTP}
+	require.Equal(t, http.StatusUnauthorized, wire.Status(borrower.Greet(t.Context())))
 }
