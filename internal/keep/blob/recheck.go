@@ -40,9 +40,10 @@ func (d *Disk) CheckNewest() (damage []error, err error) {
 	return d.checkTables(packs)
 }
 
-// CheckPresent looks for every pack in the folder's listing. It first tries again those that the start could not read.
+// CheckPresent looks for every pack in the folder's listing. It first tries again those that a survey could not read.
 func (d *Disk) CheckPresent() (damage []error, err error) {
 	d.rereadSkipped()
+	d.rereadUnhinted()
 	packs := d.inventory.packsFrom(0)
 	present, err := d.listPacks(false)
 	if exhausted(err) {

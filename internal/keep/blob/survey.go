@@ -133,9 +133,14 @@ func (d *Disk) keepSurveyed(ctx context.Context, late index.Late, indexDir strin
 	return err
 }
 
-// indexAgain gives a new index the packs of the inventory.
+// indexAgain gives a new index the packs of the inventory. Each gets all its hints, or is noted as skipped.
 func (d *Disk) indexAgain(ctx context.Context) error {
-	return d.indexTables(ctx, d.inventory.packsFrom(0), func(uint64, []entry, error) {})
+	return d.indexTables(ctx, d.inventory.packsFrom(0), func(pack uint64, _ []entry, err error) {
+		if MayPass(err) {
+			slog.Error("a pack can't be read for the new index, and will be tried again", "file", d.path(pack), "error", err)
+			d.skipped.unhinted.Store(pack, &skip{cause: err})
+		}
+	})
 }
 
 func untilTried(ctx context.Context, attempt func() error) error {
@@ -166,7 +171,7 @@ func (d *Disk) takeInventory(ctx context.Context) error {
 		}
 		d.inventory.add(table, time.Time{})
 		if MayPass(err) {
-			d.skipped.packs.Store(pack, skip{cause: err, isWhole: len(table) == 0})
+			d.skipped.packs.Store(pack, &skip{cause: err, isWhole: len(table) == 0})
 		}
 	})
 	if err == nil {
