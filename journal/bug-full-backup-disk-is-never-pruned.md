@@ -12,12 +12,14 @@ A run pruned only after it had copied everything.
 
 ## Fix
 
-A run with `--keep` that meets a full disk prunes to that many of the snapshots that it has, by the usual rules, and tries once more. It does so only if the latest of them was whole.
+A run with `--keep` that meets a full disk prunes to that many of the snapshots that it has, by the usual rules, and tries once more. It first reads the latest of them whole, and it spares what has been copied of the origin's present titles.
+
+My first form did neither, and an independent test broke it three ways. It deleted a failed run's copy of a chunk that the origin had since lost. It trusted an earlier run's word that the latest snapshot was whole. And that word was gone if the disk had filled at the snapshot's own file.
 
 ## Cost
 
-What the first try had copied is copied again.
+A run that meets a full disk reads the latest snapshot once more.
 
 ## Test
 
-`TestABackupOnAFullDiskDropsWhatItNeedNotKeep` in internal/keep/origin.
+`TestABackupOnAFullDiskDropsWhatItNeedNotKeep`, `TestMakingRoomSparesWhatAnUnfinishedBackupHasCopied` and `TestNoRoomIsMadeBesideASnapshotThatIsNotWhole` in internal/keep/origin.

@@ -111,7 +111,7 @@ func (o Options) Save(ctx context.Context, client *originapi.Client, bundle *tru
 	if o.Keep == 0 || !wire.DiskFull(err) {
 		return saved, err
 	}
-	roomErr := to.makeRoom(ctx, bundle, o.Keep)
+	roomErr := to.makeRoom(ctx, client, bundle, o)
 	if roomErr != nil {
 		return saved, fmt.Errorf("%w, and no room can be made: %w", err, roomErr)
 	}
@@ -163,7 +163,7 @@ func (o Options) saveTo(ctx context.Context, client *originapi.Client, bundle *t
 	if o.Keep == 0 || !lost.none() {
 		return saved, lost.err(saved.Snapshot)
 	}
-	notes, err := to.prune(ctx, bundle, saved.Snapshot, o.Keep)
+	notes, err := to.prune(ctx, bundle, saved.Snapshot, saved.Snapshot, o.Keep)
 	if err != nil {
 		return saved, fmt.Errorf("all is backed up, but older snapshots' objects can't be dropped: %w", err)
 	}
@@ -171,9 +171,13 @@ func (o Options) saveTo(ctx context.Context, client *originapi.Client, bundle *t
 	return saved, nil
 }
 
+func (o Options) source(client *originapi.Client) source {
+	return originSource(client, cmp.Or(o.Patience, defaultPatience))
+}
+
 // fill copies the objects of an origin's snapshot. It takes a newer one if some have been purged meanwhile.
 func (f folder) fill(ctx context.Context, client *originapi.Client, o Options, accept func(originapi.Snapshot) error) (Answer, *losses, error) {
-	from := originSource(client, cmp.Or(o.Patience, defaultPatience))
+	from := o.source(client)
 	var copied Answer
 	var lost *losses
 	for {

@@ -22,8 +22,8 @@ import (
 )
 
 // prune drops all but the newest few snapshots, and then the objects that no other names. It spares a snapshot with
-// titles, blobs or changes that the latest has lost, and gives a note for each of those.
-func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originapi.Snapshot, keep int) (notes []string, err error) {
+// titles, blobs or changes that the latest has lost, and gives a note for each of those. Present is the origin's own.
+func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest, present originapi.Snapshot, keep int) (notes []string, err error) {
 	unlock, err := lockReaders(f.dir, os.O_WRONLY, syscall.LOCK_EX)
 	defer unlock()
 	if errors.Is(err, errBeingRead) {
@@ -69,6 +69,7 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 		wanted.add(name, snapshot)
 		keptEras[snapshot.Era] = true
 	}
+	wanted.add(Latest, present)
 	err = f.dropSnapshots(dropped)
 	if err != nil {
 		return nil, err
@@ -81,20 +82,26 @@ func (f folder) prune(ctx context.Context, bundle *trust.Bundle, latest originap
 	}
 }
 
-// makeRoom prunes by the snapshot that the backup has already, if that was whole.
-func (f folder) makeRoom(ctx context.Context, bundle *trust.Bundle, keep int) error {
+// makeRoom prunes by the snapshot that the backup has already, once it has read that whole. What has been copied of the
+// origin's present one stays, since the origin may have lost it since.
+func (f folder) makeRoom(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, o Options) error {
 	latest, err := readSaved(f.dir, Latest, bundle)
 	if err != nil {
 		return err
 	}
-	whole, err := f.readChecked(ctx)
+	job := newCopying(o.source(client), f.titles, f.blobs)
+	err = job.copy(ctx, latest.Blobs, latest.Manifests)
+	if err != nil {
+		return fmt.Errorf("the latest snapshot can't be made whole, so the older ones stay: %w", err)
+	}
+	if !job.lost.none() {
+		return errors.New("the latest snapshot is not whole, so the older ones stay")
+	}
+	present, err := fetchSnapshot(ctx, client)
 	if err != nil {
 		return err
 	}
-	if len(without(latest.Manifests, whole)) > 0 {
-		return errors.New("the latest snapshot is not known to be whole, so the older ones stay")
-	}
-	_, err = f.prune(ctx, bundle, latest, keep) // The run's own pruning gives its notes.
+	_, err = f.prune(ctx, bundle, latest, present.Snapshot, o.Keep) // The run's own pruning gives its notes.
 	return err
 }
 
