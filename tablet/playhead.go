@@ -10,6 +10,9 @@ import (
 // leastStall is a wait that a player's own start-up hides, in seconds.
 const leastStall = 0.25
 
+// rounding is more than a time can change by, if a chunk's length is added to it and taken off again.
+const rounding = 1e-6
+
 // playhead works out what a view's passenger gets, from its player's requests for picture and sound. A stream's
 // clock won't do: that is put forward to make chunks come sooner. The tablet's lock guards it.
 type playhead struct {
@@ -151,7 +154,7 @@ func (f *feed) notePlayed(r *request) {
 	playing := f.rungs[0].Chunks[r.index].Duration().Seconds()
 	p.runsOut = max(p.runsOut, now) + playing
 	p.next, p.nextStart = r.index+1, f.starts[r.index+1]
-	p.started, p.stalled = true, p.stalled && f.view.soundRunsOut() <= now
+	p.started, p.stalled = true, p.stalled && f.view.soundRunsOut() <= now+rounding
 }
 
 // noteSoundPlayed ends a stall that was only for this chunk.
