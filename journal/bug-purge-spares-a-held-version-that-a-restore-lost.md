@@ -18,8 +18,8 @@ When a look-up in a later era shows that a purge has left no version, or only th
 
 One optional field in the spool's `purged`. For such a title, each chunk of a version that is not live costs a check of its pass.
 
-The tablet can't tell when the purge was made. So if a restore goes back to a time at which the title stood purged, a view of the version that it lost ends at the title's next look-up.
+My first form took any purged title in a later era for such a purge. An independent test showed that one from before the backup then ended a sound view. So the purge must be new to the tablet, or the look-up must say that it was made in this era. That is one more optional field, which c202f09c ignores.
 
 ## Test
 
-`TestAPurgeCoversAHeldVersionThatARestoreHadLost` and `TestAPurgeAfterARestoreSparesTheHeldVersionThatIsLive` in tablet.
+`TestOnlyAPurgeSinceARestoreCoversWhatThatHasLost`, `TestAPurgeCoversAHeldVersionThatARestoreHadLost` and `TestAPurgeAfterARestoreSparesTheHeldVersionThatIsLive` in tablet.

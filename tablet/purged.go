@@ -80,12 +80,12 @@ func (e *edition) isFromBefore(era uint32, bundle *trust.Bundle) bool {
 	return err == nil && begun.Era < era
 }
 
-// showsWholePurge reports a purge, new to the word, that has left no version but the one which the look-up names.
+// showsWholePurge reports a purge, new to the word or to the era, that has left no version but the one which the look-up names.
 func (l signedLookup) showsWholePurge(w purgeWord) bool {
 	if l.State == originapi.Unknown {
-		return l.LastPurged() > 0
+		return l.LastPurged() > w.Version || l.PurgedInEra
 	}
-	return l.State == originapi.Live && l.Version == l.Oldest && l.LastPurged() > w.Version
+	return l.State == originapi.Live && l.Version == l.Oldest && (l.LastPurged() > w.Version || l.PurgedInEra)
 }
 
 // after gives the word with a look-up taken in, and reports whether that has changed it.

@@ -141,6 +141,7 @@ func TestAHeldFilmStopsOnceTheOriginHasSaidThatTheTabletIsRevoked(t *testing.T) 
 		require.Contains(t, got.body, "revoked")
 		h.restart()
 	}
+	require.Equal(t, http.StatusServiceUnavailable, h.first().StatusCode) // That uses up the appeal.
 	h.w.revoked.Store(false)
 	h.openAgain()
 	require.Equal(t, http.StatusOK, h.first().StatusCode, "it has been enrolled again")
@@ -268,4 +269,16 @@ func TestALiveAnswerThatAPurgeHasOvertakenBringsNothingBack(t *testing.T) {
 	require.False(t, h.playsAfter(originapi.Lookup{State: originapi.Unknown, Version: 1, At: now}))
 	h.live.At = now - 1
 	require.False(t, h.playsAfter(h.live))
+}
+
+func TestOnlyAPurgeSinceARestoreCoversWhatThatHasLost(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 0.2)
+	h := holdFilm(w)
+	h.live.Oldest = 2
+	require.True(t, h.playsAfter(h.live))
+	purged := originapi.Lookup{State: originapi.Unknown, Version: 1, Era: 2}
+	require.True(t, h.playsAfter(purged), "that purge was before the backup")
+	purged.PurgedInEra = true
+	require.False(t, h.playsAfter(purged))
 }

@@ -39,6 +39,8 @@ type Lookup struct {
 	Settings *trust.Signed `cbor:",omitempty"`
 	// Oldest is the title's first version that has not been purged. It is 0 if there is none, and from an earlier release.
 	Oldest uint64 `cbor:",omitempty"`
+	// PurgedInEra is set, for PurgeLife, by a purge since the last restore. That covers the versions which the restore has lost.
+	PurgedInEra bool `cbor:",omitempty"`
 }
 
 // LastPurged gives the title's last version that has been purged, as have all before it. It is 0 if there is none.

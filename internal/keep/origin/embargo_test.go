@@ -238,3 +238,23 @@ func TestALookUpNamesTheOldestVersionThatIsNotPurged(t *testing.T) {
 	purge(t, c, "film")
 	require.EqualValues(t, 5, oldestAfterPublishing(4))
 }
+
+func TestALookUpTellsAPurgeSinceARestoreFromOneBeforeIt(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), t.TempDir()
+	isPurgedInEra := func(name string) bool {
+		lookup, _ := lookUpAsTablet(t, c, name)
+		return lookup.PurgedInEra
+	}
+	publish(c, "early", 1)
+	publish(c, "late", 2)
+	purge(t, c, "early")
+	save(t, c, dir)
+	restoreLone(t, c, dir, "")
+	purge(t, c, "late")
+	require.False(t, isPurgedInEra("early"))
+	require.True(t, isPurgedInEra("late"))
+	save(t, c, dir)
+	restoreLone(t, c, dir, "")
+	require.False(t, isPurgedInEra("late"))
+}

@@ -255,7 +255,7 @@ func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, non
 	}
 	now := present.earliest // A pass that is dated ahead would outlast its life, and a purge.
 	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: s.catalogue.Era(), Settings: settings}
-	lookup.Oldest = s.catalogue.Oldest(name)
+	lookup.Oldest, lookup.PurgedInEra = s.catalogue.Oldest(name), s.catalogue.PurgedInEra(name)
 	if lookup.State == originapi.Live {
 		lookup.Manifest = entry.Manifest
 		tracks := s.catalogue.Tracks(entry)

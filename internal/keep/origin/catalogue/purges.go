@@ -57,7 +57,17 @@ func (e *Edit) notePurged() (writes []clientv3.Op) {
 }
 
 func (c *library) putPurge(key chunk.TrackID, record purgeRecord) clientv3.Op {
-	return c.purges.put(fmt.Sprintf("%016x", uint64(key)), record)
+	return c.purges.put(purgeName(key), record)
+}
+
+func purgeName(key chunk.TrackID) string { return fmt.Sprintf("%016x", uint64(key)) }
+
+// PurgedInEra reports whether a title has had a purge since the last restore, for as long as that is on record.
+func (c *library) PurgedInEra(name string) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	lost, isRecorded := c.purges.rows[purgeName(chunk.TrackID(purge.MarkOf(name)))]
+	return isRecorded && lost.value.Era+1 == c.now().Era
 }
 
 // ForgetOldPurges deletes the records of those that no pass has outlasted.
