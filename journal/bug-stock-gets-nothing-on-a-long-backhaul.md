@@ -23,7 +23,7 @@ No passenger waits for such a request, so it may wait 5 s. Undoing the earlier f
 That left a stock with about two chunks for each round trip, where c202f09c asked only once for each title. There were two causes.
 
 - A request that came while a question was under way waited for its answer, and then asked again. It now has its own question sent after 20 ms, which serves all that have come by then.
-  At most two about one track are under way for a connection, so that stocks don't crowd out views' look-ups. A request with no pass is so served up to a round trip of about 700 ms, and not half of that.
+  At most two about one track are under way for a connection, which [did not keep stocks from crowding out views' look-ups](bug-stocks-crowd-out-look-ups.md). A request with no pass is so served up to a round trip of about 700 ms, and not half of that.
 - A tablet kept two requests open. It now keeps up to eight, as many as hide the last verdict's wait behind the chunks' bytes. A short backhaul, a relay or a refusal leaves it at two.
 
 MB in stock after 5, 10 and 20 s, with real programs on loopback, one run each:

@@ -148,3 +148,26 @@ func TestRequestsThatComeTogetherShareAQuestionThatIsSentAfterThem(t *testing.T)
 		askSix(false)
 	})
 }
+
+func TestStocksTakeNoPlaceFromAViewersLookUp(t *testing.T) {
+	const lag = 2 * time.Second
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAndOpen(o)
+		viewer := s.visit(1, nil)
+		var stocks []*visitor
+		for range 2 * mostErrands {
+			stocks = append(stocks, s.visitWith(f, nil))
+		}
+		o.lag.Store(int64(lag))
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		for _, v := range stocks {
+			asking.Go(func() { _, _, _ = v.get(stock.Request(f.chunk(0))) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		asked := time.Now()
+		_, err := viewer.Lookup(t.Context(), "a", "nonce")
+		require.NoError(t, err)
+		require.Less(t, time.Since(asked), lag+lag/10)
+	})
+}

@@ -173,7 +173,11 @@ func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chun
 func (e *embargo) askOrigin(c *clearance, id chunk.TrackID, shown doubtedPass) error {
 	terms, _ := e.upstream.passes.Terms()
 	var tracks []chunk.TrackID
-	err := e.upstream.askAsViewer(e.life, func(ctx context.Context) (err error) {
+	gate := e.upstream.lookups
+	if len(shown.pass) == 0 {
+		gate = e.upstream.passless
+	}
+	err := e.upstream.askThrough(e.life, gate, func(ctx context.Context) (err error) {
 		tracks, err = e.upstream.origin.OpenTracks(ctx, id, shown.pass)
 		return err
 	})

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// mostQuestions about one track are under way for a connection. Each takes a place among the look-ups.
+	// mostQuestions about one track are under way for a connection. Each takes a place at one of the upstream's gates.
 	mostQuestions = 2
 	// gatherTime is how long one that follows another waits for further requests.
 	gatherTime = 20 * time.Millisecond

@@ -64,7 +64,10 @@ func (d *Daemon) assemble() {
 func (d *Daemon) assembleLinks() {
 	cfg := &d.cfg
 	origin := originapi.New(cfg.Origins, cfg.Credential, originapi.Options{Dial: cfg.Dial, WrapTransport: cfg.WrapTransport})
-	d.upstream = &upstream{env: d.env, backhaul: d.backhaul, origin: origin, lookups: d.gate("lookup", mostErrands)}
+	d.upstream = &upstream{
+		env: d.env, backhaul: d.backhaul, origin: origin,
+		lookups: d.gate("lookup", mostErrands), passless: d.gate("passless", mostErrands),
+	}
 	d.upstream.passes = agent.LoadPasses(cfg.Dir, d.log)
 	d.settings = &settings{env: d.env, upstream: d.upstream, guard: &d.guard, setBackhaul: d.SetBackhaul}
 	d.neighbours = &neighbours{core: d.core, upstream: d.upstream}

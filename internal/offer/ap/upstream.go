@@ -22,6 +22,8 @@ type upstream struct {
 	passes   *agent.Passes
 	// lookups bounds the tablets' questions about titles that are being passed on.
 	lookups *wire.Gate
+	// passless bounds those about tracks that show no pass. Each chunk of a stock needs one, and they would crowd the others out.
+	passless *wire.Gate
 }
 
 // withAgent calls use if the agent has started.
@@ -42,16 +44,20 @@ func (u *upstream) connected() bool {
 
 // askAsViewer puts a tablet's question about a title to the origin, in its turn.
 func (u *upstream) askAsViewer(ctx context.Context, ask func(context.Context) error) error {
+	return u.askThrough(ctx, u.lookups, ask)
+}
+
+func (u *upstream) askThrough(ctx context.Context, gate *wire.Gate, ask func(context.Context) error) error {
 	if !u.backhaul.up() {
 		return errNoBackhaul
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupWait)
 	defer cancel()
-	err := u.lookups.Enter(ctx)
+	err := gate.Enter(ctx)
 	if err != nil {
 		return err
 	}
-	defer u.lookups.Leave()
+	defer gate.Leave()
 	answered := u.backhaul.expect()
 	err = ask(ctx)
 	answered(err)
