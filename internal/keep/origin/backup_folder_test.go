@@ -16,7 +16,7 @@ func TestNoNodeRunsOnABackupsFolder(t *testing.T) {
 	objects := publish(c, "film", 1)
 	save(t, c, dir)
 	config := c.Configs[0]
-	config.Dir = dir
+	config.Dir, config.Listen = dir, "127.0.0.1:0"
 	_, err := origin.Restore(t.Context(), dir, config.Storage, c.Authority.Bundle)
 	require.ErrorContains(t, err, "is a backup")
 	_, err = origin.New(t.Context(), config)

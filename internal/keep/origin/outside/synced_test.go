@@ -62,7 +62,7 @@ func TestAWriteReturnsOnlyOnceItsMarkOutlastsAPowerCut(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, w.AwaitSynced(brief), context.DeadlineExceeded, "a repeat finds the write done")
 		require.NoError(t, w.Writable(), "the disk may only be slow")
-		require.Eventually(t, func() bool { return w.Writable() != nil }, origintest.Patience, 100*time.Millisecond)
+		require.Eventually(t, func() bool { return w.Writable() != nil }, 20*time.Second, 100*time.Millisecond)
 		require.ErrorContains(t, w.Writable(), "the disks of [origin1]")
 		disk.Syncs.Lock()
 		defer disk.Syncs.Unlock()
