@@ -68,6 +68,16 @@ B and C ran side by side, though B was starved at its start. So the gap seems to
 
 The loss is spread over old and new titles, and over young and old views. The next thing to try is how real fills share a backhaul with pulls.
 
+## Three small evenings
+
+The worst evening of 100 points and 500 vehicles ran three times at 8974fef3, on four cores of its own and with its files in memory. It took 1.8 of them. The machine's other cores were overloaded meanwhile.
+
+| run | violations | `broken_admissions` | `viewing_loss` | late |
+| --- | --- | --- | --- | --- |
+| 1 | 0 | 0.51% | 0.271 | 42.1% |
+| 2 | 0 | 0.48% | 0.271 | 41.9% |
+| 3 | 0 | 0.45% | 0.270 | 42.0% |
+
 ## Not shown
 
 The records of the 12,000 are gone, so nothing here says why one machine with vehicles stood still while its host withheld only 4%.

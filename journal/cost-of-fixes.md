@@ -47,3 +47,6 @@ Every pair of ranges overlaps. The access point's median is a fifth lower, so it
 ## The fixes since c202f09c
 
 `ONLY='^BenchmarkRouter$/^full$' bench/router.sh` ran in turn on an idle machine, three times each, on the fixes up to about a7a19244. The median was 3.18 ms/MB against 3.11, which is inside c202f09c's own range.
+
+The street evening on the roads of Porto was simulated once with c202f09c and once with 8974fef3, by `roadside sim DIR --json`. The two results were the same, byte for byte: a viewing loss of 0.0837, and 20.98% late.
+The fixes after 8974fef3 were neither simulated nor timed.
