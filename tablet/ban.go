@@ -62,9 +62,15 @@ func (t *Tablet) appeal() {
 	if time.Since(b.appealed) < appealEvery {
 		return
 	}
-	ctx, cancel := context.WithTimeout(t.life, appealWithin)
+	_ = t.askIfAccepted(t.life) // The answer has been noted.
+	b.appealed = time.Now()
+}
+
+// askIfAccepted makes one look-up over cellular, for the origin's word on the tablet's credential.
+func (t *Tablet) askIfAccepted(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, appealWithin)
 	defer cancel()
 	_, err := t.lookUpBy(ctx, t.origin, t.newQuestion(originapi.ListName))
 	t.noteOriginsWord(err)
-	b.appealed = time.Now()
+	return err
 }

@@ -99,6 +99,9 @@ func (r *renewer) round(ctx context.Context) (finished bool) {
 	ctx, cancel := context.WithTimeout(ctx, renewWithin)
 	defer cancel()
 	t, outgoing := r.tablet, r.outgoing()
+	if len(outgoing) > 0 && r.isStillRefused(ctx) {
+		return false
+	}
 	finished = true
 	for manifest, old := range outgoing {
 		if r.isHopeless(manifest) || r.of(manifest).IsOfKeyInUse(t.cfg.Bundle) {
@@ -115,6 +118,15 @@ func (r *renewer) round(ctx context.Context) (finished bool) {
 		}
 	}
 	return finished
+}
+
+// isStillRefused asks the origin once, if that has refused the tablet. A look-up would go on asking for the whole round.
+func (r *renewer) isStillRefused(ctx context.Context) bool {
+	t := r.tablet
+	t.mu.Lock()
+	wasRefused := t.standing.refusal != nil
+	t.mu.Unlock()
+	return wasRefused && t.origin != nil && wire.CredentialRefused(t.askIfAccepted(ctx))
 }
 
 func (r *renewer) isHopeless(manifest title.Hash) bool {

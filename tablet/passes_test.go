@@ -13,6 +13,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // rotation is a cluster's keys, and an access point through which they sign look-ups.
@@ -96,4 +97,28 @@ func saveSteps(t *testing.T, path string, steps []trust.Signed) {
 	learned, err := json.Marshal(map[string][]trust.Signed{"Steps": steps})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, learned, 0o600))
+}
+
+func TestARefusedTabletAsksOnceInARoundOfRenewals(t *testing.T) {
+	c := newRotation(t)
+	w := c.w
+	w.film(3, 4)
+	var asked atomic.Int32
+	w.origin = w.serve(w.credential(trust.RoleOrigin), wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
+		if r.URL.Path == originapi.PathLookup {
+			asked.Add(1)
+		}
+		return wire.Errorf(http.StatusUnauthorized, "watching needs a tablet's credential")
+	}))
+	spool, own := t.TempDir(), func(cfg *Config) { cfg.Bundle = w.authority.Bundle.Public() }
+	r := w.rider(withSpool(spool), own).goTo(c.site)
+	w.call(http.MethodGet, r.address()+TitlePath("film"), "")
+	r.halt()
+	r = w.rider(withSpool(spool), own, withCellular(w))
+	r.noteOriginsWord(wire.Errorf(http.StatusUnauthorized, "it is a stranger"))
+	c.advance(r)
+	c.advance(r)
+	require.Eventually(t, func() bool { return asked.Load() > 0 }, longEnough, 10*time.Millisecond)
+	time.Sleep(10 * lookupRetry)
+	require.LessOrEqual(t, asked.Load(), int32(2), "each step begins a round")
 }
