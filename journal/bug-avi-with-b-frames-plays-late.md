@@ -31,6 +31,8 @@ Such a file is refused even where it would have been in step, as one from ffmpeg
 
 A file from ffmpeg at a low, steady rate is still late: 0.8 s at 2.5 frames a second. So may one be whose slow stretch has under four frames. Only the writer's name hints at whether the lag has been made up for, and to refuse all of them would refuse MEncoder's sound files too.
 
+An independent test of the refusal found that it also takes MPEG-2 with no B-frames, since ffprobe reports a delay for that too. Such a file had been at most one frame late. No fix has been tried.
+
 ## Test
 
 `TestOnlyAnAVIWithBFramesAndAChangingRateIsRefused`, `TestASteadyAVIWhosePictureBeginsLateKeepsInStep` and `TestKnownIssueASlowAVIWithBFramesPlaysLate`, in internal/publish/cut.

@@ -26,7 +26,7 @@ Before the stream has spoken, an answer at the start can close the catalogue but
 
 ## Cost
 
-A site that was closed when it stopped opens at its stream's first frame, and no longer at the first answer. Requests take no new lock.
+A site that was closed when it stopped opens at its stream's first frame, and no longer at the first answer. An independent test measured 5 s for that beside a paused node, against 0.2 s before. Requests take no new lock.
 
 ## Test
 

@@ -51,3 +51,9 @@ func TestKnownIssueASlowAVIWithBFramesPlaysLate(t *testing.T) {
 	late := turnsWhiteAt(t, thinned(t, "0", "-c:v libx264 a.avi")) - 4
 	known.Bug(t, late < 0.1, "the picture is %.1f s late", late)
 }
+
+func TestKnownIssueAnMPEG2AVIWithNoBFramesIsRefusedForThem(t *testing.T) {
+	t.Parallel()
+	_, err := probe(t.Context(), t.TempDir(), thinned(t, "gt(t,3)", "-c:v mpeg2video -bf 0 a.avi"), Options{})
+	known.Bug(t, err == nil, "it is refused: %v", err)
+}
