@@ -16,7 +16,12 @@ A live answer revives a version only if it is of a later era, or not dated befor
 
 ## Cost
 
-None. Dates are in seconds, so an answer from the same second still counts.
+None.
+
+## What is left
+
+Dates are in seconds, so an answer from the same second still counts. An independent test showed that on the real programs: `TestKnownIssueALateAnswerOfAPurgesOwnSecondRevivesAHeldFilm`.
+No further fix has been tried. The tie could go by which question the tablet asked first.
 
 ## Test
 
