@@ -28,7 +28,7 @@ func New(root *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return startLog(cmd)
+		return startLog()
 	}
 	return root
 }

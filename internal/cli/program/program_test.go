@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"strings"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -26,11 +26,22 @@ func TestADaemonThatEndsWithSuccessNamesTheSignal(t *testing.T) {
 			pause.For(cmd.Context(), 20*time.Second)
 			return nil
 		}})
-		var log strings.Builder
-		daemon.SetErr(&log)
 		daemon.SetArgs([]string{})
-		program.Main(daemon)
-		require.Contains(t, log.String(), sent.String())
+		log := standardErrorOf(t, func() { program.Main(daemon) })
+		require.Contains(t, log, sent.String())
 		signal.Stop(heard)
 	}
+}
+
+func standardErrorOf(t *testing.T, run func()) string {
+	file, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
+	require.NoError(t, err)
+	usual := os.Stderr
+	os.Stderr = file
+	run()
+	os.Stderr = usual
+	require.NoError(t, file.Close())
+	written, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	return string(written)
 }
