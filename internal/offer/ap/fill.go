@@ -3,6 +3,8 @@ package ap
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,8 @@ const (
 	// fillTrips pass before a fill's first byte: one for its hash, one for the request, and one to spare.
 	fillTrips = 3
 )
+
+var errUnknownTrack = errors.New("the origin lacks the track")
 
 // fillsAhead decides how many fills run. Over a long round trip, the next must begin while the others still keep the link busy.
 type fillsAhead struct {
@@ -128,6 +132,9 @@ func (fl *filler) fetchFill(ctx context.Context, f holder.Fill, progress func(in
 		fl.health.lost(f.ID, nil)
 	}
 	c, err := fl.upstream.describeAlone(ctx, f.ID)
+	if wire.Status(err) == http.StatusNotFound {
+		return fmt.Errorf("%w: %w", errUnknownTrack, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -168,20 +175,29 @@ func (fl *filler) endFill(f holder.Fill, err error) {
 		fl.recount(f.ID)
 		fl.filling--
 		if err != nil {
-			fl.log.Debug("a fill failed", "chunk", f.ID, "peer", f.From, "error", err)
-			fl.holder.Failed(fl.now(), f)
-			switch {
-			case errors.Is(err, store.ErrNoRoom):
-				fl.holder.Cramped(f)
-				fl.keeperDue.raise()
-			case f.From == duty.Origin && wire.Status(err) != 0:
-				fl.holder.Denied()
-			}
+			fl.failFill(f, err)
 			return
 		}
 		fl.unsynced = append(fl.unsynced, f)
 	})
 	fl.fillDue.raise()
+}
+
+// failFill tells the holder why a fill failed. The caller holds the lock.
+func (fl *filler) failFill(f holder.Fill, err error) {
+	fl.log.Debug("a fill failed", "chunk", f.ID, "peer", f.From, "error", err)
+	if errors.Is(err, errUnknownTrack) {
+		fl.holder.Unknown(fl.now(), f)
+		return
+	}
+	fl.holder.Failed(fl.now(), f)
+	switch {
+	case errors.Is(err, store.ErrNoRoom):
+		fl.holder.Cramped(f)
+		fl.keeperDue.raise()
+	case f.From == duty.Origin && wire.Status(err) != 0:
+		fl.holder.Denied()
+	}
 }
 
 // settleFill tells the holder what became of a written chunk, unless it still waits for a sync.

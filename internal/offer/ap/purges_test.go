@@ -1,9 +1,12 @@
 package ap
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,5 +118,29 @@ func TestASiteThatHasPassedOnWordOfAPurgeHonoursNoPassForIt(t *testing.T) {
 				s.visitWith(f, passOf(1, time.Now().Add(time.Minute))).mustGet(f, 0) // as from a new cluster
 			})
 		}
+	}
+}
+
+func TestPurgedChunksOfItsShareDoNotHoldUpASitesRefill(t *testing.T) {
+	for name, feed := range map[string]int32{"from a peer": 1, "from the origin": duty.Origin} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+				films := []film{o.publish("a", 1, 60, 1000), o.publish("b", 1, 60, 1000)}
+				slices.SortFunc(films, func(a, b film) int { return cmp.Compare(a.id, b.id) }) // the order of filling
+				purged, live := films[0], films[1]
+				o.site(1)
+				o.place(1, 1, o.part(duty.Origin, live))
+				o.with(func() { delete(o.tracks, fmt.Sprint(uint64(purged.id))) })
+
+				s, share := o.site(0), o.part(feed, films...)
+				o.order(0, duty.Order{Record: *o.record(1, share), Active: share})
+				time.Sleep(2 * duty.HeartbeatSeconds * time.Second)
+				require.EqualValues(t, len(live.chunks)*1000, s.received(feed))
+				require.True(t, o.report(0).Denied)
+
+				o.list(&purged.manifest.Tracks[0]) // as a restore does
+				eventually(t, func() bool { return o.settled(0) })
+			})
+		})
 	}
 }

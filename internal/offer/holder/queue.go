@@ -70,6 +70,12 @@ type stream struct {
 
 func (s *stream) head() *want { return &s.wants[len(s.wants)-1] }
 
+func (s *stream) pop() want {
+	w := *s.head()
+	s.wants = s.wants[:len(s.wants)-1]
+	return w
+}
+
 func (s *stream) priority() int { return Priority(int(s.head().margin), s.misses/max(len(s.feeds), 1)) }
 
 // flight is a fill under way. It has no stream if the setting no longer wants it.
@@ -85,6 +91,7 @@ type queue struct {
 	flying      map[chunk.ID]flight
 	flyingBytes int64
 	ration      Ration
+	aside       aside
 	// inSteps says that a release's later steps are being filled.
 	inSteps bool
 }
@@ -97,7 +104,7 @@ func (q *queue) reset(wants []want, s *setting) {
 	for id, f := range q.flying {
 		q.flying[id] = flight{want: f.want, began: f.began}
 	}
-	unfinished := slices.ContainsFunc(q.streams, func(s *stream) bool { return len(s.wants) > 0 })
+	unfinished := q.aside.empty() || slices.ContainsFunc(q.streams, func(s *stream) bool { return len(s.wants) > 0 })
 	q.streams, q.inSteps = nil, len(wants) > 0 && wants[len(wants)-1].byValue
 	byLane, total := map[[2]int32]*stream{}, int64(0)
 	for _, w := range slices.Backward(wants) {
@@ -124,6 +131,8 @@ func (q *queue) reset(wants []want, s *setting) {
 // next gives the first chunk that a peer may have, or that no peer will. Once peers keep refusing,
 // it gives one from the origin instead, if the allowance or the wait permits.
 func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
+	q.skim()
+	q.aside.retry(now)
 	var open, refused *stream
 	for _, s := range q.streams {
 		if len(s.wants) == 0 || !fits(s.head()) {
@@ -150,6 +159,16 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 	return Fill{}, 0, false
 }
 
+// skim leaves no stream with a chunk at its head whose track is set aside.
+func (q *queue) skim() {
+	if len(q.aside.turns) == 0 {
+		return
+	}
+	for _, s := range q.streams {
+		q.aside.skim(s)
+	}
+}
+
 // earlier picks the stream to try first. One that its feeds refused waits for the others' turn.
 func earlier(a, b *stream) *stream {
 	if a != nil && a.head().byValue && b.head().byValue {
@@ -165,8 +184,7 @@ func earlier(a, b *stream) *stream {
 }
 
 func (q *queue) launch(now float64, s *stream, from int32) (Fill, uint8, bool) {
-	w := *s.head()
-	s.wants = s.wants[:len(s.wants)-1]
+	w := s.pop()
 	q.flying[w.id], q.flyingBytes = flight{w, s, now}, q.flyingBytes+w.bytes
 	if from == duty.Origin {
 		q.ration.Spend(Charge(w.bytes, s.feeds, q.inSteps))
@@ -191,6 +209,20 @@ func (q *queue) succeeded(f Fill) {
 	if s != nil {
 		s.misses, s.refusedAt = 0, 0
 	}
+}
+
+// unknown holds nothing against the fill's source or its lane: the source was never asked.
+func (q *queue) unknown(now float64, f Fill) {
+	landed := q.land(f.ID)
+	s := landed.stream
+	if s == nil {
+		return
+	}
+	if f.From == duty.Origin {
+		q.ration.Spend(-Charge(f.Bytes, s.feeds, q.inSteps))
+	}
+	s.wants = append(s.wants, landed.want)
+	q.aside.add(now, f.ID.Track)
 }
 
 func (q *queue) failed(now float64, f Fill) {

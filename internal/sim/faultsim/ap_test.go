@@ -162,13 +162,18 @@ func (a *accessPoint) fetch(fill holder.Fill) {
 		}
 		a.pump()
 	}
-	lost := a.registry.purged[fill.ID.Track] || fill.From == duty.Origin && a.registry.missing[fill.ID]
-	if reached && lost {
+	if reached && a.registry.purged[fill.ID.Track] {
+		a.on(&a.host, 0.05, func() {
+			a.filling--
+			a.holder.Unknown(a.clock(&a.host), fill)
+			a.pump()
+		})
+		return
+	}
+	if reached && fill.From == duty.Origin && a.registry.missing[fill.ID] {
 		a.on(&a.host, 0.05, func() {
 			end(false)
-			if fill.From == duty.Origin {
-				a.holder.Denied()
-			}
+			a.holder.Denied()
 		})
 		return
 	}
