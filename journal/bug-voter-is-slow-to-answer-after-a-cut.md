@@ -1,0 +1,35 @@
+# A voter is slow to answer after a cut
+
+Open, and c202f09c has it too. Found by [an independent recorded check](eighth-check.md): in 2 of 24 cuts of 12 s, the voter answered again only after 3 s.
+
+## How it showed
+
+Real nodes, each in its own network namespace, had one voter's packets to and from its peers dropped, again and again. The others answer meanwhile. No document gives a time for this.
+
+| cut | cases | until its first answer |
+| --- | --- | --- |
+| 12 s | 32 | 0.4 to 1.8 s |
+| 11.5 to 13.5 s, with etcd's whole log, on a busy machine | 28 | 0.3 to 5.3 s, and over 2.4 s in five |
+| 19 s, on this release and c202f09c | 10 | Seven within 1.3 s, and 2.1, 4.6 and 8.1 s |
+
+## Cause
+
+It is TCP's back-off, on connections that etcd never gives up.
+
+1. After 5 s of silence, the leader's kernel ends Raft's streams to the voter. The voter is not told, and asks for no new ones: etcd 3.7 sets its limit on reads in `Transport.Dial`, which `DialContext` overrides. Only its keep-alive, after 30 s, finds out.
+2. The leader falls back on one request for each message, with four workers and no limit on time.
+3. A worker that must dial tries every second. But one that has a kept connection writes to it, and then waits for TCP, whose pauses double: 3.2, 6.4, 12.8 s. Such connections are left from an earlier cut, for 2 minutes.
+
+In a case of 3.2 s, new connections passed within 0.1 s. The leader had five that were each in their fifth back-off, and dropped its heartbeats for a full buffer. The voter heard it at 3.0 s, just as the first of those timers ran out.
+In each of the five slow cases, the voter heard the leader within 0.2 s of the last dropped heartbeat. None of the 28 had an election.
+
+The wrong guesses were an election, the end of the other two's pair, and the 3 s that a survey waits for a log.
+
+## What a fix needs
+
+None has been tried. The voter should give up a silent stream, but the embedded etcd lets nobody set its dialer.
+Closing the connection after each message would end the wait. It would also cost a TLS handshake for every message, for up to 30 s after each cut, while the voter catches up.
+
+## Test
+
+`TestKnownIssueAVoterGoesOnWaitingOnASilentStream` in internal/keep/origin shows the first step, which needs no lost packets.
