@@ -1,12 +1,17 @@
 package fleet_test
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -19,6 +24,7 @@ func TestKnownIssueTheFirstLoadKeepsWhatACommandOnlyRepeated(t *testing.T) {
 
 func TestKnownIssueALeaderWhoseBucketIsSilentIsSlowToGiveWay(t *testing.T) {
 	t.Parallel()
+	began := time.Now() // before any check of the bucket, so a slow machine can only lengthen the wait
 	r, _, doors := newOriginOnBucket(t, 3, fleet.Config{})
 	status := r.await(func(*fleetapi.Status) bool { return true })
 	first, heard := leaderOf(&status), make(chan struct{})
@@ -30,8 +36,9 @@ func TestKnownIssueALeaderWhoseBucketIsSilentIsSlowToGiveWay(t *testing.T) {
 		}
 		return http.StatusServiceUnavailable
 	})
-	silenced := time.Now()
+	// A busy machine may pass the lead on for another cause, so it waits for the node's own verdict too.
+	require.Eventually(t, func() bool { return errors.Is(r.Ready(first), origin.ErrNoBucket) }, origintest.Patience, 100*time.Millisecond)
 	r.await(func(s *fleetapi.Status) bool { return leaderOf(s) != first })
-	waited := time.Since(silenced)
+	waited := time.Since(began)
 	known.Bug(t, waited < 10*time.Second, "another node led only after %v", waited.Round(time.Second))
 }
