@@ -8,9 +8,9 @@ Real nodes, each in its own network namespace, had one voter's packets to and fr
 
 | cut | cases | until its first answer |
 | --- | --- | --- |
-| 12 s | 32 | 0.4 to 1.8 s |
+| 12 s | 32 | 0.4 to 1.8 s. Eight more, on starved cores, took up to 9 s |
 | 11.5 to 13.5 s, with etcd's whole log, on a busy machine | 28 | 0.3 to 5.3 s, and over 2.4 s in five |
-| 19 s, on this release and c202f09c | 10 | Seven within 1.3 s, and 2.1, 4.6 and 8.1 s |
+| 19 s, on this release and c202f09c | 16 | Ten within 1.3 s, and the rest in 2.1 to 8.1 s |
 
 ## Cause
 
@@ -20,7 +20,7 @@ It is TCP's back-off, on connections that etcd never gives up.
 2. The leader falls back on one request for each message, with four workers and no limit on time.
 3. A worker that must dial tries every second. But one that has a kept connection writes to it, and then waits for TCP, whose pauses double: 3.2, 6.4, 12.8 s. Such connections are left from an earlier cut, for 2 minutes.
 
-In a case of 3.2 s, new connections passed within 0.1 s. The leader had five that were each in their fifth back-off, and dropped its heartbeats for a full buffer. The voter heard it at 3.0 s, just as the first of those timers ran out.
+In a case of 3.2 s, new connections passed within 0.1 s. The leader had five that were each in their fifth back-off, and dropped its heartbeats for a full buffer. The voter heard it at 3.0 s, as the first of them came free.
 In each of the five slow cases, the voter heard the leader within 0.2 s of the last dropped heartbeat. None of the 28 had an election.
 
 The wrong guesses were an election, the end of the other two's pair, and the 3 s that a survey waits for a log.
