@@ -149,10 +149,3 @@ func TestKnownIssueATabletThatCannotBeRenewedIsNotToldSo(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 	known.Bug(t, strings.Contains(got.body, "revoked"), "after %v it says %s", time.Since(asked).Round(time.Second), got.body)
 }
-
-func TestKnownIssueALateAnswerOfAPurgesOwnSecondRevivesAHeldFilm(t *testing.T) {
-	h := holdFilm(newWorld(t))
-	h.live.At = time.Now().Unix()
-	require.False(t, h.playsAfter(originapi.Lookup{State: originapi.Unknown, Version: 1, At: h.live.At}))
-	known.Bug(t, !h.playsAfter(h.live), "a chunk of a purged version was played")
-}

@@ -63,12 +63,13 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 	if err != nil {
 		return current, fmt.Errorf("%w: %w", ErrNoTitle, err)
 	}
+	lastShown := t.purges.lastShown.Load()
 	current, err = t.lessee.lookUp(ctx, name)
 	t.noteLookUp(name, err)
 	t.keys.HearEra(current.Era)
 	if err == nil && current.isLeased {
 		t.clock.notePassed(time.Unix(current.At, 0))
-		t.notePurge(current)
+		t.notePurge(current, lastShown)
 	} else if err == nil {
 		t.noteOriginsClock(time.Unix(current.At, 0))
 	}
@@ -113,12 +114,13 @@ func (t *Tablet) lookUp(ctx context.Context, name string, headStart time.Duratio
 // A question is one look-up, however often it is sent.
 type question struct {
 	name, nonce string
-	// settings are those that the tablet had before it drew the nonce.
-	settings *signedSettings
+	// settings and lastShown are those that the tablet had before it drew the nonce.
+	settings  *signedSettings
+	lastShown *shownPurge
 }
 
 func (t *Tablet) newQuestion(name string) question {
-	return question{name: name, settings: t.central.held.Load(), nonce: originapi.NewNonce()}
+	return question{name: name, settings: t.central.held.Load(), lastShown: t.purges.lastShown.Load(), nonce: originapi.NewNonce()}
 }
 
 func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (a signedLookup, err error) {
@@ -129,7 +131,7 @@ func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (a signedLooku
 	if err == nil {
 		t.central.takeCurrent(a.Settings, q.settings)
 		t.ban.set(false)
-		t.notePurge(a)
+		t.notePurge(a, q.lastShown)
 	}
 	return a, err
 }

@@ -34,6 +34,8 @@ type purges struct {
 	saving, changing sync.Mutex
 	// known goes by the title's spelling. It is replaced, and never changed.
 	known atomic.Pointer[map[string]purgeWord]
+	// lastShown is never nil.
+	lastShown atomic.Pointer[shownPurge]
 }
 
 // A purgeWord is what the origin has said of a title: its last purged version, and when that was said.
@@ -51,6 +53,7 @@ type purgeWord struct {
 
 func (p *purges) recall(s *spool) {
 	p.spool = s
+	p.lastShown.Store(new(shownPurge))
 	p.saver = durable.NewSaver(p.save, func(err error) { slog.Warn("a purge can't be saved yet", "error", err) })
 	known := map[string]purgeWord{}
 	maps.Copy(known, recallWord[map[string]purgeWord](s, purgesFile))
@@ -89,7 +92,7 @@ func (l signedLookup) showsWholePurge(w purgeWord) bool {
 }
 
 // after gives the word with a look-up taken in, and reports whether that has changed it.
-func (w purgeWord) after(l signedLookup) (next purgeWord, isChanged bool) {
+func (w purgeWord) after(l signedLookup, isOvertaken bool) (next purgeWord, isChanged bool) {
 	lastPurged := l.LastPurged()
 	next = purgeWord{max(w.Version, lastPurged), l.At, l.Era, map[title.Hash]uint64{}, w.LostBefore}
 	if l.Era > trust.FirstEra && l.showsWholePurge(w) {
@@ -102,18 +105,19 @@ func (w purgeWord) after(l signedLookup) (next purgeWord, isChanged bool) {
 	}
 	isLater := l.At > w.At || l.Era > w.Era || l.At == w.At && !l.isLeased
 	mayBeCovered := l.Version <= w.Version || next.LostBefore != 0
-	if l.State == originapi.Live && mayBeCovered && isLater {
+	if l.State == originapi.Live && mayBeCovered && isLater && !isOvertaken {
 		next.Revived[l.Manifest] = l.Version
 	}
 	return next, next.Version != w.Version || next.LostBefore != w.LostBefore || !maps.Equal(next.Revived, w.Revived)
 }
 
 // take reports whether a look-up has changed anything.
-func (p *purges) take(l signedLookup) bool {
+func (p *purges) take(l signedLookup, askedAfter *shownPurge) bool {
 	p.changing.Lock()
 	defer p.changing.Unlock()
 	known, name := *p.known.Load(), title.Spelling(l.Name)
-	word, isChanged := known[name].after(l)
+	word, isChanged := known[name].after(l, isOvertaken(l.Lookup, askedAfter))
+	p.lastShown.Store(p.lastShown.Load().followedBy(l.Lookup))
 	if !isChanged {
 		return false
 	}
@@ -128,9 +132,9 @@ func (p *purges) take(l signedLookup) bool {
 	return true
 }
 
-// notePurge takes in any look-up. The caller doesn't hold the lock.
-func (t *Tablet) notePurge(l signedLookup) {
-	if !t.purges.take(l) {
+// notePurge takes in any look-up, with what had last been shown when it was asked for. The caller doesn't hold the lock.
+func (t *Tablet) notePurge(l signedLookup, askedAfter *shownPurge) {
+	if !t.purges.take(l, askedAfter) {
 		return
 	}
 	t.mu.Lock()

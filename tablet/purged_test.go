@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -281,4 +282,55 @@ func TestOnlyAPurgeSinceARestoreCoversWhatThatHasLost(t *testing.T) {
 	require.True(t, h.playsAfter(purged), "that purge was before the backup")
 	purged.PurgedInEra = true
 	require.False(t, h.playsAfter(purged))
+}
+
+// A slowWay lets something happen between the origin's answer and its coming.
+type slowWay struct {
+	way
+	meanwhile func()
+}
+
+func (s slowWay) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
+	defer s.meanwhile()
+	return s.way.Lookup(ctx, name, nonce)
+}
+
+func (h *heldFilm) hear(now originapi.Lookup, meanwhile func()) {
+	h.setLookUp(now)
+	_, err := h.lookUpBy(h.limit(), slowWay{h.origin, meanwhile}, h.newQuestion("film"))
+	require.NoError(h.w, err)
+}
+
+func TestALateAnswerLiftsABarOnlyIfItIsLaterThanThePurge(t *testing.T) {
+	now := time.Now().Unix()
+	purged := func(version uint64, era uint32) originapi.Lookup {
+		return originapi.Lookup{State: originapi.Unknown, Version: version, Era: era, At: now}
+	}
+	for name, c := range map[string]struct {
+		before, meanwhile originapi.Lookup
+		at                int64
+		era               uint32
+		plays             bool
+	}{
+		"of the purge's own second":      {purged(0, 1), purged(2, 1), now, 1, false},
+		"by a clock that is ahead":       {purged(0, 1), purged(2, 1), now + 5, 1, false},
+		"the purge's number is not new":  {purged(5, 1), purged(2, 1), now, 1, false},
+		"from before a restore":          {purged(5, 1), purged(1, 2), now, 1, false},
+		"from after a restore":           {purged(0, 1), purged(2, 1), now, 2, true},
+		"published again in that second": {purged(5, 1), purged(1, 1), now, 1, true},
+		"asked for after the purge":      {purged(2, 1), purged(0, 1), now, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.ladder(2, 0.2)
+			h := holdFilm(w)
+			require.EqualValues(t, 2, h.live.Version)
+			h.live.At, h.live.Era = c.at, c.era
+			h.hear(c.before, func() {})
+			h.hear(h.live, func() { h.hear(c.meanwhile, func() {}) })
+			require.Equal(t, c.plays, h.first().StatusCode == http.StatusOK)
+			h.restart()
+			require.Equal(t, c.plays, h.first().StatusCode == http.StatusOK)
+		})
+	}
 }
