@@ -21,11 +21,14 @@ const (
 
 var errRevoked = fmt.Errorf("%w to this tablet, since it was revoked", errRefused)
 
-// A ban is the origin's own word that the tablet's credential is revoked. No view is given a chunk until a look-up succeeds again.
+// A ban is the origin's own word that the tablet's credential is revoked. No view is given a chunk until a later look-up succeeds.
 // An access point's refusal makes none: it is not signed, and may be out of date.
 type ban struct {
 	holds atomic.Bool
 	saver *durable.Saver
+	// changing is held for a change of holds, or of refusals, which counts the times that the origin has said so.
+	changing sync.Mutex
+	refusals atomic.Uint64
 	// appealing is held for an appeal, and guards appealed.
 	appealing sync.Mutex
 	appealed  time.Time
@@ -42,6 +45,22 @@ func (b *ban) recall(s *spool, key []byte) {
 	b.saver = durable.NewSaver(save, func(err error) { slog.Warn("the tablet's revocation can't be saved yet", "error", err) })
 	saved := recallWord[savedBan](s, banFile)
 	b.holds.Store(saved.Holds && bytes.Equal(saved.Key, key))
+}
+
+func (b *ban) impose() {
+	b.changing.Lock()
+	defer b.changing.Unlock()
+	b.refusals.Add(1)
+	b.set(true)
+}
+
+// lift takes the count of refusals from before a look-up was sent. One that has come since may be later than the answer.
+func (b *ban) lift(refusals uint64) {
+	b.changing.Lock()
+	defer b.changing.Unlock()
+	if b.refusals.Load() == refusals {
+		b.set(false)
+	}
 }
 
 func (b *ban) set(holds bool) {

@@ -124,13 +124,14 @@ func (t *Tablet) newQuestion(name string) question {
 }
 
 func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (a signedLookup, err error) {
+	refusals := t.ban.refusals.Load()
 	a.signed, err = w.Lookup(ctx, q.name, q.nonce)
 	if err == nil {
 		a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, q.name, q.nonce)
 	}
 	if err == nil {
 		t.central.takeCurrent(a.Settings, q.settings)
-		t.ban.set(false)
+		t.ban.lift(refusals)
 		t.notePurge(a, q.lastShown)
 	}
 	return a, err

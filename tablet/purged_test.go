@@ -334,3 +334,12 @@ func TestALateAnswerLiftsABarOnlyIfItIsLaterThanThePurge(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAnswerThatARevocationHasOvertakenLiftsNoBan(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	h.hear(h.live, h.revoke)
+	require.True(t, h.ban.holds.Load())
+	h.w.revoked.Store(false)
+	h.hear(h.live, func() {})
+	require.False(t, h.ban.holds.Load())
+}

@@ -45,7 +45,7 @@ func (t *Tablet) takeOriginsWord(err error) {
 		t.standing.refusedAt = time.Now()
 	}
 	if wire.Status(err) == http.StatusForbidden { // One that only has to be renewed gets a 401.
-		t.ban.set(true)
+		t.ban.impose()
 	}
 }
 
