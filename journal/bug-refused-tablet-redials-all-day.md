@@ -18,10 +18,6 @@ A tablet that the origin has refused asks once, and ends the round if it is refu
 
 A pass may be renewed up to 30 s later, if a 401 was only passing.
 
-## What is left
-
-Such a tablet still takes itself for one that is being renewed. So a new view waits 7.5 s, and is told that the tablet has no credential. No fix has been tried.
-
 ## Test
 
-`TestARefusedTabletAsksOnceInARoundOfRenewals` and `TestKnownIssueATabletThatCannotBeRenewedIsNotToldSo` in tablet.
+`TestARefusedTabletAsksOnceInARoundOfRenewals` in tablet.

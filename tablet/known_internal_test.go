@@ -15,9 +15,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/publish"
 )
@@ -130,22 +127,4 @@ func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	got := frames("-ss", "60")
 	isFive := strings.HasPrefix(ffmpeg(t, dir, "-version"), "ffmpeg version 5.")
 	known.Bug(t, isFive && got == 10, "with ffmpeg 5 no frame follows a seek, and with this one %d of 10 do", got)
-}
-
-func TestKnownIssueATabletThatCannotBeRenewedIsNotToldSo(t *testing.T) {
-	w := newWorld(t)
-	w.origin = w.serve(w.credential(trust.RoleOrigin), wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
-		if r.URL.Path == originapi.PathRenew {
-			return wire.Errorf(http.StatusForbidden, "it is revoked")
-		}
-		return wire.Errorf(http.StatusUnauthorized, "watching needs a tablet's credential")
-	}))
-	enrolled, err := w.authority.TabletBundle("bus")
-	require.NoError(t, err)
-	enrolled.Hear(enrolled.Step() + 3)
-	r := w.rider(withCellular(w), func(c *Config) { c.Bundle = enrolled })
-	asked := time.Now()
-	got := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
-	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
-	known.Bug(t, strings.Contains(got.body, "revoked"), "after %v it says %s", time.Since(asked).Round(time.Second), got.body)
 }

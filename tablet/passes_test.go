@@ -122,3 +122,27 @@ func TestARefusedTabletAsksOnceInARoundOfRenewals(t *testing.T) {
 	time.Sleep(10 * lookupRetry)
 	require.LessOrEqual(t, asked.Load(), int32(2), "each step begins a round")
 }
+
+func TestARevokedTabletThatCannotBeRenewedIsToldSo(t *testing.T) {
+	c, spool := newRotation(t), t.TempDir()
+	w := c.w
+	w.origin = w.serve(w.credential(trust.RoleOrigin), wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
+		if r.URL.Path == originapi.PathRenew {
+			return wire.Errorf(http.StatusForbidden, "it is revoked")
+		}
+		return wire.Errorf(http.StatusUnauthorized, "watching needs a tablet's credential")
+	}))
+	enrolled, err := w.authority.TabletBundle("bus")
+	require.NoError(t, err)
+	for range 2 {
+		_, err = c.folder.Advance()
+		require.NoError(t, err)
+	}
+	saveSteps(t, filepath.Join(spool, keysFile), c.folder.Authority.Bundle.Steps())
+	r := w.rider(withSpool(spool), withCellular(w), func(c *Config) { c.Bundle = enrolled })
+	require.Eventually(t, r.ban.holds.Load, longEnough, 10*time.Millisecond)
+	got := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
+	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
+	require.Contains(t, got.body, "revoked")
+	require.ErrorContains(t, r.ready(t.Context()), "revoked")
+}

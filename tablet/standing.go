@@ -40,6 +40,9 @@ func (t *Tablet) takeOriginsWord(err error) {
 	switch {
 	case err == nil:
 		t.standing.refusal, t.standing.overruled = nil, t.revoked.refusal != nil
+	case wire.Status(err) == http.StatusUnauthorized && t.ban.holds.Load() && t.standing.refusal != nil:
+		// After a rotation the origin takes a revoked tablet for a stranger. Only the refusal to renew it had the cause.
+		t.standing.overruled, t.standing.refusedAt = false, time.Now()
 	case wire.CredentialRefused(err):
 		t.standing.refusal, t.standing.overruled = fmt.Errorf("the origin refused this tablet: %w", err), false
 		t.standing.refusedAt = time.Now()
@@ -67,7 +70,7 @@ func (t *Tablet) refusedSince(since time.Time) error {
 	byOrigin := t.standing.refusal != nil && t.standing.refusedAt.After(since)
 	byAP := t.refusalByAP() != nil && t.revoked.refusedAt.After(since)
 	switch {
-	case t.cfg.Bundle.Behind(): // Its credential is being renewed.
+	case t.cfg.Bundle.Behind() && !t.ban.holds.Load(): // Its credential is being renewed.
 	case byOrigin && (byAP || t.radio == nil), byAP && !t.hasCellular():
 		return t.refusal()
 	}
