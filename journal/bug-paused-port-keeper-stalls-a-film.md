@@ -25,8 +25,6 @@ If the keeper is killed and the tablet ends before a player's next request, no p
 Replacing the keeper at once was not built. A signal to the process group ends the keeper first, and its successor would outlive the tablet. The tablet would also have to keep every open answer's chunk, to
 hand it over again. And a kill of both at one instant would still cut the film.
 
-An independent test of this fix also paused the keeper, and restarted the tablet a second later. The new tablet exited, since the port was taken. No fix has been tried.
-
 ## Test
 
 `TestAPausedKeeperHoldsAConnectionUpOnlyOnce` and `TestAKeeperThatHasEndedIsReplacedAtTheNextAnswerToKeep` in internal/play/portkeep. Both failed before.

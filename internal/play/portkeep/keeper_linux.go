@@ -2,10 +2,13 @@ package portkeep
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"syscall"
 	"time"
+
+	"velmora.example/roadside.git/internal/base/diskcall"
 )
 
 const (
@@ -96,6 +99,9 @@ func (h *holder) begin(program *net.UnixConn) (err error) {
 		if err == nil {
 			h.meeting, err = receiveListener(program)
 		}
+		if err == nil {
+			_ = listenAsSelf(h.meeting) // Without that, it only can't be resumed.
+		}
 		return err
 	}
 	err = h.takeOver(address)
@@ -126,12 +132,26 @@ func (h *holder) takeOver(address string) error {
 	if !isOurs(last) {
 		return os.ErrPermission
 	}
+	resumeKeeper(last)
 	h.listener, err = h.answers.receiveAll(last, handOverWithin)
 	if err != nil {
 		return err
 	}
 	h.meeting, err = net.ListenUnix(packets, meetingPoint(wanted))
 	return err
+}
+
+// resumeKeeper sees to it that the one at the other end is not paused, since no other process has its port.
+func resumeKeeper(peer *net.UnixConn) {
+	who, err := whoIs(peer)
+	if err != nil {
+		return
+	}
+	// An earlier release's keeper goes by its program's ID, and one in another namespace by none.
+	commandLine, _ := diskcall.ReadOptional(fmt.Sprintf("/proc/%d/cmdline", who.Pid))
+	if string(commandLine) == keeperName+"\x00" {
+		_ = syscall.Kill(int(who.Pid), syscall.SIGCONT) // It may have ended.
+	}
 }
 
 // obey returns once the program has gone.

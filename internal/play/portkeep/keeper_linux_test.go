@@ -418,3 +418,18 @@ func TestAPausedKeeperHoldsAConnectionUpOnlyOnce(t *testing.T) {
 		requireWhole(t, get("/crash/before")) //nolint:bodyclose // It does.
 	}
 }
+
+func TestARestartResumesAPausedKeeper(t *testing.T) {
+	server, address := startServer(t, "127.0.0.1:0")
+	requireAnswer(t, dial(t, address), server)
+	for range 2 { // The first keeper is given its meeting point, and the second opens its own.
+		keeper := keeperOf(server)
+		require.Positive(t, keeper)
+		require.NoError(t, server.Process.Kill())
+		require.Error(t, server.Wait())
+		require.NoError(t, syscall.Kill(keeper, syscall.SIGSTOP))
+		waiting := dial(t, address)
+		server, _ = startServer(t, address)
+		requireAnswer(t, waiting, server)
+	}
+}

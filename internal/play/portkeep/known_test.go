@@ -3,9 +3,7 @@
 package portkeep_test
 
 import (
-	"bufio"
 	"io"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,18 +21,4 @@ func TestKnownIssueARestartJustAfterItsKeeperWasKilledCutsAnAnswer(t *testing.T)
 	startServer(t, address)
 	_, err := io.Copy(io.Discard, body)
 	known.Bug(t, err == nil, "the answer ended with %v", err)
-}
-
-func TestKnownIssueARestartBesideAPausedKeeperFindsItsPortTaken(t *testing.T) {
-	server, address := startServer(t, "127.0.0.1:0")
-	requireAnswer(t, dial(t, address), server)
-	keeper := keeperOf(server)
-	require.Positive(t, keeper)
-	require.NoError(t, server.Process.Kill())
-	require.Error(t, server.Wait())
-	require.NoError(t, syscall.Kill(keeper, syscall.SIGSTOP))
-	t.Cleanup(func() { _ = syscall.Kill(keeper, syscall.SIGKILL) })
-	_, out := spawnServer(t, address)
-	_, _, err := bufio.NewReader(out).ReadLine()
-	known.Bug(t, err == nil, "the next server has ended at its start")
 }

@@ -183,13 +183,23 @@ func hasUnsent(socket syscall.Conn) bool {
 }
 
 // isOurs reports a peer that runs as the same user. Any user can reach an abstract name, or take it.
-func isOurs(peer *net.UnixConn) (same bool) {
-	err := control(peer, func(fd int) error {
-		who, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
-		same = err == nil && int(who.Uid) == os.Geteuid()
+func isOurs(peer *net.UnixConn) bool {
+	who, err := whoIs(peer)
+	return err == nil && int(who.Uid) == os.Geteuid()
+}
+
+// whoIs gives a caller the process that last began to listen at the other end.
+func whoIs(peer *net.UnixConn) (who *unix.Ucred, err error) {
+	err = control(peer, func(fd int) (err error) {
+		who, err = unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
 		return err
 	})
-	return same && err == nil
+	return who, err
+}
+
+// listenAsSelf makes whoIs name this process, for a listener that another has opened.
+func listenAsSelf(listener net.Listener) error {
+	return control(listener.(syscall.Conn), func(fd int) error { return unix.Listen(fd, unix.SOMAXCONN) }) // All of package net's are.
 }
 
 func control(socket syscall.Conn, use func(fd int) error) error {
