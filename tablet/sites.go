@@ -110,6 +110,9 @@ func onlyPlays(r *http.Request) bool {
 	return reads && !isPrivate || r.URL.Path == licencePath
 }
 
+// exposedHeaders are those of the tablet's answers that a browser would hide from another site's script.
+const exposedHeaders = causeHeader + ", " + historyHeader + ", ETag, Content-Range, Accept-Ranges"
+
 // guard refuses all other sites. It also answers a browser's question whether a page may ask.
 func (allowed allowedSites) guard(next http.Handler) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
@@ -123,7 +126,7 @@ func (allowed allowedSites) guard(next http.Handler) wire.Handler {
 			return wire.Errorf(http.StatusForbidden, "another site's page may not ask this of the tablet: see --allow-origin")
 		case origin != "":
 			header.Set("Access-Control-Allow-Origin", origin)
-			header.Set("Access-Control-Expose-Headers", causeHeader)
+			header.Set("Access-Control-Expose-Headers", exposedHeaders)
 		}
 		if r.Method != http.MethodOptions {
 			next.ServeHTTP(w, r)

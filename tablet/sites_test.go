@@ -63,3 +63,13 @@ func TestOtherSitesCanNeitherFrameThePageNorPrefetchAView(t *testing.T) {
 	require.True(t, strings.HasSuffix(policy, "; frame-ancestors 'self' https://films.example http://tablet.bus:7480"), policy)
 	require.Equal(t, http.StatusForbidden, w.call(http.MethodGet, r.address()+TitlePath("film"), "", "Sec-Purpose", "prefetch").StatusCode)
 }
+
+func TestAnAllowedAppMayReadTheHeadersThatThePageUses(t *testing.T) {
+	const app = "https://films.example"
+	w := newWorld(t)
+	r := w.rider(func(c *Config) { c.AllowOrigins = []string{app} })
+	got := w.call(http.MethodGet, r.address()+"/bookmarks", "", "Origin", app)
+	require.Equal(t, http.StatusOK, got.StatusCode)
+	exposed := strings.Split(got.Header.Get("Access-Control-Expose-Headers"), ", ")
+	require.Subset(t, exposed, []string{"Roadside-Cause", "Roadside-History", "ETag", "Content-Range"})
+}
