@@ -29,9 +29,18 @@ func (r *rider) resume(address string, had []byte, byRange bool) []byte {
 	if got.StatusCode == http.StatusPartialContent {
 		return slices.Concat(had, []byte(got.body))
 	}
-	require.Equal(r.w, http.StatusOK, got.StatusCode)
+	require.Equal(r.w, http.StatusOK, got.StatusCode, got.body)
 	require.Greater(r.w, len(got.body), len(had))
 	return slices.Concat(had, []byte(got.body[len(had):]))
+}
+
+// awaitIdleViews outlasts the requests' last saves. Their server, unlike a process, does not end with the tablet.
+func (r *rider) awaitIdleViews() {
+	require.Eventually(r.w, func() bool {
+		r.names.mu.Lock()
+		defer r.names.mu.Unlock()
+		return !slices.ContainsFunc(r.names.views, func(v *namedView) bool { return v.requests > 0 })
+	}, longEnough, time.Millisecond)
 }
 
 func TestAPlayerThatResumesAfterFillerGetsTheWholeChunk(t *testing.T) {
@@ -51,7 +60,7 @@ func TestAPlayerThatResumesAfterFillerGetsTheWholeChunk(t *testing.T) {
 					_, err := io.ReadFull(w.openAsFFmpeg(waiting, address), had)
 					require.NoError(t, err)
 					hangUp()
-					r.until(func() bool { return len(r.streams[0].feed.outwaited) == 0 })
+					r.awaitIdleViews()
 					r.chunkTimeout = chunkTimeout
 					if restarts {
 						r.halt()

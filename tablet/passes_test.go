@@ -114,13 +114,16 @@ func TestARefusedTabletAsksOnceInARoundOfRenewals(t *testing.T) {
 	r := w.rider(withSpool(spool), own).goTo(c.site)
 	w.call(http.MethodGet, r.address()+TitlePath("film"), "")
 	r.halt()
-	r = w.rider(withSpool(spool), own, withCellular(w))
-	r.noteOriginsWord(wire.Errorf(http.StatusUnauthorized, "it is a stranger"))
 	c.advance(r)
 	c.advance(r)
-	require.Eventually(t, func() bool { return asked.Load() > 0 }, longEnough, 10*time.Millisecond)
-	time.Sleep(10 * lookupRetry)
-	require.LessOrEqual(t, asked.Load(), int32(2), "each step begins a round")
+	cfg := r.cfg
+	withCellular(w)(&cfg)
+	idle, err := New(cfg) // It is not run, so it begins no round by itself.
+	require.NoError(t, err)
+	defer idle.hangUp()
+	idle.noteOriginsWord(wire.Errorf(http.StatusUnauthorized, "it is a stranger"))
+	require.False(t, idle.renewer.round(r.limit()))
+	require.EqualValues(t, 1, asked.Load())
 }
 
 func TestARevokedTabletThatCannotBeRenewedIsToldSo(t *testing.T) {
