@@ -83,7 +83,7 @@ type Repair struct {
 // Excused is the copies that are short of their targets, and that only exempt access points could take.
 type Excused struct {
 	Copies, Bytes int64
-	// APs lists the exempt, if any copy is missing. The caller must not change it.
+	// APs lists the exempt that are in use, if any copy is missing. The caller must not change it.
 	APs []int32
 }
 
@@ -92,11 +92,13 @@ func excusedCopies(fleet plan.Fleet, exempt []int32, short plan.Shortfall) Excus
 	if len(exempt) == 0 {
 		return Excused{}
 	}
-	all := plan.Short(fleet.Active, downOrUnused(fleet.Active, fleet.Down))
+	takesNone := downOrUnused(fleet.Active, fleet.Down)
+	all := plan.Short(fleet.Active, takesNone)
 	if all.Copies <= short.Copies {
 		return Excused{}
 	}
-	return Excused{Copies: all.Copies - short.Copies, Bytes: all.Bytes - short.Bytes, APs: exempt}
+	couldTake := slices.DeleteFunc(slices.Clone(exempt), func(ap int32) bool { return takesNone[ap] })
+	return Excused{Copies: all.Copies - short.Copies, Bytes: all.Bytes - short.Bytes, APs: couldTake}
 }
 
 // Copy gives a leader that stays as this one is now, and may be read while this one goes on. Call only

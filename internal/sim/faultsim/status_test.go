@@ -33,6 +33,17 @@ func TestNoCopyIsOwedByARetiredSite(t *testing.T) {
 	require.Zero(t, w.status().Repair.Exempt)
 }
 
+func TestARetiredSiteIsNotNamedAmongTheExempt(t *testing.T) {
+	w := roomyTown(t)
+	slow := w.aps[39]
+	slow.slow = 1e6
+	w.registry.retired = []int32{38}
+	w.publish()
+	w.registry.tracks[len(w.registry.tracks)-1].Forecast = 1000 // so that every site is to hold it
+	w.restsAt(t, "exempt")
+	require.Equal(t, []int32{slow.index}, w.status().Repair.Exempt.APs)
+}
+
 func TestAChainKnowsItsNewTitlesThroughRepairsAndNewLeaders(t *testing.T) {
 	w := roomyTown(t)
 	lastOld := uint64(w.registry.lastTrack)
