@@ -16,4 +16,6 @@ The line is left out, since such a backup brings back no title and no date. It c
 
 ## Test
 
-`TestARestoreOfAnEmptyBackupNamesNoDate`, which failed before.
+`TestASnapshotWithNoChangePutsNoDateAtRisk` and `TestARestoreOfAnEmptyBackupNamesNoFalseDate`.
+
+The second failed before the fix. It once forbade any date, and so failed on a busy machine: a node logs that it has put the operator's credential on record, and if that comes before the snapshot, the snapshot has a true last change. The first now holds a snapshot with no entry to the same rule.

@@ -53,7 +53,8 @@ func TestARestoreSaysWhichDatesItMayHaveUndone(t *testing.T) {
 	require.NotContains(t, told, "classic")
 }
 
-func TestARestoreOfAnEmptyBackupNamesNoDate(t *testing.T) {
+// Even this backup may have a last change, since the operator's credential goes on record at some time.
+func TestARestoreOfAnEmptyBackupNamesNoFalseDate(t *testing.T) {
 	t.Parallel()
 	c, dir := origintest.Start(t, 1, nil), t.TempDir()
 	save(t, c, dir)
@@ -62,7 +63,7 @@ func TestARestoreOfAnEmptyBackupNamesNoDate(t *testing.T) {
 	_, err := restore.Restore(t.Context(), dir, "")
 	require.NoError(t, err)
 	require.Contains(t, told, "0 title versions")
-	require.NotContains(t, told, "since")
+	require.NotContains(t, told, "0001-01-01")
 }
 
 // withPeersAhead has the first node of three read the others' clocks as so far ahead of its own.

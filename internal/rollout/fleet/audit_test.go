@@ -18,10 +18,16 @@ import (
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
+// isAdoption finds an entry that may stand anywhere. These tests' operators were issued, so each goes on record at
+// some time after its first request.
+func isAdoption(a originapi.Action) bool {
+	return a.What == "renew" && a.Detail == "a credential that was not on record"
+}
+
 func (r *rig) auditLog() (lines []string) {
 	require.NoError(r.t, r.Operator.Audit(r.t.Context(), time.Time{}, func(a originapi.Action) error {
 		require.Equal(r.t, "127.0.0.1", a.From)
-		if a.What == "renew" && a.Detail == "a credential that was not on record" { // These tests' operators were issued, so each goes on record at some time after its first request.
+		if isAdoption(a) {
 			return nil
 		}
 		lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(a.Who, a.What, a.Objects, a.Detail, a.Problem)), " "))
@@ -110,7 +116,9 @@ func TestTheAuditLogIsReadFromAGivenTime(t *testing.T) {
 	d.must(d.asAdmin("credentials", "revoke", "tablet", "later"))
 	var objects []string
 	require.NoError(t, d.Operator.Audit(t.Context(), between, func(a originapi.Action) error {
-		objects = append(objects, a.Objects...)
+		if !isAdoption(a) {
+			objects = append(objects, a.Objects...)
+		}
 		return nil
 	}))
 	require.Equal(t, []string{"tablet/later"}, objects)

@@ -61,7 +61,9 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 		return err
 	})
 
+	pass := r.passFor("hit")
 	for i, offer := range offers {
+		tablets[i].show(pass, hit)
 		require.Zero(t, offer.Placed.Len())
 		for index := range offer.Spare.All() {
 			require.Equal(t, objects[index].Data, tablets[i].take(chunk.ID{Track: hit, Index: index}))
