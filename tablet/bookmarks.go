@@ -77,7 +77,7 @@ func (b *bookmarks) mount(mux *http.ServeMux) {
 	mux.Handle("DELETE /bookmarks/{name}", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
 		return b.change(r, func(marks []bookmark) []bookmark { return without(marks, r.PathValue("name")) })
 	}))
-	mux.Handle("DELETE /bookmarks", wire.Handler(func(http.ResponseWriter, *http.Request) error { return b.clear() }))
+	mux.Handle("DELETE /bookmarks", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error { return b.clear(r) }))
 	mux.Handle("GET /languages", wire.Handler(b.getLanguages))
 	mux.Handle("PUT /languages", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
 		var last languages
@@ -103,9 +103,12 @@ func (b *bookmarks) getLanguages(w http.ResponseWriter, _ *http.Request) error {
 	return wire.JSON.Write(w, last)
 }
 
-func (b *bookmarks) clear() error {
+func (b *bookmarks) clear(r *http.Request) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.isForCleared(r) { // It may be a repeat.
+		return errHistoryCleared
+	}
 	b.history, b.marks, b.last = rand.Text(), nil, nil
 	spool := &b.tablet.spool
 	return errors.Join(spool.keep(historyFile, b.history), spool.keep(bookmarksFile, b.marks), spool.keep(languagesFile, b.last))

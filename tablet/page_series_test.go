@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -189,4 +190,25 @@ func TestWhatPlaysWhileTheHistoryIsClearedLeavesNone(t *testing.T) {
 		s.WaitFor(video + `.videoHeight === 52 && ` + video + `.currentTime > 0`)
 		require.JSONEq(t, `[]`, s.leave())
 	})
+}
+
+func TestAClearThatComesTwiceSparesTheNextFilm(t *testing.T) {
+	s := enter(t, "")
+	s.w.list("film")
+	s.w.call(http.MethodPut, s.site.url+"/bookmarks/film", `{"seconds": 60}`)
+	s.Do(chromedp.Reload())
+	s.says("#unfinished", "film")
+	var sent atomic.Value
+	s.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodDelete && r.URL.Path == "/bookmarks" {
+			sent.Store(r.RequestURI)
+		}
+		return false
+	})
+	s.run(`forget.click(); location.hash = "play=next"`)
+	s.WaitFor(video + `.currentTime > 0`)
+	s.w.call(http.MethodDelete, s.site.url+sent.Load().(string), "")
+	left := s.leave()
+	require.Contains(t, left, `"next"`)
+	require.NotContains(t, left, `"film"`)
 }

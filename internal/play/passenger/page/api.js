@@ -30,9 +30,26 @@ export const getTitles = () => ask("titles", async (answer) => ({ ...(await answ
 // This is the tag of the list that the tablet has in hand. The origin is not asked.
 export const getListTag = () => ask("titles", tagOf, { method: "HEAD" });
 export const getCard = (address) => ask(address, json);
-export const getHistory = () =>
-  askAfterChanges("bookmarks", async (answer) => ({ id: answer.headers.get("Roadside-History"), bookmarks: await answer.json() }));
 export const getLanguages = () => askAfterChanges("languages", json);
+
+// The IDs of the history that was last read, and of the one that the passenger has last cleared.
+let lastHistory;
+let clearedHistory;
+const readHistory = () =>
+  askAfterChanges("bookmarks", async (answer) => ({ id: answer.headers.get("Roadside-History"), bookmarks: await answer.json() }));
+
+export async function getHistory() {
+  let history = await readHistory();
+  if (history.id === clearedHistory) history = await readHistory(); // A tablet that has just come back may answer before it clears.
+  lastHistory = history.id;
+  return history;
+}
+
+// It names the history, so that a repeat can't clear the next one.
+export function deleteBookmarks() {
+  clearedHistory = lastHistory;
+  return post("DELETE", inHistory(clearedHistory ?? "", "bookmarks"));
+}
 
 // Gives the address of a playlist that stays on one version of the title, and the view for putProgress.
 export const beginView = (name) =>
@@ -45,7 +62,6 @@ const inHistory = (history, path) => `${path}?${new URLSearchParams({ history })
 const bookmarkPath = (history, name) => inHistory(history, `bookmarks/${encodeURIComponent(name)}`);
 export const putBookmark = (history, name, { ...place }) => post("PUT", bookmarkPath(history, name), () => place);
 export const deleteBookmark = (history, name) => post("DELETE", bookmarkPath(history, name));
-export const deleteBookmarks = () => post("DELETE", "bookmarks");
 export const putLanguages = (history, languages) => post("PUT", inHistory(history, "languages"), () => languages);
 
 // With the title and what has been counted, the time counts even if the tablet has lost the view.
