@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/publish"
 )
@@ -127,4 +128,23 @@ func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	got := frames("-ss", "60")
 	isFive := strings.HasPrefix(ffmpeg(t, dir, "-version"), "ffmpeg version 5.")
 	known.Bug(t, isFive && got == 10, "with ffmpeg 5 no frame follows a seek, and with this one %d of 10 do", got)
+}
+
+func TestKnownIssueBytesThatADroppedDownloadLeavesUnreadAreNotCounted(t *testing.T) {
+	r := newWorld(t).rider()
+	listener, err := wire.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	cellular, err := r.allowance.around(nil)(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	origin, err := listener.Accept()
+	require.NoError(t, err)
+	defer origin.Close()
+	sent, err := origin.Write(make([]byte, 1000))
+	require.NoError(t, err)
+	_, err = cellular.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, cellular.Close())
+	counted, _ := r.allowance.read()
+	known.Bug(t, counted == int64(sent), "%d of %d bytes are counted", counted, sent)
 }
