@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -37,6 +36,7 @@ func (s *surveyor) describe(namesEmbargoed bool) (fleetapi.Status, error) {
 	}
 	status := v.described
 	status.Time = s.node.Clock().UTC()
+	status.Settled = status.Settled && !v.countsOnRevoked()
 	var secret map[string]bool
 	if !namesEmbargoed {
 		secret = v.catalogue.embargoedAt(s.node.earliestNow())
@@ -233,7 +233,7 @@ func (s *surveyor) listAPs(r *http.Request) ([]fleetapi.AP, error) {
 		ap := int32(i)
 		m := v.leader.Member(ap)
 		aps[i] = fleetapi.AP{Index: ap, Site: registered.Site, Health: v.health(ap, m), Version: v.beats.of(ap).version}
-		aps[i].Revoked = s.node.host.Guard.Revocations.Has(trust.Identity{Role: trust.RoleAP, Name: registered.Name}.Subject(), "")
+		aps[i].Revoked = v.isRevoked(ap)
 		aps[i].RadioFault = string(v.passengers.radioFault(&v.fleetView, ap))
 		aps[i].RadioMbps = rounded(float32(v.passengers.board.Radios.Rate(ap) * 8e-6))
 		if m.Health == rollout.Up {
