@@ -56,6 +56,7 @@ type Ack struct {
 // Desk looks after the access points that are connected to one origin node. It is not safe for
 // concurrent use. The caller's duties:
 //   - Call Set with each committed state, and then send each access point its Order.
+//   - Call SetLosses before the first Order, and whenever those may have changed.
 //   - Call Report and CallsFrom with each report, and then send that access point its Order.
 //   - Send the leader a Summary every SummarySeconds, and pass its answer to Ack. Call Summary that
 //     often even when there is no leader, or while an earlier one waits for its answer.
@@ -77,6 +78,7 @@ type Desk struct {
 	leaderSeq duty.Seq
 	currentAt float64
 	hearing   hearing
+	losses    losses
 }
 
 type row struct {
@@ -84,6 +86,8 @@ type row struct {
 	report, forwarded *duty.Report
 	heard, changed    float64
 	version           uint64
+	// returned is when it was first heard after its last silence.
+	returned float64
 	// host is where it has called from since the desk's version hostSince. It is empty while it is silent.
 	host      string
 	hostSince uint64
@@ -120,6 +124,8 @@ func (d *Desk) Report(now float64, ap int32, report duty.Report) {
 	r := &d.rows[ap]
 	if r.report != nil {
 		d.hearing.note(now - r.heard)
+	} else {
+		r.returned = now
 	}
 	r.heard = now
 	if r.report == nil || !sameState(r.report, &report) || !sameProgress(r.report, &report) {
@@ -134,6 +140,7 @@ func sameState(a, b *duty.Report) bool {
 	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
 		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) && a.Behind == b.Behind && a.Denied == b.Denied &&
 		a.DiskFails == b.DiskFails && a.Cramped == b.Cramped && bytes.Equal(a.Found, b.Found) &&
+		a.HeedsLosses == b.HeedsLosses && a.Losses == b.Losses && slices.Equal(a.Kept, b.Kept) &&
 		a.TakesPatches == b.TakesPatches && (a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
 }
 
@@ -152,11 +159,12 @@ func (d *Desk) forward(now float64, r *row) {
 
 // Due reports whether an access point's last report shows that it needs an Order.
 func (d *Desk) Due(ap int32) bool {
-	if int(ap) >= len(d.rows) || d.rows[ap].report == nil {
+	if int(ap) >= len(d.rows) || d.rows[ap].report == nil || d.holdsBack(ap) {
 		return false
 	}
 	has, seq := d.rows[ap].report, d.snapshot.State.Seq
-	return has.Seq.Less(seq) || has.Seq == seq && d.Asked(ap) != (len(has.Verified) > 0)
+	hasNews := d.Asked(ap) != (len(has.Verified) > 0) || d.losses.newsFor(has) != nil
+	return has.Seq.Less(seq) || has.Seq == seq && hasNews
 }
 
 // Order gives an access point's order, if one is due.
@@ -173,9 +181,10 @@ func (d *Desk) Draft(ap int32) (func() duty.Order, bool) {
 		return nil, false
 	}
 	snapshot, has, ask := d.snapshot, d.rows[ap].report, d.Asked(ap)
+	losses := d.losses.newsFor(has)
 	return func() duty.Order {
 		o := d.patcher.Order(snapshot, ap, has, (*Layout).Feeds)
-		o.Ask = ask
+		o.Ask, o.Losses = ask, losses
 		if ask && snapshot.searches() {
 			o.Search = snapshot.Pending.search()
 		}

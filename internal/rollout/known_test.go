@@ -2,7 +2,6 @@ package rollout_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,25 +64,9 @@ func TestKnownIssueAFailureInEverySearchPutsARestoreOff(t *testing.T) {
 	known.Bug(t, l.Snapshot().Active != nil, "nothing is active after %d searches", rounds)
 }
 
-// Many lost chunks, a large city or a site that never answers keep the origin from ending a round.
-func TestKnownIssueARestoreSwitchesDisksThatWereNotAskedForALostChunk(t *testing.T) {
+// Such a disk deletes whatever its order leaves out. Many lost chunks, a large city or a site that never answers keep the origin from ending a round.
+func TestKnownIssueARestoreSwitchesDisksOfTheLastReleaseThatWereNotAsked(t *testing.T) {
 	const roundEnds = 600
 	seconds := secondsToSwitch(t, placement.Number{Serial: 9}, roundFrom(1, roundEnds))
 	known.Bug(t, seconds >= roundEnds, "the disks were switched after %v s, and the round would have ended after %d", seconds, roundEnds)
-}
-
-// It deletes what it has of the later placement as soon as it is back.
-func TestKnownIssueASiteThatIsDownAtARestoreIsNotAskedForALostChunk(t *testing.T) {
-	s, report := prepared(t, 2)
-	s.State.Pending.Searched, s.State.Pending.GivenUp.Rounds = true, 1
-	s.Pending.Unconfirmed[1] = true
-	l, d := newLeader(s), newDesk(s)
-	report.Serving = placement.Number{Serial: 9}
-	d.Report(100, 0, report)
-	exchange(100, d, l)
-	require.NotNil(t, l.Step(100).Commit)
-	l.Committed(100)
-	d.Report(101, 1, report)
-	exchange(101, d, l)
-	known.Bug(t, slices.Contains(l.MayHoldAnything(101), 1), "a site that returns with a later placement is not asked")
 }

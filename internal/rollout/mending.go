@@ -1,9 +1,14 @@
 package rollout
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
 
-// A restored origin may have lost a chunk that only a later placement gave to any disk. The switch deletes those copies,
-// so it waits until the origin has asked the unknown disks for all that it has lost.
+	"velmora.example/roadside.git/internal/model/duty"
+)
+
+// A restored origin may have lost a chunk that only a later placement gave to any disk. An access point of an earlier release
+// deletes those copies at the switch, so that waits until the origin has asked such disks for all that it has lost.
 
 // mendingSeconds bounds that wait, since repair and commands wait too.
 const mendingSeconds = 300
@@ -27,7 +32,7 @@ func (k *knowledge) MayHoldAnything(now float64) []int32 {
 	if k.snapshot.Pending == nil || !k.mending.hasTime(now) {
 		return nil
 	}
-	return k.unknownDisks()
+	return slices.DeleteFunc(k.unknownDisks(), func(ap int32) bool { return k.members.all[ap].Report.HeedsLosses })
 }
 
 // waitsForMending reports whether a complete placement is held back. A round from before it was complete may have missed a disk.
@@ -42,3 +47,27 @@ func (st *step) waitsForMending(now float64) bool {
 
 // onlyWaitsForMending reports whether there is nothing to supersede.
 func (st *step) onlyWaitsForMending() bool { return st.completeAt != 0 && st.isComplete() }
+
+// isLatecomer reports whether an access point of an earlier release has missed a restore's switch, and so that asking.
+func (s *Snapshot) isLatecomer(ap int32, has *duty.Report) bool {
+	if s.Active == nil || has.HeedsLosses || has.Serving.IsZero() {
+		return false
+	}
+	return has.Serving.Era < s.Active.Number.Era && !s.Active.Requires(ap)
+}
+
+// Latecomers lists those that are up. They too are to be asked for any lost chunk.
+func (k *knowledge) Latecomers() (aps []int32) {
+	for ap := range int32(k.registered) {
+		if m := &k.members.all[ap]; m.Health == Up && k.snapshot.isLatecomer(ap, m.Report) {
+			aps = append(aps, ap)
+		}
+	}
+	return aps
+}
+
+// holdsBack reports whether a latecomer's order waits for that, since it would then delete its copies.
+func (d *Desk) holdsBack(ap int32) bool {
+	r := &d.rows[ap]
+	return !d.losses.None() && r.heard-r.returned < mendingSeconds && d.snapshot.isLatecomer(ap, r.report)
+}

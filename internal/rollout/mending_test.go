@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/rollout"
 )
 
 // secondsToSwitch runs a leader over two ready disks that serve some placement. unsought gives the origin's word after so many seconds.
@@ -61,4 +64,45 @@ func TestTheSwitchAfterARestoreWaitsForOneRoundOfMending(t *testing.T) {
 	} {
 		require.InDelta(t, c.seconds, secondsToSwitch(t, c.serving, c.unsought), 0, name)
 	}
+}
+
+// switchedWithoutOne gives a leader and its desk just after a restore's switch, and the report of the disk that was down for that.
+func switchedWithoutOne(t *testing.T) (*rollout.Leader, *rollout.Desk, duty.Report) {
+	const era = 2
+	s, report := prepared(t, 2)
+	s.State.Pending.Searched, s.State.Pending.GivenUp.Rounds = true, 1
+	s.Pending.Number.Era, s.State.Pending.Record.Number.Era, s.Pending.Unconfirmed[1] = era, era, true
+	l, d := newLeader(s), newDesk(s)
+	report.Serving = placement.Number{Era: era - 1, Serial: 9}
+	d.Report(100, 0, report)
+	exchange(100, d, l)
+	require.NotNil(t, l.Step(100).Commit)
+	l.Committed(100)
+	d.Set(l.Snapshot())
+	d.SetLosses(era, duty.NewLosses([]chunk.ID{lostChunk}, nil))
+	return l, d, report
+}
+
+func TestASiteOfTheLastReleaseThatMissedARestoreIsAskedBeforeItsOrder(t *testing.T) {
+	l, d, report := switchedWithoutOne(t)
+	d.Report(101, 1, report)
+	exchange(101, d, l)
+	l.Step(101)
+	require.Equal(t, []int32{1}, l.Latecomers())
+	require.False(t, d.Due(1))
+	require.True(t, d.Due(0), "one that was asked before the switch does not wait")
+	d.SetLosses(2, duty.Losses{})
+	require.True(t, d.Due(1), "the origin has got the chunk")
+
+	_, d, report = switchedWithoutOne(t)
+	d.Report(101, 1, report)
+	d.Report(400, 1, report)
+	require.False(t, d.Due(1))
+	d.Report(401, 1, report)
+	require.True(t, d.Due(1), "the chunk may be nowhere")
+
+	_, d, report = switchedWithoutOne(t)
+	report.HeedsLosses = true
+	d.Report(101, 1, report)
+	require.True(t, d.Due(1), "one that keeps lost chunks does not wait")
 }

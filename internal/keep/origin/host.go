@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
 )
 
@@ -96,6 +97,8 @@ type Host struct {
 
 	// sought is nil until the node knows that it has lost no chunk, or has had an answer from FromCity for each.
 	sought atomic.Pointer[cityRound]
+	// losses is nil until the first heal has ended.
+	losses atomic.Pointer[duty.Losses]
 }
 
 // Services are the node's operations that a mounted part may call.

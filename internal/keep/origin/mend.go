@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 const (
@@ -54,12 +56,27 @@ func (h *Host) Unsought() time.Duration {
 	return time.Since(round.began)
 }
 
+// Losses gives the chunks that this node could get from no other. They are unknown until it has checked its titles.
+func (h *Host) Losses() duty.Losses { return *cmp.Or(h.losses.Load(), &duty.Losses{Unknown: true}) }
+
+func (h *Host) setLosses(lost []lostChunk, unchecked []chunk.TrackID) {
+	ids := make([]chunk.ID, len(lost))
+	for i, c := range lost {
+		ids[i] = c.id
+	}
+	h.losses.Store(new(duty.NewLosses(ids, unchecked)))
+}
+
 // mendFromCity stores the lost chunks that access points still have. The other nodes then heal from this one.
 func (k *keeper) mendFromCity(ctx context.Context) {
 	hasHealed := k.shortfall.Load() != nil
 	if k.name != catalogue.Titles || k.lent.FromCity == nil || !hasHealed {
 		return
 	}
+	round, cancel := context.WithTimeout(ctx, cityWait)
+	defer cancel()
+	lost, unchecked := k.lostChunks(round)
+	k.lent.setLosses(lost, unchecked)
 	if len(k.lacks().lost) == 0 {
 		k.lent.sought.Store(&cityRound{nothingLost: true})
 		return
@@ -71,7 +88,7 @@ func (k *keeper) mendFromCity(ctx context.Context) {
 		return
 	}
 	began := time.Now()
-	mended, allAnswered := k.askCity(ctx)
+	mended, allAnswered := k.askCity(ctx, round, lost)
 	if allAnswered {
 		k.lent.sought.Store(&cityRound{began: began})
 	}
@@ -83,11 +100,8 @@ func (k *keeper) mendFromCity(ctx context.Context) {
 	k.config.Log.Info("mended lost chunks from access points", "chunks", mended)
 }
 
-// askCity is one round.
-func (k *keeper) askCity(ctx context.Context) (mended int, allAnswered bool) {
-	round, cancel := context.WithTimeout(ctx, cityWait)
-	defer cancel()
-	lost := k.lostChunks(round)
+// askCity asks until the round ends.
+func (k *keeper) askCity(ctx, round context.Context, lost []lostChunk) (mended int, allAnswered bool) {
 	rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] }) // Those that stall must not use up every round.
 	allAnswered = round.Err() == nil
 	for _, c := range lost {
@@ -106,23 +120,30 @@ func (k *keeper) askCity(ctx context.Context) (mended int, allAnswered bool) {
 	return mended, allAnswered
 }
 
-// lostChunks finds what the last heal lacked in the tracks of the titles that are not whole.
-func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk) {
-	lost := k.lacks().lost
+// lostChunks finds what the last heal lacked in the tracks of the titles that are not whole, and the tracks that it may
+// have failed to check. It passes over a title whose tracks no node can read, since no copy of that could be verified.
+func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked []chunk.TrackID) {
+	short := k.lacks()
+	if short.objects() == 0 {
+		return nil, nil
+	}
+	lostEverywhere := k.shelf.VerdictsOn(short.lost)
 	for _, root := range k.unchecked(k.catalogue.Roots(k.name)) {
 		tracks, err := k.tracksOf(ctx, root)
-		if err != nil { // It is lost too.
-			continue
+		mayBeUnchecked := err != nil || short.lost[root] || short.unstored > 0
+		if mayBeUnchecked && !lostEverywhere[root] {
+			version, _ := k.catalogue.VersionOf(root) // One that has been purged has no tracks.
+			unchecked = append(unchecked, version.Tracks...)
 		}
 		for _, track := range tracks {
 			for i, c := range track.Chunks {
-				if lost[c.Hash] {
+				if short.lost[c.Hash] {
 					chunks = append(chunks, lostChunk{c, chunk.ID{Track: track.ID, Index: int32(i)}})
 				}
 			}
 		}
 	}
-	return chunks
+	return chunks, unchecked
 }
 
 // serveLost lists the objects that any node could get from no other. It gives none only if this node has judged all.

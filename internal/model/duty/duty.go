@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -47,6 +48,8 @@ type Order struct {
 	Pressed bool `cbor:"9,keyasint,omitzero"`
 	// Search comes with Ask after a restore, and asks for Report.Found.
 	Search Search `cbor:"20,keyasint,omitempty"`
+	// Losses, unless it is nil, replaces those that the access point has been told. It may change under the same Seq.
+	Losses *Losses `cbor:"70,keyasint,omitempty"`
 }
 
 // Part is one share in an order. The zero Part is none.
@@ -123,6 +126,11 @@ type Report struct {
 	DiskFails bool `cbor:"50,keyasint,omitzero"`
 	// TakesPatches says that a new share may come as a Patch.
 	TakesPatches bool `cbor:"23,keyasint,omitzero"`
+	// HeedsLosses says that it deletes none of the origin's Losses. An earlier release does.
+	HeedsLosses bool `cbor:"70,keyasint,omitzero"`
+	// Losses is the digest of those that it has been told, and Kept lists the first MostKept that it has, in rising order.
+	Losses uint64     `cbor:"71,keyasint,omitzero"`
+	Kept   []chunk.ID `cbor:"72,keyasint,omitempty"`
 }
 
 // Ready reports whether the access point has verified all of the given pending share.

@@ -1,8 +1,10 @@
 package duty
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 )
@@ -31,6 +33,12 @@ func NewSearch(ids []chunk.ID) (s Search) {
 		last.Chunks.Add(id.Index)
 	}
 	return s
+}
+
+// Has reports whether a chunk is sought.
+func (s Search) Has(id chunk.ID) bool {
+	at, found := slices.BinarySearchFunc(s, id.Track, func(sought Sought, track chunk.TrackID) int { return cmp.Compare(sought.Track, track) })
+	return found && s[at].Chunks.Has(id.Index)
 }
 
 func (s *Sought) bits() uint64 { return 64 * uint64(len(s.Chunks)) }

@@ -108,6 +108,7 @@ func (h *Holder) Order(o *duty.Order, lists ...*placement.List) error {
 		h.verified = nil
 	}
 	if o.Seq == h.newest.seq {
+		h.take(h.newest.told(o))
 		return nil
 	}
 	next, err := h.newest.apply(o, lists)
@@ -118,8 +119,14 @@ func (h *Holder) Order(o *duty.Order, lists ...*placement.List) error {
 	if err != nil {
 		return err
 	}
-	h.newest = next
+	h.take(next)
 	return nil
+}
+
+// take has a setting saved. Should that fail for lack of space, a review still frees what the origin has got back.
+func (h *Holder) take(next *setting) {
+	h.reviewIsDue = h.reviewIsDue || next.lossesDigest != h.newest.lossesDigest
+	h.newest = next
 }
 
 // Contact takes the record that a tablet carries, whose signature the caller has checked, and the
@@ -207,6 +214,9 @@ func (h *Holder) Report(idle int64) duty.Report {
 		Denied:       h.denied,
 		Cramped:      h.cramped,
 		TakesPatches: !h.refused,
+		HeedsLosses:  true,
+		Losses:       s.lossesDigest,
+		Kept:         h.ledger.kept,
 	}
 }
 
@@ -223,7 +233,14 @@ func (h *Holder) Work() (Work, bool) {
 	case h.reviewIsDue:
 		h.reviewing = h.reviewOf(h.saved)
 		return Work{Review: h.reviewing}, true
-	case len(h.ledger.surplus) == 0:
+	}
+	return h.collect()
+}
+
+// collect gives the only Work that deletes. It passes over any chunk that the origin may lack, since that may be the last copy.
+func (h *Holder) collect() (Work, bool) {
+	h.ledger.surplus = slices.DeleteFunc(h.ledger.surplus, h.newest.losses.MayInclude)
+	if len(h.ledger.surplus) == 0 {
 		return Work{}, false
 	}
 	n := min(len(h.ledger.surplus), deleteBatch)

@@ -65,6 +65,7 @@ func (r *Review) Run() {
 			}
 		}
 	}
+	l.kept = r.have.firstOf(r.setting.losses.Chunks, duty.MostKept)
 	// Copies that were filled ahead give way to those that are required now.
 	sortWants(early, r.setting)
 	for _, w := range slices.Backward(early) {

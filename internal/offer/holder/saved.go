@@ -5,6 +5,7 @@ import (
 	"compress/flate"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -20,6 +21,9 @@ const (
 	format         = 3 // an Order, and the list of each of its shares
 )
 
+// savedOrders reads lists of any length. Its options are valid.
+var savedOrders, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+
 type savedTables struct {
 	_      struct{} `cbor:",toarray"`
 	Order  duty.Order
@@ -28,6 +32,9 @@ type savedTables struct {
 
 func (s *setting) encode() []byte {
 	order := duty.Order{Seq: s.seq, Record: s.record, PendingPlacement: s.pendingPlacement, Urgent: s.urgent, Pressed: s.pressed}
+	if !s.losses.None() {
+		order.Losses = &s.losses
+	}
 	for tier, p := range partsOf(&order) {
 		if have := s.parts[tier]; have.share != nil {
 			*p = duty.Part{Digest: have.digest(), Feeds: have.feeds}
@@ -58,7 +65,7 @@ func decodeSetting(b []byte) (*setting, error) {
 		return nil, fmt.Errorf("it has format %d, and this build reads up to format %d", b[0], format)
 	}
 	var order duty.Order
-	rest, err := cbor.UnmarshalFirst(b[1:], &order)
+	rest, err := savedOrders.UnmarshalFirst(b[1:], &order)
 	if err != nil {
 		return nil, err
 	}

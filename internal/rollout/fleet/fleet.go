@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout"
@@ -96,6 +97,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	}
 	n.metrics = newMetrics()
 	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
+	n.office.setLosses(duty.Losses{Unknown: true})
 	n.guides = newGuides(n)
 	n.stock = &stockLists{node: n}
 	host.Stock, host.TabletSettings = n.stock, settingsForViews(host)
@@ -112,6 +114,7 @@ func (n *node) run(ctx context.Context) error {
 	var work sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		n.mirror.follow, n.followState, n.guides.followModel, n.guides.answerers.run, n.summarise, n.campaign, n.office.announcePurges,
+		n.followLosses,
 	} {
 		work.Go(func() { loop(ctx) })
 	}
@@ -137,6 +140,7 @@ func (n *node) route() {
 	mux.Handle("POST "+viewing.Path, guard.Viewers(wire.Handler(n.serveClaim)))
 	mux.Handle("POST "+pathSaveViewing, guard.Require(wire.Handler(n.serveSaveViewing), trust.RoleOrigin))
 	mux.Handle("GET "+pathStockList, guard.Require(wire.Query(wire.CBOR, n.stock.serve), trust.RoleOrigin))
+	mux.Handle("GET "+pathLosses, guard.Require(wire.Query(wire.CBOR, n.serveLosses), trust.RoleOrigin))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
 	n.routeStaff()
 }

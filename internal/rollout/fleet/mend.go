@@ -50,23 +50,25 @@ func (n *node) fromCity(ctx context.Context, id chunk.ID, want title.Chunk) ([]b
 	return n.firstCopy(ctx, unknown, unknownAtOnce, id, want)
 }
 
-// someHolders gives the addresses of a few working access points that the active placement has given a chunk.
+// someHolders gives the addresses of a few access points that have reported a chunk, and then of a few working
+// ones that the active placement has given it.
 func (t *term) someHolders(id chunk.ID) []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	active := t.leader.Snapshot().Active
-	if active == nil {
-		return nil
+	var placed []int32
+	if active := t.leader.Snapshot().Active; active != nil {
+		placed = active.Index().Holders(id, nil)
 	}
-	holders := slices.DeleteFunc(active.Index().Holders(id, nil), func(ap int32) bool { return !t.leader.Holds(ap) })
-	return t.drawAddresses(holders, holdersAsked)
+	keeping := t.leader.Keeping(id)
+	placed = slices.DeleteFunc(placed, func(ap int32) bool { return !t.leader.Holds(ap) || slices.Contains(keeping, ap) })
+	return slices.Concat(t.drawAddresses(keeping, holdersAsked), t.drawAddresses(placed, holdersAsked))
 }
 
-// unknownDisks gives the addresses of those that may have any chunk, since they serve a placement from after the backup.
+// unknownDisks gives the addresses of those that may have any chunk, since they serve a placement from after the backup and report none.
 func (t *term) unknownDisks() []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	aps := t.leader.MayHoldAnything(now())
+	aps := slices.Concat(t.leader.MayHoldAnything(now()), t.leader.Latecomers())
 	return t.drawAddresses(aps, len(aps))
 }
 

@@ -219,12 +219,15 @@ func allowed[T any](observed []T, limit *rate.Limiter, room int) []T {
 	return observed[:n]
 }
 
-// saneReport keeps byte counts where no sum over the fleet can overflow.
+// saneReport keeps byte counts where no sum over the fleet can overflow, and drops a list that is too long.
 func saneReport(r duty.Report) duty.Report {
 	for _, bytes := range []*int64{&r.Capacity, &r.Idle, &r.ActiveMissing, &r.PendingMissing} {
 		if *bytes < 0 || *bytes > maxStorageGB*1e9 {
 			*bytes = maxStorageGB * 1e9
 		}
+	}
+	if len(r.Kept) > duty.MostKept {
+		r.Kept = nil
 	}
 	return r
 }
