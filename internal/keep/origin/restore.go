@@ -133,36 +133,40 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	if err != nil {
 		r.tell(fmt.Sprintf("can't note this restore in the backup, so restore it again only on a clock that is past this one: %v", err))
 	}
+	if unpackErr != nil {
+		err = incompleteNote(r.Dir).add(fmt.Sprint(era))
+		if err != nil {
+			return 0, err
+		}
+	}
 	err = r.stage(snapshot, era, identity)
 	if err != nil {
 		return era, err
 	} else if unpackErr == nil {
 		return era, forgetUnfinished(r.Dir)
 	}
-	err = fmt.Errorf("in the backup, %w\nAll the rest is restored in %s: start the origin, and then do as those lines say", unpackErr, r.Dir)
-	return era, errors.Join(err, incompleteNote(r.Dir).Write(era))
-}
-
-// incompleteNote has the era of a staged restore that lacks some objects. Another restore may take its place.
-func incompleteNote(dir string) backup.EraNote {
-	return backup.EraNote(filepath.Join(dir, "restore.incomplete"))
-}
-
-func forgetUnfinished(dir string) error {
-	return errors.Join(forgetAttempts(dir), os.RemoveAll(string(incompleteNote(dir))))
+	return era, fmt.Errorf("in the backup, %w\nAll the rest is restored in %s: start the origin, and then do as those lines say", unpackErr, r.Dir)
 }
 
 // checkUnused returns nil if a restore may fill the folder. A staged snapshot may be all that is left of a salvaged node's metadata.
 func (r Refounding) checkUnused() error {
 	signs := []string{"member.json", "etcd"}
-	staged, err := readStaged(r.Dir, r.Bundle)
-	if err != nil || staged.Era != incompleteNote(r.Dir).Read() {
+	isIncomplete, doubt := r.hasStagedIncomplete()
+	if !isIncomplete {
 		signs = append(signs, member.StagedName)
 	}
 	if r.hasAny(signs...) {
-		return fmt.Errorf("%s has been used by an origin node, or prepared for one: restore into a new folder", r.Dir)
+		return errors.Join(fmt.Errorf("%s has been used by an origin node, or prepared for one: restore into a new folder", r.Dir), doubt)
 	}
 	return nil
+}
+
+func (r Refounding) hasStagedIncomplete() (bool, error) {
+	staged, err := readStaged(r.Dir, r.Bundle)
+	if err != nil {
+		return false, err
+	}
+	return incompleteNote(r.Dir).has(fmt.Sprint(staged.Era))
 }
 
 // Salvage is Refounding.Salvage, into stores that need no TakeBucket.
@@ -199,7 +203,7 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return era, forgetAttempts(r.Dir)
+	return era, attemptsNote(r.Dir).forget()
 }
 
 // SalvageOutside begins a new era on what an outside etcd holds, as after that was put back from a snapshot.
@@ -227,7 +231,7 @@ func (r Refounding) SalvageOutside(ctx context.Context, config clientv3.Config) 
 	if err != nil {
 		return 0, err
 	}
-	return next.era, errors.Join(outside.NoteSalvage(r.witnessPath(), next.era), forgetAttempts(r.Dir))
+	return next.era, errors.Join(outside.NoteSalvage(r.witnessPath(), next.era), attemptsNote(r.Dir).forget())
 }
 
 // successor is the cluster that is to follow a salvaged one.

@@ -4,41 +4,23 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 )
 
 const (
-	// attemptsName is a file with the identities under which unfinished restores and salvages of a folder have
-	// taken a bucket. No cluster has served under them, so the next attempt may take it again.
-	attemptsName = "restore.attempts"
 	// inUseWait gives each node of a working cluster two looks at a bucket that takes no time.
 	inUseWait = bucketLookEvery * 5 / 2
 	// answerPerQuestion is how much longer than the question an answer may take. It needs up to twice the calls, and they vary.
 	answerPerQuestion = 3
 )
-
-func readAttempts(dir string) ([]string, error) {
-	text, err := os.ReadFile(filepath.Join(dir, attemptsName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return strings.Fields(string(text)), err
-}
-
-func forgetAttempts(dir string) error { return os.RemoveAll(filepath.Join(dir, attemptsName)) }
 
 // takeBucket draws the new era's identity, and passes the bucket, if there is one, on to that.
 func (r Refounding) takeBucket(ctx context.Context, stores *stores) (string, error) {
@@ -46,11 +28,7 @@ func (r Refounding) takeBucket(ctx context.Context, stores *stores) (string, err
 	if stores.bucket() == nil {
 		return identity, nil
 	}
-	attempts, err := readAttempts(r.Dir)
-	if err != nil {
-		return "", err
-	}
-	err = durable.WriteFile(filepath.Join(r.Dir, attemptsName), []byte(strings.Join(append(attempts, identity), "\n")), 0o644)
+	err := attemptsNote(r.Dir).add(identity)
 	if err != nil {
 		return "", err
 	}
@@ -68,8 +46,8 @@ func (r Refounding) mayTakeBucket(ctx context.Context, stores *stores) (used boo
 	if err != nil {
 		return used, err
 	}
-	attempts, err := readAttempts(r.Dir)
-	if err != nil || slices.Contains(attempts, owner) {
+	isOwnAttempt, err := attemptsNote(r.Dir).has(owner)
+	if err != nil || isOwnAttempt {
 		return used, err
 	}
 	return used, fmt.Errorf("a cluster has used the bucket %s, and a new era would lock it out and delete its later titles and viewing time. "+
