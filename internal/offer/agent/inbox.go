@@ -39,14 +39,12 @@ func (b *inbox) empty() (news fleetapi.News) {
 
 // workOnDisk takes what comes into the inbox, until ctx ends.
 func (a *Agent) workOnDisk(ctx context.Context) {
-	defer a.saveOpenness() // A slow write must end before the folder is released.
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-a.inbox.filled:
 		}
-		a.saveOpenness()
 		news := a.inbox.empty()
 		if err := a.take(&news); err != nil {
 			a.config.Log.Warn("order not taken", "error", err)

@@ -26,7 +26,7 @@ func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
 	revocations, catalogue := filepath.Join(dir, "revocations"), filepath.Join(dir, "catalogue")
 	a := New(Config{
 		Revocations: revocation.New(revocations, authority.Bundle, new(trust.Revocations)),
-		Openness:    LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool)),
+		Openness:    LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool), slog.Default()),
 		Log:         slog.New(slog.DiscardHandler),
 	})
 	list := authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/stolen": ""}})
@@ -38,6 +38,7 @@ func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
 	<-a.inbox.filled
 	require.NoError(t, os.Mkdir(dir, 0o700))
 	disk.Go(func() { a.workOnDisk(ctx) })
+	disk.Go(func() { a.config.Openness.Save(ctx) })
 	a.hear(&fleetapi.News{})
 	require.NoError(t, a.config.Revocations.Settle())
 
@@ -46,7 +47,7 @@ func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
 	require.True(t, revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"}))
 	require.Eventually(t, func() bool {
 		var open atomic.Bool
-		LoadOpenness(catalogue, authority.Bundle, &open)
+		LoadOpenness(catalogue, authority.Bundle, &open, slog.Default())
 		return open.Load()
 	}, patience, poll)
 }
@@ -96,12 +97,28 @@ func TestADiskThatTakesNoFileStillClosesTheCatalogue(t *testing.T) {
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "catalogue")
 	var open atomic.Bool
-	a := New(Config{Openness: LoadOpenness(path, authority.Bundle, &open)})
+	a := New(Config{Openness: LoadOpenness(path, authority.Bundle, &open, slog.Default())})
 	a.hear(&fleetapi.News{OpenCatalogue: new(true)})
-	a.saveOpenness()
 	require.NoError(t, os.MkdirAll(filepath.Join(path+".new", "no file can be written"), 0o700))
 	a.hear(&fleetapi.News{OpenCatalogue: new(false)})
-	a.saveOpenness()
-	LoadOpenness(path, authority.Bundle, &open)
+	LoadOpenness(path, authority.Bundle, &open, slog.Default())
+	require.False(t, open.Load())
+}
+
+func TestAClosingReplacesAFileThatTheStartCouldNotRead(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "catalogue")
+	var open atomic.Bool
+	start := func() *Agent {
+		return New(Config{Openness: LoadOpenness(path, authority.Bundle, &open, slog.Default())})
+	}
+	start().hear(&fleetapi.News{OpenCatalogue: new(true)})
+	require.NoError(t, os.Rename(path, path+".away"))
+	require.NoError(t, os.Symlink(path, path)) // Nobody can open that.
+	a := start()
+	require.NoError(t, os.Rename(path+".away", path))
+	a.hear(&fleetapi.News{OpenCatalogue: new(false)})
+	start()
 	require.False(t, open.Load())
 }

@@ -1,8 +1,10 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 )
 
@@ -23,25 +26,36 @@ type Openness struct {
 	// heardOpen is the origin's last word.
 	heardOpen atomic.Bool
 
-	// hearing guards isStreamed, and each change of heardOpen and inForce.
+	// hearing guards isStreamed, isUnread, and each change of heardOpen and inForce.
 	hearing sync.Mutex
 	// isStreamed is set while heardOpen is the word of an open stream.
 	isStreamed bool
+	// isUnread is set from a start that could not read the file until the first word, which must replace whatever it says.
+	isUnread bool
 
+	saver  *durable.Saver
 	saving sync.Mutex
-	// savedOpen is what the file says now, and failing is set while the disk refuses to change that.
-	savedOpen, failing bool
+	// savedOpen is what the file says now, unless a read or a write that failed has left that in doubt.
+	savedOpen, inDoubt bool
 }
 
-// LoadOpenness puts the saved word in force.
-func LoadOpenness(path string, bundle *trust.Bundle, inForce *atomic.Bool) *Openness {
+// LoadOpenness puts the saved word in force. A file that fails or hangs leaves the catalogue closed.
+func LoadOpenness(path string, bundle *trust.Bundle, inForce *atomic.Bool, log *slog.Logger) *Openness {
 	o := &Openness{path: path, inForce: inForce, open: "open " + bundle.Fingerprint() + "\n"}
-	saved, err := os.ReadFile(path)
+	o.saver = durable.NewSaver(o.save, func(err error) { log.Warn("a restart would forget whether the catalogue is open", "error", err) })
+	saved, err := diskcall.ReadOptional(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("the catalogue is closed until the origin has been heard", "file", path, "error", err)
+		o.isUnread, o.inDoubt = true, true
+	}
 	o.savedOpen = err == nil && string(saved) == o.open
 	o.heardOpen.Store(o.savedOpen)
 	inForce.Store(o.savedOpen)
 	return o
 }
+
+// Save makes up for writes that have failed, and outlasts those that are slow, until ctx ends.
+func (o *Openness) Save(ctx context.Context) { o.saver.Run(ctx) }
 
 // takeOpenness puts a new word in force once it is saved, or the disk has failed or hung.
 func (a *Agent) takeOpenness(open bool, from source) {
@@ -49,7 +63,8 @@ func (a *Agent) takeOpenness(open bool, from source) {
 	if o == nil || !o.hear(open, from) {
 		return
 	}
-	revocation.AwaitDisk(a.saveOpenness)
+	o.saver.Changed()
+	revocation.AwaitDisk(func() { _ = o.save() }) // The saver tells of a failure.
 	o.hearing.Lock()
 	defer o.hearing.Unlock()
 	o.inForce.Store(o.heardOpen.Load()) // Another word may have come meanwhile.
@@ -65,7 +80,9 @@ func (o *Openness) hear(open bool, from source) bool {
 	case o.isStreamed, from == fromAnyNode && open:
 		return false
 	}
-	return o.heardOpen.Swap(open) != open
+	isNews := o.heardOpen.Swap(open) != open || o.isUnread
+	o.isUnread = false
+	return isNews
 }
 
 // forgetStream does nothing for a nil Openness.
@@ -78,25 +95,17 @@ func (o *Openness) forgetStream() {
 	o.isStreamed = false
 }
 
-// saveOpenness brings the file up with the origin's word. The origin does not say it twice, so call it again after a failure.
-func (a *Agent) saveOpenness() {
-	o := a.config.Openness
-	if o == nil {
-		return
-	}
+// save brings the file up with the origin's word.
+func (o *Openness) save() error {
 	o.saving.Lock()
 	defer o.saving.Unlock()
 	open := o.heardOpen.Load()
-	if open == o.savedOpen {
-		return
+	if open == o.savedOpen && !o.inDoubt {
+		return nil
 	}
 	err := o.write(open)
-	if err == nil {
-		o.savedOpen = open
-	} else if !o.failing {
-		a.config.Log.Warn("a restart would forget whether the catalogue is open", "open", open, "error", err)
-	}
-	o.failing = err != nil
+	o.savedOpen, o.inDoubt = open, err != nil
+	return err
 }
 
 // write closes by removing the file, which a full disk allows too.

@@ -40,7 +40,6 @@ func (a *Agent) hearAccess(news *fleetapi.News, from source) {
 // point that has yet to learn its index, as most do before the first heartbeat.
 func FollowAccess(ctx context.Context, config Config) {
 	a := New(config)
-	defer a.saveOpenness()
 	for pause.For(ctx, heartbeat) {
 		a.askAccess(ctx, 0)
 	}

@@ -53,7 +53,7 @@ func startAmong(t *testing.T, nodes ...http.Handler) (a *Agent, isOpen *atomic.B
 	dir, log, isOpen := t.TempDir(), slog.New(slog.DiscardHandler), new(atomic.Bool)
 	config := Config{
 		Origin: clientOf(t, nodes...), Bundle: authority.Bundle, Station: &station{}, Log: log,
-		Openness: LoadOpenness(filepath.Join(dir, "catalogue"), authority.Bundle, isOpen), Passes: LoadPasses(dir, log),
+		Openness: LoadOpenness(filepath.Join(dir, "catalogue"), authority.Bundle, isOpen, log), Passes: LoadPasses(dir, log),
 	}
 	a = New(config)
 	ctx, cancel := context.WithCancel(t.Context())

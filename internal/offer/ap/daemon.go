@@ -90,7 +90,7 @@ func (d *Daemon) openFolder() error {
 	d.health.reads = diskcall.NewWideGuard(chunkReadWait, disk.MaxCalls)
 	d.health.blobWrites = &d.blobs.writes
 	d.recallKeys()
-	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue)
+	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue, d.log)
 	d.revoked = revocation.New(filepath.Join(d.cfg.Dir, "revocations"), d.cfg.Credential.Bundle, &d.guard.Revocations)
 	d.closers = append(d.closers, d.revoked.Settle)
 	if err := d.revoked.Load(); err != nil {
@@ -110,7 +110,7 @@ func (d *Daemon) loops() []func(context.Context) {
 		d.controller.control, d.controller.seekFirstNews, d.followKeys, d.keeper.keep, d.filler.fill, d.following.stock,
 		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.saver.Run, d.upstream.passes.Save,
 		d.granter.stepWhenDue, d.granter.meterBackhaul, d.backhaul.soundWhenDue, d.upstream.testBackhaul, d.puller.watchQueue,
-		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow,
+		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow, d.openness.Save,
 	}
 }
 
