@@ -302,6 +302,16 @@ func (x *Index) Add(pack, fingerprint uint64, hints func() []Hint) error {
 	return nil
 }
 
+// ReadFingerprints reads what Add would, which Open does not. The index fails if that does, or hangs for long.
+func (x *Index) ReadFingerprints() error {
+	keepAll := func([]byte) bool { return true }
+	err := x.changes.Do(x, func() error { return x.filter(context.Background(), packKind, keepAll) })
+	if err != nil {
+		x.fail(err)
+	}
+	return err
+}
+
 // Remove takes hints out. Their packs then have no fingerprint.
 func (x *Index) Remove(hints []Hint) error {
 	x.grow(-len(hints))

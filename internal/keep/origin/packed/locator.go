@@ -90,7 +90,7 @@ type locator struct {
 func newLocator(outlines *outline.Cache, dir string) *locator {
 	recent, _ := lru.New[chunk.TrackID, []s3.Pack](recentTracks) // The size is valid.
 	// An index keeps its error.
-	x, late, _ := index.OpenOrStandIn(func() (*index.Index, error) { return index.Open(dir) })
+	x, late, _ := index.OpenOrStandIn(func() (*index.Index, error) { return openIndex(dir) })
 	l := &locator{
 		outlines: outlines, recent: recent, catchingUp: semaphore.NewWeighted(1),
 		dir: dir, index: x, entered: map[title.Hash]*index.Index{}, enteredSaved: map[chunk.TrackID]*index.Index{},
@@ -99,6 +99,15 @@ func newLocator(outlines *outline.Cache, dir string) *locator {
 		l.chores.Go(func() { l.adopt(late) })
 	}
 	return l
+}
+
+// openIndex includes the reads that the first CatchUp needs, so that a table which hangs gets a stand-in too.
+func openIndex(dir string) (*index.Index, error) {
+	x, err := index.Open(dir)
+	if err != nil {
+		return x, err
+	}
+	return x, x.ReadFingerprints()
 }
 
 // adopt puts the saved index in its stand-in's place, unless it fails to open.
