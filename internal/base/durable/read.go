@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 )
 
 // ReadFile reads a file that a user names, and refuses one of more than most bytes before it fills the memory.
@@ -26,4 +28,12 @@ func ReadFile(path string, most int64) ([]byte, error) {
 		return nil, tooLarge
 	}
 	return data, err
+}
+
+// HasAny reports whether a folder can be seen to have a file or a folder with one of some names.
+func HasAny(dir string, names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, name))
+		return err == nil
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -27,7 +28,7 @@ const (
 // Mend sends a running origin the objects that it has lost, from any backup that has their bytes, and
 // counts them. It changes no title. It returns once the origin has looked again, since a manifest may show more losses.
 func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int, err error) {
-	if !hasAny(dir, "titles", "blobs") {
+	if !durable.HasAny(dir, "titles", "blobs") {
 		return 0, fmt.Errorf("%s has no backup that can be read: check the path, and that its disk is mounted", dir)
 	}
 	endReading, err := BeginReading(ctx, dir)

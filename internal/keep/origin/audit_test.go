@@ -20,7 +20,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
-	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
@@ -136,7 +136,7 @@ func TestALongAuditLogIsArchivedAsItIsRestored(t *testing.T) {
 	require.NoError(t, backup.WriteSnapshot(filepath.Join(dir, backup.Latest), c.Authority.Bundle, snapshot))
 	_, err := origin.Restore(t.Context(), dir, c.Configs[0].Storage, c.Authority.Bundle)
 	require.NoError(t, err)
-	staged, err := backup.ReadSnapshot(filepath.Join(c.Configs[0].Dir, member.StagedName), c.Authority.Bundle)
+	staged, err := backup.ReadSnapshot(filepath.Join(c.Configs[0].Dir, nodefile.Staged), c.Authority.Bundle)
 	require.NoError(t, err)
 	require.Less(t, len(staged.Records), 3*catalogue.PartEntries)
 	c.StartAll()

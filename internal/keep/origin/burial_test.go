@@ -17,7 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
-	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
@@ -85,7 +85,7 @@ func TestPurgedTitlesAreBuriedOnceThereAreMany(t *testing.T) {
 		snapshot.Records = append(snapshot.Records, originapi.Record{Key: key, Value: value})
 	}
 	require.NoError(t, os.MkdirAll(c.Configs[0].Dir, 0o700))
-	require.NoError(t, backup.WriteSnapshot(filepath.Join(c.Configs[0].Dir, member.StagedName), c.Authority.Bundle, snapshot))
+	require.NoError(t, backup.WriteSnapshot(filepath.Join(c.Configs[0].Dir, nodefile.Staged), c.Authority.Bundle, snapshot))
 	c.StartAll()
 	require.Eventually(t, func() bool { return titleRows(t, c) < purged/4 }, origintest.Patience, 200*time.Millisecond)
 	for i := range 20 {

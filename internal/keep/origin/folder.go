@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -13,7 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
-	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/keep/origin/outside"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
@@ -59,7 +58,7 @@ func (n *Node) askIfCurrent(ctx context.Context, node peer.Peer) error {
 	return err
 }
 
-func (s Storage) witnessPath() string { return filepath.Join(s.Dir, "witness") }
+func (s Storage) witnessPath() string { return filepath.Join(s.Dir, nodefile.Witness) }
 
 func (s Storage) servedPath() string {
 	return filepath.Join(s.Dir, string(catalogue.Blobs), servedName)
@@ -69,17 +68,10 @@ func (s Storage) servedPath() string {
 // would take its titles for leftovers.
 func (s Storage) checkEmbeds() error {
 	_, err := os.Stat(s.servedPath())
-	if err != nil || s.hasAny("member.json", "etcd", member.StagedName) {
+	if err != nil || durable.HasAny(s.Dir, nodefile.State, nodefile.Etcd, nodefile.Staged) {
 		return nil //nolint:nilerr // It has not served beside one.
 	}
 	return fmt.Errorf("the cluster of %s has an outside etcd: give the node its --etcd. To move it to an embedded one, back it up and restore it on empty folders", s.Dir)
-}
-
-func (s Storage) hasAny(names ...string) bool {
-	return slices.ContainsFunc(names, func(name string) bool {
-		_, err := os.Stat(filepath.Join(s.Dir, name))
-		return err == nil
-	})
 }
 
 func (f *folder) open(ctx context.Context) error {

@@ -13,7 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
-	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	publishing "velmora.example/roadside.git/internal/publish"
 )
@@ -56,10 +56,10 @@ func TestASalvageReplacesOnlyWhatItsOwnClusterHasStaged(t *testing.T) {
 	c.Stop(0)
 	own := copyOf(t, c, 0)
 	require.NoError(t, salvageFirst(t, c))
-	staged, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, member.StagedName))
+	staged, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged))
 	require.NoError(t, err)
 	salvageBesideStaged := func() error {
-		require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, member.StagedName), staged, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged), staged, 0o600))
 		return salvageFirst(t, c)
 	}
 
@@ -67,7 +67,7 @@ func TestASalvageReplacesOnlyWhatItsOwnClusterHasStaged(t *testing.T) {
 	c.StartAll()
 	c.Stop(0)
 	require.ErrorContains(t, salvageBesideStaged(), "founded without it")
-	kept, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, member.StagedName))
+	kept, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged))
 	require.NoError(t, err)
 	require.Equal(t, staged, kept)
 

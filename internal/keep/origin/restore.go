@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/keep/origin/outside"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -150,12 +151,12 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 
 // checkUnused returns nil if a restore may fill the folder. A staged snapshot may be all that is left of a salvaged node's metadata.
 func (r Refounding) checkUnused() error {
-	signs := []string{"member.json", "etcd"}
+	signs := []string{nodefile.State, nodefile.Etcd}
 	isIncomplete, doubt := r.hasStagedIncomplete()
 	if !isIncomplete {
-		signs = append(signs, member.StagedName)
+		signs = append(signs, nodefile.Staged)
 	}
-	if r.hasAny(signs...) {
+	if durable.HasAny(r.Dir, signs...) {
 		return errors.Join(fmt.Errorf("%s has been used by an origin node, or prepared for one: restore into a new folder", r.Dir), doubt)
 	}
 	return nil
@@ -306,7 +307,7 @@ func (r Refounding) eraAfter(ctx context.Context, stores *stores, last uint32) (
 
 func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {
 	snapshot.Era, snapshot.Records = era, append(slices.Clip(snapshot.Records), catalogue.IdentityRecord(identity), r.layout(era).Record())
-	path := filepath.Join(r.Dir, member.StagedName)
+	path := filepath.Join(r.Dir, nodefile.Staged)
 	err := backup.WriteSnapshot(path, r.Bundle, snapshot)
 	if err != nil || os.Geteuid() != 0 { // Only root can give a file away.
 		return err
@@ -321,7 +322,7 @@ type staged struct {
 }
 
 func readStaged(dir string, bundle *trust.Bundle) (staged, error) {
-	path := filepath.Join(dir, member.StagedName)
+	path := filepath.Join(dir, nodefile.Staged)
 	snapshot, err := backup.ReadSnapshot(path, bundle)
 	if errors.Is(err, fs.ErrNotExist) {
 		return staged{Snapshot: originapi.Snapshot{Era: 1}}, nil

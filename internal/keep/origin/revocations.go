@@ -140,7 +140,7 @@ func (s *service) mayHideRevocations(failure error) bool {
 func (s *service) eraName() string { return fmt.Sprint("era.", s.catalogue.Era()) }
 
 func (s *service) hasServedInEra() bool {
-	return s.catalogue.Era() == 1 || s.config.hasAny(s.eraName())
+	return s.catalogue.Era() == 1 || durable.HasAny(s.config.Dir, s.eraName())
 }
 
 // noteEra follows reinstateSaved.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/keep/origin"
-	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
@@ -28,7 +28,7 @@ func TestASalvageByRootLeavesTheFolderToItsOwnerAndNamesTheTokens(t *testing.T) 
 	_, err := r.Salvage(t.Context())
 	require.NoError(t, err)
 	require.Contains(t, told, "tokens are void")
-	staged, err := os.Stat(filepath.Join(r.Dir, member.StagedName))
+	staged, err := os.Stat(filepath.Join(r.Dir, nodefile.Staged))
 	require.NoError(t, err)
 	require.EqualValues(t, owner, staged.Sys().(*syscall.Stat_t).Uid)
 }

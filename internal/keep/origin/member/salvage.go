@@ -15,6 +15,7 @@ import (
 
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
+	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 )
 
 // Salvage lets read see the metadata that a stopped node has, if that passes every check which a start
@@ -75,7 +76,7 @@ func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, f
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(f.path(stateName)), durable.SyncDir(dir))
+	return errors.Join(os.RemoveAll(f.path(nodefile.State)), durable.SyncDir(dir))
 }
 
 // unfit refuses a salvage for a check that has failed.

@@ -15,15 +15,12 @@ import (
 
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
+	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
 
 const (
-	// StagedName is the file that holds a backup's metadata until a cluster has been founded on it.
-	StagedName = "restore.cbor"
-
 	crashName   = "crash.log"
-	stateName   = "member.json"
 	stateFormat = 1
 	// crashLimit is how many starts in a row may fail, the last in a crash, before the disk is suspected.
 	crashLimit = 4
@@ -70,11 +67,11 @@ type stateFile struct {
 type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
-func (f folder) etcd() string            { return f.path("etcd") }
+func (f folder) etcd() string            { return f.path(nodefile.Etcd) }
 func (f folder) hasLog() bool            { return wal.Exist(datadir.ToWALDir(f.etcd())) }
 
 func (f folder) restored() bool {
-	_, err := os.Stat(f.path(StagedName))
+	_, err := os.Stat(f.path(nodefile.Staged))
 	return err == nil
 }
 
@@ -99,7 +96,7 @@ func (f folder) crashed() bool {
 func (f folder) read() (state, error) {
 	var s state
 	var file stateFile
-	data, err := os.ReadFile(f.path(stateName))
+	data, err := os.ReadFile(f.path(nodefile.State))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return s, err
 	}
@@ -108,7 +105,7 @@ func (f folder) read() (state, error) {
 			return s, fmt.Errorf("%s has format %d, which is newer than this program's %d", f, file.Format, stateFormat)
 		}
 		if err := json.Unmarshal(file.State, &s); err != nil {
-			return s, fmt.Errorf("%s: %w", f.path(stateName), err)
+			return s, fmt.Errorf("%s: %w", f.path(nodefile.State), err)
 		}
 	}
 	return s, nil
@@ -144,7 +141,7 @@ func (f folder) save(s state) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(f.path(stateName), data, 0o600)
+	return durable.WriteFile(f.path(nodefile.State), data, 0o600)
 }
 
 // discard removes etcd's files in one step, since a part of them would pass for a damaged whole.
