@@ -28,18 +28,34 @@ func (w *town) age() {
 	w.change()
 	w.loseChunks()
 	w.change()
-	d := w.daemons["voter1"]
-	w.stop(d)
-	w.start(d)
-	w.await(d.ready)
+	w.restart(w.daemons["voter1"])
+	w.awaitKinds("voter1", "scrub.titles", "lost.titles", "verdicts.titles", "index/*.sst")
+}
+
+// ageBlobs gives it such notes of the other shelf.
+func (w *town) ageBlobs() {
+	for range 12 { // A scrub reads eight at once, and notes its place only after it has had to wait.
+		w.forecast()
+	}
+	w.loseBlobs()
+	w.awaitKinds("voter1", "scrub.blobs", "lost.blobs", "verdicts.blobs")
+}
+
+func (w *town) awaitKinds(folder string, kinds ...string) {
 	w.await(func() error {
-		for _, kind := range []string{"scrub.titles", "lost.titles", "verdicts.titles", "index/*.sst"} {
-			if !slices.Contains(w.disk.kindsIn(d.name), kind) {
-				return fmt.Errorf("it has written no %s", kind)
+		for _, kind := range kinds {
+			if !slices.Contains(w.disk.kindsIn(folder), kind) {
+				return fmt.Errorf("%s has written no %s", folder, kind)
 			}
 		}
 		return nil
 	})
+}
+
+func (w *town) restart(d *daemon) {
+	w.stop(d)
+	w.start(d)
+	w.await(d.ready)
 }
 
 // hasEnded matches the status of a process whose first thread has ended, or is the only one that the disk keeps.
@@ -59,16 +75,53 @@ func (w *town) loseChunks() {
 	film := "doomed-" + strings.ToLower(rand.Text())
 	w.publish(film)
 	for i := range 2 {
-		w.losses++
-		w.await(func() error {
-			w.damage(chunkOf(film, i))
+		w.awaitLoss(func() {
+			w.damage(w.folder("voter*/titles"), chunkOf(film, i))
 			_ = readAt("voter1")(w, film) // It need not wait for its scrub.
-			if missing := w.firstVoter().Missing; missing < w.losses {
-				return fmt.Errorf("it counts %d lost chunks of %d", missing, w.losses)
-			}
-			return nil
 		})
 	}
+}
+
+// forecast has the origin store one new blob.
+func (w *town) forecast() { w.run("forecast", "film0", "100") }
+
+// loseBlobs is loseChunks for two forecasts that have been replaced. Nothing reads those but the scrub, so the leader writes neither off.
+func (w *town) loseBlobs() {
+	doomed := [][]byte{w.newBlobsEnd(), w.newBlobsEnd()}
+	w.forecast()
+	for _, end := range doomed {
+		w.awaitLoss(func() { w.damage(w.folder("voter*/blobs"), end) })
+	}
+}
+
+// newBlobsEnd stores a blob, and gives its last bytes, which no other has.
+func (w *town) newBlobsEnd() []byte {
+	before := w.packsEnds()
+	w.forecast()
+	added := slices.DeleteFunc(w.packsEnds(), func(end string) bool { return slices.Contains(before, end) })
+	require.NotEmpty(w, added)
+	return []byte(added[0])
+}
+
+func (w *town) packsEnds() (ends []string) {
+	const length = 32
+	for _, pack := range w.packsIn(w.folder("voter*/blobs")) {
+		data, err := os.ReadFile(pack)
+		require.NoError(w, err)
+		ends = append(ends, string(data[len(data)-length:]))
+	}
+	return ends
+}
+
+func (w *town) awaitLoss(damage func()) {
+	w.losses++
+	w.await(func() error {
+		damage()
+		if missing := w.firstVoter().Missing; missing < w.losses {
+			return fmt.Errorf("it counts %d lost objects of %d", missing, w.losses)
+		}
+		return nil
+	})
 }
 
 func (w *town) firstVoter() originapi.Node {
@@ -77,12 +130,16 @@ func (w *town) firstVoter() originapi.Node {
 	return nodes[0]
 }
 
-func (w *town) damage(chunk []byte) {
-	packs, err := filepath.Glob(w.folder("voter*/titles/*.pack"))
+func (w *town) packsIn(shelves string) []string {
+	packs, err := filepath.Glob(filepath.Join(shelves, "*.pack"))
 	require.NoError(w, err)
-	for _, pack := range packs {
+	return packs
+}
+
+func (w *town) damage(shelves string, object []byte) {
+	for _, pack := range w.packsIn(shelves) {
 		data, _ := os.ReadFile(pack) // A sweep may have taken it.
-		at := bytes.Index(data, chunk)
+		at := bytes.Index(data, object)
 		if at < 0 {
 			continue
 		}

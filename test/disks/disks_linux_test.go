@@ -70,17 +70,19 @@ type role struct {
 
 var roles = []role{
 	{
-		folder: "tablet", build: func(w *town) { w.addStreet(); w.addTablet() }, serve: useTablet, variants: []variant{plain, rotation},
-		needs: `\*\.(view|manifest|meter|meter\.twin)`, tells: `\*\.meter.*`,
+		folder: "tablet", build: func(w *town) { w.addStreet(); w.do(w.variant.beforeTablet); w.addTablet() }, serve: useTablet,
+		variants: []variant{plain, rotation, travelled},
+		needs:    `\*\.(view|manifest|meter|meter\.twin)`, tells: `\*\.meter.*`,
 		needsRoomFor: `\*\.chunk`, needsToStart: `placement.*|cellular|revocations.*`, startWaitsFor: `keys`,
 	},
 	{
-		folder: "site", build: (*town).addStreet, serve: passSite, variants: []variant{plain, rotation},
+		folder: "site", build: (*town).addStreet, serve: passSite, variants: []variant{plain, rotation, open},
 		needs: `store/chunks`, tells: `store/(chunks|index\.\*)`, needsToStart: `ap\.pem|store/.*|revocations.*|purges|time`, startWaitsFor: `keys`,
 	},
 	{
-		folder: "voter1", build: func(w *town) { w.addVoters(3) }, serve: readAt("voter1"), variants: []variant{plain, rotation, bucket, outside, aged},
-		needs: `etcd/.*`, tells: `etcd/member/wal/\*-\*\.wal`, endsOn: `etcd/.*`, leavesOn: `member\.json|witness`,
+		folder: "voter1", build: func(w *town) { w.addVoters(3) }, serve: readAt("voter1"),
+		variants: []variant{plain, rotation, bucket, packed, outside, forecast, aged, agedBlobs},
+		needs:    `etcd/.*`, tells: `etcd/member/wal/\*-\*\.wal`, endsOn: `etcd/.*`, leavesOn: `member\.json|witness`,
 		needsToStart: `etcd/.*|member\.json|committed.*|revocations|.*\.pem`, startWaitsFor: `purges|witness`,
 	},
 	{
@@ -100,16 +102,15 @@ func TestEachKindOfFileHangsFailsAndFills(t *testing.T) {
 	trials.SetLimit(*mostTowns)
 	var surveys sync.WaitGroup
 	for _, r := range roles {
-		plainKinds := sync.OnceValue(func() []string { return append([]string{wholeFolder}, r.kindsIn(t, binary, plain)...) })
-		for _, v := range r.variants {
+		var found []func() []string
+		for i, v := range r.variants {
+			found = append(found, sync.OnceValue(func() []string { return append([]string{wholeFolder}, r.kindsIn(t, binary, v)...) }))
+			earlier, own := found[:i], found[i]
 			surveys.Go(func() {
-				var kinds []string
-				if v.name == plain.name {
-					kinds = plainKinds()
-				} else {
-					kinds = slices.DeleteFunc(r.kindsIn(t, binary, v), func(kind string) bool { return slices.Contains(plainKinds(), kind) })
-				}
-				for _, kind := range kinds {
+				for _, kind := range own() {
+					if slices.ContainsFunc(earlier, func(kinds func() []string) bool { return slices.Contains(kinds(), kind) }) {
+						continue
+					}
 					trials.Go(func() error {
 						t.Run(r.folder+" "+strings.ReplaceAll(kind, "/", ":"), func(t *testing.T) { r.try(r.settledTown(t, binary, v), kind) })
 						return nil
@@ -180,10 +181,10 @@ func (r role) try(w *town, kind string) {
 	if matches(r.needsToStart, kind) || matches(r.needs, kind) {
 		return
 	}
-	r.startWithout(w, kind, fail)
 	if !matches(r.startWaitsFor, kind) {
 		r.startWithout(w, kind, hang)
 	}
+	r.startWithout(w, kind, fail) // It comes last, since a start may delete a file that fails.
 }
 
 // startWithout reaches the files that only a start reads.

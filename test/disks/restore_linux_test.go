@@ -16,6 +16,7 @@ func TestEachKindOfFileThatARestoreWrites(t *testing.T) {
 	w := newTown(t, built(t))
 	w.addVoters(1)
 	w.publish("film")
+	w.forecast()
 	w.run("backup", "saved")
 	node := w.daemons["voter1"]
 	wipe := func() {

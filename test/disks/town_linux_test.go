@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/lab/cluster"
 )
 
@@ -50,7 +51,9 @@ type town struct {
 	bundle  *trust.Bundle
 	// films are the titles that have been published, in order.
 	films []string
-	// losses counts the chunks of which every copy has been damaged.
+	// objects is the bucket, if there is one.
+	objects *blobtest.MemoryBucket
+	// losses counts the objects of which every copy has been damaged.
 	losses int
 }
 
@@ -212,10 +215,12 @@ func chunkOf(film string, index int) []byte {
 	return bytes.Repeat(fmt.Appendf(nil, "chunk %d of %s. ", index, film), 1000)
 }
 
-func (w *town) publish(film string) {
+func (w *town) publish(film string) { w.publishOfLength(film, chunks) }
+
+func (w *town) publishOfLength(film string, length int) {
 	dir, playlist := filepath.Join(w.dir, film), "#EXTM3U\n#EXT-X-TARGETDURATION:4\n"
 	require.NoError(w, os.Mkdir(dir, 0o700))
-	for i := range chunks {
+	for i := range length {
 		playlist += fmt.Sprintf("#EXTINF:4,\n%d.bin\n", i)
 		require.NoError(w, os.WriteFile(filepath.Join(dir, fmt.Sprint(i, ".bin")), chunkOf(film, i), 0o600))
 	}
