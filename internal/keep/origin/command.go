@@ -48,6 +48,9 @@ func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(
 	return answer, s.saveBeforeAnswer()
 }
 
+// CatchUp implements Services.
+func (s *service) CatchUp(ctx context.Context) error { return s.catalogue.Sync(ctx) }
+
 // Confirm implements Services.
 func (s *service) Confirm(ctx context.Context, term catalogue.Term) error {
 	return s.catalogue.Confirm(ctx, term)

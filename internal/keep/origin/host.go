@@ -120,6 +120,8 @@ type Services interface {
 	StoredBlobs(ctx context.Context) (map[title.Hash]bool, error)
 	EndSalvage(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error
 
+	// CatchUp waits for every change that was acknowledged before the call, those of credentials too.
+	CatchUp(ctx context.Context) error
 	// SyncCatalogue waits for every change to the titles that was acknowledged before the call.
 	SyncCatalogue(ctx context.Context) error
 	// Catalogue lists the live and withdrawn titles by name, with every change that was

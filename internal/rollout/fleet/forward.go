@@ -27,9 +27,19 @@ type done struct{}
 // query serves a request that changes nothing.
 func query[Out any](t *term, answer func(*http.Request) (Out, error)) http.Handler {
 	return wire.Query(wire.JSON, func(r *http.Request) (Out, error) {
-		out, err := answer(r)
-		return out, t.confirmed(r.Context(), err)
+		return asOfNow(r.Context(), t, func() (Out, error) { return answer(r) })
 	})
+}
+
+// asOfNow gives an answer that is true of some moment after the call. What any node may write, such as a revocation,
+// reaches this one's catalogue before the answer is worked out. What only a leader writes is confirmed afterwards.
+func asOfNow[Out any](ctx context.Context, t *term, answer func() (Out, error)) (out Out, err error) {
+	err = t.askMajority(ctx, t.node.host.CatchUp)
+	if err != nil {
+		return out, err
+	}
+	out, err = answer()
+	return out, t.confirmed(ctx, err)
 }
 
 // command serves an operator's request that has a JSON body.
@@ -37,8 +47,7 @@ func command[In, Out any](t *term, run func(context.Context, In) (Out, error)) h
 	handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (any, error) {
 		defer t.atWork(r.Context())()
 		if isDryRun(in) {
-			out, err := run(r.Context(), in)
-			return out, t.confirmed(r.Context(), err)
+			return asOfNow(r.Context(), t, func() (Out, error) { return run(r.Context(), in) })
 		}
 		return t.once(r, in, func(ctx context.Context) (any, error) { return run(ctx, in) })
 	})
@@ -71,13 +80,19 @@ func (t *tenure) confirmed(ctx context.Context, err error) error {
 	if err != nil && wire.Status(err)/100 != 4 {
 		return err
 	}
-	confirming, cancel := context.WithTimeout(ctx, etcdWait)
+	doubt := t.askMajority(ctx, func(ctx context.Context) error { return t.node.host.Confirm(ctx, t.lasts) })
+	return cmp.Or(doubt, err)
+}
+
+// askMajority bounds a question, and gives the nodes' own words on an outage if it fails.
+func (t *tenure) askMajority(ctx context.Context, ask func(context.Context) error) error {
+	asking, cancel := context.WithTimeout(ctx, etcdWait)
 	defer cancel()
-	doubt := t.node.host.Confirm(confirming, t.lasts)
-	if doubt != nil {
-		return cmp.Or(t.node.host.Outage(ctx), doubt)
+	err := ask(asking)
+	if err != nil {
+		return cmp.Or(t.node.host.Outage(ctx), err)
 	}
-	return err
+	return nil
 }
 
 // atLeader answers here if this node leads, and otherwise passes the request on. A
