@@ -2,6 +2,8 @@ package table
 
 import (
 	"bytes"
+	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -53,17 +55,40 @@ func firstLine(text []byte) []byte {
 	return text
 }
 
-// joinsWholeRows reports whether two lines that a quote joins are each as wide as the header. Then
-// the quote is a stray one, which another happens to close.
+// joinsWholeRows reports whether the quote that joins two lines in the row just split is a stray one, which another happens to close.
+// Each line must be as wide as the header. Where the joined row is so too, it is what a spreadsheet saves, and that takes more: the
+// closing quote can be an inch mark or a ditto mark, and the lines have numbers in the same columns.
 func (s *splitter) joinsWholeRows(first, second []byte) bool {
-	trial := splitter{separator: s.separator}
-	for _, line := range [][]byte{first, second} {
-		trial.splitLoosely(line)
-		if len(trial.cells) != s.width {
+	upper, lower := splitter{separator: s.separator}, splitter{separator: s.separator}
+	upper.splitLoosely(first)
+	lower.splitLoosely(second)
+	if len(upper.cells) != s.width || len(lower.cells) != s.width {
+		return false
+	}
+	if len(s.cells) != s.width {
+		return true
+	}
+	joined := slices.IndexFunc(s.cells, func(cell string) bool { return strings.Contains(cell, "\n") })
+	last := s.cells[joined][len(s.cells[joined])-1]
+	mayBeMark := '0' <= last && last <= '9' || last == s.separator
+	return mayBeMark && haveNumbersAlike(upper.cells, lower.cells)
+}
+
+var plainNumber = regexp.MustCompile(`^ *-?\d+([.,]\d+)? *$`)
+
+// haveNumbersAlike reports whether two rows have numbers, and in the same columns, but for cells that either leaves empty.
+func haveNumbersAlike(upper, lower []string) (found bool) {
+	for i := range upper {
+		if upper[i] == "" || lower[i] == "" {
+			continue
+		}
+		isNumber := plainNumber.MatchString(upper[i])
+		if isNumber != plainNumber.MatchString(lower[i]) {
 			return false
 		}
+		found = found || isNumber
 	}
-	return true
+	return found
 }
 
 func (s *splitter) reset() {

@@ -3,6 +3,7 @@ package table_test
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/csv"
 	"fmt"
 	"io"
 	"os"
@@ -214,5 +215,31 @@ func TestOneWantedColumnBesideOneWithNoHeading(t *testing.T) {
 		err := table.Reader{}.Read("t.csv", strings.NewReader(text), table.Columns("name"), func(row *table.Row) { names = append(names, row.Text(0)) })
 		require.NoError(t, err, separator)
 		require.Equal(t, []string{"bus-1", "bus-2", "bus-3"}, names, separator)
+	}
+}
+
+func TestACellWithLineBreaksIsOneCellWhateverItsCommas(t *testing.T) {
+	for _, rows := range [][][]string{
+		{{"name", "notes"}, {"bus-1", "Repaired on 3 January\nNew screen, new battery"}, {"bus-2", ""}},
+		{{"name", "notes"}, {"bus-1", "Repaired\nNew screen, 3 January 2027"}},
+		{{"notes", "name"}, {"Screen, battery\nDone", "bus-1"}},
+		{{"name", "year", "synopsis"}, {"Harbour", "2020", "A year in the port.\nLisbon, 1974, at dawn."}},
+		{{"name", "lon", "lat", "address"}, {"s1", "-8.6", "41.1", "Mast 1\nRua Nova, 1, Porto, 4000"}},
+		{{"name", "address", "lon", "lat"}, {"s1", "Rua Nova, 1, Left\nPorto, 4000", "-8.6", "41.1"}},
+	} {
+		var text strings.Builder
+		require.NoError(t, csv.NewWriter(&text).WriteAll(rows))
+		got := rows[:1:1]
+		err := table.Reader{}.Read("t.csv", strings.NewReader(text.String()), table.Columns(rows[0]...), func(row *table.Row) {
+			cells := make([]string, len(rows[0]))
+			for column := range cells {
+				if row.Has(column) {
+					cells[column] = row.Text(column)
+				}
+			}
+			got = append(got, cells)
+		})
+		require.NoError(t, err, text.String())
+		require.Equal(t, rows, got)
 	}
 }

@@ -1,0 +1,27 @@
+# A cell of two lines became a row
+
+Found by an independent test of the operator's tools.
+
+## How it showed
+
+A list of tablets had a note with a line break and a comma. `credentials tokens --list` issued a token for the note's second line. `publish` and `aps add --list` refused such lists for a quote "that is never closed".
+
+## Cause
+
+Two lines that were each as wide as the header were never joined, lest a stray quote swallow rows. For a cell in the last column, that takes only the right number of commas in its second line.
+
+## Fix
+
+A well-formed row as wide as the header is split only if its closing quote can be an inch or ditto mark, and both lines have numbers in the same columns.
+
+## What is left
+
+A real cell that meets all of that is still split. Always following RFC 4180 would instead drop rows without a word from a file with a stray quote, which the documents allow.
+
+## Cost
+
+A stray quote that a later one closes, in the same column and otherwise than above, now joins those rows, as in any CSV reader. Rows of one line take the same path as before.
+
+## Test
+
+`TestACellWithLineBreaksIsOneCellWhateverItsCommas`, and `TestKnownIssueACellWhoseSecondLineLooksLikeARowIsSplit`.
