@@ -14,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/container"
@@ -122,6 +123,9 @@ func (e *encoding) send(ctx context.Context, a attempt) (Result, error) {
 	if errors.Is(err, errNotAtOrigin) {
 		result, err = a.sendFresh(ctx, e, dir)
 	}
+	if errors.Is(err, errCutDiffers) { // The right build must not find this cut.
+		return result, errors.Join(err, os.RemoveAll(dir))
+	}
 	if err != nil {
 		return result, err
 	}
@@ -137,7 +141,7 @@ func (a attempt) sendEarlier(ctx context.Context, source title.Hash) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
-	isAskedAnew := a.NewVersion && entry.Stamp != a.stamp
+	isAskedAnew := a.NewVersion && !a.isJustDone(entry)
 	if entry.Source != source || isAskedAnew {
 		return Result{}, errNotAtOrigin
 	}
@@ -151,7 +155,17 @@ func (a attempt) sendEarlier(ctx context.Context, source title.Hash) (Result, er
 	return a.send(ctx, &Package{Manifest: m, read: func(int, int, []byte) error { return errNotAtOrigin }}, source)
 }
 
+// isJustDone reports whether another publisher has done what this command asks, since it began.
+func (a attempt) isJustDone(entry originapi.Title) bool {
+	return entry.Stamp == a.stamp && (a.overtaken || entry.Changes != a.entry.Changes)
+}
+
 func (a attempt) sendFresh(ctx context.Context, e *encoding, dir string) (Result, error) {
+	if a.NewVersion && !a.overtaken { // What an earlier command has left may be another build's.
+		if err := os.RemoveAll(dir); err != nil {
+			return Result{}, err
+		}
+	}
 	pkg, err := e.keptOrMade(ctx, dir)
 	if err != nil {
 		return Result{}, sourceError{err}

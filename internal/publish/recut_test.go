@@ -72,3 +72,31 @@ func TestATitleIsMendedThoughItsSubtitlesNowComeOutOtherwise(t *testing.T) {
 	_, err = p.Publish(t.Context(), item)
 	require.ErrorIs(t, err, errCutDiffers, "the subtitles themselves are lost")
 }
+
+func TestAKeptCutOfAnotherEncoderStandsInNobodysWay(t *testing.T) {
+	t.Parallel()
+	dir := packaged(t, testPicture+testCoding+"-t 1 film.mp4").write(t)
+	origin, item := newOrigin(), Item{Name: "film", Source: filepath.Join(dir, "film.mp4")}
+	p := Publisher{Origin: origin, Work: t.TempDir()}
+	first, err := p.Publish(t.Context(), item)
+	require.NoError(t, err)
+	// The cut of another film stands for another encoder's.
+	keepOtherCut := func() {
+		other := packaged(t, testPicture+testCoding+"-vf negate -t 1 -f hls index.m3u8").write(t)
+		require.NoError(t, os.CopyFS(filepath.Join(p.Work, origin.sources["film"].String()+"-checked"), os.DirFS(other)))
+	}
+
+	clear(origin.chunks)
+	keepOtherCut()
+	_, err = p.Publish(t.Context(), item)
+	require.ErrorIs(t, err, errCutDiffers)
+	mended, err := p.Publish(t.Context(), item)
+	require.NoError(t, err)
+	require.Equal(t, first.Manifest, mended.Manifest)
+
+	keepOtherCut()
+	p.NewVersion = true
+	again, err := p.Publish(t.Context(), item)
+	require.NoError(t, err)
+	require.Equal(t, first.Manifest, again.Manifest)
+}

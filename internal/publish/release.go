@@ -191,8 +191,12 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 }
 
 // unchanged acknowledges a title that is published as it would be now, once the origin has read its copies: for
-// whoever has published it since the release began, or else now. Its error is errNotAtOrigin if some are not whole.
+// whoever has published it since the release began, or else now. Its error is errNotAtOrigin if some are not whole,
+// or if a new version is asked for and nobody has made it since.
 func (r *sharing) unchanged(ctx context.Context, entry originapi.Title) (Result, error) {
+	if r.NewVersion && entry.Changes == r.changesBefore[entry.Name] {
+		return Result{}, errNotAtOrigin
+	}
 	m, err := r.manifestOf(ctx, entry)
 	if isUnread(err) {
 		return Result{}, errNotAtOrigin

@@ -135,3 +135,19 @@ func TestTwoProcessesInOneFolderCutOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, cuts.Load(), "nor does another machine cut it again")
 }
+
+func TestEachCommandThatAsksForANewVersionCutsAgain(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), packaged(t, testPicture+testCoding+"-t 1 film.mp4").write(t)
+	film := filepath.Join(dir, "film.mp4")
+	items := []Item{{Name: "a", Source: film}, {Name: "b", Source: film}}
+	for _, count := range []int{2, 2, 1} {
+		var cuts atomic.Int32
+		p := Publisher{Origin: c.Operator, Work: t.TempDir(), NewVersion: true, Progress: counting(Cutting, &cuts)}
+		require.NoError(t, p.Release(t.Context(), items[:count], func(_ Item, result Result, err error) {
+			assert.NoError(t, err)
+			assert.EqualValues(t, 1, result.Version, "the bytes are the same")
+		}))
+		require.EqualValues(t, count, cuts.Load())
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"velmora.example/roadside.git/internal/base/version"
 	"velmora.example/roadside.git/internal/media/dash"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
@@ -21,7 +22,7 @@ func (p Publisher) stamp(item Item, files *witness) title.Hash {
 		item.Name, given(item.Forecast), item.Shares, item.Licence.From, item.Licence.Until, given(p.AddRungs), cut.Recipe)
 	fmt.Fprint(sum, p.Cut.Pauses)
 	if p.NewVersion {
-		fmt.Fprint(sum, "anew")
+		fmt.Fprint(sum, "anew by ", version.Current())
 	}
 	if item.Details != (Details{}) {
 		fmt.Fprintf(sum, "%q", item.Details)
