@@ -188,10 +188,14 @@ func tellKept(cmd *cobra.Command, client *fleetapi.Client, sites []fleetapi.Regi
 	}
 	var kept fleetapi.Named
 	registered := sitesByName(aps)
+	districts := make([]string, len(aps))
+	for i, ap := range aps {
+		districts[i] = ap.District
+	}
+	spellings := scenario.SpellingsOf(districts)
 	for _, site := range sites {
-		now := registered[site.Name]
-		now.District, site.District = scenario.DistrictKey(now.District), scenario.DistrictKey(site.District)
-		if now != site.Site {
+		site.District = spellings.Meant(site.District)
+		if registered[site.Name] != site.Site {
 			kept.Add(site.Name)
 		}
 	}

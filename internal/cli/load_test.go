@@ -94,3 +94,23 @@ func TestAListInAnotherSpellingIsNoNewsOnceItsDistrictHasGone(t *testing.T) {
 		})
 	}
 }
+
+func TestAListBringsASiteFromAnotherSpellingOfItsDistrict(t *testing.T) {
+	for name, read := range listReaders {
+		for _, spelling := range []string{"North", "NORTH"} {
+			t.Run(name+" "+spelling, func(t *testing.T) {
+				const heading, quay, mill = "name,lon,lat,district", "Quay,10.01,50,", "Mill,10.02,50,"
+				d := newDesk(t, fleet.Config{}.Mount)
+				read(d, d.write("monday.csv", heading, quay+"North", mill+"North"))
+				d.do("aps", "add", "Pier", "--lon", "10.03", "--lat", "50", "--district", "north")
+				list := d.write("tuesday.csv", heading, quay+spelling, mill+spelling, "Pier,10.03,50,"+spelling)
+				require.NotContains(t, read(d, list), "the file differs")
+				require.Equal(t, "North", d.sites()["Pier"].District)
+
+				d.do("aps", "add", "Pier", "--lon", "10.03", "--lat", "50", "--district", "north")
+				require.Contains(t, read(d, list), "the file differs: Pier;")
+				require.Equal(t, "north", d.sites()["Pier"].District)
+			})
+		}
+	}
+}

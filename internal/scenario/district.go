@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -14,4 +15,33 @@ func DistrictKey(name string) string {
 		return strings.TrimSuffix(key, ".0")
 	}
 	return key
+}
+
+// Spellings knows how many sites have each spelling of each district. Settings and events go by the spelling.
+type Spellings struct {
+	sites map[string]int
+	// commonest is by DistrictKey.
+	commonest map[string]string
+}
+
+// SpellingsOf takes the district of each site.
+func SpellingsOf(districts []string) Spellings {
+	s := Spellings{sites: map[string]int{}, commonest: map[string]string{}}
+	for _, district := range districts {
+		s.sites[district]++
+		key := DistrictKey(district)
+		rival, known := s.commonest[key]
+		if !known || s.sites[district] > s.sites[rival] {
+			s.commonest[key] = district
+		}
+	}
+	return s
+}
+
+// Meant gives the district that a list means: the one that is spelt just so, or else the commonest spelling, or else a new one.
+func (s Spellings) Meant(listed string) string {
+	if s.sites[listed] > 0 {
+		return listed
+	}
+	return cmp.Or(s.commonest[DistrictKey(listed)], listed)
 }

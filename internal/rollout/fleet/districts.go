@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"slices"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
@@ -10,20 +9,15 @@ import (
 
 // inRegisteredSpelling gives each listed district the name that it has already, by which settings and events go.
 func (r *roster) inRegisteredSpelling(sites []fleetapi.Registration) []fleetapi.Registration {
-	spellings := map[string]string{}
-	for _, m := range r.members {
-		spellings[scenario.DistrictKey(m.District)] = m.District
+	districts := make([]string, len(r.members))
+	for i, m := range r.members {
+		districts[i] = m.District
 	}
+	spellings := scenario.SpellingsOf(districts)
 	sites = slices.Clone(sites)
 	for i, site := range sites {
-		key := scenario.DistrictKey(site.District)
-		ap, known := r.byName[site.Name]
-		switch {
-		case !slices.Contains(site.Listed, fleetapi.FieldDistrict):
-		case known && scenario.DistrictKey(r.members[ap].District) == key:
-			sites[i].District = r.members[ap].District
-		default:
-			sites[i].District = cmp.Or(spellings[key], site.District)
+		if slices.Contains(site.Listed, fleetapi.FieldDistrict) {
+			sites[i].District = spellings.Meant(site.District)
 		}
 	}
 	return sites
