@@ -62,14 +62,17 @@ func (j *job) readRegisteredAPs(registry Registry) error {
 	for _, entry := range list.entries {
 		check.positions = append(check.positions, entry.Position)
 	}
+	if len(registry.APs) > 0 { // They say where the city is, and the list's other rows don't.
+		check.vouch = func(stray []bool) { clear(stray) }
+	}
 	wild, err := check.wild()
 	if err != nil {
 		return err
 	}
-	list.entries = without(list.entries, wild)
-	if err := registry.checkRegion(list.entries); err != nil {
+	if err := registry.checkRegion(list.entries, wild); err != nil {
 		return fmt.Errorf("%s %w", j.APs, err)
 	}
+	list.entries = without(list.entries, wild)
 	key, err := list.nameColumn()
 	if err != nil {
 		return err

@@ -272,7 +272,8 @@ func (r Registry) nameTheNew(listed []scenario.AP, names []string) {
 }
 
 // checkRegion fails for an entry that can't be in the city of the registered access points. Each keeps its index for good.
-func (r Registry) checkRegion(entries []listedAP) error {
+// A wild one is to be dropped, and fails only if it is swapped.
+func (r Registry) checkRegion(entries []listedAP, wild []bool) error {
 	if len(r.APs) == 0 {
 		return nil
 	}
@@ -281,11 +282,11 @@ func (r Registry) checkRegion(entries []listedAP) error {
 		nodes[i] = scenario.Node{Lon: ap.Lon, Lat: ap.Lat}
 	}
 	extent := scenario.ExtentOf(nodes)
-	for _, entry := range entries {
+	for i, entry := range entries {
 		if err := extent.CheckAxes(entry.Lon, entry.Lat); err != nil {
 			return fmt.Errorf("%s (%.60s): %w", entry.where, entry.label(), err)
 		}
-		if !slices.ContainsFunc(r.APs, func(ap Registered) bool { return ap.Distance(entry.Position) <= geo.RegionM }) {
+		if !wild[i] && !slices.ContainsFunc(r.APs, func(ap Registered) bool { return ap.Distance(entry.Position) <= geo.RegionM }) {
 			return fmt.Errorf("%s (%.60s): lon %v, lat %v is far from every registered access point: are the two swapped? "+
 				"If it is right, register one there by itself first", entry.where, entry.label(), entry.Lon, entry.Lat)
 		}

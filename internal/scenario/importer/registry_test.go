@@ -138,3 +138,30 @@ func TestAnExportsCountOfItsRowsNamesNoNeighbour(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, `["4"]`, namesIn(city))
 }
+
+func TestARowFarFromTheRestOfItsListIsJudgedByTheRegistered(t *testing.T) {
+	list := "name,lon,lat\n"
+	registry := Registry{APs: []Registered{{Name: "new0", Position: geo.Position{Lon: 100, Lat: 47}}}}
+	for i := range 100 {
+		ap := Registered{Name: fmt.Sprint("s", i), Position: geo.Position{Lon: 100 + float64(i)/1000, Lat: 50}}
+		registry.APs = append(registry.APs, ap)
+		list += fmt.Sprintf("%s,%v,%v\n", ap.Name, ap.Lon, ap.Lat)
+	}
+	for row, refusal := range map[string]string{
+		"airport,100,50.4": "",
+		"new0,100,47":      "",
+		"new1,100.01,47":   "",
+		"pier,50,100":      "are swapped",
+		"pier,-100,50":     "far from every registered",
+	} {
+		path := filepath.Join(t.TempDir(), "sites.csv")
+		require.NoError(t, os.WriteFile(path, []byte(list+row+"\nunplaced,0,0\nunknown,999,999\n"), 0o600))
+		city, _, err := ReadAPs(path, scenario.Reference(), registry)
+		if refusal != "" {
+			require.ErrorContains(t, err, refusal, row)
+			continue
+		}
+		require.NoError(t, err, row)
+		require.Equal(t, 101, len(city.APs), row)
+	}
+}
