@@ -39,7 +39,7 @@ func Video(ctx context.Context, video, out string, format container.Format, opti
 
 	r, t, err := prepare(ctx, dir, video, options, advance)
 	if err != nil {
-		return cmp.Or(checkRoom(dir), blame(video, err))
+		return cmp.Or(checkRoom(dir), checkRelease(ctx, dir, err), blame(video, err))
 	}
 	p := packer{dir: dir, recording: r, timeline: t, format: format, rungs: ladder(), advance: advance}
 	if err := p.pack(ctx); err != nil {

@@ -167,8 +167,7 @@ func (r *recording) followEdits(ctx context.Context, dir string, d description) 
 	if err != nil || slices.Concat(lists...) == nil {
 		return err
 	}
-	isTag := func(s stream) bool { return s.Disposition.Cover > s.Disposition.Thumbnails } // Cover art is no track.
-	tracks := slices.DeleteFunc(slices.Clone(d.Streams), isTag)
+	tracks := d.mp4Tracks()
 	r.edits = map[int]editList{}
 	for i := range min(len(tracks), len(lists)) {
 		r.edits[tracks[i].Index] = lists[i]

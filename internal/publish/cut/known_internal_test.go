@@ -57,3 +57,7 @@ func TestKnownIssueAnMPEG2AVIWithNoBFramesIsRefusedForThem(t *testing.T) {
 	_, err := probe(t.Context(), t.TempDir(), thinned(t, "gt(t,3)", "-c:v mpeg2video -bf 0 a.avi"), Options{})
 	known.Bug(t, err == nil, "it is refused: %v", err)
 }
+
+func TestKnownIssueFFmpegSevenIsRefused(t *testing.T) {
+	known.Bug(t, !isTooNew("libavfilter    10.  4.100 / 10.  4.100"), "no video file can be cut with ffmpeg 7 or later")
+}

@@ -117,6 +117,8 @@ type stream struct {
 	} `json:"tags"`
 	// Header is a checksum of what a decoder is set up with.
 	Header string `json:"extradata_hash"`
+	// trackName is an MP4's name for it. It only labels a rendition, so that the file is cut to the same chunks as without it.
+	trackName string
 }
 
 // completed gives a container's aperture without what ffmpeg does by itself, and with the turn that it has read.
@@ -328,6 +330,9 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 	}
 	if r.stop > 0 || err == nil && r.needsExactList {
 		d, airings, err = r.read(ctx, dir)
+	}
+	if err == nil && r.format == mp4Format {
+		err = d.nameTracks(path)
 	}
 	if err == nil {
 		r.airings = airings

@@ -114,7 +114,7 @@ func yesIf(condition bool) string {
 func labels(streams []stream, kind string) (attributes []string) {
 	taken := hls.Labels{}
 	for _, s := range streams {
-		name := cmp.Or(hls.Quotable(s.Tags.Title), hls.Quotable(s.Tags.Name), languageOf(s), kind)
+		name := cmp.Or(hls.Quotable(s.Tags.Title), hls.Quotable(s.Tags.Name), hls.Quotable(s.trackName), languageOf(s), kind)
 		attributes = append(attributes, taken.Next(name, s.Tags.Language))
 	}
 	return attributes
