@@ -84,6 +84,9 @@ func prepare(ctx context.Context, dir, video string, options Options, advance fu
 			r, t, err = copied, whole, failure
 		}
 	}
+	if err == nil {
+		err = releaseOnPath(ctx, dir).checkPixels(ctx, dir, r)
+	}
 	if err != nil {
 		return r, t, err
 	}

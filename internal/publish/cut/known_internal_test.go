@@ -59,5 +59,9 @@ func TestKnownIssueAnMPEG2AVIWithNoBFramesIsRefusedForThem(t *testing.T) {
 }
 
 func TestKnownIssueFFmpegSevenIsRefused(t *testing.T) {
-	known.Bug(t, !isTooNew("libavfilter    10.  4.100 / 10.  4.100"), "no video file can be cut with ffmpeg 7 or later")
+	known.Bug(t, !releaseIn("libavfilter    10.  4.100 / 10.  4.100").isTooNew(), "no video file can be cut with ffmpeg 7 or later")
+}
+
+func TestKnownIssueAChangeOfShapeIsRefusedWithFFmpegSix(t *testing.T) {
+	known.Bug(t, checkPixelsOf(t, "16/15", "64/45") == nil, "a broadcast that goes from 4:3 to 16:9 can't be cut with ffmpeg 6")
 }

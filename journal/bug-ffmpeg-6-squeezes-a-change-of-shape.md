@@ -1,0 +1,27 @@
+# ffmpeg 6 squeezed a change of shape
+
+Found by an independent test of the operator's tools.
+
+## How it showed
+
+With ffmpeg 6.1, a broadcast that went from 4:3 to 16:9 at one size in pixels was published with its second part squeezed, and exit code 0.
+
+## Cause
+
+That ffmpeg gives every frame the first one's shape of pixel before any filter sees it. 5.1 does not, nor does either ffprobe.
+
+## Fix
+
+With ffmpeg 6, ffprobe lists the shapes of the key frames, and a video that has several is refused with the cause.
+
+## What is left
+
+Such a video needs ffmpeg 5.1. `-nofind_stream_info`, tried so that ffmpeg 6 would know no first shape, gave no frames at all.
+
+## Cost
+
+Each cut asks ffmpeg its version. With ffmpeg 6 it also decodes the key frames once more, which was not timed. A title that ffmpeg 6 has squeezed can't be mended from its file, and needs 5.1 and `--new-version`.
+
+## Test
+
+`TestFFmpegSixIsGivenOnlyPixelsOfOneShape` and `TestKnownIssueAChangeOfShapeIsRefusedWithFFmpegSix`. CI has only ffmpeg 5.1, so they call the check as it is called for 6.
