@@ -61,6 +61,10 @@ func (r *rowReader) take(row *Row) error {
 	if row.err == nil || row.stopped || !r.DropOddRows {
 		return row.err
 	}
+	if r.isOtherHeader(row.cells) {
+		return fmt.Errorf("%s %s %d: another header, with other columns or units than the first: give joined exports the same ones",
+			r.header.table, r.header.rowWord, row.line)
+	}
 	r.odd++
 	if r.firstOdd == nil {
 		r.firstOdd = row.err
@@ -77,6 +81,13 @@ func (r *rowReader) repeatsHeader(cells []string) bool {
 	return slices.EqualFunc(cells, r.header.headings, func(cell, heading string) bool {
 		return cell == heading || strings.HasPrefix(cell, "\ufeff") && HeadingKey(cell) == HeadingKey(heading)
 	})
+}
+
+// isOtherHeader finds a seam after which the first header would misread the rows. A line right under that header only explains it.
+func (r *rowReader) isOtherHeader(cells []string) bool {
+	other := matchHeadings(cells, r.header.columns)
+	isHeader := r.all > 1 && other.found > 0 && len(other.missing) == 0
+	return isHeader && (!slices.Equal(other.place, r.header.place) || !slices.Equal(other.scale, r.header.scale))
 }
 
 // finish fails if more than one row did and they are not few, or if the only row did. Otherwise it tells of them.

@@ -243,3 +243,15 @@ func TestACellWithLineBreaksIsOneCellWhateverItsCommas(t *testing.T) {
 		require.Equal(t, rows, got)
 	}
 }
+
+func TestAJoinedExportWithOtherColumnsIsNotReadByTheFirstHeader(t *testing.T) {
+	lenient := table.Reader{DropOddRows: true}
+	const rows = "c,1,2\nd,3,4\n"
+	for _, header := range []string{"name,count,length_m\n", "name,Length (km),count\n"} {
+		_, _, err := readNoting(lenient, clean+header+rows)
+		require.ErrorContains(t, err, "line 4: another header", header)
+	}
+	sites, _, err := readNoting(lenient, clean+"Name,Length (m),Count\n"+rows)
+	require.NoError(t, err)
+	require.Len(t, sites, 4)
+}
