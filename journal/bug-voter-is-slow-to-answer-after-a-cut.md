@@ -1,6 +1,6 @@
 # A voter is slow to answer after a cut
 
-Open, and c202f09c has it too. Found by [an independent recorded check](eighth-check.md): in 2 of 24 cuts of 12 s, the voter answered again only after 3 s.
+c202f09c has it too. Found by [an independent recorded check](eighth-check.md): in 2 of 24 cuts of 12 s, the voter answered again only after 3 s.
 
 ## How it showed
 
@@ -25,11 +25,18 @@ In each of the five slow cases, the voter heard the leader within 0.2 s of the l
 
 The wrong guesses were an election, the end of the other two's pair, and the 3 s that a survey waits for a log.
 
-## What a fix needs
+## Fix
 
-None has been tried. The voter should give up a silent stream, but the embedded etcd lets nobody set its dialer.
-Closing the connection after each message would end the wait. It would also cost a TLS handshake for every message, for up to 30 s after each cut, while the voter catches up.
+[The kernel now ends each of etcd's connections after 5 s of silence](bug-forgotten-connections-stop-the-origin.md), at the end that dialled it too. That file has the options and the cost.
+
+Sixteen cuts of 12 to 19 s each, 4 s apart, on real nodes in their own namespaces:
+
+| | until the voter's first answer |
+| --- | --- |
+| before | 0.3 to 7.9 s, and over 2.4 s in six |
+| now | 1.2 s at most |
 
 ## Test
 
-`TestKnownIssueAVoterGoesOnWaitingOnASilentStream` in internal/keep/origin shows the first step, which needs no lost packets.
+`TestANodeGivesUpAStreamThatAFirewallHasForgotten` and `TestANodeGivesUpAMessageOnAConnectionThatAFirewallHasForgotten` in internal/keep/origin.
+An earlier test only held back the sender's writes. Its machine went on acknowledging, as a paused node's does, and such a stream is rightly kept.

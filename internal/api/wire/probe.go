@@ -19,3 +19,13 @@ var probingDialer = net.Dialer{
 func DialProbing(ctx context.Context, network, address string) (net.Conn, error) {
 	return probingDialer.DialContext(ctx, network, address)
 }
+
+// ProbeAndGiveUpAfter is GiveUpAfter for a connection that may have nothing to send. It is probed every second.
+func ProbeAndGiveUpAfter(conn net.Conn, silence time.Duration) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		probes := probingDialer.KeepAliveConfig
+		probes.Count = int(silence / probes.Interval)
+		_ = tcp.SetKeepAliveConfig(probes) // It fails only for a connection that is already gone.
+	}
+	GiveUpAfter(conn, silence)
+}

@@ -5,6 +5,7 @@ package origin_test
 import (
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
@@ -203,55 +205,22 @@ func TestKnownIssueALostObjectAndASilentNodeHoldUpAPurge(t *testing.T) {
 	known.Bug(t, freed, "a purge frees nothing while the healers wait for a silent node")
 }
 
-// heldStream calls a function before each write to one of Raft's streams. A refusal is not a stream.
-type heldStream struct {
-	http.ResponseWriter
-	hold   func()
-	isOpen bool
-}
-
-func (s *heldStream) WriteHeader(status int) {
-	s.isOpen = status == http.StatusOK
-	s.ResponseWriter.WriteHeader(status)
-}
-
-func (s *heldStream) Write(message []byte) (int, error) {
-	if s.isOpen {
-		s.hold()
-	}
-	return s.ResponseWriter.Write(message)
-}
-
-func (s *heldStream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
-
-// A sender ends a stream after 5 s of a partition. Its receiver is not told, and so asks for no new one.
-func TestKnownIssueAVoterGoesOnWaitingOnASilentStream(t *testing.T) {
+// etcd's connections end after 5 s. Those that carry objects have no such limit, since the kernel's would also end a slow disk's.
+func TestKnownIssueACallBetweenNodesWaitsOnAForgottenConnection(t *testing.T) {
 	t.Parallel()
-	c, ended := origintest.New(t, 3), make(chan struct{})
-	defer close(ended)
-	var isSilent, isHeld, hasHungUp atomic.Bool
-	c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			hold := func() {
-				if !isSilent.Load() {
-					return
-				}
-				isHeld.Store(true)
-				select {
-				case <-r.Context().Done():
-					hasHungUp.Store(true)
-				case <-ended:
-				}
-			}
-			if strings.HasPrefix(r.URL.Path, "/raft/stream/") {
-				w = &heldStream{ResponseWriter: w, hold: hold}
-			}
-			next.ServeHTTP(w, r)
-		})
-	}
-	c.StartAll()
-	isSilent.Store(true)
-	require.Eventually(t, isHeld.Load, origintest.Patience, packPause)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialled, err := wire.DialProbing(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer dialled.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	caller := forget(t, accepted)
+	require.Positive(t, caller)
+	_, err = dialled.Write([]byte("an object"))
+	require.NoError(t, err)
 	time.Sleep(6 * time.Second)
-	known.Bug(t, hasHungUp.Load(), "no node has given up a stream that has been silent for 6 s")
+	known.Bug(t, !isKept(caller), "a connection is kept whose bytes nobody has acknowledged for 6 s")
 }

@@ -67,9 +67,17 @@ func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, *faults, 
 // launchWatched starts a server whose failures are reported, where they would end the process.
 func launchWatched(config *embed.Config, log *slog.Logger) (*embed.Etcd, *faults, error) {
 	failed := newFaults()
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(failed.listen(etcdLogger(log)))
+	limited := make(chan struct{})
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(failed.listen(etcdLogger(log)).WithOptions(holdStreams(limited)))
 	server, err := launch(config)
+	if err == nil {
+		err = limitSilence(server.Server)
+	}
+	close(limited)
 	if err != nil {
+		if server != nil {
+			stopEtcd(server)
+		}
 		return nil, nil, err
 	}
 	go func() {

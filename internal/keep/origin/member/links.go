@@ -29,10 +29,6 @@ const pairWait = 20 * time.Second
 // pairMisses surveys in a row that hear nobody show that there is nobody to pair with. One may have met a dropped connection.
 const pairMisses = 4
 
-// streamSilence is how long a stream's bytes may go untaken. A partition that outlasts it and one
-// heartbeat is followed by a comparison of clocks. etcd has the same limit, and fails to apply it.
-const streamSilence = 5 * time.Second
-
 var errUnlinked = wire.Errorf(http.StatusServiceUnavailable, "Raft's messages may not pass between these two nodes yet")
 
 func (m *Member) links() admit.Links {
@@ -55,7 +51,7 @@ func (m *Member) passToEtcd(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
-		wire.GiveUpAfter(wire.ConnOf(r), streamSilence)
+		wire.GiveUpAfter(wire.ConnOf(r), linkSilence)
 		w = stream{ResponseWriter: w, check: m.streamCheck(r, live, sender.Name)}
 	}
 	live.servePeer(w, r)

@@ -1,9 +1,7 @@
 package member
 
 import (
-	"errors"
 	"math"
-	"reflect"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3"
@@ -13,19 +11,8 @@ import (
 
 // logInMemory gives the log that a running etcd goes by. An entry is there after it is synced, and before the
 // node acknowledges it. The files can't stand in for it, since zeroes in them pass for the log's end.
-//
-// etcd does not export it. A release of etcd that moves it fails every start, and so every test.
 func logInMemory(server *etcdserver.EtcdServer) (*raft.MemoryStorage, error) {
-	field := reflect.ValueOf(server).Elem()
-	for _, name := range []string{"r", "raftStorage"} {
-		if field.Kind() == reflect.Struct {
-			field = field.FieldByName(name)
-		}
-	}
-	if !field.IsValid() || field.Type() != reflect.TypeFor[*raft.MemoryStorage]() {
-		return nil, errors.New("this program was built with a release of etcd whose log it can't find")
-	}
-	return (*raft.MemoryStorage)(field.UnsafePointer()), nil
+	return private[*raft.MemoryStorage](server, "r", "raftStorage")
 }
 
 // lastIndex gives the last entry that this node may have acknowledged.
