@@ -52,6 +52,19 @@ func (a *archive) searching() error {
 	return wire.Errorf(http.StatusServiceUnavailable, waiting)
 }
 
+// disownEarlierEras stamps restored settings with the present era, before any term of it serves. The stores may still
+// have the saves that the restore undid, and a salvage would take them for later ones.
+func (sv *salvage) disownEarlierEras() error {
+	sv.archive.writing.Lock()
+	defer sv.archive.writing.Unlock()
+	s, era := sv.archive.currentSettings(), sv.node.host.Era
+	isRestored := era > 1 && !sv.node.host.Salvaged()
+	if !isRestored || s.Written.Era >= era {
+		return nil
+	}
+	return sv.archive.putSettings(sv.write, s)
+}
+
 // findSaves is searching, after an attempt to end that. The ledger must not be used before it has returned nil.
 func (sv *salvage) findSaves() error {
 	if sv.archive.searching() == nil || !sv.archive.search.running.TryLock() {

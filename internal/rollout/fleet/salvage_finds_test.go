@@ -6,7 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/atlas"
+	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
 func TestASalvageCallsViewingTimeIncompleteIfALaterSaveMayBeDamaged(t *testing.T) {
@@ -60,4 +63,32 @@ func TestASalvageTakesSettingsThatWereFirstMadeAfterItsMetadata(t *testing.T) {
 	require.Equal(t, latest.Lines, s.Lines)
 	require.NotZero(t, s.Traffic)
 	require.NotEqual(t, without.Atlas, s.Atlas, "the atlas lacks the lines")
+}
+
+func TestASalvageTakesNothingThatARestoreHasUndone(t *testing.T) {
+	t.Parallel()
+	r, _, _ := newOriginOnBucket(t, 1, fleet.Config{})
+	dir := t.TempDir()
+	r.publish("film", 1)
+	r.watchFilm(1)
+	before := r.forecastOf("film")
+	_, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, dir)
+	require.NoError(t, err)
+	r.setForecast("film", 6000)
+	r.Stop(0)
+
+	r.Configs[0].Dir = t.TempDir()
+	anew := origin.Refounding{Storage: r.Configs[0].Storage, Bundle: r.Authority.Bundle, TakeBucket: true}
+	_, err = anew.Restore(t.Context(), dir, "")
+	require.NoError(t, err)
+	r.StartAll()
+	r.requireViewing(filmWatched(4)) // There is a leader.
+	require.Equal(t, before, r.forecastOf("film"))
+	r.Stop(0)
+
+	_, err = anew.Salvage(t.Context())
+	require.NoError(t, err)
+	r.StartAll()
+	r.watchFilm(2) // That waits for the salvage's end.
+	require.Equal(t, before, r.forecastOf("film"))
 }

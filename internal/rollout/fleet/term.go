@@ -100,6 +100,10 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	if err != nil {
 		return err
 	}
+	err = t.salvage.disownEarlierEras()
+	if err != nil {
+		return err
+	}
 	t.advance()
 	n.setTerm(t)
 	n.metrics.terms.Inc()
