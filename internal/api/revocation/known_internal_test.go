@@ -30,3 +30,11 @@ func TestKnownIssueARevocationThatSleptThroughARotationIsLostAtARestore(t *testi
 	require.NoError(t, b.Take(b.sign(whole, at(2, 0), "")))
 	known.Bug(t, b.refuses("stolen", "1"), "the restored origin's list replaces one that only a retired key has signed")
 }
+
+// Both clusters are in era 1, and a list names no lineage.
+func TestKnownIssueADeviceKeepsAnEarlierClustersRevocations(t *testing.T) {
+	b := newBench(t)
+	require.NoError(t, b.Take(b.sign(whole, at(1, 50), "", "earlier")))
+	require.NoError(t, b.Take(b.sign(whole, at(1, 7), "", "stolen")))
+	known.Bug(t, b.refuses("stolen", "1") && !b.refuses("earlier", "1"), "the list of a cluster that was founded anew is taken for an older one")
+}
