@@ -140,7 +140,7 @@ func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[t
 		lacking[object.Hash] = true
 	}
 	if err != nil {
-		return lacking, err
+		return lacking, k.whyUnlisted(err)
 	}
 	var mu sync.Mutex
 	var fetchErr error
@@ -168,4 +168,13 @@ func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[t
 	}
 	err = group.Wait()
 	return lacking, cmp.Or(err, fetchErr)
+}
+
+// whyUnlisted takes a store's failure to say what it has. A peer can make up for a disk, but all share a bucket, whose
+// outage loses nothing.
+func (k *keeper) whyUnlisted(err error) error {
+	if k.config.S3 == nil {
+		return err
+	}
+	return fmt.Errorf("%s %w, or tell which it has: %w", k.group.Self.Name, errUnstored, err)
 }

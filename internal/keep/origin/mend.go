@@ -183,7 +183,7 @@ func (k *keeper) awaitVerdict(ctx context.Context) bool {
 			return false
 		}
 	}
-	return true
+	return k.config.S3 == nil || k.lacks().storeErr == nil
 }
 
 // mendBlobs puts on their own shelf those of an upload's objects that the catalogue keeps as blobs, or has written off.
