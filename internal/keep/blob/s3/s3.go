@@ -67,7 +67,7 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	watched := &answers{RoundTripper: transport}
+	watched := &answers{RoundTripper: ownAbsences{transport}}
 	options := minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken),
 		Secure: address.Scheme == "https", Region: config.Region, Transport: watched,
