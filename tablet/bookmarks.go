@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -33,6 +34,8 @@ type bookmarks struct {
 	last *languages
 	// history is an ID that is drawn whenever all is cleared. It is empty while the tablet knows of no such time.
 	history string
+	// saver takes over a save that has failed, or else a restart would bring back what was cleared.
+	saver *durable.Saver
 }
 
 var errHistoryCleared = wire.Errorf(http.StatusPreconditionFailed, "that history has been cleared")
@@ -54,6 +57,31 @@ type place struct {
 	// Sound and Subtitles are the player's own words for them.
 	Sound     string `json:"sound" cbor:"2,keyasint"`
 	Subtitles string `json:"subtitles" cbor:"3,keyasint"`
+}
+
+func newBookmarks(t *Tablet) *bookmarks {
+	b := &bookmarks{tablet: t}
+	save := func() error {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.keepAll()
+	}
+	b.saver = durable.NewSaver(save, func(err error) { slog.Warn("the history can't be saved yet", "error", err) })
+	return b
+}
+
+// keepAll needs the lock.
+func (b *bookmarks) keepAll() error {
+	spool := &b.tablet.spool
+	return errors.Join(spool.keep(historyFile, b.history), spool.keep(bookmarksFile, b.marks), spool.keep(languagesFile, b.last))
+}
+
+// orLater takes a save's error, and has that tried again.
+func (b *bookmarks) orLater(err error) error {
+	if err != nil {
+		b.saver.Changed()
+	}
+	return err
 }
 
 func (b *bookmarks) recall() {
@@ -110,8 +138,7 @@ func (b *bookmarks) clear(r *http.Request) error {
 		return errHistoryCleared
 	}
 	b.history, b.marks, b.last = rand.Text(), nil, nil
-	spool := &b.tablet.spool
-	return errors.Join(spool.keep(historyFile, b.history), spool.keep(bookmarksFile, b.marks), spool.keep(languagesFile, b.last))
+	return b.orLater(b.keepAll())
 }
 
 // isForCleared reports a change that belongs to an earlier passenger. It needs the lock.
@@ -127,7 +154,7 @@ func (b *bookmarks) setLanguages(r *http.Request, last *languages) error {
 		return errHistoryCleared
 	}
 	b.last = last
-	return b.tablet.spool.keep(languagesFile, last)
+	return b.orLater(b.tablet.spool.keep(languagesFile, last))
 }
 
 func (b *bookmarks) get(w http.ResponseWriter, _ *http.Request) error {
@@ -162,7 +189,7 @@ func without(marks []bookmark, name string) []bookmark {
 	return slices.DeleteFunc(marks, func(mark bookmark) bool { return mark.Title == name })
 }
 
-// change holds until the next restart even if it can't be saved.
+// change holds even while it can't be saved.
 func (b *bookmarks) change(r *http.Request, edit func([]bookmark) []bookmark) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -170,5 +197,5 @@ func (b *bookmarks) change(r *http.Request, edit func([]bookmark) []bookmark) er
 		return errHistoryCleared
 	}
 	b.marks = edit(b.marks)
-	return b.tablet.spool.keep(bookmarksFile, b.marks)
+	return b.orLater(b.tablet.spool.keep(bookmarksFile, b.marks))
 }

@@ -64,13 +64,13 @@ type server struct {
 	tablet       *Tablet
 	sites        allowedSites
 	list         titleList
-	bookmarks    bookmarks
+	bookmarks    *bookmarks
 	licences     licences
 	translations []passenger.Translation
 }
 
 func newServer(t *Tablet) (s *server, err error) {
-	s = &server{tablet: t, list: titleList{tablet: t}, bookmarks: bookmarks{tablet: t}, licences: licences{tablet: t}}
+	s = &server{tablet: t, list: titleList{tablet: t}, bookmarks: newBookmarks(t), licences: licences{tablet: t}}
 	s.sites, err = parseWebOrigins(t.cfg.AllowOrigins)
 	if err != nil {
 		return nil, err

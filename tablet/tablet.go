@@ -152,6 +152,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.renewer.run)
 	t.tasks.Go(func() { t.purges.saver.Run(t.life) })
 	t.tasks.Go(func() { t.ban.saver.Run(t.life) })
+	t.tasks.Go(func() { t.server.bookmarks.saver.Run(t.life) })
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimant.keepClaiming)
 	t.tasks.Go(t.spending.keepClaiming)

@@ -1,0 +1,28 @@
+package tablet
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAClearedHistoryIsSavedOnceTheDiskTakesIt(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	r := w.rider(withSpool(spool))
+	bookmarks, file := r.address()+"/bookmarks", filepath.Join(spool, bookmarksFile)
+	require.Equal(t, http.StatusOK, w.call(http.MethodPut, bookmarks+"/film", `{"seconds": 60}`).StatusCode)
+	aside := filepath.Join(t.TempDir(), "aside")
+	require.NoError(t, os.Rename(file, aside))
+	require.NoError(t, os.MkdirAll(filepath.Join(file, "in the way"), 0o700))
+	require.Equal(t, http.StatusInternalServerError, w.call(http.MethodDelete, bookmarks, "").StatusCode)
+
+	r.server.bookmarks.mu.Lock() // No save comes between the two.
+	require.NoError(t, os.RemoveAll(file))
+	require.NoError(t, os.Rename(aside, file))
+	r.server.bookmarks.mu.Unlock()
+	r.halt()
+	require.Empty(t, w.rider(withSpool(spool)).server.bookmarks.marks)
+}
