@@ -84,7 +84,8 @@ func (s *Status) activity() Headline {
 }
 
 func (s *Status) coversMaintenance() bool {
-	return s.Settled && s.Events.hasMaintenance() && s.Fleet.Down+s.Fleet.Frozen.Count+s.Fleet.Uncovered.Count == 0
+	unexplained := s.Fleet.Down + s.Fleet.Reconnecting + s.Fleet.Frozen.Count + s.Fleet.Uncovered.Count
+	return s.Settled && s.Events.hasMaintenance() && unexplained == 0
 }
 
 func (s *Status) releasing() string {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 func TestOnlyASoundClusterIsGood(t *testing.T) {
@@ -18,6 +19,10 @@ func TestOnlyASoundClusterIsGood(t *testing.T) {
 		{func(*status) {}, "settled", "good"},
 		{func(s *status) { s.Repair = &fleetapi.Repair{Stage: "done"} }, "settled", "good"},
 		{func(s *status) { s.Repair = &fleetapi.Repair{Stage: "grace"} }, "short of their targets", "warn"},
+		{func(s *status) {
+			s.Repair, s.Fleet.Reconnecting = &fleetapi.Repair{Stage: "grace"}, 1
+			s.Events.Next = []fleetapi.Announced{{Event: fleetapi.Event{Kind: scenario.Away}}}
+		}, "short of their targets", "warn"},
 		{func(s *status) { s.Repair = &fleetapi.Repair{Stage: "shortfall"} }, "no room", "bad"},
 		{func(s *status) { s.Repair = &fleetapi.Repair{Stage: "grace", LostAPs: 1, RefillingAPs: 1} }, "refilling 1 access point", "warn"},
 		{func(s *status) { s.Titles, s.Fleet = 0, fleetapi.Fleet{} }, "empty", "warn"},
