@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"os"
@@ -118,12 +119,16 @@ func TestARefusedTabletAsksOnceInARoundOfRenewals(t *testing.T) {
 	c.advance(r)
 	cfg := r.cfg
 	withCellular(w)(&cfg)
-	idle, err := New(cfg) // It is not run, so it begins no round by itself.
+	refused, err := New(cfg) // It begins no round by itself until it is run.
 	require.NoError(t, err)
-	defer idle.hangUp()
-	idle.noteOriginsWord(wire.Errorf(http.StatusUnauthorized, "it is a stranger"))
-	require.False(t, idle.renewer.round(r.limit()))
-	require.EqualValues(t, 1, asked.Load())
+	refused.noteOriginsWord(wire.Errorf(http.StatusUnauthorized, "it is a stranger"))
+	require.False(t, refused.renewer.round(r.limit()))
+	require.EqualValues(t, 1, asked.Swap(0))
+
+	running, stop := context.WithTimeout(t.Context(), 10*lookupRetry)
+	defer stop()
+	require.NoError(t, refused.Run(running))
+	require.LessOrEqual(t, asked.Load(), int32(2), "its start and its keys' keeper each begin a round")
 }
 
 func TestARevokedTabletThatCannotBeRenewedIsToldSo(t *testing.T) {

@@ -3,6 +3,7 @@ package origin_test
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,6 +57,7 @@ func TestARestoreSaysWhichDatesItMayHaveUndone(t *testing.T) {
 // Even this backup may have a last change, since the operator's credential goes on record at some time.
 func TestARestoreOfAnEmptyBackupNamesNoFalseDate(t *testing.T) {
 	t.Parallel()
+	began := time.Now().Truncate(time.Second)
 	c, dir := origintest.Start(t, 1, nil), t.TempDir()
 	save(t, c, dir)
 	var told string
@@ -63,7 +65,12 @@ func TestARestoreOfAnEmptyBackupNamesNoFalseDate(t *testing.T) {
 	_, err := restore.Restore(t.Context(), dir, "")
 	require.NoError(t, err)
 	require.Contains(t, told, "0 title versions")
-	require.NotContains(t, told, "0001-01-01")
+	_, rest, namesDate := strings.Cut(told, "since ")
+	if namesDate {
+		named, err := time.Parse(time.RFC3339, strings.Fields(rest)[0])
+		require.NoError(t, err)
+		require.WithinRange(t, named, began, time.Now())
+	}
 }
 
 // withPeersAhead has the first node of three read the others' clocks as so far ahead of its own.

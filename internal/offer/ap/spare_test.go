@@ -103,5 +103,8 @@ func TestASiteAnswersAtOnceWhileItStocksAHotTitle(t *testing.T) {
 			spare = welcome.Offers[0].Spare.Len()
 			time.Sleep(10 * time.Millisecond)
 		}
+		for i := range int32(chunks) { // The tablet has shown no pass.
+			require.False(t, v.mustGet(hit, i))
+		}
 	})
 }
