@@ -159,3 +159,19 @@ So the test has its 850 ms of real time again, and can still fail where a thread
 Two things are left:
 - With the stopped threads and the longer patience, none of 3 runs met a silence, but in 2 a site had only 5 or 6 of its 10 spare chunks after 90 s. The cause is not known. No run without those stops has shown it.
 - In another test's process, a tablet once gave up with an answer unread in its socket. That costs a handshake. Unread bytes were not made a sign of life, since a drill's dead links hold them too.
+
+## A hunt after CI refused a change
+CI failed a test that had passed every local run, by [a logger that commands shared](bug-one-commands-output-takes-the-process-log.md). That test passed 180 times by itself: such a fault shows only beside the rest of its package.
+So whole packages were then repeated on crowded cores, with the race detector where CI has it. The quick packages and the known-issue tests made 1,058 runs with no failure. The daemons' packages, at loads of 130 to 490, showed these:
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestARestoreOfAnEmptyBackup…`, 2 of 2 | A node logs, at some time, that it has put the test's operator on record. An empty backup then has a last change | [Any date must be a true one](bug-empty-backup-names-the-year-one.md). `TestTheAuditLogIsReadFromAGivenTime` could meet the same entry, by reading, and now passes over it |
+| `TestTheAllowanceAndItsCountOutlastTheLeader`, twice | [A bug](bug-earlier-tablets-repeat-counts-twice.md) | That order is now its known-issue test |
+| `TestATitleThatAllWatchGetsSpareCopies…`, twice, with `backhaul-busy` | By reading: its tablets showed no pass, so each of 240 chunks needed the origin's word within 750 ms | They show one. The same limit with no pass is now in `TestASiteAnswersAtOnceWhileItStocksAHotTitle`, in virtual time. The 850 ms for a hello stay |
+| `TestAPlayerThatResumesAfterFiller…` | It restarted its tablet while the last one's request was still saving | It waits for that request |
+| `TestARefusedTabletAsksOnceInARound…` | It counted on two rounds, and the keys' keeper can wake a third | One round must ask exactly once. The running tablet, which now starts after the rotation, has the same limit as before |
+
+A second reader found three of the first changes looser than the old tests. Each got back what it had lost.
+
+At loads of 400 and more, with dozens of nodes on two to six cores, about ten other tests of the fleet and the origin failed once each. Most logged that etcd had timed out. Three read too little viewing time, and were not traced. None was changed.

@@ -6,6 +6,7 @@
 //   - Do each Work on the disk, one at a time, and then call Done.
 //   - Fetch each Fill, a few at a time. Call Stored once the chunk is verified and synced, and
 //     Failed otherwise, and then Cramped if the disk was full, or Denied if the origin said no.
+//     If the origin lacks its whole track, call only Unknown.
 //   - Call Lost for a stored chunk that fails its hash. Ask for Work after Lost, Found and Cramped.
 //   - Send the Report after each Done, when the last fill ends, and every HeartbeatSeconds.
 //
