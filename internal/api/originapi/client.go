@@ -164,7 +164,20 @@ func (c *Client) Do(ctx context.Context, request Request) (*http.Response, error
 
 // Call sends in, unless it is nil, and decodes the answer into out, unless that is nil.
 func (c *Client) Call(ctx context.Context, codec wire.Codec, method, path string, in, out any) error {
-	request := Request{Method: method, Path: path}
+	return c.call(ctx, codec, Request{Method: method, Path: path}, in, out)
+}
+
+// Ask is Call for a POST that only reads, so that a silent node is passed over as soon as for a GET. If none answers
+// that soon, the link may be slow, and each gets the usual time.
+func (c *Client) Ask(ctx context.Context, codec wire.Codec, path string, in, out any) error {
+	err := c.call(ctx, codec, Request{Method: http.MethodPost, Path: path, Wait: c.lag.quickWait()}, in, out)
+	if errors.Is(err, errSilent) {
+		return c.Call(ctx, codec, http.MethodPost, path, in, out)
+	}
+	return err
+}
+
+func (c *Client) call(ctx context.Context, codec wire.Codec, request Request, in, out any) error {
 	if in != nil {
 		body, err := codec.Marshal(in)
 		if err != nil {

@@ -86,7 +86,7 @@ func (a *Agent) CatchUp(ctx context.Context) error {
 // fetchAccess asks one node who may be let in.
 func (a *Agent) fetchAccess(ctx context.Context) error {
 	var news fleetapi.News
-	err := a.config.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, a.wantedRevocations(), &news)
+	err := a.config.Origin.Ask(ctx, wire.CBOR, fleetapi.PathAccess, a.wantedRevocations(), &news)
 	a.hearAccess(&news, fromStandIn)
 	a.inbox.put(&news)
 	return err

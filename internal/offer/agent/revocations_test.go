@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // signer makes lists in which the access point "stolen" is revoked at revision 6.
@@ -150,5 +152,38 @@ func TestAStreamBringsTheListOfAClusterThatIsFoundedAnew(t *testing.T) {
 		t.Cleanup(running.Wait)
 		running.Go(func() { a.Run(t.Context()) })
 		require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, heartbeat, poll)
+	})
+}
+
+// A look-up waits 5 s for CatchUp, behind any call that is under way.
+func TestCatchingUpPassesOverASilentNodeAsSoonAsALookUpDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := trust.NewAuthority()
+		require.NoError(t, err)
+		silent := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+		origin := clientOf(t, silent, withNoLeader(signer{authority}.list(trust.ListVersion{}, 6)))
+		ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
+		a := New(Config{Origin: origin, Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
+		began := time.Now()
+		require.NoError(t, a.CatchUp(t.Context()))
+		require.Equal(t, 2*time.Second, time.Since(began))
+		require.Equal(t, revision(6), ledger.Version())
+	})
+}
+
+func TestCatchingUpOutlastsALinkOnWhichEveryNodeIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := trust.NewAuthority()
+		require.NoError(t, err)
+		node := withNoLeader(signer{authority}.list(trust.ListVersion{}, 6))
+		slow := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if pause.For(t.Context(), 10*time.Second) {
+				node.ServeHTTP(w, r)
+			}
+		})
+		ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
+		a := New(Config{Origin: clientOf(t, slow, slow), Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
+		require.NoError(t, a.CatchUp(t.Context()))
+		require.Equal(t, revision(6), ledger.Version())
 	})
 }
