@@ -86,8 +86,8 @@ type row struct {
 	report, forwarded *duty.Report
 	heard, changed    float64
 	version           uint64
-	// returned is when it was first heard after its last silence.
-	returned float64
+	// lateSeconds is how long it has been up as a latecomer, in all.
+	lateSeconds float64
 	// host is where it has called from since the desk's version hostSince. It is empty while it is silent.
 	host      string
 	hostSince uint64
@@ -124,8 +124,7 @@ func (d *Desk) Report(now float64, ap int32, report duty.Report) {
 	r := &d.rows[ap]
 	if r.report != nil {
 		d.hearing.note(now - r.heard)
-	} else {
-		r.returned = now
+		d.countLateness(now, ap)
 	}
 	r.heard = now
 	if r.report == nil || !sameState(r.report, &report) || !sameProgress(r.report, &report) {
@@ -229,6 +228,7 @@ func (d *Desk) Summary(now float64) Summary {
 		if paused {
 			r.heard, r.changed = now, min(r.changed, now)
 		} else if r.report != nil && now-r.heard >= SilentSeconds {
+			d.countLateness(now, int32(ap))
 			r.report, r.host = nil, ""
 			d.forward(now, r)
 		}

@@ -66,8 +66,16 @@ func (k *knowledge) Latecomers() (aps []int32) {
 	return aps
 }
 
-// holdsBack reports whether a latecomer's order waits for that, since it would then delete its copies.
+// countLateness adds the time since an access point's last report, which is about to be replaced or dropped.
+func (d *Desk) countLateness(now float64, ap int32) {
+	r := &d.rows[ap]
+	if d.snapshot.isLatecomer(ap, r.report) {
+		r.lateSeconds += max(now-r.heard, 0)
+	}
+}
+
+// holdsBack reports whether a latecomer's order waits for that asking, since it would then delete its copies.
 func (d *Desk) holdsBack(ap int32) bool {
 	r := &d.rows[ap]
-	return !d.losses.None() && r.heard-r.returned < mendingSeconds && d.snapshot.isLatecomer(ap, r.report)
+	return !d.losses.None() && r.lateSeconds < mendingSeconds && d.snapshot.isLatecomer(ap, r.report)
 }

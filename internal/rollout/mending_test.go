@@ -2,6 +2,7 @@ package rollout_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,4 +106,27 @@ func TestASiteOfTheLastReleaseThatMissedARestoreIsAskedBeforeItsOrder(t *testing
 	report.HeedsLosses = true
 	d.Report(101, 1, report)
 	require.True(t, d.Due(1), "one that keeps lost chunks does not wait")
+}
+
+func TestSilencesDoNotBeginALatecomersWaitAnew(t *testing.T) {
+	for name, c := range map[string]struct{ heard, silent int }{
+		"blips":          {150, 8},
+		"single reports": {1, 9},
+		"a long outage":  {200, 1000},
+	} {
+		_, d, report := switchedWithoutOne(t)
+		secondsUp := 0
+		for second := 0; !d.Due(1); second++ {
+			require.Less(t, second, 2000, name)
+			now := float64(101 + second)
+			if second%(c.heard+c.silent) < c.heard {
+				d.Report(now, 1, report)
+			}
+			isUp := func(change rollout.Change) bool { return change.AP == 1 && change.Report != nil }
+			if slices.ContainsFunc(d.Summary(now).Changes, isUp) {
+				secondsUp++
+			}
+		}
+		require.InDelta(t, 300, secondsUp, rollout.SilentSeconds, name)
+	}
 }
