@@ -21,7 +21,9 @@ So each such chunk went round its feeds, paused all filling from peers, waited f
 
 ## Fix
 
-A track that the origin lacks costs the others one request. The holder sets all its chunks aside, across orders, and blames no peer or lane. One such track is tried again each second, since a restore or a mended manifest brings it back.
+A track that the origin lacks costs the others one request. The holder sets all its chunks aside, across orders, and blames no peer or lane. One such track is tried again each second, since a restore or a mended manifest brings it back. If it has come back, all the others are tried at once.
+
+The first form lacked that last rule. An independent test then restored 60 titles, which a site refilled in 61 s, against 4 s before. It now takes 4 s again.
 
 ## Not chosen
 
@@ -31,8 +33,8 @@ A track that the origin lacks costs the others one request. The holder sets all 
 
 ## Cost
 
-A site reports at the first such answer that the origin has denied it something, and not once its peers have refused too. With N tracks aside, one that comes back waits up to N seconds. With none, picking a fill does no more work.
+A site reports at the first such answer that the origin has denied it something, and not once its peers have refused too. With N tracks aside, the first that comes back waits up to N seconds. With none, picking a fill does no more work.
 
 ## Test
 
-`TestPurgedChunksOfItsShareDoNotHoldUpASitesRefill` in internal/offer/ap. `TestATrackThatTheOriginLacksHoldsUpNoOther` and `TestTracksThatTheOriginLacksAreTriedInTurn` in internal/offer/holder.
+`TestPurgedChunksOfItsShareDoNotHoldUpASitesRefill` in internal/offer/ap. `TestATrackThatTheOriginLacksHoldsUpNoOther`, `TestTracksThatTheOriginLacksAreTriedInTurn` and `TestTracksThatComeBackTogetherAreFilledTogether` in internal/offer/holder.

@@ -22,6 +22,8 @@ type aside struct {
 	held  map[chunk.TrackID][]flight
 	turns []chunk.TrackID
 	dueAt float64
+	// tried is the track that was last given back by itself, until a chunk of it has come.
+	tried *chunk.TrackID
 }
 
 func (a *aside) add(now float64, track chunk.TrackID) {
@@ -51,13 +53,31 @@ func (a *aside) skim(s *stream) {
 func (a *aside) retry(now float64) {
 	for len(a.turns) > 0 && now >= a.dueAt {
 		track := a.turns[0]
-		for _, f := range slices.Backward(a.held[track]) {
-			f.stream.wants = append(f.stream.wants, f.want)
-			a.dueAt = now + asideSeconds
+		if len(a.held[track]) > 0 {
+			a.dueAt, a.tried = now+asideSeconds, &track
 		}
-		delete(a.held, track)
-		a.turns = a.turns[1:]
+		a.giveBackNext()
 	}
+}
+
+// filled gives all the tracks back if that one had been set aside, since a restore or a mend brings back many.
+func (a *aside) filled(track chunk.TrackID) {
+	if a.tried == nil || *a.tried != track {
+		return
+	}
+	a.tried = nil
+	for len(a.turns) > 0 {
+		a.giveBackNext()
+	}
+}
+
+func (a *aside) giveBackNext() {
+	track := a.turns[0]
+	for _, f := range slices.Backward(a.held[track]) {
+		f.stream.wants = append(f.stream.wants, f.want)
+	}
+	delete(a.held, track)
+	a.turns = a.turns[1:]
 }
 
 // empty drops the chunks, whose streams are being made anew, and reports whether there were any. The tracks stay.

@@ -45,8 +45,16 @@ func TestTracksThatTheOriginLacksAreTriedInTurn(t *testing.T) {
 	require.Equal(t, []chunk.TrackID{2}, r.fillWithout(1, lacked))
 
 	delete(lacked, 1)
-	require.Empty(t, r.fillWithout(2, lacked))
+	require.Equal(t, []chunk.TrackID{2}, r.fillWithout(2, lacked), "one that is back has the others tried")
 	require.Equal(t, 8, r.offers())
 	require.Empty(t, r.fillWithout(3, nil))
+	require.Equal(t, 16, r.offers())
+}
+
+func TestTracksThatComeBackTogetherAreFilledTogether(t *testing.T) {
+	r := newRig(t, 1e6)
+	r.take(order(1, 1, lanes(0, 1, 2, 3), nil, nil))
+	require.Len(t, r.fillWithout(0, map[chunk.TrackID]bool{1: true, 2: true}), 2)
+	require.Empty(t, r.fillWithout(1, nil))
 	require.Equal(t, 16, r.offers())
 }

@@ -201,6 +201,7 @@ func (q *queue) land(id chunk.ID) flight {
 
 func (q *queue) succeeded(f Fill) {
 	s := q.land(f.ID).stream
+	q.aside.filled(f.ID.Track)
 	q.ration.Earn(f.Bytes)
 	if f.From == duty.Origin {
 		return
