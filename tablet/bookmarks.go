@@ -70,10 +70,14 @@ func newBookmarks(t *Tablet) *bookmarks {
 	return b
 }
 
-// keepAll needs the lock.
+// keepAll needs the lock. The ID goes last, since it says that a clearing is done.
 func (b *bookmarks) keepAll() error {
 	spool := &b.tablet.spool
-	return errors.Join(spool.keep(historyFile, b.history), spool.keep(bookmarksFile, b.marks), spool.keep(languagesFile, b.last))
+	err := errors.Join(spool.keep(bookmarksFile, b.marks), spool.keep(languagesFile, b.last))
+	if err != nil {
+		return err
+	}
+	return spool.keep(historyFile, b.history)
 }
 
 // orLater takes a save's error, and has that tried again.
@@ -134,8 +138,8 @@ func (b *bookmarks) getLanguages(w http.ResponseWriter, _ *http.Request) error {
 func (b *bookmarks) clear(r *http.Request) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.isForCleared(r) { // It may be a repeat.
-		return errHistoryCleared
+	if b.isForCleared(r) { // It may repeat one that could not be saved.
+		return cmp.Or(b.orLater(b.keepAll()), errHistoryCleared)
 	}
 	b.history, b.marks, b.last = rand.Text(), nil, nil
 	return b.orLater(b.keepAll())

@@ -26,3 +26,22 @@ func TestAClearedHistoryIsSavedOnceTheDiskTakesIt(t *testing.T) {
 	r.halt()
 	require.Empty(t, w.rider(withSpool(spool)).server.bookmarks.marks)
 }
+
+func TestAClearingThatWasCutShortIsFinishedByItsRepeat(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	r := w.rider(withSpool(spool))
+	require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+"/languages", `{"sound": "pt"}`).StatusCode)
+	clearing, file := "/bookmarks?history=first", filepath.Join(spool, languagesFile)
+	aside := filepath.Join(t.TempDir(), "aside")
+	require.NoError(t, os.Rename(file, aside))
+	require.NoError(t, os.MkdirAll(filepath.Join(file, "in the way"), 0o700))
+	require.Equal(t, http.StatusInternalServerError, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode)
+	require.Equal(t, http.StatusInternalServerError, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode, "it is not done yet")
+	r.halt()
+
+	require.NoError(t, os.RemoveAll(file))
+	require.NoError(t, os.Rename(aside, file))
+	r = w.rider(withSpool(spool))
+	require.Equal(t, http.StatusOK, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode)
+	require.Nil(t, r.server.bookmarks.last)
+}
