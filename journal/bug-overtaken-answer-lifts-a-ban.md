@@ -14,10 +14,16 @@ Every answer lifted the ban, whenever it had been asked for.
 
 An answer lifts it only if no refusal has come since the look-up was sent.
 
+If one has, the tablet asks once more by the same way.
+
+## What the first fix broke
+
+It did not ask again. An independent test then had a restored origin give passing refusals over cellular, which dropped out while an access point answered. The view began, and got no chunk: only a look-up over cellular could end the ban.
+
 ## Cost
 
-If a refusal was only passing, and overlapped an answer, the ban lasts until the next look-up. A request for a chunk makes one, at most every 5 s.
+A look-up that overlaps a refusal takes a second round trip, of at most 2 s.
 
 ## Test
 
-`TestAnAnswerThatARevocationHasOvertakenLiftsNoBan` in tablet.
+`TestAnAnswerThatARevocationHasOvertakenLiftsNoBan` and `TestAnAnswerThatOverlapsAPassingRefusalLiftsTheBan` in tablet. Each failed before its fix.

@@ -55,11 +55,25 @@ func (b *ban) impose() {
 }
 
 // lift takes the count of refusals from before a look-up was sent. One that has come since may be later than the answer.
-func (b *ban) lift(refusals uint64) {
+func (b *ban) lift(refusals uint64) (isLifted bool) {
 	b.changing.Lock()
 	defer b.changing.Unlock()
-	if b.refusals.Load() == refusals {
+	isLifted = b.refusals.Load() == refusals
+	if isLifted {
 		b.set(false)
+	}
+	return isLifted
+}
+
+// askWhichIsLater follows an answer that overlapped a refusal. The refusal may have been a passing one, and the
+// answer's way may be the only one left.
+func (t *Tablet) askWhichIsLater(ctx context.Context, w way, name string) {
+	ctx, cancel := context.WithTimeout(ctx, appealWithin)
+	defer cancel()
+	refusals := t.ban.refusals.Load()
+	_, err := t.ask(ctx, w, t.newQuestion(name))
+	if err == nil {
+		t.ban.lift(refusals)
 	}
 }
 

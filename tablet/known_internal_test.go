@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"context"
 	"io"
 	"maps"
 	"net/http"
@@ -147,4 +148,21 @@ func TestKnownIssueBytesThatADroppedDownloadLeavesUnreadAreNotCounted(t *testing
 	require.NoError(t, cellular.Close())
 	counted, _ := r.allowance.read()
 	known.Bug(t, counted == int64(sent), "%d of %d bytes are counted", counted, sent)
+}
+
+// An unawareSite passes look-ups on under its own credential, and has yet to hear that the tablet is revoked.
+type unawareSite struct{ *heldFilm }
+
+func (s unawareSite) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
+	s.w.revoked.Store(false)
+	defer s.w.revoked.Store(true)
+	return s.origin.Lookup(ctx, name, nonce)
+}
+
+func TestKnownIssueASiteThatHasNotHeardOfARevocationLiftsTheBan(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	h.revoke()
+	_, err := h.lookUpBy(h.limit(), unawareSite{h}, h.newQuestion("film"))
+	require.NoError(t, err)
+	known.Bug(t, h.ban.holds.Load(), "a revoked tablet may play what it holds again")
 }

@@ -123,15 +123,23 @@ func (t *Tablet) newQuestion(name string) question {
 	return question{name: name, settings: t.central.held.Load(), lastShown: t.purges.lastShown.Load(), nonce: originapi.NewNonce()}
 }
 
-func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (a signedLookup, err error) {
+// lookUpBy is ask, and takes an answer for the end of a ban.
+func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (signedLookup, error) {
 	refusals := t.ban.refusals.Load()
+	a, err := t.ask(ctx, w, q)
+	if err == nil && !t.ban.lift(refusals) {
+		t.askWhichIsLater(ctx, w, q.name)
+	}
+	return a, err
+}
+
+func (t *Tablet) ask(ctx context.Context, w way, q question) (a signedLookup, err error) {
 	a.signed, err = w.Lookup(ctx, q.name, q.nonce)
 	if err == nil {
 		a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, q.name, q.nonce)
 	}
 	if err == nil {
 		t.central.takeCurrent(a.Settings, q.settings)
-		t.ban.lift(refusals)
 		t.notePurge(a, q.lastShown)
 	}
 	return a, err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -341,5 +342,14 @@ func TestAnAnswerThatARevocationHasOvertakenLiftsNoBan(t *testing.T) {
 	require.True(t, h.ban.holds.Load())
 	h.w.revoked.Store(false)
 	h.hear(h.live, func() {})
+	require.False(t, h.ban.holds.Load())
+}
+
+func TestAnAnswerThatOverlapsAPassingRefusalLiftsTheBan(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	h.hear(h.live, sync.OnceFunc(func() {
+		h.revoke()
+		h.w.revoked.Store(false)
+	}))
 	require.False(t, h.ban.holds.Load())
 }
