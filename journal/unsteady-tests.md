@@ -162,7 +162,7 @@ Two things are left:
 
 ## A hunt after CI refused a change
 CI failed a test that had passed every local run, by [a logger that commands shared](bug-one-commands-output-takes-the-process-log.md). That test passed 180 times by itself: such a fault shows only beside the rest of its package.
-So whole packages were then repeated on crowded cores, with the race detector where CI has it. The quick packages and the known-issue tests made 1,058 runs with no failure. The daemons' packages, at loads of 130 to 490, showed these:
+So whole packages were then repeated on crowded cores, with the race detector where CI has it. The quick packages and the known-issue tests made 1,058 runs with no failure. The daemons' packages, two at once on six cores of a busy machine, showed these:
 
 | test | cause | change |
 | --- | --- | --- |
@@ -174,4 +174,4 @@ So whole packages were then repeated on crowded cores, with the race detector wh
 
 A second reader found three of the first changes looser than the old tests. Each got back what it had lost.
 
-At loads of 400 and more, with dozens of nodes on two to six cores, about ten other tests of the fleet and the origin failed once each. Most logged that etcd had timed out. Three read too little viewing time, and were not traced. None was changed.
+With dozens of nodes on two to six cores, about ten other tests of the fleet and the origin failed once each. Most logged that etcd had timed out. Three read too little viewing time, and were not traced. None was changed.
