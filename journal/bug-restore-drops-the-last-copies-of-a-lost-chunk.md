@@ -67,6 +67,10 @@ This has not been run on a large city.
 - A site of c202f09c deletes whatever its order leaves out, and no order can name these chunks. It loses them if it can't be asked in the 5 minutes. It also drops what a later placement had it fill ahead, at its first order.
   Holding its orders back with no bound would keep the chunks. But one chunk that is nowhere, and sites that the origin can't reach, would then freeze those sites for good.
 - If no node can read a title's tracks, its chunks are not listed. The origin could verify none of them.
+- Copies under a later version's track have [a fix and limits of their own](bug-restore-drops-a-lost-chunks-twins.md).
+- If the origin goes back to c202f09c while sites have a list, that list stands until it is upgraded again. They keep those chunks even after a purge, and delete nothing at all if the list was still unknown.
+  On real processes a new title then got 18 of its 100 chunks placed. A site could drop its list at an order of that release, if newer orders were marked. But one node that has yet to be upgraded would then have it delete last copies, so this is left.
+  `TestKnownIssueLossesStandAfterTheOriginGoesBack` shows it.
 
 ## Tests
 

@@ -60,11 +60,11 @@ func (h *Host) Unsought() time.Duration {
 func (h *Host) Losses() duty.Losses { return *cmp.Or(h.losses.Load(), &duty.Losses{Unknown: true}) }
 
 func (h *Host) setLosses(lost []lostChunk, unchecked []chunk.TrackID) {
-	ids := make([]chunk.ID, len(lost))
+	ids, prints := make([]chunk.ID, len(lost)), make([]duty.Print, len(lost))
 	for i, c := range lost {
-		ids[i] = c.id
+		ids[i], prints[i] = c.id, duty.Print{ID: c.id, Size: c.Size, Hash: c.Hash}
 	}
-	h.losses.Store(new(duty.NewLosses(ids, unchecked)))
+	h.losses.Store(new(duty.NewLosses(ids, unchecked).WithPrints(prints)))
 }
 
 // mendFromCity stores the lost chunks that access points still have. The other nodes then heal from this one.

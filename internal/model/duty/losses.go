@@ -19,6 +19,8 @@ type Losses struct {
 	Chunks  Search `cbor:"2,keyasint,omitempty"`
 	// Unchecked lists, in rising order, the tracks that it has failed to check. Any of their chunks may be one.
 	Unchecked []chunk.TrackID `cbor:"3,keyasint,omitempty"`
+	// Prints describe some or all of the Chunks, as WithPrints sorts them.
+	Prints []Print `cbor:"4,keyasint,omitempty"`
 }
 
 // NewLosses takes both lists in any order, and sorts them.
@@ -54,6 +56,11 @@ func (l Losses) Digest() uint64 {
 		write(uint64(sought.Track), sought.bits())
 		write(sought.Chunks...)
 	}
+	write(uint64(len(l.Prints)))
+	for _, p := range l.Prints {
+		write(uint64(p.ID.Track), uint64(p.ID.Index))
+		hash.Write(p.Hash[:])
+	}
 	for _, track := range l.Unchecked {
 		write(uint64(track))
 	}
@@ -74,7 +81,8 @@ func (l Losses) SharedWith(other Losses) Losses {
 			unchecked = append(unchecked, track)
 		}
 	}
-	return NewLosses(slices.Concat(l.chunksAmong(other), other.chunksAmong(l)), unchecked)
+	shared := NewLosses(slices.Concat(l.chunksAmong(other), other.chunksAmong(l)), unchecked)
+	return shared.WithPrints(slices.Concat(l.Prints, other.Prints))
 }
 
 func (l Losses) chunksAmong(other Losses) (ids []chunk.ID) {

@@ -18,6 +18,7 @@ func TestTheOriginLacksWhatEveryNodeMayLack(t *testing.T) {
 		duty.NewLosses([]chunk.ID{{Track: 1}, {Track: 1, Index: 64}}, []chunk.TrackID{7}),
 		duty.NewLosses([]chunk.ID{{Track: 1}, {Track: 1, Index: 64}}, nil),
 		duty.NewLosses(nil, []chunk.TrackID{7, 2}),
+		duty.NewLosses([]chunk.ID{{Track: 1}, {Track: 1, Index: 64}}, nil).WithPrints([]duty.Print{{ID: chunk.ID{Track: 1}, Hash: [32]byte{1}}}),
 	}
 	for i, a := range some {
 		for j, b := range some {
@@ -38,4 +39,12 @@ func TestAnOrderTellsNoLossesFromNoNews(t *testing.T) {
 		require.NoError(t, wire.CBOR.Unmarshal(encoded, &order))
 		require.Equal(t, losses, order.Losses)
 	}
+}
+
+func TestSharedLossesDescribeOnlyTheirOwnChunks(t *testing.T) {
+	first, second := duty.Print{ID: chunk.ID{Track: 1}, Hash: [32]byte{9}}, duty.Print{ID: chunk.ID{Track: 1, Index: 1}, Hash: [32]byte{8}}
+	both := duty.NewLosses([]chunk.ID{first.ID, second.ID}, nil).WithPrints([]duty.Print{first, second})
+	one := duty.NewLosses([]chunk.ID{first.ID}, nil).WithPrints([]duty.Print{first})
+	require.Equal(t, []duty.Print{first}, both.SharedWith(one).Prints)
+	require.Equal(t, both.Prints, duty.NewLosses(nil, []chunk.TrackID{1}).SharedWith(both).Prints)
 }

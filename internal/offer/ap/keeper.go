@@ -9,8 +9,10 @@ import (
 
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
 	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/store"
 )
 
 const (
@@ -45,7 +47,7 @@ func (k *keeper) readState() (index int32, saved []byte) {
 
 // restore makes the holder of what is on the disk. Without an index it has nothing to offer or record.
 func (k *keeper) restore(index int32, saved []byte) error {
-	cfg := holder.Config{AP: index, Incarnation: k.store.Incarnation(), Capacity: k.cfg.Quota}
+	cfg := holder.Config{AP: index, Incarnation: k.store.Incarnation(), Capacity: k.cfg.Quota, HashOf: k.store.HashOf}
 	if index != noIndex {
 		cfg.History = k.cfg.History
 	}
@@ -96,6 +98,7 @@ func (k *keeper) commit() error {
 	k.collect(work.Delete)
 	k.mu.Unlock()
 
+	k.link(work.Link)
 	before := k.store.State()
 	saving := work.Save != nil
 	if saving {
@@ -116,6 +119,7 @@ func (k *keeper) commit() error {
 		}
 		if working {
 			h.Done(err)
+			k.settleLinks(h, work.Link)
 			close(k.saved)
 			k.saved = make(chan struct{})
 			k.keeperDue.raise()
@@ -135,6 +139,25 @@ func (k *keeper) collect(ids []chunk.ID) {
 	for _, id := range ids {
 		k.store.Delete(id)
 		k.recount(id)
+	}
+}
+
+// link holds lost chunks in their twins' blocks, unless they are held already.
+func (k *keeper) link(lost []duty.Print) {
+	for _, p := range lost {
+		if !k.store.Keep(p.ID) {
+			k.store.Link(store.Chunk{ID: p.ID, Size: p.Size, Digest: p.Hash})
+		}
+	}
+}
+
+// settleLinks tells the holder of those that are synced. The caller holds the lock.
+func (k *keeper) settleLinks(h *holder.Holder, lost []duty.Print) {
+	for _, p := range lost {
+		k.recount(p.ID)
+		if k.store.Kind(p.ID) == store.Copy {
+			h.Found(p.ID)
+		}
 	}
 }
 

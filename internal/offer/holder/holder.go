@@ -15,6 +15,7 @@
 package holder
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -38,6 +39,8 @@ type Config struct {
 	// Capacity is the whole of the disk's quota. Spare space gives way to filling.
 	Capacity int64
 	History  history.Sink
+	// HashOf gives a stored chunk's hash, from memory. Without it, no twin of a lost chunk is kept.
+	HashOf func(chunk.ID) [sha256.Size]byte
 }
 
 // Holder is the state of one access point. It is not safe for concurrent use.
@@ -51,6 +54,8 @@ type Holder struct {
 	deleting              []chunk.ID
 	ledger                ledger
 	queue                 queue
+	// unlinked has the lost chunks whose twins have been passed over, and linking those of the Work under way.
+	unlinked, linking []duty.Print
 	// reviewing is that of the Work under way.
 	reviewing *Review
 	// reviewIsDue says that the queue and the surplus are behind the stock or the margin. The ledger's sums never are.
@@ -224,7 +229,7 @@ func (h *Holder) Report(idle int64) duty.Report {
 // Work gives the next step on the disk, if there is one and the last is done.
 func (h *Holder) Work() (Work, bool) {
 	switch {
-	case h.reviewing != nil || h.deleting != nil:
+	case h.reviewing != nil || h.deleting != nil || h.linking != nil:
 		return Work{}, false
 	// A save that failed may have been short of space, so collecting gets a turn.
 	case h.newest != h.saved && (!h.saveFailed || !h.mayCollect()):
@@ -238,14 +243,18 @@ func (h *Holder) Work() (Work, bool) {
 	return h.collect()
 }
 
-// collect gives the only Work that deletes. It passes over any chunk that the origin may lack, since that may be the last copy.
+// collect gives the only Work that deletes. It passes over any chunk that the origin may lack, and its twins, since one may be the last copy.
 func (h *Holder) collect() (Work, bool) {
 	h.ledger.surplus = slices.DeleteFunc(h.ledger.surplus, h.newest.losses.MayInclude)
-	if len(h.ledger.surplus) == 0 {
-		return Work{}, false
+	var batch []chunk.ID
+	for len(batch) == 0 && len(h.ledger.surplus) > 0 {
+		n := min(len(h.ledger.surplus), deleteBatch)
+		batch, h.ledger.surplus = h.spareTwins(h.ledger.surplus[:n:n]), h.ledger.surplus[n:]
 	}
-	n := min(len(h.ledger.surplus), deleteBatch)
-	h.deleting, h.ledger.surplus = h.ledger.surplus[:n:n], h.ledger.surplus[n:]
+	if len(batch) == 0 {
+		return h.link()
+	}
+	h.deleting = batch
 	h.have.removeAll(h.deleting)
 	h.recordChunks(history.Collected, h.deleting...)
 	return Work{Delete: h.deleting}, true
@@ -255,14 +264,15 @@ func (h *Holder) mayCollect() bool { return h.reviewIsDue || len(h.ledger.surplu
 
 // Done ends the last Work. If it failed, it is given again: the caller should wait a little first.
 func (h *Holder) Done(err error) {
-	saving, deleting := h.saving, h.deleting
-	h.saving, h.deleting, h.saveFailed = nil, nil, saving != nil && err != nil
+	saving, deleting, linking := h.saving, h.deleting, h.linking
+	h.saving, h.deleting, h.linking, h.saveFailed = nil, nil, nil, saving != nil && err != nil
 	switch {
 	case saving == nil && h.reviewing != nil: // It needed no disk.
 		h.review()
 	case err != nil:
 		h.reviewing = nil
 		h.ledger.surplus = append(h.ledger.surplus, deleting...)
+		h.unlinked = append(h.unlinked, linking...)
 	case saving != nil:
 		before := h.saved
 		h.margin = h.marginUnder(saving)
@@ -316,7 +326,7 @@ func (h *Holder) Lost(ids ...chunk.ID) {
 	h.recordVerified()
 }
 
-// Found says that chunks which were given as Lost are on the disk after all.
+// Found says that chunks which were given as Lost are on the disk after all, or that those of a Work have been linked.
 func (h *Holder) Found(ids ...chunk.ID) {
 	h.recount(ids, gained)
 	h.have.addAll(ids)

@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 func telling(o *duty.Order, losses duty.Losses) *duty.Order {
@@ -91,4 +92,36 @@ func TestLongListsOfLossesAreSavedAndReportedInParts(t *testing.T) {
 	require.Equal(t, lost[:duty.MostKept], r.Report(0).Kept)
 	r.take(telling(order(1, 1, nil, nil, nil), duty.NewLosses(lost[duty.MostKept:], nil)))
 	require.Equal(t, lost[duty.MostKept:][:1], r.Report(0).Kept)
+}
+
+// filledWithATwin gives a disk, one of its chunks, and a lost chunk of another track that has the same bytes.
+func filledWithATwin(t *testing.T) (r *rig, twin chunk.ID, lost duty.Print) {
+	r, stored := filledWithALostChunk(t, order(1, 1, lanes(0), nil, nil))
+	r.HashOf = func(id chunk.ID) [32]byte { return [32]byte{byte(id.Track), byte(id.Index)} }
+	twin = stored[0]
+	return r, twin, duty.Print{ID: chunk.ID{Track: 9, Index: twin.Index}, Size: 100, Hash: r.HashOf(twin)}
+}
+
+func lossOf(p duty.Print) duty.Losses {
+	return duty.NewLosses([]chunk.ID{p.ID}, nil).WithPrints([]duty.Print{p})
+}
+
+func TestALostChunksTwinIsKeptAndLinked(t *testing.T) {
+	r, twin, lost := filledWithATwin(t)
+	r.take(telling(order(2, 2, lanes(1), nil, nil), lossOf(lost)))
+	require.Equal(t, []chunk.ID{twin}, r.storedIDs(), "though the disk has made no link")
+
+	r.restart()
+	for _, outcome := range []error{errors.New("no sync"), nil} {
+		work, _ := r.Work()
+		require.Equal(t, holder.Work{Link: []duty.Print{lost}}, work)
+		r.Done(outcome)
+	}
+	r.stored[lost.ID] = true
+	r.Found(lost.ID)
+	r.work()
+	require.Equal(t, []chunk.ID{lost.ID}, r.Report(0).Kept)
+
+	r.take(telling(order(2, 2, lanes(1), nil, nil), duty.Losses{}))
+	require.Empty(t, r.stored)
 }

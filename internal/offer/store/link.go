@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -77,6 +78,16 @@ func (s *Store) Link(c Chunk) bool {
 	s.links.add(e)
 	s.insert(e)
 	return true
+}
+
+// HashOf gives a chunk's hash, or zeros if it is absent. It touches no disk.
+func (s *Store) HashOf(id chunk.ID) (hash [sha256.Size]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.find(id); e != nil {
+		return e.digest
+	}
+	return hash
 }
 
 // twinOf looks through the tracks, since an index by hash would take half as much memory again.

@@ -1,6 +1,7 @@
 package fleet_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,8 @@ import (
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 func TestTheOriginMendsLostChunksFromAccessPoints(t *testing.T) {
@@ -31,11 +34,26 @@ func TestTheOriginMendsLostChunksFromAccessPoints(t *testing.T) {
 
 func TestARestoreMendsLostChunksFromALaterPlacement(t *testing.T) {
 	t.Parallel()
+	mendAfterARestore(t, func(*rig) {})
+}
+
+func TestARestoreMendsLostChunksFromALaterVersion(t *testing.T) {
+	t.Parallel()
+	mendAfterARestore(t, func(r *rig) {
+		_, objects := origintest.Draft("late", 1, chunks, chunkBytes)
+		objects[1] = title.NewObject(bytes.Repeat([]byte{1}, chunkBytes))
+		r.Publish(origintest.DraftOf("late", objects), objects)
+	})
+}
+
+// mendAfterARestore backs up a title that is held back, releases it, and restores it without its first and last chunks.
+func mendAfterARestore(t *testing.T, beforeRelease func(*rig)) {
 	r, saved := roomyTown(t), t.TempDir()
 	r.hold(true)
 	r.publish("late", 1)
 	_, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, saved)
 	require.NoError(t, err)
+	beforeRelease(r)
 	r.hold(false)
 	r.await(func(s *fleetapi.Status) bool {
 		return s.Settled && s.Titles == 2 && s.Unplaced == 0 && s.Fleet.Switched == len(r.sites)
