@@ -18,10 +18,17 @@ A well-formed row as wide as the header is split only if its closing quote can b
 
 A real cell that meets all of that is still split. Always following RFC 4180 would instead drop rows without a word from a file with a stray quote, which the documents allow.
 
+## The first fix swallowed rows
+
+It joined all other such lines. An independent test of the fix lost a tablet, a title and a site to ditto marks in two rows running, and a trip to two stray quotes, with exit code 0.
+
+Now two bare quotes in one column are ditto marks. The lines are one row only if a space follows each separator within the cell, as in prose, and none between the cells. Anything else is refused, with its line.
+
 ## Cost
 
-A stray quote that a later one closes, in the same column and otherwise than above, now joins those rows, as in any CSV reader. Rows of one line take the same path as before.
+A real cell whose lines are as wide as rows is refused if it has a separator with no space after it. Stray quotes still join rows if the next line is short, or is alone in having spaces after its separators. Rows of one line take the same path as before.
 
 ## Test
 
 `TestACellWithLineBreaksIsOneCellWhateverItsCommas`, and `TestKnownIssueACellWhoseSecondLineLooksLikeARowIsSplit`.
+`TestStrayQuotesSwallowNoRow` shows the first fix's fault.

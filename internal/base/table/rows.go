@@ -3,8 +3,6 @@ package table
 import (
 	"bytes"
 	"fmt"
-	"slices"
-	"strings"
 )
 
 // Few reports whether so many odd things among all are slips, and no sign of a file that is misunderstood.
@@ -33,6 +31,9 @@ func (r *rowReader) readBlock(b block) error {
 	line, wasWhole := b.linesBefore+1, false
 	for text := b.text; len(text) > 0; {
 		length := cells.next(text, false)
+		if cells.inDoubt {
+			return r.refuse(line, "a quote joins lines that may each be a row: remove it if it is a stray one, or else the line break in its value")
+		}
 		*row = Row{header: r.header, cells: cells.cells, unclosed: cells.unclosed, line: line, unended: text[length-1] != '\n'}
 		whole := len(row.cells) >= cells.width
 		if r.DropOddRows && wasWhole && !whole && row.unended {
@@ -52,6 +53,14 @@ func (r *rowReader) take(row *Row) error {
 	if allBlank(row.cells) || r.repeatsHeader(row.cells) {
 		return nil
 	}
+	if r.hasOnlyHeadings(row.cells) {
+		if other, isHeader := r.asHeader(row.cells); isHeader {
+			return r.checkSeam(row.line, other)
+		}
+	}
+	if err := r.cutOffHeader(row); err != nil {
+		return err
+	}
 	r.all++
 	r.lastLine = row.line
 	row.checkWidth()
@@ -61,9 +70,11 @@ func (r *rowReader) take(row *Row) error {
 	if row.err == nil || row.stopped || !r.DropOddRows {
 		return row.err
 	}
-	if r.isOtherHeader(row.cells) {
-		return fmt.Errorf("%s %s %d: another header, with other columns or units than the first: give joined exports the same ones",
-			r.header.table, r.header.rowWord, row.line)
+	// A line right under the first header only explains it.
+	if other, isHeader := r.asHeader(row.cells); isHeader && r.all > 1 {
+		if err := r.checkSeam(row.line, other); err != nil {
+			return err
+		}
 	}
 	r.odd++
 	if r.firstOdd == nil {
@@ -76,18 +87,9 @@ func (r *rowReader) take(row *Row) error {
 	return nil
 }
 
-// repeatsHeader finds the seam between two exports that were joined.
-func (r *rowReader) repeatsHeader(cells []string) bool {
-	return slices.EqualFunc(cells, r.header.headings, func(cell, heading string) bool {
-		return cell == heading || strings.HasPrefix(cell, "\ufeff") && HeadingKey(cell) == HeadingKey(heading)
-	})
-}
-
-// isOtherHeader finds a seam after which the first header would misread the rows. A line right under that header only explains it.
-func (r *rowReader) isOtherHeader(cells []string) bool {
-	other := matchHeadings(cells, r.header.columns)
-	isHeader := r.all > 1 && other.found > 0 && len(other.missing) == 0
-	return isHeader && (!slices.Equal(other.place, r.header.place) || !slices.Equal(other.scale, r.header.scale))
+// refuse fails the whole table at a line.
+func (r *rowReader) refuse(line int, cause string) error {
+	return fmt.Errorf("%s %s %d: %s", r.header.table, r.header.rowWord, line, cause)
 }
 
 // finish fails if more than one row did and they are not few, or if the only row did. Otherwise it tells of them.

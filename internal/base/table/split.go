@@ -16,6 +16,8 @@ type splitter struct {
 
 	cells    []string
 	unclosed int // the cell that opens a quote and never closes it, or absent
+	// inDoubt is set for a row of several lines that may as well be several rows with stray quotes.
+	inDoubt bool
 }
 
 type quoting int
@@ -41,8 +43,13 @@ func (s *splitter) next(text []byte, more bool) int {
 	switch {
 	case more && (found == stillOpen || length == len(text)):
 		return 0
-	case found == wellQuoted && (length == len(line) || !s.joinsWholeRows(line, firstLine(text[len(line):]))):
+	case found == wellQuoted && length == len(line):
 		return length
+	case found == wellQuoted:
+		if reading := s.readingOf(text[:length]); reading != severalRows {
+			s.inDoubt = reading == eitherWay
+			return length
+		}
 	}
 	s.splitLoosely(line)
 	return len(line)
@@ -55,23 +62,48 @@ func firstLine(text []byte) []byte {
 	return text
 }
 
-// joinsWholeRows reports whether the quote that joins two lines in the row just split is a stray one, which another happens to close.
-// Each line must be as wide as the header. Where the joined row is so too, it is what a spreadsheet saves, and that takes more: the
-// closing quote can be an inch mark or a ditto mark, and the lines have numbers in the same columns.
-func (s *splitter) joinsWholeRows(first, second []byte) bool {
+// A reading says what the lines are that a pair of quotes joins.
+type reading int
+
+const (
+	oneRow reading = iota
+	severalRows
+	eitherWay
+)
+
+// readingOf judges the text of the row just split, which has several lines. If the first two are each as wide as the
+// header, its quote may be a stray one, which another happens to close.
+func (s *splitter) readingOf(text []byte) reading {
+	first := firstLine(text)
 	upper, lower := splitter{separator: s.separator}, splitter{separator: s.separator}
 	upper.splitLoosely(first)
-	lower.splitLoosely(second)
+	lower.splitLoosely(firstLine(text[len(first):]))
 	if len(upper.cells) != s.width || len(lower.cells) != s.width {
-		return false
+		return oneRow
 	}
 	if len(s.cells) != s.width {
-		return true
+		return severalRows
 	}
 	joined := slices.IndexFunc(s.cells, func(cell string) bool { return strings.Contains(cell, "\n") })
-	last := s.cells[joined][len(s.cells[joined])-1]
+	cell := s.cells[joined]
+	last := cell[len(cell)-1]
+	areDittos := strings.TrimSpace(upper.cells[joined]) == `"` && strings.TrimSpace(lower.cells[joined]) == `"`
 	mayBeMark := '0' <= last && last <= '9' || last == s.separator
-	return mayBeMark && haveNumbersAlike(upper.cells, lower.cells)
+	switch {
+	case areDittos, mayBeMark && haveNumbersAlike(upper.cells, lower.cells):
+		return severalRows
+	case s.isProse(cell, text):
+		return oneRow
+	}
+	return eitherWay
+}
+
+// isProse reports whether a space follows each separator within a cell, and none of those between the cells of its row.
+func (s *splitter) isProse(cell string, row []byte) bool {
+	spaced := string(s.separator) + " "
+	within := strings.Count(cell, string(s.separator))
+	isRowPadded := bytes.Count(row, []byte(spaced)) > strings.Count(strings.Join(s.cells, "\n"), spaced)
+	return within > 0 && strings.Count(cell, spaced) == within && !isRowPadded
 }
 
 var plainNumber = regexp.MustCompile(`^ *-?\d+([.,]\d+)? *$`)
@@ -94,6 +126,7 @@ func haveNumbersAlike(upper, lower []string) (found bool) {
 func (s *splitter) reset() {
 	s.cells = s.cells[:0]
 	s.unclosed = absent
+	s.inDoubt = false
 }
 
 func (s *splitter) splitPlain(line []byte) {

@@ -255,3 +255,45 @@ func TestAJoinedExportWithOtherColumnsIsNotReadByTheFirstHeader(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, sites, 4)
 }
+
+func readNames(reader table.Reader, text string) (names []string, err error) {
+	err = reader.Read("t.csv", strings.NewReader(text), table.Columns("name", "district?"), func(row *table.Row) {
+		names = append(names, row.Text(0)+row.TextOr(1, ""))
+	})
+	return names, err
+}
+
+func TestStrayQuotesSwallowNoRow(t *testing.T) {
+	names, err := readNames(table.Reader{}, "name,depot\na,Quay\nb,\"\nc,\"\nd,Mill\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b", "c", "d"}, names)
+	for _, text := range []string{
+		"name,sign\na,\"Centre\nb,Market\"\n",
+		"name, sign\na, \"Centre\nb, Market\"\n",
+		"name,sign\na,\"\nb,Quay\nc,\"\n",
+		"name,sign,lat\na,\"Hall,41.1\nb,Market\",41.2\n",
+		"name\n\"a\nb\"\n",
+	} {
+		_, err := readNames(table.Reader{DropOddRows: true}, text)
+		require.ErrorContains(t, err, "line 2: a quote joins lines", text)
+	}
+}
+
+func TestJoinedExportsAreReadWholeOrRefused(t *testing.T) {
+	const first = "name,depot,district\na,Quay,N"
+	for _, reader := range []table.Reader{{}, {DropOddRows: true}} {
+		for _, second := range []string{"\nname,depot\nb,Mill\n", "name,depot,district\nb,Mill,\n", "\ufeffname,depot,district\nb,Mill,\n"} {
+			names, err := readNames(reader, first+second)
+			require.NoError(t, err, second)
+			require.Equal(t, []string{"aN", "b"}, names, second)
+		}
+		for second, want := range map[string]string{
+			"\ndepot,name\nMill,b\n":          "line 3: another header",
+			"\nname,district\nb,S\n":          "line 3: another header",
+			"name,district,depot\nb,S,Mill\n": "line 2: a header follows a row",
+		} {
+			_, err := readNames(reader, first+second)
+			require.ErrorContains(t, err, want, second)
+		}
+	}
+}
