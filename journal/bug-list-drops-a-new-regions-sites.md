@@ -14,10 +14,17 @@ Rows far from the rest of their list were dropped before the registered sites we
 
 Once any site is registered, those alone judge a position. A row within 200 km of one is kept, and one that is swapped or further away refuses the list. A first list has nothing to be judged by, and is read as `import` reads it.
 
+## What is left
+
+An independent test of the fix read one list twice. The first run dropped a row 110 km out, and the second registered it without a word. A new row far from the rest of its list is now named whenever it is kept.
+
+The two runs still differ. The second can't tell that row from a true outlying site that was added since. Undoing the fix would drop those again, and refusing the first list would stop lists that are read today.
+
 ## Cost
 
-A placeholder such as `-1,-1`, which a first list drops, refuses a later one until it is emptied or made `0,0`. A wrong digit that moves a site by under 200 km is no longer caught.
+A placeholder such as `-1,-1`, which a first list drops, refuses a later one until it is emptied or made `0,0`. A wrong digit that moves a site by under 200 km is only named.
 
 ## Test
 
 `TestARowFarFromTheRestOfItsListIsJudgedByTheRegistered`.
+`TestAFarRowIsNamedUntilItIsRegistered` and `TestKnownIssueAListReadAgainKeepsTheFarRowThatItDropped` are for a list that is read twice.

@@ -43,5 +43,16 @@ func (s Spellings) Meant(listed string) string {
 	if s.sites[listed] > 0 {
 		return listed
 	}
+	return s.Commonest(listed)
+}
+
+// Has reports whether any site is in a district, however it is spelt.
+func (s Spellings) Has(district string) bool {
+	_, known := s.commonest[DistrictKey(district)]
+	return known
+}
+
+// Commonest gives the spelling of a district that most sites have, or the listed one if none is in it.
+func (s Spellings) Commonest(listed string) string {
 	return cmp.Or(s.commonest[DistrictKey(listed)], listed)
 }

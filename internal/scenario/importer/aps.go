@@ -62,8 +62,12 @@ func (j *job) readRegisteredAPs(registry Registry) error {
 	for _, entry := range list.entries {
 		check.positions = append(check.positions, entry.Position)
 	}
+	var far []bool
 	if len(registry.APs) > 0 { // They say where the city is, and the list's other rows don't.
-		check.vouch = func(stray []bool) { clear(stray) }
+		check.vouch = func(stray []bool) {
+			far = slices.Clone(stray)
+			clear(stray)
+		}
 	}
 	wild, err := check.wild()
 	if err != nil {
@@ -71,6 +75,11 @@ func (j *job) readRegisteredAPs(registry Registry) error {
 	}
 	if err := registry.checkRegion(list.entries, wild); err != nil {
 		return fmt.Errorf("%s %w", j.APs, err)
+	}
+	for i, isFar := range far {
+		if isFar && !wild[i] && !registry.hasAt(list.entries[i].Position) {
+			j.count(j.APs, "new access points kept, although they lie far from all the others: is a digit wrong?", check.name(i))
+		}
 	}
 	list.entries = without(list.entries, wild)
 	key, err := list.nameColumn()
@@ -271,20 +280,28 @@ func (l *apList) assignDistricts(districts []string) {
 		l.job.tell(l.file, "no districts were given: the access points are divided into %d", len(city.Districts))
 		return
 	}
-	index := map[string]int32{}
 	for i, name := range districts {
 		if name == "" {
-			name = "other"
+			districts[i] = "other"
 			l.job.count(l.file, `access points have no district, and are put in "other"`, city.APs[i].Name)
 		}
-		key := scenario.DistrictKey(name)
-		if _, known := index[key]; !known {
-			index[key] = int32(len(city.Districts))
-			city.Districts = append(city.Districts, name)
+	}
+	listed, registered := scenario.SpellingsOf(districts), l.registry.spellings()
+	index := map[string]int32{}
+	for i, name := range districts {
+		meant := listed.Commonest(name)
+		isRespelt := meant != name
+		if registered.Has(name) { // Then no other row has a say.
+			meant = registered.Meant(name)
+			isRespelt = isRespelt && meant != name
 		}
-		city.APs[i].District = index[key]
-		if city.Districts[index[key]] != name {
-			l.job.count(l.file, "districts are taken for another spelling of an earlier one", name)
+		if _, known := index[meant]; !known {
+			index[meant] = int32(len(city.Districts))
+			city.Districts = append(city.Districts, meant)
+		}
+		city.APs[i].District = index[meant]
+		if isRespelt {
+			l.job.count(l.file, "districts are taken for another spelling of a commoner one", name)
 		}
 	}
 }

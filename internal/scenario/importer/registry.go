@@ -314,3 +314,16 @@ func (r Registry) column(entries []listedAP) int {
 	}
 	return slices.Index(counts, slices.Max(counts))
 }
+
+// hasAt reports whether an access point is registered at a position.
+func (r Registry) hasAt(position geo.Position) bool {
+	return slices.ContainsFunc(r.APs, func(ap Registered) bool { return ap.Distance(position) <= samePlaceM })
+}
+
+func (r Registry) spellings() scenario.Spellings {
+	districts := make([]string, len(r.APs))
+	for i, ap := range r.APs {
+		districts[i] = ap.District
+	}
+	return scenario.SpellingsOf(districts)
+}

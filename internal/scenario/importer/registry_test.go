@@ -165,3 +165,46 @@ func TestARowFarFromTheRestOfItsListIsJudgedByTheRegistered(t *testing.T) {
 		require.Equal(t, 101, len(city.APs), row)
 	}
 }
+
+func readList(t *testing.T, list string, registry Registry) (*scenario.City, []Note) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "sites.csv")
+	require.NoError(t, os.WriteFile(path, []byte(list), 0o600))
+	city, notes, err := ReadAPs(path, scenario.Reference(), registry)
+	require.NoError(t, err)
+	return city, notes
+}
+
+func TestOneRowRespellsNoOthersDistrict(t *testing.T) {
+	const list = "name,lon,lat,district\nannex,10,50,north\nquay,10.01,50,North\nmill,10.02,50,North\n"
+	registry := Registry{APs: []Registered{
+		{Name: "annex", Position: geo.Position{Lon: 10, Lat: 50}, District: "north"},
+		{Name: "quay", Position: geo.Position{Lon: 10.01, Lat: 50}, District: "North"},
+	}}
+	city, _ := readList(t, list, registry)
+	for i, want := range []string{"north", "North", "North"} {
+		require.Equal(t, want, city.Districts[city.APs[i].District])
+	}
+	city, _ = readList(t, list, Registry{})
+	require.Equal(t, []string{"North"}, city.Districts)
+}
+
+// listWithAFarRow gives a list, and the registry of all its other rows.
+func listWithAFarRow() (list string, registry Registry) {
+	list = "name,lon,lat\n"
+	for i := range 100 {
+		ap := Registered{Name: fmt.Sprint("s", i), Position: geo.Position{Lon: 10 + float64(i)/1000, Lat: 50}}
+		registry.APs = append(registry.APs, ap)
+		list += fmt.Sprintf("%s,%v,%v\n", ap.Name, ap.Lon, ap.Lat)
+	}
+	return list + "typo,10,51\n", registry
+}
+
+func TestAFarRowIsNamedUntilItIsRegistered(t *testing.T) {
+	list, registry := listWithAFarRow()
+	_, notes := readList(t, list, registry)
+	require.Contains(t, fmt.Sprint(notes), "line 102 (typo)")
+	registry.APs = append(registry.APs, Registered{Name: "typo", Position: geo.Position{Lon: 10, Lat: 51}})
+	_, notes = readList(t, list, registry)
+	require.NotContains(t, fmt.Sprint(notes), "typo")
+}
