@@ -119,6 +119,7 @@ func (r *recording) findSplitSounds() (loose []stream) {
 	}
 	loose = append(loose, r.pairUnlabelled(without(unlabelled, loose))...)
 	r.sounds = without(r.sounds, loose)
+	r.dropChannelNames()
 	return loose
 }
 

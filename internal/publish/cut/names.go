@@ -40,3 +40,15 @@ func readTrackNames(path string) (names []string, err error) {
 	}
 	return names, nil
 }
+
+// dropChannelNames leaves a sound in several tracks a name only if they all have it. Any other is a channel's.
+func (r *recording) dropChannelNames() {
+	for _, sound := range r.splitSounds {
+		first := sound.tracks[0]
+		differ := slices.ContainsFunc(sound.tracks, func(s stream) bool { return s.trackName != first.trackName })
+		at := slices.IndexFunc(r.sounds, func(s stream) bool { return s.Index == first.Index })
+		if differ && at >= 0 {
+			r.sounds[at].trackName = ""
+		}
+	}
+}
