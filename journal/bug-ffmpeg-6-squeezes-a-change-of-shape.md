@@ -12,7 +12,9 @@ That ffmpeg gives every frame the first one's shape of pixel before any filter s
 
 ## Fix
 
-With ffmpeg 6, ffprobe lists the shapes of the key frames, and a video that has several is refused with the cause.
+With ffmpeg 6, ffprobe lists the shapes of the key frames, and a video that has several at one size is refused with the cause.
+
+The first fix compared frames of all sizes. An independent test of it found that a broadcast that is 16:9 throughout, and goes from 720 to 544 columns, could then be neither published nor mended. ffmpeg 6 cuts that rightly, since it takes up a new shape with a new size.
 
 ## What is left
 
@@ -24,4 +26,4 @@ Each cut asks ffmpeg its version. With ffmpeg 6 it also decodes the key frames o
 
 ## Test
 
-`TestFFmpegSixIsGivenOnlyPixelsOfOneShape` and `TestKnownIssueAChangeOfShapeIsRefusedWithFFmpegSix`. CI has only ffmpeg 5.1, so they call the check as it is called for 6.
+`TestFFmpegSixIsGivenOnlyPixelsOfOneShape`, `TestFFmpegSixIsGivenPixelsThatChangeWithTheSize` and `TestKnownIssueAChangeOfShapeIsRefusedWithFFmpegSix`. CI has only ffmpeg 5.1, so they call the check as it is called for 6.

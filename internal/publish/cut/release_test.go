@@ -27,3 +27,11 @@ func TestFFmpegSixIsGivenOnlyPixelsOfOneShape(t *testing.T) {
 	require.NoError(t, checkPixelsOf(t, "0", "1"))
 	require.ErrorContains(t, checkPixelsOf(t, "16/15", "64/45"), "publish it with ffmpeg 5.1")
 }
+
+func TestFFmpegSixIsGivenPixelsThatChangeWithTheSize(t *testing.T) {
+	t.Parallel()
+	const wide, narrow = "-f lavfi -i color=s=128x96:r=10,setsar=4/3 ", "-f lavfi -i color=s=96x96:r=10,setsar=16/9 "
+	r, err := probe(t.Context(), t.TempDir(), joined(t, wide+fineH264, narrow+fineH264, wide+fineH264), Options{})
+	require.NoError(t, err)
+	require.NoError(t, ffmpegSix.checkPixels(t.Context(), t.TempDir(), r))
+}
