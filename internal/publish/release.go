@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/publish/cut"
 )
 
 const (
@@ -45,10 +46,24 @@ func (p Publisher) Release(ctx context.Context, items []Item, done func(Item, Re
 	if err := r.noteChanges(ctx, items); err != nil {
 		return err
 	}
-	var pending []*turn
+	var turns []*turn
 	for _, item := range items {
-		pending = append(pending, &turn{Item: item})
+		turns = append(turns, &turn{Item: item})
 	}
+	if !p.NewVersion || r.alone {
+		return r.takeAll(ctx, turns)
+	}
+	r.finished = &bookmarks{dir: p.Work, ffmpeg: cut.Build(ctx)}
+	if err := r.takeAll(ctx, slices.Clone(turns)); err != nil {
+		return err
+	}
+	for _, t := range turns {
+		r.finished.remove(t.stamp, t.manifest)
+	}
+	return nil
+}
+
+func (r *sharing) takeAll(ctx context.Context, pending []*turn) error {
 	for {
 		group, groupCtx := errgroup.WithContext(ctx)
 		group.SetLimit(titlesAtOnce)
@@ -74,6 +89,8 @@ type sharing struct {
 	alone  bool
 	// changesBefore has each title's count of changes from when the release began.
 	changesBefore map[string]uint64
+	// finished is nil unless new versions of several titles are asked for.
+	finished *bookmarks
 
 	telling sync.Mutex
 	done    func(Item, Result, error)
@@ -119,6 +136,8 @@ type turn struct {
 	Item
 	// stamp is that of its files when they were first looked at.
 	stamp title.Hash
+	// manifest is what it was published with.
+	manifest title.Hash
 	// holder is the other publisher that had it in hand when it was last asked for.
 	holder  string
 	settled bool
@@ -144,7 +163,10 @@ func (r *sharing) take(ctx context.Context, t *turn) error {
 	case err != nil && (!isOfOneTitle(err) || ctx.Err() != nil):
 		return fmt.Errorf("%s: %w", t.Name, err)
 	}
-	t.settled = true
+	t.settled, t.manifest = true, result.Manifest
+	if err == nil && r.finished != nil {
+		r.finished.add(t.stamp, t.manifest)
+	}
 	r.telling.Lock()
 	defer r.telling.Unlock()
 	r.done(t.Item, result, err)
@@ -192,9 +214,9 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 
 // unchanged acknowledges a title that is published as it would be now, once the origin has read its copies: for
 // whoever has published it since the release began, or else now. Its error is errNotAtOrigin if some are not whole,
-// or if a new version is asked for and nobody has made it since.
+// or if a new version is asked for and neither anybody since nor an interrupted run before has made it.
 func (r *sharing) unchanged(ctx context.Context, entry originapi.Title) (Result, error) {
-	if r.NewVersion && entry.Changes == r.changesBefore[entry.Name] {
+	if r.finished != nil && entry.Changes == r.changesBefore[entry.Name] && !r.finished.has(entry.Stamp, entry.Manifest) {
 		return Result{}, errNotAtOrigin
 	}
 	m, err := r.manifestOf(ctx, entry)

@@ -151,3 +151,39 @@ func TestEachCommandThatAsksForANewVersionCutsAgain(t *testing.T) {
 		require.EqualValues(t, count, cuts.Load())
 	}
 }
+
+func TestAnInterruptedListOfNewVersionsGoesOn(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), packaged(t, testPicture+testCoding+"-t 1 film.mp4").write(t)
+	film := filepath.Join(dir, "film.mp4")
+	items := []Item{{Name: "a", Source: film}, {Name: "b", Source: film}}
+	var cuts atomic.Int32
+	p := Publisher{Origin: c.Operator, Work: t.TempDir(), NewVersion: true, Progress: counting(Cutting, &cuts)}
+
+	// The first run is stopped with one title in, since another publisher has the other in hand.
+	held := originapi.Claim{Name: "b", Holder: "another"}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	first := p
+	first.Origin = heldBack{p.Origin, held}
+	require.ErrorIs(t, first.Release(ctx, items, func(Item, Result, error) { stop() }), context.Canceled)
+	require.EqualValues(t, 1, cuts.Swap(0))
+
+	for _, want := range []int{1, 2} { // Once the list is finished, the same command starts afresh.
+		require.NoError(t, p.Release(t.Context(), items, func(_ Item, _ Result, err error) { assert.NoError(t, err) }))
+		require.EqualValues(t, want, cuts.Swap(0))
+	}
+}
+
+// heldBack is an origin at which a claim never ends.
+type heldBack struct {
+	Catalogue
+	held originapi.Claim
+}
+
+func (o heldBack) Claim(ctx context.Context, claim originapi.Claim) (originapi.Claimed, error) {
+	if claim.Name == o.held.Name {
+		return originapi.Claimed{Holder: o.held.Holder}, nil
+	}
+	return o.Catalogue.Claim(ctx, claim)
+}
