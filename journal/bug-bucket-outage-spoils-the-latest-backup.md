@@ -12,12 +12,16 @@ If a store failed to say what it had, the heal counted all that it had asked abo
 
 ## Fix
 
-With a bucket, that failure is the store's own, and no loss. While it lasts, `/v1/lost` gives 503 in place of an empty list. A disk is judged as before, since its peers can make up for it.
+When a heal fails, the node reads the bucket's note of its owner. If that fails too, it is an outage, and no loss. While it lasts, `/v1/lost` gives 503 in place of an empty list. A disk is judged as before, since its peers can make up for it.
+
+## What the first fix broke
+
+It took any failure to say what the bucket has for an outage. An independent test then had the bucket refuse one pack, or one manifest: nothing was listed as lost, and no mend or backup worked. It had also missed an outage in which only reads fail.
 
 ## Cost
 
-None.
+One more read for each batch of a heal that fails.
 
 ## Test
 
-`TestAnOutageOfTheBucketLosesNothing`, which fails without the fix.
+`TestAnOutageOfTheBucketLosesNothing` fails without the fix. `TestAManifestThatASoundBucketRefusesIsLost` failed with the first one. `TestAnOutageOfTheBucketsReadsLosesNothing` has the other form.

@@ -47,6 +47,7 @@ func (k *keeper) heal(ctx context.Context) {
 	}
 	for roots := range slices.Chunk(unchecked, rootsAtOnce) {
 		lacking, err := k.healRoots(ctx, roots)
+		err = k.blameOutage(ctx, err)
 		if errors.Is(err, errUnstored) {
 			short.unstored, short.storeErr = short.unstored+len(lacking), err
 		} else {
@@ -140,7 +141,7 @@ func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[t
 		lacking[object.Hash] = true
 	}
 	if err != nil {
-		return lacking, k.whyUnlisted(err)
+		return lacking, err
 	}
 	var mu sync.Mutex
 	var fetchErr error
@@ -170,11 +171,15 @@ func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[t
 	return lacking, cmp.Or(err, fetchErr)
 }
 
-// whyUnlisted takes a store's failure to say what it has. A peer can make up for a disk, but all share a bucket, whose
-// outage loses nothing.
-func (k *keeper) whyUnlisted(err error) error {
-	if k.config.S3 == nil {
+// blameOutage marks a heal's failure as the store's own while the whole bucket can't be read, which loses nothing.
+// What a bucket refuses while it gives its owner's note has to be mended.
+func (k *keeper) blameOutage(ctx context.Context, err error) error {
+	if err == nil || k.config.S3 == nil || errors.Is(err, errUnstored) {
 		return err
 	}
-	return fmt.Errorf("%s %w, or tell which it has: %w", k.group.Self.Name, errUnstored, err)
+	_, outage := k.stores.bucket().Note(ctx, noteOwner)
+	if outage == nil {
+		return err
+	}
+	return fmt.Errorf("%s %w, or tell which it has: %w", k.group.Self.Name, errUnstored, outage)
 }
