@@ -102,34 +102,22 @@ func decode(bundle *trust.Bundle, content []byte) (parts []*part, err error) {
 	return parts, nil
 }
 
-// savedPart is a list with fields that an earlier release passes over.
-type savedPart struct {
-	trust.RevocationList
-	Lineage string `cbor:",omitempty"`
-	Shelved bool   `cbor:",omitempty"`
-}
-
 func decodePart(bundle *trust.Bundle, record []byte) (*part, error) {
-	var saved savedPart
-	err := fleetapi.Unpack(record, &saved)
+	var list trust.RevocationList
+	err := fleetapi.Unpack(record, &list)
 	if err != nil {
 		return nil, err
 	}
-	list := &saved.RevocationList
-	p, err := open(bundle, list)
-	if err != nil {
-		return nil, err
+	p, err := open(bundle, &list)
+	if err == nil && len(p.list.Only) < len(list.Only) { // It is from before lists were sealed, and has more than its notice.
+		p.list, p.signer = &list, 0
 	}
-	if len(p.list.Only) < len(list.Only) { // It is from before lists were sealed, and has more than its notice.
-		p.list, p.signer = list, 0
-	}
-	p.lineage, p.shelved = saved.Lineage, saved.Shelved
-	return p, nil
+	return p, err
 }
 
 func encode(parts []*part) (content []byte, err error) {
 	for _, p := range parts {
-		packed, err := fleetapi.Pack(savedPart{RevocationList: *p.list, Lineage: p.lineage, Shelved: p.shelved})
+		packed, err := fleetapi.Pack(p.list)
 		if err != nil {
 			return nil, err
 		}

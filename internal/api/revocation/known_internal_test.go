@@ -31,7 +31,7 @@ func TestKnownIssueARevocationThatSleptThroughARotationIsLostAtARestore(t *testi
 	known.Bug(t, b.refuses("stolen", "1"), "the restored origin's list replaces one that only a retired key has signed")
 }
 
-// Both clusters are in era 1, and a list names no lineage to a tablet, or in the files of c202f09c.
+// Both clusters are in era 1, and a list names no lineage.
 func TestKnownIssueADeviceKeepsAnEarlierClustersRevocations(t *testing.T) {
 	b := newBench(t)
 	require.NoError(t, b.Take(b.sign(whole, at(1, 50), "", "earlier")))

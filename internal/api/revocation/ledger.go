@@ -48,10 +48,6 @@ type Ledger struct {
 	entries map[string]entry
 	// undone has the entries of earlier eras that the present one lacks. They stay in force.
 	undone map[string]entry
-	// shelf has the parts of clusters that the device has left. They are saved, and not in force.
-	shelf []*part
-	// followed is the lineage of the cluster that has a stream open to the device, if it has named one.
-	followed string
 	// signer is the oldest among the parts', and notice the newest of their notices' versions.
 	signer int
 	// signedAt is the latest step that the parts name.
@@ -96,7 +92,7 @@ func (l *Ledger) Load() error {
 		saved, l.copies.stale, l.spared = spared, true, true
 	}
 	if len(saved) > 0 {
-		l.recall(saved)
+		l.replay(saved)
 		l.enforce()
 	}
 	if l.copies.areBehind() {
@@ -107,17 +103,9 @@ func (l *Ledger) Load() error {
 	return err
 }
 
-func (l *Ledger) recall(saved []*part) {
+func (l *Ledger) replay(saved []*part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(saved) > 1 && saved[0].shelved {
-		l.shelf, saved = append(l.shelf, saved[0]), saved[1:]
-	}
-	l.replay(saved)
-}
-
-// replay takes in one cluster's saved parts. It needs the lock.
-func (l *Ledger) replay(saved []*part) {
 	era := saved[len(saved)-1].list.Version.Era
 	for _, p := range saved {
 		switch {
@@ -136,7 +124,7 @@ func (l *Ledger) replay(saved []*part) {
 // Take saves what the origin signed, in order, and then puts it in force. It passes over what is not news. If
 // the disk fails or hangs, all is in force nonetheless, and Flush tries again.
 func (l *Ledger) Take(lists ...*trust.RevocationList) error {
-	refused, unsaved := l.take("", lists)
+	refused, unsaved := l.take(lists)
 	if errors.Is(unsaved, errHanging) {
 		unsaved = l.Settle()
 	}
@@ -144,13 +132,13 @@ func (l *Ledger) Take(lists ...*trust.RevocationList) error {
 }
 
 // Hear is Take for a caller that must go on. It leaves a slow write to end by itself.
-func (l *Ledger) Hear(lists ...*trust.RevocationList) error { return errors.Join(l.take("", lists)) }
+func (l *Ledger) Hear(lists ...*trust.RevocationList) error { return errors.Join(l.take(lists)) }
 
-func (l *Ledger) take(lineage string, lists []*trust.RevocationList) (refused, unsaved error) {
+func (l *Ledger) take(lists []*trust.RevocationList) (refused, unsaved error) {
 	l.taking.Lock()
 	defer l.taking.Unlock()
 	parts, forged := openAll(l.bundle, lists)
-	added, gap := l.add(lineage, parts)
+	added, gap := l.add(parts)
 	unsaved = l.save(added)
 	l.enforce()
 	return errors.Join(forged, gap), unsaved
@@ -158,17 +146,10 @@ func (l *Ledger) take(lineage string, lists []*trust.RevocationList) (refused, u
 
 // add takes in those of the parts that are news. No list replaces one that is known to be newer: a whole one must
 // get as far, by itself or with the changes that follow it.
-func (l *Ledger) add(lineage string, parts []*part) (added []*part, err error) {
+func (l *Ledger) add(parts []*part) (added []*part, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.isStray(lineage) {
-		return nil, nil
-	}
 	for i, p := range parts {
-		if p.isWhole() {
-			added = append(added, l.moveFor(p, lineage)...)
-			p.lineage = cmp.Or(lineage, l.lineage())
-		}
 		offered := chain(parts[i:])
 		has := l.vouched(offered)
 		switch {
@@ -313,7 +294,7 @@ func (l *Ledger) Wants() trust.ListVersion {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	overgrown := len(l.parts) > l.mostParts+len(l.entries)/entriesPerPart
-	if l.wantsWhole || overgrown || l.followsAnother() || l.inForce.Unknown.Load() {
+	if l.wantsWhole || overgrown || l.inForce.Unknown.Load() {
 		return trust.ListVersion{}
 	}
 	return l.version()

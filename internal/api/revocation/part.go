@@ -10,9 +10,6 @@ type part struct {
 	// notice is the version of the list's Notice, and signedAt its SignedAt.
 	notice   trust.ListVersion
 	signedAt trust.Step
-	// lineage is that of the cluster which a whole list came from, if it is known. Every shelved part has one.
-	lineage string
-	shelved bool
 }
 
 // entry is one subject's line, and the part that brought it.

@@ -120,7 +120,7 @@ func (l *Ledger) write(s *saving) {
 }
 
 // allParts gives what a file has. It needs the lock.
-func (l *Ledger) allParts() []*part { return slices.Concat(l.shelf, l.undoneParts(), l.parts) }
+func (l *Ledger) allParts() []*part { return append(l.undoneParts(), l.parts...) }
 
 // save adds changes to the files, or else writes all the parts anew.
 func (c *copies) save(next unsaved, all []*part) error {

@@ -29,27 +29,11 @@ func (a *Agent) hearAccess(news *fleetapi.News, from source) {
 	if news.OpenCatalogue != nil {
 		a.takeOpenness(*news.OpenCatalogue, from)
 	}
-	lineage := a.noteLineage(news, from)
 	if news.Revocations != nil {
-		a.takeRevocations(news.Revocations, lineage)
+		a.takeRevocations(news.Revocations)
 	} else if a.config.Revocations != nil {
 		_ = a.config.Revocations.Flush() // A failure was logged when it first came.
 	}
-}
-
-// noteLineage gives that of the cluster which some news is from, if it is known. A stream does not name it each time.
-func (a *Agent) noteLineage(news *fleetapi.News, from source) (lineage string) {
-	if news.Passes != nil {
-		lineage = news.Passes.Lineage
-	}
-	ledger := a.config.Revocations
-	if ledger == nil || from != fromStream {
-		return lineage
-	}
-	if lineage != "" && ledger.Follow(lineage) {
-		a.Changed() // The next beat asks for the whole list.
-	}
-	return ledger.Followed()
 }
 
 // FollowAccess keeps only a Config's Revocations, Openness and Passes up with the origin, until ctx ends. It is for an access
@@ -143,14 +127,14 @@ func (a *Agent) askNode(ctx context.Context, url string) *fleetapi.News {
 	return news
 }
 
-func (a *Agent) takeRevocations(list *trust.RevocationList, lineage string) {
+func (a *Agent) takeRevocations(list *trust.RevocationList) {
 	if a.config.Revocations == nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.listVersion = list.Version
 		return
 	}
-	err := a.config.Revocations.HearFrom(lineage, list)
+	err := a.config.Revocations.Hear(list)
 	if err != nil {
 		a.config.Log.Warn("the revocations were not taken, or a restart would forget them", "error", err)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -122,36 +121,6 @@ func TestWithNoLeaderEveryNodeIsAskedForRevocations(t *testing.T) {
 			a.askAccessOnce(t.Context(), 0)
 			require.Equal(t, revision(6), ledger.Version())
 		}
-	})
-}
-
-// Only a stream's first news names the lineage, and a node sends nothing to a site that claims a later list than its own.
-func TestAStreamBringsTheListOfAClusterThatIsFoundedAnew(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		authority, err := trust.NewAuthority()
-		require.NoError(t, err)
-		s := signer{authority}
-		ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
-		require.NoError(t, ledger.HearFrom("first", s.list(trust.ListVersion{}, 50)))
-		origin := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			link, news := http.NewResponseController(w), fleetapi.News{Passes: &originapi.PassTerms{Lineage: "second"}}
-			for link.EnableFullDuplex() == nil && link.Flush() == nil {
-				var beat fleetapi.Beat
-				if fleetapi.ReadFrame(r.Body, 1<<20, &beat) != nil {
-					return
-				}
-				if beat.Revocations != nil && beat.Revocations.Less(revision(6)) {
-					news.Revocations = s.list(trust.ListVersion{}, 6)
-				}
-				_ = fleetapi.WriteFrame(w, news)
-				news = fleetapi.News{}
-			}
-		}))
-		a := New(Config{Origin: origin, Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
-		var running sync.WaitGroup
-		t.Cleanup(running.Wait)
-		running.Go(func() { a.Run(t.Context()) })
-		require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, heartbeat, poll)
 	})
 }
 

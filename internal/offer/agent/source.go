@@ -18,7 +18,4 @@ const (
 func (a *Agent) forgetStream() {
 	a.config.Openness.forgetStream()
 	a.config.Passes.forgetStream()
-	if a.config.Revocations != nil {
-		a.config.Revocations.Follow("")
-	}
 }
