@@ -38,3 +38,10 @@ This has not been run on a large city.
 ## Tests
 
 `TestALostChunksTwinIsKeptAndLinked` in internal/offer/holder, and `TestARestoreMendsLostChunksFromALaterVersion` in internal/rollout/fleet. `TestKnownIssueALostChunkIsDeletedUnderAnotherIndex` shows the first limit.
+
+## What a test of this fix found
+
+- With 1,500 lost chunks, the hashes did not fit a site whose file system was full. It saved no order, and kept a purged title. After a failed save, a site now saves without them (`TestAnOrderIsSavedWithoutPrintsThatDoNotFit`). If it then restarts, it may delete its twins before it is told again.
+- Each version of a title took a hash of its own, so with three versions 634 of 2,000 lost chunks went undescribed. Those with one index and hash now share one (`TestAChunkThatManyVersionsHaveTakesOnePrint`).
+
+Both tests failed before.

@@ -48,3 +48,11 @@ func TestSharedLossesDescribeOnlyTheirOwnChunks(t *testing.T) {
 	require.Equal(t, []duty.Print{first}, both.SharedWith(one).Prints)
 	require.Equal(t, both.Prints, duty.NewLosses(nil, []chunk.TrackID{1}).SharedWith(both).Prints)
 }
+
+func TestAChunkThatManyVersionsHaveTakesOnePrint(t *testing.T) {
+	first := duty.Print{ID: chunk.ID{Track: 1, Index: 3}, Hash: [32]byte{1}}
+	second := first
+	second.ID.Track = 2
+	losses := duty.NewLosses([]chunk.ID{first.ID, second.ID}, nil).WithPrints([]duty.Print{second, first})
+	require.Equal(t, []duty.Print{first}, losses.Prints)
+}

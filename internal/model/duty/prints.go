@@ -29,7 +29,7 @@ func compareContents(a, b Print) int {
 func (l Losses) WithPrints(prints []Print) Losses {
 	prints = slices.DeleteFunc(slices.Clone(prints), func(p Print) bool { return !l.Chunks.Has(p.ID) })
 	slices.SortFunc(prints, func(a, b Print) int { return cmp.Or(compareContents(a, b), cmp.Compare(a.ID.Track, b.ID.Track)) })
-	prints = slices.Compact(prints)
+	prints = slices.CompactFunc(prints, func(a, b Print) bool { return compareContents(a, b) == 0 }) // The origin stores by hash.
 	l.Prints = append([]Print(nil), prints[:min(len(prints), MostPrints)]...)
 	return l
 }

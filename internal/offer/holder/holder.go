@@ -235,7 +235,7 @@ func (h *Holder) Work() (Work, bool) {
 	case h.newest != h.saved && (!h.saveFailed || !h.mayCollect()):
 		h.saving = h.newest
 		h.reviewing = h.reviewOf(h.saving)
-		return Work{Save: h.saving.encode(), Review: h.reviewing}, true
+		return Work{Save: h.saving.encode(h.saveFailed), Review: h.reviewing}, true
 	case h.reviewIsDue:
 		h.reviewing = h.reviewOf(h.saved)
 		return Work{Review: h.reviewing}, true

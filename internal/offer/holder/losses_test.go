@@ -125,3 +125,22 @@ func TestALostChunksTwinIsKeptAndLinked(t *testing.T) {
 	r.take(telling(order(2, 2, lanes(1), nil, nil), duty.Losses{}))
 	require.Empty(t, r.stored)
 }
+
+func TestAnOrderIsSavedWithoutPrintsThatDoNotFit(t *testing.T) {
+	r, twin, lost := filledWithATwin(t)
+	give(t, r.Holder, telling(order(2, 2, lanes(1), nil, nil), lossOf(lost)), table)
+	whole, _ := r.Work()
+	noRoom := errors.New("no room")
+	r.Done(noRoom)
+	for range 5 {
+		work, isDue := r.Work()
+		require.NotContains(t, work.Delete, twin)
+		switch {
+		case len(work.Save) >= len(whole.Save):
+			r.Done(noRoom)
+		case isDue:
+			r.Done(nil)
+		}
+	}
+	require.Equal(t, order(2, 2, lanes(1), nil, nil).Seq, r.Report(0).Seq)
+}

@@ -30,10 +30,16 @@ type savedTables struct {
 	Tables [][]byte
 }
 
-func (s *setting) encode() []byte {
+// encode leaves the prints out if room may be short, since they can be far more than the rest. The origin then sends them
+// again after a restart.
+func (s *setting) encode(mayLackRoom bool) []byte {
 	order := duty.Order{Seq: s.seq, Record: s.record, PendingPlacement: s.pendingPlacement, Urgent: s.urgent, Pressed: s.pressed}
-	if !s.losses.None() {
-		order.Losses = &s.losses
+	losses := s.losses
+	if mayLackRoom {
+		losses.Prints = nil
+	}
+	if !losses.None() {
+		order.Losses = &losses
 	}
 	for tier, p := range partsOf(&order) {
 		if have := s.parts[tier]; have.share != nil {
