@@ -14,16 +14,18 @@ Every answer lifted the ban, whenever it had been asked for.
 
 An answer lifts it only if no refusal has come since the look-up was sent.
 
-If one has, the tablet asks once more by the same way.
+If one has, the tablet asks once more over cellular, and by the answer's own way only if that gives no word.
 
 ## What the first fix broke
 
 It did not ask again. An independent test then had a restored origin give passing refusals over cellular, which dropped out while an access point answered. The view began, and got no chunk: only a look-up over cellular could end the ban.
 
+The second fix asked again by the same way. An access point that had not heard of a revocation then lifted the ban while cellular was up, in 13 of 14 tries.
+
 ## Cost
 
-A look-up that overlaps a refusal takes a second round trip, of at most 2 s.
+A look-up that overlaps a refusal takes one or two more round trips, of at most 2 s each.
 
 ## Test
 
-`TestAnAnswerThatARevocationHasOvertakenLiftsNoBan` and `TestAnAnswerThatOverlapsAPassingRefusalLiftsTheBan` in tablet. Each failed before its fix.
+`TestAnAnswerThatARevocationHasOvertakenLiftsNoBan`, `TestCellularSettlesAnAnswerThatOverlapsARevocation` and `TestAnAnswerThatOverlapsAPassingRefusalLiftsTheBan` in tablet. Each failed before its fix.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/durable"
 )
 
@@ -65,9 +66,19 @@ func (b *ban) lift(refusals uint64) (isLifted bool) {
 	return isLifted
 }
 
-// askWhichIsLater follows an answer that overlapped a refusal. The refusal may have been a passing one, and the
-// answer's way may be the only one left.
+// askWhichIsLater follows an answer that overlapped a refusal, which may have been a passing one. An access point
+// may not have heard of a revocation yet, so the answer's own way counts only if cellular gives no word.
 func (t *Tablet) askWhichIsLater(ctx context.Context, w way, name string) {
+	if t.origin != nil {
+		err := t.askToLift(ctx, t.origin, name)
+		if err == nil || wire.CredentialRefused(err) {
+			return
+		}
+	}
+	_ = t.askToLift(ctx, w, name) // The ban stays if that fails too.
+}
+
+func (t *Tablet) askToLift(ctx context.Context, w way, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, appealWithin)
 	defer cancel()
 	refusals := t.ban.refusals.Load()
@@ -75,6 +86,7 @@ func (t *Tablet) askWhichIsLater(ctx context.Context, w way, name string) {
 	if err == nil {
 		t.ban.lift(refusals)
 	}
+	return err
 }
 
 func (b *ban) set(holds bool) {

@@ -1,7 +1,6 @@
 package tablet
 
 import (
-	"context"
 	"io"
 	"maps"
 	"net/http"
@@ -148,15 +147,6 @@ func TestKnownIssueBytesThatADroppedDownloadLeavesUnreadAreNotCounted(t *testing
 	require.NoError(t, cellular.Close())
 	counted, _ := r.allowance.read()
 	known.Bug(t, counted == int64(sent), "%d of %d bytes are counted", counted, sent)
-}
-
-// An unawareSite passes look-ups on under its own credential, and has yet to hear that the tablet is revoked.
-type unawareSite struct{ *heldFilm }
-
-func (s unawareSite) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
-	s.w.revoked.Store(false)
-	defer s.w.revoked.Store(true)
-	return s.origin.Lookup(ctx, name, nonce)
 }
 
 func TestKnownIssueASiteThatHasNotHeardOfARevocationLiftsTheBan(t *testing.T) {

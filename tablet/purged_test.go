@@ -353,3 +353,19 @@ func TestAnAnswerThatOverlapsAPassingRefusalLiftsTheBan(t *testing.T) {
 	}))
 	require.False(t, h.ban.holds.Load())
 }
+
+// An unawareSite passes look-ups on under its own credential, and has yet to hear that the tablet is revoked.
+type unawareSite struct{ *heldFilm }
+
+func (s unawareSite) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
+	s.w.revoked.Store(false)
+	defer s.w.revoked.Store(true)
+	return s.origin.Lookup(ctx, name, nonce)
+}
+
+func TestCellularSettlesAnAnswerThatOverlapsARevocation(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	_, err := h.lookUpBy(h.limit(), slowWay{unawareSite{h}, sync.OnceFunc(h.revoke)}, h.newQuestion("film"))
+	require.NoError(t, err)
+	require.True(t, h.ban.holds.Load())
+}
