@@ -13,7 +13,7 @@ The scrub's default rate now follows the catalogue: 200 MB/s at 50 TB. None of t
 
 ## The rules as they stand
 
-- Each backup [again reads all](bug-backup-succeeds-without-reading-itself.md) of its snapshot. With `--reread`, it reads in turn: as much as it has copied, and at least that much (with 64 kB added for each chunk). It says how many versions it did not get to. With a fifth new each night, all are read within five nights. If the origin has lost an object, it saves the rest, names the title, and exits 1.
+- Each backup [again reads all](bugs/backup-succeeds-without-reading-itself.md) of its snapshot. With `--reread`, it reads in turn: as much as it has copied, and at least that much (with 64 kB added for each chunk). It says how many versions it did not get to. With a fifth new each night, all are read within five nights. If the origin has lost an object, it saves the rest, names the title, and exits 1.
   It also says if no leader could save the last minutes' viewing time, which tablets then still have.
 - The folder keeps every snapshot in `snapshots/`, and the latest also as `snapshot.cbor`. `restore` takes the latest, and says if another holds titles that this one lacks,
   as after a salvage. Take that one with `--snapshot snapshots/NAME`. `--keep` spares such a one until you delete it.

@@ -40,7 +40,7 @@ A drill has all of a machine's tablets in one process, so one stall of it is a v
 | Given up at a site with power | 71 | 0 | Two starved sites, in one second. Each had waited over 1 s of the last 1.5 |
 | Withdrawn as `radio-busy` or `backhaul-busy` | 155 | 86 | In C, the log has 75 that made way for another view's floor, and 11 that the radio could no longer bring in time. Nine tenths came in the first 100 s, when all views start |
 | Served late | 11 | 9 | By under 0.3 s. A request that is nearly through is left to end |
-| Withdrawn as `not-held` | 1 | 0 | Just after a switch, 20 ms after its admission, like [a copy that is being collected](bug-collected-copy-is-refused-as-not-held.md) |
+| Withdrawn as `not-held` | 1 | 0 | Just after a switch, 20 ms after its admission, like [a copy that is being collected](bugs/collected-copy-is-refused-as-not-held.md) |
 | Withdrawn as `radio-busy`, from a tablet that stood still | | | The site takes it for gone after 850 ms, as it should. E had 3,746 at its pauses, and C, with none, 54 of that verdict in all |
 | Withdrawn as `no-backhaul` | 0 | 0 | Only in starved or paused stretches: 14 in B's first 20 s, and 9 in D. I did not trace which end had timed out |
 
@@ -49,10 +49,10 @@ Meeting it would take refusing a view's start in favour of another's better pict
 
 ## The product's part
 
-- [A site's pings waited for the review of its share](bug-join-waits-for-a-review.md). These drills' shares are too small to show it.
-- [A relay waited 2 s for a silent origin node](bug-unlearnt-track-waits-for-a-silent-node.md).
-- [A collected copy was refused](bug-collected-copy-is-refused-as-not-held.md).
-- [A piece was timed after its contact](bug-piece-timed-after-its-contact.md).
+- [A site's pings waited for the review of its share](bugs/join-waits-for-a-review.md). These drills' shares are too small to show it.
+- [A relay waited 2 s for a silent origin node](bugs/unlearnt-track-waits-for-a-silent-node.md).
+- [A collected copy was refused](bugs/collected-copy-is-refused-as-not-held.md).
+- [A piece was timed after its contact](bugs/piece-timed-after-its-contact.md).
 
 ## The drill loses more than the simulator
 

@@ -53,7 +53,7 @@ Trips are joined, and prices worked out, outside the locks that summaries wait f
 ## With 48,000 agents
 On a quiet machine the origin went through an activation, 1,000 revocations and its leader's death with no failed start ([the figures](../docs/performance/control-plane.md#with-tablets-and-consoles)).
 The status misses its p99. Its slow answers came in bursts of a second or two, 30 to 38 s apart, which looks like the leader's garbage collector. I did not confirm that.
-For 26 s after the death, 20 new connections were closed at once. That machine allows a node 12,500 connections, and four nodes then had the 48,000, so a full node is [the likely cause](bug-streams-shut-operators-out.md).
+For 26 s after the death, 20 new connections were closed at once. That machine allows a node 12,500 connections, and four nodes then had the 48,000, so a full node is [the likely cause](bugs/streams-shut-operators-out.md).
 
 ### Before, on seven busy cores
 

@@ -64,10 +64,10 @@ These ask something else, for a good cause.
 
 | test | why |
 | --- | --- |
-| `TestWhatCannotBeSavedIsNotUsed` | The meter's writes now work. Its old play with none [lost viewing time](bug-chunk-given-before-its-time-is-saved.md), and the refusal has its own test |
-| `TestFFmpegIsShownOnlyTheLargestVariant` | Its title now names one language, since hiding unknown ones [was a bug](bug-language-named-only-in-chunks.md). The old title is in `TestFFmpegIsShownEveryVariantWhoseLanguageIsUnknown` |
+| `TestWhatCannotBeSavedIsNotUsed` | The meter's writes now work. Its old play with none [lost viewing time](bugs/chunk-given-before-its-time-is-saved.md), and the refusal has its own test |
+| `TestFFmpegIsShownOnlyTheLargestVariant` | Its title now names one language, since hiding unknown ones [was a bug](bugs/language-named-only-in-chunks.md). The old title is in `TestFFmpegIsShownEveryVariantWhoseLanguageIsUnknown` |
 | Three salvages that pass `TakeBucket` | The product now asks for it there, and the refusals have tests. Their assertions are the same |
-| `check`, on a playback that never began | It passes one between runs that record no addresses, if an earlier run began that version. Earlier releases [record no more](bug-check-alarms-at-an-earlier-tablets-restart.md) |
+| `check`, on a playback that never began | It passes one between runs that record no addresses, if an earlier run began that version. Earlier releases [record no more](bugs/check-alarms-at-an-earlier-tablets-restart.md) |
 
 These are as strict, or stricter.
 
@@ -100,10 +100,10 @@ One check was lost with no need, and is back. Nothing in `test/` or `origintest`
 
 | test | verdict |
 | --- | --- |
-| replica's `slow_test.go`, removed | It tested going round a slow disk, [which was undone](bug-going-round-a-slow-disk.md). But it alone asked that a sector which fails slowly is told of after its client has left. `TestASectorThatFailsSlowlyIsToldOfThoughItsClientHasLeft` asks that again, and fails if the read ends with its client |
+| replica's `slow_test.go`, removed | It tested going round a slow disk, [which was undone](bugs/going-round-a-slow-disk.md). But it alone asked that a sector which fails slowly is told of after its client has left. `TestASectorThatFailsSlowlyIsToldOfThoughItsClientHasLeft` asks that again, and fails if the read ends with its client |
 | `TestAClientsReadGoesRoundADiskThatHangs`, now a known issue | Its bug is open again, and in the README. It asks for the same bytes within 5 s, where it gave 30 |
-| `TestReelsMustDecodeInTheirListAsTheyDoAlone` | Its large H.264 file is 320x180. The old one has pixels of 16:15, so [taking it was a bug](bug-reel-gets-the-first-ones-colours-and-shape.md). A change of size must still be taken, and one of shape has its own test |
-| `TestAHungReadIsDamageAndASlowOneIsNot` | Its 16 hung reads are of 16 copies, [as the product now counts](bug-crowd-at-hung-sector-healed-but-reads-nothing.md). The assertions are the same, and a crowd at one copy has its own test |
+| `TestReelsMustDecodeInTheirListAsTheyDoAlone` | Its large H.264 file is 320x180. The old one has pixels of 16:15, so [taking it was a bug](bugs/reel-gets-the-first-ones-colours-and-shape.md). A change of size must still be taken, and one of shape has its own test |
+| `TestAHungReadIsDamageAndASlowOneIsNot` | Its 16 hung reads are of 16 copies, [as the product now counts](bugs/crowd-at-hung-sector-healed-but-reads-nothing.md). The assertions are the same, and a crowd at one copy has its own test |
 | `TestOldBackups` (4ded5bf) | It waits out a 503, which is no verdict. The first other answer must still be the 403, so one acceptance fails it |
 | `TestThePageIsPaidForWhatItShowsOfALostView` | 4ded5bf eased it, and so hid a bug of the page. Since 1323daf it is as it was, and the page's first moments have their own test |
 | `TestTheFlowModelAndAtlasAreMadeAnewWhileANodeThatMayHaveThemIsAway` (d0d08fa) | Stricter: it waits for new traffic, where a new model would also do |
@@ -267,7 +267,7 @@ These are as strict.
 | `TestSitesThatOverstayAreRepaired` | Eased: three empty rounds delay the first bytes by 21 s, in unannounced cuts too | Its first form is a known issue. The cause is not found |
 | A plan that is due follows a release | The new row follows no release | Open: it wants a test in faultsim |
 
-It also saw 6 to 8 early copies stay short for 1,600 s at a site that is 75 times slower than it knows, while later chunks arrived. That was [traced later](bug-repair-is-done-with-copies-missing.md#early-copies-that-stayed-short-at-a-slow-site).
+It also saw 6 to 8 early copies stay short for 1,600 s at a site that is 75 times slower than it knows, while later chunks arrived. That was [traced later](bugs/repair-is-done-with-copies-missing.md#early-copies-that-stayed-short-at-a-slow-site).
 
 ## A fourth reader, of the changes since b28e8f6a
 | test | verdict | why |

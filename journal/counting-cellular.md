@@ -46,7 +46,7 @@ And the cap's file was written after the meter's, with the bytes that had come i
 
 Later runs had 20 to 29 rounds, and compared more. Viewing was exact in all. Two in which tablets were only stopped had each month's bytes exact too.
 Where tablets were killed, the origin had 210 to 2,639 bytes more than their files of the cap, of about 100 MB, in eight runs. Those bytes were really spent: a claim may go before the save, and a ping of 105 bytes often falls between the two files' readings.
-Three of those runs read each tablet's own count just before its kill. At least 19,961 bytes had been spent and not yet saved, and at most 1,633 of them had reached the origin. We first left it so, and then [made them equal](bug-cellular-is-claimed-before-it-is-saved.md).
+Three of those runs read each tablet's own count just before its kill. At least 19,961 bytes had been spent and not yet saved, and at most 1,633 of them had reached the origin. We first left it so, and then [made them equal](bugs/cellular-is-claimed-before-it-is-saved.md).
 
 ## Costs
 

@@ -1,7 +1,7 @@
 # Whether DASH is kept, cut or refused
 
 DASH has two ways in. CMAF gets playlists, and meets every check of an HLS package. The rest goes to ffmpeg.
-Any error on the first way led to the second, so the stricter the first grew, the more it sent to a reader that checks less. An independent test showed [damage](bug-damaged-dash-is-cut-and-acknowledged.md) and [two clocks](bug-dash-offsets-put-sound-out-of-step.md) getting in so.
+Any error on the first way led to the second, so the stricter the first grew, the more it sent to a reader that checks less. An independent test showed [damage](bugs/damaged-dash-is-cut-and-acknowledged.md) and [two clocks](bugs/dash-offsets-put-sound-out-of-step.md) getting in so.
 
 | option | why not, or why |
 | --- | --- |

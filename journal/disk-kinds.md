@@ -38,10 +38,10 @@ A new kind gets the strictest rule: the daemon must serve and start without it. 
 - A site whose index hung said that it was ready for as long as we watched, 93 s. A commit first reads the index and the stamp, and only its writes were timed.
 - A site never started if `settings`, `ap.pem.token` or a file in `blobs/` hung. It now does without them.
 - Starts waited in silence for the revocations and the origin's time. They still wait, since a stall must not make a daemon forget those, but now log the file.
-- A voter [froze whole when a page of etcd's database hung](bug-hung-page-of-etcd-freezes-the-node.md), and [did not say that its `member.json` hung](bug-hung-state-file-is-not-named.md).
-- A site whose `keys` hung [followed no further step of a rotation](bug-hung-keys-file-stops-a-rotation.md). Starts waited in silence for `keys` and `witness`, and now log the file.
-- A site whose `catalogue` hung [neither started nor filled](bug-hung-catalogue-file-stops-a-site.md), and a restore whose note failed [could not be run again](bug-restore-refused-after-its-note-failed.md).
-- A node that started with a table of its bucket's index hanging [held up reads](bug-hung-table-of-a-buckets-index.md).
+- A voter [froze whole when a page of etcd's database hung](bugs/hung-page-of-etcd-freezes-the-node.md), and [did not say that its `member.json` hung](bugs/hung-state-file-is-not-named.md).
+- A site whose `keys` hung [followed no further step of a rotation](bugs/hung-keys-file-stops-a-rotation.md). Starts waited in silence for `keys` and `witness`, and now log the file.
+- A site whose `catalogue` hung [neither started nor filled](bugs/hung-catalogue-file-stops-a-site.md), and a restore whose note failed [could not be run again](bugs/restore-refused-after-its-note-failed.md).
+- A node that started with a table of its bucket's index hanging [held up reads](bugs/hung-table-of-a-buckets-index.md).
 - The test's own purges deleted nothing, since their titles were live, so no daemon wrote `purges`. It now withdraws them first.
 
 ## What is left

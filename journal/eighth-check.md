@@ -7,9 +7,9 @@ Twelve runs covered three and five voters, serving nodes, leases (three seeds), 
 | checks | what happened | verdict |
 | --- | --- | --- |
 | 1 | A site whose own node was cut off honoured a pass 2 s after a purge | A known issue |
-| 2 | The leader lost its bucket, and the other nodes gave no status | [New, and open](bug-silent-bucket-holds-up-the-status.md). It repeats, and lasts about 18 s, until another leads. c202f09c does so too |
-| 2 | After a cut of 12 s, a voter took about 3 s to answer again | Since fixed: [TCP's back-off](bug-voter-is-slow-to-answer-after-a-cut.md). An earlier changelog promised 1 s. The others answered meanwhile |
-| 2 | A wiped site, cut off for half of the time, lacked one chunk for over 140 s | Seen once, and it came in the end. [A wait behind purged chunks](bug-purged-chunks-hold-up-a-refill.md) has since been shown, and fixed |
+| 2 | The leader lost its bucket, and the other nodes gave no status | [New, and open](bugs/silent-bucket-holds-up-the-status.md). It repeats, and lasts about 18 s, until another leads. c202f09c does so too |
+| 2 | After a cut of 12 s, a voter took about 3 s to answer again | Since fixed: [TCP's back-off](bugs/voter-is-slow-to-answer-after-a-cut.md). An earlier changelog promised 1 s. The others answered meanwhile |
+| 2 | A wiped site, cut off for half of the time, lacked one chunk for over 140 s | Seen once, and it came in the end. [A wait behind purged chunks](bugs/purged-chunks-hold-up-a-refill.md) has since been shown, and fixed |
 
 Four rolling upgrades from c202f09c held, two with faults and two with leases and a bucket. The demo, run outside the checkout, played its whole clip through the power cut with no stall.
 

@@ -95,7 +95,7 @@ A rotation's third step voids the passes of the old key, as it must for a stolen
 | **From the second step on, look up again the title of each view whose pass is the old key's** | Chosen. It gives a tablet nothing that it couldn't get by opening the title, and servers need no change |
 
 It costs a look-up for each version that was begun in the last day, once a rotation. Renewed passes have a file of their own, by manifest, so a view that is only saved need not be decoded.
-A version that has been replaced or has closed gets none that way, so [the origin renews its pass](bug-rotation-ends-views-of-closed-versions.md). `TestAViewsPassOutlastsARotation` has the rest.
+A version that has been replaced or has closed gets none that way, so [the origin renews its pass](bugs/rotation-ends-views-of-closed-versions.md). `TestAViewsPassOutlastsARotation` has the rest.
 
 ## Tests that changed
 

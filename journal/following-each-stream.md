@@ -46,9 +46,9 @@ Of 71 ordinary files, none is newly refused, and 67 give the same bytes as befor
 ## Wrong guesses
 
 - That the MP4 reader's fault was about subtitles. It moves any sparse track, so trimmed slides were early too.
-- That only AVI and HEVC hid [holes](bug-hole-of-zeros-is-acknowledged.md). Eleven of 21 formats did.
-- That keeping the streams' times relative to each other is enough. If [one stream's clock alone](bug-one-streams-clock-jumps-alone.md) goes back, that is what parts them.
-- That a cue always has a length. [In fragmented MP4 none has](bug-fragmented-mp4-cues-are-never-shown.md).
+- That only AVI and HEVC hid [holes](bugs/hole-of-zeros-is-acknowledged.md). Eleven of 21 formats did.
+- That keeping the streams' times relative to each other is enough. If [one stream's clock alone](bugs/one-streams-clock-jumps-alone.md) goes back, that is what parts them.
+- That a cue always has a length. [In fragmented MP4 none has](bugs/fragmented-mp4-cues-are-never-shown.md).
 
 ## What is left
 

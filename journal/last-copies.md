@@ -32,8 +32,8 @@ That was the fourth run, and the third passed too. Six cities failed in the firs
 | cities | what showed | what changed |
 | --- | --- | --- |
 | 2 | After a restore, a site had filled a planned copy ahead that no repair asked for | With every holder up, the bulk gives a site its own copies back in the room that a link would have |
-| 1 of those | [A slightly smaller disk got no plan](bug-slightly-smaller-disk-gets-no-plan.md) | The product |
-| 1 | [A site had no share](bug-step-that-ranks-anew-forgets-its-fleet.md) | The product |
+| 1 of those | [A slightly smaller disk got no plan](bugs/slightly-smaller-disk-gets-no-plan.md) | The product |
+| 1 | [A site had no share](bugs/step-that-ranks-anew-forgets-its-fleet.md) | The product |
 | 2 | A disk that was never resized was under 70% full | The test. A plan may hold a site back by a quarter, so it asks that only of resized disks outside steps, and half of others |
 | 1 | A step that a repair had displaced waited for half an hour | The test, which now gives steps until the release's deadline |
 
@@ -45,7 +45,7 @@ A model that had written none of it judged the three checks that were loosened.
 
 | loosened | verdict | now |
 | --- | --- | --- |
-| [A new disk may delete a withdrawn title](bug-new-disk-fetches-withdrawn-titles.md#cost) of the share that it serves | Too loose. Such a chunk is not to stay placed, so no last copy was at stake. But every site starts empty, so for 10 minutes it also excused those that a placement counted on | Only an unconfirmed site may, and only until a placement has been activated on that disk's word |
+| [A new disk may delete a withdrawn title](bugs/new-disk-fetches-withdrawn-titles.md#cost) of the share that it serves | Too loose. Such a chunk is not to stay placed, so no last copy was at stake. But every site starts empty, so for 10 minutes it also excused those that a placement counted on | Only an unconfirmed site may, and only until a placement has been activated on that disk's word |
 | Steps had the release's six hours | It kept the rule that repair ends, but was six times what its cause needs | One hour, the longest step |
 | A disk that was never resized may be half empty | No rule says how full a disk is. But fullness was the only sign that a resize had been planned for, and a weak one | The last plan must have been made for each disk's size. Outside steps a disk is at least 56% full, which is the planner's own floor |
 

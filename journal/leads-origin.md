@@ -14,4 +14,4 @@ Followed by a model. Those that were bugs have files of their own, but for the f
 | A node that was cut off took up to 4.8 s to serve, on a busy machine | Not measured again. It costs only time, and [an idle machine](independent-check.md#the-fifth-check) once showed as much |
 | `TestAPurgeOutlastsARollback` publishes beside a sweep | Only a sweep that failed to record its end, and ran again, could have taken the upload. The test now waits for each node's note |
 | A cut-off node retires live chunks of a bucket, with the embedded etcd | Already mended: `TestANodeThatIsCutOffInMidPurgeHoldsUpNobodyAndHarmsNothing` runs on that etcd |
-| A commit that is paused while nodes are replaced; another node's `etcd/` in a folder; digests after a compaction | Each was real, and is mended: [the first](bug-commit-rests-on-replaced-disks.md), [the second](bug-another-nodes-metadata.md) and [the third](bug-compaction-taken-for-damage.md) |
+| A commit that is paused while nodes are replaced; another node's `etcd/` in a folder; digests after a compaction | Each was real, and is mended: [the first](bugs/commit-rests-on-replaced-disks.md), [the second](bugs/another-nodes-metadata.md) and [the third](bugs/compaction-taken-for-damage.md) |

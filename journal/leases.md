@@ -17,7 +17,7 @@ Only the rows in bold below were built. The others were ruled out on paper.
 | A record of each grant in etcd | 240 writes a second, to learn what is nearly always true in a city: somebody has just renewed |
 | The leader grants, and a new one waits a term | A second path beside look-ups, which any node answers, even a lone partner |
 | An end time in the change's row | It would be read on another node's wall clock |
-| **Each node times what its mirror takes in** | No write and no leader. The price is that a node which has just started, or read all records again, waits a term for every title [but a new one](bug-new-title-waits-for-leases-after-a-start.md) |
+| **Each node times what its mirror takes in** | No write and no leader. The price is that a node which has just started, or read all records again, waits a term for every title [but a new one](bugs/new-title-waits-for-leases-after-a-start.md) |
 
 ## A restore
 A backup may be from before leases were switched on, so nothing in it bounds the term.

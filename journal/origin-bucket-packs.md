@@ -33,7 +33,7 @@ The price is that each byte is written twice, and read twice: 230 MB/s each way 
 
 **A hole found by argument.** Whoever relieves a sweep must retire all that the sweep may delete, so garbage must stay garbage while the fence is up. A chunk
 that is garbage because of its pack stops being so if that pack goes. That happens when its title is purged during the relief, and the mirror is a moment behind.
-So a node that finds a pack lacking catches up with etcd before it spares anything. A chunk that the bucket damages between a node's failure and its relief [is moved to a new key](bug-relief-leaves-a-needed-chunk-to-a-late-delete.md).
+So a node that finds a pack lacking catches up with etcd before it spares anything. A chunk that the bucket damages between a node's failure and its relief [is moved to a new key](bugs/relief-leaves-a-needed-chunk-to-a-late-delete.md).
 
 ## Finding a chunk by its hash
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Fault tests made [a purge](bug-purge-deletes-the-last-good-copy.md), [a salvage](bug-salvage-deletes-the-only-good-pack.md) and [a publish](bug-read-error-erases-another-title.md) each destroy
+Fault tests made [a purge](bugs/purge-deletes-the-last-good-copy.md), [a salvage](bugs/salvage-deletes-the-only-good-pack.md) and [a publish](bugs/read-error-erases-another-title.md) each destroy
 an acknowledged chunk's only good copy. Each acted on a name, a hint or a count that nobody had read back.
 
 ## The rule

@@ -164,7 +164,7 @@ Node 2 still has the title when it returns. It could hold purges, and commit it 
 - That leaves names of which the majority has no entry at all. It is safe for those only while the catalogue keeps every purged name for good, which it can't do for years. After that, any old disk would bring purged films back.
 - A hold on purges has no safe end. It keeps films that must be deleted, on the word of the node whose database has just failed its check.
 
-So the title must be published again. The node keeps its old database in `etcd.replaced/`, and [sets the title's chunks aside](bug-survivor-sweeps-a-forked-title.md) under another name.
+So the title must be published again. The node keeps its old database in `etcd.replaced/`, and [sets the title's chunks aside](bugs/survivor-sweeps-a-forked-title.md) under another name.
 
 ## The pause of 9 s after a power loss
 

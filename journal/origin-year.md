@@ -63,7 +63,7 @@ So no gain in the rate is shown: the few cores had been the limit. The later run
 
 Receipts last a week and etcd's history ten minutes, so a year in half an hour would keep 52 times the receipts. The benchmark first ran the nodes inside itself,
 and deleted their keys. That knew the catalogue's layout, and left out the leader. A cap on the number of receipts would have weakened a promise for everybody.
-So their life is now a flag, which bounds the history too. The frequent compactions that come of it led to [a bug](bug-compaction-taken-for-damage.md).
+So their life is now a flag, which bounds the history too. The frequent compactions that come of it led to [a bug](bugs/compaction-taken-for-damage.md).
 The 53 million chunks are still published to one node, whose three folders the others get as links: three real copies would take 24 GB.
 
 The whole script then took 48 min 50 s on eight busy cores: 15 minutes for the catalogue, and 27 for the year's commands. It has not been run whole on an idle machine.

@@ -57,7 +57,7 @@ That is within the noise. On a network, each write takes one more round trip to 
 
 `origintest.OnBothEtcds` runs one body on each kind. `TestProcessesUnderFaults` uses it, as do the tests of lost, moved, rolled-back and damaged disks, and `TestEachMixPublishesPlaysPurgesBacksUpAndRestores`.
 To run everything twice would double the two longest packages, so that was done once, with every cluster put on an outside etcd: 149 tests of the origin and 132 of the fleet passed unchanged.
-It showed [one bug](bug-another-clusters-node-counts-a-copy.md). These can't share a body:
+It showed [one bug](bugs/another-clusters-node-counts-a-copy.md). These can't share a body:
 
 | tests | why |
 | --- | --- |

@@ -32,7 +32,7 @@ But they hold one of the browser's six connections for good, and must be ended a
 ## A wait for another sound was no stall
 
 The tablet inferred stalls from the picture's requests alone, and had all of the picture. To infer them from the sound's needs the player's place, which a stock player's pause hides:
-each resume would count as a stall. The page knows, so it says `stalled`, and the tablet counts for as long as any chunk is then awaited. A stock player's wait is [inferred after all](bug-wait-for-sound-is-no-stall.md).
+each resume would count as a stall. The page knows, so it says `stalled`, and the tablet counts for as long as any chunk is then awaited. A stock player's wait is [inferred after all](bugs/wait-for-sound-is-no-stall.md).
 
 ## Smaller ones
 

@@ -7,7 +7,7 @@ A model that compared the promises of two releases asked whether the stronger on
 
 ## For a tablet it holds
 
-Each view has a pass, which comes with each hello, and [now outlasts a rotation](bug-rotation-ends-views-of-closed-versions.md). A site then needs no word from the origin.
+Each view has a pass, which comes with each hello, and [now outlasts a rotation](bugs/rotation-ends-views-of-closed-versions.md). A site then needs no word from the origin.
 `TestWhileTheOriginIsSilentAPassWaitsForNothingAndNoPassUnderASecond` in internal/offer/ap shows that, in virtual time. The exception is a site that can't judge a pass, since its clock or its saved purges are lost.
 
 ## Without a pass it can't

@@ -30,7 +30,7 @@ kept its combs, and an untagged 1080-line film had a 360-line rung that players 
 | --- | --- |
 | One ffmpeg whose filters never start again | What there was. Only `scale` takes a new size, and a deinterlacer has to come before it |
 | One ffmpeg whose filters do start again | Not built. `fps` would lose the frame that it holds, which for slides of different sizes is a whole slide |
-| **Two, with raw frames in a pipe** | Chosen. The first keeps no state, and the second never sees a change. Closed captions don't cross that pipe, so they [become subtitles](bug-video-loses-its-closed-captions.md) |
+| **Two, with raw frames in a pipe** | Chosen. The first keeps no state, and the second never sees a change. Closed captions don't cross that pipe, so they [become subtitles](bugs/video-loses-its-closed-captions.md) |
 
 A frame for each field doubles the harm of a wrong field order: my own first test file had the wrong flag, and its bar went 4 pixels back in every other frame.
 So `idet` overrules a file's single flag, at odds of 10 to 1. Unflagged fields are left as they are, as players leave them, since `idet` alone can take vertical scrolling for combs.

@@ -37,4 +37,4 @@ A site whose file is damaged, or whose full disk refused a purge, serves no pass
 
 ## What is left
 
-A purge is acknowledged without waiting for the sites, so each has it one trip later. A site whose disk is read-only at a purge, and that then loses power and starts cut off, [forgets it](bug-purge-that-no-disk-took.md).
+A purge is acknowledged without waiting for the sites, so each has it one trip later. A site whose disk is read-only at a purge, and that then loses power and starts cut off, [forgets it](bugs/purge-that-no-disk-took.md).

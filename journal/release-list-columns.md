@@ -8,11 +8,11 @@ A licence date in a column that `publish` doesn't read is dropped, and the title
 
 | rule | what an independent test, by a model, then found |
 | --- | --- |
-| Warn of headings that resemble `until` | `Available from`, `Licence start` and `to` passed in silence: [the first fix](bug-licence-columns-ignored-silently.md) |
+| Warn of headings that resemble `until` | `Available from`, `Licence start` and `to` passed in silence: [the first fix](bugs/licence-columns-ignored-silently.md) |
 | Refuse a cell that looks like a date | Long and compact days were missed, and "2 Fast 2 Furious" was one |
-| Month names in eight languages | [`marvel-01` and `5.1` were dates](bug-list-refused-for-cells-that-are-no-dates.md) |
-| Excuse sound formats, sizes and clock times | [`1 marca` and `03/2026` passed](bug-licence-date-passes-unnoticed.md), and then `DD5.1` was refused |
-| Split headings at capitals | [`RightsEnd` was caught](bug-licence-heading-with-its-words-run-together.md), and `ShipTo` with it |
+| Month names in eight languages | [`marvel-01` and `5.1` were dates](bugs/list-refused-for-cells-that-are-no-dates.md) |
+| Excuse sound formats, sizes and clock times | [`1 marca` and `03/2026` passed](bugs/licence-date-passes-unnoticed.md), and then `DD5.1` was refused |
+| Split headings at capitals | [`RightsEnd` was caught](bugs/licence-heading-with-its-words-run-together.md), and `ShipTo` with it |
 | All of those, in 17 patterns | `Embargo: TBC`, `Available from: July` and `Release date: 1 July` opened at once |
 | Judge the heading alone (a throwaway patch) | It refused `never`, and a list of headings is as open-ended as one of months |
 

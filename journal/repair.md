@@ -34,7 +34,7 @@ It also ended a wrong answer. A 5% cut could end in a shortfall on chunks that n
 that lacked them were full. Such a disk now hands one less valuable chunk to another, which lowers no count, and takes the
 missing one with the next placement. In nine generated towns of 60 to 1,000 access points, the old planner left 2 to 94 copies
 missing, and the new one none, in 2 to 4 placements. One chunk is handed over for each missing copy, and only if that alone
-makes the room. Anything looser could pass chunks to and fro for ever, and [so could this](bug-repair-never-settles.md).
+makes the room. Anything looser could pass chunks to and fro for ever, and [so could this](bugs/repair-never-settles.md).
 
 ## 2. No assignment stays even
 

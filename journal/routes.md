@@ -24,7 +24,7 @@ moves nothing, then anywhere.
 patterns so), a `null` longitude, which Go reads as 0, a leg whose type is misspelt, a polyline whose backslashes were escaped twice, and a
 `route_id` that is another line's name. The limit of 1,000 km had seemed to cover wild positions, but longitude 0 is only 714 km from 10 degrees east
 at latitude 50. So a step may now be 50 km at most. A polyline with heights can't be told from one without: read as triples, any short
-route also gives a plausible course. Its [turns](bug-polyline-with-heights.md) mostly tell.
+route also gives a plausible course. Its [turns](bugs/polyline-with-heights.md) mostly tell.
 
 ## How lines and the atlas are made
 

@@ -33,7 +33,7 @@ A tester who didn't write it made 132,061 look-ups through one, under 109 kills 
 
 | | |
 | --- | --- |
-| It keeps | the chunks that were last read, in `cache/`: 20 GB unless `--cache-gb` says otherwise. Each is checked at every read. [What is purged is dropped](bug-purge-empties-a-serving-nodes-cache.md) |
+| It keeps | the chunks that were last read, in `cache/`: 20 GB unless `--cache-gb` says otherwise. Each is checked at every read. [What is purged is dropped](bugs/purge-empties-a-serving-nodes-cache.md) |
 | It asks a voting node | for what the cache lacks, and for each look-up whether its catalogue is current. So no look-up is stale. If that node fails, it asks the next within 1.5 s |
 | With no majority of voting nodes | it serves views that have begun. After 3 s it refuses look-ups at once |
 

@@ -61,5 +61,5 @@ Nobody else has checked these corrections.
 
 - A voting node once took 4.9 s to answer look-ups after a cut of 14 s. Release 04da27c once took 6.4 s. [That is explained](look-ups-after-a-partition.md).
 - In one stretch of 30 s on a busy machine, a few reads from the bucket took over 6 s, and publishes 30 s. The cause was not shown. The proxy now records slow calls.
-- A relay of a track that the access point has yet to learn waits 2 s for a silent origin node, where any other waits 0.5 s. [That is since fixed](bug-unlearnt-track-waits-for-a-silent-node.md).
+- A relay of a track that the access point has yet to learn waits 2 s for a silent origin node, where any other waits 0.5 s. [That is since fixed](bugs/unlearnt-track-waits-for-a-silent-node.md).
 - A spare chunk may be evicted just after its offer, so the record can't judge those offers. That is why it missed the first finding.

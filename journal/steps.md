@@ -121,7 +121,7 @@ It ended just before the day did. In the second row it had not ended, which I ta
 Ending it each hour meets the aim on this one day. It is not built, since it has not been tried on a cut or under the fault schedules. That row's tablet is also a later one.
 
 ## Left
-- Runs of small early rounds still occur after a step, a dozen or more of about 100 MB. They were [traced later](bug-small-early-rounds-follow-each-other.md).
+- Runs of small early rounds still occur after a step, a dozen or more of about 100 MB. They were [traced later](bugs/small-early-rounds-follow-each-other.md).
 - Seven whole days, and the long bulk round. Gaps that a site has filled ahead may need steps of their own, and the last steps could keep less room free.
 - The whole city's night. 2,000 points take 52 processor minutes, and 184 of their 204 placements are small rounds of early repair. Viewers alone would take the whole city about 2.6 hours.
 

@@ -32,7 +32,7 @@ was misread. Four things were wrong, and are fixed:
 **Stray quotes.** `encoding/csv` refuses a stop named `School "Sunrise"`, and with it the feed. Its `LazyQuotes` is no way out: it takes the end of
 `"Town hall "North""` for an escaped quote, and reads on into the next rows without a word. So rows are now split here. A row that follows RFC 4180 is read
 by it. Any other is one line long, and a quoted value ends at the first quote before a separator. A quote that is left open could still be closed by
-an inch mark further down, so two lines that are each as wide as the header were never joined, until that [split real cells](bug-cell-of-two-lines-becomes-a-row.md). Blocks were cut after an even number of quotes, which one stray
+an inch mark further down, so two lines that are each as wide as the header were never joined, until that [split real cells](bugs/cell-of-two-lines-becomes-a-row.md). Blocks were cut after an even number of quotes, which one stray
 quote upsets for the rest of the file; a block with quotes is now cut by the splitter itself.
 
 **Odd rows.** A scenario's tables refer to each other, so one bad row still refuses them. An operator's export of a million rows always has a few. Dropping all that

@@ -7,7 +7,7 @@ Up to a dozen test processes shared those cores, on a machine whose load was 30 
 | --- | --- | --- | --- |
 | `TestCluster/a_tablet_brings_the_news` | 0 of 31. With each guide 200 ms late, 2 of 2 | The test's tablet left before its guide had come | It waits for the guide that has the proof. 0 of 20, and 0 of 3 with late guides |
 | `TestCluster/a_crowd_outlives_the_origin` | 1 of 15, 4 of 6 under the heaviest load, and 0 of 12 under a lighter one | Its agents shared the nodes' process, and the next leader had [a bug](#a-bug-behind-it) | They have their own. 0 of 6, at the same time as those 4 of 6 |
-| `TestANodeThatStopsJustAfterADiskHangsCanStartAgain` | 0 of 24. With one report late, 3 of 3 | [A bug of the node](bug-orderly-stop-just-after-a-disk-hangs.md#a-late-report) | 0 of 10, and 0 of 10 with the late report |
+| `TestANodeThatStopsJustAfterADiskHangsCanStartAgain` | 0 of 24. With one report late, 3 of 3 | [A bug of the node](bugs/orderly-stop-just-after-a-disk-hangs.md#a-late-report) | 0 of 10, and 0 of 10 with the late report |
 | `TestTabletsCountOnceEachWhileTheyAreConnected` | 0 of 120, and 1 of 50 paused | The client's 850 ms ran out in a handshake | In virtual time: 0 of 600, and 0 of 10 paused |
 | `TestADiskThatHangsInMidSendCountsAsGone` | 0 of 120, and 0 of 48 paused | Not repeated. Its one earlier failure was of the same limit | The same |
 | `TestAPullPassesOverASilentOriginNode` | 0 of 120, and 0 of 50 paused | Not repeated. [Earlier](leads-fleet.md) it failed by that limit, and by the origin test's 2.5 s | The same |
@@ -122,16 +122,16 @@ The first three failed at once with a delay planted at the suspected place, and 
 
 | test | planted delay | cause | change |
 | --- | --- | --- | --- |
-| `TestRestartDropsSpoiltChunks…` | 200 ms before deletions | [A bug of the tablet](bug-tablet-starts-before-it-has-made-room.md) | None to the test |
+| `TestRestartDropsSpoiltChunks…` | 200 ms before deletions | [A bug of the tablet](bugs/tablet-starts-before-it-has-made-room.md) | None to the test |
 | `TestEitherFolderOfALoneNode…` | A sweep's listing falls between an upload and its commit | The stand-in bucket dates every object 1970, so the sweep took new uploads for abandoned ones | The bucket lists them as new. The publish still runs beside the sweep, with one try |
 | `TestARepublishFetchesOnlyTheChunksThatChanged` | 1 s before the origin's word | Its tablet had no pass, and had been given one try again | It shows passes, as a real one does, and still has one try |
 | `TestAPurgeInTheMiddleOfAKeepersTurn…` | None. It failed in 1 of 5 runs | It put its pipe in a folder that only a node's first note makes | It makes the folder |
 
-The same repeats found [a crash of the leader](bug-longer-forked-log-crashes-the-leader.md), and [one race in a trial](bug-hung-state-file-is-not-named.md). `TestEachKindOfFileHangsFailsAndFills` wants a voter to serve while its `member.json` hangs,
+The same repeats found [a crash of the leader](bugs/longer-forked-log-crashes-the-leader.md), and [one race in a trial](bugs/hung-state-file-is-not-named.md). `TestEachKindOfFileHangsFailsAndFills` wants a voter to serve while its `member.json` hangs,
 but by design the other two shut it out, after about 17 s. The trial's changes take about 7 s, so it passes unless it is starved. With a planted delay of 10 s it passed, and with 25 s it failed.
 
 ## Two of the fleet's
-`TestCluster/plans_learn_from_reports` failed 3 of 12 runs, six at once on two cores, by [a bug of the leader](bug-slow-plans-never-let-the-fleet-settle.md). With the fix it passed 18 of 18.
+`TestCluster/plans_learn_from_reports` failed 3 of 12 runs, six at once on two cores, by [a bug of the leader](bugs/slow-plans-never-let-the-fleet-settle.md). With the fix it passed 18 of 18.
 
 `TestATitleThatAllWatchGetsSpareCopies…` met a silent access point once, in a full run at a load of about 50. It passed 6 of 6 with three at once on two cores.
 
@@ -161,13 +161,13 @@ Two things are left:
 - In another test's process, a tablet once gave up with an answer unread in its socket. That costs a handshake. Unread bytes were not made a sign of life, since a drill's dead links hold them too.
 
 ## A hunt after CI refused a change
-CI failed a test that had passed every local run, by [a logger that commands shared](bug-one-commands-output-takes-the-process-log.md). That test passed 180 times by itself: such a fault shows only beside the rest of its package.
+CI failed a test that had passed every local run, by [a logger that commands shared](bugs/one-commands-output-takes-the-process-log.md). That test passed 180 times by itself: such a fault shows only beside the rest of its package.
 So whole packages were then repeated on crowded cores, with the race detector where CI has it. The quick packages and the known-issue tests made 1,058 runs with no failure. The daemons' packages, two at once on six cores of a busy machine, showed these:
 
 | test | cause | change |
 | --- | --- | --- |
-| `TestARestoreOfAnEmptyBackup…`, 2 of 2 | A node logs, at some time, that it has put the test's operator on record. An empty backup then has a last change | [Any date must be a true one](bug-empty-backup-names-the-year-one.md). `TestTheAuditLogIsReadFromAGivenTime` could meet the same entry, by reading, and now passes over it |
-| `TestTheAllowanceAndItsCountOutlastTheLeader`, twice | [A bug](bug-earlier-tablets-repeat-counts-twice.md) | That order is now its known-issue test |
+| `TestARestoreOfAnEmptyBackup…`, 2 of 2 | A node logs, at some time, that it has put the test's operator on record. An empty backup then has a last change | [Any date must be a true one](bugs/empty-backup-names-the-year-one.md). `TestTheAuditLogIsReadFromAGivenTime` could meet the same entry, by reading, and now passes over it |
+| `TestTheAllowanceAndItsCountOutlastTheLeader`, twice | [A bug](bugs/earlier-tablets-repeat-counts-twice.md) | That order is now its known-issue test |
 | `TestATitleThatAllWatchGetsSpareCopies…`, twice, with `backhaul-busy` | By reading: its tablets showed no pass, so each of 240 chunks needed the origin's word within 750 ms | They show one. The same limit with no pass is now in `TestASiteAnswersAtOnceWhileItStocksAHotTitle`, in virtual time. The 850 ms for a hello stay |
 | `TestAPlayerThatResumesAfterFiller…` | It restarted its tablet while the last one's request was still saving | It waits for that request |
 | `TestARefusedTabletAsksOnceInARound…` | It counted on two rounds, and the keys' keeper can wake a third | One round must ask exactly once. The running tablet, which now starts after the rotation, has the same limit as before |

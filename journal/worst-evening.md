@@ -123,14 +123,14 @@ I had chosen 15. On seed 1 that cost the rush 0.0009 and 0.002 of cellular load,
 | its cut | 0.1874, 0.001%, 2.5 s | 0.1876, 0.002%, 2.5 s |
 
 ## Why superseding is left as it is
-The second option below [was later made safe, and built](bug-steady-failures-put-activation-off.md).
+The second option below [was later made safe, and built](bugs/steady-failures-put-activation-off.md).
 
 Each round needs a new answer from every site, which takes 3 to 5 s at 12,000. With a site failing every 1.5 s the drill took 16 rounds and 85 s, and during the cut 13 and 70 s.
 That is just what chance gives. A placement names its sites before they answer, so a round succeeds only if none fails between its last word and its next: e^(-4/1.5), or one in 14.
 
 | option | why not |
 | --- | --- |
-| Readiness for an unchanged share carries over | [That was a bug](bug-superseding-activates-on-old-reports.md). The promise is a site's word from after the placement was prepared |
+| Readiness for an unchanged share carries over | [That was a bug](bugs/superseding-activates-on-old-reports.md). The promise is a site's word from after the placement was prepared |
 | The active record lists the sites that did not answer | It would end in one round. But the placement would then be settled after the answers, and nobody would have been asked to keep the last copies of those left out. Older nodes would also read it as requiring them |
 | Leave out the sites that are likely to fail next | Single failures give no sign, and in a cut it would drop sound sites' copies where they are needed most |
 | Shorter rounds | The only safe way: 2 s would take 4 rounds. It needs placements that are stored and loaded as differences |
@@ -141,4 +141,4 @@ The old placement serves meanwhile, and a cut's repair displaces the rounds: it 
 - **The stalls and starts after the cut** are eased, and not cured. What would cure them is minutes of the lowest rung in every view of a jam, before any cut, which [costs the usual rush its picture](jams.md#the-unseen-jam-again-triage-and-a-warning). Or batteries at the corridor's sites.
 - Lit sites in a district that is mostly dark stall too, from about six minutes after the cut: a fifth of D's stalls at its end. That was [traced later](lit-sites-beside-a-cut.md).
 - The drill's tablets buy more of the smallest rung than the simulator's in the first three minutes: on 700 points the first scored minute lost 0.60, for 0.47. A rush with no release shows no such gap.
-- [Later, smaller runs](broken-admissions.md) sort the violations and broken admissions by cause, and explain [the three pieces](bug-piece-timed-after-its-contact.md).
+- [Later, smaller runs](broken-admissions.md) sort the violations and broken admissions by cause, and explain [the three pieces](bugs/piece-timed-after-its-contact.md).

@@ -15,7 +15,7 @@ import (
 
 // ffmpeg must have its header at once, and leaves out a chunk whose status is an error. So a cause can only go with
 // a 200, and only in a header that ffmpeg prints. It prints a cookie that has no name, which any client must ignore
-// (RFC 6265, 5.2). journal/bug-mpv-waits-without-a-cause.md has the other ways that were tried.
+// (RFC 6265, 5.2). journal/bugs/mpv-waits-without-a-cause.md has the other ways that were tried.
 
 const (
 	// silentAfter is the time after which a request over cellular that brings nothing is taken to be in a tunnel.

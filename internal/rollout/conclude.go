@@ -3,7 +3,7 @@ package rollout
 // A placement names its access points before they answer, so one failure in each round would defeat every superseding
 // placement. After two, the leader therefore tries to conclude the pending one: it leaves out those that have not answered,
 // and activates that at once, under the same number. All others have answered for it, and so lately that none can be declared
-// down before it is stored. journal/bug-steady-failures-put-activation-off.md has the options.
+// down before it is stored. journal/bugs/steady-failures-put-activation-off.md has the options.
 
 // roundsBeforeConcluding superseding placements are tried first, since every node has loaded those by their activation.
 const roundsBeforeConcluding = 2
