@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/lab/trace"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/check"
 	"velmora.example/roadside.git/internal/sim/score"
@@ -24,6 +26,8 @@ type Result struct {
 	// Promises is the checker's judgement of each.
 	Promises [5]check.Verdict `json:"promises"`
 	Requests check.Requests   `json:"requests"`
+	// Roamed counts the requests that tablets gave up after their vehicle had left range. No other figure has them.
+	Roamed int `json:"roamed,omitzero"`
 	// BrokenAdmissions is the share of admitted requests that were withdrawn, late or given up, of
 	// those that the tablet did not end by leaving or by a change of mind.
 	BrokenAdmissions float64 `json:"broken_admissions"`
@@ -51,7 +55,10 @@ type Result struct {
 // Judge scores a drill from the records of all its processes, which it finds anywhere under dir. It
 // writes the transfer log to logPath, unless that is empty.
 func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Result, err error) {
-	j := &judge{city: city, live: live, titles: map[chunk.TrackID]*trace.Title{}, offerings: map[int32][]*trace.Offering{}}
+	j := &judge{
+		city: city, live: live,
+		titles: map[chunk.TrackID]*trace.Title{}, offerings: map[int32][]*trace.Offering{}, riders: map[uint64]int32{},
+	}
 	found, err := gather(dir)
 	if err != nil {
 		return nil, err
@@ -83,11 +90,16 @@ func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Re
 		j.feedHolds(j.offerings[ap])
 	}
 	j.feedPlayers()
+	report, err := check.FilesSeenBy(check.Observer{Event: j.feedRequest, Violation: logViolation}, check.DefaultSlack, found.with(cluster.HistoryExtension)...)
+	if err != nil {
+		return nil, err
+	}
 	j.result.Result, j.result.Browsers = j.scorer.Result(), j.agreement()
+	j.addReport(report)
 	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
 	j.result.Finds = len(j.finds)
 	j.result.FindP50S, j.result.FindP99S = score.Quantile(j.finds, 0.5), score.Quantile(j.finds, 0.99)
-	return &j.result, j.checkPromises(found.with(cluster.HistoryExtension))
+	return &j.result, nil
 }
 
 type judge struct {
@@ -96,11 +108,14 @@ type judge struct {
 	run       *trace.Run
 	titles    map[chunk.TrackID]*trace.Title
 	offerings map[int32][]*trace.Offering
+	// riders has the vehicles of the tablets that are not told when they leave range.
+	riders map[uint64]int32
 
 	// views is how many the scenario must have, by the entries.
 	views int32
 
-	finds []float64
+	finds    []float64
+	admitted admissions
 
 	scorer *score.Scorer
 	shard  *score.Shard
@@ -112,23 +127,46 @@ type judge struct {
 	result   Result
 }
 
-func (j *judge) checkPromises(histories []string) error {
-	var admitted admissions
-	report, err := check.FilesSeenBy(admitted.see, check.DefaultSlack, histories...)
-	if err != nil {
-		return err
+func logViolation(p check.Promise, description string) {
+	slog.Error("violation", "promise", p.String(), "what", description)
+}
+
+// feedRequest counts a request by how it ended.
+func (j *judge) feedRequest(e history.Event) {
+	if j.roamed(e) {
+		j.result.Roamed++
+		return
 	}
+	j.admitted.see(e)
+	if e.Kind == history.Refused || e.Kind == history.GaveUp {
+		j.shard.Verdict(e.Request.Ended)
+	}
+}
+
+// roamed reports whether a tablet gave a request up because its vehicle had left that access point's range.
+func (j *judge) roamed(e history.Event) bool {
+	vehicle, known := j.riders[e.Tablet]
+	if !known || e.Kind != history.GaveUp {
+		return false
+	}
+	at := e.At - j.run.Zero.Since(0)
+	return !slices.ContainsFunc(j.live.Vehicles[vehicle].Contacts, func(c scenario.Contact) bool {
+		return c.AP == e.AP && float64(c.Enter) <= at-e.Request.Ended && at <= min(float64(c.Leave), j.city.ScoreToS)
+	})
+}
+
+func (j *judge) addReport(report check.Report) {
 	zero := j.run.Zero.Since(0)
 	j.result.Control, j.result.Promises = report.Control(zero, j.city, j.live.Events), report.Promises
 	j.result.Requests = report.Requests
+	j.result.Requests.GivenUp -= j.result.Roamed
 	j.result.Violations += j.result.WrongChunks
 	for _, a := range report.Activations {
 		if a.At > zero {
 			j.result.Placements++
 		}
 	}
-	j.result.BrokenAdmissions, j.result.Notices = admitted.brokenShare(), admitted.notices(j.live.Events, zero)
-	return nil
+	j.result.BrokenAdmissions, j.result.Notices = j.admitted.brokenShare(), j.admitted.notices(j.live.Events, zero)
 }
 
 func readAll(paths []string, each func(*trace.Entry)) error {
@@ -147,6 +185,8 @@ func (j *judge) learn(e *trace.Entry) {
 		j.run = e.Run
 	case e.Arrival != nil:
 		j.views = max(j.views, e.Arrival.View+1)
+	case e.Rider != nil:
+		j.riders[e.Rider.Tablet] = e.Rider.Vehicle
 	case e.Title != nil:
 		j.titles[e.Title.Track] = e.Title
 	case e.Offering != nil:
@@ -166,8 +206,6 @@ func (j *judge) feed(e *trace.Entry) {
 	switch {
 	case e.Transfer != nil:
 		j.feedTransfer(e.Transfer)
-	case e.Verdict != nil:
-		j.shard.Verdict(e.Verdict.Seconds)
 	case e.Seek != nil:
 		j.seeks = append(j.seeks, e.Seek.Seconds)
 	case e.Find != nil:
@@ -183,6 +221,7 @@ func (j *judge) feed(e *trace.Entry) {
 		j.result.PlayedChunks++
 		if e.Arrival.Wrong {
 			j.result.WrongChunks++
+			logViolation(check.RightBytes, fmt.Sprintf("view %s was given other bytes than were published, %.3f s into the run", j.live.Views[e.Arrival.View].Name, e.Arrival.Seconds))
 		}
 	}
 }

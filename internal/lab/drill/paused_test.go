@@ -54,7 +54,7 @@ func TestTabletsGiveUpPausedSitesAndFallBack(t *testing.T) {
 			waits[e.Kind] = append(waits[e.Kind], e.Took)
 		}
 	}
-	_, err = check.FilesSeenBy(see, check.DefaultSlack, histories...)
+	_, err = check.FilesSeenBy(check.Observer{Event: see}, check.DefaultSlack, histories...)
 	require.NoError(t, err)
 	for _, kind := range []history.Kind{history.GaveUp, history.FellBack} {
 		sorted := slices.Sorted(slices.Values(waits[kind]))

@@ -127,9 +127,6 @@ func observe(w *trace.Writer) tablet.Observer {
 				First: trace.At(t.First), Last: trace.At(t.Last), Bytes: t.Bytes, Rung: t.Rung,
 			}})
 		},
-		Verdict: func(took time.Duration) {
-			w.Add(trace.Entry{Verdict: &trace.Wait{Seconds: took.Seconds()}})
-		},
 	}
 }
 

@@ -99,6 +99,8 @@ func TestShippedProgramsPlayATown(t *testing.T) {
 		require.Positive(t, result.PlayedChunks)
 		require.Zero(t, result.WrongChunks)
 		require.Equal(t, 3, result.Finds)
+		require.Positive(t, result.Roamed)
+		require.Zero(t, result.Requests.GivenUp, "no access point was silent in range")
 
 		var byContact [3]float64
 		var cellular float64

@@ -2,7 +2,10 @@ package field
 
 import (
 	"errors"
+	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"velmora.example/roadside.git/internal/lab/cluster"
@@ -10,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/lab/trace"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/activity"
+	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
 	"velmora.example/roadside.git/tablet"
@@ -33,8 +37,26 @@ func (s *Street) transcribe(c *cluster.Cluster) error {
 	for i, n := range c.Tablets {
 		finds := &finds{street: s, ahead: s.live.Vehicles[i].Contacts}
 		read(n, func(e activity.Entry) { transcribeTablet(out, finds, e) })
+		err = errors.Join(err, traceRider(out, filepath.Join(c.Records(), n.Name+cluster.HistoryExtension), int32(i)))
 	}
 	return errors.Join(err, out.Close())
+}
+
+// traceRider notes the number by which a vehicle's tablet goes in its history.
+func traceRider(out *trace.Writer, path string, vehicle int32) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	first, err := history.NewReader(file).Next()
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	out.Add(trace.Entry{Rider: &trace.Rider{Tablet: first.Tablet, Vehicle: vehicle}})
+	return err
 }
 
 func transfer(kind score.Kind, e activity.Entry) *trace.Transfer {
@@ -58,8 +80,7 @@ func transcribeAP(out *trace.Writer, ap int32, e activity.Entry) {
 
 func transcribeTablet(out *trace.Writer, finds *finds, e activity.Entry) {
 	switch e.Kind {
-	case activity.Verdict:
-		out.Add(trace.Entry{Verdict: &trace.Wait{Seconds: e.End.Sub(e.Start).Seconds()}})
+	case activity.Verdict: // The history has it too.
 	case activity.Joined:
 		took, first := finds.joined(e)
 		if first {

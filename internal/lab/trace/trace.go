@@ -40,9 +40,9 @@ type Entry struct {
 	Arrival  *Arrival
 	Shown    *Shown
 	Usage    *Usage
-	// Verdict is the time from a tablet's request until it knew that it would not be served in time,
-	// and Seek the time from a jump to the chunk there.
-	Verdict, Seek *Wait
+	Rider    *Rider
+	// Seek is the time from a jump to the chunk there.
+	Seek *Wait
 	// Find is the time from a Wi-Fi's association until its tablet knew the access point.
 	Find *Wait
 	// Fault names a random fault that was injected.
@@ -111,6 +111,12 @@ type Usage struct {
 	Role      string
 	Cores     float64
 	PeakBytes uint64
+}
+
+// Rider says which vehicle carries a history's tablet. It is written for tablets that are not told when they leave range.
+type Rider struct {
+	Tablet  uint64
+	Vehicle int32
 }
 
 // Wait is how long something took.

@@ -134,6 +134,8 @@ type Checker struct {
 	lastCopies lastCopies
 	// file is the one that the latest event came from, if any.
 	file string
+	// violated may be nil.
+	violated func(Promise, string)
 }
 
 type deferred struct {
@@ -224,8 +226,12 @@ func (c *Checker) expect(p Promise, holds bool, e *history.Event, format string,
 		return true
 	}
 	c.report.Violations++
+	description := fmt.Sprintf("at %.3f: ", e.At) + fmt.Sprintf(format, args...)
 	if v.Violations++; len(v.Examples) < keptExamples {
-		v.Examples = append(v.Examples, fmt.Sprintf("at %.3f: ", e.At)+fmt.Sprintf(format, args...))
+		v.Examples = append(v.Examples, description)
+	}
+	if c.violated != nil {
+		c.violated(p, description)
 	}
 	return false
 }

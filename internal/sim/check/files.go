@@ -12,11 +12,18 @@ import (
 
 // Files judges the history that some files hold between them, one for each process.
 func Files(slack float64, paths ...string) (Report, error) {
-	return FilesSeenBy(nil, slack, paths...)
+	return FilesSeenBy(Observer{}, slack, paths...)
 }
 
-// FilesSeenBy is Files, and gives each event to seen too.
-func FilesSeenBy(seen history.Sink, slack float64, paths ...string) (Report, error) {
+// An Observer follows a judgement. Either field may be nil.
+type Observer struct {
+	Event history.Sink
+	// Violation is given every one, where a Report describes only the first few.
+	Violation func(p Promise, description string)
+}
+
+// FilesSeenBy is Files, with an observer.
+func FilesSeenBy(seen Observer, slack float64, paths ...string) (Report, error) {
 	var open minheap.Queue[*source] // by the time of each one's next event
 	advance := func(s *source) error {
 		err := s.advance()
@@ -39,10 +46,11 @@ func FilesSeenBy(seen history.Sink, slack float64, paths ...string) (Report, err
 		}
 	}
 	c := New(slack)
+	c.violated = seen.Violation
 	for open.Len() > 0 {
 		_, s := open.Pop()
 		c.file = s.path
-		seen.Record(s.next)
+		seen.Event.Record(s.next)
 		if err := c.Add(s.next); err != nil {
 			return Report{}, fmt.Errorf("%s: %w", s.path, err)
 		}
