@@ -64,6 +64,7 @@ func reportCommand() *cobra.Command {
 				return printJSON(cmd.OutOrStdout(), r)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s: the expected late share is %.2f%%.\n", path, 100*r.Result.LateShare)
+			printAssumptions(cmd.OutOrStdout(), r.Assumptions)
 			return printPurchases(cmd.OutOrStdout(), r)
 		},
 	}
@@ -86,6 +87,15 @@ func reportCommand() *cobra.Command {
 	program.MayBeThousands(f, "site-price", "backhaul-price", "backhaul-mbps", "disk-price", "tablet-price", "tablet-gb")
 	cmd.MarkFlagsMutuallyExclusive("no-upgrades", "aps-out")
 	return cmd
+}
+
+func printAssumptions(out io.Writer, a scenario.Assumptions) {
+	for _, text := range a.Made {
+		fmt.Fprintln(out, "assumed:", text)
+	}
+	for _, text := range a.Hopeful {
+		fmt.Fprintln(out, "warning:", text)
+	}
 }
 
 func printPurchases(out io.Writer, r *report.Report) error {

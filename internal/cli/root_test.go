@@ -66,5 +66,7 @@ func TestCityImportAndReport(t *testing.T) {
 	out, err = run(t, "report", imported, "--out", page, "--no-upgrades")
 	require.NoError(t, err)
 	require.Contains(t, out, "the expected late share is")
+	require.Contains(t, out, "assumed: 20 titles in 4 picture sizes")
+	require.Contains(t, out, "warning: One disk holds")
 	require.FileExists(t, page)
 }

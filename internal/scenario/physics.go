@@ -28,6 +28,21 @@ func Reference() Physics {
 	}
 }
 
+// OnStreet gives the links that we expect of a street: one shared channel whose rate varies with distance, and a
+// slower join. Its rates are the best ones, of which each contact is to get its own shares.
+func (p Physics) OnStreet() Physics {
+	p.RadioProfile = []float64{0.25, 0.5, 0.85, 1, 1, 0.85, 0.5, 0.25}
+	p.RadioLinkMbps = p.RadioAPMbps
+	p.CellularLinkMbps, p.JoinS = 24, 2
+	return p
+}
+
+// WithLadder gives each title three more renditions, each half the size of the last.
+func (p Physics) WithLadder() Physics {
+	p.Ladder = []float64{1, 0.5, 0.25, 0.125}
+	return p
+}
+
 // Scaled gives the same physics for chunks of another size: every disk holds as many chunks, and
 // every link moves as many a second.
 func (p Physics) Scaled(chunkBytes int64) Physics {
@@ -91,20 +106,23 @@ func (p Physics) Validate() error {
 }
 
 // LoadPhysics reads a city.json. A missing key takes its reference value, and unknown keys are ignored.
-func LoadPhysics(path string) (Physics, error) {
+func LoadPhysics(path string) (Physics, error) { return Reference().Overlaid(path) }
+
+// Overlaid gives the physics with the keys that a city.json has.
+func (p Physics) Overlaid(path string) (Physics, error) {
 	file, err := table.Open(path)
 	if err != nil {
 		return Physics{}, err
 	}
 	defer file.Close()
-	physics, err := decodePhysics(file)
+	physics, err := p.decode(file)
 	if err != nil {
 		return Physics{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return physics, nil
 }
 
-func decodePhysics(r io.Reader) (Physics, error) {
+func (p Physics) decode(r io.Reader) (Physics, error) {
 	const mostBytes = 16 << 20
 	text, err := io.ReadAll(io.LimitReader(table.Decode(r), mostBytes))
 	if err != nil {
@@ -113,11 +131,12 @@ func decodePhysics(r io.Reader) (Physics, error) {
 	for _, pair := range nearMisses(text) {
 		slog.Warn("a key of the physics is not used", "key", pair[0], "perhaps", pair[1])
 	}
+	p.RadioProfile, p.Ladder, p.TabletMixGB = slices.Clone(p.RadioProfile), slices.Clone(p.Ladder), slices.Clone(p.TabletMixGB) // They are decoded in place.
 	// Other programs write chunk_bytes as 3e6 or 3000000.0, which an integer field refuses.
 	loose := struct {
 		Physics
 		ChunkBytes float64 `json:"chunk_bytes"`
-	}{Reference(), float64(Reference().ChunkBytes)}
+	}{p, float64(p.ChunkBytes)}
 	if err := strictjson.UnmarshalKnown(text, &loose); err != nil {
 		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
 			wanted := "a number"

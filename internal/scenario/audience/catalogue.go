@@ -19,6 +19,12 @@ const (
 	ReferenceChunks = 1111
 )
 
+// What we expect of a real audience: the share of views that begin in mid-title, and a Taste's ForecastError.
+const (
+	StreetResumed       = 0.3
+	StreetForecastError = 0.6
+)
+
 // plateauShare of the titles are about as popular as the first: the offset of a Zipf-Mandelbrot law.
 const plateauShare = 0.008
 

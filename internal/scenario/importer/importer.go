@@ -42,6 +42,11 @@ type Config struct {
 
 	// Titles and Physics are laid out like a scenario's titles.csv and city.json.
 	Titles, Physics string
+	// MadeUpTitles is the size of the catalogue if there is no list of Titles.
+	MadeUpTitles int
+	// IdealLinks gives every contact the reference rates throughout, and every title one picture size. It is off since
+	// it makes a city look several times better than it is: journal/likely-city.md. Turn it on to see what poor signals cost.
+	IdealLinks bool
 
 	// Date (2006-01-02) and Start (15:04) say when the run begins. The busiest is chosen for one that is empty.
 	Date, Start string
@@ -59,9 +64,10 @@ type Config struct {
 	Seed                       uint64
 }
 
-// Default gives an hour of history, and then a run of an hour whose second half is scored.
+// Default gives the likely city, however few its sites: the whole catalogue, and a street's links. It has an hour
+// of history, and then a run of an hour whose second half is scored.
 func Default() Config {
-	return Config{Tablets: 1, HistoryS: 3600, WarmupS: 1800, ScoredS: 1800, RangeM: traffic.DefaultRangeM, Seed: 1}
+	return Config{MadeUpTitles: audience.ReferenceTitles, Tablets: 1, HistoryS: 3600, WarmupS: 1800, ScoredS: 1800, RangeM: traffic.DefaultRangeM, Seed: 1}
 }
 
 func (c Config) validate() error {
@@ -80,6 +86,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("the date order %q is neither dmy nor mdy", c.DateOrder)
 	case c.Sites < 0 || c.Vehicles < 0 || c.Vehicles > 1_000_000:
 		return errors.New("the numbers of sites and of vehicles must be from 0 to 1000000")
+	case c.MadeUpTitles < 1 || c.MadeUpTitles > 1_000_000:
+		return fmt.Errorf("a made-up catalogue has from 1 to 1000000 titles, not %d", c.MadeUpTitles)
 	case c.Tablets < 1 || c.Tablets > mostAboard:
 		return fmt.Errorf("a vehicle has from 1 to %d tablets, not %d", mostAboard, c.Tablets)
 	case !(c.RangeM >= 20 && c.RangeM <= 1000):
@@ -144,8 +152,11 @@ func ReadAPs(path string, physics scenario.Physics, registry Registry) (*scenari
 
 func (j *job) readPhysics() (err error) {
 	j.city.Physics = scenario.Reference()
+	if !j.IdealLinks {
+		j.city.Physics = j.city.OnStreet().WithLadder()
+	}
 	if j.Physics != "" {
-		j.city.Physics, err = scenario.LoadPhysics(j.Physics)
+		j.city.Physics, err = j.city.Overlaid(j.Physics)
 	}
 	return err
 }
@@ -237,12 +248,19 @@ func (j *job) addViewing() (*scenario.Live, error) {
 	if j.RangeM != traffic.DefaultRangeM || j.city.RangeM != 0 {
 		j.city.RangeM = j.RangeM
 	}
+	seed := draw.Seed(j.Seed)
+	signals := traffic.NewSignals(len(j.city.APs), seed.For("sites"))
 	watch := func(name string, p period) scenario.Period {
 		driven := p.moving.Drive(j.sites, j.RangeM)
 		p.moving.KeepPaths(driven, *j.plane)
-		vehicles := withTablets(slices.Concat(driven, p.logged), j.Tablets)
-		viewing := audience.Viewing{Seconds: p.moving.Seconds, ChunkS: j.city.ChunkS, Resumed: audience.DefaultResumed}
-		return catalogue.Watch(vehicles, viewing, draw.Seed(j.Seed).For(name))
+		vehicles := slices.Concat(driven, p.logged)
+		viewing := audience.Viewing{Seconds: p.moving.Seconds, ChunkS: j.city.ChunkS, Resumed: audience.StreetResumed}
+		if !j.IdealLinks {
+			for i, v := range vehicles {
+				signals.Fade(v.Contacts, seed.For(name).For("signals").Item(i).Rand())
+			}
+		}
+		return catalogue.Watch(withTablets(vehicles, j.Tablets), viewing, seed.For(name))
 	}
 	j.city.History = watch("history", j.history)
 	live := &scenario.Live{Period: watch("live", j.run)}
@@ -259,6 +277,13 @@ func (j *job) addViewing() (*scenario.Live, error) {
 		return nil, fmt.Errorf("in the run, no vehicle comes within %v m of an access point", j.RangeM)
 	}
 	j.tell("", "viewing is made up: with %d to a vehicle, each tablet plays title after title until the drive ends", j.Tablets)
+	assumed := scenario.Assumed(&j.city, live)
+	for _, text := range assumed.Made {
+		j.tell("", "assumed: %s", text)
+	}
+	for _, text := range assumed.Hopeful {
+		j.tell("", "warning: %s", text)
+	}
 	return live, nil
 }
 
@@ -282,6 +307,7 @@ func withTablets(vehicles []traffic.Driven, each int) []traffic.Driven {
 func (j *job) catalogue() (audience.Catalogue, error) {
 	if j.Titles == "" {
 		taste := audience.DefaultTaste(len(j.sites))
+		taste.Titles, taste.ForecastError = j.MadeUpTitles, audience.StreetForecastError
 		j.tell("", "no list of titles was given: %d are made up", taste.Titles)
 		return audience.NewCatalogue(taste, draw.Seed(j.Seed)), nil
 	}

@@ -41,8 +41,9 @@ type Report struct {
 	Sites    []Site           `json:"sites"`
 	Roads    [][4]float32     `json:"roads"`
 	// DiskShare is the part of the catalogue, in its full renditions, that the mean disk could hold.
-	DiskShare float64  `json:"disk_share"`
-	Events    []Events `json:"events"`
+	DiskShare   float64              `json:"disk_share"`
+	Events      []Events             `json:"events"`
+	Assumptions scenario.Assumptions `json:"assumptions"`
 
 	Market   Market `json:"market"`
 	Cellular Bill   `json:"cellular"`
@@ -82,7 +83,7 @@ type Copies struct {
 func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Options) (*Report, error) {
 	city = withUsualSite(*city)
 	r := &Report{Name: opt.Name, Physics: city.Physics, Vehicles: len(live.Vehicles), Titles: len(city.Titles), Roads: scenario.Segments(city.Nodes, city.Roads)}
-	r.DiskShare, r.Events = diskShare(city), sumUp(live.Events)
+	r.DiskShare, r.Events, r.Assumptions = city.DiskShare(), sumUp(live.Events), scenario.Assumed(city, live)
 	r.Market, r.HasPaths = opt.Market, live.HasPaths()
 	r.Market.BackhaulMbps = cmp.Or(r.Market.BackhaulMbps, 2*city.BackhaulMbps)
 	r.Market.Tablets = cmp.Or(r.Market.Tablets, mostAtOnce(live.Views, city.ChunkS))
@@ -116,26 +117,8 @@ func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Op
 
 // withUsualSite gives the city with its access points' median disk and backhaul as its defaults, which new sites get.
 func withUsualSite(city scenario.City) *scenario.City {
-	var disks, backhauls []float64
-	for _, ap := range city.APs {
-		disks, backhauls = append(disks, ap.StorageGB), append(backhauls, ap.BackhaulMbps)
-	}
-	slices.Sort(disks)
-	slices.Sort(backhauls)
-	middle := len(city.APs) / 2
-	city.StorageGB, city.BackhaulMbps = disks[middle], backhauls[middle]
+	city.StorageGB, city.BackhaulMbps = city.UsualSite()
 	return &city
-}
-
-func diskShare(city *scenario.City) float64 {
-	var disks, catalogue float64
-	for _, ap := range city.APs {
-		disks += ap.StorageGB * 1e9
-	}
-	for _, t := range city.Titles {
-		catalogue += float64(t.Chunks) * float64(city.ChunkBytes)
-	}
-	return disks / max(catalogue*float64(len(city.APs)), 1)
 }
 
 // sumUp gives the kinds in the order in which they first happen.

@@ -127,6 +127,8 @@ func TestReportSaysWhatWasSimulatedAndFitsAPhone(t *testing.T) {
 	require.Equal(t, "The run includes a power cut at 2 access points (from 5 s) and the return of 1 access point (from 9 s).", text(b, "events"))
 	require.Contains(t, text(b, "uncovered"), "Uncovered: 1,200 chunks")
 	require.Contains(t, text(b, "flattery"), "One disk holds all of this catalogue")
+	require.Contains(t, text(b, "flattery"), "The radios are ideal")
+	require.Contains(t, text(b, "assumptions"), "8 titles in 4 picture sizes")
 	require.Equal(t, 1, browsertest.Eval[int](b, `document.querySelectorAll("#weakest button").length`))
 
 	b.Do(chromedp.EmulateViewport(390, 800, chromedp.EmulateTouch))

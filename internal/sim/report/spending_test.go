@@ -31,6 +31,7 @@ func twoLines(t *testing.T) (*scenario.City, *scenario.Live) {
 	c := importer.Default()
 	c.GTFS, c.APs = []string{dir}, filepath.Join(dir, "aps.csv")
 	c.Start, c.WarmupS = "09:00", 0
+	c.IdealLinks, c.MadeUpTitles = true, 20 // Only coverage is short.
 	city, live, _, err := importer.Import(c)
 	require.NoError(t, err)
 	return city, live

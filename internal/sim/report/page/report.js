@@ -29,12 +29,8 @@ const eventNames = {
 const events = (report.events ?? []).map(({ kind, targets, first_s }) => `${eventNames[kind]?.(targets) ?? kind} (from ${duration(first_s)})`);
 byId("events").textContent = events.length ? `The run includes ${new Intl.ListFormat("en-GB").format(events)}.` : "No failure or release was simulated.";
 
-// A disk of 200 GB holds under 1% of 8,000 films.
-const flatteringShare = 0.05;
-if (report.disk_share >= flatteringShare) {
-  byId("flattery").textContent = `One disk holds ${report.disk_share >= 1 ? "all" : percent(report.disk_share)} of this catalogue. ` +
-    "If the real one is larger, these figures are too good: give it to roadside import with --titles.";
-}
+byId("flattery").textContent = (report.assumptions.hopeful ?? []).join(" ");
+byId("assumptions").textContent = `Assumed: ${report.assumptions.made.join(" ")} Put what you have measured in city.json.`;
 
 byId("figures").append(
   figure(percent(result.late_share), "expected late share: not on time over Wi-Fi"),
@@ -137,8 +133,3 @@ byId("groups").append(groupTable("views", [
 byId("copies").append(copiesChart(report.copies.map(({ title, rank, by_position }) =>
   ({ name: `${title} (rank ${count(rank)})`, copies: by_position })), 550, 250),
 ...ofLadder(remark("These are the copies of each title's full rendition.")));
-
-byId("assumptions").textContent = `Simulated with chunks of ${bytes(physics.chunk_bytes)} for ${physics.chunk_s} s; ` +
-  `usually ${bytes(physics.storage_gb * 1e9)} of disk and ${physics.backhaul_mbps} Mbps of backhaul; radios of ${physics.radio_ap_mbps} Mbps, ` +
-  `at most ${physics.radio_link_mbps} to one tablet, that take ${physics.join_s} s to join; and ${physics.cellular_link_mbps} Mbps of cellular. ` +
-  "Radio figures are assumptions: set your own in city.json.";
