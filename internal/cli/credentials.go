@@ -101,18 +101,21 @@ func revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke ROLE NAME",
 		Short: "End every credential and token of an ap, tablet, operator, monitor or publisher",
-		Long:  "End every credential and token of a name. Enrolling with a new token brings the name back.",
-		Args:  cobra.ExactArgs(2),
+		Long: "End every credential and token of a name. Enrolling with a new token brings the name back.\n" +
+			"A name that the origin has no record of is barred too, but the exit status is 1, since it may be mistyped.",
+		Args: cobra.ExactArgs(2),
 	}
+	unrecorded := cmd.Flags().Bool("unrecorded", false, "the name is right, though the origin may have no record of it, as after a restore")
 	return new(operatorFlags).change(cmd, func(client *originapi.Client, args []string) error {
 		known, err := client.RevokeKnown(cmd.Context(), originapi.Subject{Role: trust.Role(args[0]), Name: args[1]})
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "revoked %s/%s\n", args[0], args[1])
-		if !known {
-			fmt.Fprintf(cmd.ErrOrStderr(), "but the origin knows of no credential or token of %s/%s: check the role, the spelling and the capitals\n", args[0], args[1])
+		if !known && !*unrecorded {
+			return fmt.Errorf("the origin knows of no credential or token of %s/%s: check the role, the spelling and the capitals. "+
+				"That name is barred all the same, and --unrecorded says that it is right", args[0], args[1])
 		}
+		fmt.Fprintf(cmd.OutOrStdout(), "revoked %s/%s\n", args[0], args[1])
 		return nil
 	})
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -187,12 +188,10 @@ func finishStep(out io.Writer, dir string, folder *trust.Folder) error {
 	}
 	report := fmt.Sprintf("No new step was taken: %s was out of date or damaged, and has been written again.\n", filepath.Join(dir, trust.AuthorityFile))
 	step := folder.Authority.Bundle.Step()
-	if step == 0 {
-		report += "Run roadside keys rotate again to begin the rotation.\n"
-	} else {
-		report += describeStep(dir, step, renewed)
+	if step == 0 { // There was no step to finish, so nothing that was asked has been done.
+		return errors.New(report + "Run roadside keys rotate again to begin the rotation")
 	}
-	_, err = io.WriteString(out, report)
+	_, err = io.WriteString(out, report+describeStep(dir, step, renewed))
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -94,7 +95,7 @@ func abridged(names []string, most int) string {
 
 func forecastCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "forecast TITLE VIEWS", Short: "Set a title's expected views, for the next plan", Args: cobra.ExactArgs(2)}
-	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, _ io.Writer, args []string) error {
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, args []string) error {
 		views, err := strconv.ParseFloat(args[1], 64)
 		if err != nil || math.IsNaN(views) || math.IsInf(views, 0) {
 			return fmt.Errorf("the views must be a number, not %q", args[1])
@@ -103,6 +104,14 @@ func forecastCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return client.SetForecasts(ctx, []fleetapi.Forecast{{Title: args[0], Views: views}})
+		err = fleetapi.NewClient(client).SetForecasts(cmd.Context(), []fleetapi.Forecast{{Title: args[0], Views: views}})
+		if err != nil {
+			return err
+		}
+		// A forecast may come before its title, so this is no failure.
+		if entry, err := client.Title(cmd.Context(), args[0]); err == nil && entry.State == originapi.Unknown {
+			fmt.Fprintf(cmd.ErrOrStderr(), "there is no title %q yet: the forecast is kept until one is published\n", args[0])
+		}
+		return nil
 	})
 }

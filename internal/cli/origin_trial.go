@@ -58,7 +58,11 @@ func runTrial(cmd *cobra.Command, f *originFlags, nodes int) error {
 		}
 		group.Go(func() error { return runTrialNode(ctx, name, exec.CommandContext(ctx, self, args...)) })
 	}
-	return group.Wait()
+	err = group.Wait()
+	if err == nil && cmd.Context().Err() == nil {
+		return errors.New("every node has been stopped")
+	}
+	return err
 }
 
 func runTrialNode(ctx context.Context, name string, child *exec.Cmd) error {

@@ -25,20 +25,17 @@ type fullStatus struct {
 }
 
 func statusCommand() *cobra.Command {
-	var asJSON, wait, brief bool
+	var asJSON, brief bool
+	var wait waitFlags
 	var title string
 	cmd := &cobra.Command{Use: "status", Short: "Show the origin, the access points, and any rollout or repair", Args: cobra.NoArgs}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with every access point")
 	cmd.Flags().BoolVar(&brief, "brief", false, "leave the list of access points out of the JSON")
-	cmd.Flags().BoolVar(&wait, "wait", false, "first wait until nothing is left to plan or roll out")
+	wait.add(cmd, "nothing is left to plan or roll out")
 	cmd.Flags().StringVar(&title, "title", "", "also show this title's copies")
 	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, _ []string) (err error) {
 		var s fullStatus
-		read := client.Status
-		if wait {
-			read = client.WaitSettled
-		}
-		if s.Status, err = read(ctx); err != nil {
+		if s.Status, err = readOrWait(ctx, wait, client.Status, client.WaitSettled); err != nil {
 			return err
 		}
 		if asJSON && !brief {

@@ -111,9 +111,9 @@ func TestALongAuditLogIsReadWholeAndInOrder(t *testing.T) {
 func TestTheAuditLogIsReadFromAGivenTime(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
-	d.must(d.asAdmin("credentials", "revoke", "tablet", "earlier"))
+	d.must(d.asAdmin("credentials", "revoke", "tablet", "earlier", "--unrecorded"))
 	between := time.Now()
-	d.must(d.asAdmin("credentials", "revoke", "tablet", "later"))
+	d.must(d.asAdmin("credentials", "revoke", "tablet", "later", "--unrecorded"))
 	var objects []string
 	require.NoError(t, d.Operator.Audit(t.Context(), between, func(a originapi.Action) error {
 		if !isAdoption(a) {

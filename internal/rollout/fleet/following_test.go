@@ -122,14 +122,14 @@ func TestRotateTakesAStepOrSaysThatItTookNone(t *testing.T) {
 	d := newDesk(t)
 	nodes := filepath.Join(d.keys, trust.AuthorityFile)
 	require.NoError(t, os.WriteFile(nodes, nil, 0o600))
-	said := d.must(d.asAdmin("keys", "rotate", d.keys))
-	require.Contains(t, said, "No new step was taken")
-	require.NotContains(t, said, "ends the rotation")
+	said, err := d.asAdmin("keys", "rotate", d.keys)
+	require.ErrorContains(t, err, "No new step was taken")
+	require.NotContains(t, said+err.Error(), "ends the rotation")
 
 	require.NoError(t, os.Remove(nodes)) // It was moved to the node.
 	require.Contains(t, d.must(d.asAdmin("keys", "rotate", d.keys)), trust.Step(1).String())
 	require.NoError(t, os.Remove(nodes))
-	_, err := d.asAdmin("keys", "rotate", d.keys)
+	_, err = d.asAdmin("keys", "rotate", d.keys)
 	require.ErrorContains(t, err, "restart it with the new origin.pem")
 	require.FileExists(t, nodes)
 }
