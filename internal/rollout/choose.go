@@ -74,9 +74,6 @@ func (l *Leader) emergency(now float64) *Job {
 
 // supersede gives a job that replaces the pending placement, if its step is over.
 func (l *Leader) supersede(now float64) *Job {
-	if l.step.onlyWaitsForMending() {
-		return nil
-	}
 	last := l.step.end(now)
 	if last == nil {
 		return nil

@@ -33,14 +33,11 @@ func (st *step) isComplete() bool {
 }
 
 // toActivate gives the pending placement or its conclusion, if every access point that it requires has verified its share. Otherwise it gives nil.
-func (st *step) toActivate(now float64) (*Layout, *Entry) {
+func (st *step) toActivate() (*Layout, *Entry) {
 	made := st.conclusion.made
 	st.conclusion.made = nil
 	switch {
 	case st.isComplete():
-		if st.waitsForMending(now) {
-			return nil, nil
-		}
 		return st.snapshot.Pending, st.snapshot.State.Pending
 	case made != nil && st.allHold(made.layout):
 		return made.layout, &made.entry

@@ -86,8 +86,6 @@ type row struct {
 	report, forwarded *duty.Report
 	heard, changed    float64
 	version           uint64
-	// lateSeconds is how long it has been up as a latecomer, in all.
-	lateSeconds float64
 	// host is where it has called from since the desk's version hostSince. It is empty while it is silent.
 	host      string
 	hostSince uint64
@@ -124,7 +122,6 @@ func (d *Desk) Report(now float64, ap int32, report duty.Report) {
 	r := &d.rows[ap]
 	if r.report != nil {
 		d.hearing.note(now - r.heard)
-		d.countLateness(now, ap)
 	}
 	r.heard = now
 	if r.report == nil || !sameState(r.report, &report) || !sameProgress(r.report, &report) {
@@ -139,7 +136,7 @@ func sameState(a, b *duty.Report) bool {
 	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
 		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) && a.Behind == b.Behind && a.Denied == b.Denied &&
 		a.DiskFails == b.DiskFails && a.Cramped == b.Cramped && bytes.Equal(a.Found, b.Found) &&
-		a.HeedsLosses == b.HeedsLosses && a.Losses == b.Losses && slices.Equal(a.Kept, b.Kept) &&
+		a.Losses == b.Losses && slices.Equal(a.Kept, b.Kept) &&
 		a.TakesPatches == b.TakesPatches && (a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
 }
 
@@ -158,7 +155,7 @@ func (d *Desk) forward(now float64, r *row) {
 
 // Due reports whether an access point's last report shows that it needs an Order.
 func (d *Desk) Due(ap int32) bool {
-	if int(ap) >= len(d.rows) || d.rows[ap].report == nil || d.holdsBack(ap) {
+	if int(ap) >= len(d.rows) || d.rows[ap].report == nil {
 		return false
 	}
 	has, seq := d.rows[ap].report, d.snapshot.State.Seq
@@ -228,7 +225,6 @@ func (d *Desk) Summary(now float64) Summary {
 		if paused {
 			r.heard, r.changed = now, min(r.changed, now)
 		} else if r.report != nil && now-r.heard >= SilentSeconds {
-			d.countLateness(now, int32(ap))
 			r.report, r.host = nil, ""
 			d.forward(now, r)
 		}

@@ -15,7 +15,6 @@ type knowledge struct {
 	notices             Notices
 	// idleBasis is a basis for which there was nothing to place.
 	idleBasis *Basis
-	mending   mending
 }
 
 // Expect gives an access point the time to reach a new leader, which those of its placements have anyway. Call it

@@ -63,10 +63,3 @@ func TestKnownIssueAFailureInEverySearchPutsARestoreOff(t *testing.T) {
 	}
 	known.Bug(t, l.Snapshot().Active != nil, "nothing is active after %d searches", rounds)
 }
-
-// Such a disk deletes whatever its order leaves out. Many lost chunks, a large city or a site that never answers keep the origin from ending a round.
-func TestKnownIssueARestoreSwitchesDisksOfTheLastReleaseThatWereNotAsked(t *testing.T) {
-	const roundEnds = 600
-	seconds := secondsToSwitch(t, placement.Number{Serial: 9}, roundFrom(1, roundEnds))
-	known.Bug(t, seconds >= roundEnds, "the disks were switched after %v s, and the round would have ended after %d", seconds, roundEnds)
-}

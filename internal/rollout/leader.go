@@ -142,7 +142,7 @@ func (l *Leader) Step(now float64) Step {
 		return Step{Job: repair}
 	}
 	if l.next == nil && l.snapshot.Pending != nil && l.inEra() {
-		if layout, entry := l.step.toActivate(now); layout != nil {
+		if layout, entry := l.step.toActivate(); layout != nil {
 			l.next, l.downAtActivation = l.activation(now, layout, *entry), l.knownDown()
 		}
 	}

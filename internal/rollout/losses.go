@@ -30,7 +30,7 @@ func (d *Desk) SetLosses(era uint32, lost duty.Losses) {
 // was last told stand, unless there has been a restore since.
 func (l *losses) newsFor(has *duty.Report) *duty.Losses {
 	isRestoredSince := max(has.Seq.Era, firstEra) < l.era
-	if !has.HeedsLosses || has.Losses == l.digest || l.Unknown && !isRestoredSince {
+	if has.Losses == l.digest || l.Unknown && !isRestoredSince {
 		return nil
 	}
 	return new(l.Losses)

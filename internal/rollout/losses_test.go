@@ -18,7 +18,6 @@ func TestAnOrderTellsTheOriginsLossesOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		origin, told duty.Losses
 		siteEra      uint32
-		isOld        bool
 		want         *duty.Losses
 	}{
 		"nothing is lost":          {siteEra: era},
@@ -28,11 +27,10 @@ func TestAnOrderTellsTheOriginsLossesOnce(t *testing.T) {
 		"a node has restarted":     {origin: unknown, told: some, siteEra: era},
 		"a restore is not checked": {origin: unknown, siteEra: era - 1, want: &unknown},
 		"it then has lost nothing": {told: unknown, siteEra: era, want: &duty.Losses{}},
-		"an earlier release":       {origin: some, siteEra: era, isOld: true},
 	} {
 		s, report := prepared(t, 1)
 		s.State.Seq.Era, report.Seq.Era = era, c.siteEra
-		report.HeedsLosses, report.Losses = !c.isOld, c.told.Digest()
+		report.Losses = c.told.Digest()
 		d := newDesk(s)
 		d.SetLosses(era, c.origin)
 		d.Report(100, 0, report)
@@ -47,10 +45,9 @@ func TestARestoreDoesNotWaitForDisksThatKeepLostChunks(t *testing.T) {
 	s.State.Pending.Searched, s.State.Pending.GivenUp.Rounds = true, 1
 	s.Pending.Unconfirmed[1] = true
 	l, d := newLeader(s), newDesk(s)
-	report.Serving, report.HeedsLosses = placement.Number{Serial: 9}, true
+	report.Serving = placement.Number{Serial: 9}
 	d.Report(100, 0, report)
 	exchange(100, d, l)
-	l.SetUnsought(neverSought(0))
 	require.NotNil(t, l.Step(100).Commit)
 	l.Committed(100)
 

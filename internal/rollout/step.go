@@ -51,10 +51,8 @@ type step struct {
 	firstBegan float64
 	// fleetDoneAt is when the fleet had done its part, or 0 until then.
 	fleetDoneAt float64
-	// completeAt is when it could first have been activated over unknown disks, or 0 until then.
-	completeAt float64
-	poll       poll
-	conclusion conclusion
+	poll        poll
+	conclusion  conclusion
 }
 
 // standsIn reports whether the pending placement replaces lost copies.

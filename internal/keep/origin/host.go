@@ -84,7 +84,6 @@ type Host struct {
 	// BeforeBackup may be set by Mount, to save what the part has only in memory. A backup goes on if it fails.
 	BeforeBackup func(context.Context) error
 	// FromCity may be set by Mount, to fetch from access points a chunk that no node has. It checks the bytes.
-	// Any error but ErrNotInCity leaves it open whether they have a copy.
 	FromCity func(ctx context.Context, id chunk.ID, want title.Chunk) ([]byte, error)
 	// Forecasts may be replaced by Mount.
 	Forecasts ForecastSource
@@ -95,8 +94,6 @@ type Host struct {
 	// Servers is for the mounted part to fill, with the addresses of the nodes that only serve.
 	Servers atomic.Pointer[[]string]
 
-	// sought is nil until the node knows that it has lost no chunk, or has had an answer from FromCity for each.
-	sought atomic.Pointer[cityRound]
 	// losses is nil until the first heal has ended.
 	losses atomic.Pointer[duty.Losses]
 }

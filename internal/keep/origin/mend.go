@@ -3,9 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -34,28 +32,6 @@ type lostChunk struct {
 	id chunk.ID
 }
 
-// ErrNotInCity says that each access point that was asked has no good copy of a chunk.
-var ErrNotInCity = errors.New("no access point has a copy")
-
-// A cityRound has had an answer for every lost chunk.
-type cityRound struct {
-	began       time.Time
-	nothingLost bool
-}
-
-// Unsought gives the time since the node began to ask FromCity for each chunk that it has lost, the last time that all
-// were answered. It is zero if none is lost, and the longest duration before such a round.
-func (h *Host) Unsought() time.Duration {
-	round := h.sought.Load()
-	switch {
-	case round == nil:
-		return math.MaxInt64
-	case round.nothingLost:
-		return 0
-	}
-	return time.Since(round.began)
-}
-
 // Losses gives the chunks that this node could get from no other. They are unknown until it has checked its titles.
 func (h *Host) Losses() duty.Losses { return *cmp.Or(h.losses.Load(), &duty.Losses{Unknown: true}) }
 
@@ -77,21 +53,10 @@ func (k *keeper) mendFromCity(ctx context.Context) {
 	defer cancel()
 	lost, unchecked := k.lostChunks(round)
 	k.lent.setLosses(lost, unchecked)
-	if len(k.lacks().lost) == 0 {
-		k.lent.sought.Store(&cityRound{nothingLost: true})
+	if len(lost) == 0 || time.Since(k.cityFailedAt) < cityRest {
 		return
 	}
-	if k.lent.Unsought() == 0 {
-		k.lent.sought.Store(nil)
-	}
-	if time.Since(k.cityFailedAt) < cityRest {
-		return
-	}
-	began := time.Now()
-	mended, allAnswered := k.askCity(ctx, round, lost)
-	if allAnswered {
-		k.lent.sought.Store(&cityRound{began: began})
-	}
+	mended := k.askCity(ctx, round, lost)
 	if mended == 0 {
 		k.cityFailedAt = time.Now()
 		return
@@ -101,27 +66,25 @@ func (k *keeper) mendFromCity(ctx context.Context) {
 }
 
 // askCity asks until the round ends.
-func (k *keeper) askCity(ctx, round context.Context, lost []lostChunk) (mended int, allAnswered bool) {
+func (k *keeper) askCity(ctx, round context.Context, lost []lostChunk) (mended int) {
 	rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] }) // Those that stall must not use up every round.
-	allAnswered = round.Err() == nil
 	for _, c := range lost {
 		data, err := k.lent.FromCity(round, c.id, c.Chunk)
 		if err != nil {
-			allAnswered = allAnswered && errors.Is(err, ErrNotInCity)
 			continue
 		}
 		err = k.shelf.Store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
 		if err != nil {
 			k.config.Log.Error("can't store a lost chunk that an access point has given", "error", err)
-			return mended, false
+			return mended
 		}
 		mended++
 	}
-	return mended, allAnswered
+	return mended
 }
 
 // lostChunks finds what the last heal lacked in the tracks of the titles that are not whole, and the tracks that it may
-// have failed to check. It passes over a title whose tracks no node can read, since no copy of that could be verified.
+// have failed to check. One that no node can read is among those, since mending its manifest may show lost chunks.
 func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked []chunk.TrackID) {
 	short := k.lacks()
 	if short.objects() == 0 {
@@ -130,8 +93,7 @@ func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked 
 	lostEverywhere := k.shelf.VerdictsOn(short.lost)
 	for _, root := range k.unchecked(k.catalogue.Roots(k.name)) {
 		tracks, err := k.tracksOf(ctx, root)
-		mayBeUnchecked := err != nil || short.lost[root] || short.unstored > 0
-		if mayBeUnchecked && !lostEverywhere[root] {
+		if err != nil || short.unstored > 0 || short.lost[root] && !lostEverywhere[root] {
 			version, _ := k.catalogue.VersionOf(root) // One that has been purged has no tracks.
 			unchecked = append(unchecked, version.Tracks...)
 		}

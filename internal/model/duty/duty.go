@@ -126,8 +126,7 @@ type Report struct {
 	DiskFails bool `cbor:"50,keyasint,omitzero"`
 	// TakesPatches says that a new share may come as a Patch.
 	TakesPatches bool `cbor:"23,keyasint,omitzero"`
-	// HeedsLosses says that it deletes none of the origin's Losses. An earlier release does.
-	HeedsLosses bool `cbor:"70,keyasint,omitzero"`
+	// Key 70 said that it heeded the origin's Losses.
 	// Losses is the digest of those that it has been told, and Kept lists the first MostKept that it has, in rising order.
 	Losses uint64     `cbor:"71,keyasint,omitzero"`
 	Kept   []chunk.ID `cbor:"72,keyasint,omitempty"`

@@ -220,7 +220,6 @@ func (h *Holder) Report(idle int64) duty.Report {
 		Denied:       h.denied,
 		Cramped:      h.cramped,
 		TakesPatches: !h.refused,
-		HeedsLosses:  true,
 		Losses:       s.lossesDigest,
 		Kept:         h.ledger.kept,
 	}

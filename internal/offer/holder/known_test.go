@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"velmora.example/roadside.git/internal/base/known"
-	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // Both clusters count their orders in one era, and an order names no lineage.
@@ -24,14 +22,4 @@ func TestKnownIssueALostChunkIsDeletedUnderAnotherIndex(t *testing.T) {
 	lost.ID.Index++
 	r.take(telling(order(2, 2, lanes(1), nil, nil), lossOf(lost)))
 	known.Bug(t, r.stored[twin], "a later version has a lost chunk's bytes at another index, and they are deleted")
-}
-
-// An order of c202f09c looks like one that has no news of the losses.
-func TestKnownIssueLossesStandAfterTheOriginGoesBack(t *testing.T) {
-	r := newRig(t, 1e6)
-	r.take(order(1, 1, lanes(0), nil, nil))
-	lost := []chunk.ID{r.fill()[0].ID}
-	r.take(telling(order(2, 2, lanes(1), nil, nil), duty.NewLosses(lost, nil)))
-	r.take(order(3, 3, nil, nil, nil))
-	known.Bug(t, len(r.stored) == 0, "a chunk is kept for an origin that will never say that it is purged")
 }

@@ -1,34 +1,28 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 const (
 	// holdersAsked is how many access points one attempt at a lost chunk tries. The next attempt draws others.
 	holdersAsked = 3
-	// unknownAtOnce is how many are asked at a time after a restore, when any may have it and few do.
-	unknownAtOnce = 32
 	// holderWait lets a chunk of 3 MB come at 1 Mbps.
 	holderWait = 30 * time.Second
 )
+
+var errNotInCity = errors.New("no access point has given a copy")
 
 // fromCity is origin.Host's FromCity. Only the leader fetches, so that a chunk crosses the backhaul once.
 func (n *node) fromCity(ctx context.Context, id chunk.ID, want title.Chunk) ([]byte, error) {
@@ -39,15 +33,7 @@ func (n *node) fromCity(ctx context.Context, id chunk.ID, want title.Chunk) ([]b
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	data, err := n.firstCopy(ctx, t.someHolders(id), 1, id, want)
-	if err == nil {
-		return data, nil
-	}
-	unknown := t.unknownDisks()
-	if len(unknown) == 0 {
-		return nil, err
-	}
-	return n.firstCopy(ctx, unknown, unknownAtOnce, id, want)
+	return n.firstCopy(ctx, t.someHolders(id), id, want)
 }
 
 // someHolders gives the addresses of a few access points that have reported a chunk, and then of a few working
@@ -64,14 +50,6 @@ func (t *term) someHolders(id chunk.ID) []string {
 	return slices.Concat(t.drawAddresses(keeping, holdersAsked), t.drawAddresses(placed, holdersAsked))
 }
 
-// unknownDisks gives the addresses of those that may have any chunk, since they serve a placement from after the backup and report none.
-func (t *term) unknownDisks() []string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	aps := slices.Concat(t.leader.MayHoldAnything(now()), t.leader.Latecomers())
-	return t.drawAddresses(aps, len(aps))
-}
-
 // drawAddresses needs t.mu.
 func (t *term) drawAddresses(aps []int32, most int) (addresses []string) {
 	rand.Shuffle(len(aps), func(i, j int) { aps[i], aps[j] = aps[j], aps[i] })
@@ -81,10 +59,10 @@ func (t *term) drawAddresses(aps []int32, most int) (addresses []string) {
 	return addresses
 }
 
-// firstCopy asks so many access points at a time, until one gives a good copy. Its errors are those of FromCity.
-func (n *node) firstCopy(ctx context.Context, addresses []string, atOnce int, id chunk.ID, want title.Chunk) ([]byte, error) {
+// firstCopy asks access points in turn, until one gives a good copy.
+func (n *node) firstCopy(ctx context.Context, addresses []string, id chunk.ID, want title.Chunk) ([]byte, error) {
 	if len(addresses) == 0 {
-		return nil, origin.ErrNotInCity
+		return nil, errNotInCity
 	}
 	credential, err := n.host.Authority.Issue(trust.RoleOrigin, n.host.Self.Name)
 	if err != nil {
@@ -93,44 +71,21 @@ func (n *node) firstCopy(ctx context.Context, addresses []string, atOnce int, id
 	transport := wire.NewTransport(credential.APTLS(""), nil)
 	transport.DisableKeepAlives = true
 	defer transport.CloseIdleConnections()
-	asking, stop := context.WithCancel(ctx)
-	defer stop()
-	var found atomic.Pointer[[]byte]
-	var askers errgroup.Group
-	askers.SetLimit(atOnce)
 	for _, address := range addresses {
-		if asking.Err() != nil {
-			break
+		data, err := fetchCopy(ctx, transport, address, id, want)
+		if err == nil {
+			return data, nil
 		}
-		askers.Go(func() error {
-			data, err := fetchCopy(asking, transport, address, id, want)
-			if err == nil {
-				found.Store(&data)
-				stop()
-				return nil
-			}
-			n.host.Log.Debug("an access point gave no copy of a lost chunk", "address", address, "error", err)
-			if errors.Is(err, origin.ErrNotInCity) {
-				return nil
-			}
-			return err
-		})
+		n.host.Log.Debug("an access point gave no copy of a lost chunk", "address", address, "error", err)
 	}
-	unanswered := askers.Wait()
-	if data := found.Load(); data != nil {
-		return *data, nil
-	}
-	return nil, cmp.Or(unanswered, ctx.Err(), origin.ErrNotInCity)
+	return nil, errNotInCity
 }
 
-// fetchCopy gives origin.ErrNotInCity if the access point has no good copy. One that is only busy may have.
+// fetchCopy gives a copy that it has verified.
 func fetchCopy(ctx context.Context, transport *http.Transport, address string, id chunk.ID, want title.Chunk) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, holderWait)
 	defer cancel()
 	body, err := apapi.Peers{Transport: transport}.Chunk(ctx, address, id)
-	if verdict, refused := apapi.Refused(err); refused && verdict == bidding.NotHeld {
-		return nil, origin.ErrNotInCity
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +96,7 @@ func fetchCopy(ctx context.Context, transport *http.Transport, address string, i
 	}
 	err = title.Verify(title.Object{Hash: want.Hash, Data: data})
 	if err != nil {
-		return nil, errors.Join(origin.ErrNotInCity, err)
+		return nil, err
 	}
 	return data, nil
 }

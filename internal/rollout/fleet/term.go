@@ -161,7 +161,6 @@ func (t *term) advance() {
 // step needs t.stepping.
 func (t *term) step(write writer) error {
 	t.mu.Lock()
-	t.leader.SetUnsought(t.node.host.Unsought().Seconds())
 	step, inputs := t.leader.Step(now()), t.inputs()
 	if step.Job != nil {
 		t.decisions.Add(1)

@@ -1,0 +1,36 @@
+package origin_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+func TestSitesAreToldToKeepATrackThatNoNodeCanRead(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	entry := c.Publish(origintest.Draft("film", 1, 3, 100))
+	manifest, err := c.Operator.Manifest(t.Context(), entry.Manifest)
+	require.NoError(t, err)
+	stopAndLoseManifest(t, c, "film")
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[0].Dir, origin.OutlinesName)))
+	hosts := make(chan *origin.Host, 1)
+	c.Configs[0].Mount = func(_ context.Context, lent *origin.Host) (func(context.Context) error, error) {
+		lent.FromCity = func(context.Context, chunk.ID, title.Chunk) ([]byte, error) { return nil, errors.ErrUnsupported }
+		hosts <- lent
+		return func(context.Context) error { return nil }, nil
+	}
+	c.StartAll()
+	host := <-hosts
+	require.Eventually(t, func() bool { return !host.Losses().Unknown }, origintest.Patience, packPause)
+	require.True(t, host.Losses().MayInclude(chunk.ID{Track: manifest.Tracks[0].ID}))
+}
