@@ -111,6 +111,9 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	if r := s.Repair; r != nil {
 		fmt.Fprintf(w, "repair\t%s: %s lost (%d up and refilling) with %s, %s of grace left, %s short\n",
 			r.Stage, accessPoints(r.LostAPs), r.RefillingAPs, byteSize(r.LostBytes), timeSpan(r.GraceSecondsLeft), byteSize(r.ShortfallBytes))
+		if r.Stage == "grace" && r.AtTargets {
+			fmt.Fprintln(w, "\tthe others hold enough of every chunk, so nothing has to be copied")
+		}
 		if r.ExemptCopies > 0 {
 			fmt.Fprintf(w, "\tand %s (%s) that only the exempt could take: %s\n",
 				english.Plural(int(r.ExemptCopies), "copy", "copies"), byteSize(r.ExemptBytes), r.Exempt.String())

@@ -9,11 +9,11 @@ import (
 // sampledShares are enough for the size that operators are told.
 const sampledShares = 16
 
-// meanShare estimates the size of a placement's mean share.
-func meanShare(p *placement.Placement) int64 {
+// meanShare estimates the size of the mean of some shares.
+func meanShare(all []*placement.Share) int64 {
 	byTable, sampled := map[*placement.Table][]*placement.Share{}, int64(0)
-	for ap := 0; ap < len(p.Shares); ap += len(p.Shares)/sampledShares + 1 {
-		share := p.Shares[ap]
+	for ap := 0; ap < len(all); ap += len(all)/sampledShares + 1 {
+		share := all[ap]
 		byTable[share.Table()] = append(byTable[share.Table()], share)
 		sampled++
 	}

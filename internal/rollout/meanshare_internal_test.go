@@ -29,6 +29,6 @@ func TestTheMeanShareCountsGapsSinglesAndOlderTables(t *testing.T) {
 	var sum int64
 	for i, share := range shares {
 		sum += share.Bytes()
-		require.Equal(t, sum/int64(i+1), meanShare(placement.New(table, shares[:i+1])), "with share %d", i)
+		require.Equal(t, sum/int64(i+1), meanShare(shares[:i+1]), "with share %d", i)
 	}
 }

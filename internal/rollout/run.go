@@ -233,7 +233,7 @@ func (j *Job) store(p *placement.Placement, blobs Blobs) error {
 	j.entry.Record.Placement, j.entry.Record.Root = j.layout.Digest, p.Tree().Root()
 	j.entry.NewTitles = j.newTitles(p.Table)
 	if j.entry.ShareBytes == 0 {
-		j.entry.ShareBytes = meanShare(p)
+		j.entry.ShareBytes = meanShare(p.Shares)
 	}
 	proposed := history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p, NewPlan: j.beginsPlan()}
 	if j.concludes {

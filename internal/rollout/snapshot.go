@@ -115,6 +115,9 @@ type Layout struct {
 	tables map[placement.Digest]*placement.Table
 	// search is for the planned chunks that it has no copy of.
 	search func() duty.Search
+	// unconfirmedBytes and isShort keep the answers of meanUnconfirmed and lacksCopies.
+	unconfirmedBytes func() int64
+	isShort          func() bool
 	// end is the table that its chain ends with, but with its own lanes. If it is a step, and rises, end is the
 	// risen table. Otherwise it is nil.
 	end   *placement.Table
@@ -154,6 +157,7 @@ func layoutAfter(earlier *Layout, p *placement.Placement, digest placement.Diges
 func layoutOf(p *placement.Placement, index *placement.Index, digest placement.Digest) *Layout {
 	l := &Layout{Placement: p, Digest: digest, index: index, tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
 	l.tree = sync.OnceValue(p.Tree)
+	l.unconfirmedBytes, l.isShort = sync.OnceValue(l.meanUnconfirmed), sync.OnceValue(l.lacksCopies)
 	l.search = sync.OnceValue(func() duty.Search { return duty.NewSearch(index.Unheld()) })
 	for ap, s := range p.Shares {
 		l.tables[s.Table().Digest()] = s.Table()

@@ -68,11 +68,9 @@ type Straggler struct {
 // Repair is the state of the copies that went with unusable access points.
 type Repair struct {
 	// Stage is "approaches", "early", "grace", "bulk", "shortfall", "missing", "exempt" or "done".
-	Stage string
-	Since float64
-	// LostBytes estimates the copies of the LostAPs.
+	Stage            string
+	Since            float64
 	LostAPs          int
-	LostBytes        int64
 	GraceSecondsLeft float64
 	// ShortfallBytes is what the remaining disks have no room for.
 	ShortfallBytes int64
@@ -102,7 +100,7 @@ func excusedCopies(fleet plan.Fleet, exempt []int32, short plan.Shortfall) Excus
 }
 
 // Copy gives a leader that stays as this one is now, and may be read while this one goes on. Call only
-// Status, Snapshot, and the methods that describe one access point.
+// Status, Damage, Snapshot, and the methods that describe one access point.
 func (l *Leader) Copy() *Leader {
 	c := *l
 	c.members.all = slices.Clone(l.members.all)
@@ -125,10 +123,14 @@ func (k *knowledge) Holds(ap int32) bool { return !k.Member(ap).IsDown() && k.so
 // lostBefore counts the access points that the last leader had as down, and whose copies plans still count on.
 func (k *knowledge) lostBefore() (n int) {
 	for ap := range int32(k.registered) {
-		m := &k.members.all[ap]
-		n += count(m.WasDown && !m.retired && m.counted.out == 0 && k.snapshot.Active.uses(ap))
+		n += count(k.wasLostBefore(ap))
 	}
 	return n
+}
+
+func (k *knowledge) wasLostBefore(ap int32) bool {
+	m := &k.members.all[ap]
+	return m.WasDown && !m.retired && m.counted.out == 0 && k.snapshot.Active.uses(ap)
 }
 
 // Status describes what the leader is doing.
@@ -235,7 +237,6 @@ func (l *Leader) repairStatus(now float64) *Repair {
 	if c.suspect && r.Since == 0 {
 		r.GraceSecondsLeft = 0 // It begins with the repair, and none is planned.
 	}
-	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(out)
 	r.Exempt = Excused{Copies: found.ExemptCopies, Bytes: found.ExemptBytes}
 	if a.repaired == plan.Bulk {
 		r.Exempt.APs = a.onExempt.APs

@@ -72,7 +72,7 @@ func (s *Status) activity() Headline {
 		return Headline{"refilling " + accessPoints(s.Repair.RefillingAPs), LevelWarn}
 	case s.Repair != nil && s.Repair.Stage == "grace" && s.coversMaintenance():
 		return Headline{"early chunks are covered for maintenance", LevelWarn}
-	case s.Repair != nil && s.Repair.Stage == "grace":
+	case s.Repair != nil && s.Repair.Stage == "grace" && !s.Repair.AtTargets:
 		return Headline{"copies are short of their targets, while power may yet return", LevelWarn}
 	case s.Held:
 		return Headline{"holding changes to the catalogue", LevelWarn}

@@ -262,6 +262,8 @@ type Repair struct {
 	RefillingAPs int   `json:"refilling_aps"`
 	LostAPs      int   `json:"lost_aps"`
 	LostBytes    int64 `json:"lost_bytes"`
+	// AtTargets says that the others hold enough of every chunk, so that nothing has to be copied.
+	AtTargets bool `json:"at_targets"`
 	// GraceSecondsLeft is how much longer the bulk waits for power to return.
 	GraceSecondsLeft float64 `json:"grace_seconds_left"`
 	// ShortfallBytes is what the remaining disks have no room for.

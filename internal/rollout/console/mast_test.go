@@ -97,6 +97,11 @@ func TestPageTellsTheTruthOfOneMast(t *testing.T) {
 	shows("#state.bad", "70% of requests are not met in time")
 	shows("#repair", "1 access point up, and filling again")
 	require.NotContains(t, browsertest.Eval[string](b, `byId("repair").textContent`), "unreachable")
+	m.change(func() {
+		m.status.Repair = &fleetapi.Repair{Stage: "grace", LostAPs: 1, LostBytes: 2e9, AtTargets: true, GraceSecondsLeft: 900}
+	})
+	shows("#repair", "nothing has to be copied")
+	require.NotContains(t, browsertest.Eval[string](b, `byId("repair").textContent`), "waits")
 	m.change(func() { m.status.Repair = &fleetapi.Repair{Stage: "done", LostAPs: 1, LostBytes: 2e9} })
 	shows("#repair", "Repair is done")
 	require.NotContains(t, browsertest.Eval[string](b, `byId("repair").textContent`), "lost")

@@ -68,9 +68,10 @@ func (v *survey) status(last *survey) fleetapi.Status {
 		s.Earlier = append(s.Earlier, *v.placementOf(&state.Earlier[i], nil))
 	}
 	if r := doing.Repair; r != nil {
+		damage := v.leader.Damage()
 		s.Repair = &fleetapi.Repair{
-			Stage: r.Stage, Since: v.offset.timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes, RefillingAPs: min(max(v.refilling()-len(doing.Frozen), 0), r.LostAPs),
-			GraceSecondsLeft: r.GraceSecondsLeft, ShortfallBytes: r.ShortfallBytes,
+			Stage: r.Stage, Since: v.offset.timeOf(r.Since), LostAPs: r.LostAPs, RefillingAPs: min(max(v.refilling()-len(doing.Frozen), 0), r.LostAPs),
+			LostBytes: damage.LostBytes, AtTargets: damage.AtTargets, GraceSecondsLeft: r.GraceSecondsLeft, ShortfallBytes: r.ShortfallBytes,
 			ExemptCopies: r.Exempt.Copies, ExemptBytes: r.Exempt.Bytes, Exempt: v.named(r.Exempt.APs),
 		}
 	}

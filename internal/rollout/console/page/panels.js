@@ -102,6 +102,9 @@ function repairState(repair) {
   const gone = repair.lost_aps - repair.refilling_aps, parts = [];
   if (gone > 0) parts.push(line(`${counted(gone, "access point")} unreachable or retired.`));
   if (repair.refilling_aps > 0) parts.push(line(`${counted(repair.refilling_aps, "access point")} up, and filling again.`));
+  if (repair.stage === "grace" && repair.at_targets) {
+    return [...parts, line(`${bytes(repair.lost_bytes)} of copies lost. The others hold enough of every chunk, so nothing has to be copied.`, "good")];
+  }
   if (repair.stage === "done") parts.push(line("Repair is done.", "good"));
   else if (repair.lost_aps > 0) parts.push(line(`${bytes(repair.lost_bytes)} of copies lost. Stage: ${repair.stage}.`));
   else parts.push(line("No access point is lost, but the placement is not yet as planned."));
