@@ -131,7 +131,6 @@ func (b *bookmarks) getLanguages(w http.ResponseWriter, _ *http.Request) error {
 		last = languages{b.marks[0].Place.Sound, b.marks[0].Place.Subtitles}
 	}
 	b.mu.Unlock()
-	w.Header().Set("Cache-Control", "no-store")
 	return wire.JSON.Write(w, last)
 }
 
@@ -166,7 +165,6 @@ func (b *bookmarks) get(w http.ResponseWriter, _ *http.Request) error {
 	marks := append([]bookmark{}, b.marks...)
 	w.Header().Set(historyHeader, cmp.Or(b.history, "first"))
 	b.mu.Unlock()
-	w.Header().Set("Cache-Control", "no-store")
 	return wire.JSON.Write(w, marks)
 }
 

@@ -13,8 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// keptCards take about 6 MB, and are the first dozen screens of a catalogue.
-const keptCards = 256
+// keptCards take up to 24 MB, and are some fifty screens of a catalogue. The browser keeps none.
+const keptCards = 1024
 
 // cards fetches the posters and synopses of the titles in the list.
 type cards struct {
@@ -45,7 +45,6 @@ func (c cards) serve(w http.ResponseWriter, r *http.Request) error {
 		return unavailable(w, fmt.Errorf("can't fetch the card: %w", err))
 	}
 	c.recent.Add(digest, card)
-	w.Header().Set("Cache-Control", "max-age=31536000, immutable")
 	return wire.JSON.Write(w, card)
 }
 

@@ -42,7 +42,6 @@ func (l *licences) serve(w http.ResponseWriter, r *http.Request) error {
 		return unavailable(w, fmt.Errorf("can't get a licence: %w", cause))
 	}
 	wire.SetType(w, wire.TypeBytes) // A browser must not run what another machine has sent.
-	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(answer.Status)
 	_, _ = w.Write(answer.Body) // It fails only if the player has gone.
 	return nil

@@ -132,7 +132,6 @@ func (l *titleList) serveTag(w http.ResponseWriter) error {
 	if list == nil {
 		return unavailable(w, errors.New("the tablet has no list of titles yet"))
 	}
-	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("ETag", list.tag())
 	return nil
 }
@@ -167,7 +166,6 @@ func (l *titleList) serve(w http.ResponseWriter, r *http.Request) error {
 			answer.Titles[i].Card = "./cards/" + listed.Card.String()
 		}
 	}
-	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("ETag", list.tag())
 	return wire.JSON.Write(w, answer)
 }

@@ -65,10 +65,9 @@ func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string)
 	number, badVariant := strconv.ParseUint(variantText, 10, 16)
 	index, badIndex := strconv.ParseUint(indexText, 10, 31)
 	w.Header().Set("Content-Type", contentTypeOf(r.PathValue("path")))
-	w.Header().Set("Cache-Control", "no-store")
 	switch {
 	case mixed != nil && name == mixedTop:
-		send(w, view.shownTo(r).Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
+		sendPlaylist(w, r, view.edition.Manifest, view.shownTo(r).Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
 	case mixed == nil || badVariant != nil || mixed.Variant(int(number)) == nil || isChunk && badIndex != nil:
 		return wire.Errorf(http.StatusNotFound, "%q has no %s=%.40q", view.edition.Name, mixedKey, name)
 	case isInit:
@@ -80,7 +79,7 @@ func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string)
 	case isChunk:
 		return serveMixedChunk(w, r, view, mixed.Variant(int(number)), int32(index))
 	default:
-		send(w, mixed.Variant(int(number)).Playlist(func(index int32) string { return fmt.Sprintf("%s=%d.%d", mixedKey, number, index) }))
+		sendPlaylist(w, r, view.edition.Manifest, mixed.Variant(int(number)).Playlist(func(index int32) string { return fmt.Sprintf("%s=%d.%d", mixedKey, number, index) }))
 	}
 	return nil
 }

@@ -155,7 +155,6 @@ func (s *server) beginView(w http.ResponseWriter, r *http.Request) error {
 		location.RawQuery = mixedKey + "=" + mixedTop
 	}
 	w.Header().Set("Location", location.String())
-	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Length", "0")
 	w.WriteHeader(http.StatusFound)
 	return nil
@@ -182,8 +181,5 @@ func (s *server) serveView(w http.ResponseWriter, r *http.Request) error {
 	if file == nil {
 		return wire.Errorf(http.StatusNotFound, "%q has no file %q", view.edition.Name, r.PathValue("path"))
 	}
-	if !view.verbatim {
-		file = respelled(view.edition.Manifest, file)
-	}
-	return serveFile(w, r, view, file)
+	return serveFile(w, r, view, forPlayers(view.edition.Manifest, file, view.verbatim))
 }

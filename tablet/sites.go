@@ -119,6 +119,7 @@ func (allowed allowedSites) guard(next http.Handler) wire.Handler {
 		from, origin, header := allowed.callerOf(r), r.Header.Get("Origin"), w.Header()
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Vary", "Origin")
+		header.Set("Cache-Control", "no-store") // A browser's copy would outlast a purge, and show what was watched.
 		switch {
 		case !allowed.answersTo(r):
 			return wire.Errorf(http.StatusForbidden, "the tablet doesn't answer to the name %.100q: use its IP address, or see --allow-origin", r.Host)

@@ -2,13 +2,16 @@ package publish
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -71,8 +74,18 @@ func readPackage(ctx context.Context, name string, dir folder, entry string, pro
 	}
 	p.Manifest.Findings = examiner.Findings()
 	err = seen.finish(ctx)
-	p.Warnings, p.seen = seen.warnings, seen
+	p.Warnings, p.seen = append(seen.warnings, leftOut(p.Manifest, c.playlists)...), seen
 	return p, err
+}
+
+// leftOut warns of the tags that tablets keep from players.
+func leftOut(m *title.Manifest, playlists []*hls.Playlist) (warnings []string) {
+	for _, p := range playlists {
+		if _, tags := m.Confined(p.Path, p.Text); tags != nil {
+			warnings = append(warnings, fmt.Sprintf("%s: %s may send players to another server, so tablets leave that out", p.Path, strings.Join(tags, ", ")))
+		}
+	}
+	return warnings
 }
 
 // hash reads every chunk on all cores, checks it, and fills in its hash.

@@ -1,5 +1,5 @@
 // Package hls reads HLS playlists (RFC 8216) for what they refer to. It does no I/O. It changes
-// a playlist's text only to respell what ExoPlayer would refuse.
+// a playlist's text only to respell what ExoPlayer would refuse, and to keep players from other servers.
 package hls
 
 import (
