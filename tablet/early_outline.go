@@ -52,7 +52,7 @@ func (e *earlyOutlines) wayFor(name string, usual way) way {
 // mayHaveManifest does not decode the saved views' passes. A wrong yes costs only the round trip.
 func (e *earlyOutlines) mayHaveManifest(name string) bool {
 	isSaved := slices.ContainsFunc(e.tablet.names.passes(), func(p originapi.Pass) bool { return bytes.Contains(p, []byte(name)) })
-	return isSaved || e.tablet.cfg.Shared.editions.find(func(known *edition) bool { return known.Name == name }) != nil
+	return isSaved || e.tablet.editions.find(func(known *edition) bool { return known.Name == name }) != nil
 }
 
 // Lookup implements way.

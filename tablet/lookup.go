@@ -147,20 +147,20 @@ func (t *Tablet) ask(ctx context.Context, w way, q question) (a signedLookup, er
 
 // fetchEdition spares the links a manifest that another view has, in memory or in the spool.
 func (t *Tablet) fetchEdition(ctx context.Context, want wantedBlob, pass originapi.Pass) (*edition, error) {
-	known := t.cfg.Shared.editions.get(want.digest)
+	known := t.editions.get(want.digest)
 	if known != nil && !want.isLeased { // Shared would hide from a drill whether the roadside has the manifest.
 		return known, nil
 	}
 	var saved []byte
 	isSaved := t.cfg.Spool != "" && t.spool.load(manifestFile(want.digest), &saved) == nil
 	if isSaved && title.Sum(saved) == want.digest {
-		return t.cfg.Shared.decode(saved)
+		return t.editions.decode(saved)
 	}
 	encoded, err := t.downloads.await(ctx, want, pass)
 	if err != nil {
 		return nil, err
 	}
-	return t.cfg.Shared.decode(encoded)
+	return t.editions.decode(encoded)
 }
 
 // race repeats a call through the access point in range and over cellular, side by side, until

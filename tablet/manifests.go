@@ -91,7 +91,7 @@ func (n *names) loadEdition(saved savedView) (*edition, error) {
 			return nil, lostManifestError{err, saved}
 		}
 	}
-	return t.cfg.Shared.decode(saved.Manifest)
+	return t.editions.decode(saved.Manifest)
 }
 
 // findOrMend is find, but fetches a manifest again that the spool has lost. Only errViewEnded is final.

@@ -22,7 +22,7 @@ func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {
 			decoded := func() (n int) {
 				runtime.GC()
 				for _, lookup := range w.current {
-					if r.cfg.Shared.editions.get(lookup.Manifest) != nil {
+					if r.editions.get(lookup.Manifest) != nil {
 						n++
 					}
 				}

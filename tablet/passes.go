@@ -235,7 +235,7 @@ func (r *renewer) keep(manifest title.Hash, pass originapi.Pass, wanted map[titl
 	r.renewed = renewed
 	r.mu.Unlock()
 	// An outline is filed under its own hash.
-	for _, e := range t.cfg.Shared.editions.find(func(e *edition) bool { return e.digest == manifest }) {
+	for _, e := range t.editions.find(func(e *edition) bool { return e.digest == manifest }) {
 		e.takePass(t.cfg.Bundle, pass)
 	}
 	r.saver.Changed()

@@ -8,11 +8,20 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// Shared lets many tablets in one process keep one copy of each manifest and chunk.
+// Shared lets many tablets in one process keep one copy of each chunk, and of each manifest if they have one credential.
 // Each tablet still looks up its own titles, and fetches and verifies its own chunks.
 type Shared struct {
-	chunks   memoryShelf
-	editions byDigest[edition]
+	chunks memoryShelf
+	// editions go by the key of a credential, since each has a pass that works for no other.
+	editions sync.Map // string to *editions
+}
+
+// editions are those in use by the tablets that have one credential.
+type editions struct{ byDigest[edition] }
+
+func (s *Shared) editionsOf(key []byte) *editions {
+	own, _ := s.editions.LoadOrStore(string(key), new(editions))
+	return own.(*editions) //nolint:forcetypeassert // Nothing else is stored.
 }
 
 // NewShared returns an empty Shared.
@@ -21,15 +30,15 @@ func NewShared() *Shared {
 }
 
 // decode gives the edition of a manifest, which is decoded once for all that use it.
-func (s *Shared) decode(encoded []byte) (*edition, error) {
+func (s *editions) decode(encoded []byte) (*edition, error) {
 	digest := title.Sum(encoded)
-	known := s.editions.get(digest)
+	known := s.get(digest)
 	if known != nil {
 		return known, nil
 	}
 	e, err := decodeEdition(encoded)
 	if err == nil {
-		s.editions.put(digest, e)
+		s.put(digest, e)
 	}
 	return e, err
 }

@@ -43,6 +43,7 @@ type Tablet struct {
 	clock     clock
 	central   central
 	downloads *downloads
+	editions  *editions
 	need      apapi.Need
 	renewer   *renewer
 	lessee    *lessee
@@ -96,6 +97,7 @@ func New(cfg Config) (*Tablet, error) {
 		cfg.Shared = NewShared()
 	}
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
+	t.editions = cfg.Shared.editionsOf(cfg.Bundle.ShownKey())
 	t.spool = newSpool(cfg.Spool, t.giveUpChunk)
 	t.chunkTimeout, t.ffmpegTimeout = chunkTimeout, ffmpegTimeout
 	t.stock, err = openStock(t)

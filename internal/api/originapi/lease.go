@@ -38,6 +38,9 @@ type LeaseAsk struct {
 	Has lease.Mark `cbor:"2,keyasint"`
 	// Revocations is the version of the access point's list.
 	Revocations trust.ListVersion `cbor:"3,keyasint,omitzero"`
+	// Salt goes only from a tablet to an access point, which gives the origin the Holder in its place.
+	Salt   []byte     `cbor:"10,keyasint,omitempty"`
+	Holder PassHolder `cbor:"11,keyasint,omitzero"`
 }
 
 // A Grant answers a LeaseAsk.
@@ -56,6 +59,7 @@ type Grantor interface {
 
 // Grant is for access points. Its error is a 404 while leases are off.
 func (c *Client) Grant(ctx context.Context, ask LeaseAsk) (grant Grant, err error) {
+	ask.Salt = nil
 	body, err := wire.CBOR.Marshal(ask)
 	if err != nil {
 		return grant, err
@@ -88,6 +92,7 @@ type HeldLease struct {
 	FullLease
 	Catalogue *lease.Catalogue
 	signed    trust.Signed
+	salt      []byte
 }
 
 // NoLease covers nothing. It is where a holder begins, with any catalogue that it has kept.
@@ -107,12 +112,12 @@ func (h *HeldLease) Renew(ctx context.Context, bundle *trust.Bundle, from Granto
 }
 
 func (h *HeldLease) follow(ctx context.Context, bundle *trust.Bundle, from Grantor) (*HeldLease, error) {
-	nonce := NewNonce()
-	grant, err := from.Grant(ctx, LeaseAsk{Nonce: nonce, Has: h.Mark})
+	nonce, salt := NewNonce(), newSalt()
+	grant, err := from.Grant(ctx, LeaseAsk{Nonce: nonce, Has: h.Mark, Salt: salt})
 	if err != nil {
 		return nil, err
 	}
-	next := &HeldLease{Catalogue: h.Catalogue, signed: grant.Lease}
+	next := &HeldLease{Catalogue: h.Catalogue, signed: grant.Lease, salt: salt}
 	next.FullLease, err = openLease(bundle, grant.Lease)
 	if err != nil {
 		return nil, err
@@ -148,19 +153,20 @@ func openLease(bundle *trust.Bundle, signed trust.Signed) (l FullLease, err erro
 	return l, err
 }
 
-// A leasedPass is the Pass of a view that began by lease. A signed look-up decodes as one with no Extract.
-type leasedPass struct {
+// passParts are those of any Pass. Only that of a view which began by lease has an Extract.
+type passParts struct {
 	trust.Signed
-	Extract *lease.Extract
+	Extract *lease.Extract `cbor:",omitempty"`
+	Salt    []byte         `cbor:",omitempty"`
 }
 
 // Pass gives that for an extract of the lease's catalogue.
 func (h *HeldLease) Pass(extract lease.Extract) (Pass, error) {
-	return wire.CBOR.Marshal(leasedPass{h.signed, &extract})
+	return wire.CBOR.Marshal(passParts{h.signed, &extract, h.salt})
 }
 
 // lookup gives what a look-up would have, at the time of the lease.
-func (p leasedPass) lookup(bundle *trust.Bundle) (Lookup, error) {
+func (p passParts) lookup(bundle *trust.Bundle) (Lookup, error) {
 	l, err := openLease(bundle, p.Signed)
 	if err != nil {
 		return Lookup{}, err
@@ -169,11 +175,11 @@ func (p leasedPass) lookup(bundle *trust.Bundle) (Lookup, error) {
 		return Lookup{}, errors.New("the lease does not have that title")
 	}
 	e := p.Extract.Entry
-	return Lookup{Name: e.Name, State: Live, Version: e.Version, Manifest: e.Manifest, Tracks: e.Tracks, At: l.Mark.At, Era: l.Mark.Era}, nil
+	return Lookup{Name: e.Name, State: Live, Version: e.Version, Manifest: e.Manifest, Tracks: e.Tracks, At: l.Mark.At, Era: l.Mark.Era, Holder: l.Holder}, nil
 }
 
 // leased gives false for any pass but one of a lease.
-func (p Pass) leased() (pass leasedPass, is bool) {
+func (p Pass) leased() (pass passParts, is bool) {
 	err := wire.CBOR.Unmarshal(p, &pass)
 	return pass, err == nil && pass.Extract != nil
 }

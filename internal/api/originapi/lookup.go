@@ -3,6 +3,7 @@ package originapi
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"net/url"
@@ -29,6 +30,8 @@ type Lookup struct {
 	Version uint64
 	// Manifest is zero unless the State is Live.
 	Manifest title.Hash
+	// Holder may show the answer as a pass.
+	Holder PassHolder `cbor:",omitzero"`
 	// At is the origin's time, in Unix seconds.
 	At int64 `cbor:",omitempty"`
 	// Tracks are the manifest's, unless it has more than MaxPassTracks.
@@ -95,6 +98,14 @@ func VerifyLookup(bundle *trust.Bundle, answer []byte) (Lookup, error) {
 // Lookup asks for a title's current version, and returns the answer for OpenLookup. The answer
 // reflects every change that was acknowledged before the call.
 func (c *Client) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
+	return c.LookupFor(ctx, name, nonce, PassHolder{})
+}
+
+// LookupFor is Lookup for an access point that asks on a tablet's behalf.
+func (c *Client) LookupFor(ctx context.Context, name, nonce string, holder PassHolder) ([]byte, error) {
 	query := url.Values{"name": {name}, "nonce": {nonce}}
+	if holder != (PassHolder{}) {
+		query.Set(parameterHolder, hex.EncodeToString(holder[:]))
+	}
 	return c.read(ctx, Request{Method: http.MethodGet, Path: PathLookup + "?" + query.Encode()}, MaxLookupBytes, nil)
 }

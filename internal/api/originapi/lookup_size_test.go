@@ -26,10 +26,10 @@ func TestTheLargestLookupFitsItsLimit(t *testing.T) {
 	}
 	signed, err := originapi.Lookup{
 		Name: strings.Repeat("a", 255), Nonce: strings.Repeat("n", originapi.MaxNonceBytes), State: originapi.Live,
-		Version: math.MaxUint64, At: math.MaxInt64, Era: math.MaxUint32,
+		Version: math.MaxUint64, At: math.MaxInt64, Era: math.MaxUint32, Holder: originapi.PassHolder{1},
 		Tracks:   slices.Repeat([]chunk.TrackID{math.MaxInt64}, originapi.MaxPassTracks),
 		Settings: new(fleetapi.SignSettings(authority, settings)),
 	}.Sign(authority)
 	require.NoError(t, err)
-	require.LessOrEqual(t, len(signed), originapi.MaxLookupBytes)
+	require.LessOrEqual(t, len(originapi.Pass(signed).WithSalt(make([]byte, len(originapi.PassHolder{})))), originapi.MaxLookupBytes)
 }

@@ -41,7 +41,7 @@ const (
 )
 
 // A Pass is the signed answer to a look-up that found its title open, or a lease with that title's extract. It shows that
-// a view of that version has begun.
+// its Holder has begun a view of that version.
 type Pass []byte
 
 // Verify gives what a pass says. The caller judges its age.
@@ -111,6 +111,8 @@ type Grounds struct {
 	// Track is the one that has the chunk.
 	Track chunk.TrackID
 	Pass  Pass
+	// Salt is what ReadGrounds has taken off the Pass. It is never sent.
+	Salt []byte
 	// Keeper is set by an access point, which gives nothing to a tablet on these grounds alone.
 	Keeper bool
 }
@@ -130,13 +132,14 @@ func (g Grounds) Request(path string) Request {
 	return request
 }
 
-// ReadGrounds gives what a request shows. Nothing in it has been checked.
+// ReadGrounds gives what a request shows, without a pass that is another tablet's. Nothing else in it has been checked.
 func ReadGrounds(r *http.Request) (Grounds, error) {
 	pass, err := base64.RawURLEncoding.DecodeString(r.Header.Get(headerPass))
 	if err != nil {
 		return Grounds{}, wire.Errorf(http.StatusBadRequest, "%s is not unpadded base64url", headerPass)
 	}
-	grounds := Grounds{Pass: pass, Keeper: r.Header.Get(HeaderKeeper) != ""}
+	grounds := Grounds{Keeper: r.Header.Get(HeaderKeeper) != ""}
+	grounds.Pass, grounds.Salt = Pass(pass).ShownBy(r)
 	text := r.URL.Query().Get(parameterTrack)
 	if text == "" {
 		return grounds, nil

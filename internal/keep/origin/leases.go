@@ -118,7 +118,7 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 		return grant, err
 	}
 	grant.Revocations = s.RevocationsAfter(ask.Revocations)
-	grant.Lease, err = originapi.SignLease(s.config.Authority, lease.Lease{Nonce: ask.Nonce, Term: term, Mark: mark}, settings)
+	grant.Lease, err = originapi.SignLease(s.config.Authority, lease.Lease{Nonce: ask.Nonce, Term: term, Mark: mark, Holder: ask.Holder}, settings)
 	return grant, err
 }
 

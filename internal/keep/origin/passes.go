@@ -32,7 +32,7 @@ func (s *service) renewPass(w http.ResponseWriter, r *http.Request) error {
 	version, exists := s.catalogue.VersionOf(old.Manifest)
 	// It has no nonce, so nobody can pass it off as the answer to a look-up.
 	renewed := originapi.Lookup{Name: version.Name(), State: originapi.Live, Version: version.Number(), Manifest: old.Manifest, Era: s.catalogue.Era()}
-	renewed.At = min(old.At, version.LastOpen(now))
+	renewed.At, renewed.Holder = min(old.At, version.LastOpen(now)), old.Holder
 	if !exists || !renewed.IsGoodAt(now) {
 		return errNoRenewal
 	}
@@ -44,6 +44,6 @@ func (s *service) renewPass(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	wire.CBOR.WriteEncoded(w, signed)
+	wire.CBOR.WriteEncoded(w, originapi.Pass(signed).WithSalt(grounds.Salt))
 	return nil
 }

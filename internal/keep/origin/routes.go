@@ -274,11 +274,13 @@ func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, non
 	if name == originapi.StockName {
 		s.nameStockList(r.Context(), &lookup)
 	}
+	tie := originapi.TieFor(r)
+	lookup.Holder = tie.Holder
 	answer, err := lookup.Sign(s.config.Authority)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	s.writeLookup(w, r, lookup, answer)
+	s.writeLookup(w, r, lookup, originapi.Pass(answer).WithSalt(tie.Salt))
 	return nil
 }

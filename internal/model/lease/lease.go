@@ -54,6 +54,8 @@ type Lease struct {
 	Nonce string        `cbor:"1,keyasint"`
 	Term  time.Duration `cbor:"2,keyasint"`
 	Mark  Mark          `cbor:"3,keyasint"`
+	// Holder stands for the one tablet that may show it as a pass, unless it is zero.
+	Holder [16]byte `cbor:"11,keyasint,omitzero"`
 }
 
 // Covers reports whether a view may begin on an entry of the lease's catalogue. The age is the time since the

@@ -22,8 +22,9 @@ type errands struct {
 
 // lookup passes a title look-up to the origin. The answer is signed, and is never cached.
 func (e *errands) lookup(w http.ResponseWriter, r *http.Request) error {
-	return e.passSignedOn(w, r, func(ctx context.Context) ([]byte, error) {
-		return e.upstream.origin.Lookup(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"))
+	tie := originapi.TieFor(r)
+	return e.passSignedOn(w, r, tie.Salt, func(ctx context.Context) ([]byte, error) {
+		return e.upstream.origin.LookupFor(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"), tie.Holder)
 	})
 }
 
@@ -32,11 +33,11 @@ func (e *errands) renewPass(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return e.passSignedOn(w, r, func(ctx context.Context) ([]byte, error) { return e.upstream.origin.RenewPass(ctx, grounds.Pass) })
+	return e.passSignedOn(w, r, grounds.Salt, func(ctx context.Context) ([]byte, error) { return e.upstream.origin.RenewPass(ctx, grounds.Pass) })
 }
 
-// passSignedOn answers with what the origin signs for a viewer.
-func (e *errands) passSignedOn(w http.ResponseWriter, r *http.Request, ask func(context.Context) ([]byte, error)) error {
+// passSignedOn answers with what the origin signs for a viewer, and the viewer's salt.
+func (e *errands) passSignedOn(w http.ResponseWriter, r *http.Request, salt []byte, ask func(context.Context) ([]byte, error)) error {
 	var answer []byte
 	err := e.upstream.askAsViewer(r.Context(), func(ctx context.Context) (err error) {
 		answer, err = ask(ctx)
@@ -50,7 +51,7 @@ func (e *errands) passSignedOn(w http.ResponseWriter, r *http.Request, ask func(
 		return err
 	}
 	e.embargo.noteLookup(r, answer)
-	return writeBytes(w, answer)
+	return writeBytes(w, originapi.Pass(answer).WithSalt(salt))
 }
 
 func writeBytes(w http.ResponseWriter, b []byte) error {

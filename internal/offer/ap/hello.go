@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -58,7 +59,8 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	for i, look := range h.Looks {
 		tracks[i] = look.Track
 	}
-	uncleared := g.embargo.clearLooks(r, h.Pass, tracks)
+	pass, _ := originapi.Pass(h.Pass).ShownBy(r)
+	uncleared := g.embargo.clearLooks(r, pass, tracks)
 	g.update(func() {
 		g.service.inRange.Hear(g.now(), h.Tablet)
 		var current bool

@@ -71,7 +71,7 @@ func (l *leases) passGrant(r *http.Request, ask originapi.LeaseAsk) (none origin
 		return none, err
 	}
 	defer l.grants.Leave()
-	grant, err := l.Grant(r.Context(), ask)
+	grant, err := l.Grant(r.Context(), ask.From(r))
 	if err != nil {
 		return none, passedOn(err)
 	}

@@ -69,7 +69,10 @@ func (ms *manifests) takeManifest(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	err = ms.keepManifest(ctx, encoded, ms.contacts.clearance(r))
+	err = ms.keepManifest(ctx, encoded, ms.contacts.clearance(r), func(pass originapi.Pass) originapi.Pass {
+		own, _ := pass.ShownBy(r)
+		return own
+	})
 	if err != nil {
 		return err
 	}
@@ -78,7 +81,7 @@ func (ms *manifests) takeManifest(w http.ResponseWriter, r *http.Request) error 
 }
 
 // keepManifest checks and stores an encoded apapi.SignedManifest, and takes its look-up as the sender's pass.
-func (ms *manifests) keepManifest(ctx context.Context, encoded []byte, sender *clearance) error {
+func (ms *manifests) keepManifest(ctx context.Context, encoded []byte, sender *clearance, ifOwn func(originapi.Pass) originapi.Pass) error {
 	err := ms.decoding.Enter(ctx)
 	if err != nil {
 		return err
@@ -89,9 +92,10 @@ func (ms *manifests) keepManifest(ctx context.Context, encoded []byte, sender *c
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "the signed manifest: %v", err)
 	}
+	signed.Lookup = ifOwn(signed.Lookup)
 	lookup, err := originapi.Pass(signed.Lookup).Verify(ms.cfg.Credential.Bundle)
 	if err != nil || lookup.Manifest != title.Sum(signed.Manifest) {
-		return wire.Errorf(http.StatusBadRequest, "the origin has not signed this manifest")
+		return wire.Errorf(http.StatusBadRequest, "the origin has not signed this manifest for its sender")
 	}
 	tracks, err := tracksOf(lookup, signed.Manifest)
 	if err != nil {
@@ -101,6 +105,10 @@ func (ms *manifests) keepManifest(ctx context.Context, encoded []byte, sender *c
 	lacked := func(id chunk.TrackID) bool { return !ms.hasSigned(id) }
 	if !slices.ContainsFunc(tracks, lacked) {
 		return nil
+	}
+	encoded, err = wire.CBOR.Marshal(signed) // With the salt, the disk would show who has watched it.
+	if err != nil {
+		return err
 	}
 	hash := title.Sum(encoded)
 	blob := store.Chunk{ID: signedID(hash), Size: int32(len(encoded)), Digest: hash}
@@ -250,5 +258,5 @@ func (ms *manifests) fetchManifest(from int32, id chunk.TrackID) error {
 	if err != nil {
 		return err
 	}
-	return ms.keepManifest(ctx, encoded, newClearance())
+	return ms.keepManifest(ctx, encoded, newClearance(), func(pass originapi.Pass) originapi.Pass { return pass })
 }
