@@ -15,6 +15,8 @@ func (m *Manifest) Confined(path string, text []byte) (confined []byte, tags []s
 			playlist = parsed
 		}
 	}
-	read := func(path string) ([]byte, bool) { return m.Inline(hls.Range{Ref: hls.Ref{Path: path}, Size: hls.WholeFile}) }
+	read := func(path string) ([]byte, bool) {
+		return m.Inline(hls.Range{Ref: hls.Ref{Path: path}, Size: hls.WholeFile})
+	}
 	return hls.Confinement{Path: path, Expand: playlist.Expand, Read: read}.Apply(text)
 }

@@ -194,7 +194,7 @@ func TestBlobsAndLookupsPassThroughAndContactsAreReported(t *testing.T) {
 		v.look(f)
 		answer, err := v.Lookup(t.Context(), "a&b", "n")
 		require.NoError(t, err)
-		require.Equal(t, "name=a%26b&nonce=n", string(answer))
+		require.Regexp(t, "^holder=[0-9a-f]{32}&name=a%26b&nonce=n$", string(answer))
 		_, err = v.Blob(t.Context(), title.Hash{1})
 		require.Equal(t, http.StatusNotFound, wire.Status(err))
 		_, err = v.Blob(t.Context(), hash)
