@@ -1,10 +1,8 @@
 package tablet
 
 import (
-	"time"
-
 	"context"
-	"fmt"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 )
@@ -17,10 +15,7 @@ const doubtEvery = 10.0
 
 // doubt is what a feed has learned since it last gave a chunk.
 type doubt struct {
-	since, asked float64
-	// It has waited at this radio from joined until seen, and for earlier seconds at those before.
-	radio                 *radio
-	joined, seen, earlier float64
+	asked float64
 	// word is nil until the origin has answered.
 	word *originapi.Lookup
 }
@@ -44,35 +39,21 @@ func (f *feed) isTurnedAway(r *request) bool {
 
 // gone gives an error for a missed chunk that is not worth waiting for.
 func (f *feed) gone(r *request) error {
-	t, e := f.view.tablet, f.view.edition
+	t := f.view.tablet
 	if t.hasCellular() || t.radio == nil || !f.isMissed(r) {
 		return nil
 	}
 	now := t.now()
 	if f.doubt == nil {
-		f.doubt = &doubt{since: now, asked: now - doubtEvery}
+		f.doubt = &doubt{asked: now - doubtEvery}
 	}
 	d, through := f.doubt, t.radio
-	if d.radio != through {
-		d.earlier += d.seen - d.joined
-		d.radio, d.joined = through, now
-	}
-	d.seen = now
 	if now >= d.asked+doubtEvery {
 		d.asked = now
 		t.spawn(func() { f.settleDoubt(d, through) })
 	}
-	// An earlier release doesn't say whether a replaced version has been purged, so access points get time to bring the chunk:
-	// the one in range, or half as long after many short contacts. A player that skips has its own limit.
-	here := now - d.joined
-	tried := seconds(here) >= t.chunkTimeout/3 || seconds(here) >= t.chunkTimeout/6 && seconds(d.earlier+here) >= t.chunkTimeout
-	waitedLong := !r.skips && tried && seconds(now-d.since) >= t.chunkTimeout
-	switch {
-	case d.word == nil:
-	case d.word.State == originapi.Unknown:
+	if d.word != nil && d.word.State == originapi.Unknown {
 		return errPurged
-	case d.word.Version != e.Version && waitedLong:
-		return fmt.Errorf("%w: version %d has replaced this one", errRefused, d.word.Version)
 	}
 	return nil
 }

@@ -15,11 +15,11 @@ import (
 
 func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
 	purged, withdrawn := originapi.Lookup{State: originapi.Unknown}, originapi.Lookup{State: originapi.Withdrawn, Version: 1}
-	replaced := originapi.Lookup{State: originapi.Live, Version: 2}
+	replaced, replacedAndPurged := originapi.Lookup{State: originapi.Live, Version: 2, Oldest: 1}, originapi.Lookup{State: originapi.Live, Version: 2, Oldest: 2}
 	for name, c := range map[string]struct {
 		now  originapi.Lookup
 		ends bool
-	}{"purged": {purged, true}, "replaced": {replaced, true}, "only withdrawn": {withdrawn, false}} {
+	}{"purged": {purged, true}, "replaced and purged": {replacedAndPurged, true}, "only replaced": {replaced, false}, "only withdrawn": {withdrawn, false}} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			w.ladder(2, 4)
@@ -71,8 +71,7 @@ func TestAReplacedVersionIsTriedAtTheNextAccessPoint(t *testing.T) {
 	var d *doubt
 	r.locked(func() { // It is out of range for that long.
 		d = r.streams[0].feed.doubt
-		d.since -= r.chunkTimeout.Seconds()
-		d.asked, d.word = d.since, nil
+		d.asked, d.word = d.asked-r.chunkTimeout.Seconds(), nil
 	})
 	r.goTo(w.ap(&fakeAP{index: 1, unasked: &refusing}))
 	r.until(func() bool { return d.word != nil })
@@ -119,26 +118,6 @@ func TestABrowsersRetryIsToldOfARevocationBeforeAnyFiller(t *testing.T) {
 	require.Equal(t, causeTablet, got.Header.Get(causeHeader))
 }
 
-func TestShortContactsAddUpToRefuseAReplacedVersion(t *testing.T) {
-	w := newWorld(t)
-	r, f, _ := retrying(w)
-	var verdicts []bool
-	r.locked(func() {
-		const contact = 9
-		waiting := &request{pace: f.paceFor(false), asked: r.now() - time.Minute.Seconds()}
-		f.stream.due = waiting.asked
-		d := &doubt{since: waiting.asked, asked: r.now(), word: &originapi.Lookup{State: originapi.Live, Version: 2}}
-		f.doubt = d
-		for range 4 {
-			d.radio = nil
-			_ = f.gone(waiting) // It joins.
-			d.joined -= contact
-			verdicts = append(verdicts, f.gone(waiting) != nil)
-		}
-	})
-	require.Equal(t, []bool{false, false, false, true}, verdicts)
-}
-
 func TestAnAccessPointsRefusalEndsNoWaitLongAfterItWasLeft(t *testing.T) {
 	w := newWorld(t)
 	r, f, _ := retrying(w)
@@ -149,18 +128,5 @@ func TestAnAccessPointsRefusalEndsNoWaitLongAfterItWasLeft(t *testing.T) {
 		require.True(t, f.isTurnedAway(waiting))
 		r.revoked.refusedAt = time.Now().Add(-refusalLasts)
 		require.False(t, f.isTurnedAway(waiting))
-	})
-}
-
-func TestAnAccessPointGetsTimeForAReplacedVersionAfterAnyOthers(t *testing.T) {
-	w := newWorld(t)
-	r, f, _ := retrying(w)
-	r.locked(func() {
-		waiting := &request{pace: f.paceFor(false), asked: r.now() - time.Minute.Seconds()}
-		f.stream.due = waiting.asked
-		f.doubt = &doubt{since: waiting.asked, asked: r.now(), earlier: 40, word: &originapi.Lookup{State: originapi.Live, Version: 2}}
-		require.NoError(t, f.gone(waiting), "it has just joined")
-		f.doubt.joined -= 5
-		require.Error(t, f.gone(waiting))
 	})
 }

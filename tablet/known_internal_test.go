@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,17 +97,6 @@ func TestKnownIssueAHeldFilmPlaysWhileOnlyAccessPointsRefuseItsTablet(t *testing
 	h.rider = h.w.rider(withSpool(h.spool))
 	h.locked(func() { h.revoked.noteRefusal(errRevoked) })
 	known.Bug(t, h.first().StatusCode != http.StatusOK, "a revoked tablet played a chunk")
-}
-
-func TestKnownIssueAChunkThatTheLastReleaseHalfSentIsGivenUpEarly(t *testing.T) {
-	c := endInMidChunk(newWorld(t), "published", asFFmpeg, sendPiece, true)
-	patience := make(chan time.Duration, 1)
-	c.restart(time.Millisecond, func(r *http.Request) bool {
-		patience <- newReply(nil, r, false).patience(&Tablet{chunkTimeout: chunkTimeout, ffmpegTimeout: ffmpegTimeout})
-		return true
-	})
-	got := <-patience
-	known.Bug(t, got >= ffmpegTimeout, "it is given up after %v", got.Round(time.Second))
 }
 
 func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {

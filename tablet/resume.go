@@ -69,23 +69,13 @@ func (w *reply) carried(f *feed, index int32) ([]byte, fetch.Part) {
 	return b, part
 }
 
-// resumedHeader, in such a request, says when a tablet first had to wait for a chunk that was begun.
-const resumedHeader = "Roadside-Resumed"
-
 // patience is how long a player that skips can still be kept waiting. Its own runs on through every restart.
 func (w *reply) patience(t *Tablet) time.Duration {
-	if !w.wasCounted() {
-		zeros, _ := strconv.Atoi(w.request.Header.Get(zerosHeader))
-		return min(t.ffmpegTimeout, time.Duration(mostZeros-zeros)*chunkTimeout)
+	if w.wasCounted() { // A chunk that was begun comes with the request. If that has failed, the player gets no beats.
+		return t.chunkTimeout / 2
 	}
-	// An earlier release has left no chunk with the request, and it gets no beats. After twice chunkTimeout,
-	// mpv would go on without hanging up, and so leave no gap.
-	since, err := time.Parse(time.RFC3339Nano, w.request.Header.Get(resumedHeader))
-	if err != nil {
-		since = time.Now()
-		w.amend(resumedHeader, since.Format(time.RFC3339Nano))
-	}
-	return t.chunkTimeout*5/4 - max(time.Since(since), 0)
+	zeros, _ := strconv.Atoi(w.request.Header.Get(zerosHeader))
+	return min(t.ffmpegTimeout, time.Duration(mostZeros-zeros)*chunkTimeout)
 }
 
 // sentHeader, in such a request, says that all of a body with no length has been written, and in how many bytes. Only

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -31,8 +30,8 @@ type cutShort struct {
 }
 
 // endInMidChunk has a tablet send a player so many bytes of a chunk, and end. Its spool then lacks that chunk.
-// An earlier release leaves no chunk with the request either.
-func endInMidChunk(w *world, entry string, player []string, hasSent int, isEarlier bool) *cutShort {
+// With isLost, the request has none either.
+func endInMidChunk(w *world, entry string, player []string, hasSent int, isLost bool) *cutShort {
 	film, c := w.ladderOf(2*sendPiece, 2, 4), &cutShort{w: w, spool: w.TempDir()}
 	c.want = film.Manifest.Tracks[2].Chunks[0]
 	r := w.rider(withSpool(c.spool)).goTo(w.ap(&fakeAP{lacks: func(track *title.Track, _ int32) bool { return track.Chunks[0].Hash != c.want.Hash }}))
@@ -43,7 +42,7 @@ func endInMidChunk(w *world, entry string, player []string, hasSent int, isEarli
 			return
 		}
 		handler.ServeHTTP(dyingWriter{rw, sent, hasSent, r.halt}, request)
-		if isEarlier {
+		if isLost {
 			portkeep.Attach(request, nil)
 		}
 		close(returned)
@@ -130,24 +129,9 @@ func TestAnAnswerThatWasHalfSentIsFinishedAfterRestartsWithNoLink(t *testing.T) 
 }
 
 // It can get no beats, so mpv would time out, and go on without the rest.
-func TestAnAnswerThatAnEarlierReleaseHalfSentIsCutBeforeItsPlayerTimesOut(t *testing.T) {
+func TestAnAnswerWhoseHalfSentChunkIsLostIsCutBeforeItsPlayerTimesOut(t *testing.T) {
 	c := endInMidChunk(newWorld(t), "published", asFFmpeg, sendPiece, true)
 	c.restart(100*time.Millisecond, answerAll)
-	_, err := io.ReadAll(c.body)
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-}
-
-func TestASecondRestartDoesNotRenewTheWaitOfAnAnswerWithoutBeats(t *testing.T) {
-	c := endInMidChunk(newWorld(t), "published", asFFmpeg, sendPiece, true)
-	r, crash := c.restart(time.Hour, answerAll)
-	r.until(func() bool { return len(r.streams) > 0 })
-	crash()
-	c.restart(time.Hour, func(request *http.Request) bool { // Two hours have passed.
-		since, err := time.Parse(time.RFC3339Nano, request.Header.Get(resumedHeader))
-		assert.NoError(t, err)
-		request.Header.Set(resumedHeader, since.Add(-2*time.Hour).Format(time.RFC3339Nano))
-		return true
-	})
 	_, err := io.ReadAll(c.body)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }

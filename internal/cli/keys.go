@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +18,6 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // shownNames is how many holders a line names.
@@ -171,9 +169,6 @@ func carryRevocations(ctx context.Context, client *originapi.Client, keys *trust
 		return nil
 	}
 	list, err := client.Revoked(ctx)
-	if wire.Status(err) == http.StatusNotFound { // An earlier release gives none.
-		return nil
-	}
 	if err != nil {
 		return err
 	}

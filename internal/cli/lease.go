@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/lease"
 )
@@ -39,9 +37,6 @@ after a term. Every origin node must have been started with a --longest-lease of
 		term, err := parseLeaseTerm(args[0])
 		if err == nil {
 			err = client.SetLease(cmd.Context(), term)
-		}
-		if wire.Status(err) == http.StatusNotFound {
-			return fmt.Errorf("upgrade every origin node first: %w", err)
 		}
 		if err != nil {
 			return err
@@ -96,9 +91,6 @@ func outwaitLeases(ctx context.Context, notes io.Writer, wait time.Duration) err
 // runningLeases gives the time within which all leases so far end.
 func runningLeases(ctx context.Context, client *originapi.Client) (time.Duration, error) {
 	state, err := client.Lease(ctx)
-	if wire.Status(err) == http.StatusNotFound { // Release 04da27c grants none.
-		return 0, nil
-	}
 	return leaseTime(state.AllEndIn), err
 }
 

@@ -36,7 +36,9 @@ On real processes, with two disks put back and their marks raised:
 
 c202f09c tells neither what it has committed nor, while it has a majority, where its log ends. The end of a follower's log can't stand in: a sound one is often longer than its new leader's, which may need it for a majority.
 
+That was closed later, by [linking to no node of c202f09c](../older-programs.md).
+
 ## Test
 
 `TestANodeWhoseForkedLogIsTheLongerRejoinsAndCrashesNoLeader`, `TestANodeThatRanThroughAForkRejoinsAndCrashesNoLeader` and `TestAForkedNodeThatIsLinkedBeforeAnElectionCrashesNoLeader` in internal/keep/origin.
-Each met the panic without its part of the fix. `TestKnownIssueALeaderIsLinkedToAForkedNodeOfTheLastRelease` shows what is left.
+Each met the panic without its part of the fix. `TestALeaderIsLinkedToNoNodeThatCouldHideAFork` shows what is left.

@@ -26,4 +26,4 @@ One more message to the port's keeper for each chunk. In that last case, ffmpeg'
 
 ## Test
 
-`TestAnAnswerThatWasAllSentNeedsNoChunkAfterARestart` and `TestAnAnswerThatAnEarlierReleaseHalfSentIsCutBeforeItsPlayerTimesOut`, in tablet. Both failed before. `TestAnAnswerThatEndedAsItsTabletStoppedIsNotEndedTwice` guards against the first form.
+`TestAnAnswerThatWasAllSentNeedsNoChunkAfterARestart` and `TestAnAnswerWhoseHalfSentChunkIsLostIsCutBeforeItsPlayerTimesOut`, in tablet. Both failed before. `TestAnAnswerThatEndedAsItsTabletStoppedIsNotEndedTwice` guards against the first form.

@@ -8,5 +8,5 @@ That release's tablets can't be told from any other client that shows no pass, a
 
 The search for a chunk by its hash alone stays, since the API documents it.
 
-`TestAnUndatedPassCountsForNothing` in internal/offer/ap, `TestANodeWithNoMajorityServesOnlyViewsThatHaveBegun` and `TestANodeDoesNotRunBesideOneThatKeepsNoEmbargo` in internal/keep/origin,
-and `TestASiteThatKeepsNoEmbargoIsToldToUpgrade` in internal/rollout/fleet show it.
+`TestAnUndatedPassCountsForNothing` in internal/offer/ap, `TestANodeWithNoMajorityServesOnlyViewsThatHaveBegun` and `TestANodeDoesNotRunBesideOneOfAReleaseBeforeTheLast` in internal/keep/origin,
+and `TestASiteOfAReleaseBeforeTheLastIsToldToUpgrade` in internal/rollout/fleet show it.

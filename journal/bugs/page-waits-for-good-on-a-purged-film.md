@@ -20,7 +20,7 @@ That caused `replaced-film-is-refused-on-arrival-at-a-sound-ap`, which another i
 
 ## Test
 
-`TestABrowsersRetryIsToldOfAPurgeBeforeAnyFiller` and `TestShortContactsAddUpToRefuseAReplacedVersion` in tablet.
+`TestABrowsersRetryIsToldOfAPurgeBeforeAnyFiller` and `TestWithoutCellularAWaitEndsOnceItsVersionIsGone` in tablet.
 
 ## Cost
 

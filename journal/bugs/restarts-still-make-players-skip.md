@@ -54,7 +54,9 @@ c202f09c leaves no chunk with its answers. So at the upgrade itself, a half-sent
 mpv skips after 60 s without a byte. If the answer was cut within one of HTTP's pieces, the only byte that may follow is the chunk's own, which nobody has. A longer wait would then skip a scene.
 If it was cut between two, leading zeros of the next size could be beats. That was not built: every later restart would have to replay them at the same offset, and c202f09c would tear the chunk after a downgrade.
 
+A later release refuses to run beside c202f09c, and so dropped the wait that was kept for its answers, with its header. An answer whose chunk could not be attached is cut after 15 s.
+
 ## Test
 
 `TestARestartLosesNoConnectionThatHasYetToBeAnswered` and `TestNoRequestFailsWheneverItsProgramIsKilled` in internal/play/portkeep. In tablet, `TestAnAnswerThatWasHalfSentIsFinishedAfterRestartsWithNoLink`,
-`TestASecondRestartDoesNotRenewTheWaitOfAnAnswerWithoutBeats`, `TestVLCIsNotRefusedByATabletThatStops`, `TestAFilmThatHasEndedAtAGapDoesNotGoOnAfterARestart` and `TestAPlayerThatComesBackToAGapSkipsNothingOnceThatIsFilled`.
+`TestAnAnswerWhoseHalfSentChunkIsLostIsCutBeforeItsPlayerTimesOut`, `TestVLCIsNotRefusedByATabletThatStops`, `TestAFilmThatHasEndedAtAGapDoesNotGoOnAfterARestart` and `TestAPlayerThatComesBackToAGapSkipsNothingOnceThatIsFilled`.

@@ -3,12 +3,10 @@ package apapi
 import (
 	"context"
 	"io"
-	"net/http"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/model/bidding"
 )
 
 // PathPeerKept takes a manifest's hash after it, with ".card" for its card.
@@ -32,11 +30,7 @@ func (c *Client) OpenBlobByPass(ctx context.Context, pass originapi.Pass, hash t
 
 // Kept opens a manifest or a card that a neighbour keeps for leases. The caller must verify it.
 func (p Peers) Kept(ctx context.Context, address, item string) (io.ReadCloser, error) {
-	body, err := p.open(ctx, address, PathPeerKept+item)
-	if wire.Status(err) == http.StatusNotFound { // Release 04da27c has no such route, and is no worse a holder for that.
-		return nil, Refusal{bidding.NotHeld}
-	}
-	return body, err
+	return p.open(ctx, address, PathPeerKept+item)
 }
 
 // RenewPass has the access point ask the origin for a pass under the key in use.

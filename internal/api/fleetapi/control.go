@@ -73,6 +73,8 @@ type Beat struct {
 	Reports []experience.Report `cbor:"25,keyasint,omitempty"`
 	// Version is the access point's software. It is in a stream's first Beat.
 	Version string `cbor:"26,keyasint,omitempty"`
+	// Protocol goes with Version. It is 0 from release aa21c153.
+	Protocol int `cbor:"27,keyasint,omitzero"`
 	// Settings are those in force. They are in a stream's first Beat, and in those after a change.
 	Settings *device.Stamp `cbor:"60,keyasint,omitempty"`
 	// CheckIns are those of tablets.

@@ -38,19 +38,26 @@ func WriteFrame(w io.Writer, v any) error {
 
 // ReadFrame reads what WriteFrame wrote into v, if it is at most limit bytes.
 func ReadFrame(r io.Reader, limit int64, v any) error {
-	var head [4]byte
-	if _, err := io.ReadFull(r, head[:]); err != nil {
-		return err
-	}
-	length := int64(binary.BigEndian.Uint32(head[:]))
-	if length > limit {
-		return fmt.Errorf("%w: a frame has %d bytes, and the limit is %d", wire.ErrTooLarge, length, limit)
-	}
-	body := make([]byte, length)
-	if _, err := io.ReadFull(r, body); err != nil {
+	body, err := ReadFrameBytes(r, limit)
+	if err != nil {
 		return err
 	}
 	return wire.CBOR.Unmarshal(body, v)
+}
+
+// ReadFrameBytes is ReadFrame without the decoding.
+func ReadFrameBytes(r io.Reader, limit int64) ([]byte, error) {
+	var head [4]byte
+	if _, err := io.ReadFull(r, head[:]); err != nil {
+		return nil, err
+	}
+	length := int64(binary.BigEndian.Uint32(head[:]))
+	if length > limit {
+		return nil, fmt.Errorf("%w: a frame has %d bytes, and the limit is %d", wire.ErrTooLarge, length, limit)
+	}
+	body := make([]byte, length)
+	_, err := io.ReadFull(r, body)
+	return body, err
 }
 
 // Stream is the client's end of one HTTP request whose two bodies carry frames for as long as it

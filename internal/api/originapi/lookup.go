@@ -40,7 +40,7 @@ type Lookup struct {
 	Era uint32 `cbor:",omitempty"`
 	// Settings are the tablets' central ones, if any were ever made. So no view begins under earlier ones.
 	Settings *trust.Signed `cbor:",omitempty"`
-	// Oldest is the title's first version that has not been purged. It is 0 if there is none, and from an earlier release.
+	// Oldest is the title's first version that has not been purged. It is 0 if there is none.
 	Oldest uint64 `cbor:",omitempty"`
 	// PurgedInEra is set, for PurgeLife, by a purge since the last restore. That covers the versions which the restore has lost.
 	PurgedInEra bool `cbor:",omitempty"`

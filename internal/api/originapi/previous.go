@@ -2,10 +2,8 @@ package originapi
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -17,14 +15,10 @@ const (
 	ParameterManifest = "manifest"
 )
 
-// readOfVersion gives a 410 for what the origin doesn't have. A 404 is from a node that lacks the route, and must not pass for a loss.
+// readOfVersion gives a 410 for what the origin doesn't have.
 func (c *Client) readOfVersion(ctx context.Context, path string, manifest title.Hash, limit int64, verify func([]byte) error) ([]byte, error) {
 	request := Request{Method: http.MethodGet, Path: path + "?" + ParameterManifest + "=" + manifest.String()}
-	data, err := c.read(ctx, request, limit, verify)
-	if wire.Status(err) == http.StatusNotFound {
-		return nil, fmt.Errorf("upgrade every origin node before the publishers: %w", err)
-	}
-	return data, err
+	return c.read(ctx, request, limit, verify)
 }
 
 // ManifestToChange is Manifest for a publisher.

@@ -15,5 +15,9 @@ var Current = sync.OnceValue(func() string {
 	return build.Main.Version
 })
 
+// Protocol rises with each release whose programs say or store something that the last one's can't read. A release
+// runs beside the one before it, for the length of a rolling upgrade, and beside no earlier one.
+const Protocol = 3
+
 // TooOld says what to do about a program that can't run beside this one. Its name goes before it.
-const TooOld = "runs release 04da27c or an earlier one, which keeps no embargo: upgrade it through release c202f09c first"
+const TooOld = "runs release c202f09c or an earlier one: upgrade it through the fifth release, aa21c153, first"

@@ -9,11 +9,8 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 )
 
-// A node's protocol number says which stored forms it reads.
-const (
-	readsPacks = 2
-	protocol   = readsPacks
-)
+// readsPacks is the first protocol number whose nodes read packs.
+const readsPacks = 2
 
 // buryEvery, times a node's number, lets the first node that is up do most of the work.
 const buryEvery = 2 * time.Second

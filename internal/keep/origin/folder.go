@@ -14,7 +14,6 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/keep/origin/outside"
-	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
 
 // servedName is an empty file among the blobs of a folder that has served beside an outside etcd.
@@ -31,8 +30,7 @@ type folder struct {
 func (n *Node) openWitness(ctx context.Context) (*outside.Witness, error) {
 	c, f := &n.config, &folder{node: n}
 	config := outside.Config{
-		Etcd: *c.Etcd, Group: n.group, Path: c.witnessPath(), Folder: f, Bucket: c.S3 != nil,
-		AskEarlierRelease: n.askIfCurrent, Log: c.Log,
+		Etcd: *c.Etcd, Group: n.group, Path: c.witnessPath(), Folder: f, Bucket: c.S3 != nil, Log: c.Log,
 	}
 	restored, err := readStaged(c.Dir, c.Authority.Bundle)
 	if err != nil {
@@ -47,15 +45,6 @@ func (n *Node) openWitness(ctx context.Context) (*outside.Witness, error) {
 		return nil, err
 	}
 	return outside.OpenWitness(config)
-}
-
-// askIfCurrent returns nil if another node has just caught up with its etcd.
-func (n *Node) askIfCurrent(ctx context.Context, node peer.Peer) error {
-	word, err := peer.Call[standing](ctx, n.group, node, pathStanding, trust.Identity{})
-	if err == nil && !word.Current {
-		return fmt.Errorf("%s: it has not caught up", node.Name)
-	}
-	return err
 }
 
 func (s Storage) witnessPath() string { return filepath.Join(s.Dir, nodefile.Witness) }

@@ -2,7 +2,6 @@ package origin_test
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
@@ -182,25 +180,6 @@ func TestWithABucketANodeIsReplacedWhileAnotherIsDown(t *testing.T) {
 	c.Start(1)
 	c.AwaitReady(0, 1)
 	requirePlays(t, c, "film", objects, 1)
-}
-
-func TestANodeServesBesidePeersThatGiveNoReportsYet(t *testing.T) {
-	t.Parallel()
-	c := origintest.Outside.Start(t, 3, nil)
-	for node := range 3 {
-		c.Stop(node)
-		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if caller, _ := trust.Peer(r.TLS); caller.Name == "origin3" && r.URL.Path == "/peer/v1/witness/report" {
-					wire.WriteError(w, r, wire.Errorf(http.StatusNotFound, "no such route"))
-					return
-				}
-				next.ServeHTTP(w, r)
-			})
-		}
-		c.StartAll()
-	}
-	requirePlays(t, c, "film", publish(c, "film", 1), 2)
 }
 
 // unlessSays returns nil if an error has some words.

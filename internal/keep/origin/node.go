@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/version"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/member"
 	"velmora.example/roadside.git/internal/keep/origin/outline"
@@ -312,7 +313,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 }
 
 func (n *Node) state(ctx context.Context, asker replica.Asker) originapi.Node {
-	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL), Protocol: protocol}
+	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL), Protocol: version.Protocol}
 	state.Keys, state.KeyStep = n.config.Authority.Bundle.KeysID(), n.config.Authority.Bundle.Step()
 	state.LongestLease = n.config.LongestLease.Seconds()
 	if err := n.Ready(ctx); err != nil {

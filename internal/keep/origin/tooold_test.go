@@ -4,12 +4,11 @@ import (
 	"net/http"
 	"testing"
 
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
-func TestANodeDoesNotRunBesideOneThatKeepsNoEmbargo(t *testing.T) {
+func TestANodeDoesNotRunBesideOneOfAReleaseBeforeTheLast(t *testing.T) {
 	t.Parallel()
 	c := origintest.New(t, 3)
 	c.StartAll()
@@ -18,7 +17,6 @@ func TestANodeDoesNotRunBesideOneThatKeepsNoEmbargo(t *testing.T) {
 		old := http.NewServeMux()
 		old.Handle("/", next)
 		old.Handle("/peer/v1/clock", http.NotFoundHandler())
-		old.Handle("/peer/v1/state", wire.Query(wire.CBOR, func(*http.Request) (originapi.Node, error) { return originapi.Node{Name: "origin3"}, nil }))
 		return old
 	}
 	c.Start(2)
@@ -26,5 +24,7 @@ func TestANodeDoesNotRunBesideOneThatKeepsNoEmbargo(t *testing.T) {
 		return c.Client(c.Authority.Bundle, 2).Call(t.Context(), wire.JSON, http.MethodGet, wire.PathHealth, nil, nil)
 	})
 	c.Start(0)
-	c.Await(func() error { return c.Failure(0, "origin3 runs release 04da27c") })
+	c.Await(func() error {
+		return c.Failure(0, "origin3 runs release c202f09c or an earlier one: upgrade it through the fifth release, aa21c153")
+	})
 }

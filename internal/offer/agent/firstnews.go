@@ -32,8 +32,6 @@ type firstNews struct {
 	end     context.CancelFunc
 	// told has as its keys the nodes whose word is in force.
 	told sync.Map
-	// hasTerms is set once some word had more than the openness. A node of c202f09c gives the rest only in a stream.
-	hasTerms atomic.Bool
 }
 
 func newFirstNews() *firstNews {
@@ -51,18 +49,14 @@ func (f *firstNews) hasHeard(node string) bool {
 
 // noteWord follows hearAccess, for the news of one node.
 func (a *Agent) noteWord(node string, news *fleetapi.News) {
-	hasTerms := news.Passes != nil || news.Revocations != nil
-	hasWord := hasTerms || news.OpenCatalogue != nil
+	hasWord := news.Passes != nil || news.Revocations != nil
 	if !hasWord || a.config.Passes == nil || !a.config.Passes.first.isSought() {
 		return
 	}
 	first, nodes := a.config.Passes.first, a.config.Origin.URLs
 	first.told.Store(node, true)
-	if hasTerms {
-		first.hasTerms.Store(true)
-	}
 	unheard := slices.DeleteFunc(slices.Clone(nodes), first.hasHeard)
-	if 2*len(unheard) < len(nodes) && first.hasTerms.Load() {
+	if 2*len(unheard) < len(nodes) {
 		first.end()
 	}
 }
@@ -99,8 +93,7 @@ func (a *Agent) seekFrom(ctx context.Context, node string, reached func()) {
 		news := a.askNode(ctx, node)
 		a.hearAccess(news, fromAnyNode)
 		a.noteWord(node, news)
-		isDone := first.hasHeard(node) && first.hasTerms.Load()
-		if isDone || !wasReached.Load() || !pause.For(ctx, askAgainAfter) || !first.isSought() {
+		if first.hasHeard(node) || !wasReached.Load() || !pause.For(ctx, askAgainAfter) || !first.isSought() {
 			return
 		}
 	}

@@ -216,7 +216,7 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 		}
 		beat, wanted := a.beat(), a.wantedRevocations()
 		if said == nil {
-			beat.Version = version.Current()
+			beat.Version, beat.Protocol = version.Current(), version.Protocol
 		}
 		inForce := a.config.Settings.InForce()
 		if saidSettings == nil || *saidSettings != inForce {

@@ -149,19 +149,3 @@ func TestASiteThatStartsWaitsForNoMinorityOfTheNodes(t *testing.T) {
 		require.Less(t, time.Since(began), 150*time.Millisecond)
 	})
 }
-
-func TestASiteThatStartsCountsTheAnswersOfTheLastReleasesNodes(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-		s, f := filledAndOpen(o)
-		s.stop()
-		mux := http.NewServeMux()
-		mux.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(*http.Request) (fleetapi.News, error) {
-			return fleetapi.News{OpenCatalogue: new(false)}, nil
-		}))
-		s.config.Origins = []string{o.address, o.serve(trust.RoleOrigin, "origin2", mux), o.serve(trust.RoleOrigin, "origin3", mux)}
-		began := time.Now()
-		s.start()
-		s.visitWith(f, o.pass(began, f.id)).mustGet(f, 0)
-		require.Less(t, time.Since(began), 150*time.Millisecond)
-	})
-}

@@ -139,10 +139,11 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 	// The deadline is set before ctx is looked at, so it can't undo the one that ends the stream.
 	for link.SetReadDeadline(time.Now().Add(streamWait)) == nil && ctx.Err() == nil {
 		var beat fleetapi.Beat
-		if fleetapi.ReadFrame(r.Body, maxBeatBytes, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
+		frame, err := fleetapi.ReadFrameBytes(r.Body, maxBeatBytes)
+		if err != nil || wire.CBOR.Unmarshal(frame, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
 			return
 		}
-		if s.office.old.note(s.ap, &beat) {
+		if s.office.old.note(s.ap, &beat, frame) {
 			s.office.node.host.Log.Warn("an access point "+version.TooOld, "name", s.caller.Name)
 			return
 		}

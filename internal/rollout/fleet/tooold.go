@@ -8,17 +8,28 @@ import (
 	"velmora.example/roadside.git/internal/base/version"
 )
 
-// oldSites refuses the access points of releases that keep no embargo. One shows that in its first beat, when the
+// oldSites refuses the access points of releases before the last. One shows that in its first beat, when the
 // stream can no longer say why it ends. So its next stream is refused with the reason, and the one after that tried again.
 type oldSites struct{ unrefused sync.Map }
 
-// note reports whether a beat is from one. Only a stream's first has a version, and later releases put their settings beside it.
-func (o *oldSites) note(ap int32, beat *fleetapi.Beat) bool {
-	isOld := beat.Version != "" && beat.Settings == nil
-	if isOld {
-		o.unrefused.Store(ap, true)
+// lastReleasesBeat has what release aa21c153, which names no protocol, sends in every beat, and no earlier one does.
+type lastReleasesBeat struct {
+	Report struct {
+		Mark bool `cbor:"70,keyasint"`
+	} `cbor:"1,keyasint"`
+}
+
+// note reports whether a beat, which was decoded from frame, is from one. Only a stream's first has a version.
+func (o *oldSites) note(ap int32, beat *fleetapi.Beat, frame []byte) bool {
+	if beat.Version == "" || beat.Protocol != 0 {
+		return false
 	}
-	return isOld
+	var last lastReleasesBeat
+	if wire.CBOR.Unmarshal(frame, &last) == nil && last.Report.Mark {
+		return false
+	}
+	o.unrefused.Store(ap, true)
+	return true
 }
 
 // refusal has the status after which an access point still asks for the revocations.

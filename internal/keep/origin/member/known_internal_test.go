@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"velmora.example/roadside.git/internal/base/known"
-	"velmora.example/roadside.git/internal/keep/origin/member/admit"
 )
 
 // The test runs itself again as the process that etcd is in. No check runs there that could come first.
@@ -50,22 +49,4 @@ func writeOnDamagedPages(t *testing.T, dir string) {
 	defer cancel()
 	_, _ = v3client.New(server.Server).Put(ctx, "key", "value") // It can't succeed.
 	<-failed.ctx.Done()
-}
-
-// The report of c202f09c does not say what it has committed.
-func TestKnownIssueALeaderIsLinkedToAForkedNodeOfTheLastRelease(t *testing.T) {
-	t.Parallel()
-	m := &Member{Config: Config{Log: slog.New(slog.DiscardHandler)}, times: newTimekeeper(nil)}
-	server, err := launch(baseConfig(t.TempDir(), m.Log))
-	require.NoError(t, err)
-	defer stopEtcd(server)
-	<-server.Server.ReadyNotify()
-	log, err := logInMemory(server.Server)
-	require.NoError(t, err)
-	m.live.Store(&running{server: server, log: log})
-	isLinked := func(forked admit.Report) bool { return admit.Linked(new(m.reportFor(forked)), &forked) }
-
-	beyond := admit.LogEnd{Term: 1, Index: 500}
-	require.False(t, isLinked(admit.Report{Running: true, Log: beyond, Committed: beyond}))
-	known.Bug(t, !isLinked(admit.Report{Running: true, Log: beyond}), "it may acknowledge entries that the leader never had")
 }

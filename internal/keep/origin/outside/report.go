@@ -132,9 +132,7 @@ func (s *session) ask(ctx context.Context, node peer.Peer) (report, error) {
 	}
 	verified := s.isVerified()
 	theirs, err := peer.Call[report](ctx, s.config.Group, node, pathReport, question{Node: s.config.Group.Self.Name, Run: s.run})
-	if wire.Status(err) == http.StatusNotFound {
-		return s.askEarlierRelease(ctx, node)
-	} else if err != nil || verified {
+	if err != nil || verified {
 		return theirs, err
 	}
 	// The two may have been given different etcds, such as the cluster's own and an old copy.
@@ -143,17 +141,4 @@ func (s *session) ask(ctx context.Context, node peer.Peer) (report, error) {
 		err = fmt.Errorf("%s: it has seen what this node's etcd lacks: check --etcd", node.Name)
 	}
 	return theirs, err
-}
-
-// askEarlierRelease stands in for a report during an upgrade. Such a node checks and notes each answer of etcd, but asks no peer.
-func (s *session) askEarlierRelease(ctx context.Context, node peer.Peer) (report, error) {
-	err := s.config.AskEarlierRelease(ctx, node)
-	if err != nil {
-		return report{}, err
-	}
-	here, err := s.read(ctx, node.Name)
-	if err == nil && here.Era == 0 {
-		err = fmt.Errorf("%s: it serves, and this node's etcd is empty", node.Name)
-	}
-	return report{Era: here.Era, Seen: here.progress, Counts: true}, err
 }

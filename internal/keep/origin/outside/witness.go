@@ -56,9 +56,7 @@ type Config struct {
 	Restored uint32
 	// Bucket is set if the objects are in one.
 	Bucket bool
-	// AskEarlierRelease returns nil if a node that gives no reports serves, and has just read etcd.
-	AskEarlierRelease func(context.Context, peer.Peer) error
-	Log               *slog.Logger
+	Log    *slog.Logger
 }
 
 // Witness lets a node use etcd only while a majority of the nodes finds there all that it has ever seen.

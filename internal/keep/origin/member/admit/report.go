@@ -106,6 +106,8 @@ type Report struct {
 	// leads, and yet lacks the entry that the asking one gave there.
 	Committed LogEnd
 	Disowns   bool
+	// IsTooOld marks a release that doesn't give Committed, so that a fork would go unseen. Only those have this key.
+	IsTooOld bool `cbor:"KeepsLinks,omitempty" json:"KeepsLinks,omitempty"`
 	// Hears names the nodes that answered this one last.
 	Hears []string
 	// Life names the time since the node last started afresh, and Uptime is its steady clock. Lagging
@@ -146,7 +148,7 @@ func Linked(a, b *Report) bool {
 }
 
 func (r *Report) admits(other *Report) bool {
-	if r.Links.ShutsOut(other.Name) || r.Disowns {
+	if r.Links.ShutsOut(other.Name) || r.Disowns || other.IsTooOld {
 		return false
 	}
 	return !r.Links.Behind() || slices.Contains(r.Links.Sources, other.source())
