@@ -7,7 +7,7 @@ Both releases say protocol 2, so the number can't tell them apart. This one says
 | program | how c202f09c's is known | what happens |
 | --- | --- | --- |
 | origin node | It has no route for its clock | A node that starts beside it exits, and names the upgrade step |
-| origin node that starts later | Its report has `KeepsLinks`, which aa21c153 dropped | No link is made to it. To exit then would let one old node stop a majority |
+| origin node that starts later | Its report has `KeepsLinks`, which aa21c153 dropped | It gets no report, so no link is made, and the others log the upgrade step. To exit then would let one old node stop a majority. A first try only refused in `admit.Linked`, and on real processes the old node served all the same, since it checks half of the links itself |
 | access point | Its report lacks key 70, which aa21c153 always sets | Its stream is refused, with the upgrade step |
 | tablet, publisher | Nothing in a hello, a look-up or an upload differs | They can't be refused |
 

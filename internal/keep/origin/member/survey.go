@@ -112,6 +112,9 @@ func (m *Member) swap(ctx context.Context, node peer.Peer, own admit.Report) (ad
 		err = fmt.Errorf("%s calls itself %s of %v, not %s of %v", node.URL, r.Name, r.Nodes, node.Name, own.Nodes)
 		disagree = true
 	}
+	if err == nil && r.IsTooOld {
+		err, disagree = errTooOld(r), true
+	}
 	if disagree {
 		m.Log.Warn("the nodes' settings disagree", "error", err)
 	}

@@ -29,5 +29,6 @@ func TestALeaderIsLinkedToNoNodeThatCouldHideAFork(t *testing.T) {
 	require.NoError(t, err)
 	var old admit.Report
 	require.NoError(t, wire.CBOR.Unmarshal(sent, &old))
-	require.False(t, isLinked(old), "it may acknowledge entries that the leader never had")
+	_, err = m.answer(nil, old)
+	require.ErrorContains(t, err, "upgrade it through", "it may acknowledge entries that the leader never had")
 }

@@ -15,6 +15,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/base/version"
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
@@ -53,6 +54,9 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 
 // answer gives this node's report. To a node that asks as a stopped one, it also shows what this one holds now.
 func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report, error) {
+	if from.IsTooOld {
+		return admit.Report{}, errTooOld(from)
+	}
 	if m.diskHangs() {
 		return admit.Report{}, errDiskHangs
 	}
@@ -75,6 +79,11 @@ func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report,
 	}
 	own.Log, own.Term = log.end(), log.state.GetTerm()
 	return own, nil
+}
+
+// errTooOld keeps such a node from any report of this one, and so from any link, whichever of the two checks that.
+func errTooOld(node admit.Report) error {
+	return wire.Errorf(http.StatusServiceUnavailable, "%s %s", node.Name, version.TooOld)
 }
 
 // showMajority returns nil if this node has caught up with a majority since the call, in a way on which another may start.

@@ -148,7 +148,7 @@ func Linked(a, b *Report) bool {
 }
 
 func (r *Report) admits(other *Report) bool {
-	if r.Links.ShutsOut(other.Name) || r.Disowns || other.IsTooOld {
+	if r.Links.ShutsOut(other.Name) || r.Disowns {
 		return false
 	}
 	return !r.Links.Behind() || slices.Contains(r.Links.Sources, other.source())
