@@ -27,6 +27,7 @@ func (c *claimant) keepClaiming() {
 	defer func() { _ = c.saveMeter() }() // The spool has all the time already.
 	var due, notBefore time.Time
 	for pause.For(t.life, pause.Chore(claimStep)) {
+		c.countPlayingOn()
 		t.mu.Lock()
 		ended := len(c.meter.Open) > 0 && len(t.streams) == 0
 		t.mu.Unlock()

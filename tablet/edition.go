@@ -29,6 +29,9 @@ type edition struct {
 	// sounds has the playlists that are listed as sound.
 	sounds map[string]bool
 	dubs   dubs
+	// previews is read only if the title has any, and one of its chunks is asked for as published.
+	hasPreviews bool
+	previews    func() previews
 	// mixed gives nil for a title that is served as it was published.
 	mixed func() *mix.Title
 }
@@ -51,6 +54,8 @@ func decodeEdition(encoded []byte) (*edition, error) {
 	top := e.Playlist(e.Entry)
 	e.viewed, e.sounds = e.viewedTracks(top), soundsIn(top)
 	e.dubs = e.dubsIn(top)
+	e.hasPreviews = top != nil && slices.ContainsFunc(top.Renditions, func(r hls.Rendition) bool { return r.Role == hls.Preview })
+	e.previews = sync.OnceValue(func() previews { return previewsIn(m, top) })
 	e.mixed = sync.OnceValue(func() *mix.Title { return mix.New(m, e.ladders) })
 	return e, nil
 }

@@ -40,12 +40,18 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.F
 		r.Header.Del("Range")
 	}
 	answer := newReply(w, r, view.edition.hasVariants())
-	answer.body = view.bodyOf(file)
+	isPreview := view.edition.isPreview(r, file)
+	if !isPreview {
+		answer.body = view.bodyOf(file)
+	}
 	wholeBody := len(file.Parts) == 1 && isForWhole(r)
 	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
 		err := wire.Hold(r.Context(), view.edition.PartSize(p))
 		if err != nil {
 			return nil, err
+		}
+		if isPreview {
+			return view.preview(r.Context(), p)
 		}
 		b, _, err := answer.await(view.feedOf(int(p.Track)), p.Index, wholeBody)
 		return b, err

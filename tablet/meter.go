@@ -20,8 +20,10 @@ const (
 	meterSuffix = ".meter"
 	// viewingFile has the one meter of an earlier release.
 	viewingFile = "viewing"
-	// rememberedEnds is weeks of a seat's views. Each adds some 70 bytes to every save of the meter.
+	// rememberedEnds is weeks of a seat's views. Each adds some 110 bytes to every save of the meter.
 	rememberedEnds = 1024
+	// strangersAge is the seconds for which a view that the tablet has no record of is taken to have played before its first report.
+	strangersAge = 15
 )
 
 // savedMeter has the keys of viewing.Meter, and some more.
@@ -33,7 +35,7 @@ type savedMeter struct {
 	Passages map[string]viewing.Passage `cbor:"5,keyasint"`
 	// Unread names the meters' files that this run could not read. Its passages allow for those.
 	Unread []string `cbor:"6,keyasint,omitempty"`
-	// Ended are the IDs of the views that have ended and whose players report, oldest first.
+	// Ended are the IDs of the views that have ended and may yet count more, oldest first.
 	Ended []string `cbor:"7,keyasint,omitempty"`
 	// Forgets is set once Ended has had to let go of a view.
 	Forgets bool `cbor:"8,keyasint,omitempty"`
@@ -51,6 +53,8 @@ type claimant struct {
 	ended    []string
 	forgets  bool
 	passages map[string]*viewing.Passage
+	// attending has the views to which ffmpeg has a connection.
+	attending map[*viewing.Passage]*attendance
 	// earlier has the meters of earlier runs, by their files. Only keepClaiming uses it.
 	earlier map[string]*viewing.Meter
 	// changed is set while the spool lacks something.
@@ -62,6 +66,7 @@ type claimant struct {
 func (c *claimant) recall() {
 	c.meter = viewing.NewMeter(rand.Uint64())
 	c.passages, c.earlier = map[string]*viewing.Passage{}, map[string]*viewing.Meter{}
+	c.attending = map[*viewing.Passage]*attendance{}
 	if c.tablet.cfg.Spool == "" {
 		return
 	}
@@ -89,7 +94,7 @@ func (c *claimant) recall() {
 		ids = append(ids, view.id)
 	}
 	for id, passage := range latest.Passages {
-		if passage.MayReport() && !slices.Contains(ids, id) { // It has ended since that save.
+		if passage.MayCountMore() && !slices.Contains(ids, id) { // It has ended since that save.
 			c.ended = append(c.ended, id)
 			ids = append(ids, id)
 		}
@@ -102,25 +107,42 @@ func (c *claimant) recall() {
 		}
 	}
 	c.changed = len(c.passages) > 0
+	c.dateViews()
 }
+
+// dateViews has the time of a view whose beginning no meter's file has run from the last write of its own file.
+func (c *claimant) dateViews() {
+	files, _ := spooled(c.tablet.cfg.Spool, viewSuffix) // They have just been listed for their names.
+	for _, file := range files {
+		passage := cmp.Or(c.passages[file.stem], new(viewing.Passage))
+		passage.Playtime.At = cmp.Or(passage.Playtime.At, unixSeconds(file.ModTime()))
+		c.passages[file.stem] = passage
+	}
+}
+
+// now is in seconds since 1970. Setting the clock doesn't move it before the next start.
+func (c *claimant) now() float64 { return unixSeconds(c.tablet.started) + c.tablet.now() }
+
+func unixSeconds(at time.Time) float64 { return float64(at.UnixMicro()) / 1e6 }
 
 // bindPassage makes a view's passage outlast it in memory, and a restart.
 func (c *claimant) bindPassage(id string, v *View) {
 	c.tablet.mu.Lock()
 	defer c.tablet.mu.Unlock()
-	if c.passages[id] == nil && v.reports {
-		v.passage.Reports, c.changed = true, true
-	}
 	v.passage = cmp.Or(c.passages[id], v.passage)
+	if v.reports && !v.passage.Reports {
+		v.passage.Reports, c.changed = true, true
+		v.passage.Playtime.At = cmp.Or(v.passage.Playtime.At, c.now())
+	}
 	c.passages[id] = v.passage
 }
 
-// endPassage keeps the passage of a view that ends if its player may yet report.
+// endPassage keeps the passage of a view that ends if that may yet count more.
 func (c *claimant) endPassage(id string) {
 	c.tablet.mu.Lock()
 	defer c.tablet.mu.Unlock()
 	passage := c.passages[id]
-	if passage == nil || !passage.MayReport() {
+	if passage == nil || !passage.MayCountMore() {
 		delete(c.passages, id)
 		return
 	}
@@ -131,7 +153,7 @@ func (c *claimant) endPassage(id string) {
 func (c *claimant) endedPassage(id string) *viewing.Passage {
 	c.tablet.mu.Lock()
 	defer c.tablet.mu.Unlock()
-	c.passages[id] = cmp.Or(c.passages[id], &viewing.Passage{Unsure: c.forgets})
+	c.passages[id] = cmp.Or(c.passages[id], &viewing.Passage{Unsure: c.forgets, Playtime: viewing.Playtime{At: c.now() - strangersAge}})
 	c.noteEnded(id)
 	return c.passages[id]
 }
@@ -170,20 +192,23 @@ func (c *claimant) saveMeter() error {
 }
 
 // count is the only place where viewing is counted. advance moves a passage on, and gives the seconds that are new.
-// They count only once the spool has them. Otherwise they could be claimed now, and again after a restart.
+// They count as far as they could have been played, and only once the spool has them.
+// Otherwise they could be claimed now, and again after a restart.
 // saves wait for the other files without which the player gets nothing. If one fails, nothing counts.
-func (c *claimant) count(name string, of given, passage *viewing.Passage, advance func(*viewing.Passage) float64, saves ...func() error) error {
+func (c *claimant) count(passage *viewing.Passage, advance func(*viewing.Passage) float64, saves ...func() error) error {
 	t := c.tablet
 	c.saving.Lock()
 	defer c.saving.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	next := *passage
-	fresh := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: name, Seconds: advance(&next)}
+	possible := next.Bound(c.now(), advance(&next))
+	fresh := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: next.Playtime.Of.Title, Seconds: possible}
 	if fresh.Seconds > 0 {
 		c.meter.Doubted = t.clock.isWrong() || c.meter.Doubted && !c.meter.IsSettled()
 	}
-	if t.cfg.Spool != "" && (fresh.Seconds > 0 || passage.Unsure != next.Unsure || passage.Back != next.Back) {
+	waitsOtherwise := passage.Playtime.Waiting != next.Playtime.Waiting || passage.Playtime.IsPlayingOn() != next.Playtime.IsPlayingOn()
+	if t.cfg.Spool != "" && (fresh.Seconds > 0 || waitsOtherwise || passage.Unsure != next.Unsure || passage.Back != next.Back) {
 		err := c.saveAhead(fresh, passage, next)
 		if err != nil {
 			return fmt.Errorf("the viewing time can't be saved: %w: %w", errSpool, err)
@@ -196,7 +221,7 @@ func (c *claimant) count(name string, of given, passage *viewing.Passage, advanc
 	*passage = next
 	if fresh.Seconds > 0 {
 		c.meter.Add(fresh)
-		t.reporter.countWatched(fresh.Seconds, of)
+		t.reporter.countWatched(fresh.Seconds, next.Playtime.Of)
 	}
 	return nil
 }

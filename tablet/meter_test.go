@@ -165,6 +165,7 @@ func TestADamagedMeterRepeatsNoReportedTime(t *testing.T) {
 	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
 	// run reports some totals, restarts, and gives the time that was counted.
 	run := func(damage bool, totals ...int) float64 {
+		r.letPass(600)
 		for _, shown := range totals {
 			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, fmt.Sprintf(`{"shown":%d}`, shown)).StatusCode)
 		}
@@ -193,6 +194,7 @@ func TestAReportThatCantBeSavedIsNotRepeatedAfterARestart(t *testing.T) {
 	r.readOnlyWhile(&unwritable)
 	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
 	report := func(body string) int { return w.call(http.MethodPut, r.address()+view, body).StatusCode }
+	r.letPass(605)
 	require.Equal(t, http.StatusOK, report(`{"shown":100}`))
 	unwritable.Store(true)
 	require.Equal(t, http.StatusServiceUnavailable, report(`{"shown":600}`))

@@ -147,6 +147,9 @@ func (w *reply) play(ctx context.Context, f *feed, index int32, p pace) ([]byte,
 	if w.asked == nil {
 		w.asked = f.view.standpoint()
 		w.asked.keepsSound = isBrowser(w.request)
+		if isFFmpeg(w.request) {
+			f.view.tablet.claimant.attend(wire.Linger(w.request), f)
+		}
 	}
 	if w.body == nil {
 		return f.playFrom(ctx, index, p, w.asked)

@@ -171,6 +171,9 @@ func (v *View) Chunk(ctx context.Context, index int32) ([]byte, error) {
 
 // Close ends the view. Its chunks stay on the tablet until their room is needed.
 func (v *View) Close() {
+	if v.main != nil { // The caller of Play has been there until now.
+		v.tablet.claimant.countUntilLeft(v.passage)
+	}
 	v.tablet.mu.Lock()
 	defer v.tablet.mu.Unlock()
 	v.closed = true

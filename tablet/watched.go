@@ -15,7 +15,8 @@ import (
 )
 
 // A stock player says nothing of what it shows, so what it is given counts as watched. A player that begins its
-// view with reportsKey, as the passenger's page does, is taken at its word instead.
+// view with reportsKey, as the passenger's page does, is taken at its word instead. Either counts only as far as it
+// could have been played, which viewing.Playtime knows.
 const (
 	reportsKey = "reports"
 	// mostGiven is more chunks than a player has in its buffer.
@@ -26,9 +27,7 @@ const (
 // given is a chunk that a player has had.
 type given struct {
 	viewing.Span
-	rung int
-	// byteRate is that of the largest rung of its ladder.
-	byteRate float64
+	viewing.Picture
 }
 
 // A standpoint is how far a view had come when its player made a request.
@@ -60,9 +59,12 @@ func (f *feed) countGiven(part fetch.Part, asked *standpoint, saves ...func() er
 	}
 	start := f.starts[part.Index]
 	largest := r.largest.Chunks[min(int(part.Index), len(r.largest.Chunks)-1)]
-	chunk := given{viewing.Span{From: start.Seconds(), To: f.starts[part.Index+1].Seconds()}, r.number, float64(largest.Size) / playing}
+	chunk := given{
+		viewing.Span{From: start.Seconds(), To: f.starts[part.Index+1].Seconds()},
+		viewing.Picture{Title: v.edition.Name, Rung: r.number, ByteRate: float64(largest.Size) / playing},
+	}
 	if !v.reports {
-		return v.countChunk(chunk, len(r.Chunks), asked, saves)
+		return v.countChunk(chunk, int(part.Index), len(r.Chunks), asked, saves)
 	}
 	v.tablet.mu.Lock()
 	defer v.tablet.mu.Unlock()
@@ -71,9 +73,10 @@ func (f *feed) countGiven(part fetch.Part, asked *standpoint, saves ...func() er
 }
 
 // countChunk takes one of a picture that has so many.
-func (v *View) countChunk(chunk given, chunks int, asked *standpoint, saves []func() error) error {
+func (v *View) countChunk(chunk given, index, chunks int, asked *standpoint, saves []func() error) error {
 	var at int
-	err := v.tablet.claimant.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 {
+	err := v.tablet.claimant.count(v.passage, func(p *viewing.Passage) float64 {
+		p.Playtime.Of, p.Playtime.PlaysOn = chunk.Picture, p.Playtime.PlaysOn || index == chunks-1
 		spoken := v.edition.dubs
 		if spoken.inPicture != "" && spoken.fewestChunks > 0 && !asked.keepsSound {
 			p.HearWithin(chunk.Span, spoken.inPicture, max((chunks+spoken.fewestChunks/2)/spoken.fewestChunks, 1))
@@ -130,16 +133,16 @@ func (v *View) noteSound(track *title.Track, index int32, saves []func() error) 
 	if v.reports || sound == "" {
 		return nil
 	}
-	return v.tablet.claimant.count(v.edition.Name, given{}, v.passage, func(p *viewing.Passage) float64 {
+	return v.tablet.claimant.count(v.passage, func(p *viewing.Passage) float64 {
 		p.HearAt(sound, index)
 		return 0
 	}, saves...)
 }
 
-func (r *reporter) countWatched(seconds float64, of given) {
+func (r *reporter) countWatched(seconds float64, of viewing.Picture) {
 	r.count(experience.PlayedSeconds, seconds)
-	r.count(experience.InRung(of.rung), seconds)
-	r.count(experience.WatchedBytes, seconds*of.byteRate)
+	r.count(experience.InRung(of.Rung), seconds)
+	r.count(experience.WatchedBytes, seconds*of.ByteRate)
 }
 
 // progress is the body of PUT /views/ID, in seconds. To send one again changes nothing.
@@ -169,10 +172,12 @@ func (p *progress) check() error {
 	return nil
 }
 
-// advance gives the seconds that are new to a passage.
-func (p *progress) advance(passage *viewing.Passage) float64 {
-	passage.Shown = max(passage.Shown, p.Counted)
-	return passage.Show(p.Shown)
+// advance moves a passage on by the report, and gives the seconds that are new to it.
+func (p *progress) advance(showing viewing.Picture) func(*viewing.Passage) float64 {
+	return func(passage *viewing.Passage) float64 {
+		passage.Playtime.Of, passage.Shown = showing, max(passage.Shown, p.Counted)
+		return passage.Show(p.Shown)
+	}
 }
 
 // putProgress answers once the time is in the spool.
@@ -196,9 +201,9 @@ func (s *server) putProgress(_ http.ResponseWriter, r *http.Request) error {
 	case view == nil && (p.Title == "" || !viewID.MatchString(id)):
 		return errViewEnded
 	case view == nil: // Its player goes on showing what it has in hand.
-		err = t.claimant.count(p.Title, given{}, t.claimant.endedPassage(id), p.advance)
+		err = t.claimant.count(t.claimant.endedPassage(id), p.advance(viewing.Picture{Title: p.Title}))
 	case view.reports:
-		err = t.claimant.count(view.edition.Name, view.takeProgress(p), view.passage, p.advance)
+		err = t.claimant.count(view.passage, p.advance(view.takeProgress(p)))
 	default:
 		return wire.Errorf(http.StatusConflict, "this view was not begun with ?%s=1", reportsKey)
 	}
@@ -208,10 +213,11 @@ func (s *server) putProgress(_ http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// showing gives the chunk that the player has for a place in the film.
-func (v *View) showing(at float64) (showing given) {
+// showing describes the chunk that the player has for a place in the film.
+func (v *View) showing(at float64) viewing.Picture {
+	showing := viewing.Picture{Title: v.edition.Name}
 	for _, chunk := range slices.Backward(v.given) {
-		showing = chunk
+		showing = chunk.Picture
 		if chunk.From <= at && at <= chunk.To {
 			break
 		}
@@ -219,8 +225,8 @@ func (v *View) showing(at float64) (showing given) {
 	return showing
 }
 
-// takeProgress gives the chunk that is being shown.
-func (v *View) takeProgress(p progress) given {
+// takeProgress describes the chunk that is being shown.
+func (v *View) takeProgress(p progress) viewing.Picture {
 	t := v.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -55,6 +55,9 @@ type conn struct {
 	listening, answered atomic.Pointer[time.Time]
 	// greeted is set once its whole hello waits at a gate, and asked once a request has.
 	greeted, asked atomic.Bool
+	// lingers is nil unless a request has called Linger. hungUp is set once the client has closed its end.
+	lingers        atomic.Pointer[lifetime]
+	hungUp, closed atomic.Bool
 
 	mu        sync.Mutex
 	requests  int
@@ -143,6 +146,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.listening.Store(new(time.Now()))
 	}
 	n, err := c.Conn.Read(p)
+	c.noteFailure(err)
 	if !c.chargeHeader(n) {
 		return 0, errors.Join(ErrOverloaded, c.Close())
 	}
@@ -154,11 +158,14 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.answered.Load() == nil {
 		c.answered.Store(new(time.Now()))
 	}
-	return c.Conn.Write(p)
+	n, err := c.Conn.Write(p)
+	c.noteFailure(err)
+	return n, err
 }
 
 func (c *conn) Close() error {
 	c.endTurn()
 	c.room.leave(&c.seat)
+	c.endLinger()
 	return c.Conn.Close()
 }

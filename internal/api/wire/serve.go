@@ -118,7 +118,9 @@ func (l Limits) sweep(ctx context.Context, connections, requests *room) {
 	for pause.For(ctx, pause.Chore(min(l.Stall/4, longestSweep))) {
 		// A connection that looks idle may be waiting for its client to read the end of an answer.
 		for _, idle := range connections.waitingOver(max(idleWait, l.Stall)) {
-			idle.conn.Close()
+			if idle.conn.lingers.Load() == nil {
+				idle.conn.Close()
+			}
 		}
 		for _, stalled := range requests.waitingOver(l.Stall) {
 			l.shed("stalled")

@@ -46,6 +46,8 @@ type Passage struct {
 	// SoundAt is the number of the last chunk of sound. SoundWentBack is set if that has fallen since the last of picture.
 	SoundAt       int32 `cbor:"10,keyasint,omitempty"`
 	SoundWentBack bool  `cbor:"11,keyasint,omitempty"`
+	// Playtime bounds all of that by the time that has passed.
+	Playtime Playtime `cbor:"12,keyasint,omitzero"`
 }
 
 // A StepBack is one that has come with another sound, or still may.

@@ -1,0 +1,88 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// An attendance tells when ffmpeg, and so mpv, leaves a view. It keeps its connections open for as long as it plays,
+// even with the whole film in hand. Other players close idle ones, or keep them beyond a view, so theirs say nothing.
+type attendance struct {
+	// open has the connections that have carried the view's picture, as wire.Linger gives them.
+	open map[context.Context]bool
+	// reuses is set once one has carried two chunks. With an encrypted film, ffmpeg closes each after its first.
+	reuses bool
+}
+
+// join reports whether a connection is new.
+func (a *attendance) join(connection context.Context) bool {
+	known := a.open[connection]
+	a.open[connection], a.reuses = true, a.reuses || known
+	return !known
+}
+
+// part takes a connection that has ended, and reports whether the player has left with it.
+func (a *attendance) part(connection context.Context) bool {
+	delete(a.open, connection)
+	return len(a.open) == 0 && a.reuses && errors.Is(context.Cause(connection), wire.ErrHungUp)
+}
+
+// attend watches a connection on which ffmpeg asks for a feed's chunk. It may be nil.
+func (c *claimant) attend(connection context.Context, f *feed) {
+	t, passage := c.tablet, f.view.passage
+	if connection == nil || !f.view.edition.viewed[f.rungs[0].Track] {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c.attending[passage] == nil {
+		c.attending[passage] = &attendance{open: map[context.Context]bool{}}
+	}
+	a := c.attending[passage]
+	if !a.join(connection) {
+		return
+	}
+	context.AfterFunc(connection, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if a.part(connection) && t.life.Err() == nil {
+			t.spawn(func() { c.countUntilLeft(passage) })
+		}
+		if len(a.open) == 0 {
+			delete(c.attending, passage)
+		}
+	})
+}
+
+// countUntilLeft counts what a player that has just left could have played. The rest waits for it to ask again.
+func (c *claimant) countUntilLeft(passage *viewing.Passage) {
+	c.tablet.mu.Lock()
+	waiting := passage.Playtime.Waiting
+	c.tablet.mu.Unlock()
+	if waiting == 0 {
+		return
+	}
+	err := c.count(passage, func(p *viewing.Passage) float64 {
+		p.Playtime.PlaysOn = p.Playtime.PlaysOn && c.attending[passage] != nil // It may be back already.
+		return 0
+	})
+	if err != nil {
+		slog.Warn("the end of a view can't be noted", "error", err)
+	}
+}
+
+// countPlayingOn counts what the players that have no more to ask for could have played by now.
+func (c *claimant) countPlayingOn() {
+	c.tablet.mu.Lock()
+	playing := slices.DeleteFunc(slices.Collect(maps.Values(c.passages)), func(p *viewing.Passage) bool { return !p.Playtime.IsPlayingOn() })
+	c.tablet.mu.Unlock()
+	for _, passage := range playing {
+		_ = c.count(passage, func(*viewing.Passage) float64 { return 0 }) // The next call counts this one's time too.
+	}
+}

@@ -1,0 +1,151 @@
+package tablet
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/model/experience"
+)
+
+// letPass makes all views so many seconds older.
+func (r *rider) letPass(seconds float64) {
+	r.claimant.saving.Lock()
+	defer r.claimant.saving.Unlock()
+	r.locked(func() {
+		for _, passage := range r.claimant.passages {
+			passage.Playtime.At -= seconds
+		}
+		r.claimant.changed = true
+	})
+}
+
+// played gives the count, once a round of counting by time alone has been made.
+func (r *rider) played() (seconds float64) {
+	r.claimant.countPlayingOn()
+	r.locked(func() { seconds = r.reporter.total[experience.PlayedSeconds] })
+	return seconds
+}
+
+// hourAhead is a view of a film of an hour, in 60 chunks, whose player reads as far ahead as it is told to.
+type hourAhead struct {
+	*rider
+	view   string
+	header []string
+	player *http.Transport
+	began  time.Time
+}
+
+func readAhead(w *world, chunks int, header []string, keepsConnections bool) *hourAhead {
+	w.ladder(60, 60)
+	h := &hourAhead{header: header, player: &http.Transport{DisableKeepAlives: !keepsConnections}, began: time.Now()}
+	h.rider = w.rider(withSpool(w.TempDir())).goTo(w.ap(&fakeAP{}))
+	h.view = w.call(http.MethodGet, h.address()+"/titles/film/published.m3u8", "").beside(".")
+	w.Cleanup(h.player.CloseIdleConnections)
+	for i := range chunks {
+		h.read(i)
+	}
+	return h
+}
+
+func (h *hourAhead) read(index int) {
+	request, err := http.NewRequestWithContext(h.limit(), http.MethodGet, fmt.Sprintf("%s2-%d.ts", h.view, index), nil)
+	require.NoError(h.w, err)
+	request.Header.Set(h.header[0], h.header[1])
+	answer, err := h.player.RoundTrip(request)
+	require.NoError(h.w, err)
+	defer answer.Body.Close()
+	_, err = io.Copy(io.Discard, answer.Body)
+	require.NoError(h.w, err)
+	require.Equal(h.w, http.StatusOK, answer.StatusCode)
+}
+
+// requireCount allows for the time that the test itself has taken.
+func (h *hourAhead) requireCount(least float64) {
+	h.w.Helper()
+	counted := h.played()
+	require.GreaterOrEqual(h.w, counted, least)
+	require.LessOrEqual(h.w, counted, least+2*time.Since(h.began).Seconds())
+}
+
+func TestWhatFFmpegHasReadAheadCountsUntilItLeaves(t *testing.T) {
+	h := readAhead(newWorld(t), 60, asFFmpeg, true)
+	h.requireCount(50)
+	h.letPass(100)
+	h.requireCount(210)
+	h.letPass(100)
+	h.player.CloseIdleConnections()
+	h.until(func() bool { return !h.claimant.passages[path.Base(h.view)].Playtime.PlaysOn })
+	h.letPass(9000)
+	h.requireCount(410)
+
+	h.halt()
+	next := h.w.rider(withSpool(h.cfg.Spool))
+	require.Zero(t, next.played())
+}
+
+func TestAFilmThatIsReadAtOnceAndThenPlayedCountsInFull(t *testing.T) {
+	for name, header := range map[string][]string{"a browser": asBrowser, "ffmpeg with a connection for each chunk": asFFmpeg} {
+		t.Run(name, func(t *testing.T) {
+			h := readAhead(newWorld(t), 60, header, false)
+			h.requireCount(50)
+			h.letPass(900)
+			h.requireCount(1810)
+			for range rememberedViews { // The view ends, and its player has no way to know.
+				h.beginFilm()
+			}
+			h.letPass(900)
+			h.halt()
+			next := h.w.rider(withSpool(h.cfg.Spool))
+			next.played()
+			next.halt()
+			require.InDelta(t, 3600, h.w.paidFor(h.cfg.Spool), 1e-3)
+		})
+	}
+}
+
+func TestInMidFilmOnlyAnotherRequestShowsThatAPlayerIsStillThere(t *testing.T) {
+	h := readAhead(newWorld(t), 30, asBrowser, true)
+	h.letPass(300)
+	h.requireCount(50)
+	h.read(30)
+	h.requireCount(610)
+}
+
+func TestKnownIssueABrowserThatLeavesWithAFilmsEndInHandCountsAllOfIt(t *testing.T) {
+	h := readAhead(newWorld(t), 60, asBrowser, true)
+	h.player.CloseIdleConnections()
+	h.letPass(3600)
+	counted := h.played()
+	known.Bug(t, counted < 3600, "%g s are counted of a view that was closed at once", counted)
+}
+
+func TestAReportBooksNoMoreThanItsViewsAgeAllows(t *testing.T) {
+	w, began := newWorld(t), time.Now()
+	r := w.holdingFilm(2)
+	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
+	for _, id := range []string{view, "/views/AAAAAAAAAAAAAAAAAAAAAAAAAA"} {
+		before := r.played()
+		require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+id, `{"shown":36000,"title":"film"}`).StatusCode)
+		require.LessOrEqual(t, r.played()-before, 60+2*time.Since(began).Seconds())
+	}
+}
+
+func TestAViewThatNoMeterHasDatedIsAsOldAsItsFile(t *testing.T) {
+	w := newWorld(t)
+	r := w.holdingFilm(2)
+	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
+	r.halt()
+	require.NoError(t, r.spool.removeTwins(meterFile(&r.claimant.meter, meterSuffix)))
+	require.NoError(t, os.Chtimes(r.spool.path(path.Base(view)+viewSuffix), time.Time{}, time.Now().Add(-time.Hour)))
+	r = w.rider(withSpool(r.cfg.Spool))
+	require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, `{"shown":3600}`).StatusCode)
+	require.InDelta(t, 3600, r.played(), 1e-6)
+}
