@@ -25,8 +25,8 @@ func passengersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "passengers [LINE|VEHICLE]",
 		Short: "Show what passengers have had in the last five minutes, by line and by vehicle",
-		Long: `Passengers lists the lines and the vehicles that stall most, each with the access points on its way that are
-down or late, or whose radio is quiet or slow. An argument keeps the names that contain it, or a line's vehicles.`,
+		Long: `Passengers lists the lines and the vehicles that stall most, each with the access points on its way that were
+then down or late, or whose radio was quiet or slow. An argument keeps the names that contain it, or a line's vehicles.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with up to 100 of each")
@@ -76,6 +76,9 @@ func byRung(e *fleetapi.Experience) string {
 func suspectList(suspects []fleetapi.Suspect) string {
 	var names []string
 	for _, s := range suspects {
+		if s.Over {
+			s.Fault = "was " + s.Fault
+		}
 		names = append(names, fmt.Sprintf("%s (%s)", s.Name, s.Fault))
 	}
 	return strings.Join(names, ", ")

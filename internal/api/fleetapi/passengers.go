@@ -66,8 +66,10 @@ type Cellular struct {
 // A Suspect is an access point that lets passengers down.
 type Suspect struct {
 	Name string `json:"name"`
-	// Fault is "quiet" or "slow" for its radio, "down", or "late" if over a quarter of its requests are not met in time.
+	// Fault is "quiet" or "slow" for its radio, "down", "away", or "late" if over a quarter of its requests are not met in time.
 	Fault string `json:"fault"`
+	// Over says that it had the fault when it was passed, and has it no longer.
+	Over bool `json:"over,omitempty"`
 }
 
 // Groups lists lines and vehicles, the worst first, and at most 100 of each.
@@ -84,7 +86,7 @@ type Group struct {
 	Version string `json:"version,omitempty"`
 	Capped  bool   `json:"capped,omitempty"`
 	Experience
-	// Suspects are among the access points that it has passed in that time.
+	// Suspects are the access points that had a fault when it passed them, in that time.
 	Suspects []Suspect `json:"suspects"`
 }
 

@@ -1,9 +1,6 @@
 package experience
 
-import (
-	"maps"
-	"slices"
-)
+import "maps"
 
 const (
 	// mostVehicles and mostLines bound memory, at four times the reference city's vehicles.
@@ -20,6 +17,7 @@ type Board struct {
 
 	heard           heardIDs
 	fleet           window
+	faults          faults
 	lines, vehicles map[string]*Group
 }
 
@@ -35,10 +33,10 @@ type Group struct {
 	sites       []visit
 }
 
-type visit struct{ ap, minute int32 }
-
 // NewBoard returns a board with nothing reported.
-func NewBoard() *Board { return &Board{lines: map[string]*Group{}, vehicles: map[string]*Group{}} }
+func NewBoard() *Board {
+	return &Board{faults: faults{}, lines: map[string]*Group{}, vehicles: map[string]*Group{}}
+}
 
 // Hear takes a report that is Tidy, unless it has had that one.
 func (b *Board) Hear(now float64, r *Report) {
@@ -55,13 +53,21 @@ func (b *Board) Hear(now float64, r *Report) {
 		b.Total[figure] += value
 	}
 	b.fleet.add(now, &figures)
+	since := b.tellsSince(now, r.Vehicle, &figures)
+	hear := func(g *Group, mostSites int) {
+		g.heard = now
+		g.figures.add(now, &figures)
+		for _, pass := range passes {
+			g.pass(b.faults, pass.AP, since, now, mostSites)
+		}
+	}
 	line := groupOf(b.lines, r.Line, mostLines)
 	if line != nil {
-		line.hear(now, &figures, passes, lineSites)
+		hear(line, lineSites)
 	}
 	vehicle := groupOf(b.vehicles, r.Vehicle, mostVehicles)
 	if vehicle != nil {
-		vehicle.hear(now, &figures, passes, vehicleSites)
+		hear(vehicle, vehicleSites)
 		vehicle.Line, vehicle.Version = r.Line, r.Version
 		if r.Capped {
 			vehicle.cappedUntil = now + WindowSeconds
@@ -94,34 +100,8 @@ func (b *Board) Review(now float64) {
 	b.Radios.review()
 }
 
-func (g *Group) hear(now float64, figures *Figures, passes []Pass, mostSites int) {
-	g.heard = now
-	g.figures.add(now, figures)
-	for _, pass := range passes {
-		at := slices.IndexFunc(g.sites, func(v visit) bool { return v.ap == pass.AP })
-		if at < 0 && len(g.sites) == mostSites {
-			at = 0
-		}
-		if at >= 0 {
-			g.sites = slices.Delete(g.sites, at, at+1)
-		}
-		g.sites = append(g.sites, visit{pass.AP, minuteOf(now)})
-	}
-}
-
 // Figures gives the group's figures over the window.
 func (g *Group) Figures(now float64) Figures { return g.figures.total(now) }
 
 // IsCapped reports a vehicle with a tablet that has said, within the window, that its cellular is spent.
 func (g *Group) IsCapped(now float64) bool { return now < g.cappedUntil }
-
-// Sites gives the access points that the group has passed within the window, joined or not, the latest last.
-// Tablets named them, so they may not exist.
-func (g *Group) Sites(now float64) (aps []int32) {
-	for _, v := range g.sites {
-		if v.minute > minuteOf(now)-slots {
-			aps = append(aps, v.ap)
-		}
-	}
-	return aps
-}

@@ -5,10 +5,10 @@ import (
 	"slices"
 )
 
-// A Fault is what tablets find wrong with a site's radio. The empty one is none.
+// A Fault is what is wrong with a site. The empty one is none.
 type Fault string
 
-// The faults. Each lasts until a tablet finds otherwise.
+// The faults that tablets find with a radio. Each lasts until a tablet finds otherwise.
 const (
 	Quiet Fault = "quiet" // vehicles pass, and none can join
 	Slow  Fault = "slow"  // it sends far more slowly than the others

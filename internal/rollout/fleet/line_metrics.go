@@ -14,20 +14,21 @@ import (
 const mostSuspectSeries = 500
 
 // lines gives what each line's passengers get, and what may be to blame. The leader forgets both after five minutes.
-func (g gauges) lines(p *passengers, suspects []fleetapi.Suspect) {
+func (g gauges) lines(p *passengers, v *fleetView) {
 	type line struct {
 		fleetapi.Group
 		stalled float64
 	}
 	lines := []line{{}} // The nameless one tells no lines from no metric.
 	p.mu.Lock()
+	suspects := p.suspects(v)
 	for name, group := range p.board.Lines() {
-		lines = append(lines, line{describeGroup(name, group, suspects), group.Figures(now())[experience.StalledSeconds]})
+		lines = append(lines, line{describeGroup(name, group, suspects(group)), group.Figures(now())[experience.StalledSeconds]})
 	}
 	p.mu.Unlock()
 	slices.SortFunc(lines, func(a, b line) int { return cmp.Or(cmp.Compare(b.stalled, a.stalled), cmp.Compare(a.Name, b.Name)) })
 
-	const suspectHelp = "1 for each faulty access point on the way of a line that stalls, up to 500. The series without a name is always there, and 0."
+	const suspectHelp = "1 for each access point that had a fault when a line that stalls passed it, up to 500. The series without a name is always there, and 0."
 	g.labelled("line_suspect", suspectHelp, 0, prometheus.Labels{"line": "", "ap": "", "fault": ""})
 	room := mostSuspectSeries
 	for _, l := range lines {

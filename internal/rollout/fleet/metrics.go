@@ -61,9 +61,9 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 		g.devices(t.devices)
 		g.board(t.passengers)
 	}
-	suspects, err := t.surveyor.suspects(t.ctx)
+	v, err := t.surveyor.survey(t.ctx)
 	if err == nil {
-		g.lines(t.passengers, suspects)
+		g.lines(t.passengers, &v.fleetView)
 	}
 }
 

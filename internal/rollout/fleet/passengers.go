@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -59,15 +58,10 @@ func (p *passengers) hear(reports []experience.Report, aps int) {
 // reviewPassengers is a chore.
 func (t *term) reviewPassengers() error {
 	t.mu.Lock()
-	aps, v := len(t.roster.members), t.view()
-	var down []int32
-	for ap := range int32(aps) {
-		if v.health(ap, v.leader.Member(ap)).IsDark() {
-			down = append(down, ap)
-		}
-	}
+	v := t.view()
+	faults := v.faults()
 	t.mu.Unlock()
-	t.passengers.review(aps, down)
+	t.passengers.review(faults)
 
 	known := t.learning.loaded()
 	if known != nil {
@@ -76,14 +70,12 @@ func (t *term) reviewPassengers() error {
 	return nil
 }
 
-func (p *passengers) review(aps int, down []int32) {
+func (p *passengers) review(faults []experience.Fault) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.board.Radios.SetFleet(aps)
-	for _, ap := range down {
-		p.board.Radios.Excuse(ap)
-	}
+	p.board.Radios.SetFleet(len(faults))
 	at := now()
+	p.board.NoteFaults(at, faults)
 	p.board.Review(at)
 	p.capped = 0
 	for _, vehicle := range p.board.Vehicles() {
@@ -147,38 +139,48 @@ func (p *passengers) describe(v *fleetView) fleetapi.Passengers {
 	return out
 }
 
-// suspects gives each access point's fault, by index. It is empty for a sound one.
-func (s *surveyor) suspects(ctx context.Context) ([]fleetapi.Suspect, error) {
-	v, err := s.survey(ctx)
-	if err != nil {
-		return nil, err
-	}
-	s.term.passengers.mu.Lock()
-	defer s.term.passengers.mu.Unlock()
-	all := make([]fleetapi.Suspect, len(v.roster.members))
-	for i := range all {
+// faults gives what the origin finds wrong with each access point, by index.
+func (v *fleetView) faults() []experience.Fault {
+	faults := make([]experience.Fault, len(v.roster.members))
+	for i := range faults {
 		ap := int32(i)
-		health := v.health(ap, v.leader.Member(ap))
-		all[i] = fleetapi.Suspect{Name: v.roster.members[i].Name, Fault: string(s.term.passengers.radioFault(&v.fleetView, ap))}
-		switch {
-		case health.IsDark():
-			all[i].Fault = string(health)
-		case health == fleetapi.HealthUp && all[i].Fault == "" && v.loadOf(ap).IsLate():
-			all[i].Fault = "late"
+		switch health := v.health(ap, v.leader.Member(ap)); {
+		case health == fleetapi.HealthDown:
+			faults[i] = experience.Down
+		case health == fleetapi.HealthAway:
+			faults[i] = experience.Away
+		case health == fleetapi.HealthUp && v.loadOf(ap).IsLate():
+			faults[i] = experience.Late
 		}
 	}
-	return all, nil
+	return faults
+}
+
+// suspects gives the function that names a group's. Both need p.mu.
+func (p *passengers) suspects(v *fleetView) func(*experience.Group) []fleetapi.Suspect {
+	at := now()
+	p.board.NoteFaults(at, v.faults()) // So they agree with the status, between two reviews too.
+	return func(g *experience.Group) []fleetapi.Suspect {
+		named := []fleetapi.Suspect{}
+		for _, suspect := range p.board.Suspects(at, g) {
+			if int(suspect.AP) < len(v.roster.members) { // A review may know of a site that the view does not.
+				named = append(named, fleetapi.Suspect{Name: v.roster.members[suspect.AP].Name, Fault: string(suspect.Fault), Over: suspect.Over})
+			}
+		}
+		return named
+	}
 }
 
 func (s *surveyor) listPassengers(r *http.Request) (fleetapi.Groups, error) {
 	search := folded(r.URL.Query().Get("search"))
-	suspects, err := s.suspects(r.Context())
+	v, err := s.survey(r.Context())
 	if err != nil {
 		return fleetapi.Groups{}, err
 	}
 	p := s.term.passengers
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	suspects := p.suspects(&v.fleetView)
 	byName := func(name string, _ *experience.Group) bool {
 		return search == "" || strings.Contains(folded(name), search)
 	}
@@ -195,7 +197,7 @@ func (s *surveyor) listPassengers(r *http.Request) (fleetapi.Groups, error) {
 
 // worstGroups ranks by the seconds stalled and then by failures, so that one passenger's short stall doesn't
 // outrank a crowded line's.
-func worstGroups(groups map[string]*experience.Group, wanted func(string, *experience.Group) bool, suspects []fleetapi.Suspect) []fleetapi.Group {
+func worstGroups(groups map[string]*experience.Group, wanted func(string, *experience.Group) bool, suspects func(*experience.Group) []fleetapi.Suspect) []fleetapi.Group {
 	type ranked struct {
 		name              string
 		stalled, failures float64
@@ -214,18 +216,12 @@ func worstGroups(groups map[string]*experience.Group, wanted func(string, *exper
 	})
 	listed := []fleetapi.Group{}
 	for _, r := range found[:min(len(found), mostListed)] {
-		listed = append(listed, describeGroup(r.name, groups[r.name], suspects))
+		listed = append(listed, describeGroup(r.name, groups[r.name], suspects(groups[r.name])))
 	}
 	return listed
 }
 
 func describeGroup(name string, g *experience.Group, suspects []fleetapi.Suspect) fleetapi.Group {
 	figures := g.Figures(now())
-	group := fleetapi.Group{Name: name, Line: g.Line, Version: g.Version, Capped: g.IsCapped(now()), Experience: experienceOf(&figures), Suspects: []fleetapi.Suspect{}}
-	for _, ap := range slices.Sorted(slices.Values(g.Sites(now()))) {
-		if ap >= 0 && int(ap) < len(suspects) && suspects[ap].Fault != "" {
-			group.Suspects = append(group.Suspects, suspects[ap])
-		}
-	}
-	return group
+	return fleetapi.Group{Name: name, Line: g.Line, Version: g.Version, Capped: g.IsCapped(now()), Experience: experienceOf(&figures), Suspects: suspects}
 }

@@ -2,7 +2,7 @@
 "use strict";
 
 const mostRows = 6;
-const faultWords = { quiet: "radio quiet", slow: "radio slow", down: "down", late: "often late" };
+const faultWords = { quiet: "radio quiet", slow: "radio slow", down: "down", away: "away", late: "often late" };
 // fold leaves out of a name or a search what nobody types exactly: case, accents and spare spaces.
 const fold = (text) => text.normalize("NFKD").replace(/[\u0300-\u036f]/g, "").toLowerCase().replace(/\s+/g, " ").trim();
 const faultOf = (ap) => ap.radio_fault ?? (ap.health === "down" ? "down" : null);
@@ -43,8 +43,8 @@ function groupDetail(group) {
     line(`${group.name}: ${duration(group.played_seconds)} played, by rung ${rungs}. ${bytes(group.cellular_bytes)} of cellular. ` +
       `${count(group.misses)} of ${counted(group.misses + group.joins, "access point")} not joined.`),
     group.suspects.length
-      ? table(["on its way", "fault"], group.suspects.map(({ name, fault }) => [siteButton(name), faultWords[fault]]))
-      : line("No access point on its way has a fault.", "faint")];
+      ? table(["on its way", "fault"], group.suspects.map(({ name, fault, over }) => [siteButton(name), faultWords[fault] + (over ? " then, but not now" : "")]))
+      : line("No access point on its way had a fault when it passed.", "faint")];
 }
 
 function showGroups({ lines, vehicles }) {

@@ -1,0 +1,142 @@
+package experience
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A stall is put down to the faults that the sites on the way had at the time, whatever they have when somebody asks.
+
+// The faults that the origin finds by itself.
+const (
+	Down Fault = "down"
+	Away Fault = "away" // down, as was announced
+	Late Fault = "late" // many of its requests are not met in time
+)
+
+// kinds lists the faults, the gravest first, each with the time for which it may have been there before it was found.
+var kinds = [...]struct {
+	fault      Fault
+	unnoticedS float64
+}{{Down, 15}, {Away, 15}, {Quiet, WindowSeconds}, {Slow, WindowSeconds}, {Late, 60}}
+
+// noKind comes after all kinds.
+const noKind = uint8(len(kinds))
+
+// A spell is the last unbroken time for which a site had one kind of fault. The zero one is none.
+type spell struct {
+	from, to float64
+	lasts    bool
+}
+
+// faults has the spells of each site that has ever had one.
+type faults map[int32]*[len(kinds)]spell
+
+// during gives the gravest kind that a site had at any moment between two times.
+func (f faults) during(ap int32, from, to float64) uint8 {
+	if spells := f[ap]; spells != nil {
+		for kind, s := range spells {
+			if s != (spell{}) && s.from <= to && (s.lasts || s.to >= from) {
+				return uint8(kind)
+			}
+		}
+	}
+	return noKind
+}
+
+// NoteFaults takes each site's Down, Away or Late as of now, and adds what is known of its radio. Call it every few seconds.
+func (b *Board) NoteFaults(now float64, found []Fault) {
+	for i, fault := range found {
+		ap := int32(i)
+		if fault == Down || fault == Away {
+			b.Radios.Excuse(ap)
+		} else {
+			fault = cmp.Or(b.Radios.Fault(ap), fault)
+		}
+		if b.faults[ap] == nil && fault == "" {
+			continue
+		}
+		if b.faults[ap] == nil {
+			b.faults[ap] = new([len(kinds)]spell)
+		}
+		for kind := range kinds {
+			s, has := &b.faults[ap][kind], kinds[kind].fault == fault
+			if has && !s.lasts {
+				s.from = now - kinds[kind].unnoticedS
+			}
+			if has || s.lasts {
+				s.to = now
+			}
+			s.lasts = has
+		}
+	}
+}
+
+// A visit is a group's last pass of a site.
+type visit struct {
+	// at is when it was reported.
+	at float64
+	ap int32
+	// kind is the gravest that the site had at a pass, and blamed the minute of the last such report. It leaves the window with that report's figures.
+	blamed int32
+	kind   uint8
+}
+
+func inWindow(minute int32, now float64) bool { return minute > minuteOf(now)-slots }
+
+// blame adds what the site had between a time and the visit's report.
+func (v *visit) blame(f faults, since, now float64) {
+	if !inWindow(v.blamed, now) {
+		v.kind = noKind
+	}
+	if kind := f.during(v.ap, since, v.at); kind <= v.kind && inWindow(minuteOf(v.at), now) {
+		v.kind, v.blamed = kind, minuteOf(v.at)
+	}
+}
+
+// pass notes a site of a report that tells of the time from since until now.
+func (g *Group) pass(f faults, ap int32, since, now float64, mostSites int) {
+	v := visit{ap: ap, kind: noKind}
+	at := slices.IndexFunc(g.sites, func(v visit) bool { return v.ap == ap })
+	if at >= 0 {
+		v = g.sites[at]
+		v.blame(f, v.at, now) // It may have been found since.
+	} else if len(g.sites) == mostSites {
+		at = max(slices.IndexFunc(g.sites, func(v visit) bool { return v.kind == noKind || !inWindow(v.blamed, now) }), 0)
+	}
+	if at >= 0 {
+		g.sites = slices.Delete(g.sites, at, at+1)
+	}
+	v.at = now
+	v.blame(f, since, now)
+	g.sites = append(g.sites, v)
+}
+
+// tellsSince gives about the time from which a report tells. A tablet without cellular reports a stall only at the next site that works.
+func (b *Board) tellsSince(now float64, vehicle string, f *Figures) float64 {
+	waited := now - f[StalledSeconds] - f[StartSeconds]
+	if g := b.vehicles[vehicle]; g != nil {
+		return min(waited, g.heard)
+	}
+	return waited - f[PlayedSeconds]
+}
+
+// A Suspect is a site that had a fault when a group passed it.
+type Suspect struct {
+	AP    int32
+	Fault Fault
+	// Over says that it has that fault no longer.
+	Over bool
+}
+
+// Suspects gives those of a group's reports within the window, in order of index.
+func (b *Board) Suspects(now float64, g *Group) (suspects []Suspect) {
+	for _, v := range g.sites {
+		v.blame(b.faults, v.at, now)
+		if v.kind != noKind {
+			suspects = append(suspects, Suspect{v.ap, kinds[v.kind].fault, !b.faults[v.ap][v.kind].lasts})
+		}
+	}
+	slices.SortFunc(suspects, func(a, b Suspect) int { return cmp.Compare(a.AP, b.AP) })
+	return suspects
+}
