@@ -13,6 +13,6 @@ They made 674 faults and 4.8 million checks. None showed a wrong byte or a lost 
 
 Two rolling upgrades from c202f09c held, one of them with faults. The demo was not run outside the checkout.
 
-In a separate run on crowded cores, a tablet at its cap missed that the cap was lifted, after a rotation of the keys. It passed when run again, as did the code from before the latest fixes. By reading, a check-in that is refused under the old keys counts as made, and the next comes much later. That is open, and not traced.
+In a separate run on crowded cores, a tablet at its cap missed that the cap was lifted, after a rotation of the keys. It passed when run again, as did the code from before the latest fixes. By reading, a check-in that is refused under the old keys counts as made, and the next comes much later. It was [traced later](bugs/check-in-races-the-keys-keeper.md).
 
 What the check can't show is as before.

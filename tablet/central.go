@@ -239,7 +239,8 @@ func (c *central) checkInOverCellular(ctx context.Context) error {
 	var signed trust.Signed
 	checkIn := c.checkIn()
 	err := origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathCheckIn, checkIn, &signed)
-	if err == nil || wire.Status(err)/100 == 4 { // Asking again soon would only cost data.
+	mayPass := wire.Status(err) == http.StatusTooManyRequests || wire.Status(err) == http.StatusUnauthorized && !c.tablet.cfg.Bundle.Anonymous()
+	if err == nil || wire.Status(err)/100 == 4 && !mayPass { // Asking again soon would only cost data.
 		c.delivered(checkIn)
 	}
 	if err == nil {

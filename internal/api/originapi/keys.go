@@ -75,25 +75,31 @@ func exchange[T any](ctx context.Context, c *Client, request Request, limit int6
 	})
 }
 
-// each is rounds, once more if a failure has shown the client's keys to be behind.
+// each is rounds, again if a failure may have come from the client's keys being behind. A daemon's keeper hears of a
+// rotation in the same handshake, and may catch up at any moment of the call.
 func (c *Client) each(ctx context.Context, request Request, use func(*http.Response) error) error {
 	request = request.named(ctx)
-	err := c.rounds(ctx, request, use)
-	if err == nil || c.keys == nil {
-		return err
+	if c.keys == nil {
+		return c.rounds(ctx, request, use)
 	}
-	if !c.keys.Behind() {
-		if wire.Status(err) == http.StatusUnauthorized { // Another call may have caught up meanwhile.
-			return c.rounds(ctx, request, use)
+	for isCaughtUp, isAfresh := false, false; ; {
+		step := c.keys.Step()
+		err := c.rounds(ctx, request, use)
+		switch {
+		case err == nil:
+			return nil
+		case !isCaughtUp && (c.keys.Behind() || c.keys.Step() != step):
+			isCaughtUp, err = true, c.keys.CatchUp(ctx, c)
+			if err != nil {
+				return err
+			}
+			c.Close()
+		case !isAfresh && wire.Status(err) == http.StatusUnauthorized: // It may have resumed the session in which it was renewed.
+			isAfresh = true
+		default:
+			return err
 		}
-		return err
 	}
-	err = c.keys.CatchUp(ctx, c)
-	if err != nil {
-		return err
-	}
-	c.Close()
-	return c.rounds(ctx, request, use)
 }
 
 // startAfresh follows a 401. A connection or a TLS session from before a renewal would go on showing no credential.
