@@ -64,7 +64,9 @@ func TestACheckInThatWasTakenForAStrangersStaysDue(t *testing.T) {
 	w.origin = w.serve(w.credential(trust.RoleOrigin), wire.Handler(func(http.ResponseWriter, *http.Request) error {
 		return wire.Errorf(http.StatusUnauthorized, "watching needs a tablet's credential")
 	}))
-	r := w.rider(withCellular(w))
+	enrolled, err := w.authority.TabletBundle("bus")
+	require.NoError(t, err)
+	r := w.rider(withCellular(w), func(c *Config) { c.Bundle = enrolled })
 	require.Error(t, r.central.checkInOverCellular(r.limit()))
 	require.True(t, r.central.isDue(cellularCheckIn))
 }
