@@ -60,7 +60,9 @@ linters:
           msg: log with log/slog
         - pattern: \.Skip(f|Now)?$
           msg: a test that lacks a program fails, and names it
-        - pattern: ^(os\.(Open|Create|Read(File|Dir|link)|WriteFile|Remove|Rename|L?[sS]tat$|Mkdir|Chtimes|Truncate|Link$|Symlink|CopyFS|DirFS).*|durable\.(WriteFile|ReadFile|Rewrite|Append|MakeDir|Sync.*|FreeBytes)|filepath\.(Walk.*|Glob)|(unix|syscall)\.Statfs)$
+        - pattern: ^os\.(Create.*|WriteFile|Mkdir.*)$
+          msg: a daemon makes files with package durable, which knows when their disk has gone
+        - pattern: ^(os\.(Open|Create|Read(File|Dir|link)|WriteFile|Remove|Rename|L?[sS]tat$|Mkdir|Chtimes|Truncate|Link$|Symlink|CopyFS|DirFS).*|durable\.(Write.*|OpenFile|CreateTemp|ReadFile|Rewrite|Append|MakeDir.*|Sync.*|FreeBytes)|filepath\.(Walk.*|Glob)|(unix|syscall)\.Statfs)$
           msg: a daemon reaches its disk through a diskcall.Guard
     depguard:
       rules:
@@ -191,13 +193,13 @@ linters:
     rules:
       - path: _test\.go
         linters: [dupl, gocognit, unparam]
-      # The rule on a daemon's disk holds in these packages,
-      - text: &disk diskcall\.Guard
+      # The rules on a daemon's disk hold in these packages. That on guards holds
+      - text: &both diskcall\.Guard|package durable
         linters: [forbidigo]
         path-except: ^(tablet|internal/(api|offer|play|keep/(origin|blob)|rollout/(fleet|console)))/
-      - {text: *disk, linters: [forbidigo], path: '_test\.go$|/(origin|blob)test/'}
+      - {text: *both, linters: [forbidigo], path: '_test\.go$|/(origin|blob)test/'}
       # but for the files whose calls a guard or a timer covers,
-      - {text: *disk, linters: [forbidigo], path: '^(tablet/(shelf|spool)|internal/play/stockdir/stockdir)\.go$'}
+      - {text: &disk 'diskcall\.Guard', linters: [forbidigo], path: '^(tablet/(shelf|spool)|internal/play/stockdir/stockdir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|origin/(committed|metrics|outline/folder|sidefiles|upstream/cache))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/api/(revocation/(copies|spare)|trust/keeper)\.go$'}

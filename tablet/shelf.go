@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -106,7 +107,7 @@ func spooled(dir, suffix string) (files []spooledFile, err error) {
 // openSpool takes up what the tablet had when it last ran.
 func (t *Tablet) openSpool() error {
 	dir := t.cfg.Spool
-	err := os.MkdirAll(dir, 0o700)
+	err := durable.MakeDirUnsynced(dir)
 	if err != nil {
 		return err
 	}
@@ -162,7 +163,7 @@ func (s diskShelf) put(hash title.Hash, b []byte) error {
 const filePiece = 128 << 10
 
 func writeInPieces(path string, b []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := durable.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -182,10 +183,12 @@ func (f *originFlags) run(cmd *cobra.Command) (err error) {
 	config.Memory = memory.OfProcess()
 	config.Memory.TellCollector()
 	go memory.TrimGarbage(cmd.Context())
-	node, err := origin.New(cmd.Context(), config)
-	if err != nil {
-		return err
-	}
-	fmt.Fprintln(cmd.OutOrStdout(), "listening on", node.Addr())
-	return node.Run(cmd.Context())
+	return program.OnItsDisk(cmd.Context(), f.dir, func(ctx context.Context) error {
+		node, err := origin.New(ctx, config)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), "listening on", node.Addr())
+		return node.Run(ctx)
+	})
 }

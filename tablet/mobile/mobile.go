@@ -69,7 +69,7 @@ func (c *Config) saveBundle() (path string, err error) {
 	if string(saved) == c.Bundle { // A full disk must not stop the start.
 		return path, nil
 	}
-	return path, errors.Join(os.MkdirAll(c.Folder, 0o700), durable.WriteFile(path, []byte(c.Bundle), 0o600))
+	return path, errors.Join(durable.MakeDirUnsynced(c.Folder), durable.WriteFile(path, []byte(c.Bundle), 0o600))
 }
 
 // IsEnrolled reports whether the tablet has a credential.

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -224,7 +223,7 @@ func (l *Ledger) save() error {
 	}
 	err = durable.WriteFile(l.path, packed, 0o600)
 	if err != nil && !l.hasSaved(end) { // A full disk takes an empty file, which the next start finds lost and not merely short.
-		return errors.Join(err, os.WriteFile(l.path, nil, 0o600))
+		return errors.Join(err, durable.WriteUnsynced(l.path, nil))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -1,4 +1,5 @@
-// Package durable writes small files so that a power cut leaves the old contents or the new.
+// Package durable writes small files so that a power cut leaves the old contents or the new. It also keeps a
+// daemon's files from landing on another disk when their own has gone: see Pin.
 package durable
 
 import (
@@ -17,7 +18,7 @@ func WriteFile(path string, data []byte, mode os.FileMode) error {
 // WriteFileVia is WriteFile for a path whose usual temporary name, which ends in ".new", has another use.
 func WriteFileVia(temp, path string, data []byte, mode os.FileMode) error {
 	_ = os.Remove(temp) // A crash may have left one, with another mode.
-	file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -34,7 +35,7 @@ func Rewrite(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
+	file, err := CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -61,7 +62,7 @@ func install(file *os.File, data []byte, path string) error {
 
 // MakeDir creates a private folder, if it is missing, and makes its name durable.
 func MakeDir(path string) error {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := MakeDirUnsynced(path); err != nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(filepath.Clean(path)))
@@ -88,7 +89,7 @@ func SyncTree(root string) error {
 
 // Append adds to a file that exists. Unlike the rest, a power cut or a failure may leave a part of the data.
 func Append(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	file, err := OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/model/activity"
@@ -58,7 +59,7 @@ The credential that it gets is kept in the folder. A new token at a later start 
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cobra.CheckErr(cmd.MarkFlagRequired("origin"))
 
-	cmd.RunE = records.Around(func(cmd *cobra.Command) error {
+	start := func(ctx context.Context) error {
 		const mbps = 1e6 / 8
 		cfg.History = records.History
 		cfg.LogLevel = &program.LogLevel
@@ -69,8 +70,8 @@ The credential that it gets is kept in the folder. A new token at a later start 
 		}
 		enrolment.Path = cmp.Or(enrolment.Path, filepath.Join(cfg.Dir, "ap.pem"))
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
-		apRuntime.Start(cmd.Context())
-		err := os.MkdirAll(cfg.Dir, 0o700)
+		apRuntime.Start(ctx)
+		err := durable.MakeDirUnsynced(cfg.Dir)
 		if err != nil {
 			return err
 		}
@@ -79,16 +80,17 @@ The credential that it gets is kept in the folder. A new token at a later start 
 			return err
 		}
 		// Listening comes first, so that a wrong address does not use up the token.
-		cfg.Listener, err = wire.Listen(cmd.Context(), *listen)
+		cfg.Listener, err = wire.Listen(ctx, *listen)
 		if err != nil {
 			return err
 		}
 		defer cfg.Listener.Close()
 		cfg.Address = cmp.Or(cfg.Address, cfg.Listener.Addr().String())
-		return enrolment.Run(cmd.Context(), func(ctx context.Context, credential *trust.Credential) error {
+		return enrolment.Run(ctx, func(ctx context.Context, credential *trust.Credential) error {
 			return run(ctx, &cfg, credential, records.Activity)
 		})
-	})
+	}
+	cmd.RunE = records.Around(func(cmd *cobra.Command) error { return program.OnItsDisk(cmd.Context(), cfg.Dir, start) })
 	return cmd
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
@@ -162,6 +163,12 @@ func (f *tabletFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	pin, err := durable.PinFolder(cfg.Spool)
+	if err != nil {
+		return err
+	}
+	defer func() { pin.Release(cmd.Context().Err() != nil) }()
+	go func() { _ = pin.Watch(cmd.Context()) }() // A tablet keeps no file open, so a disk that is back needs no restart.
 	t, err := tablet.New(cfg)
 	if err != nil {
 		return err

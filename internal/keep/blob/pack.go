@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/blob/index"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -80,7 +81,7 @@ func intact(record []byte) bool {
 // writePack writes and syncs a new file. It sets moved after each step.
 func writePack(path string, pack uint64, objects []title.Object, moved *atomic.Bool) ([]entry, error) {
 	defer moved.Store(true)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := durable.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -55,11 +55,11 @@ func (f *committedFiles) note(versions catalogue.Committed) {
 		if err != nil {
 			return err
 		}
-		err = os.MkdirAll(f.notesDir, 0o700)
+		err = durable.MakeDirUnsynced(f.notesDir)
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(f.notesDir, rand.Text()), data, 0o600)
+		return durable.WriteUnsynced(filepath.Join(f.notesDir, rand.Text()), data)
 	})
 }
 

@@ -209,7 +209,7 @@ func (s *service) saveChanged() error {
 	if unreadable == nil && maps.Equal(saved.Only, list.Only) {
 		return nil
 	}
-	return errors.Join(os.WriteFile(s.outdatedPath(), nil, 0o600), durable.SyncDir(s.config.Dir))
+	return errors.Join(durable.WriteUnsynced(s.outdatedPath(), nil), durable.SyncDir(s.config.Dir))
 }
 
 // savesBeforeAnswering is true of a lone node, which has nobody to ask at its next start.

@@ -13,6 +13,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/base/diskcall"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/placement"
 )
@@ -189,11 +190,11 @@ func (t *tables) write(packed []byte) (*placement.TableFile, error) {
 }
 
 func (t *tables) create() (*os.File, error) {
-	err := os.MkdirAll(t.folder, 0o700)
+	err := durable.MakeDirUnsynced(t.folder)
 	if err != nil {
 		return nil, err
 	}
-	return os.CreateTemp(t.folder, "incoming")
+	return durable.CreateTemp(t.folder, "incoming")
 }
 
 func discard(file *os.File) {

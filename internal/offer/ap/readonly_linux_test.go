@@ -2,7 +2,6 @@ package ap
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -10,26 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/durable/mounttest"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
 )
 
-const ownMounts = "ROADSIDE_TEST_OWN_MOUNTS"
-
 // The test runs again in a process with mounts of its own, where it needs no privilege to make one read-only.
 func TestAStartOnAReadOnlyMountServesAndFillsOnceItIsWritable(t *testing.T) {
-	t.Parallel()
-	if os.Getenv(ownMounts) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), ownMounts+"=1")
-		child.SysProcAttr = &syscall.SysProcAttr{
-			Cloneflags:   syscall.CLONE_NEWUSER,
-			Unshareflags: syscall.CLONE_NEWNS,
-			UidMappings:  []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-			GidMappings:  []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-		}
-		out, err := child.CombinedOutput()
-		require.NoError(t, err, "%s", out)
+	if !mounttest.Inside(t) {
 		return
 	}
 	dir := t.TempDir()

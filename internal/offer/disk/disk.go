@@ -81,7 +81,7 @@ func (d *Dir) Open(name string) (File, error) {
 }
 
 func (d *Dir) openToWrite(name string) (File, error) {
-	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := durable.OpenFile(filepath.Join(d.path, name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -146,7 +146,7 @@ func (d *Dir) SaveList() error {
 		return nil
 	}
 	err := d.writes.Do(listFile, func() error {
-		return errors.Join(os.MkdirAll(d.path, 0o700), durable.WriteFile(filepath.Join(d.path, listFile), encoded, 0o600))
+		return errors.Join(durable.MakeDirUnsynced(d.path), durable.WriteFile(filepath.Join(d.path, listFile), encoded, 0o600))
 	})
 	if err == nil {
 		d.unsaved = nil

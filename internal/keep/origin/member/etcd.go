@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
-	"os"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -40,7 +39,7 @@ func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, *faults, 
 		return nil, nil, err
 	}
 	pair, root := m.folder.path("node.pem"), m.folder.path("root.pem")
-	err = errors.Join(os.WriteFile(pair, m.Credential.PEM(), 0o600), os.WriteFile(root, m.Credential.Bundle.RootPEM(), 0o600),
+	err = errors.Join(durable.WriteUnsynced(pair, m.Credential.PEM()), durable.WriteUnsynced(root, m.Credential.Bundle.RootPEM()),
 		durable.MakeDir(m.folder.etcd()))
 	if err != nil {
 		return nil, nil, err

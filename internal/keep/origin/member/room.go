@@ -114,7 +114,7 @@ func (m *Member) needRoom(bytes uint64, try bool) error {
 
 // allocate makes a file that has blocks for all its length.
 func allocate(path string, bytes int64) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := durable.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

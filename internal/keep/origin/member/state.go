@@ -78,7 +78,7 @@ func (f folder) restored() bool {
 // recordCrashes has the runtime leave word if it ends this process, as it does when etcd panics in one
 // of its goroutines. A kill or a power cut leaves none, and says nothing about the disk.
 func (f folder) recordCrashes() error {
-	file, err := os.OpenFile(f.path(crashName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := durable.OpenFile(f.path(crashName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

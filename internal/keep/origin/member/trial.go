@@ -34,7 +34,7 @@ func (m *Member) awaitSoundDisk(ctx context.Context) bool {
 func (f folder) tryDatabase() (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(f.etcd())) }()
 	path, page := datadir.ToBackendFileName(f.etcd()), make([]byte, os.Getpagesize())
-	err = os.MkdirAll(filepath.Dir(path), 0o700)
+	err = durable.MakeDirUnsynced(filepath.Dir(path))
 	if err != nil {
 		return err
 	}

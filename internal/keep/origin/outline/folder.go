@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/base/diskcall"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/keep/blob"
 )
 
@@ -41,11 +42,11 @@ func (f *folder) save(ctx context.Context, name string, data []byte) {
 }
 
 func (f *folder) write(name string, data []byte) error {
-	err := errors.Join(os.MkdirAll(f.dir, 0o700), blob.CheckRoom(f.dir, uint64(len(data)), f.keepFree))
+	err := errors.Join(durable.MakeDirUnsynced(f.dir), blob.CheckRoom(f.dir, uint64(len(data)), f.keepFree))
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(f.dir, name), data, 0o600)
+	return durable.WriteUnsynced(filepath.Join(f.dir, name), data)
 }
 
 func (f *folder) remove(ctx context.Context, name string) {

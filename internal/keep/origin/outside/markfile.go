@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/base/diskcall"
+	"velmora.example/roadside.git/internal/base/durable"
 )
 
 const (
@@ -42,7 +43,7 @@ type markFile struct {
 // openMarkFile forgets the mark of a folder that is about to found a later era.
 func openMarkFile(path, node string, restored uint32, log *slog.Logger) (*markFile, error) {
 	defer diskcall.AwaitRequired(path)()
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := durable.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

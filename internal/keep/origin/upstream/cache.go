@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/base/diskcall"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -44,7 +45,7 @@ func OpenCache(dir string, bytes int64) (*Cache, error) {
 	c := &Cache{dir: dir, room: bytes, warning: rate.Sometimes{Interval: time.Minute}}
 	c.reads, c.writes = diskcall.NewGuard(diskWait, mostCalls), diskcall.NewGuard(diskWait, mostCalls)
 	c.sizes, _ = simplelru.NewLRU(math.MaxInt32, func(_ title.Hash, size int64) { c.room += size }) // The size is valid.
-	return c, errors.Join(os.MkdirAll(dir, 0o700), c.recall())
+	return c, errors.Join(durable.MakeDirUnsynced(dir), c.recall())
 }
 
 func (c *Cache) recall() error {
@@ -115,7 +116,7 @@ func (c *Cache) keep(object title.Object) {
 func remove(path string) { _ = os.Remove(path) }
 
 func (c *Cache) write(object title.Object) error {
-	file, err := os.CreateTemp(c.dir, "new")
+	file, err := durable.CreateTemp(c.dir, "new")
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,138 @@
+package durable
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"velmora.example/roadside.git/internal/base/pause"
+)
+
+// ErrUnmounted says that a folder's disk has gone. Its path then leads to the disk below, such as a router's flash.
+var ErrUnmounted = errors.New("its disk is not mounted")
+
+// ErrRemounted says that a folder's disk has come back as another device, so that every file that was open is dead.
+var ErrRemounted = errors.New("its disk has been mounted anew, and a restart opens it again")
+
+// watchEvery is how often a pin looks at its mount point.
+const watchEvery = time.Second
+
+// pins has this process's, as keys. Like the mounts, they hold for the whole process.
+var pins sync.Map
+
+// A Pin keeps a daemon's folder on the disk that it began on. While that disk is not mounted, this package makes no
+// file or folder there. So a daemon makes them all through this package.
+type Pin struct {
+	dir, mountPoint string
+	device          uint64
+	// note is a temporary file that names the mount point. A failing disk may end a daemon at any moment, and
+	// its next start must not take the bare mount point for a new, empty disk.
+	note string
+	gone atomic.Bool
+}
+
+// PinFolder pins a folder, which need not exist yet. It fails if the last run lost its disk, and that is not back.
+func PinFolder(dir string) (*Pin, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pin{dir: dir, note: SparePath("mount", dir)}
+	if earlier, err := os.ReadFile(p.note); err == nil && isOwn(p.note) && isBare(string(earlier)) {
+		return nil, fmt.Errorf("%s: %w at %s. To use the disk below in its place, delete %s", dir, ErrUnmounted, earlier, p.note)
+	}
+	p.mountPoint, p.device = mountOf(dir)
+	if p.mountPoint == "" {
+		return p, nil
+	}
+	if !within(p.mountPoint, p.note) {
+		_ = WriteFile(p.note, []byte(p.mountPoint), 0o600) // Without it, only this run is held back.
+	}
+	pins.Store(p, nil)
+	return p, nil
+}
+
+// Release ends the pin, after the daemon's last write. One that was told to stop while it had its disk may next start on any.
+func (p *Pin) Release(toldToStop bool) {
+	pins.Delete(p)
+	if toldToStop && !p.gone.Load() {
+		_ = os.Remove(p.note) // There may be none.
+	}
+}
+
+// Watch returns ErrRemounted once another device is mounted in the disk's place, or nil when ctx ends.
+// It may hang with the disk, so nothing should wait for it.
+func (p *Pin) Watch(ctx context.Context) error {
+	for wasGone := false; p.mountPoint != "" && pause.For(ctx, watchEvery); {
+		device, err := deviceOf(p.mountPoint)
+		gone := p.check()
+		if gone != nil && !wasGone {
+			slog.Error("nothing is written until the disk is back", "error", gone)
+		}
+		wasGone = gone != nil
+		if err == nil && !wasGone && device != p.device {
+			return fmt.Errorf("%s: %w", p.dir, ErrRemounted)
+		}
+	}
+	return nil
+}
+
+// check fails while the disk is gone.
+func (p *Pin) check() error {
+	gone := isBare(p.mountPoint)
+	p.gone.Store(gone)
+	if !gone {
+		return nil
+	}
+	return fmt.Errorf("%s: %w at %s", p.dir, ErrUnmounted, p.mountPoint)
+}
+
+// checkMounted fails for a path on a pinned disk that has gone.
+func checkMounted(path string) (err error) {
+	for key := range pins.Range {
+		p := key.(*Pin) //nolint:forcetypeassert // It has no others.
+		if err == nil && (within(p.dir, path) || within(p.mountPoint, path)) {
+			err = p.check()
+		}
+	}
+	return err
+}
+
+func within(dir, path string) bool {
+	path, _ = filepath.Abs(path) // It fails only where nothing can be made either.
+	rest, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(rest)
+}
+
+// isBare reports whether a mount point is certain to have nothing mounted. A disk that only fails is still there.
+func isBare(mountPoint string) bool {
+	own, err := deviceOf(mountPoint)
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist) // Hotplug removes the mount point too.
+	}
+	below, err := deviceOf(filepath.Dir(mountPoint))
+	return err == nil && own == below
+}
+
+// mountOf gives the mount point of a path that need not exist, or "" on the root file system, which can't go.
+func mountOf(path string) (mountPoint string, device uint64) {
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		resolved, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			continue
+		}
+		path = resolved
+		device, err = deviceOf(path)
+		if err == nil && !isBare(path) {
+			return path, device
+		}
+	}
+	return "", 0
+}

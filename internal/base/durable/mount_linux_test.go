@@ -1,0 +1,90 @@
+package durable_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/base/durable/mounttest"
+)
+
+// makeAll tries each way to make something in a folder.
+func makeAll(dir string) []error {
+	closed := func(file *os.File, err error) error {
+		if err != nil {
+			return err
+		}
+		return file.Close()
+	}
+	return []error{
+		durable.MakeDir(filepath.Join(dir, "a", "b")),
+		durable.MakeDirUnsynced(filepath.Join(dir, "c")),
+		durable.WriteFile(filepath.Join(dir, "d"), nil, 0o600),
+		durable.WriteUnsynced(filepath.Join(dir, "e"), nil),
+		closed(durable.OpenFile(filepath.Join(dir, "f"), os.O_WRONLY|os.O_CREATE, 0o600)),
+		closed(durable.CreateTemp(dir, "g")),
+	}
+}
+
+func TestNothingIsMadeUnderABareMountPoint(t *testing.T) {
+	if !mounttest.Inside(t) {
+		return
+	}
+	for name, folderOn := range map[string]func(disk string) string{
+		"the mount point": func(disk string) string { return disk },
+		"a new folder":    func(disk string) string { return filepath.Join(disk, "roadside", "ap") },
+		"a link": func(disk string) string {
+			link := filepath.Join(t.TempDir(), "link")
+			require.NoError(t, os.Symlink(disk, link))
+			return link
+		},
+		"a relative path": func(disk string) string {
+			t.Chdir(filepath.Dir(disk))
+			return filepath.Base(disk)
+		},
+	} {
+		disk := t.TempDir()
+		unplug := mounttest.Plug(t, disk)
+		dir := folderOn(disk)
+		pin, err := durable.PinFolder(dir)
+		require.NoError(t, err, name)
+		require.Equal(t, make([]error, 6), makeAll(dir), name)
+
+		unplug()
+		for _, err := range makeAll(dir) {
+			require.ErrorIs(t, err, durable.ErrUnmounted, name)
+		}
+		flash, err := os.ReadDir(disk)
+		require.NoError(t, err)
+		require.Empty(t, flash, name)
+		require.Equal(t, make([]error, 6), makeAll(t.TempDir()), "other folders are not affected")
+		pin.Release(true)
+		_, err = durable.PinFolder(dir)
+		require.ErrorIs(t, err, durable.ErrUnmounted, "a restart knows it too: %s", name)
+
+		mounttest.Plug(t, disk)
+		pin, err = durable.PinFolder(dir)
+		require.NoError(t, err, name)
+		require.Equal(t, make([]error, 6), makeAll(dir), name)
+		pin.Release(true)
+	}
+}
+
+func TestOnlyADaemonThatWasToldToStopMayStartOnTheDiskBelow(t *testing.T) {
+	if !mounttest.Inside(t) {
+		return
+	}
+	for _, toldToStop := range []bool{false, true} {
+		disk := t.TempDir()
+		unplug := mounttest.Plug(t, disk)
+		pin, err := durable.PinFolder(disk)
+		require.NoError(t, err)
+		pin.Release(toldToStop)
+		unplug()
+		_, err = durable.PinFolder(disk)
+		require.Equal(t, toldToStop, err == nil, err)
+	}
+}
