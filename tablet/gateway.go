@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 const (
@@ -47,7 +48,7 @@ type Gateway struct {
 func (g Gateway) Locate(ctx context.Context, visit func(context.Context, Contact)) {
 	dialer := &roamingDialer{dial: g.Link.Dial}
 	if dialer.dial == nil {
-		dialer.dial = (&net.Dialer{Timeout: connectWithin}).DialContext
+		dialer.dial = wire.Dialer(&net.Dialer{Timeout: connectWithin})
 	}
 	dialer.remember(g.Address)
 	link := g.Link

@@ -17,7 +17,7 @@ func (a *allowance) underOwnCap(dial wire.DialFunc) wire.DialFunc {
 
 func (a *allowance) meter(dial wire.DialFunc, refusal func() error) wire.DialFunc {
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: connectWithin}).DialContext
+		dial = wire.Dialer(&net.Dialer{Timeout: connectWithin})
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		err := refusal()

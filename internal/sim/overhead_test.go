@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/wire/memnet"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
@@ -31,7 +32,7 @@ type tappedConn struct {
 }
 
 func (t *tap) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := wire.Dialer(new(net.Dialer))(ctx, network, address)
 	return tappedConn{conn, t}, err
 }
 
@@ -43,6 +44,10 @@ func (c tappedConn) Read(p []byte) (int, error) {
 
 // The real clients call stand-ins that give the real messages, over TLS with real credentials.
 func TestOverheadsAreWithinATenthOfTheRealMessages(t *testing.T) {
+	memnet.InVirtualTime(t, measureOverheads)
+}
+
+func measureOverheads(t *testing.T) {
 	ctx := t.Context()
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)

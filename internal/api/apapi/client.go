@@ -91,7 +91,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
 	dial := cfg.Dial
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = wire.Dialer(new(net.Dialer))
 	}
 	raw, err := dial(ctx, "tcp", cfg.Address)
 	if err != nil {

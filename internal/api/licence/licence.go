@@ -119,7 +119,7 @@ func NewCellularServer(address string, dial wire.DialFunc) (*Server, error) {
 // withinWait bounds a dial, which net/http lets outlive its request.
 func withinWait(dial wire.DialFunc) wire.DialFunc {
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = wire.Dialer(new(net.Dialer))
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, Wait)

@@ -17,7 +17,7 @@ var probingDialer = net.Dialer{
 // a machine closes nothing, so a request that waits for its answer learns of it only by sending, and
 // Go's first probe comes after 15 s. It is for the few clients that publish, not for a city of them.
 func DialProbing(ctx context.Context, network, address string) (net.Conn, error) {
-	return probingDialer.DialContext(ctx, network, address)
+	return Dialer(&probingDialer)(ctx, network, address)
 }
 
 // ProbeAndGiveUpAfter is GiveUpAfter for a connection that may have nothing to send. It is probed every second.

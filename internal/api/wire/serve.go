@@ -28,6 +28,9 @@ const (
 
 // Listen opens a TCP port, and says so plainly if it is taken.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
+	if n := Substituted(); n != nil {
+		return n.Listen(address)
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return nil, fmt.Errorf("the port of %s is taken: stop the program that uses it, or choose another: %w", address, syscall.EADDRINUSE)

@@ -17,7 +17,7 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 // as it is. Set ForceAttemptHTTP2 on the result to share one connection between requests.
 func NewTransport(config *tls.Config, dial DialFunc) *http.Transport {
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: 5 * time.Second}).DialContext
+		dial = Dialer(&net.Dialer{Timeout: 5 * time.Second})
 	}
 	return &http.Transport{
 		DialContext:         dial,

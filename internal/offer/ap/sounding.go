@@ -92,7 +92,7 @@ type handshake func(ctx context.Context, address string) (trip float64, alone bo
 // handshakeBy takes a nil dial for the network as it is.
 func (p *path) handshakeBy(dial wire.DialFunc) handshake {
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = wire.Dialer(new(net.Dialer))
 	}
 	return func(ctx context.Context, address string) (float64, bool, error) {
 		conn, err := dial(ctx, "tcp", address)

@@ -2,12 +2,12 @@ package ap
 
 import (
 	"net"
-	"runtime"
 	"testing"
-	"testing/synctest"
-	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/wire/memnet"
 )
 
 // network is where a test's origin, sites and visitors meet. With no dial, that is real sockets.
@@ -16,15 +16,16 @@ type network struct {
 	dial   wire.DialFunc
 }
 
-// inVirtualTime runs a test whose connections are in memory, and whose clock moves only while all of it waits. A
-// busy machine then uses up none of the product's limits, such as a tablet's patience.
+// inVirtualTime gives a test an origin on a network in memory.
 func inVirtualTime(t *testing.T, test func(t *testing.T, o *testOrigin)) {
-	// Go 1.26's race detector crashes if two threads run a bubble's timers at once (golang/go#78156).
-	before := runtime.GOMAXPROCS(1)
-	defer runtime.GOMAXPROCS(before)
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Hour) }) // The clock stops with the test, and closed connections may still have timers.
-		var pipes pipes
-		test(t, newOriginOn(t, network{listen: pipes.listen, dial: pipes.dial}))
+	memnet.InVirtualTime(t, func(t *testing.T) {
+		listen := func(t testing.TB) net.Listener {
+			listener, err := wire.Listen(t.Context(), "127.0.0.1:0")
+			require.NoError(t, err)
+			return listener
+		}
+		test(t, newOriginOn(t, network{listen: listen, dial: wire.Substituted().Dial}))
 	})
 }
+
+func loopback(port int) net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port} }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -154,7 +153,7 @@ func (r *rig) enrol(name string) {
 func (r *rig) powerUp(aps ...int) {
 	for _, i := range aps {
 		s := r.sites[i]
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := wire.Listen(r.t.Context(), "127.0.0.1:0")
 		require.NoError(r.t, err)
 		s.config.Listener, s.config.Address = listener, listener.Addr().String()
 		daemon, err := ap.New(s.config)

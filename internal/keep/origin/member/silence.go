@@ -36,7 +36,12 @@ func limitSilence(server *etcdserver.EtcdServer) error {
 		if err != nil {
 			return err
 		}
-		transport.RegisterProtocol("https", silenceLimiter{transport}) // No other change is safe while it is in use.
+		sender := transport
+		if network := wire.Substituted(); network != nil {
+			sender = transport.Clone()
+			sender.DialContext = network.Dial
+		}
+		transport.RegisterProtocol("https", silenceLimiter{sender}) // No other change is safe while it is in use.
 	}
 	return nil
 }

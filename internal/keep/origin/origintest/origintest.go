@@ -1,4 +1,5 @@
-// Package origintest runs an origin's nodes inside a test, on real sockets and folders.
+// Package origintest runs an origin's nodes inside a test, on real folders. The sockets are real too, except
+// under InVirtualTime.
 package origintest
 
 import (

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // port keeps a node's address for the whole test, so that no other program takes it while the
@@ -26,7 +28,7 @@ type opening struct {
 }
 
 func newPort(t testing.TB) *port {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := wire.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	p := &port{Listener: listener}
 	p.open().Close()
