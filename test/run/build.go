@@ -36,6 +36,10 @@ type job struct {
 
 // buildJobs builds the chosen packages' tests into a folder, and divides them into jobs.
 func buildJobs(ctx context.Context, o options, into string) ([]job, error) {
+	// Some tests run the go command, and their sandbox has no way out.
+	if _, err := output(exec.CommandContext(ctx, "go", "mod", "download")); err != nil {
+		return nil, err
+	}
 	suites, err := findSuites(ctx, o.packages, into)
 	if err != nil {
 		return nil, err

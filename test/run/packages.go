@@ -31,5 +31,8 @@ var (
 	// test's writes can't stall another's syncs.
 	onDisk = set{"internal/base/", "internal/keep/blob/", "internal/offer/disk", "internal/offer/store", "internal/lab/field"}
 	// computing packages keep cores busy and have no deadlines, so they give way to the others.
-	computing = set{"internal/sim/", "internal/plan/", "internal/scenario/", "internal/model/", "internal/fetch", "internal/rollout"}
+	computing = set{
+		"internal/fetch", "internal/keep/origin/member/admit", "internal/media/", "internal/model/", "internal/plan/",
+		"internal/rollout", "internal/scenario/", "internal/sim/",
+	}
 )

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,6 +21,8 @@ const (
 	// leastMemory is the room that memoryFolder must have. A container's has 64 MB.
 	leastMemory = 8 << 30
 	jobTimeout  = 20 * time.Minute
+	// mostParallel keeps a whole package from taking every core at once.
+	mostParallel = 8
 )
 
 // ownNetwork runs a command with a loopback of its own, where no other test takes a port that it has just closed.
@@ -92,6 +95,9 @@ func (b *sandbox) run(ctx context.Context, j job) outcome {
 	}
 	argv = append(argv, j.binary, "-test.paniconexit0", fmt.Sprint("-test.timeout=", jobTimeout), fmt.Sprint("-test.v=", j.known),
 		"-test.run=^("+strings.Join(j.tests, "|")+")$")
+	if len(j.tests) > 1 {
+		argv = append(argv, fmt.Sprint("-test.parallel=", min(runtime.GOMAXPROCS(0), mostParallel)))
+	}
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout+time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)

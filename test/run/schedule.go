@@ -19,15 +19,17 @@ const (
 	leastCores = 0.4
 	// headroom is how much more than its mean a job takes, since it computes in bursts.
 	headroom = 1.5
+	// longestBurst is the seconds in which a job is taken to do its computing. Its record may be from a crowded machine.
+	longestBurst = 60
 	// pace is the time between looks at the machine.
 	pace = 25 * time.Millisecond
 )
 
 // cores is the job's share of a budget.
 func (j job) cores(budget float64) float64 {
-	busy := j.expected.cpu / j.expected.wall
-	if computing.has(j.dir) {
-		return min(max(busy/2, leastCores), budget/8)
+	busy := j.expected.cpu / min(j.expected.wall, longestBurst)
+	if computing.has(j.dir) { // It mostly gets what the others leave of their headroom.
+		return min(max(busy/4, 1), budget/2)
 	}
 	return min(max(busy*headroom, leastCores), budget)
 }

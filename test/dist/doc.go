@@ -1,0 +1,2 @@
+// Package dist tests the archives that "make dist" writes.
+package dist
