@@ -17,8 +17,9 @@ type conclusion struct {
 
 // mayConclude leaves out a restore that may have to search the disks again.
 func (st *step) mayConclude() bool {
-	isTime := st.snapshot.State.Pending.GivenUp.Rounds >= roundsBeforeConcluding
-	return isTime && !st.conclusion.tried && len(st.unknownDisks()) == 0
+	entry := st.snapshot.State.Pending
+	isTime := entry.GivenUp.Rounds >= roundsBeforeConcluding
+	return isTime && !st.conclusion.tried && (entry.Searches >= mostSearches || len(st.unknownDisks()) == 0)
 }
 
 // conclude turns a superseding job into that attempt.

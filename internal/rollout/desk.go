@@ -78,7 +78,7 @@ type Desk struct {
 	leaderSeq duty.Seq
 	currentAt float64
 	hearing   hearing
-	losses    losses
+	losses    Losses
 }
 
 type row struct {
@@ -136,7 +136,7 @@ func sameState(a, b *duty.Report) bool {
 	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
 		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) && a.Behind == b.Behind && a.Denied == b.Denied &&
 		a.DiskFails == b.DiskFails && a.Cramped == b.Cramped && bytes.Equal(a.Found, b.Found) &&
-		a.Losses == b.Losses && slices.Equal(a.Kept, b.Kept) &&
+		a.Losses == b.Losses && slices.Equal(a.Kept, b.Kept) && a.Inventory == b.Inventory && slices.Equal(a.Copies, b.Copies) &&
 		a.TakesPatches == b.TakesPatches && (a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
 }
 
@@ -159,7 +159,8 @@ func (d *Desk) Due(ap int32) bool {
 		return false
 	}
 	has, seq := d.rows[ap].report, d.snapshot.State.Seq
-	hasNews := d.Asked(ap) != (len(has.Verified) > 0) || d.losses.newsFor(has) != nil
+	_, pageIsNews := d.lostPage(has.Inventory)
+	hasNews := d.Asked(ap) != (len(has.Verified) > 0) || pageIsNews || d.losses.newsByID(has) != nil
 	return has.Seq.Less(seq) || has.Seq == seq && hasNews
 }
 
@@ -177,10 +178,11 @@ func (d *Desk) Draft(ap int32) (func() duty.Order, bool) {
 		return nil, false
 	}
 	snapshot, has, ask := d.snapshot, d.rows[ap].report, d.Asked(ap)
-	losses := d.losses.newsFor(has)
+	page, _ := d.lostPage(has.Inventory)
+	losses := d.losses.newsByID(has)
 	return func() duty.Order {
 		o := d.patcher.Order(snapshot, ap, has, (*Layout).Feeds)
-		o.Ask, o.Losses = ask, losses
+		o.Ask, o.Lost, o.Losses = ask, page, losses
 		if ask && snapshot.searches() {
 			o.Search = snapshot.Pending.search()
 		}

@@ -18,6 +18,10 @@ import (
 // A search's placement asks an access point for at most mostSoughtEach chunks, and the fleet for mostSought. That bounds their memory.
 const mostSoughtEach, mostSought = 50_000, 8_000_000
 
+// mostSearches bounds how often the disks are searched again because an access point has dropped out. A later failure costs
+// what it does at any other time: its chunks are fetched from the origin. Those that the origin lacks are never deleted.
+const mostSearches = 3
+
 // restoreJob gives the restored placement a number of the new era. Access points and tablets may
 // have seen numbers that the backup knows nothing of.
 func (js *jobs) restoreJob() *Job {
@@ -112,10 +116,12 @@ func (j *Job) keepFound(p *placement.Placement) (brokeOff bool) {
 // search turns a superseding placement into a search, if there has been none, or an answer broke off, or an access point has dropped out since.
 func (j *Job) search(p *placement.Placement, brokeOff bool) {
 	isFirst := !j.entry.Searched
-	if len(j.unknownDisks) == 0 || !isFirst && !brokeOff && slices.Equal(p.Unconfirmed, j.again.Unconfirmed) {
+	isOutdated := j.entry.Searches < mostSearches && !slices.Equal(p.Unconfirmed, j.again.Unconfirmed)
+	if len(j.unknownDisks) == 0 || !isFirst && !brokeOff && !isOutdated {
 		return
 	}
 	j.entry.Searched = true
+	j.entry.Searches++
 	sought := mostValuable(p.Table, p.Index().Unheld(), min(mostSoughtEach, mostSought/len(j.unknownDisks)))
 	if len(sought) == 0 {
 		return

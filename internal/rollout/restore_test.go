@@ -68,3 +68,30 @@ func TestARestoreKeepsEveryLastCopy(t *testing.T) {
 	require.Equal(t, chunks, sites[1].Offer(1).Len())
 	require.False(t, slices.Contains(l.Snapshot().Active.Unconfirmed, true))
 }
+
+// No disk has the placement's chunk, and any that fails may have held another's only known copy.
+func TestAFailureInEverySearchDoesNotPutARestoreOff(t *testing.T) {
+	const aps, rounds = 60, 10
+	s, report := prepared(t, aps)
+	l, d := newLeader(s), newDesk(s)
+	report.Serving, report.Verified = placement.Number{Serial: 9}, s.Pending.Table.Empty().Encode()
+	dead := int32(1)
+	for now := 100.0; dead <= rounds && l.Snapshot().Active == nil; now++ {
+		require.Less(t, now, 2000.0)
+		for ap := dead; ap < aps; ap++ {
+			share := l.Snapshot().Pending.Share(ap)
+			report.Seq, report.Pending, report.PendingMissing = l.Snapshot().State.Seq, share.Digest(), share.Bytes()
+			d.Report(now, ap, report)
+		}
+		exchange(now, d, l)
+		step := l.Step(now)
+		if step.Commit != nil {
+			l.Committed(now)
+		}
+		if step.Job != nil {
+			finish(t, now, l, step.Job)
+			dead++
+		}
+	}
+	require.NotNil(t, l.Snapshot().Active, "nothing is active after %d searches", rounds)
+}

@@ -117,6 +117,8 @@ type Entry struct {
 	Unasked bool `cbor:"44,keyasint,omitempty"`
 	// Searched says that the disks have been searched for it, or by it, for copies that a restored origin knows nothing of.
 	Searched bool `cbor:"45,keyasint,omitempty"`
+	// Searches counts those times.
+	Searches int `cbor:"47,keyasint,omitempty"`
 	// SingleSwitch says that its plan is to move all titles in one placement, also once a repair has made a chain of it.
 	SingleSwitch bool `cbor:"46,keyasint,omitempty"`
 	// Progress is that of the last round of repair. It bounds the rounds that gain nothing.

@@ -62,17 +62,15 @@ Six sites with nearly full disks, on real processes. "Before" has the first fix.
 
 This has not been run on a large city.
 
-## What is left
+## What came after
 
-- A site of c202f09c deletes whatever its order leaves out, and no order can name these chunks. It loses them if it can't be asked in the 5 minutes. It also drops what a later placement had it fill ahead, at its first order.
-  Holding its orders back with no bound would keep the chunks. But one chunk that is nowhere, and sites that the origin can't reach, would then freeze those sites for good.
-- If no node can read a title's tracks, its chunks are not listed. The origin could verify none of them.
-- Copies under a later version's track have [a fix and limits of their own](restore-drops-a-lost-chunks-twins.md).
-- If the origin goes back to c202f09c while sites have a list, that list stands until it is upgraded again. They keep those chunks even after a purge, and delete nothing at all if the list was still unknown.
-  On real processes a new title then got 18 of its 100 chunks placed. A site could drop its list at an order of that release, if newer orders were marked. But one node that has yet to be upgraded would then have it delete last copies, so this is left.
-  `TestKnownIssueLossesStandAfterTheOriginGoesBack` shows it.
+[The inventory](../inventory.md) has replaced the list in a site's saved state, and goes by hash. It closed what this fix had left:
+
+- The waits for c202f09c's sites are gone, and such sites are refused. They lost their copies if they could not be asked in the 5 minutes. Holding their orders back with no bound would have frozen them for good over one chunk that is nowhere.
+- A title whose tracks no node could read was not listed, since the origin could verify none of its chunks. But mending the manifest may show that they are lost too, so it is now kept whole (`TestSitesAreToldToKeepATrackThatNoNodeCanRead`).
+- If the origin went back to c202f09c, a site's list stood for good, and on real processes a new title got 18 of its 100 chunks placed. No site saves a list now.
 
 ## Tests
 
-`TestAChunkThatTheOriginLacksIsKeptUntilItHasIt` and the tests beside it in internal/offer/holder have the invariant. In internal/rollout, `TestAnOrderTellsTheOriginsLossesOnce` and `TestARestoreDoesNotWaitForDisksThatKeepLostChunks` have the orders and reports,
-and `TestTheSwitchAfterARestoreWaitsForOneRoundOfMending` and `TestASiteOfTheLastReleaseThatMissedARestoreIsAskedBeforeItsOrder` the waits for c202f09c. `TestARestoreMendsLostChunksFromALaterPlacement` in internal/rollout/fleet has the whole path.
+`TestAChunkThatTheOriginLacksIsKeptUntilItHasIt` and the tests beside it in internal/offer/holder have the invariant. In internal/rollout, `TestAnOrderBringsTheListOfLossesOnce` and `TestARestoreDoesNotWaitForDisksThatKeepLostChunks` have the orders and reports.
+`TestARestoreMendsLostChunksFromALaterPlacement` in internal/rollout/fleet has the whole path.

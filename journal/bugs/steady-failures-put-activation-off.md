@@ -31,8 +31,20 @@ We had argued that no rule could close this, since we took it that a placement's
 Those nodes' sites switch later by that loading, about a second in a city. A site that is cut off just then switches on a tablet's proof, and not on the record alone.
 `roadside check` has a rule for conclusions, so an earlier build's would take one for a breach. The drill of 12,000 has not been run again.
 
-## What is left
-A restore over later placements searches the disks again after each failure, since only that can find the last copies of what the failed site held. So it waits for some 20 s without one: `TestKnownIssueAFailureInEverySearchPutsARestoreOff`.
+## After a restore
+A restore over later placements searched the disks again after each failure, since only that can find other copies of what the failed site held. So it waited for some 20 s without one, and was never concluded.
+
+It now searches at most three times for that reason, and may then be concluded like any other placement. The bound is safe because of [the inventory](../inventory.md): no search is needed to keep a chunk that the origin lacks.
+Another search could only save a copy that the origin can give again, which is what a failure costs at any other time. An answer that broke off is still asked for again, since that ends.
+
+| option | why not |
+| --- | --- |
+| Keep two or three finders of each chunk | It takes room, and does nothing for a chunk that was not sought because the failed site held it |
+| Seek every chunk of the placement at once, and keep the answers | Each site would list its disk, which is gigabytes at the leader |
+| Search only once | One failure in a restore is likely in a large city, and a second search costs only a round |
+
+A look that finds nothing to seek counts as a search too. Otherwise a restore in which every chunk had a copy would never be concluded.
 
 ## Tests
 `TestSteadyFailuresDoNotPutActivationOff` and `TestAConclusionCountsOnlyOnCopiesThatAreStillVerified` in internal/rollout. The first fails without either part of the fix.
+`TestAFailureInEverySearchDoesNotPutARestoreOff` has the restore, and failed before.

@@ -36,11 +36,11 @@ type lostChunk struct {
 func (h *Host) Losses() duty.Losses { return *cmp.Or(h.losses.Load(), &duty.Losses{Unknown: true}) }
 
 func (h *Host) setLosses(lost []lostChunk, unchecked []chunk.TrackID) {
-	ids, prints := make([]chunk.ID, len(lost)), make([]duty.Print, len(lost))
+	marked, prints := make([]duty.Loss, len(lost)), make([]duty.Print, len(lost))
 	for i, c := range lost {
-		ids[i], prints[i] = c.id, duty.Print{ID: c.id, Size: c.Size, Hash: c.Hash}
+		marked[i], prints[i] = duty.Loss{ID: c.id, Mark: duty.MarkOf(c.Hash)}, duty.Print{ID: c.id, Size: c.Size, Hash: c.Hash}
 	}
-	h.losses.Store(new(duty.NewLosses(ids, unchecked).WithPrints(prints)))
+	h.losses.Store(new(duty.NewLosses(marked, unchecked).WithPrints(prints)))
 }
 
 // mendFromCity stores the lost chunks that access points still have. The other nodes then heal from this one.

@@ -48,8 +48,10 @@ type Order struct {
 	Pressed bool `cbor:"9,keyasint,omitzero"`
 	// Search comes with Ask after a restore, and asks for Report.Found.
 	Search Search `cbor:"20,keyasint,omitempty"`
-	// Losses, unless it is nil, replaces those that the access point has been told. It may change under the same Seq.
+	// Losses is for an access point of aa21c153. Unless it is nil, it replaces those that it has been told.
 	Losses *Losses `cbor:"70,keyasint,omitempty"`
+	// Lost is the word on the origin's losses. It may change under the same Seq.
+	Lost LostPage `cbor:"71,keyasint,omitzero"`
 }
 
 // Part is one share in an order. The zero Part is none.
@@ -127,9 +129,12 @@ type Report struct {
 	// TakesPatches says that a new share may come as a Patch.
 	TakesPatches bool `cbor:"23,keyasint,omitzero"`
 	// Key 70 said that it heeded the origin's Losses.
-	// Losses is the digest of those that it has been told, and Kept lists the first MostKept that it has, in rising order.
+	// Losses and Kept come from aa21c153: the digest of those that it has been told, and the first MostKept that it has, in rising order.
 	Losses uint64     `cbor:"71,keyasint,omitzero"`
 	Kept   []chunk.ID `cbor:"72,keyasint,omitempty"`
+	// Inventory is zero from aa21c153. Copies has up to MostKept that it has found, in the order of their marks.
+	Inventory Inventory  `cbor:"73,keyasint,omitzero"`
+	Copies    []LostCopy `cbor:"74,keyasint,omitempty"`
 }
 
 // Ready reports whether the access point has verified all of the given pending share.

@@ -9,11 +9,13 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
+// An access point of aa21c153 takes no inventory. It keeps the lost chunks by their IDs, and those of other tracks by these prints.
+// They are needed only while such access points are being upgraded.
+
 // MostPrints is how many lost chunks an order describes. That takes about 200 kB.
 const MostPrints = 4096
 
-// A Print says what a lost chunk's bytes are. Its twins are the chunks of other tracks with that index and hash, such
-// as those of a version that a restore has undone.
+// A Print says what a lost chunk's bytes are.
 type Print struct {
 	_    struct{} `cbor:",toarray"`
 	ID   chunk.ID
@@ -32,13 +34,4 @@ func (l Losses) WithPrints(prints []Print) Losses {
 	prints = slices.CompactFunc(prints, func(a, b Print) bool { return compareContents(a, b) == 0 }) // The origin stores by hash.
 	l.Prints = append([]Print(nil), prints[:min(len(prints), MostPrints)]...)
 	return l
-}
-
-// TwinOf gives a lost chunk that has the given index and hash.
-func (l Losses) TwinOf(index int32, hash [sha256.Size]byte) (Print, bool) {
-	at, found := slices.BinarySearchFunc(l.Prints, Print{ID: chunk.ID{Index: index}, Hash: hash}, compareContents)
-	if !found {
-		return Print{}, false
-	}
-	return l.Prints[at], true
 }

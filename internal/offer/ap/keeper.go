@@ -9,10 +9,8 @@ import (
 
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/disk"
 	"velmora.example/roadside.git/internal/offer/holder"
-	"velmora.example/roadside.git/internal/offer/store"
 )
 
 const (
@@ -98,7 +96,9 @@ func (k *keeper) commit() error {
 	k.collect(work.Delete)
 	k.mu.Unlock()
 
-	k.link(work.Link)
+	if work.Compare != nil {
+		work.Compare.Run()
+	}
 	before := k.store.State()
 	saving := work.Save != nil
 	if saving {
@@ -119,7 +119,6 @@ func (k *keeper) commit() error {
 		}
 		if working {
 			h.Done(err)
-			k.settleLinks(h, work.Link)
 			close(k.saved)
 			k.saved = make(chan struct{})
 			k.keeperDue.raise()
@@ -139,25 +138,6 @@ func (k *keeper) collect(ids []chunk.ID) {
 	for _, id := range ids {
 		k.store.Delete(id)
 		k.recount(id)
-	}
-}
-
-// link holds lost chunks in their twins' blocks, unless they are held already.
-func (k *keeper) link(lost []duty.Print) {
-	for _, p := range lost {
-		if !k.store.Keep(p.ID) {
-			k.store.Link(store.Chunk{ID: p.ID, Size: p.Size, Digest: p.Hash})
-		}
-	}
-}
-
-// settleLinks tells the holder of those that are synced. The caller holds the lock.
-func (k *keeper) settleLinks(h *holder.Holder, lost []duty.Print) {
-	for _, p := range lost {
-		k.recount(p.ID)
-		if k.store.Kind(p.ID) == store.Copy {
-			h.Found(p.ID)
-		}
 	}
 }
 

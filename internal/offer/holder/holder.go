@@ -39,7 +39,7 @@ type Config struct {
 	// Capacity is the whole of the disk's quota. Spare space gives way to filling.
 	Capacity int64
 	History  history.Sink
-	// HashOf gives a stored chunk's hash, from memory. Without it, no twin of a lost chunk is kept.
+	// HashOf gives a stored chunk's hash from memory, or zeros. It is called without the lock, and only if the origin has lost something.
 	HashOf func(chunk.ID) [sha256.Size]byte
 }
 
@@ -54,12 +54,14 @@ type Holder struct {
 	deleting              []chunk.ID
 	ledger                ledger
 	queue                 queue
-	// unlinked has the lost chunks whose twins have been passed over, and linking those of the Work under way.
-	unlinked, linking []duty.Print
-	// reviewing is that of the Work under way.
+	inventory             inventory
+	// comparing and reviewing are those of the Work under way.
+	comparing *Comparison
 	reviewing *Review
 	// reviewIsDue says that the queue and the surplus are behind the stock or the margin. The ledger's sums never are.
 	reviewIsDue bool
+	// withholds says that the ledger has left out surplus chunks which could not be deleted.
+	withholds bool
 	// margin is the room that the ledger counts on and the disk has turned out not to have.
 	margin int64
 
@@ -80,6 +82,7 @@ func New(cfg Config, saved []byte, stored iter.Seq[chunk.ID]) (*Holder, error) {
 		return nil, fmt.Errorf("saved placement state: %w", err)
 	}
 	h := &Holder{Config: cfg, have: stockOf(stored), saved: s, newest: s}
+	h.inventory.enter(s.era())
 	h.record(history.Event{Kind: history.Booted})
 	h.recordChunks(history.Stored, h.have...)
 	h.recordSwitch()
@@ -113,8 +116,8 @@ func (h *Holder) Order(o *duty.Order, lists ...*placement.List) error {
 	if !o.Ask {
 		h.verified = nil
 	}
+	h.hear(o)
 	if o.Seq == h.newest.seq {
-		h.take(h.newest.told(o))
 		return nil
 	}
 	next, err := h.newest.apply(o, lists)
@@ -125,14 +128,18 @@ func (h *Holder) Order(o *duty.Order, lists ...*placement.List) error {
 	if err != nil {
 		return err
 	}
-	h.take(next)
+	h.newest = next
 	return nil
 }
 
-// take has a setting saved. Should that fail for lack of space, a review still frees what the origin has got back.
-func (h *Holder) take(next *setting) {
-	h.reviewIsDue = h.reviewIsDue || next.lossesDigest != h.newest.lossesDigest
-	h.newest = next
+// hear takes an order's word on the origin's losses. That needs no disk, so a full one can still be freed.
+func (h *Holder) hear(o *duty.Order) {
+	h.inventory.enter(max(o.Seq.Era, o.Record.Number.Era))
+	before := h.inventory.list
+	h.inventory.hear(o.Lost)
+	if before != duty.NothingLost && h.inventory.list == duty.NothingLost && h.withholds {
+		h.reviewIsDue = true
+	}
 }
 
 // Contact takes the record that a tablet carries, whose signature the caller has checked, and the
@@ -148,6 +155,7 @@ func (h *Holder) Contact(r *placement.Record, proof placement.Proof) bool {
 			next := *h.newest
 			next.record, next.parts[active] = *r, p
 			h.newest = &next
+			h.inventory.enter(next.era())
 			return true
 		}
 	}
@@ -220,21 +228,24 @@ func (h *Holder) Report(idle int64) duty.Report {
 		Denied:       h.denied,
 		Cramped:      h.cramped,
 		TakesPatches: !h.refused,
-		Losses:       s.lossesDigest,
-		Kept:         h.ledger.kept,
+		Inventory:    h.inventory.report(),
+		Copies:       h.inventory.copiesToReport(h.AP, h.have),
 	}
 }
 
 // Work gives the next step on the disk, if there is one and the last is done.
 func (h *Holder) Work() (Work, bool) {
 	switch {
-	case h.reviewing != nil || h.deleting != nil || h.linking != nil:
+	case h.reviewing != nil || h.deleting != nil || h.comparing != nil:
 		return Work{}, false
+	case h.inventory.waiting != nil:
+		h.comparing = h.inventory.comparison(h.have, h.HashOf)
+		return Work{Compare: h.comparing}, true
 	// A save that failed may have been short of space, so collecting gets a turn.
 	case h.newest != h.saved && (!h.saveFailed || !h.mayCollect()):
 		h.saving = h.newest
 		h.reviewing = h.reviewOf(h.saving)
-		return Work{Save: h.saving.encode(h.saveFailed), Review: h.reviewing}, true
+		return Work{Save: h.saving.encode(), Review: h.reviewing}, true
 	case h.reviewIsDue:
 		h.reviewing = h.reviewOf(h.saved)
 		return Work{Review: h.reviewing}, true
@@ -242,18 +253,16 @@ func (h *Holder) Work() (Work, bool) {
 	return h.collect()
 }
 
-// collect gives the only Work that deletes. It passes over any chunk that the origin may lack, and its twins, since one may be the last copy.
+// collect gives the only Work that deletes, and only what the inventory allows.
 func (h *Holder) collect() (Work, bool) {
-	h.ledger.surplus = slices.DeleteFunc(h.ledger.surplus, h.newest.losses.MayInclude)
-	var batch []chunk.ID
-	for len(batch) == 0 && len(h.ledger.surplus) > 0 {
-		n := min(len(h.ledger.surplus), deleteBatch)
-		batch, h.ledger.surplus = h.spareTwins(h.ledger.surplus[:n:n]), h.ledger.surplus[n:]
+	surplus := h.inventory.deletable(h.ledger.surplus)
+	h.withholds = h.withholds || len(surplus) < len(h.ledger.surplus)
+	n := min(len(surplus), deleteBatch)
+	h.ledger.surplus = surplus[n:]
+	if n == 0 {
+		return Work{}, false
 	}
-	if len(batch) == 0 {
-		return h.link()
-	}
-	h.deleting = batch
+	h.deleting = surplus[:n:n]
 	h.have.removeAll(h.deleting)
 	h.recordChunks(history.Collected, h.deleting...)
 	return Work{Delete: h.deleting}, true
@@ -263,15 +272,18 @@ func (h *Holder) mayCollect() bool { return h.reviewIsDue || len(h.ledger.surplu
 
 // Done ends the last Work. If it failed, it is given again: the caller should wait a little first.
 func (h *Holder) Done(err error) {
-	saving, deleting, linking := h.saving, h.deleting, h.linking
-	h.saving, h.deleting, h.linking, h.saveFailed = nil, nil, nil, saving != nil && err != nil
+	saving, deleting, comparing := h.saving, h.deleting, h.comparing
+	h.saving, h.deleting, h.comparing, h.saveFailed = nil, nil, nil, saving != nil && err != nil
 	switch {
+	case comparing != nil: // It needed no disk.
+		if h.inventory.finish(comparing) && h.withholds {
+			h.reviewIsDue = true
+		}
 	case saving == nil && h.reviewing != nil: // It needed no disk.
 		h.review()
 	case err != nil:
 		h.reviewing = nil
 		h.ledger.surplus = append(h.ledger.surplus, deleting...)
-		h.unlinked = append(h.unlinked, linking...)
 	case saving != nil:
 		before := h.saved
 		h.margin = h.marginUnder(saving)
@@ -325,7 +337,7 @@ func (h *Holder) Lost(ids ...chunk.ID) {
 	h.recordVerified()
 }
 
-// Found says that chunks which were given as Lost are on the disk after all, or that those of a Work have been linked.
+// Found says that chunks which were given as Lost are on the disk after all.
 func (h *Holder) Found(ids ...chunk.ID) {
 	h.recount(ids, gained)
 	h.have.addAll(ids)

@@ -15,11 +15,3 @@ func TestKnownIssueAHolderTakesNoOrdersFromANewCluster(t *testing.T) {
 	r.fill()
 	known.Bug(t, r.ready(next), "the first order of a cluster that was founded anew is taken for a late one")
 }
-
-// A link joins only chunks of one index.
-func TestKnownIssueALostChunkIsDeletedUnderAnotherIndex(t *testing.T) {
-	r, twin, lost := filledWithATwin(t)
-	lost.ID.Index++
-	r.take(telling(order(2, 2, lanes(1), nil, nil), lossOf(lost)))
-	known.Bug(t, r.stored[twin], "a later version has a lost chunk's bytes at another index, and they are deleted")
-}

@@ -19,8 +19,6 @@ type ledger struct {
 	// used is the size of the stored chunks that are not surplus.
 	used    int64
 	surplus []chunk.ID
-	// kept is as in a report.
-	kept []chunk.ID
 }
 
 // A change is of chunks that have entered the stock, or left it.

@@ -65,7 +65,6 @@ func (r *Review) Run() {
 			}
 		}
 	}
-	l.kept = r.have.firstOf(r.setting.losses.Chunks, duty.MostKept)
 	// Copies that were filled ahead give way to those that are required now.
 	sortWants(early, r.setting)
 	for _, w := range slices.Backward(early) {
@@ -111,7 +110,7 @@ func (h *Holder) review() {
 		r = h.reviewOf(h.saved)
 		r.Run()
 	}
-	h.ledger = r.ledger
+	h.ledger, h.withholds = r.ledger, false
 	for _, c := range r.since {
 		h.ledger.apply(h.saved, c)
 	}

@@ -30,17 +30,9 @@ type savedTables struct {
 	Tables [][]byte
 }
 
-// encode leaves the prints out if room may be short, since they can be far more than the rest. The origin then sends them
-// again after a restart.
-func (s *setting) encode(mayLackRoom bool) []byte {
+func (s *setting) encode() []byte {
 	order := duty.Order{Seq: s.seq, Record: s.record, PendingPlacement: s.pendingPlacement, Urgent: s.urgent, Pressed: s.pressed}
-	losses := s.losses
-	if mayLackRoom {
-		losses.Prints = nil
-	}
-	if !losses.None() {
-		order.Losses = &losses
-	}
+	order.Losses = &duty.Losses{Unknown: true} // Should aa21c153 be put back, it too deletes nothing until it is told.
 	for tier, p := range partsOf(&order) {
 		if have := s.parts[tier]; have.share != nil {
 			*p = duty.Part{Digest: have.digest(), Feeds: have.feeds}

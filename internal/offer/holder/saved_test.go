@@ -17,6 +17,7 @@ import (
 func TestEveryEarlierFormatOpensAsTheSameSetting(t *testing.T) {
 	fresh := newRig(t, 1e6)
 	fresh.take(order(7, 3, lanes(0, 1), lanes(1, 2), lanes(3)))
+	fresh.restart()
 	report, fills := fresh.Report(0), fresh.fill()
 	for format := 1; format <= 2; format++ {
 		upgraded := newRig(t, 1e6)

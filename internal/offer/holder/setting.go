@@ -25,19 +25,9 @@ type setting struct {
 	parts            [tiers]part
 	pendingPlacement placement.Digest
 	urgent, pressed  bool
-	losses           duty.Losses
-	lossesDigest     uint64
 }
 
-// told gives the setting with an order's word on the origin's losses. That is s itself if the word is no news.
-func (s *setting) told(o *duty.Order) *setting {
-	if o.Losses == nil || o.Losses.Digest() == s.lossesDigest {
-		return s
-	}
-	next := *s
-	next.losses, next.lossesDigest = *o.Losses, o.Losses.Digest()
-	return &next
-}
+func (s *setting) era() uint32 { return max(s.seq.Era, s.record.Number.Era) }
 
 func (s *setting) isUrgent(tier uint8) bool {
 	return tier == pending && s.urgent || tier == ahead && s.pressed
@@ -101,7 +91,6 @@ var errLeftOut = errors.New("the order leaves out a share that this access point
 // apply gives the setting that an order leads to. It takes the shares that the order leaves out from s.
 func (s *setting) apply(o *duty.Order, lists []*placement.List) (*setting, error) {
 	next := &setting{seq: o.Seq, record: o.Record, pendingPlacement: o.PendingPlacement, urgent: o.Urgent, pressed: o.Pressed}
-	next.losses, next.lossesDigest = s.losses, s.lossesDigest
 	for tier, p := range partsOf(o) {
 		var err error
 		if tier == active && o.Record.Number.Less(s.record.Number) {
@@ -111,7 +100,7 @@ func (s *setting) apply(o *duty.Order, lists []*placement.List) (*setting, error
 			return nil, err
 		}
 	}
-	return next.told(o), nil
+	return next, nil
 }
 
 func (s *setting) resolve(p *duty.Part, lists []*placement.List) (part, error) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
@@ -62,16 +61,6 @@ func (s stock) of(track chunk.TrackID) chunk.Set {
 		set.Add(id.Index)
 	}
 	return set
-}
-
-// firstOf gives the first so many chunks that are sought.
-func (s stock) firstOf(search duty.Search, most int) (ids []chunk.ID) {
-	for _, id := range s {
-		if len(ids) < most && search.Has(id) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }
 
 // tracks yields each track and its chunks.

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"velmora.example/roadside.git/internal/media/chunk"
-	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // Fill is one chunk to fetch, verify and store.
@@ -17,7 +16,7 @@ type Fill struct {
 	Urgent bool
 }
 
-// Work is the next step that takes too long for the lock. It has Save and Review, or only Review, or Delete, or Link.
+// Work is the next step that takes too long for the lock. It has Save and Review, or only Review, or Delete, or Compare.
 type Work struct {
 	// Save replaces the saved state, atomically and durably.
 	Save []byte
@@ -25,6 +24,6 @@ type Work struct {
 	Review *Review
 	// Delete lists copies that are no longer offered.
 	Delete []chunk.ID
-	// Link lists lost chunks to store from their twins on the disk. Call Found, after Done, with those that are synced.
-	Link []duty.Print
+	// Compare may be run without the lock too.
+	Compare *Comparison
 }

@@ -97,7 +97,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	}
 	n.metrics = newMetrics()
 	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
-	n.office.setLosses(duty.Losses{Unknown: true})
+	n.office.setLosses(rollout.Losses{}.Updated(now(), host.Era, duty.Losses{Unknown: true}))
 	n.guides = newGuides(n)
 	n.stock = &stockLists{node: n}
 	host.Stock, host.TabletSettings = n.stock, settingsForViews(host)

@@ -13,6 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/rollout"
 )
 
 const (
@@ -33,35 +35,44 @@ func (n *node) fromCity(ctx context.Context, id chunk.ID, want title.Chunk) ([]b
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return n.firstCopy(ctx, t.someHolders(id), id, want)
+	return n.firstCopy(ctx, t.someHolders(id, want), want)
 }
 
-// someHolders gives the addresses of a few access points that have reported a chunk, and then of a few working
-// ones that the active placement has given it.
-func (t *term) someHolders(id chunk.ID) []string {
+// A cityCopy is a chunk at an access point, under the ID that it has there.
+type cityCopy struct {
+	address string
+	id      chunk.ID
+}
+
+// someHolders gives a few copies of a chunk that access points have reported, and then a few that the active
+// placement has given to working ones.
+func (t *term) someHolders(id chunk.ID, want title.Chunk) []cityCopy {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var placed []int32
+	reported := t.leader.CopiesOf(id, duty.MarkOf(want.Hash))
+	var placed []rollout.Copy
 	if active := t.leader.Snapshot().Active; active != nil {
-		placed = active.Index().Holders(id, nil)
+		for _, ap := range active.Index().Holders(id, nil) {
+			if c := (rollout.Copy{AP: ap, ID: id}); t.leader.Holds(ap) && !slices.Contains(reported, c) {
+				placed = append(placed, c)
+			}
+		}
 	}
-	keeping := t.leader.Keeping(id)
-	placed = slices.DeleteFunc(placed, func(ap int32) bool { return !t.leader.Holds(ap) || slices.Contains(keeping, ap) })
-	return slices.Concat(t.drawAddresses(keeping, holdersAsked), t.drawAddresses(placed, holdersAsked))
+	return slices.Concat(t.drawCopies(reported), t.drawCopies(placed))
 }
 
-// drawAddresses needs t.mu.
-func (t *term) drawAddresses(aps []int32, most int) (addresses []string) {
-	rand.Shuffle(len(aps), func(i, j int) { aps[i], aps[j] = aps[j], aps[i] })
-	for _, ap := range aps[:min(len(aps), most)] {
-		addresses = append(addresses, t.roster.members[ap].Address)
+// drawCopies needs t.mu.
+func (t *term) drawCopies(copies []rollout.Copy) (drawn []cityCopy) {
+	rand.Shuffle(len(copies), func(i, j int) { copies[i], copies[j] = copies[j], copies[i] })
+	for _, c := range copies[:min(len(copies), holdersAsked)] {
+		drawn = append(drawn, cityCopy{t.roster.members[c.AP].Address, c.ID})
 	}
-	return addresses
+	return drawn
 }
 
 // firstCopy asks access points in turn, until one gives a good copy.
-func (n *node) firstCopy(ctx context.Context, addresses []string, id chunk.ID, want title.Chunk) ([]byte, error) {
-	if len(addresses) == 0 {
+func (n *node) firstCopy(ctx context.Context, copies []cityCopy, want title.Chunk) ([]byte, error) {
+	if len(copies) == 0 {
 		return nil, errNotInCity
 	}
 	credential, err := n.host.Authority.Issue(trust.RoleOrigin, n.host.Self.Name)
@@ -71,12 +82,12 @@ func (n *node) firstCopy(ctx context.Context, addresses []string, id chunk.ID, w
 	transport := wire.NewTransport(credential.APTLS(""), nil)
 	transport.DisableKeepAlives = true
 	defer transport.CloseIdleConnections()
-	for _, address := range addresses {
-		data, err := fetchCopy(ctx, transport, address, id, want)
+	for _, c := range copies {
+		data, err := fetchCopy(ctx, transport, c.address, c.id, want)
 		if err == nil {
 			return data, nil
 		}
-		n.host.Log.Debug("an access point gave no copy of a lost chunk", "address", address, "error", err)
+		n.host.Log.Debug("an access point gave no copy of a lost chunk", "address", c.address, "error", err)
 	}
 	return nil, errNotInCity
 }

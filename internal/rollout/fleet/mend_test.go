@@ -2,6 +2,7 @@ package fleet_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,15 @@ func TestARestoreMendsLostChunksFromALaterVersion(t *testing.T) {
 	mendAfterARestore(t, func(r *rig) {
 		_, objects := origintest.Draft("late", 1, chunks, chunkBytes)
 		objects[1] = title.NewObject(bytes.Repeat([]byte{1}, chunkBytes))
+		r.Publish(origintest.DraftOf("late", objects), objects)
+	})
+}
+
+func TestARestoreMendsLostChunksThatALaterVersionHasMoved(t *testing.T) {
+	t.Parallel()
+	mendAfterARestore(t, func(r *rig) {
+		_, objects := origintest.Draft("late", 1, chunks, chunkBytes)
+		objects = slices.Concat(objects[1:], objects[:1])
 		r.Publish(origintest.DraftOf("late", objects), objects)
 	})
 }

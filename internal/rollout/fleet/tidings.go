@@ -226,8 +226,8 @@ func saneReport(r duty.Report) duty.Report {
 			*bytes = maxStorageGB * 1e9
 		}
 	}
-	if len(r.Kept) > duty.MostKept {
-		r.Kept = nil
+	if len(r.Kept)+len(r.Copies) > duty.MostKept {
+		r.Kept, r.Copies = nil, nil
 	}
 	return r
 }
