@@ -7,6 +7,7 @@ Studios are paid by viewing time, and the fleet's picture is rationed by its cel
 | mpv played for 10 s of a film of 600 s | 600 s, which it had read ahead |
 | An app reported 36,000 s, 6 s into a film of 16 s | 36,000 s |
 | hls.js showed 13 thumbnails during 64 s of film | 124 s, and 25 MB of cellular against 4 kB |
+| One faulty tablet reported 10 GB and an hour's stall in each of 4,200 hellos | A fleet's 40 TB in 70 s, so all cellular had the smallest picture for the month |
 
 The other half of the rule pulls against the first: a film that is really watched, at up to twice the speed, counts in full.
 
@@ -38,12 +39,46 @@ A report is a total, and an app may send just one, so its credit does add up: tw
 An I-frame playlist names ranges of the film's own segments, so a request was taken for a seek. Leaving those playlists out would mend only the mixed playlist, and cost the passenger the thumbnails.
 The tablet now knows a preview by its range, and fetches its chunk with no stream. A chunk can only be verified whole, so cellular is not used for 30 kB of 3 MB.
 
+## Cellular
+
+The tablet above used the figure of c202f09c's tablets, which is now ignored. That was no fix. Claims were bounded for each meter and each sender, but a tablet draws its own meters' numbers, and the origin saw only the access point that passed a claim on.
+We gave a faulty tablet today's claims, 2 GB on a new meter ten times a second, for 70 s:
+
+| credential | way | aa21c153 | now |
+| --- | --- | --- | --- |
+| its own | an access point | 114 GB | 4 GB |
+| its own | cellular | 116 GB | 4 GB |
+| the shared one | an access point | 114 GB | 6 GB |
+| the shared one | cellular | 116 GB | 6 GB |
+
+Before, it went on at 1 GB a second, which is 40 TB in 11 hours. Its reports of an hour's play each came to 2,520,000 s, and now to 6,400.
+
+A claim must now fit three accounts (`viewing.modems`): its meter's, its tablet's credential's, and that of the way by which it came. None would do alone: meters are drawn anew, tablets move, and credentials are shared.
+An access point adds the credential's name, but only to a claim with no titles.
+
+| choice | why |
+| --- | --- |
+| The excess waits, and is not dropped | A bound that is too low then costs time, and no byte. A faulty tablet is counted at its bound until somebody acts, so the status names it and the count can be corrected |
+| The tablet says its seats, as the most views that it has had at once | A flag would be wrong by default on a box that serves a bus. A made-up number gains at most a modem's 400 Mbps |
+| Credit goes back to 4 GB at each claim | The old allowance added up, so a quiet month bought one claim of any size |
+| But not while a larger statement waits | By reading, a tablet's small new claims would otherwise keep its earlier run's backlog out for good |
+| A credential under which several vehicles check in gets a modem for each | Otherwise a fleet that shares one would be counted as one tablet |
+
+A correction downward also forgets the demand that the ration has learned, since that has the false bytes in it for a week.
+
+## The passengers' figures
+
+These are only five minutes' sample, so their excess is dropped. The leader bounds them by vehicle, and by the access point or address for a tablet that gives no vehicle, or many (`experience.seats`).
+To bound them by credential, an access point would have to send its name beside the tablet's route, which a vehicle with no name is promised that it does not. A vehicle may have many tablets, so each gets 40 seats.
+
 ## What is left
 
 - A player other than ffmpeg that has read to the film's end, and is closed, is counted to the end. Of real players only hls.js is known to read more than a minute ahead: up to 60 MB or 600 s.
 - A player that reads far ahead at the ordinary speed counts up to twice its time, since it might be playing at twice the speed.
 - A copy of a spool in which time is waiting counts that time again. Make an image of a tablet five minutes after its last film, or without its spool.
+- A faulty tablet of one seat can still add 8 TB in a month, if nobody reads the status. One on the shared credential that also draws new meters gets 4 GB at each access point that it meets.
 
 ## Tests
 
 `TestAViewCountsAllThatWasPlayedAndNoMoreThanCouldHaveBeen` in model/viewing plays 200 seeded players against both halves of the rule. `playtime_test.go` and `preview_test.go` in tablet have the signs and the previews.
+`modems_test.go`, `seats_test.go` and the fleet's `overclaims_test.go` have faulty and honest tablets.

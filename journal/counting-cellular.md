@@ -21,7 +21,7 @@ Only the last was built. The others were ruled out by reading.
 The bytes are added to the allowance's record in the transaction that names the meters' marks.
 
 Reports still carry bytes, for the passengers' figures, under a new number. A flag for "claimed already" was the first idea, but an older access point would strip it, and the bytes would count twice.
-The old number still counts, for tablets that have yet to be upgraded.
+The old number counted until those tablets were gone, and is now ignored. How much a tablet may claim is in [the bounds on counts](bounds-on-counts.md#cellular).
 
 ## When to send and save
 

@@ -26,7 +26,7 @@ func (w *world) paidFor(spools ...string) (seconds float64) {
 		for _, meter := range w.unrun(spool).claimant.earlier {
 			for _, part := range meter.Parts() {
 				part.Close()
-				_, err := ledger.Take(time.Now(), "tablet/bus", &part.Claim, viewing.Unpublished{})
+				_, err := ledger.Take(time.Now(), viewing.Sender{Credential: "tablet/bus"}, &part.Claim, viewing.Unpublished{})
 				require.NoError(w, err)
 			}
 		}

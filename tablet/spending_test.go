@@ -38,7 +38,7 @@ func (w *world) teller() (*teller, *fakeAP) {
 		if claim.Meter == o.deafTo {
 			return viewing.Receipt{}, errors.New("it was never sent")
 		}
-		receipt, err := o.ledger.Take(time.Now(), "ap/stop", &claim, viewing.Unpublished{})
+		receipt, err := o.ledger.Take(time.Now(), viewing.Sender{Credential: "ap/stop"}, &claim, viewing.Unpublished{})
 		receipt.Signature = w.authority.Sign(trust.DomainViewing, receipt.Message(claim.Meter)).Signature
 		if batch := o.ledger.Batch(time.Now()); batch != nil {
 			o.ledger.Saved(batch)

@@ -104,6 +104,7 @@ func printCellular(w io.Writer, p *fleetapi.Passengers, c *fleetapi.Cellular) {
 	if p.CappedVehicles > 0 {
 		fmt.Fprintf(w, "\t%s at the monthly cap\n", english.Plural(p.CappedVehicles, "vehicle", ""))
 	}
+	printOverclaims(w, p.Overclaims)
 }
 
 func viewingCommand() *cobra.Command {

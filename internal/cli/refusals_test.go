@@ -39,6 +39,7 @@ func TestANumberThatReadsInTwoWaysIsRefused(t *testing.T) {
 		"settings set cellular-cap=5.000MB":            "ambiguous",
 		"settings set backhaul-mbps=1.000":             "ambiguous",
 		"allowance 40.000GB":                           "ambiguous",
+		"allowance correct 12.000GB":                   "ambiguous",
 		"forecast final 90.000":                        "ambiguous",
 		"publish film --forecast 90.000":               "ambiguous",
 		"aps add a --lon 1 --lat 1 --storage-gb 2.000": "ambiguous",

@@ -22,4 +22,8 @@ None.
 
 ## Test
 
-`TestKnownIssueAnEarlierTabletsRepeatCountsAgainAtANewLeader`.
+It had a known-issue test. `TestClaimedCellularCountsOnceAcrossLeaders` has the same order with claims.
+
+## Closed
+
+Only c202f09c's tablets sent that figure, and a fleet now upgrades from them through aa21c153. The origin ignores it, and the month's count has claims alone. See [the bounds on counts](../bounds-on-counts.md#cellular).

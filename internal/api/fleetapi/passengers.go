@@ -48,7 +48,23 @@ type Passengers struct {
 	Radios      []Suspect `json:"radios"`
 	// CappedVehicles counts those with a tablet that has spent its month's cellular.
 	CappedVehicles int `json:"capped_vehicles"`
+	// Overclaims has the first 100 of the last 15 minutes.
+	Overclaims []Overclaim `json:"overclaims"`
 }
+
+// An Overclaim names a device that has told of more than could have happened.
+type Overclaim struct {
+	// Device is as much as is known: "tablet/NAME", "vehicle/NAME", "a tablet at ap/NAME", or a credential "at" an address.
+	Device string `json:"device"`
+	// Of is OfCellular or OfFigures.
+	Of string `json:"of"`
+}
+
+// What a device can overclaim.
+const (
+	OfCellular = "cellular" // The rest waits at the tablet, and counts once it could have been spent.
+	OfFigures  = "figures"  // The rest is left out.
+)
 
 // Cellular is the budget, and the prices that keep it.
 type Cellular struct {

@@ -58,6 +58,8 @@ var (
 	Settings       = read[[]fleetapi.Setting]("listSettings", fleetapi.PathSettings, "What is set centrally for devices").also(monitor)
 	ChangeSettings = command[[]fleetapi.Setting, done]("changeSettings", fleetapi.PathSettings, "Change settings, all or none; an empty value removes one")
 	Allowance      = command[fleetapi.Allowance, done]("setAllowance", fleetapi.PathAllowance, "Set the cellular that all tablets may spend in a month")
+
+	CorrectCellular = command[fleetapi.CellularCount, fleetapi.CorrectedCount]("correctCellular", fleetapi.PathCorrectCellular, "Replace a month's count of cellular")
 )
 
 // Plans.

@@ -14,7 +14,10 @@ type Board struct {
 	// Total has all that was ever reported.
 	Total  Figures
 	Radios Radios
+	// Excessive has those that have lately reported far more than could have happened, as of the last Review.
+	Excessive []Source
 
+	seats           seats
 	heard           heardIDs
 	fleet           window
 	faults          faults
@@ -35,10 +38,10 @@ type Group struct {
 
 // NewBoard returns a board with nothing reported.
 func NewBoard() *Board {
-	return &Board{faults: faults{}, lines: map[string]*Group{}, vehicles: map[string]*Group{}}
+	return &Board{seats: seats{}, faults: faults{}, lines: map[string]*Group{}, vehicles: map[string]*Group{}}
 }
 
-// Hear takes a report that is Tidy, unless it has had that one.
+// Hear takes a report that is Tidy, unless it has had that one. Its figures count as far as they could have happened.
 func (b *Board) Hear(now float64, r *Report) {
 	if r.ID != 0 && !b.heard.add(r.ID) {
 		return
@@ -46,6 +49,10 @@ func (b *Board) Hear(now float64, r *Report) {
 	var figures Figures
 	for figure, value := range r.Figures {
 		figures[figure] = float64(value)
+	}
+	share := b.seats.admit(now, r, &figures)
+	for figure := range figures {
+		figures[figure] *= share
 	}
 	passes := b.Radios.hear(now, r)
 	figures[Misses] += float64(len(passes) - len(r.Passes))
@@ -97,6 +104,7 @@ func (b *Board) Review(now float64) {
 	silent := func(_ string, g *Group) bool { return now > g.heard+WindowSeconds }
 	maps.DeleteFunc(b.lines, silent)
 	maps.DeleteFunc(b.vehicles, silent)
+	b.Excessive = b.seats.review(now)
 	b.Radios.review()
 }
 

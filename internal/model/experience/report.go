@@ -27,8 +27,8 @@ const (
 	SlowStarts
 	// Failures counts the requests for a title or a chunk that a player was refused.
 	Failures
-	// UnclaimedBytes is CellularBytes from a tablet that has yet to be upgraded. Only this tells the month's count of them.
-	UnclaimedBytes
+	// retired is the number of a figure that is no longer sent.
+	retired
 	// WatchedBytes is the film played, in its largest rung.
 	WatchedBytes
 	// Joins and Misses count the access points that were joined, and those that were passed unjoined.
@@ -90,6 +90,8 @@ type Report struct {
 	Capped bool `cbor:"7,keyasint,omitempty"`
 	// ID lets a report be sent again, and count once. NextID gives it. An earlier release's reports have 0.
 	ID uint64 `cbor:"8,keyasint,omitempty"`
+	// From names the way by which it reached the origin. The node that takes it in sets that, whatever it had.
+	From string `cbor:"9,keyasint,omitempty"`
 }
 
 // A Pass is one access point on a tablet's way.
@@ -122,7 +124,7 @@ func (r *Report) Tidy() {
 	r.Version = Name(r.Version)
 	r.Passes = r.Passes[max(len(r.Passes)-MaxPasses, 0):]
 	for figure, value := range r.Figures {
-		if figure < figureCount && value > 0 {
+		if figure < figureCount && figure != retired && value > 0 {
 			r.Figures[figure] = min(value, figure.most())
 		} else {
 			delete(r.Figures, figure)
@@ -130,9 +132,9 @@ func (r *Report) Tidy() {
 	}
 }
 
-// most is about an hour's worth, so that one broken tablet can't outweigh a city.
+// most is about an hour's worth. Board.Hear bounds how many such reports count.
 func (f Figure) most() float32 {
-	if f == CellularBytes || f == UnclaimedBytes || f == WatchedBytes {
+	if f == CellularBytes || f == WatchedBytes {
 		return 1e10
 	}
 	return 3600

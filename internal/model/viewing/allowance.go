@@ -5,8 +5,8 @@ import "time"
 // Viewing is counted no faster than it could have happened. What is ahead of that waits at its tablet, which sends it
 // until it is saved. So a number that is too low here delays honest viewing, and one that is too high lets more be made up.
 const (
-	// meterRate is the seconds that one tablet's players can be given in a second: 32 of them, at twice the speed.
-	meterRate = 64
+	// meterRate is the seconds that one tablet's players can be given in a second: all of its seats, at the fastest speed.
+	meterRate = MostSeats * fastest
 	// meterLead is what a meter may have counted before the origin first hears of it, without having to wait.
 	meterLead = 12 * time.Hour
 	// senderRate bounds all the meters that come under one credential, since anybody can draw a new one. It is more
@@ -14,8 +14,6 @@ const (
 	senderRate = 512
 	// senderLead is how far a sender may be ahead of its rate, and have one more statement counted.
 	senderLead = 6 * time.Hour
-	// bytesLikeASecond weighs cellular against viewing. It gives a meter 1 Gbps.
-	bytesLikeASecond = 2_000_000
 )
 
 // allowances has, for meters and for senders, the moment by which what they have had counted could have been watched.
@@ -52,8 +50,7 @@ func (a *allowances) meet(now time.Time, meter uint64, idle time.Duration) {
 func (a *allowances) spend(now time.Time, sender string, meter uint64, s Statement) bool {
 	var watched time.Duration
 	for _, e := range s.Entries {
-		seconds := e.Seconds + float64(e.Bytes)/bytesLikeASecond
-		watched += time.Duration(seconds * float64(time.Second))
+		watched += time.Duration(e.Seconds * float64(time.Second))
 	}
 	byMeter := a.meters[meter].Add(watched / meterRate)
 	ahead := max(a.senders[sender].Sub(now), 0)

@@ -15,7 +15,7 @@ func claimOf(meter uint64, watched time.Duration) *Claim {
 
 // take sends a claim, has it saved, and gives the time that it added.
 func take(t *testing.T, l *Ledger, after time.Duration, sender string, c *Claim) (added time.Duration) {
-	_, err := l.Take(today.Add(after), sender, c, Unpublished{})
+	_, err := l.Take(today.Add(after), Sender{Credential: sender}, c, Unpublished{})
 	require.NoError(t, err)
 	batch := l.Batch(today.Add(after))
 	if batch == nil {
@@ -78,7 +78,7 @@ func TestHonestViewingIsOnlyEverDelayed(t *testing.T) {
 					watched += seconds
 				}
 				m.Close()
-				receipt, err := l.Take(today.Add(after+step*time.Duration(i)/time.Duration(len(meters))), "tablet/first", &m.Claim, Unpublished{})
+				receipt, err := l.Take(today.Add(after+step*time.Duration(i)/time.Duration(len(meters))), Sender{Credential: "tablet/first"}, &m.Claim, Unpublished{})
 				require.NoError(t, err)
 				m.Settle(receipt)
 			}

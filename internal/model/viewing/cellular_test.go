@@ -16,7 +16,7 @@ func TestEachByteCountsOnceAndInOneMonth(t *testing.T) {
 	for _, i := range []int{0, 2, 1, 4, 4, 3} {
 		copies[i].CloseAll()
 		require.NoError(t, copies[i].Claim.Check())
-		_, err := l.Take(today, "tablet/bus", &copies[i].Claim, Unpublished{})
+		_, err := l.Take(today, Sender{Credential: "tablet/bus"}, &copies[i].Claim, Unpublished{})
 		require.NoError(t, err)
 	}
 	l.Unsaved(l.Batch(today))
@@ -31,7 +31,7 @@ func TestBytesThatNoMeterCountsAreRefusedOrWait(t *testing.T) {
 		require.Error(t, claim(e).Check(), e)
 	}
 	l := NewLedger(nil)
-	_, err := l.Take(today, "tablet/bus", claim(Entry{Month: "2030-03", Bytes: mostBytes}), Unpublished{})
+	_, err := l.Take(today, Sender{Credential: "tablet/bus"}, claim(Entry{Month: "2030-03", Bytes: mostBytes}), Unpublished{})
 	require.NoError(t, err)
 	require.Zero(t, l.UnsavedBytes())
 }

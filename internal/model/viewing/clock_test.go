@@ -10,7 +10,7 @@ import (
 func TestAnOriginsWrongClockRepeatsNothing(t *testing.T) {
 	unset, l := time.Unix(600, 0), NewLedger(nil)
 	take := func(now time.Time, meter uint64) {
-		_, err := l.Take(now, "tablet/bus", &Claim{Meter: meter, Statements: []Statement{{1, []Entry{{Month: "2030-03", Title: "a", Seconds: 4}}}}}, Unpublished{})
+		_, err := l.Take(now, Sender{Credential: "tablet/bus"}, &Claim{Meter: meter, Statements: []Statement{{1, []Entry{{Month: "2030-03", Title: "a", Seconds: 4}}}}}, Unpublished{})
 		require.NoError(t, err)
 	}
 	take(unset, 1)
@@ -21,6 +21,6 @@ func TestAnOriginsWrongClockRepeatsNothing(t *testing.T) {
 	take(today, 2)
 	require.Nil(t, l.Batch(today))
 
-	_, err := l.Take(unset, "tablet/bus", &Claim{Meter: 3, Statements: []Statement{{1, []Entry{{Month: "1970-01", Title: "a", Seconds: 4}}}}}, Unpublished{})
+	_, err := l.Take(unset, Sender{Credential: "tablet/bus"}, &Claim{Meter: 3, Statements: []Statement{{1, []Entry{{Month: "1970-01", Title: "a", Seconds: 4}}}}}, Unpublished{})
 	require.ErrorIs(t, err, errNoClock)
 }

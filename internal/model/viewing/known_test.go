@@ -37,7 +37,7 @@ func TestKnownIssueARepeatCountsTwiceIfTheMarksAreLostForGood(t *testing.T) {
 	without.DoWithout(&Unchecked{})
 	var counted float64
 	for _, l := range []*Ledger{NewLedger(nil), without} {
-		_, err := l.Take(today, "tablet/bus", claim, Unpublished{})
+		_, err := l.Take(today, Sender{Credential: "tablet/bus"}, claim, Unpublished{})
 		require.NoError(t, err)
 		counted += l.Batch(today).Months["2030-03"]["film"]
 	}

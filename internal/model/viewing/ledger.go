@@ -54,6 +54,7 @@ type Ledger struct {
 	// unsaved is set if a statement has been taken since the last batch, even one of which nothing counts.
 	unsaved bool
 	allowed allowances
+	modems  modems
 	// unchecked is nil unless earlier marks are lost.
 	unchecked *Unchecked
 }
@@ -76,7 +77,7 @@ type Unpublished struct {
 
 // NewLedger continues from the marks that were last saved.
 func NewLedger(saved Marks) *Ledger {
-	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}, cellular: Bytes{}}
+	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}, cellular: Bytes{}, modems: modems{}}
 	l.allowed = allowances{meters: map[uint64]time.Time{}, senders: map[string]time.Time{}}
 	maps.Copy(l.counted, saved)
 	return l
@@ -84,9 +85,9 @@ func NewLedger(saved Marks) *Ledger {
 
 func dayOf(at time.Time) int64 { return at.Unix() / (24 * 3600) }
 
-// Take counts what is new in a claim that has passed Check, as far as they could have been watched
-// by now. The rest are counted when they come again later. Sender names the credential that the claim came under.
-func (l *Ledger) Take(clock time.Time, sender string, c *Claim, unpublished Unpublished) (Receipt, error) {
+// Take counts what is new in a claim that has passed Check, as far as it could have been watched or spent
+// by now. The rest is counted when it comes again later.
+func (l *Ledger) Take(clock time.Time, from Sender, c *Claim, unpublished Unpublished) (Receipt, error) {
 	l.allowed.follow(clock)
 	now := clock
 	if !IsSet(now) {
@@ -106,13 +107,17 @@ func (l *Ledger) Take(clock time.Time, sender string, c *Claim, unpublished Unpu
 		mark.Day = dayOf(now)
 		l.counted[c.Meter] = mark
 	}
+	receipt := Receipt{Saved: l.saved[c.Meter].Number}
 	for _, s := range c.Statements {
 		if s.Number <= l.counted[c.Meter].Number {
 			continue
 		}
 		s = s.after(l.counted[c.Meter].Number)
+		if bytes := bytesIn(s.Entries); bytes > 0 {
+			receipt.Excess = l.modems.spend(clock, from, c, float64(bytes))
+		}
 		l.allowed.meet(clock, c.Meter, mark.idle(clock))
-		if !l.allowed.spend(clock, sender, c.Meter, s) {
+		if receipt.Excess != NoExcess || s.hasTime() && !l.allowed.spend(clock, from.Credential, c.Meter, s) {
 			break
 		}
 		l.counted[c.Meter] = Mark{Number: s.Number, Day: dayOf(now)}
@@ -123,7 +128,7 @@ func (l *Ledger) Take(clock time.Time, sender string, c *Claim, unpublished Unpu
 			l.unchecked.note(taken)
 		}
 	}
-	return Receipt{Saved: l.saved[c.Meter].Number}, nil
+	return receipt, nil
 }
 
 // enter adds a statement to the books, or with a sign of -1 takes it out.
@@ -177,6 +182,7 @@ func (l *Ledger) Batch(now time.Time) *Batch {
 		return nil
 	}
 	l.forget(now)
+	l.modems.forget(now)
 	b := &Batch{Months: l.pending, Cellular: l.cellular, Marks: maps.Clone(l.counted), Unchecked: l.unchecked.clone()}
 	l.pending, l.entries, l.unsaved = map[string]Seconds{}, 0, false
 	l.cellular = Bytes{}

@@ -11,7 +11,7 @@ import (
 func filed(t *testing.T, origin, tablet time.Time, named string, unpublished Unpublished) map[string]Seconds {
 	l := NewLedger(nil)
 	claim := &Claim{Meter: 7, Statements: []Statement{{1, []Entry{{Month: named, Title: "a", Seconds: 4}}}}, Clock: tablet.Unix()}
-	_, err := l.Take(origin, "tablet/bus", claim, unpublished)
+	_, err := l.Take(origin, Sender{Credential: "tablet/bus"}, claim, unpublished)
 	require.NoError(t, err)
 	batch := l.Batch(origin)
 	require.EqualValues(t, 1, batch.Marks[7].Number)

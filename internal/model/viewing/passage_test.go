@@ -26,7 +26,7 @@ func TestEndedMetersMakeWayOldestFirstAndOthersStay(t *testing.T) {
 	}
 	l := NewLedger(marks)
 	for _, c := range []Claim{{Meter: 2}, {Meter: 3, Statements: []Statement{{1, []Entry{{Month: "2030-03", Title: "a", Seconds: 1}}}}}} {
-		_, err := l.Take(today, "tablet/bus", &c, Unpublished{})
+		_, err := l.Take(today, Sender{Credential: "tablet/bus"}, &c, Unpublished{})
 		require.NoError(t, err)
 	}
 	kept := l.Batch(today).Marks

@@ -12,7 +12,7 @@ func TestMarksThatComeBackTakeOutJustWhatWasRepeated(t *testing.T) {
 		meter.Add(Entry{Month: "2030-03", Bytes: bytes})
 		restarted := meter.Clone()
 		restarted.CloseAll()
-		_, err := l.Take(today, "tablet/bus", &restarted.Claim, Unpublished{})
+		_, err := l.Take(today, Sender{Credential: "tablet/bus"}, &restarted.Claim, Unpublished{})
 		require.NoError(t, err)
 		return l.Batch(today)
 	}

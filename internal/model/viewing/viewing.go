@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/media/title"
@@ -25,8 +26,8 @@ const (
 	// MostSeconds is a month, and the most in one Entry.
 	MostSeconds = 31 * 24 * 3600
 
-	// mostBytes is the most in one Entry.
-	mostBytes = MostSeconds * bytesLikeASecond
+	// mostBytes is the most in one Entry: a month at 16 Mbps.
+	mostBytes = MostSeconds * 2_000_000
 	// mostUnsaved statements wait for the origin. After that a meter goes on counting without closing any.
 	mostUnsaved = 4
 	// mostEntries is more titles than a passenger tries between statements. The rest wait for the next.
@@ -94,6 +95,10 @@ type Statement struct {
 	Entries []Entry `cbor:"2,keyasint"`
 }
 
+func (s Statement) hasTime() bool {
+	return slices.ContainsFunc(s.Entries, func(e Entry) bool { return !e.isCellular() })
+}
+
 // ticks gives how far entries move a reading.
 func ticks(entries []Entry) uint64 {
 	var seconds float64
@@ -133,6 +138,11 @@ type Claim struct {
 	// Clock is the time of sending, in seconds since 1970, by the clock that named the entries' months. It tells time
 	// that comes late from that of a clock which is behind. A Doubted meter leaves it out.
 	Clock int64 `cbor:"3,keyasint,omitempty"`
+	// Seats is the most views that the tablet has had at once, which bounds its cellular. Without it, that is one.
+	Seats int `cbor:"4,keyasint,omitempty"`
+	// Tablet is the name of the tablet's credential. Only an access point is believed, and it adds that only to a
+	// claim with no titles, so the origin is not told who watches what.
+	Tablet string `cbor:"5,keyasint,omitempty"`
 }
 
 // Titles names all that a claim has time of.
@@ -152,6 +162,8 @@ type Receipt struct {
 	Saved uint64 `cbor:"1,keyasint"`
 	// Signature is the origin's, of Message. An access point could otherwise make a tablet drop its statements.
 	Signature []byte `cbor:"2,keyasint,omitempty"`
+	// Excess tells the ledger's caller of more cellular than could have been spent, which waits. It is not sent.
+	Excess Excess `cbor:"-"`
 }
 
 // Message is what the origin signs of a meter's receipt.

@@ -29,7 +29,7 @@ func (p *pair) send(t *testing.T, answered bool) {
 	p.savedMeter = p.meter.Clone()
 	for _, part := range parts {
 		require.NoError(t, part.Claim.Check())
-		receipt, err := p.ledger.Take(today, "tablet/bus", &part.Claim, Unpublished{})
+		receipt, err := p.ledger.Take(today, Sender{Credential: "tablet/bus"}, &part.Claim, Unpublished{})
 		require.NoError(t, err)
 		if answered {
 			part.Settle(receipt)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/viewing"
 )
@@ -29,15 +30,25 @@ func (e *errands) handOver(r *http.Request, give func(context.Context) error) er
 	return nil
 }
 
-// passClaim passes a tablet's viewing time to the origin.
+// passClaim passes a tablet's viewing time or cellular to the origin.
 func (e *errands) passClaim(r *http.Request, claim viewing.Claim) (receipt viewing.Receipt, err error) {
 	err = claim.Check()
 	if err != nil {
 		return receipt, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
+	caller, _ := trust.Peer(r.TLS) // An open catalogue has callers with no name.
+	claim.Tablet = nameFor(&claim, caller)
 	err = e.handOver(r, func(ctx context.Context) (err error) {
 		receipt, err = e.upstream.origin.ClaimViewing(ctx, &claim)
 		return err
 	})
 	return receipt, err
+}
+
+// nameFor gives the name by which the origin bounds a tablet's cellular. No other claim has one, so that it can't tell who watches what.
+func nameFor(claim *viewing.Claim, caller trust.Identity) string {
+	if caller.Role != trust.RoleTablet || len(claim.Statements) == 0 || len(claim.Titles()) > 0 {
+		return ""
+	}
+	return caller.Name
 }

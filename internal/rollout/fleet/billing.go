@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -13,27 +14,27 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
-	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout/tariff"
 )
+
+// mostSpentInAMonth is an exabyte, to which claims can be added without an overflow.
+const mostSpentInAMonth = 1e18
 
 // billing counts tablets' cellular against the month's allowance. It keeps that in etcd, where the next leader finds
 // the count and every node the ration.
 type billing struct {
 	*tenure
-	passengers *passengers
-	saved      atomic.Pointer[tariff.Allowance]
+	saved atomic.Pointer[tariff.Allowance]
 	// waiting is the month's claimed bytes whose marks could not be stored. They are shown and rationed, and not saved.
 	waiting atomic.Int64
 
-	// writing is held to change saved, after archive.writing. It guards counted, which is the bytes of this term's reports that saved has.
+	// writing is held to change saved, after archive.writing.
 	writing sync.Mutex
-	counted int64
 }
 
-func newBilling(of *tenure, passengers *passengers, saved tariff.Allowance) *billing {
-	b := &billing{tenure: of, passengers: passengers}
+func newBilling(of *tenure, saved tariff.Allowance) *billing {
+	b := &billing{tenure: of}
 	b.saved.Store(&saved)
 	return b
 }
@@ -44,19 +45,12 @@ func billingMonth(at time.Time) tariff.Month {
 	return tariff.Month{From: first.Unix(), To: first.AddDate(0, 1, 0).Unix()}
 }
 
-// reported gives the bytes of this term's reports from tablets that make no claims for them.
-func (b *billing) reported() int64 {
-	b.passengers.mu.Lock()
-	defer b.passengers.mu.Unlock()
-	return int64(b.passengers.board.Total[experience.UnclaimedBytes])
-}
-
-// count is a chore. With no news, only a ration can change.
+// count is a chore, by which a ration eases while nothing is claimed.
 func (b *billing) count() error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	saved := b.saved.Load()
-	if b.reported() == b.counted && saved.Halvings == 0 {
+	if saved.Halvings == 0 {
 		return nil
 	}
 	return b.save(b.write, saved.Bytes)
@@ -69,6 +63,29 @@ func (b *billing) setAllowance(ctx context.Context, in fleetapi.Allowance) (done
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	return done{}, b.save(b.stepOf(ctx, origin.Step{Last: true, Answer: done{}}), in.Bytes)
+}
+
+// correct replaces a month's count.
+func (b *billing) correct(ctx context.Context, in fleetapi.CellularCount) (out fleetapi.CorrectedCount, err error) {
+	at := b.node.Clock()
+	in.Month = cmp.Or(in.Month, viewing.MonthOf(at))
+	err = viewing.CheckMonth(in.Month)
+	switch {
+	case err != nil:
+		return out, wire.Errorf(http.StatusBadRequest, "%v", err)
+	case in.Month < viewing.FirstMonth || in.Month > viewing.MonthOf(at):
+		return out, wire.Errorf(http.StatusBadRequest, "only the months from %s to %s can have a count, not %s", viewing.FirstMonth, viewing.MonthOf(at), in.Month)
+	case in.Bytes < 0 || in.Bytes > mostSpentInAMonth:
+		return out, wire.Errorf(http.StatusBadRequest, "a month's count is from 0 to %d bytes, not %d", int64(mostSpentInAMonth), in.Bytes)
+	}
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	next, month := *b.saved.Load(), billingMonth(viewing.StartOf(in.Month))
+	out = fleetapi.CorrectedCount{Month: in.Month, Bytes: in.Bytes, BytesBefore: next.Spent[month.From]}
+	next.Spent = maps.Clone(next.Spent)
+	next.Correct(float64(at.Unix()), billingMonth(at), month, in.Bytes)
+	_, err = b.put(b.stepOf(ctx, origin.Step{Last: true, Answer: out}), next, nil)
+	return out, err
 }
 
 // save needs b.writing.
@@ -100,10 +117,10 @@ func (b *billing) countWaiting(claimed viewing.Bytes) error {
 
 // saveWith needs b.writing.
 func (b *billing) saveWith(write writer, allowed int64, claimed viewing.Bytes, conditions []clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
-	next, at, reported := *b.saved.Load(), b.node.Clock(), b.reported()
+	next, at := *b.saved.Load(), b.node.Clock()
 	next.Bytes, next.Spent = allowed, maps.Clone(next.Spent)
 	present := viewing.MonthOf(at)
-	next.Count(float64(at.Unix()), billingMonth(at), claimed[present]+reported-b.counted)
+	next.Count(float64(at.Unix()), billingMonth(at), claimed[present])
 	for month, bytes := range claimed {
 		if month != present {
 			next.Spent[viewing.StartOf(month).Unix()] += bytes
@@ -115,6 +132,11 @@ func (b *billing) saveWith(write writer, allowed int64, claimed viewing.Bytes, c
 		withWaiting.Count(float64(at.Unix()), billingMonth(at), waiting)
 		next.Halvings = withWaiting.Halvings
 	}
+	return b.put(write, next, conditions, ops...)
+}
+
+// put needs b.writing.
+func (b *billing) put(write writer, next tariff.Allowance, conditions []clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
 	packed, err := fleetapi.Pack(next)
 	if err != nil {
 		return 0, err
@@ -124,7 +146,6 @@ func (b *billing) saveWith(write writer, allowed int64, claimed viewing.Bytes, c
 		return 0, err
 	}
 	b.saved.Store(&next)
-	b.counted = reported
 	return revision, nil
 }
 

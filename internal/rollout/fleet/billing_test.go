@@ -17,27 +17,21 @@ import (
 	"velmora.example/roadside.git/internal/rollout/tariff"
 )
 
-// reportCellular tells of spent bytes as a tablet of the last release does.
-func (r *rig) reportCellular(id uint64, bytes float32) {
-	report := experience.Report{ID: id, Figures: map[experience.Figure]float32{experience.UnclaimedBytes: bytes}}
-	require.NoError(r.t, r.Operator.Call(r.t.Context(), wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil))
-}
-
 func TestTheAllowanceAndItsCountOutlastTheLeader(t *testing.T) {
 	t.Parallel()
 	r, ctx := newOrigin(t, 3, fleet.Config{Note: 50 * time.Millisecond}), t.Context()
 	require.ErrorContains(t, r.client.SetAllowance(ctx, -1), "0 for none")
 	require.NoError(t, r.client.SetAllowance(ctx, 1e9))
-	r.reportCellular(64, 4e8)
-	r.reportCellular(64, 4e8)
-	r.reportCellular(63, 2e8) // Once this is counted, the repeat has reached the same leader.
+	r.claimCellular(64, 4e8)
+	r.claimCellular(64, 4e8)
+	r.claimCellular(63, 2e8) // Once this is counted, the repeat has reached the same leader.
 	status := r.await(func(s *fleetapi.Status) bool { return s.Cellular.Month.SpentBytes >= 6e8 })
 
 	r.Stop(leaderOf(&status))
 	month := r.await(func(*fleetapi.Status) bool { return true }).Cellular.Month
 	require.EqualValues(t, 1e9, month.AllowanceBytes)
 	require.EqualValues(t, 6e8, month.SpentBytes)
-	r.reportCellular(65, 6e8)
+	r.claimCellular(65, 6e8)
 	r.await(func(s *fleetapi.Status) bool {
 		return s.Cellular.Month.SpentBytes == 12e8 && r.outlook().Ration == tariff.MostHalvings
 	})

@@ -42,18 +42,3 @@ func TestKnownIssueALeaderWhoseBucketIsSilentIsSlowToGiveWay(t *testing.T) {
 	waited := time.Since(began)
 	known.Bug(t, waited < 10*time.Second, "another node led only after %v", waited.Round(time.Second))
 }
-
-func TestKnownIssueAnEarlierTabletsRepeatCountsAgainAtANewLeader(t *testing.T) {
-	t.Parallel()
-	r := newOrigin(t, 1, fleet.Config{Note: 50 * time.Millisecond})
-	r.reportCellular(64, 4e8)
-	require.EqualValues(t, 4e8, r.spentAbove(0))
-	r.Stop(0)
-	r.StartAll()
-	require.EqualValues(t, 4e8, r.spentAbove(0))
-
-	r.reportCellular(64, 4e8)
-	r.reportCellular(63, 2e8)
-	spent := r.spentAbove(4e8)
-	known.Bug(t, spent == 6e8, "the month has %d bytes, of 600 MB that were spent", spent)
-}

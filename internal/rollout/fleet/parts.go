@@ -16,7 +16,6 @@ type parts struct {
 	passengers *passengers
 	billing    *billing
 	salvage    *salvage
-	viewing    *viewingTime
 	planInputs *planInputs
 	planner    *planner
 	commands   *commands
@@ -24,6 +23,7 @@ type parts struct {
 	surveyor   *surveyor
 	events     *events
 	devices    *devices
+	viewing    *viewingTime
 }
 
 func newParts(of *term, from *records) (p parts) {
@@ -34,9 +34,8 @@ func newParts(of *term, from *records) (p parts) {
 	p.learning = &learning{tenure: of.tenure, archive: p.archive, learner: newLearner()}
 	p.geography = &geography{tenure: of.tenure, archive: p.archive, registry: p.registry, learning: p.learning}
 	p.passengers = newPassengers()
-	p.billing = newBilling(of.tenure, p.passengers, from.allowance)
+	p.billing = newBilling(of.tenure, from.allowance)
 	p.salvage = &salvage{tenure: of.tenure, archive: p.archive, learning: p.learning, billing: p.billing}
-	p.viewing = &viewingTime{tenure: of.tenure, archive: p.archive, salvage: p.salvage, billing: p.billing}
 	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}
 	p.planner = &planner{tenure: of.tenure, inputs: p.planInputs, archive: p.archive}
 	p.commands = &commands{tenure: of.tenure, term: of, archive: p.archive}
@@ -44,6 +43,10 @@ func newParts(of *term, from *records) (p parts) {
 	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, downList: p.downList, taking: newRefresher[*survey]()}
 	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}
 	p.devices = &devices{registerKeeper: newRegisterKeeper(of.tenure), surveyor: p.surveyor, settings: newSettingsDesk(of.tenure, from)}
+	p.viewing = &viewingTime{
+		tenure: of.tenure, archive: p.archive, salvage: p.salvage, billing: p.billing,
+		devices: &p.devices.register, overclaims: &p.passengers.overclaims,
+	}
 	return p
 }
 

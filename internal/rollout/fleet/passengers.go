@@ -29,14 +29,16 @@ type passengers struct {
 	// capped counts vehicles, as of the last review.
 	capped int
 	// taught is the traffic whose journeys the board has had. Only reviews use it.
-	taught *traffic
+	taught     *traffic
+	overclaims overclaims
 }
 
 func newPassengers() *passengers { return &passengers{board: experience.NewBoard()} }
 
 // takeReport takes one that has come over cellular.
-func (o *office) takeReport(_ *http.Request, report experience.Report) (done, error) {
+func (o *office) takeReport(r *http.Request, report experience.Report) (done, error) {
 	report.Tidy()
+	report.From = wayOf(senderOf(r))
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.outbox.Reports) >= maxOutbox {
@@ -77,6 +79,10 @@ func (p *passengers) review(faults []experience.Fault) {
 	at := now()
 	p.board.NoteFaults(at, faults)
 	p.board.Review(at)
+	for _, source := range p.board.Excessive {
+		device := cmp.Or(source.From, "vehicle/"+source.Vehicle)
+		p.overclaims.note(at, fleetapi.Overclaim{Device: device, Of: fleetapi.OfFigures})
+	}
 	p.capped = 0
 	for _, vehicle := range p.board.Vehicles() {
 		p.capped += int(flag(vehicle.IsCapped(at)))
@@ -103,10 +109,7 @@ func experienceOf(f *experience.Figures) fleetapi.Experience {
 		PlayedSeconds: f[experience.PlayedSeconds], StallShare: f.StallShare(), Stalls: int(f[experience.Stalls]),
 		Starts: int(f[experience.Starts]), SlowStarts: int(f[experience.SlowStarts]), StartWaitSeconds: f.Ratio(experience.StartSeconds, f[experience.Starts]),
 		Failures: int(f[experience.Failures]), Joins: int(f[experience.Joins]), Misses: int(f[experience.Misses]),
-	}
-	for _, cellular := range []experience.Figure{experience.CellularBytes, experience.UnclaimedBytes} {
-		e.CellularBytes += int64(f[cellular])
-		e.CellularLoad += f.Ratio(cellular, f[experience.WatchedBytes])
+		CellularBytes: int64(f[experience.CellularBytes]), CellularLoad: f.Ratio(experience.CellularBytes, f[experience.WatchedBytes]),
 	}
 	for rung := range e.RungShares {
 		e.RungShares[rung] = f.Ratio(experience.InRung(rung), e.PlayedSeconds)

@@ -50,7 +50,7 @@ var originAccess = access{
 	"operator origin": {
 		"POST /v1/aps", "POST /v1/aps/tokens", "POST /v1/aps/retire", "POST /v1/aps/revoke", "PUT /v1/city", "POST /v1/lines",
 		"POST /v1/events", "POST /v1/events/cancel", "POST /v1/forecasts", "POST /v1/hold", "POST /v1/replan", "POST /v1/rollback",
-		"POST /v1/settings", "POST /v1/allowance",
+		"POST /v1/settings", "POST /v1/allowance", "POST /v1/allowance/correct",
 	},
 	anyViewer: {
 		"GET /v1/chunks/1", "GET /v1/blobs/1", "GET /v1/tracks/1", "GET /v1/tracks/1/1", "GET /v1/open/1", "GET /v1/lookup", "GET /v1/pass",

@@ -84,6 +84,7 @@ func operatorRoutes(city *scenario.City) []route {
 
 		command(fleetapi.PathReplan, fleetapi.Replan{}, true),
 		command(fleetapi.PathAllowance, fleetapi.Allowance{Bytes: 1e12}, true),
+		command(fleetapi.PathCorrectCellular, fleetapi.CellularCount{Bytes: 1e9}, true),
 		command(fleetapi.PathHold, fleetapi.Hold{Held: true}, true),
 		command(fleetapi.PathRollback, fleetapi.Rollback{}, true),
 		command(fleetapi.PathAPs, []fleetapi.Site{{Name: "spare", Lon: 1, Lat: 1}}, true),

@@ -32,6 +32,7 @@ func (n *node) routeStaff() {
 	atLeader(routes.Settings, func(t *term) http.Handler { return query(t, t.devices.settings.list) })
 	atLeader(routes.ChangeSettings, changeSettings)
 	atLeader(routes.Allowance, func(t *term) http.Handler { return command(t, t.billing.setAllowance) })
+	atLeader(routes.CorrectCellular, func(t *term) http.Handler { return command(t, t.viewing.correctCellular) })
 	atLeader(routes.Hold, func(t *term) http.Handler { return command(t, t.commands.hold) })
 	atLeader(routes.Replan, func(t *term) http.Handler { return command(t, t.commands.replan) })
 	atLeader(routes.Rollback, func(t *term) http.Handler { return command(t, t.commands.rollback) })

@@ -45,6 +45,7 @@ func (s *surveyor) describe(namesEmbargoed bool) (fleetapi.Status, error) {
 	status.Problem = v.problem(s.archive.lostProblem(), secret)
 	status.Events = v.calendar.from(status.Time).summary(v)
 	status.Cellular.Month = s.term.billing.describe()
+	status.Passengers.Overclaims = s.term.passengers.overclaims.list(now())
 	status.State = status.Summarise()
 	return status, nil
 }

@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 const (
@@ -110,8 +111,10 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 		box.Visits = append(box.Visits, siteVisit{AP: s.ap, Track: track})
 	}
 	box.Views = append(box.Views, allowed(beat.Views, may.views, maxOutbox-len(box.Views))...)
+	way := wayOf(viewing.Sender{Credential: s.caller.Subject()})
 	for _, report := range allowed(beat.Reports, may.reports, maxOutbox-len(box.Reports)) {
 		report.Tidy()
+		report.From = way
 		box.Reports = append(box.Reports, report)
 	}
 }

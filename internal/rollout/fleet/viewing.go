@@ -7,11 +7,10 @@ import (
 	"net/http"
 	"sync"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
-	"velmora.example/roadside.git/internal/keep/origin"
-	origincatalogue "velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/viewing"
 )
@@ -26,6 +25,9 @@ type viewingTime struct {
 	archive *archive
 	salvage *salvage
 	billing *billing
+	// devices says which credentials are shared, and overclaims is told of claims that have to wait.
+	devices    *register
+	overclaims *overclaims
 
 	mu sync.Mutex
 	// ledger is nil until it is first needed.
@@ -50,7 +52,7 @@ func (v *viewingTime) takeClaim(r *http.Request, claim viewing.Claim) (viewing.R
 	if err != nil {
 		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	sender := origincatalogue.ActorOf(origin.Acting(r).Context()).Who
+	sender, name := claimantOf(r, &claim, v.devices)
 	err = v.salvage.findSaves()
 	if err != nil {
 		return viewing.Receipt{}, err
@@ -68,6 +70,12 @@ func (v *viewingTime) takeClaim(r *http.Request, claim viewing.Claim) (viewing.R
 	if err != nil {
 		return receipt, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
+	if receipt.Excess == viewing.ExcessOfWay {
+		name = wayOf(sender)
+	}
+	if receipt.Excess != viewing.NoExcess {
+		v.overclaims.note(now(), fleetapi.Overclaim{Device: name, Of: fleetapi.OfCellular})
+	}
 	receipt.Signature = v.node.host.Authority.Sign(trust.DomainViewing, receipt.Message(claim.Meter)).Signature
 	return receipt, nil
 }
@@ -83,6 +91,15 @@ func (v *viewingTime) withLedger(use func(*viewing.Ledger) error) error {
 		v.ledger = opened
 	}
 	return use(v.ledger)
+}
+
+// correctCellular saves first, so that what has been claimed before a correction is not added to it.
+func (v *viewingTime) correctCellular(ctx context.Context, in fleetapi.CellularCount) (fleetapi.CorrectedCount, error) {
+	err := v.saveViewing()
+	if err != nil {
+		return fleetapi.CorrectedCount{}, err
+	}
+	return v.billing.correct(ctx, in)
 }
 
 // savePressing is a chore, by which the ration follows a quick rise in cellular.

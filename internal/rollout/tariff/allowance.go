@@ -52,6 +52,17 @@ func (a *Allowance) Count(now float64, month Month, bytes int64) {
 	a.Halvings = a.ration(now, month)
 }
 
+// Correct replaces the bytes of some month, and sets the present one's ration anew. If the count was too high, so
+// was the demand that has been learned from it, and that is forgotten.
+func (a *Allowance) Correct(now float64, present, month Month, bytes int64) {
+	a.Count(now, present, 0)
+	if bytes < a.Spent[month.From] {
+		a.Wanted, a.Seconds, a.Overrun = 0, 0, 0
+	}
+	a.Spent[month.From] = bytes
+	a.Halvings = a.ration(now, present)
+}
+
 // IsSpent reports a month that has nothing left.
 func (a *Allowance) IsSpent(month Month) bool { return a.Bytes > 0 && a.Spent[month.From] >= a.Bytes }
 

@@ -48,12 +48,13 @@ function nextEvents(events) {
   return events.count > lines.length ? [...lines, line(`and ${count(events.count - lines.length)} more`, "faint")] : lines;
 }
 
-function cellularState({ cellular_bytes: spent, capped_vehicles: capped }, { load, price, surcharges, month }) {
+function cellularState({ cellular_bytes: spent, capped_vehicles: capped, overclaims }, { load, price, surcharges, month }) {
   const full = Object.entries(surcharges ?? {}).map(([district, surcharge]) => [district || "no district", surcharge.toFixed(2)]);
   return [line(`${bytes(spent)} in five minutes. The load is now ${load.toFixed(3)}, at a price of ${price.toFixed(2)}.`),
     line(`${bytes(month.spent_bytes)} this month${month.allowance_bytes ? `, of an allowance of ${bytes(month.allowance_bytes)}` : ""}.`),
     ...(month.ration ? [line(`To keep that, it brings pictures of about ${percent(2 ** -month.ration)} of the full size, or the smallest.`, "warn")] : []),
     ...(capped ? [line(`${counted(capped, "vehicle")} at the monthly cap.`, "warn")] : []),
+    ...(overclaims?.length ? [table(["tells of more than can be", "of"], overclaims.slice(0, 5).map(({ device, of }) => [device, of]))] : []),
     ...(full.length ? [table(["full in", "surcharge"], full)] : [])];
 }
 

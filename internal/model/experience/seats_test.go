@@ -1,0 +1,44 @@
+package experience
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+func TestAFaultyTabletReportsNoMoreThanItsSeatsCouldHaveSeen(t *testing.T) {
+	for named, c := range map[Source]struct {
+		vehicle func(report int) string
+		seats   float64
+	}{
+		{Vehicle: "bus"}:   {func(int) string { return "bus" }, viewing.MostSeats},
+		{From: "ap/north"}: {func(report int) string { return fmt.Sprint(report) }, waySeats},
+	} {
+		b := NewBoard()
+		for i := range 4200 {
+			b.Hear(1000+float64(i)/60, &Report{Vehicle: c.vehicle(i), From: "ap/north", Figures: map[Figure]float32{StalledSeconds: 3600, CellularBytes: 1e10}})
+		}
+		b.Review(1070)
+		require.LessOrEqual(t, b.Total[StalledSeconds], c.seats*(firstSeconds+70))
+		require.LessOrEqual(t, b.Total[CellularBytes], c.seats*(firstSeconds+70)*viewing.SeatRate)
+		require.Equal(t, []Source{named}, b.Excessive)
+		b.Review(1071 + WindowSeconds)
+		require.Empty(t, b.Excessive)
+	}
+}
+
+func TestFullVehiclesAtOneSiteCountInFull(t *testing.T) {
+	b, reports := NewBoard(), 0.0
+	for at := 1000.0; at < 4600; at += 15 {
+		for seat := range 10 * viewing.MostSeats {
+			b.Hear(at, &Report{Vehicle: fmt.Sprint(seat / viewing.MostSeats), From: "ap/north", Figures: map[Figure]float32{PlayedSeconds: 30, InRung(0): 30}})
+			reports++
+		}
+		b.Review(at)
+		require.Empty(t, b.Excessive)
+	}
+	require.InDelta(t, 30*reports, b.Total[PlayedSeconds], 1e-3)
+}
