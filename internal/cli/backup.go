@@ -19,6 +19,8 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a running origin's titles, placements and metadata to a folder",
 		Long: "Copy a running origin's titles, placements and metadata to DIR. A later backup to the same folder copies\n" +
 			"only what is new, and checks and mends the rest. Every snapshot is kept, unless you give --keep.\n\n" +
+			"DIR is a folder on this machine: mount a disk or a share there to have the backup elsewhere. If the origin\n" +
+			"can't give some object, all the rest is saved, and the command names it and exits 1.\n\n" +
 			"The backup has no keys: keep a copy of origin.pem too.",
 		Args: cobra.ExactArgs(1),
 	}

@@ -59,7 +59,7 @@ func simCommand() *cobra.Command {
 	f.BoolVar(&r.originOnly, "origin-only", false, "have access points relay from the origin alone, as the peers' do")
 	f.Float64Var(&r.radioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")
 	f.StringVar(&r.logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
-	f.StringVar(&r.outagesOf, "dark-area-of", "", "tell views apart by the power cut of this other scenario in the same city")
+	f.StringVar(&r.outagesOf, "dark-area-of", "", "tell views apart by the power cut of the same city's scenario in this `folder`")
 	f.Float64Var(&r.plane.Reserve, "reserve", plan.DefaultReserve, "share of each disk that plans leave free")
 	f.BoolVar(&r.plane.SingleSwitch, "single-switch", false, "roll the release out as one placement; needs a --reserve of about 0.25")
 	f.Float64Var(&r.plane.GraceSeconds, "grace", rollout.DefaultGraceSeconds, "seconds for which the bulk of a repair waits for power to return")

@@ -35,7 +35,7 @@ const (
 	PathRevoke    = "/v1/credentials/revoke"    // POST Subject
 	PathReinstate = "/v1/credentials/reinstate" // POST trust.RevocationList, as CBOR
 	PathNodes     = "/v1/nodes"                 // GET
-	PathBackup    = "/v1/backup"                // GET
+	PathBackup    = "/v1/backup"                // GET; POST WholeBackup
 	PathOpenAPI   = "/v1/openapi.json"          // GET
 	PathMetrics   = "/metrics"                  // GET, in Prometheus's format
 )

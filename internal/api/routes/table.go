@@ -107,7 +107,8 @@ var (
 		takes("after", "Only the entries after the one with this ID").takes("since", "Only those since this time, in RFC 3339")
 	Mark = read[originapi.Mark]("getMark", originapi.PathMark, "A mark of the audit log, to send with a command")
 
-	Backup   = read[CBOR]("getBackup", originapi.PathBackup, "The origin's metadata, for roadside backup")
-	Download = ask[[]title.Hash, Bytes]("download", originapi.PathDownload, "A batch of chunks, for roadside backup")
-	Lost     = read[[]title.Hash]("listLost", originapi.PathLost, "The objects that no node can give")
+	Backup     = read[CBOR]("getBackup", originapi.PathBackup, "The origin's metadata, for roadside backup")
+	NoteBackup = ask[originapi.WholeBackup, done]("noteBackup", originapi.PathBackup, "Say that a backup is whole, for the metric of its age")
+	Download   = ask[[]title.Hash, Bytes]("download", originapi.PathDownload, "A batch of chunks, for roadside backup")
+	Lost       = read[[]title.Hash]("listLost", originapi.PathLost, "The objects that no node can give")
 )

@@ -2,6 +2,7 @@
 package program
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -23,8 +24,8 @@ func New(root *cobra.Command) *cobra.Command {
 	refuseOctal(root)
 	explainArgs(root)
 	startLog := addLogFlags(root)
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := checkNumbers(cmd.Flags())
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		err := cmp.Or(checkNumbers(cmd.Flags()), checkPaths(cmd, args))
 		if err != nil {
 			return err
 		}

@@ -45,6 +45,8 @@ type Answer struct {
 	originapi.Snapshot
 	// Unsaved says why the snapshot may lack the latest viewing time, if it may.
 	Unsaved string `cbor:",omitempty"`
+	// asked is when the backup asked for it.
+	asked time.Time
 	// unread counts the versions that the backup had, and has not checked again.
 	unread int
 }
@@ -160,8 +162,15 @@ func (o Options) saveTo(ctx context.Context, client *originapi.Client, bundle *t
 	if err != nil {
 		return saved, err
 	}
-	if o.Keep == 0 || !lost.none() {
+	if !lost.none() {
 		return saved, lost.err(saved.Snapshot)
+	}
+	err = client.NoteBackup(ctx, answer.asked)
+	if err != nil {
+		saved.Notes = append(saved.Notes, "the backup is whole, but the origin could not be told so, and may alert that its last is old: "+err.Error())
+	}
+	if o.Keep == 0 {
+		return saved, nil
 	}
 	notes, err := to.prune(ctx, bundle, saved.Snapshot, saved.Snapshot, o.Keep)
 	if err != nil {
@@ -171,13 +180,14 @@ func (o Options) saveTo(ctx context.Context, client *originapi.Client, bundle *t
 	return saved, nil
 }
 
-func (o Options) source(client *originapi.Client) source {
-	return originSource(client, cmp.Or(o.Patience, defaultPatience))
+func (o Options) reader(client *originapi.Client) *originReader {
+	return &originReader{client: client, patience: cmp.Or(o.Patience, defaultPatience), refused: map[title.Hash]bool{}}
 }
 
 // fill copies the objects of an origin's snapshot. It takes a newer one if some have been purged meanwhile.
 func (f folder) fill(ctx context.Context, client *originapi.Client, o Options, accept func(originapi.Snapshot) error) (Answer, *losses, error) {
-	from := o.source(client)
+	reader := o.reader(client)
+	from := reader.source()
 	var copied Answer
 	var lost *losses
 	for {
@@ -197,6 +207,7 @@ func (f folder) fill(ctx context.Context, client *originapi.Client, o Options, a
 		if err != nil || lost.none() {
 			return copied, lost, err
 		}
+		lost.refusal = reader.refusal()
 	}
 }
 
@@ -213,6 +224,7 @@ func droppedSince(ctx context.Context, client *originapi.Client, copyErr error) 
 
 func fetchSnapshot(ctx context.Context, client *originapi.Client) (snapshot Answer, err error) {
 	const wait = time.Minute // A node lists all of etcd's keys before it can show progress.
+	snapshot.asked = time.Now()
 	answer, err := client.Do(ctx, originapi.Request{Method: http.MethodGet, Path: originapi.PathBackup, Wait: wait})
 	if err != nil {
 		return snapshot, err

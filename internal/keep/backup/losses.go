@@ -23,6 +23,8 @@ type losses struct {
 	blobs []title.Hash
 	// chunks counts the lost chunks of each manifest. It has 0 for a manifest that is lost itself.
 	chunks map[title.Hash]int
+	// refusal is not nil if the origin has failed to read some of them, and does not count those as lost.
+	refusal error
 }
 
 func (l *losses) addBlob(digest title.Hash) {
@@ -73,6 +75,9 @@ func (l *losses) err(snapshot originapi.Snapshot) error {
 	slices.Sort(lines)
 	for _, digest := range l.blobs {
 		lines = append(lines, fmt.Sprintf("the fleet's blob %s: roadside status and roadside viewing say if it can't be made anew", digest))
+	}
+	if l.refusal != nil {
+		lines = append(lines, l.refusal.Error())
 	}
 	return fmt.Errorf("%w:\n  %s", ErrIncomplete, strings.Join(lines, "\n  "))
 }

@@ -89,7 +89,7 @@ func (f folder) makeRoom(ctx context.Context, client *originapi.Client, bundle *
 	if err != nil {
 		return err
 	}
-	job := newCopying(o.source(client), f.titles, f.blobs)
+	job := newCopying(o.reader(client).source(), f.titles, f.blobs)
 	err = job.copy(ctx, latest.Blobs, latest.Manifests)
 	if err != nil {
 		return fmt.Errorf("the latest snapshot can't be made whole, so the older ones stay: %w", err)

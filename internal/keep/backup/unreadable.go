@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,20 +19,27 @@ import (
 const (
 	defaultPatience = 20 * time.Second
 	askAgainAfter   = time.Second
+	// mostRefused bounds the objects that a run goes on without, though they are not lost. More would make a hollow snapshot the latest.
+	mostRefused = 64
 )
 
-var errGivenUp = errors.New("the origin can't read it, and counts it as lost")
+var errGivenUp = errors.New("the origin goes on failing to read it")
 
 // originReader waits for an object that the origin can't read, since a bucket may refuse a pack, or a node be away, only for a moment.
-// If that lasts, and the origin counts the object as lost, it gives up all that the origin counts so.
+// If that lasts, and the origin counts the object as lost, it gives up all that the origin counts so. If the origin's store works
+// otherwise, and only refuses the object, it gives up that one.
 type originReader struct {
 	client   *originapi.Client
 	patience time.Duration
 	givenUp  sync.Map // of title.Hash
+
+	mu      sync.Mutex
+	refused map[title.Hash]bool
+	// cause is the last of their errors.
+	cause error
 }
 
-func originSource(client *originapi.Client, patience time.Duration) source {
-	r := &originReader{client: client, patience: patience}
+func (r *originReader) source() source {
 	return source{chunk: r.chunk, batch: r.batch, manifest: r.blob, blob: r.blob, lacks: originLacks}
 }
 
@@ -65,13 +73,16 @@ func (r *originReader) await(ctx context.Context, hash title.Hash, read func() (
 		if err == nil || originLacks(err) {
 			return data, err
 		}
-		lost, _ := r.client.Lost(ctx) // With no answer, nothing is given up.
+		lost, outage := r.client.Lost(ctx) // With no answer, nothing is given up. A store that fails as a whole gives none.
 		isLost, isLate := slices.Contains(lost, hash), time.Since(began) > r.patience
 		switch {
 		case isLost && isLate:
 			r.giveUp(lost)
-		case !isLost && (isLate || wire.Status(err) != http.StatusInternalServerError):
+		case isLost:
+		case wire.Status(err) != http.StatusInternalServerError, isLate && outage != nil:
 			return nil, err
+		case isLate:
+			return nil, r.giveUpRefused(hash, err)
 		}
 	}
 	return nil, errGivenUp
@@ -81,4 +92,26 @@ func (r *originReader) giveUp(hashes []title.Hash) {
 	for _, hash := range hashes {
 		r.givenUp.Store(hash, true)
 	}
+}
+
+// giveUpRefused gives errGivenUp, unless too many objects have been refused.
+func (r *originReader) giveUpRefused(hash title.Hash, cause error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.refused) >= mostRefused {
+		return fmt.Errorf("the origin can't read it, nor %d other objects: %w", len(r.refused), cause)
+	}
+	r.refused[hash], r.cause = true, cause
+	r.givenUp.Store(hash, true)
+	return errGivenUp
+}
+
+// refusal says what to do about the objects that were given up though they are not lost. It is nil if there are none.
+func (r *originReader) refusal() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.cause == nil {
+		return nil
+	}
+	return fmt.Errorf("but first: the origin's store only refuses to read %d of these (%w). Let it read them, and back up again", len(r.refused), r.cause)
 }

@@ -3,14 +3,11 @@
 package origin_test
 
 import (
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -151,21 +148,6 @@ func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {
 	known.Bug(t, listed, "no title is listed: %v", list())
 	c.Start(2)
 	c.Await(list)
-}
-
-func TestKnownIssueARefusedLooseChunkFailsAWholeBackup(t *testing.T) {
-	t.Parallel()
-	c, bucket, doors := onBucket(t, 1)
-	c.Configs[0].PackPause = time.Hour
-	c.StartAll()
-	film := publish(c, "film", 1)
-	publish(c, "other", 2)
-	keys := slices.DeleteFunc(bucket.Keys(""), func(key string) bool { return !strings.Contains(key, film[1].Hash.String()) })
-	require.Len(t, keys, 1)
-	refuseReadsOf(doors[0], keys...)
-	_, err := backup.Options{Patience: time.Millisecond}.Save(t.Context(), c.Operator, c.Authority.Bundle, t.TempDir())
-	require.Error(t, err)
-	known.Bug(t, errors.Is(err, backup.ErrIncomplete), "no snapshot is written: %v", err)
 }
 
 func TestKnownIssueALostObjectAndASilentNodeHoldUpAPurge(t *testing.T) {

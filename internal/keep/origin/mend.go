@@ -110,6 +110,12 @@ func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked 
 
 // serveLost lists the objects that any node could get from no other. It gives none only if this node has judged all.
 func (s *service) serveLost(r *http.Request) ([]title.Hash, error) {
+	if s.config.S3 != nil { // While the whole bucket can't be read, nothing is known of any one object.
+		_, err := s.stores.bucket().Note(r.Context(), noteOwner)
+		if err != nil {
+			return nil, wire.Errorf(http.StatusServiceUnavailable, "%s can't read its bucket: %v", s.group.Self.Name, err)
+		}
+	}
 	told, judged := make([]replica.Losses, len(s.keepers)), make([]bool, len(s.keepers))
 	var asking sync.WaitGroup
 	for i, k := range s.keepers {

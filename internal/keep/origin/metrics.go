@@ -55,6 +55,9 @@ func newMetrics(n *Node) *metrics {
 		titles, _ := s.catalogue.Titles()
 		return float64(len(titles))
 	}))
+	gauge("backup_age_seconds", "Time since the snapshot of the last whole backup was taken. It is infinite if there has been none.", serving(func(s *service) float64 {
+		return backupAge{s.catalogue.Backups, s.Now}.seconds()
+	}))
 	disk := diskcall.NewGuard(time.Second, 1)
 	gauge("disk_free_bytes", "Free space in the node's folder.", func() float64 {
 		free, err := diskcall.Get(disk, n, func() (uint64, error) { return durable.FreeBytes(n.config.Dir) }, nil)

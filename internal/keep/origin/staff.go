@@ -36,13 +36,14 @@ func (s *service) routeStaff() {
 		routes.Revoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
 			return s.catalogue.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
-		routes.OpenAPI:  wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
-		routes.Holders:  wire.Query(wire.JSON, s.holders),
-		routes.Revoked:  wire.Query(wire.JSON, s.serveRevoked),
-		routes.Audit:    wire.Query(wire.JSON, s.actions),
-		routes.Backup:   wire.Query(wire.CBOR, s.backUp),
-		routes.Download: s.serveDownload,
-		routes.Lost:     wire.Query(wire.JSON, s.serveLost),
+		routes.OpenAPI:    wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
+		routes.Holders:    wire.Query(wire.JSON, s.holders),
+		routes.Revoked:    wire.Query(wire.JSON, s.serveRevoked),
+		routes.Audit:      wire.Query(wire.JSON, s.actions),
+		routes.Backup:     wire.Query(wire.CBOR, s.backUp),
+		routes.NoteBackup: question(s, smallBytes, backupAge{s.catalogue.Backups, s.Now}.note),
+		routes.Download:   s.serveDownload,
+		routes.Lost:       wire.Query(wire.JSON, s.serveLost),
 	} {
 		s.mux.Handle(route.Pattern(), s.metrics.counted(route.Pattern(), s.whenCurrent(route, handler)))
 	}

@@ -80,7 +80,7 @@ func operatorRoutes(city *scenario.City) []route {
 		get(originapi.PathLost, "", false), get(originapi.PathRevoked, "", false), get(fleetapi.PathEvents, "", true),
 		get(originapi.PathManifest, "", false), get(originapi.PathCard, "", false), get(originapi.PathLease, "", false), get(fleetapi.PathDevices, "", true), get(fleetapi.PathSettings, "", true),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
-		post(originapi.PathDownload, []title.Hash{objects[0].Hash}),
+		post(originapi.PathDownload, []title.Hash{objects[0].Hash}), post(originapi.PathBackup, originapi.WholeBackup{}),
 
 		command(fleetapi.PathReplan, fleetapi.Replan{}, true),
 		command(fleetapi.PathAllowance, fleetapi.Allowance{Bytes: 1e12}, true),

@@ -22,7 +22,8 @@ type Catalogue struct {
 	*commands
 	*shelves
 	*library
-	Leases *Leases
+	Leases  *Leases
+	Backups *Backups
 }
 
 // New makes an empty one, which Follow fills. It keeps revocations up to date.
@@ -34,6 +35,7 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	}
 	c.cluster = mirrored[cluster](c.mirror, "cluster", nil)
 	c.Leases = newLeases(c)
+	c.Backups = newBackups(c.mirror)
 	c.auditLog = newAuditLog(c.mirror, func(blob title.Hash) bool { return c.HasBlob(blob) })
 	c.credentials = newCredentials(c.mirror, c.auditLog, revocations)
 	c.commands = &commands{mirror: c.mirror, log: c.auditLog, callers: c.credentials, KeepReceipts: ReceiptLife}

@@ -65,7 +65,7 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 
 // passing reports whether a key must not outlive a restore. A restored token could be used twice.
 func (c *Catalogue) passing(key string) bool {
-	for _, prefix := range []string{headKey, WitnessPrefix, c.cluster.prefix, c.garbage.prefix, c.sweepers.prefix, c.tokens.prefix} {
+	for _, prefix := range []string{headKey, WitnessPrefix, c.cluster.prefix, c.garbage.prefix, c.sweepers.prefix, c.tokens.prefix, c.Backups.taken.prefix} {
 		if strings.HasPrefix(key, prefix) {
 			return true
 		}

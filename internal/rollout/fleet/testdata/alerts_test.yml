@@ -84,3 +84,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, kind: tablet}
             exp_annotations: {summary: "Devices of the kind tablet have gone quiet: 3"}
+  - name: a slow nightly backup is quiet, and a missed one is not
+    interval: 5m
+    input_series:
+      - {series: 'roadside_origin_backup_age_seconds{instance="a"}', values: 0+300x360 21600+300x500}
+      - {series: 'roadside_origin_backup_age_seconds{instance="catching up"}', values: 0x860}
+      - {series: 'roadside_origin_titles{instance="a"}', values: 3x860}
+    alert_rule_test:
+      - {eval_time: 30h, alertname: RoadsideBackupOld}
+      - {eval_time: 60h, alertname: RoadsideBackupOld}
+      - eval_time: 61h
+        alertname: RoadsideBackupOld
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The origin has no whole backup from the last day"}
+  - name: an origin that was never backed up is named once it has had titles for half a day
+    interval: 5m
+    input_series:
+      - {series: 'roadside_origin_backup_age_seconds{instance="a"}', values: Inf+0x360}
+      - {series: 'roadside_origin_titles{instance="a"}', values: 0x180 1x180}
+    alert_rule_test:
+      - {eval_time: 26h, alertname: RoadsideBackupOld}
+      - eval_time: 28h
+        alertname: RoadsideBackupOld
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The origin has no whole backup from the last day"}
