@@ -50,7 +50,7 @@ func publishCommand() *cobra.Command {
   a video file                            one title, which ffmpeg cuts into a ladder of four sizes
   a folder of such folders and videos     a title for each
   a .csv list                             the columns title and path, and optionally forecast, shares, from, until,
-                                          poster, synopsis, series, season, episode and age
+                                          length, poster, synopsis, series, season, episode and age
 
 A title appears only when all of it is safe at the origin. After an interruption, run the same
 command again: it sends only what is missing, and an unchanged title keeps its version. A title also

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -93,7 +94,7 @@ func (n *inspection) decrypt(b []byte, key hls.Key, sequence uint64) ([]byte, er
 	if !key.IsWhole() {
 		return b, nil
 	}
-	if err := container.CheckNotPlaceholder(b); err != nil {
+	if err := cmp.Or(container.CheckNotPlaceholder(b), container.CheckCiphertext(b)); err != nil {
 		return nil, err
 	}
 	switch format := container.Sniff(b); {

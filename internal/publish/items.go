@@ -28,6 +28,7 @@ type Item struct {
 	Shares  map[string]float64
 	Licence originapi.Licence
 	Details Details
+	Length  Length
 }
 
 var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts", ".mxf", ".ogv", ".ts", ".webm", ".wmv"}
@@ -36,7 +37,7 @@ var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", 
 //
 //   - a playlist, a folder with playlists, or a video file: one title, named after it
 //   - any other folder: a title for each folder and video file in it
-//   - a .csv table with the columns title, path and, optionally, forecast, shares, from, until and those of Details
+//   - a .csv table with the columns title, path and, optionally, forecast, shares, from, until, length and those of Details
 //
 // Skipped names the other files in a folder. A table is refused if it has a value in any other column but the ignored ones.
 func Items(source string, ignoredColumns ...string) (items []Item, skipped []string, err error) {
@@ -136,10 +137,10 @@ func listedPath(folder, path string) string {
 }
 
 func listItems(list string, ignored []string) (items []Item, err error) {
-	const name, source, views, shares, from, until = 0, 1, 2, 3, 4, 5
+	const name, source, views, shares, from, until, length = 0, 1, 2, 3, 4, 5, 6
 	columns := table.Columns("title|name", "path|source|file", "forecast?", "shares?", "from|licence_from|license_from?", "until|licence_until|license_until?")
 	columns[views].Thousands = true
-	columns = append(columns, detailColumns...)
+	columns = append(append(columns, lengthColumn), detailColumns...)
 	err = table.ReadFile(list, columns, func(row *table.Row) {
 		checkAllRead(row, ignored)
 		item := Item{Name: row.Text(name), Source: row.Text(source)}
@@ -159,7 +160,8 @@ func listItems(list string, ignored []string) (items []Item, err error) {
 		}
 		checkEnded(row, views, shares, from, until)
 		item.Licence = readLicence(row, from, until)
-		item.Details = readDetails(row, until+1, filepath.Dir(list), ignored)
+		item.Details = readDetails(row, length+1, filepath.Dir(list), ignored)
+		item.Length = readLength(row, length, ignored)
 		items = append(items, item)
 	})
 	return items, err

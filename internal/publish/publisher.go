@@ -187,6 +187,9 @@ type attempt struct {
 }
 
 func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Result, error) {
+	if err := a.item.Length.check(pkg.Manifest); err != nil {
+		return Result{}, err
+	}
 	if err := pkg.SetShares(a.shares(pkg)); err != nil {
 		return Result{}, sourceError{err}
 	}

@@ -54,7 +54,8 @@ func (p Publisher) Release(ctx context.Context, items []Item, done func(Item, Re
 		return r.takeAll(ctx, turns)
 	}
 	r.finished = &bookmarks{dir: p.Work, ffmpeg: cut.Build(ctx)}
-	if err := r.takeAll(ctx, slices.Clone(turns)); err != nil {
+	err := r.takeAll(ctx, slices.Clone(turns))
+	if err != nil || slices.ContainsFunc(turns, func(t *turn) bool { return t.failed }) { // The next run goes on from here.
 		return err
 	}
 	for _, t := range turns {
@@ -141,6 +142,7 @@ type turn struct {
 	// holder is the other publisher that had it in hand when it was last asked for.
 	holder  string
 	settled bool
+	failed  bool
 }
 
 var errInHand = errors.New("another publisher has it in hand")
@@ -163,7 +165,7 @@ func (r *sharing) take(ctx context.Context, t *turn) error {
 	case err != nil && (!isOfOneTitle(err) || ctx.Err() != nil):
 		return fmt.Errorf("%s: %w", t.Name, err)
 	}
-	t.settled, t.manifest = true, result.Manifest
+	t.settled, t.failed, t.manifest = true, err != nil, result.Manifest
 	if err == nil && r.finished != nil {
 		r.finished.add(t.stamp, t.manifest)
 	}

@@ -187,3 +187,19 @@ func (o heldBack) Claim(ctx context.Context, claim originapi.Claim) (originapi.C
 	}
 	return o.Catalogue.Claim(ctx, claim)
 }
+
+func TestAListOfNewVersionsGoesOnAfterATitleHasFailed(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), packaged(t, testPicture+testCoding+"-t 1 film.mp4").write(t)
+	items := []Item{{Name: "a", Source: filepath.Join(dir, "film.mp4")}, {Name: "b", Source: filepath.Join(dir, "late.mp4")}}
+	var cuts atomic.Int32
+	p := Publisher{Origin: c.Operator, Work: t.TempDir(), NewVersion: true, Progress: counting(Cutting, &cuts)}
+	require.NoError(t, p.Release(t.Context(), items, func(item Item, _ Result, err error) { assert.Equal(t, item.Name == "b", err != nil) }))
+	require.EqualValues(t, 1, cuts.Swap(0))
+
+	items[1].Source = items[0].Source
+	for _, want := range []int{1, 2} {
+		require.NoError(t, p.Release(t.Context(), items, func(_ Item, _ Result, err error) { assert.NoError(t, err) }))
+		require.EqualValues(t, want, cuts.Swap(0))
+	}
+}

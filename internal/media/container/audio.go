@@ -26,6 +26,13 @@ func id3Size(b []byte) int {
 	return size
 }
 
+func afterTags(b []byte) []byte {
+	for id3Size(b) > 0 {
+		b = from(b, id3Size(b))
+	}
+	return b
+}
+
 // adtsFrame gives the size and length of the AAC frame that b begins with, or zeros.
 func adtsFrame(b []byte) (size int, seconds float64) {
 	if len(b) < adtsHeader || b[0] != 0xff || b[1]&0xf6 != 0xf0 {

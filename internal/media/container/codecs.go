@@ -93,9 +93,7 @@ func Codecs(b []byte, init Init) (codecs []Codec) {
 }
 
 func packedCodecs(b []byte) []Codec {
-	for id3Size(b) > 0 {
-		b = from(b, id3Size(b))
-	}
+	b = afterTags(b)
 	if bytes.HasPrefix(b, ac3Start) {
 		return []Codec{ac3}
 	}

@@ -60,7 +60,11 @@ func Inspect(b []byte, init Init) (Facts, error) {
 	case format == TS:
 		return inspectPackets(b)
 	case format == PackedAudio:
-		return inspectPackedAudio(b)
+		facts, err := inspectPackedAudio(b)
+		if err == nil && soundHasHole(afterTags(b)) {
+			err = errHole
+		}
+		return facts, err
 	case format == WebVTT || init.Format == WebVTT:
 		return Facts{Format: WebVTT}, checkCues(b)
 	}

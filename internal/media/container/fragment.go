@@ -155,6 +155,9 @@ func (t track) checkSamples(data []byte, samples []sample) error {
 		}
 		b := data[:s.size]
 		data = data[s.size:]
+		if t.hasHole(b) {
+			return errHole
+		}
 		zeroedSound := t.coding == "mp4a" && len(b) > 0 && allZeros(b)
 		hasClearUnits := t.lengthBytes > 0 && !t.isProtected()
 		if zeroedSound || hasClearUnits && !wholeUnits(b, t.lengthBytes) {

@@ -106,7 +106,7 @@ func inspectPackets(b []byte) (Facts, error) {
 		facts.lastCount[p.stream()] = p.count()
 	}
 	facts.measure(times)
-	return facts, nil
+	return facts, checkPacketHoles(b)
 }
 
 func (f *Facts) note(u unit) {

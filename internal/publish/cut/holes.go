@@ -10,12 +10,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"velmora.example/roadside.git/internal/media/container"
 )
-
-// An unfinished download or a rescued disk leaves holes of zeros. Most decoders make a picture of those without complaint.
-
-// hole is a little less than a disk's smallest sector.
-var hole = make([]byte, 500)
 
 // denseCodecs have no long run of zeros but as padding, after a unit. In others a flat picture may be one.
 var denseCodecs = []string{
@@ -34,7 +31,7 @@ func checkNoHoles(ctx context.Context, dir string, r recording) (err error) {
 		case slices.Contains(denseCodecs, s.Codec):
 			err = searchPackets(ctx, dir, r, s, hasHole)
 		case slices.Contains(lenientSounds, s.Codec):
-			err = searchPackets(ctx, dir, r, s, endsAHole)
+			err = searchPackets(ctx, dir, r, s, container.EndsAHole)
 		}
 	}
 	return err
@@ -63,38 +60,14 @@ func searchPackets(ctx context.Context, dir string, r recording, s stream, isHol
 }
 
 func hasHole(packet []byte) bool {
-	isHoled := func(unit []byte) bool { return bytes.Contains(bytes.TrimRight(unit, "\x00"), hole) }
-	if !isHoled(packet) {
+	if !container.HasHole(packet) {
 		return false
 	}
 	if segments := jpegSegments(packet); segments != nil {
-		hasHoledScan := slices.ContainsFunc(segments, func(s jpegSegment) bool { return isHoled(s.coded) })
+		hasHoledScan := slices.ContainsFunc(segments, func(s jpegSegment) bool { return container.HasHole(s.coded) })
 		return hasHoledScan && !slices.ContainsFunc(segments, jpegSegment.makesFlatZeros)
 	}
-	return slices.ContainsFunc(unitsOf(packet), isHoled)
-}
-
-// endsAHole reports a packet of sound that begins as padded silence does, and then goes on.
-func endsAHole(packet []byte) bool {
-	const headBytes = 8
-	return bytes.HasPrefix(packet, hole[:headBytes]) && !isZeros(packet)
-}
-
-// unitsOf splits a packet by the length before each unit if those add up, and otherwise at its start codes.
-func unitsOf(packet []byte) (units [][]byte) {
-	const lengthBytes = 4
-	rest := packet
-	for len(rest) > lengthBytes {
-		size := number(rest[:lengthBytes])
-		if size == 0 || size > uint64(len(rest)-lengthBytes) {
-			break
-		}
-		units, rest = append(units, rest[lengthBytes:][:size]), rest[lengthBytes+size:]
-	}
-	if isZeros(rest) {
-		return units
-	}
-	return bytes.Split(packet, []byte{0, 0, 1})
+	return container.FrameHasHole(packet)
 }
 
 // innerChecks look for holes up to a byte, in the formats where ffmpeg passes over them without a word.

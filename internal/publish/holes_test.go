@@ -1,0 +1,102 @@
+package publish
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const noisyPicture = "-f lavfi -i testsrc2=s=320x180:r=2:d=8,noise=alls=40:allf=t "
+
+// withHole puts zeros a little way into the first frames of a file.
+func (f files) withHole(name string, size int) files {
+	const at = 2048
+	return f.with(files{name: f[name][:at] + string(make([]byte, size)) + f[name][at+size:]})
+}
+
+func TestAHoleInAPackageIsRefused(t *testing.T) {
+	t.Parallel()
+	const pack, fragments = "-g 8 -hls_time 4 -hls_playlist_type vod ", "-hls_segment_type fmp4 "
+	const avc, sound = noisyPicture + "-c:v libx264 -preset ultrafast -qp 10 ", "-f lavfi -i anoisesrc=d=8:seed=1 "
+	for name, c := range map[string]struct {
+		arguments, segment string
+		hole               int
+	}{
+		"H.264":         {avc + fragments, "index1.m4s", 512},
+		"HEVC":          {noisyPicture + "-c:v libx265 -preset ultrafast -x265-params log-level=0:pools=1:qp=10:keyint=8:open-gop=0 " + fragments, "index1.m4s", 512},
+		"VP9":           {noisyPicture + "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -b:v 2M " + fragments, "index1.m4s", 512},
+		"AC-3":          {sound + "-c:a ac3 " + fragments, "index1.m4s", 4096},
+		"Opus":          {sound + "-c:a libopus " + fragments, "index1.m4s", 4096},
+		"encrypted TS":  {avc + "-hls_enc 1 -hls_enc_key 0123456789abcdef ", "index1.ts", 512},
+		"a file's hole": {avc, "index1.ts", 512},
+	} {
+		f := packaged(t, c.arguments+pack+"index.m3u8")
+		require.NoError(t, readIndex(t, f), name)
+		require.ErrorContains(t, readIndex(t, f.withHole(c.segment, c.hole)), c.segment+" is damaged", name)
+	}
+}
+
+func TestAHoleThatAPackagerHasCopiedIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{noisyPicture + "-c:v libx264 -preset ultrafast -qp 10 -g 8 ", "-f lavfi -i anoisesrc=d=8:seed=1 -c:a aac "} {
+		whole := packaged(t, source+"film.mp4")
+		for _, format := range []string{"mpegts", "fmp4"} {
+			for hole, f := range map[bool]files{false: whole, true: whole.withHole("film.mp4", 1024)} {
+				dir := f.write(t)
+				runFFmpeg(t, dir, "-i film.mp4 -c copy -hls_time 4 -hls_playlist_type vod -hls_segment_type "+format+" index.m3u8")
+				err := readIndex(t, filesIn(t, dir))
+				require.Equal(t, hole, err != nil, "%s%s: %v", source, format, err)
+			}
+		}
+	}
+}
+
+func TestAHoleInDASHIsRefused(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, noisyPicture+"-c:v libx264 -preset ultrafast -qp 10 -g 8 -f dash -seg_duration 4 film.mpd")
+	dir := f.withHole("chunk-stream0-00002.m4s", 512).write(t)
+	_, err := Publisher{Origin: newOrigin(), Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: filepath.Join(dir, "film.mpd")})
+	require.ErrorContains(t, err, "hole of zeros")
+}
+
+func TestPaddingAndSilenceInAPackageAreNoHoles(t *testing.T) {
+	t.Parallel()
+	const still = "-f lavfi -i color=s=96x54:r=10:d=8 -f lavfi -i anullsrc=d=8 -c:v libx264 -g 10 -b:v 2M -minrate 2M -maxrate 2M -bufsize 1M -nal-hrd cbr "
+	for _, sound := range []string{
+		"aac -b:a 512k", "ac3 -b:a 640k", "eac3 -b:a 1024k", "libmp3lame -b:a 320k",
+		"ac3 -b:a 640k -hls_segment_type fmp4", "libopus -vbr off -b:a 500k -hls_segment_type fmp4", "flac -strict -2 -hls_segment_type fmp4",
+	} {
+		require.NoError(t, readIndex(t, packaged(t, still+"-c:a "+sound+" -hls_time 4 -hls_playlist_type vod index.m3u8")), sound)
+	}
+}
+
+func TestAFilmMustHaveTheLengthThatItsListStates(t *testing.T) {
+	t.Parallel()
+	// The film plays for 1:32:10.
+	dir := files{"film/index.m3u8": media(strings.Repeat("#EXTINF:10,\n0.bin\n", 553)), "film/0.bin": "film"}.write(t)
+	publish := func(heading, cell string, ignored ...string) error {
+		list := filepath.Join(dir, "list.csv")
+		require.NoError(t, os.WriteFile(list, fmt.Appendf(nil, "title;path;%s\nfilm;film;%s", heading, cell), 0o600))
+		items, _, err := Items(list, ignored...)
+		if err == nil {
+			_, err = Publisher{Origin: newOrigin()}.Publish(t.Context(), items[0])
+		}
+		return err
+	}
+	for _, cell := range []string{"1:32:10", "01:32:11", "92:10", "92:10:00", "1:32", "92", "93", "92,2", "5530", "92 min", "1h 32m", "PT1H32M10S", "5530 s", "", "n/a"} {
+		require.NoError(t, publish("Length", cell), cell)
+	}
+	for _, cell := range []string{"1:32:15", "1:32:00", "1:34", "94", "91", "5540", "2 h", "92 s"} {
+		require.ErrorContains(t, publish("Length", cell), "it plays for 1h32m10s", cell)
+	}
+	for heading, cell := range map[string]string{"Runtime (min)": "92", "minutes": "92", "duration_s": "5530", "Duration (ms)": "5530000", "Running time": "92", "Length (hh:mm:ss)": "1:32:10"} {
+		require.NoError(t, publish(heading, cell), heading)
+	}
+	require.ErrorContains(t, publish("Length (s)", "92"), "it plays for")
+	require.ErrorContains(t, publish("Length", "feature"), "is not a length")
+	require.NoError(t, publish("Length", "feature", "length"))
+}

@@ -1,0 +1,33 @@
+# A hole of zeros in a package was acknowledged
+
+Found by an independent test of publishing, by a model.
+
+## How it showed
+
+One film was packed as MP4, as HLS in fMP4 and as DASH, and each got 64 kB of zeros within a key frame. The MP4 was refused. The other two were published, and 4 s of each played garbled.
+
+## Cause
+
+[The search for holes](hole-of-zeros-is-acknowledged.md) saw only video files. A package's samples were checked for their sizes alone.
+
+## Fix
+
+The rule has moved to package `container`, and both ways of publishing use it.
+
+| in a package | is a hole |
+| --- | --- |
+| A picture in fMP4, clear or under common encryption | 500 zeros within a unit, as in a video file |
+| A picture in MPEG-TS | 500 zeros that lead to no start code. A hole in the segment itself always broke a packet's sync byte, but one that a packager had copied from its source passed |
+| A frame of AAC, AC-3, FLAC or Opus in fMP4, or of AAC in ADTS | It begins with eight zeros. Opus may be all zeros |
+| Other sound in MPEG-TS or packed | 4,096 zeros, which is more than a frame |
+| A segment that is encrypted as a whole | 500 zeros before it is decrypted. After that they are no longer zeros, and this needs no key |
+
+We did not use the 500 for sound: at a constant bit rate a silent frame is padded with zeros, and AC-3's have 2,560 bytes. We did not decode packages either. That needs ffmpeg and the keys, and decoders miss most holes.
+
+## Test
+
+holes_test.go in internal/publish. It also has silence and a still picture at high constant rates, which must pass.
+
+## What is left
+
+A hole within one frame of sound, or one that ends just where a unit ends, as in video files. Samples whose place a fragment doesn't give by itself, thumbnails, and interstitials that are plain files are not searched.
