@@ -35,6 +35,7 @@ func TestASiteSparesTheFlashAndEndsWhenItsDiskIsBack(t *testing.T) {
 	unplug()
 	d.do("settings", "set", "backhaul-mbps=7") // A site saves its settings.
 	require.Eventually(t, func() bool { return strings.Contains(d.do("devices"), "1 heard (0 behind") }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return durable.HasAny("/", durable.SparePath("mount", disk)) }, time.Minute, 50*time.Millisecond)
 	_, err := run(t, site...)
 	require.ErrorIs(t, err, durable.ErrUnmounted, "nor does another start write there")
 	flash, err := filepath.Glob(filepath.Join(disk, "*"))

@@ -28,7 +28,8 @@ etcd makes its files only in folders that `durable` has made.
 Once another device is mounted there, a site or an origin node exits with status 1, and its service manager restarts it. A tablet keeps no file open, and goes on.
 
 A note among the temporary files names the mount point, so that a restart refuses the bare one. We first wrote the note when the disk was seen to go. With a real ext4 disk, etcd panicked at its first failed write, before anything had seen that.
-The restarted node founded an empty cluster on the disk below. When the disk came back it wrote that cluster's ID there, and then took its own log for damaged. So the note is written at the start, and removed only when the daemon is told to stop while it has its disk.
+The restarted node founded an empty cluster on the disk below. When the disk came back it wrote that cluster's ID there, and then took its own log for damaged.
+Next we wrote the note at every start. That refused an operator who had killed a node, and taken its sound disk away to salvage it. So it is now written when the disk is seen to go, when a daemon ends with an error, and just before etcd panics.
 
 ## Test
 
@@ -36,6 +37,7 @@ The restarted node founded an empty cluster on the disk below. When the disk cam
 
 ## What is left
 
+- A daemon that is killed, or crashes in another way, before it sees its disk go leaves no note.
 - A reboot clears the note. Then only the service can know that a disk belongs there: systemd by `/etc/fstab`, and OpenWrt's script by the folder.
 - A file that is made within microseconds of the unmount may land below.
 - A bind mount from the same file system is not seen, and an app that links the tablet as a library pins nothing.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/pause"
@@ -32,10 +31,10 @@ var pins sync.Map
 type Pin struct {
 	dir, mountPoint string
 	device          uint64
-	// note is a temporary file that names the mount point. A failing disk may end a daemon at any moment, and
-	// its next start must not take the bare mount point for a new, empty disk.
-	note string
-	gone atomic.Bool
+	// note is a temporary file that names the mount point, once the daemon has failed or seen its disk go.
+	// Its next start must not take the bare mount point for a new, empty disk.
+	note   string
+	noting sync.Once
 }
 
 // PinFolder pins a folder, which need not exist yet. It fails if the last run lost its disk, and that is not back.
@@ -45,26 +44,43 @@ func PinFolder(dir string) (*Pin, error) {
 		return nil, err
 	}
 	p := &Pin{dir: dir, note: SparePath("mount", dir)}
-	if earlier, err := os.ReadFile(p.note); err == nil && isOwn(p.note) && isBare(string(earlier)) {
+	if earlier, err := os.ReadFile(p.note); err == nil && len(earlier) > 0 && isOwn(p.note) && isBare(string(earlier)) {
 		return nil, fmt.Errorf("%s: %w at %s. To use the disk below in its place, delete %s", dir, ErrUnmounted, earlier, p.note)
 	}
+	_ = os.Remove(p.note) // There is seldom one.
 	p.mountPoint, p.device = mountOf(dir)
-	if p.mountPoint == "" {
-		return p, nil
+	if p.mountPoint != "" {
+		pins.Store(p, nil)
 	}
-	if !within(p.mountPoint, p.note) {
-		_ = WriteFile(p.note, []byte(p.mountPoint), 0o600) // Without it, only this run is held back.
-	}
-	pins.Store(p, nil)
 	return p, nil
 }
 
-// Release ends the pin, after the daemon's last write. One that was told to stop while it had its disk may next start on any.
+// Release ends the pin, after the daemon's last write. A daemon that was not told to stop may have been ended by its disk.
 func (p *Pin) Release(toldToStop bool) {
 	pins.Delete(p)
-	if toldToStop && !p.gone.Load() {
-		_ = os.Remove(p.note) // There may be none.
+	if !toldToStop {
+		p.leaveNote()
 	}
+}
+
+// NoteCrash is for a process that is about to end without releasing its pins. A disk fails before it is unmounted.
+func NoteCrash() {
+	for p := range pins.Range {
+		p.(*Pin).leaveNote() //nolint:forcetypeassert // It has no others.
+	}
+}
+
+func (p *Pin) leaveNote() {
+	if p.mountPoint == "" || within(p.mountPoint, p.note) {
+		return
+	}
+	p.noting.Do(func() {
+		// Without it, only this run is held back. It doesn't go by WriteFile, which would ask the pins again.
+		if file, err := os.OpenFile(p.note, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+			_, _ = file.WriteString(p.mountPoint)
+			_ = file.Close()
+		}
+	})
 }
 
 // Watch returns ErrRemounted once another device is mounted in the disk's place, or nil when ctx ends.
@@ -86,11 +102,10 @@ func (p *Pin) Watch(ctx context.Context) error {
 
 // check fails while the disk is gone.
 func (p *Pin) check() error {
-	gone := isBare(p.mountPoint)
-	p.gone.Store(gone)
-	if !gone {
+	if !isBare(p.mountPoint) {
 		return nil
 	}
+	p.leaveNote()
 	return fmt.Errorf("%s: %w at %s", p.dir, ErrUnmounted, p.mountPoint)
 }
 

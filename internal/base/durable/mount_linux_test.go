@@ -88,3 +88,21 @@ func TestOnlyADaemonThatWasToldToStopMayStartOnTheDiskBelow(t *testing.T) {
 		require.Equal(t, toldToStop, err == nil, err)
 	}
 }
+
+func TestACrashLeavesWordOfTheDiskAndAKillDoesNot(t *testing.T) {
+	if !mounttest.Inside(t) {
+		return
+	}
+	for _, crashed := range []bool{true, false} {
+		disk := t.TempDir()
+		unplug := mounttest.Plug(t, disk)
+		_, err := durable.PinFolder(disk)
+		require.NoError(t, err)
+		if crashed {
+			durable.NoteCrash()
+		}
+		unplug()
+		_, err = durable.PinFolder(disk)
+		require.Equal(t, crashed, err != nil, err)
+	}
+}

@@ -13,6 +13,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"velmora.example/roadside.git/internal/base/durable"
 )
 
 // etcd meets damage and a full disk with a panic. Where that can be caught, it becomes the cause for
@@ -63,6 +65,9 @@ func (f *faults) listen(log *zap.Logger) *zap.Logger {
 		// etcd tries only once, and ends the process when it needs the file, hours later.
 		if entry.Message == noSegment {
 			f.report(errNoSegment)
+		}
+		if entry.Level >= zapcore.PanicLevel {
+			durable.NoteCrash()
 		}
 		return nil
 	}))
