@@ -155,13 +155,13 @@ func (t track) checkSamples(data []byte, samples []sample) error {
 		}
 		b := data[:s.size]
 		data = data[s.size:]
-		if t.hasHole(b) {
-			return errHole
-		}
 		zeroedSound := t.coding == "mp4a" && len(b) > 0 && allZeros(b)
 		hasClearUnits := t.lengthBytes > 0 && !t.isProtected()
 		if zeroedSound || hasClearUnits && !wholeUnits(b, t.lengthBytes) {
 			return fmt.Errorf("a sample in it is not the %s that its init section describes", t.coding)
+		}
+		if t.hasHole(b) {
+			return errHole
 		}
 	}
 	return nil
