@@ -118,6 +118,8 @@ type Service struct {
 	// Radio and Backhaul are the shares of each link that viewers used in the last half minute.
 	Radio    float32 `cbor:"4,keyasint,omitzero"`
 	Backhaul float32 `cbor:"5,keyasint,omitzero"`
+	// Packets is what it has found of its backhaul.
+	Packets PacketLimit `cbor:"6,keyasint,omitzero"`
 }
 
 // LateShare is 0 if nothing was asked.

@@ -134,6 +134,9 @@ func (s *Status) troubles() (found []Headline) {
 	if f.DiskFails.Count > 0 {
 		found = append(found, Headline{"the disk hangs or fails at " + f.DiskFails.String(), LevelWarn})
 	}
+	if f.PacketsLost.Count > 0 {
+		found = append(found, Headline{"no chunk reaches " + f.PacketsLost.brief() + ", since the backhaul drops large packets", LevelWarn})
+	}
 	if r := s.Repair; r != nil && r.ExemptCopies > 0 {
 		copies := english.Plural(int(r.ExemptCopies), "copy", "copies")
 		found = append(found, Headline{fmt.Sprintf("short of %s that only the slow or small could take (%s)", copies, r.Exempt.brief()), LevelWarn})

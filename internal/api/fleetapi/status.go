@@ -73,6 +73,9 @@ type Fleet struct {
 	Frozen Named `json:"frozen,omitzero"`
 	// DiskFails has those that are up, and whose disks hang or fail their reads or writes.
 	DiskFails Named `json:"disk_fails,omitzero"`
+	// SmallPackets has those that are up, and work in small packets since their backhauls drop large ones. No size helps the PacketsLost.
+	SmallPackets Named `json:"small_packets,omitzero"`
+	PacketsLost  Named `json:"packets_lost,omitzero"`
 	// Uncovered has, once all is settled, those that are announced as away, and without which early chunks are short of their targets.
 	Uncovered Named `json:"uncovered,omitzero"`
 	// DiskDisagrees has those that say another size of disk than they are registered with. Plans go by the less.
@@ -146,6 +149,8 @@ type AP struct {
 	Load         Load  `json:"load"`
 	// Version is its software, as it last said.
 	Version string `json:"version,omitempty"`
+	// BackhaulFault says in words what it has found wrong with its link.
+	BackhaulFault string `json:"backhaul_fault,omitempty"`
 	// RadioFault is "quiet" or "slow", by what tablets say. RadioMbps is the best that one has lately had from it.
 	RadioFault string  `json:"radio_fault,omitempty"`
 	RadioMbps  float64 `json:"radio_mbps,omitzero"`

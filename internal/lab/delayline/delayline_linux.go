@@ -35,6 +35,8 @@ type Conditions struct {
 	RoundTrip time.Duration
 	// Queue is the longest that a packet waits for its turn. One that would wait longer is lost.
 	Queue time.Duration
+	// LargestPacket, unless 0, has larger ones lost without a word, as in a tunnel whose ICMP is filtered.
+	LargestPacket int
 }
 
 // A Line is one link. Its connections use CUBIC, as Linux usually does.
@@ -153,7 +155,7 @@ func (l *Line) carry() {
 func (w *way) take(p *packet, c *Conditions) {
 	now := time.Now()
 	wait := max(w.free.Sub(now), 0)
-	if c.Rate <= 0 || wait > c.Queue {
+	if c.Rate <= 0 || wait > c.Queue || c.LargestPacket > 0 && p.size > c.LargestPacket {
 		return
 	}
 	w.free = now.Add(wait + time.Duration(float64(p.size)/c.Rate*float64(time.Second)))

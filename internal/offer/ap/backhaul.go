@@ -32,6 +32,7 @@ type backhaul struct {
 	alarm, doubted, measured, reliedOn signal
 
 	life      lifeSigns
+	packets   packets
 	path      *path
 	handshake handshake
 	// On a long path, whole holds all downloads together to the configured rate, and ungranted is what pulls

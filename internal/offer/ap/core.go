@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/recent"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/holder"
@@ -56,13 +57,19 @@ type core struct {
 	scheduler *serve.Scheduler
 	outlook   outlook // of the backhaul, as the scheduler has it
 	sources   relay.Sources
+	// arrived has the bytes that pulls have brought.
+	arrived recent.Sum
 }
 
 func newCore(e *env) *core {
-	return &core{
+	c := &core{
 		env: e, backhaul: newBackhaul(e.cfg.Links.BackhaulRate, e.cfg.Dial), scheduler: serve.New(e.cfg.Links),
-		keeperDue: newSignal(), fillDue: newSignal(), saved: make(chan struct{}),
+		keeperDue: newSignal(), fillDue: newSignal(), saved: make(chan struct{}), arrived: recent.NewSum(serve.UseSpan),
 	}
+	if e.cfg.Dial == nil {
+		e.cfg.Dial, c.backhaul.packets.inUse = c.backhaul.packets.dial, true
+	}
+	return c
 }
 
 // update runs a change to the scheduler, and the step that must follow.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -109,7 +110,7 @@ func (d *Daemon) loops() []func(context.Context) {
 	return []func(context.Context){
 		d.controller.control, d.controller.seekFirstNews, d.followKeys, d.keeper.keep, d.filler.fill, d.following.stock,
 		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.saver.Run, d.upstream.passes.Save,
-		d.granter.stepWhenDue, d.granter.meterBackhaul, d.backhaul.soundWhenDue, d.upstream.testBackhaul, d.puller.watchQueue,
+		d.granter.stepWhenDue, d.granter.meterBackhaul, d.backhaul.soundWhenDue, d.upstream.testBackhaul, d.upstream.tryPackets, d.puller.watchQueue,
 		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow, d.openness.Save,
 	}
 }
@@ -163,6 +164,8 @@ func (d *Daemon) ready(context.Context) error {
 		return d.health.diskErr
 	case d.health.refused != nil:
 		return d.health.refused
+	case d.backhaul.packets.limited() == fleetapi.NoPacketSizeHelps:
+		return errors.New(fleetapi.NoPacketSizeHelps.Fault())
 	case a == nil || !a.Connected():
 		return fmt.Errorf("%w; stored copies are still served", d.controller.trouble.Cause())
 	}

@@ -126,7 +126,8 @@ func (e Enrolment) enrol(ctx context.Context, bundle *trust.Bundle, patience tim
 	if err != nil {
 		return nil, err
 	}
-	origin := originapi.New(e.Origins, bundle, originapi.Options{Patience: patience, Keys: bundle})
+	// Nothing is known of the backhaul yet, and these few bytes lose nothing by going in small packets.
+	origin := originapi.New(e.Origins, bundle, originapi.Options{Dial: dialWithin(leastPackets), Patience: patience, Keys: bundle})
 	defer origin.Close()
 	credential, err := origin.Apply(ctx, bundle, application)
 	if err != nil {

@@ -88,6 +88,7 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 	mux.Handle(originapi.PathTracks+"{id}/{index}", wire.Query(wire.CBOR, o.describe))
 	mux.Handle(originapi.PathOpen+"{id}", wire.Query(wire.CBOR, o.open))
 	mux.HandleFunc(fleetapi.PathStream, o.stream)
+	mux.Handle(fleetapi.PathEcho, fleetapi.Echo())
 	mux.Handle(fleetapi.PathSelf, wire.Query(wire.CBOR, func(r *http.Request) (int, error) { return caller(r), nil }))
 	mux.Handle(fleetapi.PathDirectory, wire.Query(wire.CBOR, func(*http.Request) (page fleetapi.Page, _ error) {
 		o.with(func() { page = fleetapi.Page{Version: o.peers.Version, Peers: slices.Clone(o.peers.Peers)} })

@@ -41,6 +41,7 @@ func (b *backhaul) quiet() time.Duration {
 func (u *upstream) testBackhaul(ctx context.Context) {
 	b := u.backhaul
 	for b.alarm.wait(ctx) {
+		b.packets.doubted.Store(true)
 		slow := make(chan struct{})
 		timer := time.AfterFunc(b.path.allowTrips(promptTest), func() {
 			b.change(func() { b.origin = max(b.origin, relay.Suspect) })

@@ -107,6 +107,7 @@ func (p *pull) advance(bytes int64) {
 	p.offset += bytes
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	ps.arrived.Add(ps.now(), float64(bytes))
 	if ps.pulls[p.chunk.ID] == p {
 		ps.scheduler.Pulled(p.chunk.ID, float64(bytes))
 	}

@@ -49,9 +49,11 @@ func (s *service) note(now float64, v bidding.Verdict) {
 // serviceAt needs the lock.
 func (s *service) serviceAt(now float64) fleetapi.Service {
 	radio, backhaul := s.scheduler.Use(now)
+	// The scheduler counts the time for which it has granted the link, also to a pull that gets nothing.
+	backhaul = min(backhaul, s.arrived.Rate(now)/max(s.outlook.gauge.Backhaul().Rate, 1))
 	return fleetapi.Service{
 		Tablets: float32(s.inRange.Mean(now)), Asked: float32(s.asked.Total(now)), Late: float32(s.late.Total(now)),
-		Radio: float32(radio), Backhaul: float32(backhaul),
+		Radio: float32(radio), Backhaul: float32(backhaul), Packets: s.backhaul.packets.limited(),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -67,7 +68,10 @@ func (s *source) try() (err error) {
 	d := s.downloader
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	s.hangUp, s.silent = cancel, func() bool { return errors.Is(context.Cause(ctx), errSilentSource) }
-	s.watchdog = time.AfterFunc(readWait, func() { cancel(errSilentSource) })
+	s.watchdog = time.AfterFunc(readWait, func() {
+		d.backhaul.packets.doubted.Store(true)
+		cancel(errSilentSource)
+	})
 	defer s.watchdog.Stop()
 	s.attempts++
 	ctx = s.window.fit(ctx)
@@ -110,6 +114,9 @@ func (s *source) Read(p []byte) (int, error) {
 	s.waited += time.Since(began)
 	s.offset += int64(n)
 	s.came += int64(n)
+	if n > 0 && s.came > fleetapi.MaxEchoBytes/2 {
+		s.downloader.backhaul.packets.came.Store(true)
+	}
 	if err == nil || s.offset == int64(s.chunk.Size) || s.ctx.Err() != nil {
 		return n, err
 	}

@@ -33,8 +33,8 @@ type meter struct {
 const (
 	// crowdSpan is the seconds over which the crowd is averaged: about one contact, so that a jam shows as it forms.
 	crowdSpan = 30
-	// useSpan is the same for the links as an operator sees them, so that they go idle with the crowd.
-	useSpan = crowdSpan
+	// UseSpan is the same for the links as an operator sees them, so that they go idle with the crowd.
+	UseSpan = crowdSpan
 	// cellularLife is the seconds for which the last word on cellular holds. Tablets that are told of a
 	// slow one leave it alone, so they may never bring the news that it has recovered.
 	cellularLife = 300
@@ -46,7 +46,7 @@ const (
 )
 
 func newMeter() meter {
-	return meter{crowd: recent.NewPresence[bidding.Tablet](crowdSpan, guestMemory), radioUse: recent.NewSum(useSpan), backhaulUse: recent.NewSum(useSpan)}
+	return meter{crowd: recent.NewPresence[bidding.Tablet](crowdSpan, guestMemory), radioUse: recent.NewSum(UseSpan), backhaulUse: recent.NewSum(UseSpan)}
 }
 
 // Use gives the shares of the links that viewers took in the last half minute. Load has a longer

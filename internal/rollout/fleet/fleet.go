@@ -131,6 +131,7 @@ func (n *node) route() {
 	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
 	access := wire.Endpoint(wire.CBOR, maxBeatBytes, o.access)
 	mux.Handle("POST "+fleetapi.PathAccess, wire.EvenRevoked(access, guard.Require(access, trust.RoleAP), trust.RoleAP))
+	mux.Handle("POST "+fleetapi.PathEcho, guard.Require(fleetapi.Echo(), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathHolders+"{table}", wire.Handler(newHolderMaps(o).serve))
 	mux.Handle("POST "+originapi.PathGuide, wire.Handler(n.guides.serve))

@@ -116,6 +116,11 @@ func (v *fleetView) census() (fleetapi.Fleet, map[uint64]int) {
 			f.Up++
 			f.Versions[cmp.Or(b.version, "unknown")]++
 			byDesk[m.Desk]++
+			if b.service.Packets > 0 {
+				f.SmallPackets.Add(v.roster.members[ap].Name)
+			} else if b.service.Packets == fleetapi.NoPacketSizeHelps {
+				f.PacketsLost.Add(v.roster.members[ap].Name)
+			}
 			f.Load.Radio += float64(b.service.Radio)
 			f.Load.Backhaul += float64(b.service.Backhaul) + float64(b.fill)
 			f.Load.Fill += float64(b.fill)

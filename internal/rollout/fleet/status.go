@@ -236,6 +236,7 @@ func (s *surveyor) listAPs(r *http.Request) ([]fleetapi.AP, error) {
 		m := v.leader.Member(ap)
 		aps[i] = fleetapi.AP{Index: ap, Site: registered.Site, Health: v.health(ap, m), Version: v.beats.of(ap).version}
 		aps[i].Revoked = v.isRevoked(ap)
+		aps[i].BackhaulFault = v.beats.of(ap).service.Packets.Fault()
 		aps[i].RadioFault = string(v.passengers.radioFault(&v.fleetView, ap))
 		aps[i].RadioMbps = rounded(float32(v.passengers.board.Radios.Rate(ap) * 8e-6))
 		if m.Health == rollout.Up {

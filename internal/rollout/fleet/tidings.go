@@ -164,6 +164,7 @@ func saneService(s fleetapi.Service) fleetapi.Service {
 	asked := within(s.Asked, 1e5)
 	return fleetapi.Service{
 		Tablets: within(s.Tablets, 1e4), Asked: asked, Late: within(s.Late, asked), Radio: within(s.Radio, 1), Backhaul: within(s.Backhaul, 1),
+		Packets: s.Packets,
 	}
 }
 

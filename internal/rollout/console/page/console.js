@@ -41,6 +41,7 @@ function describe(ap) {
       `radio ${percent(ap.load.radio)}, backhaul ${percent(ap.load.backhaul)} (${percent(ap.load.fill)} for filling)`,
       `placement ${ap.placement ?? "none"}, ${bytes(ap.missing_bytes)} to fill`);
   }
+  if (ap.backhaul_fault) lines.push(ap.backhaul_fault);
   if (ap.radio_fault === "quiet") lines.push("radio quiet: vehicles pass, and none can join");
   else if (ap.radio_mbps) lines.push(`${ap.radio_fault ? "radio slow: " : ""}a tablet gets up to ${ap.radio_mbps.toFixed(1)} Mbps`);
   if (ap.version) lines.push(`version ${ap.version}`);

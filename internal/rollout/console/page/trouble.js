@@ -82,6 +82,7 @@ function showSites() {
   const late = sites.filter((ap) => lateRequests(ap) > 0).sort((a, b) => lateRequests(b) - lateRequests(a)).slice(0, mostRows);
   const parts = [
     ...siteTable("up, with a faulty radio", "", sites.filter((ap) => ap.radio_fault), condition),
+    ...siteTable("with a backhaul that drops large packets", "district", sites.filter((ap) => ap.backhaul_fault), (ap) => ap.district),
     ...siteTable("down", "district", sites.filter((ap) => ap.health === "down" && !ap.revoked), (ap) => ap.district),
     ...siteTable("revoked", "district", sites.filter((ap) => ap.revoked && ap.health !== "retired"), (ap) => ap.district),
     ...siteTable("most requests not met in time", "of its own", late, (ap) => percent(ap.load.late_share))];
