@@ -34,6 +34,8 @@ type Summary struct {
 	TurnedAway []string `cbor:"9,keyasint,omitempty"`
 	// Hosts says where the access points that are new to it call from.
 	Hosts map[int32]string `cbor:"10,keyasint,omitempty"`
+	// HungUp lists those of the Changes that went silent after their connections had closed. They may have moved to another node.
+	HungUp []int32 `cbor:"11,keyasint,omitempty"`
 }
 
 // Change is an access point's latest report, or none if it has gone silent.
@@ -63,7 +65,7 @@ type Ack struct {
 //   - Call TurnedAway, and Full if need be, before each Summary.
 //   - Turn access points away while it is Outdated, so that they go to another node.
 //
-// A closed connection is no event: only silence makes an access point down.
+// Only silence makes an access point down. A closed connection, told to HungUp, can at most put that off.
 type Desk struct {
 	id       uint64
 	history  history.Sink
@@ -89,6 +91,8 @@ type row struct {
 	// host is where it has called from since the desk's version hostSince. It is empty while it is silent.
 	host      string
 	hostSince uint64
+	// hungUp says that its connection has closed since its last report.
+	hungUp bool
 }
 
 // NewDesk returns a desk. Its id must be new for each start of each node, such as a random number.
@@ -123,7 +127,7 @@ func (d *Desk) Report(now float64, ap int32, report duty.Report) {
 	if r.report != nil {
 		d.hearing.note(now - r.heard)
 	}
-	r.heard = now
+	r.heard, r.hungUp = now, false
 	if r.report == nil || !sameState(r.report, &report) || !sameProgress(r.report, &report) {
 		r.report = new(report)
 	}
@@ -205,6 +209,13 @@ func (d *Desk) CallsFrom(ap int32, host string) {
 	}
 }
 
+// HungUp says that an access point's connection has closed.
+func (d *Desk) HungUp(ap int32) {
+	if int(ap) < len(d.rows) && d.rows[ap].report != nil {
+		d.rows[ap].hungUp = true
+	}
+}
+
 // TurnedAway takes the hosts from which the node may just have turned an access point away, for lack of room or time, or since it is behind.
 func (d *Desk) TurnedAway(now float64, hosts []string) { d.hearing.turnAway(now, hosts) }
 
@@ -232,6 +243,9 @@ func (d *Desk) Summary(now float64) Summary {
 		}
 		if r.version > d.acked && (r.forwarded != nil || d.acked > 0) {
 			s.Changes = append(s.Changes, Change{AP: int32(ap), Report: r.forwarded})
+			if r.forwarded == nil && r.hungUp {
+				s.HungUp = append(s.HungUp, int32(ap))
+			}
 		}
 		if r.host != "" && r.hostSince > d.acked {
 			s.Hosts[int32(ap)] = r.host

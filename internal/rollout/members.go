@@ -105,6 +105,8 @@ type members struct {
 	takenAt float64
 	// ranAt is when the leader last ran. blindSince is when it stopped hearing most of the fleet, or 0.
 	ranAt, blindSince float64
+	// deskLostAt is when a desk last fell silent, or 0.
+	deskLostAt float64
 	// returned has the access points that have been heard after a silence.
 	returned recent
 	news     news
@@ -149,6 +151,7 @@ func (ms *members) summary(now float64, s *Summary) (have uint64) {
 		d.holds += count(c.Report != nil) - count(had)
 		left += count(had && c.Report == nil)
 	}
+	ms.doubtMoved(now, s.HungUp)
 	ms.noticeDeafDesk(now, s.Desk, left)
 	return d.have
 }
@@ -176,6 +179,7 @@ func (ms *members) review(now float64) (cameOrWent bool) {
 	for _, id := range slices.Sorted(maps.Keys(ms.desks)) {
 		if now-ms.desks[id].heard >= deskSeconds {
 			delete(ms.desks, id)
+			ms.deskLostAt = now
 			ms.doubtDesk(now, id)
 			ms.forget(id)
 		}

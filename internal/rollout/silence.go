@@ -14,6 +14,8 @@ import (
 const (
 	// reconnectSeconds allows an agent two of its longest pauses between attempts, and their timeouts.
 	reconnectSeconds = 35
+	// CutOffSeconds is how long a node that can't reach the leader goes on taking access points. It is longer than an election.
+	CutOffSeconds = 8
 	// longestDoubt keeps an origin that falters again and again from hiding a loss for good.
 	longestDoubt = 300
 	// A storm is cutShare of the fleet, and at least stormAPs, coming back within SilentSeconds.
@@ -72,6 +74,19 @@ func (ms *members) doubtDesk(now float64, desk uint64) {
 // doubtAnyDesk is for a fault at a node to which the access points of other desks may be moving.
 func (ms *members) doubtAnyDesk(now float64) {
 	for ap := range ms.all {
+		if m := &ms.all[ap]; m.open(now) {
+			ms.doubt(now, m)
+		}
+	}
+}
+
+// doubtMoved is for access points that hung up on one desk, and have been heard at no other. If a desk has just fallen silent, they
+// may be there, though it never told of them. One that loses power or its backhaul does not hang up, so its loss is believed as soon as ever.
+func (ms *members) doubtMoved(now float64, aps []int32) {
+	if ms.deskLostAt == 0 || now-ms.deskLostAt > CutOffSeconds+SilentSeconds {
+		return
+	}
+	for _, ap := range aps {
 		if m := &ms.all[ap]; m.open(now) {
 			ms.doubt(now, m)
 		}

@@ -114,3 +114,41 @@ func TestSilenceProvesNothingWhileANodeHasNoRoomForAnybody(t *testing.T) {
 		require.NotEqual(t, rollout.Down, l.Member(0).Health)
 	}
 }
+
+// The second of two desks falls silent at 150 s, and the first loses word of one of its ten access points.
+func TestOnlyASiteThatHangsUpAsADeskFallsSilentMayHaveMovedThere(t *testing.T) {
+	const cutAt = 150
+	for name, c := range map[string]struct {
+		hangsUp                  bool
+		silentAt, earliest, last float64
+	}{
+		"it moves at the cut":                     {true, cutAt, 35, 45},
+		"it moves just before the node gives up":  {true, cutAt + rollout.CutOffSeconds, 35, 45},
+		"it loses power at the cut":               {false, cutAt, 6, 8},
+		"it is stopped long after the node's cut": {true, cutAt + 30, 6, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, report := prepared(t, 10)
+			report.PendingMissing = 1
+			l, d, other := newLeader(s), rollout.NewDesk(1, nil), rollout.NewDesk(2, nil)
+			now := 100.0
+			for ; l.Member(0).Health != rollout.Down && now < 300; now++ {
+				for ap := range int32(10) {
+					if ap > 0 || now <= c.silentAt {
+						d.Report(now, ap, report)
+					}
+				}
+				if c.hangsUp && now == c.silentAt {
+					d.HungUp(0)
+				}
+				exchange(now, d, l)
+				if now <= cutAt {
+					exchange(now, other, l)
+				}
+				l.Step(now)
+			}
+			require.GreaterOrEqual(t, now-c.silentAt, c.earliest)
+			require.LessOrEqual(t, now-c.silentAt, c.last)
+		})
+	}
+}

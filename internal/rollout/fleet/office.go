@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	cutOffAfter = 8 * time.Second
+	cutOffAfter = rollout.CutOffSeconds * time.Second
 	// orderWait is how long a stream waits for its turn to make an order, before it answers without.
 	// An agent that hears nothing for two beats leaves.
 	orderWait = time.Second
@@ -130,6 +130,7 @@ func (o *office) detach(s *stream) {
 	defer o.mu.Unlock()
 	if o.streams[s.ap] == s {
 		delete(o.streams, s.ap)
+		o.desk.HungUp(s.ap)
 	}
 }
 
