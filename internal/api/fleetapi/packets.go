@@ -9,7 +9,8 @@ import (
 
 const (
 	// PathEcho answers an access point's POST of up to MaxEchoBytes of CBOR bytes with the same. That takes full packets each way.
-	PathEcho     = "/v1/agent/echo"
+	PathEcho = "/v1/agent/echo"
+	// MaxEchoBytes is several full packets.
 	MaxEchoBytes = 8 << 10
 )
 
