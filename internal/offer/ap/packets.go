@@ -67,7 +67,7 @@ func dialWithin(limit fleetapi.PacketLimit) wire.DialFunc {
 			return socket.Control(func(fd uintptr) { limitPackets(int(fd), limit) })
 		}
 	}
-	return dialer.DialContext
+	return wire.Dialer(dialer)
 }
 
 func (p *packets) dial(ctx context.Context, network, address string) (net.Conn, error) {
