@@ -109,7 +109,13 @@ func printPurchases(out io.Writer, r *report.Report) error {
 	fmt.Fprintln(w, "A MONTH\tLATE\tPRICE\tCELLULAR\tITS PRICE")
 	fmt.Fprintf(w, "as it is\t%.2f%%\t-\t%.0f GB\t%s\n", 100*r.Result.LateShare, r.Cellular.GB, money(r.Cellular.Money))
 	for _, p := range r.Purchases {
+		if p.ByChance {
+			p.Name += " (within chance)"
+		}
 		fmt.Fprintf(w, "%s\t%.2f%%\t%s\t%.0f GB\t%s\n", p.Name, 100*p.LateShare, money(p.Price), p.Cellular.GB, money(p.Cellular.Money))
+	}
+	if r.Advice != "" {
+		fmt.Fprintln(w, r.Advice)
 	}
 	return w.Flush()
 }

@@ -47,8 +47,11 @@ type Report struct {
 
 	Market   Market `json:"market"`
 	Cellular Bill   `json:"cellular"`
-	// Purchases are in order of their gain for their price. Those without a price follow, in order of their gain.
+	// Purchases are in order of their gain for their price. Those without a price follow, in order of their gain, and then those that gain by chance.
 	Purchases []Purchase `json:"purchases"`
+	// Chance is the least gain that counts, and Advice what the purchases show, in a sentence or two.
+	Chance float64 `json:"chance"`
+	Advice string  `json:"advice,omitempty"`
 	// HasPaths is false if the scenario doesn't say where its vehicles drive, so that no site can be proposed.
 	HasPaths bool `json:"has_paths"`
 	// NewAPs are the sites that are proposed.
@@ -84,7 +87,7 @@ func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Op
 	city = withUsualSite(*city)
 	r := &Report{Name: opt.Name, Physics: city.Physics, Vehicles: len(live.Vehicles), Titles: len(city.Titles), Roads: scenario.Segments(city.Nodes, city.Roads)}
 	r.DiskShare, r.Events, r.Assumptions = city.DiskShare(), sumUp(live.Events), scenario.Assumed(city, live)
-	r.Market, r.HasPaths = opt.Market, live.HasPaths()
+	r.Market, r.HasPaths, r.Chance = opt.Market, live.HasPaths(), chanceOf(live.Views)
 	r.Market.BackhaulMbps = cmp.Or(r.Market.BackhaulMbps, 2*city.BackhaulMbps)
 	r.Market.Tablets = cmp.Or(r.Market.Tablets, mostAtOnce(live.Views, city.ChunkS))
 	opt.Progress("counting copies")

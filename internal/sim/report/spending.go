@@ -1,11 +1,9 @@
 package report
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -74,6 +72,8 @@ type Purchase struct {
 	// Gain is what it takes off the late share, and Price is 0 if none was given.
 	Gain  float64 `json:"gain"`
 	Price float64 `json:"price"`
+	// ByChance says that the gain is too small to be told from none.
+	ByChance bool `json:"by_chance"`
 	// Items are its sites, the best first.
 	Items []Item `json:"items,omitempty"`
 }
@@ -108,6 +108,7 @@ func (b buyer) try(ctx context.Context, name string, city scenario.City, live sc
 // add divides the simulated gain among the sites as the model does.
 func (b buyer) add(u Upgrade, price float64, aps []scenario.AP, picks []siting.Pick) {
 	p := Purchase{Upgrade: u, Gain: b.Result.LateShare - u.LateShare, Price: price}
+	p.ByChance = p.Gain < b.Chance
 	var modelled float64
 	for _, pick := range picks {
 		modelled += pick.Gain
@@ -124,15 +125,8 @@ func (b buyer) tryAll(ctx context.Context) error {
 			return err
 		}
 	}
-	worth := func(p Purchase) float64 {
-		if p.Price == 0 {
-			return math.Inf(-1)
-		}
-		return p.Gain / p.Price
-	}
-	slices.SortStableFunc(b.Purchases, func(p, q Purchase) int {
-		return cmp.Or(cmp.Compare(worth(q), worth(p)), cmp.Compare(q.Gain, p.Gain))
-	})
+	rank(b.Purchases)
+	b.Advice = b.advise()
 	return nil
 }
 

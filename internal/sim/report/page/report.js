@@ -49,32 +49,26 @@ byId("figures").append(...ofLadder(
 const purchases = report.purchases ?? [];
 const perPoint = (price, gain) => (price && gain > 0 ? money(price / (100 * gain)) : "–");
 
-function advice() {
-  const best = purchases.find((purchase) => purchase.gain > 0);
-  if (!best) return "None of these lowers the late share.";
-  return `The most gain${best.price ? " for its price" : ""} is from ${best.name}: ` +
-    `the late share goes from ${percent(result.late_share)} to ${percent(best.late_share)}.`;
-}
-
 byId("purchases").hidden = !purchases.length;
 byId("purchases").append(
-  element("p", {}, advice()),
+  element("p", {}, report.advice ?? ""),
   table(["", "points gained", "price a month", "price of a point", "late", ...ofLadder("viewing loss"), "cellular a month"], purchases.map((p) => [
-    p.name, points(p.gain), p.price ? money(p.price) : "–", perPoint(p.price, p.gain), percent(p.late_share),
+    p.name, points(p.gain), p.price ? money(p.price) : "–", p.by_chance ? "chance" : perPoint(p.price, p.gain), percent(p.late_share),
     ...ofLadder(p.viewing_loss.toFixed(2)), bill(p.cellular)])),
   remark("Each row is planned and simulated by itself, so gains don't add up. A point is 1% of all chunks brought on time. " +
-    (purchases.every((p) => p.price) ? "" : "Rows without a price come last: roadside report --help has the flags. ") +
+    `A gain of under ${points(report.chance)} is mostly chance, and ranks last. ` +
+    (purchases.every((p) => p.price) ? "" : "Rows without a price follow those with one: roadside report --help has the flags. ") +
     (report.has_paths ? "" : "No new site is proposed, since the scenario has no paths.csv. roadside import writes one, unless it has only Wi-Fi logs.")));
-byId("items").append(...purchases.filter((p) => p.items).map(({ name, items, price }) => element("div", { className: "card" },
+byId("items").append(...purchases.filter((p) => p.items && !p.by_chance).map(({ name, items, price }) => element("div", { className: "card" },
   element("h2", {}, `${name}, the best first`),
   longTable(["site", "latitude, longitude", "points gained", "price of a point"], items.map((item) =>
     [item.name, position(item), (100 * item.gain).toFixed(3), perPoint(price / items.length, item.gain)])))));
 
 function bestUpgrade() {
   const [key, name, shown] = hasLadder ? ["viewing_loss", "viewing loss", (loss) => loss.toFixed(2)] : ["late_share", "the late share", percent];
-  const [best] = highest(report.upgrades, (run) => -run[key]);
-  const helps = parseFloat(shown(best[key])) < parseFloat(shown(result[key]));
-  return helps ? `The best of these is ${best.name}, which takes ${name} from ${shown(result[key])} to ${shown(best[key])}.` : `None of these lowers ${name}.`;
+  const [best] = highest(report.upgrades.filter((run) => result.late_share - run.late_share >= report.chance), (run) => -run[key]);
+  const helps = best && parseFloat(shown(best[key])) < parseFloat(shown(result[key]));
+  return helps ? `The best of these is ${best.name}, which takes ${name} from ${shown(result[key])} to ${shown(best[key])}.` : `None of these lowers ${name} by more than chance.`;
 }
 
 byId("upgrades").append(
