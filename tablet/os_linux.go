@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"velmora.example/roadside.git/internal/base/durable"
 )
 
 func bindToInterface(socket syscall.RawConn, name string) error {
@@ -82,10 +84,10 @@ func deleteNeighbour(entry []byte) error {
 	return failure
 }
 
-// lacksRoom reports a folder whose disk is known to have fewer bytes free.
+// lacksRoom reports a folder whose disk is known to have fewer bytes free. What is reserved for root is no room.
 func lacksRoom(dir string, bytes int64) bool {
-	var disk unix.Statfs_t
-	return unix.Statfs(dir, &disk) == nil && float64(disk.Bfree)*float64(disk.Bsize) < float64(bytes)
+	free, err := durable.FreeBytes(dir)
+	return err == nil && float64(free) < float64(bytes)
 }
 
 // sinceBoot counts the time asleep too, which Go's monotonic clock does not.
