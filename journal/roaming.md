@@ -17,6 +17,25 @@ Most of the 1.15 s is the 850 ms for which a silent access point is waited for. 
 Without the right, the one roam that was measured took 27.51 s, so the tablet warns. It can't tell whether all access points share a MAC address,
 and warns then too.
 
+## On Linux's own Wi-Fi stack
+
+The figures above are from a bridge, and the manual's advice went by them. An independent trial then ran the programs on mac80211, hostapd and wpa_supplicant, with simulated radios in an emulated guest.
+Four sites on three 5 GHz channels were met in turn, for 5 to 40 s, with 24 to 36 contacts for each row. Scans and roams were the kernel's. Most tablets' chips do them in firmware, which was not tried.
+
+| set-up | contacts missed | seconds without data in each, after a gap | with overlaps |
+| --- | --- | --- | --- |
+| stock: all channels, DHCP | half | 13.6 | 9.4 |
+| the manual as it was | 1 of 36 | 2.1 | 2.2 |
+| that, with `autoscan`, `bgscan` and `scan_freq` | 0 | 0.4 | 0.8 |
+| steered through the supplicant's socket | 1 of 36 | 0.3 | 0.6 |
+
+So good settings give nearly all that a radio manager would. Two pieces of advice were wrong, and are gone:
+
+- **One MAC address everywhere.** On a radio that is the BSSID, by which a station tells access points apart, and it broke roaming. The roam of 27 s that it was to prevent never showed, probably since the carrier drops.
+- **Cached keys.** They are kept by each hostapd process, so they don't help at a new site. A plain passphrase was as quick as 802.11r.
+
+Android's intervals of 20, 40, 80 and 160 s are from its source, and were not measured. Nor was a lower `ap_max_inactivity`: in a simulated city, 29% of visits go to sites that see over 255 vehicles in hostapd's 300 s.
+
 ## The timers that came of this
 
 These hold at be947ec. A pause of the client's own, of over 250 ms, is not counted as silence.

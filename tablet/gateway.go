@@ -135,7 +135,7 @@ func (d *roamingDialer) forgetHardware() {
 	err := forgetNeighbour(d.gateway)
 	if err != nil && !d.warned {
 		d.warned = true
-		slog.Warn("can't clear the gateway's hardware address, so joining the next access point may take half a minute: "+
-			"give this program CAP_NET_ADMIN, or give all access points one MAC address", "gateway", d.gateway, "error", err)
+		slog.Warn("can't clear the gateway's hardware address, so with some Wi-Fi drivers joining the next access point may take half a minute: "+
+			"give this program CAP_NET_ADMIN", "gateway", d.gateway, "error", err)
 	}
 }
