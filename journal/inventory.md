@@ -41,8 +41,9 @@ Two sites are down for the first 85 s, and one of the others is killed every 7 s
 | aa21c153, one node | 600 | none: all five sites deleted them |
 | This rule, three nodes | 6,000 | all, after 149 s |
 | New nodes, and sites of aa21c153 that are upgraded in mid-restore; the chunks not moved | 600 | all, after 87 s |
+| Three nodes and the sites begin the restore on aa21c153. The nodes are upgraded one at a time, and then the sites | 3,000 | all, after 138 s |
 
-In the last two the sites then deleted what they had kept. The machine was busy, so the times say little. This has not been run on a large city, and lists of several pages only in `TestASiteGetsThroughALongListWhileThatShrinks`.
+In the last three the sites then deleted what they had kept. The machine was busy, so the times say little. This has not been run on a large city, and lists of several pages only in `TestASiteGetsThroughALongListWhileThatShrinks`.
 
 ## Cost
 
@@ -54,7 +55,7 @@ In the last two the sites then deleted what they had kept. The machine was busy,
 ## What stays for the upgrade
 
 Sites of aa21c153 are still told the losses by ID, with `duty.Print`s, and report `Kept`. That can go with the next release. Until it is upgraded, such a site has the old limits.
-A new site saves "losses unknown" in the old field, so that aa21c153 deletes nothing at its start if it is put back. An origin of aa21c153 tells a new site nothing, which is one reason why origin nodes are upgraded first.
+A new site saves "losses unknown" in the old field, so that aa21c153 deletes nothing at its start if it is put back. An origin of aa21c153 tells a new site nothing, which is one reason why origin nodes are upgraded first. In a trial with the order reversed, the new sites kept all their copies, and mending stood still.
 
 ## What is left
 

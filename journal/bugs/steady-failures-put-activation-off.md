@@ -45,6 +45,8 @@ Another search could only save a copy that the origin can give again, which is w
 
 A look that finds nothing to seek counts as a search too. Otherwise a restore in which every chunk had a copy would never be concluded.
 
+Of 24 real sites with full disks, one was killed every 7 s, and started again a minute later. The restored placement was active after 81 s. That also took [a fix to filling](full-disks-flood-the-origin-with-handshakes.md): without it nothing was active after 2 minutes, with or without the bound.
+
 ## Tests
 `TestSteadyFailuresDoNotPutActivationOff` and `TestAConclusionCountsOnlyOnCopiesThatAreStillVerified` in internal/rollout. The first fails without either part of the fix.
 `TestAFailureInEverySearchDoesNotPutARestoreOff` has the restore, and failed before.

@@ -61,6 +61,10 @@ func (d *downloader) download(ctx context.Context, dl *download) error {
 	if err != nil {
 		return err
 	}
+	err = d.put(ctx, func() error { return d.checkRoom(dl.chunk) })
+	if err != nil {
+		return err
+	}
 	l, err := d.openLeg(ctx, dl)
 	if err != nil {
 		return err
@@ -71,6 +75,14 @@ func (d *downloader) download(ctx context.Context, dl *download) error {
 		d.blame(dl.chunk.ID, []int32{dl.from})
 	}
 	return err
+}
+
+// checkRoom comes before the request for a chunk, since hanging up on the answer would cost the source a handshake at each try.
+func (d *downloader) checkRoom(c store.Chunk) error {
+	if usage := d.store.Usage(); usage.Used+int64(c.Size) > usage.Quota {
+		return store.ErrNoRoom
+	}
+	return nil
 }
 
 // openLeg returns when the source has begun its answer.
