@@ -13,14 +13,14 @@ import (
 
 func checkCommand() *cobra.Command {
 	var slack float64
-	var asJSON bool
+	var asJSON, killed bool
 	cmd := &cobra.Command{
 		Use:   "check FILE...",
 		Short: "Judge the five promises from a recorded history",
 		Long: `Judge the five promises from a recorded history. Give the history file of every origin node,
 access point and tablet of the run: an effect whose cause is missing counts as a violation.
 
-The exit code is 0 if every promise was kept, and 1 if one was broken or a file can't be read.`,
+The exit code is 0 if every promise was kept, and 1 if one was broken or a file can't be read or may be cut short.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			report, err := check.Files(slack, args...)
@@ -29,6 +29,10 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or a file 
 			}
 			if report.Events == 0 {
 				return errors.New("the history has no events")
+			}
+			if len(report.Doubtful) > 0 && !killed {
+				return fmt.Errorf("%s: a run has no closing line, and may have lost its last records to a read-only disk or a power cut. "+
+					"If its process was only killed, or still runs, and its disk is sound, give --killed", someNames(report.Doubtful))
 			}
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
@@ -43,6 +47,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or a file 
 		},
 	}
 	cmd.Flags().Float64Var(&slack, "slack", check.DefaultSlack, "most seconds by which two processes' clocks differ")
+	cmd.Flags().BoolVar(&killed, "killed", false, "you know that the runs with no closing line were only killed, and lost no record")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	return cmd
 }

@@ -56,3 +56,11 @@ func TestAForecastForNoTitleSaysSo(t *testing.T) {
 	require.Empty(t, d.do("forecast", "film", "5"))
 	require.Contains(t, d.do("forecast", "flim", "5"), `no title "flim"`)
 }
+
+func TestAHistoryThatMayBeCutShortIsJudgedOnlyOnTheOperatorsWord(t *testing.T) {
+	path := desk{t: t, dir: t.TempDir()}.write("ap.history", `{"roadside_history":1,"boot":"another","run":"A"}`, `{"at":1,"kind":"booted"}`)
+	_, err := run(t, "check", path)
+	require.ErrorContains(t, err, "give --killed")
+	_, err = run(t, "check", path, "--killed")
+	require.NoError(t, err)
+}

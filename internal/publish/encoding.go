@@ -96,6 +96,11 @@ func (p Publisher) cutsOf(ctx context.Context, item Item, files *witness) (cuts,
 func (c cuts) has(source title.Hash) bool { return source == c.toMP4.source || source == c.toTS.source }
 
 func (c cuts) send(ctx context.Context, a attempt) (Result, error) {
+	if c.has(a.entry.Source) && a.current != nil && !a.NewVersion {
+		if top := a.current.Playlist(a.current.Entry); top != nil {
+			a.missingLabel = cut.MissingLabel(ctx, a.item.Source, string(top.Text))
+		}
+	}
 	if a.entry.Source == c.toTS.source && !a.NewVersion {
 		return c.toTS.send(ctx, a)
 	}
@@ -153,6 +158,26 @@ func (a attempt) sendEarlier(ctx context.Context, source title.Hash) (Result, er
 		return Result{}, cmp.Or(err, errNotAtOrigin)
 	}
 	return a.send(ctx, &Package{Manifest: m, read: func(int, int, []byte) error { return errNotAtOrigin }}, source)
+}
+
+// checkLabels is for a title whose cut, by an earlier release, lacks a label. A command that mends it or changes its terms
+// must keep that cut. One that does neither can only be meant to bring it up to date, and would not.
+func (a attempt) checkLabels(ctx context.Context, draft *title.Manifest) error {
+	if a.missingLabel == "" {
+		return nil
+	}
+	advice := "an earlier release cut it without " + a.missingLabel + ": give --new-version to cut it again"
+	if _, err := a.foundDone(draft); err == nil && a.entry.State == originapi.Live {
+		missing, err := a.Origin.Missing(ctx, objectsOf(a.entry, a.current))
+		if err != nil {
+			return err
+		}
+		if len(missing) == 0 {
+			return sourceError{errors.New("it is at the origin as it was, but " + advice)}
+		}
+	}
+	slog.Warn(advice, "title", a.item.Name)
+	return nil
 }
 
 // isJustDone reports whether another publisher has done what this command asks, since it began.

@@ -184,6 +184,8 @@ type attempt struct {
 	// overtaken is set if the entry has changed since the command began. The attempt then commits nothing.
 	overtaken bool
 	stamp     title.Hash
+	// missingLabel names what the title's cut lacks, and a new one would have.
+	missingLabel string
 }
 
 func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Result, error) {
@@ -196,6 +198,9 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 	pkg, err := a.withDetails(pkg)
 	if err == nil {
 		err = a.checkNothingDropped(pkg.Manifest)
+	}
+	if err == nil {
+		err = a.checkLabels(ctx, pkg.Manifest)
 	}
 	if err != nil {
 		return Result{}, err

@@ -232,15 +232,20 @@ func (r *sharing) unchanged(ctx context.Context, entry originapi.Title) (Result,
 	if entry.Changes != r.changesBefore[entry.Name] {
 		return result, nil
 	}
-	hashes := []title.Hash{entry.Manifest}
-	for _, t := range m.Tracks {
-		hashes = append(hashes, title.Hashes(t.Chunks)...)
-	}
-	missing, err := r.Origin.Missing(ctx, hashes)
+	missing, err := r.Origin.Missing(ctx, objectsOf(entry, m))
 	if len(missing) > 0 {
 		return Result{}, errNotAtOrigin
 	}
 	return result, err
+}
+
+// objectsOf gives all that the origin must have of a title.
+func objectsOf(entry originapi.Title, m *title.Manifest) []title.Hash {
+	hashes := []title.Hash{entry.Manifest}
+	for _, t := range m.Tracks {
+		hashes = append(hashes, title.Hashes(t.Chunks)...)
+	}
+	return hashes
 }
 
 // hold renews a claim until the function that it returns is called, which ends it. If either fails, two

@@ -14,9 +14,8 @@ Two lines that were each as wide as the header were never joined, lest a stray q
 
 A well-formed row as wide as the header is split only if its closing quote can be an inch or ditto mark, and both lines have numbers in the same columns.
 
-## What is left
-
-A real cell that meets all of that is still split. Always following RFC 4180 would instead drop rows without a word from a file with a stray quote, which the documents allow.
+That guess still split a real cell that met all of it, and has since been deleted. Such lines are now refused like any others that read both ways, so a stray quote with an inch mark on the next line is too.
+Always following RFC 4180 would instead drop rows without a word from a file with a stray quote, which the documents allow.
 
 ## The first fix swallowed rows
 
@@ -30,5 +29,5 @@ A real cell whose lines are as wide as rows is refused if it has a separator wit
 
 ## Test
 
-`TestACellWithLineBreaksIsOneCellWhateverItsCommas`, and `TestKnownIssueACellWhoseSecondLineLooksLikeARowIsSplit`.
+`TestACellWithLineBreaksIsOneCellWhateverItsCommas`, and `TestACellWhoseSecondLineLooksLikeARowIsNeverSplit`.
 `TestStrayQuotesSwallowNoRow` shows the first fix's fault.

@@ -30,6 +30,12 @@ The second let any later list that named the site strike that command off, as an
 
 That kept all of such a site, even a disk that a later list had resized, as a third test found. The log does have the values of the command, so a field is now kept only while it still has that value (`TestTheFirstLoadAfterAnUpgradeReplacesWhatAListHasSetSinceACommand`).
 
+## A field that was only repeated
+
+The last release's `aps add` sends every field, with the site's own values for those that were not given, and nothing recorded what the load before it had set. So a field that the command only repeated was kept too.
+The load is now refused, before it changes anything, if a row differs from such a site in several fields (`TestTheFirstLoadAfterAnUpgradeRefusesARowThatACommandMayOnlyHaveRepeated`).
+
 ## What is left
 
-The last release's `aps add` sends every field, with the site's own values for those that were not given, and nothing recorded what the load before it had set. So a field that the command only repeated is kept too, and the load names the site.
+Where just one field differs, it is taken for the command's, and the load names the site. That is wrong if the row has been given the command's value, and a new one for another field.
+To refuse that too would refuse the ordinary case, in which an unchanged city is loaded over one command.

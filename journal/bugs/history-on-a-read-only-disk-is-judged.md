@@ -22,10 +22,24 @@ A disk that stays read-only, or a power cut, still leaves the very bytes that a 
 | Sync each record | Appending 100 bytes took 0.4 ms with a sync, and 1 µs without, on a busy machine. A tablet records under its lock, so a slow disk would stall films |
 | Refuse a run with no closing line that is followed by one of another boot | It would refuse every drill that resets a machine, whether or not anything was lost |
 
+## The second fix
+
+The bytes can't tell, so `check` now refuses unless something else can. A run's first line names the machine's boot, and an orderly stop writes a closing line. A loss that can't be marked leaves an empty file in `/dev/shm`.
+A run with no closing line is judged if that boot still lasts and there is no such file: the kernel then has all that was written. Otherwise `check` exits 1, and `--killed` is the operator's word.
+
+- To refuse every run with no closing line was simpler, but fault tests kill processes all the time, and their scripts would all have needed the flag.
+- A file in memory that vouches for a run until it loses a record would fail safe. But each killed process would leave one, and a drill kills hundreds.
+
+The closing line has the format's key, so that earlier readers take it for the start of an empty run.
+
 ## Cost
 
-None.
+The histories of killed processes need `--killed` on another machine, or after a reboot.
+
+## What is left
+
+An earlier release's runs never close, and are judged as before. So is a run that can write neither its disk nor `/dev/shm`. Its log has the loss.
 
 ## Test
 
-`TestALossIsMarkedOnceTheDiskTakesWritesAgain` in internal/model/history, and `TestKnownIssueAHistoryOnADiskThatStaysReadOnlyLooksWhole` for what is left.
+readonly_test.go in internal/model/history, and `TestAHistoryThatMayBeCutShortIsJudgedOnlyOnTheOperatorsWord` in internal/cli.

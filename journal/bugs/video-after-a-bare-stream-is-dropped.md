@@ -22,6 +22,9 @@ Such a stream can't hold three zeros that lead to no start code, nor another for
 
 A bare stream is read once more.
 
-## What is left
+## Raw video
 
-Raw video with no zeros holds nothing that a frame could not, and ffmpeg doesn't say how much of a frame it used: `TestKnownIssueRawVideoAfterABareStreamPassesForItsLastFrame`.
+Raw video with no zeros holds nothing that a frame could not, and ffmpeg doesn't say how much of a frame it used. A search for Y4M's signature would miss video with no header.
+So the stream is decoded with and without its last 512 bytes. If the pictures are the same, and the decoder complains of neither, those bytes were no part of a frame, and the file needs the same flag. A tail that is filler, or has a start code, is not tried.
+
+That costs two more decodings of a bare stream. `TestRawVideoAfterABareStreamIsRefused` and `TestABareStreamMayEndInALargeFrameOrInFiller` test it.

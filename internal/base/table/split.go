@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -86,11 +85,9 @@ func (s *splitter) readingOf(text []byte) reading {
 	}
 	joined := slices.IndexFunc(s.cells, func(cell string) bool { return strings.Contains(cell, "\n") })
 	cell := s.cells[joined]
-	last := cell[len(cell)-1]
 	areDittos := strings.TrimSpace(upper.cells[joined]) == `"` && strings.TrimSpace(lower.cells[joined]) == `"`
-	mayBeMark := '0' <= last && last <= '9' || last == s.separator
 	switch {
-	case areDittos, mayBeMark && haveNumbersAlike(upper.cells, lower.cells):
+	case areDittos:
 		return severalRows
 	case s.isProse(cell, text):
 		return oneRow
@@ -104,23 +101,6 @@ func (s *splitter) isProse(cell string, row []byte) bool {
 	within := strings.Count(cell, string(s.separator))
 	isRowPadded := bytes.Count(row, []byte(spaced)) > strings.Count(strings.Join(s.cells, "\n"), spaced)
 	return within > 0 && strings.Count(cell, spaced) == within && !isRowPadded
-}
-
-var plainNumber = regexp.MustCompile(`^ *-?\d+([.,]\d+)? *$`)
-
-// haveNumbersAlike reports whether two rows have numbers, and in the same columns, but for cells that either leaves empty.
-func haveNumbersAlike(upper, lower []string) (found bool) {
-	for i := range upper {
-		if upper[i] == "" || lower[i] == "" {
-			continue
-		}
-		isNumber := plainNumber.MatchString(upper[i])
-		if isNumber != plainNumber.MatchString(lower[i]) {
-			return false
-		}
-		found = found || isNumber
-	}
-	return found
 }
 
 func (s *splitter) reset() {

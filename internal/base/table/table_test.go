@@ -62,7 +62,6 @@ func TestFormsThatPeopleSave(t *testing.T) {
 		"joined exports":   "name,length_m,count\né,1.5,3\n\ufeffname,length_m,count\nb,1200,40\n",
 		"bare quotes":      "name,x,length_m,count\né,5\" pole,1.5,3\nb,The \"Ship\",1200,40\n",
 		"nested quotes":    "name,x,length_m,count\né,\"Hall \"North\"\",1.5,3\nb,\"Ship\" Inn,1200,\"40\"\n",
-		"quote left open":  "name,x,length_m,count\né,\"Hall,1.5,3\nb,pole 5\",1200,40\n",
 		"title":            "sep=,\nSites, \"north\" side; 2027\n\n" + clean,
 	} {
 		sites, err := read(text)
@@ -273,6 +272,7 @@ func TestStrayQuotesSwallowNoRow(t *testing.T) {
 		"name,sign\na,\"\nb,Quay\nc,\"\n",
 		"name,sign,lat\na,\"Hall,41.1\nb,Market\",41.2\n",
 		"name\n\"a\nb\"\n",
+		"name,x,length_m,count\né,\"Hall,1.5,3\nb,pole 5\",1200,40\n",
 	} {
 		_, err := readNames(table.Reader{DropOddRows: true}, text)
 		require.ErrorContains(t, err, "line 2: a quote joins lines", text)
@@ -296,4 +296,15 @@ func TestJoinedExportsAreReadWholeOrRefused(t *testing.T) {
 			require.ErrorContains(t, err, want, second)
 		}
 	}
+}
+
+func TestACellWhoseSecondLineLooksLikeARowIsNeverSplit(t *testing.T) {
+	const first = "name,length_m,count,remark\na,1,2,\"Measured again\n"
+	for _, second := range []string{"Pole,3,4,May 5\"\n", "Pole,3,4,\"\n"} {
+		_, err := read(first + second)
+		require.ErrorContains(t, err, "line 2: a quote joins lines", second)
+	}
+	sites, err := read(first + "Pole, 3, 4, May 5\"\n")
+	require.NoError(t, err)
+	require.Len(t, sites, 1)
 }

@@ -17,12 +17,17 @@ import (
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
-// A file is JSON, one object a line. Each run of a writer begins with a line that gives the format.
+// A file is JSON, one object a line. Each run of a writer begins with a line that gives the format,
+// and ends with another if it stops in order.
 // A zero byte stands where records were lost.
 const format = 1
 
+// closed is the kind of a run's closing line, which is no event.
+const closed Kind = "closed"
+
 type line struct {
 	Format int `json:"roadside_history,omitzero"`
+	run
 	Event
 	Encoded []byte `json:"placement,omitempty"`
 }
@@ -58,10 +63,14 @@ type diskFile interface {
 
 func begin(file diskFile) (*Writer, error) {
 	// The first newline ends a line that the last run may have left torn.
-	if _, err := fmt.Fprintf(file, "\n{\"roadside_history\":%d}\n", format); err != nil {
+	marked := &lossMarker{diskFile: file, run: newRun()}
+	opening, _ := json.Marshal(struct { // It has only text and a number.
+		Format int `json:"roadside_history"`
+		run
+	}{format, marked.run})
+	if _, err := fmt.Fprintf(file, "\n%s\n", opening); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	marked := &lossMarker{diskFile: file}
 	return &Writer{lines: jsonlines.NewWriter(marked), file: marked}, nil
 }
 
@@ -69,6 +78,7 @@ func begin(file diskFile) (*Writer, error) {
 // the process is killed before it can tell. The byte is a hole, which needs no room on a full disk.
 type lossMarker struct {
 	diskFile
+	run run
 	// unmarked is set while a loss has no mark, as on a disk that is read-only.
 	unmarked bool
 }
@@ -89,6 +99,11 @@ func (m *lossMarker) mark() {
 	}
 	info, err := m.Stat()
 	m.unmarked = err != nil || m.Truncate(info.Size()+1) != nil
+	if m.unmarked {
+		_ = os.WriteFile(m.run.lossNote(), nil, 0o600) // The log has told of the loss too.
+	} else {
+		_ = os.Remove(m.run.lossNote()) // There is seldom one.
+	}
 }
 
 // Record is a Sink. An event with no time gets the wall clock's.
@@ -100,16 +115,19 @@ func (w *Writer) Record(e Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if l.At == 0 {
-		l.At = float64(time.Now().UnixMicro()) / 1e6
+		l.At = now()
 	}
 	w.lines.Write(l)
 	w.file.mark()
 }
 
+func now() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
+
 // Close closes the file, and gives the first error in writing it.
 func (w *Writer) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.lines.Write(line{Format: format, Event: Event{At: now(), Kind: closed}}) // After a loss this writes nothing.
 	w.file.mark()
 	return w.lines.Close()
 }
@@ -122,6 +140,9 @@ type Reader struct {
 	in      *bufio.Scanner
 	lines   int
 	started bool
+	// open is the run that has yet to close, and doubtful is set once one may have lost its end.
+	open     run
+	doubtful bool
 }
 
 // NewReader reads from r.
@@ -146,7 +167,8 @@ func (r *Reader) Next() (Event, error) {
 		case l.Format > format:
 			return Event{}, fmt.Errorf("the history has format %d, and this build reads only format %d", l.Format, format)
 		case l.Format > 0:
-			r.started, torn = true, nil
+			r.doubtful = r.doubtful || l.Kind != closed && r.open.mayLackRecords()
+			r.started, r.open, torn = true, l.run, nil
 		case !r.started:
 			return Event{}, errors.New("not a roadside history")
 		case bytes.IndexByte(text, 0) >= 0:
@@ -164,6 +186,9 @@ func (r *Reader) Next() (Event, error) {
 	}
 	return Event{}, cmp.Or(r.in.Err(), io.EOF)
 }
+
+// MayLackRecords reports, after io.EOF, whether some run has no closing line, and can't be shown to have lost nothing.
+func (r *Reader) MayLackRecords() bool { return r.doubtful || r.open.mayLackRecords() }
 
 func (l *line) event(number int) (e Event, err error) {
 	if e = l.Event; len(l.Encoded) > 0 {

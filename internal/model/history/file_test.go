@@ -35,9 +35,10 @@ func TestARunMayEndInATornLine(t *testing.T) {
 		w.Record(stored)
 		w.Record(history.Event{Kind: history.Booted})
 		require.NoError(t, w.Close())
-		info, err := os.Stat(path)
+		text, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.Truncate(path, info.Size()-9))
+		closingAt := strings.LastIndex(string(text), `{"roadside_history"`)
+		require.NoError(t, os.Truncate(path, int64(closingAt-9)))
 	}
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)

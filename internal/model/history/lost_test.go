@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -41,8 +42,10 @@ func TestAHistoryThatAFullDiskCutShortIsRefused(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "history")
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		require.NoError(t, err)
-		w, err := begin(&fillingFile{file, len("\n"+`{"roadside_history":1}`+"\n") + room})
+		disk := &fillingFile{file, math.MaxInt}
+		w, err := begin(disk)
 		require.NoError(t, err)
+		disk.room = room
 		for range 3 {
 			w.Record(Event{At: 1, Kind: Stored})
 		}

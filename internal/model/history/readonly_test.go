@@ -1,8 +1,10 @@
 package history
 
 import (
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -36,7 +38,10 @@ func loseARecord(t *testing.T) (*Writer, *lockableFile) {
 	file := &lockableFile{File: created}
 	w, err := begin(file)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.ErrorIs(t, w.Close(), syscall.EROFS) })
+	t.Cleanup(func() {
+		require.ErrorIs(t, w.Close(), syscall.EROFS)
+		_ = os.Remove(w.file.run.lossNote())
+	})
 	file.isReadOnly = true
 	w.Record(Event{Kind: Stored})
 	return w, file
@@ -47,4 +52,45 @@ func TestALossIsMarkedOnceTheDiskTakesWritesAgain(t *testing.T) {
 	file.isReadOnly = false
 	w.Record(Event{Kind: Verified})
 	require.ErrorContains(t, firstError(t, file.Name()), "lost records")
+}
+
+func mayLackRecords(t *testing.T, path string, edit func(string) string) bool {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	r := NewReader(strings.NewReader(edit(string(text))))
+	for err == nil {
+		_, err = r.Next()
+	}
+	require.ErrorIs(t, err, io.EOF)
+	return r.MayLackRecords()
+}
+
+func asItIs(text string) string { return text }
+
+func afterAPowerCut(text string) string { return strings.ReplaceAll(text, thisBoot(), "another") }
+
+func TestAHistoryOnADiskThatStaysReadOnlyIsInDoubt(t *testing.T) {
+	_, file := loseARecord(t)
+	require.True(t, mayLackRecords(t, file.Name(), asItIs))
+}
+
+func TestARunThatNeverClosedIsWholeOnlyOnTheMachineThatHasStayedUp(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	first, err := Append(path)
+	require.NoError(t, err)
+	require.NoError(t, first.Close())
+	require.False(t, mayLackRecords(t, path, afterAPowerCut), "it was stopped in order")
+
+	killed, err := Append(path)
+	require.NoError(t, err)
+	defer killed.file.Close()
+	killed.Record(Event{Kind: Stored})
+	require.False(t, mayLackRecords(t, path, asItIs))
+	require.True(t, mayLackRecords(t, path, afterAPowerCut))
+
+	last, err := Append(path)
+	require.NoError(t, err)
+	require.NoError(t, last.Close())
+	require.False(t, mayLackRecords(t, path, asItIs))
+	require.True(t, mayLackRecords(t, path, afterAPowerCut), "a later run doesn't vouch for it")
 }

@@ -133,3 +133,26 @@ func TestAVideoThatFollowsABareStreamIsRefused(t *testing.T) {
 		requireSettled(t, "a.h264", joined, "--ignore-trailing-bytes", Options{IgnoreTrailingBytes: true}, 1, 0.1)
 	}
 }
+
+func TestRawVideoAfterABareStreamIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, coding := range map[string]string{"a.h264": "", "a.hevc": "-x265-params log-level=0:pools=1 "} {
+		bare := contentOf(t, made(t, shortFilm+"-an -t 1 "+coding+name))
+		for _, raw := range []string{"a.y4m", "-f rawvideo a.yuv"} {
+			joined := slices.Concat(bare, contentOf(t, made(t, "-f lavfi -i color=gray:s=32x18:d=1 -pix_fmt yuv420p "+raw)))
+			requireSettled(t, name, joined, "--ignore-trailing-bytes", Options{IgnoreTrailingBytes: true}, 1, 0.1)
+		}
+	}
+}
+
+func TestABareStreamMayEndInALargeFrameOrInFiller(t *testing.T) {
+	t.Parallel()
+	const noise, still = "-f lavfi -i testsrc2=s=96x54:r=10:d=1,noise=alls=40:allf=t -pix_fmt yuv420p ", "-f lavfi -i color=s=96x54:r=10:d=1 "
+	for _, coding := range []string{
+		noise + "-qp 5 a.h264", noise + "-qp 5 -coder vlc a.h264", noise + "-x265-params log-level=0:pools=1:qp=5 a.hevc", noise + "-r 25 -q:v 1 a.m2v",
+		still + "-b:v 1M -minrate 1M -maxrate 1M -bufsize 100k -nal-hrd cbr a.h264",
+	} {
+		_, err := probe(t.Context(), t.TempDir(), made(t, coding), Options{})
+		require.NoError(t, err, coding)
+	}
+}

@@ -19,13 +19,6 @@ func TestKnownIssueABroadcastCutBetweenFramesPassesForAShorterOne(t *testing.T) 
 	known.Bug(t, err != nil, "%.1f s of 3 are published", seconds)
 }
 
-func TestKnownIssueRawVideoAfterABareStreamPassesForItsLastFrame(t *testing.T) {
-	t.Parallel()
-	joined := slices.Concat(contentOf(t, made(t, shortFilm+"-an -t 1 a.h264")), contentOf(t, made(t, "-f lavfi -i color=gray:s=32x18:d=1 a.y4m")))
-	seconds, err := lengthOf(t, "a.h264", joined, Options{})
-	known.Bug(t, err != nil, "%.1f s of 2 are published", seconds)
-}
-
 func TestKnownIssueAHoleInUncompressedVideoPassesForBlack(t *testing.T) {
 	t.Parallel()
 	b := contentOf(t, made(t, shortFilm+"-an -t 1 -c:v rawvideo -pix_fmt rgb24 a.mov"))
@@ -44,18 +37,6 @@ func TestKnownIssueAHoleWithinAVorbisPacketPasses(t *testing.T) {
 	clear(b[packet.at+packet.size/4:][:packet.size/2])
 	_, err = lengthOf(t, "a.mp4", b, Options{})
 	known.Bug(t, err != nil, "it is published with a garbled packet")
-}
-
-func TestKnownIssueASlowAVIWithBFramesPlaysLate(t *testing.T) {
-	t.Parallel()
-	late := turnsWhiteAt(t, thinned(t, "0", "-c:v libx264 a.avi")) - 4
-	known.Bug(t, late < 0.1, "the picture is %.1f s late", late)
-}
-
-func TestKnownIssueAnMPEG2AVIWithNoBFramesIsRefusedForThem(t *testing.T) {
-	t.Parallel()
-	_, err := probe(t.Context(), t.TempDir(), thinned(t, "gt(t,3)", "-c:v mpeg2video -bf 0 a.avi"), Options{})
-	known.Bug(t, err == nil, "it is refused: %v", err)
 }
 
 func TestKnownIssueFFmpegSevenIsRefused(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 // An AVI says when each frame is decoded, and not when it is shown. If frames are stored out of order, ffmpeg shows each
@@ -17,16 +18,35 @@ const (
 	stretchFrames = 4
 )
 
-// checkLag refuses an AVI whose lag may change with its frame rate.
+// checkLag refuses an AVI whose lag may be large, or may change with its frame rate.
 func checkLag(r recording) error {
 	if r.format != "avi" || r.picture.Delay == 0 {
 		return nil
 	}
-	if lagFrames*rateSpread(r.airings[r.picture.Index].packets) <= stepSlack {
+	var rate string
+	switch packets := r.airings[r.picture.Index].packets; {
+	case lagFrames*rateSpread(packets) > stepSlack:
+		rate = "a changing frame rate"
+	case openingLag(packets, r.picture.Delay) > stepSlack:
+		rate = "a low frame rate at its start"
+	default:
 		return nil
 	}
-	return fmt.Errorf("%s has B-frames and a changing frame rate, and AVI doesn't say when such frames are shown: "+
-		"export the film again as a plain MP4, and publish that", r.path)
+	frames := "B-frames"
+	if strings.HasPrefix(r.picture.Codec, "mpeg") && r.picture.Codec != "mpeg4" { // These hold one back even if none is out of order.
+		frames = "MPEG frames that the decoder holds back,"
+	}
+	return fmt.Errorf("%s has %s and %s, and AVI doesn't say when such frames are shown: "+
+		"export the film again as a plain MP4, and publish that", r.path, frames, rate)
+}
+
+// openingLag gives the seconds by which the whole picture is late if its writer, like ffmpeg, has not made up for the delay.
+// That is how long the first frames last. Such a writer then has the same steps twice, while a late start has its step once.
+func openingLag(packets []airedPacket, delay int) float64 {
+	if len(packets) <= 2*delay {
+		return 0
+	}
+	return min(packets[delay].decoded-packets[0].decoded, packets[2*delay].decoded-packets[delay].decoded)
 }
 
 // rateSpread gives the seconds by which every frame of the slowest stretch outlasts every frame of the fastest.

@@ -41,7 +41,7 @@ func TestOnlyAnAVIWithBFramesAndAChangingRateIsRefused(t *testing.T) {
 		{slowAtFirst, "libx264 -bf 0 a.avi", false},
 		{slowAtFirst, "libx264 a.mkv", false},
 		{withAGap, "libx264 a.avi", false},
-		{"0", "libx264 a.avi", false},
+		{"not(mod(n,2))", "libx264 a.avi", false},
 	} {
 		_, err := probe(t.Context(), t.TempDir(), thinned(t, c.keepsAll, "-c:v "+c.output), Options{})
 		if c.isRefused {
@@ -57,4 +57,21 @@ func TestASteadyAVIWhosePictureBeginsLateKeepsInStep(t *testing.T) {
 	file := made(t, "-f lavfi -i color=black:s=64x48:r=15:d=6 -f lavfi -i sine=d=6 -fps_mode passthrough -c:a pcm_s16le "+
 		"-vf drawbox=c=white:t=fill:enable='gte(t,4)',select='gte(t,0.5)' -c:v libx264 a.avi")
 	require.InDelta(t, 4, turnsWhiteAt(t, file), 0.05)
+}
+
+func TestAnAVIThatMayPlayLateIsRefusedForItsOwnCause(t *testing.T) {
+	t.Parallel()
+	const slow, slowForTwoFrames = "0", "gt(t,0.39)"
+	for _, c := range []struct{ keepsAll, coding, cause string }{
+		{slow, "libx264", "B-frames and a low frame rate"},
+		{slow, "mpeg4 -bf 2", "B-frames and a low frame rate"},
+		{slowForTwoFrames, "libx264", "B-frames and a low frame rate"},
+		{slowForTwoFrames, "mpeg4 -bf 2", "B-frames and a low frame rate"},
+		{slow, "mpeg2video -bf 0", "has MPEG frames that the decoder holds back, and a low"},
+		{"gt(t,3)", "mpeg2video -bf 0", "has MPEG frames that the decoder holds back, and a changing"},
+	} {
+		_, err := probe(t.Context(), t.TempDir(), thinned(t, c.keepsAll, "-c:v "+c.coding+" a.avi"), Options{})
+		require.ErrorContains(t, err, c.cause, c)
+	}
+	require.InDelta(t, 4, turnsWhiteAt(t, thinned(t, slow, "-c:v libx264 -bf 0 a.avi")), 0.05, "with no frame held back, any rate is in step")
 }

@@ -325,6 +325,9 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 	if err == nil && !isText {
 		r.stop, err = checkExtent(&r, airings)
 	}
+	if err == nil {
+		err = checkTailIsUsed(ctx, dir, r)
+	}
 	if err == nil && r.format == "concat" {
 		err = r.readReels(ctx, dir)
 	}

@@ -77,11 +77,7 @@ func (p packer) soundTags() (tags []string) {
 	}
 	for i, label := range labels(p.sounds, "Sound") {
 		tag := fmt.Sprintf(`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound",%s,DEFAULT=%s,AUTOSELECT=YES,CHANNELS="2"`, label, yesIf(i == 0))
-		if p.sounds[i].Disposition.Commentary != 0 {
-			tag += hls.Commentary
-		} else if p.sounds[i].Disposition.Described != 0 {
-			tag += hls.Described
-		}
+		tag += p.sounds[i].mark()
 		if !p.soundIsInChunks() {
 			tag += `,URI="` + soundName(i) + `.m3u8"`
 		}
@@ -114,7 +110,7 @@ func yesIf(condition bool) string {
 func labels(streams []stream, kind string) (attributes []string) {
 	taken := hls.Labels{}
 	for _, s := range streams {
-		name := cmp.Or(hls.Quotable(s.Tags.Title), hls.Quotable(s.Tags.Name), hls.Quotable(s.trackName), languageOf(s), kind)
+		name := cmp.Or(s.ownName(), languageOf(s), kind)
 		attributes = append(attributes, taken.Next(name, s.Tags.Language))
 	}
 	return attributes

@@ -55,6 +55,9 @@ func (r *registry) loadSites(ctx context.Context, city *scenario.City, since *si
 	command := origin.CommandOf(ctx)
 	resumed := command.Progress() > 0
 	err := command.Recall(loaded)
+	if err == nil && !resumed && since != nil {
+		err = since.checkClear(r.state.currentRoster(), sites, &city.Physics)
+	}
 	if err == nil && command.Progress() >= allPages { // Its forecasts are still to come.
 		err = command.CheckCurrent(ctx)
 	} else if err == nil {

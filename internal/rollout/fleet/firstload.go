@@ -3,12 +3,15 @@ package fleet
 import (
 	"context"
 	"encoding/json"
+	"net/http"
 	"strings"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 // sinceLoad has the objects of the commands that followed a load which left no record of what it listed. Only the
@@ -71,4 +74,28 @@ func (s *sinceLoad) hasSet(f siteField, site fleetapi.Site) bool {
 	}
 	left, isNamed := s.sites[trust.Identity{Role: trust.RoleAP, Name: site.Name}.Subject()]
 	return isNamed && (left == nil || f.sum(fromRow, *left) == f.sum(fromRow, site))
+}
+
+// checkClear refuses a load whose row differs in several fields from what a command has left. That command sent all of
+// a site's fields, so some may only have been repeated, and be the row's to change.
+func (s *sinceLoad) checkClear(known *roster, rows []fleetapi.Registration, physics *scenario.Physics) error {
+	for _, row := range rows {
+		ap, isKnown := known.byName[row.Name]
+		if !isKnown {
+			continue
+		}
+		var inDoubt []string
+		site, loaded := known.members[ap].Site, known.members[ap]
+		loaded.load(row, physics, nil)
+		for _, f := range siteFields {
+			if s.hasSet(f, site) && f.sum(fromRow, site) != f.sum(fromRow, loaded.Site) {
+				inDoubt = append(inDoubt, string(f.name))
+			}
+		}
+		if len(inDoubt) > 1 {
+			return wire.Errorf(http.StatusConflict, "the row of %.80q differs in %s from what an earlier release's roadside aps add has left, "+
+				"which does not say which of those it set. Make all but one agree, in the row or with roadside aps add, and load again", row.Name, strings.Join(inDoubt, " and "))
+		}
+	}
+	return nil
 }

@@ -15,10 +15,10 @@ import (
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
-// The last release's "aps add --backhaul-mbps 5" sends the disk that the site has, just as if that had been given too.
+// The last release's "aps add --backhaul-mbps 50" sends the disk that the site has, just as if that had been given too.
 func TestKnownIssueTheFirstLoadKeepsWhatACommandOnlyRepeated(t *testing.T) {
 	t.Parallel()
-	quay := quayAfterAnUpgrade(t, []fleetapi.Site{{Name: "Quay", StorageGB: 64, BackhaulMbps: 5}})
+	quay := quayAfterAnUpgrade(t, []fleetapi.Site{{Name: "Quay", StorageGB: 64, BackhaulMbps: 50}})
 	known.Bug(t, quay.StorageGB == 500, "the row has 500 GB, and the site keeps %v", quay.StorageGB)
 }
 

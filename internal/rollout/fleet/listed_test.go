@@ -125,3 +125,26 @@ func TestTheFirstLoadAfterAnUpgradeReplacesWhatAListHasSetSinceACommand(t *testi
 	quay := quayAfterAnUpgrade(t, command, list)
 	require.Equal(t, []float64{500, 5}, []float64{quay.StorageGB, quay.BackhaulMbps})
 }
+
+func TestTheFirstLoadAfterAnUpgradeRefusesARowThatACommandMayOnlyHaveRepeated(t *testing.T) {
+	t.Parallel()
+	var host *origin.Host
+	r, ctx := hosted(t, func(h *origin.Host) { host = h }), t.Context()
+	r.load(hamlet(64, 1), false)
+	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Quay", District: "north", StorageGB: 64, BackhaulMbps: 5}}))
+	r.forgetLoad(host)
+	city := hamlet(64, 1)
+	city.APs[0].StorageGB, city.APs[0].BackhaulMbps, city.APs[1].StorageGB = 500, 50, 500
+	amounts := func() []float64 {
+		_, aps, err := r.client.APsToChange(ctx)
+		require.NoError(t, err)
+		return []float64{aps[0].StorageGB, aps[0].BackhaulMbps, aps[1].StorageGB}
+	}
+	_, err := r.client.LoadCity(ctx, city, false)
+	require.ErrorContains(t, err, `the row of "Quay" differs in storage_gb and backhaul_mbps`)
+	require.Equal(t, []float64{64, 5, 64}, amounts(), "nothing has changed")
+
+	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Quay", District: "north", StorageGB: 500, BackhaulMbps: 5}}))
+	r.load(city, false)
+	require.Equal(t, []float64{500, 5, 500}, amounts())
+}

@@ -46,9 +46,10 @@ type apList struct {
 	registry Registry
 }
 
-func (j *job) readAPs() error { return j.readRegisteredAPs(Registry{}) }
+func (j *job) readAPs() error { return j.readRegisteredAPs(Registry{}, false) }
 
-func (j *job) readRegisteredAPs(registry Registry) error {
+// readRegisteredAPs drops the rows that lie far from the rest, unless the list is to be registered: those sites exist.
+func (j *job) readRegisteredAPs(registry Registry, toRegister bool) error {
 	if j.APs == "" {
 		return nil
 	}
@@ -63,7 +64,7 @@ func (j *job) readRegisteredAPs(registry Registry) error {
 		check.positions = append(check.positions, entry.Position)
 	}
 	var far []bool
-	if len(registry.APs) > 0 { // They say where the city is, and the list's other rows don't.
+	if toRegister {
 		check.vouch = func(stray []bool) {
 			far = slices.Clone(stray)
 			clear(stray)
@@ -77,7 +78,12 @@ func (j *job) readRegisteredAPs(registry Registry) error {
 		return fmt.Errorf("%s %w", j.APs, err)
 	}
 	for i, isFar := range far {
-		if isFar && !wild[i] && !registry.hasAt(list.entries[i].Position) {
+		switch {
+		case !isFar || wild[i] || registry.hasAt(list.entries[i].Position):
+		case len(registry.APs) == 0: // Nothing says whether it is a slip or an outlying site.
+			return fmt.Errorf("%s %s lies far from all the others: is a digit wrong? If it is right, register the list without it first, and then with it",
+				j.APs, check.name(i))
+		default:
 			j.count(j.APs, "new access points kept, although they lie far from all the others: is a digit wrong?", check.name(i))
 		}
 	}

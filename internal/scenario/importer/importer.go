@@ -146,7 +146,7 @@ func Import(c Config) (*scenario.City, *scenario.Live, []Note, error) {
 func ReadAPs(path string, physics scenario.Physics, registry Registry) (*scenario.City, []Note, error) {
 	j := &job{Config: Default()}
 	j.APs, j.city.Physics = path, physics
-	err := j.readRegisteredAPs(registry)
+	err := j.readRegisteredAPs(registry, true)
 	return &j.city, j.list, err
 }
 

@@ -18,10 +18,3 @@ func TestKnownIssueASiteListCutInItsLastCellPassesForAWholeOne(t *testing.T) {
 	city, _, err := ReadAPs(path, scenario.Reference(), Registry{})
 	known.Bug(t, err != nil || city.APs[1].StorageGB != 2, "a disk of 200 GB is read as one of 2")
 }
-
-func TestKnownIssueAListReadAgainKeepsTheFarRowThatItDropped(t *testing.T) {
-	list, registry := listWithAFarRow()
-	first, _ := readList(t, list, Registry{})
-	again, _ := readList(t, list, registry)
-	known.Bug(t, len(first.APs) == len(again.APs), "one list gives two fleets")
-}

@@ -208,3 +208,13 @@ func TestAFarRowIsNamedUntilItIsRegistered(t *testing.T) {
 	_, notes = readList(t, list, registry)
 	require.NotContains(t, fmt.Sprint(notes), "typo")
 }
+
+func TestAFirstListWithAFarRowIsRefused(t *testing.T) {
+	list, _ := listWithAFarRow()
+	path := filepath.Join(t.TempDir(), "sites.csv")
+	require.NoError(t, os.WriteFile(path, []byte(list), 0o600))
+	_, _, err := ReadAPs(path, scenario.Reference(), Registry{})
+	require.ErrorContains(t, err, "line 102 (typo) lies far from all the others")
+	city, _ := readList(t, strings.Replace(list, "typo,10,51", "unplaced,0,0", 1), Registry{})
+	require.Len(t, city.APs, 100)
+}

@@ -83,6 +83,8 @@ type Report struct {
 	Violations int        `json:"violations"`
 	Promises   [5]Verdict `json:"promises"`
 	Requests   Requests   `json:"requests"`
+	// Doubtful names the files that may have lost their last records, and a violation with them.
+	Doubtful []string `json:"doubtful,omitempty"`
 	// Activations lists the placements that became active, in order.
 	Activations []Activation `json:"-"`
 }

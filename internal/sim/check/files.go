@@ -25,9 +25,13 @@ type Observer struct {
 // FilesSeenBy is Files, with an observer.
 func FilesSeenBy(seen Observer, slack float64, paths ...string) (Report, error) {
 	var open minheap.Queue[*source] // by the time of each one's next event
+	var doubtful []string
 	advance := func(s *source) error {
 		err := s.advance()
 		if errors.Is(err, io.EOF) {
+			if s.reader.MayLackRecords() {
+				doubtful = append(doubtful, s.path)
+			}
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", s.path, err)
@@ -58,7 +62,9 @@ func FilesSeenBy(seen Observer, slack float64, paths ...string) (Report, error) 
 			return Report{}, err
 		}
 	}
-	return c.Report(), nil
+	report := c.Report()
+	report.Doubtful = doubtful
+	return report, nil
 }
 
 // batchEvents is how many events of each file are decoded ahead. A city has some 15,000 files.
