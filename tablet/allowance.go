@@ -108,17 +108,27 @@ func (a *allowance) refusalUnder(limit int64) error {
 
 // spend counts bytes. Under a cap, it returns once the file has them. The caller doesn't hold the tablet's lock.
 func (a *allowance) spend(bytes int) {
-	if bytes == 0 {
-		return
-	}
-	a.mu.Lock()
-	a.add(int64(bytes))
-	a.untold[a.claimed] += int64(bytes)
-	mustBook := a.isUnbooked()
-	a.mu.Unlock()
-	if mustBook {
+	if a.count(bytes) {
 		a.book(a.ahead)
 	}
+}
+
+// spendUnread is spend for a caller that can't wait, and may hold the tablet's lock.
+func (a *allowance) spendUnread(bytes int) {
+	if a.count(bytes) {
+		go a.book(a.ahead)
+	}
+}
+
+func (a *allowance) count(bytes int) (mustBook bool) {
+	if bytes == 0 {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.add(int64(bytes))
+	a.untold[a.claimed] += int64(bytes)
+	return a.isUnbooked()
 }
 
 // isUnbooked reports a cap that a power cut would let the tablet pass. It needs a.mu, as the next two do.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/publish"
 )
@@ -118,29 +117,18 @@ func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	known.Bug(t, isFive && got == 10, "with ffmpeg 5 no frame follows a seek, and with this one %d of 10 do", got)
 }
 
-func TestKnownIssueBytesThatADroppedDownloadLeavesUnreadAreNotCounted(t *testing.T) {
-	r := newWorld(t).rider()
-	listener, err := wire.Listen(t.Context(), "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	cellular, err := r.allowance.around(nil)(t.Context(), "tcp", listener.Addr().String())
-	require.NoError(t, err)
-	origin, err := listener.Accept()
-	require.NoError(t, err)
-	defer origin.Close()
-	sent, err := origin.Write(make([]byte, 1000))
-	require.NoError(t, err)
-	_, err = cellular.Read(make([]byte, 1))
-	require.NoError(t, err)
-	require.NoError(t, cellular.Close())
-	counted, _ := r.allowance.read()
-	known.Bug(t, counted == int64(sent), "%d of %d bytes are counted", counted, sent)
-}
-
 func TestKnownIssueASiteThatHasNotHeardOfARevocationLiftsTheBan(t *testing.T) {
 	h := holdFilm(newWorld(t))
 	h.revoke()
 	_, err := h.lookUpBy(h.limit(), unawareSite{h}, h.newQuestion("film"))
 	require.NoError(t, err)
 	known.Bug(t, h.ban.holds.Load(), "a revoked tablet may play what it holds again")
+}
+
+func TestKnownIssueABrowserThatLeavesWithAFilmsEndInHandCountsAllOfIt(t *testing.T) {
+	h := readAhead(newWorld(t), 60, asBrowser, true)
+	h.player.CloseIdleConnections()
+	h.letPass(3600)
+	counted := h.played()
+	known.Bug(t, counted < 3600, "%g s are counted of a view that was closed at once", counted)
 }

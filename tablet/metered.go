@@ -55,3 +55,6 @@ func (c meteredConn) meter(move func([]byte) (int, error), b []byte) (int, error
 	c.allowance.spend(n)
 	return n, err
 }
+
+// Close counts what a dropped download leaves unread, and what is still on its way.
+func (c meteredConn) Close() error { return closeCounting(c.Conn, c.allowance.spendUnread) }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/model/experience"
 )
 
@@ -117,14 +116,6 @@ func TestInMidFilmOnlyAnotherRequestShowsThatAPlayerIsStillThere(t *testing.T) {
 	h.requireCount(50)
 	h.read(30)
 	h.requireCount(610)
-}
-
-func TestKnownIssueABrowserThatLeavesWithAFilmsEndInHandCountsAllOfIt(t *testing.T) {
-	h := readAhead(newWorld(t), 60, asBrowser, true)
-	h.player.CloseIdleConnections()
-	h.letPass(3600)
-	counted := h.played()
-	known.Bug(t, counted < 3600, "%g s are counted of a view that was closed at once", counted)
 }
 
 func TestAReportBooksNoMoreThanItsViewsAgeAllows(t *testing.T) {

@@ -1,6 +1,6 @@
 # Frequent seeks on cellular pass the cap
 
-Found by an independent test of the tablet, on the real programs. It is open, and c202f09c has it too.
+Found by an independent test of the tablet, on the real programs. c202f09c and aa21c153 have it.
 
 ## How it showed
 
@@ -10,10 +10,33 @@ A player sought about every 2 s, on a link of 12 Mbps with a queue of 1 MB. Unde
 
 The tablet counts what it reads. A seek closes the connection of the chunk that was being read ahead, and what is in the socket or in the network's queue is never read.
 
-## What is left
+## Options
 
-No fix has been tried. What is in the socket could be counted at the close, but not what comes after it. To read each dropped chunk to its end would spend more, and a small receive window would slow every download.
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| Count what is in the socket at the close | Most of it is still in the network's queue |
+| Read a dropped chunk to its end, or leave its socket open | Each acknowledgement brings more, up to the whole receive window |
+| A small receive window | It slows every download |
+| Add the rate times the round trip | It is a guess, and counts bytes that were never sent |
+| **Keep the socket for a moment, with a filter that drops its data** | Chosen. Nothing is acknowledged, so the sender stops when its window is full. The kernel counts the dropped segments, and needs no privilege for either |
+
+## Fix
+
+`closeCounting` counts what is unread at the close, and then each dropped segment at the connection's segment size, until none has come for a second. Small segments pass, so an orderly end adds nothing.
+
+One run each, on a link of 12 Mbps with a queue of 1 MB, chunks of 1.5 MB, a seek half a second after each, and a cap of 80 MB. The link's bytes leave out the headers.
+
+| origin | came down the link, before | now | counted now | for each seek, before and now |
+| --- | --- | --- | --- | --- |
+| CUBIC | 85.3 MB | 80.0 MB | 80.1 MB | 2.37 and 2.35 MB |
+| BBR | 81.6 MB | 80.0 MB | 80.0 MB | 2.27 and 2.29 MB |
+
+## Cost
+
+A closed cellular connection keeps its socket for 1 to 5 s. What is on its way when the cap is reached still passes it, once, and is now counted. Only Linux and Android can tell, and only for a dialler that gives the socket.
 
 ## Test
 
-`TestKnownIssueBytesThatADroppedDownloadLeavesUnreadAreNotCounted` in tablet.
+`TestBytesThatADroppedDownloadLeavesUnreadAreCounted`, and `TestWhatComesAfterADownloadIsDroppedIsCountedAndBringsNoMore`, which compares the count with the sender's own, in tablet.
