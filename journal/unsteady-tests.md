@@ -174,4 +174,30 @@ So whole packages were then repeated on crowded cores, with the race detector wh
 
 A second reader found three of the first changes looser than the old tests. Each got back what it had lost.
 
-With dozens of nodes on two to six cores, about ten other tests of the fleet and the origin failed once each. Most logged that etcd had timed out. Three read too little viewing time, and were not traced. None was changed.
+With dozens of nodes on two to six cores, about ten other tests of the fleet and the origin failed once each. Most logged that etcd had timed out. Three read too little viewing time. None was changed.
+
+## The three that read too little viewing time
+
+Their names and logs were not kept, so we treated them as a loss, and looked for a way in which acknowledged time can be dropped or read stale. We found none, and changed no product code.
+
+| suspect | why it is sound, by reading |
+| --- | --- |
+| A write that timed out lands after the next term has read | Each term has a claim of its own, which fences its writes, and reads only once that has replaced the last |
+| Another command writes back settings with older totals | All writers read them under `archive.writing` |
+| A time-out is taken for a lost blob, so a month begins again | A blob is lost only if every node says so |
+| A stale catalogue takes a title for unpublished, whose time is dropped | An unknown name is asked of a majority, and a failure refuses the claim |
+| A deposed leader answers from memory | The answer is confirmed by a majority afterwards |
+
+`TestNoAcknowledgedViewingIsLostOrReadStaleWhileEtcdTimesOut` then planted time-outs in the fleet's transactions, in the storing and reading of its blobs, and in the look at the catalogue. Such a call is never made, was made already, or is made up to a second later.
+Three meters claim as tablets do, commands rewrite the settings, and one node is cut off. No reading may be below a receipt or an earlier reading, and the last must be exact.
+With one call in nine failing, 24 seeds passed, in 444 terms.
+
+| planted bug | runs that failed |
+| --- | --- |
+| A receipt covers a batch whose save failed | 3 of 3 |
+| Writes are not fenced | 1 of 6 |
+| A failed write doesn't end the term | 0 of 3. The leader's memory stays right, and its next save mends the record |
+
+What does read too little is a test that sends a claim once, and takes the answer for an acknowledgement. Many of the fleet's tests do. The leader has that time only in memory until its next save, and says so in the receipt.
+One write that times out ends the term, and the next leader lacks it until the tablet sends it again, which such a test never does. `TestAClaimThatNoReceiptCoversCountsWhenItIsSentToTheNextLeader` makes that happen with one planted time-out.
+It fits all that was recorded of the three failures, but is not proof that it was their cause.
