@@ -57,7 +57,7 @@ var originAccess = access{
 		"GET /v1/outlook", "POST /v1/reports", "POST /v1/check-in", "POST /v1/viewing/claims", "POST /v1/credentials/reinstate",
 	},
 	"ap": {
-		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/guide",
+		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/guide", "POST /v1/agent/echo",
 		"GET /v1/agent/directory/1", "GET /v1/agent/holders/1", "POST /v1/lease/grant",
 	},
 	"origin": {
