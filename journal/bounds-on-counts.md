@@ -34,10 +34,21 @@ Time in which a player has nothing in hand earns no credit, or an hour's pause w
 
 A report is a total, and an app may send just one, so its credit does add up: twice the view's age, plus 30 s. A report of more is cut down. To refuse it would count nothing for a passenger who watches at three times the speed.
 
+On real processes, with mpv holding the whole film:
+
+| mpv | counted |
+| --- | --- |
+| Plays 300 s at twice the speed | 300 s |
+| The same, encrypted | 300 s |
+| The same, and the tablet is killed after 20 s | 300 s |
+| Plays 130 s of 600 at the ordinary speed, and is closed | 270 s |
+
 ### Thumbnails
 
 An I-frame playlist names ranges of the film's own segments, so a request was taken for a seek. Leaving those playlists out would mend only the mixed playlist, and cost the passenger the thumbnails.
 The tablet now knows a preview by its range, and fetches its chunk with no stream. A chunk can only be verified whole, so cellular is not used for 30 kB of 3 MB.
+
+We first asked the access point for its idle time. Nothing was counted and no cellular spent, but 11 of 12 thumbnails were refused, since a site relays no such request. With a bid of 0.4 all 12 came, in 1.6 s each over a backhaul of 20 Mbps.
 
 ## Cellular
 

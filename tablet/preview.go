@@ -16,13 +16,16 @@ import (
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // A preview is a thumbnail or an I-frame, which a player shows while its passenger drags along the bar. It is no
-// viewing and no seek: it moves no playhead, and its chunk is fetched alone, in time that no film wants.
+// viewing and no seek: it moves no playhead, and its chunk is fetched alone, for a low bid.
 const (
 	// previewWithin is the time that each link gets. Both together are under the 8 s after which a player gives up.
 	previewWithin = 3500 * time.Millisecond
+	// previewBid outbids reading far ahead, and is below the price at which a usual ladder steps down.
+	previewBid = 0.4
 	// smallChunk is the most that cellular brings for one frame of it. A chunk can only be verified whole.
 	smallChunk = 256 << 10
 	// cipherMargin is how far a player may widen a range of an encrypted segment, to whole blocks and the one before.
@@ -106,7 +109,7 @@ func (v *View) preview(ctx context.Context, part title.Part) ([]byte, error) {
 	return b, errors.Join(f.barred(&request{index: part.Index}), err)
 }
 
-// fetchAlone asks the access point in range for its idle time, and then cellular if little of that would be wasted.
+// fetchAlone asks the access point in range, and then cellular if little of that would be wasted.
 func (f *feed) fetchAlone(ctx context.Context, part fetch.Part, isAllWanted bool) (b []byte, err error) {
 	t, e := f.view.tablet, f.view.edition
 	if !e.isWhole() { // An outline lacks the chunk's hash.
@@ -120,7 +123,7 @@ func (f *feed) fetchAlone(ctx context.Context, part fetch.Part, isAllWanted bool
 	r, mayDial := t.radio, t.hasCellular() && (isAllWanted || want.Size <= smallChunk)
 	ask := apapi.Ask{Tablet: t.visitor.alias, Record: t.placement.record, Size: want.Size}
 	t.mu.Unlock()
-	ask.Request = bidding.Request{Chunk: id, Within: float32(previewWithin.Seconds()), Relay: true, Idle: true}
+	ask.Request = bidding.Request{Chunk: id, Within: float32(previewWithin.Seconds()), Stay: flow.UsualStay, Worth: previewBid, Relay: true}
 
 	err = errNoAccessPoint
 	if r != nil {

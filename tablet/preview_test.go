@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/publish"
 )
 
@@ -59,7 +60,11 @@ func TestAPreviewIsNeitherViewingNorASeek(t *testing.T) {
 			files := w.filmWithPreviews(c.size)
 			r := w.rider(withCellular(w))
 			if c.inRange {
-				r.goTo(w.ap(&fakeAP{}))
+				r.goTo(w.ap(&fakeAP{send: func(rw http.ResponseWriter, _ *http.Request, ask apapi.Ask, rest []byte) {
+					if !ask.Request.Idle { // A real one would not relay the chunk.
+						_, _ = rw.Write(rest)
+					}
+				}}))
 			}
 			top := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
 			require.Equal(t, files["own5.bin"], w.call(http.MethodGet, top.beside("own5.bin"), "").body)
