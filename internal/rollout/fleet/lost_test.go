@@ -41,8 +41,10 @@ func (r *rig) startWithout(shelf catalogue.Shelf, digests ...title.Hash) {
 }
 
 // roomyTown has one title, so that a disk holds an old share and a new one.
-func roomyTown(t *testing.T) *rig {
-	r := newOrigin(t, 1, fleet.Config{})
+func roomyTown(t *testing.T) *rig { return roomyTownOf(t, 1) }
+
+func roomyTownOf(t *testing.T, nodes int) *rig {
+	r := newOrigin(t, nodes, fleet.Config{})
 	var err error
 	r.city, _, err = citygen.Generate(citygen.Town())
 	require.NoError(t, err)

@@ -35,12 +35,12 @@ func TestTheOriginMendsLostChunksFromAccessPoints(t *testing.T) {
 
 func TestARestoreMendsLostChunksFromALaterPlacement(t *testing.T) {
 	t.Parallel()
-	mendAfterARestore(t, func(*rig) {})
+	mendAfterARestore(t, 1, func(*rig) {})
 }
 
 func TestARestoreMendsLostChunksFromALaterVersion(t *testing.T) {
 	t.Parallel()
-	mendAfterARestore(t, func(r *rig) {
+	mendAfterARestore(t, 1, func(r *rig) {
 		_, objects := origintest.Draft("late", 1, chunks, chunkBytes)
 		objects[1] = title.NewObject(bytes.Repeat([]byte{1}, chunkBytes))
 		r.Publish(origintest.DraftOf("late", objects), objects)
@@ -49,7 +49,7 @@ func TestARestoreMendsLostChunksFromALaterVersion(t *testing.T) {
 
 func TestARestoreMendsLostChunksThatALaterVersionHasMoved(t *testing.T) {
 	t.Parallel()
-	mendAfterARestore(t, func(r *rig) {
+	mendAfterARestore(t, 3, func(r *rig) {
 		_, objects := origintest.Draft("late", 1, chunks, chunkBytes)
 		objects = slices.Concat(objects[1:], objects[:1])
 		r.Publish(origintest.DraftOf("late", objects), objects)
@@ -57,8 +57,8 @@ func TestARestoreMendsLostChunksThatALaterVersionHasMoved(t *testing.T) {
 }
 
 // mendAfterARestore backs up a title that is held back, releases it, and restores it without its first and last chunks.
-func mendAfterARestore(t *testing.T, beforeRelease func(*rig)) {
-	r, saved := roomyTown(t), t.TempDir()
+func mendAfterARestore(t *testing.T, nodes int, beforeRelease func(*rig)) {
+	r, saved := roomyTownOf(t, nodes), t.TempDir()
 	r.hold(true)
 	r.publish("late", 1)
 	_, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, saved)
@@ -74,8 +74,10 @@ func mendAfterARestore(t *testing.T, beforeRelease func(*rig)) {
 	require.NoError(t, err)
 	stored := manifest.Tracks[0].Chunks
 
-	r.Stop(0)
-	r.Configs[0].Dir = t.TempDir()
+	for node := range nodes {
+		r.Stop(node)
+		r.Configs[node].Dir = t.TempDir()
+	}
 	_, err = origin.Restore(t.Context(), saved, r.Configs[0].Storage, r.Authority.Bundle)
 	require.NoError(t, err)
 	r.startWithout(catalogue.Titles, stored[0].Hash, stored[len(stored)-1].Hash)
