@@ -40,10 +40,13 @@ Two sites are down for the first 85 s, and one of the others is killed every 7 s
 | --- | --- | --- |
 | aa21c153, one node | 600 | none: all five sites deleted them |
 | This rule, three nodes | 6,000 | all, after 149 s |
+| The same, with a list of two pages, and one site's file system full | 20,000 | all, after 485 s |
+| One node. No later version, but the manifest is damaged too, and is mended after 100 s | 500 | all, within 40 s of that |
 | New nodes, and sites of aa21c153 that are upgraded in mid-restore; the chunks not moved | 600 | all, after 87 s |
 | Three nodes and the sites begin the restore on aa21c153. The nodes are upgraded one at a time, and then the sites | 3,000 | all, after 138 s |
 
-In the last three the sites then deleted what they had kept. The machine was busy, so the times say little. This has not been run on a large city, and lists of several pages only in `TestASiteGetsThroughALongListWhileThatShrinks`.
+In all but the first, the sites then deleted what they had kept. The machine was busy, so the times say little. This has not been run on a large city.
+A report names 128 copies, so five sites gave about 22 chunks a second while the list had two pages, and 60 after that. An uplink gives far fewer of 3 MB.
 
 ## Cost
 

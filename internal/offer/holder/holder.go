@@ -46,7 +46,7 @@ type Config struct {
 // Holder is the state of one access point. It is not safe for concurrent use.
 type Holder struct {
 	Config
-	have stock
+	have idSet
 	// saved is on the disk, and is the only setting that is acted on. newest is the same or waits to
 	// be saved, and saving is being written.
 	saved, newest, saving *setting
@@ -58,7 +58,7 @@ type Holder struct {
 	// comparing and reviewing are those of the Work under way.
 	comparing *Comparison
 	reviewing *Review
-	// reviewIsDue says that the queue and the surplus are behind the stock or the margin. The ledger's sums never are.
+	// reviewIsDue says that the queue and the surplus are behind the stored chunks or the margin. The ledger's sums never are.
 	reviewIsDue bool
 	// withholds says that the ledger has left out surplus chunks which could not be deleted.
 	withholds bool
@@ -81,7 +81,7 @@ func New(cfg Config, saved []byte, stored iter.Seq[chunk.ID]) (*Holder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("saved placement state: %w", err)
 	}
-	h := &Holder{Config: cfg, have: stockOf(stored), saved: s, newest: s}
+	h := &Holder{Config: cfg, have: idSetOf(stored), saved: s, newest: s}
 	h.inventory.enter(s.era())
 	h.record(history.Event{Kind: history.Booted})
 	h.recordChunks(history.Stored, h.have...)
@@ -345,10 +345,10 @@ func (h *Holder) Found(ids ...chunk.ID) {
 	h.recordVerified()
 }
 
-// recount keeps reports true when chunks come or go by themselves, and leaves the rest to a review. It comes before the stock changes.
+// recount keeps reports true when chunks come or go by themselves, and leaves the rest to a review. It comes before the stored chunks change.
 func (h *Holder) recount(ids []chunk.ID, way direction) {
 	isNoNews := func(id chunk.ID) bool { return h.have.has(id) == (way == gained) }
-	c := change{slices.DeleteFunc(stockOf(slices.Values(ids)), isNoNews), way}
+	c := change{slices.DeleteFunc(idSetOf(slices.Values(ids)), isNoNews), way}
 	h.noteChange(c)
 	h.ledger.apply(h.saved, c)
 	h.verified, h.reviewIsDue = nil, true
@@ -363,7 +363,7 @@ func (h *Holder) recordChunks(kind history.Kind, ids ...chunk.ID) {
 	if h.History == nil {
 		return
 	}
-	for track, chunks := range stockOf(slices.Values(ids)).tracks() {
+	for track, chunks := range idSetOf(slices.Values(ids)).tracks() {
 		h.record(history.Event{Kind: kind, Track: track, Chunks: chunks})
 	}
 }

@@ -29,7 +29,7 @@ type inventory struct {
 type pass struct {
 	compared int
 	// cleared chunks are on none of the pages so far, and spared ones are.
-	cleared, spared stock
+	cleared, spared idSet
 	copies          []duty.LostCopy
 }
 
@@ -83,7 +83,7 @@ func (v *inventory) deletable(ids []chunk.ID) []chunk.ID {
 }
 
 // copiesToReport gives up to MostKept that are still stored. Each access point begins elsewhere, so that the origin hears of more.
-func (v *inventory) copiesToReport(ap int32, have stock) (copies []duty.LostCopy) {
+func (v *inventory) copiesToReport(ap int32, have idSet) (copies []duty.LostCopy) {
 	for i := 0; i < len(v.copies) && len(copies) < duty.MostKept; i++ {
 		if c := v.copies[(int(max(ap, 0))*duty.MostKept+i)%len(v.copies)]; have.has(c.ID) {
 			copies = append(copies, c)
@@ -101,12 +101,12 @@ type Comparison struct {
 	marks  []duty.Mark
 	hashOf func(chunk.ID) [sha256.Size]byte
 	// ids are those that no earlier page has had.
-	ids    stock
+	ids    idSet
 	result *pass
 }
 
 // comparison gives that of the waiting page.
-func (v *inventory) comparison(have stock, hashOf func(chunk.ID) [sha256.Size]byte) *Comparison {
+func (v *inventory) comparison(have idSet, hashOf func(chunk.ID) [sha256.Size]byte) *Comparison {
 	c := &Comparison{of: v.underWay, marks: v.waiting, hashOf: hashOf, ids: v.underWay.cleared}
 	if c.of.compared == 0 {
 		c.ids = slices.Clone(have)
@@ -131,7 +131,7 @@ func (c *Comparison) Run() {
 			p.cleared = append(p.cleared, id)
 		}
 	}
-	p.spared = stockOf(slices.Values(p.spared))
+	p.spared = idSetOf(slices.Values(p.spared))
 	slices.SortStableFunc(p.copies, byMark)
 	c.result = p
 }

@@ -21,7 +21,7 @@ type ledger struct {
 	surplus []chunk.ID
 }
 
-// A change is of chunks that have entered the stock, or left it.
+// A change is of chunks that have come to the disk, or left it.
 type change struct {
 	ids []chunk.ID
 	way direction

@@ -13,9 +13,9 @@ import (
 type Review struct {
 	setting *setting
 	// have is shared with the holder, which copies it before any change.
-	have stock
+	have idSet
 	room int64
-	// since has what the holder's stock has been through meanwhile. Run does not use it.
+	// since has what the stored chunks have been through meanwhile. Run does not use it.
 	since []change
 
 	hasRun bool
@@ -90,7 +90,7 @@ func (h *Holder) marginUnder(s *setting) int64 {
 	return h.margin
 }
 
-// noteChange comes before any change to the stock, of which a review may be under way.
+// noteChange comes before any change to the stored chunks, of which a review may be under way.
 func (h *Holder) noteChange(c change) {
 	r := h.reviewing
 	if r == nil {
