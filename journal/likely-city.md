@@ -11,7 +11,8 @@ Liverpool's route 14 (73 proposed sites, 8 buses, 20 tablets in each) showed the
 | before: 48 titles, ideal links, one picture size | 2.1% |
 | now: 8,000 titles, street links, four sizes, 30% resumed views | 59.7% |
 
-A smaller picture counts as late. The report of that line takes 15 s in place of 4, without upgrades.
+A smaller picture counts as late. Porto Alegre, with 3,217 sites and one tablet to a bus, goes from 0.26% to 1.06%.
+Without upgrades, on three shared cores, the line's report takes 15 s in place of 4, and Porto Alegre's 63 s in place of 32.
 
 **Choice.** What the files don't say comes from the street city, in `Physics.OnStreet` and `traffic.Signals`, which the generator uses too.
 `scenario.Assumed` reads the assumptions off the scenario, and both commands print them.
