@@ -63,6 +63,7 @@ func cityCommand() *cobra.Command {
 	f.BoolVar(&fading, "fading", false, "one shared channel whose rate varies with distance, uneven cellular, and 2 s to join")
 	f.BoolVar(&ladder, "ladder", false, "each title has three smaller renditions too")
 	f.BoolVar(&c.Ragged, "ragged", false, "1 site in 100 fails too, during a power cut or a release")
+	f.BoolVar(&c.Rough, "rough", false, "half of the sites have an uplink of 2 Mbps, and a third are behind NAT")
 	f.Float64Var(&c.Focus, "focus", c.Focus, "how strongly trips are drawn to the centre")
 	f.Float64Var(&c.Surprise, "surprise", 0, "share of the run's views that go to five titles which nobody expected")
 	f.Float64Var(&c.Novelty, "novelty", c.Novelty, "how many times more popular a new title is than an old one")

@@ -131,6 +131,8 @@ func (c *City) loadAPs(dir string) error {
 		ap.BackhaulMbps = row.FloatOr(5, 0, maxAmount, c.BackhaulMbps)
 		ap.OwnStorage, ap.OwnBackhaul = row.Has(4), row.Has(5)
 		ap.MadeUpDistrict = row.Has(6) && row.Bool(6)
+		ap.UplinkMbps, ap.OwnUplink = row.FloatOr(7, 0, maxAmount, 0), row.Has(7)
+		ap.Unreachable = row.Has(8) && !row.Bool(8)
 		c.APs = append(c.APs, ap)
 	})
 	if err == nil && len(c.APs) == 0 {

@@ -33,7 +33,7 @@ type layout struct {
 var (
 	nodesTable    = layout{"nodes.csv", table.Columns("node", "lon", "lat")}
 	roadsTable    = layout{"roads.csv", table.Columns("from", "to", "length_m", "speed_kmh")}
-	apsTable      = layout{"aps.csv", table.Columns("ap", "lon", "lat", "district", "storage_gb?", "backhaul_mbps?", "district_made_up?")}
+	apsTable      = layout{"aps.csv", table.Columns("ap", "lon", "lat", "district", "storage_gb?", "backhaul_mbps?", "district_made_up?", "uplink_mbps?", "reachable?")}
 	titlesTable   = layout{"titles.csv", table.Columns("title", "chunks", "forecast", "status", "recent?")}
 	contactsTable = layout{"contacts.csv", table.Columns("vehicle", "ap", "enter_s", "leave_s", "signal?", "cellular?")}
 	viewsTable    = layout{"views.csv", table.Columns("view", "vehicle", "start_s", "title", "first_chunk", "chunks")}

@@ -4,6 +4,8 @@
 // is its row in aps.csv, unless it is loaded ByName.
 package scenario
 
+import "math"
+
 // Physics is city.json.
 type Physics struct {
 	ChunkBytes           int64   `json:"chunk_bytes"`
@@ -63,6 +65,19 @@ type AP struct {
 	OwnStorage, OwnBackhaul bool `cbor:",omitempty"`
 	// MadeUpDistrict is set if no list has given its district.
 	MadeUpDistrict bool `cbor:",omitempty"`
+	// UplinkMbps holds only if OwnUplink is set. See Uplink.
+	UplinkMbps float64 `cbor:",omitempty"`
+	OwnUplink  bool    `cbor:",omitempty"`
+	// Unreachable is set if it can't be dialled, as behind NAT.
+	Unreachable bool `cbor:",omitempty"`
+}
+
+// Uplink gives the most that the access point can send, whatever its backhaul's rate, in bytes a second. It may be infinite.
+func (ap *AP) Uplink() float64 {
+	if !ap.OwnUplink {
+		return math.Inf(1)
+	}
+	return BytesPerSecond(ap.UplinkMbps)
 }
 
 // Status says whether a title comes or goes with the release.

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -104,12 +105,16 @@ func (w *writer) writeMap(dir string) {
 	})
 }
 
-// apColumns leaves out the last, unless a row needs it.
+// apColumns leaves out the last ones, as far as no row needs them.
 func (c *City) apColumns() []table.Column {
-	if slices.ContainsFunc(c.APs, func(ap AP) bool { return ap.MadeUpDistrict }) {
-		return apsTable.columns
+	all := apsTable.columns
+	switch {
+	case slices.ContainsFunc(c.APs, func(ap AP) bool { return ap.OwnUplink || ap.Unreachable }):
+		return all
+	case slices.ContainsFunc(c.APs, func(ap AP) bool { return ap.MadeUpDistrict }):
+		return all[:len(all)-2]
 	}
-	return apsTable.columns[:len(apsTable.columns)-1]
+	return all[:len(all)-3]
 }
 
 func (c *City) apRows(row rowWriter) {
@@ -118,6 +123,7 @@ func (c *City) apRows(row rowWriter) {
 		cells := []string{
 			ap.Name, decimal(ap.Lon), decimal(ap.Lat), c.Districts[ap.District],
 			override(ap.OwnStorage, ap.StorageGB, c.StorageGB), override(ap.OwnBackhaul, ap.BackhaulMbps, c.BackhaulMbps), oneIf(ap.MadeUpDistrict),
+			override(ap.OwnUplink, ap.UplinkMbps, 0), cmp.Or(oneIf(!ap.Unreachable), "0"),
 		}
 		row(cells[:columns]...)
 	}

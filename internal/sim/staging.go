@@ -45,7 +45,7 @@ func (s *station) answerStaging(k *worker) {
 		return cmp.Or(cmp.Compare(a.sentAt, b.sentAt), cmp.Compare(a.sender.vehicle, b.sender.vehicle))
 	})
 	for _, m := range s.stagings {
-		if !s.reachesNeighbours() {
+		if !s.reachesNeighbours() || k.city.APs[s.ap].Unreachable {
 			break
 		}
 		placed := chunk.NewSet(m.track.Count)

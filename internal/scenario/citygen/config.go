@@ -78,6 +78,8 @@ type Config struct {
 	Surprise float64
 	// Ragged has other sites fail too, during a power cut or a release.
 	Ragged bool
+	// Rough gives about half of the sites a thin uplink, and puts about a third behind NAT.
+	Rough bool
 	// PowerBackS is how long a power cut lasts, or 0 for the rest of the run.
 	PowerBackS float64
 }

@@ -49,6 +49,9 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	catalogue := c.catalogue(seed)
 	city := &scenario.City{Physics: c.physics(), Nodes: streets.nodes, Roads: streets.roads, Titles: catalogue.Titles}
 	traffic.Install(city, plane, sites)
+	if c.Rough {
+		c.roughen(city.APs, seed.For("rough"))
+	}
 	covered := leaveGaps(slices.Clone(sites), int(math.Ceil((1-c.NoCellular)*float64(len(sites)))), seed.For("cellular").Rand())
 	period := func(day traffic.Day, viewing audience.Viewing) scenario.Period {
 		p := catalogue.Watch(model.Fleet(day).Drive(sites, c.RangeM), viewing, seed.For(day.Name))

@@ -40,6 +40,18 @@ func fade(vehicles []scenario.Vehicle, aps int, sites, period draw.Seed) {
 	}
 }
 
+// roughen draws each site's uplink, and whether it is behind NAT, by themselves.
+func (c Config) roughen(aps []scenario.AP, seed draw.Seed) {
+	const thinMbps = 2
+	for i := range aps {
+		ap, r := &aps[i], seed.Item(i).Rand()
+		if r.IntN(2) == 0 {
+			ap.UplinkMbps, ap.OwnUplink = thinMbps*float64(c.ChunkBytes)/float64(c.Physics.ChunkBytes), true
+		}
+		ap.Unreachable = r.IntN(3) == 0
+	}
+}
+
 // faultyShare of the sites fail in a ragged run, beside those of a power cut.
 const faultyShare = 0.01
 

@@ -97,10 +97,10 @@ func (s *sources) grant(p *Plane) {
 	perStep := originFillShare * scenario.BytesPerSecond(p.City.OriginMbps) * p.Step * float64(p.origin.nodesUp()) / float64(p.OriginNodes)
 	s.origin = min(s.origin+perStep, perStep)
 	for ap := range s.uplinks {
-		u, a := &s.uplinks[ap], &p.aps[ap]
-		if u.rate = 0; a.connected() {
-			u.rate = a.rate
-			u.most = holder.Uploads(a.rate / (scenario.Payload * scenario.BytesPerSecond(p.City.APs[ap].BackhaulMbps)))
+		u, a, site := &s.uplinks[ap], &p.aps[ap], &p.City.APs[ap]
+		if u.rate = 0; a.connected() && !site.Unreachable {
+			u.rate = min(a.rate, scenario.Payload*site.Uplink())
+			u.most = holder.Uploads(a.rate / (scenario.Payload * scenario.BytesPerSecond(site.BackhaulMbps)))
 		}
 		u.credit = min(u.credit-float64(u.sent.Swap(0)), u.rate*p.Step) + u.rate*p.Step
 	}

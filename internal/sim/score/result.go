@@ -18,6 +18,8 @@ type Result struct {
 	// OriginEgressLoad counts all that the origin sent, and ControlLoad the control bytes on every link.
 	OriginEgressLoad float64 `json:"origin_egress_load"`
 	ControlLoad      float64 `json:"control_load"`
+	// NeighbourShare is the part of the bytes pulled for viewers that other access points sent.
+	NeighbourShare float64 `json:"neighbour_share"`
 	// RadioLoad counts the chunks' bytes that radios sent, played or not.
 	RadioLoad       float64 `json:"radio_load"`
 	Verdicts        int64   `json:"verdicts"`
@@ -86,7 +88,7 @@ type Group struct {
 // Call it once.
 func (s *Scorer) Result() *Result {
 	var bytes [kindCount]int64
-	var originSent int64
+	var originSent, neighbours int64
 	r, verdicts := &Result{}, newVerdicts()
 	for _, shard := range s.shards {
 		shard.batch.flush()
@@ -95,6 +97,7 @@ func (s *Scorer) Result() *Result {
 		}
 		r.OriginFillBytes += shard.originFill
 		originSent += shard.originSent
+		neighbours += shard.neighbours
 		verdicts.Merge(shard.verdicts)
 	}
 	r.FillBytes = bytes[Fill]
@@ -105,6 +108,7 @@ func (s *Scorer) Result() *Result {
 	r.OriginLoad = ratio(float64(bytes[Pull]+bytes[Cellular]), dueBytes)
 	r.CellularLoad = ratio(float64(bytes[Cellular]), dueBytes)
 	r.OriginEgressLoad = ratio(float64(originSent), dueBytes)
+	r.NeighbourShare = ratio(float64(neighbours), float64(bytes[Pull]))
 	r.ControlLoad = ratio(float64(bytes[ControlBytes]), dueBytes)
 	r.RadioLoad = ratio(float64(bytes[Placed]+bytes[Passed]), dueBytes)
 	b.report(r)

@@ -96,6 +96,8 @@ type Shard struct {
 	bytes      [kindCount]int64
 	originFill int64
 	originSent int64
+	// neighbours is the part of the pulled bytes that other access points sent.
+	neighbours int64
 	cellular   int64
 	verdicts   *hdrhistogram.Histogram
 }
@@ -128,6 +130,9 @@ func (s *Shard) add(r *Row) {
 	s.bytes[r.Kind] += r.Bytes
 	if r.Kind == Fill && r.From == Origin {
 		s.originFill += r.Bytes
+	}
+	if r.Kind == Pull && r.From != Origin {
+		s.neighbours += r.Bytes
 	}
 	if r.fromOrigin() {
 		s.originSent += r.Bytes

@@ -30,6 +30,7 @@ func (r *Result) WriteSummary(out io.Writer) error {
 	line("origin_load", "%.3f", r.OriginLoad)
 	line("cellular_load", "%.3f", r.CellularLoad)
 	line("origin_egress_load", "%.3f", r.OriginEgressLoad)
+	line("neighbour_share", "%.1f%%", 100*r.NeighbourShare)
 	line("control_load", "%.4f", r.ControlLoad)
 	line("verdict_p99_ms", "%.0f", r.VerdictP99Ms)
 	if r.FillBytes > 0 {
