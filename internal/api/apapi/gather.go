@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ type gatherer struct {
 	// came counts the bytes since it last gathered, and drained says that the last read left none.
 	came    int
 	drained bool
+	// alarms counts the deadlines that gather has set and no read has met. One may be set after gather has returned.
+	alarms atomic.Int64
 }
 
 func (g *gatherer) Read(p []byte) (n int, err error) {
@@ -33,7 +36,8 @@ func (g *gatherer) Read(p []byte) (n int, err error) {
 	} else {
 		n, err = g.Conn.Read(p)
 	}
-	for errors.Is(err, os.ErrDeadlineExceeded) { // Only gather sets one, but that may be after it has returned.
+	for errors.Is(err, os.ErrDeadlineExceeded) && g.alarms.Load() > 0 {
+		g.alarms.Add(-1)
 		_ = g.SetReadDeadline(time.Time{}) // If it fails, so does the read.
 		n, err = g.Conn.Read(p)
 	}
@@ -45,7 +49,10 @@ func (g *gatherer) gather(p []byte) (int, error) {
 	g.came = 0
 	g.wakeFor(gatherBytes)
 	defer g.wakeFor(1)
-	limit := time.AfterFunc(gatherTime, func() { _ = g.SetReadDeadline(time.Unix(1, 0)) })
+	limit := time.AfterFunc(gatherTime, func() {
+		g.alarms.Add(1)
+		_ = g.SetReadDeadline(time.Unix(1, 0))
+	})
 	defer limit.Stop()
 	return g.Conn.Read(p)
 }

@@ -2,9 +2,12 @@ package apapi
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -35,4 +38,24 @@ func TestAGathererGivesTheEndOfEveryBurst(t *testing.T) {
 	require.NoError(t, far.Close())
 	_, err = g.Read(room)
 	require.ErrorIs(t, err, io.EOF)
+}
+
+// timedOut is an app's connection that has ended for good, with a time-out as the cause.
+type timedOut struct {
+	net.Conn
+	reads int
+}
+
+func (c *timedOut) Read([]byte) (int, error) {
+	if c.reads++; c.reads > 100 {
+		return 0, errors.New("still being read")
+	}
+	return 0, fmt.Errorf("the link has ended: %w", os.ErrDeadlineExceeded)
+}
+
+func (*timedOut) SetReadDeadline(time.Time) error { return nil }
+
+func TestAGathererPassesOnATimeOutThatIsNotItsOwn(t *testing.T) {
+	_, err := (&gatherer{Conn: &timedOut{}}).Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
