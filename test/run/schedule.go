@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// leastCores is what a job takes of the budget, however little it computes.
-	leastCores = 0.4
+	// A job takes between leastCores and mostCores of the budget, whatever it computes.
+	leastCores, mostCores = 0.4, 12
 	// headroom is how much more than its mean a job takes, since it computes in bursts.
 	headroom = 1.5
 	// longestBurst is the seconds in which a job is taken to do its computing. Its record may be from a crowded machine.
@@ -31,7 +31,7 @@ func (j job) cores(budget float64) float64 {
 	if computing.has(j.dir) { // It mostly gets what the others leave of their headroom.
 		return min(max(busy/4, 1), budget/2)
 	}
-	return min(max(busy*headroom, leastCores), budget)
+	return min(max(busy*headroom, leastCores), mostCores, budget)
 }
 
 // schedule runs all jobs, the longest first, and returns when they have ended. A job starts when the budget has room
