@@ -51,7 +51,7 @@ That is within the noise. On a network, each write takes one more round trip to 
 
 ## Limits
 
-- If etcd and a node's folder go back together, a second node was away, and the node that knows better is down, two nodes clear the old data. The third stops them when it returns, if the snapshot has a beat of its folder.
+- If etcd and a node's folder go back together, a second node was away, and the node that knows better is down, two nodes clear the old data. The third stops them when it returns, if the snapshot has a beat of its folder, and [lacks its last one](bugs/short-run-leaves-no-beat.md).
 
 ## The tests on both kinds
 

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -70,6 +71,28 @@ func TestOthersWritesDoNotHideThatEtcdWentBack(t *testing.T) {
 		require.NoError(t, err)
 	}
 	c.Start(0, 1)
+	awaitProblem(c, 0, "gone back in time")
+	awaitProblem(c, 1, "as origin1 has seen")
+}
+
+// The others' later changes make up the counts of revisions and of changes, so only the node's own beat can tell.
+func TestANodeThatRanOnlyForAMomentKnowsAnEtcdThatWentBackAndOn(t *testing.T) {
+	t.Parallel()
+	c := origintest.Outside.Start(t, 3, nil)
+	publish(c, "film", 1)
+	awaitBeat(t, *c.Configs[0].Etcd)
+	c.Stop(0, 1, 2)
+	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
+	c.Start(0, 1)
+	withdrawFilm(t, c)
+	c.Stop(0, 1)
+	c.MoveEtcd(olderEtcd)
+	c.Configs[1].Dir = olderFolder
+	c.Start(1, 2)
+	for seed := range uint64(5) {
+		publish(c, fmt.Sprint("later ", seed), 2+seed)
+	}
+	c.Start(0)
 	awaitProblem(c, 0, "gone back in time")
 	awaitProblem(c, 1, "as origin1 has seen")
 }

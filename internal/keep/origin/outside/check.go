@@ -164,10 +164,14 @@ func Salvaged(era uint32) clientv3.Op {
 
 func (s *session) keepBeating(ctx context.Context) {
 	for pause.For(ctx, beatEvery) {
-		err := s.beat(ctx)
-		if err != nil {
-			s.config.Log.Debug("no beat in etcd", "error", err)
-		}
+		s.tryBeat(ctx)
+	}
+}
+
+// tryBeat only logs a failure, since a node goes on serving from an etcd that takes no writes.
+func (s *session) tryBeat(ctx context.Context) {
+	if err := s.beat(ctx); err != nil {
+		s.config.Log.Debug("no beat in etcd", "error", err)
 	}
 }
 

@@ -188,6 +188,7 @@ func (w *Witness) runOnce(ctx context.Context, serve func(context.Context, *clie
 	work.Go(func() { s.logWaits(ctx) })
 	err = s.await(ctx, s.mayCall)
 	if err == nil {
+		s.tryBeat(ctx) // Before any answer, so that even the shortest run leaves what an older copy of etcd lacks.
 		work.Go(func() { s.keepBeating(ctx) })
 		err = serve(ctx, etcd)
 	}
