@@ -38,6 +38,8 @@ func TestNoCommandThatFirstArrivesLateUndoesAChangeSince(t *testing.T) {
 	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "short", Views: 9}}))
 	_, err = r.client.SetLines(ctx, []fleetapi.Line{{Line: atlas.Line{Name: "7"}, Polyline: "??_ibE_ibE"}})
 	require.NoError(t, err)
+	_, err = r.client.CorrectCellular(ctx, fleetapi.CellularCount{Bytes: 7e9})
+	require.NoError(t, err)
 	require.NoError(t, r.Operator.SetLease(ctx, originapi.LeaseTerm{}))
 	require.NoError(t, r.Operator.Command(ctx, fleetapi.PathAllowance, fleetapi.Allowance{Bytes: 2e12}, nil))
 	require.NoError(t, r.Operator.Command(ctx, fleetapi.PathSettings, []fleetapi.Setting{{Name: "age-limit", Value: "16"}}, nil))

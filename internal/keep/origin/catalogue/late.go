@@ -41,6 +41,8 @@ var undoes = map[string][]string{
 	"settings":      {"settings"},
 	"events":        {"events", "events/cancel"},
 	"events/cancel": {"events"},
+
+	"allowance/correct": {"allowance/correct"},
 }
 
 // Mark marks the audit log as it is now. Call Sync first.
