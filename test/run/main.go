@@ -55,6 +55,10 @@ func main() {
 }
 
 func run(ctx context.Context, o options) error {
+	report, err := newReport(os.Stdout, o.logs)
+	if err != nil {
+		return err
+	}
 	box, err := newSandbox(ctx)
 	if err != nil {
 		return err
@@ -65,10 +69,6 @@ func run(ctx context.Context, o options) error {
 		return err
 	}
 	recorded, err := readTimes(timesPath)
-	if err != nil {
-		return err
-	}
-	report, err := newReport(os.Stdout, o.logs)
 	if err != nil {
 		return err
 	}
