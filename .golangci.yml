@@ -73,7 +73,7 @@ linters:
             - "**/internal/rollout/*.go"
             - "**/internal/base/{draw,geo,minheap,parallel,ranking,recent}/**"
             - "**/internal/media/chunk/**"
-            - "**/internal/model/{atlas,bidding,demand,duty,experience,flow,guide,placement,whereabouts}/**"
+            - "**/internal/model/{atlas,bidding,demand,duty,experience,flow,guide,placement,whereabouts,withheld}/**"
             - "**/internal/offer/{holder,relay,serve}/**"
             - "**/internal/rollout/tariff/**"
             - "**/internal/sim/floor/**"
@@ -202,7 +202,7 @@ linters:
       - {text: &disk 'diskcall\.Guard', linters: [forbidigo], path: '^(tablet/(shelf|spool)|internal/play/stockdir/stockdir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|origin/(committed|metrics|outline/folder|sidefiles|upstream/cache))\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^internal/api/(revocation/(copies|spare)|trust/keeper)\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/api/(revocation/(copies|spare)|withhold/(earlier|files)|trust/keeper)\.go$'}
       # those of a voter's metadata, where a request waits only for a majority,
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/origin/(member/|outside/mark(file)?\.go$)'}
       # and those that only a start, an operator's tool or a task of their own runs.

@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // Paths. Those under /v1/peer/ need an access point's credential.
@@ -59,6 +60,8 @@ type Hello struct {
 	CheckIn *device.CheckIn `cbor:",omitempty"`
 	// Settings are the central ones that the tablet has.
 	Settings device.Stamp `cbor:",omitzero"`
+	// List is the version of the tablet's list of what is withheld.
+	List withheld.Version `cbor:",omitzero"`
 }
 
 // View is what a passenger played of one track.
@@ -91,6 +94,8 @@ type Welcome struct {
 	Revocations trust.ListVersion `cbor:",omitzero"`
 	// WantsRevocations is set if the access point has not heard the origin since its start. It asks for what follows that version.
 	WantsRevocations *trust.ListVersion `cbor:",omitempty"`
+	// List is the version of the access point's list of what is withheld. It is zero if it has none.
+	List withheld.Version `cbor:",omitzero"`
 	// CheckedIn says that the Hello's CheckIn is on its way.
 	CheckedIn bool `cbor:",omitzero"`
 	// Settings has the tablets' central ones, if they replace the Hello's.

@@ -8,6 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/lease"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 const (
@@ -41,6 +42,8 @@ type LeaseAsk struct {
 	// Salt goes only from a tablet to an access point, which gives the origin the Holder in its place.
 	Salt   []byte     `cbor:"10,keyasint,omitempty"`
 	Holder PassHolder `cbor:"11,keyasint,omitzero"`
+	// List is what an access point wants of the list of what is withheld. One of aa21c153 gives Revocations in its place.
+	List *withheld.Version `cbor:"20,keyasint,omitempty"`
 }
 
 // A Grant answers a LeaseAsk.
@@ -50,6 +53,8 @@ type Grant struct {
 	Changes []byte `cbor:"2,keyasint,omitempty"`
 	// Revocations are those that the access point lacks. It must not pass the lease on to a tablet that they name.
 	Revocations *trust.RevocationList `cbor:"3,keyasint,omitempty"`
+	// Withheld is the same for an access point that has given its List.
+	Withheld Parts `cbor:"20,keyasint,omitempty"`
 }
 
 // A Grantor is the origin, or a way to it that needs no trust.
@@ -85,6 +90,8 @@ type FullLease struct {
 	lease.Lease
 	// Settings are as in a Lookup.
 	Settings *trust.Signed `cbor:"10,keyasint,omitempty"`
+	// List is as in a Lookup.
+	List withheld.Version `cbor:"20,keyasint,omitzero"`
 }
 
 // A HeldLease is a verified lease with its catalogue. It never changes.
@@ -141,7 +148,12 @@ func (h *HeldLease) follow(ctx context.Context, bundle *trust.Bundle, from Grant
 
 // SignLease gives a lease as it travels.
 func SignLease(authority *trust.Authority, l lease.Lease, settings *trust.Signed) (trust.Signed, error) {
-	payload, err := wire.CBOR.Marshal(FullLease{l, settings})
+	return FullLease{Lease: l, Settings: settings}.Sign(authority)
+}
+
+// Sign gives it as it travels.
+func (l FullLease) Sign(authority *trust.Authority) (trust.Signed, error) {
+	payload, err := wire.CBOR.Marshal(l)
 	return authority.Sign(trust.DomainLease, payload), err
 }
 
@@ -175,7 +187,7 @@ func (p passParts) lookup(bundle *trust.Bundle) (Lookup, error) {
 		return Lookup{}, errors.New("the lease does not have that title")
 	}
 	e := p.Extract.Entry
-	return Lookup{Name: e.Name, State: Live, Version: e.Version, Manifest: e.Manifest, Tracks: e.Tracks, At: l.Mark.At, Era: l.Mark.Era, Holder: l.Holder}, nil
+	return Lookup{Name: e.Name, State: Live, Version: e.Version, Manifest: e.Manifest, Tracks: e.Tracks, At: l.Mark.At, Era: l.Mark.Era, Holder: l.Holder, List: l.List}, nil
 }
 
 // leased gives false for any pass but one of a lease.

@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // Limits on a lookup.
@@ -38,6 +39,8 @@ type Lookup struct {
 	Tracks []chunk.TrackID `cbor:",omitempty"`
 	// Era rises with each restore of the origin.
 	Era uint32 `cbor:",omitempty"`
+	// List is the version of the list of what is withheld. The answer allows for all its entries.
+	List withheld.Version `cbor:",omitzero"`
 	// Settings are the tablets' central ones, if any were ever made. So no view begins under earlier ones.
 	Settings *trust.Signed `cbor:",omitempty"`
 	// Oldest is the title's first version that has not been purged. It is 0 if there is none.

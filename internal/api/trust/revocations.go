@@ -82,7 +82,7 @@ func (b *Bundle) CheckSeal(list *RevocationList) error {
 }
 
 func (b *Bundle) sealer(list *RevocationList) (generation int, err error) {
-	return b.signer(DomainAllRevocations, Signed{Payload: list.payload(0), Signature: list.Seal})
+	return b.Signer(DomainAllRevocations, Signed{Payload: list.payload(0), Signature: list.Seal})
 }
 
 // SignedPart gives as much of a list as the origin has signed: all of it, or what its Notice has. It also gives
@@ -102,9 +102,9 @@ func (b *Bundle) OpenNotice(notice Signed) (*RevocationList, error) {
 }
 
 func (b *Bundle) openNotice(notice Signed) (list *RevocationList, generation int, err error) {
-	generation, err = b.signer(DomainRevocationChanges, notice)
+	generation, err = b.Signer(DomainRevocationChanges, notice)
 	if err != nil {
-		generation, err = b.signer(DomainRevocations, notice)
+		generation, err = b.Signer(DomainRevocations, notice)
 	}
 	if err != nil {
 		return nil, 0, err

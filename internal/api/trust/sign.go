@@ -19,6 +19,8 @@ const (
 	DomainAllRevocations Domain = "roadside all revocations 1"
 	// DomainRevocationChanges is for the changes to that part, which must never pass for all of it.
 	DomainRevocationChanges Domain = "roadside revocation changes 1"
+	// DomainWithheld is for a part of the list of what is withheld.
+	DomainWithheld Domain = "roadside withheld 1"
 	// DomainLease is for a lease of the catalogue.
 	DomainLease Domain = "roadside lease 1"
 	// DomainViewing is for a receipt of viewing time.
@@ -47,7 +49,7 @@ func (a *Authority) Sign(domain Domain, payload []byte) Signed {
 
 // Verify returns the payload if a key that is not retired signed it in this domain, or else ErrBadSignature.
 func (b *Bundle) Verify(domain Domain, signed Signed) ([]byte, error) {
-	_, err := b.signer(domain, signed)
+	_, err := b.Signer(domain, signed)
 	if err != nil {
 		return nil, err
 	}
@@ -56,12 +58,12 @@ func (b *Bundle) Verify(domain Domain, signed Signed) ([]byte, error) {
 
 // SignedInUse reports whether the key in use, or a newer one, signed something. A rotation under way won't void that.
 func (b *Bundle) SignedInUse(domain Domain, signed Signed) bool {
-	generation, err := b.signer(domain, signed)
+	generation, err := b.Signer(domain, signed)
 	return err == nil && generation >= b.Step().Generation()
 }
 
-// signer is Verify, and gives the generation of the key.
-func (b *Bundle) signer(domain Domain, signed Signed) (generation int, err error) {
+// Signer is Verify, and gives the generation of the key.
+func (b *Bundle) Signer(domain Domain, signed Signed) (generation int, err error) {
 	k, signedMessage := b.keys(), message(domain, signed.Payload)
 	retired := len(k.generations) - len(k.accepted)
 	for i, g := range k.accepted {

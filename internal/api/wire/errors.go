@@ -16,7 +16,8 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 )
 
-const maxErrorBytes = 8 << 10
+// maxErrorBytes has room for a Proof.
+const maxErrorBytes = 64 << 10
 
 // Error is a failed request. It travels as JSON with the status, whatever the API's usual encoding.
 type Error struct {
@@ -24,6 +25,16 @@ type Error struct {
 	Message string `json:"error"`
 	// Overloaded says that the server is sound and has too much to do, so that asking again at once does harm.
 	Overloaded bool `json:"overloaded,omitempty"`
+	// Proof goes with the refusal of a revoked credential: the signed part of the list of what is withheld that ends it.
+	Proof []byte `json:"proof,omitempty"`
+}
+
+// ProofIn gives the Proof of a refusal, as a list of no parts or one.
+func ProofIn(err error) [][]byte {
+	if failure, ok := errors.AsType[*Error](err); ok && failure.Proof != nil {
+		return [][]byte{failure.Proof}
+	}
+	return nil
 }
 
 // ErrOverloaded is the answer to work that is shed.
@@ -98,7 +109,11 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	SetType(w, TypeJSON)
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(Error{Message: err.Error(), Overloaded: Overloaded(err)}) // The client may be gone.
+	answer := Error{Message: err.Error(), Overloaded: Overloaded(err)}
+	if proof := ProofIn(err); proof != nil && len(proof[0]) < maxErrorBytes/2 { // A caller can fetch a larger one.
+		answer.Proof = proof[0]
+	}
+	_ = json.NewEncoder(w).Encode(answer) // The client may be gone.
 }
 
 // Check returns nil for a 2xx answer. Otherwise it closes the body and returns the *Error in it.

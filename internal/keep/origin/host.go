@@ -23,6 +23,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // Mount adds a part, such as the fleet's control plane, to a node that has caught up. It adds its
@@ -91,6 +92,9 @@ type Host struct {
 	Stock StockSource
 	// TabletSettings may be set by Mount.
 	TabletSettings *TabletSettings
+	// AwaitSites may be set by Mount. It returns once every access point that is up has a version of the list of what is
+	// withheld in force, and names those that have not confirmed it.
+	AwaitSites func(context.Context, withheld.Version) (unconfirmed []string, err error)
 	// Servers is for the mounted part to fill, with the addresses of the nodes that only serve.
 	Servers atomic.Pointer[[]string]
 

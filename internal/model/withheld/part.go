@@ -1,0 +1,81 @@
+package withheld
+
+import (
+	"cmp"
+	"slices"
+)
+
+// pageEntries keeps a part small enough to go with a refusal, at one signature for a few kB.
+const pageEntries = 128
+
+// A Part is what the origin signs: the entries that changed after one revision, and up to another. A run of parts leads
+// from one version of the list to a later one, and nobody who passes it on can leave an entry out. A run from
+// revision 0 is the whole list.
+type Part struct {
+	From int64   `cbor:"1,keyasint,omitempty"`
+	To   Version `cbor:"2,keyasint"`
+	// More is set on all of a run but its last part.
+	More    bool    `cbor:"3,keyasint,omitempty"`
+	Entries []Entry `cbor:"4,keyasint,omitempty"`
+	// Oldest is the Keys.Oldest of the node that signed it.
+	Oldest int `cbor:"5,keyasint,omitempty"`
+
+	// Signer is the generation of the key that signed it, and Signed the part as it travels. Whoever checks the signature
+	// sets both. They are zero for what a device has on its own word.
+	Signer int    `cbor:"-"`
+	Signed []byte `cbor:"-"`
+}
+
+// Keys says how far the cluster's keys have been rotated, by the generations that sign now and that are still accepted.
+type Keys struct{ InUse, Oldest int }
+
+// Start gives the revision after which a list must be told to a device that has some version: 0 for the whole list.
+// It reports false if the device lacks nothing.
+func Start(list, has Version) (after int64, lacks bool) {
+	switch {
+	case has.Cluster != list.Cluster || has.Era < list.Era:
+		return 0, true
+	case has.Less(list):
+		return has.Revision, true
+	}
+	return 0, false
+}
+
+// Run cuts the entries that changed after a revision into parts. It takes over the slice.
+func Run(after int64, to Version, entries []Entry, keys Keys) (run []*Part) {
+	slices.SortFunc(entries, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Track, b.Track), cmp.Compare(a.Subject, b.Subject))
+	})
+	for {
+		n := min(len(entries), pageEntries)
+		for n < len(entries) && entries[n].Revision == entries[n-1].Revision {
+			n++
+		}
+		p := &Part{From: after, To: to, More: n < len(entries), Entries: entries[:n:n], Oldest: keys.Oldest}
+		run = append(run, p)
+		if !p.More {
+			return run
+		}
+		p.To.Revision = entries[n-1].Revision
+		after, entries = p.To.Revision, entries[n:]
+	}
+}
+
+// follows reports whether a part adds to a version, and leaves no gap.
+func (p *Part) follows(has Version) bool {
+	return p.To.Era == has.Era && p.From <= has.Revision && has.Revision < p.To.Revision
+}
+
+// runsOf gives the first of some parts with those that follow on from it, up to the last that ends a run.
+func runsOf(parts []*Part) []*Part {
+	end := 0
+	for i, p := range parts {
+		if i > 0 && !p.follows(parts[i-1].To) {
+			break
+		}
+		if !p.More {
+			end = i + 1
+		}
+	}
+	return parts[:end]
+}

@@ -1,0 +1,86 @@
+package withheld
+
+import "velmora.example/roadside.git/internal/media/chunk"
+
+// A Grant is the origin's word that a view of one version may begin: a look-up's answer, or a lease's entry. The view
+// then shows it as its pass.
+type Grant struct {
+	// Title may be zero for a version that the origin has in this era.
+	Title Mark
+	// First is the version's first track.
+	First chunk.TrackID
+	// Given is the origin's list when it gave the grant. That of an earlier release has only the Era.
+	Given Version
+}
+
+// A Verdict says why no view may begin.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Open Verdict = iota
+	IsPurged
+	IsWithdrawn
+	IsEarly
+	IsLate
+)
+
+// Ends reports whether a purge has voided a grant. Nothing of its version may then be served or played, even if it is held.
+func (l *List) Ends(g Grant) bool {
+	era := g.Given.Era
+	return l.voids(g.First, era) || l.voids(chunk.TrackID(g.Title), era) && !l.voids(keptMark(g.First), era)
+}
+
+func (l *List) voids(track chunk.TrackID, era uint32) bool {
+	purge, isListed := l.entries[Key{Kind: Purge, Track: track}]
+	return isListed && era <= purge.Since.Era
+}
+
+// Bars judges a new view, at the origin's time in Unix seconds.
+func (l *List) Bars(g Grant, now int64) Verdict {
+	terms := l.unknownTo(g.Given, Key{Kind: Terms, Track: g.First})
+	switch {
+	case l.Ends(g):
+		return IsPurged
+	case terms == nil:
+		return Open
+	case terms.Withdrawn:
+		return IsWithdrawn
+	case terms.Until != 0 && now >= terms.Until:
+		return IsLate
+	case now < terms.From:
+		return IsEarly
+	}
+	return Open
+}
+
+// AgeLimit gives the limit for a new view, unless there is none, or the settings that came with a grant have the last word.
+func (l *List) AgeLimit(given Version) *int {
+	limit := l.unknownTo(given, Key{Kind: AgeLimit})
+	if limit == nil {
+		return nil
+	}
+	return limit.Age
+}
+
+// Revokes reports whether a credential has been ended. An origin node gives the version up to which its own catalogue has
+// the last word, and a device gives zero.
+func (l *List) Revokes(subject, serial string, known Version) bool {
+	entry := l.unknownTo(known, Key{Kind: Credential, Subject: subject})
+	return entry != nil && entry.Serial != serial
+}
+
+// Proof gives the part that has a subject's entry, or nil.
+func (l *List) Proof(subject string) *Part {
+	return l.entries[Key{Kind: Credential, Subject: subject}].part
+}
+
+// unknownTo gives a key's entry, unless an answer of the origin's has allowed for it. So a list that is behind holds up no
+// view. An answer of a later era vouches for nothing, since its origin may have lost the entry.
+func (l *List) unknownTo(answer Version, key Key) *Entry {
+	h, isListed := l.entries[key]
+	if !isListed || answer.Cluster != 0 && answer.Era == h.part.To.Era && answer.Revision >= h.Revision {
+		return nil
+	}
+	return h.Entry
+}
