@@ -209,4 +209,4 @@ linters:
       - {text: *disk, linters: [forbidigo], path: '^internal/api/(purge/(ledger|spare)|trust/(application|authority|bundle|credential|init|pem|rotate))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|os_linux)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/(openness|passes)|ap/(enrol|holders|settings))\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|packed/locator|restore|revocations|storage|unfinished))\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|packed/locator|restore|storage|unfinished))\.go$'}

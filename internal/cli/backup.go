@@ -67,8 +67,8 @@ func restoreCommand() *cobra.Command {
 		Short: "Prepare a new origin from a backup",
 		Long: "Fill node 1's new --data folder from the backup in DIR. Then start that node, and the others on empty\n" +
 			"folders. The new origin may have other addresses, another number of nodes, or another kind of store.\n\n" +
-			"Access points hand back the revocations that came after the backup. To have them from the first moment,\n" +
-			"copy the file \"revocations\" from a surviving node's folder into the new one.",
+			"Access points hand back what was revoked, purged, withdrawn, postponed or barred after the backup, and no view\n" +
+			"begins until most have. If a node's folder has survived, copy its file \"withheld\" into the new one too.",
 		Args: cobra.ExactArgs(1),
 	}
 	var snapshot string

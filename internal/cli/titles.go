@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 func titlesCommand() *cobra.Command {
@@ -63,6 +67,7 @@ func purgeCommand() *cobra.Command {
 		Short: "Delete withdrawn titles and replaced versions from the origin, for good",
 		Long: "Delete withdrawn titles, and the replaced versions of live ones, from the origin for good. A playback that\n" +
 			"is still on such a version fails. Chunks that another title shares are kept.\n\n" +
+			"It takes effect at once. The command ends when every access point that is up has confirmed it, and names the others.\n\n" +
 			"Every purge also deletes what unfinished publishes have uploaded, so one that is running uploads again.",
 	}
 	uploads := cmd.Flags().Bool("uploads", false, "name no title, and delete only what unfinished publishes have uploaded")
@@ -72,12 +77,26 @@ func purgeCommand() *cobra.Command {
 		} else if *uploads {
 			return client.Sweep(cmd.Context())
 		}
-		return client.PurgeEach(cmd.Context(), names, func(name string, entry originapi.Title) {
+		var purged strings.Builder
+		err := client.PurgeEach(cmd.Context(), names, func(name string, entry originapi.Title) {
 			if entry.State == originapi.Live {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s: kept the live version %d, and purged any before it\n", name, entry.Version)
+				fmt.Fprintf(&purged, "%s: kept the live version %d, and purged any before it\n", name, entry.Version)
 			} else {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s: purged\n", name)
+				fmt.Fprintf(&purged, "%s: purged\n", name)
 			}
 		})
+		if purged.Len() == 0 {
+			return err
+		}
+		unconfirmed, doubt := client.Unconfirmed(cmd.Context())
+		fmt.Fprint(cmd.OutOrStdout(), purged.String())
+		if len(unconfirmed) > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "not confirmed by %s, which may serve views that have begun until they hear of it: %s\n",
+				english.Plural(len(unconfirmed), "access point", ""), strings.Join(unconfirmed, ", "))
+		}
+		if wire.Status(doubt) == http.StatusNotFound { // A node of aa21c153 asks for no confirmation.
+			doubt = nil
+		}
+		return errors.Join(err, doubt)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // Paths for viewers, and the one at which anyone may enrol. Those that end in a slash take a hash or a track ID after it.
@@ -73,6 +74,8 @@ type Title struct {
 	// Changes counts the entry's changes. A change names the count that it expects, so that a
 	// request which was delayed or repeated can't undo a later one.
 	Changes uint64 `json:"changes"`
+	// TermsSince is the origin's own note of the last change of the State or the dates.
+	TermsSince withheld.Stamp `json:"-" cbor:",omitzero"`
 }
 
 // ForecastInUse gives the operator's forecast, or else the publisher's.

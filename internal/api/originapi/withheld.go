@@ -23,6 +23,41 @@ const (
 	MaxReturnBytes = 1 << 20
 )
 
+// Paths for operators. Bodies are JSON.
+const (
+	// PathUnconfirmed answers a GET once the access points that are up have the present list, with the names of the others.
+	PathUnconfirmed = "/v1/withheld/unconfirmed"
+	// PathReopen takes a POST, and answers with what was Awaited.
+	PathReopen = "/v1/withheld/reopen"
+)
+
+// Purged answers a purge.
+type Purged struct {
+	Title
+	// Unconfirmed names the access points that have yet to hear of it. With PreferAsync, ask at PathUnconfirmed.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
+}
+
+// Awaited is what a restored origin waits for, before it opens any title.
+type Awaited struct {
+	// Sites names the access points that have not handed back their lists, of which Needed must.
+	Sites  []string `json:"sites,omitempty"`
+	Needed int      `json:"needed"`
+}
+
+// Unconfirmed waits for the access points that are up to have every purge so far, and names the others.
+func (c *Client) Unconfirmed(ctx context.Context) (names []string, err error) {
+	request := Request{Method: http.MethodGet, Path: PathUnconfirmed, Wait: slowWait}
+	err = c.each(ctx, request, func(resp *http.Response) error { return wire.JSON.Decode(resp, maxAnswerBytes, &names) })
+	return names, err
+}
+
+// Reopen has a restored origin do without the access points that it waits for, and gives those.
+func (c *Client) Reopen(ctx context.Context) (givenUp Awaited, err error) {
+	err = c.Command(ctx, PathReopen, struct{}{}, &givenUp)
+	return givenUp, err
+}
+
 // Parts are some of the list of what is withheld, as the origin signed them.
 type Parts [][]byte
 

@@ -40,7 +40,7 @@ func (h *Holder) loadEarlierRelease() (damage error) {
 		}
 	}
 	if isSound {
-		damage = nil
+		damage, h.wasSaved = nil, true
 	}
 	for _, mark := range revocationsMarks {
 		if _, err := os.Stat(filepath.Join(h.config.Dir, mark)); err == nil {

@@ -45,7 +45,10 @@ type files struct {
 	last, vital, saved, spared int
 	// isFailing is set from a write that failed or took too long until one ends well.
 	isFailing, isFiled bool
-	progress           chan struct{}
+	// tried is the last change whose write has ended, and unnoted why neither it nor the mark could be written.
+	tried    int
+	unnoted  error
+	progress chan struct{}
 }
 
 func newFiles(dir string, log *slog.Logger) *files {
@@ -99,11 +102,13 @@ func (f *files) readSpare() []byte {
 }
 
 // resume goes on with what both copies have.
-func (f *files) resume(content []byte) { f.content, f.written = content, len(content) }
+func (f *files) resume(content []byte) {
+	f.note(func() { f.content, f.written = content, len(content) })
+}
 
 // begin goes on with what the copies lack. It may wait for the first change.
 func (f *files) begin(content []byte, isDue bool) {
-	f.content = content
+	f.note(func() { f.content, f.written = content, 0 })
 	if isDue {
 		f.replace(content)
 	}
@@ -132,6 +137,22 @@ func (f *files) add(record []byte, isVital bool) {
 			f.mu.Lock()
 			f.isFailing = true
 			return
+		}
+	}
+}
+
+func (f *files) awaitNoted(ctx context.Context) error {
+	for {
+		f.mu.Lock()
+		isTried, unnoted, progress := f.tried >= f.vital, f.unnoted, f.progress
+		f.mu.Unlock()
+		if isTried {
+			return unnoted
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }
@@ -190,15 +211,16 @@ func (f *files) save() error {
 	if err != nil && written > 0 {
 		err = f.write(content, 0)
 	}
+	var unnoted error
 	if err != nil && lacksVital {
-		err = errors.Join(err, durable.WriteFile(f.mark(), nil, fileMode))
+		unnoted = errors.Join(os.WriteFile(f.mark(), nil, fileMode), durable.SyncDir(f.dir))
 	}
 	if err == nil && written == 0 {
 		_ = os.Remove(f.mark()) // The state now says whether the list is lost.
 		removeEarlierRelease(f.dir)
 	}
 	f.note(func() {
-		f.written, f.isFailing = 0, err != nil
+		f.written, f.isFailing, f.tried, f.unnoted = 0, err != nil, last, unnoted
 		if err == nil {
 			f.saved, f.isFiled = last, true
 		}

@@ -38,11 +38,12 @@ type Holder struct {
 	completed atomic.Uint32
 
 	// taking is held for a whole change, and comes before mu. Either is enough to read what follows.
-	taking  sync.Mutex
-	mu      sync.RWMutex
-	list    *withheld.List
-	state   state
-	changed chan struct{}
+	taking   sync.Mutex
+	mu       sync.RWMutex
+	list     *withheld.List
+	state    state
+	changed  chan struct{}
+	wasSaved bool
 }
 
 // state is what a holder saves beside its parts.
@@ -62,7 +63,9 @@ func Open(config Config) *Holder {
 	}
 	h := &Holder{config: config, files: newFiles(config.Dir, config.Log), list: newList(0), changed: make(chan struct{})}
 	if config.Dir != "" {
-		h.load()
+		if damage := h.load(); damage != nil {
+			config.Log.Warn("the saved list of what is withheld is lost, until the whole one has come", "error", damage)
+		}
 	}
 	if config.InForce != nil {
 		config.InForce.Also.Store(new(h.Revokes))
@@ -76,6 +79,25 @@ func newList(cluster withheld.Cluster) *withheld.List {
 	list.Keep(cluster)
 	return list
 }
+
+// Reload begins again from the files, and gives the damage that it finds. Call it only before Run.
+func (h *Holder) Reload() (damage error) {
+	h.taking.Lock()
+	defer h.taking.Unlock()
+	h.change(false, func() {
+		h.list, h.state = newList(0), state{}
+		damage = h.load()
+	})
+	return damage
+}
+
+// WasSaved reports whether the folder had a sound list at the start.
+func (h *Holder) WasSaved() bool {
+	return read(h, func(*withheld.List) bool { return h.wasSaved && !h.state.Lost })
+}
+
+// AwaitNoted returns nil once a start would find every purge and revocation so far, or know that it lacks some.
+func (h *Holder) AwaitNoted(ctx context.Context) error { return h.files.awaitNoted(ctx) }
 
 // Run keeps the files up with the list until ctx ends, and then tries once more.
 func (h *Holder) Run(ctx context.Context) { h.files.run(ctx) }
@@ -209,8 +231,8 @@ func (h *Holder) Version() withheld.Version { return read(h, (*withheld.List).Ve
 func (h *Holder) Latest() withheld.Version { return read(h, (*withheld.List).Latest) }
 
 // Before is withheld.List.Before.
-func (h *Holder) Before(era uint32) []withheld.Entry {
-	return read(h, func(l *withheld.List) []withheld.Entry { return l.Before(era) })
+func (h *Holder) Before(era uint32, oldest int) []withheld.Entry {
+	return read(h, func(l *withheld.List) []withheld.Entry { return l.Before(era, oldest) })
 }
 
 // Ends is withheld.List.Ends.

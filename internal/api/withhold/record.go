@@ -2,17 +2,18 @@ package withhold
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 
-	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
-// A file is a sequence of CBOR byte strings, each a record through fleetapi.Pack, which adds a checksum. The first has the
+// A file is a sequence of CBOR byte strings, each a record in CBOR and its CRC-32. The first has the
 // holder's state. A start offers the others to an empty list, in order.
 type record struct {
 	State *state          `cbor:"1,keyasint,omitempty"`
@@ -22,11 +23,16 @@ type record struct {
 }
 
 func (r record) encode() []byte {
-	packed, err := fleetapi.Pack(r)
-	if err != nil {
-		panic(err) // The list's own types always encode.
+	body := encode(r)
+	return encode(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
+}
+
+func (r *record) decode(packed []byte) error {
+	end := len(packed) - crc32.Size
+	if end < 0 || binary.BigEndian.Uint32(packed[end:]) != crc32.ChecksumIEEE(packed[:end]) {
+		return errors.New("a record fails its checksum")
 	}
-	return encode(packed)
+	return wire.CBOR.Unmarshal(packed[:end], r)
 }
 
 func recordOf(parts []*withheld.Part) []byte {
@@ -57,9 +63,8 @@ func (h *Holder) content() []byte {
 	return append(append(content, recordOf(chain)...), recordOf(later)...)
 }
 
-// load takes in every copy that is sound, since a crash may have come between two writes.
-func (h *Holder) load() {
-	var damage error
+// load takes in every copy that is sound, since a crash may have come between two writes. It gives what has made the list lost.
+func (h *Holder) load() (damage error) {
 	var sound [][]byte
 	copies, isBehind := h.files.read()
 	for _, c := range copies {
@@ -83,15 +88,13 @@ func (h *Holder) load() {
 	if isBehind {
 		damage = errors.Join(damage, errBehind)
 	}
-	if damage != nil {
-		h.config.Log.Warn("the saved list of what is withheld is lost, until the whole one has come", "error", damage)
-		h.state.Lost = true
-	}
+	h.state.Lost, h.wasSaved = h.state.Lost || damage != nil, h.wasSaved || len(sound) > 0
 	if damage == nil && len(sound) == 2 && len(copies) == 2 && bytes.Equal(sound[0], sound[1]) {
 		h.files.resume(sound[0])
 	} else {
-		h.files.begin(h.content(), !isNew || damage != nil || len(h.list.Before(withheld.Forever)) > 0)
+		h.files.begin(h.content(), !isNew || damage != nil || h.wasSaved)
 	}
+	return damage
 }
 
 // replay changes nothing if the content is damaged, or signed with other keys.
@@ -102,7 +105,7 @@ func (h *Holder) replay(content []byte, isNewest bool) error {
 	}
 	records, offers := make([]record, len(packed)), make([][]*withheld.Part, len(packed))
 	for i := range packed {
-		err = fleetapi.Unpack(packed[i], &records[i])
+		err = records[i].decode(packed[i])
 		if err == nil {
 			offers[i], err = Verify(h.config.Bundle.WithRetired(), records[i].Parts)
 		}

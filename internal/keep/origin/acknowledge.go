@@ -38,7 +38,7 @@ func acknowledging[In, Out any](s *service, limit int64, run func(*http.Request,
 
 // Acknowledge is the one place that keeps an answer back until no lease contradicts its change, or else says how long that is.
 func Acknowledge(w http.ResponseWriter, r *http.Request, wait time.Duration, answer any) error {
-	if wait > 0 && httpguts.HeaderValuesContainsToken(r.Header["Prefer"], originapi.PreferAsync) {
+	if wait > 0 && prefersAsync(r) {
 		tellWait(w, wait)
 		wire.SetType(w, wire.JSON.Type)
 		w.WriteHeader(http.StatusAccepted)
@@ -46,6 +46,10 @@ func Acknowledge(w http.ResponseWriter, r *http.Request, wait time.Duration, ans
 		return wire.Errorf(http.StatusServiceUnavailable, "the change is committed, but a lease may still contradict it")
 	}
 	return wire.JSON.Write(w, answer)
+}
+
+func prefersAsync(r *http.Request) bool {
+	return httpguts.HeaderValuesContainsToken(r.Header["Prefer"], originapi.PreferAsync)
 }
 
 // LeasesEnd is part of Host.

@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 )
 
 // readsPacks is the first protocol number whose nodes read packs.
@@ -18,7 +19,7 @@ const buryEvery = 2 * time.Second
 // buryPurged keeps purged titles from filling etcd, until ctx ends.
 func (s *service) buryPurged(ctx context.Context) {
 	for pause.For(ctx, time.Duration(s.config.Number)*buryEvery) {
-		_ = s.catalogue.ForgetOldPurges(ctx) // The next round tries again.
+		_ = s.catalogue.ForgetOldPurges(ctx, catalogue.KeptPurges) // The next round tries again.
 		for due := s.catalogue.BurialDue(); due; {
 			more, err := s.catalogue.Bury(ctx)
 			if err != nil && ctx.Err() == nil {

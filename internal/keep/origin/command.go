@@ -38,14 +38,14 @@ func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "the change is committed, but %v", err)
 	}
 	s.noteBeforeAnswer(r.Context())
-	if order.Intent.What != "revoke" {
+	if order.Intent.What != "revoke" && r.URL.Path != originapi.PathPurge {
 		return answer, nil
 	}
-	err = s.catalogue.Sync(r.Context()) // The answer may be a receipt's, and ahead of the mirror.
+	err = s.syncOwnWrites(r.Context()) // The answer may be a receipt's, and ahead of the mirror.
 	if err != nil {
 		return nil, err
 	}
-	return answer, s.saveBeforeAnswer()
+	return answer, s.list.saveBeforeAnswer(r.Context())
 }
 
 // CatchUp implements Services.

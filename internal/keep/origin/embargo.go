@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // A version's manifest, hashes and chunks go only to a caller that mayHave it. Every route that has any of those asks that.
@@ -78,12 +78,12 @@ func (s *service) hasPassFor(who reader, version catalogue.TitleVersion) bool {
 	return isGood && begun.Manifest == version.Manifest
 }
 
-// mirrorAllows reports whether a reader may have a version, if the mirror is current but for the purges that peers have told of.
+// mirrorAllows reports whether a reader may have a version, if the mirror is current but for what the node has heard beside it.
 func (s *service) mirrorAllows(who reader, version catalogue.TitleVersion) bool {
 	if who.isTrusted() {
 		return true
 	}
-	if len(version.Tracks) > 0 && s.purges.Voids(version.Tracks[0], s.catalogue.Era()) {
+	if len(version.Tracks) > 0 && s.list.Ends(withheld.Grant{First: version.Tracks[0], Given: withheld.Version{Era: s.catalogue.Era()}}) {
 		return false
 	}
 	present := s.clock.read()
@@ -99,6 +99,9 @@ func (s *service) mayHave(ctx context.Context, who reader, manifest title.Hash) 
 	}
 	if who.isTrusted() {
 		return version, nil
+	}
+	if err := s.withheld.checkOpen(); err != nil && !s.hasPassFor(who, version) {
+		return version, err
 	}
 	if !s.isConfirmed() {
 		if s.hasPassFor(who, version) {
@@ -293,14 +296,14 @@ func (n *Node) checkChunkAlone(r *http.Request, hash title.Hash) error {
 // passedManifest gives the manifest that a reader's pass is good for, as far as a node with no catalogue can tell.
 func (n *Node) passedManifest(ctx context.Context, who reader) (manifest title.Hash, isGood bool) {
 	pass, isGood := n.passOf(who)
-	if !isGood || n.purges.IsLost() {
+	if !isGood || n.list.IsLost() {
 		return manifest, false
 	}
 	known, err := n.outlines.Outline(ctx, pass.Manifest)
 	if err != nil || len(known.Tracks) == 0 {
 		return manifest, false
 	}
-	return pass.Manifest, !n.purges.VoidsPass(purge.MarkOf(pass.Name), known.Tracks[0].ID, pass.Era)
+	return pass.Manifest, !n.list.Ends(pass.Grant(known.Tracks[0].ID))
 }
 
 // hasChunk reports whether a manifest names a chunk. One that is lost names none.

@@ -12,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/memory"
@@ -142,8 +141,8 @@ type Services interface {
 	PassTerms() originapi.PassTerms
 	// LeasesEnd gives, from memory, when every lease so far will have ended.
 	LeasesEnd() time.Time
-	// Purges has those that access points must know of.
-	Purges() *purge.Ledger
+	// Withheld gives the list of what is withheld.
+	Withheld() *Withheld
 	// NeverPublished gives those of some names that no title had before the call, not even one that has been purged.
 	NeverPublished(ctx context.Context, names []string) ([]string, error)
 
@@ -153,9 +152,10 @@ type Services interface {
 	Revoke(ctx context.Context, subjects ...originapi.Subject) error
 	// Holders lists, from memory, the credentials on record that are not revoked.
 	Holders() []originapi.Holder
-	// RevocationsAfter gives what an access point with some version lacks of the revocations that this node has
-	// seen: the changes, or nil if there are none, or the whole list for zero. Do not change it.
+	// RevocationsAfter gives what an access point of aa21c153 lacks of the revocations: the changes, or nil if there are none, or
+	// the whole list for zero. PurgesAfter gives its purges, from 0 and then from what the last call gave. Change neither.
 	RevocationsAfter(has trust.ListVersion) *trust.RevocationList
+	PurgesAfter(had int64) (purges []originapi.Purge, next int64)
 
 	// Once runs the command of a request from Acting, as catalogue.Once does. In stands for its body. IssueTokens and
 	// Revoke are called within it, and make their own steps and entries of the audit log.

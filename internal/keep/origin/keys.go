@@ -9,6 +9,8 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 )
@@ -38,9 +40,11 @@ func (s *service) holders(*http.Request) ([]originapi.Holder, error) {
 
 // checkKeys refuses keys that are not the cluster's. An earlier release put none on record, but its keys sealed the saved revocations.
 func checkKeys(dir string, bundle *trust.Bundle, records *catalogue.Catalogue) error {
-	path := filepath.Join(dir, revocationsName)
-	list, err := readRevocations(path, bundle)
-	if !records.KnowsKeys() && errors.Is(err, trust.ErrBadSignature) && list.Seal != nil {
+	path := filepath.Join(dir, "revocations")
+	saved, _ := diskcall.ReadRequired(path) // Without it there is only the record.
+	var list trust.RevocationList
+	isSealed := wire.CBOR.Unmarshal(saved, &list) == nil && list.Seal != nil
+	if !records.KnowsKeys() && isSealed && bundle.WithRetired().CheckSeal(&list) != nil {
 		return fmt.Errorf("this node's keys did not sign %s: give it this cluster's latest %s, or delete that file if the keys are right",
 			path, trust.AuthorityFile)
 	}

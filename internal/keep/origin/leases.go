@@ -92,6 +92,9 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 	if err == nil {
 		_, err = s.guard.Caller(r, trust.RoleAP)
 	}
+	if err == nil {
+		err = s.withheld.checkOpen()
+	}
 	if err != nil {
 		return grant, err
 	}
@@ -100,6 +103,7 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 	if term == 0 {
 		return grant, wire.Errorf(http.StatusNotFound, "the origin grants no leases")
 	}
+	list := s.catalogue.Withheld.Version() // So is this, so that the lease allows for all of it.
 	titles, mark, err := l.titles()
 	if err != nil {
 		return grant, err
@@ -117,8 +121,13 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 	if err != nil {
 		return grant, err
 	}
-	grant.Revocations = s.RevocationsAfter(ask.Revocations)
-	grant.Lease, err = originapi.SignLease(s.config.Authority, lease.Lease{Nonce: ask.Nonce, Term: term, Mark: mark, Holder: ask.Holder}, settings)
+	if ask.List != nil {
+		grant.Withheld = s.withheld.After(*ask.List)
+	} else {
+		grant.Revocations = s.RevocationsAfter(ask.Revocations)
+	}
+	granted := lease.Lease{Nonce: ask.Nonce, Term: term, Mark: mark, Holder: ask.Holder}
+	grant.Lease, err = originapi.FullLease{Lease: granted, Settings: settings, List: list}.Sign(s.config.Authority)
 	return grant, err
 }
 

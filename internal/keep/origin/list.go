@@ -95,7 +95,10 @@ func nextLicenceDate(listings []Listing, now time.Time) (next time.Time) {
 
 // findList gives the current or a recent list by its digest, or a card of the current one, or blob.ErrNotFound.
 func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, error) {
-	_, err := s.currentList(ctx) // Another node may have answered the look-up.
+	err := s.withheld.checkOpen()
+	if err == nil {
+		_, err = s.currentList(ctx) // Another node may have answered the look-up.
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ type Node struct {
 	turnedAway  hostList
 	finder      *finder
 	possessions *possessions
-	purges      *purges
+	list        *ownList
 	clock       *majorityClock
 	// confirmed is a time at which the mirror of the titles was current, or nil.
 	confirmed atomic.Pointer[time.Time]
@@ -59,7 +59,7 @@ type Node struct {
 	// bucketFault is set while the last look at the bucket has failed.
 	bucketFault atomic.Pointer[error]
 
-	// listFault is set while the node waits for its saved revocations.
+	// listFault is set while the node waits for its saved list, or has found its cluster rolled back.
 	listFault atomic.Pointer[string]
 	// hasOwnRevocations is set once the guard has every revocation that this node has ever acknowledged.
 	hasOwnRevocations atomic.Bool
@@ -120,8 +120,8 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.finder = newFinder(n.shed)
 	n.possessions = newPossessions()
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
-	n.recallRevocations()
-	n.purges, n.clock = openPurges(c, n.group), newMajorityClock(n.group)
+	n.list, n.clock = openOwnList(c, n.group, &n.guard), newMajorityClock(n.group)
+	n.hasOwnRevocations.Store(n.list.savesBeforeAnswering() && n.list.WasSaved())
 	n.guard.Refresh = func(ctx context.Context) error {
 		if err := n.catchUp(ctx); err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "can't check the credential: %v", err)
@@ -168,7 +168,7 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return n.stores.awaitSurvey(ctx) })
 	group.Go(func() error { return n.refuseOldPeers(ctx) })
-	group.Go(func() error { n.purges.run(ctx); return nil })
+	group.Go(func() error { n.list.run(ctx); return nil })
 	group.Go(func() error { n.clock.follow(ctx); return nil })
 	group.Go(func() error {
 		defer stopServing()
@@ -202,7 +202,7 @@ func (n *Node) handler() http.Handler {
 	}
 	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context(), replica.Operator), nil })))
 	mux.Handle("POST "+pathStanding, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveStanding)))
-	mux.Handle("POST "+pathPurges, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.purges.serve)))
+	mux.Handle("POST "+pathPeerList, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.list.forPeer)))
 	mux.Handle("POST "+pathPossession, n.peersOnly(wire.Endpoint(wire.CBOR, commitBytes, n.possessions.serveUnsent)))
 	mux.Handle("POST "+pathSavedTrack, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveSavedTrack)))
 	mux.Handle("POST "+pathVerdict, n.peersOnly(wire.Query(wire.CBOR, n.clock.serveVerdict)))

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -126,8 +127,11 @@ func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifes
 			return title.NewObject(encoded), nil
 		}
 	}
-	edit.Version++
-	manifest.SetVersion(edit.Version)
+	// After a restore, a number may be that of a lost version with the same content, whose purge holds for good.
+	for isTaken := true; isTaken; isTaken = len(manifest.Tracks) > 0 && s.catalogue.IsPurged(manifest.Tracks[0].ID) {
+		edit.Version++
+		manifest.SetVersion(edit.Version)
+	}
 	encoded, err := manifest.Encode()
 	if err != nil {
 		return title.Object{}, wire.Errorf(http.StatusBadRequest, "%v", err)
@@ -237,6 +241,29 @@ func (s *service) record(kind history.Kind, manifest *title.Manifest) {
 
 func (s *service) withdraw(r *http.Request, change originapi.Change) (originapi.Title, error) {
 	return s.edit(r.Context(), change, func(edit *catalogue.Edit) error { return edit.Withdraw(r.Context()) })
+}
+
+// purgeEverywhere is in force at once, and is answered once the access points that are up have it too.
+func (s *service) purgeEverywhere(r *http.Request, change originapi.Change) (purged originapi.Purged, err error) {
+	answer, err := s.Once(r, change, catalogue.Order{}, func(ctx context.Context) (any, error) { return s.purge(r.WithContext(ctx), change) })
+	if err == nil {
+		err = json.Unmarshal(answer, &purged.Title)
+	}
+	if err == nil && !prefersAsync(r) {
+		purged.Unconfirmed, err = s.unconfirmed(r)
+	}
+	return purged, err
+}
+
+func (s *service) unconfirmed(r *http.Request) ([]string, error) {
+	if s.lent.AwaitSites == nil {
+		return []string{}, nil
+	}
+	names, err := s.lent.AwaitSites(r.Context(), s.catalogue.Withheld.Version())
+	if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "the origin has every purge in force, but can't tell which access points have: %v", err)
+	}
+	return append([]string{}, names...), nil
 }
 
 func (s *service) purge(r *http.Request, change originapi.Change) (originapi.Title, error) {

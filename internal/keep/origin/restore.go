@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -306,7 +305,7 @@ func (r Refounding) eraAfter(ctx context.Context, stores *stores, last uint32) (
 }
 
 func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {
-	snapshot.Era, snapshot.Records = era, append(slices.Clip(snapshot.Records), catalogue.IdentityRecord(identity), r.layout(era).Record())
+	snapshot.Era, snapshot.Records = era, append(catalogue.Closed(snapshot.Records, era), catalogue.IdentityRecord(identity), r.layout(era).Record())
 	path := filepath.Join(r.Dir, nodefile.Staged)
 	err := backup.WriteSnapshot(path, r.Bundle, snapshot)
 	if err != nil || os.Geteuid() != 0 { // Only root can give a file away.

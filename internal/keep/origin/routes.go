@@ -23,14 +23,11 @@ const (
 	smallBytes  = 4 << 10
 	listBytes   = 8 << 20
 	commitBytes = title.MaxManifestBytes*4/3 + smallBytes // base64
-	// revocationsBytes holds an entry for each of 240,000 tablets, as there may be after a restore.
-	revocationsBytes = 48 << 20
 )
 
 func (s *service) routes() {
 	s.titles.Routes(s.mux, s.peersOnly)
 	s.blobs.Routes(s.mux, s.peersOnly)
-	s.mux.Handle("POST "+pathRevocations, s.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, s.serveRevocations)))
 	for pattern, handler := range map[string]wire.Handler{
 		"GET " + originapi.PathChunks + "{hash}":       s.serveChunk,
 		"GET " + originapi.PathBlobs + "{hash}":        s.serveBlob,
@@ -42,9 +39,13 @@ func (s *service) routes() {
 	} {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
 	}
-	const reinstating = "POST " + originapi.PathReinstate
-	reinstate := wire.Endpoint(wire.CBOR, revocationsBytes, s.reinstate)
-	s.mux.Handle(reinstating, s.metrics.counted(reinstating, wire.EvenRevoked(reinstate, s.guard.Viewers(reinstate), trust.RoleAP, trust.RoleTablet)))
+	for pattern, handler := range map[string]wire.Handler{
+		"POST " + originapi.PathWithheld:  wire.Endpoint(wire.CBOR, smallBytes, s.withheld.serveAfter),
+		"POST " + originapi.PathReturn:    wire.Endpoint(wire.CBOR, originapi.MaxReturnBytes, s.returns().take),
+		"POST " + originapi.PathReinstate: wire.Endpoint(wire.CBOR, originapi.MaxListBytes, s.returns().reinstate),
+	} {
+		s.mux.Handle(pattern, s.metrics.counted(pattern, wire.EvenRevoked(handler, s.guard.Viewers(handler), trust.RoleAP, trust.RoleTablet)))
+	}
 	const granting = "POST " + originapi.PathGrant
 	s.mux.Handle(granting, s.metrics.counted(granting, s.guard.Require(wire.Endpoint(wire.CBOR, smallBytes, s.lessor.grant), trust.RoleAP)))
 	const enrolling = "POST " + originapi.PathEnrol
@@ -153,7 +154,7 @@ func (s *service) enrol(r *http.Request, enrolment originapi.Enrolment) (certifi
 	if err != nil {
 		return nil, err
 	}
-	return certificate, s.saveBeforeAnswer()
+	return certificate, s.list.saveBeforeAnswer(r.Context())
 }
 
 func serveObject(w http.ResponseWriter, r *http.Request, open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) error {
@@ -245,6 +246,11 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, nonce string) error {
+	err := s.withheld.checkOpen()
+	if err != nil {
+		return err
+	}
+	list := s.catalogue.Withheld.Version() // It is read first, so that the answer allows for all of it.
 	settings, err := s.tabletSettings(r.Context())
 	if err != nil {
 		return err
@@ -254,7 +260,7 @@ func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, non
 		return errClocksDiffer
 	}
 	now := present.earliest // A pass that is dated ahead would outlast its life, and a purge.
-	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: s.catalogue.Era(), Settings: settings}
+	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: list.Era, List: list, Settings: settings}
 	lookup.Oldest, lookup.PurgedInEra = s.catalogue.Oldest(name), s.catalogue.PurgedInEra(name)
 	if lookup.State == originapi.Live {
 		lookup.Manifest = entry.Manifest

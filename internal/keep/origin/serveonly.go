@@ -157,7 +157,7 @@ func (b *borrower) problem() string {
 // admit gives a 503 for each request that the caller should take to a voting node.
 func (b *borrower) admit(next http.Handler) wire.Handler {
 	// Only a node with a vote can answer for a revocation later.
-	forVoters := []string{originapi.PathEnrol, originapi.PathReinstate}
+	forVoters := []string{originapi.PathEnrol, originapi.PathReturn, originapi.PathReinstate}
 	if b.node.config.LongestLease == 0 {
 		forVoters = append(forVoters, originapi.PathGrant)
 	}

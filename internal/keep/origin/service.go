@@ -29,8 +29,7 @@ type service struct {
 	listing  listing
 	lists    passengerLists
 	lessor   lessor
-	saved    savedList
-	ahead    revocationsAhead
+	withheld *Withheld
 	uploads  *replica.Intake
 	keepers  []*keeper
 	recorder *recorder
@@ -49,13 +48,13 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 	}
 	s.catalogue.Outside, s.catalogue.KeepReceipts = n.witness != nil, n.config.KeepReceipts
 	s.catalogue.Leases.Longest, s.lessor.s = n.config.LongestLease, s
-	s.catalogue.Clock, s.catalogue.OnPurge = n.clock.now, n.purges.Hear
-	s.catalogue.Present = n.clock.bounds
-	s.ahead.mirrored = s.catalogue.Reached
+	s.catalogue.Clock, s.catalogue.Present = n.clock.now, n.clock.bounds
+	s.withheld = &Withheld{authority: n.config.Authority, catalogue: s.catalogue, held: n.list.Holder, changed: make(chan struct{})}
 	if n.borrower == nil {
 		s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
 	}
 	s.recorder = newRecorder(s.catalogue, n.config.Authority)
+	life := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.catalogue.Follow(ctx) })
 	if n.witness != nil { // The embedded etcd has no quota.
@@ -73,7 +72,14 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err != nil {
 			return err
 		}
-		err = s.reinstateSaved(ctx)
+		s.lent = s.host(etcd)
+		var run func(context.Context) error
+		if n.config.Mount != nil {
+			run, err = n.config.Mount(ctx, s.lent)
+		}
+		if err == nil {
+			err = s.takeOverList(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -84,16 +90,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if s.borrower == nil {
 			_ = s.catalogue.RecordKeyStep(s.asItself(ctx), s.config.Authority)
 		}
-		n.purges.Follow(s.catalogue.Lineage())
-		s.catalogue.RetellPurges()
 		n.clock.awaitSecondOpinion(ctx)
 		s.routes()
-		s.lent = s.host(etcd)
-		if n.config.Mount != nil {
-			run, err := n.config.Mount(ctx, s.lent)
-			if err != nil {
-				return err
-			}
+		if run != nil {
 			group.Go(func() error { return run(ctx) })
 		}
 		for _, k := range s.keepers {
@@ -111,9 +110,8 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if n.config.S3 != nil {
 			group.Go(func() error { return s.watchBucket(ctx) })
 		}
-		n.guard.Revocations.Also.Store(new(s.ahead.revoked))
-		group.Go(func() error { s.followPeers(ctx); return nil })
-		group.Go(func() error { s.saveRevocations(ctx); return nil })
+		group.Go(func() error { s.withheld.announce(ctx); return nil })
+		group.Go(func() error { return s.withheld.follow(ctx) })
 		group.Go(func() error { s.keepOutlines(ctx); return nil })
 		group.Go(func() error { s.recorder.run(ctx); return nil })
 		s.startChores(ctx, group, etcd)
@@ -124,10 +122,39 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		return nil
 	})
 	err := group.Wait()
+	if errors.Is(err, errRolledBack) { // The node stays up to say why, and to show the others.
+		n.listFault.Store(new("stopped: " + err.Error()))
+		n.config.Log.Error("stopped", "cause", err)
+		<-life.Done()
+		return nil
+	}
 	if errors.Is(err, catalogue.ErrDamaged) {
 		return fmt.Errorf("%w: %w", member.ErrDamaged, err)
 	}
 	return err
+}
+
+// takeOverList returns once the catalogue has all that the node's saved list had, and is sure to be no older.
+func (s *service) takeOverList(ctx context.Context) error {
+	err := s.awaitSavedList(ctx)
+	for err == nil {
+		var isSure bool
+		isSure, err = s.withheld.checkHistory(ctx)
+		if err == nil && isSure && s.returns().inherit(s.asItself(ctx), s.borrower == nil) == nil {
+			s.list.source.Store(s.withheld)
+			s.guard.Revocations.Unknown.Store(false)
+			s.hasOwnRevocations.Store(true)
+			return nil
+		}
+		if err == nil && !pause.For(ctx, settleWait) {
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (s *service) returns() returns {
+	return returns{Withheld: s.withheld, guard: &s.guard, settings: s.lent.TabletSettings.stored()}
 }
 
 // startChores starts those that differ between a node that votes and one that only serves.

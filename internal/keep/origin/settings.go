@@ -10,13 +10,14 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 )
 
 // TabletSettings gives each look-up and lease the tablets' central settings, as current as its titles are.
 // A nil one has none.
 type TabletSettings struct {
-	key  string
-	sign func(value []byte) (*trust.Signed, error)
+	record SettingsRecord
+	sign   func(value []byte) (*trust.Signed, error)
 
 	reading *semaphore.Weighted
 	last    atomic.Pointer[readSettings]
@@ -27,11 +28,21 @@ type readSettings struct {
 	signed   *trust.Signed
 }
 
-// NewTabletSettings follows a key of etcd that only commands write. Sign gives nil for a value with nothing for tablets.
-func NewTabletSettings(key string, sign func(value []byte) (*trust.Signed, error)) *TabletSettings {
-	t := &TabletSettings{key: key, sign: sign, reading: semaphore.NewWeighted(1)}
+// NewTabletSettings follows a record that only commands and merges write. Sign gives nil for a value with nothing for tablets.
+func NewTabletSettings(record SettingsRecord, sign func(value []byte) (*trust.Signed, error)) *TabletSettings {
+	t := &TabletSettings{record: record, sign: sign, reading: semaphore.NewWeighted(1)}
 	t.last.Store(&readSettings{})
 	return t
+}
+
+// SettingsRecord says where in etcd they are, and how the age limit is kept there.
+type SettingsRecord = catalogue.Settings
+
+func (t *TabletSettings) stored() *SettingsRecord {
+	if t == nil {
+		return nil
+	}
+	return &t.record
 }
 
 // withKey adds the settings' key to some others.
@@ -39,7 +50,7 @@ func (t *TabletSettings) withKey(others ...string) []string {
 	if t == nil {
 		return others
 	}
-	return append(others, t.key)
+	return append(others, t.record.Key)
 }
 
 // asOf gives settings that are no older than a revision. Callers who want the same one share a read.
@@ -59,7 +70,7 @@ func (t *TabletSettings) asOf(ctx context.Context, etcd clientv3.KV, revision in
 	if last.revision >= revision {
 		return last.signed, nil
 	}
-	answer, err := etcd.Get(ctx, t.key, options...)
+	answer, err := etcd.Get(ctx, t.record.Key, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +94,7 @@ func (s *service) tabletSettings(ctx context.Context) (*trust.Signed, error) {
 	if s.member != nil { // Its own etcd has all that the mirror has, with no majority too.
 		options = append(options, clientv3.WithSerializable())
 	}
-	signed, err := s.lent.TabletSettings.asOf(ctx, s.lent.Etcd, s.catalogue.Reached().Revision, options...)
+	signed, err := s.lent.TabletSettings.asOf(ctx, s.lent.Etcd, s.catalogue.Revision(), options...)
 	if err != nil {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "can't read the tablets' settings: %v", err)
 	}

@@ -28,7 +28,7 @@ func (s *service) routeStaff() {
 		routes.Withdraw: command(s, smallBytes, s.withdraw),
 		routes.Lease:    wire.Query(wire.JSON, s.lessor.state),
 		routes.SetLease: command(s, smallBytes, s.lessor.setTerm),
-		routes.Purge:    command(s, smallBytes, s.purge),
+		routes.Purge:    acknowledging(s, smallBytes, s.purgeEverywhere),
 		routes.Sweep:    wire.NoBody(s.serveSweep),
 		routes.Tokens: command(s, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
 			return s.IssueTokens(r.Context(), t)
@@ -36,14 +36,18 @@ func (s *service) routeStaff() {
 		routes.Revoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
 			return s.catalogue.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
-		routes.OpenAPI:    wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
-		routes.Holders:    wire.Query(wire.JSON, s.holders),
-		routes.Revoked:    wire.Query(wire.JSON, s.serveRevoked),
-		routes.Audit:      wire.Query(wire.JSON, s.actions),
-		routes.Backup:     wire.Query(wire.CBOR, s.backUp),
-		routes.NoteBackup: question(s, smallBytes, backupAge{s.catalogue.Backups, s.Now}.note),
-		routes.Download:   s.serveDownload,
-		routes.Lost:       wire.Query(wire.JSON, s.serveLost),
+		routes.OpenAPI: wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
+		routes.Holders: wire.Query(wire.JSON, s.holders),
+		routes.Revoked: wire.Query(wire.JSON, func(*http.Request) (*trust.RevocationList, error) {
+			return s.RevocationsAfter(trust.ListVersion{}), nil
+		}),
+		routes.Unconfirmed: wire.Query(wire.JSON, s.unconfirmed),
+		routes.Reopen:      command(s, smallBytes, s.withheld.reopen),
+		routes.Audit:       wire.Query(wire.JSON, s.actions),
+		routes.Backup:      wire.Query(wire.CBOR, s.backUp),
+		routes.NoteBackup:  question(s, smallBytes, backupAge{s.catalogue.Backups, s.Now}.note),
+		routes.Download:    s.serveDownload,
+		routes.Lost:        wire.Query(wire.JSON, s.serveLost),
 	} {
 		s.mux.Handle(route.Pattern(), s.metrics.counted(route.Pattern(), s.whenCurrent(route, handler)))
 	}

@@ -4,22 +4,23 @@ import (
 	"context"
 	"net/http"
 
-	"velmora.example/roadside.git/internal/api/purge"
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // A node whose etcd is stopped hears of no revocation, so its own list can refuse a caller but not admit one.
 // That takes a node that has a majority. Failing that it takes every node, since the one that acknowledged
-// a revocation has it. Each answer brings that node's purges too.
+// a revocation has it. Each answer brings that node's list too.
 
 const pathStanding = "/peer/v1/standing"
 
-// A standingQuestion asks after a credential, and for the purges that the asker lacks.
+// A standingQuestion asks after a credential, and for the parts of the list that the asker lacks.
 type standingQuestion struct {
 	trust.Identity
-	Had purge.Cursor
+	Has withheld.Version
 }
 
 // standing is one node's word on a credential.
@@ -27,7 +28,7 @@ type standing struct {
 	Revoked bool
 	// Current is set if the node has every acknowledged revocation. Otherwise it has those that it acknowledged itself.
 	Current bool
-	Purges  purgeNews
+	Parts   originapi.Parts
 }
 
 func (n *Node) standingOf(ctx context.Context, asked standingQuestion) (standing, error) {
@@ -35,8 +36,8 @@ func (n *Node) standingOf(ctx context.Context, asked standingQuestion) (standing
 		return standing{}, n.notReady()
 	}
 	current := n.gates.askEtcd(ctx, n.catchUp) == nil
-	lacked, err := n.purges.newsAfter(asked.Had)
-	return standing{Revoked: n.guard.Revocations.Revoked(asked.Identity), Current: current, Purges: lacked}, err
+	lacked, err := n.list.forPeer(nil, asked.Has)
+	return standing{Revoked: n.guard.Revocations.Revoked(asked.Identity), Current: current, Parts: lacked}, err
 }
 
 func (n *Node) serveStanding(r *http.Request, asked standingQuestion) (standing, error) {
@@ -48,7 +49,7 @@ func (n *Node) inGoodStanding(ctx context.Context, id trust.Identity) bool {
 	ctx, cancel := context.WithTimeout(ctx, inquiryWait)
 	defer cancel()
 	answers := peer.Ask(n.group.All, func(node peer.Peer) (standing, error) {
-		asked := standingQuestion{Identity: id, Had: n.purges.cursorAt(node)}
+		asked := standingQuestion{Identity: id, Has: n.list.has()}
 		if node == n.group.Self {
 			return n.standingOf(ctx, asked)
 		}
@@ -58,7 +59,7 @@ func (n *Node) inGoodStanding(ctx context.Context, id trust.Identity) bool {
 	for range n.group.All {
 		answer := <-answers
 		if answer.Err == nil {
-			n.purges.take(answer.From, answer.Value.Purges)
+			n.list.takeFromPeer(answer.Value.Parts)
 		}
 		good := answer.Err == nil && !answer.Value.Revoked
 		if answer.Err == nil && answer.Value.Current {

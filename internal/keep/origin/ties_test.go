@@ -32,8 +32,7 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 	_, err := c.Operator.Withdraw(ctx, "film")
 	require.NoError(t, err)
 	require.NoError(t, records.Sync(ctx))
-	var told atomic.Int64
-	records.OnPurge = func(purges ...originapi.Purge) { told.Add(int64(len(purges))) }
+	first := records.Tracks(records.Title("film"))[0]
 	setClock(records, -48*time.Hour)
 	edit, err := records.Edit(originapi.Change{Name: "film", Changes: records.Title("film").Changes})
 	require.NoError(t, err)
@@ -42,11 +41,9 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 	for _, lead := range []time.Duration{0, 48 * time.Hour} {
 		require.NoError(t, records.Sync(ctx))
 		setClock(records, lead)
-		require.NoError(t, records.ForgetOldPurges(ctx))
+		require.NoError(t, records.ForgetOldPurges(ctx, 0))
 		require.NoError(t, records.Sync(ctx))
-		told.Store(0)
-		records.RetellPurges()
-		require.EqualValues(t, 1, told.Load(), "by a clock that leads by %v", lead)
+		require.True(t, records.IsPurged(first), "by a clock that leads by %v", lead)
 	}
 }
 

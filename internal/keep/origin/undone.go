@@ -9,7 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 )
 
-// datesAtRisk tells an operator which dates a snapshot brings back. Nothing that is left knows of later changes, so
+// datesAtRisk tells an operator which dates a snapshot brings back. Only devices know of later changes, so
 // it names each title that was under embargo at the snapshot's last change.
 func datesAtRisk(records []originapi.Record, written, now time.Time) ([]string, error) {
 	entries, err := catalogue.TitlesIn(records)
@@ -21,7 +21,7 @@ func datesAtRisk(records []originapi.Record, written, now time.Time) ([]string, 
 	if since.IsZero() { // It has never had a title, so it brings back no date.
 		return nil, nil
 	}
-	lines := []string{fmt.Sprintf("every change of dates, withdrawal and purge since %s is undone: repeat those before devices reach this origin", since.UTC().Format(time.RFC3339))}
+	lines := []string{fmt.Sprintf("every change of dates, withdrawal and purge since %s comes back from the access points, and no view begins until most have been heard. If they are not to come, repeat those changes before roadside reopen", since.UTC().Format(time.RFC3339))}
 	for _, entry := range titles {
 		if entry.StateAt(since) != originapi.NotYetLicensed {
 			continue

@@ -177,7 +177,7 @@ func (l *List) begin(whole Version, oldest int) {
 	l.chain, l.oldest, l.latest = nil, 0, nil
 	maps.DeleteFunc(l.entries, func(_ Key, h held) bool {
 		isSpokenFor := h.part.To.Era == whole.Era && h.Revision <= whole.Revision
-		return isSpokenFor || h.part.Signed != nil && h.part.Signer < oldest
+		return isSpokenFor || h.part.isRetired(oldest)
 	})
 	for _, h := range l.entries {
 		l.noteLatest(h.part)
@@ -286,10 +286,10 @@ func (l *List) partsOf(wanted func(*Part) bool) []*Part {
 	})
 }
 
-// Before gives the entries in force that came in an earlier era than some.
-func (l *List) Before(era uint32) (entries []Entry) {
+// Before gives the entries in force that came in an earlier era than some, less those that a key before the oldest signed.
+func (l *List) Before(era uint32, oldest int) (entries []Entry) {
 	for _, h := range l.entries {
-		if h.part.To.Era < era {
+		if h.part.To.Era < era && !h.part.isRetired(oldest) {
 			entries = append(entries, *h.Entry)
 		}
 	}

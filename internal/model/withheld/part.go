@@ -61,6 +61,8 @@ func Run(after int64, to Version, entries []Entry, keys Keys) (run []*Part) {
 	}
 }
 
+func (p *Part) isRetired(oldest int) bool { return p.Signed != nil && p.Signer < oldest }
+
 // follows reports whether a part adds to a version, and leaves no gap.
 func (p *Part) follows(has Version) bool {
 	return p.To.Era == has.Era && p.From <= has.Revision && has.Revision < p.To.Revision

@@ -57,7 +57,11 @@ func (d *devices) all(ctx context.Context) ([]fleetapi.Device, error) {
 			unheard[holder.Name] = true
 		}
 	}
-	at, settings := d.node.Clock(), d.settings.current.Load()
+	settings, _, err := d.settings.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	at := d.node.Clock()
 	rows := d.register.sift(func(row *lastSeen, latest int64) bool {
 		s := &row.Sighting
 		if s.Kind == trust.RoleAP {

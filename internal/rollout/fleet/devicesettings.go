@@ -5,12 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -114,12 +113,21 @@ func (s deviceSettings) values(ofTablets bool, district string) device.Values {
 	return values
 }
 
-func (s deviceSettings) ageLimit() int {
+// ageLimit gives nil for none.
+func (s deviceSettings) ageLimit() *int {
 	limit, isSet := device.AgeLimit.In(s.values(true, ""))
 	if !isSet {
-		return math.MaxInt
+		return nil
 	}
-	return limit
+	return &limit
+}
+
+// unpackSettings takes a record's value, which is empty if there is none.
+func unpackSettings(value []byte) (s deviceSettings, err error) {
+	if len(value) > 0 {
+		err = fleetapi.Unpack(value, &s)
+	}
+	return s, err
 }
 
 func (s deviceSettings) forTablets(host *origin.Host) trust.Signed {
@@ -129,9 +137,25 @@ func (s deviceSettings) forTablets(host *origin.Host) trust.Signed {
 
 // settingsForViews lets the node give the tablets' settings with whatever begins a view.
 func settingsForViews(host *origin.Host) *origin.TabletSettings {
-	return origin.NewTabletSettings(keyDeviceSettings, func(value []byte) (*trust.Signed, error) {
-		var all deviceSettings
-		err := fleetapi.Unpack(value, &all)
+	record := origin.SettingsRecord{
+		Key: keyDeviceSettings,
+		AgeIn: func(value []byte) (*int, int64, error) {
+			all, err := unpackSettings(value)
+			return all.ageLimit(), all.TabletsAt, err
+		},
+		WithAge: func(value []byte, age int) ([]byte, error) {
+			all, err := unpackSettings(value)
+			if err == nil {
+				all, err = all.with(host.Now(), nil, []fleetapi.Setting{{Name: device.AgeLimit.Name, Value: strconv.Itoa(age)}})
+			}
+			if err != nil {
+				return nil, err
+			}
+			return fleetapi.Pack(all)
+		},
+	}
+	return origin.NewTabletSettings(record, func(value []byte) (*trust.Signed, error) {
+		all, err := unpackSettings(value)
 		if err != nil || all.TabletsAt == 0 {
 			return nil, err
 		}
@@ -143,23 +167,35 @@ func settingsForViews(host *origin.Host) *origin.TabletSettings {
 type settingsDesk struct {
 	*tenure
 	writing sync.Mutex
-	current atomic.Pointer[deviceSettings]
 	// laxLeasesEnd is when the leases end that have a higher age limit. isLowered is set until it allows for
 	// the last change. Both need the lock.
 	laxLeasesEnd time.Time
 	isLowered    bool
 }
 
-func newSettingsDesk(of *tenure, from *records) *settingsDesk {
-	d := &settingsDesk{tenure: of, laxLeasesEnd: of.node.host.LeasesEnd()} // The last leader may just have lowered it.
-	d.current.Store(&from.deviceSettings)
-	return d
+func newSettingsDesk(of *tenure) *settingsDesk {
+	return &settingsDesk{tenure: of, laxLeasesEnd: of.node.host.LeasesEnd()} // The last leader may just have lowered it.
 }
 
-func (d *settingsDesk) list(*http.Request) ([]fleetapi.Setting, error) {
-	d.writing.Lock() // Devices may have a change before its write returns.
-	defer d.writing.Unlock()
-	return append([]fleetapi.Setting{}, d.current.Load().List...), nil
+// read asks etcd, since after a restore any node may bring back a lower age limit. The condition holds until the next change.
+func (d *settingsDesk) read(ctx context.Context) (s deviceSettings, unchanged clientv3.Cmp, err error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdWait)
+	defer cancel()
+	found, err := d.node.host.Etcd.Get(ctx, keyDeviceSettings)
+	if err != nil {
+		return s, unchanged, wire.Errorf(http.StatusServiceUnavailable, "can't read the settings: %v", err)
+	}
+	var revision int64
+	for _, record := range found.Kvs {
+		revision = record.ModRevision
+		s, err = unpackSettings(record.Value)
+	}
+	return s, clientv3.Compare(clientv3.ModRevision(keyDeviceSettings), "=", revision), err
+}
+
+func (d *settingsDesk) list(r *http.Request) ([]fleetapi.Setting, error) {
+	current, _, err := d.read(r.Context())
+	return append([]fleetapi.Setting{}, current.List...), err
 }
 
 func (d *settingsDesk) change(ctx context.Context, changes []fleetapi.Setting) (done, error) {
@@ -169,7 +205,11 @@ func (d *settingsDesk) change(ctx context.Context, changes []fleetapi.Setting) (
 	if err != nil {
 		return done{}, err
 	}
-	next, err := d.current.Load().with(d.node.Clock(), d.state.currentRoster(), changes)
+	current, unchanged, err := d.read(ctx)
+	if err != nil {
+		return done{}, err
+	}
+	next, err := current.with(d.node.Clock(), d.state.currentRoster(), changes)
 	if err != nil {
 		return done{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
@@ -177,11 +217,13 @@ func (d *settingsDesk) change(ctx context.Context, changes []fleetapi.Setting) (
 	if err != nil {
 		return done{}, err
 	}
-	d.isLowered = d.isLowered || next.ageLimit() < d.current.Load().ageLimit()
-	_, err = d.stepOf(ctx, origin.Step{Last: true, Answer: done{}})(nil, clientv3.OpPut(keyDeviceSettings, string(packed)))
-	if err == nil {
-		d.current.Store(&next)
+	was, is := current.ageLimit(), next.ageLimit()
+	d.isLowered = d.isLowered || is != nil && (was == nil || *is < *was)
+	writes := []clientv3.Op{clientv3.OpPut(keyDeviceSettings, string(packed))}
+	if slices.ContainsFunc(changes, func(s fleetapi.Setting) bool { return s.Name == device.AgeLimit.Name }) {
+		writes = append(writes, d.node.host.Withheld().AgeLimit(is, next.TabletsAt))
 	}
+	_, err = d.stepOf(ctx, origin.Step{Last: true, Answer: done{}})([]clientv3.Cmp{unchanged}, writes...)
 	return done{}, err
 }
 

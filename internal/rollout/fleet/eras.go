@@ -1,6 +1,11 @@
 package fleet
 
-import "fmt"
+import (
+	"fmt"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+)
 
 // laterEraProblem names an access point that has taken orders of a later era, and so takes none of this one's. The
 // leader must not outbid that: it can't tell whether it has replaced that origin, or been replaced by it.
@@ -17,4 +22,17 @@ func (v *fleetView) laterEraProblem(era uint32) string {
 	}
 	return fmt.Sprintf("access points such as %q have followed an origin of era %d, and take no orders from this one, of era %d. "+
 		"If this one is to replace that, back it up, and restore with --era %d", name, latest, era, latest+1)
+}
+
+// awaitedProblem is empty unless a restored origin is waiting to hear what was withheld.
+func awaitedProblem(awaited originapi.Awaited) string {
+	if awaited.Needed == 0 {
+		return ""
+	}
+	var sites fleetapi.Named
+	for _, name := range awaited.Sites {
+		sites.Add(name)
+	}
+	return fmt.Sprintf("restored, so no view can begin until %d more of these access points have told what was withheld since the backup: %s. "+
+		"To do without them, run roadside reopen", awaited.Needed, sites.String())
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin"
 )
@@ -16,13 +15,13 @@ const restPerStream = 500 * time.Microsecond
 // sentTerms is what the writer of a stream remembers having said of passes.
 type sentTerms struct {
 	terms  originapi.PassTerms
-	purges purge.Cursor
+	purges int64
 }
 
 // news gives nothing while the terms that were sent still hold.
 func (sent *sentTerms) news(host *origin.Host) (*originapi.PassTerms, []originapi.Purge) {
 	terms := host.PassTerms()
-	purges, next := host.Purges().After(sent.purges)
+	purges, next := host.PurgesAfter(sent.purges)
 	sameMinute := terms.Now/60 == sent.terms.Now/60
 	sameLeases := terms.Leases == sent.terms.Leases && terms.Opened == sent.terms.Opened
 	if sameMinute && sameLeases && len(purges) == 0 && terms.Purged == sent.terms.Purged {
@@ -34,14 +33,14 @@ func (sent *sentTerms) news(host *origin.Host) (*originapi.PassTerms, []originap
 
 // announcePurges tells the access points of each without waiting for their heartbeats, until ctx ends.
 func (o *office) announcePurges(ctx context.Context) {
-	ledger := o.node.host.Purges()
-	for grown := ledger.Grown(); ; {
+	ledger := o.node.host.Withheld()
+	for grown := ledger.Changed(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-grown:
 		}
-		grown = ledger.Grown()
+		grown = ledger.Changed()
 		woken := o.wakeAll()
 		pause.For(ctx, time.Duration(woken)*restPerStream)
 	}

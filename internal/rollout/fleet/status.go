@@ -36,13 +36,14 @@ func (s *surveyor) describe(namesEmbargoed bool) (fleetapi.Status, error) {
 	}
 	status := v.described
 	status.Time = s.node.Clock().UTC()
-	status.Settled = status.Settled && !v.countsOnRevoked()
+	awaited := s.node.host.Withheld().Awaited()
+	status.Settled, status.Awaited = status.Settled && !v.countsOnRevoked() && awaited.Needed == 0, awaited.Sites
 	var secret map[string]bool
 	if !namesEmbargoed {
 		secret = v.catalogue.embargoedAt(s.node.earliestNow())
 		status.Release = releaseWithout(status.Release, secret)
 	}
-	status.Problem = v.problem(s.archive.lostProblem(), secret)
+	status.Problem = v.problem(awaitedProblem(awaited), s.archive.lostProblem(), secret)
 	status.Events = v.calendar.from(status.Time).summary(v)
 	status.Cellular.Month = s.term.billing.describe()
 	status.Passengers.Overclaims = s.term.passengers.overclaims.list(now())
@@ -104,9 +105,9 @@ func (v *survey) status(last *survey) fleetapi.Status {
 }
 
 // problem joins all that keeps the origin from its work. It names no title that is secret.
-func (v *survey) problem(lost string, secret map[string]bool) string {
+func (v *survey) problem(awaited, lost string, secret map[string]bool) string {
 	doing := &v.doing
-	problems := []string{v.strangers, doing.Problem, v.missingProblem(doing.Missing, secret)}
+	problems := []string{awaited, v.strangers, doing.Problem, v.missingProblem(doing.Missing, secret)}
 	if doing.Settled && len(doing.Retiring) > 0 {
 		retiring := v.named(doing.Retiring)
 		problems = append(problems, "keep "+retiring.String()+" running: retired, but the copies there could not all be replaced")

@@ -22,8 +22,9 @@ type Catalogue struct {
 	*commands
 	*shelves
 	*library
-	Leases  *Leases
-	Backups *Backups
+	Leases   *Leases
+	Backups  *Backups
+	Withheld *Withheld
 }
 
 // New makes an empty one, which Follow fills. It keeps revocations up to date.
@@ -41,6 +42,7 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c.commands = &commands{mirror: c.mirror, log: c.auditLog, callers: c.credentials, KeepReceipts: ReceiptLife}
 	c.shelves = newShelves(c.mirror, c.auditLog)
 	c.library = newLibrary(c.mirror, c.auditLog, c.shelves)
+	c.Withheld = newWithheld(c)
 	return c
 }
 

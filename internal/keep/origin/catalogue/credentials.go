@@ -2,16 +2,15 @@ package catalogue
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"slices"
-	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // credentials has the enrolment tokens, who holds which credential, the revocations, and the steps of the keys.
@@ -33,16 +32,10 @@ type credentials struct {
 	since        *table[trust.ListVersion]
 	keySteps     *table[trust.Step]
 	restorations *table[restoration]
-
-	// newlyEnded has the subjects whose rows of ended the publisher has yet to take.
-	newlyEnded map[string]bool
-	publisher  publisher
-	// reinstating keeps a fleet that hands back the same list from spoiling each other's transactions.
-	reinstating sync.Mutex
 }
 
 func newCredentials(m *mirror, log *auditLog, revocations *trust.Revocations) *credentials {
-	c := &credentials{mirror: m, log: log, subjectOfToken: map[string]string{}, newlyEnded: map[string]bool{}}
+	c := &credentials{mirror: m, log: log, subjectOfToken: map[string]string{}}
 	c.tokens = mirrored(m, "token", func(subject string, t token, present bool) {
 		for digest := range t.expiries() {
 			setOrDelete(c.subjectOfToken, digest, subject, present)
@@ -55,7 +48,7 @@ func newCredentials(m *mirror, log *auditLog, revocations *trust.Revocations) *c
 			revocations.Only(subject, serial)
 		}
 	})
-	c.ended = mirrored(m, "ended", func(subject, _ string, present bool) { setOrDelete(c.newlyEnded, subject, true, present) })
+	c.ended = mirrored[string](m, "ended", nil)
 	c.endedAt = mirrored[trust.Step](m, "endedat", nil)
 	c.since = mirrored[trust.ListVersion](m, "since", nil)
 	c.keySteps = mirrored[trust.Step](m, "keys", nil)
@@ -139,27 +132,47 @@ func (c *credentials) end(authority *trust.Authority, subject, serial string, si
 	return []clientv3.Op{c.serials.put(subject, serial), c.since.put(subject, since), c.ended.put(subject, serial), c.endedAt.put(subject, step)}
 }
 
-// Reinstate takes in what a list of an earlier era knows, and the backup did not. Of two entries for
-// one subject the later stands, so lists may come in any order, and any number of times.
-func (c *credentials) Reinstate(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
-	if list.Version.Era >= c.Era() {
-		return nil
-	}
-	return c.Inherit(ctx, authority, list)
+// isShut reports a subject that has no good credential. It needs the lock.
+func (c *credentials) isShut(subject string) bool {
+	serial, listed := c.serials.rows[subject]
+	return listed && serial.value == ""
 }
 
-// Inherit is Reinstate for the list in a node's own folder. That may be of this era or a later one and yet unknown, if
-// the cluster was founded anew beside it. Its times then mean nothing here, so it speaks only of subjects that have no entry.
-func (c *credentials) Inherit(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
-	c.reinstating.Lock()
-	defer c.reinstating.Unlock()
-	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(list.Only)), maxOps/writesToEnd) {
-		_, lacking := c.reinstatements(authority, list, subjects)
+// credentialEntry needs the lock.
+func (c *credentials) credentialEntry(subject string) withheld.Entry {
+	since := c.since.rows[subject].value
+	return withheld.Entry{
+		Key:    withheld.Key{Kind: withheld.Credential, Subject: subject},
+		Serial: c.ended.rows[subject].value, Since: withheld.Stamp{Era: since.Era, Count: since.Revision},
+	}
+}
+
+// prunable reports whether a subject's entry may ever leave the list. Only tablets are numerous enough to need
+// it, and a rotation renews a credential in the keys' folder even if it is revoked.
+func prunable(authority *trust.Authority, subject string) bool {
+	return trust.HasRole(subject, trust.RoleTablet) && !inFolder(authority, subject)
+}
+
+// spent reports whether access points refuse a subject's ended credentials without being told. The origin
+// keeps its own row, and so never renews them. One restored from an older backup may have, for a moment, so the
+// count begins again at each restore. It needs the lock.
+func (c *credentials) spent(authority *trust.Authority, subject string) bool {
+	ended, known := c.endedAt.rows[subject]
+	step := max(ended.value, c.restoration(authority).Step)
+	return known && step.Outlived(authority.Bundle.Step()) && prunable(authority, subject)
+}
+
+// Reinstate takes in the credentials among some entries. Of two for one subject the later stands. If their stamps mean
+// nothing here, as in a list beside which the cluster was founded anew, they speak only of subjects that are unknown.
+func (c *credentials) Reinstate(ctx context.Context, authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) error {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e withheld.Entry) bool { return e.Kind != withheld.Credential })
+	for some := range slices.Chunk(entries, maxOps/writesToEnd) {
+		_, lacking := c.reinstatements(authority, some, onlyUnknown)
 		if len(lacking) == 0 { // What the mirror has, etcd has.
 			continue
 		}
 		err := c.Update(ctx, func() error {
-			conditions, ops := c.reinstatements(authority, list, subjects)
+			conditions, ops := c.reinstatements(authority, some, onlyUnknown)
 			if len(ops) == 0 {
 				return nil
 			}
@@ -175,19 +188,19 @@ func (c *credentials) Inherit(ctx context.Context, authority *trust.Authority, l
 	return nil
 }
 
-func (c *credentials) reinstatements(authority *trust.Authority, list *trust.RevocationList, subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op) {
+func (c *credentials) reinstatements(authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) (conditions []clientv3.Cmp, ops []clientv3.Op) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, subject := range subjects {
+	for _, e := range entries {
+		subject := e.Subject
 		_, listed := c.ended.rows[subject]
-		ours, theirs := c.since.rows[subject].value, list.Since[subject]
-		_, known := c.serials.rows[subject]
-		if known && list.Version.Era >= c.now().Era {
+		ours, theirs := c.since.rows[subject].value, trust.ListVersion{Era: e.Since.Era, Revision: e.Since.Count}
+		if _, known := c.serials.rows[subject]; known && onlyUnknown {
 			continue
 		}
 		switch {
 		case ours.Less(theirs) || ours == theirs && !listed:
-			ops = append(ops, c.end(authority, subject, list.Only[subject], theirs)...)
+			ops = append(ops, c.end(authority, subject, e.Serial, theirs)...)
 		case !listed: // An earlier release enrolled it after the restore, as if for the first time.
 			ops = append(ops, c.end(authority, subject, c.serials.rows[subject].value, ours)...)
 		}

@@ -130,6 +130,24 @@ func (c *mirror) answers(ctx context.Context) bool {
 	return err == nil
 }
 
+// get reads a record that the mirror does not follow. It is zero if there is none.
+func (c *mirror) get(ctx context.Context, key string) (*mvccpb.KeyValue, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptWait)
+	defer cancel()
+	found, err := c.etcd.Get(ctx, key)
+	if err != nil {
+		return nil, c.noMajority(err)
+	}
+	return append(found.Kvs, new(mvccpb.KeyValue))[0], nil
+}
+
+// Revision gives one up to which the mirror has every change.
+func (c *mirror) Revision() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.revision
+}
+
 // revisions has the revision of each key that a mirror has taken in.
 type revisions map[string]int64
 

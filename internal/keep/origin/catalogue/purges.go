@@ -4,81 +4,99 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
-// A purgeRecord is committed with a purge, and stays for as long as a pass may name one of its versions.
+// KeptPurges is how many purges the list remembers, and so how far back a restore can go and undo none. That is twenty
+// nights of a city that replaces 1,500 titles in each, and takes under 1 MB on a device.
+const KeptPurges = 30_000
+
+// A purgeRecord is committed with a purge.
 type purgeRecord struct {
-	// Tracks has the first of each version, or else a title's purge.Marks.
+	// Tracks has the first of each version, or else a title's withheld.Marks.
 	Tracks []chunk.TrackID
-	Era    uint32
+	// Era is the last whose grants it voids.
+	Era uint32
 	// At is in Unix seconds.
 	At int64
 }
 
 func (c *library) indexPurge(_ string, record purgeRecord, present bool) {
-	if !present {
-		return
-	}
-	for _, first := range record.Tracks {
-		c.OnPurge(originapi.Purge{Track: first, Era: record.Era})
+	for _, track := range record.Tracks {
+		setOrDelete(c.purgedThrough, track, max(c.purgedThrough[track], record.Era), present)
 	}
 }
 
-// notePurged gives the writes that record the versions which Purge forgets, and those which a restore may have lost.
-func (e *Edit) notePurged() (writes []clientv3.Op) {
-	c := e.catalogue
+// IsPurged reports whether the version with a first track has been purged for good, though a restore may have lost its number.
+func (c *library) IsPurged(first chunk.TrackID) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	_, latest := c.Present()
-	record := purgeRecord{Era: c.now().Era, At: latest.Unix()}
-	for number := range e.Purgeable() {
-		tracks := c.versions.rows[versionName(e.Name, number)].value.Tracks
-		if len(tracks) > 0 {
-			record.Tracks = append(record.Tracks, tracks[0])
-		}
-	}
-	if len(record.Tracks) > 0 {
-		writes = append(writes, c.putPurge(record.Tracks[0], record))
-	}
-	if record.Era == trust.FirstEra {
-		return writes
-	}
-	kept := c.versions.rows[versionName(e.Name, e.Purgeable())].value.Tracks
-	lost := purgeRecord{Tracks: purge.Marks(e.Name, kept), Era: record.Era - 1, At: record.At}
-	return append(writes, c.putPurge(chunk.TrackID(purge.MarkOf(e.Name)), lost))
+	return c.purgedThrough[first] == withheld.Forever
 }
 
-func (c *library) putPurge(key chunk.TrackID, record purgeRecord) clientv3.Op {
-	return c.purges.put(purgeName(key), record)
+// knowsTrack reports one whose version is kept, or has been purged. It needs the lock.
+func (c *library) knowsTrack(first chunk.TrackID) bool {
+	_, isKept := c.manifestOfTrack[first]
+	return isKept || c.purgedThrough[first] == withheld.Forever
+}
+
+// forget gives the writes that purge an edit's versions below one. With the current one goes the title.
+func (e *Edit) forget(below uint64) []clientv3.Op {
+	c := e.catalogue
+	_, latest := c.Present()
+	record := purgeRecord{Era: withheld.Forever, At: latest.Unix()}
+	for number := range below {
+		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})
+		record.Tracks = append(record.Tracks, tracks[:min(len(tracks), 1)]...)
+	}
+	prefix := c.versions.prefix
+	writes := []clientv3.Op{clientv3.OpDelete(prefix+versionName(e.Name, 0), clientv3.WithRange(prefix+versionName(e.Name, below))), c.stores.requestSweep(Titles)}
+	if len(record.Tracks) > 0 {
+		writes = append(writes, c.purges.put(purgeName(record.Tracks[0]), record))
+	}
+	if below > e.Version {
+		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes, From: e.From, Until: e.Until}
+	}
+	return writes
+}
+
+// markLost gives the write that purges the versions which a restore may have lost. A mark confirms a guess at a name, so a
+// title that is under embargo and has never been open gets none. It has no passes either.
+func (e *Edit) markLost() []clientv3.Op {
+	c := e.catalogue
+	earliest, latest := c.Present()
+	era := c.Era()
+	if era == trust.FirstEra || e.IsUnderEmbargoAt(earliest) && e.before().LastOpen(earliest) == 0 {
+		return nil
+	}
+	kept := c.Tracks(originapi.Title{Name: e.Name, Version: e.Purgeable()})
+	record := purgeRecord{Tracks: withheld.Marks(e.Name, kept), Era: era - 1, At: latest.Unix()}
+	return []clientv3.Op{c.purges.put(purgeName(chunk.TrackID(withheld.MarkOf(e.Name))), record)}
 }
 
 func purgeName(key chunk.TrackID) string { return fmt.Sprintf("%016x", uint64(key)) }
 
-// PurgedInEra reports whether a title has had a purge since the last restore, for as long as that is on record.
-func (c *library) PurgedInEra(name string) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	lost, isRecorded := c.purges.rows[purgeName(chunk.TrackID(purge.MarkOf(name)))]
-	return isRecorded && lost.value.Era+1 == c.now().Era
-}
-
-// ForgetOldPurges deletes the records of those that no pass has outlasted.
-func (c *library) ForgetOldPurges(ctx context.Context) error {
+// ForgetOldPurges deletes the oldest records while over so many tracks are listed, but none that a pass may have outlasted.
+func (c *library) ForgetOldPurges(ctx context.Context, keep int) error {
 	var removals []clientv3.Op
 	earliest, _ := c.Present()
 	oldest := earliest.Add(-originapi.PurgeLife).Unix()
 	c.mu.RLock()
-	for name, record := range c.purges.rows {
-		if record.value.At < oldest {
-			removals = append(removals, c.purges.remove(name))
+	if excess := len(c.purgedThrough) - keep; excess > keep/100 {
+		byAge := func(a, b string) int { return cmp.Compare(c.purges.rows[a].value.At, c.purges.rows[b].value.At) }
+		for _, name := range slices.SortedFunc(maps.Keys(c.purges.rows), byAge) {
+			if record := c.purges.rows[name].value; excess > 0 && record.At < oldest {
+				removals, excess = append(removals, c.purges.remove(name)), excess-len(record.Tracks)
+			}
 		}
 	}
 	c.mu.RUnlock()
@@ -89,15 +107,9 @@ func (c *library) ForgetOldPurges(ctx context.Context) error {
 func (c *library) Lineage() string {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return cmp.Or(c.lineage.rows[strings.TrimPrefix(lineageKey, c.lineage.prefix)].value, "unnamed")
+	return c.lineageWord()
 }
 
-// RetellPurges gives OnPurge all that the mirror has, even if that is none.
-func (c *library) RetellPurges() {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	c.OnPurge()
-	for name, record := range c.purges.rows {
-		c.indexPurge(name, record.value, true)
-	}
+func (c *library) lineageWord() string {
+	return cmp.Or(c.lineage.rows[strings.TrimPrefix(lineageKey, c.lineage.prefix)].value, "unnamed")
 }

@@ -118,6 +118,16 @@ func (t *table[T]) apply(key string, value []byte, revision int64, deleted bool)
 	return nil
 }
 
+// after gives the rows that have changed after a revision.
+func (t *table[T]) after(revision int64) (rows []row[T]) {
+	for _, r := range t.rows {
+		if r.revision > revision {
+			rows = append(rows, r)
+		}
+	}
+	return rows
+}
+
 func (t *table[T]) put(name string, value T) clientv3.Op {
 	return clientv3.OpPut(t.prefix+name, encodeValue(t.prefix+name, value))
 }

@@ -31,9 +31,6 @@ type version struct {
 
 // library has the titles and their versions.
 type library struct {
-	// OnPurge is told of each purge as the mirror takes it in, under its lock. Replace it before any use.
-	OnPurge func(...originapi.Purge)
-
 	*mirror
 	log    *auditLog
 	stores *shelves
@@ -49,14 +46,16 @@ type library struct {
 	spellings       map[string][]string
 	manifestOfTrack map[chunk.TrackID]title.Hash
 	manifests       map[title.Hash]string // to its row of versions
+	// purgedThrough has the Era of each track in purges.
+	purgedThrough map[chunk.TrackID]uint32
 	// purged is when the mirror last lost a version, or else was made.
 	purged time.Time
 }
 
 func newLibrary(m *mirror, log *auditLog, stores *shelves) *library {
 	c := &library{
-		OnPurge: func(...originapi.Purge) {},
-		mirror:  m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
+		purgedThrough: map[chunk.TrackID]uint32{},
+		mirror:        m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
 		spellings: map[string][]string{}, manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{},
 	}
 	c.titles = mirrored(m, "title", c.indexTitle)
@@ -197,21 +196,27 @@ type Edit struct {
 
 // Edit begins a change, within an Update. Its error is a 412 if another change came first.
 func (c *library) Edit(change originapi.Change) (*Edit, error) {
+	edit := c.editOf(change.Name)
+	if had := edit.Changes - 1; had != change.Changes {
+		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q was changed meanwhile, so nothing was done: it has had %d changes, not %d", change.Name, had, change.Changes)
+	}
+	return edit, nil
+}
+
+func (c *library) editOf(name string) *Edit {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	entry := c.named(change.Name)
+	entry := c.named(name)
 	edit := &Edit{Title: entry, catalogue: c, unchanged: []clientv3.Cmp{c.titles.unchanged(entry.Name)}}
 	if _, hasRow := c.titles.rows[entry.Name]; !hasRow { // It would have none again after a publish, a purge and a burial.
 		edit.unchanged = append(edit.unchanged, c.graves.unchanged())
 	}
-	if edit.Changes != change.Changes {
-		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q was changed meanwhile, so nothing was done: it has had %d changes, not %d", change.Name, edit.Changes, change.Changes)
-	}
 	edit.Changes++
-	return edit, nil
+	return edit
 }
 
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
+	e.stampTerms()
 	return e.catalogue.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged...), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
 }
 
@@ -256,10 +261,14 @@ func (e *Edit) Withdraw(ctx context.Context) error {
 		return e.notFound()
 	}
 	e.State = originapi.Withdrawn
+	return e.write(ctx, nil, e.noteClosed(), e.logged(ctx, "withdraw", "version %d", e.Version))
+}
+
+// noteClosed gives the write that says until when the current version was open.
+func (e *Edit) noteClosed() clientv3.Op {
 	closed := e.before()
 	closed.row.WasOpen = closed.LastOpen(e.earliestNow())
-	record := e.catalogue.versions.put(versionName(e.Name, e.Version), closed.row)
-	return e.write(ctx, nil, record, e.logged(ctx, "withdraw", "version %d", e.Version))
+	return e.catalogue.versions.put(versionName(e.Name, e.Version), closed.row)
 }
 
 // Purgeable gives the first version that Purge would keep.
@@ -276,19 +285,14 @@ func (e *Edit) Purge(ctx context.Context, isLost func(manifest title.Hash) bool)
 	if e.Version == 0 {
 		return e.notFound()
 	}
-	prefix := e.catalogue.versions.prefix
-	forget := []clientv3.Op{clientv3.OpDelete(prefix+versionName(e.Name, 0), clientv3.WithRange(prefix+versionName(e.Name, e.Purgeable())))}
 	e.catalogue.mu.RLock()
 	former, amended := e.catalogue.versions.rows[formerName(e.Name, e.Version)]
 	e.catalogue.mu.RUnlock()
+	writes := append(e.markLost(), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))
 	if e.State == originapi.Live && amended && isLost(former.value.Manifest) {
-		forget = append(forget, e.catalogue.versions.remove(formerName(e.Name, e.Version)))
+		writes = append(writes, e.catalogue.versions.remove(formerName(e.Name, e.Version)))
 	}
-	forget = append(forget, e.notePurged()...)
-	if e.State != originapi.Live {
-		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes, From: e.From, Until: e.Until}
-	}
-	return e.write(ctx, nil, append(forget, e.catalogue.stores.requestSweep(Titles), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))...)
+	return e.write(ctx, nil, append(writes, e.forget(e.Purgeable())...)...)
 }
 
 func (e *Edit) notFound() error {

@@ -1,0 +1,104 @@
+package catalogue
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+)
+
+// A restored origin may have lost any entry of the list. So it is closed, and lets no view begin, until most of its access
+// points have handed back what they know, or an operator gives the rest up.
+
+const closedKind, closedName = "closed", "era"
+
+func closeEra(era uint32) clientv3.Op { return newTable[uint32](closedKind, nil).put(closedName, era) }
+
+// Closed gives the records with the one that has a cluster which is founded on them begin closed.
+func Closed(records []originapi.Record, era uint32) []originapi.Record {
+	op := closeEra(era)
+	records = slices.DeleteFunc(slices.Clone(records), func(r originapi.Record) bool { return string(r.Key) == string(op.KeyBytes()) })
+	return append(records, originapi.Record{Key: op.KeyBytes(), Value: op.ValueBytes()})
+}
+
+// IsClosed goes by the mirror.
+func (w *Withheld) IsClosed() bool {
+	w.c.mu.RLock()
+	defer w.c.mu.RUnlock()
+	return w.isClosed()
+}
+
+func (w *Withheld) isClosed() bool {
+	era, exists := w.closed.rows[closedName]
+	return exists && era.value == w.c.now().Era
+}
+
+// Awaited gives what a closed origin waits for. It is zero for an open one.
+func (w *Withheld) Awaited() (awaited originapi.Awaited) {
+	c := w.c
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if !w.isClosed() {
+		return awaited
+	}
+	era, sites := c.now().Era, 0
+	for subject, row := range c.holders.rows {
+		// One that has enrolled since the restore has come with an empty folder, for all that is known.
+		if row.value.Role != trust.RoleAP || c.since.rows[subject].value.Era == era || c.isShut(subject) {
+			continue
+		}
+		sites++
+		if w.completed.rows[subject].value != era {
+			awaited.Sites = append(awaited.Sites, row.value.Name)
+		}
+	}
+	slices.Sort(awaited.Sites)
+	if sites > 0 {
+		awaited.Needed = max(len(awaited.Sites)-(sites-1)/2, 0)
+	}
+	return awaited
+}
+
+// Complete notes that an access point has handed back all that it knew, and opens the origin if that was enough.
+func (w *Withheld) Complete(ctx context.Context, site trust.Identity) error {
+	if !w.IsClosed() {
+		return nil
+	}
+	err := w.c.writeAll(ctx, nil, []clientv3.Op{w.completed.put(site.Subject(), w.c.Era())})
+	if err != nil {
+		return err
+	}
+	return w.OpenIfDue(ctx)
+}
+
+// OpenIfDue opens a closed origin that waits for nobody.
+func (w *Withheld) OpenIfDue(ctx context.Context) error {
+	err := w.c.Update(ctx, func() error {
+		if !w.IsClosed() || w.Awaited().Needed > 0 {
+			return nil
+		}
+		return w.c.write(ctx, nil, w.opening()...)
+	})
+	if err != nil {
+		return err
+	}
+	return w.c.Sync(ctx)
+}
+
+// GiveUp is a command's one step. It opens the origin, and gives the access points that it had been waiting for.
+func (w *Withheld) GiveUp(ctx context.Context) (awaited originapi.Awaited, err error) {
+	err = w.c.Update(ctx, func() error {
+		awaited = w.Awaited()
+		detail := fmt.Sprintf("without the lists of %d access points", len(awaited.Sites))
+		return w.c.writeStep(ctx, Step{Last: true, Answer: awaited}, nil, append(w.opening(), w.c.logged(ctx, "reopen", detail))...)
+	})
+	return awaited, err
+}
+
+func (w *Withheld) opening() []clientv3.Op {
+	return []clientv3.Op{w.closed.remove(closedName), clientv3.OpDelete(w.completed.prefix, clientv3.WithPrefix())}
+}

@@ -1,0 +1,243 @@
+package catalogue
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/withheld"
+)
+
+const (
+	// mergeWait is how long a device waits for another's merge, which mostly brings the same.
+	mergeWait = 5 * time.Second
+	// tracksAtOnce keeps the purges of one revision to a part of some 50 kB.
+	tracksAtOnce = 2000
+	ageLimitName = "limit"
+)
+
+// Settings is the record in which a mounted part keeps the age limit, among the tablets' other settings.
+type Settings struct {
+	Key string
+	// AgeIn gives the limit in a value, which may be empty, and a count that rises with each change.
+	AgeIn func(value []byte) (age *int, count int64, err error)
+	// WithAge gives the value with another limit.
+	WithAge func(value []byte, age int) ([]byte, error)
+}
+
+// Merge takes in the entries of an earlier era, as far as the backup lacked them. They may come in any order, and any number
+// of times. It returns once the mirror's list covers them all. Settings may be nil.
+func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settings *Settings, entries []withheld.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	select {
+	case w.merging <- struct{}{}:
+		defer func() { <-w.merging }()
+	case <-time.After(mergeWait):
+		return wire.ErrOverloaded
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	latest := map[withheld.Key]withheld.Entry{}
+	for _, e := range entries {
+		if other, isListed := latest[e.Key]; !isListed || other.Since.Less(e.Since) {
+			latest[e.Key] = e
+		}
+	}
+	entries = slices.Collect(maps.Values(latest))
+	// Titles come first, since devices stop handing back what the list has. They come again for one that was published meanwhile.
+	for _, step := range []func() error{
+		func() error { return w.c.Reinstate(ctx, authority, entries, false) },
+		func() error { return w.mergeTitles(ctx, latest) },
+		func() error { return w.keepPurges(ctx, entries) },
+		func() error { return w.keepLostTerms(ctx, entries) },
+		func() error { return w.mergeTitles(ctx, latest) },
+		func() error { return w.SettleAgeLimit(ctx, settings, latest[withheld.Key{Kind: withheld.AgeLimit}]) },
+	} {
+		err := step()
+		if err == nil {
+			err = w.c.Sync(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Withheld) mergeTitles(ctx context.Context, lost map[withheld.Key]withheld.Entry) error {
+	c, names := w.c, map[string]bool{}
+	for key := range lost {
+		manifest, _ := c.ManifestOf(key.Track)
+		if version, exists := c.VersionOf(manifest); exists {
+			names[version.Name()] = true
+		}
+	}
+	for name := range names {
+		if c.editOf(name).merged(lost) == nil { // What the mirror has, etcd has.
+			continue
+		}
+		err := c.Update(ctx, func() error {
+			edit := c.editOf(name)
+			writes := edit.merged(lost)
+			if writes == nil {
+				return nil
+			}
+			return edit.write(ctx, nil, writes(ctx)...)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// merged changes an edit by what some lost entries say of its versions. It gives the other writes that this needs, or nil if
+// they say nothing new.
+func (e *Edit) merged(lost map[withheld.Key]withheld.Entry) func(context.Context) []clientv3.Op {
+	c, was := e.catalogue, termsOf(e.Title)
+	terms, purgeBelow := was, uint64(0)
+	for number := c.Oldest(e.Name); number > 0 && number <= e.Version; number++ {
+		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})
+		if len(tracks) == 0 {
+			continue
+		}
+		if _, isPurged := lost[withheld.Key{Kind: withheld.Purge, Track: tracks[0]}]; isPurged {
+			purgeBelow = number + 1
+		}
+		theirs := lost[withheld.Key{Kind: withheld.Terms, Track: tracks[0]}]
+		theirs.Withdrawn = theirs.Withdrawn && number == e.Version
+		if was.Since.Less(theirs.Since) && !theirs.Since.Less(terms.Since) {
+			terms.Since = was.Since // A title's versions have one stamp.
+			terms, _ = terms.Tightened(theirs)
+		}
+	}
+	if terms == was && purgeBelow == 0 {
+		return nil
+	}
+	e.TermsSince, was.Since = terms.Since, terms.Since
+	return func(ctx context.Context) (writes []clientv3.Op) {
+		if terms == was && purgeBelow == 0 {
+			e.Changes-- // No operator's change is the less right for this one.
+			return nil
+		}
+		if terms != was {
+			writes = append(writes, e.logged(ctx, "reinstate", "the withdrawal or dates of version %d, which a restore had undone", e.Version))
+		}
+		if terms != was && purgeBelow <= e.Version {
+			writes = append(writes, e.noteClosed())
+		}
+		if terms.From != was.From {
+			e.From = time.Unix(terms.From, 0).UTC()
+		}
+		if terms.Until != was.Until {
+			e.Until = time.Unix(terms.Until, 0).UTC()
+		}
+		if terms.Withdrawn {
+			e.State = originapi.Withdrawn
+		}
+		if purgeBelow > 0 {
+			writes = append(writes, e.logged(ctx, "reinstate", "the purge of versions before %d, which a restore had undone", purgeBelow))
+			writes = append(writes, e.forget(purgeBelow)...)
+		}
+		return writes
+	}
+}
+
+// keepPurges records the purges that the catalogue has no version for.
+func (w *Withheld) keepPurges(ctx context.Context, entries []withheld.Entry) error {
+	c, byEra := w.c, map[uint32][]chunk.TrackID{}
+	c.mu.RLock()
+	for _, e := range entries {
+		if e.Kind == withheld.Purge && c.purgedThrough[e.Track] < e.Since.Era {
+			byEra[e.Since.Era] = append(byEra[e.Since.Era], e.Track)
+		}
+	}
+	c.mu.RUnlock()
+	_, latest := c.Present()
+	for era, tracks := range byEra {
+		slices.Sort(tracks)
+		atOnce := tracksAtOnce
+		if era != withheld.Forever { // A title's marks belong in one revision.
+			atOnce = len(tracks)
+		}
+		for some := range slices.Chunk(tracks, atOnce) {
+			name := fmt.Sprintf("%s-%d", purgeName(some[0]), era)
+			err := c.writeAll(ctx, nil, []clientv3.Op{c.purges.put(name, purgeRecord{Tracks: some, Era: era, At: latest.Unix()})})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keepLostTerms records the terms that the catalogue has no version for. Another restore may bring that back.
+func (w *Withheld) keepLostTerms(ctx context.Context, entries []withheld.Entry) error {
+	var writes []clientv3.Op
+	w.c.mu.RLock()
+	for _, e := range entries {
+		name := purgeName(e.Track)
+		if e.Kind == withheld.Terms && !w.c.knowsTrack(e.Track) && w.lostTerms.rows[name].value.Since.Less(e.Since) {
+			writes = append(writes, w.lostTerms.put(name, e))
+		}
+	}
+	w.c.mu.RUnlock()
+	return w.c.writeAll(ctx, nil, writes)
+}
+
+// AgeLimit gives the write that lists an operator's new limit, which is nil for none. It belongs in one transaction with the settings.
+func (w *Withheld) AgeLimit(age *int, count int64) clientv3.Op {
+	since := withheld.Stamp{Era: w.c.Era(), Count: count}
+	return w.ageLimit.put(ageLimitName, withheld.Entry{Key: withheld.Key{Kind: withheld.AgeLimit}, Since: since, Age: age})
+}
+
+// SettleAgeLimit lists a limit that an earlier release has set, and lowers it to a lost one, which may be zero.
+func (w *Withheld) SettleAgeLimit(ctx context.Context, settings *Settings, lost withheld.Entry) error {
+	if settings == nil {
+		return nil
+	}
+	return w.c.Update(ctx, func() error {
+		w.c.mu.RLock()
+		listed, conditions := w.ageLimit.rows[ageLimitName].value, []clientv3.Cmp{w.ageLimit.unchanged(ageLimitName)}
+		w.c.mu.RUnlock()
+		stored, err := w.c.get(ctx, settings.Key)
+		if err != nil {
+			return err
+		}
+		age, count, err := settings.AgeIn(stored.Value)
+		if err != nil {
+			return err
+		}
+		ours, isUnlisted := listed, !isSameAge(age, listed.Age)
+		if isUnlisted {
+			ours.Age, ours.Since = age, withheld.Stamp{Era: max(listed.Since.Era, trust.FirstEra), Count: count}
+		}
+		ours, isNews := ours.Tightened(lost)
+		if !isUnlisted && !isNews {
+			return nil
+		}
+		ours.Kind = withheld.AgeLimit
+		writes := []clientv3.Op{w.ageLimit.put(ageLimitName, ours)}
+		if !isSameAge(ours.Age, age) {
+			value, err := settings.WithAge(stored.Value, *ours.Age)
+			if err != nil {
+				return err
+			}
+			detail := fmt.Sprintf("the age limit of %d, which a restore had undone", *ours.Age)
+			writes = append(writes, clientv3.OpPut(settings.Key, string(value)), w.c.logged(ctx, "reinstate", detail))
+		}
+		return w.c.write(ctx, append(conditions, clientv3.Compare(clientv3.ModRevision(settings.Key), "=", stored.ModRevision)), writes...)
+	})
+}
+
+func isSameAge(a, b *int) bool { return a == b || a != nil && b != nil && *a == *b }

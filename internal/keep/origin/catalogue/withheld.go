@@ -1,0 +1,160 @@
+package catalogue
+
+import (
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/withheld"
+)
+
+// Withheld reads the list of what is withheld off the catalogue's own records, so the two never disagree, whichever release
+// wrote those. An entry's revision is its record's. It also takes back what a restore has lost.
+type Withheld struct {
+	c *Catalogue
+
+	// ageLimit has one row, which is written with the tablets' settings.
+	ageLimit *table[withheld.Entry]
+	// lostTerms has those that devices handed back for versions which a restore has lost, by track.
+	lostTerms *table[withheld.Entry]
+	// closed has the era that is waiting for its access points, and completed the era in which each has handed back all.
+	closed, completed *table[uint32]
+	// merging holds at most one value. It keeps a fleet that hands back the same parts from spoiling each other's transactions.
+	merging chan struct{}
+
+	// The mirror's lock guards the revision of the last change, and the cluster. A record is deleted only once a later one
+	// counts, so every node finds the same revision, however it has come by its records.
+	revision int64
+	cluster  withheld.Cluster
+}
+
+// newWithheld must come after the tables that it looks at.
+func newWithheld(c *Catalogue) *Withheld {
+	w := &Withheld{
+		c: c, ageLimit: mirrored[withheld.Entry](c.mirror, "agelimit", nil), lostTerms: mirrored[withheld.Entry](c.mirror, "lostterms", nil),
+		closed: mirrored[uint32](c.mirror, closedKind, nil), completed: mirrored[uint32](c.mirror, "completed", nil),
+		merging: make(chan struct{}, 1),
+	}
+	c.takers = append(c.takers, w.notice)
+	return w
+}
+
+func (w *Withheld) notice(record *mvccpb.KeyValue, deleted bool) error {
+	c, key := w.c, string(record.Key)
+	name, isTitle := strings.CutPrefix(key, c.titles.prefix)
+	counts := isTitle && c.hasTerms(c.titles.rows[name].value)
+	for _, prefix := range []string{c.ended.prefix, c.purges.prefix, c.graves.plots.prefix, w.ageLimit.prefix, w.lostTerms.prefix} {
+		counts = counts || strings.HasPrefix(key, prefix)
+	}
+	isFounding := key == c.cluster.prefix+clusterName
+	if isFounding || key == lineageKey {
+		w.cluster = withheld.ClusterOf(c.lineageWord())
+	}
+	if !deleted && (counts || isFounding) {
+		w.revision = max(w.revision, record.ModRevision)
+	}
+	return nil
+}
+
+// hasTerms is false for a title that was published once with no dates, and so can have lifted nothing. It needs the lock.
+func (c *library) hasTerms(t originapi.Title) bool {
+	return t.Changes > 1 || !t.From.IsZero() || !t.Until.IsZero() || c.now().Era > trust.FirstEra
+}
+
+// termsOf gives a title's entry, with no track. Dates are rounded inwards.
+func termsOf(t originapi.Title) withheld.Entry {
+	terms := withheld.Entry{Key: withheld.Key{Kind: withheld.Terms}, Since: t.TermsSince, Withdrawn: t.State != originapi.Live}
+	if terms.Since == (withheld.Stamp{}) { // An earlier release wrote it.
+		terms.Since = withheld.Stamp{Era: trust.FirstEra, Count: int64(t.Changes)}
+	}
+	if !t.From.IsZero() {
+		terms.From = max(t.From.Add(time.Second-1).Unix(), 1)
+	}
+	if !t.Until.IsZero() {
+		terms.Until = max(t.Until.Unix(), 1)
+	}
+	return terms
+}
+
+// stampTerms notes when an edit's state or dates last changed. Any other change, such as a publisher's nightly run on a
+// restored origin, must not pass for a later word on them than the one that was lost.
+func (e *Edit) stampTerms() {
+	c := e.catalogue
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	before := c.title(e.Name)
+	switch {
+	case e.TermsSince != before.TermsSince: // A merge has set it.
+	case e.State != before.State || !e.From.Equal(before.From) || !e.Until.Equal(before.Until):
+		e.TermsSince = withheld.Stamp{Era: c.now().Era, Count: int64(e.Changes)}
+	default:
+		e.TermsSince = termsOf(before).Since
+	}
+}
+
+// Version gives the list's, as the mirror has it.
+func (w *Withheld) Version() withheld.Version {
+	w.c.mu.RLock()
+	defer w.c.mu.RUnlock()
+	return w.version()
+}
+
+func (w *Withheld) version() withheld.Version {
+	return withheld.Version{Cluster: w.cluster, Era: w.c.now().Era, Revision: w.revision}
+}
+
+// After gives the entries that have changed after a revision, and the version that they lead to. With 0 it gives all.
+func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.Version, entries []withheld.Entry) {
+	c := w.c
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	add := func(e withheld.Entry, revision int64) {
+		e.Revision = revision
+		entries = append(entries, e)
+	}
+	for subject, row := range c.ended.rows {
+		if row.revision > after && (after > 0 || !c.spent(authority, subject)) {
+			add(c.credentialEntry(subject), row.revision)
+		}
+	}
+	for _, row := range c.purges.after(after) {
+		for _, track := range row.value.Tracks {
+			add(withheld.Purged(track, row.value.Era), row.revision)
+		}
+	}
+	for _, row := range c.titles.after(after) {
+		for _, terms := range c.termsOfVersions(row.value) {
+			add(terms, row.revision)
+		}
+	}
+	for _, row := range w.lostTerms.after(after) {
+		if !c.knowsTrack(row.value.Track) {
+			add(row.value, row.revision)
+		}
+	}
+	for _, row := range w.ageLimit.after(after) {
+		add(row.value, row.revision)
+	}
+	return w.version(), entries
+}
+
+// termsOfVersions gives an entry for each version that is kept, since a backup may have any as the current one. One
+// that was replaced while its title was closed stays withdrawn. It needs the lock.
+func (c *library) termsOfVersions(t originapi.Title) (entries []withheld.Entry) {
+	if !c.hasTerms(t) {
+		return nil
+	}
+	openSince := c.versions.rows[versionName(t.Name, t.Version)].value.OpenSince
+	for number := t.Version; ; number-- {
+		tracks := c.versions.rows[versionName(t.Name, number)].value.Tracks
+		if len(tracks) == 0 {
+			return entries
+		}
+		terms := termsOf(t)
+		terms.Track, terms.Withdrawn = tracks[0], terms.Withdrawn || number < openSince
+		entries = append(entries, terms)
+	}
+}

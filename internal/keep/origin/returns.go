@@ -1,0 +1,88 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/model/withheld"
+)
+
+// Devices hand the origin the parts that it lacks. Those of an earlier era are what a restore has lost, and are merged.
+// Any other shows a node that lags, or else a cluster that has been rolled back.
+
+// errRolledBack stops a node for good.
+var errRolledBack = errors.New("its cluster has been rolled back")
+
+// returns takes them.
+type returns struct {
+	*Withheld
+	guard *wire.Guard
+	// settings is nil with no mounted part.
+	settings *catalogue.Settings
+}
+
+func (t returns) take(r *http.Request, in originapi.Return) (done struct{}, err error) {
+	parts, err := withhold.Verify(t.authority.Bundle, in.Parts)
+	if err != nil {
+		return done, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	ours, ctx := t.catalogue.Withheld.Version(), Acting(r).Context()
+	var lost []withheld.Entry
+	var later originapi.Parts
+	for _, part := range parts {
+		switch {
+		case part.To.Cluster != ours.Cluster:
+			return done, wire.Errorf(http.StatusConflict, "%v", withheld.ErrOtherCluster)
+		case part.To.Era < ours.Era:
+			lost = append(lost, part.Entries...)
+		case part.To.Era > ours.Era && t.checkOpen() != nil: // It opens nothing, and its status says which era to restore.
+			return done, wire.Errorf(http.StatusConflict, "this origin was restored in era %d, which is before the list's", ours.Era)
+		default:
+			later = append(later, part.Signed)
+		}
+	}
+	err = errors.Join(t.held.Hear(later), t.catalogue.Withheld.Merge(ctx, t.authority, t.settings, lost))
+	if err != nil || in.Completes != ours.Era {
+		return done, err
+	}
+	// One that enrolled again after the backup is refused until the merge, which it has just ended.
+	site, err := t.guard.Caller(r, trust.RoleAP)
+	if err != nil {
+		return done, nil //nolint:nilerr // Anybody may bring parts, and only a sound access point's word counts.
+	}
+	return done, t.catalogue.Withheld.Complete(ctx, site)
+}
+
+// checkHistory fails if the origin has signed a later list than the cluster has. The cluster has then lost changes that it
+// acknowledged, and would give their revisions again. It reports false if it can't tell yet.
+func (w *Withheld) checkHistory(ctx context.Context) (isSure bool, err error) {
+	heard := w.held.Latest()
+	isAhead := func() bool {
+		ours := w.catalogue.Withheld.Version()
+		return heard.Cluster == ours.Cluster && ours.Less(heard)
+	}
+	if isAhead() && w.catalogue.Sync(ctx) != nil {
+		return false, nil //nolint:nilerr // A node with no majority may just be behind.
+	}
+	if !isAhead() {
+		return true, nil
+	}
+	ours := w.catalogue.Withheld.Version()
+	way := "Stop every node, and salvage or restore the cluster"
+	if heard.Era > ours.Era {
+		way = fmt.Sprintf("Another origin has taken its place. To replace that one, salvage or restore this one with --era %d", heard.Era+1)
+	}
+	return true, fmt.Errorf("%w: the list of what is withheld has been at version %v, and is now at %v. %s", errRolledBack, heard, ours, way)
+}
+
+// reopen is the operator's word that the access points which a restored origin waits for are not coming.
+func (w *Withheld) reopen(r *http.Request, _ struct{}) (originapi.Awaited, error) {
+	return w.catalogue.Withheld.GiveUp(r.Context())
+}
