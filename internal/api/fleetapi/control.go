@@ -25,9 +25,12 @@ const (
 	// PathSelf answers GET with the caller's index.
 	PathSelf = "/v1/agent/self"
 	// PathStream takes a POST ?address=HOST:PORT that never ends: Beat frames up, and News frames down.
+	// With &cluster=NUMBER, any other cluster refuses it.
 	PathStream = "/v1/agent/stream"
-	// PathAccess answers a POST of a trust.ListVersion with the News that says who may be let in.
-	PathAccess = "/v1/agent/access"
+	// PathAccess answers a POST of a withheld.Version with the News that says who may be let in. An access point of
+	// aa21c153 posts a trust.ListVersion to PathFormerAccess.
+	PathAccess       = "/v2/agent/access"
+	PathFormerAccess = "/v1/agent/access"
 	// PathHolders answers GET, with the digest of the active track table after it, with an encoded whereabouts.Sample.
 	PathHolders = "/v1/agent/holders/"
 	// PathDirectory answers GET, with a page number after it, with a Page.

@@ -174,14 +174,21 @@ func (h *Holder) change(rewrite bool, apply func()) {
 // Meet takes the cluster that the origin itself has named, and reports whether that is the device's. A device stays with
 // the first that it meets, until it has been enrolled again.
 func (h *Holder) Meet(cluster withheld.Cluster) bool {
-	h.mu.RLock()
-	ours, isBound := h.list.Cluster(), h.state.Credential == h.config.Credential && h.state.Cluster != 0
-	h.mu.RUnlock()
-	if cluster == 0 || isBound {
+	if ours := h.Bound(); cluster == 0 || ours != 0 {
 		return cluster == 0 || cluster == ours
 	}
 	h.Join(cluster)
 	return true
+}
+
+// Bound gives the cluster that the device has met since it was last enrolled, or 0.
+func (h *Holder) Bound() withheld.Cluster {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if h.state.Credential != h.config.Credential {
+		return 0
+	}
+	return h.state.Cluster
 }
 
 // Join makes a cluster the device's, and forgets all that it knew of another.

@@ -16,9 +16,9 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -54,8 +54,8 @@ type Config struct {
 	// unspecified, the origin puts in the one that it sees.
 	Address string
 	Station Station
-	// Revocations, if set, is kept up with the origin's. Otherwise the agent keeps only their version.
-	Revocations *revocation.Ledger
+	// List, if set, is kept in step with the origin's. Otherwise the agent keeps only its version.
+	List *withhold.Holder
 	// Openness and Passes, if set, are kept up with the origin's too.
 	Openness *Openness
 	Passes   *Passes
@@ -84,11 +84,10 @@ type Agent struct {
 	// waiting is the newest order, until its tables are here. Only workOnDisk uses it.
 	waiting   *duty.Order
 	connected atomic.Bool
-	// askAgain has the next beat say which revocations are wanted, though an earlier one has said the same.
-	askAgain atomic.Bool
-	heardAt  atomic.Pointer[time.Time]
-	fill     fillMeter
-	guides   *guideLine
+	list      *listLine
+	heardAt   atomic.Pointer[time.Time]
+	fill      fillMeter
+	guides    *guideLine
 	// tried lists the nodes that have been left or drawn since a stream last worked. Run and awaitBetter use it in turn.
 	tried []string
 	// catchingUp guards caughtUpAt, and is held during CatchUp's call.
@@ -104,8 +103,6 @@ type Agent struct {
 	views    []apapi.View
 	reports  []experience.Report
 	checkIns []device.Contact
-	// listVersion stands in for Config.Revocations.
-	listVersion trust.ListVersion
 }
 
 type contact struct {
@@ -130,6 +127,7 @@ func New(config Config) *Agent {
 	}
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}}, catchingUp: semaphore.NewWeighted(1),
+		list:    newListLine(config.List),
 		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(), inbox: inbox{filled: make(chan struct{}, 1)},
 		tables: tables{
 			folder: config.TableFolder, inMemory: config.OpenTable, busy: config.Busy,
@@ -213,7 +211,11 @@ func next[T any](waiting *[]T) []T {
 	return taken
 }
 
-func (a *Agent) hear(news *fleetapi.News) {
+// hear takes nothing from a node that the access point must not follow.
+func (a *Agent) hear(news *fleetapi.News) error {
+	if err := a.hearAccess(news, fromStream); err != nil {
+		return err
+	}
 	if news.Pages != nil {
 		a.directory.announce(news.Pages)
 	}
@@ -221,9 +223,9 @@ func (a *Agent) hear(news *fleetapi.News) {
 		a.config.Settings.Take(news.Settings)
 	}
 	a.passOnHot(news)
-	a.hearAccess(news, fromStream)
 	a.inbox.put(news)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.atlas = cmp.Or(news.Atlas, a.atlas)
+	return nil
 }

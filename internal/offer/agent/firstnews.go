@@ -49,8 +49,7 @@ func (f *firstNews) hasHeard(node string) bool {
 
 // noteWord follows hearAccess, for the news of one node.
 func (a *Agent) noteWord(node string, news *fleetapi.News) {
-	hasWord := news.Passes != nil || news.Revocations != nil
-	if !hasWord || a.config.Passes == nil || !a.config.Passes.first.isSought() {
+	if news.List == nil || a.config.Passes == nil || !a.config.Passes.first.isSought() {
 		return
 	}
 	first, nodes := a.config.Passes.first, a.config.Origin.URLs
@@ -91,7 +90,7 @@ func (a *Agent) seekFrom(ctx context.Context, node string, reached func()) {
 	first := a.config.Passes.first
 	for {
 		news := a.askNode(ctx, node)
-		a.hearAccess(news, fromAnyNode)
+		_ = a.hearAccess(news, fromAnyNode) // Another cluster has nothing to add, and need not be asked again.
 		a.noteWord(node, news)
 		if first.hasHeard(node) || !wasReached.Load() || !pause.For(ctx, askAgainAfter) || !first.isSought() {
 			return

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 )
@@ -23,28 +23,25 @@ func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
 	dir := filepath.Join(t.TempDir(), "not there yet")
-	revocations, catalogue := filepath.Join(dir, "revocations"), filepath.Join(dir, "catalogue")
+	catalogue, open := filepath.Join(dir, "catalogue"), withhold.Config{Dir: dir, Bundle: authority.Bundle}
+	t.Setenv("TMPDIR", filepath.Join(dir, "no spare copy"))
 	a := New(Config{
-		Revocations: revocation.New(revocations, authority.Bundle, new(trust.Revocations)),
-		Openness:    LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool), slog.Default()),
-		Log:         slog.New(slog.DiscardHandler),
+		List:     withhold.Open(open),
+		Openness: LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool), slog.Default()),
+		Log:      slog.New(slog.DiscardHandler),
 	})
-	list := authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/stolen": ""}})
 	var disk sync.WaitGroup
 	defer disk.Wait()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	a.hear(&fleetapi.News{Revocations: list, OpenCatalogue: new(true)})
-	<-a.inbox.filled
-	require.NoError(t, os.Mkdir(dir, 0o700))
-	disk.Go(func() { a.workOnDisk(ctx) })
+	disk.Go(func() { a.config.List.Run(ctx) })
 	disk.Go(func() { a.config.Openness.Save(ctx) })
-	a.hear(&fleetapi.News{})
-	require.NoError(t, a.config.Revocations.Settle())
+	news := newsAt(authority, 6)
+	news.OpenCatalogue = new(true)
+	require.NoError(t, a.hear(&news))
+	require.NoError(t, os.Mkdir(dir, 0o700))
 
-	var revoked trust.Revocations
-	require.NoError(t, revocation.New(revocations, authority.Bundle, &revoked).Load())
-	require.True(t, revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"}))
+	require.Eventually(t, func() bool { return withhold.Open(open).Revokes(stolen) }, patience, poll)
 	require.Eventually(t, func() bool {
 		var open atomic.Bool
 		LoadOpenness(catalogue, authority.Bundle, &open, slog.Default())
@@ -68,19 +65,17 @@ func TestAnAgentHearsRevocationsWhileAnOrderHangs(t *testing.T) {
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
 	s := &hungStation{hung: make(chan struct{}), returned: make(chan struct{})}
-	list := authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/stolen": ""}})
 	var first sync.Once
 	origin := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		first.Do(func() {
 			link := http.NewResponseController(w)
 			_, _, _ = link.EnableFullDuplex(), fleetapi.WriteFrame(w, fleetapi.News{Order: &duty.Order{}}), link.Flush()
 			<-s.hung
-			_, _ = fleetapi.WriteFrame(w, fleetapi.News{Revocations: list}), link.Flush()
+			_, _ = fleetapi.WriteFrame(w, newsAt(authority, 6)), link.Flush()
 		})
 		node(false)(w, r)
 	}))
-	var revoked trust.Revocations
-	a := New(Config{Origin: origin, Bundle: authority.Bundle, Station: s, Revocations: revocation.New("", authority.Bundle, &revoked)})
+	a := New(Config{Origin: origin, Bundle: authority.Bundle, Station: s, List: emptyList(authority)})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { a.Run(ctx) })
@@ -88,7 +83,7 @@ func TestAnAgentHearsRevocationsWhileAnOrderHangs(t *testing.T) {
 	defer stop()
 	defer close(s.returned)
 	require.Eventually(t, func() bool {
-		return revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"})
+		return a.config.List.Revokes(stolen)
 	}, patience, poll)
 }
 
@@ -98,9 +93,9 @@ func TestADiskThatTakesNoFileStillClosesTheCatalogue(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "catalogue")
 	var open atomic.Bool
 	a := New(Config{Openness: LoadOpenness(path, authority.Bundle, &open, slog.Default())})
-	a.hear(&fleetapi.News{OpenCatalogue: new(true)})
+	require.NoError(t, a.hear(&fleetapi.News{OpenCatalogue: new(true)}))
 	require.NoError(t, os.MkdirAll(filepath.Join(path+".new", "no file can be written"), 0o700))
-	a.hear(&fleetapi.News{OpenCatalogue: new(false)})
+	require.NoError(t, a.hear(&fleetapi.News{OpenCatalogue: new(false)}))
 	LoadOpenness(path, authority.Bundle, &open, slog.Default())
 	require.False(t, open.Load())
 }
@@ -113,12 +108,12 @@ func TestAClosingReplacesAFileThatTheStartCouldNotRead(t *testing.T) {
 	start := func() *Agent {
 		return New(Config{Openness: LoadOpenness(path, authority.Bundle, &open, slog.Default())})
 	}
-	start().hear(&fleetapi.News{OpenCatalogue: new(true)})
+	require.NoError(t, start().hear(&fleetapi.News{OpenCatalogue: new(true)}))
 	require.NoError(t, os.Rename(path, path+".away"))
 	require.NoError(t, os.Symlink(path, path)) // Nobody can open that.
 	a := start()
 	require.NoError(t, os.Rename(path+".away", path))
-	a.hear(&fleetapi.News{OpenCatalogue: new(false)})
+	require.NoError(t, a.hear(&fleetapi.News{OpenCatalogue: new(false)}))
 	start()
 	require.False(t, open.Load())
 }

@@ -9,12 +9,15 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 )
+
+// saveWait is how long a disk may put off a new word.
+const saveWait = time.Second
 
 // Openness is the origin's word on whether anyone may watch, as an access point keeps it: on its disk, and then in force.
 type Openness struct {
@@ -64,7 +67,12 @@ func (a *Agent) takeOpenness(open bool, from source) {
 		return
 	}
 	o.saver.Changed()
-	revocation.AwaitDisk(func() { _ = o.save() }) // The saver tells of a failure.
+	saved := make(chan error, 1) // The saver tells of a failure.
+	go func() { saved <- o.save() }()
+	select {
+	case <-saved:
+	case <-time.After(saveWait):
+	}
 	o.hearing.Lock()
 	defer o.hearing.Unlock()
 	o.inForce.Store(o.heardOpen.Load()) // Another word may have come meanwhile.

@@ -10,7 +10,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 )
@@ -18,9 +17,10 @@ import (
 // saveTimeEvery, in seconds, is how far the saved time may be behind the last that was heard.
 const saveTimeEvery = 3600
 
-// Passes is what an access point judges passes by: the origin's terms, and the versions that have been purged.
+// Passes is what an access point judges passes by, beside the list of what is withheld: the origin's time and terms.
 type Passes struct {
-	Purges *purge.Ledger
+	// isForeign is set while the node that was last heard is another cluster's.
+	isForeign atomic.Bool
 
 	first *firstNews
 	heard atomic.Pointer[heardTerms]
@@ -48,7 +48,7 @@ func (h heardTerms) current() originapi.PassTerms {
 
 // LoadPasses recalls what was saved in a folder.
 func LoadPasses(dir string, log *slog.Logger) *Passes {
-	p := &Passes{Purges: purge.Open(filepath.Join(dir, "purges"), log), timePath: filepath.Join(dir, "time")}
+	p := &Passes{timePath: filepath.Join(dir, "time")}
 	p.saver = durable.NewSaver(p.saveTime, func(err error) { log.Warn("the origin's time can't be saved yet", "error", err) })
 	p.first = newFirstNews()
 	p.recalled.at = time.Now()
@@ -80,27 +80,12 @@ func (p *Passes) hear(news *fleetapi.News, from source) {
 	case from == fromStream:
 		p.isStreamed = true
 	case p.isStreamed, from == fromAnyNode && before != nil:
-		p.addLosses(*before, news)
 		return
 	}
-	p.Purges.Follow(news.Passes.Lineage)
-	p.Purges.Hear(news.Purges...)
 	p.heard.Store(&heardTerms{*news.Passes, time.Now()})
 	if before == nil || before.Now/saveTimeEvery != news.Passes.Now/saveTimeEvery {
 		p.saver.Changed()
 	}
-}
-
-// addLosses takes only what some news says of lost versions, and leaves the other terms as they are.
-func (p *Passes) addLosses(terms heardTerms, news *fleetapi.News) {
-	lineage := news.Passes.Lineage
-	isOfOtherCluster := lineage != "" && terms.Lineage != "" && lineage != terms.Lineage
-	if isOfOtherCluster {
-		return
-	}
-	p.Purges.Hear(news.Purges...)
-	terms.Purged = max(terms.Purged, news.Passes.Purged)
-	p.heard.Store(&terms)
 }
 
 // forgetStream does nothing for a nil Passes.
@@ -121,10 +106,21 @@ func (p *Passes) saveTime() error {
 	return durable.WriteFile(p.timePath, packed, 0o600)
 }
 
-// Save keeps the files up with the origin's word, until ctx ends.
-func (p *Passes) Save(ctx context.Context) {
-	var saving sync.WaitGroup
-	defer saving.Wait()
-	saving.Go(func() { p.saver.Run(ctx) })
-	p.Purges.Run(ctx)
+// noteCluster does nothing for a nil Passes.
+func (p *Passes) noteCluster(isOurs bool) {
+	if p != nil {
+		p.isForeign.Store(!isOurs)
+	}
 }
+
+// CheckCluster fails while the origin is another cluster's. The access point does not know whom that one has revoked,
+// and so must ask it nothing for a tablet.
+func (p *Passes) CheckCluster() error {
+	if p.isForeign.Load() {
+		return errOtherCluster
+	}
+	return nil
+}
+
+// Save keeps the file up with the origin's time, until ctx ends.
+func (p *Passes) Save(ctx context.Context) { p.saver.Run(ctx) }

@@ -17,7 +17,10 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // saying is a node that says something once in each stream, and in each answer. Either comes after a time.
@@ -39,20 +42,24 @@ func saying(news fleetapi.News, inStream, inAnswer time.Duration) http.Handler {
 			continue
 		}
 	})
-	mux.Handle(fleetapi.PathAccess, wire.Endpoint(wire.CBOR, 1<<20, func(r *http.Request, _ trust.ListVersion) (fleetapi.News, error) {
+	mux.Handle(fleetapi.PathAccess, wire.Endpoint(wire.CBOR, 1<<20, func(r *http.Request, _ withheld.Version) (fleetapi.News, error) {
 		pause.For(r.Context(), inAnswer)
 		return news, nil
 	}))
 	return mux
 }
 
+var keys = sync.OnceValue(func() *trust.Authority {
+	authority, _ := trust.NewAuthority() // It needs only random numbers.
+	return authority
+})
+
 // startAmong runs a starting access point's agent, whose stream is the first node's.
 func startAmong(t *testing.T, nodes ...http.Handler) (a *Agent, isOpen *atomic.Bool, stop func()) {
-	authority, err := trust.NewAuthority()
-	require.NoError(t, err)
+	authority := keys()
 	dir, log, isOpen := t.TempDir(), slog.New(slog.DiscardHandler), new(atomic.Bool)
 	config := Config{
-		Origin: clientOf(t, nodes...), Bundle: authority.Bundle, Station: &station{}, Log: log,
+		Origin: clientOf(t, nodes...), Bundle: authority.Bundle, Station: &station{}, Log: log, List: emptyList(authority),
 		Openness: LoadOpenness(filepath.Join(dir, "catalogue"), authority.Bundle, isOpen, log), Passes: LoadPasses(dir, log),
 	}
 	a = New(config)
@@ -65,7 +72,7 @@ func startAmong(t *testing.T, nodes ...http.Handler) (a *Agent, isOpen *atomic.B
 }
 
 func wordOf(open bool) fleetapi.News {
-	return fleetapi.News{OpenCatalogue: &open, Passes: &originapi.PassTerms{Now: time.Now().Unix()}}
+	return fleetapi.News{List: new(revision(0)), OpenCatalogue: &open, Passes: &originapi.PassTerms{Now: time.Now().Unix()}}
 }
 
 func TestALateAnswerNeitherOpensNorClosesTheCatalogueAgainstAStream(t *testing.T) {
@@ -104,18 +111,21 @@ func TestAnAnswerStandsInForAStreamOnlyWhileThereIsNone(t *testing.T) {
 
 func TestLateAnswersAddOnlyTheirLossesToAStreamsTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		news := func(terms originapi.PassTerms, purge originapi.Purge) fleetapi.News {
-			return fleetapi.News{Passes: &terms, Purges: []originapi.Purge{purge}}
+		news := func(terms originapi.PassTerms, purged ...chunk.TrackID) fleetapi.News {
+			list := withholdtest.New(keys(), terms.Lineage)
+			for _, first := range purged {
+				list.Purge(first)
+			}
+			return fleetapi.News{Passes: &terms, List: new(list.Version()), Withheld: list.After(withheld.Version{})}
 		}
-		own := news(originapi.PassTerms{Now: 9000, Purged: 50, Leases: true, Era: 2, Lineage: "a", Opened: 1}, originapi.Purge{Track: 1})
-		ahead := news(originapi.PassTerms{Now: 9000, Purged: 70, Lineage: "a"}, originapi.Purge{Track: 2})
-		behind := news(originapi.PassTerms{Now: 100, Purged: 10, Lineage: "a"}, originapi.Purge{Track: 1})
-		foreign := news(originapi.PassTerms{Now: 100, Purged: 90, Lineage: "b"}, originapi.Purge{Track: 3})
+		own := news(originapi.PassTerms{Now: 9000, Leases: true, Era: 2, Lineage: "a", Opened: 1}, 1)
+		ahead, behind := news(originapi.PassTerms{Now: 9000, Lineage: "a"}, 1, 2), news(originapi.PassTerms{Now: 100, Lineage: "a"})
+		foreign := news(originapi.PassTerms{Now: 100, Lineage: "b"}, 1, 2, 3)
 		a, _, _ := startAmong(t, saying(own, 0, 0), saying(ahead, 0, time.Second), saying(behind, 0, 2*time.Second), saying(foreign, 0, 3*time.Second))
 		time.Sleep(4 * time.Second)
 		terms, _ := a.config.Passes.Terms()
-		require.Equal(t, originapi.PassTerms{Now: 9004, Purged: 70, Leases: true, Era: 2, Lineage: "a", Opened: 1}, terms)
-		purges := a.config.Passes.Purges
-		require.Equal(t, []bool{true, true, false}, []bool{purges.Voids(1, 0), purges.Voids(2, 0), purges.Voids(3, 0)})
+		require.Equal(t, originapi.PassTerms{Now: 9004, Leases: true, Era: 2, Lineage: "a", Opened: 1}, terms)
+		isPurged := func(first chunk.TrackID) bool { return a.config.List.Ends(withheld.Grant{First: first}) }
+		require.Equal(t, []bool{true, true, false}, []bool{isPurged(1), isPurged(2), isPurged(3)})
 	})
 }

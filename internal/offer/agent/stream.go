@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/version"
@@ -129,7 +128,7 @@ func (a *Agent) converse(ctx context.Context, node string) error {
 	rehoused := make(chan struct{}, 1)
 	a.heard()
 	group.Go(func() error { return a.awaitBetter(ctx, node) })
-	address := node + fleetapi.PathStream + "?address=" + url.QueryEscape(a.config.Address)
+	address := node + fleetapi.PathStream + "?address=" + url.QueryEscape(a.config.Address) + fmt.Sprint("&cluster=", a.list.cluster())
 	stream, err := fleetapi.OpenStream(ctx, a.config.Origin.HTTP, address, longestSilence, a.heard)
 	group.Go(func() error {
 		if err != nil {
@@ -142,8 +141,9 @@ func (a *Agent) converse(ctx context.Context, node string) error {
 		group.Go(func() error { return a.speak(ctx, stream) })
 		group.Go(func() error { return a.guides.send(ctx, stream) })
 	}
-	if a.config.Revocations != nil {
-		group.Go(func() error { a.handBack(ctx); return nil })
+	if a.config.List != nil {
+		group.Go(func() error { a.followList(ctx); return nil })
+		group.Go(func() error { a.keepHandingBack(ctx); return nil })
 	}
 	group.Go(func() error { return a.awaitHome(ctx, node, rehoused) })
 	return group.Wait()
@@ -185,9 +185,11 @@ func (a *Agent) listen(node string, stream *fleetapi.Stream, rehoused chan<- str
 		if news.Reply != nil {
 			continue
 		}
+		if err := a.hear(&news); err != nil {
+			return wire.Errorf(fleetapi.StatusNotRegistered, "%v", err)
+		}
 		a.connected.Store(true)
 		a.config.Trouble.Clear()
-		a.hear(&news)
 		a.noteWord(node, &news)
 		if news.Servers != nil && a.learn(*news.Servers) && len(rehoused) == 0 {
 			rehoused <- struct{}{}
@@ -206,7 +208,7 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	// The first wait is random, so that agents which connected together don't beat together.
 	timer := time.NewTimer(rand.N(heartbeat))
 	defer timer.Stop()
-	var said *trust.ListVersion
+	var said listSaid
 	var saidSettings *device.Stamp
 	// Half of the node's burst is left for beats that the network bunches together.
 	pace := rate.NewLimiter(fleetapi.BeatsPerSecond, fleetapi.BeatsPerSecond/2)
@@ -214,17 +216,15 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 		if err := pace.Wait(ctx); err != nil {
 			return err
 		}
-		beat, wanted := a.beat(), a.wantedRevocations()
-		if said == nil {
+		beat := a.beat()
+		if said.has == nil {
 			beat.Version, beat.Protocol = version.Current(), version.Protocol
 		}
 		inForce := a.config.Settings.InForce()
 		if saidSettings == nil || *saidSettings != inForce {
 			beat.Settings, saidSettings = &inForce, &inForce
 		}
-		if a.askAgain.Swap(false) || said == nil || *said != wanted {
-			beat.Revocations, said = &wanted, &wanted
-		}
+		a.list.tell(beat, &said)
 		if err := stream.Send(beat); err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/api/revocation"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/offer/agent"
 )
@@ -21,7 +21,7 @@ type controller struct {
 	upstream *upstream
 	keeper   *keeper
 	station  station
-	revoked  *revocation.Ledger
+	list     *withhold.Holder
 	openness *agent.Openness
 	settings *settings
 	// busy reports whether any pull or send is under way.
@@ -52,7 +52,7 @@ func (c *controller) control(ctx context.Context) {
 	}
 }
 
-// identifyFirst is identify before there is an agent. Tablets are let in meanwhile, so it follows the revocations.
+// identifyFirst is identify before there is an agent. Tablets are let in meanwhile, so it follows the list of what is withheld.
 func (c *controller) identifyFirst(ctx context.Context) (index int32, ok bool) {
 	var following sync.WaitGroup
 	defer following.Wait()
@@ -66,7 +66,7 @@ func (c *controller) seekFirstNews(ctx context.Context) { agent.SeekFirstNews(ct
 
 // access gives the part of an agent's Config that says who may be let in.
 func (c *controller) access() agent.Config {
-	return agent.Config{Origin: c.upstream.origin, Revocations: c.revoked, Openness: c.openness, Passes: c.upstream.passes, Log: c.log}
+	return agent.Config{Origin: c.upstream.origin, List: c.list, Openness: c.openness, Passes: c.upstream.passes, Log: c.log}
 }
 
 // identify asks the origin for the index until it answers, or ctx ends.
@@ -109,12 +109,12 @@ func (c *controller) runAgent(ctx context.Context) {
 	c.station.busy = c.busy
 	a := agent.New(agent.Config{
 		Origin: c.upstream.origin, Bundle: c.cfg.Credential.Bundle, Index: c.index(), Address: c.cfg.Address, Station: c.station,
-		Revocations: c.revoked, Openness: c.openness, Passes: c.upstream.passes, Settings: c.settings, Trouble: &c.trouble, Log: c.log,
+		List: c.list, Openness: c.openness, Passes: c.upstream.passes, Settings: c.settings, Trouble: &c.trouble, Log: c.log,
 		TableFolder: filepath.Join(c.cfg.Dir, "tables"), Busy: c.busy,
 	})
 	c.upstream.agent.Store(a)
 	var following sync.WaitGroup
 	defer following.Wait()
-	following.Go(func() { c.upstream.followRevocations(ctx, a) })
+	following.Go(func() { c.upstream.followList(ctx, a) })
 	a.Run(ctx)
 }

@@ -17,9 +17,9 @@ import (
 	"github.com/gofrs/flock"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/offer/agent"
@@ -40,7 +40,7 @@ type Daemon struct {
 	blobs      *blobs
 	guard      wire.Guard
 	keys       *trust.Keeper
-	revoked    *revocation.Ledger
+	list       *withhold.Holder
 	openness   *agent.Openness
 	handshakes *wire.Gate
 }
@@ -92,11 +92,10 @@ func (d *Daemon) openFolder() error {
 	d.health.blobWrites = &d.blobs.writes
 	d.recallKeys()
 	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue, d.log)
-	d.revoked = revocation.New(filepath.Join(d.cfg.Dir, "revocations"), d.cfg.Credential.Bundle, &d.guard.Revocations)
-	d.closers = append(d.closers, d.revoked.Settle)
-	if err := d.revoked.Load(); err != nil {
-		d.log.Warn("nobody is let in until the origin is reached", "error", err)
-	}
+	d.list = withhold.Open(withhold.Config{
+		Dir: d.cfg.Dir, Bundle: d.cfg.Credential.Bundle, Credential: d.cfg.Credential.Serial, InForce: &d.guard.Revocations, Log: d.log,
+	})
+	d.guard.Proof = d.list.Proof
 	return nil
 }
 
@@ -112,6 +111,7 @@ func (d *Daemon) loops() []func(context.Context) {
 		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.saver.Run, d.upstream.passes.Save,
 		d.granter.stepWhenDue, d.granter.meterBackhaul, d.backhaul.soundWhenDue, d.upstream.testBackhaul, d.upstream.tryPackets, d.puller.watchQueue,
 		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow, d.openness.Save,
+		d.list.Run,
 	}
 }
 

@@ -2,26 +2,25 @@ package ap
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
-// An access point holds titles before their first day and after their last, and knows no dates. A connection is given a
-// track only by a pass that it has shown, or else by the origin's word. That is asked for after the request has come, and
-// serves no later one, since the title may close at any moment.
-// Nothing of this outlasts the connection, so a restart or an outage leaves no stale yes behind.
-// A purge that the access point has heard of ends all of it at once.
+// An access point holds titles before their first day and after their last. A connection is given a track only by a pass
+// that it has shown, or else by the origin's word. That is asked for after the request has come, and serves no later one,
+// since the title may close at any moment. Nothing of this outlasts the connection, so a restart or an outage leaves no
+// stale yes behind. The list of what is withheld overrules both.
 
 // wordWait is how long a request with no pass waits for the origin. Its verdict is due within a second.
 const wordWait = 750 * time.Millisecond
@@ -32,8 +31,7 @@ type embargo struct {
 	upstream *upstream
 	contacts *contacts
 	guard    *wire.Guard
-	purges   *purge.Ledger
-	words    purgeWords
+	list     *withhold.Holder
 }
 
 // isTrusted reports a caller who may have anything that is here.
@@ -58,39 +56,33 @@ func (e *embargo) ifCleared(next wire.Handler) wire.Handler {
 	}
 }
 
-// takePass clears a connection for the tracks of a verified pass that the origin is sure to accept. It leaves any other to the origin.
+// takePass clears a connection for the tracks of a verified pass. One that names none is left to the origin.
 func (e *embargo) takePass(ctx context.Context, c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
+	if len(tracks) == 0 {
+		c.showTrackless(pass)
+		return
+	}
 	if e.upstream.passes.AwaitFirstNews(ctx) != nil {
 		return
 	}
-	terms, heard := e.upstream.passes.Terms()
-	now := time.Unix(terms.Now, 0)
-	canJudge := !e.purges.IsLost()
-	isGood := canJudge && lookup.IsGoodAt(now)
-	lifeLeft := time.Unix(lookup.At, 0).Add(originapi.PassLife).Sub(now)
-	granted := newPermit(tracks, lookup.Era, time.Now().Add(lifeLeft))
-	granted.title, granted.signed = purge.MarkOf(lookup.Name), versionIn(lookup)
-	if isGood && lookup.At > terms.Purged {
+	granted := newPermit(lookup, tracks[0])
+	if e.timeLeft(granted) > 0 || e.timeLeft(c.permit(tracks[0])) <= 0 {
 		c.add(tracks, granted)
-		return
 	}
-	// A cabinet may boot with its clock at 1970.
-	clockIsBehind := canJudge && !heard && lookup.IsAfter(now)
-	doubted := &doubtedPass{pass: pass, signed: granted.signed, isGood: isGood}
-	if isGood || clockIsBehind {
-		doubted.permit = granted
-	}
-	c.doubt(doubted, tracks)
 }
 
-// isVoid reports a permit whose version has been purged since.
+// isVoid reports a permit whose version has been purged, or that another cluster gave.
 func (e *embargo) isVoid(p permit) bool {
-	return e.purges.VoidsPass(p.title, p.first, p.era) || e.words.voids(p.signed)
+	ours, theirs := e.list.Cluster(), p.grant.Given.Cluster
+	return p != permit{} && (e.list.Ends(p.grant) || ours != 0 && theirs != 0 && ours != theirs)
 }
 
-// timeLeft is not above 0 for a permit that has ended, or is void.
+// timeLeft is not above 0 for a permit that does not hold.
 func (e *embargo) timeLeft(p permit) time.Duration {
-	if e.isVoid(p) || time.Until(p.passEnd) <= 0 {
+	terms, heard := e.upstream.passes.Terms()
+	now, pass := time.Unix(terms.Now, 0), originapi.Lookup{At: p.at}
+	clockIsBehind := !heard && pass.IsAfter(now) // A cabinet may boot with its clock at 1970.
+	if !pass.IsGoodAt(now) && !clockIsBehind || e.isVoid(p) || e.list.IsLost() {
 		return 0
 	}
 	return time.Until(p.until)
@@ -108,36 +100,15 @@ func (e *embargo) awaitCleared(r *http.Request, id chunk.TrackID, patience time.
 	if e.timeLeft(c.permit(id)) > 0 || e.isTrusted(r) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), max(patience, c.doubtedFor(id).patience()))
+	ctx, cancel := context.WithTimeout(r.Context(), max(patience, wordWait))
 	defer cancel()
-	q, isFresh := e.inquire(c, id)
-	outcome := q.await(ctx)
-	yesMayBeStale := outcome == nil && !isFresh && e.timeLeft(c.permit(id)) <= 0
-	if yesMayBeStale {
-		q, _ = e.inquire(c, id)
-		outcome = q.await(ctx)
-	}
-	return e.conclude(c, id, outcome)
+	return e.conclude(c, id, e.inquire(c, id).await(ctx))
 }
 
-// patience gives how long a request waits for the origin's word.
-func (d doubtedPass) patience() time.Duration {
-	if d.isGood && d.permit != (permit{}) {
-		return 2 * verdictWait
-	}
-	return wordWait
-}
-
-// conclude takes the outcome of asking the origin. A view with a doubted pass outlives any failure but the origin's no.
+// conclude takes the outcome of asking the origin. A connection whose pass is void is refused even without an answer.
 func (e *embargo) conclude(c *clearance, id chunk.TrackID, outcome error) error {
-	cleared, doubted := c.permit(id), c.doubtedFor(id).permit
-	switch {
-	case outcome == nil:
-		return nil
-	case errors.Is(outcome, errNotInCatalogue), e.isVoid(cleared), e.isVoid(doubted):
+	if outcome != nil && e.isVoid(c.permit(id)) {
 		return errNotInCatalogue
-	case e.timeLeft(doubted) > 0:
-		return nil
 	}
 	return outcome
 }
@@ -162,50 +133,49 @@ func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chun
 		case ctx.Err() != nil || c.isAsking():
 			outcomes[i] = e.conclude(c, id, errTooManyFetches)
 		default:
-			q, _ := e.inquire(c, id)
-			outcomes[i] = e.conclude(c, id, q.await(ctx))
+			outcomes[i] = e.conclude(c, id, e.inquire(c, id).await(ctx))
 		}
 	}
 	return outcomes
 }
 
-// askOrigin returns nil for a yes. Nothing outlives a purge, not even the yes of a node that has yet to hear of it.
-func (e *embargo) askOrigin(c *clearance, id chunk.TrackID, shown doubtedPass) error {
-	terms, _ := e.upstream.passes.Terms()
+// askOrigin returns nil for a yes. The pass may be nil. The list overrules the yes of a node that is behind it.
+func (e *embargo) askOrigin(c *clearance, id chunk.TrackID, pass originapi.Pass) error {
 	var tracks []chunk.TrackID
 	gate := e.upstream.lookups
-	if len(shown.pass) == 0 {
+	if len(pass) == 0 {
 		gate = e.upstream.passless
 	}
 	err := e.upstream.askThrough(e.life, gate, func(ctx context.Context) (err error) {
-		tracks, err = e.upstream.origin.OpenTracks(ctx, id, shown.pass)
+		tracks, err = e.upstream.origin.OpenTracks(ctx, id, pass)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if len(tracks) == 0 || e.purges.Voids(tracks[0], terms.Era) || e.words.voids(shown.signed) {
+	if len(tracks) == 0 || e.overrules(tracks[0], pass) {
 		return errNotInCatalogue
 	}
-	c.noteYes(shown, tracks, terms.Era)
+	c.noteYes(tracks)
 	return nil
 }
 
-// noteLookup remembers which manifest the origin has just named to a connection, in a pass, and what it has said of purges.
-func (e *embargo) noteLookup(r *http.Request, answer []byte) {
-	lookup, err := originapi.VerifyLookup(e.cfg.Credential.Bundle, answer)
-	if err != nil {
-		return
-	}
-	e.words.hear(lookup)
-	if lookup.State != originapi.Live {
+// overrules reports whether the list withholds a version from a request that shows a pass, which may be nil.
+func (e *embargo) overrules(first chunk.TrackID, pass originapi.Pass) bool {
+	terms, _ := e.upstream.passes.Terms()
+	verdict := e.list.Bars(withheld.Grant{First: first, Given: withheld.Version{Era: terms.Era}}, terms.Now)
+	return verdict == withheld.IsPurged || verdict != withheld.Open && len(pass) == 0
+}
+
+// noteLookup remembers which manifest the origin has just named to a connection.
+func (e *embargo) noteLookup(r *http.Request, lookup originapi.Lookup) {
+	if lookup.State != originapi.Live || len(lookup.Tracks) == 0 {
 		return
 	}
 	c := e.contacts.clearance(r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lookedUp, c.lookupPermit = lookup.Manifest, newPermit(lookup.Tracks, lookup.Era, time.Now().Add(originapi.PassLife))
-	c.lookupPermit.signed = versionIn(lookup)
+	c.lookedUp, c.lookupPermit = lookup.Manifest, newPermit(lookup, lookup.Tracks[0])
 }
 
 // checkCached returns nil if a request may have a manifest or a card from the cache, whose title may have closed since it came.

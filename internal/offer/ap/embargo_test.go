@@ -106,18 +106,18 @@ func TestASiteThatIsCutOffServesOnlyViewsThatHaveBegun(t *testing.T) {
 	})
 }
 
-func TestASiteWhoseClockIsBehindLeavesAPassToTheOriginWhileItCan(t *testing.T) {
+func TestASiteWhoseClockIsBehindHonoursALaterPassOnlyUntilItHearsTheOriginsTime(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := filledAhead(o)
 		pass := o.pass(time.Now().AddDate(57, 0, 0), f.id)
-		v := s.visit(1, nil)
-		v.lookWith(f, pass)
-		v.mustBeRefused(f)
-
 		o.refusal.Store(http.StatusServiceUnavailable)
 		eventually(t, func() bool { return !s.upstream.connected() })
-		v.lookWith(f, pass)
+		v := s.visitWith(f, pass)
 		v.mustGet(f, 0)
+
+		o.refusal.Store(0)
+		s.tell(t, o, time.Now(), time.Time{})
+		v.mustBeRefused(f)
 	})
 }
 

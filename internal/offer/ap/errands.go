@@ -5,8 +5,12 @@ import (
 	"net/http"
 	"strconv"
 
+	"golang.org/x/sync/semaphore"
+
+	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 )
 
 // errands passes tablets' questions and claims on to the origin.
@@ -16,6 +20,9 @@ type errands struct {
 	contacts *contacts
 	embargo  *embargo
 	guard    *wire.Guard
+	list     *withhold.Holder
+	// catchingUp has one look-up at a time fetch the list's changes.
+	catchingUp *semaphore.Weighted
 	// guides bounds those that are being passed on.
 	guides *wire.Gate
 }
@@ -46,11 +53,12 @@ func (e *errands) passSignedOn(w http.ResponseWriter, r *http.Request, salt []by
 	if err != nil {
 		return passedOn(err)
 	}
-	err = e.stillAViewer(r)
+	lookup, _ := originapi.VerifyLookup(e.cfg.Credential.Bundle, answer) // The tablet may have later keys, and judges it too.
+	err = e.vet(r, lookup, r.URL.Path == apapi.PathLookup)
 	if err != nil {
 		return err
 	}
-	e.embargo.noteLookup(r, answer)
+	e.embargo.noteLookup(r, lookup)
 	return writeBytes(w, originapi.Pass(answer).WithSalt(salt))
 }
 

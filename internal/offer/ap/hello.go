@@ -9,8 +9,8 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/placement"
@@ -28,8 +28,7 @@ type greeter struct {
 	health    *diskHealth
 	service   *service
 	following *following
-	revoked   *revocation.Ledger
-	hearsay   *revocation.Hearsay
+	list      *withhold.Holder
 	settings  *settings
 }
 
@@ -40,8 +39,7 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	if err := g.meet(r.Context(), h.Record, h.Proof); err != nil {
 		return apapi.Welcome{}, err
 	}
-	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), Revocations: g.revoked.NoticeVersion()}
-	w.WantsRevocations = g.hearsay.Wants()
+	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), List: versionFor(g.list, h.List)}
 	terms, _ := g.upstream.passes.Terms()
 	w.Leases = terms.Leases
 	h.Tablet = g.contacts.tablet(r, h.Tablet)

@@ -1,8 +1,6 @@
 package ap
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -25,34 +23,27 @@ type inquiry struct {
 	// err is set before done is closed.
 	done chan struct{}
 	err  error
-	// The clearance's lock guards the rest.
+	// isSent needs the clearance's lock.
 	isSent bool
-	// hasPass says that it showed a good one, so that its yes leaves a permit.
-	hasPass bool
 }
 
-// inquire gives a question about a track. It is fresh if it has yet to be sent, and otherwise it has shown a good pass.
-// The question outlives its request, so that a slow answer still settles a doubted pass.
-func (e *embargo) inquire(c *clearance, id chunk.TrackID) (q *inquiry, isFresh bool) {
+// inquire gives a question about a track that has yet to be sent.
+func (e *embargo) inquire(c *clearance, id chunk.TrackID) *inquiry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	earlier := slices.Clone(c.asking[id])
-	if len(earlier) > 0 {
-		last := earlier[len(earlier)-1]
-		if !last.isSent || last.hasPass {
-			return last, !last.isSent
-		}
+	if n := len(earlier); n > 0 && !earlier[n-1].isSent {
+		return earlier[n-1]
 	}
-	q = &inquiry{done: make(chan struct{})}
+	q := &inquiry{done: make(chan struct{})}
 	c.asking[id] = append(c.asking[id], q)
 	go func() {
 		defer close(q.done)
 		awaitTurn(earlier)
-		shown := c.sendInquiry(id, q)
-		q.err = e.askOrigin(c, id, shown)
-		c.endInquiry(id, q, shown.pass)
+		q.err = e.askOrigin(c, id, c.sendInquiry(q))
+		c.endInquiry(id, q)
 	}()
-	return q, true
+	return q
 }
 
 func awaitTurn(earlier []*inquiry) {
@@ -65,16 +56,14 @@ func awaitTurn(earlier []*inquiry) {
 }
 
 // sendInquiry closes a question to further requests, and gives the pass that it shows.
-func (c *clearance) sendInquiry(id chunk.TrackID, q *inquiry) doubtedPass {
+func (c *clearance) sendInquiry(q *inquiry) originapi.Pass {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shown := *cmp.Or(c.doubted[id], &doubtedPass{pass: c.trackless})
-	q.isSent, q.hasPass = true, shown.isGood
-	return shown
+	q.isSent = true
+	return c.trackless
 }
 
-// endInquiry takes the outcome of a question that showed a pass, which may be nil.
-func (c *clearance) endInquiry(id chunk.TrackID, q *inquiry, pass originapi.Pass) {
+func (c *clearance) endInquiry(id chunk.TrackID, q *inquiry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.asking[id] = slices.DeleteFunc(c.asking[id], func(other *inquiry) bool { return other == q })
@@ -83,11 +72,6 @@ func (c *clearance) endInquiry(id chunk.TrackID, q *inquiry, pass originapi.Pass
 	}
 	if q.err != nil {
 		delete(c.foundOpen, id)
-	}
-	shown := c.doubted[id]
-	wasRefused := wire.Status(q.err) == http.StatusNotFound && shown != nil && bytes.Equal(pass, shown.pass)
-	if wasRefused {
-		shown.permit = permit{}
 	}
 }
 

@@ -1,17 +1,11 @@
 package ap
 
 import (
-	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/model/stock"
 )
@@ -60,30 +54,4 @@ func TestKnownIssueAnIdleSitesVerdictOnARelayWaitsForItsSource(t *testing.T) {
 		took = time.Since(asked)
 	})
 	known.Bug(t, took < lag, "the verdict took %v", took)
-}
-
-func TestKnownIssueASiteHearsOfNoPurgeWhileItsOwnNodeIsCutOff(t *testing.T) {
-	var err error
-	inVirtualTime(t, func(_ *testing.T, o *testOrigin) {
-		s, f := filledAndOpen(o)
-		s.stop()
-		o.terms.Store(&originapi.PassTerms{Now: time.Now().Unix()})
-		var hasPurged atomic.Bool
-		others := http.NewServeMux()
-		others.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(*http.Request) (fleetapi.News, error) {
-			news := fleetapi.News{Passes: o.terms.Load()}
-			if hasPurged.Load() {
-				news.Purges = []originapi.Purge{{Track: f.id, Era: 1}}
-			}
-			return news, nil
-		}))
-		s.config.Origins = []string{o.address, o.serve(trust.RoleOrigin, "origin2", others), o.serve(trust.RoleOrigin, "origin3", others)}
-		s.start()
-		time.Sleep(time.Second)
-		pass := o.pass(time.Now(), f.id)
-		hasPurged.Store(true)
-		time.Sleep(3 * time.Second)
-		_, err = s.visitWith(f, pass).ask(request(f.chunk(0), true))
-	})
-	known.Bug(t, err != nil, "a chunk was given 3 s after its purge, by a site that could reach the nodes that knew")
 }

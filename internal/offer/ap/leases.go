@@ -12,9 +12,9 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -35,7 +35,7 @@ type leases struct {
 	embargo    *embargo
 	manifests  *manifests
 	tracks     *tracks
-	revoked    *revocation.Ledger
+	list       *withhold.Holder
 	dir        manifestdir.Dir
 	reads      *diskcall.Guard
 
@@ -43,24 +43,20 @@ type leases struct {
 	cards           knownCards
 }
 
-var errListBehind = errors.New("the origin's latest revocations are not in force here")
-
-// Grant implements originapi.Grantor. When it succeeds, every revocation from before the call is in force here.
+// Grant implements originapi.Grantor. When it succeeds, all that was withheld before the call is in force here.
 func (l *leases) Grant(ctx context.Context, ask originapi.LeaseAsk) (grant originapi.Grant, err error) {
-	ask.Revocations = l.revoked.Wants()
+	ask.List = new(l.list.Wants())
 	err = l.upstream.askAsViewer(ctx, func(ctx context.Context) (err error) {
 		grant, err = l.upstream.origin.Grant(ctx, ask)
 		return err
 	})
-	news := grant.Revocations
-	grant.Revocations = nil
-	if err != nil || news == nil {
-		return grant, err
+	if err == nil {
+		err = l.list.Take(grant.Withheld)
 	}
-	err = l.revoked.Hear(news) // They are in force even if the disk fails.
-	if l.revoked.Version().Less(news.Version) {
-		return originapi.Grant{}, errors.Join(errListBehind, err)
+	if err != nil {
+		return originapi.Grant{}, err
 	}
+	grant.Withheld, grant.Revocations = nil, nil
 	return grant, nil
 }
 

@@ -26,10 +26,8 @@ import (
 type leasedStreet struct {
 	*street
 	manifest, card title.Object
-	// revocations come with each grant, and not by the stream.
-	revocations atomic.Pointer[trust.RevocationList]
-	term        time.Duration
-	embargoed   atomic.Bool
+	term           time.Duration
+	embargoed      atomic.Bool
 }
 
 func newLeasedStreet(o *testOrigin, holders ...int) *leasedStreet {
@@ -51,7 +49,9 @@ func (s *leasedStreet) Grant(_ context.Context, ask originapi.LeaseAsk) (grant o
 		{Entry: lease.Entry{Name: "a", Version: 1, Manifest: s.manifest.Hash, Tracks: []chunk.TrackID{s.film.id}}, Live: !s.embargoed.Load()},
 		{Entry: lease.Entry{Name: "other", Version: 1, Tracks: []chunk.TrackID{s.film.id + 1}}, Live: true},
 	}, 1, 1, time.Now())
-	grant.Revocations = s.revocations.Load()
+	if ask.List != nil {
+		grant.Withheld = s.withholds().After(*ask.List)
+	}
 	grant.Changes, _ = wire.CBOR.Marshal(source.Whole())
 	grant.Lease, err = originapi.SignLease(s.authority, lease.Lease{Nonce: ask.Nonce, Term: s.term, Mark: source.MarkAt(time.Now())}, nil)
 	return grant, err
@@ -153,7 +153,8 @@ func TestNoLeaseIsPassedOnToATabletWhoseRevocationTheStreamHasYetToBring(t *test
 		tablet := s.tabletAt(s.site(0, s.granting))
 		_, err := tablet.Grant(t.Context(), originapi.LeaseAsk{})
 		require.NoError(t, err)
-		s.revocations.Store(s.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/test": ""}}))
+		o.isBehind.Store(true)
+		o.withholds().Revoke("tablet/test", "")
 		_, err = tablet.Grant(t.Context(), originapi.LeaseAsk{})
 		require.Equal(t, http.StatusForbidden, wire.Status(err))
 	})

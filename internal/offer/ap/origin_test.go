@@ -20,12 +20,14 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/whereabouts"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // patience is how long a test waits for something that should happen.
@@ -67,8 +69,12 @@ type testOrigin struct {
 	seq      uint64
 	// holders is the placement that maps are made from, if any.
 	holders *placement.Index
-	purges  []originapi.Purge
-	terms   atomic.Pointer[originapi.PassTerms]
+	// withheld is its list, and listed has the version that each access point has reported.
+	withheld *withholdtest.Origin
+	listed   map[int]withheld.Version
+	// isBehind has its streams tell of no change to that.
+	isBehind atomic.Bool
+	terms    atomic.Pointer[originapi.PassTerms]
 }
 
 func newOrigin(t testing.TB) *testOrigin { return newOriginOn(t, network{listen: listen}) }
@@ -81,6 +87,7 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 	o := &testOrigin{
 		t: t, network: on, authority: authority, objects: map[string][]byte{}, orders: map[int]*duty.Order{}, reports: map[int]duty.Report{},
 		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{}, tracks: map[string]*title.Track{},
+		withheld: withholdtest.New(authority, "test"), listed: map[int]withheld.Version{},
 		peers: fleetapi.Page{Version: 1, Peers: make([]fleetapi.Peer, 4)},
 	}
 	mux := http.NewServeMux()
@@ -103,6 +110,12 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 			_, _ = w.Write(sample.Encode())
 		}
 	})
+	mux.Handle(originapi.PathWithheld, wire.Endpoint(wire.CBOR, 1<<20, func(_ *http.Request, has withheld.Version) (originapi.Parts, error) {
+		return o.withholds().After(has), nil
+	}))
+	mux.Handle(originapi.PathReturn, wire.Endpoint(wire.CBOR, 1<<20, func(r *http.Request, returned originapi.Return) (struct{}, error) {
+		return struct{}{}, o.withholds().Return(r.Context(), returned)
+	}))
 	mux.HandleFunc(originapi.PathLookup, o.lookUp)
 	mux.HandleFunc(originapi.PathGuide, func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }) // an echo
 	wire.Health(mux, func(context.Context) error { return nil })
@@ -125,6 +138,16 @@ func (o *testOrigin) with(change func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	change()
+}
+
+func (o *testOrigin) withholds() (list *withholdtest.Origin) {
+	o.with(func() { list = o.withheld })
+	return list
+}
+
+// access is the answer of a node that has a list.
+func (o *testOrigin) access(list *withholdtest.Origin) fleetapi.News {
+	return fleetapi.News{Passes: &originapi.PassTerms{Now: time.Now().Unix()}, List: new(list.Version()), Withheld: list.After(withheld.Version{})}
 }
 
 func (o *testOrigin) issue(role trust.Role, name string) *trust.Credential {
@@ -199,26 +222,32 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 		for beat := new(fleetapi.Beat); fleetapi.ReadFrame(r.Body, 1<<20, beat) == nil; beat = new(fleetapi.Beat) {
 			o.with(func() {
 				o.reports[index], o.wants[index], o.contacts = beat.Report, beat.Want, append(o.contacts, beat.Contacts...)
+				if beat.List != nil {
+					o.listed[index] = *beat.List
+				}
 			})
 		}
 	}()
-	unsent := o.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
+	var sentList withheld.Version
 	var sentTable placement.Digest
 	var sent time.Time
 	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() && o.refusal.Load() == 0 {
-		news := fleetapi.News{Revocations: unsent, Passes: o.terms.Load()}
-		unsent = nil
+		news := fleetapi.News{Passes: o.terms.Load()}
+		if list := o.withholds(); sentList != list.Version() && (sentList.Cluster == 0 || !o.isBehind.Load()) {
+			news.List, news.Withheld = new(list.Version()), list.After(sentList)
+			sentList = *news.List
+		}
 		o.with(func() {
 			if order := o.orders[index]; order != nil && o.reports[index].Seq != order.Seq {
 				news.Order = order
 			}
-			news.Pages, news.Purges = []uint32{o.peers.Version}, o.purges
+			news.Pages = []uint32{o.peers.Version}
 			if o.wants[index] != sentTable { // Beats go on asking while it is on its way.
 				sentTable = o.wants[index]
 				news.Table = o.tables[sentTable]
 			}
 		})
-		empty := news.Revocations == nil && news.Order == nil && news.Table == nil
+		empty := news.List == nil && news.Order == nil && news.Table == nil
 		if empty && o.calm.Load() && time.Since(sent) < duty.HeartbeatSeconds*time.Second {
 			continue
 		}

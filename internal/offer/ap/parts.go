@@ -5,10 +5,10 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -83,7 +83,7 @@ func (d *Daemon) assembleLinks() {
 }
 
 func (d *Daemon) assembleCatalogue() {
-	d.embargo = &embargo{env: d.env, upstream: d.upstream, contacts: d.contacts, guard: &d.guard, purges: d.upstream.passes.Purges}
+	d.embargo = &embargo{env: d.env, upstream: d.upstream, contacts: d.contacts, guard: &d.guard, list: d.list}
 	d.manifests = &manifests{
 		core: d.core, upstream: d.upstream, neighbours: d.neighbours, contacts: d.contacts, embargo: d.embargo, blobs: d.blobs,
 		uplink: &d.uploader.uplink, decoding: d.gate("manifest", manifestsAtOnce),
@@ -103,8 +103,7 @@ func (d *Daemon) assembleServing() {
 	d.following = &following{core: d.core, tracks: d.tracks, filler: d.filler, stockDue: newSignal(), stocker: demand.NewStocker()}
 	d.greeter = &greeter{
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
-		health: d.health, service: d.service, following: d.following, revoked: d.revoked, settings: d.settings,
-		hearsay: revocation.NewHearsay(d.revoked, d.upstream.wasHeard),
+		health: d.health, service: d.service, following: d.following, list: d.list, settings: d.settings,
 	}
 	d.sender = &sender{
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
@@ -116,7 +115,10 @@ func (d *Daemon) assembleServing() {
 	}
 	d.blobServer = &blobServer{env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, blobs: d.blobs, filler: d.filler}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(d.cfg.Links.RadioRate*blobsOfRadio), blobBurst)
-	d.errands = &errands{env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, guard: &d.guard, guides: d.gate("guide", mostErrands)}
+	d.errands = &errands{
+		env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, guard: &d.guard, list: d.list,
+		catchingUp: semaphore.NewWeighted(1), guides: d.gate("guide", mostErrands),
+	}
 	shedHandshake := d.metrics.shed.WithLabelValues("handshake").Inc
 	d.handshakes = wire.NewGate(1, joinWait, shedHandshake)
 	d.contacts.Listener = joins{Listener: d.cfg.Listener, handshakes: d.handshakes, shed: shedHandshake, gap: d.sender.joinGap}
@@ -126,7 +128,7 @@ func (d *Daemon) assembleControl() {
 	d.granter = &granter{core: d.core, sender: d.sender, puller: d.puller, filler: d.filler, tracks: d.tracks, wake: time.NewTimer(0)}
 	d.holderMap = &holderMap{core: d.core, upstream: d.upstream, tracks: d.tracks, granter: d.granter, due: newSignal()}
 	d.controller = &controller{
-		core: d.core, upstream: d.upstream, keeper: d.keeper, revoked: d.revoked, openness: d.openness, settings: d.settings, busy: d.busy,
+		core: d.core, upstream: d.upstream, keeper: d.keeper, list: d.list, openness: d.openness, settings: d.settings, busy: d.busy,
 		station: station{core: d.core, tracks: d.tracks, service: d.service, health: d.health, following: d.following},
 	}
 	d.step, d.holderChanged, d.health.hung = d.granter.carryOut, d.followHolder, d.sender.withdrawAll
@@ -134,7 +136,7 @@ func (d *Daemon) assembleControl() {
 
 func (d *Daemon) assembleLeases() {
 	d.leases = &leases{
-		core: d.core, upstream: d.upstream, neighbours: d.neighbours, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks, revoked: d.revoked,
+		core: d.core, upstream: d.upstream, neighbours: d.neighbours, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks, list: d.list,
 		reads: diskcall.NewGuard(blobReadWait, disk.MaxCalls),
 		dir:   manifestdir.Dir(filepath.Join(d.cfg.Dir, "manifests")), grants: d.gate("lease", grantsAtOnce), lending: d.gate("manifest", manifestsAtOnce),
 	}

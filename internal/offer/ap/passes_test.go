@@ -45,17 +45,16 @@ func TestAPassIsJudgedByTheOriginsClock(t *testing.T) {
 	})
 }
 
-func TestAPassFromBeforeAVersionWasLostIsLeftToTheOriginWhileItAnswers(t *testing.T) {
+func TestAPassNeedsNoOriginAfterOtherVersionsWerePurged(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := filledAhead(o)
 		pass := o.pass(time.Now().Add(-time.Hour), f.id)
 		s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
-		v := s.visitWith(f, pass)
-		v.mustBeRefused(f)
-		o.refusal.Store(http.StatusServiceUnavailable)
+		o.purge(film{id: f.id + 1})
+		o.lag.Store(int64(time.Second))
+		began := time.Now()
 		s.visitWith(f, pass).mustGet(f, 0)
-		v.lookWith(f, pass)
-		v.mustBeRefused(f)
+		require.Less(t, time.Since(began), verdictWait)
 	})
 }
 
@@ -130,7 +129,7 @@ func TestANeighbourThatKeepsNoEmbargoGetsOnlyOpenTitles(t *testing.T) {
 	})
 }
 
-func TestEachOfAConnectionsDoubtedPassesOutlivesTheOrigin(t *testing.T) {
+func TestEachOfAConnectionsPassesOutlivesTheOrigin(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := filledAhead(o)
 		other, began := o.publish("other", 1, 1, 1000), time.Now().Add(-time.Hour)

@@ -12,15 +12,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/purge"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // purge returns once the sites have had a heartbeat's answer with it.
 func (o *testOrigin) purge(f film) {
-	o.with(func() { o.purges = append(o.purges, originapi.Purge{Track: f.id, Era: 1}) })
+	o.withholds().Set(withheld.Purged(f.id, 1))
 	o.terms.Store(&originapi.PassTerms{Now: time.Now().Unix(), Purged: time.Now().Unix(), Era: 1})
 	time.Sleep(2 * duty.HeartbeatSeconds * time.Second)
 }
@@ -61,14 +64,17 @@ func TestAVersionThatARestoreBroughtBackIsGivenOnlyByTheNewErasPasses(t *testing
 	})
 }
 
-func TestASiteWhosePurgesAreDamagedHonoursNoPassUntilItHasThemAgain(t *testing.T) {
+func TestASiteWhoseListIsDamagedHonoursNoPassUntilItHasItAgain(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := filledAhead(o)
 		o.refusal.Store(http.StatusServiceUnavailable)
 		s.stop()
-		require.NoError(t, os.WriteFile(filepath.Join(s.cfg.Dir, "purges"), []byte("damage"), 0o600))
+		for _, name := range []string{"withheld", "withheld.copy"} {
+			require.NoError(t, os.WriteFile(filepath.Join(s.cfg.Dir, name), []byte("damage"), 0o600))
+		}
 		s.start()
-		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
+		_, err := s.visit(1, nil).Hello(t.Context(), apapi.Hello{Tablet: 1, Pass: o.pass(time.Now(), f.id), Looks: []bidding.Look{{Track: f.id}}})
+		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
 
 		o.refusal.Store(0)
 		s.tell(t, o, time.Now(), time.Time{})
@@ -82,7 +88,7 @@ func TestASiteWhosePurgesAreDamagedHonoursNoPassUntilItHasThemAgain(t *testing.T
 func TestASiteHonoursNoPassForALostVersionOfAPurgedTitle(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, f := filledAhead(o)
-		o.purge(film{id: purge.Marks("a", nil)[0]})
+		o.purge(film{id: withheld.Marks("a", nil)[0]})
 		o.silent.Store(true)
 		pass, err := originapi.Lookup{Name: "a", State: originapi.Live, At: time.Now().Unix() - 60, Tracks: []chunk.TrackID{f.id}, Era: 1}.Sign(o.authority)
 		require.NoError(t, err)
@@ -93,31 +99,25 @@ func TestASiteHonoursNoPassForALostVersionOfAPurgedTitle(t *testing.T) {
 func TestASiteThatHasPassedOnWordOfAPurgeHonoursNoPassForIt(t *testing.T) {
 	withdrawnAndPurged := originapi.Lookup{Name: "a", State: originapi.Unknown, Version: 1}
 	replacedAndPurged := originapi.Lookup{Name: "a", State: originapi.Live, Version: 2, Oldest: 2}
-	for _, word := range []originapi.Lookup{withdrawnAndPurged, replacedAndPurged} {
-		for _, sinceOtherPurge := range []time.Duration{0, time.Hour} {
-			inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-				s, f := filledAndOpen(o) // Its stream's node is cut off, and says yes throughout.
-				began := time.Now()
-				s.tell(t, o, began, began.Add(-sinceOtherPurge))
-				passOf := func(version uint64, at time.Time) originapi.Pass {
-					pass, err := originapi.Lookup{Name: "a", State: originapi.Live, Version: version, At: at.Unix(), Tracks: []chunk.TrackID{f.id}}.Sign(o.authority)
-					require.NoError(t, err)
-					return pass
-				}
-				cleared := s.visitWith(f, passOf(1, began))
-				cleared.mustGet(f, 0)
-				o.live.Store(&word)
-				_, err := s.visit(9, nil).Lookup(t.Context(), "a", "nonce")
-				require.NoError(t, err)
+	ofAnotherTitle := originapi.Lookup{Name: "b", State: originapi.Live, Version: 1}
+	for _, word := range []originapi.Lookup{withdrawnAndPurged, replacedAndPurged, ofAnotherTitle} {
+		inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+			s, f, kept := o.site(0), o.publish("a", 1, 2, 1000), o.publish("a", 2, 2, 1000)
+			o.place(0, 1, o.part(duty.Origin, f, kept))
+			o.isBehind.Store(true) // Its stream's node is cut off, and says yes throughout.
+			pass := o.pass(time.Now(), f.id)
+			cleared := s.visitWith(f, pass)
+			cleared.mustGet(f, 0)
+			o.withholds().Purge(f.id)
+			word.List = o.withholds().Version()
+			o.live.Store(&word)
+			_, err := s.visit(9, nil).Lookup(t.Context(), word.Name, "nonce")
+			require.NoError(t, err)
 
-				o.closed.Store(f.id, sinceOtherPurge > 0) // Only a doubted pass is shown to the node.
-				cleared.mustBeRefused(f)
-				s.visitWith(f, passOf(1, began)).mustBeRefused(f)
-				o.closed.Delete(f.id)
-				s.visitWith(f, passOf(2, began)).mustGet(f, 0)
-				s.visitWith(f, passOf(1, time.Now().Add(time.Minute))).mustGet(f, 0) // as from a new cluster
-			})
-		}
+			cleared.mustBeRefused(f)
+			s.visitWith(f, pass).mustBeRefused(f)
+			s.visitWith(kept, o.pass(time.Now(), kept.id)).mustGet(kept, 0)
+		})
 	}
 }
 

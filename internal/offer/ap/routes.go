@@ -23,8 +23,6 @@ func (d *Daemon) handler() http.Handler {
 		"POST " + apapi.PathManifest:                   d.manifests.takeManifest,
 		"POST " + apapi.PathGuide:                      d.errands.guide,
 		"POST " + viewing.Path:                         wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, d.errands.passClaim),
-		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, apapi.MaxNoticeBytes, d.errands.passNoticeBack),
-		"POST " + apapi.PathRevocations:                wire.Endpoint(wire.CBOR, apapi.MaxNoticeBytes, d.greeter.hearNotice),
 		"POST " + licence.Path:                         wire.Endpoint(wire.CBOR, licence.MaxBytes, drm.pass),
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.blobServer.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.leases.byPass(d.blobServer.serveBlob),
@@ -34,9 +32,7 @@ func (d *Daemon) handler() http.Handler {
 	} {
 		mux.Handle(route, guard.Viewers(d.contacts.limit(shares.limit(handler))))
 	}
-	// A tablet shows no credential to an access point that looks revoked, which may clear itself by these.
 	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.greeter.alive))
-	mux.Handle("GET "+apapi.PathRevocations, d.contacts.limit(apapi.ServeRevocations(d.revoked)))
 	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(d.embargo.ifCleared(d.uploader.upload), trust.RoleAP, trust.RoleOrigin))
 	mux.Handle("GET "+apapi.PathPeerRelay+apapi.ChunkPattern, guard.Require(d.embargo.ifCleared(d.uploader.uploadRelay), trust.RoleAP))
 	mux.Handle("GET "+apapi.PathPeerManifest+apapi.ChunkPattern, guard.Require(d.contacts.limit(d.embargo.ifCleared(d.manifests.lendManifest)), trust.RoleAP))
@@ -44,6 +40,7 @@ func (d *Daemon) handler() http.Handler {
 	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stager.stageForNeighbour)), trust.RoleAP))
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
 	d.errands.routeKeys(mux)
+	d.errands.routeList(mux)
 	wire.Health(mux, d.ready)
 	handler := apapi.TellKeyStep(d.cfg.Credential.Bundle, mux)
 	if d.cfg.WrapHandler != nil {

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/base/pause"
 )
 
@@ -27,7 +27,7 @@ func TestAPausedOriginNodeKeepsNoPurgeFromASiteThatStarts(t *testing.T) {
 			o.purge(f)
 			paused := o.serve(trust.RoleOrigin, "origin2", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
 			access := wire.Query(wire.CBOR, func(*http.Request) (fleetapi.News, error) {
-				return fleetapi.News{Passes: o.terms.Load(), Purges: []originapi.Purge{{Track: f.id, Era: 1}}}, nil
+				return o.access(o.withholds()), nil
 			})
 			mux := http.NewServeMux()
 			mux.Handle(fleetapi.PathAccess, access)
@@ -77,10 +77,11 @@ func TestASiteThatStartsOutwaitsANodeThatHasShakenHands(t *testing.T) {
 	inVirtualTime(t, func(_ *testing.T, o *testOrigin) {
 		s, f := filledAhead(o)
 		s.stop()
+		o.purge(f)
 		mux := http.NewServeMux()
 		mux.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(r *http.Request) (fleetapi.News, error) {
 			pause.For(r.Context(), 4*time.Second)
-			return fleetapi.News{Passes: &originapi.PassTerms{Now: time.Now().Unix()}, Purges: []originapi.Purge{{Track: f.id}}}, nil
+			return o.access(o.withholds()), nil
 		}))
 		s.config.Origins = []string{o.serve(trust.RoleOrigin, "origin2", mux)}
 		s.start()
@@ -94,16 +95,16 @@ func TestANodeThatHasMissedAPurgeHidesNoOthersWordFromASiteThatStarts(t *testing
 		pass := o.pass(time.Now(), f.id)
 		s.stop()
 		o.purge(f)
-		node := func(name string, takes time.Duration, purges ...originapi.Purge) string {
+		node := func(name string, takes time.Duration, list *withholdtest.Origin) string {
 			mux := http.NewServeMux()
 			mux.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(*http.Request) (fleetapi.News, error) {
 				time.Sleep(takes)
-				return fleetapi.News{Passes: o.terms.Load(), Purges: purges}, nil
+				return o.access(list), nil
 			}))
 			mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
 			return o.serve(trust.RoleOrigin, name, mux)
 		}
-		s.config.Origins = []string{node("origin2", 0), node("origin3", 50*time.Millisecond, originapi.Purge{Track: f.id, Era: 1})}
+		s.config.Origins = []string{node("origin2", 0, withholdtest.New(o.authority, "test")), node("origin3", 50*time.Millisecond, o.withholds())}
 		s.start()
 		time.Sleep(250 * time.Millisecond)
 		s.visitWith(f, pass).mustBeRefused(f)
@@ -113,13 +114,15 @@ func TestANodeThatHasMissedAPurgeHidesNoOthersWordFromASiteThatStarts(t *testing
 // soundNode has heard of a film's purge. It sheds its first few requests, and takes a time for the others.
 func (o *testOrigin) soundNode(name string, f film, sheds int32, takes time.Duration) (address string) {
 	var asked atomic.Int32
+	list := withholdtest.New(o.authority, "test")
+	list.Purge(f.id)
 	mux := http.NewServeMux()
 	mux.Handle(fleetapi.PathAccess, wire.Query(wire.CBOR, func(r *http.Request) (fleetapi.News, error) {
 		if asked.Add(1) <= sheds {
 			return fleetapi.News{}, wire.ErrOverloaded
 		}
 		pause.For(r.Context(), takes)
-		return fleetapi.News{Passes: &originapi.PassTerms{Now: time.Now().Unix(), Era: 1}, Purges: []originapi.Purge{{Track: f.id, Era: 1}}}, nil
+		return o.access(list), nil
 	}))
 	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { <-o.t.Context().Done() })
 	return o.serve(trust.RoleOrigin, name, mux)

@@ -51,6 +51,9 @@ func (u *upstream) askThrough(ctx context.Context, gate *wire.Gate, ask func(con
 	if !u.backhaul.up() {
 		return errNoBackhaul
 	}
+	if err := u.passes.CheckCluster(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, lookupWait)
 	defer cancel()
 	err := gate.Enter(ctx)
