@@ -29,7 +29,7 @@ const (
 	PathStream = "/v1/agent/stream"
 	// PathAccess answers a POST of a withheld.Version with the News that says who may be let in. An access point of
 	// aa21c153 posts a trust.ListVersion to PathFormerAccess.
-	PathAccess       = "/v2/agent/access"
+	PathAccess       = "/v1/agent/admission"
 	PathFormerAccess = "/v1/agent/access"
 	// PathHolders answers GET, with the digest of the active track table after it, with an encoded whereabouts.Sample.
 	PathHolders = "/v1/agent/holders/"

@@ -83,7 +83,7 @@ func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
 		if err != nil {
 			a.config.Log.Debug("the list of what is withheld may not be the origin's", "error", err)
 		}
-		if !pause.For(ctx, min(heartbeat, time.Until(end))) || time.Now().After(end) {
+		if !pause.For(ctx, min(heartbeat, time.Until(end))) || !time.Now().Before(end) {
 			return
 		}
 	}

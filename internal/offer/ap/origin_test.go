@@ -229,10 +229,14 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 		}
 	}()
 	var sentList withheld.Version
+	var sentTerms *originapi.PassTerms
 	var sentTable placement.Digest
 	var sent time.Time
 	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() && o.refusal.Load() == 0 {
-		news := fleetapi.News{Passes: o.terms.Load()}
+		var news fleetapi.News
+		if terms := o.terms.Load(); terms != sentTerms { // Their time would stand still if they were repeated.
+			news.Passes, sentTerms = terms, terms
+		}
 		if list := o.withholds(); sentList != list.Version() && (sentList.Cluster == 0 || !o.isBehind.Load()) {
 			news.List, news.Withheld = new(list.Version()), list.After(sentList)
 			sentList = *news.List
@@ -247,7 +251,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 				news.Table = o.tables[sentTable]
 			}
 		})
-		empty := news.List == nil && news.Order == nil && news.Table == nil
+		empty := news.List == nil && news.Passes == nil && news.Order == nil && news.Table == nil
 		if empty && o.calm.Load() && time.Since(sent) < duty.HeartbeatSeconds*time.Second {
 			continue
 		}

@@ -97,19 +97,15 @@ func (e *errands) catchUp(ctx context.Context, to withheld.Version) (err error) 
 // the list is what bans them, and what clears them.
 func (e *errands) routeList(mux *http.ServeMux) {
 	mux.Handle("POST "+originapi.PathWithheld, e.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, e.tellList)))
-	mux.Handle("POST "+originapi.PathReturn, e.contacts.limit(wire.Endpoint(wire.CBOR, originapi.MaxReturnBytes, e.takeReturn)))
+	take := e.contacts.limit(wire.Endpoint(wire.CBOR, originapi.MaxReturnBytes, e.takeReturn))
+	mux.Handle("POST "+originapi.PathReturn, wire.EvenRevoked(take, e.guard.Viewers(take), trust.RoleTablet, trust.RoleAP))
 }
 
-// isDevice reports a caller that has or had a credential for watching, or needs none.
-func (e *errands) isDevice(r *http.Request) bool {
-	caller, _ := trust.Peer(r.TLS)
-	return caller.Role == trust.RoleTablet || caller.Role == trust.RoleAP || e.guard.Viewer(r) == nil
-}
-
-// tellList gives anybody else only the part that has the access point's own entry. A tablet shows no credential to one
-// that looks revoked, which may have been enrolled again.
+// tellList gives a caller who never had a credential only the part with the access point's own entry. A tablet shows
+// none to an access point that looks revoked, which may have been enrolled again.
 func (e *errands) tellList(r *http.Request, has withheld.Version) (originapi.Parts, error) {
-	if e.isDevice(r) {
+	caller, _ := trust.Peer(r.TLS)
+	if caller.Role == trust.RoleTablet || caller.Role == trust.RoleAP || e.guard.Viewer(r) == nil {
 		parts := e.list.After(has)
 		return parts, wire.Hold(r.Context(), int64(parts.Bytes()))
 	}
@@ -124,9 +120,6 @@ func (e *errands) tellList(r *http.Request, has withheld.Version) (originapi.Par
 // takeReturn takes what a tablet has beyond the access point. What a restore has undone goes on to the origin, since a
 // tablet may have no other way to it. A tablet's word that it has no more does not, or it would pass for the site's.
 func (e *errands) takeReturn(r *http.Request, returned originapi.Return) (done struct{}, err error) {
-	if !e.isDevice(r) {
-		return done, e.guard.Viewer(r)
-	}
 	parts, err := withhold.Verify(e.cfg.Credential.Bundle, returned.Parts)
 	if err == nil {
 		err = e.list.Hear(returned.Parts)

@@ -61,8 +61,11 @@ func TestASiteThatIsCutOffHearsFromTabletsWhatIsWithheld(t *testing.T) {
 
 func TestASiteWithNoListAsksATabletForIt(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-		o.refusal.Store(http.StatusServiceUnavailable)
 		s, has := o.site(0), withhold.Open(withhold.Config{Bundle: o.authority.Bundle})
+		s.stop()
+		o.refusal.Store(http.StatusServiceUnavailable)
+		s.config.Dir = t.TempDir()
+		s.start()
 		o.withholds().Revoke("ap/stolen", "")
 		require.NoError(t, has.CatchUp(t.Context(), o.withholds()))
 		tablet := s.visit(1, nil)

@@ -143,7 +143,7 @@ func TestAfterARestoreTheCauseIsNamedAndANewTokenIsUsed(t *testing.T) {
 	c.awaitReadiness(ready)
 	saved := c.backUp()
 	later := c.enrolAnew("north")
-	for _, list := range []string{"revocations", "revocations.copy"} { // With its own entry, it would clear itself.
+	for _, list := range []string{"withheld", "withheld.copy"} { // With its own entry, it would clear itself.
 		require.NoError(t, os.RemoveAll(filepath.Join(c.dir, list)))
 	}
 
@@ -277,11 +277,11 @@ func TestDamagedRevocationsLetNobodyInWhoWasRevoked(t *testing.T) {
 	}
 	c.Stop(0)
 
-	restartWithDamaged("revocations")
+	restartWithDamaged("withheld")
 	require.ErrorContains(t, c.refusal(stolen), "revoked")
 	require.NoError(t, c.refusal(c.Authority.Bundle))
 
-	restartWithDamaged("revocations", "revocations.copy")
+	restartWithDamaged("withheld", "withheld.copy")
 	require.ErrorContains(t, c.refusal(stolen), "damaged")
 	c.StartAll()
 	c.Await(func() error { return c.refusal(c.Authority.Bundle) })

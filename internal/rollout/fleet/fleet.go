@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,7 +103,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	n.stock = &stockLists{node: n}
 	host.Stock, host.TabletSettings = n.stock, settingsForViews(host)
 	n.route()
-	host.FromCity = n.fromCity
+	host.FromCity, host.AwaitSites = n.fromCity, n.awaitSites
 	host.BeforeBackup, host.Forecasts = n.saveForBackup, &forecasts{node: n}
 	if err := host.Metrics.Register(n); err != nil {
 		return nil, err
@@ -113,7 +114,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 func (n *node) run(ctx context.Context) error {
 	var work sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		n.mirror.follow, n.followState, n.guides.followModel, n.guides.answerers.run, n.summarise, n.campaign, n.office.announcePurges,
+		n.mirror.follow, n.followState, n.guides.followModel, n.guides.answerers.run, n.summarise, n.campaign, n.office.announceWithheld,
 		n.followLosses,
 	} {
 		work.Go(func() { loop(ctx) })
@@ -129,8 +130,12 @@ func (n *node) route() {
 	mux, guard, o := n.host.Mux, n.host.Guard, n.office
 	mux.Handle("GET "+fleetapi.PathSelf, wire.Query(wire.CBOR, o.identify))
 	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
-	access := wire.Endpoint(wire.CBOR, maxBeatBytes, o.access)
-	mux.Handle("POST "+fleetapi.PathAccess, wire.EvenRevoked(access, guard.Require(access, trust.RoleAP), trust.RoleAP))
+	for path, access := range map[string]http.Handler{
+		fleetapi.PathAccess:       wire.Endpoint(wire.CBOR, maxBeatBytes, o.access),
+		fleetapi.PathFormerAccess: wire.Endpoint(wire.CBOR, maxBeatBytes, o.formerAccess),
+	} {
+		mux.Handle("POST "+path, wire.EvenRevoked(access, guard.Require(access, trust.RoleAP), trust.RoleAP))
+	}
 	mux.Handle("POST "+fleetapi.PathEcho, guard.Require(fleetapi.Echo(), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathHolders+"{table}", wire.Handler(newHolderMaps(o).serve))
@@ -143,6 +148,7 @@ func (n *node) route() {
 	mux.Handle("GET "+pathStockList, guard.Require(wire.Query(wire.CBOR, n.stock.serve), trust.RoleOrigin))
 	mux.Handle("GET "+pathLosses, guard.Require(wire.Query(wire.CBOR, n.serveLosses), trust.RoleOrigin))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
+	mux.Handle("POST "+pathUnconfirmed, guard.Require(wire.Endpoint(wire.CBOR, maxBeatBytes, n.serveUnconfirmed), trust.RoleOrigin))
 	n.routeStaff()
 }
 

@@ -14,13 +14,14 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/cli"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -232,10 +233,10 @@ func (d *desk) answersHello(tablet *trust.Credential, want int) error {
 	case want != 0:
 		return nil
 	}
-	lists, err := client.Revocations(d.t.Context(), trust.ListVersion{})
-	if len(lists) == 0 {
-		return errors.Join(errors.New("it has no revocations"), err)
+	parts, err := client.Withheld(d.t.Context(), withheld.Version{})
+	if len(parts) == 0 {
+		return errors.Join(errors.New("it has no list"), err)
 	}
-	err = revocation.New("", tablet.Bundle, new(trust.Revocations)).Take(lists...)
+	_, err = withhold.Verify(tablet.Bundle, parts)
 	return errors.Join(err, fleetapi.VerifyRecord(tablet.Bundle, welcome.Record))
 }

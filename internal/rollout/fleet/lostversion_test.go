@@ -9,9 +9,9 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/purge"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
@@ -39,15 +39,15 @@ func TestAPurgeVoidsThePassesOfAVersionThatARestoreLost(t *testing.T) {
 	require.NoError(t, err)
 	r.StartAll()
 
-	site, ledger := r.Client(r.Credential(trust.RoleAP, "corner")), purge.Open("", slog.Default())
+	site, list := r.Client(r.Credential(trust.RoleAP, "corner")), withhold.Open(withhold.Config{Bundle: r.Authority.Bundle})
 	purgeFilm := func() {
 		_, err := r.Operator.Purge(ctx, "film")
 		require.NoError(t, err)
 		var news fleetapi.News
-		require.NoError(t, site.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, trust.ListVersion{}, &news))
-		ledger.Hear(news.Purges...)
+		require.NoError(t, site.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, list.Wants(), &news))
+		require.NoError(t, list.Take(news.Withheld))
 	}
-	isVoid := func(l originapi.Lookup) bool { return ledger.VoidsPass(purge.MarkOf(l.Name), l.Tracks[0], l.Era) }
+	isVoid := func(l originapi.Lookup) bool { return list.Ends(l.Grant(l.Tracks[0])) }
 	purgeFilm()
 	require.True(t, isVoid(lost))
 	require.False(t, isVoid(restored), "it is live")

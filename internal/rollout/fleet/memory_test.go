@@ -87,7 +87,7 @@ func (d *driver) Locate(ctx context.Context, visit func(context.Context, tablet.
 func (d *driver) count(next http.RoundTripper) http.RoundTripper {
 	return roundTripper(func(r *http.Request) (*http.Response, error) {
 		resp, err := next.RoundTrip(r)
-		if r.URL.Path == apapi.PathRevocations {
+		if r.URL.Path == originapi.PathWithheld {
 			d.checks.Add(1)
 		} else {
 			d.hellos.Add(1)

@@ -163,7 +163,7 @@ func (o *office) identifyOr(r *http.Request, status int) (int32, error) {
 	}
 	ap, ok := o.node.mirror.records().roster.byName[id.Name]
 	if !ok {
-		o.turnAway(id.Name)
+		o.turnAway(&o.outbox.Strangers, id.Name)
 		return 0, wire.Errorf(status, "the access point %q is not registered: add it with `roadside aps add`", id.Name)
 	}
 	return ap, nil

@@ -14,7 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
-func TestASiteHearsOfAPurgeWithOrWithoutAStream(t *testing.T) {
+func TestASiteOfTheLastReleaseHearsOfAPurgeWithOrWithoutAStream(t *testing.T) {
 	t.Parallel()
 	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "corner", BackhaulMbps: 20}}))
@@ -27,7 +27,7 @@ func TestASiteHearsOfAPurgeWithOrWithoutAStream(t *testing.T) {
 
 	var polled, streamed fleetapi.News
 	stranger := r.Client(r.Credential(trust.RoleAP, "unregistered"))
-	require.NoError(t, stranger.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, trust.ListVersion{}, &polled))
+	require.NoError(t, stranger.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathFormerAccess, trust.ListVersion{}, &polled))
 	site := r.Client(r.Credential(trust.RoleAP, "corner"))
 	var stream *fleetapi.Stream
 	r.Await(func() error {

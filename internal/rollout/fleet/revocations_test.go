@@ -9,7 +9,9 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -19,7 +21,7 @@ func (r *rig) revoke(role trust.Role, names ...string) {
 	}
 }
 
-func TestAStreamCarriesOnlyTheRevocationsThatAreNew(t *testing.T) {
+func TestTheLastReleasesStreamCarriesOnlyTheRevocationsThatAreNew(t *testing.T) {
 	t.Parallel()
 	r := newOrigin(t, 1, fleet.Config{})
 	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner"}}))
@@ -49,30 +51,40 @@ func TestAStreamCarriesOnlyTheRevocationsThatAreNew(t *testing.T) {
 	require.Equal(t, map[string]string{"tablet/c": ""}, connect()(&first.Version).Only)
 }
 
-func TestATabletIsSentOnlyTheAccessPointsThatAreNewlyRevoked(t *testing.T) {
+// subjectsIn gives those of the entries in some parts, and the version that the parts lead to.
+func (r *rig) subjectsIn(signed originapi.Parts) (subjects []string, to withheld.Version) {
+	parts, err := withhold.Verify(r.Authority.Bundle, signed)
+	require.NoError(r.t, err)
+	for _, part := range parts {
+		to = part.To
+		for _, entry := range part.Entries {
+			subjects = append(subjects, entry.Subject)
+		}
+	}
+	return subjects, to
+}
+
+func TestATabletIsSentOnlyWhatIsNewInTheList(t *testing.T) {
 	t.Parallel()
 	r := newOrigin(t, 1, fleet.Config{})
 	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner"}}))
 	r.revoke(trust.RoleAP, "a", "b")
 	r.enrol("corner")
 	tablet := r.visit(r.sites[0].config.Address, r.Authority.Bundle)
-	after := func(has trust.ListVersion) *trust.RevocationList {
-		var lists []*trust.RevocationList
-		r.Await(func() (err error) {
-			lists, err = tablet.Revocations(t.Context(), has)
-			if err == nil && len(lists) == 0 {
+	after := func(has withheld.Version) (subjects []string, to withheld.Version) {
+		r.Await(func() error {
+			parts, err := tablet.Withheld(t.Context(), has)
+			subjects, to = r.subjectsIn(parts)
+			if err == nil && len(subjects) == 0 {
 				return fmt.Errorf("nothing follows %v", has)
 			}
 			return err
 		})
-		require.Len(t, lists, 1)
-		list, err := r.Authority.Bundle.OpenNotice(lists[0].Notice)
-		require.NoError(t, err)
-		return list
+		return subjects, to
 	}
-	first := after(trust.ListVersion{})
-	require.Len(t, first.Only, 2)
-	r.revoke(trust.RoleTablet, "bus")
+	subjects, first := after(withheld.Version{})
+	require.Equal(t, []string{"ap/a", "ap/b"}, subjects)
 	r.revoke(trust.RoleAP, "c")
-	require.Equal(t, map[string]string{"ap/c": ""}, after(first.Version).Only)
+	subjects, _ = after(first)
+	require.Equal(t, []string{"ap/c"}, subjects)
 }

@@ -57,11 +57,11 @@ var originAccess = access{
 		"GET /v1/outlook", "POST /v1/reports", "POST /v1/check-in", "POST /v1/viewing/claims", "POST /v1/credentials/reinstate",
 	},
 	"ap": {
-		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/guide", "POST /v1/agent/echo",
+		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/admission", "POST /v1/agent/guide", "POST /v1/agent/echo",
 		"GET /v1/agent/directory/1", "GET /v1/agent/holders/1", "POST /v1/lease/grant",
 	},
 	"origin": {
-		"POST /v1/fleet/summary", "GET /peer/v1/stock", "GET /peer/v1/lost-chunks", "POST /peer/v1/viewing/save", "POST /peer/v1/revocations", "POST /peer/v1/state",
+		"POST /v1/fleet/summary", "POST /peer/v1/unconfirmed", "GET /peer/v1/stock", "GET /peer/v1/lost-chunks", "POST /peer/v1/viewing/save", "POST /peer/v1/revocations", "POST /peer/v1/state",
 		"POST /peer/v1/purges", "POST /peer/v1/clock", "POST /peer/v1/clock-verdict", "POST /peer/v1/possession", "POST /peer/v1/saved-track", "POST /peer/v1/committed-term",
 		"POST /peer/v1/standing", "POST /peer/v1/report", "POST /peer/v1/rejoin", "POST /peer/v1/digest", "POST /peer/v1/disk", "POST /peer/v1/audit",
 		"POST /peer/v1/titles/put", "POST /peer/v1/titles/fetch", "POST /peer/v1/titles/lost", "POST /peer/v1/titles/list", "POST /peer/v1/titles/sizes",
@@ -72,11 +72,11 @@ var originAccess = access{
 }
 
 var accessPointAccess = access{
-	anyone:             {"GET /healthz", "GET /readyz", "GET /v1/alive", "GET /v1/revocations", "GET /v1/keys", "POST /v1/keys/renew"},
+	anyone:             {"GET /healthz", "GET /readyz", "GET /v1/alive", "POST /v1/withheld", "GET /v1/keys", "POST /v1/keys/renew"},
 	"operator monitor": {"GET /metrics"},
 	anyViewer: {
-		"POST /v1/hello", "GET /v1/chunks/1/1", "POST /v1/stage", "POST /v1/manifest", "POST /v1/guide", "POST /v1/viewing/claims", "POST /v1/revocations",
-		"POST /v1/credentials/reinstate", "POST /v1/licence", "POST /v1/lease/grant", "GET /v1/atlas", "GET /v1/blobs/1", "GET /v1/lookup", "GET /v1/pass",
+		"POST /v1/hello", "GET /v1/chunks/1/1", "POST /v1/stage", "POST /v1/manifest", "POST /v1/guide", "POST /v1/viewing/claims", "POST /v1/withheld/return",
+		"POST /v1/licence", "POST /v1/lease/grant", "GET /v1/atlas", "GET /v1/blobs/1", "GET /v1/lookup", "GET /v1/pass",
 	},
 	"ap origin": {"GET /v1/peer/chunks/1/1"},
 	"ap":        {"GET /v1/peer/relay/1/1", "GET /v1/peer/manifest/1/1", "POST /v1/peer/stage", "GET /v1/peer/kept/1"},

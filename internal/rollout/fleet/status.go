@@ -107,7 +107,7 @@ func (v *survey) status(last *survey) fleetapi.Status {
 // problem joins all that keeps the origin from its work. It names no title that is secret.
 func (v *survey) problem(awaited, lost string, secret map[string]bool) string {
 	doing := &v.doing
-	problems := []string{awaited, v.strangers, doing.Problem, v.missingProblem(doing.Missing, secret)}
+	problems := []string{awaited, v.strangers, v.foreigners, doing.Problem, v.missingProblem(doing.Missing, secret)}
 	if doing.Settled && len(doing.Retiring) > 0 {
 		retiring := v.named(doing.Retiring)
 		problems = append(problems, "keep "+retiring.String()+" running: retired, but the copies there could not all be replaced")

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 const (
@@ -45,21 +47,20 @@ type stream struct {
 	end       context.CancelFunc
 	questions *questions
 	// want is the table that the last beat asked for.
-	want atomic.Pointer[tableRequest]
-	// listed is the version of the revocations that the agent has or was sent, and nil before its first beat.
-	listed atomic.Pointer[trust.ListVersion]
+	want   atomic.Pointer[tableRequest]
+	access accessLine
 
 	// The reader's memory.
 	loadDue  float64
 	toldFill float32
 	version  string
+	// list is the version of what is withheld that is in force there. It stays nil for one of aa21c153.
+	list     *withheld.Version
 	checkIns streamCheckIns
 	// The writer's memory of what it has sent.
 	sentSeq      duty.Seq
 	table        tableLine
-	sentOpenness bool
 	sentSettings sentSettings
-	sentTerms    sentTerms
 	sentAtlas    placement.Digest
 	sentPages    []uint32
 	sentHot      *[]demand.Hot
@@ -72,7 +73,7 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	err = o.old.refusal(ap)
+	err = cmp.Or(o.old.refusal(ap), o.refuseForeign(r))
 	if err != nil {
 		return err
 	}
@@ -112,14 +113,6 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// access tells an access point that can have no stream who may be let in.
-func (o *office) access(_ *http.Request, has trust.ListVersion) (fleetapi.News, error) {
-	host := o.node.host
-	news := fleetapi.News{Revocations: host.RevocationsAfter(has), OpenCatalogue: new(host.Guard.OpenCatalogue.Load())}
-	news.Passes, news.Purges = new(sentTerms).news(host)
-	return news, nil
-}
-
 // peerAddress gives the address that an access point announces, with the host that it calls from
 // in place of an unspecified one.
 func peerAddress(r *http.Request) (string, error) {
@@ -156,9 +149,7 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 }
 
 func (s *stream) take(beat *fleetapi.Beat) {
-	if beat.Revocations != nil {
-		s.listed.Store(beat.Revocations)
-	}
+	s.access.hear(beat)
 	s.office.hear(s, beat)
 	if beat.Want == (placement.Digest{}) {
 		s.want.Store(nil)
@@ -201,7 +192,7 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 // bulkOf gives about the bytes of what may be large in some news.
 func bulkOf(news *fleetapi.News) int {
 	const entryBytes, purgeBytes = 100, 16
-	bulk := len(news.Table) + purgeBytes*len(news.Purges)
+	bulk := len(news.Table) + news.Withheld.Bytes() + purgeBytes*len(news.Purges)
 	if news.Revocations == nil {
 		return bulk
 	}
@@ -233,32 +224,11 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	if pages := records.roster.versions; !slices.Equal(pages, s.sentPages) {
 		news.Pages, s.sentPages = pages, pages
 	}
-	news.Revocations = s.revocations()
 	news.Settings = s.sentSettings.news(s.office.node.host, records, s.ap)
 	news.Servers = s.serversNews()
 	news.Hot = s.hotNews()
-	news.Passes, news.Purges = s.sentTerms.news(s.office.node.host)
-	if !s.sentOpenness {
-		news.OpenCatalogue = new(s.office.node.host.Guard.OpenCatalogue.Load())
-		s.sentOpenness = true
-	}
-	return news
-}
-
-// revocations gives what the agent lacks of the list, or nil.
-func (s *stream) revocations() *trust.RevocationList {
-	has, host := s.listed.Load(), s.office.node.host
-	if has == nil {
-		return nil
-	}
-	list := host.RevocationsAfter(*has)
-	if list == nil {
-		return nil
-	}
-	s.listed.CompareAndSwap(has, new(list.Version)) // A beat's word stands.
-	// What peers have told follows the mirror's list.
-	if host.RevocationsAfter(list.Version) != nil {
+	if s.access.tell(s.office.node.host, news) {
 		s.wake()
 	}
-	return list
+	return news
 }

@@ -45,8 +45,8 @@ type survey struct {
 	calendar  calendar
 	desks     map[string]deskSeen
 	cellular  fleetapi.Cellular
-	// strangers is a problem, or empty.
-	strangers string
+	// strangers and foreigners are problems, or empty.
+	strangers, foreigners string
 
 	doing     rollout.Status
 	described fleetapi.Status
@@ -99,7 +99,7 @@ func (t *term) copy() *survey {
 		fleetView: fleetView{t.leader.Copy(), t.roster, slices.Clone(t.beats), t.notices},
 		at:        now(), decisions: t.decisions.Load(), offset: t.offset, catalogue: t.catalogue, held: t.held,
 		desks: maps.Clone(t.desks), cellular: t.bulletins.latest.Load().cellular, strangers: t.strangers.problem(time.Now(), t.roster.byName),
-		node: t.node, passengers: t.passengers, calendar: t.events.calendar,
+		foreigners: t.foreigners.foreignProblem(time.Now()), node: t.node, passengers: t.passengers, calendar: t.events.calendar,
 	}
 }
 

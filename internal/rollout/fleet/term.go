@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -38,17 +40,18 @@ type term struct {
 	// decisions rises, under mu, whenever the leader is told of a change or makes one. Access points' reports don't count.
 	decisions atomic.Uint64
 
-	mu        sync.Mutex
-	leader    *rollout.Leader
-	roster    *roster
-	held      bool
-	notices   rollout.Notices
-	catalogue *catalogue
-	desks     map[string]deskSeen
-	beats     beats
-	strangers strangers
-	addresses map[int32]string
-	visits    demand.Census
+	mu                    sync.Mutex
+	leader                *rollout.Leader
+	roster                *roster
+	held                  bool
+	notices               rollout.Notices
+	catalogue             *catalogue
+	desks                 map[string]deskSeen
+	beats                 beats
+	strangers, foreigners strangers
+	listed                map[int32]*withheld.Version
+	addresses             map[int32]string
+	visits                demand.Census
 }
 
 // deskSeen is the last summary from a node.
@@ -74,7 +77,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t := &term{
 		stateRevision: records.stateRevision, offset: offset, roster: records.roster, held: records.settings.Held,
-		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{},
+		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{}, foreigners: strangers{},
+		listed: map[int32]*withheld.Version{},
 	}
 	t.tenure = &tenure{node: n, ctx: ctx, end: end, fence: fence, state: t}
 	t.parts = newParts(t, records)
@@ -304,6 +308,8 @@ func (t *term) summary(s *summary) receipt {
 	for _, name := range s.Tidings.Strangers {
 		t.strangers[name] = time.Now()
 	}
+	t.foreigners.hearForeign(&s.Tidings, t.roster)
+	maps.Copy(t.listed, s.Tidings.Listed)
 	answer.Hot = t.countVisits(s.Tidings.Visits)
 	catalogue, aps := t.catalogue, len(t.roster.members)
 	t.mu.Unlock()

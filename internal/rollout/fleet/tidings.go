@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 const (
@@ -52,6 +53,10 @@ type tidings struct {
 	Sightings []datedSighting     `cbor:",omitempty"`
 	// Strangers names the callers that were turned away as not registered.
 	Strangers []string `cbor:",omitempty"`
+	// Foreigners names those that were turned away as another cluster's.
+	Foreigners []string `cbor:",omitempty"`
+	// Listed has versions of the list of what is withheld, and nil for an access point that keeps none.
+	Listed map[int32]*withheld.Version `cbor:",omitempty"`
 }
 
 type apLoad struct {
@@ -92,6 +97,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 	o.desk.Report(at, s.ap, saneReport(beat.Report))
 	o.desk.CallsFrom(s.ap, s.host)
 	s.version = cmp.Or(s.version, experience.Name(beat.Version))
+	box.addListed(s, beat, at >= s.loadDue)
 	box.addLoad(s, beat, at)
 	if members[s.ap].Address != s.address {
 		if box.Addresses == nil {

@@ -7,11 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // awaitShutOut returns once the origin refuses a credential.
@@ -46,13 +49,14 @@ func TestAnAccessPointPassesOnWhatATabletHandsBack(t *testing.T) {
 	c.start(c.token("north"))
 	c.awaitReadiness(ready)
 	stolen := c.Credential(trust.RoleAP, "stolen")
-	version := trust.ListVersion{Era: trust.FirstEra, Revision: 99}
-	undone := trust.RevocationList{Version: version, Only: map[string]string{stolen.Subject(): ""}, Since: map[string]trust.ListVersion{stolen.Subject(): version}}
+	var news fleetapi.News
+	require.NoError(t, c.Client(stolen, 0).Call(t.Context(), wire.CBOR, http.MethodPost, fleetapi.PathAccess, withheld.Version{}, &news))
+	undone := withholdtest.New(c.Authority, news.Passes.Lineage).Revoke(stolen.Subject(), "")
 	tablet, err := c.Authority.TabletBundle("bus")
 	require.NoError(t, err)
 	address, _ := c.address.Load().(string)
 
-	require.NoError(t, c.visit(address, tablet).Reinstate(t.Context(), &trust.RevocationList{Notice: c.Authority.Notice(undone)}))
+	require.NoError(t, c.visit(address, tablet).Return(t.Context(), originapi.Return{Parts: undone}))
 	_, err = c.Client(stolen, 0).Blob(t.Context(), title.Hash{})
 	require.Equal(t, http.StatusForbidden, wire.Status(err))
 }

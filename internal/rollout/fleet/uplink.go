@@ -112,27 +112,32 @@ func (n *node) send(ctx context.Context, s *summary) (answer receipt, err error)
 		answer.Servers = n.office.servers.hear(s)
 		return answer, nil
 	}
+	err = n.callLeader(ctx, pathSummary, s, &answer)
+	return answer, err
+}
+
+// callLeader posts to the other node that leads.
+func (n *node) callLeader(ctx context.Context, path string, in, out any) error {
 	ctx, leader, stop, err := n.towardLeader(ctx)
 	if err != nil {
-		return answer, err
+		return err
 	}
 	defer stop()
 	ctx, cancel := context.WithTimeout(ctx, summaryWait)
 	defer cancel()
-	body, err := wire.CBOR.Marshal(s)
+	body, err := wire.CBOR.Marshal(in)
 	if err != nil {
-		return answer, err
+		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, leader+pathSummary, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, leader+path, bytes.NewReader(body))
 	if err != nil {
-		return answer, err
+		return err
 	}
-	response, err := n.host.PeerHTTP.Do(request)
+	response, err := n.host.PeerHTTP.Do(request) //nolint:bodyclose // Decode closes it.
 	if err != nil {
-		return answer, err
+		return err
 	}
-	err = wire.CBOR.Decode(response, maxSummaryBytes, &answer)
-	return answer, err
+	return wire.CBOR.Decode(response, maxSummaryBytes, out)
 }
 
 func (n *node) takeSummary(_ *http.Request, s summary) (receipt, error) {

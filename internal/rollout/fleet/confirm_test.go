@@ -1,0 +1,160 @@
+package fleet_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/base/version"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/model/withheld"
+	"velmora.example/roadside.git/internal/rollout/fleet"
+)
+
+// purgeAt withdraws and purges a new title through one node.
+func (r *rig) purgeAt(node int, name string) (purged originapi.Purged) {
+	r.Publish(origintest.Draft(name, 1, 1, 10))
+	entry, err := r.Operator.Withdraw(r.t.Context(), name)
+	require.NoError(r.t, err)
+	operator := r.Client(r.Credential("operator", "ana"), node)
+	change := originapi.Change{Name: name, Changes: entry.Changes}
+	require.NoError(r.t, operator.Call(r.t.Context(), wire.JSON, http.MethodPost, originapi.PathPurge, change, &purged))
+	return purged
+}
+
+// lateBody holds up what a stream brings, as a node does that is cut off from the others.
+type lateBody struct {
+	io.ReadCloser
+	wait func()
+}
+
+func (b lateBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.wait()
+	return n, err
+}
+
+func TestAPurgeIsAcknowledgedOnlyOnceTheSitesThatAreUpHaveIt(t *testing.T) {
+	t.Parallel()
+	r := newOrigin(t, 3, fleet.Config{})
+	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "late"}, {Name: "never seen"}}))
+	r.enrol("late")
+	r.sites[0].stop()
+	var isLate atomic.Bool
+	r.sites[0].config.WrapTransport = func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(request *http.Request) (*http.Response, error) {
+			response, err := next.RoundTrip(request)
+			if err == nil && request.URL.Path == fleetapi.PathStream {
+				response.Body = lateBody{response.Body, func() {
+					for isLate.Load() && pause.For(request.Context(), 10*time.Millisecond) {
+						continue
+					}
+				}}
+			}
+			return response, err
+		})
+	}
+	r.powerUp(0)
+	status := r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 && leaderOf(s) >= 0 })
+	for name, node := range map[string]int{"at the leader": leaderOf(&status), "at a follower": (leaderOf(&status) + 1) % 3} {
+		isLate.Store(true)
+		time.AfterFunc(2*time.Second, func() { isLate.Store(false) })
+		require.Empty(t, r.purgeAt(node, name).Unconfirmed)
+
+		welcome, err := r.visit(r.sites[0].config.Address, r.Authority.Bundle).Hello(t.Context(), apapi.Hello{})
+		require.NoError(t, err)
+		lacked, err := r.Client(r.sites[0].config.Credential, node).Withheld(t.Context(), welcome.List)
+		require.NoError(t, err)
+		require.Empty(t, lacked, name)
+	}
+}
+
+func TestAPurgeNamesTheSitesThatAreDownOrKeepNoList(t *testing.T) {
+	t.Parallel()
+	r := newOrigin(t, 1, fleet.Config{})
+	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "sound"}, {Name: "dark"}, {Name: "of the last release"}}))
+	r.enrol("sound")
+	r.enrol("dark")
+	client := r.Client(r.credential("of the last release"))
+	stream, err := fleetapi.OpenStream(t.Context(), client.HTTP, client.URLs[0]+fleetapi.PathStream+"?address=:1", origintest.Patience, func() {})
+	require.NoError(t, err)
+	defer stream.Close()
+	go func() {
+		for stream.Send(&fleetapi.Beat{}) == nil && stream.Receive(1<<20, new(fleetapi.News)) == nil && pause.For(t.Context(), time.Second) {
+			continue
+		}
+	}()
+	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 3 })
+	r.sites[1].stop()
+	require.Equal(t, []string{"dark", "of the last release"}, r.purgeAt(0, "film").Unconfirmed)
+}
+
+func TestAStreamCarriesOnlyWhatIsNewInTheList(t *testing.T) {
+	t.Parallel()
+	r := newOrigin(t, 1, fleet.Config{})
+	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner"}}))
+	client := r.Client(r.credential("corner"))
+	connect := func() (next func(wants *withheld.Version) ([]string, withheld.Version)) {
+		stream, err := fleetapi.OpenStream(t.Context(), client.HTTP, client.URLs[0]+fleetapi.PathStream+"?address=:1", origintest.Patience, func() {})
+		require.NoError(t, err)
+		t.Cleanup(stream.Close)
+		return func(wants *withheld.Version) ([]string, withheld.Version) {
+			for ; ; wants = nil {
+				var news fleetapi.News
+				require.NoError(t, stream.Send(&fleetapi.Beat{Protocol: version.Protocol, WantsList: wants}))
+				require.NoError(t, stream.Receive(1<<20, &news))
+				require.Nil(t, news.Revocations)
+				if subjects, to := r.subjectsIn(news.Withheld); len(subjects) > 0 {
+					return subjects, to
+				}
+			}
+		}
+	}
+	r.revoke("tablet", "a", "b")
+	next := connect()
+	subjects, first := next(new(withheld.Version))
+	require.Equal(t, []string{"tablet/a", "tablet/b"}, subjects)
+	r.revoke("tablet", "c")
+	subjects, _ = next(nil)
+	require.Equal(t, []string{"tablet/c"}, subjects)
+	subjects, _ = next(new(withheld.Version))
+	require.Len(t, subjects, 3, "it asked for the whole list")
+	subjects, _ = connect()(&first)
+	require.Equal(t, []string{"tablet/c"}, subjects)
+}
+
+func TestASiteOfAnotherClusterIsNamedUntilItIsEnrolledAgain(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	earlier := c.revokeTablet("earlier")
+	c.Stop(0)
+	c.Configs[0].Dir = t.TempDir()
+	c.StartAll()
+	c.Await(func() error {
+		return c.client.Register(t.Context(), []fleetapi.Site{{Name: "first"}, {Name: "north", StorageGB: 1, BackhaulMbps: 20}})
+	})
+	status := c.await(func(s *fleetapi.Status) bool { return strings.Contains(s.Problem, "another cluster") })
+	require.Contains(t, status.Problem, "north")
+	require.Zero(t, status.Fleet.Up)
+	c.awaitReadiness("another cluster")
+	require.ErrorContains(t, c.refusal(earlier), "revoked")
+
+	c.stop()
+	c.start(c.token("north"))
+	c.awaitIndex(1)
+	c.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 && s.Problem == "" })
+	require.ErrorContains(t, c.refusal(c.revokeTablet("later")), "revoked")
+	require.NoError(t, c.refusal(earlier))
+}
