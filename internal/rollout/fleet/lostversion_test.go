@@ -1,7 +1,6 @@
 package fleet_test
 
 import (
-	"log/slog"
 	"net/http"
 	"testing"
 
