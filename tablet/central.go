@@ -226,7 +226,7 @@ func (c *central) run() {
 // originUnderOwnCap gives a new client over cellular, which the central cap does not stop. Keys is as in originapi.Options.
 func (t *Tablet) originUnderOwnCap(keys *trust.Bundle) *originapi.Client {
 	options := originapi.Options{Dial: t.allowance.underOwnCap(t.cfg.Cellular.Dial), WrapTransport: t.cfg.Cellular.Wrap, Cellular: true, Keys: keys}
-	options.OnForbidden = t.noteOriginsWord
+	options.OnForbidden = t.forbiddenByOrigin
 	return originapi.New(t.cfg.Origins, t.cfg.Bundle, options)
 }
 

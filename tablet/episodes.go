@@ -83,18 +83,18 @@ func (v *View) fetchSequel() error {
 	if list == nil || list.next[v.edition.Name] == "" {
 		return nil
 	}
-	e, err := t.resolve(ctx, list.next[v.edition.Name])
-	if err == nil && !e.isWhole() {
+	ahead, err := t.begin(ctx, t.resolve, list.next[v.edition.Name], v.label)
+	if err != nil {
+		return err
+	}
+	defer ahead.Close()
+	e := ahead.edition
+	if !e.isWhole() {
 		err = e.complete(t)
 	}
 	if err != nil {
 		return err
 	}
-	ahead, err := t.newView(e, v.label)
-	if err != nil {
-		return err
-	}
-	defer ahead.Close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	v.sequel.edition, ahead.isAhead = e, true

@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"flag"
@@ -21,6 +22,8 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
@@ -28,6 +31,7 @@ import (
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/publish"
 )
 
@@ -56,7 +60,9 @@ type world struct {
 	tracks  map[chunk.TrackID]*title.Track
 	// settings go with each look-up and lease.
 	settings atomic.Pointer[trust.Signed]
-	// revoked has it refuse all look-ups.
+	// withheld is the origin's list.
+	withheld atomic.Pointer[withholdtest.Origin]
+	// revoked has it refuse all look-ups, with no proof.
 	revoked atomic.Bool
 	// tamper, if set, may answer a request to the origin in its place.
 	tamper func(http.ResponseWriter, *http.Request) bool
@@ -70,7 +76,9 @@ func newWorld(t *testing.T) *world {
 		T: t, authority: authority,
 		current: map[string]originapi.Lookup{}, blobs: map[title.Hash][]byte{}, tracks: map[chunk.TrackID]*title.Track{},
 	}
+	w.withheld.Store(withholdtest.New(authority, "first"))
 	mux := http.NewServeMux()
+	routeList(mux, func() listServer { return w.withheld.Load() })
 	mux.HandleFunc(originapi.PathLookup, w.lookup)
 	mux.HandleFunc(originapi.PathBlobs+"{hash}", w.blob)
 	mux.HandleFunc(originapi.PathChunks+"{hash}", func(rw http.ResponseWriter, r *http.Request) {
@@ -80,6 +88,21 @@ func newWorld(t *testing.T) *world {
 	})
 	w.origin = w.serve(w.credential(trust.RoleOrigin), mux)
 	return w
+}
+
+// A listServer has a list of what is withheld.
+type listServer interface {
+	withhold.Server
+	Version() withheld.Version
+}
+
+func routeList(mux *http.ServeMux, of func() listServer) {
+	mux.Handle(originapi.PathWithheld, wire.Endpoint(wire.CBOR, 1<<10, func(r *http.Request, has withheld.Version) (originapi.Parts, error) {
+		return of().Withheld(r.Context(), has)
+	}))
+	mux.Handle(originapi.PathReturn, wire.Endpoint(wire.CBOR, originapi.MaxReturnBytes, func(r *http.Request, back originapi.Return) (struct{}, error) {
+		return struct{}{}, of().Return(r.Context(), back)
+	}))
 }
 
 func (w *world) credential(role trust.Role) *tls.Config {
@@ -112,7 +135,8 @@ func (w *world) lookup(rw http.ResponseWriter, r *http.Request) {
 	if answer.Name, answer.Nonce = r.FormValue("name"), r.FormValue("nonce"); !ok {
 		answer.State = originapi.Unknown
 	}
-	answer.Settings = w.settings.Load()
+	answer.Settings, answer.List = w.settings.Load(), w.withheld.Load().Version()
+	answer.Era = cmp.Or(answer.Era, answer.List.Era)
 	signed, _ := answer.Sign(w.authority)
 	_, _ = rw.Write(signed)
 }
@@ -182,11 +206,11 @@ type fakeAP struct {
 	// lacks, if set, names the chunks that it neither offers nor relays.
 	lacks func(track *title.Track, index int32) bool
 
-	// listed is the version of the revocations that each welcome names, and routes may serve them.
-	listed trust.ListVersion
+	// list, if set, replaces the origin's list of what is withheld.
+	list   listServer
 	routes map[string]http.Handler
-	// wanted is what each welcome asks of them.
-	wanted *trust.ListVersion
+	// refusal, if set, answers each hello.
+	refusal atomic.Pointer[wire.Error]
 
 	// claim, if set, answers claims of viewing time.
 	claim func(*http.Request, viewing.Claim) (viewing.Receipt, error)
@@ -215,6 +239,10 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 		return w.tracks[id]
 	}
 	mux := http.NewServeMux()
+	list := func() listServer { return cmp.Or[listServer](a.list, w.withheld.Load()) }
+	if a.routes[originapi.PathWithheld] == nil {
+		routeList(mux, list)
+	}
 	mux.HandleFunc(apapi.PathAlive, func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(apapi.PathLookup, a.lookup)
 	mux.Handle(apapi.PathAtlas, wire.Query(wire.CBOR, func(*http.Request) (*title.Hash, error) { return a.atlas.Load(), nil }))
@@ -232,9 +260,12 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 		mux.Handle(apapi.PathGuide, wire.Endpoint(wire.CBOR, guide.MaxAskBytes, a.guide))
 	}
 	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
+		if refusal := a.refusal.Load(); refusal != nil {
+			return apapi.Welcome{}, refusal
+		}
 		a.carried.Store(h.Record)
 		a.proof.Store(&h.Proof)
-		welcome := apapi.Welcome{AP: a.index, Standing: standing, Revocations: a.listed, WantsRevocations: a.wanted, WantsManifest: a.manifest != nil && a.unasked == nil}
+		welcome := apapi.Welcome{AP: a.index, Standing: standing, List: list().Version(), WantsManifest: a.manifest != nil && a.unasked == nil}
 		welcome.Leases = a.routes[originapi.PathGrant] != nil
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))

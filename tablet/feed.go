@@ -67,8 +67,6 @@ type feed struct {
 	// trouble is the last failure, for an error's text. A hopeless one is passed on at once.
 	trouble  error
 	hopeless bool
-	// doubt is nil unless a chunk has been overdue without cellular, and none has been given since.
-	doubt *doubt
 }
 
 // feedOf is feed for a caller that doesn't hold the lock.
@@ -147,7 +145,8 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 		return nil, fetch.Part{}, err
 	}
 	t := f.view.tablet
-	t.appeal()
+	t.withheld.appeal()
+	t.withheld.keepCurrent(false)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := &request{pace: p, index: index, asked: t.now()}
@@ -183,10 +182,7 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 			f.hopeless = false
 			return nil, part, f.failure(r, nil)
 		}
-		err = f.gone(r)
-		if err != nil {
-			return nil, part, f.failure(r, err)
-		}
+		t.withheld.keepCurrent(!t.hasCellular() && f.isMissed(r))
 		if t.capped || t.origin == nil && r.isStockPlayer() { // Nothing wakes it when its chunk becomes overdue.
 			retry = min(retry, t.now()+0.5)
 		}
@@ -288,7 +284,6 @@ func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	t := f.view.tablet
 	f.notePlayed(r)
 	f.handed[part.Index] = part.Rung
-	f.doubt = nil
 	delete(f.timedOut, part.Index)
 	f.closeGap(part.Index)
 	if f.stream != nil && f.stream.next == part.Index {

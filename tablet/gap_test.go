@@ -83,7 +83,7 @@ func TestFFmpegsFilmEndsWhenOnlyAnAccessPointRefusesTheTablet(t *testing.T) {
 	r.chunkTimeout = 50 * time.Millisecond
 	urls := r.chunkURLs()
 	r.goTo(nil)
-	r.locked(func() { r.revoked.noteRefusal(wire.Errorf(http.StatusForbidden, "it was revoked")) })
+	r.locked(func() { r.standing.noteSitesWord(wire.Errorf(http.StatusForbidden, "it was revoked")) })
 	_, err := io.ReadAll(w.openAsFFmpeg(r.limit(), urls[0]))
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }

@@ -11,39 +11,43 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
+	"velmora.example/roadside.git/internal/media/chunk"
 )
 
 func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
-	purged, withdrawn := originapi.Lookup{State: originapi.Unknown}, originapi.Lookup{State: originapi.Withdrawn, Version: 1}
-	replaced, replacedAndPurged := originapi.Lookup{State: originapi.Live, Version: 2, Oldest: 1}, originapi.Lookup{State: originapi.Live, Version: 2, Oldest: 2}
+	purge, withdraw := (*withholdtest.Origin).Purge, (*withholdtest.Origin).Withdraw
+	replaced := originapi.Lookup{State: originapi.Live, Version: 2}
 	for name, c := range map[string]struct {
-		now  originapi.Lookup
-		ends bool
-	}{"purged": {purged, true}, "replaced and purged": {replacedAndPurged, true}, "only replaced": {replaced, false}, "only withdrawn": {withdrawn, false}} {
+		now    originapi.Lookup
+		change func(*withholdtest.Origin, chunk.TrackID) originapi.Parts
+		ends   bool
+	}{
+		"purged": {originapi.Lookup{State: originapi.Unknown}, purge, true}, "replaced and purged": {replaced, purge, true},
+		"only replaced":  {replaced, func(o *withholdtest.Origin, _ chunk.TrackID) originapi.Parts { return o.Set() }, false},
+		"only withdrawn": {originapi.Lookup{State: originapi.Withdrawn, Version: 1}, withdraw, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			w.ladder(2, 4)
+			film := w.ladder(2, 4)
 			var refusing atomic.Bool
-			var lookups atomic.Int32
 			r := w.rider(withCellular(w), func(cfg *Config) { cfg.CellularCap = 1 })
 			r.chunkTimeout = 3 * time.Second
 			r.allowance.spend(1)
 			r.followAllowance()
-			urls := r.goTo(w.ap(&fakeAP{unasked: &refusing, lookup: func(rw http.ResponseWriter, r *http.Request) {
-				w.lookup(rw, r)
-				lookups.Add(1)
-			}})).chunkURLs()
+			urls := r.goTo(w.ap(&fakeAP{unasked: &refusing})).chunkURLs()
 			refusing.Store(true)
 			w.mu.Lock()
 			w.current["film"] = c.now
 			w.mu.Unlock()
+			c.change(w.withheld.Load(), firstOf(film))
 			// The page waits on for as long as a failure has a cause that may pass.
 			mayPass := func() bool { return w.call(http.MethodGet, urls[0], "").Header.Get(causeHeader) != "" }
 			if c.ends {
 				require.Eventually(t, func() bool { return !mayPass() }, longEnough, 10*time.Millisecond)
 				return
 			}
-			require.Eventually(t, func() bool { return mayPass() && lookups.Load() > 1 }, longEnough, 10*time.Millisecond)
+			require.Eventually(t, func() bool { return mayPass() && r.isLevel() }, longEnough, 10*time.Millisecond)
 			require.True(t, mayPass())
 			refusing.Store(false)
 			require.Eventually(t, func() bool { return w.call(http.MethodGet, urls[0], "").StatusCode == http.StatusOK }, longEnough, 10*time.Millisecond)
@@ -63,19 +67,11 @@ func TestAReplacedVersionIsTriedAtTheNextAccessPoint(t *testing.T) {
 	w.mu.Unlock()
 	status := make(chan int, 1)
 	go func() { status <- w.call(http.MethodGet, urls[0], "").StatusCode }()
-	r.until(func() bool {
-		return len(r.streams) > 0 && r.streams[0].feed.doubt != nil && r.streams[0].feed.doubt.word != nil
-	})
-	r.goTo(nil)
-	r.until(func() bool { return r.radio == nil })
-	var d *doubt
-	r.locked(func() { // It is out of range for that long.
-		d = r.streams[0].feed.doubt
-		d.asked, d.word = d.asked-r.chunkTimeout.Seconds(), nil
-	})
-	r.goTo(w.ap(&fakeAP{index: 1, unasked: &refusing}))
-	r.until(func() bool { return d.word != nil })
-	r.locked(func() { require.NoError(t, r.streams[0].feed.gone(&request{pace: pace{patience: 1}})) })
+	for index := range int32(2) {
+		w.withheld.Load().Set()
+		r.until(r.isLevel)
+		r.goTo(nil).goTo(w.ap(&fakeAP{index: index + 1, unasked: &refusing}))
+	}
 	refusing.Store(false)
 	require.Equal(t, http.StatusOK, <-status)
 }
@@ -98,10 +94,9 @@ func retrying(w *world) (r *rider, f *feed, address string) {
 
 func TestABrowsersRetryIsToldOfAPurgeBeforeAnyFiller(t *testing.T) {
 	w := newWorld(t)
-	_, _, address := retrying(w)
-	w.mu.Lock()
-	delete(w.current, "film")
-	w.mu.Unlock()
+	r, f, address := retrying(w)
+	r.until(r.isLevel)
+	w.withheld.Load().Purge(f.view.permit.First)
 	got := w.call(http.MethodGet, address, "", asBrowser...)
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 	require.Contains(t, got.body, "purged")
@@ -112,7 +107,7 @@ func TestABrowsersRetryIsToldOfARevocationBeforeAnyFiller(t *testing.T) {
 	w := newWorld(t)
 	r, _, address := retrying(w)
 	r.goTo(nil)
-	r.locked(func() { r.revoked.refusal = wire.Errorf(http.StatusForbidden, "it is revoked") })
+	r.locked(func() { r.standing.siteRefusal = wire.Errorf(http.StatusForbidden, "it is revoked") })
 	got := w.call(http.MethodGet, address, "", asBrowser...)
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 	require.Equal(t, causeTablet, got.Header.Get(causeHeader))
@@ -124,9 +119,9 @@ func TestAnAccessPointsRefusalEndsNoWaitLongAfterItWasLeft(t *testing.T) {
 	r.goTo(nil)
 	r.locked(func() {
 		waiting := &request{pace: f.paceFor(false), asked: r.now()}
-		r.revoked.noteRefusal(wire.Errorf(http.StatusForbidden, "it is revoked"))
+		r.standing.noteSitesWord(wire.Errorf(http.StatusForbidden, "it is revoked"))
 		require.True(t, f.isTurnedAway(waiting))
-		r.revoked.refusedAt = time.Now().Add(-refusalLasts)
+		r.standing.siteRefusedAt = time.Now().Add(-refusalLasts)
 		require.False(t, f.isTurnedAway(waiting))
 	})
 }

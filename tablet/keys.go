@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 )
 
@@ -18,7 +17,6 @@ const keysRetry = 2 * time.Second
 // recallKeys must come before anything that the origin signed is read from the spool.
 func (t *Tablet) recallKeys() {
 	t.keys = trust.NewKeeper(t.cfg.Bundle, t.spool.path(keysFile), t.keysChanged)
-	t.revoked.ledger = revocation.New(t.spool.path(revocationsFile), t.cfg.Bundle, &t.revoked.Revocations)
 }
 
 func (t *Tablet) followKeysOverCellular() {
@@ -32,13 +30,13 @@ func (t *Tablet) followKeysOverCellular() {
 // that a retired key signed: with a leaked key, that could be too high for any other to follow it.
 func (t *Tablet) keysChanged() {
 	defer t.renewer.wake()
-	t.spool.leaveRoom() // They are saved next.
+	t.spool.leaveRoomFor(0) // They are saved next.
 	if t.origin != nil {
 		t.hangUp()
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.standing.refusedAt, t.revoked.refusedAt = time.Unix(0, 0), time.Unix(0, 0) // The credential may be a new one.
+	t.standing.refusedAt, t.standing.siteRefusedAt = time.Unix(0, 0), time.Unix(0, 0) // The credential may be a new one.
 	if t.placement.record != nil && fleetapi.VerifyRecord(t.cfg.Bundle, t.placement.record) != nil {
 		t.placement.record = nil
 	}

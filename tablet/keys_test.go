@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"context"
 	"encoding/json"
 	"math"
 	"os"
@@ -10,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
@@ -27,10 +30,15 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 	record := &placement.Record{Number: placement.Number{Era: math.MaxUint32, Serial: 1}}
 	record.Signature = leaked.Sign(trust.DomainPlacement, record.Message()).Signature
 	stolen := trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
-	notice := leaked.Notice(trust.RevocationList{Version: trust.ListVersion{Era: math.MaxUint32}, Only: map[string]string{stolen.Subject(): ""}})
+	thiefs := withholdtest.New(leaked, "first")
+	thiefs.Restore(math.MaxUint32)
+	thiefs.Revoke(stolen.Subject(), "")
 	running := start()
 	running.placement.follow(record)
-	require.NoError(t, running.revoked.ledger.Take(&trust.RevocationList{Notice: notice}))
+	require.NoError(t, running.withheld.list.CatchUp(t.Context(), thiefs))
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	running.withheld.list.Run(stopped) // It saves once.
 
 	folder, err := trust.OpenFolder(keys)
 	require.NoError(t, err)
@@ -44,8 +52,8 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 		running.keysChanged()
 		for _, device := range []*Tablet{running, start()} {
 			require.Equal(t, step.retired, device.placement.number().IsZero())
-			require.Equal(t, step.switched, device.revoked.ledger.Version() == trust.ListVersion{}, "the list is then fetched whole")
-			require.True(t, device.revoked.Revoked(stolen))
+			require.Equal(t, step.switched, device.withheld.list.Wants() == withheld.Version{}, "the list is then fetched whole")
+			require.True(t, device.withheld.list.Revokes(stolen))
 		}
 	}
 }

@@ -83,21 +83,6 @@ func TestKnownIssueFFmpegExitsWithSuccessFromAFilmThatIsCutShort(t *testing.T) {
 	known.Bug(t, err != nil, "ffmpeg exits 0 after one chunk of 75")
 }
 
-func TestKnownIssueAHeldFilmPlaysUntilItsTabletAsksTheOrigin(t *testing.T) {
-	h := holdFilm(newWorld(t))
-	h.setLookUp(otherFilm(2, 2))
-	h.restart()
-	known.Bug(t, h.first().StatusCode != http.StatusOK, "a chunk of a purged version was played")
-}
-
-func TestKnownIssueAHeldFilmPlaysWhileOnlyAccessPointsRefuseItsTablet(t *testing.T) {
-	h := holdFilm(newWorld(t))
-	h.halt()
-	h.rider = h.w.rider(withSpool(h.spool))
-	h.locked(func() { h.revoked.noteRefusal(errRevoked) })
-	known.Bug(t, h.first().StatusCode != http.StatusOK, "a revoked tablet played a chunk")
-}
-
 func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	w, dir := newWorld(t), t.TempDir()
 	ffmpeg(t, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=120 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
@@ -115,14 +100,6 @@ func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	got := frames("-ss", "60")
 	isFive := strings.HasPrefix(ffmpeg(t, dir, "-version"), "ffmpeg version 5.")
 	known.Bug(t, isFive && got == 10, "with ffmpeg 5 no frame follows a seek, and with this one %d of 10 do", got)
-}
-
-func TestKnownIssueASiteThatHasNotHeardOfARevocationLiftsTheBan(t *testing.T) {
-	h := holdFilm(newWorld(t))
-	h.revoke()
-	_, err := h.lookUpBy(h.limit(), unawareSite{h}, h.newQuestion("film"))
-	require.NoError(t, err)
-	known.Bug(t, h.ban.holds.Load(), "a revoked tablet may play what it holds again")
 }
 
 func TestKnownIssueABrowserThatLeavesWithAFilmsEndInHandCountsAllOfIt(t *testing.T) {

@@ -91,6 +91,7 @@ func (l *lessee) renew(r *radio, last *originapi.HeldLease, asked time.Duration)
 		return
 	}
 	t.central.takeCurrent(next.Settings, settings)
+	t.withheld.answeredWith(next.List)
 	l.take(next, asked)
 	if next.Mark.Root != last.Mark.Root {
 		_ = t.spool.save(leasedFile, savedCatalogue{next.Mark, next.Catalogue.Entries()}) // It only spares a download.
@@ -205,5 +206,7 @@ func (l *lessee) cover(name string) (answer signedLookup, isCovered bool) {
 		return answer, false
 	}
 	lookup, err := pass.Verify(t.cfg.Bundle) // Its key may have been retired since.
-	return signedLookup{Lookup: lookup, signed: pass, isLeased: true}, err == nil
+	answer = signedLookup{Lookup: lookup, signed: pass, isLeased: true, dated: time.Now().Add(l.asked - now)}
+	isBarred := len(lookup.Tracks) > 0 && t.withheld.bars(answer, lookup.Tracks[0]) != nil
+	return answer, err == nil && !isBarred
 }

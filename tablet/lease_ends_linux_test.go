@@ -50,7 +50,7 @@ func TestARefusedLookUpIsNotedAsARefusedHelloIs(t *testing.T) {
 			return r.lookUpBy(ctx, through, r.newQuestion("film"))
 		})
 	}
-	r.locked(func() { require.NotZero(t, r.revoked.refusedAt) })
+	r.locked(func() { require.NotZero(t, r.standing.siteRefusedAt) })
 }
 
 func TestALateAnswerBringsNoOvertakenLeaseBack(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/lease"
 )
 
@@ -25,6 +26,8 @@ type leasingAP struct {
 	slept     atomic.Int64
 	grantTime time.Duration
 	until     time.Time
+	// tracks, if set, are the film's in each lease.
+	tracks []chunk.TrackID
 }
 
 func (w *world) leasingAP() *leasingAP {
@@ -49,10 +52,12 @@ func (a *leasingAP) grant(_ *http.Request, ask originapi.LeaseAsk) (grant origin
 	a.w.mu.Lock()
 	defer a.w.mu.Unlock()
 	film, now := a.w.current["film"], time.Now()
-	row := lease.Row{Entry: lease.Entry{Name: "film", Version: film.Version, Manifest: film.Manifest}, Live: true, Until: a.until}
+	row := lease.Row{Entry: lease.Entry{Name: "film", Version: film.Version, Manifest: film.Manifest, Tracks: a.tracks}, Live: true, Until: a.until}
 	source := lease.NewSource([]lease.Row{row}, 1, 1, now)
 	grant.Changes, _ = wire.CBOR.Marshal(source.Whole())
-	grant.Lease, err = originapi.SignLease(a.w.authority, lease.Lease{Nonce: ask.Nonce, Term: leaseTerm, Mark: source.MarkAt(now)}, a.w.settings.Load())
+	grant.Lease, err = originapi.FullLease{
+		Lease: lease.Lease{Nonce: ask.Nonce, Term: leaseTerm, Mark: source.MarkAt(now)}, Settings: a.w.settings.Load(), List: a.w.withheld.Load().Version(),
+	}.Sign(a.w.authority)
 	a.slept.Add(int64(a.grantTime))
 	return grant, err
 }
@@ -172,4 +177,26 @@ func TestATabletIsReadyWithNoOriginOnlyWhileItHasALease(t *testing.T) {
 	require.NoError(t, r.ready(t.Context()))
 	a.slept.Add(int64(leaseTerm))
 	require.Error(t, r.ready(t.Context()))
+}
+
+func TestNoViewBeginsByALeaseAgainstAListThatTheTabletHasHeard(t *testing.T) {
+	for name, entry := range closings() {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			first := firstOf(w.film(2, 4))
+			a := w.leasingAP()
+			a.tracks = []chunk.TrackID{first}
+			r := a.lessee()
+			a.away.Store(true)
+			begun := r.watch(0)
+			w.withheld.Load().Set(entry(first))
+			r.goTo(nil).goTo(a.fakeAP).until(r.isLevel)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*lease.Patience)
+			defer cancel()
+			_, err := r.Open(ctx, Start{Title: "film"})
+			require.Error(t, err)
+			_, err = begun.Chunk(r.limit(), 0)
+			require.Equal(t, name == "purged", err != nil, "only a purge ends the view that has begun: %v", err)
+		})
+	}
 }

@@ -82,7 +82,8 @@ func (l *titleList) current() *heldList {
 	if l.tablet.central.areLost.Load() || l.isLimited.Load() && !l.hasSettings() {
 		return nil
 	}
-	held, ageLimit := l.held.Load(), l.tablet.central.ageLimit()
+	withheld := l.tablet.withheld
+	held, ageLimit := l.held.Load(), withheld.ageLimit(l.tablet.central.ageLimit(), *withheld.answered.Load())
 	if held == nil || reflect.DeepEqual(held.ageLimit, ageLimit) {
 		return held
 	}

@@ -1,10 +1,12 @@
 package tablet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -29,23 +31,27 @@ type way interface {
 	Lookup(ctx context.Context, name, nonce string) ([]byte, error)
 }
 
-// resolve gives the current version of a title.
-func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
+// A resolver is resolve, or its like.
+type resolver func(ctx context.Context, name string) (*edition, signedLookup, error)
+
+// resolve gives the current version of a title, and the origin's word on it.
+func (t *Tablet) resolve(ctx context.Context, name string) (*edition, signedLookup, error) {
 	current, err := t.lookUpLive(ctx, name)
 	if err != nil {
-		return nil, err
+		return nil, current, err
 	}
-	return t.editionOf(ctx, name, current)
+	e, err := t.editionOf(ctx, name, current)
+	return e, current, err
 }
 
 // resolveForPlayer is resolve for a caller that must be told the cause in time. A manifest that is still coming has none.
 // The title is looked up only once, since that manifest may fill the link.
-func (t *Tablet) resolveForPlayer(ctx context.Context, name string) (*edition, error) {
+func (t *Tablet) resolveForPlayer(ctx context.Context, name string) (*edition, signedLookup, error) {
 	first, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	current, err := t.lookUpLive(first, name)
 	if err != nil {
-		return nil, err
+		return nil, current, err
 	}
 	e, err := t.editionOf(first, name, current)
 	for try := 1; errors.Is(err, errStillComing) && try < openTries && ctx.Err() == nil; try++ {
@@ -53,7 +59,7 @@ func (t *Tablet) resolveForPlayer(ctx context.Context, name string) (*edition, e
 		e, err = t.editionOf(inTime, name, current)
 		cancel()
 	}
-	return e, err
+	return e, current, err
 }
 
 // lookUpLive goes by the origin's answer or a lease. Either has the tablet's own nonce, so no access point or cache can
@@ -63,15 +69,14 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 	if err != nil {
 		return current, fmt.Errorf("%w: %w", ErrNoTitle, err)
 	}
-	lastShown := t.purges.lastShown.Load()
 	current, err = t.lessee.lookUp(ctx, name)
 	t.noteLookUp(name, err)
 	t.keys.HearEra(current.Era)
 	if err == nil && current.isLeased {
 		t.clock.notePassed(time.Unix(current.At, 0))
-		t.notePurge(current, lastShown)
 	} else if err == nil {
 		t.noteOriginsClock(time.Unix(current.At, 0))
+		t.withheld.startsBy(ctx, current.Lookup)
 	}
 	switch {
 	case err != nil:
@@ -86,6 +91,9 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 
 func (t *Tablet) editionOf(ctx context.Context, name string, current signedLookup) (*edition, error) {
 	pass := originapi.Pass(current.signed)
+	if t.withheld.list.Behind(current.List) && t.hasViewOfAnother(current) { // That version may have been purged.
+		defer inBackground(func() error { t.withheld.awaitVersion(ctx, current.List); return nil })() //nolint:errcheck // It has none.
+	}
 	e, err := t.fetchEdition(ctx, wantedBlob{digest: current.Manifest, orOutline: true, isLeased: current.isLeased}, pass)
 	if err != nil {
 		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
@@ -98,11 +106,20 @@ func (t *Tablet) editionOf(ctx context.Context, name string, current signedLooku
 	return e, nil
 }
 
+// hasViewOfAnother reports a view of the title in another version. It does not decode the views' passes, and a wrong yes costs little.
+func (t *Tablet) hasViewOfAnother(current signedLookup) bool {
+	return slices.ContainsFunc(t.renewer.inViews(), func(p originapi.Pass) bool {
+		return bytes.Contains(p, []byte(current.Name)) && !bytes.Contains(p, current.Manifest[:])
+	})
+}
+
 type signedLookup struct {
 	originapi.Lookup
 	signed []byte
 	// isLeased says that signed is a lease's pass, and no answer.
 	isLeased bool
+	// dated is about when the origin's clock read At.
+	dated time.Time
 }
 
 // lookUp gives an answer that the origin has signed since the call began.
@@ -114,33 +131,23 @@ func (t *Tablet) lookUp(ctx context.Context, name string, headStart time.Duratio
 // A question is one look-up, however often it is sent.
 type question struct {
 	name, nonce string
-	// settings and lastShown are those that the tablet had before it drew the nonce.
-	settings  *signedSettings
-	lastShown *shownPurge
+	// settings are those that the tablet had before it drew the nonce.
+	settings *signedSettings
 }
 
 func (t *Tablet) newQuestion(name string) question {
-	return question{name: name, settings: t.central.held.Load(), lastShown: t.purges.lastShown.Load(), nonce: originapi.NewNonce()}
+	return question{name: name, settings: t.central.held.Load(), nonce: originapi.NewNonce()}
 }
 
-// lookUpBy is ask, and takes an answer for the end of a ban.
-func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (signedLookup, error) {
-	refusals := t.ban.refusals.Load()
-	a, err := t.ask(ctx, w, q)
-	if err == nil && !t.ban.lift(refusals) {
-		t.askWhichIsLater(ctx, w, q.name)
-	}
-	return a, err
-}
-
-func (t *Tablet) ask(ctx context.Context, w way, q question) (a signedLookup, err error) {
+func (t *Tablet) lookUpBy(ctx context.Context, w way, q question) (a signedLookup, err error) {
 	a.signed, err = w.Lookup(ctx, q.name, q.nonce)
 	if err == nil {
 		a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, q.name, q.nonce)
 	}
 	if err == nil {
+		a.dated = time.Now()
 		t.central.takeCurrent(a.Settings, q.settings)
-		t.notePurge(a, q.lastShown)
+		t.withheld.answeredWith(a.List)
 	}
 	return a, err
 }
@@ -240,9 +247,10 @@ func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, w
 	r := t.radio
 	t.mu.Unlock()
 	answer, err = call(ctx, r.client)
+	t.withheld.refusedBy(r.list, err)
 	t.mu.Lock()
 	if err != nil {
-		t.revoked.noteRefusal(err)
+		t.standing.noteSitesWord(err)
 		r.check()
 		// A refused hello ends the connection, and with it this call, which then knows no reason.
 		return answer, fmt.Errorf("through the access point: %w", cmp.Or(t.refusalByAP(), err))

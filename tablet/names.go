@@ -54,6 +54,8 @@ type namedView struct {
 	bytes    int64
 	// pass is the one that it began with.
 	pass originapi.Pass
+	// permit is zero until the view has been in memory.
+	permit permit
 }
 
 // savedView is all that a view needs to stay on its version. Its player's next request says where it is.
@@ -97,7 +99,7 @@ func (n *names) recall() error {
 func (n *names) add(view *View) (string, error) {
 	t, encoded := n.tablet, view.edition.fullest().encoded
 	digest := view.edition.digest
-	named := &namedView{id: rand.Text(), view: view, number: view.id, manifest: manifestFile(digest), bytes: int64(len(encoded)), pass: view.edition.pass()}
+	named := &namedView{id: rand.Text(), view: view, number: view.id, manifest: manifestFile(digest), bytes: int64(len(encoded)), pass: view.edition.pass(), permit: view.permit}
 	saved := savedView{Label: view.label, Lookup: named.pass, Reports: view.reports, Verbatim: view.verbatim, Digest: &digest}
 	if t.cfg.Spool == "" {
 		named.saved = saved
@@ -208,10 +210,13 @@ func (n *names) reopen(named *namedView, e *edition) error {
 	}
 	e.takePass(t.cfg.Bundle, saved.Lookup)
 	e.takePass(t.cfg.Bundle, t.renewer.of(e.digest))
-	view, err := t.viewWithin(t.cfg.AgeLimit, e, saved.Label) // A central limit bars only new views.
-	if err != nil {
-		return err
+	if !e.Details.Suits(t.cfg.AgeLimit) { // A central limit bars only new views.
+		return ErrAgeLimit
 	}
+	if named.permit.First == 0 {
+		named.permit = t.withheld.recall(e, saved.Lookup, t.cfg.Bundle)
+	}
+	view := t.newView(e, named.permit, saved.Label)
 	view.reopened, view.reports, view.verbatim = true, saved.Reports, saved.Verbatim
 	t.claimant.bindPassage(named.id, view)
 	if named.number != 0 {

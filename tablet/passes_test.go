@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 )
 
 // rotation is a cluster's keys, and an access point through which they sign look-ups.
@@ -136,7 +137,7 @@ func TestARevokedTabletThatCannotBeRenewedIsToldSo(t *testing.T) {
 	w := c.w
 	w.origin = w.serve(w.credential(trust.RoleOrigin), wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
 		if r.URL.Path == originapi.PathRenew {
-			return wire.Errorf(http.StatusForbidden, "it is revoked")
+			return revocationOf(withholdtest.New(c.folder.Authority, "first"), "tablet/bus")
 		}
 		return wire.Errorf(http.StatusUnauthorized, "watching needs a tablet's credential")
 	}))
@@ -148,7 +149,7 @@ func TestARevokedTabletThatCannotBeRenewedIsToldSo(t *testing.T) {
 	}
 	saveSteps(t, filepath.Join(spool, keysFile), c.folder.Authority.Bundle.Steps())
 	r := w.rider(withSpool(spool), withCellular(w), func(c *Config) { c.Bundle = enrolled })
-	require.Eventually(t, r.ban.holds.Load, longEnough, 10*time.Millisecond)
+	require.Eventually(t, r.withheld.isBanned, longEnough, 10*time.Millisecond)
 	got := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 	require.Contains(t, got.body, "revoked")

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// downloadRetry is the pause after a failed download of the atlas or the revocations.
+	// downloadRetry is the pause after a failed download of the atlas or the list of what is withheld.
 	downloadRetry = 5 * time.Second
 	// answerWithin bounds a wait on an access point that shows signs of life but never answers.
 	answerWithin = 3 * time.Second
@@ -24,6 +24,7 @@ type radio struct {
 	client *apapi.Client
 	ctx    context.Context //nolint:containedctx // the connection's life, which ends all its calls
 	leave  context.CancelFunc
+	list   *listSource
 	ap     int32
 	hailed bool
 	// manifests has the editions that have been sent, or are on their way. Each channel is closed at the end.
@@ -86,6 +87,7 @@ func (r *radio) hello(s *stream, looks []bidding.Look) {
 	t := r.tablet
 	sent := time.Now()
 	hello := apapi.Hello{Tablet: t.visitor.alias, Record: t.placement.record, Proof: t.visitor.proofs.of(r.ap, t.placement.number()), Looks: looks, Views: t.visitor.watched, Report: t.reporter.due()}
+	hello.List = t.withheld.list.Version()
 	if s != nil {
 		hello.Pass = s.view.edition.pass()
 	}
@@ -94,6 +96,7 @@ func (r *radio) hello(s *stream, looks []bidding.Look) {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
 		defer cancel()
 		welcome, err := t.central.hello(ctx, r.client, hello)
+		t.withheld.refusedBy(r.list, err)
 		if err == nil {
 			t.placement.follow(welcome.Record)
 		}
@@ -103,7 +106,7 @@ func (r *radio) hello(s *stream, looks []bidding.Look) {
 
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.revoked.noteRefusal(err)
+		t.standing.noteSitesWord(err)
 		t.standing.overruled = t.standing.overruled && err != nil
 		switch {
 		case err != nil:
@@ -130,8 +133,7 @@ func (r *radio) welcomed(w apapi.Welcome) {
 	if t.placement.worksUnder(w.Number) { // it may have caught up with the tablet
 		t.lookAgain()
 	}
-	t.revoked.refresh(w.Revocations)
-	t.revoked.tell(w.Revocations, w.WantsRevocations)
+	t.withheld.welcomed(r.list, w.List)
 	t.lessee.welcomed(r, w.Leases)
 }
 

@@ -195,7 +195,7 @@ func TestReadinessFollowsWhatTheTabletLastLearned(t *testing.T) {
 	v.Close()
 	r.until(func() bool { return r.held.reserved == 0 })
 
-	r.locked(func() { r.revoked.noteRefusal(wire.Errorf(http.StatusForbidden, "an access point is behind")) })
+	r.locked(func() { r.standing.noteSitesWord(wire.Errorf(http.StatusForbidden, "an access point is behind")) })
 	require.Equal(t, http.StatusOK, open())
 	require.NoError(t, r.ready(t.Context()))
 }

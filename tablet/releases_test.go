@@ -37,7 +37,7 @@ func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
 				address := r.address()
 				get := func(path string) string { return w.call(http.MethodGet, address+path, "").body }
 				r.locked(func() { require.Positive(t, r.placement.number().Serial) })
-				require.True(t, r.revoked.Revoked(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "any"}))
+				require.True(t, r.withheld.list.Revokes(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "any"}))
 				require.Contains(t, get("/views/"+c.view+"/index.m3u8"), "2.bin")
 				if c.hasPage {
 					require.JSONEq(t, `[{"title":"film","place":{"seconds":9.5,"sound":"pt/Portugues","subtitles":"off"}}]`, get("/bookmarks"))

@@ -166,8 +166,7 @@ func TestOnlyTheLatestViewsAreKept(t *testing.T) {
 	for range 2 {
 		r := w.rider(withSpool(spool))
 		for range rememberedViews/2 + 3 {
-			another, err := r.newView(view.edition, 0)
-			require.NoError(t, err)
+			another := r.newView(view.edition, view.permit, 0)
 			_, err = r.names.add(another)
 			require.NoError(t, err)
 		}

@@ -116,9 +116,12 @@ func (t *Tablet) openSpool() error {
 		return err
 	}
 	defer t.held.shelf.finishRemoving() // The files that a start saves may need the room.
-	t.revoked.recall()
 	t.placement.recall()
-	return t.names.recall()
+	err = t.names.recall()
+	if err == nil {
+		t.withheld.earlier.tidy(t.withheld.list.Version(), t.names.passes(), t.cfg.Bundle)
+	}
+	return err
 }
 
 // checkSpool finds the chunks that a power cut has spoilt, newest first, before a player needs them.

@@ -78,17 +78,19 @@ func (s *spool) save(name string, value any) error {
 	return s.writes.Do(name, func() error { return s.write(s.path(name), content, 0o600) })
 }
 
-// leaveRoom frees the disk for the keys or the revocations, which their own packages write.
-func (s *spool) leaveRoom() {
-	_ = s.tryRoom() // The write that follows reports its own failure.
+// leaveRoomFor frees the disk for the keys or the list of what is withheld, which their own packages write.
+func (s *spool) leaveRoomFor(bytes int) {
+	_ = s.tryRoomFor(bytes) // The write that follows reports its own failure.
 }
 
-func (s *spool) tryRoom() error {
-	const name, enough = "room", 1 << 20 // some ten thousand revocations, twice
+func (s *spool) tryRoom() error { return s.tryRoomFor(0) }
+
+func (s *spool) tryRoomFor(bytes int) error {
+	const name, least = "room", 1 << 20
 	if s.dir == "" {
 		return nil
 	}
-	err := s.keep(name, make([]byte, enough))
+	err := s.keep(name, make([]byte, max(bytes, least)))
 	_ = s.remove(name) // The next try replaces it.
 	return err
 }

@@ -47,8 +47,7 @@ type Tablet struct {
 	need      apapi.Need
 	renewer   *renewer
 	lessee    *lessee
-	purges    purges
-	ban       ban
+	withheld  *listKeeper
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	spool     spool
@@ -74,7 +73,6 @@ type Tablet struct {
 	joined    signal
 	visitor   visitor
 	placement recordKeeper
-	revoked   revocations
 	standing  standing
 	follower  follower
 	reporter  reporter
@@ -109,13 +107,13 @@ func New(cfg Config) (*Tablet, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.names.tablet, t.visitor.tablet, t.placement.tablet, t.revoked.tablet = t, t, t, t
+	t.names.tablet, t.visitor.tablet, t.placement.tablet = t, t, t
 	t.claimant.tablet = t // Opening the spool may end views.
 	t.downloads, t.renewer = newDownloads(t), newRenewer(t)
 	t.lessee = newLessee(t)
-	t.purges.recall(&t.spool)
-	t.ban.recall(&t.spool, cfg.Bundle.ShownKey())
+	t.life, t.stop = context.WithCancel(context.Background())
 	t.recallKeys()
+	t.withheld = &listKeeper{withholding: newWithholding(&t.spool, cfg.Bundle), bundle: cfg.Bundle, life: t.life}
 	if cfg.Spool != "" {
 		err := t.openSpool()
 		if err != nil {
@@ -130,7 +128,7 @@ func New(cfg Config) (*Tablet, error) {
 	t.recallAllowance()
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
 		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
-		options.OnForbidden = t.noteOriginsWord
+		options.OnForbidden = t.forbiddenByOrigin
 		t.origin = originapi.New(cfg.Origins, cfg.Bundle, options)
 		t.origin.HTTP.Transport = dateReader{t.origin.HTTP.Transport, t}
 		t.keySource = t.originUnderOwnCap(nil)
@@ -141,8 +139,8 @@ func New(cfg Config) (*Tablet, error) {
 		if cfg.Cellular.Wrap != nil {
 			t.origin.HTTP.Transport = cfg.Cellular.Wrap(t.origin.HTTP.Transport)
 		}
+		t.withheld.origin = newListSource(t.life, t.origin)
 	}
-	t.life, t.stop = context.WithCancel(context.Background())
 	return t, nil
 }
 
@@ -152,8 +150,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.checkSpool)
 	t.tasks.Go(t.followKeysOverCellular)
 	t.tasks.Go(t.renewer.run)
-	t.tasks.Go(func() { t.purges.saver.Run(t.life) })
-	t.tasks.Go(func() { t.ban.saver.Run(t.life) })
+	t.tasks.Go(func() { t.withheld.run(t.withheldChanged) })
 	t.tasks.Go(func() { t.server.bookmarks.saver.Run(t.life) })
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimant.keepClaiming)
@@ -230,6 +227,18 @@ func (t *Tablet) note(e history.Event) {
 func (t *Tablet) spawn(task func()) {
 	if t.life.Err() == nil {
 		t.tasks.Go(task)
+	}
+}
+
+// withheldChanged wakes the players whose views may have ended, and leaves an access point that has been revoked.
+func (t *Tablet) withheldChanged() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range t.streams {
+		s.view.changed.raise()
+	}
+	if r := t.radio; r != nil && t.withheld.list.Revokes(r.client.Identity()) {
+		r.lose()
 	}
 }
 

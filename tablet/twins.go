@@ -11,7 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/model/viewing"
 )
 
-// A meter is kept twice, since nothing else has its count, and so is what bars a view. twinSuffix follows the name of the first file.
+// A meter is kept twice, since nothing else has its count. twinSuffix follows the name of the first file.
 const twinSuffix = ".twin"
 
 // meterFile names the first file of a meter.

@@ -30,6 +30,7 @@ type Start struct {
 type View struct {
 	tablet  *Tablet
 	edition *edition
+	permit  permit
 	id      uint64
 	label   int32
 
@@ -92,30 +93,29 @@ func (t *Tablet) open(ctx context.Context, name string, label int32) (*View, err
 	return t.openBy(ctx, t.resolve, name, label)
 }
 
-func (t *Tablet) openBy(ctx context.Context, resolve func(context.Context, string) (*edition, error), name string, label int32) (*View, error) {
+func (t *Tablet) openBy(ctx context.Context, resolve resolver, name string, label int32) (*View, error) {
 	began := time.Now()
 	ctx, stop := t.unlessStranded(ctx)
 	defer stop()
-	e, err := resolve(ctx, name)
+	v, err := t.begin(ctx, resolve, name, label)
+	if errors.Is(err, errOvertaken) { // A later version may be open.
+		v, err = t.begin(ctx, resolve, name, label)
+	}
 	if err != nil {
 		return nil, t.failedToOpen(ctx, name, err)
-	}
-	v, err := t.newView(e, label)
-	if err != nil {
-		return nil, err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.standing.refusal = nil // Whatever the origin has said, a film can start.
 	v.playhead.lookup = time.Since(began).Seconds()
-	t.note(history.Event{Kind: history.Began, View: v.id, Title: e.Name, Version: e.Version, Took: time.Since(began).Seconds()})
+	t.note(history.Event{Kind: history.Began, View: v.id, Title: v.edition.Name, Version: v.edition.Version, Took: time.Since(began).Seconds()})
 	return v, nil
 }
 
 // failedToOpen counts a failure, unless the title or the caller is its cause, and gives the error to pass on.
 func (t *Tablet) failedToOpen(ctx context.Context, name string, err error) error {
 	cause := context.Cause(ctx)
-	if errors.Is(err, ErrNoTitle) || errors.Is(cause, context.Canceled) {
+	if errors.Is(err, ErrNoTitle) || errors.Is(err, ErrAgeLimit) || errors.Is(cause, context.Canceled) {
 		return err
 	}
 	t.mu.Lock()
@@ -127,23 +127,39 @@ func (t *Tablet) failedToOpen(ctx context.Context, name string, err error) error
 	return err
 }
 
-// newView begins a view.
-func (t *Tablet) newView(e *edition, label int32) (*View, error) {
-	return t.viewWithin(t.central.ageLimit(), e, label)
+// begin is the only way to a new view.
+func (t *Tablet) begin(ctx context.Context, resolve resolver, name string, label int32) (*View, error) {
+	e, answer, err := resolve(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	first := e.Tracks[0].ID
+	judge := func() error {
+		err := t.withheld.bars(answer, first)
+		if err == nil && !e.Details.Suits(t.withheld.ageLimit(t.central.ageLimit(), answer.List)) {
+			return ErrAgeLimit
+		}
+		return err
+	}
+	if judge() != nil { // The origin may have lifted an entry, in a list that the tablet lacks.
+		t.withheld.awaitVersion(ctx, answer.List)
+		err = judge()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.newView(e, permit{Grant: answer.Grant(first)}, label), nil
 }
 
-// viewWithin is the only way to a title's chunks.
-func (t *Tablet) viewWithin(ageLimit *int, e *edition, label int32) (*View, error) {
-	if !e.Details.Suits(ageLimit) {
-		return nil, ErrAgeLimit
-	}
+// newView is the only way to a title's chunks.
+func (t *Tablet) newView(e *edition, p permit, label int32) *View {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.views++
 	if t.held.lacked > 0 { // A disk that was full may have room again.
 		t.held.capacity = t.capacity()
 	}
-	return &View{tablet: t, edition: e, id: t.views, label: label, passage: new(viewing.Passage)}, nil
+	return &View{tablet: t, edition: e, permit: p, id: t.views, label: label, passage: new(viewing.Passage)}
 }
 
 // Version gives the version of the title that the view plays.

@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/bidding"
 )
 
@@ -25,7 +26,7 @@ type visitor struct {
 
 // visit stays connected to the access point for as long as the contact lasts.
 func (v *visitor) visit(ctx context.Context, c Contact) {
-	dialling := apapi.Config{Address: c.Address, Trust: v.tablet.cfg.Bundle, Revoked: v.tablet.revoked.Revoked, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap}
+	dialling := apapi.Config{Address: c.Address, Trust: v.tablet.cfg.Bundle, Revoked: v.tablet.withheld.list.Revokes, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap}
 	v.followKeysAt(ctx, dialling)
 	apapi.Visit(ctx, dialling, func(client *apapi.Client) { v.stay(ctx, c, client) })
 }
@@ -34,12 +35,18 @@ func (v *visitor) visit(ctx context.Context, c Contact) {
 func (v *visitor) stay(ctx context.Context, c Contact, client *apapi.Client) {
 	t := v.tablet
 	if client.Shunned() {
-		t.revoked.hearOut(ctx, client)
+		t.withheld.hearOut(ctx, client)
+		client.Close()
+		if t.withheld.list.Revokes(client.Identity()) {
+			pause.For(ctx, downloadRetry)
+		}
 		return
 	}
 	r := &radio{tablet: t, client: client, ap: c.AP}
 	r.ctx, r.leave = context.WithCancel(ctx)
 	defer r.leave()
+	r.list = newListSource(r.ctx, client)
+	t.withheld.site.Store(r.list)
 
 	r.enter(c.Route)
 	if c.AP == Unknown {
@@ -64,7 +71,8 @@ func (v *visitor) followKeysAt(ctx context.Context, dialling apapi.Config) {
 	t := v.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.spawn(func() { t.keys.Follow(ctx, apapi.KeySource(dialling), trust.Pace{LongestRetry: keysRetry}) })
+	source := refusalsHeard{apapi.KeySource(dialling), t.withheld.withholding}
+	t.spawn(func() { t.keys.Follow(ctx, source, trust.Pace{LongestRetry: keysRetry}) })
 }
 
 func (v *visitor) renewAlias() {

@@ -49,6 +49,14 @@ func (c *Credential) AsBundle() *Bundle { return &Bundle{ring: c.Bundle.ring, sh
 // Anonymous reports whether the bundle shows no credential.
 func (b *Bundle) Anonymous() bool { return b.shown == nil }
 
+// Shown gives the identity of its credential, or zero if it has none. A renewal keeps that.
+func (b *Bundle) Shown() Identity {
+	if b.Anonymous() {
+		return Identity{}
+	}
+	return identityOf(b.shown.Load().Leaf)
+}
+
 // ShownKey gives the public key of its credential, if it has one. A renewal keeps that, and an enrolment makes another.
 func (b *Bundle) ShownKey() []byte {
 	if b.Anonymous() {

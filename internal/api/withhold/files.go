@@ -36,6 +36,7 @@ var errBehind = errors.New("the disk refused a purge or a revocation, which the 
 type files struct {
 	dir, path, sparePath string
 	saver, spareSaver    *durable.Saver
+	makeRoom             func(bytes int)
 
 	mu      sync.Mutex
 	content []byte
@@ -208,7 +209,10 @@ func (f *files) save() error {
 	content, written, rewrites, last, lacksVital := f.content, f.written, f.rewrites, f.last, f.saved < f.vital
 	f.mu.Unlock()
 	err := f.write(content, written)
-	if err != nil && written > 0 {
+	if err != nil && f.makeRoom != nil {
+		f.makeRoom(2 * len(content))
+	}
+	if err != nil && (written > 0 || f.makeRoom != nil) {
 		err = f.write(content, 0)
 	}
 	var unnoted error

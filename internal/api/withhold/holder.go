@@ -26,6 +26,8 @@ type Config struct {
 	Credential string
 	// InForce, if set, is made to refuse the credentials that the list revokes, and all while it is lost.
 	InForce *trust.Revocations
+	// MakeRoom, if set, is called after a write has failed, with the bytes that the files need.
+	MakeRoom func(bytes int)
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -62,6 +64,7 @@ func Open(config Config) *Holder {
 		config.Log = slog.Default()
 	}
 	h := &Holder{config: config, files: newFiles(config.Dir, config.Log), list: newList(0), changed: make(chan struct{})}
+	h.files.makeRoom = config.MakeRoom
 	if config.Dir != "" {
 		if damage := h.load(); damage != nil {
 			config.Log.Warn("the saved list of what is withheld is lost, until the whole one has come", "error", damage)

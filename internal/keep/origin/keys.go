@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -28,7 +29,17 @@ func (s *service) renew(r *http.Request, certificate []byte) ([]byte, error) {
 	}
 	defer s.gates.renewals.Leave()
 	// A tablet that leaves the access point's range meanwhile must be on record all the same.
-	return s.catalogue.Renew(context.WithoutCancel(Acting(r).Context()), s.config.Authority, certificate)
+	renewed, err := s.catalogue.Renew(context.WithoutCancel(Acting(r).Context()), s.config.Authority, certificate)
+	if wire.Status(err) != http.StatusForbidden {
+		return renewed, err
+	}
+	// Once its authority is retired, a revoked tablet is a stranger on every other route.
+	refusal := &wire.Error{Status: http.StatusForbidden, Message: err.Error()}
+	cert, unreadable := x509.ParseCertificate(certificate)
+	if unreadable == nil && trust.Holder(cert).Role == trust.RoleTablet && s.config.Authority.Bundle.WithRetired().Accepts(cert) {
+		refusal.Proof = s.withheld.proof(trust.Holder(cert).Identity)
+	}
+	return nil, refusal
 }
 
 // Holders implements Services.

@@ -15,6 +15,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // Cluster tells apart origins that have the same keys. A restored origin keeps its backup's. It is 0 if unknown.
@@ -135,8 +136,8 @@ func laterOf(a, b int64) int64 {
 // A Mark stands for a title.
 type Mark chunk.TrackID
 
-// MarkOf takes a title's name.
-func MarkOf(name string) Mark { return Mark(hashOf("title " + name)) }
+// MarkOf takes a title's name, in any spelling.
+func MarkOf(name string) Mark { return Mark(hashOf("title " + title.Spelling(name))) }
 
 func keptMark(first chunk.TrackID) chunk.TrackID {
 	return chunk.TrackID(hashOf(fmt.Sprintf("kept %d", first)))

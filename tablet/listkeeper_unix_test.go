@@ -5,7 +5,6 @@ package tablet
 import (
 	"io"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -14,9 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/apapi"
-	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 )
 
 func TestATabletWhoseDiskHangsLeavesARevokedAccessPoint(t *testing.T) {
@@ -26,32 +23,26 @@ func TestATabletWhoseDiskHangsLeavesARevokedAccessPoint(t *testing.T) {
 
 func leavesDespiteAHang(t *testing.T, allHangs bool) {
 	w, spool := newWorld(t), t.TempDir()
-	before, after := trust.ListVersion{Era: 1, Revision: 5}, trust.ListVersion{Era: 1, Revision: 9}
-	var changes []byte
-	site := w.ap(&fakeAP{listed: before, routes: map[string]http.Handler{
-		apapi.PathRevocations: http.HandlerFunc(func(rw http.ResponseWriter, _ *http.Request) { _, _ = rw.Write(changes) }),
-	}})
-	r := w.rider(withSpool(spool))
-	var whole trust.Signed
-	require.NoError(t, wire.CBOR.Unmarshal(w.notice(before), &whole))
-	require.NoError(t, r.revoked.ledger.Take(&trust.RevocationList{Notice: whole}))
-	r.goTo(site).until(func() bool { return r.placement.record != nil })
+	site := w.ap(&fakeAP{})
+	r := w.rider(withSpool(spool)).goTo(site)
+	r.until(func() bool { return r.placement.record != nil })
+	w.withheld.Load().Purge(1)
+	r.locked(func() { r.radio.hello(nil, nil) })
+	r.until(r.isLevel)
+	require.NoError(t, r.withheld.list.AwaitNoted(t.Context()))
 
 	// Changes are added to the list's file, and that write waits until the pipe has a reader.
-	pipe, woken := filepath.Join(spool, revocationsFile), make(chan struct{})
+	pipe, woken := filepath.Join(spool, withhold.FileName), make(chan struct{})
 	require.NoError(t, os.Remove(pipe))
 	require.NoError(t, syscall.Mkfifo(pipe, 0o600))
 	var visit *radio
 	r.locked(func() {
 		visit = r.radio
-		only := map[string]string{visit.client.Identity().Subject(): ""}
-		var err error
-		changes, err = wire.CBOR.Marshal(w.authority.Notice(trust.RevocationList{From: before, Version: after, Only: only}))
-		require.NoError(t, err)
+		w.withheld.Load().Revoke(visit.client.Identity().Subject(), "")
 		if allHangs {
 			r.replaceWrite(func(string, []byte, fs.FileMode) error { <-woken; return nil })
 		}
-		r.revoked.refresh(after)
+		visit.hello(nil, nil)
 	})
 	select {
 	case <-visit.ctx.Done():

@@ -1,0 +1,77 @@
+package tablet
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/withheld"
+)
+
+var stolenAP = trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
+
+func newAuthority(w *world) *trust.Authority {
+	authority, err := trust.NewAuthority()
+	require.NoError(w, err)
+	return authority
+}
+
+func TestRevocationsArriveAfterAFailureAndOverASlowLink(t *testing.T) {
+	w := newWorld(t)
+	list, err := wire.CBOR.Marshal(w.withheld.Load().Revoke(stolenAP.Subject(), ""))
+	require.NoError(t, err)
+	var failed atomic.Bool
+	trickle := func(rw http.ResponseWriter, r *http.Request) {
+		if !failed.Swap(true) {
+			rw.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		for i := range list {
+			_, _ = rw.Write(list[i : i+1])
+			_ = http.NewResponseController(rw).Flush()
+			pause.For(r.Context(), (answerWithin+time.Second)/time.Duration(len(list)))
+		}
+	}
+	r := w.rider().goTo(w.ap(&fakeAP{routes: map[string]http.Handler{originapi.PathWithheld: http.HandlerFunc(trickle)}}))
+	r.until(func() bool { return r.withheld.list.Revokes(stolenAP) })
+}
+
+func TestATabletHandsBackThroughTheAccessPointWhatARestoreUndid(t *testing.T) {
+	w := newWorld(t)
+	r, list := w.rider(), w.withheld.Load()
+	require.NoError(t, r.withheld.list.Take(list.Revoke(stolenAP.Subject(), "")))
+	list.Restore(2)
+	r.goTo(w.ap(&fakeAP{})).until(func() bool { return list.Version().Revision > 0 })
+	require.True(t, r.withheld.list.Revokes(stolenAP))
+}
+
+// A blankSite has no list at all.
+type blankSite struct{ *withholdtest.Origin }
+
+func (blankSite) Version() withheld.Version { return withheld.Version{} }
+
+func TestATabletTellsACutOffSiteWhoIsRevoked(t *testing.T) {
+	for _, hasList := range []bool{true, false} {
+		t.Run("", func(t *testing.T) {
+			w := newWorld(t)
+			r, behind := w.rider(), withholdtest.New(w.authority, "first")
+			parts := w.withheld.Load().Revoke(stolenAP.Subject(), "")
+			require.NoError(t, r.withheld.list.Take(parts))
+			site := &fakeAP{list: behind}
+			if !hasList {
+				site.list = blankSite{behind}
+			}
+			r.goTo(w.ap(site)).until(func() bool { return len(behind.Returns()) > 0 })
+			require.True(t, slices.EqualFunc(parts, behind.Returns()[0].Parts, slices.Equal))
+		})
+	}
+}
