@@ -22,7 +22,6 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -31,7 +30,6 @@ import (
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/viewing"
-	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/publish"
 )
 
@@ -88,21 +86,6 @@ func newWorld(t *testing.T) *world {
 	})
 	w.origin = w.serve(w.credential(trust.RoleOrigin), mux)
 	return w
-}
-
-// A listServer has a list of what is withheld.
-type listServer interface {
-	withhold.Server
-	Version() withheld.Version
-}
-
-func routeList(mux *http.ServeMux, of func() listServer) {
-	mux.Handle(originapi.PathWithheld, wire.Endpoint(wire.CBOR, 1<<10, func(r *http.Request, has withheld.Version) (originapi.Parts, error) {
-		return of().Withheld(r.Context(), has)
-	}))
-	mux.Handle(originapi.PathReturn, wire.Endpoint(wire.CBOR, originapi.MaxReturnBytes, func(r *http.Request, back originapi.Return) (struct{}, error) {
-		return struct{}{}, of().Return(r.Context(), back)
-	}))
 }
 
 func (w *world) credential(role trust.Role) *tls.Config {

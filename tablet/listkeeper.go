@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -96,12 +97,12 @@ func (k *listKeeper) spawn(task func()) {
 func (k *listKeeper) isNews(s *listSource, theirs withheld.Version) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if theirs.Cluster != 0 && theirs.Cluster == k.list.Cluster() && !theirs.Less(k.list.Version()) {
+	if theirs.Cluster == k.list.Cluster() && !theirs.Less(k.list.Version()) {
 		k.named = time.Now()
 	}
 	isNews := s.theirs == nil || *s.theirs != theirs
 	s.theirs = &theirs
-	return isNews && (theirs.Cluster == 0 || theirs.Cluster != k.stranger || theirs.Cluster == k.list.Cluster())
+	return isNews && (theirs.Cluster != k.stranger || theirs.Cluster == k.list.Cluster())
 }
 
 // fetch takes what a server has beyond the list, if that is still wanted when its turn has come. A long list may take any time.
@@ -127,13 +128,16 @@ func (k *listKeeper) fetch(s *listSource, isWanted func() bool) error {
 
 func always() bool { return true }
 
-// take lets a tablet that has been enrolled again go over to the cluster that has signed the parts.
+// take keeps the tablet to the first cluster whose parts it gets after an enrolment.
 func (k *listKeeper) take(ctx context.Context, from withhold.Server) error {
 	signed, err := from.Withheld(ctx, k.list.Wants())
 	if err != nil {
 		return err
 	}
 	err = k.list.Take(signed)
+	if err == nil && len(signed) > 0 {
+		k.list.Meet(k.list.Cluster())
+	}
 	if !errors.Is(err, withheld.ErrOtherCluster) {
 		return err
 	}
@@ -152,15 +156,12 @@ func (k *listKeeper) take(ctx context.Context, from withhold.Server) error {
 
 // welcomed takes the version in an access point's welcome.
 func (k *listKeeper) welcomed(site *listSource, theirs withheld.Version) {
-	isWanted := func() bool { return k.list.Behind(theirs) || theirs.Cluster != 0 && theirs.Cluster != k.list.Cluster() }
-	if !k.isNews(site, theirs) {
+	isWanted := func() bool { return k.list.Behind(theirs) || theirs.Cluster != k.list.Cluster() }
+	if theirs.Cluster == 0 || !k.isNews(site, theirs) {
 		return
 	}
 	k.spawn(func() {
 		for k.fetch(site, isWanted) != nil && pause.For(site.ctx, downloadRetry) {
-		}
-		if theirs.Cluster == 0 { // It has no list, and so lacks all of this one.
-			theirs.Cluster = k.list.Cluster()
 		}
 		k.handBack(site, theirs)
 	})
@@ -242,7 +243,7 @@ func (k *listKeeper) keepCurrent(isMissed bool) {
 	}
 	k.mu.Lock()
 	unheard := time.Since(k.named)
-	siteHasList := site.isThere() && site.theirs != nil && site.theirs.Cluster != 0
+	siteHasList := site.isThere() && site.theirs != nil && site.theirs.Era != 0 && site.theirs.Cluster != k.stranger
 	k.mu.Unlock()
 	switch {
 	case siteHasList && (isMissed || unheard >= atSite) && k.isDue(site, atSite):
@@ -310,9 +311,24 @@ func (k *listKeeper) chunkRefused(ctx context.Context, p permit, refusal error) 
 	}
 }
 
-// hearOut lets an access point that looks revoked show a list by which it has been enrolled anew. It is sent nothing else.
-func (k *listKeeper) hearOut(ctx context.Context, site withhold.Server) {
+// hearOut lets an access point that looks revoked show a list by which it has been enrolled anew. If it has none, it is
+// left alone for a while. Only a tablet that has itself been enrolled again shows it a credential, for the list alone:
+// the revocation may be that of a cluster which it has left.
+func (k *listKeeper) hearOut(ctx context.Context, site *apapi.Client, dialling apapi.Config) {
 	_ = k.fetch(newListSource(ctx, site), always) // It stays shunned.
+	site.Close()
+	isRevoked := func() bool { return k.list.Revokes(site.Identity()) }
+	if isRevoked() && k.list.Bound() == 0 && k.list.Cluster() != 0 {
+		dialling.Revoked = nil
+		if known, err := apapi.Dial(ctx, dialling); err == nil {
+			_ = k.fetch(newListSource(ctx, known), always)
+			known.Close()
+			k.list.Meet(k.list.Cluster()) // It is shown only once.
+		}
+	}
+	if isRevoked() {
+		pause.For(ctx, downloadRetry)
+	}
 }
 
 // refusalsHeard is a source of keys. After a rotation a revoked tablet is a stranger, and only the refusal to renew it has the proof.

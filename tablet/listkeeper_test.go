@@ -12,12 +12,28 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 var stolenAP = trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
+
+// A listServer has a list of what is withheld.
+type listServer interface {
+	withhold.Server
+	Version() withheld.Version
+}
+
+func routeList(mux *http.ServeMux, of func() listServer) {
+	mux.Handle(originapi.PathWithheld, wire.Endpoint(wire.CBOR, 1<<10, func(r *http.Request, has withheld.Version) (originapi.Parts, error) {
+		return of().Withheld(r.Context(), has)
+	}))
+	mux.Handle(originapi.PathReturn, wire.Endpoint(wire.CBOR, originapi.MaxReturnBytes, func(r *http.Request, back originapi.Return) (struct{}, error) {
+		return struct{}{}, of().Return(r.Context(), back)
+	}))
+}
 
 func newAuthority(w *world) *trust.Authority {
 	authority, err := trust.NewAuthority()
@@ -57,7 +73,9 @@ func TestATabletHandsBackThroughTheAccessPointWhatARestoreUndid(t *testing.T) {
 // A blankSite has no list at all.
 type blankSite struct{ *withholdtest.Origin }
 
-func (blankSite) Version() withheld.Version { return withheld.Version{} }
+func (s blankSite) Version() withheld.Version {
+	return withheld.Version{Cluster: s.Origin.Version().Cluster}
+}
 
 func TestATabletTellsACutOffSiteWhoIsRevoked(t *testing.T) {
 	for _, hasList := range []bool{true, false} {

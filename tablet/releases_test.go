@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/withhold"
 )
 
 // Each folder in testdata has the spool of a release's own tablet, and its bundle. That tablet met an access point after
@@ -23,9 +24,10 @@ func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
 		hasPage  bool
 		cellular int64
 	}{
-		"1d9dda6": {"ZFKDYZMXUTJ2YJGAXQXSZTZCJH", false, 0},
-		"ad3c5b3": {"TMKKB5PZVYK6CC3TL66THO2U6M", true, 3452},
-		"04da27c": {"NVWPCCEUBDJNSQWDGIXWQL4QCY", true, 3428},
+		"1d9dda6":  {"ZFKDYZMXUTJ2YJGAXQXSZTZCJH", false, 0},
+		"ad3c5b3":  {"TMKKB5PZVYK6CC3TL66THO2U6M", true, 3452},
+		"04da27c":  {"NVWPCCEUBDJNSQWDGIXWQL4QCY", true, 3428},
+		"aa21c153": {"GQ3GBH2E6LB6M5E76XWX6WEMD6", true, 4672},
 	} {
 		t.Run(release, func(t *testing.T) {
 			w, spool := newWorld(t), t.TempDir()
@@ -60,4 +62,38 @@ func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
 			}
 		})
 	}
+}
+
+// That tablet had also played "gone", and learned that it was purged.
+func TestAViewThatTheLastReleaseKnewToBePurgedStaysEnded(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	require.NoError(t, os.CopyFS(spool, os.DirFS("testdata/aa21c153/spool")))
+	bundle, err := LoadBundle("testdata/aa21c153/bundle.pem")
+	require.NoError(t, err)
+	for range 2 {
+		r := w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = bundle })
+		require.Contains(t, w.call(http.MethodGet, r.address()+"/views/JRDQFDZOCA3JKGFIISEKHL223P/0.bin", "").body, "purged")
+		r.halt()
+	}
+	views, _ := filepath.Glob(filepath.Join(spool, "*"+viewSuffix))
+	for _, view := range views {
+		require.NoError(t, os.Remove(view))
+	}
+	w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = bundle })
+	require.NoFileExists(t, filepath.Join(spool, purgesFile))
+}
+
+func TestTheLastReleasesBanHoldsUntilTheListHasCome(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	h.halt()
+	for _, name := range []string{withhold.FileName, withhold.FileName + ".copy"} {
+		require.NoError(t, removeFile(filepath.Join(h.spool, name)))
+	}
+	require.NoError(t, h.Tablet.spool.keepTwins(banFile, map[int]any{1: true, 2: h.cfg.Bundle.ShownKey()}))
+	h.start()
+	h.requireEnded("revoked")
+	h.passSite()
+	h.requirePlays()
+	h.start()
+	require.NoFileExists(t, filepath.Join(h.spool, banFile))
 }

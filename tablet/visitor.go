@@ -7,7 +7,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/bidding"
 )
 
@@ -28,20 +27,18 @@ type visitor struct {
 func (v *visitor) visit(ctx context.Context, c Contact) {
 	dialling := apapi.Config{Address: c.Address, Trust: v.tablet.cfg.Bundle, Revoked: v.tablet.withheld.list.Revokes, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap}
 	v.followKeysAt(ctx, dialling)
-	apapi.Visit(ctx, dialling, func(client *apapi.Client) { v.stay(ctx, c, client) })
+	apapi.Visit(ctx, dialling, func(client *apapi.Client) {
+		if client.Shunned() {
+			v.tablet.withheld.hearOut(ctx, client, dialling)
+		} else {
+			v.stay(ctx, c, client)
+		}
+	})
 }
 
 // stay returns when the contact ends or the connection fails.
 func (v *visitor) stay(ctx context.Context, c Contact, client *apapi.Client) {
 	t := v.tablet
-	if client.Shunned() {
-		t.withheld.hearOut(ctx, client)
-		client.Close()
-		if t.withheld.list.Revokes(client.Identity()) {
-			pause.For(ctx, downloadRetry)
-		}
-		return
-	}
 	r := &radio{tablet: t, client: client, ap: c.AP}
 	r.ctx, r.leave = context.WithCancel(ctx)
 	defer r.leave()

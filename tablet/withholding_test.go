@@ -449,7 +449,8 @@ func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 		"it is enrolled again, and the old list has revoked the site": {func(h *heldFilm) {
 			require.NoError(h.w, h.withheld.list.Take(revokedSite(h)))
 			h.enrol()
-			h.passSite()
+			h.start()
+			h.goTo(h.w.ap(&fakeAP{routes: map[string]http.Handler{originapi.PathWithheld: onlyToTheKnown(h.list())}})).until(h.isLevel)
 		}, true},
 		"it shares a credential, and begins a view": {func(h *heldFilm) {
 			h.start(withCellular(h.w))
@@ -479,4 +480,14 @@ func revokedSite(h *heldFilm) originapi.Parts {
 		first.Set()
 	}
 	return first.Revoke("ap/node", "")
+}
+
+// onlyToTheKnown serves a list as an access point does that has no entry of its own.
+func onlyToTheKnown(list withhold.Server) http.Handler {
+	return wire.Endpoint(wire.CBOR, 1<<10, func(r *http.Request, has withheld.Version) (originapi.Parts, error) {
+		if _, isKnown := trust.Peer(r.TLS); !isKnown {
+			return nil, nil
+		}
+		return list.Withheld(r.Context(), has)
+	})
 }

@@ -17,8 +17,9 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
-	"velmora.example/roadside.git/internal/api/revocation"
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/base/pause"
 )
 
@@ -33,7 +34,7 @@ func newThief(credential *trust.Credential) *thief {
 	th := new(thief)
 	th.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, identified := trust.Peer(r.TLS)
-		if identified || r.URL.Path != apapi.PathRevocations && r.URL.Path != apapi.PathAlive {
+		if identified || r.URL.Path != originapi.PathWithheld && r.URL.Path != apapi.PathAlive {
 			th.told.Add(1)
 		}
 		http.NotFound(w, r)
@@ -137,10 +138,11 @@ func (t *town) revoke(ctx context.Context, th *thief, witness int) error {
 
 // revokedAt fails unless an access point has a list that the origin signed.
 func (t *town) revokedAt(ctx context.Context, client *apapi.Client) (*trust.Revocations, error) {
-	lists, err := client.Revocations(ctx, trust.ListVersion{})
-	if len(lists) == 0 {
+	revoked := new(trust.Revocations)
+	list := withhold.Open(withhold.Config{Bundle: t.bundle, InForce: revoked})
+	err := list.CatchUp(ctx, client)
+	if list.Version().Era == 0 {
 		return nil, errors.Join(errors.New("it has no revocations"), err)
 	}
-	revoked := new(trust.Revocations)
-	return revoked, revocation.New("", t.bundle, revoked).Take(lists...)
+	return revoked, err
 }

@@ -22,7 +22,6 @@ const (
 	PathAtlas        = "/v1/atlas"
 	PathBlobs        = "/v1/blobs/" // then the SHA-256 in hexadecimal
 	PathLookup       = "/v1/lookup"
-	PathRevocations  = "/v1/revocations"
 	PathPeerChunks   = "/v1/peer/chunks/"
 	PathManifest     = "/v1/manifest"
 	PathPeerRelay    = "/v1/peer/relay/"    // then TRACK/INDEX
@@ -90,10 +89,6 @@ type Welcome struct {
 	Standing
 	// Offers has one entry for each Look.
 	Offers []bidding.Offer
-	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
-	Revocations trust.ListVersion `cbor:",omitzero"`
-	// WantsRevocations is set if the access point has not heard the origin since its start. It asks for what follows that version.
-	WantsRevocations *trust.ListVersion `cbor:",omitempty"`
 	// List is the version of the access point's list of what is withheld. It is zero if it has none.
 	List withheld.Version `cbor:",omitzero"`
 	// CheckedIn says that the Hello's CheckIn is on its way.
