@@ -237,8 +237,10 @@ func (h *Holder) Cluster() withheld.Cluster { return read(h, (*withheld.List).Cl
 // Version is withheld.List.Version.
 func (h *Holder) Version() withheld.Version { return read(h, (*withheld.List).Version) }
 
-// Latest is withheld.List.Latest.
-func (h *Holder) Latest() withheld.Version { return read(h, (*withheld.List).Latest) }
+// Latest is withheld.List.Proven.
+func (h *Holder) Latest() withheld.Version {
+	return read(h, func(l *withheld.List) withheld.Version { return l.Proven(keysOf(h.config.Bundle)) })
+}
 
 // Before is withheld.List.Before.
 func (h *Holder) Before(era uint32, oldest int) []withheld.Entry {

@@ -56,7 +56,7 @@ func (h *Holder) Owes(theirs withheld.Version) bool {
 		era := l.Version().Era
 		isUntold := era > trust.FirstEra && h.completed.Load() != era
 		isOurs := theirs.Cluster == 0 || theirs.Cluster == l.Cluster()
-		return isOurs && (isUntold || l.Owes() || theirs.Cluster != 0 && theirs.Less(l.Latest()))
+		return isOurs && (isUntold || l.Owes() || theirs.Cluster != 0 && theirs.Less(l.Proven(keysOf(h.config.Bundle))))
 	})
 }
 
@@ -66,7 +66,7 @@ func (h *Holder) HandBack(ctx context.Context, to Server, theirs withheld.Versio
 	h.mu.RLock()
 	era, state := h.list.Version().Era, h.state
 	h.mu.RUnlock()
-	for later := h.After(theirs); theirs.Cluster != 0 && len(later) > 0; {
+	for later := h.laterThan(theirs); len(later) > 0; {
 		batch := batchOf(later)
 		err := to.Return(ctx, originapi.Return{Parts: batch})
 		if err != nil {
@@ -82,6 +82,16 @@ func (h *Holder) HandBack(ctx context.Context, to Server, theirs withheld.Versio
 		h.completed.Store(era)
 	}
 	return err
+}
+
+// laterThan leaves out what a retired key has signed, which no server takes.
+func (h *Holder) laterThan(theirs withheld.Version) originapi.Parts {
+	if theirs.Cluster == 0 {
+		return nil
+	}
+	later := read(h, func(l *withheld.List) []*withheld.Part { return l.After(theirs) })
+	oldest := keysOf(h.config.Bundle).Oldest
+	return signedOf(slices.DeleteFunc(later, func(p *withheld.Part) bool { return p.Signer < oldest }))
 }
 
 func (h *Holder) handBackOwed(ctx context.Context, to Server) error {

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
@@ -77,15 +77,10 @@ func TestANodeWhoseMirrorStandsStillPassesOnWhatItsPeersRevoke(t *testing.T) {
 		return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
 	}
 	revokeBesideAStillMirror(t, c, new(atomic.Bool))
-	var inForce trust.Revocations
-	site := revocation.New("", c.Authority.Bundle, &inForce)
-	follow := func() {
-		for list := first.Load().RevocationsAfter(site.Wants()); list != nil; list = first.Load().RevocationsAfter(site.Wants()) {
-			require.NoError(t, site.Take(list))
-		}
-	}
+	site, corner := withhold.Open(withhold.Config{Bundle: c.Authority.Bundle}), trust.Identity{Role: trust.RoleAP, Name: "corner", Serial: "1"}
+	follow := func() { require.NoError(t, site.Take(first.Load().Withheld().After(site.Wants()))) }
 	follow()
-	require.True(t, inForce.Has("tablet/stolen", ""), "the list for its access points lacks a tablet that it refuses itself")
+	require.True(t, site.Revokes(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"}), "the list for its access points lacks a tablet that it refuses itself")
 
 	// A second change follows on, for the access point and for its tablets.
 	operator := c.Client(c.Credential(trust.RoleOperator, "second"), 1, 2)
@@ -94,13 +89,12 @@ func TestANodeWhoseMirrorStandsStillPassesOnWhatItsPeersRevoke(t *testing.T) {
 	})
 	c.Await(func() error {
 		follow()
-		if !inForce.Has("ap/corner", "") {
+		if !site.Revokes(corner) {
 			return errors.New("the second revocation is not passed on")
 		}
 		return nil
 	})
-	notices := site.Notices(trust.ListVersion{})
-	notice, err := c.Authority.Bundle.OpenNotice(notices[len(notices)-1])
-	require.NoError(t, err)
-	require.Contains(t, notice.Only, "ap/corner")
+	tablet := withhold.Open(withhold.Config{Bundle: c.Authority.Bundle})
+	require.NoError(t, tablet.Take(site.After(tablet.Wants())))
+	require.True(t, tablet.Revokes(corner))
 }

@@ -35,7 +35,9 @@ func TestANodeThatHasServedSinceARestoreReplacesDamagedRevocations(t *testing.T)
 	require.NoError(t, err)
 	c.StartAll()
 	c.Stop(0)
-	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "revocations"), []byte("damaged"), 0o600))
+	for _, name := range []string{"withheld", "withheld.copy"} {
+		require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, name), []byte("damaged"), 0o600))
+	}
 	c.StartAll()
 	_, err = c.Operator.Title(t.Context(), "film")
 	require.NoError(t, err)

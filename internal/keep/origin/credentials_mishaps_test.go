@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // mishaps are the moves of TestCredentialsFollowTheirModel that take a fault, or an operator's slip.
@@ -96,8 +97,9 @@ func (w *credentialWorld) killOnDeadDisk() {
 	w.catchUp(ap)
 	w.revoke(stolen)
 	w.t.Log("an access point hears of that on a dead disk, and is killed")
-	putBack := w.moveAway(filepath.Dir(ap.path))
-	require.Error(w.t, ap.ledger.Take(w.host.Load().RevocationsAfter(ap.ledger.Wants())))
+	putBack := w.moveAway(ap.dir)
+	require.NoError(w.t, ap.list.CatchUp(w.t.Context(), w.Operator))
+	ap.stop()
 	putBack()
 	ap.start(w.t)
 	w.check(ap, w.issued)
@@ -109,7 +111,7 @@ func (w *credentialWorld) revokeAtTheSwitch() {
 	behind := w.Authority
 	w.rotateTo(trust.Switched)
 	stolen, credential := w.newSite("at the switch")
-	tablet, its := w.tablets[0], w.aps[0].ledger.Notices(trust.ListVersion{})
+	tablet, its := w.tablets[0], w.aps[0].list.After(withheld.Version{})
 	w.pass(tablet, w.aps[0])
 	w.Stop(0)
 	w.startWith(behind)
@@ -117,7 +119,7 @@ func (w *credentialWorld) revokeAtTheSwitch() {
 	w.pass(tablet, w.aps[0])
 	w.rotate()
 	w.followKeys(tablet)
-	require.NoError(w.t, tablet.take(its))
+	require.NoError(w.t, tablet.list.Take(its))
 	w.check(tablet, []*held{credential})
 }
 
@@ -128,10 +130,10 @@ func (w *credentialWorld) restoreBehindAnAccessPoint() {
 	w.backUp()
 	_, own := w.newSite("enrolled twice")
 	w.restoreFrom(w.backups[len(w.backups)-1], w.Authority)
-	ledger := w.aps[0].ledger
-	require.NoError(w.t, ledger.Take(w.host.Load().RevocationsAfter(ledger.Wants())))
-	require.True(w.t, ledger.Owed())
-	require.NoError(w.t, ledger.HandBack(w.t.Context(), w.Client(own.Credential).Reinstate))
+	list, origin := w.aps[0].list, w.Client(own.Credential)
+	require.NoError(w.t, list.CatchUp(w.t.Context(), origin))
+	require.NotEmpty(w.t, list.Before(list.Version().Era, 0))
+	require.NoError(w.t, list.HandBack(w.t.Context(), origin, list.Version()))
 }
 
 // restoreWithOldKeys first starts a restored origin with the keys that were kept beside the backup.

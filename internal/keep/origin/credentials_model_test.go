@@ -10,9 +10,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"path/filepath"
 	"slices"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,18 +19,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 var credentialSeeds = flag.Int("credential-seeds", 4, "the number of histories that TestCredentialsFollowTheirModel tries")
 
 // TestCredentialsFollowTheirModel crosses enrolment, revocation, rotation, backup and restore on a real node, with
-// real credentials and real ledgers. The model is docs/keys.md and docs/security.md:
+// real credentials and real lists. The model is docs/keys.md and docs/security.md:
 //
 //   - A credential that was replaced or revoked is refused by the origin, and by each device that has caught up.
 //   - The latest of a name is let in, if it is on record or its authority is still accepted. Using it puts it on record.
@@ -135,24 +135,29 @@ type modelBackup struct {
 
 // device is the part of an access point or a tablet that deals with revocations.
 type device struct {
-	path    string
+	dir     string
 	bundle  *trust.Bundle
 	inForce *trust.Revocations
-	ledger  *revocation.Ledger
+	list    *withhold.Holder
+	// stop ends the saving of the list.
+	stop func()
 }
 
 func (d *device) start(t *testing.T) {
 	d.inForce = new(trust.Revocations)
-	d.ledger = revocation.New(d.path, d.bundle, d.inForce)
-	require.NoError(t, d.ledger.Load())
-}
-
-func (d *device) take(notices []trust.Signed) error {
-	var lists []*trust.RevocationList
-	for _, notice := range notices {
-		lists = append(lists, &trust.RevocationList{Notice: notice})
+	if d.stop != nil {
+		d.stop()
 	}
-	return d.ledger.Take(lists...)
+	d.list = withhold.Open(withhold.Config{Dir: d.dir, Bundle: d.bundle, InForce: d.inForce, Log: slog.New(slog.DiscardHandler)})
+	require.False(t, d.list.IsLost())
+	ctx, cancel := context.WithCancel(context.Background())
+	var saving sync.WaitGroup
+	saving.Go(func() { d.list.Run(ctx) })
+	d.stop = func() {
+		cancel()
+		saving.Wait()
+	}
+	t.Cleanup(d.stop)
 }
 
 func (d *device) letsIn(h *held) bool {
@@ -187,7 +192,7 @@ func newCredentialWorld(t *testing.T, seed uint64) *credentialWorld {
 	}
 	w.start()
 	newDevice := func() *device {
-		d := &device{path: filepath.Join(t.TempDir(), "revocations"), bundle: w.Authority.Bundle.Public()}
+		d := &device{dir: t.TempDir(), bundle: w.Authority.Bundle.Public()}
 		d.start(t)
 		return d
 	}
@@ -242,9 +247,7 @@ func (w *credentialWorld) enrol(subject originapi.Subject) {
 // issue is "credentials issue", for a name that was never enrolled or revoked.
 func (w *credentialWorld) issue() {
 	subject := originapi.Subject{Role: trust.RoleOperator, Name: fmt.Sprint(w.random.IntN(6))}
-	list := w.host.Load().RevocationsAfter(trust.ListVersion{})
-	_, listed := list.Only["operator/"+subject.Name]
-	if listed || len(w.of(subject)) > 0 {
+	if w.listed()["operator/"+subject.Name] || len(w.of(subject)) > 0 {
 		return
 	}
 	w.t.Log("issue", subject)
@@ -253,16 +256,30 @@ func (w *credentialWorld) issue() {
 	w.issued = append(w.issued, &held{Credential: credential})
 }
 
+// listed gives the subjects in the whole list.
+func (w *credentialWorld) listed() map[string]bool {
+	parts, err := withhold.Verify(w.Authority.Bundle, w.host.Load().Withheld().After(withheld.Version{}))
+	require.NoError(w.t, err)
+	subjects := map[string]bool{}
+	for _, part := range parts {
+		for _, entry := range part.Entries {
+			subjects[entry.Subject] = true
+		}
+	}
+	return subjects
+}
+
 func (w *credentialWorld) revokeAny() { w.revoke(w.subject()) }
 
 func (w *credentialWorld) revoke(subject originapi.Subject) {
 	w.t.Log("revoke", subject)
 	require.NoError(w.t, w.Operator.Revoke(w.t.Context(), subject))
 	w.end(subject)
-	news := w.host.Load().RevocationsAfter(w.aps[0].ledger.Wants())
-	require.False(w.t, news.Whole())
-	require.Len(w.t, news.Only, 1)
-	require.Equal(w.t, subject.Role == trust.RoleAP, news.Notice.Signature != nil, "tablets hear only of access points")
+	news, err := withhold.Verify(w.Authority.Bundle, w.host.Load().Withheld().After(w.aps[0].list.Wants()))
+	require.NoError(w.t, err)
+	require.Len(w.t, news, 1)
+	require.NotZero(w.t, news[0].From)
+	require.Len(w.t, news[0].Entries, 1)
 }
 
 func (w *credentialWorld) use() {
@@ -307,15 +324,9 @@ func (w *credentialWorld) rotate() {
 	require.NoError(w.t, err)
 	w.start()
 	w.t.Log("rotate to step", int(w.step()))
-	list := w.host.Load().RevocationsAfter(trust.ListVersion{})
-	public, err := w.Authority.Bundle.OpenNotice(list.Notice)
-	require.NoError(w.t, err)
-	for subject := range list.Only {
-		_, told := public.Only[subject]
-		require.Equal(w.t, strings.HasPrefix(subject, "ap/"), told, "tablets hear only of access points")
-	}
+	all := w.listed()
 	for _, h := range w.issued {
-		_, listed := list.Only[h.Subject()]
+		listed := all[h.Subject()]
 		last := w.of(originapi.Subject{Role: h.Role, Name: h.Name})
 		spent := h.Role == trust.RoleTablet && h.ended && h == last[len(last)-1] && h.endedAt.Outlived(w.step())
 		require.False(w.t, spent && listed, "%s is still listed", h.Subject())
@@ -352,6 +363,7 @@ func (w *credentialWorld) restoreFrom(saved modelBackup, first *trust.Authority)
 		w.Stop(0)
 	}
 	w.start()
+	reopen(w.Cluster) // Its access points are credentials alone.
 	w.onRecord = maps.Clone(saved.onRecord)
 	for _, h := range w.issued {
 		h.endedAt = w.step()
@@ -379,13 +391,10 @@ func (w *credentialWorld) catchUp(ap *device) {
 	require.NoError(w.t, err)
 	w.followKeys(ap)
 	for range 2 {
-		news := w.host.Load().RevocationsAfter(ap.ledger.Wants())
-		if news != nil {
-			require.NoError(w.t, ap.ledger.Take(news))
-		}
-		require.NoError(w.t, ap.ledger.HandBack(w.t.Context(), w.Operator.Reinstate))
+		require.NoError(w.t, ap.list.CatchUp(w.t.Context(), w.Operator))
+		require.NoError(w.t, ap.list.HandBack(w.t.Context(), w.Operator, w.host.Load().Withheld().Version()))
 	}
-	require.False(w.t, ap.ledger.Owed())
+	require.False(w.t, ap.list.Owes(w.host.Load().Withheld().Version()))
 	w.check(ap, w.issued)
 }
 
@@ -409,8 +418,8 @@ func (w *credentialWorld) pass(tablet, ap *device) {
 	w.t.Log("a tablet passes access point", slices.Index(w.aps, ap))
 	w.catchUp(ap)
 	w.followKeys(tablet)
-	require.NoError(w.t, tablet.take(ap.ledger.Notices(tablet.ledger.Version())))
-	w.check(tablet, slices.DeleteFunc(slices.Clone(w.issued), func(h *held) bool { return h.Role != trust.RoleAP }))
+	require.NoError(w.t, tablet.list.Take(ap.list.After(tablet.list.Wants())))
+	w.check(tablet, w.issued)
 }
 
 func (w *credentialWorld) restartDevice() {
@@ -421,8 +430,8 @@ func (w *credentialWorld) restartDevice() {
 		}
 		return revoked
 	}
-	revoked, version := state(), d.ledger.Version()
+	revoked, version := state(), d.list.Version()
 	d.start(w.t)
 	require.Equal(w.t, revoked, state())
-	require.Equal(w.t, version, d.ledger.Version())
+	require.Equal(w.t, version, d.list.Version())
 }

@@ -153,7 +153,7 @@ func TestAimedDamageToAStoppedNode(t *testing.T) {
 		"the database's headers": {databaseFile, string(binary.LittleEndian.AppendUint32(nil, 0xED0CDAED)), 0},
 		"a record in the log":    {logFiles, "origin/title/film", 10},
 		"the state":              {"member.json", `"mark":`, len(`"mark":`)},
-		"the saved revocations":  {"revocations", "gone", 0},
+		"the saved revocations":  {"withheld", "gone", 0},
 		"etcd's credential":      {"node.pem", "BEGIN", 0},
 		"a pack's header":        {"titles/*.pack", "RSPK", 11},
 		"a pack's slot":          {"titles/*.pack", "RSPK", 20},

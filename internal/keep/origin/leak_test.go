@@ -25,7 +25,7 @@ func restoredPastARevocation(t *testing.T) (w *credentialWorld, list []byte) {
 	w.enrol(ana)
 	w.backUp()
 	require.NoError(t, w.Operator.Revoke(t.Context(), ana))
-	list, err := os.ReadFile(filepath.Join(w.Configs[0].Dir, "revocations"))
+	list, err := os.ReadFile(filepath.Join(w.Configs[0].Dir, "withheld"))
 	require.NoError(t, err)
 	for range 3 {
 		_, err := w.folder.Advance()
@@ -37,7 +37,9 @@ func restoredPastARevocation(t *testing.T) (w *credentialWorld, list []byte) {
 
 func (w *credentialWorld) restartWithList(node int, list []byte) {
 	w.Stop(node)
-	require.NoError(w.t, os.WriteFile(filepath.Join(w.Configs[node].Dir, "revocations"), list, 0o600))
+	for _, name := range []string{"withheld", "withheld.copy"} {
+		require.NoError(w.t, os.WriteFile(filepath.Join(w.Configs[node].Dir, name), list, 0o600))
+	}
 	w.Start(node)
 	w.AwaitReady(node)
 }
@@ -70,12 +72,12 @@ func TestACopiedListThatCannotBeUsedIsNotGivenUp(t *testing.T) {
 			revoked := c.Client(c.Credential(trust.RoleOperator, "eve"), 0)
 			require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleOperator, Name: "eve"}))
 			c.Stop(0)
-			list, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+			list, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
 			require.NoError(t, err)
 			c.Configs[0].Dir = t.TempDir()
 			_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
 			require.NoError(t, err)
-			path := filepath.Join(c.Configs[0].Dir, "revocations")
+			path := filepath.Join(c.Configs[0].Dir, "withheld")
 			require.NoError(t, spoil(path, list))
 
 			c.Start(0)
@@ -108,7 +110,7 @@ func TestANodeThatHasServedSinceARestoreDoesWithoutItsDamagedFiles(t *testing.T)
 	revoked := c.Client(c.Credential(trust.RoleOperator, "eve"), 0)
 	require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleOperator, Name: "eve"}))
 	c.Stop(0)
-	for _, name := range []string{"committed", "revocations"} {
+	for _, name := range []string{"committed", "withheld", "withheld.copy"} {
 		require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, name), []byte("damage"), 0o600))
 	}
 	c.StartAll()

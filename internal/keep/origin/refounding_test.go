@@ -86,7 +86,7 @@ func TestASalvageRefusesAnotherClustersKeys(t *testing.T) {
 	c := origintest.Start(t, 1, nil)
 	objects := publish(c, "film", 1)
 	c.Await(func() error {
-		_, err := os.Stat(filepath.Join(c.Configs[0].Dir, "revocations"))
+		_, err := os.Stat(filepath.Join(c.Configs[0].Dir, "withheld"))
 		return err
 	})
 	c.Stop(0)

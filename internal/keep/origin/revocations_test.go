@@ -12,15 +12,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/revocation"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
+// They come back in the form that the devices of aa21c153 have.
 func TestRevocationsThatARestoreUndidAreReinstated(t *testing.T) {
 	t.Parallel()
 	var host atomic.Pointer[origin.Host]
@@ -76,18 +77,19 @@ func TestRevocationsThatARestoreUndidAreReinstated(t *testing.T) {
 			require.Equal(t, want, getsIn(credential), credential.Subject())
 		}
 	}
-	device := revocation.New("", c.Authority.Bundle, new(trust.Revocations))
-	require.NoError(t, device.Take(later, host.Load().RevocationsAfter(trust.ListVersion{})))
-	require.False(t, device.Owed())
+	merged := host.Load().RevocationsAfter(trust.ListVersion{})
+	for subject, since := range later.Since {
+		require.False(t, merged.Since[subject].Less(since), "a device would still owe %s", subject)
+	}
 
 	// The same backup is restored again, beside a surviving node's file.
-	awaitStored(c, 0, aim{files: "revocations", text: "ap/stolen"})
+	awaitStored(c, 0, aim{files: "withheld", text: "ap/stolen"})
 	c.Stop(0)
-	surviving, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+	surviving, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
 	require.NoError(t, err)
 	time.Sleep(time.Second) // Eras are counted in seconds.
 	restore()
-	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "revocations"), surviving, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "withheld"), surviving, 0o600))
 	c.StartAll()
 	require.False(t, getsIn(stolen))
 	require.True(t, getsIn(replacement))
@@ -97,10 +99,11 @@ func TestANodeWithDamagedRevocationsLetsNobodyInUntilItHasCaughtUp(t *testing.T)
 	t.Parallel()
 	c, ctx := origintest.Start(t, 3, nil), t.Context()
 	require.NoError(t, c.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "gone"}))
-	saved := aim{files: "revocations", text: "gone"}
+	saved := aim{files: "withheld", text: "gone"}
 	awaitStored(c, 0, saved)
 	c.Stop(0, 1, 2)
 	saved.flip(t, c.Configs[0].Dir)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[0].Dir, "withheld.copy")))
 	c.Start(0)
 	gone := c.Client(c.Credential(trust.RoleOperator, "gone"), 0)
 	_, err := gone.Nodes(ctx)
@@ -122,9 +125,10 @@ func TestAClusterThatIsFoundedBesideASavedListKeepsIt(t *testing.T) {
 	carryList := func(prepare func(origin.Storage)) {
 		var saved []byte
 		w.Await(func() (err error) {
-			saved, err = os.ReadFile(filepath.Join(w.Configs[0].Dir, "revocations"))
-			var list trust.RevocationList
-			if err == nil && (wire.CBOR.Unmarshal(saved, &list) != nil || list.Version != w.host.Load().RevocationsAfter(trust.ListVersion{}).Version) {
+			saved, err = os.ReadFile(filepath.Join(w.Configs[0].Dir, "withheld"))
+			copied := t.TempDir()
+			require.NoError(t, os.WriteFile(filepath.Join(copied, "withheld"), saved, 0o600))
+			if err == nil && withhold.Open(withhold.Config{Dir: copied, Bundle: w.Authority.Bundle}).Version() != w.host.Load().Withheld().Version() {
 				err = os.ErrNotExist
 			}
 			return err
@@ -132,7 +136,7 @@ func TestAClusterThatIsFoundedBesideASavedListKeepsIt(t *testing.T) {
 		w.Stop(0)
 		w.Configs[0].Dir = t.TempDir()
 		prepare(w.Configs[0].Storage)
-		require.NoError(t, os.WriteFile(filepath.Join(w.Configs[0].Dir, "revocations"), saved, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(w.Configs[0].Dir, "withheld"), saved, 0o600))
 		w.start()
 	}
 	carryList(func(origin.Storage) {})
@@ -151,7 +155,7 @@ func TestALoneNodeSavesAnEnrolmentBeforeItAnswers(t *testing.T) {
 		require.NoError(t, err)
 		credential, err := c.Operator.Enrol(ctx, c.Authority.Bundle.Public(), tokens[0])
 		require.NoError(t, err)
-		saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+		saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
 		require.NoError(t, err)
 		require.Contains(t, string(saved), credential.Serial)
 	}
@@ -165,7 +169,8 @@ func TestALoneNodeAcknowledgesNoRevocationThatItCanNeitherSaveNorNote(t *testing
 		return hasty.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name})
 	}
 	require.NoError(t, revoke("earlier"))
-	for _, name := range []string{"revocations.new", "revocations.outdated"} {
+	require.NoError(t, os.Remove(filepath.Join(c.Configs[0].Dir, "withheld"))) // Nothing can then be added to it.
+	for _, name := range []string{"withheld.new", "withheld.behind"} {
 		require.NoError(t, os.MkdirAll(filepath.Join(c.Configs[0].Dir, name, "in the way"), 0o700))
 	}
 	require.ErrorContains(t, revoke("stolen"), "a start on a full disk would not know")

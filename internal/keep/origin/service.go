@@ -72,6 +72,14 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err != nil {
 			return err
 		}
+		for _, k := range s.keepers {
+			_ = k.custodian.voidCounts(ctx) // Until that succeeds, the node is not healed.
+		}
+		// However soon the node stops, its step is then on record. At etcd's quota, it serves and tries again.
+		if s.borrower == nil {
+			_ = s.catalogue.RecordKeyStep(s.asItself(ctx), s.config.Authority)
+		}
+		n.clock.awaitSecondOpinion(ctx)
 		s.lent = s.host(etcd)
 		var run func(context.Context) error
 		if n.config.Mount != nil {
@@ -83,14 +91,6 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err != nil {
 			return err
 		}
-		for _, k := range s.keepers {
-			_ = k.custodian.voidCounts(ctx) // Until that succeeds, the node is not healed.
-		}
-		// However soon the node stops, its step is then on record. At etcd's quota, it serves and tries again.
-		if s.borrower == nil {
-			_ = s.catalogue.RecordKeyStep(s.asItself(ctx), s.config.Authority)
-		}
-		n.clock.awaitSecondOpinion(ctx)
 		s.routes()
 		if run != nil {
 			group.Go(func() error { return run(ctx) })

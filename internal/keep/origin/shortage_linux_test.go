@@ -193,13 +193,14 @@ func TestARevocationThatCouldNotBeSavedOpensNoDoor(t *testing.T) {
 		c.Publish(draft, objects)
 		view := beginView(t, c, "film")
 		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "earlier"}))
-		awaitStored(c, 0, aim{files: "revocations", text: "earlier"})
-		obstacle := filepath.Join(string(disk), "revocations.new")
+		awaitStored(c, 0, aim{files: "withheld", text: "earlier"})
+		require.NoError(t, os.Remove(filepath.Join(string(disk), "withheld"))) // Nothing can then be added to it.
+		obstacle := filepath.Join(string(disk), "withheld.new")
 		require.NoError(t, os.MkdirAll(filepath.Join(obstacle, "in the way"), 0o700))
 		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
 		awaitOutdated := func(want bool) {
 			require.Eventually(t, func() bool {
-				_, err := os.Stat(filepath.Join(string(disk), "revocations.outdated"))
+				_, err := os.Stat(filepath.Join(string(disk), "withheld.behind"))
 				return want == (err == nil)
 			}, origintest.Patience, 10*time.Millisecond)
 		}
@@ -212,7 +213,8 @@ func TestARevocationThatCouldNotBeSavedOpensNoDoor(t *testing.T) {
 		}
 		read := func(who trust.Dialer) error { return readChunk(t, c.Client(who, 0), objects[0], view) }
 		restartFull()
-		require.ErrorContains(t, read(c.Credential(trust.RoleTablet, "stolen")), "no credential can be checked")
+		require.Error(t, read(c.Credential(trust.RoleTablet, "stolen")))
+		require.ErrorContains(t, read(c.Authority.Bundle), "no credential can be checked")
 
 		require.NoError(t, os.RemoveAll(obstacle))
 		require.NoError(t, disk.SetFull(t.Context(), false))
@@ -229,7 +231,7 @@ func TestALoneNodeSavesARevocationBeforeItAnswers(t *testing.T) {
 	for i := range 30 {
 		name := fmt.Sprint("stolen-", i)
 		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name}))
-		saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+		saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
 		require.NoError(t, err)
 		require.Contains(t, string(saved), name)
 	}
@@ -242,7 +244,7 @@ func TestAFullDiskOpensNoDoor(t *testing.T) {
 		c.Publish(draft, objects)
 		view := beginView(t, c, "film")
 		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
-		awaitStored(c, 0, aim{files: "revocations", text: "stolen"})
+		awaitStored(c, 0, aim{files: "withheld", text: "stolen"})
 		overrun(t, c, disk)
 		c.Stop(0)
 		c.Start(0)

@@ -98,11 +98,13 @@ func TestNodesThatAreAllFullServeOnlyOnTheWordOfAll(t *testing.T) {
 		door.requireOpenOnlyToTheSound()
 
 		// The other two are as if they had been killed before they saved it.
-		earlier, err := os.ReadFile(filepath.Join(string(disks[0]), "revocations"))
+		earlier, err := os.ReadFile(filepath.Join(string(disks[0]), "withheld"))
 		require.NoError(t, err)
 		for node := 1; node <= 2; node++ {
 			c.Stop(node)
-			require.NoError(t, os.WriteFile(filepath.Join(string(disks[node]), "revocations"), earlier, 0o600))
+			for _, name := range []string{"withheld", "withheld.copy"} {
+				require.NoError(t, os.WriteFile(filepath.Join(string(disks[node]), name), earlier, 0o600))
+			}
 			c.Start(node)
 			overrun(t, c, disks[node])
 		}
@@ -117,7 +119,9 @@ func TestALoneFullNodeWithNoListServesNobody(t *testing.T) {
 		door.revoke()
 		overrun(t, c, disk)
 		c.Stop(0)
-		require.NoError(t, os.Remove(filepath.Join(string(disk), "revocations")))
+		for _, name := range []string{"withheld", "withheld.copy"} {
+			require.NoError(t, os.Remove(filepath.Join(string(disk), name)))
+		}
 		c.Start(0)
 		overrun(t, c, disk)
 		door.requireShutTo(door.stolen)

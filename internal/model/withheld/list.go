@@ -56,7 +56,15 @@ func (l *List) Version() Version {
 	return l.chain[len(l.chain)-1].To
 }
 
-// Latest gives the highest version that the origin is known to have signed.
+// Proven is Latest, unless the key that signed that has been retired.
+func (l *List) Proven(keys Keys) Version {
+	if l.latest == nil || l.latest.isRetired(keys.Oldest) {
+		return Version{}
+	}
+	return l.latest.To
+}
+
+// Latest gives the highest version that has been heard of.
 func (l *List) Latest() Version {
 	if l.latest == nil {
 		return Version{}
@@ -163,9 +171,7 @@ func (l *List) Apply(c Change) {
 	for _, p := range c.Parts {
 		l.Keep(p.To.Cluster)
 		l.noteLatest(p)
-		for i := range p.Entries {
-			l.put(held{&p.Entries[i], p})
-		}
+		l.putAll(p)
 	}
 	if c.Whole || l.undone > 0 {
 		l.undone = len(l.Owed(Keys{}))
@@ -174,11 +180,17 @@ func (l *List) Apply(c Change) {
 
 // begin drops all that a whole list speaks for. That leaves what a restore may have undone, and what is later than the list.
 func (l *List) begin(whole Version, oldest int) {
+	chain := l.chain
 	l.chain, l.oldest, l.latest = nil, 0, nil
 	maps.DeleteFunc(l.entries, func(_ Key, h held) bool {
 		isSpokenFor := h.part.To.Era == whole.Era && h.Revision <= whole.Revision
 		return isSpokenFor || h.part.isRetired(oldest)
 	})
+	for _, p := range chain {
+		if p.To.Era < whole.Era && !p.isRetired(oldest) { // What has just gone may have stood in the way of these.
+			l.putAll(p)
+		}
+	}
 	for _, h := range l.entries {
 		l.noteLatest(h.part)
 	}
@@ -206,13 +218,15 @@ func (l *List) admits(next held) bool {
 	return !next.Since.Less(old.Since)
 }
 
-func (l *List) put(next held) {
-	if !l.admits(next) {
-		return
-	}
-	l.entries[next.Key] = next
-	if next.Kind == Purge && next.Since.Era == Forever {
-		delete(l.entries, Key{Kind: Terms, Track: next.Track})
+func (l *List) putAll(p *Part) {
+	for i := range p.Entries {
+		next := held{&p.Entries[i], p}
+		if l.admits(next) {
+			l.entries[next.Key] = next
+		}
+		if next.Kind == Purge && next.Since.Era == Forever {
+			delete(l.entries, Key{Kind: Terms, Track: next.Track})
+		}
 	}
 }
 
