@@ -14,8 +14,9 @@ const pageEntries = 128
 type Part struct {
 	From int64   `cbor:"1,keyasint,omitempty"`
 	To   Version `cbor:"2,keyasint"`
-	// More is set on all of a run but its last part.
-	More    bool    `cbor:"3,keyasint,omitempty"`
+	// End is the revision at which its run ends, if that is a later one. The part lacks the entries that have changed again
+	// by then, so it is whole only with parts that get as far.
+	End     int64   `cbor:"3,keyasint,omitempty"`
 	Entries []Entry `cbor:"4,keyasint,omitempty"`
 	// Oldest is the Keys.Oldest of the node that signed it.
 	Oldest int `cbor:"5,keyasint,omitempty"`
@@ -51,12 +52,12 @@ func Run(after int64, to Version, entries []Entry, keys Keys) (run []*Part) {
 		for n < len(entries) && entries[n].Revision == entries[n-1].Revision {
 			n++
 		}
-		p := &Part{From: after, To: to, More: n < len(entries), Entries: entries[:n:n], Oldest: keys.Oldest}
+		p := &Part{From: after, To: to, Entries: entries[:n:n], Oldest: keys.Oldest}
 		run = append(run, p)
-		if !p.More {
+		if n == len(entries) {
 			return run
 		}
-		p.To.Revision = entries[n-1].Revision
+		p.End, p.To.Revision = to.Revision, entries[n-1].Revision
 		after, entries = p.To.Revision, entries[n:]
 	}
 }
@@ -70,12 +71,13 @@ func (p *Part) follows(has Version) bool {
 
 // runsOf gives the first of some parts with those that follow on from it, up to the last that ends a run.
 func runsOf(parts []*Part) []*Part {
-	end := 0
+	end, needed := 0, int64(0)
 	for i, p := range parts {
 		if i > 0 && !p.follows(parts[i-1].To) {
 			break
 		}
-		if !p.More {
+		needed = max(needed, p.End)
+		if p.To.Revision >= needed {
 			end = i + 1
 		}
 	}
