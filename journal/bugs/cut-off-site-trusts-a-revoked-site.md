@@ -28,4 +28,4 @@ One optional field and one route, which earlier releases pass over. A site that 
 
 ## Test
 
-`TestASiteThatStartsCutOffHearsFromTabletsWhoIsRevoked` in internal/offer/ap, and `TestATabletTellsACutOffSiteWhoIsRevoked` in tablet.
+`TestASiteThatIsCutOffHearsFromTabletsWhatIsWithheld` in internal/offer/ap, and `TestATabletTellsACutOffSiteWhoIsRevoked` in tablet.

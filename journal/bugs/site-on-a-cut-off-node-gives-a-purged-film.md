@@ -10,7 +10,7 @@ A serving node lost the voters, and a film was purged. For about 9 s the sites w
 
 Purges came only by the stream, which a node keeps up for 8 s after it has lost the leader.
 
-## Fix
+## The first fix
 
 A site notes the last purged version in each look-up that it passes on, and honours no earlier pass for that version or one before it. That holds on open connections, and against the cut-off node's yes.
 It is kept in memory, since the next stream brings the purge itself.
@@ -19,7 +19,7 @@ It is kept in memory, since the next stream brings the purge itself.
 
 One look in a map for each request with a pass, and memory for up to 16,000 titles.
 
-## What is left
+## What that left
 
 If nobody looks the title up there, the site serves its passes until it leaves that node. For that time it is like a site that is cut off, which must serve begun views.
 
@@ -31,6 +31,10 @@ If nobody looks the title up there, the site serves its passes until it leaves t
 
 None of these was built.
 
+## Fix
+
+[A purge now waits for the sites' own word](../sites-and-the-list.md#confirming-a-purge), which costs a sound fleet a fraction of a second and not 10 s. Any look-up, of whatever title, and any tablet brings a site the list.
+
 ## Test
 
-`TestASiteThatHasPassedOnWordOfAPurgeHonoursNoPassForIt` in internal/offer/ap, which failed before.
+`TestASiteThatHasPassedOnWordOfAPurgeHonoursNoPassForIt` in internal/offer/ap, and `TestAPurgeIsAcknowledgedOnlyOnceTheSitesThatAreUpHaveIt` in internal/rollout/fleet.

@@ -1,6 +1,6 @@
 # Sites take no orders from a new cluster
 
-Open, and c202f09c has it too. Found by an independent fault test.
+Found by an independent fault test.
 
 ## How it showed
 
@@ -11,12 +11,12 @@ All were up and ready, and ignored every order, until the new cluster had made a
 
 A holder drops an order whose count is lower than its last, and both clusters count in era 1. A site asks for its index again only in a new era.
 
-## What a fix needs
+## Fix
 
-None has been built. The holder's saved state needs the lineage, and must be given up together with the index when a stream names another. The site then deletes what the new orders leave out, which may be the last copies of the old cluster's chunks, and tablets still carry the old cluster's higher placement numbers.
+A site is bound to the first cluster that it meets after it was enrolled, and names that when it opens a stream. Another cluster refuses the stream, and names the site in its status, with the two ways on.
 
-Until then, restart each site with the token that `roadside aps add` prints.
+The site does not move by itself. It would delete what the new orders leave out, which may be the last copies of the old cluster's chunks, and an origin on an empty folder is more often a mistake than a new beginning. A new token is the operator's word that it is none. The holder's state and index already went with the credential.
 
 ## Test
 
-`TestKnownIssueAHolderTakesNoOrdersFromANewCluster` in internal/offer/holder shows the dropped order.
+`TestASiteFollowsAnotherClusterOnlyOnceItIsEnrolledAgain` in internal/offer/ap, and `TestASiteOfAnotherClusterIsNamedUntilItIsEnrolledAgain` in internal/rollout/fleet.

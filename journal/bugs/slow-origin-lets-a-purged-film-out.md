@@ -5,4 +5,4 @@ An independent fault test then found that a node whose clock was 30 s behind dat
 
 All had one cause: a site knew when the last purge was, and not what it took. [It now knows the versions](../purge-ledger.md), from its stream or from the call that stands in for one.
 
-`TestASiteThatHasHeardOfAPurgeHonoursNoPassWithoutTheOrigin` and its neighbours in internal/offer/ap show it, and `TestASiteHearsOfAPurgeWithOrWithoutAStream` in internal/rollout/fleet. `TestAPassFromBeforeAVersionWasLostIsLeftToTheOriginWhileItAnswers` again wants the very first request refused.
+`TestASiteThatHasHeardOfAPurgeHonoursNoPassWithoutTheOrigin` and its neighbours in internal/offer/ap show it, and `TestASiteOfTheLastReleaseHearsOfAPurgeWithOrWithoutAStream` in internal/rollout/fleet. Since then, [a site doubts no pass](../sites-and-the-list.md#no-pass-is-doubted).
