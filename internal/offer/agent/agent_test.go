@@ -142,17 +142,17 @@ func TestTheDirectoryFollowsChangesAndOutlivesTheOrigin(t *testing.T) {
 		require.Empty(t, address())
 
 		served.Store(&fleetapi.Page{Version: 1, Peers: []fleetapi.Peer{{Address: "old:1"}}})
-		a.hear(&fleetapi.News{Pages: []uint32{9, 1}})
+		require.NoError(t, a.hear(&fleetapi.News{Pages: []uint32{9, 1}}))
 		require.Equal(t, "old:1", address())
 		require.Equal(t, "old:1", address())
 		require.EqualValues(t, 1, downloads.Load())
 
 		served.Store(&fleetapi.Page{Version: 3, Peers: []fleetapi.Peer{{Address: "new:1"}}})
-		a.hear(&fleetapi.News{Pages: []uint32{9, 3}})
+		require.NoError(t, a.hear(&fleetapi.News{Pages: []uint32{9, 3}}))
 		require.Eventually(t, func() bool { return address() == "new:1" }, patience, poll)
 
 		served.Store(nil)
-		a.hear(&fleetapi.News{Pages: []uint32{9, 5}})
+		require.NoError(t, a.hear(&fleetapi.News{Pages: []uint32{9, 5}}))
 		require.Eventually(t, func() bool { return address() == "new:1" && downloads.Load() > 2 }, patience, poll)
 		require.Equal(t, "new:1", address())
 		time.Sleep(patience) // The last download gives up.

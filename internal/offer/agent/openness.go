@@ -67,8 +67,11 @@ func (a *Agent) takeOpenness(open bool, from source) {
 		return
 	}
 	o.saver.Changed()
-	saved := make(chan error, 1) // The saver tells of a failure.
-	go func() { saved <- o.save() }()
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		_ = o.save() // The saver tells of a failure.
+	}()
 	select {
 	case <-saved:
 	case <-time.After(saveWait):
