@@ -202,11 +202,11 @@ linters:
       - {text: &disk 'diskcall\.Guard', linters: [forbidigo], path: '^(tablet/(shelf|spool)|internal/play/stockdir/stockdir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|origin/(committed|metrics|outline/folder|sidefiles|upstream/cache))\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^internal/api/(revocation/(copies|spare)|withhold/(earlier|files)|trust/keeper)\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/api/(withhold/(earlier|files)|trust/keeper)\.go$'}
       # those of a voter's metadata, where a request waits only for a majority,
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/origin/(member/|outside/mark(file)?\.go$)'}
       # and those that only a start, an operator's tool or a task of their own runs.
-      - {text: *disk, linters: [forbidigo], path: '^internal/api/(purge/(ledger|spare)|trust/(application|authority|bundle|credential|init|pem|rotate))\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/api/trust/(application|authority|bundle|credential|init|pem|rotate)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|os_linux)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/(openness|passes)|ap/(enrol|holders|settings))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|packed/locator|restore|storage|unfinished))\.go$'}

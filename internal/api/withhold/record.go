@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"slices"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -16,7 +17,9 @@ import (
 // A file is a sequence of CBOR byte strings, each a record in CBOR and its CRC-32. The first has the
 // holder's state. A start offers the others to an empty list, in order.
 type record struct {
-	State *state          `cbor:"1,keyasint,omitempty"`
+	State *state `cbor:"1,keyasint,omitempty"`
+	// Bytes says how much was written along with the State.
+	Bytes int             `cbor:"4,keyasint,omitempty"`
 	Parts originapi.Parts `cbor:"2,keyasint,omitempty"`
 	// Assumed are the parts that nobody signed.
 	Assumed []*withheld.Part `cbor:"3,keyasint,omitempty"`
@@ -56,11 +59,12 @@ func (h *Holder) content() []byte {
 		return nil
 	}
 	earlier, chain, later := h.list.Parts()
-	content := record{State: &h.state}.encode()
+	var content []byte
 	for _, p := range earlier {
 		content = append(content, recordOf([]*withheld.Part{p})...)
 	}
-	return append(append(content, recordOf(chain)...), recordOf(later)...)
+	content = slices.Concat(content, recordOf(chain), recordOf(later))
+	return append(record{State: &h.state, Bytes: len(content)}.encode(), content...)
 }
 
 // load takes in every copy that is sound, since a crash may have come between two writes. It gives what has made the list lost.
@@ -113,8 +117,8 @@ func (h *Holder) replay(content []byte, isNewest bool) error {
 			return err
 		}
 	}
-	if len(records) == 0 || records[0].State == nil {
-		return errors.New("its beginning is missing")
+	if len(records) == 0 || records[0].State == nil || len(content) < len(encode(packed[0]))+records[0].Bytes {
+		return errors.New("it is cut short")
 	}
 	if isNewest {
 		h.state = *records[0].State

@@ -1,0 +1,191 @@
+//go:build unix
+
+package withhold
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/known"
+)
+
+// hang has writes to the list's file hang, until the function that it gives is called or the test ends.
+func (b *bench) hang() (release func()) {
+	b.take(b.sign(0, b.at(1, 5), ""))
+	b.restart()
+	require.NoError(b.t, os.Remove(b.path))
+	require.NoError(b.t, syscall.Mkfifo(b.path, 0o600))
+	release = sync.OnceFunc(func() {
+		pipe, err := os.Open(b.path)
+		require.NoError(b.t, err)
+		defer pipe.Close()
+		_, _ = io.Copy(io.Discard, pipe)
+	})
+	b.t.Cleanup(release)
+	return release
+}
+
+func TestARevocationIsOnTheDiskBeforeItIsInForce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.hang()
+	began := time.Now()
+	var taking sync.WaitGroup
+	defer taking.Wait()
+	taking.Go(func() { _ = b.Take(b.sign(5, b.at(1, 6), "", "stolen")) })
+	require.Eventually(t, func() bool { return b.refuses("stolen", "1") || len(b.After(b.at(1, 5))) > 0 }, time.Minute, time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(began), time.Second, "it waited for the disk")
+}
+
+func TestWhatIsEnforcedWhileTheDiskHangsIsInTheSpareCopy(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.hang()
+	b.take(b.sign(5, b.at(1, 6), "", "stolen"), b.purge(6, b.at(1, 7), 7))
+	require.True(t, b.refuses("stolen", "1") && b.ends(7))
+	require.Eventually(t, func() bool {
+		spare := Open(Config{Bundle: b.authority.Bundle})
+		content, _ := os.ReadFile(b.files.sparePath)
+		return len(content) > 0 && spare.replay(content[1:], true) == nil && spare.Version() == b.at(1, 7)
+	}, time.Minute, time.Millisecond)
+}
+
+func TestAStopOutlastsAWriteThatTakeHasGivenUpOn(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	release := b.hang()
+	b.take(b.sign(5, b.at(1, 6), "", "stolen"))
+	go release()
+	b.stop()
+	require.NoFileExists(t, b.files.sparePath)
+	b.restart()
+	require.True(t, b.refuses("stolen", "1"))
+}
+
+func TestAListThatTheDiskRefusedIsNotTakenForWholeAfterARestart(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.take(b.sign(0, b.at(1, 5), "", "earlier"))
+	b.restart()
+	obstacle := filepath.Join(b.path+".new", "no list can be written")
+	require.NoError(t, os.MkdirAll(obstacle, 0o700))
+	require.NoError(t, os.Remove(b.path))
+	b.take(b.sign(5, b.at(1, 6), ""))
+	b.restart()
+	require.False(t, b.IsLost(), "it lacks nothing that ends a view")
+
+	newer := b.sign(0, b.at(1, 7), "", "stolen")
+	b.take(newer)
+	require.True(t, b.refuses("stolen", "1"))
+	b.stop()
+	require.NoError(t, os.RemoveAll(filepath.Dir(obstacle)))
+	for range 2 {
+		b.restart()
+		require.True(t, b.inForce.Unknown.Load())
+		require.Zero(t, b.Wants())
+	}
+	b.take(newer)
+	b.restart()
+	require.False(t, b.inForce.Unknown.Load())
+	require.True(t, b.refuses("stolen", "1"))
+}
+
+// takeOnADeadDisk revokes "stolen" and purges 7 while no file can be written, as on a read-only disk. It then stops.
+func (b *bench) takeOnADeadDisk() {
+	b.take(b.sign(0, b.at(1, 5), ""))
+	b.restart()
+	away := filepath.Join(b.t.TempDir(), "away")
+	require.NoError(b.t, os.Rename(b.dir, away))
+	b.take(b.sign(5, b.at(1, 6), "", "stolen"), b.purge(6, b.at(1, 7), 7))
+	require.True(b.t, b.refuses("stolen", "1") && b.ends(7))
+	b.stop()
+	require.NoError(b.t, os.Rename(away, b.dir))
+}
+
+func TestWhatNoFileCouldNoteOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.takeOnADeadDisk()
+	for range 2 {
+		b.restart()
+		require.True(t, b.refuses("stolen", "1") && b.ends(7))
+		b.stop()
+		require.NoFileExists(t, b.files.sparePath, "the disk has it now")
+	}
+}
+
+func TestASpareCopyThatIsOldOrDamagedIsPassedOver(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.takeOnADeadDisk()
+	old, err := os.ReadFile(b.files.sparePath)
+	require.NoError(t, err)
+	b.restart()
+	b.take(b.sign(7, b.at(1, 8), "", "next"))
+	for _, left := range [][]byte{old, old[:len(old)-1], nil} {
+		b.stop()
+		require.NoError(t, os.WriteFile(b.files.sparePath, left, 0o600))
+		b.restart()
+		require.Equal(t, b.at(1, 8), b.Version())
+	}
+}
+
+func TestASpareCopyIsWipedWithItsFolder(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.takeOnADeadDisk()
+	require.NoError(t, os.RemoveAll(b.dir))
+	require.NoError(t, os.Mkdir(b.dir, 0o700))
+	b.restart()
+	require.Zero(t, b.Cluster())
+	require.False(t, b.refuses("stolen", "1"))
+}
+
+func TestASpareCopyStandsInForAListThatTheDiskNeverTook(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	require.NoError(t, os.Remove(b.dir))
+	b.take(b.sign(0, b.at(1, 5), "", "stolen"))
+	b.stop()
+	require.NoError(t, os.Mkdir(b.dir, 0o700))
+	b.restart()
+	require.True(t, b.refuses("stolen", "1"))
+}
+
+// afterAPowerCut leaves a machine that is just as one which lost power before the change.
+func afterAPowerCut(t *testing.T) *bench {
+	b := newBench(t)
+	b.takeOnADeadDisk()
+	require.NoError(t, os.Remove(b.files.sparePath))
+	b.restart()
+	return b
+}
+
+func TestKnownIssueARevocationThatNoDiskTookIsForgottenAtAPowerCut(t *testing.T) {
+	b := afterAPowerCut(t)
+	known.Bug(t, b.IsLost() || b.refuses("stolen", "1"), "after a power cut the list from before the revocation is taken for the latest")
+}
+
+func TestKnownIssueAPurgeThatNoDiskTookIsForgottenAtAPowerCut(t *testing.T) {
+	b := afterAPowerCut(t)
+	known.Bug(t, b.IsLost() || b.ends(7), "after a power cut, a pass from before the purge is honoured again")
+}
+
+// A thief of the retired key could have signed the same list.
+func TestKnownIssueARevocationThatSleptThroughARotationIsLostAtARestore(t *testing.T) {
+	b := newBench(t)
+	b.take(b.sign(0, b.at(1, 5), "", "stolen"))
+	for range 3 {
+		b.step()
+	}
+	require.True(t, b.refuses("stolen", "1"))
+	b.take(b.sign(0, b.at(2, 1), ""))
+	known.Bug(t, b.refuses("stolen", "1"), "the restored origin's list replaces one that only a retired key has signed")
+}
