@@ -134,6 +134,7 @@ func (w *credentialWorld) restoreBehindAnAccessPoint() {
 	require.NoError(w.t, list.CatchUp(w.t.Context(), origin))
 	require.NotEmpty(w.t, list.Before(list.Version().Era, 0))
 	require.NoError(w.t, list.HandBack(w.t.Context(), origin, list.Version()))
+	w.try(own) // Its last request came after the merge, and so puts it on record.
 }
 
 // restoreWithOldKeys first starts a restored origin with the keys that were kept beside the backup.

@@ -147,13 +147,19 @@ func TestAForkedNodeThatIsLinkedBeforeAnElectionCrashesNoLeader(t *testing.T) {
 	fork{lostEdits: 150, meetsElection: true}.requireRejoin(t)
 }
 
+func TestEveryNodeStopsOnceOneBringsALaterListThanTheForkHas(t *testing.T) {
+	t.Parallel()
+	fork{lostEdits: 150, losesARevocation: true}.requireRejoin(t)
+}
+
 // A fork lengthens the lost history by some edits, and each term of the other by some titles.
 type fork struct {
 	lostEdits, titlesPerTerm int
 	// onlyCutOff has the node with the lost history run throughout, so that it has no cause to doubt its log.
 	onlyCutOff bool
 	// meetsElection has the other two start again as it returns.
-	meetsElection bool
+	meetsElection    bool
+	losesARevocation bool
 }
 
 func (f fork) requireRejoin(t *testing.T) {
@@ -164,9 +170,13 @@ func (f fork) requireRejoin(t *testing.T) {
 	c.Stop(0, 1, 2) // The two histories are to have other terms at one index.
 	c.StartAll()
 	film := publish(c, "film", 1)
-	for i := range f.lostEdits {
-		_, err := c.Operator.Commit(t.Context(), origintest.DraftOf("film", film), float64(i))
+	for i := range f.lostEdits { // None changes the list of what is withheld.
+		_, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, []string{fmt.Sprint(i)})
 		require.NoError(t, err)
+	}
+	if f.losesARevocation {
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
+		awaitStored(c, 2, aim{files: "withheld", text: "stolen"})
 	}
 	c.AwaitHealed()
 	if f.onlyCutOff {
@@ -197,6 +207,13 @@ func (f fork) requireRejoin(t *testing.T) {
 		c.Stop(0, 1)
 	}
 	c.Reconnect()
+	if f.losesARevocation {
+		c.Start(2)
+		for node := range 3 {
+			c.Await(func() error { return stoppedFor(c, node, "rolled back") })
+		}
+		return
+	}
 	c.StartAll()
 	c.Await(func() error {
 		titles, err := c.Operator.Titles(t.Context())

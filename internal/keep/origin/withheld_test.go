@@ -189,7 +189,7 @@ func TestASalvagedOriginWaitsForItsSitesToo(t *testing.T) {
 	require.True(t, site.Owes(before.List))
 	require.NoError(t, site.HandBack(t.Context(), site.origin, before.List))
 	for range 2 {
-		c.Await(func() error { return stoppedFor(c, "rolled back") })
+		c.Await(func() error { return stoppedFor(c, 0, "rolled back") })
 		_, err = tryLookUp(t, c, "film")
 		require.Error(t, err)
 		c.Stop(0)
@@ -206,8 +206,8 @@ func TestASalvagedOriginWaitsForItsSitesToo(t *testing.T) {
 	requireStates(t, c, map[string]originapi.State{"film": originapi.Withdrawn})
 }
 
-func stoppedFor(c *origintest.Cluster, cause string) error {
-	err := c.Ready(0)
+func stoppedFor(c *origintest.Cluster, node int, cause string) error {
+	err := c.Ready(node)
 	switch {
 	case err == nil:
 		return os.ErrExist
