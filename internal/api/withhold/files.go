@@ -217,7 +217,7 @@ func (f *files) save() error {
 	}
 	var unnoted error
 	if err != nil && lacksVital {
-		unnoted = errors.Join(os.WriteFile(f.mark(), nil, fileMode), durable.SyncDir(f.dir))
+		unnoted = errors.Join(durable.WriteUnsynced(f.mark(), nil), durable.SyncDir(f.dir))
 	}
 	if err == nil && written == 0 {
 		_ = os.Remove(f.mark()) // The state now says whether the list is lost.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
-	. "velmora.example/roadside.git/internal/model/withheld" //nolint:staticcheck // The model speaks the package's words.
+	. "velmora.example/roadside.git/internal/model/withheld"
 )
 
 var seeds = flag.Int("seeds", 200, "the number of histories that TestDevicesFollowTheModel tries")

@@ -41,6 +41,7 @@ var originAccess = access{
 	"operator": {
 		"POST /v1/title/withdraw", "POST /v1/title/purge", "POST /v1/sweep", "POST /v1/lease", "POST /v1/credentials/tokens", "POST /v1/credentials/revoke",
 		"GET /v1/keys/holders", "GET /v1/keys/revoked", "GET /v1/audit", "GET /v1/audit/mark", "GET /v1/backup", "POST /v1/backup", "POST /v1/download", "GET /v1/lost",
+		"GET /v1/withheld/unconfirmed", "POST /v1/withheld/reopen",
 	},
 	// A node passes these on to the leader under its own credential.
 	"operator monitor origin": {
@@ -55,14 +56,15 @@ var originAccess = access{
 	anyViewer: {
 		"GET /v1/chunks/1", "GET /v1/blobs/1", "GET /v1/tracks/1", "GET /v1/tracks/1/1", "GET /v1/open/1", "GET /v1/lookup", "GET /v1/pass",
 		"GET /v1/outlook", "POST /v1/reports", "POST /v1/check-in", "POST /v1/viewing/claims", "POST /v1/credentials/reinstate",
+		"POST /v1/withheld", "POST /v1/withheld/return",
 	},
 	"ap": {
 		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/admission", "POST /v1/agent/guide", "POST /v1/agent/echo",
 		"GET /v1/agent/directory/1", "GET /v1/agent/holders/1", "POST /v1/lease/grant",
 	},
 	"origin": {
-		"POST /v1/fleet/summary", "POST /peer/v1/unconfirmed", "GET /peer/v1/stock", "GET /peer/v1/lost-chunks", "POST /peer/v1/viewing/save", "POST /peer/v1/revocations", "POST /peer/v1/state",
-		"POST /peer/v1/purges", "POST /peer/v1/clock", "POST /peer/v1/clock-verdict", "POST /peer/v1/possession", "POST /peer/v1/saved-track", "POST /peer/v1/committed-term",
+		"POST /v1/fleet/summary", "POST /peer/v1/unconfirmed", "GET /peer/v1/stock", "GET /peer/v1/lost-chunks", "POST /peer/v1/viewing/save", "POST /peer/v1/state",
+		"POST /peer/v1/withheld", "POST /peer/v1/clock", "POST /peer/v1/clock-verdict", "POST /peer/v1/possession", "POST /peer/v1/saved-track", "POST /peer/v1/committed-term",
 		"POST /peer/v1/standing", "POST /peer/v1/report", "POST /peer/v1/rejoin", "POST /peer/v1/digest", "POST /peer/v1/disk", "POST /peer/v1/audit",
 		"POST /peer/v1/titles/put", "POST /peer/v1/titles/fetch", "POST /peer/v1/titles/lost", "POST /peer/v1/titles/list", "POST /peer/v1/titles/sizes",
 		"POST /peer/v1/metadata/range", "POST /peer/v1/metadata/txn", "POST /peer/v1/metadata/watch", "GET /peer/v1/objects/titles/1", "GET /peer/v1/objects/blobs/1",
