@@ -104,7 +104,9 @@ func (w *Withheld) mergeTitles(ctx context.Context, lost map[withheld.Key]withhe
 // merged changes an edit by what some lost entries say of its versions. It gives the other writes that this needs, or nil if
 // they say nothing new.
 func (e *Edit) merged(lost map[withheld.Key]withheld.Entry) func(context.Context) []clientv3.Op {
-	c, was := e.catalogue, termsOf(e.Title)
+	stored := e.Title
+	stored.Changes-- // The edit has counted itself, and an earlier release's terms are stamped by that count.
+	c, was := e.catalogue, termsOf(stored)
 	terms, purgeBelow := was, uint64(0)
 	for number := c.Oldest(e.Name); number > 0 && number <= e.Version; number++ {
 		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})
