@@ -163,19 +163,29 @@ func (k *listKeeper) welcomed(site *listSource, theirs withheld.Version) {
 	k.spawn(func() {
 		for k.fetch(site, isWanted) != nil && pause.For(site.ctx, downloadRetry) {
 		}
-		k.handBack(site, theirs)
+		for wait := downloadRetry; k.handBack(site, theirs) != nil && k.stillHas(site, theirs) && pause.For(site.ctx, wait); {
+			wait = min(2*wait, askOriginAfter)
+		}
 	})
 }
 
-// handBack gives a server what it lacks, and what a restore has undone. The next server is given it again.
-func (k *listKeeper) handBack(s *listSource, theirs withheld.Version) {
+// stillHas reports whether a version is the last that a server has named.
+func (k *listKeeper) stillHas(s *listSource, theirs withheld.Version) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return *s.theirs == theirs
+}
+
+// handBack gives a server what it lacks, and what a restore has undone.
+func (k *listKeeper) handBack(s *listSource, theirs withheld.Version) error {
 	if !s.isThere() || !k.list.Owes(theirs) {
-		return
+		return nil
 	}
 	err := k.list.HandBack(s.ctx, s, theirs)
 	if err != nil {
 		slog.Debug("the list of what is withheld was not handed on", "error", err)
 	}
+	return err
 }
 
 // answeredWith takes the version in a look-up or a lease. The changes are fetched beside the start, which waits for none.
@@ -192,7 +202,7 @@ func (k *listKeeper) answeredWith(given withheld.Version) {
 		_ = k.fetch(k.site.Load(), isBehind) // Cellular is next.
 		if pause.For(k.life, startFirst) {
 			k.reach(k.life, given)
-			k.handBack(k.origin, given)
+			_ = k.handBack(k.origin, given) // The next access point is given it again.
 		}
 	})
 }

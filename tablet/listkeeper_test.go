@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -61,12 +62,25 @@ func TestRevocationsArriveAfterAFailureAndOverASlowLink(t *testing.T) {
 	r.until(func() bool { return r.withheld.list.Revokes(stolenAP) })
 }
 
+// busyOnce refuses the first thing that it is handed.
+type busyOnce struct {
+	*withholdtest.Origin
+	wasBusy atomic.Bool
+}
+
+func (b *busyOnce) Return(ctx context.Context, r originapi.Return) error {
+	if !b.wasBusy.Swap(true) {
+		return wire.ErrOverloaded
+	}
+	return b.Origin.Return(ctx, r)
+}
+
 func TestATabletHandsBackThroughTheAccessPointWhatARestoreUndid(t *testing.T) {
 	w := newWorld(t)
 	r, list := w.rider(), w.withheld.Load()
 	require.NoError(t, r.withheld.list.Take(list.Revoke(stolenAP.Subject(), "")))
 	list.Restore(2)
-	r.goTo(w.ap(&fakeAP{})).until(func() bool { return list.Version().Revision > 0 })
+	r.goTo(w.ap(&fakeAP{list: &busyOnce{Origin: list}})).until(func() bool { return list.Version().Revision > 0 })
 	require.True(t, r.withheld.list.Revokes(stolenAP))
 }
 

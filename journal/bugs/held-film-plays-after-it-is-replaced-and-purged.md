@@ -22,6 +22,8 @@ A look-up, and so a pass, has about 8 more bytes, which c202f09c ignores. The or
 
 A tablet makes no look-up for a film that it holds. Asking before each chunk would stop a film in a tunnel. Asking now and then in the background was not built: it adds a steady load to the origin and the backhauls.
 
+That ended with [the list](../tablet-and-the-list.md), which replaced this fix: the film stops at the next access point.
+
 ## Test
 
-`TestAHeldFilmStopsOnceTheTabletKnowsThatItsReplacedVersionIsPurged` in tablet, and `TestALookUpNamesTheOldestVersionThatIsNotPurged` in internal/keep/origin.
+`TestAHeldFilmStopsOnceTheTabletKnowsThatItIsPurged` in tablet, and `TestALookUpNamesTheOldestVersionThatIsNotPurged` in internal/keep/origin.

@@ -20,7 +20,9 @@ One small file in a revoked tablet's spool, which c202f09c ignores.
 
 ## What is left
 
-An access point's refusal is not signed, and one that is cut off may not know of a new enrolment. Going by it would let one stale or stolen access point end the film of each sound tablet that passes. So without cellular the held chunks still play.
+An access point's refusal is not signed, and one that is cut off may not know of a new enrolment. Going by it would let one stale or stolen access point end the film of each sound tablet that passes. So without cellular the held chunks still played.
+
+That ended with [the list](../tablet-and-the-list.md): a refusal now carries the origin's signed entry (`TestASitesRefusalEndsAViewOnlyIfTheOriginHasSignedIt`).
 
 ## Test
 

@@ -12,12 +12,10 @@ Any signed answer lifts the ban. One that an access point passes on shows only t
 
 ## Fix
 
-None. Letting only answers over cellular count was [tried in effect](overtaken-answer-lifts-a-ban.md#what-the-first-fix-broke): it leaves a sound tablet barred after a restore's passing refusals. To tell the two apart, an answer would have to say how new the access point's revocations are, and a refusal when it was made. That change of both messages was not tried.
+At first none. Letting only answers over cellular count was [tried in effect](overtaken-answer-lifts-a-ban.md#what-the-first-fix-broke): it leaves a sound tablet barred after a restore's passing refusals.
 
-## Cost
-
-None.
+With [the list](../tablet-and-the-list.md), a ban is the origin's signed entry, and no answer lifts it: only a later entry does. A passing refusal has no entry, and so makes no ban.
 
 ## Test
 
-`TestKnownIssueASiteThatHasNotHeardOfARevocationLiftsTheBan`.
+`TestASiteThatHasNotHeardOfARevocationLiftsNoBan` and `TestARefusalWithNoEntryEndsNoViewAndPasses`.
