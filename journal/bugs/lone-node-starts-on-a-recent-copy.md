@@ -16,7 +16,9 @@ A lone node with its own etcd writes the count before it answers a command. [An 
 
 An independent test found that the node kept its highest count through a salvage, and wrote it under the new cluster's name, which ended every node. The count is now kept by cluster: `TestTheCountInTheBucketBeginsAnewWithEachCluster`.
 
-A change that the bucket never took is still open. A purge or a revocation must not wait for a bucket that is full or away.
+A purge or a revocation must not wait for a bucket that is full or away. So a change that the bucket never took is left to the devices: one that has heard it
+in [the list of what is withheld](../withheld-list.md) goes on enforcing it, and shows it to the node, which stops. That is `TestALoneNodeStopsOnceASiteShowsItTheChangeThatItsBucketRefused`.
+What is still open is a change that no device has heard, or that withholds nothing, such as a first publish. Then nothing outside the folder knows of it.
 
 ## Cost
 

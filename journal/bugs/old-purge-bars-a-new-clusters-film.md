@@ -4,4 +4,4 @@ An independent test found it, and [the ledger of purges](../purge-ledger.md) had
 
 We had thought of that case, and wrongly guessed that no site would outlive its cluster. A ledger now has its cluster's lineage, which restores keep, and is emptied when it hears of another.
 
-`TestAClusterThatIsFoundedOnNothingInheritsNoPurge` in internal/api/purge shows it.
+`TestADeviceMovesToAnotherClusterOnlyWhenItIsEnrolledAgain` in internal/api/withhold shows it.

@@ -22,4 +22,4 @@ At each purge, a small file in memory until the disk has it.
 
 ## Test
 
-`TestAPurgeThatNoDiskTookOutlastsARestart` in internal/api/purge.
+`TestWhatNoFileCouldNoteOutlastsARestart` in internal/api/withhold.

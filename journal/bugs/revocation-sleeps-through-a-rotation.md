@@ -33,4 +33,4 @@ The two files grow with the list. Operators have one more route, `/v1/keys/revok
 ## Test
 
 `TestARevocationFromBeforeARotationOutlivesARestore`, which failed before, and `TestAForcedRotationLeavesAThiefsRevocationsInTheKeysBehind`, in internal/rollout/fleet.
-What is left is `TestKnownIssueARevocationThatSleptThroughARotationIsLostAtARestore` in internal/api/revocation.
+What is left is `TestKnownIssueARevocationThatSleptThroughARotationIsLostAtARestore` in internal/api/withhold.

@@ -146,11 +146,6 @@ func (h *HeldLease) follow(ctx context.Context, bundle *trust.Bundle, from Grant
 	return next, nil
 }
 
-// SignLease gives a lease as it travels.
-func SignLease(authority *trust.Authority, l lease.Lease, settings *trust.Signed) (trust.Signed, error) {
-	return FullLease{Lease: l, Settings: settings}.Sign(authority)
-}
-
 // Sign gives it as it travels.
 func (l FullLease) Sign(authority *trust.Authority) (trust.Signed, error) {
 	payload, err := wire.CBOR.Marshal(l)

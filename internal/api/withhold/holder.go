@@ -142,16 +142,8 @@ func (h *Holder) take(signed originapi.Parts, isFirstHand bool) error {
 	return nil
 }
 
-// Assume puts in force some entries that the device has on its own word, from the files of an earlier release, as of an
-// era. They are never passed on. The whole list of that era replaces them, and a holder that has one assumes nothing.
-func (h *Holder) Assume(era uint32, entries ...withheld.Entry) {
-	h.taking.Lock()
-	defer h.taking.Unlock()
-	if h.list.Version() == (withheld.Version{}) {
-		h.change(true, func() { h.assume(era, entries) })
-	}
-}
-
+// assume puts in force some entries from the files of an earlier release, as of an era. They are never passed on, and the
+// whole list of that era replaces them.
 func (h *Holder) assume(era uint32, entries []withheld.Entry) {
 	if len(entries) > 0 {
 		change, _ := h.list.Consider([]*withheld.Part{{To: withheld.Version{Era: era}, Entries: entries}}, withheld.Keys{}) // It names no cluster.

@@ -15,8 +15,10 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 const survivor = 1
@@ -125,6 +127,23 @@ func startsOnAnOlderCopy(t *testing.T, change func(*origintest.Cluster, *blobtes
 func TestALoneNodeNoticesThatItsFolderLacksItsLastChange(t *testing.T) {
 	t.Parallel()
 	require.False(t, startsOnAnOlderCopy(t, func(c *origintest.Cluster, _ *blobtest.Door) { publish(c, "later", 2) }))
+}
+
+func TestALoneNodeStopsOnceASiteShowsItTheChangeThatItsBucketRefused(t *testing.T) {
+	t.Parallel()
+	var cluster *origintest.Cluster
+	var site *withhold.Holder
+	require.True(t, startsOnAnOlderCopy(t, func(c *origintest.Cluster, door *blobtest.Door) {
+		door.Hook(func(*http.Request) int { return http.StatusForbidden })
+		withdraw(t, c, "film")
+		cluster, site = c, withhold.Open(withhold.Config{Bundle: c.Authority.Bundle})
+		require.NoError(t, site.CatchUp(t.Context(), c.Operator))
+	}))
+	found, err := tryLookUp(t, cluster, "film")
+	require.NoError(t, err)
+	require.Equal(t, withheld.IsWithdrawn, site.Bars(found.Grant(found.Tracks[0]), found.At))
+	require.NoError(t, site.HandBack(t.Context(), cluster.Operator, found.List))
+	cluster.Await(func() error { return stoppedFor(cluster, 0, "rolled back") })
 }
 
 func TestANodeWhoseLogHasForkedRejoinsAndKeepsItsTitle(t *testing.T) {

@@ -53,7 +53,7 @@ func (s *leasedStreet) Grant(_ context.Context, ask originapi.LeaseAsk) (grant o
 		grant.Withheld = s.withholds().After(*ask.List)
 	}
 	grant.Changes, _ = wire.CBOR.Marshal(source.Whole())
-	grant.Lease, err = originapi.SignLease(s.authority, lease.Lease{Nonce: ask.Nonce, Term: s.term, Mark: source.MarkAt(time.Now())}, nil)
+	grant.Lease, err = originapi.FullLease{Lease: lease.Lease{Nonce: ask.Nonce, Term: s.term, Mark: source.MarkAt(time.Now())}}.Sign(s.authority)
 	return grant, err
 }
 
