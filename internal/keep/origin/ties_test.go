@@ -37,6 +37,8 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 	edit, err := records.Edit(originapi.Change{Name: "film", Changes: records.Title("film").Changes})
 	require.NoError(t, err)
 	require.NoError(t, edit.Purge(ctx, func(title.Hash) bool { return false }))
+	publish(c, "later", 2)
+	purge(t, c, "later")
 
 	for _, lead := range []time.Duration{0, 48 * time.Hour} {
 		require.NoError(t, records.Sync(ctx))
@@ -45,6 +47,17 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 		require.NoError(t, records.Sync(ctx))
 		require.True(t, records.IsPurged(first), "by a clock that leads by %v", lead)
 	}
+
+	version := records.Withheld.Version()
+	records.Present = func() (earliest, latest time.Time) {
+		return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
+	}
+	for _, keep := range []int{2, 0} {
+		require.NoError(t, records.ForgetOldPurges(ctx, keep))
+		require.NoError(t, records.Sync(ctx))
+		require.Equal(t, keep > 0, records.IsPurged(first), "once both clocks have passed it, with room for %d", keep)
+	}
+	require.Equal(t, version, records.Withheld.Version())
 }
 
 func TestATokenThatHasEndedByEitherOfTwoClocksEnrolsNobody(t *testing.T) {

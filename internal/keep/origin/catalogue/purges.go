@@ -92,10 +92,15 @@ func (c *library) ForgetOldPurges(ctx context.Context, keep int) error {
 	oldest := earliest.Add(-originapi.PurgeLife).Unix()
 	c.mu.RLock()
 	if excess := len(c.purgedThrough) - keep; excess > keep/100 {
+		var last int64
+		for _, record := range c.purges.rows {
+			last = max(last, record.revision)
+		}
 		byAge := func(a, b string) int { return cmp.Compare(c.purges.rows[a].value.At, c.purges.rows[b].value.At) }
 		for _, name := range slices.SortedFunc(maps.Keys(c.purges.rows), byAge) {
-			if record := c.purges.rows[name].value; excess > 0 && record.At < oldest {
-				removals, excess = append(removals, c.purges.remove(name)), excess-len(record.Tracks)
+			// Whatever the clocks said, the last record stays, since the list's version may be its revision.
+			if record := c.purges.rows[name]; excess > 0 && record.value.At < oldest && record.revision < last {
+				removals, excess = append(removals, c.purges.remove(name)), excess-len(record.value.Tracks)
 			}
 		}
 	}
