@@ -1,5 +1,7 @@
 # Servers know which versions were purged
 
+This is how it was up to aa21c153. [One list of all that is withheld](withheld-list.md) has replaced the ledger.
+
 ## The problem
 
 A pass lets a view outlive the origin, and a purge must end it. Sites knew only the time of the last purge. They asked the origin about any older pass, and served it if no answer came in 60 ms.

@@ -72,7 +72,9 @@ would then have lost it. Now the agent asks as soon as the keys are switched.
 
 It has one node, and drives the ledgers itself. Streams, access points and tablets are in `internal/fleet` and `test/outside`.
 
-## The list as it stands
+## The list up to aa21c153
+
+It has since become part of [one list of all that is withheld](withheld-list.md), which keeps these rules for keys, pruning and disks.
 
 The origin signs a list of the names that may have had a credential ended, with the one serial of each that is still good. An access
 point gets it whole when it is new, after a restore, when the keys are switched and retired, and after 500 to 1,000 changes (more for a long list).

@@ -1,6 +1,6 @@
 # Sites miss a new cluster's revocations
 
-Open, and c202f09c has it too. Found by an independent fault test.
+Found by an independent fault test.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ An independent test then tried the likelier story: an origin loses its disk, is 
 
 A restore is the ordinary way back from a loss, and a cluster that is founded anew can have its own keys. So the change was undone.
 
-## What a fix needs
+## Fix
 
 [Purges have a lineage for this](old-purge-bars-a-new-clusters-film.md). Here it must be in the signed lists, since tablets and sites pass them on, and a device needs a rule for which of two lineages is the present one.
 
@@ -33,8 +33,9 @@ A restore is the ordinary way back from a loss, and a cluster that is founded an
 | Drop the list at a new token | A site is also added again after a restore, when its list may be the last record of a revocation |
 | Begin a new cluster's revisions at the time of its founding | It rests on a clock, and fails if the old cluster had been restored to a later era |
 
-Until then, give a cluster that is founded anew its own keys, or empty its devices' folders.
+Each part of [the list of what is withheld](../withheld-list.md) now names its cluster, and a device refuses any other's. A site moves only when it has a new credential and the origin itself names another cluster, so a
+new token after a restore clears nothing. Of the three faults above, the first remains by choice: a token from the empty origin does clear that site's list. The other sites keep theirs, and the status names them.
 
 ## Test
 
-`TestKnownIssueADeviceKeepsAnEarlierClustersRevocations` in internal/api/revocation.
+`TestADeviceMovesToAnotherClusterOnlyWhenItIsEnrolledAgain` in internal/api/withhold.
