@@ -31,12 +31,9 @@ const (
 	PathReopen = "/v1/withheld/reopen"
 )
 
-// Purged answers a purge.
-type Purged struct {
-	Title
-	// Unconfirmed names the access points that have yet to hear of it. With PreferAsync, ask at PathUnconfirmed.
-	Unconfirmed []string `json:"unconfirmed,omitempty"`
-}
+// HeaderUnconfirmed is in a purge's answer, and counts the access points that have yet to hear of it. PathUnconfirmed names them.
+// It is no part of the body, which is the same for all copies of a command.
+const HeaderUnconfirmed = "Roadside-Unconfirmed"
 
 // Awaited is what a restored origin waits for, before it opens any title.
 type Awaited struct {

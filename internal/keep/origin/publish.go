@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strconv"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -244,15 +245,18 @@ func (s *service) withdraw(r *http.Request, change originapi.Change) (originapi.
 }
 
 // purgeEverywhere is in force at once, and is answered once the access points that are up have it too.
-func (s *service) purgeEverywhere(r *http.Request, change originapi.Change) (purged originapi.Purged, err error) {
-	answer, err := s.Once(r, change, catalogue.Order{}, func(ctx context.Context) (any, error) { return s.purge(r.WithContext(ctx), change) })
-	if err == nil {
-		err = json.Unmarshal(answer, &purged.Title)
-	}
-	if err == nil && !prefersAsync(r) {
-		purged.Unconfirmed, err = s.unconfirmed(r)
-	}
-	return purged, err
+func (s *service) purgeEverywhere(w http.ResponseWriter, r *http.Request) error {
+	return acknowledging(s, smallBytes, func(r *http.Request, change originapi.Change) (json.RawMessage, error) {
+		answer, err := s.Once(r, change, catalogue.Order{}, func(ctx context.Context) (any, error) { return s.purge(r.WithContext(ctx), change) })
+		if err != nil || prefersAsync(r) {
+			return answer, err
+		}
+		names, err := s.unconfirmed(r)
+		if err == nil {
+			w.Header().Set(originapi.HeaderUnconfirmed, strconv.Itoa(len(names)))
+		}
+		return answer, err
+	})(w, r)
 }
 
 func (s *service) unconfirmed(r *http.Request) ([]string, error) {

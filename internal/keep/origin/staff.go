@@ -28,7 +28,7 @@ func (s *service) routeStaff() {
 		routes.Withdraw: command(s, smallBytes, s.withdraw),
 		routes.Lease:    wire.Query(wire.JSON, s.lessor.state),
 		routes.SetLease: command(s, smallBytes, s.lessor.setTerm),
-		routes.Purge:    acknowledging(s, smallBytes, s.purgeEverywhere),
+		routes.Purge:    wire.Handler(s.purgeEverywhere),
 		routes.Sweep:    wire.NoBody(s.serveSweep),
 		routes.Tokens: command(s, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
 			return s.IssueTokens(r.Context(), t)

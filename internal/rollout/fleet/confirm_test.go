@@ -1,6 +1,8 @@
 package fleet_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"strings"
@@ -21,15 +23,23 @@ import (
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
-// purgeAt withdraws and purges a new title through one node.
-func (r *rig) purgeAt(node int, name string) (purged originapi.Purged) {
+// purgeAt withdraws and purges a new title through one node, and gives its count of the sites that have not confirmed.
+func (r *rig) purgeAt(node int, name string) (unconfirmed string) {
 	r.Publish(origintest.Draft(name, 1, 1, 10))
 	entry, err := r.Operator.Withdraw(r.t.Context(), name)
 	require.NoError(r.t, err)
 	operator := r.Client(r.Credential("operator", "ana"), node)
-	change := originapi.Change{Name: name, Changes: entry.Changes}
-	require.NoError(r.t, operator.Call(r.t.Context(), wire.JSON, http.MethodPost, originapi.PathPurge, change, &purged))
-	return purged
+	change, err := json.Marshal(originapi.Change{Name: name, Changes: entry.Changes})
+	require.NoError(r.t, err)
+	request, err := http.NewRequestWithContext(r.t.Context(), http.MethodPost, operator.URLs[0]+originapi.PathPurge, bytes.NewReader(change))
+	require.NoError(r.t, err)
+	request.Header.Set("Content-Type", wire.TypeJSON)
+	answer, err := operator.HTTP.Do(request) //nolint:bodyclose // Decode closes it.
+	require.NoError(r.t, err)
+	var body map[string]any
+	require.NoError(r.t, wire.JSON.Decode(answer, 1<<20, &body))
+	require.NotContains(r.t, body, "unconfirmed", "another copy of the command would get another answer")
+	return answer.Header.Get(originapi.HeaderUnconfirmed)
 }
 
 // lateBody holds up what a stream brings, as a node does that is cut off from the others.
@@ -69,7 +79,7 @@ func TestAPurgeIsAcknowledgedOnlyOnceTheSitesThatAreUpHaveIt(t *testing.T) {
 	for name, node := range map[string]int{"at the leader": leaderOf(&status), "at a follower": (leaderOf(&status) + 1) % 3} {
 		isLate.Store(true)
 		time.AfterFunc(2*time.Second, func() { isLate.Store(false) })
-		require.Empty(t, r.purgeAt(node, name).Unconfirmed)
+		require.Equal(t, "0", r.purgeAt(node, name))
 
 		welcome, err := r.visit(r.sites[0].config.Address, r.Authority.Bundle).Hello(t.Context(), apapi.Hello{})
 		require.NoError(t, err)
@@ -96,7 +106,10 @@ func TestAPurgeNamesTheSitesThatAreDownOrKeepNoList(t *testing.T) {
 	}()
 	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 3 })
 	r.sites[1].stop()
-	require.Equal(t, []string{"dark", "of the last release"}, r.purgeAt(0, "film").Unconfirmed)
+	require.Equal(t, "2", r.purgeAt(0, "film"))
+	names, err := r.Operator.Unconfirmed(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"dark", "of the last release"}, names)
 }
 
 func TestAStreamCarriesOnlyWhatIsNewInTheList(t *testing.T) {
@@ -153,6 +166,7 @@ func TestASiteOfAnotherClusterIsNamedUntilItIsEnrolledAgain(t *testing.T) {
 
 	c.stop()
 	c.start(c.token("north"))
+	c.publish("film", 1)
 	c.awaitIndex(1)
 	c.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 && s.Problem == "" })
 	require.ErrorContains(t, c.refusal(c.revokeTablet("later")), "revoked")

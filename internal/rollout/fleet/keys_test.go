@@ -211,7 +211,7 @@ func TestAfterALeakABackupIsRestoredUnderNewKeys(t *testing.T) {
 	d.start()
 
 	require.ErrorContains(t, d.watches(intruder), "not the one on record")
-	require.NoError(t, d.watches(first))
+	d.Await(func() error { return d.watches(first) }) // The origin opens once the access point has handed back its list.
 	d.Await(func() error { return d.answersHello(first, 0) })
 	_, err = parked.Hello(ctx, apapi.Hello{})
 	require.ErrorContains(t, err, "retired authority", "on a connection from before")

@@ -52,8 +52,9 @@ func TestNoCommandThatFirstArrivesLateUndoesAChangeSince(t *testing.T) {
 	<-late
 
 	for _, route := range operatorRoutes(city) {
-		// A title's commands name its count of changes, and a sweep undoes nothing.
-		if route.changes && !strings.Contains(route.pattern, originapi.PathTitle) && !strings.Contains(route.pattern, originapi.PathSweep) {
+		// A title's commands name its count of changes, and a sweep or a reopening undoes nothing.
+		undoesNothing := strings.Contains(route.pattern, originapi.PathSweep) || strings.Contains(route.pattern, originapi.PathReopen)
+		if route.changes && !strings.Contains(route.pattern, originapi.PathTitle) && !undoesNothing {
 			_, err := route.call(earlier, r.Operator)
 			assert.Equal(t, http.StatusPreconditionFailed, wire.Status(err), "%s: %v", route.pattern, err)
 		}

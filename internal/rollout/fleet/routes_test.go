@@ -48,6 +48,7 @@ type route struct {
 var notTheOperators = []string{
 	"GET /v1/chunks/{hash}", "GET /v1/blobs/{hash}", "GET /v1/tracks/{id}", "GET /v1/lookup", "GET /v1/pass", "POST /v1/enrol", "POST /v1/keys/renew",
 	"POST /v1/credentials/reinstate", "GET /v1/outlook", "POST /v1/reports", "POST /v1/check-in", "POST /v1/viewing/claims", "POST /v1/lease/grant",
+	"POST /v1/withheld", "POST /v1/withheld/return",
 }
 
 // operatorRoutes has the others. Its commands can be given in this order to a town.
@@ -79,6 +80,7 @@ func operatorRoutes(city *scenario.City) []route {
 		get(originapi.PathHolders, "", false), get(originapi.PathBackup, "", false), get(originapi.PathMark, "", false),
 		get(originapi.PathLost, "", false), get(originapi.PathRevoked, "", false), get(fleetapi.PathEvents, "", true),
 		get(originapi.PathManifest, "", false), get(originapi.PathCard, "", false), get(originapi.PathLease, "", false), get(fleetapi.PathDevices, "", true), get(fleetapi.PathSettings, "", true),
+		get(originapi.PathUnconfirmed, "", false),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
 		post(originapi.PathDownload, []title.Hash{objects[0].Hash}), post(originapi.PathBackup, originapi.WholeBackup{}),
 
@@ -109,6 +111,7 @@ func operatorRoutes(city *scenario.City) []route {
 		{"POST " + originapi.PathWithdraw, true, false, func(ctx context.Context, c client) (any, error) { return c.Withdraw(ctx, "short") }},
 		{"POST " + originapi.PathPurge, true, false, func(ctx context.Context, c client) (any, error) { return c.Purge(ctx, "short") }},
 		{"POST " + originapi.PathSweep, true, false, func(ctx context.Context, c client) (any, error) { return nil, c.Sweep(ctx) }},
+		command(originapi.PathReopen, struct{}{}, false),
 		command(originapi.PathLease, originapi.LeaseTerm{}, false),
 		command(originapi.PathTokens, originapi.TokenRequest{Role: trust.RoleTablet, Names: []string{"bus"}, Replace: true}, false),
 		command(originapi.PathRevoke, originapi.Subject{Role: trust.RoleTablet, Name: "bus"}, false),
