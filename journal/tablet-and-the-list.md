@@ -12,7 +12,7 @@ Three faults were left that no such care could mend:
 ## What replaced it
 
 `withholding` puts each question to the list, and `listKeeper` fetches and hands on its parts. Neither is handed the tablet. A view keeps the grant that it began by, and `feed.barred` asks the list before every chunk.
-The ban is the list's entry for the tablet's own credential, with no other state.
+The ban is the list's entry for the tablet's own credential.
 
 | question | options | chosen, and why |
 | --- | --- | --- |
@@ -20,7 +20,7 @@ The ban is the list's entry for the tablet's own credential, with no other state
 | Over which link? | Whichever answered, or the site first | The site, and cellular 2 s later. Cellular is HTTP/1, so a request beside a start could take its connection and cost it a handshake |
 | A film that needs no link | Never ask, ask before each chunk, or ask in the background | In the background, only while a player takes chunks and nobody has named a version: 10 s at a site, a minute over cellular. A viewer out of range already reports every 45 s |
 | A refusal with no entry | A ban, as before, or none | None. A restored origin refuses sound credentials for a while, which used to end their views |
-| A tablet enrolled again, with its old ban on disk | Remember which credential the entry met, or wait for the later entry | Wait. It asks at the first chunk, by either link. With no link at all its old views stay ended, where they used to go on |
+| A tablet enrolled again, with its old ban on disk | Wait for the later entry, or set the old one aside | Set it aside until the new credential has met the list or a signed refusal. The first version waited, and so kept a view ended on a tablet with no link |
 | Both copies of the list damaged | Play on, as before, or hold | Views from before the start are held, since the tablet may have known of a purge. Any site brings the list, so they still outlive the origin |
 | The old `purged` file | Turn it into entries, or keep reading it | Keep reading it until its views are gone. The origin used to forget a purge after 26 hours, so the first whole list would have lifted older ones |
 | Another cluster with the same keys | Only after a new enrolment, or also when it opens a title | Both, since a shared credential is never enrolled again |

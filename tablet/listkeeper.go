@@ -328,7 +328,7 @@ func (k *listKeeper) hearOut(ctx context.Context, site *apapi.Client, dialling a
 	_ = k.fetch(newListSource(ctx, site), always) // It stays shunned.
 	site.Close()
 	isRevoked := func() bool { return k.list.Revokes(site.Identity()) }
-	if isRevoked() && k.list.Bound() == 0 && k.list.Cluster() != 0 {
+	if isRevoked() && k.isEnrolledAgain() {
 		dialling.Revoked = nil
 		if known, err := apapi.Dial(ctx, dialling); err == nil {
 			_ = k.fetch(newListSource(ctx, known), always)

@@ -107,3 +107,63 @@ func TestATabletTellsACutOffSiteWhoIsRevoked(t *testing.T) {
 		})
 	}
 }
+
+func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
+	for name, c := range map[string]struct {
+		meet    func(*heldFilm)
+		forgets bool
+	}{
+		"it only passes a site": {func(h *heldFilm) {
+			h.start()
+			h.goTo(h.w.ap(&fakeAP{})).until(func() bool {
+				h.withheld.mu.Lock()
+				defer h.withheld.mu.Unlock()
+				return h.withheld.stranger != 0
+			})
+		}, false},
+		"it is enrolled again": {func(h *heldFilm) { h.enrol(); h.passSite() }, true},
+		"it is enrolled again, and the old list has revoked the site": {func(h *heldFilm) {
+			require.NoError(h.w, h.withheld.list.Take(revokedSite(h)))
+			h.enrol()
+			h.start()
+			h.goTo(h.w.ap(&fakeAP{routes: map[string]http.Handler{originapi.PathWithheld: onlyToTheKnown(h.list())}})).until(h.isLevel)
+		}, true},
+		"it shares a credential, and begins a view": {func(h *heldFilm) {
+			h.start(withCellular(h.w))
+			require.Equal(h.w, http.StatusOK, h.open("film").StatusCode)
+			h.until(h.isLevel)
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := holdFilm(newWorld(t))
+			h.list().Purge(h.film)
+			h.revoke()
+			h.passSite()
+			h.w.withheld.Store(withholdtest.New(h.w.authority, "second"))
+			h.list().Revoke(stolenAP.Subject(), "")
+			c.meet(h)
+			h.start()
+			require.Equal(t, c.forgets, h.plays())
+			require.Equal(t, c.forgets, h.withheld.list.Revokes(stolenAP), "it has the new cluster's first entries")
+		})
+	}
+}
+
+// revokedSite gives a later list of the first cluster, which revokes every fakeAP.
+func revokedSite(h *heldFilm) originapi.Parts {
+	first := withholdtest.New(h.w.authority, "first")
+	for range h.withheld.list.Version().Revision {
+		first.Set()
+	}
+	return first.Revoke("ap/node", "")
+}
+
+// onlyToTheKnown serves a list as an access point does that has no entry of its own.
+func onlyToTheKnown(list withhold.Server) http.Handler {
+	return wire.Endpoint(wire.CBOR, 1<<10, func(r *http.Request, has withheld.Version) (originapi.Parts, error) {
+		if _, isKnown := trust.Peer(r.TLS); !isKnown {
+			return nil, nil
+		}
+		return list.Withheld(r.Context(), has)
+	})
+}

@@ -72,8 +72,11 @@ func (w *withholding) ends(p permit) error {
 	return nil
 }
 
+// isEnrolledAgain reports a tablet whose list is all from before its credential.
+func (w *withholding) isEnrolledAgain() bool { return w.list.Bound() == 0 && w.list.Cluster() != 0 }
+
 func (w *withholding) isBanned() bool {
-	return w.list.Revokes(w.self) || w.earlier.isBanned(w.list.Version())
+	return w.list.Revokes(w.self) && !w.isEnrolledAgain() || w.earlier.isBanned(w.list.Version())
 }
 
 // ban gives the refusal of a tablet that is revoked, or nil.
@@ -122,6 +125,8 @@ func (w *withholding) hearRefusal(refusal error) (hadProof bool) {
 	err := w.list.Hear(proof)
 	if err != nil {
 		slog.Debug("the proof of a revocation was not taken", "error", err)
+	} else if proof != nil {
+		w.list.Meet(w.list.Cluster())
 	}
 	return proof != nil
 }
