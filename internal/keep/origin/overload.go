@@ -27,6 +27,8 @@ const (
 // gates bound the work that anyone can cause, so that etcd and the leader keep their share of the node.
 type gates struct {
 	handshakes, reads, lookups, renewals *wire.Gate
+	// lists is for signing and checking parts of the list of what is withheld, of which a caller can ask for a megabyte.
+	lists *wire.Gate
 	// nodeHandshakes lets a node that returns reach the others ahead of its own former clients.
 	nodeHandshakes *wire.Gate
 	nodeHost       string
@@ -44,7 +46,7 @@ func newGates(c *Config, shed func(work string)) gates {
 	return gates{
 		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2), nodeHost: c.Authority.NodeHost(),
 		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups), renewals: gate("renewal", mostRenewals),
-		detours: newDetours(cores * readsPerCore),
+		lists: gate("list", max(cores/2, 1)), detours: newDetours(cores * readsPerCore),
 	}
 }
 

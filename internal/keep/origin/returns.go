@@ -20,18 +20,50 @@ import (
 // errRolledBack stops a node for good.
 var errRolledBack = errors.New("its cluster has been rolled back")
 
-// returns takes them.
+// returns takes them, and gives devices the parts that they lack.
 type returns struct {
 	*Withheld
 	guard *wire.Guard
+	gate  *wire.Gate
 	// settings is nil with no mounted part.
 	settings *catalogue.Settings
 }
 
-func (t returns) take(r *http.Request, in originapi.Return) (done struct{}, err error) {
-	parts, err := withhold.Verify(t.authority.Bundle, in.Parts)
+// inTurn does some work on signatures. A sound access point waits for no tablet, since its look-ups wait for it.
+func (t returns) inTurn(r *http.Request, work func() error) error {
+	if caller, _ := trust.Peer(r.TLS); caller.Role != trust.RoleAP || t.guard.Revocations.Revoked(caller) {
+		err := t.gate.Enter(r.Context())
+		if err != nil {
+			return err
+		}
+		defer t.gate.Leave()
+	}
+	return work()
+}
+
+// give answers with what a device lacks.
+func (t returns) give(r *http.Request, has withheld.Version) (parts originapi.Parts, err error) {
+	err = t.inTurn(r, func() error {
+		parts = t.After(has)
+		return nil
+	})
 	if err != nil {
-		return done, wire.Errorf(http.StatusBadRequest, "%v", err)
+		return nil, err
+	}
+	return parts, wire.Hold(r.Context(), int64(parts.Bytes()))
+}
+
+func (t returns) take(r *http.Request, in originapi.Return) (done struct{}, err error) {
+	var parts []*withheld.Part
+	err = t.inTurn(r, func() (err error) {
+		parts, err = withhold.Verify(t.authority.Bundle, in.Parts)
+		if err != nil {
+			return wire.Errorf(http.StatusBadRequest, "%v", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return done, err
 	}
 	ours, ctx := t.catalogue.Withheld.Version(), Acting(r).Context()
 	var lost []withheld.Entry
@@ -54,8 +86,10 @@ func (t returns) take(r *http.Request, in originapi.Return) (done struct{}, err 
 	}
 	// One that enrolled again after the backup is refused until the merge, which it has just ended.
 	site, err := t.guard.Caller(r, trust.RoleAP)
-	if err != nil {
-		return done, nil //nolint:nilerr // Anybody may bring parts, and only a sound access point's word counts.
+	if wire.CredentialRefused(err) { // Anybody may bring parts, and only a sound access point's word counts.
+		return done, nil
+	} else if err != nil {
+		return done, err
 	}
 	return done, t.catalogue.Withheld.Complete(ctx, site)
 }

@@ -40,7 +40,7 @@ func (s *service) routes() {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
 	}
 	for pattern, handler := range map[string]wire.Handler{
-		"POST " + originapi.PathWithheld:  wire.Endpoint(wire.CBOR, smallBytes, s.withheld.serveAfter),
+		"POST " + originapi.PathWithheld:  wire.Endpoint(wire.CBOR, smallBytes, s.returns().give),
 		"POST " + originapi.PathReturn:    wire.Endpoint(wire.CBOR, originapi.MaxReturnBytes, s.returns().take),
 		"POST " + originapi.PathReinstate: wire.Endpoint(wire.CBOR, originapi.MaxListBytes, s.returns().reinstate),
 	} {

@@ -154,7 +154,7 @@ func (s *service) takeOverList(ctx context.Context) error {
 }
 
 func (s *service) returns() returns {
-	return returns{Withheld: s.withheld, guard: &s.guard, settings: s.lent.TabletSettings.stored()}
+	return returns{Withheld: s.withheld, guard: &s.guard, gate: s.gates.lists, settings: s.lent.TabletSettings.stored()}
 }
 
 // startChores starts those that differ between a node that votes and one that only serves.

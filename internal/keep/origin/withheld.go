@@ -186,7 +186,3 @@ func (w *Withheld) follow(ctx context.Context) error {
 
 // Withheld implements Services.
 func (s *service) Withheld() *Withheld { return s.withheld }
-
-func (w *Withheld) serveAfter(_ *http.Request, has withheld.Version) (originapi.Parts, error) {
-	return w.After(has), nil
-}
