@@ -80,7 +80,7 @@ func (st *step) lacks(ap int32, entry *Entry) int64 {
 	switch {
 	case !st.hasAnswered(ap) && st.snapshot.underWay():
 		return r.AheadMissing
-	case !st.hasAnswered(ap) || inChain && r.Behind && r.AheadMissing == 0: // The second is an earlier release.
+	case !st.hasAnswered(ap):
 		return (entry.Bytes + entry.Later) / int64(max(st.census.up, 1))
 	case inChain && entry.Reason.Repair():
 		return r.PendingMissing + r.AheadMissing

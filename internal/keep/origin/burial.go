@@ -2,16 +2,11 @@ package origin
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 )
-
-// readsPacks is the first protocol number whose nodes read packs.
-const readsPacks = 2
 
 // buryEvery, times a node's number, lets the first node that is up do most of the work.
 const buryEvery = 2 * time.Second
@@ -28,9 +23,4 @@ func (s *service) buryPurged(ctx context.Context) {
 			due = more && err == nil
 		}
 	}
-}
-
-// allSpeak reports whether every node answers with at least a protocol number.
-func (s *service) allSpeak(ctx context.Context, least int) bool {
-	return !slices.ContainsFunc(s.Nodes(ctx), func(node originapi.Node) bool { return node.Protocol < least })
 }

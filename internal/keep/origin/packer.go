@@ -77,7 +77,7 @@ func (p *packer) due() []title.Hash {
 // round goes on past a version that can't be packed.
 func (p *packer) round(ctx context.Context) error {
 	roots := p.due()
-	if len(roots) == 0 || p.lacksBucket() != nil || !p.allReadPacks(ctx) {
+	if len(roots) == 0 || p.lacksBucket() != nil {
 		return nil
 	}
 	err := p.bucket.CheckRanges(ctx, noteOwner)
@@ -102,11 +102,6 @@ func (p *packer) round(ctx context.Context) error {
 		}
 	}
 	return cmp.Or(p.drop(ctx), failure)
-}
-
-// allReadPacks needs no answer from a node that is down, once the bucket has a pack: all gave one before the first.
-func (p *packer) allReadPacks(ctx context.Context) bool {
-	return p.stores.packed.HasAnyPack() || p.allSpeak(ctx, readsPacks)
 }
 
 // errUndropped ends a round, or a bucket that deletes nothing would come to hold everything twice.

@@ -222,7 +222,7 @@ func TestATitleOutlastsThePacksThatItsChunksWereFoundIn(t *testing.T) {
 	awaitKeys(c, bucket, 0, 0)
 }
 
-func TestNothingIsPackedUntilEveryNodeSaysThatItReadsPacks(t *testing.T) {
+func TestANodeReadsThePacksThatWereMadeBeforeItFirstStarted(t *testing.T) {
 	t.Parallel()
 	c, bucket, _ := packing(t, 3)
 	startTwoOnOutsideEtcd(t, c)
@@ -231,7 +231,7 @@ func TestNothingIsPackedUntilEveryNodeSaysThatItReadsPacks(t *testing.T) {
 		films = append(films, publishLong(c, fmt.Sprint(film), uint64(film)))
 	}
 	c.AwaitHealed()
-	require.Never(t, func() bool { return len(bucket.Keys(packKeys)) > 0 }, 20*packPause, packPause)
+	require.Eventually(t, func() bool { return len(bucket.Keys(packKeys)) > 0 }, origintest.Patience, packPause)
 	c.StartAll()
 	awaitKeys(c, bucket, len(films), len(films))
 	for film, objects := range films {

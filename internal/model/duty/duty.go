@@ -115,7 +115,7 @@ type Report struct {
 	// Keys 20 and 22 were the newest formats that it read.
 	// Behind says that it lacks a part of Ahead, and has room to go on filling it.
 	Behind bool `cbor:"21,keyasint,omitzero"`
-	// AheadMissing is the bytes of Ahead that are not yet verified. An earlier release sends only Behind.
+	// AheadMissing is the bytes of Ahead that are not yet verified.
 	AheadMissing int64 `cbor:"30,keyasint,omitzero"`
 	// ActiveBytes is the size of Active. It is zero from an earlier release.
 	ActiveBytes int64 `cbor:"40,keyasint,omitzero"`

@@ -114,14 +114,6 @@ func (s *Store) openUnlessFailed(ctx context.Context, at place, failed failedRea
 	return reader, err
 }
 
-// HasAnyPack reports, from memory, whether the bucket has one.
-func (s *Store) HasAnyPack() bool {
-	for range s.written.Range {
-		return true
-	}
-	return false
-}
-
 func (s *Store) isLikely(at place) bool {
 	_, written := s.written.Load(at.pack.Name)
 	return written && !s.isDamaged(at)
