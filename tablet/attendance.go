@@ -5,7 +5,9 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
+	"strings"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/viewing"
@@ -18,6 +20,12 @@ type attendance struct {
 	open map[context.Context]bool
 	// reuses is set once one has carried two chunks. With an encrypted film, ffmpeg closes each after its first.
 	reuses bool
+}
+
+// isFFmpegsOwn reports a request on a connection that ffmpeg itself keeps. A proxy closes idle ones while the film
+// plays, and does not pass the Connection header on.
+func isFFmpegsOwn(r *http.Request) bool {
+	return isFFmpeg(r) && strings.EqualFold(r.Header.Get("Connection"), "keep-alive")
 }
 
 // join reports whether a connection is new.
@@ -62,6 +70,13 @@ func (c *claimant) attend(connection context.Context, f *feed) {
 
 // countUntilLeft counts what a player that has just left could have played. The rest waits for it to ask again.
 func (c *claimant) countUntilLeft(passage *viewing.Passage) {
+	c.countWaiting(passage, func(p *viewing.Playtime) {
+		p.PlaysOn = p.PlaysOn && c.attending[passage] != nil // It may be back already.
+	})
+}
+
+// countWaiting takes a sign of a player that comes with no chunk. note may change what follows, under the tablet's lock.
+func (c *claimant) countWaiting(passage *viewing.Passage, note func(*viewing.Playtime)) {
 	c.tablet.mu.Lock()
 	waiting := passage.Playtime.Waiting
 	c.tablet.mu.Unlock()
@@ -69,11 +84,11 @@ func (c *claimant) countUntilLeft(passage *viewing.Passage) {
 		return
 	}
 	err := c.count(passage, func(p *viewing.Passage) float64 {
-		p.Playtime.PlaysOn = p.Playtime.PlaysOn && c.attending[passage] != nil // It may be back already.
+		note(&p.Playtime)
 		return 0
 	})
 	if err != nil {
-		slog.Warn("the end of a view can't be noted", "error", err)
+		slog.Warn("the time that a player had read ahead can't be counted", "error", err)
 	}
 }
 

@@ -33,6 +33,9 @@ func (r *rider) played() (seconds float64) {
 	return seconds
 }
 
+// asFFmpegItself has the header by which ffmpeg asks to keep a connection, which no proxy passes on.
+var asFFmpegItself = append([]string{"Connection", "keep-alive"}, asFFmpeg...)
+
 // hourAhead is a view of a film of an hour, in 60 chunks, whose player reads as far ahead as it is told to.
 type hourAhead struct {
 	*rider
@@ -57,7 +60,9 @@ func readAhead(w *world, chunks int, header []string, keepsConnections bool) *ho
 func (h *hourAhead) read(index int) {
 	request, err := http.NewRequestWithContext(h.limit(), http.MethodGet, fmt.Sprintf("%s2-%d.ts", h.view, index), nil)
 	require.NoError(h.w, err)
-	request.Header.Set(h.header[0], h.header[1])
+	for i := 0; i < len(h.header); i += 2 {
+		request.Header.Set(h.header[i], h.header[i+1])
+	}
 	answer, err := h.player.RoundTrip(request)
 	require.NoError(h.w, err)
 	defer answer.Body.Close()
@@ -75,7 +80,7 @@ func (h *hourAhead) requireCount(least float64) {
 }
 
 func TestWhatFFmpegHasReadAheadCountsUntilItLeaves(t *testing.T) {
-	h := readAhead(newWorld(t), 60, asFFmpeg, true)
+	h := readAhead(newWorld(t), 60, asFFmpegItself, true)
 	h.requireCount(50)
 	h.letPass(100)
 	h.requireCount(210)
@@ -91,7 +96,7 @@ func TestWhatFFmpegHasReadAheadCountsUntilItLeaves(t *testing.T) {
 }
 
 func TestAFilmThatIsReadAtOnceAndThenPlayedCountsInFull(t *testing.T) {
-	for name, header := range map[string][]string{"a browser": asBrowser, "ffmpeg with a connection for each chunk": asFFmpeg} {
+	for name, header := range map[string][]string{"a browser": asBrowser, "ffmpeg with a connection for each chunk": asFFmpegItself} {
 		t.Run(name, func(t *testing.T) {
 			h := readAhead(newWorld(t), 60, header, false)
 			h.requireCount(50)
@@ -116,6 +121,27 @@ func TestInMidFilmOnlyAnotherRequestShowsThatAPlayerIsStillThere(t *testing.T) {
 	h.requireCount(50)
 	h.read(30)
 	h.requireCount(610)
+}
+
+func TestAProxyThatClosesItsIdleConnectionsEndsNoView(t *testing.T) {
+	h := readAhead(newWorld(t), 60, asFFmpeg, true)
+	h.player.CloseIdleConnections()
+	h.until(func() bool { return len(h.claimant.attending) == 0 })
+	require.Never(t, func() (left bool) {
+		h.locked(func() { left = !h.claimant.passages[path.Base(h.view)].Playtime.PlaysOn })
+		return left
+	}, 100*time.Millisecond, 10*time.Millisecond)
+	h.letPass(1800)
+	require.InDelta(t, 3600, h.played(), 1e-6)
+}
+
+func TestARequestThatGetsNothingShowsThatAPlayerIsStillThere(t *testing.T) {
+	h := readAhead(newWorld(t), 10, asBrowser, true)
+	h.goTo(nil)
+	h.chunkTimeout = 50 * time.Millisecond
+	h.letPass(600)
+	require.Equal(t, http.StatusServiceUnavailable, h.w.call(http.MethodGet, h.view+"2-59.ts", "", asBrowser...).StatusCode)
+	require.InDelta(t, 600, h.played(), 1e-6)
 }
 
 func TestAReportBooksNoMoreThanItsViewsAgeAllows(t *testing.T) {

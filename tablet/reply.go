@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
@@ -113,14 +114,16 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 		stop = w.sendHeaderWithTheLink(f, index, wholeBody)
 	}
 	b, part, err := w.serve(f, index, stop)
-	if err == nil && wholeBody {
+	if err != nil {
+		f.view.tablet.claimant.countWaiting(f.view.passage, func(*viewing.Playtime) {}) // The player was there until now.
+		return b, part, err
+	}
+	if wholeBody {
 		w.finishFiller()
 	}
-	if err == nil {
-		w.inHand, w.bytesLeft = b, len(b)
-		w.timeLeft = w.paceOf(f, part, asked)
-	}
-	return b, part, err
+	w.inHand, w.bytesLeft = b, len(b)
+	w.timeLeft = w.paceOf(f, part, asked)
+	return b, part, nil
 }
 
 // putDown ends the use of the bytes that await gave last.
@@ -147,7 +150,7 @@ func (w *reply) play(ctx context.Context, f *feed, index int32, p pace) ([]byte,
 	if w.asked == nil {
 		w.asked = f.view.standpoint()
 		w.asked.keepsSound = isBrowser(w.request)
-		if isFFmpeg(w.request) {
+		if isFFmpegsOwn(w.request) {
 			f.view.tablet.claimant.attend(wire.Linger(w.request), f)
 		}
 	}
