@@ -25,9 +25,10 @@ A stock player says nothing of what it shows. One that has read ten minutes ahea
 
 `viewing.Playtime` holds the rule, and `claimant.count` is its one caller. The signs are these:
 
-- In mid-film, the next request. A player that plays on must make one before it runs out.
+- In mid-film, the next request. A player that plays on must make one before it runs out. At first only a request that got its chunk counted, so a browser that played its 600 s during an outage counted 50.
 - Once the player has the last chunk it needs to make none, so the rest counts by time alone. That is saved, and outlasts a restart and the view itself.
 - ffmpeg's hanging up ends that. We watched mpv's sockets after it had read a whole film: its two connections stay open for as long as it plays. So the tablet no longer closes them when they are idle. They say something only if one has carried two chunks, since ffmpeg reuses none for encrypted segments.
+  They must also be ffmpeg's own, which its `Connection: keep-alive` shows. An independent test put nginx between, which closes an idle connection after 60 s, and the rest of the film was not counted.
 
 One allowance of twice the time plus a buffer would count 170 s for a minute in mpv. So there are two, of which the larger holds: the time plus 50 s, and twice the time plus 10 s. That minute counts 130 s.
 Time in which a player has nothing in hand earns no credit, or an hour's pause would let the next seek count a whole buffer.
@@ -87,7 +88,8 @@ To bound them by credential, an access point would have to send its name beside 
 - A player other than ffmpeg that has read to the film's end, and is closed, is counted to the end. Of real players only hls.js is known to read more than a minute ahead: up to 60 MB or 600 s.
 - A player that reads far ahead at the ordinary speed counts up to twice its time, since it might be playing at twice the speed.
 - A copy of a spool in which time is waiting counts that time again. Make an image of a tablet five minutes after its last film, or without its spool.
-- A faulty tablet of one seat can still add 8 TB in a month, if nobody reads the status. One on the shared credential that also draws new meters gets 4 GB at each access point that it meets.
+- Tablets that share a credential of the operator's making, with one vehicle's name or none, are bounded as one. A wider bound for each new meter would free the faulty tablet too.
+- A faulty tablet of one seat can still add 8 TB in a month, if nobody reads the status, and one that also makes up its seats 130 TB. One on the shared credential that also draws new meters gets 4 GB at each access point that it meets.
 
 ## Tests
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -100,6 +101,28 @@ func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	got := frames("-ss", "60")
 	isFive := strings.HasPrefix(ffmpeg(t, dir, "-version"), "ffmpeg version 5.")
 	known.Bug(t, isFive && got == 10, "with ffmpeg 5 no frame follows a seek, and with this one %d of 10 do", got)
+}
+
+func TestKnownIssueACopyOfASpoolCountsWhatWaitedAgain(t *testing.T) {
+	h, copied := readAhead(newWorld(t), 60, asBrowser, true), t.TempDir()
+	h.letPass(3600)
+	h.halt()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(h.cfg.Spool)))
+	for _, spool := range []string{h.cfg.Spool, copied} {
+		next := h.w.rider(withSpool(spool))
+		next.played()
+		next.halt()
+	}
+	paid := h.w.paidFor(h.cfg.Spool, copied)
+	known.Bug(t, paid < 3601, "%g s are counted of 3600", paid)
+}
+
+func TestKnownIssueAThumbnailInALargeChunkDoesNotComeOverCellular(t *testing.T) {
+	w := newWorld(t)
+	w.filmWithPreviews(2 * smallChunk)
+	top := w.call(http.MethodGet, w.rider(withCellular(w)).address()+"/titles/film/published.m3u8", "")
+	frame := w.call(http.MethodGet, top.beside("5.bin"), "", "Range", "bytes=0-999")
+	known.Bug(t, frame.StatusCode == http.StatusPartialContent, "the thumbnail gets %d", frame.StatusCode)
 }
 
 func TestKnownIssueABrowserThatLeavesWithAFilmsEndInHandCountsAllOfIt(t *testing.T) {

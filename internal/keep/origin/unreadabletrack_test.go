@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 func TestSitesAreToldToKeepATrackThatNoNodeCanRead(t *testing.T) {
@@ -21,6 +22,11 @@ func TestSitesAreToldToKeepATrackThatNoNodeCanRead(t *testing.T) {
 	entry := c.Publish(origintest.Draft("film", 1, 3, 100))
 	manifest, err := c.Operator.Manifest(t.Context(), entry.Manifest)
 	require.NoError(t, err)
+	require.True(t, lossesWithoutTracks(t, c).MayInclude(chunk.ID{Track: manifest.Tracks[0].ID}))
+}
+
+// lossesWithoutTracks gives what sites are told once a lone node has lost the manifest and the tracks of "film".
+func lossesWithoutTracks(t *testing.T, c *origintest.Cluster) duty.Losses {
 	stopAndLoseManifest(t, c, "film")
 	require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[0].Dir, origin.OutlinesName)))
 	hosts := make(chan *origin.Host, 1)
@@ -32,5 +38,5 @@ func TestSitesAreToldToKeepATrackThatNoNodeCanRead(t *testing.T) {
 	c.StartAll()
 	host := <-hosts
 	require.Eventually(t, func() bool { return !host.Losses().Unknown }, origintest.Patience, packPause)
-	require.True(t, host.Losses().MayInclude(chunk.ID{Track: manifest.Tracks[0].ID}))
+	return host.Losses()
 }
