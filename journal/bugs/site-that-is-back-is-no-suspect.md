@@ -6,7 +6,8 @@
 
 **Fix.** The board keeps each site's last spell of each kind of fault. A report's passes take the gravest that overlaps the time of which it tells, and keep it for as long as the report's figures count.
 
-- A tablet without cellular reports at the next site that works, which may be the dead one once it is back. So the time runs from the vehicle's last report, or the stall's start if that is earlier.
+- A tablet without cellular reports at the next site that works, which may be the dead one once it is back. So the time covers all that the report says was played or waited, and runs from the vehicle's last report if that is earlier.
+  At first it left out what was played. An independent test then lost the suspect of a bus whose other tablet had just reported.
 - A fault is found late: a loss after 7 s, a quiet radio after three misses. So each spell begins a little before it was found.
 - A vehicle remembers 24 sites, and now forgets the sound ones first.
 

@@ -113,12 +113,13 @@ func (g *Group) pass(f faults, ap int32, since, now float64, mostSites int) {
 }
 
 // tellsSince gives about the time from which a report tells. A tablet without cellular reports a stall only at the next site that works.
+// The vehicle's last report may be another tablet's, so it can only make that time earlier.
 func (b *Board) tellsSince(now float64, vehicle string, f *Figures) float64 {
-	waited := now - f[StalledSeconds] - f[StartSeconds]
+	since := now - f[StalledSeconds] - f[StartSeconds] - f[PlayedSeconds]
 	if g := b.vehicles[vehicle]; g != nil {
-		return min(waited, g.heard)
+		return min(since, g.heard)
 	}
-	return waited - f[PlayedSeconds]
+	return since
 }
 
 // A Suspect is a site that had a fault when a group passed it.

@@ -42,6 +42,15 @@ func TestASuspectHasTheFaultOfTheTimeOfTheStall(t *testing.T) {
 			s.live(120, "")
 			s.tell(20, joined(1), missed(0), joined(2))
 		}, wasDown},
+		"told long after it was back, and just after another tablet's report": {func(s *street) {
+			s.live(60, Down)
+			s.live(120, "")
+			s.tell(0, joined(2))
+			s.Hear(s.now, &Report{
+				Vehicle: "bus", Line: "7", Routed: true, Passes: []Pass{joined(1), missed(0), joined(2)},
+				Figures: map[Figure]float32{PlayedSeconds: 160, StalledSeconds: 20},
+			})
+		}, wasDown},
 		"many sites ago": {func(s *street) {
 			s.live(60, Down)
 			s.tell(20, missed(0))
