@@ -2,7 +2,9 @@ package ap
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -24,8 +26,9 @@ const (
 	// Every IPv6 link carries tunnelPackets, and every IPv4 host takes leastPackets.
 	tunnelPackets, leastPackets fleetapi.PacketLimit = 1280, 576
 	// packetHeaders are those of IPv6 and TCP.
-	packetHeaders = 60
-	echoWait      = 3 * time.Second
+	packetHeaders  = 60
+	echoWait       = 3 * time.Second
+	agreeingTrials = 3
 	// A link is tried once it has brought no chunk's bytes for starvedAfter, though somebody waited, or has had no stream for
 	// unheardAfter. That leaves time for an election, and for a lost node's sites to move.
 	starvedAfter, unheardAfter = 2 * time.Second, 20 * time.Second
@@ -129,7 +132,7 @@ func (t *packetTrial) run(ctx context.Context) {
 	}
 }
 
-// revise changes the limit only if two trials agree, since a link that is down for a moment can look like a narrow one.
+// revise changes the limit only if several trials agree, since a link that loses packets at random can look like a narrow one.
 func (t *packetTrial) revise(ctx context.Context, was fleetapi.PacketLimit) (changed bool) {
 	nodes := t.origin.URLs
 	t.turn++
@@ -138,8 +141,10 @@ func (t *packetTrial) revise(ctx context.Context, was fleetapi.PacketLimit) (cha
 	if !known || limit == was {
 		return false
 	}
-	if again, known := t.try(ctx, node); !known || again != limit {
-		return false
+	for range agreeingTrials - 1 {
+		if again, known := t.try(ctx, node); !known || again != limit {
+			return false
+		}
 	}
 	t.backhaul.packets.setLimit(limit)
 	wire.OnSocket(t.cfg.Listener, func(fd int) { limitPackets(fd, limit) }) // Neighbours call over the same link.
@@ -151,35 +156,62 @@ func (t *packetTrial) revise(ctx context.Context, was fleetapi.PacketLimit) (cha
 	return true
 }
 
-// try begins with the smallest packets, so that an origin which does not answer is asked only once.
+// try begins with a short message, so that an origin which does not answer is asked only once.
 func (t *packetTrial) try(ctx context.Context, node string) (limit fleetapi.PacketLimit, known bool) {
-	short, long := t.echo(ctx, node, leastPackets)
-	if !long {
-		return fleetapi.NoPacketSizeHelps, short && ctx.Err() == nil
+	if !t.answers(ctx, node) {
+		return 0, false
+	}
+	if err := t.echoLong(ctx, node, leastPackets); err != nil {
+		return fleetapi.NoPacketSizeHelps, errors.Is(err, errOvertaken) && errors.Is(t.echoLong(ctx, node, 0), errOvertaken)
 	}
 	for _, limit := range []fleetapi.PacketLimit{0, tunnelPackets} {
-		if _, long := t.echo(ctx, node, limit); long {
-			return limit, true
+		if err := t.echoLong(ctx, node, limit); !errors.Is(err, errOvertaken) {
+			return limit, err == nil
 		}
 	}
-	return leastPackets, ctx.Err() == nil
+	return leastPackets, true
 }
 
-// echo reports whether a short message, and then a long one, came back over a new connection.
-func (t *packetTrial) echo(ctx context.Context, node string, limit fleetapi.PacketLimit) (short, long bool) {
+var errOvertaken = errors.New("a short message that was sent later came back first")
+
+// echoLong gives errOvertaken if the link has dropped the message. A refusal or mere silence is no sign of that:
+// a busy origin or a full queue would hold up a short message too.
+func (t *packetTrial) echoLong(ctx context.Context, node string, limit fleetapi.PacketLimit) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	wait := t.backhaul.path.allowTrips(echoWait)
+	chase := time.AfterFunc(wait/2, func() {
+		if t.answers(ctx, node) && pause.For(ctx, wait/2) {
+			cancel(errOvertaken)
+		}
+		cancel(nil)
+	})
+	defer chase.Stop()
+	if err := t.echo(ctx, node, limit, fleetapi.MaxEchoBytes/2); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// answers reports whether a short message in the smallest packets comes back in time.
+func (t *packetTrial) answers(ctx context.Context, node string) bool {
+	ctx, cancel := context.WithTimeout(ctx, t.backhaul.path.allowTrips(echoWait))
+	defer cancel()
+	return t.echo(ctx, node, leastPackets, 1) == nil
+}
+
+// echo has a message sent back over a new connection.
+func (t *packetTrial) echo(ctx context.Context, node string, limit fleetapi.PacketLimit, size int) error {
 	transport := wire.NewTransport(t.cfg.Credential.OriginTLS(), dialWithin(limit))
 	defer transport.CloseIdleConnections()
-	passes := func(size int) bool {
-		ctx, cancel := context.WithTimeout(ctx, t.backhaul.path.allowTrips(echoWait))
-		defer cancel()
-		body, _ := wire.CBOR.Marshal(make([]byte, size)) // Bytes always have an encoding.
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, node+fleetapi.PathEcho, bytes.NewReader(body))
-		if err != nil {
-			return false
-		}
-		response, err := transport.RoundTrip(request) //nolint:bodyclose // Decode closes it.
-		return err == nil && wire.CBOR.Decode(response, fleetapi.MaxEchoBytes, new([]byte)) == nil
+	body, _ := wire.CBOR.Marshal(make([]byte, size)) // Bytes always have an encoding.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, node+fleetapi.PathEcho, bytes.NewReader(body))
+	if err != nil {
+		return err
 	}
-	short = passes(1)
-	return short, short && passes(fleetapi.MaxEchoBytes/2)
+	response, err := transport.RoundTrip(request) //nolint:bodyclose // Decode closes it.
+	if err != nil {
+		return err
+	}
+	return wire.CBOR.Decode(response, fleetapi.MaxEchoBytes, new([]byte))
 }
