@@ -31,6 +31,12 @@ A note among the temporary files names the mount point, so that a restart refuse
 The restarted node founded an empty cluster on the disk below. When the disk came back it wrote that cluster's ID there, and then took its own log for damaged.
 Next we wrote the note at every start. That refused an operator who had killed a node, and taken its sound disk away to salvage it. So it is now written when the disk is seen to go, when a daemon ends with an error, and just before etcd panics.
 
+An independent fault test then found three gaps:
+
+- The origin's unit had a private `/tmp`, which systemd empties at each restart, by its manual. With the note deleted so, one node of three rejoined on the disk below. The unit now keeps `$TMPDIR` in `/run`, as the other two do.
+- A site whose disk was mounted only after its start went on filling the flash through its open files, wrote its tables to the disk, and was "settled". An origin node had a check of its own. A daemon now also ends when a disk is mounted over its folder. It may still write there for a second.
+- A folder that was a link, and had been pointed at a spare disk, was refused for the dead one. The note now counts only if the folder leads to the disk below.
+
 ## Test
 
 `TestNothingIsMadeUnderABareMountPoint` in internal/base/durable, and `TestASiteSparesTheFlashAndEndsWhenItsDiskIsBack` in internal/cli.

@@ -31,6 +31,8 @@ var pins sync.Map
 type Pin struct {
 	dir, mountPoint string
 	device          uint64
+	// unsure says that the folder could not be looked at, so that its true mount point may lie deeper.
+	unsure bool
 	// note is a temporary file that names the mount point, once the daemon has failed or seen its disk go.
 	// Its next start must not take the bare mount point for a new, empty disk.
 	note   string
@@ -44,15 +46,29 @@ func PinFolder(dir string) (*Pin, error) {
 		return nil, err
 	}
 	p := &Pin{dir: dir, note: SparePath("mount", dir)}
-	if earlier, err := os.ReadFile(p.note); err == nil && len(earlier) > 0 && isOwn(p.note) && isBare(string(earlier)) {
+	_, err = os.Stat(dir)
+	p.unsure = err != nil && !errors.Is(err, fs.ErrNotExist)
+	p.mountPoint, p.device = mountOf(dir)
+	earlier, _ := os.ReadFile(p.note) // There is seldom one.
+	if len(earlier) > 0 && isOwn(p.note) && p.isBelow(string(earlier)) && isBare(string(earlier)) {
 		return nil, fmt.Errorf("%s: %w at %s. To use the disk below in its place, delete %s", dir, ErrUnmounted, earlier, p.note)
 	}
-	_ = os.Remove(p.note) // There is seldom one.
-	p.mountPoint, p.device = mountOf(dir)
+	_ = os.Remove(p.note)
 	if p.mountPoint != "" {
 		pins.Store(p, nil)
 	}
 	return p, nil
+}
+
+// isBelow reports whether a disk at a mount point would cover a part of the pinned one.
+func (p *Pin) isBelow(mountPoint string) bool {
+	return mountPoint != p.mountPoint && (p.mountPoint == "" || within(p.mountPoint, mountPoint))
+}
+
+// isCovered reports a disk that came after the daemon had begun. Its open files would stay below, and new ones go above.
+func (p *Pin) isCovered() bool {
+	mountPoint, _ := mountOf(p.dir)
+	return !p.unsure && mountPoint != "" && p.isBelow(mountPoint)
 }
 
 // Release ends the pin, after the daemon's last write. A daemon that was not told to stop may have been ended by its disk.
@@ -83,10 +99,16 @@ func (p *Pin) leaveNote() {
 	})
 }
 
-// Watch returns ErrRemounted once another device is mounted in the disk's place, or nil when ctx ends.
+// Watch returns ErrRemounted once another device is mounted in the disk's place or over the folder, or nil when ctx ends.
 // It may hang with the disk, so nothing should wait for it.
 func (p *Pin) Watch(ctx context.Context) error {
-	for wasGone := false; p.mountPoint != "" && pause.For(ctx, watchEvery); {
+	for wasGone := false; pause.For(ctx, watchEvery); {
+		if p.isCovered() {
+			return fmt.Errorf("%s: %w", p.dir, ErrRemounted)
+		}
+		if p.mountPoint == "" {
+			continue
+		}
 		device, err := deviceOf(p.mountPoint)
 		gone := p.check()
 		if gone != nil && !wasGone {

@@ -1,9 +1,11 @@
 package durable_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -105,4 +107,37 @@ func TestACrashLeavesWordOfTheDiskAndAKillDoesNot(t *testing.T) {
 		_, err = durable.PinFolder(disk)
 		require.Equal(t, crashed, err != nil, err)
 	}
+}
+
+// A daemon that began before its disk would go on with its open files below, and make new ones above.
+func TestADiskThatIsMountedOverARunningDaemonEndsIt(t *testing.T) {
+	if !mounttest.Inside(t) {
+		return
+	}
+	dir := t.TempDir()
+	pin, err := durable.PinFolder(dir)
+	require.NoError(t, err)
+	mounttest.Plug(t, dir)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.ErrorIs(t, pin.Watch(ctx), durable.ErrRemounted)
+}
+
+func TestAFolderThatWasMovedToAnotherDiskStartsThere(t *testing.T) {
+	if !mounttest.Inside(t) {
+		return
+	}
+	dead, spare, link := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "link")
+	unplug := mounttest.Plug(t, dead)
+	require.NoError(t, os.Symlink(dead, link))
+	pin, err := durable.PinFolder(link)
+	require.NoError(t, err)
+	unplug()
+	pin.Release(false)
+
+	mounttest.Plug(t, spare)
+	require.NoError(t, os.Remove(link))
+	require.NoError(t, os.Symlink(spare, link))
+	_, err = durable.PinFolder(link)
+	require.NoError(t, err)
 }
