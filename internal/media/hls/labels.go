@@ -24,10 +24,10 @@ func (taken Labels) Next(name, spoken string) string {
 	return text
 }
 
-// Quotable makes text fit between the quotes of an attribute, which has no escapes.
+// Quotable makes text fit between the quotes of an attribute, which has no escapes, and in which {$name} would be a variable.
 func Quotable(text string) string {
 	words := strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) })
-	return strings.ReplaceAll(strings.Join(words, " "), `"`, "'")
+	return strings.NewReplacer(`"`, "'", "{$", "{ $").Replace(strings.Join(words, " "))
 }
 
 // Language gives the tag that players match on, such as "pt" for "por", or "".
