@@ -85,6 +85,7 @@ so the catalogue's own merge and the closing are tried on real nodes, in `withhe
 
 Three nodes, three sites and four tablets of aa21c153 were replaced one by one, once with leases and once without. Six views ran throughout, and after each step titles were withdrawn and purged, which probes then tried to open.
 No view was cut and no closed title opened. The backup of aa21c153 was then restored under the upgraded devices, and the origin opened within 5 s of its start. The first run lost its withdrawals there, as told above, and the second none. That is a small town and a light load.
+`TestUpgrade -older` passes from aa21c153 too, and the folders that it wrote are now among that test's.
 
 Until a site is upgraded it confirms no purge, and has no say in reopening. Until a tablet is, it hears of revoked sites only from sites that are not.
 
