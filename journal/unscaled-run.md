@@ -5,6 +5,8 @@ locator that is told the contacts. When a vehicle leaves, they close its connect
 
 ## The harness
 
+The bridges and `htb` classes that this entry describes have since made way for [emulated links](rough-links.md).
+
 | choice | why |
 | --- | --- |
 | The shipped programs, with `--activity` and `--history` | The drill's own node process would have kept its wrappers, its shortcut for stocking and its raised request rate. The small programs may link no drill code, so they write JSON lines, which the drill turns into a trace |

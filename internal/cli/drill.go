@@ -22,6 +22,7 @@ import (
 type drillFlags struct {
 	drill.Options
 	log, judge string
+	links      string
 	asJSON     bool
 	unscaled   bool
 	rendition  int
@@ -39,6 +40,9 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 		Example: "  roadside drill town --json --log transfers.csv.gz",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if !f.unscaled && (cmd.Flags().Changed("links") || cmd.Flags().Changed("congestion-control")) {
+				return errors.New("--links and --congestion-control need --unscaled")
+			}
 			return f.run(cmd.Context(), args[0], cmd.OutOrStdout())
 		},
 	}
@@ -57,7 +61,9 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.DurationVar(&f.Grace, "grace", 0, "how long the bulk of a repair waits for power to return (default: the origin's)")
 	addLeaseFlag(flags, &f.Lease)
 	flags.BoolVar(&f.Faults, "faults", false, "inject random faults into nodes, network and disks (Linux)")
-	flags.BoolVar(&f.unscaled, "unscaled", false, "run the shipped programs from this one's folder, each in a network namespace, with real roams and tc (Linux)")
+	flags.BoolVar(&f.unscaled, "unscaled", false, "run the shipped programs from this one's folder, each in a network namespace, with real roams over emulated links (Linux)")
+	flags.StringVar(&f.links, "links", "clean", "with --unscaled: packet loss and wandering round trips: clean, rough, or a JSON file")
+	flags.StringVar(&f.Links.CongestionControl, "congestion-control", "cubic", "with --unscaled: every kernel's default for TCP")
 	flags.BoolVar(&f.EmptyStocks, "empty-stocks", false, "start with nothing in the tablets' own stocks")
 	flags.IntVar(&f.Seekers, "seekers", 0, "add this many tablets that keep seeking, and time their seeks")
 	flags.IntVar(&f.Browsers, "browsers", 0, "this many vehicles' passengers watch with hls.js in Chromium; what they show is set beside their score")
@@ -81,6 +87,9 @@ func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err er
 	}
 	if f.rendition != anyRendition {
 		f.Rendition = &f.rendition
+	}
+	if f.Links.Roughness, err = cluster.LoadRoughness(f.links); err != nil {
+		return err
 	}
 	if f.Namespaces = f.Faults || f.unscaled || f.KernelBackhaul > 0; f.Namespaces {
 		if err := netns.Enter(); err != nil {
@@ -116,6 +125,7 @@ func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err er
 		err = printJSON(out, result)
 	} else {
 		err = result.WriteSummary(out)
+		err = errors.Join(err, result.WriteTimekeeping(out))
 		if result.Browsers != nil {
 			err = errors.Join(err, result.Browsers.WriteSummary(out))
 		}

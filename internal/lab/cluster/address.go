@@ -34,15 +34,14 @@ func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 	switch {
 	case len(c.config.Machines.Hosts) > 0:
 		c.deal(n, nth)
+	case c.shipped():
+		return c.placeShipped(ctx, n)
 	case c.network != nil:
 		if n.host, err = c.network.AddHost(ctx); err != nil {
 			return err
 		}
 		n.Local, n.Address = true, net.JoinHostPort(n.host.IP.String(), originapi.DefaultPort)
 		n.listen = n.Address
-		if c.shipped() {
-			return n.tune(ctx)
-		}
 		n.disk, err = c.network.AddDisk(ctx, n.Dir)
 	default:
 		n.Local = true

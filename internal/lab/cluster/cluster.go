@@ -52,12 +52,13 @@ type Config struct {
 	// Namespaces gives each node a network namespace and a disk of its own, which Drop and SetFull
 	// need. The process must have called netns.Enter.
 	Namespaces bool
-	// KernelBackhaul, above 0, has the kernel shape each backhaul, at this multiple of the rate that
+	// KernelBackhaul, above 0, shapes each backhaul outside its process, at this multiple of the rate that
 	// the access point was configured with. It needs Namespaces.
 	KernelBackhaul float64
 	// Programs, if set, is a folder with the shipped programs, which then run in place of this one. They
-	// have no shapers and no faults but a kill. It needs Namespaces.
+	// have no shapers, and are joined by emulated Links. It needs Namespaces and KernelBackhaul.
 	Programs string
+	Links    LinkConfig
 	// RadioGuess is the radio rate that access points are configured with, as a multiple of the real one. 0 means 1.
 	RadioGuess float64
 	// LicenceServer is the URL to which access points pass requests for DRM licences.
@@ -78,6 +79,7 @@ type Cluster struct {
 	config    Config
 	authority *trust.Authority
 	network   *netns.Network
+	links     *links // only of shipped programs
 	reserved  []Port
 	lock      *os.File
 
@@ -121,6 +123,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	if c.config.Namespaces {
 		if c.network, err = netns.New(ctx); err != nil {
+			return err
+		}
+	}
+	if c.shipped() {
+		if c.links, err = newLinks(ctx, c.config.Links, c.config.City); err != nil {
 			return err
 		}
 	}
@@ -188,16 +195,12 @@ func (c *Cluster) issue(n *Node, role trust.Role, name string) error {
 // Shape gives all links the scenario's rates from now on.
 func (c *Cluster) Shape(ctx context.Context) error {
 	c.change(func() { c.shaped = true })
-	if c.config.KernelBackhaul == 0 {
+	if c.config.KernelBackhaul == 0 || c.shipped() {
 		return nil
 	}
-	if !c.shipped() {
-		if err := each(c.APs, func(n *Node) error { return n.host.Bunch(ctx, 1) }); err != nil {
-			return err
-		}
-	}
-	const queueSeconds = 2 // as in a cheap modem
-	return each(c.APs, func(n *Node) error { return n.host.Limit(ctx, n.backhaul*c.config.KernelBackhaul, queueSeconds) })
+	return each(c.APs, func(n *Node) error {
+		return errors.Join(n.host.Bunch(ctx, 1), n.host.Limit(ctx, n.backhaul*c.config.KernelBackhaul, modemQueue.Seconds()))
+	})
 }
 
 // Foretell tells the shapers when nodes, by address, will have no power, no backhaul or a slow one. Call it once.
@@ -235,6 +238,9 @@ func (c *Cluster) Close() error {
 	c.change(func() { c.closed = true })
 	nodes := slices.Concat(c.Tablets, c.APs, c.Servers, c.Origins)
 	err := errors.Join(each(nodes, (*Node).Kill), each(nodes, (*Node).removeDisk), os.RemoveAll(c.depot()))
+	if c.links != nil {
+		err = errors.Join(err, each(nodes, func(n *Node) error { return n.Plugs.close() }), c.links.hub.Close())
+	}
 	for _, port := range c.reserved {
 		err = errors.Join(err, port.Release())
 	}
@@ -277,11 +283,16 @@ func (c *Cluster) addNodes(ctx context.Context, role role, first, count int) (no
 	return nodes, nil
 }
 
-// change makes a change under the lock, and tells every process its conditions.
+// change makes a change under the lock, and gives every link and process its conditions.
 func (c *Cluster) change(do func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	do()
+	if c.links != nil && c.shaped {
+		for i, n := range c.APs {
+			c.links.setBackhaul(n.Plugs, i, n.backhaul*c.config.KernelBackhaul)
+		}
+	}
 	unreachable := c.unreachable()
 	for _, n := range slices.Concat(c.Origins, c.Servers, c.APs) {
 		if n.process != nil {

@@ -23,6 +23,8 @@ type Node struct {
 	Dir string
 	// Local is whether it runs on this machine.
 	Local bool
+	// Plugs is nil, unless it is a shipped program.
+	Plugs *Plugs
 
 	cluster *Cluster
 	role    role
@@ -42,6 +44,11 @@ func (n *Node) PowerOn() error {
 		return err
 	}
 	if n.Dark() {
+		if n.Plugs != nil {
+			if err := n.Plugs.reboot(context.Background()); err != nil {
+				return err
+			}
+		}
 		n.cluster.change(func() { n.dark = false })
 	}
 	if !n.Local {
@@ -85,7 +92,13 @@ func (n *Node) start(wanted func() bool) error {
 
 // PowerOff makes the node fall silent, with no connection closed, until PowerOn. What it has written
 // stays, synced or not.
-func (n *Node) PowerOff() { n.cluster.change(func() { n.dark = true }) }
+func (n *Node) PowerOff() {
+	if n.Plugs != nil {
+		n.Plugs.mute()
+		_ = n.Pause(true) // Only a process that is not ours can refuse.
+	}
+	n.cluster.change(func() { n.dark = true })
+}
 
 // Dark reports whether the node is between PowerOff and PowerOn.
 func (n *Node) Dark() bool {

@@ -16,7 +16,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/lab/netns"
 )
 
 // stopWithin is how long a program gets to end by itself. A busy machine deletes a tablet's chunks in a few seconds.
@@ -59,18 +58,28 @@ func (c *Cluster) AddTablets(ctx context.Context, count int) (err error) {
 
 func (c *Cluster) tabletPhysics() string { return c.path("tablets.json") }
 
-// tune sets how a node sends. A tablet sends little but to its own player.
-func (n *Node) tune(ctx context.Context) error {
-	// frames take 5 ms of the reference backhaul. Fewer cost a timer each, and more make slow links jerky.
-	const frames = 8
+// placeShipped gives a node its namespace and its links. A tablet also has a wire to this process, which is its player.
+func (c *Cluster) placeShipped(ctx context.Context, n *Node) (err error) {
+	add := c.network.AddUnwiredHost
 	if n.role == roleTablet {
-		return nil
+		add = c.network.AddHost
 	}
-	return errors.Join(n.host.Bunch(ctx, frames), n.host.UseCubic(ctx))
+	if n.host, err = add(ctx); err != nil {
+		return err
+	}
+	n.Local, n.Address = true, net.JoinHostPort(n.host.IP.String(), originapi.DefaultPort)
+	n.listen = n.Address
+	n.Plugs, err = c.links.plugIn(ctx, n.host, n.role, n.index)
+	return err
 }
 
-// Host is the node's network namespace, or nil if it has none.
-func (n *Node) Host() *netns.Host { return n.host }
+// Lag gives the packets that emulated links have carried since the last call, and how many of them this machine delivered late.
+func (c *Cluster) Lag() (packets, late int64) {
+	if c.links == nil {
+		return 0, 0
+	}
+	return c.links.internet.Lag()
+}
 
 // Activity is the file in which a shipped access point or tablet logs its transfers.
 func (n *Node) Activity() string { return n.cluster.path("logs", n.Name+".activity") }
@@ -97,7 +106,8 @@ func (n *Node) shippedCommand() []string {
 	c, s := n.cluster, n.spec()
 	origins := strings.Join(s.Origins, ",")
 	number := func(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
-	argv := []string{c.program(n.role)}
+	// The links and the players come first, since they are the world that the programs are tried in.
+	argv := []string{"nice", "-n", "5", c.program(n.role)}
 	switch n.role {
 	case roleOrigin:
 		argv = append(argv, "origin", "--data", s.Dir, "--keys", s.Credential, "--listen", s.Listen,
@@ -117,9 +127,9 @@ func (n *Node) shippedCommand() []string {
 			"--radio-rtt", number(p.RadioRTTMs)+"ms", "--backhaul-rtt", number(p.BackhaulRTTMs)+"ms")
 	case roleTablet:
 		argv = append(argv, "--spool", s.Dir, "--bundle", n.credential(), "--physics", c.tabletPhysics(), "--activity", n.Activity(),
-			"--listen", s.Listen, "--gateway", net.JoinHostPort(netns.Gateway, originapi.DefaultPort), "--wifi-interface", netns.WiFi)
+			"--listen", s.Listen, "--gateway", net.JoinHostPort(gateway.String(), originapi.DefaultPort), "--wifi-interface", wifi)
 		if s.Physics.CellularDistrictMbps > 0 {
-			argv = append(argv, "--origin", origins, "--cellular-interface", netns.Uplink)
+			argv = append(argv, "--origin", origins, "--cellular-interface", wan)
 		}
 	}
 	return append(argv, "--history", filepath.Join(s.Records, s.Name+HistoryExtension))

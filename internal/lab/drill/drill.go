@@ -237,6 +237,7 @@ func (d *Drill) Run(ctx context.Context) error {
 	return d.watched(ctx, func(ctx context.Context) error {
 		slog.Info("driving", "vehicles", len(d.options.Live.Vehicles), "seconds", d.options.City.ScoreToS)
 		d.foretell()
+		defer d.watchMachine(ctx)()
 		group, playing := errgroup.WithContext(ctx)
 		group.Go(func() error { return d.announceAway(playing) })
 		group.Go(func() error { return d.applyEvents(playing) })

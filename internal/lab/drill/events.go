@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/lab/shape"
+	"velmora.example/roadside.git/internal/lab/trace"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -169,6 +171,10 @@ func (d *Drill) findLeader(ctx context.Context) error {
 func (d *Drill) powerOff(n *cluster.Node) {
 	d.setDark(n, true)
 	n.PowerOff()
+	// A drill's own access point says this as its last words. A shipped one has none.
+	if ap := int32(slices.Index(d.Cluster.APs, n)); ap >= 0 && d.options.Street != nil {
+		d.trace.Add(trace.Entry{Offering: &trace.Offering{At: trace.At(time.Now()), AP: ap}})
+	}
 }
 
 func (d *Drill) powerOn(n *cluster.Node) error {

@@ -37,6 +37,7 @@ type Result struct {
 	Placements int `json:"placements"`
 	// Roles has "origin", "servers", "access_points" and "vehicles", on Linux.
 	Roles map[string]Role `json:"roles,omitempty"`
+	Timekeeping
 	// Browsers is nil for a drill without any.
 	Browsers *Agreement `json:"browsers,omitempty"`
 
@@ -90,12 +91,13 @@ func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Re
 		j.feedHolds(j.offerings[ap])
 	}
 	j.feedPlayers()
-	report, err := check.FilesSeenBy(check.Observer{Event: j.feedRequest, Violation: logViolation}, check.DefaultSlack, found.with(cluster.HistoryExtension)...)
+	report, err := check.FilesSeenBy(check.Observer{Event: j.feedRequest, Violation: j.violated}, check.DefaultSlack, found.with(cluster.HistoryExtension)...)
 	if err != nil {
 		return nil, err
 	}
 	j.result.Result, j.result.Browsers = j.scorer.Result(), j.agreement()
 	j.addReport(report)
+	j.starvation.report(&j.result.Timekeeping)
 	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
 	j.result.Finds = len(j.finds)
 	j.result.FindP50S, j.result.FindP99S = score.Quantile(j.finds, 0.5), score.Quantile(j.finds, 0.99)
@@ -114,8 +116,9 @@ type judge struct {
 	// views is how many the scenario must have, by the entries.
 	views int32
 
-	finds    []float64
-	admitted admissions
+	finds      []float64
+	admitted   admissions
+	starvation starvation
 
 	scorer *score.Scorer
 	shard  *score.Shard
@@ -127,8 +130,13 @@ type judge struct {
 	result   Result
 }
 
-func logViolation(p check.Promise, description string) {
-	slog.Error("violation", "promise", p.String(), "what", description)
+// violated logs a violation, and whether a machine was starved during the wait or request that the event ended.
+func (j *judge) violated(p check.Promise, e *history.Event, description string) {
+	starved := j.starvation.during(e.At-max(e.Took, e.Request.Ended), e.At)
+	if len(starved) > 0 {
+		j.result.ViolationsWhileStarved++
+	}
+	slog.Error("violation", "promise", p.String(), "what", description, "starved", j.starvation.describe(starved))
 }
 
 // feedRequest counts a request by how it ended.
@@ -185,6 +193,10 @@ func (j *judge) learn(e *trace.Entry) {
 		j.run = e.Run
 	case e.Arrival != nil:
 		j.views = max(j.views, e.Arrival.View+1)
+	case e.Machine != nil:
+		j.starvation.machines = append(j.starvation.machines, *e.Machine)
+	case e.Stall != nil:
+		j.starvation.stalls = append(j.starvation.stalls, *e.Stall)
 	case e.Rider != nil:
 		j.riders[e.Rider.Tablet] = e.Rider.Vehicle
 	case e.Title != nil:
@@ -221,7 +233,8 @@ func (j *judge) feed(e *trace.Entry) {
 		j.result.PlayedChunks++
 		if e.Arrival.Wrong {
 			j.result.WrongChunks++
-			logViolation(check.RightBytes, fmt.Sprintf("view %s was given other bytes than were published, %.3f s into the run", j.live.Views[e.Arrival.View].Name, e.Arrival.Seconds))
+			at := &history.Event{At: j.run.Zero.Since(0) + e.Arrival.Seconds}
+			j.violated(check.RightBytes, at, fmt.Sprintf("view %s was given other bytes than were published, %.3f s into the run", j.live.Views[e.Arrival.View].Name, e.Arrival.Seconds))
 		}
 	}
 }

@@ -86,3 +86,22 @@ func TestEachViolationIsPrinted(t *testing.T) {
 	require.Equal(t, 30, strings.Count(printed.String(), `msg=violation promise="a prompt no"`))
 	require.Equal(t, 1, strings.Count(printed.String(), `msg=violation promise="right bytes"`))
 }
+
+func TestAViolationSaysWhetherAMachineWasStarved(t *testing.T) {
+	var printed bytes.Buffer
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&printed, nil)))
+	wait := func(at float64) history.Event { return history.Event{At: at, Kind: history.FellBack, Took: 2} }
+	result := judgeRequests(t, []trace.Entry{
+		{Machine: &trace.Machine{Index: 1, StealS: 3, Packets: 200, LatePackets: 50}},
+		{Stall: &trace.Stall{Machine: 1, From: 1003e6, To: 1004.5e6}},
+	}, wait(2), wait(5), wait(9))
+	require.Equal(t, 3, result.Violations, "they all count")
+	require.Equal(t, drill.Timekeeping{StarvedS: 1.5, StealS: 3, ViolationsWhileStarved: 1, Packets: 200, LatePacketShare: 0.25,
+		Machines: []drill.MachineTime{{Machine: 1, StarvedS: 1.5, StealS: 3}}}, result.Timekeeping)
+	lines := strings.Split(printed.String(), "\n")
+	require.Contains(t, lines[0], "starved=no")
+	require.Contains(t, lines[1], `starved="machine 1 for 1.50 s"`)
+	require.Contains(t, lines[2], "starved=no")
+	require.Contains(t, lines[3], "fell behind")
+}

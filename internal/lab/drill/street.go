@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"velmora.example/roadside.git/internal/sim/score"
 	"velmora.example/roadside.git/internal/sim/tablets"
@@ -42,12 +41,8 @@ func KindOf(source tablet.Source) score.Kind { return kinds[source] }
 
 // checkStreet refuses what only a drill's own processes can do.
 func (o *Options) checkStreet() error {
-	switch {
-	case o.Street == nil:
-	case o.Faults || o.Seekers > 0 || o.Policy != "" && o.Policy != tablets.Full:
+	if o.Street != nil && (o.Faults || o.Seekers > 0 || o.Policy != "" && o.Policy != tablets.Full) {
 		return errors.New("an unscaled drill has only the shipped tablet, and no random faults or seekers")
-	case slices.ContainsFunc(o.Live.Events, hitsNode):
-		return errors.New("an unscaled drill takes no events but republish and release")
 	}
 	return nil
 }

@@ -1,19 +1,20 @@
 // Package field is the street of an unscaled drill. Each vehicle is a roadside-tablet process in a
-// network namespace, which roams between those of roadside-ap processes over links that the kernel
-// shapes. Its passenger is a client of its HLS server. The programs share nothing and know of no drill.
+// network namespace, which roams between those of roadside-ap processes over emulated links.
+// Its passenger is a client of its HLS server. The programs share nothing and know of no drill.
 package field
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/base/draw"
+	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/lab/drill"
-	"velmora.example/roadside.git/internal/lab/netns"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -22,13 +23,12 @@ const startWithin = time.Minute
 
 // Street is a drill.Street.
 type Street struct {
-	city *scenario.City
-	live *scenario.Live
+	city      *scenario.City
+	live      *scenario.Live
+	roughness cluster.Roughness
 
-	drill    *drill.Drill
-	masts    []netns.Mast
-	stations []netns.Station
-	lag      lag
+	drill *drill.Drill
+	lag   lag
 }
 
 // Equip turns a drill's options into those of an unscaled one, which runs the programs in a folder.
@@ -36,10 +36,11 @@ type Street struct {
 func Equip(options *drill.Options, programs string) {
 	options.Programs = programs
 	options.Namespaces = true
+	options.Links.Seed = draw.Seed(options.Seed)
 	if options.KernelBackhaul == 0 {
 		options.KernelBackhaul = 1
 	}
-	options.Street = &Street{city: options.City, live: options.Live}
+	options.Street = &Street{city: options.City, live: options.Live, roughness: options.Links.Roughness}
 }
 
 // SetUp implements drill.Street.
@@ -49,10 +50,12 @@ func (s *Street) SetUp(ctx context.Context, d *drill.Drill) error {
 	if err := d.Cluster.AddTablets(ctx, len(s.live.Vehicles)); err != nil {
 		return err
 	}
-	if err := s.wire(ctx); err != nil {
-		return err
-	}
-	for _, n := range d.Cluster.Tablets {
+	for i, n := range d.Cluster.Tablets {
+		var first scenario.Contact
+		if contacts := s.live.Vehicles[i].Contacts; len(contacts) > 0 {
+			first = contacts[0]
+		}
+		n.Plugs.Port.Set(s.roughness.Cellular(&s.city.Physics, first.Cellular()))
 		if err := n.PowerOn(); err != nil {
 			return err
 		}
@@ -72,8 +75,10 @@ func (s *Street) Drive(ctx context.Context) error {
 	// The links outlast the tablets, so that a transfer at the very end is shaped too.
 	shaping, stopShaping := context.WithCancel(ctx)
 	defer stopShaping()
-	links, ctx := errgroup.WithContext(shaping)
-	s.moveAll(ctx, links)
+	var links sync.WaitGroup
+	for vehicle := range s.live.Vehicles {
+		links.Go(func() { s.move(shaping, vehicle) })
+	}
 
 	var rides errgroup.Group
 	for i, n := range s.drill.Cluster.Tablets {
@@ -84,7 +89,7 @@ func (s *Street) Drive(ctx context.Context) error {
 	}
 	err := rides.Wait()
 	stopShaping()
-	err = errors.Join(err, links.Wait())
+	links.Wait()
 	s.lag.report()
 	return err
 }

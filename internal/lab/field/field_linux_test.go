@@ -1,6 +1,7 @@
 package field_test
 
 import (
+	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"os"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/lab/drill"
+	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/citygen"
 )
@@ -68,12 +71,12 @@ func TestShippedProgramsPlayATown(t *testing.T) {
 	programs := t.TempDir()
 	out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", programs, "../../../cmd/...").CombinedOutput()
 	require.NoError(t, err, "%s", out)
-	log := filepath.Join(t.TempDir(), "log.csv")
-	unscaled := func(t *testing.T, city *scenario.City, live *scenario.Live) *exec.Cmd {
+	unscaled := func(t *testing.T, city *scenario.City, live *scenario.Live, flags ...string) *exec.Cmd {
+		t.Parallel()
 		dir := filepath.Join(t.TempDir(), "town")
 		require.NoError(t, scenario.Write(dir, city, live))
 		return exec.CommandContext(t.Context(), filepath.Join(programs, "roadside"),
-			"drill", dir, "--unscaled", "--origins", "1", "--json", "--log", log, "--work", t.TempDir())
+			append([]string{"drill", dir, "--unscaled", "--origins", "1", "--json", "--work", t.TempDir()}, flags...)...)
 	}
 
 	t.Run("a tablet on weak cellular plays smaller rungs", func(t *testing.T) {
@@ -90,7 +93,8 @@ func TestShippedProgramsPlayATown(t *testing.T) {
 
 	t.Run("tablets roam, and no link carries more than its share", func(t *testing.T) {
 		city, live := town(t)
-		cmd := unscaled(t, city, live)
+		log := filepath.Join(t.TempDir(), "log.csv")
+		cmd := unscaled(t, city, live, "--log", log)
 		cmd.Stderr = t.Output()
 		out, err := cmd.Output()
 		require.NoError(t, err)
@@ -123,19 +127,51 @@ func TestShippedProgramsPlayATown(t *testing.T) {
 		}
 	})
 
-	t.Run("a power cut is refused", func(t *testing.T) {
+	t.Run("sites and the leader lose power, on rough links", func(t *testing.T) {
 		city, live := town(t)
-		live.Events = []scenario.Event{{At: 1, Kind: scenario.APDown}}
-		out, err := unscaled(t, city, live).CombinedOutput()
-		require.Error(t, err)
-		require.Contains(t, string(out), "no events but republish and release")
+		city.ScoreToS, city.APs[1].Unreachable = 12, true
+		live.Vehicles[0].Contacts = []scenario.Contact{{AP: 0, Enter: 0, Leave: 12}}
+		live.Events = []scenario.Event{
+			{At: 1, Kind: scenario.Backhaul, Target: 1},
+			{At: 2, Kind: scenario.APDown, Target: 1},
+			{At: 3, Kind: scenario.APDown},
+			{At: 3, Kind: scenario.OriginDown},
+			{At: 4, Kind: scenario.APWiped, Target: 1},
+			{At: 5, Kind: scenario.APUp},
+			{At: 6, Kind: scenario.OriginUp},
+			{At: 6, Kind: scenario.Backhaul, Target: 1, Value: city.BackhaulMbps},
+		}
+		log, work := filepath.Join(t.TempDir(), "log.csv"), t.TempDir()
+		cmd := unscaled(t, city, live, "--origins", "3", "--links", "rough", "--settle", "0s", "--log", log, "--work", work)
+		cmd.Stderr = t.Output()
+		out, err := cmd.Output()
+		require.NoError(t, err)
+		var result drill.Result
+		require.NoError(t, json.Unmarshal(out, &result))
+		require.Positive(t, result.PlayedChunks)
+		require.Positive(t, result.Packets)
+		for _, r := range readLog(t, log) {
+			if r.ap == city.APs[0].Name {
+				require.False(t, r.start < 5 && r.end > 3.5, "a dark site moved or offered bytes: %+v", r)
+			}
+		}
+		for _, site := range []string{"ap0", "ap1"} {
+			text, err := os.ReadFile(filepath.Join(work, "records", site+cluster.HistoryExtension))
+			require.NoError(t, err)
+			require.Equal(t, 2, bytes.Count(text, []byte(`"`+history.Booted+`"`)), site)
+		}
 	})
 
 	t.Run("a missing program is named", func(t *testing.T) {
-		require.NoError(t, os.Remove(filepath.Join(programs, "roadside-tablet")))
+		alone := filepath.Join(t.TempDir(), "roadside")
+		for _, name := range []string{"roadside", "roadside-ap"} {
+			require.NoError(t, os.Link(filepath.Join(programs, name), filepath.Join(filepath.Dir(alone), name)))
+		}
 		city, live := town(t)
-		out, err := unscaled(t, city, live).CombinedOutput()
+		cmd := unscaled(t, city, live)
+		cmd.Path = alone
+		out, err := cmd.CombinedOutput()
 		require.Error(t, err)
-		require.Contains(t, string(out), filepath.Join(programs, "roadside-tablet"))
+		require.Contains(t, string(out), alone+"-tablet")
 	})
 }

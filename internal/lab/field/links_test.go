@@ -8,20 +8,17 @@ import (
 	"velmora.example/roadside.git/internal/scenario"
 )
 
-func TestARadioFollowsEveryonesSignal(t *testing.T) {
-	physics := &scenario.Physics{RadioProfile: []float64{0.25, 1}}
-	passes := []pass{
-		{scenario.Contact{Enter: 2, Leave: 10}, 0},
-		{scenario.Contact{Enter: 4, Leave: 12, Fade: 0.5}, 1},
-		{scenario.Contact{Enter: 20, Leave: 22}, 0},
-	}
-	require.Equal(t, []moment{
-		{2, map[int]float64{0: 0.25}, 0.25},
-		{4, map[int]float64{0: 0.25, 1: 0.125}, 0.25},
-		{6, map[int]float64{0: 1, 1: 0.125}, 1},
-		{8, map[int]float64{0: 1, 1: 0.5}, 1},
-		{10, map[int]float64{1: 0.5}, 0.5},
-		{20, map[int]float64{0: 0.25}, 0.25},
-		{21, map[int]float64{0: 1}, 1},
-	}, moments(physics, passes))
+func TestAVehiclesLinksFollowItsContacts(t *testing.T) {
+	physics := &scenario.Physics{RadioProfile: []float64{0.25, 1}, JoinS: 1, ScoreToS: 22}
+	require.Equal(t, []change{
+		{2, enterCell, 0, 1}, {3, join, 4, 0.25}, {6, fade, 4, 1}, {10 - leaveAhead, leave, 0, 0},
+		{10, enterCell, 0, 0.75}, {11, join, 5, 0.125}, {14, fade, 5, 0.5}, {18 - leaveAhead, leave, 0, 0},
+		{18, enterCell, 0, 1}, // too short to join
+		{20, enterCell, 0, 1}, {21, join, 4, 0.25}, {22 - leaveAhead, leave, 0, 0},
+	}, changes(physics, []scenario.Contact{
+		{AP: 4, Enter: 2, Leave: 10},
+		{AP: 5, Enter: 10, Leave: 18, Fade: 0.5, CellularFade: 0.25},
+		{AP: 6, Enter: 18, Leave: 18.5},
+		{AP: 4, Enter: 20, Leave: 40},
+	}))
 }

@@ -21,10 +21,15 @@ const (
 	insideVariable = "ROADSIDE_INSIDE_NAMESPACES"
 	// hub is this process's address. It routes between the hosts.
 	hub = "10.200.0.1"
+	// uplink names a host's interface to the hub.
+	uplink = "eth0"
 	// Both ends of every link share one hardware address, which makes ARP needless. The kernel's
 	// table of neighbours is small, and common to all namespaces.
 	mac = "02:00:00:00:00:01"
 )
+
+// Hub is this process's address.
+var Hub = netip.MustParseAddr(hub)
 
 // Enter runs this program again, in its place and with the same arguments, inside new user,
 // network and mount namespaces. It returns nil only once it is inside.
@@ -58,19 +63,25 @@ func New(ctx context.Context) (*Network, error) {
 	if err := os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0); err != nil {
 		return nil, err
 	}
-	return &Network{netip.MustParseAddr(hub)}, run(ctx, "link set lo up\naddr add "+hub+"/32 dev lo\n", "ip", "-batch", "-")
+	return &Network{Hub}, run(ctx, "link set lo up\naddr add "+hub+"/32 dev lo\n", "ip", "-batch", "-")
 }
 
-// Host is one namespace, with one link to the hub.
+// Host is one namespace.
 type Host struct {
 	IP   netip.Addr
 	name string // of the namespace, and of the hub's end of its link
 }
 
-// AddHost makes a namespace with the next address.
-func (n *Network) AddHost(ctx context.Context) (*Host, error) {
+func (n *Network) nextHost() *Host {
 	n.last = n.last.Next()
-	h := &Host{IP: n.last, name: "h" + n.last.String()}
+	return &Host{IP: n.last, name: "h" + n.last.String()}
+}
+
+func (h *Host) path() string { return "/run/netns/" + h.name }
+
+// AddHost makes a namespace with the next address, and one link to the hub.
+func (n *Network) AddHost(ctx context.Context) (*Host, error) {
+	h := n.nextHost()
 	fill := strings.NewReplacer("NAME", h.name, "IP", h.IP.String(), "HUB", hub, "MAC", mac).Replace
 	err := run(ctx, fill(`netns add NAME
 link add name NAME address MAC type veth peer name eth0 address MAC netns NAME
@@ -80,35 +91,39 @@ route add IP/32 dev NAME src HUB
 	if err != nil {
 		return nil, err
 	}
-	return h, run(ctx, fill(`link set lo up
+	return h, h.ip(ctx, fill(`link set lo up
 link set eth0 arp off up
 addr add IP/32 dev eth0
+route add HUB dev eth0
 route add default dev eth0
-`), "ip", "-netns", h.name, "-batch", "-")
+`))
 }
 
 // Command gives the command line that runs argv on the host.
 func (h *Host) Command(argv []string) []string {
-	return append([]string{"nsenter", "--net=/run/netns/" + h.name}, argv...)
+	return append([]string{"nsenter", "--net=" + h.path()}, argv...)
 }
 
 // Limit holds the host's traffic with other hosts to a rate, each way, behind a first-in first-out
 // queue of the given length. Traffic with the hub, where the tablets are, is left alone.
 func (h *Host) Limit(ctx context.Context, bytesPerSecond, queueSeconds float64) error {
+	const (
+		frame = 1514
+		// burstSeconds of the rate may pass at once. With less, a late timer would cost a fast link part of its rate.
+		burstSeconds = 0.004
+		// leastQueue holds TCP's first flight. leastRate stands in for 0, which the kernel refuses.
+		leastQueue, leastRate = 32 * frame, 100
+	)
+	rate := max(bytesPerSecond, leastRate)
 	script := func(device, hubSide string) string {
-		return fmt.Sprintf("qdisc add dev %s root handle 1: htb default 1\n", device) + limit(device, bytesPerSecond, queueSeconds) +
-			fmt.Sprintf("filter add dev %s parent 1: protocol ip u32 match ip %s %s/32 flowid 1:0\n", device, hubSide, hub)
+		return fmt.Sprintf(`qdisc add dev %[1]s root handle 1: htb default 1
+class add dev %[1]s parent 1: classid 1:1 htb rate %.0[2]fbps burst %.0[3]f cburst %.0[3]f quantum %[4]d
+qdisc add dev %[1]s parent 1:1 bfifo limit %.0[5]f
+filter add dev %[1]s parent 1: protocol ip u32 match ip %[6]s %[7]s/32 flowid 1:0
+`, device, rate, frame+rate*burstSeconds, frame, max(rate*queueSeconds, leastQueue), hubSide, hub)
 	}
-	return errors.Join(run(ctx, script(h.name, "src"), "tc", "-batch", "-"), h.tc(ctx, script(Uplink, "dst")))
-}
-
-// SetDownlink changes the rate at which a host with a Limit receives.
-func (h *Host) SetDownlink(ctx context.Context, bytesPerSecond, queueSeconds float64) error {
-	return run(ctx, limit(h.name, bytesPerSecond, queueSeconds), "tc", "-batch", "-")
-}
-
-func limit(device string, rate, queueSeconds float64) string {
-	return class(device, "1:", "1:1", rate, rate) + fifo(device, "1:1", rate*queueSeconds)
+	inside := h.Command([]string{"tc", "-batch", "-"})
+	return errors.Join(run(ctx, script(h.name, "src"), "tc", "-batch", "-"), run(ctx, script(uplink, "dst"), inside[0], inside[1:]...))
 }
 
 // Bunch limits the frames that cross the host's link as one packet. Otherwise a sender builds packets
@@ -117,12 +132,7 @@ func (h *Host) Bunch(ctx context.Context, frames int) error {
 	most := strconv.Itoa(frames)
 	return errors.Join(
 		run(ctx, "", "ip", "link", "set", h.name, "gso_max_segs", most),
-		run(ctx, "", "ip", "-netns", h.name, "link", "set", Uplink, "gso_max_segs", most))
-}
-
-// UseCubic gives the host's new connections Linux's usual congestion control, whatever this machine's is.
-func (h *Host) UseCubic(ctx context.Context) error {
-	return run(ctx, "", "ip", "-netns", h.name, "route", "replace", "default", "dev", Uplink, "congctl", "cubic")
+		run(ctx, "", "ip", "-netns", h.name, "link", "set", uplink, "gso_max_segs", most))
 }
 
 // Drop makes the hub lose the packets that one host sends to another, until undo is called. A nil

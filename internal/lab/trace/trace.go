@@ -41,6 +41,8 @@ type Entry struct {
 	Shown    *Shown
 	Usage    *Usage
 	Rider    *Rider
+	Machine  *Machine
+	Stall    *Stall
 	// Seek is the time from a jump to the chunk there.
 	Seek *Wait
 	// Find is the time from a Wi-Fi's association until its tablet knew the access point.
@@ -111,6 +113,21 @@ type Usage struct {
 	Role      string
 	Cores     float64
 	PeakBytes uint64
+}
+
+// Machine is how well one part of a drill kept time while the vehicles drove, and until repair and rollout ended.
+type Machine struct {
+	Index int
+	// StealS is the processor time that its host took, summed over its processors.
+	StealS float64
+	// Packets crossed its emulated links, and LatePackets of them were delivered late.
+	Packets, LatePackets int64
+}
+
+// Stall is a time for which a machine was starved: the drill's timer was late, or the host took one of its processors.
+type Stall struct {
+	Machine  int
+	From, To Time
 }
 
 // Rider says which vehicle carries a history's tablet. It is written for tablets that are not told when they leave range.

@@ -137,7 +137,7 @@ type Checker struct {
 	// file is the one that the latest event came from, if any.
 	file string
 	// violated may be nil.
-	violated func(Promise, string)
+	violated func(Promise, *history.Event, string)
 }
 
 type deferred struct {
@@ -233,7 +233,7 @@ func (c *Checker) expect(p Promise, holds bool, e *history.Event, format string,
 		v.Examples = append(v.Examples, description)
 	}
 	if c.violated != nil {
-		c.violated(p, description)
+		c.violated(p, e, description)
 	}
 	return false
 }

@@ -18,8 +18,8 @@ func Files(slack float64, paths ...string) (Report, error) {
 // An Observer follows a judgement. Either field may be nil.
 type Observer struct {
 	Event history.Sink
-	// Violation is given every one, where a Report describes only the first few.
-	Violation func(p Promise, description string)
+	// Violation is given every one, where a Report describes only the first few, and the event that showed it.
+	Violation func(p Promise, e *history.Event, description string)
 }
 
 // FilesSeenBy is Files, with an observer.
