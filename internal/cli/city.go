@@ -15,7 +15,7 @@ import (
 func cityCommand() *cobra.Command {
 	const realCityAPs = 12_000
 	c := citygen.Default(realCityAPs)
-	var street, fading, ladder bool
+	var street, fading, ladder, lastResort bool
 	var sizes []float64
 	cmd := &cobra.Command{
 		Use:   "city DIR",
@@ -32,6 +32,9 @@ func cityCommand() *cobra.Command {
 			}
 			if len(sizes) > 0 {
 				c.Physics.Ladder = sizes
+			}
+			if lastResort {
+				c.Physics.LastResort = scenario.UsualLastResort
 			}
 			sized, given := citygen.Default(c.APs), cmd.Flags().Changed
 			if !given("vehicles") {
@@ -62,6 +65,7 @@ func cityCommand() *cobra.Command {
 	f.BoolVar(&street, "street", false, "short for --fading --ladder --ragged --focus 2 --resume 0.3 --forecast-error 0.6 --surprise 0.05 --novelty 2.5")
 	f.BoolVar(&fading, "fading", false, "one shared channel whose rate varies with distance, uneven cellular, and 2 s to join")
 	f.BoolVar(&ladder, "ladder", false, "each title has three smaller renditions too")
+	f.BoolVar(&lastResort, "last-resort", false, "with a ladder, each title has one more rendition, of 1/32")
 	f.BoolVar(&c.Ragged, "ragged", false, "1 site in 100 fails too, during a power cut or a release")
 	f.BoolVar(&c.Rough, "rough", false, "half of the sites have an uplink of 2 Mbps, and a third are behind NAT")
 	f.Float64Var(&c.Focus, "focus", c.Focus, "how strongly trips are drawn to the centre")

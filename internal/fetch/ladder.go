@@ -13,15 +13,16 @@ const NoRung = -1
 type Rung struct {
 	Track *chunk.Track
 	// Size is a share of the largest rendition's, and Picture is from 0 for the smallest to 1 for the largest.
+	// A last resort's is below 0.
 	Size, Picture float64
 }
 
 // A Ladder has a title's rungs, largest first. One rendition is a ladder of one rung.
 type Ladder []Rung
 
-func newLadder(tracks []*chunk.Track) Ladder {
+func newLadder(tracks []*chunk.Track, noPicture float64) Ladder {
 	share := func(t *chunk.Track) float64 { return float64(max(t.Bytes, 1)) / float64(max(tracks[0].Bytes, 1)) }
-	smallest := share(tracks[len(tracks)-1])
+	smallest := max(share(tracks[len(tracks)-1]), noPicture)
 	var l Ladder
 	for _, t := range tracks {
 		l = append(l, Rung{Track: t, Size: share(t), Picture: chunk.Picture(share(t), smallest)})

@@ -29,7 +29,7 @@ func NewView(cfg Config, trip *Trip, now float64, tracks []*chunk.Track, first i
 	if cfg.Policy == nil {
 		cfg.Policy = market{}
 	}
-	track, ladder := tracks[0], newLadder(tracks)
+	track, ladder := tracks[0], newLadder(tracks, cfg.NoPicture)
 	v := new(View)
 	v.Situation = Situation{
 		Config: cfg, Trip: trip, Ladder: ladder, playing: NoRung,

@@ -40,7 +40,7 @@ func Assumed(city *City, live *Live) (a Assumptions) {
 	disk, backhaul := city.UsualSite()
 	a.Made = []string{
 		fmt.Sprintf("%s in %s, with chunks of %s for %g s. One disk holds %s of them in full size.", english.Plural(len(city.Titles), "title", ""),
-			english.Plural(max(len(city.Ladder), 1), "picture size", ""), humanize.Bytes(uint64(city.ChunkBytes)), city.ChunkS, heldText),
+			english.Plural(city.Rungs(), "picture size", ""), humanize.Bytes(uint64(city.ChunkBytes)), city.ChunkS, heldText),
 		fmt.Sprintf("%s of %.4g GB in %s.", english.Plural(len(live.Vehicles), "tablet", ""), city.TabletGB, english.Plural(vehicles, "vehicle", "")),
 		fmt.Sprintf("The usual site has %.4g GB of disk and %.4g Mbps of backhaul.", disk, backhaul),
 		fmt.Sprintf("Radios send up to %.4g Mbps, and %.4g to one tablet. They are %s, have %.0f%% of a full signal on average, and take %g s to join.",

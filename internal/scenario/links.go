@@ -52,25 +52,6 @@ func (p *Physics) MeanProfile() float64 {
 	return sum / float64(len(p.RadioProfile))
 }
 
-// Rungs counts each title's renditions.
-func (p *Physics) Rungs() int { return max(len(p.Ladder), 1) }
-
-// CheckRendition reports a rendition that the ladder doesn't have.
-func (p *Physics) CheckRendition(rung int) error {
-	if rung < 0 || rung >= p.Rungs() {
-		return fmt.Errorf("there is no rendition %d: the scenario's ladder has 0 to %d", rung, p.Rungs()-1)
-	}
-	return nil
-}
-
-// RungBytes gives the size of a chunk in a rendition. Rendition 0 is the full one.
-func (p *Physics) RungBytes(rung int) int64 {
-	if rung == 0 {
-		return p.ChunkBytes
-	}
-	return int64(math.Ceil(float64(p.ChunkBytes) * p.Ladder[rung]))
-}
-
 func (p *Physics) checkProfile() error {
 	if len(p.RadioProfile) > maxProfile {
 		return fmt.Errorf("radio_profile has %d parts, and may have %d", len(p.RadioProfile), maxProfile)
@@ -78,21 +59,6 @@ func (p *Physics) checkProfile() error {
 	for _, share := range p.RadioProfile {
 		if !(share >= 0 && share <= 1) {
 			return fmt.Errorf("radio_profile has %v, and its shares must be from 0 to 1", share)
-		}
-	}
-	return nil
-}
-
-func (p *Physics) checkLadder() error {
-	if len(p.Ladder) > MaxRungs {
-		return fmt.Errorf("ladder has %d renditions, and may have %d", len(p.Ladder), MaxRungs)
-	}
-	for rung, share := range p.Ladder {
-		if rung == 0 && share != 1 {
-			return fmt.Errorf("ladder begins with %v, and must begin with 1, the full rendition", share)
-		}
-		if rung > 0 && !(share > 0 && share < p.Ladder[rung-1]) {
-			return fmt.Errorf("ladder has %v after %v, and its shares must fall and stay above 0", share, p.Ladder[rung-1])
 		}
 	}
 	return nil

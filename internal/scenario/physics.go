@@ -43,6 +43,9 @@ func (p Physics) WithLadder() Physics {
 	return p
 }
 
+// UsualLastResort is about 190 kbps of the reference chunk's 6 Mbps.
+const UsualLastResort = 1.0 / 32
+
 // Scaled gives the same physics for chunks of another size: every disk holds as many chunks, and
 // every link moves as many a second.
 func (p Physics) Scaled(chunkBytes int64) Physics {

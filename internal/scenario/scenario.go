@@ -31,6 +31,8 @@ type Physics struct {
 	RadioProfile []float64 `json:"radio_profile,omitempty"`
 	// Ladder gives each title's renditions as falling shares of ChunkBytes. Empty means one.
 	Ladder []float64 `json:"ladder,omitempty"`
+	// LastResort is one more rendition below the ladder, as a share of ChunkBytes. 0 means none.
+	LastResort float64 `json:"last_resort,omitempty"`
 	// TabletMixGB gives the sizes of a mixed fleet's tablets, all equally common and none above TabletGB. Empty means that all have that.
 	TabletMixGB []float64 `json:"tablet_mix_gb,omitempty"`
 	// HistoryStocked tells an origin that history's views were played on tablets whose own stocks were full.

@@ -58,7 +58,7 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		radio: shape.NewRadio(scale, scenario.BytesPerSecond(s.Physics.RadioAPMbps)), offers: ap.NewOfferWatch(),
 	}
 	n.links = tabletLinks{scale: scale, rate: scenario.BytesPerSecond(s.Physics.RadioLinkMbps), open: map[string]*tabletLink{}}
-	n.backhaul = shape.NewLink(ctx, shape.Config{Scale: scale, Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink}, OnControl: n.traceControl})
+	n.backhaul = shape.NewLink(ctx, shape.Config{Scale: scale, LastResort: s.Physics.LastResortBytes(), Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink}, OnControl: n.traceControl})
 	config := ap.Config{
 		Dir: s.Dir, Origins: s.Origins, Address: s.Address, Quota: s.quota(),
 		Links: serve.Config{

@@ -107,7 +107,7 @@ func (a *airwaves) join(ctx context.Context, pass cluster.Pass, onControl func(s
 		return tablet.Link{}, context.Cause(ctx)
 	}
 	down := a.radioPipes(r, pass.Signal(&a.city.Physics))
-	link := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(a.city.RadioRTTMs / 1000), Down: down, OnControl: onControl})
+	link := shape.NewLink(ctx, shape.Config{Scale: a.scale, LastResort: a.city.LastResortBytes(), RTT: duration(a.city.RadioRTTMs / 1000), Down: down, OnControl: onControl})
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	link.Silence(shape.Everywhere, r.dark != nil)
@@ -152,7 +152,7 @@ func (sink controlSink) from(ap int32) func(shape.Control) {
 func (a *airwaves) equip(ctx context.Context, vehicle *scenario.Vehicle, zero time.Time, address func(ap int32) string, sink controlSink) (tablet.Replay, tablet.Link) {
 	city := a.city
 	modem := shape.NewModem(a.scale, scenario.BytesPerSecond(city.CellularLinkMbps)).At(func() float64 { return lastEntered(vehicle, zero).Cellular() })
-	cellular := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(city.CellularRTTMs / 1000), OnControl: sink.from(score.None)})
+	cellular := shape.NewLink(ctx, shape.Config{Scale: a.scale, LastResort: city.LastResortBytes(), RTT: duration(city.CellularRTTMs / 1000), OnControl: sink.from(score.None)})
 	cellular.SetOutages(a.originOutages)
 	enter := func(ap int32) { cellular.SetDown(modem, a.districts[city.APs[ap].District]) }
 	enter(lastEntered(vehicle, zero).AP)

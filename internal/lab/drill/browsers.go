@@ -46,7 +46,7 @@ func (o *Options) checkBrowsers() error {
 // seatBrowsers picks the first vehicles that have a view, makes their film and starts Chromium.
 func (d *Drill) seatBrowsers(ctx context.Context) (err error) {
 	city, b := d.options.City, &d.browsers
-	b.ladder = screen.NewLadder(city.Ladder, city.ChunkS)
+	b.ladder = screen.NewLadder(&city.Physics)
 	b.vehicles, b.titles = map[int]bool{}, map[int32]bool{}
 	var longest int32
 	for vehicle := 0; vehicle < len(d.views) && len(b.vehicles) < d.options.Browsers; vehicle++ {

@@ -41,7 +41,7 @@ func (o *Options) streetFilm(ctx context.Context) ([]publish.Reel, error) {
 		return nil, nil
 	}
 	longest := slices.MaxFunc(o.City.Titles, func(a, b scenario.Title) int { return cmp.Compare(a.Chunks, b.Chunks) })
-	one, err := screen.NewLadder([]float64{1}, o.City.ChunkS).Film(ctx, int(longest.Chunks))
+	one, err := screen.NewLadder(&scenario.Physics{ChunkS: o.City.ChunkS}).Film(ctx, int(longest.Chunks))
 	return slices.Repeat(one, rungs), err
 }
 

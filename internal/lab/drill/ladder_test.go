@@ -45,6 +45,16 @@ func playLadder(t *testing.T, change func(*drill.Options)) (*drill.Result, map[s
 	return result, counts
 }
 
+func TestTabletsPlayTheLastResortWhereTheLadderIsTooLarge(t *testing.T) {
+	t.Parallel()
+	result, rows := playLadder(t, func(o *drill.Options) {
+		o.City.Ladder, o.City.LastResort = []float64{1, 0.9}, 0.125
+		o.City.RadioLinkMbps /= 2
+	})
+	require.Positive(t, result.LastResortShare)
+	require.Positive(t, rows["handed"]["2"])
+}
+
 func TestTabletsStepDownALadder(t *testing.T) {
 	t.Parallel()
 	for _, policy := range []tablets.Kind{tablets.Full, tablets.Greedy} {

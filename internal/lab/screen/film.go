@@ -8,18 +8,19 @@ import (
 	"path/filepath"
 	"strings"
 
-	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // NewLadder gives each of a scenario's renditions a picture size of its own. They are tiny, so that
 // dozens can be decoded at once.
-func NewLadder(shares []float64, chunkS float64) Ladder {
+func NewLadder(p *scenario.Physics) Ladder {
 	const heightStep = 18 // 16:9, with an even width
-	l := Ladder{ChunkS: chunkS}
-	for rung, share := range shares {
-		l.Heights = append(l.Heights, heightStep*(len(shares)-rung+1))
-		l.Pictures = append(l.Pictures, chunk.Picture(share, shares[len(shares)-1]))
+	l := Ladder{ChunkS: p.ChunkS}
+	for rung := range p.Rungs() {
+		l.Heights = append(l.Heights, heightStep*(p.Rungs()-rung+1))
+		l.Pictures = append(l.Pictures, score.Picture(p, rung))
 	}
 	return l
 }

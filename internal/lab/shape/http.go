@@ -27,6 +27,9 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	ctx, cancel := t.link.during(r.Context())
 	b := &body{ReadCloser: resp.Body, link: t.link, addr: r.URL.Host, ctx: ctx, cancel: cancel}
+	if resp.ContentLength > 0 && resp.ContentLength <= t.link.lastResort {
+		b.fine = NewPipe(Scale(t.link.lastResort), Unlimited)
+	}
 	t.link.hold(b, true)
 	resp.Body = b
 	return resp, nil
@@ -49,11 +52,17 @@ type body struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	slowed *Pipe // nil while no outage slows it
+	// fine paces a last resort, all of which would fit in one piece of a full chunk. It is nil for other bodies.
+	fine *Pipe
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	l := b.link
-	n, err := b.ReadCloser.Read(p[:min(len(p), pieceFor(l.scale, b.pipes()))])
+	scale := l.scale
+	if b.fine != nil {
+		scale = b.fine.scale
+	}
+	n, err := b.ReadCloser.Read(p[:min(len(p), pieceFor(scale, b.pipes()))])
 	if n == 0 {
 		return 0, err
 	}
@@ -62,10 +71,23 @@ func (b *body) Read(p []byte) (int, error) {
 	if b.slowed != nil { // The connection knows nothing of this pipe.
 		chargeControl([]*Pipe{b.slowed}, n)
 	}
-	if lost := errors.Join(l.open(b.ctx, b.addr), passChunk(b.ctx, b.pipes(), rest), l.open(b.ctx, b.addr)); lost != nil {
+	if lost := errors.Join(l.open(b.ctx, b.addr), passChunk(b.ctx, b.pipes(), rest), b.passFinely(n), l.open(b.ctx, b.addr)); lost != nil {
 		return 0, lost
 	}
 	return n, err
+}
+
+// passFinely holds a last resort to the rate of its slowest pipe, whatever that has saved up.
+func (b *body) passFinely(n int) error {
+	if b.fine == nil {
+		return nil
+	}
+	rate := float64(Unlimited)
+	for _, p := range b.pipes() {
+		rate = min(rate, p.chunks.currentRate()/p.cost(1))
+	}
+	b.fine.chunks.setRate(rate)
+	return sleep(b.ctx, b.fine.chunks.take(float64(n)))
 }
 
 // pipes gives all that the body crosses now. An outage that slows its sender counts here too: the bytes

@@ -21,12 +21,13 @@ var (
 // Link is the dialling end of a radio, cellular or backhaul link. An HTTP client that uses both
 // its Dial and its Transport is shaped by it.
 type Link struct {
-	ctx   context.Context // The link's lifetime, which no call owns.
-	end   context.CancelCauseFunc
-	scale Scale
-	rtt   atomic.Int64
-	up    []*Pipe
-	meter meter
+	ctx        context.Context // The link's lifetime, which no call owns.
+	end        context.CancelCauseFunc
+	scale      Scale
+	rtt        atomic.Int64
+	up         []*Pipe
+	meter      meter
+	lastResort int64
 
 	mu      sync.Mutex
 	down    []*Pipe
@@ -43,13 +44,15 @@ type Config struct {
 	Scale    Scale
 	RTT      time.Duration
 	Up, Down []*Pipe // all that bytes cross on their way from and to the dialling end
+	// LastResort, unless 0, is the size of the scenario's last resort. A body that small may burst only a quarter of that.
+	LastResort int64
 	// OnControl, if set, hears of the bytes other than chunks that have come to the dialling end.
 	OnControl func(Control)
 }
 
 // NewLink returns a link that is cut when ctx ends.
 func NewLink(ctx context.Context, c Config) *Link {
-	l := &Link{scale: c.Scale, up: c.Up, down: c.Down, silent: map[string]bool{}, holding: map[*body]struct{}{}, changed: make(chan struct{})}
+	l := &Link{scale: c.Scale, lastResort: c.LastResort, up: c.Up, down: c.Down, silent: map[string]bool{}, holding: map[*body]struct{}{}, changed: make(chan struct{})}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.SetRTT(c.RTT)
 	l.meter = meter{scale: c.Scale, report: c.OnControl, sums: map[string]*Control{}}

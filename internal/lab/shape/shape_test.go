@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -51,7 +52,10 @@ func TestControlBytesAreChargedAtTheScaleAndPassQueuedChunks(t *testing.T) {
 // serve answers every request with one chunk, and returns a client that reaches it over link.
 func serve(t *testing.T, link *Link, sender ...*Pipe) (get func(context.Context) (io.ReadCloser, error), addr string) {
 	t.Helper()
-	chunk := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, small)) })
+	chunk := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(int(small)))
+		_, _ = w.Write(make([]byte, small))
+	})
 	server := httptest.NewServer(Handler(chunk, func(*http.Request) []*Pipe { return sender }))
 	t.Cleanup(server.Close)
 	t.Cleanup(link.Cut)
@@ -82,6 +86,23 @@ func TestAChunkIsNoFasterThanEitherEndAllows(t *testing.T) {
 			require.GreaterOrEqual(t, time.Since(start), 250*time.Millisecond, "two round trips and three quarters of the chunk")
 		})
 	}
+}
+
+func TestALastResortBurstsOnlyAQuarterOfItself(t *testing.T) {
+	const full, rate = 32 * small, 100_000
+	link := NewLink(t.Context(), Config{Scale: full, LastResort: int64(small), Down: []*Pipe{NewPipe(full, rate)}})
+	get, _ := serve(t, link)
+	body, err := get(t.Context())
+	require.NoError(t, err)
+	defer body.Close()
+	time.Sleep(200 * time.Millisecond) // The pipe saves up more than the whole body.
+	start := time.Now()
+	first, err := body.Read(make([]byte, small))
+	require.NoError(t, err)
+	require.LessOrEqual(t, first, int(small/8))
+	_, err = io.Copy(io.Discard, body)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(start).Seconds(), 0.75*float64(small)/rate)
 }
 
 func TestACutLosesBytesThatAreAlreadyBuffered(t *testing.T) {

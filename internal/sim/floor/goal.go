@@ -3,8 +3,8 @@ package floor
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // A goal is the figure to bound, restated as chunks that are wanted by deadlines. Bytes are counted
@@ -99,11 +99,11 @@ func (g goal) steps(missing float64) (steps []step) {
 	if !g.ladder() {
 		return []step{{1, missing}}
 	}
-	smallest := g.Ladder[g.Rungs()-1]
 	for size, loss := 0.0, missing; size < 1; {
 		best, top := step{}, 1.0
-		for _, next := range g.Ladder {
-			value := (loss - 1 + chunk.Picture(next, smallest)) / (next - size)
+		for rung := range g.Rungs() {
+			next := g.RungShare(rung)
+			value := (loss - 1 + score.Picture(g.Physics, rung)) / (next - size)
 			if next > size && value > best.value {
 				best, top = step{next - size, value}, next
 			}

@@ -32,6 +32,7 @@ func (t *tally) add(o tally) {
 	t.stalled += o.stalled
 	t.played += o.played
 	t.reduced += o.reduced
+	t.lastResort += o.lastResort
 	t.lost += o.lost
 }
 
@@ -42,6 +43,7 @@ func (t *tally) shares() Shares {
 		PlacementMissShare: ratio(float64(t.missed), float64(t.scored)),
 		StallShare:         ratio(t.stalled, t.stalled+t.played),
 		ReducedShare:       ratio(t.reduced, t.played),
+		LastResortShare:    ratio(t.lastResort, t.played),
 		ViewingLoss:        ratio(t.lost, t.waited+t.stalled+t.played),
 	}
 }

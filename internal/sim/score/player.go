@@ -40,12 +40,12 @@ type Player struct {
 // A blur is playing time that loses picture: by its rendition, or by the step from the chunk before.
 type blur struct {
 	span
-	loss    float64
-	reduced bool
+	loss                float64
+	reduced, lastResort bool
 }
 
 // seen is what a passenger had of some time, in seconds. lost is in seconds of full picture.
-type seen struct{ waited, stalled, played, reduced, lost float64 }
+type seen struct{ waited, stalled, played, reduced, lastResort, lost float64 }
 
 func newPlayer(p *scenario.Physics, v *scenario.View) Player {
 	return Player{view: v, physics: p, cut: math.Inf(1), needAt: v.Start + p.StartupS, startWait: NeverStarted}
@@ -58,9 +58,10 @@ func (p *Player) Need() (index int32, at float64, ok bool) {
 }
 
 // Arrived says that the chunk that Need named is whole. A view's first ends the start wait, also if
-// the run is over before it is played.
+// the run is over before it is played. But a last resort is whole almost at once, and a tablet then
+// holds out for a better picture, so with one the wait lasts until Play.
 func (p *Player) Arrived(at float64) {
-	if p.played == 0 && at < p.cut {
+	if p.played == 0 && at < p.cut && p.physics.LastResort == 0 {
 		p.startWait = max(0, at-p.view.Start)
 	}
 }
@@ -81,7 +82,7 @@ func (p *Player) Play(ready float64, rung int) {
 		return
 	}
 	from := max(p.needAt, ready)
-	picture := p.pictureOf(rung)
+	picture := Picture(p.physics, rung)
 	if p.played == 0 {
 		p.startWait = min(p.startWait, max(0, ready-p.view.Start))
 		p.began, p.picture = from, picture
@@ -90,23 +91,24 @@ func (p *Player) Play(ready float64, rung int) {
 	}
 	p.played++
 	p.needAt = from + p.physics.ChunkS
-	p.noteBlur(blur{span{from, min(p.needAt, p.cut)}, 1 - picture + math.Abs(picture-p.picture), rung > 0})
+	p.noteBlur(blur{span{from, min(p.needAt, p.cut)}, 1 - picture + math.Abs(picture-p.picture), rung > 0, p.physics.IsLastResort(rung)})
 	p.picture = picture
 }
 
-func (p *Player) pictureOf(rung int) float64 {
+// Picture rates a rendition from 1 for the full one to 0 for the ladder's smallest. The last resort
+// doesn't change that scale, so it is below 0.
+func Picture(p *scenario.Physics, rung int) float64 {
 	if rung == 0 {
 		return 1
 	}
-	ladder := p.physics.Ladder
-	return chunk.Picture(ladder[rung], ladder[len(ladder)-1])
+	return chunk.Picture(p.RungShare(rung), p.Ladder[len(p.Ladder)-1])
 }
 
 func (p *Player) noteBlur(b blur) {
 	last := len(p.blurs) - 1
 	switch {
 	case b.loss == 0:
-	case last >= 0 && p.blurs[last] == blur{span{p.blurs[last].from, b.from}, b.loss, b.reduced}:
+	case last >= 0 && p.blurs[last] == blur{span{p.blurs[last].from, b.from}, b.loss, b.reduced, b.lastResort}:
 		p.blurs[last].to = b.to
 	default:
 		p.blurs = append(p.blurs, b)
@@ -151,6 +153,9 @@ func (p *Player) seenIn(in span) (s seen) {
 		s.lost += b.loss * seconds
 		if b.reduced {
 			s.reduced += seconds
+		}
+		if b.lastResort {
+			s.lastResort += seconds
 		}
 	}
 	return s

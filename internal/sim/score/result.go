@@ -75,6 +75,7 @@ type Shares struct {
 	PlacementMissShare float64 `json:"placement_miss_share"`
 	StallShare         float64 `json:"stall_share"`
 	ReducedShare       float64 `json:"reduced_share"`
+	LastResortShare    float64 `json:"last_resort_share"`
 	ViewingLoss        float64 `json:"viewing_loss"`
 }
 

@@ -85,6 +85,23 @@ func TestStallsShiftLaterChunksUntilTheNextViewStarts(t *testing.T) {
 	require.InDelta(t, 19, r.WorstViewsStallS, 1e-9)
 }
 
+func TestTheLastResortIsScoredBelowTheLaddersScale(t *testing.T) {
+	city, live := town()
+	city.Physics, live.Views = city.WithLadder(), live.Views[:1]
+	city.LastResort = scenario.UsualLastResort
+	s := score.New(city, live, nil)
+	s.Player(0).Arrived(0.1)
+	for _, rung := range []int{0, 3, 4, 4} {
+		s.Player(0).Play(1.5, rung)
+	}
+	r := s.Result()
+	require.InDelta(t, 1.5, r.StartWaitP99S, 1e-9, "the wait lasts until the first chunk is handed over")
+	require.InDelta(t, 0.75, r.ReducedShare, 1e-9)
+	require.InDelta(t, 0.5, r.LastResortShare, 1e-9)
+	const pictures, steps = 1 + 5.0/3 + 5.0/3, 1 + 2.0/3
+	require.InDelta(t, (pictures+steps)/4, r.ViewingLoss, 1e-9)
+}
+
 func TestLogSplitsLongTransfersAndQuotesNames(t *testing.T) {
 	city, live := town()
 	path := filepath.Join(t.TempDir(), "log.csv.gz")

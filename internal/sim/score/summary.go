@@ -22,6 +22,9 @@ func (r *Result) WriteSummary(out io.Writer) error {
 	if r.ReducedShare > 0 {
 		line("reduced_share", "%.2f%%", 100*r.ReducedShare)
 	}
+	if r.LastResortShare > 0 {
+		line("last_resort_share", "%.3f%%", 100*r.LastResortShare)
+	}
 	line("start_wait_p50_s", "%.2f", r.StartWaitP50S)
 	line("start_wait_p99_s", "%.2f", r.StartWaitP99S)
 	if r.NeverStarted > 0 {

@@ -29,7 +29,9 @@ func bola(now float64, s *fetch.Situation) (best int) {
 	buffer := max(s.Clock.Due(next)-now, 0) + float64(s.Stock.Playable().Len())*s.Ladder[0].Track.Seconds
 	edge := min(s.Clock.Played(), s.Clock.Due(last)-s.Clock.Due(next))
 	buffer /= min(max(edge*bolaEdge/bolaFull, bolaLeast), 1)
-	span := -math.Log(s.Ladder[s.Ladder.Lowest()].Size)
+	// The constants were fitted to the span from the full picture to none, which a last resort does not widen.
+	lowest := s.Ladder[s.Ladder.Lowest()]
+	span := -math.Log(lowest.Size) / (1 - lowest.Picture)
 	gamma := span / (bolaFull/bolaLow - 1)
 	most := math.Inf(-1)
 	for r, rung := range s.Ladder {
