@@ -17,7 +17,7 @@ import (
 )
 
 // acknowledging serves a request whose answer may tell its caller that a change is in force.
-func acknowledging[In, Out any](s *service, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
+func acknowledging[In, Out any](c *commandRunner, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var in In
 		err := wire.JSON.Read(r, limit, &in)
@@ -28,7 +28,7 @@ func acknowledging[In, Out any](s *service, limit int64, run func(*http.Request,
 		if err != nil {
 			return err
 		}
-		wait, err := s.leasesAgainst(r.Context(), in, out)
+		wait, err := c.leasesAgainst(r.Context(), in, out)
 		if err != nil {
 			return err
 		}
@@ -53,7 +53,7 @@ func prefersAsync(r *http.Request) bool {
 }
 
 // LeasesEnd is part of Host.
-func (s *service) LeasesEnd() time.Time { return time.Now().Add(s.catalogue.Leases.WaitForAll()) }
+func (c *commandRunner) LeasesEnd() time.Time { return time.Now().Add(c.catalogue.Leases.WaitForAll()) }
 
 func tellWait(w http.ResponseWriter, wait time.Duration) {
 	if wait > 0 {
@@ -62,12 +62,12 @@ func tellWait(w http.ResponseWriter, wait time.Duration) {
 }
 
 // serveTitle tells of the wait too, since a publisher that finds its work done by another takes the entry for its answer.
-func (s *service) serveTitle(w http.ResponseWriter, r *http.Request) error {
-	entry, err := s.oneTitle(r)
+func (b *titleBrowser) serveTitle(w http.ResponseWriter, r *http.Request) error {
+	entry, err := b.oneTitle(r)
 	if err != nil {
 		return err
 	}
-	tellWait(w, s.catalogue.Leases.WaitForTitle(entry.Name))
+	tellWait(w, b.catalogue.Leases.WaitForTitle(entry.Name))
 	return wire.JSON.Write(w, entry)
 }
 
@@ -82,8 +82,8 @@ func holdBack(ctx context.Context, wait time.Duration) bool {
 }
 
 // leasesAgainst gives the time for which a lease may contradict the answer to a request.
-func (s *service) leasesAgainst(ctx context.Context, in, out any) (time.Duration, error) {
-	leases := s.catalogue.Leases
+func (c *commandRunner) leasesAgainst(ctx context.Context, in, out any) (time.Duration, error) {
+	leases := c.catalogue.Leases
 	var wait func() time.Duration
 	switch in := in.(type) {
 	case originapi.Commit:
@@ -103,30 +103,21 @@ func (s *service) leasesAgainst(ctx context.Context, in, out any) (time.Duration
 	if wait == nil {
 		return 0, nil
 	}
-	err := s.syncOwnWrites(ctx)
+	err := c.syncer.syncOwnWrites(ctx)
 	return wait(), err
 }
 
-// syncOwnWrites waits until the mirror has all that this node has written or read. Its own etcd has applied
-// that, so a majority that is lost just after a commit doesn't lose the caller its answer.
-func (s *service) syncOwnWrites(ctx context.Context) error {
-	if s.member != nil && s.catalogue.SyncHere(ctx) == nil {
-		return nil
-	}
-	return s.catalogue.Sync(ctx)
-}
-
 // recordPublished enters a version in the history, once it may be acknowledged.
-func (s *service) recordPublished(ctx context.Context, manifest *title.Manifest) {
-	if s.config.History == nil {
+func (p *publisher) recordPublished(ctx context.Context, manifest *title.Manifest) {
+	if p.config.History == nil {
 		return
 	}
-	wait, err := s.leasesAgainst(ctx, originapi.Change{Name: manifest.Name}, nil)
+	wait, err := p.commands.leasesAgainst(ctx, originapi.Change{Name: manifest.Name}, nil)
 	switch {
 	case err != nil:
 	case wait == 0:
-		s.record(history.Published, manifest)
+		p.record(history.Published, manifest)
 	default:
-		time.AfterFunc(wait, func() { s.record(history.Published, manifest) })
+		time.AfterFunc(wait, func() { p.record(history.Published, manifest) })
 	}
 }

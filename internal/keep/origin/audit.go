@@ -46,16 +46,23 @@ func actorOf(r *http.Request) catalogue.Actor {
 
 const archiveEvery = 2 * time.Second
 
+// auditLog reads the log of operators' actions, and moves its older parts from etcd to blobs.
+type auditLog struct {
+	catalogue *catalogue.Catalogue
+	config    *Config
+	blobStore *blobStore
+}
+
 // archiveAudit keeps the audit log from filling etcd, until ctx ends. Any node may, and one that sees another at it waits.
-func (s *service) archiveAudit(ctx context.Context) {
+func (a *auditLog) archiveAudit(ctx context.Context) {
 	var seen string
-	for pause.For(ctx, time.Duration(s.config.Number)*archiveEvery) {
-		due, archived := s.catalogue.ArchiveDue()
+	for pause.For(ctx, time.Duration(a.config.Number)*archiveEvery) {
+		due, archived := a.catalogue.ArchiveDue()
 		due = due && archived == seen
 		for seen = archived; due; {
-			moved, err := s.catalogue.ArchivePart(ctx, s)
+			moved, err := a.catalogue.ArchivePart(ctx, a.blobStore)
 			if err != nil && ctx.Err() == nil {
-				s.config.Log.Warn("can't archive the audit log yet", "error", err)
+				a.config.Log.Warn("can't archive the audit log yet", "error", err)
 			}
 			due = moved && err == nil
 		}
@@ -63,11 +70,11 @@ func (s *service) archiveAudit(ctx context.Context) {
 }
 
 // Actions implements Services.
-func (s *service) Actions(ctx context.Context, after string) ([]originapi.Action, error) {
-	return s.catalogue.Actions(ctx, s, after, time.Time{})
+func (a *auditLog) Actions(ctx context.Context, after string) ([]originapi.Action, error) {
+	return a.catalogue.Actions(ctx, a.blobStore, after, time.Time{})
 }
 
-func (s *service) actions(r *http.Request) ([]originapi.Action, error) {
+func (a *auditLog) actions(r *http.Request) ([]originapi.Action, error) {
 	query := r.URL.Query()
 	var since time.Time
 	if query.Has("since") {
@@ -76,5 +83,5 @@ func (s *service) actions(r *http.Request) ([]originapi.Action, error) {
 			return nil, wire.Errorf(http.StatusBadRequest, "since must be a time such as 2027-01-06T09:00:00Z, not %.80q", query.Get("since"))
 		}
 	}
-	return s.catalogue.Actions(r.Context(), s, query.Get("after"), since)
+	return a.catalogue.Actions(r.Context(), a.blobStore, query.Get("after"), since)
 }

@@ -14,6 +14,9 @@ import (
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 )
 
 // A sweep deletes all that the catalogue does not name. So a node works only on a bucket whose notes say that it
@@ -110,68 +113,84 @@ func (s *stores) takeBucket(ctx context.Context, identity string) error {
 	return errors.Join(s.bucket().RetireAll(ctx), s.blobs.(*s3.Store).RetireAll(ctx))
 }
 
+// bucketGuard checks and writes the notes that tie a bucket to this cluster.
+type bucketGuard struct {
+	blobs       *replica.Shelf
+	catalogue   *catalogue.Catalogue
+	config      *Config
+	group       peer.Group
+	member      *member.Member
+	stores      *stores
+	titles      *replica.Shelf
+	lacksBucket func() error
+	noteBucket  func(err error) error
+
+	identity string
+}
+
 // mayFound refuses to found an empty cluster beside another's objects.
-func (s *service) mayFound(ctx context.Context, on staged) error {
+func (g *bucketGuard) mayFound(ctx context.Context, on staged) error {
 	if on.path != "" {
 		return nil
 	}
-	used, err := s.stores.bucketInUse(ctx)
+	used, err := g.stores.bucketInUse(ctx)
 	if used {
 		return fmt.Errorf("%w %s: it has been used by another, and this one has no metadata. Give the nodes their disks or their etcd back, "+
-			"or restore from a backup. For a new cluster, use an empty prefix", errNotOurs, s.config.S3.URL)
+			"or restore from a backup. For a new cluster, use an empty prefix", errNotOurs, g.config.S3.URL)
 	}
 	return err
 }
 
 // checkBucket returns nil if the bucket is this cluster's, with its noteReached.
-func (s *service) checkBucket(ctx context.Context) (note string, err error) {
+func (g *bucketGuard) checkBucket(ctx context.Context) (note string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 	defer cancel()
-	owner, err := s.stores.bucket().Note(ctx, noteOwner)
+	owner, err := g.stores.bucket().Note(ctx, noteOwner)
 	if err == nil && owner == "" {
-		owner, err = s.adoptBucket(ctx)
+		owner, err = g.adoptBucket(ctx)
 	}
 	if err != nil {
 		return "", err
 	}
-	if owner != s.identity {
-		return "", fmt.Errorf("%w %s: it is another cluster's, such as one that was restored into it", errNotOurs, s.config.S3.URL)
+	if owner != g.identity {
+		return "", fmt.Errorf("%w %s: it is another cluster's, such as one that was restored into it", errNotOurs, g.config.S3.URL)
 	}
-	return s.stores.bucket().Note(ctx, noteReached)
+	return g.stores.bucket().Note(ctx, noteReached)
 }
 
 // adoptBucket marks one that holds the cluster's objects, as an earlier release left it. Only one node may mark
 // a bucket that shows nothing, and only once, since another may have been given another address. It returns the owner.
-func (s *service) adoptBucket(ctx context.Context) (string, error) {
+func (g *bucketGuard) adoptBucket(ctx context.Context) (string, error) {
 	named := false
-	for _, k := range s.keepers {
-		for some := range slices.Chunk(s.catalogue.Roots(k.name), rootsAtOnce) {
+	shelves := map[catalogue.Shelf]*replica.Shelf{catalogue.Titles: g.titles, catalogue.Blobs: g.blobs}
+	for _, name := range []catalogue.Shelf{catalogue.Titles, catalogue.Blobs} {
+		for some := range slices.Chunk(g.catalogue.Roots(name), rootsAtOnce) {
 			named = true
-			sizes, err := k.shelf.Store.Sizes(ctx, some)
+			sizes, err := shelves[name].Store.Sizes(ctx, some)
 			if err != nil {
 				return "", err
 			}
 			if slices.Max(sizes) != blob.Absent {
-				return s.identity, s.stores.giveBucket(ctx, s.identity)
+				return g.identity, g.stores.giveBucket(ctx, g.identity)
 			}
 		}
 	}
-	layout, err := s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout { return layout })
+	layout, err := g.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout { return layout })
 	if err != nil {
 		return "", err
 	}
-	if !named && layout.Marker == s.group.Self.Name {
-		return s.identity, s.stores.giveBucket(ctx, s.identity)
+	if !named && layout.Marker == g.group.Self.Name {
+		return g.identity, g.stores.giveBucket(ctx, g.identity)
 	}
 	if !named && layout.Marker != "" {
 		return "", fmt.Errorf("%w: waiting for %s", errUnmarked, layout.Marker)
 	}
-	owner, err := s.stores.bucket().Note(ctx, noteOwner) // It may have been marked since the caller looked.
+	owner, err := g.stores.bucket().Note(ctx, noteOwner) // It may have been marked since the caller looked.
 	if err != nil || owner != "" {
 		return owner, err
 	}
 	return "", fmt.Errorf("%s has nothing of this cluster's: check --s3. If the bucket was lost, restore from a backup, or use roadside salvage --take-bucket",
-		s.config.S3.URL)
+		g.config.S3.URL)
 }
 
 // reachedIn gives the changes that a noteReached has seen of a cluster. An earlier owner's says nothing.
@@ -188,26 +207,26 @@ func addressesIn(note string) []string {
 
 // lookAtBucket checks that the bucket is this cluster's and no later than its catalogue, and keeps its note up to date.
 // It writes that anyway if told to. It notes for Ready whether the bucket works.
-func (s *service) lookAtBucket(ctx context.Context, write bool) error {
-	note, err := s.checkBucket(ctx)
+func (g *bucketGuard) lookAtBucket(ctx context.Context, write bool) error {
+	note, err := g.checkBucket(ctx)
 	if err != nil {
-		return s.noteBucket(err)
+		return g.noteBucket(err)
 	}
-	reached := reachedIn(note, s.identity)
-	changes, err := s.catalogue.Changes(ctx)
+	reached := reachedIn(note, g.identity)
+	changes, err := g.catalogue.Changes(ctx)
 	if err != nil {
 		return err
 	}
 	if changes < reached {
 		return fmt.Errorf("%w %s: the metadata has gone back in time, to %d of its %d changes. Put the latest back. "+
-			"If that is lost, use roadside salvage --take-bucket, or restore from a backup", errNotOurs, s.config.S3.URL, changes, reached)
+			"If that is lost, use roadside salvage --take-bucket, or restore from a backup", errNotOurs, g.config.S3.URL, changes, reached)
 	}
 	if write || changes > reached || strings.HasSuffix(note, noteQuestion) {
 		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 		defer cancel()
-		err = s.setReached(ctx, changes, true)
+		err = g.setReached(ctx, changes, true)
 	}
-	return s.noteBucket(err)
+	return g.noteBucket(err)
 }
 
 // reachedNote keeps a slow write from lowering the count.
@@ -219,21 +238,21 @@ type reachedNote struct {
 }
 
 // setReached writes the note. Unless it must, it doesn't if this node has written as high a count.
-func (s *service) setReached(ctx context.Context, changes int64, must bool) error {
-	last := &s.stores.reached
+func (g *bucketGuard) setReached(ctx context.Context, changes int64, must bool) error {
+	last := &g.stores.reached
 	err := last.writing.Acquire(ctx, 1)
 	if err != nil {
 		return err
 	}
 	defer last.writing.Release(1)
-	if last.identity != s.identity {
-		last.changes, last.identity = 0, s.identity
+	if last.identity != g.identity {
+		last.changes, last.identity = 0, g.identity
 	}
 	if !must && changes <= last.changes {
 		return nil
 	}
 	changes = max(changes, last.changes)
-	err = s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d %s", s.identity, changes, strings.Join(s.config.Peers, " ")))
+	err = g.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d %s", g.identity, changes, strings.Join(g.config.Peers, " ")))
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoWrites, err)
 	}
@@ -243,16 +262,16 @@ func (s *service) setReached(ctx context.Context, changes int64, must bool) erro
 
 // noteBeforeAnswer counts a command in the bucket, if nothing else would show that this node's folder has been put back.
 // It gives up on a bucket that fails, since a purge or a revocation can't wait for one.
-func (s *service) noteBeforeAnswer(ctx context.Context) {
-	isAlone := s.member != nil && len(s.group.All) == 1
-	if !isAlone || s.config.S3 == nil || s.lacksBucket() != nil {
+func (g *bucketGuard) noteBeforeAnswer(ctx context.Context) {
+	isAlone := g.member != nil && len(g.group.All) == 1
+	if !isAlone || g.config.S3 == nil || g.lacksBucket() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, bucketLookEvery)
 	defer cancel()
-	changes, err := s.catalogue.Changes(ctx)
+	changes, err := g.catalogue.Changes(ctx)
 	if err == nil {
-		_ = s.setReached(ctx, changes, false) // The next look at the bucket tries again, and tells of a failure.
+		_ = g.setReached(ctx, changes, false) // The next look at the bucket tries again, and tells of a failure.
 	}
 }
 
@@ -280,30 +299,30 @@ func (n *Node) lacksBucket() error {
 }
 
 // joinBucket returns nil if the bucket is this cluster's. After that, no node may take an empty one for it.
-func (s *service) joinBucket(ctx context.Context) (err error) {
-	s.identity, err = s.catalogue.Identify(ctx)
+func (g *bucketGuard) joinBucket(ctx context.Context) (err error) {
+	g.identity, err = g.catalogue.Identify(ctx)
 	if err != nil {
 		return err
 	}
-	err = s.lookAtBucket(ctx, false)
+	err = g.lookAtBucket(ctx, false)
 	if err != nil && !errors.Is(err, errNoWrites) {
 		return err
 	}
-	_, err = s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout {
+	_, err = g.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout {
 		layout.Marker = ""
 		return layout
 	})
 	if err != nil {
 		return err
 	}
-	return s.stores.packed.Follow(ctx, s.catalogue)
+	return g.stores.packed.Follow(ctx, g.catalogue)
 }
 
 // watchBucket returns when ctx ends, or the bucket is no longer this cluster's.
-func (s *service) watchBucket(ctx context.Context) error {
+func (g *bucketGuard) watchBucket(ctx context.Context) error {
 	for written := time.Now(); pause.For(ctx, bucketLookEvery); {
-		write := time.Since(written) > bucketWriteEvery || s.lacksBucket() != nil
-		err := s.lookAtBucket(ctx, write)
+		write := time.Since(written) > bucketWriteEvery || g.lacksBucket() != nil
+		err := g.lookAtBucket(ctx, write)
 		if errors.Is(err, errNotOurs) {
 			return err
 		}

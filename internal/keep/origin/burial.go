@@ -12,13 +12,13 @@ import (
 const buryEvery = 2 * time.Second
 
 // buryPurged keeps purged titles from filling etcd, until ctx ends.
-func (s *service) buryPurged(ctx context.Context) {
-	for pause.For(ctx, time.Duration(s.config.Number)*buryEvery) {
-		_ = s.catalogue.ForgetOldPurges(ctx, catalogue.KeptPurges) // The next round tries again.
-		for due := s.catalogue.BurialDue(); due; {
-			more, err := s.catalogue.Bury(ctx)
+func (m *remover) buryPurged(ctx context.Context) {
+	for pause.For(ctx, time.Duration(m.config.Number)*buryEvery) {
+		_ = m.catalogue.ForgetOldPurges(ctx, catalogue.KeptPurges) // The next round tries again.
+		for due := m.catalogue.BurialDue(); due; {
+			more, err := m.catalogue.Bury(ctx)
 			if err != nil && ctx.Err() == nil {
-				s.config.Log.Warn("can't forget purged titles yet", "error", err)
+				m.config.Log.Warn("can't forget purged titles yet", "error", err)
 			}
 			due = more && err == nil
 		}

@@ -194,10 +194,10 @@ func (c *majorityClock) awaitSecondOpinion(ctx context.Context) {
 }
 
 // Now implements Services.
-func (s *service) Now() time.Time { return s.clock.now() }
+func (c *majorityClock) Now() time.Time { return c.now() }
 
 // ClockMayLead implements Services.
-func (s *service) ClockMayLead() time.Duration {
-	present := s.clock.read()
+func (c *majorityClock) ClockMayLead() time.Duration {
+	present := c.read()
 	return present.now.Sub(present.earliest)
 }

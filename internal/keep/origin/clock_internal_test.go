@@ -71,8 +71,8 @@ func TestAPassThatHasEndedByEitherOfTwoClocksCountsForNothing(t *testing.T) {
 func TestTheLastLossIsDatedByTheClockThatDatesPasses(t *testing.T) {
 	clock := newMajorityClock(peer.NewGroup([]string{"a:1", "b:1", "c:1"}, 2, nil))
 	clock.readings[clock.group.All[0]] = voterWith(t, twoDays, 0, twoDays)
-	s := &service{Node: &Node{clock: clock}, catalogue: catalogue.New(nil, new(trust.Revocations))}
-	terms := s.PassTerms()
+	l := &lessor{clock: clock, catalogue: catalogue.New(nil, new(trust.Revocations))}
+	terms := l.PassTerms()
 	require.InDelta(t, terms.Now, terms.Purged, time.Hour.Seconds())
 }
 

@@ -7,14 +7,24 @@ import (
 	"net/http"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/outside"
 )
 
+// commandRunner runs each of an operator's commands once, and says when its answer may go out.
+type commandRunner struct {
+	catalogue   *catalogue.Catalogue
+	list        *ownList
+	witness     *outside.Witness
+	blobStore   *blobStore
+	bucketGuard *bucketGuard
+	syncer      *mirrorSync
+}
+
 // Once implements Services.
-func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(context.Context) (any, error)) (json.RawMessage, error) {
+func (c *commandRunner) Once(r *http.Request, in any, order catalogue.Order, run func(context.Context) (any, error)) (json.RawMessage, error) {
 	// A browser that has an operator's credential would show it for any site's page.
 	err := new(http.CrossOriginProtection).Check(r)
 	if err != nil {
@@ -25,41 +35,38 @@ func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(
 		return nil, err
 	}
 	order.Key = r.Header.Get(originapi.HeaderCommand)
-	order.Seen, order.Archive = originapi.Mark(r.Header.Get(originapi.HeaderSeen)), s
+	order.Seen, order.Archive = originapi.Mark(r.Header.Get(originapi.HeaderSeen)), c.blobStore
 	order.Request = fmt.Appendf(nil, "%s %s", r.URL.RequestURI(), body)
-	answer, err := s.catalogue.Once(r.Context(), order, run)
+	answer, err := c.catalogue.Once(r.Context(), order, run)
 	if err != nil {
 		return nil, err
 	}
-	if s.witness != nil {
-		err = s.witness.AwaitSynced(r.Context())
+	if c.witness != nil {
+		err = c.witness.AwaitSynced(r.Context())
 	}
 	if err != nil {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "the change is committed, but %v", err)
 	}
-	s.noteBeforeAnswer(r.Context())
+	c.bucketGuard.noteBeforeAnswer(r.Context())
 	if order.Intent.What != "revoke" && r.URL.Path != originapi.PathPurge {
 		return answer, nil
 	}
-	err = s.syncOwnWrites(r.Context()) // The answer may be a receipt's, and ahead of the mirror.
+	err = c.syncer.syncOwnWrites(r.Context()) // The answer may be a receipt's, and ahead of the mirror.
 	if err != nil {
 		return nil, err
 	}
-	return answer, s.list.saveBeforeAnswer(r.Context())
+	return answer, c.list.saveBeforeAnswer(r.Context())
 }
 
-// CatchUp implements Services.
-func (s *service) CatchUp(ctx context.Context) error { return s.catalogue.Sync(ctx) }
-
 // Confirm implements Services.
-func (s *service) Confirm(ctx context.Context, term catalogue.Term) error {
-	return s.catalogue.Confirm(ctx, term)
+func (c *commandRunner) Confirm(ctx context.Context, term catalogue.Term) error {
+	return c.catalogue.Confirm(ctx, term)
 }
 
 // command serves an operator's request for a change.
-func command[In, Out any](s *service, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
-	return acknowledging(s, limit, func(r *http.Request, in In) (json.RawMessage, error) {
-		return s.Once(r, in, catalogue.Order{Intent: intentOf(in)}, func(ctx context.Context) (any, error) { return run(r.WithContext(ctx), in) })
+func command[In, Out any](c *commandRunner, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
+	return acknowledging(c, limit, func(r *http.Request, in In) (json.RawMessage, error) {
+		return c.Once(r, in, catalogue.Order{Intent: intentOf(in)}, func(ctx context.Context) (any, error) { return run(r.WithContext(ctx), in) })
 	})
 }
 
@@ -76,22 +83,10 @@ func intentOf(in any) originapi.Action {
 	return originapi.Action{}
 }
 
-// mark is a command's first request, so it is the one to explain an outage.
-func (s *service) mark(r *http.Request) (originapi.Mark, error) {
-	if s.catchUp(r.Context()) != nil {
-		err := s.Outage(r.Context())
-		if err != nil {
-			return "", err
-		}
-	}
-	err := routes.Mark.Check(&s.guard, r)
-	return s.catalogue.Mark(), err
-}
-
 // question serves an operator's request that has a body, and does no harm if it is repeated. The body may have taken long.
-func question[In, Out any](s *service, limit int64, answer func(*http.Request, In) (Out, error)) wire.Handler {
-	return acknowledging(s, limit, func(r *http.Request, in In) (out Out, err error) {
-		err = s.Confirm(r.Context(), nil)
+func question[In, Out any](c *commandRunner, limit int64, answer func(*http.Request, In) (Out, error)) wire.Handler {
+	return acknowledging(c, limit, func(r *http.Request, in In) (out Out, err error) {
+		err = c.Confirm(r.Context(), nil)
 		if err != nil {
 			return out, err
 		}

@@ -10,9 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/outline"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -28,7 +32,21 @@ var errUnsurveyed = errors.New("the bucket has not been listed")
 
 // bucketCustodian remembers which roots were found whole in a bucket.
 type bucketCustodian struct {
-	*keeper
+	catalogue   *catalogue.Catalogue
+	config      *Config
+	group       peer.Group
+	metrics     *metrics
+	name        catalogue.Shelf
+	outlines    *outline.Cache
+	shelf       *replica.Shelf
+	stores      *stores
+	sweeps      *sweeps
+	bucketGuard *bucketGuard
+	manifests   *manifestReader
+	nodes       func(ctx context.Context) []originapi.Node
+	ready       func(ctx context.Context) error
+	lacksBucket func() error
+
 	bucket *s3.Store
 	// surveyed is set once packedAtStart has been given the versions that had nothing left to pack.
 	surveyed      bool
@@ -44,13 +62,6 @@ type bucketCustodian struct {
 	found map[title.Hash]bool
 	// traced is the shelf's count of damaged reads when found last had no root with a damaged object.
 	traced int64
-}
-
-func newBucketCustodian(k *keeper, bucket *s3.Store) *bucketCustodian {
-	return &bucketCustodian{
-		keeper: k, bucket: bucket, packedAtStart: make(chan map[title.Hash]bool, 1),
-		found: map[title.Hash]bool{}, seen: map[title.Hash]time.Time{},
-	}
 }
 
 func (c *bucketCustodian) isWhole(root title.Hash) bool {
@@ -70,7 +81,7 @@ func (c *bucketCustodian) tracks(ctx context.Context, root title.Hash) (tracks [
 	if c.name == catalogue.Blobs {
 		return nil, nil
 	}
-	shared, err := c.tracksOf(ctx, root)
+	shared, err := c.manifests.tracksOf(ctx, root)
 	if !c.catalogue.HasManifest(root) {
 		return nil, errPurged
 	}
@@ -148,7 +159,7 @@ func (c *bucketCustodian) check(ctx context.Context, roots []title.Hash, holds f
 	for _, root := range roots {
 		group.Go(func() error {
 			var tracks []title.Track
-			err := c.checkManifest(ctx, root)
+			err := c.manifests.checkManifest(ctx, root)
 			if err == nil {
 				tracks, err = c.tracks(ctx, root)
 			}

@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -32,7 +35,14 @@ var errUploading = errors.New("uploads are under way")
 // have counted one earlier, the node then voids such counts, so that publish has either committed or will count again.
 // Only then does it read the catalogue, hold the new roots, and erase the rest. A node that stops forgets the step.
 type diskCustodian struct {
-	*keeper
+	catalogue *catalogue.Catalogue
+	group     peer.Group
+	leaves    func(context.Context, title.Hash) ([]title.Chunk, error)
+	metrics   *metrics
+	name      catalogue.Shelf
+	shelf     *replica.Shelf
+	sweeps    *sweeps
+
 	disk *blob.Disk
 
 	mu    sync.Mutex

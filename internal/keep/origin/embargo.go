@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/withheld"
@@ -59,82 +60,82 @@ func (n *Node) clocksDifferOnPass(who reader) bool {
 	return err == nil && lookup.IsGoodAt(present.earliest) != lookup.IsGoodAt(present.latest)
 }
 
-// PassTerms is part of Host.
-func (s *service) PassTerms() originapi.PassTerms {
-	c := s.catalogue
-	sincePurge := time.Since(c.LastPurge())
-	now := s.clock.read().latest
-	purged := now.Add(-sincePurge)
-	terms := originapi.PassTerms{Now: now.Unix(), Purged: purged.Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
-	if terms.Leases {
-		terms.Opened = s.lessor.lastOpening()
-	}
-	return terms
+// accessControl decides whether a caller may have a version's manifest, hashes and chunks.
+type accessControl struct {
+	catalogue          *catalogue.Catalogue
+	clock              *majorityClock
+	finder             *finder
+	gates              *gates
+	guard              *wire.Guard
+	list               *ownList
+	titles             *replica.Shelf
+	withheld           *Withheld
+	health             *storeHealth
+	manifests          *manifestReader
+	syncer             *mirrorSync
+	clocksDifferOnPass func(who reader) bool
+	hasChunk           func(ctx context.Context, manifest title.Hash, hash title.Hash) (bool, error)
+	passOf             func(who reader) (lookup originapi.Lookup, isGood bool)
 }
 
-func (s *service) hasPassFor(who reader, version catalogue.TitleVersion) bool {
-	pass, isGood := s.passOf(who)
-	begun, _ := s.catalogue.VersionOf(pass.Manifest)
+func (a *accessControl) hasPassFor(who reader, version catalogue.TitleVersion) bool {
+	pass, isGood := a.passOf(who)
+	begun, _ := a.catalogue.VersionOf(pass.Manifest)
 	return isGood && begun.Manifest == version.Manifest
 }
 
 // mirrorAllows reports whether a reader may have a version, if the mirror is current but for what the node has heard beside it.
-func (s *service) mirrorAllows(who reader, version catalogue.TitleVersion) bool {
+func (a *accessControl) mirrorAllows(who reader, version catalogue.TitleVersion) bool {
 	if who.isTrusted() {
 		return true
 	}
-	if len(version.Tracks) > 0 && s.list.Ends(withheld.Grant{First: version.Tracks[0], Given: withheld.Version{Era: s.catalogue.Era()}}) {
+	if len(version.Tracks) > 0 && a.list.Ends(withheld.Grant{First: version.Tracks[0], Given: withheld.Version{Era: a.catalogue.Era()}}) {
 		return false
 	}
-	present := s.clock.read()
+	present := a.clock.read()
 	isOpen := version.OpenAt(present.earliest) && version.OpenAt(present.latest)
-	return isOpen || s.hasPassFor(who, version)
+	return isOpen || a.hasPassFor(who, version)
 }
 
 // mayHave gives the version of a manifest, or errClosed, or why the node can't know. Only a view that has begun needs no majority.
-func (s *service) mayHave(ctx context.Context, who reader, manifest title.Hash) (catalogue.TitleVersion, error) {
-	version, exists := s.catalogue.VersionOf(manifest)
-	if !exists || !s.mirrorAllows(who, version) {
+func (a *accessControl) mayHave(ctx context.Context, who reader, manifest title.Hash) (catalogue.TitleVersion, error) {
+	version, exists := a.catalogue.VersionOf(manifest)
+	if !exists || !a.mirrorAllows(who, version) {
 		return version, errClosed
 	}
 	if who.isTrusted() {
 		return version, nil
 	}
-	if err := s.withheld.checkOpen(); err != nil && !s.hasPassFor(who, version) {
+	if err := a.withheld.checkOpen(); err != nil && !a.hasPassFor(who, version) {
 		return version, err
 	}
-	if !s.isConfirmed() {
-		if s.hasPassFor(who, version) {
+	if !a.syncer.isConfirmed() {
+		if a.hasPassFor(who, version) {
 			return version, nil
 		}
-		err := s.confirmMirror(ctx, version.Name())
+		err := a.syncer.confirmMirror(ctx, version.Name())
 		if err != nil {
 			return version, err
 		}
 	}
-	version, exists = s.catalogue.VersionOf(manifest)
-	if !exists || !s.mirrorAllows(who, version) {
+	version, exists = a.catalogue.VersionOf(manifest)
+	if !exists || !a.mirrorAllows(who, version) {
 		return version, errClosed
 	}
 	return version, nil
 }
 
-func (s *service) isConfirmed() bool {
-	last := s.confirmed.Load()
-	return last != nil && time.Since(*last) < confirmedFor
-}
-
 // withCurrentMirror tries once more after errClosed, if the mirror turns out to have been behind.
-func (s *service) withCurrentMirror(ctx context.Context, who reader, try func() error) error {
-	advanced := s.catalogue.Advanced()
+func (a *accessControl) withCurrentMirror(ctx context.Context, who reader, try func() error) error {
+	advanced := a.catalogue.Advanced()
 	refusal := try()
 	if !errors.Is(refusal, errClosed) {
 		return refusal
 	}
-	if s.clocksDifferOnPass(who) {
+	if a.clocksDifferOnPass(who) {
 		return errClocksDiffer
 	}
-	err := s.gates.askEtcd(ctx, s.catalogue.Sync)
+	err := a.gates.askEtcd(ctx, a.catalogue.Sync)
 	if err != nil {
 		return err
 	}
@@ -147,133 +148,105 @@ func (s *service) withCurrentMirror(ctx context.Context, who reader, try func() 
 }
 
 // versionFor gives the version that has a track, or errClosed.
-func (s *service) versionFor(ctx context.Context, who reader, id chunk.TrackID) (version catalogue.TitleVersion, err error) {
-	err = s.withCurrentMirror(ctx, who, func() error {
-		manifest, _ := s.catalogue.ManifestOf(id)
-		version, err = s.mayHave(ctx, who, manifest)
+func (a *accessControl) versionFor(ctx context.Context, who reader, id chunk.TrackID) (version catalogue.TitleVersion, err error) {
+	err = a.withCurrentMirror(ctx, who, func() error {
+		manifest, _ := a.catalogue.ManifestOf(id)
+		version, err = a.mayHave(ctx, who, manifest)
 		return err
 	})
 	return version, err
 }
 
 // versionIn is versionFor the track in a request's path.
-func (s *service) versionIn(r *http.Request, who reader) (chunk.TrackID, catalogue.TitleVersion, error) {
+func (a *accessControl) versionIn(r *http.Request, who reader) (chunk.TrackID, catalogue.TitleVersion, error) {
 	id, err := trackIDIn(r)
 	if err != nil {
 		return 0, catalogue.TitleVersion{}, err
 	}
-	version, err := s.versionFor(r.Context(), who, id)
+	version, err := a.versionFor(r.Context(), who, id)
 	return id, version, err
 }
 
-// confirmMirror returns nil if a title is current. It notes when all are, since asking etcd for each caller would cost as much as a look-up.
-func (s *service) confirmMirror(ctx context.Context, name string) error {
-	began := time.Now()
-	return s.gates.askEtcd(ctx, func(ctx context.Context) error {
-		allAreCurrent := s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName))
-		if !allAreCurrent {
-			if s.syncAlone(ctx, s.catalogue.KeyOf(name)) {
-				return nil
-			}
-			err := s.catalogue.Sync(ctx)
-			if err != nil {
-				return err
-			}
-		}
-		s.confirmed.Store(&began)
-		return nil
-	})
-}
-
 // serveOpen answers for a viewer, whoever asks.
-func (s *service) serveOpen(r *http.Request) ([]chunk.TrackID, error) {
+func (a *accessControl) serveOpen(r *http.Request) ([]chunk.TrackID, error) {
 	grounds, err := originapi.ReadGrounds(r)
 	if err != nil {
 		return nil, err
 	}
-	_, version, err := s.versionIn(r, reader{Grounds: originapi.Grounds{Pass: grounds.Pass}})
+	_, version, err := a.versionIn(r, reader{Grounds: originapi.Grounds{Pass: grounds.Pass}})
 	return version.Tracks, err
 }
 
 // trackIn gives the track in a request's path, if the caller may have it.
-func (s *service) trackIn(r *http.Request) (*title.Track, error) {
-	who, err := readerOf(r, &s.guard)
+func (a *accessControl) trackIn(r *http.Request) (*title.Track, error) {
+	who, err := readerOf(r, a.guard)
 	if err != nil {
 		return nil, err
 	}
-	id, version, err := s.versionIn(r, who)
+	id, version, err := a.versionIn(r, who)
 	if err != nil {
 		return nil, err
 	}
-	s.finder.expect(r.RemoteAddr, version.Manifest)
-	return s.Track(r.Context(), id)
+	a.finder.expect(r.RemoteAddr, version.Manifest)
+	return a.manifests.Track(r.Context(), id)
 }
 
 // openManifest gives an access point no more than any viewer, since it passes blobs on as they are.
-func (s *service) openManifest(r *http.Request, manifest title.Hash) (io.ReadSeekCloser, error) {
-	who, err := readerOf(r, &s.guard)
+func (a *accessControl) openManifest(r *http.Request, manifest title.Hash) (io.ReadSeekCloser, error) {
+	who, err := readerOf(r, a.guard)
 	if err != nil {
 		return nil, err
 	}
 	who.Keeper = false
-	err = s.withCurrentMirror(r.Context(), who, func() error {
-		_, err := s.mayHave(r.Context(), who, manifest)
+	err = a.withCurrentMirror(r.Context(), who, func() error {
+		_, err := a.mayHave(r.Context(), who, manifest)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	if r.URL.Query().Has(originapi.ParameterOutline) {
-		return s.openOutline(r.Context(), manifest)
+		return a.manifests.openOutline(r.Context(), manifest)
 	}
-	return s.gates.read(r.Context(), s.titles, manifest)
+	return a.gates.read(r.Context(), a.titles, manifest)
 }
 
 // checkChunk returns nil if some version that the caller may have has a chunk.
-func (s *service) checkChunk(r *http.Request, hash title.Hash) error {
+func (a *accessControl) checkChunk(r *http.Request, hash title.Hash) error {
 	ctx := r.Context()
-	who, err := readerOf(r, &s.guard)
+	who, err := readerOf(r, a.guard)
 	if err != nil {
 		return err
 	}
 	// A backup names no track. It may read the store as it is, unless that still has what was purged.
-	if who.isStaff && !s.purgeIsHeldUp() {
+	if who.isStaff && !a.health.purgeIsHeldUp() {
 		return nil
 	}
 	has := func(manifest title.Hash) (bool, error) {
-		version, exists := s.catalogue.VersionOf(manifest)
-		if !exists || !s.mirrorAllows(who, version) {
+		version, exists := a.catalogue.VersionOf(manifest)
+		if !exists || !a.mirrorAllows(who, version) {
 			return false, nil
 		}
-		found, err := s.hasChunk(ctx, manifest, hash)
+		found, err := a.hasChunk(ctx, manifest, hash)
 		if !found {
 			return false, err
 		}
-		_, err = s.mayHave(ctx, who, manifest)
+		_, err = a.mayHave(ctx, who, manifest)
 		return err == nil, err
 	}
-	return s.withCurrentMirror(ctx, who, func() (err error) {
+	return a.withCurrentMirror(ctx, who, func() (err error) {
 		var found bool
 		if who.Track != 0 {
-			manifest, _ := s.catalogue.ManifestOf(who.Track)
+			manifest, _ := a.catalogue.ManifestOf(who.Track)
 			found, err = has(manifest)
 		} else {
-			found, err = s.finder.find(ctx, r.RemoteAddr, func() []title.Hash { return s.catalogue.Roots(catalogue.Titles) }, has)
+			found, err = a.finder.find(ctx, r.RemoteAddr, func() []title.Hash { return a.catalogue.Roots(catalogue.Titles) }, has)
 		}
 		if err == nil && !found {
 			return errClosed
 		}
 		return err
 	})
-}
-
-func (s *service) purgeIsHeldUp() bool {
-	for _, k := range s.keepers {
-		if k.name == catalogue.Titles && k.sweeps.failure.Load() != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // checkChunkAlone is checkChunk for a node that has no catalogue. It can't know what is open, so a viewer needs a pass.

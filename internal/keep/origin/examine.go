@@ -11,6 +11,9 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/outline"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -22,25 +25,34 @@ const (
 	examineGap = time.Second
 )
 
+// examiner reads the manifests of titles whose entries lack something, and amends those.
+type examiner struct {
+	catalogue *catalogue.Catalogue
+	config    *Config
+	group     peer.Group
+	outlines  *outline.Cache
+	titles    *replica.Shelf
+}
+
 // examineTitles finds the ladders of the titles whose manifests have no findings, as an earlier release's
 // don't. Until then their renditions are not mixed. Each node takes its share, the most wanted first.
-func (s *service) examineTitles(ctx context.Context) {
+func (x *examiner) examineTitles(ctx context.Context) {
 	done := map[title.Hash]bool{}
 	for running := true; running; running = pause.For(ctx, examineGap) {
-		maps.DeleteFunc(done, func(manifest title.Hash, _ bool) bool { return !s.catalogue.HasManifest(manifest) })
-		titles, changed := s.catalogue.Titles()
+		maps.DeleteFunc(done, func(manifest title.Hash, _ bool) bool { return !x.catalogue.HasManifest(manifest) })
+		titles, changed := x.catalogue.Titles()
 		slices.SortStableFunc(titles, func(a, b originapi.Title) int { return cmp.Compare(b.Forecast, a.Forecast) })
 		var again <-chan time.Time
 		for _, entry := range titles {
-			if done[entry.Manifest] || !s.examines(entry) {
+			if done[entry.Manifest] || !x.examines(entry) {
 				continue
 			}
-			err := s.examine(ctx, entry)
+			err := x.examine(ctx, entry)
 			switch {
 			case ctx.Err() != nil:
 				return
 			case err != nil:
-				s.config.Log.Warn("can't find a title's ladders yet", "title", entry.Name, "error", err)
+				x.config.Log.Warn("can't find a title's ladders yet", "title", entry.Name, "error", err)
 				changed, again = nil, time.After(examineAgain)
 			default:
 				done[entry.Manifest] = true
@@ -55,17 +67,17 @@ func (s *service) examineTitles(ctx context.Context) {
 }
 
 // examines reports whether a title is in this node's share, and has tracks enough for a ladder.
-func (s *service) examines(entry originapi.Title) bool {
-	turn := crc32.ChecksumIEEE([]byte(entry.Name)) % uint32(len(s.group.All))
-	return s.group.All[turn] == s.group.Self && len(s.catalogue.Tracks(entry)) > 1
+func (x *examiner) examines(entry originapi.Title) bool {
+	turn := crc32.ChecksumIEEE([]byte(entry.Name)) % uint32(len(x.group.All))
+	return x.group.All[turn] == x.group.Self && len(x.catalogue.Tracks(entry)) > 1
 }
 
-func (s *service) examine(ctx context.Context, entry originapi.Title) error {
-	known, err := s.outlines.Outline(ctx, entry.Manifest)
+func (x *examiner) examine(ctx context.Context, entry originapi.Title) error {
+	known, err := x.outlines.Outline(ctx, entry.Manifest)
 	if err != nil || !known.Unexamined {
 		return err
 	}
-	encoded, err := s.titles.Read(ctx, entry.Manifest)
+	encoded, err := x.titles.Read(ctx, entry.Manifest)
 	if err != nil {
 		return err
 	}
@@ -76,7 +88,7 @@ func (s *service) examine(ctx context.Context, entry originapi.Title) error {
 	examiner := mix.Examine(m)
 	for _, track := range examiner.Tracks() {
 		for index, c := range m.Tracks[track].Chunks {
-			b, err := s.titles.Read(ctx, c.Hash)
+			b, err := x.titles.Read(ctx, c.Hash)
 			if err != nil {
 				return err
 			}
@@ -91,27 +103,27 @@ func (s *service) examine(ctx context.Context, entry originapi.Title) error {
 	if err != nil {
 		return err
 	}
-	err = s.amend(ctx, entry, title.NewObject(encoded))
+	err = x.amend(ctx, entry, title.NewObject(encoded))
 	if err == nil {
-		s.config.Log.Info("examined a title's renditions", "title", entry.Name, "ladders", m.Ladders())
+		x.config.Log.Info("examined a title's renditions", "title", entry.Name, "ladders", m.Ladders())
 	}
 	return err
 }
 
 // amend keeps the version, and so its track IDs and its copies in the city. It leaves alone a title
 // that has been replaced meanwhile.
-func (s *service) amend(ctx context.Context, entry originapi.Title, manifest title.Object) error {
-	return s.catalogue.Update(ctx, func() error {
-		current := s.catalogue.Title(entry.Name)
+func (x *examiner) amend(ctx context.Context, entry originapi.Title, manifest title.Object) error {
+	return x.catalogue.Update(ctx, func() error {
+		current := x.catalogue.Title(entry.Name)
 		if current.Manifest != entry.Manifest {
 			return nil
 		}
-		edit, err := s.catalogue.Edit(originapi.Change{Name: entry.Name, Changes: current.Changes})
+		edit, err := x.catalogue.Edit(originapi.Change{Name: entry.Name, Changes: current.Changes})
 		if err != nil {
 			return err
 		}
-		fence := s.catalogue.Fence(catalogue.Titles)
-		err = secure(ctx, s.titles, fence, manifest)
+		fence := x.catalogue.Fence(catalogue.Titles)
+		err = secure(ctx, x.titles, fence, manifest)
 		if err != nil {
 			return err
 		}

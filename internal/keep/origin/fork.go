@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -21,17 +22,22 @@ var asideName = regexp.MustCompile(`^` + asidePrefix + `[0-9a-f]{16}$`)
 // A forkWatch keeps the titles that this node saw acknowledged, and that a stale majority has since gone on without.
 // The two histories have no order, so such a title comes back withdrawn, and under a name of its own.
 type forkWatch struct {
-	*service
+	catalogue *catalogue.Catalogue
+	config    *Config
+	titles    *replica.Shelf
+	issuer    *credentialIssuer
+	publisher *publisher
+
 	files *committedFiles
 	seen  catalogue.Committed
 	// saved is set while the file has what it has seen.
 	saved bool
 }
 
-func (s *service) newForkWatch() *forkWatch {
-	w := &forkWatch{service: s, files: newCommittedFiles(s.config.Dir, s.sideFiles)}
+func newForkWatch(config *Config, files sideFiles, records *catalogue.Catalogue, titles *replica.Shelf, issuer *credentialIssuer, publisher *publisher) *forkWatch {
+	w := &forkWatch{catalogue: records, config: config, titles: titles, issuer: issuer, publisher: publisher, files: newCommittedFiles(config.Dir, files)}
 	w.seen, w.saved = readCommitted(w.files.path)
-	s.catalogue.OnCommit = w.files.note
+	records.OnCommit = w.files.note
 	return w
 }
 
@@ -86,7 +92,7 @@ func (w *forkWatch) setAllAside(ctx context.Context, seen catalogue.Committed) e
 		return err
 	}
 	for _, manifest := range w.catalogue.Vanished(seen) {
-		err := w.setAside(w.asItself(ctx), manifest)
+		err := w.setAside(w.issuer.asItself(ctx), manifest)
 		if blob.Lost(err) && !blob.MayPass(err) {
 			w.config.Log.Error("an acknowledged version has left the catalogue with no purge, and is lost", "version", seen.Rows[manifest], "error", err)
 		} else if err != nil {
@@ -117,7 +123,7 @@ func (w *forkWatch) setAside(ctx context.Context, digest title.Hash) error {
 		if err != nil {
 			return err
 		}
-		renamed, err := w.nextVersion(ctx, edit, manifest)
+		renamed, err := w.publisher.nextVersion(ctx, edit, manifest)
 		if err != nil {
 			return err
 		}
@@ -128,14 +134,4 @@ func (w *forkWatch) setAside(ctx context.Context, digest title.Hash) error {
 		}
 		return edit.SetAside(ctx, fence, trackIDsOf(manifest))
 	})
-}
-
-// forkFault is nil unless a title that was set aside has yet to be purged.
-func (s *service) forkFault() error {
-	name, found := s.catalogue.FirstWithdrawn(asideName)
-	if !found {
-		return nil
-	}
-	return fmt.Errorf("an acknowledged title left the catalogue with no purge, as when a machine is put back with its memory, and other changes "+
-		"of that time may be lost too. Its chunks are kept as %q, and a node's log has its own name: publish it again, and then purge that", name)
 }

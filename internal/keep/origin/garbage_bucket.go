@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/packed"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -14,7 +15,11 @@ import (
 // garbage is some of a bucket's objects and packs, less those that a root has been found to need. A root needs the packs
 // of its tracks, and each loose chunk that its own pack does not have.
 type garbage struct {
-	*bucketCustodian
+	catalogue *catalogue.Catalogue
+	name      catalogue.Shelf
+	stores    *stores
+	tracks    func(ctx context.Context, root title.Hash) (tracks []title.Track, err error)
+
 	names map[title.Hash]bool
 	// seen has the roots that it has been through.
 	seen map[title.Hash]bool
@@ -32,7 +37,10 @@ type rootsPack struct {
 }
 
 func (c *bucketCustodian) newGarbage(names ...title.Hash) *garbage {
-	return &garbage{bucketCustodian: c, names: setOf(names), seen: map[title.Hash]bool{}, inPacks: map[title.Hash][]rootsPack{}}
+	return &garbage{
+		catalogue: c.catalogue, name: c.name, stores: c.stores, tracks: c.tracks,
+		names: setOf(names), seen: map[title.Hash]bool{}, inPacks: map[title.Hash][]rootsPack{},
+	}
 }
 
 func (g *garbage) has(c title.Chunk) bool { return g.names[c.Hash] }

@@ -81,6 +81,11 @@ type Host struct {
 	History   history.Sink
 	Log       *slog.Logger
 
+	Hooks
+}
+
+// Hooks are what a mounted part and the node leave for each other.
+type Hooks struct {
 	// BeforeBackup may be set by Mount, to save what the part has only in memory. A backup goes on if it fails.
 	BeforeBackup func(context.Context) error
 	// FromCity may be set by Mount, to fetch from access points a chunk that no node has. It checks the bytes.
@@ -103,6 +108,26 @@ type Host struct {
 
 // Services are the node's operations that a mounted part may call.
 type Services interface {
+	blobServices
+	syncServices
+	titleServices
+	clockServices
+	credentialServices
+	upgradeServices
+	commandServices
+	nodeServices
+
+	// Actions gives the entries of the audit log that come next after the one with this ID, or for "" the first.
+	Actions(ctx context.Context, after string) ([]originapi.Action, error)
+	// PassTerms gives, from memory, what access points judge passes by.
+	PassTerms() originapi.PassTerms
+	// Withheld gives the list of what is withheld.
+	Withheld() *Withheld
+	// Fault says what a node that has a majority still can't do, if anything.
+	Fault() error
+}
+
+type blobServices interface {
 	// PutBlob returns once data is synced on a majority of nodes. It is then healed, backed up and
 	// served to viewers at originapi.PathBlobs, until DeleteBlob.
 	PutBlob(ctx context.Context, data []byte) (title.Hash, error)
@@ -119,11 +144,18 @@ type Services interface {
 	Salvaged() bool
 	StoredBlobs(ctx context.Context) (map[title.Hash]bool, error)
 	EndSalvage(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error
+}
 
+type syncServices interface {
 	// CatchUp waits for every change that was acknowledged before the call, those of credentials too.
 	CatchUp(ctx context.Context) error
 	// SyncCatalogue waits for every change to the titles that was acknowledged before the call.
 	SyncCatalogue(ctx context.Context) error
+	// NeverPublished gives those of some names that no title had before the call, not even one that has been purged.
+	NeverPublished(ctx context.Context, names []string) ([]string, error)
+}
+
+type titleServices interface {
 	// Catalogue lists the live and withdrawn titles by name, with every change that was
 	// acknowledged before the call. The channel is closed at the next change.
 	Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error)
@@ -131,47 +163,76 @@ type Services interface {
 	Track(ctx context.Context, id chunk.TrackID) (*title.Track, error)
 	// Purged reports, from memory, whether no version has a track. It knows at least what the last Catalogue did.
 	Purged(id chunk.TrackID) bool
-	// Actions gives the entries of the audit log that come next after the one with this ID, or for "" the first.
-	Actions(ctx context.Context, after string) ([]originapi.Action, error)
+}
+
+type clockServices interface {
 	// Now gives the time by the clocks of most nodes.
 	Now() time.Time
 	// ClockMayLead gives how far that may be ahead, while the known clocks tie.
 	ClockMayLead() time.Duration
-	// PassTerms gives, from memory, what access points judge passes by.
-	PassTerms() originapi.PassTerms
-	// LeasesEnd gives, from memory, when every lease so far will have ended.
-	LeasesEnd() time.Time
-	// Withheld gives the list of what is withheld.
-	Withheld() *Withheld
-	// NeverPublished gives those of some names that no title had before the call, not even one that has been purged.
-	NeverPublished(ctx context.Context, names []string) ([]string, error)
+}
 
+type credentialServices interface {
 	// IssueTokens makes a one-time enrolment token for each name.
 	IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error)
 	// Revoke ends subjects' credentials and tokens. Every node's Guard then refuses them.
 	Revoke(ctx context.Context, subjects ...originapi.Subject) error
 	// Holders lists, from memory, the credentials on record that are not revoked.
 	Holders() []originapi.Holder
+}
+
+type upgradeServices interface {
 	// RevocationsAfter gives what an access point of aa21c153 lacks of the revocations: the changes, or nil if there are none, or
 	// the whole list for zero. PurgesAfter gives its purges, from 0 and then from what the last call gave. Change neither.
 	RevocationsAfter(has trust.ListVersion) *trust.RevocationList
 	PurgesAfter(had int64) (purges []originapi.Purge, next int64)
+}
 
+type commandServices interface {
 	// Once runs the command of a request from Acting, as catalogue.Once does. In stands for its body. IssueTokens and
 	// Revoke are called within it, and make their own steps and entries of the audit log.
 	Once(r *http.Request, in any, order Order, run func(context.Context) (any, error)) (json.RawMessage, error)
 	// Confirm returns nil if, at some moment during the call, the term lasts and the caller's credential is good.
 	Confirm(ctx context.Context, term catalogue.Term) error
+	// LeasesEnd gives, from memory, when every lease so far will have ended.
+	LeasesEnd() time.Time
+}
 
+type nodeServices interface {
 	// Nodes asks each origin node for its state.
 	Nodes(ctx context.Context) []originapi.Node
 	// Outage is nil if this node can write to a majority, and otherwise a 503 with each node's reason.
 	Outage(ctx context.Context) error
 	// TurnedAway lists the hosts from which this node may have turned an access point away since the last call.
 	TurnedAway() []string
-	// Fault says what a node that has a majority still can't do, if anything.
-	Fault() error
 }
+
+// services puts the parts together for a Host, which sees only what Services names of each.
+type services struct {
+	blobServices
+	syncServices
+	titleServices
+	clockServices
+	credentialServices
+	upgradeServices
+	commandServices
+	nodeServices
+
+	audit    *auditLog
+	health   *storeHealth
+	lessor   *lessor
+	withheld *Withheld
+}
+
+func (s services) Actions(ctx context.Context, after string) ([]originapi.Action, error) {
+	return s.audit.Actions(ctx, after)
+}
+
+func (s services) Fault() error { return s.health.Fault() }
+
+func (s services) PassTerms() originapi.PassTerms { return s.lessor.PassTerms() }
+
+func (s services) Withheld() *Withheld { return s.withheld }
 
 // Listing is a title with the tracks of its current version. They are shared: do not change them.
 type Listing struct {

@@ -9,9 +9,8 @@ import (
 
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
-	"velmora.example/roadside.git/internal/keep/blob/s3"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
-	"velmora.example/roadside.git/internal/keep/origin/packed"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -27,7 +26,16 @@ const (
 
 // keeper makes one of a node's stores hold what the catalogue names: it heals, sweeps and scrubs.
 type keeper struct {
-	*service
+	catalogue *catalogue.Catalogue
+	config    *Config
+	group     peer.Group
+	hooks     *Hooks
+	metrics   *metrics
+	sideFiles sideFiles
+	stores    *stores
+	blobStore *blobStore
+	manifests *manifestReader
+
 	name  catalogue.Shelf
 	shelf *replica.Shelf
 	// leaves gives the further objects that a root names, or errPurged.
@@ -66,38 +74,6 @@ type custodian interface {
 	sweep(ctx context.Context, request sweepRequest) error
 	// release is the last call. The store outlives the custodian, when a node starts anew within its process.
 	release()
-}
-
-func (s *service) newKeeper(name catalogue.Shelf, shelf *replica.Shelf) *keeper {
-	k := &keeper{service: s, name: name, shelf: shelf, chores: make(chan func())}
-	switch store := shelf.Store.(type) {
-	case *blob.Disk:
-		k.custodian = &diskCustodian{keeper: k, disk: store, holds: map[title.Hash]*blob.Hold{}}
-	case *s3.Store:
-		k.custodian = newBucketCustodian(k, store)
-	case *packed.Store:
-		k.custodian = newBucketCustodian(k, s.stores.bucket())
-	}
-	return k
-}
-
-func (s *service) titleKeeper() *keeper {
-	s.titles.Purges.Follow(func() int64 {
-		request, _ := s.catalogue.SweepDue(catalogue.Titles, s.group.Self.Name)
-		return request
-	})
-	k := s.newKeeper(catalogue.Titles, s.titles)
-	k.leaves = s.chunksNamedBy
-	k.maySweep = s.newForkWatch().check
-	return k
-}
-
-func (s *service) blobKeeper() *keeper {
-	k := s.newKeeper(catalogue.Blobs, s.blobs)
-	k.leaves = func(context.Context, title.Hash) ([]title.Chunk, error) { return nil, nil }
-	k.maySweep = s.keepReturnedBlobs
-	k.sweeps.grace = blobGrace
-	return k
 }
 
 // keep heals and sweeps in turn, so that the one never brings back what the other has deleted.
@@ -147,7 +123,7 @@ func (k *keeper) betweenSweeps(ctx context.Context, do func() error) error {
 
 // unchecked picks the roots that are not known to be whole here, and have not been purged.
 func (k *keeper) unchecked(roots []title.Hash) []title.Hash {
-	return slices.DeleteFunc(roots, func(root title.Hash) bool { return k.custodian.isWhole(root) || k.shelfOfBlob(root) == nil })
+	return slices.DeleteFunc(roots, func(root title.Hash) bool { return k.custodian.isWhole(root) || k.blobStore.shelfOfBlob(root) == nil })
 }
 
 // whole reports whether the store has all that the catalogue names now, as far as the node has read. It gives the

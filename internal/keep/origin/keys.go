@@ -22,31 +22,41 @@ func (n *Node) keySteps(*http.Request) ([]trust.Signed, error) {
 	return n.config.Authority.Bundle.Steps(), nil
 }
 
-func (s *service) renew(r *http.Request, certificate []byte) ([]byte, error) {
-	err := s.gates.renewals.Enter(r.Context())
+// credentialIssuer issues, renews and revokes tokens and credentials.
+type credentialIssuer struct {
+	catalogue  *catalogue.Catalogue
+	config     *Config
+	credential *trust.Credential
+	gates      *gates
+	list       *ownList
+	withheld   *Withheld
+}
+
+func (c *credentialIssuer) renew(r *http.Request, certificate []byte) ([]byte, error) {
+	err := c.gates.renewals.Enter(r.Context())
 	if err != nil {
 		return nil, err
 	}
-	defer s.gates.renewals.Leave()
+	defer c.gates.renewals.Leave()
 	// A tablet that leaves the access point's range meanwhile must be on record all the same.
-	renewed, err := s.catalogue.Renew(context.WithoutCancel(Acting(r).Context()), s.config.Authority, certificate)
+	renewed, err := c.catalogue.Renew(context.WithoutCancel(Acting(r).Context()), c.config.Authority, certificate)
 	if wire.Status(err) != http.StatusForbidden {
 		return renewed, err
 	}
 	// Once its authority is retired, a revoked tablet is a stranger on every other route.
 	refusal := &wire.Error{Status: http.StatusForbidden, Message: err.Error()}
 	cert, unreadable := x509.ParseCertificate(certificate)
-	if unreadable == nil && trust.Holder(cert).Role == trust.RoleTablet && s.config.Authority.Bundle.WithRetired().Accepts(cert) {
-		refusal.Proof = s.withheld.proof(trust.Holder(cert).Identity)
+	if unreadable == nil && trust.Holder(cert).Role == trust.RoleTablet && c.config.Authority.Bundle.WithRetired().Accepts(cert) {
+		refusal.Proof = c.withheld.proof(trust.Holder(cert).Identity)
 	}
 	return nil, refusal
 }
 
 // Holders implements Services.
-func (s *service) Holders() []originapi.Holder { return s.catalogue.Holders() }
+func (c *credentialIssuer) Holders() []originapi.Holder { return c.catalogue.Holders() }
 
-func (s *service) holders(*http.Request) ([]originapi.Holder, error) {
-	return s.catalogue.Holders(), nil
+func (c *credentialIssuer) holders(*http.Request) ([]originapi.Holder, error) {
+	return c.catalogue.Holders(), nil
 }
 
 // checkKeys refuses keys that are not the cluster's. An earlier release put none on record, but its keys sealed the saved revocations.
@@ -63,18 +73,39 @@ func checkKeys(dir string, bundle *trust.Bundle, records *catalogue.Catalogue) e
 }
 
 // asItself has changes logged as the node's.
-func (s *service) asItself(ctx context.Context) context.Context {
-	return catalogue.WithActor(ctx, catalogue.Actor{Who: s.credential.Subject()})
+func (c *credentialIssuer) asItself(ctx context.Context) context.Context {
+	return catalogue.WithActor(ctx, catalogue.Actor{Who: c.credential.Subject()})
 }
 
 // recordKeys notes the node's step, and the credentials from an earlier release, unless ctx ends first.
-func (s *service) recordKeys(ctx context.Context) {
-	ctx = s.asItself(ctx)
+func (c *credentialIssuer) recordKeys(ctx context.Context) {
+	ctx = c.asItself(ctx)
 	for {
-		err := errors.Join(s.catalogue.RecordKeyStep(ctx, s.config.Authority), s.catalogue.RecordEnrolled(ctx))
+		err := errors.Join(c.catalogue.RecordKeyStep(ctx, c.config.Authority), c.catalogue.RecordEnrolled(ctx))
 		if err == nil || !pause.For(ctx, settleWait) {
 			return
 		}
-		s.config.Log.Warn("can't record the keys yet", "error", err)
+		c.config.Log.Warn("can't record the keys yet", "error", err)
 	}
+}
+
+func (c *credentialIssuer) enrol(r *http.Request, enrolment originapi.Enrolment) (certificate []byte, err error) {
+	err = c.gates.askEtcd(Acting(r).Context(), func(ctx context.Context) (err error) {
+		certificate, err = c.catalogue.Enrol(ctx, c.config.Authority, enrolment)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return certificate, c.list.saveBeforeAnswer(r.Context())
+}
+
+// IssueTokens implements Services.
+func (c *credentialIssuer) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
+	return c.catalogue.IssueTokens(ctx, request)
+}
+
+// Revoke implements Services.
+func (c *credentialIssuer) Revoke(ctx context.Context, subjects ...originapi.Subject) error {
+	return c.catalogue.Revoke(ctx, c.config.Authority, subjects...)
 }

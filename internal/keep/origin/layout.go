@@ -8,45 +8,10 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 )
 
 var errOtherLayout = errors.New("this node's --peers or --s3 are not its cluster's")
-
-// awaitStores returns nil once the node is known to keep objects where its cluster does.
-func (s *service) awaitStores(ctx context.Context) error {
-	if s.borrower != nil {
-		return nil
-	}
-	for {
-		err := s.checkLayout(ctx)
-		if err == nil && s.stores.bucket() != nil {
-			err = s.joinBucket(ctx)
-		}
-		if err == nil || errors.Is(err, errNotOurs) || errors.Is(err, errOtherLayout) {
-			return err
-		}
-		if !pause.For(ctx, settleWait) {
-			return ctx.Err()
-		}
-	}
-}
-
-// checkLayout compares the node's flags with the store that this era was prepared in, and with the flags of its first node.
-func (s *service) checkLayout(ctx context.Context) error {
-	own := s.ownLayout(s.catalogue.Era())
-	layout, err := s.catalogue.Layout(ctx, func(recorded catalogue.Layout) catalogue.Layout {
-		if leavesOpen(recorded, own) {
-			return own
-		}
-		return recorded
-	})
-	if err != nil {
-		return err
-	}
-	return checkFits(own, layout)
-}
 
 // ownLayout is that which the node's flags give.
 func (n *Node) ownLayout(era uint32) catalogue.Layout {

@@ -10,12 +10,22 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/model/lease"
 )
 
 // A lessor grants leases, and takes the operator's choice of their term.
 type lessor struct {
-	s *service
+	catalogue *catalogue.Catalogue
+	clock     *majorityClock
+	config    *Config
+	gates     *gates
+	guard     *wire.Guard
+	hooks     *Hooks
+	settings  *settingsReader
+	syncer    *mirrorSync
+	withheld  *Withheld
+	nodes     func(ctx context.Context) []originapi.Node
 
 	mu     sync.Mutex
 	latest *leasable
@@ -39,7 +49,7 @@ func (l *lessor) titlesAt(now time.Time) *leasable {
 			return l.latest
 		}
 	}
-	source, stale := l.s.catalogue.Leases.Source(now)
+	source, stale := l.catalogue.Leases.Source(now)
 	if l.latest == nil || source.OpensAny(l.latest.Source) {
 		l.opened = time.Now()
 	}
@@ -51,7 +61,7 @@ func (l *lessor) titlesAt(now time.Time) *leasable {
 func (l *lessor) lastOpening() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.titlesAt(l.s.clock.read().earliest)
+	l.titlesAt(l.clock.read().earliest)
 	return l.opened.UnixMilli()
 }
 
@@ -59,7 +69,7 @@ func (l *lessor) lastOpening() int64 {
 func (l *lessor) titles() (*leasable, lease.Mark, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	present := l.s.clock.read()
+	present := l.clock.read()
 	titles := l.titlesAt(present.earliest)
 	if !titles.HoldsAt(present.latest) {
 		return nil, lease.Mark{}, errClocksDiffer
@@ -79,31 +89,30 @@ func (t *leasable) changesSince(has lease.Mark) ([]byte, error) {
 }
 
 func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi.Grant, err error) {
-	s := l.s
 	if len(ask.Nonce) > originapi.MaxNonceBytes {
 		return grant, wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
 	}
-	err = s.gates.askEtcd(r.Context(), func(ctx context.Context) error {
-		if s.syncAlone(ctx, s.lent.TabletSettings.withKey(s.catalogue.Leases.Keys()...)...) {
+	err = l.gates.askEtcd(r.Context(), func(ctx context.Context) error {
+		if l.syncer.syncAlone(ctx, l.hooks.TabletSettings.withKey(l.catalogue.Leases.Keys()...)...) {
 			return nil
 		}
-		return s.catalogue.Sync(ctx)
+		return l.catalogue.Sync(ctx)
 	})
 	if err == nil {
-		_, err = s.guard.Caller(r, trust.RoleAP)
+		_, err = l.guard.Caller(r, trust.RoleAP)
 	}
 	if err == nil {
-		err = s.withheld.checkOpen()
+		err = l.withheld.checkOpen()
 	}
 	if err != nil {
 		return grant, err
 	}
 	// The term is read before the rest. A later one could be longer than a change in between has waited for.
-	term := min(s.catalogue.Leases.Term(), s.config.LongestLease)
+	term := min(l.catalogue.Leases.Term(), l.config.LongestLease)
 	if term == 0 {
 		return grant, wire.Errorf(http.StatusNotFound, "the origin grants no leases")
 	}
-	list := s.catalogue.Withheld.Version() // So is this, so that the lease allows for all of it.
+	list := l.catalogue.Withheld.Version() // So is this, so that the lease allows for all of it.
 	titles, mark, err := l.titles()
 	if err != nil {
 		return grant, err
@@ -117,22 +126,22 @@ func (l *lessor) grant(r *http.Request, ask originapi.LeaseAsk) (grant originapi
 	if err != nil {
 		return grant, err
 	}
-	settings, err := s.tabletSettings(r.Context())
+	settings, err := l.settings.tabletSettings(r.Context())
 	if err != nil {
 		return grant, err
 	}
 	if ask.List != nil {
-		grant.Withheld = s.withheld.After(*ask.List)
+		grant.Withheld = l.withheld.After(*ask.List)
 	} else {
-		grant.Revocations = s.RevocationsAfter(ask.Revocations)
+		grant.Revocations = l.withheld.RevocationsAfter(ask.Revocations)
 	}
 	granted := lease.Lease{Nonce: ask.Nonce, Term: term, Mark: mark, Holder: ask.Holder}
-	grant.Lease, err = originapi.FullLease{Lease: granted, Settings: settings, List: list}.Sign(s.config.Authority)
+	grant.Lease, err = originapi.FullLease{Lease: granted, Settings: settings, List: list}.Sign(l.config.Authority)
 	return grant, err
 }
 
 func (l *lessor) state(*http.Request) (originapi.LeaseState, error) {
-	leases := l.s.catalogue.Leases
+	leases := l.catalogue.Leases
 	return originapi.LeaseState{Seconds: leases.Term().Seconds(), AllEndIn: leases.WaitForAll().Seconds()}, nil
 }
 
@@ -141,12 +150,12 @@ func (l *lessor) setTerm(r *http.Request, asked originapi.LeaseTerm) (originapi.
 	if err != nil {
 		return asked, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	return asked, l.s.catalogue.Leases.SetTerm(r.Context(), term, func() error { return l.allAllow(r.Context(), term) })
+	return asked, l.catalogue.Leases.SetTerm(r.Context(), term, func() error { return l.allAllow(r.Context(), term) })
 }
 
 // allAllow returns nil if every node would wait for leases of a term, even after a restore. An earlier release waits for none.
 func (l *lessor) allAllow(ctx context.Context, term time.Duration) error {
-	for _, node := range l.s.Nodes(ctx) {
+	for _, node := range l.nodes(ctx) {
 		if node.LongestLease < term.Seconds() {
 			return wire.Errorf(http.StatusConflict, "%s has not allowed leases of %v: every node must be up, upgraded, and started with --longest-lease %v or more",
 				node.Name, term, term)
@@ -158,6 +167,19 @@ func (l *lessor) allAllow(ctx context.Context, term time.Duration) error {
 // forgetFormerTerms returns when ctx ends.
 func (l *lessor) forgetFormerTerms(ctx context.Context) {
 	for pause.For(ctx, time.Second) {
-		_ = l.s.catalogue.Leases.ForgetFormer(ctx) // Until a node succeeds, one that starts only waits longer.
+		_ = l.catalogue.Leases.ForgetFormer(ctx) // Until a node succeeds, one that starts only waits longer.
 	}
+}
+
+// PassTerms is part of Host.
+func (l *lessor) PassTerms() originapi.PassTerms {
+	c := l.catalogue
+	sincePurge := time.Since(c.LastPurge())
+	now := l.clock.read().latest
+	purged := now.Add(-sincePurge)
+	terms := originapi.PassTerms{Now: now.Unix(), Purged: purged.Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
+	if terms.Leases {
+		terms.Opened = l.lastOpening()
+	}
+	return terms
 }

@@ -10,6 +10,8 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/outline"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -33,17 +35,29 @@ type passengerLists struct {
 	lacksTitle  bool
 }
 
+// listMaker makes the passengers' list of what may be watched.
+type listMaker struct {
+	clock     *majorityClock
+	hooks     *Hooks
+	outlines  *outline.Cache
+	titles    *replica.Shelf
+	withheld  *Withheld
+	manifests *manifestReader
+
+	lists passengerLists
+}
+
 // currentList makes the list anew if a title or a forecast has changed, or a licence has begun or ended.
-func (s *service) currentList(ctx context.Context) (title.Object, error) {
-	l, forecasts := &s.lists, s.lent.Forecasts.Recent(ctx)
+func (m *listMaker) currentList(ctx context.Context) (title.Object, error) {
+	l, forecasts := &m.lists, m.hooks.Forecasts.Recent(ctx)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	present := s.clock.read()
+	present := m.clock.read()
 	now := present.earliest.Round(0) // Dates go by the wall clock, also when it is set back.
 	if l.isCurrent(now) && l.isCurrent(present.latest) && l.forecasts == forecasts {
 		return l.recent[len(l.recent)-1], nil
 	}
-	listings, changed, err := s.Catalogue(ctx)
+	listings, changed, err := m.manifests.Catalogue(ctx)
 	if err != nil {
 		return title.Object{}, err
 	}
@@ -54,7 +68,7 @@ func (s *service) currentList(ctx context.Context) (title.Object, error) {
 	for i := range listings {
 		listings[i].ForecastOverride = forecasts.Of(listings[i].Name)
 	}
-	listed, cards, err := s.detailed(ctx, listings, now)
+	listed, cards, err := m.detailed(ctx, listings, now)
 	if err != nil {
 		return title.Object{}, err
 	}
@@ -94,20 +108,20 @@ func nextLicenceDate(listings []Listing, now time.Time) (next time.Time) {
 }
 
 // findList gives the current or a recent list by its digest, or a card of the current one, or blob.ErrNotFound.
-func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, error) {
-	err := s.withheld.checkOpen()
+func (m *listMaker) findList(ctx context.Context, digest title.Hash) ([]byte, error) {
+	err := m.withheld.checkOpen()
 	if err == nil {
-		_, err = s.currentList(ctx) // Another node may have answered the look-up.
+		_, err = m.currentList(ctx) // Another node may have answered the look-up.
 	}
 	if err != nil {
 		return nil, err
 	}
-	l := &s.lists
+	l := &m.lists
 	l.mu.Lock()
 	recent, isCard := l.recent, l.cards[digest]
 	l.mu.Unlock()
 	if isCard {
-		return s.titles.Read(ctx, digest)
+		return m.titles.Read(ctx, digest)
 	}
 	at := slices.IndexFunc(recent, func(list title.Object) bool { return list.Hash == digest })
 	if at < 0 {
@@ -132,14 +146,14 @@ func watchable(listings []Listing, now time.Time) (list []originapi.Listed) {
 }
 
 // detailed is watchable with each title's details. It also gives the cards that those name.
-func (s *service) detailed(ctx context.Context, listings []Listing, now time.Time) ([]originapi.Listed, map[title.Hash]bool, error) {
+func (m *listMaker) detailed(ctx context.Context, listings []Listing, now time.Time) ([]originapi.Listed, map[title.Hash]bool, error) {
 	manifests := map[string]title.Hash{}
 	for _, l := range listings {
 		manifests[l.Name] = l.Manifest
 	}
 	list, cards := watchable(listings, now), map[title.Hash]bool{}
 	for i := range list {
-		known, err := s.outlines.Outline(ctx, manifests[list[i].Name])
+		known, err := m.outlines.Outline(ctx, manifests[list[i].Name])
 		if err != nil {
 			return nil, nil, err
 		}

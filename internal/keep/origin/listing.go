@@ -1,12 +1,17 @@
 package origin
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // listing is the catalogue as JSON, kept until a title or a forecast changes. Sorting and encoding the city's
@@ -18,17 +23,28 @@ type listing struct {
 	forecasts *Forecasts
 }
 
-func (s *service) serveTitles(w http.ResponseWriter, r *http.Request) error {
-	forecasts, err := s.lent.Forecasts.Current(r.Context())
+// titleBrowser shows staff the titles, with their manifests and cards.
+type titleBrowser struct {
+	catalogue *catalogue.Catalogue
+	clock     *majorityClock
+	hooks     *Hooks
+	titles    *replica.Shelf
+	openChunk func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error)
+
+	listing listing
+}
+
+func (b *titleBrowser) serveTitles(w http.ResponseWriter, r *http.Request) error {
+	forecasts, err := b.hooks.Forecasts.Current(r.Context())
 	if err != nil {
 		return err
 	}
 	if IsForMonitor(r) {
-		titles, _ := s.titlesWith(forecasts)
-		now := s.clock.read().earliest
+		titles, _ := b.titlesWith(forecasts)
+		now := b.clock.read().earliest
 		return wire.JSON.Write(w, slices.DeleteFunc(titles, func(t originapi.Title) bool { return t.IsUnderEmbargoAt(now) }))
 	}
-	body, err := s.listTitles(forecasts)
+	body, err := b.listTitles(forecasts)
 	if err == nil {
 		wire.JSON.WriteEncoded(w, body)
 	}
@@ -36,22 +52,22 @@ func (s *service) serveTitles(w http.ResponseWriter, r *http.Request) error {
 }
 
 // oneTitle gives a title's entry as the listing has it.
-func (s *service) oneTitle(r *http.Request) (originapi.Title, error) {
+func (b *titleBrowser) oneTitle(r *http.Request) (originapi.Title, error) {
 	name := r.URL.Query().Get("name")
-	entry := s.catalogue.Named(name)
-	if IsForMonitor(r) && entry.IsUnderEmbargoAt(s.clock.read().earliest) {
+	entry := b.catalogue.Named(name)
+	if IsForMonitor(r) && entry.IsUnderEmbargoAt(b.clock.read().earliest) {
 		entry = originapi.Title{Name: name, State: originapi.Unknown}
 	}
 	if entry.State == originapi.Unknown || r.Header.Get("Prefer") == originapi.PreferMinimal {
 		return entry, nil
 	}
-	forecasts, err := s.lent.Forecasts.Current(r.Context())
+	forecasts, err := b.hooks.Forecasts.Current(r.Context())
 	entry.ForecastOverride = forecasts.Of(entry.Name)
 	return entry, err
 }
 
-func (s *service) listTitles(forecasts *Forecasts) (_ []byte, err error) {
-	l := &s.listing
+func (b *titleBrowser) listTitles(forecasts *Forecasts) (_ []byte, err error) {
+	l := &b.listing
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	select {
@@ -60,7 +76,7 @@ func (s *service) listTitles(forecasts *Forecasts) (_ []byte, err error) {
 	default:
 	}
 	if l.body == nil || l.forecasts != forecasts {
-		titles, changed := s.titlesWith(forecasts)
+		titles, changed := b.titlesWith(forecasts)
 		l.stale, l.forecasts = changed, forecasts
 		l.body, err = wire.JSON.Marshal(titles)
 	}
@@ -68,8 +84,8 @@ func (s *service) listTitles(forecasts *Forecasts) (_ []byte, err error) {
 }
 
 // titlesWith is the catalogue's Titles, with the operators' forecasts.
-func (s *service) titlesWith(forecasts *Forecasts) ([]originapi.Title, <-chan struct{}) {
-	titles, changed := s.catalogue.Titles()
+func (b *titleBrowser) titlesWith(forecasts *Forecasts) ([]originapi.Title, <-chan struct{}) {
+	titles, changed := b.catalogue.Titles()
 	for i := range titles {
 		titles[i].ForecastOverride = forecasts.Of(titles[i].Name)
 	}

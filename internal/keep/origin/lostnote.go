@@ -35,7 +35,7 @@ func (k *keeper) openLostNote(ctx context.Context) *lostNote {
 		lost:     readHashFile(ctx, k.sideFiles, filepath.Join(k.config.Dir, lostPrefix+string(k.name))),
 		verdicts: readHashFile(ctx, k.sideFiles, filepath.Join(k.config.Dir, verdictsPrefix+string(k.name))),
 	}
-	if !k.Salvaged() {
+	if !k.blobStore.Salvaged() {
 		k.shelf.RecallVerdicts(n.verdicts.noted)
 	}
 	return n

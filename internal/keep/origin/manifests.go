@@ -11,11 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/outline"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -28,10 +29,21 @@ const outlineWait = 10 * time.Second
 
 var errPurged = errors.New("the version has been purged")
 
+// manifestReader gives the manifests, outlines and tracks of the catalogue's versions. It does not ask who wants them.
+type manifestReader struct {
+	catalogue *catalogue.Catalogue
+	finder    *finder
+	gates     *gates
+	outlines  *outline.Cache
+	titles    *replica.Shelf
+	syncer    *mirrorSync
+	copyTrack func(ctx context.Context, id chunk.TrackID) bool
+}
+
 // tracksOf gives a manifest's tracks, or errPurged. It goes by the catalogue's IDs, which are hashes of the tracks,
 // and so trusts nothing that is saved here.
-func (s *service) tracksOf(ctx context.Context, manifest title.Hash) (tracks []*title.Track, err error) {
-	version, exists := s.catalogue.VersionOf(manifest)
+func (m *manifestReader) tracksOf(ctx context.Context, manifest title.Hash) (tracks []*title.Track, err error) {
+	version, exists := m.catalogue.VersionOf(manifest)
 	if !exists {
 		return nil, errPurged
 	}
@@ -39,9 +51,9 @@ func (s *service) tracksOf(ctx context.Context, manifest title.Hash) (tracks []*
 		return nil, fmt.Errorf("the catalogue has no tracks for the manifest %s", manifest)
 	}
 	for _, id := range version.Tracks {
-		track, err := s.outlines.Track(ctx, manifest, id)
-		if blob.Lost(err) && s.copyTrack(ctx, id) {
-			track, err = s.outlines.Track(ctx, manifest, id)
+		track, err := m.outlines.Track(ctx, manifest, id)
+		if blob.Lost(err) && m.copyTrack(ctx, id) {
+			track, err = m.outlines.Track(ctx, manifest, id)
 		}
 		if err != nil {
 			return nil, err
@@ -52,29 +64,29 @@ func (s *service) tracksOf(ctx context.Context, manifest title.Hash) (tracks []*
 }
 
 // checkManifest reads a manifest's bytes, so that its outline can't hide their loss. Its errors include errPurged.
-func (s *service) checkManifest(ctx context.Context, manifest title.Hash) error {
-	_, err := s.titles.Read(ctx, manifest)
-	version, exists := s.catalogue.VersionOf(manifest)
+func (m *manifestReader) checkManifest(ctx context.Context, manifest title.Hash) error {
+	_, err := m.titles.Read(ctx, manifest)
+	version, exists := m.catalogue.VersionOf(manifest)
 	if !exists {
 		return errPurged
 	}
-	if blob.Lost(err) && s.outlines.Forget(ctx, manifest, version.Tracks) {
-		s.catalogue.Relist()
+	if blob.Lost(err) && m.outlines.Forget(ctx, manifest, version.Tracks) {
+		m.catalogue.Relist()
 	}
 	if err != nil {
 		return fmt.Errorf("manifest %s: %w", manifest, err)
 	}
-	s.outlines.Found(ctx, manifest)
+	m.outlines.Found(ctx, manifest)
 	return nil
 }
 
 // chunksNamedBy checks a manifest, and gives its chunks, or errPurged. For one that is lost, the saved tracks will do.
-func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) ([]title.Chunk, error) {
-	err := s.checkManifest(ctx, manifest)
+func (m *manifestReader) chunksNamedBy(ctx context.Context, manifest title.Hash) ([]title.Chunk, error) {
+	err := m.checkManifest(ctx, manifest)
 	if err != nil && !blob.Lost(err) {
 		return nil, err
 	}
-	tracks, err := s.tracksOf(ctx, manifest)
+	tracks, err := m.tracksOf(ctx, manifest)
 	lists := make([][]title.Chunk, len(tracks))
 	for i, track := range tracks {
 		lists[i] = track.Chunks
@@ -83,70 +95,62 @@ func (s *service) chunksNamedBy(ctx context.Context, manifest title.Hash) ([]tit
 }
 
 // isInNoVersion reports whether the current catalogue is sure to have no such chunk.
-func (s *service) isInNoVersion(r *http.Request, hash title.Hash) bool {
+func (m *manifestReader) isInNoVersion(r *http.Request, hash title.Hash) bool {
 	ctx := r.Context()
-	if s.gates.askEtcd(ctx, s.catalogue.Sync) != nil {
+	if m.gates.askEtcd(ctx, m.catalogue.Sync) != nil {
 		return false
 	}
-	all := func() []title.Hash { return s.catalogue.Roots(catalogue.Titles) }
+	all := func() []title.Hash { return m.catalogue.Roots(catalogue.Titles) }
 	has := func(manifest title.Hash) (bool, error) {
-		if !s.catalogue.HasManifest(manifest) {
+		if !m.catalogue.HasManifest(manifest) {
 			return false, nil
 		}
-		return s.outlines.Has(ctx, manifest, hash)
+		return m.outlines.Has(ctx, manifest, hash)
 	}
-	found, err := s.finder.find(ctx, r.RemoteAddr, all, has)
+	found, err := m.finder.find(ctx, r.RemoteAddr, all, has)
 	return !found && err == nil
 }
 
 // keepOutlines loads the outlines, so that a new leader need not, and then drops those of purged versions, until ctx ends.
-func (s *service) keepOutlines(ctx context.Context) {
+func (m *manifestReader) keepOutlines(ctx context.Context) {
 	var tidied time.Time
 	for running := true; running; running = pause.For(ctx, tidyEvery) {
-		purged, kept := s.catalogue.LastPurge(), map[title.Hash][]chunk.TrackID{}
-		for _, manifest := range s.catalogue.Roots(catalogue.Titles) {
-			_, _ = s.outlines.Outline(ctx, manifest) // The keeper tells of one that can't be read.
+		purged, kept := m.catalogue.LastPurge(), map[title.Hash][]chunk.TrackID{}
+		for _, manifest := range m.catalogue.Roots(catalogue.Titles) {
+			_, _ = m.outlines.Outline(ctx, manifest) // The keeper tells of one that can't be read.
 		}
 		if purged.Equal(tidied) {
 			continue
 		}
-		for _, manifest := range s.catalogue.Roots(catalogue.Titles) {
-			version, _ := s.catalogue.VersionOf(manifest)
+		for _, manifest := range m.catalogue.Roots(catalogue.Titles) {
+			version, _ := m.catalogue.VersionOf(manifest)
 			kept[manifest] = version.Tracks
 		}
-		s.outlines.Keep(ctx, kept)
+		m.outlines.Keep(ctx, kept)
 		tidied = purged
 	}
 }
 
-// SyncCatalogue implements Services.
-func (s *service) SyncCatalogue(ctx context.Context) error {
-	if s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName)) {
-		return nil
-	}
-	return s.catalogue.Sync(ctx)
-}
-
 // Catalogue implements Services.
-func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error) {
-	if err := s.SyncCatalogue(ctx); err != nil {
+func (m *manifestReader) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error) {
+	if err := m.syncer.SyncCatalogue(ctx); err != nil {
 		return nil, nil, err
 	}
-	titles, changed := s.catalogue.Titles()
+	titles, changed := m.catalogue.Titles()
 	listings := make([]Listing, len(titles))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, entry := range titles {
-		if known := s.outlines.InMemory(entry.Manifest); known != nil { // Every status asks, and a goroutine for each title would wait its turn behind the planner.
+		if known := m.outlines.InMemory(entry.Manifest); known != nil { // Every status asks, and a goroutine for each title would wait its turn behind the planner.
 			listings[i] = Listing{Title: entry, Tracks: known.Tracks}
 			continue
 		}
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, outlineWait)
 			defer cancel()
-			read, err := s.outlines.Outline(ctx, entry.Manifest)
+			read, err := m.outlines.Outline(ctx, entry.Manifest)
 			if blob.Lost(err) {
-				listings[i] = Listing{Title: entry, Unreadable: s.catalogue.Tracks(entry)}
+				listings[i] = Listing{Title: entry, Unreadable: m.catalogue.Tracks(entry)}
 				return nil
 			} else if err != nil {
 				return fmt.Errorf("title %q: %w", entry.Name, err)
@@ -162,17 +166,17 @@ func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, er
 }
 
 // Track implements Services.
-func (s *service) Track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
-	digest, known := s.catalogue.ManifestOf(id)
+func (m *manifestReader) Track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
+	digest, known := m.catalogue.ManifestOf(id)
 	if !known { // The mirror may be a moment behind.
-		err := s.gates.askEtcd(ctx, s.catalogue.Sync)
+		err := m.gates.askEtcd(ctx, m.catalogue.Sync)
 		if err != nil {
 			return nil, err
 		}
-		digest, known = s.catalogue.ManifestOf(id)
+		digest, known = m.catalogue.ManifestOf(id)
 	}
 	if known {
-		track, err := s.outlines.Track(ctx, digest, id)
+		track, err := m.outlines.Track(ctx, digest, id)
 		if blob.Lost(err) { // As for a lost chunk, so that a rollout goes on without it.
 			return nil, wire.Errorf(http.StatusNotFound, "track %d is lost: %v", id, err)
 		}
@@ -182,7 +186,7 @@ func (s *service) Track(ctx context.Context, id chunk.TrackID) (*title.Track, er
 }
 
 // Purged implements Services.
-func (s *service) Purged(id chunk.TrackID) bool {
-	_, known := s.catalogue.ManifestOf(id)
+func (m *manifestReader) Purged(id chunk.TrackID) bool {
+	_, known := m.catalogue.ManifestOf(id)
 	return !known
 }

@@ -33,9 +33,9 @@ type lostChunk struct {
 }
 
 // Losses gives the chunks that this node could get from no other. They are unknown until it has checked its titles.
-func (h *Host) Losses() duty.Losses { return *cmp.Or(h.losses.Load(), &duty.Losses{Unknown: true}) }
+func (h *Hooks) Losses() duty.Losses { return *cmp.Or(h.losses.Load(), &duty.Losses{Unknown: true}) }
 
-func (h *Host) setLosses(lost []lostChunk, unchecked []chunk.TrackID) {
+func (h *Hooks) setLosses(lost []lostChunk, unchecked []chunk.TrackID) {
 	marked, prints := make([]duty.Loss, len(lost)), make([]duty.Print, len(lost))
 	for i, c := range lost {
 		marked[i], prints[i] = duty.Loss{ID: c.id, Mark: duty.MarkOf(c.Hash)}, duty.Print{ID: c.id, Size: c.Size, Hash: c.Hash}
@@ -46,13 +46,13 @@ func (h *Host) setLosses(lost []lostChunk, unchecked []chunk.TrackID) {
 // mendFromCity stores the lost chunks that access points still have. The other nodes then heal from this one.
 func (k *keeper) mendFromCity(ctx context.Context) {
 	hasHealed := k.shortfall.Load() != nil
-	if k.name != catalogue.Titles || k.lent.FromCity == nil || !hasHealed {
+	if k.name != catalogue.Titles || k.hooks.FromCity == nil || !hasHealed {
 		return
 	}
 	round, cancel := context.WithTimeout(ctx, cityWait)
 	defer cancel()
 	lost, unchecked := k.lostChunks(round)
-	k.lent.setLosses(lost, unchecked)
+	k.hooks.setLosses(lost, unchecked)
 	if len(lost) == 0 || time.Since(k.cityFailedAt) < cityRest {
 		return
 	}
@@ -69,7 +69,7 @@ func (k *keeper) mendFromCity(ctx context.Context) {
 func (k *keeper) askCity(ctx, round context.Context, lost []lostChunk) (mended int) {
 	rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] }) // Those that stall must not use up every round.
 	for _, c := range lost {
-		data, err := k.lent.FromCity(round, c.id, c.Chunk)
+		data, err := k.hooks.FromCity(round, c.id, c.Chunk)
 		if err != nil {
 			continue
 		}
@@ -92,7 +92,7 @@ func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked 
 	}
 	lostEverywhere := k.shelf.VerdictsOn(short.lost)
 	for _, root := range k.unchecked(k.catalogue.Roots(k.name)) {
-		tracks, err := k.tracksOf(ctx, root)
+		tracks, err := k.manifests.tracksOf(ctx, root)
 		if err != nil || short.unstored > 0 || short.lost[root] && !lostEverywhere[root] {
 			version, _ := k.catalogue.VersionOf(root) // One that has been purged has no tracks.
 			unchecked = append(unchecked, version.Tracks...)
@@ -109,27 +109,27 @@ func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked 
 }
 
 // serveLost lists the objects that any node could get from no other. It gives none only if this node has judged all.
-func (s *service) serveLost(r *http.Request) ([]title.Hash, error) {
-	if s.config.S3 != nil { // While the whole bucket can't be read, nothing is known of any one object.
-		_, err := s.stores.bucket().Note(r.Context(), noteOwner)
+func (h *storeHealth) serveLost(r *http.Request) ([]title.Hash, error) {
+	if h.config.S3 != nil { // While the whole bucket can't be read, nothing is known of any one object.
+		_, err := h.stores.bucket().Note(r.Context(), noteOwner)
 		if err != nil {
-			return nil, wire.Errorf(http.StatusServiceUnavailable, "%s can't read its bucket: %v", s.group.Self.Name, err)
+			return nil, wire.Errorf(http.StatusServiceUnavailable, "%s can't read its bucket: %v", h.group.Self.Name, err)
 		}
 	}
-	told, judged := make([]replica.Losses, len(s.keepers)), make([]bool, len(s.keepers))
+	told, judged := make([]replica.Losses, len(h.keepers)), make([]bool, len(h.keepers))
 	var asking sync.WaitGroup
-	for i, k := range s.keepers {
+	for i, k := range h.keepers {
 		asking.Go(func() { told[i] = k.shelf.PeersLosses(r.Context()) })
 		asking.Go(func() { judged[i] = k.awaitVerdict(r.Context()) })
 	}
 	asking.Wait()
 	lost := map[title.Hash]bool{}
-	for i, k := range s.keepers {
+	for i, k := range h.keepers {
 		maps.Copy(lost, setOf(told[i].Objects))
 		maps.Copy(lost, k.lacks().lost)
 	}
 	if len(lost) == 0 && slices.Contains(judged, false) {
-		return nil, wire.Errorf(http.StatusServiceUnavailable, "%s is still finding out what it lacks", s.group.Self.Name)
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "%s is still finding out what it lacks", h.group.Self.Name)
 	}
 	return slices.AppendSeq([]title.Hash{}, maps.Keys(lost)), nil
 }
@@ -155,24 +155,24 @@ func (k *keeper) awaitVerdict(ctx context.Context) bool {
 }
 
 // mendBlobs puts on their own shelf those of an upload's objects that the catalogue keeps as blobs, or has written off.
-func (s *service) mendBlobs(ctx context.Context, upload []title.Object) error {
+func (b *blobStore) mendBlobs(ctx context.Context, upload []title.Object) error {
 	var blobs []title.Object
 	for _, object := range upload {
-		if s.catalogue.IsWrittenOff(object.Hash) {
-			_, err := s.PutBlob(ctx, slices.Clone(object.Data))
+		if b.catalogue.IsWrittenOff(object.Hash) {
+			_, err := b.PutBlob(ctx, slices.Clone(object.Data))
 			if err != nil {
 				return err
 			}
 			continue
 		}
-		if s.catalogue.HasBlob(object.Hash) {
+		if b.catalogue.HasBlob(object.Hash) {
 			blobs = append(blobs, title.Object{Hash: object.Hash, Data: slices.Clone(object.Data)}) // The upload's memory is used again.
 		}
 	}
 	if len(blobs) == 0 {
 		return nil
 	}
-	return s.blobs.Put(ctx, blobs, func() {})
+	return b.blobs.Put(ctx, blobs, func() {})
 }
 
 // tellLosses follows a heal of some roots.

@@ -50,13 +50,13 @@ func newMetrics(n *Node) *metrics {
 	gauge("healed", "1 if the node is healed. With a large store, `roadside nodes` goes by a later check.", serving(func(*service) float64 {
 		return one(n.state(context.Background(), replica.Monitor).Healed)
 	}))
-	gauge("missing_objects", "Objects that the node lacks and could not heal.", serving(func(s *service) float64 { return float64(s.unhealed()) }))
+	gauge("missing_objects", "Objects that the node lacks and could not heal.", serving(func(s *service) float64 { return float64(s.health.unhealed()) }))
 	gauge("titles", "Live and withdrawn titles.", serving(func(s *service) float64 {
 		titles, _ := s.catalogue.Titles()
 		return float64(len(titles))
 	}))
 	gauge("backup_age_seconds", "Time since the snapshot of the last whole backup was taken. It is infinite if there has been none.", serving(func(s *service) float64 {
-		return backupAge{s.catalogue.Backups, s.Now}.seconds()
+		return backupAge{s.catalogue.Backups, n.clock.Now}.seconds()
 	}))
 	disk := diskcall.NewGuard(time.Second, 1)
 	gauge("disk_free_bytes", "Free space in the node's folder.", func() float64 {

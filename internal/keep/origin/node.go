@@ -322,9 +322,9 @@ func (n *Node) state(ctx context.Context, asker replica.Asker) originapi.Node {
 	if s := n.service.Load(); s != nil {
 		confirmed := n.member == nil || n.member.Confirmed()
 		if state.Problem == "" && confirmed {
-			state.Healed, state.Checking = s.healed(ctx, asker)
+			state.Healed, state.Checking = s.health.healed(ctx, asker)
 		}
-		state.Missing, state.Unswept = s.missing(), s.unswept()
+		state.Missing, state.Unswept = s.health.missing(), s.health.unswept()
 	}
 	return state
 }

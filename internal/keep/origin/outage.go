@@ -3,7 +3,6 @@ package origin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -60,22 +59,4 @@ func describeOutage(nodes []originapi.Node) string {
 		words = append(words, node.Name+": "+node.Problem)
 	}
 	return verdict + ". " + strings.Join(words, "; ")
-}
-
-// Fault implements Services.
-func (s *service) Fault() error {
-	err := cmp.Or(s.catalogue.Writable(), s.lacksBucket())
-	if err != nil {
-		return err
-	}
-	missing := s.missing()
-	if missing > 0 {
-		return fmt.Errorf("%s can get %d of its objects from no node: start those that are down, or else use roadside mend, or publish the titles again", s.group.Self.Name, missing)
-	}
-	for _, k := range s.keepers {
-		if fault := cmp.Or(k.lacks().storeErr, k.sweepFault()); fault != nil {
-			return fault
-		}
-	}
-	return s.forkFault()
 }

@@ -13,12 +13,12 @@ import (
 const keptOutlines, largestKeptOutline = 2048, 128 << 10
 
 // openOutline gives a manifest's outline, or the manifest if that is small.
-func (s *service) openOutline(ctx context.Context, manifest title.Hash) (io.ReadSeekCloser, error) {
-	outline, isKept := s.finder.outlines.Get(manifest)
+func (m *manifestReader) openOutline(ctx context.Context, manifest title.Hash) (io.ReadSeekCloser, error) {
+	outline, isKept := m.finder.outlines.Get(manifest)
 	if isKept {
 		return blob.InMemory(outline), nil
 	}
-	whole, err := blob.ReadAll(s.gates.read(ctx, s.titles, manifest))
+	whole, err := blob.ReadAll(m.gates.read(ctx, m.titles, manifest))
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func (s *service) openOutline(ctx context.Context, manifest title.Hash) (io.Read
 		return nil, err
 	}
 	if len(outline) <= largestKeptOutline {
-		s.finder.outlines.Add(manifest, outline)
+		m.finder.outlines.Add(manifest, outline)
 	}
 	return blob.InMemory(outline), nil
 }

@@ -128,7 +128,7 @@ func keepAsking(ctx context.Context, group peer.Group, ask func(context.Context,
 
 // awaitSavedList returns once the node has its saved list, or can do without. A voter that has yet to serve in the era of a
 // restore can't: the operator has put that file there.
-func (s *service) awaitSavedList(ctx context.Context) error {
+func (s *startup) awaitSavedList(ctx context.Context) error {
 	defer s.listFault.Store(nil)
 	for {
 		select {
@@ -154,14 +154,14 @@ func (s *service) awaitSavedList(ctx context.Context) error {
 }
 
 // eraName is that of an empty file, which has no bytes to be damaged, in a folder that has served in this era.
-func (s *service) eraName() string { return fmt.Sprint("era.", s.catalogue.Era()) }
+func (s *startup) eraName() string { return fmt.Sprint("era.", s.catalogue.Era()) }
 
-func (s *service) hasServedInEra() bool {
+func (s *startup) hasServedInEra() bool {
 	return s.catalogue.Era() == 1 || durable.HasAny(s.config.Dir, s.eraName())
 }
 
 // noteEra follows inherit.
-func (s *service) noteEra() {
+func (s *startup) noteEra() {
 	if !s.hasServedInEra() {
 		_ = s.sideFiles.write(filepath.Join(s.config.Dir, s.eraName()), nil) // Failing that, the committed versions show it.
 	}

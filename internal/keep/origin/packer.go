@@ -10,6 +10,9 @@ import (
 
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -24,7 +27,19 @@ const (
 // packer moves the loose chunks of this node's share of the versions into packs. Nothing records how far it has got:
 // a pack is written whole or not at all, and loose chunks go by a sweep's steps, once they have been read from their packs.
 type packer struct {
-	*bucketCustodian
+	bucket        *s3.Store
+	catalogue     *catalogue.Catalogue
+	group         peer.Group
+	name          catalogue.Shelf
+	shelf         *replica.Shelf
+	stores        *stores
+	betweenSweeps func(ctx context.Context, do func() error) error
+	isWhole       func(root title.Hash) bool
+	lacksBucket   func() error
+	newGarbage    func(names ...title.Hash) *garbage
+	sweepOnly     func(ctx context.Context, g *garbage) error
+	tracks        func(ctx context.Context, root title.Hash) (tracks []title.Track, err error)
+
 	shares shares
 	// done is emptied now and then, since a purge or a late upload may leave a packed chunk loose too.
 	done    map[title.Hash]bool
@@ -39,15 +54,19 @@ type packer struct {
 }
 
 // pack returns when ctx ends.
-func (c *bucketCustodian) pack(ctx context.Context) {
-	p := &packer{bucketCustodian: c, shares: make(shares, len(c.group.All)), emptied: time.Now()}
+func (c *bucketCustodian) pack(ctx context.Context, betweenSweeps func(context.Context, func() error) error) {
+	p := &packer{
+		bucket: c.bucket, catalogue: c.catalogue, group: c.group, name: c.name, shelf: c.shelf, stores: c.stores,
+		betweenSweeps: betweenSweeps, isWhole: c.isWhole, lacksBucket: c.lacksBucket, newGarbage: c.newGarbage, sweepOnly: c.sweepOnly, tracks: c.tracks,
+		shares: make(shares, len(c.group.All)), emptied: time.Now(),
+	}
 	select {
 	case p.done = <-c.packedAtStart:
 	case <-ctx.Done():
 	}
 	for wait, round := c.config.PackPause, 1; pause.For(ctx, wait); round++ {
 		if round%roundsPerLook == 0 {
-			p.shares.look(c.Nodes(ctx))
+			p.shares.look(c.nodes(ctx))
 		}
 		c.stores.packed.Tidy(ctx)
 		err := p.round(ctx)

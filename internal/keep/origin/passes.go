@@ -11,7 +11,7 @@ var errNoRenewal = wire.Errorf(http.StatusGone, "that is no pass for a version w
 
 // renewPass lets a view of a closed version outlast a rotation. The old key may have been stolen, so the new pass says
 // only what the catalogue bears out: that the version was open then, when any tablet could have had such a pass.
-func (s *service) renewPass(w http.ResponseWriter, r *http.Request) error {
+func (s *lookupServer) renewPass(w http.ResponseWriter, r *http.Request) error {
 	grounds, err := originapi.ReadGrounds(r)
 	if err != nil {
 		return err

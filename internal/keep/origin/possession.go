@@ -88,17 +88,17 @@ func (p *possessions) serveUnsent(_ *http.Request, asked possessionQuestion) ([]
 }
 
 // checkPossession gives a 424 if a publisher has yet to send chunks that its draft takes from an embargoed title.
-func (s *service) checkPossession(r *http.Request, draft *title.Manifest) error {
+func (p *publisher) checkPossession(r *http.Request, draft *title.Manifest) error {
 	publisher, isPublisher := publisherOf(r)
 	if !isPublisher {
 		return nil
 	}
-	unsent := s.possessions.unsent(publisher, title.Hashes(chunksOf(draft.Tracks)))
-	taken := s.takenFromEmbargoed(r.Context(), draft.Name, unsent)
+	unsent := p.possessions.unsent(publisher, title.Hashes(chunksOf(draft.Tracks)))
+	taken := p.takenFromEmbargoed(r.Context(), draft.Name, unsent)
 	if len(taken) == 0 {
 		return nil
 	}
-	owed := s.sentToNoNode(r, possessionQuestion{Publisher: publisher, Hashes: taken})
+	owed := p.sentToNoNode(r, possessionQuestion{Publisher: publisher, Hashes: taken})
 	if len(owed) == 0 {
 		return nil
 	}
@@ -106,12 +106,12 @@ func (s *service) checkPossession(r *http.Request, draft *title.Manifest) error 
 }
 
 // takenFromEmbargoed picks the chunks that an embargoed title has, and the named one has not. In doubt, it picks all.
-func (s *service) takenFromEmbargoed(ctx context.Context, name string, hashes []title.Hash) []title.Hash {
-	own, embargoed := s.catalogue.Manifests(name, s.clock.read().earliest)
+func (p *publisher) takenFromEmbargoed(ctx context.Context, name string, hashes []title.Hash) []title.Hash {
+	own, embargoed := p.catalogue.Manifests(name, p.clock.read().earliest)
 	if len(hashes) == 0 || len(embargoed) == 0 {
 		return nil
 	}
-	search := s.outlines.Search(hashes)
+	search := p.outlines.Search(hashes)
 	for _, manifest := range own {
 		_ = search.In(ctx, manifest) // One that is lost vouches for nothing.
 	}
@@ -126,14 +126,14 @@ func (s *service) takenFromEmbargoed(ctx context.Context, name string, hashes []
 	return search.Found[len(isOwn):]
 }
 
-func (s *service) sentToNoNode(r *http.Request, asked possessionQuestion) []title.Hash {
+func (p *publisher) sentToNoNode(r *http.Request, asked possessionQuestion) []title.Hash {
 	ctx, cancel := context.WithTimeout(r.Context(), possessionWait)
 	defer cancel()
-	answers := peer.Ask(s.group.Others(), func(node peer.Peer) ([]title.Hash, error) {
-		return peer.Call[[]title.Hash](ctx, s.group, node, pathPossession, asked)
+	answers := peer.Ask(p.group.Others(), func(node peer.Peer) ([]title.Hash, error) {
+		return peer.Call[[]title.Hash](ctx, p.group, node, pathPossession, asked)
 	})
-	owed, _ := s.possessions.serveUnsent(r, asked)
-	for range s.group.Others() {
+	owed, _ := p.possessions.serveUnsent(r, asked)
+	for range p.group.Others() {
 		answer := <-answers
 		if answer.Err != nil {
 			continue

@@ -15,23 +15,23 @@ import (
 var errNoCard = wire.Errorf(http.StatusGone, "that version has no poster or synopsis")
 
 // readPrevious reads the manifest that a publish follows. For one that is known to be lost, it needs no node that is away.
-func (s *service) readPrevious(ctx context.Context, manifest title.Hash) ([]byte, error) {
-	if s.titles.StaysLost(ctx, manifest) {
+func (m *manifestReader) readPrevious(ctx context.Context, manifest title.Hash) ([]byte, error) {
+	if m.titles.StaysLost(ctx, manifest) {
 		return nil, blob.ErrNotFound
 	}
-	return s.titles.Read(ctx, manifest)
+	return m.titles.Read(ctx, manifest)
 }
 
-func (s *service) serveManifest(w http.ResponseWriter, r *http.Request) error {
-	encoded, err := s.manifestIn(r)
+func (b *titleBrowser) serveManifest(w http.ResponseWriter, r *http.Request) error {
+	encoded, err := b.manifestIn(r)
 	if err != nil {
 		return err
 	}
 	return serveImmutable(w, r, blob.InMemory(encoded))
 }
 
-func (s *service) serveCard(w http.ResponseWriter, r *http.Request) error {
-	encoded, err := s.manifestIn(r)
+func (b *titleBrowser) serveCard(w http.ResponseWriter, r *http.Request) error {
+	encoded, err := b.manifestIn(r)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *service) serveCard(w http.ResponseWriter, r *http.Request) error {
 	if !hasCard {
 		return errNoCard
 	}
-	card, err := s.readWhole(r, named.Hash)
+	card, err := b.readWhole(r, named.Hash)
 	if err != nil {
 		return err
 	}
@@ -56,24 +56,24 @@ func (s *service) serveCard(w http.ResponseWriter, r *http.Request) error {
 }
 
 // manifestIn reads the manifest that a request's query names.
-func (s *service) manifestIn(r *http.Request) ([]byte, error) {
+func (b *titleBrowser) manifestIn(r *http.Request) ([]byte, error) {
 	hash, err := title.ParseHash(r.URL.Query().Get(originapi.ParameterManifest))
 	if err != nil {
 		return nil, wire.Errorf(http.StatusBadRequest, "%s: %v", originapi.ParameterManifest, err)
 	}
-	if !s.catalogue.HasManifest(hash) {
+	if !b.catalogue.HasManifest(hash) {
 		return nil, wire.Errorf(http.StatusGone, "no version has the manifest %s", hash)
 	}
-	return s.readWhole(r, hash)
+	return b.readWhole(r, hash)
 }
 
 // readWhole gives a 410 only for a certain loss, since a publisher then goes on without what it asked for.
-func (s *service) readWhole(r *http.Request, hash title.Hash) ([]byte, error) {
+func (b *titleBrowser) readWhole(r *http.Request, hash title.Hash) ([]byte, error) {
 	gone := wire.Errorf(http.StatusGone, "the origin has no good copy of %s", hash)
-	if s.titles.StaysLost(r.Context(), hash) {
+	if b.titles.StaysLost(r.Context(), hash) {
 		return nil, gone
 	}
-	data, err := blob.ReadAll(s.openChunk(r.Context(), hash))
+	data, err := blob.ReadAll(b.openChunk(r.Context(), hash))
 	if blob.Lost(err) && !blob.MayPass(err) {
 		return nil, gone
 	}

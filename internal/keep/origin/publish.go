@@ -2,12 +2,10 @@ package origin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
-	"strconv"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -15,48 +13,68 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/outline"
 	"velmora.example/roadside.git/internal/keep/origin/packed"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
 )
 
+// publisher takes a title in: the claim on its name, its uploads, and the commit of its version.
+type publisher struct {
+	catalogue   *catalogue.Catalogue
+	config      *Config
+	group       peer.Group
+	guard       *wire.Guard
+	metrics     *metrics
+	outlines    *outline.Cache
+	possessions *possessions
+	stores      *stores
+	titles      *replica.Shelf
+	uploads     *replica.Intake
+	blobStore   *blobStore
+	clock       *majorityClock
+	commands    *commandRunner
+	manifests   *manifestReader
+}
+
 // serveMissing has the copies read, since the publisher will not send what it is told is here.
-func (s *service) serveMissing(r *http.Request, hashes []title.Hash) ([]title.Hash, error) {
-	sizes, err := s.titles.CheckedSizes(r.Context(), hashes, s.catalogue.Fence(catalogue.Titles).Against(hashes))
+func (p *publisher) serveMissing(r *http.Request, hashes []title.Hash) ([]title.Hash, error) {
+	sizes, err := p.titles.CheckedSizes(r.Context(), hashes, p.catalogue.Fence(catalogue.Titles).Against(hashes))
 	missing := []title.Hash{}
 	for i, size := range sizes {
-		if s.possessions.takeOwed(r, hashes[i]) || size == blob.Absent {
+		if p.possessions.takeOwed(r, hashes[i]) || size == blob.Absent {
 			missing = append(missing, hashes[i])
 		}
 	}
 	return missing, err
 }
 
-func (s *service) serveUpload(w http.ResponseWriter, r *http.Request) error {
-	batch, err := s.uploads.Read(w, r)
+func (p *publisher) serveUpload(w http.ResponseWriter, r *http.Request) error {
+	batch, err := p.uploads.Read(w, r)
 	if err != nil {
 		return err
 	}
 	defer batch.Done()
 	// The body may have taken long. No title comes of it without a commit, so the mirror's word is enough.
-	if err := routes.Upload.Check(&s.guard, r); err != nil {
+	if err := routes.Upload.Check(p.guard, r); err != nil {
 		return err
 	}
-	if err := s.mendBlobs(r.Context(), batch.Objects); err != nil {
+	if err := p.blobStore.mendBlobs(r.Context(), batch.Objects); err != nil {
 		return err
 	}
-	if err := s.titles.Put(r.Context(), batch.Objects, batch.Recycle); err != nil {
+	if err := p.titles.Put(r.Context(), batch.Objects, batch.Recycle); err != nil {
 		return err
 	}
-	s.possessions.noteUpload(r, batch.Objects)
-	s.metrics.uploaded.Add(float64(r.ContentLength))
+	p.possessions.noteUpload(r, batch.Objects)
+	p.metrics.uploaded.Add(float64(r.ContentLength))
 	return nil
 }
 
 // commit acknowledges a title once its chunks and manifest are on a majority and its entry is committed.
-func (s *service) commit(r *http.Request, request originapi.Commit) (entry originapi.Title, err error) {
+func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry originapi.Title, err error) {
 	ctx := r.Context()
 	manifest, err := title.Decode(request.Draft)
 	switch {
@@ -67,8 +85,8 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 	case !(request.Forecast >= 0) || math.IsInf(request.Forecast, 0):
 		return entry, wire.Errorf(http.StatusBadRequest, "the forecast is %v, and must be a number from 0 up", request.Forecast)
 	}
-	err = s.catalogue.Update(ctx, func() error {
-		edit, err := s.catalogue.Edit(request.Change)
+	err = p.catalogue.Update(ctx, func() error {
+		edit, err := p.catalogue.Edit(request.Change)
 		if err != nil {
 			return err
 		}
@@ -78,43 +96,43 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 		if err := request.ApplyTo(&edit.Title); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
-		encoded, err := s.nextVersion(ctx, edit, manifest)
+		encoded, err := p.nextVersion(ctx, edit, manifest)
 		if err != nil {
 			return err
 		}
 		edit.Forecast = request.Forecast
 		edit.Source, edit.Stamp = request.Source, request.Stamp
-		if err := s.checkPossession(r, manifest); err != nil {
+		if err := p.checkPossession(r, manifest); err != nil {
 			return err
 		}
-		fence := s.catalogue.Fence(catalogue.Titles)
-		if err := s.checkChunks(ctx, fence, manifest); err != nil {
+		fence := p.catalogue.Fence(catalogue.Titles)
+		if err := p.checkChunks(ctx, fence, manifest); err != nil {
 			return err
 		}
-		if err := secure(ctx, s.titles, fence, encoded); err != nil {
+		if err := secure(ctx, p.titles, fence, encoded); err != nil {
 			return err
 		}
-		fence, err = s.catalogue.Carry(ctx, fence, append(s.countedOn(manifest), encoded.Hash))
+		fence, err = p.catalogue.Carry(ctx, fence, append(p.countedOn(manifest), encoded.Hash))
 		if err != nil {
 			return err
 		}
-		s.record(history.Attempted, manifest)
+		p.record(history.Attempted, manifest)
 		err = edit.Publish(ctx, fence, trackIDsOf(manifest))
 		entry = edit.Title
 		return err
 	})
 	if err == nil {
-		s.recordPublished(ctx, manifest)
-		s.metrics.published.Inc()
+		p.recordPublished(ctx, manifest)
+		p.metrics.published.Inc()
 	}
 	return entry, err
 }
 
 // nextVersion gives the manifest its version and the entry that manifest. A draft with the content
 // of the current version keeps that version, and so its track IDs and its copies in the city.
-func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
+func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
 	if edit.State != originapi.Unknown {
-		encoded, err := s.readPrevious(ctx, edit.Manifest)
+		encoded, err := p.manifests.readPrevious(ctx, edit.Manifest)
 		// A manifest that is lost beyond the fault budget must not keep the title from being published anew.
 		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, title.ErrWrongBytes) {
 			return title.Object{}, err
@@ -129,7 +147,7 @@ func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifes
 		}
 	}
 	// After a restore, a number may be that of a lost version with the same content, whose purge holds for good.
-	for isTaken := true; isTaken; isTaken = len(manifest.Tracks) > 0 && s.catalogue.IsPurged(manifest.Tracks[0].ID) {
+	for isTaken := true; isTaken; isTaken = len(manifest.Tracks) > 0 && p.catalogue.IsPurged(manifest.Tracks[0].ID) {
 		edit.Version++
 		manifest.SetVersion(edit.Version)
 	}
@@ -139,7 +157,7 @@ func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifes
 	}
 	object := title.NewObject(encoded)
 	edit.Manifest, edit.Bytes, edit.Chunks = object.Hash, manifest.Bytes(), len(chunksOf(manifest.Tracks))
-	edit.Published = s.Now().UTC().Truncate(time.Second)
+	edit.Published = p.clock.Now().UTC().Truncate(time.Second)
 	return object, nil
 }
 
@@ -159,31 +177,31 @@ func chunksOf(tracks []title.Track) (chunks []title.Chunk) {
 }
 
 // countedOn names all that a version's chunks may be counted in.
-func (s *service) countedOn(manifest *title.Manifest) []title.Hash {
+func (p *publisher) countedOn(manifest *title.Manifest) []title.Hash {
 	hashes := title.Hashes(chunksOf(manifest.Tracks))
-	if s.stores.packed == nil {
+	if p.stores.packed == nil {
 		return hashes
 	}
 	return append(hashes, packed.PackNames(manifest.Tracks)...)
 }
 
 // countChunks gives the size of each of a version's chunks, or blob.Absent.
-func (s *service) countChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) ([]int64, error) {
-	names := s.countedOn(manifest)
+func (p *publisher) countChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) ([]int64, error) {
+	names := p.countedOn(manifest)
 	sweeping := fence.Against(names)
-	if s.stores.packed == nil || len(sweeping) > 0 { // A bucket's shelf then refuses.
-		return s.titles.Sizes(ctx, names, sweeping)
+	if p.stores.packed == nil || len(sweeping) > 0 { // A bucket's shelf then refuses.
+		return p.titles.Sizes(ctx, names, sweeping)
 	}
-	sizes, err := s.stores.packed.Count(ctx, manifest.Tracks)
+	sizes, err := p.stores.packed.Count(ctx, manifest.Tracks)
 	if err != nil {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "can't count copies in the bucket: %v", err)
 	}
 	return sizes, nil
 }
 
-func (s *service) checkChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) error {
+func (p *publisher) checkChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) error {
 	chunks := chunksOf(manifest.Tracks)
-	sizes, err := s.countChunks(ctx, fence, manifest)
+	sizes, err := p.countChunks(ctx, fence, manifest)
 	if err != nil {
 		return duringSweep(fence, err)
 	}
@@ -226,8 +244,8 @@ func secure(ctx context.Context, shelf *replica.Shelf, fence catalogue.Fence, ob
 	return nil
 }
 
-func (s *service) record(kind history.Kind, manifest *title.Manifest) {
-	if s.config.History == nil {
+func (p *publisher) record(kind history.Kind, manifest *title.Manifest) {
+	if p.config.History == nil {
 		return
 	}
 	for i := range manifest.Tracks {
@@ -236,61 +254,6 @@ func (s *service) record(kind history.Kind, manifest *title.Manifest) {
 		for j, c := range track.Chunks {
 			hashes[j] = history.Short(c.Hash)
 		}
-		s.config.History(history.Event{Kind: kind, Title: manifest.Name, Version: manifest.Version, Track: track.ID, Hashes: hashes})
+		p.config.History(history.Event{Kind: kind, Title: manifest.Name, Version: manifest.Version, Track: track.ID, Hashes: hashes})
 	}
-}
-
-func (s *service) withdraw(r *http.Request, change originapi.Change) (originapi.Title, error) {
-	return s.edit(r.Context(), change, func(edit *catalogue.Edit) error { return edit.Withdraw(r.Context()) })
-}
-
-// purgeEverywhere is in force at once, and is answered once the access points that are up have it too.
-func (s *service) purgeEverywhere(w http.ResponseWriter, r *http.Request) error {
-	return acknowledging(s, smallBytes, func(r *http.Request, change originapi.Change) (json.RawMessage, error) {
-		answer, err := s.Once(r, change, catalogue.Order{}, func(ctx context.Context) (any, error) { return s.purge(r.WithContext(ctx), change) })
-		if err != nil || prefersAsync(r) {
-			return answer, err
-		}
-		names, err := s.unconfirmed(r)
-		if err == nil {
-			w.Header().Set(originapi.HeaderUnconfirmed, strconv.Itoa(len(names)))
-		}
-		return answer, err
-	})(w, r)
-}
-
-func (s *service) unconfirmed(r *http.Request) ([]string, error) {
-	if s.lent.AwaitSites == nil {
-		return []string{}, nil
-	}
-	names, err := s.lent.AwaitSites(r.Context(), s.catalogue.Withheld.Version())
-	if err != nil {
-		return nil, wire.Errorf(http.StatusServiceUnavailable, "the origin has every purge in force, but can't tell which access points have: %v", err)
-	}
-	return append([]string{}, names...), nil
-}
-
-func (s *service) purge(r *http.Request, change originapi.Change) (originapi.Title, error) {
-	return s.edit(r.Context(), change, func(edit *catalogue.Edit) error {
-		for version := uint64(1); version < edit.Purgeable(); version++ {
-			s.config.History.Record(history.Event{Kind: history.Purged, Title: edit.Name, Version: version})
-		}
-		return edit.Purge(r.Context(), func(manifest title.Hash) bool {
-			_, err := s.titles.Read(r.Context(), manifest)
-			return blob.Lost(err) && s.titles.ConfirmLost(r.Context(), manifest) == nil
-		})
-	})
-}
-
-func (s *service) edit(ctx context.Context, change originapi.Change, apply func(*catalogue.Edit) error) (entry originapi.Title, err error) {
-	err = s.catalogue.Update(ctx, func() error {
-		edit, err := s.catalogue.Edit(change)
-		if err != nil {
-			return err
-		}
-		err = apply(edit)
-		entry = edit.Title
-		return err
-	})
-	return entry, err
 }

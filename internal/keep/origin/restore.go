@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -27,18 +26,6 @@ import (
 
 // eraEpoch is where the clock's eras start, so that they fit in 32 bits until the 2160s.
 var eraEpoch = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
-
-// snapshot gives what a backup holds beside the objects.
-func (s *service) snapshot(r *http.Request) (originapi.Snapshot, error) {
-	snapshot, err := s.catalogue.Snapshot(r.Context())
-	if s.member != nil {
-		snapshot.FoundedAt = s.member.FoundedAt()
-	}
-	if err != nil {
-		return snapshot, err
-	}
-	return snapshot, catalogue.HideSalts(snapshot.Records)
-}
 
 // Refounding prepares the folder of a new era's first node.
 type Refounding struct {

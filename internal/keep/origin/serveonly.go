@@ -178,7 +178,7 @@ func (b *borrower) admit(next http.Handler) wire.Handler {
 }
 
 // lend adds the routes that nodes which only serve call.
-func (s *service) lend(lender upstream.Lender) {
+func (s *router) lend(lender upstream.Lender) {
 	lender.Routes(s.mux, s.peersOnly)
 	for name, shelf := range map[catalogue.Shelf]*replica.Shelf{catalogue.Titles: s.titles, catalogue.Blobs: s.blobs} {
 		open := func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
@@ -186,14 +186,5 @@ func (s *service) lend(lender upstream.Lender) {
 		}
 		serve := func(w http.ResponseWriter, r *http.Request) error { return serveObject(w, r, open) }
 		s.mux.Handle("GET "+upstream.PathObjects+string(name)+"/{hash}", s.peersOnly(wire.Handler(serve)))
-	}
-}
-
-// nameServers tells a tablet of the nodes that only serve. Access points hear of them on their streams.
-func (s *service) nameServers(w http.ResponseWriter, caller trust.Identity) {
-	servers := s.lent.Servers.Load()
-	isTablet := caller.Role == trust.RoleTablet || caller.Role == ""
-	if servers != nil && isTablet {
-		w.Header().Set(originapi.HeaderServers, strings.Join(*servers, " "))
 	}
 }

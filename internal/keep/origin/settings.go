@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/member"
 )
 
 // TabletSettings gives each look-up and lease the tablets' central settings, as current as its titles are.
@@ -85,16 +86,24 @@ func (t *TabletSettings) asOf(ctx context.Context, etcd clientv3.KV, revision in
 	return next.signed, nil
 }
 
+// settingsReader reads the tablets' central settings for look-ups and leases.
+type settingsReader struct {
+	catalogue *catalogue.Catalogue
+	etcd      clientv3.KV
+	hooks     *Hooks
+	member    *member.Member
+}
+
 // tabletSettings gives them as of the mirror's revision, which each command raises.
-func (s *service) tabletSettings(ctx context.Context) (*trust.Signed, error) {
-	if s.lent.TabletSettings == nil {
+func (s *settingsReader) tabletSettings(ctx context.Context) (*trust.Signed, error) {
+	if s.hooks.TabletSettings == nil {
 		return nil, nil
 	}
 	var options []clientv3.OpOption
 	if s.member != nil { // Its own etcd has all that the mirror has, with no majority too.
 		options = append(options, clientv3.WithSerializable())
 	}
-	signed, err := s.lent.TabletSettings.asOf(ctx, s.lent.Etcd, s.catalogue.Revision(), options...)
+	signed, err := s.hooks.TabletSettings.asOf(ctx, s.etcd, s.catalogue.Revision(), options...)
 	if err != nil {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "can't read the tablets' settings: %v", err)
 	}

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"net/http"
 
 	"velmora.example/roadside.git/internal/api/openapi"
@@ -9,45 +8,44 @@ import (
 	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 )
 
 // routeStaff serves the rows of package routes that any node answers once it has caught up.
-func (s *service) routeStaff() {
-	s.mux.Handle(routes.Mark.Pattern(), routes.Mark.Protect(&s.guard, wire.Query(wire.JSON, s.mark)))
+func (s *router) routeStaff() {
+	s.mux.Handle(routes.Mark.Pattern(), routes.Mark.Protect(s.guard, wire.Query(wire.JSON, s.mark)))
 	for route, handler := range map[*routes.Route]wire.Handler{
-		routes.Titles:   s.serveTitles,
-		routes.Title:    s.serveTitle,
-		routes.Manifest: s.serveManifest,
-		routes.Card:     s.serveCard,
-		routes.Missing:  question(s, listBytes, s.serveMissing),
-		routes.Upload:   s.serveUpload,
-		routes.Claim:    question(s, smallBytes, s.claim),
-		routes.Unclaim:  wire.Endpoint(wire.JSON, smallBytes, s.unclaim),
-		routes.Commit:   command(s, commitBytes, s.commit),
-		routes.Withdraw: command(s, smallBytes, s.withdraw),
+		routes.Titles:   s.browser.serveTitles,
+		routes.Title:    s.browser.serveTitle,
+		routes.Manifest: s.browser.serveManifest,
+		routes.Card:     s.browser.serveCard,
+		routes.Missing:  question(s.commands, listBytes, s.publisher.serveMissing),
+		routes.Upload:   s.publisher.serveUpload,
+		routes.Claim:    question(s.commands, smallBytes, s.publisher.claim),
+		routes.Unclaim:  wire.Endpoint(wire.JSON, smallBytes, s.publisher.unclaim),
+		routes.Commit:   command(s.commands, commitBytes, s.publisher.commit),
+		routes.Withdraw: command(s.commands, smallBytes, s.remover.withdraw),
 		routes.Lease:    wire.Query(wire.JSON, s.lessor.state),
-		routes.SetLease: command(s, smallBytes, s.lessor.setTerm),
-		routes.Purge:    wire.Handler(s.purgeEverywhere),
-		routes.Sweep:    wire.NoBody(s.serveSweep),
-		routes.Tokens: command(s, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
-			return s.IssueTokens(r.Context(), t)
+		routes.SetLease: command(s.commands, smallBytes, s.lessor.setTerm),
+		routes.Purge:    wire.Handler(s.remover.purgeEverywhere),
+		routes.Sweep:    wire.NoBody(s.remover.serveSweep),
+		routes.Tokens: command(s.commands, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
+			return s.issuer.IssueTokens(r.Context(), t)
 		}),
-		routes.Revoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
+		routes.Revoke: command(s.commands, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
 			return s.catalogue.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
 		routes.OpenAPI: wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
-		routes.Holders: wire.Query(wire.JSON, s.holders),
+		routes.Holders: wire.Query(wire.JSON, s.issuer.holders),
 		routes.Revoked: wire.Query(wire.JSON, func(*http.Request) (*trust.RevocationList, error) {
-			return s.RevocationsAfter(trust.ListVersion{}), nil
+			return s.withheld.RevocationsAfter(trust.ListVersion{}), nil
 		}),
-		routes.Unconfirmed: wire.Query(wire.JSON, s.unconfirmed),
-		routes.Reopen:      command(s, smallBytes, s.withheld.reopen),
-		routes.Audit:       wire.Query(wire.JSON, s.actions),
-		routes.Backup:      wire.Query(wire.CBOR, s.backUp),
-		routes.NoteBackup:  question(s, smallBytes, backupAge{s.catalogue.Backups, s.Now}.note),
-		routes.Download:    s.serveDownload,
-		routes.Lost:        wire.Query(wire.JSON, s.serveLost),
+		routes.Unconfirmed: wire.Query(wire.JSON, s.remover.unconfirmed),
+		routes.Reopen:      command(s.commands, smallBytes, s.withheld.reopen),
+		routes.Audit:       wire.Query(wire.JSON, s.audit.actions),
+		routes.Backup:      wire.Query(wire.CBOR, s.backups.backUp),
+		routes.NoteBackup:  question(s.commands, smallBytes, backupAge{s.catalogue.Backups, s.clock.Now}.note),
+		routes.Download:    s.objects.serveDownload,
+		routes.Lost:        wire.Query(wire.JSON, s.health.serveLost),
 	} {
 		s.mux.Handle(route.Pattern(), s.metrics.counted(route.Pattern(), s.whenCurrent(route, handler)))
 	}
@@ -56,8 +54,8 @@ func (s *service) routeStaff() {
 // whenCurrent brings the mirror up to date between two checks of the caller. So a revocation
 // holds from the moment that it is acknowledged, and next reads a current catalogue. A route that
 // reads a body must check again, as command and question do.
-func (s *service) whenCurrent(route *routes.Route, next http.Handler) http.Handler {
-	next = route.Protect(&s.guard, wire.WithProgress(next))
+func (s *router) whenCurrent(route *routes.Route, next http.Handler) http.Handler {
+	next = route.Protect(s.guard, wire.WithProgress(next))
 	return s.guard.Require(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		if err := s.catalogue.Sync(r.Context()); err != nil {
 			return err
@@ -67,7 +65,14 @@ func (s *service) whenCurrent(route *routes.Route, next http.Handler) http.Handl
 	}), route.Roles...)
 }
 
-func (s *service) serveSweep(_ http.ResponseWriter, r *http.Request) error {
-	_, err := s.Once(r, nil, catalogue.Order{}, func(ctx context.Context) (any, error) { return nil, s.catalogue.PurgeUploads(ctx) })
-	return err
+// mark is a command's first request, so it is the one to explain an outage.
+func (s *router) mark(r *http.Request) (originapi.Mark, error) {
+	if s.catchUp(r.Context()) != nil {
+		err := s.outage(r.Context())
+		if err != nil {
+			return "", err
+		}
+	}
+	err := routes.Mark.Check(s.guard, r)
+	return s.catalogue.Mark(), err
 }

@@ -15,22 +15,22 @@ type StockSource interface {
 }
 
 // nameStockList completes the answer to a look-up of originapi.StockName.
-func (s *service) nameStockList(ctx context.Context, lookup *originapi.Lookup) {
-	if s.lent.Stock == nil {
+func (s *lookupServer) nameStockList(ctx context.Context, lookup *originapi.Lookup) {
+	if s.hooks.Stock == nil {
 		return
 	}
-	digest, encoded := s.lent.Stock.Current(ctx)
+	digest, encoded := s.hooks.Stock.Current(ctx)
 	if encoded != nil {
 		lookup.State, lookup.Manifest = originapi.Live, digest
 	}
 }
 
 // findStockList gives nil unless the digest is the latest list's.
-func (s *service) findStockList(digest title.Hash) []byte {
-	if s.lent.Stock == nil {
+func (s *objectServer) findStockList(digest title.Hash) []byte {
+	if s.hooks.Stock == nil {
 		return nil
 	}
-	latest, encoded := s.lent.Stock.Latest()
+	latest, encoded := s.hooks.Stock.Latest()
 	if latest != digest {
 		return nil
 	}

@@ -108,13 +108,3 @@ func (k *keeper) sweepFault() error {
 	}
 	return fmt.Errorf("%s can't delete what has been purged: %w", k.group.Self.Name, failure.err)
 }
-
-// unswept gives the text of either shelf's sweepFault, if there is one.
-func (s *service) unswept() string {
-	for _, k := range s.keepers {
-		if fault := k.sweepFault(); fault != nil {
-			return fault.Error()
-		}
-	}
-	return ""
-}

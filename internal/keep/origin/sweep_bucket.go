@@ -142,7 +142,7 @@ func (c *bucketCustodian) deleteInSteps(ctx context.Context, hold *catalogue.Swe
 // and its process may yet send more, so their keys are retired first.
 func (c *bucketCustodian) endInterrupted(ctx context.Context, hold *catalogue.Sweep) error {
 	// A node that can't finish the step must leave the record still, so that another relieves it.
-	err := c.lookAtBucket(ctx, c.lacksBucket() != nil)
+	err := c.bucketGuard.lookAtBucket(ctx, c.lacksBucket() != nil)
 	if err != nil {
 		return err
 	}
@@ -176,7 +176,7 @@ func (c *bucketCustodian) shelter(ctx context.Context, hold *catalogue.Sweep, ch
 
 // sweepStep fences publishes off some of the garbage, and deletes what is still garbage then.
 func (c *bucketCustodian) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, g *garbage) error {
-	err := c.lookAtBucket(ctx, c.lacksBucket() != nil)
+	err := c.bucketGuard.lookAtBucket(ctx, c.lacksBucket() != nil)
 	if err != nil && !errors.Is(err, errNoWrites) {
 		return err
 	}
@@ -210,7 +210,7 @@ func (c *bucketCustodian) copiesBehind(ctx context.Context, hold *catalogue.Swee
 	if err != nil {
 		return nil, err
 	}
-	_, err = c.checkBucket(ctx) // They may be a successor's.
+	_, err = c.bucketGuard.checkBucket(ctx) // They may be a successor's.
 	if err != nil {
 		return nil, err
 	}
@@ -226,7 +226,7 @@ func (c *bucketCustodian) relieveSweepers(ctx context.Context) {
 			hold := c.catalogue.Sweep(c.name, node)
 			stuck := hold.Busy && hold.Revision == seen[node]
 			seen[node] = hold.Revision
-			if !stuck || node == c.group.Self.Name || c.Ready(ctx) != nil || c.works(ctx, node) {
+			if !stuck || node == c.group.Self.Name || c.ready(ctx) != nil || c.works(ctx, node) {
 				continue
 			}
 			began := time.Now()
@@ -245,7 +245,7 @@ func (c *bucketCustodian) relieveSweepers(ctx context.Context) {
 func (c *bucketCustodian) works(ctx context.Context, name string) bool {
 	for i, node := range c.group.All {
 		if node.Name == name {
-			return c.Nodes(ctx)[i].Problem == ""
+			return c.nodes(ctx)[i].Problem == ""
 		}
 	}
 	return false

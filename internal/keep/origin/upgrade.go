@@ -12,8 +12,8 @@ import (
 // The access points and tablets of aa21c153 know no list. While a fleet is being upgraded, they get revocations and purges apart.
 
 // RevocationsAfter implements Services.
-func (s *service) RevocationsAfter(has trust.ListVersion) *trust.RevocationList {
-	w, version := s.withheld, s.catalogue.Withheld.Version()
+func (w *Withheld) RevocationsAfter(has trust.ListVersion) *trust.RevocationList {
+	version := w.catalogue.Withheld.Version()
 	if has.Era > version.Era {
 		return nil
 	}
@@ -30,9 +30,9 @@ type recentPurges struct {
 }
 
 // PurgesAfter implements Services.
-func (s *service) PurgesAfter(had int64) (purges []originapi.Purge, next int64) {
-	recent := s.withheld.purges.get(s.catalogue.Withheld.Version(), had, func() (r recentPurges) {
-		r.purges, r.to = s.catalogue.Withheld.RecentPurges(had)
+func (w *Withheld) PurgesAfter(had int64) (purges []originapi.Purge, next int64) {
+	recent := w.purges.get(w.catalogue.Withheld.Version(), had, func() (r recentPurges) {
+		r.purges, r.to = w.catalogue.Withheld.RecentPurges(had)
 		return r
 	})
 	return recent.purges, recent.to

@@ -183,6 +183,3 @@ func (w *Withheld) follow(ctx context.Context) error {
 	}
 	return nil
 }
-
-// Withheld implements Services.
-func (s *service) Withheld() *Withheld { return s.withheld }
