@@ -50,8 +50,8 @@ func (live *running) commit(ctx context.Context) error {
 
 // withDatabase calls use, and keeps etcd from closing its database until that returns: etcd panics if it
 // is read afterwards. The context ends as soon as etcd wants to stop.
-func (m *Member) withDatabase(ctx context.Context, use func(context.Context, *running) error) error {
-	live := m.live.Load()
+func (c *checker) withDatabase(ctx context.Context, use func(context.Context, *running) error) error {
+	live := c.live.Load()
 	if live == nil {
 		return errStopped
 	}
@@ -131,8 +131,8 @@ func (m *Member) attendToTheEnd(ctx context.Context, server *embed.Etcd, failed 
 		}
 	})
 	helpers.Go(func() { m.keepResident(ctx, live) })
-	helpers.Go(func() { m.watchDisk(ctx) })
-	helpers.Go(func() { m.watchRoom(ctx, cancel) })
+	helpers.Go(func() { m.diskWatch.watchDisk(ctx) })
+	helpers.Go(func() { m.space.watchRoom(ctx, cancel) })
 	helpers.Go(func() { m.watchClocks(ctx, cancel) })
 	err = m.takePlace(ctx, live)
 	if err == nil {
@@ -162,7 +162,7 @@ func (m *Member) takePlace(ctx context.Context, live *running) error {
 			return ctx.Err()
 		}
 	}
-	err = live.ledger.verify(ctx, m.saved().Checksum)
+	err = live.ledger.verify(ctx, m.self.saved().Checksum)
 	if err != nil {
 		return err
 	}
@@ -177,12 +177,12 @@ func (m *Member) takePlace(ctx context.Context, live *running) error {
 // the node goes on voting, so that an absent node can come back and settle it.
 func (m *Member) serveWhileConfirmed(ctx context.Context, live *running, serve func(context.Context, *clientv3.Client) error) error {
 	for {
-		err := m.awaitConfirmed(ctx, live)
+		err := m.checker.awaitConfirmed(ctx, live)
 		if err != nil {
 			return err
 		}
 		group, serving := errgroup.WithContext(ctx)
-		group.Go(func() error { return m.keepChecking(serving, live) })
+		group.Go(func() error { return m.checker.keepChecking(serving, live) })
 		group.Go(func() error { return serve(serving, live.client) })
 		err = group.Wait()
 		if !errors.Is(err, errDisputed) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -46,19 +48,28 @@ func (d digest) matches(other digest) bool {
 	return d.Hash == other.Hash && d.Compacted == other.Compacted
 }
 
+// checker looks for damage in the running database: by itself, against the peers', and before a snapshot of it is taken in.
+type checker struct {
+	group    peer.Group
+	live     *atomic.Pointer[running]
+	log      *slog.Logger
+	self     *selfRecord
+	surveyor *surveyor
+}
+
 // digest catches up first. A revision of 0 means the latest.
-func (m *Member) digest(ctx context.Context, revision int64) (d digest, err error) {
-	err = m.withDatabase(ctx, func(ctx context.Context, live *running) error {
-		d, err = m.readDigest(ctx, live, revision)
+func (c *checker) digest(ctx context.Context, revision int64) (d digest, err error) {
+	err = c.withDatabase(ctx, func(ctx context.Context, live *running) error {
+		d, err = c.readDigest(ctx, live, revision)
 		return err
 	})
 	return d, err
 }
 
-func (m *Member) readDigest(ctx context.Context, live *running, revision int64) (digest, error) {
+func (c *checker) readDigest(ctx context.Context, live *running, revision int64) (digest, error) {
 	err := live.catchUp(ctx)
 	if err == nil {
-		err = m.inspectRunning(live) // On a damaged page, HashByRev panics with a lock held.
+		err = c.inspectRunning(live) // On a damaged page, HashByRev panics with a lock held.
 	}
 	if err != nil {
 		return digest{}, unavailable(err)
@@ -83,27 +94,27 @@ func hashAt(store mvcc.KV, revision int64) (hash mvcc.KeyValueHash, latest int64
 
 // compare returns nil only if a majority of nodes have the same database as this one. It compares
 // twice before it finds a difference, since a compaction may fall between two nodes' answers.
-func (m *Member) compare(ctx context.Context, live *running) error {
-	err := m.compareOnce(ctx, live)
+func (c *checker) compare(ctx context.Context, live *running) error {
+	err := c.compareOnce(ctx, live)
 	if errors.Is(err, ErrDamaged) || errors.Is(err, errDisputed) {
-		return m.compareOnce(ctx, live)
+		return c.compareOnce(ctx, live)
 	}
 	return err
 }
 
-func (m *Member) compareOnce(ctx context.Context, live *running) error {
+func (c *checker) compareOnce(ctx context.Context, live *running) error {
 	began, compacted := time.Now(), live.server.Server.KV().FirstRev()
-	own, err := m.digest(ctx, 0)
+	own, err := c.digest(ctx, 0)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnconfirmed, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, compareWait+peerSlowness*time.Since(began))
 	defer cancel()
-	others := m.Group.Others()
+	others := c.group.Others()
 	answers := peer.Ask(others, func(node peer.Peer) (digest, error) {
-		return peer.Call[digest](ctx, m.Group, node, pathDigest, own.Latest)
+		return peer.Call[digest](ctx, c.group, node, pathDigest, own.Latest)
 	})
-	votes := poll{majority: m.Group.Majority(), agreed: 1}
+	votes := poll{majority: c.group.Majority(), agreed: 1}
 	for range others {
 		if votes.confirmed() {
 			break
@@ -169,19 +180,19 @@ func (p poll) dissentersAgree() bool {
 }
 
 // check audits the database and the log, and then compares the database with the peers'.
-func (m *Member) check(ctx context.Context, live *running) error {
+func (c *checker) check(ctx context.Context, live *running) error {
 	err := live.ledger.audit(ctx)
 	if err == nil {
-		_, err = m.auditLog(live)
+		_, err = c.surveyor.auditLog(live)
 	}
 	if err == nil {
-		err = m.compare(ctx, live)
+		err = c.compare(ctx, live)
 	}
 	var confirmed time.Time
 	if err == nil {
 		confirmed = time.Now().Add(live.restAfterCheck())
 	}
-	m.setStatus(func(s *status) { s.confirmed = confirmed })
+	c.self.setStatus(func(s *status) { s.confirmed = confirmed })
 	return err
 }
 
@@ -192,14 +203,14 @@ func (live *running) restAfterCheck() time.Duration {
 }
 
 // awaitConfirmed returns once the database has passed a check, or is known to be damaged.
-func (m *Member) awaitConfirmed(ctx context.Context, live *running) error {
+func (c *checker) awaitConfirmed(ctx context.Context, live *running) error {
 	for {
-		err := m.check(ctx, live)
+		err := c.check(ctx, live)
 		if err == nil || errors.Is(err, ErrDamaged) {
-			m.setDoubt("")
+			c.self.setDoubt("")
 			return err
 		}
-		m.setDoubt(err.Error())
+		c.self.setDoubt(err.Error())
 		if !pause.For(ctx, retryPause) {
 			return ctx.Err()
 		}
@@ -208,15 +219,15 @@ func (m *Member) awaitConfirmed(ctx context.Context, live *running) error {
 
 // keepChecking returns when ctx ends, or the node must stop answering. Silence is no cause for
 // that, but the node does not count as healed until a check has passed again.
-func (m *Member) keepChecking(ctx context.Context, live *running) error {
+func (c *checker) keepChecking(ctx context.Context, live *running) error {
 	for rest := live.restAfterCheck(); pause.For(ctx, rest); {
-		err := m.check(ctx, live)
+		err := c.check(ctx, live)
 		if errors.Is(err, ErrDamaged) || errors.Is(err, errDisputed) {
 			return err
 		}
 		rest = live.restAfterCheck()
 		if err != nil && ctx.Err() == nil {
-			m.Log.Warn("can't check the metadata", "error", err)
+			c.log.Warn("can't check the metadata", "error", err)
 			rest = answerWait
 		}
 	}

@@ -2,11 +2,13 @@ package member
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"os"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
@@ -25,36 +27,44 @@ const diskWait = hangWait + answerWait
 // other two would never pair, and neither could restart. So it counts as absent for both.
 var errDiskHangs = wire.Errorf(http.StatusServiceUnavailable, "this node's disk does not answer")
 
-func (m *Member) diskHangs() bool { return m.disk.Longest() > hangWait }
+// diskWatch finds a disk that hangs.
+type diskWatch struct {
+	dir    string
+	disk   *diskcall.Timer
+	folder folder
+	log    *slog.Logger
+}
+
+func (d *diskWatch) diskHangs() bool { return d.disk.Longest() > hangWait }
 
 // watchDisk logs each time that the disk begins to hang.
-func (m *Member) watchDisk(ctx context.Context) {
+func (d *diskWatch) watchDisk(ctx context.Context) {
 	hung := false
 	for pause.For(ctx, beatEvery) {
-		hangs := m.diskHangs()
+		hangs := d.diskHangs()
 		if hangs && !hung {
-			m.Log.Error("this node counts as absent", "error", errDiskHangs, "folder", m.Dir)
+			d.log.Error("this node counts as absent", "error", errDiskHangs, "folder", d.dir)
 		}
 		hung = hangs
 	}
 }
 
 // tryDisk reads and writes, and changes no file. An error is an answer too, so it gives none.
-func (m *Member) tryDisk() {
-	defer m.disk.Begin()()
-	_, _ = m.folder.read()
-	_ = os.Chtimes(m.Dir, time.Time{}, time.Now())
-	_ = durable.SyncDir(m.Dir)
+func (d *diskWatch) tryDisk() {
+	defer d.disk.Begin()()
+	_, _ = d.folder.read()
+	_ = os.Chtimes(d.dir, time.Time{}, time.Now())
+	_ = durable.SyncDir(d.dir)
 }
 
 // serveDisk answers once the disk has, or once this node counts as absent since it has not.
-func (m *Member) serveDisk(r *http.Request) (struct{}, error) {
+func (d *diskWatch) serveDisk(r *http.Request) (struct{}, error) {
 	tried := make(chan struct{})
 	go func() {
 		defer close(tried)
-		m.tryDisk()
+		d.tryDisk()
 	}()
-	for !m.diskHangs() {
+	for !d.diskHangs() {
 		select {
 		case <-tried:
 			return struct{}{}, nil
@@ -68,13 +78,13 @@ func (m *Member) serveDisk(r *http.Request) (struct{}, error) {
 
 // surveyTried gives a survey that hears only nodes whose disks have answered, since any other may be reporting from
 // memory. Tried has their names, and gains those that answer now.
-func (m *Member) surveyTried(ctx context.Context, tried map[string]bool) admit.View {
+func (s *surveyor) surveyTried(ctx context.Context, tried map[string]bool) admit.View {
 	for {
-		v := m.survey(ctx, false)
+		v := s.survey(ctx, false)
 		var untried []peer.Peer
 		for _, node := range v.Heard {
 			if !tried[node.Name] {
-				untried = append(untried, m.named(node.Name))
+				untried = append(untried, s.named(node.Name))
 			}
 		}
 		if len(untried) == 0 {
@@ -83,7 +93,7 @@ func (m *Member) surveyTried(ctx context.Context, tried map[string]bool) admit.V
 		answers := peer.Ask(untried, func(node peer.Peer) (struct{}, error) {
 			ctx, cancel := context.WithTimeout(ctx, diskWait)
 			defer cancel()
-			return peer.Call[struct{}](ctx, m.Group, node, pathDisk, nil)
+			return peer.Call[struct{}](ctx, s.group, node, pathDisk, nil)
 		})
 		for range untried {
 			answer := <-answers

@@ -50,7 +50,7 @@ func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, *faults, 
 	config.InitialCluster, config.ClusterState = members, clusterState
 	config.InitialClusterToken = m.Credential.Bundle.Fingerprint()
 	// Each founding has its own ID, so that etcd refuses the messages of an earlier one too.
-	if founded := m.saved().Founding.At; founded != 0 {
+	if founded := m.self.saved().Founding.At; founded != 0 {
 		config.InitialClusterToken += fmt.Sprint("-", founded)
 	}
 	config.PeerTLSInfo = transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: root, ServerName: m.Credential.NodeHost}

@@ -20,7 +20,7 @@ import (
 )
 
 func TestADatabaseThatMetAQuotaTakesWritesAgain(t *testing.T) {
-	m, dir := &Member{Config: Config{Log: slog.New(slog.DiscardHandler)}}, t.TempDir()
+	m, dir := newMember(Config{Log: slog.New(slog.DiscardHandler)}), t.TempDir()
 	run := func(quota int64) *running {
 		config := baseConfig(dir, m.Log)
 		config.QuotaBackendBytes = quota
@@ -43,11 +43,11 @@ func TestADatabaseThatMetAQuotaTakesWritesAgain(t *testing.T) {
 }
 
 func TestPeersThatAskWhileEtcdStopsAreRefused(t *testing.T) {
-	m := &Member{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	m := newMember(Config{Log: slog.New(slog.DiscardHandler)})
 	server, err := launch(baseConfig(t.TempDir(), m.Log))
 	require.NoError(t, err)
 	<-server.Server.ReadyNotify()
-	m.state.Nodes = server.Server.Cluster().Members()[0].PeerURLs
+	m.self.state.Nodes = server.Server.Cluster().Members()[0].PeerURLs
 	m.live.Store(&running{
 		server: server, ledger: newLedger(v3client.New(server.Server).KV, nil),
 		handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server),
@@ -57,8 +57,8 @@ func TestPeersThatAskWhileEtcdStopsAreRefused(t *testing.T) {
 	}
 	questions := []func() error{
 		func() error { return m.serveVersion(httptest.NewRecorder(), get("/version")) },
-		func() error { _, err := m.digest(t.Context(), 0); return err },
-		func() error { _, err := m.vouch(get(pathAudit)); return err },
+		func() error { _, err := m.checker.digest(t.Context(), 0); return err },
+		func() error { _, err := m.checker.vouch(get(pathAudit)); return err },
 	}
 	var peers sync.WaitGroup
 	for _, ask := range questions {
@@ -76,16 +76,16 @@ func TestPeersThatAskWhileEtcdStopsAreRefused(t *testing.T) {
 }
 
 func TestADatabaseThatIsSentIsFollowedByAnEntry(t *testing.T) {
-	m := &Member{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	m := newMember(Config{Log: slog.New(slog.DiscardHandler)})
 	server, err := launch(baseConfig(t.TempDir(), m.Log))
 	require.NoError(t, err)
 	defer stopEtcd(server)
 	<-server.Server.ReadyNotify()
 	require.Eventually(t, func() bool { return server.Server.ClusterVersion() != nil }, time.Minute, retryPause) // That is etcd's last own entry.
-	m.state.Nodes = server.Server.Cluster().Members()[0].PeerURLs
+	m.self.state.Nodes = server.Server.Cluster().Members()[0].PeerURLs
 	m.live.Store(&running{server: server, ledger: newLedger(v3client.New(server.Server).KV, nil)})
 	sent := server.Server.CommittedIndex()
-	_, err = m.vouch(httptest.NewRequestWithContext(t.Context(), http.MethodPost, pathAudit, nil))
+	_, err = m.checker.vouch(httptest.NewRequestWithContext(t.Context(), http.MethodPost, pathAudit, nil))
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return server.Server.CommittedIndex() > sent }, changeWait, retryPause)
 }

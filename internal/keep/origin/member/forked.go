@@ -73,21 +73,21 @@ func (m *Member) serveTerm(r *http.Request, index uint64) (uint64, error) {
 }
 
 // hasForked reports whether a node with no majority has committed another entry than a working majority has.
-func (m *Member) hasForked(ctx context.Context, live *running, v admit.View) bool {
+func (s *surveyor) hasForked(ctx context.Context, live *running, v admit.View) bool {
 	var atWork []peer.Peer
 	for _, node := range v.Heard {
 		if node.Quorum && node.Founding.Same(v.Self.Founding) {
-			atWork = append(atWork, m.named(node.Name))
+			atWork = append(atWork, s.named(node.Name))
 		}
 	}
 	own := v.Self.Committed
-	if v.Self.Quorum || len(atWork) < m.Group.Majority() || !live.isSettled(own) {
+	if v.Self.Quorum || len(atWork) < s.group.Majority() || !live.isSettled(own) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, termWait)
 	defer cancel()
 	answers := peer.Ask(atWork, func(node peer.Peer) (uint64, error) {
-		return peer.Call[uint64](ctx, m.Group, node, pathTerm, own.Index)
+		return peer.Call[uint64](ctx, s.group, node, pathTerm, own.Index)
 	})
 	differing := 0
 	for range atWork {
@@ -100,5 +100,5 @@ func (m *Member) hasForked(ctx context.Context, live *running, v admit.View) boo
 		}
 		differing++
 	}
-	return differing >= m.Group.Majority()
+	return differing >= s.group.Majority()
 }

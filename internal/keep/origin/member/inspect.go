@@ -42,9 +42,9 @@ func (f folder) inspect(s state) error {
 }
 
 // inspectRunning reads a running etcd's database as a start would, with no help from etcd.
-func (m *Member) inspectRunning(live *running) (err error) {
+func (c *checker) inspectRunning(live *running) (err error) {
 	for range rereads {
-		err = live.inspect(m.saved().Nodes)
+		err = live.inspect(c.self.saved().Nodes)
 		if err == nil || shortage(err) {
 			return err
 		}

@@ -31,12 +31,6 @@ const pairMisses = 4
 
 var errUnlinked = wire.Errorf(http.StatusServiceUnavailable, "Raft's messages may not pass between these two nodes yet")
 
-func (m *Member) links() admit.Links {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.status.links
-}
-
 // passToEtcd hands a peer's request to etcd.
 func (m *Member) passToEtcd(w http.ResponseWriter, r *http.Request) error {
 	live := m.live.Load()
@@ -75,7 +69,7 @@ func (live *running) servePeer(w http.ResponseWriter, r *http.Request) {
 
 // serveVersion answers the one question of a peer's etcd for which this one reads its database.
 func (m *Member) serveVersion(w http.ResponseWriter, r *http.Request) error {
-	return m.withDatabase(r.Context(), func(_ context.Context, live *running) error {
+	return m.checker.withDatabase(r.Context(), func(_ context.Context, live *running) error {
 		live.handler.ServeHTTP(w, r)
 		return nil
 	})
@@ -84,7 +78,7 @@ func (m *Member) serveVersion(w http.ResponseWriter, r *http.Request) error {
 // serveMembers gives only a current list. A newcomer takes its own ID from the first node that answers.
 func (m *Member) serveMembers(w http.ResponseWriter, r *http.Request) error {
 	live := m.live.Load()
-	if live == nil || !m.report().Quorum || live.catchUp(r.Context()) != nil {
+	if live == nil || !m.self.report().Quorum || live.catchUp(r.Context()) != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "this node is not part of a majority")
 	}
 	live.servePeer(w, r)
@@ -93,14 +87,14 @@ func (m *Member) serveMembers(w http.ResponseWriter, r *http.Request) error {
 
 // checkLink fails unless Raft's messages may pass between this node and a peer.
 func (m *Member) checkLink(ctx context.Context, name string) error {
-	other, err := m.swap(ctx, m.named(name), m.report())
+	other, err := m.surveyor.swap(ctx, m.surveyor.named(name), m.self.report())
 	if err != nil {
 		return unavailable(err)
 	}
 	if !m.times.inStep(name) {
 		return unavailable(errLostTime)
 	}
-	own := m.reportFor(other)
+	own := m.self.reportFor(other)
 	if !admit.Linked(&own, &other) {
 		return errUnlinked
 	}
@@ -112,7 +106,7 @@ func (m *Member) streamCheck(r *http.Request, live *running, name string) func()
 	receiver, _ := types.IDFromString(path.Base(r.URL.Path)) // etcd refuses a stream with no ID.
 	led := false
 	return func() error {
-		if m.links().ShutsOut(name) {
+		if m.self.links().ShutsOut(name) {
 			return errUnlinked
 		}
 		leads := live.server.Server.Leader() == receiver
@@ -149,29 +143,29 @@ func (s stream) Flush() {
 // steer asks the other nodes, and revises a running node's links. It fails if one of them shows that
 // this node has forgotten something.
 func (m *Member) steer(ctx context.Context, live *running) error {
-	v, err := m.look(ctx)
+	v, err := m.surveyor.look(ctx)
 	if err != nil || ctx.Err() != nil {
 		return nil // A log that is damaged, and not just unreadable for now, has ended ctx.
 	}
 	if v.RolledBack() {
 		return fmt.Errorf("%w: another node shows that this one was rolled back", ErrDamaged)
 	}
-	if m.hasForked(ctx, live, v) {
+	if m.surveyor.hasForked(ctx, live, v) {
 		return fmt.Errorf("%w: a working majority has committed other entries than this node has", ErrDamaged)
 	}
 	m.relink(ctx, live, v)
 	if !v.Self.Quorum {
-		m.setProblem(v.Explain().String())
+		m.self.setProblem(v.Explain().String())
 	}
 	return nil
 }
 
 // look surveys for a running node, which needs the logs only while it has no majority.
-func (m *Member) look(ctx context.Context) (admit.View, error) {
-	if m.report().Quorum {
-		return m.survey(ctx, false), nil
+func (s *surveyor) look(ctx context.Context) (admit.View, error) {
+	if s.self.report().Quorum {
+		return s.survey(ctx, false), nil
 	}
-	return m.surveyLogs(ctx)
+	return s.surveyLogs(ctx)
 }
 
 func (m *Member) relink(ctx context.Context, live *running, v admit.View) {
@@ -184,7 +178,7 @@ func (m *Member) relink(ctx context.Context, live *running, v admit.View) {
 	if other, apart := v.KeptApart(); apart {
 		apartFrom = other.Name
 	}
-	m.setStatus(func(s *status) { s.links, s.apartFrom = next, apartFrom })
+	m.self.setStatus(func(s *status) { s.links, s.apartFrom = next, apartFrom })
 	switch next.Stage {
 	case before.Stage:
 	case admit.Sealed:
@@ -204,7 +198,7 @@ func (m *Member) pairBeforeStop(ctx context.Context, live *running) {
 	defer cancel()
 	tried := map[string]bool{}
 	for misses := 0; ; {
-		v := m.surveyTried(ctx, tried)
+		v := m.surveyor.surveyTried(ctx, tried)
 		misses++
 		if len(v.Heard) > 0 {
 			misses = 0

@@ -99,21 +99,21 @@ func (f folder) checkLog(s state) (raftLog, error) {
 }
 
 // ownLog reads this node's log, whether or not etcd runs.
-func (m *Member) ownLog() (raftLog, error) {
-	defer m.disk.Begin()()
-	live := m.live.Load()
+func (s *surveyor) ownLog() (raftLog, error) {
+	defer s.disk.Begin()()
+	live := s.live.Load()
 	if live == nil {
-		return m.folder.checkLog(m.saved())
+		return s.folder.checkLog(s.self.saved())
 	}
-	return m.auditLog(live)
+	return s.auditLog(live)
 }
 
 // auditLog checks the log of a running etcd, which never reads it again by itself.
-func (m *Member) auditLog(live *running) (log raftLog, err error) {
+func (s *surveyor) auditLog(live *running) (log raftLog, err error) {
 	for range rereads {
-		want := m.saved()
+		want := s.self.saved()
 		want.Applied = live.lastIndex() // The files must reach as far as the memory.
-		log, err = m.folder.checkLog(want)
+		log, err = s.folder.checkLog(want)
 		if err == nil || shortage(err) {
 			return log, err
 		}

@@ -8,14 +8,12 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,38 +64,36 @@ type Member struct {
 	roll   roll
 	disk   diskcall.Timer
 
-	unapplied unapplied
-	// Only Run uses these.
-	trustTaken, trustIgnored bool
-	rejoinSlack              time.Duration
-	reserve                  reserve
+	self      *selfRecord
+	diskWatch *diskWatch
+	space     *spaceGuard
+	surveyor  *surveyor
+	checker   *checker
 
-	// saving orders the changes of state, so that reports never wait for the disk.
-	saving sync.Mutex
-	mu     sync.Mutex
-	state  state // as on disk, but for Seen, which may be ahead
-	status status
-	// trustedFrom is when TrustDisk takes effect, or zero if it does not hold.
-	trustedFrom time.Time
+	unapplied unapplied
+	// Only Run uses this.
+	rejoinSlack time.Duration
 }
 
-// status is what a member knows of itself in this process only.
-type status struct {
-	suspect, damaged bool
-	running, quorum  bool
-	links            admit.Links
-	// apartFrom is the one other node that answered the last survey, if a pair keeps the two from working together.
-	apartFrom string
-	// confirmed is when the next check is due, or zero if the database failed the last. doubt is why the node waits for that.
-	confirmed time.Time
-	doubt     string
-	problem   string
-	full      error
+// newMember makes the parts from the bottom up, and hands each what it needs.
+func newMember(c Config) *Member {
+	m := &Member{Config: c, folder: folder(c.Dir), times: newTimekeeper(c.Clocks)}
+	m.diskWatch = &diskWatch{dir: c.Dir, disk: &m.disk, folder: m.folder, log: c.Log}
+	m.space = &spaceGuard{dir: c.Dir, folder: m.folder, log: c.Log}
+	m.self = &selfRecord{
+		disk: &m.disk, folder: m.folder, group: c.Group, live: &m.live, log: c.Log, roll: &m.roll, times: m.times,
+		trustDisk: c.TrustDisk, trustWord: c.TrustWord, diskWatch: m.diskWatch,
+	}
+	m.surveyor = &surveyor{
+		disk: &m.disk, folder: m.folder, group: c.Group, live: &m.live, log: c.Log, roll: &m.roll, succeeds: c.Succeeds, times: m.times, self: m.self,
+	}
+	m.checker = &checker{group: c.Group, live: &m.live, log: c.Log, self: m.self, surveyor: m.surveyor}
+	return m
 }
 
 // Open reads a member's state from its folder.
 func Open(config Config) (*Member, error) {
-	m := &Member{Config: config, folder: folder(config.Dir), times: newTimekeeper(config.Clocks)}
+	m := newMember(config)
 	s, err := m.folder.load()
 	if err != nil {
 		return nil, err
@@ -111,9 +107,9 @@ func Open(config Config) (*Member, error) {
 			config.Dir, s.Name, s.Nodes, m.Group.Self.Name, nodes)
 	}
 	s.Name, s.Nodes = m.Group.Self.Name, nodes
-	m.state = s
-	m.status.suspect = s.Phase == admit.Voter && s.Starts >= crashLimit && m.folder.crashed()
-	m.status.problem = "starting"
+	m.self.state = s
+	m.self.status.suspect = s.Phase == admit.Voter && s.Starts >= crashLimit && m.folder.crashed()
+	m.self.status.problem = "starting"
 	return m, nil
 }
 
@@ -126,50 +122,18 @@ func (m *Member) peerURL(node peer.Peer) string {
 }
 
 // FoundedAt gives the stamp that tells this cluster from those before a restore.
-func (m *Member) FoundedAt() int64 { return m.saved().Founding.At }
+func (m *Member) FoundedAt() int64 { return m.self.saved().Founding.At }
 
 // Problem says why the member is not part of a working majority, or is empty. It is a sentence for an
 // operator that names the nodes waited for. It begins with "stopped" if waiting will not end it.
-func (m *Member) Problem() string {
-	if m.diskHangs() { // Whoever would note any other problem is waiting for it.
-		return errDiskHangs.Error()
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return cmp.Or(m.status.problem, m.status.doubt)
-}
+func (m *Member) Problem() string { return m.self.problem() }
 
 // Confirmed reports whether the metadata matched a majority's at a recent check. A node
 // that is still ending its pair is not confirmed, since the third could not yet take its partner's place.
-func (m *Member) Confirmed() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return time.Since(m.status.confirmed) < confirmedFor && m.status.links.Stage != admit.Leaving
-}
+func (m *Member) Confirmed() bool { return m.self.isConfirmed() }
 
-func (m *Member) setProblem(problem string) { m.announce(&m.status.problem, problem) }
-
-func (m *Member) setDoubt(doubt string) { m.announce(&m.status.doubt, doubt) }
-
-// announce sets one of the status's reasons, and logs it if it is new.
-func (m *Member) announce(reason *string, text string) {
-	m.mu.Lock()
-	changed := *reason != text
-	*reason = text
-	m.mu.Unlock()
-	switch {
-	case changed && strings.HasPrefix(text, "stopped"):
-		m.Log.Error(text)
-	case changed && text != "":
-		m.Log.Info(text)
-	}
-}
-
-func (m *Member) setStatus(change func(*status)) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	change(&m.status)
-}
+// Full returns an error while the node is out of its cluster for lack of disk.
+func (m *Member) Full() error { return m.self.full() }
 
 // Run calls serve each time that this node becomes a voter, and ends serve's context when it stops
 // being one. It returns when ctx ends, or with an error that neither rejoining nor waiting would cure.
@@ -180,16 +144,16 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 		case err == nil || ctx.Err() != nil:
 		case errors.Is(err, errLostTime):
 			m.Log.Warn("this node starts again as after a restart", "cause", err)
-			m.endTrust() // The operator's word was about the disk at the start.
+			m.self.endTrust() // The operator's word was about the disk at the start.
 		case shortage(err):
-			m.setProblem(err.Error())
+			m.self.setProblem(err.Error())
 			if wire.DiskFull(err) {
-				m.setStatus(func(s *status) { s.full = err })
+				m.self.setStatus(func(s *status) { s.full = err })
 			}
 			pause.For(ctx, beatEvery)
 		case len(m.Group.All) > 1 && (errors.Is(err, ErrDamaged) || errors.Is(err, errRemoved)):
 			m.Log.Warn("this node must catch up from its peers", "cause", err)
-			m.setStatus(func(s *status) { s.damaged = true })
+			m.self.setStatus(func(s *status) { s.damaged = true })
 		case errors.Is(err, ErrDamaged):
 			return fmt.Errorf("%w; a lone node has no peer to mend it from: restore from a backup", err)
 		default:
@@ -200,17 +164,17 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 }
 
 func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
-	if err := m.needRoom(roomToStart, m.Full() != nil); err != nil {
+	if err := m.space.needRoom(roomToStart, m.Full() != nil); err != nil {
 		return err
 	}
-	if err := m.takeTrust(); err != nil {
+	if err := m.self.takeTrust(); err != nil {
 		return err
 	}
-	m.setStatus(func(s *status) { s.full = nil })
+	m.self.setStatus(func(s *status) { s.full = nil })
 	m.times.startAfresh()
-	v, err := m.surveyLogs(ctx)
+	v, err := m.surveyor.surveyLogs(ctx)
 	if err != nil {
-		return m.blame(err)
+		return m.space.blame(err)
 	}
 	next := v.Decide()
 	switch next.Action {
@@ -219,12 +183,12 @@ func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3
 			return errors.New(next.Reason.String())
 		}
 		problem := next.Reason.String()
-		if m.trustIgnored && next.Reason.Cause == admit.Unchecked {
+		if m.self.trustIgnored && next.Reason.Cause == admit.Unchecked {
 			problem += "; " + trustSpent
 		}
-		m.setProblem(problem)
+		m.self.setProblem(problem)
 	case admit.Pledge:
-		return m.save(func(s *state) { s.Phase, s.Founding = admit.Pledged, next.Founding })
+		return m.self.save(func(s *state) { s.Phase, s.Founding = admit.Pledged, next.Founding })
 	case admit.Rejoin:
 		return m.rejoin(ctx, next, serve)
 	case admit.Start:
@@ -247,21 +211,21 @@ func (m *Member) start(ctx context.Context, how admit.Verdict, serve func(contex
 	if err != nil {
 		return err
 	}
-	err = m.beginRun(how.Links, func(s *state) { s.Starts++ })
+	err = m.self.beginRun(how.Links, func(s *state) { s.Starts++ })
 	if err != nil {
 		return err
 	}
-	defer m.endRun()
-	err = m.folder.inspect(m.saved())
+	defer m.self.endRun()
+	err = m.folder.inspect(m.self.saved())
 	if err == nil && m.folder.hasLog() {
 		err = m.folder.abstain(how.Abstain)
 	}
 	if err != nil {
-		return m.blame(err)
+		return m.space.blame(err)
 	}
 	server, failed, err := m.startEtcd(strings.Join(members, ","), embed.ClusterStateFlagNew)
 	if err != nil {
-		return m.blame(err)
+		return m.space.blame(err)
 	}
 	return m.attend(ctx, server, failed, serve)
 }
@@ -269,36 +233,14 @@ func (m *Member) start(ctx context.Context, how admit.Verdict, serve func(contex
 // foundAgain takes a founder that was stopped while etcd made its files back to its pledge. etcd makes its log
 // before it writes the members there, and never founds a cluster on a log that exists.
 func (m *Member) foundAgain() error {
-	s := m.saved()
+	s := m.self.saved()
 	founder := s.Phase == admit.Pledged || s.Founding.At != 0 && s.Mark == 0
 	if !founder || !m.folder.unbegun() {
 		return nil
 	}
-	err := m.save(func(s *state) { s.Phase = admit.Pledged })
+	err := m.self.save(func(s *state) { s.Phase = admit.Pledged })
 	if err != nil {
 		return err
 	}
 	return m.folder.discard()
-}
-
-// blame takes a failure to open etcd's files for damage, unless it is for lack of something.
-func (m *Member) blame(err error) error {
-	if shortage(err) {
-		return err
-	}
-	// Where etcd panics, it keeps no cause.
-	return cmp.Or(m.needRoom(roomToStart, true), fmt.Errorf("%w: %w", ErrDamaged, err))
-}
-
-func (m *Member) beginRun(links admit.Links, change func(*state)) error {
-	err := m.save(change)
-	if err != nil {
-		return err
-	}
-	m.setStatus(func(s *status) { *s = status{running: true, links: links, problem: s.problem} })
-	return nil
-}
-
-func (m *Member) endRun() {
-	m.setStatus(func(s *status) { *s = status{problem: "starting"} })
 }

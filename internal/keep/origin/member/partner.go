@@ -28,7 +28,7 @@ type unapplied struct {
 // under some prefixes that was acknowledged before the call. While there is a majority it says no at once.
 func (m *Member) Current(ctx context.Context, prefixes ...string) bool {
 	asked := time.Now()
-	if !m.keptApart() {
+	if !m.self.keptApart() {
 		return false
 	}
 	last := &m.unapplied
@@ -45,36 +45,17 @@ func (m *Member) Current(ctx context.Context, prefixes ...string) bool {
 	return last.err == nil && !slices.ContainsFunc(last.entries, touches)
 }
 
-// keptApart reports whether a pair may be why this node has no majority.
-func (m *Member) keptApart() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return !m.status.quorum && (m.status.links.Stage == admit.Sealed || m.status.apartFrom != "")
-}
-
-// beside names the node that is left, unless it is a partner.
-func (m *Member) beside() string {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, node := range m.Group.Others() {
-		if m.status.links.ShutsOut(node.Name) {
-			return node.Name
-		}
-	}
-	return m.status.apartFrom
-}
-
 // readUnapplied asks the other node first, whose clock would show a machine that was put back with its seal.
 func (m *Member) readUnapplied(ctx context.Context) ([][]byte, error) {
-	own := m.report()
+	own := m.self.report()
 	live := m.live.Load()
-	other := m.beside()
+	other := m.self.beside()
 	if live == nil || other == "" {
 		return nil, errNotAlone
 	}
 	question := own
 	question.Running = own.Links.Stage == admit.Sealed // Without a seal, this node needs the other's log.
-	answer, err := m.swap(ctx, m.named(other), question)
+	answer, err := m.surveyor.swap(ctx, m.surveyor.named(other), question)
 	if err != nil {
 		return nil, err
 	}

@@ -33,11 +33,11 @@ var errUnheard = errors.New("no leader has been heard from")
 // rejoin has a peer swap this node's old membership for a learner's, and starts from nothing.
 func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(context.Context, *clientv3.Client) error) error {
 	// The peer checks that this node wants to. A suspect's log counts until its place is gone.
-	m.setStatus(func(s *status) { s.damaged = s.damaged || !s.suspect })
-	m.setProblem(catchingUp)
+	m.self.setStatus(func(s *status) { s.damaged = s.damaged || !s.suspect })
+	m.self.setProblem(catchingUp)
 	call, cancel := context.WithTimeout(ctx, changeWait+m.rejoinSlack)
 	defer cancel()
-	members, err := peer.Call[string](call, m.Group, m.named(how.Via), pathRejoin, m.Group.Self.Name)
+	members, err := peer.Call[string](call, m.Group, m.surveyor.named(how.Via), pathRejoin, m.Group.Self.Name)
 	if call.Err() != nil { // The peer first compares its whole database, however large.
 		m.rejoinSlack = min(m.rejoinSlack+changeWait, auditWait)
 	}
@@ -46,7 +46,7 @@ func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(conte
 		return nil
 	}
 	m.Log.Warn("this node's disk is empty, rolled back or damaged: it catches up from its peers")
-	err = m.beginRun(admit.Links{}, func(s *state) {
+	err = m.self.beginRun(admit.Links{}, func(s *state) {
 		*s = state{
 			Name: s.Name, Nodes: s.Nodes, Phase: admit.Rejoining, Founding: how.Founding, Mark: s.Mark, Seen: s.Seen,
 			TrustSpent: s.TrustSpent, TrustWords: s.TrustWords,
@@ -55,14 +55,14 @@ func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(conte
 	if err != nil {
 		return err
 	}
-	defer m.endRun()
+	defer m.self.endRun()
 	if err := m.folder.setAside(); err != nil {
 		return err
 	}
 	if !m.awaitSoundDisk(ctx) {
 		return nil
 	}
-	m.setProblem(catchingUp)
+	m.self.setProblem(catchingUp)
 	server, failed, err := m.startEtcd(members, embed.ClusterStateFlagExisting)
 	if err != nil {
 		m.Log.Warn("can't rejoin yet", "error", err)
@@ -78,7 +78,7 @@ func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(conte
 // becomeVoter promotes a learner, which etcd's leader allows only once it has caught up.
 func (m *Member) becomeVoter(ctx context.Context, live *running) error {
 	server := live.server.Server
-	for heard := time.Now(); m.report().Phase == admit.Rejoining; {
+	for heard := time.Now(); m.self.report().Phase == admit.Rejoining; {
 		if self := server.Cluster().Member(server.MemberID()); self != nil && !self.IsLearner && ready(live) {
 			m.Log.Info("caught up, and voting again")
 			break
@@ -98,7 +98,7 @@ func (m *Member) becomeVoter(ctx context.Context, live *running) error {
 			return ctx.Err()
 		}
 	}
-	return m.save(func(s *state) {
+	return m.self.save(func(s *state) {
 		if s.Phase == admit.Rejoining {
 			live.renewMark(s)
 		}
@@ -117,23 +117,14 @@ func ready(live *running) bool {
 	}
 }
 
-func (m *Member) named(name string) peer.Peer {
-	for _, node := range m.Group.All {
-		if node.Name == name {
-			return node
-		}
-	}
-	return peer.Peer{Name: name}
-}
-
 // readmit makes the named node a learner under a new etcd ID, and returns etcd's list of members.
 func (m *Member) readmit(r *http.Request, name string) (string, error) {
-	ctx, node, live := r.Context(), m.named(name), m.live.Load()
+	ctx, node, live := r.Context(), m.surveyor.named(name), m.live.Load()
 	if live == nil || node.URL == "" || node == m.Group.Self {
 		return "", wire.Errorf(http.StatusServiceUnavailable, "%s can't readmit %q", m.Group.Self.Name, name)
 	}
 	// The learner copies a database, and must not come to outvote a sound one with it.
-	err := m.compare(ctx, live)
+	err := m.checker.compare(ctx, live)
 	if err != nil {
 		return "", unavailable(err)
 	}
@@ -142,7 +133,7 @@ func (m *Member) readmit(r *http.Request, name string) (string, error) {
 		return "", unavailable(err)
 	}
 	// The request may be an old one, or from a second process that took the name by mistake.
-	if now, err := m.swap(ctx, node, m.report()); err != nil || now.Running || now.Phase != admit.Rejoining && !now.Suspect {
+	if now, err := m.surveyor.swap(ctx, node, m.self.report()); err != nil || now.Running || now.Phase != admit.Rejoining && !now.Suspect {
 		return "", wire.Errorf(http.StatusConflict, "the node at %s is not waiting to rejoin", node.URL)
 	}
 	for _, old := range list.Members {

@@ -1,9 +1,11 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,13 +43,6 @@ const (
 	segmentWait = 10 * time.Second
 )
 
-// Full returns an error while the node is out of its cluster for lack of disk.
-func (m *Member) Full() error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.status.full
-}
-
 // free gives the bytes that may still be written. Where that can't be told, writes have to show it.
 func (f folder) free() uint64 {
 	free, err := durable.FreeBytes(string(f))
@@ -73,41 +68,50 @@ type reserve struct {
 	nextTrial time.Time
 }
 
+// spaceGuard keeps a reserve on the disk, and stops etcd before the disk is full.
+type spaceGuard struct {
+	dir    string
+	folder folder
+	log    *slog.Logger
+
+	reserve reserve
+}
+
 // spendReserve reports whether there was one.
-func (m *Member) spendReserve() bool {
-	if os.Remove(m.folder.path("reserve")) != nil {
+func (g *spaceGuard) spendReserve() bool {
+	if os.Remove(g.folder.path("reserve")) != nil {
 		return false
 	}
-	m.reserve = reserve{spent: true, nextTrial: time.Now().Add(reserveRetry)}
-	m.Log.Error("the disk is full, and its reserve is now in use: make room", "folder", m.Dir)
+	g.reserve = reserve{spent: true, nextTrial: time.Now().Add(reserveRetry)}
+	g.log.Error("the disk is full, and its reserve is now in use: make room", "folder", g.dir)
 	return true
 }
 
-func (m *Member) keepReserve() {
-	path := m.folder.path("reserve")
+func (g *spaceGuard) keepReserve() {
+	path := g.folder.path("reserve")
 	info, err := os.Stat(path)
-	if err == nil && info.Size() >= reserveBytes || time.Now().Before(m.reserve.nextTrial) {
+	if err == nil && info.Size() >= reserveBytes || time.Now().Before(g.reserve.nextTrial) {
 		return
 	}
-	m.reserve.nextTrial = time.Now().Add(reserveRetry)
-	if !m.folder.fits(roomToReserve, m.reserve.spent) {
+	g.reserve.nextTrial = time.Now().Add(reserveRetry)
+	if !g.folder.fits(roomToReserve, g.reserve.spent) {
 		return
 	}
 	if err := allocate(path, reserveBytes); err != nil {
-		m.Log.Debug("no reserve of disk", "error", errors.Join(err, os.Remove(path)))
+		g.log.Debug("no reserve of disk", "error", errors.Join(err, os.Remove(path)))
 	}
 }
 
 // needRoom gives up the reserve if less than bytes are free, and fails if that is not enough. After
 // a write has failed, try has it take no figure's word for the room.
-func (m *Member) needRoom(bytes uint64, try bool) error {
-	if m.folder.fits(max(bytes, roomForSegment), try) {
-		m.keepReserve()
+func (g *spaceGuard) needRoom(bytes uint64, try bool) error {
+	if g.folder.fits(max(bytes, roomForSegment), try) {
+		g.keepReserve()
 		return nil
 	}
-	m.spendReserve()
-	if !m.folder.fits(bytes, try) {
-		return fmt.Errorf("stopped: the disk of %s is full, and the node goes on once %d MiB are free: %w", m.Dir, roomToStart>>20, syscall.ENOSPC)
+	g.spendReserve()
+	if !g.folder.fits(bytes, try) {
+		return fmt.Errorf("stopped: the disk of %s is full, and the node goes on once %d MiB are free: %w", g.dir, roomToStart>>20, syscall.ENOSPC)
 	}
 	return nil
 }
@@ -131,8 +135,8 @@ func allocateAhead(path string, bytes int64) error {
 }
 
 // watchRoom stops etcd before the disk would.
-func (m *Member) watchRoom(ctx context.Context, stop context.CancelCauseFunc) {
-	database, covered := datadir.ToBackendFileName(m.folder.etcd()), os.FileInfo(nil)
+func (g *spaceGuard) watchRoom(ctx context.Context, stop context.CancelCauseFunc) {
+	database, covered := datadir.ToBackendFileName(g.folder.etcd()), os.FileInfo(nil)
 	for looksWithoutSegment := 0; ctx.Err() == nil; pause.For(ctx, lookEvery) {
 		if info, err := os.Stat(database); err == nil && (!os.SameFile(info, covered) || info.Size() != covered.Size()) {
 			covered = info
@@ -140,17 +144,17 @@ func (m *Member) watchRoom(ctx context.Context, stop context.CancelCauseFunc) {
 			if shortage(err) {
 				covered = nil
 			}
-			if errors.Is(err, syscall.EDQUOT) && !m.spendReserve() {
+			if errors.Is(err, syscall.EDQUOT) && !g.spendReserve() {
 				stop(fmt.Errorf("stopped: etcd's database can't grow: %w", err))
 			}
 		}
 		looksWithoutSegment++
-		if m.folder.hasNextSegment() {
+		if g.folder.hasNextSegment() {
 			looksWithoutSegment = 0
 		} else if looksWithoutSegment > int(segmentWait/lookEvery) {
 			stop(errNoSegment)
 		}
-		if err := m.needRoom(roomToRun, false); err != nil {
+		if err := g.needRoom(roomToRun, false); err != nil {
 			stop(err)
 		}
 	}
@@ -167,4 +171,13 @@ func (f folder) hasNextSegment() bool {
 // shortage reports whether an error is for lack of disk or of file descriptors, and so may pass.
 func shortage(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// blame takes a failure to open etcd's files for damage, unless it is for lack of something.
+func (g *spaceGuard) blame(err error) error {
+	if shortage(err) {
+		return err
+	}
+	// Where etcd panics, it keeps no cause.
+	return cmp.Or(g.needRoom(roomToStart, true), fmt.Errorf("%w: %w", ErrDamaged, err))
 }

@@ -23,11 +23,11 @@ const (
 )
 
 // vetSnapshots makes a database's transfer fail at its end, unless the sender vouches for it.
-func (m *Member) vetSnapshots(etcd http.Handler) http.Handler {
+func (c *checker) vetSnapshots(etcd http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		sender, _ := trust.Peer(r.TLS)
 		body := r.Body
-		r.Body = vetted{ReadCloser: body, vet: func() error { return m.askForAudit(r.Context(), m.named(sender.Name)) }}
+		r.Body = vetted{ReadCloser: body, vet: func() error { return c.askForAudit(r.Context(), c.surveyor.named(sender.Name)) }}
 		etcd.ServeHTTP(w, r)
 		// A refusal leaves when this returns. etcd's sender has a data race if one comes while it still sends.
 		_, _ = io.Copy(io.Discard, body)
@@ -52,17 +52,17 @@ func (v vetted) Read(into []byte) (int, error) {
 	return n, io.EOF
 }
 
-func (m *Member) askForAudit(ctx context.Context, sender peer.Peer) error {
+func (c *checker) askForAudit(ctx context.Context, sender peer.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, auditWait)
 	defer cancel()
-	_, err := peer.Call[struct{}](ctx, m.Group, sender, pathAudit, nil)
+	_, err := peer.Call[struct{}](ctx, c.group, sender, pathAudit, nil)
 	return err
 }
 
 // vouch audits the database for a peer. It needs no majority, since there may be none without that peer.
-func (m *Member) vouch(r *http.Request) (struct{}, error) {
-	return struct{}{}, m.withDatabase(r.Context(), func(ctx context.Context, live *running) error {
-		err := m.auditForPeer(ctx, live)
+func (c *checker) vouch(r *http.Request) (struct{}, error) {
+	return struct{}{}, c.withDatabase(r.Context(), func(ctx context.Context, live *running) error {
+		err := c.auditForPeer(ctx, live)
 		if err == nil {
 			// An etcd that has taken a database counts itself as overloaded, and proposes nothing, until it applies an entry.
 			_ = live.commit(ctx) // It may be committed only once the peer has it.
@@ -71,14 +71,14 @@ func (m *Member) vouch(r *http.Request) (struct{}, error) {
 	})
 }
 
-func (m *Member) auditForPeer(ctx context.Context, live *running) error {
-	err := m.inspectRunning(live)
+func (c *checker) auditForPeer(ctx context.Context, live *running) error {
+	err := c.inspectRunning(live)
 	if err != nil {
 		return unavailable(err)
 	}
 	want := live.ledger.checksum()
 	if want.Revision == 0 {
-		want = m.saved().Checksum
+		want = c.self.saved().Checksum
 	}
 	if want.Revision > live.server.Server.KV().Rev() {
 		return nil // After a crash, it may take that majority to get so far again.

@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
@@ -54,16 +57,29 @@ func (r *roll) take(v admit.View) time.Duration {
 	return v.Now.Sub(r.missedSince)
 }
 
+// surveyor swaps reports with the peers, and gives the view that package admit decides by.
+type surveyor struct {
+	disk     *diskcall.Timer
+	folder   folder
+	group    peer.Group
+	live     *atomic.Pointer[running]
+	log      *slog.Logger
+	roll     *roll
+	succeeds int64
+	times    *timekeeper
+	self     *selfRecord
+}
+
 // survey swaps reports with every other node. With logs, it asks as a stopped node does.
-func (m *Member) survey(ctx context.Context, logs bool) admit.View {
-	own := m.report()
-	v := admit.View{Self: &own, First: m.Group.Self == m.Group.All[0], Succeeds: m.Succeeds}
+func (s *surveyor) survey(ctx context.Context, logs bool) admit.View {
+	own := s.self.report()
+	v := admit.View{Self: &own, First: s.group.Self == s.group.All[0], Succeeds: s.succeeds}
 	question := own
 	question.Running = !logs
-	others := m.Group.Others()
+	others := s.group.Others()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := peer.Ask(others, func(node peer.Peer) (admit.Report, error) { return m.swap(ctx, node, question) })
+	answers := peer.Ask(others, func(node peer.Peer) (admit.Report, error) { return s.swap(ctx, node, question) })
 	refused := false
 	for range others {
 		answer := <-answers
@@ -77,36 +93,36 @@ func (m *Member) survey(ctx context.Context, logs bool) admit.View {
 		}
 		v.Absent = append(v.Absent, answer.From.Name)
 		refused = refused || errors.Is(answer.Err, syscall.ECONNREFUSED)
-		m.Log.Debug("no report", "error", answer.Err)
+		s.log.Debug("no report", "error", answer.Err)
 	}
 	slices.SortFunc(v.Heard, func(a, b *admit.Report) int { return cmp.Compare(a.Name, b.Name) })
 	slices.Sort(v.Absent)
 	v.Now = time.Now()
-	absence := m.roll.take(v)
+	absence := s.roll.take(v)
 	v.Gone = refused || absence > goneAfter
 	return v
 }
 
 // surveyLogs gives a view in which the logs can be compared. It fails only if this node's own can't be read.
-func (m *Member) surveyLogs(ctx context.Context) (admit.View, error) {
-	v := m.survey(ctx, true)
+func (s *surveyor) surveyLogs(ctx context.Context) (admit.View, error) {
+	v := s.survey(ctx, true)
 	if !v.Self.HasLog() {
 		return v, nil
 	}
-	log, err := m.ownLog()
+	log, err := s.ownLog()
 	v.Self.Log = log.end()
 	return v, err
 }
 
-func (m *Member) swap(ctx context.Context, node peer.Peer, own admit.Report) (admit.Report, error) {
+func (s *surveyor) swap(ctx context.Context, node peer.Peer, own admit.Report) (admit.Report, error) {
 	patience := answerWait
 	if !own.Running {
 		patience = logWait
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	asked := m.times.read().Uptime
-	r, err := peer.Call[admit.Report](ctx, m.Group, node, pathReport, own)
+	asked := s.times.read().Uptime
+	r, err := peer.Call[admit.Report](ctx, s.group, node, pathReport, own)
 	disagree := errors.Is(err, peer.ErrWrongNode) || wire.Status(err) == http.StatusMisdirectedRequest
 	if err == nil && (r.Name != node.Name || !slices.Equal(r.Nodes, own.Nodes)) {
 		err = fmt.Errorf("%s calls itself %s of %v, not %s of %v", node.URL, r.Name, r.Nodes, node.Name, own.Nodes)
@@ -116,11 +132,20 @@ func (m *Member) swap(ctx context.Context, node peer.Peer, own admit.Report) (ad
 		err, disagree = errTooOld(r), true
 	}
 	if disagree {
-		m.Log.Warn("the nodes' settings disagree", "error", err)
+		s.log.Warn("the nodes' settings disagree", "error", err)
 	}
 	if err == nil {
-		m.witness(r)
-		m.times.hear(r, asked)
+		s.self.witness(r)
+		s.times.hear(r, asked)
 	}
 	return r, err
+}
+
+func (s *surveyor) named(name string) peer.Peer {
+	for _, node := range s.group.All {
+		if node.Name == name {
+			return node
+		}
+	}
+	return peer.Peer{Name: name}
 }

@@ -13,7 +13,7 @@ import (
 // The report of c202f09c does not say what it has committed.
 func TestALeaderIsLinkedToNoNodeThatCouldHideAFork(t *testing.T) {
 	t.Parallel()
-	m := &Member{Config: Config{Log: slog.New(slog.DiscardHandler)}, times: newTimekeeper(nil)}
+	m := newMember(Config{Log: slog.New(slog.DiscardHandler)})
 	server, err := launch(baseConfig(t.TempDir(), m.Log))
 	require.NoError(t, err)
 	defer stopEtcd(server)
@@ -21,7 +21,7 @@ func TestALeaderIsLinkedToNoNodeThatCouldHideAFork(t *testing.T) {
 	log, err := logInMemory(server.Server)
 	require.NoError(t, err)
 	m.live.Store(&running{server: server, log: log})
-	isLinked := func(forked admit.Report) bool { return admit.Linked(new(m.reportFor(forked)), &forked) }
+	isLinked := func(forked admit.Report) bool { return admit.Linked(new(m.self.reportFor(forked)), &forked) }
 
 	beyond := admit.LogEnd{Term: 1, Index: 500}
 	require.False(t, isLinked(admit.Report{Running: true, Log: beyond, Committed: beyond}))

@@ -22,7 +22,7 @@ func (m *Member) awaitSoundDisk(ctx context.Context) bool {
 		if err == nil {
 			return true
 		}
-		m.setProblem(fmt.Sprintf("can't catch up while its disk fails: %v", err))
+		m.self.setProblem(fmt.Sprintf("can't catch up while its disk fails: %v", err))
 		if !pause.For(ctx, beatEvery) {
 			break
 		}

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -38,18 +36,18 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 	mux.Handle("POST "+pathReport, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.answer)))
 	mux.Handle("POST "+pathRejoin, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.readmit)))
 	mux.Handle("POST "+pathDigest, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, func(r *http.Request, revision int64) (digest, error) {
-		return m.digest(r.Context(), revision)
+		return m.checker.digest(r.Context(), revision)
 	})))
 	mux.Handle("POST "+pathTerm, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.serveTerm)))
-	mux.Handle("POST "+pathDisk, protect(wire.Query(wire.CBOR, m.serveDisk)))
+	mux.Handle("POST "+pathDisk, protect(wire.Query(wire.CBOR, m.diskWatch.serveDisk)))
 	etcd := protect(wire.Handler(m.passToEtcd))
 	for _, path := range []string{"/raft", "/raft/", "/members/", "/leases", "/leases/", "/downgrade/"} {
 		mux.Handle(path, etcd)
 	}
 	mux.Handle("/members", protect(wire.Handler(m.serveMembers)))
 	mux.Handle("/version", protect(wire.Handler(m.serveVersion)))
-	mux.Handle(pathSnapshot, protect(m.vetSnapshots(wire.Handler(m.passToEtcd))))
-	mux.Handle("POST "+pathAudit, protect(wire.Query(wire.CBOR, m.vouch)))
+	mux.Handle(pathSnapshot, protect(m.checker.vetSnapshots(wire.Handler(m.passToEtcd))))
+	mux.Handle("POST "+pathAudit, protect(wire.Query(wire.CBOR, m.checker.vouch)))
 }
 
 // answer gives this node's report. To a node that asks as a stopped one, it also shows what this one holds now.
@@ -57,23 +55,23 @@ func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report,
 	if from.IsTooOld {
 		return admit.Report{}, errTooOld(from)
 	}
-	if m.diskHangs() {
+	if m.diskWatch.diskHangs() {
 		return admit.Report{}, errDiskHangs
 	}
-	m.witness(from)
-	own := m.reportFor(from)
+	m.self.witness(from)
+	own := m.self.reportFor(from)
 	if from.Running || !own.HasLog() {
 		return own, nil
 	}
 	live := m.live.Load()
 	if live != nil {
-		own.Acknowledged = live.acknowledgedBy(m.named(from.Name))
+		own.Acknowledged = live.acknowledgedBy(m.surveyor.named(from.Name))
 	}
 	own.Quorum = own.Quorum && live != nil && m.showMajority(request.Context(), live) == nil
 	if own.Quorum {
 		return own, nil
 	}
-	log, err := m.ownLog()
+	log, err := m.surveyor.ownLog()
 	if err != nil {
 		return admit.Report{}, unavailable(err)
 	}
@@ -94,82 +92,13 @@ func (m *Member) showMajority(ctx context.Context, live *running) error {
 	return live.catchUp(ctx)
 }
 
-// saved gives the state, whose Seen the caller must not use.
-func (m *Member) saved() state {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.state
-}
-
-func (m *Member) report() admit.Report {
-	restored := m.folder.restored()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	r := admit.Report{
-		Name: m.state.Name, Nodes: m.state.Nodes, Phase: m.state.Phase, Founding: m.state.Founding,
-		Mark: m.state.Mark, Seen: maps.Clone(m.state.Seen),
-		Suspect: m.status.suspect, Restored: restored, Trusted: !m.trustedFrom.IsZero() && time.Now().After(m.trustedFrom),
-		Running: m.status.running, Quorum: m.status.quorum, Links: m.status.links, Hears: m.roll.present(),
-	}
-	m.times.describe(&r)
-	if live := m.live.Load(); live != nil {
-		r.Committed = live.lastCommitted()
-	}
-	if m.status.damaged {
-		r.Phase = admit.Rejoining
-	}
-	return r
-}
-
-// reportFor gives the report in answer to another node's.
-func (m *Member) reportFor(other admit.Report) admit.Report {
-	own, live := m.report(), m.live.Load()
-	own.Disowns = live != nil && live.leadsWithout(other.Committed)
-	return own
-}
-
-func (m *Member) witness(r admit.Report) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if slices.Equal(r.Nodes, m.state.Nodes) && r.Founding.Same(m.state.Founding) {
-		m.state.Seen[r.Name] = max(m.state.Seen[r.Name], r.Mark)
-	}
-}
-
-// save changes the state on disk, and only then in reports.
-func (m *Member) save(change func(*state)) error {
-	m.saving.Lock()
-	defer m.saving.Unlock()
-	defer m.disk.Begin()()
-	m.mu.Lock()
-	next := m.state
-	next.Seen = maps.Clone(next.Seen)
-	m.mu.Unlock()
-	before := next.Founding
-	change(&next)
-	refounded := !next.Founding.Same(before)
-	if refounded {
-		next.Seen = map[string]uint64{}
-	}
-	if err := m.folder.save(next); err != nil {
-		return err
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if !refounded {
-		next.Seen = m.state.Seen
-	}
-	m.state = next
-	return nil
-}
-
 // beat raises the mark if this node is part of a majority, and tells the witnesses.
 func (m *Member) beat(ctx context.Context, live *running) error {
 	quorum := live.catchUp(ctx) == nil
-	m.setStatus(func(s *status) { s.quorum = quorum })
+	m.self.setStatus(func(s *status) { s.quorum = quorum })
 	if quorum {
-		m.setProblem("")
-		m.endTrust()
+		m.self.setProblem("")
+		m.self.endTrust()
 		m.recordProgress(live)
 	}
 	return m.steer(ctx, live)
@@ -182,14 +111,14 @@ func (live *running) renewMark(s *state) {
 }
 
 func (m *Member) recordProgress(live *running) {
-	behind := m.links().Behind()
-	err := m.save(func(s *state) {
+	behind := m.self.links().Behind()
+	err := m.self.save(func(s *state) {
 		if behind {
 			live.renewMark(s)
 		}
 		s.Mark++
 		s.Starts = 0
-		m.spendTrust(s)
+		m.self.spendTrust(s)
 		s.Applied = live.server.Server.AppliedIndex()
 		s.Checksum = live.ledger.checksum()
 	})
@@ -204,7 +133,7 @@ func (m *Member) recordLastWrites(live *running) {
 	if total.Revision == 0 {
 		return
 	}
-	err := m.save(func(s *state) { s.Checksum = total })
+	err := m.self.save(func(s *state) { s.Checksum = total })
 	if err != nil {
 		m.Log.Warn("can't record this node's last writes", "error", err)
 	}
@@ -212,7 +141,7 @@ func (m *Member) recordLastWrites(live *running) {
 
 // beatPause is short while a pair is made or ended, since a fault that falls between costs an outage.
 func (m *Member) beatPause() time.Duration {
-	if m.links().Stage.Settled() {
+	if m.self.links().Stage.Settled() {
 		return beatEvery
 	}
 	return retryPause
@@ -235,7 +164,7 @@ func (m *Member) keepBeating(ctx context.Context, live *running) error {
 // then go to files that no restart would find. The next beat rewrites a state that is only damaged.
 func (m *Member) checkFiles() error {
 	defer m.disk.Begin()()
-	want := m.saved().Mark
+	want := m.self.saved().Mark
 	onDisk, readErr := m.folder.read()
 	rolledBack := readErr == nil && onDisk.Name != "" && onDisk.Mark < want
 	_, err := os.Stat(datadir.ToWALDir(m.folder.etcd()))
