@@ -100,3 +100,13 @@ func TestAFilmMustHaveTheLengthThatItsListStates(t *testing.T) {
 	require.ErrorContains(t, publish("Length", "feature"), "is not a length")
 	require.NoError(t, publish("Length", "feature", "length"))
 }
+
+func TestAHoleIsRefusedWhereTheKeyIsOnAnotherServer(t *testing.T) {
+	t.Parallel()
+	f := files{
+		"index.m3u8": media("#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.example/k\"\n#EXTINF:4,\n0.ts\n"),
+		"0.ts":       strings.Repeat("\x9c\xe1\x05\xd3", 1024),
+	}
+	require.NoError(t, readIndex(t, f))
+	require.ErrorContains(t, readIndex(t, f.withHole("0.ts", 512)), "hole of zeros")
+}

@@ -16,7 +16,7 @@ The rule has moved to package `container`, and both ways of publishing use it.
 
 | in a package | is a hole |
 | --- | --- |
-| A picture in fMP4, clear or under common encryption | 500 zeros within a unit, as in a video file |
+| A picture in fMP4, clear or under common encryption | 500 zeros within a unit, as in a video file, or eight at the start of a frame |
 | A picture in MPEG-TS | 500 zeros that lead to no start code. A hole in the segment itself always broke a packet's sync byte, but one that a packager had copied from its source passed |
 | A frame of AAC, AC-3, FLAC or Opus in fMP4, or of AAC in ADTS | It begins with eight zeros. Opus may be all zeros |
 | Other sound in MPEG-TS or packed | 4,096 zeros, which is more than a frame |
@@ -24,10 +24,12 @@ The rule has moved to package `container`, and both ways of publishing use it.
 
 We did not use the 500 for sound: at a constant bit rate a silent frame is padded with zeros, and AC-3's have 2,560 bytes. We did not decode packages either. That needs ffmpeg and the keys, and decoders miss most holes.
 
+An independent test zeroed one block of 4 kB in each of 325 packages. One of 25 with encrypted pictures passed: hence the rule for the start of a frame. So did 18 of 25 with ALAC and 10 of 25 with FLAC, both of noise, whose frames are larger than such a hole.
+
 ## Test
 
 holes_test.go in internal/publish. It also has silence and a still picture at high constant rates, which must pass.
 
 ## What is left
 
-A hole within one frame of sound, or one that ends just where a unit ends, as in video files. Samples whose place a fragment doesn't give by itself, thumbnails, and interstitials that are plain files are not searched.
+Any hole in ALAC, one within one frame of other sound, or one that ends just where a unit ends, as in video files. Samples whose place a fragment doesn't give by itself, thumbnails, and interstitials that are plain files are not searched.

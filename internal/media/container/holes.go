@@ -15,8 +15,8 @@ const (
 	holeBytes = 500
 	// soundHoleBytes is more than a frame of compressed sound, which may be padded with zeros throughout.
 	soundHoleBytes = 4096
-	// soundHeadBytes at the start of such a frame are never all zeros.
-	soundHeadBytes = 8
+	// headBytes at the start of a compressed frame are never all zeros.
+	headBytes = 8
 )
 
 var (
@@ -34,7 +34,7 @@ func FrameHasHole(frame []byte) bool {
 
 // EndsAHole reports a frame of sound that begins as padded silence does, and then goes on.
 func EndsAHole(frame []byte) bool {
-	return bytes.HasPrefix(frame, zeros[:soundHeadBytes]) && !allZeros(frame)
+	return bytes.HasPrefix(frame, zeros[:headBytes]) && !allZeros(frame)
 }
 
 // CheckCiphertext finds a hole in a segment that is encrypted as a whole. Decrypted, it would no longer be zeros.
@@ -66,12 +66,12 @@ func unitsOf(frame []byte) (units [][]byte) {
 func (t track) hasHole(sample []byte) bool {
 	switch t.coding {
 	case "mp4a", "ac-3", "ec-3", "ac-4", "fLaC":
-		return bytes.HasPrefix(sample, zeros[:soundHeadBytes])
+		return bytes.HasPrefix(sample, zeros[:headBytes])
 	case "Opus":
 		return EndsAHole(sample)
 	}
 	codec, known := namedCodecs[t.coding]
-	return known && codec.Picture && codec.Reach != NoBrowser && (FrameHasHole(sample) || len(sample) >= holeBytes && allZeros(sample))
+	return known && codec.Picture && codec.Reach != NoBrowser && (FrameHasHole(sample) || bytes.HasPrefix(sample, zeros[:headBytes]))
 }
 
 // soundHasHole judges frames of sound that follow each other, as in MPEG-TS and in packed audio.
@@ -81,7 +81,7 @@ func soundHasHole(b []byte) bool {
 		if size == 0 || size > len(rest) {
 			return bytes.Contains(rest, zeros)
 		}
-		if bytes.HasPrefix(rest[adtsHeader:size], zeros[:soundHeadBytes]) {
+		if bytes.HasPrefix(rest[adtsHeader:size], zeros[:headBytes]) {
 			return true
 		}
 		rest = rest[size:]
