@@ -28,7 +28,9 @@ A stock player says nothing of what it shows. One that has read ten minutes ahea
 - In mid-film, the next request. A player that plays on must make one before it runs out. At first only a request that got its chunk counted, so a browser that played its 600 s during an outage counted 50.
 - Once the player has the last chunk it needs to make none, so the rest counts by time alone. That is saved, and outlasts a restart and the view itself.
 - ffmpeg's hanging up ends that. We watched mpv's sockets after it had read a whole film: its two connections stay open for as long as it plays. So the tablet no longer closes them when they are idle. They say something only if one has carried two chunks, since ffmpeg reuses none for encrypted segments.
-  They must also be ffmpeg's own, which its `Connection: keep-alive` shows. An independent test put nginx between, which closes an idle connection after 60 s, and the rest of the film was not counted.
+  They must also be ffmpeg's own, which its `Connection: keep-alive` shows. An independent test put nginx between, which closes an idle connection after 60 s, and a film of 300 s counted 131.
+  That test also had mpv begin at 200 s and seek back. It then joins what it reads to what it had, and asks for the last chunk on a new connection, so its leaving went unseen and 11 s counted 132, and rising.
+  So reuse is remembered across a seek, but only for four new connections, since a film may be encrypted after a clear lead.
 
 One allowance of twice the time plus a buffer would count 170 s for a minute in mpv. So there are two, of which the larger holds: the time plus 50 s, and twice the time plus 10 s. That minute counts 130 s.
 Time in which a player has nothing in hand earns no credit, or an hour's pause would let the next seek count a whole buffer.

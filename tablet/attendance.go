@@ -18,9 +18,28 @@ import (
 type attendance struct {
 	// open has the connections that have carried the view's picture, as wire.Linger gives them.
 	open map[context.Context]bool
-	// reuses is set once one has carried two chunks. With an encrypted film, ffmpeg closes each after its first.
-	reuses bool
 }
+
+// A reuse follows whether ffmpeg keeps its connections in a view. It closes one as soon as it has read an encrypted
+// chunk, and a film may begin in the clear. So a connection's second chunk vouches only for the next few new ones.
+type reuse struct {
+	seen bool
+	// fresh counts the new connections since.
+	fresh int
+}
+
+// mostFresh is enough for two seeks, at each of which ffmpeg replaces both its connections.
+const mostFresh = 4
+
+func (r *reuse) note(isNew bool) {
+	if isNew {
+		r.fresh++
+	} else {
+		*r = reuse{seen: true}
+	}
+}
+
+func (r *reuse) holds() bool { return r.seen && r.fresh <= mostFresh }
 
 // isFFmpegsOwn reports a request on a connection that ffmpeg itself keeps. A proxy closes idle ones while the film
 // plays, and does not pass the Connection header on.
@@ -31,14 +50,14 @@ func isFFmpegsOwn(r *http.Request) bool {
 // join reports whether a connection is new.
 func (a *attendance) join(connection context.Context) bool {
 	known := a.open[connection]
-	a.open[connection], a.reuses = true, a.reuses || known
+	a.open[connection] = true
 	return !known
 }
 
-// part takes a connection that has ended, and reports whether the player has left with it.
+// part takes a connection that has ended, and reports whether the player has hung up its last.
 func (a *attendance) part(connection context.Context) bool {
 	delete(a.open, connection)
-	return len(a.open) == 0 && a.reuses && errors.Is(context.Cause(connection), wire.ErrHungUp)
+	return len(a.open) == 0 && errors.Is(context.Cause(connection), wire.ErrHungUp)
 }
 
 // attend watches a connection on which ffmpeg asks for a feed's chunk. It may be nil.
@@ -53,13 +72,15 @@ func (c *claimant) attend(connection context.Context, f *feed) {
 		c.attending[passage] = &attendance{open: map[context.Context]bool{}}
 	}
 	a := c.attending[passage]
-	if !a.join(connection) {
+	isNew := a.join(connection)
+	f.view.reuse.note(isNew)
+	if !isNew {
 		return
 	}
 	context.AfterFunc(connection, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if a.part(connection) && t.life.Err() == nil {
+		if a.part(connection) && f.view.reuse.holds() && t.life.Err() == nil {
 			t.spawn(func() { c.countUntilLeft(passage) })
 		}
 		if len(a.open) == 0 {

@@ -123,16 +123,50 @@ func TestInMidFilmOnlyAnotherRequestShowsThatAPlayerIsStillThere(t *testing.T) {
 	h.requireCount(610)
 }
 
-func TestAProxyThatClosesItsIdleConnectionsEndsNoView(t *testing.T) {
-	h := readAhead(newWorld(t), 60, asFFmpeg, true)
+// hangUp returns once the tablet has seen the player's connections end.
+func (h *hourAhead) hangUp() {
 	h.player.CloseIdleConnections()
 	h.until(func() bool { return len(h.claimant.attending) == 0 })
-	require.Never(t, func() (left bool) {
+}
+
+// requirePlaysOn is for a player that has the whole film, and has just lost its connections.
+func (h *hourAhead) requirePlaysOn() {
+	require.Never(h.w, func() (left bool) {
 		h.locked(func() { left = !h.claimant.passages[path.Base(h.view)].Playtime.PlaysOn })
 		return left
 	}, 100*time.Millisecond, 10*time.Millisecond)
 	h.letPass(1800)
-	require.InDelta(t, 3600, h.played(), 1e-6)
+	require.InDelta(h.w, 3600, h.played(), 1e-6)
+}
+
+// mpv seeks to the last chunk when what it reads has met what it had.
+func TestFFmpegIsSeenToLeaveAfterASeekToTheLastChunk(t *testing.T) {
+	h := readAhead(newWorld(t), 30, asFFmpegItself, true)
+	h.hangUp()
+	h.read(59)
+	h.hangUp()
+	h.until(func() bool { return !h.claimant.passages[path.Base(h.view)].Playtime.PlaysOn })
+	h.letPass(9000)
+	h.requireCount(50)
+}
+
+func TestAFilmThatIsEncryptedAfterAClearLeadCountsInFull(t *testing.T) {
+	h := readAhead(newWorld(t), 3, asFFmpegItself, true)
+	lead := h.player // ffmpeg opens each connection before it closes the last.
+	h.player = &http.Transport{DisableKeepAlives: true}
+	for i := 3; i < 60; i++ {
+		h.read(i)
+	}
+	h.until(func() bool { return len(h.claimant.attending[h.claimant.passages[path.Base(h.view)]].open) == 1 })
+	h.player = lead
+	h.hangUp()
+	h.requirePlaysOn()
+}
+
+func TestAProxyThatClosesItsIdleConnectionsEndsNoView(t *testing.T) {
+	h := readAhead(newWorld(t), 60, asFFmpeg, true)
+	h.hangUp()
+	h.requirePlaysOn()
 }
 
 func TestARequestThatGetsNothingShowsThatAPlayerIsStillThere(t *testing.T) {

@@ -46,6 +46,7 @@ type View struct {
 	usualWait usualWait
 	playhead  playhead
 	passage   *viewing.Passage
+	reuse     reuse
 	// reports marks a view whose player says what it has shown. The chunks that it is given don't count as viewing.
 	reports bool
 	// verbatim marks a view whose playlists are not respelled.
