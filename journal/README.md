@@ -183,6 +183,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [simulator](simulator.md) | Exact events inside one-second steps, the same on any number of cores |
 | [simulator-charges](simulator-charges.md) | Two things that the simulator got for free |
 | [last-resort-in-scenarios](last-resort-in-scenarios.md) | A rung of 1/32 takes the stall out of a jam, and costs the usual evening a tenth more loss |
+| [account](account.md) | Each byte of airtime and backhaul is counted by what became of it |
 | [checker](checker.md) | A rule for each promise, in place of a search for a linear order |
 | [shaping](shaping.md) | Drills shape their own sockets, and need no root |
 | [drill-set-up](drill-set-up.md) | A depot on each machine brings a thousand sites to time 0 |

@@ -26,14 +26,14 @@ import (
 const anyRendition = -1
 
 type simRun struct {
-	stocks                                     stockFlags
-	rendition                                  int
-	method, tablet, allowance                  string
-	logPath, outagesOf, historyPath, from, out string
-	plane                                      control.Options
-	deadline, lease                            time.Duration
-	radioGuess, budget                         float64
-	asJSON, fairAirtime, stop, originOnly      bool
+	stocks                                         stockFlags
+	rendition                                      int
+	method, tablet, allowance                      string
+	logPath, outagesOf, historyPath, from, out     string
+	plane                                          control.Options
+	deadline, lease                                time.Duration
+	radioGuess, budget                             float64
+	asJSON, fairAirtime, stop, originOnly, account bool
 }
 
 func simCommand() *cobra.Command {
@@ -59,6 +59,7 @@ func simCommand() *cobra.Command {
 	f.BoolVar(&r.originOnly, "origin-only", false, "have access points relay from the origin alone, as the peers' do")
 	f.Float64Var(&r.radioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")
 	f.StringVar(&r.logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
+	f.BoolVar(&r.account, "account", false, "also say where airtime and backhaul went, and what the viewing loss came from")
 	f.StringVar(&r.outagesOf, "dark-area-of", "", "tell views apart by the power cut of the same city's scenario in this `folder`")
 	f.Float64Var(&r.plane.Reserve, "reserve", plan.DefaultReserve, "share of each disk that plans leave free")
 	f.BoolVar(&r.plane.SingleSwitch, "single-switch", false, "roll the release out as one placement; needs a --reserve of about 0.25")
@@ -93,7 +94,7 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	}
 	opt.FairAirtime, opt.RadioGuess = r.fairAirtime, r.radioGuess
 	opt.StopWithViewers, opt.CellularBudget = r.stop, r.budget
-	opt.OriginOnly, opt.Lease = r.originOnly, r.lease
+	opt.OriginOnly, opt.Lease, opt.Account = r.originOnly, r.lease, r.account
 	if r.plane.GraceSeconds == 0 {
 		return errors.New("--grace must be above 0")
 	}

@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/stock"
+	"velmora.example/roadside.git/internal/sim/account"
 	"velmora.example/roadside.git/internal/sim/score"
 )
 
@@ -134,7 +135,8 @@ func (c *carrier) ask(k *worker, s *station, now float64, id chunk.ID) bidding.V
 		ready += s.cfg.BackhaulRTT + s.download(k, now, clearanceBytes)
 	}
 	row.AP, s.stale = s.ap, true
-	s.sends = append(s.sends, send{ticket: s.lastTicket, vehicle: c.vehicle, get: stockGet, transfer: transfer{row: row, size: float64(row.Bytes), ready: ready}, stocks: id})
+	entry := k.book.Site(s.ap).Send(nil, account.Request{Chunk: id, Placed: placed.Has(id.Index)})
+	s.sends = append(s.sends, send{ticket: s.lastTicket, vehicle: c.vehicle, get: stockGet, entry: entry, transfer: transfer{row: row, size: float64(row.Bytes), ready: ready}, stocks: id})
 	return verdict
 }
 

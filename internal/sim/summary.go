@@ -14,5 +14,8 @@ func (r *Result) WriteSummary(out io.Writer) error {
 	_, err := fmt.Fprintf(out,
 		"late by cause: view start %.2f%%, no airtime %.2f%%, no coverage %.2f%%, wrong route guess %.2f%%, no copy and no backhaul %.2f%%, never played %.2f%%\n",
 		100*c.ViewStart, 100*c.NoAirtime, 100*c.NoCoverage, 100*c.WrongGuess, 100*c.NoBackhaul, 100*c.NeverPlayed)
-	return err
+	if err != nil || r.Account == nil {
+		return err
+	}
+	return r.Account.WriteTable(out)
 }

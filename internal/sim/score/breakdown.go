@@ -70,7 +70,7 @@ func (s *Scorer) newBreakdown() *breakdown {
 		minutes: make([]tally, int(math.Ceil(s.city.ScoreToS/60))), tiers: make([]tally, len(popularityTiers)),
 		aps: make([]tally, len(s.city.APs)), lines: map[string]tally{},
 	}
-	b.surprises, b.surpriseMinutes = surprises(s.city, s.live), make([]tally, len(b.minutes))
+	b.surprises, b.surpriseMinutes = Surprises(s.city, s.live), make([]tally, len(b.minutes))
 	return b
 }
 

@@ -6,8 +6,8 @@ import "velmora.example/roadside.git/internal/scenario"
 // was forecast. Chance alone gives many a rare title the second, and none both.
 const surpriseShare, surpriseFactor = 0.005, 10
 
-// surprises marks the much watched titles that nobody forecast.
-func surprises(city *scenario.City, live *scenario.Live) []bool {
+// Surprises marks the much watched titles that nobody forecast.
+func Surprises(city *scenario.City, live *scenario.Live) []bool {
 	shares := make([]float64, len(city.Titles))
 	for _, v := range live.Views {
 		shares[v.Title] += 1 / float64(len(live.Views))
