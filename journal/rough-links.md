@@ -9,7 +9,7 @@ The drill also refused every event that hits a node, and the simulator ignored t
 | question | chosen | not chosen, and why |
 | --- | --- | --- |
 | Who carries packets | The drill's process, through TUN and TAP devices. `delayline` did that for one link in tests, and now has one core for both uses | `htb` for rates with a delay line behind it, and `nft` for loss and NAT: three mechanisms for one link, a command for each change, and still no airtime. It was not built |
-| The unit | Bunches of up to 8 frames on a wire and 16 on the air, by the device's segmentation offload. Each frame is charged its headers and lost by itself, and the bunch is split around it | Single frames, as in the trial: two system calls for each. Losing whole bunches would make one long gap of what should be several short ones, and TCP reacts to the number of gaps. Neither was measured |
+| The unit | Bunches of up to 8 frames on a wire and 16 on the air, by the device's segmentation offload. Each frame is charged its headers and lost by itself, and the bunch is split around it | Single frames, as in the trial: two system calls for each. They took twice the processor, [below](#does-it-carry-what-it-should). Losing whole bunches would make one long gap of what should be several short ones, and was not tried |
 | A radio | A queue for each tablet each way, and equal airtime, worked out afterwards from the packets' times. A late wake-up so costs no rate | One queue for all, as in the trial: Linux's Wi-Fi has one for each station, and a slow tablet would delay every other's verdicts |
 | Wi-Fi's device | TAP, so that the gateway's hardware address still changes in a roam, and ARP must find it | TUN would hide the second that a stale ARP entry once cost |
 | The default congestion control | By route, with no lock, so `setsockopt` after `connect` or `accept` wins | The namespace's sysctl takes only what the machine allows to all users, which here is Reno and BBR |
@@ -19,6 +19,16 @@ The drill also refused every event that hits a node, and the simulator ignored t
 
 The simulator charges the two columns in three places: an uplink's rate for relays, its rate for filling, and stagings to a site that can't be dialled. A worst evening of 100 sites without the columns gave the same result as before, key for key.
 With them its neighbours' share fell from 32% to 24%, and its rollout took 694 s for 405. It charges no packet loss.
+
+## Does it carry what it should?
+
+One plain TCP connection over a radio of 150 Mbps, for 25 s, once, on a busy machine. The cores include both ends.
+
+| link | in bunches | in single frames | expected |
+| --- | --- | --- | --- |
+| 10 ms, no loss, CUBIC | 144.0 Mbps, 0.10 cores | 143.6 Mbps, 0.23 cores | 144.8, less the acknowledgements' airtime |
+| 32 ms, losing 0.3%, CUBIC | 7.6 Mbps | 7.6 Mbps | 8.1, by Mathis's formula |
+| the same with BBR | 127 Mbps | | |
 
 ## A town, clean and rough
 
@@ -40,6 +50,20 @@ I did not look for why rough is worse here. The towns differ, and so do the back
 
 The drill's process took 0.4 to 0.5 of a core in a sample of 5 s, players and their checks included. Links changed 8 ms late at worst, where `tc` commands had taken 85 ms in a town of 40 sites.
 With NAT the first placement took 175 s in place of 108, and the origin began a repair although no site was down. I did not trace that.
+
+## Larger towns
+
+Both had rough links and the same programs, and ran once on those four busy cores. Neither had a wrong chunk.
+
+| | viewing loss | simulated | late packets | starved | verdicts over 0.35 s |
+| --- | --- | --- | --- | --- | --- |
+| a worst evening of 32 sites and 64 vehicles for 180 s, with every kind of event but `corrupt` and `republish` | 0.90 | 0.34 | 0.3% | 0.5 s | 174 of 9,934 |
+| an evening of 100 sites and 200 vehicles for 80 s | 1.50 | | 15% | 2.4 s | 909 of 26,264 |
+
+The slow verdicts are a violation in both. In the first the machine kept up, so it is the programs' own. I suspect retransmission timeouts on the radio, and did not check. Its drill took 0.8 of a core, and the referee accepted its log.
+Four cores are too few for the second, and it warned of that. Its programs alone took 2.8. No run had 100 sites on a machine with room to spare.
+
+The second's violation said `starved=no`, since that line speaks only of the last slow verdict. So read it beside `late_packet_share`. Counting the slow verdicts that fell in stalls would be better.
 
 ## Telling a stall from a fault
 
