@@ -43,6 +43,9 @@ func (e *errands) routeKeys(mux *http.ServeMux) {
 			renewed = answer
 			return e.cfg.Credential.Bundle.CheckRenewal(answer)
 		})
+		if wire.ProofIn(err) != nil { // It is about the certificate, whose revoked holder may hear of that in no other way.
+			return nil, err
+		}
 		if err != nil {
 			return nil, passedOn(err)
 		}

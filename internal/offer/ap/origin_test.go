@@ -110,6 +110,9 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 			_, _ = w.Write(sample.Encode())
 		}
 	})
+	mux.Handle(originapi.PathRenew, wire.Handler(func(http.ResponseWriter, *http.Request) error {
+		return &wire.Error{Status: http.StatusForbidden, Message: "it is revoked", Proof: o.withholds().Revoke("tablet/test", "")[0]}
+	}))
 	mux.Handle(originapi.PathWithheld, wire.Endpoint(wire.CBOR, 1<<20, func(_ *http.Request, has withheld.Version) (originapi.Parts, error) {
 		return o.withholds().After(has), nil
 	}))

@@ -109,12 +109,7 @@ func (e *errands) tellList(r *http.Request, has withheld.Version) (originapi.Par
 		parts := e.list.After(has)
 		return parts, wire.Hold(r.Context(), int64(parts.Bytes()))
 	}
-	ended := e.cfg.Credential.Identity
-	ended.Serial += " ended"
-	if own := e.list.Proof(ended); own != nil {
-		return originapi.Parts{own}, nil
-	}
-	return nil, nil
+	return e.list.EntryOf(e.cfg.Credential.Identity), nil
 }
 
 // takeReturn takes what a tablet has beyond the access point. What a restore has undone goes on to the origin, since a

@@ -91,6 +91,18 @@ func TestARevokedTabletIsShownTheOriginsWordAndCanFetchTheList(t *testing.T) {
 	})
 }
 
+// After a rotation, this is the only word that a revoked tablet with no cellular can get.
+func TestTheRefusalToRenewARevokedCredentialKeepsItsProof(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, has := o.site(0), withhold.Open(withhold.Config{Bundle: o.authority.Bundle})
+		source := apapi.KeySource{Address: s.config.Address, Trust: o.authority.Bundle, Dial: o.network.dial}
+		err := source.Renew(t.Context(), []byte("a certificate"), nil)
+		require.Equal(t, http.StatusForbidden, wire.Status(err))
+		require.NoError(t, has.Hear(wire.ProofIn(err)))
+		require.True(t, has.Revokes(trust.Identity{Role: trust.RoleTablet, Name: "test", Serial: "1"}))
+	})
+}
+
 func TestAStrangerIsToldOnlyOfTheSitesOwnEntry(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s := o.site(0)
