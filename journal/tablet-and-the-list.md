@@ -48,5 +48,4 @@ In one run, a held film stopped 0.6 s after `purge` returned on a tablet that st
 
 - A tablet with no link hears nothing, and plays what it holds.
 - A cut-off site answers with its old list, and a tablet that stands there does not also ask the origin, unless it looks a title up.
-- The list keeps a bounded number of purges. A view that is still saved when its purge is dropped can play its held chunks again.
 - A purged film's chunks stay in the spool until their room is needed.

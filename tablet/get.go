@@ -181,7 +181,7 @@ func (g *get) overCellular(ctx context.Context) error {
 	grounds := originapi.Grounds{Track: g.Request.Chunk.Track, Pass: view.edition.pass()}
 	body, err := view.tablet.origin.OpenChunk(ctx, g.want, int64(len(g.bytes)), grounds)
 	if err != nil {
-		view.tablet.withheld.chunkRefused(ctx, view.permit, err)
+		view.tablet.withheld.chunkRefused(view.permit, err)
 		return view.tablet.renewer.unlessRenewable(grounds.Pass, err)
 	}
 	stalled := time.AfterFunc(firstCellularByte, func() { cancel(errStalled) })

@@ -305,17 +305,27 @@ func (k *listKeeper) awaitFetch(ctx context.Context, s *listSource, isWanted fun
 // refusedBy takes a server's refusal of any call. One of the credential that has no proof may have a part too large to go
 // with it. The caller holds no lock.
 func (k *listKeeper) refusedBy(s *listSource, refusal error) {
-	if wire.Status(refusal) == http.StatusForbidden && !k.hearRefusal(refusal) && k.isDue(s, appealEvery) {
-		ctx, cancel := context.WithTimeout(k.life, askWithin)
-		defer cancel()
+	if wire.Status(refusal) != http.StatusForbidden {
+		return
+	}
+	hadProof := k.hearRefusal(refusal)
+	if hadProof && k.list.Revokes(k.self) || !k.isDue(s, appealEvery) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(k.life, askWithin)
+	defer cancel()
+	if !hadProof {
 		k.awaitFetch(ctx, s, always)
+	} else if enrolment := k.list.EntryOf(k.self); enrolment != nil { // The server has not heard of it, and sends no welcome.
+		_ = s.Return(ctx, originapi.Return{Parts: enrolment}) // Its next refusal brings another try.
 	}
 }
 
-// chunkRefused follows the origin's refusal of a chunk, which names no cause.
-func (k *listKeeper) chunkRefused(ctx context.Context, p permit, refusal error) {
+// chunkRefused follows the origin's refusal of a chunk, which names no cause. It outlasts a get that is given up meanwhile,
+// since a player may be told of that refusal all the same.
+func (k *listKeeper) chunkRefused(p permit, refusal error) {
 	if status := wire.Status(refusal); status == http.StatusNotFound || status == http.StatusGone {
-		ctx, cancel := context.WithTimeout(ctx, askWithin)
+		ctx, cancel := context.WithTimeout(k.life, askWithin)
 		defer cancel()
 		k.awaitFetch(ctx, k.origin, func() bool { return k.ends(p) == nil })
 	}

@@ -108,6 +108,48 @@ func TestATabletTellsACutOffSiteWhoIsRevoked(t *testing.T) {
 	}
 }
 
+func TestATabletTellsASiteThatRefusesItThatItHasBeenEnrolledAgain(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	stale := withholdtest.New(h.w.authority, "first")
+	refusal := revocationOf(h.list(), bus)
+	h.enrol()
+	h.start()
+	h.list().Revoke(bus, h.cfg.Bundle.Shown().Serial)
+	h.passSite()
+
+	refusing := &fakeAP{list: stale}
+	refusing.refusal.Store(refusal)
+	h.moves <- h.w.ap(refusing)
+	require.Eventually(t, func() bool { return len(stale.Returns()) > 0 }, longEnough, 10*time.Millisecond)
+	told := withhold.Open(withhold.Config{Bundle: h.cfg.Bundle})
+	require.NoError(t, told.Hear(originapi.Parts{refusal.Proof}))
+	require.True(t, told.Revokes(h.cfg.Bundle.Shown()))
+	require.NoError(t, told.Hear(stale.Returns()[0].Parts))
+	require.False(t, told.Revokes(h.cfg.Bundle.Shown()))
+	h.requirePlays()
+}
+
+func TestAPurgedViewStaysEndedOnceTheListHasLostThePurge(t *testing.T) {
+	for _, isPurged := range []bool{true, false} {
+		t.Run("", func(t *testing.T) {
+			h := holdFilm(newWorld(t))
+			if isPurged {
+				h.list().Purge(h.film)
+			}
+			h.passSite()
+			h.w.withheld.Store(withholdtest.New(h.w.authority, "second"))
+			h.start(withCellular(h.w))
+			require.Equal(t, http.StatusOK, h.open("film").StatusCode)
+			require.Equal(t, h.list().Version().Cluster, h.withheld.list.Cluster())
+			if isPurged {
+				h.requireEnded("purged")
+			} else {
+				h.requirePlays()
+			}
+		})
+	}
+}
+
 func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 	for name, c := range map[string]struct {
 		meet    func(*heldFilm)
@@ -143,7 +185,9 @@ func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 			h.list().Revoke(stolenAP.Subject(), "")
 			c.meet(h)
 			h.start()
-			require.Equal(t, c.forgets, h.plays())
+			require.Equal(t, c.forgets, !h.withheld.isBanned())
+			require.Equal(t, c.forgets, !h.withheld.list.Ends(withheld.Grant{First: h.film}))
+			require.False(t, h.plays(), "the view that was purged stays ended")
 			require.Equal(t, c.forgets, h.withheld.list.Revokes(stolenAP), "it has the new cluster's first entries")
 		})
 	}

@@ -9,8 +9,10 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 const (
@@ -56,6 +58,8 @@ type namedView struct {
 	pass originapi.Pass
 	// permit is zero until the view has been in memory.
 	permit permit
+	// first is the saved First of a view from before a restart.
+	first chunk.TrackID
 }
 
 // savedView is all that a view needs to stay on its version. Its player's next request says where it is.
@@ -69,6 +73,8 @@ type savedView struct {
 	Digest   *title.Hash    `cbor:"5,keyasint,omitempty"`
 	Bodies   []savedBodies  `cbor:"6,keyasint,omitempty"`
 	Verbatim bool           `cbor:"7,keyasint,omitempty"`
+	// First is its first track, by which a purge names it. Earlier releases saved none.
+	First chunk.TrackID `cbor:"8,keyasint,omitempty"`
 }
 
 // recall lists the views in the spool.
@@ -87,7 +93,7 @@ func (n *names) recall() error {
 			named.manifest = manifestFile(*saved.Digest)
 			named.bytes = sizes[named.manifest]
 		}
-		named.pass = saved.Lookup
+		named.pass, named.first = saved.Lookup, saved.First
 		n.views = append(n.views, named)
 	}
 	n.orphans = manifests
@@ -100,7 +106,7 @@ func (n *names) add(view *View) (string, error) {
 	t, encoded := n.tablet, view.edition.fullest().encoded
 	digest := view.edition.digest
 	named := &namedView{id: rand.Text(), view: view, number: view.id, manifest: manifestFile(digest), bytes: int64(len(encoded)), pass: view.edition.pass(), permit: view.permit}
-	saved := savedView{Label: view.label, Lookup: named.pass, Reports: view.reports, Verbatim: view.verbatim, Digest: &digest}
+	saved := savedView{Label: view.label, Lookup: named.pass, Reports: view.reports, Verbatim: view.verbatim, Digest: &digest, First: view.permit.First}
 	if t.cfg.Spool == "" {
 		named.saved = saved
 		named.saved.Manifest = encoded
@@ -170,6 +176,25 @@ func (n *names) passes() (all []originapi.Pass) {
 	defer n.mu.Unlock()
 	for _, named := range n.views {
 		all = append(all, named.pass)
+	}
+	return all
+}
+
+// grants gives what the views have begun by. One that an earlier release saved has no First until it has been in memory.
+func (n *names) grants() (all []withheld.Grant) {
+	var saved []namedView
+	n.mu.Lock()
+	for _, named := range n.views {
+		if named.permit.First != 0 {
+			all = append(all, named.permit.Grant)
+		} else {
+			saved = append(saved, *named)
+		}
+	}
+	n.mu.Unlock()
+	for _, named := range saved {
+		begun, _ := named.pass.Verify(n.tablet.cfg.Bundle.WithRetired()) // The earliest releases saved no pass.
+		all = append(all, begun.Grant(named.first))
 	}
 	return all
 }

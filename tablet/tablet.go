@@ -151,6 +151,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.followKeysOverCellular)
 	t.tasks.Go(t.renewer.run)
 	t.tasks.Go(func() { t.withheld.run(t.withheldChanged) })
+	t.tasks.Go(func() { t.withheld.purged.follow(t.life, t.names.grants) })
 	t.tasks.Go(func() { t.server.bookmarks.saver.Run(t.life) })
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimant.keepClaiming)

@@ -33,6 +33,7 @@ type withholding struct {
 	// self is zero for a tablet with no credential.
 	self    trust.Identity
 	earlier *earlierWords
+	purged  *purgedViews
 	// answered is the list's version in the latest look-up or lease, whose settings the tablet has. It is never nil.
 	answered atomic.Pointer[withheld.Version]
 }
@@ -40,6 +41,7 @@ type withholding struct {
 func newWithholding(s *spool, bundle *trust.Bundle) *withholding {
 	w := &withholding{self: bundle.Shown(), earlier: recallEarlierWords(s, bundle)}
 	w.list = withhold.Open(withhold.Config{Dir: s.dir, Bundle: bundle, Credential: w.self.Serial, MakeRoom: s.leaveRoomFor})
+	w.purged = recallPurgedViews(s, w.list)
 	w.answered.Store(new(withheld.Version))
 	return w
 }
@@ -62,7 +64,7 @@ func (w *withholding) recall(e *edition, pass originapi.Pass, bundle *trust.Bund
 // ends gives an error for a view that gets no chunk, whether or not that is held.
 func (w *withholding) ends(p permit) error {
 	switch {
-	case p.wasPurged || w.list.Ends(p.Grant):
+	case p.wasPurged || w.list.Ends(p.Grant) || w.purged.has(p.Grant):
 		return errPurged
 	case w.isBanned():
 		return errRevoked
