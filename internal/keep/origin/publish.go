@@ -100,6 +100,7 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		if err != nil {
 			return err
 		}
+		p.catalogue.Withheld.RecallDates(edit, trackIDsOf(manifest), request.Licence)
 		edit.Forecast = request.Forecast
 		edit.Source, edit.Stamp = request.Source, request.Stamp
 		if err := p.checkPossession(r, manifest); err != nil {

@@ -169,6 +169,30 @@ func TestWhatASiteBringsAfterItWasGivenUpStillHolds(t *testing.T) {
 	require.Equal(t, withheld.Open, site.Bars(again.Grant(again.Tracks[0]), again.At))
 }
 
+func TestAVersionThatARestoreLostComesBackWithItsDates(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 1, nil), t.TempDir()
+	site := enrolListSite(t, c, "quay")
+	save(t, c, saved)
+	publishSmall(c, 1, "premiere", "ended", "released")
+	redate(t, c, "premiere", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
+	redate(t, c, "released", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
+	redate(t, c, "ended", 1, originapi.Licence{Until: new(time.Now().Add(-time.Hour))})
+	site.meet()
+
+	restoreInPlace(t, c, saved)
+	site.meet()
+	publishSmall(c, 1, "premiere", "ended")
+	_, objects := origintest.Draft("released", 1, 3, 2000)
+	require.NoError(t, c.Operator.Upload(t.Context(), objects))
+	redate(t, c, "released", 1, originapi.Licence{From: new(time.Time)})
+	requireStates(t, c, map[string]originapi.State{"premiere": originapi.NotYetLicensed, "ended": originapi.NoLongerLicensed, "released": originapi.Live})
+
+	redate(t, c, "premiere", 1, originapi.Licence{From: new(time.Time)})
+	publishSmall(c, 1, "premiere", "released")
+	requireStates(t, c, map[string]originapi.State{"premiere": originapi.Live, "released": originapi.Live})
+}
+
 func TestASalvagedOriginWaitsForItsSitesToo(t *testing.T) {
 	t.Parallel()
 	c, earlier := origintest.Start(t, 1, nil), t.TempDir()

@@ -197,6 +197,24 @@ func (w *Withheld) keepLostTerms(ctx context.Context, entries []withheld.Entry) 
 	return w.c.writeAll(ctx, nil, writes)
 }
 
+// RecallDates gives a version that a restore had lost, and that is being published again, the dates which devices have
+// handed back for it. Dates that are given now stand, and so do those that the title has had since.
+func (w *Withheld) RecallDates(e *Edit, tracks []chunk.TrackID, given originapi.Licence) {
+	if len(tracks) == 0 {
+		return
+	}
+	w.c.mu.RLock()
+	defer w.c.mu.RUnlock()
+	lost := w.lostTerms.rows[purgeName(tracks[0])].value
+	terms, isNews := termsOf(w.c.title(e.Name)).Tightened(lost)
+	if isNews && given.From == nil && terms.From != 0 {
+		e.From = time.Unix(terms.From, 0).UTC()
+	}
+	if isNews && given.Until == nil && terms.Until != 0 {
+		e.Until = time.Unix(terms.Until, 0).UTC()
+	}
+}
+
 // AgeLimit gives the write that lists an operator's new limit, which is nil for none. It belongs in one transaction with the settings.
 func (w *Withheld) AgeLimit(age *int, count int64) clientv3.Op {
 	since := withheld.Stamp{Era: w.c.Era(), Count: count}
