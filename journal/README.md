@@ -83,6 +83,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [keeping-admissions](keeping-admissions.md) | Pulls are paced to keep admissions on a link whose queue isn't ours |
 | [real-links](real-links.md) | Windows for backhauls with a real round trip |
 | [neighbours](neighbours.md) | Relays come from neighbours, found by a sample of each lane's ranking |
+| [packet-size](packet-size.md) | A site finds a backhaul that drops large packets, and works within it |
 | [roaming](roaming.md) | Deleting the neighbour entry took a roam from 27 s to 1.15 |
 
 ## The access point
@@ -134,6 +135,8 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [look-ups-after-a-partition](look-ups-after-a-partition.md) | Why a node took seconds to answer after a partition |
 | [backup-in-turn](backup-in-turn.md) | Backups and scrubs of 50 TB go in turn, and a restore begins a new era |
 | [mending](mending.md) | A lost chunk comes back from a backup or a site |
+| [inventory](inventory.md) | A site deletes only what it has compared with the origin's whole list of losses |
+| [backup-age](backup-age.md) | The origin keeps the age of the last whole backup, and an alert watches it |
 
 ## Who may have what
 
@@ -147,6 +150,10 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [leases](leases.md) | Views begin without the origin, and changes wait a term |
 | [settings-with-each-view](settings-with-each-view.md) | Signed settings come with each look-up and lease |
 | [prompt-no-without-a-pass](prompt-no-without-a-pass.md) | A client with no pass may wait 750 ms for its verdict |
+| [withheld-list](withheld-list.md) | One signed list replaces the ledgers of revocations and purges, and outlasts a restore |
+| [sites-and-the-list](sites-and-the-list.md) | A site goes by that list, and doubts no pass |
+| [tablet-and-the-list](tablet-and-the-list.md) | A tablet's ban is the list's entry for it |
+| [tying-passes](tying-passes.md) | The server that sees a tablet ties a pass to it, by a salted hash |
 
 ## Publishing
 
@@ -169,11 +176,13 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [status-figures](status-figures.md) | What the status counts, and for how long |
 | [devices-and-settings](devices-and-settings.md) | The origin lists devices, and sends them central settings |
 | [counting-cellular](counting-cellular.md) | Cellular is counted as viewing time is, and kept until the origin has saved it |
+| [bounds-on-counts](bounds-on-counts.md) | Viewing time and cellular are bounded by the time that has passed |
 | [openapi-and-dashboard](openapi-and-dashboard.md) | The API's description is made from the table of routes |
 | [tables](tables.md) | One reader takes every table, as spreadsheets save them |
 | [site-lists](site-lists.md) | A newer list's sites are paired by name and position |
 | [lists-and-commands](lists-and-commands.md) | A list changes only what it has changed since it was last read |
 | [import](import.md) | Timetables, traces and made-up trips all become timed paths |
+| [likely-city](likely-city.md) | An import assumes 8,000 titles and street links, and says so |
 | [where-to-spend](where-to-spend.md) | The report chooses purchases in a fluid model, and simulates the result |
 
 ## Simulation and drills
@@ -182,6 +191,8 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | --- | --- |
 | [simulator](simulator.md) | Exact events inside one-second steps, the same on any number of cores |
 | [simulator-charges](simulator-charges.md) | Two things that the simulator got for free |
+| [account](account.md) | The simulator says where airtime and backhaul went |
+| [last-resort-in-scenarios](last-resort-in-scenarios.md) | A rung of 1/32 all but ends a jam's stalls, and costs the usual evening a tenth |
 | [last-resort-in-scenarios](last-resort-in-scenarios.md) | A rung of 1/32 takes the stall out of a jam, and costs the usual evening a tenth more loss |
 | [account](account.md) | Each byte of airtime and backhaul is counted by what became of it |
 | [checker](checker.md) | A rule for each promise, in place of a search for a linear order |
@@ -189,7 +200,9 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [drill-set-up](drill-set-up.md) | A depot on each machine brings a thousand sites to time 0 |
 | [drill-processor](drill-processor.md) | A drill's processor time fell only to 0.85, against an aim of 0.45 |
 | [unscaled-run](unscaled-run.md) | The shipped programs showed that vehicles leave without a word |
+| [rough-links](rough-links.md) | One emulator gives the unscaled drill lost packets, round trips and NAT |
 | [worst-evening](worst-evening.md) | At 12,000 real processes the simulator is right about viewers |
+| [where-the-time-goes](where-the-time-goes.md) | The evening's tail is the busiest tenth of the sites, and real views were slow to open |
 | [broken-admissions](broken-admissions.md) | Late verdicts came from starved processes, and broken admissions from the cut |
 | [four-times](four-times.md) | Service holds at four times the city |
 | [cost-of-fixes](cost-of-fixes.md) | What a round of fixes cost in speed |
@@ -208,12 +221,14 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [embargo-check](embargo-check.md) | Half an hour's attempt on an embargo |
 | [upgrade-check](upgrade-check.md) | A whole upgrade, from every earlier release's folders |
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and their causes |
+| [quick-tests](quick-tests.md) | All tests run side by side, with their files in memory |
 | [players-on-a-stalling-machine](players-on-a-stalling-machine.md) | The players' tests, with stalled disks and processes |
 | [changed-tests](changed-tests.md) | Changed tests, read by somebody who changed none |
 | [strict-again](strict-again.md) | Eased tests were made strict again, and one had hidden a bug |
 | [second-reading-of-tests](second-reading-of-tests.md) | A second reading of those |
 | [design-review](design-review.md) | Two readings of the code by strangers |
 | [layout](layout.md) | The folders follow a chunk's way |
+| [older-programs](older-programs.md) | Programs of the release before the last are refused by what they lack |
 | [new-reader](new-reader.md) | What a new reader stumbled on |
 | [open-bugs](open-bugs.md) | Leads that were seen once or twice, or only read |
 | [leads-commands](leads-commands.md) | Leads on commands |

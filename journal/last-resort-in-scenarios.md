@@ -39,4 +39,4 @@ The evening loses 0.008 more. Playing the last resort explains at most 0.003 of 
 ## What we had missed
 
 The start wait ended when the first chunk was whole in any rendition. A last resort is whole almost at once, and the tablet then holds out for a better one, so the evening's p99 read 1.32 s where the player had waited 2.00 s.
-With a last resort the wait now lasts until the chunk is handed over. Without one it is counted as before, so that earlier figures stand. The medians of the two are therefore not comparable.
+With any ladder the wait now lasts until the chunk is handed over, as the scenario's definition says. That raises the medians. The runs above that have no last resort were still counted the old way.

@@ -22,7 +22,7 @@ Times are seconds. A request's *half* is the typical one, and its *99%* is where
 | S | A site's radio, for the evening's chunks | 565 | 574 | 1,778 | 1,801 | 1,806 | The same. Over 1,800 is the error of sampling the signal |
 | S | A placed chunk, first to last byte | 0.17 | 0.26 | 0.63 | 1.82 | 8.5 | Not measured. A weak signal or a shared radio can do that |
 | S | A relay over the backhaul, likewise | 1.25 | 1.26 | 1.27 | 1.30 | 6.8 | Not measured. A shared link can |
-| S | A view's start | 0.06 | 0.71 | | 2.55 | | Not broken down here. See [quick-start](quick-start.md) |
+| S | A view's start, until its first chunk is whole | 0.06 | 0.71 | | 2.55 | | Not broken down here. See [quick-start](quick-start.md) |
 | R | A refusal | 0.01 | 0.026 | 0.076 | 0.34 | 9.8 | Waiting for a processor, as below |
 | R | An admission | 0.01 | 0.030 | 0.14 | 0.56 | 9.9 | Slower machines. Over 0.35 s took 1.9% where the host withheld under 5% of the time, and 5.7% where it withheld over 15% |
 | R | A placed chunk of any size, from asking | 0.03 to 0.18 | 0.57 | 2.0 | 6.0 | 44 | Not measured. By design, later deadlines wait for earlier ones |

@@ -58,10 +58,10 @@ func (p *Player) Need() (index int32, at float64, ok bool) {
 }
 
 // Arrived says that the chunk that Need named is whole. A view's first ends the start wait, also if
-// the run is over before it is played. But a last resort is whole almost at once, and a tablet then
-// holds out for a better picture, so with one the wait lasts until Play.
+// the run is over before it is played. With a ladder a tablet may then hold out for a better
+// picture, so the wait lasts until Play.
 func (p *Player) Arrived(at float64) {
-	if p.played == 0 && at < p.cut && p.physics.LastResort == 0 {
+	if p.played == 0 && at < p.cut && p.physics.Rungs() == 1 {
 		p.startWait = max(0, at-p.view.Start)
 	}
 }

@@ -85,6 +85,15 @@ func TestStallsShiftLaterChunksUntilTheNextViewStarts(t *testing.T) {
 	require.InDelta(t, 19, r.WorstViewsStallS, 1e-9)
 }
 
+func TestWithALadderAStartLastsUntilItsChunkIsHandedOver(t *testing.T) {
+	city, live := town()
+	city.Physics, live.Views = city.WithLadder(), live.Views[:1]
+	s := score.New(city, live, nil)
+	s.Player(0).Arrived(0.1)
+	s.Player(0).Play(1.5, 0)
+	require.InDelta(t, 1.5, s.Result().StartWaitP50S, 1e-9)
+}
+
 func TestTheLastResortIsScoredBelowTheLaddersScale(t *testing.T) {
 	city, live := town()
 	city.Physics, live.Views = city.WithLadder(), live.Views[:1]
