@@ -90,11 +90,11 @@ func (h *Holder) assumePurges(content []byte) error {
 }
 
 func (h *Holder) assumeRevocations(content []byte) error {
-	lists, err := decodeRevocations(content)
+	bundle := h.config.Bundle.WithRetired()
+	lists, err := decodeRevocations(bundle, content)
 	if err != nil {
 		return err
 	}
-	bundle := h.config.Bundle.WithRetired()
 	for i, list := range lists {
 		signed, _, err := bundle.SignedPart(list)
 		if err != nil {
@@ -120,15 +120,15 @@ func EntriesOf(list *trust.RevocationList) (entries []withheld.Entry) {
 }
 
 // decodeRevocations reads each form that the file has had: a device's sequence of packed lists, an access point's one
-// packed list, a tablet's one notice, and an origin node's one plain list.
-func decodeRevocations(content []byte) (lists []*trust.RevocationList, err error) {
+// packed list, a tablet's one notice, and an origin node's one plain list. That has no checksum, so only its seal shows damage.
+func decodeRevocations(bundle *trust.Bundle, content []byte) (lists []*trust.RevocationList, err error) {
 	var notice trust.Signed
 	if wire.CBOR.Unmarshal(content, &notice) == nil && notice.Signature != nil {
 		return []*trust.RevocationList{{Notice: notice}}, nil
 	}
 	plain := new(trust.RevocationList)
 	if wire.CBOR.Unmarshal(content, plain) == nil {
-		return []*trust.RevocationList{plain}, nil
+		return []*trust.RevocationList{plain}, bundle.CheckSeal(plain)
 	}
 	records, err := wire.Sequence[[]byte](content)
 	if err != nil || len(records) == 0 {

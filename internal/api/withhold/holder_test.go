@@ -375,6 +375,33 @@ func TestAFlippedBitInAnEarlierReleasesFileIsRefusedOrChangesNothing(t *testing.
 	}
 }
 
+// A notice names only access points, and the earliest releases sealed no list.
+func TestAnEarlierReleasesFileKeepsWhatItsNoticeLeavesOut(t *testing.T) {
+	t.Parallel()
+	b, lost := newBench(t), trust.Identity{Role: trust.RoleTablet, Name: "lost", Serial: "1"}
+	b.stop()
+	list := trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 5}, Only: map[string]string{"ap/stolen": ""}}
+	list.Notice = b.authority.Notice(list)
+	list.Only[lost.Subject()] = ""
+	unsealed, err := fleetapi.Pack(&list)
+	require.NoError(t, err)
+	sealed, err := fleetapi.Pack(b.authority.Seal(list))
+	require.NoError(t, err)
+	revokesBoth := func(content []byte) bool {
+		require.NoError(t, os.WriteFile(filepath.Join(b.dir, revocationsFile), content, 0o600))
+		b.Holder = b.open()
+		return b.refuses("stolen", "1") && b.Revokes(lost)
+	}
+	for kind, sound := range map[string][]byte{"an unsealed one": unsealed, "an access point's": sealed, "a node's": encode(b.authority.Seal(list))} {
+		require.True(t, revokesBoth(sound) && !b.IsLost(), kind)
+		for bit := range 8 * len(sound) {
+			damaged := slices.Clone(sound)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			require.True(t, revokesBoth(damaged) || b.IsLost(), "bit %d of %s", bit, kind)
+		}
+	}
+}
+
 func TestARefusalsProofIsEnoughForATabletWithNoList(t *testing.T) {
 	t.Parallel()
 	b, stolen := newBench(t), trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
