@@ -134,6 +134,13 @@ func (h *heldFilm) passSite() {
 	h.goTo(h.w.ap(&fakeAP{})).until(h.isLevel)
 }
 
+// passCutOffSite is passSite with no look-up to name the list's version.
+func (h *heldFilm) passCutOffSite() {
+	h.start()
+	cutOff := func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusServiceUnavailable) }
+	h.goTo(h.w.ap(&fakeAP{lookup: cutOff})).until(h.isLevel)
+}
+
 func (h *heldFilm) revoke() { h.forbiddenByOrigin(revocationOf(h.list(), bus)) }
 
 func TestAHeldFilmStopsAtTheNextSiteOnlyIfItIsPurged(t *testing.T) {
@@ -151,6 +158,13 @@ func TestAHeldFilmStopsAtTheNextSiteOnlyIfItIsPurged(t *testing.T) {
 			h.requirePlays()
 		})
 	}
+}
+
+func TestAHeldFilmStopsAtASiteThatIsCutOffFromTheOrigin(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	h.list().Purge(h.film)
+	h.passCutOffSite()
+	h.requireEnded("purged")
 }
 
 func TestAHeldFilmStopsOnceTheTabletKnowsThatItIsPurged(t *testing.T) {
@@ -184,7 +198,7 @@ func TestAHeldFilmStopsOnceTheTabletKnowsThatItIsPurged(t *testing.T) {
 
 func TestAHeldFilmStopsOnATabletThatStandsAtASite(t *testing.T) {
 	h := holdFilm(newWorld(t))
-	h.passSite()
+	h.passCutOffSite()
 	h.requirePlays()
 	h.list().Purge(h.film)
 	h.withheld.mu.Lock()

@@ -3,6 +3,8 @@
 package withhold
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -40,6 +42,33 @@ func TestARevocationIsOnTheDiskBeforeItIsInForce(t *testing.T) {
 	taking.Go(func() { _ = b.Take(b.sign(5, b.at(1, 6), "", "stolen")) })
 	require.Eventually(t, func() bool { return b.refuses("stolen", "1") || len(b.After(b.at(1, 5))) > 0 }, time.Minute, time.Millisecond)
 	require.GreaterOrEqual(t, time.Since(began), time.Second, "it waited for the disk")
+}
+
+func TestAPurgeIsOnTheDiskBeforeItIsInForce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.hang()
+	began := time.Now()
+	var taking sync.WaitGroup
+	defer taking.Wait()
+	taking.Go(func() { _ = b.Take(b.purge(5, b.at(1, 6), 7)) })
+	require.Eventually(t, func() bool { return b.ends(7) }, time.Minute, time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(began), time.Second, "it waited for the disk")
+}
+
+// A process that is killed makes no last save.
+func TestWhatADeadDiskRefusedIsInTheSpareCopyBeforeItIsInForce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.take(b.sign(0, b.at(1, 5), ""))
+	b.restart()
+	require.NoError(t, os.Rename(b.dir, filepath.Join(t.TempDir(), "away")))
+	for revision := int64(6); revision < 16; revision++ {
+		change, began := b.sign(revision-1, b.at(1, revision), "", fmt.Sprint(revision)), time.Now()
+		b.take(change)
+		content, _ := os.ReadFile(b.files.sparePath)
+		require.True(t, bytes.Contains(content, change[0]) || time.Since(began) >= diskWait, "revision %d", revision)
+	}
 }
 
 func TestWhatIsEnforcedWhileTheDiskHangsIsInTheSpareCopy(t *testing.T) {

@@ -95,3 +95,36 @@ func TestHonestCellularIsOnlyEverDelayed(t *testing.T) {
 		require.Equal(t, spent, counted, name)
 	}
 }
+
+func TestALongSilenceEarnsATabletNoMoreThanAShortOne(t *testing.T) {
+	const earned = modemLead + SeatRate*int64(longestGap/time.Second)
+	for bytes, want := range map[int64]Excess{earned: NoExcess, earned + 1e6: ExcessOfTablet} {
+		l, from := NewLedger(nil), Sender{Credential: "ap/north", Tablet: "bus"}
+		require.Equal(t, NoExcess, spendAt(t, l, 0, from, 1, 1, 1))
+		next := &Claim{Meter: 1, Statements: []Statement{{2, []Entry{{Month: MonthOf(today), Bytes: bytes - 1}}}}}
+		receipt, err := l.Take(today.Add(5*longestGap), from, next, Unpublished{})
+		require.NoError(t, err)
+		require.Equal(t, want, receipt.Excess, bytes)
+	}
+}
+
+// It is on the shared credential, so only its meter shows that the claims are one tablet's.
+func TestAnUnnamedTabletGainsNothingByMoving(t *testing.T) {
+	const sites, apart = 120, 30
+	l, m := NewLedger(nil), NewMeter(1)
+	var counted int64
+	for site := range sites {
+		now := today.Add(time.Duration(site) * apart * time.Second)
+		m.Add(Entry{Month: MonthOf(today), Bytes: 1e9})
+		m.CloseAll()
+		receipt, err := l.Take(now, Sender{Credential: fmt.Sprint("ap/", site)}, &m.Claim, Unpublished{})
+		require.NoError(t, err)
+		m.Settle(receipt)
+		if batch := l.Batch(now); batch != nil {
+			counted += batch.Cellular.Total()
+			l.Saved(batch)
+		}
+	}
+	require.Positive(t, counted)
+	require.LessOrEqual(t, float64(counted), modemLead+sites*apart*SeatRate)
+}

@@ -75,6 +75,8 @@ func TestASiteWhoseListIsDamagedHonoursNoPassUntilItHasItAgain(t *testing.T) {
 		s.start()
 		_, err := s.visit(1, nil).Hello(t.Context(), apapi.Hello{Tablet: 1, Pass: o.pass(time.Now(), f.id), Looks: []bidding.Look{{Track: f.id}}})
 		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+		_ = s.visit(1, nil).Return(t.Context(), originapi.Return{Parts: o.withholds().After(withheld.Version{})}) // It may be refused.
+		require.True(t, s.list.IsLost(), "a passing tablet may be far behind")
 
 		o.refusal.Store(0)
 		s.tell(t, o, time.Now(), time.Time{})
