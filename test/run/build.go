@@ -44,7 +44,7 @@ func buildJobs(ctx context.Context, o options, into string) ([]job, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := compileShared(ctx, suites); err != nil {
+	if err := compileShared(ctx, o.packages, suites); err != nil {
 		return nil, err
 	}
 	jobs := make([][]job, len(suites))
@@ -79,13 +79,14 @@ func findSuites(ctx context.Context, packages []string, into string) ([]suite, e
 }
 
 // compileShared fills Go's cache, so that the builds that run side by side afterwards don't each compile the same.
-func compileShared(ctx context.Context, suites []suite) error {
+func compileShared(ctx context.Context, packages []string, suites []suite) error {
 	var group errgroup.Group
 	compile := func(env []string, args ...string) {
 		cmd := exec.CommandContext(ctx, "go", append([]string{"list", "-export", "-buildvcs=false"}, args...)...)
 		cmd.Env = append(os.Environ(), env...)
 		group.Go(func() error { _, err := output(cmd); return err })
 	}
+	compile(nil, packages...) // One that has no tests must build too.
 	byRace := map[bool][]string{}
 	for _, s := range suites {
 		byRace[s.raced()] = append(byRace[s.raced()], "./"+s.dir)
