@@ -125,6 +125,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [origin-deleting](origin-deleting.md) | The origin deletes nothing on a name, a hint or a count alone |
 | [purge](purge.md) | A fence keeps a purge from deleting what a publish has counted |
 | [origin-sweep-in-steps](origin-sweep-in-steps.md) | A purge of 1,500 titles holds up no read or publish |
+| [origin-parts](origin-parts.md) | A node is parts that are handed what they need, and no type has over 60 methods |
 | [origin-graves](origin-graves.md) | A purged title leaves 12 bytes |
 | [origin-saved-index](origin-saved-index.md) | An index in Pebble lets a node start without reading its packs |
 | [origin-year](origin-year.md) | 53 million chunks, and a year of nights in under an hour |

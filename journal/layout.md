@@ -17,7 +17,7 @@ Methods are those declared on the type, and an embedded part counts as one field
 | `rollout.Leader` | 100, 17 | 26, 10 |
 
 `Tablet` is only half done. Its contact, spool, HLS server and viewing time are types of their own, but most point back to it and share its lock.
-The largest types are now `origin.service` with 132 methods, `serve.Scheduler` with 109 and `member.Member` with 82. None of those has been split.
+The largest types are now `origin.service` with 132 methods, `serve.Scheduler` with 109 and `member.Member` with 82. None of those was split then. [The origin has been since](origin-parts.md).
 
 ## Merged or deleted
 

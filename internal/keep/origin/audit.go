@@ -57,10 +57,10 @@ type auditLog struct {
 func (a *auditLog) archiveAudit(ctx context.Context) {
 	var seen string
 	for pause.For(ctx, time.Duration(a.config.Number)*archiveEvery) {
-		due, archived := a.catalogue.ArchiveDue()
+		due, archived := a.catalogue.AuditLog.ArchiveDue()
 		due = due && archived == seen
 		for seen = archived; due; {
-			moved, err := a.catalogue.ArchivePart(ctx, a.blobStore)
+			moved, err := a.catalogue.AuditLog.ArchivePart(ctx, a.blobStore)
 			if err != nil && ctx.Err() == nil {
 				a.config.Log.Warn("can't archive the audit log yet", "error", err)
 			}
@@ -71,7 +71,7 @@ func (a *auditLog) archiveAudit(ctx context.Context) {
 
 // Actions implements Services.
 func (a *auditLog) Actions(ctx context.Context, after string) ([]originapi.Action, error) {
-	return a.catalogue.Actions(ctx, a.blobStore, after, time.Time{})
+	return a.catalogue.AuditLog.Actions(ctx, a.blobStore, after, time.Time{})
 }
 
 func (a *auditLog) actions(r *http.Request) ([]originapi.Action, error) {
@@ -83,5 +83,5 @@ func (a *auditLog) actions(r *http.Request) ([]originapi.Action, error) {
 			return nil, wire.Errorf(http.StatusBadRequest, "since must be a time such as 2027-01-06T09:00:00Z, not %.80q", query.Get("since"))
 		}
 	}
-	return a.catalogue.Actions(r.Context(), a.blobStore, query.Get("after"), since)
+	return a.catalogue.AuditLog.Actions(r.Context(), a.blobStore, query.Get("after"), since)
 }

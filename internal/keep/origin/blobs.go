@@ -26,11 +26,11 @@ func (b *blobStore) PutBlob(ctx context.Context, data []byte) (title.Hash, error
 	}
 	object := title.NewObject(data)
 	return object.Hash, b.catalogue.Update(ctx, func() error {
-		fence := b.catalogue.Fence(catalogue.Blobs)
+		fence := b.catalogue.Shelves.Fence(catalogue.Blobs)
 		if err := secure(ctx, b.blobs, fence, object); err != nil {
 			return err
 		}
-		return b.catalogue.KeepBlob(ctx, fence, object.Hash)
+		return b.catalogue.Shelves.KeepBlob(ctx, fence, object.Hash)
 	})
 }
 
@@ -41,12 +41,12 @@ func (b *blobStore) GetBlob(ctx context.Context, digest title.Hash) ([]byte, err
 
 // DeleteBlob implements Services.
 func (b *blobStore) DeleteBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
-	return b.catalogue.DropBlob(ctx, digest, while)
+	return b.catalogue.Shelves.DropBlob(ctx, digest, while)
 }
 
 // WriteOffBlob implements Services.
 func (b *blobStore) WriteOffBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
-	return b.catalogue.WriteOff(ctx, digest, while, func(digest title.Hash) error {
+	return b.catalogue.Shelves.WriteOff(ctx, digest, while, func(digest title.Hash) error {
 		_, err := b.GetBlob(ctx, digest)
 		return err
 	})
@@ -54,7 +54,7 @@ func (b *blobStore) WriteOffBlob(ctx context.Context, digest title.Hash, while c
 
 // keepReturnedBlobs takes back those that were written off and that this node has again, as when its disk is put back.
 func (b *blobStore) keepReturnedBlobs(ctx context.Context) error {
-	for _, digest := range b.catalogue.WrittenOff() {
+	for _, digest := range b.catalogue.Shelves.WrittenOff() {
 		sizes, err := b.blobs.Store.Sizes(ctx, []title.Hash{digest})
 		if err != nil {
 			return err
@@ -74,10 +74,12 @@ func (b *blobStore) keepReturnedBlobs(ctx context.Context) error {
 }
 
 // IsWrittenOff implements Services.
-func (b *blobStore) IsWrittenOff(digest title.Hash) bool { return b.catalogue.IsWrittenOff(digest) }
+func (b *blobStore) IsWrittenOff(digest title.Hash) bool {
+	return b.catalogue.Shelves.IsWrittenOff(digest)
+}
 
 // Salvaged implements Services.
-func (b *blobStore) Salvaged() bool { return b.catalogue.KeepsStrays(catalogue.Blobs) }
+func (b *blobStore) Salvaged() bool { return b.catalogue.Shelves.KeepsStrays(catalogue.Blobs) }
 
 // StoredBlobs implements Services.
 func (b *blobStore) StoredBlobs(ctx context.Context) (map[title.Hash]bool, error) {
@@ -86,8 +88,8 @@ func (b *blobStore) StoredBlobs(ctx context.Context) (map[title.Hash]bool, error
 
 // EndSalvage implements Services.
 func (b *blobStore) EndSalvage(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
-	err := b.catalogue.DropLostBlobs(ctx, while, func(digest title.Hash) error {
-		if !b.catalogue.IsAuditPart(digest) {
+	err := b.catalogue.Shelves.DropLostBlobs(ctx, while, func(digest title.Hash) error {
+		if !b.catalogue.AuditLog.IsAuditPart(digest) {
 			return read(digest)
 		}
 		_, err := b.GetBlob(ctx, digest)
@@ -96,14 +98,14 @@ func (b *blobStore) EndSalvage(ctx context.Context, while clientv3.Cmp, read fun
 	if err != nil {
 		return err
 	}
-	return b.catalogue.ReleaseStrays(ctx, while)
+	return b.catalogue.Shelves.ReleaseStrays(ctx, while)
 }
 
 func (b *blobStore) shelfOfBlob(hash title.Hash) *replica.Shelf {
 	switch {
-	case b.catalogue.HasBlob(hash):
+	case b.catalogue.Shelves.HasBlob(hash):
 		return b.blobs
-	case b.catalogue.HasManifest(hash):
+	case b.catalogue.Library.HasManifest(hash):
 		return b.titles
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -125,6 +126,7 @@ type bucketGuard struct {
 	lacksBucket func() error
 	noteBucket  func(err error) error
 
+	// identity is the cluster's, from joinBucket on.
 	identity string
 }
 
@@ -275,23 +277,32 @@ func (g *bucketGuard) noteBeforeAnswer(ctx context.Context) {
 	}
 }
 
-func (n *Node) noteBucket(err error) error {
+// bucketStatus remembers whether the last look at the bucket failed. It outlasts each service.
+type bucketStatus struct {
+	config *Config
+	group  peer.Group
+
+	// bucketFault is set while the last look has failed.
+	bucketFault atomic.Pointer[error]
+}
+
+func (b *bucketStatus) noteBucket(err error) error {
 	if err == nil {
-		n.bucketFault.Store(nil)
+		b.bucketFault.Store(nil)
 		return nil
 	}
-	fault := fmt.Errorf("%s %w: %w", n.group.Self.Name, ErrNoBucket, err)
-	last := n.bucketFault.Swap(&fault)
+	fault := fmt.Errorf("%s %w: %w", b.group.Self.Name, ErrNoBucket, err)
+	last := b.bucketFault.Swap(&fault)
 	logged := last != nil && !errors.Is(*last, errUnmarked)
 	if !logged && !errors.Is(err, errUnmarked) && !errors.Is(err, context.Canceled) {
-		n.config.Log.Error("can't use the bucket", "error", err)
+		b.config.Log.Error("can't use the bucket", "error", err)
 	}
 	return err
 }
 
 // lacksBucket is nil unless the last look at the bucket failed.
-func (n *Node) lacksBucket() error {
-	fault := n.bucketFault.Load()
+func (b *bucketStatus) lacksBucket() error {
+	fault := b.bucketFault.Load()
 	if fault == nil {
 		return nil
 	}

@@ -136,16 +136,16 @@ func TestASweepThatWasRelievedCanNeverActAgain(t *testing.T) {
 	c, ctx := origintest.New(t, 1), t.Context()
 	c.Configs[0].Etcd = outsideEtcd(t)
 	mirror, step := mirrorOf(t, c), []title.Hash{{1}}
-	frozen := mirror.Sweep(catalogue.Titles, "origin1")
+	frozen := mirror.Shelves.Sweep(catalogue.Titles, "origin1")
 	require.NoError(t, frozen.Begin(ctx, step))
-	stale, successor := mirror.Sweep(catalogue.Titles, "origin1"), mirror.Sweep(catalogue.Titles, "origin1")
+	stale, successor := mirror.Shelves.Sweep(catalogue.Titles, "origin1"), mirror.Shelves.Sweep(catalogue.Titles, "origin1")
 	require.NoError(t, successor.Begin(ctx, step))
 	for _, hold := range []*catalogue.Sweep{frozen, stale} {
 		require.ErrorIs(t, hold.Confirm(ctx), catalogue.ErrRelieved)
 		require.ErrorIs(t, hold.Begin(ctx, step), catalogue.ErrRelieved)
 		require.ErrorIs(t, hold.End(ctx, 0), catalogue.ErrRelieved)
 	}
-	require.Equal(t, []string{"origin1"}, mirror.Fence(catalogue.Titles).Against(step))
+	require.Equal(t, []string{"origin1"}, mirror.Shelves.Fence(catalogue.Titles).Against(step))
 }
 
 func TestAFenceIsCarriedOnlyOverStepsThatMissItsObjects(t *testing.T) {
@@ -153,16 +153,16 @@ func TestAFenceIsCarriedOnlyOverStepsThatMissItsObjects(t *testing.T) {
 	c, ctx := origintest.New(t, 1), t.Context()
 	c.Configs[0].Etcd = outsideEtcd(t)
 	mirror := mirrorOf(t, c)
-	raised, hold := mirror.Fence(catalogue.Blobs), mirror.Sweep(catalogue.Blobs, "origin1")
+	raised, hold := mirror.Shelves.Fence(catalogue.Blobs), mirror.Shelves.Sweep(catalogue.Blobs, "origin1")
 	for _, doomed := range []title.Hash{{1}, {2}} {
 		require.NoError(t, hold.Begin(ctx, []title.Hash{doomed}))
 	}
 	require.NoError(t, hold.End(ctx, 0))
-	_, err := mirror.Carry(ctx, raised, []title.Hash{{1}, {3}})
+	_, err := mirror.Shelves.Carry(ctx, raised, []title.Hash{{1}, {3}})
 	require.ErrorIs(t, err, catalogue.ErrRetry)
-	carried, err := mirror.Carry(ctx, raised, []title.Hash{{3}})
+	carried, err := mirror.Shelves.Carry(ctx, raised, []title.Hash{{3}})
 	require.NoError(t, err)
-	require.NoError(t, mirror.KeepBlob(ctx, carried, title.Hash{3}))
+	require.NoError(t, mirror.Shelves.KeepBlob(ctx, carried, title.Hash{3}))
 }
 
 func TestANodeThatIsCutOffInMidPurgeHoldsUpNobodyAndHarmsNothing(t *testing.T) {
@@ -222,8 +222,8 @@ func TestTheFenceOfANodeThatHasLeftTheClusterIsLifted(t *testing.T) {
 	c.StartAll()
 	draft, objects := origintest.Draft("film", 1, 2, 1000)
 	mirror, step := mirrorOf(t, c), []title.Hash{objects[0].Hash}
-	require.NoError(t, mirror.Sweep(catalogue.Titles, "origin3").Begin(t.Context(), step))
-	require.Eventually(t, func() bool { return len(mirror.Fence(catalogue.Titles).Against(step)) == 0 }, origintest.Patience, 50*time.Millisecond)
+	require.NoError(t, mirror.Shelves.Sweep(catalogue.Titles, "origin3").Begin(t.Context(), step))
+	require.Eventually(t, func() bool { return len(mirror.Shelves.Fence(catalogue.Titles).Against(step)) == 0 }, origintest.Patience, 50*time.Millisecond)
 	c.Publish(draft, objects)
 	requirePlays(t, c, "film", objects)
 	require.NotEmpty(t, bucket.Keys("v1/titles-retired/"))
@@ -235,7 +235,7 @@ func TestAPublishIsCommittedBesideAPurgeThatSharesNothingWithIt(t *testing.T) {
 	c.Configs[0].Etcd = outsideEtcd(t)
 	c.StartAll()
 	draft, objects := origintest.Draft("film", 1, 1, 100)
-	hold := mirrorOf(t, c).Sweep(catalogue.Titles, "origin9")
+	hold := mirrorOf(t, c).Shelves.Sweep(catalogue.Titles, "origin9")
 	doors[0].Hook(func(r *http.Request) int {
 		if r.Method == http.MethodHead && strings.HasSuffix(r.URL.Path, objects[0].Hash.String()) {
 			_ = hold.Begin(r.Context(), []title.Hash{{1}}) // It fails only as the test ends.
@@ -318,10 +318,10 @@ func TestABlobIsDroppedOnlyWhileItsConditionHolds(t *testing.T) {
 	c, ctx, digest := origintest.New(t, 1), t.Context(), title.Hash{1}
 	c.Configs[0].Etcd = outsideEtcd(t)
 	mirror := mirrorOf(t, c)
-	require.NoError(t, mirror.KeepBlob(ctx, mirror.Fence(catalogue.Blobs), digest))
+	require.NoError(t, mirror.Shelves.KeepBlob(ctx, mirror.Shelves.Fence(catalogue.Blobs), digest))
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	require.Error(t, mirror.DropBlob(brief, digest, clientv3.Compare(clientv3.Value("leader"), "=", "deposed")))
+	require.Error(t, mirror.Shelves.DropBlob(brief, digest, clientv3.Compare(clientv3.Value("leader"), "=", "deposed")))
 	require.NoError(t, mirror.Sync(ctx))
-	require.True(t, mirror.HasBlob(digest))
+	require.True(t, mirror.Shelves.HasBlob(digest))
 }

@@ -15,18 +15,18 @@ func (p *publisher) claim(r *http.Request, claim originapi.Claim) (answer origin
 	if title.CheckName(claim.Name) != nil || claim.Holder == "" {
 		return answer, wire.Errorf(http.StatusBadRequest, "a claim needs a title's name and a holder")
 	}
-	before := p.catalogue.Title(claim.Name)
+	before := p.catalogue.Library.Title(claim.Name)
 	if p.isPublishedAs(ctx, before, claim.Stamp) {
 		return originapi.Claimed{Title: before}, nil
 	}
 	err = p.catalogue.Update(ctx, func() (err error) {
-		answer.Holder, err = p.catalogue.Claim(ctx, claim.Name, claim.Holder)
+		answer.Holder, err = p.catalogue.Commands.Claim(ctx, claim.Name, claim.Holder)
 		return err
 	})
 	if err == nil {
 		err = p.catalogue.Sync(ctx)
 	}
-	answer.Title = p.catalogue.Title(claim.Name)
+	answer.Title = p.catalogue.Library.Title(claim.Name)
 	// The holder before may have finished in between.
 	if err == nil && answer.Title.Changes != before.Changes && p.isPublishedAs(ctx, answer.Title, claim.Stamp) {
 		answer.Holder = ""
@@ -45,9 +45,9 @@ func (p *publisher) isPublishedAs(ctx context.Context, entry originapi.Title, st
 		return false
 	}
 	manifest, err := title.Decode(encoded)
-	return err == nil && p.checkChunks(ctx, p.catalogue.Fence(catalogue.Titles), manifest) == nil
+	return err == nil && p.checkChunks(ctx, p.catalogue.Shelves.Fence(catalogue.Titles), manifest) == nil
 }
 
 func (p *publisher) unclaim(r *http.Request, claim originapi.Claim) (struct{}, error) {
-	return struct{}{}, p.catalogue.Update(r.Context(), func() error { return p.catalogue.Unclaim(r.Context(), claim.Name, claim.Holder) })
+	return struct{}{}, p.catalogue.Update(r.Context(), func() error { return p.catalogue.Commands.Unclaim(r.Context(), claim.Name, claim.Holder) })
 }

@@ -59,7 +59,7 @@ func TestAPassThatHasEndedByEitherOfTwoClocksCountsForNothing(t *testing.T) {
 	require.NoError(t, err)
 	pass, err := originapi.Lookup{Name: "film", State: originapi.Live, At: time.Now().Unix()}.Sign(authority)
 	require.NoError(t, err)
-	n := &Node{config: Config{Authority: authority}, clock: newMajorityClock(peer.NewGroup([]string{"a:1", "b:1", "c:1"}, 2, nil))}
+	n := &passChecker{config: &Config{Authority: authority}, clock: newMajorityClock(peer.NewGroup([]string{"a:1", "b:1", "c:1"}, 2, nil))}
 	who := reader{Grounds: originapi.Grounds{Pass: pass}}
 	_, isGood := n.passOf(who)
 	require.True(t, isGood)

@@ -37,7 +37,7 @@ func (c *commandRunner) Once(r *http.Request, in any, order catalogue.Order, run
 	order.Key = r.Header.Get(originapi.HeaderCommand)
 	order.Seen, order.Archive = originapi.Mark(r.Header.Get(originapi.HeaderSeen)), c.blobStore
 	order.Request = fmt.Appendf(nil, "%s %s", r.URL.RequestURI(), body)
-	answer, err := c.catalogue.Once(r.Context(), order, run)
+	answer, err := c.catalogue.Commands.Once(r.Context(), order, run)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (c *commandRunner) Once(r *http.Request, in any, order catalogue.Order, run
 
 // Confirm implements Services.
 func (c *commandRunner) Confirm(ctx context.Context, term catalogue.Term) error {
-	return c.catalogue.Confirm(ctx, term)
+	return c.catalogue.Commands.Confirm(ctx, term)
 }
 
 // command serves an operator's request for a change.

@@ -88,9 +88,9 @@ func withFaultyCatalogue(t *testing.T) (*origintest.Cluster, *catalogue.Catalogu
 
 func withdrawOnce(ctx context.Context, c *catalogue.Catalogue) (json.RawMessage, error) {
 	ctx = catalogue.WithActor(ctx, catalogue.Actor{Who: "operator/ana", Serial: "1"})
-	return c.Once(ctx, catalogue.Order{}, func(ctx context.Context) (entry any, err error) {
+	return c.Commands.Once(ctx, catalogue.Order{}, func(ctx context.Context) (entry any, err error) {
 		err = c.Update(ctx, func() error {
-			edit, err := c.Edit(originapi.Change{Name: "film", Changes: 1})
+			edit, err := c.Library.Edit(originapi.Change{Name: "film", Changes: 1})
 			if err != nil {
 				return err
 			}
@@ -207,7 +207,7 @@ func TestEachBatchOfTokensIsIssuedOnceThoughEveryWriteTimesOut(t *testing.T) {
 	for i := range 300 {
 		request.Names = append(request.Names, fmt.Sprint("bus ", i))
 	}
-	answer, err := faulty.Once(t.Context(), catalogue.Order{}, func(ctx context.Context) (any, error) { return faulty.IssueTokens(ctx, request) })
+	answer, err := faulty.Commands.Once(t.Context(), catalogue.Order{}, func(ctx context.Context) (any, error) { return faulty.Credentials.IssueTokens(ctx, request) })
 	require.NoError(t, err)
 	var logged []string
 	for _, action := range actionsIn(t, c) {

@@ -31,7 +31,7 @@ const (
 // committedFiles keep the versions that a node has seen apart from etcd's files, which a rejoin replaces.
 type committedFiles struct {
 	path, notesDir string
-	// calls guards the mirror's notes, and side the keeper's work.
+	// calls guards the mirror's notes, and side the maintainer's work.
 	calls *diskcall.Guard
 	side  sideFiles
 	// writing keeps a note from being listed before it is whole.

@@ -20,9 +20,9 @@ import (
 func TestAnEmbargoOutlivesAPurgeAndABurial(t *testing.T) {
 	t.Parallel()
 	c, records, _ := withFaultyCatalogue(t)
-	purgeAndBury := func() {
+	purgeAndCompact := func() {
 		purge(t, c, "film")
-		_, err := records.Bury(t.Context())
+		_, err := records.Library.CompactPurged(t.Context())
 		require.NoError(t, err)
 	}
 	releaseOf(t, c, "film", objectsOf(1), from(nextYear))
@@ -31,12 +31,12 @@ func TestAnEmbargoOutlivesAPurgeAndABurial(t *testing.T) {
 		return c.Publish(origintest.Draft("film", seed, 1, 10)).StateAt(time.Now())
 	}
 	require.Equal(t, originapi.NotYetLicensed, stateOfNext(2))
-	purgeAndBury()
+	purgeAndCompact()
 	require.Equal(t, originapi.NotYetLicensed, stateOfNext(3))
 
 	_, objects := origintest.Draft("film", 3, 1, 10)
 	releaseOf(t, c, "film", objects, from(time.Time{}))
-	purgeAndBury()
+	purgeAndCompact()
 	require.Equal(t, originapi.Live, stateOfNext(4), "a date that was lifted stays so")
 }
 

@@ -10,7 +10,6 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -45,18 +44,24 @@ func readerOf(r *http.Request, guard *wire.Guard) (reader, error) {
 
 func (who reader) isTrusted() bool { return who.isStaff || who.Keeper }
 
+// passChecker checks a pass's signature and its life. It needs no catalogue.
+type passChecker struct {
+	clock  *majorityClock
+	config *Config
+}
+
 // passOf gives what a reader's pass says, if that is within its life.
-func (n *Node) passOf(who reader) (lookup originapi.Lookup, isGood bool) {
+func (p *passChecker) passOf(who reader) (lookup originapi.Lookup, isGood bool) {
 	if len(who.Pass) == 0 {
 		return lookup, false
 	}
-	lookup, err := who.Pass.Verify(n.config.Authority.Bundle)
-	return lookup, err == nil && lookup.IsGoodAt(n.clock.read().latest)
+	lookup, err := who.Pass.Verify(p.config.Authority.Bundle)
+	return lookup, err == nil && lookup.IsGoodAt(p.clock.read().latest)
 }
 
-func (n *Node) clocksDifferOnPass(who reader) bool {
-	present := n.clock.read()
-	lookup, err := who.Pass.Verify(n.config.Authority.Bundle)
+func (p *passChecker) clocksDifferOnPass(who reader) bool {
+	present := p.clock.read()
+	lookup, err := who.Pass.Verify(p.config.Authority.Bundle)
 	return err == nil && lookup.IsGoodAt(present.earliest) != lookup.IsGoodAt(present.latest)
 }
 
@@ -80,7 +85,7 @@ type accessControl struct {
 
 func (a *accessControl) hasPassFor(who reader, version catalogue.TitleVersion) bool {
 	pass, isGood := a.passOf(who)
-	begun, _ := a.catalogue.VersionOf(pass.Manifest)
+	begun, _ := a.catalogue.Library.VersionOf(pass.Manifest)
 	return isGood && begun.Manifest == version.Manifest
 }
 
@@ -99,7 +104,7 @@ func (a *accessControl) mirrorAllows(who reader, version catalogue.TitleVersion)
 
 // mayHave gives the version of a manifest, or errClosed, or why the node can't know. Only a view that has begun needs no majority.
 func (a *accessControl) mayHave(ctx context.Context, who reader, manifest title.Hash) (catalogue.TitleVersion, error) {
-	version, exists := a.catalogue.VersionOf(manifest)
+	version, exists := a.catalogue.Library.VersionOf(manifest)
 	if !exists || !a.mirrorAllows(who, version) {
 		return version, errClosed
 	}
@@ -118,7 +123,7 @@ func (a *accessControl) mayHave(ctx context.Context, who reader, manifest title.
 			return version, err
 		}
 	}
-	version, exists = a.catalogue.VersionOf(manifest)
+	version, exists = a.catalogue.Library.VersionOf(manifest)
 	if !exists || !a.mirrorAllows(who, version) {
 		return version, errClosed
 	}
@@ -150,7 +155,7 @@ func (a *accessControl) withCurrentMirror(ctx context.Context, who reader, try f
 // versionFor gives the version that has a track, or errClosed.
 func (a *accessControl) versionFor(ctx context.Context, who reader, id chunk.TrackID) (version catalogue.TitleVersion, err error) {
 	err = a.withCurrentMirror(ctx, who, func() error {
-		manifest, _ := a.catalogue.ManifestOf(id)
+		manifest, _ := a.catalogue.Library.ManifestOf(id)
 		version, err = a.mayHave(ctx, who, manifest)
 		return err
 	})
@@ -223,7 +228,7 @@ func (a *accessControl) checkChunk(r *http.Request, hash title.Hash) error {
 		return nil
 	}
 	has := func(manifest title.Hash) (bool, error) {
-		version, exists := a.catalogue.VersionOf(manifest)
+		version, exists := a.catalogue.Library.VersionOf(manifest)
 		if !exists || !a.mirrorAllows(who, version) {
 			return false, nil
 		}
@@ -237,7 +242,7 @@ func (a *accessControl) checkChunk(r *http.Request, hash title.Hash) error {
 	return a.withCurrentMirror(ctx, who, func() (err error) {
 		var found bool
 		if who.Track != 0 {
-			manifest, _ := a.catalogue.ManifestOf(who.Track)
+			manifest, _ := a.catalogue.Library.ManifestOf(who.Track)
 			found, err = has(manifest)
 		} else {
 			found, err = a.finder.find(ctx, r.RemoteAddr, func() []title.Hash { return a.catalogue.Roots(catalogue.Titles) }, has)
@@ -259,7 +264,7 @@ func (n *Node) checkChunkAlone(r *http.Request, hash title.Hash) error {
 	if !hasPass {
 		return errClosed
 	}
-	found, err := n.hasChunk(r.Context(), manifest, hash)
+	found, err := n.chunks.hasChunk(r.Context(), manifest, hash)
 	if err == nil && !found {
 		return errClosed
 	}
@@ -268,7 +273,7 @@ func (n *Node) checkChunkAlone(r *http.Request, hash title.Hash) error {
 
 // passedManifest gives the manifest that a reader's pass is good for, as far as a node with no catalogue can tell.
 func (n *Node) passedManifest(ctx context.Context, who reader) (manifest title.Hash, isGood bool) {
-	pass, isGood := n.passOf(who)
+	pass, isGood := n.passes.passOf(who)
 	if !isGood || n.list.IsLost() {
 		return manifest, false
 	}
@@ -277,16 +282,4 @@ func (n *Node) passedManifest(ctx context.Context, who reader) (manifest title.H
 		return manifest, false
 	}
 	return pass.Manifest, !n.list.Ends(pass.Grant(known.Tracks[0].ID))
-}
-
-// hasChunk reports whether a manifest names a chunk. One that is lost names none.
-func (n *Node) hasChunk(ctx context.Context, manifest, hash title.Hash) (bool, error) {
-	has, err := n.outlines.Has(ctx, manifest, hash)
-	if blob.Lost(err) {
-		return false, nil
-	}
-	if has && n.stores.packed != nil {
-		_ = n.stores.packed.Learn(ctx, manifest) // Failing that, the read waits for the whole index.
-	}
-	return has, err
 }

@@ -39,8 +39,8 @@ type examiner struct {
 func (x *examiner) examineTitles(ctx context.Context) {
 	done := map[title.Hash]bool{}
 	for running := true; running; running = pause.For(ctx, examineGap) {
-		maps.DeleteFunc(done, func(manifest title.Hash, _ bool) bool { return !x.catalogue.HasManifest(manifest) })
-		titles, changed := x.catalogue.Titles()
+		maps.DeleteFunc(done, func(manifest title.Hash, _ bool) bool { return !x.catalogue.Library.HasManifest(manifest) })
+		titles, changed := x.catalogue.Library.Titles()
 		slices.SortStableFunc(titles, func(a, b originapi.Title) int { return cmp.Compare(b.Forecast, a.Forecast) })
 		var again <-chan time.Time
 		for _, entry := range titles {
@@ -69,7 +69,7 @@ func (x *examiner) examineTitles(ctx context.Context) {
 // examines reports whether a title is in this node's share, and has tracks enough for a ladder.
 func (x *examiner) examines(entry originapi.Title) bool {
 	turn := crc32.ChecksumIEEE([]byte(entry.Name)) % uint32(len(x.group.All))
-	return x.group.All[turn] == x.group.Self && len(x.catalogue.Tracks(entry)) > 1
+	return x.group.All[turn] == x.group.Self && len(x.catalogue.Library.Tracks(entry)) > 1
 }
 
 func (x *examiner) examine(ctx context.Context, entry originapi.Title) error {
@@ -114,15 +114,15 @@ func (x *examiner) examine(ctx context.Context, entry originapi.Title) error {
 // that has been replaced meanwhile.
 func (x *examiner) amend(ctx context.Context, entry originapi.Title, manifest title.Object) error {
 	return x.catalogue.Update(ctx, func() error {
-		current := x.catalogue.Title(entry.Name)
+		current := x.catalogue.Library.Title(entry.Name)
 		if current.Manifest != entry.Manifest {
 			return nil
 		}
-		edit, err := x.catalogue.Edit(originapi.Change{Name: entry.Name, Changes: current.Changes})
+		edit, err := x.catalogue.Library.Edit(originapi.Change{Name: entry.Name, Changes: current.Changes})
 		if err != nil {
 			return err
 		}
-		fence := x.catalogue.Fence(catalogue.Titles)
+		fence := x.catalogue.Shelves.Fence(catalogue.Titles)
 		err = secure(ctx, x.titles, fence, manifest)
 		if err != nil {
 			return err

@@ -48,7 +48,7 @@ func (w *forkWatch) check(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", w.files.notesDir, err)
 	}
-	now := w.catalogue.Committed()
+	now := w.catalogue.Library.Committed()
 	var superseded []string
 	for path, noted := range notes {
 		err := w.setAllAside(ctx, noted)
@@ -76,7 +76,7 @@ func (w *forkWatch) check(ctx context.Context) error {
 // hasLater reports whether a note has a version that the mirror took in only after some time.
 func (w *forkWatch) hasLater(noted, then catalogue.Committed) bool {
 	for manifest := range noted.Rows {
-		if then.Rows[manifest] == "" && w.catalogue.HasManifest(manifest) {
+		if then.Rows[manifest] == "" && w.catalogue.Library.HasManifest(manifest) {
 			return true
 		}
 	}
@@ -84,14 +84,14 @@ func (w *forkWatch) hasLater(noted, then catalogue.Committed) bool {
 }
 
 func (w *forkWatch) setAllAside(ctx context.Context, seen catalogue.Committed) error {
-	if len(w.catalogue.Vanished(seen)) == 0 {
+	if len(w.catalogue.Library.Vanished(seen)) == 0 {
 		return nil
 	}
 	err := w.catalogue.Sync(ctx)
 	if err != nil {
 		return err
 	}
-	for _, manifest := range w.catalogue.Vanished(seen) {
+	for _, manifest := range w.catalogue.Library.Vanished(seen) {
 		err := w.setAside(w.issuer.asItself(ctx), manifest)
 		if blob.Lost(err) && !blob.MayPass(err) {
 			w.config.Log.Error("an acknowledged version has left the catalogue with no purge, and is lost", "version", seen.Rows[manifest], "error", err)
@@ -116,10 +116,10 @@ func (w *forkWatch) setAside(ctx context.Context, digest title.Hash) error {
 	w.config.Log.Error("an acknowledged version has left the catalogue with no purge", "title", manifest.Name, "version", manifest.Version, "kept as", name)
 	manifest.Name = name
 	return w.catalogue.Update(ctx, func() error {
-		if w.catalogue.Named(name).Changes > 0 { // Another node has, or an earlier attempt.
+		if w.catalogue.Library.Named(name).Changes > 0 { // Another node has, or an earlier attempt.
 			return nil
 		}
-		edit, err := w.catalogue.Edit(originapi.Change{Name: name})
+		edit, err := w.catalogue.Library.Edit(originapi.Change{Name: name})
 		if err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (w *forkWatch) setAside(ctx context.Context, digest title.Hash) error {
 		if err != nil {
 			return err
 		}
-		fence := w.catalogue.Fence(catalogue.Titles)
+		fence := w.catalogue.Shelves.Fence(catalogue.Titles)
 		err = secure(ctx, w.titles, fence, renamed)
 		if err != nil {
 			return err

@@ -40,16 +40,12 @@ func (n *Node) fullDiskHandler() http.Handler {
 	return mux
 }
 
-func (n *Node) openChunk(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-	return n.gates.read(ctx, n.titles, hash)
-}
-
 func (n *Node) openUnlistedChunk(r *http.Request, hash title.Hash) (io.ReadSeekCloser, error) {
 	err := n.checkChunkAlone(r, hash)
 	if err != nil {
 		return nil, err
 	}
-	return n.openChunk(r.Context(), hash)
+	return n.chunks.openChunk(r.Context(), hash)
 }
 
 // openUnlistedBlob has no catalogue to tell a manifest from a chunk, so it goes by the bytes. Nor can it tell whether
@@ -65,7 +61,7 @@ func (n *Node) openUnlistedBlob(r *http.Request, hash title.Hash) (io.ReadSeekCl
 	if !mayHave {
 		return n.gates.read(ctx, n.blobs, hash)
 	}
-	encoded, err := blob.ReadAll(n.openChunk(ctx, hash))
+	encoded, err := blob.ReadAll(n.chunks.openChunk(ctx, hash))
 	if err != nil {
 		return n.gates.read(ctx, n.blobs, hash)
 	}

@@ -36,7 +36,7 @@ type rootsPack struct {
 	s3.Pack
 }
 
-func (c *bucketCustodian) newGarbage(names ...title.Hash) *garbage {
+func (c *bucketBackend) newGarbage(names ...title.Hash) *garbage {
 	return &garbage{
 		catalogue: c.catalogue, name: c.name, stores: c.stores, tracks: c.tracks,
 		names: setOf(names), seen: map[title.Hash]bool{}, inPacks: map[title.Hash][]rootsPack{},
@@ -163,7 +163,7 @@ func (g *garbage) keepFor(ctx context.Context, root title.Hash, chunks []title.C
 		return nil
 	}
 	err := g.catalogue.Sync(ctx)
-	if err != nil || !g.catalogue.HasManifest(root) {
+	if err != nil || !g.catalogue.Library.HasManifest(root) {
 		return err
 	}
 	for _, c := range chunks {

@@ -38,16 +38,16 @@ type shortfall struct {
 }
 
 // heal copies from the peers whatever this node lacks.
-func (k *keeper) heal(ctx context.Context) {
+func (m *maintainer) heal(ctx context.Context) {
 	short := shortfall{lost: map[title.Hash]bool{}}
 	var cause error
-	unchecked := k.unchecked(slices.DeleteFunc(k.catalogue.Roots(k.name), k.custodian.wasWhole))
+	unchecked := m.unchecked(slices.DeleteFunc(m.catalogue.Roots(m.name), m.backend.wasWhole))
 	if len(unchecked) > 0 {
-		k.shelf.Arrivals.Await(ctx)
+		m.shelf.Arrivals.Await(ctx)
 	}
 	for roots := range slices.Chunk(unchecked, rootsAtOnce) {
-		lacking, err := k.healRoots(ctx, roots)
-		err = k.blameOutage(ctx, err)
+		lacking, err := m.healRoots(ctx, roots)
+		err = m.blameOutage(ctx, err)
 		if errors.Is(err, errUnstored) {
 			short.unstored, short.storeErr = short.unstored+len(lacking), err
 		} else {
@@ -55,49 +55,49 @@ func (k *keeper) heal(ctx context.Context) {
 			cause = cmp.Or(cause, err)
 		}
 	}
-	before := k.lacks()
-	k.shortfall.Store(&short)
-	k.tellLosses(short.lost, unchecked)
+	before := m.lacks()
+	m.shortfall.Store(&short)
+	m.tellLosses(short.lost, unchecked)
 	lostRoots := slices.DeleteFunc(slices.Clone(unchecked), func(root title.Hash) bool { return !short.lost[root] })
-	k.shelf.JudgeLosses(ctx, setOf(lostRoots)) // This node may have to lead or publish without them.
+	m.shelf.JudgeLosses(ctx, setOf(lostRoots)) // This node may have to lead or publish without them.
 	if len(short.lost) > 0 && len(short.lost) != len(before.lost) && ctx.Err() == nil {
-		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", len(short.lost), "error", k.whyLost(ctx, short.lost, cause))
+		m.config.Log.Error("objects are missing here", "shelf", m.name, "objects", len(short.lost), "error", m.whyLost(ctx, short.lost, cause))
 	}
 	if short.unstored > 0 && short.unstored != before.unstored && ctx.Err() == nil {
-		k.config.Log.Error("can't heal", "shelf", k.name, "objects", short.unstored, "error", short.storeErr)
+		m.config.Log.Error("can't heal", "shelf", m.name, "objects", short.unstored, "error", short.storeErr)
 	}
 }
 
 // whyLost gives a heal's failure, if it had one. Otherwise it asks after one of the objects, since a disk may only hang.
-func (k *keeper) whyLost(ctx context.Context, lost map[title.Hash]bool, failure error) error {
+func (m *maintainer) whyLost(ctx context.Context, lost map[title.Hash]bool, failure error) error {
 	if failure != nil {
 		return failure
 	}
 	sample := slices.Collect(maps.Keys(lost))[0]
-	return cmp.Or(k.shelf.ConfirmLost(ctx, sample), errNoCopy)
+	return cmp.Or(m.shelf.ConfirmLost(ctx, sample), errNoCopy)
 }
 
 // lacks gives what the last heal left.
-func (k *keeper) lacks() shortfall { return *cmp.Or(k.shortfall.Load(), &shortfall{}) }
+func (m *maintainer) lacks() shortfall { return *cmp.Or(m.shortfall.Load(), &shortfall{}) }
 
 func (s shortfall) objects() int { return len(s.lost) + s.unstored }
 
 // healRoots returns the objects that are still lacking, and notes the roots that lack none.
-func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (map[title.Hash]bool, error) {
+func (m *maintainer) healRoots(ctx context.Context, roots []title.Hash) (map[title.Hash]bool, error) {
 	objects := make([]title.Chunk, len(roots))
 	for i, root := range roots {
 		objects[i].Hash = root
 	}
-	lacking, cause := k.fetchLacking(ctx, objects)
+	lacking, cause := m.fetchLacking(ctx, objects)
 	leavesOf := map[title.Hash][]title.Chunk{}
 	objects = nil
 	for _, root := range roots {
-		leaves, err := k.leaves(ctx, root) // That also keeps an outline from hiding a lost manifest.
+		leaves, err := m.leaves(ctx, root) // That also keeps an outline from hiding a lost manifest.
 		if lacking[root] || errors.Is(err, errPurged) {
 			continue
 		}
-		if err == nil && k.damageSeen {
-			err = k.readIfDamaged(ctx, leaves)
+		if err == nil && m.damageSeen {
+			err = m.readIfDamaged(ctx, leaves)
 		}
 		if err != nil {
 			lacking[root], cause = true, cmp.Or(cause, err)
@@ -105,32 +105,32 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (map[title.H
 		}
 		leavesOf[root], objects = leaves, append(objects, leaves...)
 	}
-	lackingLeaves, err := k.fetchLacking(ctx, objects)
+	lackingLeaves, err := m.fetchLacking(ctx, objects)
 	var whole []title.Hash
 	for root, leaves := range leavesOf {
 		if !slices.ContainsFunc(leaves, func(c title.Chunk) bool { return lackingLeaves[c.Hash] }) {
 			whole = append(whole, root)
 		}
 	}
-	k.custodian.foundWhole(ctx, whole)
+	m.backend.foundWhole(ctx, whole)
 	maps.Copy(lacking, lackingLeaves)
 	return lacking, errors.Join(cause, err)
 }
 
 // readIfDamaged reads all of a title's chunks if one is lacking. They were written side by side, so
 // damage to one has often reached others.
-func (k *keeper) readIfDamaged(ctx context.Context, chunks []title.Chunk) error {
-	lacking, err := blob.Lacking(ctx, k.shelf.Store, chunks)
+func (m *maintainer) readIfDamaged(ctx context.Context, chunks []title.Chunk) error {
+	lacking, err := blob.Lacking(ctx, m.shelf.Store, chunks)
 	if err != nil || len(lacking) == 0 {
 		return err
 	}
-	return k.shelf.CheckHere(ctx, title.Hashes(chunks))
+	return m.shelf.CheckHere(ctx, title.Hashes(chunks))
 }
 
 // fetchLacking stores those of the objects that this node lacks, and returns the ones that it could not.
-func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[title.Hash]bool, error) {
-	absent, err := blob.Lacking(ctx, k.shelf.Store, objects)
-	if disk, local := k.shelf.Store.(*blob.Disk); local {
+func (m *maintainer) fetchLacking(ctx context.Context, objects []title.Chunk) (map[title.Hash]bool, error) {
+	absent, err := blob.Lacking(ctx, m.shelf.Store, objects)
+	if disk, local := m.shelf.Store.(*blob.Disk); local {
 		absent = slices.DeleteFunc(absent, func(object title.Chunk) bool { return disk.ReadsAgain(ctx, object.Hash) })
 	}
 	if err != nil {
@@ -150,14 +150,14 @@ func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[t
 	group.SetLimit(fetchesAtOnce)
 	for batch := range title.Batches(absent) {
 		group.Go(func() error {
-			found, err := k.shelf.Fetch(ctx, title.Hashes(batch))
+			found, err := m.shelf.Fetch(ctx, title.Hashes(batch))
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if err := k.shelf.Store.Put(ctx, found); err != nil {
-				return fmt.Errorf("%s %w: %w", k.group.Self.Name, errUnstored, err)
+			if err := m.shelf.Store.Put(ctx, found); err != nil {
+				return fmt.Errorf("%s %w: %w", m.group.Self.Name, errUnstored, err)
 			}
-			k.metrics.healed.Add(float64(len(found)))
+			m.metrics.healed.Add(float64(len(found)))
 			mu.Lock()
 			defer mu.Unlock()
 			for _, object := range found {
@@ -173,13 +173,13 @@ func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[t
 
 // blameOutage marks a heal's failure as the store's own while the whole bucket can't be read, which loses nothing.
 // What a bucket refuses while it gives its owner's note has to be mended.
-func (k *keeper) blameOutage(ctx context.Context, err error) error {
-	if err == nil || k.config.S3 == nil || errors.Is(err, errUnstored) {
+func (m *maintainer) blameOutage(ctx context.Context, err error) error {
+	if err == nil || m.config.S3 == nil || errors.Is(err, errUnstored) {
 		return err
 	}
-	_, outage := k.stores.bucket().Note(ctx, noteOwner)
+	_, outage := m.stores.bucket().Note(ctx, noteOwner)
 	if outage == nil {
 		return err
 	}
-	return fmt.Errorf("%s %w, or tell which it has: %w", k.group.Self.Name, errUnstored, outage)
+	return fmt.Errorf("%s %w, or tell which it has: %w", m.group.Self.Name, errUnstored, outage)
 }

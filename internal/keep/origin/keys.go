@@ -39,7 +39,7 @@ func (c *credentialIssuer) renew(r *http.Request, certificate []byte) ([]byte, e
 	}
 	defer c.gates.renewals.Leave()
 	// A tablet that leaves the access point's range meanwhile must be on record all the same.
-	renewed, err := c.catalogue.Renew(context.WithoutCancel(Acting(r).Context()), c.config.Authority, certificate)
+	renewed, err := c.catalogue.Credentials.Renew(context.WithoutCancel(Acting(r).Context()), c.config.Authority, certificate)
 	if wire.Status(err) != http.StatusForbidden {
 		return renewed, err
 	}
@@ -53,10 +53,10 @@ func (c *credentialIssuer) renew(r *http.Request, certificate []byte) ([]byte, e
 }
 
 // Holders implements Services.
-func (c *credentialIssuer) Holders() []originapi.Holder { return c.catalogue.Holders() }
+func (c *credentialIssuer) Holders() []originapi.Holder { return c.catalogue.Credentials.Holders() }
 
 func (c *credentialIssuer) holders(*http.Request) ([]originapi.Holder, error) {
-	return c.catalogue.Holders(), nil
+	return c.catalogue.Credentials.Holders(), nil
 }
 
 // checkKeys refuses keys that are not the cluster's. An earlier release put none on record, but its keys sealed the saved revocations.
@@ -65,11 +65,11 @@ func checkKeys(dir string, bundle *trust.Bundle, records *catalogue.Catalogue) e
 	saved, _ := diskcall.ReadRequired(path) // Without it there is only the record.
 	var list trust.RevocationList
 	isSealed := wire.CBOR.Unmarshal(saved, &list) == nil && list.Seal != nil
-	if !records.KnowsKeys() && isSealed && bundle.WithRetired().CheckSeal(&list) != nil {
+	if !records.Credentials.KnowsKeys() && isSealed && bundle.WithRetired().CheckSeal(&list) != nil {
 		return fmt.Errorf("this node's keys did not sign %s: give it this cluster's latest %s, or delete that file if the keys are right",
 			path, trust.AuthorityFile)
 	}
-	return records.CheckKeys(bundle)
+	return records.Credentials.CheckKeys(bundle)
 }
 
 // asItself has changes logged as the node's.
@@ -81,7 +81,7 @@ func (c *credentialIssuer) asItself(ctx context.Context) context.Context {
 func (c *credentialIssuer) recordKeys(ctx context.Context) {
 	ctx = c.asItself(ctx)
 	for {
-		err := errors.Join(c.catalogue.RecordKeyStep(ctx, c.config.Authority), c.catalogue.RecordEnrolled(ctx))
+		err := errors.Join(c.catalogue.Credentials.RecordKeyStep(ctx, c.config.Authority), c.catalogue.Credentials.RecordEnrolled(ctx))
 		if err == nil || !pause.For(ctx, settleWait) {
 			return
 		}
@@ -91,7 +91,7 @@ func (c *credentialIssuer) recordKeys(ctx context.Context) {
 
 func (c *credentialIssuer) enrol(r *http.Request, enrolment originapi.Enrolment) (certificate []byte, err error) {
 	err = c.gates.askEtcd(Acting(r).Context(), func(ctx context.Context) (err error) {
-		certificate, err = c.catalogue.Enrol(ctx, c.config.Authority, enrolment)
+		certificate, err = c.catalogue.Credentials.Enrol(ctx, c.config.Authority, enrolment)
 		return err
 	})
 	if err != nil {
@@ -102,10 +102,10 @@ func (c *credentialIssuer) enrol(r *http.Request, enrolment originapi.Enrolment)
 
 // IssueTokens implements Services.
 func (c *credentialIssuer) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
-	return c.catalogue.IssueTokens(ctx, request)
+	return c.catalogue.Credentials.IssueTokens(ctx, request)
 }
 
 // Revoke implements Services.
 func (c *credentialIssuer) Revoke(ctx context.Context, subjects ...originapi.Subject) error {
-	return c.catalogue.Revoke(ctx, c.config.Authority, subjects...)
+	return c.catalogue.Credentials.Revoke(ctx, c.config.Authority, subjects...)
 }

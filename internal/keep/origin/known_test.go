@@ -323,7 +323,7 @@ func TestKnownIssueAPurgeThatHasLeftTheListEndsNoView(t *testing.T) {
 	records.Present = func() (earliest, latest time.Time) {
 		return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
 	}
-	require.NoError(t, records.ForgetOldPurges(t.Context(), 0))
+	require.NoError(t, records.Library.ForgetOldPurges(t.Context(), 0))
 	require.NoError(t, records.Sync(t.Context()))
 
 	_, entries := records.Withheld.After(c.Authority, 0)

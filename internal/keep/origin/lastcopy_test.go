@@ -256,8 +256,8 @@ func TestAReliefSheltersAChunkThatItsPackHasLostSinceTheStep(t *testing.T) {
 	bucket.Set(packKey(film), packOf(film))
 	flipByte(bucket, packKey(film), 3500)
 	mirror, step := mirrorOf(t, c), []title.Hash{film[3].Hash}
-	require.NoError(t, mirror.Sweep(catalogue.Titles, "origin9").Begin(t.Context(), step))
-	require.Eventually(t, func() bool { return len(mirror.Fence(catalogue.Titles).Against(step)) == 0 }, origintest.Patience, packPause)
+	require.NoError(t, mirror.Shelves.Sweep(catalogue.Titles, "origin9").Begin(t.Context(), step))
+	require.Eventually(t, func() bool { return len(mirror.Shelves.Fence(catalogue.Titles).Against(step)) == 0 }, origintest.Patience, packPause)
 	bucket.Set(looseKeys+film[3].Hash.String(), nil)
 	requirePlays(t, c, "film", film, 0)
 }

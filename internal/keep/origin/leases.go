@@ -174,10 +174,10 @@ func (l *lessor) forgetFormerTerms(ctx context.Context) {
 // PassTerms is part of Host.
 func (l *lessor) PassTerms() originapi.PassTerms {
 	c := l.catalogue
-	sincePurge := time.Since(c.LastPurge())
+	sincePurge := time.Since(c.Library.LastPurge())
 	now := l.clock.read().latest
 	purged := now.Add(-sincePurge)
-	terms := originapi.PassTerms{Now: now.Unix(), Purged: purged.Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Lineage()}
+	terms := originapi.PassTerms{Now: now.Unix(), Purged: purged.Unix(), Leases: c.Leases.Term() > 0, Era: c.Era(), Lineage: c.Library.Lineage()}
 	if terms.Leases {
 		terms.Opened = l.lastOpening()
 	}

@@ -54,7 +54,7 @@ func (b *titleBrowser) serveTitles(w http.ResponseWriter, r *http.Request) error
 // oneTitle gives a title's entry as the listing has it.
 func (b *titleBrowser) oneTitle(r *http.Request) (originapi.Title, error) {
 	name := r.URL.Query().Get("name")
-	entry := b.catalogue.Named(name)
+	entry := b.catalogue.Library.Named(name)
 	if IsForMonitor(r) && entry.IsUnderEmbargoAt(b.clock.read().earliest) {
 		entry = originapi.Title{Name: name, State: originapi.Unknown}
 	}
@@ -85,7 +85,7 @@ func (b *titleBrowser) listTitles(forecasts *Forecasts) (_ []byte, err error) {
 
 // titlesWith is the catalogue's Titles, with the operators' forecasts.
 func (b *titleBrowser) titlesWith(forecasts *Forecasts) ([]originapi.Title, <-chan struct{}) {
-	titles, changed := b.catalogue.Titles()
+	titles, changed := b.catalogue.Library.Titles()
 	for i := range titles {
 		titles[i].ForecastOverride = forecasts.Of(titles[i].Name)
 	}

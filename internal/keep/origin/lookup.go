@@ -50,7 +50,7 @@ func (s *lookupServer) serveLookup(w http.ResponseWriter, r *http.Request) error
 // syncTitle brings up to date one title, the tablets' settings, and whether the caller is revoked. A node whose
 // partner is away can do that with no majority.
 func (s *lookupServer) syncTitle(ctx context.Context, name string, caller trust.Identity) error {
-	if s.syncer.syncAlone(ctx, s.hooks.TabletSettings.withKey(s.catalogue.KeyOf(name), s.catalogue.RevocationKey(caller))...) {
+	if s.syncer.syncAlone(ctx, s.hooks.TabletSettings.withKey(s.catalogue.Library.KeyOf(name), s.catalogue.Credentials.RevocationKey(caller))...) {
 		return nil
 	}
 	return s.catalogue.Sync(ctx)
@@ -66,16 +66,16 @@ func (s *lookupServer) answerLookup(w http.ResponseWriter, r *http.Request, name
 	if err != nil {
 		return err
 	}
-	entry, present := s.catalogue.Title(name), s.clock.read()
+	entry, present := s.catalogue.Library.Title(name), s.clock.read()
 	if entry.StateAt(present.earliest) != entry.StateAt(present.latest) {
 		return errClocksDiffer
 	}
 	now := present.earliest // A pass that is dated ahead would outlast its life, and a purge.
 	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: list.Era, List: list, Settings: settings}
-	lookup.Oldest, lookup.PurgedInEra = s.catalogue.Oldest(name), s.catalogue.PurgedInEra(name)
+	lookup.Oldest, lookup.PurgedInEra = s.catalogue.Library.Oldest(name), s.catalogue.Library.PurgedInEra(name)
 	if lookup.State == originapi.Live {
 		lookup.Manifest = entry.Manifest
-		tracks := s.catalogue.Tracks(entry)
+		tracks := s.catalogue.Library.Tracks(entry)
 		if len(tracks) <= originapi.MaxPassTracks {
 			lookup.Tracks = tracks
 		}

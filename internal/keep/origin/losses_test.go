@@ -151,7 +151,7 @@ func TestARestartHidesNoLostChunk(t *testing.T) {
 	require.Error(t, err)
 	awaitLost(t, c, 1)
 	other := publish(c, "other", 2)
-	purge(t, c, "other") // Its sweep shows that the keeper has gone round once more.
+	purge(t, c, "other") // Its sweep shows that the maintainer has gone round once more.
 	require.Eventually(t, func() bool { return len(copiesOnDisks(c, other[0])) == 0 }, origintest.Patience, packPause)
 
 	c.Stop(0)

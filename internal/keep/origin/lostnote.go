@@ -29,14 +29,14 @@ type lostNote struct {
 }
 
 // openLostNote gives the shelf its verdicts back, but for those from before a salvage: that node may have missed a mend.
-func (k *keeper) openLostNote(ctx context.Context) *lostNote {
+func (m *maintainer) openLostNote(ctx context.Context) *lostNote {
 	n := &lostNote{
-		shelf:    k.shelf,
-		lost:     readHashFile(ctx, k.sideFiles, filepath.Join(k.config.Dir, lostPrefix+string(k.name))),
-		verdicts: readHashFile(ctx, k.sideFiles, filepath.Join(k.config.Dir, verdictsPrefix+string(k.name))),
+		shelf:    m.shelf,
+		lost:     readHashFile(ctx, m.sideFiles, filepath.Join(m.config.Dir, lostPrefix+string(m.name))),
+		verdicts: readHashFile(ctx, m.sideFiles, filepath.Join(m.config.Dir, verdictsPrefix+string(m.name))),
 	}
-	if !k.blobStore.Salvaged() {
-		k.shelf.RecallVerdicts(n.verdicts.noted)
+	if !m.blobStore.Salvaged() {
+		m.shelf.RecallVerdicts(n.verdicts.noted)
 	}
 	return n
 }

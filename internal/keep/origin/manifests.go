@@ -43,7 +43,7 @@ type manifestReader struct {
 // tracksOf gives a manifest's tracks, or errPurged. It goes by the catalogue's IDs, which are hashes of the tracks,
 // and so trusts nothing that is saved here.
 func (m *manifestReader) tracksOf(ctx context.Context, manifest title.Hash) (tracks []*title.Track, err error) {
-	version, exists := m.catalogue.VersionOf(manifest)
+	version, exists := m.catalogue.Library.VersionOf(manifest)
 	if !exists {
 		return nil, errPurged
 	}
@@ -66,12 +66,12 @@ func (m *manifestReader) tracksOf(ctx context.Context, manifest title.Hash) (tra
 // checkManifest reads a manifest's bytes, so that its outline can't hide their loss. Its errors include errPurged.
 func (m *manifestReader) checkManifest(ctx context.Context, manifest title.Hash) error {
 	_, err := m.titles.Read(ctx, manifest)
-	version, exists := m.catalogue.VersionOf(manifest)
+	version, exists := m.catalogue.Library.VersionOf(manifest)
 	if !exists {
 		return errPurged
 	}
 	if blob.Lost(err) && m.outlines.Forget(ctx, manifest, version.Tracks) {
-		m.catalogue.Relist()
+		m.catalogue.Library.Relist()
 	}
 	if err != nil {
 		return fmt.Errorf("manifest %s: %w", manifest, err)
@@ -102,7 +102,7 @@ func (m *manifestReader) isInNoVersion(r *http.Request, hash title.Hash) bool {
 	}
 	all := func() []title.Hash { return m.catalogue.Roots(catalogue.Titles) }
 	has := func(manifest title.Hash) (bool, error) {
-		if !m.catalogue.HasManifest(manifest) {
+		if !m.catalogue.Library.HasManifest(manifest) {
 			return false, nil
 		}
 		return m.outlines.Has(ctx, manifest, hash)
@@ -115,15 +115,15 @@ func (m *manifestReader) isInNoVersion(r *http.Request, hash title.Hash) bool {
 func (m *manifestReader) keepOutlines(ctx context.Context) {
 	var tidied time.Time
 	for running := true; running; running = pause.For(ctx, tidyEvery) {
-		purged, kept := m.catalogue.LastPurge(), map[title.Hash][]chunk.TrackID{}
+		purged, kept := m.catalogue.Library.LastPurge(), map[title.Hash][]chunk.TrackID{}
 		for _, manifest := range m.catalogue.Roots(catalogue.Titles) {
-			_, _ = m.outlines.Outline(ctx, manifest) // The keeper tells of one that can't be read.
+			_, _ = m.outlines.Outline(ctx, manifest) // The maintainer tells of one that can't be read.
 		}
 		if purged.Equal(tidied) {
 			continue
 		}
 		for _, manifest := range m.catalogue.Roots(catalogue.Titles) {
-			version, _ := m.catalogue.VersionOf(manifest)
+			version, _ := m.catalogue.Library.VersionOf(manifest)
 			kept[manifest] = version.Tracks
 		}
 		m.outlines.Keep(ctx, kept)
@@ -136,7 +136,7 @@ func (m *manifestReader) Catalogue(ctx context.Context) ([]Listing, <-chan struc
 	if err := m.syncer.SyncCatalogue(ctx); err != nil {
 		return nil, nil, err
 	}
-	titles, changed := m.catalogue.Titles()
+	titles, changed := m.catalogue.Library.Titles()
 	listings := make([]Listing, len(titles))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -150,7 +150,7 @@ func (m *manifestReader) Catalogue(ctx context.Context) ([]Listing, <-chan struc
 			defer cancel()
 			read, err := m.outlines.Outline(ctx, entry.Manifest)
 			if blob.Lost(err) {
-				listings[i] = Listing{Title: entry, Unreadable: m.catalogue.Tracks(entry)}
+				listings[i] = Listing{Title: entry, Unreadable: m.catalogue.Library.Tracks(entry)}
 				return nil
 			} else if err != nil {
 				return fmt.Errorf("title %q: %w", entry.Name, err)
@@ -167,13 +167,13 @@ func (m *manifestReader) Catalogue(ctx context.Context) ([]Listing, <-chan struc
 
 // Track implements Services.
 func (m *manifestReader) Track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
-	digest, known := m.catalogue.ManifestOf(id)
+	digest, known := m.catalogue.Library.ManifestOf(id)
 	if !known { // The mirror may be a moment behind.
 		err := m.gates.askEtcd(ctx, m.catalogue.Sync)
 		if err != nil {
 			return nil, err
 		}
-		digest, known = m.catalogue.ManifestOf(id)
+		digest, known = m.catalogue.Library.ManifestOf(id)
 	}
 	if known {
 		track, err := m.outlines.Track(ctx, digest, id)
@@ -187,6 +187,6 @@ func (m *manifestReader) Track(ctx context.Context, id chunk.TrackID) (*title.Tr
 
 // Purged implements Services.
 func (m *manifestReader) Purged(id chunk.TrackID) bool {
-	_, known := m.catalogue.ManifestOf(id)
+	_, known := m.catalogue.Library.ManifestOf(id)
 	return !known
 }

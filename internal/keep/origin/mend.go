@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// cityWait bounds one round of fetching from access points, since the keeper does nothing else meanwhile.
+	// cityWait bounds one round of fetching from access points, since the maintainer does nothing else meanwhile.
 	cityWait = time.Minute
 	// cityRest follows a round that has brought nothing.
 	cityRest = 10 * time.Second
@@ -44,38 +44,38 @@ func (h *Hooks) setLosses(lost []lostChunk, unchecked []chunk.TrackID) {
 }
 
 // mendFromCity stores the lost chunks that access points still have. The other nodes then heal from this one.
-func (k *keeper) mendFromCity(ctx context.Context) {
-	hasHealed := k.shortfall.Load() != nil
-	if k.name != catalogue.Titles || k.hooks.FromCity == nil || !hasHealed {
+func (m *maintainer) mendFromCity(ctx context.Context) {
+	hasHealed := m.shortfall.Load() != nil
+	if m.name != catalogue.Titles || m.hooks.FromCity == nil || !hasHealed {
 		return
 	}
 	round, cancel := context.WithTimeout(ctx, cityWait)
 	defer cancel()
-	lost, unchecked := k.lostChunks(round)
-	k.hooks.setLosses(lost, unchecked)
-	if len(lost) == 0 || time.Since(k.cityFailedAt) < cityRest {
+	lost, unchecked := m.lostChunks(round)
+	m.hooks.setLosses(lost, unchecked)
+	if len(lost) == 0 || time.Since(m.cityFailedAt) < cityRest {
 		return
 	}
-	mended := k.askCity(ctx, round, lost)
+	mended := m.askCity(ctx, round, lost)
 	if mended == 0 {
-		k.cityFailedAt = time.Now()
+		m.cityFailedAt = time.Now()
 		return
 	}
-	k.metrics.healed.Add(float64(mended))
-	k.config.Log.Info("mended lost chunks from access points", "chunks", mended)
+	m.metrics.healed.Add(float64(mended))
+	m.config.Log.Info("mended lost chunks from access points", "chunks", mended)
 }
 
 // askCity asks until the round ends.
-func (k *keeper) askCity(ctx, round context.Context, lost []lostChunk) (mended int) {
+func (m *maintainer) askCity(ctx, round context.Context, lost []lostChunk) (mended int) {
 	rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] }) // Those that stall must not use up every round.
 	for _, c := range lost {
-		data, err := k.hooks.FromCity(round, c.id, c.Chunk)
+		data, err := m.hooks.FromCity(round, c.id, c.Chunk)
 		if err != nil {
 			continue
 		}
-		err = k.shelf.Store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
+		err = m.shelf.Store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
 		if err != nil {
-			k.config.Log.Error("can't store a lost chunk that an access point has given", "error", err)
+			m.config.Log.Error("can't store a lost chunk that an access point has given", "error", err)
 			return mended
 		}
 		mended++
@@ -85,16 +85,16 @@ func (k *keeper) askCity(ctx, round context.Context, lost []lostChunk) (mended i
 
 // lostChunks finds what the last heal lacked in the tracks of the titles that are not whole, and the tracks that it may
 // have failed to check. One that no node can read is among those, since mending its manifest may show lost chunks.
-func (k *keeper) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked []chunk.TrackID) {
-	short := k.lacks()
+func (m *maintainer) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked []chunk.TrackID) {
+	short := m.lacks()
 	if short.objects() == 0 {
 		return nil, nil
 	}
-	lostEverywhere := k.shelf.VerdictsOn(short.lost)
-	for _, root := range k.unchecked(k.catalogue.Roots(k.name)) {
-		tracks, err := k.manifests.tracksOf(ctx, root)
+	lostEverywhere := m.shelf.VerdictsOn(short.lost)
+	for _, root := range m.unchecked(m.catalogue.Roots(m.name)) {
+		tracks, err := m.manifests.tracksOf(ctx, root)
 		if err != nil || short.unstored > 0 || short.lost[root] && !lostEverywhere[root] {
-			version, _ := k.catalogue.VersionOf(root) // One that has been purged has no tracks.
+			version, _ := m.catalogue.Library.VersionOf(root) // One that has been purged has no tracks.
 			unchecked = append(unchecked, version.Tracks...)
 		}
 		for _, track := range tracks {
@@ -116,17 +116,17 @@ func (h *storeHealth) serveLost(r *http.Request) ([]title.Hash, error) {
 			return nil, wire.Errorf(http.StatusServiceUnavailable, "%s can't read its bucket: %v", h.group.Self.Name, err)
 		}
 	}
-	told, judged := make([]replica.Losses, len(h.keepers)), make([]bool, len(h.keepers))
+	told, judged := make([]replica.Losses, len(h.maintainers)), make([]bool, len(h.maintainers))
 	var asking sync.WaitGroup
-	for i, k := range h.keepers {
-		asking.Go(func() { told[i] = k.shelf.PeersLosses(r.Context()) })
-		asking.Go(func() { judged[i] = k.awaitVerdict(r.Context()) })
+	for i, m := range h.maintainers {
+		asking.Go(func() { told[i] = m.shelf.PeersLosses(r.Context()) })
+		asking.Go(func() { judged[i] = m.awaitVerdict(r.Context()) })
 	}
 	asking.Wait()
 	lost := map[title.Hash]bool{}
-	for i, k := range h.keepers {
+	for i, m := range h.maintainers {
 		maps.Copy(lost, setOf(told[i].Objects))
-		maps.Copy(lost, k.lacks().lost)
+		maps.Copy(lost, m.lacks().lost)
 	}
 	if len(lost) == 0 && slices.Contains(judged, false) {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "%s is still finding out what it lacks", h.group.Self.Name)
@@ -134,16 +134,16 @@ func (h *storeHealth) serveLost(r *http.Request) ([]title.Hash, error) {
 	return slices.AppendSeq([]title.Hash{}, maps.Keys(lost)), nil
 }
 
-// awaitVerdict reports whether the keeper soon finds every root whole, or knows what it lacks.
-func (k *keeper) awaitVerdict(ctx context.Context) bool {
-	if shared, isBucket := k.custodian.(*bucketCustodian); isBucket {
+// awaitVerdict reports whether the maintainer soon finds every root whole, or knows what it lacks.
+func (m *maintainer) awaitVerdict(ctx context.Context) bool {
+	if shared, isBucket := m.backend.(*bucketBackend); isBucket {
 		shared.traceMisses(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, stateWait)
 	defer cancel()
-	roots := k.catalogue.Roots(k.name)
-	for k.lacks().objects() == 0 {
-		roots = k.unchecked(roots)
+	roots := m.catalogue.Roots(m.name)
+	for m.lacks().objects() == 0 {
+		roots = m.unchecked(roots)
 		if len(roots) == 0 {
 			break
 		}
@@ -151,21 +151,21 @@ func (k *keeper) awaitVerdict(ctx context.Context) bool {
 			return false
 		}
 	}
-	return k.config.S3 == nil || k.lacks().storeErr == nil
+	return m.config.S3 == nil || m.lacks().storeErr == nil
 }
 
 // mendBlobs puts on their own shelf those of an upload's objects that the catalogue keeps as blobs, or has written off.
 func (b *blobStore) mendBlobs(ctx context.Context, upload []title.Object) error {
 	var blobs []title.Object
 	for _, object := range upload {
-		if b.catalogue.IsWrittenOff(object.Hash) {
+		if b.catalogue.Shelves.IsWrittenOff(object.Hash) {
 			_, err := b.PutBlob(ctx, slices.Clone(object.Data))
 			if err != nil {
 				return err
 			}
 			continue
 		}
-		if b.catalogue.HasBlob(object.Hash) {
+		if b.catalogue.Shelves.HasBlob(object.Hash) {
 			blobs = append(blobs, title.Object{Hash: object.Hash, Data: slices.Clone(object.Data)}) // The upload's memory is used again.
 		}
 	}
@@ -176,10 +176,10 @@ func (b *blobStore) mendBlobs(ctx context.Context, upload []title.Object) error 
 }
 
 // tellLosses follows a heal of some roots.
-func (k *keeper) tellLosses(lost map[title.Hash]bool, roots []title.Hash) {
+func (m *maintainer) tellLosses(lost map[title.Hash]bool, roots []title.Hash) {
 	var losses replica.Losses
 	if len(lost) > 0 {
-		losses = replica.Losses{Objects: slices.Collect(maps.Keys(lost)), Roots: k.unchecked(roots)}
+		losses = replica.Losses{Objects: slices.Collect(maps.Keys(lost)), Roots: m.unchecked(roots)}
 	}
-	k.shelf.SetLosses(losses)
+	m.shelf.SetLosses(losses)
 }

@@ -52,7 +52,7 @@ func newMetrics(n *Node) *metrics {
 	}))
 	gauge("missing_objects", "Objects that the node lacks and could not heal.", serving(func(s *service) float64 { return float64(s.health.unhealed()) }))
 	gauge("titles", "Live and withdrawn titles.", serving(func(s *service) float64 {
-		titles, _ := s.catalogue.Titles()
+		titles, _ := s.catalogue.Library.Titles()
 		return float64(len(titles))
 	}))
 	gauge("backup_age_seconds", "Time since the snapshot of the last whole backup was taken. It is infinite if there has been none.", serving(func(s *service) float64 {

@@ -24,7 +24,7 @@ func (m *mirrorSync) CatchUp(ctx context.Context) error { return m.catalogue.Syn
 
 // SyncCatalogue implements Services.
 func (m *mirrorSync) SyncCatalogue(ctx context.Context) error {
-	if m.syncAlone(ctx, m.catalogue.KeyOf(originapi.ListName)) {
+	if m.syncAlone(ctx, m.catalogue.Library.KeyOf(originapi.ListName)) {
 		return nil
 	}
 	return m.catalogue.Sync(ctx)
@@ -53,9 +53,9 @@ func (m *mirrorSync) isConfirmed() bool {
 func (m *mirrorSync) confirmMirror(ctx context.Context, name string) error {
 	began := time.Now()
 	return m.gates.askEtcd(ctx, func(ctx context.Context) error {
-		allAreCurrent := m.syncAlone(ctx, m.catalogue.KeyOf(originapi.ListName))
+		allAreCurrent := m.syncAlone(ctx, m.catalogue.Library.KeyOf(originapi.ListName))
 		if !allAreCurrent {
-			if m.syncAlone(ctx, m.catalogue.KeyOf(name)) {
+			if m.syncAlone(ctx, m.catalogue.Library.KeyOf(name)) {
 				return nil
 			}
 			err := m.catalogue.Sync(ctx)
@@ -70,9 +70,9 @@ func (m *mirrorSync) confirmMirror(ctx context.Context, name string) error {
 
 // NeverPublished implements Services.
 func (m *mirrorSync) NeverPublished(ctx context.Context, names []string) ([]string, error) {
-	wasPublished := func(name string) bool { return m.catalogue.Title(name).Version > 0 }
+	wasPublished := func(name string) bool { return m.catalogue.Library.Title(name).Version > 0 }
 	names = slices.DeleteFunc(slices.Clone(names), wasPublished)
-	if len(names) == 0 || m.syncAlone(ctx, m.catalogue.KeyOf(originapi.ListName)) {
+	if len(names) == 0 || m.syncAlone(ctx, m.catalogue.Library.KeyOf(originapi.ListName)) {
 		return slices.DeleteFunc(names, wasPublished), nil
 	}
 	err := m.catalogue.Sync(ctx)

@@ -56,8 +56,9 @@ type Node struct {
 	member        *member.Member   // nil with an outside etcd
 	witness       *outside.Witness // nil with the embedded one
 	borrower      *borrower        // set in place of both if it only serves
-	// bucketFault is set while the last look at the bucket has failed.
-	bucketFault atomic.Pointer[error]
+	bucket        *bucketStatus
+	chunks        *chunkReader
+	passes        *passChecker
 
 	// listFault is set while the node waits for its saved list, or has found its cluster rolled back.
 	listFault atomic.Pointer[string]
@@ -121,6 +122,9 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.possessions = newPossessions()
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
 	n.list, n.clock = openOwnList(c, n.group, &n.guard), newMajorityClock(n.group)
+	n.bucket = &bucketStatus{config: c, group: n.group}
+	n.chunks = &chunkReader{gates: &n.gates, outlines: n.outlines, stores: n.stores, titles: n.titles}
+	n.passes = &passChecker{clock: n.clock, config: c}
 	n.hasOwnRevocations.Store(n.list.savesBeforeAnswering() && n.list.WasSaved())
 	n.guard.Refresh = func(ctx context.Context) error {
 		if err := n.catchUp(ctx); err != nil {
@@ -260,7 +264,7 @@ func (n *Node) problem() string {
 	if n.borrower != nil {
 		return n.withKeys(n.borrower.problem())
 	}
-	if fault := n.lacksBucket(); fault != nil && (n.witness == nil || n.etcdProblem() == "") {
+	if fault := n.bucket.lacksBucket(); fault != nil && (n.witness == nil || n.etcdProblem() == "") {
 		return fault.Error()
 	} else if problem := n.etcdProblem(); problem != "" {
 		return n.withKeys(problem)
@@ -292,7 +296,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if n.witness != nil {
 		err = n.witness.Writable()
 	}
-	return cmp.Or(err, s.catalogue.Writable(), n.lacksBucket())
+	return cmp.Or(err, s.catalogue.Writable(), n.bucket.lacksBucket())
 }
 
 // catchUp returns nil once the node has every change that was acknowledged before the call.

@@ -61,7 +61,7 @@ func (s *objectServer) serveBlob(w http.ResponseWriter, r *http.Request) error {
 		if stockList != nil {
 			return blob.InMemory(stockList), nil
 		}
-		if s.blobStore.shelfOfBlob(hash) == nil && s.syncer.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName)) {
+		if s.blobStore.shelfOfBlob(hash) == nil && s.syncer.syncAlone(ctx, s.catalogue.Library.KeyOf(originapi.ListName)) {
 			if list, err := s.listMaker.findList(ctx, hash); err == nil {
 				return blob.InMemory(list), nil
 			}

@@ -90,7 +90,7 @@ func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testin
 	}
 	c.Stop(2)
 	step := []title.Hash{doomed.Hash}
-	err := mirrorOf(t, c).Sweep(catalogue.Titles, "origin3").Begin(ctx, step)
+	err := mirrorOf(t, c).Shelves.Sweep(catalogue.Titles, "origin3").Begin(ctx, step)
 	if !errors.Is(err, catalogue.ErrRelieved) { // One may have taken the step over already.
 		require.NoError(t, err)
 	}

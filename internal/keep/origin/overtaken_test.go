@@ -43,15 +43,15 @@ func (n *slowNode) beforeWrite(meanwhile func()) {
 func (n *slowNode) give(what string, age time.Duration, names ...string) error {
 	ctx := catalogue.WithActor(n.t.Context(), catalogue.Actor{Who: "operator/ana", Serial: "1"})
 	require.NoError(n.t, n.catalogue.Sync(ctx))
-	last, _, err := n.catalogue.Mark().Read()
+	last, _, err := n.catalogue.AuditLog.Mark().Read()
 	require.NoError(n.t, err)
 	intent := originapi.Action{What: what, Objects: trust.Subjects(trust.RoleTablet, names...)}
 	order := catalogue.Order{Intent: intent, Seen: originapi.NewMark(last, time.Now().Add(-age))}
-	_, err = n.catalogue.Once(ctx, order, func(ctx context.Context) (any, error) {
+	_, err = n.catalogue.Commands.Once(ctx, order, func(ctx context.Context) (any, error) {
 		if what == "token" {
-			return n.catalogue.IssueTokens(ctx, originapi.TokenRequest{Role: trust.RoleTablet, Names: names})
+			return n.catalogue.Credentials.IssueTokens(ctx, originapi.TokenRequest{Role: trust.RoleTablet, Names: names})
 		}
-		return n.catalogue.RevokeOne(ctx, n.Authority, originapi.Subject{Role: trust.RoleTablet, Name: names[0]})
+		return n.catalogue.Credentials.RevokeOne(ctx, n.Authority, originapi.Subject{Role: trust.RoleTablet, Name: names[0]})
 	})
 	return err
 }

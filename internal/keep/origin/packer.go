@@ -54,7 +54,7 @@ type packer struct {
 }
 
 // pack returns when ctx ends.
-func (c *bucketCustodian) pack(ctx context.Context, betweenSweeps func(context.Context, func() error) error) {
+func (c *bucketBackend) pack(ctx context.Context, betweenSweeps func(context.Context, func() error) error) {
 	p := &packer{
 		bucket: c.bucket, catalogue: c.catalogue, group: c.group, name: c.name, shelf: c.shelf, stores: c.stores,
 		betweenSweeps: betweenSweeps, isWhole: c.isWhole, lacksBucket: c.lacksBucket, newGarbage: c.newGarbage, sweepOnly: c.sweepOnly, tracks: c.tracks,
@@ -82,7 +82,7 @@ func (c *bucketCustodian) pack(ctx context.Context, betweenSweeps func(context.C
 // due lists the versions in this node's share that may have loose chunks to pack. They are in order, so that a round
 // takes up what an earlier one left twice before it writes more.
 func (p *packer) due() []title.Hash {
-	if p.catalogue.LastPurge().After(p.emptied) || time.Since(p.emptied) > longestPackWait {
+	if p.catalogue.Library.LastPurge().After(p.emptied) || time.Since(p.emptied) > longestPackWait {
 		p.done, p.emptied = map[title.Hash]bool{}, time.Now()
 	}
 	roots := p.catalogue.Roots(p.name)
@@ -116,7 +116,7 @@ func (p *packer) round(ctx context.Context) error {
 		}
 		if err == nil {
 			p.undropped = append(p.undropped, root)
-		} else if p.catalogue.HasManifest(root) {
+		} else if p.catalogue.Library.HasManifest(root) {
 			failure = cmp.Or(failure, err)
 		}
 	}
@@ -176,7 +176,7 @@ func (p *packer) write(ctx context.Context, pack s3.Pack, written bool, listing 
 func (p *packer) beginBatch() {
 	p.twice, p.room, p.undropped = p.newGarbage(), 0, nil
 	p.fresh = map[title.Hash]bool{}
-	titles, _ := p.catalogue.Titles()
+	titles, _ := p.catalogue.Library.Titles()
 	for i := range titles {
 		p.room += titles[i].Bytes / twiceShare
 	}

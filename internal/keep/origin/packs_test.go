@@ -382,7 +382,7 @@ func TestNoTitleIsCommittedOnAPackThatIsBeingDeleted(t *testing.T) {
 	}
 	bucket.Set(packKey(film), pack)
 	step := []title.Hash{s3.PacksOf(draft.Tracks[0].Chunks)[0].Name}
-	require.NoError(t, mirrorOf(t, c).Sweep(catalogue.Titles, "origin9").Begin(t.Context(), step))
+	require.NoError(t, mirrorOf(t, c).Shelves.Sweep(catalogue.Titles, "origin9").Begin(t.Context(), step))
 	c.Publish(draft, film)
 	awaitKeys(c, bucket, 1, 2)
 	bucket.Set(packKey(film), nil)

@@ -32,7 +32,7 @@ type service struct {
 	examiner    *examiner
 	health      *storeHealth
 	issuer      *credentialIssuer
-	keepers     []*keeper
+	maintainers []*maintainer
 	lessor      *lessor
 	manifests   *manifestReader
 	publisher   *publisher
@@ -50,7 +50,7 @@ type service struct {
 // newService makes the parts from the bottom up. Each is handed what it needs of the node, and of the parts before it.
 func newService(n *Node, etcd *clientv3.Client) *service {
 	c := catalogue.New(etcd, &n.guard.Revocations)
-	c.Outside, c.KeepReceipts = n.witness != nil, n.config.KeepReceipts
+	c.Outside, c.Commands.KeepReceipts = n.witness != nil, n.config.KeepReceipts
 	c.Leases.Longest = n.config.LongestLease
 	c.Clock, c.Present = n.clock.now, n.clock.bounds
 	s := &service{catalogue: c, mux: http.NewServeMux(), mounted: prometheus.NewRegistry()}
@@ -62,9 +62,9 @@ func newService(n *Node, etcd *clientv3.Client) *service {
 	s.addReaders(n, etcd)
 	s.addWriters(n)
 	if n.borrower == nil {
-		s.keepers = []*keeper{s.newTitleKeeper(n), s.newBlobKeeper(n)}
+		s.maintainers = []*maintainer{s.newTitleMaintainer(n), s.newBlobMaintainer(n)}
 	}
-	s.health = &storeHealth{catalogue: c, config: &n.config, group: n.group, keepers: s.keepers, stores: n.stores, lacksBucket: n.lacksBucket}
+	s.health = &storeHealth{catalogue: c, config: &n.config, group: n.group, maintainers: s.maintainers, stores: n.stores, lacksBucket: n.bucket.lacksBucket}
 	s.recorder = newRecorder(c, n.config.Authority)
 	s.startup = &startup{
 		borrower: n.borrower, catalogue: c, config: &n.config, gates: &n.gates, guard: &n.guard, hasOwnRevocations: &n.hasOwnRevocations,
@@ -93,7 +93,7 @@ func (s *service) addReaders(n *Node, etcd *clientv3.Client) {
 	}
 	s.bucketGuard = &bucketGuard{
 		blobs: n.blobs, catalogue: c, config: &n.config, group: n.group, member: n.member, stores: n.stores, titles: n.titles,
-		lacksBucket: n.lacksBucket, noteBucket: n.noteBucket,
+		lacksBucket: n.bucket.lacksBucket, noteBucket: n.bucket.noteBucket,
 	}
 }
 
@@ -121,7 +121,7 @@ func (s *service) newRouter(n *Node) *router {
 	access := &accessControl{
 		catalogue: c, clock: n.clock, finder: n.finder, gates: &n.gates, guard: &n.guard, list: n.list, titles: n.titles, withheld: s.withheld,
 		health: s.health, manifests: s.manifests, syncer: s.syncer,
-		clocksDifferOnPass: n.clocksDifferOnPass, hasChunk: n.hasChunk, passOf: n.passOf,
+		clocksDifferOnPass: n.passes.clocksDifferOnPass, hasChunk: n.chunks.hasChunk, passOf: n.passes.passOf,
 	}
 	lists := &listMaker{clock: n.clock, hooks: hooks, outlines: n.outlines, titles: n.titles, withheld: s.withheld, manifests: s.manifests}
 	lookups := &lookupServer{
@@ -131,58 +131,58 @@ func (s *service) newRouter(n *Node) *router {
 	objects := &objectServer{
 		catalogue: c, gates: &n.gates, guard: &n.guard, hooks: hooks, titles: n.titles,
 		access: access, blobStore: s.blobStore, commands: s.commands, listMaker: lists, manifests: s.manifests, syncer: s.syncer,
-		openChunk: n.openChunk, refuseProbe: n.refuseProbe,
+		openChunk: n.chunks.openChunk, refuseProbe: n.bucket.refuseProbe,
 	}
 	return &router{
 		blobs: n.blobs, catalogue: c, config: config, gates: &n.gates, guard: &n.guard, metrics: n.metrics, mux: s.mux, titles: n.titles,
 		access: access, audit: s.audit, clock: n.clock, commands: s.commands, health: s.health, issuer: s.issuer, lessor: s.lessor,
 		lookups: lookups, objects: objects, publisher: s.publisher, remover: s.remover, startup: s.startup, withheld: s.withheld,
 		backups: &backupSource{catalogue: c, hooks: hooks, member: n.member},
-		browser: &titleBrowser{catalogue: c, clock: n.clock, hooks: hooks, titles: n.titles, openChunk: n.openChunk},
+		browser: &titleBrowser{catalogue: c, clock: n.clock, hooks: hooks, titles: n.titles, openChunk: n.chunks.openChunk},
 		outage:  n.Outage, catchUp: n.catchUp, peersOnly: n.peersOnly,
 	}
 }
 
-func (s *service) newTitleKeeper(n *Node) *keeper {
+func (s *service) newTitleMaintainer(n *Node) *maintainer {
 	n.titles.Purges.Follow(func() int64 {
-		request, _ := s.catalogue.SweepDue(catalogue.Titles, n.group.Self.Name)
+		request, _ := s.catalogue.Shelves.SweepDue(catalogue.Titles, n.group.Self.Name)
 		return request
 	})
-	k := s.newKeeper(n, catalogue.Titles, n.titles, s.manifests.chunksNamedBy)
-	k.maySweep = newForkWatch(&n.config, n.sideFiles, s.catalogue, n.titles, s.issuer, s.publisher).check
-	return k
+	m := s.newMaintainer(n, catalogue.Titles, n.titles, s.manifests.chunksNamedBy)
+	m.maySweep = newForkWatch(&n.config, n.sideFiles, s.catalogue, n.titles, s.issuer, s.publisher).check
+	return m
 }
 
-func (s *service) newBlobKeeper(n *Node) *keeper {
-	k := s.newKeeper(n, catalogue.Blobs, n.blobs, func(context.Context, title.Hash) ([]title.Chunk, error) { return nil, nil })
-	k.maySweep = s.blobStore.keepReturnedBlobs
-	k.sweeps.grace = blobGrace
-	return k
+func (s *service) newBlobMaintainer(n *Node) *maintainer {
+	m := s.newMaintainer(n, catalogue.Blobs, n.blobs, func(context.Context, title.Hash) ([]title.Chunk, error) { return nil, nil })
+	m.maySweep = s.blobStore.keepReturnedBlobs
+	m.sweeps.grace = blobGrace
+	return m
 }
 
-func (s *service) newKeeper(n *Node, name catalogue.Shelf, shelf *replica.Shelf, leaves func(context.Context, title.Hash) ([]title.Chunk, error)) *keeper {
-	k := &keeper{
+func (s *service) newMaintainer(n *Node, name catalogue.Shelf, shelf *replica.Shelf, leaves func(context.Context, title.Hash) ([]title.Chunk, error)) *maintainer {
+	m := &maintainer{
 		catalogue: s.catalogue, config: &n.config, group: n.group, hooks: &s.host.Hooks, metrics: n.metrics, sideFiles: n.sideFiles, stores: n.stores,
 		blobStore: s.blobStore, manifests: s.manifests, name: name, shelf: shelf, leaves: leaves, chores: make(chan func()),
 	}
-	inBucket := func(bucket *s3.Store) *bucketCustodian {
-		return &bucketCustodian{
+	inBucket := func(bucket *s3.Store) *bucketBackend {
+		return &bucketBackend{
 			catalogue: s.catalogue, config: &n.config, group: n.group, metrics: n.metrics, name: name, outlines: n.outlines, shelf: shelf,
-			stores: n.stores, sweeps: &k.sweeps, bucketGuard: s.bucketGuard, manifests: s.manifests,
-			nodes: n.Nodes, ready: n.Ready, lacksBucket: n.lacksBucket,
+			stores: n.stores, sweeps: &m.sweeps, bucketGuard: s.bucketGuard, manifests: s.manifests,
+			nodes: n.Nodes, ready: n.Ready, lacksBucket: n.bucket.lacksBucket,
 			bucket: bucket, packedAtStart: make(chan map[title.Hash]bool, 1), found: map[title.Hash]bool{}, seen: map[title.Hash]time.Time{},
 		}
 	}
 	switch store := shelf.Store.(type) {
 	case *blob.Disk:
-		k.custodian = &diskCustodian{
-			catalogue: s.catalogue, group: n.group, leaves: leaves, metrics: n.metrics, name: name, shelf: shelf, sweeps: &k.sweeps,
+		m.backend = &diskBackend{
+			catalogue: s.catalogue, group: n.group, leaves: leaves, metrics: n.metrics, name: name, shelf: shelf, sweeps: &m.sweeps,
 			disk: store, holds: map[title.Hash]*blob.Hold{},
 		}
 	case *s3.Store:
-		k.custodian = inBucket(store)
+		m.backend = inBucket(store)
 	case *packed.Store:
-		k.custodian = inBucket(n.stores.bucket())
+		m.backend = inBucket(n.stores.bucket())
 	}
-	return k
+	return m
 }

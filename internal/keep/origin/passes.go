@@ -29,7 +29,7 @@ func (s *lookupServer) renewPass(w http.ResponseWriter, r *http.Request) error {
 	if present.doubt() > clocksAgreeWithin && old.At > now.Unix() { // The new pass would end sooner than the old.
 		return errClocksDiffer
 	}
-	version, exists := s.catalogue.VersionOf(old.Manifest)
+	version, exists := s.catalogue.Library.VersionOf(old.Manifest)
 	// It has no nonce, so nobody can pass it off as the answer to a look-up.
 	renewed := originapi.Lookup{Name: version.Name(), State: originapi.Live, Version: version.Number(), Manifest: old.Manifest, Era: s.catalogue.Era()}
 	renewed.At, renewed.Holder = min(old.At, version.LastOpen(now)), old.Holder

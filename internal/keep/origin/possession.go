@@ -107,7 +107,7 @@ func (p *publisher) checkPossession(r *http.Request, draft *title.Manifest) erro
 
 // takenFromEmbargoed picks the chunks that an embargoed title has, and the named one has not. In doubt, it picks all.
 func (p *publisher) takenFromEmbargoed(ctx context.Context, name string, hashes []title.Hash) []title.Hash {
-	own, embargoed := p.catalogue.Manifests(name, p.clock.read().earliest)
+	own, embargoed := p.catalogue.Library.Manifests(name, p.clock.read().earliest)
 	if len(hashes) == 0 || len(embargoed) == 0 {
 		return nil
 	}

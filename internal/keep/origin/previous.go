@@ -61,7 +61,7 @@ func (b *titleBrowser) manifestIn(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, wire.Errorf(http.StatusBadRequest, "%s: %v", originapi.ParameterManifest, err)
 	}
-	if !b.catalogue.HasManifest(hash) {
+	if !b.catalogue.Library.HasManifest(hash) {
 		return nil, wire.Errorf(http.StatusGone, "no version has the manifest %s", hash)
 	}
 	return b.readWhole(r, hash)

@@ -42,7 +42,7 @@ type publisher struct {
 
 // serveMissing has the copies read, since the publisher will not send what it is told is here.
 func (p *publisher) serveMissing(r *http.Request, hashes []title.Hash) ([]title.Hash, error) {
-	sizes, err := p.titles.CheckedSizes(r.Context(), hashes, p.catalogue.Fence(catalogue.Titles).Against(hashes))
+	sizes, err := p.titles.CheckedSizes(r.Context(), hashes, p.catalogue.Shelves.Fence(catalogue.Titles).Against(hashes))
 	missing := []title.Hash{}
 	for i, size := range sizes {
 		if p.possessions.takeOwed(r, hashes[i]) || size == blob.Absent {
@@ -86,7 +86,7 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		return entry, wire.Errorf(http.StatusBadRequest, "the forecast is %v, and must be a number from 0 up", request.Forecast)
 	}
 	err = p.catalogue.Update(ctx, func() error {
-		edit, err := p.catalogue.Edit(request.Change)
+		edit, err := p.catalogue.Library.Edit(request.Change)
 		if err != nil {
 			return err
 		}
@@ -106,14 +106,14 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		if err := p.checkPossession(r, manifest); err != nil {
 			return err
 		}
-		fence := p.catalogue.Fence(catalogue.Titles)
+		fence := p.catalogue.Shelves.Fence(catalogue.Titles)
 		if err := p.checkChunks(ctx, fence, manifest); err != nil {
 			return err
 		}
 		if err := secure(ctx, p.titles, fence, encoded); err != nil {
 			return err
 		}
-		fence, err = p.catalogue.Carry(ctx, fence, append(p.countedOn(manifest), encoded.Hash))
+		fence, err = p.catalogue.Shelves.Carry(ctx, fence, append(p.countedOn(manifest), encoded.Hash))
 		if err != nil {
 			return err
 		}
@@ -148,7 +148,7 @@ func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manif
 		}
 	}
 	// After a restore, a number may be that of a lost version with the same content, whose purge holds for good.
-	for isTaken := true; isTaken; isTaken = len(manifest.Tracks) > 0 && p.catalogue.IsPurged(manifest.Tracks[0].ID) {
+	for isTaken := true; isTaken; isTaken = len(manifest.Tracks) > 0 && p.catalogue.Library.IsPurged(manifest.Tracks[0].ID) {
 		edit.Version++
 		manifest.SetVersion(edit.Version)
 	}

@@ -33,7 +33,7 @@ func (r *recorder) note(request *http.Request) {
 	if !certified {
 		return
 	}
-	shown, lacking := r.catalogue.Unrecorded(r.authority, request.TLS.PeerCertificates[0], actorOf(request).From)
+	shown, lacking := r.catalogue.Credentials.Unrecorded(r.authority, request.TLS.PeerCertificates[0], actorOf(request).From)
 	if !lacking {
 		return
 	}
@@ -55,7 +55,7 @@ func (r *recorder) run(ctx context.Context) {
 		case <-r.due:
 		}
 		all := r.take()
-		for r.catalogue.Record(ctx, r.authority, all) != nil {
+		for r.catalogue.Credentials.Record(ctx, r.authority, all) != nil {
 			if !pause.For(ctx, settleWait) {
 				return
 			}

@@ -68,7 +68,7 @@ func (m *remover) purge(r *http.Request, change originapi.Change) (originapi.Tit
 
 func (m *remover) edit(ctx context.Context, change originapi.Change, apply func(*catalogue.Edit) error) (entry originapi.Title, err error) {
 	err = m.catalogue.Update(ctx, func() error {
-		edit, err := m.catalogue.Edit(change)
+		edit, err := m.catalogue.Library.Edit(change)
 		if err != nil {
 			return err
 		}
@@ -80,6 +80,6 @@ func (m *remover) edit(ctx context.Context, change originapi.Change, apply func(
 }
 
 func (m *remover) serveSweep(_ http.ResponseWriter, r *http.Request) error {
-	_, err := m.commands.Once(r, nil, catalogue.Order{}, func(ctx context.Context) (any, error) { return nil, m.catalogue.PurgeUploads(ctx) })
+	_, err := m.commands.Once(r, nil, catalogue.Order{}, func(ctx context.Context) (any, error) { return nil, m.catalogue.Shelves.PurgeUploads(ctx) })
 	return err
 }

@@ -238,7 +238,7 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 		return next, fmt.Errorf("%s holds no catalogue to salvage: its cluster was never founded", r.Dir)
 	}
 	next.snapshot.FoundedAt = foundedAt
-	err = records.LoadKeys(next.snapshot.Records)
+	err = records.Credentials.LoadKeys(next.snapshot.Records)
 	if err != nil {
 		return next, err
 	}

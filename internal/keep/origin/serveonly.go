@@ -102,7 +102,7 @@ func (b *borrower) run(ctx context.Context) error {
 func (b *borrower) followPurges(ctx context.Context, titles *catalogue.Catalogue) {
 	var swept time.Time
 	for running := true; running; running = pause.For(ctx, time.Second) {
-		purged := titles.LastPurge()
+		purged := titles.Library.LastPurge()
 		if !purged.Equal(swept) {
 			b.sweep(ctx, titles)
 		}
@@ -124,7 +124,9 @@ func (b *borrower) sweep(ctx context.Context, titles *catalogue.Catalogue) {
 		return
 	}
 	isChunk := setOf(search.Found)
-	isNamed := func(hash title.Hash) bool { return isChunk[hash] || titles.HasManifest(hash) || titles.HasBlob(hash) }
+	isNamed := func(hash title.Hash) bool {
+		return isChunk[hash] || titles.Library.HasManifest(hash) || titles.Shelves.HasBlob(hash)
+	}
 	b.cache.Forget(slices.DeleteFunc(cached, isNamed))
 }
 

@@ -34,12 +34,12 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err != nil {
 			return err
 		}
-		for _, k := range s.keepers {
-			_ = k.custodian.voidCounts(ctx) // Until that succeeds, the node is not healed.
+		for _, m := range s.maintainers {
+			_ = m.backend.voidCounts(ctx) // Until that succeeds, the node is not healed.
 		}
 		// However soon the node stops, its step is then on record. At etcd's quota, it serves and tries again.
 		if n.borrower == nil {
-			_ = s.catalogue.RecordKeyStep(s.issuer.asItself(ctx), n.config.Authority)
+			_ = s.catalogue.Credentials.RecordKeyStep(s.issuer.asItself(ctx), n.config.Authority)
 		}
 		n.clock.awaitSecondOpinion(ctx)
 		s.host.Era = s.catalogue.Era()
@@ -57,16 +57,16 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if run != nil {
 			group.Go(func() error { return run(ctx) })
 		}
-		for _, k := range s.keepers {
-			group.Go(func() error { k.keep(ctx); return nil })
-			group.Go(func() error { k.scrub(ctx); return nil })
-			group.Go(func() error { k.watchPacks(ctx); return nil })
-			shared, isBucket := k.custodian.(*bucketCustodian)
+		for _, m := range s.maintainers {
+			group.Go(func() error { m.keep(ctx); return nil })
+			group.Go(func() error { m.scrub(ctx); return nil })
+			group.Go(func() error { m.watchPacks(ctx); return nil })
+			shared, isBucket := m.backend.(*bucketBackend)
 			if isBucket {
 				group.Go(func() error { shared.relieveSweepers(ctx); return nil })
 			}
-			if isBucket && k.name == catalogue.Titles {
-				group.Go(func() error { shared.pack(ctx, k.betweenSweeps); return nil })
+			if isBucket && m.name == catalogue.Titles {
+				group.Go(func() error { shared.pack(ctx, m.betweenSweeps); return nil })
 			}
 		}
 		if n.config.S3 != nil {
@@ -108,7 +108,7 @@ func (n *Node) startChores(ctx context.Context, s *service, group *errgroup.Grou
 	group.Go(func() error { s.examiner.examineTitles(ctx); return nil })
 	group.Go(func() error { s.issuer.recordKeys(ctx); return nil })
 	group.Go(func() error { s.lessor.forgetFormerTerms(ctx); return nil })
-	group.Go(func() error { s.remover.buryPurged(ctx); return nil })
+	group.Go(func() error { s.remover.compactPurged(ctx); return nil })
 	group.Go(func() error { s.audit.archiveAudit(ctx); return nil })
-	group.Go(func() error { s.catalogue.ExpireReceipts(ctx); return nil })
+	group.Go(func() error { s.catalogue.Commands.ExpireReceipts(ctx); return nil })
 }

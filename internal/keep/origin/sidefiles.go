@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// sideWait is how long a side file that hangs holds up a keeper, a scrub or a stop, once.
+	// sideWait is how long a side file that hangs holds up a maintainer, a scrub or a stop, once.
 	sideWait = 5 * time.Second
 	// mostSideCalls is more than all the side files together can have.
 	mostSideCalls = 32

@@ -32,7 +32,7 @@ func (s *router) routeStaff() {
 			return s.issuer.IssueTokens(r.Context(), t)
 		}),
 		routes.Revoke: command(s.commands, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
-			return s.catalogue.RevokeOne(r.Context(), s.config.Authority, subject)
+			return s.catalogue.Credentials.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
 		routes.OpenAPI: wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
 		routes.Holders: wire.Query(wire.JSON, s.issuer.holders),
@@ -74,5 +74,5 @@ func (s *router) mark(r *http.Request) (originapi.Mark, error) {
 		}
 	}
 	err := routes.Mark.Check(s.guard, r)
-	return s.catalogue.Mark(), err
+	return s.catalogue.AuditLog.Mark(), err
 }

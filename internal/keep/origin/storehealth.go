@@ -18,7 +18,7 @@ type storeHealth struct {
 	catalogue   *catalogue.Catalogue
 	config      *Config
 	group       peer.Group
-	keepers     []*keeper
+	maintainers []*maintainer
 	stores      *stores
 	lacksBucket func() error
 }
@@ -28,15 +28,15 @@ func (h *storeHealth) healed(ctx context.Context, asker replica.Asker) (healed, 
 	ctx, cancel := context.WithTimeout(ctx, stateWait)
 	defer cancel()
 	var checks errgroup.Group
-	for _, k := range h.keepers {
-		checks.Go(func() error { return k.shelf.CheckTables(ctx, asker) })
+	for _, m := range h.maintainers {
+		checks.Go(func() error { return m.shelf.CheckTables(ctx, asker) })
 	}
 	err := checks.Wait()
 	if err != nil {
 		return false, errors.Is(err, replica.ErrChecking)
 	}
-	for _, k := range h.keepers {
-		if !k.whole(ctx) {
+	for _, m := range h.maintainers {
+		if !m.whole(ctx) {
 			return false, false
 		}
 	}
@@ -44,24 +44,24 @@ func (h *storeHealth) healed(ctx context.Context, asker replica.Asker) (healed, 
 }
 
 func (h *storeHealth) missing() (objects int) {
-	for _, k := range h.keepers {
-		objects += len(k.lacks().lost)
+	for _, m := range h.maintainers {
+		objects += len(m.lacks().lost)
 	}
 	return objects
 }
 
 // unhealed also counts the objects that this node could not store.
 func (h *storeHealth) unhealed() (objects int) {
-	for _, k := range h.keepers {
-		objects += k.lacks().objects()
+	for _, m := range h.maintainers {
+		objects += m.lacks().objects()
 	}
 	return objects
 }
 
 // unswept gives the text of either shelf's sweepFault, if there is one.
 func (h *storeHealth) unswept() string {
-	for _, k := range h.keepers {
-		if fault := k.sweepFault(); fault != nil {
+	for _, m := range h.maintainers {
+		if fault := m.sweepFault(); fault != nil {
 			return fault.Error()
 		}
 	}
@@ -69,8 +69,8 @@ func (h *storeHealth) unswept() string {
 }
 
 func (h *storeHealth) purgeIsHeldUp() bool {
-	for _, k := range h.keepers {
-		if k.name == catalogue.Titles && k.sweeps.failure.Load() != nil {
+	for _, m := range h.maintainers {
+		if m.name == catalogue.Titles && m.sweeps.failure.Load() != nil {
 			return true
 		}
 	}
@@ -87,8 +87,8 @@ func (h *storeHealth) Fault() error {
 	if missing > 0 {
 		return fmt.Errorf("%s can get %d of its objects from no node: start those that are down, or else use roadside mend, or publish the titles again", h.group.Self.Name, missing)
 	}
-	for _, k := range h.keepers {
-		if fault := cmp.Or(k.lacks().storeErr, k.sweepFault()); fault != nil {
+	for _, m := range h.maintainers {
+		if fault := cmp.Or(m.lacks().storeErr, m.sweepFault()); fault != nil {
 			return fault
 		}
 	}
@@ -97,7 +97,7 @@ func (h *storeHealth) Fault() error {
 
 // forkFault is nil unless a title that was set aside has yet to be purged.
 func (h *storeHealth) forkFault() error {
-	name, found := h.catalogue.FirstWithdrawn(asideName)
+	name, found := h.catalogue.Library.FirstWithdrawn(asideName)
 	if !found {
 		return nil
 	}

@@ -118,7 +118,7 @@ func TestARestartedNodeEndsItsOwnStepInABucket(t *testing.T) {
 	require.NoError(t, c.Operator.Upload(t.Context(), []title.Object{doomed}))
 	c.Stop(0)
 	step := []title.Hash{doomed.Hash}
-	require.NoError(t, mirrorOf(t, c).Sweep(catalogue.Titles, "origin1").Begin(t.Context(), step))
+	require.NoError(t, mirrorOf(t, c).Shelves.Sweep(catalogue.Titles, "origin1").Begin(t.Context(), step))
 
 	c.StartAll()
 	missing, err := c.Operator.Missing(t.Context(), step)

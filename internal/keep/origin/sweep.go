@@ -15,7 +15,7 @@ const (
 	lastingSweepFailures = 3
 )
 
-// sweeps says when a keeper sweeps.
+// sweeps says when a maintainer sweeps.
 type sweeps struct {
 	// grace is the time between a request for a sweep and the sweep.
 	grace time.Duration
@@ -51,20 +51,20 @@ func (s *sweeps) failed(err error) {
 }
 
 // sweepIfDue deletes the objects that the catalogue does not name. If it can't read a manifest, it deletes nothing more.
-func (k *keeper) sweepIfDue(ctx context.Context) {
-	s := &k.sweeps
-	forbidden := k.maySweep(ctx)
-	if k.shelf.Purges.Overtook(s.begun.revision) {
+func (m *maintainer) sweepIfDue(ctx context.Context) {
+	s := &m.sweeps
+	forbidden := m.maySweep(ctx)
+	if m.shelf.Purges.Overtook(s.begun.revision) {
 		s.begun, s.done = sweepRequest{}, 0
 	}
-	request, due := k.sweepDue()
+	request, due := m.sweepDue()
 	if !due {
 		s.next = time.Now().Add(s.grace)
 		s.failure.Store(nil)
 		return
 	}
 	isNewPurge := s.grace == 0 && request != s.begun.revision // What an earlier one can't delete must not delay it.
-	if time.Now().Before(s.next) && !isNewPurge && !k.interrupted() {
+	if time.Now().Before(s.next) && !isNewPurge && !m.interrupted() {
 		return
 	}
 	if request != s.begun.revision {
@@ -72,7 +72,7 @@ func (k *keeper) sweepIfDue(ctx context.Context) {
 	}
 	err := forbidden
 	if err == nil {
-		err = k.custodian.sweep(ctx, s.begun)
+		err = m.backend.sweep(ctx, s.begun)
 	}
 	switch {
 	case err == nil:
@@ -80,31 +80,31 @@ func (k *keeper) sweepIfDue(ctx context.Context) {
 	case errors.Is(err, errUploading):
 		s.failure.Store(nil)
 	case ctx.Err() == nil:
-		k.config.Log.Warn("can't sweep yet", "shelf", k.name, "error", err)
+		m.config.Log.Warn("can't sweep yet", "shelf", m.name, "error", err)
 		s.failed(err)
 	}
 }
 
 // interrupted reports whether this node's record still says that it is sweeping.
-func (k *keeper) interrupted() bool {
-	return slices.Contains(k.catalogue.Fence(k.name).Sweeping, k.group.Self.Name)
+func (m *maintainer) interrupted() bool {
+	return slices.Contains(m.catalogue.Shelves.Fence(m.name).Sweeping, m.group.Self.Name)
 }
 
 // sweepDue reports whether the latest request for a sweep is still to be carried out. A disk does that again after each
 // start: it may have been put back, or have taken a write that the purge had overtaken.
-func (k *keeper) sweepDue() (request int64, due bool) {
-	if k.catalogue.KeepsStrays(k.name) {
-		return 0, k.interrupted()
+func (m *maintainer) sweepDue() (request int64, due bool) {
+	if m.catalogue.Shelves.KeepsStrays(m.name) {
+		return 0, m.interrupted()
 	}
-	request, due = k.catalogue.SweepDue(k.name, k.group.Self.Name)
-	return request, due || k.config.S3 == nil && request != k.sweeps.done
+	request, due = m.catalogue.Shelves.SweepDue(m.name, m.group.Self.Name)
+	return request, due || m.config.S3 == nil && request != m.sweeps.done
 }
 
 // sweepFault is nil unless sweeps have failed too often for a passing cause.
-func (k *keeper) sweepFault() error {
-	failure := k.sweeps.failure.Load()
+func (m *maintainer) sweepFault() error {
+	failure := m.sweeps.failure.Load()
 	if failure == nil || failure.times < lastingSweepFailures {
 		return nil
 	}
-	return fmt.Errorf("%s can't delete what has been purged: %w", k.group.Self.Name, failure.err)
+	return fmt.Errorf("%s can't delete what has been purged: %w", m.group.Self.Name, failure.err)
 }

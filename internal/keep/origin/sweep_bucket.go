@@ -21,15 +21,15 @@ const (
 )
 
 // sweep lists the bucket first, which holds up no publish, and then deletes in fenced steps.
-func (c *bucketCustodian) sweep(ctx context.Context, request sweepRequest) error {
-	hold := c.catalogue.Sweep(c.name, c.group.Self.Name)
+func (c *bucketBackend) sweep(ctx context.Context, request sweepRequest) error {
+	hold := c.catalogue.Shelves.Sweep(c.name, c.group.Self.Name)
 	var unended error
 	if hold.Busy {
 		unended = c.endInterrupted(ctx, hold)
 	}
 	// A full bucket takes no record of retired keys until something has been deleted. Their fence stays meanwhile.
 	stuck := unended != nil && (!errors.Is(unended, errNoWrites) || len(hold.Only) == 0)
-	if stuck || c.catalogue.KeepsStrays(c.name) {
+	if stuck || c.catalogue.Shelves.KeepsStrays(c.name) {
 		return unended
 	}
 	if request == c.postponed && !hold.Busy && time.Now().Before(c.resumeAt) {
@@ -56,7 +56,7 @@ func (c *bucketCustodian) sweep(ctx context.Context, request sweepRequest) error
 }
 
 // listGarbage gives all that no root names. It leaves out, and counts, the uploads that a publish may be about to name.
-func (c *bucketCustodian) listGarbage(ctx context.Context) (g *garbage, uploads int, err error) {
+func (c *bucketBackend) listGarbage(ctx context.Context) (g *garbage, uploads int, err error) {
 	g = c.newGarbage()
 	var recent []title.Hash
 	uploading, began := false, time.Now()
@@ -83,12 +83,12 @@ func (c *bucketCustodian) listGarbage(ctx context.Context) (g *garbage, uploads 
 }
 
 // sweepOnly deletes some loose garbage, and leaves the node's record as it was. For a pack, it makes a whole sweep due.
-func (c *bucketCustodian) sweepOnly(ctx context.Context, g *garbage) error {
-	hold := c.catalogue.Sweep(c.name, c.group.Self.Name)
+func (c *bucketBackend) sweepOnly(ctx context.Context, g *garbage) error {
+	hold := c.catalogue.Shelves.Sweep(c.name, c.group.Self.Name)
 	if hold.Busy {
 		return errors.New("an earlier step has not been ended")
 	}
-	done, due := c.catalogue.SweepDue(c.name, c.group.Self.Name)
+	done, due := c.catalogue.Shelves.SweepDue(c.name, c.group.Self.Name)
 	packs, loose := g.split()
 	g.names = setOf(loose)
 	if due || len(packs) > 0 {
@@ -98,7 +98,7 @@ func (c *bucketCustodian) sweepOnly(ctx context.Context, g *garbage) error {
 }
 
 // sweepInSteps ends with a record that a request is done. Unended is why an earlier step's fence must stay, if it must.
-func (c *bucketCustodian) sweepInSteps(ctx context.Context, hold *catalogue.Sweep, g *garbage, done int64, unended error) error {
+func (c *bucketBackend) sweepInSteps(ctx context.Context, hold *catalogue.Sweep, g *garbage, done int64, unended error) error {
 	first, last := g.inOrder()
 	failure := c.deleteInSteps(ctx, hold, g, first, unended != nil)
 	if failure == nil {
@@ -121,7 +121,7 @@ func keepsFence(err error) bool {
 }
 
 // deleteInSteps goes on for as long as the bucket deletes anything. With unended, each step has an earlier one's objects too.
-func (c *bucketCustodian) deleteInSteps(ctx context.Context, hold *catalogue.Sweep, g *garbage, names []title.Hash, unended bool) (failure error) {
+func (c *bucketBackend) deleteInSteps(ctx context.Context, hold *catalogue.Sweep, g *garbage, names []title.Hash, unended bool) (failure error) {
 	for step := range slices.Chunk(names, bucketStep) {
 		if unended {
 			step = slices.Concat(hold.Only, step)
@@ -140,7 +140,7 @@ func (c *bucketCustodian) deleteInSteps(ctx context.Context, hold *catalogue.Swe
 
 // endInterrupted lifts the fence of a step that did not end. A bucket may yet carry out its deletes,
 // and its process may yet send more, so their keys are retired first.
-func (c *bucketCustodian) endInterrupted(ctx context.Context, hold *catalogue.Sweep) error {
+func (c *bucketBackend) endInterrupted(ctx context.Context, hold *catalogue.Sweep) error {
 	// A node that can't finish the step must leave the record still, so that another relieves it.
 	err := c.bucketGuard.lookAtBucket(ctx, c.lacksBucket() != nil)
 	if err != nil {
@@ -163,7 +163,7 @@ func (c *bucketCustodian) endInterrupted(ctx context.Context, hold *catalogue.Sw
 }
 
 // shelter moves to new keys the loose chunks of an interrupted step that their packs lack. The step may have read them there.
-func (c *bucketCustodian) shelter(ctx context.Context, hold *catalogue.Sweep, chunks []title.Hash) error {
+func (c *bucketBackend) shelter(ctx context.Context, hold *catalogue.Sweep, chunks []title.Hash) error {
 	if len(chunks) == 0 {
 		return nil
 	}
@@ -175,7 +175,7 @@ func (c *bucketCustodian) shelter(ctx context.Context, hold *catalogue.Sweep, ch
 }
 
 // sweepStep fences publishes off some of the garbage, and deletes what is still garbage then.
-func (c *bucketCustodian) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, g *garbage) error {
+func (c *bucketBackend) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, g *garbage) error {
 	err := c.bucketGuard.lookAtBucket(ctx, c.lacksBucket() != nil)
 	if err != nil && !errors.Is(err, errNoWrites) {
 		return err
@@ -192,7 +192,7 @@ func (c *bucketCustodian) sweepStep(ctx context.Context, hold *catalogue.Sweep, 
 
 // doom raises a fence, and names the exact copies in a bucket that are garbage behind it. Whoever takes the
 // fence over retires those before lifting it, so they may be destroyed at any later time. The caller has just looked at the bucket.
-func (c *bucketCustodian) doom(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, g *garbage) ([]s3.Copy, error) {
+func (c *bucketBackend) doom(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, g *garbage) ([]s3.Copy, error) {
 	err := hold.Begin(ctx, step)
 	if err != nil {
 		return nil, err
@@ -205,7 +205,7 @@ func (c *bucketCustodian) doom(ctx context.Context, hold *catalogue.Sweep, step 
 }
 
 // copiesBehind names some objects' copies, and fails unless the fence was still the hold's then.
-func (c *bucketCustodian) copiesBehind(ctx context.Context, hold *catalogue.Sweep, objects []title.Hash) ([]s3.Copy, error) {
+func (c *bucketBackend) copiesBehind(ctx context.Context, hold *catalogue.Sweep, objects []title.Hash) ([]s3.Copy, error) {
 	copies, err := c.bucket.Copies(ctx, objects)
 	if err != nil {
 		return nil, err
@@ -219,11 +219,11 @@ func (c *bucketCustodian) copiesBehind(ctx context.Context, hold *catalogue.Swee
 
 // relieveSweepers lifts the fences of nodes that have failed in the middle of a step in the bucket,
 // until ctx ends. To take a node for failed that isn't only costs it the step.
-func (c *bucketCustodian) relieveSweepers(ctx context.Context) {
+func (c *bucketBackend) relieveSweepers(ctx context.Context) {
 	seen := map[string]int64{}
 	for pause.For(ctx, relieveAfter) {
-		for _, node := range c.catalogue.Fence(c.name).Sweeping {
-			hold := c.catalogue.Sweep(c.name, node)
+		for _, node := range c.catalogue.Shelves.Fence(c.name).Sweeping {
+			hold := c.catalogue.Shelves.Sweep(c.name, node)
 			stuck := hold.Busy && hold.Revision == seen[node]
 			seen[node] = hold.Revision
 			if !stuck || node == c.group.Self.Name || c.ready(ctx) != nil || c.works(ctx, node) {
@@ -242,7 +242,7 @@ func (c *bucketCustodian) relieveSweepers(ctx context.Context) {
 }
 
 // works reports whether a node is one of the cluster's, and has no problem.
-func (c *bucketCustodian) works(ctx context.Context, name string) bool {
+func (c *bucketBackend) works(ctx context.Context, name string) bool {
 	for i, node := range c.group.All {
 		if node.Name == name {
 			return c.nodes(ctx)[i].Problem == ""

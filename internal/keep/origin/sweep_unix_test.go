@@ -18,7 +18,7 @@ func TestAPurgeInTheMiddleOfAKeepersTurnFreesItsRoom(t *testing.T) {
 	c := origintest.Start(t, 1, nil)
 	film := publish(c, "film", 1)
 	c.AwaitHealed()
-	// The keeper reads its notes after it has followed the catalogue, and before it looks for a purge.
+	// The maintainer reads its notes after it has followed the catalogue, and before it looks for a purge.
 	pipe := filepath.Join(c.Configs[0].Dir, "committed.new", "slow")
 	require.NoError(t, os.MkdirAll(filepath.Dir(pipe), 0o700))
 	require.NoError(t, syscall.Mkfifo(pipe, 0o600))

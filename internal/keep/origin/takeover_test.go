@@ -94,7 +94,7 @@ func TestANodeThatWasKilledInMidPurgeFreesAFullBucket(t *testing.T) {
 	require.NoError(t, c.Operator.Upload(t.Context(), []title.Object{left}))
 	c.Stop(0)
 	mirror, step := mirrorOf(t, c), []title.Hash{deleted.Hash}
-	require.NoError(t, mirror.Sweep(catalogue.Titles, "origin1").Begin(t.Context(), step))
+	require.NoError(t, mirror.Shelves.Sweep(catalogue.Titles, "origin1").Begin(t.Context(), step))
 	var room atomic.Bool
 	doors[0].Hook(func(r *http.Request) int {
 		return map[bool]int{true: http.StatusForbidden}[r.Method == http.MethodPut && !room.Load()]
@@ -108,7 +108,7 @@ func TestANodeThatWasKilledInMidPurgeFreesAFullBucket(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, mirror.Sync(t.Context()))
-	require.NotEmpty(t, mirror.Fence(catalogue.Titles).Against(step), "its keys are not yet retired")
+	require.NotEmpty(t, mirror.Shelves.Fence(catalogue.Titles).Against(step), "its keys are not yet retired")
 	room.Store(true)
 	c.Await(func() error { return publishMissing(t.Context(), c, "film", []title.Object{deleted}) })
 	require.NotEmpty(t, bucket.Keys("v1/titles/"+deleted.Hash.String()+"."))

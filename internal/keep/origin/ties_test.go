@@ -32,9 +32,9 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 	_, err := c.Operator.Withdraw(ctx, "film")
 	require.NoError(t, err)
 	require.NoError(t, records.Sync(ctx))
-	first := records.Tracks(records.Title("film"))[0]
+	first := records.Library.Tracks(records.Library.Title("film"))[0]
 	setClock(records, -48*time.Hour)
-	edit, err := records.Edit(originapi.Change{Name: "film", Changes: records.Title("film").Changes})
+	edit, err := records.Library.Edit(originapi.Change{Name: "film", Changes: records.Library.Title("film").Changes})
 	require.NoError(t, err)
 	require.NoError(t, edit.Purge(ctx, func(title.Hash) bool { return false }))
 	publish(c, "later", 2)
@@ -43,9 +43,9 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 	for _, lead := range []time.Duration{0, 48 * time.Hour} {
 		require.NoError(t, records.Sync(ctx))
 		setClock(records, lead)
-		require.NoError(t, records.ForgetOldPurges(ctx, 0))
+		require.NoError(t, records.Library.ForgetOldPurges(ctx, 0))
 		require.NoError(t, records.Sync(ctx))
-		require.True(t, records.IsPurged(first), "by a clock that leads by %v", lead)
+		require.True(t, records.Library.IsPurged(first), "by a clock that leads by %v", lead)
 	}
 
 	version := records.Withheld.Version()
@@ -53,9 +53,9 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 		return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
 	}
 	for _, keep := range []int{2, 0} {
-		require.NoError(t, records.ForgetOldPurges(ctx, keep))
+		require.NoError(t, records.Library.ForgetOldPurges(ctx, keep))
 		require.NoError(t, records.Sync(ctx))
-		require.Equal(t, keep > 0, records.IsPurged(first), "once both clocks have passed it, with room for %d", keep)
+		require.Equal(t, keep > 0, records.Library.IsPurged(first), "once both clocks have passed it, with room for %d", keep)
 	}
 	require.Equal(t, version, records.Withheld.Version())
 }
@@ -66,12 +66,12 @@ func TestATokenThatHasEndedByEitherOfTwoClocksEnrolsNobody(t *testing.T) {
 	ctx := t.Context()
 	require.NoError(t, records.Sync(ctx))
 	setClock(records, -40*24*time.Hour)
-	tokens, err := records.IssueTokens(ctx, originapi.TokenRequest{Role: trust.RoleOperator, Names: []string{"ana"}})
+	tokens, err := records.Credentials.IssueTokens(ctx, originapi.TokenRequest{Role: trust.RoleOperator, Names: []string{"ana"}})
 	require.NoError(t, err)
 	require.NoError(t, records.Sync(ctx))
 	key, err := ecdh.P256().GenerateKey(rand.Reader)
 	require.NoError(t, err)
-	_, err = records.Enrol(ctx, c.Authority, originapi.Enrolment{Token: tokens[0], PublicKey: key.PublicKey().Bytes()})
+	_, err = records.Credentials.Enrol(ctx, c.Authority, originapi.Enrolment{Token: tokens[0], PublicKey: key.PublicKey().Bytes()})
 	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err), err)
 }
 

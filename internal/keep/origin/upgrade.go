@@ -21,7 +21,7 @@ func (w *Withheld) RevocationsAfter(has trust.ListVersion) *trust.RevocationList
 	if has.Era == version.Era {
 		after = max(has.Revision, 1)
 	}
-	return w.revocations.get(version, after, func() *trust.RevocationList { return w.catalogue.Revocations(w.authority, after) })
+	return w.revocations.get(version, after, func() *trust.RevocationList { return w.catalogue.Credentials.Revocations(w.authority, after) })
 }
 
 type recentPurges struct {

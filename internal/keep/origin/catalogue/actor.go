@@ -37,11 +37,11 @@ type Term func() (clientv3.Cmp, error)
 var errGuardFailed = wire.Errorf(http.StatusServiceUnavailable, "this node no longer leads, or the credential has just changed")
 
 // guards gives the conditions under which an actor may be answered: its credential is good, and the term, if any, lasts.
-func (c *commands) guards(actor Actor, term Term) ([]clientv3.Cmp, error) {
-	c.mu.RLock()
+func (c *Commands) guards(actor Actor, term Term) ([]clientv3.Cmp, error) {
+	c.mirror.mu.RLock()
 	good, listed := c.callers.serials.rows[actor.Who]
 	standing := c.callers.serials.unchanged(actor.Who)
-	c.mu.RUnlock()
+	c.mirror.mu.RUnlock()
 	replaced := actor.Serial != "" && actor.Serial != good.value
 	if listed && (good.value == "" || replaced) {
 		return nil, wire.Errorf(http.StatusForbidden, "the credential of %s is revoked", actor.Who)
@@ -55,25 +55,25 @@ func (c *commands) guards(actor Actor, term Term) ([]clientv3.Cmp, error) {
 
 // Confirm returns nil if, at some moment during the call, the credential of the context's actor is good, and the
 // term lasts. The term may be nil. What a leader has worked out before the call is then fit to be told.
-func (c *commands) Confirm(ctx context.Context, term Term) error {
+func (c *Commands) Confirm(ctx context.Context, term Term) error {
 	_, err := c.guardedRead(ctx, term, headKey)
 	return err
 }
 
 // guardedRead is Confirm, and gives a key's record at that moment, or nil.
-func (c *commands) guardedRead(ctx context.Context, term Term, key string) (found *mvccpb.KeyValue, err error) {
+func (c *Commands) guardedRead(ctx context.Context, term Term, key string) (found *mvccpb.KeyValue, err error) {
 	found, err = c.guardedReadOnce(ctx, term, key)
 	if err == nil { // A mirror that is behind can only make it fail.
 		return found, nil
 	}
-	err = c.Update(ctx, func() (err error) {
+	err = c.mirror.Update(ctx, func() (err error) {
 		found, err = c.guardedReadOnce(ctx, term, key)
 		return err
 	})
 	return found, err
 }
 
-func (c *commands) guardedReadOnce(ctx context.Context, term Term, key string) (*mvccpb.KeyValue, error) {
+func (c *Commands) guardedReadOnce(ctx context.Context, term Term, key string) (*mvccpb.KeyValue, error) {
 	guards, err := c.guards(ActorOf(ctx), term)
 	if err != nil {
 		return nil, err
@@ -81,9 +81,9 @@ func (c *commands) guardedReadOnce(ctx context.Context, term Term, key string) (
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	// It is the read that makes etcd ask a majority. It would judge mere conditions by its own copy.
-	result, err := c.etcd.Txn(ctx).If(guards...).Then(clientv3.OpGet(key)).Else(clientv3.OpGet(key)).Commit()
+	result, err := c.mirror.etcd.Txn(ctx).If(guards...).Then(clientv3.OpGet(key)).Else(clientv3.OpGet(key)).Commit()
 	if err != nil {
-		return nil, c.noMajority(err)
+		return nil, c.mirror.noMajority(err)
 	}
 	if !result.Succeeded {
 		return nil, errGuardFailed

@@ -52,14 +52,14 @@ type unpacked struct {
 }
 
 // IsAuditPart reports whether a blob has entries of the audit log.
-func (c *auditLog) IsAuditPart(digest title.Hash) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *AuditLog) IsAuditPart(digest title.Hash) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return slices.ContainsFunc(c.partsAfter("", time.Time{}), func(part auditPart) bool { return part.Blob == digest })
 }
 
 // partsAfter gives, in order, those that may have an entry after an ID that is no older than since. It needs the lock.
-func (c *auditLog) partsAfter(after string, since time.Time) (parts []auditPart) {
+func (c *AuditLog) partsAfter(after string, since time.Time) (parts []auditPart) {
 	for last, part := range c.auditParts.rows {
 		if last > after && !part.value.Newest.Before(since) {
 			parts = append(parts, part.value)
@@ -70,7 +70,7 @@ func (c *auditLog) partsAfter(after string, since time.Time) (parts []auditPart)
 }
 
 // readPart gives one entry that says so in place of a part that a restore had to do without.
-func (c *auditLog) readPart(ctx context.Context, archive Archive, part auditPart) (actions []originapi.Action, err error) {
+func (c *AuditLog) readPart(ctx context.Context, archive Archive, part auditPart) (actions []originapi.Action, err error) {
 	if !c.isKept(part.Blob) {
 		problem := fmt.Sprintf("the %d entries up to here are lost", part.Entries)
 		return []originapi.Action{{ID: part.Last, Time: part.Newest, What: "audit", Problem: problem}}, nil
@@ -107,19 +107,19 @@ func unpack(packed []byte) (actions []originapi.Action, err error) {
 }
 
 // ArchiveDue reports whether a part is due, and gives the ID of the archive's last entry.
-func (c *auditLog) ArchiveDue() (due bool, archived string) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *AuditLog) ArchiveDue() (due bool, archived string) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return len(c.audit.entries) > mostUnarchived, c.audit.archived
 }
 
 // ArchivePart moves the oldest entries of the audit log to the archive, if it is due.
-func (c *auditLog) ArchivePart(ctx context.Context, archive Archive) (moved bool, err error) {
-	err = c.Update(ctx, func() error {
-		c.mu.RLock()
+func (c *AuditLog) ArchivePart(ctx context.Context, archive Archive) (moved bool, err error) {
+	err = c.mirror.Update(ctx, func() error {
+		c.mirror.mu.RLock()
 		moved = len(c.audit.entries) > mostUnarchived
-		oldest, revision := slices.Clone(c.audit.entries[:min(PartEntries, len(c.audit.entries))]), c.revision
-		c.mu.RUnlock()
+		oldest, revision := slices.Clone(c.audit.entries[:min(PartEntries, len(c.audit.entries))]), c.mirror.revision
+		c.mirror.mu.RUnlock()
 		if !moved {
 			return nil
 		}
@@ -166,15 +166,15 @@ func pack(actions []originapi.Action) (part auditPart, packed []byte, err error)
 
 // commitPart names a part that was read at a revision, and deletes the keys below all that are not in the archive.
 // Keys are not quite in the order of IDs, so a few that it has may stay until the next part.
-func (c *auditLog) commitPart(ctx context.Context, part auditPart, revision int64) error {
-	c.mu.RLock()
+func (c *AuditLog) commitPart(ctx context.Context, part auditPart, revision int64) error {
+	c.mirror.mu.RLock()
 	end := slices.MinFunc(c.audit.after(part.Last), byKey).key // Every part leaves an entry.
-	c.mu.RUnlock()
+	c.mirror.mu.RUnlock()
 	unchanged := []clientv3.Cmp{
 		clientv3.Compare(clientv3.ModRevision(c.auditParts.prefix), "<", revision+1).WithPrefix(),
 		clientv3.Compare(clientv3.ModRevision(auditPrefix), "<", revision+1).WithRange(end),
 	}
-	return c.write(ctx, unchanged, c.auditParts.put(part.Last, part), clientv3.OpDelete(auditPrefix, clientv3.WithRange(end)))
+	return c.mirror.write(ctx, unchanged, c.auditParts.put(part.Last, part), clientv3.OpDelete(auditPrefix, clientv3.WithRange(end)))
 }
 
 // Archived gives a snapshot whose audit log is no longer than etcd should hold, as that of an earlier release

@@ -30,30 +30,30 @@ const (
 	auditPage = 250
 )
 
-// auditLog says who changed what.
-type auditLog struct {
-	*mirror
+// AuditLog says who changed what.
+type AuditLog struct {
+	mirror     *mirror
 	audit      auditIndex
 	auditParts *table[auditPart]
 	lastPart   atomic.Pointer[unpacked]
 	isKept     func(blob title.Hash) bool
 }
 
-func newAuditLog(m *mirror, isKept func(blob title.Hash) bool) *auditLog {
-	c := &auditLog{mirror: m, isKept: isKept}
+func newAuditLog(m *mirror, isKept func(blob title.Hash) bool) *AuditLog {
+	c := &AuditLog{mirror: m, isKept: isKept}
 	m.takers = append(m.takers, c.audit.add)
 	c.auditParts = mirrored(m, "auditpart", func(last string, _ auditPart, _ bool) { c.audit.dropThrough(last) })
 	return c
 }
 
 // stamped says who acts and when, and gives the name of the entry's key as its ID. Call it without the lock.
-func (c *auditLog) stamped(actor Actor, action originapi.Action) originapi.Action {
-	c.mu.RLock()
-	now := c.now()
-	c.mu.RUnlock()
+func (c *AuditLog) stamped(actor Actor, action originapi.Action) originapi.Action {
+	c.mirror.mu.RLock()
+	now := c.mirror.now()
+	c.mirror.mu.RUnlock()
 	const randomLetters = 8 // They tell apart the actions that begin at one revision.
 	action.ID = fmt.Sprintf("%08x-%012x.-%s%s", now.Era, now.Revision-1, rand.Text()[:randomLetters], unplaced)
-	action.Time, action.Who = c.Clock().UTC(), actor.Who
+	action.Time, action.Who = c.mirror.Clock().UTC(), actor.Who
 	action.From = actor.From
 	return action
 }
@@ -64,7 +64,7 @@ func putAction(action originapi.Action) clientv3.Op {
 }
 
 // logged gives the write that enters an action in the log. It belongs in the action's own transaction.
-func (c *auditLog) logged(ctx context.Context, what, detail string, objects ...string) clientv3.Op {
+func (c *AuditLog) logged(ctx context.Context, what, detail string, objects ...string) clientv3.Op {
 	return putAction(c.stamped(ActorOf(ctx), originapi.Action{What: what, Detail: detail, Objects: objects}))
 }
 
@@ -160,11 +160,11 @@ func (x *auditIndex) page(after string, since time.Time) []indexed {
 }
 
 // Actions gives the entries that come next after the one with this ID, without those from before since.
-func (c *auditLog) Actions(ctx context.Context, archive Archive, after string, since time.Time) (actions []originapi.Action, err error) {
-	err = c.Update(ctx, func() error {
-		c.mu.RLock()
+func (c *AuditLog) Actions(ctx context.Context, archive Archive, after string, since time.Time) (actions []originapi.Action, err error) {
+	err = c.mirror.Update(ctx, func() error {
+		c.mirror.mu.RLock()
 		parts, page := c.partsAfter(after, since), c.audit.page(after, since)
-		c.mu.RUnlock()
+		c.mirror.mu.RUnlock()
 		for _, part := range parts {
 			actions, err = c.readPart(ctx, archive, part)
 			actions = wanted(actions, after, since)
@@ -191,16 +191,16 @@ func wanted(actions []originapi.Action, after string, since time.Time) []origina
 }
 
 // readEntries reads entries that are in etcd, within an Update.
-func (c *auditLog) readEntries(ctx context.Context, entries []indexed) ([]originapi.Action, error) {
+func (c *AuditLog) readEntries(ctx context.Context, entries []indexed) ([]originapi.Action, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	first, last := slices.MinFunc(entries, byKey).key, slices.MaxFunc(entries, byKey).key
-	found, err := c.etcd.Get(ctx, first, clientv3.WithRange(last+firstKey))
+	found, err := c.mirror.etcd.Get(ctx, first, clientv3.WithRange(last+firstKey))
 	if err != nil {
-		return nil, c.noMajority(err)
+		return nil, c.mirror.noMajority(err)
 	}
 	values := make(map[string][]byte, len(found.Kvs))
 	for _, record := range found.Kvs {

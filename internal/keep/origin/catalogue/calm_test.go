@@ -53,11 +53,11 @@ func TestAFenceIsCarriedWithoutHistoryOnlyPastIdleWritesThatWereAllSeen(t *testi
 				require.NoError(t, c.apply(revisions{}, []*clientv3.Event{{Kv: history.at(revision)}}, revision))
 			}
 			see(1)
-			fence := c.Fence(Titles)
+			fence := c.Shelves.Fence(Titles)
 			for _, revision := range test.seen {
 				see(revision)
 			}
-			_, err := c.Carry(t.Context(), fence, counted)
+			_, err := c.Shelves.Carry(t.Context(), fence, counted)
 			if test.carried {
 				require.NoError(t, err)
 			} else {

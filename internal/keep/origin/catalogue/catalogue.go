@@ -17,14 +17,15 @@ import (
 // Catalogue is one node's view of the metadata: a mirror, and the parts whose tables it fills. It is safe for concurrent use.
 type Catalogue struct {
 	*mirror
-	*auditLog
-	*credentials
-	*commands
-	*shelves
-	*library
-	Leases   *Leases
-	Backups  *Backups
-	Withheld *Withheld
+
+	AuditLog    *AuditLog
+	Credentials *Credentials
+	Commands    *Commands
+	Shelves     *Shelves
+	Library     *Library
+	Leases      *Leases
+	Backups     *Backups
+	Withheld    *Withheld
 }
 
 // New makes an empty one, which Follow fills. It keeps revocations up to date.
@@ -35,21 +36,22 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 		return now, now
 	}
 	c.cluster = mirrored[cluster](c.mirror, "cluster", nil)
-	c.Leases = newLeases(c)
+	c.Leases = newLeases(c.mirror)
 	c.Backups = newBackups(c.mirror)
-	c.auditLog = newAuditLog(c.mirror, func(blob title.Hash) bool { return c.HasBlob(blob) })
-	c.credentials = newCredentials(c.mirror, c.auditLog, revocations)
-	c.commands = &commands{mirror: c.mirror, log: c.auditLog, callers: c.credentials, KeepReceipts: ReceiptLife}
-	c.shelves = newShelves(c.mirror, c.auditLog)
-	c.library = newLibrary(c.mirror, c.auditLog, c.shelves)
-	c.Withheld = newWithheld(c)
+	c.AuditLog = newAuditLog(c.mirror, func(blob title.Hash) bool { return c.Shelves.HasBlob(blob) })
+	c.Credentials = newCredentials(c.mirror, c.AuditLog, revocations)
+	c.Commands = &Commands{mirror: c.mirror, log: c.AuditLog, callers: c.Credentials, KeepReceipts: ReceiptLife}
+	c.Shelves = newShelves(c.mirror, c.AuditLog)
+	c.Library = newLibrary(c.mirror, c.AuditLog, c.Shelves)
+	c.Leases.log, c.Leases.credentials, c.Leases.library = c.AuditLog, c.Credentials, c.Library
+	c.Withheld = newWithheld(c.mirror, c.AuditLog, c.Credentials, c.Library)
 	return c
 }
 
 // Roots lists what a shelf must keep: the blobs, or the manifests, which lead to their chunks.
 func (c *Catalogue) Roots(shelf Shelf) []title.Hash {
 	if shelf == Blobs {
-		return c.keptBlobs()
+		return c.Shelves.keptBlobs()
 	}
-	return c.keptManifests()
+	return c.Library.keptManifests()
 }

@@ -13,7 +13,7 @@ const claimPrefix = "claims/"
 
 // Claim gives a title to a holder for originapi.ClaimLife, unless another has it. It returns who has it then.
 // Call it within an Update.
-func (c *commands) Claim(ctx context.Context, name, holder string) (string, error) {
+func (c *Commands) Claim(ctx context.Context, name, holder string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	key := claimPrefix + name
@@ -21,9 +21,9 @@ func (c *commands) Claim(ctx context.Context, name, holder string) (string, erro
 	if err != nil {
 		return "", err
 	}
-	found, err := c.etcd.Get(ctx, key)
+	found, err := c.mirror.etcd.Get(ctx, key)
 	if err != nil {
-		return "", c.noMajority(err)
+		return "", c.mirror.noMajority(err)
 	}
 	var revision int64
 	for _, claim := range found.Kvs {
@@ -32,17 +32,17 @@ func (c *commands) Claim(ctx context.Context, name, holder string) (string, erro
 		}
 		revision = claim.ModRevision
 	}
-	lease, err := c.etcd.Grant(ctx, int64(originapi.ClaimLife.Seconds()))
+	lease, err := c.mirror.etcd.Grant(ctx, int64(originapi.ClaimLife.Seconds()))
 	var result *clientv3.TxnResponse
 	if err == nil {
 		unchanged := clientv3.Compare(clientv3.ModRevision(key), "=", revision)
-		result, err = c.etcd.Txn(ctx).If(append(standing, unchanged)...).Then(clientv3.OpPut(key, holder, clientv3.WithLease(lease.ID))).Commit()
+		result, err = c.mirror.etcd.Txn(ctx).If(append(standing, unchanged)...).Then(clientv3.OpPut(key, holder, clientv3.WithLease(lease.ID))).Commit()
 	}
 	switch {
-	case c.noteQuota(err):
+	case c.mirror.noteQuota(err):
 		return "", ErrQuota
 	case err != nil:
-		return "", c.noMajority(err)
+		return "", c.mirror.noMajority(err)
 	case !result.Succeeded:
 		return "", ErrRetry
 	}
@@ -50,7 +50,7 @@ func (c *commands) Claim(ctx context.Context, name, holder string) (string, erro
 }
 
 // Unclaim ends a holder's claim on a title. Call it within an Update.
-func (c *commands) Unclaim(ctx context.Context, name, holder string) error {
+func (c *Commands) Unclaim(ctx context.Context, name, holder string) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	key := claimPrefix + name
@@ -58,9 +58,9 @@ func (c *commands) Unclaim(ctx context.Context, name, holder string) error {
 	if err != nil {
 		return err
 	}
-	_, err = c.etcd.Txn(ctx).If(append(standing, clientv3.Compare(clientv3.Value(key), "=", holder))...).Then(clientv3.OpDelete(key)).Commit()
+	_, err = c.mirror.etcd.Txn(ctx).If(append(standing, clientv3.Compare(clientv3.Value(key), "=", holder))...).Then(clientv3.OpDelete(key)).Commit()
 	if err != nil {
-		return c.noMajority(err)
+		return c.mirror.noMajority(err)
 	}
 	return nil
 }

@@ -27,28 +27,27 @@ func Closed(records []originapi.Record, era uint32) []originapi.Record {
 
 // IsClosed goes by the mirror.
 func (w *Withheld) IsClosed() bool {
-	w.c.mu.RLock()
-	defer w.c.mu.RUnlock()
+	w.mirror.mu.RLock()
+	defer w.mirror.mu.RUnlock()
 	return w.isClosed()
 }
 
 func (w *Withheld) isClosed() bool {
 	era, exists := w.closed.rows[closedName]
-	return exists && era.value == w.c.now().Era
+	return exists && era.value == w.mirror.now().Era
 }
 
 // Awaited gives what a closed origin waits for. It is zero for an open one.
 func (w *Withheld) Awaited() (awaited originapi.Awaited) {
-	c := w.c
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	w.mirror.mu.RLock()
+	defer w.mirror.mu.RUnlock()
 	if !w.isClosed() {
 		return awaited
 	}
-	era, sites := c.now().Era, 0
-	for subject, row := range c.holders.rows {
+	era, sites := w.mirror.now().Era, 0
+	for subject, row := range w.credentials.holders.rows {
 		// One that has enrolled since the restore has come with an empty folder, for all that is known.
-		if row.value.Role != trust.RoleAP || c.since.rows[subject].value.Era == era || c.isShut(subject) {
+		if row.value.Role != trust.RoleAP || w.credentials.since.rows[subject].value.Era == era || w.credentials.isShut(subject) {
 			continue
 		}
 		sites++
@@ -68,7 +67,7 @@ func (w *Withheld) Complete(ctx context.Context, site trust.Identity) error {
 	if !w.IsClosed() {
 		return nil
 	}
-	err := w.c.writeAll(ctx, nil, []clientv3.Op{w.completed.put(site.Subject(), w.c.Era())})
+	err := w.mirror.writeAll(ctx, nil, []clientv3.Op{w.completed.put(site.Subject(), w.mirror.Era())})
 	if err != nil {
 		return err
 	}
@@ -77,24 +76,24 @@ func (w *Withheld) Complete(ctx context.Context, site trust.Identity) error {
 
 // OpenIfDue opens a closed origin that waits for nobody.
 func (w *Withheld) OpenIfDue(ctx context.Context) error {
-	err := w.c.Update(ctx, func() error {
+	err := w.mirror.Update(ctx, func() error {
 		if !w.IsClosed() || w.Awaited().Needed > 0 {
 			return nil
 		}
-		return w.c.write(ctx, nil, w.opening()...)
+		return w.mirror.write(ctx, nil, w.opening()...)
 	})
 	if err != nil {
 		return err
 	}
-	return w.c.Sync(ctx)
+	return w.mirror.Sync(ctx)
 }
 
 // GiveUp is a command's one step. It opens the origin, and gives the access points that it had been waiting for.
 func (w *Withheld) GiveUp(ctx context.Context) (awaited originapi.Awaited, err error) {
-	err = w.c.Update(ctx, func() error {
+	err = w.mirror.Update(ctx, func() error {
 		awaited = w.Awaited()
 		detail := fmt.Sprintf("without the lists of %d access points", len(awaited.Sites))
-		return w.c.writeStep(ctx, Step{Last: true, Answer: awaited}, nil, append(w.opening(), w.c.logged(ctx, "reopen", detail))...)
+		return w.mirror.writeStep(ctx, Step{Last: true, Answer: awaited}, nil, append(w.opening(), w.log.logged(ctx, "reopen", detail))...)
 	})
 	return awaited, err
 }

@@ -32,14 +32,14 @@ const mostStarts = 8
 // ErrUnwritten marks a step that is sure never to be committed. Once then decides what follows.
 var ErrUnwritten = errors.New("the command's step was not written")
 
-// commands carries out operators' requests, each once, and only while their credentials are good.
-type commands struct {
-	*mirror
+// Commands carries out operators' requests, each once, and only while their credentials are good.
+type Commands struct {
+	mirror *mirror
 	// KeepReceipts is at first ReceiptLife. Set it before any use.
 	KeepReceipts time.Duration
 
-	log     *auditLog
-	callers *credentials
+	log     *AuditLog
+	callers *Credentials
 	lease   sharedLease
 	running turns
 }
@@ -74,7 +74,7 @@ type Step struct {
 
 // Command is one run of an Order. It is not safe for concurrent use.
 type Command struct {
-	catalogue *commands
+	catalogue *Commands
 	order     Order
 	actor     Actor
 	key       string
@@ -96,7 +96,7 @@ func CommandOf(ctx context.Context) *Command {
 // Once runs a command for the context's actor, unless a copy of it has ended, and gives its answer as JSON.
 // The command must make each change as a step, and leave out those that Progress says are made.
 // After a 4xx no copy commits anything more. After any other error one still may.
-func (c *commands) Once(ctx context.Context, order Order, run func(context.Context) (any, error)) (json.RawMessage, error) {
+func (c *Commands) Once(ctx context.Context, order Order, run func(context.Context) (any, error)) (json.RawMessage, error) {
 	if order.Key == "" {
 		order.Key = rand.Text()
 	}
@@ -142,7 +142,7 @@ func (m *Command) run(ctx context.Context, run func(context.Context) (any, error
 	case err != nil:
 		return nil, err
 	case !m.receipt.value.Ended: // It had nothing to change, and a later copy must not find that it has.
-		err = m.catalogue.Update(ctx, func() error { return m.catalogue.writeStep(ctx, Step{Last: true, Answer: answer}, nil) })
+		err = m.catalogue.mirror.Update(ctx, func() error { return m.catalogue.mirror.writeStep(ctx, Step{Last: true, Answer: answer}, nil) })
 		if err != nil {
 			return nil, err
 		}
@@ -154,7 +154,7 @@ func (m *Command) run(ctx context.Context, run func(context.Context) (any, error
 func (m *Command) refuse(ctx context.Context, refusal error) error {
 	next := m.receipt.value
 	next.Ended, next.Status, next.Refusal = true, wire.Status(refusal), strings.ToValidUTF8(refusal.Error(), "?")
-	err := m.catalogue.Update(ctx, func() error {
+	err := m.catalogue.mirror.Update(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, attemptWait)
 		defer cancel()
 		_, err := m.commit(ctx, next, m.order.Intent, nil, nil)
@@ -226,11 +226,11 @@ func (m *Command) commit(ctx context.Context, next receipt, action originapi.Act
 	ops = slices.Concat(ops, m.logged(&next, action))
 	ops = append(ops, clientv3.OpPut(m.key, encodeValue(m.key, next), clientv3.WithLease(lease)), clientv3.OpPut(headKey, ""))
 	guards = append(guards, clientv3.Compare(clientv3.ModRevision(m.key), "=", m.receipt.revision))
-	result, err := c.etcd.Txn(ctx).If(guards...).Then(clientv3.OpTxn(conditions, ops, refusalOf(conditions))).Else(refusalOf(guards)...).Commit()
+	result, err := c.mirror.etcd.Txn(ctx).If(guards...).Then(clientv3.OpTxn(conditions, ops, refusalOf(conditions))).Else(refusalOf(guards)...).Commit()
 	if c.lostLease(err) || err == nil && !result.Succeeded {
 		return 0, ErrUnwritten
 	}
-	err = c.outcome(err == nil && result.Responses[0].GetResponseTxn().Succeeded, err)
+	err = c.mirror.outcome(err == nil && result.Responses[0].GetResponseTxn().Succeeded, err)
 	if err != nil {
 		return 0, err
 	}

@@ -13,10 +13,10 @@ import (
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
-// credentials has the enrolment tokens, who holds which credential, the revocations, and the steps of the keys.
-type credentials struct {
-	*mirror
-	log *auditLog
+// Credentials has the enrolment tokens, who holds which credential, the revocations, and the steps of the keys.
+type Credentials struct {
+	mirror *mirror
+	log    *AuditLog
 
 	tokens         *table[token]
 	subjectOfToken map[string]string
@@ -34,8 +34,8 @@ type credentials struct {
 	restorations *table[restoration]
 }
 
-func newCredentials(m *mirror, log *auditLog, revocations *trust.Revocations) *credentials {
-	c := &credentials{mirror: m, log: log, subjectOfToken: map[string]string{}}
+func newCredentials(m *mirror, log *AuditLog, revocations *trust.Revocations) *Credentials {
+	c := &Credentials{mirror: m, log: log, subjectOfToken: map[string]string{}}
 	c.tokens = mirrored(m, "token", func(subject string, t token, present bool) {
 		for digest := range t.expiries() {
 			setOrDelete(c.subjectOfToken, digest, subject, present)
@@ -67,17 +67,17 @@ func subjectKey(subject originapi.Subject) (string, error) {
 }
 
 // Revoke ends the credentials and tokens of subjects, each in one step.
-func (c *credentials) Revoke(ctx context.Context, authority *trust.Authority, subjects ...originapi.Subject) error {
+func (c *Credentials) Revoke(ctx context.Context, authority *trust.Authority, subjects ...originapi.Subject) error {
 	return c.revoke(ctx, authority, subjects, nil)
 }
 
 // RevokeOne also says whether the subject was known. That is kept for repeats, since revoking removes its token.
-func (c *credentials) RevokeOne(ctx context.Context, authority *trust.Authority, subject originapi.Subject) (originapi.Revoked, error) {
+func (c *Credentials) RevokeOne(ctx context.Context, authority *trust.Authority, subject originapi.Subject) (originapi.Revoked, error) {
 	answer := originapi.Revoked{Subject: subject, Unknown: !c.knows(authority, subject)}
 	return answer, c.revoke(ctx, authority, []originapi.Subject{subject}, answer)
 }
 
-func (c *credentials) revoke(ctx context.Context, authority *trust.Authority, subjects []originapi.Subject, answer any) error {
+func (c *Credentials) revoke(ctx context.Context, authority *trust.Authority, subjects []originapi.Subject, answer any) error {
 	command := CommandOf(ctx)
 	for i := command.Progress(); i < len(subjects); i++ {
 		key, err := subjectKey(subjects[i])
@@ -86,12 +86,12 @@ func (c *credentials) revoke(ctx context.Context, authority *trust.Authority, su
 		}
 		step := Step{Progress: i + 1, Last: i+1 == len(subjects), Answer: answer}
 		tried := false
-		err = c.Update(ctx, func() error {
-			c.mu.RLock()
-			ended, sameToken := c.end(authority, key, "", c.now()), c.tokens.unchanged(key)
+		err = c.mirror.Update(ctx, func() error {
+			c.mirror.mu.RLock()
+			ended, sameToken := c.end(authority, key, "", c.mirror.now()), c.tokens.unchanged(key)
 			conditions := []clientv3.Cmp{c.serials.unchanged(key), c.runs.unchanged(key)}
 			_, hasToken := c.tokens.rows[key]
-			c.mu.RUnlock()
+			c.mirror.mu.RUnlock()
 			// One that has lost a race in time yields to no more tokens of the same run, so that they can't fend it off.
 			if !tried || !hasToken || command.isLate() {
 				conditions = append(conditions, sameToken)
@@ -101,45 +101,45 @@ func (c *credentials) revoke(ctx context.Context, authority *trust.Authority, su
 			if err != nil {
 				return err
 			}
-			return c.writeStep(ctx, step, conditions, append(ended, c.tokens.remove(key), c.runs.remove(key), c.log.logged(ctx, "revoke", "", key))...)
+			return c.mirror.writeStep(ctx, step, conditions, append(ended, c.tokens.remove(key), c.runs.remove(key), c.log.logged(ctx, "revoke", "", key))...)
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return c.Sync(ctx)
+	return c.mirror.Sync(ctx)
 }
 
 // knows reports whether there is any trace of a subject's credential or token.
-func (c *credentials) knows(authority *trust.Authority, subject originapi.Subject) bool {
+func (c *Credentials) knows(authority *trust.Authority, subject originapi.Subject) bool {
 	key := trust.Identity{Role: subject.Role, Name: subject.Name}.Subject()
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	_, recorded := c.holders.rows[key]
 	_, invited := c.tokens.rows[key]
 	return recorded || invited || c.serials.rows[key].value != "" || inFolder(authority, key)
 }
 
 // RevocationKey gives the key that is written when one of a subject's credentials is ended.
-func (c *credentials) RevocationKey(id trust.Identity) string { return c.ended.prefix + id.Subject() }
+func (c *Credentials) RevocationKey(id trust.Identity) string { return c.ended.prefix + id.Subject() }
 
 // writesToEnd is how many end gives.
 const writesToEnd = 4
 
 // end gives the writes that end all of a subject's credentials but one. It needs the lock.
-func (c *credentials) end(authority *trust.Authority, subject, serial string, since trust.ListVersion) []clientv3.Op {
+func (c *Credentials) end(authority *trust.Authority, subject, serial string, since trust.ListVersion) []clientv3.Op {
 	step := max(authority.Bundle.Step(), c.keySteps.rows[keyStepName].value)
 	return []clientv3.Op{c.serials.put(subject, serial), c.since.put(subject, since), c.ended.put(subject, serial), c.endedAt.put(subject, step)}
 }
 
 // isShut reports a subject that has no good credential. It needs the lock.
-func (c *credentials) isShut(subject string) bool {
+func (c *Credentials) isShut(subject string) bool {
 	serial, listed := c.serials.rows[subject]
 	return listed && serial.value == ""
 }
 
 // credentialEntry needs the lock.
-func (c *credentials) credentialEntry(subject string) withheld.Entry {
+func (c *Credentials) credentialEntry(subject string) withheld.Entry {
 	since := c.since.rows[subject].value
 	return withheld.Entry{
 		Key:    withheld.Key{Kind: withheld.Credential, Subject: subject},
@@ -156,7 +156,7 @@ func prunable(authority *trust.Authority, subject string) bool {
 // spent reports whether access points refuse a subject's ended credentials without being told. The origin
 // keeps its own row, and so never renews them. One restored from an older backup may have, for a moment, so the
 // count begins again at each restore. It needs the lock.
-func (c *credentials) spent(authority *trust.Authority, subject string) bool {
+func (c *Credentials) spent(authority *trust.Authority, subject string) bool {
 	ended, known := c.endedAt.rows[subject]
 	step := max(ended.value, c.restoration(authority).Step)
 	return known && step.Outlived(authority.Bundle.Step()) && prunable(authority, subject)
@@ -164,22 +164,22 @@ func (c *credentials) spent(authority *trust.Authority, subject string) bool {
 
 // Reinstate takes in the credentials among some entries. Of two for one subject the later stands. If their stamps mean
 // nothing here, as in a list beside which the cluster was founded anew, they speak only of subjects that are unknown.
-func (c *credentials) Reinstate(ctx context.Context, authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) error {
+func (c *Credentials) Reinstate(ctx context.Context, authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) error {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e withheld.Entry) bool { return e.Kind != withheld.Credential })
 	for some := range slices.Chunk(entries, maxOps/writesToEnd) {
 		_, lacking := c.reinstatements(authority, some, onlyUnknown)
 		if len(lacking) == 0 { // What the mirror has, etcd has.
 			continue
 		}
-		err := c.Update(ctx, func() error {
+		err := c.mirror.Update(ctx, func() error {
 			conditions, ops := c.reinstatements(authority, some, onlyUnknown)
 			if len(ops) == 0 {
 				return nil
 			}
-			return c.write(ctx, conditions, ops...)
+			return c.mirror.write(ctx, conditions, ops...)
 		})
 		if err == nil {
-			err = c.Sync(ctx)
+			err = c.mirror.Sync(ctx)
 		}
 		if err != nil {
 			return err
@@ -188,9 +188,9 @@ func (c *credentials) Reinstate(ctx context.Context, authority *trust.Authority,
 	return nil
 }
 
-func (c *credentials) reinstatements(authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) (conditions []clientv3.Cmp, ops []clientv3.Op) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Credentials) reinstatements(authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) (conditions []clientv3.Cmp, ops []clientv3.Op) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	for _, e := range entries {
 		subject := e.Subject
 		_, listed := c.ended.rows[subject]

@@ -16,12 +16,12 @@ const diskSuffix = "/disk"
 func voidsCounts(record string) bool { return strings.HasSuffix(record, diskSuffix) }
 
 // VoidCounts returns once no publish can commit on an earlier count of a node's copies, and the mirror has all that did.
-func (c *shelves) VoidCounts(ctx context.Context, shelf Shelf, node string) error {
-	err := c.Update(ctx, func() error {
-		return c.write(ctx, nil, c.sweepers.put(string(shelf)+"/"+node+diskSuffix, sweeper{}))
+func (c *Shelves) VoidCounts(ctx context.Context, shelf Shelf, node string) error {
+	err := c.mirror.Update(ctx, func() error {
+		return c.mirror.write(ctx, nil, c.sweepers.put(string(shelf)+"/"+node+diskSuffix, sweeper{}))
 	})
 	if err != nil {
 		return err
 	}
-	return c.Sync(ctx)
+	return c.mirror.Sync(ctx)
 }

@@ -8,9 +8,9 @@ import (
 )
 
 // Manifests gives those of a title's versions, and those of every other title that is under embargo.
-func (c *library) Manifests(name string, now time.Time) (own, embargoed []title.Hash) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) Manifests(name string, now time.Time) (own, embargoed []title.Hash) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	for manifest, row := range c.manifests {
 		owner, _, _ := strings.Cut(row, "\x00")
 		if owner == name {

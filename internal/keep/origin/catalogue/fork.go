@@ -22,10 +22,10 @@ type Committed struct {
 }
 
 // Committed gives those that it has now.
-func (c *library) Committed() Committed {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return Committed{Era: c.cluster.rows[clusterName].value.Era, Rows: maps.Clone(c.manifests)}
+func (c *Library) Committed() Committed {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	return Committed{Era: c.mirror.cluster.rows[clusterName].value.Era, Rows: maps.Clone(c.manifests)}
 }
 
 // announceVersions tells OnCommit of those that some changes write. It leaves a damaged record for the tables to find.
@@ -49,10 +49,10 @@ func (c *mirror) announceVersions(events []*clientv3.Event) {
 
 // Vanished gives the manifests of the versions that have left with no purge, as they do when a stale majority
 // forks the history. The mirror must be current.
-func (c *library) Vanished(earlier Committed) (manifests []title.Hash) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if earlier.Era != c.cluster.rows[clusterName].value.Era {
+func (c *Library) Vanished(earlier Committed) (manifests []title.Hash) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	if earlier.Era != c.mirror.cluster.rows[clusterName].value.Era {
 		return nil
 	}
 	for manifest, row := range earlier.Rows {
@@ -81,9 +81,9 @@ func (e *Edit) SetAside(ctx context.Context, fence Fence, tracks []chunk.TrackID
 }
 
 // FirstWithdrawn gives the first name that matches a pattern, and is a withdrawn title's.
-func (c *library) FirstWithdrawn(pattern *regexp.Regexp) (first string, found bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) FirstWithdrawn(pattern *regexp.Regexp) (first string, found bool) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	for name, entry := range c.titles.rows {
 		matches := entry.value.State == originapi.Withdrawn && pattern.MatchString(name)
 		if matches && (!found || name < first) {

@@ -35,19 +35,19 @@ func holderOf(certificate []byte, step trust.Step) (holder, error) {
 }
 
 // isRevoked needs the lock.
-func (c *credentials) isRevoked(id trust.Identity) bool {
+func (c *Credentials) isRevoked(id trust.Identity) bool {
 	serial, listed := c.serials.rows[id.Subject()]
 	return listed && serial.value != id.Serial
 }
 
 // missesCredentials reports whether the role may have credentials that the catalogue never saw being made: those
 // that a restore has undone, and operators' from "credentials issue". It needs the lock.
-func (c *credentials) missesCredentials(role trust.Role) bool {
-	return c.now().Era > trust.FirstEra || role == trust.RoleOperator
+func (c *Credentials) missesCredentials(role trust.Role) bool {
+	return c.mirror.now().Era > trust.FirstEra || role == trust.RoleOperator
 }
 
 // mayHaveCredential is false only if the subject is sure never to have had one. It needs the lock.
-func (c *credentials) mayHaveCredential(authority *trust.Authority, role trust.Role, key string) bool {
+func (c *Credentials) mayHaveCredential(authority *trust.Authority, role trust.Role, key string) bool {
 	_, enrolled := c.serials.rows[key]
 	_, recorded := c.holders.rows[key]
 	return enrolled || recorded || inFolder(authority, key) || c.missesCredentials(role)
@@ -82,7 +82,7 @@ const (
 )
 
 // standingOf needs the lock.
-func (c *credentials) standingOf(authority *trust.Authority, shown Shown) standing {
+func (c *Credentials) standingOf(authority *trust.Authority, shown Shown) standing {
 	record, recorded := c.holders.rows[shown.Subject()]
 	switch {
 	case c.isRevoked(shown.Identity):
@@ -108,16 +108,16 @@ func (c *credentials) standingOf(authority *trust.Authority, shown Shown) standi
 
 // record puts on record those of the certificates that may be, in one transaction, and gives their standings before it.
 // Call it within an Update, with one certificate for a subject.
-func (c *credentials) record(ctx context.Context, authority *trust.Authority, all ...Shown) ([]standing, error) {
+func (c *Credentials) record(ctx context.Context, authority *trust.Authority, all ...Shown) ([]standing, error) {
 	var conditions []clientv3.Cmp
 	var ops []clientv3.Op
 	standings := make([]standing, len(all))
 	for i, shown := range all {
 		key := shown.Subject()
-		c.mu.RLock()
+		c.mirror.mu.RLock()
 		standings[i] = c.standingOf(authority, shown)
 		sameSerial, sameHolder := c.serials.unchanged(key), c.holders.unchanged(key)
-		c.mu.RUnlock()
+		c.mirror.mu.RUnlock()
 		switch standings[i] {
 		case standingBehind:
 			conditions = append(conditions, sameSerial)
@@ -131,7 +131,7 @@ func (c *credentials) record(ctx context.Context, authority *trust.Authority, al
 	if len(ops) == 0 {
 		return standings, nil
 	}
-	return standings, c.write(ctx, conditions, ops...)
+	return standings, c.mirror.write(ctx, conditions, ops...)
 }
 
 // Renew gives a credential's certificate under the authority's keys. One that is not on record goes on
@@ -139,7 +139,7 @@ func (c *credentials) record(ctx context.Context, authority *trust.Authority, al
 //
 // A rotation waits for each access point's step, and anybody can send that one's certificate. So its step goes on record
 // only if it asks under its own credential, or else once it shows the new certificate.
-func (c *credentials) Renew(ctx context.Context, authority *trust.Authority, certificate []byte) ([]byte, error) {
+func (c *Credentials) Renew(ctx context.Context, authority *trust.Authority, certificate []byte) ([]byte, error) {
 	cert, err := x509.ParseCertificate(certificate)
 	if err != nil {
 		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
@@ -156,7 +156,7 @@ func (c *credentials) Renew(ctx context.Context, authority *trust.Authority, cer
 		shown.Step = 0
 	}
 	var standings []standing
-	err = c.Update(ctx, func() (err error) {
+	err = c.mirror.Update(ctx, func() (err error) {
 		standings, err = c.record(ctx, authority, shown)
 		return err
 	})
@@ -175,11 +175,11 @@ func (c *credentials) Renew(ctx context.Context, authority *trust.Authority, cer
 
 // Unrecorded gives a certificate that a handshake has accepted, if the record lacks the credential
 // or its step. It goes by the mirror alone, so it is cheap enough for every request.
-func (c *credentials) Unrecorded(authority *trust.Authority, cert *x509.Certificate, from string) (shown Shown, lacking bool) {
+func (c *Credentials) Unrecorded(authority *trust.Authority, cert *x509.Certificate, from string) (shown Shown, lacking bool) {
 	held := holder{Holding: trust.Holder(cert), Step: min(trust.StepOf(cert), authority.Bundle.Step())}
 	shown = Shown{holder: held, accepted: true, from: from}
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	if !c.missesCredentials(shown.Role) {
 		isRenewedAP := shown.Role == trust.RoleAP && shown.Step > 0
 		return shown, isRenewedAP && c.standingOf(authority, shown) == standingBehind
@@ -190,10 +190,10 @@ func (c *credentials) Unrecorded(authority *trust.Authority, cert *x509.Certific
 }
 
 // Record puts on record what Unrecorded gave, with one certificate for a subject.
-func (c *credentials) Record(ctx context.Context, authority *trust.Authority, all []Shown) error {
+func (c *Credentials) Record(ctx context.Context, authority *trust.Authority, all []Shown) error {
 	const atOnce = maxOps / 2 // Each has up to two conditions, and two writes.
 	for some := range slices.Chunk(all, atOnce) {
-		err := c.Update(ctx, func() error {
+		err := c.mirror.Update(ctx, func() error {
 			_, err := c.record(ctx, authority, some...)
 			return err
 		})
@@ -205,16 +205,16 @@ func (c *credentials) Record(ctx context.Context, authority *trust.Authority, al
 }
 
 // Holders lists the credentials that are on record and not revoked.
-func (c *credentials) Holders() []originapi.Holder {
+func (c *Credentials) Holders() []originapi.Holder {
 	holders := []originapi.Holder{}
-	c.mu.RLock()
+	c.mirror.mu.RLock()
 	for _, record := range c.holders.rows {
 		h := record.value
 		if !c.isRevoked(h.Identity) {
 			holders = append(holders, originapi.Holder{Subject: originapi.Subject{Role: h.Role, Name: h.Name}, KeyStep: h.Step})
 		}
 	}
-	c.mu.RUnlock()
+	c.mirror.mu.RUnlock()
 	slices.SortFunc(holders, func(a, b originapi.Holder) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), strings.Compare(a.Name, b.Name))
 	})
@@ -223,18 +223,18 @@ func (c *credentials) Holders() []originapi.Holder {
 
 // RecordEnrolled puts on record the credentials that an earlier release enrolled. It kept their
 // certificates only with their used tokens.
-func (c *credentials) RecordEnrolled(ctx context.Context) error {
-	c.mu.RLock()
+func (c *Credentials) RecordEnrolled(ctx context.Context) error {
+	c.mirror.mu.RLock()
 	subjects := slices.Collect(maps.Keys(c.tokens.rows))
 	subjects = slices.DeleteFunc(subjects, func(key string) bool { return !c.enrolledOffRecord(key) })
-	c.mu.RUnlock()
+	c.mirror.mu.RUnlock()
 	for some := range slices.Chunk(subjects, maxOps) {
-		err := c.Update(ctx, func() error {
+		err := c.mirror.Update(ctx, func() error {
 			conditions, ops, err := c.recordings(some)
 			if err != nil || len(ops) == 0 {
 				return err
 			}
-			return c.write(ctx, conditions, ops...)
+			return c.mirror.write(ctx, conditions, ops...)
 		})
 		if err != nil {
 			return err
@@ -244,14 +244,14 @@ func (c *credentials) RecordEnrolled(ctx context.Context) error {
 }
 
 // enrolledOffRecord needs the lock.
-func (c *credentials) enrolledOffRecord(key string) bool {
+func (c *Credentials) enrolledOffRecord(key string) bool {
 	record, recorded := c.holders.rows[key]
 	return c.tokens.rows[key].value.Certificate != nil && (!recorded || c.isRevoked(record.value.Identity))
 }
 
-func (c *credentials) recordings(subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op, err error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Credentials) recordings(subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op, err error) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	for _, key := range subjects {
 		if !c.enrolledOffRecord(key) {
 			continue

@@ -28,8 +28,8 @@ type restoration struct {
 }
 
 // restoration works the row out, if RecordKeyStep has yet to write this era's. It needs the lock.
-func (c *credentials) restoration(authority *trust.Authority) restoration {
-	last, era := c.restorations.rows[restorationName].value, c.now().Era
+func (c *Credentials) restoration(authority *trust.Authority) restoration {
+	last, era := c.restorations.rows[restorationName].value, c.mirror.now().Era
 	furthest := c.keySteps.rows[keyStepName].value
 	switch {
 	case era == trust.FirstEra:
@@ -48,16 +48,16 @@ func (c *credentials) restoration(authority *trust.Authority) restoration {
 
 // CheckKeys fails unless a node's keys are on the one line of steps that the cluster has served with, and at most one
 // step behind, as a node is that waits for its turn.
-func (c *credentials) CheckKeys(keys *trust.Bundle) error {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Credentials) CheckKeys(keys *trust.Bundle) error {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return c.checkKeys(keys)
 }
 
 // KnowsKeys reports whether any keys are on record for CheckKeys to go by.
-func (c *credentials) KnowsKeys() bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Credentials) KnowsKeys() bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	for id := range c.keySteps.rows {
 		if id != keyStepName {
 			return true
@@ -67,7 +67,7 @@ func (c *credentials) KnowsKeys() bool {
 }
 
 // checkKeys needs the lock.
-func (c *credentials) checkKeys(keys *trust.Bundle) error {
+func (c *Credentials) checkKeys(keys *trust.Bundle) error {
 	own, furthest := keys.Step(), c.keySteps.rows[keyStepName].value
 	if own+1 < furthest {
 		return fmt.Errorf("this node's keys are %v, but the cluster's are %v: give it the latest %s", own, furthest, trust.AuthorityFile)
@@ -81,10 +81,10 @@ func (c *credentials) checkKeys(keys *trust.Bundle) error {
 }
 
 // RecordKeyStep notes the authority's keys, and logs a step that is new. In a new era it also notes the restoration.
-func (c *credentials) RecordKeyStep(ctx context.Context, authority *trust.Authority) error {
+func (c *Credentials) RecordKeyStep(ctx context.Context, authority *trust.Authority) error {
 	step := authority.Bundle.Step()
-	return c.Update(ctx, func() error {
-		c.mu.RLock()
+	return c.mirror.Update(ctx, func() error {
+		c.mirror.mu.RLock()
 		known, noted := c.keySteps.rows[keyStepName].value, c.restorations.rows[restorationName].value
 		restored := c.restoration(authority)
 		unchanged := []clientv3.Cmp{c.keySteps.unchanged(keyStepName), c.restorations.unchanged(restorationName)}
@@ -96,7 +96,7 @@ func (c *credentials) RecordKeyStep(ctx context.Context, authority *trust.Author
 			}
 		}
 		err := c.checkKeys(authority.Bundle)
-		c.mu.RUnlock()
+		c.mirror.mu.RUnlock()
 		if err != nil {
 			return err
 		}
@@ -109,6 +109,6 @@ func (c *credentials) RecordKeyStep(ctx context.Context, authority *trust.Author
 		if len(ops) == 0 {
 			return nil
 		}
-		return c.write(ctx, unchanged, ops...)
+		return c.mirror.write(ctx, unchanged, ops...)
 	})
 }

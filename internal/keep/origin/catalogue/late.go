@@ -46,9 +46,9 @@ var undoes = map[string][]string{
 }
 
 // Mark marks the audit log as it is now. Call Sync first.
-func (c *auditLog) Mark() originapi.Mark {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *AuditLog) Mark() originapi.Mark {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	last := c.audit.archived
 	if n := len(c.audit.entries); n > 0 {
 		last = c.audit.entries[n-1].id

@@ -56,7 +56,7 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 	entries = slices.Collect(maps.Values(latest))
 	// Titles come first, since devices stop handing back what the list has. They come again for one that was published meanwhile.
 	for _, step := range []func() error{
-		func() error { return w.c.Reinstate(ctx, authority, entries, false) },
+		func() error { return w.credentials.Reinstate(ctx, authority, entries, false) },
 		func() error { return w.mergeTitles(ctx, latest) },
 		func() error { return w.keepPurges(ctx, entries) },
 		func() error { return w.keepLostTerms(ctx, entries) },
@@ -65,7 +65,7 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 	} {
 		err := step()
 		if err == nil {
-			err = w.c.Sync(ctx)
+			err = w.mirror.Sync(ctx)
 		}
 		if err != nil {
 			return err
@@ -75,19 +75,19 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 }
 
 func (w *Withheld) mergeTitles(ctx context.Context, lost map[withheld.Key]withheld.Entry) error {
-	c, names := w.c, map[string]bool{}
+	names := map[string]bool{}
 	for key := range lost {
-		manifest, _ := c.ManifestOf(key.Track)
-		if version, exists := c.VersionOf(manifest); exists {
+		manifest, _ := w.library.ManifestOf(key.Track)
+		if version, exists := w.library.VersionOf(manifest); exists {
 			names[version.Name()] = true
 		}
 	}
 	for name := range names {
-		if c.editOf(name).merged(lost) == nil { // What the mirror has, etcd has.
+		if w.library.editOf(name).merged(lost) == nil { // What the mirror has, etcd has.
 			continue
 		}
-		err := c.Update(ctx, func() error {
-			edit := c.editOf(name)
+		err := w.mirror.Update(ctx, func() error {
+			edit := w.library.editOf(name)
 			writes := edit.merged(lost)
 			if writes == nil {
 				return nil
@@ -157,15 +157,15 @@ func (e *Edit) merged(lost map[withheld.Key]withheld.Entry) func(context.Context
 
 // keepPurges records the purges that the catalogue has no version for.
 func (w *Withheld) keepPurges(ctx context.Context, entries []withheld.Entry) error {
-	c, byEra := w.c, map[uint32][]chunk.TrackID{}
-	c.mu.RLock()
+	byEra := map[uint32][]chunk.TrackID{}
+	w.mirror.mu.RLock()
 	for _, e := range entries {
-		if e.Kind == withheld.Purge && c.purgedThrough[e.Track] < e.Since.Era {
+		if e.Kind == withheld.Purge && w.library.purgedThrough[e.Track] < e.Since.Era {
 			byEra[e.Since.Era] = append(byEra[e.Since.Era], e.Track)
 		}
 	}
-	c.mu.RUnlock()
-	_, latest := c.Present()
+	w.mirror.mu.RUnlock()
+	_, latest := w.mirror.Present()
 	for era, tracks := range byEra {
 		slices.Sort(tracks)
 		atOnce := tracksAtOnce
@@ -174,7 +174,7 @@ func (w *Withheld) keepPurges(ctx context.Context, entries []withheld.Entry) err
 		}
 		for some := range slices.Chunk(tracks, atOnce) {
 			name := fmt.Sprintf("%s-%d", purgeName(some[0]), era)
-			err := c.writeAll(ctx, nil, []clientv3.Op{c.purges.put(name, purgeRecord{Tracks: some, Era: era, At: latest.Unix()})})
+			err := w.mirror.writeAll(ctx, nil, []clientv3.Op{w.library.purges.put(name, purgeRecord{Tracks: some, Era: era, At: latest.Unix()})})
 			if err != nil {
 				return err
 			}
@@ -186,15 +186,15 @@ func (w *Withheld) keepPurges(ctx context.Context, entries []withheld.Entry) err
 // keepLostTerms records the terms that the catalogue has no version for. Another restore may bring that back.
 func (w *Withheld) keepLostTerms(ctx context.Context, entries []withheld.Entry) error {
 	var writes []clientv3.Op
-	w.c.mu.RLock()
+	w.mirror.mu.RLock()
 	for _, e := range entries {
 		name := purgeName(e.Track)
-		if e.Kind == withheld.Terms && !w.c.knowsTrack(e.Track) && w.lostTerms.rows[name].value.Since.Less(e.Since) {
+		if e.Kind == withheld.Terms && !w.library.knowsTrack(e.Track) && w.lostTerms.rows[name].value.Since.Less(e.Since) {
 			writes = append(writes, w.lostTerms.put(name, e))
 		}
 	}
-	w.c.mu.RUnlock()
-	return w.c.writeAll(ctx, nil, writes)
+	w.mirror.mu.RUnlock()
+	return w.mirror.writeAll(ctx, nil, writes)
 }
 
 // RecallDates gives a version that a restore had lost, and that is being published again, the dates which devices have
@@ -203,10 +203,10 @@ func (w *Withheld) RecallDates(e *Edit, tracks []chunk.TrackID, given originapi.
 	if len(tracks) == 0 {
 		return
 	}
-	w.c.mu.RLock()
-	defer w.c.mu.RUnlock()
+	w.mirror.mu.RLock()
+	defer w.mirror.mu.RUnlock()
 	lost := w.lostTerms.rows[purgeName(tracks[0])].value
-	terms, isNews := termsOf(w.c.title(e.Name)).Tightened(lost)
+	terms, isNews := termsOf(w.library.title(e.Name)).Tightened(lost)
 	if isNews && given.From == nil && terms.From != 0 {
 		e.From = time.Unix(terms.From, 0).UTC()
 	}
@@ -217,7 +217,7 @@ func (w *Withheld) RecallDates(e *Edit, tracks []chunk.TrackID, given originapi.
 
 // AgeLimit gives the write that lists an operator's new limit, which is nil for none. It belongs in one transaction with the settings.
 func (w *Withheld) AgeLimit(age *int, count int64) clientv3.Op {
-	since := withheld.Stamp{Era: w.c.Era(), Count: count}
+	since := withheld.Stamp{Era: w.mirror.Era(), Count: count}
 	return w.ageLimit.put(ageLimitName, withheld.Entry{Key: withheld.Key{Kind: withheld.AgeLimit}, Since: since, Age: age})
 }
 
@@ -226,11 +226,11 @@ func (w *Withheld) SettleAgeLimit(ctx context.Context, settings *Settings, lost 
 	if settings == nil {
 		return nil
 	}
-	return w.c.Update(ctx, func() error {
-		w.c.mu.RLock()
+	return w.mirror.Update(ctx, func() error {
+		w.mirror.mu.RLock()
 		listed, conditions := w.ageLimit.rows[ageLimitName].value, []clientv3.Cmp{w.ageLimit.unchanged(ageLimitName)}
-		w.c.mu.RUnlock()
-		stored, err := w.c.get(ctx, settings.Key)
+		w.mirror.mu.RUnlock()
+		stored, err := w.mirror.get(ctx, settings.Key)
 		if err != nil {
 			return err
 		}
@@ -254,9 +254,9 @@ func (w *Withheld) SettleAgeLimit(ctx context.Context, settings *Settings, lost 
 				return err
 			}
 			detail := fmt.Sprintf("the age limit of %d, which a restore had undone", *ours.Age)
-			writes = append(writes, clientv3.OpPut(settings.Key, string(value)), w.c.logged(ctx, "reinstate", detail))
+			writes = append(writes, clientv3.OpPut(settings.Key, string(value)), w.log.logged(ctx, "reinstate", detail))
 		}
-		return w.c.write(ctx, append(conditions, clientv3.Compare(clientv3.ModRevision(settings.Key), "=", stored.ModRevision)), writes...)
+		return w.mirror.write(ctx, append(conditions, clientv3.Compare(clientv3.ModRevision(settings.Key), "=", stored.ModRevision)), writes...)
 	})
 }
 

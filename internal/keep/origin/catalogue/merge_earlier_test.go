@@ -14,15 +14,15 @@ import (
 // An earlier release left a title's terms without a stamp.
 func TestTheFirstTakedownOfAnEarlierReleasesTitleIsMergedBack(t *testing.T) {
 	c := New(nil, new(trust.Revocations))
-	c.titles.rows["film"] = row[originapi.Title]{value: originapi.Title{Name: "film", State: originapi.Live, Version: 1, Changes: 1}}
-	c.versions.rows[versionName("film", 1)] = row[version]{value: version{Tracks: []chunk.TrackID{7}}}
-	withdrawal := c.editOf("film")
+	c.Library.titles.rows["film"] = row[originapi.Title]{value: originapi.Title{Name: "film", State: originapi.Live, Version: 1, Changes: 1}}
+	c.Library.versions.rows[versionName("film", 1)] = row[version]{value: version{Tracks: []chunk.TrackID{7}}}
+	withdrawal := c.Library.editOf("film")
 	withdrawal.State = originapi.Withdrawn
 	withdrawal.stampTerms()
 	lost := termsOf(withdrawal.Title)
 	lost.Track, lost.Since.Era = 7, trust.FirstEra
 
-	restored := c.editOf("film")
+	restored := c.Library.editOf("film")
 	writes := restored.merged(map[withheld.Key]withheld.Entry{lost.Key: lost})
 	require.NotNil(t, writes)
 	require.Equal(t, lost.Since, restored.TermsSince)

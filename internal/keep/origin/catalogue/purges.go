@@ -30,21 +30,21 @@ type purgeRecord struct {
 	At int64
 }
 
-func (c *library) indexPurge(_ string, record purgeRecord, present bool) {
+func (c *Library) indexPurge(_ string, record purgeRecord, present bool) {
 	for _, track := range record.Tracks {
 		setOrDelete(c.purgedThrough, track, max(c.purgedThrough[track], record.Era), present)
 	}
 }
 
 // IsPurged reports whether the version with a first track has been purged for good, though a restore may have lost its number.
-func (c *library) IsPurged(first chunk.TrackID) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) IsPurged(first chunk.TrackID) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return c.purgedThrough[first] == withheld.Forever
 }
 
 // knowsTrack reports one whose version is kept, or has been purged. It needs the lock.
-func (c *library) knowsTrack(first chunk.TrackID) bool {
+func (c *Library) knowsTrack(first chunk.TrackID) bool {
 	_, isKept := c.manifestOfTrack[first]
 	return isKept || c.purgedThrough[first] == withheld.Forever
 }
@@ -52,7 +52,7 @@ func (c *library) knowsTrack(first chunk.TrackID) bool {
 // forget gives the writes that purge an edit's versions below one. With the current one goes the title.
 func (e *Edit) forget(below uint64) []clientv3.Op {
 	c := e.catalogue
-	_, latest := c.Present()
+	_, latest := c.mirror.Present()
 	record := purgeRecord{Era: withheld.Forever, At: latest.Unix()}
 	for number := range below {
 		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})
@@ -73,8 +73,8 @@ func (e *Edit) forget(below uint64) []clientv3.Op {
 // title that is under embargo and has never been open gets none. It has no passes either.
 func (e *Edit) markLost() []clientv3.Op {
 	c := e.catalogue
-	earliest, latest := c.Present()
-	era := c.Era()
+	earliest, latest := c.mirror.Present()
+	era := c.mirror.Era()
 	if era == trust.FirstEra || e.IsUnderEmbargoAt(earliest) && e.before().LastOpen(earliest) == 0 {
 		return nil
 	}
@@ -86,11 +86,11 @@ func (e *Edit) markLost() []clientv3.Op {
 func purgeName(key chunk.TrackID) string { return fmt.Sprintf("%016x", uint64(key)) }
 
 // ForgetOldPurges deletes the oldest records while over so many tracks are listed, but none that a pass may have outlasted.
-func (c *library) ForgetOldPurges(ctx context.Context, keep int) error {
+func (c *Library) ForgetOldPurges(ctx context.Context, keep int) error {
 	var removals []clientv3.Op
-	earliest, _ := c.Present()
+	earliest, _ := c.mirror.Present()
 	oldest := earliest.Add(-originapi.PurgeLife).Unix()
-	c.mu.RLock()
+	c.mirror.mu.RLock()
 	if excess := len(c.purgedThrough) - keep; excess > keep/100 {
 		var last int64
 		for _, record := range c.purges.rows {
@@ -104,17 +104,17 @@ func (c *library) ForgetOldPurges(ctx context.Context, keep int) error {
 			}
 		}
 	}
-	c.mu.RUnlock()
-	return c.writeAll(ctx, nil, removals)
+	c.mirror.mu.RUnlock()
+	return c.mirror.writeAll(ctx, nil, removals)
 }
 
 // Lineage names the line of clusters to which the purges belong. It is never empty.
-func (c *library) Lineage() string {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) Lineage() string {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return c.lineageWord()
 }
 
-func (c *library) lineageWord() string {
+func (c *Library) lineageWord() string {
 	return cmp.Or(c.lineage.rows[strings.TrimPrefix(lineageKey, c.lineage.prefix)].value, "unnamed")
 }

@@ -85,25 +85,25 @@ type grant struct {
 	at time.Time
 }
 
-func (c *commands) leaseSharedFor() time.Duration { return min(leaseShared, c.KeepReceipts/10) }
+func (c *Commands) leaseSharedFor() time.Duration { return min(leaseShared, c.KeepReceipts/10) }
 
-func (c *commands) receiptLease(ctx context.Context) (clientv3.LeaseID, error) {
+func (c *Commands) receiptLease(ctx context.Context) (clientv3.LeaseID, error) {
 	last := c.lease.current.Load()
 	shared := c.leaseSharedFor()
 	if last != nil && time.Since(last.at) < shared {
 		return last.id, nil
 	}
 	asked := time.Now()
-	lease, err := c.etcd.Grant(ctx, int64((c.KeepReceipts + shared).Seconds()))
+	lease, err := c.mirror.etcd.Grant(ctx, int64((c.KeepReceipts + shared).Seconds()))
 	if err != nil {
-		return 0, c.outcome(false, err)
+		return 0, c.mirror.outcome(false, err)
 	}
 	c.lease.current.Store(&grant{id: lease.ID, at: asked})
 	return lease.ID, nil
 }
 
 // lostLease reports whether a write was refused because etcd has forgotten the lease. The next write gets another.
-func (c *commands) lostLease(err error) bool {
+func (c *Commands) lostLease(err error) bool {
 	lost := errors.Is(err, rpctypes.ErrLeaseNotFound)
 	if lost {
 		c.lease.current.Store(nil)

@@ -14,7 +14,7 @@ func TitlesIn(records []originapi.Record) (Entries, error) {
 	c := newLibrary(new(mirror), nil, nil)
 	for _, record := range records {
 		key := string(record.Key)
-		err := errors.Join(c.titles.apply(key, record.Value, 0, false), c.graves.plots.apply(key, record.Value, 0, false))
+		err := errors.Join(c.titles.apply(key, record.Value, 0, false), c.tombstones.batches.apply(key, record.Value, 0, false))
 		if err != nil {
 			return nil, err
 		}
@@ -29,9 +29,9 @@ type Entries interface {
 }
 
 // LoadKeys lets CheckKeys go by a snapshot's records, in a catalogue that does not follow etcd.
-func (c *credentials) LoadKeys(records []originapi.Record) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *Credentials) LoadKeys(records []originapi.Record) error {
+	c.mirror.mu.Lock()
+	defer c.mirror.mu.Unlock()
 	for _, record := range records {
 		err := c.keySteps.apply(string(record.Key), record.Value, 0, false)
 		if err != nil {

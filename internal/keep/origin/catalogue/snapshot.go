@@ -19,10 +19,10 @@ func (c *Catalogue) Refound(ctx context.Context, from originapi.Snapshot, to Lay
 		return err
 	}
 	extent := extentRecord(from.Era, revision)
-	return c.write(ctx, []clientv3.Cmp{InEra(from.Era)}, also, clientv3.OpDelete(c.tokens.prefix, clientv3.WithPrefix()),
+	return c.write(ctx, []clientv3.Cmp{InEra(from.Era)}, also, clientv3.OpDelete(c.Credentials.tokens.prefix, clientv3.WithPrefix()),
 		clientv3.OpPut(string(extent.Key), string(extent.Value)),
 		c.cluster.put(identityName, cluster{Identity: identity}), c.cluster.put(clusterName, cluster{Era: to.Era}),
-		clientv3.OpPut(layoutKey, encodeValue(layoutKey, to)), c.garbage.put(straysName, struct{}{}), closeEra(to.Era))
+		clientv3.OpPut(layoutKey, encodeValue(layoutKey, to)), c.Shelves.garbage.put(straysName, struct{}{}), closeEra(to.Era))
 }
 
 // Snapshot reads, at one revision, all that a backup needs of etcd, mounted parts' keys included.
@@ -65,7 +65,7 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 
 // passing reports whether a key must not outlive a restore. A restored token could be used twice.
 func (c *Catalogue) passing(key string) bool {
-	for _, prefix := range []string{headKey, WitnessPrefix, c.cluster.prefix, c.garbage.prefix, c.sweepers.prefix, c.tokens.prefix, c.Backups.taken.prefix} {
+	for _, prefix := range []string{headKey, WitnessPrefix, c.cluster.prefix, c.Shelves.garbage.prefix, c.Shelves.sweepers.prefix, c.Credentials.tokens.prefix, c.Backups.taken.prefix} {
 		if strings.HasPrefix(key, prefix) {
 			return true
 		}

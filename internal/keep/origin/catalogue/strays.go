@@ -21,16 +21,16 @@ func StraysRecord() originapi.Record {
 }
 
 // KeepsStrays reports, from the mirror, whether a shelf must not be swept yet.
-func (c *shelves) KeepsStrays(shelf Shelf) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Shelves) KeepsStrays(shelf Shelf) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	_, kept := c.garbage.rows[straysName]
 	return kept && shelf == Blobs
 }
 
 // DropLostBlobs writes off the blobs that read finds lost, while a condition holds. A salvaged catalogue may name some
 // that were swept long ago, and no node would ever be healed.
-func (c *shelves) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
+func (c *Shelves) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
 	for _, digest := range c.keptBlobs() {
 		err := c.WriteOff(ctx, digest, while, read)
 		if err != nil {
@@ -41,20 +41,20 @@ func (c *shelves) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read fu
 }
 
 // WriteOff is DropLostBlobs for one.
-func (c *shelves) WriteOff(ctx context.Context, digest title.Hash, while clientv3.Cmp, read func(title.Hash) error) error {
-	return c.Update(ctx, func() error {
-		c.mu.RLock()
+func (c *Shelves) WriteOff(ctx context.Context, digest title.Hash, while clientv3.Cmp, read func(title.Hash) error) error {
+	return c.mirror.Update(ctx, func() error {
+		c.mirror.mu.RLock()
 		unchanged := c.blobs.unchanged(digest.String()) // It may be put again after the read.
-		c.mu.RUnlock()
+		c.mirror.mu.RUnlock()
 		err := read(digest)
 		if !blob.Lost(err) {
 			return err
 		}
-		return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.writtenOff.put(digest.String(), digest))
+		return c.mirror.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.writtenOff.put(digest.String(), digest))
 	})
 }
 
 // ReleaseStrays lets blobs be swept again, while a condition holds.
-func (c *shelves) ReleaseStrays(ctx context.Context, while clientv3.Cmp) error {
-	return c.Update(ctx, func() error { return c.write(ctx, []clientv3.Cmp{while}, c.garbage.remove(straysName)) })
+func (c *Shelves) ReleaseStrays(ctx context.Context, while clientv3.Cmp) error {
+	return c.mirror.Update(ctx, func() error { return c.mirror.write(ctx, []clientv3.Cmp{while}, c.garbage.remove(straysName)) })
 }

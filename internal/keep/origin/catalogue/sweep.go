@@ -22,10 +22,10 @@ const (
 	Blobs  Shelf = "blobs"  // placements and flow models
 )
 
-// shelves has the blobs that are kept, the requests for sweeps, and the fences between those and publishes.
-type shelves struct {
-	*mirror
-	log        *auditLog
+// Shelves has the blobs that are kept, the requests for sweeps, and the fences between those and publishes.
+type Shelves struct {
+	mirror     *mirror
+	log        *AuditLog
 	blobs      *table[title.Hash]
 	writtenOff *table[title.Hash]
 	garbage    *table[struct{}]
@@ -33,8 +33,8 @@ type shelves struct {
 	calms      map[string]calm // by a sweeper's name
 }
 
-func newShelves(m *mirror, log *auditLog) *shelves {
-	c := &shelves{
+func newShelves(m *mirror, log *AuditLog) *Shelves {
+	c := &Shelves{
 		mirror: m, log: log, calms: map[string]calm{}, writtenOff: mirrored[title.Hash](m, writtenOffTable, nil),
 		blobs: mirrored[title.Hash](m, "blob", nil), garbage: mirrored[struct{}](m, "garbage", nil), sweepers: mirrored[sweeper](m, "sweeper", nil),
 	}
@@ -43,7 +43,7 @@ func newShelves(m *mirror, log *auditLog) *shelves {
 }
 
 // noteSweeper takes in a change of any key, after the tables have.
-func (c *shelves) noteSweeper(record *mvccpb.KeyValue, deleted bool) error {
+func (c *Shelves) noteSweeper(record *mvccpb.KeyValue, deleted bool) error {
 	name, isSweeper := strings.CutPrefix(string(record.Key), c.sweepers.prefix)
 	if isSweeper {
 		setOrDelete(c.calms, name, c.calms[name].after(record, c.sweepers.rows[name].value.Busy), !deleted)
@@ -98,13 +98,13 @@ func covers(only, hashes []title.Hash) bool {
 }
 
 // Fence raises a fence, within an Update.
-func (c *shelves) Fence(shelf Shelf) Fence {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Shelves) Fence(shelf Shelf) Fence {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	prefix := string(shelf) + "/"
 	fence := Fence{
-		only: map[string][]title.Hash{}, shelf: shelf, revision: c.revision,
-		holds: clientv3.Compare(clientv3.ModRevision(c.sweepers.prefix+prefix), "<", c.revision+1).WithPrefix(),
+		only: map[string][]title.Hash{}, shelf: shelf, revision: c.mirror.revision,
+		holds: clientv3.Compare(clientv3.ModRevision(c.sweepers.prefix+prefix), "<", c.mirror.revision+1).WithPrefix(),
 	}
 	for name, record := range c.sweepers.rows {
 		if node, ours := strings.CutPrefix(name, prefix); ours && record.value.Busy {
@@ -116,10 +116,10 @@ func (c *shelves) Fence(shelf Shelf) Fence {
 
 // Carry moves a fence up to now, within an Update, if no step that was begun since has touched the objects.
 // Otherwise a title that takes longer to count than a step takes could not be committed beside a long purge.
-func (c *shelves) Carry(ctx context.Context, raised Fence, hashes []title.Hash) (Fence, error) {
+func (c *Shelves) Carry(ctx context.Context, raised Fence, hashes []title.Hash) (Fence, error) {
 	now := c.Fence(raised.shelf)
 	var changed []string
-	c.mu.RLock()
+	c.mirror.mu.RLock()
 	for name, record := range c.sweepers.rows {
 		isChanged := strings.HasPrefix(name, string(raised.shelf)+"/") && record.revision > raised.revision
 		mayMatter := voidsCounts(name) || c.calms[name].since > raised.revision
@@ -127,7 +127,7 @@ func (c *shelves) Carry(ctx context.Context, raised Fence, hashes []title.Hash) 
 			changed = append(changed, c.sweepers.prefix+name)
 		}
 	}
-	c.mu.RUnlock()
+	c.mirror.mu.RUnlock()
 	if slices.ContainsFunc(changed, voidsCounts) {
 		return now, fmt.Errorf("%w: a node has started or lost copies while they were being counted", ErrRetry)
 	}
@@ -147,12 +147,12 @@ func (c *shelves) Carry(ctx context.Context, raised Fence, hashes []title.Hash) 
 }
 
 // sweeperAt reads a record from etcd's history.
-func (c *shelves) sweeperAt(ctx context.Context, key string, revision int64) (record row[sweeper], err error) {
+func (c *Shelves) sweeperAt(ctx context.Context, key string, revision int64) (record row[sweeper], err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
-	found, err := c.etcd.Get(ctx, key, clientv3.WithRev(revision))
+	found, err := c.mirror.etcd.Get(ctx, key, clientv3.WithRev(revision))
 	if err != nil {
-		return record, c.noMajority(err)
+		return record, c.mirror.noMajority(err)
 	}
 	if len(found.Kvs) == 0 {
 		return record, nil
@@ -161,55 +161,55 @@ func (c *shelves) sweeperAt(ctx context.Context, key string, revision int64) (re
 	return record, decodeValue(key, found.Kvs[0].Value, &record.value)
 }
 
-func (c *shelves) keptBlobs() []title.Hash { return c.digestsIn(c.blobs) }
+func (c *Shelves) keptBlobs() []title.Hash { return c.digestsIn(c.blobs) }
 
-func (c *shelves) digestsIn(blobs *table[title.Hash]) (digests []title.Hash) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Shelves) digestsIn(blobs *table[title.Hash]) (digests []title.Hash) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	for _, record := range blobs.rows {
 		digests = append(digests, record.value)
 	}
 	return digests
 }
 
-func (c *shelves) requestSweep(shelf Shelf) clientv3.Op {
+func (c *Shelves) requestSweep(shelf Shelf) clientv3.Op {
 	return c.garbage.put(string(shelf), struct{}{})
 }
 
 // PurgeUploads has every node delete what unfinished publishes have left, now or when it returns.
-func (c *shelves) PurgeUploads(ctx context.Context) error {
-	return c.Update(ctx, func() error {
-		return c.writeStep(ctx, Step{Last: true, Answer: struct{}{}}, nil, c.requestSweep(Titles), c.log.logged(ctx, "purge", "uploads"))
+func (c *Shelves) PurgeUploads(ctx context.Context) error {
+	return c.mirror.Update(ctx, func() error {
+		return c.mirror.writeStep(ctx, Step{Last: true, Answer: struct{}{}}, nil, c.requestSweep(Titles), c.log.logged(ctx, "purge", "uploads"))
 	})
 }
 
 // SweepDue reports whether a node has a sweep to begin or to finish, and the request that it is for.
-func (c *shelves) SweepDue(shelf Shelf, node string) (request int64, due bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Shelves) SweepDue(shelf Shelf, node string) (request int64, due bool) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	request, record := c.garbage.rows[string(shelf)].revision, c.sweepers.rows[string(shelf)+"/"+node].value
 	return request, record.Busy || record.Done < request
 }
 
 // HasBlob reports whether a blob is kept.
-func (c *shelves) HasBlob(digest title.Hash) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Shelves) HasBlob(digest title.Hash) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	_, exists := c.blobs.rows[digest.String()]
 	return exists
 }
 
 // KeepBlob records a blob that was found on a majority of nodes since the fence was raised.
-func (c *shelves) KeepBlob(ctx context.Context, fence Fence, digest title.Hash) error {
-	return c.write(ctx, []clientv3.Cmp{fence.holds}, c.blobs.put(digest.String(), digest), c.writtenOff.remove(digest.String()))
+func (c *Shelves) KeepBlob(ctx context.Context, fence Fence, digest title.Hash) error {
+	return c.mirror.write(ctx, []clientv3.Cmp{fence.holds}, c.blobs.put(digest.String(), digest), c.writtenOff.remove(digest.String()))
 }
 
 // DropBlob forgets a blob while a condition holds, and has the nodes sweep.
-func (c *shelves) DropBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
-	return c.Update(ctx, func() error {
-		c.mu.RLock()
+func (c *Shelves) DropBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
+	return c.mirror.Update(ctx, func() error {
+		c.mirror.mu.RLock()
 		unchanged := c.blobs.unchanged(digest.String())
-		c.mu.RUnlock()
-		return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.writtenOff.remove(digest.String()), c.requestSweep(Blobs))
+		c.mirror.mu.RUnlock()
+		return c.mirror.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.writtenOff.remove(digest.String()), c.requestSweep(Blobs))
 	})
 }

@@ -21,14 +21,14 @@ type Sweep struct {
 	Only     []title.Hash
 	Revision int64
 
-	catalogue   *shelves
+	catalogue   *Shelves
 	name, token string
 }
 
 // Sweep finds a node's record in the mirror. Nothing may be done on its word before Begin has succeeded.
-func (c *shelves) Sweep(shelf Shelf, node string) *Sweep {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Shelves) Sweep(shelf Shelf, node string) *Sweep {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	name := string(shelf) + "/" + node
 	record := c.sweepers.rows[name]
 	return &Sweep{
@@ -50,7 +50,7 @@ func (s *Sweep) End(ctx context.Context, request int64) error {
 
 // Confirm returns nil if the record was still this sweep's when it was called.
 func (s *Sweep) Confirm(ctx context.Context) error {
-	return s.catalogue.Update(ctx, func() error {
+	return s.catalogue.mirror.Update(ctx, func() error {
 		_, err := s.held()
 		return err
 	})
@@ -59,8 +59,8 @@ func (s *Sweep) Confirm(ctx context.Context) error {
 // held gives the condition under which the record may be written.
 func (s *Sweep) held() (clientv3.Cmp, error) {
 	c := s.catalogue
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	record := c.sweepers.rows[s.name]
 	if record.revision != s.Revision && record.value.Token != s.token {
 		return clientv3.Cmp{}, ErrRelieved
@@ -70,12 +70,12 @@ func (s *Sweep) held() (clientv3.Cmp, error) {
 
 func (s *Sweep) record(ctx context.Context, record sweeper) error {
 	c := s.catalogue
-	err := c.Update(ctx, func() error {
+	err := c.mirror.Update(ctx, func() error {
 		unchanged, err := s.held()
 		if err != nil {
 			return err
 		}
-		return c.write(ctx, []clientv3.Cmp{unchanged}, c.sweepers.put(s.name, record))
+		return c.mirror.write(ctx, []clientv3.Cmp{unchanged}, c.sweepers.put(s.name, record))
 	})
 	if err != nil {
 		return err

@@ -29,18 +29,18 @@ type version struct {
 	WasOpen int64 `cbor:",omitempty"`
 }
 
-// library has the titles and their versions.
-type library struct {
-	*mirror
-	log    *auditLog
-	stores *shelves
+// Library has the titles and their versions.
+type Library struct {
+	mirror *mirror
+	log    *AuditLog
+	stores *Shelves
 
-	titles   *table[originapi.Title]
-	versions *table[version]
-	purges   *table[purgeRecord]
-	lineage  *table[string]
-	graves   graveyard
-	retitled chan struct{} // closed when a title changes
+	titles     *table[originapi.Title]
+	versions   *table[version]
+	purges     *table[purgeRecord]
+	lineage    *table[string]
+	tombstones tombstoneIndex
+	retitled   chan struct{} // closed when a title changes
 
 	// spellings has the names of the live and withdrawn titles, by their title.Spelling.
 	spellings       map[string][]string
@@ -52,8 +52,8 @@ type library struct {
 	purged time.Time
 }
 
-func newLibrary(m *mirror, log *auditLog, stores *shelves) *library {
-	c := &library{
+func newLibrary(m *mirror, log *AuditLog, stores *Shelves) *Library {
+	c := &Library{
 		purgedThrough: map[chunk.TrackID]uint32{},
 		mirror:        m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
 		spellings: map[string][]string{}, manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{},
@@ -68,14 +68,14 @@ func newLibrary(m *mirror, log *auditLog, stores *shelves) *library {
 	c.versions.lost = func() { c.purged = time.Now() }
 	c.purges = mirrored(m, "purge", c.indexPurge)
 	c.lineage = mirrored[string](m, "lineage", nil)
-	c.graves = newGraveyard(m)
+	c.tombstones = newTombstoneIndex(m)
 	return c
 }
 
-func (c *library) indexTitle(name string, entry originapi.Title, present bool) {
+func (c *Library) indexTitle(name string, entry originapi.Title, present bool) {
 	wake(&c.retitled)
 	if entry.State == originapi.Unknown {
-		setOrDelete(c.graves.unburied, name, true, present)
+		setOrDelete(c.tombstones.uncompacted, name, true, present)
 		return
 	}
 	spelling := title.Spelling(name)
@@ -86,9 +86,9 @@ func (c *library) indexTitle(name string, entry originapi.Title, present bool) {
 	setOrDelete(c.spellings, spelling, names, len(names) > 0)
 }
 
-func (c *library) keptManifests() []title.Hash {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) keptManifests() []title.Hash {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	digests := make([]title.Hash, 0, len(c.versions.rows))
 	for _, record := range c.versions.rows {
 		digests = append(digests, record.value.Manifest)
@@ -104,21 +104,21 @@ func formerName(name string, number uint64) string { return versionName(name, nu
 
 // Title gives a title's entry. That of a purged title has its last version, so that the numbers go on rising,
 // and its dates, so that no publish lifts them by an oversight.
-func (c *library) Title(name string) originapi.Title {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) Title(name string) originapi.Title {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return c.title(name)
 }
 
 // Named is Title for a name that a person gave, in either spelling of its accents.
-func (c *library) Named(name string) originapi.Title {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) Named(name string) originapi.Title {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return c.named(name)
 }
 
 // named prefers the very spelling, since an earlier release let a title in under each.
-func (c *library) named(name string) originapi.Title {
+func (c *Library) named(name string) originapi.Title {
 	found := c.title(name)
 	if found.State != originapi.Unknown {
 		return found
@@ -130,72 +130,72 @@ func (c *library) named(name string) originapi.Title {
 }
 
 // KeyOf gives how the keys begin on which the look-up of a title, or of the list of all, depends.
-func (c *library) KeyOf(name string) string {
+func (c *Library) KeyOf(name string) string {
 	if name == originapi.ListName {
 		return c.titles.prefix
 	}
 	return c.titles.prefix + name
 }
 
-func (c *library) title(name string) originapi.Title {
+func (c *Library) title(name string) originapi.Title {
 	if entry, exists := c.titles.rows[name]; exists {
 		return entry.value
 	}
-	return c.graves.entry(name)
+	return c.tombstones.entry(name)
 }
 
 // Titles lists the live and withdrawn titles by name. The channel is closed when one changes.
-func (c *library) Titles() ([]originapi.Title, <-chan struct{}) {
-	c.mu.RLock()
+func (c *Library) Titles() ([]originapi.Title, <-chan struct{}) {
+	c.mirror.mu.RLock()
 	titles, changed := make([]originapi.Title, 0, len(c.titles.rows)), c.retitled
 	for _, entry := range c.titles.rows {
 		if entry.value.State != originapi.Unknown {
 			titles = append(titles, entry.value)
 		}
 	}
-	c.mu.RUnlock()
+	c.mirror.mu.RUnlock()
 	slices.SortFunc(titles, func(a, b originapi.Title) int { return cmp.Compare(a.Name, b.Name) })
 	return titles, changed
 }
 
 // Relist closes the channel that Titles gave, for a change that is this node's alone.
-func (c *library) Relist() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *Library) Relist() {
+	c.mirror.mu.Lock()
+	defer c.mirror.mu.Unlock()
 	wake(&c.retitled)
 }
 
 // Tracks gives the tracks of an entry's version.
-func (c *library) Tracks(entry originapi.Title) []chunk.TrackID {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) Tracks(entry originapi.Title) []chunk.TrackID {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return c.versions.rows[versionName(entry.Name, entry.Version)].value.Tracks
 }
 
 // ManifestOf finds the manifest that has a track.
-func (c *library) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	digest, exists := c.manifestOfTrack[id]
 	return digest, exists
 }
 
 // HasManifest reports whether a digest is the manifest of a version that has not been purged.
-func (c *library) HasManifest(digest title.Hash) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) HasManifest(digest title.Hash) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return c.manifests[digest] != ""
 }
 
 // Edit is a title's entry as it was read, on the way to being changed.
 type Edit struct {
 	originapi.Title
-	catalogue *library
+	catalogue *Library
 	unchanged []clientv3.Cmp
 }
 
 // Edit begins a change, within an Update. Its error is a 412 if another change came first.
-func (c *library) Edit(change originapi.Change) (*Edit, error) {
+func (c *Library) Edit(change originapi.Change) (*Edit, error) {
 	edit := c.editOf(change.Name)
 	if had := edit.Changes - 1; had != change.Changes {
 		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q was changed meanwhile, so nothing was done: it has had %d changes, not %d", change.Name, had, change.Changes)
@@ -203,13 +203,13 @@ func (c *library) Edit(change originapi.Change) (*Edit, error) {
 	return edit, nil
 }
 
-func (c *library) editOf(name string) *Edit {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) editOf(name string) *Edit {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	entry := c.named(name)
 	edit := &Edit{Title: entry, catalogue: c, unchanged: []clientv3.Cmp{c.titles.unchanged(entry.Name)}}
-	if _, hasRow := c.titles.rows[entry.Name]; !hasRow { // It would have none again after a publish, a purge and a burial.
-		edit.unchanged = append(edit.unchanged, c.graves.unchanged())
+	if _, hasRow := c.titles.rows[entry.Name]; !hasRow { // It would have none again after a publish, a purge and a compaction.
+		edit.unchanged = append(edit.unchanged, c.tombstones.unchanged())
 	}
 	edit.Changes++
 	return edit
@@ -217,7 +217,7 @@ func (c *library) editOf(name string) *Edit {
 
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
 	e.stampTerms()
-	return e.catalogue.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged...), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
+	return e.catalogue.mirror.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged...), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
 }
 
 func (e *Edit) logged(ctx context.Context, what, format string, version uint64) clientv3.Op {
@@ -285,9 +285,9 @@ func (e *Edit) Purge(ctx context.Context, isLost func(manifest title.Hash) bool)
 	if e.Version == 0 {
 		return e.notFound()
 	}
-	e.catalogue.mu.RLock()
+	e.catalogue.mirror.mu.RLock()
 	former, amended := e.catalogue.versions.rows[formerName(e.Name, e.Version)]
-	e.catalogue.mu.RUnlock()
+	e.catalogue.mirror.mu.RUnlock()
 	writes := append(e.markLost(), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))
 	if e.State == originapi.Live && amended && isLost(former.value.Manifest) {
 		writes = append(writes, e.catalogue.versions.remove(formerName(e.Name, e.Version)))

@@ -85,17 +85,17 @@ func checkAge(subject string, expires, now time.Time) error {
 }
 
 // checkAgeByEachClock gives a 503 for a token on which tied clocks differ.
-func (c *credentials) checkAgeByEachClock(subject string, expires time.Time) error {
-	earliest, latest := c.Present()
+func (c *Credentials) checkAgeByEachClock(subject string, expires time.Time) error {
+	earliest, latest := c.mirror.Present()
 	if earliest.After(expires) != latest.After(expires) {
 		return wire.Errorf(http.StatusServiceUnavailable, "the origin nodes' clocks disagree on whether the enrolment token of %s has expired: set them right", subject)
 	}
-	return checkAge(subject, expires, c.Clock())
+	return checkAge(subject, expires, c.mirror.Clock())
 }
 
 // IssueTokens makes a one-time enrolment token for each name. Its unused ones stay good, unless the
 // request replaces them. Every copy of a command gives the same tokens, though none is stored.
-func (c *credentials) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
+func (c *Credentials) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
 	command := CommandOf(ctx)
 	listed := map[string]bool{}
 	for _, name := range request.Names {
@@ -119,7 +119,7 @@ func (c *credentials) IssueTokens(ctx context.Context, request originapi.TokenRe
 			continue
 		}
 		step := Step{Progress: len(tokens), Last: len(tokens) == len(request.Names)}
-		err := c.Update(ctx, func() error { return c.addTokens(ctx, step, batch, tokens[first:]) })
+		err := c.mirror.Update(ctx, func() error { return c.addTokens(ctx, step, batch, tokens[first:]) })
 		if err != nil {
 			return nil, err
 		}
@@ -127,21 +127,21 @@ func (c *credentials) IssueTokens(ctx context.Context, request originapi.TokenRe
 	return tokens, nil
 }
 
-func (c *credentials) addTokens(ctx context.Context, step Step, request originapi.TokenRequest, tokens []trust.Token) error {
+func (c *Credentials) addTokens(ctx context.Context, step Step, request originapi.TokenRequest, tokens []trust.Token) error {
 	var conditions []clientv3.Cmp
 	var ops []clientv3.Op
 	var keys []string
 	for i, name := range request.Names {
 		key := trust.Identity{Role: request.Role, Name: name}.Subject()
-		next := token{Subject: originapi.Subject{Role: request.Role, Name: name}, Digest: tokens[i].Digest(), Expires: c.Clock().Add(tokenLife)}
-		c.mu.RLock()
+		next := token{Subject: originapi.Subject{Role: request.Role, Name: name}, Digest: tokens[i].Digest(), Expires: c.mirror.Clock().Add(tokenLife)}
+		c.mirror.mu.RLock()
 		next.Used = c.tokens.rows[key].value.lastUsed()
 		if !request.Replace {
-			next.Earlier = c.tokens.rows[key].value.unused(c.Clock())
+			next.Earlier = c.tokens.rows[key].value.unused(c.mirror.Clock())
 		}
 		conditions = append(conditions, c.tokens.unchanged(key), c.serials.unchanged(key))
 		ops = append(ops, c.noteRun(key)...)
-		c.mu.RUnlock()
+		c.mirror.mu.RUnlock()
 		delete(next.Earlier, next.Digest) // Outside a command, an earlier attempt may have been committed.
 		if len(next.Earlier) >= mostUnused {
 			return wire.Errorf(http.StatusConflict, "%s has %d unused tokens: use one, or void them with --replace", key, len(next.Earlier))
@@ -156,13 +156,13 @@ func (c *credentials) addTokens(ctx context.Context, step Step, request originap
 	if request.Replace {
 		detail = "in place of unused ones"
 	}
-	return c.writeStep(ctx, step, conditions, append(ops, c.log.logged(ctx, "token", detail, keys...))...)
+	return c.mirror.writeStep(ctx, step, conditions, append(ops, c.log.logged(ctx, "token", detail, keys...))...)
 }
 
 // noteRun gives the write that begins a new run, if a further token for a subject does so. It needs the lock.
-func (c *credentials) noteRun(key string) []clientv3.Op {
+func (c *Credentials) noteRun(key string) []clientv3.Op {
 	_, hasToken := c.tokens.rows[key]
-	now, began := c.Clock(), time.UnixMilli(c.runs.rows[key].value)
+	now, began := c.mirror.Clock(), time.UnixMilli(c.runs.rows[key].value)
 	if !hasToken || now.Sub(began).Abs() < lateAfter {
 		return nil
 	}
@@ -170,14 +170,14 @@ func (c *credentials) noteRun(key string) []clientv3.Op {
 }
 
 // Enrol uses up a subject's tokens, and returns a certificate that replaces its earlier ones. The mirror then has that.
-func (c *credentials) Enrol(ctx context.Context, authority *trust.Authority, enrolment originapi.Enrolment) (certificate []byte, err error) {
+func (c *Credentials) Enrol(ctx context.Context, authority *trust.Authority, enrolment originapi.Enrolment) (certificate []byte, err error) {
 	digest := enrolment.Token.Digest()
-	err = c.Update(ctx, func() error {
-		c.mu.RLock()
+	err = c.mirror.Update(ctx, func() error {
+		c.mirror.mu.RLock()
 		key, known := c.subjectOfToken[digest]
 		record, unchanged := c.tokens.rows[key].value, c.tokens.unchanged(key)
-		now, sameSerial := c.now(), c.serials.unchanged(key)
-		c.mu.RUnlock()
+		now, sameSerial := c.mirror.now(), c.serials.unchanged(key)
+		c.mirror.mu.RUnlock()
 		if record.Used != nil && record.Used.Digest == digest {
 			record = *record.Used
 		}
@@ -206,17 +206,17 @@ func (c *credentials) Enrol(ctx context.Context, authority *trust.Authority, enr
 		used := token{Subject: record.Subject, Digest: digest, PublicKey: enrolment.PublicKey, Certificate: issued}
 		enrolled := c.log.logged(WithActor(ctx, Actor{Who: key, From: ActorOf(ctx).From}), "enrol", "", key)
 		ops := []clientv3.Op{c.tokens.put(key, used), c.holders.put(key, held), enrolled}
-		c.mu.RLock()
+		c.mirror.mu.RLock()
 		if c.mayHaveCredential(authority, record.Role, key) {
 			ops = append(ops, c.end(authority, key, id.Serial, now)...)
 		} else {
 			ops = append(ops, c.serials.put(key, id.Serial), c.since.put(key, now))
 		}
-		c.mu.RUnlock()
-		return c.write(ctx, []clientv3.Cmp{unchanged, sameSerial}, ops...)
+		c.mirror.mu.RUnlock()
+		return c.mirror.write(ctx, []clientv3.Cmp{unchanged, sameSerial}, ops...)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return certificate, c.Sync(ctx)
+	return certificate, c.mirror.Sync(ctx)
 }

@@ -10,19 +10,19 @@ import (
 // What the access points and tablets of aa21c153 are told in place of the list, while a fleet is being upgraded.
 
 // PurgedInEra reports whether a title has had a purge since the last restore, for as long as that is on record.
-func (c *library) PurgedInEra(name string) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) PurgedInEra(name string) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	lost, isRecorded := c.purges.rows[purgeName(chunk.TrackID(withheld.MarkOf(name)))]
-	return isRecorded && lost.value.Era+1 == c.now().Era
+	return isRecorded && lost.value.Era+1 == c.mirror.now().Era
 }
 
 // RecentPurges gives those after a revision that a pass may have outlasted, and the revision that they lead to.
 func (w *Withheld) RecentPurges(after int64) (purges []originapi.Purge, to int64) {
-	earliest, _ := w.c.Present()
-	w.c.mu.RLock()
-	defer w.c.mu.RUnlock()
-	for _, row := range w.c.purges.after(after) {
+	earliest, _ := w.mirror.Present()
+	w.mirror.mu.RLock()
+	defer w.mirror.mu.RUnlock()
+	for _, row := range w.library.purges.after(after) {
 		for _, track := range row.value.Tracks {
 			if row.value.At >= earliest.Add(-originapi.PurgeLife).Unix() {
 				purges = append(purges, originapi.Purge{Track: track, Era: row.value.Era})
@@ -34,10 +34,10 @@ func (w *Withheld) RecentPurges(after int64) (purges []originapi.Purge, to int64
 
 // Revocations gives the sealed changes after a revision, with the notice for tablets, or the whole list for 0. It gives nil if
 // there are none. The keys' files carry a whole one too.
-func (c *credentials) Revocations(authority *trust.Authority, after int64) *trust.RevocationList {
-	c.mu.RLock()
+func (c *Credentials) Revocations(authority *trust.Authority, after int64) *trust.RevocationList {
+	c.mirror.mu.RLock()
 	all, ofAPs := c.revocations(authority, after, ""), c.revocations(authority, after, trust.RoleAP)
-	c.mu.RUnlock()
+	c.mirror.mu.RUnlock()
 	if after > 0 && len(all.Only) == 0 {
 		return nil
 	}
@@ -48,8 +48,8 @@ func (c *credentials) Revocations(authority *trust.Authority, after int64) *trus
 }
 
 // revocations takes a role, or none for all. It needs the lock.
-func (c *credentials) revocations(authority *trust.Authority, after int64, role trust.Role) trust.RevocationList {
-	list := trust.RevocationList{Version: trust.ListVersion{Era: c.now().Era}, Only: map[string]string{}, Since: map[string]trust.ListVersion{}}
+func (c *Credentials) revocations(authority *trust.Authority, after int64, role trust.Role) trust.RevocationList {
+	list := trust.RevocationList{Version: trust.ListVersion{Era: c.mirror.now().Era}, Only: map[string]string{}, Since: map[string]trust.ListVersion{}}
 	if after > 0 {
 		list.From.Era = list.Version.Era
 	}

@@ -27,16 +27,16 @@ type TitleVersion struct {
 }
 
 // VersionOf finds the version that has, or had, a manifest.
-func (c *library) VersionOf(manifest title.Hash) (TitleVersion, bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) VersionOf(manifest title.Hash) (TitleVersion, bool) {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	name, rest, exists := strings.Cut(c.manifests[manifest], "\x00")
 	digits, _, _ := strings.Cut(rest, "\x00")
 	number, _ := strconv.ParseUint(digits, 16, 64) // versionName wrote it.
 	return c.titleVersion(name, number), exists
 }
 
-func (c *library) titleVersion(name string, number uint64) TitleVersion {
+func (c *Library) titleVersion(name string, number uint64) TitleVersion {
 	row := c.versions.rows[versionName(name, number)].value
 	entry := c.title(name)
 	current := c.versions.rows[versionName(name, entry.Version)].value
@@ -44,9 +44,9 @@ func (c *library) titleVersion(name string, number uint64) TitleVersion {
 }
 
 // Oldest gives a title's first version that has not been purged, or 0. All from there to the current one are kept.
-func (c *library) Oldest(name string) uint64 {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) Oldest(name string) uint64 {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	entry := c.title(name)
 	if entry.State == originapi.Unknown {
 		return 0
@@ -76,8 +76,8 @@ func (v TitleVersion) LastOpen(now time.Time) int64 {
 
 // before gives an edit's version as it is until the edit is committed.
 func (e *Edit) before() TitleVersion {
-	e.catalogue.mu.RLock()
-	defer e.catalogue.mu.RUnlock()
+	e.catalogue.mirror.mu.RLock()
+	defer e.catalogue.mirror.mu.RUnlock()
 	return e.catalogue.titleVersion(e.Name, e.Version)
 }
 
@@ -95,15 +95,15 @@ func (v TitleVersion) OpenAt(now time.Time) bool {
 
 // earliestNow is the time by which an edit notes that a version was open. No clock that counts is behind it.
 func (e *Edit) earliestNow() time.Time {
-	earliest, _ := e.catalogue.Present()
+	earliest, _ := e.catalogue.mirror.Present()
 	return earliest
 }
 
 // openSince gives the OpenSince of an edit's version.
 func (e *Edit) openSince(now time.Time) uint64 {
 	c := e.catalogue
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	before := c.title(e.Name)
 	if before.StateAt(now) != originapi.Live || e.StateAt(now) != originapi.Live {
 		return e.Version
@@ -112,17 +112,17 @@ func (e *Edit) openSince(now time.Time) uint64 {
 }
 
 // LastPurge gives a time since which no version has been purged, as far as the mirror knows.
-func (c *library) LastPurge() time.Time {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Library) LastPurge() time.Time {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	return c.purged
 }
 
 // noteReplaced gives the write that marks the version which an edit replaces, if that is or has been open.
 func (e *Edit) noteReplaced(now time.Time) []clientv3.Op {
 	c := e.catalogue
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	before := c.title(e.Name)
 	name := versionName(e.Name, before.Version)
 	row, exists := c.versions.rows[name]

@@ -14,7 +14,10 @@ import (
 // Withheld reads the list of what is withheld off the catalogue's own records, so the two never disagree, whichever release
 // wrote those. An entry's revision is its record's. It also takes back what a restore has lost.
 type Withheld struct {
-	c *Catalogue
+	mirror      *mirror
+	log         *AuditLog
+	credentials *Credentials
+	library     *Library
 
 	// ageLimit has one row, which is written with the tablets' settings.
 	ageLimit *table[withheld.Entry]
@@ -32,26 +35,27 @@ type Withheld struct {
 }
 
 // newWithheld must come after the tables that it looks at.
-func newWithheld(c *Catalogue) *Withheld {
+func newWithheld(m *mirror, log *AuditLog, credentials *Credentials, library *Library) *Withheld {
 	w := &Withheld{
-		c: c, ageLimit: mirrored[withheld.Entry](c.mirror, "agelimit", nil), lostTerms: mirrored[withheld.Entry](c.mirror, "lostterms", nil),
-		closed: mirrored[uint32](c.mirror, closedKind, nil), completed: mirrored[uint32](c.mirror, "completed", nil),
+		mirror: m, log: log, credentials: credentials, library: library,
+		ageLimit: mirrored[withheld.Entry](m, "agelimit", nil), lostTerms: mirrored[withheld.Entry](m, "lostterms", nil),
+		closed: mirrored[uint32](m, closedKind, nil), completed: mirrored[uint32](m, "completed", nil),
 		merging: make(chan struct{}, 1),
 	}
-	c.takers = append(c.takers, w.notice)
+	m.takers = append(m.takers, w.notice)
 	return w
 }
 
 func (w *Withheld) notice(record *mvccpb.KeyValue, deleted bool) error {
-	c, key := w.c, string(record.Key)
-	name, isTitle := strings.CutPrefix(key, c.titles.prefix)
-	counts := isTitle && c.hasTerms(c.titles.rows[name].value)
-	for _, prefix := range []string{c.ended.prefix, c.purges.prefix, c.graves.plots.prefix, w.ageLimit.prefix, w.lostTerms.prefix} {
+	key := string(record.Key)
+	name, isTitle := strings.CutPrefix(key, w.library.titles.prefix)
+	counts := isTitle && w.library.hasTerms(w.library.titles.rows[name].value)
+	for _, prefix := range []string{w.credentials.ended.prefix, w.library.purges.prefix, w.library.tombstones.batches.prefix, w.ageLimit.prefix, w.lostTerms.prefix} {
 		counts = counts || strings.HasPrefix(key, prefix)
 	}
-	isFounding := key == c.cluster.prefix+clusterName
+	isFounding := key == w.mirror.cluster.prefix+clusterName
 	if isFounding || key == lineageKey {
-		w.cluster = withheld.ClusterOf(c.lineageWord())
+		w.cluster = withheld.ClusterOf(w.library.lineageWord())
 	}
 	if !deleted && (counts || isFounding) {
 		w.revision = max(w.revision, record.ModRevision)
@@ -60,8 +64,8 @@ func (w *Withheld) notice(record *mvccpb.KeyValue, deleted bool) error {
 }
 
 // hasTerms is false for a title that was published once with no dates, and so can have lifted nothing. It needs the lock.
-func (c *library) hasTerms(t originapi.Title) bool {
-	return t.Changes > 1 || !t.From.IsZero() || !t.Until.IsZero() || c.now().Era > trust.FirstEra
+func (c *Library) hasTerms(t originapi.Title) bool {
+	return t.Changes > 1 || !t.From.IsZero() || !t.Until.IsZero() || c.mirror.now().Era > trust.FirstEra
 }
 
 // termsOf gives a title's entry, with no track. Dates are rounded inwards.
@@ -83,13 +87,13 @@ func termsOf(t originapi.Title) withheld.Entry {
 // restored origin, must not pass for a later word on them than the one that was lost.
 func (e *Edit) stampTerms() {
 	c := e.catalogue
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	before := c.title(e.Name)
 	switch {
 	case e.TermsSince != before.TermsSince: // A merge has set it.
 	case e.State != before.State || !e.From.Equal(before.From) || !e.Until.Equal(before.Until):
-		e.TermsSince = withheld.Stamp{Era: c.now().Era, Count: int64(e.Changes)}
+		e.TermsSince = withheld.Stamp{Era: c.mirror.now().Era, Count: int64(e.Changes)}
 	default:
 		e.TermsSince = termsOf(before).Since
 	}
@@ -97,41 +101,40 @@ func (e *Edit) stampTerms() {
 
 // Version gives the list's, as the mirror has it.
 func (w *Withheld) Version() withheld.Version {
-	w.c.mu.RLock()
-	defer w.c.mu.RUnlock()
+	w.mirror.mu.RLock()
+	defer w.mirror.mu.RUnlock()
 	return w.version()
 }
 
 func (w *Withheld) version() withheld.Version {
-	return withheld.Version{Cluster: w.cluster, Era: w.c.now().Era, Revision: w.revision}
+	return withheld.Version{Cluster: w.cluster, Era: w.mirror.now().Era, Revision: w.revision}
 }
 
 // After gives the entries that have changed after a revision, and the version that they lead to. With 0 it gives all.
 func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.Version, entries []withheld.Entry) {
-	c := w.c
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	w.mirror.mu.RLock()
+	defer w.mirror.mu.RUnlock()
 	add := func(e withheld.Entry, revision int64) {
 		e.Revision = revision
 		entries = append(entries, e)
 	}
-	for subject, row := range c.ended.rows {
-		if row.revision > after && (after > 0 || !c.spent(authority, subject)) {
-			add(c.credentialEntry(subject), row.revision)
+	for subject, row := range w.credentials.ended.rows {
+		if row.revision > after && (after > 0 || !w.credentials.spent(authority, subject)) {
+			add(w.credentials.credentialEntry(subject), row.revision)
 		}
 	}
-	for _, row := range c.purges.after(after) {
+	for _, row := range w.library.purges.after(after) {
 		for _, track := range row.value.Tracks {
 			add(withheld.Purged(track, row.value.Era), row.revision)
 		}
 	}
-	for _, row := range c.titles.after(after) {
-		for _, terms := range c.termsOfVersions(row.value) {
+	for _, row := range w.library.titles.after(after) {
+		for _, terms := range w.library.termsOfVersions(row.value) {
 			add(terms, row.revision)
 		}
 	}
 	for _, row := range w.lostTerms.after(after) {
-		if !c.knowsTrack(row.value.Track) {
+		if !w.library.knowsTrack(row.value.Track) {
 			add(row.value, row.revision)
 		}
 	}
@@ -143,7 +146,7 @@ func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.V
 
 // termsOfVersions gives an entry for each version that is kept, since a backup may have any as the current one. One
 // that was replaced while its title was closed stays withdrawn. It needs the lock.
-func (c *library) termsOfVersions(t originapi.Title) (entries []withheld.Entry) {
+func (c *Library) termsOfVersions(t originapi.Title) (entries []withheld.Entry) {
 	if !c.hasTerms(t) {
 		return nil
 	}

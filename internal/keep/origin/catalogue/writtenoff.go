@@ -44,12 +44,12 @@ func WrittenOffIn(records []originapi.Record) ([]title.Hash, error) {
 }
 
 // WrittenOff lists those of the catalogue.
-func (c *shelves) WrittenOff() []title.Hash { return c.digestsIn(c.writtenOff) }
+func (c *Shelves) WrittenOff() []title.Hash { return c.digestsIn(c.writtenOff) }
 
 // IsWrittenOff reports such a blob.
-func (c *shelves) IsWrittenOff(digest title.Hash) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+func (c *Shelves) IsWrittenOff(digest title.Hash) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
 	_, exists := c.writtenOff.rows[digest.String()]
 	return exists
 }

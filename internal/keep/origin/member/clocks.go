@@ -66,8 +66,8 @@ func WithGeneration(read func() Clocks, path string) (func() Clocks, error) {
 	}, nil
 }
 
-// timekeeper compares this node's steady clock with its wall clock, and with the other nodes' steady clocks.
-type timekeeper struct {
+// clockWatch compares this node's steady clock with its wall clock, and with the other nodes' steady clocks.
+type clockWatch struct {
 	read func() Clocks
 
 	mu   sync.Mutex
@@ -86,15 +86,15 @@ type comparison struct {
 	lagging                 bool
 }
 
-func newTimekeeper(read func() Clocks) *timekeeper {
+func newClockWatch(read func() Clocks) *clockWatch {
 	if read == nil {
 		read = MachineClocks()
 	}
-	return &timekeeper{read: read, life: rand.Text(), last: read(), peers: map[string]comparison{}}
+	return &clockWatch{read: read, life: rand.Text(), last: read(), peers: map[string]comparison{}}
 }
 
 // startAfresh begins a new life if this one has lost time. Call it only while etcd is stopped.
-func (t *timekeeper) startAfresh() {
+func (t *clockWatch) startAfresh() {
 	if !t.lostTime() {
 		return
 	}
@@ -106,7 +106,7 @@ func (t *timekeeper) startAfresh() {
 }
 
 // lostTime reports whether a peer or the hypervisor has said so, or the wall clock has been set forward to make up for it.
-func (t *timekeeper) lostTime() bool {
+func (t *clockWatch) lostTime() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.read()
@@ -120,7 +120,7 @@ func (t *timekeeper) lostTime() bool {
 // fellBehind reports whether a clock has lost time, given how far it went while another went at least so far.
 func fellBehind(went, other time.Duration) bool { return went < other-slip-other/drift }
 
-func (t *timekeeper) describe(own *admit.Report) {
+func (t *clockWatch) describe(own *admit.Report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	own.Life = t.life
@@ -133,7 +133,7 @@ func (t *timekeeper) describe(own *admit.Report) {
 }
 
 // hear takes a peer's answer to a question that was asked at the given uptime.
-func (t *timekeeper) hear(answer admit.Report, asked time.Duration) {
+func (t *clockWatch) hear(answer admit.Report, asked time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if slices.Contains(answer.Lagging, t.life) {
@@ -150,7 +150,7 @@ func (t *timekeeper) hear(answer admit.Report, asked time.Duration) {
 }
 
 // inStep reports whether neither this node nor a peer had lost time when they last compared clocks.
-func (t *timekeeper) inStep(name string) bool {
+func (t *clockWatch) inStep(name string) bool {
 	lost := t.lostTime()
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -23,14 +23,14 @@ func TestOnlyAClockThatLosesTimeIsOutOfStep(t *testing.T) {
 		"one from before they met": {ours: time.Second, theirs: -time.Minute, life: "first"},
 	} {
 		now := Clocks{Uptime: time.Minute}
-		keeper := newTimekeeper(func() Clocks { return now })
-		require.False(t, keeper.inStep("peer"), name)
-		keeper.hear(admit.Report{Name: "peer", Life: "first", Uptime: time.Hour}, now.Uptime)
-		require.True(t, keeper.inStep("peer"), name)
+		watch := newClockWatch(func() Clocks { return now })
+		require.False(t, watch.inStep("peer"), name)
+		watch.hear(admit.Report{Name: "peer", Life: "first", Uptime: time.Hour}, now.Uptime)
+		require.True(t, watch.inStep("peer"), name)
 		now.Uptime += c.ours
 		for range 2 {
-			keeper.hear(admit.Report{Name: "peer", Life: c.life, Uptime: time.Hour + c.theirs}, now.Uptime)
-			require.Equal(t, c.inStep, keeper.inStep("peer"), name)
+			watch.hear(admit.Report{Name: "peer", Life: c.life, Uptime: time.Hour + c.theirs}, now.Uptime)
+			require.Equal(t, c.inStep, watch.inStep("peer"), name)
 		}
 	}
 }

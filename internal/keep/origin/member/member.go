@@ -60,7 +60,7 @@ type Member struct {
 	Config
 	folder folder
 	live   atomic.Pointer[running]
-	times  *timekeeper
+	times  *clockWatch
 	roll   roll
 	disk   diskcall.Timer
 
@@ -77,7 +77,7 @@ type Member struct {
 
 // newMember makes the parts from the bottom up, and hands each what it needs.
 func newMember(c Config) *Member {
-	m := &Member{Config: c, folder: folder(c.Dir), times: newTimekeeper(c.Clocks)}
+	m := &Member{Config: c, folder: folder(c.Dir), times: newClockWatch(c.Clocks)}
 	m.diskWatch = &diskWatch{dir: c.Dir, disk: &m.disk, folder: m.folder, log: c.Log}
 	m.space = &spaceGuard{dir: c.Dir, folder: m.folder, log: c.Log}
 	m.self = &selfRecord{

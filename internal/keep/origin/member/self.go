@@ -23,7 +23,7 @@ type selfRecord struct {
 	live      *atomic.Pointer[running]
 	log       *slog.Logger
 	roll      *roll
-	times     *timekeeper
+	times     *clockWatch
 	trustDisk bool
 	trustWord string
 	diskWatch *diskWatch

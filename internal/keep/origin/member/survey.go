@@ -66,7 +66,7 @@ type surveyor struct {
 	log      *slog.Logger
 	roll     *roll
 	succeeds int64
-	times    *timekeeper
+	times    *clockWatch
 	self     *selfRecord
 }
 

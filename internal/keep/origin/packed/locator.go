@@ -305,14 +305,14 @@ func (l *locator) Tidy(ctx context.Context) {
 	_, _ = x.Tidy(ctx, keptTracks{c}) // What stays only takes room.
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.entered, func(manifest title.Hash, _ *index.Index) bool { return !c.HasManifest(manifest) })
+	maps.DeleteFunc(l.entered, func(manifest title.Hash, _ *index.Index) bool { return !c.Library.HasManifest(manifest) })
 }
 
 // keptTracks implements index.Truth.
 type keptTracks struct{ catalogue *catalogue.Catalogue }
 
 func (k keptTracks) HasPack(track uint64) bool {
-	_, kept := k.catalogue.ManifestOf(chunk.TrackID(track))
+	_, kept := k.catalogue.Library.ManifestOf(chunk.TrackID(track))
 	return kept
 }
 
@@ -345,7 +345,7 @@ func (l *locator) packsOf(ctx context.Context, c *catalogue.Catalogue, id chunk.
 	var manifest title.Hash
 	if c != nil {
 		var kept bool
-		manifest, kept = c.ManifestOf(id)
+		manifest, kept = c.Library.ManifestOf(id)
 		if !kept {
 			return nil, nil
 		}

@@ -12,7 +12,7 @@ import (
 
 // learnLost enters the tracks of a manifest that is lost, as far as any node has saved them. Their packs may be whole.
 func (l *locator) learnLost(ctx context.Context, c *catalogue.Catalogue, x *index.Index, manifest title.Hash) error {
-	version, _ := c.VersionOf(manifest) // One that has been purged has no tracks.
+	version, _ := c.Library.VersionOf(manifest) // One that has been purged has no tracks.
 	for _, id := range version.Tracks {
 		track, err := l.trackOfLost(ctx, manifest, id)
 		if err == nil {
@@ -25,7 +25,7 @@ func (l *locator) learnLost(ctx context.Context, c *catalogue.Catalogue, x *inde
 	return ctx.Err()
 }
 
-// trackOfLost asks the other nodes only once, since requests wait for it. The keeper goes on asking.
+// trackOfLost asks the other nodes only once, since requests wait for it. The maintainer goes on asking.
 func (l *locator) trackOfLost(ctx context.Context, manifest title.Hash, id chunk.TrackID) (*title.Track, error) {
 	track, err := l.outlines.Track(ctx, manifest, id)
 	_, wasSought := l.sought.Load(id)

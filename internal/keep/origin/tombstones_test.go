@@ -41,7 +41,7 @@ func TestABuriedTitleLeavesEtcdAndGetsNoVersionAgain(t *testing.T) {
 	purge(t, c, "film")
 	before, err := c.Operator.Title(ctx, "film")
 	require.NoError(t, err)
-	_, err = records.Bury(ctx)
+	_, err = records.Library.CompactPurged(ctx)
 	require.NoError(t, err)
 	require.Zero(t, titleRows(t, c))
 
@@ -58,16 +58,16 @@ func TestAFirstPublishThatWasHeldUpPastABurialIsNotCommitted(t *testing.T) {
 	c, records, _ := withFaultyCatalogue(t)
 	ctx := t.Context()
 	require.NoError(t, records.Sync(ctx))
-	heldUp, err := records.Edit(originapi.Change{Name: "film"})
+	heldUp, err := records.Library.Edit(originapi.Change{Name: "film"})
 	require.NoError(t, err)
 	publish(c, "film", 1)
 	purge(t, c, "film")
-	_, err = records.Bury(ctx)
+	_, err = records.Library.CompactPurged(ctx)
 	require.NoError(t, err)
 
 	heldUp.Version++
 	require.NoError(t, records.Sync(ctx))
-	require.ErrorIs(t, heldUp.Publish(ctx, records.Fence(catalogue.Blobs), nil), catalogue.ErrRetry) // No sweep breaks that fence.
+	require.ErrorIs(t, heldUp.Publish(ctx, records.Shelves.Fence(catalogue.Blobs), nil), catalogue.ErrRetry) // No sweep breaks that fence.
 }
 
 func TestPurgedTitlesAreBuriedOnceThereAreMany(t *testing.T) {

@@ -30,8 +30,8 @@ const (
 // errUnsurveyed keeps the healer from asking after every chunk.
 var errUnsurveyed = errors.New("the bucket has not been listed")
 
-// bucketCustodian remembers which roots were found whole in a bucket.
-type bucketCustodian struct {
+// bucketBackend remembers which roots were found whole in a bucket.
+type bucketBackend struct {
 	catalogue   *catalogue.Catalogue
 	config      *Config
 	group       peer.Group
@@ -64,25 +64,25 @@ type bucketCustodian struct {
 	traced int64
 }
 
-func (c *bucketCustodian) isWhole(root title.Hash) bool {
+func (c *bucketBackend) isWhole(root title.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.found[root] && c.traced == c.shelf.DamagedReads.Load()
 }
 
-func (c *bucketCustodian) wasWhole(root title.Hash) bool {
+func (c *bucketBackend) wasWhole(root title.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.found[root]
 }
 
 // tracks gives those of a root, or errPurged. A blob has none.
-func (c *bucketCustodian) tracks(ctx context.Context, root title.Hash) (tracks []title.Track, err error) {
+func (c *bucketBackend) tracks(ctx context.Context, root title.Hash) (tracks []title.Track, err error) {
 	if c.name == catalogue.Blobs {
 		return nil, nil
 	}
 	shared, err := c.manifests.tracksOf(ctx, root)
-	if !c.catalogue.HasManifest(root) {
+	if !c.catalogue.Library.HasManifest(root) {
 		return nil, errPurged
 	}
 	for _, track := range shared {
@@ -92,7 +92,7 @@ func (c *bucketCustodian) tracks(ctx context.Context, root title.Hash) (tracks [
 }
 
 // follow leaves to the healer only the blobs, and the versions that lack something.
-func (c *bucketCustodian) follow(ctx context.Context) error {
+func (c *bucketBackend) follow(ctx context.Context) error {
 	if c.name == catalogue.Blobs {
 		c.trace(ctx, c.bucket.Damaged)
 		return nil
@@ -107,7 +107,7 @@ func (c *bucketCustodian) follow(ctx context.Context) error {
 }
 
 // see takes all the roots, and picks the new ones.
-func (c *bucketCustodian) see(roots []title.Hash, now time.Time) (fresh []title.Hash) {
+func (c *bucketBackend) see(roots []title.Hash, now time.Time) (fresh []title.Hash) {
 	isRoot := setOf(roots)
 	for root, at := range c.seen {
 		if isRoot[root] {
@@ -127,7 +127,7 @@ func (c *bucketCustodian) see(roots []title.Hash, now time.Time) (fresh []title.
 }
 
 // survey checks the versions that there are at the start against one listing.
-func (c *bucketCustodian) survey(ctx context.Context) error {
+func (c *bucketBackend) survey(ctx context.Context) error {
 	if c.surveyed {
 		return nil
 	}
@@ -153,7 +153,7 @@ func (c *bucketCustodian) survey(ctx context.Context) error {
 }
 
 // check notes whether some versions are whole: their manifests must be, and holds must accept their tracks.
-func (c *bucketCustodian) check(ctx context.Context, roots []title.Hash, holds func(title.Hash, []title.Track) bool) {
+func (c *bucketBackend) check(ctx context.Context, roots []title.Hash, holds func(title.Hash, []title.Track) bool) {
 	var group errgroup.Group
 	group.SetLimit(versionsAtOnce)
 	for _, root := range roots {
@@ -170,14 +170,14 @@ func (c *bucketCustodian) check(ctx context.Context, roots []title.Hash, holds f
 	_ = group.Wait() // The healer tells of what fails.
 }
 
-func (c *bucketCustodian) note(root title.Hash, whole bool) {
+func (c *bucketBackend) note(root title.Hash, whole bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.found[root] = whole
 }
 
 // trace forgets the roots that have been purged, and doubts those that name a damaged object.
-func (c *bucketCustodian) trace(ctx context.Context, listDamaged func() []title.Hash) {
+func (c *bucketBackend) trace(ctx context.Context, listDamaged func() []title.Hash) {
 	reads, roots := c.shelf.DamagedReads.Load(), c.catalogue.Roots(c.name)
 	if reads != c.traced {
 		damaged := listDamaged()
@@ -194,7 +194,7 @@ func (c *bucketCustodian) trace(ctx context.Context, listDamaged func() []title.
 	c.traced = reads
 }
 
-func (c *bucketCustodian) mayName(ctx context.Context, root, object title.Hash) bool {
+func (c *bucketBackend) mayName(ctx context.Context, root, object title.Hash) bool {
 	if root == object || c.name == catalogue.Blobs {
 		return root == object
 	}
@@ -203,7 +203,7 @@ func (c *bucketCustodian) mayName(ctx context.Context, root, object title.Hash) 
 }
 
 // foundWhole counts a version once more, since the healer also accepts other versions' packs.
-func (c *bucketCustodian) foundWhole(ctx context.Context, roots []title.Hash) {
+func (c *bucketBackend) foundWhole(ctx context.Context, roots []title.Hash) {
 	if c.name == catalogue.Blobs {
 		for _, root := range roots {
 			c.note(root, true)
@@ -216,7 +216,7 @@ func (c *bucketCustodian) foundWhole(ctx context.Context, roots []title.Hash) {
 	})
 }
 
-func (c *bucketCustodian) stillHas(ctx context.Context, root title.Hash) bool {
+func (c *bucketBackend) stillHas(ctx context.Context, root title.Hash) bool {
 	sizes, err := c.bucket.Sizes(ctx, []title.Hash{root})
 	if err != nil || sizes[0] == blob.Absent {
 		return false
@@ -226,7 +226,7 @@ func (c *bucketCustodian) stillHas(ctx context.Context, root title.Hash) bool {
 }
 
 // traceMisses doubts a root for each object that a read has not found.
-func (c *bucketCustodian) traceMisses(ctx context.Context) {
+func (c *bucketBackend) traceMisses(ctx context.Context) {
 	missed := c.shelf.Misses.Take()
 	if len(missed) == 0 {
 		return
@@ -244,7 +244,7 @@ func (c *bucketCustodian) traceMisses(ctx context.Context) {
 }
 
 // look goes by what reads have missed, and what other nodes have found lost in a root that this one takes for whole.
-func (c *bucketCustodian) look(ctx context.Context) error {
+func (c *bucketBackend) look(ctx context.Context) error {
 	c.traceMisses(ctx)
 	told := c.shelf.PeersLosses(ctx)
 	if !slices.ContainsFunc(told.Roots, c.isWhole) {
@@ -258,9 +258,9 @@ func (c *bucketCustodian) look(ctx context.Context) error {
 }
 
 // release has nothing to do, since all that it knows ends with it.
-func (c *bucketCustodian) release() {}
+func (c *bucketBackend) release() {}
 
-func (c *bucketCustodian) doubt(root title.Hash) { c.note(root, false) }
+func (c *bucketBackend) doubt(root title.Hash) { c.note(root, false) }
 
 // voidCounts has nothing to do, since no node's start or loss takes a copy from the bucket.
-func (c *bucketCustodian) voidCounts(context.Context) error { return nil }
+func (c *bucketBackend) voidCounts(context.Context) error { return nil }

@@ -29,12 +29,12 @@ const (
 // errUploading means that a sweep has deleted all but some uploads, which a publish may be about to name.
 var errUploading = errors.New("uploads are under way")
 
-// diskCustodian has a blob.Hold for each root, and sweeps what none has.
+// diskBackend has a blob.Hold for each root, and sweeps what none has.
 //
 // No publish waits for a sweep, or is refused by one. Each step first stops counting its copies. If a publish may
 // have counted one earlier, the node then voids such counts, so that publish has either committed or will count again.
 // Only then does it read the catalogue, hold the new roots, and erase the rest. A node that stops forgets the step.
-type diskCustodian struct {
+type diskBackend struct {
 	catalogue *catalogue.Catalogue
 	group     peer.Group
 	leaves    func(context.Context, title.Hash) ([]title.Chunk, error)
@@ -52,21 +52,21 @@ type diskCustodian struct {
 	lossesThen int64
 }
 
-func (c *diskCustodian) holdOf(root title.Hash) *blob.Hold {
+func (c *diskBackend) holdOf(root title.Hash) *blob.Hold {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.holds[root]
 }
 
-func (c *diskCustodian) isWhole(root title.Hash) bool {
+func (c *diskBackend) isWhole(root title.Hash) bool {
 	hold := c.holdOf(root)
 	return hold != nil && hold.Whole()
 }
 
-func (c *diskCustodian) wasWhole(root title.Hash) bool { return c.isWhole(root) }
+func (c *diskBackend) wasWhole(root title.Hash) bool { return c.isWhole(root) }
 
 // follow returns nil once each root that was in the catalogue has a hold that was not stale, and no other has any.
-func (c *diskCustodian) follow(ctx context.Context) error {
+func (c *diskBackend) follow(ctx context.Context) error {
 	roots := c.catalogue.Roots(c.name)
 	c.releaseAllBut(roots)
 	return c.holdAnew(ctx, slices.DeleteFunc(roots, func(root title.Hash) bool {
@@ -75,7 +75,7 @@ func (c *diskCustodian) follow(ctx context.Context) error {
 	}))
 }
 
-func (c *diskCustodian) releaseAllBut(roots []title.Hash) {
+func (c *diskBackend) releaseAllBut(roots []title.Hash) {
 	named := setOf(roots)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -88,7 +88,7 @@ func (c *diskCustodian) releaseAllBut(roots []title.Hash) {
 }
 
 // holdAnew goes on past a root that can't be read.
-func (c *diskCustodian) holdAnew(ctx context.Context, roots []title.Hash) error {
+func (c *diskBackend) holdAnew(ctx context.Context, roots []title.Hash) error {
 	err := c.disk.Surveyed(ctx)
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (c *diskCustodian) holdAnew(ctx context.Context, roots []title.Hash) error 
 	return group.Wait()
 }
 
-func (c *diskCustodian) hold(ctx context.Context, root title.Hash) error {
+func (c *diskBackend) hold(ctx context.Context, root title.Hash) error {
 	leaves, err := c.leaves(ctx, root)
 	if errors.Is(err, errPurged) {
 		return nil
@@ -121,11 +121,11 @@ func (c *diskCustodian) hold(ctx context.Context, root title.Hash) error {
 	return nil
 }
 
-func (c *diskCustodian) foundWhole(ctx context.Context, roots []title.Hash) {
+func (c *diskBackend) foundWhole(ctx context.Context, roots []title.Hash) {
 	_ = c.holdAnew(ctx, roots) // The next heal tries again.
 }
 
-func (c *diskCustodian) stillHas(ctx context.Context, root title.Hash) bool {
+func (c *diskBackend) stillHas(ctx context.Context, root title.Hash) bool {
 	leaves, err := c.leaves(ctx, root)
 	if err != nil {
 		return false
@@ -134,15 +134,15 @@ func (c *diskCustodian) stillHas(ctx context.Context, root title.Hash) bool {
 	return err == nil && len(lacking) == 0
 }
 
-func (c *diskCustodian) look(ctx context.Context) error { return c.shelf.CheckPresent(ctx) }
+func (c *diskBackend) look(ctx context.Context) error { return c.shelf.CheckPresent(ctx) }
 
-func (c *diskCustodian) release() { c.releaseAllBut(nil) }
+func (c *diskBackend) release() { c.releaseAllBut(nil) }
 
 // doubt has nothing to do: whatever found a copy missing has made its holds stale.
-func (c *diskCustodian) doubt(title.Hash) {}
+func (c *diskBackend) doubt(title.Hash) {}
 
 // voidCounts keeps publishes from resting on copies that this disk had before the node's start, or has lost since.
-func (c *diskCustodian) voidCounts(ctx context.Context) error {
+func (c *diskBackend) voidCounts(ctx context.Context) error {
 	c.mu.Lock()
 	isDone := c.voided > 0 && c.lossesThen == c.disk.Losses()
 	c.mu.Unlock()
@@ -152,9 +152,9 @@ func (c *diskCustodian) voidCounts(ctx context.Context) error {
 	return c.void(ctx)
 }
 
-func (c *diskCustodian) void(ctx context.Context) error {
+func (c *diskBackend) void(ctx context.Context) error {
 	losses, period := c.disk.Losses(), c.disk.EndPeriod()
-	err := c.catalogue.VoidCounts(ctx, c.name, c.group.Self.Name)
+	err := c.catalogue.Shelves.VoidCounts(ctx, c.name, c.group.Self.Name)
 	if err != nil {
 		return err
 	}
@@ -164,8 +164,8 @@ func (c *diskCustodian) void(ctx context.Context) error {
 	return nil
 }
 
-func (c *diskCustodian) sweep(ctx context.Context, request sweepRequest) error {
-	record := c.catalogue.Sweep(c.name, c.group.Self.Name)
+func (c *diskBackend) sweep(ctx context.Context, request sweepRequest) error {
+	record := c.catalogue.Shelves.Sweep(c.name, c.group.Self.Name)
 	if record.Busy { // Release 04da27c fenced the whole disk.
 		err := record.End(ctx, 0)
 		if err != nil {
@@ -184,7 +184,7 @@ func (c *diskCustodian) sweep(ctx context.Context, request sweepRequest) error {
 	}
 	c.releaseAllBut(c.catalogue.Roots(c.name)) // The request may be later than the last follow.
 	err := c.eraseGarbage(ctx, request.at)
-	_, unrecorded := c.catalogue.SweepDue(c.name, c.group.Self.Name)
+	_, unrecorded := c.catalogue.Shelves.SweepDue(c.name, c.group.Self.Name)
 	if err != nil || !unrecorded {
 		return err
 	}
@@ -192,7 +192,7 @@ func (c *diskCustodian) sweep(ctx context.Context, request sweepRequest) error {
 }
 
 // eraseGarbage leaves alone the uploads that came after a time.
-func (c *diskCustodian) eraseGarbage(ctx context.Context, askedAt time.Time) error {
+func (c *diskBackend) eraseGarbage(ctx context.Context, askedAt time.Time) error {
 	var failure, postponed error
 	uploading := time.Since(c.disk.LastWrite()) < uploadsQuiet
 	spare := func(written time.Time) bool {
@@ -217,7 +217,7 @@ func (c *diskCustodian) eraseGarbage(ctx context.Context, askedAt time.Time) err
 }
 
 // fence returns nil once every root that can rest on a step's copies is held.
-func (c *diskCustodian) fence(ctx context.Context, step *blob.Step) error {
+func (c *diskBackend) fence(ctx context.Context, step *blob.Step) error {
 	c.mu.Lock()
 	mayBeCounted := step.Counted > c.voided
 	c.mu.Unlock()

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// settleWait lets writes that are still on their way arrive, before the keeper calls them missing.
+	// settleWait lets writes that are still on their way arrive, before the maintainer calls them missing.
 	settleWait = 250 * time.Millisecond
 	// healRetry is the time between attempts at what could not be healed or swept.
 	healRetry = 3 * time.Second
@@ -24,8 +24,8 @@ const (
 	blobGrace = time.Minute
 )
 
-// keeper makes one of a node's stores hold what the catalogue names: it heals, sweeps and scrubs.
-type keeper struct {
+// maintainer makes one of a node's stores hold what the catalogue names: it heals, sweeps and scrubs.
+type maintainer struct {
 	catalogue *catalogue.Catalogue
 	config    *Config
 	group     peer.Group
@@ -41,10 +41,10 @@ type keeper struct {
 	// leaves gives the further objects that a root names, or errPurged.
 	leaves func(context.Context, title.Hash) ([]title.Chunk, error)
 	// maySweep returns nil unless the catalogue lacks something that the store must keep.
-	maySweep  func(context.Context) error
-	custodian custodian
-	sweeps    sweeps
-	chores    chan func()
+	maySweep func(context.Context) error
+	backend  backend
+	sweeps   sweeps
+	chores   chan func()
 
 	shortfall atomic.Pointer[shortfall]
 	// damageSeen is set from a sign of damage until the end of the next heal.
@@ -53,8 +53,8 @@ type keeper struct {
 	cityFailedAt time.Time
 }
 
-// A custodian is what differs between the keeper of a disk and that of a bucket.
-type custodian interface {
+// A backend is what differs between the maintainer of a disk and that of a bucket.
+type backend interface {
 	// follow takes in what has changed in the catalogue and the store.
 	follow(ctx context.Context) error
 	// look finds, at little cost, some losses that the scrub would only come to later.
@@ -72,37 +72,37 @@ type custodian interface {
 	voidCounts(ctx context.Context) error
 	// sweep carries out a request. For the zero one, it only ends a sweep that was interrupted.
 	sweep(ctx context.Context, request sweepRequest) error
-	// release is the last call. The store outlives the custodian, when a node starts anew within its process.
+	// release is the last call. The store outlives the backend, when a node starts anew within its process.
 	release()
 }
 
 // keep heals and sweeps in turn, so that the one never brings back what the other has deleted.
-func (k *keeper) keep(ctx context.Context) {
-	defer k.custodian.release()
-	defer func() { _ = k.maySweep(ctx) }() // It notes the last versions.
-	k.sweeps.next = time.Now().Add(k.sweeps.grace)
-	note := k.openLostNote(ctx)
-	if disk, local := k.shelf.Store.(*blob.Disk); local {
+func (m *maintainer) keep(ctx context.Context) {
+	defer m.backend.release()
+	defer func() { _ = m.maySweep(ctx) }() // It notes the last versions.
+	m.sweeps.next = time.Now().Add(m.sweeps.grace)
+	note := m.openLostNote(ctx)
+	if disk, local := m.shelf.Store.(*blob.Disk); local {
 		_ = disk.Surveyed(ctx) // Its failure ends the node.
 	}
 	for running := true; running; running = pause.For(ctx, settleWait) {
 		note.recall(ctx)
-		advanced := k.catalogue.Advanced()
-		err := k.custodian.follow(ctx) // The sweep and the heal each tell of a root that can't be read.
-		k.sweepIfDue(ctx)
+		advanced := m.catalogue.Advanced()
+		err := m.backend.follow(ctx) // The sweep and the heal each tell of a root that can't be read.
+		m.sweepIfDue(ctx)
 		if !errors.Is(err, errUnsurveyed) {
-			k.heal(ctx)
-			k.damageSeen = false
-			note.save(ctx, k.lacks().lost)
+			m.heal(ctx)
+			m.damageSeen = false
+			note.save(ctx, m.lacks().lost)
 		} else if ctx.Err() == nil {
-			k.config.Log.Warn("can't check the titles yet", "error", err)
+			m.config.Log.Warn("can't check the titles yet", "error", err)
 		}
-		k.mendFromCity(ctx)
+		m.mendFromCity(ctx)
 		select {
 		case <-advanced:
-		case <-k.shelf.Damaged:
-			k.damageSeen = true
-		case chore := <-k.chores:
+		case <-m.shelf.Damaged:
+			m.damageSeen = true
+		case chore := <-m.chores:
 			chore()
 		case <-time.After(healRetry):
 		case <-ctx.Done():
@@ -110,11 +110,11 @@ func (k *keeper) keep(ctx context.Context) {
 	}
 }
 
-// betweenSweeps has the keeper do something that needs the node's record of sweeps.
-func (k *keeper) betweenSweeps(ctx context.Context, do func() error) error {
+// betweenSweeps has the maintainer do something that needs the node's record of sweeps.
+func (m *maintainer) betweenSweeps(ctx context.Context, do func() error) error {
 	done := make(chan error, 1)
 	select {
-	case k.chores <- func() { done <- do() }:
+	case m.chores <- func() { done <- do() }:
 		return <-done
 	case <-ctx.Done():
 		return ctx.Err()
@@ -122,23 +122,23 @@ func (k *keeper) betweenSweeps(ctx context.Context, do func() error) error {
 }
 
 // unchecked picks the roots that are not known to be whole here, and have not been purged.
-func (k *keeper) unchecked(roots []title.Hash) []title.Hash {
-	return slices.DeleteFunc(roots, func(root title.Hash) bool { return k.custodian.isWhole(root) || k.blobStore.shelfOfBlob(root) == nil })
+func (m *maintainer) unchecked(roots []title.Hash) []title.Hash {
+	return slices.DeleteFunc(roots, func(root title.Hash) bool { return m.backend.isWhole(root) || m.blobStore.shelfOfBlob(root) == nil })
 }
 
 // whole reports whether the store has all that the catalogue names now, as far as the node has read. It gives the
-// keeper until ctx ends to get to the newest roots, or a node would never be whole during a release.
-func (k *keeper) whole(ctx context.Context) bool {
-	if k.shelf.Hangs() || k.custodian.voidCounts(ctx) != nil {
+// maintainer until ctx ends to get to the newest roots, or a node would never be whole during a release.
+func (m *maintainer) whole(ctx context.Context) bool {
+	if m.shelf.Hangs() || m.backend.voidCounts(ctx) != nil {
 		return false
 	}
-	roots := k.catalogue.Roots(k.name)
-	for len(k.unchecked(slices.Clone(roots))) > 0 {
-		if k.lacks().objects() > 0 || !pause.For(ctx, settleWait/5) {
+	roots := m.catalogue.Roots(m.name)
+	for len(m.unchecked(slices.Clone(roots))) > 0 {
+		if m.lacks().objects() > 0 || !pause.For(ctx, settleWait/5) {
 			return false
 		}
 	}
-	return !k.shelf.Hangs() // That may have begun during the wait.
+	return !m.shelf.Hangs() // That may have begun during the wait.
 }
 
 func setOf(hashes []title.Hash) map[title.Hash]bool {
