@@ -73,3 +73,7 @@ Older entries of this journal use the old words, and so do the names of the test
 
 None asserts anything else. Five files of internal tests made a `service`, a `Node` or a `Member` by hand, and now make the part that they test.
 Those that call the catalogue name its part.
+
+In one run of all the origin's tests, at a load of 200 to 270 on 32 cores, 455 passed. `TestAimedDamageToAStoppedNode` and `TestAPartnerSendsNothingToTheThirdUntilItIsReleased`
+failed, for want of a majority in time. Both run on real clocks, and at about half that load they passed with the code from before and after, side by side.
+With the parts' names taken out, the bodies of `Member`'s methods are the same, but for one renamed variable and three that now forward.
