@@ -228,6 +228,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [strict-again](strict-again.md) | Eased tests were made strict again, and one had hidden a bug |
 | [second-reading-of-tests](second-reading-of-tests.md) | A second reading of those |
 | [third-reading-of-tests](third-reading-of-tests.md) | Planted faults found gaps in the tests of the one list, and a lost check hid a bug |
+| [third-reading-of-tests](third-reading-of-tests.md) | Fifty planted faults showed where the new tests had less cover |
 | [design-review](design-review.md) | Two readings of the code by strangers |
 | [layout](layout.md) | The folders follow a chunk's way |
 | [older-programs](older-programs.md) | Programs of the release before the last are refused by what they lack |
