@@ -72,8 +72,6 @@ type courier struct {
 	tablet *Tablet
 	// mayDial lets claims go over cellular, if no access point takes them.
 	mayDial bool
-	// seats goes with each claim of cellular.
-	seats int
 }
 
 // hasWay reports whether a claim could be sent now.
@@ -118,7 +116,6 @@ func (c courier) claimPart(meter, part *viewing.Meter) error {
 	for {
 		part.CloseAll()
 		claim, isAll := part.Clone().Claim, len(part.Open) == 0
-		claim.Seats = c.seats
 		if !meter.Doubted {
 			claim.Clock = time.Now().Unix()
 		}

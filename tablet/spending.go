@@ -41,8 +41,6 @@ type spending struct {
 	fresh viewing.Bytes
 	// unsaved counts the bytes that the meter's file lacks.
 	unsaved int64
-	// seats is the most views that this run has had at once.
-	seats int
 }
 
 // A countWrite takes the cap's file from one count to another.
@@ -101,9 +99,6 @@ func (s *spending) keepSaving() {
 	for pause.For(t.life, pause.OnGrid(time.Second, time.Second)) {
 		t.mu.Lock()
 		t.countCellular()
-		if len(t.streams) > 0 {
-			s.seats = max(s.seats, t.sharers(t.streams[0].view))
-		}
 		unsaved := s.unsaved
 		t.mu.Unlock()
 		isDue := time.Since(settled) >= settleEvery
@@ -159,7 +154,6 @@ func (s *spending) keepClaiming() {
 		t.mu.Lock()
 		month := t.countCellular()
 		fresh, unsettled := s.fresh.Total()+s.meter.OpenBytes(), s.fresh.Total()+s.meter.UnsettledBytes()
-		seats := s.seats
 		t.mu.Unlock()
 		isPressing := fresh >= leastDialled && viewing.IsPressing(fresh, month)
 		isDue := (unsettled > 0 || len(s.earlier) > 0) && !time.Now().Before(due)
@@ -167,7 +161,7 @@ func (s *spending) keepClaiming() {
 			continue
 		}
 		mayDial := unsettled >= leastDialled || len(s.earlier) > 0 || time.Since(delivered) >= dialEvery
-		by := courier{tablet: t, mayDial: mayDial, seats: seats}
+		by := courier{tablet: t, mayDial: mayDial}
 		if !by.hasWay() {
 			continue
 		}

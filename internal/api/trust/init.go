@@ -23,7 +23,7 @@ const (
 // firstCredentials are those that Init issues, by their files.
 var firstCredentials = map[string]Identity{
 	OperatorFile: {Role: RoleOperator, Name: "admin"},
-	TabletFile:   {Role: RoleTablet, Name: SharedTablet},
+	TabletFile:   {Role: RoleTablet, Name: "first"},
 }
 
 // IssuedByInit reports whether a subject has a credential that the origin has no record of.

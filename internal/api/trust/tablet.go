@@ -67,6 +67,3 @@ func (b *Bundle) ShownKey() []byte {
 
 // Public gives the bundle without a credential.
 func (b *Bundle) Public() *Bundle { return newBundle(b.keys()) }
-
-// SharedTablet names the credential in TabletFile, which any number of tablets may have.
-const SharedTablet = "first"

@@ -22,6 +22,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
@@ -101,6 +102,8 @@ type Hooks struct {
 	AwaitSites func(context.Context, withheld.Version) (unconfirmed []string, err error)
 	// Servers is for the mounted part to fill, with the addresses of the nodes that only serve.
 	Servers atomic.Pointer[[]string]
+	// Sent is for the mounted part to empty. It has the bytes of the node's answers to tablets.
+	Sent viewing.Tally
 
 	// losses is nil until the first heal has ended.
 	losses atomic.Pointer[duty.Losses]

@@ -94,7 +94,11 @@ func (m *metrics) counted(route string, next http.Handler) http.Handler {
 	byRole := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, _ := trust.Peer(r.TLS)
 		role := cmp.Or(caller.Role, trust.RoleTablet) // One shows no credential to an open catalogue.
-		promhttp.InstrumentHandlerResponseSize(m.sentTo.MustCurryWith(prometheus.Labels{"role": string(role)}), next).ServeHTTP(w, r)
+		sizes := m.sentTo.MustCurryWith(prometheus.Labels{"role": string(role)})
+		if s := m.node.service.Load(); s != nil && role == trust.RoleTablet {
+			sizes = talliedSizes{ObserverVec: sizes, tally: &s.host.Sent, tablet: caller.Name}
+		}
+		promhttp.InstrumentHandlerResponseSize(sizes, next).ServeHTTP(w, r)
 	})
 	return promhttp.InstrumentHandlerCounter(m.requests.MustCurryWith(labels), promhttp.InstrumentHandlerResponseSize(m.sizes.MustCurryWith(labels), byRole))
 }

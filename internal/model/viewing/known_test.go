@@ -1,9 +1,7 @@
 package viewing
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,21 +49,4 @@ func TestKnownIssueAPlayerThatReadsFarAheadCountsTwiceItsTime(t *testing.T) {
 	began := float64(today.Unix())
 	counted := p.Bound(began, 600) + p.Bound(began+130, 0) // It has played at the ordinary speed.
 	known.Bug(t, counted <= 130+usualBuffer, "%g s are counted for 130", counted)
-}
-
-func TestKnownIssueAFaultyTabletOnTheSharedCredentialGainsAtEachSite(t *testing.T) {
-	l := NewLedger(nil)
-	for site := range 120 {
-		spendAt(t, l, time.Duration(site)*30*time.Second, Sender{Credential: fmt.Sprint("ap/", site)}, uint64(site), 1, modemLead)
-	}
-	known.Bug(t, l.UnsavedBytes() <= modemLead+3600*modemRate, "%d bytes are counted in an hour", l.UnsavedBytes())
-}
-
-func TestKnownIssueUnnamedTabletsOnOneCredentialCountAsOne(t *testing.T) {
-	const tablets, each = 100, 3e8 // That is 8 Mbps for five minutes.
-	l := NewLedger(nil)
-	for i := range tablets {
-		spendAt(t, l, time.Duration(i)*3*time.Second, Sender{Credential: fmt.Sprint("ap/", i), Tablet: "fleet", Vehicles: 1}, uint64(i), 1, each)
-	}
-	known.Bug(t, l.UnsavedBytes() == tablets*each, "%d of %g bytes are counted", l.UnsavedBytes(), tablets*each)
 }

@@ -114,7 +114,7 @@ func (l *Ledger) Take(clock time.Time, from Sender, c *Claim, unpublished Unpubl
 		}
 		s = s.after(l.counted[c.Meter].Number)
 		if bytes := bytesIn(s.Entries); bytes > 0 {
-			receipt.Excess = l.modems.spend(clock, from, c, float64(bytes))
+			receipt.Excess = l.modems.spend(clock, from, float64(bytes))
 		}
 		l.allowed.meet(clock, c.Meter, mark.idle(clock))
 		if receipt.Excess != NoExcess || s.hasTime() && !l.allowed.spend(clock, from.Credential, c.Meter, s) {

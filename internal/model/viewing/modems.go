@@ -3,50 +3,53 @@ package viewing
 import (
 	"cmp"
 	"maps"
-	"slices"
+	"math"
 	"time"
 )
 
-// Cellular is counted no faster than a device's seats can spend it. What is ahead of that waits at its tablet, so a
-// number that is too low here delays an honest count, and one that is too high lets more be made up.
+// A credential's cellular is counted as far as the origin has sent it bytes, with a margin for what the origin can't
+// see or has forgotten. What is ahead of that waits at its tablet, so a number that is too low here delays an honest
+// count, and one that is too high lets more be made up. See journal/bounds-on-counts.md.
 const (
 	// MostSeats is how many passengers one device can serve at once.
 	MostSeats = 40
 	// SeatRate is the bytes that one seat can spend in a second: 25 Mbps, which is the largest picture at twice the speed, twice over.
+	// A credential may claim as much beyond what it was sent.
 	SeatRate = 25e6 / 8
-	// modemRate is the most for any number of seats: 400 Mbps, which gives each of MostSeats more than the largest picture.
-	modemRate = 400e6 / 8
+	// wayRate is the most that one access point or address can bring: 400 Mbps.
+	wayRate = 400e6 / 8
 	// modemLead is what may be claimed at once. It is the five minutes between two claims, at over 100 Mbps.
 	modemLead = 4e9
+	// sentWorth is what may be claimed for a byte sent. The rest is for headers, requests and licences, and works
+	// off a backlog whose bytes only an earlier leader was told of.
+	sentWorth = 1.25
+	// sentFades is the time in which bytes that nobody claims lose two thirds of their worth, so that the margin does not pile up.
+	sentFades = 24 * time.Hour
 	// longestGap is the most of a silence that earns anything. A tablet that spends cellular claims twice as often.
 	longestGap = 10 * time.Minute
-	// modemsKept is the silence after which an account is forgotten.
-	modemsKept = time.Hour
+	// An account is forgotten after a silence of modemsKept, once under leastSent is left to claim.
+	modemsKept, leastSent = time.Hour, 1e6
 )
 
 // A Sender says who a claim is from, as far as the origin can tell.
 type Sender struct {
 	// Credential is the one that it came under, and Host where from. An access point needs none, since it has only one.
 	Credential, Host string
-	// Tablet names the credential of the tablet that made it. It is empty if that is not known, or is meant to be shared.
+	// Tablet names the credential of the tablet that made it. It is empty if that is not known.
 	Tablet string
-	// Vehicles is how many have checked in under that credential.
-	Vehicles int
 }
 
 // modems has an account for each thing that cellular is bounded by.
 type modems map[modem]*account
 
-// A modem has one field set. A faulty tablet can draw new meters, and can move, so none would do alone.
-type modem struct {
-	meter       uint64
-	tablet, way string
-}
+// A modem has one field set. With neither it is the whole fleet's, by which claims with no name are bounded.
+type modem struct{ tablet, way string }
 
-// An account has the bytes that could have been spent by the time of the last claim, and have not been counted.
+// An account has the bytes that could have been spent by the time at, and have not been counted.
 type account struct {
-	credit float64
-	at     time.Time
+	// sent is earned by the origin's answers, and credit by time.
+	sent, credit float64
+	at           time.Time
 	// awaited is the largest statement that waits. The credit is saved up for that, and otherwise goes back to modemLead.
 	awaited float64
 }
@@ -61,43 +64,60 @@ const (
 	ExcessOfWay
 )
 
-// spend takes a claim's next bytes from all its accounts, unless they could not have been spent by now.
-func (m modems) spend(now time.Time, from Sender, c *Claim, bytes float64) (excess Excess) {
-	rate := min(float64(max(c.Seats, 1))*SeatRate, modemRate)
-	own := []*account{m.earn(now, modem{meter: c.Meter}, rate)}
-	if from.Vehicles > 1 { // Each may have any number of tablets.
-		rate = float64(from.Vehicles) * modemRate
+// NoteSent lets tablets claim what the origin has sent them.
+func (l *Ledger) NoteSent(now time.Time, sent Sent) {
+	for name, bytes := range sent {
+		l.modems.earn(now, modem{}, SeatRate).sent += sentWorth * float64(bytes)
+		if name != "" {
+			l.modems.earn(now, modem{tablet: name}, SeatRate).sent += sentWorth * float64(bytes)
+		}
 	}
-	if from.Tablet != "" {
-		own = append(own, m.earn(now, modem{tablet: from.Tablet}, rate))
-	}
-	way := m.earn(now, modem{way: from.Credential + " " + from.Host}, modemRate)
+}
+
+// spend takes a claim's next bytes from its accounts, unless they could not have been spent by now.
+// The way has one because an access point is believed about names.
+func (m modems) spend(now time.Time, from Sender, bytes float64) (excess Excess) {
+	own := m.earn(now, modem{tablet: from.Tablet}, SeatRate)
+	way := m.earn(now, modem{way: from.Credential + " " + from.Host}, wayRate)
 	switch {
-	case slices.ContainsFunc(own, func(a *account) bool { return a.credit < bytes }):
+	case own.sent+own.credit < bytes:
 		excess = ExcessOfTablet
 	case way.credit < bytes:
 		excess = ExcessOfWay
 	}
-	for _, a := range append(own, way) {
-		switch {
-		case excess != NoExcess:
-			a.awaited = max(a.awaited, bytes)
-		case bytes >= a.awaited:
-			a.credit, a.awaited = a.credit-bytes, 0
-		default:
-			a.credit -= bytes
-		}
+	if excess != NoExcess {
+		own.awaited, way.awaited = max(own.awaited, bytes), max(way.awaited, bytes)
+		return excess
 	}
-	return excess
+	own.pay(bytes)
+	way.pay(bytes)
+	if from.Tablet != "" { // No claim without a name may have these bytes again.
+		fleet := m.earn(now, modem{}, SeatRate)
+		fleet.sent = max(fleet.sent-bytes, 0)
+	}
+	return NoExcess
 }
 
 func (m modems) earn(now time.Time, of modem, rate float64) *account {
 	a := cmp.Or(m[of], &account{credit: modemLead, at: now})
+	a.sent = a.sentAt(now)
 	a.credit = min(a.credit, max(modemLead, a.awaited)) + rate*min(max(now.Sub(a.at), 0), longestGap).Seconds()
 	a.at, m[of] = now, a
 	return a
 }
 
 func (m modems) forget(now time.Time) {
-	maps.DeleteFunc(m, func(_ modem, a *account) bool { return now.Sub(a.at).Abs() > modemsKept })
+	maps.DeleteFunc(m, func(_ modem, a *account) bool { return now.Sub(a.at).Abs() > modemsKept && a.sentAt(now) < leastSent })
+}
+
+func (a *account) sentAt(now time.Time) float64 {
+	return a.sent * math.Exp(-max(now.Sub(a.at), 0).Seconds()/sentFades.Seconds())
+}
+
+func (a *account) pay(bytes float64) {
+	covered := min(bytes, a.sent)
+	a.sent, a.credit = a.sent-covered, a.credit-(bytes-covered)
+	if bytes >= a.awaited {
+		a.awaited = 0
+	}
 }

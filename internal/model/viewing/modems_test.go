@@ -9,30 +9,28 @@ import (
 )
 
 // spendAt claims some bytes on a new meter, and gives what the ledger says of them.
-func spendAt(t *testing.T, l *Ledger, after time.Duration, from Sender, meter uint64, seats int, bytes int64) Excess {
-	claim := &Claim{Meter: meter, Seats: seats, Statements: []Statement{{1, []Entry{{Month: MonthOf(today), Bytes: bytes}}}}}
+func spendAt(t *testing.T, l *Ledger, after time.Duration, from Sender, meter uint64, bytes int64) Excess {
+	claim := &Claim{Meter: meter, Statements: []Statement{{1, []Entry{{Month: MonthOf(today), Bytes: bytes}}}}}
 	receipt, err := l.Take(today.Add(after), from, claim, Unpublished{})
 	require.NoError(t, err)
 	return receipt.Excess
 }
 
-func TestAFaultyTabletClaimsNoMoreThanItsSeatsCouldSpend(t *testing.T) {
+func TestAFaultyTabletClaimsNoMoreThanOneSeatCouldSpend(t *testing.T) {
 	const lasts = 3600
 	for name, c := range map[string]struct {
-		from  func(second int) Sender
-		seats int
-		rate  float64
+		from func(second int) Sender
+		rate float64
 	}{
-		"on the move":            {func(s int) Sender { return Sender{Credential: fmt.Sprint("ap/", s/20), Tablet: "bus"} }, 0, SeatRate},
-		"with four seats":        {func(int) Sender { return Sender{Credential: "ap/north", Tablet: "bus", Vehicles: 1} }, 4, 4 * SeatRate},
-		"with made-up seats":     {func(s int) Sender { return Sender{Credential: "tablet/bus", Host: fmt.Sprint(s), Tablet: "bus"} }, 9999, modemRate},
-		"by a shared credential": {func(int) Sender { return Sender{Credential: "tablet/first", Host: "10.0.0.1"} }, 1, modemRate},
-		"by a stolen site":       {func(s int) Sender { return Sender{Credential: "ap/north", Tablet: fmt.Sprint(s)} }, 1, modemRate},
+		"on the move":         {func(s int) Sender { return Sender{Credential: fmt.Sprint("ap/", s/20), Tablet: "bus"} }, SeatRate},
+		"from many addresses": {func(s int) Sender { return Sender{Credential: "tablet/bus", Host: fmt.Sprint(s), Tablet: "bus"} }, SeatRate},
+		"with no name":        {func(s int) Sender { return Sender{Credential: fmt.Sprint("ap/", s/30)} }, SeatRate},
+		"by a stolen site":    {func(s int) Sender { return Sender{Credential: "ap/north", Tablet: fmt.Sprint(s)} }, wayRate},
 	} {
 		for _, bytes := range []int64{1e8, 3e9, 1e10} {
 			l, last := NewLedger(nil), NoExcess
 			for second := range lasts {
-				last = max(last, spendAt(t, l, time.Duration(second)*time.Second, c.from(second), uint64(second), c.seats, bytes))
+				last = max(last, spendAt(t, l, time.Duration(second)*time.Second, c.from(second), uint64(second), bytes))
 			}
 			require.LessOrEqual(t, float64(l.UnsavedBytes()), modemLead+lasts*c.rate, name)
 			require.NotEqual(t, NoExcess, last, name)
@@ -43,28 +41,28 @@ func TestAFaultyTabletClaimsNoMoreThanItsSeatsCouldSpend(t *testing.T) {
 func TestAQuietMonthEarnsATabletNoLargeClaim(t *testing.T) {
 	l, from := NewLedger(nil), Sender{Credential: "ap/north", Tablet: "bus"}
 	for i := range 30 * 288 {
-		require.Equal(t, NoExcess, spendAt(t, l, time.Duration(i)*5*time.Minute, from, uint64(i), 1, 1000))
+		require.Equal(t, NoExcess, spendAt(t, l, time.Duration(i)*5*time.Minute, from, uint64(i), 1000))
 	}
-	require.Equal(t, ExcessOfTablet, spendAt(t, l, 30*day, from, 1<<20, 1, 1e10))
+	require.Equal(t, ExcessOfTablet, spendAt(t, l, 30*day, from, 1<<20, 1e10))
 }
 
 func TestATabletIsNotBlamedForOthersAtItsAccessPoint(t *testing.T) {
 	l := NewLedger(nil)
-	require.Equal(t, NoExcess, spendAt(t, l, 0, Sender{Credential: "ap/north"}, 1, 1, modemLead))
-	require.Equal(t, ExcessOfWay, spendAt(t, l, 0, Sender{Credential: "ap/north", Tablet: "sound"}, 2, 1, 1e6))
-	require.Equal(t, NoExcess, spendAt(t, l, time.Second, Sender{Credential: "ap/north", Tablet: "sound"}, 2, 1, 1e6))
+	require.Equal(t, NoExcess, spendAt(t, l, 0, Sender{Credential: "ap/north"}, 1, modemLead))
+	require.Equal(t, ExcessOfWay, spendAt(t, l, 0, Sender{Credential: "ap/north", Tablet: "sound"}, 2, 1e6))
+	require.Equal(t, NoExcess, spendAt(t, l, time.Second, Sender{Credential: "ap/north", Tablet: "sound"}, 2, 1e6))
 }
 
 func TestHonestCellularIsOnlyEverDelayed(t *testing.T) {
 	for name, c := range map[string]struct {
-		tablets, vehicles, seats int
+		tablets int
 		// Each spends so many bytes a second for an hour, and has a backlog from an earlier run.
 		rate, backlog int64
 	}{
-		"one seat":                    {1, 1, 1, 1.5e6, 0},
-		"forty seats":                 {1, 1, 40, 30e6, 0},
-		"a backlog beside new claims": {1, 1, 1, 1e5, 12e9},
-		"a credential that is shared": {200, 200, 1, 1e5, 0},
+		"one seat":                    {1, 1.5e6, 0},
+		"forty seats":                 {1, 30e6, 0},
+		"a backlog beside new claims": {1, 1e5, 12e9},
+		"a credential that is shared": {200, 1e5, 0},
 	} {
 		l, meters, spent := NewLedger(nil), make([]Meter, c.tablets+1), c.backlog
 		for i := range meters {
@@ -80,10 +78,10 @@ func TestHonestCellularIsOnlyEverDelayed(t *testing.T) {
 				if i > 0 && after < time.Hour {
 					m.Add(Entry{Month: MonthOf(today), Bytes: 300 * c.rate})
 					spent += 300 * c.rate
+					l.NoteSent(today.Add(after+time.Duration(i)*time.Second), Sent{"bus": 300 * c.rate})
 				}
 				m.CloseAll()
-				m.Claim.Seats = c.seats
-				receipt, err := l.Take(today.Add(after+time.Duration(i)*time.Second), Sender{Credential: "ap/north", Tablet: "bus", Vehicles: c.vehicles}, &m.Claim, Unpublished{})
+				receipt, err := l.Take(today.Add(after+time.Duration(i)*time.Second), Sender{Credential: "ap/north", Tablet: "bus"}, &m.Claim, Unpublished{})
 				require.NoError(t, err)
 				m.Settle(receipt)
 			}
@@ -100,7 +98,7 @@ func TestALongSilenceEarnsATabletNoMoreThanAShortOne(t *testing.T) {
 	const earned = modemLead + SeatRate*int64(longestGap/time.Second)
 	for bytes, want := range map[int64]Excess{earned: NoExcess, earned + 1e6: ExcessOfTablet} {
 		l, from := NewLedger(nil), Sender{Credential: "ap/north", Tablet: "bus"}
-		require.Equal(t, NoExcess, spendAt(t, l, 0, from, 1, 1, 1))
+		require.Equal(t, NoExcess, spendAt(t, l, 0, from, 1, 1))
 		next := &Claim{Meter: 1, Statements: []Statement{{2, []Entry{{Month: MonthOf(today), Bytes: bytes - 1}}}}}
 		receipt, err := l.Take(today.Add(5*longestGap), from, next, Unpublished{})
 		require.NoError(t, err)
@@ -108,7 +106,6 @@ func TestALongSilenceEarnsATabletNoMoreThanAShortOne(t *testing.T) {
 	}
 }
 
-// It is on the shared credential, so only its meter shows that the claims are one tablet's.
 func TestAnUnnamedTabletGainsNothingByMoving(t *testing.T) {
 	const sites, apart = 120, 30
 	l, m := NewLedger(nil), NewMeter(1)
@@ -127,4 +124,77 @@ func TestAnUnnamedTabletGainsNothingByMoving(t *testing.T) {
 	}
 	require.Positive(t, counted)
 	require.LessOrEqual(t, float64(counted), modemLead+sites*apart*SeatRate)
+}
+
+func TestTabletsOnOneCredentialCountInFull(t *testing.T) {
+	const tablets, each = 100, 3e8 // That is 8 Mbps for five minutes.
+
+	// The names are those that the origin sees, and that the site passes on. An older site passes on none.
+	for _, names := range [][2]string{{"fleet", "fleet"}, {"fleet", ""}, {"", ""}} {
+		l := NewLedger(nil)
+		for i := range tablets {
+			after := time.Duration(i) * 3 * time.Second
+			l.NoteSent(today.Add(after), Sent{names[0]: each})
+			spendAt(t, l, after, Sender{Credential: fmt.Sprint("ap/", i), Tablet: names[1]}, uint64(i), each)
+		}
+		require.EqualValues(t, tablets*each, l.UnsavedBytes(), names)
+	}
+}
+
+func TestWhatOthersWereSentLetsAFaultyTabletClaimLittle(t *testing.T) {
+	const each, lasts = 1e7, 4 * 3600
+	for name, share := range map[string]float64{"faulty": 0, "fleet": sentWorth - 1, "": sentWorth - 1} {
+		l := NewLedger(nil)
+		for second := range lasts {
+			after, site := time.Duration(second)*time.Second, fmt.Sprint("ap/", second/30)
+			l.NoteSent(today.Add(after), Sent{"fleet": each})
+			require.Equal(t, NoExcess, spendAt(t, l, after, Sender{Credential: "ap/north", Tablet: "fleet"}, uint64(2*second), each))
+			spendAt(t, l, after, Sender{Credential: site, Tablet: name}, uint64(2*second+1), 2e9)
+		}
+		require.LessOrEqual(t, float64(l.UnsavedBytes()-lasts*each), modemLead+lasts*(SeatRate+share*each), name)
+	}
+}
+
+func TestAMonthOfTrafficEarnsOnlyADaysMargin(t *testing.T) {
+	const hourly = 1e9
+	l, from := NewLedger(nil), Sender{Credential: "ap/north", Tablet: "fleet"}
+	for hour := range 30 * 24 {
+		after := time.Duration(hour) * time.Hour
+		l.NoteSent(today.Add(after), Sent{"fleet": hourly})
+		require.Equal(t, NoExcess, spendAt(t, l, after, from, uint64(hour), hourly))
+	}
+	require.Equal(t, ExcessOfTablet, spendAt(t, l, 30*day, from, 1<<20, 15*hourly))
+}
+
+func TestBytesThatOnlyAnEarlierLeaderKnewOfAreCountedWithinHalfAnHour(t *testing.T) {
+	const tablets, each = 300, 3e8
+	l, meters := NewLedger(nil), make([]Meter, tablets)
+	var spent, counted int64
+	for i := range meters { // Each has five minutes in hand as the leader begins.
+		meters[i] = NewMeter(uint64(i))
+		meters[i].Add(Entry{Month: MonthOf(today), Bytes: each})
+		spent += each
+	}
+	for second := range 1800 {
+		at, m := today.Add(time.Duration(second)*time.Second), &meters[second%tablets]
+		m.Add(Entry{Month: MonthOf(today), Bytes: each})
+		spent += each
+		l.NoteSent(at, Sent{"fleet": each})
+		m.CloseAll()
+		receipt, err := l.Take(at, Sender{Credential: fmt.Sprint("ap/", second), Tablet: "fleet"}, &m.Claim, Unpublished{})
+		require.NoError(t, err)
+		m.Settle(receipt)
+		if batch := l.Batch(at); batch != nil {
+			counted += batch.Cellular.Total()
+			l.Saved(batch)
+		}
+	}
+	require.Equal(t, spent, counted)
+}
+
+func TestAClaimThatMixesTitlesAndCellularIsRefused(t *testing.T) {
+	bytes, film := Entry{Month: "2030-03", Bytes: 1}, Entry{Month: "2030-03", Title: "film", Seconds: 4}
+	for _, statements := range [][]Statement{{{1, []Entry{bytes, film}}}, {{1, []Entry{film}}, {2, []Entry{bytes}}}} {
+		require.ErrorContains(t, (&Claim{Statements: statements}).Check(), "either titles or cellular")
+	}
 }

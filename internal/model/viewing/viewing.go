@@ -138,8 +138,6 @@ type Claim struct {
 	// Clock is the time of sending, in seconds since 1970, by the clock that named the entries' months. It tells time
 	// that comes late from that of a clock which is behind. A Doubted meter leaves it out.
 	Clock int64 `cbor:"3,keyasint,omitempty"`
-	// Seats is the most views that the tablet has had at once, which bounds its cellular. Without it, that is one.
-	Seats int `cbor:"4,keyasint,omitempty"`
 	// Tablet is the name of the tablet's credential. Only an access point is believed, and it adds that only to a
 	// claim with no titles, so the origin is not told who watches what.
 	Tablet string `cbor:"5,keyasint,omitempty"`
@@ -184,6 +182,10 @@ func (c *Claim) Check() error {
 				return err
 			}
 		}
+	}
+	hasBytes := slices.ContainsFunc(c.Statements, func(s Statement) bool { return bytesIn(s.Entries) > 0 })
+	if hasBytes && len(c.Titles()) > 0 {
+		return errors.New("a claim has either titles or cellular")
 	}
 	return nil
 }

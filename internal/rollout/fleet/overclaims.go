@@ -40,17 +40,17 @@ func wayOf(from viewing.Sender) string {
 }
 
 // claimantOf gives all that is known of who has made a claim.
-func claimantOf(r *http.Request, claim *viewing.Claim, devices *register) (from viewing.Sender, name string) {
+func claimantOf(r *http.Request, claim *viewing.Claim) (from viewing.Sender, name string) {
 	from = senderOf(r)
 	tablet, isTablet := strings.CutPrefix(from.Credential, trust.Identity{Role: trust.RoleTablet}.Subject())
 	name = wayOf(from)
 	if trust.HasRole(from.Credential, trust.RoleAP) && trust.CheckName(claim.Tablet) == nil {
 		tablet, isTablet = claim.Tablet, true
 	}
-	if !isTablet || tablet == trust.SharedTablet {
+	if !isTablet {
 		return from, name
 	}
-	from.Tablet, from.Vehicles = tablet, devices.vehiclesOf(tablet)
+	from.Tablet = tablet
 	return from, trust.Identity{Role: trust.RoleTablet, Name: tablet}.Subject()
 }
 

@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout/fleet"
@@ -62,4 +63,34 @@ func TestACorrectedCountLiftsTheRationAndOutlastsTheLeader(t *testing.T) {
 	r.claimCellular(1, 15e8)
 	r.claimCellular(3, 500)
 	require.EqualValues(t, 1500, r.spentAbove(1000))
+}
+
+func TestATabletMayClaimWhatEachNodeHasSentToItsCredential(t *testing.T) {
+	t.Parallel()
+	stopped := time.Now() // So time earns nothing.
+	r, ctx := newOrigin(t, 3, fleet.Config{Note: 50 * time.Millisecond, Clock: func() time.Time { return stopped }}), t.Context()
+	draft, objects := origintest.Draft("film", 1, 1, 100_000)
+	r.Publish(draft, objects)
+	r.await(func(*fleetapi.Status) bool { return true })
+	isSaved := func(by trust.Dialer, meter uint64, bytes int64) bool {
+		entry := viewing.Entry{Month: viewing.MonthOf(stopped), Bytes: bytes}
+		claim := &viewing.Claim{Meter: meter, Tablet: "fleet", Statements: []viewing.Statement{{Number: 1, Entries: []viewing.Entry{entry}}}}
+		_, err := r.Client(by).ClaimViewing(ctx, claim)
+		require.NoError(t, err)
+		r.requireViewing([]fleetapi.Viewing{}) // That saves all claims.
+		receipt, err := r.Client(by).ClaimViewing(ctx, claim)
+		require.NoError(t, err)
+		return receipt.Saved == 1
+	}
+	tablet := r.Credential(trust.RoleTablet, "fleet")
+	require.True(t, isSaved(r.Credential(trust.RoleAP, "north"), 1, 4e9))
+	require.False(t, isSaved(tablet, 2, 300_000))
+	for node := range 3 {
+		for _, who := range []trust.Dialer{tablet, r.Credential(trust.RoleTablet, "another")} {
+			_, err := r.Client(who, node).Chunk(ctx, draft.Tracks[0].Chunks[0])
+			require.NoError(t, err)
+		}
+	}
+	r.await(func(*fleetapi.Status) bool { return isSaved(tablet, 2, 300_000) })
+	require.False(t, isSaved(tablet, 3, 100_000))
 }

@@ -45,7 +45,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.devices = &devices{registerKeeper: newRegisterKeeper(of.tenure), surveyor: p.surveyor, settings: newSettingsDesk(of.tenure)}
 	p.viewing = &viewingTime{
 		tenure: of.tenure, archive: p.archive, salvage: p.salvage, billing: p.billing,
-		devices: &p.devices.register, overclaims: &p.passengers.overclaims,
+		overclaims: &p.passengers.overclaims,
 	}
 	return p
 }

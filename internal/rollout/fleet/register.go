@@ -122,13 +122,6 @@ func (r *register) urgencyOf(last, next lastSeen) urgency {
 	return pageSaved
 }
 
-// vehiclesOf counts those whose tablets have checked in under a credential.
-func (r *register) vehiclesOf(name string) int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.rowsOf[deviceKey{kind: trust.RoleTablet, name: name}]
-}
-
 func (r *register) hear(at time.Time, sightings []datedSighting) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -316,5 +316,6 @@ func (t *term) summary(s *summary) receipt {
 	t.learning.learner.observe(&s.Tidings, catalogue)
 	t.devices.register.hear(t.node.Clock(), s.Tidings.Sightings)
 	t.passengers.hear(s.Tidings.Reports, aps)
+	t.viewing.sent.Add(s.Sent)
 	return answer
 }

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -36,6 +37,8 @@ type summary struct {
 	// Bulletin is the edition that the node has.
 	Bulletin   int64
 	ServesOnly bool `cbor:",omitempty"`
+	// Sent is what the node has sent to tablets since its last summary that was answered.
+	Sent viewing.Sent `cbor:",omitempty"`
 }
 
 // receipt answers a summary.
@@ -83,8 +86,10 @@ func (n *node) summarise(ctx context.Context) {
 
 // deliver sends a summary, and gives the edition of the bulletin that the node has afterwards.
 func (n *node) deliver(ctx context.Context, s *summary) int64 {
+	s.Sent = n.host.Sent.Take()
 	answer, err := n.send(ctx, s)
 	if err != nil {
+		n.host.Sent.Add(s.Sent) // It is only a bound, so to tell of it twice is better than never.
 		n.office.takeBack(&s.Tidings, err)
 		n.metrics.summaryFailures.Inc()
 		n.host.Log.Debug("summary not delivered", "error", err)

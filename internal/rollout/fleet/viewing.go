@@ -25,9 +25,10 @@ type viewingTime struct {
 	archive *archive
 	salvage *salvage
 	billing *billing
-	// devices says which credentials are shared, and overclaims is told of claims that have to wait.
-	devices    *register
+	// overclaims is told of claims that have to wait.
 	overclaims *overclaims
+	// sent has what nodes have told of since the last claim. Their summaries must not wait for the ledger to be read.
+	sent viewing.Tally
 
 	mu sync.Mutex
 	// ledger is nil until it is first needed.
@@ -52,7 +53,7 @@ func (v *viewingTime) takeClaim(r *http.Request, claim viewing.Claim) (viewing.R
 	if err != nil {
 		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	sender, name := claimantOf(r, &claim, v.devices)
+	sender, name := claimantOf(r, &claim)
 	err = v.salvage.findSaves()
 	if err != nil {
 		return viewing.Receipt{}, err
@@ -64,7 +65,9 @@ func (v *viewingTime) takeClaim(r *http.Request, claim viewing.Claim) (viewing.R
 	}
 	var receipt viewing.Receipt
 	err = v.withLedger(func(l *viewing.Ledger) (err error) {
-		receipt, err = l.Take(v.node.Clock().Round(0), sender, &claim, unpublished)
+		at := v.node.Clock().Round(0)
+		l.NoteSent(at, v.sent.Take())
+		receipt, err = l.Take(at, sender, &claim, unpublished)
 		return err
 	})
 	if err != nil {
