@@ -58,7 +58,7 @@ We first asked the access point for its idle time. Nothing was counted and no ce
 The tablet above used the figure of c202f09c's tablets, which is now ignored. That was no fix. Claims were bounded for each meter and each sender, but a tablet draws its own meters' numbers, and the origin saw only the access point that passed a claim on.
 We gave a faulty tablet today's claims, 2 GB on a new meter ten times a second, for 70 s:
 
-| credential | way | aa21c153 | now |
+| credential | way | aa21c153 | by time and seats |
 | --- | --- | --- | --- |
 | its own | an access point | 114 GB | 4 GB |
 | its own | cellular | 116 GB | 4 GB |
@@ -67,7 +67,9 @@ We gave a faulty tablet today's claims, 2 GB on a new meter ten times a second, 
 
 Before, it went on at 1 GB a second, which is 40 TB in 11 hours. Its reports of an hour's play each came to 2,520,000 s, and now to 6,400.
 
-A claim must now fit three accounts (`viewing.modems`): its meter's, its tablet's credential's, and that of the way by which it came. None would do alone: meters are drawn anew, tablets move, and credentials are shared.
+### First by time and seats
+
+A claim had to fit three accounts: its meter's, its tablet's credential's, and that of the way by which it came. None would do alone: meters are drawn anew, tablets move, and credentials are shared.
 An access point adds the credential's name, but only to a claim with no titles.
 
 | choice | why |
@@ -80,6 +82,41 @@ An access point adds the credential's name, but only to a claim with no titles.
 
 A correction downward also forgets the demand that the ration has learned, since that has the false bytes in it for a week.
 
+### Then by what was sent
+
+An independent test and review found four gaps in that:
+
+| tablets | counted |
+| --- | --- |
+| 100 honest ones on one credential of the operator's making, with no vehicle's name | 4.8 of 30 GB, where aa21c153 counted all |
+| A faulty one on `tablet.pem`, with a new meter at each access point | 480 GB an hour |
+| A faulty one that makes up its seats | 130 TB a month, by reading |
+| A faulty one that puts a title in its claim, so that the site adds no name | It escapes its credential's bound, by reading |
+
+The first two send the same claims, so no rule about claims alone can close both. But cellular comes from the origin, which can count it.
+
+| option | why, or why not |
+| --- | --- |
+| No bound for a credential, or a wider one for each new meter | It mends the first, and makes the second general |
+| A smaller lead for a new meter | 1 GB would pass the second's test, and only turn four days into sixteen |
+| Count what was sent, and drop the claims | It loses licences, requests and a dead node's bytes, and the count would no longer equal the tablets' own |
+| One account for the fleet | A faulty tablet would make everybody's claims wait, and could not be named |
+| Save what was sent in etcd | A row for each credential in each save, for a number that is only a bound. Not built |
+| **An account for each credential, which earns what it is sent** | Chosen. Seats, vehicles, the meter's account and the exception for `tablet.pem` are all deleted |
+
+Each node, also one that only serves, adds up its answers' sizes by credential (`viewing.Tally`), and its summaries take them to the leader. They have no title, and are never stored.
+
+| choice | why |
+| --- | --- |
+| A byte sent is worth 1.25 | A new leader knows of no earlier bytes, and claims are five minutes behind. The quarter works that off in 20 minutes of the same traffic. It also covers headers, requests and licences, which we have not measured apart |
+| The 4 GB and 25 Mbps stay | So a backlog always drains, even with no traffic, or behind nodes of aa21c153, which tell of nothing |
+| What is not claimed fades in a day | Otherwise a month's quarter could be claimed at once. A tablet that returns after days has only its last minutes to claim, which the 4 GB cover |
+| Claims with no name share what no named claim has taken | Sites of aa21c153 add no name, nor does an open catalogue's stranger have one |
+| An address has no account | It had one at first. On real processes that held back 20 honest tablets at one address, as it would behind a carrier's NAT, and their name is proven anyway |
+| A claim with both titles and cellular is refused | No release's tablet makes one |
+
+REALRUN
+
 ## The passengers' figures
 
 These are only five minutes' sample, so their excess is dropped. The leader bounds them by vehicle, and by the access point or address for a tablet that gives no vehicle, or many (`experience.seats`).
@@ -90,8 +127,9 @@ To bound them by credential, an access point would have to send its name beside 
 - A player other than ffmpeg that has read to the film's end, and is closed, is counted to the end. Of real players only hls.js is known to read more than a minute ahead: up to 60 MB or 600 s.
 - A player that reads far ahead at the ordinary speed counts up to twice its time, since it might be playing at twice the speed.
 - A copy of a spool in which time is waiting counts that time again. Make an image of a tablet five minutes after its last film, or without its spool.
-- Tablets that share a credential of the operator's making, with one vehicle's name or none, are bounded as one. A wider bound for each new meter would free the faulty tablet too.
-- A faulty tablet of one seat can still add 8 TB in a month, if nobody reads the status, and one that also makes up its seats 130 TB. One on the shared credential that also draws new meters gets 4 GB at each access point that it meets.
+- A faulty tablet can still add 8 TB in a month, if nobody reads the status. On a shared credential, or with none, it can also take the quarter, and its fellows' claims may then wait behind its own.
+- If a new leader finds a credential with over 4 GB unclaimed and no more traffic, the rest is counted at 25 Mbps, and the status names it meanwhile.
+- A stolen access point that makes up names can add 400 Mbps.
 
 ## Tests
 

@@ -2,6 +2,7 @@ package viewing
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,12 @@ func TestKnownIssueAPlayerThatReadsFarAheadCountsTwiceItsTime(t *testing.T) {
 	began := float64(today.Unix())
 	counted := p.Bound(began, 600) + p.Bound(began+130, 0) // It has played at the ordinary speed.
 	known.Bug(t, counted <= 130+usualBuffer, "%g s are counted for 130", counted)
+}
+
+func TestKnownIssueAFaultyTabletGainsTheMargin(t *testing.T) {
+	l := NewLedger(nil)
+	for minute := range 24 * 60 { // It has been sent nothing.
+		spendAt(t, l, time.Duration(minute)*time.Minute, Sender{Credential: "ap/north", Tablet: "faulty"}, uint64(minute), 1e9)
+	}
+	known.Bug(t, l.UnsavedBytes() <= modemLead, "%d bytes are counted in a day", l.UnsavedBytes())
 }

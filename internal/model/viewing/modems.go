@@ -16,7 +16,7 @@ const (
 	// SeatRate is the bytes that one seat can spend in a second: 25 Mbps, which is the largest picture at twice the speed, twice over.
 	// A credential may claim as much beyond what it was sent.
 	SeatRate = 25e6 / 8
-	// wayRate is the most that one access point or address can bring: 400 Mbps.
+	// wayRate is the most that one access point can bring: 400 Mbps.
 	wayRate = 400e6 / 8
 	// modemLead is what may be claimed at once. It is the five minutes between two claims, at over 100 Mbps.
 	modemLead = 4e9
@@ -75,22 +75,28 @@ func (l *Ledger) NoteSent(now time.Time, sent Sent) {
 }
 
 // spend takes a claim's next bytes from its accounts, unless they could not have been spent by now.
-// The way has one because an access point is believed about names.
 func (m modems) spend(now time.Time, from Sender, bytes float64) (excess Excess) {
 	own := m.earn(now, modem{tablet: from.Tablet}, SeatRate)
-	way := m.earn(now, modem{way: from.Credential + " " + from.Host}, wayRate)
-	switch {
-	case own.sent+own.credit < bytes:
+	accounts := []*account{own}
+	if from.Host == "" { // An access point is believed about names, so a stolen one could make them up.
+		way := m.earn(now, modem{way: from.Credential}, wayRate)
+		accounts = append(accounts, way)
+		if way.credit < bytes {
+			excess = ExcessOfWay
+		}
+	}
+	if own.sent+own.credit < bytes {
 		excess = ExcessOfTablet
-	case way.credit < bytes:
-		excess = ExcessOfWay
 	}
 	if excess != NoExcess {
-		own.awaited, way.awaited = max(own.awaited, bytes), max(way.awaited, bytes)
+		for _, a := range accounts {
+			a.awaited = max(a.awaited, bytes)
+		}
 		return excess
 	}
-	own.pay(bytes)
-	way.pay(bytes)
+	for _, a := range accounts {
+		a.pay(bytes)
+	}
 	if from.Tablet != "" { // No claim without a name may have these bytes again.
 		fleet := m.earn(now, modem{}, SeatRate)
 		fleet.sent = max(fleet.sent-bytes, 0)

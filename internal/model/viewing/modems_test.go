@@ -198,3 +198,11 @@ func TestAClaimThatMixesTitlesAndCellularIsRefused(t *testing.T) {
 		require.ErrorContains(t, (&Claim{Statements: statements}).Check(), "either titles or cellular")
 	}
 }
+
+func TestTabletsBehindOneAddressCountInFull(t *testing.T) {
+	l := NewLedger(nil)
+	l.NoteSent(today, Sent{"fleet": 3e10})
+	for meter := range uint64(100) {
+		require.Equal(t, NoExcess, spendAt(t, l, time.Minute, Sender{Credential: "tablet/fleet", Host: "10.0.0.1", Tablet: "fleet"}, meter, 3e8))
+	}
+}
