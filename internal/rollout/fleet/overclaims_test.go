@@ -71,6 +71,7 @@ func TestATabletMayClaimWhatEachNodeHasSentToItsCredential(t *testing.T) {
 	r, ctx := newOrigin(t, 3, fleet.Config{Note: 50 * time.Millisecond, Clock: func() time.Time { return stopped }}), t.Context()
 	draft, objects := origintest.Draft("film", 1, 1, 100_000)
 	r.Publish(draft, objects)
+	r.AddServer()
 	r.await(func(*fleetapi.Status) bool { return true })
 	isSaved := func(by trust.Dialer, meter uint64, bytes int64) bool {
 		entry := viewing.Entry{Month: viewing.MonthOf(stopped), Bytes: bytes}
@@ -84,13 +85,13 @@ func TestATabletMayClaimWhatEachNodeHasSentToItsCredential(t *testing.T) {
 	}
 	tablet := r.Credential(trust.RoleTablet, "fleet")
 	require.True(t, isSaved(r.Credential(trust.RoleAP, "north"), 1, 4e9))
-	require.False(t, isSaved(tablet, 2, 300_000))
-	for node := range 3 {
+	require.False(t, isSaved(tablet, 2, 400_000))
+	for node := range 4 {
 		for _, who := range []trust.Dialer{tablet, r.Credential(trust.RoleTablet, "another")} {
 			_, err := r.Client(who, node).Chunk(ctx, draft.Tracks[0].Chunks[0])
 			require.NoError(t, err)
 		}
 	}
-	r.await(func(*fleetapi.Status) bool { return isSaved(tablet, 2, 300_000) })
-	require.False(t, isSaved(tablet, 3, 100_000))
+	r.await(func(*fleetapi.Status) bool { return isSaved(tablet, 2, 400_000) })
+	require.False(t, isSaved(tablet, 3, 150_000))
 }
