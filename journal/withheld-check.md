@@ -16,7 +16,42 @@ A tester who wrote none of [the list](withheld-list.md) tried to play barred fil
 
 ## The runs
 
-They are still being counted.
+Eleven runs of 7 to 12 minutes, side by side over 31 minutes. Each had five sites, three roaming tablets, one of them with no cellular, and eight titles that operators kept closing and opening.
+Nodes, sites and tablets were killed, paused, cut off and put back on older disks. Nodes and sites were wiped, and devices' lists damaged. A restore took any of the last three backups.
+
+| voters | with | faults | restores, salvages, whole rollbacks | checks | failed |
+| --- | --- | --- | --- | --- | --- |
+| 3 | | 85 | 6, 2, 0 | 77,346 | 8 |
+| 5 | leases | 88 | 4, 2, 2 | 76,822 | 34 |
+| 3 | a bucket, leases | 68 | 8, 0, 0 | 66,067 | 56 |
+| 3 | an outside etcd, 9 steps of rotations | 89 | 4, 0, 0 | 83,732 | 0 |
+| 3 | wrong clocks, leases, 8 steps | 91 | 7, 0, 0 | 83,754 | 125 |
+| 5 | an outside etcd, a bucket | 72 | 8, 0, 0 | 68,749 | 0 |
+| 5 | wrong clocks | 68 | 8, 3, 0 | 72,714 | 38 |
+| 3 | leases, 8 steps, three of the fixes | 101 | 5, 2, 0 | 105,494 | 32 |
+| 3 | all the fixes | 67 | 8, 1, 0 | 60,976 | 0 |
+| 5 | the same, an outside etcd, leases | 67 | 7, 0, 0 | 66,411 | 0 |
+| 3 | the same, a bucket, 7 steps | 65 | 3, 0, 0 | 64,813 | 0 |
+
+In the last three, operators waited until a restored origin had opened. So their zeros say nothing of commands before that, and they met no restore to another branch by chance: that fault is still there.
+Wrong clocks came from a build whose `time.Now` takes an offset: two hours on one voter, and up to 4.6 days on devices.
+
+The 293 failed checks are eleven events:
+
+| checks | events | cause |
+| --- | --- | --- |
+| 59 | 2 | A withdrawn film and a purged one played, after two restores to different branches |
+| 111 | 4 | A publish just after a restore changed nothing in the backup's catalogue, and the hand-back then closed the title |
+| 18 | 3 | A `purge` just after a restore kept the version whose withdrawal had yet to come back, and said so |
+| 104 | 1 | The checker's mistake: it dated a view by a lease after a restore that came later. That version was lost, and rightly purged |
+| 1 | 1 | A tablet with no cellular had been enrolled again as an outage began, and no site had heard of that |
+
+No other barred film began in 37,621 tries, 6,931 of them after a restore that lacked the change. All 24,135 checked requests for a chunk during an outage were served.
+
+Two more runs, with no restores under load, had clients ask nodes and sites directly, with passes and without. With three voters and leases, none of 223,607 checks failed.
+With five voters, an outside etcd and a bucket, 5 of 96,880 did: four slow or failed publishes, and one look-up. All were within the 90 s in which nodes logged trouble with the bucket, which shared their cores. Why it was slow is not known.
+
+Fourteen short scripts tried one corner each. They found most of what follows.
 
 ## What was found, and fixed
 
@@ -33,7 +68,7 @@ Each has a test that failed first.
 
 The first six are in [the known issues](../docs/known-issues.md).
 
-- **Two restores, to different branches.** The first loses version 2, the operator withdraws the title, and the second takes a backup that has version 2. No entry names that. A random run found it, in 28 openings.
+- **Two restores, to different branches.** The first loses version 2, the operator withdraws or purges the title, and the second takes a backup that has version 2. No entry names that, and a purge's mark voids only the passes of earlier eras.
   An entry for the whole title would close it. But a hash of the name confirms a guess at a title under embargo, and needs a new kind of entry on every device.
 - **A purged title's dates.** The list drops a version's terms with its purge. Keeping them would double the 30,000 entries. A title that was lost gets no dates either if it is published under another number, or before the hand-back.
 - **Commands before the hand-back** go by the backup. One new date renews the stamp of both, so a lost embargo yields to it. A stamp for each date would change the stored title and the entry.
@@ -43,6 +78,7 @@ The first six are in [the known issues](../docs/known-issues.md).
 - **The list is bounded.** A tablet that was off for 30,000 purges, or was revoked and then off for two whole rotations, plays what its views hold. It gets nothing more.
 - **Two openings took 8.8 s**, in another tester's record. Both were of one title at one tablet, 1.7 s into an outage that cut cellular too, so they began by a lease. Both got their redirect 0.6 s after the outage ended.
   A manifest of which some bytes have come is waited for longer, as documented, and the tablet left its site 0.5 s into the wait. That fits, but the record does not show those bytes. It has a row too.
+- A restore in mid-upgrade brought back a purged film that only a site of the last release had heard of. What that release saved is not signed, so the upgraded site has nothing to hand back. Repeat the takedowns then.
 - A tablet with cellular that stands at a cut-off site played a purged film for all 100 s that it was watched. It takes the site's word, as documented.
 - On a disk that another program kept wholly full, a purge held across a restart. But the tablet gave up its chunks for the list, and another view got none in 40 s.
 
@@ -51,4 +87,4 @@ Thumbnails, subtitles and ranges are refused after a purge. Playlists and an fMP
 ## What the record can't show
 
 A kill loses no unsynced write. Clocks were wrong from a process's start, and never jumped. Five sites and three tablets are no city, and a majority of the sites was always sound.
-Neither the bucket nor the outside etcd was harmed, and neither was salvaged. No restore was made in mid-upgrade. Chunks were made-up bytes, fetched by a script and not by a player. The four cores were shared by up to six runs, so times mean little.
+Neither the bucket nor the outside etcd was harmed, and neither was salvaged. Chunks were made-up bytes, fetched by a script and not by a player. The four cores were shared by up to six runs, so times mean little.
