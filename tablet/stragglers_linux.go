@@ -46,6 +46,7 @@ func closeCounting(conn net.Conn, count func(bytes int)) error {
 		_ = unix.Close(socket)
 		return err
 	}
+	_ = unix.Shutdown(socket, unix.SHUT_WR) // The sender hears of the end now. It fails if the connection has.
 	go countStragglers(socket, before, func(segments uint32) { count(int(segments * info.Rcv_mss)) })
 	return err
 }

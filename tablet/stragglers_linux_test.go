@@ -1,8 +1,10 @@
 package tablet
 
 import (
+	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -61,4 +63,22 @@ func TestWhatComesAfterADownloadIsDroppedIsCountedAndBringsNoMore(t *testing.T) 
 	require.NoError(t, err)
 	require.InDelta(t, info.Bytes_sent, r.spentSoFar(), 2*segmentBytes)
 	require.Less(t, r.spentSoFar(), 100*segmentBytes)
+}
+
+// A proxy in the network would otherwise go on fetching the dropped chunk, ahead of the one that the player waits for.
+func TestTheSenderHearsAtOnceThatADownloadIsDropped(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	far, err := listener.Accept()
+	require.NoError(t, err)
+	defer far.Close()
+
+	require.NoError(t, closeCounting(near, func(int) {}))
+	require.NoError(t, far.SetReadDeadline(time.Now().Add(stragglersQuiet*9/10)))
+	_, err = far.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

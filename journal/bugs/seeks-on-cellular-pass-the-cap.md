@@ -33,6 +33,9 @@ One run each, on a link of 12 Mbps with a queue of 1 MB, chunks of 1.5 MB, a see
 | CUBIC | 85.3 MB | 80.0 MB | 80.1 MB | 2.37 and 2.35 MB |
 | BBR | 81.6 MB | 80.0 MB | 80.0 MB | 2.27 and 2.29 MB |
 
+The first form sent no FIN until the socket was closed. Behind a TCP proxy with a slow link, the proxy then went on fetching the dropped chunk, and the one after a seek took 4.2 s in place of 2.2.
+The socket is now shut for writing at once, which `TestTheSenderHearsAtOnceThatADownloadIsDropped` guards.
+
 ## Cost
 
 A closed cellular connection keeps its socket for 1 to 5 s. What is on its way when the cap is reached still passes it, once, and is now counted. Only Linux and Android can tell, and only for a dialler that gives the socket.
