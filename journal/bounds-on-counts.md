@@ -115,6 +115,9 @@ Each node, also one that only serves, adds up its answers' sizes by credential (
 | An address has no account | It had one at first. On real processes that held back 20 honest tablets at one address, as it would behind a carrier's NAT, and their name is proven anyway |
 | A claim with both titles and cellular is refused | No release's tablet makes one |
 
+At first the fleet's account stopped at zero. An independent test had a faulty tablet with no name claim each second, ahead of honest ones that claimed every five minutes.
+It took all that they were sent, and their own account still paid them: 227 GB were made up beside their 144. The account now goes into debt, which does not fade, and under 88 GB are, of which 49 are earned by time.
+
 On real processes, 20 tablets on one credential with no vehicle's name fetched 10.01 GB from three nodes in about a minute, and the leader was killed half-way.
 By time and seats, 6.12 GB had been counted four minutes after the start, and the credential was named. By what was sent, all but the last 40 kB were counted after 103 s, and nothing was named. Each is one run.
 

@@ -47,7 +47,8 @@ type modem struct{ tablet, way string }
 
 // An account has the bytes that could have been spent by the time at, and have not been counted.
 type account struct {
-	// sent is earned by the origin's answers, and credit by time.
+	// sent is earned by the origin's answers, and credit by time. The fleet's sent is below zero once claims with
+	// no name have taken bytes that a named one has then claimed too.
 	sent, credit float64
 	at           time.Time
 	// awaited is the largest statement that waits. The credit is saved up for that, and otherwise goes back to modemLead.
@@ -85,7 +86,7 @@ func (m modems) spend(now time.Time, from Sender, bytes float64) (excess Excess)
 			excess = ExcessOfWay
 		}
 	}
-	if own.sent+own.credit < bytes {
+	if own.covers(bytes)+own.credit < bytes {
 		excess = ExcessOfTablet
 	}
 	if excess != NoExcess {
@@ -94,12 +95,11 @@ func (m modems) spend(now time.Time, from Sender, bytes float64) (excess Excess)
 		}
 		return excess
 	}
+	if from.Tablet != "" { // No claim without a name may have these bytes as well, whichever came first.
+		m.earn(now, modem{}, SeatRate).sent -= own.covers(bytes)
+	}
 	for _, a := range accounts {
 		a.pay(bytes)
-	}
-	if from.Tablet != "" { // No claim without a name may have these bytes again.
-		fleet := m.earn(now, modem{}, SeatRate)
-		fleet.sent = max(fleet.sent-bytes, 0)
 	}
 	return NoExcess
 }
@@ -116,12 +116,16 @@ func (m modems) forget(now time.Time) {
 	maps.DeleteFunc(m, func(_ modem, a *account) bool { return now.Sub(a.at).Abs() > modemsKept && a.sentAt(now) < leastSent })
 }
 
+// sentAt lets what may be claimed fade, but no debt.
 func (a *account) sentAt(now time.Time) float64 {
-	return a.sent * math.Exp(-max(now.Sub(a.at), 0).Seconds()/sentFades.Seconds())
+	return min(a.sent, a.sent*math.Exp(-max(now.Sub(a.at), 0).Seconds()/sentFades.Seconds()))
 }
 
+// covers gives the part of a claim that what was sent pays for.
+func (a *account) covers(bytes float64) float64 { return min(bytes, max(a.sent, 0)) }
+
 func (a *account) pay(bytes float64) {
-	covered := min(bytes, a.sent)
+	covered := a.covers(bytes)
 	a.sent, a.credit = a.sent-covered, a.credit-(bytes-covered)
 	if bytes >= a.awaited {
 		a.awaited = 0

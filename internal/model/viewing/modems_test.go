@@ -206,3 +206,40 @@ func TestTabletsBehindOneAddressCountInFull(t *testing.T) {
 		require.Equal(t, NoExcess, spendAt(t, l, time.Minute, Sender{Credential: "tablet/fleet", Host: "10.0.0.1", Tablet: "fleet"}, meter, 3e8))
 	}
 }
+
+// An honest tablet claims minutes after it was sent its bytes, so a faulty one can come first.
+func TestATabletWithNoNameGainsNothingByClaimingBeforeTheOthers(t *testing.T) {
+	const each, lasts, every = 1e7, 4 * 3600, 300
+	l := NewLedger(nil)
+	for second := range lasts {
+		after := time.Duration(second) * time.Second
+		l.NoteSent(today.Add(after), Sent{"fleet": each})
+		spendAt(t, l, after, Sender{Credential: fmt.Sprint("ap/", second/30)}, uint64(2*second), 1e8)
+		if second%every == every-1 {
+			require.Equal(t, NoExcess, spendAt(t, l, after, Sender{Credential: "ap/north", Tablet: "fleet"}, uint64(2*second+1), every*each))
+		}
+	}
+	require.LessOrEqual(t, float64(l.UnsavedBytes()-lasts*each), modemLead+every*each+lasts*(SeatRate+(sentWorth-1)*each))
+}
+
+func TestAnAccountIsForgottenOnlyOnceLittleIsLeftToClaim(t *testing.T) {
+	const fleet = 60_000
+	l, sent := NewLedger(nil), Sent{"away": 1e11}
+	for i := range fleet {
+		sent[fmt.Sprint(i)] = leastSent
+	}
+	l.NoteSent(today, sent)
+	require.Equal(t, NoExcess, spendAt(t, l, day, Sender{Credential: "tablet/bus", Host: "10.0.0.1", Tablet: "bus"}, 1, 1))
+	l.Saved(l.Batch(today.Add(day)))
+	require.Less(t, len(l.modems), 10)
+	require.Equal(t, NoExcess, spendAt(t, l, day, Sender{Credential: "tablet/away", Host: "10.0.0.2", Tablet: "away"}, 2, 3e10))
+}
+
+func TestTheFleetsDebtLeavesATabletWithNoNameWhatTimeEarns(t *testing.T) {
+	l, stranger := NewLedger(nil), Sender{Host: "10.0.0.1"}
+	l.NoteSent(today, Sent{"fleet": 1e11})
+	require.Equal(t, NoExcess, spendAt(t, l, 0, stranger, 1, 1e11))
+	require.Equal(t, NoExcess, spendAt(t, l, 0, Sender{Credential: "tablet/fleet", Host: "10.0.0.2", Tablet: "fleet"}, 2, 1e11))
+	require.Equal(t, NoExcess, spendAt(t, l, 0, stranger, 3, modemLead))
+	require.Equal(t, ExcessOfTablet, spendAt(t, l, 0, stranger, 4, 1))
+}
