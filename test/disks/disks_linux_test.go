@@ -73,21 +73,21 @@ var roles = []role{
 		folder: "tablet", build: func(w *town) { w.addStreet(); w.do(w.variant.beforeTablet); w.addTablet() }, serve: useTablet,
 		variants: []variant{plain, rotation, travelled},
 		needs:    `\*\.(view|manifest|meter|meter\.twin)`, tells: `\*\.meter.*`,
-		needsRoomFor: `\*\.chunk`, needsToStart: `placement.*|cellular|revocations.*`, startWaitsFor: `keys`,
+		needsRoomFor: `\*\.chunk`, needsToStart: `placement.*|cellular`, startWaitsFor: `keys|withheld.*`,
 	},
 	{
 		folder: "site", build: (*town).addStreet, serve: passSite, variants: []variant{plain, rotation, open},
-		needs: `store/chunks`, tells: `store/(chunks|index\.\*)`, needsToStart: `ap\.pem|store/.*|revocations.*|purges|time`, startWaitsFor: `keys`,
+		needs: `store/chunks`, tells: `store/(chunks|index\.\*)`, needsToStart: `ap\.pem|store/.*|time`, startWaitsFor: `keys|withheld.*`,
 	},
 	{
 		folder: "voter1", build: func(w *town) { w.addVoters(3) }, serve: readAt("voter1"),
 		variants: []variant{plain, rotation, bucket, packed, outside, forecast, aged, agedBlobs},
 		needs:    `etcd/.*`, tells: `etcd/member/wal/\*-\*\.wal`, endsOn: `etcd/.*`, leavesOn: `member\.json|witness`,
-		needsToStart: `etcd/.*|member\.json|committed.*|revocations|.*\.pem`, startWaitsFor: `purges|witness`,
+		needsToStart: `etcd/.*|member\.json|committed.*|.*\.pem`, startWaitsFor: `withheld.*|witness`,
 	},
 	{
 		folder: "server", build: func(w *town) { w.addVoters(3); w.addServer() }, serve: readAt("server"), variants: []variant{plain, rotation, bucket, outside},
-		needsToStart: `revocations`, startWaitsFor: `purges`,
+		startWaitsFor: `withheld.*`,
 	},
 }
 

@@ -17,7 +17,7 @@ import (
 func TestEachKindOfFileThatARenewalOrARevocationWrites(t *testing.T) {
 	t.Parallel()
 	binary := built(t)
-	for kind, turn := range map[string]func(*town){"passes": (*town).renewPasses, "ban": (*town).revokeTablet, "ban.twin": (*town).revokeTablet} {
+	for kind, turn := range map[string]func(*town){"passes": (*town).renewPasses, "withheld": (*town).revokeTablet, "withheld.copy": (*town).revokeTablet} {
 		for _, f := range []fault{hang, fail, fill} {
 			t.Run(kind+" "+string(f), func(t *testing.T) {
 				t.Parallel()
