@@ -243,3 +243,11 @@ func TestTheFleetsDebtLeavesATabletWithNoNameWhatTimeEarns(t *testing.T) {
 	require.Equal(t, NoExcess, spendAt(t, l, 0, stranger, 3, modemLead))
 	require.Equal(t, ExcessOfTablet, spendAt(t, l, 0, stranger, 4, 1))
 }
+
+func TestWhatStrangersWereSentIsCountedOnce(t *testing.T) {
+	const most = modemLead + sentWorth*1e10
+	l, stranger := NewLedger(nil), Sender{Host: "10.0.0.1"}
+	l.NoteSent(today, Sent{"": 1e10})
+	require.Equal(t, NoExcess, spendAt(t, l, 0, stranger, 1, most))
+	require.Equal(t, ExcessOfTablet, spendAt(t, l, 0, stranger, 2, 1))
+}
