@@ -18,7 +18,7 @@ The ban is the list's entry for the tablet's own credential.
 | --- | --- | --- |
 | When is a list that is behind fetched? | Before the view begins, or beside it | Beside it. The answer allows for every entry up to its version, so waiting would add a round trip and decide nothing. A start waits only if the list in hand bars it, or the tablet has a view of another version of that title |
 | Over which link? | Whichever answered, or the site first | The site, and cellular 2 s later. Cellular is HTTP/1, so a request beside a start could take its connection and cost it a handshake |
-| A film that needs no link | Never ask, ask before each chunk, or ask in the background | In the background, only while a player takes chunks and nobody has named a version: 10 s at a site, a minute over cellular. A viewer out of range already reports every 45 s |
+| A film that needs no link | Never ask, ask before each chunk, or ask in the background | In the background, only while a player takes chunks and nobody has named a version: 10 s at a site, a minute over cellular. [A cut-off site's word](withheld-check.md#what-was-closed-later) does not put off the second. A viewer out of range already reports every 45 s |
 | A refusal with no entry | A ban, as before, or none | None. A restored origin refuses sound credentials for a while, which used to end their views |
 | A tablet enrolled again, with its old ban on disk | Wait for the later entry, or set the old one aside | Set it aside until the new credential has met the list or a signed refusal. The first version waited, and so kept a view ended on a tablet with no link |
 | Both copies of the list damaged | Play on, as before, or hold | Views from before the start are held, since the tablet may have known of a purge. Any site brings the list, so they still outlive the origin |

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,8 +20,8 @@ import (
 )
 
 const (
-	// While a player takes chunks, the list is asked for if nobody has named its version for so long: at an access point,
-	// and over cellular. A moving tablet hears it at each contact anyway.
+	// While a player takes chunks, the list is asked for at an access point if nobody has named its version for so long, and
+	// over cellular if nobody who hears the origin has. A moving tablet hears it at each contact anyway.
 	askSiteAfter, askOriginAfter = 10 * time.Second, time.Minute
 	// askAgainAfter is the same for a view whose chunk does not come, and appealEvery for a tablet that is refused.
 	askAgainAfter, appealEvery = 2 * time.Second, 5 * time.Second
@@ -45,6 +46,8 @@ type listKeeper struct {
 	mu sync.Mutex
 	// named is when the list was last found to be level with a server's.
 	named time.Time
+	// vouched is when the origin last named a version, or an access point that said that it hears the origin.
+	vouched time.Time
 	// stranger is the last other cluster whose list was fetched in vain.
 	stranger withheld.Cluster
 }
@@ -94,11 +97,14 @@ func (k *listKeeper) spawn(task func()) {
 }
 
 // isNews notes the version that a server has named, and reports whether it had named another.
-func (k *listKeeper) isNews(s *listSource, theirs withheld.Version) bool {
+func (k *listKeeper) isNews(s *listSource, theirs withheld.Version, isCutOff bool) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if theirs.Cluster == k.list.Cluster() && !theirs.Less(k.list.Version()) {
 		k.named = time.Now()
+	}
+	if !isCutOff && theirs.Era != 0 && theirs.Cluster == cmp.Or(k.list.Cluster(), theirs.Cluster) {
+		k.vouched = time.Now()
 	}
 	isNews := s.theirs == nil || *s.theirs != theirs
 	s.theirs = &theirs
@@ -155,9 +161,9 @@ func (k *listKeeper) take(ctx context.Context, from withhold.Server) error {
 }
 
 // welcomed takes the version in an access point's welcome.
-func (k *listKeeper) welcomed(site *listSource, theirs withheld.Version) {
+func (k *listKeeper) welcomed(site *listSource, theirs withheld.Version, isCutOff bool) {
 	isWanted := func() bool { return k.list.Behind(theirs) || theirs.Cluster != k.list.Cluster() }
-	if theirs.Cluster == 0 || !k.isNews(site, theirs) {
+	if theirs.Cluster == 0 || !k.isNews(site, theirs, isCutOff) {
 		return
 	}
 	k.spawn(func() {
@@ -194,7 +200,7 @@ func (k *listKeeper) answeredWith(given withheld.Version) {
 		return
 	}
 	isBehind := func() bool { return k.list.Behind(given) }
-	isNews := k.origin != nil && k.isNews(k.origin, given)
+	isNews := k.origin != nil && k.isNews(k.origin, given, false)
 	if !isBehind() && (!isNews || !k.list.Owes(given)) {
 		return
 	}
@@ -252,13 +258,13 @@ func (k *listKeeper) keepCurrent(isMissed bool) {
 		atSite = askAgainAfter
 	}
 	k.mu.Lock()
-	unheard := time.Since(k.named)
+	unheard, unvouched := time.Since(k.named), time.Since(k.vouched)
 	siteHasList := site.isThere() && site.theirs != nil && site.theirs.Era != 0 && site.theirs.Cluster != k.stranger
 	k.mu.Unlock()
 	switch {
 	case siteHasList && (isMissed || unheard >= atSite) && k.isDue(site, atSite):
 		k.spawn(func() { k.askSite(site) })
-	case k.list.Cluster() != 0 && unheard >= askOriginAfter && k.isDue(k.origin, askOriginAfter):
+	case k.list.Cluster() != 0 && unvouched >= askOriginAfter && k.isDue(k.origin, askOriginAfter):
 		k.spawn(func() { _ = k.fetch(k.origin, always) }) // It is asked again.
 	}
 }

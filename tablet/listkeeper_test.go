@@ -190,6 +190,16 @@ func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 			require.False(t, h.plays(), "the view that was purged stays ended")
 			require.Equal(t, c.forgets, h.withheld.list.Revokes(stolenAP), "it has the new cluster's first entries")
 		})
+		t.Run(name+", with a view that only the ban has stopped", func(t *testing.T) {
+			h := holdFilm(newWorld(t))
+			h.revoke()
+			h.passSite()
+			h.w.withheld.Store(withholdtest.New(h.w.authority, "second"))
+			h.list().Revoke(stolenAP.Subject(), "")
+			c.meet(h)
+			h.start()
+			require.Equal(t, c.forgets, h.plays())
+		})
 	}
 }
 

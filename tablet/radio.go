@@ -133,7 +133,7 @@ func (r *radio) welcomed(w apapi.Welcome) {
 	if t.placement.worksUnder(w.Number) { // it may have caught up with the tablet
 		t.lookAgain()
 	}
-	t.withheld.welcomed(r.list, w.List)
+	t.withheld.welcomed(r.list, w.List, w.CutOff)
 	t.lessee.welcomed(r, w.Leases)
 }
 

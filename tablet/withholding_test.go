@@ -207,6 +207,32 @@ func TestAHeldFilmStopsOnATabletThatStandsAtASite(t *testing.T) {
 	require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
 }
 
+func TestAHeldFilmStopsOverCellularAtASiteThatMissesItsPurge(t *testing.T) {
+	for _, isCutOff := range []bool{true, false} {
+		t.Run("", func(t *testing.T) {
+			h := holdFilm(newWorld(t))
+			stale := withholdtest.New(h.w.authority, "first")
+			cutOff := func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusServiceUnavailable) }
+			h.goTo(h.w.ap(&fakeAP{list: stale, lookup: cutOff}))
+			h.list().Purge(h.film)
+
+			// A minute has passed, in which the site has been asked as usual.
+			k := h.withheld
+			k.mu.Lock()
+			k.vouched, k.origin.asked = time.Now().Add(-askOriginAfter), time.Time{}
+			k.mu.Unlock()
+			k.welcomed(k.site.Load(), stale.Version(), isCutOff)
+			k.askSite(k.site.Load())
+			if isCutOff {
+				require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
+				return
+			}
+			h.requirePlays()
+			require.True(t, k.isDue(k.origin, askOriginAfter), "cellular was used beside a site that hears the origin")
+		})
+	}
+}
+
 func TestAHeldFilmStopsOnceTheOriginHasRefusedAChunkForItsPurge(t *testing.T) {
 	for name, want := range map[string]int{"purged": http.StatusServiceUnavailable, "withdrawn": http.StatusOK} {
 		t.Run(name, func(t *testing.T) {

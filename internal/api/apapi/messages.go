@@ -91,6 +91,8 @@ type Welcome struct {
 	Offers []bidding.Offer
 	// List is the version of the access point's list of what is withheld. It is zero if it has none.
 	List withheld.Version `cbor:",omitzero"`
+	// CutOff says that it does not hear the origin, so that list may lack any change.
+	CutOff bool `cbor:",omitzero"`
 	// CheckedIn says that the Hello's CheckIn is on its way.
 	CheckedIn bool `cbor:",omitzero"`
 	// Settings has the tablets' central ones, if they replace the Hello's.

@@ -41,7 +41,7 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	}
 	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), List: versionFor(g.list, h.List)}
 	terms, _ := g.upstream.passes.Terms()
-	w.Leases = terms.Leases
+	w.Leases, w.CutOff = terms.Leases, !g.upstream.connected()
 	h.Tablet = g.contacts.tablet(r, h.Tablet)
 	g.contacts.greet(r)
 	w.PulseMs = uint16(g.contacts.pulse().Milliseconds())
