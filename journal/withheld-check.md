@@ -64,22 +64,37 @@ Each has a test that failed first.
 - **A premiere that a restore had lost played under embargo when it was published again**, though the origin had been handed its dates. A publish now takes them over.
 - **A purged film's next chunk could play just after one was refused.** A seek cancelled the wait for the list, and the refusal still reached the player. An existing test failed 5 times in 40 on a busy machine, and now none in 100.
 
+## What was closed later
+
+Three tests in `withheld_restores_test.go` failed first, on real nodes. The seeded model has no titles and its merge is a stand-in, so it can't show these, and it was not extended.
+
+- **Two restores, to different branches.** The first loses version 2, the operator withdraws or purges the title, and the second takes a backup that has version 2. The list already said enough, and the merge ignored it.
+  In one line of history, an entry for an earlier version comes with one as late for the current version. One that comes alone, from a later era than the current version's, is of an origin that had lost that version, so it closes the title.
+  A title's purge mark that the catalogue has not seen does the same, unless the version is the one that was kept. It withdraws and does not delete, since the purge may have been a routine one of replaced versions.
+  A version's record now has its era, so that one which is published after the second restore stands.
+- **A purged title's dates** go with the purge's own entry, at 12 bytes or less, and only if there are any. Keeping the terms beside it would have doubled the 30,000 entries.
+- **One new date before the hand-back** renewed the stamp of both. A closed origin now refuses a publish that changes a title's state or dates, unless it gives both dates.
+  Refusing only what loosens would not do: a new end date looks like a tightening, and it dropped the embargo. Refusing every change would stop an operator who repeats takedowns before `reopen`.
+- **A tablet with cellular that stood at a cut-off site** played a purged film for all 100 s that it was watched, since each answer of the site put off the question to the origin. Now only the origin's word does, or a welcome that does not say `CutOff`.
+  So a tablet that stands at any site asks once a minute while it plays, as one out of range does. Asking whatever the sites say would cost 1,000 requests a second for 60,000 viewers.
+
 ## What is left
 
-The first six are in [the known issues](../docs/known-issues.md).
+The first five are in [the known issues](../docs/known-issues.md).
 
-- **Two restores, to different branches.** The first loses version 2, the operator withdraws or purges the title, and the second takes a backup that has version 2. No entry names that, and a purge's mark voids only the passes of earlier eras.
-  An entry for the whole title would close it. But a hash of the name confirms a guess at a title under embargo, and needs a new kind of entry on every device.
-- **A purged title's dates.** The list drops a version's terms with its purge. Keeping them would double the 30,000 entries. A title that was lost gets no dates either if it is published under another number, or before the hand-back.
-- **Commands before the hand-back** go by the backup. One new date renews the stamp of both, so a lost embargo yields to it. A stamp for each date would change the stored title and the entry.
-  Refusing such commands would stop an operator who repeats takedowns before `reopen`.
+- **Two branches that share no version of a title**, as when the newer backup has purged the one that the older has. A withdrawal or a date then names nothing that the second restore knows, and neither does a purge under embargo.
+  Not built: in a later era, list a title's terms under its mark too, while it is not under embargo, and drop that entry with its purge, or one stays for each title ever withdrawn. `merged` would take it as it takes an earlier version's.
+  A title under embargo needs a random ID that both branches have, which records of aa21c153 lack.
+- **One stamp covers a title's state and dates.** A withdrawal before the hand-back, or any change after `reopen`, passes for a later word on dates that were lost, and devices then drop theirs.
+  Not built: an entry of its own for each date, with a stamp in the stored title. Devices need only carry those, since the merge tightens the terms. It triples the entries of a title with dates.
+  A version that was lost gets no dates either if it is published under another number, with other content, or before the hand-back.
 - **A title that a restore has lost can't be purged**, since it can't be told from a mistyped name. Its marks come with the purge of any version under that name.
+  Writing them for any unknown name would confirm a guess at a lost premiere, whose embargo the origin can't know. So it needs the operator's word that the name is right and public, such as a flag, which was not built.
 - **A trial restore.** Only the origin's key can sign a later era, so a stolen device can't stop a cluster. But one tablet that has followed a practice restore can, and it would pass that era to the sites too. So an origin that ignored it would be refused by them. A restore that is marked as a trial, and founds another cluster, would close it. That was not built.
 - **The list is bounded.** A tablet that was off for 30,000 purges, or was revoked and then off for two whole rotations, plays what its views hold. It gets nothing more.
 - **Two openings took 8.8 s**, in another tester's record. Both were of one title at one tablet, 1.7 s into an outage that cut cellular too, so they began by a lease. Both got their redirect 0.6 s after the outage ended.
   A manifest of which some bytes have come is waited for longer, as documented, and the tablet left its site 0.5 s into the wait. That fits, but the record does not show those bytes. It has a row too.
 - A restore in mid-upgrade brought back a purged film that only a site of the last release had heard of. What that release saved is not signed, so the upgraded site has nothing to hand back. Repeat the takedowns then.
-- A tablet with cellular that stands at a cut-off site played a purged film for all 100 s that it was watched. It takes the site's word, as documented.
 - On a disk that another program kept wholly full, a purge held across a restart. But the tablet gave up its chunks for the list, and another view got none in 40 s.
 
 Thumbnails, subtitles and ranges are refused after a purge. Playlists and an fMP4 header still come, which show no picture.

@@ -123,7 +123,7 @@ func (w *forkWatch) setAside(ctx context.Context, digest title.Hash) error {
 		if err != nil {
 			return err
 		}
-		renamed, err := w.publisher.nextVersion(ctx, edit, manifest)
+		renamed, err := w.publisher.nextVersion(ctx, edit, manifest, originapi.Licence{})
 		if err != nil {
 			return err
 		}

@@ -242,16 +242,16 @@ func TestKnownIssueManyRefusedObjectsStopAllBackups(t *testing.T) {
 	known.Bug(t, errors.Is(err, backup.ErrIncomplete), "the sound title is in no snapshot: %v", err)
 }
 
-func TestKnownIssueABackupOfALostVersionUndoesALaterWithdrawal(t *testing.T) {
+func TestKnownIssueAWithdrawalMissesABackupThatSharesNoVersion(t *testing.T) {
 	t.Parallel()
 	c, older, newer := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
 	site := enrolListSite(t, c, "quay")
-	publishSmall(c, 1, "film")
 	save(t, c, older)
 	publishSmall(c, 2, "film")
 	save(t, c, newer)
 	restoreInPlace(t, c, older)
 	site.meet()
+	publishSmall(c, 1, "film")
 	withdraw(t, c, "film")
 	site.meet()
 
@@ -260,24 +260,6 @@ func TestKnownIssueABackupOfALostVersionUndoesALaterWithdrawal(t *testing.T) {
 	found, err := tryLookUp(t, c, "film")
 	require.NoError(t, err)
 	known.Bug(t, found.State == originapi.Withdrawn, "the title is %s", found.State)
-}
-
-func TestKnownIssueARestoreLosesTheDatesOfAPurgedTitle(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	site := enrolListSite(t, c, "quay")
-	publishSmall(c, 1, "film")
-	save(t, c, saved)
-	redate(t, c, "film", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
-	purge(t, c, "film")
-	site.meet()
-
-	restoreInPlace(t, c, saved)
-	site.meet()
-	publishSmall(c, 1, "film")
-	found, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	known.Bug(t, found.State == originapi.NotYetLicensed, "the title is %s", found.State)
 }
 
 func TestKnownIssueATitleThatARestoreLostCannotBePurged(t *testing.T) {
@@ -331,7 +313,7 @@ func TestKnownIssueAPurgeThatHasLeftTheListEndsNoView(t *testing.T) {
 	known.Bug(t, isListed, "neither a tablet that was off nor a restored origin can hear of the purge")
 }
 
-func TestKnownIssueAnEndDateBeforeTheHandBackLiftsALostEmbargo(t *testing.T) {
+func TestKnownIssueAWithdrawalBeforeTheHandBackDropsALostEmbargo(t *testing.T) {
 	t.Parallel()
 	c, saved := origintest.Start(t, 1, nil), t.TempDir()
 	site := enrolListSite(t, c, "quay")
@@ -341,8 +323,9 @@ func TestKnownIssueAnEndDateBeforeTheHandBackLiftsALostEmbargo(t *testing.T) {
 	site.meet()
 
 	restoreInPlace(t, c, saved)
-	redate(t, c, "film", 1, originapi.Licence{Until: new(time.Now().Add(48 * time.Hour))})
+	withdraw(t, c, "film")
 	site.meet()
+	publishSmall(c, 1, "film")
 	found, err := tryLookUp(t, c, "film")
 	require.NoError(t, err)
 	known.Bug(t, found.State == originapi.NotYetLicensed, "the title is %s", found.State)

@@ -87,7 +87,7 @@ type Entry struct {
 	// Serial is empty if the subject has no good credential.
 	Serial    string `cbor:"6,keyasint,omitempty"`
 	Withdrawn bool   `cbor:"7,keyasint,omitempty"`
-	// From and Until are in Unix seconds, and 0 for no limit.
+	// From and Until are in Unix seconds, and 0 for no limit. A purge has those that its title had then.
 	From  int64 `cbor:"8,keyasint,omitempty"`
 	Until int64 `cbor:"9,keyasint,omitempty"`
 	// Age is nil for no limit.
@@ -112,14 +112,21 @@ func (e Entry) Tightened(lost Entry) (Entry, bool) {
 	if !e.Since.Less(lost.Since) {
 		return e, false
 	}
-	e.Since, e.Withdrawn, e.From = lost.Since, e.Withdrawn || lost.Withdrawn, laterOf(e.From, lost.From)
-	if e.Until == 0 || lost.Until != 0 && lost.Until < e.Until {
-		e.Until = lost.Until
-	}
+	e = e.Within(lost.From, lost.Until)
+	e.Since, e.Withdrawn = lost.Since, e.Withdrawn || lost.Withdrawn
 	if e.Age == nil || lost.Age != nil && *lost.Age < *e.Age {
 		e.Age = lost.Age
 	}
 	return e, true
+}
+
+// Within gives the entry with the later of two start dates, and the earlier of two end dates.
+func (e Entry) Within(from, until int64) Entry {
+	e.From = laterOf(e.From, from)
+	if e.Until == 0 || until != 0 && until < e.Until {
+		e.Until = until
+	}
+	return e
 }
 
 func laterOf(a, b int64) int64 {

@@ -81,6 +81,11 @@ func (w *Withheld) mergeTitles(ctx context.Context, lost map[withheld.Key]withhe
 		if version, exists := w.library.VersionOf(manifest); exists {
 			names[version.Name()] = true
 		}
+		w.mirror.mu.RLock()
+		for _, name := range w.library.marked[key.Track] {
+			names[name] = true
+		}
+		w.mirror.mu.RUnlock()
 	}
 	for name := range names {
 		if w.library.editOf(name).merged(lost) == nil { // What the mirror has, etcd has.
@@ -107,7 +112,11 @@ func (e *Edit) merged(lost map[withheld.Key]withheld.Entry) func(context.Context
 	stored := e.Title
 	stored.Changes-- // The edit has counted itself, and an earlier release's terms are stamped by that count.
 	c, was := e.catalogue, termsOf(stored)
-	terms, purgeBelow := was, uint64(0)
+	terms, purgeBelow, current := was, uint64(0), e.before()
+	if len(current.Tracks) == 0 {
+		return nil
+	}
+	ofCurrent := lost[withheld.Key{Kind: withheld.Terms, Track: current.Tracks[0]}]
 	for number := c.Oldest(e.Name); number > 0 && number <= e.Version; number++ {
 		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})
 		if len(tracks) == 0 {
@@ -117,11 +126,19 @@ func (e *Edit) merged(lost map[withheld.Key]withheld.Entry) func(context.Context
 			purgeBelow = number + 1
 		}
 		theirs := lost[withheld.Key{Kind: withheld.Terms, Track: tracks[0]}]
-		theirs.Withdrawn = theirs.Withdrawn && number == e.Version
+		// An origin that had lost the current version could close the title only by an earlier one.
+		hadLostCurrent := max(current.row.Era, trust.FirstEra) < theirs.Since.Era && ofCurrent.Since.Less(theirs.Since)
+		theirs.Withdrawn = theirs.Withdrawn && (number == e.Version || hadLostCurrent)
 		if was.Since.Less(theirs.Since) && !theirs.Since.Less(terms.Since) {
 			terms.Since = was.Since // A title's versions have one stamp.
 			terms, _ = terms.Tightened(theirs)
 		}
+	}
+	if was.Since.Era < c.mirror.Era() { // Otherwise the operator has had a later word.
+		if purge, isPurged := lost[withheld.Key{Kind: withheld.Purge, Track: current.Tracks[0]}]; isPurged {
+			terms = terms.Within(purge.From, purge.Until)
+		}
+		terms.Withdrawn = terms.Withdrawn || c.wasPurgedUnseen(current, lost)
 	}
 	if terms == was && purgeBelow == 0 {
 		return nil
@@ -155,26 +172,42 @@ func (e *Edit) merged(lost map[withheld.Key]withheld.Entry) func(context.Context
 	}
 }
 
+// wasPurgedUnseen reports whether an origin that had lost a version has purged its title, and this one has yet to hear so.
+// The version is then withdrawn and not deleted, since that purge may have been meant only for replaced ones.
+func (c *Library) wasPurgedUnseen(v TitleVersion, lost map[withheld.Key]withheld.Entry) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	through := func(id chunk.TrackID) uint32 { return lost[withheld.Key{Kind: withheld.Purge, Track: id}].Since.Era }
+	mark, kept := markOf(v.Name()), withheld.Marks(v.Name(), v.Tracks)[0]
+	return through(mark) > max(c.purgedThrough[mark], c.purgedThrough[kept], through(kept)) && v.row.Era <= through(mark)
+}
+
 // keepPurges records the purges that the catalogue has no version for.
 func (w *Withheld) keepPurges(ctx context.Context, entries []withheld.Entry) error {
-	byEra := map[uint32][]chunk.TrackID{}
+	type group struct {
+		era   uint32
+		dates purgeDates
+	}
+	groups := map[group][]chunk.TrackID{}
 	w.mirror.mu.RLock()
 	for _, e := range entries {
 		if e.Kind == withheld.Purge && w.library.purgedThrough[e.Track] < e.Since.Era {
-			byEra[e.Since.Era] = append(byEra[e.Since.Era], e.Track)
+			g := group{e.Since.Era, purgeDates{From: e.From, Until: e.Until}}
+			groups[g] = append(groups[g], e.Track)
 		}
 	}
 	w.mirror.mu.RUnlock()
 	_, latest := w.mirror.Present()
-	for era, tracks := range byEra {
+	for g, tracks := range groups {
 		slices.Sort(tracks)
 		atOnce := tracksAtOnce
-		if era != withheld.Forever { // A title's marks belong in one revision.
+		if g.era != withheld.Forever { // A title's marks belong in one revision.
 			atOnce = len(tracks)
 		}
 		for some := range slices.Chunk(tracks, atOnce) {
-			name := fmt.Sprintf("%s-%d", purgeName(some[0]), era)
-			err := w.mirror.writeAll(ctx, nil, []clientv3.Op{w.library.purges.put(name, purgeRecord{Tracks: some, Era: era, At: latest.Unix()})})
+			name := fmt.Sprintf("%s-%d", purgeName(some[0]), g.era)
+			record := purgeRecord{Tracks: some, Era: g.era, At: latest.Unix(), Dates: g.dates}
+			err := w.mirror.writeAll(ctx, nil, []clientv3.Op{w.library.purges.put(name, record)})
 			if err != nil {
 				return err
 			}
@@ -198,7 +231,7 @@ func (w *Withheld) keepLostTerms(ctx context.Context, entries []withheld.Entry) 
 }
 
 // RecallDates gives a version that a restore had lost, and that is being published again, the dates which devices have
-// handed back for it. Dates that are given now stand, and so do those that the title has had since.
+// handed back for it, with its terms or with its purge. Dates that are given now stand, and so do those that the title has had since.
 func (w *Withheld) RecallDates(e *Edit, tracks []chunk.TrackID, given originapi.Licence) {
 	if len(tracks) == 0 {
 		return
@@ -207,6 +240,9 @@ func (w *Withheld) RecallDates(e *Edit, tracks []chunk.TrackID, given originapi.
 	defer w.mirror.mu.RUnlock()
 	lost := w.lostTerms.rows[purgeName(tracks[0])].value
 	terms, isNews := termsOf(w.library.title(e.Name)).Tightened(lost)
+	if dates, isPurged := w.library.purgedDates[tracks[0]]; isPurged && (terms.Since.Era < w.mirror.now().Era || e.State == originapi.Unknown) {
+		terms, isNews = terms.Within(dates.From, dates.Until), true
+	}
 	if isNews && given.From == nil && terms.From != 0 {
 		e.From = time.Unix(terms.From, 0).UTC()
 	}

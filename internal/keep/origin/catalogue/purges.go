@@ -28,11 +28,20 @@ type purgeRecord struct {
 	Era uint32
 	// At is in Unix seconds.
 	At int64
+	// The dates were the title's. They outlast its versions, so a restore must not lose them.
+	Dates purgeDates `cbor:",omitzero"`
+}
+
+// purgeDates are as in a withheld.Entry.
+type purgeDates struct {
+	_           struct{} `cbor:",toarray"`
+	From, Until int64
 }
 
 func (c *Library) indexPurge(_ string, record purgeRecord, present bool) {
 	for _, track := range record.Tracks {
 		setOrDelete(c.purgedThrough, track, max(c.purgedThrough[track], record.Era), present)
+		setOrDelete(c.purgedDates, track, record.Dates, present && record.Dates != purgeDates{})
 	}
 }
 
@@ -53,7 +62,8 @@ func (c *Library) knowsTrack(first chunk.TrackID) bool {
 func (e *Edit) forget(below uint64) []clientv3.Op {
 	c := e.catalogue
 	_, latest := c.mirror.Present()
-	record := purgeRecord{Era: withheld.Forever, At: latest.Unix()}
+	terms := termsOf(e.Title)
+	record := purgeRecord{Era: withheld.Forever, At: latest.Unix(), Dates: purgeDates{From: terms.From, Until: terms.Until}}
 	for number := range below {
 		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})
 		record.Tracks = append(record.Tracks, tracks[:min(len(tracks), 1)]...)
@@ -80,8 +90,10 @@ func (e *Edit) markLost() []clientv3.Op {
 	}
 	kept := c.Tracks(originapi.Title{Name: e.Name, Version: e.Purgeable()})
 	record := purgeRecord{Tracks: withheld.Marks(e.Name, kept), Era: era - 1, At: latest.Unix()}
-	return []clientv3.Op{c.purges.put(purgeName(chunk.TrackID(withheld.MarkOf(e.Name))), record)}
+	return []clientv3.Op{c.purges.put(purgeName(markOf(e.Name)), record)}
 }
+
+func markOf(name string) chunk.TrackID { return chunk.TrackID(withheld.MarkOf(name)) }
 
 func purgeName(key chunk.TrackID) string { return fmt.Sprintf("%016x", uint64(key)) }
 

@@ -27,6 +27,8 @@ type version struct {
 	// Dated is when its dates were last set. WasOpen is when it was last open before its title's last change, if ever.
 	Dated   int64 `cbor:",omitempty"`
 	WasOpen int64 `cbor:",omitempty"`
+	// Era is that of its first publish. An earlier release left it 0.
+	Era uint32 `cbor:",omitempty"`
 }
 
 // Library has the titles and their versions.
@@ -48,14 +50,18 @@ type Library struct {
 	manifests       map[title.Hash]string // to its row of versions
 	// purgedThrough has the Era of each track in purges.
 	purgedThrough map[chunk.TrackID]uint32
+	// purgedDates has the Dates of those that have any.
+	purgedDates map[chunk.TrackID]purgeDates
+	// marked has the same titles as spellings, by their withheld.Mark.
+	marked map[chunk.TrackID][]string
 	// purged is when the mirror last lost a version, or else was made.
 	purged time.Time
 }
 
 func newLibrary(m *mirror, log *AuditLog, stores *Shelves) *Library {
 	c := &Library{
-		purgedThrough: map[chunk.TrackID]uint32{},
-		mirror:        m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
+		purgedThrough: map[chunk.TrackID]uint32{}, purgedDates: map[chunk.TrackID]purgeDates{}, marked: map[chunk.TrackID][]string{},
+		mirror: m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
 		spellings: map[string][]string{}, manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{},
 	}
 	c.titles = mirrored(m, "title", c.indexTitle)
@@ -84,6 +90,7 @@ func (c *Library) indexTitle(name string, entry originapi.Title, present bool) {
 		names = append(names, name)
 	}
 	setOrDelete(c.spellings, spelling, names, len(names) > 0)
+	setOrDelete(c.marked, markOf(name), names, len(names) > 0)
 }
 
 func (c *Library) keptManifests() []title.Hash {
@@ -240,7 +247,11 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 }
 
 func (e *Edit) versionRow(manifest title.Hash, tracks []chunk.TrackID, now time.Time) version {
-	return version{Manifest: manifest, Tracks: tracks, OpenSince: e.openSince(now), Dated: now.Unix(), WasOpen: e.before().LastOpen(now)}
+	before, era := e.before(), e.catalogue.mirror.Era()
+	if len(before.Tracks) > 0 {
+		era = before.row.Era
+	}
+	return version{Manifest: manifest, Tracks: tracks, OpenSince: e.openSince(now), Dated: now.Unix(), WasOpen: before.LastOpen(now), Era: era}
 }
 
 // Amend commits the entry with another manifest for its version, which must have the same tracks. The

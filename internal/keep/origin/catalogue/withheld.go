@@ -125,7 +125,7 @@ func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.V
 	}
 	for _, row := range w.library.purges.after(after) {
 		for _, track := range row.value.Tracks {
-			add(withheld.Purged(track, row.value.Era), row.revision)
+			add(withheld.Purged(track, row.value.Era).Within(row.value.Dates.From, row.value.Dates.Until), row.revision)
 		}
 	}
 	for _, row := range w.library.titles.after(after) {
