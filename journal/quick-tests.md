@@ -59,6 +59,8 @@ It costs one thing: a fault that shows only when two of a daemon's tests share a
 | The lighter tests of the origin and the fleet, beside those | The same | 530 passed | 4.6 minutes |
 | The drills, the demo and the players | 32, load about 200 | 28 passed | 1.7 minutes |
 | The middling tests of the origin and the fleet | 32, load about 100 | 76 passed | 2 minutes |
+| `.ci/run` in a fresh clone, at 58a16d9a | 32, beside two fault tests on 8 | 2,855 passed, and 2 failed, since test/disks still spoilt files that the list of what is withheld had replaced | 10.1 minutes |
+| The same at 9820ae39 | The same | 2,860 passed | 8.8 minutes |
 
 The first run took every test of a daemon for a light one, and started dozens that each run a dozen clusters. A job now weighs one and a half times the cores that it kept busy.
 The first guess for that was its processor time over its time by the clock. But a crowded run's record then makes it lighter, and the next run more crowded. So no job is taken to spread its work over more than a minute.

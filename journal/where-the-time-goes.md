@@ -66,7 +66,7 @@ Neither run loses packets, which [costs far more](../README.md#limits) than any 
 | the typical wait, s | 0.6 | 21 | 38 | 56 | 68 | 73 | 56 | 46 | 37 |
 
 Every vehicle begins a view in the drill's first seconds, while the release is being published. A backlog formed, and had not cleared after four minutes. [At 6d35d4f](worst-evening.md#the-second-12000) the slowest 1% of starts took 8 s in that minute.
-So it is either a regression since then, or an effect of this run's smaller machines: 24 for vehicles in place of 26, and 72 for sites in place of 80. The vehicles' processes also ran out of their 20,000 descriptors,
+On one machine with 700 sites, at d41760bf, a view opened in 0.05 s, and the slowest in 2.2. So it is either a regression that shows only at size, or an effect of this run's smaller machines: 24 for vehicles in place of 26, and 72 for sites in place of 80. The vehicles' processes also ran out of their 20,000 descriptors,
 which is eight for each vehicle. My guess is that slow look-ups are asked again on more connections, until the origin's 225,000 or the vehicles' own are used up. A tablet repeats a failed look-up every 200 ms, by radio and over cellular, and never backs off. The origin's logs were not gathered, so that is not shown.
 
 ## What went wrong in R

@@ -8,7 +8,7 @@ import "testing"
 var daemonBugs = []planted{
 	{
 		"a tablet's buffer is written to after it was verified", "../tablet/get.go",
-		"err = g.want.Verify(g.bytes)", "err = g.want.Verify(g.bytes); g.bytes[0]++", "right bytes",
+		"return title.ErrWrongBytes\n\t}", "return title.ErrWrongBytes\n\t}\n\tg.bytes[0]++", "right bytes",
 	},
 	{
 		"an access point offers its share whether or not it has it", "offer/holder/holder.go",
@@ -24,11 +24,11 @@ var daemonBugs = []planted{
 	},
 	{
 		"an access point's verdicts are late, though it shows signs of life", "offer/ap/send.go",
-		"d.metrics.verdict(verdict, began)", "time.Sleep(500 * time.Millisecond)", "a prompt no",
+		"sr.metrics.verdict(verdict, began)", "time.Sleep(500 * time.Millisecond)", "a prompt no",
 	},
 	{
-		"withdrawing a title purges it", "keep/origin/publish.go",
-		"return edit.Withdraw(r.Context())", "edit.State = originapi.Withdrawn; return edit.Purge(r.Context())", "nothing lost",
+		"withdrawing a title purges it", "keep/origin/remove.go",
+		"return edit.Withdraw(r.Context())", "edit.State = originapi.Withdrawn; return edit.Purge(r.Context(), func(title.Hash) bool { return false })", "nothing lost",
 	},
 }
 
