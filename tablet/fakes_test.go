@@ -185,6 +185,8 @@ type fakeAP struct {
 	manifest func(*http.Request, apapi.SignedManifest) (bool, error)
 	// unasked, if set, has no welcome ask for it, and all chunks refused for as long as it is true.
 	unasked *atomic.Bool
+	// cutOff has each welcome say that it does not hear the origin.
+	cutOff bool
 
 	// lacks, if set, names the chunks that it neither offers nor relays.
 	lacks func(track *title.Track, index int32) bool
@@ -248,7 +250,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 		}
 		a.carried.Store(h.Record)
 		a.proof.Store(&h.Proof)
-		welcome := apapi.Welcome{AP: a.index, Standing: standing, List: list().Version(), WantsManifest: a.manifest != nil && a.unasked == nil}
+		welcome := apapi.Welcome{AP: a.index, Standing: standing, List: list().Version(), CutOff: a.cutOff, WantsManifest: a.manifest != nil && a.unasked == nil}
 		welcome.Leases = a.routes[originapi.PathGrant] != nil
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))

@@ -213,7 +213,7 @@ func TestAHeldFilmStopsOverCellularAtASiteThatMissesItsPurge(t *testing.T) {
 			h := holdFilm(newWorld(t))
 			stale := withholdtest.New(h.w.authority, "first")
 			cutOff := func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusServiceUnavailable) }
-			h.goTo(h.w.ap(&fakeAP{list: stale, lookup: cutOff}))
+			h.goTo(h.w.ap(&fakeAP{list: stale, lookup: cutOff, cutOff: isCutOff}))
 			h.list().Purge(h.film)
 
 			// A minute has passed, in which the site has been asked as usual.

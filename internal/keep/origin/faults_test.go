@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,10 +51,11 @@ func packs(c *origintest.Cluster, node int) string {
 	return filepath.Join(c.Configs[node].Dir, "titles", "*.pack")
 }
 
-// awaitProblem waits until a node gives a certain reason for not being ready.
-func awaitProblem(c *origintest.Cluster, node int, want string) {
+// awaitProblem waits until a node gives one of certain reasons for not being ready.
+func awaitProblem(c *origintest.Cluster, node int, want ...string) {
 	c.Await(func() error {
-		if err := c.Ready(node); err == nil || !strings.Contains(err.Error(), want) {
+		err := c.Ready(node)
+		if err == nil || !slices.ContainsFunc(want, func(reason string) bool { return strings.Contains(err.Error(), reason) }) {
 			return errors.Join(fmt.Errorf("node %d does not say %q", node, want), err)
 		}
 		return nil

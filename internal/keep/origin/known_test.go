@@ -122,7 +122,7 @@ func TestKnownIssueAnOutsideEtcdGoesBackWithANodesFolder(t *testing.T) {
 	entry, err := c.Operator.Title(t.Context(), "film")
 	known.Bug(t, err != nil || entry.State == originapi.Withdrawn, "a film that was withdrawn is %s", entry.State)
 	c.Start(0)
-	awaitProblem(c, 1, "as origin1 has seen")
+	awaitProblem(c, 1, lostAWithdrawal...)
 }
 
 func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {

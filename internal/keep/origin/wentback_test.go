@@ -75,6 +75,9 @@ func TestOthersWritesDoNotHideThatEtcdWentBack(t *testing.T) {
 	awaitProblem(c, 1, "as origin1 has seen")
 }
 
+// A node learns in two ways that the first has seen a withdrawal which etcd lacks, and names whichever came first.
+var lostAWithdrawal = []string{"as origin1 has seen", "its cluster has been rolled back"}
+
 // The others' later changes make up the counts of revisions and of changes, so only the node's own beat can tell.
 func TestANodeThatRanOnlyForAMomentKnowsAnEtcdThatWentBackAndOn(t *testing.T) {
 	t.Parallel()
@@ -94,5 +97,5 @@ func TestANodeThatRanOnlyForAMomentKnowsAnEtcdThatWentBackAndOn(t *testing.T) {
 	}
 	c.Start(0)
 	awaitProblem(c, 0, "gone back in time")
-	awaitProblem(c, 1, "as origin1 has seen")
+	awaitProblem(c, 1, lostAWithdrawal...)
 }
