@@ -62,6 +62,7 @@ It costs one thing: a fault that shows only when two of a daemon's tests share a
 | `.ci/run` in a fresh clone, at 58a16d9a | 32, beside two fault tests on 8 | 2,855 passed, and 2 failed, since test/disks still spoilt files that the list of what is withheld had replaced | 10.1 minutes |
 | The same at 9820ae39 | The same | 2,860 passed | 8.8 minutes |
 | The same at d77ce312 | 32, idle | 2,862 passed, and 2 failed, each by a race in the test: see below | 9.0 minutes |
+| The same at b0ada4b1 | 32, idle | 2,864 passed | 7.6 minutes |
 
 The first run took every test of a daemon for a light one, and started dozens that each run a dozen clusters. A job now weighs one and a half times the cores that it kept busy.
 The first guess for that was its processor time over its time by the clock. But a crowded run's record then makes it lighter, and the next run more crowded. So no job is taken to spread its work over more than a minute.
@@ -74,7 +75,7 @@ The first guess for that was its processor time over its time by the clock. But 
 | `TestATitleThatAllWatch…`, with 9 of 10 spare chunks | By reading: a site stocks by its rate of visits, and the test visits as fast as the machine lets it. That may be [the unknown cause](unsteady-tests.md#the-silent-site-in-the-test-of-spare-copies) of before | None |
 | `TestKnownIssueAnOutsideEtcdGoesBack…` | [A bug](bugs/short-run-leaves-no-beat.md) | Fixed |
 | `TestAHeldFilmStopsOverCellularAtASiteThatMissesItsPurge` | By reading: its stand-in site's own welcomes did not say that it was cut off, and one came after the test had set the clock back | They say so |
-| `TestKnownIssueAnOutsideEtcdGoesBack…`, again | Two rules now stop the node, and the list's came first | It and its twin take either cause. The rule of beats is still required by itself where no title has changed |
+| `TestKnownIssueAnOutsideEtcdGoesBack…`, again | Two rules now stop the node, and the list's came first | It and its twin take either cause. A second reader found that weaker, so `TestANodeThatKnowsThatEtcdWentBackStopsThoseThatServeIt` requires the rule of beats by itself. Its first form stopped the node before that had served or noted a beat, and failed |
 
 ## One network in memory
 

@@ -99,3 +99,25 @@ func TestANodeThatRanOnlyForAMomentKnowsAnEtcdThatWentBackAndOn(t *testing.T) {
 	awaitProblem(c, 0, "gone back in time")
 	awaitProblem(c, 1, lostAWithdrawal...)
 }
+
+// No title changes, so the list of what is withheld can't stop them.
+func TestANodeThatKnowsThatEtcdWentBackStopsThoseThatServeIt(t *testing.T) {
+	t.Parallel()
+	c := origintest.Outside.Start(t, 3, nil)
+	config := *c.Configs[0].Etcd
+	awaitBeat(t, config)
+	c.Stop(0, 1, 2)
+	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
+	c.Start(0, 1)
+	c.AwaitReady(0, 1)
+	awaitBeat(t, config)
+	awaitBeat(t, config) // It has noted the first by now.
+	c.Stop(0, 1)
+	c.MoveEtcd(olderEtcd)
+	c.Configs[1].Dir = olderFolder
+	c.Start(1, 2)
+	c.AwaitReady(1, 2)
+	c.Start(0)
+	awaitProblem(c, 1, "as origin1 has seen")
+	awaitProblem(c, 2, "as origin1 has seen")
+}
