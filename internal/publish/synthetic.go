@@ -94,6 +94,15 @@ func DeclareLadder(m *title.Manifest) {
 	}
 }
 
+// EndWithLastResort makes the smallest rung of a synthetic ladder its last resort.
+func (p *Package) EndWithLastResort() {
+	m, last := p.Manifest, len(p.Manifest.Tracks)-1
+	for i := range last {
+		m.Tracks[i].Share = 1 / float64(last)
+	}
+	m.Tracks[last].LastResortOf, m.Tracks[last].Share, m.Findings = new(0), 0, m.Findings[:last]
+}
+
 // addSyntheticTrack gives the path of the track's playlist. Each track but the first has a folder.
 func addSyntheticTrack(m *title.Manifest, chunks, chunkBytes int, chunkSeconds, share float64, init []byte) string {
 	position, folder := len(m.Tracks), ""

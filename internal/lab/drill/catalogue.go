@@ -67,6 +67,9 @@ func (c *catalogue) makeVersion(index int32) (*publish.Package, error) {
 	if err != nil {
 		return nil, fmt.Errorf("title %s: %w", t.Name, err)
 	}
+	if city.IsLastResort(len(p.Manifest.Tracks) - 1) {
+		p.EndWithLastResort()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	v.sent = append(v.sent, p)

@@ -38,6 +38,9 @@ func publishWhere(ctx context.Context, operator *originapi.Client, city *scenari
 	if err != nil {
 		return err
 	}
+	if city.IsLastResort(len(sizes) - 1) {
+		one.EndWithLastResort()
+	}
 	if _, err := publish.Send(ctx, operator, one, 0, nil); err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 func Ladders(m *title.Manifest) (ladders []title.Ladder) {
 	top := m.Playlist(m.Entry)
 	for _, found := range m.Ladders() {
-		positions := map[speech]int{}
+		positions, first := map[speech]int{}, len(ladders)
 		for _, r := range found {
 			var spoken speech
 			media := opening(m, top, r.Playlist)
@@ -22,6 +22,9 @@ func Ladders(m *title.Manifest) (ladders []title.Ladder) {
 				spoken = readRung(m, r.Track, media).speech(top)
 			}
 			at, known := positions[spoken]
+			if r.LastResort { // No playlist says what it speaks.
+				at, known = first, true
+			}
 			if !known {
 				at, positions[spoken] = len(ladders), len(ladders)
 				ladders = append(ladders, nil)

@@ -13,7 +13,7 @@ import (
 // Ranks gives each picture's place by its track, from 0 for the largest, whether or not it can be mixed with the others. That is
 // its place among the renditions that differ from it only in size, or among the title's sizes of picture if that is lower.
 func Ranks(m *title.Manifest, ladders []title.Ladder) map[int]int {
-	rungs := slices.Concat(ladders...)
+	rungs := slices.DeleteFunc(slices.Concat(ladders...), func(r title.Rung) bool { return r.LastResort })
 	if len(ladders) > 1 {
 		slices.SortStableFunc(rungs, func(a, b title.Rung) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	}
@@ -36,6 +36,11 @@ func Ranks(m *title.Manifest, ladders []title.Ladder) map[int]int {
 		}
 		ranks[r.Track] = max(counts[own], larger)
 		counts[own] = ranks[r.Track] + 1
+	}
+	for _, l := range ladders {
+		if last := len(l) - 1; l[last].LastResort {
+			ranks[l[last].Track] = ranks[l[last-1].Track] + 1
+		}
 	}
 	return ranks
 }

@@ -24,6 +24,8 @@ type Rung struct {
 	Resolution string `json:"resolution,omitempty"`
 	// Obstacle is that of its Finding.
 	Obstacle string `json:"obstacle,omitempty"`
+	// LastResort is set only for the last rung of a ladder.
+	LastResort bool `json:"last_resort,omitempty"`
 }
 
 // Finding is what reading all of a rendition's chunks has shown. Package mix makes them.
@@ -85,7 +87,20 @@ func (m *Manifest) Ladders() (ladders []Ladder) {
 			ladders = append(ladders, Ladder{rung})
 		}
 	}
+	for i := range ladders {
+		ladders[i] = m.withLastResort(ladders[i])
+	}
 	return ladders
+}
+
+// withLastResort ends a ladder with its last resort, if it has one.
+func (m *Manifest) withLastResort(l Ladder) Ladder {
+	for i := range m.Tracks {
+		if t := &m.Tracks[i]; t.LastResortOf != nil && *t.LastResortOf == l[0].Track {
+			return append(l, Rung{Track: i, Playlist: t.Playlist, Bytes: t.Bytes(), LastResort: true})
+		}
+	}
+	return l
 }
 
 // Rendition is a variant that may have a picture, as far as the playlists tell.
@@ -110,7 +125,7 @@ func (m *Manifest) Renditions() (found []Rendition) {
 	for _, v := range variants {
 		track := slices.IndexFunc(m.Tracks, func(t Track) bool { return t.Playlist == v.Path })
 		repeated := slices.ContainsFunc(found, func(r Rendition) bool { return r.Track == track })
-		if v.Role != hls.Variant || track < 0 || repeated {
+		if v.Role != hls.Variant || track < 0 || repeated || m.Tracks[track].LastResortOf != nil {
 			continue
 		}
 		media := m.Playlist(v.Path)

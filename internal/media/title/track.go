@@ -47,6 +47,10 @@ type Track struct {
 	// Share is the publisher's forecast of the fraction of the title's views that play this
 	// track. It is in the manifest, but not in the track's own encoding.
 	Share float64 `cbor:"3,keyasint"`
+	// LastResortOf is set for a last resort, to the position in Manifest.Tracks of the largest rung of its ladder. No entry
+	// playlist and no finding names such a track, so players and earlier releases take it for one that nobody plays.
+	// It is not in the track's own encoding either.
+	LastResortOf *int `cbor:"4,keyasint,omitempty"`
 }
 
 // Bytes adds up the sizes of the chunks.
@@ -60,7 +64,7 @@ func (t *Track) Bytes() (n int64) {
 // Shape gives the sizes and times that planning and fetching work on. It allocates: keep the result.
 func (t *Track) Shape() *chunk.Track {
 	n := len(t.Chunks)
-	shape := &chunk.Track{ID: t.ID, Count: int32(n), Bytes: t.Bytes() / int64(n)}
+	shape := &chunk.Track{ID: t.ID, Count: int32(n), Bytes: t.Bytes() / int64(n), LastResort: t.LastResortOf != nil}
 	sizes, starts := make([]int32, n), make([]float32, n)
 	var elapsed time.Duration
 	for i, c := range t.Chunks {

@@ -81,7 +81,23 @@ func (m *Manifest) Validate() error {
 	if m.File(m.Entry) == nil {
 		return fmt.Errorf("the entry playlist %q is not among the files", m.Entry)
 	}
-	return errors.Join(m.Details.validate(), m.validateFindings())
+	return errors.Join(m.Details.validate(), m.validateFindings(), m.validateLastResorts())
+}
+
+func (m *Manifest) validateLastResorts() error {
+	ended := map[int]bool{}
+	for i := range m.Tracks {
+		lead := m.Tracks[i].LastResortOf
+		if lead == nil {
+			continue
+		}
+		hasFinding := slices.ContainsFunc(m.Findings, func(f Finding) bool { return f.Track == i })
+		if m.isNoLadder([]int{i, *lead}) || m.Tracks[*lead].LastResortOf != nil || ended[*lead] || hasFinding {
+			return fmt.Errorf("track %d can't be the last resort of track %d", i, *lead)
+		}
+		ended[*lead] = true
+	}
+	return nil
 }
 
 func (m *Manifest) validateFindings() error {

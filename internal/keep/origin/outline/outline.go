@@ -17,7 +17,7 @@ import (
 
 // format must rise whenever Of would give another outline of the same manifest, as after a change to
 // mix.Ladders or mix.IsExamined.
-const format = 1
+const format = 2
 
 var errUnfit = errors.New("the saved outline is damaged, or of another format")
 
@@ -68,6 +68,9 @@ func Of(m *title.Manifest) *Outline {
 		}
 		o.Tracks = append(o.Tracks, Track{Track: track.Shape(), Playlist: track.Playlist, Share: track.Share, Largest: i})
 		o.Marks = append(o.Marks, marks)
+		if track.LastResortOf != nil {
+			o.Tracks[i].Largest = *track.LastResortOf
+		}
 	}
 	if len(o.Tracks) == 1 { // Its playlist need not be parsed.
 		return o
