@@ -1,0 +1,76 @@
+package link
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// credit lets the end that dialled stop its sender within half a round trip, where TCP would first fill every lane's buffer.
+// It counts the stream's bytes since the connection began.
+type credit struct {
+	// At the end that dialled: read have been read, and the sender may be ahead of that by so many, or by any if it is 0.
+	// It last heard of that when told had been read.
+	read, ahead, told int64
+	// isDue is set while a record is about to go.
+	isDue bool
+	// At the end that accepted: written have been, and a write waits while that is not below limit. raised tells of a new one.
+	written, limit int64
+	raised         chan struct{}
+}
+
+func newCredit() credit { return credit{limit: math.MaxInt64, raised: make(chan struct{}, 1)} }
+
+// ReadAhead has the end that accepted begin no large write while it is so many bytes ahead of what has been read here. 0 lifts
+// the bound. It does not wait, and does nothing to a sender that doesn't know of lanes. The sender must be reading meanwhile, as
+// net/http does during a request without a body, and must not close the connection behind its last byte.
+func (c *Conn) ReadAhead(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.credit.ahead != int64(bytes) {
+		c.credit.ahead = int64(bytes)
+		c.renewCredit()
+	}
+}
+
+func (c *Conn) countRead(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := &c.credit
+	k.read += int64(bytes)
+	if k.ahead > 0 && k.read-k.told >= k.ahead/2 {
+		c.renewCredit()
+	}
+}
+
+// renewCredit needs the lock.
+func (c *Conn) renewCredit() {
+	if c.knowsLanes && c.dialler != nil && !c.credit.isDue {
+		c.credit.isDue = true
+		go c.sendCredit()
+	}
+}
+
+func (c *Conn) sendCredit() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.mu.Lock()
+	k, limit := &c.credit, int64(math.MaxInt64)
+	if k.ahead > 0 {
+		limit = k.read + k.ahead
+	}
+	k.told, k.isDue = k.read, false
+	c.mu.Unlock()
+	var body token
+	binary.BigEndian.PutUint64(body[:], uint64(limit))
+	_ = c.sendRecord(kindCredit, 0, body) // A failure ends the connection.
+}
+
+func (c *Conn) hearCredit(body []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.credit.limit = int64(binary.BigEndian.Uint64(body))
+	select {
+	case c.credit.raised <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,166 @@
+package link
+
+import (
+	"math"
+	"net"
+	"syscall"
+	"time"
+)
+
+// State is what the kernel knows of the bytes that this end sends. It is zero where that says nothing.
+type State struct {
+	// InFlight counts the bytes that were written and have not arrived, but for a packet on each lane, on which a receiver may
+	// put off its word.
+	InFlight int
+	// LeastTrip and Trip are the shortest round trip and the present one, in seconds.
+	LeastTrip, Trip float64
+	// Unheard is the time since any packet came.
+	Unheard time.Duration
+	// Busy is all the time for which there have been bytes to carry.
+	Busy time.Duration
+}
+
+// A socket is what the kernel last said of a lane.
+type socket struct {
+	State
+	// inFlight also counts what has been written since. unsent is the part that TCP holds back.
+	inFlight, unsent int
+	// TCP lets it have allowed bytes in flight, in packets of so many.
+	allowed, packet int
+	// cramped says that this is what holds bytes back, and that slow start is not about to mend it.
+	cramped bool
+	hasLost bool
+	// quiet is the time since bytes came.
+	quiet time.Duration
+}
+
+// usualPacket stands in until a lane has been looked at. It then has TCP's first window of ten.
+const usualPacket = 1400
+
+func (s *socket) sizes() (allowed, packet int) {
+	if s.packet == 0 {
+		return 10 * usualPacket, usualPacket
+	}
+	return s.allowed, s.packet
+}
+
+// fullness is the round trips that the lane needs for its bytes, so many more, and a next piece.
+func (s *socket) fullness(more int) float64 {
+	allowed, packet := s.sizes()
+	return float64(s.inFlight+more+leastPiece*packet) / float64(max(allowed, 1))
+}
+
+// piece gives a size that fills its packets.
+func (s *socket) piece() int {
+	allowed, packet := s.sizes()
+	packets := min(max(allowed/2/packet, leastPiece), mostPiece/packet)
+	if packets == 0 {
+		return mostPiece
+	}
+	return packets*packet - headerBytes
+}
+
+// Look asks the kernel now.
+func (c *Conn) Look() State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.look(time.Now())
+	return c.state
+}
+
+// Quiet gives the time since bytes last came on any lane, in order or not. It is 0 where the kernel doesn't say.
+func (c *Conn) Quiet() time.Duration {
+	quiet := time.Duration(math.MaxInt64)
+	for _, conn := range c.Lanes() {
+		var s socket
+		onSocket(conn, func(fd int) { s = socketOf(fd) })
+		quiet = min(quiet, s.quiet)
+	}
+	return quiet
+}
+
+// look needs the lock.
+func (c *Conn) look(now time.Time) {
+	var all sight
+	var busier time.Duration
+	var hasLost bool
+	for _, l := range c.lanes {
+		if l == nil || !l.usable {
+			continue
+		}
+		before := l.socket
+		l.look(c.window.size, c.lanes[0].socket.hasLost, len(c.lanes) > 1)
+		s := &l.socket
+		if l.number == 0 {
+			c.state.Unheard, c.state.LeastTrip = s.Unheard, s.LeastTrip
+		}
+		c.state.Unheard = min(c.state.Unheard, s.Unheard)
+		busier, hasLost = max(busier, s.Busy-before.Busy), hasLost || s.hasLost
+		all.add(s, before.inFlight-s.inFlight)
+	}
+	c.state.InFlight, c.state.Trip = all.overdue, all.trip
+	c.state.Busy += busier
+	all.leastTrip = c.state.LeastTrip
+	c.grow(c.window.see(now, all))
+	if hasLost {
+		c.askForAside()
+	}
+}
+
+// look also sets the lane's options. One that loses packets goes over to BBR, which takes no stray loss for congestion. Until then
+// the kernel's choice stands: CUBIC costs a router less, and minds neither jitter nor a round trip that rises.
+func (l *lane) look(window int, pathLoses, isOneOfMany bool) {
+	s := socket{}
+	onSocket(l.Conn, func(fd int) {
+		s = socketOf(fd)
+		if (s.hasLost || pathLoses) && !l.triedBBR {
+			l.triedBBR = true
+			useBBR(fd)
+		}
+		if window > max(l.mayHold, usualUnsent) {
+			l.mayHold = 2 * window
+			allowUnsent(fd, l.mayHold)
+		}
+		if isOneOfMany && !l.widened {
+			l.widened = true
+			widen(fd, l.number > 0)
+		}
+	})
+	l.socket = s
+}
+
+// usualUnsent is what our servers let the kernel hold for a socket, before a write waits.
+const usualUnsent = 128 << 10
+
+func onSocket(conn net.Conn, use func(fd int)) {
+	socket, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return
+	}
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) }) // It fails only if the connection is closed.
+	}
+}
+
+// A sight is what a look has found on all lanes together.
+type sight struct {
+	// overdue is State.InFlight.
+	inFlight, unsent, overdue int
+	// trip is the mean of the lanes' round trips, by the bytes that have just arrived on each.
+	trip, leastTrip, weight float64
+	lanes, cramped          int
+}
+
+func (a *sight) add(s *socket, arrived int) {
+	a.inFlight += s.inFlight
+	a.unsent += s.unsent
+	a.overdue += s.InFlight
+	weight := float64(max(arrived, 1))
+	a.weight += weight
+	a.trip += (s.Trip - a.trip) * weight / a.weight
+	a.lanes++
+	if s.cramped {
+		a.cramped++
+	}
+}

@@ -1,0 +1,62 @@
+package link
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"velmora.example/roadside.git/internal/base/thrift"
+)
+
+func socketOf(fd int) socket {
+	info := thrift.TCPInfo(fd)
+	return socketFrom(&info, thrift.Unacknowledged(fd))
+}
+
+// socketFrom takes the bytes in the send queue, sent or not. tcp_info counts those only from Linux 4.19 on, and an older
+// kernel leaves the fields that it lacks at zero.
+func socketFrom(info *unix.TCPInfo, queued int) socket {
+	if info.State == unix.BPF_TCP_CLOSE { // Its bytes will never arrive, and a write will say so.
+		queued = 0
+	}
+	packet, unsent := int(info.Snd_mss), min(int(info.Notsent_bytes), queued)
+	// Packets behind a lost one have arrived too.
+	sent := max(queued-unsent-int(info.Sacked)*packet, 0)
+	allowed := int(info.Snd_cwnd) * packet
+	if paced := float64(info.Pacing_rate) * float64(info.Rtt) / 1e6; paced > 0 && paced < float64(allowed) { // BBR goes by its pace.
+		allowed = int(paced)
+	}
+	flying := info.Unacked - info.Sacked - info.Lost + info.Retrans
+	return socket{
+		State: State{
+			InFlight:  max(sent-packet, 0) + unsent,
+			LeastTrip: float64(info.Min_rtt) / 1e6, Trip: float64(info.Rtt) / 1e6,
+			Unheard: time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond,
+			Busy:    time.Duration(info.Busy_time) * time.Microsecond,
+		},
+		inFlight: sent + unsent, unsent: unsent, allowed: allowed, packet: packet,
+		cramped: unsent > 0 && flying+info.Snd_cwnd/4 >= info.Snd_cwnd && (info.Snd_cwnd >= info.Snd_ssthresh || info.Ca_state != 0),
+		hasLost: info.Total_retrans > 0, quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
+	}
+}
+
+// useBBR does nothing where the kernel lacks it, or keeps it from this user.
+func useBBR(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") }
+
+// laneBuffer is what a lane's send buffer starts with, as far as the machine allows. Most allow usualMostBuffer.
+const laneBuffer, usualMostBuffer = 1 << 20, 416 << 10
+
+// widen raises a send buffer at once. The kernel does so only when a write has waited, which would hold up the other lanes for a
+// round trip. Before Linux 5.15 the buffer then stays as it is, so there this is done only if it mayStay.
+func widen(fd int, mayStay bool) {
+	free := func() bool { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) == nil }
+	size, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
+	if size < usualMostBuffer && (mayStay || free()) {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, laneBuffer)
+		free()
+	}
+}
+
+func allowUnsent(fd, bytes int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+}

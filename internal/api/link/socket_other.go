@@ -1,0 +1,12 @@
+//go:build !linux
+
+package link
+
+// socketOf knows nothing here. So bytes count as arrived once the socket has taken them, and this end asks for no lanes.
+func socketOf(int) socket { return socket{} }
+
+func widen(int, bool) {}
+
+func useBBR(int) {}
+
+func allowUnsent(int, int) {}

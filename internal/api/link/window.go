@@ -1,0 +1,270 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"velmora.example/roadside.git/internal/base/pause"
+)
+
+// Times are in seconds.
+const (
+	// queueTime of the path's rate may be queued beyond a round trip. A message waits behind them. Less would let the
+	// path run dry between two refills.
+	queueTime = 0.03
+	// RefillEvery is when a process refills all its links together, while that leaves them a round trip and refillMargin.
+	// The kernel has no event for an acknowledgement, so one that is starting is looked at after half a round trip, or soonestLook.
+	RefillEvery               = 20 * time.Millisecond
+	refillMargin, soonestLook = 0.007, 0.001
+	// One on which nothing arrives is looked at less and less often, down to rarestLook.
+	rarestLook = 0.1
+
+	// A window begins at firstWindow. After a Restart it has firstTime of the rate that is expected, if that is less.
+	firstWindow, leastFirst, firstTime = 128 << 10, 16 << 10, 0.015
+	// leastWindow keeps TCP's loss recovery quick.
+	leastWindow, largestWindow = 8 << 10, 64 << 20
+	// A round lasts a round trip and roundMargin, since Wi-Fi sends in bursts of a few milliseconds.
+	roundMargin = 0.008
+	// Arrivals may fall behind by mostSwing and be made up for by a larger window. That is remembered for about swingMemory.
+	mostSwing, swingMemory = 0.1, 2
+	// A rate of rampGain times the best of about peakMemory may well rise further.
+	rampGain, peakMemory, rampRounds = 1.25, 4, 2
+	// A dip is due each dipEvery, or each dipTrips round trips if that is longer.
+	dipEvery, dipTrips = 2, 32
+	// It goes down to dipShare of what the path is thought to hold.
+	dipShare = 0.7
+	// Lanes are added after crampedTime, and get settleTrips to show what they carry. Fewer than fewestLanes are seldom enough.
+	crampedTime, settleTrips, fewestLanes = 0.07, 5, 4
+)
+
+// A window bounds the bytes that are written and have not arrived, to what the path carries in a round trip and queueTime.
+//
+// The hard part is the round trip: our own queue must not count, and a path that has slowed must. The two look alike, so the
+// window times bytes that can have met no queue of ours: the first after a pause, and those of a dip below what the path holds.
+type window struct {
+	size int
+	// These count bytes since the connection began.
+	written, arrived int64
+	// looked is the time of the last look, and heard of the last that found an arrival.
+	looked, heard time.Time
+	// ranDry is set if the last arrival left nothing.
+	ranDry bool
+	// The first large write after a pause came at a time, when mark bytes had been written. It is zero once some of it has arrived.
+	resumed time.Time
+	mark    int64
+
+	// rate is the last round's, and expected the caller's guess or 0, in bytes a second.
+	rate, expected float64
+	// peak is the best rate of late. The window grows fast for so many rounds after each that was far better.
+	peak       float64
+	rampRounds int
+	// trip is the path's round trip without our queue, and lastTrip the kernel's last figure, with it.
+	trip, lastTrip float64
+	// lag is the time by which arrivals are now behind the rate, and swing the most that they have lately made up.
+	lag, swing float64
+	round      round
+	dip        dip
+	// beforeLate is the size before the last round, if that had more of a queue than the window explains. Otherwise it is 0.
+	beforeLate int
+	// cramped is the recent time for which TCP has kept a path without a queue from being filled. New lanes get until settled.
+	cramped float64
+	settled time.Time
+}
+
+// A round is the time over which arrivals size the window.
+type round struct {
+	began time.Time
+	bytes int64
+	// most is the largest flight.
+	most int
+	// filled: the window was full. ranDry: nothing was in flight. sentAll: TCP held nothing back. Each at some look.
+	filled, ranDry, sentAll bool
+	// These are sums over the looks that found an arrival.
+	looks, trip, cramped float64
+}
+
+type dip struct {
+	// size is the window meanwhile, or 0 between two dips.
+	size int
+	// The flight fell to that at a time, when mark bytes had been written.
+	low  time.Time
+	mark int64
+	last time.Time
+}
+
+func newWindow() window { return window{size: firstWindow, rampRounds: rampRounds} }
+
+func (w *window) restart(rate float64) {
+	w.size = int(min(max(rate*firstTime, leastFirst), firstWindow))
+	w.rate, w.peak, w.expected = 0, 0, rate
+	w.rampRounds, w.beforeLate, w.dip.size = rampRounds, 0, 0
+}
+
+func (w *window) inFlight() int { return int(w.written - w.arrived) }
+
+func (w *window) limit() int {
+	if w.dip.size > 0 {
+		return w.dip.size
+	}
+	return w.size
+}
+
+// wrote leaves out a small write, which its receiver may be slow to acknowledge.
+func (w *window) wrote(now time.Time, bytes int) {
+	if bytes >= smallWrite && w.inFlight() < smallWrite && now.Sub(w.heard) > RefillEvery {
+		w.heard, w.resumed, w.mark, w.round, w.lag = now, now, w.written, round{}, 0
+	}
+	w.written += int64(bytes)
+}
+
+func (w *window) lookIsDue(now time.Time) bool {
+	return now.Sub(w.looked) >= RefillEvery/2 || w.inFlight() >= w.limit()
+}
+
+// room gives the most to write at once, or else how long to wait before the next look.
+func (w *window) room(now time.Time) (bytes int, wait time.Duration) {
+	if w.inFlight() < w.limit() {
+		return w.limit() / 2, 0
+	}
+	soonest, quiet := min(max(w.trip/2, soonestLook), RefillEvery.Seconds()), now.Sub(w.heard).Seconds()
+	if w.rampRounds > 0 || w.ranDry || w.dip.size > 0 {
+		return 0, seconds(min(max(quiet/8, soonest/2, soonestLook), rarestLook))
+	}
+	lasts := float64(w.inFlight())/w.rate - w.trip - w.swing - refillMargin
+	return 0, pause.OnGrid(seconds(max(min(max(lasts, soonest), 1.5*RefillEvery.Seconds()), min(quiet/16, rarestLook))), RefillEvery)
+}
+
+// see takes in a look, and gives the number of lanes that would help, or 0.
+func (w *window) see(now time.Time, s sight) (lanes int) {
+	arrived := max(w.written-int64(s.inFlight)-w.arrived, 0)
+	wasFull, before, quiet := w.inFlight() >= w.limit(), w.looked, now.Sub(w.heard).Seconds()
+	w.arrived, w.looked = w.arrived+arrived, now
+	w.followLag(now.Sub(before).Seconds(), arrived, wasFull && s.inFlight > s.unsent)
+	r := &w.round
+	r.filled, r.most = r.filled || wasFull, max(r.most, s.inFlight+int(arrived))
+	if arrived == 0 {
+		return 0
+	}
+	if w.trip == 0 || s.trip > 0 && s.trip <= min(w.trip, w.lastTrip) { // The kernel's mean lags behind one that rises.
+		w.trip = s.trip
+	}
+	if !w.resumed.IsZero() && w.arrived > w.mark {
+		w.trip = max(w.trip, min(before.Sub(w.resumed).Seconds(), 4*s.trip)) // A lost packet takes longer, and isn't in that mean.
+		w.resumed, *r = time.Time{}, round{}
+	}
+	w.heard, w.ranDry, w.lastTrip = now, s.overdue == 0, s.trip
+	if w.ranDry && wasFull && w.dip.size == 0 && (w.rampRounds > 0 || w.trip < queueTime) {
+		w.resize(2 * float64(w.size))
+	}
+	switch {
+	case w.dip.size > 0:
+		w.followDip(now, s)
+		return 0
+	case r.began.IsZero() || quiet > w.trip+queueTime+2*mostSwing: // A pause says nothing of the rate.
+		*r = round{began: now}
+		return 0
+	}
+	r.bytes += arrived
+	r.ranDry, r.sentAll = r.ranDry || w.ranDry, r.sentAll || s.unsent == 0
+	r.looks++
+	r.trip += s.trip
+	r.cramped += float64(s.cramped) / float64(s.lanes)
+	if now.Sub(r.began).Seconds() < max(w.trip+w.swing, min(s.trip, w.trip+2*queueTime))+roundMargin {
+		return 0
+	}
+	return w.endRound(now, s)
+}
+
+// followLag finds the gaps in arrivals that a wandering round trip makes. The path is idle in those, unless the window covers them.
+func (w *window) followLag(passed float64, arrived int64, waitsForPath bool) {
+	w.swing *= math.Exp(-passed / swingMemory)
+	if !waitsForPath || w.rate == 0 || w.dip.size > 0 || !w.resumed.IsZero() {
+		w.lag = 0
+		return
+	}
+	before := w.lag
+	w.lag = min(max(w.lag+passed-float64(arrived)/w.rate, 0), mostSwing)
+	w.swing = max(w.swing, before-w.lag) // A lag that is never made up is only a lower rate.
+}
+
+func (w *window) endRound(now time.Time, s sight) (lanes int) {
+	r := w.round
+	lasted := now.Sub(r.began).Seconds()
+	w.round, w.rate = round{began: now}, float64(r.bytes)/lasted
+	queue := r.trip/r.looks - w.trip - w.swing
+	isClear, isLate := queue < queueTime/2, queue > 1.5*queueTime && float64(r.most) > w.fitting()
+	w.rampRounds = max(w.rampRounds-1, 0)
+	if isClear && (w.rate > rampGain*w.peak || now.Before(w.settled)) {
+		w.rampRounds = rampRounds
+	}
+	w.peak = max(w.peak*math.Exp(-lasted/peakMemory), w.rate)
+	size, fitting := float64(w.size), w.fitting()
+	switch {
+	case isLate && w.beforeLate > 0:
+		w.beginDip(now)
+	case isLate:
+		w.beforeLate = w.size
+		w.resize(fitting)
+	case isClear && w.rampRounds > 0:
+		w.resize(max(size, fitting+2*w.rate*w.trip))
+	case isClear && r.sentAll && r.filled:
+		w.resize(max(size, fitting+w.rate*w.trip/4))
+	case !r.filled || r.ranDry || r.sentAll && queue < queueTime: // The window is not what queues bytes.
+		w.resize(max(size, fitting))
+	default:
+		w.resize(max(fitting, size*(1-lasted/(lasted+4*w.swing))))
+	}
+	if !isLate {
+		w.beforeLate = 0
+	}
+	if w.dip.size == 0 && w.trip > s.leastTrip+queueTime/2 && w.dipIsDue(now) {
+		w.beginDip(now)
+	}
+	if queue+w.swing/2 > queueTime/2 || r.cramped < r.looks/2 || now.Before(w.settled) {
+		w.cramped = max(w.cramped-lasted, 0)
+		return 0
+	}
+	w.cramped += lasted
+	if w.cramped < crampedTime {
+		return 0
+	}
+	w.cramped, w.settled = 0, now.Add(seconds(settleTrips*(w.trip+w.swing+roundMargin)))
+	return max(fewestLanes, 2*s.lanes, int(min(float64(s.lanes)*w.expected/w.rate, mostLanes)))
+}
+
+func (w *window) fitting() float64 { return w.rate * (1.1*w.trip + w.swing + queueTime) }
+
+func (w *window) resize(bytes float64) { w.size = int(min(max(bytes, leastWindow), largestWindow)) }
+
+// dipIsDue goes by the wall clock, so that links which share a queue dip together, and none takes another's bytes for the path.
+func (w *window) dipIsDue(now time.Time) bool {
+	if w.dip.last.IsZero() {
+		w.dip.last = now
+	}
+	every := seconds(dipEvery * math.Exp2(math.Ceil(math.Log2(max(dipTrips*w.trip/dipEvery, 1)))))
+	return now.Truncate(every).After(w.dip.last)
+}
+
+func (w *window) beginDip(now time.Time) {
+	w.dip = dip{size: int(min(max(w.rate*(w.trip+w.swing)*dipShare, leastWindow), float64(w.size))), last: now}
+}
+
+// followDip ends a dip when bytes that were written in it have arrived.
+func (w *window) followDip(now time.Time, s sight) {
+	d := &w.dip
+	switch {
+	case d.low.IsZero() && s.inFlight < d.size:
+		d.low, d.mark = now, w.written
+	case !d.low.IsZero() && (w.arrived > d.mark || w.ranDry):
+		trip := s.trip
+		if w.arrived > d.mark { // The kernel's mean lags behind so few packets.
+			trip = min(trip, now.Sub(d.low).Seconds())
+		}
+		if trip > w.trip+queueTime/2 { // The queue was not ours.
+			w.size = max(w.size, w.beforeLate)
+		}
+		w.trip, w.round, w.dip, w.beforeLate = trip, round{}, dip{last: now}, 0
+	}
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
