@@ -16,10 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/multiplex"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
@@ -47,15 +47,16 @@ type Client struct {
 	// trip is the time that its handshake took.
 	trip time.Duration
 	// successor is a connection to the next access point.
-	successor atomic.Pointer[Client]
-	identity  trust.Identity
-	shunned   bool
-	transport http.RoundTripper
-	watch     watch
-	silent    atomic.Bool
-	socket    atomic.Pointer[watchedConn]
-	carrier   atomic.Pointer[carrier]
-	pulse     atomic.Int64 // as a time.Duration
+	successor    atomic.Pointer[Client]
+	identity     trust.Identity
+	shunned      bool
+	transport    http.RoundTripper
+	watch        watch
+	silent       atomic.Bool
+	socket       atomic.Pointer[watchedConn]
+	carrier      atomic.Pointer[carrier]
+	pulse        atomic.Int64 // as a time.Duration
+	verdictsOwed atomic.Int32
 	// life ends with the connection.
 	life context.Context //nolint:containedctx // No call owns it.
 	end  context.CancelFunc
@@ -93,25 +94,27 @@ func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
 	if dial == nil {
 		dial = wire.Dialer(new(net.Dialer))
 	}
-	raw, err := dial(ctx, "tcp", cfg.Address)
+	lanes, err := link.Dialer(gathering(dial, &c.verdictsOwed))(ctx, "tcp", cfg.Address)
 	if err != nil {
 		return nil, err
 	}
-	socket := &watchedConn{&gatherer{Conn: thrift.Conn(raw)}, &c.watch, c.end}
+	socket := &watchedConn{lanes.(*link.Conn), &c.watch, c.end} //nolint:forcetypeassert // The dialler makes no other.
 	c.socket.Store(socket)
 	c.watch.hear()
 	connected := time.Now()
 	config := cfg.Trust.APTLS("")
 	config.NextProtos = []string{multiplex.Protocol, "h2"}
 	c.identifyBy(config, cfg.Revoked)
-	secure := tls.Client(socket, config)
+	secure := tls.Client(socket, link.Offer(config))
 	err = secure.HandshakeContext(ctx)
 	if err != nil {
 		return nil, err
 	}
 	c.trip = time.Since(connected)
 	if secure.ConnectionState().NegotiatedProtocol == multiplex.Protocol {
-		return multiplex.NewClient(secure), nil
+		calls := multiplex.NewClient(secure)
+		socket.OnAside(calls.ReadAside)
+		return calls, nil
 	}
 	return overHTTP2(ctx, secure, cfg.Address)
 }
@@ -195,7 +198,12 @@ type Delivery struct {
 
 // Chunk returns as soon as the verdict is in. A refusal is an error of type Refusal.
 func (c *Client) Chunk(ctx context.Context, ask Ask) (*Delivery, error) {
+	// If the request or its verdict was lost, a ping or its answer shows TCP so, long before its own timer would.
+	c.verdictsOwed.Add(1)
+	defer c.verdictsOwed.Add(-1)
+	overdue := time.AfterFunc(doubtAfter+c.trip, c.probe)
 	resp, err := c.open(ctx, chunkPath(PathChunks, ask.Request.Chunk), http.Header{headerAsk: {encodeHeader(ask)}}, ask.Request.From)
+	overdue.Stop()
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package apapi
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -9,11 +10,12 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/thrift"
 )
 
 const (
 	// Once gatherAfter bytes have come, the next are read when there are gatherBytes, or after gatherTime. That is
-	// the most that a verdict among them, or a chunk's end, is put off. A larger batch would leave the processor's cache.
+	// the most that a chunk's end is put off. A larger batch would leave the processor's cache.
 	gatherAfter, gatherBytes = 32 << 10, 256 << 10
 	gatherTime               = 15 * time.Millisecond
 )
@@ -22,6 +24,8 @@ const (
 // decrypting and hashing all that it would bring.
 type gatherer struct {
 	net.Conn
+	// inHurry, unless it is nil, reports that no new wait should begin.
+	inHurry func() bool
 	// came counts the bytes since it last gathered, and drained says that the last read left none.
 	came    int
 	drained bool
@@ -29,9 +33,29 @@ type gatherer struct {
 	alarms atomic.Int64
 }
 
+// gathering gives each of a contact's connections a gatherer.
+func gathering(dial wire.DialFunc, verdictsOwed *atomic.Int32) wire.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &gatherer{Conn: thrift.Conn(conn), inHurry: func() bool { return verdictsOwed.Load() > 0 }}, nil
+	}
+}
+
+// SyscallConn implements syscall.Conn.
+func (g *gatherer) SyscallConn() (syscall.RawConn, error) {
+	socket, isSocket := g.Conn.(syscall.Conn)
+	if !isSocket {
+		return nil, errors.ErrUnsupported
+	}
+	return socket.SyscallConn()
+}
+
 func (g *gatherer) Read(p []byte) (n int, err error) {
 	_, isSocket := g.Conn.(syscall.Conn)
-	if isSocket && g.drained && g.came >= gatherAfter {
+	if isSocket && g.drained && g.came >= gatherAfter && (g.inHurry == nil || !g.inHurry()) {
 		n, err = g.gather(p)
 	} else {
 		n, err = g.Conn.Read(p)

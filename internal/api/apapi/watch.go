@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"velmora.example/roadside.git/internal/api/link"
 )
 
 // ErrSilent means that the access point said nothing for Patience while it owed an answer.
@@ -120,13 +122,13 @@ func (w *watch) check() {
 
 // watchedConn counts every byte received as a sign of life, and calls lost once no more can come.
 type watchedConn struct {
-	*gatherer
+	*link.Conn
 	watch *watch
 	lost  func()
 }
 
 func (c watchedConn) Read(p []byte) (int, error) {
-	n, err := c.gatherer.Read(p)
+	n, err := c.Conn.Read(p)
 	if n > 0 {
 		c.watch.hear()
 	}

@@ -22,6 +22,8 @@ type answer struct {
 	bodiless        bool
 	begun, finished bool
 	unsent          frames
+	// headBytes is the length of the head's frame, until that is sent or has data behind it.
+	headBytes       int
 	writing, closed atomic.Bool
 	// credit is the bytes that the client has room for. credited tells of more.
 	credit   atomic.Int64
@@ -39,6 +41,7 @@ func (a *answer) WriteHeader(status int) {
 	if err != nil {
 		a.cancel()
 	}
+	a.headBytes = a.unsent.size()
 }
 
 func (a *answer) Write(p []byte) (written int, err error) {
@@ -55,7 +58,7 @@ func (a *answer) Write(p []byte) (written int, err error) {
 		part := p[written:min(written+room, len(p))]
 		a.credit.Add(-int64(len(part)))
 		a.unsent.add(kindData, a.call, part)
-		written += len(part)
+		written, a.headBytes = written+len(part), 0
 		if a.unsent.size() >= mostPayload {
 			err = a.FlushError()
 		}
@@ -97,6 +100,10 @@ func (a *answer) FlushError() error {
 		a.unsent.drop()
 		return err
 	}
+	if a.headBytes > 0 && a.unsent.size() > 0 {
+		a.server.hurry(a.call, a.unsent.buffer.Bytes()[prefixBytes:a.headBytes])
+	}
+	a.headBytes = 0
 	return a.unsent.send(a.server.Conn)
 }
 

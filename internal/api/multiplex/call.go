@@ -22,7 +22,9 @@ type call struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	answer  *http.Response // nil until its head has come
-	unread  bytes.Buffer
+	// headed is set once it has come in its place, and not only by the aside.
+	headed bool
+	unread bytes.Buffer
 	// room is what is left of a waiting reader's buffer. Bytes go straight there.
 	room []byte
 	// received counts the answer's bytes, and parts those of the request that the server has room for.
@@ -117,7 +119,7 @@ func (c *call) awaitRoom() bool {
 func (c *call) hear(k kind, payload []byte) error {
 	switch k {
 	case kindHead:
-		return c.hearHead(payload)
+		return c.hearHead(payload, false)
 	case kindEnd:
 		return c.hearEnd(payload)
 	case kindReset:
@@ -133,7 +135,7 @@ func (c *call) hear(k kind, payload []byte) error {
 	return nil
 }
 
-func (c *call) hearHead(payload []byte) error {
+func (c *call) hearHead(payload []byte, isCopy bool) error {
 	var head answerHead
 	err := heads.Unmarshal(payload, &head)
 	if err != nil {
@@ -145,8 +147,12 @@ func (c *call) hearHead(payload []byte) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.answer != nil {
+	if c.headed && !isCopy {
 		return errProtocol
+	}
+	c.headed = c.headed || !isCopy
+	if c.answer != nil {
+		return nil
 	}
 	c.answer = &http.Response{
 		StatusCode: head.Status, Status: fmt.Sprint(head.Status, " ", http.StatusText(head.Status)), Proto: Protocol, ProtoMajor: 2,

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 )
 
 // A Client is an http.RoundTripper over one connection. A request's body must have a known length.
@@ -16,6 +17,8 @@ type Client struct {
 	life   context.Context //nolint:containedctx // No call owns it.
 	end    context.CancelCauseFunc
 	places chan struct{}
+	// pathLoses is set once the server has asked for an aside.
+	pathLoses atomic.Bool
 
 	mu    sync.Mutex
 	calls map[uint32]*call
@@ -50,6 +53,9 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 	err = first.addValue(kindRequest, call.number, head)
 	if err == nil {
 		err = first.send(c.conn)
+	}
+	if err == nil && c.pathLoses.Load() { // TCP misses a lone packet after 200 ms, but at once if another comes behind it.
+		err = sendFrame(c.conn, kindMore, 0, nil)
 	}
 	if err != nil {
 		call.finish(err)
@@ -132,14 +138,18 @@ func (c *Client) openCalls() (calls []*call) {
 	return calls
 }
 
+func (c *Client) call(number uint32) *call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.calls[number]
+}
+
 func (c *Client) takeFrame(in *frameReader) error {
 	p, err := in.prefix()
 	if err != nil {
 		return err
 	}
-	c.mu.Lock()
-	open := c.calls[p.call]
-	c.mu.Unlock()
+	open := c.call(p.call)
 	if open == nil { // It is a ping, or its call has been abandoned.
 		return copyFrom(in, p.length, func([]byte) {})
 	}

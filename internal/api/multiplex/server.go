@@ -18,12 +18,15 @@ type Server struct {
 	Handler http.Handler
 	// Alive is called before a ping is answered. It blocks if the program is stuck, which is then silent.
 	Alive func()
+	// Aside, unless it is nil, gives the connection for copies of heads, or nil while there is none.
+	Aside func() net.Conn
 
 	// places has a token for each handler that is running, whether or not its call has been abandoned.
 	places chan struct{}
 	// open counts the calls that neither side has ended. It is never above the client's own count.
 	open   atomic.Int32
 	resets resets
+	aside  asideWriter
 
 	mu       sync.Mutex
 	calls    map[uint32]*answer

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"slices"
 
@@ -30,7 +31,11 @@ func (l Limits) multiplex(ctx context.Context, server *http.Server) {
 //go:noinline
 func callsOf(secure *tls.Conn, handler http.Handler, alive func()) *multiplex.Server {
 	state, address := secure.ConnectionState(), secure.RemoteAddr().String()
-	return &multiplex.Server{Conn: secure, Alive: alive, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	var aside func() net.Conn
+	if has, ok := secure.NetConn().(*conn).Conn.(interface{ Aside() net.Conn }); ok { //nolint:forcetypeassert // The listener makes no other.
+		aside = has.Aside
+	}
+	return &multiplex.Server{Conn: secure, Alive: alive, Aside: aside, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.TLS, r.RemoteAddr = &state, address
 		handler.ServeHTTP(w, r)
 	})}

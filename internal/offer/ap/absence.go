@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // absenceGrid has a crowd's contacts look for their tablets together.
-const absenceGrid = 10 * refillEvery
+const absenceGrid = 10 * link.RefillEvery
 
 // An absence ends a contact's sends once its tablet has fallen silent. A vehicle leaves without a word, and its requests
 // would go on taking airtime and backhaul. By then the tablet has given them up too.
@@ -43,7 +44,7 @@ func (a *absence) forget(s *send) {
 }
 
 func (a *absence) check() {
-	left := apapi.Patience - a.link.state().unheard
+	left := apapi.Patience - a.link.state().Unheard
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if left <= 0 {

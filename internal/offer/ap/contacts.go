@@ -15,8 +15,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/model/bidding"
 )
 
@@ -30,17 +30,18 @@ const (
 	pingsPerSecond = 80
 )
 
+// laneLimits leave descriptors for the callers. OpenWrt's firewall passes 25 new connections a second, joins among them.
+var laneLimits = link.Options{MostLanes: 192, LanesPerSecond: 20}
+
 // A vehicle leaves without closing its connection, which these probes find out in seconds.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: time.Second, Count: 4}
 
-// contacts is a listener that follows each connection, since a tablet's is its time in range.
+// contacts is a listener that follows each connection of a link.Listen, since a tablet's is its time in range.
 type contacts struct {
 	net.Listener
-	sendBuffer int
-	linkRate   float64
-	radioRTT   float64
-	radioBusy  func(tablet string) time.Duration
-	ended      func(tablet bidding.Tablet, enter, leave time.Time)
+	linkRate  float64
+	radioBusy func(tablet string) time.Duration
+	ended     func(tablet bidding.Tablet, enter, leave time.Time)
 	// left is called when a client has no connection any more.
 	left  func(tablet bidding.Tablet, heard time.Time)
 	open  sync.Map // remote address to *contact
@@ -49,7 +50,7 @@ type contacts struct {
 
 type contact struct {
 	net.Conn
-	socket   net.Conn
+	socket   *link.Conn
 	owner    *contacts
 	limiter  *rate.Limiter
 	blobs    *blobAllowance
@@ -70,21 +71,24 @@ type contact struct {
 }
 
 func (cs *contacts) Accept() (net.Conn, error) {
-	conn, err := cs.Listener.Accept()
+	accepted, err := cs.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		// These fail only for a connection that is already gone.
-		_, _ = tcp.SetKeepAliveConfig(keepAlive), tcp.SetWriteBuffer(cs.sendBuffer)
+	conn := accepted.(*link.Conn) //nolint:forcetypeassert // The listener makes no other.
+	if tcp, ok := conn.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(keepAlive) // It fails only for a connection that is already gone.
 	}
 	wire.GiveUpAfter(conn, wire.DefaultStall)
-	c := &contact{Conn: newBatcher(thrift.Conn(conn)), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
+	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.clearance = newClearance()
 	c.blobs = newBlobAllowance(cs.linkRate)
 	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
 	c.nameless = bidding.Tablet(rand.Uint64())
-	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT, cs.radioBusy)
+	c.link = &airlink{path: conn}
+	if cs.radioBusy != nil {
+		c.link.radioBusy = func() time.Duration { return cs.radioBusy(conn.RemoteAddr().String()) }
+	}
 	c.absence.link = c.link
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	cs.count.Add(1)
@@ -114,7 +118,10 @@ func (cs *contacts) tablet(r *http.Request, named bidding.Tablet) bidding.Tablet
 	if c.tablet == 0 {
 		c.tablet = named
 	}
-	c.hasAsked.Do(func() { wire.GiveUpAfter(c.socket, tabletSilence) })
+	c.hasAsked.Do(func() {
+		wire.GiveUpAfter(c.socket, tabletSilence)
+		c.socket.WantAside()
+	})
 	return cmp.Or(c.tablet, c.nameless)
 }
 
@@ -149,7 +156,7 @@ func (cs *contacts) endIfGone(r *http.Request, s *send) (stop func()) {
 func (cs *contacts) airlink(r *http.Request) *airlink {
 	c, open := cs.of(r)
 	if !open { // Nothing can be sent any more.
-		return newAirlink(nil, 0, 0, nil)
+		return &airlink{path: new(link.Conn)}
 	}
 	return c.link
 }
@@ -157,7 +164,7 @@ func (cs *contacts) airlink(r *http.Request) *airlink {
 // delay gives the seconds that a request's connection now spends in queues, there and back.
 func (cs *contacts) delay(r *http.Request) (seconds float64) {
 	state := cs.airlink(r).state()
-	return state.trip - state.leastTrip
+	return state.Trip - state.LeastTrip
 }
 
 // limit answers 429 to a connection that asks too often.
@@ -179,6 +186,9 @@ func (c *contact) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// Aside serves wire.Limits.Serve.
+func (c *contact) Aside() net.Conn { return c.socket.Aside() }
 
 func (c *contact) Close() error {
 	if c.owner.open.CompareAndDelete(c.RemoteAddr().String(), c) {

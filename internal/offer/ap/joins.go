@@ -19,6 +19,14 @@ const (
 	ampleTablets, joinBytes, longestJoinGap = 64, 2e6, 0.5
 )
 
+// socketState is what the kernel knows of a connection.
+type socketState struct {
+	// sinceData is the time since bytes last came, or else since the handshake. Probes of a shut window don't count.
+	sinceData time.Duration
+	// leastTrip and trip are the shortest round trip and the present one, in seconds.
+	leastTrip, trip float64
+}
+
 // joins is a listener that spends the processor only on handshakes that can succeed. It takes one caller at a time,
 // in turn with all other work. The rest wait in the kernel, which costs nothing, and those that wait too long are
 // dropped before any of their bytes is read.

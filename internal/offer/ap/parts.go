@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/diskcall"
@@ -73,10 +74,8 @@ func (d *Daemon) assembleLinks() {
 	d.neighbours = &neighbours{core: d.core, upstream: d.upstream}
 	d.neighbours.connect(&d.guard.Revocations)
 	d.service = newService(d.core)
-	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
 	d.contacts = &contacts{
-		sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT,
-		radioBusy: cfg.RadioBusy, ended: d.upstream.reportContact, left: d.service.noteDeparture,
+		linkRate: cfg.Links.LinkRate, radioBusy: cfg.RadioBusy, ended: d.upstream.reportContact, left: d.service.noteDeparture,
 	}
 	d.uploader = &uploader{core: d.core, contacts: d.contacts, health: d.health}
 	d.uploader.uplink.configure(cfg.Links.BackhaulRate)
@@ -121,7 +120,7 @@ func (d *Daemon) assembleServing() {
 	}
 	shedHandshake := d.metrics.shed.WithLabelValues("handshake").Inc
 	d.handshakes = wire.NewGate(1, joinWait, shedHandshake)
-	d.contacts.Listener = joins{Listener: d.cfg.Listener, handshakes: d.handshakes, shed: shedHandshake, gap: d.sender.joinGap}
+	d.contacts.Listener = link.Listen(joins{Listener: d.cfg.Listener, handshakes: d.handshakes, shed: shedHandshake, gap: d.sender.joinGap}, laneLimits)
 }
 
 func (d *Daemon) assembleControl() {

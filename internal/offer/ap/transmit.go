@@ -58,9 +58,9 @@ func (sr *sender) awaitRoom(ctx context.Context, s *send, reader *reading) (int6
 		if err != nil {
 			return 0, err
 		}
-		room, wait := s.link.room()
+		room, wait := s.link.path.Room()
 		if room > 0 {
-			return room, nil
+			return int64(room), nil
 		}
 		pause.For(ctx, wait)
 		sr.measure(s)
