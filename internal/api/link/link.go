@@ -60,8 +60,9 @@ type lane struct {
 	usable bool
 	socket socket
 	// These are the options that have been set on it.
-	triedBBR, widened bool
-	mayHold           int
+	control control
+	widened bool
+	mayHold int
 	// unread has been taken from the connection, and is not yet due. It lies in buffer. Both are the reader's.
 	unread, buffer []byte
 }

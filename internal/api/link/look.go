@@ -89,7 +89,7 @@ func (c *Conn) look(now time.Time) {
 			continue
 		}
 		before := l.socket
-		l.look(c.window.size, c.lanes[0].socket.hasLost, len(c.lanes) > 1)
+		l.look(&c.window, c.lanes[0].socket.hasLost, len(c.lanes) > 1)
 		s := &l.socket
 		if l.number == 0 {
 			c.state.Unheard, c.state.LeastTrip = s.Unheard, s.LeastTrip
@@ -107,18 +107,17 @@ func (c *Conn) look(now time.Time) {
 	}
 }
 
-// look also sets the lane's options. One that loses packets goes over to BBR, which takes no stray loss for congestion. Until then
-// the kernel's choice stands: CUBIC costs a router less, and minds neither jitter nor a round trip that rises.
-func (l *lane) look(window int, pathLoses, isOneOfMany bool) {
+// look also sets the lane's options.
+func (l *lane) look(w *window, pathLoses, isOneOfMany bool) {
 	s := socket{}
 	onSocket(l.Conn, func(fd int) {
 		s = socketOf(fd)
-		if (s.hasLost || pathLoses) && !l.triedBBR {
-			l.triedBBR = true
-			useBBR(fd)
+		if control := l.control.next(w.trip, s.LeastTrip, pathLoses || s.hasLost); control != l.control {
+			l.control = control
+			useControl(fd, control)
 		}
-		if window > max(l.mayHold, usualUnsent) {
-			l.mayHold = 2 * window
+		if w.size > max(l.mayHold, usualUnsent) {
+			l.mayHold = 2 * w.size
 			allowUnsent(fd, l.mayHold)
 		}
 		if isOneOfMany && !l.widened {
@@ -127,6 +126,32 @@ func (l *lane) look(window int, pathLoses, isOneOfMany bool) {
 		}
 	})
 	l.socket = s
+}
+
+// A control is a lane's congestion control.
+type control uint8
+
+const (
+	// byDefault is the kernel's choice, which is mostly CUBIC. That costs a router least, and doesn't mind jitter.
+	byDefault control = iota
+	// byRate is BBR, which takes no stray loss for congestion. It keeps two of the shortest round trips in flight, and so starves
+	// when the path has grown longer than that.
+	byRate
+	// byLoss is CUBIC or Reno, for such a time.
+	byLoss
+)
+
+// tripSlack, in seconds, keeps a very short round trip's noise from counting as growth.
+const tripSlack = 0.005
+
+func (c control) next(trip, leastTrip float64, pathLoses bool) control {
+	switch {
+	case leastTrip > 0 && trip > 2*leastTrip+tripSlack:
+		return byLoss
+	case pathLoses && (c != byLoss || trip < 1.5*leastTrip+tripSlack):
+		return byRate
+	}
+	return c
 }
 
 // usualUnsent is what our servers let the kernel hold for a socket, before a write waits.
@@ -146,7 +171,7 @@ func onSocket(conn net.Conn, use func(fd int)) {
 // A sight is what a look has found on all lanes together.
 type sight struct {
 	// overdue is State.InFlight.
-	inFlight, unsent, overdue int
+	inFlight, unsent, overdue, allowed int
 	// trip is the mean of the lanes' round trips, by the bytes that have just arrived on each.
 	trip, leastTrip, weight float64
 	lanes, cramped          int
@@ -155,6 +180,8 @@ type sight struct {
 func (a *sight) add(s *socket, arrived int) {
 	a.inFlight += s.inFlight
 	a.unsent += s.unsent
+	allowed, _ := s.sizes()
+	a.allowed += allowed
 	a.overdue += s.InFlight
 	weight := float64(max(arrived, 1))
 	a.weight += weight

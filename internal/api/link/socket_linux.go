@@ -40,8 +40,17 @@ func socketFrom(info *unix.TCPInfo, queued int) socket {
 	}
 }
 
-// useBBR does nothing where the kernel lacks it, or keeps it from this user.
-func useBBR(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") }
+// useControl does nothing where the kernel lacks it, or keeps it from this user. Reno is always there.
+func useControl(fd int, c control) {
+	use := func(name string) bool {
+		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil
+	}
+	if c == byRate {
+		use("bbr")
+	} else if !use("cubic") {
+		use("reno")
+	}
+}
 
 // laneBuffer is what a lane's send buffer starts with, as far as the machine allows. Most allow usualMostBuffer.
 const laneBuffer, usualMostBuffer = 1 << 20, 416 << 10

@@ -7,6 +7,6 @@ func socketOf(int) socket { return socket{} }
 
 func widen(int, bool) {}
 
-func useBBR(int) {}
+func useControl(int, control) {}
 
 func allowUnsent(int, int) {}

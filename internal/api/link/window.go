@@ -33,6 +33,8 @@ const (
 	dipEvery, dipTrips = 2, 32
 	// It goes down to dipShare of what the path is thought to hold.
 	dipShare = 0.7
+	// Where slow start would take longer than slowestStart to reach the rate that is expected, lanes are opened at once.
+	slowestStart = 0.4
 	// Lanes are added after crampedTime, and get settleTrips to show what they carry. Fewer than fewestLanes are seldom enough.
 	crampedTime, settleTrips, fewestLanes = 0.07, 5, 4
 )
@@ -43,10 +45,12 @@ const (
 // window times bytes that can have met no queue of ours: the first after a pause, and those of a dip below what the path holds.
 type window struct {
 	size int
+	// usable is the most that TCP could send before the next look. More would be stuck on a slow lane when quicker ones come.
+	usable int
 	// These count bytes since the connection began.
 	written, arrived int64
 	// looked is the time of the last look, and heard of the last that found an arrival.
-	looked, heard time.Time
+	looked, heard, lastLarge time.Time
 	// ranDry is set if the last arrival left nothing.
 	ranDry bool
 	// The first large write after a pause came at a time, when mark bytes had been written. It is zero once some of it has arrived.
@@ -92,7 +96,9 @@ type dip struct {
 	last time.Time
 }
 
-func newWindow() window { return window{size: firstWindow, rampRounds: rampRounds} }
+func newWindow() window {
+	return window{size: firstWindow, usable: firstWindow, rampRounds: rampRounds}
+}
 
 func (w *window) restart(rate float64) {
 	w.size = int(min(max(rate*firstTime, leastFirst), firstWindow))
@@ -104,15 +110,21 @@ func (w *window) inFlight() int { return int(w.written - w.arrived) }
 
 func (w *window) limit() int {
 	if w.dip.size > 0 {
-		return w.dip.size
+		return min(w.dip.size, w.usable)
 	}
-	return w.size
+	return min(w.size, w.usable)
 }
 
 // wrote leaves out a small write, which its receiver may be slow to acknowledge.
 func (w *window) wrote(now time.Time, bytes int) {
-	if bytes >= smallWrite && w.inFlight() < smallWrite && now.Sub(w.heard) > RefillEvery {
-		w.heard, w.resumed, w.mark, w.round, w.lag = now, now, w.written, round{}, 0
+	if bytes >= smallWrite && w.inFlight() < smallWrite {
+		w.heard, w.resumed, w.mark, w.lag = now, now, w.written, 0
+		if now.Sub(w.lastLarge).Seconds() > w.trip+2*queueTime {
+			w.round = round{}
+		}
+	}
+	if bytes >= smallWrite {
+		w.lastLarge = now
 	}
 	w.written += int64(bytes)
 }
@@ -139,6 +151,7 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	arrived := max(w.written-int64(s.inFlight)-w.arrived, 0)
 	wasFull, before, quiet := w.inFlight() >= w.limit(), w.looked, now.Sub(w.heard).Seconds()
 	w.arrived, w.looked = w.arrived+arrived, now
+	w.usable = max(2*s.allowed+int(w.peak*queueTime), 2*leastFirst)
 	w.followLag(now.Sub(before).Seconds(), arrived, wasFull && s.inFlight > s.unsent)
 	r := &w.round
 	r.filled, r.most = r.filled || wasFull, max(r.most, s.inFlight+int(arrived))
@@ -150,19 +163,22 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	}
 	if !w.resumed.IsZero() && w.arrived > w.mark {
 		w.trip = max(w.trip, min(before.Sub(w.resumed).Seconds(), 4*s.trip)) // A lost packet takes longer, and isn't in that mean.
-		w.resumed, *r = time.Time{}, round{}
+		w.resumed = time.Time{}
+		if w.trip*math.Log2(w.expected*w.trip/float64(s.allowed+1)) > slowestStart {
+			lanes = mostLanes
+		}
 	}
 	w.heard, w.ranDry, w.lastTrip = now, s.overdue == 0, s.trip
-	if w.ranDry && wasFull && w.dip.size == 0 && (w.rampRounds > 0 || w.trip < queueTime) {
-		w.resize(2 * float64(w.size))
+	if wasFull && w.dip.size == 0 {
+		w.open(arrived, s.trip)
 	}
 	switch {
 	case w.dip.size > 0:
 		w.followDip(now, s)
-		return 0
+		return lanes
 	case r.began.IsZero() || quiet > w.trip+queueTime+2*mostSwing: // A pause says nothing of the rate.
 		*r = round{began: now}
-		return 0
+		return lanes
 	}
 	r.bytes += arrived
 	r.ranDry, r.sentAll = r.ranDry || w.ranDry, r.sentAll || s.unsent == 0
@@ -170,9 +186,23 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	r.trip += s.trip
 	r.cramped += float64(s.cramped) / float64(s.lanes)
 	if now.Sub(r.began).Seconds() < max(w.trip+w.swing, min(s.trip, w.trip+2*queueTime))+roundMargin {
-		return 0
+		return lanes
 	}
-	return w.endRound(now, s)
+	return max(lanes, w.endRound(now, s))
+}
+
+// open grows a full window between two rounds' ends, where it plainly keeps the path from being filled.
+func (w *window) open(arrived int64, trip float64) {
+	size, isClear := float64(w.size), w.rampRounds > 0 && trip < w.trip+queueTime/3
+	switch {
+	case w.size > w.usable:
+	case w.ranDry && w.trip < queueTime:
+		w.resize(2 * size)
+	case isClear && size < w.expected*w.trip:
+		w.resize(size + 2*float64(arrived))
+	case isClear && size < w.ceiling():
+		w.resize(size + float64(arrived))
+	}
 }
 
 // followLag finds the gaps in arrivals that a wandering round trip makes. The path is idle in those, unless the window covers them.
@@ -206,7 +236,7 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 		w.beforeLate = w.size
 		w.resize(fitting)
 	case isClear && w.rampRounds > 0:
-		w.resize(max(size, fitting+2*w.rate*w.trip))
+		w.resize(max(size, fitting+w.rate*w.trip))
 	case isClear && r.sentAll && r.filled:
 		w.resize(max(size, fitting+w.rate*w.trip/4))
 	case !r.filled || r.ranDry || r.sentAll && queue < queueTime: // The window is not what queues bytes.
@@ -214,10 +244,13 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 	default:
 		w.resize(max(fitting, size*(1-lasted/(lasted+4*w.swing))))
 	}
+	if !r.ranDry || !r.filled { // What it has gained and not used would come as one burst.
+		w.resize(min(float64(w.size), max(w.ceiling(), firstWindow)))
+	}
 	if !isLate {
 		w.beforeLate = 0
 	}
-	if w.dip.size == 0 && w.trip > s.leastTrip+queueTime/2 && w.dipIsDue(now) {
+	if w.dip.size == 0 && w.rampRounds == 0 && w.trip+w.swing/2 > s.leastTrip+queueTime/2 && w.dipIsDue(now) {
 		w.beginDip(now)
 	}
 	if queue+w.swing/2 > queueTime/2 || r.cramped < r.looks/2 || now.Before(w.settled) {
@@ -233,6 +266,18 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 }
 
 func (w *window) fitting() float64 { return w.rate * (1.1*w.trip + w.swing + queueTime) }
+
+func (w *window) ceiling() float64 {
+	trips := 1.35
+	if w.rampRounds > 0 && (w.expected == 0 || w.peak < w.expected/2 || w.peak > w.expected) {
+		trips = 3
+	}
+	ceiling := w.peak * (trips*w.trip + w.swing + queueTime)
+	if w.rampRounds > 0 {
+		return max(ceiling, w.expected*w.trip)
+	}
+	return ceiling
+}
 
 func (w *window) resize(bytes float64) { w.size = int(min(max(bytes, leastWindow), largestWindow)) }
 
@@ -264,6 +309,7 @@ func (w *window) followDip(now time.Time, s sight) {
 			w.size = max(w.size, w.beforeLate)
 		}
 		w.trip, w.round, w.dip, w.beforeLate = trip, round{}, dip{last: now}, 0
+		w.rampRounds = max(w.rampRounds, 1)
 	}
 }
 
