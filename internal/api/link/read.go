@@ -132,6 +132,10 @@ func (c *Conn) endRecord() error {
 		if next == nil {
 			return errProtocol
 		}
+		if next != r.turn {
+			onSocket(r.turn.Conn, func(fd int) { putOff(fd, true) })
+			onSocket(next.Conn, func(fd int) { putOff(fd, false) })
+		}
 		r.turn = next
 	case h.isOurs() && c.dialler != nil:
 		return c.hear(h.kind(), h.names(), token(r.body))

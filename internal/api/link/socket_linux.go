@@ -52,6 +52,19 @@ func useControl(fd int, c control) {
 	}
 }
 
+// unreadBytes may wait on a lane for its turn.
+const unreadBytes = 256 << 10
+
+// putOff tells the kernel whether a socket's bytes are left unread on purpose. It then makes room for them, wakes nobody, and
+// acknowledges them at once. Otherwise it would take the reader for slow, and hold its word back.
+func putOff(fd int, isPutOff bool) {
+	least := 1
+	if isPutOff {
+		least = unreadBytes
+	}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, least)
+}
+
 // laneBuffer is what a lane's send buffer starts with, as far as the machine allows. Most allow usualMostBuffer.
 const laneBuffer, usualMostBuffer = 1 << 20, 416 << 10
 

@@ -26,7 +26,8 @@ const (
 	// A round lasts a round trip and roundMargin, since Wi-Fi sends in bursts of a few milliseconds.
 	roundMargin = 0.008
 	// Arrivals may fall behind by mostSwing and be made up for by a larger window. That is remembered for about swingMemory.
-	mostSwing, swingMemory = 0.1, 2
+	// The queue covers a short lag anyway. Of a longer one a look sees only a part, which swingGain makes up for.
+	mostSwing, swingMemory, swingGain = 0.07, 2, 1.7
 	// A rate of rampGain times the best of about peakMemory may well rise further.
 	rampGain, peakMemory, rampRounds = 1.25, 4, 2
 	// A dip is due each dipEvery, or each dipTrips round trips if that is longer.
@@ -158,14 +159,17 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	if arrived == 0 {
 		return 0
 	}
-	if w.trip == 0 || s.trip > 0 && s.trip <= min(w.trip, w.lastTrip) { // The kernel's mean lags behind one that rises.
+	if w.trip == 0 || s.trip > 0 && s.trip < min(w.trip, w.lastTrip) { // The kernel's mean lags behind one that rises.
 		w.trip = s.trip
 	}
 	if !w.resumed.IsZero() && w.arrived > w.mark {
-		w.trip = max(w.trip, min(before.Sub(w.resumed).Seconds(), 4*s.trip)) // A lost packet takes longer, and isn't in that mean.
+		// They came between the last two looks. A lost packet takes longer, and isn't in the kernel's mean.
+		took := min(1.25*before.Sub(w.resumed).Seconds(), now.Sub(w.resumed).Seconds(), 4*s.trip)
+		w.trip = max(w.trip, took)
 		w.resumed = time.Time{}
 		if w.trip*math.Log2(w.expected*w.trip/float64(s.allowed+1)) > slowestStart {
 			lanes = mostLanes
+			w.settle(now)
 		}
 	}
 	w.heard, w.ranDry, w.lastTrip = now, s.overdue == 0, s.trip
@@ -176,7 +180,7 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	case w.dip.size > 0:
 		w.followDip(now, s)
 		return lanes
-	case r.began.IsZero() || quiet > w.trip+queueTime+2*mostSwing: // A pause says nothing of the rate.
+	case r.began.IsZero() || quiet > w.trip+queueTime+3*mostSwing: // A pause says nothing of the rate.
 		*r = round{began: now}
 		return lanes
 	}
@@ -214,7 +218,7 @@ func (w *window) followLag(passed float64, arrived int64, waitsForPath bool) {
 	}
 	before := w.lag
 	w.lag = min(max(w.lag+passed-float64(arrived)/w.rate, 0), mostSwing)
-	w.swing = max(w.swing, before-w.lag) // A lag that is never made up is only a lower rate.
+	w.swing = max(w.swing, swingGain*(before-w.lag-queueTime/3)) // A lag that is never made up is only a lower rate.
 }
 
 func (w *window) endRound(now time.Time, s sight) (lanes int) {
@@ -261,8 +265,12 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 	if w.cramped < crampedTime {
 		return 0
 	}
-	w.cramped, w.settled = 0, now.Add(seconds(settleTrips*(w.trip+w.swing+roundMargin)))
+	w.settle(now)
 	return max(fewestLanes, 2*s.lanes, int(min(float64(s.lanes)*w.expected/w.rate, mostLanes)))
+}
+
+func (w *window) settle(now time.Time) {
+	w.cramped, w.settled = 0, now.Add(seconds(settleTrips*(w.trip+w.swing+roundMargin)))
 }
 
 func (w *window) fitting() float64 { return w.rate * (1.1*w.trip + w.swing + queueTime) }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/link"
 )
 
 // queuedRadio takes any number of bytes at once, as a socket does, and delivers them at its rate.
@@ -17,7 +19,17 @@ type queuedRadio struct {
 
 const radioTrip = 0.01
 
-func (r *queuedRadio) state() socketState {
+// Room keeps 40 ms queued. Package link tests the real window.
+func (r *queuedRadio) Room() (int, time.Duration) {
+	if r.Look(); r.queued > r.rate*0.04 {
+		return 0, link.RefillEvery / 4
+	}
+	return max(int(r.rate*0.02), firstPackets), 0
+}
+
+func (r *queuedRadio) Restart(float64) {}
+
+func (r *queuedRadio) Look() link.State {
 	carried := min(r.queued, time.Since(r.at).Seconds()*r.rate)
 	r.queued -= carried
 	if r.queued > 0 {
@@ -29,43 +41,41 @@ func (r *queuedRadio) state() socketState {
 	if carried > 0 {
 		r.arrived = r.at
 	}
-	return socketState{unacknowledged: int(r.queued), leastTrip: radioTrip, unheard: time.Since(r.arrived), busy: r.busy}
+	return link.State{InFlight: int(r.queued), LeastTrip: radioTrip, Trip: radioTrip, Unheard: time.Since(r.arrived), Busy: r.busy}
 }
 
-// feed sends for a while as the daemon does, and gives the sum of the samples and the longest queue in seconds.
-func (r *queuedRadio) feed(l *airlink, d time.Duration) (sum sample, longest float64) {
+// feed sends for a while as the daemon does, and gives the sum of the samples.
+func (r *queuedRadio) feed(l *airlink, d time.Duration) (sum sample) {
 	for start := time.Now(); time.Since(start) < d; {
-		room, wait := l.room()
+		room, wait := r.Room()
 		time.Sleep(wait)
-		r.state()
-		written := int(min(room, largestPiece))
+		r.Look()
+		written := min(room, largestPiece)
 		r.queued += float64(written)
 		l.wrote(written)
 		got := l.look().radio
 		sum.bytes += got.bytes
 		sum.seconds += got.seconds
-		longest = max(longest, r.queued/r.rate)
 	}
-	return sum, longest
+	return sum
 }
 
 func onQueuedRadio() (*queuedRadio, *airlink) {
 	radio := &queuedRadio{at: time.Now()}
-	link := &airlink{state: radio.state, grow: func(int) {}}
+	link := &airlink{path: radio}
 	link.beginTurn(0)
 	return radio, link
 }
 
-func TestAirlinkMeasuresWhatArrivesAndKeepsItsQueueShort(t *testing.T) {
+func TestAirlinkMeasuresWhatArrives(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		radio, link := onQueuedRadio()
 		for _, radio.rate = range []float64{1e6, 4e7, 4e6, 3e5} {
-			first, _ := radio.feed(link, time.Second)
+			first := radio.feed(link, time.Second)
 			require.InEpsilon(t, radio.rate, first.bytes/first.seconds, 0.1, "from the first second")
-			later, queue := radio.feed(link, time.Second)
+			later := radio.feed(link, time.Second)
 			require.InEpsilon(t, radio.rate, later.bytes/later.seconds, 0.02)
-			require.Less(t, queue, 0.08, "at %v bytes a second", radio.rate)
 		}
 	})
 }
@@ -75,12 +85,12 @@ func TestAirlinkCountsSilenceOnlyOnItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		radio, link := onQueuedRadio()
 		link.endTurn()
-		waiting, _ := radio.feed(link, 2*stallLimit)
+		waiting := radio.feed(link, 2*stallLimit)
 		require.Zero(t, waiting)
 		require.False(t, link.stalled())
 
 		link.beginTurn(0)
-		gone, _ := radio.feed(link, stallLimit+quietLimit)
+		gone := radio.feed(link, stallLimit+quietLimit)
 		require.Zero(t, gone.bytes)
 		require.GreaterOrEqual(t, gone.seconds, stallLimit.Seconds())
 		require.True(t, link.stalled())

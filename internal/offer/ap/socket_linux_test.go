@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/link"
 )
 
 // The tests with a shaped radio have no use for this reading, since their radio stands before the socket.
@@ -20,26 +22,26 @@ func TestASocketIsBusyJustWhileItHasBytesToCarry(t *testing.T) {
 	require.NoError(t, err)
 	defer tablet.Close()
 	shipped := newOrigin(t).site(0).contacts
-	door := contacts{Listener: listener, sendBuffer: shipped.sendBuffer, radioRTT: shipped.radioRTT, radioBusy: shipped.radioBusy}
+	door := contacts{Listener: link.Listen(listener, laneLimits), radioBusy: shipped.radioBusy}
 	accepted, err := door.Accept()
 	require.NoError(t, err)
 	c, _ := accepted.(*contact)
-	conn, link := c.socket, c.link
+	conn, air := c.socket, c.link
 	defer conn.Close()
 
 	overTheBuffers := make([]byte, 64<<20)
 	require.NoError(t, conn.SetWriteDeadline(time.Now().Add(while)))
 	written, err := conn.Write(overTheBuffers)
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	whenFull := link.state().busy
+	whenFull := air.state().Busy
 	time.Sleep(while)
-	require.Greater(t, link.state().busy-whenFull, while*9/10)
+	require.Greater(t, air.state().Busy-whenFull, while*9/10)
 
 	_, err = io.CopyN(io.Discard, tablet, int64(written))
 	require.NoError(t, err)
 	eventually(t, func() bool { // The last bytes have yet to be acknowledged.
-		before := link.state().busy
+		before := air.state().Busy
 		time.Sleep(while)
-		return link.state().busy == before
+		return air.state().Busy == before
 	})
 }
