@@ -45,8 +45,10 @@ type Conn struct {
 	token      token
 	window     window
 	state      State
-	credit     credit
-	closed     bool
+	// pathLoses is set once it has lost a packet that met no queue.
+	pathLoses bool
+	credit    credit
+	closed    bool
 	// movedOut is set if the connection was a lane of another, which now has its socket.
 	movedOut                    bool
 	readDeadline, writeDeadline time.Time

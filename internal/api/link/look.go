@@ -29,7 +29,8 @@ type socket struct {
 	allowed, packet int
 	// cramped says that this is what holds bytes back, and that slow start is not about to mend it.
 	cramped bool
-	hasLost bool
+	// resent counts the packets that it has sent again.
+	resent uint32
 	// quiet is the time since bytes came.
 	quiet time.Duration
 }
@@ -53,7 +54,8 @@ func (s *socket) fullness(more int) float64 {
 // piece gives a size that fills its packets.
 func (s *socket) piece() int {
 	allowed, packet := s.sizes()
-	packets := min(max(allowed/2/packet, leastPiece), mostPiece/packet)
+	share := min(pieceTime/s.Trip, 0.5)
+	packets := min(max(int(float64(allowed)*share)/packet, leastPiece), mostPiece/packet)
 	if packets == 0 {
 		return mostPiece
 	}
@@ -89,13 +91,13 @@ func (c *Conn) look(now time.Time) {
 			continue
 		}
 		before := l.socket
-		l.look(&c.window, c.lanes[0].socket.hasLost, len(c.lanes) > 1)
+		l.look(&c.window, c.pathLoses, len(c.lanes) > 1)
 		s := &l.socket
 		if l.number == 0 {
 			c.state.Unheard, c.state.LeastTrip = s.Unheard, s.LeastTrip
 		}
 		c.state.Unheard = min(c.state.Unheard, s.Unheard)
-		busier, hasLost = max(busier, s.Busy-before.Busy), hasLost || s.hasLost
+		busier, hasLost = max(busier, s.Busy-before.Busy), hasLost || s.resent > before.resent
 		all.add(s, before.inFlight-s.inFlight)
 	}
 	c.state.InFlight, c.state.Trip = all.overdue, all.trip
@@ -103,6 +105,7 @@ func (c *Conn) look(now time.Time) {
 	all.leastTrip = c.state.LeastTrip
 	c.grow(c.window.see(now, all))
 	if hasLost {
+		c.pathLoses = c.pathLoses || c.window.isClear(all.trip)
 		c.askForAside()
 	}
 }
@@ -112,7 +115,7 @@ func (l *lane) look(w *window, pathLoses, isOneOfMany bool) {
 	s := socket{}
 	onSocket(l.Conn, func(fd int) {
 		s = socketOf(fd)
-		if control := l.control.next(w.trip, s.LeastTrip, pathLoses || s.hasLost); control != l.control {
+		if control := l.control.next(w.trip, s.LeastTrip, pathLoses); control != l.control {
 			l.control = control
 			useControl(fd, control)
 		}
@@ -132,8 +135,8 @@ func (l *lane) look(w *window, pathLoses, isOneOfMany bool) {
 type control uint8
 
 const (
-	// byDefault is the kernel's choice, which is mostly CUBIC. That costs a router least, and doesn't mind jitter.
-	byDefault control = iota
+	// A lane begins with the kernel's choice, which is mostly CUBIC. That costs a router least, and doesn't mind jitter.
+	_ control = iota
 	// byRate is BBR, which takes no stray loss for congestion. It keeps two of the shortest round trips in flight, and so starves
 	// when the path has grown longer than that.
 	byRate

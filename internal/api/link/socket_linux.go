@@ -36,7 +36,7 @@ func socketFrom(info *unix.TCPInfo, queued int) socket {
 		},
 		inFlight: sent + unsent, unsent: unsent, allowed: allowed, packet: packet,
 		cramped: unsent > 0 && flying+info.Snd_cwnd/4 >= info.Snd_cwnd && (info.Snd_cwnd >= info.Snd_ssthresh || info.Ca_state != 0),
-		hasLost: info.Total_retrans > 0, quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
+		resent:  info.Total_retrans, quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
 	}
 }
 

@@ -153,7 +153,7 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	wasFull, before, quiet := w.inFlight() >= w.limit(), w.looked, now.Sub(w.heard).Seconds()
 	w.arrived, w.looked = w.arrived+arrived, now
 	w.usable = max(2*s.allowed+int(w.peak*queueTime), 2*leastFirst)
-	w.followLag(now.Sub(before).Seconds(), arrived, wasFull && s.inFlight > s.unsent)
+	w.followLag(now.Sub(before).Seconds(), arrived, wasFull && s.inFlight > s.unsent, s.trip)
 	r := &w.round
 	r.filled, r.most = r.filled || wasFull, max(r.most, s.inFlight+int(arrived))
 	if arrived == 0 {
@@ -210,7 +210,7 @@ func (w *window) open(arrived int64, trip float64) {
 }
 
 // followLag finds the gaps in arrivals that a wandering round trip makes. The path is idle in those, unless the window covers them.
-func (w *window) followLag(passed float64, arrived int64, waitsForPath bool) {
+func (w *window) followLag(passed float64, arrived int64, waitsForPath bool, trip float64) {
 	w.swing *= math.Exp(-passed / swingMemory)
 	if !waitsForPath || w.rate == 0 || w.dip.size > 0 || !w.resumed.IsZero() {
 		w.lag = 0
@@ -218,7 +218,8 @@ func (w *window) followLag(passed float64, arrived int64, waitsForPath bool) {
 	}
 	before := w.lag
 	w.lag = min(max(w.lag+passed-float64(arrived)/w.rate, 0), mostSwing)
-	w.swing = max(w.swing, swingGain*(before-w.lag-queueTime/3)) // A lag that is never made up is only a lower rate.
+	// A lag that is never made up is only a lower rate, and one in which the round trip stays short is only TCP's bursts.
+	w.swing = max(w.swing, min(swingGain*(before-w.lag-queueTime/3), max(trip, w.lastTrip)-w.trip, mostSwing))
 }
 
 func (w *window) endRound(now time.Time, s sight) (lanes int) {
@@ -226,7 +227,7 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 	lasted := now.Sub(r.began).Seconds()
 	w.round, w.rate = round{began: now}, float64(r.bytes)/lasted
 	queue := r.trip/r.looks - w.trip - w.swing
-	isClear, isLate := queue < queueTime/2, queue > 1.5*queueTime && float64(r.most) > w.fitting()
+	isClear, isLate := w.isClear(r.trip/r.looks), queue > 1.5*queueTime && float64(r.most) > w.fitting()
 	w.rampRounds = max(w.rampRounds-1, 0)
 	if isClear && (w.rate > rampGain*w.peak || now.Before(w.settled)) {
 		w.rampRounds = rampRounds
@@ -268,6 +269,9 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 	w.settle(now)
 	return max(fewestLanes, 2*s.lanes, int(min(float64(s.lanes)*w.expected/w.rate, mostLanes)))
 }
+
+// isClear reports a round trip that shows no queue to speak of.
+func (w *window) isClear(trip float64) bool { return trip < w.trip+w.swing+queueTime/2 }
 
 func (w *window) settle(now time.Time) {
 	w.cramped, w.settled = 0, now.Add(seconds(settleTrips*(w.trip+w.swing+roundMargin)))

@@ -16,7 +16,9 @@ const (
 	smallWrite = 2 << 10
 	// bulkAfter bytes, a connection has more than a handshake and short answers.
 	bulkAfter = 8 << 10
-	// A piece is half of what its lane may have in flight, within these bounds in packets and bytes.
+	// A piece is what its lane carries in pieceTime seconds or half a round trip, within these bounds in packets and bytes.
+	// The stream waits for each, so a longer one would hold up what the other lanes have brought.
+	pieceTime             = 0.015
 	leastPiece, mostPiece = 2, 48 << 10
 )
 
