@@ -33,6 +33,7 @@ type publishFlags struct {
 	ignored      []string
 	asJSON       bool
 	addRungs     bool
+	lastResort   bool
 	newVersion   bool
 	browsersOnly bool
 	cut          cut.Options
@@ -74,6 +75,7 @@ The exit status is 1 if any title was not published.`,
 	flags.StringArrayVar(&f.ignored, "ignore-column", nil, "the `heading` of another column in a list, which holds no licence date and is left out; repeatable")
 	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
 	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg (default: as before)")
+	flags.BoolVar(&f.lastResort, "last-resort", true, "give a new film a rung of about 190 kbps, with ffmpeg; if given, also add it to a published one, or with =false take it away")
 	flags.BoolVar(&f.cut.Capture, "capture", false, "take videos that stop anywhere, as live recordings do, unless they record a length")
 	flags.BoolVar(&f.cut.IgnoreTrailingBytes, "ignore-trailing-bytes", false, "leave out what follows the end of a video's container")
 	flags.BoolVar(&f.cut.DropLateFrames, "drop-late-frames", false, "leave out the frames and sound whose time has passed, where a video's clock goes back")
@@ -141,19 +143,16 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 		return err
 	}
 	defer f.operator.close(cmd.Context(), client)
-	if f.work == "" {
-		cache, err := os.UserCacheDir()
-		if err != nil {
-			return fmt.Errorf("give --work: %w", err)
-		}
-		f.work = filepath.Join(cache, "roadside", "cuts")
+	if f.work, err = workFolder(f.work); err != nil {
+		return err
 	}
 
 	var failures []error
 	published, out := 0, cmd.OutOrStdout()
 	publisher := publish.Publisher{
 		Origin: client, Work: f.work, Progress: printProgress(cmd.ErrOrStderr()),
-		AddRungs: ifGiven(cmd, "add-rungs", f.addRungs), Cut: f.cut, NewVersion: f.newVersion, BrowsersOnly: f.browsersOnly,
+		AddRungs: ifGiven(cmd, "add-rungs", f.addRungs), LastResort: ifGiven(cmd, "last-resort", f.lastResort),
+		Cut: f.cut, NewVersion: f.newVersion, BrowsersOnly: f.browsersOnly,
 	}
 	err = publisher.Release(cmd.Context(), items, func(item publish.Item, r publish.Result, err error) {
 		switch {
@@ -166,6 +165,9 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 			fmt.Fprintf(out, "[%d/%d] %s: version %d, %d chunks, %s, of which %s sent\n",
 				published+1, len(items), r.Name, r.Version, r.Chunks, humanize.Bytes(uint64(r.Bytes)), humanize.Bytes(uint64(r.Sent)))
 			printLadders(out, r.Ladders)
+			if r.NoLastResort != "" {
+				fmt.Fprintf(out, "  no last resort, since %s\n", r.NoLastResort)
+			}
 		}
 		published++
 	})
@@ -173,6 +175,17 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 		failures = append(failures, fmt.Errorf("stopped after %d of %d titles; run the same command to go on: %w", published, len(items), err))
 	}
 	return errors.Join(failures...)
+}
+
+func workFolder(given string) (string, error) {
+	if given != "" {
+		return given, nil
+	}
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", fmt.Errorf("give --work: %w", err)
+	}
+	return filepath.Join(cache, "roadside", "cuts"), nil
 }
 
 func printLadders(w io.Writer, ladders []title.Ladder) {
@@ -188,6 +201,9 @@ func printLadders(w io.Writer, ladders []title.Ladder) {
 			fmt.Fprintf(table, "    %s\t%s\t%s\t%.2f", r.Playlist, r.Resolution, humanize.Bytes(uint64(r.Bytes)), share)
 			if r.Obstacle != "" {
 				fmt.Fprintf(table, "\t%s", r.Obstacle)
+			}
+			if r.LastResort {
+				fmt.Fprint(table, "\tthe last resort")
 			}
 			fmt.Fprintln(table)
 		}

@@ -94,6 +94,9 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	printPassengers(w, &s.Passengers)
 	printCellular(w, &s.Passengers, &s.Cellular)
 	fmt.Fprintf(w, "titles\t%d, of which %d are not yet placed and play from the origin\n", s.Titles, s.Unplaced)
+	for _, lack := range s.NoLastResort {
+		fmt.Fprintf(w, "\tno last resort for %s, since %s\n", lack.Titles.String(), lack.Cause)
+	}
 	if s.Held {
 		fmt.Fprintln(w, "\tchanges are held back until `roadside release start`")
 	}

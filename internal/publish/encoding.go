@@ -116,10 +116,7 @@ var (
 
 func (e *encoding) send(ctx context.Context, a attempt) (Result, error) {
 	dir := filepath.Join(a.Work, e.source.String()+"-checked")
-	unlock, err := lock(dir + ".lock")
-	if errors.Is(err, errWorkInUse) && !pause.For(ctx, askEvery) {
-		return Result{}, ctx.Err()
-	}
+	unlock, err := lockOrPause(ctx, dir+".lock")
 	if err != nil {
 		return Result{}, err
 	}
@@ -254,6 +251,15 @@ func (e *encoding) makeOfSource(ctx context.Context, dir string) error {
 		return err
 	}
 	return os.Rename(unchecked, dir)
+}
+
+// lockOrPause is lock for a caller that tries again at once.
+func lockOrPause(ctx context.Context, path string) (unlock func(), err error) {
+	unlock, err = lock(path)
+	if errors.Is(err, errWorkInUse) && !pause.For(ctx, askEvery) {
+		return nil, ctx.Err()
+	}
+	return unlock, err
 }
 
 // lock takes a lock whose file is there only while it is held, or fails with errWorkInUse.

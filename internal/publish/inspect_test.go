@@ -25,7 +25,7 @@ const (
 
 func runFFmpeg(t testing.TB, dir, arguments string) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-nostdin -v error -y "+arguments)...)
+	command := exec.CommandContext(t.Context(), "ffmpeg", strings.FieldsFunc("-nostdin -v error -y "+arguments, func(r rune) bool { return r == ' ' })...) // A tab is part of an argument.
 	command.Dir = dir
 	out, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", out)

@@ -42,15 +42,20 @@ func (a attempt) checkNothingDropped(draft *title.Manifest) error {
 	if a.unread == nil || a.current != nil && a.current.Content() == draft.Content() {
 		return nil
 	}
+	if a.isUnderItsDigest(draft) {
+		return nil
+	}
+	return sourceError{fmt.Errorf("the origin can't read the title as it is, so its age, series, poster or shares could be lost. "+
+		"Try again, publish just the files and details that it has, or withdraw and purge it first: %w", a.unread)}
+}
+
+// isUnderItsDigest reports whether a draft is the entry's manifest, without reading that.
+func (a attempt) isUnderItsDigest(draft *title.Manifest) bool {
 	same := *draft
 	same.Tracks = slices.Clone(draft.Tracks)
 	same.SetVersion(a.entry.Version)
 	encoded, err := same.Encode()
-	if err != nil || title.Sum(encoded) == a.entry.Manifest {
-		return err
-	}
-	return sourceError{fmt.Errorf("the origin can't read the title as it is, so its age, series, poster or shares could be lost. "+
-		"Try again, publish just the files and details that it has, or withdraw and purge it first: %w", a.unread)}
+	return err == nil && title.Sum(encoded) == a.entry.Manifest
 }
 
 func (a attempt) forecast() float64 {

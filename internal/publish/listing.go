@@ -2,33 +2,14 @@ package publish
 
 import (
 	"fmt"
-	"maps"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
 )
-
-// newRung is a smaller rung that is being added to a package.
-type newRung struct {
-	// name is that of its folder, and of its playlist without the extension. Both are beside the lead's playlist.
-	name          string
-	segments      []newSegment
-	width, height int
-
-	repicturer  container.Repicturer
-	initSection []byte // the last segment's
-}
-
-type newSegment struct {
-	uri  string
-	size int64
-	// initURI is set where the init section changes.
-	initURI string
-}
 
 const rungPrefix = "rung-"
 
@@ -40,10 +21,10 @@ type listing struct {
 	entry, prefix string
 }
 
-func newListing(c *contents, lead *hls.Playlist) listing {
-	l := listing{top: c.tops[0], lead: lead, prefix: rungPrefix}
-	taken := slices.Concat(slices.Collect(maps.Keys(c.sizes)), []string{l.top.Path})
-	for slices.ContainsFunc(taken, func(name string) bool { return strings.HasPrefix(name, l.beside(l.prefix)) }) {
+// newListing lengthens the prefix until no file of the title begins with it.
+func newListing(m *title.Manifest, top, lead *hls.Playlist, prefix string) listing {
+	l := listing{top: top, lead: lead, prefix: prefix}
+	for slices.ContainsFunc(m.Files, func(f title.File) bool { return strings.HasPrefix(f.Path, l.beside(l.prefix)) }) {
 		l.prefix = "x" + l.prefix
 	}
 	l.entry = l.top.Path
@@ -103,7 +84,7 @@ func (l listing) topPlaylist(rungs []*newRung) []byte {
 	}
 	tags := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return !strings.HasPrefix(line, variantTag) })
 	for _, r := range rungs {
-		peak := l.peakBitRate(func(i int) int64 { return r.segments[i].size })
+		peak := l.peakBitRate(func(i int) int64 { return int64(r.segments[i].Size) })
 		for i, v := range variants {
 			if v.Path != l.lead.Path {
 				continue

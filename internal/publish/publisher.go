@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
 )
@@ -38,6 +39,9 @@ type Publisher struct {
 	// top playlist. Turn it on unless the packager can make a ladder. See journal/publishing-a-night.md.
 	// If it is nil, a title has added rungs if it had them before.
 	AddRungs *bool
+	// LastResort says whether titles are to have one. If it is nil, a new film gets one unless the title's was declined before,
+	// and a film that is published already stays as it is.
+	LastResort *bool
 	// Cut settles what video files leave open.
 	Cut cut.Options
 	// BrowsersOnly takes a package whose encryption ExoPlayer can't play.
@@ -192,10 +196,15 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 	if err := a.item.Length.check(pkg.Manifest); err != nil {
 		return Result{}, err
 	}
+	pkg = pkg.withoutLastResorts()
 	if err := pkg.SetShares(a.shares(pkg)); err != nil {
 		return Result{}, sourceError{err}
 	}
-	pkg, err := a.withDetails(pkg)
+	pkg, tidy, err := a.withLastResorts(ctx, pkg)
+	defer tidy()
+	if err == nil {
+		pkg, err = a.withDetails(pkg)
+	}
 	if err == nil {
 		err = a.checkNothingDropped(pkg.Manifest)
 	}
@@ -217,7 +226,7 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 		request := originapi.Commit{Change: change, Licence: a.item.Licence, Forecast: a.forecast(), Source: source, Stamp: a.stamp}
 		return a.Origin.CommitOnce(ctx, pkg.Manifest, request)
 	})
-	result.Ladders = laddersOf(pkg.Manifest)
+	result = result.of(pkg.Manifest)
 	state := result.StateAt(time.Now())
 	wasPurged := a.entry.State == originapi.Unknown && a.entry.Version > 0
 	if err == nil && wasPurged && state != originapi.Live {
@@ -234,12 +243,15 @@ func (a attempt) foundDone(draft *title.Manifest) (Result, error) {
 	if !sameTerms || a.current == nil || a.current.Content() != draft.Content() {
 		return Result{}, errOvertaken
 	}
-	return Result{Title: a.entry, Ladders: laddersOf(a.current)}, nil
+	return Result{Title: a.entry}.of(a.current), nil
 }
 
-func laddersOf(m *title.Manifest) []title.Ladder {
-	if len(m.Findings) == 0 {
-		return nil
+// of adds what a manifest says.
+func (r Result) of(m *title.Manifest) Result {
+	ladders := m.Ladders()
+	r.NoLastResort = mix.Lack(m, ladders)
+	if len(m.Findings) > 0 || len(slices.Concat(ladders...)) > len(ladders) {
+		r.Ladders = ladders
 	}
-	return m.Ladders()
+	return r
 }

@@ -228,7 +228,7 @@ func (r *sharing) unchanged(ctx context.Context, entry originapi.Title) (Result,
 	if m == nil {
 		return Result{}, cmp.Or(err, errNotAtOrigin)
 	}
-	result := Result{Title: entry, Ladders: laddersOf(m)}
+	result := Result{Title: entry}.of(m)
 	if entry.Changes != r.changesBefore[entry.Name] {
 		return result, nil
 	}

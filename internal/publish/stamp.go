@@ -21,6 +21,9 @@ func (p Publisher) stamp(item Item, files *witness) title.Hash {
 	fmt.Fprintf(sum, "%q %s %#v %v %v %s %q\n",
 		item.Name, given(item.Forecast), item.Shares, item.Licence.From, item.Licence.Until, given(p.AddRungs), cut.Recipe)
 	fmt.Fprint(sum, p.Cut.Pauses+item.Length.text)
+	if p.LastResort != nil {
+		fmt.Fprint(sum, "last resort ", *p.LastResort)
+	}
 	if p.NewVersion {
 		fmt.Fprint(sum, "anew by ", version.Current())
 	}

@@ -21,6 +21,8 @@ type Status struct {
 	// These play from the origin.
 	Titles   int `json:"titles"`
 	Unplaced int `json:"unplaced_titles"`
+	// NoLastResort has the titles that need a last resort and have none, by the cause.
+	NoLastResort []Lack `json:"no_last_resort,omitempty"`
 	// Catalogue changes whenever the set of those titles' versions does.
 	Catalogue string `json:"catalogue"`
 	// Held is true while an operator holds new titles back from planning.
@@ -222,6 +224,12 @@ func (t *Named) String() string {
 		return fmt.Sprintf("%s and %d more", listed, t.Count-len(t.Names))
 	}
 	return listed
+}
+
+// Lack is titles that have no last resort for one cause.
+type Lack struct {
+	Cause  string `json:"cause"`
+	Titles Named  `json:"titles"`
 }
 
 // Rollout is the progress of the pending placement.

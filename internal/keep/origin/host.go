@@ -241,6 +241,8 @@ func (s services) Withheld() *Withheld { return s.withheld }
 type Listing struct {
 	originapi.Title
 	Tracks []Track
+	// Lack says why it has no last resort, if it needs one.
+	Lack title.Lack
 	// Unreadable has the IDs of its tracks in place of those, if no node has a good copy of its manifest.
 	Unreadable []chunk.TrackID
 }

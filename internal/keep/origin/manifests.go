@@ -142,7 +142,7 @@ func (m *manifestReader) Catalogue(ctx context.Context) ([]Listing, <-chan struc
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, entry := range titles {
 		if known := m.outlines.InMemory(entry.Manifest); known != nil { // Every status asks, and a goroutine for each title would wait its turn behind the planner.
-			listings[i] = Listing{Title: entry, Tracks: known.Tracks}
+			listings[i] = Listing{Title: entry, Tracks: known.Tracks, Lack: known.Lack}
 			continue
 		}
 		group.Go(func() error {
@@ -155,7 +155,7 @@ func (m *manifestReader) Catalogue(ctx context.Context) ([]Listing, <-chan struc
 			} else if err != nil {
 				return fmt.Errorf("title %q: %w", entry.Name, err)
 			}
-			listings[i] = Listing{Title: entry, Tracks: read.Tracks}
+			listings[i] = Listing{Title: entry, Tracks: read.Tracks, Lack: read.Lack}
 			return nil
 		})
 	}

@@ -154,29 +154,36 @@ func (t track) describeDisplay(s *stream) {
 	s.add("HDR metadata, cropping or projection", others)
 }
 
-// describeAAC reads the descriptors of an esds box (ISO 14496-1, 7.2.6), but for the bit rates.
-func (t track) describeAAC(s *stream) error {
-	const mpeg4Audio, ratesBytes, optionalFields = 0x40, 12, 0xe0
-	entry := t.entries[0].body
-	es := fullBox(find(from(entry, soundEntryBytes), "esds")).descriptor()
+// soundSetup reads the descriptors of an esds box (ISO 14496-1, 7.2.6), but for the bit rates.
+func (t track) soundSetup() (object uint64, setup []byte, isRead bool) {
+	const ratesBytes, optionalFields = 12, 0xe0
+	es := fullBox(find(from(t.entries[0].body, soundEntryBytes), "esds")).descriptor()
 	es.next(2) // its ID
 	plain := es.next(1)&optionalFields == 0
 	decoder := es.descriptor()
-	object := decoder.next(1)
+	object = decoder.next(1)
 	decoder.take(ratesBytes)
 	if decoder.short || !plain {
+		return 0, nil, false
+	}
+	return object, decoder.descriptor().rest, true
+}
+
+func (t track) describeAAC(s *stream) error {
+	const mpeg4Audio = 0x40
+	object, setup, isRead := t.soundSetup()
+	if !isRead {
 		return errors.New("has a sound description that can't be read")
 	}
 	s.add("sound codec", object)
 	if object == mpeg4Audio {
 		var config mpeg4audio.AudioSpecificConfig
-		setup := decoder.descriptor().rest
 		_ = config.Unmarshal(setup) // It only names a difference, which the bytes show in any case.
 		s.add("sample rate", config.SampleRate)
 		s.add("sound channels", config.ChannelConfig)
 		s.add("sound codec", setup)
 	}
-	s.add("sample rate or sound channels", entry[:soundEntryBytes])
+	s.add("sample rate or sound channels", t.entries[0].body[:soundEntryBytes])
 	return nil
 }
 

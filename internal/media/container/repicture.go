@@ -6,39 +6,58 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
-// Picture is one segment's frames in H.264. They are stored in the order that they are shown, and only the first
+// Picture is one segment's frames in H.264 or HEVC. They are stored in the order that they are shown, and only the first
 // is a key frame.
 type Picture struct {
 	// frames has the NAL units of each, from its delimiter on.
 	frames [][][]byte
+	hevc   bool
 }
 
-func kindOfUnit(u []byte) h264.NALUType { return h264.NALUType(u[0] & 0x1f) }
+// unitKinds are a codec's numbers for some NAL units (table 7-1 of both standards).
+type unitKinds struct {
+	delimiter byte
+	// sets has those of the parameter sets, which end with the sequence's and the picture's.
+	sets []byte
+}
+
+func (p Picture) kinds() unitKinds {
+	if p.hevc {
+		return unitKinds{35, []byte{32, 33, 34}}
+	}
+	return unitKinds{9, []byte{7, 8}}
+}
+
+func (p Picture) kindOf(u []byte) byte {
+	if p.hevc {
+		return u[0] >> 1 & 0x3f
+	}
+	return u[0] & 0x1f
+}
 
 // ReadPicture reads a raw stream in which each frame begins with a delimiter.
-func ReadPicture(b []byte) (p Picture, err error) {
+func ReadPicture(b []byte, hevc bool) (Picture, error) {
+	p := Picture{hevc: hevc}
 	for _, u := range splitUnits(b) {
-		if kindOfUnit(u) == h264.NALUTypeAccessUnitDelimiter {
+		if p.kindOf(u) == p.kinds().delimiter {
 			p.frames = append(p.frames, nil)
 		}
 		if len(p.frames) > 0 {
 			p.frames[len(p.frames)-1] = append(p.frames[len(p.frames)-1], u)
 		}
 	}
-	if p.set(h264.NALUTypeSPS) == nil || p.set(h264.NALUTypePPS) == nil {
+	if slices.ContainsFunc(p.kinds().sets, func(kind byte) bool { return p.set(kind) == nil }) {
 		return p, errors.New("the encoder gave no key frame")
 	}
 	return p, nil
 }
 
 // set gives the first unit of a kind, or nil.
-func (p Picture) set(kind h264.NALUType) []byte {
+func (p Picture) set(kind byte) []byte {
 	for _, u := range slices.Concat(p.frames[:min(1, len(p.frames))]...) {
-		if kindOfUnit(u) == kind {
+		if p.kindOf(u) == kind {
 			return u
 		}
 	}
@@ -47,8 +66,23 @@ func (p Picture) set(kind h264.NALUType) []byte {
 
 // Size gives the frames' width and height.
 func (p Picture) Size() (width, height int) {
-	q, _ := readAVCSequence(p.set(h264.NALUTypeSPS)) // Zeros show a damaged one.
-	return q.width, q.height
+	var s stream
+	_ = s.describePicture(p.frames[0], p.hevc) // Zeros show a damaged one.
+	return s.width, s.height
+}
+
+// shownAs gives the picture with what the original's first frame tells a display, such as its HDR metadata, which encoders drop.
+func (p Picture) shownAs(original [][]byte) Picture {
+	isForDisplay := func(u []byte) bool {
+		told := readMessages(readOpening([][]byte{u}, p.hevc).messages)
+		return told[seiMastering]+told[seiLightLevel]+told[seiTransfer]+told[seiOrientation]+told[seiPacking] != ""
+	}
+	messages := slices.DeleteFunc(slices.Clone(original), func(u []byte) bool { return !isForDisplay(u) })
+	first := slices.DeleteFunc(slices.Clone(p.frames[0]), isForDisplay)
+	kinds := p.kinds()
+	afterSets := 1 + slices.IndexFunc(first, func(u []byte) bool { return p.kindOf(u) == kinds.sets[len(kinds.sets)-1] })
+	p.frames = append([][][]byte{slices.Insert(first, afterSets, messages...)}, p.frames[1:]...)
+	return p
 }
 
 func (p Picture) checkCount(frames int) error {
@@ -58,15 +92,15 @@ func (p Picture) checkCount(frames int) error {
 	return nil
 }
 
-// Repicturer gives one rendition's segments, in order, another picture. All else stays as it is: the sound, the
-// tables, the streams' IDs and every timestamp. So the result can be mixed with the original, whoever packaged that.
-type Repicturer struct {
-	// count is the continuity counter of the picture's next MPEG-TS packet.
-	count byte
+// Remaker gives one rendition's segments, in order, another picture or sound. All else stays as it is: the tables, the
+// streams' IDs and every timestamp. So the result can be mixed with the original, whoever packaged that.
+type Remaker struct {
+	// counts has the continuity counter of the next MPEG-TS packet, for each PID that is made again.
+	counts map[uint16]byte
 }
 
-// Segment takes one that is not encrypted.
-func (r *Repicturer) Segment(b []byte, init Init, p Picture) ([]byte, error) {
+// WithPicture takes a segment that is not encrypted.
+func (r *Remaker) WithPicture(b []byte, init Init, p Picture) ([]byte, error) {
 	if Sniff(b) == MP4 {
 		return init.repicture(b, p)
 	}
@@ -135,18 +169,23 @@ func frameTimes(b []byte, pid uint16) (shown, decoded []int64) {
 	return shown, decoded
 }
 
+// paddingPID is that of the packets which fill a stream up to a constant rate.
+const paddingPID = 0x1fff
+
 // packets puts each new frame where the original's begins.
-func (r *Repicturer) packets(b []byte, picture Picture) (out []byte, err error) {
+func (r *Remaker) packets(b []byte, picture Picture) (out []byte, err error) {
 	pid := pictureStream(b)
 	shown, decoded := frameTimes(b, pid)
 	if err := picture.checkCount(len(shown)); err != nil {
 		return nil, err
 	}
+	picture = picture.shownAs(splitUnits(readPacketStreams(b).of(pid).firstPayload()))
 	frame := 0
 	for raw := range slices.Chunk(b, tsPacket) {
 		p := packet(raw)
 		_, isMedia := readUnit(p.payload())
 		switch {
+		case p.stream() == paddingPID:
 		case p.stream() != pid:
 			out = append(out, raw...)
 		case p.startsUnit() && isMedia:
@@ -177,8 +216,11 @@ func (p packet) clockField(key bool) []byte {
 }
 
 // appendUnit cuts a PES packet up. Its first part has the adaptation field, and its last is stuffed.
-func (r *Repicturer) appendUnit(out []byte, pid uint16, field, pes []byte) []byte {
+func (r *Remaker) appendUnit(out []byte, pid uint16, field, pes []byte) []byte {
 	const startFlag, payloadFlag, fieldFlag, room = 0x4000, 0x10, 0x20, tsPacket - tsHeader
+	if r.counts == nil {
+		r.counts = map[uint16]byte{}
+	}
 	for header := startFlag | pid; len(pes) > 0; header = pid {
 		size := min(len(pes), room)
 		if field != nil {
@@ -186,18 +228,18 @@ func (r *Repicturer) appendUnit(out []byte, pid uint16, field, pes []byte) []byt
 		}
 		out = binary.BigEndian.AppendUint16(append(out, tsSync), header)
 		if size == room {
-			out = append(out, payloadFlag|r.count)
+			out = append(out, payloadFlag|r.counts[pid])
 		} else {
 			if field == nil {
 				field = []byte{0}
 			}
 			length := room - 1 - size
-			out = append(out, fieldFlag|payloadFlag|r.count, byte(length))
+			out = append(out, fieldFlag|payloadFlag|r.counts[pid], byte(length))
 			out = append(out, append(field, bytes.Repeat([]byte{0xff}, length)...)[:length]...)
 		}
 		out = append(out, pes[:size]...)
 		pes, field = pes[size:], nil
-		r.count = (r.count + 1) & 0x0f
+		r.counts[pid] = (r.counts[pid] + 1) & 0x0f
 	}
 	return out
 }

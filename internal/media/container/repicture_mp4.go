@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // pictureTrack gives the ID of the first picture, or 0.
@@ -30,6 +28,8 @@ func (i Init) repicture(segment []byte, p Picture) (out []byte, err error) {
 	if err := p.checkCount(len(offsets)); err != nil {
 		return nil, err
 	}
+	first := runs[id][0]
+	p = p.shownAs(i.tracks[id].units(first.data[:first.samples[0].size]))
 	frame := 0
 	return i.rewrite(segment, func(r *run) {
 		if r.track != id {
@@ -41,7 +41,7 @@ func (i Init) repicture(segment []byte, p Picture) (out []byte, err error) {
 		for at := range r.samples {
 			s := &r.samples[at]
 			before := len(r.data)
-			r.data = i.tracks[id].appendFrame(r.data, p.frames[frame])
+			r.data = i.tracks[id].appendFrame(r.data, p, frame)
 			s.size, s.timeOffset = uint64(len(r.data)-before), uint64(offsets[frame])
 			s.flags = otherFlags
 			if frame == 0 {
@@ -71,9 +71,9 @@ func offsetsInOrder(runs []run) (offsets []int64) {
 }
 
 // appendFrame leaves out the parameter sets, which are in the init section.
-func (t track) appendFrame(out []byte, units [][]byte) []byte {
-	for _, u := range units {
-		if kind := kindOfUnit(u); kind != h264.NALUTypeSPS && kind != h264.NALUTypePPS {
+func (t track) appendFrame(out []byte, p Picture, frame int) []byte {
+	for _, u := range p.frames[frame] {
+		if !slices.Contains(p.kinds().sets, p.kindOf(u)) {
 			out = append(append(out, words(nil, uint64(len(u)))[4-t.lengthBytes:]...), u...)
 		}
 	}
@@ -95,7 +95,7 @@ func RepictureInit(section []byte, p Picture) ([]byte, error) {
 	entry := bytes.Clone(t.entries[0].body[:visualEntryBytes])
 	oldWidth, oldHeight := number(entry[sizeAt:][:2]), number(entry[sizeAt+2:][:2])
 	copy(entry[sizeAt:], words(nil, uint64(width<<16|height)))
-	entry = append(entry, replaced(t.entries[0].body[visualEntryBytes:], func([]byte) []byte { return p.setup() }, "avcC")...)
+	entry = append(entry, replaced(replaced(t.entries[0].body[visualEntryBytes:], p.avcSetup, "avcC"), p.hevcSetup, "hvcC")...)
 
 	trak := replaced(t.trak, func(stsd []byte) []byte { return appendBox(bytes.Clone(stsd[:entriesAt]), t.coding, entry) }, "mdia", "minf", "stbl", "stsd")
 	trak = replaced(trak, func(tkhd []byte) []byte {
@@ -113,9 +113,19 @@ func RepictureInit(section []byte, p Picture) ([]byte, error) {
 
 func number(b []byte) uint64 { return (&fields{rest: b}).next(len(b)) }
 
-// setup gives the body of an avcC box, with lengths of 4 bytes (ISO 14496-15, 5.3.3.1).
-func (p Picture) setup() []byte {
-	sps, pps := p.set(h264.NALUTypeSPS), p.set(h264.NALUTypePPS)
+// hevcSetup gives the body of an hvcC box, with the original's profile and formats (ISO 14496-15, 8.3.3.1).
+func (p Picture) hevcSetup(original []byte) []byte {
+	const setsAt, complete = 22, 0x80
+	b := append(bytes.Clone(original[:min(setsAt, len(original))]), byte(len(p.kinds().sets)))
+	for _, kind := range p.kinds().sets {
+		b = append(binary.BigEndian.AppendUint16(append(b, complete|kind, 0, 1), uint16(len(p.set(kind)))), p.set(kind)...)
+	}
+	return b
+}
+
+// avcSetup gives the body of an avcC box, with lengths of 4 bytes (ISO 14496-15, 5.3.3.1).
+func (p Picture) avcSetup([]byte) []byte {
+	sps, pps := p.set(p.kinds().sets[0]), p.set(p.kinds().sets[1])
 	b := slices.Concat([]byte{1}, sps[1:min(4, len(sps))], []byte{0xff, 0xe1})
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(sps))), sps...)
 	return append(binary.BigEndian.AppendUint16(append(b, 1), uint16(len(pps))), pps...)

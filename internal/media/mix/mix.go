@@ -36,6 +36,8 @@ func (t *Title) Variant(position int) *Variant {
 // Variant is a ladder's rungs under one playlist, largest first.
 type Variant struct {
 	rungs []*rung
+	// listed has the rungs but the last resort.
+	listed []*rung
 	// position is that among all of the title's variants.
 	position int
 	speech   speech
@@ -49,7 +51,8 @@ type Variant struct {
 // another kind, such as camera angles.
 func New(m *title.Manifest, ladders []title.Ladder) *Title {
 	t := &Title{top: m.Playlist(m.Entry), rates: map[string]float64{}}
-	if len(ladders) == 0 || !hasOtherVariant(t.top, ladders[0][0].Playlist) || hasAngles(t.top) {
+	hasLastResort := slices.ContainsFunc(m.Tracks, func(t title.Track) bool { return t.LastResortOf != nil })
+	if len(ladders) == 0 || !hasLastResort && !hasOtherVariant(t.top, ladders[0][0].Playlist) || hasAngles(t.top) {
 		return nil
 	}
 	for _, ladder := range ladders {
@@ -81,6 +84,9 @@ func readVariant(m *title.Manifest, ladder title.Ladder) *Variant {
 			return nil
 		}
 		v.rungs = append(v.rungs, r)
+		if !of.LastResort {
+			v.listed = v.rungs
+		}
 		lead := v.rungs[0]
 		sameInits := slices.EqualFunc(media.Segments, lead.media.Segments, func(a, b hls.Segment) bool {
 			return r.inits[a.Init].sum == lead.inits[b.Init].sum

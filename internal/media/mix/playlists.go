@@ -2,6 +2,7 @@ package mix
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -17,7 +18,12 @@ import (
 //
 // Sound or subtitles that are listed only with a smaller rung are offered with its whole ladder, unless they
 // are mixed with what that has.
+//
+// An entry that is a media playlist stays one. A chunk's query is then its variant's, a dot, and its index.
 func (t *Title) Top(query func(variant int) string) []byte {
+	if len(t.top.Segments) > 0 {
+		return t.Variants[0].Playlist(func(index int32) string { return fmt.Sprintf("%s.%d", query(0), index) })
+	}
 	text := t.top.Lines()
 	listings := t.listings(text)
 	offered, leads := map[offer]bool{}, map[int]listing{}
@@ -71,7 +77,7 @@ const captionsAttribute = "CLOSED-CAPTIONS"
 func (t *Title) hasNoCaptions(listings []listing) bool {
 	declares := func(l listing) bool { return strings.Contains(l.tag, captionsAttribute+"=") }
 	mayHave := func(v *Variant) bool {
-		return slices.ContainsFunc(v.rungs, func(r *rung) bool { return !r.finding.NoCaptions })
+		return slices.ContainsFunc(v.listed, func(r *rung) bool { return !r.finding.NoCaptions })
 	}
 	return !slices.ContainsFunc(listings, declares) && !slices.ContainsFunc(t.Variants, mayHave)
 }

@@ -41,7 +41,7 @@ func (t *Title) settleRivals(text []string, dropped map[int]bool, kept []listing
 			dropped[l.tagAt] = slices.ContainsFunc(rivals, isBetter)
 			dropped[l.uriAt] = dropped[l.tagAt]
 		default:
-			rungs := t.Variants[l.variant].rungs
+			rungs := t.Variants[l.variant].listed
 			least := 8 * (t.rates[rungs[len(rungs)-1].media.Path] + t.soundRate(l))
 			text[l.tagAt] = bandwidthAttribute.ReplaceAllString(text[l.tagAt], fmt.Sprintf("${1}%.0f", least))
 		}

@@ -80,18 +80,42 @@ func (e *Examiner) soundLadders() (ladders [][]int) {
 	return slices.DeleteFunc(ladders, func(tracks []int) bool { return len(tracks) < 2 })
 }
 
-// readSounds gives the variants of sound that the findings name.
-func (t *Title) readSounds(m *title.Manifest) {
+// separateSounds gives a ladder for each separate sound, with any last resort. Those that the findings name come first.
+func separateSounds(m *title.Manifest, top *hls.Playlist) (ladders []title.Ladder) {
+	var sounds [][]int
 	for _, f := range m.Findings {
-		for _, tracks := range f.Sounds {
-			var ladder title.Ladder
-			for _, track := range tracks {
-				ladder = append(ladder, title.Rung{Track: track, Playlist: m.Tracks[track].Playlist})
-			}
-			v := readVariant(m, ladder)
-			if v == nil {
-				continue
-			}
+		sounds = append(sounds, f.Sounds...)
+	}
+	for _, a := range top.Alternatives {
+		track := slices.IndexFunc(m.Tracks, func(t title.Track) bool { return t.Playlist == a.Path })
+		if a.Role == hls.Audio && track >= 0 && !slices.Contains(slices.Concat(sounds...), track) && !isPicture(m, top, track) {
+			sounds = append(sounds, []int{track})
+		}
+	}
+	for _, tracks := range sounds {
+		var ladder title.Ladder
+		for _, track := range tracks {
+			ladder = append(ladder, title.Rung{Track: track, Playlist: m.Tracks[track].Playlist})
+		}
+		ladders = append(ladders, m.WithLastResort(ladder))
+	}
+	return ladders
+}
+
+// isPicture tells a variant that is listed as a sound too, since its own chunks have that.
+func isPicture(m *title.Manifest, top *hls.Playlist, track int) bool {
+	isVariant := func(r hls.Rendition) bool { return r.Role == hls.Variant && r.Path == m.Tracks[track].Playlist }
+	return slices.ContainsFunc(top.Renditions, isVariant) &&
+		slices.ContainsFunc(slices.Concat(m.Ladders()...), func(r title.Rung) bool { return r.Track == track })
+}
+
+// readSounds gives a variant to each sound that has several rungs.
+func (t *Title) readSounds(m *title.Manifest) {
+	for _, ladder := range separateSounds(m, t.top) {
+		if len(ladder) == 1 {
+			continue
+		}
+		if v := readVariant(m, ladder); v != nil {
 			v.position = len(t.Variants) + len(t.sounds)
 			t.sounds = append(t.sounds, v)
 		}

@@ -90,11 +90,11 @@ const MagicBytes = len(manifestMagic)
 // IsManifest reports whether a blob that begins with these bytes is a manifest.
 func IsManifest(head []byte) bool { return bytes.HasPrefix(head, []byte(manifestMagic)) }
 
-// Content hashes everything but the version and the findings, which follow from the chunks. The origin
+// Content hashes everything but the version, the lack, and the findings, which follow from the chunks. The origin
 // compares it with the current version's, so that publishing the same package again changes nothing.
 func (m *Manifest) Content() Hash {
 	draft := *m
-	draft.Version, draft.Findings = 0, nil
+	draft.Version, draft.Findings, draft.Lack = 0, nil, ""
 	return Sum(marshal(&draft))
 }
 

@@ -88,13 +88,13 @@ func (m *Manifest) Ladders() (ladders []Ladder) {
 		}
 	}
 	for i := range ladders {
-		ladders[i] = m.withLastResort(ladders[i])
+		ladders[i] = m.WithLastResort(ladders[i])
 	}
 	return ladders
 }
 
-// withLastResort ends a ladder with its last resort, if it has one.
-func (m *Manifest) withLastResort(l Ladder) Ladder {
+// WithLastResort ends a ladder with its last resort, if it has one.
+func (m *Manifest) WithLastResort(l Ladder) Ladder {
 	for i := range m.Tracks {
 		if t := &m.Tracks[i]; t.LastResortOf != nil && *t.LastResortOf == l[0].Track {
 			return append(l, Rung{Track: i, Playlist: t.Playlist, Bytes: t.Bytes(), LastResort: true})

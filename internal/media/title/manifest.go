@@ -21,6 +21,8 @@ type Manifest struct {
 	// examined. A title with one rendition needs none.
 	Findings []Finding `cbor:"6,keyasint,omitempty"`
 	Details  Details   `cbor:"7,keyasint,omitempty"`
+	// Lack is the publisher's word on why a ladder has no last resort.
+	Lack Lack `cbor:"8,keyasint,omitempty"`
 }
 
 // SetVersion turns a draft into the given version, and derives the ID of each track.

@@ -85,6 +85,9 @@ func (m *Manifest) Validate() error {
 }
 
 func (m *Manifest) validateLastResorts() error {
+	if len(m.Lack) > maxLackBytes || strings.ContainsFunc(string(m.Lack), unicode.IsControl) {
+		return fmt.Errorf("the cause of having no last resort is not printable text of up to %d bytes", maxLackBytes)
+	}
 	ended := map[int]bool{}
 	for i := range m.Tracks {
 		lead := m.Tracks[i].LastResortOf

@@ -25,20 +25,21 @@ const (
 	// the mix so that none can, as ffmpeg would, leaves a film in 5.1 about 8 dB quieter than one in stereo.
 	stereo = onItsClock + ",aformat=sample_fmts=dbl:channel_layouts=stereo,alimiter=attack=1:level=0"
 	// onItsClock adds silence or drops samples where a sound strays from its timestamps.
-	onItsClock = "aresample=48000:async=1"
-	lossless   = "-c:a flac -sample_fmt s16"
-	bare       = "-map_metadata -1 -map_chapters -1"
+	onItsClock  = "aresample=48000:async=1"
+	lossless    = "-c:a flac -sample_fmt s16"
+	usualPreset = "veryfast"
+	bare        = "-map_metadata -1 -map_chapters -1"
 )
 
 // x264 gives the same bytes at each run, on any processor, so that publishing again mends a lost chunk. With several
 // threads, its cap on the bit rate goes by how far each of them has got.
-func x264(params ...string) []string {
-	return words("-c:v libx264 -preset veryfast -threads 1 -x264-params %s", strings.Join(append(params, "cpu-independent=1"), ":"))
+func x264(preset string, params ...string) []string {
+	return words("-c:v libx264 -preset %s -threads 1 -x264-params %s", preset, strings.Join(append(params, "cpu-independent=1"), ":"))
 }
 
 // h264 is the coding that every HLS player has, with a key frame at each cut and nowhere else.
 func h264(quality, maxBitRate, bufferBits float64) []string {
-	return append(x264(), words("-pix_fmt yuv420p -crf %.1f -maxrate %.0f -bufsize %.0f "+
+	return append(x264(usualPreset), words("-pix_fmt yuv420p -crf %.1f -maxrate %.0f -bufsize %.0f "+
 		"-force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0 %s", quality, maxBitRate, bufferBits, chunkSeconds, bt709Tags)...)
 }
 

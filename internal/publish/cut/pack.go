@@ -63,7 +63,10 @@ func (r *rung) nextQuality(halvings float64) float64 {
 
 // scale gives the filter that makes the rung's size of the top one's, with a multiple of so many lines.
 func (r *rung) scale(lines int) string {
-	factor := fmt.Sprintf("%f*min(1\\,%d/min(iw\\,ih))", r.side, fullHD)
+	return scaleBy(fmt.Sprintf("%f*min(1\\,%d/min(iw\\,ih))", r.side, fullHD), lines)
+}
+
+func scaleBy(factor string, lines int) string {
 	return fmt.Sprintf("scale=2*ceil(iw*%s/2-0.5):%d*ceil(ih*%[1]s/%[2]d-0.5)", factor, lines)
 }
 

@@ -33,9 +33,15 @@ type Segment struct {
 	Seconds float64
 	// PictureBytes and OtherBytes make up its size.
 	PictureBytes, OtherBytes int
-	// Fresh is set where the picture's coding may differ from the last segment's.
-	Fresh bool
+	// Look is that of its picture, or of an earlier segment's that is coded alike.
+	Look Look
 }
+
+// Look is how a picture is coded. The zero Look stands for no picture.
+type Look struct{ picture stream }
+
+// IsHEVC is false for H.264.
+func (l Look) IsHEVC() bool { return l.picture.Codec == "hevc" }
 
 // input opens the segment, with every frame: an edit list would hide some.
 func (s Segment) input() []string {
@@ -45,53 +51,54 @@ func (s Segment) input() []string {
 	return append(words("-f mpegts"), input(segmentFile)...)
 }
 
-// Shrinker encodes a package's picture for the smaller rungs, one segment after another. Each then has exactly
-// that segment's frames, wherever the packager cut.
-type Shrinker struct {
-	// Dir is a folder for its files.
-	Dir     string
-	picture stream
+func (s Segment) write(dir string) error {
+	return os.WriteFile(filepath.Join(dir, segmentFile), s.Bytes, 0o600)
 }
 
-// Shrink gives raw H.264 for each of SmallerRungs. Its frames are in the order that they are shown, so they can
-// take the original's timestamps, and their coding is the original's in all but size.
-func (s *Shrinker) Shrink(ctx context.Context, segment Segment) (pictures [][]byte, err error) {
-	if err := os.WriteFile(filepath.Join(s.Dir, segmentFile), segment.Bytes, 0o600); err != nil {
-		return nil, err
+// LookAt describes a segment's picture. Like all that take a segment, it needs the folder dir to itself.
+func LookAt(ctx context.Context, dir string, segment Segment) (Look, error) {
+	if err := segment.write(dir); err != nil {
+		return Look{}, err
 	}
-	if segment.Fresh {
-		if err := s.describe(ctx, segment); err != nil {
-			return nil, err
-		}
-	}
-	var jobs []job
-	for _, r := range ladder()[1:] {
-		jobs = append(jobs, ffmpeg(func(int64) {}, words("-y -noautorotate"), segment.input(), s.output(r, segment), words("-f h264 %s", r.name)))
-	}
-	if err := together(ctx, s.Dir, jobs); err != nil {
-		return nil, err
-	}
-	for _, name := range SmallerRungs() {
-		b, err := os.ReadFile(filepath.Join(s.Dir, name))
-		if err != nil {
-			return nil, err
-		}
-		pictures = append(pictures, b)
-	}
-	return pictures, nil
-}
-
-func (s *Shrinker) describe(ctx context.Context, segment Segment) error {
-	d, err := describe(ctx, s.Dir, segment.input())
+	d, err := describe(ctx, dir, segment.input())
 	if err != nil {
-		return err
+		return Look{}, err
 	}
 	at := slices.IndexFunc(d.Streams, func(s stream) bool { return s.Kind == "video" && s.Width > 0 })
 	if at < 0 {
-		return errors.New("it has no picture that can be decoded")
+		return Look{}, errors.New("it has no picture that can be decoded")
 	}
-	s.picture = d.Streams[at]
-	return nil
+	return Look{d.Streams[at]}, nil
+}
+
+// Shrink gives a raw picture for each of SmallerRungs. Each has exactly the segment's frames, wherever the packager cut. They are in the
+// order that they are shown, so they can take the original's timestamps, and their coding is the original's in all but size.
+func Shrink(ctx context.Context, dir string, segment Segment) (pictures [][]byte, err error) {
+	if err := segment.write(dir); err != nil {
+		return nil, err
+	}
+	var jobs []job
+	for _, r := range ladder()[1:] {
+		// The sound stays as it is, so the picture makes up for it, but keeps at least half its own share.
+		whole := float64(segment.PictureBytes + segment.OtherBytes)
+		wanted := max(whole*r.bytes-float64(segment.OtherBytes), float64(segment.PictureBytes)*r.bytes/2)
+		jobs = append(jobs, ffmpeg(func(int64) {}, words("-y -noautorotate"), segment.input(), segment.output(r.scale, wanted, usualPreset), []string{r.name}))
+	}
+	if err := together(ctx, dir, jobs); err != nil {
+		return nil, err
+	}
+	return readEach(dir, SmallerRungs())
+}
+
+func readEach(dir string, names []string) (files [][]byte, err error) {
+	for _, name := range names {
+		b, err := os.ReadFile(filepath.Join(dir, name))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, b)
+	}
+	return files, nil
 }
 
 // x264Profiles has x264's names for the profiles that lack some of its usual tools.
@@ -103,29 +110,34 @@ var (
 	transferOptions = map[string]string{"bt470m": "gamma22", "bt470bg": "gamma28"}
 )
 
-func (s *Shrinker) output(r *rung, segment Segment) []string {
-	p := s.picture
+// x265 has what x264 has by default or is told: the same bytes at each run, closed groups, and parameter sets in the stream.
+const x265 = "-c:v libx265 -f hevc -x265-params aud=1:bframes=0:keyint=-1:scenecut=0:open-gop=0:repeat-headers=1:info=0:pools=none:frame-threads=1:log-level=none"
+
+// output encodes the picture in about so many bytes. Its filter comes of scaleTo, given the multiple of lines that it needs.
+func (s Segment) output(scaleTo func(lines int) string, wanted float64, preset string) []string {
+	p := s.Look.picture
 	fields := p.FieldOrder != "" && p.FieldOrder != "progressive" && p.FieldOrder != "unknown"
-	scale := r.scale(2)
-	arguments := append(x264("aud=1"), words("-map 0:v:0 -fps_mode passthrough -bf 0 -g 100000 -sc_threshold 0")...)
+	scale := scaleTo(2)
+	arguments, profile := append(x264(preset, "aud=1"), words("-f h264 -bf 0 -g 100000 -sc_threshold 0")...), x264Profiles[p.Profile]
+	if s.Look.IsHEVC() {
+		arguments, profile = words("%s -preset %s", x265, usualPreset), ""
+	}
+	arguments = append(arguments, words("-map 0:v:0 -fps_mode passthrough")...)
 	if fields {
-		scale = r.scale(4) + ":interl=1"
+		scale = scaleTo(4) + ":interl=1"
 		arguments = append(arguments, "-flags", "+ildct")
 	}
 	for option, value := range map[string]string{
-		"-profile:v": x264Profiles[p.Profile], "-color_range": p.Range, "-color_primaries": p.Primaries,
+		"-profile:v": profile, "-color_range": p.Range, "-color_primaries": p.Primaries,
 		"-colorspace": cmp.Or(matrixOptions[p.Matrix], p.Matrix), "-color_trc": cmp.Or(transferOptions[p.Transfer], p.Transfer),
 	} {
 		if value != "" && value != "unknown" && value != "reserved" {
 			arguments = append(arguments, option, value)
 		}
 	}
-	// The sound stays as it is, so the picture makes up for it, but keeps at least half its own share.
-	whole := float64(segment.PictureBytes + segment.OtherBytes)
-	wanted := max(whole*r.bytes-float64(segment.OtherBytes), float64(segment.PictureBytes)*r.bytes/2)
-	buffered := segment.Seconds / 2
+	buffered := s.Seconds / 2
 	const leastBitRate = 8e3 // x264 counts in thousands.
-	bitRate := max(leastBitRate, 8*wanted/(segment.Seconds+bufferSpent*buffered))
+	bitRate := max(leastBitRate, 8*wanted/(s.Seconds+bufferSpent*buffered))
 	// The quality is better than those bytes allow for most pictures, so the cap decides the size.
 	return append(arguments, "-vf", scale, "-crf", fmt.Sprint(bestQuality), "-maxrate", fmt.Sprint(int(bitRate)), "-bufsize", fmt.Sprint(int(math.Ceil(bitRate*buffered))))
 }

@@ -24,6 +24,7 @@ type catalogue struct {
 	// unreadable names the titles whose manifests are lost.
 	unreadable []string
 	made       time.Time
+	lacks      lacks
 	// upcoming has the first days that were yet to come, by title.
 	upcoming map[string]time.Time
 	// digest stands for the set of tracks and their ladders, and is 0 for none.
@@ -42,7 +43,7 @@ type trackRef struct {
 
 func newCatalogue(listings []origin.Listing, changed <-chan struct{}, now time.Time) *catalogue {
 	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), upcoming: map[string]time.Time{}, changed: changed}
-	c.made = time.Now()
+	c.made, c.lacks = time.Now(), lacks{}
 	for i := range listings {
 		title := &listings[i]
 		if len(title.Unreadable) > 0 {
@@ -59,6 +60,7 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}, now time.T
 			continue
 		}
 		c.titles = append(c.titles, *title)
+		c.lacks.add(title)
 		if !title.Until.IsZero() && (c.nextEnd.IsZero() || title.Until.Before(c.nextEnd)) {
 			c.nextEnd = title.Until
 		}

@@ -16,8 +16,8 @@ import (
 )
 
 // format must rise whenever Of would give another outline of the same manifest, as after a change to
-// mix.Ladders or mix.IsExamined.
-const format = 2
+// mix.Ladders, mix.Lack or mix.IsExamined.
+const format = 3
 
 var errUnfit = errors.New("the saved outline is damaged, or of another format")
 
@@ -28,7 +28,9 @@ type Outline struct {
 	Marks [][]uint16
 	// Unexamined is set if it has renditions that nobody has compared.
 	Unexamined bool
-	Details    Details
+	// Lack says why it has no last resort, if it needs one.
+	Lack    title.Lack
+	Details Details
 	// Card is the hash of the title's card, or nil.
 	Card *title.Hash
 }
@@ -72,11 +74,10 @@ func Of(m *title.Manifest) *Outline {
 			o.Tracks[i].Largest = *track.LastResortOf
 		}
 	}
-	if len(o.Tracks) == 1 { // Its playlist need not be parsed.
-		return o
-	}
-	o.Unexamined = !mix.IsExamined(m) && len(m.Renditions()) > 1
-	for _, ladder := range mix.Ladders(m) {
+	o.Unexamined = !mix.IsExamined(m) && len(o.Tracks) > 1 && len(m.Renditions()) > 1
+	ladders := mix.Ladders(m)
+	o.Lack = mix.Lack(m, ladders)
+	for _, ladder := range ladders {
 		for _, rung := range ladder {
 			o.Tracks[rung.Track].Largest = ladder[0].Track
 		}
