@@ -24,18 +24,20 @@ import (
 
 var footage = flag.String("footage", "", "a video `file` with sound, to play through the last resort in place of a test picture")
 
-// lastResortForms has how each title is packaged. The first is cut from a video file.
-var lastResortForms = []struct{ name, arguments string }{
-	{"video", ""},
-	{"avc-ts", "-c:v copy"},
-	{"avc-fmp4", "-c:v copy -hls_segment_type fmp4"},
-	{"hevc-ts", asHEVC},
-	{"hevc-fmp4", asHEVC + " -tag:v hvc1 -hls_segment_type fmp4"},
+// lastResortForms has how each title is packaged.
+var lastResortForms = []struct {
+	name, arguments string
+	hasSoundApart   bool
+}{
+	{"avc-ts", "-c:v copy", false},
+	{"avc-fmp4", "-c:v copy -hls_segment_type fmp4", false}, // Video files are cut like this.
+	{"avc-fmp4-apart", "-c:v copy -hls_segment_type fmp4", true},
+	{"hevc-ts", asHEVC, false},
+	{"hevc-fmp4", asHEVC + " -tag:v hvc1 -hls_segment_type fmp4", false},
 }
 
 const (
-	asHEVC = "-c:v libx265 -preset ultrafast -b:v 1200k -x265-params log-level=none:pools=none:open-gop=0:scenecut=0:keyint=40"
-	// A last resort has 240 lines of this film, and no other rung does.
+	asHEVC                        = "-c:v libx265 -preset ultrafast -b:v 1200k -x265-params log-level=none:pools=none:open-gop=0:scenecut=0:keyint=40"
 	footageLines, lastResortLines = 480, 240
 	withSoundApart                = `#EXTM3U
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound",NAME="Sound",DEFAULT=YES,URI="sound.m3u8"
@@ -44,7 +46,7 @@ picture.m3u8
 `
 )
 
-// makeFootage gives the source of each of lastResortForms. Those in fMP4 have their sound apart.
+// makeFootage gives the source of each of lastResortForms.
 func makeFootage(t *testing.T, seconds int) (sources []string) {
 	dir, input := t.TempDir(), "-f lavfi -i testsrc2=s=426x240:r=10,noise=alls=20:allf=t -f lavfi -i sine=sample_rate=48000"
 	if *footage != "" {
@@ -55,14 +57,11 @@ func makeFootage(t *testing.T, seconds int) (sources []string) {
 	for _, f := range lastResortForms {
 		source, common := filepath.Join(dir, f.name), "-i ../video.mp4 -c:a copy -hls_time 4 -hls_playlist_type vod "
 		require.NoError(t, os.Mkdir(source, 0o700))
-		switch {
-		case f.arguments == "":
-			source += ".mp4"
-		case strings.Contains(f.arguments, "fmp4"):
+		if f.hasSoundApart {
 			ffmpeg(t, source, common+f.arguments+" -an picture.m3u8")
 			ffmpeg(t, source, common+"-hls_segment_type fmp4 -hls_fmp4_init_filename sound.mp4 -vn sound.m3u8")
 			require.NoError(t, os.WriteFile(filepath.Join(source, "index.m3u8"), []byte(withSoundApart), 0o600))
-		default:
+		} else {
 			ffmpeg(t, source, common+f.arguments+" index.m3u8")
 		}
 		sources = append(sources, source)
@@ -116,13 +115,12 @@ func requireThereAndBack(t *testing.T, samples []screen.Sample, leg screen.Leg) 
 			shownLines = slices.Compact(append(shownLines, s.Height))
 		}
 	}
-	shown := screen.Ladder{Heights: []int{footageLines}, Pictures: []float64{1}, ChunkS: chunkSeconds}.Judge(samples, []screen.Leg{leg})
+	shown := screen.Ladder{Heights: []int{footageLines, lastResortLines}, Pictures: []float64{1, 0}, ChunkS: chunkSeconds}.Judge(samples, []screen.Leg{leg})
 	t.Log(shown, shownLines)
 	const sampling = 0.4
 	assert.Zero(t, shown.Skipped)
 	assert.Less(t, shown.Stalled, sampling)
 	assert.Greater(t, shown.Played, 35.0)
-	require.Greater(t, len(shownLines), 2)
-	assert.Contains(t, shownLines[1:], lastResortLines)
-	assert.Equal(t, footageLines, shownLines[len(shownLines)-1])
+	require.GreaterOrEqual(t, len(shownLines), 3)
+	assert.Equal(t, []int{footageLines, lastResortLines, footageLines}, shownLines[len(shownLines)-3:])
 }

@@ -16,8 +16,8 @@ import (
 const (
 	// lastResortPixels is 426 by 240. At 140 kbps, a larger picture is all blocks, and a smaller one only blurs.
 	lastResortPixels = 426 * 240
-	// lastResortPreset costs little at that size.
-	lastResortPreset = "medium"
+	// lastResortPreset costs little at that size. It looks further ahead, and so spends more of x264's buffer.
+	lastResortPreset, presetOvershoot = "medium", 1.12
 	// speechBitRate keeps speech clear up to speechCutoff, in one channel or in two that are the same.
 	speechBitRate, speechCutoff = 40e3, 8000
 	// surroundBitRate is for each channel of a sound that has more.
@@ -65,6 +65,9 @@ func (p Passage) within(encoded container.Sound) container.Sound {
 // frame for frame.
 func LastResort(ctx context.Context, dir string, segment Segment, pictureBytes float64, passages []Passage) (picture []byte, sounds []container.Sound, err error) {
 	const pictureName = "picture"
+	if !segment.Look.IsHEVC() {
+		pictureBytes /= presetOvershoot
+	}
 	var inputs, outputs []string
 	count := 0
 	if segment.Look.picture.Width > 0 {
