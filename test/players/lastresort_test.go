@@ -1,12 +1,13 @@
 package players_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -15,11 +16,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/browsertest"
-	"velmora.example/roadside.git/internal/lab/cluster"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/lab/screen"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/mix"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
-	"velmora.example/roadside.git/tablet"
 )
 
 var footage = flag.String("footage", "", "a video `file` with sound, to play through the last resort in place of a test picture")
@@ -69,37 +73,74 @@ func makeFootage(t *testing.T, seconds int) (sources []string) {
 	return sources
 }
 
-func TestPlayersGoIntoTheLastResortAndBackWithNoGap(t *testing.T) {
-	sources := makeFootage(t, 56)
-	city, live := newCity(t, 2, 0.2)
-	town := &town{Drill: startDrill(t, city, live, func(ctx context.Context, c *cluster.Cluster) error {
-		for i, f := range lastResortForms {
-			result, err := publish.Publisher{Origin: c.Operator, Work: t.TempDir()}.Publish(ctx, publish.Item{Name: f.name, Source: sources[i]})
-			require.NoError(t, err)
-			require.Empty(t, result.NoLastResort)
-			t.Log(f.name, result.Ladders)
+// inLastResort has the chunks that come from it: two in a row, and then one alone.
+var inLastResort = []bool{false, true, true, false, true, false, false}
+
+// serveZigzag serves a title as a tablet puts it together, but with the rungs of inLastResort, whatever the link.
+func serveZigzag(t *testing.T, origin *originapi.Client, m *title.Manifest) string {
+	mixed := mix.New(m, mix.Ladders(m))
+	rungAt := func(v *mix.Variant, index int) (int, []byte) {
+		track := v.Tracks()[0]
+		if inLastResort[min(index, len(inLastResort)-1)] {
+			track = v.Tracks()[1]
 		}
-		return nil
-	})}
-	// Only the last resort fits through the middle of the road.
-	r := &road{length: 48 * s, mbps: 4, trace: slices.Concat(slices.Repeat([]float64{4}, 4), slices.Repeat([]float64{0.28}, 24), []float64{12})}
-	page := openPage(t)
+		b, err := origin.Chunk(t.Context(), m.Tracks[track].Chunks[index])
+		assert.NoError(t, err)
+		return track, b
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var position, index int
+		var b []byte
+		switch numbers, _ := fmt.Sscanf(r.URL.RawQuery, "%d.%d", &position, &index); {
+		case numbers == 2:
+			v, splice := mixed.Variant(position), container.Ends{}
+			if index > 0 {
+				track, before := rungAt(v, index-1)
+				splice.First = v.Ends(track, int32(index-1), before).Next
+			}
+			track, own := rungAt(v, index)
+			fitted, err := v.Fit(track, int32(index), own, splice)
+			assert.NoError(t, err)
+			b = fitted
+		case numbers == 1:
+			b = mixed.Variant(position).Playlist(func(index int32) string { return fmt.Sprint(position, ".", index) })
+		case r.URL.Path == "/"+m.Entry:
+			b = mixed.Top(strconv.Itoa)
+		default:
+			b = m.File(r.URL.Path[1:]).Parts[0].Inline
+		}
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		_, _ = w.Write(b) // The player may have gone.
+	}))
+	t.Cleanup(server.Close)
+	return server.URL + "/" + m.Entry
+}
+
+func TestPlayersGoIntoTheLastResortAndBackWithNoGap(t *testing.T) {
+	const ride = 28 * s
+	sources, origin, page := makeFootage(t, 36), origintest.Start(t, 1, nil).Operator, openPage(t)
 	hasHEVC := browsertest.Eval[bool](page, `MediaSource.isTypeSupported('video/mp4; codecs="hvc1.1.6.L93.90"')`)
+	var addresses []string
+	for i, f := range lastResortForms {
+		result, err := publish.Publisher{Origin: origin, Work: t.TempDir()}.Publish(t.Context(), publish.Item{Name: f.name, Source: sources[i]})
+		require.NoError(t, err)
+		require.Empty(t, result.NoLastResort)
+		m, err := origin.Manifest(t.Context(), result.Manifest)
+		require.NoError(t, err)
+		addresses = append(addresses, serveZigzag(t, origin, m))
+	}
 	var riding sync.WaitGroup
-	for _, f := range lastResortForms {
+	for i, f := range lastResortForms {
 		for _, player := range stockPlayers {
 			riding.Go(func() {
 				t.Run(f.name+" "+player, func(t *testing.T) {
 					if strings.HasPrefix(f.name, "hevc") && player != mpv && !hasHEVC {
 						t.Skip("this browser has no HEVC decoder")
 					}
-					v := parkedVehicle(t, r)
-					address := town.throughTablet(t, v, r) + tablet.TitlePath(f.name)
-					v.setOff()
-					leg, playing := screen.Leg{From: unixNow()}, start(t, page, player, address)
-					time.Sleep(r.length)
+					leg, playing := screen.Leg{From: unixNow()}, start(t, page, player, addresses[i])
+					time.Sleep(ride)
 					leg.Until = unixNow()
-					requireThereAndBack(t, playing.finish(), leg)
+					requireZigzag(t, playing.finish(), leg)
 				})
 			})
 			time.Sleep(stagger)
@@ -108,19 +149,15 @@ func TestPlayersGoIntoTheLastResortAndBackWithNoGap(t *testing.T) {
 	riding.Wait()
 }
 
-func requireThereAndBack(t *testing.T, samples []screen.Sample, leg screen.Leg) {
-	var shownLines []int
-	for _, s := range samples {
-		if s.Height != 0 {
-			shownLines = slices.Compact(append(shownLines, s.Height))
-		}
-	}
-	shown := screen.Ladder{Heights: []int{footageLines, lastResortLines}, Pictures: []float64{1, 0}, ChunkS: chunkSeconds}.Judge(samples, []screen.Leg{leg})
-	t.Log(shown, shownLines)
+func requireZigzag(t *testing.T, samples []screen.Sample, leg screen.Leg) {
+	rungs := screen.Ladder{Heights: []int{footageLines, lastResortLines}, Pictures: []float64{1, 0}, ChunkS: chunkSeconds}
+	shown, shownRungs := rungs.Judge(samples, []screen.Leg{leg}), rungs.Rungs(samples)
+	t.Log(shown)
 	const sampling = 0.4
 	assert.Zero(t, shown.Skipped)
 	assert.Less(t, shown.Stalled, sampling)
-	assert.Greater(t, shown.Played, 35.0)
-	require.GreaterOrEqual(t, len(shownLines), 3)
-	assert.Equal(t, []int{footageLines, lastResortLines, footageLines}, shownLines[len(shownLines)-3:])
+	for index, isLow := range inLastResort[:len(inLastResort)-1] {
+		require.Contains(t, shownRungs, int32(index))
+		assert.Equal(t, isLow, shownRungs[int32(index)] == 1, "chunk %d", index)
+	}
 }

@@ -118,21 +118,15 @@ type town struct {
 	used atomic.Int32
 }
 
-func newCity(t testing.TB, aps int, storageGB float64) (*scenario.City, *scenario.Live) {
-	config := citygen.Town()
+// startTown publishes each form as so many titles: ts0, ts1 and so on.
+func startTown(t testing.TB, aps int, storageGB float64, seconds int, titles map[*form]int) *town {
+	config, films := citygen.Town(), t.TempDir()
 	config.APs, config.Titles, config.Chunks, config.ChunkBytes = aps, 1, 2, 3_000_000
 	city, live, err := citygen.Generate(config)
 	require.NoError(t, err)
 	for i := range city.APs {
 		city.APs[i].StorageGB = storageGB
 	}
-	return city, live
-}
-
-// startTown publishes each form as so many titles: ts0, ts1 and so on.
-func startTown(t testing.TB, aps int, storageGB float64, seconds int, titles map[*form]int) *town {
-	city, live := newCity(t, aps, storageGB)
-	films := t.TempDir()
 	publishAll := func(ctx context.Context, c *cluster.Cluster) error {
 		for f, count := range titles {
 			dir := filepath.Join(films, f.name)
