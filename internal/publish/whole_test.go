@@ -103,7 +103,7 @@ func TestAnEncodingMendsItsLostChunks(t *testing.T) {
 			_, err := p.Publish(t.Context(), item)
 			require.NoError(t, err)
 			tracks := origin.titles["film"].Tracks
-			require.Len(t, tracks, 4)
+			require.Len(t, tracks, 5, "four rungs and the last resort")
 			require.True(t, strings.Contains(string(origin.chunks[tracks[3].Chunks[0].Hash]), "threads=1 "), "several threads may agree by chance")
 			clear(origin.chunks)
 			result, err := p.Publish(t.Context(), item)
