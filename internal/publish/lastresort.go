@@ -194,7 +194,6 @@ func lackOf(ctx context.Context, err error) title.Lack {
 	return title.LackSuccess
 }
 
-
 func addLastResort(ctx context.Context, film *Package, want mix.Want, out outFolder, advance func(int64)) (*Package, error) {
 	m, err := newRemaker(film, want.Smallest, out.path("scratch"))
 	if err != nil {

@@ -132,11 +132,12 @@ func TestPlayersGoIntoTheLastResortAndBackWithNoGap(t *testing.T) {
 	var riding sync.WaitGroup
 	for i, f := range lastResortForms {
 		for _, player := range stockPlayers {
+			if strings.HasPrefix(f.name, "hevc") && player != mpv && !hasHEVC {
+				t.Logf("%s is not played in %s: Chromium decodes HEVC only with a graphics card", f.name, player)
+				continue
+			}
 			riding.Go(func() {
 				t.Run(f.name+" "+player, func(t *testing.T) {
-					if strings.HasPrefix(f.name, "hevc") && player != mpv && !hasHEVC {
-						t.Skip("this browser has no HEVC decoder")
-					}
 					leg, playing := screen.Leg{From: unixNow()}, start(t, page, player, addresses[i])
 					time.Sleep(ride)
 					leg.Until = unixNow()
