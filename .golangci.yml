@@ -152,6 +152,13 @@ linters:
           files: ["**/tablet/**", "!$test"]
           deny: *others
           allow: [*base, *scenario, *media, *model, *api, *fetch, *play, velmora.example/roadside.git/tablet]
+        # The tablet's parts are handed what they need. Seats and the server see the engine only through package playback.
+        tablet-parts:
+          files: ["**/tablet/internal/{task,spool,shelf,edition,route,link,meter,withholding,settings,catalog}/**", "!$test"]
+          deny:
+            - {pkg: velmora.example/roadside.git/tablet/internal/playback, desc: what all seats share knows no view}
+            - {pkg: velmora.example/roadside.git/tablet/internal/seat, desc: what all seats share knows no seat}
+            - {pkg: velmora.example/roadside.git/tablet/internal/server, desc: what all seats share knows no player}
         # Decisions, and the simulators that run them, know nothing of sockets and daemons.
         below-the-network:
           files:
@@ -199,7 +206,7 @@ linters:
         path-except: ^(tablet|internal/(api|offer|play|keep/(origin|blob)|rollout/(fleet|console)))/
       - {text: *both, linters: [forbidigo], path: '_test\.go$|/(origin|blob)test/'}
       # but for the files whose calls a guard or a timer covers,
-      - {text: &disk 'diskcall\.Guard', linters: [forbidigo], path: '^(tablet/(shelf|spool)|internal/play/stockdir/stockdir)\.go$'}
+      - {text: &disk 'diskcall\.Guard', linters: [forbidigo], path: '^(tablet/internal/(shelf/shelf|spool/spool)|internal/play/stockdir/stockdir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|origin/(committed|metrics|outline/folder|sidefiles|upstream/cache))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/api/(withhold/(earlier|files)|trust/keeper)\.go$'}
@@ -207,6 +214,6 @@ linters:
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/origin/(member/|outside/mark(file)?\.go$)'}
       # and those that only a start, an operator's tool or a task of their own runs.
       - {text: *disk, linters: [forbidigo], path: '^internal/api/trust/(application|authority|bundle|credential|init|pem|rotate)\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|os_linux)\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|internal/shelf/free_linux)\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/(openness|passes)|ap/(enrol|holders|settings))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|packed/locator|restore|storage|unfinished))\.go$'}

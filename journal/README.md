@@ -233,6 +233,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [third-reading-of-tests](third-reading-of-tests.md) | Fifty planted faults showed where the new tests had less cover |
 | [design-review](design-review.md) | Two readings of the code by strangers |
 | [layout](layout.md) | The folders follow a chunk's way |
+| [tablet-parts](tablet-parts.md) | The tablet is an engine and 13 parts, each with its own lock |
 | [older-programs](older-programs.md) | Programs of the release before the last are refused by what they lack |
 | [new-reader](new-reader.md) | What a new reader stumbled on |
 | [open-bugs](open-bugs.md) | Leads that were seen once or twice, or only read |

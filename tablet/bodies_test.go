@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 // resume completes what a player has, as ExoPlayer does: by a range, or for an encrypted chunk by skipping.
@@ -37,9 +39,7 @@ func (r *rider) resume(address string, had []byte, byRange bool) []byte {
 // awaitIdleViews outlasts the requests' last saves. Their server, unlike a process, does not end with the tablet.
 func (r *rider) awaitIdleViews() {
 	require.Eventually(r.w, func() bool {
-		r.names.mu.Lock()
-		defer r.names.mu.Unlock()
-		return !slices.ContainsFunc(r.names.views, func(v *namedView) bool { return v.requests > 0 })
+		return !slices.ContainsFunc(r.seat.Views.Describe(), func(v seat.ViewInfo) bool { return v.Requests > 0 })
 	}, longEnough, time.Millisecond)
 }
 
@@ -49,27 +49,27 @@ func TestAPlayerThatResumesAfterFillerGetsTheWholeChunk(t *testing.T) {
 			for _, restarts := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s range=%t restart=%t", entry, byRange, restarts), func(t *testing.T) {
 					w := newWorld(t)
-					film, spool, a := w.ladderOf(4*sendPiece, 2, 4), t.TempDir(), w.ap(&fakeAP{})
+					film, spool, a := w.ladderOf(4*server.SendPiece, 2, 4), t.TempDir(), w.ap(&fakeAP{})
 					r := w.rider(withSpool(spool)).goTo(a)
-					r.chunkTimeout = 50 * time.Millisecond
+					r.server.ChunkTimeout = 50 * time.Millisecond
 					variants := w.call(http.MethodGet, r.address()+"/titles/film/"+entry+".m3u8", "").follow(t)
 					address := w.call(http.MethodGet, variants[0], "").follow(t)[0]
 					r.goTo(nil)
 					waiting, hangUp := context.WithCancel(r.limit())
-					had := make([]byte, fillerBytes+100)
+					had := make([]byte, server.FillerBytes+100)
 					_, err := io.ReadFull(w.openAsFFmpeg(waiting, address), had)
 					require.NoError(t, err)
 					hangUp()
 					r.awaitIdleViews()
-					r.chunkTimeout = chunkTimeout
+					r.server.ChunkTimeout = server.ChunkTimeout
 					if restarts {
 						r.halt()
 						r = w.rider(withSpool(spool))
 					}
 
 					b := r.goTo(a).resume(address, had, byRange)
-					for bytes.HasPrefix(b, had[:fillerBytes]) {
-						b = b[fillerBytes:]
+					for bytes.HasPrefix(b, had[:server.FillerBytes]) {
+						b = b[server.FillerBytes:]
 					}
 					require.True(t, slices.ContainsFunc(film.Manifest.Tracks, func(track title.Track) bool { return track.Chunks[0].Verify(b) == nil }))
 				})
@@ -99,7 +99,7 @@ func TestAChunkThatWasBegunStaysInItsRung(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			film := w.ladderOf(4*sendPiece, 10, 4)
+			film := w.ladderOf(4*server.SendPiece, 10, 4)
 			smallest, largest := film.Manifest.Tracks[0].Chunks[0], film.Manifest.Tracks[2].Chunks[0]
 			w.sendOnly(film.Manifest.Tracks[0].Chunks[:1])
 			r := w.rider(withSpool(t.TempDir()), withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 0.1 })

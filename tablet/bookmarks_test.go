@@ -7,31 +7,34 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/tablet/internal/seat"
 )
 
 func TestAClearedHistoryIsSavedOnceTheDiskTakesIt(t *testing.T) {
 	w, spool := newWorld(t), t.TempDir()
 	r := w.rider(withSpool(spool))
-	bookmarks, file := r.address()+"/bookmarks", filepath.Join(spool, bookmarksFile)
+	bookmarks, file := r.address()+"/bookmarks", filepath.Join(spool, seat.BookmarksFile)
 	require.Equal(t, http.StatusOK, w.call(http.MethodPut, bookmarks+"/film", `{"seconds": 60}`).StatusCode)
 	aside := filepath.Join(t.TempDir(), "aside")
 	require.NoError(t, os.Rename(file, aside))
 	require.NoError(t, os.MkdirAll(filepath.Join(file, "in the way"), 0o700))
 	require.Equal(t, http.StatusInternalServerError, w.call(http.MethodDelete, bookmarks, "").StatusCode)
 
-	r.server.bookmarks.mu.Lock() // No save comes between the two.
+	resume := r.seat.Bookmarks.PauseSaves() // No save comes between the two.
 	require.NoError(t, os.RemoveAll(file))
 	require.NoError(t, os.Rename(aside, file))
-	r.server.bookmarks.mu.Unlock()
+	resume()
 	r.halt()
-	require.Empty(t, w.rider(withSpool(spool)).server.bookmarks.marks)
+	marks, _ := w.rider(withSpool(spool)).seat.Bookmarks.All()
+	require.Empty(t, marks)
 }
 
 func TestAClearingThatWasCutShortIsFinishedByItsRepeat(t *testing.T) {
 	w, spool := newWorld(t), t.TempDir()
 	r := w.rider(withSpool(spool))
 	require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+"/languages", `{"sound": "pt"}`).StatusCode)
-	clearing, file := "/bookmarks?history=first", filepath.Join(spool, languagesFile)
+	clearing, file := "/bookmarks?history=first", filepath.Join(spool, seat.LanguagesFile)
 	aside := filepath.Join(t.TempDir(), "aside")
 	require.NoError(t, os.Rename(file, aside))
 	require.NoError(t, os.MkdirAll(filepath.Join(file, "in the way"), 0o700))
@@ -43,5 +46,5 @@ func TestAClearingThatWasCutShortIsFinishedByItsRepeat(t *testing.T) {
 	require.NoError(t, os.Rename(aside, file))
 	r = w.rider(withSpool(spool))
 	require.Equal(t, http.StatusOK, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode)
-	require.Nil(t, r.server.bookmarks.last)
+	require.Zero(t, r.seat.Bookmarks.LastLanguages())
 }

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/base/browsertest"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 // series publishes the films as episodes with the given ages, and lists them last first. It gives their cards.
@@ -70,7 +71,7 @@ func TestATitleOverTheAgeLimitOpensByNoRoute(t *testing.T) {
 		require.NotContains(t, list, `"`+name+`"`)
 		for _, path := range []string{TitlePath(name), "/titles/" + name + "/published.m3u8"} {
 			refused := w.call(http.MethodGet, address+path, "")
-			require.Equal(t, []any{http.StatusForbidden, causeAge}, []any{refused.StatusCode, refused.Header.Get(causeHeader)})
+			require.Equal(t, []any{http.StatusForbidden, server.CauseAge}, []any{refused.StatusCode, refused.Header.Get(server.CauseHeader)})
 		}
 		require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, address+"/cards/"+cards[1+i].String(), "").StatusCode)
 		_, err := r.Open(r.limit(), Start{Title: name})
@@ -82,7 +83,7 @@ func TestTheNextEpisodesOpeningComesAheadAndLeavesTheViewAlone(t *testing.T) {
 	w := newWorld(t)
 	films, _ := w.series([]*int{nil, nil}, w.madeUpEpisode)
 	r := w.rider().goTo(w.ap(&fakeAP{}))
-	require.NoError(t, r.server.list.refresh())
+	require.NoError(t, r.catalog.RefreshTitles())
 	v := r.watch(0)
 	var playing *stream
 	r.locked(func() { playing = v.main.stream })

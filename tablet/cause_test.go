@@ -12,6 +12,8 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/playback"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 // ffmpegPrints reads a playlist, and reports whether ffmpeg prints a text before it ends.
@@ -54,7 +56,7 @@ func TestFFmpegPrintsWhyAPurgedFilmEnds(t *testing.T) {
 	w := newWorld(t)
 	w.filmPurgedAfterItsFirstChunk()
 	r := w.rider(withCellular(w))
-	require.True(t, r.ffmpegPrints(r.address()+TitlePath("film"), errPastGap.Error()))
+	require.True(t, r.ffmpegPrints(r.address()+TitlePath("film"), playback.ErrPastGap.Error()))
 }
 
 func TestFFmpegPrintsWhyItWaitsWhenTheLinkFailsMeanwhile(t *testing.T) {
@@ -76,7 +78,7 @@ func TestFFmpegPrintsWhyItWaitsWhenCellularFailsInMidChunk(t *testing.T) {
 	w.subtitledFilms("film")
 	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
 		if r.Header.Get("Range") == "" {
-			sendThenHang(1, false)(rw, r, apapi.Ask{}, []byte(nullHeader))
+			sendThenHang(1, false)(rw, r, apapi.Ask{}, []byte(server.NullHeader))
 		}
 		<-r.Context().Done()
 		return true

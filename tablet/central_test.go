@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/device"
+	"velmora.example/roadside.git/tablet/internal/settings"
 )
 
 func settingsBy(authority *trust.Authority, era uint32, at int64, values device.Values) trust.Signed {
@@ -24,7 +25,7 @@ func TestOnlyTheOriginsLaterSettingsAreTakenAndTheLowerAgeHolds(t *testing.T) {
 	require.NoError(t, err)
 	options := []func(*Config){withSpool(t.TempDir()), withAgeLimit(16)}
 	r := w.rider(options...)
-	r.server.list.held.Store(&heldList{all: []originapi.Listed{{Name: "thriller", Details: title.Details{Age: new(16)}}}})
+	r.catalog.SetTitles([]originapi.Listed{{Name: "thriller", Details: title.Details{Age: new(16)}}})
 	age := func(limit string) device.Values { return device.Values{"age-limit": limit} }
 	for _, step := range []struct {
 		what   string
@@ -39,12 +40,12 @@ func TestOnlyTheOriginsLaterSettingsAreTakenAndTheLowerAgeHolds(t *testing.T) {
 		{"one from before the restore", settingsBy(w.authority, 1, 20, age("12")), 16},
 		{"the next", settingsBy(w.authority, 2, 15, age("7")), 7},
 	} {
-		r.central.take(step.signed)
-		require.Equal(t, step.want, *r.central.ageLimit(), step.what)
-		require.Equal(t, step.want == 16, len(r.server.list.current().titles) == 1, step.what)
+		r.central.Take(step.signed)
+		require.Equal(t, step.want, *r.ageLimit(), step.what)
+		require.Equal(t, step.want == 16, len(r.titles().Titles) == 1, step.what)
 	}
 	r.halt()
-	require.Equal(t, 7, *w.rider(options...).central.ageLimit(), "after a restart")
+	require.Equal(t, 7, *w.rider(options...).ageLimit(), "after a restart")
 }
 
 func TestACentralCapThatStopsAllCellularIsPutRightOverCellular(t *testing.T) {
@@ -53,13 +54,13 @@ func TestACentralCapThatStopsAllCellularIsPutRightOverCellular(t *testing.T) {
 		return settingsBy(w.authority, 1, 20, device.Values{"cellular-cap": "1GB"}), nil
 	}))
 	r := w.rider(func(c *Config) { c.Origins, c.CellularCap = []string{origin}, 1e6 })
-	r.allowance.spend(2000)
-	r.central.take(settingsBy(w.authority, 1, 10, device.Values{"cellular-cap": "1kB"}))
-	require.ErrorIs(t, r.allowance.refusal(), ErrCellularCap)
-	require.NoError(t, r.central.checkInOverCellular(t.Context()))
-	require.NoError(t, r.allowance.refusal())
+	r.meters.Allowance.Spend(2000)
+	r.central.Take(settingsBy(w.authority, 1, 10, device.Values{"cellular-cap": "1kB"}))
+	require.ErrorIs(t, r.meters.Allowance.Refusal(), ErrCellularCap)
+	require.NoError(t, r.central.CheckInOverCellular(t.Context()))
+	require.NoError(t, r.meters.Allowance.Refusal())
 
-	r.allowance.spend(1e6)
-	require.Error(t, r.central.checkInOverCellular(t.Context()))
-	require.True(t, r.central.isDue(cellularCheckIn), "the tablet's own cap holds for a check-in too")
+	r.meters.Allowance.Spend(1e6)
+	require.Error(t, r.central.CheckInOverCellular(t.Context()))
+	require.True(t, r.central.IsDue(settings.CellularCheckIn), "the tablet's own cap holds for a check-in too")
 }

@@ -13,6 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/settings"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -44,7 +46,7 @@ func TestACheckInGoesThroughHoweverItMeetsTheKeysKeeper(t *testing.T) {
 					switch {
 					case r.URL.Path != fleetapi.PathCheckIn:
 					case err != nil && c.isKeeperFirst:
-						require.Eventually(t, func() bool { return !bundle.Behind() }, longEnough, lookupRetry/20)
+						require.Eventually(t, func() bool { return !bundle.Behind() }, longEnough, link.LookupRetry/20)
 					case err == nil && answered.Add(1) <= c.asStranger:
 						_ = answer.Body.Close()
 						answer.StatusCode, answer.Body = http.StatusUnauthorized, io.NopCloser(strings.NewReader(""))
@@ -53,7 +55,7 @@ func TestACheckInGoesThroughHoweverItMeetsTheKeysKeeper(t *testing.T) {
 				})
 			}
 			r := keys.w.rider(func(cfg *Config) { cfg.Origins, cfg.Bundle, cfg.Cellular.Wrap = origin.Addresses, bundle, wrap })
-			err := r.central.checkInOverCellular(r.limit())
+			err := r.central.CheckInOverCellular(r.limit())
 			require.Equal(t, http.StatusNotFound, wire.Status(err), "an origin with no fleet has no such route, but did not answer: %v", err)
 		})
 	}
@@ -67,6 +69,6 @@ func TestACheckInThatWasTakenForAStrangersStaysDue(t *testing.T) {
 	enrolled, err := w.authority.TabletBundle("bus")
 	require.NoError(t, err)
 	r := w.rider(withCellular(w), func(c *Config) { c.Bundle = enrolled })
-	require.Error(t, r.central.checkInOverCellular(r.limit()))
-	require.True(t, r.central.isDue(cellularCheckIn))
+	require.Error(t, r.central.CheckInOverCellular(r.limit()))
+	require.True(t, r.central.IsDue(settings.CellularCheckIn))
 }

@@ -14,10 +14,10 @@ const leastChunks = 2
 // many views for the capacity, some must stop. One that is stopped starts again when its player asks.
 
 // makeWayFor stops views that no player is waiting on, until all that are left have room for a track's chunks.
-func (t *Tablet) makeWayFor(v *View, track *title.Track) {
+func (eng *engine) makeWayFor(v *View, track *title.Track) {
 	meanChunk := track.Bytes() / int64(len(track.Chunks))
-	for _, s := range t.othersByNeed(v) {
-		enough := int64(t.sharers(v))*leastChunks*meanChunk <= t.held.capacity
+	for _, s := range eng.othersByNeed(v) {
+		enough := int64(eng.sharers(v))*leastChunks*meanChunk <= eng.held.capacity
 		if enough || len(s.feed.waiting) > 0 {
 			return
 		}
@@ -27,16 +27,16 @@ func (t *Tablet) makeWayFor(v *View, track *title.Track) {
 
 // freeRoomFor stops other views, even ones that players wait on, until a chunk can be stored. A chunk that is being
 // read keeps its room, so it may give up the lock to wait for that.
-func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
-	t.stopOthersFor(v, c)
-	for !t.held.findsRoom(c) && t.held.reads > 0 && t.await(t.life, &t.held.readEnded) == nil {
-		t.stopOthersFor(v, c)
+func (eng *engine) freeRoomFor(v *View, c title.Chunk) {
+	eng.stopOthersFor(v, c)
+	for !eng.held.findsRoom(c) && eng.held.reads > 0 && eng.await(eng.life, &eng.held.readEnded) == nil {
+		eng.stopOthersFor(v, c)
 	}
 }
 
-func (t *Tablet) stopOthersFor(v *View, c title.Chunk) {
-	for _, s := range t.othersByNeed(v) {
-		if t.held.findsRoom(c) {
+func (eng *engine) stopOthersFor(v *View, c title.Chunk) {
+	for _, s := range eng.othersByNeed(v) {
+		if eng.held.findsRoom(c) {
 			return
 		}
 		s.stop()
@@ -45,32 +45,32 @@ func (t *Tablet) stopOthersFor(v *View, c title.Chunk) {
 
 // giveUpChunk deletes the chunk that is needed least, and keeps others from taking its room. It reports
 // false if the tablet holds none. The caller doesn't hold the lock.
-func (t *Tablet) giveUpChunk() bool {
-	t.storing.Lock()
-	defer t.storing.Unlock()
-	defer t.held.shelf.finishRemoving()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.stock.makeWay() {
+func (eng *engine) giveUpChunk() bool {
+	eng.storing.Lock()
+	defer eng.storing.Unlock()
+	defer eng.held.shelf.FinishRemoving()
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	if eng.stock.makeWay() {
 		return true
 	}
-	spare := t.held.oldestLoose()
+	spare := eng.held.oldestLoose()
 	if spare == nil {
-		spare = t.furthestAhead()
+		spare = eng.furthestAhead()
 	}
 	if spare == nil {
 		return false
 	}
-	t.held.remove(spare)
-	t.held.shrink(spare.Size)
-	t.restartStreamsOn(spare)
+	eng.held.remove(spare)
+	eng.held.shrink(spare.Size)
+	eng.restartStreamsOn(spare)
 	return true
 }
 
 // furthestAhead gives the chunk that a stream counts on and needs last, or nil.
-func (t *Tablet) furthestAhead() (furthest *holding) {
+func (eng *engine) furthestAhead() (furthest *holding) {
 	most := int32(-1)
-	for _, s := range t.streams {
+	for _, s := range eng.streams {
 		for part, held := range s.pinned {
 			if part.Index-s.next > most {
 				most, furthest = part.Index-s.next, held
@@ -81,8 +81,8 @@ func (t *Tablet) furthestAhead() (furthest *holding) {
 }
 
 // othersByNeed lists the other views' streams, with those first whose players seem to have gone.
-func (t *Tablet) othersByNeed(v *View) []*stream {
-	others := slices.DeleteFunc(slices.Clone(t.streams), func(s *stream) bool { return s.view == v })
+func (eng *engine) othersByNeed(v *View) []*stream {
+	others := slices.DeleteFunc(slices.Clone(eng.streams), func(s *stream) bool { return s.view == v })
 	slices.SortFunc(others, func(a, b *stream) int {
 		return cmp.Or(cmp.Compare(len(a.feed.waiting), len(b.feed.waiting)), cmp.Compare(a.idle, b.idle))
 	})
@@ -92,12 +92,12 @@ func (t *Tablet) othersByNeed(v *View) []*stream {
 // HLS has no way to say that a player has gone, or has changed its variant. But a tablet's feeds share
 // its links and its quota at the access point, so one that is left reading ahead holds up the next.
 
-// attendTo rests the feeds that a stock player's request to another one has most likely replaced: if it is
+// attendTo rests the feeds that an HLS player's request to another one has most likely replaced: if it is
 // the first, or if it is the second since a picture of the same view was last asked for.
-func (t *Tablet) attendTo(f *feed) {
+func (eng *engine) attendTo(f *feed) {
 	begins, before := f.stream == nil, f.asked
-	f.asked = t.now()
-	for _, s := range slices.Clone(t.streams) {
+	f.asked = eng.now()
+	for _, s := range slices.Clone(eng.streams) {
 		passedOver := s.view == f.view && s.feed.asked < before
 		if f.replaces(s.feed) && (begins || passedOver) {
 			s.feed.rest()
@@ -107,13 +107,13 @@ func (t *Tablet) attendTo(f *feed) {
 
 // isSuperseded reports a feed that a later one has most likely replaced.
 func (f *feed) isSuperseded() bool {
-	return slices.ContainsFunc(f.view.tablet.streams, func(s *stream) bool { return s.feed.asked > f.asked && s.feed.replaces(f) })
+	return slices.ContainsFunc(f.view.engine.streams, func(s *stream) bool { return s.feed.asked > f.asked && s.feed.replaces(f) })
 }
 
 // replaces reports whether a feed is a later view than another's, or another picture of the same view.
 func (f *feed) replaces(other *feed) bool {
 	if other.view == f.view {
-		return other != f && other.rungs[0].isPicture && f.rungs[0].isPicture
+		return other != f && other.rungs[0].IsPicture && f.rungs[0].IsPicture
 	}
 	return other.view.main == nil && other.view.id < f.view.id
 }

@@ -2,11 +2,10 @@ package tablet
 
 import (
 	"context"
-	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,9 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/tablet/internal/catalog"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 // trickle sends a byte at a time, too few for a manifest, until it is let go.
@@ -46,12 +48,15 @@ func TestAManifestThatNoLookUpCouldJoinGoesOnWhereItWas(t *testing.T) {
 		}
 		w.blob(trickle{rw, &letGo}, r)
 	}}))
-	d := r.downloads.join(wantedBlob{digest: digest}, nil)
-	r.until(d.overRadio.isComing)
-	r.downloads.leave(wantedBlob{digest: digest}, d)
-	time.Sleep(downloadOutlasts + time.Second)
+	waiting, leave := context.WithCancel(t.Context())
+	var caller sync.WaitGroup
+	caller.Go(func() { _, _ = r.catalog.Blob(waiting, digest) }) // It leaves before the end.
+	r.until(func() bool { return r.catalog.IsComingByRadio(digest) })
+	leave()
+	caller.Wait()
+	time.Sleep(catalog.DownloadOutlasts + time.Second)
 	letGo.Store(true)
-	_, err := r.downloads.blob(r.limit(), digest)
+	_, err := r.catalog.Blob(r.limit(), digest)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, transfers.Load())
 }
@@ -81,7 +86,7 @@ func TestAManifestThatFillsTheLinkNeedsNoSecondLookUp(t *testing.T) {
 			w.lookup(rw, r)
 		},
 	}))
-	defer time.AfterFunc(openTimeout+time.Second, func() { letGo.Store(true) }).Stop()
+	defer time.AfterFunc(link.OpenTimeout+time.Second, func() { letGo.Store(true) }).Stop()
 	require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
 }
 
@@ -96,7 +101,7 @@ func TestAManifestThatHasStoppedComingIsNotWaitedFor(t *testing.T) {
 			w.lookup(rw, r)
 		},
 	}))
-	require.Equal(t, causeConnection, w.call(http.MethodGet, r.address()+TitlePath("film"), "").Header.Get(causeHeader))
+	require.Equal(t, server.CauseConnection, w.call(http.MethodGet, r.address()+TitlePath("film"), "").Header.Get(server.CauseHeader))
 	require.EqualValues(t, 1, lookups.Load())
 }
 
@@ -113,23 +118,6 @@ func TestARequestOutlastsAManifestThatPauses(t *testing.T) {
 	}}))
 	status := w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode
 	require.Equal(t, http.StatusOK, status)
-}
-
-func TestAManifestThatHasPausedForTenSecondsIsNoLongerWaitedFor(t *testing.T) {
-	for wait, isComing := range map[time.Duration]bool{10*time.Second - 1: true, 10 * time.Second: false} {
-		synctest.Test(t, func(t *testing.T) {
-			d := &download{cancel: func() {}}
-			d.overRadio.silence = time.NewTimer(blobSilence)
-			_, err := d.overRadio.Write([]byte("R"))
-			require.NoError(t, err)
-			all := downloads{open: map[wantedBlob]*download{d.want: d}}
-			ctx, cancel := context.WithTimeout(t.Context(), wait)
-			defer cancel()
-			_, err = all.await(ctx, d.want, nil)
-			require.ErrorIs(t, err, context.DeadlineExceeded)
-			require.Equal(t, isComing, errors.Is(err, errStillComing), wait)
-		})
-	}
 }
 
 // pausing sends one byte, and no more.

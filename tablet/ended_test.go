@@ -10,11 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/seat"
 )
 
 func TestAReportNeverCountsTwiceHoweverManyViewsHaveEnded(t *testing.T) {
 	w := newWorld(t)
-	for later, want := range map[int]float64{rememberedViews + 1: 40, rememberedEnds + 1: 35} {
+	for later, want := range map[int]float64{seat.RememberedViews + 1: 40, meter.RememberedEnds + 1: 35} {
 		view := "/views/" + rand.Text()
 		r := w.rider(withSpool(t.TempDir()))
 		report := func(body string) {
@@ -22,9 +24,8 @@ func TestAReportNeverCountsTwiceHoweverManyViewsHaveEnded(t *testing.T) {
 		}
 		report(`{"shown":30,"title":"film"}`) // The answer is lost.
 		for range later {
-			r.claimant.endedPassage(rand.Text())
+			r.meters.Viewing.EndView(rand.Text())
 		}
-		r.locked(func() { r.claimant.changed = true })
 		r.halt()
 		r = w.rider(withSpool(r.cfg.Spool))
 		report(`{"shown":35,"title":"film"}`)
@@ -44,7 +45,7 @@ func TestEachPartOfAMeterIsClaimedWithTheTabletsClock(t *testing.T) {
 	for i := range 100 {
 		meter.Add(viewing.Entry{Month: "2030-01", Title: []string{"a", "b"}[i%2], Seconds: 1})
 	}
-	require.NoError(t, courier{tablet: r.Tablet}.claim(&meter))
+	require.NoError(t, r.claim(&meter))
 	var seconds float64
 	for range len(claims) {
 		claim := <-claims
@@ -60,7 +61,7 @@ func TestAClockThatWasWrongStaysInDoubtAfterItIsPutRight(t *testing.T) {
 	w := newWorld(t)
 	for behind, doubted := range map[time.Duration]bool{time.Minute: false, 90 * 24 * time.Hour: true} {
 		r := w.rider(withSpool(t.TempDir()))
-		r.noteOriginsClock(time.Now().Add(behind))
+		r.meters.NoteOriginsClock(time.Now().Add(behind))
 		require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+"/views/"+rand.Text(), `{"shown":30,"title":"film"}`).StatusCode)
 		r.halt()
 		claims := make(chan viewing.Claim, 8)
@@ -68,9 +69,9 @@ func TestAClockThatWasWrongStaysInDoubtAfterItIsPutRight(t *testing.T) {
 			claims <- claim
 			return viewing.Receipt{}, nil
 		}}))
-		r.noteOriginsClock(time.Now())
-		for _, meter := range w.unrun(r.cfg.Spool).claimant.earlier {
-			require.NoError(t, courier{tablet: r.Tablet}.claim(meter))
+		r.meters.NoteOriginsClock(time.Now())
+		for _, meter := range w.unrun(r.cfg.Spool).meters.Viewing.EarlierRuns() {
+			require.NoError(t, r.claim(meter))
 		}
 		require.Equal(t, doubted, (<-claims).Clock == 0, behind)
 	}
@@ -80,19 +81,19 @@ func TestTheFirstReportOfAnEndedViewCountsOnATabletThatHasForgottenOthers(t *tes
 	w := newWorld(t)
 	w.film(2, 4)
 	r := w.rider(withSpool(t.TempDir()), withCellular(w))
-	require.InDelta(t, 30, r.reportAfterEnds(rememberedEnds+1, 0), 1e-6)
+	require.InDelta(t, 30, r.reportAfterEnds(meter.RememberedEnds+1, 0), 1e-6)
 }
 
 // reportAfterEnds ends a view between so many others, and gives what counts of its first report, of 30 s.
 func (r *rider) reportAfterEnds(before, after int) float64 {
 	endOthers := func(n int) {
 		for range n {
-			r.claimant.endedPassage(rand.Text())
+			r.meters.Viewing.EndView(rand.Text())
 		}
 	}
 	endOthers(before)
 	view := path.Dir(r.w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
-	for range rememberedViews + 1 {
+	for range seat.RememberedViews + 1 {
 		r.beginFilm()
 	}
 	endOthers(after)
@@ -104,8 +105,8 @@ func (r *rider) reportAfterEnds(before, after int) float64 {
 func TestATabletStartsWithMoreViewsThanItKeeps(t *testing.T) {
 	w := newWorld(t)
 	killed := w.unrun(t.TempDir())
-	for range rememberedViews + 1 { // It had saved a new one, and not yet deleted the oldest.
-		require.NoError(t, killed.spool.save(rand.Text()+viewSuffix, savedView{}))
+	for range seat.RememberedViews + 1 { // It had saved a new one, and not yet deleted the oldest.
+		require.NoError(t, killed.spool.Save(rand.Text()+seat.ViewSuffix, seat.SavedView{}))
 	}
-	require.Len(t, w.unrun(killed.cfg.Spool).names.views, rememberedViews)
+	require.Len(t, w.unrun(killed.engine.cfg.Spool).seat.Views.Describe(), seat.RememberedViews)
 }

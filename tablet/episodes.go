@@ -1,15 +1,13 @@
 package tablet
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/media/hls"
-	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/playback"
 )
 
 // The next episode's manifest and first chunks are fetched as soon as the one that plays can spare the link, since a
@@ -21,26 +19,11 @@ const (
 	openingWithin = 8.0
 )
 
-// nextEpisodes gives, by name, the episode that follows each.
-func nextEpisodes(titles []originapi.Listed) map[string]string {
-	episodes := slices.DeleteFunc(slices.Clone(titles), func(l originapi.Listed) bool { return l.Series == "" })
-	slices.SortFunc(episodes, func(a, b originapi.Listed) int {
-		return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Season, b.Season), cmp.Compare(a.Episode, b.Episode), cmp.Compare(a.Name, b.Name))
-	})
-	next := map[string]string{}
-	for i := 1; i < len(episodes); i++ {
-		if episodes[i].Series == episodes[i-1].Series {
-			next[episodes[i-1].Name] = episodes[i].Name
-		}
-	}
-	return next
-}
-
-// sequel is what a view has done about its next episode. The tablet's lock guards it.
+// sequel is what a view has done about its next episode. The engine's lock guards it.
 type sequel struct {
 	begun, begunNearEnd bool
 	// edition keeps the manifest decoded for the view that follows.
-	edition *edition
+	edition *edition.Edition
 }
 
 // cushion gives the seconds of the film that the player and the tablet have in hand, and those that are left.
@@ -52,14 +35,14 @@ func (s *stream) cushion() (inHand, left float64) {
 			break
 		}
 	}
-	inPlayer := max(s.due-s.view.tablet.now(), 0)
+	inPlayer := max(s.due-s.view.engine.now(), 0)
 	return inPlayer + (f.starts[missing] - f.starts[s.next]).Seconds(), inPlayer + (f.starts[len(s.track.Chunks)] - f.starts[s.next]).Seconds()
 }
 
 // considerSequel begins to fetch the next episode's opening, if it is time for that.
 func (s *stream) considerSequel() {
 	v := s.view
-	if v.edition.Details.Series == "" || v.sequel.begunNearEnd || !s.feed.rungs[0].isPicture || s.next == s.first {
+	if v.edition.Details.Series == "" || v.sequel.begunNearEnd || !s.feed.rungs[0].IsPicture || s.next == s.first {
 		return
 	}
 	inHand, left := s.cushion()
@@ -67,7 +50,7 @@ func (s *stream) considerSequel() {
 		return
 	}
 	v.sequel.begun, v.sequel.begunNearEnd = true, left <= nearEnd
-	v.tablet.spawn(func() {
+	v.engine.spawn(func() {
 		err := v.fetchSequel()
 		if err != nil {
 			slog.Debug("the next episode will start as any title does", "after", v.edition.Name, "error", err)
@@ -76,33 +59,33 @@ func (s *stream) considerSequel() {
 }
 
 func (v *View) fetchSequel() error {
-	t := v.tablet
-	ctx, cancel := context.WithTimeout(t.life, spareCushion*time.Second)
+	eng := v.engine
+	ctx, cancel := context.WithTimeout(eng.life, spareCushion*time.Second)
 	defer cancel()
-	list := t.server.list.held.Load()
-	if list == nil || list.next[v.edition.Name] == "" {
+	next := eng.catalog.EpisodeAfter(v.edition.Name)
+	if next == "" {
 		return nil
 	}
-	ahead, err := t.begin(ctx, t.resolve, list.next[v.edition.Name], v.label)
+	ahead, err := eng.begin(ctx, eng.catalog.Admit, playback.Choice{Title: next, Label: v.chosen.Label, AgeLimit: v.chosen.AgeLimit})
 	if err != nil {
 		return err
 	}
 	defer ahead.Close()
 	e := ahead.edition
-	if !e.isWhole() {
-		err = e.complete(t)
+	if !e.IsWhole() {
+		err = eng.catalog.Complete(e)
 	}
 	if err != nil {
 		return err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
 	v.sequel.edition, ahead.isAhead = e, true
-	for _, tracks := range e.openingTracks() {
-		ahead.feed(tracks...).seek(0, t.now()+openingWithin-t.cfg.Physics.StartupS)
+	for _, tracks := range e.OpeningTracks() {
+		ahead.feed(tracks...).seek(0, eng.now()+openingWithin-eng.cfg.Physics.StartupS)
 	}
 	for err == nil && ahead.lacksOpening() {
-		err = t.await(ctx, &ahead.changed)
+		err = eng.await(ctx, &ahead.changed)
 	}
 	return err
 }
@@ -116,19 +99,4 @@ func (v *View) lacksOpening() bool {
 		}
 	}
 	return slices.ContainsFunc(v.feeds, func(f *feed) bool { return f.stream != nil })
-}
-
-// openingTracks gives the main ladder, and each separate sound.
-func (e *edition) openingTracks() [][]int {
-	feeds, top := [][]int{e.mainLadder()}, e.Playlist(e.Entry)
-	if top == nil {
-		return feeds
-	}
-	for _, r := range top.Renditions {
-		track := slices.IndexFunc(e.Tracks, func(t title.Track) bool { return t.Playlist == r.Path })
-		if r.Role == hls.Audio && track >= 0 {
-			feeds = append(feeds, []int{track})
-		}
-	}
-	return feeds
 }

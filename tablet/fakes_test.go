@@ -329,7 +329,8 @@ func sendThenHang(n int, damage bool) func(http.ResponseWriter, *http.Request, a
 
 // rider is a tablet that a test moves by hand, with all that it reports.
 type rider struct {
-	*Tablet
+	*engine
+	whole
 	w     *world
 	moves chan *fakeAP
 	// halt returns once the tablet has stopped.
@@ -399,8 +400,9 @@ func (w *world) rider(options ...func(*Config)) *rider {
 	var err error
 	r.Tablet, err = New(cfg)
 	require.NoError(w, err)
-	r.replaceWrite(r.spool.write)
-	r.spool.write = func(path string, b []byte, mode fs.FileMode) error { return (*r.disk.Load())(path, b, mode) }
+	r.engine = r.Tablet.engine
+	r.replaceWrite(r.spool.WriteFile)
+	r.spool.WriteFile = func(path string, b []byte, mode fs.FileMode) error { return (*r.disk.Load())(path, b, mode) }
 	ctx, cancel := context.WithCancel(w.Context())
 	stopped := make(chan error, 1)
 	go func() { stopped <- r.Run(ctx) }()
@@ -487,14 +489,4 @@ func (r *rider) brought() (bySource map[Source]int64, byAP map[int32]int64) {
 		}
 	})
 	return bySource, byAP
-}
-
-// noted counts the history's events of a kind. The caller holds the lock.
-func (r *rider) noted(kind history.Kind) (n int) {
-	for _, e := range r.eventsSoFar() {
-		if e.Kind == kind {
-			n++
-		}
-	}
-	return n
 }

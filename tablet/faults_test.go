@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 // endEarly answers with the first bytes only, as a server that died in mid-answer would. Each
@@ -274,7 +275,7 @@ func TestDamagedSpoolIsFetchedAgain(t *testing.T) {
 	r := w.rider(func(c *Config) { c.Spool = spool }).goTo(w.ap(&fakeAP{}))
 	v := r.watch(0)
 	r.until(func() bool { return len(r.held.chunks) == 3 })
-	paths, err := filepath.Glob(filepath.Join(spool, "*"+spoolSuffix))
+	paths, err := filepath.Glob(filepath.Join(spool, "*"+shelf.Suffix))
 	require.NoError(t, err)
 	require.Len(t, paths, 3)
 	require.NoError(t, os.WriteFile(paths[0], make([]byte, chunkBytes), 0o600))
@@ -285,28 +286,28 @@ func TestDamagedSpoolIsFetchedAgain(t *testing.T) {
 
 // smallShelf is a disk that fills up.
 type smallShelf struct {
-	shelf
+	shelf.Shelf
 	room int
 }
 
-func (s *smallShelf) put(hash title.Hash, b []byte) error {
+func (s *smallShelf) Put(hash title.Hash, b []byte) error {
 	if s.room == 0 {
 		return fs.ErrPermission
 	}
 	s.room--
-	return s.shelf.put(hash, b)
+	return s.Shelf.Put(hash, b)
 }
 
-func (s *smallShelf) remove(hash title.Hash) {
+func (s *smallShelf) Remove(hash title.Hash) {
 	s.room++
-	s.shelf.remove(hash)
+	s.Shelf.Remove(hash)
 }
 
 func TestFullDiskIsNoLastingError(t *testing.T) {
 	w := newWorld(t)
 	film := w.film(12, 4)
 	r := w.rider().goTo(w.ap(&fakeAP{}))
-	disk := &smallShelf{shelf: r.held.shelf}
+	disk := &smallShelf{Shelf: r.held.shelf}
 	r.locked(func() { r.held.shelf = disk })
 	v := r.watch(0)
 	_, err := v.Chunk(r.limit(), 0)

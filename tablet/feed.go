@@ -17,18 +17,23 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/playback"
+	"velmora.example/roadside.git/tablet/internal/shelf"
+	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 // nearby is how many chunks from the playhead a request may be without counting as a seek.
 const nearby = 2
 
 // A feed gives a view's player the chunks of one track, or of a ladder among whose rungs the tablet
-// chooses. It outlives its streams. Its methods but those that a reply calls need the tablet's lock.
+// chooses. It outlives its streams. Its methods need the engine's lock, unlike those of a servedFeed.
 type feed struct {
 	view *View
 	// tracks are the rungs' positions in the manifest, largest first.
 	tracks []int
-	rungs  []rung
+	rungs  []edition.Rung
 	// playlist gives that of the largest rung, or nil.
 	playlist func() *hls.Playlist
 	// starts says when in the film each chunk begins, and then when the last ends.
@@ -50,7 +55,7 @@ type feed struct {
 	afterAsked int32
 	// following is the chunk after the last that the player has had.
 	following int32
-	// asked is when a stock player last asked for one.
+	// asked is when an HLS player last asked for one.
 	asked float64
 	// mayProbe is set for a player that may probe before it starts.
 	mayProbe bool
@@ -58,7 +63,7 @@ type feed struct {
 	probedFrom int32
 	// probed are the chunks that it has probed. It keeps them, and won't ask for them again.
 	probed []int32
-	// timedOut has the chunks that a stock player has waited for until it gave up, and not had since.
+	// timedOut has the chunks that an HLS player has waited for until it gave up, and not had since.
 	timedOut map[int32]bool
 	// skipRoom is the seconds by which the clock is still to be put forward, for a passenger who seeks.
 	skipRoom float64
@@ -69,13 +74,6 @@ type feed struct {
 	hopeless bool
 }
 
-// feedOf is feed for a caller that doesn't hold the lock.
-func (v *View) feedOf(tracks ...int) *feed {
-	v.tablet.mu.Lock()
-	defer v.tablet.mu.Unlock()
-	return v.feed(tracks...)
-}
-
 // feed gives the view's feed of the given tracks. The caller holds the lock.
 func (v *View) feed(tracks ...int) *feed {
 	at := slices.IndexFunc(v.feeds, func(f *feed) bool { return slices.Equal(f.tracks, tracks) })
@@ -84,11 +82,11 @@ func (v *View) feed(tracks ...int) *feed {
 	}
 	f := &feed{view: v, tracks: tracks, waiting: map[int32]int{}, handed: map[int32]int{}, timedOut: map[int32]bool{}}
 	for _, track := range tracks {
-		f.rungs = append(f.rungs, v.edition.rung(track))
+		f.rungs = append(f.rungs, v.edition.RungOf(track))
 	}
 	f.playlist = sync.OnceValue(func() *hls.Playlist { return v.edition.Playlist(f.rungs[0].Playlist) })
 	f.outwaited, f.leadEnds = map[int32]int{}, map[int32]float64{}
-	f.isSound = v.edition.sounds[f.rungs[0].Playlist] && !f.rungs[0].isPicture
+	f.isSound = v.edition.Sounds[f.rungs[0].Playlist] && !f.rungs[0].IsPicture
 	f.starts = []time.Duration{0}
 	for i, c := range f.rungs[0].Chunks {
 		f.starts = append(f.starts, f.starts[i]+c.Duration())
@@ -97,24 +95,17 @@ func (v *View) feed(tracks ...int) *feed {
 	return f
 }
 
-func (f *feed) chunk(p fetch.Part) title.Chunk {
-	return f.view.edition.chunk(f.tracks[p.Rung], p.Index)
+func (f *feed) Chunk(p fetch.Part) title.Chunk {
+	return f.view.edition.Chunk(f.tracks[p.Rung], p.Index)
 }
 
 // holding gives nil for a chunk that the tablet doesn't hold.
 func (f *feed) holding(p fetch.Part) *holding {
-	t, c := f.view.tablet, f.chunk(p)
-	return cmp.Or(t.held.chunks[c.Hash], t.stock.find(chunk.ID{Track: f.rungs[p.Rung].ID, Index: p.Index}, c))
+	eng, c := f.view.engine, f.Chunk(p)
+	return cmp.Or(eng.held.chunks[c.Hash], eng.stock.find(chunk.ID{Track: f.rungs[p.Rung].ID, Index: p.Index}, c))
 }
 
-// holds is for a caller that doesn't hold the lock.
-func (f *feed) holds(p fetch.Part) bool {
-	f.view.tablet.mu.Lock()
-	defer f.view.tablet.mu.Unlock()
-	return f.holding(p) != nil
-}
-
-func (f *feed) checkIndex(index int32) error {
+func (f *feed) CheckIndex(index int32) error {
 	n := len(f.rungs[0].Chunks)
 	if index < 0 || int(index) >= n {
 		return fmt.Errorf("%q has %d chunks, and none is number %d", f.view.edition.Name, n, index)
@@ -123,46 +114,34 @@ func (f *feed) checkIndex(index int32) error {
 }
 
 // play waits for a verified chunk, and counts it. One that can't be counted is not given.
-func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Part, error) {
-	return f.playFrom(ctx, index, p, f.view.standpoint())
+func (f servedFeed) play(ctx context.Context, index int32, p playback.Pace) ([]byte, fetch.Part, error) {
+	return playback.Play(ctx, f, index, p, f.view.watch.Standpoint(false))
 }
 
-// playFrom is play for a request that was made earlier.
-func (f *feed) playFrom(ctx context.Context, index int32, p pace, asked *standpoint) ([]byte, fetch.Part, error) {
-	b, part, err := f.take(ctx, index, p)
-	if err == nil && !p.counted {
-		err = f.countGiven(part, asked)
-	}
-	if err != nil {
-		return nil, part, err
-	}
-	return b, part, nil
-}
-
-func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Part, error) {
-	err := f.checkIndex(index)
+func (f servedFeed) Take(ctx context.Context, index int32, p playback.Pace) ([]byte, fetch.Part, error) {
+	err := f.CheckIndex(index)
 	if err != nil {
 		return nil, fetch.Part{}, err
 	}
-	t := f.view.tablet
-	t.withheld.appeal()
-	t.withheld.keepCurrent(false)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	r := &request{pace: p, index: index, asked: t.now()}
+	eng := f.view.engine
+	eng.withheld.Appeal()
+	eng.withheld.KeepCurrent(false)
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	r := &request{Pace: p, index: index, asked: eng.now()}
 	f.join(r)
 	defer f.leave(ctx, r)
 
-	for !f.view.closed && t.life.Err() == nil {
+	for !f.view.closed && eng.life.Err() == nil {
 		err = f.barred(r)
 		if err != nil {
 			return nil, fetch.Part{}, err
 		}
-		if r.only != nil && f.holding(*r.only) == nil { // The stream would fetch a rung of its own choice.
-			return nil, *r.only, errOtherRung
+		if r.Only != nil && f.holding(*r.Only) == nil { // The stream would fetch a rung of its own choice.
+			return nil, *r.Only, playback.ErrOtherRung
 		}
 		part, retry, ok := fetch.Part{Index: index}, math.Inf(1), false
-		if !r.skips || f.outwaited[index-1] == 0 || f.waiting[index-1] > 0 {
+		if !r.Skips || f.outwaited[index-1] == 0 || f.waiting[index-1] > 0 {
 			f.approach(r)
 			part, retry, ok = f.choose(r)
 		}
@@ -175,33 +154,33 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 			if f.holding(part) == nil {
 				continue
 			}
-			retry = t.now() + readAgainAfter
+			retry = eng.now() + readAgainAfter
 		}
 		noWayIn := f.isStranded(r) || f.isTurnedAway(r)
-		if f.hopeless || noWayIn && !r.skips {
+		if f.hopeless || noWayIn && !r.Skips {
 			f.hopeless = false
 			return nil, part, f.failure(r, nil)
 		}
-		t.withheld.keepCurrent(!t.hasCellular() && f.isMissed(r))
-		if t.capped || t.origin == nil && r.isStockPlayer() { // Nothing wakes it when its chunk becomes overdue.
-			retry = min(retry, t.now()+0.5)
+		eng.withheld.KeepCurrent(!eng.links.HasCellular() && f.isMissed(r))
+		if eng.links.IsCapped() || eng.links.Origin == nil && r.IsHLSPlayer() { // Nothing wakes it when its chunk becomes overdue.
+			retry = min(retry, eng.now()+0.5)
 		}
 		r.waited = true
 		err = f.await(ctx, retry)
-		if err != nil && t.life.Err() == nil {
+		if err != nil && eng.life.Err() == nil {
 			return nil, part, f.failure(r, err)
 		}
 	}
 	return f.lastWord(r)
 }
 
-// lastWord gives a stock player a chunk that was only being held back when the tablet stopped. mpv would skip it.
+// lastWord gives an HLS player a chunk that was only being held back when the tablet stopped. mpv would skip it.
 func (f *feed) lastWord(r *request) ([]byte, fetch.Part, error) {
 	part, held := f.bestHeld(r.index)
-	if r.only != nil {
-		part, held = *r.only, f.holding(*r.only)
+	if r.Only != nil {
+		part, held = *r.Only, f.holding(*r.Only)
 	}
-	if held == nil || f.view.closed || !r.isStockPlayer() || f.barred(r) != nil {
+	if held == nil || f.view.closed || !r.IsHLSPlayer() || f.barred(r) != nil {
 		return nil, part, ErrClosed
 	}
 	b := f.read(part)
@@ -213,34 +192,36 @@ func (f *feed) lastWord(r *request) ([]byte, fetch.Part, error) {
 }
 
 // isStranded reports an overdue chunk, on a tablet that may not use cellular and has no access point.
-func (f *feed) isStranded(r *request) bool { return f.view.tablet.stranded() != nil && f.isOverdue(r) }
+func (f *feed) isStranded(r *request) bool {
+	return f.view.engine.links.Stranded() != nil && f.isOverdue(r)
+}
 
 // isOverdue reports a missing chunk that is due, and has been waited for.
 func (f *feed) isOverdue(r *request) bool {
 	_, held := f.bestHeld(r.index)
-	return held == nil && f.stream != nil && f.view.tablet.now() >= max(f.stream.due, r.asked+capPatience)
+	return held == nil && f.stream != nil && f.view.engine.now() >= max(f.stream.due, r.asked+link.CapPatience)
 }
 
 func (f *feed) failure(r *request, cause error) error {
 	// A caller of Play may end its wait by a deadline of its own.
-	if cause == nil || r.isStockPlayer() && !errors.Is(cause, context.Canceled) {
-		f.view.tablet.reporter.count(experience.Failures, 1)
+	if cause == nil || r.IsHLSPlayer() && !errors.Is(cause, context.Canceled) {
+		f.view.engine.reporter.Count(experience.Failures, 1)
 	}
 	return fmt.Errorf("chunk %d of %q did not arrive: %w", r.index, f.view.edition.Name, errors.Join(cause, f.obstacle()))
 }
 
 // await gives up the lock until something changes, or until the given time.
 func (f *feed) await(ctx context.Context, until float64) error {
-	t := f.view.tablet
+	eng := f.view.engine
 	if !math.IsInf(until, 1) {
-		alarm := time.AfterFunc(seconds(until-t.now()), func() {
-			t.mu.Lock()
-			defer t.mu.Unlock()
+		alarm := time.AfterFunc(seconds(until-eng.now()), func() {
+			eng.mu.Lock()
+			defer eng.mu.Unlock()
 			f.view.changed.raise()
 		})
 		defer alarm.Stop()
 	}
-	return t.await(ctx, &f.view.changed)
+	return eng.await(ctx, &f.view.changed)
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
@@ -248,12 +229,12 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 // choose gives the rung in which the player gets a chunk now. If there is none, it gives the time at
 // which to ask again, even if nothing has arrived by then.
 func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
-	s, now, never := f.stream, f.view.tablet.now(), math.Inf(1)
+	s, now, never := f.stream, f.view.engine.now(), math.Inf(1)
 	part = fetch.Part{Index: r.index, Rung: f.handed[r.index]}
-	if r.only != nil {
-		part = *r.only
+	if r.Only != nil {
+		part = *r.Only
 	}
-	comingUp := s != nil && r.hold > 0 && r.index >= s.next && r.index <= s.next+nearby
+	comingUp := s != nil && r.Hold > 0 && r.index >= s.next && r.index <= s.next+nearby
 	if f.canRepeat(r.index) && !comingUp {
 		return part, never, true
 	}
@@ -261,7 +242,7 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 		return part, never, false
 	}
 	_, held := f.bestHeld(r.index)
-	if held == nil && r.isStockPlayer() {
+	if held == nil && r.IsHLSPlayer() {
 		s.hurry(r)
 	}
 	s.makeSkipRoom(r)
@@ -269,7 +250,7 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 	if now < at {
 		return part, at, false
 	}
-	if len(f.rungs) == 1 || r.only != nil {
+	if len(f.rungs) == 1 || r.Only != nil {
 		return part, never, held != nil
 	}
 	part.Rung, ok = s.fetch.Hand(now, r.index)
@@ -281,7 +262,7 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 
 // hand notes that the player has been given a chunk.
 func (f *feed) hand(r *request, part fetch.Part, b []byte) {
-	t := f.view.tablet
+	eng := f.view.engine
 	f.notePlayed(r)
 	f.handed[part.Index] = part.Rung
 	delete(f.timedOut, part.Index)
@@ -290,15 +271,15 @@ func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 		f.following = part.Index + 1
 		f.stream.played(r)
 	}
-	t.note(history.Event{Kind: history.Played, View: f.view.id, Track: f.rungs[part.Rung].ID, Index: part.Index, Hash: t.seen(b)})
-	if t.cfg.Observer.Handed != nil {
-		t.cfg.Observer.Handed(f.handover(part))
+	eng.note(history.Event{Kind: history.Played, View: f.view.id, Track: f.rungs[part.Rung].ID, Index: part.Index, Hash: eng.seen(b)})
+	if eng.cfg.Observer.Handed != nil {
+		eng.cfg.Observer.Handed(f.handover(part))
 	}
 }
 
 func (f *feed) handover(part fetch.Part) Handover {
 	r := f.rungs[part.Rung]
-	return Handover{Label: f.view.label, Title: r.Title, Track: r.Playlist, Chunk: part.Index, Rung: r.number, At: time.Now()}
+	return Handover{Label: f.view.chosen.Label, Title: r.Title, Track: r.Playlist, Chunk: part.Index, Rung: r.Number, At: time.Now()}
 }
 
 // join counts a request as waiting, until leave.
@@ -314,8 +295,8 @@ func (f *feed) join(r *request) {
 		s.step()
 	}
 	f.hopeless = false
-	if r.isStockPlayer() {
-		f.view.tablet.attendTo(f)
+	if r.IsHLSPlayer() {
+		f.view.engine.attendTo(f)
 	}
 }
 
@@ -325,7 +306,7 @@ func (f *feed) leave(ctx context.Context, r *request) {
 	if f.waiting[r.index] == 0 {
 		delete(f.waiting, r.index)
 	}
-	if r.isStockPlayer() && errors.Is(ctx.Err(), context.Canceled) {
+	if r.IsHLSPlayer() && errors.Is(ctx.Err(), context.Canceled) {
 		f.hungUp(r)
 	}
 	f.view.changed.raise()
@@ -339,20 +320,20 @@ func (f *feed) rest() {
 }
 
 func (f *feed) obstacle() error {
-	t := f.view.tablet
-	if t.refusal() != nil {
-		return errors.Join(t.refusal(), f.trouble)
+	eng := f.view.engine
+	if eng.links.Refusal() != nil {
+		return errors.Join(eng.links.Refusal(), f.trouble)
 	}
 	switch {
-	case isHung(f.trouble):
+	case spool.IsHung(f.trouble):
 		return f.trouble
-	case t.capped:
-		return cmp.Or(t.stranded(), errors.Join(t.allowance.refusal(), errors.New("the access point in range has not sent it")))
-	case t.radio == nil && t.origin == nil:
+	case eng.links.IsCapped():
+		return cmp.Or(eng.links.Stranded(), errors.Join(eng.meters.Allowance.Refusal(), errors.New("the access point in range has not sent it")))
+	case eng.radio == nil && eng.links.Origin == nil:
 		return errors.New("no access point is in range, and there is no cellular")
 	case f.trouble != nil:
 		return f.trouble
-	case t.origin == nil:
+	case eng.links.Origin == nil:
 		return errors.New("the access point in range has not sent it, and there is no cellular")
 	}
 	return errors.New("neither an access point nor the origin has sent it")
@@ -361,22 +342,22 @@ func (f *feed) obstacle() error {
 // approach brings the playhead to a chunk that is asked for, unless another call still waits at
 // the playhead or before it, or the chunk is only being read again.
 func (f *feed) approach(r *request) {
-	s, t, index := f.stream, f.view.tablet, r.index
+	s, eng, index := f.stream, f.view.engine, r.index
 	paced := f.paces(r)
 	switch {
 	case s == nil && paced && index > 0 && (index == f.following || f.following == 0 && f.view.reopened):
-		f.seek(index, t.now()+resumeLead-t.cfg.Physics.StartupS)
+		f.seek(index, eng.now()+resumeLead-eng.cfg.Physics.StartupS)
 		f.stream.resume()
 		return
 	case s == nil:
-	case index == s.next && s.sharers > 1 && s.sharers > t.sharers(f.view):
+	case index == s.next && s.sharers > 1 && s.sharers > eng.sharers(f.view):
 		s.restart() // another view has ended, and left its room
 		return
 	case index == s.next && s.skipped && paced: // It has skipped into the chunk that it was waiting for.
 	case index == s.next && s.paused && paced:
 		s.resume()
 		return
-	case r.skips && index == s.next-1 && !f.canRepeat(index): // Its player needs it before the one that has overtaken it.
+	case r.Skips && index == s.next-1 && !f.canRepeat(index): // Its player needs it before the one that has overtaken it.
 	case f.waiting[s.next] > 0 || f.waiting[index-1] > 0 && index-1 > s.next:
 		return
 	case index > s.next && index <= s.next+nearby && !paced, index == s.next+1 && slices.Contains(f.probed, s.next):
@@ -393,7 +374,7 @@ func (f *feed) approach(r *request) {
 	if s != nil && paced && s.next > s.first+1 {
 		f.skipRoom = usualSkip
 	}
-	asked := t.now()
+	asked := eng.now()
 	if !f.view.playhead.started { // The passenger has waited for the title to open too.
 		asked -= f.view.playhead.lookup
 	}
@@ -408,34 +389,34 @@ func (f *feed) canRepeat(index int32) bool {
 
 // read gives a chunk's bytes, or nil if they are not held. It gives up the lock meanwhile.
 func (f *feed) read(part fetch.Part) []byte {
-	t, held := f.view.tablet, f.holding(part)
+	eng, held := f.view.engine, f.holding(part)
 	if held == nil {
-		t.stopStreams()
+		eng.stopStreams()
 		return nil
 	}
 	if held.stocked {
-		return t.stock.read(held)
+		return eng.stock.read(held)
 	}
-	t.held.pin(held)
-	t.held.reads++
-	t.mu.Unlock()
-	b, err := t.held.shelf.get(f.chunk(part))
-	t.mu.Lock()
-	t.held.unpin(held)
-	t.held.reads--
-	t.held.readEnded.raise()
-	if t.mustOutwait(held, err) {
-		f.trouble = fmt.Errorf("%w: %w", errSpool, err)
+	eng.held.pin(held)
+	eng.held.reads++
+	eng.mu.Unlock()
+	b, err := eng.held.shelf.Get(f.Chunk(part))
+	eng.mu.Lock()
+	eng.held.unpin(held)
+	eng.held.reads--
+	eng.held.readEnded.raise()
+	if eng.mustOutwait(held, err) {
+		f.trouble = fmt.Errorf("%w: %w", spool.ErrUnavailable, err)
 		return nil
 	}
 	if err != nil {
 		slog.Warn("a held chunk is damaged or can't be read, and will be fetched again", "title", f.view.edition.Name, "error", err)
 		f.trouble = err
-		t.held.remove(held)
-		t.stopStreams() // any of them may count on it; they start again from what is left
+		eng.held.remove(held)
+		eng.stopStreams() // any of them may count on it; they start again from what is left
 		return nil
 	}
-	if isHung(f.trouble) {
+	if spool.IsHung(f.trouble) {
 		f.trouble = nil
 	}
 	return b
@@ -446,20 +427,20 @@ const readAgainAfter = 0.25
 
 // mustOutwait reports a read that hangs, of a chunk that can't be fetched again from where the tablet is. Cellular
 // may be down, so with only that the read gets as long again.
-func (t *Tablet) mustOutwait(held *holding, err error) bool {
-	if !isHung(err) {
+func (eng *engine) mustOutwait(held *holding, err error) bool {
+	if !spool.IsHung(err) {
 		held.hungSince = time.Time{}
 		return false
 	}
 	if held.hungSince.IsZero() {
 		held.hungSince = time.Now()
 	}
-	return t.radio == nil && (!t.hasCellular() || time.Since(held.hungSince) < chunkReadWait)
+	return eng.radio == nil && (!eng.links.HasCellular() || time.Since(held.hungSince) < shelf.ChunkReadWait)
 }
 
 // seen hashes bytes for the history, so that the checker doesn't have to take the tablet's word.
-func (t *Tablet) seen(b []byte) history.Hash {
-	if t.cfg.History == nil {
+func (eng *engine) seen(b []byte) history.Hash {
+	if eng.cfg.History == nil {
 		return 0
 	}
 	return history.Short(title.Sum(b))

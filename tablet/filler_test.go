@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 // talk publishes "film" as 2 s of sound, with subtitles that have an init section.
@@ -37,12 +38,12 @@ func TestSubtitlesGetNoFillerAndAreNoViewing(t *testing.T) {
 		if track.Playlist != "text.m3u8" {
 			continue
 		}
-		require.Empty(t, filler(m, m.Playlist(track.Playlist), 0))
-		_, _, err = view.feedOf(i).serve(r.limit(), 0, false)
+		require.Empty(t, server.Filler(m, m.Playlist(track.Playlist), 0))
+		_, _, err = view.lockedFeed(i).serve(r.limit(), 0, false)
 		require.NoError(t, err)
 	}
 	r.locked(func() {
 		require.Len(t, view.feeds, 1)
-		require.Empty(t, r.claimant.meter.Open)
+		require.Empty(t, r.meters.Viewing.Current().Open)
 	})
 }

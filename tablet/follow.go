@@ -12,6 +12,8 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/atlas"
+	"velmora.example/roadside.git/tablet/internal/catalog"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 const (
@@ -26,10 +28,6 @@ const (
 	// mostRevisited is how far back the Wi-Fi may go, where streets run close. Further back, the vehicle has begun its next run.
 	mostRevisited = 8
 )
-
-// ErrRouteKept means that a tablet doesn't yet know where the access points are. It follows the
-// route from the first one that can tell it.
-var ErrRouteKept = errors.New("the route is kept until an access point can tell the tablet where the others are")
 
 // follower keeps a tablet's place on a Route.
 type follower struct {
@@ -50,30 +48,25 @@ type follower struct {
 	asked  signal
 	askDue time.Time
 	// coming is what has come of the next atlas. It belongs to the task that is asking.
-	coming partialBlob
+	coming catalog.ResumableBlob
 }
 
-// Follow tells the tablet its route, in place of any other, and gives the access points ahead. The
-// vehicle may be anywhere along it.
-//
-// The first call downloads the city's atlas from the access point in range. If there is none, or
-// ctx ends first, the error is ErrRouteKept.
-func (t *Tablet) Follow(ctx context.Context, route Route) ([]int32, error) {
-	if err := route.check(); err != nil {
+func (eng *engine) follow(ctx context.Context, route Route) ([]int32, error) {
+	if err := route.Check(); err != nil {
 		return nil, err
 	}
 	route.Course = slices.Clone(route.Course)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	f := &t.follower
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	f := &eng.follower
 	f.route, f.next = &route, 0
-	t.trace()
+	eng.trace()
 	if f.err != nil { // A newer atlas may know better.
 		f.askDue = time.Time{}
 	}
-	t.refreshAtlas()
+	eng.refreshAtlas()
 	for f.err != nil && f.asking && f.route == &route {
-		if t.await(ctx, &f.asked) != nil {
+		if eng.await(ctx, &f.asked) != nil {
 			break
 		}
 	}
@@ -84,19 +77,19 @@ func (t *Tablet) Follow(ctx context.Context, route Route) ([]int32, error) {
 }
 
 // trace turns the route into access points, and keeps the tablet's place among them.
-func (t *Tablet) trace() {
-	f := &t.follower
+func (eng *engine) trace() {
+	f := &eng.follower
 	behind := f.passes[:f.next]
 	f.line, f.passes, f.err = "", nil, ErrRouteKept
 	if f.atlas != nil {
-		f.passes, f.err = f.route.passes(f.atlas)
+		f.passes, f.err = f.route.Passes(f.atlas)
 		f.line = f.atlas.LineName(f.route.Line, f.route.Direction, f.route.Towards)
 	}
 	f.next = placeAfter(behind, f.passes)
-	if t.radio != nil {
-		f.pass(t.radio.ap)
+	if eng.radio != nil {
+		f.pass(eng.radio.ap)
 	}
-	t.trip.SetRoute(f.ahead())
+	eng.trip.SetRoute(f.ahead())
 }
 
 // placeAfter gives the place in a route's access points that follows those behind, which are from an older list of
@@ -120,14 +113,14 @@ func placeAfter(behind, passes []int32) int {
 func (f *follower) ahead() []int32 { return f.passes[f.next:] }
 
 // followTo moves along the route to an access point that the tablet has joined.
-func (t *Tablet) followTo(ap int32) {
-	f := &t.follower
+func (eng *engine) followTo(ap int32) {
+	f := &eng.follower
 	if f.route == nil {
 		return
 	}
 	f.pass(ap)
-	t.trip.SetRoute(f.ahead())
-	t.refreshAtlas()
+	eng.trip.SetRoute(f.ahead())
+	eng.refreshAtlas()
 }
 
 // pass finds an access point on the route, which may come by it more than once.
@@ -150,23 +143,23 @@ func (f *follower) pass(ap int32) {
 }
 
 // refreshAtlas asks the access point in range for the atlas, if that is due.
-func (t *Tablet) refreshAtlas() {
-	f, r := &t.follower, t.radio
-	if r == nil || f.asking || time.Now().Before(f.askDue) || t.life.Err() != nil {
+func (eng *engine) refreshAtlas() {
+	f, r := &eng.follower, eng.radio
+	if r == nil || f.asking || time.Now().Before(f.askDue) || eng.life.Err() != nil {
 		return
 	}
 	f.asking = true
 	have := f.digest
-	t.spawn(func() {
+	eng.spawn(func() {
 		digest, newer, err := r.downloadAtlas(have, &f.coming)
 
-		t.mu.Lock()
-		defer t.mu.Unlock()
+		eng.mu.Lock()
+		defer eng.mu.Unlock()
 		defer f.asked.raise()
 		f.asking = false
 		if err != nil {
 			slog.Debug("can't download the atlas", "error", err)
-			t.spawn(t.retryAtlas)
+			eng.spawn(eng.retryAtlas)
 			return
 		}
 		f.askDue = time.Now().Add(atlasLife)
@@ -174,7 +167,7 @@ func (t *Tablet) refreshAtlas() {
 		if newer == nil || f.route == nil {
 			return
 		}
-		t.trace()
+		eng.trace()
 		if f.err != nil {
 			slog.Warn("the route can't be followed", "error", f.err)
 		}
@@ -182,31 +175,34 @@ func (t *Tablet) refreshAtlas() {
 }
 
 // retryAtlas is for a vehicle that stays where it is, as a bus does at its terminus.
-func (t *Tablet) retryAtlas() {
-	pause.For(t.life, downloadRetry)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.follower.route != nil {
-		t.refreshAtlas()
+func (eng *engine) retryAtlas() {
+	pause.For(eng.life, link.DownloadRetry)
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	if eng.follower.route != nil {
+		eng.refreshAtlas()
 	}
 }
 
 // downloadAtlas gives no atlas if the access point has the one that the tablet has.
-func (r *radio) downloadAtlas(have title.Hash, coming *partialBlob) (title.Hash, *atlas.Atlas, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, atlasWithin)
+func (r *radio) downloadAtlas(have title.Hash, coming *catalog.ResumableBlob) (title.Hash, *atlas.Atlas, error) {
+	ctx, cancel := context.WithTimeout(r.Ctx, atlasWithin)
 	defer cancel()
-	digest, err := r.client.AtlasDigest(ctx)
+	digest, err := r.Client.AtlasDigest(ctx)
 	if err != nil || digest == have {
 		return digest, nil, err
 	}
-	if coming.digest != digest {
-		*coming = partialBlob{wantedBlob: wantedBlob{digest: digest}}
-	}
-	encoded, err := coming.finish(ctx, r.client.OpenBlob)
+	encoded, err := coming.Finish(ctx, r.Client, digest)
 	if err != nil {
 		return digest, nil, fmt.Errorf("atlas %s: %w", digest, err)
 	}
-	*coming = partialBlob{}
 	newer, err := atlas.Decode(encoded)
 	return digest, newer, err
+}
+
+func (eng *engine) setRoute(ahead []int32) {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	eng.follower.route = nil
+	eng.trip.SetRoute(slices.Clone(ahead))
 }

@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 var asVLC = []string{"User-Agent", "VLC/3.0.21 LibVLC/3.0.21"}
@@ -45,13 +46,13 @@ func TestFFmpegWaitsForAChunkThatMayYetCome(t *testing.T) {
 			w := newWorld(t)
 			film, a := w.film(2, 4), w.ap(&fakeAP{})
 			r := w.rider(func(cfg *Config) { cfg.CellularCap = c.limit })
-			r.chunkTimeout = c.timeout
-			r.allowance.spend(1)
+			r.server.ChunkTimeout = c.timeout
+			r.meters.Allowance.Spend(1)
 			r.followAllowance()
 			top := w.call(http.MethodGet, r.goTo(a).address()+TitlePath("film"), "")
 			r.goTo(nil)
 			body := w.openAsFFmpeg(r.limit(), top.beside("chunks.ts"))
-			r.until(func() bool { return r.reporter.total[experience.Failures] >= c.timeouts })
+			r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= c.timeouts })
 			r.goTo(a)
 			b, err := io.ReadAll(body)
 			require.NoError(t, err)
@@ -80,10 +81,10 @@ func TestFFmpegsFilmEndsWhenOnlyAnAccessPointRefusesTheTablet(t *testing.T) {
 	w := newWorld(t)
 	w.ladder(2, 4)
 	r := w.rider().goTo(w.ap(&fakeAP{}))
-	r.chunkTimeout = 50 * time.Millisecond
+	r.server.ChunkTimeout = 50 * time.Millisecond
 	urls := r.chunkURLs()
 	r.goTo(nil)
-	r.locked(func() { r.standing.noteSitesWord(wire.Errorf(http.StatusForbidden, "it was revoked")) })
+	r.locked(func() { r.links.NoteSitesAnswer(wire.Errorf(http.StatusForbidden, "it was revoked")) })
 	_, err := io.ReadAll(w.openAsFFmpeg(r.limit(), urls[0]))
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
@@ -93,13 +94,13 @@ func TestAPlayerThatRunsOutOfPatienceIsGivenNothingLater(t *testing.T) {
 	w.ladder(2, 4)
 	a := w.ap(&fakeAP{})
 	r := w.rider().goTo(a)
-	r.chunkTimeout = 50 * time.Millisecond
+	r.server.ChunkTimeout = 50 * time.Millisecond
 	urls := r.chunkURLs()
 	r.goTo(nil)
 	patience, giveUp := context.WithCancel(r.limit())
 	w.openAsFFmpeg(patience, urls[0])
 	next := w.openAsFFmpeg(r.limit(), urls[1])
-	r.until(func() bool { return r.reporter.total[experience.Failures] >= 4 })
+	r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 4 })
 	giveUp()
 	_, err := io.ReadAll(next)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
@@ -117,13 +118,13 @@ func TestASeekThatHadToWaitForTheChunkBeforeIsNoGap(t *testing.T) {
 		_, _ = rw.Write(rest)
 	}})
 	r := w.rider().goTo(a)
-	r.chunkTimeout = time.Second
+	r.server.ChunkTimeout = time.Second
 	urls := r.chunkURLs()
 	r.goTo(nil)
 	first := w.openAsFFmpeg(r.limit(), urls[0])
 	wanted, seek := context.WithCancel(r.limit())
 	w.openAsFFmpeg(wanted, urls[1])
-	r.until(func() bool { return r.reporter.total[experience.Failures] >= 2 })
+	r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 2 })
 	var f *feed
 	r.locked(func() { f = r.streams[0].feed })
 	r.goTo(a).until(func() bool { return f.outwaited[0] == 0 })
@@ -161,7 +162,7 @@ func TestAPlayerThatComesBackToAGapSkipsNothingOnceThatIsFilled(t *testing.T) {
 	r.locked(func() { f = r.streams[0].feed })
 	leave()
 	r.until(func() bool { return len(f.outwaited) == 0 })
-	r.locked(func() { f.noteGap(0, errNoAccessPoint) })
+	r.locked(func() { f.noteGap(0, link.ErrNoAccessPoint) })
 
 	bodies := []io.Reader{w.openAsFFmpeg(r.limit(), urls[0]), w.openAsFFmpeg(r.limit(), urls[1])}
 	r.goTo(a)
@@ -176,12 +177,12 @@ func TestVLCIsKeptWaitingForAChunkThatMayYetCome(t *testing.T) {
 	w.ladder(2, 4)
 	a := w.ap(&fakeAP{})
 	r := w.rider().goTo(a)
-	r.chunkTimeout = 20 * time.Millisecond
+	r.server.ChunkTimeout = 20 * time.Millisecond
 	urls := r.chunkURLs()
 	r.goTo(nil)
 	answered := make(chan answer, 1)
 	go func() { answered <- w.call(http.MethodGet, urls[0], "", asVLC...) }()
-	r.until(func() bool { return r.reporter.total[experience.Failures] >= 3 || len(answered) > 0 })
+	r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 3 || len(answered) > 0 })
 	r.goTo(a)
 	got := <-answered
 	require.Equal(t, http.StatusOK, got.StatusCode, got.body)

@@ -17,6 +17,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/lab/netns/netnstest"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 const gatewayIP = "192.168.77.1"
@@ -126,7 +127,7 @@ func TestOnlyTheGatewaysLearnedAddressIsForgotten(t *testing.T) {
 			ip(t, fmt.Sprintf("neigh add %s dev wlan0 lladdr 02:00:00:00:00:07 nud %s\n", address, state))
 		}
 		for _, address := range []string{gatewayIP, "fe80::1", "192.168.77.9", "192.168.77.50"} {
-			require.NoError(t, forgetNeighbour(netip.MustParseAddr(address)))
+			require.NoError(t, link.ForgetNeighbour(netip.MustParseAddr(address)))
 		}
 		var left []string
 		for line := range strings.Lines(ip(t, "neigh show dev wlan0 nud reachable nud stale nud permanent\n")) {

@@ -18,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 const (
@@ -49,7 +50,7 @@ type get struct {
 	bytes []byte
 	// buffer is the shelf's, and holds bytes once any have come.
 	buffer []byte
-	shelf  shelf
+	shelf  shelf.Shelf
 	// held is the chunk once it is stored, and unheld why it could not be.
 	held   *holding
 	unheld error
@@ -71,42 +72,42 @@ type get struct {
 
 // start carries out an order for a get.
 func (s *stream) start(order fetch.Get) {
-	t, g := s.view.tablet, &get{Get: order, stream: s, shelf: s.view.tablet.held.shelf}
+	eng, g := s.view.engine, &get{Get: order, stream: s, shelf: s.view.engine.held.shelf}
 	part := g.part()
-	g.want, g.transfer = s.feed.chunk(part), s.transfer(part, Cellular)
+	g.want, g.transfer = s.feed.Chunk(part), s.transfer(part, Cellular)
 	g.sent, g.heard = time.Now(), time.Now()
 	g.bytes = s.pieceUpTo(part, order.Request.From)
-	parent := t.life
+	parent := eng.life
 	if order.Cellular {
-		t.note(history.Event{Kind: history.FellBack, Track: order.Request.Chunk.Track, Index: part.Index, Took: s.neglected(part.Index)})
+		eng.note(history.Event{Kind: history.FellBack, Track: order.Request.Chunk.Track, Index: part.Index, Took: s.neglected(part.Index)})
 	} else {
-		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.visitor.alias, Record: t.placement.record, Request: order.Request, Size: g.want.Size}
-		parent, g.transfer.AP = g.radio.ctx, g.radio.ap
+		g.radio, g.ask = eng.radio, apapi.Ask{Tablet: eng.visitor.alias, Record: eng.placement.record, Request: order.Request, Size: g.want.Size}
+		parent, g.transfer.AP = g.radio.Ctx, g.radio.ap
 	}
 	ctx, cancel := context.WithCancel(parent)
 	g.cancel = cancel
 	s.gets[order.ID] = g
 	coming := int64(g.want.Size) - order.Request.From
-	t.held.reserve(coming)
+	eng.held.reserve(coming)
 
-	t.spawn(func() {
+	eng.spawn(func() {
 		defer g.cancel()
 		err := g.run(ctx)
 		if err == nil {
 			err = g.verify()
 		}
 		if err == nil {
-			t.storing.Lock()
-			defer t.storing.Unlock()
+			eng.storing.Lock()
+			defer eng.storing.Unlock()
 		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.held.reserve(-coming)
+		eng.mu.Lock()
+		defer eng.mu.Unlock()
+		eng.held.reserve(-coming)
 		if err == nil {
 			g.held, g.unheld = s.store(g)
 		}
 		s.ended(g, err)
-		g.shelf.reuse(g.buffer)
+		g.shelf.Reuse(g.buffer)
 	})
 }
 
@@ -138,7 +139,7 @@ func (s *stream) neglected(index int32) float64 {
 	if index != s.next || s.feed.waiting[index] == 0 || len(s.gets) > 0 {
 		return 0
 	}
-	return max(0, s.view.tablet.now()-max(s.due, s.lastGet))
+	return max(0, s.view.engine.now()-max(s.due, s.lastGet))
 }
 
 // verify follows a run that has brought the whole chunk.
@@ -158,7 +159,7 @@ func (g *get) run(ctx context.Context) error {
 	case !g.Cellular:
 		return g.overRadio(ctx)
 	}
-	err := g.stream.view.tablet.central.recoverIfLost(ctx)
+	err := g.stream.view.engine.central.RecoverIfLost(ctx)
 	if err != nil {
 		return err
 	}
@@ -178,11 +179,11 @@ func (g *get) overCellular(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	view := g.stream.view
-	grounds := originapi.Grounds{Track: g.Request.Chunk.Track, Pass: view.edition.pass()}
-	body, err := view.tablet.origin.OpenChunk(ctx, g.want, int64(len(g.bytes)), grounds)
+	grounds := originapi.Grounds{Track: g.Request.Chunk.Track, Pass: view.edition.Pass()}
+	body, err := view.engine.links.Origin.OpenChunk(ctx, g.want, int64(len(g.bytes)), grounds)
 	if err != nil {
-		view.tablet.withheld.chunkRefused(view.permit, err)
-		return view.tablet.renewer.unlessRenewable(grounds.Pass, err)
+		view.engine.withheld.ChunkRefused(view.permit, err)
+		return view.engine.catalog.UnlessRenewable(grounds.Pass, err)
 	}
 	stalled := time.AfterFunc(firstCellularByte, func() { cancel(errStalled) })
 	defer stalled.Stop()
@@ -195,7 +196,7 @@ func (g *get) overRadio(ctx context.Context) error {
 	limit := g.sent.Add(time.Duration(float64(g.Request.Within) * float64(time.Second)))
 	overdue := time.AfterFunc(verdictWithin, func() { cancel(errOverdue) })
 	defer overdue.Stop()
-	delivery, err := g.radio.client.Chunk(ctx, g.ask)
+	delivery, err := g.radio.Client.Chunk(ctx, g.ask)
 	if err == nil {
 		g.admittedAfter = time.Since(g.sent)
 		overdue.Reset(max(time.Until(limit), 0) + overdueGrace)
@@ -208,7 +209,7 @@ func (g *get) overRadio(ctx context.Context) error {
 	switch {
 	case err == nil || !errors.Is(context.Cause(ctx), errOverdue):
 		return err
-	case g.radio.client.Quiet() >= apapi.Patience: // On a busy machine both timers may fire at once.
+	case g.radio.Client.Quiet() >= apapi.Patience: // On a busy machine both timers may fire at once.
 		return apapi.ErrSilent
 	}
 	return errOverdue
@@ -217,18 +218,18 @@ func (g *get) overRadio(ctx context.Context) error {
 // admitted accepts an answer, unless it is a placed copy under another placement than the tablet's.
 func (g *get) admitted(answer apapi.Answer) error {
 	s := g.stream
-	t := s.view.tablet
-	t.placement.follow(answer.Record)
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	eng := s.view.engine
+	eng.placement.follow(answer.Record)
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
 	g.answer, g.heard, g.transfer.Source = answer, time.Now(), Passed
 	if answer.Placed {
-		if g.transfer.Source = Placed; !t.placement.worksUnder(answer.Number) {
+		if g.transfer.Source = Placed; !eng.placement.worksUnder(answer.Number) {
 			return apapi.Refusal{Verdict: bidding.NotHeld}
 		}
 	}
 	if !s.stopped {
-		s.fetch.Answered(t.now(), g.ID, bidding.Admitted)
+		s.fetch.Answered(eng.now(), g.ID, bidding.Admitted)
 	}
 	return nil
 }
@@ -243,7 +244,7 @@ func (g *get) receive(body io.ReadCloser, progress func()) error {
 	// A chunk that waits for its turn takes no memory.
 	_, err := coming.Peek(1)
 	if err == nil && g.buffer == nil {
-		g.buffer = g.shelf.buffer(g.want.Size)
+		g.buffer = g.shelf.Buffer(g.want.Size)
 		g.bytes = append(g.buffer[:0], g.bytes...)
 	}
 	for err == nil && len(g.bytes) < size {

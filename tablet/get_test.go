@@ -12,12 +12,13 @@ import (
 
 	"velmora.example/roadside.git/internal/base/tally"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 // slowBuffers is a shelf whose every buffer waits for the garbage collector.
-type slowBuffers struct{ shelf }
+type slowBuffers struct{ shelf.Shelf }
 
-func (slowBuffers) buffer(size int32) []byte {
+func (slowBuffers) Buffer(size int32) []byte {
 	time.Sleep(time.Second)
 	return make([]byte, size)
 }

@@ -13,6 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
@@ -32,8 +34,8 @@ func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
 			film := w.ladder(2, 4)
 			var refusing atomic.Bool
 			r := w.rider(withCellular(w), func(cfg *Config) { cfg.CellularCap = 1 })
-			r.chunkTimeout = 3 * time.Second
-			r.allowance.spend(1)
+			r.server.ChunkTimeout = 3 * time.Second
+			r.meters.Allowance.Spend(1)
 			r.followAllowance()
 			urls := r.goTo(w.ap(&fakeAP{unasked: &refusing})).chunkURLs()
 			refusing.Store(true)
@@ -42,7 +44,7 @@ func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
 			w.mu.Unlock()
 			c.change(w.withheld.Load(), firstOf(film))
 			// The page waits on for as long as a failure has a cause that may pass.
-			mayPass := func() bool { return w.call(http.MethodGet, urls[0], "").Header.Get(causeHeader) != "" }
+			mayPass := func() bool { return w.call(http.MethodGet, urls[0], "").Header.Get(server.CauseHeader) != "" }
 			if c.ends {
 				require.Eventually(t, func() bool { return !mayPass() }, longEnough, 10*time.Millisecond)
 				return
@@ -77,17 +79,17 @@ func TestAReplacedVersionIsTriedAtTheNextAccessPoint(t *testing.T) {
 }
 
 // retrying gives a browser's view at an access point that brings nothing. The browser has timed out on the first chunk.
-func retrying(w *world) (r *rider, f *feed, address string) {
+func retrying(w *world) (r *rider, f servedFeed, address string) {
 	w.ladder(2, 4)
 	var refusing atomic.Bool
 	refusing.Store(true)
 	r = w.rider().goTo(w.ap(&fakeAP{unasked: &refusing}))
 	address = r.chunkURLs()[0]
-	view := r.names.find(strings.Split(address, "/")[4])
-	f = view.feedOf(view.edition.mainLadder()...)
+	view := r.viewAt(strings.Split(address, "/")[4])
+	f = view.lockedFeed(view.edition.MainLadder()...)
 	r.locked(func() { // After a pause, the chunk is due only when filler has begun.
 		f.timedOut[0] = true
-		f.seek(0, r.now()+fillAfter.Seconds())
+		f.seek(0, r.now()+server.FillAfter.Seconds())
 	})
 	return r, f, address
 }
@@ -100,17 +102,17 @@ func TestABrowsersRetryIsToldOfAPurgeBeforeAnyFiller(t *testing.T) {
 	got := w.call(http.MethodGet, address, "", asBrowser...)
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 	require.Contains(t, got.body, "purged")
-	require.Empty(t, got.Header.Get(causeHeader))
+	require.Empty(t, got.Header.Get(server.CauseHeader))
 }
 
 func TestABrowsersRetryIsToldOfARevocationBeforeAnyFiller(t *testing.T) {
 	w := newWorld(t)
 	r, _, address := retrying(w)
 	r.goTo(nil)
-	r.locked(func() { r.standing.siteRefusal = wire.Errorf(http.StatusForbidden, "it is revoked") })
+	r.links.EditRefusals(func(s *link.Refusals) { s.BySite = wire.Errorf(http.StatusForbidden, "it is revoked") })
 	got := w.call(http.MethodGet, address, "", asBrowser...)
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
-	require.Equal(t, causeTablet, got.Header.Get(causeHeader))
+	require.Equal(t, server.CauseTablet, got.Header.Get(server.CauseHeader))
 }
 
 func TestAnAccessPointsRefusalEndsNoWaitLongAfterItWasLeft(t *testing.T) {
@@ -118,10 +120,10 @@ func TestAnAccessPointsRefusalEndsNoWaitLongAfterItWasLeft(t *testing.T) {
 	r, f, _ := retrying(w)
 	r.goTo(nil)
 	r.locked(func() {
-		waiting := &request{pace: f.paceFor(false), asked: r.now()}
-		r.standing.noteSitesWord(wire.Errorf(http.StatusForbidden, "it is revoked"))
+		waiting := &request{Pace: f.PaceFor(false), asked: r.now()}
+		r.links.NoteSitesAnswer(wire.Errorf(http.StatusForbidden, "it is revoked"))
 		require.True(t, f.isTurnedAway(waiting))
-		r.standing.siteRefusedAt = time.Now().Add(-refusalLasts)
+		r.links.EditRefusals(func(s *link.Refusals) { s.BySiteAt = time.Now().Add(-link.RefusalLasts) })
 		require.False(t, f.isTurnedAway(waiting))
 	})
 }

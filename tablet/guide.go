@@ -20,27 +20,27 @@ const (
 // askGuide asks the origin, through the access point in range, about the road ahead. Nothing waits for
 // the answer but the view's plan, and that only briefly.
 func (s *stream) askGuide(question *guide.Ask) {
-	t, ask := s.view.tablet, question.Clone()
-	r := t.radio
+	eng, ask := s.view.engine, question.Clone()
+	r := eng.radio
 	ask.Seed = rand.Uint64() // The view's own counts up, which would tell its questions from all others.
 	s.asked = ask
-	t.spawn(func() {
-		ctx, cancel := context.WithTimeout(r.ctx, guideWithin)
+	eng.spawn(func() {
+		ctx, cancel := context.WithTimeout(r.Ctx, guideWithin)
 		defer cancel()
-		answer, err := r.client.Guide(ctx, ask)
+		answer, err := r.Client.Guide(ctx, ask)
 		if err != nil {
 			slog.Debug("no guide", "error", err)
 		}
 
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if answer != nil && !answer.Number.Less(t.placement.number()) {
-			if answer.Number != t.visitor.proofs.number {
+		eng.mu.Lock()
+		defer eng.mu.Unlock()
+		if answer != nil && !answer.Number.Less(eng.placement.number()) {
+			if answer.Number != eng.visitor.proofs.number {
 				slog.Debug("forecasting from a new placement", "number", answer.Number)
 			}
-			t.visitor.proofs.take(answer)
+			eng.visitor.proofs.take(answer)
 		}
-		if t.radio == r && s.asked == ask && !s.stopped {
+		if eng.radio == r && s.asked == ask && !s.stopped {
 			s.fetch.Guided(answer)
 			s.step()
 		}

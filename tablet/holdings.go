@@ -2,12 +2,13 @@ package tablet
 
 import (
 	"container/list"
-	"math"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/tablet/internal/shelf"
+	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 // mostLoose bounds the memory that tiny chunks take to keep track of, at about 8 MB. It is 2 GB of sound.
@@ -18,7 +19,7 @@ const mostLoose = 1 << 15
 type holdings struct {
 	// lock guards the holdings, and is given up for each write.
 	lock     sync.Locker
-	shelf    shelf
+	shelf    shelf.Shelf
 	capacity int64
 	// makeWay frees a full disk of something that matters less than these chunks, or reports false.
 	makeWay func() bool
@@ -51,18 +52,15 @@ type holding struct {
 	hungSince time.Time
 }
 
-// recall moves the holdings to a folder, and gives the chunks that were in it, oldest first. They have yet to be checked.
-func (h *holdings) recall(dir string) (found []*holding, err error) {
-	files, err := spooled(dir, spoolSuffix)
+// moveTo puts the holdings on the shelf in a spool, and gives the chunks that were there, oldest first. They have yet to be checked.
+func (h *holdings) moveTo(in *spool.Store) (found []*holding, err error) {
+	onDisk, chunks, err := shelf.Open(in)
 	if err != nil {
 		return nil, err
 	}
-	h.shelf = newGuardedShelf(newCheckedShelf(diskShelf(dir)))
-	for _, file := range files {
-		hash, err := title.ParseHash(file.stem)
-		if err == nil {
-			found = append(found, h.count(title.Chunk{Hash: hash, Size: int32(min(file.Size(), math.MaxInt32))}))
-		}
+	h.shelf = onDisk
+	for _, c := range chunks {
+		found = append(found, h.count(c))
 	}
 	h.makeRoom(0)
 	return found, nil
@@ -75,7 +73,7 @@ func (h *holdings) add(c title.Chunk, b []byte) (*holding, error) {
 	}
 	h.makeRoom(int64(c.Size))
 	err := h.write(c, b)
-	for isFull(err) && h.makeWay() {
+	for spool.IsFull(err) && h.makeWay() {
 		err = h.write(c, b)
 	}
 	for err != nil && h.loose.Len() > 0 { // the disk may be smaller than the capacity
@@ -92,7 +90,7 @@ func (h *holdings) write(c title.Chunk, b []byte) error {
 	shelf := h.shelf
 	h.reserved += int64(c.Size)
 	h.lock.Unlock()
-	err := shelf.put(c.Hash, b)
+	err := shelf.Put(c.Hash, b)
 	h.lock.Lock()
 	h.reserved -= int64(c.Size)
 	return err
@@ -153,7 +151,7 @@ func (h *holdings) remove(held *holding) {
 	}
 	delete(h.chunks, held.Hash)
 	h.stored -= int64(held.Size)
-	h.shelf.remove(held.Hash)
+	h.shelf.Remove(held.Hash)
 }
 
 func (h *holdings) pin(held *holding) {

@@ -14,13 +14,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 func TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved(t *testing.T) {
 	w := newWorld(t)
 	film := w.ladder(2, 4)
 	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	r.chunkTimeout = 50 * time.Millisecond
+	r.server.ChunkTimeout = 50 * time.Millisecond
 	var unwritable atomic.Bool
 	r.readOnlyWhile(&unwritable)
 	address, _ := r.serveKept("127.0.0.1:0")
@@ -73,9 +75,9 @@ func TestACutBodyThatCouldPassForWholeEndsInAReset(t *testing.T) {
 				w.ladder(2, 4)
 			}
 			r := w.rider().goTo(w.ap(&fakeAP{}))
-			r.chunkTimeout = 20 * time.Millisecond
+			r.server.ChunkTimeout = 20 * time.Millisecond
 			if !c.isRefused {
-				r.chunkTimeout, r.ffmpegTimeout = 200*time.Millisecond, 2*time.Second
+				r.server.ChunkTimeout, r.server.FfmpegTimeout = 200*time.Millisecond, 2*time.Second
 			}
 			address, _ := r.serveKept("127.0.0.1:0")
 			first := "http://" + address + "/titles/film/published.m3u8"
@@ -98,7 +100,7 @@ func TestACutBodyThatCouldPassForWholeEndsInAReset(t *testing.T) {
 			_, err = raw.ReadByte() // A beat has come.
 			require.NoError(t, err)
 			if c.isRefused {
-				r.locked(func() { r.standing.refusal = errRefused })
+				r.links.EditRefusals(func(s *link.Refusals) { s.ByOrigin = link.ErrRefused })
 			}
 			_, err = io.ReadAll(raw)
 			require.ErrorIs(t, err, syscall.ECONNRESET)

@@ -34,11 +34,11 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 	thiefs.Restore(math.MaxUint32)
 	thiefs.Revoke(stolen.Subject(), "")
 	running := start()
-	running.placement.follow(record)
-	require.NoError(t, running.withheld.list.CatchUp(t.Context(), thiefs))
+	running.engine.placement.follow(record)
+	require.NoError(t, running.withheld.List.CatchUp(t.Context(), thiefs))
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
-	running.withheld.list.Run(stopped) // It saves once.
+	running.withheld.List.Run(stopped) // It saves once.
 
 	folder, err := trust.OpenFolder(keys)
 	require.NoError(t, err)
@@ -48,12 +48,12 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 		learned, err := json.Marshal(map[string][]trust.Signed{"Steps": folder.Authority.Bundle.Steps()})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(spool, keysFile), learned, 0o600))
-		trust.NewKeeper(running.cfg.Bundle, filepath.Join(spool, keysFile), nil)
+		trust.NewKeeper(running.engine.cfg.Bundle, filepath.Join(spool, keysFile), nil)
 		running.keysChanged()
 		for _, device := range []*Tablet{running, start()} {
-			require.Equal(t, step.retired, device.placement.number().IsZero())
-			require.Equal(t, step.switched, device.withheld.list.Wants() == withheld.Version{}, "the list is then fetched whole")
-			require.True(t, device.withheld.list.Revokes(stolen))
+			require.Equal(t, step.retired, device.engine.placement.number().IsZero())
+			require.Equal(t, step.switched, device.withheld.List.Wants() == withheld.Version{}, "the list is then fetched whole")
+			require.True(t, device.withheld.List.Revokes(stolen))
 		}
 	}
 }

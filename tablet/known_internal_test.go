@@ -17,6 +17,8 @@ import (
 
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/playback"
 )
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
@@ -70,7 +72,7 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 func TestKnownIssueAReportAfterAThousandLaterViewsIsLost(t *testing.T) {
 	w := newWorld(t)
 	w.film(2, 4)
-	counted := w.rider(withSpool(t.TempDir()), withCellular(w)).reportAfterEnds(0, rememberedEnds+1)
+	counted := w.rider(withSpool(t.TempDir()), withCellular(w)).reportAfterEnds(0, meter.RememberedEnds+1)
 	known.Bug(t, counted == 30, "%g of 30 s are counted", counted)
 }
 
@@ -80,7 +82,7 @@ func TestKnownIssueFFmpegExitsWithSuccessFromAFilmThatIsCutShort(t *testing.T) {
 	r := w.rider(withCellular(w))
 	command := exec.CommandContext(r.limit(), "ffmpeg", "-nostdin", "-i", r.address()+TitlePath("film"), "-map", "0:v", "-f", "null", "-")
 	said, err := command.CombinedOutput()
-	require.Contains(t, string(said), errPastGap.Error())
+	require.Contains(t, string(said), playback.ErrPastGap.Error())
 	known.Bug(t, err != nil, "ffmpeg exits 0 after one chunk of 75")
 }
 

@@ -16,6 +16,9 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/tablet/internal/catalog"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/meter"
 )
 
 // Grant implements originapi.Grantor.
@@ -25,18 +28,16 @@ func (a *leasingAP) Grant(_ context.Context, ask originapi.LeaseAsk) (originapi.
 
 // handLease gives a tablet a lease of the film with no access point.
 func (w *world) handLease(to *Tablet) {
-	asked, err := sinceBoot()
+	asked, err := meter.SinceBoot()
 	require.NoError(w, err)
-	held, err := to.lessee.held.Renew(w.Context(), to.cfg.Bundle, &leasingAP{w: w})
+	last, _ := to.catalog.HeldLease()
+	held, err := last.Renew(w.Context(), to.engine.cfg.Bundle, &leasingAP{w: w})
 	require.NoError(w, err)
-	to.lessee.take(held, asked)
+	to.catalog.TakeLease(held, asked)
 	require.True(w, coversFilm(to))
 }
 
-func coversFilm(t *Tablet) bool {
-	_, isCovered := t.lessee.cover("film")
-	return isCovered
-}
+func coversFilm(t *Tablet) bool { return t.catalog.LeaseCovers("film") }
 
 func TestARefusedLookUpIsNotedAsARefusedHelloIs(t *testing.T) {
 	w := newWorld(t)
@@ -46,11 +47,11 @@ func TestARefusedLookUpIsNotedAsARefusedHelloIs(t *testing.T) {
 	}}))
 	for ctx, err := r.limit(), error(nil); wire.Status(err) != http.StatusForbidden; {
 		require.NoError(t, ctx.Err())
-		_, err = byRadio(ctx, r.Tablet, func(ctx context.Context, through way) (signedLookup, error) {
-			return r.lookUpBy(ctx, through, r.newQuestion("film"))
+		_, err = link.ByRadio(ctx, r.links, func(ctx context.Context, through link.Way) (catalog.Admission, error) {
+			return r.catalog.AdmitVia(ctx, through, "film")
 		})
 	}
-	r.locked(func() { require.NotZero(t, r.standing.siteRefusedAt) })
+	r.links.EditRefusals(func(s *link.Refusals) { require.NotZero(t, s.BySiteAt) })
 }
 
 func TestALateAnswerBringsNoOvertakenLeaseBack(t *testing.T) {
@@ -78,12 +79,12 @@ func TestALateAnswerBringsNoOvertakenLeaseBack(t *testing.T) {
 	w.handLease(r.Tablet)
 	late := make(chan error, 1)
 	go func() {
-		_, err := r.lessee.askOrigin(t.Context(), "film")
+		_, err := r.catalog.AskOrigin(t.Context(), "film")
 		late <- err
 	}()
 	<-answered
 	w.film(2, 4)
-	_, err := r.lessee.askOrigin(t.Context(), "film")
+	_, err := r.catalog.AskOrigin(t.Context(), "film")
 	require.NoError(t, err)
 	close(released)
 	require.NoError(t, <-late)
@@ -110,7 +111,7 @@ func TestALeaseEndsWhenItsKeyIsRetired(t *testing.T) {
 		learned, err := json.Marshal(map[string][]trust.Signed{"Steps": folder.Authority.Bundle.Steps()})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(steps, learned, 0o600))
-		trust.NewKeeper(device.cfg.Bundle, steps, nil)
+		trust.NewKeeper(device.engine.cfg.Bundle, steps, nil)
 		require.Equal(t, !isRetired, coversFilm(device))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/lease"
+	"velmora.example/roadside.git/tablet/internal/meter"
 )
 
 const leaseTerm = time.Hour
@@ -65,13 +66,14 @@ func (a *leasingAP) grant(_ *http.Request, ask originapi.LeaseAsk) (grant origin
 // lessee gives a tablet that is in range, and has a lease.
 func (a *leasingAP) lessee(options ...func(*Config)) *rider {
 	r := a.w.rider(options...)
-	r.locked(func() {
-		r.lessee.clock = func() (time.Duration, error) {
-			now, err := sinceBoot()
-			return now + time.Duration(a.slept.Load()), err
-		}
+	r.catalog.SetLeaseClock(func() (time.Duration, error) {
+		now, err := meter.SinceBoot()
+		return now + time.Duration(a.slept.Load()), err
 	})
-	r.goTo(a.fakeAP).until(func() bool { return r.lessee.held.Term > 0 && !r.lessee.isRenewing })
+	r.goTo(a.fakeAP).until(func() bool {
+		held, isRenewing := r.catalog.HeldLease()
+		return held.Term > 0 && !isRenewing
+	})
 	return r
 }
 
@@ -102,7 +104,8 @@ func TestALeaseEndsAtARestart(t *testing.T) {
 	a.away.Store(true)
 	r := w.rider(spool).goTo(a.fakeAP)
 	r.mustNotStart()
-	r.locked(func() { require.Len(t, r.lessee.held.Catalogue.Entries(), 1, "its catalogue is kept") })
+	held, _ := r.catalog.HeldLease()
+	require.Len(t, held.Catalogue.Entries(), 1, "its catalogue is kept")
 }
 
 func TestALeaseOpensNoTitleAfterItsLicence(t *testing.T) {
@@ -133,7 +136,7 @@ func TestALeaseNeverGoesBehindALaterLookUp(t *testing.T) {
 	a := w.leasingAP()
 	r := a.lessee()
 	w.film(2, 4)
-	_, err := r.lessee.askOrigin(r.limit(), "film")
+	_, err := r.catalog.AskOrigin(r.limit(), "film")
 	require.NoError(t, err)
 	a.away.Store(true)
 	r.mustNotStart()
@@ -145,7 +148,7 @@ func TestARefusedTabletStartsNothingByLease(t *testing.T) {
 	a := w.leasingAP()
 	r := a.lessee()
 	a.away.Store(true)
-	r.noteOriginsWord(wire.Errorf(http.StatusForbidden, "revoked"))
+	r.links.NoteOriginsAnswer(wire.Errorf(http.StatusForbidden, "revoked"))
 	r.mustNotStart()
 }
 
@@ -168,7 +171,7 @@ func TestATabletIsReadyWithNoOriginOnlyWhileItHasALease(t *testing.T) {
 	w.film(2, 4)
 	a := w.leasingAP()
 	r := a.lessee()
-	r.until(func() bool { return r.standing.lookedUp == originapi.ListName }) // That follows a first lease.
+	r.until(func() bool { return r.catalog.LastLookedUp() == originapi.ListName }) // That follows a first lease.
 	a.away.Store(true)
 	brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()

@@ -22,6 +22,7 @@ import (
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 func (w *world) licenceServer(handler http.HandlerFunc) string {
@@ -48,12 +49,12 @@ func TestALicenceComesOverCellularOnlyIfTheRoadsideGivesNone(t *testing.T) {
 		fmt.Fprint(rw, "cellular ", r.Header.Get("Authorization"))
 	})
 	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
-	address := r.address() + licencePath
+	address := r.address() + server.LicencePath
 	ask := func(token string) string {
 		return w.call(http.MethodPost, address, "challenge", "Authorization", token).body
 	}
 	require.Equal(t, "cellular a", ask("a"))
-	month, _ := r.allowance.read()
+	month, _ := r.meters.Allowance.Read()
 	require.Positive(t, month, "it counts towards the cap")
 
 	r.goTo(w.ap(&fakeAP{index: 1, routes: w.passingLicences(func(rw http.ResponseWriter, r *http.Request) {
@@ -118,7 +119,7 @@ func TestALicenceComesAfterTheModemsConnectionsHaveDied(t *testing.T) {
 		}
 		fmt.Fprint(rw, "licence")
 	})
-	address := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct }).address() + licencePath
+	address := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct }).address() + server.LicencePath
 	for range 2 {
 		require.Equal(t, "licence", w.call(http.MethodPost, address, "").body)
 	}
@@ -138,7 +139,7 @@ func TestASlowLicenceServerIsHeardThroughTheAccessPoint(t *testing.T) {
 		<-overdue
 		fmt.Fprint(rw, "roadside")
 	})}))
-	require.Equal(t, "roadside", w.call(http.MethodPost, r.address()+licencePath, "challenge").body)
+	require.Equal(t, "roadside", w.call(http.MethodPost, r.address()+server.LicencePath, "challenge").body)
 }
 
 func TestALicenceComesOverCellularBesideASilentAccessPoint(t *testing.T) {
@@ -146,7 +147,7 @@ func TestALicenceComesOverCellularBesideASilentAccessPoint(t *testing.T) {
 	direct := w.licenceServer(func(rw http.ResponseWriter, _ *http.Request) { fmt.Fprint(rw, "cellular") })
 	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
 	r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}))
-	require.Equal(t, "cellular", w.call(http.MethodPost, r.address()+licencePath, "").body)
+	require.Equal(t, "cellular", w.call(http.MethodPost, r.address()+server.LicencePath, "").body)
 }
 
 // The first request is answered only after its repeat, if at all.
@@ -182,7 +183,7 @@ func TestTheLicenceOfEitherOfTwoRequestsIsTaken(t *testing.T) {
 				if ways != "cellular" {
 					r.goTo(w.ap(&fakeAP{routes: w.passingLicences(vendor)}))
 				}
-				require.Equal(t, "licence", w.call(http.MethodPost, r.address()+licencePath, "challenge").body)
+				require.Equal(t, "licence", w.call(http.MethodPost, r.address()+server.LicencePath, "challenge").body)
 				require.EqualValues(t, 2, asked.Load())
 			})
 		}

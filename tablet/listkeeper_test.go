@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/withheld"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 var stolenAP = trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
@@ -55,11 +56,11 @@ func TestRevocationsArriveAfterAFailureAndOverASlowLink(t *testing.T) {
 		for i := range list {
 			_, _ = rw.Write(list[i : i+1])
 			_ = http.NewResponseController(rw).Flush()
-			pause.For(r.Context(), (answerWithin+time.Second)/time.Duration(len(list)))
+			pause.For(r.Context(), (link.AnswerWithin+time.Second)/time.Duration(len(list)))
 		}
 	}
 	r := w.rider().goTo(w.ap(&fakeAP{routes: map[string]http.Handler{originapi.PathWithheld: http.HandlerFunc(trickle)}}))
-	r.until(func() bool { return r.withheld.list.Revokes(stolenAP) })
+	r.until(func() bool { return r.withheld.List.Revokes(stolenAP) })
 }
 
 // busyOnce refuses the first thing that it is handed.
@@ -78,10 +79,10 @@ func (b *busyOnce) Return(ctx context.Context, r originapi.Return) error {
 func TestATabletHandsBackThroughTheAccessPointWhatARestoreUndid(t *testing.T) {
 	w := newWorld(t)
 	r, list := w.rider(), w.withheld.Load()
-	require.NoError(t, r.withheld.list.Take(list.Revoke(stolenAP.Subject(), "")))
+	require.NoError(t, r.withheld.List.Take(list.Revoke(stolenAP.Subject(), "")))
 	list.Restore(2)
 	r.goTo(w.ap(&fakeAP{list: &busyOnce{Origin: list}})).until(func() bool { return list.Version().Revision > 0 })
-	require.True(t, r.withheld.list.Revokes(stolenAP))
+	require.True(t, r.withheld.List.Revokes(stolenAP))
 }
 
 // A blankSite has no list at all.
@@ -97,7 +98,7 @@ func TestATabletTellsACutOffSiteWhoIsRevoked(t *testing.T) {
 			w := newWorld(t)
 			r, behind := w.rider(), withholdtest.New(w.authority, "first")
 			parts := w.withheld.Load().Revoke(stolenAP.Subject(), "")
-			require.NoError(t, r.withheld.list.Take(parts))
+			require.NoError(t, r.withheld.List.Take(parts))
 			site := &fakeAP{list: behind}
 			if !hasList {
 				site.list = blankSite{behind}
@@ -140,7 +141,7 @@ func TestAPurgedViewStaysEndedOnceTheListHasLostThePurge(t *testing.T) {
 			h.w.withheld.Store(withholdtest.New(h.w.authority, "second"))
 			h.start(withCellular(h.w))
 			require.Equal(t, http.StatusOK, h.open("film").StatusCode)
-			require.Equal(t, h.list().Version().Cluster, h.withheld.list.Cluster())
+			require.Equal(t, h.list().Version().Cluster, h.withheld.List.Cluster())
 			if isPurged {
 				h.requireEnded("purged")
 			} else {
@@ -157,15 +158,11 @@ func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 	}{
 		"it only passes a site": {func(h *heldFilm) {
 			h.start()
-			h.goTo(h.w.ap(&fakeAP{})).until(func() bool {
-				h.withheld.mu.Lock()
-				defer h.withheld.mu.Unlock()
-				return h.withheld.stranger != 0
-			})
+			h.goTo(h.w.ap(&fakeAP{})).until(h.withheld.HasMetStranger)
 		}, false},
 		"it is enrolled again": {func(h *heldFilm) { h.enrol(); h.passSite() }, true},
 		"it is enrolled again, and the old list has revoked the site": {func(h *heldFilm) {
-			require.NoError(h.w, h.withheld.list.Take(revokedSite(h)))
+			require.NoError(h.w, h.withheld.List.Take(revokedSite(h)))
 			h.enrol()
 			h.start()
 			h.goTo(h.w.ap(&fakeAP{routes: map[string]http.Handler{originapi.PathWithheld: onlyToTheKnown(h.list())}})).until(h.isLevel)
@@ -185,10 +182,10 @@ func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 			h.list().Revoke(stolenAP.Subject(), "")
 			c.meet(h)
 			h.start()
-			require.Equal(t, c.forgets, !h.withheld.isBanned())
-			require.Equal(t, c.forgets, !h.withheld.list.Ends(withheld.Grant{First: h.film}))
+			require.Equal(t, c.forgets, !h.withheld.IsBanned())
+			require.Equal(t, c.forgets, !h.withheld.List.Ends(withheld.Grant{First: h.film}))
 			require.False(t, h.plays(), "the view that was purged stays ended")
-			require.Equal(t, c.forgets, h.withheld.list.Revokes(stolenAP), "it has the new cluster's first entries")
+			require.Equal(t, c.forgets, h.withheld.List.Revokes(stolenAP), "it has the new cluster's first entries")
 		})
 		t.Run(name+", with a view that only the ban has stopped", func(t *testing.T) {
 			h := holdFilm(newWorld(t))
@@ -206,7 +203,7 @@ func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 // revokedSite gives a later list of the first cluster, which revokes every fakeAP.
 func revokedSite(h *heldFilm) originapi.Parts {
 	first := withholdtest.New(h.w.authority, "first")
-	for range h.withheld.list.Version().Revision {
+	for range h.withheld.List.Version().Revision {
 		first.Set()
 	}
 	return first.Revoke("ap/node", "")

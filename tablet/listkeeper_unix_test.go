@@ -29,7 +29,7 @@ func leavesDespiteAHang(t *testing.T, allHangs bool) {
 	w.withheld.Load().Purge(1)
 	r.locked(func() { r.radio.hello(nil, nil) })
 	r.until(r.isLevel)
-	require.NoError(t, r.withheld.list.AwaitNoted(t.Context()))
+	require.NoError(t, r.withheld.List.AwaitNoted(t.Context()))
 
 	// Changes are added to the list's file, and that write waits until the pipe has a reader.
 	pipe, woken := filepath.Join(spool, withhold.FileName), make(chan struct{})
@@ -38,14 +38,14 @@ func leavesDespiteAHang(t *testing.T, allHangs bool) {
 	var visit *radio
 	r.locked(func() {
 		visit = r.radio
-		w.withheld.Load().Revoke(visit.client.Identity().Subject(), "")
+		w.withheld.Load().Revoke(visit.Client.Identity().Subject(), "")
 		if allHangs {
 			r.replaceWrite(func(string, []byte, fs.FileMode) error { <-woken; return nil })
 		}
 		visit.hello(nil, nil)
 	})
 	select {
-	case <-visit.ctx.Done():
+	case <-visit.Ctx.Done():
 	case <-time.After(8 * time.Second):
 		t.Error("it stays with a revoked access point")
 	}

@@ -17,13 +17,15 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 // paidFor gives the seconds that an origin counts, once tablets on the given spools have sent all that they have.
 func (w *world) paidFor(spools ...string) (seconds float64) {
 	ledger := viewing.NewLedger(nil)
 	for _, spool := range spools {
-		for _, meter := range w.unrun(spool).claimant.earlier {
+		for _, meter := range w.unrun(spool).meters.Viewing.EarlierRuns() {
 			for _, part := range meter.Parts() {
 				part.Close()
 				_, err := ledger.Take(time.Now(), viewing.Sender{Credential: "tablet/bus"}, &part.Claim, viewing.Unpublished{})
@@ -53,14 +55,13 @@ func (w *world) unrun(spool string) *Tablet {
 
 // copied gives a spool as a kill would leave it now. The tablet must have fetched all that it will.
 func (r *rider) copied() string {
-	r.claimant.saving.Lock()
-	defer r.claimant.saving.Unlock()
+	defer r.meters.Viewing.PauseSaves()()
 	spool := r.w.TempDir()
 	r.locked(func() { require.NoError(r.w, os.CopyFS(spool, os.DirFS(r.cfg.Spool))) })
 	return spool
 }
 
-// give asks for a chunk of w.film as a stock player does.
+// give asks for a chunk of w.film as an HLS player does.
 func (r *rider) give(ctx context.Context, view string, index int) (whole bool) {
 	request, got := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+view, nil), httptest.NewRecorder()
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", index*chunkBytes, (index+1)*chunkBytes-1))
@@ -144,7 +145,7 @@ func TestOnlyTheOriginsReceiptSettlesAMeter(t *testing.T) {
 			receipt.Signature = w.authority.Sign(trust.DomainViewing, receipt.Message(signedFor)).Signature
 			return receipt, nil
 		}}))
-		err := courier{tablet: r.Tablet}.claim(&meter)
+		err := r.claim(&meter)
 		require.Equal(t, signedFor == 7, meter.IsSettled(), err)
 	}
 }
@@ -153,15 +154,15 @@ func TestAnEarlierReleasesMeterIsStillSent(t *testing.T) {
 	w := newWorld(t)
 	spool, entries := t.TempDir(), []viewing.Entry{{Month: "2030-01", Title: "film", Seconds: 4}}
 	old := viewing.Meter{Claim: viewing.Claim{Meter: 7, Statements: []viewing.Statement{{Number: 1, Entries: entries}}}, Last: 1, Open: entries}
-	require.NoError(t, w.unrun(spool).spool.save(viewingFile, old))
+	require.NoError(t, w.unrun(spool).spool.Save(meter.OldViewingFile, old))
 	require.InDelta(t, 8, w.paidFor(spool), 1e-6)
 }
 
 func TestADamagedMeterRepeatsNoReportedTime(t *testing.T) {
 	w := newWorld(t)
 	w.film(2, 4)
-	spool := t.TempDir()
-	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{}))
+	dir := t.TempDir()
+	r := w.rider(withSpool(dir)).goTo(w.ap(&fakeAP{}))
 	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
 	// run reports some totals, restarts, and gives the time that was counted.
 	run := func(damage bool, totals ...int) float64 {
@@ -170,13 +171,13 @@ func TestADamagedMeterRepeatsNoReportedTime(t *testing.T) {
 			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, fmt.Sprintf(`{"shown":%d}`, shown)).StatusCode)
 		}
 		r.halt()
-		counted := r.reporter.total[experience.PlayedSeconds]
+		counted := r.reporter.Totals()[experience.PlayedSeconds]
 		if damage {
-			file := r.spool.path(fmt.Sprintf("%016x%s", r.claimant.meter.Claim.Meter, meterSuffix))
+			file := r.spool.Path(fmt.Sprintf("%016x%s", r.meters.Viewing.Current().Claim.Meter, meter.ViewingSuffix))
 			require.NoError(t, os.WriteFile(file, []byte("damaged"), 0o600))
-			require.NoError(t, os.WriteFile(file+twinSuffix, []byte("damaged"), 0o600))
+			require.NoError(t, os.WriteFile(file+spool.TwinSuffix, []byte("damaged"), 0o600))
 		}
-		r = w.rider(withSpool(spool))
+		r = w.rider(withSpool(dir))
 		return counted
 	}
 	require.InDelta(t, 600, run(true, 600), 1e-6)
@@ -199,11 +200,11 @@ func TestAReportThatCantBeSavedIsNotRepeatedAfterARestart(t *testing.T) {
 	unwritable.Store(true)
 	require.Equal(t, http.StatusServiceUnavailable, report(`{"shown":600}`))
 	r.halt()
-	claimable := r.reporter.total[experience.PlayedSeconds]
+	claimable := r.reporter.Totals()[experience.PlayedSeconds]
 
 	r = w.rider(withSpool(spool))
 	require.Equal(t, http.StatusOK, report(`{"shown":605}`))
 	require.InDelta(t, 605, w.paidFor(r.copied()), 1e-6)
 	r.halt()
-	require.InDelta(t, 605, claimable+r.reporter.total[experience.PlayedSeconds], 1e-6)
+	require.InDelta(t, 605, claimable+r.reporter.Totals()[experience.PlayedSeconds], 1e-6)
 }

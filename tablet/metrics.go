@@ -4,57 +4,61 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
+	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"velmora.example/roadside.git/internal/api/counters"
-	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/tablet/internal/seat"
 )
 
 const metricPrefix = "roadside_tablet_"
 
-// routeMonitoring adds /healthz, /readyz and /metrics.
-func (s *server) routeMonitoring(mux *http.ServeMux) {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{s.tablet})
-	mux.Handle("GET "+originapi.PathMetrics, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
-	wire.Health(mux, s.tablet.ready)
-}
-
 // ready gives the reason why no film could start now, as far as the tablet knows without trying.
 func (t *Tablet) ready(ctx context.Context) error {
-	t.appeal()
-	unanswered := t.checkLookUps(ctx)
+	t.catalog.Appeal()
+	unanswered := t.catalog.CheckLookUps(ctx)
 	err := t.checkSpoolWrites()
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	switch {
 	case err != nil:
 		return err
-	case t.held.lacked > 0 && t.held.capacity == 0:
+	case t.engine.isOutOfRoom():
 		return errors.New("the spool has no room for a chunk")
-	case t.refusal() != nil:
-		return t.refusal()
-	case t.radio == nil && t.origin == nil:
+	case t.links.Refusal() != nil:
+		return t.links.Refusal()
+	case t.links.InRange() == nil && t.links.Origin == nil:
 		return errors.New("no access point is in range, and there is no cellular")
 	}
-	return cmp.Or(t.stranded(), unanswered)
+	return cmp.Or(t.links.Stranded(), unanswered)
 }
 
-type collector struct{ *Tablet }
+// checkSpoolWrites tries again to write, if that has failed.
+func (t *Tablet) checkSpoolWrites() error {
+	if !t.spool.IsUnwritable() {
+		return nil
+	}
+	err := t.meters.Viewing.Save()
+	if err == nil {
+		err = t.spool.TryRoom()
+	}
+	t.spool.NoteSaved(err)
+	if err != nil {
+		return fmt.Errorf("%w: %w", seat.ErrUnsaved, err)
+	}
+	return nil
+}
+
+type collector struct{ *engine }
 
 // Describe implements prometheus.Collector.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c collector) Collect(out chan<- prometheus.Metric) {
+	month := c.meters.Spending.CountCellular()
+	total := c.reporter.Totals()
 	c.mu.Lock()
-	month := c.countCellular()
-	total, held := c.reporter.total, c.held.stored
+	held := c.held.stored
 	stocked := c.stock.bytes()
 	joined := 0.0
 	if c.radio != nil {
@@ -70,5 +74,5 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("held_bytes", "Chunks that the tablet holds.", float64(held))
 	gauge("stock_bytes", "Chunks in its own stock, beside those.", float64(stocked))
 	gauge("cellular_month_bytes", "Bytes over cellular in this month, by UTC, across restarts.", float64(month))
-	gauge("cellular_cap_bytes", "The monthly cap on those, or 0 for none.", float64(c.allowance.currentLimit()))
+	gauge("cellular_cap_bytes", "The monthly cap on those, or 0 for none.", float64(c.meters.Allowance.CurrentLimit()))
 }

@@ -29,7 +29,7 @@ func (a answer) follow(t *testing.T) (urls []string) {
 	return urls
 }
 
-// chunkURLs opens "film" as a stock player does.
+// chunkURLs opens "film" as an HLS player does.
 func (r *rider) chunkURLs() []string {
 	variants := r.w.call(http.MethodGet, r.address()+TitlePath("film"), "").follow(r.w.T)
 	require.Len(r.w, variants, 1)
@@ -167,7 +167,7 @@ func TestChunksThatAPlayerOnlyProbesComeInTheSmallestRung(t *testing.T) {
 	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 0.32 }) // The largest takes 0.5 s, which fits a start.
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
-	f := view.feedOf(view.edition.mainLadder()...)
+	f := view.lockedFeed(view.edition.MainLadder()...)
 	var rungs []int
 	for _, index := range []int32{0, 10, 19, 1} {
 		r.locked(func() {
@@ -198,7 +198,7 @@ func TestSkipIntoTheChunkThatIsHeldBackIsASeek(t *testing.T) {
 	r := w.rider(withRoom(6)).goTo(w.ap(&fakeAP{}))
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
-	f := view.feedOf(view.edition.mainLadder()...)
+	f := view.lockedFeed(view.edition.MainLadder()...)
 	gone, hangUp := context.WithCancel(t.Context())
 	hangUp()
 	_, _, err = f.serve(r.limit(), 0, false)

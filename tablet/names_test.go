@@ -11,6 +11,9 @@ import (
 
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {
@@ -22,7 +25,7 @@ func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {
 			decoded := func() (n int) {
 				runtime.GC()
 				for _, lookup := range w.current {
-					if r.editions.get(lookup.Manifest) != nil {
+					if r.cfg.editions().Get(lookup.Manifest) != nil {
 						n++
 					}
 				}
@@ -36,26 +39,26 @@ func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {
 				got := w.call(http.MethodGet, tops[n].beside("chunks.ts"), "", "Range", fmt.Sprintf("bytes=%d-%d", index*chunkBytes, (index+1)*chunkBytes-1))
 				require.NoError(t, films[n].Manifest.Tracks[0].Chunks[index].Verify([]byte(got.body)))
 			}
-			for n := range 3 * readingViews {
+			for n := range 3 * seat.ReadingViews {
 				film, err := publish.Synthetic(fmt.Sprint(n), uint64(n), 2, chunkBytes, 4)
 				require.NoError(t, err)
 				films = append(films, w.publish(film))
 				tops = append(tops, w.call(http.MethodGet, address+TitlePath(film.Manifest.Name), ""))
 				play(n, 0)
 			}
-			require.Eventually(t, func() bool { return decoded() <= idleViews }, longEnough, lookupRetry)
+			require.Eventually(t, func() bool { return decoded() <= seat.IdleViews }, longEnough, link.LookupRetry)
 
 			for n := len(tops) - 1; n >= 0; n-- { // Each is older than the last, so none ends another's reading.
 				play(n, 1)
 			}
-			require.Eventually(t, func() bool { return decoded() <= readingViews }, longEnough, lookupRetry)
+			require.Eventually(t, func() bool { return decoded() <= seat.ReadingViews }, longEnough, link.LookupRetry)
 		})
 	}
 }
 
 func TestTinyChunksAreNotKeptWithoutLimit(t *testing.T) {
 	t.Parallel()
-	h := holdings{lock: new(sync.Mutex), shelf: &NewShared().chunks, capacity: 1 << 30, chunks: map[title.Hash]*holding{}}
+	h := holdings{lock: new(sync.Mutex), shelf: shelf.NewMemory(), capacity: 1 << 30, chunks: map[title.Hash]*holding{}}
 	h.lock.Lock()
 	for n := range mostLoose + 100 {
 		b := fmt.Append(nil, n)

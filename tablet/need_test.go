@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 func TestAGatewayIsTriedSeldomUntilSomebodyOpensATitle(t *testing.T) {
@@ -35,7 +36,7 @@ func TestAGatewayIsTriedSeldomUntilSomebodyOpensATitle(t *testing.T) {
 		defer cancel()
 		_, err = tablet.Open(second, Start{Title: "film"})
 		require.Error(t, err)
-		require.GreaterOrEqual(t, tries.Load(), int64(time.Second/askEvery))
+		require.GreaterOrEqual(t, tries.Load(), int64(time.Second/link.AskEvery))
 	})
 }
 

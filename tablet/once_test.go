@@ -18,6 +18,9 @@ import (
 	"velmora.example/roadside.git/internal/base/browsertest"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 // holdingFilm gives a tablet with a spool, which has all of a film of 4 s chunks and no way to the origin's ledger.
@@ -35,7 +38,7 @@ func TestNoOneDamagedFileLosesOrRepeatsViewing(t *testing.T) {
 	view := r.beginFilm()
 	require.True(t, r.give(r.limit(), view, 0))
 	r.halt()
-	files, err := filepath.Glob(r.spool.path("*" + meterSuffix + "*"))
+	files, err := filepath.Glob(r.spool.Path("*" + meter.ViewingSuffix + "*"))
 	require.NoError(t, err)
 	require.NotEmpty(t, files)
 	for _, file := range files {
@@ -57,14 +60,14 @@ func TestAChunkIsNotGivenUntilItsTimeIsSaved(t *testing.T) {
 	view := r.beginFilm()
 	require.True(t, r.give(r.limit(), view, 0))
 	var unwritable atomic.Bool
-	r.claimant.saving.Lock()
+	resume := r.meters.Viewing.PauseSaves()
 	r.readOnlyWhile(&unwritable)
-	r.claimant.saving.Unlock()
+	resume()
 	unwritable.Store(true)
 	got := w.call(http.MethodGet, r.address()+view, "", "Range", fmt.Sprintf("bytes=%d-", chunkBytes))
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
-	require.Equal(t, causeTablet, got.Header.Get(causeHeader))
-	r.locked(func() { require.InDelta(t, 4, r.reporter.total[experience.PlayedSeconds], 1e-6) })
+	require.Equal(t, server.CauseTablet, got.Header.Get(server.CauseHeader))
+	r.locked(func() { require.InDelta(t, 4, r.reporter.Totals()[experience.PlayedSeconds], 1e-6) })
 	restarted := w.rider(withSpool(r.copied()))
 	unwritable.Store(false)
 	for _, r := range []*rider{r, restarted} {
@@ -89,11 +92,11 @@ func TestACopyOfARunningTabletsSpoolChangesNoTotal(t *testing.T) {
 func TestAReportCountsOnceAfterItsViewHasEnded(t *testing.T) {
 	for name, end := range map[string]func(r *rider, id string){
 		"by later views": func(r *rider, _ string) {
-			for range rememberedViews {
+			for range seat.RememberedViews {
 				r.beginFilm()
 			}
 		},
-		"by damage": func(r *rider, id string) { require.NoError(r.w, os.Truncate(r.spool.path(id+viewSuffix), 10)) },
+		"by damage": func(r *rider, id string) { require.NoError(r.w, os.Truncate(r.spool.Path(id+seat.ViewSuffix), 10)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -128,7 +131,7 @@ func TestARepeatedReportChangesNothingThoughItsViewHasEnded(t *testing.T) {
 				require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, `{"shown":30,"title":"film"}`).StatusCode)
 			}
 			report()
-			for range rememberedViews {
+			for range seat.RememberedViews {
 				r.beginFilm()
 			}
 			if restarts {
@@ -147,7 +150,7 @@ func TestThePageIsPaidForWhatItShowsBeforeItsFirstTimeupdate(t *testing.T) {
 	s.run(`addEventListener("timeupdate", (event) => event.stopPropagation(), true); location.hash = "play=film"`)
 	s.WaitFor(video + `.currentTime > 1.5`)
 	at := browsertest.Eval[float64](s.Browser, video+`.pause(), `+video+`.currentTime`)
-	s.r.until(func() bool { return s.r.reporter.total[experience.PlayedSeconds] > at-0.5 })
+	s.r.until(func() bool { return s.r.reporter.Totals()[experience.PlayedSeconds] > at-0.5 })
 	s.r.halt()
 	require.InDelta(t, at, s.w.paidFor(s.r.cfg.Spool), 0.5)
 }
@@ -156,7 +159,7 @@ func TestThePageIsPaidForWhatItShowsOfALostView(t *testing.T) {
 	s := takeSeat(t)
 	s.WaitFor(video + `.currentTime > 1 && ` + video + `.buffered.end(0) > 20`)
 	counted := func(r *rider) (seconds float64) {
-		r.locked(func() { seconds = r.reporter.total[experience.PlayedSeconds] })
+		r.locked(func() { seconds = r.reporter.Totals()[experience.PlayedSeconds] })
 		return seconds
 	}
 	// The page has the answer to each report once its outbox has been emptied.
@@ -170,7 +173,7 @@ func TestThePageIsPaidForWhatItShowsOfALostView(t *testing.T) {
 	s.r.halt()
 	next := s.w.rider(withCellular(s.w), withSpool(t.TempDir()))
 	handler := next.Handler()
-	s.site.handler.Store(next.server.sites.guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.site.handler.Store(next.server.Guarded(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/views/") { // The player is left with its buffer.
 			<-r.Context().Done()
 			return
@@ -189,18 +192,16 @@ func TestAnAnswerThatOthersHaveOvertakenIsNoRewind(t *testing.T) {
 	for _, meanwhile := range [][]int{{1, 2, 3, 4, 5}, {2, 3, 4, 5}} {
 		file := r.beginFilm()
 		require.True(t, r.give(r.limit(), file, 0))
-		view := r.names.find(path.Base(path.Dir(file)))
-		slow := newReply(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, file, nil), false)
-		_, _, err := slow.await(view.feeds[0], 0, false)
-		require.NoError(t, err)
+		view := r.seat.Views.Find(path.Base(path.Dir(file)))
+		slow := r.server.AnswerOf(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, file, nil), view, 0)
+		require.NoError(t, slow(0))
 		for _, index := range meanwhile {
 			require.True(t, r.give(r.limit(), file, index))
 		}
-		_, _, err = slow.await(view.feeds[0], 1, false)
-		require.NoError(t, err)
+		require.NoError(t, slow(1))
 		require.True(t, r.give(r.limit(), file, 5))
 		want += 24
-		r.locked(func() { require.InDelta(t, want, r.reporter.total[experience.PlayedSeconds], 1e-6, meanwhile) })
+		r.locked(func() { require.InDelta(t, want, r.reporter.Totals()[experience.PlayedSeconds], 1e-6, meanwhile) })
 	}
 }
 
@@ -208,10 +209,10 @@ func TestARequestThatComesWhileItsChunkIsBeingCountedAddsNothing(t *testing.T) {
 	w := newWorld(t)
 	r := w.holdingFilm(6)
 	file := r.beginFilm()
-	view, write := r.names.find(path.Base(path.Dir(file))), *r.disk.Load()
-	firstSave := sync.OnceValue(view.standpoint)
+	view, write := r.seat.Views.Find(path.Base(path.Dir(file))), *r.disk.Load()
+	firstSave := sync.OnceValue(func() *meter.Standpoint { return view.Watch().Standpoint(false) })
 	r.replaceWrite(func(name string, b []byte, mode fs.FileMode) error {
-		if strings.HasSuffix(name, meterSuffix) {
+		if strings.HasSuffix(name, meter.ViewingSuffix) {
 			firstSave()
 		}
 		return write(name, b, mode)
@@ -219,6 +220,6 @@ func TestARequestThatComesWhileItsChunkIsBeingCountedAddsNothing(t *testing.T) {
 	for index := range 6 {
 		require.True(t, r.give(r.limit(), file, index))
 	}
-	require.NoError(t, view.feeds[0].countGiven(fetch.Part{}, firstSave()))
-	r.locked(func() { require.InDelta(t, 24, r.reporter.total[experience.PlayedSeconds], 1e-6) })
+	require.NoError(t, view.Feed(0).CountGiven(fetch.Part{}, firstSave()))
+	r.locked(func() { require.InDelta(t, 24, r.reporter.Totals()[experience.PlayedSeconds], 1e-6) })
 }

@@ -23,7 +23,7 @@ func TestFFmpegsChunkDoesNotWaitForTheOneAfterIt(t *testing.T) {
 		_, _ = rw.Write(rest)
 	}})
 	r := w.rider().goTo(a)
-	r.chunkTimeout = time.Hour
+	r.server.ChunkTimeout = time.Hour
 	urls := r.chunkURLs()
 	r.goTo(nil)
 	w.openAsFFmpeg(r.limit(), urls[1])

@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/tablet/internal/edition"
 )
 
 // giveOutlines has the origin give outlines, and whole manifests only once the result is set.
@@ -94,7 +95,7 @@ func TestAnAccessPointsOutlineIsNotBelieved(t *testing.T) {
 		}
 	}}))
 	view := r.watch(0)
-	require.Nil(t, view.edition.completion)
+	require.False(t, title.IsOutline(view.edition.Encoded))
 	r.play(view, film, 0, 10)
 }
 
@@ -112,7 +113,7 @@ func TestAViewOutlastsARestartBeforeAndAfterItsWholeManifestHasCome(t *testing.T
 	givesWhole.Store(true)
 	r.until(func() bool {
 		var saved []byte
-		err := r.spool.load(manifestFile(w.current["film"].Manifest), &saved)
+		err := r.spool.Load(edition.ManifestFile(w.current["film"].Manifest), &saved)
 		return err == nil && !title.IsOutline(saved)
 	})
 	r.halt()
@@ -130,7 +131,7 @@ func TestAViewOnAnOutlineGetsItsWholeManifestByItsPass(t *testing.T) {
 	r := w.rider(withCellular(w))
 	view := r.watch(0)
 	r.play(view, film, 0, 1)
-	shown := originapi.Grounds{Pass: view.edition.pass()}.Request("/").Header
+	shown := originapi.Grounds{Pass: view.edition.Pass()}.Request("/").Header
 	r.goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, request *http.Request) {
 		for name := range shown {
 			if request.Header.Get(name) != shown.Get(name) {
@@ -140,7 +141,7 @@ func TestAViewOnAnOutlineGetsItsWholeManifestByItsPass(t *testing.T) {
 		}
 		w.blob(rw, request)
 	}}))
-	r.until(view.edition.isWhole)
+	r.until(view.edition.IsWhole)
 }
 
 func TestAViewOnAnOutlineGetsItsRenewedPass(t *testing.T) {
@@ -149,11 +150,11 @@ func TestAViewOnAnOutlineGetsItsRenewedPass(t *testing.T) {
 	w.film(40, 4)
 	r := w.rider(withCellular(w))
 	view := r.watch(0)
-	later, err := view.edition.pass().Verify(r.cfg.Bundle)
+	later, err := view.edition.Pass().Verify(r.cfg.Bundle)
 	require.NoError(t, err)
 	later.At++
 	renewed, err := later.Sign(w.authority)
 	require.NoError(t, err)
-	r.renewer.keep(later.Manifest, renewed, nil)
-	require.EqualValues(t, renewed, view.edition.pass())
+	r.catalog.KeepPass(later.Manifest, renewed)
+	require.EqualValues(t, renewed, view.edition.Pass())
 }

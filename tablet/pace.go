@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/tablet/internal/playback"
 )
 
-// A stock player asks for each chunk as soon as it has the one before, until its buffer is full. It
+// An HLS player asks for each chunk as soon as it has the one before, until its buffer is full. It
 // says nothing of its playhead, and gives a request up after 8 or 10 s. These times are in seconds.
 const (
 	// longestHold is how long a whole chunk may be kept from a player, so that it asks for none long before it is due.
@@ -26,7 +27,7 @@ const (
 	strictWithin = 30.0
 	// usualSkip is the step of most players' forward button.
 	usualSkip = 10.0
-	// deepestBuffer is a little more than any stock player keeps of a large picture.
+	// deepestBuffer is a little more than any HLS player keeps of a large picture.
 	deepestBuffer = 90.0
 	// resumeLead is less than a player has in its buffer when it asks for more after a pause.
 	resumeLead = 7.0
@@ -36,40 +37,26 @@ const (
 	probeLead   = 0.5
 )
 
-// pace says how long a feed's player may be kept waiting. The zero pace is that of a caller of Play,
-// which keeps the view's clock and has no time limit.
-type pace struct {
-	hold, patience float64
-	// skips marks a player that takes a failure for a chunk to leave out.
-	skips bool
-	// counted marks a chunk that the last tablet counted, for this same answer.
-	counted bool
-	// only is the rung that the chunk must be in, or nil.
-	only *fetch.Part
-}
-
-func (p pace) isStockPlayer() bool { return p.patience > 0 }
-
-// paceFor gives a stock player's pace. One that has variants to choose from would take a chunk that is
+// PaceFor gives an HLS player's pace. One that has variants to choose from would take a chunk that is
 // held back for a slow link.
-func (f *feed) paceFor(playerChooses bool) pace {
+func (f *feed) PaceFor(playerChooses bool) playback.Pace {
 	switch {
-	case !f.rungs[0].isPicture:
-		return pace{patience: sidePatience}
+	case !f.rungs[0].IsPicture:
+		return playback.Pace{Patience: sidePatience}
 	case !playerChooses:
-		return pace{hold: longestHold, patience: pacedPatience}
+		return playback.Pace{Hold: longestHold, Patience: pacedPatience}
 	case len(f.rungs) == 1:
-		return pace{patience: variantPatience}
+		return playback.Pace{Patience: variantPatience}
 	}
-	return pace{patience: pacedPatience}
+	return playback.Pace{Patience: pacedPatience}
 }
 
-// paces reports a stock player that is kept only just ahead, so that it has no buffer to skip within.
-func (f *feed) paces(r *request) bool { return r.hold > 0 || r.isStockPlayer() && len(f.rungs) > 1 }
+// paces reports an HLS player that is kept only just ahead, so that it has no buffer to skip within.
+func (f *feed) paces(r *request) bool { return r.Hold > 0 || r.IsHLSPlayer() && len(f.rungs) > 1 }
 
 // request is one wait for a chunk.
 type request struct {
-	pace
+	playback.Pace
 	index int32
 	asked float64
 	// waited is set once it has had to wait.
@@ -85,18 +72,18 @@ func (s *stream) handAt(r *request) float64 {
 	switch {
 	case r.index == s.first || s.resumed:
 		return math.Inf(-1)
-	case r.isStockPlayer():
-		return min(s.due-s.lead(r), s.waitingSince(r)+r.hold)
+	case r.IsHLSPlayer():
+		return min(s.due-s.lead(r), s.waitingSince(r)+r.Hold)
 	}
 	return s.fetch.HandBy(r.index)
 }
 
-// lead gives how long before it is due a stock player gets the next chunk. That is when it asks for the
+// lead gives how long before it is due an HLS player gets the next chunk. That is when it asks for the
 // one after, which must then be due within its patience, or that deadline would be brought forward.
 func (s *stream) lead(r *request) float64 {
 	playing := s.track.Chunks[r.index].Duration().Seconds()
-	free := s.fetch.HandBy(r.index) - s.fetch.HandFrom(s.view.tablet.now(), r.index, r.hold)
-	return max(min(r.patience-playing, playing), leastLead) + max(free-strictWithin, 0)
+	free := s.fetch.HandBy(r.index) - s.fetch.HandFrom(s.view.engine.now(), r.index, r.Hold)
+	return max(min(r.Patience-playing, playing), leastLead) + max(free-strictWithin, 0)
 }
 
 // makeSkipRoom puts the clock forward, in place of holding back a chunk that can't get better. A passenger who
@@ -104,7 +91,7 @@ func (s *stream) lead(r *request) float64 {
 // seen. This brings all deadlines forward, so other views do without.
 func (s *stream) makeSkipRoom(r *request) {
 	f := s.feed
-	early := min(f.skipRoom, s.handAt(r)-s.view.tablet.now())
+	early := min(f.skipRoom, s.handAt(r)-s.view.engine.now())
 	if early > 0 && f.holding(fetch.Part{Index: r.index}) != nil {
 		f.skipRoom -= early
 		s.due -= early
@@ -112,11 +99,11 @@ func (s *stream) makeSkipRoom(r *request) {
 	}
 }
 
-// hurry makes the next chunk, which is missing, due within a stock player's patience. A view that is
+// hurry makes the next chunk, which is missing, due within an HLS player's patience. A view that is
 // alone fetches it at once anyway, and needs to know its true cushion.
 func (s *stream) hurry(r *request) {
-	limit := s.waitingSince(r) + r.patience
-	if s.fetch.Alone(s.view.tablet.now()) {
+	limit := s.waitingSince(r) + r.Patience
+	if s.fetch.Alone(s.view.engine.now()) {
 		limit = s.waitingSince(r) + deepestBuffer
 	}
 	if s.due > limit {
@@ -128,26 +115,26 @@ func (s *stream) hurry(r *request) {
 // notePause holds the clock back while the player doesn't ask for a chunk that is due. Otherwise a
 // paused title would go on downloading over cellular.
 func (s *stream) notePause() {
-	now := s.view.tablet.now()
+	now := s.view.engine.now()
 	if now > s.due+pausedAfter && s.feed.waiting[s.next] == 0 {
 		s.due, s.paused = now, true
 		s.fetch.Playing(s.next, s.due)
 	}
 }
 
-// resume sets the clock for a stock player that carries on after a pause. It has filled its buffer
+// resume sets the clock for an HLS player that carries on after a pause. It has filled its buffer
 // meanwhile, so there is no need for a smaller picture.
 func (s *stream) resume() {
-	s.due = s.view.tablet.now() + resumeLead
+	s.due = s.view.engine.now() + resumeLead
 	s.paused, s.resumed = false, true
 	s.advance(s.next)
 }
 
 // played moves on from the next chunk, which the player has been given.
 func (s *stream) played(r *request) {
-	now := s.view.tablet.now()
+	now := s.view.engine.now()
 	switch {
-	case r.isStockPlayer() && s.next == s.first && !s.resumed:
+	case r.IsHLSPlayer() && s.next == s.first && !s.resumed:
 		s.due = now // It starts at once, and after a seek from anywhere in the chunk.
 		if s.first > 0 && s.feed.paces(r) {
 			s.due -= s.track.Chunks[s.first].Duration().Seconds() / 2
@@ -161,10 +148,10 @@ func (s *stream) played(r *request) {
 	s.advance(s.next + 1)
 }
 
-// hungUp takes in a request that a stock player has given up. If that was sooner than any times out, the
+// hungUp takes in a request that an HLS player has given up. If that was sooner than any times out, the
 // passenger has left or skipped.
 func (f *feed) hungUp(r *request) {
-	s, now := f.stream, f.view.tablet.now()
+	s, now := f.stream, f.view.engine.now()
 	if now > r.asked+pacedPatience {
 		f.timedOut[r.index] = true
 	}
@@ -176,17 +163,17 @@ func (f *feed) hungUp(r *request) {
 	}
 }
 
-// hasTimedOut reports a chunk that a stock player has given up waiting for.
-func (f *feed) hasTimedOut(index int32) bool {
-	f.view.tablet.mu.Lock()
-	defer f.view.tablet.mu.Unlock()
+// HasTimedOut reports a chunk that an HLS player has given up waiting for.
+func (f servedFeed) HasTimedOut(index int32) bool {
+	f.view.engine.mu.Lock()
+	defer f.view.engine.mu.Unlock()
 	return f.timedOut[index]
 }
 
-// expectProbes notes a player that may probe, or change its variant, after the view's first chunk.
-func (f *feed) expectProbes() {
-	f.view.tablet.mu.Lock()
-	defer f.view.tablet.mu.Unlock()
+// ExpectProbes notes a player that may probe, or change its variant, after the view's first chunk.
+func (f servedFeed) ExpectProbes() {
+	f.view.engine.mu.Lock()
+	defer f.view.engine.mu.Unlock()
 	f.mayProbe = f.mayProbe || !f.view.playhead.started
 }
 
@@ -194,7 +181,7 @@ func (f *feed) expectProbes() {
 // get up then would cost the cellular connection, and the probe a handshake.
 func (s *stream) awaitsProbe() bool {
 	f := s.feed
-	if !f.mayProbe || s.view.tablet.radio != nil || len(s.gets) > 0 {
+	if !f.mayProbe || s.view.engine.radio != nil || len(s.gets) > 0 {
 		return false
 	}
 	_, first := f.bestHeld(s.first)
@@ -204,17 +191,17 @@ func (s *stream) awaitsProbe() bool {
 }
 
 func (s *stream) hasJustBegun() bool {
-	return s.next == s.first+1 && s.view.tablet.now() < s.moved+probeWithin
+	return s.next == s.first+1 && s.view.engine.now() < s.moved+probeWithin
 }
 
 // probe follows a seek that is too quick for a passenger. Shaka may look for captions in the middle and at the
 // end of an fMP4 title before it starts, and then goes on from its first chunk.
 func (f *feed) probe(index int32) {
-	t := f.view.tablet
+	eng := f.view.engine
 	if f.probedFrom > 0 && index == f.probedFrom {
 		f.probedFrom = 0
 		first := f.rungs[0].Chunks[index-1].Duration().Seconds() // It begins to play that now.
-		f.seek(index, t.now()+first-t.cfg.Physics.StartupS)
+		f.seek(index, eng.now()+first-eng.cfg.Physics.StartupS)
 		f.stream.resumed = true
 		return
 	}
@@ -222,5 +209,5 @@ func (f *feed) probe(index int32) {
 		f.probedFrom, f.probed = f.stream.next, nil
 	}
 	f.probed = append(f.probed, index)
-	f.seek(index, t.now()+probeLead-t.cfg.Physics.StartupS)
+	f.seek(index, eng.now()+probeLead-eng.cfg.Physics.StartupS)
 }

@@ -17,16 +17,18 @@ import (
 	"velmora.example/roadside.git/internal/base/browsertest"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
-func (s *seat) says(box, words string) {
+func (s *screen) says(box, words string) {
 	s.WaitFor(fmt.Sprintf(`(box => box.checkVisibility() && box.innerText.includes(%q))(document.querySelector(%q))`, words, box))
 }
 
 // intercept lets a test answer the page in the tablet's place, by returning true.
-func (s *seat) intercept(answer func(http.ResponseWriter, *http.Request) bool) {
+func (s *screen) intercept(answer func(http.ResponseWriter, *http.Request) bool) {
 	tablet := s.r.Handler()
-	s.site.handler.Store(s.r.server.sites.guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.site.handler.Store(s.r.server.Guarded(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !answer(w, r) {
 			tablet.ServeHTTP(w, r)
 		}
@@ -93,7 +95,7 @@ func TestSubtitlesThatCantBeFetchedSaySoAndComeLater(t *testing.T) {
 	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 		fails := strings.HasSuffix(r.URL.Path, "fr.vtt") && !back.Load()
 		if fails {
-			wire.WriteError(w, r, unavailable(w, errNoAccessPoint))
+			wire.WriteError(w, r, server.Unavailable(w, link.ErrNoAccessPoint))
 		}
 		return fails
 	})
@@ -118,7 +120,7 @@ func TestSubtitlesThatCantBeFetchedSaySoAndComeLater(t *testing.T) {
 func TestALinkToATitleThatHasYetToOpenSaysSo(t *testing.T) {
 	w := newWorld(t)
 	w.current["film"] = originapi.Lookup{State: originapi.NotYetLicensed}
-	s := &seat{Browser: openPage(t, w.site(w.rider(withCellular(w))).url+"/#play=film")}
+	s := &screen{Browser: openPage(t, w.site(w.rider(withCellular(w))).url+"/#play=film")}
 	s.says("#notice", "This film is")
 	require.Contains(t, browsertest.Eval[string](s.Browser, `notice.innerText`), "not available yet")
 }
@@ -142,7 +144,7 @@ func TestThePageActsOnTheFirstRefusal(t *testing.T) {
 				}
 				return refuses
 			}
-			s := &seat{w: w, r: w.rider(withCellular(w), withRoom(6))}
+			s := &screen{w: w, r: w.rider(withCellular(w), withRoom(6))}
 			s.site = w.site(s.r)
 			s.Browser = openPage(t, s.site.url)
 			s.run(`Hls.DefaultConfig = { ...Hls.DefaultConfig, maxMaxBufferLength: 8 }; window.refusals = 0;
@@ -154,7 +156,7 @@ func TestThePageActsOnTheFirstRefusal(t *testing.T) {
 			s.intercept(func(rw http.ResponseWriter, r *http.Request) bool {
 				revoked := c.status == http.StatusForbidden && strings.HasPrefix(r.URL.Path, "/titles/")
 				if revoked { // The tablet itself takes 7.5 s to be sure.
-					wire.WriteError(rw, r, unavailable(rw, wire.Errorf(c.status, "refused")))
+					wire.WriteError(rw, r, server.Unavailable(rw, wire.Errorf(c.status, "refused")))
 				}
 				return revoked
 			})
@@ -204,13 +206,13 @@ func TestAWaitForAnotherSoundIsAStall(t *testing.T) {
 		return fails
 	}
 	r := w.rider(withCellular(w))
-	s := &seat{Browser: openPage(t, w.site(r).url+"/#play=film")}
+	s := &screen{Browser: openPage(t, w.site(r).url+"/#play=film")}
 	s.WaitFor(video + `.currentTime > 0.5 && ` + video + `.buffered.end(0) > 30`)
 	away.Store(true)
 	s.run(`choose.click(); document.querySelectorAll("#sounds input")[1].click(); done.click()`)
-	r.until(func() bool { return r.reporter.total[experience.StalledSeconds] > 1 })
+	r.until(func() bool { return r.reporter.Totals()[experience.StalledSeconds] > 1 })
 	s.run(`window.stalledAt = ` + video + `.currentTime`)
 	away.Store(false)
 	s.WaitFor(video + `.currentTime > stalledAt + 1`)
-	r.locked(func() { require.InDelta(t, 1, r.reporter.total[experience.Stalls], 0) })
+	r.locked(func() { require.InDelta(t, 1, r.reporter.Totals()[experience.Stalls], 0) })
 }

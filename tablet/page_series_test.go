@@ -45,30 +45,30 @@ func (w *world) unlist(name string) {
 }
 
 // enterSeries opens the page of a tablet that lists three episodes, rated 18.
-func enterSeries(t *testing.T, fragment string) *seat {
+func enterSeries(t *testing.T, fragment string) *screen {
 	w := newWorld(t)
 	w.series([]*int{new(18), new(18), new(18)}, w.realEpisode)
-	s := &seat{w: w, r: w.rider(withCellular(w), withSpool(t.TempDir()))}
+	s := &screen{w: w, r: w.rider(withCellular(w), withSpool(t.TempDir()))}
 	s.site = w.site(s.r)
 	s.Browser = openPage(t, s.site.url+"/"+fragment)
 	return s
 }
 
-func watchFirstEpisode(t *testing.T) *seat {
+func watchFirstEpisode(t *testing.T) *screen {
 	s := enterSeries(t, "#play=film")
 	s.WaitFor(video + `.currentTime > 0 && !next.hidden`)
 	return s
 }
 
 // playToTheEnd gives the name of what the player goes on to.
-func (s *seat) playToTheEnd() string {
+func (s *screen) playToTheEnd() string {
 	s.run(`window.before = location.hash; ` + video + `.currentTime = 59.5`)
 	s.WaitFor(`location.hash !== before`)
 	return strings.TrimPrefix(browsertest.Eval[string](s.Browser, `location.hash`), "#play=")
 }
 
 // leave gives the bookmarks once the page has saved all that it will.
-func (s *seat) leave() string {
+func (s *screen) leave() string {
 	s.run(`back.click()`)
 	s.WaitFor(`!browse.inert`)
 	return s.w.call(http.MethodGet, s.site.url+"/bookmarks", "").body
@@ -79,7 +79,7 @@ func TestASeriesGoesOnPastAWithdrawnEpisode(t *testing.T) {
 		t.Run(withdrawn, func(t *testing.T) {
 			s := watchFirstEpisode(t)
 			s.w.unlist(withdrawn)
-			require.NoError(t, s.r.server.list.refresh())
+			require.NoError(t, s.r.catalog.RefreshTitles())
 			require.Equal(t, follows, s.playToTheEnd())
 		})
 	}
@@ -110,14 +110,14 @@ func TestFullScreenLastsIntoTheNextEpisode(t *testing.T) {
 }
 
 // tapAgain touches the place of the last tap. No timer of half a second or more has run out since holdTime.
-func (s *seat) tapAgain() {
+func (s *screen) tapAgain() {
 	at := browsertest.Eval[[2]float64](s.Browser, `lastTap`)
 	s.run(`window.lifted = false; addEventListener("pointerup", () => setTimeout(() => window.lifted = true, 200), true)`)
 	s.Do(chromedp.TapXY(at[0], at[1]))
 	s.WaitFor(`lifted`)
 }
 
-func (s *seat) holdTime() {
+func (s *screen) holdTime() {
 	s.run(`const set = setTimeout; window.setTimeout = (act, ms) => ms >= 500 ? 0 : set(act, ms);
 		addEventListener("click", ({ x, y }) => window.lastTap = [x, y], true)`)
 }
@@ -165,7 +165,7 @@ func TestALoweredAgeLimitTakesTitlesOffAnOpenListAndSheet(t *testing.T) {
 	s.Tap(".grid .card")
 	s.says("#about", "Part")
 	s.w.limitAge()
-	s.r.central.take(*s.w.settings.Load())
+	s.r.central.Take(*s.w.settings.Load())
 	s.WaitFor(`!about.open && !document.querySelector(".card")`)
 }
 

@@ -20,6 +20,7 @@ import (
 	"velmora.example/roadside.git/internal/base/browsertest"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/seat"
 )
 
 // list makes the names the origin's list of titles, each newer than the one before.
@@ -90,7 +91,7 @@ func TestBookmarksOutlastARestartAndAreKeptFromOtherSites(t *testing.T) {
 	r := w.rider(inSpool)
 	s := w.site(r)
 	put := func(name, body string) int { return w.call(http.MethodPut, s.url+"/bookmarks/"+name, body).StatusCode }
-	for i := range mostBookmarks + 1 {
+	for i := range seat.MostBookmarks + 1 {
 		require.Equal(t, http.StatusOK, put(fmt.Sprint("film", i), `{"seconds": 1}`))
 	}
 	require.Equal(t, http.StatusOK, put("film3", `{"seconds": 61.5, "sound": "pt"}`))
@@ -103,7 +104,7 @@ func TestBookmarksOutlastARestartAndAreKeptFromOtherSites(t *testing.T) {
 	s.handler.Store(w.rider(inSpool).Handler())
 	got := w.call(http.MethodGet, s.url+"/bookmarks", "")
 	require.True(t, strings.HasPrefix(got.body, `[{"title":"film3","place":{"seconds":61.5,"sound":"pt","subtitles":""}},`), got.body)
-	require.Equal(t, mostBookmarks-1, strings.Count(got.body, `"title"`))
+	require.Equal(t, seat.MostBookmarks-1, strings.Count(got.body, `"title"`))
 	require.NotContains(t, got.body, `"film0"`)
 	require.NotContains(t, got.body, `"film7"`)
 	require.Empty(t, got.Header.Get("Access-Control-Allow-Origin"))

@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 // rotation is a cluster's keys, and an access point through which they sign look-ups.
@@ -69,7 +70,7 @@ func TestAViewsPassOutlastsARotation(t *testing.T) {
 			}
 			r := start().goTo(c.site)
 			w.call(http.MethodGet, r.address()+TitlePath("film"), "")
-			id := r.names.views[0].id
+			id := r.seat.Views.Describe()[0].ID
 			if name == "only saved" {
 				r.halt()
 				r = start().goTo(c.site)
@@ -83,7 +84,7 @@ func TestAViewsPassOutlastsARotation(t *testing.T) {
 			c.advance(r)
 
 			requireGood := func(r *rider) {
-				lookup, err := r.names.find(id).edition.pass().Verify(r.cfg.Bundle)
+				lookup, err := r.viewAt(id).edition.Pass().Verify(r.cfg.Bundle)
 				require.NoError(t, err)
 				require.Equal(t, originapi.Live, lookup.State)
 			}
@@ -122,11 +123,11 @@ func TestARefusedTabletAsksOnceInARoundOfRenewals(t *testing.T) {
 	withCellular(w)(&cfg)
 	refused, err := New(cfg) // It begins no round by itself until it is run.
 	require.NoError(t, err)
-	refused.noteOriginsWord(wire.Errorf(http.StatusUnauthorized, "it is a stranger"))
-	require.False(t, refused.renewer.round(r.limit()))
+	refused.links.NoteOriginsAnswer(wire.Errorf(http.StatusUnauthorized, "it is a stranger"))
+	require.False(t, refused.catalog.RenewPasses(r.limit()))
 	require.EqualValues(t, 1, asked.Swap(0))
 
-	running, stop := context.WithTimeout(t.Context(), 10*lookupRetry)
+	running, stop := context.WithTimeout(t.Context(), 10*link.LookupRetry)
 	defer stop()
 	require.NoError(t, refused.Run(running))
 	require.LessOrEqual(t, asked.Load(), int32(2), "its start and its keys' keeper each begin a round")
@@ -149,7 +150,7 @@ func TestARevokedTabletThatCannotBeRenewedIsToldSo(t *testing.T) {
 	}
 	saveSteps(t, filepath.Join(spool, keysFile), c.folder.Authority.Bundle.Steps())
 	r := w.rider(withSpool(spool), withCellular(w), func(c *Config) { c.Bundle = enrolled })
-	require.Eventually(t, r.withheld.isBanned, longEnough, 10*time.Millisecond)
+	require.Eventually(t, r.withheld.IsBanned, longEnough, 10*time.Millisecond)
 	got := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 	require.Contains(t, got.body, "revoked")

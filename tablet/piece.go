@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
 	"time"
 
@@ -15,6 +14,8 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 // piece is the start of a chunk, not yet verified, and the radio transfers that brought it.
@@ -36,25 +37,25 @@ func (s *stream) pieceUpTo(part fetch.Part, from int64) []byte {
 func (s *stream) takePiece(part fetch.Part) piece {
 	p := s.pieces[part]
 	delete(s.pieces, part)
-	s.view.tablet.held.reserve(-int64(len(p.bytes)))
+	s.view.engine.held.reserve(-int64(len(p.bytes)))
 	return p
 }
 
 // settle reports a piece's transfers, and forgets it.
 func (s *stream) settle(part fetch.Part) {
 	if _, ok := s.pieces[part]; ok {
-		s.view.tablet.cfg.Observer.transfers(s.takePiece(part).transfers...)
+		s.view.engine.cfg.Observer.transfers(s.takePiece(part).transfers...)
 	}
 }
 
 // ended deals with the end of a get. A nil error means a whole, verified chunk.
 func (s *stream) ended(g *get, err error) {
-	t, part := s.view.tablet, g.part()
+	eng, part := s.view.engine, g.part()
 	delete(s.gets, g.ID)
-	s.lastGet = t.now()
+	s.lastGet = eng.now()
 	g.noteEnd(err)
 	if !g.Cellular {
-		t.reporter.measured(g.radio.ap, g.tally)
+		eng.reporter.Measured(g.radio.ap, g.tally)
 	}
 	if err != nil && !errors.Is(err, context.Canceled) {
 		s.feed.trouble = err
@@ -65,11 +66,11 @@ func (s *stream) ended(g *get, err error) {
 	case err == nil:
 		outcome = fetch.Whole
 		if g.Cellular {
-			t.takeOriginsWord(nil)
+			eng.links.NoteOriginsAnswer(nil)
 		}
 		partlyCellular := g.Request.From > 0 && s.pieces[part].cellular
 		s.settle(part)
-		t.cfg.Observer.transfers(g.transfers()...)
+		eng.cfg.Observer.transfers(g.transfers()...)
 		s.keep(g, g.Cellular || partlyCellular)
 		s.view.notePace(g)
 	case errors.Is(err, title.ErrWrongBytes):
@@ -78,7 +79,7 @@ func (s *stream) ended(g *get, err error) {
 		slog.Warn("a chunk failed its hash, and will be fetched again", "title", s.track.Title, "rendition", g.transfer.Track, "chunk", part.Index,
 			"source", g.sourceName(), "from", g.Request.From)
 		if s.takePiece(part); g.Cellular {
-			t.cfg.Observer.transfers(g.transfers()...)
+			eng.cfg.Observer.transfers(g.transfers()...)
 		}
 	case !s.cut(g, err) && !g.Cellular:
 		brought = 0
@@ -87,12 +88,12 @@ func (s *stream) ended(g *get, err error) {
 	if verdict, refused := apapi.Refused(err); s.stopped {
 		return
 	} else if refused && g.received.Load() == 0 {
-		s.fetch.Answered(t.now(), g.ID, verdict)
+		s.fetch.Answered(eng.now(), g.ID, verdict)
 		if verdict == bidding.NoBackhaul && g.radio != nil { // The origin may have gone since the last look.
 			g.radio.sendManifest(s.view.edition)
 		}
 	} else {
-		s.fetch.Ended(t.now(), g.ID, brought, outcome)
+		s.fetch.Ended(eng.now(), g.ID, brought, outcome)
 	}
 	if err != nil && g.radio != nil {
 		g.radio.check()
@@ -105,35 +106,18 @@ func (g *get) sourceName() string {
 	if g.Cellular {
 		return "the origin"
 	}
-	return g.radio.client.Identity().Name
+	return g.radio.Client.Identity().Name
 }
-
-// isLasting reports an answer of the origin that waiting doesn't change: a purged title, a revoked tablet, or one with
-// no credential. One that has any gets a 401 only until that is renewed.
-func (t *Tablet) isLasting(refusal error) bool {
-	switch wire.Status(refusal) {
-	case http.StatusNotFound, http.StatusGone, http.StatusForbidden:
-		return true
-	case http.StatusUnauthorized:
-		return t.cfg.Bundle.Anonymous()
-	}
-	return false
-}
-
-// errRefused marks such an answer.
-var errRefused = errors.New("the origin refuses it")
-
-var errSpool = errors.New("the spool can't take it")
 
 // cut keeps what an unfinished get brought, if it extends the piece of a chunk that is still
 // wanted, and reports whether it did.
 func (s *stream) cut(g *get, err error) bool {
-	t, part := s.view.tablet, g.part()
+	eng, part := s.view.engine, g.part()
 	if g.Cellular && wire.CredentialRefused(err) {
-		t.takeOriginsWord(err)
+		eng.links.NoteOriginsAnswer(err)
 	}
-	if g.Cellular && part.Index == s.next && t.isLasting(err) {
-		s.giveUp(fmt.Errorf("%w: %w", errRefused, err))
+	if g.Cellular && part.Index == s.next && eng.links.IsLasting(err) {
+		s.giveUp(fmt.Errorf("%w: %w", link.ErrRefused, err))
 	}
 	p := s.pieces[part]
 	trusted := g.Cellular || !s.suspect[part] // After wrong bytes, no access point's are mixed with another source's.
@@ -142,12 +126,12 @@ func (s *stream) cut(g *get, err error) bool {
 	if kept && !g.Cellular {
 		p.transfers = append(p.transfers, g.transfers()...)
 	} else if trusted {
-		t.cfg.Observer.transfers(g.transfers()...)
+		eng.cfg.Observer.transfers(g.transfers()...)
 	}
 	if !kept {
 		return false
 	}
-	t.held.reserve(int64(len(g.bytes) - len(p.bytes)))
+	eng.held.reserve(int64(len(g.bytes) - len(p.bytes)))
 	p.bytes, p.cellular = slices.Clone(g.bytes), g.Cellular || p.cellular && g.Request.From > 0
 	s.pieces[part] = p
 	return true
@@ -156,35 +140,35 @@ func (s *stream) cut(g *get, err error) bool {
 // store puts the verified chunk of a get on the shelf, pinned until keep. It gives up the lock meanwhile.
 // It gives nil for a chunk that is not worth its room.
 func (s *stream) store(g *get) (*holding, error) {
-	t := s.view.tablet
-	if s.stopped && !t.held.findsRoom(g.want) { // Nobody counts on the chunk, so no view stops for it.
+	eng := s.view.engine
+	if s.stopped && !eng.held.findsRoom(g.want) { // Nobody counts on the chunk, so no view stops for it.
 		return nil, nil
 	}
-	t.freeRoomFor(s.view, g.want)
-	held, err := t.held.add(g.want, g.bytes)
+	eng.freeRoomFor(s.view, g.want)
+	held, err := eng.held.add(g.want, g.bytes)
 	if err == nil {
-		t.held.pin(held)
+		eng.held.pin(held)
 	}
 	return held, err
 }
 
 // keep gives the stream the chunk that a get has stored.
 func (s *stream) keep(g *get, cellular bool) {
-	t, held, err := s.view.tablet, g.held, g.unheld
+	eng, held, err := s.view.engine, g.held, g.unheld
 	if err != nil {
 		slog.Warn("can't hold a chunk; reading less far ahead", "error", err)
-		s.feed.trouble = fmt.Errorf("%w: %w", errSpool, err)
-		if t.held.stored == 0 {
+		s.feed.trouble = fmt.Errorf("%w: %w", spool.ErrUnavailable, err)
+		if eng.held.stored == 0 {
 			s.giveUp(s.feed.trouble)
 		}
-		t.held.shrink(g.want.Size)
-		t.stopStreams()
+		eng.held.shrink(g.want.Size)
+		eng.stopStreams()
 		return
 	}
 	if held == nil {
 		return
 	}
-	defer t.held.unpin(held)
+	defer eng.held.unpin(held)
 	held.cameAs, held.view = g.Request.Chunk, s.view.id
 	held.keptAs = Kept
 	if cellular {
@@ -207,12 +191,12 @@ func (g *get) noteEnd(err error) {
 	if g.Cellular {
 		return
 	}
-	t := g.stream.view.tablet
-	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: min(time.Since(g.heard), g.radio.client.Quiet()).Seconds()}
+	eng := g.stream.view.engine
+	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: min(time.Since(g.heard), g.radio.Client.Quiet()).Seconds()}
 	e.Request = history.Request{Admitted: g.admittedAfter.Seconds(), Deadline: float64(g.Request.Within), Ended: time.Since(g.sent).Seconds()}
 	switch why, refused := apapi.Refused(err); {
 	case g.received.Load() == int64(g.want.Size):
-		e.Kind, e.Hash, e.Took = history.Served, t.seen(g.bytes), e.Request.Ended
+		e.Kind, e.Hash, e.Took = history.Served, eng.seen(g.bytes), e.Request.Ended
 		if g.answer.Placed {
 			e.Number = g.answer.Number
 		}
@@ -223,8 +207,8 @@ func (g *get) noteEnd(err error) {
 	default:
 		return
 	}
-	if e.Kind != history.Served && t.cfg.Observer.Verdict != nil {
-		t.cfg.Observer.Verdict(time.Since(g.sent))
+	if e.Kind != history.Served && eng.cfg.Observer.Verdict != nil {
+		eng.cfg.Observer.Verdict(time.Since(g.sent))
 	}
-	t.note(e)
+	eng.note(e)
 }

@@ -19,6 +19,9 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/server"
+	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 const (
@@ -47,34 +50,34 @@ func (w *world) subtitledFilms(names ...string) {
 	}
 }
 
-// seat is a passenger's page that plays "film".
-type seat struct {
+// screen is a passenger's page that plays "film".
+type screen struct {
 	*browsertest.Browser
 	w    *world
 	r    *rider
 	site *site
 }
 
-func takeSeat(t *testing.T) *seat {
+func takeSeat(t *testing.T) *screen {
 	s := enter(t, "#play=film")
 	s.WaitFor(video + `.currentTime > 0`)
 	return s
 }
 
 // enter opens the page at a fragment.
-func enter(t *testing.T, fragment string) *seat {
+func enter(t *testing.T, fragment string) *screen {
 	w := newWorld(t)
 	w.subtitledFilms("film", "next")
-	s := &seat{w: w, r: w.rider(withCellular(w), withSpool(t.TempDir()))}
+	s := &screen{w: w, r: w.rider(withCellular(w), withSpool(t.TempDir()))}
 	s.site = w.site(s.r)
 	s.Browser = openPage(t, s.site.url+"/"+fragment)
 	return s
 }
 
-func (s *seat) run(script string) { browsertest.Eval[bool](s.Browser, "{"+script+"}; true") }
+func (s *screen) run(script string) { browsertest.Eval[bool](s.Browser, "{"+script+"}; true") }
 
 // chooseSubtitles takes 0 for none.
-func (s *seat) chooseSubtitles(n int) {
+func (s *screen) chooseSubtitles(n int) {
 	s.run(fmt.Sprintf(`choose.click(); document.querySelectorAll("#subtitles input")[%d].click(); done.click()`, n))
 }
 
@@ -137,12 +140,12 @@ func TestThePageKeepsItsViewWhileAChunkCantBeHad(t *testing.T) {
 			begun.Add(1)
 		}
 		if refusing.Load() && strings.HasSuffix(r.URL.Path, ".ts") {
-			return newReply(w, r, false).end(fmt.Errorf("%w, and %w", ErrCellularCap, errNoAccessPoint))
+			return server.Unavailable(w, fmt.Errorf("%w, and %w", ErrCellularCap, link.ErrNoAccessPoint))
 		}
 		tablet.ServeHTTP(w, r)
 		return nil
 	})
-	s.site.handler.Store(s.r.server.sites.guard(gate))
+	s.site.handler.Store(s.r.server.Guarded(gate))
 	// The next film's player gives up at its first failure, and not after half a minute.
 	s.run(`Hls.DefaultConfig = { ...Hls.DefaultConfig, fragLoadPolicy: { default: { ...Hls.DefaultConfig.fragLoadPolicy.default, errorRetry: null } } };
 		const trigger = Hls.prototype.trigger;
@@ -161,7 +164,7 @@ func TestThePageIsPaidForWhatItShowsAndNotForItsBuffer(t *testing.T) {
 	s := takeSeat(t)
 	s.WaitFor(video + `.currentTime > 2 && ` + video + `.buffered.end(0) > 20`)
 	at := browsertest.Eval[float64](s.Browser, video+`.pause(), `+video+`.currentTime`)
-	s.r.until(func() bool { return s.r.reporter.total[experience.PlayedSeconds] > at-0.5 })
+	s.r.until(func() bool { return s.r.reporter.Totals()[experience.PlayedSeconds] > at-0.5 })
 	s.run(video + `.currentTime = 200`)
 	s.WaitFor(`!` + video + `.seeking`)
 	s.run(`back.click()`)
@@ -189,8 +192,8 @@ func TestAPlayerThatSaysItHasPausedIsNotStalled(t *testing.T) {
 		f := r.streams[0].feed
 		f.view.playhead.runsOut -= 100
 		f.noteWait()
-		require.Zero(t, r.reporter.total[experience.StalledSeconds])
-		require.InDelta(t, 0.05, r.reporter.total[experience.PlayedSeconds], 1e-9)
+		require.Zero(t, r.reporter.Totals()[experience.StalledSeconds])
+		require.InDelta(t, 0.05, r.reporter.Totals()[experience.PlayedSeconds], 1e-9)
 	})
 }
 
@@ -286,7 +289,7 @@ func TestABookmarkInTheLastFramesPlaysTheLastChunk(t *testing.T) {
 	w.subtitledFilms("film")
 	address := w.site(w.rider(withCellular(w))).url
 	w.call(http.MethodPut, address+"/bookmarks/film", `{"seconds": 299.99}`)
-	s := &seat{Browser: openPage(t, address)}
+	s := &screen{Browser: openPage(t, address)}
 	s.run(`addEventListener("ended", ({target}) => window.from = target.played.length && target.played.start(0), true); location.hash = "play=film"`)
 	s.WaitFor(`window.from !== undefined`)
 	require.InDelta(t, 296, browsertest.Eval[float64](s.Browser, `window.from`), 0.5)
@@ -301,7 +304,7 @@ func TestABookmarkInAShortLastChunkPlaysTheChunkBefore(t *testing.T) {
 	w.publish(film)
 	address := w.site(w.rider(withCellular(w))).url
 	w.call(http.MethodPut, address+"/bookmarks/film", `{"seconds": 8.1}`)
-	s := &seat{Browser: openPage(t, address)}
+	s := &screen{Browser: openPage(t, address)}
 	s.run(`addEventListener("ended", ({target}) => window.from = target.played.length && target.played.start(0), true); location.hash = "play=film"`)
 	s.WaitFor(`window.from !== undefined`)
 	require.InDelta(t, 4, browsertest.Eval[float64](s.Browser, `window.from`), 0.5)
@@ -309,15 +312,15 @@ func TestABookmarkInAShortLastChunkPlaysTheChunkBefore(t *testing.T) {
 
 // fullShelf has no room while it is told so.
 type fullShelf struct {
-	shelf
+	shelf.Shelf
 	full *atomic.Bool
 }
 
-func (s fullShelf) put(hash title.Hash, b []byte) error {
+func (s fullShelf) Put(hash title.Hash, b []byte) error {
 	if s.full.Load() {
 		return syscall.ENOSPC
 	}
-	return s.shelf.put(hash, b)
+	return s.Shelf.Put(hash, b)
 }
 
 func TestADiskWithNoRoomForAChunkIsNotBlamedOnTheConnection(t *testing.T) {

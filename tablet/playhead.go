@@ -4,7 +4,10 @@ import (
 	"math"
 	"time"
 
+	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/tablet/internal/meter"
 )
 
 // leastStall is a wait that a player's own start-up hides, in seconds.
@@ -14,7 +17,7 @@ const leastStall = 0.25
 const rounding = 1e-6
 
 // playhead works out what a view's passenger gets, from its player's requests for picture and sound. A stream's
-// clock won't do: that is put forward to make chunks come sooner. The tablet's lock guards it.
+// clock won't do: that is put forward to make chunks come sooner. The engine's lock guards it.
 type playhead struct {
 	// lookup is the seconds that the title took to open, and firstAsked when a chunk was first asked for.
 	lookup, firstAsked float64
@@ -32,7 +35,7 @@ type playhead struct {
 }
 
 // takeWord takes a player's own word for where it is.
-func (p *playhead) takeWord(now float64, word progress) {
+func (p *playhead) takeWord(now float64, word meter.Progress) {
 	switch {
 	case word.Stalled && (!p.saysStalled || p.paused):
 		p.runsOut = now
@@ -49,7 +52,7 @@ func (p *playhead) takeWord(now float64, word progress) {
 // noteAsk must come before the request counts as waiting.
 func (f *feed) noteAsk(r *request) {
 	p := &f.view.playhead
-	if !f.rungs[0].isPicture {
+	if !f.rungs[0].IsPicture {
 		f.noteSoundAsked(r)
 		return
 	}
@@ -63,7 +66,7 @@ func (f *feed) noteAsk(r *request) {
 		return
 	}
 	p.runsOut, p.stalled = r.asked, false
-	if r.isStockPlayer() {
+	if r.IsHLSPlayer() {
 		p.runsOut += resumeLead
 	}
 }
@@ -77,7 +80,7 @@ func (f *feed) needsBy(index int32) float64 {
 // noteSoundAsked gives a lead to sound that the picture says nothing of: at a start or a seek, or after a pause.
 func (f *feed) noteSoundAsked(r *request) {
 	p := &f.view.playhead
-	if !f.isSound || f.view.reports {
+	if !f.isSound || f.view.chosen.Reports {
 		return
 	}
 	_, wasAsked := f.leadEnds[r.index]
@@ -108,9 +111,9 @@ func (v *View) soundRunsOut() float64 {
 
 // noteWait counts the time for which the player has had nothing to show.
 func (f *feed) noteWait() {
-	t, p := f.view.tablet, &f.view.playhead
-	now, stops := t.now(), f.view.soundRunsOut()
-	awaitsPicture := f.rungs[0].isPicture && f.waiting[p.next] > 0
+	eng, p := f.view.engine, &f.view.playhead
+	now, stops := eng.now(), f.view.soundRunsOut()
+	awaitsPicture := f.rungs[0].IsPicture && f.waiting[p.next] > 0
 	if awaitsPicture || p.saysStalled && len(f.waiting) > 0 {
 		stops = min(stops, p.runsOut)
 	}
@@ -119,27 +122,27 @@ func (f *feed) noteWait() {
 		return
 	}
 	if !p.stalled {
-		t.reporter.count(experience.Stalls, 1)
+		eng.reporter.Count(experience.Stalls, 1)
 	}
-	t.reporter.count(experience.StalledSeconds, late)
+	eng.reporter.Count(experience.StalledSeconds, late)
 	p.runsOut += late
 	p.stalled, p.countedTo = true, now
 }
 
 // notePlayed moves the playhead past a chunk that the player is given, unless it is there already.
 func (f *feed) notePlayed(r *request) {
-	t, p := f.view.tablet, &f.view.playhead
+	eng, p := f.view.engine, &f.view.playhead
 	again := p.started && r.index < p.next && r.index >= p.next-nearby
-	if f.isSound && !f.view.reports {
+	if f.isSound && !f.view.chosen.Reports {
 		f.noteSoundPlayed(r)
 	}
-	if !f.rungs[0].isPicture || again {
+	if !f.rungs[0].IsPicture || again {
 		return
 	}
 	f.noteWait()
-	now := t.now()
+	now := eng.now()
 	if !p.started && !f.view.reopened {
-		t.reporter.countStart(p.lookup + now - p.firstAsked)
+		eng.reporter.CountStart(p.lookup + now - p.firstAsked)
 	}
 	if p.started && p.saysStalled { // It may be waiting for the sound, and will say when it plays.
 		p.next = r.index + 1
@@ -148,7 +151,7 @@ func (f *feed) notePlayed(r *request) {
 	if !p.started || r.index != p.next {
 		p.runsOut = now
 	}
-	if !r.isStockPlayer() && f.stream != nil { // A caller of Play keeps the stream's clock.
+	if !r.IsHLSPlayer() && f.stream != nil { // A caller of Play keeps the stream's clock.
 		p.runsOut = max(p.runsOut, f.stream.due)
 	}
 	playing := f.rungs[0].Chunks[r.index].Duration().Seconds()
@@ -162,5 +165,25 @@ func (f *feed) noteSoundPlayed(r *request) {
 	p := &f.view.playhead
 	f.noteWait()
 	delete(f.leadEnds, r.index)
-	p.stalled = p.stalled && min(p.runsOut, f.view.soundRunsOut()) <= f.view.tablet.now()
+	p.stalled = p.stalled && min(p.runsOut, f.view.soundRunsOut()) <= f.view.engine.now()
+}
+
+// CountGiven takes in a chunk that the player is about to be given, provided that the saves under way succeed.
+// The caller doesn't hold the lock.
+func (f servedFeed) CountGiven(part fetch.Part, asked *meter.Standpoint, saves ...func() error) error {
+	v, r := f.view, f.rungs[part.Rung]
+	playing := r.Chunks[part.Index].Duration().Seconds()
+	if !v.edition.Viewed[r.Track] {
+		return v.watch.NoteSound(f.rungs[0].Track, part.Index, saves)
+	}
+	if playing == 0 {
+		return nil
+	}
+	start := f.starts[part.Index]
+	largest := r.Largest.Chunks[min(int(part.Index), len(r.Largest.Chunks)-1)]
+	chunk := meter.Given{
+		Span:    viewing.Span{From: start.Seconds(), To: f.starts[part.Index+1].Seconds()},
+		Picture: viewing.Picture{Title: v.edition.Name, Rung: r.Number, ByteRate: float64(largest.Size) / playing},
+	}
+	return v.watch.CountChunk(chunk, int(part.Index), len(r.Chunks), asked, saves)
 }

@@ -41,14 +41,14 @@ func TestAStockPlayersWaitForSoundIsOneStall(t *testing.T) {
 		defer close(answered)
 		ask("e2")
 	}()
-	r.until(func() bool { return r.reporter.total[experience.StalledSeconds] > 0.5 })
+	r.until(func() bool { return r.reporter.Totals()[experience.StalledSeconds] > 0.5 })
 	ask("p2") // More picture doesn't end it.
-	r.until(func() bool { return r.reporter.total[experience.StalledSeconds] > 2 })
+	r.until(func() bool { return r.reporter.Totals()[experience.StalledSeconds] > 2 })
 	release()
 	<-answered
 	r.locked(func() {
-		require.EqualValues(t, 1, r.reporter.total[experience.Stalls])
-		require.Less(t, r.reporter.total[experience.StalledSeconds], time.Since(asked).Seconds())
+		require.EqualValues(t, 1, r.reporter.Totals()[experience.Stalls])
+		require.Less(t, r.reporter.Totals()[experience.StalledSeconds], time.Since(asked).Seconds())
 	})
 }
 
@@ -57,5 +57,5 @@ func TestAWaitForSoundAfterAPauseIsNoStall(t *testing.T) {
 	time.Sleep(time.Second)
 	time.AfterFunc(time.Second, release)
 	ask("e2")
-	r.locked(func() { require.Zero(t, r.reporter.total[experience.Stalls]) })
+	r.locked(func() { require.Zero(t, r.reporter.Totals()[experience.Stalls]) })
 }

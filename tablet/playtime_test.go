@@ -12,24 +12,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/seat"
 )
 
 // letPass makes all views so many seconds older.
-func (r *rider) letPass(seconds float64) {
-	r.claimant.saving.Lock()
-	defer r.claimant.saving.Unlock()
-	r.locked(func() {
-		for _, passage := range r.claimant.passages {
-			passage.Playtime.At -= seconds
-		}
-		r.claimant.changed = true
-	})
-}
+func (r *rider) letPass(seconds float64) { r.meters.Viewing.LetPass(seconds) }
 
 // played gives the count, once a round of counting by time alone has been made.
 func (r *rider) played() (seconds float64) {
-	r.claimant.countPlayingOn()
-	r.locked(func() { seconds = r.reporter.total[experience.PlayedSeconds] })
+	r.meters.Viewing.CountPlayingOn()
+	r.locked(func() { seconds = r.reporter.Totals()[experience.PlayedSeconds] })
 	return seconds
 }
 
@@ -86,7 +79,7 @@ func TestWhatFFmpegHasReadAheadCountsUntilItLeaves(t *testing.T) {
 	h.requireCount(210)
 	h.letPass(100)
 	h.player.CloseIdleConnections()
-	h.until(func() bool { return !h.claimant.passages[path.Base(h.view)].Playtime.PlaysOn })
+	h.until(func() bool { return !h.meters.Viewing.PlaysOn(path.Base(h.view)) })
 	h.letPass(9000)
 	h.requireCount(410)
 
@@ -102,7 +95,7 @@ func TestAFilmThatIsReadAtOnceAndThenPlayedCountsInFull(t *testing.T) {
 			h.requireCount(50)
 			h.letPass(900)
 			h.requireCount(1810)
-			for range rememberedViews { // The view ends, and its player has no way to know.
+			for range seat.RememberedViews { // The view ends, and its player has no way to know.
 				h.beginFilm()
 			}
 			h.letPass(900)
@@ -126,13 +119,13 @@ func TestInMidFilmOnlyAnotherRequestShowsThatAPlayerIsStillThere(t *testing.T) {
 // hangUp returns once the tablet has seen the player's connections end.
 func (h *hourAhead) hangUp() {
 	h.player.CloseIdleConnections()
-	h.until(func() bool { return len(h.claimant.attending) == 0 })
+	h.until(func() bool { return len(h.meters.Viewing.Connections()) == 0 })
 }
 
 // requirePlaysOn is for a player that has the whole film, and has just lost its connections.
 func (h *hourAhead) requirePlaysOn() {
 	require.Never(h.w, func() (left bool) {
-		h.locked(func() { left = !h.claimant.passages[path.Base(h.view)].Playtime.PlaysOn })
+		h.locked(func() { left = !h.meters.Viewing.PlaysOn(path.Base(h.view)) })
 		return left
 	}, 100*time.Millisecond, 10*time.Millisecond)
 	h.letPass(1800)
@@ -145,7 +138,7 @@ func TestFFmpegIsSeenToLeaveAfterASeekToTheLastChunk(t *testing.T) {
 	h.hangUp()
 	h.read(59)
 	h.hangUp()
-	h.until(func() bool { return !h.claimant.passages[path.Base(h.view)].Playtime.PlaysOn })
+	h.until(func() bool { return !h.meters.Viewing.PlaysOn(path.Base(h.view)) })
 	h.letPass(9000)
 	h.requireCount(50)
 }
@@ -157,7 +150,9 @@ func TestAFilmThatIsEncryptedAfterAClearLeadCountsInFull(t *testing.T) {
 	for i := 3; i < 60; i++ {
 		h.read(i)
 	}
-	h.until(func() bool { return len(h.claimant.attending[h.claimant.passages[path.Base(h.view)]].open) == 1 })
+	h.until(func() bool {
+		return h.meters.Viewing.Connections()[path.Base(h.view)] == 1
+	})
 	h.player = lead
 	h.hangUp()
 	h.requirePlaysOn()
@@ -172,7 +167,7 @@ func TestAProxyThatClosesItsIdleConnectionsEndsNoView(t *testing.T) {
 func TestARequestThatGetsNothingShowsThatAPlayerIsStillThere(t *testing.T) {
 	h := readAhead(newWorld(t), 10, asBrowser, true)
 	h.goTo(nil)
-	h.chunkTimeout = 50 * time.Millisecond
+	h.server.ChunkTimeout = 50 * time.Millisecond
 	h.letPass(600)
 	require.Equal(t, http.StatusServiceUnavailable, h.w.call(http.MethodGet, h.view+"2-59.ts", "", asBrowser...).StatusCode)
 	require.InDelta(t, 600, h.played(), 1e-6)
@@ -194,8 +189,8 @@ func TestAViewThatNoMeterHasDatedIsAsOldAsItsFile(t *testing.T) {
 	r := w.holdingFilm(2)
 	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
 	r.halt()
-	require.NoError(t, r.spool.removeTwins(meterFile(&r.claimant.meter, meterSuffix)))
-	require.NoError(t, os.Chtimes(r.spool.path(path.Base(view)+viewSuffix), time.Time{}, time.Now().Add(-time.Hour)))
+	require.NoError(t, r.spool.RemoveTwins(meter.FileOf(r.meters.Viewing.Current(), meter.ViewingSuffix)))
+	require.NoError(t, os.Chtimes(r.spool.Path(path.Base(view)+seat.ViewSuffix), time.Time{}, time.Now().Add(-time.Hour)))
 	r = w.rider(withSpool(r.cfg.Spool))
 	require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, `{"shown":3600}`).StatusCode)
 	require.InDelta(t, 3600, r.played(), 1e-6)

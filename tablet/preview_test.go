@@ -78,7 +78,7 @@ func TestAPreviewIsNeitherViewingNorASeek(t *testing.T) {
 			}
 			require.Zero(t, r.played())
 			r.locked(func() { require.Empty(t, r.streams) })
-			spent, _ := r.allowance.read()
+			spent, _ := r.meters.Allowance.Read()
 			require.Less(t, spent, int64(smallChunk))
 
 			whole := w.call(http.MethodGet, top.beside("5.bin"), "", "Range", fmt.Sprint("bytes=0-", c.size-1))

@@ -6,115 +6,122 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/withholding"
 )
 
-const (
-	// downloadRetry is the pause after a failed download of the atlas or the list of what is withheld.
-	downloadRetry = 5 * time.Second
-	// answerWithin bounds a wait on an access point that shows signs of life but never answers.
-	answerWithin = 3 * time.Second
-)
-
-// A radio is one contact: a connection to one access point. Its methods but awaitManifest need the tablet's lock.
+// A radio is one contact: a connection to one access point. Its methods but awaitManifest need the engine's lock.
 type radio struct {
-	tablet *Tablet
-	client *apapi.Client
-	ctx    context.Context //nolint:containedctx // the connection's life, which ends all its calls
+	engine *engine
+	*link.Site
 	leave  context.CancelFunc
-	list   *listSource
+	list   *withholding.Source
 	ap     int32
 	hailed bool
 	// manifests has the editions that have been sent, or are on their way. Each channel is closed at the end.
-	manifests map[*edition]chan struct{}
+	manifests map[*edition.Edition]chan struct{}
 }
 
 func (r *radio) enter(route []int32) {
-	t := r.tablet
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.visitor.renewAlias()
-	t.radio = r
-	t.trip.Enter(t.now(), r.ap)
+	eng := r.engine
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	eng.visitor.renewAlias()
+	eng.radio = r
+	eng.links.Join(r.Site)
+	eng.trip.Enter(eng.now(), r.ap)
 	if route != nil {
-		t.trip.SetRoute(route)
+		eng.trip.SetRoute(route)
 	}
 	r.announce()
-	t.stepStreams()
+	eng.stepStreams()
 	if !r.hailed { // even an idle tablet keeps up with the placement, and counts as traffic
 		r.hello(nil, nil)
 	}
-	t.joined.raise()
+	eng.joined.raise()
 }
 
 func (r *radio) announce() {
-	t := r.tablet
-	t.followTo(r.ap)
+	eng := r.engine
+	eng.followTo(r.ap)
 	if r.ap == Unknown {
 		return
 	}
-	t.reporter.joined(r.ap, t.trip.Route())
-	if t.cfg.Observer.Named != nil {
-		t.cfg.Observer.Named(r.client.Identity().Name)
+	eng.reporter.Joined(r.ap, eng.trip.Route())
+	if eng.cfg.Observer.Named != nil {
+		eng.cfg.Observer.Named(r.Client.Identity().Name)
 	}
-	if t.cfg.Observer.Joined != nil {
-		t.cfg.Observer.Joined(r.ap)
+	if eng.cfg.Observer.Joined != nil {
+		eng.cfg.Observer.Joined(r.ap)
 	}
 }
 
 // lose leaves an access point, unless the tablet has left it already.
 func (r *radio) lose() {
-	t := r.tablet
+	eng := r.engine
 	r.leave()
-	if t.radio == r {
-		t.radio = nil
-		t.trip.Leave()
-		t.stepStreams()
+	if eng.radio == r {
+		eng.radio = nil
+		eng.links.Leave()
+		eng.trip.Leave()
+		eng.stepStreams()
 	}
 }
 
 // check leaves an access point after a failed call, if the connection is to blame.
 func (r *radio) check() {
-	if r.ctx.Err() != nil || r.client.Err() != nil {
+	if r.Ctx.Err() != nil || r.Client.Err() != nil {
 		r.lose()
 	}
 }
 
+// callFailed takes the failure of a call that another part has made. The caller doesn't hold the lock.
+func (r *radio) callFailed(err error) {
+	eng := r.engine
+	eng.withheld.RefusedBy(r.list, err)
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	eng.links.NoteSitesAnswer(err)
+	r.check()
+}
+
 // hello greets the access point, with a look on behalf of s unless that is nil.
 func (r *radio) hello(s *stream, looks []bidding.Look) {
-	t := r.tablet
+	eng := r.engine
 	sent := time.Now()
-	hello := apapi.Hello{Tablet: t.visitor.alias, Record: t.placement.record, Proof: t.visitor.proofs.of(r.ap, t.placement.number()), Looks: looks, Views: t.visitor.watched, Report: t.reporter.due()}
-	hello.List = t.withheld.list.Version()
+	hello := apapi.Hello{Tablet: eng.visitor.alias, Record: eng.placement.record, Proof: eng.visitor.proofs.of(r.ap, eng.placement.number()), Looks: looks, Views: eng.visitor.watched, Report: eng.reporter.Due(eng.situation())}
+	hello.List = eng.withheld.List.Version()
 	if s != nil {
-		hello.Pass = s.view.edition.pass()
+		hello.Pass = s.view.edition.Pass()
 	}
-	r.hailed, t.visitor.watched = true, nil
-	t.spawn(func() {
-		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
+	r.hailed, eng.visitor.watched = true, nil
+	eng.spawn(func() {
+		ctx, cancel := context.WithTimeout(r.Ctx, link.AnswerWithin)
 		defer cancel()
-		welcome, err := t.central.hello(ctx, r.client, hello)
-		t.withheld.refusedBy(r.list, err)
+		welcome, err := eng.central.Hello(ctx, r.Client, hello)
+		eng.withheld.RefusedBy(r.list, err)
 		if err == nil {
-			t.placement.follow(welcome.Record)
+			eng.placement.follow(welcome.Record)
 		}
 		if err == nil && welcome.WantsManifest && s != nil {
 			r.awaitManifest(ctx, s.view.edition) // before the offer, and so before any request to relay
 		}
 
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.standing.noteSitesWord(err)
-		t.standing.overruled = t.standing.overruled && err != nil
+		eng.mu.Lock()
+		defer eng.mu.Unlock()
+		eng.links.NoteSitesAnswer(err)
 		switch {
 		case err != nil:
-			slog.Debug("an access point did not welcome the tablet", "ap", r.client.Identity().Name, "error", err)
-			t.visitor.report(hello.Views...)
-			t.reporter.putBack(hello.Report)
+			slog.Debug("an access point did not welcome the tablet", "ap", r.Client.Identity().Name, "error", err)
+			eng.visitor.report(hello.Views...)
+			eng.reporter.PutBack(hello.Report)
 			r.lose() // a new connection looks again
-		case t.radio == r:
+		case eng.radio == r:
 			r.welcomed(welcome)
 			if s != nil {
 				s.offered(r, welcome, sent)
@@ -124,23 +131,23 @@ func (r *radio) hello(s *stream, looks []bidding.Look) {
 }
 
 func (r *radio) welcomed(w apapi.Welcome) {
-	t := r.tablet
+	eng := r.engine
 	if r.ap == Unknown && w.AP >= 0 {
 		r.ap = w.AP
-		t.trip.Identify(r.ap)
+		eng.trip.Identify(r.ap)
 		r.announce()
 	}
-	if t.placement.worksUnder(w.Number) { // it may have caught up with the tablet
-		t.lookAgain()
+	if eng.placement.worksUnder(w.Number) { // it may have caught up with the tablet
+		eng.lookAgain()
 	}
-	t.withheld.welcomed(r.list, w.List, w.CutOff)
-	t.lessee.welcomed(r, w.Leases)
+	eng.withheld.Welcomed(r.list, w.List, w.CutOff)
+	eng.catalog.Welcomed(r.Site, w.Leases)
 }
 
 // lookAgain replaces the offers that the access point in range made under another placement.
-func (t *Tablet) lookAgain() {
-	for _, s := range t.streams {
-		if s.offeredBy != nil && s.offeredBy == t.radio && s.offeredUnder != t.placement.number() {
+func (eng *engine) lookAgain() {
+	for _, s := range eng.streams {
+		if s.offeredBy != nil && s.offeredBy == eng.radio && s.offeredUnder != eng.placement.number() {
 			s.offeredBy = nil
 			s.fetch.Offered(nil)
 			s.look(s.looks())
@@ -150,20 +157,20 @@ func (t *Tablet) lookAgain() {
 
 // look asks the access point in range what it has, if there is one.
 func (s *stream) look(looks []bidding.Look) {
-	r := s.view.tablet.radio
+	r := s.view.engine.radio
 	if r != nil {
 		r.hello(s, looks)
 	}
 }
 
 func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
-	t := s.view.tablet
+	eng := s.view.engine
 	if s.stopped || s.outlined {
 		return
 	}
 	for i, rung := range s.feed.rungs {
-		if t.placement.worksUnder(w.Number) {
-			t.note(history.Event{
+		if eng.placement.worksUnder(w.Number) {
+			eng.note(history.Event{
 				Kind: history.Offered, AP: r.ap, Number: w.Number, Track: rung.ID, Chunks: w.Offers[i].Placed, Took: time.Since(sent).Seconds(),
 			})
 		} else {
@@ -171,7 +178,7 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 		}
 	}
 	s.offeredBy, s.offeredUnder = r, placement.Number{}
-	if t.placement.worksUnder(w.Number) {
+	if eng.placement.worksUnder(w.Number) {
 		s.offeredUnder = w.Number
 	}
 	s.fetch.Offered(w.Offers)
@@ -180,18 +187,65 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 
 // stage asks an access point ahead, through the one in range, to pull chunks.
 func (s *stream) stage(staging bidding.Staging) {
-	t := s.view.tablet
-	r, request := t.radio, apapi.Stage{Tablet: t.visitor.alias, Staging: staging}
-	t.spawn(func() {
-		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
+	eng := s.view.engine
+	r, request := eng.radio, apapi.Stage{Tablet: eng.visitor.alias, Staging: staging}
+	eng.spawn(func() {
+		ctx, cancel := context.WithTimeout(r.Ctx, link.AnswerWithin)
 		defer cancel()
-		staged, err := r.client.Stage(ctx, request)
+		staged, err := r.Client.Stage(ctx, request)
 
-		t.mu.Lock()
-		defer t.mu.Unlock()
+		eng.mu.Lock()
+		defer eng.mu.Unlock()
 		if err == nil && !s.stopped {
 			s.fetch.Staged(staged)
 			s.step()
 		}
 	})
+}
+
+// sendManifest lets an access point that has lost the origin relay a title from its neighbours. It sends an edition once
+// in a contact, unless the access point had no room for it. The caller holds the lock.
+func (r *radio) sendManifest(e *edition.Edition) (ended <-chan struct{}) {
+	eng := r.engine
+	if r.manifests[e] != nil {
+		return r.manifests[e]
+	}
+	if r.manifests == nil {
+		r.manifests = map[*edition.Edition]chan struct{}{}
+	}
+	done := make(chan struct{})
+	r.manifests[e] = done
+	eng.spawn(func() {
+		defer close(done)
+		lookup := e.Pass()
+		if lookup == nil || !e.IsWhole() {
+			return
+		}
+		err := r.Client.Manifest(r.Ctx, apapi.SignedManifest{Lookup: lookup, Manifest: e.Fullest().Encoded})
+		if err != nil {
+			slog.Debug("an access point did not take the manifest", "error", err)
+		}
+		if wire.Overloaded(err) {
+			eng.mu.Lock()
+			defer eng.mu.Unlock()
+			delete(r.manifests, e)
+		}
+	})
+	return done
+}
+
+// awaitManifest answers a welcome that asks for the manifest. A long one goes on after ctx has ended.
+func (r *radio) awaitManifest(ctx context.Context, e *edition.Edition) {
+	r.engine.mu.Lock()
+	select {
+	case <-r.manifests[e]: // The access point has lost it again.
+		delete(r.manifests, e)
+	default:
+	}
+	ended := r.sendManifest(e)
+	r.engine.mu.Unlock()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
 }

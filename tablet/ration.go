@@ -15,31 +15,31 @@ const rationWait = 30 * time.Second
 
 // rationer keeps the trip told of the ration by which the fleet keeps its monthly allowance.
 type rationer struct {
-	tablet *Tablet
+	engine *engine
 	luck   float64
 }
 
-func newRationer(t *Tablet) rationer { return rationer{t, rand.Float64()} }
+func newRationer(eng *engine) rationer { return rationer{eng, rand.Float64()} }
 
-// follow needs the tablet's lock.
+// follow needs the engine's lock.
 func (r rationer) follow() {
-	t := r.tablet
-	if t.hasCellular() && t.trip.AsksRation(t.now()) {
-		t.spawn(r.ask)
+	eng := r.engine
+	if eng.links.HasCellular() && eng.trip.AsksRation(eng.now()) {
+		eng.spawn(r.ask)
 	}
 }
 
 // ask leaves the last ration in force if it fails.
 func (r rationer) ask() {
-	t := r.tablet
-	ctx, cancel := context.WithTimeout(t.life, rationWait)
+	eng := r.engine
+	ctx, cancel := context.WithTimeout(eng.life, rationWait)
 	defer cancel()
 	var outlook fleetapi.Outlook
-	err := t.origin.Call(ctx, wire.CBOR, http.MethodGet, fleetapi.PathOutlook, nil, &outlook)
+	err := eng.links.Origin.Call(ctx, wire.CBOR, http.MethodGet, fleetapi.PathOutlook, nil, &outlook)
 	if err != nil {
 		return
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.trip.SetRation(outlook.Ration, r.luck)
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	eng.trip.SetRation(outlook.Ration, r.luck)
 }

@@ -42,10 +42,10 @@ func TestACentralCapKeepsNoTabletFromTheOriginsKeys(t *testing.T) {
 	var asked atomic.Bool
 	origin := w.serve(w.credential(trust.RoleOrigin), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Store(true) }))
 	r := w.rider(func(c *Config) { c.Origins = []string{origin} })
-	r.allowance.spend(2000)
-	r.central.take(settingsBy(w.authority, 1, 10, device.Values{"cellular-cap": "1kB"}))
-	require.ErrorIs(t, r.allowance.refusal(), ErrCellularCap)
-	err := r.keySource.Steps(r.limit(), func([]trust.Signed) error { return nil })
+	r.meters.Allowance.Spend(2000)
+	r.central.Take(settingsBy(w.authority, 1, 10, device.Values{"cellular-cap": "1kB"}))
+	require.ErrorIs(t, r.meters.Allowance.Refusal(), ErrCellularCap)
+	err := r.links.KeySource.Steps(r.limit(), func([]trust.Signed) error { return nil })
 	require.True(t, asked.Load(), "%v", err)
 }
 
@@ -59,6 +59,6 @@ func TestACheckInFollowsARotationThatItIsTheFirstToMeet(t *testing.T) {
 	origin.Authority, origin.Configs[0].Authority = keys.folder.Authority, keys.folder.Authority
 	origin.StartAll()
 	r := keys.w.rider(func(c *Config) { c.Origins, c.Bundle = origin.Addresses, keys.w.authority.Bundle.Public() })
-	err := r.central.checkInOverCellular(t.Context())
+	err := r.central.CheckInOverCellular(t.Context())
 	require.Equal(t, http.StatusNotFound, wire.Status(err), "an origin with no fleet has no such route, but did not answer: %v", err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,10 @@ import (
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/server"
+	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 func TestAManifestGoesOnFromWhereItsLastCallerAndAccessPointLeftIt(t *testing.T) {
@@ -82,7 +87,7 @@ func TestAListIsCurrentOnlyByALookUpOfItsOwn(t *testing.T) {
 	require.Contains(t, w.call(http.MethodGet, address, "").body, `"current":false`)
 	w.list()
 	w.call(http.MethodGet, address, "")
-	require.Eventually(t, func() bool { return lookups.Load() == 3 }, openTimeout/2, time.Millisecond, "the one under way began before the change")
+	require.Eventually(t, func() bool { return lookups.Load() == 3 }, link.OpenTimeout/2, time.Millisecond, "the one under way began before the change")
 }
 
 func TestCellularConnectionsThatHaveDiedAreReplaced(t *testing.T) {
@@ -110,12 +115,12 @@ func TestReadingAheadComesBackWhenTheDiskHasRoom(t *testing.T) {
 	w := newWorld(t)
 	film := w.film(12, 4)
 	r := w.rider().goTo(w.ap(&fakeAP{}))
-	disk := &smallShelf{shelf: r.held.shelf}
+	disk := &smallShelf{Shelf: r.held.shelf}
 	r.locked(func() { r.held.shelf = disk })
 	v := r.watch(0)
 	_, err := v.Chunk(r.limit(), 0)
 	require.Error(t, err)
-	r.locked(func() { r.held.shelf = disk.shelf })
+	r.locked(func() { r.held.shelf = disk.Shelf })
 	r.play(v, film, 0, 1)
 	r.until(func() bool { return r.held.chunks[film.Manifest.Tracks[0].Chunks[11].Hash] != nil })
 }
@@ -128,7 +133,7 @@ func TestViewsKeepTheSpoolWithinTheCapacity(t *testing.T) {
 	begin := func() string {
 		view, err := r.open(r.limit(), "film", 0)
 		require.NoError(t, err)
-		id, err := r.names.add(view)
+		id, err := r.add(view)
 		require.NoError(t, err)
 		files, err := spooled(spool, "")
 		require.NoError(t, err)
@@ -136,7 +141,7 @@ func TestViewsKeepTheSpoolWithinTheCapacity(t *testing.T) {
 		for _, file := range files {
 			size += file.Size()
 		}
-		require.Less(t, size, int64(capacity+smallFiles))
+		require.Less(t, size, int64(capacity+seat.SmallFiles))
 		return id
 	}
 	republish := func() {
@@ -149,7 +154,7 @@ func TestViewsKeepTheSpoolWithinTheCapacity(t *testing.T) {
 	for range 8 {
 		begin()
 	}
-	require.GreaterOrEqual(t, r.names.index(first), 0, "views of one version share its manifest")
+	require.True(t, slices.ContainsFunc(r.seat.Views.Describe(), func(v seat.ViewInfo) bool { return v.ID == first }), "views of one version share its manifest")
 	for range 8 {
 		republish()
 		begin()
@@ -160,8 +165,8 @@ func TestAnEarlierReleasesViewGoesOn(t *testing.T) {
 	w := newWorld(t)
 	w.film(1, 4)
 	spool := t.TempDir()
-	require.NoError(t, w.unrun(spool).spool.save("old"+viewSuffix, map[int]any{1: w.bytesOf(w.current["film"].Manifest), 2: 7}))
-	require.Equal(t, int32(7), w.unrun(spool).names.find("old").label)
+	require.NoError(t, w.unrun(spool).spool.Save("old"+seat.ViewSuffix, map[int]any{1: w.bytesOf(w.current["film"].Manifest), 2: 7}))
+	require.Equal(t, int32(7), w.unrun(spool).viewAt("old").chosen.Label)
 }
 
 func TestReadinessFollowsWhatTheTabletLastLearned(t *testing.T) {
@@ -195,7 +200,7 @@ func TestReadinessFollowsWhatTheTabletLastLearned(t *testing.T) {
 	v.Close()
 	r.until(func() bool { return r.held.reserved == 0 })
 
-	r.locked(func() { r.standing.noteSitesWord(wire.Errorf(http.StatusForbidden, "an access point is behind")) })
+	r.locked(func() { r.links.NoteSitesAnswer(wire.Errorf(http.StatusForbidden, "an access point is behind")) })
 	require.Equal(t, http.StatusOK, open())
 	require.NoError(t, r.ready(t.Context()))
 }
@@ -206,8 +211,8 @@ func TestAChunkThatTheSpoolCantTakeBlamesTheTablet(t *testing.T) {
 	spool := t.TempDir()
 	r := w.rider(withCellular(w), withSpool(spool))
 	urls := r.chunkURLs()
-	r.locked(func() { r.held.shelf = diskShelf(spool + "/missing") })
+	r.locked(func() { r.held.shelf = shelf.Disk(spool + "/missing") })
 	got := w.call(http.MethodGet, urls[0], "")
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
-	require.Equal(t, causeTablet, got.Header.Get(causeHeader))
+	require.Equal(t, server.CauseTablet, got.Header.Get(server.CauseHeader))
 }

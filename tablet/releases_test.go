@@ -12,6 +12,9 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/withhold"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/spool"
+	"velmora.example/roadside.git/tablet/internal/withholding"
 )
 
 // Each folder in testdata has the spool of a release's own tablet, and its bundle. That tablet met an access point after
@@ -39,19 +42,13 @@ func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
 				address := r.address()
 				get := func(path string) string { return w.call(http.MethodGet, address+path, "").body }
 				r.locked(func() { require.Positive(t, r.placement.number().Serial) })
-				require.True(t, r.withheld.list.Revokes(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "any"}))
+				require.True(t, r.withheld.List.Revokes(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "any"}))
 				require.Contains(t, get("/views/"+c.view+"/index.m3u8"), "2.bin")
 				if c.hasPage {
 					require.JSONEq(t, `[{"title":"film","place":{"seconds":9.5,"sound":"pt/Portugues","subtitles":"off"}}]`, get("/bookmarks"))
 					require.Contains(t, get("/titles"), `"name":"film","seconds":12`)
 					require.InDelta(t, 12, w.paidFor(r.copied()), 1e-6)
-					var spent int64
-					r.allowance.mu.Lock()
-					for _, bytes := range r.allowance.months {
-						spent += bytes
-					}
-					r.allowance.mu.Unlock()
-					require.Equal(t, c.cellular, spent)
+					require.Equal(t, c.cellular, r.meters.Allowance.CountsByMonth().Total())
 				}
 				playing := w.rider(withSpool(r.copied()), func(cfg *Config) { cfg.Bundle = bundle }).address()
 				for i := range 3 {
@@ -75,25 +72,25 @@ func TestAViewThatTheLastReleaseKnewToBePurgedStaysEnded(t *testing.T) {
 		require.Contains(t, w.call(http.MethodGet, r.address()+"/views/JRDQFDZOCA3JKGFIISEKHL223P/0.bin", "").body, "purged")
 		r.halt()
 	}
-	views, _ := filepath.Glob(filepath.Join(spool, "*"+viewSuffix))
+	views, _ := filepath.Glob(filepath.Join(spool, "*"+seat.ViewSuffix))
 	for _, view := range views {
 		require.NoError(t, os.Remove(view))
 	}
 	w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = bundle })
-	require.NoFileExists(t, filepath.Join(spool, purgesFile))
+	require.NoFileExists(t, filepath.Join(spool, withholding.PurgesFile))
 }
 
 func TestTheLastReleasesBanHoldsUntilTheListHasCome(t *testing.T) {
 	h := holdFilm(newWorld(t))
 	h.halt()
 	for _, name := range []string{withhold.FileName, withhold.FileName + ".copy"} {
-		require.NoError(t, removeFile(filepath.Join(h.spool, name)))
+		require.NoError(t, spool.RemoveFile(filepath.Join(h.spool, name)))
 	}
-	require.NoError(t, h.Tablet.spool.keepTwins(banFile, map[int]any{1: true, 2: h.cfg.Bundle.ShownKey()}))
+	require.NoError(t, h.Tablet.spool.KeepTwins(withholding.BanFile, map[int]any{1: true, 2: h.cfg.Bundle.ShownKey()}))
 	h.start()
 	h.requireEnded("revoked")
 	h.passSite()
 	h.requirePlays()
 	h.start()
-	require.NoFileExists(t, filepath.Join(h.spool, banFile))
+	require.NoFileExists(t, filepath.Join(h.spool, withholding.BanFile))
 }

@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 var (
@@ -28,9 +29,9 @@ var (
 	asBrowser = []string{"User-Agent", "Mozilla/5.0"}
 )
 
-// serve waits for a chunk at a stock player's pace.
-func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
-	return f.play(ctx, index, f.paceFor(playerChooses))
+// serve waits for a chunk at an HLS player's pace.
+func (f servedFeed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
+	return f.play(ctx, index, f.PaceFor(playerChooses))
 }
 
 // firstChunks opens "film" both ways, and gives the URLs of its first chunk as mixed and as published.
@@ -43,7 +44,7 @@ func TestEveryWaitEndsWithItsCause(t *testing.T) {
 	w := newWorld(t)
 	w.ladder(2, 4)
 	r := w.rider().goTo(w.ap(&fakeAP{}))
-	r.chunkTimeout, r.ffmpegTimeout = 50*time.Millisecond, 200*time.Millisecond
+	r.server.ChunkTimeout, r.server.FfmpegTimeout = 50*time.Millisecond, 200*time.Millisecond
 	urls := r.firstChunks()
 	r.goTo(nil)
 	for _, address := range urls {
@@ -75,15 +76,15 @@ func TestTheWaitForAChunkCountsTowardsItsTimeOnTheLink(t *testing.T) {
 	r := w.rider(withCellular(w))
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
-	f := view.feedOf(2)
+	f := view.lockedFeed(2)
 	for index := range int32(2) {
 		_, _, err = f.serve(r.limit(), index, true)
 		require.NoError(t, err)
 	}
 	r.locked(func() { view.byteTime = 3.0 / chunkBytes })
 	asked := time.Now().Add(-time.Minute)
-	require.WithinDuration(t, asked.Add(3*time.Second), f.overCellular(fetch.Part{}, asked, false), time.Millisecond)
-	require.WithinDuration(t, asked.Add(6*time.Second), f.overCellular(fetch.Part{Index: 1}, asked, false), time.Millisecond, "two at once share the link")
+	require.WithinDuration(t, asked.Add(3*time.Second), f.OverCellular(fetch.Part{}, asked, false), time.Millisecond)
+	require.WithinDuration(t, asked.Add(6*time.Second), f.OverCellular(fetch.Part{Index: 1}, asked, false), time.Millisecond, "two at once share the link")
 }
 
 // With little room the tablet never has more than the next few chunks, as on a poor road.
@@ -98,7 +99,7 @@ func TestAPacedPlayerBringsNoDeadlineForward(t *testing.T) {
 			r := w.rider(withRoom(6)).goTo(w.ap(&fakeAP{}))
 			view, err := r.open(r.limit(), "film", 0)
 			require.NoError(t, err)
-			f := view.feedOf(view.edition.mainLadder()...)
+			f := view.lockedFeed(view.edition.MainLadder()...)
 			serve := func(ctx context.Context, index int32) error {
 				_, _, err := f.serve(ctx, index, false)
 				return err
@@ -118,7 +119,7 @@ func TestAPacedPlayerBringsNoDeadlineForward(t *testing.T) {
 			require.ErrorIs(t, <-first, context.DeadlineExceeded)
 
 			r.locked(func() {
-				s, next := f.stream, &request{pace: f.paceFor(false), index: 2}
+				s, next := f.stream, &request{Pace: f.PaceFor(false), index: 2}
 				s.hurry(next)
 				require.InDelta(t, start+8, s.due, 0.001)
 				const exoPlayerWaits = 8
@@ -160,8 +161,8 @@ func TestFillerChangesNoFrame(t *testing.T) {
 			const decode = "-allowed_extensions ALL -i index.m3u8 -f framemd5 -"
 			want := ffmpeg(t, dir, decode)
 
-			b := filler(p.Manifest, p.Manifest.Playlist("index.m3u8"), 1)
-			require.Len(t, b, fillerBytes)
+			b := server.Filler(p.Manifest, p.Manifest.Playlist("index.m3u8"), 1)
+			require.Len(t, b, server.FillerBytes)
 			chunk, err := p.Chunk(0, 1)
 			require.NoError(t, err)
 			segment := p.Manifest.Playlist("index.m3u8").Segments[1]
@@ -189,16 +190,16 @@ func TestOnlyABrowsersLastTryIsKeptAliveWithFiller(t *testing.T) {
 	r.goTo(nil)
 	gone, hangUp := context.WithCancel(t.Context())
 	hangUp()
-	view := r.names.find(strings.Split(urls[0], "/")[4])
-	f := view.feedOf(view.edition.mainLadder()...)
-	r.locked(func() { f.leave(gone, &request{pace: f.paceFor(false), asked: r.now() - 10}) })
+	view := r.viewAt(strings.Split(urls[0], "/")[4])
+	f := view.lockedFeed(view.edition.MainLadder()...)
+	r.locked(func() { f.leave(gone, &request{Pace: f.PaceFor(false), asked: r.now() - 10}) })
 	r.locked(func() { clear(f.waiting) })
 
 	bodies := make(chan string)
 	for _, address := range urls {
 		go func() { bodies <- w.call(http.MethodGet, address, "", asBrowser...).body }()
 	}
-	time.Sleep(fillAfter + time.Second)
+	time.Sleep(server.FillAfter + time.Second)
 	r.goTo(a)
 	var before []int
 	for range urls {
@@ -214,7 +215,7 @@ func TestOnlyABrowsersLastTryIsKeptAliveWithFiller(t *testing.T) {
 	require.Len(t, before, 2)
 	require.Zero(t, before[0])
 	require.Positive(t, before[1])
-	require.Zero(t, before[1]%fillerBytes)
+	require.Zero(t, before[1]%server.FillerBytes)
 }
 
 func TestAPassengerWhoSeeksIsGivenRoomToSkip(t *testing.T) {
@@ -223,7 +224,7 @@ func TestAPassengerWhoSeeksIsGivenRoomToSkip(t *testing.T) {
 	r := w.rider(withRoom(8)).goTo(w.ap(&fakeAP{}))
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
-	f := view.feedOf(0)
+	f := view.lockedFeed(0)
 	for _, index := range []int32{0, 1, 30, 31, 32, 33} {
 		_, _, err = f.serve(r.limit(), index, false)
 		require.NoError(t, err)
@@ -241,14 +242,14 @@ func TestAVariantThatWasOnlyProbedStopsReadingAhead(t *testing.T) {
 	r := w.rider().goTo(w.ap(&fakeAP{}))
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
-	played, probed := view.feedOf(2), view.feedOf(0)
+	played, probed := view.lockedFeed(2), view.lockedFeed(0)
 	r.locked(func() {
 		played.seek(0, r.now())
 		probed.seek(0, r.now())
-		r.attendTo(probed)
-		r.attendTo(played)
+		r.attendTo(probed.feed)
+		r.attendTo(played.feed)
 		require.NotNil(t, probed.stream, "it may be playing both")
-		r.attendTo(played)
+		r.attendTo(played.feed)
 		require.Nil(t, probed.stream)
 	})
 }
@@ -267,7 +268,7 @@ func (w *writes) Write(b []byte) (int, error) {
 func TestABrowserThatHasWaitedGetsMostOfAChunkAtOnce(t *testing.T) {
 	r, ladder := aloneOn(t, 12)
 	view := ladder.view
-	f := view.feedOf(2)
+	f := view.lockedFeed(2)
 	_, part, err := f.serve(r.limit(), 0, true)
 	require.NoError(t, err)
 	r.locked(func() {
@@ -277,19 +278,17 @@ func TestABrowserThatHasWaitedGetsMostOfAChunkAtOnce(t *testing.T) {
 	player := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 	player.Header.Set(asBrowser[0], asBrowser[1])
 	got := &writes{ResponseRecorder: httptest.NewRecorder()}
-	body := newReply(got, player, true)
-	body.bytesLeft = 100 * sendPiece
-	body.timeLeft = body.paceOf(f, part, time.Now().Add(-9*time.Second))
-	require.Less(t, body.timeLeft(), seconds(leastTail), "hls.js doesn't take so long a wait for latency")
-	send(body, make([]byte, body.bytesLeft))
-	require.Greater(t, got.sizes[0], 90*sendPiece)
+	takes, sendAll := server.PaceAnswer(got, player, f, part, 100*server.SendPiece, time.Now().Add(-9*time.Second))
+	require.Less(t, takes, seconds(leastTail), "hls.js doesn't take so long a wait for latency")
+	sendAll()
+	require.Greater(t, got.sizes[0], 90*server.SendPiece)
 	require.Greater(t, len(got.sizes), 1)
 }
 
 func TestNothingIsReadAheadInAVariantThatThePlayerMayLeaveAtOnce(t *testing.T) {
 	r, f := aloneOn(t, 0.32)
-	f = f.view.feedOf(0)
-	f.expectProbes()
+	f = f.view.lockedFeed(0)
+	f.ExpectProbes()
 	_, _, err := f.serve(r.limit(), 0, true)
 	require.NoError(t, err)
 	r.locked(func() {

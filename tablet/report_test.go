@@ -12,10 +12,12 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 func (r *rider) reported() (report *experience.Report) {
-	r.locked(func() { report = r.reporter.take() })
+	r.locked(func() { report = r.reporter.TakeNow(r.situation()) })
 	return report
 }
 
@@ -44,12 +46,12 @@ func TestAStallIsReportedWhileItLastsAndAPauseIsNone(t *testing.T) {
 
 	go func() {
 		defer close(release)
-		r.until(func() bool { return r.reporter.unsent[experience.StalledSeconds] > 1 })
+		r.until(func() bool { return r.reporter.UnsentNow()[experience.StalledSeconds] > 1 })
 	}()
 	r.play(v, film, 3, 4)
 	require.EqualValues(t, 1, r.reported().Figures[experience.Stalls])
 	r.play(v, film, 3, 4) // A second read is no more viewing.
-	r.locked(func() { require.InDelta(t, 0.4, r.claimant.meter.Open[0].Seconds, 1e-3) })
+	r.locked(func() { require.InDelta(t, 0.4, r.meters.Viewing.Current().Open[0].Seconds, 1e-3) })
 }
 
 func TestAccessPointsOfTheRouteThatAreNotJoinedAreReported(t *testing.T) {
@@ -60,7 +62,7 @@ func TestAccessPointsOfTheRouteThatAreNotJoinedAreReported(t *testing.T) {
 	want := []experience.Pass{{AP: experience.NoAP}, {AP: 4}, {AP: 5, Missed: true}, {AP: 6}}
 	report := r.reported()
 	require.Equal(t, want, report.Passes)
-	r.locked(func() { r.reporter.putBack(report) })
+	r.locked(func() { r.reporter.PutBack(report) })
 	require.Equal(t, report, r.reported())
 	require.Equal(t, want[3:], r.reported().Passes)
 }
@@ -72,8 +74,8 @@ func TestViewingTimeOutlastsARestart(t *testing.T) {
 	r.play(r.watch(0), film, 0, 2)
 	r.halt()
 	r = w.rider(withSpool(spool))
-	require.Len(t, r.claimant.earlier, 1)
-	for _, meter := range r.claimant.earlier {
+	require.Len(t, r.meters.Viewing.EarlierRuns(), 1)
+	for _, meter := range r.meters.Viewing.EarlierRuns() {
 		require.Equal(t, []viewing.Entry{{Month: viewing.MonthOf(time.Now()), Title: "film", Seconds: 0.5}}, meter.Open)
 	}
 }
@@ -90,14 +92,14 @@ func TestTheCellularCapHoldsAcrossRestartsAndSaysSo(t *testing.T) {
 		_, err = v.Chunk(r.limit(), i)
 	}
 	require.ErrorIs(t, err, ErrCellularCap)
-	spent, _ := r.allowance.read()
+	spent, _ := r.meters.Allowance.Read()
 	require.InDelta(t, limit+chunkBytes, spent, chunkBytes, "the read that crosses the cap is the last")
 
 	r = w.rider(options...) // The first is not stopped, as in a crash.
 	address := r.address()
 	refused := w.call(http.MethodGet, address+TitlePath("film"), "")
 	require.Equal(t, http.StatusServiceUnavailable, refused.StatusCode)
-	require.Equal(t, causeCap, refused.Header.Get(causeHeader))
+	require.Equal(t, server.CauseCap, refused.Header.Get(server.CauseHeader))
 	require.Contains(t, refused.body, "monthly cap on cellular data (100 kB in ")
 	require.Contains(t, w.call(http.MethodGet, address+"/readyz", "").body, "monthly cap")
 	require.Equal(t, http.StatusOK, w.call(http.MethodGet, address+"/healthz", "").StatusCode)
@@ -115,13 +117,13 @@ func TestOnlyThisMonthsCellularCountsAndADamagedCountIsSpent(t *testing.T) {
 	options := []func(*Config){withSpool(spool), withCellular(w), func(c *Config) { c.CellularCap = 1e6 }}
 	r := w.rider(options...)
 	r.halt()
-	require.NoError(t, r.spool.save(cellularFile, map[string]int64{viewing.FirstMonth: 1e9}))
+	require.NoError(t, r.spool.Save(meter.CellularFile, map[string]int64{viewing.FirstMonth: 1e9}))
 	r = w.rider(options...)
 	r.play(r.watch(0), film, 0, 1)
 	r.halt()
 
-	require.NoError(t, os.WriteFile(filepath.Join(spool, cellularFile), []byte("torn"), 0o600))
-	require.ErrorIs(t, w.rider(options...).allowance.refusal(), ErrCellularCap)
+	require.NoError(t, os.WriteFile(filepath.Join(spool, meter.CellularFile), []byte("torn"), 0o600))
+	require.ErrorIs(t, w.rider(options...).meters.Allowance.Refusal(), ErrCellularCap)
 }
 
 func TestALineIsReportedByItsNameInTheTimetable(t *testing.T) {

@@ -10,6 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/tablet/internal/playback"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/shelf"
+	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 func withSpool(dir string) func(*Config) { return func(c *Config) { c.Spool = dir } }
@@ -55,7 +59,7 @@ func TestPlacementNumberOutlastsARestart(t *testing.T) {
 
 // damages gives what a power cut or a bad disk may make of a file.
 func damages(b []byte) (damaged [][]byte) {
-	for _, at := range []int{0, len(savedHeader) - 1, len(savedHeader) + 3, len(b) / 2, len(b) - 1} {
+	for _, at := range []int{0, len(spool.Header) - 1, len(spool.Header) + 3, len(b) / 2, len(b) - 1} {
 		flipped := slices.Clone(b)
 		flipped[at] ^= 1
 		damaged = append(damaged, flipped, b[:at], slices.Concat(b[:at], make([]byte, len(b)-at)))
@@ -70,7 +74,7 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{record: w.record(2)}))
 	view, err := r.open(r.limit(), "film", 7)
 	require.NoError(t, err)
-	id, err := r.names.add(view)
+	id, err := r.add(view)
 	require.NoError(t, err)
 	r.until(func() bool { return r.placement.number().Serial == 2 })
 	r.halt()
@@ -87,7 +91,7 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 			r.halt()
 		}
 	}
-	for _, name := range []string{placementFile, placementTwin, id + viewSuffix} {
+	for _, name := range []string{placementFile, placementTwin, id + seat.ViewSuffix} {
 		path := filepath.Join(spool, name)
 		good, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -95,7 +99,7 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, damaged, 0o600))
 			r := w.rider(withSpool(spool))
 			require.Equal(t, w.record(2).Number, r.placement.number())
-			require.Equal(t, name != id+viewSuffix, r.names.find(id) != nil)
+			require.Equal(t, name != id+seat.ViewSuffix, r.viewAt(id) != nil)
 			r.halt()
 		}
 		// A power cut in mid-write leaves the old file, and some of the new one beside it.
@@ -104,7 +108,7 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 	}
 	r = w.rider(withSpool(spool))
 	require.Equal(t, w.record(2).Number, r.placement.number())
-	require.Equal(t, int32(7), r.names.find(id).label)
+	require.Equal(t, int32(7), r.viewAt(id).chosen.Label)
 	r.goTo(w.ap(&fakeAP{record: w.record(3)})).until(func() bool { return r.placement.number().Serial == 3 })
 	require.Equal(t, w.record(3).Number, w.rider(withSpool(spool)).placement.number())
 }
@@ -113,8 +117,8 @@ func TestPlacementNumberOutlastsTheLossOfEitherFileInTurn(t *testing.T) {
 	w := newWorld(t)
 	spool := t.TempDir()
 	r := w.rider(withSpool(spool))
-	require.NoError(t, r.spool.save(placementTwin, w.record(1))) // as after a power cut between the two writes
-	require.NoError(t, r.spool.save(placementFile, w.record(2)))
+	require.NoError(t, r.spool.Save(placementTwin, w.record(1))) // as after a power cut between the two writes
+	require.NoError(t, r.spool.Save(placementFile, w.record(2)))
 	require.Equal(t, w.record(2).Number, w.rider(withSpool(spool)).placement.number())
 	for _, lost := range []string{placementFile, placementTwin} {
 		require.NoError(t, os.Remove(filepath.Join(spool, lost)))
@@ -127,7 +131,7 @@ func TestAnotherClustersPlacementIsForgotten(t *testing.T) {
 	spool := t.TempDir()
 	forged := w.record(2)
 	forged.Number.Serial = 9
-	require.NoError(t, w.rider(withSpool(spool)).spool.save(placementFile, forged))
+	require.NoError(t, w.rider(withSpool(spool)).spool.Save(placementFile, forged))
 	require.True(t, w.rider(withSpool(spool)).placement.number().IsZero())
 }
 
@@ -139,10 +143,10 @@ func TestRestartDropsSpoiltChunksAndKeepsToItsCapacity(t *testing.T) {
 	r.watch(0)
 	r.until(func() bool { return len(r.held.chunks) == 8 })
 	r.halt()
-	chunks, shelf := film.Manifest.Tracks[0].Chunks, diskShelf(spool)
-	require.NoError(t, os.Truncate(shelf.path(chunks[1].Hash), 0))
-	require.NoError(t, os.Truncate(shelf.path(chunks[2].Hash), 100))
-	require.NoError(t, os.WriteFile(shelf.path(chunks[3].Hash), make([]byte, chunkBytes), 0o600))
+	chunks, files := film.Manifest.Tracks[0].Chunks, shelf.Disk(spool)
+	require.NoError(t, os.Truncate(files.Path(chunks[1].Hash), 0))
+	require.NoError(t, os.Truncate(files.Path(chunks[2].Hash), 100))
+	require.NoError(t, os.WriteFile(files.Path(chunks[3].Hash), make([]byte, chunkBytes), 0o600))
 
 	r = w.rider(withSpool(spool))
 	r.until(func() bool { return r.held.stored == 5*chunkBytes })
@@ -152,7 +156,7 @@ func TestRestartDropsSpoiltChunksAndKeepsToItsCapacity(t *testing.T) {
 	r.halt()
 
 	w.rider(withSpool(spool), withRoom(3))
-	left, err := spooled(spool, spoolSuffix)
+	left, err := spooled(spool, shelf.Suffix)
 	require.NoError(t, err)
 	require.Len(t, left, 3)
 }
@@ -165,15 +169,15 @@ func TestOnlyTheLatestViewsAreKept(t *testing.T) {
 	require.NoError(t, err)
 	for range 2 {
 		r := w.rider(withSpool(spool))
-		for range rememberedViews/2 + 3 {
-			another := r.newView(view.edition, view.permit, 0)
-			_, err = r.names.add(another)
+		for range seat.RememberedViews/2 + 3 {
+			another := r.newView(view.edition, playback.Ticket{Permit: view.permit})
+			_, err = r.add(another)
 			require.NoError(t, err)
 		}
 	}
-	left, err := spooled(spool, viewSuffix)
+	left, err := spooled(spool, seat.ViewSuffix)
 	require.NoError(t, err)
-	require.Len(t, left, rememberedViews)
+	require.Len(t, left, seat.RememberedViews)
 }
 
 // A misdirected write leaves a whole, sound file under another name.
@@ -186,16 +190,16 @@ func TestAViewIsNotRecalledFromAnothersFile(t *testing.T) {
 		w.film(2, 4)
 		view, err := r.open(r.limit(), "film", 0)
 		require.NoError(t, err)
-		id, err := r.names.add(view)
+		id, err := r.add(view)
 		require.NoError(t, err)
 		ids = append(ids, id)
 	}
 	r.halt()
-	later, err := os.ReadFile(filepath.Join(spool, ids[1]+viewSuffix))
+	later, err := os.ReadFile(filepath.Join(spool, ids[1]+seat.ViewSuffix))
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(spool, ids[0]+viewSuffix), later, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(spool, ids[0]+seat.ViewSuffix), later, 0o600))
 
 	r = w.rider(withSpool(spool))
-	require.True(t, r.names.find(ids[0]) == nil, "it would play another version")
-	require.NotNil(t, r.names.find(ids[1]))
+	require.True(t, r.viewAt(ids[0]) == nil, "it would play another version")
+	require.NotNil(t, r.viewAt(ids[1]))
 }

@@ -18,6 +18,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/play/portkeep"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 // serveKept serves a tablet on a port that outlasts it. crash cuts its connections, and then stops it.
@@ -41,7 +42,7 @@ func (r *rider) serveKeptBy(handler http.Handler, address string) (bound string,
 
 func TestFFmpegLosesNoChunkToARestart(t *testing.T) {
 	w := newWorld(t)
-	film, spool := w.ladderOf(8*sendPiece, 40, 4), t.TempDir()
+	film, spool := w.ladderOf(8*server.SendPiece, 40, 4), t.TempDir()
 	smallest := film.Manifest.Tracks[0].Chunks
 	w.sendOnly(smallest[:2])
 	slow := func(c *Config) { c.Physics.CellularLinkMbps = 0.1 }
@@ -70,7 +71,7 @@ func TestFFmpegLosesNoChunkToARestart(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, film.Manifest.Tracks[2].Chunks[2].Verify(b))
 
-	other := w.call(http.MethodGet, urls[1], "", begunHeader, begunAs(0, b))
+	other := w.call(http.MethodGet, urls[1], "", server.BegunHeader, server.BegunAs(0, b))
 	require.True(t, other.err != nil && other.body == "", "no other bytes go on from those that were begun")
 }
 
@@ -81,12 +82,12 @@ func TestFFmpegIsKeptWaitingWithFillerThatOutlastsARestart(t *testing.T) {
 			w := newWorld(t)
 			film, spool, a := w.ladder(2, 4), t.TempDir(), w.ap(&fakeAP{})
 			r := w.rider(withSpool(spool)).goTo(a)
-			r.chunkTimeout = 50 * time.Millisecond
+			r.server.ChunkTimeout = 50 * time.Millisecond
 			address, crash := r.serveKept("127.0.0.1:0")
 			variants := w.call(http.MethodGet, "http://"+address+"/titles/film/"+entry+".m3u8", "").follow(t)
 			urls := w.call(http.MethodGet, variants[0], "").follow(t)
 			r.goTo(nil)
-			body, start := w.openAsFFmpeg(r.limit(), urls[0]), make([]byte, fillerBytes+1)
+			body, start := w.openAsFFmpeg(r.limit(), urls[0]), make([]byte, server.FillerBytes+1)
 			_, err := io.ReadFull(body, start)
 			require.NoError(t, err)
 			crash()
@@ -95,8 +96,8 @@ func TestFFmpegIsKeptWaitingWithFillerThatOutlastsARestart(t *testing.T) {
 			rest, err := io.ReadAll(body)
 			require.NoError(t, err)
 			b := slices.Concat(start, rest)
-			for bytes.HasPrefix(b, start[:fillerBytes]) {
-				b = b[fillerBytes:]
+			for bytes.HasPrefix(b, start[:server.FillerBytes]) {
+				b = b[server.FillerBytes:]
 			}
 			require.True(t, slices.ContainsFunc(film.Manifest.Tracks, func(track title.Track) bool { return track.Chunks[0].Verify(b) == nil }))
 		})
@@ -107,7 +108,7 @@ func TestTheTimeBeforeARestartCountsTowardFFmpegsNextFiller(t *testing.T) {
 	w := newWorld(t)
 	w.ladder(2, 4)
 	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	r.chunkTimeout = time.Hour
+	r.server.ChunkTimeout = time.Hour
 	address, crash := r.serveKept("127.0.0.1:0")
 	variants := w.call(http.MethodGet, "http://"+address+TitlePath("film"), "").follow(t)
 	urls := w.call(http.MethodGet, variants[0], "").follow(t)
@@ -116,15 +117,15 @@ func TestTheTimeBeforeARestartCountsTowardFFmpegsNextFiller(t *testing.T) {
 	crash()
 
 	r = w.rider(withSpool(r.cfg.Spool))
-	r.chunkTimeout = time.Hour
+	r.server.ChunkTimeout = time.Hour
 	handler := r.Handler()
 	r.serveKeptBy(http.HandlerFunc(func(rw http.ResponseWriter, resumed *http.Request) { // The restart has taken an hour.
-		heard, err := time.Parse(time.RFC3339Nano, resumed.Header.Get(heardHeader))
+		heard, err := time.Parse(time.RFC3339Nano, resumed.Header.Get(server.HeardHeader))
 		assert.NoError(t, err)
-		resumed.Header.Set(heardHeader, heard.Add(-time.Hour).Format(time.RFC3339Nano))
+		resumed.Header.Set(server.HeardHeader, heard.Add(-time.Hour).Format(time.RFC3339Nano))
 		handler.ServeHTTP(rw, resumed)
 	}), address)
-	_, err := io.ReadFull(body, make([]byte, fillerBytes))
+	_, err := io.ReadFull(body, make([]byte, server.FillerBytes))
 	require.NoError(t, err)
 }
 
@@ -144,7 +145,7 @@ func TestFFmpegHearsFromTheTabletWhileAByteRangeWaitsAlsoAfterARestart(t *testin
 	w := newWorld(t)
 	film, spool, a := w.film(3, 4), t.TempDir(), w.ap(&fakeAP{})
 	r := w.rider(withSpool(spool)).goTo(a)
-	r.chunkTimeout = 500 * time.Millisecond
+	r.server.ChunkTimeout = 500 * time.Millisecond
 	address, crash := r.serveKept("127.0.0.1:0")
 	file := w.call(http.MethodGet, "http://"+address+TitlePath("film"), "").beside("chunks.ts")
 	r.goTo(nil)
@@ -173,7 +174,7 @@ func TestFFmpegHearsFromTheTabletWhileAByteRangeWaitsAlsoAfterARestart(t *testin
 	crash()
 
 	r = w.rider(withSpool(spool))
-	r.chunkTimeout = 50 * time.Millisecond
+	r.server.ChunkTimeout = 50 * time.Millisecond
 	r.serveKept(address)
 	require.Eventually(t, func() bool { return heard.Load() >= header+4 }, longEnough, 5*time.Millisecond)
 	r.goTo(a)
@@ -205,7 +206,7 @@ func TestAResumedAnswerIsNoSeekBack(t *testing.T) {
 	for _, entry := range []string{"index", "published"} {
 		t.Run(entry, func(t *testing.T) {
 			w := newWorld(t)
-			w.ladderOf(4*sendPiece, 8, each)
+			w.ladderOf(4*server.SendPiece, 8, each)
 			spool, a := t.TempDir(), w.ap(&fakeAP{})
 			first := w.rider(withSpool(spool)).goTo(a)
 			var stuck atomic.Bool

@@ -19,6 +19,8 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/play/portkeep"
+	"velmora.example/roadside.git/tablet/internal/server"
+	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 // A cutShort is an answer in the middle of which its tablet has ended.
@@ -32,12 +34,12 @@ type cutShort struct {
 // endInMidChunk has a tablet send a player so many bytes of a chunk, and end. Its spool then lacks that chunk.
 // With isLost, the request has none either.
 func endInMidChunk(w *world, entry string, player []string, hasSent int, isLost bool) *cutShort {
-	film, c := w.ladderOf(2*sendPiece, 2, 4), &cutShort{w: w, spool: w.TempDir()}
+	film, c := w.ladderOf(2*server.SendPiece, 2, 4), &cutShort{w: w, spool: w.TempDir()}
 	c.want = film.Manifest.Tracks[2].Chunks[0]
 	r := w.rider(withSpool(c.spool)).goTo(w.ap(&fakeAP{lacks: func(track *title.Track, _ int32) bool { return track.Chunks[0].Hash != c.want.Hash }}))
 	handler, sent, returned := r.Handler(), new(atomic.Int64), make(chan struct{})
 	address, crash := r.serveKeptBy(http.HandlerFunc(func(rw http.ResponseWriter, request *http.Request) {
-		if !asksOnce(request) {
+		if !server.AsksOnce(request) {
 			handler.ServeHTTP(rw, request)
 			return
 		}
@@ -56,14 +58,14 @@ func endInMidChunk(w *world, entry string, player []string, hasSent int, isLost 
 	c.address, c.body = address, w.openAs(r.limit(), player, first)
 	<-returned
 	crash()
-	require.NoError(w, os.Remove(filepath.Join(c.spool, c.want.Hash.String()+spoolSuffix)))
+	require.NoError(w, os.Remove(filepath.Join(c.spool, c.want.Hash.String()+shelf.Suffix)))
 	return c
 }
 
 // restart starts a tablet with no link. Each request goes to see first, which says whether it is to be answered.
 func (c *cutShort) restart(timeout time.Duration, see func(*http.Request) bool) (r *rider, crash func()) {
 	r = c.w.rider(withSpool(c.spool))
-	r.chunkTimeout = timeout
+	r.server.ChunkTimeout = timeout
 	handler := r.Handler()
 	_, crash = r.serveKeptBy(http.HandlerFunc(func(rw http.ResponseWriter, request *http.Request) {
 		if see(request) {
@@ -108,7 +110,7 @@ func (w dyingWriter) Write(b []byte) (int, error) {
 func (w dyingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func TestAnAnswerThatWasAllSentNeedsNoChunkAfterARestart(t *testing.T) {
-	c := endInMidChunk(newWorld(t), "published", asFFmpeg, 2*sendPiece, true)
+	c := endInMidChunk(newWorld(t), "published", asFFmpeg, 2*server.SendPiece, true)
 	c.restart(100*time.Millisecond, answerAll)
 	c.requireWhole()
 }
@@ -118,7 +120,7 @@ func TestAnAnswerThatWasHalfSentIsFinishedAfterRestartsWithNoLink(t *testing.T) 
 	for name, player := range map[string][]string{"ffmpeg": asFFmpeg, "VLC": asVLC} {
 		for _, entry := range []string{"index", "published"} {
 			t.Run(name+" "+entry, func(t *testing.T) {
-				c := endInMidChunk(newWorld(t), entry, player, sendPiece, false)
+				c := endInMidChunk(newWorld(t), entry, player, server.SendPiece, false)
 				_, crash := c.restart(time.Hour, answerNone)
 				crash()
 				c.restart(100*time.Millisecond, answerAll)
@@ -130,7 +132,7 @@ func TestAnAnswerThatWasHalfSentIsFinishedAfterRestartsWithNoLink(t *testing.T) 
 
 // It can get no beats, so mpv would time out, and go on without the rest.
 func TestAnAnswerWhoseHalfSentChunkIsLostIsCutBeforeItsPlayerTimesOut(t *testing.T) {
-	c := endInMidChunk(newWorld(t), "published", asFFmpeg, sendPiece, true)
+	c := endInMidChunk(newWorld(t), "published", asFFmpeg, server.SendPiece, true)
 	c.restart(100*time.Millisecond, answerAll)
 	_, err := io.ReadAll(c.body)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
@@ -222,7 +224,7 @@ func TestAHeaderThatWasHeldBackGoesAtOnceAfterARestart(t *testing.T) {
 	port, err := portkeep.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	server := &http.Server{Handler: r.Handler(), ReadHeaderTimeout: longEnough}
-	r.chunkTimeout = time.Hour
+	r.server.ChunkTimeout = time.Hour
 	go func() { _ = server.Serve(port) }() // It ends with Leave.
 	defer server.Close()
 	address := port.Addr().String()
@@ -236,7 +238,7 @@ func TestAHeaderThatWasHeldBackGoesAtOnceAfterARestart(t *testing.T) {
 
 	port.Leave() // The first is not stopped, which would send the header.
 	next := w.rider(withSpool(r.copied())).goTo(empty)
-	next.chunkTimeout = time.Hour
+	next.server.ChunkTimeout = time.Hour
 	next.serveKept(address)
 	<-headed
 }

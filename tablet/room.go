@@ -1,11 +1,14 @@
 package tablet
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/tablet/internal/shelf"
+	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 const (
@@ -16,32 +19,65 @@ const (
 )
 
 // watchForRoom gives the streams their capacity back when a disk that was full has room again.
-func (t *Tablet) watchForRoom() {
-	for pause.For(t.life, pause.Chore(roomEvery)) {
-		t.tryForRoom()
+func (eng *engine) watchForRoom() {
+	for pause.For(eng.life, pause.Chore(roomEvery)) {
+		eng.tryForRoom()
 	}
 }
 
 // tryForRoom writes filler, since a quota doesn't show in the free space, and a chunk that found no room would have been fetched for nothing.
-func (t *Tablet) tryForRoom() {
-	t.mu.Lock()
-	shelf, lacked, unused := t.held.shelf, int64(t.held.lacked), max(t.held.capacity-t.held.stored, 0)
-	t.mu.Unlock()
+func (eng *engine) tryForRoom() {
+	eng.mu.Lock()
+	disk, lacked, unused := eng.held.shelf, int64(eng.held.lacked), max(eng.held.capacity-eng.held.stored, 0)
+	eng.mu.Unlock()
 	wanted := unused + leastChunks*lacked
-	if lacked == 0 || unused > mostTried || lacksRoom(t.cfg.Spool, wanted) {
+	if lacked == 0 || unused > mostTried || shelf.LacksRoom(eng.cfg.Spool, wanted) {
 		return
 	}
 	filler := make([]byte, wanted)
 	hash := title.Sum(filler)
-	if shelf.put(hash, filler) != nil {
+	if disk.Put(hash, filler) != nil {
 		return
 	}
-	shelf.remove(hash)
+	disk.Remove(hash)
 
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.held.capacity, t.held.lacked = t.capacity(), 0
-	for _, s := range slices.Clone(t.streams) {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	eng.held.capacity, eng.held.lacked = eng.capacity(), 0
+	for _, s := range slices.Clone(eng.streams) {
 		s.restart()
 	}
+}
+
+// checkSpool finds the chunks that a power cut has spoilt, newest first, before a player needs them.
+func (eng *engine) checkSpool() {
+	for _, held := range slices.Backward(eng.unchecked) {
+		if eng.life.Err() != nil {
+			return
+		}
+		b, err := eng.held.shelf.Get(held.Chunk)
+		eng.held.shelf.Reuse(b)
+		eng.mu.Lock()
+		if err != nil && !spool.IsHung(err) && eng.held.chunks[held.Hash] == held {
+			eng.held.remove(held)
+			eng.restartStreamsOn(held)
+		}
+		eng.mu.Unlock()
+	}
+}
+
+// restartStreamsOn starts again the streams that count on a chunk which is gone.
+func (eng *engine) restartStreamsOn(gone *holding) {
+	for _, s := range slices.Clone(eng.streams) {
+		if slices.Contains(slices.Collect(maps.Values(s.pinned)), gone) {
+			s.restart()
+		}
+	}
+}
+
+// isOutOfRoom reports a disk that has room for no chunk. The caller doesn't hold the lock.
+func (eng *engine) isOutOfRoom() bool {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	return eng.held.lacked > 0 && eng.held.capacity == 0
 }

@@ -12,12 +12,14 @@ import (
 
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 // fillDisk makes writes fail until a spool has fewer chunks than it has now.
 func (r *rider) fillDisk() {
 	chunks := func() int {
-		files, _ := spooled(r.cfg.Spool, spoolSuffix)
+		files, _ := spooled(r.cfg.Spool, shelf.Suffix)
 		return len(files)
 	}
 	r.locked(func() {
@@ -64,7 +66,7 @@ func TestWhatCannotBeSavedIsNotUsed(t *testing.T) {
 	var mended atomic.Bool
 	r.locked(func() {
 		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-			if !mended.Load() && !strings.Contains(path, meterSuffix) { // Without its meter, a tablet plays nothing.
+			if !mended.Load() && !strings.Contains(path, meter.ViewingSuffix) { // Without its meter, a tablet plays nothing.
 				return syscall.EIO
 			}
 			return durable.WriteFile(path, b, mode)
@@ -91,5 +93,5 @@ func TestChunksMakeWayForNewKeys(t *testing.T) {
 	r.until(func() bool { return len(r.held.chunks) == 8 })
 	r.goTo(nil).fillDisk()
 	r.keysChanged()
-	require.NoError(t, r.spool.save(keysFile, "room"))
+	require.NoError(t, r.spool.Save(keysFile, "room"))
 }

@@ -16,6 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 // writeOnlyTogether holds up the first write of a file with each suffix until the others have begun.
@@ -46,9 +50,9 @@ func TestEachAnswerWaitsForOneRoundOfSaves(t *testing.T) {
 	r.writeOnlyTogether(placementFile, placementTwin)
 	r.goTo(w.ap(&fakeAP{})).watch(0)
 	r.until(func() bool { return len(r.held.chunks) == 1 && r.placement.record != nil })
-	r.writeOnlyTogether(manifestSuffix, viewSuffix)
+	r.writeOnlyTogether(edition.ManifestSuffix, seat.ViewSuffix)
 	view := r.beginFilm()
-	r.writeOnlyTogether(viewSuffix, meterSuffix, meterSuffix+twinSuffix)
+	r.writeOnlyTogether(seat.ViewSuffix, meter.ViewingSuffix, meter.ViewingSuffix+spool.TwinSuffix)
 	require.True(t, r.give(r.limit(), view, 0))
 }
 
@@ -57,9 +61,9 @@ func TestAChunkWhoseViewIsNotSavedIsNeitherGivenNorCounted(t *testing.T) {
 	r := w.holdingFilm(1)
 	view, write := r.beginFilm(), *r.disk.Load()
 	requireCounted := func(want float64) {
-		r.locked(func() { require.InDelta(t, want, r.reporter.total[experience.PlayedSeconds], 1e-6) })
+		r.locked(func() { require.InDelta(t, want, r.reporter.Totals()[experience.PlayedSeconds], 1e-6) })
 		var saved float64
-		for _, meter := range w.unrun(r.copied()).claimant.earlier {
+		for _, meter := range w.unrun(r.copied()).meters.Viewing.EarlierRuns() {
 			for _, entry := range meter.Open {
 				saved += entry.Seconds
 			}
@@ -67,7 +71,7 @@ func TestAChunkWhoseViewIsNotSavedIsNeitherGivenNorCounted(t *testing.T) {
 		require.InDelta(t, want, saved, 1e-6, "after a power cut")
 	}
 	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-		if strings.HasSuffix(path, viewSuffix) {
+		if strings.HasSuffix(path, seat.ViewSuffix) {
 			return syscall.EIO
 		}
 		return write(path, b, mode)
@@ -85,7 +89,7 @@ func TestAViewPlaysWhileAnotherIsBeingSaved(t *testing.T) {
 	playing, write := r.beginFilm(), *r.disk.Load()
 	var played atomic.Bool
 	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-		id, isView := strings.CutSuffix(filepath.Base(path), viewSuffix)
+		id, isView := strings.CutSuffix(filepath.Base(path), seat.ViewSuffix)
 		if isView && !strings.Contains(playing, id) {
 			played.Store(r.give(r.limit(), playing, 0))
 		}
@@ -100,10 +104,10 @@ func TestAViewGoesOnThoughItsManifestIsDamaged(t *testing.T) {
 	r := w.holdingFilm(1)
 	view := r.beginFilm()
 	r.halt()
-	name := r.names.views[0].manifest
-	require.NoError(t, os.WriteFile(r.spool.path(name), []byte("damaged"), 0o600))
+	name := r.seat.Views.Describe()[0].ManifestFile
+	require.NoError(t, os.WriteFile(r.spool.Path(name), []byte("damaged"), 0o600))
 
 	r = w.rider(withSpool(r.cfg.Spool), withCellular(w))
 	require.True(t, r.give(r.limit(), view, 0))
-	require.NoError(t, r.spool.load(name, new([]byte)))
+	require.NoError(t, r.spool.Load(name, new([]byte)))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/model/device"
+	"velmora.example/roadside.git/tablet/internal/settings"
 )
 
 // limitAge has the origin set a limit of 12, of which no access point tells.
@@ -24,17 +25,17 @@ func (w *world) limitedSpool(failures int64) string {
 	w.series([]*int{new(18), new(0)}, w.madeUpEpisode)
 	spool := w.TempDir()
 	r := w.rider(withCellular(w), withSpool(spool))
-	require.NoError(w, r.server.list.refresh())
+	require.NoError(w, r.catalog.RefreshTitles())
 	var tries atomic.Int64
 	write := *r.disk.Load()
 	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-		if filepath.Base(path) == settingsFile && tries.Add(1) <= failures {
+		if filepath.Base(path) == settings.File && tries.Add(1) <= failures {
 			return syscall.EROFS
 		}
 		return write(path, b, mode)
 	})
 	w.limitAge()
-	r.central.take(*w.settings.Load())
+	r.central.Take(*w.settings.Load())
 	r.until(func() bool { return tries.Load() > 0 })
 	r.halt()
 	return spool
@@ -80,7 +81,7 @@ func TestATabletWithDamagedSettingsListsNothingUntilItHasThemAgain(t *testing.T)
 		require.NoError(t, os.WriteFile(filepath.Join(spool, name), []byte("damage"), 0o600))
 	}
 	r := w.rider(withSpool(spool))
-	require.Nil(t, r.server.list.current())
+	require.Nil(t, r.titles())
 	w.requireOnlyTheChildrensFilm(r.goTo(w.ap(&fakeAP{})))
 }
 
@@ -91,7 +92,7 @@ func TestALoweredCentralAgeLimitEndsNoViewThatHasBegun(t *testing.T) {
 	r := w.rider(options...)
 	begun := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
 	w.limitAge()
-	r.central.take(*w.settings.Load())
+	r.central.Take(*w.settings.Load())
 	r.halt()
 	address := w.rider(options...).address()
 	require.Equal(t, http.StatusOK, w.call(http.MethodGet, address+begun.Request.URL.Path, "").StatusCode)
@@ -101,29 +102,29 @@ func TestALoweredCentralAgeLimitEndsNoViewThatHasBegun(t *testing.T) {
 func TestSettingsThatARestoreUndidDoNotComeBackFromAnotherSite(t *testing.T) {
 	w := newWorld(t)
 	r, limit := w.rider(), device.Values{"age-limit": "12"}
-	r.central.take(settingsBy(w.authority, 1, 10, limit))
-	r.central.take(settingsBy(w.authority, 2, 10, limit))
-	r.central.take(settingsBy(w.authority, 1, 20, nil))
-	require.Equal(t, new(12), r.central.ageLimit())
+	r.central.Take(settingsBy(w.authority, 1, 10, limit))
+	r.central.Take(settingsBy(w.authority, 2, 10, limit))
+	r.central.Take(settingsBy(w.authority, 1, 20, nil))
+	require.Equal(t, new(12), r.ageLimit())
 }
 
 func TestAListThatWasUnderSettingsIsNotShownWithoutThem(t *testing.T) {
 	w := newWorld(t)
 	spool := w.limitedSpool(0)
 	r := w.rider(withCellular(w), withSpool(spool))
-	require.NoError(t, r.server.list.refresh())
+	require.NoError(t, r.catalog.RefreshTitles())
 	r.halt()
 	for _, name := range []string{"settings", "settings.twin"} {
 		require.NoError(t, os.Remove(filepath.Join(spool, name)))
 	}
-	require.Nil(t, w.rider(withSpool(spool)).server.list.current())
+	require.Nil(t, w.rider(withSpool(spool)).titles())
 }
 
 func TestAViewBeginsUnderItsOwnLookUpsSettingsWhateverTheirStamp(t *testing.T) {
 	w := newWorld(t)
 	w.series([]*int{new(18)}, w.madeUpEpisode)
 	r := w.rider(withCellular(w))
-	r.central.take(settingsBy(w.authority, 2, 20, device.Values{"age-limit": "18"})) // A lost cluster had been restored.
+	r.central.Take(settingsBy(w.authority, 2, 20, device.Values{"age-limit": "18"})) // A lost cluster had been restored.
 	w.limitAge()
 	_, err := r.Open(r.limit(), Start{Title: "film"})
 	require.ErrorIs(t, err, ErrAgeLimit)
@@ -135,7 +136,7 @@ func TestASlowLookUpTakesBackNoSettingsThatCameMeanwhile(t *testing.T) {
 	w.settings.Store(new(settingsBy(w.authority, 1, 5, device.Values{"age-limit": "18"})))
 	r := w.rider()
 	r.goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, request *http.Request) {
-		r.central.take(settingsBy(w.authority, 1, 10, device.Values{"age-limit": "12"}))
+		r.central.Take(settingsBy(w.authority, 1, 10, device.Values{"age-limit": "12"}))
 		w.lookup(rw, request)
 	}}))
 	_, err := r.Open(r.limit(), Start{Title: "film"})
@@ -146,9 +147,9 @@ func TestASiteBringsBackNoSettingsThatTheOriginHasOverruled(t *testing.T) {
 	w := newWorld(t)
 	w.series([]*int{new(18)}, w.madeUpEpisode)
 	r, lost := w.rider(withCellular(w)), settingsBy(w.authority, 2, 20, device.Values{"age-limit": "18"})
-	r.central.take(lost)
+	r.central.Take(lost)
 	w.limitAge()
-	require.NoError(t, r.server.list.refresh())
-	r.central.take(lost)
-	require.Equal(t, new(12), r.central.ageLimit())
+	require.NoError(t, r.catalog.RefreshTitles())
+	r.central.Take(lost)
+	require.Equal(t, new(12), r.ageLimit())
 }

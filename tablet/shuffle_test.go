@@ -16,8 +16,8 @@ func TestATrackThatHasEndedIsNotStartedAgain(t *testing.T) {
 	r := w.rider(withCellular(w))
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
-	f := view.feedOf(0)
-	f.expectProbes()
+	f := view.lockedFeed(0)
+	f.ExpectProbes()
 	for index := range int32(2) {
 		_, _, err = f.serve(r.limit(), index, true)
 		require.NoError(t, err)
@@ -33,7 +33,7 @@ type shuffle struct {
 	*rider
 	rng   *rand.Rand
 	aps   []*fakeAP
-	feeds []*feed
+	feeds []servedFeed
 }
 
 const shuffledChunks = 3
@@ -41,30 +41,28 @@ const shuffledChunks = 3
 func (s *shuffle) begin() {
 	view, err := s.open(s.limit(), "film", 0)
 	require.NoError(s.w, err)
-	for _, f := range []*feed{view.feedOf(view.edition.mainLadder()...), view.feedOf(0)} {
-		f.expectProbes()
+	for _, f := range []servedFeed{view.lockedFeed(view.edition.MainLadder()...), view.lockedFeed(0)} {
+		f.ExpectProbes()
 		s.feeds = append(s.feeds, f)
 	}
 }
 
 // ask has a player ask for a chunk, and give up soon.
-func (s *shuffle) ask(f *feed, index int32) {
+func (s *shuffle) ask(f servedFeed, index int32) {
 	ctx, cancel := context.WithTimeout(s.w.Context(), 30*time.Millisecond)
 	defer cancel()
 	b, part, err := f.serve(ctx, index, s.rng.IntN(2) == 0)
 	if err == nil {
-		require.NoError(s.w, f.chunk(part).Verify(b))
+		require.NoError(s.w, f.Chunk(part).Verify(b))
 	}
 }
 
 func (s *shuffle) setCapped(capped bool) {
-	a := &s.allowance
-	a.mu.Lock()
-	a.months[a.month] = 0
+	var spent int64
 	if capped {
-		a.months[a.month] = a.limit
+		spent = s.meters.Allowance.CurrentLimit()
 	}
-	a.mu.Unlock()
+	s.meters.Allowance.SetSpent(spent)
 	s.followAllowance()
 }
 

@@ -49,10 +49,6 @@ func TestOtherSitesPagesGetNothingUnlessAllowed(t *testing.T) {
 		require.Equal(t, c.changes, ask(http.MethodPut, "/route", "[1]").Code == http.StatusOK, name)
 		require.Equal(t, c.changes && c.origin != "", ask(http.MethodOptions, "/route", "").Header().Get("Access-Control-Allow-Methods") != "", name)
 	}
-	for _, bad := range []string{"*", "null", "films.example", "https://*.example", "https://films.example/app"} {
-		_, err := parseWebOrigins([]string{bad})
-		require.Error(t, err, bad)
-	}
 }
 
 func TestOtherSitesCanNeitherFrameThePageNorPrefetchAView(t *testing.T) {

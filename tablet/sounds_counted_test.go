@@ -111,12 +111,12 @@ func TestAChangeFromOrToThePicturesOwnSoundIsNoRewind(t *testing.T) {
 func TestAReportWhoseAnswerIsLostCountsOnce(t *testing.T) {
 	r, board := newWorld(t).rider(), experience.NewBoard()
 	for range 200 {
-		r.locked(func() { r.reporter.count(experience.Starts, 1) })
+		r.locked(func() { r.reporter.Count(experience.Starts, 1) })
 		report := r.reported()
 		board.Hear(0, report)
 		r.locked(func() {
-			r.reporter.putBack(report)
-			r.reporter.count(experience.Starts, 1)
+			r.reporter.PutBack(report)
+			r.reporter.Count(experience.Starts, 1)
 		})
 		board.Hear(0, r.reported())
 	}

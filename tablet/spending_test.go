@@ -18,6 +18,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/tablet/internal/meter"
 )
 
 // A teller is an access point behind which an origin saves each claim once it has answered.
@@ -55,9 +56,9 @@ func TestCellularIsCountedOnceThroughStopsCopiesAndLostClaims(t *testing.T) {
 	w, spool := newWorld(t), t.TempDir()
 	for range 3 {
 		r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{})) // It passes no claim on.
-		r.allowance.spend(1000)
+		r.meters.Allowance.Spend(1000)
 		r.followAllowance()
-		require.Error(t, r.spending.sendClaims(courier{tablet: r.Tablet}))
+		require.Error(t, r.meters.Spending.SendClaims(r.links, false))
 		r.halt()
 	}
 	copied := t.TempDir()
@@ -65,25 +66,25 @@ func TestCellularIsCountedOnceThroughStopsCopiesAndLostClaims(t *testing.T) {
 	origin, ap := w.teller()
 	for _, spool := range []string{spool, spool, copied} {
 		r := w.rider(withSpool(spool)).goTo(ap)
-		require.NoError(t, r.spending.sendClaims(courier{tablet: r.Tablet}))
+		require.NoError(t, r.meters.Spending.SendClaims(r.links, false))
 		r.halt()
 		require.Equal(t, viewing.Bytes{viewing.MonthOf(time.Now()): 3000}, origin.bytes)
 	}
-	require.Empty(t, w.unrun(spool).spending.earlier, "the origin has saved all")
+	require.Empty(t, w.unrun(spool).meters.Spending.EarlierRuns(), "the origin has saved all")
 }
 
 func TestATabletThatRestartsOftenSendsAllOfALongMeter(t *testing.T) {
 	w, spool := newWorld(t), t.TempDir()
 	const titles = 500
-	meter := viewing.NewMeter(7)
+	long := viewing.NewMeter(7)
 	for i := range titles {
-		meter.Add(viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: fmt.Sprint("film ", i), Seconds: 1})
+		long.Add(viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: fmt.Sprint("film ", i), Seconds: 1})
 	}
-	require.NoError(t, w.unrun(spool).spool.save(meterFile(&meter, meterSuffix), meter))
+	require.NoError(t, w.unrun(spool).spool.Save(meter.FileOf(&long, meter.ViewingSuffix), long))
 	origin, ap := w.teller()
 	for range 3 {
 		r := w.rider(withSpool(spool)).goTo(ap)
-		_, err := r.claimant.sendClaims()
+		_, err := r.meters.Viewing.SendClaims(r.links)
 		require.NoError(t, err)
 		r.halt()
 	}
@@ -105,35 +106,36 @@ func TestAClockIsDoubtedOnlyOnASignThatItIsWrong(t *testing.T) {
 		watch := func() {
 			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+"/views/"+rand.Text(), `{"shown":30,"title":"film"}`).StatusCode)
 		}
-		r.noteOriginsClock(c.before)
+		r.meters.NoteOriginsClock(c.before)
 		watch()
 		r.halt()
 		r = w.rider(withSpool(r.cfg.Spool))
 		watch()
-		r.noteOriginsClock(c.after)
+		r.meters.NoteOriginsClock(c.after)
 		r.halt()
-		require.Equal(t, c.doubted, w.unrun(r.cfg.Spool).claimant.earlier[meterFile(&r.claimant.meter, meterSuffix)].Doubted, name)
+		require.Equal(t, c.doubted, w.unrun(r.cfg.Spool).meters.Viewing.EarlierRuns()[meter.FileOf(r.meters.Viewing.Current(), meter.ViewingSuffix)].Doubted, name)
 	}
 }
 
 func TestAnyAnswerOverCellularTellsTheOriginsClock(t *testing.T) {
 	w := newWorld(t)
 	r := w.rider(withCellular(w))
-	newRationer(r.Tablet).ask()
-	require.WithinDuration(t, time.Now(), r.clock.origins(), time.Minute)
+	newRationer(r.engine).ask()
+	require.WithinDuration(t, time.Now(), r.meters.OriginsTime(), time.Minute)
 }
 
 func TestARunningTabletSavesAndClaimsItsCellularUnasked(t *testing.T) {
 	w := newWorld(t)
 	origin, ap := w.teller()
 	r := w.rider(withSpool(t.TempDir())).goTo(ap)
-	r.allowance.spend(1000)
+	r.meters.Allowance.Spend(1000)
 	r.until(func() bool {
 		origin.mu.Lock()
 		defer origin.mu.Unlock()
-		return origin.bytes.Total() == 1000 && r.spending.unsaved == 0
+		_, unsaved := r.meters.Spending.State()
+		return origin.bytes.Total() == 1000 && unsaved == 0
 	})
-	require.Len(t, r.spool.listTwins(spentSuffix), 1)
+	require.Len(t, r.spool.ListTwins(meter.SpentSuffix), 1)
 }
 
 // failWrites has the spool refuse the files whose names hold a word.
@@ -158,44 +160,44 @@ func TestAKillAtAnyWriteLeavesTheOriginWithWhatTheTabletSaved(t *testing.T) {
 		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
 			disk.Lock()
 			defer disk.Unlock()
-			if name := filepath.Base(path); name != cellularFile && !strings.Contains(name, spentSuffix) {
+			if name := filepath.Base(path); name != meter.CellularFile && !strings.Contains(name, meter.SpentSuffix) {
 				return write(path, b, mode)
 			}
-			r.allowance.spend(7) // The link is never quiet.
+			r.meters.Allowance.Spend(7) // The link is never quiet.
 			writes++
 			if writes > kill {
 				origin.mu.Lock()
-				origin.deafTo = r.spending.meter.Claim.Meter
+				origin.deafTo, _ = r.meters.Spending.State()
 				origin.mu.Unlock()
 				return nil
 			}
 			return write(filepath.Join(left, filepath.Base(path)), b, mode)
 		})
 		for range 2 {
-			r.allowance.spend(1000)
+			r.meters.Allowance.Spend(1000)
 			r.followAllowance()
-			_ = r.spending.sendClaims(courier{tablet: r.Tablet}) // It fails after the kill.
+			_ = r.meters.Spending.SendClaims(r.links, false) // It fails after the kill.
 		}
 		r.halt()
 		origin.mu.Lock()
 		origin.deafTo = 0
 		origin.mu.Unlock()
 		r = w.rider(withSpool(left)).goTo(ap)
-		require.NoError(t, r.spending.sendClaims(courier{tablet: r.Tablet}))
+		require.NoError(t, r.meters.Spending.SendClaims(r.links, false))
 		r.halt()
-		require.Equal(t, w.unrun(left).allowance.spent(), origin.bytes.Total(), "killed after %d writes", kill)
+		require.Equal(t, w.unrun(left).meters.Allowance.SpentNow(), origin.bytes.Total(), "killed after %d writes", kill)
 	}
 }
 
 func TestCellularThatTheDiskRefusesIsStillClaimed(t *testing.T) {
 	w := newWorld(t)
-	for _, file := range []string{spentSuffix, cellularFile} {
+	for _, file := range []string{meter.SpentSuffix, meter.CellularFile} {
 		origin, ap := w.teller()
 		r := w.rider(withSpool(t.TempDir())).goTo(ap)
 		r.failWrites(file)
 		for range 2 {
-			r.allowance.spend(1000)
-			require.NoError(t, r.spending.sendClaims(courier{tablet: r.Tablet}))
+			r.meters.Allowance.Spend(1000)
+			require.NoError(t, r.meters.Spending.SendClaims(r.links, false))
 		}
 		r.halt()
 		require.EqualValues(t, 2000, origin.bytes.Total(), file)

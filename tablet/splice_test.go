@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/playback"
 )
 
 func TestCountersRunOnAndOnlyAChunkAtAChangeOfRungDiffersFromWhatWasPublished(t *testing.T) {
@@ -33,7 +34,7 @@ func TestCountersRunOnAndOnlyAChunkAtAChangeOfRungDiffersFromWhatWasPublished(t 
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
 	for index, rung := range rungs {
-		_, _, err = view.feedOf(rung).play(r.limit(), int32(index), pace{})
+		_, _, err = view.lockedFeed(rung).play(r.limit(), int32(index), playback.Pace{})
 		require.NoError(t, err)
 	}
 	view.Close()

@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/tablet/internal/server"
 )
 
 func TestARevokedTabletRefusesANewViewWithoutTimingOut(t *testing.T) {
@@ -27,7 +28,7 @@ func TestARevokedTabletRefusesANewViewWithoutTimingOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			got := w.call(http.MethodGet, start(w).address()+TitlePath("film"), "")
-			require.Equal(t, causeTablet, got.Header.Get(causeHeader))
+			require.Equal(t, server.CauseTablet, got.Header.Get(server.CauseHeader))
 			require.Contains(t, got.body, "it was revoked")
 			require.NotContains(t, got.body, "context")
 		})
@@ -53,6 +54,6 @@ func TestATabletWithSlowLookUpsBecomesReadyAgain(t *testing.T) {
 func TestATabletThatCantLookUpTheListIsNotReady(t *testing.T) {
 	w := newWorld(t)
 	r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) { wire.WriteError(rw, r, wire.ErrOverloaded) }}))
-	require.Error(t, r.server.list.refresh())
+	require.Error(t, r.catalog.RefreshTitles())
 	require.ErrorContains(t, r.ready(t.Context()), "can't ask the origin")
 }

@@ -10,14 +10,14 @@ import (
 )
 
 // aloneOn opens a ladder on a tablet that has only a cellular link, which it takes to have the given rate.
-func aloneOn(t *testing.T, mbps float64) (*rider, *feed) {
+func aloneOn(t *testing.T, mbps float64) (*rider, servedFeed) {
 	w := newWorld(t)
 	w.ladder(8, 4)
 	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = mbps })
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
 	view.playhead.lookup = 0 // It would depend on the machine.
-	return r, view.feedOf(view.edition.mainLadder()...)
+	return r, view.lockedFeed(view.edition.MainLadder()...)
 }
 
 func TestAStartWithNoWiFiTakesTheBestRungThatComesQuickly(t *testing.T) {
@@ -34,7 +34,7 @@ func TestAStartWithNoWiFiTakesTheBestRungThatComesQuickly(t *testing.T) {
 
 func TestNoGetBeginsThatAProbeWouldEnd(t *testing.T) {
 	r, f := aloneOn(t, 0.32)
-	f.expectProbes()
+	f.ExpectProbes()
 	_, _, err := f.serve(r.limit(), 0, false)
 	require.NoError(t, err)
 	r.locked(func() { require.True(t, r.noted(history.FellBack) == 1 || !f.stream.hasJustBegun()) })

@@ -12,11 +12,12 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/play/stockdir"
+	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
-// ownStock is the tablet's stock as its views see it. All its methods need the tablet's lock.
+// ownStock is the tablet's stock as its views see it. All its methods need the engine's lock.
 type ownStock struct {
-	tablet *Tablet
+	engine *engine
 	path   string
 	dir    *stockdir.Dir
 	room   int64
@@ -26,13 +27,13 @@ type ownStock struct {
 	restEnds time.Time
 }
 
-func openStock(t *Tablet) (*ownStock, error) {
-	s := &ownStock{tablet: t, path: t.cfg.Stock, found: map[chunk.ID]*holding{}}
-	if s.path == "" && t.cfg.Spool != "" {
-		s.path = filepath.Join(t.cfg.Spool, "stock")
+func openStock(eng *engine) (*ownStock, error) {
+	s := &ownStock{engine: eng, path: eng.cfg.Stock, found: map[chunk.ID]*holding{}}
+	if s.path == "" && eng.cfg.Spool != "" {
+		s.path = filepath.Join(eng.cfg.Spool, "stock")
 	}
 	if s.path != "" {
-		s.room = stock.Room(int64(t.cfg.Physics.TabletGB*1e9), t.cfg.Physics.ChunkBytes)
+		s.room = stock.Room(int64(eng.cfg.Physics.TabletGB*1e9), eng.cfg.Physics.ChunkBytes)
 	}
 	var err error
 	s.dir, err = stockdir.Open(s.path, s.room)
@@ -41,8 +42,8 @@ func openStock(t *Tablet) (*ownStock, error) {
 		s.path, s.room = "", 0
 		s.dir, err = stockdir.Open(s.path, s.room)
 	}
-	if err == nil && t.cfg.Observer.Unstocked != nil {
-		s.dir.Deleted = func(id chunk.ID) { t.cfg.Observer.Unstocked(uint64(id.Track), id.Index) }
+	if err == nil && eng.cfg.Observer.Unstocked != nil {
+		s.dir.Deleted = func(id chunk.ID) { eng.cfg.Observer.Unstocked(uint64(id.Track), id.Index) }
 	}
 	return s, err
 }
@@ -52,7 +53,7 @@ func (s *ownStock) reserved() int64 {
 	if !s.dir.InUse() {
 		return 0
 	}
-	return s.room + stock.AtOnce*s.tablet.cfg.Physics.ChunkBytes // A chunk is written before another makes way for it.
+	return s.room + stock.AtOnce*s.engine.cfg.Physics.ChunkBytes // A chunk is written before another makes way for it.
 }
 
 func (s *ownStock) bytes() (bytes int64) {
@@ -82,7 +83,7 @@ func (s *ownStock) supply(to *stream, index int32) {
 	if index < to.next || int(index) >= len(to.track.Chunks) || to.pinned[part] != nil {
 		return
 	}
-	held := s.find(chunk.ID{Track: to.track.ID, Index: index}, to.feed.chunk(part))
+	held := s.find(chunk.ID{Track: to.track.ID, Index: index}, to.feed.Chunk(part))
 	if held != nil {
 		to.pin(part, held)
 		to.fetch.Stocked(index)
@@ -93,32 +94,32 @@ func (s *ownStock) supply(to *stream, index int32) {
 // read gives a chunk's verified bytes, or nil. It gives up the lock meanwhile. A wrong chunk takes the rest of its track
 // with it, since those may have come from the same access point, and each would be found out only when it is due.
 func (s *ownStock) read(held *holding) []byte {
-	s.tablet.mu.Unlock()
+	s.engine.mu.Unlock()
 	b, err := s.dir.Read(held.cameAs, held.Chunk)
-	s.tablet.mu.Lock()
-	if err == nil || s.tablet.mustOutwait(held, err) {
+	s.engine.mu.Lock()
+	if err == nil || s.engine.mustOutwait(held, err) {
 		return b
 	}
-	s.tablet.mu.Unlock()
+	s.engine.mu.Unlock()
 	switch {
 	case !s.dir.Has(held.cameAs):
-	case isHung(err):
+	case spool.IsHung(err):
 		slog.Warn("a stocked chunk can't be read, and will be fetched again", "track", held.cameAs.Track, "error", err)
 		s.dir.Drop(held.cameAs)
 	default:
 		slog.Warn("a stocked chunk is damaged, and its track will be fetched again", "track", held.cameAs.Track, "error", err)
 		s.dir.DropTrack(held.cameAs.Track)
 	}
-	s.tablet.mu.Lock()
+	s.engine.mu.Lock()
 	s.forgetDropped()
 	return nil
 }
 
 // makeWay deletes a chunk for the sake of a full disk, and reports false if there is none. It gives up the lock meanwhile.
 func (s *ownStock) makeWay() bool {
-	s.tablet.mu.Unlock()
+	s.engine.mu.Unlock()
 	dropped := s.dir.DropLeast()
-	s.tablet.mu.Lock()
+	s.engine.mu.Lock()
 	if dropped {
 		s.rest()
 		s.forgetDropped()
@@ -131,12 +132,12 @@ func (s *ownStock) rest() { s.restEnds = time.Now().Add(seconds(stock.ListEvery)
 // forgetDropped follows a change of the folder. It starts again the streams that counted on a chunk which is gone.
 func (s *ownStock) forgetDropped() {
 	isGone := func(held *holding) bool { return held.stocked && !s.dir.Has(held.cameAs) }
-	for _, stream := range slices.Clone(s.tablet.streams) {
+	for _, stream := range slices.Clone(s.engine.streams) {
 		if slices.ContainsFunc(slices.Collect(maps.Values(stream.pinned)), isGone) {
 			stream.restart()
 		}
 	}
-	if len(s.tablet.streams) == 0 {
+	if len(s.engine.streams) == 0 {
 		clear(s.found)
 	}
 }

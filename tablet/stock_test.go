@@ -131,7 +131,7 @@ func TestAStockMakesWayOnAFullDiskAndInLessRoom(t *testing.T) {
 		}
 		return nil
 	})
-	require.NoError(t, r.spool.keep("file", 1))
+	require.NoError(t, r.spool.Keep("file", 1))
 	require.Equal(t, before[:4], w.stockFiles(spool))
 	r.halt()
 

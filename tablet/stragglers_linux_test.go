@@ -1,15 +1,14 @@
 package tablet
 
 import (
-	"io"
 	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 const segmentBytes = 1000
@@ -22,7 +21,7 @@ func (r *rider) overCellular() (cellular, origin net.Conn) {
 	wire.OnSocket(listener, func(fd int) {
 		require.NoError(r.w, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentBytes))
 	})
-	cellular, err = r.allowance.around(nil)(r.w.Context(), "tcp", listener.Addr().String())
+	cellular, err = r.meters.Allowance.Around(link.OrDefault(nil))(r.w.Context(), "tcp", listener.Addr().String())
 	require.NoError(r.w, err)
 	origin, err = listener.Accept()
 	require.NoError(r.w, err)
@@ -30,11 +29,7 @@ func (r *rider) overCellular() (cellular, origin net.Conn) {
 	return cellular, origin
 }
 
-func (r *rider) spentSoFar() int {
-	r.allowance.mu.Lock()
-	defer r.allowance.mu.Unlock()
-	return int(r.allowance.spent())
-}
+func (r *rider) spentSoFar() int { return int(r.meters.Allowance.SpentNow()) }
 
 func TestBytesThatADroppedDownloadLeavesUnreadAreCounted(t *testing.T) {
 	r := newWorld(t).rider()
@@ -63,22 +58,4 @@ func TestWhatComesAfterADownloadIsDroppedIsCountedAndBringsNoMore(t *testing.T) 
 	require.NoError(t, err)
 	require.InDelta(t, info.Bytes_sent, r.spentSoFar(), 2*segmentBytes)
 	require.Less(t, r.spentSoFar(), 100*segmentBytes)
-}
-
-// A proxy in the network would otherwise go on fetching the dropped chunk, ahead of the one that the player waits for.
-func TestTheSenderHearsAtOnceThatADownloadIsDropped(t *testing.T) {
-	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	near, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	far, err := listener.Accept()
-	require.NoError(t, err)
-	defer far.Close()
-
-	require.NoError(t, closeCounting(near, func(int) {}))
-	require.NoError(t, far.SetReadDeadline(time.Now().Add(stragglersQuiet*9/10)))
-	_, err = far.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
 }

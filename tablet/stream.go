@@ -22,7 +22,7 @@ const (
 	idleAfter   = 20
 )
 
-// stream fetches for one feed, from one seek to the next. All its methods need the tablet's lock.
+// stream fetches for one feed, from one seek to the next. All its methods need the engine's lock.
 type stream struct {
 	view *View
 	feed *feed
@@ -60,37 +60,37 @@ type stream struct {
 
 // seek replaces the feed's stream with one that was asked to start at the given chunk and time.
 func (f *feed) seek(index int32, asked float64) {
-	v, t := f.view, f.view.tablet
+	v, eng := f.view, f.view.engine
 	if f.stream != nil {
 		f.stream.stop()
 	}
 	clear(f.handed)
-	t.makeWayFor(v, f.rungs[0].Track)
+	eng.makeWayFor(v, f.rungs[0].Track)
 	s := &stream{
-		view: v, feed: f, track: f.rungs[0].Track, sharers: t.sharers(v),
-		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter, lastGet: t.now(),
+		view: v, feed: f, track: f.rungs[0].Track, sharers: eng.sharers(v),
+		first: index, next: index, due: asked + eng.cfg.Physics.StartupS, idle: eng.now() + idleAfter, lastGet: eng.now(),
 		pinned: map[fetch.Part]*holding{}, pieces: map[fetch.Part]piece{}, suspect: map[fetch.Part]bool{}, gets: map[fetch.GetID]*get{},
 	}
-	s.outlined = !v.edition.isWhole()
-	s.room = int64(float64(t.held.capacity) / float64(s.sharers) * f.share())
-	config := t.fetchConfig(s.room)
-	config.IsAside = !f.rungs[0].isPicture
+	s.outlined = !v.edition.IsWhole()
+	s.room = int64(float64(eng.held.capacity) / float64(s.sharers) * f.share())
+	config := eng.fetchConfig(s.room)
+	config.IsAside = !f.rungs[0].IsPicture
 	var shapes []*chunk.Track
 	for i, r := range f.rungs {
 		shapes = append(shapes, r.Shape())
-		if !r.isPicture && len(f.rungs) > 1 {
-			config.Beside[i] = v.edition.mixed().Beside(r.Playlist)
+		if !r.IsPicture && len(f.rungs) > 1 {
+			config.Beside[i] = v.edition.Mixed().Beside(r.Playlist)
 		}
 	}
-	s.fetch = fetch.NewView(config, t.trip, asked, shapes, index)
+	s.fetch = fetch.NewView(config, eng.trip, asked, shapes, index)
 	s.timer = time.AfterFunc(math.MaxInt64, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
+		eng.mu.Lock()
+		defer eng.mu.Unlock()
 		s.step()
 	})
 	f.stream = s
-	t.streams = append(t.streams, s)
-	for _, other := range slices.Clone(t.streams) {
+	eng.streams = append(eng.streams, s)
+	for _, other := range slices.Clone(eng.streams) {
 		if other.sharers < s.sharers {
 			other.restart()
 		}
@@ -113,9 +113,9 @@ func (f *feed) share() float64 {
 }
 
 // sharers counts the views being played, with v.
-func (t *Tablet) sharers(v *View) int {
+func (eng *engine) sharers(v *View) int {
 	views := map[*View]bool{v: true}
-	for _, s := range t.streams {
+	for _, s := range eng.streams {
 		views[s.view] = true
 	}
 	maps.DeleteFunc(views, func(view *View, _ bool) bool { return view.isAhead })
@@ -130,14 +130,14 @@ func (s *stream) restart() {
 	case int(s.next) == len(s.track.Chunks):
 		s.stop()
 	default:
-		s.feed.seek(s.next, s.due-s.view.tablet.cfg.Physics.StartupS)
+		s.feed.seek(s.next, s.due-s.view.engine.cfg.Physics.StartupS)
 	}
 }
 
 // adoptHeld takes over the chunks that the tablet has already, each in its best rung, as far as the room goes.
 func (s *stream) adoptHeld() {
 	for i := s.next; int(i) < len(s.track.Chunks); i++ {
-		s.view.tablet.stock.supply(s, i)
+		s.view.engine.stock.supply(s, i)
 	}
 	room := s.room
 	for i := s.next; int(i) < len(s.track.Chunks); i++ {
@@ -162,7 +162,7 @@ func (s *stream) noteKept(part fetch.Part, held *holding) {
 		kept := s.transfer(part, held.keptAs)
 		kept.Bytes, kept.First = int64(held.Size), time.Now()
 		kept.Last = kept.First
-		s.view.tablet.cfg.Observer.transfers(kept)
+		s.view.engine.cfg.Observer.transfers(kept)
 	}
 }
 
@@ -170,7 +170,7 @@ func (s *stream) noteKept(part fetch.Part, held *holding) {
 func (s *stream) renewNeed() {
 	const lasts = 2 * time.Second // keepAccounts comes back sooner.
 	if s.lacksAny() {
-		s.view.tablet.need.Renew(lasts)
+		s.view.engine.links.Need.Renew(lasts)
 	}
 }
 
@@ -198,7 +198,7 @@ func (f *feed) bestHeld(index int32) (fetch.Part, *holding) {
 
 func (s *stream) transfer(part fetch.Part, source Source) Transfer {
 	r := s.feed.rungs[part.Rung]
-	return Transfer{Source: source, AP: Unknown, Label: s.view.label, Title: r.Title, Track: r.Playlist, Chunk: part.Index, Rung: r.number}
+	return Transfer{Source: source, AP: Unknown, Label: s.view.chosen.Label, Title: r.Title, Track: r.Playlist, Chunk: part.Index, Rung: r.Number}
 }
 
 // looks asks what an access point has of each rung.
@@ -212,7 +212,7 @@ func (s *stream) looks() (looks []bidding.Look) {
 func (s *stream) pin(part fetch.Part, held *holding) {
 	if s.pinned[part] == nil {
 		s.pinned[part] = held
-		s.view.tablet.held.pin(held)
+		s.view.engine.held.pin(held)
 	}
 }
 
@@ -220,15 +220,15 @@ func (s *stream) drop(part fetch.Part) {
 	held := s.pinned[part]
 	if held != nil {
 		delete(s.pinned, part)
-		s.view.tablet.held.unpin(held)
+		s.view.engine.held.unpin(held)
 	}
 	s.settle(part)
 }
 
 // step asks package fetch what to do, and does it.
 func (s *stream) step() {
-	t := s.view.tablet
-	now, abandoned := t.now(), len(s.feed.waiting) == 0
+	eng := s.view.engine
+	now, abandoned := eng.now(), len(s.feed.waiting) == 0
 	if s.stopped || abandoned && now >= s.idle {
 		s.stop()
 		return
@@ -271,7 +271,7 @@ func (s *stream) advance(to int32) {
 	for ; s.next < to; s.next++ {
 		s.due += s.track.Chunks[s.next].Duration().Seconds()
 	}
-	s.idle = max(s.due, s.view.tablet.now()) + idleAfter
+	s.idle = max(s.due, s.view.engine.now()) + idleAfter
 	s.fetch.Playing(s.next, s.due)
 	s.step()
 }
@@ -280,9 +280,9 @@ func (s *stream) stop() {
 	if s.stopped {
 		return
 	}
-	t := s.view.tablet
+	eng := s.view.engine
 	s.stopped, s.feed.stream = true, nil
-	t.streams = slices.DeleteFunc(t.streams, func(other *stream) bool { return other == s })
+	eng.streams = slices.DeleteFunc(eng.streams, func(other *stream) bool { return other == s })
 	s.timer.Stop()
 	for _, g := range s.gets {
 		g.cancel()
@@ -293,7 +293,7 @@ func (s *stream) stop() {
 		}
 	}
 	if s.next > s.first {
-		t.visitor.report(apapi.View{Track: s.feed.rungs[0].largest.ID, First: s.first, Chunks: s.next - s.first, Stock: t.stock.depth()})
+		eng.visitor.report(apapi.View{Track: s.feed.rungs[0].Largest.ID, First: s.first, Chunks: s.next - s.first, Stock: eng.stock.depth()})
 	}
 	s.view.changed.raise()
 }

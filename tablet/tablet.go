@@ -5,81 +5,65 @@
 // to the origin when the roadside won't be in time. Handler serves the result as HLS to any
 // player; Open gives the chunks directly.
 //
-// The choices are made by package fetch, which the simulator runs too. This package carries them out.
+// The choices are made by package fetch, which the simulator runs too. This package carries them out, in its
+// engine, and joins the other parts, which are under internal/. docs/architecture.md has a map of them.
 package tablet
 
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"slices"
-	"sync"
-	"time"
+	"net/http"
 
-	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/tablet/internal/catalog"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/route"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/server"
+	"velmora.example/roadside.git/tablet/internal/settings"
+	"velmora.example/roadside.git/tablet/internal/spool"
+	"velmora.example/roadside.git/tablet/internal/task"
+	"velmora.example/roadside.git/tablet/internal/withholding"
 )
 
-// ErrClosed means that a view was closed, or that its tablet has stopped.
-var ErrClosed = errors.New("the view has ended")
+var (
+	// ErrClosed means that a view was closed, or that its tablet has stopped.
+	ErrClosed = task.ErrClosed
+	// ErrNoTitle means that the origin has no such title, or has withdrawn it.
+	ErrNoTitle = edition.ErrNoTitle
+	// ErrAgeLimit means that a title is rated above Config.AgeLimit or the central one, or not at all.
+	ErrAgeLimit = edition.ErrAgeLimit
+	// ErrCellularCap means that the tablet has spent the cellular bytes that Config.CellularCap, or the central cap, gives it for the month.
+	ErrCellularCap = meter.ErrCellularCap
+	// ErrRouteKept means that a tablet doesn't yet know where the access points are. It follows the
+	// route from the first one that can tell it.
+	ErrRouteKept = route.ErrKept
+)
 
 // Tablet fetches and holds chunks for its views. Its methods are safe for concurrent use.
 type Tablet struct {
-	cfg    Config
-	origin *originapi.Client // nil without cellular
-	hangUp func()
-	// keySource is the origin over cellular too, but beyond the central cap: without its keys, no word could lift that.
-	keySource *originapi.Client
-	keys      *trust.Keeper
-	started   time.Time
-	run       uint64 // names this tablet in a history
-	names     names
-	server    *server
-	allowance allowance
-	clock     clock
-	central   central
-	downloads *downloads
-	editions  *editions
-	need      apapi.Need
-	renewer   *renewer
-	lessee    *lessee
-	withheld  *listKeeper
-	// unchecked are the chunks that were in the spool at the start.
-	unchecked []*holding
-	spool     spool
-	// chunkTimeout ends a player's wait for a chunk, and ffmpegTimeout that of one that skips.
-	chunkTimeout, ffmpegTimeout time.Duration
-
-	// life ends when Run returns, which waits for the tasks.
-	life  context.Context //nolint:containedctx // views outlive the calls that open them
-	stop  context.CancelFunc
-	tasks sync.WaitGroup
-
-	// storing is held while a chunk is written, or given up for its room. It comes before mu.
-	storing sync.Mutex
-
-	// mu is never held for a call to the disk. It guards all below, and all the state of views and streams.
-	mu        sync.Mutex
-	held      holdings
-	stock     *ownStock
-	streams   []*stream
-	views     uint64
-	trip      *fetch.Trip
-	radio     *radio // nil out of range
-	joined    signal
-	visitor   visitor
-	placement recordKeeper
-	standing  standing
-	follower  follower
-	reporter  reporter
-	claimant  claimant
-	spending  spending
-	// capped follows the allowance, within a second.
-	capped bool
+	// It only joins its parts. Their locks are taken in this order, and any may be left out:
+	//
+	//  1. a seat's: for saving a manifest, its views, a view's bodies, its bookmarks
+	//  2. those held for a save: the meters', the list of titles', the spool's for making room
+	//  3. the engine's: storing, and then mu
+	//  4. those of the lease, the viewing time and the spending
+	//  5. all others, which are never held for a call to another part that waits
+	tasks    *task.Group
+	spool    *spool.Store
+	keys     *trust.Keeper
+	withheld *withholding.Syncer
+	meters   *meter.Meters
+	links    *link.Links
+	central  *settings.Central
+	catalog  *catalog.Catalog
+	engine   *engine
+	seat     *seat.Seat
+	server   *server.Server
 }
 
 // New checks the configuration. The tablet meets no access point until Run is called.
@@ -94,195 +78,142 @@ func New(cfg Config) (*Tablet, error) {
 	if cfg.Shared == nil {
 		cfg.Shared = NewShared()
 	}
-	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
-	t.editions = cfg.Shared.editionsOf(cfg.Bundle.ShownKey())
-	t.spool = newSpool(cfg.Spool, t.giveUpChunk)
-	t.chunkTimeout, t.ffmpegTimeout = chunkTimeout, ffmpegTimeout
-	t.stock, err = openStock(t)
+	t := &Tablet{tasks: task.NewGroup()}
+	t.engine, err = newEngine(cfg, t.tasks)
 	if err != nil {
 		return nil, err
 	}
-	t.held = holdings{lock: &t.mu, shelf: &cfg.Shared.chunks, makeWay: t.stock.makeWay, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
-	t.server, err = newServer(t)
+	t.makeSharedParts(cfg)
+	t.seat = seat.New(seat.Config{
+		AgeLimit: cfg.AgeLimit, Spool: t.spool, Bundle: cfg.Bundle, Engine: servedEngine{t.engine}, Editions: cfg.editions(),
+		Manifests: t.catalog, Viewing: t.meters.Viewing, PermitOf: t.withheld.PermitOf, Note: t.engine.note,
+	})
+	err = t.makeServer(cfg)
+	if err == nil {
+		err = t.restore()
+	}
 	if err != nil {
 		return nil, err
-	}
-	t.names.tablet, t.visitor.tablet, t.placement.tablet = t, t, t
-	t.claimant.tablet = t // Opening the spool may end views.
-	t.downloads, t.renewer = newDownloads(t), newRenewer(t)
-	t.lessee = newLessee(t)
-	t.life, t.stop = context.WithCancel(context.Background())
-	t.recallKeys()
-	t.withheld = &listKeeper{withholding: newWithholding(&t.spool, cfg.Bundle), bundle: cfg.Bundle, life: t.life}
-	if cfg.Spool != "" {
-		err := t.openSpool()
-		if err != nil {
-			return nil, err
-		}
-		t.server.recall()
-	}
-	t.reporter = newReporter(t)
-	t.claimant.recall()
-	t.spending.recall(t)
-	t.central.recall(t)
-	t.recallAllowance()
-	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
-		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
-		options.OnForbidden = t.forbiddenByOrigin
-		t.origin = originapi.New(cfg.Origins, cfg.Bundle, options)
-		t.origin.HTTP.Transport = dateReader{t.origin.HTTP.Transport, t}
-		t.keySource = t.originUnderOwnCap(nil)
-		t.hangUp = func() {
-			t.origin.Close()
-			t.keySource.Close()
-		}
-		if cfg.Cellular.Wrap != nil {
-			t.origin.HTTP.Transport = cfg.Cellular.Wrap(t.origin.HTTP.Transport)
-		}
-		t.withheld.origin = newListSource(t.life, t.origin)
 	}
 	return t, nil
+}
+
+// makeSharedParts makes those that serve all seats. The keys come before anything that the origin signed is read from the spool.
+func (t *Tablet) makeSharedParts(cfg Config) {
+	t.spool = spool.New(cfg.Spool, t.engine.giveUpChunk)
+	t.keys = trust.NewKeeper(cfg.Bundle, t.spool.Path(keysFile), t.keysChanged)
+	t.withheld = withholding.Open(t.tasks.Life, t.spool, cfg.Bundle)
+	t.meters = meter.New(t.tasks, t.spool, cfg.CellularCap)
+	ways := link.Config{
+		Bundle: cfg.Bundle, Tasks: t.tasks, Dial: cfg.Cellular.Dial, Wrap: cfg.Cellular.Wrap, Cap: t.meters.Allowance,
+		Ban: t.withheld.Ban, OnForbidden: t.withheld.RefusedByOrigin, OnDate: t.meters.NoteOriginsClock,
+	}
+	if cfg.Physics.CellularLinkMbps > 0 {
+		ways.Origins = cfg.Origins
+	}
+	t.links = link.New(ways)
+	if t.links.Origin != nil {
+		t.withheld.UseOrigin(t.links.Origin)
+	}
+	t.central = settings.Open(settings.Config{Bundle: cfg.Bundle, Spool: t.spool, Links: t.links, Vehicle: cfg.Vehicle, SetCap: t.meters.Allowance.SetCentralLimit})
+	t.catalog = catalog.Open(catalog.Config{
+		Bundle: cfg.Bundle, Tasks: t.tasks, Spool: t.spool, Links: t.links, Settings: t.central, Withheld: t.withheld,
+		Editions: cfg.editions(), Views: allViews{t}, Clock: t.meters, HearEra: t.keys.HearEra,
+	})
+	e := t.engine
+	e.spool, e.keys, e.links, e.withheld, e.central = t.spool, t.keys, t.links, t.withheld, t.central
+	e.catalog, e.meters, e.reporter = t.catalog, t.meters, t.meters.Reporter
+}
+
+func (t *Tablet) makeServer(cfg Config) error {
+	drm, err := link.NewLicences(t.links, cfg.LicenceServer)
+	if err != nil {
+		return err
+	}
+	t.server, err = server.New(server.Config{
+		AllowOrigins: cfg.AllowOrigins, Translations: cfg.Translations, Life: t.tasks.Life, Seat: t.seat, Titles: t.catalog,
+		Links: t.links, Router: t, Licence: drm.Obtain, Metrics: collector{t.engine}, Ready: t.ready,
+	})
+	return err
+}
+
+// restore takes up what the tablet had when it last ran.
+func (t *Tablet) restore() error {
+	err := t.spool.Create()
+	if err == nil {
+		err = t.engine.restore()
+	}
+	if err == nil {
+		err = t.seat.Restore()
+	}
+	t.engine.held.shelf.FinishRemoving() // The files that a start saves may need the room.
+	if err != nil {
+		return err
+	}
+	t.withheld.Tidy(t.seat.Views.Passes())
+	t.meters.Restore(t.seat.Views.LastWritten())
+	t.links.SetCapped(t.meters.Allowance.Refusal() != nil)
+	return nil
+}
+
+// allViews are those of the engine and of every seat, for the catalog.
+type allViews struct{ t *Tablet }
+
+func (v allViews) SavedPasses() []originapi.Pass   { return v.t.seat.Views.Passes() }
+func (v allViews) PlayingPasses() []originapi.Pass { return v.t.engine.playingPasses() }
+func (v allViews) PassRenewed(manifest title.Hash) { v.t.engine.passRenewed(manifest) }
+func (v allViews) ReplaceOutline(whole *edition.Edition) error {
+	return v.t.seat.Views.ReplaceOutline(whole)
 }
 
 // Run follows the Locator until ctx ends. Then it ends all views, waits for their transfers to
 // stop, and gives up what it holds in memory. Call it once.
 func (t *Tablet) Run(ctx context.Context) error {
-	t.tasks.Go(t.checkSpool)
-	t.tasks.Go(t.followKeysOverCellular)
-	t.tasks.Go(t.renewer.run)
-	t.tasks.Go(func() { t.withheld.run(t.withheldChanged) })
-	t.tasks.Go(func() { t.withheld.purged.follow(t.life, t.names.grants) })
-	t.tasks.Go(func() { t.server.bookmarks.saver.Run(t.life) })
-	t.tasks.Go(t.keepAccounts)
-	t.tasks.Go(t.claimant.keepClaiming)
-	t.tasks.Go(t.spending.keepClaiming)
-	t.tasks.Go(t.spending.keepSaving)
-	t.tasks.Go(t.central.run)
-	t.tasks.Go(t.watchForRoom)
-	t.tasks.Go((&stocker{ownStock: t.stock}).run)
-	t.cfg.Locator.Locate(t.need.Within(ctx), t.visitor.visit)
+	t.engine.start()
+	t.tasks.Spawn(t.followKeysOverCellular)
+	t.catalog.Start()
+	t.withheld.Start(t.tasks, t.engine.withheldChanged, t.seat.Views.Grants)
+	t.seat.Start(t.tasks)
+	t.meters.Start(t.links, t.engine.isIdle)
+	t.central.Start(t.tasks, t.engine.greet)
+	t.engine.cfg.Locator.Locate(t.links.Need.Within(ctx), t.engine.visitor.visit)
 	<-ctx.Done()
 
-	t.mu.Lock()
-	t.stop()
-	t.stopStreams()
-	t.mu.Unlock()
-	t.tasks.Wait()
-
-	t.mu.Lock()
-	if t.cfg.Spool == "" {
-		t.held.clear()
-	}
-	t.mu.Unlock()
-	if t.origin != nil {
-		t.hangUp()
-	}
-	t.held.shelf.finishRemoving()
-	t.spool.writes.Wait()      // A write that hangs would have the last ones refused.
-	_ = t.claimant.saveMeter() // A write that ended late may have a chunk that no player has had.
-	t.spending.save()
-	t.allowance.close()
-	t.spool.writes.Wait() // The spool may be another tablet's next.
+	t.engine.stop()
+	t.links.HangUp()
+	t.spool.AwaitWrites() // A write that hangs would have the last ones refused.
+	t.meters.Close()
+	t.spool.AwaitWrites() // The spool may be another tablet's next.
 	return nil
 }
 
-// SetRoute tells the tablet the access points ahead, in order, by their indexes. The tablet moves
-// along the list by itself. An empty one means that the route is not known.
-func (t *Tablet) SetRoute(ahead []int32) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.follower.route = nil
-	t.trip.SetRoute(slices.Clone(ahead))
+// Open begins a view of the title's newest version, whose first chunk is due the start-up time
+// from now. It keeps trying to reach the origin, by any way, until ctx ends.
+func (t *Tablet) Open(ctx context.Context, start Start) (*View, error) {
+	return t.engine.play(ctx, start, t.seat.AgeLimit)
 }
 
-// allowed is the most that the tablet holds for views, and capacity what the saved views leave of that for chunks.
-func (t *Tablet) allowed() int64  { return int64(t.cfg.Physics.TabletGB*1e9) - t.stock.reserved() }
-func (t *Tablet) capacity() int64 { return max(t.allowed()-t.held.manifests, t.allowed()/2) }
+// TitlePath gives the path, under Handler, at which a player opens a title.
+func TitlePath(name string) string { return server.TitlePath(name) }
 
-// fitCapacity follows a change of either, unless the disk is full.
-func (t *Tablet) fitCapacity() {
-	if t.held.lacked == 0 {
-		t.held.capacity = t.capacity()
-	}
-	t.held.makeRoom(0)
-}
-
-func (t *Tablet) fetchConfig(room int64) fetch.Config {
-	c := fetch.ConfigFor(t.cfg.Policy, &t.cfg.Physics)
-	c.Room, c.Seed = room, t.cfg.Seed+t.views
-	if !t.hasCellular() {
-		c.CellularRate = 0
-	}
-	return c
-}
-
-// now is the time as package fetch takes it.
-func (t *Tablet) now() float64 { return time.Since(t.started).Seconds() }
-
-func (t *Tablet) note(e history.Event) {
-	e.Tablet = t.run
-	t.cfg.History.Record(e)
-}
-
-// spawn starts a task, unless the tablet has stopped. The caller holds the lock.
-func (t *Tablet) spawn(task func()) {
-	if t.life.Err() == nil {
-		t.tasks.Go(task)
-	}
-}
-
-// withheldChanged wakes the players whose views may have ended, and leaves an access point that has been revoked.
-func (t *Tablet) withheldChanged() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, s := range t.streams {
-		s.view.changed.raise()
-	}
-	if r := t.radio; r != nil && t.withheld.list.Revokes(r.client.Identity()) {
-		r.lose()
-	}
-}
-
-func (t *Tablet) stepStreams() {
-	for _, s := range slices.Clone(t.streams) {
-		s.step()
-	}
-}
-
-func (t *Tablet) stopStreams() {
-	for len(t.streams) > 0 {
-		t.streams[0].stop()
-	}
-}
-
-// A signal wakes those who wait for a change. The tablet's lock guards it.
-type signal struct{ c chan struct{} }
-
-func (s *signal) next() <-chan struct{} {
-	if s.c == nil {
-		s.c = make(chan struct{})
-	}
-	return s.c
-}
-
-func (s *signal) raise() {
-	if s.c != nil {
-		close(s.c)
-		s.c = nil
-	}
-}
-
-// await gives up the lock until the signal is raised, ctx ends or the tablet stops.
-func (t *Tablet) await(ctx context.Context, s *signal) error {
-	raised := s.next()
-	t.mu.Unlock()
-	defer t.mu.Lock()
-	select {
-	case <-raised:
-		return nil
-	case <-t.life.Done():
-		return ErrClosed
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+// Handler serves HLS to players on this machine, and a page to passengers:
+//
+//	GET /                            the passenger's page
+//	GET /titles                      what may be watched, as JSON
+//	GET /cards/DIGEST                a title's poster and synopsis, as JSON
+//	GET /titles/NAME/index.m3u8      begins a view of the newest version, and redirects to a playlist
+//	                                 in which the tablet chooses each chunk's rung
+//	GET /titles/NAME/published.m3u8  the same, with the playlist as it was published
+//	GET /views/ID/PATH               a file of the package, as it was published, with ranges
+//	PUT /views/ID                    what a player has shown, if it began the view with ?reports=1
+//	POST /licence                    passes a request for a DRM licence on to the operator's server
+//	PUT /route                       a JSON array for SetRoute, or an object for Follow
+//	GET /bookmarks                   where each unfinished title was left, as JSON
+//	PUT /bookmarks/NAME              notes that for one title
+//	DELETE /bookmarks[/NAME]         forgets it for all, or for one
+//	GET, PUT /languages              those of the last title
+//	GET /healthz, /readyz, /metrics  for monitoring
+//
+// All of a package's URIs are relative, so the redirect keeps a player on one version. Other sites' pages
+// are refused, and so is a Host that is a name: see Config.AllowOrigins.
+func (t *Tablet) Handler() http.Handler { return t.server.Handler() }

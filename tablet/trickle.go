@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/tablet/internal/playback"
 )
 
 // A verified chunk is whole before its first byte goes out, so it could go in an instant. Two kinds of
@@ -35,18 +36,18 @@ func (u *usualWait) seconds() float64 { return u.sum / u.weight }
 
 // notePace takes in a get that has brought a whole chunk.
 func (v *View) notePace(g *get) {
-	if g.Cellular && g.stream.feed.rungs[0].isPicture {
+	if g.Cellular && g.stream.feed.rungs[0].IsPicture {
 		v.byteTime = time.Since(g.sent).Seconds() / float64(max(g.received.Load(), 1))
 	}
 }
 
-// overCellular gives when a picture that came that way would have ended, had the player fetched it by
+// OverCellular gives when a picture that came that way would have ended, had the player fetched it by
 // itself. One that has variants to choose from judges the link by that. The time that it has waited counts.
-func (f *feed) overCellular(part fetch.Part, asked time.Time, browser bool) time.Time {
-	f.view.tablet.mu.Lock()
-	defer f.view.tablet.mu.Unlock()
+func (f servedFeed) OverCellular(part fetch.Part, asked time.Time, browser bool) time.Time {
+	f.view.engine.mu.Lock()
+	defer f.view.engine.mu.Unlock()
 	held := f.holding(part)
-	if held == nil || held.keptAs != KeptCellular || !f.rungs[0].isPicture {
+	if held == nil || held.keptAs != KeptCellular || !f.rungs[0].IsPicture {
 		return asked
 	}
 	onLink := min(f.view.byteTime*float64(held.Size), longestHold)
@@ -63,24 +64,24 @@ func (f *feed) overCellular(part fetch.Part, asked time.Time, browser bool) time
 	return f.linkFree
 }
 
-// isOnTheLink reports a picture whose bytes are coming over cellular.
-func (f *feed) isOnTheLink(index int32) bool {
-	f.view.tablet.mu.Lock()
-	defer f.view.tablet.mu.Unlock()
-	return f.rungs[0].isPicture && f.hasGet(func(g *get) bool { return g.Cellular && g.part().Index == index && g.received.Load() > 0 })
+// IsOnTheLink reports a picture whose bytes are coming over cellular.
+func (f servedFeed) IsOnTheLink(index int32) bool {
+	f.view.engine.mu.Lock()
+	defer f.view.engine.mu.Unlock()
+	return f.rungs[0].IsPicture && f.hasGet(func(g *get) bool { return g.Cellular && g.part().Index == index && g.received.Load() > 0 })
 }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
-// untilNext gives the time left until the chunk after the given one goes to the player. ffmpeg can't seek
+// UntilNext gives the time left until the chunk after the given one goes to the player. ffmpeg can't seek
 // while it waits for bytes, so it gets each chunk over that time, and not a pause between the two.
-func (f *feed) untilNext(index int32, p pace) time.Duration {
-	t := f.view.tablet
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (f servedFeed) UntilNext(index int32, p playback.Pace) time.Duration {
+	eng := f.view.engine
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
 	s := f.stream
 	if s == nil || index == s.first || s.next != index+1 || int(s.next) == len(s.track.Chunks) {
 		return 0
 	}
-	return seconds(max(s.handAt(&request{pace: p, index: s.next})-t.now(), 0))
+	return seconds(max(s.handAt(&request{Pace: p, index: s.next})-eng.now(), 0))
 }

@@ -27,7 +27,8 @@ func TestFFmpegsRequestHasItsPlaceBeforeItsHeaderGoesOut(t *testing.T) {
 	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
 	var places int
 	answer := headerWatcher{httptest.NewRecorder(), func() {
-		r.locked(func() { places = r.names.views[0].view.feeds[0].outwaited[0] })
+		view := r.viewAt(r.seat.Views.Describe()[0].ID)
+		r.locked(func() { places = view.feeds[0].outwaited[0] })
 	}}
 	r.Handler().ServeHTTP(answer, request)
 	require.Equal(t, http.StatusOK, answer.Code)

@@ -1,20 +1,21 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/history"
-	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/tablet/internal/catalog"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/playback"
+	"velmora.example/roadside.git/tablet/internal/withholding"
 )
-
-// ErrAgeLimit means that a title is rated above Config.AgeLimit or the central one, or not at all.
-var ErrAgeLimit = errors.New("the title is not rated as within this tablet's age limit")
 
 // Start says what to play.
 type Start struct {
@@ -28,11 +29,11 @@ type Start struct {
 
 // View is one playback. It stays on the version of the title that it began with.
 type View struct {
-	tablet  *Tablet
-	edition *edition
-	permit  permit
+	engine  *engine
+	edition *edition.Edition
+	permit  withholding.Permit
 	id      uint64
-	label   int32
+	chosen  playback.Choice
 
 	feeds []*feed
 	// main is the feed that Play reads. A view that is served as HLS has none.
@@ -45,17 +46,7 @@ type View struct {
 	byteTime  float64
 	usualWait usualWait
 	playhead  playhead
-	passage   *viewing.Passage
-	reuse     reuse
-	// reports marks a view whose player says what it has shown. The chunks that it is given don't count as viewing.
-	reports bool
-	// verbatim marks a view whose playlists are not respelled.
-	verbatim bool
-	given    []given
-	// counted has the chunks of picture that a stock player has had, while the view has been in memory.
-	counted []viewing.Span
-	// bodies is nil unless the view is served as HLS.
-	bodies *bodies
+	watch     *meter.Watch
 	// gap is nil unless a player that skips has been refused a chunk.
 	gap    *gap
 	sequel sequel
@@ -63,104 +54,83 @@ type View struct {
 	isAhead bool
 }
 
-// Open begins a view of the title's newest version, whose first chunk is due the start-up time
-// from now. It keeps trying to reach the origin, by any way, until ctx ends.
-func (t *Tablet) Open(ctx context.Context, start Start) (*View, error) {
-	began := t.now()
-	v, err := t.open(ctx, start.Title, start.Label)
+func (eng *engine) play(ctx context.Context, start Start, ageLimit *int) (*View, error) {
+	began := eng.now()
+	v, err := eng.openBy(ctx, eng.catalog.Admit, playback.Choice{Title: start.Title, Label: start.Label, AgeLimit: ageLimit})
 	if err != nil {
 		return nil, err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
 	tracks := []int{0}
 	if start.Ladder {
-		tracks = v.edition.mainLadder()
+		tracks = v.edition.MainLadder()
 	}
 	v.main = v.feed(tracks...)
-	err = v.main.checkIndex(start.First)
+	err = v.main.CheckIndex(start.First)
 	if err != nil {
 		return nil, err
 	}
-	if t.life.Err() != nil {
+	if eng.life.Err() != nil {
 		return nil, ErrClosed
 	}
 	v.main.seek(start.First, began)
 	return v, nil
 }
 
-// open begins a view that fetches nothing until it is asked for a chunk.
-func (t *Tablet) open(ctx context.Context, name string, label int32) (*View, error) {
-	return t.openBy(ctx, t.resolve, name, label)
-}
+// An admitter is one of the catalog's ways to a new view.
+type admitter func(ctx context.Context, name string, ageLimit *int) (catalog.Admission, error)
 
-func (t *Tablet) openBy(ctx context.Context, resolve resolver, name string, label int32) (*View, error) {
+// openBy begins a view that fetches nothing until it is asked for a chunk.
+func (eng *engine) openBy(ctx context.Context, admit admitter, chosen playback.Choice) (*View, error) {
 	began := time.Now()
-	ctx, stop := t.unlessStranded(ctx)
+	ctx, stop := eng.links.UnlessStranded(ctx)
 	defer stop()
-	v, err := t.begin(ctx, resolve, name, label)
-	if errors.Is(err, errOvertaken) { // A later version may be open.
-		v, err = t.begin(ctx, resolve, name, label)
+	v, err := eng.begin(ctx, admit, chosen)
+	if errors.Is(err, withholding.ErrOvertaken) { // A later version may be open.
+		v, err = eng.begin(ctx, admit, chosen)
 	}
 	if err != nil {
-		return nil, t.failedToOpen(ctx, name, err)
+		return nil, eng.failedToOpen(ctx, chosen.Title, err)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.standing.refusal = nil // Whatever the origin has said, a film can start.
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	eng.links.NoteViewBegun()
 	v.playhead.lookup = time.Since(began).Seconds()
-	t.note(history.Event{Kind: history.Began, View: v.id, Title: v.edition.Name, Version: v.edition.Version, Took: time.Since(began).Seconds()})
+	eng.note(history.Event{Kind: history.Began, View: v.id, Title: v.edition.Name, Version: v.edition.Version, Took: time.Since(began).Seconds()})
 	return v, nil
 }
 
 // failedToOpen counts a failure, unless the title or the caller is its cause, and gives the error to pass on.
-func (t *Tablet) failedToOpen(ctx context.Context, name string, err error) error {
+func (eng *engine) failedToOpen(ctx context.Context, name string, err error) error {
 	cause := context.Cause(ctx)
 	if errors.Is(err, ErrNoTitle) || errors.Is(err, ErrAgeLimit) || errors.Is(cause, context.Canceled) {
 		return err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.reporter.count(experience.Failures, 1)
+	eng.reporter.Count(experience.Failures, 1)
 	if errors.Is(cause, ErrCellularCap) || wire.CredentialRefused(cause) {
 		return fmt.Errorf("can't open %q: %w", name, cause)
 	}
 	return err
 }
 
-// begin is the only way to a new view.
-func (t *Tablet) begin(ctx context.Context, resolve resolver, name string, label int32) (*View, error) {
-	e, answer, err := resolve(ctx, name)
+func (eng *engine) begin(ctx context.Context, admit admitter, chosen playback.Choice) (*View, error) {
+	admitted, err := admit(ctx, chosen.Title, chosen.AgeLimit)
 	if err != nil {
 		return nil, err
 	}
-	first := e.Tracks[0].ID
-	judge := func() error {
-		err := t.withheld.bars(answer, first)
-		if err == nil && !e.Details.Suits(t.withheld.ageLimit(t.central.ageLimit(), answer.List)) {
-			return ErrAgeLimit
-		}
-		return err
-	}
-	if judge() != nil { // The origin may have lifted an entry, in a list that the tablet lacks.
-		t.withheld.awaitVersion(ctx, answer.List)
-		err = judge()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return t.newView(e, permit{Grant: answer.Grant(first)}, label), nil
+	return eng.newView(admitted.Edition, playback.Ticket{Choice: chosen, Permit: admitted.Permit}), nil
 }
 
 // newView is the only way to a title's chunks.
-func (t *Tablet) newView(e *edition, p permit, label int32) *View {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.views++
-	if t.held.lacked > 0 { // A disk that was full may have room again.
-		t.held.capacity = t.capacity()
+func (eng *engine) newView(e *edition.Edition, begun playback.Ticket) *View {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	eng.views++
+	if eng.held.lacked > 0 { // A disk that was full may have room again.
+		eng.held.capacity = eng.capacity()
 	}
-	return &View{tablet: t, edition: e, permit: p, id: t.views, label: label, passage: new(viewing.Passage)}
+	return &View{engine: eng, edition: e, permit: begun.Permit, id: cmp.Or(begun.Number, eng.views), chosen: begun.Choice, watch: eng.meters.Viewing.NewWatch(e, begun.Reports)}
 }
 
 // Version gives the version of the title that the view plays.
@@ -173,7 +143,7 @@ func (v *View) Version() uint64 { return v.edition.Version }
 // ask for each chunk as soon as you have the one before: the tablet answers when it has settled on a
 // rung, which is ahead of the time at which the chunk is due.
 func (v *View) Play(ctx context.Context, index int32) ([]byte, Handover, error) {
-	b, part, err := v.main.play(ctx, index, pace{})
+	b, part, err := servedFeed{v.main}.play(ctx, index, playback.Pace{})
 	if err != nil {
 		return nil, Handover{}, err
 	}
@@ -189,10 +159,10 @@ func (v *View) Chunk(ctx context.Context, index int32) ([]byte, error) {
 // Close ends the view. Its chunks stay on the tablet until their room is needed.
 func (v *View) Close() {
 	if v.main != nil { // The caller of Play has been there until now.
-		v.tablet.claimant.countUntilLeft(v.passage)
+		v.watch.NoteLeft()
 	}
-	v.tablet.mu.Lock()
-	defer v.tablet.mu.Unlock()
+	v.engine.mu.Lock()
+	defer v.engine.mu.Unlock()
 	v.closed = true
 	for _, f := range v.feeds {
 		if f.stream != nil {
@@ -200,11 +170,4 @@ func (v *View) Close() {
 		}
 	}
 	v.changed.raise()
-}
-
-// isReading reports a view that is fetching for its player.
-func (v *View) isReading() bool {
-	v.tablet.mu.Lock()
-	defer v.tablet.mu.Unlock()
-	return slices.ContainsFunc(v.feeds, func(f *feed) bool { return f.stream != nil })
 }

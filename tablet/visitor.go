@@ -8,15 +8,16 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 // aliasLife is how long access points can tell that they are meeting the same tablet.
 const aliasLife = time.Hour
 
 // A visitor makes a contact with each access point that the Locator finds, and has what goes from one to the next.
-// The tablet's lock guards it.
+// The engine's lock guards it.
 type visitor struct {
-	tablet  *Tablet
+	engine  *engine
 	alias   bidding.Tablet
 	aliased time.Time
 	proofs  proofs
@@ -25,11 +26,11 @@ type visitor struct {
 
 // visit stays connected to the access point for as long as the contact lasts.
 func (v *visitor) visit(ctx context.Context, c Contact) {
-	dialling := apapi.Config{Address: c.Address, Trust: v.tablet.cfg.Bundle, Revoked: v.tablet.withheld.list.Revokes, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap}
+	dialling := apapi.Config{Address: c.Address, Trust: v.engine.cfg.Bundle, Revoked: v.engine.withheld.List.Revokes, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap}
 	v.followKeysAt(ctx, dialling)
 	apapi.Visit(ctx, dialling, func(client *apapi.Client) {
 		if client.Shunned() {
-			v.tablet.withheld.hearOut(ctx, client, dialling)
+			v.engine.withheld.HearOut(ctx, client, dialling)
 		} else {
 			v.stay(ctx, c, client)
 		}
@@ -38,38 +39,36 @@ func (v *visitor) visit(ctx context.Context, c Contact) {
 
 // stay returns when the contact ends or the connection fails.
 func (v *visitor) stay(ctx context.Context, c Contact, client *apapi.Client) {
-	t := v.tablet
-	r := &radio{tablet: t, client: client, ap: c.AP}
-	r.ctx, r.leave = context.WithCancel(ctx)
+	eng := v.engine
+	r := &radio{engine: eng, ap: c.AP}
+	r.Site = &link.Site{Client: client, Failed: r.callFailed}
+	r.Ctx, r.leave = context.WithCancel(ctx)
 	defer r.leave()
-	r.list = newListSource(r.ctx, client)
-	t.withheld.site.Store(r.list)
+	r.list = eng.withheld.UseSite(r.Ctx, client)
 
 	r.enter(c.Route)
 	if c.AP == Unknown {
-		client.Attend(r.ctx, func() {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			if t.radio == r {
+		client.Attend(r.Ctx, func() {
+			eng.mu.Lock()
+			defer eng.mu.Unlock()
+			if eng.radio == r {
 				r.hello(nil, nil)
 			}
 		})
 		r.leave()
 	}
-	<-r.ctx.Done()
+	<-r.Ctx.Done()
 
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
 	r.lose()
 }
 
 // followKeysAt lets the tablet catch up through an access point, for as long as the contact lasts.
 func (v *visitor) followKeysAt(ctx context.Context, dialling apapi.Config) {
-	t := v.tablet
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	source := refusalsHeard{apapi.KeySource(dialling), t.withheld.withholding}
-	t.spawn(func() { t.keys.Follow(ctx, source, trust.Pace{LongestRetry: keysRetry}) })
+	eng := v.engine
+	source := eng.withheld.HearRefusalsOf(apapi.KeySource(dialling))
+	eng.spawn(func() { eng.keys.Follow(ctx, source, trust.Pace{LongestRetry: keysRetry}) })
 }
 
 func (v *visitor) renewAlias() {

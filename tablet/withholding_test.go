@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,13 +22,16 @@ import (
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/server"
+	"velmora.example/roadside.git/tablet/internal/withholding"
 )
 
 const bus = "tablet/bus"
 
 func firstOf(p *publish.Package) chunk.TrackID { return p.Manifest.Tracks[0].ID }
 
-func (r *rider) isLevel() bool { return r.withheld.list.Version() == r.w.withheld.Load().Version() }
+func (r *rider) isLevel() bool { return r.withheld.List.Version() == r.w.withheld.Load().Version() }
 
 // revocationOf revokes a subject, and gives the refusal that it then gets.
 func revocationOf(list *withholdtest.Origin, subject string) *wire.Error {
@@ -110,7 +114,7 @@ func (h *heldFilm) requireEnded(cause string) {
 		got := h.first()
 		require.Equal(h.w, http.StatusServiceUnavailable, got.StatusCode)
 		require.Contains(h.w, got.body, cause)
-		require.Empty(h.w, got.Header.Get(causeHeader))
+		require.Empty(h.w, got.Header.Get(server.CauseHeader))
 		got = h.first(asFFmpeg...)
 		require.Error(h.w, got.err)
 		require.Contains(h.w, got.Header.Get("Set-Cookie"), cause)
@@ -141,7 +145,7 @@ func (h *heldFilm) passCutOffSite() {
 	h.goTo(h.w.ap(&fakeAP{lookup: cutOff})).until(h.isLevel)
 }
 
-func (h *heldFilm) revoke() { h.forbiddenByOrigin(revocationOf(h.list(), bus)) }
+func (h *heldFilm) revoke() { h.links.ForbiddenByOrigin(revocationOf(h.list(), bus)) }
 
 func TestAHeldFilmStopsAtTheNextSiteOnlyIfItIsPurged(t *testing.T) {
 	for name, entry := range closings() {
@@ -178,7 +182,7 @@ func TestAHeldFilmStopsOnceTheTabletKnowsThatItIsPurged(t *testing.T) {
 			require.Equal(h.w, http.StatusOK, h.open("film").StatusCode)
 		},
 		"a look-up of anything else": func(h *heldFilm) {
-			_, err := h.lookUp(h.limit(), originapi.ListName, 0)
+			_, err := h.catalog.LookUp(h.limit(), originapi.ListName, 0)
 			require.NoError(h.w, err)
 			h.until(h.isLevel)
 		},
@@ -201,9 +205,7 @@ func TestAHeldFilmStopsOnATabletThatStandsAtASite(t *testing.T) {
 	h.passCutOffSite()
 	h.requirePlays()
 	h.list().Purge(h.film)
-	h.withheld.mu.Lock()
-	h.withheld.named = time.Now().Add(-askSiteAfter)
-	h.withheld.mu.Unlock()
+	h.withheld.SetLastLevel(time.Now().Add(-withholding.AskSiteAfter))
 	require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
 }
 
@@ -218,17 +220,14 @@ func TestAHeldFilmStopsOverCellularAtASiteThatMissesItsPurge(t *testing.T) {
 
 			// A minute has passed, in which the site has been asked as usual.
 			k := h.withheld
-			k.mu.Lock()
-			k.vouched, k.origin.asked = time.Now().Add(-askOriginAfter), time.Time{}
-			k.mu.Unlock()
-			k.welcomed(k.site.Load(), stale.Version(), isCutOff)
-			k.askSite(k.site.Load())
+			k.SetLastVouched(time.Now().Add(-withholding.AskOriginAfter))
+			k.HearSiteAgain(stale.Version(), isCutOff)
 			if isCutOff {
 				require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
 				return
 			}
 			h.requirePlays()
-			require.True(t, k.isDue(k.origin, askOriginAfter), "cellular was used beside a site that hears the origin")
+			require.True(t, k.IsOriginDue(), "cellular was used beside a site that hears the origin")
 		})
 	}
 }
@@ -260,9 +259,9 @@ func TestARestoredOriginOpensNothingThatTheTabletKnowsToBeWithheld(t *testing.T)
 			h.list().Restore(2)
 			h.start(withCellular(h.w))
 			got := h.open("film")
-			want := map[string]string{"postponed": causeUnreleased, "age limit": causeAge}[name]
+			want := map[string]string{"postponed": server.CauseUnreleased, "age limit": server.CauseAge}[name]
 			require.Contains(t, []int{http.StatusNotFound, http.StatusForbidden}, got.StatusCode)
-			require.Equal(t, want, got.Header.Get(causeHeader))
+			require.Equal(t, want, got.Header.Get(server.CauseHeader))
 			require.Equal(t, name != "purged", h.plays())
 			h.until(func() bool { return h.list().Version().Revision > 0 }) // It has been handed back.
 		})
@@ -313,13 +312,13 @@ func TestAPurgeCoversAHeldVersionThatARestoreHadLost(t *testing.T) {
 
 // A slowWay lets something happen between the origin's answer and its coming.
 type slowWay struct {
-	way
+	link.Way
 	meanwhile func()
 }
 
 func (s slowWay) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
 	defer s.meanwhile()
-	return s.way.Lookup(ctx, name, nonce)
+	return s.Way.Lookup(ctx, name, nonce)
 }
 
 func TestAnAnswerThatTheListHasOvertakenBeginsNoView(t *testing.T) {
@@ -330,14 +329,9 @@ func TestAnAnswerThatTheListHasOvertakenBeginsNoView(t *testing.T) {
 	for name, entry := range changes {
 		t.Run(name, func(t *testing.T) {
 			h := holdFilm(newWorld(t))
-			overtake := sync.OnceFunc(func() { require.NoError(t, h.withheld.list.Take(h.list().Set(entry(h.film)))) })
-			_, err := h.begin(h.limit(), func(ctx context.Context, name string) (*edition, signedLookup, error) {
-				late, err := h.lookUpBy(ctx, slowWay{h.origin, overtake}, h.newQuestion(name))
-				require.NoError(t, err)
-				e, err := h.editionOf(ctx, name, late)
-				return e, late, err
-			}, "film", 0)
-			require.Error(t, err)
+			overtake := sync.OnceFunc(func() { require.NoError(t, h.withheld.List.Take(h.list().Set(entry(h.film)))) })
+			_, err := h.catalog.AdmitVia(h.limit(), slowWay{h.links.Origin, overtake}, "film")
+			require.True(t, errors.Is(err, ErrNoTitle) || errors.Is(err, ErrAgeLimit) || wire.CredentialRefused(err), err)
 			for range 2 {
 				require.Equal(t, name != "purged" && name != "revoked", h.plays())
 				h.start()
@@ -348,7 +342,7 @@ func TestAnAnswerThatTheListHasOvertakenBeginsNoView(t *testing.T) {
 
 func TestAHeldFilmStopsOnceTheOriginHasSaidThatTheTabletIsRevoked(t *testing.T) {
 	h := holdFilm(newWorld(t))
-	h.noteOriginsWord(wire.Errorf(http.StatusUnauthorized, "it must be renewed"))
+	h.links.NoteOriginsAnswer(wire.Errorf(http.StatusUnauthorized, "it must be renewed"))
 	h.requirePlays()
 	h.revoke()
 	h.requireEnded("revoked")
@@ -358,10 +352,10 @@ func TestAHeldFilmStopsOnceTheOriginHasSaidThatTheTabletIsRevoked(t *testing.T) 
 func TestAnyCallOverCellularMayShowThatTheTabletIsRevoked(t *testing.T) {
 	for name, call := range map[string]func(*heldFilm) error{
 		"a claim": func(h *heldFilm) error {
-			_, err := courier{tablet: h.Tablet, mayDial: true}.sendClaim(&viewing.Claim{})
+			_, err := h.links.SendClaim(&viewing.Claim{}, true)
 			return err
 		},
-		"a check-in": func(h *heldFilm) error { return h.central.checkInOverCellular(h.limit()) },
+		"a check-in": func(h *heldFilm) error { return h.central.CheckInOverCellular(h.limit()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := holdFilm(newWorld(t))
@@ -396,7 +390,10 @@ func TestASitesRefusalEndsAViewOnlyIfTheOriginHasSignedIt(t *testing.T) {
 			site.refusal.Store(c.refusal(h))
 			h.start()
 			h.moves <- site
-			h.until(func() bool { return h.standing.siteRefusal != nil })
+			h.until(func() (isRefused bool) {
+				h.links.EditRefusals(func(s *link.Refusals) { isRefused = s.BySite != nil })
+				return isRefused
+			})
 			if c.ends {
 				h.requireEnded("revoked")
 			} else {
@@ -414,7 +411,7 @@ func TestASiteThatHasNotHeardOfARevocationLiftsNoBan(t *testing.T) {
 	h.goTo(h.w.ap(&fakeAP{list: unaware}))
 	got := h.open("film")
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
-	require.Equal(t, causeTablet, got.Header.Get(causeHeader))
+	require.Equal(t, server.CauseTablet, got.Header.Get(server.CauseHeader))
 	h.until(func() bool { return len(unaware.Returns()) > 0 })
 	h.requireEnded("revoked")
 }
@@ -440,11 +437,11 @@ func TestABanEndsOnceTheOriginAcceptsTheTabletAgain(t *testing.T) {
 func TestARefusalWithNoEntryEndsNoViewAndPasses(t *testing.T) {
 	h := holdFilm(newWorld(t))
 	h.w.revoked.Store(true)
-	require.Error(t, h.askIfAccepted(t.Context()))
+	require.Error(t, h.catalog.AskIfAccepted(t.Context()))
 	require.ErrorContains(t, h.ready(t.Context()), "revoked")
 	h.requirePlays()
 	h.w.revoked.Store(false)
-	h.locked(func() { h.standing.appealed = time.Now().Add(-appealEvery) })
+	h.links.EditRefusals(func(s *link.Refusals) { s.Appealed = time.Now().Add(-withholding.AppealEvery) })
 	require.NoError(t, h.ready(t.Context()))
 }
 
@@ -475,10 +472,10 @@ func TestADamagedFileLiftsNoBar(t *testing.T) {
 func TestATabletThatIsEnrolledAgainGoesOnWithItsView(t *testing.T) {
 	h := holdFilm(newWorld(t))
 	refusal := revocationOf(h.list(), bus)
-	h.forbiddenByOrigin(refusal)
+	h.links.ForbiddenByOrigin(refusal)
 	h.enrol()
 	h.start()
 	h.requirePlays()
-	h.forbiddenByOrigin(refusal) // The entry is no news, and the new credential is no better.
+	h.links.ForbiddenByOrigin(refusal) // The entry is no news, and the new credential is no better.
 	h.requireEnded("revoked")
 }

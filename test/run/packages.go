@@ -23,6 +23,7 @@ var (
 	split = slices.Concat(daemons, towns)
 	// raced packages run under the race detector: the daemons, and the parts that they share between goroutines.
 	raced = slices.Concat(daemons, set{
+		"tablet/internal/",
 		"internal/api/apapi", "internal/api/fleetapi", "internal/api/multiplex", "internal/api/originapi", "internal/api/trust",
 		"internal/api/wire", "internal/keep/backup", "internal/keep/blob", "internal/keep/origin/", "internal/offer/agent",
 		"internal/offer/store", "internal/rollout/console",

@@ -1,0 +1,77 @@
+package tablet
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/tablet/internal/meter"
+)
+
+// followAllowance has the streams plan without cellular once the cap is reached, and with it in a new month.
+func (eng *engine) followAllowance() {
+	refusal := eng.meters.CheckCap()
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	if !eng.links.SetCapped(refusal != nil) {
+		return
+	}
+	if refusal != nil {
+		slog.Warn("only the roadside is used from now on", "error", refusal)
+	}
+	for _, s := range slices.Clone(eng.streams) {
+		s.restart()
+	}
+}
+
+// keepAccounts brings up to date, once a second, what changes with time alone.
+func (eng *engine) keepAccounts() {
+	ration := newRationer(eng)
+	for pause.For(eng.life, pause.OnGrid(time.Second, time.Second)) {
+		eng.followAllowance()
+		eng.mu.Lock()
+		ration.follow()
+		eng.reporter.Expect(eng.trip.Route())
+		for _, s := range eng.streams {
+			s.feed.noteWait()
+			s.renewNeed()
+		}
+		eng.reportIfOverdue()
+		eng.mu.Unlock()
+	}
+}
+
+// reportWithin bounds a report over cellular.
+const reportWithin = 45 * time.Second
+
+func (eng *engine) situation() meter.Situation {
+	s := meter.Situation{Vehicle: eng.cfg.Vehicle, Line: eng.cfg.Line, Routed: len(eng.trip.Route()) > 0, Capped: eng.links.IsCapped()}
+	if f := &eng.follower; f.route != nil && f.route.Line != "" {
+		s.Line = experience.Name(cmp.Or(f.line, f.route.Line))
+	}
+	return s
+}
+
+func (eng *engine) reportIfOverdue() {
+	if !eng.links.HasCellular() {
+		return
+	}
+	report := eng.reporter.Overdue(eng.situation())
+	if report == nil {
+		return
+	}
+	eng.spawn(func() {
+		ctx, cancel := context.WithTimeout(eng.life, reportWithin)
+		defer cancel()
+		if eng.links.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil) != nil {
+			eng.reporter.PutBack(report)
+		}
+	})
+}

@@ -1,0 +1,207 @@
+package meter
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"velmora.example/roadside.git/internal/base/tally"
+	"velmora.example/roadside.git/internal/base/version"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// Times between reports, in seconds. A report rides on a hello that goes anyway.
+const (
+	// urgentReport is for news of a viewer or a missed access point, and idleReport for any other. A city's
+	// 240,000 tablets then send some 7,000 reports a second.
+	urgentReport, idleReport = 15, 60
+	// cellularReport is for a viewer that no access point hears of. It is most gaps between two.
+	cellularReport = 45
+	// leastMeasured is more than a TLS record. The bytes of one arrive all at once, which says nothing of a rate.
+	leastMeasured = 20 << 10
+)
+
+// Reporter gathers the next report. Its lock is taken last.
+type Reporter struct {
+	now func() float64
+
+	mu sync.Mutex
+	// total has all since the start, and unsent what no report has had.
+	total, unsent experience.Figures
+	// passes is as in a report, and so is never empty.
+	passes []experience.Pass
+	// ahead is the start of the route, as it was before the next join.
+	ahead []int32
+	// unconfirmed go before any new report, so they are no more than were under way at once.
+	unconfirmed []*experience.Report
+	lastID      uint64
+	// taken is when the last report was, and toldCapped what it said.
+	taken      float64
+	toldCapped bool
+	// dialled is when one last went over cellular.
+	dialled float64
+}
+
+// A Situation is what a report says of the tablet, beside the figures.
+type Situation struct {
+	Vehicle, Line  string
+	Routed, Capped bool
+}
+
+// mostMissed is how many access points in a row can be seen to have been missed.
+const mostMissed = 3
+
+func newReporter(now func() float64) *Reporter {
+	return &Reporter{now: now, passes: []experience.Pass{{AP: experience.NoAP}}}
+}
+
+// Totals gives all since the start.
+func (r *Reporter) Totals() experience.Figures {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.total
+}
+
+// Count adds to a figure.
+func (r *Reporter) Count(figure experience.Figure, amount float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.add(figure, amount)
+}
+
+func (r *Reporter) add(figure experience.Figure, amount float64) {
+	r.total[figure] += amount
+	r.unsent[figure] += amount
+}
+
+// CountStart takes the seconds that a view took to begin.
+func (r *Reporter) CountStart(wait float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.add(experience.Starts, 1)
+	r.add(experience.StartSeconds, wait)
+	if wait > experience.SlowStartSeconds {
+		r.add(experience.SlowStarts, 1)
+	}
+}
+
+// Expect takes the access points ahead.
+func (r *Reporter) Expect(route []int32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.setAhead(route)
+}
+
+func (r *Reporter) setAhead(route []int32) {
+	r.ahead = append(r.ahead[:0], route[:min(len(route), mostMissed+1)]...)
+}
+
+// Joined notes an access point, and those of the route that came before it.
+func (r *Reporter) Joined(ap int32, route []int32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ap == r.passes[len(r.passes)-1].AP {
+		return
+	}
+	for _, missed := range r.ahead[:max(slices.Index(r.ahead, ap), 0)] {
+		r.passes = append(r.passes, experience.Pass{AP: missed, Missed: true})
+		r.add(experience.Misses, 1)
+	}
+	r.passes = append(r.passes, experience.Pass{AP: ap})
+	r.passes = r.passes[max(len(r.passes)-experience.MaxPasses, 0):]
+	r.add(experience.Joins, 1)
+	r.setAhead(route)
+}
+
+// Measured notes how fast a chunk came from an access point.
+func (r *Reporter) Measured(ap int32, stretches tally.Tally) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, pass := range slices.Backward(r.passes) {
+		if pass.AP != ap || pass.Missed {
+			continue
+		}
+		for _, s := range stretches {
+			if s.Bytes >= leastMeasured {
+				r.passes[i].Bytes += float32(s.Bytes)
+				r.passes[i].Seconds += float32(s.Last.Sub(s.First).Seconds())
+			}
+		}
+		return
+	}
+}
+
+// hasViewer reports news of a passenger.
+func (r *Reporter) hasViewer() bool {
+	for _, figure := range []experience.Figure{experience.PlayedSeconds, experience.StalledSeconds, experience.Failures} {
+		has := func(report *experience.Report) bool { return report.Figures[figure] > 0 }
+		if r.unsent[figure] > 0 || slices.ContainsFunc(r.unconfirmed, has) {
+			return true
+		}
+	}
+	return false
+}
+
+// PutBack keeps a report that may not have arrived, to be sent again as it is.
+func (r *Reporter) PutBack(report *experience.Report) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if report != nil {
+		r.unconfirmed = append(r.unconfirmed, report)
+	}
+}
+
+// Due gives a report for a hello, or nil if none is due.
+func (r *Reporter) Due(s Situation) *experience.Report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	since := r.now() - r.taken
+	urgent := r.hasViewer() || r.unsent[experience.Misses] > 0 || s.Capped != r.toldCapped
+	anything := r.unsent != experience.Figures{} || s.Capped
+	if len(r.unconfirmed) > 0 || urgent && since >= urgentReport || anything && since >= idleReport {
+		return r.take(s)
+	}
+	return nil
+}
+
+func (r *Reporter) take(s Situation) *experience.Report {
+	if len(r.unconfirmed) > 0 {
+		report := r.unconfirmed[0]
+		r.unconfirmed = r.unconfirmed[1:]
+		return report
+	}
+	r.lastID = experience.NextID(r.lastID, rand.Uint64())
+	report := &experience.Report{
+		Vehicle: s.Vehicle, Line: s.Line, Version: version.Current(), Figures: map[experience.Figure]float32{},
+		Passes: r.passes, Routed: s.Routed, Capped: s.Capped, ID: r.lastID,
+	}
+	for figure, value := range r.unsent {
+		if value > 0 {
+			report.Figures[experience.Figure(figure)] = float32(value)
+		}
+	}
+	r.unsent = experience.Figures{}
+	r.passes = []experience.Pass{{AP: r.passes[len(r.passes)-1].AP}}
+	r.taken, r.toldCapped = r.now(), s.Capped
+	return report
+}
+
+func (r *Reporter) countWatched(seconds float64, of viewing.Picture) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.add(experience.PlayedSeconds, seconds)
+	r.add(experience.InRung(of.Rung), seconds)
+	r.add(experience.WatchedBytes, seconds*of.ByteRate)
+}
+
+// Overdue gives a report for cellular, if no access point has heard of a viewer for too long. Otherwise it gives nil.
+func (r *Reporter) Overdue(s Situation) *experience.Report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.hasViewer() || r.now() < max(r.taken, r.dialled)+cellularReport {
+		return nil
+	}
+	r.dialled = r.now()
+	return r.take(s)
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package meter
+
+import "net"
+
+// closeCounting can't tell here what has come and was not read.
+func closeCounting(conn net.Conn, _ func(bytes int)) error { return conn.Close() }

@@ -1,0 +1,93 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/media/mix"
+	"velmora.example/roadside.git/tablet/internal/edition"
+)
+
+// mixedKey marks the files that the tablet puts together. Each is served at the path of the published
+// file that it stands for, with the query mixed=top, mixed=VARIANT or mixed=VARIANT.CHUNK, which mix.InitSuffix may follow.
+const mixedKey, mixedTop = "mixed", "top"
+
+// shownTo gives the variants that a player is told of. ffmpeg would read the start of each, and then play the largest whatever
+// the link. Without cellular, a change of sound would wait for the next access point.
+func (v *hlsView) shownTo(player *http.Request) *mix.Title {
+	mixed := v.edition.Mixed()
+	switch {
+	case isFFmpeg(player):
+		return mixed.LargestOfEachLanguage().WithBestSound()
+	case !v.links.HasCellular():
+		return mixed.WithBestSound()
+	}
+	return mixed
+}
+
+// serveMixed answers with a file that the tablet puts together.
+func serveMixed(w http.ResponseWriter, r *http.Request, view *hlsView, name string) error {
+	mixed := view.edition.Mixed()
+	name, isInit := strings.CutSuffix(name, mix.InitSuffix)
+	variantText, indexText, isChunk := strings.Cut(name, ".")
+	number, badVariant := strconv.ParseUint(variantText, 10, 16)
+	index, badIndex := strconv.ParseUint(indexText, 10, 31)
+	w.Header().Set("Content-Type", contentTypeOf(r.PathValue("path")))
+	switch {
+	case mixed != nil && name == mixedTop:
+		sendPlaylist(w, r, view.edition.Manifest, view.shownTo(r).Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
+	case mixed == nil || badVariant != nil || mixed.Variant(int(number)) == nil || isChunk && badIndex != nil:
+		return wire.Errorf(http.StatusNotFound, "%q has no %s=%.40q", view.edition.Name, mixedKey, name)
+	case isInit:
+		section := mixed.Variant(int(number)).Init(int32(index))
+		if section == nil {
+			return wire.Errorf(http.StatusNotFound, "%q has no init section for %s=%.40q", view.edition.Name, mixedKey, name)
+		}
+		send(w, section)
+	case isChunk:
+		return serveMixedChunk(w, r, view, mixed.Variant(int(number)), int32(index))
+	default:
+		sendPlaylist(w, r, view.edition.Manifest, mixed.Variant(int(number)).Playlist(func(index int32) string { return fmt.Sprintf("%s=%d.%d", mixedKey, number, index) }))
+	}
+	return nil
+}
+
+func send(w http.ResponseWriter, b []byte) {
+	w.Header().Set("Content-Length", strconv.Itoa(len(b)))
+	_, _ = w.Write(b) // It fails only if the player has gone.
+}
+
+// serveMixedChunk always answers with the whole body, whose length is not known until its rung is.
+func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *hlsView, variant *mix.Variant, index int32) error {
+	f := view.feed(edition.Thinned(variant.Tracks())...)
+	err := f.CheckIndex(index)
+	if err != nil {
+		return wire.Errorf(http.StatusNotFound, "%v", err)
+	}
+	err = wire.Hold(r.Context(), int64(f.Chunk(fetch.Part{Index: index}).Size))
+	if err != nil || r.Method == http.MethodHead {
+		return err
+	}
+	shown := view.shownTo(r)
+	answer := newReply(w, r, len(shown.Variants) > 1)
+	answer.showsLink = answer.showsLink || shown.HasRivals()
+	answer.body = f.body(index, variant)
+	if r.Header.Get(BegunHeader) != "" {
+		return answer.end(answer.finish(f, index))
+	}
+	b, handed, err := answer.await(f, index, true)
+	if err == nil {
+		b, err = answer.body.Fit(handed.Rung, b)
+	}
+	if err == nil && AsksOnce(r) {
+		answer.noteBegun(f.Tracks()[handed.Rung], b)
+	}
+	if err == nil {
+		send(answer, b)
+	}
+	return answer.end(err)
+}

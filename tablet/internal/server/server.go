@@ -1,0 +1,253 @@
+// Package server is the tablet's HTTP side: HLS for any player, with what each kind needs to keep playing, and the
+// passenger's page with its data. players.go tells the kinds apart.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"velmora.example/roadside.git/internal/api/licence"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/play/passenger"
+	"velmora.example/roadside.git/tablet/internal/catalog"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/playback"
+	"velmora.example/roadside.git/tablet/internal/route"
+	"velmora.example/roadside.git/tablet/internal/seat"
+	"velmora.example/roadside.git/tablet/internal/spool"
+)
+
+// CauseHeader comes with a 503, so that an app can tell a passenger whether waiting will help.
+const (
+	CauseHeader     = "Roadside-Cause"
+	CauseConnection = "connection"
+	CauseTablet     = "tablet" // its credential or its disk
+	CauseCap        = "cap"    // the month's cellular is spent, and no access point is in range
+
+	CauseUnreleased = "unreleased" // with a 404: the title's first day is yet to come
+	CauseAge        = "age"        // with a 403
+)
+
+// TitlePath gives the path at which a player opens a title.
+func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + "/index.m3u8" }
+
+// A Titles has what may be watched.
+type Titles interface {
+	Titles(ageLimit *int) *catalog.List
+	RefreshTitles() error
+	Card(ctx context.Context, name string, digest title.Hash) (title.Card, error)
+}
+
+// Links says what the tablet's links can do now.
+type Links interface {
+	HasCellular() bool
+	IsShutOut() bool
+}
+
+// A Router is told where the vehicle is going.
+type Router interface {
+	Follow(ctx context.Context, wanted route.Route) (ahead []int32, err error)
+	SetRoute(ahead []int32)
+}
+
+// Config is what a server needs.
+type Config struct {
+	// AllowOrigins and Translations are as in the tablet's Config.
+	AllowOrigins []string
+	Translations [][]byte
+
+	// Life ends when the tablet stops.
+	Life   context.Context //nolint:containedctx // answers outlast their requests' contexts
+	Seat   *seat.Seat
+	Titles Titles
+	Links  Links
+	Router Router
+	// Licence passes on a request for a DRM licence.
+	Licence func(context.Context, licence.Request) (licence.Answer, error)
+	// Metrics and Ready are for monitoring.
+	Metrics prometheus.Collector
+	Ready   func(context.Context) error
+}
+
+// A Server answers the players on this machine, and the passenger's page. It has no state of its own, and so no lock.
+type Server struct {
+	// ChunkTimeout ends a player's wait for a chunk, and FfmpegTimeout that of one that skips.
+	ChunkTimeout, FfmpegTimeout time.Duration
+
+	cfg          Config
+	origins      webOrigins
+	translations []passenger.Translation
+}
+
+// New checks the web origins and the translations.
+func New(cfg Config) (s *Server, err error) {
+	s = &Server{cfg: cfg, ChunkTimeout: ChunkTimeout, FfmpegTimeout: ffmpegTimeout}
+	s.origins, err = parseWebOrigins(cfg.AllowOrigins)
+	if err != nil {
+		return nil, err
+	}
+	for _, text := range cfg.Translations {
+		translation, err := passenger.ReadTranslation(text)
+		if err != nil {
+			return nil, err
+		}
+		s.translations = append(s.translations, translation)
+	}
+	return s, nil
+}
+
+// Handler has all the routes, behind the guard against other sites' pages.
+func (s *Server) Handler() http.Handler {
+	mux := http.NewServeMux()
+	passenger.Mount(mux, s.origins.framers()...)
+	s.routeBookmarks(mux)
+	mux.Handle("GET /titles", wire.Handler(s.serveTitles))
+	mux.Handle("GET /cards/{digest}", wire.Handler(s.serveCard))
+	mux.Handle("GET /translations", wire.Query(wire.JSON, func(*http.Request) ([]passenger.Translation, error) { return s.translations, nil }))
+	mux.Handle("GET /titles/{name}/index.m3u8", s.keeping(s.beginView))
+	mux.Handle("GET /titles/{name}/published.m3u8", s.keeping(s.beginView))
+	mux.Handle("GET /views/{id}/{path...}", s.keeping(s.serveView))
+	mux.Handle("PUT /views/{id}", wire.Handler(s.putProgress))
+	mux.Handle("POST "+LicencePath, wire.Handler(s.serveLicence))
+	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(s.putRoute)))
+	s.routeMonitoring(mux)
+	return s.origins.guard(mux)
+}
+
+// Unavailable answers a request that needed the origin.
+func Unavailable(w http.ResponseWriter, err error) error {
+	cause := CauseConnection
+	if wire.CredentialRefused(err) || errors.Is(err, spool.ErrUnavailable) {
+		cause = CauseTablet
+	}
+	if errors.Is(err, meter.ErrCellularCap) && errors.Is(err, link.ErrNoAccessPoint) {
+		cause = CauseCap
+	}
+	w.Header().Set(CauseHeader, cause)
+	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+}
+
+func (s *Server) beginView(w http.ResponseWriter, r *http.Request) error {
+	label, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("label"), "0"), 10, 32)
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "a label is a whole number of 32 bits")
+	}
+	chosen := playback.Choice{Title: r.PathValue("name"), Label: int32(label), Reports: r.URL.Query().Get(reportsKey) == "1"}
+	verbatim := strings.HasSuffix(r.URL.Path, "/published.m3u8") && !isExoPlayer(r)
+	id, version, err := s.cfg.Seat.Views.Begin(r.Context(), chosen, verbatim)
+	switch {
+	case errors.Is(err, seat.ErrUnsaved):
+		w.Header().Set(CauseHeader, CauseTablet)
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+	case errors.Is(err, edition.ErrAgeLimit):
+		w.Header().Set(CauseHeader, CauseAge)
+		return wire.Errorf(http.StatusForbidden, "%v", err)
+	case errors.Is(err, edition.ErrUnreleased):
+		w.Header().Set(CauseHeader, CauseUnreleased)
+		return wire.Errorf(http.StatusNotFound, "%v", err)
+	case errors.Is(err, edition.ErrNoTitle):
+		return wire.Errorf(http.StatusNotFound, "%v", err)
+	case err != nil:
+		return Unavailable(w, err)
+	}
+	// The location is relative, so that the handler can be mounted under any prefix.
+	location := url.URL{Path: "../../views/" + id + "/" + version.Entry}
+	if strings.HasSuffix(r.URL.Path, "/index.m3u8") && canFollow(r, version.Mixed()) {
+		location.RawQuery = mixedKey + "=" + mixedTop
+	}
+	w.Header().Set("Location", location.String())
+	w.Header().Set("Content-Length", "0")
+	w.WriteHeader(http.StatusFound)
+	return nil
+}
+
+func (s *Server) serveView(w http.ResponseWriter, r *http.Request) error {
+	if endIfSent(w, r) {
+		return nil
+	}
+	found, err := s.cfg.Seat.Views.FindOrMend(r.Context(), r.PathValue("id"))
+	switch {
+	case errors.Is(err, seat.ErrViewEnded):
+		return err
+	case err != nil:
+		return Unavailable(w, err)
+	}
+	defer s.cfg.Seat.Views.Release(r.PathValue("id"))
+	view := s.serving(found)
+	name := r.URL.Query().Get(mixedKey)
+	if name != "" {
+		return serveMixed(w, r, view, name)
+	}
+	file := view.edition.File(r.PathValue("path"))
+	if file == nil {
+		return wire.Errorf(http.StatusNotFound, "%q has no file %q", view.edition.Name, r.PathValue("path"))
+	}
+	return serveFile(w, r, view, forPlayers(view.edition.Manifest, file, view.Verbatim))
+}
+
+// A player that begins its view with reportsKey says what it has shown.
+const (
+	reportsKey     = "reports"
+	maxReportBytes = 1 << 10
+)
+
+// putProgress answers once the time is in the spool.
+func (s *Server) putProgress(_ http.ResponseWriter, r *http.Request) error {
+	var p meter.Progress
+	err := wire.JSON.Read(r, maxReportBytes, &p)
+	if err != nil {
+		return err
+	}
+	err = p.Check()
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	err = s.cfg.Seat.Views.TakeProgress(r.PathValue("id"), p)
+	switch {
+	case err == nil, errors.Is(err, seat.ErrViewEnded):
+		return err
+	case errors.Is(err, seat.ErrNoReports):
+		return wire.Errorf(http.StatusConflict, "this view was not begun with ?%s=1", reportsKey)
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+}
+
+// LicencePath is where players ask for DRM licences.
+const LicencePath = "/licence"
+
+func (s *Server) serveLicence(w http.ResponseWriter, r *http.Request) error {
+	request, err := licence.Read(r)
+	if err != nil {
+		return err
+	}
+	answer, err := s.cfg.Licence(r.Context(), request)
+	if err != nil {
+		return Unavailable(w, err)
+	}
+	wire.SetType(w, wire.TypeBytes) // A browser must not run what another machine has sent.
+	w.WriteHeader(answer.Status)
+	_, _ = w.Write(answer.Body) // It fails only if the player has gone.
+	return nil
+}
+
+// routeMonitoring adds /healthz, /readyz and /metrics.
+func (s *Server) routeMonitoring(mux *http.ServeMux) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), s.cfg.Metrics)
+	mux.Handle("GET "+originapi.PathMetrics, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	wire.Health(mux, s.cfg.Ready)
+}

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"time"
+
+	"velmora.example/roadside.git/internal/media/mix"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/playback"
+	"velmora.example/roadside.git/tablet/internal/seat"
+)
+
+// An hlsView is a seat's view, with what its answers go by.
+type hlsView struct {
+	*seat.View
+	edition *edition.Edition
+	links   Links
+	// chunkTimeout and ffmpegTimeout are the server's.
+	chunkTimeout, ffmpegTimeout time.Duration
+}
+
+func (s *Server) serving(view *seat.View) *hlsView {
+	return &hlsView{view, view.Edition(), s.cfg.Links, s.ChunkTimeout, s.FfmpegTimeout}
+}
+
+// An hlsFeed is one of such a view's feeds.
+type hlsFeed struct {
+	playback.Feed
+	view *hlsView
+}
+
+func (v *hlsView) feed(tracks ...int) *hlsFeed { return &hlsFeed{v.Feed(tracks...), v} }
+
+func (f *hlsFeed) body(index int32, variant *mix.Variant) *seat.Body {
+	return f.view.Body(f.Feed, index, variant)
+}
+
+func (f *hlsFeed) filler(index int32) []byte {
+	return Filler(f.view.edition.Manifest, f.Playlist(), index)
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package tablet
-
-import "net"
-
-// closeCounting can't tell here what has come and was not read.
-func closeCounting(conn net.Conn, _ func(bytes int)) error { return conn.Close() }
