@@ -73,10 +73,17 @@ func restoreCommand() *cobra.Command {
 	}
 	var snapshot string
 	cmd.Flags().StringVar(&snapshot, "snapshot", "", "the `file` within DIR of an earlier snapshot to take, such as snapshots/NAME (default: the latest)")
-	return refound(cmd, func(r origin.Refounding, args []string) (string, error) {
+	trial := cmd.Flags().Bool("trial", false, "practise: found another cluster, which the origin in service and its access points ignore")
+	refound(cmd, func(r origin.Refounding, args []string) (string, error) {
+		r.Trial = *trial
 		era, err := r.Restore(cmd.Context(), args[0], snapshot)
+		if err == nil && !r.Trial {
+			r.Tell("this replaces the origin in service, which stops once a device has reached both. To practise, restore into another folder with --trial")
+		}
 		return readyAsFirst(r, era), err
 	})
+	cmd.MarkFlagsMutuallyExclusive("trial", "take-bucket")
+	return cmd
 }
 
 func readyAsFirst(r origin.Refounding, era uint32) string {

@@ -71,6 +71,7 @@ func purgeCommand() *cobra.Command {
 			"Every purge also deletes what unfinished publishes have uploaded, so one that is running uploads again.",
 	}
 	uploads := cmd.Flags().Bool("uploads", false, "name no title, and delete only what unfinished publishes have uploaded")
+	unrecorded := cmd.Flags().Bool("unrecorded", false, "purge titles that a restore has lost: the names are right, and none is under embargo")
 	return new(operatorFlags).change(cmd, func(client *originapi.Client, names []string) error {
 		if *uploads == (len(names) > 0) {
 			return errors.New("name the titles to purge, or give --uploads")
@@ -78,7 +79,7 @@ func purgeCommand() *cobra.Command {
 			return client.Sweep(cmd.Context())
 		}
 		var purged strings.Builder
-		err := client.PurgeEach(cmd.Context(), names, func(name string, entry originapi.Title) {
+		err := client.PurgeEach(cmd.Context(), names, *unrecorded, func(name string, entry originapi.Title) {
 			if entry.State == originapi.Live {
 				fmt.Fprintf(&purged, "%s: kept the live version %d, and purged any before it\n", name, entry.Version)
 			} else {

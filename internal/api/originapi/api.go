@@ -30,7 +30,7 @@ const (
 	PathTitle     = "/v1/title"                 // GET ?name=
 	PathCommit    = "/v1/title/commit"          // POST Commit
 	PathWithdraw  = "/v1/title/withdraw"        // POST Change
-	PathPurge     = "/v1/title/purge"           // POST Change
+	PathPurge     = "/v1/title/purge"           // POST PurgeRequest
 	PathSweep     = "/v1/sweep"                 // POST
 	PathTokens    = "/v1/credentials/tokens"    // POST TokenRequest
 	PathRevoke    = "/v1/credentials/revoke"    // POST Subject
@@ -74,8 +74,8 @@ type Title struct {
 	// Changes counts the entry's changes. A change names the count that it expects, so that a
 	// request which was delayed or repeated can't undo a later one.
 	Changes uint64 `json:"changes"`
-	// TermsSince is the origin's own note of the last change of the State or the dates.
-	TermsSince withheld.Stamp `json:"-" cbor:",omitzero"`
+	// Stamps are the origin's own note of the last change of each term. An earlier release left none.
+	Stamps *withheld.Stamps `json:"-" cbor:",omitempty"`
 }
 
 // ForecastInUse gives the operator's forecast, or else the publisher's.
@@ -90,6 +90,13 @@ func (t Title) ForecastInUse() float64 {
 type Change struct {
 	Name    string `json:"name" wire:"required"`
 	Changes uint64 `json:"changes"`
+}
+
+// PurgeRequest purges a title.
+type PurgeRequest struct {
+	Change
+	// Unrecorded says that a name which a restored origin has no record of is right, and is no secret.
+	Unrecorded bool `json:"unrecorded,omitempty"`
 }
 
 // Commit makes a draft manifest, whose chunks are uploaded, the current version of its title.

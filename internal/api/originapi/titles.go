@@ -66,17 +66,17 @@ func (c *Client) Purge(ctx context.Context, name string) (Title, error) {
 
 // WithdrawEach is Withdraw for titles as they are now. It calls done for each, and stops at one that fails.
 func (c *Client) WithdrawEach(ctx context.Context, names []string, done func(name string, entry Title)) error {
-	return c.changeEach(ctx, PathWithdraw, names, done)
+	return c.changeEach(ctx, PathWithdraw, names, func(change Change) any { return change }, done)
 }
 
-// PurgeEach is to Purge what WithdrawEach is to Withdraw.
-func (c *Client) PurgeEach(ctx context.Context, names []string, done func(name string, entry Title)) error {
-	return c.changeEach(ctx, PathPurge, names, done)
+// PurgeEach is to Purge what WithdrawEach is to Withdraw. isUnrecorded is as in a PurgeRequest.
+func (c *Client) PurgeEach(ctx context.Context, names []string, isUnrecorded bool, done func(name string, entry Title)) error {
+	return c.changeEach(ctx, PathPurge, names, func(change Change) any { return PurgeRequest{change, isUnrecorded} }, done)
 }
 
 // changeEach changes a title only over the count of changes that it had before the first was changed, however late
 // its turn comes.
-func (c *Client) changeEach(ctx context.Context, path string, names []string, done func(string, Title)) error {
+func (c *Client) changeEach(ctx context.Context, path string, names []string, request func(Change) any, done func(string, Title)) error {
 	seen := map[string]uint64{}
 	if len(names) > 1 {
 		titles, err := c.Titles(ctx)
@@ -98,7 +98,7 @@ func (c *Client) changeEach(ctx context.Context, path string, names []string, do
 			change.Changes = seen[entry.Name]
 		}
 		var changed Title
-		if err := c.Call(ctx, wire.JSON, http.MethodPost, path, change, &changed); err != nil {
+		if err := c.Call(ctx, wire.JSON, http.MethodPost, path, request(change), &changed); err != nil {
 			return err
 		}
 		seen[entry.Name] = changed.Changes

@@ -77,7 +77,7 @@ type Return struct {
 func (l Lookup) Grant(first chunk.TrackID) withheld.Grant {
 	given := l.List
 	given.Era = l.Era
-	return withheld.Grant{Title: withheld.MarkOf(l.Name), First: first, Given: given}
+	return withheld.Grant{Title: withheld.MarkOf(l.Name), First: first, Given: given, At: l.At}
 }
 
 // Withheld gives the parts that follow a version of the list.

@@ -89,7 +89,7 @@ var (
 	Commit  = command[originapi.Commit, originapi.Title]("commitTitle", originapi.PathCommit, "Publish a manifest whose chunks are uploaded").also(publisher)
 
 	Withdraw = command[originapi.Change, originapi.Title]("withdrawTitle", originapi.PathWithdraw, "Stop new views of a title")
-	Purge    = command[originapi.Change, originapi.Title]("purgeTitle", originapi.PathPurge, "Delete a title's replaced versions, and all of a withdrawn one")
+	Purge    = command[originapi.PurgeRequest, originapi.Title]("purgeTitle", originapi.PathPurge, "Delete a title's replaced versions, and all of a withdrawn one")
 	Sweep    = command[Nothing, Nothing]("sweep", originapi.PathSweep, "Delete the chunks that no title names")
 
 	Unconfirmed = read[[]string]("listUnconfirmed", originapi.PathUnconfirmed, "Wait until the access points that are up have every purge, and name the others")

@@ -20,7 +20,7 @@ const (
 	// DomainRevocationChanges is for the changes to that part, which must never pass for all of it.
 	DomainRevocationChanges Domain = "roadside revocation changes 1"
 	// DomainWithheld is for a part of the list of what is withheld.
-	DomainWithheld Domain = "roadside withheld 1"
+	DomainWithheld Domain = "roadside withheld 2"
 	// DomainLease is for a lease of the catalogue.
 	DomainLease Domain = "roadside lease 1"
 	// DomainViewing is for a receipt of viewing time.

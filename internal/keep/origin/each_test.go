@@ -27,13 +27,13 @@ func TestACommandForSeveralTitlesUndoesNoChangeSinceItBegan(t *testing.T) {
 	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
 	require.EqualValues(t, originapi.Live, stateOf("market"))
 
-	err = c.Operator.PurgeEach(ctx, []string{"quay", "harbour"}, func(string, originapi.Title) {
+	err = c.Operator.PurgeEach(ctx, []string{"quay", "harbour"}, false, func(string, originapi.Title) {
 		_, err := c.Operator.Withdraw(ctx, "harbour")
 		require.NoError(t, err)
 	})
 	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
 	require.EqualValues(t, originapi.Withdrawn, stateOf("harbour"))
 
-	require.NoError(t, c.Operator.PurgeEach(ctx, []string{"market", "harbour", "market"}, func(string, originapi.Title) {}), "its own changes don't count")
+	require.NoError(t, c.Operator.PurgeEach(ctx, []string{"market", "harbour", "market"}, false, func(string, originapi.Title) {}), "its own changes don't count")
 	require.EqualValues(t, originapi.Unknown, stateOf("harbour"))
 }

@@ -123,7 +123,7 @@ func (w *forkWatch) setAside(ctx context.Context, digest title.Hash) error {
 		if err != nil {
 			return err
 		}
-		renamed, err := w.publisher.nextVersion(ctx, edit, manifest, originapi.Licence{})
+		renamed, err := w.publisher.nextVersion(ctx, edit, manifest)
 		if err != nil {
 			return err
 		}

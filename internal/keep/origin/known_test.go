@@ -27,7 +27,6 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/model/duty"
-	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // happens reports whether something comes true within a span that is longer than an election.
@@ -242,37 +241,7 @@ func TestKnownIssueManyRefusedObjectsStopAllBackups(t *testing.T) {
 	known.Bug(t, errors.Is(err, backup.ErrIncomplete), "the sound title is in no snapshot: %v", err)
 }
 
-func TestKnownIssueAWithdrawalMissesABackupThatSharesNoVersion(t *testing.T) {
-	t.Parallel()
-	c, older, newer := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
-	site := enrolListSite(t, c, "quay")
-	save(t, c, older)
-	publishSmall(c, 2, "film")
-	save(t, c, newer)
-	restoreInPlace(t, c, older)
-	site.meet()
-	publishSmall(c, 1, "film")
-	withdraw(t, c, "film")
-	site.meet()
-
-	restoreInPlace(t, c, newer)
-	site.meet()
-	found, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	known.Bug(t, found.State == originapi.Withdrawn, "the title is %s", found.State)
-}
-
-func TestKnownIssueATitleThatARestoreLostCannotBePurged(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	save(t, c, saved)
-	publishSmall(c, 1, "film")
-	restoreInPlace(t, c, saved)
-	_, err := c.Operator.Purge(t.Context(), "film")
-	known.Bug(t, err == nil, "%v", err)
-}
-
-func TestKnownIssueADeviceFromATrialRestoreStopsTheRealOrigin(t *testing.T) {
+func TestKnownIssueARestoreThatIsNotMarkedAsATrialStopsTheRealOrigin(t *testing.T) {
 	t.Parallel()
 	c, saved := origintest.Start(t, 1, nil), t.TempDir()
 	site, inService := enrolListSite(t, c, "quay"), c.Configs[0].Dir
@@ -293,40 +262,3 @@ func TestKnownIssueADeviceFromATrialRestoreStopsTheRealOrigin(t *testing.T) {
 	known.Bug(t, err == nil, "%v", err)
 }
 
-func TestKnownIssueAPurgeThatHasLeftTheListEndsNoView(t *testing.T) {
-	t.Parallel()
-	c, records, _ := withFaultyCatalogue(t)
-	publishSmall(c, 1, "film", "later")
-	begun, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	purge(t, c, "film")
-	purge(t, c, "later")
-	require.NoError(t, records.Sync(t.Context()))
-	records.Present = func() (earliest, latest time.Time) {
-		return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
-	}
-	require.NoError(t, records.Library.ForgetOldPurges(t.Context(), 0))
-	require.NoError(t, records.Sync(t.Context()))
-
-	_, entries := records.Withheld.After(c.Authority, 0)
-	isListed := slices.ContainsFunc(entries, func(e withheld.Entry) bool { return e.Kind == withheld.Purge && e.Track == begun.Tracks[0] })
-	known.Bug(t, isListed, "neither a tablet that was off nor a restored origin can hear of the purge")
-}
-
-func TestKnownIssueAWithdrawalBeforeTheHandBackDropsALostEmbargo(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	site := enrolListSite(t, c, "quay")
-	publishSmall(c, 1, "film")
-	save(t, c, saved)
-	redate(t, c, "film", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
-	site.meet()
-
-	restoreInPlace(t, c, saved)
-	withdraw(t, c, "film")
-	site.meet()
-	publishSmall(c, 1, "film")
-	found, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	known.Bug(t, found.State == originapi.NotYetLicensed, "the title is %s", found.State)
-}

@@ -192,6 +192,7 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 		return err
 	}
 	if votes { // At etcd's quota the node serves all the same.
+		_ = t.catalogue.Library.DrawSecret(ctx)
 		_ = t.catalogue.Withheld.SettleAgeLimit(ctx, t.settings, withheld.Entry{})
 		_ = t.catalogue.Withheld.OpenIfDue(ctx)
 	}

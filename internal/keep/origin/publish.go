@@ -93,13 +93,10 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		if edit.Name != manifest.Name {
 			return wire.Errorf(http.StatusConflict, "the title %+q is in the catalogue as %+q: publish it in that spelling", manifest.Name, edit.Name)
 		}
-		if err := request.ApplyTo(&edit.Title); err != nil {
+		if err := edit.SetDates(request.Licence); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
-		if err := p.catalogue.Withheld.CheckTerms(edit, request.Licence); err != nil {
-			return err
-		}
-		encoded, err := p.nextVersion(ctx, edit, manifest, request.Licence)
+		encoded, err := p.nextVersion(ctx, edit, manifest)
 		if err != nil {
 			return err
 		}
@@ -133,7 +130,7 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 
 // nextVersion gives the manifest its version and the entry that manifest. A draft with the content
 // of the current version keeps that version, and so its track IDs and its copies in the city.
-func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest, given originapi.Licence) (title.Object, error) {
+func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
 	if edit.State != originapi.Unknown {
 		encoded, err := p.manifests.readPrevious(ctx, edit.Manifest)
 		// A manifest that is lost beyond the fault budget must not keep the title from being published anew.
@@ -153,7 +150,6 @@ func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manif
 	for isTaken := true; isTaken; isTaken = len(manifest.Tracks) > 0 && p.catalogue.Library.IsPurged(manifest.Tracks[0].ID) {
 		edit.Version++
 		manifest.SetVersion(edit.Version)
-		p.catalogue.Withheld.RecallDates(edit, trackIDsOf(manifest), given)
 	}
 	encoded, err := manifest.Encode()
 	if err != nil {

@@ -30,7 +30,7 @@ func (m *remover) withdraw(r *http.Request, change originapi.Change) (originapi.
 
 // purgeEverywhere is in force at once, and is answered once the access points that are up have it too.
 func (m *remover) purgeEverywhere(w http.ResponseWriter, r *http.Request) error {
-	return acknowledging(m.commands, smallBytes, func(r *http.Request, change originapi.Change) (json.RawMessage, error) {
+	return acknowledging(m.commands, smallBytes, func(r *http.Request, change originapi.PurgeRequest) (json.RawMessage, error) {
 		answer, err := m.commands.Once(r, change, catalogue.Order{}, func(ctx context.Context) (any, error) { return m.purge(r.WithContext(ctx), change) })
 		if err != nil || prefersAsync(r) {
 			return answer, err
@@ -54,12 +54,12 @@ func (m *remover) unconfirmed(r *http.Request) ([]string, error) {
 	return append([]string{}, names...), nil
 }
 
-func (m *remover) purge(r *http.Request, change originapi.Change) (originapi.Title, error) {
-	return m.edit(r.Context(), change, func(edit *catalogue.Edit) error {
+func (m *remover) purge(r *http.Request, request originapi.PurgeRequest) (originapi.Title, error) {
+	return m.edit(r.Context(), request.Change, func(edit *catalogue.Edit) error {
 		for version := uint64(1); version < edit.Purgeable(); version++ {
 			m.config.History.Record(history.Event{Kind: history.Purged, Title: edit.Name, Version: version})
 		}
-		return edit.Purge(r.Context(), func(manifest title.Hash) bool {
+		return edit.Purge(r.Context(), request.Unrecorded, func(manifest title.Hash) bool {
 			_, err := m.titles.Read(r.Context(), manifest)
 			return blob.Lost(err) && m.titles.ConfirmLost(r.Context(), manifest) == nil
 		})

@@ -36,6 +36,8 @@ type Refounding struct {
 	TakeBucket bool
 	// Era is the least that the new era may be. It is the operator's word that this origin replaces one that nothing here has noted.
 	Era uint32
+	// Trial has a restore found another cluster, so that the origin in service is not replaced.
+	Trial bool
 	// LastEra, if set, is kept beside the keys. A backup may be read-only or a copy, but every new era needs those.
 	LastEra backup.EraNote
 	// Tell, if set, is given what the operator should know, a line at a time.
@@ -115,6 +117,9 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	snapshot, err = catalogue.Archived(catalogue.Lasting(snapshot), func(part []byte) error { return stores.blobs.Put(ctx, []title.Object{title.NewObject(part)}) })
 	if err != nil {
 		return 0, err
+	}
+	if r.Trial {
+		snapshot.Records = catalogue.OfAnotherCluster(snapshot.Records)
 	}
 	err = backup.NoteRestore(from, era)
 	if err != nil {

@@ -36,14 +36,14 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 	setClock(records, -48*time.Hour)
 	edit, err := records.Library.Edit(originapi.Change{Name: "film", Changes: records.Library.Title("film").Changes})
 	require.NoError(t, err)
-	require.NoError(t, edit.Purge(ctx, func(title.Hash) bool { return false }))
+	require.NoError(t, edit.Purge(ctx, false, func(title.Hash) bool { return false }))
 	publish(c, "later", 2)
 	purge(t, c, "later")
 
 	for _, lead := range []time.Duration{0, 48 * time.Hour} {
 		require.NoError(t, records.Sync(ctx))
 		setClock(records, lead)
-		require.NoError(t, records.Library.ForgetOldPurges(ctx, 0))
+		require.NoError(t, records.Withheld.ForgetOldPurges(ctx, 0))
 		require.NoError(t, records.Sync(ctx))
 		require.True(t, records.Library.IsPurged(first), "by a clock that leads by %v", lead)
 	}
@@ -53,11 +53,11 @@ func TestAPurgesRecordOutlastsATieOfClocks(t *testing.T) {
 		return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
 	}
 	for _, keep := range []int{2, 0} {
-		require.NoError(t, records.Library.ForgetOldPurges(ctx, keep))
+		require.NoError(t, records.Withheld.ForgetOldPurges(ctx, keep))
 		require.NoError(t, records.Sync(ctx))
 		require.Equal(t, keep > 0, records.Library.IsPurged(first), "once both clocks have passed it, with room for %d", keep)
 	}
-	require.Equal(t, version, records.Withheld.Version())
+	require.True(t, version.Less(records.Withheld.Version()), "the list's version never falls, and a horizon is a change")
 }
 
 func TestATokenThatHasEndedByEitherOfTwoClocksEnrolsNobody(t *testing.T) {

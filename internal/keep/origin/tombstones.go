@@ -14,7 +14,7 @@ const compactEvery = 2 * time.Second
 // compactPurged keeps purged titles from filling etcd, until ctx ends.
 func (m *remover) compactPurged(ctx context.Context) {
 	for pause.For(ctx, time.Duration(m.config.Number)*compactEvery) {
-		_ = m.catalogue.Library.ForgetOldPurges(ctx, catalogue.KeptPurges) // The next round tries again.
+		_ = m.catalogue.Withheld.ForgetOldPurges(ctx, catalogue.KeptPurges) // The next round tries again.
 		for due := m.catalogue.Library.CompactionDue(); due; {
 			more, err := m.catalogue.Library.CompactPurged(ctx)
 			if err != nil && ctx.Err() == nil {

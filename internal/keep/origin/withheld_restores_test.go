@@ -9,7 +9,9 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 func TestABackupOfALostVersionUndoesNoLaterTakedown(t *testing.T) {
@@ -79,31 +81,160 @@ func TestARestoreKeepsTheDatesOfAPurgedTitle(t *testing.T) {
 	requireStates(t, c, map[string]originapi.State{"lost": originapi.Live})
 }
 
-func TestNoPublishBeforeTheHandBackLiftsALostEmbargoUnasked(t *testing.T) {
+func TestNoChangeBeforeTheHandBackLiftsALostEmbargoUnasked(t *testing.T) {
 	t.Parallel()
 	c, saved := origintest.Start(t, 1, nil), t.TempDir()
 	site := enrolListSite(t, c, "quay")
-	publishSmall(c, 1, "film", "withdrawn", "released")
+	publishSmall(c, 1, "film", "withdrawn", "released", "taken down", "purged", "late")
 	withdraw(t, c, "withdrawn")
 	save(t, c, saved)
-	for _, name := range []string{"film", "withdrawn", "released"} {
+	publishSmall(c, 1, "lost")
+	for _, name := range []string{"film", "withdrawn", "released", "taken down", "purged", "late", "lost"} {
 		redate(t, c, name, 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
 	}
 	site.meet()
 
 	restoreInPlace(t, c, saved)
 	until := new(time.Now().Add(48 * time.Hour))
-	for name, dates := range map[string]originapi.Licence{"film": {Until: until}, "withdrawn": {}} {
-		entry, err := c.Operator.Title(t.Context(), name)
-		require.NoError(t, err)
-		draft, _ := origintest.Draft(name, 1, 3, 2000)
-		_, err = c.Operator.CommitOnce(t.Context(), draft, originapi.Commit{Change: originapi.Change{Name: name, Changes: entry.Changes}, Licence: dates})
-		require.Equal(t, http.StatusConflict, wire.Status(err))
-		require.ErrorContains(t, err, "give both its dates")
-	}
-	redate(t, c, "released", 1, originapi.Licence{From: new(time.Time), Until: until})
-	site.meet()
 	redate(t, c, "film", 1, originapi.Licence{Until: until})
 	publishSmall(c, 1, "withdrawn")
+	withdraw(t, c, "taken down")
+	purge(t, c, "purged")
+	redate(t, c, "released", 1, originapi.Licence{From: new(time.Time), Until: until})
+	reopen(c)
+	redate(t, c, "late", 1, originapi.Licence{Until: until})
+	publishSmall(c, 2, "lost")
+	require.NoError(t, site.CatchUp(t.Context(), site.origin))
+	late, err := tryLookUp(t, c, "late")
+	require.NoError(t, err)
+	require.Equal(t, withheld.IsEarly, site.Bars(late.Grant(late.Tracks[0]), late.At), "the site keeps the start beside a later end")
+
+	site.meet()
+	publishSmall(c, 1, "taken down", "purged")
+	for _, name := range []string{"taken down", "purged", "late", "lost"} {
+		requireStates(t, c, map[string]originapi.State{name: originapi.NotYetLicensed})
+	}
 	requireStates(t, c, map[string]originapi.State{"film": originapi.NotYetLicensed, "withdrawn": originapi.NotYetLicensed, "released": originapi.Live})
+}
+
+func TestATakedownReachesABackupThatSharesNoVersion(t *testing.T) {
+	t.Parallel()
+	c, older, newer := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
+	site, tomorrow := enrolListSite(t, c, "quay"), originapi.Licence{From: new(time.Now().Add(24 * time.Hour))}
+	want := map[string]originapi.State{
+		"withdrawn": originapi.Withdrawn, "recut": originapi.Withdrawn, "purged under embargo": originapi.Withdrawn,
+		"postponed": originapi.NotYetLicensed, "untouched": originapi.Live,
+	}
+	save(t, c, older)
+	for name := range want {
+		publishSmall(c, 2, name)
+	}
+	save(t, c, newer)
+	restoreInPlace(t, c, older)
+	site.meet()
+	publishSmall(c, 1, "withdrawn", "recut", "untouched")
+	redate(t, c, "postponed", 1, tomorrow)
+	redate(t, c, "purged under embargo", 1, tomorrow)
+	withdraw(t, c, "withdrawn", "recut")
+	purge(t, c, "purged under embargo")
+	publishSmall(c, 3, "recut")
+	site.meet()
+
+	restoreInPlace(t, c, newer)
+	site.meet()
+	requireStates(t, c, want)
+}
+
+func TestATitleThatARestoreLostCanBePurged(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 1, nil), t.TempDir()
+	site := enrolListSite(t, c, "quay")
+	save(t, c, saved)
+	begun := map[string]withheld.Grant{}
+	for _, name := range []string{"unlisted", "postponed", "spared"} {
+		publishSmall(c, 1, name)
+		found, err := tryLookUp(t, c, name)
+		require.NoError(t, err)
+		begun[name] = found.Grant(found.Tracks[0])
+	}
+	redate(t, c, "postponed", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
+	site.meet()
+	purgeLost := func(name string, isUnrecorded bool) error {
+		return c.Operator.PurgeEach(t.Context(), []string{name}, isUnrecorded, func(string, originapi.Title) {})
+	}
+	require.Equal(t, http.StatusNotFound, wire.Status(purgeLost("mistyped", true)), "no restore has lost anything")
+
+	restoreInPlace(t, c, saved)
+	site.meet()
+	require.ErrorContains(t, purgeLost("unlisted", false), "--unrecorded")
+	require.NoError(t, purgeLost("unlisted", true))
+	require.NoError(t, purgeLost("postponed", false))
+	site.meet()
+	for name, grant := range begun {
+		require.Equal(t, name != "spared", site.Ends(grant), name)
+	}
+	require.False(t, site.Ends(withheld.Grant{Title: withheld.MarkOf("postponed")}), "the list confirms a guess at a name under embargo")
+	publishSmall(c, 1, "unlisted", "postponed")
+	requireStates(t, c, map[string]originapi.State{"unlisted": originapi.Live, "postponed": originapi.NotYetLicensed})
+}
+
+func TestAPurgeHoldsAfterItHasLeftTheList(t *testing.T) {
+	t.Parallel()
+	c, records, _ := withFaultyCatalogue(t)
+	site, saved := enrolListSite(t, c, "quay"), t.TempDir()
+	publishSmall(c, 1, "purged", "kept")
+	save(t, c, saved)
+	grantOf := func(name string) withheld.Grant {
+		found, err := tryLookUp(t, c, name)
+		require.NoError(t, err)
+		return found.Grant(found.Tracks[0])
+	}
+	purged, kept := grantOf("purged"), grantOf("kept")
+	purge(t, c, "purged")
+	require.NoError(t, records.Sync(t.Context()))
+	records.Present = func() (earliest, latest time.Time) {
+		return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
+	}
+	require.NoError(t, records.Withheld.ForgetOldPurges(t.Context(), 0))
+	publishSmall(c, 1, "later")
+	later := grantOf("later")
+	require.NoError(t, records.Sync(t.Context()))
+	_, entries := records.Withheld.After(c.Authority, 0)
+	require.Len(t, entries, 1, "the horizon is all that is left")
+
+	site.meet()
+	require.True(t, site.Ends(purged))
+	require.False(t, site.Ends(kept) || site.Ends(later))
+	for range 2 { // The second time, the site has only what the first restored origin listed.
+		restoreInPlace(t, c, saved)
+		site.meet()
+		requireStates(t, c, map[string]originapi.State{"purged": originapi.Unknown, "kept": originapi.Live})
+		require.False(t, site.Ends(kept) || site.Ends(later))
+	}
+}
+
+func TestADeviceFromATrialRestoreChangesNothingAtTheRealOrigin(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 1, nil), t.TempDir()
+	site, inService := enrolListSite(t, c, "quay"), c.Configs[0].Dir
+	publishSmall(c, 1, "film")
+	save(t, c, saved)
+	c.Stop(0)
+	c.Configs[0].Dir = t.TempDir()
+	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, Trial: true}.Restore(t.Context(), saved, "")
+	require.NoError(t, err)
+	c.StartAll()
+	purge(t, c, "film")
+	site.meet()
+
+	c.Stop(0)
+	c.Configs[0].Dir = inService
+	c.StartAll()
+	require.ErrorContains(t, site.origin.Return(t.Context(), originapi.Return{Parts: site.After(withheld.Version{})}), "another cluster")
+	film, err := tryLookUp(t, c, "film")
+	require.NoError(t, err)
+	site.Join(film.List.Cluster)
+	site.meet()
+	require.Equal(t, withheld.Open, site.Bars(film.Grant(film.Tracks[0]), film.At))
+	require.NoError(t, c.Ready(0))
 }

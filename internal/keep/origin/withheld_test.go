@@ -81,7 +81,8 @@ func requireStates(t *testing.T, c *origintest.Cluster, want map[string]originap
 func redate(t *testing.T, c *origintest.Cluster, name string, seed uint64, dates originapi.Licence) {
 	entry, err := c.Operator.Title(t.Context(), name)
 	require.NoError(t, err)
-	draft, _ := origintest.Draft(name, seed, 3, 2000)
+	draft, objects := origintest.Draft(name, seed, 3, 2000)
+	require.NoError(t, c.Operator.Upload(t.Context(), objects))
 	_, err = c.Operator.CommitOnce(t.Context(), draft, originapi.Commit{Change: originapi.Change{Name: name, Changes: entry.Changes}, Licence: dates, Forecast: 1})
 	require.NoError(t, err)
 }
@@ -183,8 +184,6 @@ func TestAVersionThatARestoreLostComesBackWithItsDates(t *testing.T) {
 	restoreInPlace(t, c, saved)
 	site.meet()
 	publishSmall(c, 1, "premiere", "ended")
-	_, objects := origintest.Draft("released", 1, 3, 2000)
-	require.NoError(t, c.Operator.Upload(t.Context(), objects))
 	redate(t, c, "released", 1, originapi.Licence{From: new(time.Time)})
 	requireStates(t, c, map[string]originapi.State{"premiere": originapi.NotYetLicensed, "ended": originapi.NoLongerLicensed, "released": originapi.Live})
 

@@ -12,7 +12,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
@@ -34,9 +36,9 @@ type Version struct {
 }
 
 // Less orders the versions of one cluster.
-func (v Version) Less(w Version) bool {
-	return Stamp{Era: v.Era, Count: v.Revision}.Less(Stamp{Era: w.Era, Count: w.Revision})
-}
+func (v Version) Less(w Version) bool { return v.stamp().Less(w.stamp()) }
+
+func (v Version) stamp() Stamp { return Stamp{Era: v.Era, Count: v.Revision} }
 
 // String implements fmt.Stringer.
 func (v Version) String() string { return fmt.Sprintf("%d.%d", v.Era, v.Revision) }
@@ -62,10 +64,22 @@ const (
 	Credential Kind = iota + 1
 	// Purge voids the grants of a Track up to the era of its Since.
 	Purge
-	// Terms say when a view of a Track may begin.
+	// Terms tie a version's Track to its title, which is the Ref, and say whether that version is withdrawn.
 	Terms
 	// AgeLimit is the highest rating that tablets play.
 	AgeLimit
+	// Withdrawal, StartDate and EndDate say when a view of a title may begin. Their Track is its TitleID. The Ref of a
+	// withdrawal is the version that was current.
+	Withdrawal
+	StartDate
+	EndDate
+	// Recall and Cull withdraw all that a title has had so far but the version in Ref. Devices only carry them, for a backup
+	// that has another. The origin of a Recall has opened that version itself. That of a Cull has only been restored with
+	// it, so it may have lost a Recall.
+	Recall
+	Cull
+	// Horizon stands for the purges that an era's list no longer has: every version from before Until that is not Kept.
+	Horizon
 )
 
 // A Key names what an entry is about.
@@ -74,7 +88,21 @@ type Key struct {
 	// Subject is a role and a name, such as "ap/north-12".
 	Subject string `cbor:"2,keyasint,omitempty"`
 	// Track is a version's first. It is a hash of the version's content too, so it confirms no guess at a title's name.
+	// Some kinds have another ID here.
 	Track chunk.TrackID `cbor:"3,keyasint,omitempty"`
+}
+
+var subjectSeed = maphash.MakeSeed()
+
+// slot is a key in one word, which a map finds five times as fast. Two collide as rarely as two tracks' IDs.
+type slot uint64
+
+func (k Key) slot() slot {
+	s := uint64(k.Track) ^ uint64(k.Kind)<<56
+	if k.Subject != "" {
+		s ^= maphash.String(subjectSeed, k.Subject)
+	}
+	return slot(s)
 }
 
 // An Entry is the origin's last word on one Key. One that withholds nothing lifts the one before.
@@ -87,11 +115,14 @@ type Entry struct {
 	// Serial is empty if the subject has no good credential.
 	Serial    string `cbor:"6,keyasint,omitempty"`
 	Withdrawn bool   `cbor:"7,keyasint,omitempty"`
-	// From and Until are in Unix seconds, and 0 for no limit. A purge has those that its title had then.
+	// From and Until are in Unix seconds, and 0 for no limit.
 	From  int64 `cbor:"8,keyasint,omitempty"`
 	Until int64 `cbor:"9,keyasint,omitempty"`
 	// Age is nil for no limit.
-	Age *int `cbor:"10,keyasint,omitempty"`
+	Age *int          `cbor:"10,keyasint,omitempty"`
+	Ref chunk.TrackID `cbor:"11,keyasint,omitempty"`
+	// Kept is sorted.
+	Kept []chunk.TrackID `cbor:"12,keyasint,omitempty"`
 }
 
 // Forever is the era up to which a version's purge holds: no restore brings the version back.
@@ -102,45 +133,42 @@ func Purged(track chunk.TrackID, era uint32) Entry {
 	return Entry{Key: Key{Kind: Purge, Track: track}, Since: Stamp{Era: era}}
 }
 
-// EndsViews reports an entry of a kind that may end a view which has begun.
-func (e Entry) EndsViews() bool { return e.Kind == Credential || e.Kind == Purge }
+// HorizonOf gives the entry that lets a list of some version drop the purges up to a time. It takes over the slice.
+func HorizonOf(list Version, until int64, kept []chunk.TrackID) Entry {
+	slices.Sort(kept)
+	return Entry{Key: Key{Kind: Horizon, Track: chunk.TrackID(list.Era)}, Since: list.stamp(), Until: until, Kept: kept}
+}
 
-// Tightened gives the terms or the age limit that a restored origin holds once it has been handed an entry which it lost.
-// It reports false if its own is no older. Nothing is ever opened by this: the change that opened it may have come with a
-// new version, which the restore has lost too.
+// lacks reports whether a horizon has passed a version that was there at some time.
+func (e *Entry) lacks(first chunk.TrackID, at int64) bool {
+	if at > e.Until {
+		return false
+	}
+	_, isKept := slices.BinarySearch(e.Kept, first)
+	return !isKept
+}
+
+// EndsViews reports an entry of a kind that may end a view which has begun.
+func (e Entry) EndsViews() bool { return e.Kind == Credential || e.Kind == Purge || e.Kind == Horizon }
+
+// Tightened gives the age limit that a restored origin holds once it has been handed one which it lost. It reports false
+// if its own is no older. It never raises the limit.
 func (e Entry) Tightened(lost Entry) (Entry, bool) {
 	if !e.Since.Less(lost.Since) {
 		return e, false
 	}
-	e = e.Within(lost.From, lost.Until)
-	e.Since, e.Withdrawn = lost.Since, e.Withdrawn || lost.Withdrawn
+	e.Since = lost.Since
 	if e.Age == nil || lost.Age != nil && *lost.Age < *e.Age {
 		e.Age = lost.Age
 	}
 	return e, true
 }
 
-// Within gives the entry with the later of two start dates, and the earlier of two end dates.
-func (e Entry) Within(from, until int64) Entry {
-	e.From = laterOf(e.From, from)
-	if e.Until == 0 || until != 0 && until < e.Until {
-		e.Until = until
-	}
-	return e
-}
-
-func laterOf(a, b int64) int64 {
-	if a == 0 || b == 0 {
-		return a + b
-	}
-	return max(a, b)
-}
-
 // A restored origin can't name the versions that it has lost, though sites hold them and tablets have their passes. So its
 // purge also voids the title's grants of all earlier eras, but for a version that stays. Both facts are marks: purges of
 // an ID that no track has.
 
-// A Mark stands for a title.
+// A Mark stands for a title, as a TitleID does, but anybody can make it from the name.
 type Mark chunk.TrackID
 
 // MarkOf takes a title's name, in any spelling.

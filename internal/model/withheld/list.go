@@ -29,7 +29,9 @@ type List struct {
 	// signer is the oldest among the chain's, and oldest the latest of its Oldest.
 	signer, oldest int
 	// entries are in force. Beside the chain's, they are those which came out of sequence, and those which a restore undid.
-	entries map[Key]held
+	entries map[slot]held
+	// horizons has the key of each that has been in force.
+	horizons []Key
 	// undone counts those of an earlier era than the chain that can be handed back.
 	undone int
 	// latest is the part of the highest version, in the chain or not.
@@ -143,7 +145,7 @@ func overruledBelow(parts []*Part, keys Keys) (oldest int) {
 func (l *List) hasNews(p *Part, counts func(Entry) bool) bool {
 	for i := range p.Entries {
 		next := held{&p.Entries[i], p}
-		old, isHeld := l.entries[next.Key]
+		old, isHeld := l.entries[next.slot()]
 		isSame := isHeld && old.Since == next.Since && old.Serial == next.Serial
 		if counts(*next.Entry) && !isSame && l.admits(next) {
 			return true
@@ -158,7 +160,7 @@ func (l *List) Apply(c Change) {
 		return
 	}
 	if l.entries == nil {
-		l.entries = map[Key]held{}
+		l.entries = map[slot]held{}
 	}
 	if c.Whole {
 		l.begin(c.Parts[c.chained-1].To, c.oldest)
@@ -182,7 +184,7 @@ func (l *List) Apply(c Change) {
 func (l *List) begin(whole Version, oldest int) {
 	chain := l.chain
 	l.chain, l.oldest, l.latest = nil, 0, nil
-	maps.DeleteFunc(l.entries, func(_ Key, h held) bool {
+	maps.DeleteFunc(l.entries, func(_ slot, h held) bool {
 		isSpokenFor := h.part.To.Era == whole.Era && h.Revision <= whole.Revision
 		return isSpokenFor || h.part.isRetired(oldest)
 	})
@@ -204,7 +206,7 @@ func (l *List) noteLatest(p *Part) {
 
 // admits reports whether an entry replaces the one in force. Revisions order those of one era, and stamps all others.
 func (l *List) admits(next held) bool {
-	old, isHeld := l.entries[next.Key]
+	old, isHeld := l.entries[next.slot()]
 	switch {
 	case next.Kind == Terms && l.voids(next.Track, Forever):
 		return false
@@ -222,10 +224,13 @@ func (l *List) putAll(p *Part) {
 	for i := range p.Entries {
 		next := held{&p.Entries[i], p}
 		if l.admits(next) {
-			l.entries[next.Key] = next
+			l.entries[next.slot()] = next
+		}
+		if next.Kind == Horizon && !slices.Contains(l.horizons, next.Key) {
+			l.horizons = append(l.horizons, next.Key)
 		}
 		if next.Kind == Purge && next.Since.Era == Forever {
-			delete(l.entries, Key{Kind: Terms, Track: next.Track})
+			delete(l.entries, Key{Kind: Terms, Track: next.Track}.slot())
 		}
 	}
 }

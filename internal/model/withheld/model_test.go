@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -22,6 +23,7 @@ var seeds = flag.Int("seeds", 200, "the number of histories that TestDevicesFoll
 //   - What any version that it has heard purges or revokes is refused.
 //   - No view begins against the last word that it has heard, on a grant that did not allow for that.
 //   - Nothing else is ended, and a device that has caught up bars nothing that the origin grants.
+//   - Once it has handed back, the origin honours each last word of an operator's that it has heard.
 func TestDevicesFollowTheModel(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*seeds) {
@@ -31,7 +33,7 @@ func TestDevicesFollowTheModel(t *testing.T) {
 			moves := slices.Concat(
 				slices.Repeat([]func(){w.changeTerms, w.grant, w.siteMeetsOrigin, w.tabletMeetsSite}, 6),
 				slices.Repeat([]func(){w.publish, w.purge, w.endCredential, w.limitAge, w.siteMeetsLaggingNode, w.tabletMeetsThief, w.restart}, 2),
-				[]func(){w.backUp, w.restore, w.rotate, w.setClock, w.loseDisk, w.revokeMany, w.meetOtherCluster},
+				[]func(){w.backUp, w.restore, w.forgetPurges, w.rotate, w.setClock, w.loseDisk, w.revokeMany, w.meetOtherCluster},
 			)
 			for range 300 {
 				pick(w, moves)()
@@ -46,11 +48,13 @@ const cluster Cluster = 7
 type origin struct {
 	version Version
 	entries map[Key]Entry
-	tracks  []chunk.TrackID
+	titles  map[chunk.TrackID]Title
+	// purgedAt has the move of each purge that is listed.
+	purgedAt map[chunk.TrackID]int64
 }
 
 func (o origin) clone() origin {
-	return origin{o.version, maps.Clone(o.entries), slices.Clone(o.tracks)}
+	return origin{o.version, maps.Clone(o.entries), maps.Clone(o.titles), maps.Clone(o.purgedAt)}
 }
 
 type device struct {
@@ -59,14 +63,26 @@ type device struct {
 	// heard has the latest entries of all the versions that it has reached, and seen the latest stamps in any part.
 	heard map[Key][]Entry
 	seen  map[Key]Stamp
+	// seenOpen has the latest stamp with which any part has had a version open. A publish opens one under the same.
+	seenOpen map[Key]Stamp
 	// ended has the serials that those versions revoke.
 	ended map[string]bool
+	// reached has its highest revision in each era.
+	reached map[uint32]int64
 }
 
 // granted is a grant, with the stamps that its origin knew.
 type granted struct {
 	Grant
-	terms, age Stamp
+	title chunk.TrackID
+	known map[Key]Stamp
+}
+
+// A word is an operator's on one of a title's terms, or on a version, whatever the list makes of it.
+type word struct {
+	Entry
+	list Version
+	move int64
 }
 
 type credential struct {
@@ -80,21 +96,26 @@ type world struct {
 	random *rand.Rand
 	now    int64
 	step   int
+	// move counts the commits, and stands for the time of grants and purges.
+	move int64
 
 	origin
 	states         map[Version]origin
 	backups, nodes []origin
 	sites, tablets []*device
 
-	grants      []granted
-	purged      map[chunk.TrackID]bool
+	grants []granted
+	words  map[Key]word
+	// horizon is the latest move that any has passed, and lost has the versions that a restore has lacked.
+	horizon     int64
+	lost        map[chunk.TrackID]bool
 	credentials map[string]*credential
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: 1000, origin: origin{Version{Cluster: cluster, Era: 1}, map[Key]Entry{}, nil},
-		states: map[Version]origin{}, purged: map[chunk.TrackID]bool{}, credentials: map[string]*credential{},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: 1000, origin: origin{Version{Cluster: cluster, Era: 1}, map[Key]Entry{}, map[chunk.TrackID]Title{}, map[chunk.TrackID]int64{}},
+		states: map[Version]origin{}, words: map[Key]word{}, lost: map[chunk.TrackID]bool{}, credentials: map[string]*credential{},
 	}
 	for range 3 {
 		w.sites, w.tablets = append(w.sites, newDevice(0)), append(w.tablets, newDevice(0))
@@ -105,14 +126,14 @@ func newWorld(t *testing.T, seed uint64) *world {
 }
 
 func newDevice(step int) *device {
-	d := &device{List: new(List), step: step, seen: map[Key]Stamp{}}
+	d := &device{List: new(List), step: step, seen: map[Key]Stamp{}, seenOpen: map[Key]Stamp{}}
 	d.forget()
 	d.Keep(cluster)
 	return d
 }
 
 func (d *device) forget() {
-	d.heard, d.ended = map[Key][]Entry{}, map[string]bool{}
+	d.heard, d.ended, d.reached = map[Key][]Entry{}, map[string]bool{}, map[uint32]int64{}
 }
 
 func pick[T any](w *world, from []T) T { return from[w.random.IntN(len(from))] }
@@ -123,13 +144,14 @@ func (w *world) anyDevice() *device { return pick(w, slices.Concat(w.sites, w.ta
 func keysAt(step int) Keys { return Keys{InUse: 1 + (step+1)/3, Oldest: 1 + step/3} }
 
 func (w *world) commit(entries ...Entry) {
+	w.move++
 	w.version.Revision += 1 + w.random.Int64N(3)
 	for _, e := range entries {
 		e.Revision = w.version.Revision
 		w.entries[e.Key] = e
 		if e.Kind == Purge {
 			delete(w.entries, Key{Kind: Terms, Track: e.Track})
-			w.tracks = slices.DeleteFunc(w.tracks, func(track chunk.TrackID) bool { return track == e.Track })
+			w.purgedAt[e.Track] = w.move
 		}
 	}
 	w.states[w.version] = w.clone()
@@ -138,33 +160,111 @@ func (w *world) commit(entries ...Entry) {
 
 func (w *world) stamp() Stamp { return Stamp{Era: w.version.Era, Count: w.version.Revision + 1} }
 
+// anyTitle may be one that the origin has purged, has lost or never had.
+func (w *world) anyTitle() Title {
+	id := TitleID("secret", fmt.Sprint(w.random.IntN(4)))
+	t := w.titles[id]
+	t.ID = id
+	return t
+}
+
+func (w *world) anyVersion() (t Title, current Edition) {
+	if t = w.anyTitle(); len(t.Editions) > 0 {
+		current = t.Editions[len(t.Editions)-1]
+	}
+	return t, current
+}
+
+func (w *world) keeps(title, first chunk.TrackID) bool {
+	return slices.ContainsFunc(w.titles[title].Editions, func(e Edition) bool { return e.First == first })
+}
+
+// put commits a title, with the purges of the versions that it has lost.
+func (w *world) put(t Title, also ...Entry) {
+	for _, e := range w.titles[t.ID].Editions {
+		if !slices.ContainsFunc(t.Editions, func(kept Edition) bool { return kept.First == e.First }) {
+			also = append(also, Purged(e.First, Forever))
+		}
+	}
+	w.titles[t.ID] = t
+	w.commit(append(t.Entries(), also...)...)
+}
+
+// say notes a word that has just been committed.
+func (w *world) say(kind Kind, of chunk.TrackID, e Entry) {
+	if key := (Key{Kind: kind, Track: of}); kind != Purge || w.words[key].move == 0 {
+		w.words[key] = word{e, w.version, w.move}
+	}
+}
+
 func (w *world) publish() {
-	w.tracks = append(w.tracks, chunk.TrackID(w.random.Uint64()))
-	w.commit()
+	w.publishAs(w.anyTitle(), Edition{First: chunk.TrackID(w.random.Uint64()), Era: w.version.Era, Dated: w.move + 1})
+}
+
+func (w *world) publishAs(t Title, e Edition) {
+	date := func(had int64) Date {
+		if w.random.IntN(4) > 0 {
+			return Date{Unix: had}
+		}
+		return Date{Unix: pick(w, []int64{0, 900 + w.random.Int64N(200)}), IsGiven: true}
+	}
+	from, until := date(t.From), date(t.Until)
+	isClosed := withholds(Entry{Withdrawn: t.Withdrawn, From: t.From, Until: t.Until}, w.now) || withholds(Entry{From: from.Unix, Until: until.Unix}, w.now)
+	w.put(t.Published(e, from, until, isClosed, w.stamp()))
+	isWord := t.Withdrawn || len(t.Editions) == 0 || from.Unix != t.From || until.Unix != t.Until
+	if isWord && from.IsGiven {
+		w.say(StartDate, t.ID, Entry{From: from.Unix})
+	}
+	if isWord && until.IsGiven {
+		w.say(EndDate, t.ID, Entry{Until: until.Unix})
+	}
+	if t.Withdrawn {
+		w.say(Withdrawal, t.ID, Entry{})
+		for _, replaced := range t.Editions {
+			w.say(Recall, replaced.First, Entry{Withdrawn: replaced.First != e.First})
+		}
+	}
 }
 
 func (w *world) changeTerms() {
-	if len(w.tracks) == 0 {
-		return
+	switch t, current := w.anyVersion(); {
+	case current.First == 0:
+	case w.random.IntN(4) == 0:
+		w.put(t.Withdrew(w.stamp()))
+		w.say(Withdrawal, t.ID, Entry{Withdrawn: true})
+	default:
+		w.publishAs(t, current)
 	}
-	terms := Entry{Key: Key{Kind: Terms, Track: pick(w, w.tracks)}, Since: w.stamp()}
-	switch w.random.IntN(5) {
-	case 0:
-		terms.Withdrawn = true
-	case 1:
-		terms.From = 900 + w.random.Int64N(200)
-	case 2:
-		terms.Until = 900 + w.random.Int64N(200)
-	}
-	w.commit(terms)
 }
 
 func (w *world) purge() {
-	if len(w.tracks) > 0 {
-		track := pick(w, w.tracks)
-		w.purged[track] = true
-		w.commit(Purged(track, Forever))
+	t := w.anyTitle()
+	left := t.Purged(w.version.Era > 1, w.stamp())
+	w.put(left)
+	for _, e := range t.Editions[:len(t.Editions)-len(left.Editions)] {
+		w.say(Purge, e.First, Entry{})
 	}
+	if len(left.Editions) == 0 {
+		w.say(Withdrawal, t.ID, Entry{Withdrawn: true})
+	}
+}
+
+// forgetPurges lets a horizon stand for all but the latest.
+func (w *world) forgetPurges() {
+	until, kept := w.move-10, []chunk.TrackID{}
+	for _, t := range w.titles {
+		for _, e := range t.Editions {
+			kept = append(kept, e.First)
+		}
+	}
+	for track, at := range w.purgedAt {
+		if at <= until {
+			delete(w.purgedAt, track)
+			delete(w.entries, Key{Kind: Purge, Track: track})
+		}
+	}
+	w.horizon = until
+	w.commit(HorizonOf(w.version, until, kept))
 }
 
 func (w *world) limitAge() {
@@ -205,16 +305,23 @@ func withholds(e Entry, now int64) bool {
 	return e.Withdrawn || now < e.From || e.Until != 0 && now >= e.Until
 }
 
-func (w *world) grantOf(track chunk.TrackID) (g granted, isOpen bool) {
-	terms := w.entries[Key{Kind: Terms, Track: track}]
-	return granted{Grant{First: track, Given: w.version}, terms.Since, w.entries[Key{Kind: AgeLimit}].Since}, !withholds(terms, w.now)
+func (w *world) grantOf(t Title) (g granted, isOpen bool) {
+	if len(t.Editions) == 0 {
+		return g, false
+	}
+	g = granted{Grant{First: t.Editions[len(t.Editions)-1].First, Given: w.version, At: w.move}, t.ID, map[Key]Stamp{}}
+	for _, key := range append(g.terms(), Key{Kind: AgeLimit}) {
+		g.known[key] = w.entries[key].Since
+	}
+	return g, !withholds(Entry{Withdrawn: t.Withdrawn, From: t.From, Until: t.Until}, w.now)
+}
+
+func (g granted) terms() []Key {
+	return []Key{{Kind: Terms, Track: g.First}, {Kind: Withdrawal, Track: g.title}, {Kind: StartDate, Track: g.title}, {Kind: EndDate, Track: g.title}}
 }
 
 func (w *world) grant() {
-	if len(w.tracks) == 0 {
-		return
-	}
-	if g, isOpen := w.grantOf(pick(w, w.tracks)); isOpen {
+	if g, isOpen := w.grantOf(w.anyTitle()); isOpen {
 		w.grants = append(w.grants, g)
 		d := w.anyDevice()
 		w.t.Logf("%p is offered a view", d)
@@ -228,11 +335,17 @@ func (w *world) backUp() { w.backups = append(w.backups, w.clone()) }
 func (w *world) restore() {
 	era := w.version.Era + 1 + w.random.Uint32N(100)
 	w.origin = pick(w, w.backups).clone()
+	for _, g := range w.grants {
+		w.lost[g.First] = w.lost[g.First] || !w.keeps(g.title, g.First)
+	}
 	w.version = Version{Cluster: cluster, Era: era}
 	loaded := slices.SortedFunc(maps.Values(w.entries), func(a, b Entry) int { return compareKeys(a.Key, b.Key) })
 	for i, e := range loaded {
-		e.Revision = int64(1 + i/100)
-		w.entries[e.Key], w.version.Revision = e, e.Revision
+		e.Revision = 1 // A title's entries are of one record.
+		if e.Kind == Credential {
+			e.Revision += int64(i / 100)
+		}
+		w.entries[e.Key], w.version.Revision = e, max(w.version.Revision, e.Revision)
 	}
 	w.commit()
 }
@@ -284,6 +397,9 @@ func (w *world) offer(d *device, parts []*Part) {
 			if d.seen[e.Key].Less(e.Since) {
 				d.seen[e.Key] = e.Since
 			}
+			if e.Kind == Terms && !e.Withdrawn && d.seenOpen[e.Key].Less(e.Since) {
+				d.seenOpen[e.Key] = e.Since
+			}
 			if had := d.heard[e.Key]; had != nil && had[0].Since == e.Since && !e.EndsViews() { // A merge may have tightened one.
 				d.heard[e.Key] = append(had, e)
 			}
@@ -304,6 +420,7 @@ func (w *world) hear(d *device) {
 	}
 	state, exists := w.states[d.Version()]
 	require.True(w.t, exists)
+	d.reached[state.version.Era] = max(d.reached[state.version.Era], state.version.Revision)
 	for key, e := range state.entries {
 		switch had := d.heard[key]; {
 		case had == nil || had[0].Since.Less(e.Since):
@@ -318,23 +435,67 @@ func (w *world) hear(d *device) {
 	}
 }
 
-// merge is the restored origin's half.
+// merge is the restored origin's half. It takes each part by itself, as one that is handed them by many devices may.
 func (w *world) merge(parts []*Part) {
 	for _, p := range parts {
-		var changed []Entry
-		for _, lost := range p.Entries {
-			ours := w.entries[lost.Key]
-			_, isPurged := w.entries[Key{Kind: Purge, Track: lost.Track}]
-			ours.Key = lost.Key
-			if lost.EndsViews() && ours.Since.Less(lost.Since) {
-				changed = append(changed, lost)
-			} else if tightened, isNews := ours.Tightened(lost); isNews && !isPurged {
-				changed = append(changed, tightened)
+		lost, titles := LatestOf(p.Entries), maps.Clone(w.titles)
+		var horizons, carried []Entry
+		for _, e := range p.Entries {
+			ours, isListed := w.entries[e.Key]
+			if isListed && !ours.Since.Less(e.Since) {
+				continue
+			}
+			switch e.Kind {
+			case Withdrawal, StartDate, EndDate, Recall:
+				t := titles[e.Track]
+				t.ID = e.Track
+				titles[e.Track] = t
+			case AgeLimit:
+				ours.Key = e.Key
+				ours, _ = ours.Tightened(e)
+				carried = append(carried, ours)
+			case Horizon:
+				horizons, carried = append(horizons, e), append(carried, e)
+			default:
+				carried = append(carried, e)
 			}
 		}
-		if len(changed) > 0 {
-			w.commit(changed...)
+		for _, id := range slices.Sorted(maps.Keys(titles)) {
+			if merged := titles[id].Merged(lost, w.stamp()).Bereft(lost, horizons); !reflect.DeepEqual(merged, w.titles[id]) {
+				w.put(merged)
+			}
 		}
+		carried = slices.DeleteFunc(carried, func(e Entry) bool {
+			return e.Kind == Terms && (w.keeps(e.Ref, e.Track) || w.purgedAt[e.Track] != 0)
+		})
+		if len(carried) > 0 {
+			w.commit(carried...)
+		}
+	}
+}
+
+func (d *device) hasHeard(said word) bool {
+	return said.move != 0 && d.reached[said.list.Era] >= said.list.Revision
+}
+
+// checkHonoured goes by what operators have said, and by no stamp.
+func (w *world) checkHonoured(d *device, t Title) {
+	heard := func(kind Kind, of chunk.TrackID) (said word) {
+		if said = w.words[Key{Kind: kind, Track: of}]; !d.hasHeard(said) {
+			return word{}
+		}
+		return said
+	}
+	require.GreaterOrEqual(w.t, t.From, heard(StartDate, t.ID).From, "an embargo is lost")
+	end := heard(EndDate, t.ID).Until
+	require.True(w.t, end == 0 || t.Until != 0 && t.Until <= end, "an end date is lost")
+	if len(t.Editions) > 0 && !t.Withdrawn {
+		current, withdrawal := t.Editions[len(t.Editions)-1], heard(Withdrawal, t.ID)
+		require.False(w.t, withdrawal.Withdrawn && current.Dated < withdrawal.move, "a withdrawal is lost")
+		require.False(w.t, heard(Recall, current.First).Withdrawn, "a version that was replaced while it was withdrawn is back")
+		purge := heard(Purge, current.First)
+		isPublishedAgain := purge.move <= w.horizon && purge.move < w.words[Key{Kind: Recall, Track: current.First}].move
+		require.True(w.t, purge.move == 0 || isPublishedAgain, "a purge is lost")
 	}
 }
 
@@ -346,13 +507,14 @@ func (w *world) catchUp(d *device) {
 	require.Equal(w.t, w.version, d.Version())
 	require.Empty(w.t, d.Owed(keysAt(w.step)))
 	for key, heard := range d.heard {
-		_, isPurged := w.entries[Key{Kind: Purge, Track: key.Track}]
+		_, isPurged := w.words[Key{Kind: Purge, Track: key.Track}]
 		if !isPurged && w.entries[key].Since.Less(heard[0].Since) {
 			w.t.Fatalf("%v has not come back to the origin", key)
 		}
 	}
-	for _, track := range w.tracks {
-		if g, isOpen := w.grantOf(track); isOpen {
+	for _, t := range w.titles {
+		w.checkHonoured(d, t)
+		if g, isOpen := w.grantOf(t); isOpen {
 			require.Equal(w.t, Open, d.Bars(g.Grant, w.now), "it bars what the origin grants")
 			require.Nil(w.t, d.AgeLimit(g.Given), "it overrules the settings of a fresh grant")
 		}
@@ -425,16 +587,22 @@ func (w *world) loseDisk() {
 
 func (w *world) check(d *device) {
 	for _, g := range w.grants {
+		purge := w.words[Key{Kind: Purge, Track: g.First}]
 		_, hasHeardPurge := d.heard[Key{Kind: Purge, Track: g.First}]
-		if ends := d.Ends(g.Grant); hasHeardPurge && !ends || ends && !w.purged[g.First] {
+		// A horizon can't tell a version that a restore has brought back from a new one, nor a lost one from a purged one.
+		hasHeardPurge = (hasHeardPurge || d.hasHeard(purge)) && (purge.move > w.horizon || g.At < purge.move && d.hasHeard(purge))
+		mayEnd := purge.move != 0 || w.lost[g.First] && g.At <= w.horizon
+		if ends := d.Ends(g.Grant); hasHeardPurge && !ends || ends && !mayEnd {
 			w.t.Fatalf("a view of %d is ended: %v, though the device has heard of a purge: %v", g.First, ends, hasHeardPurge)
 		}
-		isBarred := d.mustHeed(Key{Kind: Terms, Track: g.First}, g.terms, func(e Entry) bool { return withholds(e, w.now) })
+		isBarred := purge.move == 0 && d.heard[g.terms()[0]] != nil && slices.ContainsFunc(g.terms(), func(key Key) bool {
+			return d.mustHeed(key, g.known[key], func(e Entry) bool { return withholds(e, w.now) })
+		})
 		if (isBarred || hasHeardPurge) && d.Bars(g.Grant, w.now) == Open {
 			w.t.Fatalf("a view of %d begins against %v", g.First, d.heard[Key{Kind: Terms, Track: g.First}])
 		}
 		limit := d.AgeLimit(g.Given)
-		if d.mustHeed(Key{Kind: AgeLimit}, g.age, func(e Entry) bool { return e.Age != nil && (limit == nil || *e.Age < *limit) }) {
+		if d.mustHeed(Key{Kind: AgeLimit}, g.known[Key{Kind: AgeLimit}], func(e Entry) bool { return e.Age != nil && (limit == nil || *e.Age < *limit) }) {
 			w.t.Fatalf("a view begins above the age limit of %v", d.heard[Key{Kind: AgeLimit}])
 		}
 	}
@@ -450,6 +618,6 @@ func (w *world) check(d *device) {
 // mustHeed reports whether the last word that a device has had on a key is one that a grant did not know, and withholds.
 func (d *device) mustHeed(key Key, known Stamp, withholds func(Entry) bool) bool {
 	heard := d.heard[key]
-	isLast := heard != nil && known.Less(heard[0].Since) && !heard[0].Since.Less(d.seen[key])
+	isLast := heard != nil && known.Less(heard[0].Since) && !heard[0].Since.Less(d.seen[key]) && d.seenOpen[key].Less(heard[0].Since)
 	return isLast && !slices.ContainsFunc(heard, func(e Entry) bool { return !withholds(e) })
 }

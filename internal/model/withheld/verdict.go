@@ -11,6 +11,8 @@ type Grant struct {
 	First chunk.TrackID
 	// Given is the origin's list when it gave the grant. That of an earlier release has only the Era.
 	Given Version
+	// At is the origin's time then, in Unix seconds. It may be zero for a version that the origin has now.
+	At int64
 }
 
 // A Verdict says why no view may begin.
@@ -27,29 +29,40 @@ const (
 
 // Ends reports whether a purge has voided a grant. Nothing of its version may then be served or played, even if it is held.
 func (l *List) Ends(g Grant) bool {
+	for _, key := range l.horizons {
+		h, isListed := l.entries[key.slot()]
+		if isListed && g.At != 0 && g.Given.stamp().Less(h.Since) && h.lacks(g.First, g.At) {
+			return true
+		}
+	}
 	era := g.Given.Era
 	return l.voids(g.First, era) || l.voids(chunk.TrackID(g.Title), era) && !l.voids(keptMark(g.First), era)
 }
 
 func (l *List) voids(track chunk.TrackID, era uint32) bool {
-	purge, isListed := l.entries[Key{Kind: Purge, Track: track}]
+	purge, isListed := l.entries[Key{Kind: Purge, Track: track}.slot()]
 	return isListed && era <= purge.Since.Era
 }
 
 // Bars judges a new view, at the origin's time in Unix seconds.
 func (l *List) Bars(g Grant, now int64) Verdict {
-	terms := l.unknownTo(g.Given, Key{Kind: Terms, Track: g.First})
-	switch {
-	case l.Ends(g):
+	if l.Ends(g) {
 		return IsPurged
-	case terms == nil:
+	}
+	terms, isListed := l.entries[Key{Kind: Terms, Track: g.First}.slot()]
+	if !isListed {
 		return Open
-	case terms.Withdrawn:
-		return IsWithdrawn
-	case terms.Until != 0 && now >= terms.Until:
-		return IsLate
-	case now < terms.From:
-		return IsEarly
+	}
+	for _, key := range [...]Key{terms.Key, {Kind: Withdrawal, Track: terms.Ref}, {Kind: EndDate, Track: terms.Ref}, {Kind: StartDate, Track: terms.Ref}} {
+		switch e := l.unknownTo(g.Given, key); {
+		case e == nil:
+		case e.Withdrawn:
+			return IsWithdrawn
+		case e.Until != 0 && now >= e.Until:
+			return IsLate
+		case now < e.From:
+			return IsEarly
+		}
 	}
 	return Open
 }
@@ -72,13 +85,13 @@ func (l *List) Revokes(subject, serial string, known Version) bool {
 
 // Proof gives the part that has a subject's entry, or nil.
 func (l *List) Proof(subject string) *Part {
-	return l.entries[Key{Kind: Credential, Subject: subject}].part
+	return l.entries[Key{Kind: Credential, Subject: subject}.slot()].part
 }
 
 // unknownTo gives a key's entry, unless an answer of the origin's has allowed for it. So a list that is behind holds up no
 // view. An answer of a later era vouches for nothing, since its origin may have lost the entry.
 func (l *List) unknownTo(answer Version, key Key) *Entry {
-	h, isListed := l.entries[key]
+	h, isListed := l.entries[key.slot()]
 	if !isListed || answer.Cluster != 0 && answer.Era == h.part.To.Era && answer.Revision >= h.Revision {
 		return nil
 	}

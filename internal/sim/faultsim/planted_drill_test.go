@@ -28,7 +28,7 @@ var daemonBugs = []planted{
 	},
 	{
 		"withdrawing a title purges it", "keep/origin/remove.go",
-		"return edit.Withdraw(r.Context())", "edit.State = originapi.Withdrawn; return edit.Purge(r.Context(), func(title.Hash) bool { return false })", "nothing lost",
+		"return edit.Withdraw(r.Context())", "edit.State = originapi.Withdrawn; return edit.Purge(r.Context(), false, func(title.Hash) bool { return false })", "nothing lost",
 	},
 }
 

@@ -3,14 +3,12 @@ package catalogue
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // A restored origin may have lost any entry of the list. So it is closed, and lets no view begin, until most of its access
@@ -37,18 +35,6 @@ func (w *Withheld) IsClosed() bool {
 func (w *Withheld) isClosed() bool {
 	era, exists := w.closed.rows[closedName]
 	return exists && era.value == w.mirror.now().Era
-}
-
-// CheckTerms refuses a publish that would change a title's state or dates while the origin is closed, unless it gives both
-// dates. One stamp covers them all, so a date that has yet to be handed back would yield to the backup's.
-func (w *Withheld) CheckTerms(e *Edit, given originapi.Licence) error {
-	before := w.library.Title(e.Name)
-	isSame := before.State == originapi.Live && e.From.Equal(before.From) && e.Until.Equal(before.Until)
-	if isSame || before.State == originapi.Unknown || given.From != nil && given.Until != nil || !w.IsClosed() {
-		return nil
-	}
-	return wire.Errorf(http.StatusConflict,
-		"the origin has been restored, and may have lost a date of %q: give both its dates, or wait until roadside status shows that the origin has opened", e.Name)
 }
 
 // Awaited gives what a closed origin waits for. It is zero for an open one.

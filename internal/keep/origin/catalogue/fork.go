@@ -75,8 +75,8 @@ func (c *Library) Vanished(earlier Committed) (manifests []title.Hash) {
 // SetAside commits a new entry as withdrawn. The caller must have found its manifest on a majority of nodes since it
 // raised the fence.
 func (e *Edit) SetAside(ctx context.Context, fence Fence, tracks []chunk.TrackID) error {
-	e.State = originapi.Withdrawn
-	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks, OpenSince: e.Version})
+	e.State, e.terms = originapi.Withdrawn, e.terms.Withdrew(e.stamp())
+	record := e.catalogue.versions.put(versionName(e.Name, e.Version), e.versionRow(e.Manifest, tracks, e.earliestNow()))
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, record, e.logged(ctx, "withdraw", "version %d, set aside", e.Version))
 }
 

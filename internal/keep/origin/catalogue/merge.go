@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -47,19 +48,14 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	latest := map[withheld.Key]withheld.Entry{}
-	for _, e := range entries {
-		if other, isListed := latest[e.Key]; !isListed || other.Since.Less(e.Since) {
-			latest[e.Key] = e
-		}
-	}
+	latest := withheld.LatestOf(entries)
 	entries = slices.Collect(maps.Values(latest))
 	// Titles come first, since devices stop handing back what the list has. They come again for one that was published meanwhile.
 	for _, step := range []func() error{
 		func() error { return w.credentials.Reinstate(ctx, authority, entries, false) },
 		func() error { return w.mergeTitles(ctx, latest) },
 		func() error { return w.keepPurges(ctx, entries) },
-		func() error { return w.keepLostTerms(ctx, entries) },
+		func() error { return w.carry(ctx, latest) },
 		func() error { return w.mergeTitles(ctx, latest) },
 		func() error { return w.SettleAgeLimit(ctx, settings, latest[withheld.Key{Kind: withheld.AgeLimit}]) },
 	} {
@@ -74,30 +70,19 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 	return nil
 }
 
-func (w *Withheld) mergeTitles(ctx context.Context, lost map[withheld.Key]withheld.Entry) error {
-	names := map[string]bool{}
-	for key := range lost {
-		manifest, _ := w.library.ManifestOf(key.Track)
-		if version, exists := w.library.VersionOf(manifest); exists {
-			names[version.Name()] = true
-		}
-		w.mirror.mu.RLock()
-		for _, name := range w.library.marked[key.Track] {
-			names[name] = true
-		}
-		w.mirror.mu.RUnlock()
-	}
-	for name := range names {
-		if w.library.editOf(name).merged(lost) == nil { // What the mirror has, etcd has.
+func (w *Withheld) mergeTitles(ctx context.Context, lost withheld.Lost) error {
+	titles, horizons := w.library.concerned(lost)
+	for name, ids := range titles {
+		if _, isNews := w.library.editOf(name).merged(lost, ids, horizons); !isNews { // What the mirror has, etcd has.
 			continue
 		}
 		err := w.mirror.Update(ctx, func() error {
 			edit := w.library.editOf(name)
-			writes := edit.merged(lost)
-			if writes == nil {
+			terms, isNews := edit.merged(lost, ids, horizons)
+			if !isNews {
 				return nil
 			}
-			return edit.write(ctx, nil, writes(ctx)...)
+			return edit.reinstate(ctx, terms)
 		})
 		if err != nil {
 			return err
@@ -106,107 +91,83 @@ func (w *Withheld) mergeTitles(ctx context.Context, lost map[withheld.Key]withhe
 	return nil
 }
 
-// merged changes an edit by what some lost entries say of its versions. It gives the other writes that this needs, or nil if
-// they say nothing new.
-func (e *Edit) merged(lost map[withheld.Key]withheld.Entry) func(context.Context) []clientv3.Op {
-	stored := e.Title
-	stored.Changes-- // The edit has counted itself, and an earlier release's terms are stamped by that count.
-	c, was := e.catalogue, termsOf(stored)
-	terms, purgeBelow, current := was, uint64(0), e.before()
-	if len(current.Tracks) == 0 {
-		return nil
-	}
-	ofCurrent := lost[withheld.Key{Kind: withheld.Terms, Track: current.Tracks[0]}]
-	for number := c.Oldest(e.Name); number > 0 && number <= e.Version; number++ {
-		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})
-		if len(tracks) == 0 {
-			continue
-		}
-		if _, isPurged := lost[withheld.Key{Kind: withheld.Purge, Track: tracks[0]}]; isPurged {
-			purgeBelow = number + 1
-		}
-		theirs := lost[withheld.Key{Kind: withheld.Terms, Track: tracks[0]}]
-		// An origin that had lost the current version could close the title only by an earlier one.
-		hadLostCurrent := max(current.row.Era, trust.FirstEra) < theirs.Since.Era && ofCurrent.Since.Less(theirs.Since)
-		theirs.Withdrawn = theirs.Withdrawn && (number == e.Version || hadLostCurrent)
-		if was.Since.Less(theirs.Since) && !theirs.Since.Less(terms.Since) {
-			terms.Since = was.Since // A title's versions have one stamp.
-			terms, _ = terms.Tightened(theirs)
-		}
-	}
-	if was.Since.Era < c.mirror.Era() { // Otherwise the operator has had a later word.
-		if purge, isPurged := lost[withheld.Key{Kind: withheld.Purge, Track: current.Tracks[0]}]; isPurged {
-			terms = terms.Within(purge.From, purge.Until)
-		}
-		terms.Withdrawn = terms.Withdrawn || c.wasPurgedUnseen(current, lost)
-	}
-	if terms == was && purgeBelow == 0 {
-		return nil
-	}
-	e.TermsSince, was.Since = terms.Since, terms.Since
-	return func(ctx context.Context) (writes []clientv3.Op) {
-		if terms == was && purgeBelow == 0 {
-			e.Changes-- // No operator's change is the less right for this one.
-			return nil
-		}
-		if terms != was {
-			writes = append(writes, e.logged(ctx, "reinstate", "the withdrawal or dates of version %d, which a restore had undone", e.Version))
-		}
-		if terms != was && purgeBelow <= e.Version {
-			writes = append(writes, e.noteClosed())
-		}
-		if terms.From != was.From {
-			e.From = time.Unix(terms.From, 0).UTC()
-		}
-		if terms.Until != was.Until {
-			e.Until = time.Unix(terms.Until, 0).UTC()
-		}
-		if terms.Withdrawn {
-			e.State = originapi.Withdrawn
-		}
-		if purgeBelow > 0 {
-			writes = append(writes, e.logged(ctx, "reinstate", "the purge of versions before %d, which a restore had undone", purgeBelow))
-			writes = append(writes, e.forget(purgeBelow)...)
-		}
-		return writes
-	}
-}
-
-// wasPurgedUnseen reports whether an origin that had lost a version has purged its title, and this one has yet to hear so.
-// The version is then withdrawn and not deleted, since that purge may have been meant only for replaced ones.
-func (c *Library) wasPurgedUnseen(v TitleVersion, lost map[withheld.Key]withheld.Entry) bool {
+// concerned gives the titles that some lost entries may speak of, and the horizons among those that are news. With each
+// title come the IDs that its versions' entries give it, which differ from its own if the backup lacked the secret.
+func (c *Library) concerned(lost withheld.Lost) (titles map[string][]chunk.TrackID, horizons []withheld.Entry) {
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
-	through := func(id chunk.TrackID) uint32 { return lost[withheld.Key{Kind: withheld.Purge, Track: id}].Since.Era }
-	mark, kept := markOf(v.Name()), withheld.Marks(v.Name(), v.Tracks)[0]
-	return through(mark) > max(c.purgedThrough[mark], c.purgedThrough[kept], through(kept)) && v.row.Era <= through(mark)
+	titles = map[string][]chunk.TrackID{}
+	for _, e := range lost {
+		name, _, isKept := strings.Cut(c.manifests[c.manifestOfTrack[e.Track]], "\x00")
+		if isKept {
+			titles[name] = append(titles[name], e.Ref)
+		} else if name, exists := c.byID[e.Track]; exists {
+			titles[name] = append(titles[name], e.Track)
+		} else if e.Kind == withheld.Horizon && c.isNews(e) {
+			horizons = append(horizons, e)
+		}
+	}
+	if len(horizons) > 0 {
+		for id, name := range c.byID {
+			titles[name] = append(titles[name], id)
+		}
+	}
+	return titles, horizons
+}
+
+// merged gives an edit's terms with what some lost entries say of them under any of some IDs.
+func (e *Edit) merged(lost withheld.Lost, ids []chunk.TrackID, horizons []withheld.Entry) (terms withheld.Title, isNews bool) {
+	terms = e.terms
+	for _, terms.ID = range ids {
+		terms = terms.Merged(lost, e.stamp())
+	}
+	terms.ID = e.terms.ID
+	terms = terms.Bereft(lost, horizons)
+	return terms, e.State != originapi.Unknown && (terms.Stamps != e.terms.Stamps || terms.Withdrawn != e.terms.Withdrawn || len(terms.Editions) < len(e.terms.Editions))
+}
+
+// reinstate commits the entry with merged terms.
+func (e *Edit) reinstate(ctx context.Context, terms withheld.Title) error {
+	var writes []clientv3.Op
+	was := e.terms
+	e.setTerms(terms)
+	if terms.Withdrawn != was.Withdrawn || terms.From != was.From || terms.Until != was.Until {
+		writes = append(writes, e.logged(ctx, "reinstate", "the withdrawal or dates of version %d, which a restore had undone", e.Version))
+	}
+	isPurged := len(terms.Editions) < len(was.Editions)
+	if len(writes) == 0 && !isPurged && terms.Recall.Since != e.stamp() {
+		e.Changes-- // No operator's change is the less right for this one.
+	}
+	if len(terms.Editions) > 0 {
+		writes = append(writes, e.noteClosed())
+	}
+	if isPurged {
+		writes = append(writes, e.logged(ctx, "reinstate", "the purge of versions before %d, which a restore had undone", e.Version+1-uint64(len(terms.Editions))))
+		writes = append(writes, e.forget(nil)...)
+	}
+	return e.write(ctx, nil, writes...)
 }
 
 // keepPurges records the purges that the catalogue has no version for.
 func (w *Withheld) keepPurges(ctx context.Context, entries []withheld.Entry) error {
-	type group struct {
-		era   uint32
-		dates purgeDates
-	}
-	groups := map[group][]chunk.TrackID{}
+	groups := map[uint32][]chunk.TrackID{}
 	w.mirror.mu.RLock()
 	for _, e := range entries {
 		if e.Kind == withheld.Purge && w.library.purgedThrough[e.Track] < e.Since.Era {
-			g := group{e.Since.Era, purgeDates{From: e.From, Until: e.Until}}
-			groups[g] = append(groups[g], e.Track)
+			groups[e.Since.Era] = append(groups[e.Since.Era], e.Track)
 		}
 	}
 	w.mirror.mu.RUnlock()
 	_, latest := w.mirror.Present()
-	for g, tracks := range groups {
+	for era, tracks := range groups {
 		slices.Sort(tracks)
 		atOnce := tracksAtOnce
-		if g.era != withheld.Forever { // A title's marks belong in one revision.
+		if era != withheld.Forever { // A title's marks belong in one revision.
 			atOnce = len(tracks)
 		}
 		for some := range slices.Chunk(tracks, atOnce) {
-			name := fmt.Sprintf("%s-%d", purgeName(some[0]), g.era)
-			record := purgeRecord{Tracks: some, Era: g.era, At: latest.Unix(), Dates: g.dates}
+			name := fmt.Sprintf("%s-%d", rowName(some[0]), era)
+			record := purgeRecord{Tracks: some, Era: era, At: latest.Unix()}
 			err := w.mirror.writeAll(ctx, nil, []clientv3.Op{w.library.purges.put(name, record)})
 			if err != nil {
 				return err
@@ -216,39 +177,26 @@ func (w *Withheld) keepPurges(ctx context.Context, entries []withheld.Entry) err
 	return nil
 }
 
-// keepLostTerms records the terms that the catalogue has no version for. Another restore may bring that back.
-func (w *Withheld) keepLostTerms(ctx context.Context, entries []withheld.Entry) error {
-	var writes []clientv3.Op
-	w.mirror.mu.RLock()
-	for _, e := range entries {
-		name := purgeName(e.Track)
-		if e.Kind == withheld.Terms && !w.library.knowsTrack(e.Track) && w.lostTerms.rows[name].value.Since.Less(e.Since) {
-			writes = append(writes, w.lostTerms.put(name, e))
+// carry records the lost entries that no title or version in the catalogue stands for. Another restore may bring those back.
+func (w *Withheld) carry(ctx context.Context, lost withheld.Lost) error {
+	c := w.library
+	_, latest := w.mirror.Present()
+	return w.mirror.writeEach(ctx, func(yield func(clientv3.Cmp, clientv3.Op) bool) {
+		done := map[chunk.TrackID]bool{}
+		for _, e := range lost {
+			if e.Track == 0 || e.Kind == withheld.Purge || e.Kind > withheld.Horizon || done[e.Track] || c.speaksFor(e.Track) || !c.isNews(e) {
+				continue
+			}
+			row := carriedRow{Entries: []withheld.Entry{e}, At: latest.Unix()}
+			if e.Kind != withheld.Terms && e.Kind != withheld.Horizon {
+				row.Entries = c.withCarried(withheld.Title{ID: e.Track}).Merged(lost, withheld.Stamp{Era: w.mirror.now().Era}).Entries()
+			}
+			done[e.Track] = true
+			if !yield(c.carried.unchanged(rowName(e.Track)), c.carried.put(rowName(e.Track), row)) {
+				return
+			}
 		}
-	}
-	w.mirror.mu.RUnlock()
-	return w.mirror.writeAll(ctx, nil, writes)
-}
-
-// RecallDates gives a version that a restore had lost, and that is being published again, the dates which devices have
-// handed back for it, with its terms or with its purge. Dates that are given now stand, and so do those that the title has had since.
-func (w *Withheld) RecallDates(e *Edit, tracks []chunk.TrackID, given originapi.Licence) {
-	if len(tracks) == 0 {
-		return
-	}
-	w.mirror.mu.RLock()
-	defer w.mirror.mu.RUnlock()
-	lost := w.lostTerms.rows[purgeName(tracks[0])].value
-	terms, isNews := termsOf(w.library.title(e.Name)).Tightened(lost)
-	if dates, isPurged := w.library.purgedDates[tracks[0]]; isPurged && (terms.Since.Era < w.mirror.now().Era || e.State == originapi.Unknown) {
-		terms, isNews = terms.Within(dates.From, dates.Until), true
-	}
-	if isNews && given.From == nil && terms.From != 0 {
-		e.From = time.Unix(terms.From, 0).UTC()
-	}
-	if isNews && given.Until == nil && terms.Until != 0 {
-		e.Until = time.Unix(terms.Until, 0).UTC()
-	}
+	})
 }
 
 // AgeLimit gives the write that lists an operator's new limit, which is nil for none. It belongs in one transaction with the settings.

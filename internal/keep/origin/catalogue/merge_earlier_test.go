@@ -17,13 +17,9 @@ func TestTheFirstTakedownOfAnEarlierReleasesTitleIsMergedBack(t *testing.T) {
 	c.Library.titles.rows["film"] = row[originapi.Title]{value: originapi.Title{Name: "film", State: originapi.Live, Version: 1, Changes: 1}}
 	c.Library.versions.rows[versionName("film", 1)] = row[version]{value: version{Tracks: []chunk.TrackID{7}}}
 	withdrawal := c.Library.editOf("film")
-	withdrawal.State = originapi.Withdrawn
-	withdrawal.stampTerms()
-	lost := termsOf(withdrawal.Title)
-	lost.Track, lost.Since.Era = 7, trust.FirstEra
+	withdrawn := withdrawal.terms.Withdrew(withheld.Stamp{Era: trust.FirstEra, Count: int64(withdrawal.Changes)})
 
-	restored := c.Library.editOf("film")
-	writes := restored.merged(map[withheld.Key]withheld.Entry{lost.Key: lost})
-	require.NotNil(t, writes)
-	require.Equal(t, lost.Since, restored.TermsSince)
+	merged, isNews := c.Library.editOf("film").merged(withheld.LatestOf(withdrawn.Entries()), []chunk.TrackID{withdrawn.ID}, nil)
+	require.True(t, isNews)
+	require.Equal(t, withdrawn, merged)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -35,6 +36,8 @@ const (
 	retryPause = 20 * time.Millisecond
 	// maxOps is the most operations in a transaction: etcd's default limit, less a command's three guards, its receipt and the head.
 	maxOps = 123
+	// maxWriteBytes is below the 1.5 MB that etcd refuses.
+	maxWriteBytes = 1 << 20
 )
 
 // ErrRetry marks a failure that another attempt may not meet.
@@ -305,10 +308,9 @@ func (c *mirror) outcome(held bool, err error) error {
 
 // writeAll commits any number of ops, in as many transactions as they need.
 func (c *mirror) writeAll(ctx context.Context, conditions []clientv3.Cmp, ops []clientv3.Op) error {
-	const maxBytes = 1 << 20 // etcd refuses 1.5 MB
 	for len(ops) > 0 {
 		n, size := 1, len(ops[0].ValueBytes())
-		for ; n < min(len(ops), maxOps) && size+len(ops[n].ValueBytes()) < maxBytes; n++ {
+		for ; n < min(len(ops), maxOps) && size+len(ops[n].ValueBytes()) < maxWriteBytes; n++ {
 			size += len(ops[n].ValueBytes())
 		}
 		if err := c.Update(ctx, func() error { return c.write(ctx, conditions, ops[:n]...) }); err != nil {
@@ -317,6 +319,31 @@ func (c *mirror) writeAll(ctx context.Context, conditions []clientv3.Cmp, ops []
 		ops = ops[n:]
 	}
 	return nil
+}
+
+// writeEach commits the writes that due gives, each on its condition, until it gives none. It calls that with the lock held.
+func (c *mirror) writeEach(ctx context.Context, due iter.Seq2[clientv3.Cmp, clientv3.Op]) (err error) {
+	next := func() (conditions []clientv3.Cmp, ops []clientv3.Op) {
+		c.mu.RLock()
+		defer c.mu.RUnlock()
+		size := 0
+		for condition, op := range due {
+			if size += len(op.ValueBytes()); len(ops) == maxOps || len(ops) > 0 && size > maxWriteBytes {
+				break
+			}
+			conditions, ops = append(conditions, condition), append(ops, op)
+		}
+		return conditions, ops
+	}
+	for conditions, ops := next(); len(ops) > 0 && err == nil; {
+		err = c.Update(ctx, func() error {
+			if conditions, ops = next(); len(ops) == 0 {
+				return nil
+			}
+			return c.write(ctx, conditions, ops...)
+		})
+	}
+	return err
 }
 
 // now is later than the time of every row in the mirror. The caller holds the lock.

@@ -16,9 +16,13 @@ import (
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
-// KeptPurges is how many purges the list remembers, and so how far back a restore can go and undo none. That is twenty
-// nights of a city that replaces 1,500 titles in each, and takes under 1 MB on a device.
-const KeptPurges = 30_000
+const (
+	// KeptPurges is how many purges the list names: a week of a city that replaces 1,500 titles each night. A horizon
+	// stands for the rest.
+	KeptPurges = 10_000
+	// mostKept versions make a horizon that fits a record of etcd's, and a hand-back.
+	mostKept = 100_000
+)
 
 // A purgeRecord is committed with a purge.
 type purgeRecord struct {
@@ -28,20 +32,11 @@ type purgeRecord struct {
 	Era uint32
 	// At is in Unix seconds.
 	At int64
-	// The dates were the title's. They outlast its versions, so a restore must not lose them.
-	Dates purgeDates `cbor:",omitzero"`
-}
-
-// purgeDates are as in a withheld.Entry.
-type purgeDates struct {
-	_           struct{} `cbor:",toarray"`
-	From, Until int64
 }
 
 func (c *Library) indexPurge(_ string, record purgeRecord, present bool) {
 	for _, track := range record.Tracks {
 		setOrDelete(c.purgedThrough, track, max(c.purgedThrough[track], record.Era), present)
-		setOrDelete(c.purgedDates, track, record.Dates, present && record.Dates != purgeDates{})
 	}
 }
 
@@ -52,31 +47,43 @@ func (c *Library) IsPurged(first chunk.TrackID) bool {
 	return c.purgedThrough[first] == withheld.Forever
 }
 
-// knowsTrack reports one whose version is kept, or has been purged. It needs the lock.
-func (c *Library) knowsTrack(first chunk.TrackID) bool {
-	_, isKept := c.manifestOfTrack[first]
-	return isKept || c.purgedThrough[first] == withheld.Forever
-}
-
-// forget gives the writes that purge an edit's versions below one. With the current one goes the title.
-func (e *Edit) forget(below uint64) []clientv3.Op {
+// forget gives the writes that purge the versions which an edit's terms no longer have. With the current one go the
+// title, and some versions that a restore has lost.
+func (e *Edit) forget(lost []chunk.TrackID) []clientv3.Op {
 	c := e.catalogue
 	_, latest := c.mirror.Present()
-	terms := termsOf(e.Title)
-	record := purgeRecord{Era: withheld.Forever, At: latest.Unix(), Dates: purgeDates{From: terms.From, Until: terms.Until}}
+	below := e.Version + 1 - uint64(len(e.terms.Editions))
+	record := purgeRecord{Era: withheld.Forever, At: latest.Unix()}
 	for number := range below {
 		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})
 		record.Tracks = append(record.Tracks, tracks[:min(len(tracks), 1)]...)
 	}
 	prefix := c.versions.prefix
 	writes := []clientv3.Op{clientv3.OpDelete(prefix+versionName(e.Name, 0), clientv3.WithRange(prefix+versionName(e.Name, below))), c.stores.requestSweep(Titles)}
-	if len(record.Tracks) > 0 {
-		writes = append(writes, c.purges.put(purgeName(record.Tracks[0]), record))
-	}
 	if below > e.Version {
 		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes, From: e.From, Until: e.Until}
+		record.Tracks = append(record.Tracks, lost...)
+		writes = append(writes, c.carried.put(rowName(e.terms.ID), carriedRow{Entries: e.terms.Entries(), At: record.At}))
+	}
+	if len(record.Tracks) > 0 {
+		writes = append(writes, c.purges.put(rowName(record.Tracks[0]), record))
 	}
 	return writes
+}
+
+// lostVersions gives those of an edit's title that only the list has.
+func (e *Edit) lostVersions() (lost []chunk.TrackID) {
+	c := e.catalogue
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	for _, row := range c.carried.rows {
+		for _, terms := range row.value.Entries {
+			if terms.Kind == withheld.Terms && terms.Ref == e.terms.ID && !c.speaksFor(terms.Track) {
+				lost = append(lost, terms.Track)
+			}
+		}
+	}
+	return lost
 }
 
 // markLost gives the write that purges the versions which a restore may have lost. A mark confirms a guess at a name, so a
@@ -90,34 +97,77 @@ func (e *Edit) markLost() []clientv3.Op {
 	}
 	kept := c.Tracks(originapi.Title{Name: e.Name, Version: e.Purgeable()})
 	record := purgeRecord{Tracks: withheld.Marks(e.Name, kept), Era: era - 1, At: latest.Unix()}
-	return []clientv3.Op{c.purges.put(purgeName(markOf(e.Name)), record)}
+	return []clientv3.Op{c.purges.put(rowName(chunk.TrackID(withheld.MarkOf(e.Name))), record)}
 }
 
-func markOf(name string) chunk.TrackID { return chunk.TrackID(withheld.MarkOf(name)) }
+func rowName(id chunk.TrackID) string { return fmt.Sprintf("%016x", uint64(id)) }
 
-func purgeName(key chunk.TrackID) string { return fmt.Sprintf("%016x", uint64(key)) }
-
-// ForgetOldPurges deletes the oldest records while over so many tracks are listed, but none that a pass may have outlasted.
-func (c *Library) ForgetOldPurges(ctx context.Context, keep int) error {
-	var removals []clientv3.Op
-	earliest, _ := c.mirror.Present()
-	oldest := earliest.Add(-originapi.PurgeLife).Unix()
-	c.mirror.mu.RLock()
-	if excess := len(c.purgedThrough) - keep; excess > keep/100 {
-		var last int64
-		for _, record := range c.purges.rows {
-			last = max(last, record.revision)
+// ForgetOldPurges lets a horizon stand for the oldest while over so many tracks are listed, but for none that a pass may
+// have outlasted. What is carried from before the horizon goes too.
+func (w *Withheld) ForgetOldPurges(ctx context.Context, keep int) error {
+	c := w.library
+	if _, isDue := w.nextHorizon(keep); !isDue {
+		return nil
+	}
+	var horizon withheld.Entry
+	err := c.mirror.Update(ctx, func() error {
+		next, isDue := w.nextHorizon(keep)
+		if !isDue {
+			return nil
 		}
-		byAge := func(a, b string) int { return cmp.Compare(c.purges.rows[a].value.At, c.purges.rows[b].value.At) }
-		for _, name := range slices.SortedFunc(maps.Keys(c.purges.rows), byAge) {
-			// Whatever the clocks said, the last record stays, since the list's version may be its revision.
-			if record := c.purges.rows[name]; excess > 0 && record.value.At < oldest && record.revision < last {
-				removals, excess = append(removals, c.purges.remove(name)), excess-len(record.value.Tracks)
+		horizon = next.Entry
+		return c.mirror.write(ctx, []clientv3.Cmp{next.unchanged}, c.carried.put(rowName(horizon.Track), carriedRow{Entries: []withheld.Entry{horizon}}))
+	})
+	if err != nil {
+		return err
+	}
+	return c.mirror.writeEach(ctx, func(yield func(clientv3.Cmp, clientv3.Op) bool) {
+		for name, row := range c.purges.rows {
+			if row.value.At <= horizon.Until && row.revision <= horizon.Since.Count && !yield(c.purges.unchanged(name), c.purges.remove(name)) {
+				return
 			}
 		}
+		for name, row := range c.carried.rows {
+			if row.value.endsBy(horizon.Until) && row.revision <= horizon.Since.Count && !yield(c.carried.unchanged(name), c.carried.remove(name)) {
+				return
+			}
+		}
+	})
+}
+
+type nextHorizon struct {
+	withheld.Entry
+	unchanged clientv3.Cmp
+}
+
+// nextHorizon is due once it passes a tenth of keep, since every device is sent each whole.
+func (w *Withheld) nextHorizon(keep int) (next nextHorizon, isDue bool) {
+	c := w.library
+	earliest, _ := c.mirror.Present()
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	excess := len(c.purgedThrough) - keep
+	if excess <= keep/10 || len(c.versions.rows) > mostKept {
+		return next, false
 	}
-	c.mirror.mu.RUnlock()
-	return c.mirror.writeAll(ctx, nil, removals)
+	passed, until := 0, int64(0)
+	for _, row := range slices.SortedFunc(maps.Values(c.purges.rows), func(a, b row[purgeRecord]) int { return cmp.Compare(a.value.At, b.value.At) }) {
+		if passed < excess && row.value.At < earliest.Add(-originapi.PurgeLife).Unix() {
+			passed, until = passed+len(row.value.Tracks), row.value.At
+		}
+	}
+	if passed <= keep/10 {
+		return next, false
+	}
+	name := rowName(chunk.TrackID(w.version().Era))
+	for _, last := range c.carried.rows[name].value.Entries {
+		until = max(until, last.Until)
+	}
+	var kept []chunk.TrackID
+	for _, row := range c.versions.rows {
+		kept = append(kept, row.value.Tracks[:min(len(row.value.Tracks), 1)]...)
+	}
+	return nextHorizon{withheld.HorizonOf(w.version(), until, kept), c.carried.unchanged(name)}, true
 }
 
 // Lineage names the line of clusters to which the purges belong. It is never empty.

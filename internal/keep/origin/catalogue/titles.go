@@ -11,9 +11,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // version is kept for every version of a title until it is purged.
@@ -41,6 +43,7 @@ type Library struct {
 	versions   *table[version]
 	purges     *table[purgeRecord]
 	lineage    *table[string]
+	carried    *table[carriedRow]
 	tombstones tombstoneIndex
 	retitled   chan struct{} // closed when a title changes
 
@@ -50,17 +53,15 @@ type Library struct {
 	manifests       map[title.Hash]string // to its row of versions
 	// purgedThrough has the Era of each track in purges.
 	purgedThrough map[chunk.TrackID]uint32
-	// purgedDates has the Dates of those that have any.
-	purgedDates map[chunk.TrackID]purgeDates
-	// marked has the same titles as spellings, by their withheld.Mark.
-	marked map[chunk.TrackID][]string
+	// byID has the same titles as spellings, by their withheld.TitleID.
+	byID map[chunk.TrackID]string
 	// purged is when the mirror last lost a version, or else was made.
 	purged time.Time
 }
 
 func newLibrary(m *mirror, log *AuditLog, stores *Shelves) *Library {
 	c := &Library{
-		purgedThrough: map[chunk.TrackID]uint32{}, purgedDates: map[chunk.TrackID]purgeDates{}, marked: map[chunk.TrackID][]string{},
+		purgedThrough: map[chunk.TrackID]uint32{}, byID: map[chunk.TrackID]string{},
 		mirror: m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
 		spellings: map[string][]string{}, manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{},
 	}
@@ -73,7 +74,8 @@ func newLibrary(m *mirror, log *AuditLog, stores *Shelves) *Library {
 	})
 	c.versions.lost = func() { c.purged = time.Now() }
 	c.purges = mirrored(m, "purge", c.indexPurge)
-	c.lineage = mirrored[string](m, "lineage", nil)
+	c.lineage = mirrored(m, "lineage", c.indexLineage)
+	c.carried = mirrored[carriedRow](m, "carried", nil)
 	c.tombstones = newTombstoneIndex(m)
 	return c
 }
@@ -90,7 +92,7 @@ func (c *Library) indexTitle(name string, entry originapi.Title, present bool) {
 		names = append(names, name)
 	}
 	setOrDelete(c.spellings, spelling, names, len(names) > 0)
-	setOrDelete(c.marked, markOf(name), names, len(names) > 0)
+	setOrDelete(c.byID, c.idOf(name), name, present)
 }
 
 func (c *Library) keptManifests() []title.Hash {
@@ -199,6 +201,9 @@ type Edit struct {
 	originapi.Title
 	catalogue *Library
 	unchanged []clientv3.Cmp
+	// terms are what the list is to say of it, and given the dates that a publisher has named.
+	terms withheld.Title
+	given originapi.Licence
 }
 
 // Edit begins a change, within an Update. Its error is a 412 if another change came first.
@@ -218,12 +223,22 @@ func (c *Library) editOf(name string) *Edit {
 	if _, hasRow := c.titles.rows[entry.Name]; !hasRow { // It would have none again after a publish, a purge and a compaction.
 		edit.unchanged = append(edit.unchanged, c.tombstones.unchanged())
 	}
+	edit.setTerms(c.termsOf(entry))
+	if entry.State == originapi.Unknown {
+		edit.unchanged = append(edit.unchanged, c.carried.unchanged(rowName(edit.terms.ID)))
+	}
 	edit.Changes++
 	return edit
 }
 
+// SetDates takes those of a publish.
+func (e *Edit) SetDates(given originapi.Licence) error {
+	e.given = given
+	return given.ApplyTo(&e.Title)
+}
+
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
-	e.stampTerms()
+	e.Stamps = new(e.terms.Stamps)
 	return e.catalogue.mirror.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged...), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
 }
 
@@ -241,7 +256,11 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 	}
 	e.State = originapi.Live
 	now := e.earliestNow()
-	record := e.catalogue.versions.put(versionName(e.Name, e.Version), e.versionRow(e.Manifest, tracks, now))
+	row := e.versionRow(e.Manifest, tracks, now)
+	from, until := datesOf(e.Title)
+	e.terms = e.terms.Published(editionOf(row), withheld.Date{Unix: from, IsGiven: e.given.From != nil},
+		withheld.Date{Unix: until, IsGiven: e.given.Until != nil}, row.OpenSince == e.Version, e.stamp())
+	record := e.catalogue.versions.put(versionName(e.Name, e.Version), row)
 	writes := append(e.noteReplaced(now), record, e.logged(ctx, "publish", "version %d", e.Version))
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, writes...)
 }
@@ -271,14 +290,17 @@ func (e *Edit) Withdraw(ctx context.Context) error {
 	if e.State == originapi.Unknown {
 		return e.notFound()
 	}
-	e.State = originapi.Withdrawn
+	e.setTerms(e.terms.Withdrew(e.stamp()))
 	return e.write(ctx, nil, e.noteClosed(), e.logged(ctx, "withdraw", "version %d", e.Version))
 }
 
-// noteClosed gives the write that says until when the current version was open.
+// noteClosed gives the write that says until when the current version was open, and whether those before it are recalled.
 func (e *Edit) noteClosed() clientv3.Op {
 	closed := e.before()
 	closed.row.WasOpen = closed.LastOpen(e.earliestNow())
+	if editions := e.terms.Editions; len(editions) > 1 && editions[len(editions)-2].Recalled {
+		closed.row.OpenSince = e.Version
+	}
 	return e.catalogue.versions.put(versionName(e.Name, e.Version), closed.row)
 }
 
@@ -291,10 +313,15 @@ func (e *Edit) Purgeable() (below uint64) {
 }
 
 // Purge forgets every version but a live one, and has the nodes sweep. It also forgets a live one's former manifest
-// if that is lost, since no publish brings it back.
-func (e *Edit) Purge(ctx context.Context, isLost func(manifest title.Hash) bool) error {
-	if e.Version == 0 {
+// if that is lost, since no publish brings it back. A restore may have lost the whole title, which then can't be told
+// from a mistyped name unless the list has had it, or the operator says so.
+func (e *Edit) Purge(ctx context.Context, isUnrecorded bool, isLost func(manifest title.Hash) bool) error {
+	isRestored, lost := e.catalogue.mirror.Era() > trust.FirstEra, e.lostVersions()
+	switch isKnown := e.Version > 0 || len(lost) > 0 || e.terms.Stamps != (withheld.Stamps{}); {
+	case !isKnown && !isRestored:
 		return e.notFound()
+	case !isKnown && !isUnrecorded:
+		return wire.Errorf(http.StatusNotFound, "there is no title %q. If a restore has lost it, and its name is no secret, purge it with --unrecorded", e.Name)
 	}
 	e.catalogue.mirror.mu.RLock()
 	former, amended := e.catalogue.versions.rows[formerName(e.Name, e.Version)]
@@ -303,7 +330,9 @@ func (e *Edit) Purge(ctx context.Context, isLost func(manifest title.Hash) bool)
 	if e.State == originapi.Live && amended && isLost(former.value.Manifest) {
 		writes = append(writes, e.catalogue.versions.remove(formerName(e.Name, e.Version)))
 	}
-	return e.write(ctx, nil, append(writes, e.forget(e.Purgeable())...)...)
+	e.terms = e.terms.Purged(isRestored, e.stamp())
+	writes = append(writes, e.forget(lost)...)
+	return e.write(ctx, nil, writes...)
 }
 
 func (e *Edit) notFound() error {

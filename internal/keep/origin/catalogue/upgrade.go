@@ -13,7 +13,7 @@ import (
 func (c *Library) PurgedInEra(name string) bool {
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
-	lost, isRecorded := c.purges.rows[purgeName(chunk.TrackID(withheld.MarkOf(name)))]
+	lost, isRecorded := c.purges.rows[rowName(chunk.TrackID(withheld.MarkOf(name)))]
 	return isRecorded && lost.value.Era+1 == c.mirror.now().Era
 }
 

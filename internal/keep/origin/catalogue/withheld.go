@@ -2,7 +2,6 @@ package catalogue
 
 import (
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -21,8 +20,6 @@ type Withheld struct {
 
 	// ageLimit has one row, which is written with the tablets' settings.
 	ageLimit *table[withheld.Entry]
-	// lostTerms has those that devices handed back for versions which a restore has lost, by track.
-	lostTerms *table[withheld.Entry]
 	// closed has the era that is waiting for its access points, and completed the era in which each has handed back all.
 	closed, completed *table[uint32]
 	// merging holds at most one value. It keeps a fleet that hands back the same parts from spoiling each other's transactions.
@@ -38,8 +35,8 @@ type Withheld struct {
 func newWithheld(m *mirror, log *AuditLog, credentials *Credentials, library *Library) *Withheld {
 	w := &Withheld{
 		mirror: m, log: log, credentials: credentials, library: library,
-		ageLimit: mirrored[withheld.Entry](m, "agelimit", nil), lostTerms: mirrored[withheld.Entry](m, "lostterms", nil),
-		closed: mirrored[uint32](m, closedKind, nil), completed: mirrored[uint32](m, "completed", nil),
+		ageLimit: mirrored[withheld.Entry](m, "agelimit", nil),
+		closed:   mirrored[uint32](m, closedKind, nil), completed: mirrored[uint32](m, "completed", nil),
 		merging: make(chan struct{}, 1),
 	}
 	m.takers = append(m.takers, w.notice)
@@ -50,7 +47,7 @@ func (w *Withheld) notice(record *mvccpb.KeyValue, deleted bool) error {
 	key := string(record.Key)
 	name, isTitle := strings.CutPrefix(key, w.library.titles.prefix)
 	counts := isTitle && w.library.hasTerms(w.library.titles.rows[name].value)
-	for _, prefix := range []string{w.credentials.ended.prefix, w.library.purges.prefix, w.library.tombstones.batches.prefix, w.ageLimit.prefix, w.lostTerms.prefix} {
+	for _, prefix := range []string{w.credentials.ended.prefix, w.library.purges.prefix, w.library.tombstones.batches.prefix, w.ageLimit.prefix, w.library.carried.prefix} {
 		counts = counts || strings.HasPrefix(key, prefix)
 	}
 	isFounding := key == w.mirror.cluster.prefix+clusterName
@@ -61,42 +58,6 @@ func (w *Withheld) notice(record *mvccpb.KeyValue, deleted bool) error {
 		w.revision = max(w.revision, record.ModRevision)
 	}
 	return nil
-}
-
-// hasTerms is false for a title that was published once with no dates, and so can have lifted nothing. It needs the lock.
-func (c *Library) hasTerms(t originapi.Title) bool {
-	return t.Changes > 1 || !t.From.IsZero() || !t.Until.IsZero() || c.mirror.now().Era > trust.FirstEra
-}
-
-// termsOf gives a title's entry, with no track. Dates are rounded inwards.
-func termsOf(t originapi.Title) withheld.Entry {
-	terms := withheld.Entry{Key: withheld.Key{Kind: withheld.Terms}, Since: t.TermsSince, Withdrawn: t.State != originapi.Live}
-	if terms.Since == (withheld.Stamp{}) { // An earlier release wrote it.
-		terms.Since = withheld.Stamp{Era: trust.FirstEra, Count: int64(t.Changes)}
-	}
-	if !t.From.IsZero() {
-		terms.From = max(t.From.Add(time.Second-1).Unix(), 1)
-	}
-	if !t.Until.IsZero() {
-		terms.Until = max(t.Until.Unix(), 1)
-	}
-	return terms
-}
-
-// stampTerms notes when an edit's state or dates last changed. Any other change, such as a publisher's nightly run on a
-// restored origin, must not pass for a later word on them than the one that was lost.
-func (e *Edit) stampTerms() {
-	c := e.catalogue
-	c.mirror.mu.RLock()
-	defer c.mirror.mu.RUnlock()
-	before := c.title(e.Name)
-	switch {
-	case e.TermsSince != before.TermsSince: // A merge has set it.
-	case e.State != before.State || !e.From.Equal(before.From) || !e.Until.Equal(before.Until):
-		e.TermsSince = withheld.Stamp{Era: c.mirror.now().Era, Count: int64(e.Changes)}
-	default:
-		e.TermsSince = termsOf(before).Since
-	}
 }
 
 // Version gives the list's, as the mirror has it.
@@ -125,39 +86,25 @@ func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.V
 	}
 	for _, row := range w.library.purges.after(after) {
 		for _, track := range row.value.Tracks {
-			add(withheld.Purged(track, row.value.Era).Within(row.value.Dates.From, row.value.Dates.Until), row.revision)
+			add(withheld.Purged(track, row.value.Era), row.revision)
 		}
 	}
 	for _, row := range w.library.titles.after(after) {
-		for _, terms := range w.library.termsOfVersions(row.value) {
-			add(terms, row.revision)
+		if row.value.State != originapi.Unknown && w.library.hasTerms(row.value) {
+			for _, e := range w.library.termsOf(row.value).Entries() {
+				add(e, row.revision)
+			}
 		}
 	}
-	for _, row := range w.lostTerms.after(after) {
-		if !w.library.knowsTrack(row.value.Track) {
-			add(row.value, row.revision)
+	for _, row := range w.library.carried.after(after) {
+		for _, e := range row.value.Entries {
+			if !w.library.speaksFor(e.Track) {
+				add(e, row.revision)
+			}
 		}
 	}
 	for _, row := range w.ageLimit.after(after) {
 		add(row.value, row.revision)
 	}
 	return w.version(), entries
-}
-
-// termsOfVersions gives an entry for each version that is kept, since a backup may have any as the current one. One
-// that was replaced while its title was closed stays withdrawn. It needs the lock.
-func (c *Library) termsOfVersions(t originapi.Title) (entries []withheld.Entry) {
-	if !c.hasTerms(t) {
-		return nil
-	}
-	openSince := c.versions.rows[versionName(t.Name, t.Version)].value.OpenSince
-	for number := t.Version; ; number-- {
-		tracks := c.versions.rows[versionName(t.Name, number)].value.Tracks
-		if len(tracks) == 0 {
-			return entries
-		}
-		terms := termsOf(t)
-		terms.Track, terms.Withdrawn = tracks[0], terms.Withdrawn || number < openSince
-		entries = append(entries, terms)
-	}
 }
