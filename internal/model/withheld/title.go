@@ -173,10 +173,21 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 	if e, isNews := word(EndDate, &t.End); isNews && e.Until != 0 && (t.Until == 0 || e.Until < t.Until) {
 		t.Until = e.Until
 	}
-	for kind, ours := range map[Kind]*Word{Recall: &t.Recall, Cull: &t.Cull} {
-		e, isNews := word(kind, ours)
-		isRecalled := isNews && current.First != 0 && current.First != e.Ref && current.Era <= e.Since.Era
-		t.Withdrawn = t.Withdrawn || isRecalled && !hasHadLaterWord
+	recall := func(ours *Word, e Entry) {
+		if ours.Since.Less(e.Since) {
+			*ours = Word{Since: e.Since, Ref: e.Ref}
+			isRecalled := current.First != 0 && current.First != e.Ref && current.Era <= e.Since.Era
+			t.Withdrawn = t.Withdrawn || isRecalled && !hasHadLaterWord
+		}
+	}
+	recall(&t.Recall, lost[Key{Kind: Recall, Track: t.ID}])
+	recall(&t.Cull, lost[Key{Kind: Cull, Track: t.ID}])
+	for _, e := range t.Editions { // A version's entry has the stamp of its title's recall, and may come without that.
+		terms := lost[Key{Kind: Terms, Track: e.First}]
+		if terms.Ref = e.First; terms.Withdrawn {
+			terms.Ref = 0
+		}
+		recall(&t.Recall, terms)
 	}
 	if e, isNews := word(Withdrawal, &t.Withdrawal); isNews && e.Withdrawn {
 		if current.Era == now.Era && current.First != e.Ref { // Its publish would have lifted the withdrawal.

@@ -118,7 +118,7 @@ func (c *Library) concerned(lost withheld.Lost) (titles map[string][]chunk.Track
 // merged gives an edit's terms with what some lost entries say of them under any of some IDs.
 func (e *Edit) merged(lost withheld.Lost, ids []chunk.TrackID, horizons []withheld.Entry) (terms withheld.Title, isNews bool) {
 	terms = e.terms
-	for _, terms.ID = range ids {
+	for _, terms.ID = range slices.Backward(slices.Compact(slices.Sorted(slices.Values(ids)))) { // A purge gives 0, which comes last.
 		terms = terms.Merged(lost, e.stamp())
 	}
 	terms.ID = e.terms.ID
