@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -29,9 +30,14 @@ type Error struct {
 	Proof []byte `json:"proof,omitempty"`
 }
 
+// Revoked gives the refusal of a credential, with a proof as ProofIn gives it.
+func Revoked(message string, proof [][]byte) *Error {
+	return &Error{Status: http.StatusForbidden, Message: message, Proof: slices.Concat(proof...)}
+}
+
 // ProofIn gives the Proof of a refusal, as a list of no parts or one.
 func ProofIn(err error) [][]byte {
-	if failure, ok := errors.AsType[*Error](err); ok && failure.Proof != nil {
+	if failure, ok := errors.AsType[*Error](err); ok && len(failure.Proof) > 0 {
 		return [][]byte{failure.Proof}
 	}
 	return nil

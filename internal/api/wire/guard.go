@@ -20,8 +20,8 @@ type Guard struct {
 	// Refresh, if set, brings Revocations up to date. It is called before a credential is refused
 	// as revoked, since one that another node has only just issued looks the same.
 	Refresh func(context.Context) error
-	// Proof, if set, gives that of an Error for a device.
-	Proof func(trust.Identity) []byte
+	// Proof, if set, gives what Revoked takes, for a device.
+	Proof func(trust.Identity) [][]byte
 }
 
 // Caller gives the identity of a caller that has one of the roles. Otherwise its error is a 401 or a 403.
@@ -40,11 +40,11 @@ func (g *Guard) Caller(r *http.Request, roles ...trust.Role) (trust.Identity, er
 	case g.Revocations.Unknown.Load() && id.Role != trust.RoleOrigin:
 		return id, Errorf(http.StatusServiceUnavailable, "no credential can be checked: the saved revocations are damaged or incomplete, and the origin's have not yet come")
 	case g.Revocations.Revoked(id):
-		refusal := &Error{Status: http.StatusForbidden, Message: "the credential of " + id.Subject() + " is revoked"}
+		var proof [][]byte
 		if g.Proof != nil && !id.Role.IsStaff() {
-			refusal.Proof = g.Proof(id)
+			proof = g.Proof(id)
 		}
-		return id, refusal
+		return id, Revoked("the credential of "+id.Subject()+" is revoked", proof)
 	case !slices.Contains(roles, id.Role):
 		return id, Errorf(http.StatusForbidden, "%s may not do this: it needs a role of %v", id.Subject(), roles)
 	}

@@ -263,20 +263,10 @@ func (h *Holder) RevokesAfter(id trust.Identity, known withheld.Version) bool {
 }
 
 // EntryOf gives the signed part with the entry of a credential's subject, whether or not that ends it. It is nil if there is none.
-func (h *Holder) EntryOf(id trust.Identity) originapi.Parts {
+func (h *Holder) EntryOf(id trust.Identity) [][]byte {
 	part := read(h, func(l *withheld.List) *withheld.Part { return l.Proof(id.Subject()) })
 	if part == nil || part.Signed == nil {
 		return nil
 	}
-	return originapi.Parts{part.Signed}
-}
-
-// Proof gives the signed part that ends a credential, for its refusal. It is nil if there is none.
-func (h *Holder) Proof(id trust.Identity) []byte {
-	return read(h, func(l *withheld.List) []byte {
-		if !l.Revokes(id.Subject(), id.Serial, withheld.Version{}) {
-			return nil
-		}
-		return l.Proof(id.Subject()).Signed
-	})
+	return [][]byte{part.Signed}
 }

@@ -406,9 +406,23 @@ func TestARefusalsProofIsEnoughForATabletWithNoList(t *testing.T) {
 	t.Parallel()
 	b, stolen := newBench(t), trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
 	b.take(b.sign(0, b.at(1, 5), ""), b.sign(5, b.at(1, 6), "2", "stolen"))
-	require.Nil(t, b.Proof(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "2"}))
+	require.Nil(t, b.EntryOf(trust.Identity{Role: trust.RoleAP, Name: "sound"}))
 	tablet := Open(Config{Bundle: b.authority.Bundle})
-	require.NoError(t, tablet.Hear(wire.ProofIn(&wire.Error{Proof: b.Proof(stolen)})))
+	require.NoError(t, tablet.Hear(wire.ProofIn(wire.Revoked("it is revoked", b.EntryOf(stolen)))))
 	require.NoError(t, tablet.Take(b.sign(0, b.at(1, 5), "")))
 	require.True(t, tablet.Revokes(stolen), "an access point that has not heard lifts nothing")
+}
+
+func TestAnExtractOutlastsWholeListsAndRestartsUntilALaterEntry(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.take(b.sign(0, b.at(1, 5), ""))
+	entry := withheld.Entry{Key: withheld.Key{Kind: withheld.Credential, Subject: "ap/stolen"}, Revision: 3}
+	b.take(SignExtract(b.authority, b.at(1, 5), entry))
+	b.take(b.sign(0, b.at(1, 9), ""))
+	b.restart()
+	require.True(t, b.refuses("stolen", "1"))
+	require.Equal(t, b.at(1, 9), b.Version())
+	b.take(b.sign(9, b.at(1, 10), "1", "stolen"), SignExtract(b.authority, b.at(1, 5), entry))
+	require.False(t, b.refuses("stolen", "1"))
 }

@@ -15,9 +15,18 @@ func keysOf(bundle *trust.Bundle) withheld.Keys {
 // Sign gives the run of the entries that changed after a revision. It takes over the slice.
 func Sign(authority *trust.Authority, after int64, to withheld.Version, entries []withheld.Entry) (signed originapi.Parts) {
 	for _, part := range withheld.Run(after, to, entries, keysOf(authority.Bundle)) {
-		signed = append(signed, encode(authority.Sign(trust.DomainWithheld, encode(part))))
+		signed = append(signed, sign(authority, part))
 	}
 	return signed
+}
+
+// SignExtract gives a withheld.Extract.
+func SignExtract(authority *trust.Authority, of withheld.Version, e withheld.Entry) originapi.Parts {
+	return originapi.Parts{sign(authority, withheld.Extract(of, e, keysOf(authority.Bundle)))}
+}
+
+func sign(authority *trust.Authority, part *withheld.Part) []byte {
+	return encode(authority.Sign(trust.DomainWithheld, encode(part)))
 }
 
 // Verify gives what some parts say, if a key that is not retired has signed each.

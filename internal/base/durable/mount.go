@@ -102,7 +102,16 @@ func (p *Pin) leaveNote() {
 // Watch returns ErrRemounted once another device is mounted in the disk's place or over the folder, or nil when ctx ends.
 // It may hang with the disk, so nothing should wait for it.
 func (p *Pin) Watch(ctx context.Context) error {
+	var seen *uint64
 	for wasGone := false; pause.For(ctx, watchEvery); {
+		// No disk comes or goes unless the folder goes, or is on another device.
+		now, err := deviceOf(p.dir)
+		if err == nil && seen != nil && now == *seen {
+			continue
+		}
+		if seen = nil; err == nil {
+			seen = &now
+		}
 		if p.isCovered() {
 			return fmt.Errorf("%s: %w", p.dir, ErrRemounted)
 		}

@@ -208,6 +208,9 @@ func (f folder) fill(ctx context.Context, client *originapi.Client, o Options, a
 			return copied, lost, err
 		}
 		lost.refusal = reader.refusal()
+		if reader.areManyRefused() && len(lost.chunks) == len(answer.Manifests) {
+			return copied, lost, fmt.Errorf("no title could be copied whole, so the latest snapshot stays: %w", reader.cause)
+		}
 	}
 }
 

@@ -19,8 +19,8 @@ import (
 const (
 	defaultPatience = 20 * time.Second
 	askAgainAfter   = time.Second
-	// mostRefused bounds the objects that a run goes on without, though they are not lost. More would make a hollow snapshot the latest.
-	mostRefused = 64
+	// After manyRefused objects, a refusal is known to last, and a run no longer waits it out.
+	manyRefused = 64
 )
 
 var errGivenUp = errors.New("the origin goes on failing to read it")
@@ -81,7 +81,7 @@ func (r *originReader) await(ctx context.Context, hash title.Hash, read func() (
 		case isLost:
 		case wire.Status(err) != http.StatusInternalServerError, isLate && outage != nil:
 			return nil, err
-		case isLate:
+		case isLate, outage == nil && r.areManyRefused():
 			return nil, r.giveUpRefused(hash, err)
 		}
 	}
@@ -94,13 +94,16 @@ func (r *originReader) giveUp(hashes []title.Hash) {
 	}
 }
 
-// giveUpRefused gives errGivenUp, unless too many objects have been refused.
+func (r *originReader) areManyRefused() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.refused) > manyRefused
+}
+
+// giveUpRefused gives errGivenUp.
 func (r *originReader) giveUpRefused(hash title.Hash, cause error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.refused) >= mostRefused {
-		return fmt.Errorf("the origin can't read it, nor %d other objects: %w", len(r.refused), cause)
-	}
 	r.refused[hash], r.cause = true, cause
 	r.givenUp.Store(hash, true)
 	return errGivenUp

@@ -133,3 +133,25 @@ func TestABucketThatRefusesAllLeavesNoHollowSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestManyRefusedObjectsKeepNoSoundTitleOutOfABackup(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := onBucket(t, 1)
+	c.Configs[0].PackPause = time.Hour
+	c.StartAll()
+	draft, film := origintest.Draft("film", 1, 70, 100)
+	c.Publish(draft, film)
+	publish(c, "other", 2)
+	c.AwaitHealed()
+	var refused []string
+	for _, object := range film {
+		refused = append(refused, slices.DeleteFunc(bucket.Keys(""), func(key string) bool { return !strings.Contains(key, object.Hash.String()) })...)
+	}
+	refuseReadsOf(doors[0], refused...)
+	saved := t.TempDir()
+	_, err := impatient.Save(t.Context(), c.Operator, c.Authority.Bundle, saved)
+	require.ErrorIs(t, err, backup.ErrIncomplete)
+	_, err = origin.Restore(t.Context(), saved, origin.Storage{Dir: t.TempDir()}, c.Authority.Bundle)
+	require.ErrorContains(t, err, `70 chunks of "film"`)
+	require.NotContains(t, err.Error(), "other")
+}

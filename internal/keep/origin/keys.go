@@ -44,12 +44,12 @@ func (c *credentialIssuer) renew(r *http.Request, certificate []byte) ([]byte, e
 		return renewed, err
 	}
 	// Once its authority is retired, a revoked tablet is a stranger on every other route.
-	refusal := &wire.Error{Status: http.StatusForbidden, Message: err.Error()}
+	var proof [][]byte
 	cert, unreadable := x509.ParseCertificate(certificate)
 	if unreadable == nil && trust.Holder(cert).Role == trust.RoleTablet && c.config.Authority.Bundle.WithRetired().Accepts(cert) {
-		refusal.Proof = c.withheld.proof(trust.Holder(cert).Identity)
+		proof = c.withheld.proof(trust.Holder(cert).Identity)
 	}
-	return nil, refusal
+	return nil, wire.Revoked(err.Error(), proof)
 }
 
 // Holders implements Services.

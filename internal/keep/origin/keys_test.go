@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
@@ -95,6 +96,22 @@ func TestARestoreThatIsFirstStartedWithOldKeysRenewsNoRevokedTablet(t *testing.T
 	w.start()
 	w.catchUp(w.aps[0])
 	w.try(w.issued[0])
+}
+
+func TestATabletThatWasOffUntilItsEntryLeftTheListHearsThatItIsRevoked(t *testing.T) {
+	t.Parallel()
+	w := newCredentialWorld(t, 0)
+	subject := originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}
+	w.enrol(subject)
+	stolen := w.issued[0]
+	w.revoke(subject)
+	for w.listed()[stolen.Subject()] {
+		w.rotate()
+	}
+	tablet := withhold.Open(withhold.Config{Bundle: w.Authority.Bundle})
+	require.NoError(t, tablet.CatchUp(t.Context(), w.Operator))
+	require.NoError(t, tablet.Hear(wire.ProofIn(w.request(stolen))))
+	require.True(t, tablet.Revokes(stolen.Identity))
 }
 
 func TestANodeWithNoKeysOnRecordRefusesThoseThatDidNotSealItsRevocations(t *testing.T) {

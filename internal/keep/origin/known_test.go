@@ -3,14 +3,11 @@
 package origin_test
 
 import (
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,7 +23,6 @@ import (
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
-	"velmora.example/roadside.git/internal/model/duty"
 )
 
 // happens reports whether something comes true within a span that is longer than an election.
@@ -211,36 +207,6 @@ func TestKnownIssueACallBetweenNodesWaitsOnAForgottenConnection(t *testing.T) {
 	known.Bug(t, !isKept(caller), "a connection is kept whose bytes nobody has acknowledged for 6 s")
 }
 
-// A site that has the chunk under a later version's track knows it only by its hash.
-func TestKnownIssueALostChunkOfALostTrackIsNotListedByItsHash(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	lost := publish(c, "film", 1)[0].Hash
-	stopAndLose(t, c, "titles", lost)
-	c.StartAll()
-	list := lossesWithoutTracks(t, c).List()
-	known.Bug(t, list.ID == duty.LossesUnknown || slices.Contains(list.Marks, duty.MarkOf(lost)), "sites may delete the lost chunk")
-}
-
-func TestKnownIssueManyRefusedObjectsStopAllBackups(t *testing.T) {
-	t.Parallel()
-	c, bucket, doors := onBucket(t, 1)
-	c.Configs[0].PackPause = time.Hour
-	c.StartAll()
-	draft, film := origintest.Draft("film", 1, 70, 100)
-	c.Publish(draft, film)
-	publish(c, "other", 2)
-	c.AwaitHealed()
-	var refused []string
-	for _, object := range film {
-		refused = append(refused, slices.DeleteFunc(bucket.Keys(""), func(key string) bool { return !strings.Contains(key, object.Hash.String()) })...)
-	}
-	refuseReadsOf(doors[0], refused...)
-	_, err := impatient.Save(t.Context(), c.Operator, c.Authority.Bundle, t.TempDir())
-	require.Error(t, err)
-	known.Bug(t, errors.Is(err, backup.ErrIncomplete), "the sound title is in no snapshot: %v", err)
-}
-
 func TestKnownIssueARestoreThatIsNotMarkedAsATrialStopsTheRealOrigin(t *testing.T) {
 	t.Parallel()
 	c, saved := origintest.Start(t, 1, nil), t.TempDir()
@@ -261,4 +227,3 @@ func TestKnownIssueARestoreThatIsNotMarkedAsATrialStopsTheRealOrigin(t *testing.
 	}
 	known.Bug(t, err == nil, "%v", err)
 }
-

@@ -51,8 +51,11 @@ func (m *maintainer) mendFromCity(ctx context.Context) {
 	}
 	round, cancel := context.WithTimeout(ctx, cityWait)
 	defer cancel()
+	isClosed := m.catalogue.Withheld.IsClosed() // The lost versions of an unchecked one have yet to be handed back.
 	lost, unchecked := m.lostChunks(round)
-	m.hooks.setLosses(lost, unchecked)
+	if len(unchecked) == 0 || !isClosed {
+		m.hooks.setLosses(lost, unchecked)
+	}
 	if len(lost) == 0 || time.Since(m.cityFailedAt) < cityRest {
 		return
 	}
@@ -85,6 +88,7 @@ func (m *maintainer) askCity(ctx, round context.Context, lost []lostChunk) (mend
 
 // lostChunks finds what the last heal lacked in the tracks of the titles that are not whole, and the tracks that it may
 // have failed to check. One that no node can read is among those, since mending its manifest may show lost chunks.
+// So are those of its title that a restore has lost, under which sites may hold the same bytes.
 func (m *maintainer) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked []chunk.TrackID) {
 	short := m.lacks()
 	if short.objects() == 0 {
@@ -96,6 +100,9 @@ func (m *maintainer) lostChunks(ctx context.Context) (chunks []lostChunk, unchec
 		if err != nil || short.unstored > 0 || short.lost[root] && !lostEverywhere[root] {
 			version, _ := m.catalogue.Library.VersionOf(root) // One that has been purged has no tracks.
 			unchecked = append(unchecked, version.Tracks...)
+			for _, later := range m.catalogue.Library.LostVersions(version.Name()) {
+				unchecked = append(append(unchecked, later.Track), later.Kept...)
+			}
 		}
 		for _, track := range tracks {
 			for i, c := range track.Chunks {

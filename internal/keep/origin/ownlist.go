@@ -62,11 +62,11 @@ func (l *ownList) revokes(id trust.Identity) bool {
 	return l.Revokes(id) && (source == nil || l.RevokesAfter(id, source.catalogue.Withheld.Version()))
 }
 
-func (l *ownList) proof(id trust.Identity) []byte {
+func (l *ownList) proof(id trust.Identity) [][]byte {
 	if source := l.source.Load(); source != nil {
 		return source.proof(id)
 	}
-	return l.Proof(id)
+	return l.EntryOf(id)
 }
 
 // run saves, and follows the other nodes, until ctx ends.

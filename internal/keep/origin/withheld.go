@@ -3,7 +3,6 @@ package origin
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -125,18 +124,16 @@ func (w *Withheld) checkOpen() error {
 	return nil
 }
 
-// proof gives the signed entry that ends a credential, if the list has one. The node's own copy may be a moment behind.
-func (w *Withheld) proof(id trust.Identity) []byte {
-	if proof := w.held.Proof(id); proof != nil {
-		return proof
+// proof gives the signed entry that ends a credential, if there is one. The node's own copy may be a moment behind, and
+// the list drops a tablet's entry after some rotations.
+func (w *Withheld) proof(id trust.Identity) [][]byte {
+	if w.held.Revokes(id) {
+		return w.held.EntryOf(id)
 	}
-	parts, _ := withhold.Verify(w.authority.Bundle, w.mirroredAfter(w.held.Version()).parts) // They are its own.
-	for _, part := range parts {
-		if slices.ContainsFunc(part.Entries, func(e withheld.Entry) bool { return e.Subject == id.Subject() }) {
-			return part.Signed
-		}
+	if of, entry, isEnded := w.catalogue.Withheld.Revocation(id); isEnded {
+		return withhold.SignExtract(w.authority, of, entry)
 	}
-	return w.held.Proof(id)
+	return nil
 }
 
 // announce closes the channel of Changed at each, until ctx ends.

@@ -121,7 +121,8 @@ type Entry struct {
 	// Age is nil for no limit.
 	Age *int          `cbor:"10,keyasint,omitempty"`
 	Ref chunk.TrackID `cbor:"11,keyasint,omitempty"`
-	// Kept is sorted.
+	// Kept is a horizon's versions, in order. Terms have all of their version's tracks here while an earlier version is kept:
+	// a restore may bring back only that one, whose chunks the sites then hold under these.
 	Kept []chunk.TrackID `cbor:"12,keyasint,omitempty"`
 }
 

@@ -100,7 +100,7 @@ func (l *List) Consider(parts []*Part, keys Keys) (c Change, err error) {
 		c.Parts, c.Whole, c.oldest = slices.Clone(runs), true, overruledBelow(runs, keys)
 		parts = parts[len(runs):]
 	} else {
-		parts = slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return has != Version{} && !has.Less(p.To) })
+		parts = slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return has != Version{} && !has.Less(p.To) && !p.IsExtract })
 		if len(parts) > 0 && len(l.chain) > 0 && parts[0].follows(has) {
 			c.Parts = slices.Clone(runsOf(parts))
 			parts = parts[len(c.Parts):]
@@ -185,7 +185,7 @@ func (l *List) begin(whole Version, oldest int) {
 	chain := l.chain
 	l.chain, l.oldest, l.latest = nil, 0, nil
 	maps.DeleteFunc(l.entries, func(_ slot, h held) bool {
-		isSpokenFor := h.part.To.Era == whole.Era && h.Revision <= whole.Revision
+		isSpokenFor := h.part.To.Era == whole.Era && h.Revision <= whole.Revision && !h.part.IsExtract
 		return isSpokenFor || h.part.isRetired(oldest)
 	})
 	for _, p := range chain {
@@ -282,10 +282,10 @@ func (l *List) Owed(keys Keys) []*Part {
 	return owed
 }
 
-// Parts gives all from which the list can be made again, in three offers: what a restore undid, the chain, and what is later.
+// Parts gives all from which the list can be made again, in three offers: what a restore undid and the extracts, the chain, and what is later.
 func (l *List) Parts() (earlier, chain, later []*Part) {
 	has := l.Version()
-	earlier = l.partsOf(func(p *Part) bool { return p.To.Era < has.Era || p.Signed == nil })
+	earlier = l.partsOf(func(p *Part) bool { return p.To.Era < has.Era || p.Signed == nil || p.IsExtract })
 	return earlier, l.chain, l.partsOf(func(p *Part) bool { return p.Signed != nil && has.Less(p.To) })
 }
 

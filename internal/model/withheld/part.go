@@ -20,6 +20,9 @@ type Part struct {
 	Entries []Entry `cbor:"4,keyasint,omitempty"`
 	// Oldest is the Keys.Oldest of the node that signed it.
 	Oldest int `cbor:"5,keyasint,omitempty"`
+	// IsExtract marks a part of no run, with one revocation that the whole list may have dropped. Only a later entry or the
+	// retirement of its key ends it. No later one leaves the list before that.
+	IsExtract bool `cbor:"6,keyasint,omitempty"`
 
 	// Signer is the generation of the key that signed it, and Signed the part as it travels. Whoever checks the signature
 	// sets both. They are zero for what a device has on its own word.
@@ -60,6 +63,11 @@ func Run(after int64, to Version, entries []Entry, keys Keys) (run []*Part) {
 		p.End, p.To.Revision = to.Revision, entries[n-1].Revision
 		after, entries = p.To.Revision, entries[n:]
 	}
+}
+
+// Extract gives the part that proves one revocation to a device at any version.
+func Extract(of Version, e Entry, keys Keys) *Part {
+	return &Part{From: of.Revision, To: of, Entries: []Entry{e}, Oldest: keys.Oldest, IsExtract: true}
 }
 
 func (p *Part) isRetired(oldest int) bool { return p.Signed != nil && p.Signer < oldest }

@@ -30,7 +30,8 @@ type Title struct {
 
 // An Edition is one version of a title.
 type Edition struct {
-	First chunk.TrackID
+	First  chunk.TrackID
+	Tracks []chunk.TrackID
 	// Era is that of its first publish, and Dated the time of its last, in Unix seconds.
 	Era   uint32
 	Dated int64
@@ -67,8 +68,11 @@ func (t Title) current() (e Edition) {
 
 // Entries gives those that list the title.
 func (t Title) Entries() (entries []Entry) {
-	for _, e := range t.Editions {
+	for i, e := range t.Editions {
 		entries = append(entries, Entry{Key: Key{Kind: Terms, Track: e.First}, Since: t.Recall.Since, Ref: t.ID, Withdrawn: t.Withdrawn || e.Recalled})
+		if i > 0 {
+			entries[i].Kept = e.Tracks
+		}
 	}
 	add := func(kind Kind, word Word, e Entry) {
 		if word.Since != (Stamp{}) {

@@ -95,7 +95,7 @@ func (d *Daemon) openFolder() error {
 	d.list = withhold.Open(withhold.Config{
 		Dir: d.cfg.Dir, Bundle: d.cfg.Credential.Bundle, Credential: d.cfg.Credential.Serial, InForce: &d.guard.Revocations, Log: d.log,
 	})
-	d.guard.Proof = d.list.Proof
+	d.guard.Proof = d.list.EntryOf
 	return nil
 }
 

@@ -59,6 +59,22 @@ func TestASiteThatIsCutOffHearsFromTabletsWhatIsWithheld(t *testing.T) {
 	})
 }
 
+func TestAWelcomeSaysWhetherTheSiteIsCutOff(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := filledAhead(o)
+		isCutOff := func() bool {
+			welcome, _ := s.visit(1, nil).look(f)
+			return welcome.CutOff
+		}
+		require.False(t, isCutOff())
+		o.refusal.Store(http.StatusServiceUnavailable)
+		eventually(t, isCutOff)
+		o.refusal.Store(0)
+		time.Sleep(patience)
+		require.False(t, isCutOff())
+	})
+}
+
 func TestASiteWithNoListAsksATabletForIt(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		s, has := o.site(0), withhold.Open(withhold.Config{Bundle: o.authority.Bundle})

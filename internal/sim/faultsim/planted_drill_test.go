@@ -27,8 +27,9 @@ var daemonBugs = []planted{
 		"sr.metrics.verdict(verdict, began)", "time.Sleep(500 * time.Millisecond)", "a prompt no",
 	},
 	{
-		"withdrawing a title purges it", "keep/origin/remove.go",
-		"return edit.Withdraw(r.Context())", "edit.State = originapi.Withdrawn; return edit.Purge(r.Context(), false, func(title.Hash) bool { return false })", "nothing lost",
+		"withdrawing a title purges it", "keep/origin/catalogue/titles.go",
+		`return e.write(ctx, nil, e.noteClosed(), e.logged(ctx, "withdraw", "version %d", e.Version))`,
+		"return e.Purge(ctx, false, func(title.Hash) bool { return false })", "nothing lost",
 	},
 }
 

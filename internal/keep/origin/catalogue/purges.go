@@ -49,7 +49,7 @@ func (c *Library) IsPurged(first chunk.TrackID) bool {
 
 // forget gives the writes that purge the versions which an edit's terms no longer have. With the current one go the
 // title, and some versions that a restore has lost.
-func (e *Edit) forget(lost []chunk.TrackID) []clientv3.Op {
+func (e *Edit) forget(lost []withheld.Entry) []clientv3.Op {
 	c := e.catalogue
 	_, latest := c.mirror.Present()
 	below := e.Version + 1 - uint64(len(e.terms.Editions))
@@ -62,7 +62,9 @@ func (e *Edit) forget(lost []chunk.TrackID) []clientv3.Op {
 	writes := []clientv3.Op{clientv3.OpDelete(prefix+versionName(e.Name, 0), clientv3.WithRange(prefix+versionName(e.Name, below))), c.stores.requestSweep(Titles)}
 	if below > e.Version {
 		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes, From: e.From, Until: e.Until}
-		record.Tracks = append(record.Tracks, lost...)
+		for _, terms := range lost {
+			record.Tracks = append(record.Tracks, terms.Track)
+		}
 		writes = append(writes, c.carried.put(rowName(e.terms.ID), carriedRow{Entries: e.terms.Entries(), At: record.At}))
 	}
 	if len(record.Tracks) > 0 {
@@ -71,15 +73,18 @@ func (e *Edit) forget(lost []chunk.TrackID) []clientv3.Op {
 	return writes
 }
 
-// lostVersions gives those of an edit's title that only the list has.
-func (e *Edit) lostVersions() (lost []chunk.TrackID) {
-	c := e.catalogue
+// LostVersions gives the entries of a title's versions that only the list has.
+func (c *Library) LostVersions(name string) (lost []withheld.Entry) {
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
+	if c.mirror.now().Era == trust.FirstEra {
+		return nil
+	}
+	id := c.idOf(name)
 	for _, row := range c.carried.rows {
 		for _, terms := range row.value.Entries {
-			if terms.Kind == withheld.Terms && terms.Ref == e.terms.ID && !c.speaksFor(terms.Track) {
-				lost = append(lost, terms.Track)
+			if terms.Kind == withheld.Terms && terms.Ref == id && !c.speaksFor(terms.Track) {
+				lost = append(lost, terms)
 			}
 		}
 	}

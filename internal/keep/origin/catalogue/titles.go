@@ -316,7 +316,7 @@ func (e *Edit) Purgeable() (below uint64) {
 // if that is lost, since no publish brings it back. A restore may have lost the whole title, which then can't be told
 // from a mistyped name unless the list has had it, or the operator says so.
 func (e *Edit) Purge(ctx context.Context, isUnrecorded bool, isLost func(manifest title.Hash) bool) error {
-	isRestored, lost := e.catalogue.mirror.Era() > trust.FirstEra, e.lostVersions()
+	isRestored, lost := e.catalogue.mirror.Era() > trust.FirstEra, e.catalogue.LostVersions(e.Name)
 	switch isKnown := e.Version > 0 || len(lost) > 0 || e.terms.Stamps != (withheld.Stamps{}); {
 	case !isKnown && !isRestored:
 		return e.notFound()

@@ -108,3 +108,12 @@ func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.V
 	}
 	return w.version(), entries
 }
+
+// Revocation gives the entry that ends a credential, whether or not the list still has it.
+func (w *Withheld) Revocation(id trust.Identity) (of withheld.Version, e withheld.Entry, isEnded bool) {
+	w.mirror.mu.RLock()
+	defer w.mirror.mu.RUnlock()
+	e = w.credentials.credentialEntry(id.Subject())
+	e.Revision = w.credentials.ended.rows[id.Subject()].revision
+	return w.version(), e, e.Revision > 0 && e.Serial != id.Serial
+}
