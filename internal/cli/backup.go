@@ -121,7 +121,7 @@ func salvageCommand() *cobra.Command {
 const highestEra = 4_200_000_000
 
 // refound makes cmd one that prepares a new era. prepare says what to do next.
-func refound(cmd *cobra.Command, prepare func(origin.Refounding, []string) (string, error)) *cobra.Command {
+func refound(cmd *cobra.Command, prepare func(origin.Refounding, []string) (string, error)) {
 	var f storageFlags
 	f.add(cmd)
 	var r origin.Refounding
@@ -143,5 +143,4 @@ func refound(cmd *cobra.Command, prepare func(origin.Refounding, []string) (stri
 		}
 		return err
 	}
-	return cmd
 }
