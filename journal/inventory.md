@@ -60,6 +60,17 @@ A report names 128 copies, so five sites gave about 22 chunks a second while the
 Sites of aa21c153 are still told the losses by ID, with `duty.Print`s, and report `Kept`. That can go with the next release. Until it is upgraded, such a site has the old limits.
 A new site saves "losses unknown" in the old field, so that aa21c153 deletes nothing at its start if it is put back. An origin of aa21c153 tells a new site nothing, which is one reason why origin nodes are upgraded first. In a trial with the order reversed, the new sites kept all their copies, and mending stood still.
 
+## A title that no node can read
+
+If no node can read a title's tracks, nobody knows its hashes, and the sites may hold its bytes only under a later version that the restore has lost. They deleted those.
+The list of what is withheld now gives a later version's tracks, for as long as an earlier one is kept. So the restored origin is handed them, and lists them as unchecked too. Until it has opened, it clears nothing while any track is unchecked.
+
+| option | why not |
+| --- | --- |
+| Delete nothing while any manifest is lost | One title would stop every release |
+| Keep every track that the origin doesn't know | Each night's purged titles would stay too |
+| A mark for the title's name | A site knows a track's title only from a cache, which has mostly dropped it |
+
 ## What is left
 
-If no node can read a title's tracks, and the sites hold its bytes only under a later version, nobody knows their hashes, and they are deleted. Keeping every unknown track meanwhile would hold that room for as long as the manifest stays lost.
+The bytes are still deleted if the sites have them only under another title that the restore has lost, or if no list that has the later version is handed back first. The test shows what sites are told. No real site was run for it.

@@ -80,18 +80,8 @@ Three tests in `withheld_restores_test.go` failed first, on real nodes. The seed
 
 ## What is left
 
-The first five are in [the known issues](../docs/known-issues.md).
+Five more were closed by [listing titles](withheld-by-title.md).
 
-- **Two branches that share no version of a title**, as when the newer backup has purged the one that the older has. A withdrawal or a date then names nothing that the second restore knows, and neither does a purge under embargo.
-  Not built: in a later era, list a title's terms under its mark too, while it is not under embargo, and drop that entry with its purge, or one stays for each title ever withdrawn. `merged` would take it as it takes an earlier version's.
-  A title under embargo needs a random ID that both branches have, which records of aa21c153 lack.
-- **One stamp covers a title's state and dates.** A withdrawal before the hand-back, or any change after `reopen`, passes for a later word on dates that were lost, and devices then drop theirs.
-  Not built: an entry of its own for each date, with a stamp in the stored title. Devices need only carry those, since the merge tightens the terms. It triples the entries of a title with dates.
-  A version that was lost gets no dates either if it is published under another number, with other content, or before the hand-back.
-- **A title that a restore has lost can't be purged**, since it can't be told from a mistyped name. Its marks come with the purge of any version under that name.
-  Writing them for any unknown name would confirm a guess at a lost premiere, whose embargo the origin can't know. So it needs the operator's word that the name is right and public, such as a flag, which was not built.
-- **A trial restore.** Only the origin's key can sign a later era, so a stolen device can't stop a cluster. But one tablet that has followed a practice restore can, and it would pass that era to the sites too. So an origin that ignored it would be refused by them. A restore that is marked as a trial, and founds another cluster, would close it. That was not built.
-- **The list is bounded.** A tablet that was off for 30,000 purges, or was revoked and then off for two whole rotations, plays what its views hold. It gets nothing more.
 - **Two openings took 8.8 s**, in another tester's record. Both were of one title at one tablet, 1.7 s into an outage that cut cellular too, so they began by a lease. Both got their redirect 0.6 s after the outage ended.
   A manifest of which some bytes have come is waited for longer, as documented, and the tablet left its site 0.5 s into the wait. That fits, but the record does not show those bytes. It has a row too.
 - A restore in mid-upgrade brought back a purged film that only a site of the last release had heard of. What that release saved is not signed, so the upgraded site has nothing to hand back. Repeat the takedowns then.

@@ -11,7 +11,7 @@ revocations were taken for old ones. "May this tablet have this version?" was an
 ## What was chosen
 
 The origin signs one list, `internal/model/withheld` gives every verdict with no I/O, and `internal/api/withhold` keeps the list for all three daemons. [The rules](../docs/security.md#what-is-withheld)
-are in the manual. Only this design was built, so the other rows below are reasoning and have no figures.
+are in the manual. [A later change](withheld-by-title.md) replaced the rows on naming a title and on how long a purge is listed, and the figures. Only this design was built, so the other rows below are reasoning and have no figures.
 
 | question | chosen | not chosen, and why |
 | --- | --- | --- |

@@ -15,7 +15,8 @@ A backup gave up only what the origin lists as lost, and the origin counts a ref
 The backup gives up an object by itself, if the origin has failed to read it for 20 s and then still answers for its losses. A node with a bucket gives that answer only if it can read the bucket's note of
 its owner just then, so an outage of the whole bucket gives up nothing. The run saves the rest, names the title and the refusal, prunes nothing, exits 1, and does not count for the backup's age.
 
-A policy may refuse every chunk and allow the note. So the 65th refused object fails the run, and the latest snapshot stays.
+A policy may refuse every chunk and allow the note. At first the 65th refused object failed the run, which let one refused film stop all backups. The count was the wrong measure of a hollow snapshot.
+Now a run with over 64 fails only if no title is whole. From then on it gives up a refused object at once, or 100,000 of them would take 70 hours. `TestManyRefusedObjectsKeepNoSoundTitleOutOfABackup` failed before.
 
 | option | why not |
 | --- | --- |
