@@ -29,11 +29,11 @@ func apsCommand() *cobra.Command {
 
 func printAPs(out io.Writer, aps []fleetapi.AP) error {
 	w := newTable(out)
-	fmt.Fprintln(w, "NAME\tDISTRICT\tHEALTH\tPLACEMENT\tTO FILL\tTABLETS\tRADIO\tBACKHAUL\tLATE\tRADIO FAULT\tVERSION\tDISK")
+	fmt.Fprintln(w, "NAME\tDISTRICT\tHEALTH\tPLACEMENT\tTO FILL\tTABLETS\tRADIO\tBACKHAUL\tLATE\tRADIO FAULT\tVERSION\tUPLINK\tDISK")
 	for _, ap := range aps {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%.0f%%\t%.1f%%\t%s\t%s\t%s\n", ap.Name, printable(ap.District), healthOf(&ap), ap.Placement,
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%.0f%%\t%.1f%%\t%s\t%s\t%s\t%s\n", ap.Name, printable(ap.District), healthOf(&ap), ap.Placement,
 			byteSize(ap.MissingBytes), ap.Load.Tablets, 100*ap.Load.Radio, 100*ap.Load.Backhaul, 100*ap.Load.LateShare,
-			cmp.Or(ap.RadioFault, "none"), cmp.Or(ap.Version, "unknown"), diskOf(&ap))
+			cmp.Or(ap.RadioFault, "none"), cmp.Or(ap.Version, "unknown"), uplinkOf(&ap), diskOf(&ap))
 	}
 	return w.Flush()
 }
@@ -43,6 +43,17 @@ func healthOf(ap *fleetapi.AP) string {
 		return "revoked"
 	}
 	return string(ap.Health)
+}
+
+func uplinkOf(ap *fleetapi.AP) string {
+	uplink := "unknown"
+	if ap.UplinkMbps > 0 {
+		uplink = fmt.Sprintf("%.1f Mbps", ap.UplinkMbps)
+	}
+	if ap.NeighbourFault != "" {
+		uplink += " (" + string(ap.NeighbourFault) + ")"
+	}
+	return uplink
 }
 
 func diskOf(ap *fleetapi.AP) string {

@@ -88,6 +88,11 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	if f.SmallPackets.Count > 0 {
 		fmt.Fprintf(w, "\tworking in small packets, since the backhaul drops large ones (check its MTU): %s\n", f.SmallPackets.String())
 	}
+	for _, fault := range fleetapi.NeighbourFaults {
+		if named := f.Neighbours[fault]; named.Count > 0 {
+			fmt.Fprintf(w, "\t%s: %s\n", fault.Meaning(), named.String())
+		}
+	}
 	printNextEvents(w, s.Events)
 	fmt.Fprintf(w, "load\t%s, radio %.0f%%, backhaul %.0f%% (%.0f%% for filling), late %.1f%%\n",
 		english.Plural(f.Load.Tablets, "tablet", ""), 100*f.Load.Radio, 100*f.Load.Backhaul, 100*f.Load.Fill, 100*f.Load.LateShare)

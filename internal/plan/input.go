@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/plan/journey"
@@ -79,6 +80,8 @@ type AP struct {
 	Disk int64
 	// Backhaul is in bytes a second, or zero if unknown.
 	Backhaul float64
+	// Link says whether neighbours can have its copies.
+	Link neighbour.Link
 	// Radio is what its radio has really carried while busy, in bytes a second. Zero means Input.RadioRate.
 	Radio float64
 	// Crowd is how many tablets a tablet finds in range, on average.
@@ -151,6 +154,7 @@ func FromCity(city *scenario.City, released bool) *Input {
 		in.APs = append(in.APs, AP{
 			Disk:     int64(ap.StorageGB * 1e9),
 			Backhaul: scenario.BytesPerSecond(ap.BackhaulMbps),
+			Link:     CityLink(&city.APs[i]),
 			Radio:    radios[i],
 			Crowd:    crowds[i].Size(),
 			Lon:      ap.Lon, Lat: ap.Lat,
@@ -179,6 +183,15 @@ func FromCity(city *scenario.City, released bool) *Input {
 		}
 	}
 	return in
+}
+
+// CityLink gives what a scenario's access point would measure of its link.
+func CityLink(ap *scenario.AP) neighbour.Link {
+	link := neighbour.Link{Uplink: float32(scenario.Payload * min(ap.Uplink(), scenario.BytesPerSecond(ap.BackhaulMbps))), Reach: neighbour.Dialled}
+	if ap.Unreachable {
+		link.Reach = neighbour.CallsBack
+	}
+	return link
 }
 
 // RadiosOf gives what each radio carried in a city's history, or zero where nothing was measured.

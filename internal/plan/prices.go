@@ -56,7 +56,7 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 		rankers: sync.Pool{New: func() any { return newRanker(aps, stay) }}, rest: m.in.rest,
 	}
 	k.journeys = m.journeys(bands, m.planningDepth())
-	k.relayed = newRelayPlan(k.lanes, m.traffic().Contacts, capacity)
+	k.relayed = newRelayPlan(k.lanes, m.traffic().Contacts, capacity, relayHosts(m.in.APs))
 	var order []int
 	for l := range k.lanes {
 		if k.lanes[l].top > 0 {

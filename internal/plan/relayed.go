@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/base/draw"
+	"velmora.example/roadside.git/internal/model/neighbour"
 )
 
 // A chunk that few vehicles would pass is worth no copy by the road, or only a few at the busiest sites. But
@@ -27,7 +28,9 @@ const (
 	// A few uplinks can't carry a lane that much of the city is watching, as it does the early ones. So that rung has
 	// crowdShare of the disks for more copies, which go to its lanes by their value.
 	crowdShare = 0.01
-	// quietPart of the sites are quiet. A relay copy that is in place stays on the quietest stayPart.
+	// Their hosts must have leastHosts of all disks, or they would have room for little else.
+	leastHosts = 1.0 / 6
+	// quietPart of the hosts are quiet. A relay copy that is in place stays on the quietest stayPart.
 	quietPart, stayPart = 0.75, 0.95
 )
 
@@ -46,13 +49,36 @@ type relayPlan struct {
 	busier []float64
 }
 
-func newRelayPlan(lanes []lane, contacts []float64, capacity []int64) *relayPlan {
+// relayHosts reports for each site whether relay copies may go there: to those that all others can dial, and whose uplinks
+// are of use to them. If too few are so, a thin uplink will do, since it still sends a small rung without the origin.
+func relayHosts(aps []AP) []bool {
+	backhauls := make([]float64, len(aps))
+	for i := range aps {
+		backhauls[i] = aps[i].Backhaul
+	}
+	for _, needed := range []float64{neighbour.NeededByMost(backhauls), 0} {
+		hosts, spare := make([]bool, len(aps)), 0.0
+		for i, ap := range aps {
+			hosts[i] = ap.Link.Dialable() && ap.Link.Gives(needed)
+			spare -= leastHosts * float64(ap.Disk)
+			if hosts[i] {
+				spare += float64(ap.Disk)
+			}
+		}
+		if spare >= 0 {
+			return hosts
+		}
+	}
+	return slices.Repeat([]bool{true}, len(aps))
+}
+
+func newRelayPlan(lanes []lane, contacts []float64, capacity []int64, hosts []bool) *relayPlan {
 	sets := max((len(capacity)+setSites/2)/setSites, 1)
 	r := &relayPlan{level: relayLevel(lanes, sum(capacity)/int64(sets)), sets: sets, busier: slices.Repeat([]float64{1}, len(capacity))}
 	r.sizeLifelines(lanes, float64(sum(capacity)))
 	var sites []int32
 	for ap, bytes := range capacity {
-		if bytes > 0 {
+		if bytes > 0 && hosts[ap] {
 			sites = append(sites, int32(ap))
 		}
 	}
@@ -83,6 +109,9 @@ func (r *relayPlan) sizeLifelines(lanes []lane, capacity float64) {
 
 // cutOffs gives those of a lane's relay copies.
 func (r *relayPlan) cutOffs(l *lane) (cutOffs []int) {
+	if len(r.quiet) == 0 {
+		return nil
+	}
 	for n := range r.sets * relayCopies {
 		cutOffs = append(cutOffs, relayCutOff(l, r.level, n/r.sets))
 	}

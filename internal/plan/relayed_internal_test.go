@@ -14,7 +14,7 @@ func TestRelayCopiesGrowWithTheFleet(t *testing.T) {
 		one.bytes[at], one.chunks[at] = 3e6, 1
 	}
 	hosts := func(sites int) int {
-		relays := newRelayPlan([]lane{one}, make([]float64, sites), slices.Repeat([]int64{200e9}, sites))
+		relays := newRelayPlan([]lane{one}, make([]float64, sites), slices.Repeat([]int64{200e9}, sites), relayHosts(make([]AP, sites)))
 		return len(relays.topUp(0, &one, nil, nil))
 	}
 	require.Equal(t, 4, hosts(1000))
@@ -24,7 +24,7 @@ func TestRelayCopiesGrowWithTheFleet(t *testing.T) {
 
 func TestFirstRelayCopiesGoRoundAllQuietSites(t *testing.T) {
 	for sites := 1; sites <= 64; sites++ {
-		relays := newRelayPlan(nil, make([]float64, sites), slices.Repeat([]int64{200e9}, sites))
+		relays := newRelayPlan(nil, make([]float64, sites), slices.Repeat([]int64{200e9}, sites), relayHosts(make([]AP, sites)))
 		var hosts []int32
 		for lane := range relays.quiet {
 			hosts = append(hosts, relays.host(lane, 0))

@@ -7,19 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
-func TestATitleThatIsWorthNoCopyByTheRoadHasRelayCopiesOnQuietDisks(t *testing.T) {
+// requireQuietCopies places a title that is worth no copy by the road, and checks that each chunk is on quiet disks that count.
+func requireQuietCopies(t *testing.T, linkOf func(ap int32) neighbour.Link, counts func(ap int32) bool) {
 	const aps, busy, chunks = 800, 200, 100
 	city := &scenario.City{Physics: scenario.Reference(), Titles: slices.Repeat([]scenario.Title{{Chunks: chunks, Forecast: 1000}}, 20)}
 	city.Titles[0].Forecast = 0.01
 	in := plan.FromCity(city, false)
 	for ap := range int32(aps) {
-		in.APs = append(in.APs, plan.AP{Disk: 300 * city.ChunkBytes, Backhaul: 2.5e6})
+		in.APs = append(in.APs, plan.AP{Disk: 300 * city.ChunkBytes, Backhaul: 2.5e6, Link: linkOf(ap)})
 		passes := 40
 		if ap < busy {
 			passes = 200
@@ -32,9 +34,22 @@ func TestATitleThatIsWorthNoCopyByTheRoadHasRelayCopiesOnQuietDisks(t *testing.T
 	index := p.Index()
 	for i := range int32(chunks) {
 		holders := index.Holders(chunk.ID{Track: in.Tracks[0].ID, Index: i}, nil)
-		quiet := slices.DeleteFunc(holders, func(ap int32) bool { return ap < busy })
+		quiet := slices.DeleteFunc(holders, func(ap int32) bool { return ap < busy || !counts(ap) })
 		require.GreaterOrEqual(t, len(quiet), 3, "chunk %d", i)
 	}
+}
+
+func anySite(int32) bool { return true }
+
+func TestATitleThatIsWorthNoCopyByTheRoadHasRelayCopiesOnQuietDisks(t *testing.T) {
+	requireQuietCopies(t, func(int32) neighbour.Link { return neighbour.Link{} }, anySite)
+}
+
+func TestRelayCopiesGoWhereAllCanHaveThem(t *testing.T) {
+	links := []neighbour.Link{{Uplink: 2.4e6, Reach: neighbour.Dialled}, {Uplink: 2e5, Reach: neighbour.Dialled}, {Uplink: 2.4e6, Reach: neighbour.CallsBack}}
+	requireQuietCopies(t, func(ap int32) neighbour.Link { return links[ap%3] }, func(ap int32) bool { return ap%3 == 0 })
+	requireQuietCopies(t, func(ap int32) neighbour.Link { return links[1+ap%2] }, func(ap int32) bool { return ap%2 == 0 })
+	requireQuietCopies(t, func(int32) neighbour.Link { return links[2] }, anySite)
 }
 
 // crampedLadders gives a fleet that has no room for relay copies, and a check that a placement has all of the smallest rung.

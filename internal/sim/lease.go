@@ -41,7 +41,7 @@ func (v *vehicle) startByLease(k *worker, s *station, now float64) (at float64, 
 		}
 		bytes := k.scaled(handshakeBytes + size)
 		s.logControl(k, now, holder, bytes)
-		at += relay.AskTrips*s.cfg.BackhaulRTT + s.hearNeighbour(k, now, holder, bytes)
+		at += s.askTrips(holder)*relay.Between(s.cfg.BackhaulRTT) + s.hearNeighbour(k, now, holder, bytes)
 	}
 	v.outlined = false
 	return at + s.cfg.RadioRTT + s.tell(k, now, v, size), true
@@ -55,7 +55,7 @@ func (s *station) holderOfFirstChunk(k *worker, now float64, ladder []*chunk.Tra
 	for _, track := range ladder {
 		holders = s.sources.Finder.Holders(chunk.ID{Track: track.ID}, holders)
 	}
-	holders = slices.DeleteFunc(holders, func(ap int32) bool { return !k.uplinks[ap].alive(now) })
+	holders = slices.DeleteFunc(holders, func(ap int32) bool { return !s.meets(k, now, ap) })
 	if len(holders) == 0 {
 		return 0, false
 	}

@@ -18,17 +18,20 @@ func TestThinAndUnreachableSitesGiveOnlyWhatTheyCan(t *testing.T) {
 			c.Kind, c.Rough = kind, true
 		})
 		sent, end := map[string]float64{}, map[string]float64{}
+		hidden, calledBack := map[string]bool{}, false
+		for _, ap := range city.APs {
+			hidden[ap.Name] = ap.Unreachable
+		}
 		for _, row := range logOf(t, city, live, sim.Scatter) {
 			if sender := row[8]; sender != "" {
+				require.False(t, hidden[sender] && hidden[row[3]], "%s: %v", kind, row)
+				calledBack = calledBack || hidden[sender] && row[0] != "control"
 				sent[sender] += number(t, row[7])
 				end[sender] = max(end[sender], number(t, row[2]))
 			}
 		}
-		require.NotEmpty(t, sent)
+		require.True(t, calledBack)
 		for _, ap := range city.APs {
-			if ap.Unreachable {
-				require.Zero(t, sent[ap.Name], "%s: %s", kind, ap.Name)
-			}
 			require.LessOrEqual(t, sent[ap.Name], min(ap.Uplink(), scenario.BytesPerSecond(ap.BackhaulMbps))*end[ap.Name]+float64(city.ChunkBytes), "%s: %s", kind, ap.Name)
 		}
 	}

@@ -45,8 +45,11 @@ func (s *station) answerStaging(k *worker) {
 		return cmp.Or(cmp.Compare(a.sentAt, b.sentAt), cmp.Compare(a.sender.vehicle, b.sender.vehicle))
 	})
 	for _, m := range s.stagings {
-		if !s.reachesNeighbours() || k.city.APs[s.ap].Unreachable {
+		if !s.reachesNeighbours() {
 			break
+		}
+		if m.via != s.ap && !s.sources.Own.Meets(s.sources.Links(m.via)) {
+			continue
 		}
 		placed := chunk.NewSet(m.track.Count)
 		k.plane.Held(s.ap, m.track, placed)

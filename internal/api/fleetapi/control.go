@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
@@ -128,6 +129,8 @@ type Service struct {
 	Backhaul float32 `cbor:"5,keyasint,omitzero"`
 	// Packets is what it has found of its backhaul.
 	Packets PacketLimit `cbor:"6,keyasint,omitzero"`
+	// Link is what it has found of its use to neighbours.
+	Link neighbour.Link `cbor:"30,keyasint,omitzero"`
 }
 
 // LateShare is 0 if nothing was asked.
@@ -187,6 +190,16 @@ type Peer struct {
 type Page struct {
 	Version uint32
 	Peers   []Peer
+	// Links has one for each of Peers. An origin of aa21c153 gives none.
+	Links []neighbour.Link `cbor:",omitempty"`
+}
+
+// Link gives that of a row, or the zero one.
+func (p *Page) Link(row int) neighbour.Link {
+	if row >= len(p.Links) {
+		return neighbour.Link{}
+	}
+	return p.Links[row]
 }
 
 // Outlook names what the origin guides tablets by. The record names the placement's blob.

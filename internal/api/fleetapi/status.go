@@ -80,6 +80,8 @@ type Fleet struct {
 	// SmallPackets has those that are up, and work in small packets since their backhauls drop large ones. No size helps the PacketsLost.
 	SmallPackets Named `json:"small_packets,omitzero"`
 	PacketsLost  Named `json:"packets_lost,omitzero"`
+	// Neighbours has those that are up, and of less use to their neighbours than they could be, by the reason.
+	Neighbours map[NeighbourFault]Named `json:"neighbours,omitempty"`
 	// Uncovered has, once all is settled, those that are announced as away, and without which early chunks are short of their targets.
 	Uncovered Named `json:"uncovered,omitzero"`
 	// DiskDisagrees has those that say another size of disk than they are registered with. Plans go by the less.
@@ -155,6 +157,9 @@ type AP struct {
 	Version string `json:"version,omitempty"`
 	// BackhaulFault says in words what it has found wrong with its link.
 	BackhaulFault string `json:"backhaul_fault,omitempty"`
+	// UplinkMbps is what it has measured that it can send to neighbours, and NeighbourFault why they have less of it than they could.
+	UplinkMbps     float64        `json:"uplink_mbps,omitzero"`
+	NeighbourFault NeighbourFault `json:"neighbour_fault,omitempty"`
 	// RadioFault is "quiet" or "slow", by what tablets say. RadioMbps is the best that one has lately had from it.
 	RadioFault string  `json:"radio_fault,omitempty"`
 	RadioMbps  float64 `json:"radio_mbps,omitzero"`

@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/neighbour"
 )
 
 // directory caches the pages that the access point has needed. The stream announces only each
@@ -39,11 +40,11 @@ func (d *directory) announce(versions []uint32) {
 // Peer says how to reach another access point. An address that is known is given at once, even if
 // it may be out of date or the origin is gone. Otherwise the call waits for one download.
 func (a *Agent) Peer(ctx context.Context, ap int32) (fleetapi.Peer, error) {
-	peer, fetching := a.directory.look(ctx, ap)
+	peer, _, fetching := a.directory.look(ctx, ap)
 	if peer.Address == "" && fetching != nil {
 		select {
 		case <-fetching:
-			peer, _ = a.directory.look(ctx, ap)
+			peer, _, _ = a.directory.look(ctx, ap)
 		case <-ctx.Done():
 			return peer, ctx.Err()
 		}
@@ -54,25 +55,40 @@ func (a *Agent) Peer(ctx context.Context, ap int32) (fleetapi.Peer, error) {
 	return peer, nil
 }
 
-// AnyPeer draws another access point than the given one from the pages that are at hand.
-func (a *Agent) AnyPeer(but int32) (ap int32, ok bool) {
+// Link gives what the directory has of an access point's link. It never waits.
+func (a *Agent) Link(ap int32) neighbour.Link {
+	_, link, _ := a.directory.look(context.Background(), ap)
+	return link
+}
+
+// DrawPeers draws up to so many other access points than the given one, from the pages that are at hand. Those
+// that can be dialled come first.
+func (a *Agent) DrawPeers(but int32, most int) []int32 {
 	d := &a.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var known int32
+	var dialable, others []int32
 	for number, p := range d.pages {
 		for row, peer := range p.Peers {
-			index := number*fleetapi.PageSize + int32(row)
-			if peer.Address == "" || index == but {
-				continue
-			}
-			known++
-			if rand.Int32N(known) == 0 {
-				ap = index
+			switch index := number*fleetapi.PageSize + int32(row); {
+			case peer.Address == "" || index == but:
+			case p.Link(row).Dialable():
+				dialable = append(dialable, index)
+			default:
+				others = append(others, index)
 			}
 		}
 	}
-	return ap, known > 0
+	dialable = drawn(dialable, most)
+	return append(dialable, drawn(others, most-len(dialable))...)
+}
+
+func drawn(from []int32, most int) []int32 {
+	for i := range min(most, len(from)) {
+		j := i + rand.IntN(len(from)-i)
+		from[i], from[j] = from[j], from[i]
+	}
+	return from[:min(most, len(from))]
 }
 
 // FetchDirectory brings every page up to date, one at a time, so that peers can be reached without the origin.
@@ -82,7 +98,7 @@ func (a *Agent) FetchDirectory(ctx context.Context) error {
 	pages := int32(len(d.versions))
 	d.mu.Unlock()
 	for number := range pages {
-		_, fetching := d.look(ctx, number*fleetapi.PageSize)
+		_, _, fetching := d.look(ctx, number*fleetapi.PageSize)
 		if fetching == nil {
 			continue
 		}
@@ -102,23 +118,23 @@ func (a *Agent) FetchDirectory(ctx context.Context) error {
 	return nil
 }
 
-// Directory gives the peers of each page that is at hand, for RecallDirectory. The caller must not change them.
-func (a *Agent) Directory() [][]fleetapi.Peer {
+// Directory gives the peers and links of each page that is at hand, for RecallDirectory. The caller must not change them.
+func (a *Agent) Directory() (peers [][]fleetapi.Peer, links [][]neighbour.Link) {
 	d := &a.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	pages := make([][]fleetapi.Peer, len(d.versions))
-	for number := range pages {
+	peers, links = make([][]fleetapi.Peer, len(d.versions)), make([][]neighbour.Link, len(d.versions))
+	for number := range peers {
 		if p := d.pages[int32(number)]; p != nil {
-			pages[number] = p.Peers
+			peers[number], links[number] = p.Peers, p.Links
 		}
 	}
-	return pages
+	return peers, links
 }
 
 // RecallDirectory takes what an earlier run knew. Those pages have no version, so they are fetched again as soon as
 // the origin announces one.
-func (a *Agent) RecallDirectory(pages [][]fleetapi.Peer) {
+func (a *Agent) RecallDirectory(pages [][]fleetapi.Peer, links [][]neighbour.Link) {
 	d := &a.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -126,19 +142,24 @@ func (a *Agent) RecallDirectory(pages [][]fleetapi.Peer) {
 		d.versions = make([]uint32, len(pages))
 	}
 	for number, peers := range pages {
-		if d.pages[int32(number)] == nil {
-			d.pages[int32(number)] = &page{Page: fleetapi.Page{Peers: peers}}
+		if d.pages[int32(number)] != nil {
+			continue
 		}
+		p := &page{Page: fleetapi.Page{Peers: peers}}
+		if number < len(links) {
+			p.Links = links[number]
+		}
+		d.pages[int32(number)] = p
 	}
 }
 
 // look gives what the cache has, and begins a download if the page is out of date.
-func (d *directory) look(ctx context.Context, ap int32) (peer fleetapi.Peer, fetching chan struct{}) {
+func (d *directory) look(ctx context.Context, ap int32) (peer fleetapi.Peer, link neighbour.Link, fetching chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	number, row := ap/fleetapi.PageSize, int(ap%fleetapi.PageSize)
 	if ap < 0 || int(number) >= len(d.versions) {
-		return peer, nil
+		return peer, link, nil
 	}
 	p := d.pages[number]
 	if p == nil {
@@ -152,7 +173,7 @@ func (d *directory) look(ctx context.Context, ap int32) (peer fleetapi.Peer, fet
 		p.fetching = make(chan struct{})
 		go d.fetch(context.WithoutCancel(ctx), number, p)
 	}
-	return peer, p.fetching
+	return peer, p.Link(row), p.fetching
 }
 
 func (d *directory) fetch(ctx context.Context, number int32, p *page) {

@@ -18,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/offer/callback"
 )
 
 const (
@@ -43,9 +44,12 @@ type contacts struct {
 	radioBusy func(tablet string) time.Duration
 	ended     func(tablet bidding.Tablet, enter, leave time.Time)
 	// left is called when a client has no connection any more.
-	left  func(tablet bidding.Tablet, heard time.Time)
-	open  sync.Map // remote address to *contact
-	count atomic.Int64
+	left func(tablet bidding.Tablet, heard time.Time)
+	open sync.Map // remote address to *contact
+	// count leaves out the neighbours, whose connections are mostly idle.
+	count, neighbours atomic.Int64
+	// expected gets the connections of neighbours that call back.
+	expected *callback.Expected
 }
 
 type contact struct {
@@ -64,14 +68,26 @@ type contact struct {
 	// greeted is set by a hello. Such a client asks for signs of life while it waits, and so gives them too.
 	greeted  atomic.Bool
 	hasAsked sync.Once
+	// counted is the owner's count that has it. token is set if a neighbour has called back on it, so that it is not the server's to close.
+	counted atomic.Pointer[atomic.Int64]
+	token   atomic.Pointer[apapi.CallToken]
 
 	mu     sync.Mutex
 	tablet bidding.Tablet // 0 until it has said who it is
 	heard  time.Time
 }
 
-func (cs *contacts) Accept() (net.Conn, error) {
-	accepted, err := cs.Listener.Accept()
+func (cs *contacts) Accept() (net.Conn, error) { return cs.follow(cs.Listener.Accept()) }
+
+// moreContacts is a further listener whose connections are followed.
+type moreContacts struct {
+	net.Listener
+	contacts *contacts
+}
+
+func (m moreContacts) Accept() (net.Conn, error) { return m.contacts.follow(m.Listener.Accept()) }
+
+func (cs *contacts) follow(accepted net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -90,8 +106,9 @@ func (cs *contacts) Accept() (net.Conn, error) {
 		c.link.radioBusy = func() time.Duration { return cs.radioBusy(conn.RemoteAddr().String()) }
 	}
 	c.absence.link = c.link
-	cs.open.Store(conn.RemoteAddr().String(), c)
+	c.counted.Store(&cs.count)
 	cs.count.Add(1)
+	cs.open.Store(conn.RemoteAddr().String(), c)
 	return c, nil
 }
 
@@ -161,10 +178,20 @@ func (cs *contacts) airlink(r *http.Request) *airlink {
 	return c.link
 }
 
-// delay gives the seconds that a request's connection now spends in queues, there and back.
-func (cs *contacts) delay(r *http.Request) (seconds float64) {
-	state := cs.airlink(r).state()
-	return state.Trip - state.LeastTrip
+// fromNeighbour keeps only mostKept neighbours' connections beyond their requests. Those of a whole city would crowd the
+// tablets out of a holder of popular chunks.
+func (cs *contacts) fromNeighbour(next http.Handler) http.Handler {
+	const mostKept = 48
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c, open := cs.of(r); open && c.counted.CompareAndSwap(&cs.count, &cs.neighbours) {
+			cs.count.Add(-1)
+			cs.neighbours.Add(1)
+		}
+		if cs.neighbours.Load() > mostKept {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // limit answers 429 to a connection that asks too often.
@@ -181,8 +208,13 @@ func (c *contact) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		c.mu.Lock()
+		isFirst := c.heard.IsZero()
 		c.heard = time.Now()
 		c.mu.Unlock()
+		if token, callsBack := callback.TokenIn(p[:n]); isFirst && callsBack {
+			c.token.Store(new(token))
+			return 0, io.EOF
+		}
 	}
 	return n, err
 }
@@ -192,7 +224,11 @@ func (c *contact) Aside() net.Conn { return c.socket.Aside() }
 
 func (c *contact) Close() error {
 	if c.owner.open.CompareAndDelete(c.RemoteAddr().String(), c) {
-		c.owner.count.Add(-1)
+		c.counted.Swap(nil).Add(-1)
+		if token := c.token.Load(); token != nil {
+			_ = c.socket.SetDeadline(time.Time{}) // It fails only if the connection is gone.
+			c.owner.expected.Deliver(*token, c.socket.Conn)
+		}
 		c.mu.Lock()
 		tablet, leave := c.tablet, c.heard
 		c.mu.Unlock()
@@ -203,6 +239,9 @@ func (c *contact) Close() error {
 		if tablet == 0 || !c.owner.connected(tablet) {
 			c.owner.left(cmp.Or(tablet, c.nameless), leave)
 		}
+	}
+	if c.token.Load() != nil {
+		return nil
 	}
 	return c.Conn.Close()
 }

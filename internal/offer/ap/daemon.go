@@ -17,6 +17,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/api/withhold"
@@ -111,7 +112,7 @@ func (d *Daemon) loops() []func(context.Context) {
 		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.saver.Run, d.upstream.passes.Save,
 		d.granter.stepWhenDue, d.granter.meterBackhaul, d.backhaul.soundWhenDue, d.upstream.testBackhaul, d.upstream.tryPackets, d.puller.watchQueue,
 		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow, d.openness.Save,
-		d.list.Run,
+		d.list.Run, d.uplinkMeter.run, d.reach.test, d.reach.takeCalls,
 	}
 }
 
@@ -122,7 +123,11 @@ func (d *Daemon) Run(ctx context.Context) error {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())
-	err := d.limits().Serve(ctx, d.contacts, d.cfg.Credential.ServerTLS(), d.handler())
+	handler := d.handler()
+	loops.Go(func() { // Its listener never fails.
+		_ = d.callLimits().Serve(d.life, moreContacts{link.Listen(d.reach.answers, laneLimits), d.contacts}, d.cfg.Credential.ServerTLS(), handler)
+	})
+	err := d.limits().Serve(ctx, d.contacts, d.cfg.Credential.ServerTLS(), handler)
 	d.end()
 	loops.Wait()
 	d.hangUp()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -36,12 +37,14 @@ func TestFillsComeFromAPeerThatHasThem(t *testing.T) {
 	})
 }
 
-// fillBeside fills an access point whose only peer answers as given, and counts the peer's requests.
+// fillBeside fills an access point whose only peer answers as given, and counts the peer's requests for chunks.
 func fillBeside(o *testOrigin, peer http.HandlerFunc) int64 {
 	f := o.publish("a", 1, 8, 5000)
 	var asked atomic.Int64
 	o.announce(1, o.serve(trust.RoleAP, "1", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		asked.Add(1)
+		if r.URL.Path != apapi.PathPeerDialMe {
+			asked.Add(1)
+		}
 		peer(w, r)
 	})))
 	v := o.site(0).visit(1, nil)

@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/whereabouts"
 	"velmora.example/roadside.git/internal/offer/agent"
@@ -28,7 +29,7 @@ const (
 
 	// These files let an access point that restarts without the origin find its neighbours. They are only forecasts:
 	// a neighbour shows its credential, and its bytes are verified.
-	mapFile, directoryFile = "holders", "directory"
+	mapFile, directoryFile, linksFile = "holders", "directory", "links"
 )
 
 // holderMap keeps the map of holders, and their addresses.
@@ -60,11 +61,15 @@ func (m *holderMap) takeDirectory(ctx context.Context, a *agent.Agent) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := wire.CBOR.Marshal(a.Directory())
-	if err == nil {
-		m.saveForRestart(directoryFile, encoded)
+	peers, links := a.Directory()
+	for name, content := range map[string]any{directoryFile: peers, linksFile: links} {
+		encoded, err := wire.CBOR.Marshal(content)
+		if err != nil {
+			return err
+		}
+		m.saveForRestart(name, encoded)
 	}
-	return err
+	return nil
 }
 
 // followMap keeps the map of holders up with the placement, and the neighbours' addresses at hand.
@@ -131,17 +136,15 @@ func (m *holderMap) takeMap(ctx context.Context, a *agent.Agent, table placement
 
 // recallMap takes the map and the addresses of the last run.
 func (m *holderMap) recallMap(a *agent.Agent) error {
-	encoded, err := durable.ReadFile(filepath.Join(m.cfg.Dir, directoryFile), whereabouts.MaxMapBytes)
+	var peers [][]fleetapi.Peer
+	var links [][]neighbour.Link
+	err := m.recall(directoryFile, &peers)
 	if err != nil {
 		return err
 	}
-	var pages [][]fleetapi.Peer
-	err = wire.CBOR.Unmarshal(encoded, &pages)
-	if err != nil {
-		return err
-	}
-	a.RecallDirectory(pages)
-	encoded, err = durable.ReadFile(filepath.Join(m.cfg.Dir, mapFile), whereabouts.MaxMapBytes)
+	_ = m.recall(linksFile, &links) // Without them, all are taken to be sound.
+	a.RecallDirectory(peers, links)
+	encoded, err := durable.ReadFile(filepath.Join(m.cfg.Dir, mapFile), whereabouts.MaxMapBytes)
 	if err != nil {
 		return err
 	}
@@ -150,6 +153,14 @@ func (m *holderMap) recallMap(a *agent.Agent) error {
 		return whereabouts.ErrOtherTable
 	}
 	return m.useMap(file, encoded)
+}
+
+func (m *holderMap) recall(name string, into any) error {
+	encoded, err := durable.ReadFile(filepath.Join(m.cfg.Dir, name), whereabouts.MaxMapBytes)
+	if err != nil {
+		return err
+	}
+	return wire.CBOR.Unmarshal(encoded, into)
 }
 
 func (m *holderMap) useMap(table *placement.TableFile, encoded []byte) error {

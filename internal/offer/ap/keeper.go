@@ -46,6 +46,7 @@ func (k *keeper) readState() (index int32, saved []byte) {
 // restore makes the holder of what is on the disk. Without an index it has nothing to offer or record.
 func (k *keeper) restore(index int32, saved []byte) error {
 	cfg := holder.Config{AP: index, Incarnation: k.store.Incarnation(), Capacity: k.cfg.Quota, HashOf: k.store.HashOf}
+	cfg.Helps = func(ap int32) bool { return k.sources.Helps(k.now(), ap, k.outlook.Rate) }
 	if index != noIndex {
 		cfg.History = k.cfg.History
 	}

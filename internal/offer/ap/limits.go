@@ -31,3 +31,11 @@ func (d *Daemon) limits() wire.Limits {
 		Shed:       func(work string) { d.metrics.shed.WithLabelValues(work).Inc() },
 	}
 }
+
+// callLimits are for the connections on which the access point has called neighbours back.
+func (d *Daemon) callLimits() wire.Limits {
+	const most = 64
+	limits := d.limits()
+	limits.Connections, limits.Requests, limits.Memory = 2*most, most, most*requestMemory/mostRequests
+	return limits
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/model/duty"
-	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -105,34 +104,6 @@ func TestFillsAloneFindASlowLinkAndAnIdleOneIsForgotten(t *testing.T) {
 		}
 		require.InEpsilon(t, configured, b.rate(), 0.02)
 		require.Greater(t, b.outlook().Doubt, 0.5)
-	})
-}
-
-func TestUploadsKeepTheQueueOfASlowUplinkShort(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const actual, windows, tick = configured / 4, 400e3, 10 * time.Millisecond
-		var u uplink
-		u.configure(configured)
-		var queued, carried, waited float64
-		for i := range 6000 {
-			_, pace := u.usage()
-			queued = min(queued+pace*tick.Seconds(), windows)
-			out := min(queued, actual*tick.Seconds())
-			if queued -= out; i >= 1000 {
-				carried, waited = carried+out, waited+queued/actual
-			}
-			time.Sleep(tick)
-			u.hear(queued / actual)
-			u.hear(queued/actual + 1) // Another upload's peer has a long queue of its own.
-		}
-		require.Greater(t, carried, 0.85*actual*50)
-		require.Less(t, waited/5000, uplinkQueue)
-		part, _ := u.carries()
-		require.Equal(t, int32(1), holder.Uploads(part))
-		time.Sleep(2 * uplinkMemory)
-		_, rate := u.carries()
-		require.Equal(t, configured, rate, "an idle uplink is tried afresh")
 	})
 }
 

@@ -10,15 +10,14 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/callback"
 	"velmora.example/roadside.git/internal/offer/relay"
 )
 
 const (
-	// mostIdlePeers bounds the connections that are kept for staging and filling.
+	// mostIdlePeers bounds the connections that are kept for staging and filling, and again those for relays. A kept one
+	// answers in one round trip and is up to speed, and costs the holder's firewall no new connection.
 	mostIdlePeers = 24
-	// A connection to a neighbour that was asked is kept only for the request that follows, and a second round.
-	// Kept longer, those of a whole city would crowd the tablets out of a holder of popular chunks.
-	mostAsked, askedLife = relay.MostAsked, 2 * time.Second
 	// signOfLife is how often a neighbour is asked for one while the origin is silent.
 	signOfLife = 400 * time.Millisecond
 )
@@ -30,13 +29,17 @@ type neighbours struct {
 	// relays is for pulls, and peers for filling and staging.
 	peers, relays apapi.Peers
 	transports    []*http.Transport
+	// expected has our calls to peers that call back, and switchboard the lines of those whose go-between we are.
+	expected    callback.Expected
+	switchboard callback.Switchboard
 }
 
 func (n *neighbours) connect(revoked *trust.Revocations) {
-	peers := wire.NewTransport(n.cfg.Credential.APTLS(""), n.cfg.Dial)
+	peers := wire.NewTransport(n.cfg.Credential.APTLS(""), n.dial)
 	peers.MaxIdleConns = mostIdlePeers
-	relays := wire.NewTransport(n.cfg.Credential.APTLS(""), n.cfg.Dial)
-	relays.MaxIdleConns, relays.IdleConnTimeout = mostAsked, askedLife
+	relays := wire.NewTransport(n.cfg.Credential.APTLS(""), n.dial)
+	relays.MaxIdleConns = mostIdlePeers
+	n.sources.Links = n.link
 	n.transports = []*http.Transport{peers, relays}
 	n.peers.Transport, n.relays.Transport = shunning{peers, revoked}, shunning{relays, revoked}
 	if n.cfg.WrapTransport != nil {
@@ -74,7 +77,7 @@ func (n *neighbours) firstFree(ctx context.Context, id chunk.ID, try relay.Try) 
 			answers <- answer{ap, err == nil}
 		}()
 	}
-	ctx, cancel := context.WithTimeout(ctx, n.patience())
+	ctx, cancel := context.WithTimeout(ctx, seconds(try.Patience))
 	defer cancel()
 	for range try.Ask {
 		select {
@@ -134,5 +137,9 @@ func (n *neighbours) witness() (ap int32, ok bool) {
 	if ok {
 		return ap, true
 	}
-	return a.AnyPeer(self)
+	drawn := a.DrawPeers(self, 1)
+	if len(drawn) == 0 {
+		return 0, false
+	}
+	return drawn[0], true
 }

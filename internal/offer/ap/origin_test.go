@@ -25,6 +25,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/whereabouts"
 	"velmora.example/roadside.git/internal/model/withheld"
@@ -37,11 +38,13 @@ const patience = 30 * time.Second
 // An access point's name is its index.
 type testOrigin struct {
 	// calm has it send news only as often as a real origin does.
-	calm      atomic.Bool
-	t         testing.TB
-	network   network
-	authority *trust.Authority
-	address   string
+	calm atomic.Bool
+	// listsLinks has it put what sites find of their links in the directory, as no origin of aa21c153 does.
+	listsLinks atomic.Bool
+	t          testing.TB
+	network    network
+	authority  *trust.Authority
+	address    string
 	// chunkGets counts requests for chunks, and silent leaves all requests unanswered.
 	chunkGets atomic.Int64
 	silent    atomic.Bool
@@ -88,7 +91,7 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 		t: t, network: on, authority: authority, objects: map[string][]byte{}, orders: map[int]*duty.Order{}, reports: map[int]duty.Report{},
 		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{}, tracks: map[string]*title.Track{},
 		withheld: withholdtest.New(authority, "test"), listed: map[int]withheld.Version{},
-		peers: fleetapi.Page{Version: 1, Peers: make([]fleetapi.Peer, 4)},
+		peers: fleetapi.Page{Version: 1, Peers: []fleetapi.Peer{{Name: "0"}, {Name: "1"}, {Name: "2"}, {Name: "3"}}, Links: make([]neighbour.Link, 4)},
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", o.object)
@@ -96,9 +99,12 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 	mux.Handle(originapi.PathOpen+"{id}", wire.Query(wire.CBOR, o.open))
 	mux.HandleFunc(fleetapi.PathStream, o.stream)
 	mux.Handle(fleetapi.PathEcho, fleetapi.Echo())
+	mux.Handle(fleetapi.PathUplink, wire.Handler(fleetapi.TimeBurst))
 	mux.Handle(fleetapi.PathSelf, wire.Query(wire.CBOR, func(r *http.Request) (int, error) { return caller(r), nil }))
 	mux.Handle(fleetapi.PathDirectory, wire.Query(wire.CBOR, func(*http.Request) (page fleetapi.Page, _ error) {
-		o.with(func() { page = fleetapi.Page{Version: o.peers.Version, Peers: slices.Clone(o.peers.Peers)} })
+		o.with(func() {
+			page = fleetapi.Page{Version: o.peers.Version, Peers: slices.Clone(o.peers.Peers), Links: slices.Clone(o.peers.Links)}
+		})
 		return page, nil
 	}))
 	mux.HandleFunc(fleetapi.PathHolders, func(w http.ResponseWriter, r *http.Request) {
@@ -225,6 +231,9 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 		for beat := new(fleetapi.Beat); fleetapi.ReadFrame(r.Body, 1<<20, beat) == nil; beat = new(fleetapi.Beat) {
 			o.with(func() {
 				o.reports[index], o.wants[index], o.contacts = beat.Report, beat.Want, append(o.contacts, beat.Contacts...)
+				if o.listsLinks.Load() && o.peers.Links[index].After(beat.Service.Link) != o.peers.Links[index] {
+					o.peers.Version, o.peers.Links[index] = o.peers.Version+1, o.peers.Links[index].After(beat.Service.Link)
+				}
 				if beat.List != nil {
 					o.listed[index] = *beat.List
 				}

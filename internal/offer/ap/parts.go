@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/offer/agent"
+	"velmora.example/roadside.git/internal/offer/callback"
 	"velmora.example/roadside.git/internal/offer/disk"
 	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/offer/manifestdir"
@@ -23,16 +24,18 @@ import (
 
 // parts are those of a daemon. Each has one job, and uses only those before it.
 type parts struct {
-	health     *diskHealth
-	upstream   *upstream
-	settings   *settings
-	neighbours *neighbours
-	service    *service
-	contacts   *contacts
-	embargo    *embargo
-	uploader   *uploader
-	manifests  *manifests
-	tracks     *tracks
+	health      *diskHealth
+	upstream    *upstream
+	settings    *settings
+	neighbours  *neighbours
+	service     *service
+	contacts    *contacts
+	embargo     *embargo
+	uploader    *uploader
+	uplinkMeter *uplinkMeter
+	reach       *reach
+	manifests   *manifests
+	tracks      *tracks
 
 	puller *puller
 	filler *filler
@@ -75,17 +78,22 @@ func (d *Daemon) assembleLinks() {
 	d.neighbours.connect(&d.guard.Revocations)
 	d.service = newService(d.core)
 	d.contacts = &contacts{
-		linkRate: cfg.Links.LinkRate, radioBusy: cfg.RadioBusy, ended: d.upstream.reportContact, left: d.service.noteDeparture,
+		linkRate: cfg.Links.LinkRate, radioBusy: cfg.RadioBusy, ended: d.upstream.reportContact, left: d.service.noteDeparture, expected: &d.neighbours.expected,
 	}
-	d.uploader = &uploader{core: d.core, contacts: d.contacts, health: d.health}
-	d.uploader.uplink.configure(cfg.Links.BackhaulRate)
+	d.uploader = &uploader{core: d.core, contacts: d.contacts, health: d.health, uplink: newUplink(cfg.Links.BackhaulRate)}
+	d.uplinkMeter = &uplinkMeter{env: d.env, upstream: d.upstream, uplink: d.uploader.uplink, measured: d.neighbours.foundUplink}
+	d.reach = &reach{
+		env: d.env, upstream: d.upstream, peers: d.neighbours.peers, own: d.neighbours.own, found: d.neighbours.foundReach,
+		answers: callback.NewListener(), calls: semaphore.NewWeighted(mostCalls), dialling: d.gate("witness", mostCalls),
+		testDue: newSignal(), decided: newSignal(),
+	}
 }
 
 func (d *Daemon) assembleCatalogue() {
 	d.embargo = &embargo{env: d.env, upstream: d.upstream, contacts: d.contacts, guard: &d.guard, list: d.list}
 	d.manifests = &manifests{
 		core: d.core, upstream: d.upstream, neighbours: d.neighbours, contacts: d.contacts, embargo: d.embargo, blobs: d.blobs,
-		uplink: &d.uploader.uplink, decoding: d.gate("manifest", manifestsAtOnce),
+		uplink: d.uploader.uplink, decoding: d.gate("manifest", manifestsAtOnce),
 	}
 	d.manifests.signed, _ = lru.New[chunk.TrackID, chunk.ID](signedTracks) // The size is valid.
 	d.tracks = newTracks(d.manifests)

@@ -89,18 +89,3 @@ func TestPullsThatGetTheirPaceAreNeverHeld(t *testing.T) {
 		require.Zero(t, held)
 	})
 }
-
-func TestUploadsRecoverFromADelayThatIsNotTheirs(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		var u uplink
-		u.configure(configured)
-		for began := time.Now(); time.Since(began) < 30*time.Second; {
-			require.NoError(t, u.wait(t.Context()))
-			u.pay(usualPiece)
-			u.hear(0.14)
-		}
-		part, _ := u.carries()
-		require.InDelta(t, 1, part, 0.01)
-	})
-}

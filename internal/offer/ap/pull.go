@@ -153,9 +153,10 @@ func (p *pull) awaitTurn() error {
 // beginLeg searches until a source has begun to send.
 func (p *pull) beginLeg() error {
 	ps := p.puller
-	search := relay.Search{Chunk: p.chunk.ID, Began: ps.now()}
+	search := relay.Search{Chunk: p.chunk.ID, Began: ps.now(), Bytes: float64(int64(p.chunk.Size) - p.offset)}
 	for p.ctx.Err() == nil {
 		ps.mu.Lock()
+		search.HoldsUp = ps.scheduler.HeldUp()
 		try := ps.sources.Next(ps.now(), &search, p.latest-ps.now(), ps.outlook.Rate, ps.roundTrip())
 		ps.mu.Unlock()
 		from, found := duty.Origin, try.Origin

@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -25,6 +26,7 @@ func TestNothingIsAskedOfARevokedPeer(t *testing.T) {
 	peer.TLS = stolen.ServerTLS()
 	peer.StartTLS()
 	defer peer.Close()
+	d.cfg.Dial = new(net.Dialer).DialContext
 	d.connect(&revoked)
 	defer d.hangUp()
 	ask := func(by http.RoundTripper) error {

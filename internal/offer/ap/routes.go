@@ -33,11 +33,18 @@ func (d *Daemon) handler() http.Handler {
 		mux.Handle(route, guard.Viewers(d.contacts.limit(shares.limit(handler))))
 	}
 	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.greeter.alive))
-	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(d.embargo.ifCleared(d.uploader.upload), trust.RoleAP, trust.RoleOrigin))
-	mux.Handle("GET "+apapi.PathPeerRelay+apapi.ChunkPattern, guard.Require(d.embargo.ifCleared(d.uploader.uploadRelay), trust.RoleAP))
-	mux.Handle("GET "+apapi.PathPeerManifest+apapi.ChunkPattern, guard.Require(d.contacts.limit(d.embargo.ifCleared(d.manifests.lendManifest)), trust.RoleAP))
-	mux.Handle("GET "+apapi.PathPeerKept+"{item}", guard.Require(d.contacts.limit(d.leases.lend), trust.RoleAP))
-	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stager.stageForNeighbour)), trust.RoleAP))
+	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(d.contacts.fromNeighbour(d.embargo.ifCleared(d.uploader.upload)), trust.RoleAP, trust.RoleOrigin))
+	for route, handler := range map[string]http.Handler{
+		"GET " + apapi.PathPeerRelay + apapi.ChunkPattern:    d.embargo.ifCleared(d.uploader.uploadRelay),
+		"GET " + apapi.PathPeerManifest + apapi.ChunkPattern: d.contacts.limit(d.embargo.ifCleared(d.manifests.lendManifest)),
+		"GET " + apapi.PathPeerKept + "{item}":               d.contacts.limit(d.leases.lend),
+		"POST " + apapi.PathPeerStage:                        d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stager.stageForNeighbour)),
+		"POST " + apapi.PathPeerDialMe:                       d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.reach.witness)),
+		"GET " + apapi.PathPeerCalls:                         d.contacts.limit(d.neighbours.switchboard.Attend),
+		"POST " + apapi.PathPeerCalls:                        d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.neighbours.switchboard.Ring)),
+	} {
+		mux.Handle(route, guard.Require(d.contacts.fromNeighbour(handler), trust.RoleAP))
+	}
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
 	d.errands.routeKeys(mux)
 	d.errands.routeList(mux)

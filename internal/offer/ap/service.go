@@ -53,7 +53,7 @@ func (s *service) serviceAt(now float64) fleetapi.Service {
 	backhaul = min(backhaul, s.arrived.Rate(now)/max(s.outlook.gauge.Backhaul().Rate, 1))
 	return fleetapi.Service{
 		Tablets: float32(s.inRange.Mean(now)), Asked: float32(s.asked.Total(now)), Late: float32(s.late.Total(now)),
-		Radio: float32(radio), Backhaul: float32(backhaul), Packets: s.backhaul.packets.limited(),
+		Radio: float32(radio), Backhaul: float32(backhaul), Packets: s.backhaul.packets.limited(), Link: s.sources.Own,
 	}
 }
 

@@ -1,87 +1,160 @@
 package ap
 
 import (
+	"context"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/neighbour"
+	"velmora.example/roadside.git/internal/offer/relay"
 )
 
+// An upload's own delay and rate say little of the uplink: its bytes also wait in the asker's downlink, and its acknowledgements in
+// ours. So the uplink is measured by a burst to the origin, which is no bottleneck. See journal/neighbours-on-real-links.md.
 const (
-	// uplinkQueue is the most seconds that uploads may keep in the uplink's queue. Viewers' requests,
-	// and the acknowledgements of their pulls, wait in it too.
-	uplinkQueue = 0.05
-	// Each uplinkTick, the uploads' share of the link is cut or raised by a factor.
-	uplinkTick            = 200 * time.Millisecond
-	uplinkCut, uplinkRise = 0.85, 1.03
-	leastUplink           = 0.1
-	// An uplink that is taken to be slow is asked for nothing, and so is never measured. It is tried afresh after uplinkMemory.
-	uplinkMemory = time.Minute
-	// Any queue of the uploads' own has drained once the link has carried keptUp of their floor for drainTime.
-	drainTime, keptUp = 3 * time.Second, 0.9
+	// A burst lasts burstTime, or burstTrips on a long path. It is no larger than that takes of mostBurst bytes a second.
+	burstTime, burstTrips = 500 * time.Millisecond, 12
+	mostBurst             = 1.5 * neighbour.UsualUplink
+	// A link that carries less than leastBurst in that time is too slow to be timed so, and keeps its configured rate.
+	leastBurst = 64 << 10
+	burstWait  = 20 * time.Second
+	// The rest between bursts grows fourfold while they agree: to usedRest if there are uploads, and to idleRest if not.
+	firstRest, usedRest, idleRest = 15 * time.Second, 10 * time.Minute, time.Hour
+	// connectionPoll is how often work that needs the origin looks whether it is there.
+	connectionPoll = 250 * time.Millisecond
 )
 
-// uplink paces uploads by the delay that they cause, since the link may be slower than configured.
+// uplink holds all uploads together to what the link carries, so that no queue keeps the site's own requests waiting.
 type uplink struct {
 	valve
+	// reconfigured asks for a new measurement.
+	reconfigured signal
 
-	mu                sync.Mutex
-	configured, share float64
-	// least is the shortest delay of any upload in this tick. The rest of a longer one is at its peer.
-	least float64
-	since time.Time
-	// standing is the delay that is none of the uploads' doing, as when the path has grown longer.
-	standing float64
-	// used is the valve's usage when the share was last above its floor, at aboveFloor.
-	used       serve.Usage
-	aboveFloor time.Time
+	mu   sync.Mutex
+	pace relay.Uplink
+}
+
+func newUplink(configured float64) *uplink {
+	u := &uplink{reconfigured: newSignal()}
+	u.change(func(pace *relay.Uplink) { *pace = relay.NewUplink(configured) })
+	return u
 }
 
 func (u *uplink) configure(rate float64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.configured, u.share = rate, 1
-	u.set(rate)
+	u.change(func(pace *relay.Uplink) { *pace = relay.NewUplink(rate) })
+	u.reconfigured.raise()
 }
 
-// carries gives the uploads' pace, as a part of the configured rate and in bytes a second.
-func (u *uplink) carries() (part, rate float64) {
+func (u *uplink) change(change func(*relay.Uplink)) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if time.Since(u.since) > uplinkMemory {
-		u.share = 1
-		u.set(u.configured)
-	}
-	return u.share, u.share * u.configured
+	change(&u.pace)
+	u.set(u.pace.Rate())
 }
 
-// hear takes the seconds by which an upload's round trip is above its shortest.
-func (u *uplink) hear(delay float64) {
+func (u *uplink) known() relay.Uplink {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.least = min(u.least, delay)
-	if time.Since(u.since) < uplinkTick {
-		return
-	}
-	u.learnStanding()
-	if u.least-u.standing > uplinkQueue {
-		u.share = max(u.share*uplinkCut, leastUplink)
-	} else {
-		u.share = min(u.share*uplinkRise, 1)
-	}
-	u.least, u.since = delay, time.Now()
-	u.set(u.share * u.configured)
+	return u.pace
 }
 
-// learnStanding takes a delay that outlasts all cuts for the path's. The caller holds the lock.
-func (u *uplink) learnStanding() {
-	u.standing = min(u.standing, u.least)
-	used, _ := u.usage()
-	if u.share <= leastUplink && time.Since(u.aboveFloor) < drainTime {
-		return
+// An uplinkMeter measures the uplink at the start, and now and then.
+type uplinkMeter struct {
+	*env
+	upstream *upstream
+	uplink   *uplink
+	// measured hears of each new rate.
+	measured func(rate float64)
+}
+
+func (m *uplinkMeter) run(ctx context.Context) {
+	var uploaded float64
+	for rest := firstRest; ctx.Err() == nil; {
+		for !m.upstream.connected() && pause.For(ctx, pause.Chore(connectionPoll)) {
+		}
+		used, _ := m.uplink.usage()
+		longest := idleRest
+		if used.Moved > uploaded {
+			longest = usedRest
+		}
+		uploaded, rest = used.Moved, min(4*rest, longest)
+		if m.measure(ctx) {
+			rest = firstRest
+		}
+		if !pause.Unless(ctx, rest/2+rand.N(rest), m.uplink.reconfigured) {
+			rest = firstRest
+		}
 	}
-	if u.share <= leastUplink && used.Moved-u.used.Moved > keptUp*(used.Allowed-u.used.Allowed) {
-		u.standing = u.least
+}
+
+// measure reports whether the result is in doubt, and should soon be checked.
+func (m *uplinkMeter) measure(ctx context.Context) (inDoubt bool) {
+	configured := m.uplink.known().Configured()
+	lasts := max(burstTime, burstTrips*seconds(m.upstream.backhaul.path.trip()))
+	size := min(min(configured, mostBurst)*lasts.Seconds(), fleetapi.MaxBurstBytes)
+	if size < leastBurst {
+		return false
 	}
-	u.used, u.aboveFloor = used, time.Now()
+	rate, err := m.burst(ctx, int64(size), lasts)
+	if err != nil {
+		m.log.Debug("the uplink was not measured", "error", err) // An origin of aa21c153 times no bursts.
+		return false
+	}
+	m.uplink.change(func(pace *relay.Uplink) {
+		if pace.Configured() == configured {
+			inDoubt = pace.Measured(rate)
+		}
+	})
+	m.measured(m.uplink.known().Rate())
+	return inDoubt
+}
+
+// burst gives the bytes a second that went up, with those of the uploads meanwhile. Its connection is its own, so that it holds up no other request.
+func (m *uplinkMeter) burst(ctx context.Context, size int64, lasts time.Duration) (rate float64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, burstWait)
+	defer cancel()
+	transport := wire.NewTransport(m.cfg.Credential.OriginTLS(), m.cfg.Dial)
+	defer transport.CloseIdleConnections()
+	nodes := m.upstream.origin.URLs
+	body := io.LimitReader(&zeros{lasts: lasts}, size)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, nodes[rand.IntN(len(nodes))]+fleetapi.PathUplink, body)
+	if err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	before, _ := m.uplink.usage()
+	response, err := transport.RoundTrip(request) //nolint:bodyclose // Decode closes it.
+	if err != nil {
+		return 0, err
+	}
+	var timed fleetapi.Burst
+	if err = wire.CBOR.Decode(response, fleetapi.MaxEchoBytes, &timed); err != nil || timed.Seconds <= 0 {
+		return math.Inf(1), err
+	}
+	after, _ := m.uplink.usage()
+	return timed.Bytes/timed.Seconds + (after.Moved-before.Moved)/time.Since(began).Seconds(), nil
+}
+
+// zeros gives those, from its first read until it has lasted so long.
+type zeros struct {
+	lasts time.Duration
+	began time.Time
+}
+
+func (z *zeros) Read(p []byte) (int, error) {
+	if z.began.IsZero() {
+		z.began = time.Now()
+	}
+	if time.Since(z.began) > z.lasts {
+		return 0, io.EOF
+	}
+	clear(p)
+	return len(p), nil
 }

@@ -29,7 +29,7 @@ type uploader struct {
 	contacts *contacts
 	health   *diskHealth
 
-	uplink   uplink
+	uplink   *uplink
 	uploads  atomic.Int32
 	relaying relayRoom
 }
@@ -40,9 +40,9 @@ func (u *uploader) upload(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	part, _ := u.uplink.carries()
+	known := u.uplink.known()
 	defer u.uploads.Add(-1)
-	if u.uploads.Add(1) > holder.Uploads(part) {
+	if u.uploads.Add(1) > holder.Uploads(known.Rate()/known.Configured()) {
 		apapi.Refuse(w, bidding.BackhaulBusy)
 		return nil
 	}
@@ -61,13 +61,14 @@ func (u *uploader) uploadRelay(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	_, rate := u.uplink.carries()
+	rate := u.uplink.known().Rate()
 	switch {
 	case !u.health.offers(request.Request.Chunk):
 		apapi.Refuse(w, bidding.NotHeld)
 	case !u.relaying.has(least, rate):
 		apapi.Refuse(w, bidding.BackhaulBusy)
 	case r.Method == http.MethodHead:
+		w.Header().Del("Connection") // The request for the chunk follows.
 		w.WriteHeader(http.StatusNoContent)
 	default:
 		parts := u.relaying.take(least, rate)
@@ -82,7 +83,7 @@ func (u *uploader) uploadRelay(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (u *uploader) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, parts int, least float64) {
-	_, rate := u.uplink.carries()
+	rate := u.uplink.known().Rate()
 	slowest, stall := rate/slowReader, relayStall
 	if least > 0 {
 		slowest = min(slowest, least)
@@ -130,7 +131,7 @@ func (u *uploader) sendUp(w http.ResponseWriter, r *http.Request, request *apapi
 
 // pour writes a range of a chunk, a piece at each turn.
 func (u *uploader) pour(r *http.Request, out *stream, reader *reading, from, to int64, await turn) error {
-	sent, most := u.metrics.sentBytes.WithLabelValues("peer"), backhaulPiece(u.backhaul.rate())
+	sent, most := u.metrics.sentBytes.WithLabelValues("peer"), backhaulPiece(u.uplink.known().Rate())
 	for from < to {
 		piece, err := reader.slice(r.Context(), from, min(most, to-from))
 		if err != nil {
@@ -146,7 +147,6 @@ func (u *uploader) pour(r *http.Request, out *stream, reader *reading, from, to 
 		}
 		from += int64(len(piece))
 		sent.Add(float64(len(piece)))
-		u.uplink.hear(u.contacts.delay(r))
 	}
 	return nil
 }

@@ -41,6 +41,8 @@ type Config struct {
 	History  history.Sink
 	// HashOf gives a stored chunk's hash from memory, or zeros. It is called without the lock, and only if the origin has lost something.
 	HashOf func(chunk.ID) [sha256.Size]byte
+	// Helps reports whether a peer is worth asking for a fill while the origin could send it. If it is nil, all are.
+	Helps func(ap int32) bool
 }
 
 // Holder is the state of one access point. It is not safe for concurrent use.
@@ -302,7 +304,7 @@ func (h *Holder) NextFill(now float64) (Fill, bool) {
 	if h.deleting != nil || h.mayCollect() {
 		return Fill{}, false
 	}
-	f, tier, ok := h.queue.next(now, h.fits)
+	f, tier, ok := h.queue.next(now, h.fits, h.Helps)
 	f.Urgent = h.saved.isUrgent(tier)
 	return f, ok
 }

@@ -191,6 +191,26 @@ func TestTheOriginIsTheLastResort(t *testing.T) {
 	}
 }
 
+func TestTheOriginStandsInAtOnceForFeedsThatAreNoHelp(t *testing.T) {
+	r := newRig(t, 1e6)
+	r.Helps = func(ap int32) bool { return ap == 8 }
+	r.take(order(1, 0, nil, lanes(0), nil))
+	for _, f := range r.fill() {
+		require.Equal(t, int32(8), f.From)
+	}
+	r.Helps = func(int32) bool { return false }
+	r.take(order(2, 0, nil, lanes(0, 1, 2, 3), nil))
+	denied, _ := r.NextFill(0)
+	for _, f := range append(r.fill(), denied) {
+		require.Equal(t, duty.Origin, f.From)
+	}
+	r.Failed(0, denied)
+	f, _ := r.NextFill(2)
+	require.Equal(t, int32(7), f.From, "a thin uplink is better than none")
+	r.Stored(f)
+	require.True(t, r.ready(lanes(0, 1, 2, 3)))
+}
+
 func TestFillingAheadDoesNotKeepAPlacementWaiting(t *testing.T) {
 	r, required := newRig(t, 1e6), lanes(0)
 	r.take(order(1, 0, nil, required, lanes(0, 1, 2, 3)))

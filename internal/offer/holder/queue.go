@@ -61,7 +61,9 @@ func sortWants(wants []want, s *setting) {
 // stream is what one tier lacks of one lane. All of it comes from the same feeds.
 type stream struct {
 	wants []want // the next one last
-	feeds []int32
+	// feeds are those of the named that were helpful when it last had a turn. After the origin has failed it, all are.
+	named, feeds []int32
+	originFailed bool
 	// misses counts the refusals since the last success, and so picks the feed.
 	feed, misses int
 	// refusedAt is when all its feeds last refused, or 0 since a success.
@@ -76,6 +78,17 @@ func (s *stream) pop() want {
 	return w
 }
 
+// sift leaves out the feeds that are no help now.
+func (s *stream) sift(helps func(ap int32) bool) {
+	if s == nil || helps == nil {
+		return
+	}
+	feeds := slices.DeleteFunc(slices.Clone(s.named), func(ap int32) bool { return !s.originFailed && !helps(ap) })
+	if !slices.Equal(feeds, s.feeds) {
+		s.feeds, s.feed, s.misses = feeds, 0, 0
+	}
+}
+
 func (s *stream) priority() int { return Priority(int(s.head().margin), s.misses/max(len(s.feeds), 1)) }
 
 // flight is a fill under way. It has no stream if the setting no longer wants it.
@@ -83,6 +96,8 @@ type flight struct {
 	want   want
 	stream *stream
 	began  float64
+	// charge is what it has taken of the origin's allowance.
+	charge int64
 }
 
 // queue picks the next chunk and its source.
@@ -102,7 +117,7 @@ func (q *queue) reset(wants []want, s *setting) {
 		q.flying = map[chunk.ID]flight{}
 	}
 	for id, f := range q.flying {
-		q.flying[id] = flight{want: f.want, began: f.began}
+		q.flying[id] = flight{want: f.want, began: f.began, charge: f.charge}
 	}
 	unfinished := q.aside.empty() || slices.ContainsFunc(q.streams, func(s *stream) bool { return len(s.wants) > 0 })
 	q.streams, q.inSteps = nil, len(wants) > 0 && wants[len(wants)-1].byValue
@@ -113,11 +128,12 @@ func (q *queue) reset(wants []want, s *setting) {
 		key := [2]int32{int32(w.tier), c.Lane}
 		st := byLane[key]
 		if st == nil {
-			st = &stream{feeds: p.feedsOf(c.Lane).Peers()}
+			feeds := p.feedsOf(c.Lane).Peers()
+			st = &stream{named: feeds, feeds: feeds}
 			byLane[key], q.streams = st, append(q.streams, st)
 		}
 		if f, ok := q.flying[w.id]; ok {
-			q.flying[w.id] = flight{w, st, f.began}
+			q.flying[w.id] = flight{want: w, stream: st, began: f.began, charge: f.charge}
 		} else {
 			st.wants = append(st.wants, w)
 		}
@@ -130,7 +146,7 @@ func (q *queue) reset(wants []want, s *setting) {
 
 // next gives the first chunk that a peer may have, or that no peer will. Once peers keep refusing,
 // it gives one from the origin instead, if the allowance or the wait permits.
-func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
+func (q *queue) next(now float64, fits func(*want) bool, helps func(ap int32) bool) (Fill, uint8, bool) {
 	q.skim()
 	q.aside.retry(now)
 	var open, refused *stream
@@ -146,6 +162,7 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 			refused = s
 		}
 	}
+	open.sift(helps)
 	switch {
 	case open != nil && open.head().tier == ahead && refused != nil && refused.head().tier != ahead && q.ration.InCredit():
 		return q.launch(now, refused, duty.Origin) // Filling ahead must not keep a placement waiting.
@@ -185,10 +202,12 @@ func earlier(a, b *stream) *stream {
 
 func (q *queue) launch(now float64, s *stream, from int32) (Fill, uint8, bool) {
 	w := s.pop()
-	q.flying[w.id], q.flyingBytes = flight{w, s, now}, q.flyingBytes+w.bytes
+	f := flight{want: w, stream: s, began: now}
 	if from == duty.Origin {
-		q.ration.Spend(Charge(w.bytes, s.feeds, q.inSteps))
+		f.charge = Charge(w.bytes, len(s.feeds), len(s.named), q.inSteps)
 	}
+	q.ration.Spend(f.charge)
+	q.flying[w.id], q.flyingBytes = f, q.flyingBytes+w.bytes
 	return Fill{ID: w.id, Bytes: w.bytes, From: from}, w.tier, true
 }
 
@@ -203,6 +222,9 @@ func (q *queue) succeeded(f Fill) {
 	s := q.land(f.ID).stream
 	q.aside.filled(f.ID.Track)
 	q.ration.Earn(f.Bytes)
+	if s != nil {
+		s.originFailed = false
+	}
 	if f.From == duty.Origin {
 		return
 	}
@@ -219,9 +241,7 @@ func (q *queue) unknown(now float64, f Fill) {
 	if s == nil {
 		return
 	}
-	if f.From == duty.Origin {
-		q.ration.Spend(-Charge(f.Bytes, s.feeds, q.inSteps))
-	}
+	q.ration.Spend(-landed.charge)
 	s.wants = append(s.wants, landed.want)
 	q.aside.add(now, f.ID.Track)
 }
@@ -236,8 +256,8 @@ func (q *queue) failed(now float64, f Fill) {
 		// It goes to the back, or a chunk that nobody has would keep the rest of its lane from being filled.
 		s.wants = slices.Insert(s.wants, 0, landed.want)
 		// Its peers get another round first, so an origin that is down is not asked in a loop.
-		q.ration.Spend(-Charge(f.Bytes, s.feeds, q.inSteps))
-		s.misses, s.restUntil = 0, now+1
+		q.ration.Spend(-landed.charge)
+		s.misses, s.restUntil, s.originFailed = 0, now+1, true
 		return
 	}
 	s.wants = append(s.wants, landed.want)

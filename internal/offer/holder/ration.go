@@ -74,8 +74,14 @@ func (r *Ration) OriginOpen(now, patience float64) bool {
 
 // Charge gives what bytes from the origin take of the allowance. Steps begin with the first copies of many chunks, which
 // no feed could give. If those counted, nothing would be left for the lanes whose feeds lag, and the backhaul would idle.
-func Charge(bytes int64, feeds []int32, inSteps bool) int64 {
-	if inSteps && len(feeds) == 0 {
+//
+// Of the feeds that were named, only some may be helpful. The origin stands in for the others without charge, since
+// waiting for the few good uplinks to carry the whole fleet would leave its backhauls idle.
+func Charge(bytes int64, helpful, named int, inSteps bool) int64 {
+	switch {
+	case named > 0:
+		return bytes * int64(helpful) / int64(named)
+	case inSteps:
 		return 0
 	}
 	return bytes

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/whereabouts"
 	"velmora.example/roadside.git/internal/offer/relay"
@@ -173,4 +175,47 @@ func TestASearchThatFailsSaysNothingAgainstTheBackhaul(t *testing.T) {
 	require.Equal(t, bidding.BackhaulBusy, s.WhyNot(0, held))
 	s.Failed(0, 1, relay.Silent)
 	require.Equal(t, bidding.NotHeld, s.WhyNot(1, held))
+}
+
+// linked gives holders 1 to 4: sound, thin, calling back and out of reach.
+func linked(own neighbour.Reach) *relay.Sources {
+	links := []neighbour.Link{1: {Uplink: 2.4e6}, 2: {Uplink: 2e5}, 3: {Reach: neighbour.CallsBack}, 4: {Reach: neighbour.Alone}}
+	return &relay.Sources{Finder: fixed{1, 2, 3, 4}, Links: func(ap int32) neighbour.Link { return links[ap] }, Own: neighbour.Link{Reach: own}}
+}
+
+func TestOnlyHoldersThatCanHelpAreAsked(t *testing.T) {
+	open, hidden := next(linked(neighbour.Dialled), 0, &relay.Search{Chunk: held}), next(linked(neighbour.CallsBack), 0, &relay.Search{Chunk: held})
+	require.ElementsMatch(t, []int32{1, 3}, open.Ask)
+	require.Equal(t, []int32{1}, hidden.Ask)
+	require.Greater(t, open.Patience, relay.CallTrips*relay.Between(0.03))
+	require.Less(t, hidden.Patience, open.Patience)
+}
+
+func TestNoIdleBackhaulWaitsForANeighbourWhileTheOriginCouldSend(t *testing.T) {
+	s := linked(neighbour.Dialled)
+	require.True(t, next(s, 0, &relay.Search{Chunk: held, HoldsUp: true}).Origin)
+	s.Origin = relay.Down
+	require.NotEmpty(t, next(s, 0, &relay.Search{Chunk: held, HoldsUp: true}).Ask)
+}
+
+func TestWithoutTheOriginAThinUplinkGivesWhatItCanInTime(t *testing.T) {
+	s := linked(neighbour.Dialled)
+	s.Finder, s.Origin = fixed{2}, relay.Down
+	try := s.Next(0, &relay.Search{Chunk: held, Bytes: 375e3}, 4, 2.5e6, 0.03)
+	require.Equal(t, []int32{2}, try.Ask)
+	require.InDelta(t, 375e3/4, try.Least, 1)
+	require.Zero(t, s.Next(0, &relay.Search{Chunk: held, Bytes: 3e6}, 4, 2.5e6, 0.03))
+	require.Equal(t, bidding.NotHeld, s.WhyNot(0, held), "so the tablet asks for a smaller rung")
+}
+
+func TestOneLowBurstDoesNotMakeAnUplinkThin(t *testing.T) {
+	u := relay.NewUplink(2.5e6)
+	require.False(t, u.Measured(2.2e6))
+	require.InEpsilon(t, 2.39e6, u.Rate(), 0.01)
+	require.True(t, u.Measured(2.5e5))
+	require.InEpsilon(t, 2.39e6, u.Rate(), 0.01)
+	u.Measured(2.5e5)
+	require.InEpsilon(t, 2e5, u.Rate(), 0.01, "with room for the downlink's acknowledgements")
+	require.False(t, u.Measured(math.Inf(1)))
+	require.Equal(t, 2.5e6, u.Rate())
 }

@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
@@ -34,6 +35,9 @@ const (
 	// AskTrips is the round trips until a holder has said whether it is free: TCP, TLS and the question.
 	// The request for the chunk takes one more.
 	AskTrips = 3
+	// CallTrips is the same for one that calls back: TCP, TLS and the request at its go-between, half a trip on to it,
+	// its own TCP, and then TLS and the question.
+	CallTrips = 6.5
 	// Holders that are all busy are asked again after againSeconds, while the origin is of no use. A search
 	// keeps the backhaul idle, so it ends after longestSearch, which is two chunks on a usual uplink.
 	againSeconds, longestSearch = 0.1, 3
@@ -45,6 +49,8 @@ const (
 	// worthHaving is that last share of a usual backhaul, in bytes a second. A site on fibre that asked for
 	// more would have no source at all.
 	worthHaving = leastWanted * serve.UsualUplink
+	// Failing that, a thin uplink may give thinnest of it, for a chunk that is then still on time.
+	thinnest = 0.25
 )
 
 // Asked gives the rate to ask a neighbour for, by a Try's Least. A site that is faster than its neighbours asks
@@ -71,11 +77,16 @@ type Sources struct {
 	// Finder is nil until the origin has sent a map.
 	Finder Finder
 	Origin Health
+	// Links is the directory, and Own what it is to say of this access point. Without one, all links are taken to be sound.
+	Links func(ap int32) neighbour.Link
+	Own   neighbour.Link
 
 	// rests has the time until which each source is left alone.
 	rests map[int32]float64
 	// free is the share of holders that have lately said yes.
-	free    float64
+	free float64
+	// rate is the backhaul's, as the last search had it.
+	rate    float64
 	scratch []int32
 }
 
@@ -122,14 +133,29 @@ func (s *Sources) Blame(now float64, senders []int32) {
 // Resting reports whether a source is being left alone.
 func (s *Sources) Resting(now float64, source int32) bool { return now < s.rests[source] }
 
-// holders gives those of a chunk that may be asked, the best first. The result holds until the next call.
-func (s *Sources) holders(now float64, id chunk.ID) []int32 {
+func (s *Sources) link(ap int32) neighbour.Link {
+	if s.Links == nil {
+		return neighbour.Link{}
+	}
+	return s.Links(ap)
+}
+
+// Helps reports whether a peer is worth asking for a fill, by a backhaul of the given rate.
+func (s *Sources) Helps(now float64, ap int32, rate float64) bool {
+	return s.link(ap).Helps(s.Own, rate) && !s.Resting(now, ap)
+}
+
+// holders gives those of a chunk that may be asked for so many bytes a second, the best first. The result holds until the next call.
+func (s *Sources) holders(now float64, id chunk.ID, least float64) []int32 {
 	if s.Finder == nil {
 		return nil
 	}
 	s.scratch = s.Finder.Holders(id, s.scratch[:0])
 	slices.Reverse(s.scratch)
-	return slices.DeleteFunc(s.scratch, func(ap int32) bool { return s.Resting(now, ap) })
+	return slices.DeleteFunc(s.scratch, func(ap int32) bool {
+		link := s.link(ap)
+		return !link.Meets(s.Own) || !link.Gives(least) || s.Resting(now, ap)
+	})
 }
 
 // Has reports whether any source of a chunk is thought to be alive. Nothing else is to be relayed.
@@ -138,11 +164,18 @@ func (s *Sources) Has(now float64, id chunk.ID) bool {
 }
 
 // HasHolder reports whether any neighbour may be asked for a chunk.
-func (s *Sources) HasHolder(now float64, id chunk.ID) bool { return len(s.holders(now, id)) > 0 }
+func (s *Sources) HasHolder(now float64, id chunk.ID) bool { return len(s.holders(now, id, 0)) > 0 }
+
+// leastWithoutOrigin gives the bytes a second that a source must give to be of use for any chunk.
+func (s *Sources) leastWithoutOrigin() float64 { return min(leastWanted*s.rate, worthHaving) }
+
+func (s *Sources) hasFastHolder(now float64, id chunk.ID) bool {
+	return len(s.holders(now, id, s.leastWithoutOrigin())) > 0
+}
 
 // LeavesOrigin reports whether a pull that waits for the origin should search again.
 func (s *Sources) LeavesOrigin(now float64, id chunk.ID) bool {
-	return s.Origin == Down || s.Origin == Suspect && s.HasHolder(now, id)
+	return s.Origin == Down || s.Origin == Suspect && s.hasFastHolder(now, id)
 }
 
 // Stageable gives a staging without the chunks that have no source.
@@ -160,20 +193,29 @@ func (s *Sources) Lead(roundTrip float64) float64 {
 	if s.Finder == nil {
 		return 0
 	}
-	return AskTrips * roundTrip
+	return (AskTrips+1)*Between(roundTrip) - roundTrip
 }
 
+// Between gives the round trip to a neighbour, which crosses both backhauls, by that to the origin.
+func Between(roundTrip float64) float64 { return 2 * roundTrip }
+
 // Patience is the seconds after which a holder that has not said whether it is free is passed over.
-func Patience(roundTrip float64) float64 {
+func Patience(roundTrip float64) float64 { return patience(AskTrips, roundTrip) }
+
+func patience(trips, roundTrip float64) float64 {
 	const handshakeWork = 0.15 // for all of them, on a small machine
-	return 2*AskTrips*roundTrip + handshakeWork
+	return trips*Between(roundTrip) + handshakeWork
 }
 
 // A Search looks for a source of one chunk. A pull begins one at its start, and whenever it has lost its source.
 type Search struct {
 	Chunk chunk.ID
 	Began float64
-	asked int
+	// Bytes is what is left of it.
+	Bytes float64
+	// HoldsUp says that the backhaul is idle for it now, while other pulls wait.
+	HoldsUp bool
+	asked   int
 }
 
 // A Try is the next step of a search. With neither Ask nor Origin, the chunk can't be had.
@@ -181,6 +223,8 @@ type Try struct {
 	// Ask lists neighbours to ask together, After so many seconds. The first that is free sends the chunk.
 	Ask   []int32
 	After float64
+	// Patience is the seconds for which their answers are awaited.
+	Patience float64
 	// Origin says to take the chunk from the origin.
 	Origin bool
 	// Least is the bytes a second that the source must give. One that gives less is Slow, and a new search begins.
@@ -190,19 +234,26 @@ type Try struct {
 // Next gives a search's first step, or the next after nobody was free. slack is the seconds that the pull can lose
 // and yet be on time. rate and roundTrip are the backhaul's.
 func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float64) Try {
-	holders := s.holders(now, search.Chunk)
 	standsIn := s.Origin == Up && !s.Resting(now, duty.Origin)
-	hurried := slack < Patience(roundTrip)
+	s.rate = rate
+	try := Try{Least: s.leastWithoutOrigin()}
+	if standsIn {
+		try.Least = wanted * rate
+	}
+	holders := s.holders(now, search.Chunk, Asked(try.Least))
+	if fast := len(holders); s.Origin == Down && search.asked >= fast && slack > 0 {
+		onTime := min(max(search.Bytes/slack, thinnest*try.Least), try.Least)
+		if holders = s.holders(now, search.Chunk, onTime); len(holders) > fast {
+			try.Least = onTime
+		}
+	}
+	hurried := slack < Patience(roundTrip) || search.HoldsUp
 	unasked := min(MostAsked, len(holders)) - search.asked
 	switch {
 	case len(holders) == 0 || now-search.Began > longestSearch:
 		return Try{Origin: s.Origin != Down}
 	case standsIn && (unasked <= 0 || hurried):
 		return Try{Origin: true, Least: wanted * rate}
-	}
-	try := Try{Least: min(leastWanted*rate, worthHaving)}
-	if standsIn {
-		try.Least = wanted * rate
 	}
 	if search.asked >= len(holders) {
 		try.After = againSeconds
@@ -214,9 +265,14 @@ func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float
 	case standsIn:
 		count = unasked
 	}
+	try.Patience = Patience(roundTrip)
 	for range min(count, len(holders)) {
-		try.Ask = append(try.Ask, holders[search.asked%len(holders)])
+		ap := holders[search.asked%len(holders)]
+		try.Ask = append(try.Ask, ap)
 		search.asked++
+		if longer := patience(CallTrips, roundTrip); !s.link(ap).Dialable() && (slack > longer || !standsIn) {
+			try.Patience = longer
+		}
 	}
 	return try
 }
@@ -224,7 +280,7 @@ func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float
 // WhyNot gives what tablets are told when a chunk has no source. Other chunks can still be relayed. An origin that is only
 // Suspect may have one silent node, and the chunk may be had in a moment.
 func (s *Sources) WhyNot(now float64, id chunk.ID) bidding.Verdict {
-	if s.HasHolder(now, id) || s.Origin == Suspect {
+	if s.hasFastHolder(now, id) || s.Origin == Suspect {
 		return bidding.BackhaulBusy
 	}
 	return bidding.NotHeld

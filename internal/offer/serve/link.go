@@ -106,3 +106,8 @@ func (s *Scheduler) withdrawUnpullable(now float64) {
 		}
 	}
 }
+
+// HeldUp reports whether the backhaul is idle for want of a source, while several pulls wait for it.
+func (s *Scheduler) HeldUp() bool {
+	return len(s.pulls) > 1 && !slices.ContainsFunc(s.pulls, func(p *pull) bool { return p.ready })
+}

@@ -137,6 +137,7 @@ func (n *node) route() {
 		mux.Handle("POST "+path, wire.EvenRevoked(access, guard.Require(access, trust.RoleAP), trust.RoleAP))
 	}
 	mux.Handle("POST "+fleetapi.PathEcho, guard.Require(fleetapi.Echo(), trust.RoleAP))
+	mux.Handle("POST "+fleetapi.PathUplink, guard.Require(wire.Handler(fleetapi.TimeBurst), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathHolders+"{table}", wire.Handler(newHolderMaps(o).serve))
 	mux.Handle("POST "+originapi.PathGuide, wire.Handler(n.guides.serve))

@@ -101,9 +101,25 @@ func (v *fleetView) loadOf(ap int32) fleetapi.Load {
 	}
 }
 
+// neighbourFaults names the access points that are up and have one.
+func (v *fleetView) neighbourFaults() map[fleetapi.NeighbourFault]fleetapi.Named {
+	faults, needed := map[fleetapi.NeighbourFault]fleetapi.Named{}, v.roster.neededUplink()
+	for ap := range int32(len(v.roster.members)) {
+		m := &v.roster.members[ap]
+		fault := fleetapi.NeighbourFaultOf(m.Link, needed)
+		if fault != "" && v.health(ap, v.leader.Member(ap)) == fleetapi.HealthUp {
+			named := faults[fault]
+			named.Add(m.Name)
+			faults[fault] = named
+		}
+	}
+	return faults
+}
+
 // census counts the access points by health, and those that are up by desk.
 func (v *fleetView) census() (fleetapi.Fleet, map[uint64]int) {
 	f, byDesk := fleetapi.Fleet{Total: len(v.roster.members), Versions: map[string]int{}}, map[uint64]int{}
+	f.Neighbours = v.neighbourFaults()
 	var service fleetapi.Service
 	for ap := range int32(f.Total) {
 		m := v.leader.Member(ap)

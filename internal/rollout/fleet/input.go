@@ -61,7 +61,7 @@ func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
 		in.Heirs = func(table *placement.Table) []plan.Heir { return p.heirs(table, of.catalogue) }
 		for ap, m := range of.roster.members {
 			in.APs = append(in.APs, plan.AP{
-				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat,
+				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat, Link: m.Link,
 				Backhaul: scenario.BytesPerSecond(m.BackhaulMbps), Crowd: crowdAt(known.traffic.Crowds, ap).Size(),
 				Radio: known.traffic.Radios[int32(ap)].rate(),
 			})

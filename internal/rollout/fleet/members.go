@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/model/neighbour"
 )
 
 const (
@@ -88,19 +89,24 @@ func (r *registry) putPages(write writer, a *amendment, pages []int) error {
 	return nil
 }
 
-// saveAddresses enters the addresses that access points have announced in the directory.
+// saveAddresses enters the addresses and links that access points have announced in the directory.
 func (t *term) saveAddresses() error {
 	t.mu.Lock()
-	addresses := t.addresses
-	t.addresses = map[int32]string{}
+	addresses, links := t.addresses, t.links
+	t.addresses, t.links = map[int32]string{}, map[int32]neighbour.Link{}
 	t.mu.Unlock()
-	if len(addresses) == 0 {
+	if len(addresses)+len(links) == 0 {
 		return nil
 	}
 	return t.registry.amend(t.ctx, origin.Step{}, func(a *amendment) error {
 		for ap, address := range addresses {
 			if int(ap) < len(a.base.members) {
 				a.at(ap).Address = address
+			}
+		}
+		for ap, link := range links {
+			if int(ap) < len(a.base.members) {
+				a.at(ap).Link = link
 			}
 		}
 		return nil

@@ -81,6 +81,10 @@ func (g gauges) status(s fleetapi.Status) {
 	} {
 		g <- prometheus.MustNewConstMetric(byHealth, prometheus.GaugeValue, float64(count), string(health))
 	}
+	byFault := prometheus.NewDesc(metricPrefix+"neighbour_faults", "Access points that are up, and of less use to their neighbours than they could be.", []string{"fault"}, nil)
+	for _, fault := range fleetapi.NeighbourFaults {
+		g <- prometheus.MustNewConstMetric(byFault, prometheus.GaugeValue, float64(s.Fleet.Neighbours[fault].Count), string(fault))
+	}
 	down := 0
 	for _, node := range s.Origins {
 		down += int(flag(!node.Up))

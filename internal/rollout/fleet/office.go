@@ -178,6 +178,7 @@ func (o *office) page(r *http.Request) (fleetapi.Page, error) {
 	page := fleetapi.Page{Version: roster.versions[number]}
 	for _, m := range roster.page(number) {
 		page.Peers = append(page.Peers, fleetapi.Peer{Name: m.Name, Address: m.Address})
+		page.Links = append(page.Links, m.Link)
 	}
 	return page, nil
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/model/neighbour"
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 // maxAPs bounds the fleet, at twenty times the reference city.
@@ -19,6 +21,8 @@ type member struct {
 	fleetapi.Site
 	// Address is where it last said that peers reach it.
 	Address string
+	// Link is what it has found of its use to neighbours, without the wobbles.
+	Link    neighbour.Link `cbor:",omitzero"`
 	Retired bool
 	// Listed is of lists of sites, and Loaded of cities.
 	Listed lastListed `cbor:",omitzero"`
@@ -79,6 +83,9 @@ func (r *roster) with(pages map[int][]member) *roster {
 		var sum uint32
 		for _, m := range members {
 			sum = crc32.Update(sum, crc32.IEEETable, []byte(m.Name+"\n"+m.Address+"\n"))
+			if m.Link != (neighbour.Link{}) {
+				sum = crc32.Update(sum, crc32.IEEETable, fmt.Append(nil, m.Link))
+			}
 		}
 		next.versions[page] = sum | 1
 	}
@@ -104,6 +111,15 @@ func (r *roster) retired() (aps []int32) {
 		}
 	}
 	return aps
+}
+
+// neededUplink gives the least that is of use to most of the fleet.
+func (r *roster) neededUplink() float64 {
+	backhauls := make([]float64, len(r.members))
+	for ap := range backhauls {
+		backhauls[ap] = scenario.BytesPerSecond(r.members[ap].BackhaulMbps)
+	}
+	return neighbour.NeededByMost(backhauls)
 }
 
 // disks gives the size that each access point is registered with.

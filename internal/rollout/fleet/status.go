@@ -232,13 +232,14 @@ func (s *surveyor) listAPs(r *http.Request) ([]fleetapi.AP, error) {
 	for name, seen := range v.desks {
 		nodes[seen.id] = name
 	}
-	aps := make([]fleetapi.AP, len(v.roster.members))
+	aps, needed := make([]fleetapi.AP, len(v.roster.members)), v.roster.neededUplink()
 	for i, registered := range v.roster.members {
 		ap := int32(i)
 		m := v.leader.Member(ap)
 		aps[i] = fleetapi.AP{Index: ap, Site: registered.Site, Health: v.health(ap, m), Version: v.beats.of(ap).version}
 		aps[i].Revoked = v.isRevoked(ap)
 		aps[i].BackhaulFault = v.beats.of(ap).service.Packets.Fault()
+		aps[i].UplinkMbps, aps[i].NeighbourFault = rounded(registered.Link.Uplink*8e-6), fleetapi.NeighbourFaultOf(registered.Link, needed)
 		aps[i].RadioFault = string(v.passengers.radioFault(&v.fleetView, ap))
 		aps[i].RadioMbps = rounded(float32(v.passengers.board.Radios.Rate(ap) * 8e-6))
 		if m.Health == rollout.Up {

@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/rollout"
 )
@@ -51,6 +52,7 @@ type term struct {
 	strangers, foreigners strangers
 	listed                map[int32]*withheld.Version
 	addresses             map[int32]string
+	links                 map[int32]neighbour.Link
 	visits                demand.Census
 }
 
@@ -77,7 +79,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t := &term{
 		stateRevision: records.stateRevision, offset: offset, roster: records.roster, held: records.settings.Held,
-		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{}, foreigners: strangers{},
+		desks: map[string]deskSeen{}, addresses: map[int32]string{}, links: map[int32]neighbour.Link{},
+		strangers: strangers{}, foreigners: strangers{},
 		listed: map[int32]*withheld.Version{},
 	}
 	t.tenure = &tenure{node: n, ctx: ctx, end: end, fence: fence, state: t}
@@ -302,9 +305,8 @@ func (t *term) summary(s *summary) receipt {
 	}
 	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded, version: s.Version}
 	t.beats.hear(&s.Tidings)
-	for ap, address := range s.Tidings.Addresses {
-		t.addresses[ap] = address
-	}
+	maps.Copy(t.addresses, s.Tidings.Addresses)
+	maps.Copy(t.links, s.Tidings.Links)
 	for _, name := range s.Tidings.Strangers {
 		t.strangers[name] = time.Now()
 	}

@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
@@ -35,7 +36,7 @@ const (
 	observedBurst                     = 8 * fleetapi.MaxObserved
 )
 
-// tidings are what access points say beside their reports. Some may be lost: loads and addresses
+// tidings are what access points say beside their reports. Some may be lost: loads, addresses and links
 // come again, and contacts and views are only a sample. takeBack keeps the rest.
 type tidings struct {
 	Loads []apLoad
@@ -46,6 +47,7 @@ type tidings struct {
 	// Versions has the software, for each of Loads.
 	Versions  map[int32]string `cbor:",omitempty"`
 	Addresses map[int32]string
+	Links     map[int32]neighbour.Link `cbor:",omitempty"`
 	Contacts  []tripContact
 	Views     []apapi.View
 	Visits    []siteVisit         `cbor:",omitempty"`
@@ -105,6 +107,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 		}
 		box.Addresses[s.ap] = s.address
 	}
+	box.addLink(s.ap, members, beat.Service.Link)
 	may := o.allowance(s.ap)
 	box.addSightings(s, beat, may.checkIns, at)
 	wall := secondsOf(time.Now()) // A trip is joined from the contacts that several nodes have heard.
@@ -163,6 +166,22 @@ func (box *tidings) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
 	box.Fills[s.ap] = fill
 	box.Services[s.ap] = service
 	box.Versions[s.ap] = s.version
+}
+
+// addLink passes a link on if it is news to the directory.
+func (box *tidings) addLink(ap int32, members []member, said neighbour.Link) {
+	if said.Reach > neighbour.Alone || said.Via < 0 || int(said.Via) >= len(members) {
+		return
+	}
+	said.Uplink = within(said.Uplink, 1e12)
+	link := members[ap].Link.After(said)
+	if link == members[ap].Link {
+		return
+	}
+	if box.Links == nil {
+		box.Links = map[int32]neighbour.Link{}
+	}
+	box.Links[ap] = link
 }
 
 // saneService bounds what one access point can add to the fleet's sums, at several times a jam's.

@@ -19,8 +19,9 @@ const mostAmount = 1e9
 type listedAP struct {
 	geo.Position
 	// These are unset where the list says nothing.
-	storageGB, backhaulMbps *float64
-	district                string
+	storageGB, backhaulMbps, uplinkMbps *float64
+	unreachable                         bool
+	district                            string
 	// isMadeUp marks a district that an earlier import has made up.
 	isMadeUp bool
 	// labels has a value for each column that could name it, and where is its place in the file.
@@ -116,15 +117,18 @@ func (l *apList) describe() {
 		city.APs[i].BackhaulMbps = *cmp.Or(entry.backhaulMbps, &before.BackhaulMbps)
 		districts[i] = cmp.Or(entry.district, before.District)
 		city.APs[i].OwnStorage, city.APs[i].OwnBackhaul = entry.storageGB != nil, entry.backhaulMbps != nil
+		city.APs[i].UplinkMbps, city.APs[i].OwnUplink = *cmp.Or(entry.uplinkMbps, new(0.0)), entry.uplinkMbps != nil
+		city.APs[i].Unreachable = entry.unreachable
 		city.APs[i].MadeUpDistrict = entry.district == "" || entry.isMadeUp
 	}
 	l.assignDistricts(districts)
 }
 
 func (l *apList) read() error {
-	const lon, lat, district, storage, backhaul, madeUp = 0, 1, 2, 3, 4, 5
-	columns := table.Columns(lonHeadings, latHeadings, districtHeadings+"?", "storage_gb|disk_gb?", "backhaul_mbps|uplink_mbps?", "district_made_up?")
-	columns[storage].Thousands, columns[backhaul].Thousands = true, true
+	const lon, lat, district, storage, backhaul, madeUp, uplink, reachable = 0, 1, 2, 3, 4, 5, 6, 7
+	columns := table.Columns(lonHeadings, latHeadings, districtHeadings+"?", "storage_gb|disk_gb?",
+		"backhaul_mbps?", "district_made_up?", "uplink_mbps?", "reachable?")
+	columns[storage].Thousands, columns[backhaul].Thousands, columns[uplink].Thousands = true, true, true
 	l.names = newLabels(&columns, apListHeadings)
 	each := func(row *table.Row) {
 		entry := listedAP{
@@ -140,6 +144,9 @@ func (l *apList) read() error {
 		if entry.Position != (geo.Position{}) { // or it will be dropped, and may be a row of units
 			entry.storageGB = l.amount(row, storage)
 			entry.backhaulMbps = l.amount(row, backhaul)
+			entry.uplinkMbps = l.amount(row, uplink)
+			entry.unreachable = row.Given(reachable) && !row.Bool(reachable)
+			row.StopIfFailed()
 		}
 		l.entries = append(l.entries, entry)
 	}

@@ -46,6 +46,16 @@ func TestListsAsPortalsExportThem(t *testing.T) {
 	}
 }
 
+func TestAnUplinkIsNotTakenForTheBackhaul(t *testing.T) {
+	c := town(t)
+	c.APs = write(t, "aps.csv", "ap,lat,lon,uplink_mbps,reachable\na,0,30,2,no\nb,0,30.01,,\n")
+	city, _, _ := run(t, c)
+	require.Equal(t, city.BackhaulMbps, city.APs[0].BackhaulMbps)
+	require.Equal(t, 2e6/8, city.APs[0].Uplink())
+	require.True(t, city.APs[0].Unreachable)
+	require.False(t, city.APs[1].OwnUplink || city.APs[1].Unreachable)
+}
+
 func TestListsThatCanNotBeTrusted(t *testing.T) {
 	const features = `"features": [{"geometry": {"type": "Point", "coordinates": [30, 0]}}]`
 	for name, test := range map[string][2]string{

@@ -92,7 +92,7 @@ func (s *sources) bidByValue(a *accessPoint, room int64) (b bid, found bool) {
 	for ; refused < len(open) && a.ration.PeersOpen(a.plane.now); refused++ {
 		pc := open[refused]
 		b = piece(pc)
-		found = s.fromPeer(a, &b) || len(pc.feeds.Peers()) == 0
+		found = s.fromPeer(a, &b) || s.helpful(a, pc) == 0
 		if found {
 			break
 		}
@@ -109,5 +109,5 @@ func (s *sources) bidByValue(a *accessPoint, room int64) (b bid, found bool) {
 	}
 	b = piece(wanted)
 	b.bytes = min(b.bytes, max(a.plane.City.ChunkBytes, int64(a.rate*a.plane.Step)))
-	return b, len(wanted.feeds.Peers()) == 0 || a.ration.OriginOpen(a.plane.now, holder.Patience(false, true))
+	return b, s.helpful(a, wanted) == 0 || a.ration.OriginOpen(a.plane.now, holder.Patience(false, true))
 }

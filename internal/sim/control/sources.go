@@ -6,7 +6,9 @@ import (
 
 	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/neighbour"
 	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
 )
@@ -44,6 +46,7 @@ type uplink struct {
 	rate, credit, share float64
 	// most is how many transfers it sends at once.
 	most int32
+	link neighbour.Link
 }
 
 func (u *uplink) free() bool { return u.rate > 0 && u.uploads.Load() < u.most }
@@ -98,7 +101,7 @@ func (s *sources) grant(p *Plane) {
 	s.origin = min(s.origin+perStep, perStep)
 	for ap := range s.uplinks {
 		u, a, site := &s.uplinks[ap], &p.aps[ap], &p.City.APs[ap]
-		if u.rate = 0; a.connected() && !site.Unreachable {
+		if u.rate, u.link = 0, plan.CityLink(site); a.connected() {
 			u.rate = min(a.rate, scenario.Payload*site.Uplink())
 			u.most = holder.Uploads(a.rate / (scenario.Payload * scenario.BytesPerSecond(site.BackhaulMbps)))
 		}
@@ -172,7 +175,7 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 		wanted := open[tier*a.cursor[tier]%len(open)]
 		for tried := 0; tried < len(open) && a.ration.PeersOpen(a.plane.now); tried++ {
 			pc := open[a.cursor[tier]%len(open)]
-			if b := piece(pc); s.fromPeer(a, &b) || len(pc.feeds.Peers()) == 0 {
+			if b := piece(pc); s.fromPeer(a, &b) || s.helpful(a, pc) == 0 {
 				a.cursor[tier] = a.cursor[tier]%len(open) + tier
 				return b, true
 			}
@@ -180,7 +183,7 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 				wanted = pc
 			}
 		}
-		if b := piece(wanted); len(wanted.feeds.Peers()) == 0 || a.ration.OriginOpen(a.plane.now, holder.Patience(tier == 0, a.rising != nil)) {
+		if b := piece(wanted); s.helpful(a, wanted) == 0 || a.ration.OriginOpen(a.plane.now, holder.Patience(tier == 0, a.rising != nil)) {
 			b.bytes = min(b.bytes, max(a.plane.City.ChunkBytes, int64(a.rate*a.plane.Step)))
 			return b, true
 		}
@@ -188,11 +191,28 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 	return bid{}, false
 }
 
+func (s *sources) helps(a *accessPoint, feed int32) bool {
+	return s.uplinks[feed].link.Helps(s.uplinks[a.index].link, scenario.BytesPerSecond(a.plane.City.APs[a.index].BackhaulMbps))
+}
+
+// helpful counts those of a parcel's feeds that are worth asking.
+func (s *sources) helpful(a *accessPoint, pc *parcel) (count int) {
+	for _, feed := range pc.feeds.Peers() {
+		if s.helps(a, feed) {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *sources) fromPeer(a *accessPoint, b *bid) bool {
 	pc := b.parcel
 	for _, feed := range pc.feeds.Peers() {
 		if !a.ration.PeersOpen(a.plane.now) {
 			break
+		}
+		if !s.helps(a, feed) {
+			continue
 		}
 		// The piece must be a whole chunk, or all that is asked.
 		has := pc.heldBy(pc.lack[feed])
@@ -208,7 +228,7 @@ func (s *sources) fromPeer(a *accessPoint, b *bid) bool {
 func (a *accessPoint) begin(b bid) {
 	pc := b.parcel
 	if pc.granted += b.bytes; b.from == score.Origin {
-		a.ration.Spend(holder.Charge(b.bytes, pc.feeds.Peers(), a.rising != nil))
+		a.ration.Spend(holder.Charge(b.bytes, a.plane.sources.helpful(a, pc), len(pc.feeds.Peers()), a.rising != nil))
 	}
 	a.transfers = append(a.transfers, transfer{parcel: pc, left: b.bytes, row: score.Row{Kind: score.Fill, AP: a.index, From: b.from}})
 	for tier, open := range a.open {

@@ -34,6 +34,12 @@ const layers = {
   [heldLayer]: [heldScale, (ap) => (ap.health === "down" ? "down" : shareHeldBy(ap))],
 };
 
+const neighbourWords = {
+  "unreachable": "no neighbour can dial it, or be reached from it",
+  "thin-uplink": "uplink too thin for neighbours",
+  "calls-back": "can't be dialled, so calls neighbours back",
+};
+
 function describe(ap) {
   const lines = [ap.name, `${ap.revoked ? "revoked" : ap.health}, in ${ap.district || "no district"}`];
   if (ap.health === "up") {
@@ -42,6 +48,8 @@ function describe(ap) {
       `placement ${ap.placement ?? "none"}, ${bytes(ap.missing_bytes)} to fill`);
   }
   if (ap.backhaul_fault) lines.push(ap.backhaul_fault);
+  if (ap.uplink_mbps) lines.push(`uplink ${ap.uplink_mbps.toFixed(1)} Mbps`);
+  if (ap.neighbour_fault) lines.push(neighbourWords[ap.neighbour_fault] ?? ap.neighbour_fault);
   if (ap.radio_fault === "quiet") lines.push("radio quiet: vehicles pass, and none can join");
   else if (ap.radio_mbps) lines.push(`${ap.radio_fault ? "radio slow: " : ""}a tablet gets up to ${ap.radio_mbps.toFixed(1)} Mbps`);
   if (ap.version) lines.push(`version ${ap.version}`);

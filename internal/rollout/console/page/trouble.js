@@ -85,7 +85,8 @@ function showSites() {
     ...siteTable("with a backhaul that drops large packets", "district", sites.filter((ap) => ap.backhaul_fault), (ap) => ap.district),
     ...siteTable("down", "district", sites.filter((ap) => ap.health === "down" && !ap.revoked), (ap) => ap.district),
     ...siteTable("revoked", "district", sites.filter((ap) => ap.revoked && ap.health !== "retired"), (ap) => ap.district),
-    ...siteTable("most requests not met in time", "of its own", late, (ap) => percent(ap.load.late_share))];
+    ...siteTable("most requests not met in time", "of its own", late, (ap) => percent(ap.load.late_share)),
+    ...siteTable("of less help to neighbours", "why", sites.filter((ap) => ap.health === "up" && ap.neighbour_fault), (ap) => ap.neighbour_fault)];
   refill("sites", parts.length ? parts : [line("None is down, late, quiet or slow.", "faint")]);
 }
 

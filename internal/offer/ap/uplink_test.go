@@ -1,0 +1,62 @@
+package ap
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/neighbour"
+)
+
+func isMeasured(l neighbour.Link) bool { return l.Uplink > 0 }
+
+func TestUploadsKeepJustWithinASlowUplink(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const size, actual = 3_000_000, neighbour.UsualUplink / 4
+		o.listsLinks.Store(true)
+		s := newStreet(o, 2, size, 1)
+		held := s.open(1, uplinkOf(actual))
+		held.awaitLink(1, isMeasured)
+		transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), o.network.dial)
+		defer transport.CloseIdleConnections()
+		peers, began := apapi.Peers{Transport: transport}, time.Now()
+		body, err := peers.Chunk(t.Context(), held.config.Address, s.film.chunk(0))
+		require.NoError(t, err)
+		defer body.Close()
+		_, err = peers.Chunk(t.Context(), held.config.Address, s.film.chunk(1))
+		requireRefusal(t, bidding.BackhaulBusy, err)
+		_, err = io.Copy(io.Discard, body)
+		require.NoError(t, err)
+		carried := size / time.Since(began).Seconds()
+		require.Greater(t, carried, 0.85*actual)
+		require.Less(t, carried, actual, "so no queue forms")
+
+		held.SetBackhaul(actual / 2)
+		require.Equal(t, actual/2, held.uploader.uplink.known().Rate(), "it keeps to what is configured too")
+	})
+}
+
+func TestTheOriginStandsInForAThinUplinkAtOnce(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const chunks, size = 8, 100_000
+		o.listsLinks.Store(true)
+		s := newStreet(o, chunks, size, 1)
+		s.open(1, uplinkOf(neighbour.UsualUplink/10))
+		here := s.open(0, farApart)
+		here.awaitLink(1, isMeasured)
+		here.knows(s.film)
+		began := time.Now()
+		s.mustRelay(here.visit(1, nil), 0)
+		s.place(0, 2, s.partOf(s.shares[1], 1))
+		require.Zero(t, here.received(1))
+		require.GreaterOrEqual(t, here.received(duty.Origin), int64(chunks*size))
+		require.Less(t, time.Since(began), 2*time.Second)
+	})
+}
