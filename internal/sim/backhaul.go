@@ -105,7 +105,7 @@ func (s *station) watchBackhaul(k *worker, now float64) {
 		known.Rate = 0
 	default:
 	}
-	if math.Abs(known.Rate-b.told.Rate) > notable*b.told.Rate || math.Abs(known.Doubt-b.told.Doubt) > notable || known.Search != b.told.Search {
+	if math.Abs(known.Rate-b.told.Rate) > notable*b.told.Rate || math.Abs(known.Doubt-b.told.Doubt) > notable || math.Abs(known.Search-b.told.Search) > notable {
 		b.told, s.stale = known, true
 		s.scheduler.Measured(known)
 	}

@@ -63,7 +63,7 @@ func (n *neighbours) firstFree(ctx context.Context, id chunk.ID, try relay.Try) 
 		from int32
 		free bool
 	}
-	answers := make(chan answer, len(try.Ask))
+	answers, asked := make(chan answer, len(try.Ask)), time.Now()
 	for _, ap := range try.Ask {
 		go func() {
 			err := n.askNeighbour(ap, func(ctx context.Context, address string) error {
@@ -71,7 +71,7 @@ func (n *neighbours) firstFree(ctx context.Context, id chunk.ID, try relay.Try) 
 			})
 			if err == nil || refused(err) { // Silence may be our own overload, which asking more would feed.
 				n.mu.Lock()
-				n.sources.Answered(err == nil)
+				n.sources.Answered(err == nil, time.Since(asked).Seconds())
 				n.mu.Unlock()
 			}
 			answers <- answer{ap, err == nil}

@@ -156,7 +156,7 @@ func TestMoreHoldersAreAskedAtOnceWhileMoreAreBusyOrTimeIsShort(t *testing.T) {
 	s := &relay.Sources{Finder: fixed{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}}
 	rounds := func(freeOneIn int) (sizes []int) {
 		for i := range 120 {
-			s.Answered(i%freeOneIn == 0)
+			s.Answered(i%freeOneIn == 0, 0.18)
 		}
 		search := &relay.Search{Chunk: held}
 		for try := next(s, 0, search); !try.Origin; try = next(s, 0, search) {

@@ -5,6 +5,7 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -83,8 +84,8 @@ type Sources struct {
 
 	// rests has the time until which each source is left alone.
 	rests map[int32]float64
-	// free is the share of holders that have lately said yes.
-	free float64
+	// free is the share of holders that have lately said yes, and took the seconds in which they have answered, or 0.
+	free, took float64
 	// rate is the backhaul's, as the last search had it.
 	rate    float64
 	scratch []int32
@@ -102,12 +103,14 @@ func (s *Sources) Failed(now float64, source int32, fault Fault) {
 	s.rests[source] = max(s.rests[source], now+float64(fault))
 }
 
-// Answered notes whether a holder that was asked was free.
-func (s *Sources) Answered(free bool) {
+// Answered notes whether a holder that was asked was free, and after how many seconds it said so.
+func (s *Sources) Answered(free bool, after float64) {
 	s.free -= s.free / answerMemory
 	if free {
 		s.free += 1.0 / answerMemory
 	}
+	s.took += (after - cmp.Or(s.took, after)) / answerMemory
+	s.took = cmp.Or(s.took, after)
 }
 
 // firstRound gives how many holders to ask at first.
@@ -188,12 +191,14 @@ func (s *Sources) Stageable(now float64, st bidding.Staging) bidding.Staging {
 	return st
 }
 
-// Lead gives the seconds by which a search makes a pull's start later than one at the origin.
+// Lead gives the seconds by which a search may make a pull's start later than one at the origin. That is two rounds of
+// answers, or one that is called back, and the longer way of the request.
 func (s *Sources) Lead(roundTrip float64) float64 {
 	if s.Finder == nil {
 		return 0
 	}
-	return (AskTrips+1)*Between(roundTrip) - roundTrip
+	usual := AskTrips * Between(roundTrip) // A kept connection is quicker. A slower answer is no reason to keep all holders waiting.
+	return 2*min(cmp.Or(s.took, usual), usual) + Between(roundTrip) - roundTrip
 }
 
 // Between gives the round trip to a neighbour, which crosses both backhauls, by that to the origin.
