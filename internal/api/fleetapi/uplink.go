@@ -12,7 +12,8 @@ import (
 
 const (
 	// PathUplink answers an access point's POST of up to MaxBurstBytes with the Burst of them that it has timed.
-	PathUplink    = "/v1/agent/uplink"
+	PathUplink = "/v1/agent/uplink"
+	// MaxBurstBytes fill a usual uplink for three seconds, as a long path needs.
 	MaxBurstBytes = 8 << 20
 	// The part of a burst that is timed leaves out TCP's start, and the wait for a last packet that was lost.
 	timedFrom, timedTo = 0.4, 0.9
