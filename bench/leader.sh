@@ -4,7 +4,7 @@
 # It takes about 16 GB of memory and 6 GB of disk. docs/performance/control-plane.md has the results.
 #
 #   AGENTS=12000 TITLES=8000 PURGED=400 SEED=1   the size
-#   PHASES="..."                                 some of the functions that are listed at the end
+#   PHASES="..."                                 some of the functions that are listed at the end, or while_flapping
 #   ROADSIDE=path                                a program to measure, in place of this checkout's
 #   PORT=7400                                    the first of three
 set -euo pipefail
@@ -13,6 +13,8 @@ sites=${AGENTS:-12000}
 purged=${PURGED:-400}
 cut_size=$((sites * 6 / 100))
 districts=5
+flapping_size=5
+flapping_groups=$((sites * 2 / 100 / flapping_size))
 longest_wait=900
 
 work=$(mktemp -d)
@@ -72,7 +74,13 @@ start_city() {
 		agents $((d * cut_size)) "$cut_size"
 		district[d]=$!
 	done
-	agents $((districts * cut_size)) $((sites - districts * cut_size))
+	local others
+	for ((f = 0; f < flapping_groups; f++)); do
+		agents $((districts * cut_size + f * flapping_size)) "$flapping_size"
+		flappers[f]=$!
+	done
+	others=$((districts * cut_size + flapping_groups * flapping_size))
+	agents "$others" $((sites - others))
 	await shows '.fleet.up == .fleet.total'
 	result agents "$(status | jq .fleet.up)"
 	result titles "$(status | jq .titles)"
@@ -162,6 +170,37 @@ kill_leader() {
 
 leader_dies() {
 	cut_power repair_after_leader_death_s 4 kill_leader
+}
+
+# drop_out PROCESS silences it for 15 s about every three minutes.
+drop_out() {
+	RANDOM=$1
+	sleep $((RANDOM % 180))
+	while kill -STOP "$1"; do
+		sleep 15
+		kill -CONT "$1"
+		sleep $((35 + RANDOM % 260))
+	done
+}
+
+# while_flapping has 2% of the sites flap. It cuts the power before the leader knows which do, and after.
+while_flapping() {
+	local process placed loops=()
+	for process in "${flappers[@]}"; do
+		drop_out "$process" &
+		loops+=($!)
+	done
+	sleep 100
+	cut_power repair_as_flapping_begins_s 0
+	dark=0
+	kill -CONT "${district[@]}"
+	sleep 620 # The next cut is an emergency again.
+	placed=$(logged 'placement pending')
+	sleep 180
+	result flapping_placements_in_3_min $(($(logged 'placement pending') - placed))
+	cut_power repair_while_flapping_s 1
+	kill "${loops[@]}"
+	kill -CONT "${flappers[@]}"
 }
 
 down_bytes() { for file in agents-*.json; do tail -n 2 "$file" | head -n 1; done | jq -s 'map(.down_bytes) | add'; }

@@ -12,6 +12,8 @@ const (
 	repairGapSeconds = 20
 	// recheckSeconds is how often a shortfall, or a share that was let off, is tried again.
 	recheckSeconds = 300
+	// quietSeconds without a change in the fleet end a run of changes.
+	quietSeconds = 4
 	// noStage is before the first stage of a repair.
 	noStage plan.Stage = -1
 )
@@ -39,6 +41,7 @@ func (d *debounce) over(now float64) bool {
 type agenda struct {
 	*knowledge
 	titleChanges, fleetChanges debounce
+	cutGrowth                  growth
 	// repaired is the stage up to which the active placement needs no repair, as of repairedAt.
 	repaired   plan.Stage
 	repairedAt float64
@@ -73,7 +76,7 @@ type agenda struct {
 
 func newAgenda(now float64, inherited Finding) agenda {
 	never := math.Inf(-1)
-	a := agenda{titleChanges: debounce{quiet: 1, most: 60}, fleetChanges: debounce{quiet: 4, most: 75}, inherited: inherited}
+	a := agenda{titleChanges: debounce{quiet: 1, most: 60}, fleetChanges: debounce{quiet: quietSeconds, most: 75}, inherited: inherited}
 	a.repaired, a.repairedAt, a.cutAt, a.returnAt = noStage, never, never, never
 	a.titleChanges.touch(now)
 	a.turn.since, a.waitingSince, a.steps.since = now, now, now
@@ -142,6 +145,8 @@ func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
 func (a *agenda) followFleet(now float64) {
 	was, is := a.census, &a.census
 	recovered := a.takeCensus(now, a.emergencyGap())
+	a.cutGrowth.follow(now, is.cut)
+	a.members.cutUnderWay = is.cut >= a.cutSize()
 	if is.lost > was.lost || is.back > was.back || is.newcomers > was.newcomers {
 		a.fleetChanges.touch(now)
 	}

@@ -64,7 +64,7 @@ func (l *Leader) emergency(now float64) *Job {
 	a, pending := &l.agenda, l.snapshot.State.Pending
 	repairing := pending != nil && pending.Reason.Repair()
 	rested := now-a.returnAt >= a.emergencyGap()
-	if !repairing || !rested || !l.agenda.emergencyMayBegin(now) || !l.step.mostReturned() {
+	if !repairing || !rested || !a.fleetChanges.over(now) || !l.step.mostReturned() {
 		return nil
 	}
 	a.returnAt = now

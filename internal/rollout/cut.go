@@ -13,7 +13,24 @@ const (
 	// furtherCuts times the size of a cut, in access points that no recent cut has taken, is more than steady
 	// failures bring. It need not wait for that time, and it ends a round of urgent repair.
 	furtherCuts = 2
+	// A cut is over once it grows by less than cutTrickle of itself in quietSeconds. A large fleet is never wholly quiet.
+	cutTrickle = 0.05
 )
+
+// growth follows the size of a cut.
+type growth struct {
+	size   int
+	grewAt float64
+}
+
+func (g *growth) follow(now float64, size int) {
+	if float64(size) > (1+cutTrickle)*float64(g.size) {
+		g.size, g.grewAt = size, now
+	}
+	g.size = min(g.size, size)
+}
+
+func (g *growth) over(now float64) bool { return now-g.grewAt >= quietSeconds }
 
 func (k *knowledge) cutSize() int { return max(int(cutShare*float64(k.census.serving)), cutAPs) }
 
@@ -48,22 +65,16 @@ func (k *knowledge) inFurtherCut(now, emergencyGap float64, ap int32) bool {
 	return m.awaitsRepair && !cutLately
 }
 
-// emergencyMayBegin reports whether the run of changes is over, and no restored placement is waiting.
-func (a *agenda) emergencyMayBegin(now float64) bool {
-	pending := a.snapshot.State.Pending
-	return a.fleetChanges.over(now) && (pending == nil || pending.Reason != ReasonRestore)
-}
-
 // cutIsDue reports whether a cut's first repair is to take the place of whatever is planned or pending.
 func (a *agenda) cutIsDue(now float64, running *Job) bool {
 	pending := a.snapshot.State.Pending
-	if pending != nil && pending.Reason.Urgent() {
+	if pending != nil && (pending.Reason.Urgent() || pending.Reason == ReasonRestore) {
 		return false
 	}
 	planningRepair := running != nil && running.Reason().Urgent()
 	rested := now-a.cutAt >= a.emergencyGap()
 	first := a.census.cut >= a.cutSize() && rested && !planningRepair
-	return (first || a.cutAgain()) && a.emergencyMayBegin(now)
+	return (first || a.cutAgain()) && (a.cutGrowth.over(now) || a.fleetChanges.over(now))
 }
 
 func (k *knowledge) cutAgain() bool { return k.census.furtherCut >= furtherCuts*k.cutSize() }

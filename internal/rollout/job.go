@@ -288,7 +288,7 @@ func (js *jobs) supersedeJob(now float64, p *progress) *Job {
 		j.verified[ap] = nil
 		if r := m.Report; r != nil && r.Pending == share.Digest() {
 			j.entry.GivenUp.Bytes += r.PendingMissing
-			if m.Health == Up && j.entry.GivenUp.Rounds == 0 {
+			if m.answers() && j.entry.GivenUp.Rounds == 0 {
 				j.verified[ap] = r.Verified
 			}
 		}

@@ -21,7 +21,7 @@ type Health uint8
 
 // The states of an access point.
 const (
-	// Unheard is one whose silence may be the origin's fault. It is taken to be as it was.
+	// Unheard is one whose silence may be the origin's fault, or that flaps. It is taken to be as it was.
 	Unheard Health = iota
 	Up
 	Down
@@ -59,6 +59,9 @@ type member struct {
 	awaitsRepair bool
 	// doubtedAt is the last time at which the origin may have been unable to hear it.
 	doubtedAt float64
+	flaps     flaps
+	// awaited says that it is unheard only because it flaps.
+	awaited bool
 	// progressed is when its pending share last changed or grew.
 	progressed float64
 	stall      stall
@@ -110,6 +113,8 @@ type members struct {
 	// returned has the access points that have been heard after a silence.
 	returned recent
 	news     news
+	// cutUnderWay says that a cut's copies are yet to be replaced, so any silence may be a part of it.
+	cutUnderWay bool
 }
 
 func (ms *members) summary(now float64, s *Summary) (have uint64) {
@@ -189,7 +194,11 @@ func (ms *members) review(now float64) (cameOrWent bool) {
 	for ap := range ms.news.among(len(ms.all)) {
 		m := &ms.all[ap]
 		was := m.Health
-		m.review(now)
+		if len(m.sources) == 0 {
+			ms.judgeSilence(now, m)
+		} else {
+			m.takeReport(now)
+		}
 		returned += count(was != Up && m.Health == Up)
 		cameOrWent = cameOrWent || m.Health != was
 		if m.Report == nil {
@@ -207,11 +216,12 @@ func (ms *members) review(now float64) (cameOrWent bool) {
 	return cameOrWent || ms.news.all
 }
 
-func (m *member) review(now float64) {
-	if len(m.sources) == 0 {
-		m.judgeSilence(now)
-		return
+// takeReport brings a member that a desk hears up to date.
+func (m *member) takeReport(now float64) {
+	if m.Health != Up && m.Report != nil && !m.silentInDoubt() {
+		m.flaps.noteReturn(now, now-m.silentAt)
 	}
+	m.awaited = false
 	latest := m.sources[len(m.sources)-1]
 	was, is := m.Report, latest.report
 	if was == nil || was.Pending != is.Pending || is.PendingMissing < was.PendingMissing {

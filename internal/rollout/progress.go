@@ -93,10 +93,12 @@ func (st *step) bytesLeft(aps []int32) (left int64) {
 // at the origin silences go within a heartbeat of each other, and only then does that fault show. Under
 // steady failures some verdict is always that new, so those are waited for only at first.
 func (st *step) anyInDoubt(now float64, p *progress) bool {
+	asks := st.snapshot.State.Pending.GivenUp.Rounds == 0
 	justOver := now-st.poll.overAt < progressSeconds
 	return slices.ContainsFunc(slices.Concat(p.moving, p.stuck, p.down), func(ap int32) bool {
 		m := &st.members.all[ap]
-		return m.Health == Unheard || justOver && m.Health == Down && now-m.downAt < duty.HeartbeatSeconds
+		// Of many that flap, some are always silent. They have their time to answer once they are asked.
+		return m.Health == Unheard && (!m.awaited || !asks) || justOver && m.Health == Down && now-m.downAt < duty.HeartbeatSeconds
 	})
 }
 

@@ -28,17 +28,22 @@ const (
 	lateSeconds = 2 * duty.HeartbeatSeconds
 )
 
+// silentInDoubt reports whether a fault at the origin may explain a member's silence.
+// A beat that was waiting in a socket during the fault is read just after it.
+func (m *member) silentInDoubt() bool {
+	return m.silentAt-SilentSeconds <= m.doubtedAt+duty.HeartbeatSeconds
+}
+
 // judgeSilence sets the health of a member that no desk hears.
-func (m *member) judgeSilence(now float64) {
+func (ms *members) judgeSilence(now float64, m *member) {
 	if m.Health == Up {
 		m.silentAt = now
 	}
 	m.Desk = 0
-	// A beat that was waiting in a socket during the fault is read just after it.
-	silentInDoubt := m.silentAt-SilentSeconds <= m.doubtedAt+duty.HeartbeatSeconds
-	timeLeft := now < min(m.doubtedAt+reconnectSeconds, m.silentAt+longestDoubt)
+	inDoubt := m.silentInDoubt() && now < min(m.doubtedAt+reconnectSeconds, m.silentAt+longestDoubt)
+	m.awaited = !inDoubt && !ms.cutUnderWay && m.Health != Down && now-m.silentAt < m.flaps.patience(m.silentAt)
 	switch {
-	case silentInDoubt && timeLeft:
+	case inDoubt || m.awaited:
 		m.Health = Unheard
 	case m.Health != Down:
 		m.Health, m.downAt = Down, now
@@ -58,7 +63,7 @@ func (m *member) open(faultAt float64) bool {
 func (ms *members) doubt(now float64, m *member) {
 	m.doubtedAt = now
 	if len(m.sources) == 0 {
-		m.judgeSilence(now)
+		ms.judgeSilence(now, m)
 		ms.news.all = true
 	}
 }

@@ -26,6 +26,8 @@ type Status struct {
 	Frozen, Retiring []int32
 	// DiskFails lists those that are up and say so of their disks.
 	DiskFails []int32
+	// Flapping lists those that keep dropping out and coming back.
+	Flapping []int32
 	// Missing lists the tracks with chunks that the origin could not give. The caller must not change it.
 	Missing []chunk.TrackID
 	// Release is nil with no plan under way, Rollout with no pending placement, and Repair with no copies lost.
@@ -140,9 +142,12 @@ func (l *Leader) Status(now float64) Status {
 	for i := range l.members.all[:l.registered] {
 		ap, m := int32(i), &l.members.all[i]
 		letGo := m.retired || l.snapshot.Active != nil && !l.snapshot.Active.Requires(ap)
-		heard = heard && (m.Health != Unheard || letGo)
+		heard = heard && (m.Health != Unheard || m.awaited || letGo)
 		if m.frozen && !m.retired {
 			s.Frozen = append(s.Frozen, ap)
+		}
+		if m.answers() && !m.retired && m.flaps.flapping(now) {
+			s.Flapping = append(s.Flapping, ap)
 		}
 		if m.Health == Up && !m.retired && m.Report.DiskFails {
 			s.DiskFails = append(s.DiskFails, ap)

@@ -144,20 +144,22 @@ func (st *step) ask(now float64) {
 	poll := &st.poll
 	poll.askedAt = now
 	for i := range st.snapshot.Pending.Shares {
-		if ap := int32(i); st.hasMoreToSay(ap) && st.members.all[ap].Health == Up && !st.absent(ap) {
+		if ap := int32(i); st.hasMoreToSay(ap) && st.members.all[ap].answers() && !st.absent(ap) {
 			poll.asked = append(poll.asked, ap)
 		}
 	}
 }
 
 // answersDue reports whether those that were asked may yet say what they have verified. A round of a
-// repair asks thousands, so they have longer while answers keep coming.
+// repair asks thousands, so they have longer while answers keep coming, as have those that flap.
 func (st *step) answersDue(now float64) bool {
-	s, silent := &st.poll, 0
+	s, silent, flapping := &st.poll, 0, false
 	for _, ap := range s.asked {
 		m := &st.members.all[ap]
-		silent += count(m.Health == Up && st.hasMoreToSay(ap) && len(m.Report.Verified) == 0)
+		if m.answers() && st.hasMoreToSay(ap) && len(m.Report.Verified) == 0 {
+			silent, flapping = silent+1, flapping || m.flaps.flapping(now)
+		}
 	}
 	s.noteSilent(now, silent)
-	return silent > 0 && now-s.answeredAt < answerSeconds && now-s.askedAt < patienceSeconds
+	return silent > 0 && (flapping || now-s.answeredAt < answerSeconds) && now-s.askedAt < patienceSeconds
 }

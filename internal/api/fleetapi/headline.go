@@ -131,6 +131,9 @@ func (s *Status) troubles() (found []Headline) {
 	if f.Frozen.Count > 0 {
 		found = append(found, Headline{"no orders are taken by " + f.Frozen.String(), LevelWarn})
 	}
+	if f.Flapping.Count > 0 {
+		found = append(found, Headline{"the link or the power keeps dropping out at " + f.Flapping.brief(), LevelWarn})
+	}
 	if f.DiskFails.Count > 0 {
 		found = append(found, Headline{"the disk hangs or fails at " + f.DiskFails.String(), LevelWarn})
 	}

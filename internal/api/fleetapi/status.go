@@ -75,6 +75,8 @@ type Fleet struct {
 	Switched int `json:"switched"`
 	// Frozen has those that are up and take no orders, as with a read-only disk. Nothing waits for them.
 	Frozen Named `json:"frozen,omitzero"`
+	// Flapping has those that keep dropping out and coming back. Their short silences are not repaired.
+	Flapping Named `json:"flapping,omitzero"`
 	// DiskFails has those that are up, and whose disks hang or fail their reads or writes.
 	DiskFails Named `json:"disk_fails,omitzero"`
 	// SmallPackets has those that are up, and work in small packets since their backhauls drop large ones. No size helps the PacketsLost.

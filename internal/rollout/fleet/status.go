@@ -84,6 +84,7 @@ func (v *survey) status(last *survey) fleetapi.Status {
 	s.Fleet, byDesk = v.census()
 	s.Fleet.Switched = doing.Switched
 	s.Fleet.Frozen = v.named(doing.Frozen)
+	s.Fleet.Flapping = v.named(doing.Flapping)
 	s.Fleet.DiskFails = v.named(doing.DiskFails)
 	if doing.Settled && snapshot.Active != nil {
 		s.Fleet.Uncovered = v.named(v.uncovered(v.lacksEarlyCopies))
