@@ -55,6 +55,8 @@ type agenda struct {
 	leftAway []int32
 	// excused says that the last repair did not wait for a slow access point, which may have caught up since.
 	excused bool
+	// roundIsSmall says that this leader planned the last repair, and for less than a cut.
+	roundIsSmall bool
 	// gaveUpEarly is the job's flag of that name, for the pending placement.
 	gaveUpEarly bool
 	// cutAt and returnAt are the times of the last emergencies, and interrupted counts those that

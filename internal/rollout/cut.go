@@ -68,13 +68,18 @@ func (k *knowledge) inFurtherCut(now, emergencyGap float64, ap int32) bool {
 // cutIsDue reports whether a cut's first repair is to take the place of whatever is planned or pending.
 func (a *agenda) cutIsDue(now float64, running *Job) bool {
 	pending := a.snapshot.State.Pending
-	if pending != nil && (pending.Reason.Urgent() || pending.Reason == ReasonRestore) {
+	if pending != nil && (pending.Reason.Urgent() && !a.roundYieldsToCut(now) || pending.Reason == ReasonRestore) {
 		return false
 	}
 	planningRepair := running != nil && running.Reason().Urgent()
 	rested := now-a.cutAt >= a.emergencyGap()
 	first := a.census.cut >= a.cutSize() && rested && !planningRepair
 	return (first || a.cutAgain()) && (a.cutGrowth.over(now) || a.fleetChanges.over(now))
+}
+
+// roundYieldsToCut reports whether a pending round of urgent repair is only for a few sites, and has little to lose beside a new cut.
+func (a *agenda) roundYieldsToCut(now float64) bool {
+	return a.roundIsSmall && now-a.cutAt >= a.emergencyGap() && a.cutAgain()
 }
 
 func (k *knowledge) cutAgain() bool { return k.census.furtherCut >= furtherCuts*k.cutSize() }

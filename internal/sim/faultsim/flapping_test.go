@@ -101,3 +101,18 @@ func TestFaultsAtTheOriginMakeNoSiteFlap(t *testing.T) {
 	}
 	require.Empty(t, w.status().Flapping)
 }
+
+func TestACutTakesThePlaceOfTheRepairOfOneSite(t *testing.T) {
+	w := roomyTown(t)
+	for _, a := range w.aps {
+		a.slow = 50
+	}
+	w.aps[39].crash(forever, func() {})
+	w.await(t, 20, w.pendingFor(rollout.ReasonEarly))
+	// Others go on failing, so that round would have to be superseded again and again.
+	for i, a := range w.aps[30:36] {
+		w.after(float64(7+5*i), func() { a.crash(forever, func() {}) })
+	}
+	w.cut(10, forever)
+	w.await(t, 16, w.pendingFor(rollout.ReasonApproaches))
+}
