@@ -14,14 +14,15 @@ if ! command -v nginx >/dev/null || ! command -v tc >/dev/null; then
 fi
 
 if [ -e /sys/fs/cgroup/cgroup.controllers ]; then
-	echo +cpu > /sys/fs/cgroup/cgroup.subtree_control
-	export ROADSIDE_CGROUP=/sys/fs/cgroup/roadside-router-$$
+	echo +cpu +io > /sys/fs/cgroup/cgroup.subtree_control
+	groups=("/sys/fs/cgroup/roadside-router-$$")
 else
-	export ROADSIDE_CGROUP=/sys/fs/cgroup/cpu/roadside-router-$$
+	groups=(/sys/fs/cgroup/{cpu,blkio}/"roadside-router-$$")
 fi
+export ROADSIDE_CGROUP=${groups[0]} ROADSIDE_DISK_CGROUP=${groups[-1]}
 results=$(mktemp)
-mkdir "$ROADSIDE_CGROUP"
-trap 'rmdir "$ROADSIDE_CGROUP"; rm "$results"' EXIT
+mkdir "${groups[@]}"
+trap 'rmdir "${groups[@]}"; rm "$results"' EXIT
 
 go test ./internal/offer/ap -run '^$' -bench "${ONLY:-Router}" -benchtime 1x -timeout 40m | tee "$results" >&2
 

@@ -83,7 +83,11 @@ func (b *blobs) open(id chunk.ID) (*store.Reader, error) {
 		return b.memory.open(id)
 	}
 	b.recent.Get(id)
-	return b.store.Open(id)
+	reader, err := b.store.Open(id)
+	if err == nil {
+		reader.MendTags()
+	}
+	return reader, err
 }
 
 func (b *blobs) has(id chunk.ID) bool {

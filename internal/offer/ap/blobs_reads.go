@@ -21,6 +21,9 @@ type guardedReads struct {
 }
 
 func (g guardedReads) Open(name string) (disk.File, error) {
+	if name == store.TagsName { // Blobs have few, and those are then no further read that could hang.
+		return disk.Memory{}.Open(name)
+	}
 	f, err := g.FS.Open(name)
 	if err != nil || name != store.DataName { // Only a start reads the others, and it may wait.
 		return f, err

@@ -74,7 +74,7 @@ func (l *life) requireHealed() {
 	}
 }
 
-var folderFiles = []string{"store/chunks", "store/index.0", "store/index.1", "blobs/chunks", "blobs/index.0", "blobs/index.1", "lock", "withheld", "withheld.copy"}
+var folderFiles = []string{"store/chunks", "store/tags", "store/index.0", "store/index.1", "blobs/chunks", "blobs/index.0", "blobs/index.1", "lock", "withheld", "withheld.copy"}
 
 func TestAnyFileThatIsRolledBackDamagedOrLostCostsOnlyTime(t *testing.T) {
 	harms := map[string]func(young, now []byte) []byte{

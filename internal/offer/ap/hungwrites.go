@@ -21,7 +21,7 @@ func (t timedWrites) Open(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return timedFile{f, t.calls, name != store.DataName}, nil
+	return timedFile{f, t.calls, name}, nil
 }
 
 func (t timedWrites) Sync() error {
@@ -31,13 +31,14 @@ func (t timedWrites) Sync() error {
 
 type timedFile struct {
 	disk.File
-	calls   *diskcall.Timer
-	isIndex bool
+	calls *diskcall.Timer
+	name  string
 }
 
 func (f timedFile) ReadAt(p []byte, off int64) (int, error) {
-	isStamp := off == 0
-	if f.isIndex || isStamp {
+	isIndex := f.name != store.DataName && f.name != store.TagsName
+	isStamp := f.name == store.DataName && off == 0
+	if isIndex || isStamp {
 		defer f.calls.Begin()()
 	}
 	return f.File.ReadAt(p, off)

@@ -19,7 +19,7 @@ const chunkReadWait = 3 * time.Second
 // errDiskLags doesn't say that the chunk is not held, since a card that is only busy will give it soon.
 var errDiskLags = apapi.Refusal{Verdict: bidding.RadioBusy}
 
-// slowOpens has the size of the last chunk that took too long to verify for a verdict to wait for that, or 0.
+// slowOpens has the size of the last chunk that took too long to open for a verdict to wait for that, or 0.
 type slowOpens struct{ bytes atomic.Int64 }
 
 func (s *slowOpens) note(bytes int64, took time.Duration) {
@@ -36,7 +36,7 @@ func (s *slowOpens) expected(bytes int64) bool {
 	return slow > 0 && 2*bytes >= slow
 }
 
-// A reading is a verified chunk that is being sent. A read can't be interrupted, so each runs beside the request,
+// A reading is a chunk that is being sent. A read can't be interrupted, so each runs beside the request,
 // and is left behind when that ends. After an error, only close may be called.
 type reading struct {
 	health *diskHealth
@@ -47,16 +47,31 @@ type reading struct {
 	users atomic.Int32
 }
 
-// open verifies a stored chunk.
+// open begins to read a stored chunk, whose pieces are checked as they are read.
 func (d *diskHealth) open(ctx context.Context, id chunk.ID) (*reading, error) {
+	return d.begin(ctx, id, func(id chunk.ID) (*store.Reader, error) {
+		began := time.Now()
+		reader, err := d.store.Stream(id)
+		if err == nil {
+			d.slowOpens.note(int64(reader.Chunk().Size), time.Since(began))
+		}
+		return reader, err
+	})
+}
+
+// scrubOne checks a whole chunk, and leaves it quick to send.
+func (d *diskHealth) scrubOne(ctx context.Context, id chunk.ID) {
+	if r, err := d.begin(ctx, id, d.store.Open); err == nil {
+		r.reader.MendTags()
+		r.close()
+	}
+}
+
+func (d *diskHealth) begin(ctx context.Context, id chunk.ID, open func(chunk.ID) (*store.Reader, error)) (*reading, error) {
 	r := &reading{health: d, id: id}
 	r.users.Store(1)
 	err := r.await(ctx, func() (err error) {
-		began := time.Now()
-		r.reader, err = d.store.Open(id)
-		if err == nil {
-			d.slowOpens.note(int64(r.reader.Chunk().Size), time.Since(began))
-		}
+		r.reader, err = open(id)
 		return err
 	})
 	if err != nil {

@@ -1,10 +1,14 @@
 package ap
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -13,6 +17,8 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/offer/disk"
+	"velmora.example/roadside.git/internal/offer/store"
 )
 
 // A quarter or a tenth of a server's core stands in for a router's few slow ones.
@@ -50,6 +56,42 @@ func BenchmarkRouter(b *testing.B) {
 		defer c.startAsRouter(b, unlimited)()
 		report(b, "bits32", (&load{viewers: carried, latest: 8}).run(b, c, c.process, idle))
 	})
+	for _, run := range []struct {
+		name, architecture string
+		cores              float64
+	}{{"disk", runtime.GOARCH, unlimited}, {"disk32", "386", quarterCore}} {
+		b.Run(run.name, func(b *testing.B) {
+			c.binary = buildAP(b, run.architecture)
+			defer c.startAsRouter(b, run.cores)()
+			report(b, run.name, (&load{viewers: carried, latest: 8}).run(b, c, c.process, c.slowDisk(b)))
+		})
+	}
+}
+
+// slowDisk holds the process's reads to a cheap card's rate. Its result keeps the chunks out of the kernel's cache.
+func (c *city) slowDisk(b *testing.B) func(context.Context) {
+	const bytesASecond, cachedFor = 35_000_000, 2 * time.Second
+	group := os.Getenv("ROADSIDE_DISK_CGROUP")
+	device, err := exec.CommandContext(b.Context(), "sh", "-c",
+		`lsblk --inverse --noheadings --list --output MAJ:MIN "$(findmnt --noheadings --output SOURCE --target "$0")" | tail -n 1`, c.dir).Output()
+	require.NoError(b, err)
+	limit, form := "io.max", "%s rbps=%d"
+	if _, err := os.Stat(filepath.Join(group, limit)); err != nil {
+		limit, form = "blkio.throttle.read_bps_device", "%s %d"
+	}
+	require.NoError(b, os.WriteFile(filepath.Join(group, limit), fmt.Appendf(nil, form, bytes.TrimSpace(device), bytesASecond), 0))
+	require.NoError(b, os.WriteFile(filepath.Join(group, "cgroup.procs"), []byte(strconv.Itoa(c.process.Process.Pid)), 0))
+	folder, err := disk.OpenDir(filepath.Join(c.dir, "store"))
+	require.NoError(b, err)
+	chunks, err := folder.Open(store.DataName)
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, chunks.Close()) })
+	chunks.Uncache()
+	return func(ctx context.Context) {
+		for pause.For(ctx, cachedFor) {
+			chunks.Uncache()
+		}
+	}
 }
 
 // BenchmarkRouterRelease measures the memory that the fullest share takes in a release, beside a jam that relays too.

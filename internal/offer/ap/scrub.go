@@ -44,9 +44,7 @@ func (d *diskHealth) scrub(ctx context.Context) {
 			next += len(todo)
 		}
 		if len(todo) > 0 {
-			if reader, err := d.open(ctx, todo[0]); err == nil {
-				reader.close()
-			}
+			d.scrubOne(ctx, todo[0])
 			todo = todo[1:]
 		}
 	}

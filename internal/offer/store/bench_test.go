@@ -62,13 +62,13 @@ func BenchmarkOpen(b *testing.B) {
 	}
 }
 
-// BenchmarkRead verifies and reads a chunk from the page cache.
+// BenchmarkRead checks and reads a chunk from the page cache.
 func BenchmarkRead(b *testing.B) {
 	s := open(b, realDir(b), 1e9)
 	id := put(b, s, 1, cityChunkBytes, Spare)
 	b.SetBytes(cityChunkBytes)
 	for b.Loop() {
-		r, err := s.Open(id)
+		r, err := s.Stream(id)
 		require.NoError(b, err)
 		for off := int64(0); off < cityChunkBytes; off += pieceBytes {
 			_, err := r.Slice(off, pieceBytes)

@@ -17,7 +17,7 @@ import (
 // A picture is the contents of a store's files, by name.
 type picture map[string][]byte
 
-var fileNames = []string{DataName, indexNames[0], indexNames[1]}
+var fileNames = []string{DataName, indexNames[0], indexNames[1], TagsName}
 
 func photograph(t *testing.T, fs disk.FS) picture {
 	p := picture{}

@@ -6,7 +6,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
-// An entry is a held chunk. Entries are most of an access point's memory, so one takes 80 bytes
+// An entry is a held chunk. Entries are most of an access point's memory, so one takes 72 bytes
 // and, unless its chunk lies in several extents, no other allocation. It must have no pointer: see scattered.
 type entry struct {
 	digest      [sha256.Size]byte
@@ -14,13 +14,12 @@ type entry struct {
 	index, size int32
 	only        [1]extent
 
-	fingerprint uint64 // 0 until the chunk has passed its hash in this process
-	several     uint32 // its number in scattered, or 0 if it lies only in one extent
-	users       int32  // readers, plus one while the chunk is in the store or in the durable index
-	syncs       uint16 // Store.failedSyncs when its first byte was written
-	kind        Kind
-	suspect     bool // a sync of its blocks has failed
-	refused     bool // a write to them has
+	several uint32 // its number in scattered, or 0 if it lies only in one extent
+	users   int32  // readers, plus one while the chunk is in the store or in the durable index
+	syncs   uint16 // Store.failedSyncs when its first byte was written
+	kind    Kind
+	suspect bool // a sync of its blocks has failed
+	refused bool // a write to them has
 }
 
 func newEntry(c Chunk, kind Kind, extents []extent) *entry {

@@ -83,6 +83,9 @@ func load(fs disk.FS) (s *Store, damaged bool, err error) {
 	if s.data, err = fs.Open(DataName); err != nil {
 		return nil, false, errors.Join(err, s.index.close())
 	}
+	if tags, err := fs.Open(TagsName); err == nil {
+		s.tags = tags
+	}
 	if damaged, err = s.index.replay(s.apply); err != nil {
 		return nil, false, errors.Join(err, s.Close())
 	}

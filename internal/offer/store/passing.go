@@ -18,6 +18,7 @@ type passing struct {
 type inMemory struct {
 	entry  *entry
 	pieces []*buffer
+	tags   tags
 }
 
 // add gives a chunk memory, if there is enough.

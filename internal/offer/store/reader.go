@@ -1,13 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 
-	"velmora.example/roadside.git/internal/base/fingerprint"
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
@@ -18,25 +16,38 @@ type buffer [pieceBytes]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-// Reader reads a chunk that has just been verified. The chunk's bytes stay in place until
+// Reader reads a chunk, and gives only bytes that it has checked. The chunk's bytes stay in place until
 // Close, even if it is deleted. A Reader is for one goroutine.
-//
-// To keep memory small it reads the chunk twice. The first pass notes the tag of each piece,
-// by which the second knows that it got the bytes that were verified.
 type Reader struct {
 	store  *Store
 	entry  *entry
 	memory *inMemory // nil for a chunk on the disk
-	check  checker
+	tags   tags
+	// hashed says that the saved tags did not match, and that these come from the chunk's hash.
+	hashed bool
 	buf    *buffer
-	loaded int64 // which piece buf holds
-	tag    [fingerprint.Bytes]byte
+	loaded int64 // which piece buf holds, checked
 }
 
 // Open verifies a chunk and returns a reader for it. A chunk whose bytes are wrong or missing is
 // deleted, and the error is then ErrDamaged. If the disk fails to read it, the error is ErrUnreadable,
-// and only a spare chunk is deleted.
+// and only a spare chunk is deleted. A later read can fail in the same ways.
 func (s *Store) Open(id chunk.ID) (*Reader, error) {
+	r, err := s.Stream(id)
+	if err != nil {
+		return nil, err
+	}
+	for index := int64(1); index < r.entry.pieces() && !r.hashed; index++ {
+		if err := r.loadChecked(index); err != nil {
+			r.Close()
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// Stream is Open for a chunk that is to be read once. It checks only the first piece, and the others as they are read.
+func (s *Store) Stream(id chunk.ID) (*Reader, error) {
 	s.mu.Lock()
 	e := s.find(id)
 	if e == nil {
@@ -44,13 +55,25 @@ func (s *Store) Open(id chunk.ID) (*Reader, error) {
 		return nil, ErrAbsent
 	}
 	e.users++
-	r := &Reader{store: s, entry: e, memory: s.passing.find(e), check: newChecker(e), buf: buffers.Get().(*buffer)}
+	r := &Reader{store: s, entry: e, memory: s.passing.find(e), buf: buffers.Get().(*buffer)}
 	s.mu.Unlock()
-	if err := r.verify(); err != nil {
+	if r.memory != nil {
+		r.tags = r.memory.tags
+	} else {
+		r.tags = s.readTags(e)
+	}
+	if err := r.loadChecked(0); err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
+}
+
+// MendTags saves the chunk's tags if they were missing or wrong, so that the next reader needn't hash it. It may wait for a write.
+func (r *Reader) MendTags() {
+	if r.hashed && r.memory == nil {
+		r.store.writeTags(r.entry, r.tags)
+	}
 }
 
 // Verify checks a chunk, with the errors of Open.
@@ -74,11 +97,8 @@ func (r *Reader) Slice(off, n int64) ([]byte, error) {
 	index := off / pieceBytes
 	piece := r.piece(index)
 	if index != r.loaded {
-		if err := r.load(index); err != nil {
+		if err := r.loadChecked(index); err != nil {
 			return nil, err
-		}
-		if !bytes.HasPrefix(r.check.tags[index*fingerprint.Bytes:], fingerprint.Append(r.tag[:0], piece)) {
-			return nil, r.condemn(ErrMismatch)
 		}
 	}
 	piece = piece[off%pieceBytes:]
@@ -119,19 +139,35 @@ func (r *Reader) Close() {
 	r.store.release(r.entry)
 }
 
-func (r *Reader) verify() error {
-	for i := int64(0); i*pieceBytes < int64(r.entry.size); i++ {
-		if err := r.load(i); err != nil {
+// loadChecked reads a piece, and has the chunk's hash decide if its tag doesn't vouch for it.
+func (r *Reader) loadChecked(index int64) error {
+	if r.tags != nil {
+		err := r.load(index)
+		if err != nil || r.tags.vouchFor(r.entry, index, r.piece(index)) {
 			return err
 		}
-		r.check.add(r.piece(i))
 	}
-	if err := r.check.end(); err != nil {
+	if r.hashed {
+		return r.condemn(ErrMismatch)
+	}
+	if err := r.hash(); err != nil || r.loaded == index {
+		return err
+	}
+	return r.loadChecked(index)
+}
+
+func (r *Reader) hash() (err error) {
+	check := newChecker(r.entry)
+	for index := range r.entry.pieces() {
+		if err := r.load(index); err != nil {
+			return err
+		}
+		check.add(r.piece(index))
+	}
+	if r.tags, err = check.end(); err != nil {
 		return r.condemn(err)
 	}
-	r.store.mu.Lock()
-	defer r.store.mu.Unlock()
-	r.entry.fingerprint = r.check.fingerprint
+	r.hashed = true
 	return nil
 }
 

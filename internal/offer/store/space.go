@@ -92,10 +92,15 @@ func (s *space) give(extents []extent) {
 
 // transfer reads or writes p at offset off of the chunk that lies in the given extents.
 func transfer(call func([]byte, int64) (int, error), extents []extent, p []byte, off int64) error {
+	return transferAtScale(call, extents, blockBytes, p, off)
+}
+
+// transferAtScale is transfer for a file that has so many bytes for each block.
+func transferAtScale(call func([]byte, int64) (int, error), extents []extent, scale int64, p []byte, off int64) error {
 	for _, x := range extents {
-		length := x.bytes()
+		length := int64(x.count) * scale
 		if n := min(int64(len(p)), length-off); n > 0 {
-			if _, err := call(p[:n], int64(x.first)*blockBytes+off); err != nil {
+			if _, err := call(p[:n], int64(x.first)*scale+off); err != nil {
 				return err
 			}
 			p = p[n:]

@@ -50,7 +50,9 @@ const (
 
 // Store is an open chunk store. Its methods may be called concurrently.
 type Store struct {
-	data   disk.File
+	data disk.File
+	// tags is nil if that file could not be opened.
+	tags   disk.File
 	writes *diskcall.Guard
 	quota  int64
 	// withdraw is as OnDamage has set it, or nil.
@@ -224,6 +226,9 @@ func (s *Store) Close() error {
 	s.writes.Wait()
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
+	if s.tags != nil {
+		_ = s.tags.Close()
+	}
 	return errors.Join(s.data.Close(), s.index.close())
 }
 

@@ -40,9 +40,16 @@ func (s *Store) write(e *entry, r io.Reader) (err error) {
 			return fmt.Errorf("writing a chunk: %w", err)
 		}
 	}
-	err = check.end()
-	e.fingerprint = check.fingerprint
-	return err
+	tags, err := check.end()
+	if err != nil {
+		return err
+	}
+	if memory != nil {
+		memory.tags = tags
+	} else {
+		s.writeTags(e, tags)
+	}
+	return nil
 }
 
 // writePiece gives up on a write that hangs, whose blocks are then free. All writes have one key, so no other chunk gets
