@@ -49,3 +49,6 @@ func (f guardedFile) ReadAt(p []byte, off int64) (int, error) {
 	}
 	return n, err
 }
+
+// ReadAhead leaves that to the kernel, since the call might hang as a read does.
+func (guardedFile) ReadAhead(int64, int64) {}

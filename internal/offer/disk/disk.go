@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"velmora.example/roadside.git/internal/base/durable"
@@ -35,6 +36,8 @@ type File interface {
 	Sync() error
 	// Uncache has what is synced be read from the disk again, and not from memory.
 	Uncache()
+	// ReadAhead has the disk begin on bytes that will soon be read. From then on it reads no others ahead.
+	ReadAhead(off, n int64)
 }
 
 // MaxCalls bounds the reads in progress, and the writes, since each may tie up a thread.
@@ -105,6 +108,7 @@ func (d *Dir) Sync() error {
 type realFile struct {
 	*os.File
 	turns
+	stopGuessing sync.Once
 }
 
 func (f *realFile) ReadAt(p []byte, off int64) (int, error) {

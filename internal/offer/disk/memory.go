@@ -45,6 +45,8 @@ func (f *memoryFile) Sync() error { return nil }
 
 func (f *memoryFile) Uncache() {}
 
+func (f *memoryFile) ReadAhead(int64, int64) {}
+
 func (f *memoryFile) Close() error { return nil }
 
 func readFrom(data, p []byte, off int64) (int, error) {

@@ -237,6 +237,8 @@ func (f *modelFile) Sync() error {
 // Uncache has nothing to do, since FailReads goes before any cache.
 func (f *modelFile) Uncache() {}
 
+func (f *modelFile) ReadAhead(int64, int64) {}
+
 func (f *modelFile) Size() (int64, error) {
 	f.model.mu.Lock()
 	defer f.model.mu.Unlock()

@@ -47,6 +47,8 @@ func (f *readOnlyFile) Size() (int64, error) { return f.current().Size() }
 
 func (f *readOnlyFile) Uncache() { f.current().Uncache() }
 
+func (f *readOnlyFile) ReadAhead(off, n int64) { f.current().ReadAhead(off, n) }
+
 func (f *readOnlyFile) WriteAt(p []byte, off int64) (int, error) {
 	err := f.reopen()
 	if err != nil {

@@ -12,6 +12,9 @@ import (
 // pieceBytes is the most of a chunk that a reader or writer holds in memory.
 const pieceBytes = chunk.PieceBytes
 
+// aheadPieces is as far as the disk reads ahead. That hides a seek at the radio's rate, and keeps no other read waiting long.
+const aheadPieces = 8
+
 type buffer [pieceBytes]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
@@ -27,6 +30,7 @@ type Reader struct {
 	hashed bool
 	buf    *buffer
 	loaded int64 // which piece buf holds, checked
+	ahead  int64 // the first piece that the disk has not been told of
 }
 
 // Open verifies a chunk and returns a reader for it. A chunk whose bytes are wrong or missing is
@@ -181,6 +185,7 @@ func (r *Reader) load(index int64) error {
 		r.loaded = index
 		return nil
 	}
+	r.readAhead(index)
 	err := transfer(r.store.data.ReadAt, r.entry.extents(), r.piece(index), index*pieceBytes)
 	if err == nil {
 		r.loaded = index
@@ -197,6 +202,22 @@ func (r *Reader) load(index int64) error {
 		r.store.remove(r.entry)
 	}
 	return fmt.Errorf("%w: %w", ErrUnreadable, err)
+}
+
+// readAhead keeps the disk at work on the pieces from one on, while the radio takes the earlier.
+func (r *Reader) readAhead(index int64) {
+	if r.ahead < index || r.ahead > index+aheadPieces {
+		r.ahead = index
+	}
+	end := min(index+aheadPieces, r.entry.pieces())
+	if r.ahead > index+aheadPieces/2 || r.ahead == end || end == 1 {
+		return
+	}
+	from, to := r.ahead*pieceBytes, min(end*pieceBytes, int64(r.entry.size))
+	for off, n := range runs(r.entry.extents(), blockBytes, from, to-from) {
+		r.store.data.ReadAhead(off, n)
+	}
+	r.ahead = end
 }
 
 // cutOff reports whether the file ends before the chunk does. A disk that has gone can also read short.

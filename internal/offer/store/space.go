@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -97,15 +98,27 @@ func transfer(call func([]byte, int64) (int, error), extents []extent, p []byte,
 
 // transferAtScale is transfer for a file that has so many bytes for each block.
 func transferAtScale(call func([]byte, int64) (int, error), extents []extent, scale int64, p []byte, off int64) error {
-	for _, x := range extents {
-		length := int64(x.count) * scale
-		if n := min(int64(len(p)), length-off); n > 0 {
-			if _, err := call(p[:n], int64(x.first)*scale+off); err != nil {
-				return err
-			}
-			p = p[n:]
+	for at, n := range runs(extents, scale, off, int64(len(p))) {
+		if _, err := call(p[:n], at); err != nil {
+			return err
 		}
-		off = max(off-length, 0)
+		p = p[n:]
 	}
 	return nil
+}
+
+// runs gives the offset and length of each run of such a file that has some of a chunk's bytes.
+func runs(extents []extent, scale, off, bytes int64) iter.Seq2[int64, int64] {
+	return func(yield func(int64, int64) bool) {
+		for _, x := range extents {
+			length := int64(x.count) * scale
+			if n := min(bytes, length-off); n > 0 {
+				if !yield(int64(x.first)*scale+off, n) {
+					return
+				}
+				bytes -= n
+			}
+			off = max(off-length, 0)
+		}
+	}
 }

@@ -136,3 +136,40 @@ func TestAFaultOfTheTagsCostsOnlyTime(t *testing.T) {
 		})
 	}
 }
+
+// aheadDisk notes the runs of its chunk file that it is told to read ahead.
+type aheadDisk struct {
+	disk.FS
+	told [][2]int64
+}
+
+type aheadFile struct {
+	disk.File
+	disk *aheadDisk
+}
+
+func (d *aheadDisk) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	return aheadFile{f, d}, err
+}
+
+func (f aheadFile) ReadAhead(off, n int64) { f.disk.told = append(f.disk.told, [2]int64{off, n}) }
+
+func TestTheDiskReadsAheadWithinTheChunkAndNothingTwice(t *testing.T) {
+	const size = 30*pieceBytes + 1
+	fs := &aheadDisk{FS: &disk.Model{}}
+	s := open(t, fs, 1e7)
+	id := put(t, s, 1, size, Spare)
+	r, err := s.Stream(id)
+	require.NoError(t, err)
+	first := int64(s.find(id).extents()[0].first) * blockBytes
+	require.Equal(t, [][2]int64{{first, aheadPieces * pieceBytes}}, fs.told)
+	_, err = readAll(r)
+	require.NoError(t, err)
+	next := first
+	for _, run := range fs.told {
+		require.Equal(t, next, run[0])
+		next += run[1]
+	}
+	require.Equal(t, first+size, next)
+}
