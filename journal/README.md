@@ -42,6 +42,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [repair-first](repair-first.md) | A cut sets a running plan aside, and purges make no placements of their own |
 | [last-copies](last-copies.md) | One rule keeps a chunk's last copy, and the checker follows it |
 | [silence-and-stalls](silence-and-stalls.md) | A fault at the origin casts doubt on the verdicts that it may have touched |
+| [flapping](flapping.md) | The leader waits for a site that keeps coming back, and a release takes a tenth of the placements |
 | [patches](patches.md) | Sites are sent what has changed in the track table |
 | [share-lists](share-lists.md) | A site keeps a list of its share in memory, and the table in a file |
 
@@ -92,6 +93,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | --- | --- |
 | [chunk-store](chunk-store.md) | An index that never names a torn chunk, and opens within 2 s |
 | [verified-serving](verified-serving.md) | A chunk is read twice: to verify it, and piece by piece to send it |
+| [one-pass](one-pass.md) | Saved tags let each piece go as it is read, which nearly doubles what a slow disk sends |
 | [relays-in-memory](relays-in-memory.md) | Only a track's second viewer's relays are written to disk |
 | [failing-disks](failing-disks.md) | A failed read is not taken for damage |
 | [router](router.md) | What a crowd costs a router's processor, and when a site takes no more tablets |
