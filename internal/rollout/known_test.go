@@ -33,3 +33,27 @@ func TestKnownIssueStrangersWhoDisplaceHandshakesPutRepairOff(t *testing.T) {
 	}
 	known.Bug(t, second-diesAt <= 10, "a dead site was declared down after %d s, and should be within 10", second-diesAt)
 }
+
+// The leader gets the same summaries from a sound site that is looking for another node.
+func TestKnownIssueALossAsItsOriginNodeFailsIsBelievedLate(t *testing.T) {
+	const aps, diesAt = 10, 150
+	s, report := prepared(t, aps)
+	report.PendingMissing = 1
+	l, sound, failing := newLeader(s), rollout.NewDesk(1, nil), rollout.NewDesk(2, nil)
+	now := 100.0
+	for ; l.Member(0).Health != rollout.Down; now++ {
+		if now > diesAt+45 {
+			t.Fatal("the loss is known later than the promises allow")
+		}
+		for ap := int32(1); ap < aps; ap++ {
+			sound.Report(now, ap, report)
+		}
+		exchange(now, sound, l)
+		if now <= diesAt {
+			failing.Report(now, 0, report)
+			exchange(now, failing, l)
+		}
+		l.Step(now)
+	}
+	known.Bug(t, now-diesAt <= 10, "a dead site was declared down after %.0f s, and should be within 10", now-diesAt)
+}

@@ -15,3 +15,14 @@ It fits what was seen, but nothing proves that it was this.
 | Have the site say that it is moving | It needs new sites, and misses a restart too |
 
 **Cost.** A site whose program is killed within seconds of an origin node's loss is down after 42 s in place of 7.
+
+## What is left
+
+Any loss beside a fault at the origin is believed up to 35 s late. aa21c153 did so too, for a new leader and for a silent node's own sites, and said so in the manual though not in the promises. This fix added only the killed program.
+
+| tried or weighed | outcome |
+| --- | --- |
+| Without this fix | Run: the site that moves is down again. The other 35 s stay, so the promise would be no stronger |
+| A wait of 7 or 20 s | Run: the two tests of sound sites fail, which ask for the 35 s. A sound agent may pause for 12 s before each of two attempts, and wait for each in vain |
+| Tell a kill from a move by the way that the stream ends | Not built. Go's TLS gives the same error with a farewell and without |
+| The leader dials a silent site | Not built. It is the one way that could shorten the wait, but silence proves nothing of a site behind NAT, nor while the leader's own link is in doubt |
