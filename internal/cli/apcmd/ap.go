@@ -49,7 +49,7 @@ The credential that it gets is kept in the folder. A new token at a later start 
 	listen := flags.String("listen", ":7410", "address for tablets and peers")
 	storage := flags.Float64("storage-gb", 200, "most chunk bytes to store")
 	backhaul := flags.Float64("backhaul-mbps", 20, "the backhaul's rate each way; a slower one is measured")
-	radio := flags.Float64("radio-ap-mbps", 150, "first guess at what the radio sends to all tablets together")
+	radio := flags.Float64("radio-ap-mbps", 150, "first guess at what the radio sends to all tablets together; the real rate is measured")
 	link := flags.Float64("radio-link-mbps", 60, "first guess at what one tablet gets; the real rate is measured")
 	radioRTT := flags.Duration("radio-rtt", 10*time.Millisecond, "round trip to a tablet")
 	backhaulRTT := flags.Duration("backhaul-rtt", 30*time.Millisecond, "round trip to the origin")
@@ -65,7 +65,8 @@ The credential that it gets is kept in the folder. A new token at a later start 
 		cfg.LogLevel = &program.LogLevel
 		cfg.Quota = int64(*storage * 1e9)
 		cfg.Links = serve.Config{
-			RadioRate: *radio * mbps, LinkRate: *link * mbps, BackhaulRate: *backhaul * mbps,
+			MeasuresStreams: true,
+			RadioRate:       *radio * mbps, LinkRate: *link * mbps, BackhaulRate: *backhaul * mbps,
 			RadioRTT: radioRTT.Seconds(), BackhaulRTT: backhaulRTT.Seconds(),
 		}
 		enrolment.Path = cmp.Or(enrolment.Path, filepath.Join(cfg.Dir, "ap.pem"))

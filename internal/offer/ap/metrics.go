@@ -37,6 +37,11 @@ func newMetrics(c *core) *metrics {
 	gauge("copy_bytes", "Stored copies, placed or incoming.", func() float64 { return float64(c.store.Usage().Copies) })
 	gauge("spare_bytes", "Chunks in spare space.", func() float64 { return float64(c.store.Usage().Spare) })
 	gauge("backhaul_bytes_per_second", "The backhaul's estimated rate; 0 while nobody answers over it.", c.backhaul.rate)
+	gauge("radio_tablets_at_once", "How many tablets the radio has been measured to serve at their full rates.", func() float64 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.scheduler.Streams()
+	})
 	gauge("placement_serial", "The serial of the placement being served.", func() float64 { return float64(c.Number().Serial) })
 	return &metrics{
 		registry:      registry,

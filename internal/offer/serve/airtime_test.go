@@ -15,7 +15,9 @@ var channel = serve.Config{RadioRate: 18.75e6, LinkRate: 18.75e6}
 // air carries out a scheduler's sends on a channel whose signal the scheduler is not told.
 type air struct {
 	*serve.Scheduler
-	now     float64
+	now float64
+	// streams is how many tablets it really serves at their full rates.
+	streams float64
 	signal  func(tablet bidding.Tablet, now float64) float64
 	tickets serve.Ticket
 	owners  map[serve.Ticket]bidding.Tablet
@@ -26,7 +28,7 @@ type air struct {
 
 func newAir(cfg serve.Config, signal func(bidding.Tablet, float64) float64) *air {
 	return &air{
-		Scheduler: serve.New(cfg), signal: signal, owners: map[serve.Ticket]bidding.Tablet{}, left: map[serve.Ticket]float64{},
+		Scheduler: serve.New(cfg), streams: 1, signal: signal, owners: map[serve.Ticket]bidding.Tablet{}, left: map[serve.Ticket]float64{},
 		got: map[bidding.Tablet]float64{}, airtime: map[bidding.Tablet]float64{},
 	}
 }
@@ -61,7 +63,7 @@ func (a *air) tick() {
 	sends := a.Step(a.now).Sends
 	a.now += airTick
 	for _, s := range sends {
-		tablet, seconds := a.owners[s.Ticket], airTick/float64(len(sends))
+		tablet, seconds := a.owners[s.Ticket], airTick*min(a.streams/float64(len(sends)), 1)
 		bytes := channel.LinkRate * a.signal(tablet, a.now) * seconds
 		a.got[tablet] += bytes
 		a.airtime[tablet] += seconds

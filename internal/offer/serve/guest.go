@@ -21,6 +21,8 @@ type guest struct {
 	// as a multiple of the site's pattern.
 	sampled, recent, level float64
 	samples                float64
+	// span is under way, and lastSpan came before it.
+	span, lastSpan span
 	// taught is the airtime in each phase that the site's pattern has learned from it.
 	taught [phases]float64
 
@@ -155,6 +157,7 @@ func (s *Scheduler) Carried(now float64, ticket Ticket, bytes, seconds float64) 
 		return
 	}
 	g := j.guest
+	s.gaugeStreams(now, g, bytes, seconds)
 	g.carried += bytes
 	g.airtime += seconds * s.timeShare
 	if g.airtime < sampleSeconds {

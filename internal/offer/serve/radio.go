@@ -138,8 +138,8 @@ func (s *Scheduler) grantRadio(now float64) {
 		}
 	}
 	s.sending = s.sending[:0]
-	waiting := s.nextSend()
-	for waiting != nil && len(s.sending) < s.mostSends(now) {
+	waiting, extra := s.nextSend(), s.trialSends(now)
+	for waiting != nil && len(s.sending) < s.mostSends(now, extra) {
 		waiting.guest.sending = true
 		if waiting.guest.faded { // It takes no airtime, and its turn is there when it is back.
 			s.next.Sends = append(s.next.Sends, Send{waiting.ticket, waiting.guest.rate})
@@ -170,17 +170,17 @@ func (g *guest) checkAfter(now float64) float64 {
 
 // mostSends gives how many tablets may be sent to at once. A last part of a stream is used too,
 // though it slows the others, unless that would make one of them late.
-func (s *Scheduler) mostSends(now float64) int {
+func (s *Scheduler) mostSends(now float64, extra int) int {
 	if s.cfg.FairAirtime {
 		return mostJobs
 	}
-	most := math.Ceil(s.streams)
+	most := max(math.Ceil(s.streams)+float64(extra), 1)
 	if s.supplyIsTight(now) {
 		return len(s.sending)
 	}
 	for _, j := range s.sending {
 		if now+sendTime(j)*most/s.streams > j.deadline && now+sendTime(j) <= j.deadline {
-			return int(s.streams)
+			return int(min(s.streams, most))
 		}
 	}
 	return int(most)

@@ -19,7 +19,9 @@ import (
 type Config struct {
 	// LinkRate is a first guess at what one tablet gets, which measuring replaces. RadioRate is for all
 	// together, and says only how many the radio can serve at once.
-	RadioRate, LinkRate   float64
+	RadioRate, LinkRate float64
+	// MeasuresStreams makes that a first guess too. A simulated radio is just what it is said to be.
+	MeasuresStreams       bool
 	BackhaulRate          float64
 	RadioRTT, BackhaulRTT float64
 	// SpareRoom is the disk space for pulled chunks, in bytes.
@@ -108,6 +110,7 @@ type Scheduler struct {
 	// streams is how many tablets the radio can serve at their links' full rates. Each job that is
 	// sending has timeShare of a stream.
 	streams, timeShare float64
+	streamGauge        streamGauge
 	sending            []*job
 
 	fill  FillClass
@@ -131,7 +134,7 @@ func New(cfg Config) *Scheduler {
 	cfg.LinkRate = min(cfg.LinkRate, cfg.RadioRate)
 	return &Scheduler{
 		cfg: cfg, guests: map[bidding.Tablet]*guest{}, pattern: newPattern(cfg.LinkRate), streams: cfg.RadioRate / cfg.LinkRate, timeShare: 1,
-		meter: newMeter(),
+		meter: newMeter(), streamGauge: streamGauge{estimate: cfg.RadioRate / cfg.LinkRate},
 	}
 }
 
@@ -235,6 +238,9 @@ func (s *Scheduler) Step(now float64) *Grants {
 	s.grantBackhaul(now)
 	s.grantRadio(now)
 	s.grantLeftover(now)
+	if s.cfg.MeasuresStreams {
+		s.countSends(now)
+	}
 	s.evict()
 	s.forgetGuests(now)
 
