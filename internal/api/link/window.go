@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -28,12 +29,15 @@ const (
 	// Arrivals may fall behind by mostSwing and be made up for by a larger window. That is remembered for about swingMemory.
 	// The queue covers a short lag anyway. Of a longer one a look sees only a part, which swingGain makes up for.
 	mostSwing, swingMemory, swingGain = 0.07, 2, 1.7
+	// The round trip rises and falls with each refill, so its mean is aimed lower. A round adds at most mostGrowth.
+	aimedQueue, mostGrowth = 0.8 * queueTime, 1.4
 	// A rate of rampGain times the best of about peakMemory may well rise further.
 	rampGain, peakMemory, rampRounds = 1.25, 4, 2
-	// A dip is due each dipEvery, or each dipTrips round trips if that is longer.
-	dipEvery, dipTrips = 2, 32
-	// It goes down to dipShare of what the path is thought to hold.
-	dipShare = 0.7
+	dipEvery                         = 4 * time.Second
+	// A dip goes down to dipShare of what the path is thought to hold.
+	dipShare = 0.25
+	// A round trip that then falls below dipAnswer of what it was had a queue in it.
+	dipAnswer = 0.93
 	// Where slow start would take longer than slowestStart to reach the rate that is expected, lanes are opened at once.
 	slowestStart = 0.4
 	// Lanes are added after crampedTime, and get settleTrips to show what they carry. Fewer than fewestLanes are seldom enough.
@@ -69,6 +73,8 @@ type window struct {
 	lag, swing float64
 	round      round
 	dip        dip
+	// hasDipped is set by a dip out of turn, of which there is only one between two that are due.
+	hasDipped bool
 	// beforeLate is the size before the last round, if that had more of a queue than the window explains. Otherwise it is 0.
 	beforeLate int
 	// cramped is the recent time for which TCP has kept a path without a queue from being filled. New lanes get until settled.
@@ -78,14 +84,17 @@ type window struct {
 
 // A round is the time over which arrivals size the window.
 type round struct {
-	began time.Time
-	bytes int64
+	began      time.Time
+	bytes      int64
+	followsDip bool
 	// most is the largest flight.
 	most int
 	// filled: the window was full. ranDry: nothing was in flight. sentAll: TCP held nothing back. Each at some look.
 	filled, ranDry, sentAll bool
 	// These are sums over the looks that found an arrival.
 	looks, trip, cramped float64
+	// The round trip has been between lowTrip and highTrip. madeUp is the most of a lag that arrivals made up at once.
+	lowTrip, highTrip, madeUp float64
 }
 
 type dip struct {
@@ -94,7 +103,10 @@ type dip struct {
 	// The flight fell to that at a time, when mark bytes had been written.
 	low  time.Time
 	mark int64
-	last time.Time
+	// A dip out of turn was begun for a round trip of late. Others have 0.
+	late float64
+	// before is the path's round trip as it was then taken to be.
+	before float64
 }
 
 func newWindow() window {
@@ -118,11 +130,8 @@ func (w *window) limit() int {
 
 // wrote leaves out a small write, which its receiver may be slow to acknowledge.
 func (w *window) wrote(now time.Time, bytes int) {
-	if bytes >= smallWrite && w.inFlight() < smallWrite {
-		w.heard, w.resumed, w.mark, w.lag = now, now, w.written, 0
-		if now.Sub(w.lastLarge).Seconds() > w.trip+2*queueTime {
-			w.round = round{}
-		}
+	if bytes >= smallWrite && w.inFlight() < smallWrite && now.Sub(w.lastLarge).Seconds() > w.trip+w.swing+3*queueTime {
+		w.heard, w.resumed, w.mark, w.round, w.lag = now, now, w.written, round{}, 0
 	}
 	if bytes >= smallWrite {
 		w.lastLarge = now
@@ -137,7 +146,7 @@ func (w *window) lookIsDue(now time.Time) bool {
 // room gives the most to write at once, or else how long to wait before the next look.
 func (w *window) room(now time.Time) (bytes int, wait time.Duration) {
 	if w.inFlight() < w.limit() {
-		return w.limit() / 2, 0
+		return min(max(w.limit()-w.inFlight(), w.limit()/4), w.limit()/2), 0
 	}
 	soonest, quiet := min(max(w.trip/2, soonestLook), RefillEvery.Seconds()), now.Sub(w.heard).Seconds()
 	if w.rampRounds > 0 || w.ranDry || w.dip.size > 0 {
@@ -153,9 +162,12 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	wasFull, before, quiet := w.inFlight() >= w.limit(), w.looked, now.Sub(w.heard).Seconds()
 	w.arrived, w.looked = w.arrived+arrived, now
 	w.usable = max(2*s.allowed+int(w.peak*queueTime), 2*leastFirst)
-	w.followLag(now.Sub(before).Seconds(), arrived, wasFull && s.inFlight > s.unsent, s.trip)
+	w.followLag(now.Sub(before).Seconds(), arrived, wasFull && s.inFlight > s.unsent)
 	r := &w.round
 	r.filled, r.most = r.filled || wasFull, max(r.most, s.inFlight+int(arrived))
+	if w.dipIsDue(now, before, s.leastTrip) {
+		w.beginDip(0)
+	}
 	if arrived == 0 {
 		return 0
 	}
@@ -165,7 +177,9 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	if !w.resumed.IsZero() && w.arrived > w.mark {
 		// They came between the last two looks. A lost packet takes longer, and isn't in the kernel's mean.
 		took := min(1.25*before.Sub(w.resumed).Seconds(), now.Sub(w.resumed).Seconds(), 4*s.trip)
-		w.trip = max(w.trip, took)
+		if took > w.trip+1.5*queueTime { // Less may be the queue of the link that had the path before.
+			w.trip = took
+		}
 		w.resumed = time.Time{}
 		if w.trip*math.Log2(w.expected*w.trip/float64(s.allowed+1)) > slowestStart {
 			lanes = mostLanes
@@ -181,13 +195,14 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 		w.followDip(now, s)
 		return lanes
 	case r.began.IsZero() || quiet > w.trip+queueTime+3*mostSwing: // A pause says nothing of the rate.
-		*r = round{began: now}
+		*r = round{began: now, followsDip: r.followsDip}
 		return lanes
 	}
 	r.bytes += arrived
 	r.ranDry, r.sentAll = r.ranDry || w.ranDry, r.sentAll || s.unsent == 0
 	r.looks++
 	r.trip += s.trip
+	r.lowTrip, r.highTrip = min(cmp.Or(r.lowTrip, s.trip), s.trip), max(r.highTrip, s.trip)
 	r.cramped += float64(s.cramped) / float64(s.lanes)
 	if now.Sub(r.began).Seconds() < max(w.trip+w.swing, min(s.trip, w.trip+2*queueTime))+roundMargin {
 		return lanes
@@ -200,7 +215,7 @@ func (w *window) open(arrived int64, trip float64) {
 	size, isClear := float64(w.size), w.rampRounds > 0 && trip < w.trip+queueTime/3
 	switch {
 	case w.size > w.usable:
-	case w.ranDry && w.trip < queueTime:
+	case w.ranDry && trip < queueTime:
 		w.resize(2 * size)
 	case isClear && size < w.expected*w.trip:
 		w.resize(size + 2*float64(arrived))
@@ -210,7 +225,7 @@ func (w *window) open(arrived int64, trip float64) {
 }
 
 // followLag finds the gaps in arrivals that a wandering round trip makes. The path is idle in those, unless the window covers them.
-func (w *window) followLag(passed float64, arrived int64, waitsForPath bool, trip float64) {
+func (w *window) followLag(passed float64, arrived int64, waitsForPath bool) {
 	w.swing *= math.Exp(-passed / swingMemory)
 	if !waitsForPath || w.rate == 0 || w.dip.size > 0 || !w.resumed.IsZero() {
 		w.lag = 0
@@ -218,45 +233,33 @@ func (w *window) followLag(passed float64, arrived int64, waitsForPath bool, tri
 	}
 	before := w.lag
 	w.lag = min(max(w.lag+passed-float64(arrived)/w.rate, 0), mostSwing)
-	// A lag that is never made up is only a lower rate, and one in which the round trip stays short is only TCP's bursts.
-	w.swing = max(w.swing, min(swingGain*(before-w.lag-queueTime/3), max(trip, w.lastTrip)-w.trip, mostSwing))
+	w.round.madeUp = max(w.round.madeUp, before-w.lag) // A lag that is never made up is only a lower rate.
 }
 
 func (w *window) endRound(now time.Time, s sight) (lanes int) {
 	r := w.round
-	lasted := now.Sub(r.began).Seconds()
-	w.round, w.rate = round{began: now}, float64(r.bytes)/lasted
-	queue := r.trip/r.looks - w.trip - w.swing
-	isClear, isLate := w.isClear(r.trip/r.looks), queue > 1.5*queueTime && float64(r.most) > w.fitting()
+	lasted, trip := now.Sub(r.began).Seconds(), r.trip/r.looks
+	w.round, w.rate = round{began: now, lowTrip: s.trip, highTrip: s.trip}, float64(r.bytes)/lasted
+	w.peak = max(w.peak*math.Exp(-lasted/peakMemory), min(w.rate, rampGain*w.peak))
+	if !r.followsDip { // Gaps in which the round trip stays the same are only bursts: TCP's own, or others' in a shared queue.
+		w.swing = max(w.swing, min(swingGain*(min(r.madeUp, r.highTrip-r.lowTrip)-queueTime/3), mostSwing))
+	}
+	queue := trip - w.trip - w.swing
 	w.rampRounds = max(w.rampRounds-1, 0)
-	if isClear && (w.rate > rampGain*w.peak || now.Before(w.settled)) {
+	if trip < w.trip+w.swing/2+queueTime/2 && (w.rate > w.peak || now.Before(w.settled)) {
 		w.rampRounds = rampRounds
 	}
-	w.peak = max(w.peak*math.Exp(-lasted/peakMemory), w.rate)
-	size, fitting := float64(w.size), w.fitting()
+	w.peak = max(w.peak, w.rate)
+	isLate := queue > 1.5*queueTime+w.trip/2 && float64(r.most) > w.fitting()
 	switch {
-	case isLate && w.beforeLate > 0:
-		w.beginDip(now)
+	case isLate && w.beforeLate > 0 && !w.hasDipped:
+		w.beginDip(trip)
 	case isLate:
-		w.beforeLate = w.size
-		w.resize(fitting)
-	case isClear && w.rampRounds > 0:
-		w.resize(max(size, fitting+w.rate*w.trip))
-	case isClear && r.sentAll && r.filled:
-		w.resize(max(size, fitting+w.rate*w.trip/4))
-	case !r.filled || r.ranDry || r.sentAll && queue < queueTime: // The window is not what queues bytes.
-		w.resize(max(size, fitting))
+		w.beforeLate = max(w.beforeLate, w.size)
+		w.resize(w.fitting())
 	default:
-		w.resize(max(fitting, size*(1-lasted/(lasted+4*w.swing))))
-	}
-	if !r.ranDry || !r.filled { // What it has gained and not used would come as one burst.
-		w.resize(min(float64(w.size), max(w.ceiling(), firstWindow)))
-	}
-	if !isLate {
 		w.beforeLate = 0
-	}
-	if w.dip.size == 0 && w.rampRounds == 0 && w.trip+w.swing/2 > s.leastTrip+queueTime/2 && w.dipIsDue(now) {
-		w.beginDip(now)
+		w.resize(w.adjusted(&r, trip))
 	}
 	if queue+w.swing/2 > queueTime/2 || r.cramped < r.looks/2 || now.Before(w.settled) {
 		w.cramped = max(w.cramped-lasted, 0)
@@ -272,6 +275,23 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 
 // isClear reports a round trip that shows no queue to speak of.
 func (w *window) isClear(trip float64) bool { return trip < w.trip+w.swing+queueTime/2 }
+
+// adjusted gives the size after a round that had no more of a queue than the window explains.
+func (w *window) adjusted(r *round, trip float64) float64 {
+	size, fitting := float64(w.size), w.fitting()
+	switch {
+	case r.filled && r.ranDry && w.isClear(trip):
+		return max(size, fitting)
+	case w.isClear(trip) && w.rampRounds > 0:
+		size = max(size, fitting+w.rate*w.trip)
+	case !r.filled || r.followsDip:
+	case r.sentAll: // The window is what sets the round trip, which is steadier than the rate. Half of the way keeps it from swinging.
+		return size * min(math.Sqrt((1.1*w.trip+w.swing+aimedQueue)/trip), mostGrowth)
+	default:
+		size = max(fitting, (size+fitting)/2)
+	}
+	return min(size, max(w.ceiling(), firstWindow)) // What it has gained and not used would come as one burst.
+}
 
 func (w *window) settle(now time.Time) {
 	w.cramped, w.settled = 0, now.Add(seconds(settleTrips*(w.trip+w.swing+roundMargin)))
@@ -294,16 +314,18 @@ func (w *window) ceiling() float64 {
 func (w *window) resize(bytes float64) { w.size = int(min(max(bytes, leastWindow), largestWindow)) }
 
 // dipIsDue goes by the wall clock, so that links which share a queue dip together, and none takes another's bytes for the path.
-func (w *window) dipIsDue(now time.Time) bool {
-	if w.dip.last.IsZero() {
-		w.dip.last = now
+func (w *window) dipIsDue(now, lastLook time.Time, leastTrip float64) bool {
+	every := dipEvery
+	if w.trip > 2*queueTime && w.trip < leastTrip+queueTime/2 { // It costs more here, and has less to find.
+		every *= 4
 	}
-	every := seconds(dipEvery * math.Exp2(math.Ceil(math.Log2(max(dipTrips*w.trip/dipEvery, 1)))))
-	return now.Truncate(every).After(w.dip.last)
+	due := now.Truncate(every)
+	return due.After(lastLook) && now.Sub(due) < 2*RefillEvery && w.rate > 0
 }
 
-func (w *window) beginDip(now time.Time) {
-	w.dip = dip{size: int(min(max(w.rate*(w.trip+w.swing)*dipShare, leastWindow), float64(w.size))), last: now}
+func (w *window) beginDip(late float64) {
+	w.dip = dip{size: int(min(max(w.rate*w.trip*dipShare, leastWindow), float64(w.size))), late: late, before: w.trip}
+	w.hasDipped = late > 0
 }
 
 // followDip ends a dip when bytes that were written in it have arrived.
@@ -317,11 +339,17 @@ func (w *window) followDip(now time.Time, s sight) {
 		if w.arrived > d.mark { // The kernel's mean lags behind so few packets.
 			trip = min(trip, now.Sub(d.low).Seconds())
 		}
-		if trip > w.trip+queueTime/2 { // The queue was not ours.
-			w.size = max(w.size, w.beforeLate)
+		switch {
+		case trip < dipAnswer*d.late: // A queue has shrunk. Others' bytes may be the rest of it, and to add ours would never end.
+			trip = max(trip-queueTime-w.swing, min(trip, d.before))
+		case trip > d.before+queueTime/2: // The path has grown longer.
+			w.size, w.rampRounds = max(w.size, w.beforeLate), rampRounds
 		}
-		w.trip, w.round, w.dip, w.beforeLate = trip, round{}, dip{last: now}, 0
-		w.rampRounds = max(w.rampRounds, 1)
+		w.trip = trip
+		if trip < d.before-queueTime/2 {
+			w.resize(float64(w.size) * (trip + w.swing + queueTime) / (d.before + w.swing + queueTime))
+		}
+		w.round, w.dip, w.beforeLate = round{followsDip: true}, dip{}, 0
 	}
 }
 
