@@ -113,7 +113,7 @@ func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
 	c.trip = time.Since(connected)
 	if secure.ConnectionState().NegotiatedProtocol == multiplex.Protocol {
 		calls := multiplex.NewClient(secure)
-		socket.OnAside(calls.ReadAside)
+		socket.OnAside(calls.UseAside)
 		return calls, nil
 	}
 	return overHTTP2(ctx, secure, cfg.Address)

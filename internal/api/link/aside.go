@@ -66,7 +66,7 @@ func (c *Conn) takeAside(conn net.Conn) bool {
 	if c.closed || !c.aside.asked || c.aside.conn != nil {
 		return false
 	}
-	c.aside.conn = conn
+	c.aside.conn, c.window.aim = conn, hastyQueue
 	_ = conn.SetDeadline(time.Time{}) // If it fails, so does its first use.
 	return true
 }

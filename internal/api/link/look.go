@@ -176,7 +176,9 @@ type sight struct {
 	// overdue is State.InFlight.
 	inFlight, unsent, overdue, allowed int
 	// trip is the mean of the lanes' round trips, by the bytes that have just arrived on each.
-	trip, leastTrip, weight float64
+	trip, weight float64
+	// leastTrip is the first lane's shortest round trip, and longestLeast the longest of all lanes', which is the most recent.
+	leastTrip, longestLeast float64
 	lanes, cramped          int
 }
 
@@ -189,6 +191,7 @@ func (a *sight) add(s *socket, arrived int) {
 	weight := float64(max(arrived, 1))
 	a.weight += weight
 	a.trip += (s.Trip - a.trip) * weight / a.weight
+	a.longestLeast = max(a.longestLeast, s.LeastTrip)
 	a.lanes++
 	if s.cramped {
 		a.cramped++

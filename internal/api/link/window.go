@@ -28,12 +28,15 @@ const (
 	roundMargin = 0.008
 	// Arrivals may fall behind by mostSwing and be made up for by a larger window. That is remembered for about swingMemory.
 	// The queue covers a short lag anyway. Of a longer one a look sees only a part, which swingGain makes up for.
-	mostSwing, swingMemory, swingGain = 0.07, 2, 1.7
+	mostSwing, swingMemory, swingGain = 0.07, 3, 3
 	// The round trip rises and falls with each refill, so its mean is aimed lower. A round adds at most mostGrowth.
-	aimedQueue, mostGrowth = 0.8 * queueTime, 1.4
+	// It is aimed at hastyQueue where messages may have to be sent twice, at the price of twice the refills.
+	aimedQueue, hastyQueue, mostGrowth = 0.8 * queueTime, 0.5 * queueTime, 1.4
 	// A rate of rampGain times the best of about peakMemory may well rise further.
 	rampGain, peakMemory, rampRounds = 1.25, 4, 2
-	dipEvery                         = 4 * time.Second
+	// Otherwise bytes go at up to paceGain times that.
+	paceGain = 1.3
+	dipEvery = 4 * time.Second
 	// A dip goes down to dipShare of what the path is thought to hold.
 	dipShare = 0.25
 	// A round trip that then falls below dipAnswer of what it was had a queue in it.
@@ -52,6 +55,9 @@ type window struct {
 	size int
 	// usable is the most that TCP could send before the next look. More would be stuck on a slow lane when quicker ones come.
 	usable int
+	// aim is the mean queue that it tries for. Its bytes so far would have gone by paced, at rather more than the best rate.
+	aim   float64
+	paced time.Time
 	// These count bytes since the connection began.
 	written, arrived int64
 	// looked is the time of the last look, and heard of the last that found an arrival.
@@ -110,7 +116,7 @@ type dip struct {
 }
 
 func newWindow() window {
-	return window{size: firstWindow, usable: firstWindow, rampRounds: rampRounds}
+	return window{size: firstWindow, usable: firstWindow, aim: aimedQueue, rampRounds: rampRounds}
 }
 
 func (w *window) restart(rate float64) {
@@ -136,6 +142,12 @@ func (w *window) wrote(now time.Time, bytes int) {
 	if bytes >= smallWrite {
 		w.lastLarge = now
 	}
+	if w.paced.Before(now) {
+		w.paced = now
+	}
+	if w.rampRounds == 0 && w.peak > 0 {
+		w.paced = w.paced.Add(seconds(float64(bytes) / (paceGain * w.peak)))
+	}
 	w.written += int64(bytes)
 }
 
@@ -146,6 +158,9 @@ func (w *window) lookIsDue(now time.Time) bool {
 // room gives the most to write at once, or else how long to wait before the next look.
 func (w *window) room(now time.Time) (bytes int, wait time.Duration) {
 	if w.inFlight() < w.limit() {
+		if w.paced.Sub(now).Seconds() > 2*queueTime+w.swing { // All that a long path holds would overflow its queue, if it came at once.
+			return 0, pause.OnGrid(RefillEvery, RefillEvery)
+		}
 		return min(max(w.limit()-w.inFlight(), w.limit()/4), w.limit()/2), 0
 	}
 	soonest, quiet := min(max(w.trip/2, soonestLook), RefillEvery.Seconds()), now.Sub(w.heard).Seconds()
@@ -165,7 +180,7 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 	w.followLag(now.Sub(before).Seconds(), arrived, wasFull && s.inFlight > s.unsent)
 	r := &w.round
 	r.filled, r.most = r.filled || wasFull, max(r.most, s.inFlight+int(arrived))
-	if w.dipIsDue(now, before, s.leastTrip) {
+	if w.rampRounds == 0 && w.dipIsDue(now, before, s.longestLeast) {
 		w.beginDip(0)
 	}
 	if arrived == 0 {
@@ -242,11 +257,17 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 	w.round, w.rate = round{began: now, lowTrip: s.trip, highTrip: s.trip}, float64(r.bytes)/lasted
 	w.peak = max(w.peak*math.Exp(-lasted/peakMemory), min(w.rate, rampGain*w.peak))
 	if !r.followsDip { // Gaps in which the round trip stays the same are only bursts: TCP's own, or others' in a shared queue.
-		w.swing = max(w.swing, min(swingGain*(min(r.madeUp, r.highTrip-r.lowTrip)-queueTime/3), mostSwing))
+		w.swing = max(w.swing, min(swingGain*(r.madeUp-queueTime/2), 1.5*(r.highTrip-r.lowTrip-queueTime/3), mostSwing))
+	}
+	// A wandering round trip hides whether there is a queue. Short of what is expected, the path gets the benefit of the doubt.
+	isFarShort := w.rate < w.expected/3
+	if w.rate < w.expected {
+		trip = min(trip, r.lowTrip+queueTime/3)
 	}
 	queue := trip - w.trip - w.swing
 	w.rampRounds = max(w.rampRounds-1, 0)
-	if trip < w.trip+w.swing/2+queueTime/2 && (w.rate > w.peak || now.Before(w.settled)) {
+	hasRoom := trip < w.trip+w.swing/2+queueTime/2
+	if (hasRoom || isFarShort && w.isClear(trip)) && (w.rate > w.peak || now.Before(w.settled)) {
 		w.rampRounds = rampRounds
 	}
 	w.peak = max(w.peak, w.rate)
@@ -257,11 +278,14 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 	case isLate:
 		w.beforeLate = max(w.beforeLate, w.size)
 		w.resize(w.fitting())
+	case isFarShort:
+		w.beforeLate = 0
+		w.resize(max(w.adjusted(&r, trip), float64(min(w.size, firstWindow))))
 	default:
 		w.beforeLate = 0
 		w.resize(w.adjusted(&r, trip))
 	}
-	if queue+w.swing/2 > queueTime/2 || r.cramped < r.looks/2 || now.Before(w.settled) {
+	if !hasRoom && !isFarShort || r.cramped < r.looks/2 || now.Before(w.settled) {
 		w.cramped = max(w.cramped-lasted, 0)
 		return 0
 	}
@@ -285,8 +309,10 @@ func (w *window) adjusted(r *round, trip float64) float64 {
 	case w.isClear(trip) && w.rampRounds > 0:
 		size = max(size, fitting+w.rate*w.trip)
 	case !r.filled || r.followsDip:
+	case r.sentAll && trip < w.trip+w.aim/2:
+		return size * rampGain
 	case r.sentAll: // The window is what sets the round trip, which is steadier than the rate. Half of the way keeps it from swinging.
-		return size * min(math.Sqrt((1.1*w.trip+w.swing+aimedQueue)/trip), mostGrowth)
+		return size * min(math.Sqrt((1.1*w.trip+w.swing+min(w.aim+w.swing/2, aimedQueue))/trip), mostGrowth)
 	default:
 		size = max(fitting, (size+fitting)/2)
 	}
@@ -318,6 +344,8 @@ func (w *window) dipIsDue(now, lastLook time.Time, leastTrip float64) bool {
 	every := dipEvery
 	if w.trip > 2*queueTime && w.trip < leastTrip+queueTime/2 { // It costs more here, and has less to find.
 		every *= 4
+	} else if w.trip > 4*queueTime {
+		every *= 2
 	}
 	due := now.Truncate(every)
 	return due.After(lastLook) && now.Sub(due) < 2*RefillEvery && w.rate > 0
@@ -345,7 +373,7 @@ func (w *window) followDip(now time.Time, s sight) {
 		case trip > d.before+queueTime/2: // The path has grown longer.
 			w.size, w.rampRounds = max(w.size, w.beforeLate), rampRounds
 		}
-		w.trip = trip
+		w.trip = max(trip, s.leastTrip)
 		if trip < d.before-queueTime/2 {
 			w.resize(float64(w.size) * (trip + w.swing + queueTime) / (d.before + w.swing + queueTime))
 		}

@@ -58,7 +58,7 @@ func (f *flow) look() {
 		f.mean += (trip - f.mean) / 8
 	}
 	flight := len(f.packets) * usualPacket
-	f.see(now, sight{inFlight: flight, overdue: flight, allowed: largestWindow, trip: f.mean, leastTrip: f.least, lanes: 1})
+	f.see(now, sight{inFlight: flight, overdue: flight, allowed: largestWindow, trip: f.mean, leastTrip: f.least, longestLeast: f.least, lanes: 1})
 }
 
 // run gives the share of the path that the flow has had, and the longest queue that it met.

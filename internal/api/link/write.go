@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A write of under smallWrite bytes neither waits for the window nor changes lanes. So a message is not held up, and a
-	// second one behind it shows TCP at once if the first was lost.
+	// A write of under smallWrite bytes doesn't wait for the window, and leaves the turn with a lane that has room. So a message is
+	// not held up, and a second one behind it shows TCP at once if the first was lost.
 	smallWrite = 2 << 10
 	// bulkAfter bytes, a connection has more than a handshake and short answers.
 	bulkAfter = 8 << 10
@@ -28,9 +28,10 @@ var pieces = sync.Pool{New: func() any { return new([headerBytes + mostPiece]byt
 func (c *Conn) Write(p []byte) (written int, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if len(p) < smallWrite {
-		written, err = c.send(c.turn, p)
-	} else if err = c.prepare(); err == nil {
+	if len(p) >= smallWrite {
+		err = c.prepare()
+	}
+	if err == nil {
 		written, err = c.spread(p)
 	}
 	c.mu.Lock()
@@ -94,7 +95,7 @@ func (c *Conn) send(l *lane, p []byte) (int, error) {
 func (c *Conn) cut(bytes int) (size int, next *lane) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.lanes) == 1 {
+	if len(c.lanes) == 1 || bytes < smallWrite && c.turn.socket.fullness(bytes) < 1 {
 		return bytes, c.turn
 	}
 	size = min(bytes, c.turn.socket.piece())

@@ -101,7 +101,7 @@ func (a *answer) FlushError() error {
 		return err
 	}
 	if a.headBytes > 0 && a.unsent.size() > 0 {
-		a.server.hurry(a.call, a.unsent.buffer.Bytes()[prefixBytes:a.headBytes])
+		a.server.aside.Load().send(kindHead, a.call, a.unsent.buffer.Bytes()[prefixBytes:a.headBytes])
 	}
 	a.headBytes = 0
 	return a.unsent.send(a.server.Conn)

@@ -1,6 +1,7 @@
 package multiplex
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/tls"
@@ -10,37 +11,55 @@ import (
 	"time"
 )
 
-// While TCP mends a loss, all that lies behind it waits. So the head of an answer that has no bytes yet, which is a verdict, also
-// goes by a connection that carries nothing else, and the client takes whichever comes first. It is sealed with a key
-// from the TLS session, which spares a second handshake.
+// While TCP mends a loss, all that lies behind it waits. So a request without a body, and the head of an answer that has no bytes
+// yet, also go by a connection that carries nothing else. That is a question and its verdict. The other end takes whichever
+// comes first. Copies are sealed with keys from the TLS session, which spares a second handshake.
 const (
 	asideLabel = "EXPORTER-roadside-aside"
-	// asideWait is how long a full aside may hold an answer up, once. It is then done without.
+	// asideWait is how long a full aside may hold a frame up, once. It is then done without.
 	asideWait = 20 * time.Millisecond
+	// mostEarly calls may have been begun by their copies, and have yet to come in their places.
+	mostEarly = 4
 )
 
-// A seal numbers the frames of one aside, so that none can be repeated or left out.
+// An aside is one end of that connection. Any failure closes it, and only it.
+type aside struct {
+	conn net.Conn
+	in   seal
+	// mu keeps sealing and sending in one order.
+	mu  sync.Mutex
+	out seal
+}
+
+// A seal numbers the frames of one direction, so that none can be repeated or left out.
 type seal struct {
 	cipher.AEAD
 	frames uint64
 }
 
-func newSeal(conn net.Conn) (*seal, error) {
-	secure, isSecure := conn.(*tls.Conn)
+// newAside gives nil if main has no keys for it.
+func newAside(main, conn net.Conn, isServer bool) *aside {
+	secure, isSecure := main.(*tls.Conn)
 	if !isSecure {
-		return nil, errProtocol
+		return nil
 	}
+	const keyBytes = 32
 	state := secure.ConnectionState()
-	key, err := state.ExportKeyingMaterial(asideLabel, nil, 32)
+	keys, err := state.ExportKeyingMaterial(asideLabel, nil, 2*keyBytes)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
+	a := &aside{conn: conn, in: newSeal(keys[:keyBytes]), out: newSeal(keys[keyBytes:])}
+	if isServer {
+		a.in, a.out = a.out, a.in
 	}
-	aead, err := cipher.NewGCM(block)
-	return &seal{AEAD: aead}, err
+	return a
+}
+
+func newSeal(key []byte) seal {
+	block, _ := aes.NewCipher(key) // These fail only for a wrong size.
+	aead, _ := cipher.NewGCM(block)
+	return seal{AEAD: aead}
 }
 
 // nonce also binds the next frame to its call.
@@ -49,57 +68,93 @@ func (s *seal) nonce(call uint32) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.frames), call)
 }
 
-// An asideWriter is a server's end.
-type asideWriter struct {
-	mu   sync.Mutex
-	seal *seal
-}
-
-// hurry sends a copy of a head. A failure closes only the aside.
-func (s *Server) hurry(call uint32, head []byte) {
-	var conn net.Conn
-	if s.Aside != nil {
-		conn = s.Aside()
-	}
-	if conn == nil {
+// send does nothing on a nil aside.
+func (a *aside) send(k kind, call uint32, payload []byte) {
+	if a == nil || len(payload)+a.out.Overhead() > mostPayload {
 		return
 	}
-	w := &s.aside
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.seal == nil {
-		var err error
-		if w.seal, err = newSeal(s.Conn); err != nil {
-			w.seal = nil
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_ = a.conn.SetWriteDeadline(time.Now().Add(asideWait)) // If it fails, so does the write.
+	_ = sendFrame(a.conn, k, call, a.out.Seal(nil, a.out.nonce(call), payload, nil))
+}
+
+// read passes the copies on until one of them fails.
+func (a *aside) read(take func(call uint32, payload []byte) error) {
+	defer a.conn.Close()
+	for in := (frameReader{Reader: a.conn}); ; {
+		var payload []byte
+		p, err := in.prefix()
+		if err == nil {
+			payload, err = in.payload(p)
+		}
+		if err == nil {
+			payload, err = a.in.Open(payload[:0], a.in.nonce(p.call), payload, nil)
+		}
+		if err != nil || take(p.call, payload) != nil {
 			return
 		}
 	}
-	_ = conn.SetWriteDeadline(time.Now().Add(asideWait)) // If it fails, so does the write.
-	_ = sendFrame(conn, kindHead, call, w.seal.Seal(nil, w.seal.nonce(call), head, nil))
 }
 
-// ReadAside takes the heads that come on an aside, until that ends or breaks the protocol. It then closes it.
-func (c *Client) ReadAside(conn net.Conn) {
-	defer conn.Close()
-	c.pathLoses.Store(true)
-	seal, err := newSeal(c.conn)
-	for in := (frameReader{Reader: conn}); err == nil; {
-		err = c.takeCopy(&in, seal)
+// UseAside sends and takes copies on a connection, until that ends.
+func (c *Client) UseAside(conn net.Conn) {
+	a := newAside(c.conn, conn, false)
+	if a == nil {
+		return
+	}
+	c.aside.Store(a)
+	defer c.aside.Store(nil)
+	a.read(func(number uint32, head []byte) error {
+		if open := c.call(number); open != nil {
+			return open.hearHead(head, true)
+		}
+		return nil
+	})
+}
+
+// findAside takes the aside into use, once there is one.
+func (s *Server) findAside(ctx context.Context) {
+	if s.Aside == nil || s.aside.Load() != nil || s.Aside() == nil {
+		return
+	}
+	a := newAside(s.Conn, s.Aside(), true)
+	if a != nil {
+		s.aside.Store(a)
+		go a.read(func(call uint32, payload []byte) error { return s.beginEarly(ctx, call, payload) })
 	}
 }
 
-func (c *Client) takeCopy(in *frameReader, seal *seal) error {
-	p, err := in.prefix()
+// beginEarly begins a call by its copy, unless it may have come in its place. That one will do if the server is busy.
+func (s *Server) beginEarly(ctx context.Context, call uint32, payload []byte) error {
+	s.beginning.Lock()
+	defer s.beginning.Unlock()
+	if call <= s.latest || s.early[call] || len(s.early) >= mostEarly || len(s.places) >= mostCalls/2 {
+		return nil
+	}
+	if s.early == nil {
+		s.early = map[uint32]bool{}
+	}
+	s.early[call] = true
+	err := s.begin(ctx, call, payload)
 	if err != nil {
-		return err
+		delete(s.early, call)
 	}
-	head, err := in.payload(p)
-	if err == nil {
-		head, err = seal.Open(head[:0], seal.nonce(p.call), head, nil)
+	return err
+}
+
+// beginInPlace begins a call, unless its copy has.
+func (s *Server) beginInPlace(ctx context.Context, call uint32, payload []byte) error {
+	s.findAside(ctx)
+	s.beginning.Lock()
+	defer s.beginning.Unlock()
+	s.latest = max(s.latest, call)
+	if s.early[call] {
+		delete(s.early, call)
+		return nil
 	}
-	open := c.call(p.call)
-	if err != nil || open == nil {
-		return err
+	if s.call(call) != nil {
+		return errProtocol
 	}
-	return open.hearHead(head, true)
+	return s.begin(ctx, call, payload)
 }

@@ -17,8 +17,7 @@ type Client struct {
 	life   context.Context //nolint:containedctx // No call owns it.
 	end    context.CancelCauseFunc
 	places chan struct{}
-	// pathLoses is set once the server has asked for an aside.
-	pathLoses atomic.Bool
+	aside  atomic.Pointer[aside]
 
 	mu    sync.Mutex
 	calls map[uint32]*call
@@ -52,10 +51,10 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 	var first frames
 	err = first.addValue(kindRequest, call.number, head)
 	if err == nil {
+		if head.Length == 0 {
+			c.aside.Load().send(kindRequest, call.number, first.buffer.Bytes()[prefixBytes:])
+		}
 		err = first.send(c.conn)
-	}
-	if err == nil && c.pathLoses.Load() { // TCP misses a lone packet after 200 ms, but at once if another comes behind it.
-		err = sendFrame(c.conn, kindMore, 0, nil)
 	}
 	if err != nil {
 		call.finish(err)

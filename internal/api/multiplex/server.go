@@ -18,7 +18,7 @@ type Server struct {
 	Handler http.Handler
 	// Alive is called before a ping is answered. It blocks if the program is stuck, which is then silent.
 	Alive func()
-	// Aside, unless it is nil, gives the connection for copies of heads, or nil while there is none.
+	// Aside, unless it is nil, gives the connection for copies of questions and verdicts, or nil while there is none.
 	Aside func() net.Conn
 
 	// places has a token for each handler that is running, whether or not its call has been abandoned.
@@ -26,7 +26,12 @@ type Server struct {
 	// open counts the calls that neither side has ended. It is never above the client's own count.
 	open   atomic.Int32
 	resets resets
-	aside  asideWriter
+	aside  atomic.Pointer[aside]
+
+	// beginning guards latest, the highest call that has come in its place, and early, those that have come only by the aside.
+	beginning sync.Mutex
+	latest    uint32
+	early     map[uint32]bool
 
 	mu       sync.Mutex
 	calls    map[uint32]*answer
@@ -59,20 +64,24 @@ func (s *Server) Drain() {
 	}
 }
 
+func (s *Server) call(number uint32) *answer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.calls[number]
+}
+
 func (s *Server) takeFrame(ctx context.Context, in *frameReader, p prefix) error {
 	payload, err := in.payload(p)
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	open := s.calls[p.call]
-	s.mu.Unlock()
+	open := s.call(p.call)
 	switch {
 	case p.kind == kindPing:
 		s.Alive()
 		return sendFrame(s.Conn, kindPing, 0, nil)
-	case p.kind == kindRequest && open == nil:
-		return s.begin(ctx, p.call, payload)
+	case p.kind == kindRequest:
+		return s.beginInPlace(ctx, p.call, payload)
 	case p.kind != kindData && p.kind != kindReset && p.kind != kindMore:
 		return errProtocol
 	case open == nil: // It has just been answered.
@@ -100,7 +109,7 @@ func (s *Server) begin(ctx context.Context, call uint32, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if s.open.Add(1) > mostCalls {
+	if int(s.open.Add(1)) > mostCalls+len(s.early) {
 		return fmt.Errorf("%w: over %d open calls", errProtocol, mostCalls)
 	}
 	s.places <- struct{}{} // This waits only for a handler whose call has ended, and which so needs no further frame.
