@@ -16,10 +16,13 @@ func TestAPullThatIsAbandonedAsItEndsLeavesNoEmptyOffer(t *testing.T) {
 		id := f.chunk(0)
 		s.update(func() {
 			s.puller.startPull(id, true)
-			s.puller.pulls[id].valve.set(1e6)
+			s.puller.pulls[id].standing.Store(int32(running))
 			delete(s.puller.pulls, id) // Its cancellation comes too late to stop it.
 		})
-		time.Sleep(time.Second)
+		for range 100 {
+			s.backhaul.pulls.grant(1e6, false)
+			time.Sleep(10 * time.Millisecond)
+		}
 		require.Equal(t, int64(1000), s.received(duty.Origin))
 		v := s.visit(1, nil)
 		_, offer := v.look(f)

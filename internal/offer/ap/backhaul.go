@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -31,16 +30,11 @@ type backhaul struct {
 	// that the outlook may have changed, and reliedOn that a relay has been promised.
 	alarm, doubted, measured, reliedOn signal
 
-	life      lifeSigns
-	packets   packets
-	path      *path
-	handshake handshake
-	// On a long path, whole holds all downloads together to the configured rate, and ungranted is what pulls
-	// without a grant have brought.
-	whole     valve
-	ungranted atomic.Int64
-	// contested is set while fills have a part of the link, or a pull is short of slack.
-	contested atomic.Bool
+	life    lifeSigns
+	packets packets
+	path    *path
+	// pulls and fills pace all that is downloaded.
+	pulls, fills *budget
 
 	mu     sync.Mutex
 	gauge  serve.Gauge
@@ -51,21 +45,13 @@ type backhaul struct {
 	// neighbour is the last that answered, at neighbourAt.
 	neighbour   int32
 	neighbourAt time.Time
-	redialledAt time.Time
 }
 
-func newBackhaul(rate float64, dial wire.DialFunc) *backhaul {
+func newBackhaul(rate float64) *backhaul {
 	b := &backhaul{alarm: newSignal(), doubted: newSignal(), measured: newSignal(), reliedOn: newSignal(), gauge: serve.NewGauge(rate)}
-	b.path = newPath()
-	b.handshake = b.path.handshakeBy(dial)
-	b.whole.set(rate)
+	b.path = new(path)
+	b.pulls, b.fills = &budget{path: b.path}, &budget{path: b.path}
 	return b
-}
-
-// isLong reports whether the path is a long one.
-func (b *backhaul) isLong() bool {
-	trip := b.path.trip()
-	return trip >= shortestTrip && trip*b.outlook().gauge.Configured() > longPath
 }
 
 // An outlook is the backhaul at one moment.
@@ -129,11 +115,16 @@ func (b *backhaul) change(f func()) {
 	}
 }
 
-func (b *backhaul) pulled(from int32, u serve.Usage) { b.change(func() { b.gauge.Pulled(from, u) }) }
+// pulled tells the gauge what all pulls have brought, after a piece from a source.
+func (b *backhaul) pulled(from int32) {
+	m := b.pulls.measure()
+	b.change(func() { b.gauge.Pulled(from, m.Usage) })
+}
 
-// filled gives the measure for a fill from the origin, or from a peer.
-func (b *backhaul) filled(fromOrigin bool) func(u serve.Usage, pace float64) {
-	return func(u serve.Usage, pace float64) { b.change(func() { b.gauge.Filled(u, pace, fromOrigin) }) }
+// filled does the same for fills.
+func (b *backhaul) filled() {
+	m := b.fills.measure()
+	b.change(func() { b.gauge.Filled(m.Usage, m.pace, m.fromOrigin) })
 }
 
 // expect starts the wait for an answer from the origin. Its result ends it.

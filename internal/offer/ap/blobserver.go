@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/offer/agent"
 	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
@@ -100,10 +101,9 @@ func (s *blobServer) fetchBlob(hash title.Hash, pass originapi.Pass) error {
 		return errNoBackhaul
 	}
 	answered := s.upstream.backhaul.expect()
-	w := &window{backhaul: s.upstream.backhaul, usualTrip: s.cfg.Links.BackhaulRTT}
-	ctx, cancel := context.WithCancel(s.life)
-	defer cancel()
-	resp, err := s.upstream.origin.Do(w.fit(ctx), originapi.Grounds{Pass: pass}.Request(originapi.PathBlobs+hash.String()))
+	in := s.upstream.backhaul.fillIntake(s.life)
+	defer in.end()
+	resp, err := s.upstream.origin.Do(in.follow(s.life), originapi.Grounds{Pass: pass}.Request(originapi.PathBlobs+hash.String()))
 	if answered(err); err != nil {
 		return err
 	}
@@ -121,7 +121,8 @@ func (s *blobServer) fetchBlob(hash title.Hash, pass originapi.Pass) error {
 		return b.put(described, body)
 	}
 	defer s.filler.claimBackhaul(serve.BulkFill, 0)()
-	return b.put(described, &intake{ctx: s.life, body: body, valve: &s.filler.valve, piece: backhaulPiece(s.upstream.backhaul.rate()), window: w, bulk: true})
+	in.begin(body, duty.Origin, s.upstream.backhaul.rate())
+	return b.put(described, in)
 }
 
 func (s *blobServer) atlasDigest(*http.Request) (digest title.Hash, err error) {

@@ -2,16 +2,7 @@
 
 package ap
 
-import "syscall"
-
-func receiving(int) (trip float64, outOfOrder uint32) { return 0, 0 }
-
-func fixReceiveBuffer(fd, size int) {
-	_ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUF, size)
-}
+func handshakeTrip(int) float64 { return 0 }
+func receivingTrip(int) float64 { return 0 }
 
 func leaveBuffersToKernel(int) {}
-
-func unread(int) int { return 0 }
-
-func limitWindow(int, int) {}

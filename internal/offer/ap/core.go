@@ -63,7 +63,7 @@ type core struct {
 
 func newCore(e *env) *core {
 	c := &core{
-		env: e, backhaul: newBackhaul(e.cfg.Links.BackhaulRate, e.cfg.Dial), scheduler: serve.New(e.cfg.Links),
+		env: e, backhaul: newBackhaul(e.cfg.Links.BackhaulRate), scheduler: serve.New(e.cfg.Links),
 		keeperDue: newSignal(), fillDue: newSignal(), saved: make(chan struct{}), arrived: recent.NewSum(serve.UseSpan),
 	}
 	if e.cfg.Dial == nil {
@@ -135,8 +135,8 @@ func (c *core) recount(id chunk.ID) {
 	}
 }
 
-// roundTrip is the backhaul's, in seconds. The caller holds the lock.
-func (c *core) roundTrip() float64 { return max(c.cfg.Links.BackhaulRTT, c.outlook.Latency) }
+// roundTrip is the backhaul's, in seconds.
+func (c *core) roundTrip() float64 { return max(c.cfg.Links.BackhaulRTT, c.backhaul.path.trip()) }
 
 // patience is how long a neighbour may take to answer for a pull.
 func (c *core) patience() time.Duration {

@@ -110,7 +110,7 @@ func (d *Daemon) loops() []func(context.Context) {
 	return []func(context.Context){
 		d.controller.control, d.controller.seekFirstNews, d.followKeys, d.keeper.keep, d.filler.fill, d.following.stock,
 		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.saver.Run, d.upstream.passes.Save,
-		d.granter.stepWhenDue, d.granter.meterBackhaul, d.backhaul.soundWhenDue, d.upstream.testBackhaul, d.upstream.tryPackets, d.puller.watchQueue,
+		d.granter.stepWhenDue, d.granter.meterBackhaul, d.upstream.testBackhaul, d.upstream.tryPackets, d.puller.watchQueue,
 		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow, d.openness.Save,
 		d.list.Run, d.uplinkMeter.run, d.reach.test, d.reach.takeCalls,
 	}
@@ -152,10 +152,8 @@ func (d *Daemon) Offered() []chunk.ID {
 func (d *Daemon) SetBackhaul(rate float64) {
 	b := d.backhaul
 	b.change(func() { b.gauge = serve.NewGauge(rate) })
-	b.whole.set(rate)
 	d.update(d.granter.followBackhaul)
 	d.uploader.uplink.configure(rate)
-	d.hangUp() // A window that has been offered can't be taken back.
 }
 
 // ready gives the reason why the access point is not fully working, if there is one.

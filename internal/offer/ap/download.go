@@ -36,11 +36,10 @@ type download struct {
 	offset int64
 	// least is the bytes a second that a pull asks of the source.
 	least float64
-	valve *valve
-	// progress, unless nil, hears of each piece.
+	// progress hears of each piece of a fill.
 	progress func(bytes int)
-	// turn is nil for a fill.
-	turn *pull
+	// stands is nil for a fill.
+	stands func() standing
 }
 
 // A leg is an open download.
@@ -50,14 +49,16 @@ type leg struct {
 	source     *source
 	intake     *intake
 	judged     relay.Pace
-	// slow asks for another source, and crawls for another connection.
-	slow, crawls bool
+	// lost is the budget's at the last piece, and judgedFrom when TCP should have reached its rate.
+	lost       float64
+	judgedFrom time.Time
+	// slow asks for another source.
+	slow bool
 }
 
 // download fetches, verifies and stores a whole copy.
 func (d *downloader) download(ctx context.Context, dl *download) error {
-	d.backhaul.path.awaitSounding(ctx, true)
-	err := dl.valve.wait(ctx) // A new connection's first window comes at once, whatever the valve says.
+	err := d.backhaul.fills.await(ctx, alwaysRunning, 0, func() {}) // An answer's first bytes come at once.
 	if err != nil {
 		return err
 	}
@@ -88,36 +89,55 @@ func (d *downloader) checkRoom(c store.Chunk) error {
 // openLeg returns when the source has begun its answer.
 func (d *downloader) openLeg(ctx context.Context, dl *download) (*leg, error) {
 	b := d.backhaul
-	from := &source{downloader: d, ctx: ctx, download: dl, piece: backhaulPiece(b.rate())}
-	from.window.backhaul, from.window.usualTrip = b, d.cfg.Links.BackhaulRTT
-	err := from.open()
+	in := b.fillIntake(ctx)
+	l := &leg{download: dl, downloader: d, intake: in, judged: relay.Pace{Least: dl.least}}
+	in.took = l.filled
+	if dl.kind == store.Spare {
+		in.budget, in.stands, in.took = b.pulls, dl.stands, l.pulled
+	}
+	l.source = &source{downloader: d, ctx: ctx, download: dl, intake: in}
+	err := l.source.open()
 	if err != nil {
-		from.close()
+		l.close()
 		return nil, err
 	}
-	from.piece = backhaulPiece(min(b.rate(), from.most))
-	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: from.piece, window: &from.window, bulk: dl.kind != store.Spare, progress: dl.progress}
-	l := &leg{download: dl, downloader: d, source: from, intake: in, judged: relay.Pace{Least: dl.least}}
-	in.measure = l.measure
-	if in.bulk {
-		in.measure = b.filled(dl.from == duty.Origin)
-	} else if dl.from != duty.Origin {
+	if dl.kind == store.Spare && dl.from != duty.Origin {
 		in.longestPause = b.path.allowTrips(seconds(relay.PauseSeconds))
 	}
-	l.lengthen()
+	rate := min(b.rate(), l.source.most)
+	in.begin(l.source, dl.from, rate)
+	l.judgedFrom = time.Now().Add(seconds(rampSeconds(rate, b.path.trip())))
+	_, l.lost = in.budget.totals()
 	return l, nil
 }
 
-func (l *leg) measure(used serve.Usage, _ float64) {
+func (l *leg) filled(bytes int) {
+	l.timePath()
+	l.downloader.backhaul.filled()
+	l.progress(bytes)
+}
+
+// pulled blames the source only for what no pull used of the budget. So sharing the link is not taken for slowness.
+func (l *leg) pulled(bytes int) {
 	b := l.downloader.backhaul
-	b.pulled(l.from, used)
-	l.slow = l.slow || l.judged.Slow(used, b.outlook().gauge.Configured())
+	l.timePath()
+	b.pulled(l.from)
+	_, lost := b.pulls.totals()
+	if l.stands() == running && time.Now().After(l.judgedFrom) {
+		used := serve.Usage{Allowed: float64(bytes) + lost - l.lost, Moved: float64(bytes)}
+		l.slow = l.slow || l.judged.Slow(used, b.outlook().gauge.Configured())
+	}
+	l.lost = lost
+}
+
+// timePath leaves neighbours out, whose pauses would pass for round trips.
+func (l *leg) timePath() {
+	if l.from == duty.Origin {
+		wire.OnSocket(l.intake.socket(), func(fd int) { l.downloader.backhaul.path.see(receivingTrip(fd)) })
+	}
 }
 
 func (l *leg) Read(p []byte) (int, error) {
-	if l.crawls {
-		return 0, l.redial()
-	}
 	if l.slow {
 		return 0, errSlowSource
 	}
@@ -128,6 +148,7 @@ func (l *leg) Read(p []byte) (int, error) {
 func (l *leg) close() {
 	d := l.downloader
 	l.source.close()
+	l.intake.end()
 	for _, part := range l.intake.tally {
 		t := Transfer{Fill: l.kind != store.Spare, Chunk: l.chunk.ID, From: l.from, First: part.First, Last: part.Last, Bytes: part.Bytes}
 		d.metrics.received(t)

@@ -26,6 +26,9 @@ const (
 	mostLongFills = 16
 	// fillTrips pass before a fill's first byte: one for its hash, one for the request, and one to spare.
 	fillTrips = 3
+	// Fills that leave idleShare of their budget unused have slow sources, and another begins. If they use less than that,
+	// the sources are at fault and about to be left, and another fill might only wait for the same.
+	idleShare = 0.1
 )
 
 var errUnknownTrack = errors.New("the origin lacks the track")
@@ -34,31 +37,32 @@ var errUnknownTrack = errors.New("the origin lacks the track")
 type fillsAhead struct {
 	// bytes is what the running ones have yet to bring.
 	bytes atomic.Int64
-	// used is the valve's usage at usedAt.
-	used   serve.Usage
-	usedAt time.Time
+	// lost is the budget's at lookedAt.
+	lost     float64
+	lookedAt time.Time
 }
 
 // wantsMore reports whether to begin another fill beside so many.
-func (a *fillsAhead) wantsMore(running int, fills *valve, b *backhaul) bool {
+func (a *fillsAhead) wantsMore(running int, b *backhaul) bool {
 	if running < duty.MostFills {
 		return true
 	}
-	if running >= mostLongFills || !b.isLong() {
+	if running >= mostLongFills {
 		return false
 	}
-	used, pace := fills.usage()
-	trip := b.path.queuedTrip()
+	pace, lost := b.fills.totals()
+	trip := b.path.trip()
 	lead := fillTrips*trip + rampSeconds(pace, trip)
 	if float64(a.bytes.Load()) < pace*lead {
 		return true
 	}
-	if time.Since(a.usedAt).Seconds() < max(lead/2, serve.SampleTime) {
+	since := time.Since(a.lookedAt).Seconds()
+	if since < max(lead/2, serve.SampleTime) {
 		return false
 	}
-	idles := used.Moved-a.used.Moved < heldUp*(used.Allowed-a.used.Allowed) && !b.path.congested()
-	a.used, a.usedAt = used, time.Now()
-	return idles
+	unused := (lost - a.lost) / (pace * since)
+	a.lost, a.lookedAt = lost, time.Now()
+	return unused > idleShare && unused < 1-idleShare
 }
 
 // begin counts a fill of about the given size in. The caller reports its progress, and then its end.
@@ -78,7 +82,6 @@ type filler struct {
 	upstream   *upstream
 	downloader *downloader
 	health     *diskHealth
-	valve      valve
 
 	// The core's lock guards the rest.
 	filling  int
@@ -94,7 +97,7 @@ func (fl *filler) fill(ctx context.Context) {
 	var ahead fillsAhead
 	for {
 		fl.mu.Lock()
-		for ahead.wantsMore(fl.filling, &fl.valve, fl.backhaul) && fl.backhaul.up() && fl.health.diskFault() == nil {
+		for ahead.wantsMore(fl.filling, fl.backhaul) && fl.backhaul.up() && fl.health.diskFault() == nil {
 			f, ok := fl.holder.NextFill(fl.now())
 			if !ok {
 				if fl.filling == 0 && len(fl.unsynced) > 0 {
@@ -146,13 +149,13 @@ func (fl *filler) fetchFill(ctx context.Context, f holder.Fill, progress func(in
 		class = serve.UrgentFill
 	}
 	defer fl.claimBackhaul(class, int64(c.Size))()
-	return fl.downloader.download(ctx, &download{chunk: c, kind: store.Written, from: f.From, valve: &fl.valve, progress: func(bytes int) {
+	return fl.downloader.download(ctx, &download{chunk: c, kind: store.Written, from: f.From, progress: func(bytes int) {
 		progress(bytes)
 		fl.upstream.withAgent(func(a *agent.Agent) { a.Filled(bytes) })
 	}})
 }
 
-// claimBackhaul tells the scheduler that a transfer waits at the fill valve, and has it make room
+// claimBackhaul tells the scheduler that a transfer waits for the fills' budget, and has it make room
 // on the disk. Its result takes the claim back.
 func (fl *filler) claimBackhaul(class serve.FillClass, room int64) (release func()) {
 	change := func(sign int) {

@@ -2,7 +2,6 @@ package ap
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
@@ -12,7 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
-// A transfer is a send or a pull that the scheduler grants rates to.
+// A transfer is a send that the scheduler grants rates to.
 type transfer struct {
 	valve   valve
 	cancel  context.CancelCauseFunc
@@ -56,13 +55,15 @@ func (gr *granter) carryOut() {
 	}
 	gr.sender.setTurns(g.Sends) // before a valve lets a send go
 	gr.setValves(g)
+	gr.puller.grant(g.Pulls)
+	gr.backhaul.fills.grant(gr.outlook.gauge.FillPace(g.FillRate), false)
 	gr.wake.Reset(seconds(g.Wake - now))
 }
 
 func (gr *granter) setValves(g *serve.Grants) {
 	gr.steps++
 	before := gr.granted
-	gr.granted = make([]*transfer, 0, len(g.Sends)+len(g.Pulls))
+	gr.granted = make([]*transfer, 0, len(g.Sends))
 	grant := func(t *transfer, rate float64) {
 		t.valve.set(rate)
 		t.granted, gr.granted = gr.steps, append(gr.granted, t)
@@ -70,26 +71,11 @@ func (gr *granter) setValves(g *serve.Grants) {
 	for _, s := range g.Sends {
 		grant(&gr.sender.sends[s.Ticket].transfer, s.Rate)
 	}
-	for _, p := range g.Pulls {
-		if gr.puller.pulls[p.Chunk] == nil {
-			gr.puller.startPull(p.Chunk, p.Passes)
-		}
-		pull := gr.puller.pulls[p.Chunk]
-		newly := pull.granted != gr.steps-1
-		pull.latest = gr.now() + p.Slack
-		grant(&pull.transfer, gr.outlook.gauge.PullPace(p.Rate))
-		if newly || p.Rate > 0 {
-			pull.listed.raise()
-		}
-	}
 	for _, t := range before {
 		if t.granted != gr.steps {
 			t.valve.set(0)
 		}
 	}
-	pressed := slices.ContainsFunc(g.Pulls, func(p serve.Pull) bool { return p.Slack < ampleSlack })
-	gr.backhaul.contested.Store(pressed || g.FillRate > 0)
-	gr.filler.valve.set(gr.outlook.gauge.FillPace(g.FillRate))
 }
 
 // stepWhenDue steps at the times that the scheduler asks for.
@@ -115,10 +101,7 @@ func (gr *granter) followBackhaul() {
 	if gr.sources.Origin == relay.Down { // A pull that has begun since then finds out by itself.
 		gr.scheduler.KeepSourced(func(id chunk.ID) bool { return gr.sources.Has(gr.now(), id) || !lost && gr.puller.pulls[id] != nil })
 	}
-	gr.outlook.Search = gr.sources.Lead(gr.roundTrip())
-	if gr.backhaul.isLong() {
-		gr.outlook.Search += rampSeconds(gr.outlook.Rate, gr.backhaul.path.trip())
-	}
+	gr.outlook.Search = gr.sources.Lead(gr.roundTrip()) + rampSeconds(gr.outlook.Rate, gr.backhaul.path.trip())
 	gr.scheduler.Measured(gr.outlook.Backhaul)
 	gr.puller.leaveSilentOrigin()
 }

@@ -2,107 +2,112 @@ package ap
 
 import (
 	"context"
-	"errors"
+	"crypto/tls"
 	"io"
+	"net"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/tally"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
-// backhaulPieceTime is the seconds of the link that move at once. Each piece costs a wake-up, and takes its time from windowSlack.
+// backhaulPieceTime is the seconds of the link that move at once. Each piece costs a wake-up.
 const backhaulPieceTime = 0.015
 
 func backhaulPiece(rate float64) int64 {
 	return max(pieceFor(rate), int64(min(rate*backhaulPieceTime, largestPiece)))
 }
 
-// An intake reads a body through a valve, a piece at a time.
+// An intake reads a body within a budget, a piece at a time.
 type intake struct {
 	ctx    context.Context //nolint:containedctx // Read takes none.
-	body   io.Reader
-	valve  *valve
-	piece  int64
-	window *window
-	// bulk bytes are paid for even if they came without a grant.
-	bulk bool
-	// longestPause, unless it is 0, is how long the valve may stay shut.
+	budget *budget
+	stands func() standing
+	// longestPause, unless it is 0, is how long it may go without a grant.
 	longestPause time.Duration
+	// took, unless it is nil, hears of each piece.
+	took func(bytes int)
 
-	// The rest of the settings may be nil.
-	measure  func(u serve.Usage, pace float64)
-	progress func(int)
-	// free reports whether a piece needs no grant now. It is asked again after each recheck.
-	free    func() bool
-	recheck time.Duration
+	// The transport sets conn from its own goroutine, which can outlive a request that was given up.
+	conn atomic.Pointer[tls.Conn]
 
-	// prepaid is the unread bytes that came while it was held. The grant of that time has gone unused.
-	prepaid int
-	used    serve.Usage // by the valve, up to the last read
-	tally   tally.Tally
+	body  io.Reader
+	piece int64
+	leave func()
+	tally tally.Tally
+}
+
+func (b *backhaul) fillIntake(ctx context.Context) *intake {
+	return &intake{ctx: ctx, budget: b.fills, stands: alwaysRunning}
+}
+
+// follow gives the context for a request whose answer is to be taken in.
+func (in *intake) follow(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		secure, _ := info.Conn.(*tls.Conn)
+		in.conn.Store(secure)
+		in.holdSender()
+		wire.OnSocket(in.socket(), func(fd int) { in.budget.path.connected(handshakeTrip(fd), !info.Reused && !info.WasIdle) })
+	}})
+}
+
+// begin takes the answer, from a source that gives at most so many bytes a second. The caller must then call end.
+func (in *intake) begin(body io.Reader, source int32, rate float64) {
+	in.body, in.piece, in.leave = body, backhaulPiece(rate), in.budget.join(source)
+}
+
+func (in *intake) end() {
+	if in.leave != nil {
+		in.leave()
+	}
+	in.allowAhead(0) // The connection may be kept for another request.
+}
+
+// socket is nil until there is a connection.
+func (in *intake) socket() net.Conn {
+	if secure := in.conn.Load(); secure != nil {
+		return secure.NetConn()
+	}
+	return nil
+}
+
+func (in *intake) holdSender() { in.allowAhead(in.budget.ahead(in.stands())) }
+
+func (in *intake) allowAhead(bytes int) {
+	if conn, ok := in.socket().(interface{ ReadAhead(bytes int) }); ok {
+		conn.ReadAhead(bytes)
+	}
+}
+
+// quiet gives the time since a packet last came, whether or not it can be read yet.
+func (in *intake) quiet() time.Duration {
+	quiet := time.Hour
+	wire.OnSocket(in.socket(), func(fd int) { quiet = stateOf(fd).sinceData })
+	return quiet
 }
 
 func (in *intake) Read(p []byte) (int, error) {
-	came, held := in.window.awaitSounding(in.ctx, in.bulk)
-	in.prepaid = max(in.prepaid, 0) + came
-	prepaid := in.prepaid > 0
-	owed, paced := prepaid || in.window.owed.Load() > 0, false
-	var err error
-	if !owed {
-		paced, err = in.awaitTurn()
-	}
+	err := in.budget.await(in.ctx, in.stands, in.longestPause, in.holdSender)
 	if err != nil {
 		return 0, err
 	}
-	isFirst := len(in.tally) == 0
-	pays := paced || in.bulk && !prepaid
-	n, err := in.readPiece(p[:min(int64(len(p)), in.piece)], pays)
-	if n == 0 {
-		return 0, err
-	}
-	in.prepaid -= n
-	used, pace := in.valve.usage()
-	more := serve.Usage{Allowed: used.Allowed - in.used.Allowed, Moved: used.Moved - in.used.Moved}
-	if !paced {
-		more.Moved = float64(n)
-	}
-	in.window.follow(n, pace, in.bulk)
-	if !isFirst && !owed && !held && in.measure != nil {
-		in.measure(more, pace)
-	}
-	in.used = used
-	if in.progress != nil {
-		in.progress(n)
+	n, err := in.readPiece(p[:min(int64(len(p)), in.piece)])
+	if n > 0 && in.took != nil {
+		in.took(n)
 	}
 	return n, err
 }
 
-// awaitTurn returns when a piece may move, and reports whether that is by the valve's grant.
-func (in *intake) awaitTurn() (paced bool, err error) {
-	if in.free == nil {
-		return true, in.valve.waitUnlessShut(in.ctx, in.longestPause)
-	}
-	for began := time.Now(); !in.free(); {
-		err = in.valve.waitUnlessShut(in.ctx, in.recheck)
-		tooLong := in.longestPause > 0 && time.Since(began) >= in.longestPause
-		if !errors.Is(err, errPaused) || tooLong {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
 // readPiece is io.ReadFull, but leaves the body's error as it is, and ends early so that a trickle is measured too.
-// Bytes are paid for as they come, since a valve that owes nothing lets the time until the next ones go unused.
-func (in *intake) readPiece(p []byte, pays bool) (n int, err error) {
+func (in *intake) readPiece(p []byte) (n int, err error) {
 	for began := time.Now(); n < len(p) && err == nil && time.Since(began).Seconds() < pieceTime; {
 		var more int
 		more, err = in.body.Read(p[n:])
 		n += more
 		in.tally.Count(more)
-		if pays {
-			in.valve.pay(more)
-		}
+		in.budget.pay(more)
 	}
 	return n, err
 }

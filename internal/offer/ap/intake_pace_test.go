@@ -27,8 +27,8 @@ func TestAnIntakeKeepsItsPaceWhenPacketsComeFarApart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rate, bytes = 10_000, 300_000
 		link := &packetLink{bytes: 1500, period: 150 * time.Millisecond}
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: smallestPiece, window: &window{backhaul: newBackhaul(rate, nil)}}
-		in.valve.set(rate)
+		in := takeIn(t, newBackhaul(rate).pulls, link, nil)
+		in.budget.grant(rate, false)
 		began := time.Now()
 		_, err := io.CopyN(io.Discard, in, bytes)
 		require.NoError(t, err)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/model/duty"
-	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 func TestValvePacesAndFollowsItsGrant(t *testing.T) {
@@ -52,12 +51,19 @@ func moveFor(t *testing.T, b *backhaul, in *intake, seconds int, pace func() flo
 	for range seconds {
 		start := time.Now()
 		for time.Since(start) < time.Second {
-			in.valve.set(pace())
-			_, err := in.Read(make([]byte, largestPiece))
+			in.budget.grant(pace(), false)
+			_, err := in.Read(make([]byte, usualPiece))
 			require.NoError(t, err)
 		}
 		b.gauge.Age(time.Since(start).Seconds())
 	}
+}
+
+// takeIn opens a download from the origin.
+func takeIn(t *testing.T, within *budget, body io.Reader, took func(int)) *intake {
+	in := &intake{ctx: t.Context(), budget: within, stands: alwaysRunning, took: took}
+	in.begin(body, duty.Origin, configured)
+	return in
 }
 
 const configured = 2.5e6
@@ -65,8 +71,8 @@ const configured = 2.5e6
 func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b, link := newBackhaul(configured, nil), &slowLink{at: time.Now()}
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: &window{backhaul: newBackhaul(configured, nil)}, measure: func(u serve.Usage, _ float64) { b.pulled(duty.Origin, u) }}
+		b, link := newBackhaul(configured), &slowLink{at: time.Now()}
+		in := takeIn(t, b.pulls, link, func(int) { b.pulled(duty.Origin) })
 		pull := func(seconds int) { moveFor(t, b, in, seconds, func() float64 { return configured }) }
 		for _, phase := range []struct {
 			rate   float64
@@ -94,9 +100,9 @@ func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 func TestFillsAloneFindASlowLinkAndAnIdleOneIsForgotten(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b, link := newBackhaul(configured, nil), &slowLink{rate: configured / 4, at: time.Now()}
+		b, link := newBackhaul(configured), &slowLink{rate: configured / 4, at: time.Now()}
 		require.Greater(t, b.outlook().Doubt, 0.5, "half the configured rate is not taken for granted")
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: &window{backhaul: newBackhaul(configured, nil)}, measure: b.filled(true)}
+		in := takeIn(t, b.fills, link, func(int) { b.filled() })
 		moveFor(t, b, in, 20, b.rate)
 		require.InEpsilon(t, link.rate, b.rate(), 0.35)
 		for range 300 {

@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/lease"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/manifestdir"
@@ -162,10 +163,9 @@ func isUnobtainable(err error) bool {
 
 // fetch yields the backhaul to viewers, as filling does.
 func (m *manifestStock) fetch(ctx context.Context, digest title.Hash) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	w := &window{backhaul: m.backhaul, usualTrip: m.cfg.Links.BackhaulRTT}
-	resp, err := m.upstream.origin.Do(w.fit(ctx), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + digest.String()})
+	in := m.backhaul.fillIntake(ctx)
+	defer in.end()
+	resp, err := m.upstream.origin.Do(in.follow(ctx), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + digest.String()})
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +173,8 @@ func (m *manifestStock) fetch(ctx context.Context, digest title.Hash) ([]byte, e
 	var body io.Reader = resp.Body
 	if !m.cfg.PromptBlobs {
 		defer m.filler.claimBackhaul(serve.BulkFill, 0)()
-		body = &intake{ctx: ctx, body: body, valve: &m.filler.valve, piece: backhaulPiece(m.backhaul.rate()), window: w, bulk: true}
+		in.begin(body, duty.Origin, m.backhaul.rate())
+		body = in
 	}
 	return readVerified(body, resp.ContentLength, digest)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -25,7 +26,7 @@ var (
 
 // A pull reads one chunk for viewers, from one source after another.
 type pull struct {
-	transfer
+	cancel context.CancelCauseFunc
 	puller *puller
 	ctx    context.Context //nolint:containedctx // Read takes none.
 	chunk  store.Chunk
@@ -35,6 +36,11 @@ type pull struct {
 	// leaveOrigin is set while the origin is the source.
 	latest      float64
 	leaveOrigin context.CancelCauseFunc
+	// ready says that it has a source, and stepped is the last step that listed it.
+	ready   bool
+	stepped uint64
+	// standing is set under the same lock.
+	standing atomic.Int32
 	// listed is raised when the scheduler has the pull run, or makes it the next.
 	listed signal
 
@@ -137,14 +143,15 @@ func (p *pull) recover(from int32, cause error) error {
 	return nil
 }
 
+func (p *pull) stands() standing { return standing(p.standing.Load()) }
+
 // awaitTurn returns when a paused pull is to go on, or is the next to.
 func (p *pull) awaitTurn() error {
 	select {
 	case <-p.listed: // That was its last turn.
 	default:
 	}
-	_, rate := p.valve.usage()
-	if rate <= 0 {
+	if p.stands() == paused {
 		p.listed.wait(p.ctx)
 	}
 	return context.Cause(p.ctx)
@@ -193,31 +200,26 @@ func (p *pull) open(from int32, least float64) (err error) {
 		p.leaveOrigin = leave
 		ps.mu.Unlock()
 	}
-	p.leg, err = ps.downloader.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, valve: &p.valve, turn: p})
+	p.leg, err = ps.downloader.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, stands: p.stands})
 	if err != nil {
 		return err
 	}
-	p.gives(p.leg.expected())
-	p.setReady(true)
+	p.setReady(true, p.leg.source.most)
 	return nil
 }
 
-// gives tells the scheduler the bytes a second that the source can give.
-func (p *pull) gives(most float64) {
+// setReady tells the scheduler that the pull has a source, which gives at most so many bytes a second, or that it has lost it.
+func (p *pull) setReady(ready bool, most float64) {
 	ps := p.puller
 	ps.update(func() {
-		if ps.pulls[p.chunk.ID] == p {
+		p.ready = ready
+		if ps.pulls[p.chunk.ID] != p {
+			return
+		}
+		if ready {
 			ps.scheduler.Sourced(p.chunk.ID, most)
 		}
-	})
-}
-
-func (p *pull) setReady(ready bool) {
-	ps := p.puller
-	ps.update(func() {
-		if ps.pulls[p.chunk.ID] == p {
-			ps.scheduler.Ready(p.chunk.ID, ready)
-		}
+		ps.scheduler.Ready(p.chunk.ID, ready)
 	})
 }
 
@@ -225,7 +227,7 @@ func (p *pull) endLeg() {
 	if p.leg != nil {
 		p.leg.close()
 		p.leg = nil
-		p.setReady(false)
+		p.setReady(false, 0)
 	}
 	p.puller.mu.Lock()
 	defer p.puller.mu.Unlock()

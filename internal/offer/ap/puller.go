@@ -6,6 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/offer/store"
 )
 
@@ -17,13 +18,44 @@ type puller struct {
 	tracks     *tracks
 	downloader *downloader
 
-	pulls map[chunk.ID]*pull // The core's lock guards it.
+	// The core's lock guards the rest.
+	pulls map[chunk.ID]*pull
+	steps uint64
+}
+
+// grant opens the pulls that a step lists, gives them their standing, and pauses the others. The caller holds the lock.
+func (ps *puller) grant(listed []serve.Pull) {
+	ps.steps++
+	pace, reordered := 0.0, false
+	stand := func(p *pull, s standing) { reordered = standing(p.standing.Swap(int32(s))) != s || reordered }
+	for _, granted := range listed {
+		if ps.pulls[granted.Chunk] == nil {
+			ps.startPull(granted.Chunk, granted.Passes)
+		}
+		p := ps.pulls[granted.Chunk]
+		p.stepped, p.latest = ps.steps, ps.now()+granted.Slack
+		if granted.Rate > 0 {
+			stand(p, running)
+		} else {
+			stand(p, next)
+		}
+		if p.ready {
+			pace += ps.outlook.gauge.PullPace(granted.Rate)
+		}
+		p.listed.raise()
+	}
+	for _, p := range ps.pulls {
+		if p.stepped != ps.steps {
+			stand(p, paused)
+		}
+	}
+	ps.backhaul.pulls.grant(pace, reordered)
 }
 
 // startPull fetches a chunk into spare space, once for all who wait for it.
 func (ps *puller) startPull(id chunk.ID, passes bool) {
 	ctx, cancel := context.WithCancelCause(ps.life)
-	p := &pull{transfer: transfer{cancel: cancel}, puller: ps, ctx: ctx, passes: passes, listed: newSignal()}
+	p := &pull{cancel: cancel, puller: ps, ctx: ctx, passes: passes, listed: newSignal()}
 	ps.pulls[id] = p
 	go func() {
 		defer cancel(nil)

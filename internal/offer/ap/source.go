@@ -39,14 +39,14 @@ type source struct {
 	downloader *downloader
 	ctx        context.Context //nolint:containedctx // Read takes none.
 	*download
-	window window
-	// piece is what is read at once, and came what has come.
-	piece, came int64
+	intake *intake
+	// came is the bytes that have come.
+	came int64
 	// most is the bytes a second that the source can give.
 	most float64
 
 	body     io.ReadCloser
-	watchdog *time.Timer
+	watchdog *sourceWatch
 	hangUp   context.CancelCauseFunc
 	silent   func() bool
 	attempts int64
@@ -68,13 +68,14 @@ func (s *source) try() (err error) {
 	d := s.downloader
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	s.hangUp, s.silent = cancel, func() bool { return errors.Is(context.Cause(ctx), errSilentSource) }
-	s.watchdog = time.AfterFunc(readWait, func() {
+	s.watchdog = &sourceWatch{quiet: s.intake.quiet, bark: func() {
 		d.backhaul.packets.doubted.Store(true)
 		cancel(errSilentSource)
-	})
+	}}
+	s.watchdog.Reset(readWait)
 	defer s.watchdog.Stop()
 	s.attempts++
-	ctx = s.window.fit(ctx)
+	ctx = s.intake.follow(ctx)
 	s.most = math.Inf(1)
 	if s.from == duty.Origin {
 		if s.kind == store.Spare && len(d.upstream.origin.URLs) > 1 {
@@ -93,7 +94,7 @@ func (s *source) try() (err error) {
 	}
 	if s.kind == store.Spare {
 		s.watchdog.Reset(d.patience())
-		relayed, err := d.neighbours.relays.Relay(ctx, address, s.chunk.ID, d.backhaul.asked(s.least), s.offset, int64(s.chunk.Size))
+		relayed, err := d.neighbours.relays.Relay(ctx, address, s.chunk.ID, relay.Asked(s.least), s.offset, int64(s.chunk.Size))
 		if err == nil {
 			s.body, s.most = relayed, cmp.Or(relayed.Rate, serve.UsualUplink)
 		}
@@ -106,8 +107,11 @@ func (s *source) try() (err error) {
 }
 
 func (s *source) Read(p []byte) (int, error) {
-	s.watchdog.Reset(s.patience())
-	s.window.await(min(s.piece, s.came), int64(s.chunk.Size)-s.offset)
+	if s.kind == store.Spare {
+		s.watchdog.awaitPackets(s.patience(), readWait)
+	} else {
+		s.watchdog.Reset(s.patience())
+	}
 	began := time.Now()
 	n, err := s.body.Read(p)
 	s.watchdog.Stop()

@@ -2,7 +2,6 @@ package ap
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -18,6 +17,9 @@ const (
 	usualPiece               = 8000
 	largestPiece             = 64 << 10
 
+	// These bound a tablet's send buffer.
+	usualWindow, largestWindow = 64 << 10, 16 << 20
+
 	// catchUp is how much unused time a valve saves up, so that late timers don't lower its rate.
 	catchUp = 0.05
 )
@@ -30,11 +32,9 @@ func pieceFor(rate float64) int64 {
 // A valve paces transfers at a rate that may change at any time. They pay for each piece. The
 // zero valve is shut.
 type valve struct {
-	mu   sync.Mutex
-	rate float64
-	debt float64 // bytes
-	// saves is the seconds of unused time that it saves up, if that is more than catchUp.
-	saves   float64
+	mu      sync.Mutex
+	rate    float64
+	debt    float64 // bytes
 	used    serve.Usage
 	at      time.Time
 	changed chan struct{} // closed when the rate changes; nil if nobody waits
@@ -43,7 +43,7 @@ type valve struct {
 func (v *valve) settle() {
 	now := time.Now()
 	allowed := now.Sub(v.at).Seconds() * v.rate
-	v.debt, v.used.Allowed, v.at = max(v.debt-allowed, -max(catchUp, v.saves)*v.rate), v.used.Allowed+allowed, now
+	v.debt, v.used.Allowed, v.at = max(v.debt-allowed, -catchUp*v.rate), v.used.Allowed+allowed, now
 }
 
 func (v *valve) set(rate float64) {
@@ -57,12 +57,6 @@ func (v *valve) set(rate float64) {
 		close(v.changed)
 		v.changed = nil
 	}
-}
-
-func (v *valve) saveFor(seconds float64) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.saves = seconds
 }
 
 func (v *valve) pay(bytes int) {
@@ -89,12 +83,7 @@ func (v *valve) open() bool {
 }
 
 // wait returns when a piece may move, or with the cause of ctx's end.
-func (v *valve) wait(ctx context.Context) error { return v.waitUnlessShut(ctx, 0) }
-
-var errPaused = errors.New("the transfer has lost its turn")
-
-// waitUnlessShut is wait, but gives errPaused if the valve stays shut for a time, unless that is 0.
-func (v *valve) waitUnlessShut(ctx context.Context, longest time.Duration) error {
+func (v *valve) wait(ctx context.Context) error {
 	for ctx.Err() == nil && !v.open() {
 		v.mu.Lock()
 		if v.changed == nil {
@@ -102,13 +91,10 @@ func (v *valve) waitUnlessShut(ctx context.Context, longest time.Duration) error
 		}
 		changed, rate, debt := v.changed, v.rate, v.debt
 		v.mu.Unlock()
-		switch {
-		case rate > 0:
+		if rate > 0 {
 			pause.Unless(ctx, seconds(debt/rate)+time.Microsecond, changed)
-		case longest == 0:
+		} else {
 			signal(changed).wait(ctx)
-		case pause.Unless(ctx, longest, changed):
-			return errPaused
 		}
 	}
 	return context.Cause(ctx)

@@ -5,8 +5,6 @@ import "math"
 const (
 	// SampleTime is the seconds of granted transfer that make one sample.
 	SampleTime = 0.5
-	// mostUsed is over 1, since a sample may get bytes that the one before it waited for.
-	mostUsed = 1.1
 	// unsure is the doubt about a link that has not been measured lately, and leastDoubt about one
 	// that is steady. Each is the share of the rate that is not promised to tablets.
 	unsure, leastDoubt = 0.6, 0.03
@@ -67,12 +65,13 @@ type Gauge struct {
 // Usage is the bytes that a valve allowed, and those that came.
 type Usage struct{ Allowed, Moved float64 }
 
-// sample adds more usage. Once that makes a whole sample, it gives the part that was used.
+// sample adds more usage. Once that makes a whole sample, it gives the part that was used. While TCP mends a loss, bytes come late and
+// then in a burst. So what came beyond the allowance is kept, against the next such wait.
 func (u *Usage) sample(more Usage, rate float64) (used float64, whole bool) {
 	if u.Allowed, u.Moved = u.Allowed+more.Allowed, u.Moved+more.Moved; u.Allowed < SampleTime*rate {
 		return 0, false
 	}
-	used, *u = min(u.Moved/u.Allowed, mostUsed), Usage{}
+	used, *u = min(u.Moved/u.Allowed, 1), Usage{Moved: min(max(u.Moved-u.Allowed, 0), u.Allowed)}
 	return used, true
 }
 
