@@ -35,8 +35,8 @@ var errUnknownTrack = errors.New("the origin lacks the track")
 
 // fillsAhead decides how many fills run. Over a long round trip, the next must begin while the others still keep the link busy.
 type fillsAhead struct {
-	// bytes is what the running ones have yet to bring.
-	bytes atomic.Int64
+	// bytes is what the running ones have yet to bring, and brought what has come since lookedAt.
+	bytes, brought atomic.Int64
 	// lost is the budget's at lookedAt.
 	lost     float64
 	lookedAt time.Time
@@ -60,9 +60,10 @@ func (a *fillsAhead) wantsMore(running int, b *backhaul) bool {
 	if since < max(lead/2, serve.SampleTime) {
 		return false
 	}
-	unused := (lost - a.lost) / (pace * since)
+	enough, brought := idleShare*pace*since, float64(a.brought.Swap(0))
+	idles := lost-a.lost > enough
 	a.lost, a.lookedAt = lost, time.Now()
-	return unused > idleShare && unused < 1-idleShare
+	return idles && brought > enough
 }
 
 // begin counts a fill of about the given size in. The caller reports its progress, and then its end.
@@ -73,7 +74,11 @@ func (a *fillsAhead) begin(size int64) (progress func(int), end func()) {
 		size -= bytes
 		a.bytes.Add(-bytes)
 	}
-	return func(bytes int) { take(int64(bytes)) }, func() { take(size) }
+	progress = func(bytes int) {
+		a.brought.Add(int64(bytes))
+		take(int64(bytes))
+	}
+	return progress, func() { take(size) }
 }
 
 // A filler fetches the copies that the holder lacks.
