@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"syscall"
 	"time"
+
+	"velmora.example/roadside.git/internal/api/link"
 )
 
 // Limits bound what clients can take of a server, whatever their credentials. Only origin nodes'
@@ -13,6 +15,8 @@ type Limits struct {
 	Connections, Requests int
 	// Memory is the most bytes that open requests hold. Each counts for at least an equal part.
 	Memory int64
+	// Lanes, if set, has a server with TLS send by package link.
+	Lanes *link.Options
 	// Window is how much of its requests' bodies an HTTP/2 connection may send before they are read.
 	Window int
 	// Stall is how long a client may take to send, or to read, the next stepBytes.
@@ -50,8 +54,8 @@ const (
 )
 
 // ServerLimits are for a machine in a data centre. Connections get five eighths of the process's
-// file descriptors. Requests get two eighths, at two each, for a file or for calls to peers. The
-// last eighth is the process's own.
+// file descriptors. Requests get two eighths, at two each, for a file or for calls to peers. Half of the
+// last eighth is for lanes, and the rest is the process's own.
 func ServerLimits() Limits {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
@@ -63,6 +67,7 @@ func limitsWithin(descriptors uint64) Limits {
 	return Limits{
 		Connections: int(min(5*eighth, mostConnections)),
 		Requests:    int(min(eighth, mostRequests)),
+		Lanes:       &link.Options{MostLanes: int(min(eighth/2, mostConnections)), Uploads: true},
 		Memory:      DefaultMemory,
 		Window:      1 << 20, // 160 Mbps over a round trip of 50 ms
 		Stall:       DefaultStall,

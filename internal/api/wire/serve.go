@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/base/pause"
 )
 
@@ -48,6 +49,9 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
 	connections := newRoom(int64(l.Connections), l.shedding("connection"))
 	requests := newRoom(l.Memory, l.shedding("request"))
+	if l.Lanes != nil && config != nil {
+		listener = link.Listen(listener, *l.Lanes)
+	}
 	listener = seatedListener{Listener: listener, room: connections, stall: l.Stall, full: l.Full}
 	if l.Handshakes != nil {
 		config = l.gateHandshakes(config)

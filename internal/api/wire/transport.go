@@ -8,20 +8,22 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"velmora.example/roadside.git/internal/api/link"
 )
 
 // DialFunc opens a connection. Drills pass one that shapes the link.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// NewTransport makes an HTTP/1.1 transport that ignores proxy settings. A nil dial uses the network
+// NewTransport makes an HTTP/1.1 transport that ignores proxy settings, and whose connections are package link's. A nil dial uses the network
 // as it is. Set ForceAttemptHTTP2 on the result to share one connection between requests.
 func NewTransport(config *tls.Config, dial DialFunc) *http.Transport {
 	if dial == nil {
 		dial = Dialer(&net.Dialer{Timeout: 5 * time.Second})
 	}
 	return &http.Transport{
-		DialContext:         dial,
-		TLSClientConfig:     config,
+		DialContext:         link.Dialer(dial),
+		TLSClientConfig:     link.Offer(config),
 		TLSHandshakeTimeout: 10 * time.Second,
 		MaxIdleConnsPerHost: 32,
 		IdleConnTimeout:     time.Minute,

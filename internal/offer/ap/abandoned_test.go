@@ -20,7 +20,7 @@ func TestAPullThatIsAbandonedAsItEndsLeavesNoEmptyOffer(t *testing.T) {
 			delete(s.puller.pulls, id) // Its cancellation comes too late to stop it.
 		})
 		for range 100 {
-			s.backhaul.pulls.grant(1e6, false)
+			s.backhaul.pulls.grant(grant{rate: 1e6})
 			time.Sleep(10 * time.Millisecond)
 		}
 		require.Equal(t, int64(1000), s.received(duty.Origin))

@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,6 +20,10 @@ import (
 const (
 	// While TCP mends a loss, a reader gets nothing and then a burst. That lasts up to a timeout of savedTime seconds and savedTrips.
 	savedTime, savedTrips = 0.5, 4
+	// Standby downloads bring all together up to standbyShare of what the link is thought to give. The rest lets a running one gain on them.
+	standbyShare = 0.9
+	// They make up for a burst of the running ones for at most burstTime seconds and burstTrips.
+	burstTime, burstTrips = 0.05, 2
 	// leastAhead is the bytes that a paused download's sender may be ahead. It is two of TLS's records.
 	leastAhead = 32 << 10
 )
@@ -31,8 +36,8 @@ type standing int32
 const (
 	// paused ones may not.
 	paused standing = iota
-	// next ones have what the others leave. So one is up to speed when its turn comes, and the link does not idle for a slow source.
-	next
+	// standby ones have what the running ones leave. So the link does not idle while one starts, or for a slow source.
+	standby
 	running
 )
 
@@ -42,16 +47,18 @@ type budget struct {
 	path *path
 
 	mu sync.Mutex
-	// rate is in bytes a second, and credit, which may be below 0, in bytes.
-	rate, credit float64
-	at           time.Time
+	// rate is the most bytes a second, and expected what the link is thought to give of that.
+	rate, expected float64
+	// credit is the bytes that running downloads may read, and spare those that standby ones may. Both can be below 0.
+	credit, spare float64
+	at            time.Time
 	// sources has that of each open download.
 	sources []int32
-	// used is since the last measure. Nothing counts before rampEnds, since TCP starts slowly.
-	used     serve.Usage
-	rampEnds time.Time
-	// lost is the bytes, ever, that went unused for too long to be saved.
-	lost    float64
+	// used is since the last measure. ramp is what is kept out of that until rampEnds, since TCP starts slowly.
+	used, ramp serve.Usage
+	rampEnds   time.Time
+	// unused is the bytes, ever, by which running downloads have fallen short.
+	unused  float64
 	changed chan struct{} // closed at each grant that is news; nil if nobody waits
 }
 
@@ -62,59 +69,91 @@ func (b *budget) busy() bool { return b.rate > 0 && len(b.sources) > 0 }
 // settle needs the lock.
 func (b *budget) settle() {
 	now := time.Now()
-	allowed, most := now.Sub(b.at).Seconds()*b.rate, 0.0
-	b.credit, b.at = b.credit+allowed, now
-	if b.busy() {
-		most = b.saves() * b.rate
+	passed := now.Sub(b.at).Seconds()
+	b.credit += passed * b.rate
+	b.at = now
+	if !b.busy() {
+		b.credit = min(b.credit, 0)
+		return
 	}
-	if b.busy() && now.After(b.rampEnds) {
-		b.used.Allowed += min(allowed, now.Sub(b.rampEnds).Seconds()*b.rate)
-		b.lost += min(max(b.credit-most, 0), allowed)
-	}
-	b.credit = min(b.credit, most)
+	b.credit = min(b.credit, b.saves()*b.rate)
+	b.unused += passed * b.rate
+	b.account().Allowed += passed * b.rate
+	burst := (burstTime + burstTrips*b.path.trip()) * b.expected
+	b.spare = min(max(b.spare, -burst)+passed*standbyShare*b.expected, burstTime*b.expected)
 }
 
-// change runs a change to the rate or the sources.
-func (b *budget) change(f func()) {
+// account gives where usage is to be counted. A ramp counts only if it shows that the link is no slower than was thought.
+func (b *budget) account() *serve.Usage {
+	if b.at.Before(b.rampEnds) {
+		return &b.ramp
+	}
+	b.endRamp()
+	return &b.used
+}
+
+func (b *budget) endRamp() {
+	if b.ramp.Moved*b.rate >= standbyShare*b.ramp.Allowed*b.expected {
+		b.used.Allowed += b.ramp.Allowed
+		b.used.Moved += b.ramp.Moved
+	}
+	b.ramp = serve.Usage{}
+}
+
+// change runs a change to the rates or the sources, which reports whether another download is to run from now on.
+func (b *budget) change(f func() (anotherRuns bool)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.settle()
 	wasBusy := b.busy()
-	f()
-	if !wasBusy {
-		b.used, b.rampEnds = serve.Usage{}, b.at.Add(seconds(rampSeconds(b.rate, b.path.trip())))
+	if f() || !wasBusy {
+		b.endRamp()
+		b.spare, b.rampEnds = 0, b.at.Add(seconds(rampSeconds(b.rate, b.path.trip())))
 	}
 }
 
-// grant sets the rate. reordered says that some download's standing has changed.
-func (b *budget) grant(rate float64, reordered bool) {
-	b.change(func() {
-		if (rate != b.rate || reordered) && b.changed != nil {
+// A grant is a budget's rates, and what has changed among its downloads.
+type grant struct {
+	rate, expected float64
+	// reordered says that some download's standing has changed, and anotherRuns that one has just begun to run.
+	reordered, anotherRuns bool
+}
+
+func (b *budget) grant(g grant) {
+	b.change(func() bool {
+		if (g.rate != b.rate || g.reordered) && b.changed != nil {
 			close(b.changed)
 			b.changed = nil
 		}
-		b.rate = rate
+		b.rate, b.expected = g.rate, cmp.Or(g.expected, g.rate)
+		return g.anotherRuns
 	})
 }
 
 // join counts a download in, until leave is called.
 func (b *budget) join(source int32) (leave func()) {
-	b.change(func() { b.sources = append(b.sources, source) })
+	b.change(func() bool {
+		b.sources = append(b.sources, source)
+		return false
+	})
 	return func() {
-		b.change(func() {
+		b.change(func() bool {
 			at := slices.Index(b.sources, source)
 			b.sources = slices.Delete(b.sources, at, at+1)
+			return false
 		})
 	}
 }
 
-func (b *budget) pay(bytes int) {
+func (b *budget) pay(bytes int, s standing) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.settle()
-	b.credit -= float64(bytes)
-	if !b.at.Before(b.rampEnds) {
-		b.used.Moved += float64(bytes)
+	b.account().Moved += float64(bytes)
+	b.spare -= float64(bytes)
+	if s == running {
+		b.credit -= float64(bytes)
+		b.unused -= float64(bytes)
 	}
 }
 
@@ -134,19 +173,19 @@ func (b *budget) measure() measure {
 	return m
 }
 
-// totals gives the rate, and the bytes that have been lost for good.
-func (b *budget) totals() (rate, lost float64) {
+// totals gives the rate, and the bytes by which running downloads have ever fallen short of it.
+func (b *budget) totals() (rate, unused float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.settle()
-	return b.rate, b.lost
+	return b.rate, b.unused
 }
 
-// ahead gives the bytes that a download's sender may be ahead of its reader. A next one gets enough to start at the full rate.
+// ahead gives the bytes that a download's sender may be ahead of its reader. A standby one gets enough to start at the full rate.
 func (b *budget) ahead(s standing) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	lasting := [...]float64{paused: 0, next: 2 * b.path.trip(), running: b.saves()}[s]
+	lasting := [...]float64{paused: 0, standby: 1.5 * b.path.trip(), running: b.saves()}[s]
 	return leastAhead + int(min(lasting*b.rate, 1<<30))
 }
 
@@ -155,9 +194,10 @@ func (b *budget) due(stands func() standing) (time.Duration, <-chan struct{}) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.settle()
-	s, short := stands(), -b.credit
-	if s == next {
-		short += b.saves() * b.rate / 2
+	s := stands()
+	short, rate := -b.credit, b.rate
+	if s == standby {
+		short, rate = -b.spare, standbyShare*b.expected
 	}
 	shut := s == paused || b.rate <= 0
 	if !shut && short <= 0 {
@@ -169,7 +209,7 @@ func (b *budget) due(stands func() standing) (time.Duration, <-chan struct{}) {
 	if shut {
 		return -1, b.changed
 	}
-	return seconds(short/b.rate) + time.Microsecond, b.changed
+	return seconds(short/rate) + time.Microsecond, b.changed
 }
 
 // await returns when a download may read, or with the cause of ctx's end. It gives errPaused after longestPause with no grant,

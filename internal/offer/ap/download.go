@@ -49,9 +49,8 @@ type leg struct {
 	source     *source
 	intake     *intake
 	judged     relay.Pace
-	// lost is the budget's at the last piece, and judgedFrom when TCP should have reached its rate.
-	lost       float64
-	judgedFrom time.Time
+	// unused is the budget's at the last piece, and excused the bytes by which the source may yet fall short before it is judged.
+	unused, excused float64
 	// slow asks for another source.
 	slow bool
 }
@@ -106,8 +105,8 @@ func (d *downloader) openLeg(ctx context.Context, dl *download) (*leg, error) {
 	}
 	rate := min(b.rate(), l.source.most)
 	in.begin(l.source, dl.from, rate)
-	l.judgedFrom = time.Now().Add(seconds(rampSeconds(rate, b.path.trip())))
-	_, l.lost = in.budget.totals()
+	_, l.unused = in.budget.totals()
+	l.excused = rate * (rampSeconds(rate, b.path.trip()) + in.budget.saves())
 	return l, nil
 }
 
@@ -117,23 +116,27 @@ func (l *leg) filled(bytes int) {
 	l.progress(bytes)
 }
 
-// pulled blames the source only for what no pull used of the budget. So sharing the link is not taken for slowness.
+// pulled blames the source only for what the running pulls have left unused, beyond a slow start and the wait for a lost packet.
 func (l *leg) pulled(bytes int) {
 	b := l.downloader.backhaul
 	l.timePath()
 	b.pulled(l.from)
-	_, lost := b.pulls.totals()
-	if l.stands() == running && time.Now().After(l.judgedFrom) {
-		used := serve.Usage{Allowed: float64(bytes) + lost - l.lost, Moved: float64(bytes)}
-		l.slow = l.slow || l.judged.Slow(used, b.outlook().gauge.Configured())
+	_, unused := b.pulls.totals()
+	short := unused - l.unused
+	l.unused = unused
+	if l.stands() != running {
+		return
 	}
-	l.lost = lost
+	blamed := max(short-l.excused, 0)
+	l.excused -= short - blamed
+	used := serve.Usage{Allowed: float64(bytes) + blamed, Moved: float64(bytes)}
+	l.slow = l.slow || l.judged.Slow(used, b.outlook().gauge.Configured())
 }
 
 // timePath leaves neighbours out, whose pauses would pass for round trips.
 func (l *leg) timePath() {
 	if l.from == duty.Origin {
-		wire.OnSocket(l.intake.socket(), func(fd int) { l.downloader.backhaul.path.see(receivingTrip(fd)) })
+		l.intake.onSocket(func(fd int) { l.downloader.backhaul.path.see(receivingTrip(fd)) })
 	}
 }
 

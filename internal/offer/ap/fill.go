@@ -37,8 +37,8 @@ var errUnknownTrack = errors.New("the origin lacks the track")
 type fillsAhead struct {
 	// bytes is what the running ones have yet to bring, and brought what has come since lookedAt.
 	bytes, brought atomic.Int64
-	// lost is the budget's at lookedAt.
-	lost     float64
+	// unused is the budget's at lookedAt.
+	unused   float64
 	lookedAt time.Time
 }
 
@@ -50,7 +50,7 @@ func (a *fillsAhead) wantsMore(running int, b *backhaul) bool {
 	if running >= mostLongFills {
 		return false
 	}
-	pace, lost := b.fills.totals()
+	pace, unused := b.fills.totals()
 	trip := b.path.trip()
 	lead := fillTrips*trip + rampSeconds(pace, trip)
 	if float64(a.bytes.Load()) < pace*lead {
@@ -61,8 +61,8 @@ func (a *fillsAhead) wantsMore(running int, b *backhaul) bool {
 		return false
 	}
 	enough, brought := idleShare*pace*since, float64(a.brought.Swap(0))
-	idles := lost-a.lost > enough
-	a.lost, a.lookedAt = lost, time.Now()
+	idles := unused-a.unused > enough
+	a.unused, a.lookedAt = unused, time.Now()
 	return idles && brought > enough
 }
 

@@ -56,7 +56,7 @@ func (gr *granter) carryOut() {
 	gr.sender.setTurns(g.Sends) // before a valve lets a send go
 	gr.setValves(g)
 	gr.puller.grant(g.Pulls)
-	gr.backhaul.fills.grant(gr.outlook.gauge.FillPace(g.FillRate), false)
+	gr.backhaul.fills.grant(grant{rate: gr.outlook.gauge.FillPace(g.FillRate)})
 	gr.wake.Reset(seconds(g.Wake - now))
 }
 

@@ -4,11 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
-	"net"
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/tally"
 )
@@ -31,7 +31,7 @@ type intake struct {
 	took func(bytes int)
 
 	// The transport sets conn from its own goroutine, which can outlive a request that was given up.
-	conn atomic.Pointer[tls.Conn]
+	conn atomic.Pointer[link.Conn]
 
 	body  io.Reader
 	piece int64
@@ -47,9 +47,13 @@ func (b *backhaul) fillIntake(ctx context.Context) *intake {
 func (in *intake) follow(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		secure, _ := info.Conn.(*tls.Conn)
-		in.conn.Store(secure)
+		if secure == nil {
+			return
+		}
+		conn, _ := secure.NetConn().(*link.Conn)
+		in.conn.Store(conn)
 		in.holdSender()
-		wire.OnSocket(in.socket(), func(fd int) { in.budget.path.connected(handshakeTrip(fd), !info.Reused && !info.WasIdle) })
+		in.onSocket(func(fd int) { in.budget.path.connected(handshakeTrip(fd), !info.Reused && !info.WasIdle) })
 	}})
 }
 
@@ -65,26 +69,28 @@ func (in *intake) end() {
 	in.allowAhead(0) // The connection may be kept for another request.
 }
 
-// socket is nil until there is a connection.
-func (in *intake) socket() net.Conn {
-	if secure := in.conn.Load(); secure != nil {
-		return secure.NetConn()
+func (in *intake) onSocket(use func(fd int)) {
+	if conn := in.conn.Load(); conn != nil {
+		wire.OnSocket(conn, use)
 	}
-	return nil
 }
 
 func (in *intake) holdSender() { in.allowAhead(in.budget.ahead(in.stands())) }
 
 func (in *intake) allowAhead(bytes int) {
-	if conn, ok := in.socket().(interface{ ReadAhead(bytes int) }); ok {
+	if conn := in.conn.Load(); conn != nil {
 		conn.ReadAhead(bytes)
 	}
 }
 
-// quiet gives the time since a packet last came, whether or not it can be read yet.
-func (in *intake) quiet() time.Duration {
-	quiet := time.Hour
-	wire.OnSocket(in.socket(), func(fd int) { quiet = stateOf(fd).sinceData })
+// quiet gives the time since a packet last came, whether or not it can be read yet. It is long if that is not known.
+func (in *intake) quiet() (quiet time.Duration) {
+	quiet = time.Hour
+	in.onSocket(func(fd int) {
+		if handshakeTrip(fd) > 0 {
+			quiet = in.conn.Load().Quiet()
+		}
+	})
 	return quiet
 }
 
@@ -107,7 +113,7 @@ func (in *intake) readPiece(p []byte) (n int, err error) {
 		more, err = in.body.Read(p[n:])
 		n += more
 		in.tally.Count(more)
-		in.budget.pay(more)
+		in.budget.pay(more, in.stands())
 	}
 	return n, err
 }

@@ -28,7 +28,7 @@ func TestAnIntakeKeepsItsPaceWhenPacketsComeFarApart(t *testing.T) {
 		const rate, bytes = 10_000, 300_000
 		link := &packetLink{bytes: 1500, period: 150 * time.Millisecond}
 		in := takeIn(t, newBackhaul(rate).pulls, link, nil)
-		in.budget.grant(rate, false)
+		in.budget.grant(grant{rate: rate})
 		began := time.Now()
 		_, err := io.CopyN(io.Discard, in, bytes)
 		require.NoError(t, err)

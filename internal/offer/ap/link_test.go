@@ -51,7 +51,7 @@ func moveFor(t *testing.T, b *backhaul, in *intake, seconds int, pace func() flo
 	for range seconds {
 		start := time.Now()
 		for time.Since(start) < time.Second {
-			in.budget.grant(pace(), false)
+			in.budget.grant(grant{rate: pace()})
 			_, err := in.Read(make([]byte, usualPiece))
 			require.NoError(t, err)
 		}

@@ -145,6 +145,16 @@ func (p *pull) recover(from int32, cause error) error {
 
 func (p *pull) stands() standing { return standing(p.standing.Load()) }
 
+// stand sets the pull's standing, and notes any change in a grant.
+func (p *pull) stand(s standing, g *grant) {
+	if standing(p.standing.Swap(int32(s))) != s {
+		g.reordered, g.anotherRuns = true, g.anotherRuns || s == running
+	}
+}
+
+// standsAtOrigin lets a pull that has lost its turn use what the others leave. One from a neighbour lets go of that uplink instead.
+func (p *pull) standsAtOrigin() standing { return max(p.stands(), standby) }
+
 // awaitTurn returns when a paused pull is to go on, or is the next to.
 func (p *pull) awaitTurn() error {
 	select {
@@ -192,15 +202,16 @@ func (p *pull) beginLeg() error {
 
 // open asks a source for the rest of the chunk, at no less than the given rate.
 func (p *pull) open(from int32, least float64) (err error) {
-	ps, ctx := p.puller, p.ctx
+	ps, ctx, stands := p.puller, p.ctx, p.stands
 	if from == duty.Origin {
+		stands = p.standsAtOrigin
 		var leave context.CancelCauseFunc
 		ctx, leave = context.WithCancelCause(ctx)
 		ps.mu.Lock()
 		p.leaveOrigin = leave
 		ps.mu.Unlock()
 	}
-	p.leg, err = ps.downloader.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, stands: p.stands})
+	p.leg, err = ps.downloader.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, stands: stands})
 	if err != nil {
 		return err
 	}

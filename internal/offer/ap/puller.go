@@ -26,30 +26,28 @@ type puller struct {
 // grant opens the pulls that a step lists, gives them their standing, and pauses the others. The caller holds the lock.
 func (ps *puller) grant(listed []serve.Pull) {
 	ps.steps++
-	pace, reordered := 0.0, false
-	stand := func(p *pull, s standing) { reordered = standing(p.standing.Swap(int32(s))) != s || reordered }
+	var g grant
 	for _, granted := range listed {
 		if ps.pulls[granted.Chunk] == nil {
 			ps.startPull(granted.Chunk, granted.Passes)
 		}
 		p := ps.pulls[granted.Chunk]
 		p.stepped, p.latest = ps.steps, ps.now()+granted.Slack
-		if granted.Rate > 0 {
-			stand(p, running)
-		} else {
-			stand(p, next)
+		s := standby
+		if granted.Rate > 0 && p.ready {
+			s = running
+			g.rate += ps.outlook.gauge.PullPace(granted.Rate)
+			g.expected += granted.Rate
 		}
-		if p.ready {
-			pace += ps.outlook.gauge.PullPace(granted.Rate)
-		}
+		p.stand(s, &g)
 		p.listed.raise()
 	}
 	for _, p := range ps.pulls {
 		if p.stepped != ps.steps {
-			stand(p, paused)
+			p.stand(paused, &g)
 		}
 	}
-	ps.backhaul.pulls.grant(pace, reordered)
+	ps.backhaul.pulls.grant(g)
 }
 
 // startPull fetches a chunk into spare space, once for all who wait for it.
