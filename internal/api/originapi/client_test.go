@@ -133,7 +133,12 @@ func TestUploadsAreSpreadOverTheNodesThatAnswer(t *testing.T) {
 		}
 	}
 	client := clientOf(t, node(0, good), node(1, good), node(2, silent), node(3, failsUploads))
-	for uploads[1].Load() == 0 || uploads[3].Load() == 0 {
+	firstHasAnswered := func() bool { // It may also get uploads before its probe has ended.
+		client.uploads.mu.Lock()
+		defer client.uploads.mu.Unlock()
+		return client.uploads.nodes[0].answers
+	}
+	for uploads[1].Load() == 0 || uploads[3].Load() == 0 || !firstHasAnswered() {
 		require.NoError(t, client.Upload(t.Context(), nil))
 		require.Less(t, uploads[0].Load(), int32(100_000), "all go to one node")
 	}

@@ -2,7 +2,6 @@ package ap
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -46,12 +45,7 @@ func (b *backhaul) fillIntake(ctx context.Context) *intake {
 // follow gives the context for a request whose answer is to be taken in.
 func (in *intake) follow(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		secure, _ := info.Conn.(*tls.Conn)
-		if secure == nil {
-			return
-		}
-		conn, _ := secure.NetConn().(*link.Conn)
-		in.conn.Store(conn)
+		in.conn.Store(link.Under(info.Conn))
 		in.holdSender()
 		in.onSocket(func(fd int) { in.budget.path.connected(handshakeTrip(fd), !info.Reused && !info.WasIdle) })
 	}})

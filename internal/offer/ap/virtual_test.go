@@ -28,4 +28,3 @@ func inVirtualTime(t *testing.T, test func(t *testing.T, o *testOrigin)) {
 	})
 }
 
-func loopback(port int) net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port} }
