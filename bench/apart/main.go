@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"flag"
 	"fmt"
 	"io"
@@ -29,8 +30,9 @@ import (
 const (
 	nodeCount = 3
 	// queue is each link's, and frames the most of 1,500 bytes that cross it together. Each is lost by itself.
-	queue, frames = 50 * time.Millisecond, 44
-	plainTime     = 10 * time.Second
+	queue, frames      = 50 * time.Millisecond, 44
+	chunks, chunkBytes = 80, 3_000_000
+	plainTime          = 10 * time.Second
 )
 
 // bench is one run. Its methods panic if the set-up fails.
@@ -57,7 +59,8 @@ func check(err error) {
 func main() {
 	b := new(bench)
 	flag.StringVar(&b.roadside, "roadside", "", "the program")
-	flag.StringVar(&b.dir, "dir", "", "a folder with the titles in release1")
+	flag.StringVar(&b.dir, "dir", "", "a folder for the titles and the nodes")
+	titles := flag.Int("titles", 0, "how many of 240 MB to publish")
 	mbps, loss := flag.Float64("mbps", 0, "each machine's link, each way"), flag.Float64("loss", 0, "percent of packets, each way")
 	trip := flag.Duration("trip", 0, "the round trip between any two machines")
 	flag.Parse()
@@ -67,6 +70,7 @@ func main() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	b.connect(ctx)
+	b.write(*titles)
 	bbr, cubic := b.plain(ctx, "bbr", 1), b.plain(ctx, "cubic", 8)
 	published, healed := b.publishAndHeal(ctx)
 	packets, late := b.internet.Lag()
@@ -91,6 +95,22 @@ func (b *bench) connect(ctx context.Context) {
 		b.nodes, addresses = append(b.nodes, host), append(addresses, host.IP.String()+":7400")
 	}
 	b.addresses = strings.Join(addresses, ",")
+}
+
+// write makes titles of random bytes, which need no encoding.
+func (b *bench) write(titles int) {
+	for title := range titles {
+		dir := filepath.Join(b.dir, "release", "title"+strconv.Itoa(title))
+		check(os.MkdirAll(dir, 0o700))
+		playlist, content := "#EXTM3U\n#EXT-X-TARGETDURATION:4\n", make([]byte, chunkBytes)
+		for index := range chunks {
+			name := strconv.Itoa(index) + ".bin"
+			must(rand.Read(content[1:])) // The first byte is that of no container.
+			check(os.WriteFile(filepath.Join(dir, name), content, 0o600))
+			playlist += "#EXTINF:4,\n" + name + "\n"
+		}
+		check(os.WriteFile(filepath.Join(dir, "index.m3u8"), []byte(playlist+"#EXT-X-ENDLIST\n"), 0o600))
+	}
 }
 
 func megabits(bytes int64, began time.Time) float64 {
@@ -192,8 +212,8 @@ func (b *bench) publishAndHeal(ctx context.Context) (published, healed float64) 
 	stopThird := b.start(ctx, 2)
 	b.operate(ctx, "nodes", "--wait")
 	b.operate(ctx, "release", "hold")
-	bytes, began := size(filepath.Join(b.dir, "release1")), time.Now()
-	b.operate(ctx, "publish", "release1")
+	bytes, began := size(filepath.Join(b.dir, "release")), time.Now()
+	b.operate(ctx, "publish", "release")
 	published = megabits(bytes, began)
 	b.operate(ctx, "nodes", "--wait")
 
