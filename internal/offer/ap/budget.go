@@ -22,8 +22,8 @@ const (
 	savedTime, savedTrips = 0.5, 4
 	// Standby downloads bring all together up to standbyShare of what the link is thought to give. The rest lets a running one gain on them.
 	standbyShare = 0.9
-	// They make up for a burst of the running ones for at most burstTime seconds and burstTrips.
-	burstTime, burstTrips = 0.05, 2
+	// They make up for a burst of the running ones for at most owedTime seconds and owedTrips.
+	owedTime, owedTrips = 0.05, 2
 	// leastAhead is the bytes that a paused download's sender may be ahead. It is two of TLS's records.
 	leastAhead = 32 << 10
 )
@@ -79,8 +79,8 @@ func (b *budget) settle() {
 	b.credit = min(b.credit, b.saves()*b.rate)
 	b.unused += passed * b.rate
 	b.account().Allowed += passed * b.rate
-	burst := (burstTime + burstTrips*b.path.trip()) * b.expected
-	b.spare = min(max(b.spare, -burst)+passed*standbyShare*b.expected, burstTime*b.expected)
+	burst := (owedTime + owedTrips*b.path.trip()) * b.expected
+	b.spare = min(max(b.spare, -burst)+passed*standbyShare*b.expected, owedTime*b.expected)
 }
 
 // account gives where usage is to be counted. A ramp counts only if it shows that the link is no slower than was thought.

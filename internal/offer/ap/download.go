@@ -136,7 +136,7 @@ func (l *leg) pulled(bytes int) {
 // timePath leaves neighbours out, whose pauses would pass for round trips.
 func (l *leg) timePath() {
 	if l.from == duty.Origin {
-		l.intake.onSocket(func(fd int) { l.downloader.backhaul.path.see(receivingTrip(fd)) })
+		l.intake.onSocket(func(fd int) { l.downloader.backhaul.path.see(stateOf(fd).trip) })
 	}
 }
 

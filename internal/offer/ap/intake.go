@@ -47,7 +47,7 @@ func (in *intake) follow(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		in.conn.Store(link.Under(info.Conn))
 		in.holdSender()
-		in.onSocket(func(fd int) { in.budget.path.connected(handshakeTrip(fd), !info.Reused && !info.WasIdle) })
+		in.onSocket(func(fd int) { in.budget.path.connected(stateOf(fd).leastTrip, !info.Reused && !info.WasIdle) })
 	}})
 }
 
@@ -81,7 +81,7 @@ func (in *intake) allowAhead(bytes int) {
 func (in *intake) quiet() (quiet time.Duration) {
 	quiet = time.Hour
 	in.onSocket(func(fd int) {
-		if handshakeTrip(fd) > 0 {
+		if stateOf(fd).leastTrip > 0 {
 			quiet = in.conn.Load().Quiet()
 		}
 	})

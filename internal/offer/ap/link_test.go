@@ -37,7 +37,7 @@ type slowLink struct {
 }
 
 func (l *slowLink) Read(p []byte) (int, error) {
-	l.buffered = min(l.buffered+time.Since(l.at).Seconds()*l.rate, usualWindow)
+	l.buffered = min(l.buffered+time.Since(l.at).Seconds()*l.rate, 64<<10)
 	if short := float64(len(p)) - l.buffered; short > 0 {
 		time.Sleep(seconds(short / l.rate))
 		l.buffered += short

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/lab/delayline"
 	"velmora.example/roadside.git/internal/lab/netns/netnstest"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -34,7 +36,7 @@ func TestSlowStartIsNotTakenForASlowBackhaul(t *testing.T) {
 	})
 }
 
-func TestTheWindowFollowsAPathThatHasGrownLonger(t *testing.T) {
+func TestASiteFollowsAPathThatHasGrownLonger(t *testing.T) {
 	netnstest.Run(t, func() {
 		link := delayline.Conditions{Rate: 20 * mbps, RoundTrip: 10 * time.Millisecond, Queue: modemQueue}
 		s, line := siteBeyond(t, link)
@@ -45,4 +47,36 @@ func TestTheWindowFollowsAPathThatHasGrownLonger(t *testing.T) {
 		line.Set(link)
 		eventually(t, func() bool { return s.backhaul.path.trip() >= link.RoundTrip.Seconds() })
 	})
+}
+
+// The origin has far more to send for the fills than the link carries, and the kernel's buffers would take whole chunks of it.
+func TestARelayTakesTheLinkFromFillsAtOnce(t *testing.T) {
+	netnstest.Run(t, func() {
+		s, _ := siteBeyond(t, delayline.Conditions{Rate: 8 * mbps, RoundTrip: 30 * time.Millisecond, Queue: 2 * time.Second})
+		f := s.origin.publish("a", 1, 1, fullChunk)
+		s.knows(f)
+		part := s.origin.part(duty.Origin, s.origin.publish("b", 1, 24, fullChunk))
+		s.origin.order(0, duty.Order{Record: *s.origin.record(1, part), Active: part})
+		eventually(t, func() bool { return s.origin.chunkGets.Load() > duty.MostFills })
+		before := s.arrivedAtSockets()
+		patient := request(f.chunk(0), true)
+		patient.Within = 60
+		got, _, err := s.visit(1, nil).get(patient)
+		require.NoError(t, err)
+		require.Len(t, got, fullChunk)
+		require.Less(t, s.arrivedAtSockets()-before, fullChunk*3/2, "with an equal share each, fills would bring three times as much as the relay")
+	})
+}
+
+// arrivedAtSockets gives the bytes that have come to the site over the backhaul, read or not.
+func (s *site) arrivedAtSockets() (bytes int) {
+	p := &s.backhaul.packets
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.open {
+		if conn := c.Value(); conn != nil {
+			wire.OnSocket(conn, func(fd int) { bytes += int(thrift.TCPInfo(fd).Bytes_received) })
+		}
+	}
+	return bytes
 }

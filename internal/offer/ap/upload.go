@@ -120,10 +120,6 @@ func (u *uploader) sendUp(w http.ResponseWriter, r *http.Request, request *apapi
 		apapi.Refuse(w, bidding.Malformed)
 		return
 	}
-	c, open := u.contacts.of(r)
-	if open { // Its send buffer was sized for a radio's round trip.
-		wire.OnSocket(c.socket, leaveBuffersToKernel)
-	}
 	request.Admit(w, apapi.Answer{}, size)
 	out := newStream(w, stall, func() {})
 	_ = u.pour(r, out, reader, request.Request.From, request.End(size), await) // If it fails, the peer sees a short body.

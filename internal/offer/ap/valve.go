@@ -17,9 +17,6 @@ const (
 	usualPiece               = 8000
 	largestPiece             = 64 << 10
 
-	// These bound a tablet's send buffer.
-	usualWindow, largestWindow = 64 << 10, 16 << 20
-
 	// catchUp is how much unused time a valve saves up, so that late timers don't lower its rate.
 	catchUp = 0.05
 )
