@@ -15,10 +15,14 @@ type credit struct {
 	isDue bool
 	// At the end that accepted: written have been, and a write waits while that is not below limit. raised tells of a new one.
 	written, limit int64
-	raised         chan struct{}
+	// heard is the limit that was last named.
+	heard  int64
+	raised chan struct{}
 }
 
-func newCredit() credit { return credit{limit: math.MaxInt64, raised: make(chan struct{}, 1)} }
+func newCredit() credit {
+	return credit{limit: math.MaxInt64, heard: math.MaxInt64, raised: make(chan struct{}, 1)}
+}
 
 // ReadAhead has the end that accepted begin no large write while it is so many bytes ahead of what has been read here. 0 lifts
 // the bound. It does not wait, and does nothing to a sender that doesn't know of lanes. The sender must be reading meanwhile, as
@@ -68,7 +72,9 @@ func (c *Conn) sendCredit() {
 func (c *Conn) hearCredit(body []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.credit.limit = int64(binary.BigEndian.Uint64(body))
+	k, heard := &c.credit, int64(binary.BigEndian.Uint64(body))
+	// A sender that is far ahead goes on at half its reader's pace. Stopping until that has caught up would pass for a stall.
+	k.limit, k.heard = max(heard, min(k.limit, k.written)+max(heard-k.heard, 0)/2), heard
 	select {
 	case c.credit.raised <- struct{}{}:
 	default:

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/thrift"
 )
 
@@ -31,7 +32,7 @@ type Conn struct {
 	in       reader
 
 	// writing is held for a whole Write. turn is the lane on which the other end looks for the next bytes.
-	writing sync.Mutex
+	writing pause.Lock
 	turn    *lane
 
 	// mu guards the rest, and is not held while anything waits.
@@ -76,7 +77,7 @@ func newLane(conn net.Conn, number uint8) *lane {
 func newConn(first net.Conn) *Conn {
 	l := newLane(first, 0)
 	l.usable = true
-	return &Conn{Conn: first, turn: l, in: reader{turn: l}, lanes: []*lane{l}, asked: 1, window: newWindow(), credit: newCredit()}
+	return &Conn{Conn: first, writing: pause.NewLock(), turn: l, in: reader{turn: l}, lanes: []*lane{l}, asked: 1, window: newWindow(), credit: newCredit()}
 }
 
 // A DialFunc opens a connection.

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 const (
@@ -24,13 +26,13 @@ type batcher struct {
 	net.Conn
 	stuck *time.Timer
 
-	mu    sync.Mutex
+	mu    pause.Lock
 	batch []byte
 	due   *time.Timer
 }
 
 func newBatcher(conn net.Conn) *batcher {
-	b := &batcher{Conn: conn}
+	b := &batcher{mu: pause.NewLock(), Conn: conn}
 	b.stuck = time.AfterFunc(writeLimit, func() { _ = conn.Close() })
 	b.due = time.AfterFunc(writeLimit, func() {
 		b.mu.Lock()

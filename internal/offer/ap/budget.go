@@ -108,7 +108,7 @@ func (b *budget) change(f func() (anotherRuns bool)) {
 	wasBusy := b.busy()
 	if f() || !wasBusy {
 		b.endRamp()
-		b.spare, b.rampEnds = 0, b.at.Add(seconds(rampSeconds(b.rate, b.path.trip())))
+		b.spare, b.rampEnds = 0, b.at.Add(seconds(b.path.ramp(b.rate)))
 	}
 }
 

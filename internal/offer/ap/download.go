@@ -106,7 +106,7 @@ func (d *downloader) openLeg(ctx context.Context, dl *download) (*leg, error) {
 	rate := min(b.rate(), l.source.most)
 	in.begin(l.source, dl.from, rate)
 	_, l.unused = in.budget.totals()
-	l.excused = rate * (rampSeconds(rate, b.path.trip()) + in.budget.saves())
+	l.excused = rate * (b.path.ramp(rate) + in.budget.saves())
 	return l, nil
 }
 

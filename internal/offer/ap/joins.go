@@ -23,7 +23,7 @@ const (
 type socketState struct {
 	// sinceData is the time since bytes last came, or else since the handshake. Probes of a shut window don't count.
 	sinceData time.Duration
-	// leastTrip and trip are the shortest round trip and the present one, in seconds.
+	// leastTrip is the shortest round trip, and trip the present one of what it receives, in seconds.
 	leastTrip, trip float64
 }
 

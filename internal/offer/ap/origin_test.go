@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -178,7 +179,7 @@ func (o *testOrigin) serve(role trust.Role, name string, handler http.Handler) (
 	life, end := context.WithCancel(context.Background()) // Closing doesn't end a request whose body is unread.
 	server.BaseContext = func(net.Listener) context.Context { return life }
 	o.t.Cleanup(end)
-	go func() { _ = server.ServeTLS(listener, "", "") }()
+	go func() { _ = server.ServeTLS(link.Listen(listener, link.Options{}), "", "") }()
 	o.t.Cleanup(func() { _ = server.Close() })
 	return listener.Addr().String()
 }

@@ -23,6 +23,8 @@ type path struct {
 	// least is of the present period, before of the one that preceded it, and last of the last connection used. All are in seconds.
 	least, before, last float64
 	began               time.Time
+	// present is the last that was timed, with any queue.
+	present float64
 }
 
 // trip is in seconds, and 0 until the kernel has told of one.
@@ -36,6 +38,7 @@ func (p *path) trip() float64 {
 func (p *path) see(trip float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.present = cmp.Or(trip, p.present)
 	switch {
 	case trip <= 0:
 	case time.Since(p.began) > tripPeriod:
@@ -54,6 +57,13 @@ func (p *path) connected(least float64, fresh bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.last = least
+}
+
+// ramp gives the seconds of a slow start that begins now.
+func (p *path) ramp(rate float64) float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return rampSeconds(rate, min(p.present, longestTrip))
 }
 
 // rampSeconds is the length of TCP's slow start, up to a rate.

@@ -27,4 +27,3 @@ func inVirtualTime(t *testing.T, test func(t *testing.T, o *testOrigin)) {
 		test(t, newOriginOn(t, network{listen: listen, dial: wire.Substituted().Dial}))
 	})
 }
-

@@ -25,8 +25,8 @@ const (
 	// atLimit is the part of its configured rate below which a link is the limit.
 	atLimit = 0.98
 	// Pulls that get less than starved of the link are held up by their source, and fills may have beside of
-	// the link meanwhile. That is a fixed part: one that grew as pulls got less could squeeze them out.
-	starved, beside = 0.4, 0.5
+	// the link meanwhile. But they leave elbowRoom times what the pulls get, or they would keep those starved.
+	starved, beside, elbowRoom = 0.4, 0.5, 1.75
 	// fillsTake is what fills get of a full link on which a pull runs too, since they are three streams in four.
 	fillsTake = 0.75
 	// What the link is thought to carry doubles in retryTime seconds, so that fills try again for more. On a
@@ -98,7 +98,7 @@ func (g *Gauge) FillPace(rate float64) float64 {
 	link := g.link * g.configured
 	pace := min(rate/g.share*g.link, link)
 	if g.share < starved*g.link {
-		pace = max(pace, beside*link)
+		pace = max(pace, min(beside*link, link-elbowRoom*g.share*g.configured))
 	}
 	if g.link < atLimit {
 		return fillHeadroom * pace
