@@ -73,7 +73,7 @@ linters:
             - "**/internal/rollout/*.go"
             - "**/internal/base/{draw,geo,minheap,parallel,ranking,recent}/**"
             - "**/internal/media/chunk/**"
-            - "**/internal/model/{atlas,bidding,demand,duty,experience,flow,guide,neighbour,placement,whereabouts,withheld}/**"
+            - "**/internal/model/{atlas,bidding,demand,duty,experience,flow,guide,neighbour,pacing,placement,whereabouts,withheld}/**"
             - "**/internal/offer/{holder,relay,serve}/**"
             - "**/internal/rollout/tariff/**"
             - "**/internal/sim/floor/**"

@@ -43,12 +43,14 @@ type engine struct {
 	storing sync.Mutex
 
 	// mu is never held for a call to the disk. It guards all below, and all the state of views and streams.
-	mu        sync.Mutex
-	held      holdings
-	stock     *ownStock
-	streams   []*stream
-	views     uint64
-	trip      *fetch.Trip
+	mu      sync.Mutex
+	held    holdings
+	stock   *ownStock
+	streams []*stream
+	views   uint64
+	trip    *fetch.Trip
+	// luck is a fixed draw from 0 to below 1, by which tablets take turns under a ration or a pace.
+	luck      float64
 	radio     *radio // nil out of range
 	joined    signal
 	visitor   visitor
@@ -58,7 +60,7 @@ type engine struct {
 
 // newEngine gives one that has its stock and can give up a chunk. New hands it the other parts, which may need that.
 func newEngine(cfg Config, tasks *task.Group) (eng *engine, err error) {
-	eng = &engine{cfg: cfg, run: rand.Uint64(), tasks: tasks, life: tasks.Life, trip: fetch.NewTrip()}
+	eng = &engine{cfg: cfg, run: rand.Uint64(), tasks: tasks, life: tasks.Life, trip: fetch.NewTrip(), luck: rand.Float64()}
 	eng.visitor.engine, eng.placement.engine = eng, eng
 	eng.stock, err = openStock(eng)
 	if err != nil {

@@ -180,11 +180,12 @@ func (g *get) overCellular(ctx context.Context) error {
 	defer cancel(nil)
 	view := g.stream.view
 	grounds := originapi.Grounds{Track: g.Request.Chunk.Track, Pass: view.edition.Pass()}
-	body, err := view.engine.links.Origin.OpenChunk(ctx, g.want, int64(len(g.bytes)), grounds)
+	body, horizon, err := view.engine.links.Origin.OpenPaced(ctx, g.want, int64(len(g.bytes)), grounds, g.News)
 	if err != nil {
 		view.engine.withheld.ChunkRefused(view.permit, err)
 		return view.engine.catalog.UnlessRenewable(grounds.Pass, err)
 	}
+	view.engine.followPace(horizon)
 	stalled := time.AfterFunc(firstCellularByte, func() { cancel(errStalled) })
 	defer stalled.Stop()
 	return g.receive(body, func() { stalled.Reset(nextCellularByte) })

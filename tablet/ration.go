@@ -2,7 +2,6 @@ package tablet
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -16,10 +15,9 @@ const rationWait = 30 * time.Second
 // rationer keeps the trip told of the ration by which the fleet keeps its monthly allowance.
 type rationer struct {
 	engine *engine
-	luck   float64
 }
 
-func newRationer(eng *engine) rationer { return rationer{eng, rand.Float64()} }
+func newRationer(eng *engine) rationer { return rationer{eng} }
 
 // follow needs the engine's lock.
 func (r rationer) follow() {
@@ -41,5 +39,12 @@ func (r rationer) ask() {
 	}
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	eng.trip.SetRation(outlook.Ration, r.luck)
+	eng.trip.SetRation(outlook.Ration, eng.luck)
+}
+
+// followPace takes the horizon that came with the origin's answer for a chunk.
+func (eng *engine) followPace(horizon float64) {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	eng.trip.SetPace(eng.now(), horizon, eng.luck)
 }

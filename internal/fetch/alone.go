@@ -34,8 +34,13 @@ func (c *cellular) stepAlone(now float64, i int32) {
 		c.desk.wakeBy(now, min(start, now+c.Clock.track.Seconds))
 		return
 	}
-	p := c.sustained(now, i)
-	if c.Stock.makeUrgentRoom(p, c.Clock.Next) {
+	p := c.orResort(now, c.sustained(now, i), c.Clock.Due(i))
+	if c.isResort(p.Rung) && c.Clock.Due(i) > now+resortAhead {
+		c.desk.wakeBy(now, now+c.Clock.track.Seconds)
+		return
+	}
+	isPaced := i != c.Clock.Next && now < c.startBy(i) && !c.isResort(p.Rung)
+	if (!isPaced || c.hasTurn(now, i)) && c.Stock.makeUrgentRoom(p, c.Clock.Next) {
 		c.rung = p.Rung
 		c.order(now, p)
 	}
@@ -47,6 +52,9 @@ func (c *cellular) readAhead(now float64) float64 {
 	if c.stranded(now) && districtHasRoom {
 		return strandedMost
 	}
+	if c.stranded(now) && c.hasResort() {
+		return resortAhead
+	}
 	return min(aloneLeast+now-c.aloneFrom(), c.Trip.modem.swing.fullCushion())
 }
 
@@ -57,7 +65,7 @@ func (c *cellular) sustained(now float64, i int32) Part {
 		return Part{i, c.Ladder.Lowest()}
 	}
 	for p := (Part{i, 0}); p.Rung < c.Ladder.Lowest(); p.Rung++ {
-		if c.load(p.Rung) <= c.allowedLoad(now, p) && !c.barred(p.Rung) && c.fits(now, p, due) {
+		if c.load(p.Rung) <= c.allowedLoad(now, p) && !c.barred(now, p.Rung) && c.fits(now, p, due) {
 			return p
 		}
 	}

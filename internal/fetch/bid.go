@@ -87,7 +87,7 @@ func (b *bidder) capped(p Part, bid float32) float64 {
 
 // cellularFails gives the chance that the link doesn't keep up with a rung.
 func (s *Situation) cellularFails(rung int) float64 {
-	return float64(shortage(float32(s.Ladder.bitrate(rung)), float32(s.cellularRate())))
+	return float64(shortage(float32(s.rungs.bitrate(rung)), float32(s.cellularRate())))
 }
 
 // list breaks ties in favour of the chunk that is due first.
@@ -109,7 +109,7 @@ func (s *Situation) urgency(now float64, p Part, by way) float64 {
 	if nearness <= 0 {
 		return 0
 	}
-	hole := s.Ladder.holePrice(p.Rung)
+	hole := s.holePrice(p.Rung)
 	fails := s.cellularFails(p.Rung)
 	return nearness * (fails*hole + (1-fails)*min(hole, s.CellularPrice()))
 }

@@ -146,11 +146,11 @@ func (c *cellular) fits(now float64, p Part, by float64) bool {
 // fitting gives a missing chunk in the rung that is the best buy of those that should come in time.
 func (c *cellular) fitting(now float64, i int32) Part {
 	p := c.plan.Part(i)
-	for c.barred(p.Rung) || p.Rung < c.Ladder.Lowest() && !c.fits(now, p, c.Clock.Due(i)) {
+	for c.barred(now, p.Rung) || p.Rung < c.Ladder.Lowest() && !c.fits(now, p, c.Clock.Due(i)) {
 		p.Rung++
 	}
 	p, _ = c.bestBuy(p, c.CellularPrice())
-	return p
+	return c.orResort(now, p, c.Clock.Due(i))
 }
 
 // wouldBring reports whether the link would bring a missing chunk in that rung or a better one.
@@ -202,7 +202,7 @@ func (c *cellular) improve(now, free float64) {
 	if free <= now {
 		return
 	}
-	for i := max(c.Clock.Next, c.Clock.First+1); i < c.Clock.Count() && len(c.Ladder) > 1; i++ {
+	for i := max(c.Clock.Next, c.Clock.First+1); i < c.Clock.Count() && len(c.rungs) > 1; i++ {
 		if c.HandBy(i) > now+mendLead {
 			c.desk.wakeBy(now, c.HandBy(i)-mendLead)
 			break
@@ -216,8 +216,11 @@ func (c *cellular) improve(now, free float64) {
 	for len(*early) > 0 {
 		p := (*early)[0]
 		wanted := p.Index >= c.Clock.Next && !c.Stock.Has(p) && !c.desk.asked.Has(p.Index) && !c.Awaited.Has(p.Index)
-		if wanted && !c.barred(p.Rung) && c.fits(now, p, c.HandBy(p.Index)) {
-			c.tryOrder(now, p, free)
+		by := c.HandBy(p.Index)
+		if wanted && !c.barred(now, p.Rung) && c.fits(now, p, by) && c.orResort(now, p, by) == p {
+			if c.hasTurn(now, p.Index) {
+				c.tryOrder(now, p, free)
+			}
 			return
 		}
 		*early = (*early)[1:]
@@ -228,10 +231,13 @@ func (c *cellular) improve(now, free float64) {
 func (c *cellular) mended(now float64, i int32) (Part, bool) {
 	whole := c.Stock.best(i)
 	p := Part{i, 0}
-	for p.Rung < whole && (c.rationed(p.Rung) || !c.fits(now, p, c.HandBy(i))) {
+	for p.Rung < whole && (c.rationed(now, p.Rung) || !c.fits(now, p, c.HandBy(i))) {
 		p.Rung++
 	}
 	hasRoom := c.CellularRate > 0 && c.load(0) <= stepUpLoad
+	if c.isResort(whole) {
+		hasRoom = c.CellularRate > 0 && !c.isResort(c.orResort(now, p, c.HandBy(i)).Rung)
+	}
 	if !hasRoom || p.Rung >= whole || c.desk.asked.Has(i) {
 		return p, false
 	}
@@ -255,20 +261,27 @@ func (c *cellular) order(now float64, p Part) {
 	c.fetching = p
 	c.Trip.modem.ration.used = true
 	c.progress = progress{started: now, heard: now, checked: now + cellularRoundTrip, rate: c.cellularRate()}
-	c.desk.order(p, overCellular, bidding.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1})
+	c.desk.order(p, overCellular, bidding.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1}).News = c.Trip.news(now)
 	c.desk.wakeBy(now, c.progress.checked+watchEvery)
 }
 
 // watch gives up the get under way if that spares the first missing chunk a stall.
 func (c *cellular) watch(now float64, missing int32) {
 	p := c.fetching
-	if missing == c.Clock.Count() || p.Index == missing && p.Rung == c.Ladder.Lowest() {
+	if missing == c.Clock.Count() || p.Index == missing && p.Rung == c.floor() {
 		return
 	}
 	end := c.likelyEnd(now)
 	c.desk.wakeBy(now, c.progress.checked+watchEvery)
-	instead := cellularRoundTrip + c.Stock.rest(Part{missing, c.Ladder.Lowest()})/c.likelyRate(now, p)
+	smaller := Part{missing, c.Ladder.Lowest()}
+	if p == smaller {
+		smaller.Rung = c.floor()
+	}
+	instead := cellularRoundTrip + c.Stock.rest(smaller)/c.likelyRate(now, p)
 	due := c.Clock.Due(missing)
+	if p.Index == c.Clock.First && c.isResort(smaller.Rung) {
+		due += startPatience
+	}
 	var late bool
 	if p.Index == missing {
 		late = end > due && now+instead+cellularMargin < end && !c.ridesOut(now, p)
@@ -304,6 +317,10 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 		took -= c.progress.stood
 	}
 	measured := m.measure(bytes, took)
+	if !measured && outcome == Whole && c.isResort(g.Rung) { // It was at least so fast. The view would otherwise never go back up.
+		m.rate = max(c.cellularRate(), float64(bytes)/shortestSample)
+		m.pace.untold = m.rate
+	}
 	if measured && c.feelsSwing(now) {
 		m.swing.add(m.rate)
 	}

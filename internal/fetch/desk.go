@@ -38,7 +38,8 @@ type desk struct {
 	pending, sent Orders
 }
 
-func (d *desk) order(p Part, by way, r bidding.Request) {
+// order gives the Get, which is valid until the next.
+func (d *desk) order(p Part, by way, r bidding.Request) *Get {
 	d.lastID++
 	g := get{Part: p, id: d.lastID, way: by, from: d.stock.piece(p), bid: r.Worth}
 	d.open = append(d.open, g)
@@ -49,6 +50,7 @@ func (d *desk) order(p Part, by way, r bidding.Request) {
 		d.asked.Add(p.Index)
 		d.stock.used += d.stock.ladder.bytes(p) - g.from
 	}
+	return &d.pending.Gets[len(d.pending.Gets)-1]
 }
 
 // close takes a get off the list, and reports whether it was there.

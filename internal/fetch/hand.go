@@ -9,7 +9,7 @@ import (
 // Players fetch ahead, so one that is held back for a better rung needs a chunk's time in hand.
 func (s *shared) HandBy(index int32) float64 {
 	const margin = 0.01
-	if len(s.Ladder) == 1 || index == s.Clock.First {
+	if len(s.rungs) == 1 || index == s.Clock.First {
 		return s.Clock.Due(index)
 	}
 	return s.Clock.Due(index) - s.Clock.track.Seconds - margin
@@ -39,7 +39,7 @@ func (v *View) Hand(now float64, index int32) (rung int, ok bool) {
 	if index == v.Clock.First && now < v.Clock.Due(index) && slices.ContainsFunc(v.desk.open, better) {
 		return 0, false
 	}
-	v.playing = rung
+	v.playing, v.resorted = min(rung, v.Ladder.Lowest()), v.isResort(rung)
 	return rung, true
 }
 
@@ -47,6 +47,9 @@ func (v *View) Hand(now float64, index int32) (rung int, ok bool) {
 // and by the steps between them. A chunk that is still to come is taken to come as planned.
 func (s *shared) steadiest(index int32) int {
 	const lookAhead = 6 // chunks, after which a step up has paid for itself several times
+	if best := s.Stock.best(index); s.isResort(best) {
+		return best
+	}
 	var costs [lookAhead]rungCosts
 	count := min(lookAhead, s.Clock.Count()-index)
 	for n := range count {
@@ -67,6 +70,8 @@ func (s *shared) steadiest(index int32) int {
 // since a view that counted on nothing would never find a step up worth making.
 func (s *shared) likely(i int32) int {
 	switch {
+	case i < s.Clock.Next && s.resorted:
+		return s.floor()
 	case i < s.Clock.Next:
 		return s.playing
 	case i >= s.Clock.Count():
@@ -79,7 +84,7 @@ func (s *shared) likely(i int32) int {
 
 // loss gives what a chunk that is due soon loses in a rung, between its neighbours.
 func (s *shared) loss(p Part) float64 {
-	l := s.Ladder
+	l := s.rungs
 	return 1 - l[p.Rung].Picture + l.step(s.likely(p.Index-1), p.Rung) + l.step(p.Rung, s.likely(p.Index+1))
 }
 

@@ -13,10 +13,8 @@ const (
 	jamCrawl, jamSeconds = 1.8, 25.0
 	// A warning lasts warnedSeconds, since guessed routes come and go.
 	warnedSeconds = 120.0
-	// A warned view bids cushionBid for the lowest rung of what it lacks of the next cushionSeconds. More of either costs picture.
-	cushionSeconds, cushionBid = 400.0, 1.5
-	// mostCushionRelays bounds a plan's work. A contact brings fewer.
-	mostCushionRelays = 64
+	// mostInsuredRelays bounds a plan's work. A contact brings fewer.
+	mostInsuredRelays = 64
 	// Cellular is failing a site beyond failingStrain, and its district beyond failingSurcharge. A usual evening has either here and there.
 	failingStrain, failingSurcharge = 0.15, 1.5
 	// A crowd whose lowest rung would fill swampedRadio backhauls leaves the radio no time for better ones either. That matters
@@ -24,11 +22,20 @@ const (
 	swampedRadio = 2.25
 )
 
+const (
+	// A view is exposed in a crowd of exposedCrowd, which a usual evening hardly has, or of uneasyCrowd if there is a sign
+	// of trouble too. So is one whose route has exposedSeconds of such sites, or of dark ones if it would be stranded there.
+	// journal/insurance.md has the trials.
+	exposedCrowd, uneasyCrowd, exposedSeconds = 70, 40, 60.0
+	// It then bids insuredBid, which is above a better rung's, for the lowest rung of what it lacks of the next insuredSeconds.
+	insuredSeconds, insuredBid = 1000.0, 3
+)
+
 // jam is what a view knows of one, here or ahead.
 type jam struct {
-	warnedUntil float64
-	// crawled sums the seconds beyond jamCrawl on the route that is being walked.
-	crawled float64
+	warnedUntil, exposedUntil float64
+	// crawled sums the seconds beyond jamCrawl on the route that is being walked, and exposed those at sites that expose a view.
+	crawled, exposed float64
 	// triage is set at a site where only the lowest rung is relayed, and strict where no better one is taken either.
 	triage, strict bool
 }
@@ -41,8 +48,20 @@ func (s *Situation) swamping(load *flow.Load) float64 {
 	return float64(load.Crowd) * s.Ladder.bitrate(s.Ladder.Lowest()) / float64(load.BackhaulRate)
 }
 
+func (j *jam) exposes(now float64, s *Situation, load *flow.Load) bool {
+	return load.Crowd >= exposedCrowd || load.Crowd >= uneasyCrowd && (now < j.warnedUntil || s.Trip.modem.pace.isFull(now))
+}
+
 // pass takes in the next stop of a route.
 func (j *jam) pass(now float64, s *Situation, stop Stop) {
+	if stop.Dark && s.Trip.modem.crowd >= strandedCrowd {
+		j.exposed += stop.UsualStay
+	} else if j.exposes(now, s, stop.Load) {
+		j.exposed += stop.Stay
+	}
+	if j.exposed > exposedSeconds {
+		j.exposedUntil = now + warnedSeconds
+	}
 	if s.swamping(stop.Load) < swampedRadio {
 		return
 	}
@@ -52,15 +71,19 @@ func (j *jam) pass(now float64, s *Situation, stop Stop) {
 	}
 }
 
-// review decides on triage at the site in range, once the routes have been walked. One sign of trouble may be chance, so it takes two.
+// review decides on triage at the site in range, once the routes have been walked. One sign of trouble may be chance, so it takes two,
+// or the origin's pace, which is the word of a whole district.
 func (j *jam) review(now float64, s *Situation) {
 	warned := now < j.warnedUntil
 	strained := s.Site.Load.Strain > failingStrain
 	full := s.Trip.modem.surcharge() > failingSurcharge
-	twoSigns := warned && (strained || full) || strained && full
+	twoSigns := warned && (strained || full) || strained && full || s.Trip.modem.pace.isFull(now)
 	swamping := s.swamping(&s.Site.Load)
 	j.triage = twoSigns && swamping > 1
 	j.strict = twoSigns && strained && swamping > swampedRadio
+	if j.exposes(now, s, &s.Site.Load) {
+		j.exposedUntil = now + warnedSeconds
+	}
 }
 
 // barsRelay reports a chunk that triage does not let a view relay.
@@ -72,7 +95,7 @@ func (s *Situation) barsRung(b *block, rung, at int) bool {
 	switch {
 	case !s.jam.triage || b.lacking[rung]>>at&1 == 0:
 		return false
-	case s.Stock.playable.Has(b.first + int32(at)):
+	case s.Stock.playable.Has(b.first+int32(at)) && !s.isResort(s.Stock.best(b.first+int32(at))):
 		return true
 	case rung == s.Ladder.Lowest():
 		return false
@@ -81,25 +104,30 @@ func (s *Situation) barsRung(b *block, rung, at int) bool {
 	return s.jam.strict || needsRelay
 }
 
-// bidForCushion has a view that heads for a jam bid for the lowest rung of the chunks that it has in none. In the jam
-// itself that would only take the links from views that need them sooner.
-func (b *bidder) bidForCushion(blocks []block) {
-	isUpstream := b.now < b.jam.warnedUntil && b.swamping(&b.Site.Load) <= 1
-	if !isUpstream || len(b.Ladder) == 1 {
+// insure has a view that may soon lose both links bid for the smallest form of the chunks that it has in none. It counts on no
+// copy ahead, since that may be dark or swamped by then. A last resort is small enough to get at the last moment.
+func (b *bidder) insure(blocks []block) {
+	var seconds float64
+	var bid float32
+	switch {
+	case b.hasResort() && (b.jam.triage || b.Trip.modem.pace.isFull(b.now)):
+		seconds, bid = resortSeconds, resortBid
+	case !b.hasResort() && len(b.Ladder) > 1 && b.now < b.jam.exposedUntil:
+		seconds, bid = insuredSeconds, insuredBid
+	default:
 		return
 	}
 	relays := 0
 	for i := b.Stock.Missing(b.Clock.Next); i < b.Clock.Count(); i = b.Stock.Missing(i + 1) {
 		n := int(i/guide.Block - b.Clock.Next/guide.Block)
-		if n >= len(blocks) || b.Clock.Due(i) > b.now+cushionSeconds {
+		if n >= len(blocks) || b.Clock.Due(i) > b.now+seconds {
 			return
 		}
-		p, bid := Part{i, b.Ladder.Lowest()}, cushionBid*blocks[n].watched
+		p, worth := Part{i, b.floor()}, float64(bid*blocks[n].watched)
 		if b.Site.Offers(p) {
-			b.list(&b.plan.Takes, p, float64(bid))
-		} else if relays < mostCushionRelays {
-			missed := &blocks[n].missed
-			b.list(&b.plan.Relays, p, float64(bid*missed[p.Rung][i%guide.Block]*missed[0][i%guide.Block]))
+			b.list(&b.plan.Takes, p, worth)
+		} else if relays < mostInsuredRelays {
+			b.list(&b.plan.Relays, p, worth)
 			relays++
 		}
 	}

@@ -20,14 +20,21 @@ type Rung struct {
 // A Ladder has a title's rungs, largest first. One rendition is a ladder of one rung.
 type Ladder []Rung
 
-func newLadder(tracks []*chunk.Track, noPicture float64) Ladder {
-	share := func(t *chunk.Track) float64 { return float64(max(t.Bytes, 1)) / float64(max(tracks[0].Bytes, 1)) }
-	smallest := max(share(tracks[len(tracks)-1]), noPicture)
-	var l Ladder
-	for _, t := range tracks {
-		l = append(l, Rung{Track: t, Size: share(t), Picture: chunk.Picture(share(t), smallest)})
+// newLadder gives a rung for each track, and those of them that are not a last resort.
+func newLadder(tracks []*chunk.Track) (all, ladder Ladder) {
+	planned := len(tracks)
+	if planned > 1 && tracks[planned-1].LastResort {
+		planned--
 	}
-	return l
+	share := func(t *chunk.Track) float64 { return float64(max(t.Bytes, 1)) / float64(max(tracks[0].Bytes, 1)) }
+	smallest := share(tracks[planned-1])
+	for _, t := range tracks {
+		all = append(all, Rung{Track: t, Size: share(t), Picture: chunk.Picture(share(t), smallest)})
+	}
+	if planned == 1 && len(all) > 1 { // One rung has no scale.
+		all[1].Picture = 0
+	}
+	return all, all[:planned]
 }
 
 // Lowest gives the smallest rung.

@@ -52,8 +52,12 @@ func TestStepsDownOnlyAsFarAsTheRoadIsShort(t *testing.T) {
 
 // play runs a view with no Wi-Fi over a cellular link, and gives the rungs played and the seconds stalled.
 func play(rate func(now float64) float64) (rungs []int, stalled float64) {
+	return playTracks(ladder(), rate)
+}
+
+func playTracks(tracks []*chunk.Track, rate func(now float64) float64) (rungs []int, stalled float64) {
 	const tick = 0.05
-	v := fetch.NewView(config, fetch.NewTrip(), 0, ladder(), 0)
+	v := fetch.NewView(config, fetch.NewTrip(), 0, tracks, 0)
 	var get *fetch.Get
 	received, due := 0.0, config.Startup
 	for now := 0.0; len(rungs) < 60; now += tick {
@@ -73,8 +77,8 @@ func play(rate func(now float64) float64) (rungs []int, stalled float64) {
 			get, received = new(orders.Gets[0]), 0
 		}
 		received += rate(now) * tick
-		if get != nil && received >= float64(int(size)>>get.Rung) {
-			v.Ended(now, get.ID, size>>get.Rung, fetch.Whole)
+		if get != nil && received >= float64(tracks[get.Rung].Bytes) {
+			v.Ended(now, get.ID, tracks[get.Rung].Bytes, fetch.Whole)
 			get = nil
 		}
 	}

@@ -34,7 +34,7 @@ func (market) Plan(now float64, s *Situation, p *Plan) {
 	for n := range f.blocks {
 		b.bidFor(&f.blocks[n])
 	}
-	b.bidForCushion(f.blocks)
+	b.insure(f.blocks)
 }
 
 // planOneRung adds what only a view needs that has no smaller rung to turn to.

@@ -25,6 +25,7 @@ type modem struct {
 	// to come round, so site comes on top at once, where the access point finds the link slow.
 	price, district, site float64
 	ration                ration
+	pace                  pace
 	// crowd is the largest at the last few access points. All of it turns to cellular if they lose power.
 	crowd float64
 	// These are yet to be told to an access point: the last sample of the rate, the bytes that the link has
@@ -89,7 +90,7 @@ func (m *modem) measure(bytes int64, seconds float64) bool {
 		return false
 	}
 	m.measured = max(float64(bytes), 1) / seconds
-	m.rate = m.measured
+	m.rate, m.pace.untold = m.measured, m.measured
 	return true
 }
 

@@ -123,7 +123,7 @@ func (r *radio) isReserved(now float64, by way) bool {
 		return false
 	}
 	awaited := r.desk.open[at]
-	isWeak := r.Site.linkRate(now, r.LinkRate) < r.Ladder.bitrate(awaited.Rung)
+	isWeak := r.Site.linkRate(now, r.LinkRate) < r.rungs.bitrate(awaited.Rung)
 	return awaited.way == take || by == relay || isWeak
 }
 
@@ -138,7 +138,7 @@ func (r *radio) outrun(now float64) bool {
 // look asks what the access point has of each rung. The first look also tells it of the tablet.
 func (r *radio) look(now float64) {
 	orders := &r.desk.pending
-	for _, rung := range r.Ladder {
+	for _, rung := range r.rungs {
 		orders.Looks = append(orders.Looks, bidding.Look{Track: rung.Track.ID})
 	}
 	first := &orders.Looks[0]
@@ -168,7 +168,7 @@ func (r *radio) offered(offers []bidding.Offer) {
 		return
 	}
 	first := !r.Site.offered
-	r.Site.hear(offers, len(r.Ladder), r.looked)
+	r.Site.hear(offers, len(r.rungs), r.looked)
 	if first {
 		r.Trip.modem.hear(&r.Site.Load)
 	}
@@ -213,7 +213,7 @@ func (r *radio) refused(now float64, g get, verdict bidding.Verdict) {
 			return
 		}
 	default:
-		awaited := g.Index == r.Clock.Next && g.Rung == r.Ladder.Lowest()
+		awaited := g.Index == r.Clock.Next && g.Rung == r.floor()
 		if awaited && r.retries < mostRetries && (len(r.Ladder) > 1 || g.Index == r.Clock.First) {
 			r.retries++
 			return
@@ -337,7 +337,7 @@ func (r *radio) leastTime(now float64, p Part, by way) float64 {
 	least := r.Stock.rest(p) / r.Site.linkRate(now, r.LinkRate)
 	backhaul := float64(r.Site.Load.BackhaulRate)
 	if by == relay && backhaul > 0 {
-		least += float64(r.Ladder.bytes(p)) / backhaul
+		least += float64(r.rungs.bytes(p)) / backhaul
 	}
 	return least
 }

@@ -32,11 +32,14 @@ func (t *Trip) SetRation(halvings, luck float64) {
 	t.modem.ration.halvings = halvings - luck
 }
 
-// rationed reports a rung that is too large for the ration.
-func (c *cellular) rationed(rung int) bool {
-	halvings := c.Trip.modem.ration.halvings
-	return halvings > 0 && rung < c.Ladder.Lowest() && c.Ladder[rung].Size > math.Exp2(-halvings)
+// rationed reports a rung that is too large for the ration, or for the district's pace.
+func (c *cellular) rationed(now float64, rung int) bool {
+	m := &c.Trip.modem
+	isTooLarge := m.ration.halvings > 0 && c.rungs[rung].Size > math.Exp2(-m.ration.halvings)
+	return rung < c.Ladder.Lowest() && (isTooLarge || m.pace.barsBetter(now))
 }
 
 // barred reports a rung that the link must not bring.
-func (c *cellular) barred(rung int) bool { return c.rationed(rung) || c.crowdsOut(rung) }
+func (c *cellular) barred(now float64, rung int) bool {
+	return c.rationed(now, rung) || c.crowdsOut(rung)
+}

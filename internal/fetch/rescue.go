@@ -43,6 +43,7 @@ func (r *radio) rescueChunk(now float64, i int32) {
 			return
 		}
 	}
+	r.resort(now, i, aim)
 }
 
 func (r *radio) wayFor(p Part) way {
@@ -55,14 +56,14 @@ func (r *radio) wayFor(p Part) way {
 // askUrgently bids what a hole would cost, for a step down from the aim. A start and the lowest rung are the
 // view's floor, for which an access point takes back what it has promised to others.
 func (r *radio) askUrgently(now float64, p, aim Part) {
-	by, isLowest := r.wayFor(p), p.Rung == r.Ladder.Lowest()
+	by, isLowest := r.wayFor(p), p.Rung >= r.Ladder.Lowest()
 	floor := r.starting(p.Index) || p.Rung > 0 && isLowest
 	bid := r.urgency(now, p, by)
 	if !r.late(now, p.Index) {
 		bid = max(bid, r.plan.RescueBid)
 	}
 	if floor || p != aim {
-		bid = max(bid, r.Ladder.holePrice(p.Rung))
+		bid = max(bid, r.holePrice(p.Rung))
 	}
 	if p.Index == r.Clock.First && isLowest {
 		bid *= openingBid
@@ -81,7 +82,8 @@ func (r *radio) canRescue(now float64, p Part, by way) bool {
 	if p.Index == r.Clock.First {
 		least *= startMargin
 	}
-	inTime := p.Rung == r.Ladder.Lowest() || now+least < r.Clock.Due(p.Index)
+	isLast := p.Rung == r.floor() || p.Rung == r.Ladder.Lowest() && r.cellular.keepsUp(now)
+	inTime := isLast || now+least < r.Clock.Due(p.Index)
 	mustWait := p.Index > r.Clock.Next && r.isReserved(now, by)
 	return inTime && !mustWait && !r.leftToCellular(now, p.Index, by) && r.possible(now, p, by)
 }

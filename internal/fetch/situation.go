@@ -20,8 +20,11 @@ type Situation struct {
 	Awaited   chunk.Set
 	unsourced unsourced
 	jam       jam
-	// playing is the rung that was last handed to the player.
-	playing int
+	// rungs has the ladder's, and then any last resort.
+	rungs Ladder
+	// playing is the ladder's rung that was last handed to the player. It is the lowest if resorted says that the last resort was.
+	playing  int
+	resorted bool
 }
 
 // Leave gives when this contact is likely to end. A vehicle that has stayed twice as long as is usual is

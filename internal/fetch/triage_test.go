@@ -24,7 +24,7 @@ func TestTriageTakesACrowdAndTwoSignsOfTrouble(t *testing.T) {
 	full := func(s *scene) { s.here.Slowdown, s.here.CellularSamples = 1.2, 40 }
 	warned := func(s *scene) { s.crawlAhead(200, 50) }
 	rung := func(crowd float32, changes ...func(*scene)) int {
-		s := newScene(ladder(), idle, 30)
+		s := newScene(withResort(), idle, 30) // Another title would insure itself first.
 		s.here.Crowd = crowd
 		for _, change := range changes {
 			change(s)
@@ -57,6 +57,8 @@ func TestAViewThatHeadsForAJamFirstFetchesTheLowestRung(t *testing.T) {
 		return slices.ContainsFunc(radio, func(g fetch.Get) bool { return g.Rung == 3 })
 	}
 	require.True(t, loadsUp(200, 50))
-	require.False(t, loadsUp(200, 20), "the crowd moves as usual")
+	require.True(t, loadsUp(65, 50))
+	require.False(t, loadsUp(65, 20), "the crowd moves as usual")
+	require.True(t, loadsUp(200, 20), "such a crowd has too little cellular, should the power fail")
 	require.False(t, loadsUp(10, 50), "so few can't fill the links")
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -97,6 +98,7 @@ func (t *Trip) learn(a *guide.Answer) {
 	if len(a.Audience) > 0 {
 		t.audience = append(t.audience[:0], a.Audience...)
 	}
+	t.modem.pace.district = cmp.Or(a.District, t.modem.pace.district)
 	const several = 2
 	t.overdue = math.Inf(1)
 	if len(a.Likely) > several {

@@ -15,7 +15,7 @@ func (u *unsourced) bars(b *block, rung, at int) bool {
 // stepBelow takes a get that was refused as not held. If it was a relay, the next rung down takes its place, at the same bid.
 // It does so only without a guide, since an access point may also doubt the origin for a moment.
 func (r *radio) stepBelow(g get) {
-	if !r.unguided || g.way != relay || g.Rung == r.Ladder.Lowest() {
+	if !r.unguided || g.way != relay || g.Rung >= r.Ladder.Lowest() {
 		return
 	}
 	if r.unsourced[g.Rung] == nil {

@@ -24,18 +24,19 @@ type shared struct {
 }
 
 // NewView starts playing at the given chunk. The ladder has one or more tracks with the same chunk
-// times, largest first, and at most MaxRungs.
+// times, largest first, and at most MaxRungs. The last may be a last resort.
 func NewView(cfg Config, trip *Trip, now float64, tracks []*chunk.Track, first int32) *View {
 	if cfg.Policy == nil {
 		cfg.Policy = market{}
 	}
-	track, ladder := tracks[0], newLadder(tracks, cfg.NoPicture)
+	track := tracks[0]
+	rungs, ladder := newLadder(tracks)
 	v := new(View)
 	v.Situation = Situation{
-		Config: cfg, Trip: trip, Ladder: ladder, playing: NoRung,
+		Config: cfg, Trip: trip, Ladder: ladder, rungs: rungs, playing: NoRung,
 		Clock:   Clock{First: first, Next: first, track: track, epoch: now + cfg.Startup - track.Start(first)},
-		Stock:   newStock(ladder, cfg.Room),
-		Outlook: newOutlook(cfg.Seed, tracks),
+		Stock:   newStock(rungs, cfg.Room),
+		Outlook: newOutlook(cfg.Seed, tracks[:len(ladder)]),
 		Awaited: chunk.NewSet(track.Count),
 	}
 	v.plan = Plan{Rungs: make([]uint8, track.Count)}
@@ -132,7 +133,7 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 	case outcome == Corrupt:
 		s.setPiece(g.Part, 0)
 		v.desk.cancel(func(other get) bool { return other.Part == g.Part })
-	case Extends(s.piece(g.Part), g.from, bytes) && g.from+bytes < v.Ladder.bytes(g.Part):
+	case Extends(s.piece(g.Part), g.from, bytes) && g.from+bytes < v.rungs.bytes(g.Part):
 		s.setPiece(g.Part, g.from+bytes)
 	}
 }

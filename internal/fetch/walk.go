@@ -16,6 +16,8 @@ type Stop struct {
 	Stay, UsualStay float64
 	// First is the first chunk that it can bring in time.
 	First int32
+	// Dark says that it has no power.
+	Dark bool
 }
 
 // Routes gives the number of known or guessed ways ahead.
@@ -45,7 +47,8 @@ func (o *Outlook) Walk(now float64, s *Situation, route int, visit func(Stop)) (
 		if h.load.State() == flow.Unreported {
 			o.load = s.Site.Load
 		}
-		if h.load.State() != flow.Dark {
+		stop.Dark = h.load.State() == flow.Dark
+		if !stop.Dark {
 			stop.Stay = max(stay+delay-s.Join, 0)
 			o.meet(r, n+1, stop.First, o.load.RadioTaken[flow.Level(usualTakeBid)] < easyTaken)
 		}

@@ -125,7 +125,7 @@ func CityTrack(city *scenario.City, title int32) chunk.Track { return *CityLadde
 func CityLadder(city *scenario.City, title int32) (ladder []*chunk.Track) {
 	for rung := range city.Rungs() {
 		id := chunk.TrackID(int(title)*city.Rungs() + rung + 1)
-		ladder = append(ladder, &chunk.Track{ID: id, Count: city.Titles[title].Chunks, Bytes: city.RungBytes(rung), Seconds: city.ChunkS})
+		ladder = append(ladder, &chunk.Track{ID: id, Count: city.Titles[title].Chunks, Bytes: city.RungBytes(rung), Seconds: city.ChunkS, LastResort: city.IsLastResort(rung)})
 	}
 	return ladder
 }

@@ -84,34 +84,60 @@ func (in *Input) Ranked() (ranked []*Track) {
 	return ranked
 }
 
-// split deals each title's plays out to the rungs of its ladder.
+// A byte of a last resort is worth resortWorth of one of the smallest rung, since cellular and backhauls carry it for most.
+// More takes room from full copies, and spares a jam nothing. journal/last-resort.md has the trials.
+const resortWorth = 0.25
+
+// split deals each title's plays out to the rungs of its ladder. Last resorts go in the lanes of the catalogue's smallest
+// rung, which lie where jams are. They change nothing for the other tracks.
 func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
-	if !in.wellMeasured() {
-		l.leastCrowd = unmeasuredCrowd
+	var smallest uint8
+	for i := range in.Tracks {
+		if t := &in.Tracks[i]; t.Full != 0 && !t.LastResort {
+			smallest = max(smallest, rungOf(t, &full[slots[t.Full]]))
+		}
 	}
-	mean := l.meanUses(in)
-	popular, need := l.plays, needs(l.plays)
+	popular, mean := l.plays, uses{1}
+	if smallest > 0 {
+		if !in.wellMeasured() {
+			l.leastCrowd = unmeasuredCrowd
+		}
+		mean = l.meanUses(in)
+		need := needs(popular)
+		for _, t := range in.Tracks {
+			l.needs = append(l.needs, need[slots[cmp.Or(t.Full, t.ID)]])
+		}
+	}
 	l.plays = make([]float64, len(in.Tracks))
 	steps := make([]int, len(full))
-	for i, t := range in.Tracks {
+	for i := range in.Tracks {
+		t := &in.Tracks[i]
 		slot := slots[cmp.Or(t.Full, t.ID)]
-		l.needs = append(l.needs, need[slot])
 		if in.RungUse != nil {
 			l.plays[i] = popular[slot] * in.RungUse[min(steps[slot], len(in.RungUse)-1)]
 			steps[slot]++
 			continue
 		}
-		var rung uint8
-		if t.Full != 0 {
-			halvings := math.Round(math.Log2(float64(full[slot].Bytes) / float64(max(t.Bytes, 1))))
-			rung = uint8(min(max(halvings, 1), placement.Rungs-1))
-		}
 		// A copy is worth the backhaul that it saves, which halves with each rung.
-		l.plays[i] = popular[slot] * mean[rung] / math.Exp2(float64(rung))
-		if !in.SharedLanes {
+		rung := rungOf(t, &full[slot])
+		saves := math.Exp2(-float64(rung))
+		if t.LastResort && t.Full != 0 {
+			rung, saves = smallest, resortWorth*float64(t.Bytes)/float64(max(full[slot].Bytes, 1))
+		}
+		l.plays[i] = popular[slot] * mean[rung] * saves
+		if !in.SharedLanes && smallest > 0 {
 			l.rungs[i], l.mean = rung, mean
 		}
 	}
+}
+
+// rungOf gives the rung that a track is nearest to in size.
+func rungOf(t, full *Track) uint8 {
+	if t.Full == 0 {
+		return 0
+	}
+	halvings := math.Round(math.Log2(float64(full.Bytes) / float64(max(t.Bytes, 1))))
+	return uint8(min(max(halvings, 1), placement.Rungs-1))
 }
 
 func (in *Input) wellMeasured() bool {

@@ -29,6 +29,8 @@ func (a *allowance) count(now float64, spent int64) {
 
 func (v *vehicle) followRation(k *worker, now float64) {
 	if v.trip.AsksRation(now) {
-		v.trip.SetRation(k.allowance.Halvings, draw.Seed(1).For("luck").Item(int(v.index)).Share())
+		v.trip.SetRation(k.allowance.Halvings, v.luck())
 	}
 }
+
+func (v *vehicle) luck() float64 { return draw.Seed(1).For("luck").Item(int(v.index)).Share() }

@@ -17,6 +17,10 @@ func (v *vehicle) startCellular(k *worker, now float64, g fetch.Get) {
 		size: float64(v.ladder[g.Rung].Size(index) - g.Request.From), ready: now + k.city.CellularRTTMs/1000,
 	}
 	v.setCellularRate(k, now)
+	if k.shared.origin.factor > 0 {
+		k.used.rates.Add(g.News)
+		v.trip.SetPace(now, k.shared.pacer.Horizon(g.News.Group), v.luck())
+	}
 }
 
 // cellularAround gives the district and the signal of the last access point entered, or else of the

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"velmora.example/roadside.git/internal/model/pacing"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -39,12 +40,13 @@ func (u *flowUse) take(from *flowUse) {
 type linkUse struct {
 	origin    flowUse
 	districts []flowUse
+	rates     pacing.Rates
 	// guides counts questions, not bytes.
 	guides flowUse
 }
 
 func newLinkUse(city *scenario.City) linkUse {
-	return linkUse{districts: make([]flowUse, len(city.Districts))}
+	return linkUse{districts: make([]flowUse, len(city.Districts)), rates: pacing.Rates{}}
 }
 
 // sharedLinks are the links that many stations use at once: the origin's, and each district's cellular.
@@ -54,6 +56,8 @@ type sharedLinks struct {
 	// majority is set while most of the origin's nodes have power.
 	majority  bool
 	districts []throttle
+	// pacer is the origin's.
+	pacer pacing.Pacer
 	// guides keeps the origin's answers to guideRate a second.
 	guides throttle
 }
@@ -82,10 +86,13 @@ func (s *sharedLinks) reshare(w *world) {
 	}
 	s.majority = up > 0.5
 	var origin, guides flowUse
+	rates := pacing.Rates{}
 	for _, k := range w.workers {
 		origin.take(&k.used.origin)
 		guides.take(&k.used.guides)
+		rates.Take(k.used.rates)
 	}
+	s.pacer.Settle(seconds, rates)
 	s.guides.update(guideRate*up*seconds, guides)
 	s.origin.update(payload(w.city.OriginMbps)*up*seconds, origin)
 	for d := range s.districts {

@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/pacing"
 )
 
 // Chunk fetches a whole chunk, and checks it.
@@ -21,23 +22,29 @@ func (c *Client) Chunk(ctx context.Context, want title.Chunk) ([]byte, error) {
 // OpenChunk streams a chunk from the given offset to its end. The reader gives exactly that many
 // bytes or an error, and the caller must check the hash of the whole.
 func (c *Client) OpenChunk(ctx context.Context, want title.Chunk, offset int64, grounds Grounds) (io.ReadCloser, error) {
+	body, _, err := c.OpenPaced(ctx, want, offset, grounds, pacing.News{})
+	return body, err
+}
+
+// OpenPaced is OpenChunk for a tablet on cellular, which tells its news and is given a horizon.
+func (c *Client) OpenPaced(ctx context.Context, want title.Chunk, offset int64, grounds Grounds, news pacing.News) (body io.ReadCloser, horizon float64, err error) {
 	request := grounds.Request(PathChunks + want.Hash.String())
+	writeNews(request.Header, news)
 	var wantRange string
 	if offset > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 		wantRange = fmt.Sprintf("bytes %d-%d/%d", offset, want.Size-1, want.Size)
 	}
-	var body io.ReadCloser
-	err := c.each(ctx, request, func(resp *http.Response) error {
+	err = c.each(ctx, request, func(resp *http.Response) error {
 		if got := resp.Header.Get("Content-Range"); got != wantRange || resp.ContentLength != int64(want.Size)-offset {
 			resp.Body.Close()
 			return fmt.Errorf("asked for chunk %s from byte %d of %d, and got %d bytes with the range %q",
 				want.Hash, offset, want.Size, resp.ContentLength, got)
 		}
-		body = resp.Body
+		body, horizon = resp.Body, readHorizon(resp.Header)
 		return nil
 	})
-	return body, err
+	return body, horizon, err
 }
 
 // ParameterOutline in the query for a manifest lets the origin answer with its title.Outline.

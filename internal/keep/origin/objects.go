@@ -31,6 +31,7 @@ type objectServer struct {
 	listMaker   *listMaker
 	manifests   *manifestReader
 	syncer      *mirrorSync
+	pacer       *cellularPacer
 	openChunk   func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error)
 	refuseProbe func(r *http.Request) error
 }
@@ -39,6 +40,7 @@ func (s *objectServer) serveChunk(w http.ResponseWriter, r *http.Request) error 
 	if err := s.refuseProbe(r); err != nil {
 		return err
 	}
+	s.pacer.answer(w, r)
 	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 		err := s.access.checkChunk(r, hash)
 		if err != nil {

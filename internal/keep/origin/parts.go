@@ -131,7 +131,7 @@ func (s *service) newRouter(n *Node) *router {
 	objects := &objectServer{
 		catalogue: c, gates: &n.gates, guard: &n.guard, hooks: hooks, titles: n.titles,
 		access: access, blobStore: s.blobStore, commands: s.commands, listMaker: lists, manifests: s.manifests, syncer: s.syncer,
-		openChunk: n.chunks.openChunk, refuseProbe: n.bucket.refuseProbe,
+		openChunk: n.chunks.openChunk, refuseProbe: n.bucket.refuseProbe, pacer: newCellularPacer(),
 	}
 	return &router{
 		blobs: n.blobs, catalogue: c, config: config, gates: &n.gates, guard: &n.guard, metrics: n.metrics, mux: s.mux, titles: n.titles,

@@ -1,6 +1,10 @@
 package flow
 
-import "math"
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+)
 
 // Prices are where each level of bids begins. A price of 1 is one chunk's whole picture for the bytes of one
 // chunk of its title's largest rendition. A ladder of halves steps down at 2/3, 4/3 and 8/3.
@@ -128,9 +132,19 @@ func (e Entry) Load() Load {
 // one knows nothing, and any bytes are safe to read as one.
 type Bulletin []byte
 
-// RowBytes is what a bulletin has for each access point: its Entry, and then its StockDepth, which no tablet needs.
-// Origin nodes of other releases read these too, so an Entry that grows must take that byte in.
-const RowBytes = entryBytes + 1
+// RowBytes is what a bulletin has for each access point: its Entry, and then its StockDepth and District.
+// Origin nodes of other releases read these too, so an Entry that grows must take those bytes in.
+const RowBytes = districtAt + 2
+
+const districtAt = entryBytes + 1
+
+// A District is a tag for the sites that share one cellular capacity, or 0 if that is not known.
+type District uint16
+
+// DistrictNamed gives a district's tag. Two of a large city's may have the same.
+func DistrictNamed(name string) District {
+	return District(1 + crc32.ChecksumIEEE([]byte(name))%math.MaxUint16)
+}
 
 // NewBulletin returns a bulletin with nothing reported.
 func NewBulletin(aps int) Bulletin { return make(Bulletin, aps*RowBytes) }
@@ -152,6 +166,20 @@ func (b Bulletin) Set(ap int32, l Load) {
 	e := NewEntry(l)
 	copy(b[int(ap)*RowBytes:], e[:])
 	b[int(ap)*RowBytes+entryBytes] = packRate(l.StockDepth)
+}
+
+// SetDistrict records an access point's district.
+func (b Bulletin) SetDistrict(ap int32, d District) {
+	binary.BigEndian.PutUint16(b.row(ap)[districtAt:], uint16(d))
+}
+
+// District gives an access point's.
+func (b Bulletin) District(ap int32) District {
+	row := b.row(ap)
+	if row == nil {
+		return 0
+	}
+	return District(binary.BigEndian.Uint16(row[districtAt:]))
 }
 
 // SetDark records that an access point does not answer.

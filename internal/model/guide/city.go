@@ -42,6 +42,7 @@ func (c *City) Answer(ask *Ask, into *Answer) {
 		LastHop:  c.Flow.Pass(ask.Before, ask.From, ask.AP).Hop,
 		Stay:     c.Flow.Pass(ask.From, ask.AP, next).Stay,
 		UsualHop: c.Flow.Pass(flow.None, flow.None, flow.None).Hop,
+		District: c.Bulletin.District(ask.AP),
 		Likely:   likely,
 		Ways:     slices.Grow(into.Ways[:0], ways)[:ways],
 		Proofs:   into.Proofs[:0],

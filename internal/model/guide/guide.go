@@ -133,6 +133,8 @@ type Answer struct {
 	Density []uint8
 	// Audience says how long this city's passengers watch. It comes with Density.
 	Audience flow.Audience `cbor:",omitempty"`
+	// District is that of the access point in range. Earlier releases name none.
+	District flow.District `cbor:",omitempty"`
 	// Proofs are for the nearest access points ahead that may have missed the news of this placement.
 	Proofs []Proof `cbor:",omitempty"`
 }

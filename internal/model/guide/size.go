@@ -8,7 +8,7 @@ import (
 
 // The sizes of the parts in CBOR, for a city of thousands of access points.
 const (
-	askFixedBytes, answerFixedBytes = 80, 100
+	askFixedBytes, answerFixedBytes = 80, 112
 	apBytes, hopBytes, wordBytes    = 3, 14, 9
 	entryBytes                      = len(flow.Entry{}) + 1
 	digestBytes                     = len(placement.Digest{}) + 2

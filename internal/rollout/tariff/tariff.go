@@ -56,7 +56,7 @@ func New(budget float64) *Tariff {
 	return &Tariff{budget: budget, at: math.NaN(), price: guess, usual: guess, districts: map[string]*district{}}
 }
 
-// Announce takes in the sites' loads, and writes them into a bulletin with their prices.
+// Announce takes in the sites' loads, and writes them into a bulletin with their districts and prices.
 func (t *Tariff) Announce(now float64, sites []Site, into flow.Bulletin) {
 	seconds := 0.0
 	if now > t.at {
@@ -78,6 +78,7 @@ func (t *Tariff) Announce(now float64, sites []Site, into flow.Bulletin) {
 		site.Load.CellularPrice = float32(t.price)
 		site.Load.Surcharge = float32(t.districts[site.District].surcharge)
 		into.Set(site.AP, site.Load)
+		into.SetDistrict(site.AP, flow.DistrictNamed(site.District))
 	}
 }
 
