@@ -16,7 +16,7 @@ type cellularPacer struct {
 	pacer   pacing.Pacer
 	told    pacing.Rates
 	settled time.Time
-	// heard are the tablets whose rate has been taken since round began. Each has one say in a round.
+	// heard are the connections whose rate has been taken since round began. Each has one say in a round. Tablets may share a name.
 	heard map[string]bool
 	round time.Time
 }
@@ -35,10 +35,10 @@ func (c *cellularPacer) answer(w http.ResponseWriter, r *http.Request) {
 	if caller.Role != trust.RoleTablet {
 		news.Rate = 0
 	}
-	originapi.WriteHorizon(w, c.hear(time.Now(), caller.Name, news))
+	originapi.WriteHorizon(w, c.hear(time.Now(), r.RemoteAddr, news))
 }
 
-func (c *cellularPacer) hear(now time.Time, tablet string, news pacing.News) (horizon float64) {
+func (c *cellularPacer) hear(now time.Time, connection string, news pacing.News) (horizon float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if since := now.Sub(c.settled); since >= time.Second {
@@ -50,8 +50,8 @@ func (c *cellularPacer) hear(now time.Time, tablet string, news pacing.News) (ho
 		c.round = now
 		clear(c.heard)
 	}
-	if news.Rate > 0 && !c.heard[tablet] {
-		c.heard[tablet] = true
+	if news.Rate > 0 && !c.heard[connection] {
+		c.heard[connection] = true
 		c.told.Add(news)
 	}
 	return c.pacer.Horizon(news.Group)

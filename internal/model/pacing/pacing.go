@@ -23,7 +23,7 @@ const (
 	// bestSeconds is how long that is remembered, to within a factor of e: some days.
 	bestSeconds = 3 * 86400
 	// A rate counts as if it lay within these, in bytes a second, which bounds what one tablet's word can do.
-	leastRate, mostRate = 1, 1e8
+	leastRate, mostRate = 1, 12.5e6
 	// The horizon narrows by the power slope of a district's slowdown, beyond the factor e to the power pacedFrom.
 	// Pacing sooner or more steeply leaves the link idle at times.
 	pacedFrom, slope = 0.45, 2.2
