@@ -99,7 +99,7 @@ func (f *forecast) addSupply(now float64, s *Situation) {
 	f.horizon = 0
 	hops, cellular := 0, 0.0
 	for route := range s.Outlook.Routes() {
-		s.jam.crawled, s.jam.exposed = 0, 0
+		s.jam.begin(now, s)
 		end := s.Outlook.Walk(now, s, route, func(st Stop) {
 			s.jam.pass(now, s, st)
 			one := s.supplyAt(st.Load)

@@ -24,7 +24,7 @@ const (
 
 const (
 	// A view is exposed in a crowd of exposedCrowd, which a usual evening hardly has, or of uneasyCrowd if there is a sign
-	// of trouble too. So is one whose route has exposedSeconds of such sites, or of dark ones if it would be stranded there.
+	// of trouble too. So is one whose route has exposedSeconds of such sites, or of dark ones where cellular is failing.
 	// journal/insurance.md has the trials.
 	exposedCrowd, uneasyCrowd, exposedSeconds = 70, 40, 60.0
 	// It then bids insuredBid, which is above a better rung's, for the lowest rung of what it lacks of the next insuredSeconds.
@@ -36,6 +36,9 @@ type jam struct {
 	warnedUntil, exposedUntil float64
 	// crawled sums the seconds beyond jamCrawl on the route that is being walked, and exposed those at sites that expose a view.
 	crawled, exposed float64
+	// dark sums those at dark sites, and failing says that cellular is failing here or somewhere on the way.
+	dark    float64
+	failing bool
 	// triage is set at a site where only the lowest rung is relayed, and strict where no better one is taken either.
 	triage, strict bool
 }
@@ -52,14 +55,22 @@ func (j *jam) exposes(now float64, s *Situation, load *flow.Load) bool {
 	return load.Crowd >= exposedCrowd || load.Crowd >= uneasyCrowd && (now < j.warnedUntil || s.Trip.modem.pace.isFull(now))
 }
 
+// begin starts on a route.
+func (j *jam) begin(now float64, s *Situation) {
+	m := &s.Trip.modem
+	j.crawled, j.exposed, j.dark = 0, 0, 0
+	j.failing = m.district > failingSurcharge || m.pace.isFull(now)
+}
+
 // pass takes in the next stop of a route.
 func (j *jam) pass(now float64, s *Situation, stop Stop) {
-	if stop.Dark && s.Trip.modem.crowd >= strandedCrowd {
-		j.exposed += stop.UsualStay
+	if stop.Dark {
+		j.dark += stop.UsualStay
 	} else if j.exposes(now, s, stop.Load) {
 		j.exposed += stop.Stay
 	}
-	if j.exposed > exposedSeconds {
+	j.failing = j.failing || stop.Load.Surcharge > failingSurcharge
+	if j.exposed > exposedSeconds || j.failing && j.dark > exposedSeconds {
 		j.exposedUntil = now + warnedSeconds
 	}
 	if s.swamping(stop.Load) < swampedRadio {

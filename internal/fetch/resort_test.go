@@ -116,16 +116,18 @@ func TestInAJamAViewKeepsAShortCushionOfTheLastResort(t *testing.T) {
 	}
 }
 
-func TestAViewThatHeadsForADarkCrowdInsuresItself(t *testing.T) {
-	insures := func(tracks []*chunk.Track, dark int32) bool {
-		s := newScene(tracks, idle, 30)
-		s.here.Crowd = 20
+func TestAViewThatHeadsForAPowerCutInsuresItselfIfCellularIsFailing(t *testing.T) {
+	insures := func(tracks []*chunk.Track, dark int32, surcharge float32) bool {
+		load := idle
+		load.CellularPrice, load.Surcharge = 1, surcharge
+		s := newScene(tracks, load, 30)
 		for ap := range dark {
 			s.city.Bulletin.SetDark(2 + ap)
 		}
 		return s.first().Rung >= lowest
 	}
-	require.True(t, insures(ladder(), 6))
-	require.False(t, insures(ladder(), 1))
-	require.False(t, insures(withResort(), 6), "cellular will carry its last resort")
+	require.True(t, insures(ladder(), 6, 3))
+	require.False(t, insures(ladder(), 6, 0))
+	require.False(t, insures(ladder(), 1, 3))
+	require.False(t, insures(withResort(), 6, 3), "cellular will carry its last resort")
 }
