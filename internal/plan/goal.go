@@ -64,7 +64,7 @@ func (s *start) goal(now option, change Change) (option, error) {
 		return now, err
 	}
 	outdated := change.Resized || s.outdated(quick.Placement)
-	owed := outdated || change.Announced
+	owed := outdated || change.Announced || s.frees(quick.Placement)
 	best := now
 	if owed || quick.beats(now) {
 		best = quick

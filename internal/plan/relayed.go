@@ -6,6 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/base/draw"
 	"velmora.example/roadside.git/internal/model/neighbour"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // A chunk that few vehicles would pass is worth no copy by the road, or only a few at the busiest sites. But
@@ -30,6 +31,8 @@ const (
 	crowdShare = 0.01
 	// Their hosts must have leastHosts of all disks, or they would have room for little else.
 	leastHosts = 1.0 / 6
+	// A plan goes out for their sake alone if it brings worthFreeing of the catalogue within the reach of all neighbours.
+	worthFreeing = 0.05
 	// quietPart of the hosts are quiet. A relay copy that is in place stays on the quietest stayPart.
 	quietPart, stayPart = 0.75, 0.95
 )
@@ -70,6 +73,34 @@ func relayHosts(aps []AP) []bool {
 		}
 	}
 	return slices.Repeat([]bool{true}, len(aps))
+}
+
+// frees reports whether a plan gives hosts much that only other sites hold now. The miss share doesn't show that.
+func (s *start) frees(next *placement.Placement) bool {
+	hosts := relayHosts(s.in.APs)
+	if !slices.Contains(hosts, false) {
+		return false
+	}
+	return stranded(s.lanes, s.now.Planned, hosts)-stranded(s.model.lanes(next.Table), next.Planned, hosts) >= worthFreeing
+}
+
+// stranded gives the part of the catalogue that has copies, but none on a host.
+func stranded(lanes []lane, shares []*placement.Share, hosts []bool) float64 {
+	anywhere, hosted := make([]int64, len(lanes)), make([]int64, len(lanes))
+	for ap, share := range shares {
+		for _, c := range share.Cuts() {
+			bytes := lanes[c.Lane()].bytes[c.Level()]
+			anywhere[c.Lane()] = max(anywhere[c.Lane()], bytes)
+			if hosts[ap] {
+				hosted[c.Lane()] = max(hosted[c.Lane()], bytes)
+			}
+		}
+	}
+	var catalogue int64
+	for l := range lanes {
+		catalogue += lanes[l].bytes[1]
+	}
+	return float64(sum(anywhere)-sum(hosted)) / float64(max(catalogue, 1))
 }
 
 func newRelayPlan(lanes []lane, contacts []float64, capacity []int64, hosts []bool) *relayPlan {

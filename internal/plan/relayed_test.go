@@ -14,11 +14,15 @@ import (
 	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
-// requireQuietCopies places a title that is worth no copy by the road, and checks that each chunk is on quiet disks that count.
-func requireQuietCopies(t *testing.T, linkOf func(ap int32) neighbour.Link, counts func(ap int32) bool) {
-	const aps, busy, chunks = 800, 200, 100
+const busySites = 200
+
+// withRareTitles gives a city whose first titles are worth no copy by the road.
+func withRareTitles(rare int, linkOf func(ap int32) neighbour.Link) *plan.Input {
+	const aps, busy, chunks = 800, busySites, 100
 	city := &scenario.City{Physics: scenario.Reference(), Titles: slices.Repeat([]scenario.Title{{Chunks: chunks, Forecast: 1000}}, 20)}
-	city.Titles[0].Forecast = 0.01
+	for i := range rare {
+		city.Titles[i].Forecast = 0.01
+	}
 	in := plan.FromCity(city, false)
 	for ap := range int32(aps) {
 		in.APs = append(in.APs, plan.AP{Disk: 300 * city.ChunkBytes, Backhaul: 2.5e6, Link: linkOf(ap)})
@@ -29,12 +33,18 @@ func requireQuietCopies(t *testing.T, linkOf func(ap int32) neighbour.Link, coun
 		trip := scenario.Vehicle{Contacts: []scenario.Contact{{AP: ap, Leave: 1000}}}
 		in.Vehicles = append(in.Vehicles, slices.Repeat([]scenario.Vehicle{trip}, passes)...)
 	}
+	return in
+}
+
+// requireQuietCopies checks that each chunk of a rare title is placed on quiet disks that count.
+func requireQuietCopies(t *testing.T, linkOf func(ap int32) neighbour.Link, counts func(ap int32) bool) {
+	in := withRareTitles(1, linkOf)
 	p, err := plan.First(in)
 	require.NoError(t, err)
 	index := p.Index()
-	for i := range int32(chunks) {
+	for i := range in.Tracks[0].Count {
 		holders := index.Holders(chunk.ID{Track: in.Tracks[0].ID, Index: i}, nil)
-		quiet := slices.DeleteFunc(holders, func(ap int32) bool { return ap < busy || !counts(ap) })
+		quiet := slices.DeleteFunc(holders, func(ap int32) bool { return ap < busySites || !counts(ap) })
 		require.GreaterOrEqual(t, len(quiet), 3, "chunk %d", i)
 	}
 }
@@ -50,6 +60,40 @@ func TestRelayCopiesGoWhereAllCanHaveThem(t *testing.T) {
 	requireQuietCopies(t, func(ap int32) neighbour.Link { return links[ap%3] }, func(ap int32) bool { return ap%3 == 0 })
 	requireQuietCopies(t, func(ap int32) neighbour.Link { return links[1+ap%2] }, func(ap int32) bool { return ap%2 == 0 })
 	requireQuietCopies(t, func(int32) neighbour.Link { return links[2] }, anySite)
+}
+
+func TestAPlanGoesOutForStrandedRelayCopiesButNotForOneLink(t *testing.T) {
+	const rare = 16
+	thinIf := func(isThin func(ap int32) bool) *plan.Input {
+		return withRareTitles(rare, func(ap int32) (link neighbour.Link) {
+			if isThin(ap) {
+				link.Uplink = 2e5
+			}
+			return link
+		})
+	}
+	p, err := plan.First(thinIf(func(int32) bool { return false }))
+	require.NoError(t, err)
+	result, err := plan.Replan(thinIf(func(ap int32) bool { return ap == 500 }), plan.Fleet{Active: p}, plan.Change{})
+	require.NoError(t, err)
+	require.Nil(t, result.Placement)
+
+	in := thinIf(func(ap int32) bool { return ap < 600 })
+	for links := 0; ; links++ {
+		result, err = plan.Replan(in, plan.Fleet{Active: p}, plan.Change{})
+		require.NoError(t, err)
+		require.Less(t, links, 100)
+		if result.Placement == nil {
+			break
+		}
+		p = result.Placement
+	}
+	index := p.Index()
+	for _, track := range in.Tracks[:rare] {
+		for i := range track.Count {
+			require.GreaterOrEqual(t, slices.Max(append(index.Holders(chunk.ID{Track: track.ID, Index: i}, nil), 0)), int32(600))
+		}
+	}
 }
 
 // crampedLadders gives a fleet that has no room for relay copies, and a check that a placement has all of the smallest rung.
