@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -38,8 +39,20 @@ func (p Peers) Free(ctx context.Context, address string, id chunk.ID, least floa
 		return err
 	}
 	defer resp.Body.Close()
-	return cmp.Or(refusalIn(resp.Header), wire.Check(resp))
+	err = cmp.Or(refusalIn(resp.Header), wire.Check(resp))
+	if err != nil && resp.Header.Get(headerSwamped) != "" {
+		return errors.Join(err, ErrSwamped)
+	}
+	return err
 }
+
+// ErrSwamped comes with the Refusal of a neighbour that too many are asking.
+var ErrSwamped = errors.New("the neighbour asks to be spared")
+
+const headerSwamped = "Roadside-Swamped"
+
+// TellSwamped puts that in an answer.
+func TellSwamped(w http.ResponseWriter) { w.Header().Set(headerSwamped, "1") }
 
 // headerRate has the bytes a second at which a neighbour sends a relay.
 const headerRate = "Roadside-Rate"

@@ -178,20 +178,14 @@ func (cs *contacts) airlink(r *http.Request) *airlink {
 	return c.link
 }
 
-// fromNeighbour keeps only mostKept neighbours' connections beyond their requests. Those of a whole city would crowd the
-// tablets out of a holder of popular chunks.
-func (cs *contacts) fromNeighbour(next http.Handler) http.Handler {
-	const mostKept = 48
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c, open := cs.of(r); open && c.counted.CompareAndSwap(&cs.count, &cs.neighbours) {
-			cs.count.Add(-1)
-			cs.neighbours.Add(1)
-		}
-		if cs.neighbours.Load() > mostKept {
-			w.Header().Set("Connection", "close")
-		}
-		next.ServeHTTP(w, r)
-	})
+// countAsNeighbour reports whether a request's connection was not yet counted so, and gives how many are.
+func (cs *contacts) countAsNeighbour(r *http.Request) (isNew bool, neighbours int64) {
+	c, open := cs.of(r)
+	if !open || !c.counted.CompareAndSwap(&cs.count, &cs.neighbours) {
+		return false, cs.neighbours.Load()
+	}
+	cs.count.Add(-1)
+	return true, cs.neighbours.Add(1)
 }
 
 // limit answers 429 to a connection that asks too often.

@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -72,6 +73,9 @@ func (n *neighbours) firstFree(ctx context.Context, id chunk.ID, try relay.Try) 
 			if err == nil || refused(err) { // Silence may be our own overload, which asking more would feed.
 				n.mu.Lock()
 				n.sources.Answered(err == nil, time.Since(asked).Seconds())
+				if errors.Is(err, apapi.ErrSwamped) {
+					n.sources.Spare(n.now(), ap)
+				}
 				n.mu.Unlock()
 			}
 			answers <- answer{ap, err == nil}

@@ -173,7 +173,7 @@ func (p *pull) beginLeg() error {
 	search := relay.Search{Chunk: p.chunk.ID, Began: ps.now(), Bytes: float64(int64(p.chunk.Size) - p.offset)}
 	for p.ctx.Err() == nil {
 		ps.mu.Lock()
-		search.HoldsUp = ps.scheduler.HeldUp()
+		search.HoldsUp = ps.scheduler.HoldsUp(p.chunk.ID)
 		try := ps.sources.Next(ps.now(), &search, p.latest-ps.now(), ps.outlook.Rate, ps.roundTrip())
 		ps.mu.Unlock()
 		from, found := duty.Origin, try.Origin

@@ -13,7 +13,7 @@ import (
 
 func (d *Daemon) handler() http.Handler {
 	mux, guard := http.NewServeMux(), &d.guard
-	shares := newFairShares()
+	shares, door := newFairShares(), &door{contacts: d.contacts, now: d.now}
 	drm := licences{d.cfg.LicenceServer, d.contacts, d.gate("licence", mostErrands)}
 	// A hello is answered at once, and without it a tablet behind a busy gateway could not join.
 	mux.Handle("POST "+apapi.PathHello, guard.Viewers(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.greeter.hello))))
@@ -33,7 +33,7 @@ func (d *Daemon) handler() http.Handler {
 		mux.Handle(route, guard.Viewers(d.contacts.limit(shares.limit(handler))))
 	}
 	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.greeter.alive))
-	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(d.contacts.fromNeighbour(d.embargo.ifCleared(d.uploader.upload)), trust.RoleAP, trust.RoleOrigin))
+	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(door.admit(d.embargo.ifCleared(d.uploader.upload)), trust.RoleAP, trust.RoleOrigin))
 	for route, handler := range map[string]http.Handler{
 		"GET " + apapi.PathPeerRelay + apapi.ChunkPattern:    d.embargo.ifCleared(d.uploader.uploadRelay),
 		"GET " + apapi.PathPeerManifest + apapi.ChunkPattern: d.contacts.limit(d.embargo.ifCleared(d.manifests.lendManifest)),
@@ -43,7 +43,7 @@ func (d *Daemon) handler() http.Handler {
 		"GET " + apapi.PathPeerCalls:                         d.contacts.limit(d.neighbours.switchboard.Attend),
 		"POST " + apapi.PathPeerCalls:                        d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.neighbours.switchboard.Ring)),
 	} {
-		mux.Handle(route, guard.Require(d.contacts.fromNeighbour(handler), trust.RoleAP))
+		mux.Handle(route, guard.Require(door.admit(handler), trust.RoleAP))
 	}
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
 	d.errands.routeKeys(mux)

@@ -60,3 +60,24 @@ func TestTheOriginStandsInForAThinUplinkAtOnce(t *testing.T) {
 		require.Less(t, time.Since(began), 2*time.Second)
 	})
 }
+
+func TestAHolderThatTooManyDialAsksToBeSpared(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s := newStreet(o, 1, 1000, 1)
+		held, credential := s.open(1), s.issue(trust.RoleAP, "2")
+		ask := func() error {
+			transport := wire.NewTransport(credential.APTLS(""), o.network.dial)
+			t.Cleanup(transport.CloseIdleConnections)
+			return apapi.Peers{Transport: transport}.Free(t.Context(), held.config.Address, s.film.chunk(1), 0)
+		}
+		require.NotErrorIs(t, ask(), apapi.ErrSwamped)
+		for range 2 * mostKept {
+			requireRefusal(t, bidding.NotHeld, ask())
+		}
+		require.ErrorIs(t, ask(), apapi.ErrSwamped)
+		time.Sleep(5 * time.Second)
+		require.LessOrEqual(t, held.contacts.neighbours.Load(), int64(mostKept))
+		require.Zero(t, held.contacts.count.Load(), "they don't pass for tablets")
+		require.NotErrorIs(t, ask(), apapi.ErrSwamped)
+	})
+}

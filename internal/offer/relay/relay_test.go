@@ -219,3 +219,25 @@ func TestOneLowBurstDoesNotMakeAnUplinkThin(t *testing.T) {
 	require.False(t, u.Measured(math.Inf(1)))
 	require.Equal(t, 2.5e6, u.Rate())
 }
+
+func TestAHolderThatAWholeCityWantsGetsFewerCallsThanItsFirewallPasses(t *testing.T) {
+	const sites, wantedPerSecond, seconds = 12_000, 45, 3600
+	askers, dice := make([]relay.Sources, sites), rand.New(rand.NewPCG(3, 0))
+	var door relay.Door
+	knocks := 0
+	for i := range wantedPerSecond * seconds {
+		s, now := &askers[dice.IntN(sites)], float64(i)/wantedPerSecond
+		s.Finder = fixed{1}
+		if next(s, now, &relay.Search{Chunk: held, Began: now}).Origin {
+			continue
+		}
+		knocks++
+		if door.Knock(now, 1); door.Swamped(now) {
+			s.Spare(now, 1)
+		}
+	}
+	require.InDelta(t, 15, knocks/seconds, 3)
+	askers[0].Spare(0, 1)
+	askers[0].Origin = relay.Down
+	require.NotEmpty(t, next(&askers[0], 1, &relay.Search{Chunk: held}).Ask, "without the origin")
+}

@@ -82,8 +82,8 @@ type Sources struct {
 	Links func(ap int32) neighbour.Link
 	Own   neighbour.Link
 
-	// rests has the time until which each source is left alone.
-	rests map[int32]float64
+	// rests has the time until which each source is left alone, and spared the same for those that are swamped.
+	rests, spared map[int32]float64
 	// free is the share of holders that have lately said yes, and took the seconds in which they have answered, or 0.
 	free, took float64
 	// rate is the backhaul's, as the last search had it.
@@ -101,6 +101,15 @@ func (s *Sources) Failed(now float64, source int32, fault Fault) {
 	}
 	maps.DeleteFunc(s.rests, func(_ int32, until float64) bool { return until <= now })
 	s.rests[source] = max(s.rests[source], now+float64(fault))
+}
+
+// Spare notes that a holder has said that it is swamped.
+func (s *Sources) Spare(now float64, holder int32) {
+	if s.spared == nil {
+		s.spared = map[int32]float64{}
+	}
+	maps.DeleteFunc(s.spared, func(_ int32, until float64) bool { return until <= now })
+	s.spared[holder] = now + spareSeconds
 }
 
 // Answered notes whether a holder that was asked was free, and after how many seconds it said so.
@@ -246,6 +255,9 @@ func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float
 		try.Least = wanted * rate
 	}
 	holders := s.holders(now, search.Chunk, Asked(try.Least))
+	if standsIn && len(s.spared) > 0 {
+		holders = slices.DeleteFunc(holders, func(ap int32) bool { return now < s.spared[ap] })
+	}
 	if fast := len(holders); s.Origin == Down && search.asked >= fast && slack > 0 {
 		onTime := min(max(search.Bytes/slack, thinnest*try.Least), try.Least)
 		if holders = s.holders(now, search.Chunk, onTime); len(holders) > fast {

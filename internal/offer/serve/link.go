@@ -107,7 +107,8 @@ func (s *Scheduler) withdrawUnpullable(now float64) {
 	}
 }
 
-// HeldUp reports whether the backhaul is idle for want of a source, while several pulls wait for it.
-func (s *Scheduler) HeldUp() bool {
-	return len(s.pulls) > 1 && !slices.ContainsFunc(s.pulls, func(p *pull) bool { return p.ready })
+// HoldsUp reports whether the backhaul is idle until a pull has a source, while others wait behind it.
+func (s *Scheduler) HoldsUp(id chunk.ID) bool {
+	isFirst := len(s.link.listed) > 0 && s.link.listed[0].chunk == id
+	return isFirst && len(s.pulls) > 1 && !slices.ContainsFunc(s.pulls, func(p *pull) bool { return p.ready })
 }
