@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 func runFFmpeg(t testing.TB, dir, arguments string) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "ffmpeg", strings.FieldsFunc("-nostdin -v error -y "+arguments, func(r rune) bool { return r == ' ' })...) // A tab is part of an argument.
+	command := ffmpegtest.Command(t.Context(), "ffmpeg", strings.FieldsFunc("-nostdin -v error -y "+arguments, func(r rune) bool { return r == ' ' })...) // A tab is part of an argument.
 	command.Dir = dir
 	out, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", out)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -18,6 +17,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 var stepSeed = flag.Uint64("step-seed", 1, "draws the marks, offsets and trims of TestEverySourceIsRefusedOrPlaysInStep")
@@ -104,7 +104,7 @@ func view(t *testing.T, origin *fakeOrigin) (v viewing) {
 
 func played(t *testing.T, media, arguments string) (output []byte, log string) {
 	file := filepath.Join(files{"media": media}.write(t), "media")
-	command := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-nostdin -nostats -copyts -i "+file+" "+arguments)...)
+	command := ffmpegtest.Command(t.Context(), "ffmpeg", strings.Fields("-nostdin -nostats -copyts -i "+file+" "+arguments)...)
 	var said strings.Builder
 	command.Stderr = &said
 	output, err := command.Output()

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 const (
@@ -64,7 +64,7 @@ func worstNoise(t *testing.T, a, b string) (worst float64) {
 	t.Helper()
 	var sounds [2][]int16
 	for i, path := range []string{a, b} {
-		out, err := exec.CommandContext(t.Context(), "ffmpeg", "-v", "error", "-i", path, "-vn", "-ac", "1", "-f", "s16le", "-").Output()
+		out, err := ffmpegtest.Command(t.Context(), "ffmpeg", "-v", "error", "-i", path, "-vn", "-ac", "1", "-f", "s16le", "-").Output()
 		require.NoError(t, err)
 		sounds[i] = make([]int16, len(out)/2)
 		_, err = binary.Decode(out, binary.LittleEndian, sounds[i])

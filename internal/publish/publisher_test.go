@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 // fakeOrigin keeps the origin's rules for publishing, in memory.
@@ -189,7 +189,7 @@ func TestReleaseGoesOnPastABadTitle(t *testing.T) {
 func video(t *testing.T, name string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
-	out, err := exec.CommandContext(t.Context(), "ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=size=161x91:rate=10", "-f", "lavfi", "-i", "sine",
+	out, err := ffmpegtest.Command(t.Context(), "ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=size=161x91:rate=10", "-f", "lavfi", "-i", "sine",
 		"-t", "10", "-c:v", "libx264", "-preset", "ultrafast", "-c:a", "aac", "-movflags", "+faststart", "file:"+path).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	return path

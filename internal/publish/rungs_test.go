@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -9,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 func withRungsAdded(t *testing.T, f files) (Result, files) {
@@ -28,7 +29,7 @@ func withRungsAdded(t *testing.T, f files) (Result, files) {
 func decoded(t *testing.T, playlist string) []string {
 	t.Helper()
 	var complaints strings.Builder
-	command := exec.CommandContext(t.Context(), "ffprobe", "-v", "error", "-allowed_extensions", "ALL", "-of", "csv", "-show_entries", "frame=media_type,pts", playlist)
+	command := ffmpegtest.Command(t.Context(), "ffprobe", "-v", "error", "-allowed_extensions", "ALL", "-of", "csv", "-show_entries", "frame=media_type,pts", playlist)
 	command.Stderr = &complaints
 	out, err := command.Output()
 	require.NoError(t, err)
@@ -51,7 +52,7 @@ func TestAddedRungsMixWithThePackagesOwn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			command := exec.CommandContext(t.Context(), "ffmpeg", strings.Split("-v error "+film+arguments, " ")...)
+			command := ffmpegtest.Command(t.Context(), "ffmpeg", strings.Split("-v error "+film+arguments, " ")...)
 			command.Dir = dir
 			require.NoError(t, command.Run())
 			own := filesIn(t, dir)

@@ -3,7 +3,6 @@ package publish
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/publish/cut"
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 // cutUp cuts a video, and reads the package with every check.
@@ -159,7 +159,7 @@ func TestVideoBecomesALadderThatCanBeMixed(t *testing.T) {
 		mixed[fmt.Sprintf("index-%05d.m4s", index)] = string(b)
 	}
 	frameTimes := func(dir string) string {
-		out, err := exec.CommandContext(t.Context(), "ffprobe", "-v", "quiet", "-of", "csv", "-show_entries", "frame=media_type,pts,key_frame", filepath.Join(dir, "index.m3u8")).Output()
+		out, err := ffmpegtest.Command(t.Context(), "ffprobe", "-v", "quiet", "-of", "csv", "-show_entries", "frame=media_type,pts,key_frame", filepath.Join(dir, "index.m3u8")).Output()
 		require.NoError(t, err)
 		frames := regexp.MustCompile(`(video|audio),\d,\d+`).FindAllString(string(out), -1)
 		require.Greater(t, len(frames), 700)
@@ -191,7 +191,7 @@ func TestVideoKeepsItsLanguagesAndSubtitles(t *testing.T) {
 	require.Len(t, p.Manifest.Ladders()[0], 4)
 
 	firstShown := func(playlist string) (start float64) {
-		out, err := exec.CommandContext(t.Context(), "ffprobe", "-v", "quiet", "-of", "csv=p=0", "-show_entries", "format=start_time", filepath.Join(cutDir, playlist)).Output()
+		out, err := ffmpegtest.Command(t.Context(), "ffprobe", "-v", "quiet", "-of", "csv=p=0", "-show_entries", "format=start_time", filepath.Join(cutDir, playlist)).Output()
 		require.NoError(t, err)
 		_, err = fmt.Sscan(string(out), &start)
 		require.NoError(t, err)

@@ -8,9 +8,10 @@ import (
 	"math"
 	"math/bits"
 	"os"
+	"strings"
 )
 
-// aperture is what a container says of how to show a picture, and ffmpeg before 7.1 doesn't read.
+// aperture is what a container says of how to show a picture, which ffmpeg is kept from applying: before 7.1 it doesn't read it.
 type aperture struct {
 	// left, right, top and bottom are the pixels to cut off.
 	left, right, top, bottom int
@@ -28,6 +29,24 @@ func (a aperture) filters() (filters []string) {
 		filters = append(filters, fmt.Sprintf("setdar=%f:max=10000", a.aspect))
 	}
 	return filters
+}
+
+// crop gives the shape in which those filters leave a frame. They keep whole samples of colour.
+func (a aperture) crop(s shape, pixelFormat string) shape {
+	if a.filters() == nil {
+		return s
+	}
+	s.width, s.height = s.width-a.left-a.right, s.height-a.top-a.bottom
+	if strings.Contains(pixelFormat, "42") {
+		s.width &^= 1
+	}
+	if strings.Contains(pixelFormat, "420") {
+		s.height &^= 1
+	}
+	if a.aspect != 0 {
+		s.pixel = a.aspect * float64(s.height) / float64(max(s.width, 1))
+	}
+	return s
 }
 
 // readAperture reads that of a file's picture, which comes after so many others.

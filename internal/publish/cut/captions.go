@@ -33,9 +33,9 @@ func readCaptions(ctx context.Context, dir string, r recording, t timeline) (tex
 	var carried int
 	for i, p := range packets {
 		packets[i].bytes = captionsIn(p.bytes)
-		carried += len(packets[i].bytes)
+		carried += min(1, len(packets[i].bytes))
 	}
-	if carried < t.captionBytes {
+	if carried < t.captionedFrames() {
 		return nil, r.leaveOutCaptions("closed captions")
 	}
 	if t.ragged {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -153,16 +154,20 @@ func (r recording) unlessSilent(ctx context.Context, dir string, tracks []stream
 	if len(tracks) == 0 {
 		return nil, nil
 	}
-	var maps []string
-	for _, s := range tracks {
-		maps = append(maps, words("-map 0:%d", s.Index)...)
+	const key = "lavfi.astats.Overall.Peak_level"
+	var outputs []string
+	for i, s := range tracks {
+		outputs = append(outputs, words("-map 0:%d -af astats=metadata=1:measure_perchannel=none:measure_overall=Peak_level,"+
+			"ametadata=add:key=track:value=%d,ametadata=print:direct=1:file=%s -f null -", s.Index, i, toOutput)...)
 	}
-	var peaks []float64
-	meter := ffmpeg(func(int64) {}, r.source(), maps, words("-af volumedetect -f null -"))
-	meter.log = func(_, message string) {
-		var peak float64
-		if _, err := fmt.Sscanf(message, "max_volume: %f dB", &peak); err == nil {
-			peaks = append(peaks, peak)
+	peak, heard := math.Inf(-1), map[string]bool{}
+	meter := ffmpeg(func(int64) {}, r.source(), outputs)
+	meter.output = func(line string) {
+		switch name, value, _ := strings.Cut(line, "="); name {
+		case "track":
+			heard[value] = true
+		case key:
+			peak = max(peak, numberOr(value, 0))
 		}
 	}
 	meter.overruns = r.overruns()
@@ -170,7 +175,7 @@ func (r recording) unlessSilent(ctx context.Context, dir string, tracks []stream
 	if err != nil && !Refused(err) {
 		return nil, err
 	}
-	isSilent := err == nil && len(peaks) >= len(tracks) && slices.Max(peaks) <= ditherDecibels
+	isSilent := err == nil && len(heard) == len(tracks) && peak <= ditherDecibels
 	if isSilent {
 		return nil, nil
 	}

@@ -11,6 +11,9 @@ import (
 // an untagged picture's colours from its size, and so would guess differently for each rung.
 const bt709Tags = "-color_range tv -colorspace bt709 -color_primaries bt709 -color_trc bt709"
 
+// asBT709 says so of frames that have come through a pipe, which drops their tags. From release 7, ffmpeg would convert them again.
+const asBT709 = "setparams=range=tv:colorspace=bt709:color_primaries=bt709:color_trc=bt709"
+
 const (
 	// whiteNits is the light of HDR's ordinary white (ITU-R BT.2408).
 	whiteNits = 203
@@ -101,22 +104,27 @@ func (c colour) asShown(s shape) colour {
 
 func (c colour) isHDR() bool { return slices.Contains(hdrTransfers, c.transfer) }
 
-// filters put frames of this colour on the canvas, in BT.709.
-func (c colour) filters(on canvas) string {
+// isPlain reports a colour that the scale filter alone can convert.
+func (c colour) isPlain() bool {
+	return scaleMatrices[c.matrix] != "" && c.primaries == "bt709" && c.transfer == "bt709"
+}
+
+// filters put frames of this colour on a canvas, given its fit and its bars, in BT.709.
+func (c colour) filters(fit, bars string) string {
 	inRange := "tv"
 	if c.fullRange {
 		inRange = "pc"
 	}
-	scale := "scale=" + on.fit() + ":flags=bicubic+accurate_rnd+full_chroma_int:alphablend=uniform_color:in_range=" + inRange + ":out_range=tv"
+	scale := "scale=" + fit + ":flags=bicubic+accurate_rnd+full_chroma_int:alphablend=uniform_color:in_range=" + inRange + ":out_range=tv"
 	matrix := scaleMatrices[c.matrix]
-	if matrix != "" && c.primaries == "bt709" && c.transfer == "bt709" {
-		return scale + ":in_color_matrix=" + matrix + ":out_color_matrix=bt709,format=yuv420p," + on.bars()
+	if c.isPlain() {
+		return scale + ":in_color_matrix=" + matrix + ":out_color_matrix=bt709,format=yuv420p," + bars
 	}
 	if matrix != "" {
 		scale += ":in_color_matrix=" + matrix + ":out_color_matrix=" + matrix
 	}
 	filters := []string{
-		scale, "format=yuv420p10le", on.bars(),
+		scale, "format=yuv420p10le", bars,
 		fmt.Sprintf("setparams=range=tv:colorspace=%s:color_primaries=%s:color_trc=%s", c.matrix, c.primaries, c.transfer),
 		fmt.Sprintf("zscale=transfer=linear:npl=%d,format=gbrpf32le,zscale=primaries=bt709", whiteNits),
 	}
@@ -128,8 +136,7 @@ func (c colour) filters(on canvas) string {
 
 // colourFilters put all the frames on the canvas, in BT.709. A filter's options can't change on the way, so
 // each of several colours has a branch, which is laid over the first one's for the times that it has.
-func colourFilters(frames []frame, on canvas) string {
-	const margin = 0.001 // below a frame, and above the rounding of times
+func colourFilters(frames []frame, fit, bars string) string {
 	var colours []*colour
 	times := map[*colour][]string{}
 	for i, f := range frames {
@@ -139,16 +146,16 @@ func colourFilters(frames []frame, on canvas) string {
 		if times[f.colour] == nil {
 			colours = append(colours, f.colour)
 		}
-		times[f.colour] = append(times[f.colour], fmt.Sprintf("+gte(t,%f)", f.at-margin))
+		times[f.colour] = append(times[f.colour], fmt.Sprintf("+gte(t,%f)", f.at-timeMargin))
 		if i > 0 {
 			ended := frames[i-1].colour
-			times[ended] = append(times[ended], fmt.Sprintf("-gte(t,%f)", f.at-margin))
+			times[ended] = append(times[ended], fmt.Sprintf("-gte(t,%f)", f.at-timeMargin))
 		}
 	}
-	graph := colours[0].filters(on)
+	graph := colours[0].filters(fit, bars)
 	for i, c := range colours[1:] {
 		graph = fmt.Sprintf("split[in%d][other%[1]d];[in%[1]d]%s[under%[1]d];[other%[1]d]%[3]s[over%[1]d];[under%[1]d][over%[1]d]overlay=enable='%[4]s'",
-			i, graph, c.filters(on), strings.Join(times[c], ""))
+			i, graph, c.filters(fit, bars), strings.Join(times[c], ""))
 	}
 	return graph
 }

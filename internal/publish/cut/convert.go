@@ -52,7 +52,7 @@ func soundFile(s stream) string { return fmt.Sprintf("sound-%d.mka", s.Index) }
 // It gives the times, on that clock, from the first of the recording's frames to the last.
 func convert(ctx context.Context, dir string, r recording, t timeline, advance func(int64)) (span, error) {
 	arguments := slices.Concat(
-		words("-nostdin -nostats -progress pipe:2 -stats_period 30 -threads %d -filter_threads %d", decoderThreads, filterThreads), r.input(),
+		words("-threads %d -filter_threads %d", decoderThreads, filterThreads), r.input(),
 		words("-map 0:%d %s -disposition 0 -vf %s", r.picture.Index, bare, pictureFilters(r, t)),
 		words("-fps_mode passthrough -enc_time_base %s -c:v rawvideo -f nut pipe:1", fineClock))
 	for _, s := range r.sounds {
@@ -64,12 +64,12 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,%s", t.start, mix)
 		arguments = append(arguments, words("%s %s -af %s %s %s", r.mapOf(s), bare, filters, lossless, soundFile(s))...)
 	}
-	if t.captionBytes > 0 {
+	if t.captionedFrames() > 0 {
 		arguments = append(arguments, r.carryCaptions()...)
 	}
 	var j judge
 	encoded := noSpan
-	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear, overruns: r.overruns()}.into(ctx, dir, encode(r, t, &encoded, advance))
+	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear, marked: func() { j.frames++ }, overruns: r.overruns()}.into(ctx, dir, encode(r, t, &encoded, advance))
 	for _, err := range []error{encodeErr, decodeErr} {
 		if err != nil && !Refused(err) {
 			return encoded, err
@@ -85,13 +85,13 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 // pictureFilters make each frame as a player shows it, on one canvas. They keep no state, since they start
 // again whenever the frames change their size.
 func pictureFilters(r recording, t timeline) string {
-	filters := []string{markFrames}
+	filters := []string{markFrames(toLog)}
 	if r.picture.Disposition.Cover != 0 { // it has no time
 		filters = append(filters, "setpts=0")
 	}
 	turn := r.aperture.turn
 	on := turn.turn(canvasFor(t.source, t.start+t.seconds()))
-	return strings.Join(slices.Concat(filters, t.whole(), r.aperture.filters(), turn.filters(), r.picture.blendable(), []string{colourFilters(t.source, on)}), ",")
+	return strings.Join(slices.Concat(filters, t.whole(), r.aperture.filters(), turn.filters(), r.picture.blendable(), []string{colourFilters(t.source, on.fit(shownAspect(t.source, turn)), on.bars())}), ",")
 }
 
 // encode gives the job that makes the top rung of those frames. It is a program of its own, so that its
@@ -101,22 +101,16 @@ func encode(r recording, t timeline, given *span, advance func(int64)) job {
 	if r.picture.Disposition.Cover != 0 { // it has no duration
 		clock = "loop=-1:1,setpts=N/TB"
 	}
-	encoder := ffmpeg(advance, words("-copyts -f nut -i pipe:0 -vf %s,%s,%s -frames:v %d", clock, markFrames, t.steady(), t.frames),
+	encoder := ffmpeg(advance, words("-copyts -f nut -i pipe:0 -vf %s,%s,%s,%s -frames:v %d", asBT709, clock, markFrames(toOutput), t.steady(), t.frames),
 		h264(topQuality, topBitRate, topBitRate), words(pictureFile))
-	encoder.log = func(_, message string) {
-		var number, ticks int64
-		if _, err := fmt.Sscanf(message, "frame:%d pts:%d", &number, &ticks); err == nil {
+	encoder.output = func(line string) {
+		if ticks, isMark := readMark(line); isMark {
 			at := float64(ticks) / fineTicks
 			*given = given.with(span{at, at})
 		}
 	}
 	return encoder
 }
-
-// frameMark is what ffmpeg logs for each frame, which places its complaints among the frames.
-const frameMark = "roadside.frame"
-
-const markFrames = "metadata=mode=add:key=" + frameMark + ":value=1,metadata=mode=print:key=" + frameMark
 
 // judge tells damage from the ragged ends of a recording.
 type judge struct {
@@ -138,9 +132,6 @@ var (
 )
 
 func (j *judge) hear(level, message string) {
-	if level == "info" && message == frameMark+"=1" {
-		j.frames++
-	}
 	complains := isError(level) || level == "warning" && corruption.MatchString(message)
 	if !complains || harmless.MatchString(message) {
 		return

@@ -39,7 +39,7 @@ func Video(ctx context.Context, video, out string, format container.Format, opti
 
 	r, t, err := prepare(ctx, dir, video, options, advance)
 	if err != nil {
-		return cmp.Or(checkRoom(dir), checkRelease(ctx, dir, err), blame(video, err))
+		return cmp.Or(checkRoom(dir), blame(video, err))
 	}
 	p := packer{dir: dir, recording: r, timeline: t, format: format, rungs: ladder(), advance: advance}
 	if err := p.pack(ctx); err != nil {
@@ -85,7 +85,7 @@ func prepare(ctx context.Context, dir, video string, options Options, advance fu
 		}
 	}
 	if err == nil {
-		err = releaseOnPath(ctx, dir).checkPixels(ctx, dir, r)
+		err = checkZscale(ctx, r, t.source)
 	}
 	if err != nil {
 		return r, t, err
@@ -116,7 +116,7 @@ func prepare(ctx context.Context, dir, video string, options Options, advance fu
 // readTexts gives the subtitles, and then the captions.
 func readTexts(ctx context.Context, dir string, r recording, t timeline) ([]text, error) {
 	subtitles, err := readSubtitles(ctx, dir, r, t)
-	if err != nil || t.captionBytes == 0 {
+	if err != nil || t.captionedFrames() == 0 {
 		return subtitles, err
 	}
 	captions, err := readCaptions(ctx, dir, r, t)

@@ -19,12 +19,19 @@ import (
 )
 
 // job is one run of ffmpeg or ffprobe. Its listeners, which may be nil, are called concurrently.
+//
+// Facts come from outputs that are made for programs. The log has only warnings and errors, which are single lines: ffmpeg's threads
+// tear each other's longer messages.
 type job struct {
 	program   string
 	arguments []string
 	output    func(line string)
 	log       func(level, message string)
-	// bytes takes an output that is no text. It may stop reading early.
+	// marked is told of each frame that markFrames has printed to the log, in order with the complaints.
+	marked func()
+	// advance is told of each further second that ffmpeg has done.
+	advance func(int64)
+	// bytes takes an output that is not read by lines. It may stop reading early.
 	bytes func(io.Reader)
 	// stdin and stdout, if set, are the ends of a pipe between two jobs.
 	stdin, stdout *os.File
@@ -55,8 +62,18 @@ func (j job) run(ctx context.Context, dir string) error {
 }
 
 func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
-	command := exec.CommandContext(ctx, j.program, slices.Concat([]string{"-hide_banner", "-loglevel", "repeat+level+info"}, j.arguments)...)
-	command.Dir = dir
+	progress, reports, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer progress.Close()
+	defer reports.Close()
+	common := words("-hide_banner -loglevel repeat+level+warning")
+	if j.program == "ffmpeg" {
+		common = append(common, words("-nostdin -nostats -progress pipe:3")...)
+	}
+	command := exec.CommandContext(ctx, j.program, slices.Concat(common, j.arguments)...)
+	command.Dir, command.ExtraFiles = dir, []*os.File{reports}
 	stdout, outErr := command.StdoutPipe()
 	stderr, errErr := command.StderrPipe()
 	if err := errors.Join(outErr, errErr); err != nil {
@@ -71,18 +88,19 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("cutting a video file needs %s: %w", j.program, err)
 	}
-	outputRead := make(chan struct{})
-	go func() {
-		defer close(outputRead)
+	reports.Close()
+	var reading sync.WaitGroup
+	reading.Go(func() { j.followProgress(progress, quiet) })
+	reading.Go(func() {
 		if j.bytes != nil {
-			j.bytes(stdout)
+			j.bytes(quiet.through(stdout))
 		}
-		eachLine(stdout, quiet, j.output)
-	}()
+		eachLine(quiet.through(stdout), j.output)
+	})
 	var lastError string
 	var diskFull, hasOverrun bool
 	var readErr error
-	eachLine(stderr, quiet, func(line string) {
+	eachLine(quiet.through(stderr), j.withoutMarks(func(line string) {
 		parts := logLine.FindStringSubmatch(line)
 		if parts == nil {
 			return
@@ -100,9 +118,9 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 		if j.log != nil {
 			j.log(level, message)
 		}
-	})
-	<-outputRead
-	err := command.Wait()
+	}))
+	reading.Wait()
+	err = command.Wait()
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
@@ -116,6 +134,42 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 		return fmt.Errorf("%s failed: %w", j.program, err)
 	}
 	return nil
+}
+
+var markLine = regexp.MustCompile(`(frame:\d+ +pts:\S+ +pts_time:\S+|` + frameMark + `=1)$`)
+
+// withoutMarks takes the lines of markFrames out of the log. One may come in the middle of a complaint, which is written in parts.
+func (j job) withoutMarks(use func(line string)) func(line string) {
+	var begun string
+	return func(line string) {
+		mark := markLine.FindString(line)
+		begun += strings.TrimSuffix(line, mark)
+		switch {
+		case mark == "":
+			use(begun)
+			begun = ""
+		case mark == frameMark+"=1":
+			j.marked()
+		}
+	}
+}
+
+// followProgress reads ffmpeg's reports. Since release 7 they go on while it hangs, so only a change is a sign of life.
+func (j job) followProgress(reports io.Reader, quiet *silence) {
+	var done int64
+	last := map[string]string{}
+	eachLine(reports, func(line string) {
+		key, value, _ := strings.Cut(line, "=")
+		if slices.Contains([]string{"frame", "total_size", "out_time_us"}, key) && last[key] != value {
+			last[key] = value
+			quiet.heard()
+		}
+		micros, err := strconv.ParseInt(value, 10, 64)
+		if key == "out_time_us" && err == nil && micros/1e6 > done && j.advance != nil {
+			j.advance(micros/1e6 - done)
+			done = micros / 1e6
+		}
+	})
 }
 
 // into runs the job with its output piped into the next. The next may stop reading early.
@@ -150,11 +204,10 @@ func together(ctx context.Context, dir string, jobs []job) error {
 	return group.Wait()
 }
 
-func eachLine(r io.Reader, quiet *silence, use func(string)) {
+func eachLine(r io.Reader, use func(string)) {
 	lines := bufio.NewReader(r)
 	for {
 		line, err := lines.ReadString('\n')
-		quiet.heard()
 		if line != "" && use != nil {
 			use(strings.TrimRight(line, "\r\n"))
 		}
@@ -166,18 +219,7 @@ func eachLine(r io.Reader, quiet *silence, use func(string)) {
 
 // ffmpeg gives a job that tells advance of each further second of video done.
 func ffmpeg(advance func(int64), arguments ...[]string) job {
-	var done int64
-	return job{
-		program:   "ffmpeg",
-		arguments: slices.Concat(words("-nostdin -nostats -progress pipe:1 -filter_threads %d", filterThreads), slices.Concat(arguments...)),
-		output: func(line string) {
-			micros, err := strconv.ParseInt(strings.TrimPrefix(line, "out_time_us="), 10, 64)
-			if err == nil && micros/1e6 > done {
-				advance(micros/1e6 - done)
-				done = micros / 1e6
-			}
-		},
-	}
+	return job{program: "ffmpeg", arguments: slices.Concat(words("-filter_threads %d", filterThreads), slices.Concat(arguments...)), advance: advance}
 }
 
 // words formats arguments, none of which may have a space or come from a user.

@@ -54,7 +54,7 @@ func searchPackets(ctx context.Context, dir string, r recording, s stream, isHol
 			}
 		}
 	}
-	arguments := slices.Concat(words("-nostdin -nostats -progress pipe:2"), r.source(), words("-map 0:%d -c copy -copyinkf -f data pipe:1", s.Index))
+	arguments := slices.Concat(r.source(), words("-map 0:%d -c copy -copyinkf -f data pipe:1", s.Index))
 	err := job{program: "ffmpeg", arguments: arguments, bytes: search, overruns: r.overruns()}.run(ctx, dir)
 	return cmp.Or(err, found)
 }

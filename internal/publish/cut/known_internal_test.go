@@ -38,11 +38,3 @@ func TestKnownIssueAHoleWithinAVorbisPacketPasses(t *testing.T) {
 	_, err = lengthOf(t, "a.mp4", b, Options{})
 	known.Bug(t, err != nil, "it is published with a garbled packet")
 }
-
-func TestKnownIssueFFmpegSevenIsRefused(t *testing.T) {
-	known.Bug(t, !releaseIn("libavfilter    10.  4.100 / 10.  4.100").isTooNew(), "no video file can be cut with ffmpeg 7 or later")
-}
-
-func TestKnownIssueAChangeOfShapeIsRefusedWithFFmpegSix(t *testing.T) {
-	known.Bug(t, checkPixelsOf(t, "16/15", "64/45") == nil, "a broadcast that goes from 4:3 to 16:9 can't be cut with ffmpeg 6")
-}

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"velmora.example/roadside.git/internal/media/container"
 )
@@ -114,13 +112,4 @@ func (p Passage) encoder() []string {
 
 func fitLastResort(lines int) string {
 	return scaleBy(fmt.Sprintf("min(1\\,sqrt(%d/(iw*ih)))", lastResortPixels), lines)
-}
-
-// HasEncoders reports whether there is an ffmpeg on PATH that can make any last resort.
-func HasEncoders(ctx context.Context) bool {
-	var listed strings.Builder
-	hear := func(line string) { listed.WriteString(line) }
-	_, err := exec.LookPath("ffprobe")
-	err = errors.Join(err, job{program: "ffmpeg", arguments: words("-encoders"), output: hear}.run(ctx, ""))
-	return err == nil && strings.Contains(listed.String(), " libx264 ") && strings.Contains(listed.String(), " libx265 ")
 }

@@ -15,8 +15,8 @@ type listedPacket struct {
 	airedPacket
 	stream int
 	isKey  bool
-	// isZeros is set if all its bytes are.
-	isZeros bool
+	// checksum is Adler-32, begun at 0. So it is 0 for bytes that are all zeros.
+	checksum int64
 	// bytes is set by readDump.
 	bytes []byte
 }
@@ -27,8 +27,8 @@ func (l listing) read(line string) (p listedPacket, ok bool) {
 	if _, err := fmt.Sscanf(line, "#tb %d: %s", &p.stream, &unit); err == nil {
 		l[p.stream] = fraction(unit)
 	}
-	var decoded, shown, duration, checksum int64
-	if _, err := fmt.Sscanf(line, "%d, %d, %d, %d, %d, 0x%x", &p.stream, &decoded, &shown, &duration, &p.size, &checksum); err != nil {
+	var decoded, shown, duration int64
+	if _, err := fmt.Sscanf(line, "%d, %d, %d, %d, %d, 0x%x", &p.stream, &decoded, &shown, &duration, &p.size, &p.checksum); err != nil {
 		return p, false
 	}
 	flags := uint64(key) // which goes without saying
@@ -40,7 +40,6 @@ func (l listing) read(line string) (p listedPacket, ok bool) {
 	p.decoded, p.lasts = float64(decoded)*tick, float64(duration)*tick
 	p.shown, p.saysShown = float64(max(decoded, shown))*tick, shown >= decoded // Either may be missing, as the least int64.
 	p.isKey, p.isHidden = flags&key != 0, flags&discard != 0
-	p.isZeros = checksum == 0 // Adler-32, begun at 0
 	return p, true
 }
 

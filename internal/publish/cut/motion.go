@@ -92,8 +92,8 @@ func findMotion(ctx context.Context, dir string, r recording, frames []frame) (m
 		return motion{scan: progressive, rate: rate}, nil
 	}
 	seen := fieldLog{combed: map[fieldOrder]int{}}
-	arguments := slices.Concat(words("-nostdin -nostats"), r.input(), words("-map 0:%d -vf idet,metadata=print -autoscale 0 -f null -", r.picture.Index))
-	err := job{program: "ffmpeg", arguments: arguments, log: seen.hear, overruns: r.overruns()}.run(ctx, dir)
+	arguments := slices.Concat(r.input(), words("-map 0:%d -vf idet,metadata=print:direct=1:file=%s -noautoscale -f null -", r.picture.Index, toOutput))
+	err := job{program: "ffmpeg", arguments: arguments, output: seen.hear, overruns: r.overruns()}.run(ctx, dir)
 	order := asFlagged
 	if len(flagged) == 1 { // Encoders often set one order for all, and the wrong one makes all motion shudder.
 		order = seen.order()
@@ -115,8 +115,8 @@ type fieldLog struct {
 	unexplained int
 }
 
-func (l *fieldLog) hear(_, message string) {
-	key, value, _ := strings.Cut(message, "=")
+func (l *fieldLog) hear(line string) {
+	key, value, _ := strings.Cut(line, "=")
 	order := fieldOrder(value)
 	switch {
 	case key == "lavfi.idet.repeated.current_frame":

@@ -8,7 +8,6 @@ import (
 	"image/color"
 	"image/png"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 const fineH264 = "-c:v libx264 -preset ultrafast -crf 10 "
@@ -25,7 +25,7 @@ const fineH264 = "-c:v libx264 -preset ultrafast -crf 10 "
 func made(t *testing.T, arguments string) string {
 	t.Helper()
 	dir, fields := t.TempDir(), strings.Fields(arguments)
-	command := exec.CommandContext(t.Context(), "ffmpeg", append(words("-nostdin -v error"), fields...)...)
+	command := ffmpegtest.Command(t.Context(), "ffmpeg", append(words("-nostdin -v error"), fields...)...)
 	command.Dir = dir
 	out, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", out)

@@ -94,6 +94,7 @@ type stream struct {
 	MeanRate    string `json:"avg_frame_rate"`
 	Delay       int    `json:"has_b_frames"`
 	SideData    []struct {
+		Kind               string `json:"side_data_type"`
 		Matrix             string `json:"displaymatrix"`
 		DolbyVisionProfile int    `json:"dv_profile"`
 		// Cropped is set by an ffmpeg that crops as the container says.
@@ -121,12 +122,9 @@ type stream struct {
 	trackName string
 }
 
-// completed gives a container's aperture without what ffmpeg does by itself, and with the turn that it has read.
+// completed gives a container's aperture with the turn that ffprobe has read.
 func (s stream) completed(a aperture) aperture {
 	for _, data := range s.SideData {
-		if data.Cropped != nil {
-			a = aperture{turn: a.turn}
-		}
 		if data.Matrix != "" {
 			a.turn = readOrientation(data.Matrix)
 		}
@@ -208,10 +206,15 @@ func (r recording) source() (arguments []string) {
 	return append(slices.Concat(arguments, words(inputOptions)), fmt.Sprintf("subfile,,start,0,end,%d,,:file:%s", r.stop, r.path))
 }
 
-// input also keeps ffmpeg from turning a picture that we turn ourselves, or mending a clock that is right.
+// input also keeps ffmpeg from turning or cropping a picture, which we do ourselves, or mending a clock that is right.
 func (r recording) input() (arguments []string) {
 	if r.aperture.turn != (orientation{}) {
 		arguments = words("-noautorotate")
+	}
+	for _, data := range r.picture.SideData {
+		if data.Cropped != nil {
+			arguments = append(arguments, words("-apply_cropping codec")...)
+		}
 	}
 	if decoder := alphaDecoders[r.picture.Codec]; decoder != "" && r.picture.Tags.Alpha == "1" {
 		arguments = append(arguments, words("-c:%d %s", r.picture.Index, decoder)...)

@@ -133,7 +133,7 @@ type frameSet map[look][]float64
 
 // look is a frame's pixels, and what they mean.
 type look struct {
-	sum    string
+	sum    int64
 	colour colour
 }
 

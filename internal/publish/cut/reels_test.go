@@ -2,12 +2,13 @@ package cut
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 const twelveSeconds = "-f lavfi -i testsrc2=s=96x64:r=25:d=12 -f lavfi -i sine=d=12:r=48000 "
@@ -16,7 +17,7 @@ const twelveSeconds = "-f lavfi -i testsrc2=s=96x64:r=25:d=12 -f lavfi -i sine=d
 func reelsMadeBy(t *testing.T, runs ...string) (dir string) {
 	dir = filepath.Dir(saved(t, "a.srt", []byte("1\n00:00:01,000 --> 00:00:02,000\none\n\n2\n00:00:07,000 --> 00:00:11,000\ntwo\n")))
 	for _, arguments := range runs {
-		command := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-nostdin -v error "+arguments)...)
+		command := ffmpegtest.Command(t.Context(), "ffmpeg", strings.Fields("-nostdin -v error "+arguments)...)
 		command.Dir = dir
 		said, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", said)

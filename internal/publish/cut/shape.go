@@ -15,6 +15,8 @@ const (
 	briefShare = 0.1
 	// stretchSlack is a change of shape that nobody sees, and that would otherwise leave bars of a pixel or two.
 	stretchSlack = 0.01
+	// timeMargin is below a frame, and above the rounding of times.
+	timeMargin = 0.001
 )
 
 // shape is a frame's size as it is stored.
@@ -22,6 +24,29 @@ type shape struct {
 	width, height int
 	// pixel is a pixel's width over its height, or 0 if that isn't given.
 	pixel float64
+}
+
+func (s shape) transposed() shape { return shape{s.height, s.width, 1 / cmp.Or(s.pixel, 1)} }
+
+// shownAspect gives ffmpeg's expression for a frame's width over its height, once it is turned. ffmpeg itself knows only the first shape of pixel.
+func shownAspect(frames []frame, turn orientation) string {
+	var steps string
+	var last float64
+	for _, f := range frames {
+		if turn.transposed {
+			f.shape = f.shape.transposed()
+		}
+		switch pixel := cmp.Or(f.shape.pixel, 1); {
+		case last == 0:
+			steps, last = fmt.Sprint(pixel), pixel
+		case pixel != last:
+			steps, last = steps+fmt.Sprintf("%+f*gte(t,%f)", pixel-last, f.at-timeMargin), pixel
+		}
+	}
+	if !strings.Contains(steps, "gte") {
+		return "dar"
+	}
+	return "(a*(" + steps + "))"
 }
 
 // canvas is a size in square pixels, with even sides.
@@ -57,13 +82,13 @@ func canvasFor(frames []frame, end float64) canvas {
 	return sizes[0]
 }
 
-// fit gives the options of the scale filter that make each frame as large as fits, in its own shape.
-func (c canvas) fit() string {
+// fit gives the options of the scale filter that make each frame as large as fits, in the aspect that an expression gives.
+func (c canvas) fit(aspect string) string {
 	side := func(whole int, share string) string {
 		return fmt.Sprintf("'if(gt(%s,%g),%d,max(2,2*round(%[3]d*%[1]s/2)))'", share, 1-stretchSlack, whole)
 	}
-	wide := side(c.width, fmt.Sprintf("(dar*%d/%d)", c.height, c.width))
-	high := side(c.height, fmt.Sprintf("(%d/dar/%d)", c.width, c.height))
+	wide := side(c.width, fmt.Sprintf("(%s*%d/%d)", aspect, c.height, c.width))
+	high := side(c.height, fmt.Sprintf("(%d/%s/%d)", c.width, aspect, c.height))
 	return "w=" + wide + ":h=" + high + ":eval=frame"
 }
 

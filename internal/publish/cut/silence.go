@@ -3,6 +3,7 @@ package cut
 import (
 	"context"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 )
@@ -15,6 +16,14 @@ const mostSilence = 2 * time.Minute
 type silence struct{ ticks atomic.Int32 }
 
 func (s *silence) heard() { s.ticks.Store(0) }
+
+// through gives a reader whose every read breaks the silence.
+func (s *silence) through(r io.Reader) io.Reader { return io.TeeReader(r, s) }
+
+func (s *silence) Write(b []byte) (int, error) {
+	s.heard()
+	return len(b), nil
+}
 
 // watchSilence gives a context that ends after a silence. It counts ticks, so a pause of our own process is one tick.
 func watchSilence(ctx context.Context, limit time.Duration) (context.Context, *silence, func()) {

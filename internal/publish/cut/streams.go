@@ -6,9 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"regexp"
+	"math"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -161,21 +160,20 @@ func (r *recording) choosePicture(ctx context.Context, dir string, pictures []st
 // sameFilm is a likeness that any size and bit rate of one picture reach, and another framing of it doesn't.
 const sameFilm = 32
 
-var meanLikeness = regexp.MustCompile(`^PSNR .* average:(\S+)`)
-
 // likeness compares two pictures throughout, at the size of a thumbnail. It gives their PSNR, in decibels.
 func (r recording) likeness(ctx context.Context, dir string, a, b stream) (decibels float64, err error) {
-	const small = "scale=16:9:flags=area,format=yuv444p"
-	arguments := slices.Concat(words("-nostdin -nostats -progress pipe:1"), r.input(),
-		words("-filter_complex [0:%d]%s[a];[0:%d]%[2]s[b];[a][b]psnr=shortest=1 -an -sn -f null -", a.Index, small, b.Index))
-	hear := func(_, message string) {
-		if parts := meanLikeness.FindStringSubmatch(message); parts != nil {
-			decibels, _ = strconv.ParseFloat(parts[1], 64) // which may be "inf"
+	const small, key = "scale=16:9:flags=area,format=yuv444p", "lavfi.psnr.mse_avg"
+	arguments := slices.Concat(r.input(), words("-filter_complex [0:%d]%s[a];[0:%d]%[2]s[b];[a][b]psnr=shortest=1,metadata=print:key=%[4]s:direct=1:file=%[5]s -an -sn -f null -",
+		a.Index, small, b.Index, key, toOutput))
+	var frames, squaredErrors float64
+	hear := func(line string) {
+		if value, found := strings.CutPrefix(line, key+"="); found {
+			frames, squaredErrors = frames+1, squaredErrors+numberOr(value, math.Inf(1))
 		}
 	}
-	err = job{program: "ffmpeg", arguments: arguments, log: hear, overruns: r.overruns()}.run(ctx, dir)
-	if Refused(err) { // One of them can't be decoded.
+	err = job{program: "ffmpeg", arguments: arguments, output: hear, overruns: r.overruns()}.run(ctx, dir)
+	if Refused(err) || err == nil && frames == 0 { // One of them can't be decoded.
 		return 0, nil
 	}
-	return decibels, err
+	return 10 * math.Log10(math.MaxUint8*math.MaxUint8*frames/squaredErrors), err
 }

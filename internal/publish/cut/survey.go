@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -31,19 +32,26 @@ type timeline struct {
 	copied map[int]airing
 	// origin is the time on the file's clock at which ffmpeg's begins.
 	origin float64
-	// captionBytes counts those of the closed captions in the picture.
-	captionBytes int
 	// texts has the subtitles and captions, once they are read.
 	texts []text
 }
 
 func (t timeline) film() span { return span{t.start, t.start + t.seconds()} }
 
+// captionedFrames counts those of the source that have closed captions.
+func (t timeline) captionedFrames() (count int) {
+	for _, f := range t.source {
+		if f.hasCaptions {
+			count++
+		}
+	}
+	return count
+}
+
 func (t timeline) seconds() float64 { return float64(t.frames) / t.perSecond() }
 
-// packets gathers the lines of ffmpeg's framecrc format. Stream 0 is the picture.
+// packets gathers those that ffmpeg has copied. Stream 0 is the picture.
 type packets struct {
-	listing
 	all      map[int][]airedPacket
 	ends     map[int]float64
 	keyFound bool
@@ -62,21 +70,12 @@ const leastBlankBytes = 256
 // survey reads the packets' times and decodes the picture and the sounds, since the lengths, rates and sizes in a file's
 // header are often missing or wrong.
 func survey(ctx context.Context, dir string, r recording) (timeline, error) {
-	p := packets{listing: listing{}, all: map[int][]airedPacket{}, ends: map[int]float64{}}
-	decoded := frameLog{colours: map[colour]*colour{}, declared: r.declared}
-	filters := strings.Join(append(r.aperture.filters(), showFrames(r.isReel || r.reelFrames != nil)), ",")
-	arguments := slices.Concat(words("-y -nostdin -nostats -threads %d", decoderThreads), r.input(),
-		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"), r.hearing(),
-		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, filters, fineClock))
-	err := job{program: "ffmpeg", arguments: arguments, output: p.add, log: decoded.hear, overruns: r.overruns()}.run(ctx, dir)
+	p := packets{all: map[int][]airedPacket{}, ends: map[int]float64{}}
+	frames, err := decodeAll(ctx, dir, r, &p)
 	if err != nil {
 		return timeline{}, err
 	}
-	if len(decoded.frames) == 0 {
-		return timeline{}, damage{errors.New("no frame of it can be decoded")}
-	}
-	t := timeline{source: decoded.frames, ragged: p.beforeKey || p.leading, silent: map[int]bool{}}
-	t.captionBytes = decoded.captionBytes
+	t := timeline{source: frames, ragged: p.beforeKey || p.leading, silent: map[int]bool{}}
 	t.copied, t.origin = p.byIndex(r), p.origin(r)
 	t.heard, err = readHeard(dir, r)
 	if err != nil {
@@ -114,11 +113,52 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	return t, nil
 }
 
-func (p *packets) add(line string) {
-	packet, ok := p.read(line)
-	if !ok {
-		return
+// decodeAll gives the picture's frames, and adds every packet to p. It leaves the files of hearing in dir.
+func decodeAll(ctx context.Context, dir string, r recording, p *packets) (frames []frame, err error) {
+	const copiedFile, sumsFile = "copied.txt", "sums.txt"
+	wantsSums, sink := r.isReel || r.reelFrames != nil, "-f null -"
+	if wantsSums {
+		sink = "-c:v rawvideo -f framecrc " + sumsFile
 	}
+	filters := strings.Join(append(r.aperture.filters(), "settb=AVTB", markFrames(toOutput)), ",")
+	arguments := slices.Concat(words("-y -threads %d", decoderThreads), r.input(),
+		r.maps(), words("-c copy -copyinkf -f framecrc %s", copiedFile), r.hearing(),
+		words("-map 0:%d -vf %s -noautoscale -fps_mode passthrough -enc_time_base %s %s", r.picture.Index, filters, fineClock, sink))
+	var times []float64
+	hear := func(line string) {
+		if micros, isMark := readMark(line); isMark {
+			times = append(times, float64(micros)/1e6)
+		}
+	}
+	var probing sync.WaitGroup
+	var probeErr error
+	probing.Go(func() { frames, probeErr = probeFrames(ctx, dir, r) })
+	err = job{program: "ffmpeg", arguments: arguments, output: hear, overruns: r.overruns()}.run(ctx, dir)
+	probing.Wait()
+	if err == nil && len(times) == 0 {
+		err = damage{errors.New("no frame of it can be decoded")}
+	}
+	if err := cmp.Or(err, probeErr); err != nil {
+		return nil, err
+	}
+	copied, err := readListing(dir, copiedFile)
+	sums := make([]listedPacket, len(frames))
+	if err == nil && wantsSums {
+		sums, err = readListing(dir, sumsFile)
+	}
+	if err != nil || len(times) != len(frames) || len(sums) != len(frames) {
+		return nil, cmp.Or(err, error(errReadingsDiffer))
+	}
+	for i := range frames {
+		frames[i].at, frames[i].sum = times[i], sums[i].checksum
+	}
+	for _, packet := range copied {
+		p.add(packet)
+	}
+	return frames, nil
+}
+
+func (p *packets) add(packet listedPacket) {
 	p.all[packet.stream] = append(p.all[packet.stream], packet.airedPacket)
 	if !packet.isHidden {
 		p.ends[packet.stream] = max(p.ends[packet.stream], packet.span().to)
@@ -127,7 +167,7 @@ func (p *packets) add(line string) {
 		return
 	}
 	p.decoded = append(p.decoded, packet.decoded)
-	p.hasBlank = p.hasBlank || packet.size >= leastBlankBytes && packet.isZeros
+	p.hasBlank = p.hasBlank || packet.size >= leastBlankBytes && packet.checksum == 0
 	switch {
 	case p.keyFound:
 		p.leading = p.leading || packet.shown < p.firstKey

@@ -49,7 +49,7 @@ func picturesOf(ctx context.Context, dir string, r recording) (string, error) {
 	var complained bool
 	err := job{
 		program:   "ffmpeg",
-		arguments: slices.Concat(words("-nostdin -nostats -progress pipe:2 -f %s", r.format), r.source(), words("-map 0:v:0 -fps_mode passthrough -f crc pipe:1")),
+		arguments: slices.Concat(words("-f %s", r.format), r.source(), words("-map 0:v:0 -fps_mode passthrough -f crc pipe:1")),
 		output:    func(line string) { sum += line },
 		log:       func(level, _ string) { complained = complained || isError(level) },
 	}.run(ctx, dir)
