@@ -46,7 +46,7 @@ func TestADASHPackageWithPartOfAStreamIsRefused(t *testing.T) {
 			require.ErrorContains(t, publishFile(t, f.with(files{segment: unwritten}), "film.mpd"), segment+" is empty")
 		}
 		onlyItsType := f[segment][:strings.Index(f[segment], "sidx")-4]
-		require.ErrorContains(t, publishFile(t, f.with(files{segment: onlyItsType}), "film.mpd"), " ends after 8.")
+		require.ErrorContains(t, publishFile(t, f.with(files{segment: onlyItsType}), "film.mpd"), segment+" has no frames")
 	}
 	_, period, _ := strings.Cut(strings.TrimSuffix(strings.TrimSpace(f["film.mpd"]), "</MPD>"), "<Period")
 	require.ErrorContains(t, publishFile(t, f.edit("film.mpd", "</MPD>", "<Period"+period+"</MPD>"), "film.mpd"), "several periods")

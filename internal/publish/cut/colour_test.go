@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,9 +12,11 @@ func TestHDRThatOnlyTheContainerNamesIsConverted(t *testing.T) {
 	const hdr = "-color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc "
 	for name, coding := range map[string]string{"a.mkv": "libx265 -x265-params log-level=0:pools=1", "a.mov": "prores"} {
 		grey := "-f lavfi -i color=0x909090:s=96x64:d=0.2 -pix_fmt yuv422p10le -c:v " + coding + " "
-		tagged := convertUp(t, made(t, grey+hdr+"-vf setparams=color_trc=smpte2084:color_primaries=bt2020:colorspace=bt2020nc "+name))
-		declared := convertUp(t, made(t, "-i "+made(t, grey+name)+" -c copy "+hdr+name))
-		require.InDelta(t, light(tagged.frames[0], 9, 9), light(declared.frames[0], 9, 9), 1, name)
+		tagged := made(t, grey+hdr+"-vf setparams=color_trc=smpte2084:color_primaries=bt2020:colorspace=bt2020nc "+name)
+		declared := made(t, "-i "+made(t, grey+name)+" -c copy "+hdr+name)
+		if !isRefusedForZscale(t, declared) {
+			require.InDelta(t, light(convertUp(t, tagged).frames[0], 9, 9), light(convertUp(t, declared).frames[0], 9, 9), 1, name)
+		}
 	}
 }
 
@@ -25,4 +28,15 @@ func TestWhatIsTransparentBecomesBlack(t *testing.T) {
 		require.Greater(t, light(frame, 20, 20), 245, coding)
 		require.Less(t, light(frame, 70, 20), 10, coding)
 	}
+}
+
+// isRefusedForZscale is for an ffmpeg that is built without that filter, as conda-forge's is. It must then refuse a film that needs it, with the cause.
+func isRefusedForZscale(t *testing.T, film string) bool {
+	t.Helper()
+	if strings.Contains(listed(t.Context(), "-filters"), " zscale ") {
+		return false
+	}
+	_, _, err := prepare(t.Context(), t.TempDir(), film, Options{}, func(int64) {})
+	require.ErrorContains(t, err, "has no zscale filter")
+	return true
 }

@@ -14,6 +14,9 @@ import (
 func TestHDRIsCutAlikeOnAnyNumberOfCores(t *testing.T) {
 	film := made(t, "-f lavfi -i testsrc2=s=480x270:r=10:d=1 "+fineH264+
 		"-pix_fmt yuv420p10le -color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc film.mp4")
+	if isRefusedForZscale(t, film) {
+		return
+	}
 	program, err := exec.LookPath("ffmpeg")
 	require.NoError(t, err)
 	cutOn := func(cores int) []byte {

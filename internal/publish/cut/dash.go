@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -93,7 +94,7 @@ func (m dashManifest) markRoles(streams []stream) {
 	}
 }
 
-// checkNotPlaceholder refuses what a failed download has left for a part. ffmpeg takes it for the end.
+// checkNotPlaceholder refuses what a failed download has left for a part. ffmpeg takes it for the end, or passes over it.
 func checkNotPlaceholder(part string) error {
 	f, err := os.Open(part)
 	if err != nil {
@@ -107,6 +108,10 @@ func checkNotPlaceholder(part string) error {
 	err = container.CheckNotPlaceholder(head)
 	if err != nil {
 		return damage{fmt.Errorf("its part %s is no media: %w", part, err)}
+	}
+	whole := io.NewSectionReader(f, 0, math.MaxInt64)
+	if container.Sniff(head) == container.MP4 && boxes.find(whole, "mdat") == nil && boxes.find(whole, "moov") == nil {
+		return damage{fmt.Errorf("its part %s has no frames", part)}
 	}
 	return nil
 }

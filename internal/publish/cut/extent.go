@@ -218,6 +218,9 @@ func findExtent(file *io.SectionReader, r recording, airings map[int]airing, fil
 	if lastStartCode, isBare := lastStartCodes[r.format]; isBare {
 		return bareExtent(file, lastStartCode)
 	}
+	if r.format == "gif" {
+		return gifExtent(file)
+	}
 	const indexBytes = 8 // for a packet
 	var from, lastEnd, packets int64 = math.MaxInt64, 0, 0
 	for _, a := range airings {

@@ -36,7 +36,7 @@ const frameEntries = "frame=width,height,pix_fmt,sample_aspect_ratio,interlaced_
 
 // probeFrames gives the picture's frames without their times, since ffprobe is not on ffmpeg's clock. ffmpeg itself tells
 // the rest only in its log, and from release 6 gives later frames the first one's shape of pixel.
-func probeFrames(ctx context.Context, dir string, r recording) (frames []frame, err error) {
+func probeFrames(ctx context.Context, dir string, r recording, threads int) (frames []frame, err error) {
 	colours := map[colour]*colour{} // The frames of a long film share a few values.
 	var badText error
 	read := func(text io.Reader) {
@@ -52,7 +52,7 @@ func probeFrames(ctx context.Context, dir string, r recording) (frames []frame, 
 			frames, colours[c] = append(frames, f), f.colour
 		}
 	}
-	arguments := slices.Concat(words("-threads %d -of json=c=1 -select_streams %d -show_entries %s", decoderThreads, r.picture.Index, frameEntries), r.source())
+	arguments := slices.Concat(words("-threads %d -of json=c=1 -select_streams %d -show_entries %s", threads, r.picture.Index, frameEntries), r.source())
 	err = job{program: "ffprobe", arguments: arguments, bytes: read, overruns: r.overruns()}.run(ctx, dir)
 	if err == nil && badText != nil && !errors.Is(badText, io.EOF) {
 		err = fmt.Errorf("ffprobe's list of frames can't be read: %w", badText)

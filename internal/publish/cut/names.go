@@ -11,12 +11,15 @@ func (d description) mp4Tracks() []stream {
 	return slices.DeleteFunc(slices.Clone(d.Streams), func(s stream) bool { return s.Disposition.Cover > s.Disposition.Thumbnails })
 }
 
-// nameTracks gives an MP4's streams the names that its tracks have, which ffprobe leaves out.
+// nameTracks gives an MP4's streams the names that its tracks have, which only the latest ffprobe gives, as a tag.
 func (d description) nameTracks(path string) error {
 	names, err := twice(func() ([]string, error) { return readTrackNames(path) })
 	tracks := d.mp4Tracks()
 	for i := range min(len(tracks), len(names)) {
-		d.Streams[tracks[i].Index].trackName = names[i]
+		s := &d.Streams[tracks[i].Index]
+		if s.trackName = names[i]; s.Tags.Name == s.trackName {
+			s.Tags.Name = ""
+		}
 	}
 	return err
 }

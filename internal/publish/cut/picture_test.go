@@ -236,7 +236,10 @@ func TestEveryRungHasTheColoursThatAPlayerShows(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			requireColour(t, green, convertUp(t, made(t, command+" -t 0.3 "+name)).frames[0], 5)
+			film := made(t, command+" -t 0.3 "+name)
+			if !strings.Contains(command, "zscale") || !isRefusedForZscale(t, film) {
+				requireColour(t, green, convertUp(t, film).frames[0], 5)
+			}
 		})
 	}
 	t.Run("untagged HD, in a rung that is not HD", func(t *testing.T) {

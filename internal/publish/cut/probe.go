@@ -216,6 +216,9 @@ func (r recording) input() (arguments []string) {
 			arguments = append(arguments, words("-apply_cropping codec")...)
 		}
 	}
+	if r.format == "dash" { // ffmpeg 9 reads the last segment twice if it has come to that while it measured the frame rate.
+		arguments = append(arguments, words("-fpsprobesize 0")...)
+	}
 	if decoder := alphaDecoders[r.picture.Codec]; decoder != "" && r.picture.Tags.Alpha == "1" {
 		arguments = append(arguments, words("-c:%d %s", r.picture.Index, decoder)...)
 	}

@@ -117,10 +117,10 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 func decodeAll(ctx context.Context, dir string, r recording, p *packets) (frames []frame, err error) {
 	const copiedFile, sumsFile = "copied.txt", "sums.txt"
 	wantsSums, sink := r.isReel || r.reelFrames != nil, "-f null -"
-	if wantsSums {
-		sink = "-c:v rawvideo -f framecrc " + sumsFile
-	}
 	filters := strings.Join(append(r.aperture.filters(), "settb=AVTB", markFrames(toOutput)), ",")
+	if wantsSums { // ffmpeg would convert each frame to the first one's format.
+		filters, sink = filters+","+asBT709+",format=yuv420p", "-c:v rawvideo -f framecrc "+sumsFile
+	}
 	arguments := slices.Concat(words("-y -threads %d", decoderThreads), r.input(),
 		r.maps(), words("-c copy -copyinkf -f framecrc %s", copiedFile), r.hearing(),
 		words("-map 0:%d -vf %s -noautoscale -fps_mode passthrough -enc_time_base %s %s", r.picture.Index, filters, fineClock, sink))
@@ -132,11 +132,14 @@ func decodeAll(ctx context.Context, dir string, r recording, p *packets) (frames
 	}
 	var probing sync.WaitGroup
 	var probeErr error
-	probing.Go(func() { frames, probeErr = probeFrames(ctx, dir, r) })
+	probing.Go(func() { frames, probeErr = probeFrames(ctx, dir, r, decoderThreads) })
 	err = job{program: "ffmpeg", arguments: arguments, output: hear, overruns: r.overruns()}.run(ctx, dir)
 	probing.Wait()
 	if err == nil && len(times) == 0 {
 		err = damage{errors.New("no frame of it can be decoded")}
+	}
+	if err == nil && probeErr == nil && len(frames) < len(times) { // With several threads, ffprobe may drop the frames before a broken last one.
+		frames, probeErr = probeFrames(ctx, dir, r, 1)
 	}
 	if err := cmp.Or(err, probeErr); err != nil {
 		return nil, err
