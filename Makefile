@@ -8,6 +8,8 @@ VERSION      ?= $(shell git describe --tags --always --dirty)
 DIST         := dist
 STAMP        := true
 
+# The tests of publishing run with this ffmpeg, as well as with the one on PATH.
+export NEWEST_FFMPEG ?= $(TOOLS)/ffmpeg/bin
 export PATH := $(PATH):/usr/sbin:/sbin:$(TOOLS)/bin:$(TOOLS)/seaweedfs/bin
 
 .PHONY: build test known tools debian-packages lint dist $(PLATFORMS:%=dist-%) clean
@@ -29,6 +31,8 @@ tools:
 	@command -v weed >/dev/null || command -v micromamba >/dev/null || \
 		{ echo "The tests need SeaweedFS. Put weed on PATH, or micromamba so that make can install it."; exit 1; }
 	@command -v weed >/dev/null || micromamba create -q -y -p $(TOOLS)/seaweedfs -c conda-forge seaweedfs
+	@test -x $(NEWEST_FFMPEG)/ffmpeg || micromamba create -q -y -p $(TOOLS)/ffmpeg -c conda-forge 'ffmpeg=*=gpl*' || \
+		{ echo "The tests need the newest ffmpeg too. Name its folder in NEWEST_FFMPEG, or put micromamba on PATH."; exit 1; }
 
 # Prints the Debian packages whose programs are missing.
 debian-packages:

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/container"
 )
 
 const noisyPicture = "-f lavfi -i testsrc2=s=320x180:r=2:d=8,noise=alls=40:allf=t "
@@ -37,6 +39,32 @@ func TestAHoleInAPackageIsRefused(t *testing.T) {
 		f := packaged(t, c.arguments+pack+"index.m3u8")
 		require.NoError(t, readIndex(t, f), name)
 		require.ErrorContains(t, readIndex(t, f.withHole(c.segment, c.hole)), c.segment+" is damaged", name)
+	}
+}
+
+func TestAHoleAnywhereInLosslessSoundIsRefused(t *testing.T) {
+	t.Parallel()
+	const quiet, loud = "anoisesrc=d=2:seed=1:a=0.1:c=pink", "anoisesrc=d=2:seed=1" // Loud noise is stored raw.
+	for _, coding := range []string{quiet + " -c:a alac -ac 2 -sample_fmt s16p", loud + " -c:a alac -sample_fmt s16p", quiet + " -c:a flac -strict -2", loud + " -c:a flac -strict -2"} {
+		f := packaged(t, "-f lavfi -i "+coding+" -hls_playlist_type vod -hls_time 4 -hls_segment_type fmp4 index.m3u8")
+		init, err := container.ReadInit([]byte(f["init.mp4"]))
+		require.NoError(t, err)
+		require.NoError(t, readIndex(t, f), coding)
+		require.ErrorContains(t, readIndex(t, f.withHole("index0.m4s", 512)), "hole of zeros", coding)
+		for at := 2048; at+512 < len(f["index0.m4s"]); at += 512 {
+			holed := []byte(f["index0.m4s"])
+			clear(holed[at:][:512])
+			_, err := container.Inspect(holed, init)
+			require.ErrorContains(t, err, "hole of zeros", "%s, at %d", coding, at)
+		}
+	}
+}
+
+func TestZerosOfItsOwnInLosslessSoundAreNoHole(t *testing.T) {
+	t.Parallel()
+	const bursts = "-f lavfi -i aevalsrc='(random(0)*2-1)*lt(mod(t,0.7),0.3)*(0.001+gt(t,1.4))|sin(999*t)*lt(mod(t,0.5),0.2)':d=3 -af aformat=s16 "
+	for _, coding := range []string{"alac -sample_fmt s32p", "alac -sample_fmt s32p -ac 6", "alac -compression_level 0", "flac -strict -2 -sample_fmt s32 -compression_level 0"} {
+		require.NoError(t, readIndex(t, packaged(t, bursts+"-c:a "+coding+" -hls_playlist_type vod -hls_segment_type fmp4 index.m3u8")), coding)
 	}
 }
 

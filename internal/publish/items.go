@@ -90,6 +90,9 @@ func folderItems(dir string) (items []Item, skipped []string, err error) {
 			}
 			continue
 		}
+		if isOfTheSystem(source) {
+			continue
+		}
 		info, err := os.Stat(source)
 		if err != nil {
 			return nil, nil, err
@@ -104,6 +107,21 @@ func folderItems(dir string) (items []Item, skipped []string, err error) {
 		}
 	}
 	return items, skipped, nil
+}
+
+// systemFolders are those that Linux, Windows, macOS and file servers keep on a disk, besides the ones that begin with a dot.
+var systemFolders = []string{
+	"lost+found", "system volume information", "$recycle.bin", "recycler", "recycled", "found.000",
+	"__macosx", "network trash folder", "temporary items", "@eadir", "#recycle", "#snapshot", "@recycle", "@recently-snapshot", "lost.dir",
+}
+
+// isOfTheSystem is false for a package, whatever its name.
+func isOfTheSystem(source string) bool {
+	if !slices.Contains(systemFolders, strings.ToLower(filepath.Base(source))) {
+		return false
+	}
+	playlists, _ := (folder{path: source}).playlists() // Most of them can't be listed.
+	return len(playlists) == 0
 }
 
 func isNamedAsVideo(path string) bool {

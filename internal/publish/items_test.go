@@ -93,3 +93,14 @@ func TestATitleWhoseNameBeginsWithADotIsNotPassedOver(t *testing.T) {
 		require.ErrorContains(t, err, name+" may be a title")
 	}
 }
+
+func TestADisksOwnFoldersAreNoTitles(t *testing.T) {
+	playlist := media("#EXTINF:4,", "0.bin")
+	dir := files{
+		"harbour/index.m3u8": playlist, "Recycled/index.m3u8": playlist,
+		"lost+found/#12": "", "System Volume Information/tracking.log": "", "$RECYCLE.BIN/S-1-5/old.mp4": "",
+	}.write(t)
+	items, _, err := Items(dir)
+	require.NoError(t, err)
+	require.Equal(t, []Item{{Name: "Recycled", Source: filepath.Join(dir, "Recycled")}, {Name: "harbour", Source: filepath.Join(dir, "harbour")}}, items)
+}

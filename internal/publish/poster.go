@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"image"
+	"image/color"
+	"io"
 	"math"
 	"os"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/disintegration/imaging"
 	_ "golang.org/x/image/webp" // for posters
@@ -15,9 +19,35 @@ import (
 const (
 	// A poster is fitted into the size of a card on a dense screen, and then has about 20 kB.
 	posterWidth, posterHeight, posterQuality = 320, 480, 75
-	// maxPosterPixels is twice what a cinema's poster has at 300 dots an inch.
-	maxPosterPixels = 200e6
+	// maxPosterBytes bounds the memory for decoding one. A cinema's poster at 300 dots an inch has 97 million pixels, which take 390 MB in 8 bits.
+	maxPosterBytes = 600e6
+	// mostHeadBytes has room for a print shop's colour profile and previews.
+	mostHeadBytes = 64 << 20
 )
+
+// decodingPoster keeps the titles of a release from each holding such a picture at once.
+var decodingPoster sync.Mutex
+
+// bytesToDecode gives the most that a decoder holds for a picture. The head is what was read to find its size.
+func bytesToDecode(size image.Config, format string, head []byte) float64 {
+	const interlacedAt, progressiveMark = 28, "\xff\xc2"
+	pixels, perPixel := float64(size.Width)*float64(size.Height), 4.0
+	switch {
+	case size.ColorModel == color.RGBA64Model || size.ColorModel == color.NRGBA64Model:
+		perPixel = 8
+	case size.ColorModel == color.CMYKModel || format == "webp": // These are held twice.
+		perPixel = 8
+	}
+	switch {
+	case format == "png" && head[interlacedAt] != 0: // Each pass is a picture of its own.
+		perPixel *= 2
+	case format == "jpeg" && bytes.Contains(head, []byte(progressiveMark)): // Each coefficient is held too, in four bytes.
+		perPixel *= 4
+	case format == "jpeg": // It may have to be turned.
+		perPixel += 2
+	}
+	return pixels * perPixel
+}
 
 func checkPoster(path string) (format string, err error) {
 	f, err := os.Open(path)
@@ -25,12 +55,13 @@ func checkPoster(path string) (format string, err error) {
 		return "", err
 	}
 	defer f.Close()
-	size, format, err := image.DecodeConfig(f)
+	var head bytes.Buffer
+	size, format, err := image.DecodeConfig(io.TeeReader(io.LimitReader(f, mostHeadBytes), &head))
 	switch {
 	case err != nil || !slices.Contains([]string{"jpeg", "png", "webp"}, format):
 		return "", fmt.Errorf("the poster %s is not a JPEG, PNG or WebP image", path)
-	case float64(size.Width)*float64(size.Height) > maxPosterPixels:
-		return "", fmt.Errorf("the poster %s has %d by %d pixels: save it smaller", path, size.Width, size.Height)
+	case bytesToDecode(size, format, head.Bytes()) > maxPosterBytes:
+		return "", fmt.Errorf("the poster %s has %d by %d pixels, which take too much memory: save it smaller", path, size.Width, size.Height)
 	}
 	return format, nil
 }
@@ -40,6 +71,9 @@ func readPoster(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	decodingPoster.Lock()
+	defer decodingPoster.Unlock()
+	defer runtime.GC() // The next would otherwise be decoded beside its remains.
 	picture, err := imaging.Open(path, imaging.AutoOrientation(true))
 	if err != nil {
 		return nil, fmt.Errorf("the poster %s is damaged: %w", path, err)

@@ -2,6 +2,8 @@ package publish
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"image/color"
 	"image/jpeg"
 	"path/filepath"
@@ -21,5 +23,21 @@ func TestAWebPPosterKeepsItsBlackAndWhite(t *testing.T) {
 		for y, want := range map[int]int{8: 0, 56: 255} {
 			require.InDelta(t, want, color.GrayModel.Convert(poster.At(8, y)).(color.Gray).Y, 3)
 		}
+	}
+}
+
+func TestAPosterIsBoundedByTheMemoryThatItTakes(t *testing.T) {
+	t.Parallel()
+	header := func(width, height uint32, depth, interlaced byte) string {
+		const withAlpha = 6
+		body := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte("IHDR"), width), height), depth, withAlpha, 0, 0, interlaced)
+		return "\x89PNG\r\n\x1a\n\x00\x00\x00\x0d" + string(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
+	}
+	dir := files{"cinema.png": header(8100, 12000, 8, 0), "deep.png": header(8100, 12000, 16, 0), "interlaced.png": header(8100, 12000, 8, 1)}.write(t)
+	_, err := checkPoster(filepath.Join(dir, "cinema.png"))
+	require.NoError(t, err)
+	for _, name := range []string{"deep.png", "interlaced.png"} {
+		_, err := checkPoster(filepath.Join(dir, name))
+		require.ErrorContains(t, err, name+" has 8100 by 12000 pixels")
 	}
 }

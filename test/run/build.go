@@ -12,10 +12,15 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/publish/ffmpegtest"
 )
 
 // knownPrefix begins the name of a test that shows an open bug. See internal/base/known.
 const knownPrefix = "TestKnownIssue"
+
+// newestFFmpeg is the variable in which the Makefile names the folder of a second ffmpeg. The first, on PATH, is Debian 12's: the oldest that works.
+const newestFFmpeg = "NEWEST_FFMPEG"
 
 // A suite is one build of a package's tests. Those of known issues are a suite of their own, with no race detector.
 type suite struct {
@@ -29,8 +34,10 @@ func (s suite) raced() bool { return raced.has(s.dir) && !s.known }
 // A job is one process, which runs some of a suite's tests.
 type job struct {
 	suite
-	name     string
-	tests    []string
+	name  string
+	tests []string
+	// env is what it gets besides ours.
+	env      []string
 	expected cost
 }
 
@@ -117,7 +124,11 @@ func (s suite) jobs(all []string, wanted *regexp.Regexp) (jobs []job) {
 		return strings.HasPrefix(test, knownPrefix) != s.known || !wanted.MatchString(test)
 	})
 	if len(tests) > 0 && !split.has(s.dir) && !s.known {
-		return []job{{suite: s, name: s.dir, tests: tests}}
+		jobs = []job{{suite: s, name: s.dir, tests: tests}}
+		if folder := os.Getenv(newestFFmpeg); folder != "" && encoding.has(s.dir) {
+			jobs = append(jobs, job{suite: s, name: s.dir + ":newest-ffmpeg", tests: tests, env: []string{ffmpegtest.Variable + "=" + folder}})
+		}
+		return jobs
 	}
 	for _, test := range tests {
 		jobs = append(jobs, job{suite: s, name: s.dir + ":" + test, tests: []string{test}})

@@ -31,6 +31,8 @@ var (
 	// onDisk packages test how files are stored, so theirs are on a real disk. The others' are in memory, where one
 	// test's writes can't stall another's syncs.
 	onDisk = set{"internal/base/", "internal/keep/blob/", "internal/offer/disk", "internal/offer/store", "internal/lab/field"}
+	// encoding packages run a second time, with the newest ffmpeg.
+	encoding = set{"internal/publish/"}
 	// computing packages keep cores busy and have no deadlines, so they give way to the others.
 	computing = set{
 		"internal/fetch", "internal/keep/origin/member/admit", "internal/media/", "internal/model/", "internal/plan/",

@@ -102,7 +102,7 @@ func (b *sandbox) run(ctx context.Context, j job) outcome {
 	defer cancel()
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = filepath.FromSlash(j.dir), log, log
-	cmd.Env = append(cmd.Environ(), "TMPDIR="+temp)
+	cmd.Env = slices.Concat(cmd.Environ(), j.env, []string{"TMPDIR=" + temp})
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	began := time.Now()
 	if err := cmd.Start(); err != nil {

@@ -95,9 +95,10 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 		cfg.AgeLimit = &f.ageLimit
 	}
 	for _, path := range f.translations {
-		text, err := os.ReadFile(path)
+		const mostBytes = 1 << 20 // The page's words take a few thousand.
+		text, err := durable.ReadFile(path, mostBytes)
 		if err != nil {
-			return cfg, err
+			return cfg, fmt.Errorf("--translation: %w", err)
 		}
 		cfg.Translations = append(cfg.Translations, text)
 	}

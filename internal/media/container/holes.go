@@ -65,8 +65,12 @@ func unitsOf(frame []byte) (units [][]byte) {
 // hasHole judges a sample of MP4, clear or encrypted. In other codecs than these, zeros may be a flat picture or silence.
 func (t track) hasHole(sample []byte) bool {
 	switch t.coding {
-	case "mp4a", "ac-3", "ec-3", "ac-4", "fLaC":
+	case "mp4a", "ac-3", "ec-3", "ac-4":
 		return bytes.HasPrefix(sample, zeros[:headBytes])
+	case "fLaC", "flac":
+		return flacHasHole(sample)
+	case "alac":
+		return t.alacHasHole(sample)
 	case "Opus":
 		return EndsAHole(sample)
 	}

@@ -11,7 +11,7 @@ import (
 // an untagged picture's colours from its size, and so would guess differently for each rung.
 const bt709Tags = "-color_range tv -colorspace bt709 -color_primaries bt709 -color_trc bt709"
 
-// asBT709 says so of frames that have come through a pipe, which drops their tags. From release 7, ffmpeg would convert them again.
+// asBT709 says so of frames whose tags a filter or a pipe may have dropped. From release 7, ffmpeg would convert them again.
 const asBT709 = "setparams=range=tv:colorspace=bt709:color_primaries=bt709:color_trc=bt709"
 
 const (
@@ -118,7 +118,7 @@ func (c colour) filters(fit, bars string) string {
 	scale := "scale=" + fit + ":flags=bicubic+accurate_rnd+full_chroma_int:alphablend=uniform_color:in_range=" + inRange + ":out_range=tv"
 	matrix := scaleMatrices[c.matrix]
 	if c.isPlain() {
-		return scale + ":in_color_matrix=" + matrix + ":out_color_matrix=bt709,format=yuv420p," + bars
+		return scale + ":in_color_matrix=" + matrix + ":out_color_matrix=bt709,format=yuv420p," + asBT709 + "," + bars
 	}
 	if matrix != "" {
 		scale += ":in_color_matrix=" + matrix + ":out_color_matrix=" + matrix
@@ -131,7 +131,7 @@ func (c colour) filters(fit, bars string) string {
 	if c.isHDR() {
 		filters = append(filters, fmt.Sprintf("tonemap=mobius:param=%g:peak=%f:desat=0", untouchedShare, float64(peakNits)/whiteNits))
 	}
-	return strings.Join(append(filters, "zscale=transfer=bt709:matrix=bt709:range=tv,format=yuv420p"), ",")
+	return strings.Join(append(filters, "zscale=transfer=bt709:matrix=bt709:range=tv,format=yuv420p", asBT709), ",")
 }
 
 // colourFilters put all the frames on the canvas, in BT.709. A filter's options can't change on the way, so

@@ -19,6 +19,8 @@ const (
 	// edgeFrames is how near its ends a recording may be ragged: the decoder's lead, and as many
 	// frames as may be out of order.
 	edgeFrames = decoderThreads + 16
+	// tailFrames is that at its end, which ffmpeg's reader meets sooner still: from release 7, there are queues before and after the decoder.
+	tailFrames = edgeFrames + 16
 	// fineClock keeps frames' own times, which ffmpeg would round to the rate in the header.
 	fineClock, fineTicks = "1:90000", 90000
 	// stereo mixes any channels down as loud as players do, and limits the peaks that would then clip. Scaling
@@ -146,7 +148,13 @@ func (j *judge) hear(level, message string) {
 }
 
 func (j *judge) verdict(r recording, raggedStart bool) error {
-	stopsShort := (r.capture || r.open) && j.later.message != "" && j.later.frame >= j.frames-edgeFrames
+	isAtTheEnd := func(c complaint) bool {
+		return (r.capture || r.open) && c.message != "" && c.frame >= j.frames-tailFrames
+	}
+	if !raggedStart && j.frames > 0 && isAtTheEnd(j.early) { // In so short a film, the ends can't be told apart.
+		j.early, j.later = complaint{}, j.early
+	}
+	stopsShort := isAtTheEnd(j.later)
 	switch {
 	case j.early.message != "" && (!raggedStart || j.frames == 0):
 		return failure{j.early.message}

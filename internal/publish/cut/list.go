@@ -14,7 +14,10 @@ type entry struct {
 	inpoint, outpoint, duration *float64
 }
 
-// readList reads a list that ffmpeg has accepted.
+// mostReels bounds a list, each of whose files is opened at every reading.
+const mostReels = 10_000
+
+// readList reads a list that is not too large to be one.
 func readList(path string) (entries []entry, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -26,6 +29,8 @@ func readList(path string) (entries []entry, err error) {
 		word, value := fields[0], fields[1]
 		switch {
 		case word == "" || word == "ffconcat" || strings.HasPrefix(word, "#"):
+		case word == "file" && len(entries) == mostReels:
+			return nil, fmt.Errorf("%s lists over %d files: join them in parts", path, mostReels)
 		case word == "file":
 			entries = append(entries, entry{name: value})
 		case len(entries) == 0 || !entries[len(entries)-1].set(word, value):

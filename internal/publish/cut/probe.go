@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -272,6 +273,9 @@ func describe(ctx context.Context, dir string, input []string) (d description, e
 // captureFormats have no index or length: ffprobe's duration for them is an estimate.
 var captureFormats = []string{"mpegts", "mpeg", "mpegvideo", "h264", "hevc"}
 
+// mostTextBytes has room for a list of a day's segments.
+const mostTextBytes = 16 << 20
+
 // sniff finds the formats that ffmpeg must be told about.
 func sniff(path string, options Options) (r recording, isText bool, err error) {
 	const sniffed = 1200 // five packets of MPEG-TS, and most of a sixth
@@ -290,7 +294,12 @@ func sniff(path string, options Options) (r recording, isText bool, err error) {
 	if container.BeginsAsTS(head) {
 		r.format = "mpegts"
 	}
-	if isText {
+	if isText && file.Size() > mostTextBytes {
+		return r, true, fmt.Errorf("%s is text of %d bytes, and no list of files or DASH manifest that is cut may have over %d", path, file.Size(), mostTextBytes)
+	}
+	if isText && bytes.HasPrefix(head, []byte("ffconcat")) {
+		_, err = readList(path)
+	} else if isText {
 		r.dash, err = readDASH(path)
 	}
 	if len(r.dash.Periods) > 0 {

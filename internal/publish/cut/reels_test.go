@@ -109,3 +109,12 @@ func TestSubtitlesAreReadBesideTwoFramesOfOneTime(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, film.texts[0].cues, 2)
 }
+
+func TestAHugeListIsRefusedBeforeItsFilesAreOpened(t *testing.T) {
+	t.Parallel()
+	for cause, lines := range map[string]int{"lists over 10000 files": mostReels + 1, "is text of": mostTextBytes / 10} {
+		list := saved(t, "film.ffconcat", []byte("ffconcat version 1.0\n"+strings.Repeat("file absent.mp4\n", lines)))
+		_, err := Parts(t.Context(), list, Options{})
+		require.ErrorContains(t, err, cause)
+	}
+}
