@@ -168,6 +168,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [following-each-stream](following-each-stream.md) | Each stream is followed from the file to the title |
 | [dash-kept-cut-or-refused](dash-kept-cut-or-refused.md) | Only DASH of another form is cut, and a flawed one is refused |
 | [last-resort-for-every-title](last-resort-for-every-title.md) | A last resort is made of a title's own chunks, frame for frame, and no playlist lists it |
+| [ffmpeg-5-to-9](ffmpeg-5-to-9.md) | The cutter takes its facts from outputs made for programs, and works with every ffmpeg from 5.1 |
 | [publishing-a-night](publishing-a-night.md) | Publishers share a night's titles by claims at the origin |
 | [release-list-columns](release-list-columns.md) | A column that may hold a licence date is never dropped silently |
 

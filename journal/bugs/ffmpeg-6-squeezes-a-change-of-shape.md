@@ -16,14 +16,10 @@ With ffmpeg 6, ffprobe lists the shapes of the key frames, and a video that has 
 
 The first fix compared frames of all sizes. An independent test of it found that a broadcast that is 16:9 throughout, and goes from 720 to 544 columns, could then be neither published nor mended. ffmpeg 6 cuts that rightly, since it takes up a new shape with a new size.
 
-## What is left
+`-nofind_stream_info`, tried so that ffmpeg 6 would know no first shape, gave no frames at all.
 
-Such a video needs ffmpeg 5.1. `-nofind_stream_info`, tried so that ffmpeg 6 would know no first shape, gave no frames at all.
-
-## Cost
-
-Each cut asks ffmpeg its version. With ffmpeg 6 it also decodes the key frames once more, which was not timed. A title that ffmpeg 6 has squeezed can't be mended from its file, and needs 5.1 and `--new-version`.
+That refusal is gone: [each frame is now scaled by the shape that ffprobe gives it](../ffmpeg-5-to-9.md), with any release. A title that ffmpeg 6 has squeezed needs `--new-version`.
 
 ## Test
 
-`TestFFmpegSixIsGivenOnlyPixelsOfOneShape`, `TestFFmpegSixIsGivenPixelsThatChangeWithTheSize` and `TestKnownIssueAChangeOfShapeIsRefusedWithFFmpegSix`. CI has only ffmpeg 5.1, so they call the check as it is called for 6.
+`TestASquareStaysSquareOnTheLargestCanvas`, with the newest ffmpeg.

@@ -14,6 +14,6 @@ From ffmpeg 7, `-autoscale` takes no value, so its `0` is taken for an output fi
 
 `-noautoscale` gets past that. With it and ffmpeg 9.0.2, at least ten of the cutter's tests failed. Some lacked `zscale`, or could not make their input. But others measured wrong colours or a wrong shape in a cut that had succeeded, and sound files were refused since "two readings differ". A refusal is better than a wrong film, so that change was undone.
 
-## What is left
+## Fix
 
-The bug is open. The refusal now names the releases that work, and so do the documents. CI has only ffmpeg 5.1, so `TestKnownIssueFFmpegSevenIsRefused` shows the refusal from a later one's line of versions.
+[The cutter no longer reads its facts from the log](../ffmpeg-5-to-9.md), and the tests run with the newest release too.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// lastResortPixels is 426 by 240. At 140 kbps, a larger picture is all blocks, and a smaller one only blurs.
+	// lastResortPixels is 426 by 240, the usual size for about 140 kbps.
 	lastResortPixels = 426 * 240
 	// lastResortPreset costs little at that size. It looks further ahead, and so spends more of x264's buffer.
 	lastResortPreset, presetOvershoot = "medium", 1.12
