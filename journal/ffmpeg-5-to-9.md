@@ -37,6 +37,8 @@ The second decoding is the cost. It runs beside the first, and was not timed on 
 | 9 | With threads, ffprobe loses the frames before a broken last one | It runs again with one, if it has counted fewer |
 | conda-forge's | No `zscale` | HDR and wide gamuts are refused with that cause. Debian 13's 7.1 has it, and converts them rightly |
 
+One form stays as it was, with every release: untagged H.264 that follows a full-range part is taken for full range too. The decoder keeps the last range that it was told, as it does in a player.
+
 ## Tests
 The tests' own ffmpeg makes and measures their films, and `ROADSIDE_TEST_FFMPEG` gives the product another. So every release gets the same films, and a build that lacks an encoder can still be tested.
 `make test` runs them with Debian 12's 5.1 and conda-forge's newest, which adds about 900 s of CPU.

@@ -144,11 +144,11 @@ func (j job) withoutMarks(use func(line string)) func(line string) {
 	return func(line string) {
 		mark := markLine.FindString(line)
 		begun += strings.TrimSuffix(line, mark)
-		switch {
-		case mark == "":
+		switch mark {
+		case "":
 			use(begun)
 			begun = ""
-		case mark == frameMark+"=1":
+		case frameMark + "=1":
 			j.marked()
 		}
 	}

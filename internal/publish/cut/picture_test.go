@@ -251,7 +251,7 @@ func TestEveryRungHasTheColoursThatAPlayerShows(t *testing.T) {
 	t.Run("changing", func(t *testing.T) {
 		t.Parallel()
 		large := source("1280x96") + ",scale=out_color_matrix=bt709" + untagged + fineH264
-		for _, parts := range [][]string{{sd, large, sd, full + fineH264}, {full + fineH264, large, sd}} {
+		for _, parts := range [][]string{{sd, large, sd, full + fineH264}, {full + fineH264, sd + "-color_range tv -colorspace smpte170m"}} {
 			for _, frame := range convertUp(t, joined(t, parts...)).frames {
 				requireColour(t, green, frame, 5)
 			}
