@@ -37,5 +37,10 @@ func (e *Edition) dubsIn(top *hls.Playlist) dubs {
 	if len(names) < 2 {
 		return dubs{}
 	}
+	for _, track := range e.Tracks {
+		if track.LastResortOf != nil {
+			l.ByPlaylist[track.Playlist] = l.ByPlaylist[e.Tracks[*track.LastResortOf].Playlist]
+		}
+	}
 	return l
 }

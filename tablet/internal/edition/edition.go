@@ -91,7 +91,7 @@ func (e *Edition) HasVariants() bool {
 	if len(e.ladders) == 0 {
 		return len(e.Tracks) > 1
 	}
-	return len(e.ladders) > 1 || len(e.ladders[0]) > 1
+	return len(e.ladders) > 1 || len(e.ladders[0]) > 1 && !e.ladders[0][1].LastResort
 }
 
 // A Rung is a track, with its place in the title's ladders. A track that is in none, such as a
