@@ -18,7 +18,8 @@ The first two gaps of each site still cost their placements, also under a new le
 Three things had to follow, all of which show only in a large fleet:
 - A step did not end while any late site was `reconnecting`, and one always is. Those that flap are now asked what they have, as the others are, and get up to 30 s to answer.
 - A cut's repair waited for 4 s without any change in the fleet, for up to 75 s. It now waits until the cut grows by under 5% in 4 s.
-- A cut waited for any pending repair of early chunks to end, even one for five sites. With sites dropping out, that took two superseding placements and a conclusion. The cut now takes its place.
+- A cut waited for any pending repair of early chunks to end, even one for five sites. With sites dropping out, that took two superseding placements and a conclusion. A cut of ten times as many now takes its place.
+  At first any cut did. In a town of 200 that threw away a round that was nearly filled, and 5% more bytes moved.
 
 While a cut is unrepaired nobody is waited for, so its first repair leaves out the sites in it that flap.
 
@@ -35,6 +36,7 @@ A release in a simulated town of 300 sites, of which 15 flap, in three draws. Wi
 | seconds until the cut's first repair is pending | 100 s after the flapping began | 15 minutes after | placements in 3 minutes before that |
 | --- | --- | --- | --- |
 | with the wait, and the first two points | 25.4 | 14.4 | 0 |
+| and the third, in its first form | 14.5 | 17.6 | 0 |
 
 ## What is left
 A group that flaps together can't be told from a cut of the same group until its usual gap is over. A site whose gaps last over 2 minutes is repaired each time, since viewers would miss its early chunks.

@@ -55,8 +55,8 @@ type agenda struct {
 	leftAway []int32
 	// excused says that the last repair did not wait for a slow access point, which may have caught up since.
 	excused bool
-	// roundIsSmall says that this leader planned the last repair, and for less than a cut.
-	roundIsSmall bool
+	// roundYieldsTo is the size of cut that may replace the last round of repair, or 0 if another leader planned that.
+	roundYieldsTo int
 	// gaveUpEarly is the job's flag of that name, for the pending placement.
 	gaveUpEarly bool
 	// cutAt and returnAt are the times of the last emergencies, and interrupted counts those that

@@ -13,6 +13,8 @@ const (
 	// furtherCuts times the size of a cut, in access points that no recent cut has taken, is more than steady
 	// failures bring. It need not wait for that time, and it ends a round of urgent repair.
 	furtherCuts = 2
+	// largerCut times the sites that a pending round repairs may take its place.
+	largerCut = 10
 	// A cut is over once it grows by less than cutTrickle of itself in quietSeconds. A large fleet is never wholly quiet.
 	cutTrickle = 0.05
 )
@@ -77,9 +79,9 @@ func (a *agenda) cutIsDue(now float64, running *Job) bool {
 	return (first || a.cutAgain()) && (a.cutGrowth.over(now) || a.fleetChanges.over(now))
 }
 
-// roundYieldsToCut reports whether a pending round of urgent repair is only for a few sites, and has little to lose beside a new cut.
+// roundYieldsToCut reports whether a pending round of urgent repair is for so few sites that its filling is little to lose beside a new cut.
 func (a *agenda) roundYieldsToCut(now float64) bool {
-	return a.roundIsSmall && now-a.cutAt >= a.emergencyGap() && a.cutAgain()
+	return a.roundYieldsTo > 0 && a.census.cut >= a.roundYieldsTo && now-a.cutAt >= a.emergencyGap() && a.cutAgain()
 }
 
 func (k *knowledge) cutAgain() bool { return k.census.furtherCut >= furtherCuts*k.cutSize() }

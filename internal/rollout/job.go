@@ -206,7 +206,7 @@ func (js *jobs) fleetJob(now float64, reason Reason) *Job {
 // repairJob gives a job whose placement takes the place of any pending one.
 func (js *jobs) repairJob(now float64, reason Reason) *Job {
 	js.agenda.turn.toRepairs(now)
-	js.agenda.roundIsSmall = js.census.lost < js.cutSize()
+	js.agenda.roundYieldsTo = largerCut * max(js.census.lost, 1)
 	j := js.fleetJob(now, reason)
 	pending, entry := js.snapshot.Pending, js.snapshot.State.Pending
 	j.entry.Progress = cmp.Or(entry, js.snapshot.State.Active).Progress
