@@ -41,4 +41,4 @@ One form stays as it was, with every release: untagged H.264 that follows a full
 
 ## Tests
 The tests' own ffmpeg makes and measures their films, and `ROADSIDE_TEST_FFMPEG` gives the product another. So every release gets the same films, and a build that lacks an encoder can still be tested.
-`make test` runs them with Debian 12's 5.1 and conda-forge's newest, which adds about 900 s of CPU.
+`make test` runs them with Debian 12's 5.1 and conda-forge's newest, which adds about 830 s of CPU. By hand they also ran with conda-forge's 6.1, 7.1 and 8.1, and with Debian 13's 7.1.

@@ -60,6 +60,8 @@ Publishing the same film again takes over the last resorts that it has, or its h
 Chromium has no HEVC without a graphics card, so only mpv has played that.
 
 We first drove a real tablet by its link, from 4 Mbps to 0.28 and then 12. That tested its policy: with the rules of that day it went in with no gap in most rides, and never came out. It handed over 16 s of last resort in 0.4 s, since such small transfers hardly moved its estimate.
+Once the tablet took it only in place of a stall, all 11 rides went in and came back, in one run. Seven stalled 0.1 s or less. Two with a rung of 1.45 Mbps stalled 3 s, and two with a separate sound 0.5 and 1.9 s.
+The fall comes 4 s into the view, with hardly a cushion. We did not trace those stalls.
 
 ## Cost to the tests
 Most tests' films are below 285 kbps, and so need none. The tests of `internal/publish` took 866 s of CPU before and 744 s after, one run each on a busy machine, so the cost is lost in the noise.
