@@ -420,3 +420,8 @@ A binary that ignores the end of its log failed in its first such round.
 | a far chunk's bid, a site's slowdown, relay copies, a hot title's stock, an audience's mean, an index that is rolled back alone | Stricter: only new assertions |
 | a node that the leader has had more from; the planted bugs' helper | Moved, with their assertions |
 | the encoding of ways by hand | Gone with its code |
+
+## The planted bug that the drill missed
+
+With `-tags drill`, "nearly ready" was not caught, at aa21c153 either. The checker was sound. The drill damages every disk, so its release goes out with no site confirmed, and the plan after that needs about 150 s to fill.
+The drill ended after 60, so no site was ever nearly ready. It now waits up to 5 minutes, and caught the bug in its one run. The leader hears of progress only every 10 s, so a placement may still pass by chance.

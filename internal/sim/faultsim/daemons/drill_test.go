@@ -21,7 +21,8 @@ import (
 func TestMain(m *testing.M) { os.Exit(cluster.Main(m)) }
 
 // Each access point loses power for a while. It returns with a damaged disk, and at first with no
-// backhaul to mend it over. Then a release goes out.
+// backhaul to mend it over. Then a release goes out. No site is confirmed for that, so the drill waits for the plan
+// after it, which fills whole disks.
 func TestADrillKeepsThePromises(t *testing.T) {
 	config := citygen.Town()
 	config.Kind, config.WarmupS, config.ScoredS, config.Vehicles = citygen.Release, 40, 20, 20*config.Vehicles
@@ -38,7 +39,7 @@ func TestADrillKeepsThePromises(t *testing.T) {
 		)
 	}
 	slices.SortStableFunc(live.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
-	options := drill.Options{Config: cluster.Config{Dir: t.TempDir(), City: city, Origins: 1}, Live: live, Settle: time.Minute}
+	options := drill.Options{Config: cluster.Config{Dir: t.TempDir(), City: city, Origins: 1}, Live: live, Settle: 5 * time.Minute}
 	result, err := drill.Score(t.Context(), options, "")
 	require.NoError(t, err)
 	for _, v := range result.Promises {
