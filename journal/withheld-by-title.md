@@ -41,6 +41,8 @@ The old formats can't run under the new model, so each old behaviour was planted
 | a horizon ignores the grant's time | 50 |
 | one kind of recall | 7 |
 
+One of those failed in 5 runs of 48, and in just those its two restores fell in one second and got the same era. The test lacked the note of the last era that the command keeps beside the keys, and now has it.
+
 ## Figures
 
 `BenchmarkACitysList`, three runs of each in turn, on a very busy machine. Before, the list had 8,000 titles with dates and 30,000 purges. Now it has 10,000 purged titles, each with both dates, and a horizon.

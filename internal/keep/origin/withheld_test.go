@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/api/withhold"
+	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/model/withheld"
@@ -55,7 +56,9 @@ func (s listSite) meet() {
 func restoreInPlace(t *testing.T, c *origintest.Cluster, saved string) {
 	c.Stop(0)
 	c.Configs[0].Dir = t.TempDir()
-	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}.Restore(t.Context(), saved, "")
+	// The command keeps such a note beside the keys. Without it, two backups that are restored in one second share an era.
+	lastEra := backup.EraNote(filepath.Join(filepath.Dir(c.Configs[0].Dir), "era"))
+	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, LastEra: lastEra}.Restore(t.Context(), saved, "")
 	require.NoError(t, err)
 	c.StartAll()
 }
