@@ -2,7 +2,6 @@ package mobile
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -10,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -20,8 +19,8 @@ const (
 	Cellular = "cellular"
 )
 
-// Each of a name's addresses gets connectWithin, and the next is tried beside it after headStart (RFC 8305).
-const connectWithin, headStart = 5 * time.Second, 250 * time.Millisecond
+// connectWithin is for each of a name's addresses.
+const connectWithin = 5 * time.Second
 
 // Network is what only the app can do. Its methods are called on many threads at once.
 type Network interface {
@@ -57,39 +56,7 @@ func (d dialer) dial(ctx context.Context, protocol, address string) (net.Conn, e
 		}
 		addresses = append(addresses, net.JoinHostPort(ip.String(), port))
 	}
-	return d.dialFirst(ctx, protocol, addresses)
-}
-
-// dialFirst gives the connection that is made first.
-func (d dialer) dialFirst(ctx context.Context, protocol string, addresses []string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	made, failed := make(chan net.Conn), make(chan error, len(addresses))
-	for i, address := range addresses {
-		go func() {
-			pause.For(ctx, time.Duration(i)*headStart)
-			conn, err := (&net.Dialer{Timeout: connectWithin, Control: d.bind}).DialContext(ctx, protocol, address)
-			if err != nil {
-				failed <- err
-				return
-			}
-			select {
-			case made <- conn:
-			case <-ctx.Done():
-				failed <- errors.Join(ctx.Err(), conn.Close())
-			}
-		}()
-	}
-	var failures error
-	for range addresses {
-		select {
-		case conn := <-made:
-			return conn, nil
-		case err := <-failed:
-			failures = errors.Join(failures, err)
-		}
-	}
-	return nil, failures
+	return wire.DialFirst(ctx, (&net.Dialer{Timeout: connectWithin, Control: d.bind}).DialContext, protocol, addresses)
 }
 
 // resolve stops waiting when ctx ends, which the app's call can't.

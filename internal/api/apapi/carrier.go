@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // A carrier takes a contact's requests.
@@ -38,7 +40,7 @@ func overHTTP2(ctx context.Context, secure *tls.Conn, address string) (carrier, 
 func (c http2Carrier) Ping() error {
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	r, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.address+PathAlive, nil)
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, wire.URLOf(c.address)+PathAlive, nil)
 	if err != nil {
 		return err
 	}

@@ -299,7 +299,7 @@ func (c *Client) read(ctx context.Context, method, path string, body []byte, lim
 
 // do sends a request, which is watched until its answer has been read or closed.
 func (c *Client) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, method, "https://"+c.config.Address+path, bytes.NewReader(body))
+	r, err := http.NewRequestWithContext(ctx, method, wire.URLOf(c.config.Address)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -160,7 +160,7 @@ func (p Peers) do(ctx context.Context, method, address, path string, body []byte
 }
 
 func peerRequest(ctx context.Context, method, address, path string, body []byte) (*http.Request, error) {
-	r, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(body))
+	r, err := http.NewRequestWithContext(ctx, method, wire.URLOf(address)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -95,7 +95,7 @@ func New(addresses []string, who trust.Dialer, options Options) *Client {
 	c.late = newLateAnswers(c.HTTP.Transport)
 	c.HTTP.Transport = c.late
 	for _, address := range addresses {
-		c.URLs = append(c.URLs, "https://"+HostPort(address))
+		c.URLs = append(c.URLs, wire.URLOf(HostPort(address)))
 	}
 	c.preferred.Store(rand.Int32N(int32(max(len(addresses), 1))))
 	return c

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // HeaderServers has the addresses of the nodes that only serve, with spaces between, in the answer to a tablet's look-up.
@@ -65,7 +67,7 @@ func (c *Client) Learn(addresses []string) {
 	next := before[int(c.preferred.Load())%len(before)]
 	all := slices.Clone(c.URLs)
 	for _, i := range rand.Perm(len(addresses)) { // A failed node's callers then go on to different ones.
-		url := "https://" + HostPort(addresses[i])
+		url := wire.URLOf(HostPort(addresses[i]))
 		if !slices.Contains(all, url) {
 			all = append(all, url)
 		}

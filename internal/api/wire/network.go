@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 )
 
@@ -28,10 +29,21 @@ func Substituted() Network {
 	return nil
 }
 
-// Dialer is how a daemon dials: with the given dialer, unless a test has substituted the network.
+// Dialer is how a daemon dials: with the given dialer, unless a test has substituted the network. A slow name server
+// holds up only the first dials of a name.
 func Dialer(d *net.Dialer) DialFunc {
 	if n := Substituted(); n != nil {
 		return n.Dial
 	}
-	return d.DialContext
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return dialByName(ctx, d, network, address)
+	}
+}
+
+// URLOf gives the https URL of a host and port. An address may have a zone, as in [fe80::1%wlan0]:7410.
+func URLOf(address string) string {
+	if !strings.Contains(address, "%25") {
+		address = strings.Replace(address, "%", "%25", 1)
+	}
+	return "https://" + address
 }

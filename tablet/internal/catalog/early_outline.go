@@ -40,7 +40,7 @@ type earlyOutline struct {
 // lookUp is the tablet's, for a title that is about to be played.
 func (e *earlyOutlines) lookUp(ctx context.Context, name string) (signedLookup, error) {
 	q := e.newQuestion(name)
-	return link.Race(ctx, e.links, 0, func(ctx context.Context, w link.Way) (signedLookup, error) {
+	return link.LookUp(ctx, e.links, 0, func(ctx context.Context, w link.Way) (signedLookup, error) {
 		return e.lookUpBy(ctx, e.wayFor(name, w), q)
 	})
 }

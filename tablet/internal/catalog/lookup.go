@@ -37,7 +37,7 @@ type signedLookup struct {
 // lookUp gives an answer that the origin has signed since the call began.
 func (l *lookups) lookUp(ctx context.Context, name string, headStart time.Duration) (signedLookup, error) {
 	q := l.newQuestion(name)
-	return link.Race(ctx, l.links, headStart, func(ctx context.Context, w link.Way) (signedLookup, error) { return l.lookUpBy(ctx, w, q) })
+	return link.LookUp(ctx, l.links, headStart, func(ctx context.Context, w link.Way) (signedLookup, error) { return l.lookUpBy(ctx, w, q) })
 }
 
 // A question is one look-up, however often it is sent.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -67,6 +68,11 @@ type Links struct {
 	cfg Config
 	// capped follows the cap, within a second.
 	capped atomic.Bool
+	// connections counts those that Origin has made, and overCellular is the path of its look-ups.
+	connections  atomic.Int64
+	overCellular path
+	// vainRedials counts those in a row that found the origin only slow.
+	vainRedials atomic.Int32
 
 	mu   sync.Mutex
 	site *Site // nil out of range
@@ -81,6 +87,8 @@ type Site struct {
 	Ctx    context.Context //nolint:containedctx // the connection's life, which ends all its calls
 	// Failed is told of each call in a race that has. Its caller holds no lock.
 	Failed func(error)
+
+	lookUps path
 }
 
 // New connects to nothing yet.
@@ -89,7 +97,7 @@ func New(cfg Config) *Links {
 	if len(cfg.Origins) == 0 {
 		return l
 	}
-	options := originapi.Options{Dial: cfg.Cap.Around(OrDefault(cfg.Dial)), WrapTransport: l.redialIfDead, Cellular: true, OnForbidden: l.ForbiddenByOrigin}
+	options := originapi.Options{Dial: cfg.Cap.Around(l.countConnections(OrDefault(cfg.Dial))), WrapTransport: l.redialIfDead, Cellular: true, OnForbidden: l.ForbiddenByOrigin}
 	l.Origin = originapi.New(cfg.Origins, cfg.Bundle, options)
 	l.Origin.HTTP.Transport = dateReader{l.Origin.HTTP.Transport, cfg.OnDate}
 	l.KeySource = l.OriginUnderOwnCap(nil)
@@ -97,6 +105,23 @@ func New(cfg Config) *Links {
 		l.Origin.HTTP.Transport = cfg.Wrap(l.Origin.HTTP.Transport)
 	}
 	return l
+}
+
+func (l *Links) countConnections(dial wire.DialFunc) wire.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err == nil {
+			l.connections.Add(1)
+		}
+		return conn, err
+	}
+}
+
+// watchForOrigin gives a test of whether a node has taken a connection, or sent a byte, since the call.
+func (l *Links) watchForOrigin() (reached func() bool) {
+	signs := func() int64 { return l.connections.Load() + l.cfg.Cap.ReadCount() }
+	before := signs()
+	return func() bool { return signs() != before }
 }
 
 // OriginUnderOwnCap gives a new client over cellular, which the central cap does not stop. Keys is as in originapi.Options.
@@ -135,6 +160,21 @@ func (l *Links) InRange() *Site {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.site
+}
+
+// nextJoin gives a channel that is closed once another site has been joined.
+func (l *Links) nextJoin() <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.joined
+}
+
+// pathTo gives that of the look-ups at a site. One that has been left needs none, since its calls fail at once.
+func (l *Links) pathTo(client *apapi.Client) *path {
+	if s := l.InRange(); s != nil && s.Client == client {
+		return &s.lookUps
+	}
+	return new(path)
 }
 
 // awaitSite gives nil if ctx ends before one is in range.

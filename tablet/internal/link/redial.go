@@ -17,6 +17,9 @@ const (
 	doubtAfter = time.Second
 	// busyDoubts is how many of those a request waits while the link brings others' bytes, and may only be full.
 	busyDoubts = 3
+	// That silence doubles after each new connection that was in vain, until an answer is quick again. A slow origin
+	// would otherwise be paid with a handshake for each request.
+	mostDoublings = 4
 )
 
 // redialler is a transport that repeats a GET on a new connection, while a kept one gives no answer.
@@ -75,32 +78,42 @@ func (d redialler) RoundTrip(r *http.Request) (*http.Response, error) {
 	var reused atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { reused.Store(c.Reused) }}
 	first := beginAttempt(httptrace.WithClientTrace(r.Context(), trace), d.kept, r)
-	if !d.doubts(first, &reused) {
-		return first.take()
-	}
-	second := beginAttempt(r.Context(), d.fresh, r)
-	select {
-	case <-first.done:
-	case <-second.done:
-		if second.err == nil {
-			first.drop()
-			d.links.HangUp()
-			return second.take()
+	for d.doubts(first, &reused) {
+		var connected atomic.Bool
+		trace := &httptrace.ClientTrace{TLSHandshakeStart: func() { connected.Store(true) }, GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+		second := beginAttempt(httptrace.WithClientTrace(r.Context(), trace), d.fresh, r)
+		select {
+		case <-first.done:
+		case <-second.done:
+			if second.err == nil {
+				first.drop()
+				d.links.vainRedials.Store(0)
+				d.links.HangUp()
+				return second.take()
+			}
+		}
+		second.drop()
+		if connected.Load() { // Otherwise the modem may yet come back, and a try costs nobody anything.
+			d.links.vainRedials.Add(1)
+			break
 		}
 	}
-	second.drop()
 	return first.take()
 }
 
 // doubts waits until an attempt has ended, or has been on a kept connection for too long, and reports the latter.
 func (d redialler) doubts(a *attempt, reused *atomic.Bool) bool {
-	reads := d.links.cfg.Cap.ReadCount
+	reads, began := d.links.cfg.Cap.ReadCount, time.Now()
+	patience := doubtAfter << min(d.links.vainRedials.Load(), mostDoublings)
 	for waits := 1; ; waits++ {
 		heard := reads()
 		select {
 		case <-a.done:
+			if a.err == nil && time.Since(began) < doubtAfter {
+				d.links.vainRedials.Store(0)
+			}
 			return false
-		case <-time.After(doubtAfter):
+		case <-time.After(patience):
 		}
 		if reused.Load() && (reads() == heard || waits >= busyDoubts) {
 			return true

@@ -84,6 +84,9 @@ func (l *Links) refusalsNow() Refusals {
 
 // NoteOriginsAnswer takes the outcome of a call over cellular.
 func (l *Links) NoteOriginsAnswer(err error) {
+	if err == nil {
+		l.overCellular.worked()
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := &l.refusals

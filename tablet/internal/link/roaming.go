@@ -29,7 +29,7 @@ func DialOn(name string) wire.DialFunc {
 	dialer := &net.Dialer{Timeout: connectWithin, Control: func(_, _ string, socket syscall.RawConn) error {
 		return bindToInterface(socket, name)
 	}}
-	return dialer.DialContext
+	return wire.Dialer(dialer)
 }
 
 // OrDefault gives the machine's own routing in place of a nil dialer.
