@@ -18,6 +18,9 @@ func OnInterface(name string) Link {
 // When the Wi-Fi roams and its carrier stays up, the kernel goes on sending to the last access point's
 // hardware address, for half a minute or more. So a Gateway has it ask anew before each connection.
 // That needs CAP_NET_ADMIN, on Linux. Without it, the Gateway logs one warning.
+//
+// A tablet with a Gateway also has wpa_supplicant leave an access point whose daemon doesn't answer, if another is in
+// range. It must be allowed to use the interface's socket in /run/wpa_supplicant.
 type Gateway struct {
 	Address string
 	Link    Link

@@ -176,6 +176,9 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.seat.Start(t.tasks)
 	t.meters.Start(t.links, t.engine.isIdle)
 	t.central.Start(t.tasks, t.engine.greet)
+	if gateway, isWiFi := t.engine.cfg.Locator.(Gateway); isWiFi {
+		t.tasks.Spawn(func() { t.links.LeaveDeadSites(gateway.Address) })
+	}
 	t.engine.cfg.Locator.Locate(t.links.Need.Within(ctx), t.engine.visitor.visit)
 	<-ctx.Done()
 

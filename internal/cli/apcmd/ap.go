@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/model/activity"
+	"velmora.example/roadside.git/internal/offer/announce"
 	"velmora.example/roadside.git/internal/offer/ap"
 	"velmora.example/roadside.git/internal/offer/serve"
 )
@@ -87,6 +88,9 @@ The credential that it gets is kept in the folder. A new token at a later start 
 		}
 		defer cfg.Listener.Close()
 		cfg.Address = cmp.Or(cfg.Address, cfg.Listener.Addr().String())
+		announcing, stop := context.WithCancel(ctx)
+		defer stop()
+		go announce.Run(announcing, cfg.Listener.Addr())
 		return enrolment.Run(ctx, func(ctx context.Context, credential *trust.Credential) error {
 			return run(ctx, &cfg, credential, records.Activity)
 		})
