@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 )
 
 // Transport wraps the transport of a client that dials through the link. The bodies of the
@@ -28,7 +29,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx, cancel := t.link.during(r.Context())
 	b := &body{ReadCloser: resp.Body, link: t.link, addr: r.URL.Host, ctx: ctx, cancel: cancel}
 	if resp.ContentLength > 0 && resp.ContentLength <= t.link.lastResort {
-		b.fine = NewPipe(Scale(t.link.lastResort), Unlimited)
+		b.fine = &fine{unbooked: int(resp.ContentLength)}
 	}
 	t.link.hold(b, true)
 	resp.Body = b
@@ -52,42 +53,58 @@ type body struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	slowed *Pipe // nil while no outage slows it
-	// fine paces a last resort, all of which would fit in one piece of a full chunk. It is nil for other bodies.
-	fine *Pipe
+	fine   *fine // nil unless it is a last resort
+}
+
+// fine paces a last resort, all of which would fit in one piece of a full chunk. It takes its turns at the pipes in
+// pieces as large as the others', or it would get a small part of a full pipe. It hands each over in smaller ones.
+type fine struct {
+	// booked is the bytes of the last piece that are still to be handed over, at perByte seconds.
+	booked, unbooked int
+	perByte          float64
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	l := b.link
 	scale := l.scale
 	if b.fine != nil {
-		scale = b.fine.scale
+		scale = Scale(l.lastResort)
 	}
 	n, err := b.ReadCloser.Read(p[:min(len(p), pieceFor(scale, b.pipes()))])
 	if n == 0 {
 		return 0, err
 	}
 	l.meter.count(b.addr, -n)
-	rest := float64(n) * (1 - l.scale.control())
 	if b.slowed != nil { // The connection knows nothing of this pipe.
 		chargeControl([]*Pipe{b.slowed}, n)
 	}
-	if lost := errors.Join(l.open(b.ctx, b.addr), passChunk(b.ctx, b.pipes(), rest), b.passFinely(n), l.open(b.ctx, b.addr)); lost != nil {
+	if lost := errors.Join(l.open(b.ctx, b.addr), b.pass(n), l.open(b.ctx, b.addr)); lost != nil {
 		return 0, lost
 	}
 	return n, err
 }
 
-// passFinely holds a last resort to the rate of its slowest pipe, whatever that has saved up.
-func (b *body) passFinely(n int) error {
-	if b.fine == nil {
-		return nil
+// pass waits until n bytes of the body have crossed its pipes.
+func (b *body) pass(n int) error {
+	pipes, unpaid := b.pipes(), 1-b.link.scale.control()
+	f := b.fine
+	if f == nil {
+		return passChunk(b.ctx, pipes, float64(n)*unpaid)
 	}
-	rate := float64(Unlimited)
-	for _, p := range b.pipes() {
-		rate = min(rate, p.chunks.currentRate()/p.cost(1))
+	if f.booked < n {
+		err := awaitSignal(b.ctx, pipes)
+		if err != nil {
+			return err
+		}
+		piece := max(min(f.unbooked, pieceFor(b.link.scale, pipes)), n-f.booked)
+		wait, _ := book(pipes, float64(piece)*unpaid)
+		f.booked, f.unbooked, f.perByte = f.booked+piece, f.unbooked-piece, wait.Seconds()/float64(piece)
+		for _, p := range pipes { // whatever they have saved up
+			f.perByte = max(f.perByte, p.cost(1)/p.chunks.currentRate())
+		}
 	}
-	b.fine.chunks.setRate(rate)
-	return sleep(b.ctx, b.fine.chunks.take(float64(n)))
+	f.booked -= n
+	return sleep(b.ctx, time.Duration(float64(n)*f.perByte*float64(time.Second)))
 }
 
 // pipes gives all that the body crosses now. An outage that slows its sender counts here too: the bytes

@@ -113,20 +113,33 @@ func chargeControl(pipes []*Pipe, n int) (wait time.Duration) {
 	return wait
 }
 
-// passChunk waits until bytes of a chunk have crossed all the pipes.
-func passChunk(ctx context.Context, pipes []*Pipe, bytes float64) error {
+func awaitSignal(ctx context.Context, pipes []*Pipe) error {
 	for slices.ContainsFunc(pipes, func(p *Pipe) bool { return p.signal() < weakest }) {
 		if err := sleep(ctx, longestPiece*1000*time.Millisecond); err != nil {
 			return err
 		}
 	}
-	var wait time.Duration
-	costs := make([]float64, len(pipes))
+	return nil
+}
+
+// book takes a turn at all the pipes for bytes of a chunk. It gives how long they have to wait, and what each pipe has charged.
+func book(pipes []*Pipe, bytes float64) (wait time.Duration, costs []float64) {
+	costs = make([]float64, len(pipes))
 	for i, p := range pipes {
 		costs[i] = p.cost(bytes)
 		wait = max(wait, p.chunks.take(costs[i]))
 	}
-	err := sleep(ctx, wait)
+	return wait, costs
+}
+
+// passChunk waits until bytes of a chunk have crossed all the pipes.
+func passChunk(ctx context.Context, pipes []*Pipe, bytes float64) error {
+	err := awaitSignal(ctx, pipes)
+	if err != nil {
+		return err
+	}
+	wait, costs := book(pipes, bytes)
+	err = sleep(ctx, wait)
 	if err != nil {
 		for i, p := range pipes {
 			p.chunks.take(-costs[i])

@@ -218,3 +218,35 @@ func TestControlBytesAreSummedWithoutTheChunks(t *testing.T) {
 	require.Equal(t, addr, sum.From)
 	require.InDelta(t, 150, sum.Bytes, 100, "the answer's headers")
 }
+
+type answering []byte
+
+func (a answering) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(a)), Body: io.NopCloser(bytes.NewReader(a))}, nil
+}
+
+func TestALastResortGetsItsTurnOfAFullPipe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const full, others = 32 * small, 9
+		shared := NewPipe(full, float64(full))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range others {
+			go func() {
+				for passChunk(ctx, []*Pipe{shared}, float64(full.piece())) == nil {
+					continue
+				}
+			}()
+		}
+		synctest.Wait()
+		link := NewLink(ctx, Config{Scale: full, LastResort: int64(small), Down: []*Pipe{shared}})
+		shaped := &transport{link: link, next: make(answering, small), isChunk: func(*http.Request) bool { return true }}
+		resp, err := shaped.RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		start := time.Now()
+		_, err = io.Copy(io.Discard, resp.Body)
+		require.NoError(t, err)
+		require.InEpsilon(t, (others+0.25)/8/scenario.Payload, time.Since(start).Seconds(), 0.1, "one piece of each other's, and itself")
+	})
+}
