@@ -2,7 +2,7 @@
 
 ## The problem
 A title with no [last resort](last-resort.md) still stalls in a jam or a crowd's power cut. The logs of [the towns](last-resort.md#the-towns) showed that little of that is forced. In the district that stalled most,
-the sites that kept their power relayed twice as many bytes of better rungs as of the lowest, and half of what was played in the dark was the full picture. Views held minutes of it, with holes that they expected to fill on the way.
+the sites that kept their power relayed more bytes of better rungs than of the lowest, and two fifths of what was played in the dark was the full picture. Views held minutes of it, with holes that they expected to fill on the way.
 
 ## The choice
 A view that is *exposed* bids 3, which is above any better rung's price, for the lowest rung of all that it lacks of the next 1,000 s. It counts on no copy ahead. This replaces the cushion of 400 s that a warned view fetched before a jam.
@@ -19,7 +19,7 @@ A view that is *exposed* bids 3, which is above any better rung's price, for the
 
 Jam 3 went from 0.580 and 2.25% to 0.588 and 0.27%. A horizon of 900 s stalled as little as one of 1,500, and lost 0.003 less.
 
-Insurance is dear: about 0.2 of loss for each insured view, which the stall that it spares about makes up. We had expected an eighth of the bytes to cost little. But most full chunks are placed, and most of the insurance is relayed, and half is never watched.
+Insurance is dear: we put it at 0.2 of loss for each insured view, which the stall that it spares about makes up. We had expected an eighth of the bytes to cost little. But most full chunks are placed, and most of the insurance is relayed, and much is never watched.
 
 ## Who is exposed
 So all turns on insuring nobody in a usual evening. These are the shares of vehicles at a site with so many others, in the whole city:

@@ -15,7 +15,7 @@ But that queue is the carrier's. The origin doesn't know its capacity, has sever
 A tablet spaces its fetches by the cube of what it has in hand over the horizon. A hard limit would have all of them stop and start together.
 
 ## Two controllers
-The first was an integrator that aimed at half the best rate. It swung between a link slowed to a tenth and one that was half idle, and idle time is what stalls a full district.
+The first was [an integrator](pacing-integrator.diff) that aimed at half the best rate. It swung between a link slowed to a tenth and one that was half idle, and idle time is what stalls a full district.
 The second is a plain function of the slowdown, so a narrow horizon always means a full link.
 
 | stall, one run each ([the towns](last-resort.md#the-towns)) | none | integrator | function |
@@ -32,7 +32,7 @@ and as the quickest sign that a district is full, which starts triage and the la
 
 ## What it can't know
 A tablet in the dark knows only the district where it last met a site. In cut 2, two districts' tablets had changed places, and each group kept to the other's horizon.
-The true district took cut 3's stall, with a last resort, from 0.030% to 0.016%. Tablets in the dark are a group of their own, since they had narrowed the horizon of an idle district that they had left.
+The true district took cut 3's stall, with a last resort, from 0.027% to 0.016%. Tablets in the dark are a group of their own, since they had narrowed the horizon of an idle district that they had left.
 The request names the district and not the site, since it shows the tablet's credential.
 
 ## The drill's shaper
