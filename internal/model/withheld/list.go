@@ -26,7 +26,7 @@ type List struct {
 	// chain is a whole list and the changes since, of which changes came after the list was last taken whole.
 	chain   []*Part
 	changes int
-	// signer is the oldest among the chain's, and oldest the latest of its Oldest.
+	// signer is the oldest among the chain's, and oldest the latest Oldest with which it came whole.
 	signer, oldest int
 	// entries are in force. Beside the chain's, they are those which came out of sequence, and those which a restore undid.
 	entries map[slot]held
@@ -168,7 +168,10 @@ func (l *List) Apply(c Change) {
 	}
 	for _, p := range c.Parts[:c.chained] {
 		l.chain, l.changes = append(l.chain, p), l.changes+1
-		l.signer, l.oldest = min(l.signer, p.Signer), max(l.oldest, p.Oldest)
+		l.signer = min(l.signer, p.Signer)
+		if c.Whole { // Only then does what a retired key signed go.
+			l.oldest = max(l.oldest, p.Oldest)
+		}
 	}
 	for _, p := range c.Parts {
 		l.Keep(p.To.Cluster)
