@@ -63,7 +63,7 @@ func (p Publisher) addLastResorts(ctx context.Context, chunks ChunkSource, name 
 		whole = whole.with(current.Tracks[len(own.Tracks):], nil, func(int, int, []byte) error { return errNotAtOrigin })
 		result, err = whole.send(ctx, p.Origin, newUplink(uploadsAtOnce), p.Progress, func() (originapi.Title, error) {
 			change := originapi.Change{Name: entry.Name, Changes: entry.Changes}
-			return p.Origin.CommitOnce(ctx, whole.Manifest, originapi.Commit{Change: change, Forecast: entry.Forecast, Source: entry.Source, Stamp: entry.Stamp})
+			return p.Origin.CommitOnce(ctx, whole.Manifest, originapi.Commit{Change: change, Forecast: entry.Forecast, Source: entry.Source, Stamp: entry.Stamp, RemakeOf: entry.Manifest})
 		})
 	}
 	switch lack := whole.Manifest.Lack; {

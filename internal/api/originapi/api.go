@@ -108,6 +108,9 @@ type Commit struct {
 	// Source and Stamp go into the Title.
 	Source title.Hash `json:"source,omitzero"`
 	Stamp  title.Hash `json:"stamp,omitzero"`
+	// RemakeOf is the live version's manifest, if the draft is only that film with more tracks. It then opens nothing: a
+	// withdrawal or a purge that a restore has lost holds for it too.
+	RemakeOf title.Hash `json:"remake_of,omitzero"`
 }
 
 // Subject names the holder of a credential.

@@ -84,9 +84,14 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		return entry, wire.Errorf(http.StatusBadRequest, "the manifest is of %q, not of %q", manifest.Name, request.Name)
 	case !(request.Forecast >= 0) || math.IsInf(request.Forecast, 0):
 		return entry, wire.Errorf(http.StatusBadRequest, "the forecast is %v, and must be a number from 0 up", request.Forecast)
+	case request.RemakeOf != title.Hash{} && request.Licence != originapi.Licence{}:
+		return entry, wire.Errorf(http.StatusBadRequest, "a remake can't change a title's dates")
 	}
 	err = p.catalogue.Update(ctx, func() error {
 		edit, err := p.catalogue.Library.Edit(request.Change)
+		if err == nil && request.RemakeOf != (title.Hash{}) {
+			err = edit.Remake(request.RemakeOf)
+		}
 		if err != nil {
 			return err
 		}

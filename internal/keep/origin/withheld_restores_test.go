@@ -238,3 +238,91 @@ func TestADeviceFromATrialRestoreChangesNothingAtTheRealOrigin(t *testing.T) {
 	require.Equal(t, withheld.Open, site.Bars(film.Grant(film.Tracks[0]), film.At))
 	require.NoError(t, c.Ready(0))
 }
+
+// remake commits other bytes as the remake of a title's version, as "roadside last-resort" does.
+func remake(t *testing.T, c *origintest.Cluster, of originapi.Title) error {
+	draft, objects := origintest.Draft(of.Name, 100+of.Version, 3, 2000)
+	require.NoError(t, c.Operator.Upload(t.Context(), objects))
+	request := originapi.Commit{Change: originapi.Change{Name: of.Name, Changes: of.Changes}, Forecast: 1, RemakeOf: of.Manifest}
+	_, err := c.Operator.CommitOnce(t.Context(), draft, request)
+	return err
+}
+
+func remakeAll(t *testing.T, c *origintest.Cluster) {
+	titles, err := c.Operator.Titles(t.Context())
+	require.NoError(t, err)
+	for _, entry := range titles {
+		require.NoError(t, remake(t, c, entry))
+	}
+}
+
+func TestARemakeBeforeTheHandBackOpensNothing(t *testing.T) {
+	t.Parallel()
+	for name, isRestoredAgain := range map[string]bool{"one restore": false, "a second restore before the hand-back": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, saved, remade := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
+			site := enrolListSite(t, c, "quay")
+			publishSmall(c, 1, "withdrawn", "purged", "replaced", "recut", "postponed", "untouched")
+			save(t, c, saved)
+			withdraw(t, c, "withdrawn", "recut")
+			purge(t, c, "purged")
+			publishSmall(c, 2, "replaced", "recut")
+			_, err := c.Operator.Purge(t.Context(), "replaced")
+			require.NoError(t, err)
+			redate(t, c, "postponed", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
+			site.meet()
+
+			restoreInPlace(t, c, saved)
+			remakeAll(t, c)
+			purged := originapi.Unknown
+			if isRestoredAgain {
+				save(t, c, remade)
+				restoreInPlace(t, c, remade)
+				purged = originapi.Withdrawn
+			}
+			site.meet()
+			requireStates(t, c, map[string]originapi.State{
+				"withdrawn": originapi.Withdrawn, "recut": originapi.Withdrawn, "purged": purged, "replaced": purged,
+				"postponed": originapi.NotYetLicensed, "untouched": originapi.Live,
+			})
+		})
+	}
+}
+
+func TestARemakeClosesNothingAfterARestore(t *testing.T) {
+	t.Parallel()
+	c, older, newer := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
+	site := enrolListSite(t, c, "quay")
+	publishSmall(c, 1, "tidied")
+	redate(t, c, "premiere", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
+	save(t, c, older)
+	remakeAll(t, c)
+	site.meet()
+	restoreInPlace(t, c, older)
+	site.meet()
+	want := map[string]originapi.State{"premiere": originapi.NotYetLicensed, "tidied": originapi.Live}
+	requireStates(t, c, want)
+
+	remakeAll(t, c)
+	save(t, c, newer)
+	_, err := c.Operator.Purge(t.Context(), "tidied")
+	require.NoError(t, err)
+	site.meet()
+	restoreInPlace(t, c, newer)
+	site.meet()
+	requireStates(t, c, want)
+}
+
+func TestARemakeThatARestoreOvertookIsRefused(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 1, nil), t.TempDir()
+	publishSmall(c, 1, "film")
+	save(t, c, saved)
+	publishSmall(c, 2, "film")
+	read, err := c.Operator.Title(t.Context(), "film")
+	require.NoError(t, err)
+	restoreInPlace(t, c, saved)
+	withdraw(t, c, "film") // The count of changes is now the one that was read.
+	require.Equal(t, http.StatusPreconditionFailed, wire.Status(remake(t, c, read)))
+}

@@ -31,7 +31,7 @@ func TestDevicesFollowTheModel(t *testing.T) {
 			w := newWorld(t, seed)
 			moves := slices.Concat(
 				slices.Repeat([]func(){w.changeTerms, w.grant, w.siteMeetsOrigin, w.tabletMeetsSite}, 6),
-				slices.Repeat([]func(){w.publish, w.purge, w.endCredential, w.limitAge, w.siteMeetsLaggingNode, w.tabletMeetsThief, w.restart}, 2),
+				slices.Repeat([]func(){w.publish, w.remake, w.purge, w.endCredential, w.limitAge, w.siteMeetsLaggingNode, w.tabletMeetsThief, w.restart}, 2),
 				[]func(){w.backUp, w.restore, w.forgetPurges, w.rotate, w.setClock, w.loseDisk, w.revokeMany, w.meetOtherCluster},
 			)
 			for range 300 {
@@ -109,12 +109,16 @@ type world struct {
 	horizon     int64
 	lost        map[chunk.TrackID]bool
 	credentials map[string]*credential
+	// sources has the version from which each remake was made, and isTidied those that a purge took beside a remake that it kept.
+	sources  map[chunk.TrackID]Edition
+	isTidied map[chunk.TrackID]bool
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: 1000, origin: origin{Version{Cluster: cluster, Era: 1}, map[Key]Entry{}, map[chunk.TrackID]Title{}, map[chunk.TrackID]int64{}},
 		states: map[Version]origin{}, words: map[Key]word{}, lost: map[chunk.TrackID]bool{}, credentials: map[string]*credential{},
+		sources: map[chunk.TrackID]Edition{}, isTidied: map[chunk.TrackID]bool{},
 	}
 	for range 3 {
 		w.sites, w.tablets = append(w.sites, newDevice(0)), append(w.tablets, newDevice(0))
@@ -448,4 +452,20 @@ func (d *device) mustHeed(key Key, known Stamp, withholds func(Entry) bool) bool
 	heard := d.heard[key]
 	isLast := heard != nil && known.Less(heard[0].Since) && !heard[0].Since.Less(d.seen[key]) && d.seenOpen[key].Less(heard[0].Since)
 	return isLast && !slices.ContainsFunc(heard, func(e Entry) bool { return !withholds(e) })
+}
+
+func TestAChangeThatComesFirstAfterARetirementDoesNotStandForTheWholeList(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	site := w.sites[0]
+	w.commit(Entry{Key: Key{Kind: AgeLimit}, Since: w.stamp(), Age: new(0)})
+	w.catchUp(site)
+	w.restore()
+	w.step = 2
+	w.offer(site, w.sign(w.origin, Version{})) // It is cut off before it hands the limit back.
+	w.step = 3
+	w.publish()
+	w.offer(site, w.sign(w.origin, site.Version()))
+	site.forget()
+	w.catchUp(site)
 }

@@ -1,6 +1,7 @@
 package withheld
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -37,7 +38,12 @@ type Edition struct {
 	Dated int64
 	// Recalled is set once the title has been closed, and a later version is current. It never opens again.
 	Recalled bool
+	// FilmEra is set for a remake, to the era in which an operator published its film.
+	FilmEra uint32
 }
+
+// PublishedIn gives the era in which an operator asked for the version's film.
+func (e Edition) PublishedIn() uint32 { return cmp.Or(e.FilmEra, e.Era) }
 
 // Stamps say when an operator last spoke on each of a title's terms. A word on one is no word on another, which a
 // restore may have lost.
@@ -64,6 +70,19 @@ func (t Title) current() (e Edition) {
 		e = t.Editions[len(t.Editions)-1]
 	}
 	return e
+}
+
+// film gives the current version, and before it those from which it was remade.
+func (t Title) film() []Edition {
+	first := max(len(t.Editions)-1, 0)
+	for first > 0 && t.Editions[first].FilmEra != 0 {
+		first--
+	}
+	return t.Editions[first:]
+}
+
+func (t Title) isOfFilm(first chunk.TrackID) bool {
+	return slices.ContainsFunc(t.film(), func(e Edition) bool { return e.First == first })
 }
 
 // Entries gives those that list the title.
@@ -111,13 +130,21 @@ func (t Title) Published(next Edition, from, until Date, isClosed bool, now Stam
 	return t
 }
 
+// Remade makes current a version that was made from the current one, as by adding a last resort. Nobody has asked for
+// its film again, so it is no word on any term, and what a restore has lost of the one holds for the other.
+func (t Title) Remade(next Edition) Title {
+	next.FilmEra = t.current().PublishedIn()
+	t.Editions = append(slices.Clip(t.Editions), next)
+	return t
+}
+
 // recalling closes every version but the current one, whether or not this catalogue has it.
 func (t Title) recalling(now Stamp) Title {
 	t.Editions = slices.Clone(t.Editions)
 	for i := range len(t.Editions) - 1 {
 		t.Editions[i].Recalled = true
 	}
-	if word := (Word{Since: now, Ref: t.current().First}); t.Withdrawn || t.current().Era == now.Era {
+	if word := (Word{Since: now, Ref: t.current().First}); t.Withdrawn || t.current().PublishedIn() == now.Era {
 		t.Recall = word
 	} else {
 		t.Cull = word
@@ -180,7 +207,7 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 	recall := func(ours *Word, e Entry) {
 		if ours.Since.Less(e.Since) {
 			*ours = Word{Since: e.Since, Ref: e.Ref}
-			isRecalled := current.First != 0 && current.First != e.Ref && current.Era <= e.Since.Era
+			isRecalled := current.First != 0 && !t.isOfFilm(e.Ref) && current.PublishedIn() <= e.Since.Era
 			t.Withdrawn = t.Withdrawn || isRecalled && !hasHadLaterWord
 		}
 	}
@@ -194,7 +221,7 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 		recall(&t.Recall, terms)
 	}
 	if e, isNews := word(Withdrawal, &t.Withdrawal); isNews && e.Withdrawn {
-		if current.Era == now.Era && current.First != e.Ref { // Its publish would have lifted the withdrawal.
+		if current.PublishedIn() == now.Era && !t.isOfFilm(e.Ref) { // Its publish would have lifted the withdrawal.
 			return t.recalling(now)
 		}
 		t.Withdrawn = true
@@ -204,15 +231,23 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 
 // Bereft drops the versions that an origin had purged before a restore, by their own entries or by some horizons. A
 // horizon of a later era than a version's may lack it for having lost it, so that only withdraws it.
-func (t Title) Bereft(lost Lost, horizons []Entry) Title {
-	editions := t.Editions
+//
+// A remake of this era goes with the version that it was made from, since no earlier origin can have chosen to keep it.
+// One that followed an earlier restore is withdrawn, unless a purge has spared it.
+func (t Title) Bereft(lost Lost, horizons []Entry, now Stamp) Title {
+	editions, isPurged, isGone := t.Editions, false, false
 	for i, e := range editions {
-		_, isPurged := lost[Key{Kind: Purge, Track: e.First}]
+		isSpared := e.First == t.Recall.Ref || e.First == t.Cull.Ref
+		isGone = isGone && e.FilmEra != 0 && (e.Era == now.Era || e.Era > editions[i-1].Era && !isSpared)
+		_, isListed := lost[Key{Kind: Purge, Track: e.First}]
+		isPurged = isListed || isPurged && isGone && e.Era == now.Era
 		for _, h := range horizons {
-			isGone := e.Era <= h.Since.Era && h.lacks(e.First, e.Dated)
-			isPurged = isPurged || isGone && e.Era == h.Since.Era
-			t.Withdrawn = t.Withdrawn || isGone && i == len(editions)-1
+			if e.Era <= h.Since.Era && h.lacks(e.First, e.Dated) {
+				isGone, isPurged = true, isPurged || e.Era == h.Since.Era
+			}
 		}
+		isGone = isGone || isPurged
+		t.Withdrawn = t.Withdrawn || isGone && i == len(editions)-1
 		if isPurged {
 			t.Editions = editions[i+1:]
 		}

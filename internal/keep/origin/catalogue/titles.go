@@ -31,6 +31,8 @@ type version struct {
 	WasOpen int64 `cbor:",omitempty"`
 	// Era is that of its first publish. An earlier release left it 0.
 	Era uint32 `cbor:",omitempty"`
+	// FilmEra is as in a withheld.Edition.
+	FilmEra uint32 `cbor:",omitempty"`
 }
 
 // Library has the titles and their versions.
@@ -204,6 +206,8 @@ type Edit struct {
 	// terms are what the list is to say of it, and given the dates that a publisher has named.
 	terms withheld.Title
 	given originapi.Licence
+	// remade is the number of the version that a publish remakes, or 0.
+	remade uint64
 }
 
 // Edit begins a change, within an Update. Its error is a 412 if another change came first.
@@ -237,6 +241,16 @@ func (e *Edit) SetDates(given originapi.Licence) error {
 	return given.ApplyTo(&e.Title)
 }
 
+// Remake has a publish make the same film anew. Its error is a 412 unless that is live with some manifest: after a restore,
+// the count of changes may be that of another state.
+func (e *Edit) Remake(manifest title.Hash) error {
+	if e.State != originapi.Live || e.Manifest != manifest {
+		return wire.Errorf(http.StatusPreconditionFailed, "the title %q was changed meanwhile, so nothing was done", e.Name)
+	}
+	e.remade = e.Version
+	return nil
+}
+
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
 	e.Stamps = new(e.terms.Stamps)
 	return e.catalogue.mirror.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged...), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
@@ -257,9 +271,14 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 	e.State = originapi.Live
 	now := e.earliestNow()
 	row := e.versionRow(e.Manifest, tracks, now)
-	from, until := datesOf(e.Title)
-	e.terms = e.terms.Published(editionOf(row), withheld.Date{Unix: from, IsGiven: e.given.From != nil},
-		withheld.Date{Unix: until, IsGiven: e.given.Until != nil}, row.OpenSince == e.Version, e.stamp())
+	if e.remade != 0 && e.remade != e.Version {
+		e.terms = e.terms.Remade(editionOf(row))
+		row.FilmEra, row.OpenSince = e.terms.Editions[len(e.terms.Editions)-1].FilmEra, e.before().openSince
+	} else {
+		from, until := datesOf(e.Title)
+		e.terms = e.terms.Published(editionOf(row), withheld.Date{Unix: from, IsGiven: e.given.From != nil},
+			withheld.Date{Unix: until, IsGiven: e.given.Until != nil}, row.OpenSince == e.Version, e.stamp())
+	}
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), row)
 	writes := append(e.noteReplaced(now), record, e.logged(ctx, "publish", "version %d", e.Version))
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, writes...)
@@ -270,7 +289,7 @@ func (e *Edit) versionRow(manifest title.Hash, tracks []chunk.TrackID, now time.
 	if len(before.Tracks) > 0 {
 		era = before.row.Era
 	}
-	return version{Manifest: manifest, Tracks: tracks, OpenSince: e.openSince(now), Dated: now.Unix(), WasOpen: before.LastOpen(now), Era: era}
+	return version{Manifest: manifest, Tracks: tracks, OpenSince: e.openSince(now), Dated: now.Unix(), WasOpen: before.LastOpen(now), Era: era, FilmEra: before.row.FilmEra}
 }
 
 // Amend commits the entry with another manifest for its version, which must have the same tracks. The
