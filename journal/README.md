@@ -83,6 +83,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | --- | --- |
 | [contact-protocol](contact-protocol.md) | A waiting tablet asks for signs of life, and gives a silent site up within 1 s |
 | [airtime](airtime.md) | The scheduler shares a radio by time, at measured rates |
+| [sending](sending.md) | One window, BBR after a stray loss, and further connections under one TLS session fill every link |
 | [radio-measuring](radio-measuring.md) | A tablet's rate is read from the kernel's state of its socket |
 | [keeping-admissions](keeping-admissions.md) | Pulls are paced to keep admissions on a link whose queue isn't ours |
 | [real-links](real-links.md) | Windows for backhauls with a real round trip |

@@ -69,6 +69,10 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	c := &Client{config: cfg}
 	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
 	c.watch.probe = c.probe
+	c.watch.heardEarly = func(within time.Duration) bool {
+		socket := c.socket.Load()
+		return socket != nil && socket.HeardWithin(within)
+	}
 	c.watch.giveUp = func() {
 		c.silent.Store(true)
 		cancel()

@@ -23,6 +23,8 @@ const (
 // A watch notices silence. It costs nothing while no call is open, unlike HTTP/2's own pings.
 type watch struct {
 	probe, giveUp func()
+	// heardEarly, unless it is nil, reports that bytes have come within a time which can't be read yet.
+	heardEarly func(time.Duration) bool
 
 	mu   sync.Mutex
 	open int
@@ -110,6 +112,9 @@ func (w *watch) check() {
 	}
 	switch quiet := time.Since(w.heard); {
 	case w.open == 0:
+	case quiet >= Patience && w.heardEarly != nil && w.heardEarly(Patience):
+		go w.probe()
+		w.checkAfter(probeAfter)
 	case quiet >= Patience:
 		go w.giveUp()
 	case quiet >= probeAfter:

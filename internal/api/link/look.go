@@ -3,6 +3,7 @@ package link
 import (
 	"math"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -79,6 +80,17 @@ func (c *Conn) Quiet() time.Duration {
 		quiet = min(quiet, s.quiet)
 	}
 	return quiet
+}
+
+// HeardWithin reports whether there are several lanes, and the kernel knows that bytes have come on one within a time. The reader
+// may be waiting for another, on which a loss is being mended.
+func (c *Conn) HeardWithin(d time.Duration) bool {
+	lanes := c.Lanes()
+	return len(lanes) > 1 && slices.ContainsFunc(lanes, func(conn net.Conn) bool {
+		var s socket
+		onSocket(conn, func(fd int) { s = socketOf(fd) })
+		return s.packet > 0 && s.quiet < d
+	})
 }
 
 // look needs the lock.

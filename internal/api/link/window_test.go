@@ -139,3 +139,17 @@ func TestWindowsThatShareAQueueDoNotTakeEachOtherForThePath(t *testing.T) {
 		require.Greater(t, total, 0.9)
 	})
 }
+
+func TestAWriterThatWasSlowIsNotKeptSo(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := (&model{rate: 1e7, trip: 0.03}).flow()
+		for range 600 {
+			f.send(usualPacket)
+			time.Sleep(100 * time.Millisecond)
+			f.look()
+		}
+		share, _ := f.run(time.Second)
+		require.Greater(t, share, 0.7)
+	})
+}
