@@ -86,11 +86,11 @@ The promise now has a floor of a quarter of the estimate, and silence counts aft
 | what | how |
 | --- | --- |
 | A tablet's rate | The bytes that arrive while it has the radio, less the start of each turn. Admission goes by it, and by the site's pattern |
-| Bytes on their way to a tablet | One and a half round trips and 30 ms of its link, and at least 8 kB. A verdict waits behind no more |
+| Bytes on their way to a tablet | [A round trip and about 30 ms of its link](sending.md), and at least 8 kB. A verdict waits behind no more |
 | A tablet that is slow, or reads slowly | Below a sixteenth of the site's usual rate it gets only airtime that nobody else wants. After 1.5 s without a byte its request ends. No tablet makes up over a fifth of the site's memory |
 | A site that has measured a sixteenth of `--radio-link-mbps`, or less | Believes that for 10 s for each tablet after the first, and 40 s at most. Then it measures afresh. So does one whose idle radio has refused 50 requests in a row, and a refused tablet's own rate is forgotten after 10 s |
 | A tablet that fades or leaves | After about 0.1 s without an acknowledgement others have its airtime. It keeps its requests for 850 ms |
 | A processor or disk that can't keep up | Time in which a link had nothing to carry teaches nothing about the radio. Once that is 15% of a second's turns, requests are admitted by the rate that was supplied, until 1.5 s after it was last so. This needs Linux 4.10 |
 | A crowd that joins | One handshake at a time, in turn with other work. With eight or more callers waiting, those that have waited for 0.4 s are dropped unread. A machine that can't keep up, and has 64 connections, takes another for each 2 MB that it sends, and at least two a second |
 
-Acknowledgements are read from the kernel on Linux. Elsewhere bytes count as arrived once a small socket buffer has taken them.
+Acknowledgements are read from the kernel on Linux. Elsewhere bytes count as arrived once the socket has taken them.
