@@ -14,6 +14,8 @@ const (
 	aimedQueue, hastyQueue, mostGrowth = 0.8 * queueTime, 0.5 * queueTime, 1.4
 	// A rate of rampGain times the best of about peakMemory may well rise further.
 	rampGain, peakMemory, rampRounds = 1.25, 4, 2
+	// A round of fewBytes has too few acknowledgements for the kernel's mean round trip to keep up.
+	fewBytes = 32 << 10
 	// Lanes are added after crampedTime, and get settleTrips to show what they carry. Fewer than fewestLanes are seldom enough.
 	crampedTime, settleTrips, fewestLanes = 0.07, 5, 4
 )
@@ -34,9 +36,9 @@ type round struct {
 	lowTrip, highTrip, madeUp float64
 }
 
-func (r *round) add(arrived int64, s sight) {
+func (r *round) add(arrived int64, s sight, ranDry bool) {
 	r.bytes += arrived
-	r.ranDry, r.sentAll = r.ranDry || s.overdue == 0, r.sentAll || s.unsent == 0
+	r.ranDry, r.sentAll = r.ranDry || ranDry, r.sentAll || s.unsent == 0
 	r.looks++
 	r.trip += s.trip
 	r.lowTrip, r.highTrip = min(cmp.Or(r.lowTrip, s.trip), s.trip), max(r.highTrip, s.trip)
@@ -78,7 +80,10 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 		w.beforeLate = 0
 		w.resize(w.adjusted(&r, trip))
 	}
-	if !hasRoom && !isFarShort || r.cramped < r.looks/2 || now.Before(w.settled) {
+	if r.filled && r.bytes < fewBytes { // Their rate shows a queue long before the kernel's mean does.
+		w.resize(min(float64(w.size), w.fitting()+float64(w.rampRounds)*w.rate*w.trip))
+	}
+	if !hasRoom && (!isFarShort || isLate) || r.cramped < r.looks/2 || now.Before(w.settled) {
 		w.cramped = max(w.cramped-lasted, 0)
 		return 0
 	}

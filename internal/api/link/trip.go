@@ -14,7 +14,9 @@ const (
 	mostSwing, swingMemory, swingGain = 0.07, 3, 3
 	dipEvery                          = 4 * time.Second
 	// A dip goes down to dipShare of what the path is thought to hold.
-	dipShare = 0.25
+	// On a slow path even the least window is a queue, so that may be as little as a packet. It then times dipProbe, which is
+	// enough to be acknowledged at once.
+	dipShare, leastDip, dipProbe = 0.25, 1600, 3200
 	// A round trip that then falls below dipAnswer of what it was had a queue in it.
 	dipAnswer = 0.93
 	// Where slow start would take longer than slowestStart to reach the rate that is expected, lanes are opened at once.
@@ -24,7 +26,7 @@ const (
 type dip struct {
 	// size is the window meanwhile, or 0 between two dips.
 	size int
-	// low is when the flight fell to that. mark bytes had then been written.
+	// low is when the flight fell to that, or the next write if that came later. mark bytes had then been written.
 	low  time.Time
 	mark int64
 	// late is the round trip for which a dip was begun out of turn, or else 0.
@@ -81,7 +83,7 @@ func (w *window) dipIsDue(now, lastLook time.Time, leastTrip float64) bool {
 }
 
 func (w *window) beginDip(late float64) {
-	w.dip = dip{size: int(min(max(w.rate*w.trip*dipShare, leastWindow), float64(w.size))), late: late, before: w.trip}
+	w.dip = dip{size: int(min(max(w.rate*w.trip*dipShare, leastDip), float64(w.size))), late: late, before: w.trip}
 	w.hasDipped = late > 0
 }
 
@@ -91,11 +93,8 @@ func (w *window) followDip(now time.Time, s sight) {
 	switch {
 	case d.low.IsZero() && s.inFlight < d.size:
 		d.low, d.mark = now, w.written
-	case !d.low.IsZero() && (w.arrived > d.mark || w.ranDry):
-		trip := s.trip
-		if w.arrived > d.mark { // The kernel's mean lags behind so few packets.
-			trip = min(trip, now.Sub(d.low).Seconds())
-		}
+	case !d.low.IsZero() && w.arrived > d.mark:
+		trip := min(s.trip, now.Sub(d.low).Seconds()) // The kernel's mean lags behind so few packets.
 		switch {
 		case trip < dipAnswer*d.late: // A queue has shrunk. Others' bytes may be the rest of it, and to add ours would never end.
 			trip = max(trip-queueTime-w.swing, min(trip, d.before))

@@ -72,7 +72,7 @@ func newWindow() window {
 func (w *window) restart(rate float64) {
 	w.size = int(min(max(rate*firstTime, leastFirst), firstWindow))
 	w.rate, w.peak, w.expected = 0, 0, rate
-	w.rampRounds, w.beforeLate, w.dip.size = rampRounds, 0, 0
+	w.rampRounds, w.beforeLate, w.dip = rampRounds, 0, dip{}
 }
 
 func (w *window) inFlight() int { return int(w.written - w.arrived) }
@@ -95,6 +95,9 @@ func (w *window) wrote(now time.Time, bytes int) {
 		}
 		w.lastLarge = now
 	}
+	if d := &w.dip; !d.low.IsZero() && w.written == d.mark {
+		d.low = now
+	}
 	if w.paced.Before(now) {
 		w.paced = now
 	}
@@ -115,7 +118,7 @@ func (w *window) room(now time.Time) (bytes int, wait time.Duration) {
 		if w.paced.Sub(now).Seconds() > 2*queueTime+w.swing { // All that a long path holds would overflow its queue, if it came at once.
 			return 0, pause.OnGrid(RefillEvery, RefillEvery)
 		}
-		return min(max(w.limit()-w.inFlight(), w.limit()/4), w.limit()/2), 0
+		return max(min(max(w.limit()-w.inFlight(), w.limit()/4), w.limit()/2), dipProbe), 0
 	}
 	soonest, quiet := min(max(w.trip/2, soonestLook), RefillEvery.Seconds()), now.Sub(w.heard).Seconds()
 	if w.rampRounds > 0 || w.ranDry || w.dip.size > 0 {
@@ -141,9 +144,9 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 		return 0
 	}
 	lanes = w.followTrip(now, before, s)
-	w.heard, w.ranDry, w.lastTrip = now, s.overdue == 0, s.trip
+	w.heard, w.ranDry, w.lastTrip = now, s.overdue == 0 && s.inFlight < w.limit()/4, s.trip
 	if wasFull && w.dip.size == 0 {
-		w.open(arrived, s.trip)
+		w.open(arrived, quiet, s.trip)
 	}
 	switch {
 	case w.dip.size > 0:
@@ -153,7 +156,7 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 		*r = round{began: now, followsDip: r.followsDip}
 		return lanes
 	}
-	r.add(arrived, s)
+	r.add(arrived, s, w.ranDry)
 	if now.Sub(r.began).Seconds() < max(w.trip+w.swing, min(s.trip, w.trip+2*queueTime))+roundMargin {
 		return lanes
 	}
@@ -161,8 +164,10 @@ func (w *window) see(now time.Time, s sight) (lanes int) {
 }
 
 // open grows a full window between two rounds' ends, where it plainly keeps the path from being filled.
-func (w *window) open(arrived int64, trip float64) {
-	size, isClear := float64(w.size), w.rampRounds > 0 && trip < w.trip+queueTime/3
+func (w *window) open(arrived int64, since, trip float64) {
+	// Packets that trickle in are held up by the path's rate, whatever the kernel's mean round trip still says.
+	trickles := float64(arrived)*w.trip < since*float64(w.size)/3
+	size, isClear := float64(w.size), w.rampRounds > 0 && trip < w.trip+queueTime/3 && !trickles
 	switch {
 	case w.size > w.usable:
 	case w.ranDry && trip < queueTime:

@@ -55,7 +55,7 @@ func (f *flow) look() {
 		if f.mean == 0 {
 			f.mean = trip
 		}
-		f.mean += (trip - f.mean) / 8
+		f.mean += (trip - f.mean) / 16 // Every other packet is acknowledged.
 	}
 	flight := len(f.packets) * usualPacket
 	f.see(now, sight{inFlight: flight, overdue: flight, allowed: largestWindow, trip: f.mean, leastTrip: f.least, longestLeast: f.least, lanes: 1})
@@ -152,4 +152,22 @@ func TestAWriterThatWasSlowIsNotKeptSo(t *testing.T) {
 		share, _ := f.run(time.Second)
 		require.Greater(t, share, 0.7)
 	})
+}
+
+// A verdict is given up after 0.9 s.
+func TestAWindowOnACrawlingPathDoesNotTakeItsFewPacketsForALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []float64{5e4, 1.2e5, 2.5e5} {
+		for _, expected := range []float64{0.5, 4, 16} {
+			synctest.Test(t, func(t *testing.T) {
+				f := (&model{rate: rate, trip: 0.01}).flow()
+				f.restart(expected * rate)
+				_, first := f.run(2 * time.Second)
+				share, later := f.run(30 * time.Second)
+				assert.Less(t, first, 0.1+1.6*max(leastFirst, expected*rate*firstTime)/rate, "%v times %v", expected, rate)
+				assert.Less(t, later, 0.05+1.6*leastWindow/rate, "%v times %v", expected, rate)
+				assert.Greater(t, share, 0.9)
+			})
+		}
+	}
 }
