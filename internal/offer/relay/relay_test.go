@@ -217,7 +217,7 @@ func TestOneLowBurstDoesNotMakeAnUplinkThin(t *testing.T) {
 	u.Measured(2.5e5)
 	require.InEpsilon(t, 2e5, u.Rate(), 0.01, "with room for the downlink's acknowledgements")
 	require.False(t, u.Measured(math.Inf(1)))
-	require.Equal(t, 2.5e6, u.Rate())
+	require.InEpsilon(t, 2.39e6, u.Rate(), 0.01)
 }
 
 func TestAHolderThatAWholeCityWantsGetsFewerCallsThanItsFirewallPasses(t *testing.T) {

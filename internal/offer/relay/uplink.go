@@ -40,7 +40,7 @@ func (u Uplink) Rate() float64 {
 // spare leaves a thin uplink room for the acknowledgements of a full downlink.
 func (u Uplink) spare(measured float64) float64 {
 	if measured >= asConfigured*u.configured {
-		return max(measured, scenario.Payload*u.configured)
+		return scenario.Payload * u.configured
 	}
 	return max(measured-ackShare*u.configured, measured/2)
 }
