@@ -88,6 +88,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [keeping-admissions](keeping-admissions.md) | Pulls are paced to keep admissions on a link whose queue isn't ours |
 | [real-links](real-links.md) | Windows for backhauls with a real round trip |
 | [neighbours](neighbours.md) | Relays come from neighbours, found by a sample of each lane's ranking |
+| [neighbours-on-real-links](neighbours-on-real-links.md) | Sites measure their uplinks and reach, and those behind NAT call back |
 | [packet-size](packet-size.md) | A site finds a backhaul that drops large packets, and works within it |
 | [roaming](roaming.md) | Deleting the neighbour entry took a roam from 27 s to 1.15 |
 
