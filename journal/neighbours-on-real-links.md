@@ -71,6 +71,9 @@ One site with 20 Mbps asks for four chunks at a time, of three holders, for 20 t
 A trace shows where it goes. A chunk's first 500 kB take 0.4 to 1.0 s from a busy holder, 0.3 from the origin, and each later 500 kB take 0.21 from either. No other pull is open then to use the link.
 I guessed at the credit, the window and slow start in turn, and none of those cures stands out from the noise, so none is in. [The diff](neighbours-on-real-links.diff) has them. The simulator charges none of this.
 
+Once, on two overloaded cores, a lone holder with an idle uplink sent only 15% of a film, ending in mid-chunk. I read that as one verdict of *slow*, which cost it a minute, and could not bring it on again.
+A first such verdict now costs 3 s.
+
 ## A repair with no site down
 
 It was seen once with NAT, and came back in one of six drills. A site waited out feeds that it could not dial, while the others finished. The leader gave it up as a straggler with 12 MB to go, as it is meant to, and 20 s later

@@ -128,7 +128,7 @@ func (p *pull) recover(from int32, cause error) error {
 	case errors.Is(cause, errPaused):
 		return p.awaitTurn()
 	case errors.Is(cause, errSlowSource):
-		p.puller.shun(from, relay.Slow)
+		p.puller.shun(from, relay.Lagged)
 	case from != duty.Origin:
 		p.puller.neighbours.peerFailed(from, cause)
 	case !p.puller.hasHolder(p.chunk.ID):

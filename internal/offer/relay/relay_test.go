@@ -241,3 +241,12 @@ func TestAHolderThatAWholeCityWantsGetsFewerCallsThanItsFirewallPasses(t *testin
 	askers[0].Origin = relay.Down
 	require.NotEmpty(t, next(&askers[0], 1, &relay.Search{Chunk: held}).Ask, "without the origin")
 }
+
+func TestOneSlowRelayCostsAHolderSecondsAndASecondAMinute(t *testing.T) {
+	var s relay.Sources
+	s.Failed(0, 1, relay.Lagged)
+	require.True(t, s.Resting(2, 1))
+	require.False(t, s.Resting(4, 1))
+	s.Failed(5, 1, relay.Lagged)
+	require.True(t, s.Resting(60, 1))
+}

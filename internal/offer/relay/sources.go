@@ -22,6 +22,8 @@ type Fault float64
 
 // The faults of a source.
 const (
+	// Lagged is a relay that fell short. That may have been a hiccup at either end, so it counts as Slow only if it is repeated.
+	Lagged Fault = 3
 	Silent Fault = 10
 	Slow   Fault = 60
 	Lied   Fault = 600
@@ -84,6 +86,8 @@ type Sources struct {
 
 	// rests has the time until which each source is left alone, and spared the same for those that are swamped.
 	rests, spared map[int32]float64
+	// lagging has the time until which a further lag is a repeat.
+	lagging map[int32]float64
 	// free is the share of holders that have lately said yes, and took the seconds in which they have answered, or 0.
 	free, took float64
 	// rate is the backhaul's, as the last search had it.
@@ -93,24 +97,29 @@ type Sources struct {
 
 // Failed notes a fault of a neighbour, or of duty.Origin.
 func (s *Sources) Failed(now float64, source int32, fault Fault) {
-	if s.rests == nil {
-		s.rests = map[int32]float64{}
-	}
 	if source == duty.Origin { // It has no stand-in for some chunks, and is quick to try.
 		fault = Silent
 	}
-	maps.DeleteFunc(s.rests, func(_ int32, until float64) bool { return until <= now })
-	s.rests[source] = max(s.rests[source], now+float64(fault))
+	if fault == Lagged {
+		if now < s.lagging[source] {
+			fault = Slow
+		}
+		extend(&s.lagging, now, source, 2*float64(Silent))
+	}
+	extend(&s.rests, now, source, float64(fault))
+}
+
+// extend has a source's entry last at least so many more seconds, and drops those that have ended.
+func extend(until *map[int32]float64, now float64, source int32, seconds float64) {
+	if *until == nil {
+		*until = map[int32]float64{}
+	}
+	maps.DeleteFunc(*until, func(_ int32, end float64) bool { return end <= now })
+	(*until)[source] = max((*until)[source], now+seconds)
 }
 
 // Spare notes that a holder has said that it is swamped.
-func (s *Sources) Spare(now float64, holder int32) {
-	if s.spared == nil {
-		s.spared = map[int32]float64{}
-	}
-	maps.DeleteFunc(s.spared, func(_ int32, until float64) bool { return until <= now })
-	s.spared[holder] = now + spareSeconds
-}
+func (s *Sources) Spare(now float64, holder int32) { extend(&s.spared, now, holder, spareSeconds) }
 
 // Answered notes whether a holder that was asked was free, and after how many seconds it said so.
 func (s *Sources) Answered(free bool, after float64) {
