@@ -2,7 +2,9 @@ package meter
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
 
 	"velmora.example/roadside.git/internal/api/wire"
 )
@@ -51,6 +53,15 @@ func (c meteredConn) meter(move func([]byte) (int, error), b []byte) (int, error
 	n, err := move(b)
 	c.allowance.Spend(n)
 	return n, err
+}
+
+// SyscallConn lets package link see the socket. It moves no bytes by that.
+func (c meteredConn) SyscallConn() (syscall.RawConn, error) {
+	socket, isSocket := c.Conn.(syscall.Conn)
+	if !isSocket {
+		return nil, errors.ErrUnsupported
+	}
+	return socket.SyscallConn()
 }
 
 // Close counts what a dropped download leaves unread, and what is still on its way.
