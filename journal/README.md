@@ -86,7 +86,8 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [sending](sending.md) | One window, BBR after a stray loss, and further connections under one TLS session fill every link |
 | [radio-measuring](radio-measuring.md) | A tablet's rate is read from the kernel's state of its socket |
 | [keeping-admissions](keeping-admissions.md) | Pulls are paced to keep admissions on a link whose queue isn't ours |
-| [real-links](real-links.md) | Windows for backhauls with a real round trip |
+| [real-links](real-links.md) | Receive windows for backhauls with a real round trip, since replaced |
+| [backhaul-sending](backhaul-sending.md) | The sender fills the backhaul, and two budgets at the site say whose bytes come first |
 | [neighbours](neighbours.md) | Relays come from neighbours, found by a sample of each lane's ranking |
 | [neighbours-on-real-links](neighbours-on-real-links.md) | Sites measure their uplinks and reach, and those behind NAT call back |
 | [packet-size](packet-size.md) | A site finds a backhaul that drops large packets, and works within it |

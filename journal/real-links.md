@@ -115,7 +115,9 @@ At 20 Mbps and 60 ms, a filled megabyte went from 35 ms to 13, and a relayed one
 
 Any cut get that makes a chunk's piece longer is kept, on either link. With 4 s of signal in every 18, a chunk of 3 MB came in 20 s for 3.0 MB, as a plain download did.
 
-## The rules as they stand
+## The rules as they stood
+
+[Two budgets](backhaul-sending.md) have replaced the windows, the soundings and the rules for long paths.
 
 | what | how |
 | --- | --- |

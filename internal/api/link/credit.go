@@ -1,8 +1,11 @@
 package link
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
+
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // credit lets the end that dialled stop its sender within half a round trip, where TCP would first fill every lane's buffer.
@@ -26,13 +29,24 @@ func newCredit() credit {
 
 // ReadAhead has the end that accepted begin no large write while it is so many bytes ahead of what has been read here. 0 lifts
 // the bound. It does not wait, and does nothing to a sender that doesn't know of lanes. The sender must be reading meanwhile, as
-// net/http does during a request without a body, and must not close the connection behind its last byte.
+// net/http does during a request without a body, and must call AwaitArrival before it closes the connection.
 func (c *Conn) ReadAhead(bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.credit.ahead != int64(bytes) {
 		c.credit.ahead = int64(bytes)
 		c.renewCredit()
+	}
+}
+
+// AwaitArrival returns once all that was written has arrived, or ctx has ended. A closed socket answers a credit with a reset,
+// which would lose the rest.
+func (c *Conn) AwaitArrival(ctx context.Context) {
+	for isOnItsWay := true; isOnItsWay && pause.For(ctx, RefillEvery); {
+		isOnItsWay = false
+		for _, conn := range c.Lanes() {
+			onSocket(conn, func(fd int) { isOnItsWay = isOnItsWay || socketOf(fd).inFlight > 0 })
+		}
 	}
 }
 
@@ -66,13 +80,15 @@ func (c *Conn) sendCredit() {
 	c.mu.Unlock()
 	var body token
 	binary.BigEndian.PutUint64(body[:], uint64(limit))
-	_ = c.sendRecord(kindCredit, 0, body) // A failure ends the connection.
+	_ = c.sendRecord(kindCredit, 0, body) // The reader finds out by itself.
 }
 
-func (c *Conn) hearCredit(body []byte) {
+func (c *Conn) hearCredit(body []byte) { c.setLimit(int64(binary.BigEndian.Uint64(body))) }
+
+func (c *Conn) setLimit(heard int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	k, heard := &c.credit, int64(binary.BigEndian.Uint64(body))
+	k := &c.credit
 	// A sender that is far ahead goes on at half its reader's pace. Stopping until that has caught up would pass for a stall.
 	k.limit, k.heard = max(heard, min(k.limit, k.written)+max(heard-k.heard, 0)/2), heard
 	select {

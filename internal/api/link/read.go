@@ -2,7 +2,10 @@ package link
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"math"
+	"os"
 	"sync"
 )
 
@@ -57,6 +60,9 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 	}
 	if n == 0 && r.failed != nil {
 		return 0, r.failed
+	}
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.setLimit(math.MaxInt64) // No more credit can come, and only a write finds out that the reader has gone.
 	}
 	c.countUpload(n)
 	c.countRead(n)

@@ -55,8 +55,8 @@ func (c *Conn) prepare() error {
 }
 
 func (c *Conn) sendRecord(kind, names uint8, body token) error {
-	_, err := c.send(c.turn, appendRecord(nil, kind, names, body[:]))
-	if err != nil { // A part of it may have gone.
+	n, err := c.send(c.turn, appendRecord(nil, kind, names, body[:]))
+	if err != nil && n > 0 { // A part of it has gone. Otherwise what has come can still be read.
 		_ = c.Close()
 	}
 	return err

@@ -1,10 +1,12 @@
 package ap
 
 import (
+	"context"
 	"net/http"
 	"sync"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/offer/relay"
 )
 
@@ -20,12 +22,24 @@ type door struct {
 	knocks relay.Door
 }
 
+// awaitArrival holds a request until its answer has arrived, since its connection is then closed.
+func (d *door) awaitArrival(w http.ResponseWriter, r *http.Request) {
+	c, open := d.contacts.of(r)
+	if !open || r.Method != http.MethodGet || http.NewResponseController(w).Flush() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), wire.DefaultStall)
+	defer cancel()
+	c.socket.AwaitArrival(ctx)
+}
+
 // admit is for the requests of neighbours.
 func (d *door) admit(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		isNew, neighbours := d.contacts.countAsNeighbour(r)
 		if neighbours > mostKept {
 			w.Header().Set("Connection", "close")
+			defer d.awaitArrival(w, r)
 		}
 		if isNew && d.knock() {
 			apapi.TellSwamped(w)
