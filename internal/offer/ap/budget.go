@@ -20,8 +20,9 @@ import (
 const (
 	// While TCP mends a loss, a reader gets nothing and then a burst. That lasts up to a timeout of savedTime seconds and savedTrips.
 	savedTime, savedTrips = 0.5, 4
-	// Standby downloads bring all together up to standbyShare of what the link is thought to give. The rest lets a running one gain on them.
-	standbyShare = 0.9
+	// Standby downloads get nothing once the running ones have standbyShare of what the link is thought to give. The less those
+	// have, the nearer all together may come to standbyReach of it. Otherwise a slow source would hold the estimate down.
+	standbyShare, standbyReach = 0.9, 1.2
 	// They make up for a burst of the running ones for at most owedTime seconds and owedTrips.
 	owedTime, owedTrips = 0.05, 2
 	// leastAhead is the bytes that a paused download's sender may be ahead. It is two of TLS's records.
@@ -79,9 +80,12 @@ func (b *budget) settle() {
 	b.credit = min(b.credit, b.saves()*b.rate)
 	b.unused += passed * b.rate
 	b.account().Allowed += passed * b.rate
-	burst := (owedTime + owedTrips*b.path.trip()) * b.expected
-	b.spare = min(max(b.spare, -burst)+passed*standbyShare*b.expected, owedTime*b.expected)
+	rate := b.spareRate()
+	b.spare = min(max(b.spare, -(owedTime+owedTrips*b.path.trip())*rate)+passed*rate, owedTime*rate)
 }
+
+// spareRate is what standby downloads may have while the running ones get nothing.
+func (b *budget) spareRate() float64 { return min(standbyReach*b.expected, standbyShare*b.rate) }
 
 // account gives where usage is to be counted. A ramp counts only if it shows that the link is no slower than was thought.
 func (b *budget) account() *serve.Usage {
@@ -150,11 +154,15 @@ func (b *budget) pay(bytes int, s standing) {
 	defer b.mu.Unlock()
 	b.settle()
 	b.account().Moved += float64(bytes)
-	b.spare -= float64(bytes)
+	charged := float64(bytes)
 	if s == running {
-		b.credit -= float64(bytes)
-		b.unused -= float64(bytes)
+		b.credit -= charged
+		b.unused -= charged
 	}
+	if s == running && b.rate > 0 {
+		charged *= b.spareRate() / (standbyShare * b.expected)
+	}
+	b.spare -= charged
 }
 
 // A measure is what all of a budget's downloads have done since the last.
@@ -197,7 +205,7 @@ func (b *budget) due(stands func() standing) (time.Duration, <-chan struct{}) {
 	s := stands()
 	short, rate := -b.credit, b.rate
 	if s == standby {
-		short, rate = -b.spare, standbyShare*b.expected
+		short, rate = -b.spare, b.spareRate()
 	}
 	shut := s == paused || b.rate <= 0
 	if !shut && short <= 0 {

@@ -36,7 +36,7 @@ func steadily(rate float64) func(float64) float64 {
 func pullFor(t *testing.T, b *backhaul, lasting time.Duration, sources ...func(float64) float64) (shares []float64) {
 	ctx, cancel := context.WithTimeout(t.Context(), lasting)
 	defer cancel()
-	b.pulls.grant(grant{rate: configured})
+	b.pulls.grant(grant{rate: configured, expected: b.rate()})
 	var open []*modelSource
 	for i, ready := range sources {
 		source, stands := &modelSource{ready: ready, began: time.Now()}, alwaysRunning
@@ -68,6 +68,19 @@ func TestStandbyPullsGetOnlyWhatTheRunningOneLeaves(t *testing.T) {
 			require.InEpsilon(t, source, got[0], 0.01)
 			require.InDelta(t, max(source, standbyShare), got[0]+got[1]+got[2], 0.01)
 		}
+	})
+}
+
+func TestASlowRunningPullDoesNotHoldTheEstimateDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBackhaul(configured)
+		pullFor(t, b, 5*time.Second, steadily(configured/2))
+		require.Less(t, b.rate(), 0.55*configured)
+		for range 10 {
+			pullFor(t, b, 3*time.Second, steadily(configured/10), steadily(10*configured))
+		}
+		require.Greater(t, b.rate(), 0.85*configured)
 	})
 }
 
