@@ -33,6 +33,7 @@ func Offer(config *tls.Config) *tls.Config {
 
 // Dialer gives connections of type *Conn, which open their lanes by dial too.
 func Dialer(dial DialFunc) DialFunc {
+	bars := new(bars)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		first, err := dial(ctx, network, address)
 		if err != nil {
@@ -44,7 +45,7 @@ func Dialer(dial DialFunc) DialFunc {
 		}
 		life, stop := context.WithCancel(context.WithoutCancel(ctx))
 		c := newConn(first)
-		c.dialler = &dialler{stop: stop, dial: func() (net.Conn, error) {
+		c.dialler = &dialler{address: address, bars: bars, stop: stop, dial: func() (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(life, joinWait)
 			defer cancel()
 			return dial(ctx, network, address)
@@ -54,8 +55,11 @@ func Dialer(dial DialFunc) DialFunc {
 }
 
 type dialler struct {
-	dial func() (net.Conn, error)
-	stop context.CancelFunc
+	dial    func() (net.Conn, error)
+	stop    context.CancelFunc
+	address string
+	// bars is shared by all connections of one Dialer.
+	bars *bars
 }
 
 // hear takes a record from the end that accepted.
@@ -103,6 +107,9 @@ func (c *Conn) dialUpTo(lanes int) {
 
 // dialLane calls keep with the lock, before the other end can know of the lane.
 func (c *Conn) dialLane(number uint8, keep func(net.Conn) bool) {
+	if c.dialler.bars.has(c.dialler.address) {
+		return
+	}
 	conn, err := c.dialler.dial()
 	if err != nil {
 		return

@@ -43,9 +43,11 @@ type Conn struct {
 	aside aside
 	// knowsLanes is set once the other end has shown that it does.
 	knowsLanes bool
-	token      token
-	window     window
-	state      State
+	// hasSpread is set once the stream has gone on to a further lane, either way.
+	hasSpread bool
+	token     token
+	window    window
+	state     State
 	// pathLoses is set once it has lost a packet that met no queue.
 	pathLoses bool
 	credit    credit
@@ -101,6 +103,7 @@ func Under(conn net.Conn) *Conn {
 func (c *Conn) Close() error {
 	c.mu.Lock()
 	lanes, aside, wasOpen, movedOut := c.lanes, c.aside.conn, !c.closed, c.movedOut
+	hasSpread := c.hasSpread
 	c.closed = true
 	c.mu.Unlock()
 	if movedOut {
@@ -111,6 +114,9 @@ func (c *Conn) Close() error {
 	}
 	if c.dialler != nil {
 		c.dialler.stop()
+		if wasOpen && hasSpread {
+			c.dialler.judge(lanes[1:])
+		}
 	}
 	if aside != nil {
 		_ = aside.Close() // The first lane speaks for all.

@@ -142,7 +142,7 @@ func (c *Conn) endRecord() error {
 			onSocket(r.turn.Conn, func(fd int) { putOff(fd, true) })
 			onSocket(next.Conn, func(fd int) { putOff(fd, false) })
 		}
-		r.turn = next
+		r.turn, c.hasSpread = next, c.hasSpread || next.number > 0
 	case h.isOurs() && c.dialler != nil:
 		return c.hear(h.kind(), h.names(), token(r.body))
 	case h.kind() == kindCredit:

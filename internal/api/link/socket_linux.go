@@ -40,6 +40,12 @@ func socketFrom(info *unix.TCPInfo, queued int) socket {
 	}
 }
 
+// carried counts the bytes that have arrived on a socket, both ways.
+func carried(fd int) uint64 {
+	info := thrift.TCPInfo(fd)
+	return info.Bytes_acked + info.Bytes_received
+}
+
 // useControl does nothing where the kernel lacks it, or keeps it from this user. Reno is always there.
 func useControl(fd int, c control) {
 	use := func(name string) bool {

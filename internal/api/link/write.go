@@ -105,6 +105,7 @@ func (c *Conn) cut(bytes int) (size int, next *lane) {
 			next, least = l, l.socket.fullness(0)
 		}
 	}
+	c.hasSpread = c.hasSpread || next.number > 0
 	return size, next
 }
 
