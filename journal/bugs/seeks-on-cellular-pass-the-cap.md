@@ -36,6 +36,15 @@ One run each, on a link of 12 Mbps with a queue of 1 MB, chunks of 1.5 MB, a see
 The first form sent no FIN until the socket was closed. Behind a TCP proxy with a slow link, the proxy then went on fetching the dropped chunk, and the one after a seek took 4.2 s in place of 2.2.
 The socket is now shut for writing at once, which `TestTheSenderHearsAtOnceThatADownloadIsDropped` guards.
 
+## Bytes behind a loss
+
+Once senders kept a lossy link full, an independent tester found the fault again. At a close, up to 300 kB waited for a lost segment, and the kernel's count of unread bytes leaves those out.
+It has no count of them, so `behindLosses` takes the lower of two bounds. Either alone is too high: their memory by the buffers' slack, and the segments by every short one since the connection began.
+Kernels before 5.4 don't say whether any came out of order, and count none.
+
+With 20 seeks on a link of 20 Mbps, 60 ms and 1% loss, the link brought 1.067 and 1.072 times the count before, and 1.034 and 1.036 now. Headers alone make it 1.036.
+The first guess, that young lanes have a wrong segment size, explained none of it. `TestBytesBehindALostSegmentAreCountedAtAClose` guards it.
+
 ## Cost
 
 A closed cellular connection keeps its socket for 1 to 5 s. What is on its way when the cap is reached still passes it, once, and is now counted. Only Linux and Android can tell, and only for a dialler that gives the socket.

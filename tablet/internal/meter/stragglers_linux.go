@@ -41,6 +41,9 @@ func closeCounting(conn net.Conn, count func(bytes int)) error {
 	before := dropsOf(socket)
 	isDeaf := notTCP == nil && deafen(socket) == nil
 	unread, _ := unix.IoctlGetInt(socket, unix.SIOCINQ) // It is 0 for a connection that has failed.
+	if notTCP == nil {
+		unread += behindLosses(socket, info, unread)
+	}
 	count(unread)
 	if !isDeaf {
 		_ = unix.Close(socket)
@@ -49,6 +52,17 @@ func closeCounting(conn net.Conn, count func(bytes int)) error {
 	_ = unix.Shutdown(socket, unix.SHUT_WR) // The sender hears of the end now. It fails if the connection has.
 	go countStragglers(socket, before, func(segments uint32) { count(int(segments * info.Rcv_mss)) })
 	return err
+}
+
+// behindLosses gives the bytes that wait for a lost segment, beyond those that could be read. The kernel doesn't count them, so
+// this is the lower of two bounds: the memory that they take, and what all segments can have brought that has not come in order.
+func behindLosses(socket int, info *unix.TCPInfo, unread int) int {
+	if info.Rcv_ooopack == 0 {
+		return 0
+	}
+	byMemory := int64(memoryOf(socket)[unix.SK_MEMINFO_RMEM_ALLOC]) - int64(unread)
+	bySegments := int64(info.Data_segs_in)*int64(info.Rcv_mss) - int64(info.Bytes_received)
+	return int(max(min(byMemory, bySegments), 0))
 }
 
 // countStragglers closes the socket once no more segments are dropped.
@@ -75,9 +89,10 @@ func deafen(socket int) error {
 }
 
 // dropsOf counts the segments that the kernel has dropped for a socket. It gives 0 where it can't tell.
-func dropsOf(socket int) uint32 {
-	var memory [unix.SK_MEMINFO_VARS]uint32
+func dropsOf(socket int) uint32 { return memoryOf(socket)[unix.SK_MEMINFO_DROPS] }
+
+func memoryOf(socket int) (memory [unix.SK_MEMINFO_VARS]uint32) {
 	size := uint32(unsafe.Sizeof(memory))
 	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(socket), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
-	return memory[unix.SK_MEMINFO_DROPS]
+	return memory
 }
