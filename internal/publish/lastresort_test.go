@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -184,4 +185,19 @@ func TestATitleThatCanHaveNoLastResortSaysWhy(t *testing.T) {
 		require.Equal(t, c.lack, result.NoLastResort)
 		require.Len(t, origin.titles["film"].Tracks, 1)
 	}
+}
+
+// From release 6.1, ffmpeg gives eight channels a layout that their frames' headers can't name.
+func TestEightChannelsStayBesideALastResort(t *testing.T) {
+	t.Parallel()
+	origin, source := newOrigin(), packaged(t, busyAVC+"-t 2 -ac 8 -af aformat=channel_layouts=7.1,aeval=random(0)/4:c=same -b:a 512k index.m3u8").write(t)
+	result, err := Publisher{Origin: origin, Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: source})
+	require.NoError(t, err)
+	require.Empty(t, result.NoLastResort)
+	var sounds []map[uint64]container.Sound
+	for _, track := range origin.titles["film"].Tracks {
+		sounds = append(sounds, container.ReadMakeup(origin.chunks[track.Chunks[0].Hash], container.Init{}).Sounds)
+	}
+	require.Len(t, sounds[0], 1)
+	require.True(t, reflect.DeepEqual(sounds[0], sounds[1]))
 }

@@ -24,18 +24,23 @@ type Lacking struct{ error }
 // version takes over the copies of the old one. A change that somebody makes meanwhile stands, and is taken in.
 func (p Publisher) AddLastResorts(ctx context.Context, chunks ChunkSource, name string) (_ Result, added bool, _ error) {
 	for {
-		result, added, err := p.addLastResorts(ctx, chunks, name)
-		if wire.Status(err) != http.StatusPreconditionFailed && !errors.Is(err, errWorkInUse) {
+		_, entry, err := p.named(ctx, Item{Name: name})
+		if err != nil {
+			return Result{}, false, err
+		}
+		result, added, err := p.addLastResorts(ctx, chunks, entry)
+		isOvertaken := wire.Status(err) == http.StatusPreconditionFailed || errors.Is(err, errWorkInUse)
+		if err != nil && !isOvertaken { // A purge may have taken what it was reading.
+			now, unread := p.Origin.Title(ctx, entry.Name)
+			isOvertaken = unread == nil && !added && now.Manifest != entry.Manifest
+		}
+		if !isOvertaken {
 			return result, added, err
 		}
 	}
 }
 
-func (p Publisher) addLastResorts(ctx context.Context, chunks ChunkSource, name string) (_ Result, added bool, _ error) {
-	_, entry, err := p.named(ctx, Item{Name: name})
-	if err != nil {
-		return Result{}, false, err
-	}
+func (p Publisher) addLastResorts(ctx context.Context, chunks ChunkSource, entry originapi.Title) (_ Result, added bool, _ error) {
 	if entry.State != originapi.Live { // Committing would bring it back.
 		return Result{}, false, Lacking{fmt.Errorf("it is %s", entry.State)}
 	}

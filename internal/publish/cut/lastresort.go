@@ -20,6 +20,8 @@ const (
 	speechBitRate, speechCutoff = 40e3, 8000
 	// surroundBitRate is for each channel of a sound that has more.
 	surroundBitRate = 16e3
+	// mostChannels are encoded again. Releases of ffmpeg disagree on the layout of eight, and later ones can't write it as ADTS.
+	mostChannels = 6
 	// soundContext is how many frames before and after a segment are encoded with it, so that it joins its neighbours as if they were one.
 	soundContext = 12
 )
@@ -31,7 +33,7 @@ type Passage struct{ Before, Own, After container.Sound }
 func (p Passage) BitRate() float64 {
 	const worthEncoding = 1.25
 	wanted := max(speechBitRate, surroundBitRate*float64(p.Own.Channels()))
-	if p.Own.BitRate() < worthEncoding*wanted {
+	if p.Own.BitRate() < worthEncoding*wanted || p.Own.Channels() > mostChannels {
 		return p.Own.BitRate()
 	}
 	return wanted
