@@ -142,11 +142,14 @@ func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manif
 		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, title.ErrWrongBytes) {
 			return title.Object{}, err
 		}
-		if current, err := title.Decode(encoded); err == nil && current.Content() == manifest.Content() {
-			manifest.SetVersion(edit.Version)
+		current, err := title.Decode(encoded)
+		manifest.SetVersion(edit.Version)
+		if err == nil && current.Content() == manifest.Content() {
 			return title.Object{Hash: edit.Manifest, Data: encoded}, nil
 		}
-		manifest.SetVersion(edit.Version)
+		if err == nil && !manifest.Details.Suits(current.Details.Age) { // No restore is to bring back the lower rating.
+			edit.RecallEarlier()
+		}
 		if encoded, err := manifest.Encode(); err == nil && title.Sum(encoded) == edit.Manifest { // It is the lost one.
 			return title.NewObject(encoded), nil
 		}

@@ -326,3 +326,38 @@ func TestARemakeThatARestoreOvertookIsRefused(t *testing.T) {
 	withdraw(t, c, "film") // The count of changes is now the one that was read.
 	require.Equal(t, http.StatusPreconditionFailed, wire.Status(remake(t, c, read)))
 }
+
+func TestARestoreLowersNoRating(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 1, nil), t.TempDir()
+	site := enrolListSite(t, c, "quay")
+	rate := func(name string, age *int) {
+		draft, objects := origintest.Draft(name, 1, 3, 2000)
+		draft.Details.Age = age
+		c.Publish(draft, objects)
+	}
+	ages := map[string][2]*int{
+		"raised": {new(0), new(18)}, "remade": {new(0), new(18)}, "no longer rated": {new(12), nil}, "lowered": {new(18), new(12)}, "rated at last": {nil, new(18)},
+	}
+	for name, age := range ages {
+		rate(name, age[0])
+	}
+	save(t, c, saved)
+	for name, age := range ages {
+		rate(name, age[1])
+	}
+	site.meet()
+	requireStates(t, c, map[string]originapi.State{"raised": originapi.Live})
+
+	restoreInPlace(t, c, saved)
+	entry, err := c.Operator.Title(t.Context(), "remade")
+	require.NoError(t, err)
+	draft, _ := origintest.Draft("remade", 1, 3, 2000) // Its first track is then that of the lost version.
+	draft.Details.Age = new(1)
+	_, err = c.Operator.CommitOnce(t.Context(), draft, originapi.Commit{Change: originapi.Change{Name: "remade", Changes: entry.Changes}, RemakeOf: entry.Manifest})
+	require.NoError(t, err)
+	site.meet()
+	requireStates(t, c, map[string]originapi.State{
+		"raised": originapi.Withdrawn, "remade": originapi.Withdrawn, "no longer rated": originapi.Withdrawn, "lowered": originapi.Live, "rated at last": originapi.Live,
+	})
+}

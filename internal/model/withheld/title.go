@@ -59,6 +59,11 @@ type Word struct {
 	Ref   chunk.TrackID
 }
 
+// names is false for a remake from a later era. That may have the first track of a lost version, such as one with a higher rating.
+func (w Word) names(e Edition) bool {
+	return e.First == w.Ref && (e.FilmEra == 0 || e.Era <= w.Since.Era)
+}
+
 // A Date is a start or an end as a publish leaves it.
 type Date struct {
 	Unix    int64
@@ -81,9 +86,7 @@ func (t Title) film() []Edition {
 	return t.Editions[first:]
 }
 
-func (t Title) isOfFilm(first chunk.TrackID) bool {
-	return slices.ContainsFunc(t.film(), func(e Edition) bool { return e.First == first })
-}
+func (t Title) isOfFilm(w Word) bool { return slices.ContainsFunc(t.film(), w.names) }
 
 // Entries gives those that list the title.
 func (t Title) Entries() (entries []Entry) {
@@ -207,7 +210,7 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 	recall := func(ours *Word, e Entry) {
 		if ours.Since.Less(e.Since) {
 			*ours = Word{Since: e.Since, Ref: e.Ref}
-			isRecalled := current.First != 0 && !t.isOfFilm(e.Ref) && current.PublishedIn() <= e.Since.Era
+			isRecalled := current.First != 0 && !t.isOfFilm(*ours) && current.PublishedIn() <= e.Since.Era
 			t.Withdrawn = t.Withdrawn || isRecalled && !hasHadLaterWord
 		}
 	}
@@ -221,7 +224,7 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 		recall(&t.Recall, terms)
 	}
 	if e, isNews := word(Withdrawal, &t.Withdrawal); isNews && e.Withdrawn {
-		if current.PublishedIn() == now.Era && !t.isOfFilm(e.Ref) { // Its publish would have lifted the withdrawal.
+		if current.PublishedIn() == now.Era && !t.isOfFilm(t.Withdrawal) { // Its publish would have lifted the withdrawal.
 			return t.recalling(now)
 		}
 		t.Withdrawn = true
@@ -237,7 +240,7 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 func (t Title) Bereft(lost Lost, horizons []Entry, now Stamp) Title {
 	editions, isPurged, isGone := t.Editions, false, false
 	for i, e := range editions {
-		isSpared := e.First == t.Recall.Ref || e.First == t.Cull.Ref
+		isSpared := t.Recall.names(e) || t.Cull.names(e)
 		isGone = isGone && e.FilmEra != 0 && (e.Era == now.Era || e.Era > editions[i-1].Era && !isSpared)
 		_, isListed := lost[Key{Kind: Purge, Track: e.First}]
 		isPurged = isListed || isPurged && isGone && e.Era == now.Era

@@ -208,6 +208,8 @@ type Edit struct {
 	given originapi.Licence
 	// remade is the number of the version that a publish remakes, or 0.
 	remade uint64
+	// recalls is set if a publish closes the earlier versions, though the title stays open.
+	recalls bool
 }
 
 // Edit begins a change, within an Update. Its error is a 412 if another change came first.
@@ -250,6 +252,9 @@ func (e *Edit) Remake(manifest title.Hash) error {
 	e.remade = e.Version
 	return nil
 }
+
+// RecallEarlier has a publish treat the versions that it replaces as if the title had been closed.
+func (e *Edit) RecallEarlier() { e.recalls = true }
 
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
 	e.Stamps = new(e.terms.Stamps)

@@ -105,7 +105,7 @@ func (e *Edit) openSince(now time.Time) uint64 {
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
 	before := c.title(e.Name)
-	if before.StateAt(now) != originapi.Live || e.StateAt(now) != originapi.Live {
+	if e.recalls || before.StateAt(now) != originapi.Live || e.StateAt(now) != originapi.Live {
 		return e.Version
 	}
 	return c.versions.rows[versionName(e.Name, before.Version)].value.OpenSince
