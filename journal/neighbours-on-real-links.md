@@ -71,8 +71,8 @@ One site with 20 Mbps asks for four chunks at a time, of three holders, for 20 t
 A trace shows where it goes. A chunk's first 500 kB take 0.4 to 1.0 s from a busy holder, 0.3 from the origin, and each later 500 kB take 0.21 from either. No other pull is open then to use the link.
 I guessed at the credit, the window and slow start in turn, and none of those cures stands out from the noise, so none is in. [The diff](neighbours-on-real-links.diff) has them. The simulator charges none of this.
 
-Once, on two overloaded cores, a lone holder with an idle uplink sent only 15% of a film, ending in mid-chunk. I read that as one verdict of *slow*, which cost it a minute, and could not bring it on again.
-A first such verdict now costs 3 s.
+A lone holder with an idle uplink and a busy downlink is judged slow in about one relay of fifteen, in mid-chunk. That cost it a minute, and it then sent 15% of a film. With 3 s, and a minute at the second time,
+two runs of nine still sent under two thirds. So the rest doubles from 3 s, and one run of six still does. I suspected the patience for answers too, and a longer one did not help. Why such a relay falters was not traced.
 
 ## A repair with no site down
 

@@ -242,11 +242,16 @@ func TestAHolderThatAWholeCityWantsGetsFewerCallsThanItsFirewallPasses(t *testin
 	require.NotEmpty(t, next(&askers[0], 1, &relay.Search{Chunk: held}).Ask, "without the origin")
 }
 
-func TestOneSlowRelayCostsAHolderSecondsAndASecondAMinute(t *testing.T) {
+func TestOneSlowRelayCostsAHolderSecondsAndManyAMinute(t *testing.T) {
 	var s relay.Sources
 	s.Failed(0, 1, relay.Lagged)
 	require.True(t, s.Resting(2, 1))
 	require.False(t, s.Resting(4, 1))
 	s.Failed(5, 1, relay.Lagged)
-	require.True(t, s.Resting(60, 1))
+	require.False(t, s.Resting(12, 1))
+	for _, at := range []float64{12, 25, 50, 99} {
+		s.Failed(at, 1, relay.Lagged)
+	}
+	require.True(t, s.Resting(158, 1))
+	require.False(t, s.Resting(160, 1))
 }

@@ -22,7 +22,7 @@ type Fault float64
 
 // The faults of a source.
 const (
-	// Lagged is a relay that fell short. That may have been a hiccup at either end, so it counts as Slow only if it is repeated.
+	// Lagged is a relay that fell short. That may have been a hiccup at either end, so its rest only doubles up to Slow as it is repeated.
 	Lagged Fault = 3
 	Silent Fault = 10
 	Slow   Fault = 60
@@ -86,8 +86,7 @@ type Sources struct {
 
 	// rests has the time until which each source is left alone, and spared the same for those that are swamped.
 	rests, spared map[int32]float64
-	// lagging has the time until which a further lag is a repeat.
-	lagging map[int32]float64
+	lags          map[int32]lag
 	// free is the share of holders that have lately said yes, and took the seconds in which they have answered, or 0.
 	free, took float64
 	// rate is the backhaul's, as the last search had it.
@@ -101,12 +100,25 @@ func (s *Sources) Failed(now float64, source int32, fault Fault) {
 		fault = Silent
 	}
 	if fault == Lagged {
-		if now < s.lagging[source] {
-			fault = Slow
-		}
-		extend(&s.lagging, now, source, 2*float64(Silent))
+		fault = s.lagged(now, source)
 	}
 	extend(&s.rests, now, source, float64(fault))
+}
+
+// A lag is a source's last rest for lagging. Another before it is forgotten is a repeat.
+type lag struct {
+	rest      Fault
+	forgotten float64
+}
+
+func (s *Sources) lagged(now float64, source int32) Fault {
+	if s.lags == nil {
+		s.lags = map[int32]lag{}
+	}
+	maps.DeleteFunc(s.lags, func(_ int32, l lag) bool { return l.forgotten <= now })
+	rest := min(max(2*s.lags[source].rest, Lagged), Slow)
+	s.lags[source] = lag{rest, now + float64(rest+Silent)}
+	return rest
 }
 
 // extend has a source's entry last at least so many more seconds, and drops those that have ended.
