@@ -80,7 +80,8 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 		w.beforeLate = 0
 		w.resize(w.adjusted(&r, trip))
 	}
-	if r.filled && r.bytes < fewBytes { // Their rate shows a queue long before the kernel's mean does.
+	// The rate of few bytes shows a queue long before the kernel's mean does, unless a fade has made them so few.
+	if r.filled && r.bytes < fewBytes && w.peak < 4*w.rate {
 		w.resize(min(float64(w.size), w.fitting()+float64(w.rampRounds)*w.rate*w.trip))
 	}
 	if !hasRoom && (!isFarShort || isLate) || r.cramped < r.looks/2 || now.Before(w.settled) {

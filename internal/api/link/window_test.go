@@ -2,6 +2,7 @@ package link
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +16,9 @@ type model struct {
 	rate float64
 	// The round trip is trip and up to jitter more, anew each 50 ms. No packet overtakes another.
 	trip, jitter float64
-	free, last   time.Time
+	// mu guards these, which flows share.
+	mu         sync.Mutex
+	free, last time.Time
 }
 
 // A flow is one window's packets on a model.
@@ -33,6 +36,8 @@ func (m *model) flow() *flow { return &flow{model: m, window: newWindow(), least
 
 func (f *flow) send(bytes int) (queue float64) {
 	m, now := f.model, time.Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for range bytes / usualPacket {
 		if m.free.Before(now) {
 			m.free = now
