@@ -77,17 +77,17 @@ Trying one fewer was too slow: from 6 it had reached only 1.2 of 1. No real radi
 
 ## Where it stands
 
-Shares of the better of one BBR connection and eight CUBIC ones, as medians of three. Without BBR they are shares of the eight.
+Shares of the better of one BBR connection and eight CUBIC ones, as medians of three. Without BBR they are shares of the eight. Single runs of the fades, the rising trip and the jitter were as low as 0.79, 0.80 and 0.82.
 
 | radio | before | now | without BBR | verdict p99, ms, with 40 more questions a second |
 | --- | --- | --- | --- | --- |
 | clean | 0.98 | 0.97 | | 60, 61 |
 | losing 0.1% | 0.33 | 0.97 | 0.97 | |
 | losing 1% | 0.09 | 0.99 | 1.51 | 62, 71 |
-| fades of 100 ms | 0.91 | FADES | 0.99 | about 300 |
+| fades of 100 ms | 0.91 | 0.90 | 0.99 | about 300 |
 | 15 to 150 Mbps and back | 0.99 | 0.99 | | 76 |
-| the round trip rises to 100 ms | 0.01 | RISE | | |
-| jitter of 80 ms | 0.45 | JITTER | | about 240 |
+| the round trip rises to 100 ms | 0.01 | 0.89 | | |
+| jitter of 80 ms | 0.45 | 0.85 | | about 240 |
 | five tablets, losing 1% | 0.10 | 0.94 | 0.89 | **98, 151** |
 | a slow disk | 0.88 | 0.97 | | |
 
