@@ -66,7 +66,7 @@ The steps below are one to four runs each, on a machine whose load was over 100.
 - **Dips that each link times for itself.** Four windows in one queue each took the others' bytes for the path, and a model's queue grew to 1.9 s. Dips by the wall clock alone gave 1.2 s. Deep dips, one dip out of turn at most, and steering
   by half of the error in the round trip, not by each round's rate, brought the longest queue to between 0.2 and 0.3 s. That is bounded, but not short.
 - **Trusting the kernel's mean round trip.** At 0.5 Mbps it lags by half a second. The window grew meanwhile, a dip of 8 kB was itself a queue, and verdicts took over 0.9 s: 3 of 14 small drills failed. A dip now goes down to one packet,
-  and where packets are few their rate bounds the window. Then 28 of 28 passed. At first that bound also hit the round after a fade, and took that row from 0.95 to 0.85.
+  and where packets are few their rate bounds the window. Then 28 of 28 passed. At first that bound also hit the round after a fade, and took that row from 0.95 to 0.85. It also held a jittery start back for a second, so it now leaves 0.15 s.
 - I expected send buffers to grow by themselves. They grow only after a write has waited, which holds up all lanes for a round trip.
 
 ## How many tablets at once
@@ -77,7 +77,7 @@ Trying one fewer was too slow: from 6 it had reached only 1.2 of 1. No real radi
 
 ## Where it stands
 
-Shares of the better of one BBR connection and eight CUBIC ones, as medians of three. Without BBR they are shares of the eight. Single runs of the fades, the rising trip and the jitter were as low as 0.79, 0.80 and 0.82.
+Shares of the better of one BBR connection and eight CUBIC ones, as medians of three. Without BBR they are shares of the eight. Single runs of the fades, the rising trip and the jitter were as low as 0.79, 0.80 and 0.83.
 
 | radio | before | now | without BBR | verdict p99, ms, with 40 more questions a second |
 | --- | --- | --- | --- | --- |
@@ -87,7 +87,7 @@ Shares of the better of one BBR connection and eight CUBIC ones, as medians of t
 | fades of 100 ms | 0.91 | 0.90 | 0.99 | about 300 |
 | 15 to 150 Mbps and back | 0.99 | 0.99 | | 76 |
 | the round trip rises to 100 ms | 0.01 | 0.89 | | |
-| jitter of 80 ms | 0.45 | 0.85 | | about 240 |
+| jitter of 80 ms | 0.45 | 0.86 | | about 240 |
 | five tablets, losing 1% | 0.10 | 0.94 | 0.89 | **98, 151** |
 | a slow disk | 0.88 | 0.97 | | |
 

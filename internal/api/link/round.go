@@ -15,7 +15,8 @@ const (
 	// A rate of rampGain times the best of about peakMemory may well rise further.
 	rampGain, peakMemory, rampRounds = 1.25, 4, 2
 	// A round of fewBytes has too few acknowledgements for the kernel's mean round trip to keep up.
-	fewBytes = 32 << 10
+	// Its window may hold fewTime all the same, so that a fast path whose jitter is not yet known can get going.
+	fewBytes, fewTime = 32 << 10, 0.15
 	// Lanes are added after crampedTime, and get settleTrips to show what they carry. Fewer than fewestLanes are seldom enough.
 	crampedTime, settleTrips, fewestLanes = 0.07, 5, 4
 )
@@ -82,7 +83,7 @@ func (w *window) endRound(now time.Time, s sight) (lanes int) {
 	}
 	// The rate of few bytes shows a queue long before the kernel's mean does, unless a fade has made them so few.
 	if r.filled && r.bytes < fewBytes && w.peak < 4*w.rate {
-		w.resize(min(float64(w.size), w.fitting()+float64(w.rampRounds)*w.rate*w.trip))
+		w.resize(min(float64(w.size), max(w.fitting()+float64(w.rampRounds)*w.rate*w.trip, w.rate*fewTime)))
 	}
 	if !hasRoom && (!isFarShort || isLate) || r.cramped < r.looks/2 || now.Before(w.settled) {
 		w.cramped = max(w.cramped-lasted, 0)
