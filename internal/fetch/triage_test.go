@@ -20,18 +20,25 @@ func (s *scene) crawlAhead(crowd, stay float32) {
 }
 
 func TestTriageTakesACrowdAndTwoSignsOfTrouble(t *testing.T) {
+	t.Run("with a last resort", func(t *testing.T) { requireTriage(t, withResort(), false) })
+	t.Run("with none", func(t *testing.T) { requireTriage(t, ladder(), true) })
+}
+
+// A view that insures itself does so on one warning, and triage shows in what it asks for after that.
+func requireTriage(t *testing.T, tracks []*chunk.Track, insures bool) {
 	strained := func(s *scene) { s.here.Strain = 0.3 }
 	full := func(s *scene) { s.here.Slowdown, s.here.CellularSamples = 1.2, 40 }
 	warned := func(s *scene) { s.crawlAhead(200, 50) }
+	insured := func(s *scene) { warned(s); s.isInsured = insures }
 	rung := func(crowd float32, changes ...func(*scene)) int {
-		s := newScene(withResort(), idle, 30) // Another title would insure itself first.
+		s := newScene(tracks, idle, 30)
 		s.here.Crowd = crowd
 		for _, change := range changes {
 			change(s)
 		}
 		return s.first().Rung
 	}
-	for _, one := range []func(*scene){strained, full, warned} {
+	for _, one := range []func(*scene){strained, full, insured} {
 		require.Zero(t, rung(40, one))
 	}
 	require.Equal(t, 3, rung(40, strained, full))

@@ -427,7 +427,8 @@ func (w *world) check(d *device) {
 		if ends := d.Ends(g.Grant); hasHeardPurge && !ends || ends && !mayEnd {
 			w.t.Fatalf("a view of %d is ended: %v, though the device has heard of a purge: %v", g.First, ends, hasHeardPurge)
 		}
-		isBarred := purge.move == 0 && d.heard[g.terms()[0]] != nil && slices.ContainsFunc(g.terms(), func(key Key) bool {
+		// Behind a horizon, a purge that has taken the place of a version's entry may be gone too.
+		isBarred := (purge.move == 0 || purge.move > w.horizon) && d.heard[g.terms()[0]] != nil && slices.ContainsFunc(g.terms(), func(key Key) bool {
 			return d.mustHeed(key, g.known[key], func(e Entry) bool { return withholds(e, w.now) })
 		})
 		if (isBarred || hasHeardPurge) && d.Bars(g.Grant, w.now) == Open {

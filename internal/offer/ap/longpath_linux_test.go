@@ -50,9 +50,13 @@ func TestASiteFollowsAPathThatHasGrownLonger(t *testing.T) {
 }
 
 // The origin has far more to send for the fills than the link carries, and the kernel's buffers would take whole chunks of it.
-func TestARelayTakesTheLinkFromFillsAtOnce(t *testing.T) {
+func TestARelayTakesTheLinkFromFillsAtOnce(t *testing.T) { relayBesideFills(t, 30*time.Millisecond) }
+
+func TestARelayTakesALongPathFromFillsToo(t *testing.T) { relayBesideFills(t, 250*time.Millisecond) }
+
+func relayBesideFills(t *testing.T, roundTrip time.Duration) {
 	netnstest.Run(t, func() {
-		s, _ := siteBeyond(t, delayline.Conditions{Rate: 8 * mbps, RoundTrip: 30 * time.Millisecond, Queue: 2 * time.Second})
+		s, _ := siteBeyond(t, delayline.Conditions{Rate: 8 * mbps, RoundTrip: roundTrip, Queue: 2 * time.Second})
 		f := s.origin.publish("a", 1, 1, fullChunk)
 		s.knows(f)
 		part := s.origin.part(duty.Origin, s.origin.publish("b", 1, 24, fullChunk))

@@ -124,18 +124,20 @@ func TestAWitnessDialsOnlyTheCallersOwnEntry(t *testing.T) {
 // A thinConn sends at a rate.
 type thinConn struct {
 	net.Conn
-	rate float64
+	rate func() float64
 }
 
 func (c thinConn) Write(p []byte) (int, error) {
 	if len(p) > 100 { // TLS says goodbye under a mutex, and a wait for that would stop the clock.
-		time.Sleep(seconds(float64(len(p)) / c.rate))
+		time.Sleep(seconds(float64(len(p)) / c.rate()))
 	}
 	return c.Conn.Write(p)
 }
 
 // uplinkOf gives a site a backhaul of 20 Mbps, whose own connections send at a rate.
-func uplinkOf(rate float64) func(*Config) {
+func uplinkOf(rate float64) func(*Config) { return uplinkBy(func() float64 { return rate }) }
+
+func uplinkBy(rate func() float64) func(*Config) {
 	return func(c *Config) {
 		dial := c.Dial
 		c.Links.BackhaulRate = neighbour.UsualUplink

@@ -2,6 +2,7 @@ package ap
 
 import (
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,29 @@ func TestUploadsKeepJustWithinASlowUplink(t *testing.T) {
 		held.SetBackhaul(actual / 2)
 		require.Equal(t, actual/2, held.uploader.uplink.known().Rate(), "it keeps to what is configured too")
 	})
+}
+
+// followsUplink sets an idle site's uplink to each rate in turn, and gives the longest time that its uploads' pace took to follow.
+func followsUplink(t *testing.T, o *testOrigin, rates ...float64) (longest time.Duration) {
+	var actual atomic.Value
+	actual.Store(float64(neighbour.UsualUplink))
+	o.calm.Store(true)
+	s := o.site(0, uplinkBy(func() float64 { return actual.Load().(float64) }))
+	for _, rate := range rates {
+		time.Sleep(5 * time.Second)
+		actual.Store(rate)
+		began := time.Now()
+		require.Eventually(t, func() bool {
+			pace := s.uploader.uplink.known().Rate()
+			return pace > 0.85*rate && pace < rate
+		}, 3*idleRest/2+time.Minute, time.Second, "at %v bytes a second", rate)
+		longest = max(longest, time.Since(began))
+	}
+	return longest
+}
+
+func TestThePaceOfUploadsFollowsTheUplinkDownAndUp(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) { followsUplink(t, o, neighbour.UsualUplink/4, neighbour.UsualUplink) })
 }
 
 func TestTheOriginStandsInForAThinUplinkAtOnce(t *testing.T) {

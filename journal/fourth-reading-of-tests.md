@@ -1,0 +1,38 @@
+# A fourth reading of the changed tests
+
+**The problem.** The tablet's split, package `link`, the list by title and the last resort changed 173 test files, and 27 names of tests were gone. Somebody who changed none of them compared each declaration with its former self.
+Where a test was gone or had a new set-up, the old one was put back and run, if it still compiled. That found more than reading did.
+
+## Lost behaviour
+
+| removed test | what it guarded | now |
+| --- | --- | --- |
+| `TestAPullThatCrawlsOnAnIdleLongPathGoesOnOverANewConnection` | A relay leaves a connection that crawls | It ran whole daemons, and failed unchanged: 9.95 s for a limit of 5, in three runs. `link` mends the usual cause, which is loss, but no other, and not at an origin of aa21c153 |
+| `TestUploadsKeepTheQueueOfASlowUplinkShort` | Uploads find a slow uplink within 10 s, and recover | Its successor had a link that was slow from the start. One that slows after 5 s was noticed after 52 to 89 s, and the rests then grow to 15 minutes, or 90 on an idle site. The manual said 15 |
+
+Both are known issues, with the old limits. Neither was mended here: each cure is a change of pace, which needs measuring on real links. A new test shows that the pace does follow, down and up.
+
+## Cover that was restored
+
+| test | how it had been eased | now |
+| --- | --- | --- |
+| `TestTriageTakesACrowdAndTwoSignsOfTrouble` | Only a title with a last resort was tried | Both kinds are. On one warning the other insures itself, as it is meant to, and then asks for the full picture |
+| `TestDevicesFollowTheModel` | A version that had been purged was not checked against a device that had heard only of its withdrawal | It is, unless a horizon has passed the purge. 3,000 histories pass |
+| The tests of windows and of giving way on a long path | Their successor had a round trip of 30 ms | It also runs at their 250 ms |
+
+## As strict as before
+
+- **The tablet.** All changes are of names or of the way to a part. `TestAnAnswerThatTheListHasOvertakenBeginsNoView` is stricter, since it names the refusal.
+- **The radio's queue** has the same rates and the same 80 ms, in package `link`. The tests of soundings and losses have successors there and in `budget_test.go`. Flows that share a queue may make it 0.3 s long, which no test had bounded.
+- **The list.** The embargo before a hand-back is checked by its outcome, in more cases, and not by a refusal. The model's leave for a version that is opened under the same stamp is needed: 2 histories of 3,000 fail without it.
+  A refusal's proof lost its check of a sound serial, but its callers now ask only for a credential that is revoked.
+- **Closed known issues** have ordinary tests with the same steps. That of a lost track's chunk asks for less, as [its entry](inventory.md) says.
+- **ffmpeg.** A change of shape is in `TestASquareStaysSquareOnTheLargestCanvas`. The HDR tests are whole wherever ffmpeg has zscale.
+- **The drill of planted bugs** waits longer, but has no check of time, and so only sees more.
+- `TestAViewThatHeadsForAJamFirstFetchesTheLowestRung` turned one answer round, by [design](insurance.md), and keeps the old contrast in a smaller crowd.
+
+## The promises
+
+- The second now says that no *wrong* byte of a damaged chunk is sent, where none was. [That is tested](one-pass.md), and a tablet may now lose a part of a contact to it.
+- The list names 10,000 purges for 30,000, but its horizon keeps all in force. The price is in the manual: a version that a restore lost ends at a horizon.
+- A trial restore without `--trial` keeps its row and test.
