@@ -93,7 +93,7 @@ Shares of the better of one BBR connection and eight CUBIC ones, as medians of t
 
 `bench/router.sh`, once: 25 tablets took 4.2 ms a MB, where 3.0 had been measured on another day. 250 on a quarter of a core got 148 Mbps, with a p99 of 44 ms. In 32 bits a MB took 15.6 ms.
 
-The rough town lost 0.24 with the radio's part alone, and 0.18 with the backhaul's too. Both are one seed, and the emulator was late with 0.8 to 0.9% of their packets, which makes them too gloomy. Two runs in which it was late with 4% and 12% lost 0.25 and 0.34.
+The rough town lost 0.24 with the radio's part alone, and 0.18 with the backhaul's too. Both are one seed, and the emulator was late with 0.8 to 0.9% of their packets, which makes them too gloomy. Two runs in which it was late with 4% and 12% lost 0.25 and 0.34. The clean town lost 0.080, as before, though neighbours gave 46% for 10%. Where the rest is lost was not found.
 
 ## What is left
 
