@@ -69,10 +69,11 @@ One site with 20 Mbps asks for four chunks at a time, of three holders, for 20 t
 | the next pull is opened a second early | 16.6 | 14.6, 13.5 |
 
 A trace shows where it goes. A chunk's first 500 kB take 0.4 to 1.0 s from a busy holder, 0.3 from the origin, and each later 500 kB take 0.21 from either. No other pull is open then to use the link.
-I guessed at the credit, the window and slow start in turn, and none of those cures stands out from the noise, so none is in. [The diff](neighbours-on-real-links.diff) has them. The simulator charges none of this.
+I guessed at the credit, the window and slow start in turn, and none of those cures stands out from the noise here. Only the floor is in, for the reason below. [The diff](neighbours-on-real-links.diff) has them. The simulator charges none of this.
 
 A lone holder with an idle uplink and a busy downlink is judged slow in about one relay of fifteen, in mid-chunk. That cost it a minute, and it then sent 15% of a film. With 3 s, and a minute at the second time,
-two runs of nine still sent under two thirds. So the rest doubles from 3 s, and one run of six still does. I suspected the patience for answers too, and a longer one did not help. Why such a relay falters was not traced.
+two runs of nine still sent under two thirds. With a rest that doubles from 3 s, four of sixteen did. I suspected the patience for answers too, and a longer one did not help.
+It was the first fault over again: the link's window goes by the round trip, and so shrank for the queue in the holder's downlink. With a floor of 0.25 s under a relay's window, ten runs of ten sent 87 to 100%.
 
 ## A repair with no site down
 

@@ -29,6 +29,8 @@ const (
 // A window bounds the bytes that are written and have not arrived, to what the path carries in a round trip and queueTime.
 type window struct {
 	size int
+	// least is set by Paced.
+	least int
 	// usable is the most that TCP could send before the next look. More would be stuck on a slow lane when quicker ones come.
 	usable int
 	// aim is the mean queue that it tries for.
@@ -78,6 +80,9 @@ func (w *window) restart(rate float64) {
 func (w *window) inFlight() int { return int(w.written - w.arrived) }
 
 func (w *window) limit() int {
+	if w.least > 0 {
+		return min(max(w.size, w.least), w.usable)
+	}
 	if w.dip.size > 0 {
 		return min(w.dip.size, w.usable)
 	}

@@ -148,3 +148,11 @@ func (c *Conn) Restart(rate float64) {
 	defer c.mu.Unlock()
 	c.window.restart(rate)
 }
+
+// Paced says that the caller keeps to a rate which it knows its own link to carry, so that a queue on the way is another's.
+// The window then does not fall below so many bytes. With 0 it may again.
+func (c *Conn) Paced(leastWindow int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.window.least = leastWindow
+}

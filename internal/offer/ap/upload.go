@@ -21,6 +21,9 @@ const (
 	// A neighbour may keep the uplink for slowReader times as long as its chunk needs, or for as long as it takes
 	// at the rate that the neighbour asked for. One that reads more slowly would keep others' viewers waiting.
 	slowReader = 8
+	// A relay may have relayFlight seconds of its pace on their way. Its acknowledgements wait in our downlink's queue, which a window
+	// that went by the round trip would take for its own.
+	relayFlight = 0.25
 )
 
 // An uploader gives chunks to other access points.
@@ -93,6 +96,10 @@ func (u *uploader) relayUp(w http.ResponseWriter, r *http.Request, request *apap
 	ctx, cancel := context.WithTimeout(r.Context(), relayStall+seconds(size/slowest))
 	defer cancel()
 	apapi.TellRate(w, rate*u.relaying.share(parts))
+	if c, open := u.contacts.of(r); open {
+		c.socket.Paced(int(relayFlight * min(rate*u.relaying.share(parts), 2*least))) // A site asks for half of its own rate.
+		defer c.socket.Paced(0)
+	}
 	var own valve
 	u.sendUp(w, r.WithContext(ctx), request, stall, func(ctx context.Context, bytes int) error {
 		_, rate := u.uplink.usage()
