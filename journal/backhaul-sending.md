@@ -54,6 +54,8 @@ Shares of the better plain TCP. The sending was being tuned meanwhile, so the la
 
 Fills went from 0.99, 0.88, 0.41, 0.80 and 0.99 to 0.99 or more with the first step. As it stands they get 0.99, 0.99, 0.88, 0.94 and 0.98, with the link as full as before. I suspect that more than three are then unfinished at the end.
 
+Denied BBR, relays got 0.83, 0.84 and 0.87 of eight CUBIC connections at 0.5%, at 2% and far, and fills 1.03 and 1.16 at the last two. Each is from two runs.
+
 Two wrong guesses shaped the gaps' rule. I took the configured rate for one that a link reaches, so "the budget has credit left" was always true. And letting all pulls have nine tenths of the estimate
 kept that down: behind a crawling source, one site of a town stayed at 12 Mbps. They may now reach 1.2 times it. A test shows the estimate recover, but one town showed no gain.
 
@@ -74,10 +76,20 @@ Tablets without cellular also cancel later chunks for an overdue one. Together t
 One connection kept the links fuller: 19.4, 18.9 and 17.7 Mbps for 18.5, 17.2 and 15.6. But HTTP/2 can't take a stream's credit back, so two pulls shared the link equally, and more were late.
 **One connection whose streams have `link`'s kind of credit is the design to try next.** Keeping a pull's bytes when nobody wants it was not built: with cellular few are asked for again, and memory holds only two.
 
-## The town is missed
+## A town
 
-A town of 12 sites on rough links lost 0.25, where it had lost 0.50, in one run that delivered 2% of its packets late. The aim is 0.12. In shorter runs the sites' estimates stood at 6 to 16 Mbps, and their links were at most three quarters busy.
-A lone pull from the origin over a clean link ran at 6 to 12 Mbps there. The likely cause is that the sender's window takes a busy machine's delays for its own queue.
+Twelve sites on rough links lost 0.50 before, over 300 s, and the aim is 0.12. These are single runs of one seed. The loss follows how late the machine delivered packets, far more than any change.
+
+| | scored | loss | cellular | packets over 20 ms late | sites' estimates, Mbps |
+| --- | --- | --- | --- | --- | --- |
+| before waiting pulls could raise the estimate | 300 s | 0.25 | 0.049 | 2.1% | |
+| the same | 120 s | 0.34 | 0.069 | 2.0% | 6 to 16 |
+| after | 120 s | 0.39 | 0.076 | 3.4% | 6 to 16 |
+| [the origin accepts a queue of 70 ms](backhaul-slack.diff) | 120 s | 0.15 | 0.056 | 0.35% | 15 to 18 |
+| **as it stands** | 120 s | **0.12** | 0.061 | 0.09% | 16 to 18 |
+
+On the busy machine a lone pull over a clean link ran at 6 to 12 Mbps, probably because the sender's window takes such delays for its own queue. The longer queue looked like the cure until the last run, which lacks it.
+It was not tried on a busy machine, and changed no relay row.
 
 ## Publishing and healing
 
