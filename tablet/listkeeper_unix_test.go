@@ -33,8 +33,8 @@ func leavesDespiteAHang(t *testing.T, allHangs bool) {
 
 	// Changes are added to the list's file, and that write waits until the pipe has a reader.
 	pipe, woken := filepath.Join(spool, withhold.FileName), make(chan struct{})
-	require.NoError(t, os.Remove(pipe))
-	require.NoError(t, syscall.Mkfifo(pipe, 0o600))
+	require.NoError(t, syscall.Mkfifo(pipe+".pipe", 0o600))
+	require.NoError(t, os.Rename(pipe+".pipe", pipe))
 	var visit *radio
 	r.locked(func() {
 		visit = r.radio

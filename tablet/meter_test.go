@@ -2,12 +2,15 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,9 +59,20 @@ func (w *world) unrun(spool string) *Tablet {
 // copied gives a spool as a kill would leave it now. The tablet must have fetched all that it will.
 func (r *rider) copied() string {
 	defer r.meters.Viewing.PauseSaves()()
-	spool := r.w.TempDir()
-	r.locked(func() { require.NoError(r.w, os.CopyFS(spool, os.DirFS(r.cfg.Spool))) })
-	return spool
+	// A kill takes one moment, so a copy is no good if the list's files were replaced meanwhile.
+	names := func() []string {
+		names, _ := filepath.Glob(filepath.Join(r.cfg.Spool, "*"))
+		return names
+	}
+	for {
+		spool, before := r.w.TempDir(), names()
+		var err error
+		r.locked(func() { err = os.CopyFS(spool, os.DirFS(r.cfg.Spool)) })
+		if !errors.Is(err, os.ErrNotExist) && slices.Equal(before, names()) {
+			require.NoError(r.w, err)
+			return spool
+		}
+	}
 }
 
 // give asks for a chunk of w.film as an HLS player does.
