@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/base/pause"
 )
@@ -48,6 +49,12 @@ func (c *Conn) AwaitArrival(ctx context.Context) {
 			onSocket(conn, func(fd int) { isOnItsWay = isOnItsWay || socketOf(fd).inFlight > 0 })
 		}
 	}
+}
+
+// hasCredit needs the lock. None is needed once the reader has gone, since only a write then fails. TLS reads nothing behind
+// the other end's goodbye, so it is the kernel that knows.
+func (c *Conn) hasCredit() bool {
+	return c.credit.written < c.credit.limit || slices.ContainsFunc(c.lanes, func(l *lane) bool { return l != nil && l.socket.hasEnded })
 }
 
 func (c *Conn) countRead(bytes int) {

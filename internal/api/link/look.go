@@ -34,6 +34,8 @@ type socket struct {
 	resent uint32
 	// quiet is the time since bytes came.
 	quiet time.Duration
+	// hasEnded says that the other end has closed or reset it.
+	hasEnded bool
 }
 
 // usualPacket stands in until a lane has been looked at. It then has TCP's first window of ten.

@@ -34,6 +34,7 @@ func socketFrom(info *unix.TCPInfo, queued int) socket {
 			Unheard: time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond,
 			Busy:    time.Duration(info.Busy_time) * time.Microsecond,
 		},
+		hasEnded: info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE,
 		inFlight: sent + unsent, unsent: unsent, allowed: allowed, packet: packet,
 		cramped: unsent > 0 && flying+info.Snd_cwnd/4 >= info.Snd_cwnd && (info.Snd_cwnd >= info.Snd_ssthresh || info.Ca_state != 0),
 		resent:  info.Total_retrans, quiet: time.Duration(info.Last_data_recv) * time.Millisecond,

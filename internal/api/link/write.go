@@ -113,7 +113,7 @@ func (c *Conn) awaitRoom() error {
 	for {
 		room, wait := c.Room()
 		c.mu.Lock()
-		closed, deadline, hasCredit := c.closed, c.writeDeadline, c.credit.written < c.credit.limit
+		closed, deadline, hasCredit := c.closed, c.writeDeadline, c.hasCredit()
 		c.mu.Unlock()
 		switch {
 		case room > 0 && hasCredit:
