@@ -55,3 +55,8 @@ What still stalls is a weak signal in the dark. At 0.04 of a link that is slowed
 ## The planner
 A table has lanes for four sizes, and released sites refuse a fifth. So a last resort lies in the lanes of the catalogue's smallest rung, which already follow the roads that jam, and has that rung's relay copies.
 It has no part in how the other rungs are weighed, so a catalogue of single renditions is planned as one still. The towns show that its copies matter little: a backhaul carries it for 107 views.
+
+## At a quiet site
+A tablet with no cellular came back into range of an idle site with a chunk overdue, and played 16 s in the last resort, to spare about 0.15 s for each chunk. Any wait had counted as a stall.
+Where a site uses under half of its radio and backhaul, the lowest rung is now asked for if it takes at most 0.25 s longer. That tablet then showed every frame in full, in three runs.
+One run each of jam 2 and of cut 3's town before its cut showed no cost: 0.620 and 0.023% for both, and 0.326 and 0.003% for 0.327 and 0.004%.

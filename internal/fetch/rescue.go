@@ -82,7 +82,7 @@ func (r *radio) canRescue(now float64, p Part, by way) bool {
 	if p.Index == r.Clock.First {
 		least *= startMargin
 	}
-	isLast := p.Rung == r.floor() || p.Rung == r.Ladder.Lowest() && r.cellular.keepsUp(now)
+	isLast := p.Rung == r.floor() || p.Rung == r.Ladder.Lowest() && r.cellular.keepsUp(now) || r.sparesNothing(now, p, by)
 	inTime := isLast || now+least < r.Clock.Due(p.Index)
 	mustWait := p.Index > r.Clock.Next && r.isReserved(now, by)
 	return inTime && !mustWait && !r.leftToCellular(now, p.Index, by) && r.possible(now, p, by)

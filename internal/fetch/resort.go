@@ -11,6 +11,8 @@ const (
 	resortCushion = 16.0
 	// A start waits up to startPatience seconds longer for the lowest rung.
 	startPatience = 0.7
+	// At a site that uses under quietShare of its radio and backhaul, any chunk waits up to quietPatience seconds longer for it.
+	quietShare, quietPatience = 0.5, 0.25
 	// A stranded view reads the last resort resortAhead seconds ahead. More takes the link from views with nothing in hand.
 	resortAhead = 60.0
 	// In a jam a view bids resortBid, which is above any rung's, for the last resort of what it lacks of the next resortSeconds.
@@ -61,6 +63,15 @@ func (c *cellular) mayStall(now float64, p Part, by float64) bool {
 // keepsUp reports a link that can be left to bring the lowest rung.
 func (c *cellular) keepsUp(now float64) bool {
 	return c.CellularRate > 0 && !c.silent(now) && c.load(c.Ladder.Lowest()) <= sureLoad && !c.Trip.modem.pace.barsLowest(now)
+}
+
+// sparesNothing reports a chunk in the lowest rung whose last resort would come hardly sooner.
+func (r *radio) sparesNothing(now float64, p Part, by way) bool {
+	if !r.hasResort() || p.Rung != r.Ladder.Lowest() || max(r.Site.Load.Radio, r.Site.Load.Backhaul) >= quietShare {
+		return false
+	}
+	resort := Part{p.Index, r.floor()}
+	return r.leastTime(now, p, by) < r.leastTime(now, resort, r.wayFor(resort))+quietPatience
 }
 
 // resort asks for the last resort of a chunk that is due soon, and can be asked for in no other rung. Nothing is left

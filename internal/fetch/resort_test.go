@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 const lowest, resort = 3, 4
@@ -91,6 +92,26 @@ func TestASiteThatRefusesTheLowestRungIsAskedForTheLastResortAgainAndAgain(t *te
 	}
 	require.GreaterOrEqual(t, len(asks(20e3)), 3)
 	require.Empty(t, asks(config.CellularRate), "cellular will bring the lowest rung")
+}
+
+func TestAnOverdueChunkComesInTheLowestRungWhereThatIsHardlySlower(t *testing.T) {
+	rung := func(change func(*flow.Load)) int {
+		s := newScene(withResort(), idle, 2)
+		s.cfg.CellularRate = 0
+		change(&s.here)
+		v := s.join()
+		v.Playing(2, -10)
+		for _, g := range step(v, 0, s.city).Gets {
+			if g.Request.Chunk.Index == 2 {
+				return g.Rung
+			}
+		}
+		return fetch.NoRung
+	}
+	require.Equal(t, lowest, rung(func(*flow.Load) {}))
+	require.Equal(t, resort, rung(func(l *flow.Load) { l.BackhaulRate /= 10 }))
+	require.Equal(t, resort, rung(func(l *flow.Load) { l.Backhaul = 1 }))
+	require.Equal(t, resort, rung(func(l *flow.Load) { l.Radio = 1 }))
 }
 
 func TestInAJamAViewKeepsAShortCushionOfTheLastResort(t *testing.T) {
