@@ -81,7 +81,7 @@ func purgeCommand() *cobra.Command {
 		var purged strings.Builder
 		err := client.PurgeEach(cmd.Context(), names, *unrecorded, func(name string, entry originapi.Title) {
 			if entry.State == originapi.Live {
-				fmt.Fprintf(&purged, "%s: kept the live version %d, and purged any before it\n", name, entry.Version)
+				fmt.Fprintf(&purged, "%s: kept the live version %d, and purged any that was replaced\n", name, entry.Version)
 			} else {
 				fmt.Fprintf(&purged, "%s: purged\n", name)
 			}

@@ -275,15 +275,15 @@ func TestARemakeBeforeTheHandBackOpensNothing(t *testing.T) {
 
 			restoreInPlace(t, c, saved)
 			remakeAll(t, c)
-			purged := originapi.Unknown
+			_, err = c.Operator.Purge(t.Context(), "replaced") // It must not pass for the purge that was lost.
+			require.NoError(t, err)
 			if isRestoredAgain {
 				save(t, c, remade)
 				restoreInPlace(t, c, remade)
-				purged = originapi.Withdrawn
 			}
 			site.meet()
 			requireStates(t, c, map[string]originapi.State{
-				"withdrawn": originapi.Withdrawn, "recut": originapi.Withdrawn, "purged": purged, "replaced": purged,
+				"withdrawn": originapi.Withdrawn, "recut": originapi.Withdrawn, "purged": originapi.Unknown, "replaced": originapi.Unknown,
 				"postponed": originapi.NotYetLicensed, "untouched": originapi.Live,
 			})
 		})
@@ -297,6 +297,8 @@ func TestARemakeClosesNothingAfterARestore(t *testing.T) {
 	publishSmall(c, 1, "tidied")
 	redate(t, c, "premiere", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
 	save(t, c, older)
+	begun, err := tryLookUp(t, c, "tidied")
+	require.NoError(t, err)
 	remakeAll(t, c)
 	site.meet()
 	restoreInPlace(t, c, older)
@@ -306,12 +308,15 @@ func TestARemakeClosesNothingAfterARestore(t *testing.T) {
 
 	remakeAll(t, c)
 	save(t, c, newer)
-	_, err := c.Operator.Purge(t.Context(), "tidied")
+	_, err = c.Operator.Purge(t.Context(), "tidied")
 	require.NoError(t, err)
 	site.meet()
-	restoreInPlace(t, c, newer)
-	site.meet()
-	requireStates(t, c, want)
+	require.False(t, site.Ends(begun.Grant(begun.Tracks[0])), "the film is the same")
+	for _, saved := range []string{newer, older} {
+		restoreInPlace(t, c, saved)
+		site.meet()
+		requireStates(t, c, want)
+	}
 }
 
 func TestARemakeThatARestoreOvertookIsRefused(t *testing.T) {

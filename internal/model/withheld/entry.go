@@ -179,10 +179,10 @@ func keptMark(first chunk.TrackID) chunk.TrackID {
 	return chunk.TrackID(hashOf(fmt.Sprintf("kept %d", first)))
 }
 
-// Marks gives the IDs that purge a title, but for the version with some tracks, if there are any. They belong in one revision.
+// Marks gives the IDs that purge a title, but for the versions with some first tracks. They belong in one revision.
 func Marks(name string, kept []chunk.TrackID) (marks []chunk.TrackID) {
-	if len(kept) > 0 {
-		marks = append(marks, keptMark(kept[0]))
+	for _, first := range kept {
+		marks = append(marks, keptMark(first))
 	}
 	return append(marks, chunk.TrackID(MarkOf(name)))
 }

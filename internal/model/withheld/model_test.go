@@ -109,16 +109,15 @@ type world struct {
 	horizon     int64
 	lost        map[chunk.TrackID]bool
 	credentials map[string]*credential
-	// sources has the version from which each remake was made, and isTidied those that a purge took beside a remake that it kept.
-	sources  map[chunk.TrackID]Edition
-	isTidied map[chunk.TrackID]bool
+	// sources has the version from which each remake was made.
+	sources map[chunk.TrackID]Edition
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: 1000, origin: origin{Version{Cluster: cluster, Era: 1}, map[Key]Entry{}, map[chunk.TrackID]Title{}, map[chunk.TrackID]int64{}},
 		states: map[Version]origin{}, words: map[Key]word{}, lost: map[chunk.TrackID]bool{}, credentials: map[string]*credential{},
-		sources: map[chunk.TrackID]Edition{}, isTidied: map[chunk.TrackID]bool{},
+		sources: map[chunk.TrackID]Edition{},
 	}
 	for range 3 {
 		w.sites, w.tablets = append(w.sites, newDevice(0)), append(w.tablets, newDevice(0))

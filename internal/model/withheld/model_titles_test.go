@@ -75,12 +75,19 @@ func (w *world) publishAs(t Title, e Edition) {
 	if t.Withdrawn {
 		w.say(Withdrawal, t.ID, Entry{})
 		for _, replaced := range t.Editions {
-			w.say(Recall, replaced.First, Entry{Withdrawn: replaced.First != e.First})
+			w.say(Recall, replaced.First, Entry{Withdrawn: w.originalOf(replaced).First != w.originalOf(e).First})
 		}
 	}
 }
 
-// remake adds a last resort. The film is dated by the version that an operator published.
+func (w *world) originalOf(e Edition) Edition {
+	for w.sources[e.First].First != 0 {
+		e = w.sources[e.First]
+	}
+	return e
+}
+
+// remake adds a last resort.
 func (w *world) remake() {
 	if t, current := w.anyVersion(); current.First != 0 && !t.Withdrawn {
 		next := Edition{First: chunk.TrackID(w.random.Uint64()), Era: w.version.Era, Dated: w.move + 1}
@@ -106,7 +113,6 @@ func (w *world) purge() {
 	w.put(left)
 	for _, e := range t.Editions[:len(t.Editions)-len(left.Editions)] {
 		w.say(Purge, e.First, Entry{})
-		w.isTidied[e.First] = w.isTidied[e.First] || len(left.Editions) > 0 && left.Editions[0].FilmEra != 0
 	}
 	if len(left.Editions) == 0 {
 		w.say(Withdrawal, t.ID, Entry{Withdrawn: true})
@@ -157,11 +163,11 @@ func (w *world) merge(parts []*Part) {
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(titles)) {
-			if merged := titles[id].Merged(lost, w.stamp()).Bereft(lost, horizons, w.stamp()); !reflect.DeepEqual(merged, w.titles[id]) {
+			if merged := titles[id].Merged(lost, w.stamp()).Bereft(lost, horizons); !reflect.DeepEqual(merged, w.titles[id]) {
 				had := w.titles[id].Editions
 				w.put(merged)
 				for _, e := range had[:len(had)-len(merged.Editions)] {
-					if w.words[Key{Kind: Purge, Track: w.sources[e.First].First}].move != 0 && e.Era == w.version.Era {
+					if w.words[Key{Kind: Purge, Track: w.sources[e.First].First}].move != 0 {
 						w.say(Purge, e.First, Entry{})
 					}
 				}
@@ -193,17 +199,11 @@ func (w *world) checkHonoured(d *device, t Title) {
 	require.True(w.t, end == 0 || t.Until != 0 && t.Until <= end, "an end date is lost")
 	if len(t.Editions) > 0 && !t.Withdrawn {
 		current, withdrawal := t.Editions[len(t.Editions)-1], heard(Withdrawal, t.ID)
-		film := current
-		for w.sources[film.First].First != 0 {
-			isOfThisEra := film.Era == w.version.Era
-			film = w.sources[film.First]
-			isPurged := heard(Purge, film.First).move > max(w.horizon, 0) && !w.isTidied[film.First]
-			require.False(w.t, isOfThisEra && isPurged, "a purged film is remade")
-		}
+		film := w.originalOf(current)
 		require.False(w.t, withdrawal.Withdrawn && film.Dated < withdrawal.move, "a withdrawal is lost")
-		require.False(w.t, heard(Recall, current.First).Withdrawn, "a version that was replaced while it was withdrawn is back")
-		purge := heard(Purge, current.First)
-		isPublishedAgain := purge.move <= w.horizon && purge.move < w.words[Key{Kind: Recall, Track: current.First}].move
+		require.False(w.t, heard(Recall, film.First).Withdrawn, "a version that was replaced while it was withdrawn is back")
+		purge := heard(Purge, film.First)
+		isPublishedAgain := purge.move <= w.horizon && purge.move < w.words[Key{Kind: Recall, Track: film.First}].move
 		require.True(w.t, purge.move == 0 || isPublishedAgain, "a purge is lost")
 	}
 }

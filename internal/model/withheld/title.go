@@ -1,7 +1,6 @@
 package withheld
 
 import (
-	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -38,12 +37,10 @@ type Edition struct {
 	Dated int64
 	// Recalled is set once the title has been closed, and a later version is current. It never opens again.
 	Recalled bool
-	// FilmEra is set for a remake, to the era in which an operator published its film.
-	FilmEra uint32
+	// IsRemake is set if it was made from the one before it, as by adding a last resort. Nobody has asked for that film
+	// again, so the two are kept, withdrawn and purged as one.
+	IsRemake bool
 }
-
-// PublishedIn gives the era in which an operator asked for the version's film.
-func (e Edition) PublishedIn() uint32 { return cmp.Or(e.FilmEra, e.Era) }
 
 // Stamps say when an operator last spoke on each of a title's terms. A word on one is no word on another, which a
 // restore may have lost.
@@ -59,11 +56,6 @@ type Word struct {
 	Ref   chunk.TrackID
 }
 
-// names is false for a remake from a later era. That may have the first track of a lost version, such as one with a higher rating.
-func (w Word) names(e Edition) bool {
-	return e.First == w.Ref && (e.FilmEra == 0 || e.Era <= w.Since.Era)
-}
-
 // A Date is a start or an end as a publish leaves it.
 type Date struct {
 	Unix    int64
@@ -77,16 +69,22 @@ func (t Title) current() (e Edition) {
 	return e
 }
 
-// film gives the current version, and before it those from which it was remade.
-func (t Title) film() []Edition {
+// Film gives the last version that an operator published, and its remakes.
+func (t Title) Film() []Edition {
 	first := max(len(t.Editions)-1, 0)
-	for first > 0 && t.Editions[first].FilmEra != 0 {
+	for first > 0 && t.Editions[first].IsRemake {
 		first--
 	}
 	return t.Editions[first:]
 }
 
-func (t Title) isOfFilm(w Word) bool { return slices.ContainsFunc(t.film(), w.names) }
+// original stands for the current version in every word, since a backup may lack the remakes.
+func (t Title) original() (e Edition) {
+	if film := t.Film(); len(film) > 0 {
+		e = film[0]
+	}
+	return e
+}
 
 // Entries gives those that list the title.
 func (t Title) Entries() (entries []Entry) {
@@ -133,10 +131,9 @@ func (t Title) Published(next Edition, from, until Date, isClosed bool, now Stam
 	return t
 }
 
-// Remade makes current a version that was made from the current one, as by adding a last resort. Nobody has asked for
-// its film again, so it is no word on any term, and what a restore has lost of the one holds for the other.
+// Remade makes a remake current. That is no word on any term.
 func (t Title) Remade(next Edition) Title {
-	next.FilmEra = t.current().PublishedIn()
+	next.IsRemake = true
 	t.Editions = append(slices.Clip(t.Editions), next)
 	return t
 }
@@ -147,7 +144,7 @@ func (t Title) recalling(now Stamp) Title {
 	for i := range len(t.Editions) - 1 {
 		t.Editions[i].Recalled = true
 	}
-	if word := (Word{Since: now, Ref: t.current().First}); t.Withdrawn || t.current().PublishedIn() == now.Era {
+	if word := (Word{Since: now, Ref: t.original().First}); t.Withdrawn || t.original().Era == now.Era {
 		t.Recall = word
 	} else {
 		t.Cull = word
@@ -157,11 +154,11 @@ func (t Title) recalling(now Stamp) Title {
 
 // Withdrew withdraws the title.
 func (t Title) Withdrew(now Stamp) Title {
-	t.Withdrawn, t.Withdrawal = true, Word{Since: now, Ref: t.current().First}
+	t.Withdrawn, t.Withdrawal = true, Word{Since: now, Ref: t.original().First}
 	return t
 }
 
-// Purged keeps only a current version that is not withdrawn. The versions that a restore has lost can't be listed as
+// Purged keeps only a current Film that is not withdrawn. The versions that a restore has lost can't be listed as
 // purged, so they are recalled.
 func (t Title) Purged(isRestored bool, now Stamp) Title {
 	if t.Withdrawn || len(t.Editions) == 0 {
@@ -169,7 +166,7 @@ func (t Title) Purged(isRestored bool, now Stamp) Title {
 		t.Editions = nil
 		return t
 	}
-	t.Editions = t.Editions[len(t.Editions)-1:]
+	t.Editions = t.Film()
 	if isRestored {
 		t = t.recalling(now)
 	}
@@ -193,7 +190,7 @@ func LatestOf(entries []Entry) Lost {
 // Merged takes in the words that a restored origin has lost. It opens nothing, since the change that opened the
 // title may have come with a new version, which is lost too.
 func (t Title) Merged(lost Lost, now Stamp) Title {
-	current, hasHadLaterWord := t.current(), t.Withdrawal.Since.Era == now.Era
+	current, hasHadLaterWord := t.original(), t.Withdrawal.Since.Era == now.Era
 	word := func(kind Kind, ours *Word) (e Entry, isNews bool) {
 		e = lost[Key{Kind: kind, Track: t.ID}]
 		if isNews = ours.Since.Less(e.Since); isNews {
@@ -210,7 +207,7 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 	recall := func(ours *Word, e Entry) {
 		if ours.Since.Less(e.Since) {
 			*ours = Word{Since: e.Since, Ref: e.Ref}
-			isRecalled := current.First != 0 && !t.isOfFilm(*ours) && current.PublishedIn() <= e.Since.Era
+			isRecalled := current.First != 0 && current.First != e.Ref && current.Era <= e.Since.Era
 			t.Withdrawn = t.Withdrawn || isRecalled && !hasHadLaterWord
 		}
 	}
@@ -224,7 +221,7 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 		recall(&t.Recall, terms)
 	}
 	if e, isNews := word(Withdrawal, &t.Withdrawal); isNews && e.Withdrawn {
-		if current.PublishedIn() == now.Era && !t.isOfFilm(t.Withdrawal) { // Its publish would have lifted the withdrawal.
+		if current.Era == now.Era && current.First != e.Ref { // Its publish would have lifted the withdrawal.
 			return t.recalling(now)
 		}
 		t.Withdrawn = true
@@ -234,16 +231,11 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 
 // Bereft drops the versions that an origin had purged before a restore, by their own entries or by some horizons. A
 // horizon of a later era than a version's may lack it for having lost it, so that only withdraws it.
-//
-// A remake of this era goes with the version that it was made from, since no earlier origin can have chosen to keep it.
-// One that followed an earlier restore is withdrawn, unless a purge has spared it.
-func (t Title) Bereft(lost Lost, horizons []Entry, now Stamp) Title {
+func (t Title) Bereft(lost Lost, horizons []Entry) Title {
 	editions, isPurged, isGone := t.Editions, false, false
 	for i, e := range editions {
-		isSpared := t.Recall.names(e) || t.Cull.names(e)
-		isGone = isGone && e.FilmEra != 0 && (e.Era == now.Era || e.Era > editions[i-1].Era && !isSpared)
 		_, isListed := lost[Key{Kind: Purge, Track: e.First}]
-		isPurged = isListed || isPurged && isGone && e.Era == now.Era
+		isGone, isPurged = isGone && e.IsRemake, isPurged && e.IsRemake || isListed
 		for _, h := range horizons {
 			if e.Era <= h.Since.Era && h.lacks(e.First, e.Dated) {
 				isGone, isPurged = true, isPurged || e.Era == h.Since.Era

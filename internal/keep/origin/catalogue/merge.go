@@ -122,7 +122,7 @@ func (e *Edit) merged(lost withheld.Lost, ids []chunk.TrackID, horizons []withhe
 		terms = terms.Merged(lost, e.stamp())
 	}
 	terms.ID = e.terms.ID
-	terms = terms.Bereft(lost, horizons, e.stamp())
+	terms = terms.Bereft(lost, horizons)
 	return terms, e.State != originapi.Unknown && (terms.Stamps != e.terms.Stamps || terms.Withdrawn != e.terms.Withdrawn || len(terms.Editions) < len(e.terms.Editions))
 }
 

@@ -100,7 +100,10 @@ func (e *Edit) markLost() []clientv3.Op {
 	if era == trust.FirstEra || e.IsUnderEmbargoAt(earliest) && e.before().LastOpen(earliest) == 0 {
 		return nil
 	}
-	kept := c.Tracks(originapi.Title{Name: e.Name, Version: e.Purgeable()})
+	var kept []chunk.TrackID
+	for _, edition := range e.terms.Purged(false, e.stamp()).Editions {
+		kept = append(kept, edition.First)
+	}
 	record := purgeRecord{Tracks: withheld.Marks(e.Name, kept), Era: era - 1, At: latest.Unix()}
 	return []clientv3.Op{c.purges.put(rowName(chunk.TrackID(withheld.MarkOf(e.Name))), record)}
 }

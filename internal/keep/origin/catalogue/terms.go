@@ -110,7 +110,7 @@ func (c *Library) termsOf(entry originapi.Title) withheld.Title {
 }
 
 func editionOf(row version) withheld.Edition {
-	edition := withheld.Edition{Tracks: row.Tracks, Era: max(row.Era, trust.FirstEra), Dated: row.Dated, FilmEra: row.FilmEra}
+	edition := withheld.Edition{Tracks: row.Tracks, Era: max(row.Era, trust.FirstEra), Dated: row.Dated, IsRemake: row.IsRemake}
 	if len(row.Tracks) > 0 {
 		edition.First = row.Tracks[0]
 	}

@@ -31,8 +31,8 @@ type version struct {
 	WasOpen int64 `cbor:",omitempty"`
 	// Era is that of its first publish. An earlier release left it 0.
 	Era uint32 `cbor:",omitempty"`
-	// FilmEra is as in a withheld.Edition.
-	FilmEra uint32 `cbor:",omitempty"`
+	// IsRemake is as in a withheld.Edition.
+	IsRemake bool `cbor:",omitempty"`
 }
 
 // Library has the titles and their versions.
@@ -278,7 +278,7 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 	row := e.versionRow(e.Manifest, tracks, now)
 	if e.remade != 0 && e.remade != e.Version {
 		e.terms = e.terms.Remade(editionOf(row))
-		row.FilmEra, row.OpenSince = e.terms.Editions[len(e.terms.Editions)-1].FilmEra, e.before().openSince
+		row.IsRemake, row.OpenSince = true, e.before().openSince
 	} else {
 		from, until := datesOf(e.Title)
 		e.terms = e.terms.Published(editionOf(row), withheld.Date{Unix: from, IsGiven: e.given.From != nil},
@@ -294,7 +294,7 @@ func (e *Edit) versionRow(manifest title.Hash, tracks []chunk.TrackID, now time.
 	if len(before.Tracks) > 0 {
 		era = before.row.Era
 	}
-	return version{Manifest: manifest, Tracks: tracks, OpenSince: e.openSince(now), Dated: now.Unix(), WasOpen: before.LastOpen(now), Era: era, FilmEra: before.row.FilmEra}
+	return version{Manifest: manifest, Tracks: tracks, OpenSince: e.openSince(now), Dated: now.Unix(), WasOpen: before.LastOpen(now), Era: era, IsRemake: before.row.IsRemake}
 }
 
 // Amend commits the entry with another manifest for its version, which must have the same tracks. The
@@ -331,12 +331,12 @@ func (e *Edit) noteClosed() clientv3.Op {
 // Purgeable gives the first version that Purge would keep.
 func (e *Edit) Purgeable() (below uint64) {
 	if e.State == originapi.Live {
-		return e.Version
+		return e.Version + 1 - uint64(max(len(e.terms.Film()), 1))
 	}
 	return e.Version + 1
 }
 
-// Purge forgets every version but a live one, and has the nodes sweep. It also forgets a live one's former manifest
+// Purge forgets every version but a live one and those that it was remade from, and has the nodes sweep. It also forgets a live one's former manifest
 // if that is lost, since no publish brings it back. A restore may have lost the whole title, which then can't be told
 // from a mistyped name unless the list has had it, or the operator says so.
 func (e *Edit) Purge(ctx context.Context, isUnrecorded bool, isLost func(manifest title.Hash) bool) error {
