@@ -34,7 +34,7 @@ Asking for ranges over several connections was not built: the origin hashes a wh
 | The rate | What all pulls get together, twice a second, and never more than `--backhaul-mbps`. A burst makes up for the next wait. A slow start counts only if it is no worse than was thought. While a slow source leaves most of the link idle, fills may have up to half |
 | Admission | Counts on that rate less a margin: 3% on a steady link, and up to 60% on one that is unsteady, or has not been measured for a quarter of an hour |
 | The round trip | The least that the kernel has timed in 5 to 10 s. It sets only waits and leads |
-| Fill and repair | Get what viewers leave, and at least a floor of 1.5 to 10% of the link. Up to 16 run while their sources leave some of that unused |
+| Fill and repair | Get what viewers leave, and at least a floor of 1.5 to 10% of the link. Up to 16 run while their sources leave some of that unused, and [no queue shows](fourth-reading-of-tests.md#a-queue-that-nobody-bounded) |
 | A silent source | Is left when no packet has come for about 0.3 s. Packets behind a lost one count. A pull from the origin goes on at another node, from the same byte |
 
 An origin of an earlier release knows of no credit. Its fills then stop only when the kernel's buffers are full, and nothing bounds its queue. In one test at 8 Mbps, a relay lost 1.6 s to that. So upgrade the origin first.

@@ -12,6 +12,19 @@ Where a test was gone or had a new set-up, the old one was put back and run, if 
 
 Both are known issues, with the old limits. Neither was mended here: each cure is a change of pace, which needs measuring on real links. A new test shows that the pace does follow, down and up.
 
+## A queue that nobody bounded
+
+No test of a whole site bounded the backhaul's queue any more. So we timed handshakes beside a fill, on a link that is configured as 20 Mbps and has a buffer of 2 s.
+Fills that fell short of their budget took their sources for slow, and grew to 16, each with a window of its own. Now no further one begins while the path shows a queue.
+
+| median queue in ms, one run of 40 s each on a busy machine | 20 Mbps | 15 | 5 | 5, at a round trip of 250 ms and not 30 |
+| --- | --- | --- | --- | --- |
+| before package `link` | 168 | 241 | 192 | 912 |
+| with it | 95 | 916 | 1,599 | 691 |
+| and this rule | 95 | 174 | 350 | 270 |
+
+In three runs each, the rule cost fills nothing at 2% of loss, 2% of their rate at 120 ms with 0.5% lost, and 1 to 2% at 250 ms. Three windows still creep up on a slow link: the longest queue was 965 ms.
+
 ## Cover that was restored
 
 | test | how it had been eased | now |
@@ -23,7 +36,7 @@ Both are known issues, with the old limits. Neither was mended here: each cure i
 ## As strict as before
 
 - **The tablet.** All changes are of names or of the way to a part. `TestAnAnswerThatTheListHasOvertakenBeginsNoView` is stricter, since it names the refusal.
-- **The radio's queue** has the same rates and the same 80 ms, in package `link`. The tests of soundings and losses have successors there and in `budget_test.go`. Flows that share a queue may make it 0.3 s long, which no test had bounded.
+- **The radio's queue** has the same rates and the same 80 ms, in package `link`. The tests of soundings and losses have successors there and in `budget_test.go`. Four flows that share a queue may make it 0.3 s long, where the old model of one download allowed 63 ms.
 - **The list.** The embargo before a hand-back is checked by its outcome, in more cases, and not by a refusal. The model's leave for a version that is opened under the same stamp is needed: 2 histories of 3,000 fail without it.
   A refusal's proof lost its check of a sound serial, but its callers now ask only for a credential that is revoked.
 - **Closed known issues** have ordinary tests with the same steps. That of a lost track's chunk asks for less, as [its entry](inventory.md) says.

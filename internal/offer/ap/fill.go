@@ -47,7 +47,7 @@ func (a *fillsAhead) wantsMore(running int, b *backhaul) bool {
 	if running < duty.MostFills {
 		return true
 	}
-	if running >= mostLongFills {
+	if running >= mostLongFills || b.path.queued() { // The link is full, and each further sender would add to its queue.
 		return false
 	}
 	pace, unused := b.fills.totals()

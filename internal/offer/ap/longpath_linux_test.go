@@ -72,6 +72,20 @@ func relayBesideFills(t *testing.T, roundTrip time.Duration) {
 	})
 }
 
+// Each sender keeps a queue of its own, and takes a part of the others' for the path.
+func TestALinkThatIsSlowerThanConfiguredGetsNoCrowdOfFills(t *testing.T) {
+	netnstest.Run(t, func() {
+		link := delayline.Conditions{Rate: 20 * mbps, RoundTrip: 30 * time.Millisecond, Queue: 2 * time.Second}
+		s, line := siteBeyond(t, link)
+		link.Rate /= 4
+		line.Set(link)
+		part := s.origin.part(duty.Origin, s.origin.publish("a", 1, 24, fullChunk))
+		s.origin.order(0, duty.Order{Record: *s.origin.record(1, part), Active: part})
+		eventually(t, func() bool { return s.arrivedAtSockets() > 2*fullChunk })
+		require.LessOrEqual(t, s.origin.chunkGets.Load(), int64(2*duty.MostFills))
+	})
+}
+
 // arrivedAtSockets gives the bytes that have come to the site over the backhaul, read or not.
 func (s *site) arrivedAtSockets() (bytes int) {
 	p := &s.backhaul.packets

@@ -12,6 +12,8 @@ const (
 	firstFlight = 14600
 	// longestTrip is in seconds. A longer one is a fault, and says nothing of the next.
 	longestTrip = 0.5
+	// leastQueue is in seconds.
+	leastQueue = 0.05
 	// tripPeriod outlasts the queue of any slow start.
 	tripPeriod = 5 * time.Second
 )
@@ -57,6 +59,14 @@ func (p *path) connected(least float64, fresh bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.last = least
+}
+
+// queued reports more of a queue than jitter and TCP's bursts explain.
+func (p *path) queued() bool {
+	trip := p.trip()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.present > trip+max(leastQueue, trip/4)
 }
 
 // ramp gives the seconds of a slow start that begins now.
