@@ -69,7 +69,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [jams](jams.md) | A surcharge at crowded sites, and early chunks first, cut the stalls in a jam |
 | [lit-sites-beside-a-cut](lit-sites-beside-a-cut.md) | Why views stall at sites that have power, beside a cut |
 | [last-resort](last-resort.md) | A rung of 1/32 lies outside the ladder, and is fetched only in place of a stall |
-| [insurance](insurance.md) | Without one, a view in a crowd fetches a quarter of an hour of the lowest rung first |
+| [insurance](insurance.md) | Without one, a view in a jam fetches the lowest rung first. Doing so in any crowd cost the worst evening more than it spared |
 | [pacing](pacing.md) | The origin paces a full district's cellular by a horizon, which gains little by itself |
 | [quick-start](quick-start.md) | A view starts one rung above the lowest, with its outline in the look-up |
 | [recorded-roads](recorded-roads.md) | On real drives' traces, a view builds its cushion before its picture |

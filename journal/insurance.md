@@ -15,9 +15,11 @@ A view that is *exposed* bids 3, which is above any better rung's price, for the
 | in crowds of 40 | | 0.535; 3.28% | |
 | and a bid of 3, whatever the copies | 0.611; 0.63% | 0.539; 1.92% | |
 | that in crowds of 55, and before any dark stretch | | 0.537; 2.06% | 0.485; 0.17% |
-| **as built** | 0.609; 0.75% | 0.536; 2.34% | 0.480; 0.25% |
+| in crowds of 70, or of 40 with a sign of trouble | 0.609; 0.75% | 0.536; 2.34% | 0.480; 0.25% |
+| **as built:** only in crowds of 40 with a sign of trouble | 0.639; 2.35% | | 0.486; 1.29% |
+| only in crowds of 70 with one | 0.641; 2.56% | | 0.495; 1.73% |
 
-Jam 3 went from 0.580 and 2.25% to 0.588 and 0.27%. A horizon of 900 s stalled as little as one of 1,500, and lost 0.003 less.
+The last two rows are of a later build. With crowds of 70, jam 3 went from 0.580 and 2.25% to 0.588 and 0.27%. A horizon of 900 s stalled as little as one of 1,500, and lost 0.003 less.
 
 Insurance is dear: we put it at 0.2 of loss for each insured view, which the stall that it spares about makes up. We had expected an eighth of the bytes to cost little. But most full chunks are placed, and most of the insurance is relayed, and much is never watched.
 
@@ -30,7 +32,7 @@ So all turns on insuring nobody in a usual evening. These are the shares of vehi
 | worst evening | 34% | 28% | | 21% | 13% |
 | those of them whose site goes dark | 61% | 53% | | 47% | 37% |
 
-A crowd of 70 exposes a view, and one of 40 does if traffic crawls or the district is full. The towns' crowds are smaller than the city's, so they understate the gain.
+So we first had any crowd of 70 expose a view, and one of 40 if traffic crawls or the district is full. The next two tables are of that rule.
 
 | a dark stretch ahead exposes | cut 2 | cut 3 | a usual cut, which never stalls: loss |
 | --- | --- | --- | --- |
@@ -40,3 +42,19 @@ A crowd of 70 exposes a view, and one of 40 does if traffic crawls or the distri
 | **where cellular is failing** | 0.536; 2.34% | 0.480; 0.25% | 0.144 |
 
 We nearly kept the third row, and found its cost only by running a cut that needed no help. The kept row gains little in these towns. It is there since the whole city's dark stretches take ten minutes to cross, and its jam's sites tell of no crowd once they are dark.
+
+## The whole city said no
+We had expected the towns to understate the gain, since their crowds are smaller. They overstated it. The whole worst evening stalled **1.75%** for 2.0%, and lost **0.559** for 0.521. The aims were 0.7% and 0.53.
+
+| minute, with the cut in the 19th | 12 | 18 | 24 | 34 |
+| --- | --- | --- | --- | --- |
+| insured in any crowd of 70: loss, stall | 0.522, 0.01% | 0.486, 0.04% | 0.613, 3.7% | 0.563, 1.4% |
+| with a last resort, and so no insurance: loss | 0.485 | 0.421 | 0.506 | 0.506 |
+
+Insurance costs 0.04 to 0.065 before any power has failed, since a quarter of the city is in such a crowd. Any rush would pay that. And it misses those who need it. Nearly all the stall is in one district, which stalls 21% of the time,
+from the third minute of the cut on. Its sites have up to 570 tablets, where a radio carries the lowest rung for about 110. We take it that nothing could be bought there, at any bid. The next district, with 3,200 in the dark, stalled 2.2%.
+
+So a crowd alone no longer exposes a view. That gives up most of the towns' gain, and the worst evening has not been run so. The next things to try:
+
+- The district's surcharge as a sign. Every tablet hears it, also of sites ahead, where only those that use cellular hear the pace.
+- Insuring only on the way into a site that its radio can't serve, over about 150 tablets, and for as long as that jam takes to cross.

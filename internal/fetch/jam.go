@@ -23,10 +23,9 @@ const (
 )
 
 const (
-	// A view is exposed in a crowd of exposedCrowd, which a usual evening hardly has, or of uneasyCrowd if there is a sign
-	// of trouble too. So is one whose route has exposedSeconds of such sites, or of dark ones where cellular is failing.
-	// journal/insurance.md has the trials.
-	exposedCrowd, uneasyCrowd, exposedSeconds = 70, 40, 60.0
+	// A view is exposed in a crowd of exposedCrowd, if traffic crawls or the district is full. Without such a sign, a usual rush would
+	// pay for it. So is one whose route has exposedSeconds of such sites, or of dark ones where cellular is failing. journal/insurance.md has the trials.
+	exposedCrowd, exposedSeconds = 40, 60.0
 	// It then bids insuredBid, which is above a better rung's, for the lowest rung of what it lacks of the next insuredSeconds.
 	insuredSeconds, insuredBid = 1000.0, 3
 )
@@ -52,7 +51,7 @@ func (s *Situation) swamping(load *flow.Load) float64 {
 }
 
 func (j *jam) exposes(now float64, s *Situation, load *flow.Load) bool {
-	return load.Crowd >= exposedCrowd || load.Crowd >= uneasyCrowd && (now < j.warnedUntil || s.Trip.modem.pace.isFull(now))
+	return load.Crowd >= exposedCrowd && (now < j.warnedUntil || s.Trip.modem.pace.isFull(now))
 }
 
 // begin starts on a route.

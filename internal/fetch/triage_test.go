@@ -64,8 +64,6 @@ func TestAViewThatHeadsForAJamFirstFetchesTheLowestRung(t *testing.T) {
 		return slices.ContainsFunc(radio, func(g fetch.Get) bool { return g.Rung == 3 })
 	}
 	require.True(t, loadsUp(200, 50))
-	require.True(t, loadsUp(65, 50))
-	require.False(t, loadsUp(65, 20), "the crowd moves as usual")
-	require.True(t, loadsUp(200, 20), "such a crowd has too little cellular, should the power fail")
+	require.False(t, loadsUp(200, 20), "the crowd moves as usual")
 	require.False(t, loadsUp(10, 50), "so few can't fill the links")
 }
