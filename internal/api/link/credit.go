@@ -87,10 +87,33 @@ func (c *Conn) sendCredit() {
 	c.mu.Unlock()
 	var body token
 	binary.BigEndian.PutUint64(body[:], uint64(limit))
+	onSocket(c.Conn, func(fd int) { binary.BigEndian.PutUint64(body[8:], lossyTrip(fd)) })
 	_ = c.sendRecord(kindCredit, 0, body) // The reader finds out by itself.
 }
 
-func (c *Conn) hearCredit(body []byte) { c.setLimit(int64(binary.BigEndian.Uint64(body))) }
+func (c *Conn) hearCredit(body []byte) {
+	c.setLimit(int64(binary.BigEndian.Uint64(body)))
+	c.hearOfLoss(float64(binary.BigEndian.Uint64(body[8:])) / 1e6)
+}
+
+const (
+	// A proxy is nearerProxy times as near as the reader. Less could be a queue that only the reader's few samples have met.
+	nearerProxy = 8
+	// Nothing shows how many lanes would do beyond it. journal/bugs/proxy-hides-a-lossy-path.md has the figures.
+	lanesPastProxy = 8
+)
+
+// hearOfLoss takes the shortest round trip of a reader whose path loses packets, or 0. If ours is far shorter, a proxy nearby ends
+// TCP. That hides the path from the window, and its congestion control is not ours to choose, so only lanes can help.
+func (c *Conn) hearOfLoss(trip float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	own := c.state.LeastTrip
+	c.isProxied = own > 0 && trip > nearerProxy*own+tripSlack
+	if c.isProxied {
+		c.grow(lanesPastProxy)
+	}
+}
 
 func (c *Conn) setLimit(heard int64) {
 	c.mu.Lock()

@@ -50,6 +50,8 @@ type Conn struct {
 	state     State
 	// pathLoses is set once it has lost a packet that met no queue.
 	pathLoses bool
+	// isProxied is set once the reader has told of loss beyond a proxy. The sockets then say nothing of the path.
+	isProxied bool
 	credit    credit
 	closed    bool
 	// movedOut is set if the connection was a lane of another, which now has its socket.

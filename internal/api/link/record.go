@@ -18,7 +18,7 @@ const (
 	kindJoined
 	// kindInviteAside has the token, and asks for the aside.
 	kindInviteAside
-	// kindCredit, from the end that dialled, has eight bytes of an offset in the stream, and eight spare. See ReadAhead.
+	// kindCredit, from the end that dialled, has eight bytes of an offset in the stream, and eight for hearOfLoss. See ReadAhead.
 	kindCredit
 
 	headerBytes = 5

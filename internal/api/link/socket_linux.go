@@ -47,6 +47,15 @@ func carried(fd int) uint64 {
 	return info.Bytes_acked + info.Bytes_received
 }
 
+// lossyTrip gives the shortest round trip in microseconds, or 0 while no packet has come out of order. Linux says so from 5.4 on.
+func lossyTrip(fd int) uint64 {
+	info := thrift.TCPInfo(fd)
+	if info.Rcv_ooopack == 0 {
+		return 0
+	}
+	return uint64(info.Min_rtt)
+}
+
 // useControl does nothing where the kernel lacks it, or keeps it from this user. Reno is always there.
 func useControl(fd int, c control) {
 	use := func(name string) bool {

@@ -7,6 +7,8 @@ func socketOf(int) socket { return socket{} }
 
 func carried(int) uint64 { return 0 }
 
+func lossyTrip(int) uint64 { return 0 }
+
 func putOff(int, bool) {}
 
 func widen(int, bool) {}

@@ -98,6 +98,9 @@ func (c *Conn) cut(bytes int) (size int, next *lane) {
 	if len(c.lanes) == 1 || bytes < smallWrite && c.turn.socket.fullness(bytes) < 1 {
 		return bytes, c.turn
 	}
+	if c.isProxied {
+		return min(bytes, mostPiece), c.after(c.turn)
+	}
 	size = min(bytes, c.turn.socket.piece())
 	next, least := c.turn, c.turn.socket.fullness(size)
 	for _, l := range c.lanes {
@@ -107,6 +110,16 @@ func (c *Conn) cut(bytes int) (size int, next *lane) {
 	}
 	c.hasSpread = c.hasSpread || next.number > 0
 	return size, next
+}
+
+// after gives the next usable lane, round and round. The caller holds the lock.
+func (c *Conn) after(l *lane) *lane {
+	for _, next := range c.lanes[l.number+1:] {
+		if next != nil && next.usable {
+			return next
+		}
+	}
+	return c.lanes[0]
 }
 
 func (c *Conn) awaitRoom() error {
