@@ -13,7 +13,7 @@ A TCP proxy with CUBIC ran on the origin's machine. A site was asked to relay 30
 | with lanes | 30 | 14, 13 | 2, 3, 3 |
 | 8 lanes if the reader has lost packets and the sender has sent none again | | 13, 14 | 5, 10 |
 | and pieces dealt in turn | | 22, 16 | 3, 5 |
-| **8 lanes if the reader has lost packets and is far further off, dealt in turn** | | 28, 29 | 11, 15 |
+| **8 lanes if the reader has lost packets and is far further off, dealt in turn** | 30 | 28, 29, 30, 30 | 11, 15 |
 | the same with 16 lanes | | 30, 29 | 4, 13 |
 
 ## Cause
