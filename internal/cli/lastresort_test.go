@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"encoding/json"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -78,4 +79,17 @@ func TestALastResortIsMadeOfTheFilmThatReplacedAPurgedOne(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, added)
 	require.EqualValues(t, 3, result.Version)
+}
+
+func TestAPublishPrintsTheCataloguesOwnEntry(t *testing.T) {
+	d, film := newDesk(t, nil), filepath.Join(t.TempDir(), "film.m3u8")
+	require.NoError(t, exec.CommandContext(t.Context(), "ffmpeg", append(strings.Fields(busy), film)...).Run())
+	var printed map[string]any
+	require.NoError(t, json.NewDecoder(strings.NewReader(d.do("publish", "--last-resort=false", "--json", "--name", "film", film))).Decode(&printed))
+	delete(printed, "sent_bytes")
+	got, err := json.Marshal(printed)
+	require.NoError(t, err)
+	want, err := json.Marshal(d.entry("film"))
+	require.NoError(t, err)
+	require.JSONEq(t, string(want), string(got))
 }

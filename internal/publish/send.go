@@ -40,8 +40,8 @@ type Result struct {
 	Sent int64 `json:"sent_bytes"`
 	// Ladders is set by a Publisher, for a title with several video renditions.
 	Ladders []title.Ladder `json:"ladders,omitempty"`
-	// NoLastResort is set by a Publisher too.
-	NoLastResort title.Lack `json:"no_last_resort,omitempty"`
+	// NoLastResort is set by a Publisher too. Programs compare the JSON with the catalogue's entry, and have this from the status.
+	NoLastResort title.Lack `json:"-"`
 }
 
 // Send uploads the chunks that the origin lacks, and commits the manifest. It keeps no state of its
