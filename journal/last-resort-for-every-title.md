@@ -65,3 +65,15 @@ The fall comes 4 s into the view, with hardly a cushion. We did not trace those 
 
 ## Cost to the tests
 Most tests' films are below 285 kbps, and so need none. The tests of `internal/publish` took 866 s of CPU before and 744 s after, one run each on a busy machine, so the cost is lost in the noise.
+
+## An independent check
+
+A tester published 31 forms of package with ffmpeg 9.0.2, and nine of them again with 7.1. Three got none, and said so. Each last resort was decoded beside its original: frames, timestamps, shape, colours, each channel of sound, and captions.
+They included 5.1, 7.1, AC-3, packed audio, 50 and 60 fps, fields, a clock that wraps, breaks with a change of format, and rotating keys. HE-AAC was plain AAC with an empty SBR element in each frame, for want of an encoder.
+None that was acknowledged was garbled. Six video files with flashes and beeps were cut with 9.0.2, and all 30 rungs were in step within 0.02 s. Publishing again made no version, after an upgrade from aa21c153 too, and a command that was killed could be run again.
+
+- **7.1 sound had no last resort with a new ffmpeg**, whose encoder gives it a layout that ADTS can't name. `last-resort --all` would have failed on it for ever. Such sound now stays as it is. Mapping the channels was not chosen, since releases disagree on what the layout means.
+- **A purge in mid-encoding failed the command** with "no object", though the title had been replaced. It now begins again.
+- **HEVC with closed captions gets none**, and says so. ffmpeg 5.1 can't pass them to x265, and 9.0 does so only when told. That was not tried.
+- **A publisher of aa21c153 takes the last resort away** when it publishes the title again, and of a video it leaves the track behind, unmarked. The status names the title, and the command mends it.
+- What the command did to takedowns after a restore is in [another entry](withheld-check.md#a-second-check).

@@ -93,3 +93,52 @@ Thumbnails, subtitles and ranges are refused after a purge. Playlists and an fMP
 
 A kill loses no unsynced write. Clocks were wrong from a process's start, and never jumped. Five sites and three tablets are no city, and a majority of the sites was always sound.
 Neither the bucket nor the outside etcd was harmed, and neither was salvaged. Chunks were made-up bytes, fetched by a script and not by a player. The four cores were shared by up to six runs, so times mean little.
+
+## A second check
+
+Another tester, who wrote none of [the titles' entries](withheld-by-title.md) or [the last resort](last-resort-for-every-title.md), tried again. Each run had five sites, four roaming tablets and six titles, and took 8 to 11 minutes.
+One tablet had no cellular, and one was revoked and enrolled again. Nodes, sites and tablets were killed and paused. Each restore took any of the last four backups, with one site off, and half the time three.
+"Early" operators withdrew titles before the hand-back. A check is an opening, or a request for a chunk of a view that has begun.
+
+| voters | with | faults | restores | checks | failed |
+| --- | --- | --- | --- | --- | --- |
+| 3 | `last-resort` | 40 | 9 | 10,829 | 0 |
+| 5 | an outside etcd, leases | 43 | 9 | 11,552 | 0 |
+| 3 | a bucket, early, a site and a tablet of aa21c153 | 45 | 9 | 10,703 | 41 |
+| 5 | an outside etcd, a bucket, leases, `last-resort`, the first two fixes | 51 | 12 | 15,302 | 41 |
+| 3 | leases, early, `last-resort`, the same | 53 | 12 | 14,423 | 8 |
+| 3 | the same fixes; a node, a site and a tablet of aa21c153 | 50 | 11 | 15,475 | 163 |
+| 5 | early, `last-resort`, the fix for ratings too | 57 | 13 | 14,885 | 0 |
+| 3 | the same, an outside etcd, leases | 56 | 12 | 15,767 | 0 |
+| 3 | all the fixes, a bucket, leases, early, `last-resort` | 53 | 12 | 14,324 | 0 |
+| 5 | all the fixes, an outside etcd, `last-resort` | 61 | 14 | 15,807 | 0 |
+
+| checks | cause |
+| --- | --- |
+| 163 | A breach: the tablet of aa21c153 played barred films, while a node of that release was in the restored origin. The other tablets refused them by their own lists |
+| 14 | A breach: that release's tablet ended a view as purged, just after a restored origin had purged another version of the same number. That cause fits, but is not proven |
+| 76 | The record's mistake: it ended while a purge awaited its confirmations, and so lacked it. The audit logs have those purges |
+
+The checker was corrected twice, and the table is by the last one. It had taken a 410 after 64 later views for a breach, and missed that a purge ends a view with a 503. It had also forgotten that a purge after a restore keeps the restored version, which had failed 37 checks.
+Of 29,184 tries at a barred film, 10,973 of them after a restore that lacked the change, none began on a tablet of this release. The runs found none of the faults below, since they rarely meet the order of steps. Reading the code found the first three, and a short script showed each on real processes.
+
+### What it found, and what was fixed
+
+- **`last-resort` reopened withdrawn and purged films**, if it ran on a restored origin before the hand-back, or before a late site's. Its version passed for an operator's publish, which stands.
+  The commit now names the manifest that it remakes, and the version is marked as a **remake**. Every word on the title goes by the version that an operator published. Refusing the command on a closed origin would not cover late sites.
+- **`last-resort --all`, a routine purge and a restore deleted the catalogue.** The backup had only the purged versions, and purges are final. A purge now keeps a film and its remakes, or none of them. That costs no chunk, and ends no view.
+  Our first fix let the purge take the earlier version, and told from eras and recalls whether a lost purge had spared the remake. It was longer, and a second purge before the hand-back hid the first.
+- **A restore undid a higher age rating**, so a film for adults played under a limit of 12. A publish that raises or removes a rating now recalls the earlier versions, so a restored one comes back withdrawn. Listing ratings would keep it open for adults, but needs a new kind of entry, and a new manifest at the merge.
+- **A device kept what a retired key had signed**, if a change reached it after the retirement before the whole list did. It then overruled the origin's age limit. The model found this in one history of 1,500, once it had remakes and so drew other moves.
+
+With all the fixes, 3,000 histories of the model pass.
+
+### What the second check left
+
+- **A node of aa21c153 in a restored origin** opens at once, and has no route for the hand-back, which sites went on asking it for. A restore begins on empty folders, so the manual says to start only upgraded nodes.
+- **A tablet that returns from a trial restore** goes by the trial's list until the real origin opens a title for it. So it plays held chunks of a view that began there. A revoked one never gets that far, and the real origin's proof is another cluster's. No new view began, with or without leases.
+- **After two rotations** a revoked tablet's view ended, with cellular and without. After a restore from before both, the origin no longer has the revocation, and only refuses to renew the tablet.
+- **A site that had missed the lifting of an embargo** refused three requests with no pass, up to 0.7 s after its backhaul returned, in a run of another load script with 70 faults. Its list overrules a yes, which does not say how late it is.
+- A change of details, or `publish --last-resort`, is a publish. If a purge takes the earlier version, a restore from before both loses the title until it is published again.
+
+The horizon was only read, and run in the model: on real processes it takes 11,000 purges and 26 hours. No disk was wiped or rolled back but by a restore, no link was cut, and neither the bucket nor etcd was harmed.
