@@ -63,3 +63,15 @@ func TestASenderThatWaitsForCreditNoticesThatItsReaderHasGone(t *testing.T) {
 	require.Error(t, err)
 	require.Less(t, time.Since(began), 10*time.Second)
 }
+
+// A busy reader sends one credit for much that it has read.
+func TestASenderWhoseReaderHasCaughtUpHasOnlyItsCredit(t *testing.T) {
+	const written, ahead = 1 << 20, 32 << 10
+	c := newConn(nil)
+	c.credit.written = written
+	c.setLimit(ahead)
+	c.setLimit(2 * ahead)
+	require.EqualValues(t, written+ahead/2, c.credit.limit, "it goes on at half the pace while it is far ahead")
+	c.setLimit(written + ahead)
+	require.EqualValues(t, written+ahead, c.credit.limit)
+}

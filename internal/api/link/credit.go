@@ -120,7 +120,11 @@ func (c *Conn) setLimit(heard int64) {
 	defer c.mu.Unlock()
 	k := &c.credit
 	// A sender that is far ahead goes on at half its reader's pace. Stopping until that has caught up would pass for a stall.
-	k.limit, k.heard = max(heard, min(k.limit, k.written)+max(heard-k.heard, 0)/2), heard
+	limit := heard
+	if heard <= k.written {
+		limit = max(heard, min(k.limit, k.written)+max(heard-k.heard, 0)/2)
+	}
+	k.limit, k.heard = limit, heard
 	select {
 	case c.credit.raised <- struct{}{}:
 	default:

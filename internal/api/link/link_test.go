@@ -242,19 +242,23 @@ func TestASenderStaysWithinItsReadersCredit(t *testing.T) {
 	go func() { _, _ = io.Copy(io.Discard, server) }()
 	Under(client).ReadAhead(32 << 10)
 	sender := Under(server)
-	ahead := func() (written, limit int64) {
+	written := func() int64 {
 		sender.mu.Lock()
 		defer sender.mu.Unlock()
-		return sender.credit.written, sender.credit.limit
+		return sender.credit.written
 	}
 	pass(t, server, client, 1<<20)
-	require.Eventually(t, func() bool { _, limit := ahead(); return limit < 2<<20 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		sender.mu.Lock()
+		defer sender.mu.Unlock()
+		k := &sender.credit
+		return k.limit < 2<<20 && k.heard > k.written
+	}, time.Minute, time.Millisecond, "it has heard that the reader has caught up")
 
 	go func() { _, _ = server.Write(make([]byte, 1<<20)) }()
 	before := int64(1<<20 + 16<<10)
 	time.Sleep(200 * time.Millisecond)
-	written, _ := ahead()
-	require.Less(t, written, before+80<<10)
+	require.Less(t, written(), before+80<<10)
 
 	Under(client).ReadAhead(0)
 	_, err := io.CopyN(io.Discard, client, 1<<20)
