@@ -59,7 +59,7 @@ var originAccess = access{
 		"POST /v1/withheld", "POST /v1/withheld/return",
 	},
 	"ap": {
-		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/admission", "POST /v1/agent/guide", "POST /v1/agent/echo",
+		"GET /v1/agent/self", "POST /v1/agent/stream", "POST /v1/agent/access", "POST /v1/agent/admission", "POST /v1/agent/guide", "POST /v1/agent/echo", "POST /v1/agent/uplink",
 		"GET /v1/agent/directory/1", "GET /v1/agent/holders/1", "POST /v1/lease/grant",
 	},
 	"origin": {
@@ -81,7 +81,10 @@ var accessPointAccess = access{
 		"POST /v1/licence", "POST /v1/lease/grant", "GET /v1/atlas", "GET /v1/blobs/1", "GET /v1/lookup", "GET /v1/pass",
 	},
 	"ap origin": {"GET /v1/peer/chunks/1/1"},
-	"ap":        {"GET /v1/peer/relay/1/1", "GET /v1/peer/manifest/1/1", "POST /v1/peer/stage", "GET /v1/peer/kept/1"},
+	"ap": {
+		"GET /v1/peer/relay/1/1", "GET /v1/peer/manifest/1/1", "POST /v1/peer/stage", "GET /v1/peer/kept/1",
+		"POST /v1/peer/dial-me", "GET /v1/peer/calls", "POST /v1/peer/calls",
+	},
 }
 
 // possibleRequests has every method for every path that the source names.
@@ -121,6 +124,9 @@ func statusOf(t *testing.T, client *http.Client, server, request string) int {
 	answer, err := client.Do(r)
 	require.NoError(t, err, request)
 	defer answer.Body.Close()
+	if request == "GET /v1/peer/calls" && answer.StatusCode == http.StatusOK { // It has no end.
+		return answer.StatusCode
+	}
 	_, err = io.Copy(io.Discard, answer.Body)
 	require.NoError(t, err, request)
 	return answer.StatusCode
