@@ -42,7 +42,6 @@ In three runs each, the rule cost fills nothing at 2% of loss, 2% of their rate 
 - **Closed known issues** have ordinary tests with the same steps. That of a lost track's chunk asks for less, as [its entry](inventory.md) says.
 - **ffmpeg.** A change of shape is in `TestASquareStaysSquareOnTheLargestCanvas`. The HDR tests are whole wherever ffmpeg has zscale.
 - **The drill of planted bugs** waits longer, but has no check of time, and so only sees more.
-- `TestAViewThatHeadsForAJamFirstFetchesTheLowestRung` turned one answer round, by [design](insurance.md), and keeps the old contrast in a smaller crowd.
 
 ## The promises
 

@@ -77,3 +77,7 @@ None that was acknowledged was garbled. Six video files with flashes and beeps w
 - **HEVC with closed captions gets none**, and says so. ffmpeg 5.1 can't pass them to x265, and 9.0 does so only when told. That was not tried.
 - **A publisher of aa21c153 takes the last resort away** when it publishes the title again, and of a video it leaves the track behind, unmarked. The status names the title, and the command mends it.
 - What the command did to takedowns after a restore is in [another entry](withheld-check.md#a-second-check).
+
+## A paused publisher
+Its folder was named after the film, and locked. So a publisher that was paused held up every other on its machine for good, though its claim ran out after 15 s, and also for a package that needs no cutting.
+Unlike a cut, a last resort is never taken over, so each publisher now takes the first free folder of a series.

@@ -153,11 +153,7 @@ func (p Publisher) makeLastResorts(ctx context.Context, film *Package) (_ *Packa
 	if len(wants) == 0 {
 		return film, tidy, nil, nil
 	}
-	dir := filepath.Join(cmp.Or(p.Work, os.TempDir()), lastResortPrefix+film.Manifest.Content().String())
-	unlock, err := lockOrPause(ctx, dir+".lock")
-	if errors.Is(err, errWorkInUse) || err != nil && ctx.Err() != nil {
-		return nil, tidy, nil, err
-	}
+	dir, unlock, err := freeFolder(filepath.Join(cmp.Or(p.Work, os.TempDir()), lastResortPrefix+film.Manifest.Content().String()))
 	if err != nil {
 		return film.lacking(title.LackSuccess), tidy, err, nil
 	}
@@ -181,6 +177,17 @@ func (p Publisher) makeLastResorts(ctx context.Context, film *Package) (_ *Packa
 		}
 	}
 	return film, tidy, cause, nil
+}
+
+// freeFolder locks the first folder of a series that nobody has. No last resort is taken over, and its maker may be paused for good.
+func freeFolder(series string) (dir string, unlock func(), err error) {
+	const most = 100
+	for n := 0; ; n++ {
+		dir = fmt.Sprint(series, "-", n)
+		if unlock, err = lock(dir + ".lock"); !errors.Is(err, errWorkInUse) || n == most {
+			return dir, unlock, err
+		}
+	}
 }
 
 func lackOf(ctx context.Context, err error) title.Lack {

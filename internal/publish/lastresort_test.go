@@ -201,3 +201,22 @@ func TestEightChannelsStayBesideALastResort(t *testing.T) {
 	require.Len(t, sounds[0], 1)
 	require.True(t, reflect.DeepEqual(sounds[0], sounds[1]))
 }
+
+// A publisher that is paused keeps its locks, though its claim runs out.
+func TestAPausedPublishersLastResortHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	film, err := ReadHLS(t.Context(), "film", packaged(t, busyAVC+"-t 2 index.m3u8").write(t), nil)
+	require.NoError(t, err)
+	p := Publisher{Work: t.TempDir()}
+	paused, tidyPaused, _, err := p.makeLastResorts(t.Context(), film)
+	require.NoError(t, err)
+	defer tidyPaused()
+	other, tidy, _, err := p.makeLastResorts(t.Context(), film)
+	require.NoError(t, err)
+	require.Equal(t, paused.Manifest.Tracks, other.Manifest.Tracks)
+	tidy()
+	first := paused.Manifest.Tracks[1].Chunks[0]
+	b := make([]byte, first.Size)
+	require.NoError(t, paused.read(1, 0, b))
+	require.NoError(t, first.Verify(b))
+}

@@ -29,7 +29,7 @@ func (p Publisher) AddLastResorts(ctx context.Context, chunks ChunkSource, name 
 			return Result{}, false, err
 		}
 		result, added, err := p.addLastResorts(ctx, chunks, entry)
-		isOvertaken := wire.Status(err) == http.StatusPreconditionFailed || errors.Is(err, errWorkInUse)
+		isOvertaken := wire.Status(err) == http.StatusPreconditionFailed
 		if err != nil && !isOvertaken { // A purge may have taken what it was reading.
 			now, unread := p.Origin.Title(ctx, entry.Name)
 			isOvertaken = unread == nil && !added && now.Manifest != entry.Manifest
