@@ -20,6 +20,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [following-demand](following-demand.md) | Sites draw spare copies of a surprise hit, with no new plan |
 | [jam-placement](jam-placement.md) | Roads that jam get more of the small rungs |
 | [events](events.md) | The origin plans for announced crowds, and doesn't take maintenance for a power cut |
+| [copies-that-are-taken](copies-that-are-taken.md) | A full radio still sends what is due soon, so only late chunks get second copies |
 | [ladders-for-real](ladders-for-real.md) | The origin places a ladder's rungs together, as the simulator did |
 | [stock](stock.md) | Tablets of 128 GB that carry popular chunks lose far less picture |
 | [floor](floor.md) | A lower bound on the loss, by link prices, came nowhere near us |
@@ -64,6 +65,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [one-policy](one-policy.md) | One policy by prices replaced 94 fitted constants |
 | [ladder](ladder.md) | Rungs are raised from the lowest, nearest block first |
 | [picture](picture.md) | Nine tenths of the loss is at the fifth of sites where both links are full |
+| [evening-room](evening-room.md) | A central schedule gains by knowing, and no change to bids or airtime came nearer to it |
 | [late-chunks](late-chunks.md) | Views that never caught up, starts and full districts made the plain evening late |
 | [rush](rush.md) | Every link of the jam is nearly full, so its stall does not halve |
 | [jams](jams.md) | A surcharge at crowded sites, and early chunks first, cut the stalls in a jam |
