@@ -60,3 +60,12 @@ It has no part in how the other rungs are weighed, so a catalogue of single rend
 A tablet with no cellular came back into range of an idle site with a chunk overdue, and played 16 s in the last resort, to spare about 0.15 s for each chunk. Any wait had counted as a stall.
 Where a site uses under half of its radio and backhaul, the lowest rung is now asked for if it takes at most 0.25 s longer. That tablet then showed every frame in full, in three runs.
 One run each of jam 2 and of cut 3's town before its cut showed no cost: 0.620 and 0.023% for both, and 0.326 and 0.003% for 0.327 and 0.004%.
+
+## The whole city
+Seed 1, one run each, which no rule was fitted on. The aims were a stall of 0.02%, 10 s for the worst 1% of views, starts of 4 s, and losses of 0.50 and 0.33.
+
+| loss; stall; worst 1%; starts' p99 | no last resort, before | one, with no rule | with these rules |
+| --- | --- | --- | --- |
+| worst evening | 0.521; 2.0%; 425 s; 26 s | 0.54; 0.006%; 4 s; 3.0 s | 0.485; 0.010%; 6.8 s; 3.8 s |
+
+The district that goes dark plays the last resort a third of the time, and the city 3.6%. Before the cut it is 0.1%.
