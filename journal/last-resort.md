@@ -67,5 +67,9 @@ Seed 1, one run each, which no rule was fitted on. The aims were a stall of 0.02
 | loss; stall; worst 1%; starts' p99 | no last resort, before | one, with no rule | with these rules |
 | --- | --- | --- | --- |
 | worst evening | 0.521; 2.0%; 425 s; 26 s | 0.54; 0.006%; 4 s; 3.0 s | 0.485; 0.010%; 6.8 s; 3.8 s |
+| unseen jam | 0.324; 0.61%; 190 s; 3.4 s | | 0.318; 0.039%; 21 s; 2.1 s |
 
 The district that goes dark plays the last resort a third of the time, and the city 3.6%. Before the cut it is 0.1%.
+
+The jam misses both aims for its stall, by a factor of two. We have not traced why. Its worst sites have 570 tablets, three times the towns', and a view may arrive there with only 25 s in hand.
+The thing to try is a deeper cushion of the last resort on the way into such a site, for which the loss has 0.012 to spare.
