@@ -38,5 +38,14 @@ A release in a simulated town of 300 sites, of which 15 flap, in three draws. Wi
 | with the wait, and the first two points | 25.4 | 14.4 | 0 |
 | and the third, in its first form | 14.5 | 17.6 | 0 |
 
+An independent fault test cut 9 of 150 simulated sites off while 12 flapped, with gaps of 10 to 40 s. Each is one run, before and after.
+
+| the cut's sites | first repair ordered, s | active | all early copies are back | placements |
+| --- | --- | --- | --- | --- |
+| none flap, nor any other | 16, 16 | 44, 44 | 118, 118 | 6, 6 |
+| none flap | 49, 18 | 124, 59 | 387, 213 | 66, 17 |
+| seven flap | 19, 15 | 47, 61 | 211, 182 | 69, 13 |
+| all flap | 15, **66** | 45, 77 | 156, **175** | 68, 15 |
+
 ## What is left
 A group that flaps together can't be told from a cut of the same group until its usual gap is over. A site whose gaps last over 2 minutes is repaired each time, since viewers would miss its early chunks.
