@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,8 @@ func TestANodePacesADistrictOnTheWordOfManyTablets(t *testing.T) {
 	grounds := beginView(t, c, "film")
 	ask := func(client *originapi.Client, group pacing.Group, rate float32) float64 {
 		body, horizon, err := client.OpenPaced(t.Context(), chunkOf(objects[0]), 0, grounds, pacing.News{Group: group, Rate: rate})
+		require.NoError(t, err)
+		_, err = io.Copy(io.Discard, body) // Otherwise its connection may be dropped, and the next has a say of its own.
 		require.NoError(t, err)
 		require.NoError(t, body.Close())
 		return horizon
