@@ -68,6 +68,7 @@ type get struct {
 	received atomic.Int64
 	// lastByteAfter is the time.Duration from sent to the last of those.
 	lastByteAfter atomic.Int64
+	ramp          ramp
 }
 
 // start carries out an order for a get.
@@ -117,9 +118,16 @@ func (g *get) part() fetch.Part { return fetch.Part{Index: g.Request.Chunk.Index
 func (s *stream) reportCellular() {
 	for _, g := range s.gets {
 		if g.Cellular {
-			s.fetch.Received(g.received.Load())
+			s.reportProgress(g)
 		}
 	}
+}
+
+func (s *stream) reportProgress(g *get) {
+	age := time.Since(g.sent)
+	lasted, bytes := g.ramp.soFar(age)
+	s.fetch.Starting(s.view.engine.now()-(age-lasted).Seconds(), bytes)
+	s.fetch.Received(g.received.Load())
 }
 
 // transfers gives what the get has brought, for the Observer.
@@ -255,7 +263,7 @@ func (g *get) receive(body io.ReadCloser, progress func()) error {
 			g.heard = time.Now()
 			g.bytes = g.bytes[:len(g.bytes)+n]
 			g.digest.Write(g.bytes[len(g.bytes)-n:])
-			g.received.Add(int64(n))
+			g.ramp.note(g.heard.Sub(g.sent), g.received.Add(int64(n)), int64(size)-g.Request.From)
 			g.lastByteAfter.Store(int64(g.heard.Sub(g.sent)))
 			progress()
 		}

@@ -93,6 +93,9 @@ func (s *stream) ended(g *get, err error) {
 			g.radio.sendManifest(s.view.edition)
 		}
 	} else {
+		if g.Cellular {
+			s.reportProgress(g)
+		}
 		s.fetch.Ended(eng.now(), g.ID, brought, outcome)
 	}
 	if err != nil && g.radio != nil {

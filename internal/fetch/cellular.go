@@ -49,8 +49,10 @@ func (c *cellular) crowdsOut(rung int) bool {
 }
 
 // time is the likely time for the rest of a chunk, and paddedTime allows for a slower link.
-func (c *cellular) time(p Part) float64       { return c.Stock.rest(p)/c.cellularRate() + cellularRoundTrip }
+func (c *cellular) time(p Part) float64       { return c.Stock.rest(p)/c.cellularRate() + c.startTime() }
 func (c *cellular) paddedTime(p Part) float64 { return c.time(p) * max(c.Trip.modem.pad, 1) }
+
+func (c *cellular) startTime() float64 { return cellularRoundTrip + c.Trip.modem.slowStart }
 
 func (c *cellular) step(now float64) {
 	i := c.Stock.Missing(c.Clock.Next)
@@ -260,7 +262,7 @@ func (c *cellular) tryOrder(now float64, p Part, free float64) bool {
 func (c *cellular) order(now float64, p Part) {
 	c.fetching = p
 	c.Trip.modem.ration.used = true
-	c.progress = progress{started: now, heard: now, checked: now + cellularRoundTrip, rate: c.cellularRate()}
+	c.progress = progress{started: now, heard: now, running: now + cellularRoundTrip, checked: now + cellularRoundTrip, rate: c.cellularRate()}
 	c.desk.order(p, overCellular, bidding.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1}).News = c.Trip.news(now)
 	c.desk.wakeBy(now, c.progress.checked+watchEvery)
 }
@@ -277,7 +279,7 @@ func (c *cellular) watch(now float64, missing int32) {
 	if p == smaller {
 		smaller.Rung = c.floor()
 	}
-	instead := cellularRoundTrip + c.Stock.rest(smaller)/c.likelyRate(now, p)
+	instead := c.startTime() + c.Stock.rest(smaller)/c.likelyRate(now, p)
 	due := c.Clock.Due(missing)
 	if p.Index == c.Clock.First && c.isResort(smaller.Rung) {
 		due += startPatience
@@ -309,14 +311,14 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 	if failed && outcome == Cut && c.ridesOut(now, g.Part) { // A tunnel says nothing of the road after it.
 		return
 	}
-	took := now - c.progress.started
+	end := now
 	if outcome == Whole && c.alone(now) {
 		if c.IsAside { // It had only what the picture left of the link.
 			return
 		}
-		took -= c.progress.stood
+		end -= c.progress.stood
 	}
-	measured := m.measure(bytes, took)
+	measured := m.measure(&c.progress, end, bytes, outcome == Whole)
 	if !measured && outcome == Whole && c.isResort(g.Rung) { // It was at least so fast. The view would otherwise never go back up.
 		m.rate = max(c.cellularRate(), float64(bytes)/shortestSample)
 		m.pace.untold = m.rate
@@ -325,7 +327,7 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 		m.swing.add(m.rate)
 	}
 	switch {
-	case c.progress.checkedBytes == 0:
+	case c.progress.checkedBytes == c.progress.startBytes:
 	case g.cancelled: // It may have been given up because the link has just slowed.
 		m.rate = min(m.rate, c.likelyRate(now, g.Part))
 	case c.alone(now): // It may have come through a tunnel.

@@ -20,6 +20,8 @@ const (
 type modem struct {
 	// rate is in bytes a second, or 0 before there is any news. The real one may be lower by the factor pad.
 	rate, pad float64
+	// slowStart is the seconds that a get may lose before it has that rate, beyond a round trip.
+	slowStart float64
 	swing     swing
 	// price and district are what the origin last said that the link's bytes cost here. Its word takes minutes
 	// to come round, so site comes on top at once, where the access point finds the link slow.
@@ -83,13 +85,18 @@ func (m *modem) tell(l *bidding.Look) {
 	m.spent, m.watched = 0, 0
 }
 
-// measure takes in a transfer, whole or not, and reports whether it was long enough to count.
-func (m *modem) measure(bytes int64, seconds float64) bool {
-	seconds -= cellularRoundTrip
-	if seconds < shortestSample {
+// measure takes in a get that has brought so many bytes by a time, and reports whether it was long enough to count. Its start is
+// kept apart from its rate. A small chunk would otherwise show half of the link, and so only small ones would follow.
+func (m *modem) measure(p *progress, end float64, bytes int64, isWhole bool) bool {
+	seconds, running := end-p.started-cellularRoundTrip, end-p.running
+	if seconds < shortestSample || running < shortestSample && !isWhole {
 		return false
 	}
-	m.measured = max(float64(bytes), 1) / seconds
+	m.measured = max(max(float64(bytes), 1)/seconds, float64(bytes-p.startBytes)/max(running, shortestSample))
+	if isWhole {
+		lost := seconds - float64(bytes)/m.measured
+		m.slowStart = max(lost, (m.slowStart+lost)/2)
+	}
 	m.rate, m.pace.untold = m.measured, m.measured
 	return true
 }
@@ -99,6 +106,9 @@ type progress struct {
 	// heard is when it last brought bytes, or else began.
 	started, heard float64
 	heardBytes     int64
+	// Its start lasted until running, and brought startBytes.
+	running    float64
+	startBytes int64
 	// received is what it has brought. It had brought checkedBytes at the time checked, at the rate before that.
 	received, checkedBytes int64
 	checked, rate          float64
@@ -106,6 +116,14 @@ type progress struct {
 	earlier [2]float64
 	// stood is the seconds in which it brought nothing.
 	stood float64
+}
+
+// excuse puts the first check off until after the start.
+func (p *progress) excuse(until float64, bytes int64) {
+	if until > p.checked {
+		p.running, p.startBytes = until, bytes
+		p.checked, p.checkedBytes = until, bytes
+	}
 }
 
 // check takes the latest rate, if it is time to.

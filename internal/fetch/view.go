@@ -99,6 +99,10 @@ func (v *View) Staged(answer bidding.Staged) { v.stager.answered(answer) }
 // this before each Step, so that a get which is too slow can give way to a smaller rung.
 func (v *View) Received(bytes int64) { v.cellular.progress.received = bytes }
 
+// Starting reports that the cellular Get under way spent the time until then on handshakes and TCP's slow start, and had so
+// many bytes by that time. These say nothing of the link's rate. Without a report, a start takes one round trip.
+func (v *View) Starting(until float64, bytes int64) { v.cellular.progress.excuse(until, bytes) }
+
 // Answered reports an access point's verdict on a Get: when it is first given, and when an
 // admitted request is withdrawn before its first byte. A refusal ends the Get.
 func (v *View) Answered(now float64, id GetID, verdict bidding.Verdict) {
