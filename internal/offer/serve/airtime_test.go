@@ -18,6 +18,8 @@ type air struct {
 	now float64
 	// streams is how many tablets it really serves at their full rates.
 	streams float64
+	// weight, unless it is nil, gives a tablet's part of the time that it shares with others.
+	weight  func(tablet bidding.Tablet) float64
 	signal  func(tablet bidding.Tablet, now float64) float64
 	tickets serve.Ticket
 	owners  map[serve.Ticket]bidding.Tablet
@@ -59,11 +61,22 @@ func (a *air) finish(ticket serve.Ticket) {
 
 const airTick = 0.01
 
+func (a *air) weightOf(s serve.Send) float64 {
+	if a.weight == nil {
+		return 1
+	}
+	return a.weight(a.owners[s.Ticket])
+}
+
 func (a *air) tick() {
 	sends := a.Step(a.now).Sends
 	a.now += airTick
+	var weights float64
 	for _, s := range sends {
-		tablet, seconds := a.owners[s.Ticket], airTick*min(a.streams/float64(len(sends)), 1)
+		weights += a.weightOf(s)
+	}
+	for _, s := range sends {
+		tablet, seconds := a.owners[s.Ticket], airTick*min(a.streams*a.weightOf(s)/weights, 1)
 		bytes := channel.LinkRate * a.signal(tablet, a.now) * seconds
 		a.got[tablet] += bytes
 		a.airtime[tablet] += seconds

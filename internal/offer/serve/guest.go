@@ -23,6 +23,8 @@ type guest struct {
 	samples                float64
 	// span is under way, and lastSpan came before it.
 	span, lastSpan span
+	// sawUsed is streamGauge.used as of its last bytes.
+	sawUsed float64
 	// taught is the airtime in each phase that the site's pattern has learned from it.
 	taught [phases]float64
 

@@ -19,6 +19,9 @@ const (
 	firstStep, leastStep = 0.5, 0.06
 	// Where the figure expects no slowdown, one of under plainSlowdown is noise.
 	plainSlowdown = 0.3
+	// In one queue, a send that is up to speed keeps its rate at the cost of one that starts, which is no further stream.
+	// So where the others have had under crowdedOut of its share, the mean of all counts.
+	crowdedOut = 0.4
 	// A last part of a stream that is under leastPart is not worth slowing the others for.
 	leastPart = 0.15
 	// A busy radio keeps its number of sends, and so would learn nothing. So for trialSeconds it tries one more, or half as many,
@@ -30,6 +33,8 @@ const (
 // streamGauge measures that.
 type streamGauge struct {
 	estimate, comparisons float64
+	// used is the seconds that all bytes so far would have taken at the site's usual rates.
+	used float64
 	// There have been so many sends since changed.
 	sends   int
 	changed float64
@@ -42,6 +47,8 @@ type streamGauge struct {
 type span struct {
 	sends                 int
 	bytes, seconds, ended float64
+	// others is the part of streamGauge.used that other tablets added meanwhile.
+	others float64
 }
 
 func (a span) share(streams float64) float64 { return min(streams/float64(a.sends), 1) }
@@ -65,6 +72,10 @@ func (s *Scheduler) countSends(now float64) {
 // gaugeStreams takes in what Carried was told.
 func (s *Scheduler) gaugeStreams(now float64, g *guest, bytes, seconds float64) {
 	m := &s.streamGauge
+	usual, _ := s.pattern.at(g.phase(now))
+	others := m.used - g.sawUsed
+	m.used += bytes / usual
+	g.sawUsed = m.used
 	if m.sends == 0 || now-seconds < m.changed+streamsSettle {
 		return
 	}
@@ -76,6 +87,7 @@ func (s *Scheduler) gaugeStreams(now float64, g *guest, bytes, seconds float64) 
 		g.span = span{sends: m.sends}
 	}
 	g.span.bytes += bytes
+	g.span.others += others
 	g.span.seconds += seconds
 	g.span.ended = now
 }
@@ -91,7 +103,11 @@ func (s *Scheduler) compareSpans(few, many span) {
 	}
 	// If the figure is right, both give the rate that the tablet would have alone.
 	a, b := few.bytes/few.seconds/few.share(m.estimate), many.bytes/many.seconds/many.share(m.estimate)
-	miss := 2 * (b - a) / (a + b)
+	miss := gap(a, b)
+	own, others := many.bytes/a/many.seconds, many.others/many.seconds
+	if others < crowdedOut*own*float64(many.sends-1) {
+		miss = gap(many.share(m.estimate), (own+others)/float64(many.sends))
+	}
 	if m.estimate >= float64(many.sends) && miss > -plainSlowdown {
 		return
 	}
@@ -102,6 +118,9 @@ func (s *Scheduler) compareSpans(few, many span) {
 		s.streams = whole
 	}
 }
+
+// gap gives how far b is above a, from -2 to 2.
+func gap(a, b float64) float64 { return 2 * (b - a) / (a + b) }
 
 // trialSends gives the number of sends to add now for the sake of measuring, which may be below 0.
 func (s *Scheduler) trialSends(now float64) int {

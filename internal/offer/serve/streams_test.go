@@ -29,3 +29,26 @@ func TestHowManyTabletsARadioServesAtOnceIsMeasured(t *testing.T) {
 		}
 	}
 }
+
+// In one queue, a connection that is up to speed keeps most of it from one that starts.
+func TestANewcomerThatIsCrowdedOutIsNoSecondStream(t *testing.T) {
+	cfg := channel
+	cfg.RadioRate, cfg.MeasuresStreams = 2.5*cfg.LinkRate, true
+	a := newAir(cfg, func(tablet bidding.Tablet, now float64) float64 { return 0.5 + 0.3*math.Sin(now/3+float64(tablet)) })
+	began, last := map[bidding.Tablet]float64{}, map[bidding.Tablet]float64{}
+	a.weight = func(tablet bidding.Tablet) float64 {
+		if a.now > last[tablet]+2*airTick {
+			began[tablet] = a.now
+		}
+		last[tablet] = a.now
+		return min(0.02+a.now-began[tablet], 1)
+	}
+	for tablet := bidding.Tablet(2); a.now < 60; tablet++ {
+		a.keepBusy(1, 1)
+		a.keepBusy(0.3, 1, tablet)
+		for _, ticket := range a.waiting(tablet) { // Its chunk was a small one.
+			a.finish(ticket)
+		}
+	}
+	require.InDelta(t, 1, a.Streams(), 0.2)
+}
