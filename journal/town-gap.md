@@ -57,14 +57,24 @@ The newcomer's samples then got its requests refused. Where the others get under
 
 | sites that ended at one tablet at once | |
 | --- | --- |
-| before, in a very noisy run | 5 of 12 |
-| after, in two runs | 22 of 24 |
+| seed 1: before, in two runs; after, in two | 7 of 24; 22 of 24 |
+| seed 2, which was calmer: before; after | 10 of 12; 11 of 12 |
 
-A first try used the mean wherever it was the lower. The noise of signals then held a real 2.5 at 1.8. Pinning the figure at 1 lost 0.102 beside 0.129, but on the better cores, so that is at most the gain.
+On rough links the mean figure fell only from 1.7 to 1.4. A first try used the mean wherever it was the lower. The noise of signals then held a real 2.5 at 1.8. Pinning the figure at 1 lost 0.102 beside 0.129, but on the better cores, so that is at most the gain.
 
 ## Real runs
 
-RESULTS
+Both changes together, on seed 2, which had not been looked at. Each pair ran at once on the same six cores. The clean pair had 0.8% and 0.5% of its packets late, and the simulator gives 0.032 for it.
+
+| one run each | before | after |
+| --- | --- | --- |
+| clean: loss; stall | 0.128; 0 | **0.106**; 0 |
+| clean: cellular load | 0.039 | 0.041 |
+| clean: what tablets take cellular for, where simulated ones say 8.6 Mbps | 4.4 | 6.0 |
+| rough, the first 180 s, from the traces: loss of picture | 0.178 | **0.131** |
+| rough, likewise: megabytes over cellular | 220 | 193 |
+
+**The aim is missed.** The first round, on seed 1 and with three cores each, lost 0.10 to 0.16 with these changes, and had no equal run without them. The two changes were not run apart on equal cores.
 
 ## What failed: a head start for relays
 
