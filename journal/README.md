@@ -20,7 +20,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [following-demand](following-demand.md) | Sites draw spare copies of a surprise hit, with no new plan |
 | [jam-placement](jam-placement.md) | Roads that jam get more of the small rungs |
 | [events](events.md) | The origin plans for announced crowds, and doesn't take maintenance for a power cut |
-| [copies-that-are-taken](copies-that-are-taken.md) | A full radio still sends what is due soon, so only late chunks get second copies |
+| [copies-that-are-taken](copies-that-are-taken.md) | Second copies for late chunks alone gained 3 to 7% on small cities, and nothing on the whole one |
 | [ladders-for-real](ladders-for-real.md) | The origin places a ladder's rungs together, as the simulator did |
 | [stock](stock.md) | Tablets of 128 GB that carry popular chunks lose far less picture |
 | [floor](floor.md) | A lower bound on the loss, by link prices, came nowhere near us |

@@ -1,5 +1,7 @@
 # Second copies only where the first is passed by
 
+**Not kept.** It gained 3 to 7% on small cities, and 0.4% on the whole one.
+
 **The problem.** The planner hedges against full radios: a copy at a crowded site covers only a share of a journey, so the road gets a second one.
 That share was the same for every band, and as low as 0.36 in a crowd of 25. Hedging costs 3 points of expected miss on a small city (49.2% for 46.1%), yet without it that city loses 2% more.
 So it was needed somewhere, and we did not know where.
@@ -50,11 +52,19 @@ Catalogues of one rendition are planned as before. On a small plain evening the 
 | that, for the full rung alone | | +3.8% |
 | no more often where the usual share is under 0.3 | -2.7% | +1.0% |
 
-We chose for the evening, which is the main job. The rush is still 0.3 points less late, on a little less cellular, and stalls no more. A plan can't yet tell a site that is swamped for an hour from one that is crowded all evening.
+We chose the bold row, since the evening is the main job. The rush is still 0.3 points less late, on a little less cellular, and stalls no more. A plan can't yet tell a site that is swamped for an hour from one that is crowded all evening.
 
 **It also lost where disks are ample.** Three tests of towns whose disks hold 6% of the catalogue failed, where the city's hold 0.75%: one lost 0.185, and must lose under 0.167. Our reading is that airtime is short there, as in a rush, and second copies spread it.
 So the rule holds in full up to 1% of the catalogue and not at all from 3%, where placements are as before. Nothing between 0.75% and 6% was measured.
 
-The district and the whole city were run with no bound, and not again in the final form.
+**On the whole city it gains next to nothing.** This is seed 1 at 89c91bf8, one run each. It and the district were run with no bound.
 
-A city that upgrades gets the new placement with its next plan that goes out. [What else was tried](evening-room.md) on the same evening.
+| | loss | late | expected miss | simulated miss | cellular | egress |
+| --- | --- | --- | --- | --- | --- | --- |
+| without | 0.0834 | 20.94% | 43.0% | 47.49% | 0.0297 | 0.114 |
+| by band | 0.0830 | 20.78% | 41.3% | 47.45% | 0.0298 | 0.111 |
+
+The plan expects 1.7 points more hits, and tablets get none of them. Our reading is that the whole city's centre is short of airtime as a rush is, so that second copies there earn their room by spreading it.
+That does not pay for the rush's loss, so the rule was taken out again. [Its diff](copies-that-are-taken.by-band.diff) has the final form. Even 2,000 sites overstated it sevenfold.
+
+[What else was tried](evening-room.md) on the same evening.

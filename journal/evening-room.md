@@ -1,7 +1,7 @@
 # What room the street evening has left
 
 **The problem.** The whole street evening lost 0.084 and was 21% late, and the aim was 0.065 and 17.5%. A central schedule that knows every route loses 0.046 on the same placement. We looked for what it does that tablets and sites could.
-**The aim was missed.** [One change to the planner](copies-that-are-taken.md) was kept, and nothing in the tablet or the site gained beyond chance.
+**The aim was missed.** Nothing was kept. [One change to the planner](copies-that-are-taken.md) gained on small cities alone, and nothing in the tablet or the site gained beyond chance.
 
 Trials are at 684c2c0a, one run each, on 400 sites of Porto with seed 3. *Small* loses 0.0739. *Tight* has radios of 125 Mbps and loses 0.0861. Chance moves either by about 0.4%.
 
@@ -57,11 +57,12 @@ With the highest bids for last copies, a third fewer were left behind, and the p
    It adds to the origin's egress unless carriers load from neighbours. It needs a broker that matches known routes, which guides don't allow today, since they are not kept.
 2. **Draw the stock of surprise hits from the lanes.** Its picks are random, and such views get 55 to 65% of their chunks from it. A placed title with about as many copies meets 70%. A site could stock what its own cut-offs would select at a higher level. I expect 2 to 3%.
 3. **Put the floor for jams on the last resort,** where titles have one. It would take a quarter of the room.
-4. **Try the rule by band on the plain evening,** and count the last minute's passes for less in it. That was worth 2% in the model by pass.
+4. **Count the last minute's passes for less, with the hedge left as it is.** That was worth 2% within the model by pass, and does not depend on airtime. The plain evening was hardly tried.
+5. **Find a stand-in with the whole city's centre.** None of ours had it. The small rush was the only one that warned against the planner's change.
 
 ## How to run the trials
 [The diff](evening-trials.diff) applies to 684c2c0a. Each switch is a number in the environment, named `X_` and the constant, or `X_P` for the planner's. A small city takes 130 s of processor time, the district 600, and the whole one about 7,000.
-**Check on 2,000 sites before anything else:** the planner works otherwise from 1,000 on, and a gain on three small cities turned into a loss there.
+**Check on 2,000 sites and on a rush early, and believe only the whole city.** A gain on three small cities turned into a loss on 2,000 sites, and one of 2.7% there was 0.4% at full size.
 
     X_Ptau=600 X_Plate=1.3 X_Pjitter=2.5 roadside sim DIR --account       # the rule by band
     X_Pfar=700 X_Psteep=2.5 roadside sim DIR                              # the model by pass

@@ -34,23 +34,6 @@ func TestACrowdThatPassesQuicklyIsServedLess(t *testing.T) {
 	require.InDelta(t, 3, served[1]/served[0], 0.2)
 }
 
-func TestACrowdedHolderOfALadderLeavesASecondCopyWorthHavingOnlyForFarChunks(t *testing.T) {
-	in := crowdedPair(20)
-	for i := range in.Tracks {
-		in.Tracks[i].Count = 1000
-	}
-	left := func(due float64) float32 {
-		w := newModel(in).journeys([]band{{from: due, to: due + tickS}}, 400)[0]
-		c := w.Cover()
-		c.Add(0)
-		return c.Gain(1) / w.gains[1]
-	}
-	require.Greater(t, left(60), float32(0.3), "ample disks spare one for any chunk")
-	in.APs[0].Disk, in.APs[1].Disk = 3e7, 3e7
-	require.Less(t, left(60), float32(0.15))
-	require.Greater(t, left(2000), float32(0.3))
-}
-
 func TestARareLadderIsPlacedAboveItsShareOfViews(t *testing.T) {
 	timesAsValuable := func(in *Input) float64 {
 		exact := newCatalogue(in).values(nil).exact

@@ -4,18 +4,6 @@ package plan
 // in proportion. Less spends disk on second copies, and more leaves a chunk's only copy where there is no airtime for it.
 const easyRadio = 0.7
 
-// With ladders, the copies that a radio leaves unsent rise with their slack, to mostOutbid times that share, and to half of it at
-// outbidS seconds. leastFarServed are always sent. journal/copies-that-are-taken.md has the measurements and the trials.
-const mostOutbid, outbidS, leastFarServed = 1.3, 600, 0.1
-
-// A rush has little airtime for near chunks either, so they are served at most mostFavoured times as often as the usual one.
-// More costs a rush picture, and less the usual evening.
-const mostFavoured = 2.0
-
-// That holds for disks of up to scarceDisk of the catalogue, and fades until ampleDisk. Larger ones meet most chunks anyway, so
-// airtime is what is short, and second copies let tablets take them at the emptier radios.
-const scarceDisk, ampleDisk = 0.01, 0.03
-
 // missCosts say what a miss costs. journal/planner.md, journal/ladder.md and journal/picture.md say how they were fitted.
 type missCosts struct {
 	// leastServed is the share that the fullest radio is taken to serve.

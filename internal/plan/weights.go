@@ -28,13 +28,11 @@ type links struct {
 	served [placement.Rungs][]float32
 	// byUse says that a journey counts only as far as it is likely to play the rung.
 	byUse bool
-	// scarcity is 1 where disks are too small to spare second copies, and 0 where they are ample.
-	scarcity float32
 }
 
 func (c *catalogue) rateLinks() links {
 	ladders := &c.demand.ladders
-	l := links{byUse: ladders.mean != uses{}, scarcity: c.in.diskScarcity()}
+	l := links{byUse: ladders.mean != uses{}}
 	stays := slices.Repeat([]float64{1}, len(c.in.APs))
 	if l.byUse { // A crowd of brief stays is more tablets, and each wants as many copies.
 		stays = c.in.relativeStays()
@@ -49,35 +47,6 @@ func (c *catalogue) rateLinks() links {
 	}
 	l.allowForJams()
 	return l
-}
-
-// servedWithin is served for the chunks that are due so many seconds into a view. A crowded radio still sends what is
-// due soon, since that bids most, so second copies are for the far chunks. The smallest rungs are placed for jams, which spare none.
-func (l links) servedWithin(slack float64, rung uint8) []float32 {
-	if !l.byUse || rung > 1 {
-		return l.served[rung]
-	}
-	outbid := float32(mostOutbid * slack / (slack + outbidS))
-	served := make([]float32, len(l.served[rung]))
-	for ap, usual := range l.served[rung] {
-		bySlack := max(min(1-outbid*(1-usual), mostFavoured*usual), leastFarServed)
-		served[ap] = usual + l.scarcity*(bySlack-usual)
-	}
-	return served
-}
-
-// diskScarcity goes by the share of all full renditions that the mean disk holds.
-func (in *Input) diskScarcity() float32 {
-	var disk, catalogue float64
-	for _, ap := range in.APs {
-		disk += float64(ap.Disk) / float64(len(in.APs))
-	}
-	for i := range in.Tracks {
-		if t := &in.Tracks[i]; t.Full == 0 {
-			catalogue += float64(t.Bytes) * float64(t.Count)
-		}
-	}
-	return float32(min(max((ampleDisk-disk/max(catalogue, 1))/(ampleDisk-scarceDisk), 0), 1))
 }
 
 func (l links) costs() missCosts {

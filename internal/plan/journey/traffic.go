@@ -147,14 +147,6 @@ func (s *Sample) listPasses() {
 // Len counts the journeys.
 func (s *Sample) Len() int { return len(s.Slack) }
 
-// MeanSlack gives the journeys' mean length in seconds, or 0 if there are none.
-func (s *Sample) MeanSlack() (mean float64) {
-	for _, slack := range s.Slack {
-		mean += float64(slack) / float64(len(s.Slack))
-	}
-	return mean
-}
-
 // Stops gives the access points of a journey, each once, in the order in which they are first met.
 func (s *Sample) Stops(journey int32) []int32 {
 	return s.stops[s.stopsEnd[journey]:s.stopsEnd[journey+1]]
