@@ -76,6 +76,21 @@ Both changes together, on seed 2, which had not been looked at. Each pair ran at
 
 **The aim is missed.** The first round, on seed 1 and with three cores each, lost 0.10 to 0.16 with these changes, and had no equal run without them. The two changes were not run apart on equal cores.
 
+The rough pair ended at 0.143 and 0.109, with cellular loads of 0.046 and 0.043.
+
+## On a quiet machine
+
+aa21c153 and ea65d293, which lacks the two changes above, ran in turn on a machine that did nothing else. Each ran three seeds three times, with no last resort. No run was inconclusive, and no chunk was wrong.
+
+| | viewing loss: mean, and range | cellular load | from neighbours | the origin's egress |
+| --- | --- | --- | --- | --- |
+| clean, before | 0.077; 0.069 to 0.083 | 0.032 to 0.054 | 9 to 13% | 0.65 to 0.69 |
+| clean, after | 0.080; 0.062 to 0.099 | 0.034 to 0.046 | 48 to 53% | 0.36 to 0.39 |
+| rough, before | 0.496; 0.469 to 0.543 | 0.078 to 0.087 | 9 to 16% | 0.49 to 0.58 |
+| rough, after | 0.115; 0.100 to 0.157 | 0.039 to 0.055 | 23 to 27% | 0.54 to 0.58 |
+
+The three rough runs' means were 0.125, 0.112 and 0.108. A run took 1.3 times the processor time, the emulated links and set-up included.
+
 ## What failed: a head start for relays
 
 A relay's first 250 kB take 0.3 to 0.6 s after its turn has come, and from a busy holder it may need 1.3 s to reach its rate. A connection gains rate only while it is read, and the next pull was read for 32 kB.
