@@ -110,10 +110,10 @@ func (f *feed) isSuperseded() bool {
 	return slices.ContainsFunc(f.view.engine.streams, func(s *stream) bool { return s.feed.asked > f.asked && s.feed.replaces(f) })
 }
 
-// replaces reports whether a feed is a later view than another's, or another picture of the same view.
+// replaces reports whether a feed is a later view of the same seat than another's, or another picture of the same view.
 func (f *feed) replaces(other *feed) bool {
 	if other.view == f.view {
 		return other != f && other.rungs[0].IsPicture && f.rungs[0].IsPicture
 	}
-	return other.view.main == nil && other.view.id < f.view.id
+	return other.view.main == nil && other.view.chosen.Seat == f.view.chosen.Seat && other.view.id < f.view.id
 }

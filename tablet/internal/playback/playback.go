@@ -26,8 +26,13 @@ type Engine interface {
 	Reserve(manifests int64)
 }
 
+// A Seat tells the engine which views are one passenger's. It holds only while the tablet runs. The zero seat is the
+// tablet's own, which also has the views of the Go API.
+type Seat uint64
+
 // A Choice is a passenger's, of a title.
 type Choice struct {
+	Seat  Seat
 	Title string
 	// Label is passed on to the tablet's Observer.
 	Label int32

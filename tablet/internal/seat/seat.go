@@ -23,8 +23,10 @@ type Manifests interface {
 	RestorePass(e *edition.Edition, began originapi.Pass)
 }
 
-// Config is what a seat needs. All but AgeLimit and Spool are the tablet's, and may be shared with other seats.
+// Config is what a seat needs. All but the first three are the tablet's, and may be shared with other seats.
 type Config struct {
+	// Number is the seat's for the engine.
+	Number playback.Seat
 	// AgeLimit is the seat's own, or nil.
 	AgeLimit *int
 	// Spool has the seat's files.

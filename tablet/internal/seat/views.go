@@ -138,7 +138,7 @@ var ErrUnsaved = errors.New("the tablet can't save a new view")
 
 // Begin opens a title under the seat's age limit, and saves the view. It gives its ID, and the version that it stays on.
 func (n *Views) Begin(ctx context.Context, chosen playback.Choice, verbatim bool) (id string, e *edition.Edition, err error) {
-	chosen.AgeLimit = n.cfg.AgeLimit
+	chosen.Seat, chosen.AgeLimit = n.cfg.Number, n.cfg.AgeLimit
 	view, err := n.cfg.Engine.Open(ctx, chosen)
 	if err != nil {
 		return "", nil, err
@@ -311,7 +311,7 @@ func (n *Views) reopen(named *entry, e *edition.Edition) error {
 	if named.permit.First == 0 {
 		named.permit = n.cfg.PermitOf(e, saved.Lookup)
 	}
-	chosen := playback.Choice{Title: e.Name, Label: saved.Label, AgeLimit: n.cfg.AgeLimit, Reports: saved.Reports}
+	chosen := playback.Choice{Seat: n.cfg.Number, Title: e.Name, Label: saved.Label, AgeLimit: n.cfg.AgeLimit, Reports: saved.Reports}
 	view := &View{View: n.cfg.Engine.Reopen(e, playback.Ticket{Choice: chosen, Permit: named.permit, Number: named.number}), Verbatim: saved.Verbatim}
 	view.Watch().Bind(named.id)
 	named.view, named.number = view, view.Ticket().Number
