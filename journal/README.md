@@ -190,6 +190,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [passengers](passengers.md) | Tablets report what passengers get, since nobody asks a dead radio |
 | [status-figures](status-figures.md) | What the status counts, and for how long |
 | [devices-and-settings](devices-and-settings.md) | The origin lists devices, and sends them central settings |
+| [groups-of-tablets](groups-of-tablets.md) | A flag puts a tablet in a group, and all groups' settings travel in one signed copy |
 | [counting-cellular](counting-cellular.md) | Cellular is counted as viewing time is, and kept until the origin has saved it |
 | [bounds-on-counts](bounds-on-counts.md) | Viewing time and cellular are bounded by the time that has passed |
 | [openapi-and-dashboard](openapi-and-dashboard.md) | The API's description is made from the table of routes |

@@ -64,3 +64,25 @@ func TestACentralCapThatStopsAllCellularIsPutRightOverCellular(t *testing.T) {
 	require.Error(t, r.central.CheckInOverCellular(t.Context()))
 	require.True(t, r.central.IsDue(settings.CellularCheckIn), "the tablet's own cap holds for a check-in too")
 }
+
+func TestAGroupsValuesReplaceThoseForAllButRaiseNoAgeLimit(t *testing.T) {
+	w := newWorld(t)
+	signed := fleetapi.SignSettings(w.authority, device.Settings{
+		Stamp:  device.Stamp{Era: 1, At: 1},
+		Values: device.Values{"age-limit": "12", "cellular-cap": "1GB"},
+		Groups: map[string]device.Values{"school": {"age-limit": "6"}, "night": {"age-limit": "18", "cellular-cap": "9GB"}},
+	})
+	spool := withSpool(t.TempDir()) // Only the first hears the origin. The others are the same tablet, moved to another group.
+	for i, want := range []struct {
+		group, cap string
+		age        int
+	}{{"school", "1GB", 6}, {"night", "9GB", 12}, {"other", "1GB", 12}, {"", "1GB", 12}} {
+		r := w.rider(spool, func(c *Config) { c.Group = want.group })
+		if i == 0 {
+			r.central.Take(signed)
+		}
+		require.Equal(t, want.age, *r.ageLimit(), want.group)
+		require.Equal(t, want.cap, r.central.InForce().Values["cellular-cap"], want.group)
+		r.halt()
+	}
+}

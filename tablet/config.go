@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/scenario"
@@ -43,6 +44,8 @@ type Config struct {
 
 	// Vehicle and Line name the tablet's reports of what passengers get. A Route's line takes the place of Line.
 	Vehicle, Line string
+	// Group, if set, names the group whose central settings the tablet follows.
+	Group string
 
 	// AllowOrigins are the web origins, such as https://films.example, whose pages may use Handler as its own page
 	// does. Handler also answers to their host names, and otherwise only to IP addresses and localhost.
@@ -73,7 +76,7 @@ func (c *Config) check() error {
 	if c.AgeLimit != nil && *c.AgeLimit < 0 {
 		return errors.New("an age limit can't be negative")
 	}
-	err := errors.Join(experience.CheckName(c.Vehicle), experience.CheckName(c.Line))
+	err := errors.Join(experience.CheckName(c.Vehicle), experience.CheckName(c.Line), device.CheckGroup(c.Group))
 	if err != nil {
 		return fmt.Errorf("the name of the vehicle or the line: %w", err)
 	}

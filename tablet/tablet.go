@@ -102,7 +102,7 @@ func New(cfg Config) (*Tablet, error) {
 func (t *Tablet) makeSharedParts(cfg Config) {
 	t.spool = spool.New(cfg.Spool, t.engine.giveUpChunk)
 	t.keys = trust.NewKeeper(cfg.Bundle, t.spool.Path(keysFile), t.keysChanged)
-	t.withheld = withholding.Open(t.tasks.Life, t.spool, cfg.Bundle)
+	t.withheld = withholding.Open(t.tasks.Life, t.spool, cfg.Bundle, cfg.Group)
 	t.meters = meter.New(t.tasks, t.spool, cfg.CellularCap)
 	ways := link.Config{
 		Bundle: cfg.Bundle, Tasks: t.tasks, Dial: cfg.Cellular.Dial, Wrap: cfg.Cellular.Wrap, Cap: t.meters.Allowance,
@@ -115,7 +115,7 @@ func (t *Tablet) makeSharedParts(cfg Config) {
 	if t.links.Origin != nil {
 		t.withheld.UseOrigin(t.links.Origin)
 	}
-	t.central = settings.Open(settings.Config{Bundle: cfg.Bundle, Spool: t.spool, Links: t.links, Vehicle: cfg.Vehicle, SetCap: t.meters.Allowance.SetCentralLimit})
+	t.central = settings.Open(settings.Config{Bundle: cfg.Bundle, Spool: t.spool, Links: t.links, Vehicle: cfg.Vehicle, Group: cfg.Group, SetCap: t.meters.Allowance.SetCentralLimit})
 	t.catalog = catalog.Open(catalog.Config{
 		Bundle: cfg.Bundle, Tasks: t.tasks, Spool: t.spool, Links: t.links, Settings: t.central, Withheld: t.withheld,
 		Editions: cfg.editions(), Views: allViews{t}, Clock: t.meters, HearEra: t.keys.HearEra,

@@ -26,6 +26,7 @@ func TestARestoredOriginNamesTheSitesThatItAwaitsAndTakesBackTheAgeLimit(t *test
 	d.do("settings", "set", "age-limit=16")
 	d.do("backup", saved)
 	d.do("settings", "set", "age-limit=12")
+	d.do("settings", "set", "age-limit=6", "--group", "school")
 	hill, link := withhold.Open(withhold.Config{Bundle: d.Authority.Bundle}), d.Client(credential)
 	require.NoError(t, hill.CatchUp(ctx, link))
 
@@ -36,8 +37,9 @@ func TestARestoredOriginNamesTheSitesThatItAwaitsAndTakesBackTheAgeLimit(t *test
 	d.StartAll()
 	d.do("settings", "set", "cellular-cap=5GB") // That is no word on the age limit.
 	require.NoError(t, hill.CatchUp(ctx, link))
+	require.Equal(t, new(6), hill.AgeLimit(hill.Version(), "school"), "the restored origin's answers vouch for nothing")
 	require.NoError(t, hill.HandBack(ctx, link, hill.Version()))
-	require.Regexp(t, `age-limit +12 (.|\n)*cellular-cap +5GB`, d.do("settings"))
+	require.Regexp(t, `age-limit +12 (.|\n)*cellular-cap +5GB.*\nage-limit +6 +school`, d.do("settings"))
 
 	var status fleetapi.Status
 	require.NoError(t, json.Unmarshal([]byte(d.do("status", "--json")), &status))
@@ -51,6 +53,7 @@ func TestARestoredOriginNamesTheSitesThatItAwaitsAndTakesBackTheAgeLimit(t *test
 	d.do("settings", "set", "age-limit=18")
 	require.NoError(t, hill.HandBack(ctx, link, hill.Version()))
 	require.NoError(t, hill.CatchUp(ctx, link))
-	require.Equal(t, new(18), hill.AgeLimit(withheld.Version{}), "the operator's later word stands")
+	require.Equal(t, new(18), hill.AgeLimit(withheld.Version{}, ""), "the operator's later word stands")
+	require.Equal(t, new(6), hill.AgeLimit(withheld.Version{}, "school"))
 	require.False(t, hill.Owes(hill.Version()))
 }

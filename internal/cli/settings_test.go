@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -25,15 +26,36 @@ func TestSettingsAreSetListedAndRefused(t *testing.T) {
 		"set age-limit=7 age-limit=8":          "given twice",
 		"set age-limit=7 --district North":     "belong to no district",
 		"set log-level=debug --district north": `the district "north"`,
+		"set log-level=debug --group pilot":    "belong to no group",
+		"set age-limit=7 --group Pilot":        "small letters",
+		"set age-limit=7 --group=":             "--group is empty",
 		"set log-level=debug --district=":      "--district is empty",
 		"unset backhaul-mbps --district Nrth":  `the district "Nrth"`,
 	} {
 		_, err := d.try(strings.Fields("settings " + line)...)
 		require.ErrorContains(t, err, complaint, line)
 	}
-	require.Regexp(t, `DISTRICT\nbackhaul-mbps +10 +\(all\)\ncellular-cap +5GB +\(all\)\nbackhaul-mbps +50 +North\n$`, d.do("settings"))
+	require.Regexp(t, `GROUP\nbackhaul-mbps +10 +\(all\)\ncellular-cap +5GB +\(all\)\nbackhaul-mbps +50 +North\n$`, d.do("settings"))
 
-	require.Regexp(t, `SETTINGS\nap +Quay +North +new +none +unknown +unknown\n\naccess points: .* 2 new`, d.do("devices", "--search", "quay"))
+	require.Regexp(t, `SETTINGS +GROUP\nap +Quay +North +new +none +unknown +unknown +-\n\naccess points: .* 2 new`, d.do("devices", "--search", "quay"))
 	_, err := d.try("devices", "--state", "silent")
 	require.ErrorContains(t, err, "new, heard or quiet")
+}
+
+func TestGroupsHaveSettingsUntilALookUpCouldNotCarryThem(t *testing.T) {
+	d := newDesk(t, fleet.Config{}.Mount)
+	set := func(group int) (string, error) {
+		return d.try("settings", "set", "age-limit=7", "cellular-cap=500MB", "--group", fmt.Sprint("depot-", group))
+	}
+	const fit = 17
+	for group := range fit {
+		out, err := set(group)
+		require.NoError(t, err)
+		require.Contains(t, out, fmt.Sprintf("checked in with --group depot-%d: 0", group))
+	}
+	_, err := set(fit)
+	require.ErrorContains(t, err, "unset some")
+	d.do("settings", "unset", "age-limit", "cellular-cap", "--group", "depot-10")
+	_, err = set(fit)
+	require.NoError(t, err)
 }

@@ -36,7 +36,7 @@ type Config struct {
 	// Origins and AllowOrigins have commas between their entries.
 	Origins, AllowOrigins string
 	LicenceServer         string
-	Vehicle, Line         string
+	Vehicle, Line, Group  string
 	// Port is the players', on 127.0.0.1. With 0 it is any free one, and a player's URLs don't outlast a restart.
 	Port int32
 	// CellularCap is in bytes, and 0 for none.
@@ -120,7 +120,7 @@ func (c *Config) forTablet(network Network) (cfg tablet.Config, err error) {
 	cfg = tablet.Config{
 		Locator: tablet.Gateway{Address: c.Gateway, Link: linkOf(network, WiFi)}, Physics: tablet.DefaultPhysics(),
 		Origins: entries(c.Origins), Cellular: linkOf(network, Cellular), CellularCap: c.CellularCap, LicenceServer: c.LicenceServer,
-		Translations: c.translations, Vehicle: c.Vehicle, Line: c.Line, AllowOrigins: entries(c.AllowOrigins), Spool: filepath.Join(c.Folder, "spool"),
+		Translations: c.translations, Vehicle: c.Vehicle, Line: c.Line, Group: c.Group, AllowOrigins: entries(c.AllowOrigins), Spool: filepath.Join(c.Folder, "spool"),
 	}
 	cfg.Physics.TabletGB = c.Gigabytes
 	if c.AgeLimit != NoAgeLimit {

@@ -34,8 +34,9 @@ type Device struct {
 	Kind    trust.Role `json:"kind"`
 	Name    string     `json:"name"`
 	Vehicle string     `json:"vehicle,omitempty"`
-	// District is an access point's.
+	// District is an access point's, and Group a tablet's.
 	District    string    `json:"district,omitempty"`
+	Group       string    `json:"group,omitempty"`
 	State       string    `json:"state"`
 	Version     string    `json:"version,omitempty"`
 	LastContact time.Time `json:"last_contact,omitzero"`
@@ -62,11 +63,12 @@ type Devices struct {
 	List    []Device `json:"devices"`
 }
 
-// Setting is one value, for all devices or for a district's access points.
+// Setting is one value, for all devices or for some.
 type Setting struct {
 	Name string `json:"name" wire:"required"`
 	// Value is empty in a request to remove the setting.
-	Value    string `json:"value" wire:"required"`
+	Value string `json:"value" wire:"required"`
+	// District is that of some access points. With a setting of tablets, it names their group.
 	District string `json:"district,omitempty"`
 }
 

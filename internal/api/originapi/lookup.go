@@ -18,7 +18,7 @@ import (
 // Limits on a lookup.
 const (
 	MaxNonceBytes  = 64
-	MaxLookupBytes = 2 << 10
+	MaxLookupBytes = 3 << 10
 )
 
 // Lookup is the origin's signed word on a title's current version. It names the manifest by its

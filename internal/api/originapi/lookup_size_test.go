@@ -24,6 +24,7 @@ func TestTheLargestLookupFitsItsLimit(t *testing.T) {
 			settings.Values[definition.Name] = strings.Repeat("0", 32)
 		}
 	}
+	settings.Groups = map[string]device.Values{strings.Repeat("g", device.GroupBytes): nil}
 	signed, err := originapi.Lookup{
 		Name: strings.Repeat("a", 255), Nonce: strings.Repeat("n", originapi.MaxNonceBytes), State: originapi.Live,
 		Version: math.MaxUint64, At: math.MaxInt64, Era: math.MaxUint32, Holder: originapi.PassHolder{1},

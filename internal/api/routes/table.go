@@ -54,7 +54,7 @@ var (
 var (
 	Devices = read[fleetapi.Devices]("listDevices", fleetapi.PathDevices, "Access points and tablets, with their software and last contact").also(monitor).
 		takes("kind", "Only ap or tablet").takes("state", "Only new, heard or quiet").takes("limit", "At most so many").
-		takes("search", "Only those with this in their name, vehicle, district or version")
+		takes("search", "Only those with this in their name, vehicle, district, group or version").takes("group", "Only the tablets of this group")
 	Settings       = read[[]fleetapi.Setting]("listSettings", fleetapi.PathSettings, "What is set centrally for devices").also(monitor)
 	ChangeSettings = command[[]fleetapi.Setting, done]("changeSettings", fleetapi.PathSettings, "Change settings, all or none; an empty value removes one")
 	Allowance      = command[fleetapi.Allowance, done]("setAllowance", fleetapi.PathAllowance, "Set the cellular that all tablets may spend in a month")

@@ -250,8 +250,8 @@ func (h *Holder) Bars(g withheld.Grant, now int64) withheld.Verdict {
 }
 
 // AgeLimit is withheld.List.AgeLimit.
-func (h *Holder) AgeLimit(given withheld.Version) *int {
-	return read(h, func(l *withheld.List) *int { return l.AgeLimit(given) })
+func (h *Holder) AgeLimit(given withheld.Version, group string) *int {
+	return read(h, func(l *withheld.List) *int { return l.AgeLimit(given, group) })
 }
 
 // Revokes reports whether the list has ended a credential.

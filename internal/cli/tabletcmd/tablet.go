@@ -30,7 +30,7 @@ type tabletFlags struct {
 	listen, bundle, gateway, spool, physics string
 	origins, allowOrigins                   []string
 	wifi, cellular                          string
-	vehicle, line, cellularCap              string
+	vehicle, line, group, cellularCap       string
 	licenceServer                           string
 	translations                            []string
 	ageLimit                                int
@@ -68,6 +68,7 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	flags.StringVar(&f.line, "line", "", "the same for its line (default: the line of the route that it is given)")
 	flags.StringVar(&f.cellularCap, "cellular-cap", "", "most cellular data in a calendar month, a `size` such as 5GB (default: no cap)")
 	flags.StringVar(&f.licenceServer, "licence-server", "", "the `URL` that is asked for DRM licences over cellular (default: only access points are asked)")
+	flags.StringVar(&f.group, "group", "", "follow the central settings of the group with this `name`")
 	flags.IntVar(&f.ageLimit, "age-limit", 0, "play only titles that are rated for this `age` or a lower one (default: all, rated or not)")
 	flags.StringArrayVar(&f.translations, "translation", nil, "a `file` with the page's words in another language; repeatable, and the first is shown first")
 	f.records.AddFlags(cmd)
@@ -81,7 +82,7 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	}
 	cfg = tablet.Config{Locator: tablet.Gateway{Address: f.gateway, Link: linkOn(f.wifi)}, Origins: f.origins, Spool: f.spool, Physics: tablet.DefaultPhysics()}
 	cfg.Cellular = linkOn(f.cellular)
-	cfg.Vehicle, cfg.Line = f.vehicle, f.line
+	cfg.Vehicle, cfg.Line, cfg.Group = f.vehicle, f.line, f.group
 	cfg.AllowOrigins, cfg.LicenceServer = f.allowOrigins, f.licenceServer
 	host, _, _ := net.SplitHostPort(f.listen) // It has been listened on.
 	if host != "" && net.ParseIP(host) == nil {

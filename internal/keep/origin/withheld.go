@@ -112,8 +112,8 @@ func (w *Withheld) Changed() <-chan struct{} {
 func (w *Withheld) Awaited() originapi.Awaited { return w.catalogue.Withheld.Awaited() }
 
 // AgeLimit gives the write that belongs with each change of that setting. The count rises with each.
-func (w *Withheld) AgeLimit(age *int, count int64) clientv3.Op {
-	return w.catalogue.Withheld.AgeLimit(age, count)
+func (w *Withheld) AgeLimit(group string, age *int, count int64) clientv3.Op {
+	return w.catalogue.Withheld.AgeLimit(group, age, count)
 }
 
 // checkOpen comes before the origin lets a view begin.

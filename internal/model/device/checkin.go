@@ -7,7 +7,8 @@ type CheckIn struct {
 	Version string `cbor:"1,keyasint,omitempty"`
 	Vehicle string `cbor:"2,keyasint,omitempty"`
 	// Settings are those in force.
-	Settings Stamp `cbor:"3,keyasint,omitzero"`
+	Settings Stamp  `cbor:"3,keyasint,omitzero"`
+	Group    string `cbor:"4,keyasint,omitempty"`
 }
 
 // Contact is a CheckIn with the name and serial of the credential that it came under.
@@ -21,5 +22,6 @@ type Contact struct {
 func (c *Contact) Tidy() {
 	c.Version = experience.Name(c.Version)
 	c.Vehicle = experience.Name(c.Vehicle)
+	c.Group = experience.Name(c.Group)
 	c.Serial = experience.Name(c.Serial)
 }

@@ -47,6 +47,8 @@ func (s Stamp) Succeeds(other Stamp) bool {
 type Settings struct {
 	Stamp  Stamp  `cbor:"1,keyasint"`
 	Values Values `cbor:"2,keyasint,omitempty"`
+	// Groups has the values for named groups of tablets.
+	Groups map[string]Values `cbor:"3,keyasint,omitempty"`
 }
 
 // A Setting has the name, and takes the values, of one of a device's flags. None holds an address, a credential or

@@ -66,7 +66,7 @@ const (
 	Purge
 	// Terms tie a version's Track to its title, which is the Ref, and say whether that version is withdrawn.
 	Terms
-	// AgeLimit is the highest rating that tablets play.
+	// AgeLimit is the highest rating that tablets play. With a Subject, it is that group's.
 	AgeLimit
 	// Withdrawal, StartDate and EndDate say when a view of a title may begin. Their Track is its TitleID. The Ref of a
 	// withdrawal is the version that was current.
@@ -91,6 +91,9 @@ type Key struct {
 	// Some kinds have another ID here.
 	Track chunk.TrackID `cbor:"3,keyasint,omitempty"`
 }
+
+// AgeLimitOf gives the key of a group's age limit, or with no name that of all tablets'.
+func AgeLimitOf(group string) Key { return Key{Kind: AgeLimit, Subject: group} }
 
 var subjectSeed = maphash.MakeSeed()
 

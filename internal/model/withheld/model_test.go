@@ -347,7 +347,7 @@ func (w *world) catchUp(d *device) {
 		w.checkHonoured(d, t)
 		if g, isOpen := w.grantOf(t); isOpen {
 			require.Equal(w.t, Open, d.Bars(g.Grant, w.now), "it bars what the origin grants")
-			require.Nil(w.t, d.AgeLimit(g.Given), "it overrules the settings of a fresh grant")
+			require.Nil(w.t, d.AgeLimit(g.Given, ""), "it overrules the settings of a fresh grant")
 		}
 	}
 }
@@ -433,7 +433,7 @@ func (w *world) check(d *device) {
 		if (isBarred || hasHeardPurge) && d.Bars(g.Grant, w.now) == Open {
 			w.t.Fatalf("a view of %d begins against %v", g.First, d.heard[Key{Kind: Terms, Track: g.First}])
 		}
-		limit := d.AgeLimit(g.Given)
+		limit := d.AgeLimit(g.Given, "")
 		if d.mustHeed(Key{Kind: AgeLimit}, g.known[Key{Kind: AgeLimit}], func(e Entry) bool { return e.Age != nil && (limit == nil || *e.Age < *limit) }) {
 			w.t.Fatalf("a view begins above the age limit of %v", d.heard[Key{Kind: AgeLimit}])
 		}

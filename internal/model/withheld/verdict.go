@@ -68,12 +68,15 @@ func (l *List) Bars(g Grant, now int64) Verdict {
 }
 
 // AgeLimit gives the limit for a new view, unless there is none, or the settings that came with a grant have the last word.
-func (l *List) AgeLimit(given Version) *int {
-	limit := l.unknownTo(given, Key{Kind: AgeLimit})
-	if limit == nil {
-		return nil
+// A tablet in a group has the lower of that group's and everybody's.
+func (l *List) AgeLimit(given Version, group string) (lowest *int) {
+	for _, key := range [...]Key{AgeLimitOf(""), AgeLimitOf(group)} {
+		limit := l.unknownTo(given, key)
+		if limit != nil && limit.Age != nil && (lowest == nil || *limit.Age < *lowest) {
+			lowest = limit.Age
+		}
 	}
-	return limit.Age
+	return lowest
 }
 
 // Revokes reports whether a credential has been ended. An origin node gives the version up to which its own catalogue has

@@ -115,7 +115,7 @@ func excusedSince(c calendar, r *roster, at time.Time, gap time.Duration) map[st
 func (row *lastSeen) describe(quietBefore time.Time, settingsAt int64) fleetapi.Device {
 	s := &row.Sighting
 	described := fleetapi.Device{
-		Kind: s.Kind, Name: s.Name, Vehicle: s.Vehicle, State: fleetapi.DeviceHeard, Version: s.Version,
+		Kind: s.Kind, Name: s.Name, Vehicle: s.Vehicle, Group: s.Group, State: fleetapi.DeviceHeard, Version: s.Version,
 		LastContact: time.Unix(row.At, 0).UTC(), Behind: s.Settings.At != settingsAt,
 	}
 	if described.LastContact.Before(quietBefore) {
@@ -167,7 +167,7 @@ func countDevices(list []fleetapi.Device, kind trust.Role) fleetapi.DeviceCounts
 	return counts
 }
 
-// deviceFilter reads a query's kind, state and search.
+// deviceFilter reads a query's kind, state, group and search.
 func deviceFilter(query url.Values) (wanted func(*fleetapi.Device) bool, err error) {
 	kind, state, search := trust.Role(query.Get("kind")), query.Get("state"), folded(query.Get("search"))
 	if !slices.Contains([]trust.Role{"", trust.RoleAP, trust.RoleTablet}, kind) {
@@ -179,7 +179,8 @@ func deviceFilter(query url.Values) (wanted func(*fleetapi.Device) bool, err err
 	matches := func(text string) bool { return search == "" || strings.Contains(folded(text), search) }
 	return func(d *fleetapi.Device) bool {
 		isOfKind, isInState := kind == "" || kind == d.Kind, state == "" || state == d.State
-		return isOfKind && isInState && slices.ContainsFunc([]string{d.Name, d.Vehicle, d.District, d.Version}, matches)
+		isInGroup := query.Get("group") == "" || query.Get("group") == d.Group
+		return isOfKind && isInState && isInGroup && slices.ContainsFunc([]string{d.Name, d.Vehicle, d.District, d.Group, d.Version}, matches)
 	}, nil
 }
 

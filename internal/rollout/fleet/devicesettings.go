@@ -78,12 +78,36 @@ func (s deviceSettings) with(at time.Time, roster *roster, changes []fleetapi.Se
 	return s, nil
 }
 
+// checkGroups refuses more than every look-up can carry.
+func (s deviceSettings) checkGroups() error {
+	encoded, err := wire.CBOR.Marshal(s.groups())
+	if len(encoded) > device.GroupBytes {
+		return fmt.Errorf("the settings of groups would take %d bytes, and have room for %d: unset some", len(encoded), device.GroupBytes)
+	}
+	return err
+}
+
+func (s deviceSettings) groups() map[string]device.Values {
+	groups := map[string]device.Values{}
+	for _, setting := range s.List {
+		definition, _ := device.Define(setting.Name)
+		if setting.District == "" || !definition.OfTablets {
+			continue
+		}
+		if groups[setting.District] == nil {
+			groups[setting.District] = device.Values{}
+		}
+		groups[setting.District][setting.Name] = setting.Value
+	}
+	return groups
+}
+
 func checkDistrict(definition device.Definition, district string, roster *roster) error {
 	switch {
 	case district == "":
 		return nil
 	case definition.OfTablets:
-		return fmt.Errorf("%s is a setting of tablets, which belong to no district", definition.Name)
+		return device.CheckGroup(district)
 	case !slices.ContainsFunc(roster.members, func(m member) bool { return m.District == district }):
 		return fmt.Errorf("no access point is in the district %.80q", district)
 	}
@@ -113,9 +137,13 @@ func (s deviceSettings) values(ofTablets bool, district string) device.Values {
 	return values
 }
 
-// ageLimit gives nil for none.
-func (s deviceSettings) ageLimit() *int {
-	limit, isSet := device.AgeLimit.In(s.values(true, ""))
+// ageLimit gives a group's own, or that for all, or nil for none.
+func (s deviceSettings) ageLimit(group string) *int {
+	values := s.groups()[group]
+	if group == "" {
+		values = s.values(true, "")
+	}
+	limit, isSet := device.AgeLimit.In(values)
 	if !isSet {
 		return nil
 	}
@@ -131,7 +159,7 @@ func unpackSettings(value []byte) (s deviceSettings, err error) {
 }
 
 func (s deviceSettings) forTablets(host *origin.Host) trust.Signed {
-	settings := device.Settings{Stamp: device.Stamp{Era: host.Era, At: s.TabletsAt}, Values: s.values(true, "")}
+	settings := device.Settings{Stamp: device.Stamp{Era: host.Era, At: s.TabletsAt}, Values: s.values(true, ""), Groups: s.groups()}
 	return fleetapi.SignSettings(host.Authority, settings)
 }
 
@@ -139,14 +167,14 @@ func (s deviceSettings) forTablets(host *origin.Host) trust.Signed {
 func settingsForViews(host *origin.Host) *origin.TabletSettings {
 	record := origin.SettingsRecord{
 		Key: keyDeviceSettings,
-		AgeIn: func(value []byte) (*int, int64, error) {
+		AgeIn: func(value []byte, group string) (*int, int64, error) {
 			all, err := unpackSettings(value)
-			return all.ageLimit(), all.TabletsAt, err
+			return all.ageLimit(group), all.TabletsAt, err
 		},
-		WithAge: func(value []byte, age int) ([]byte, error) {
+		WithAge: func(value []byte, group string, age int) ([]byte, error) {
 			all, err := unpackSettings(value)
 			if err == nil {
-				all, err = all.with(host.Now(), nil, []fleetapi.Setting{{Name: device.AgeLimit.Name, Value: strconv.Itoa(age)}})
+				all, err = all.with(host.Now(), nil, []fleetapi.Setting{{Name: device.AgeLimit.Name, Value: strconv.Itoa(age), District: group}})
 			}
 			if err != nil {
 				return nil, err
@@ -210,6 +238,9 @@ func (d *settingsDesk) change(ctx context.Context, changes []fleetapi.Setting) (
 		return done{}, err
 	}
 	next, err := current.with(d.node.Clock(), d.state.currentRoster(), changes)
+	if err == nil {
+		err = next.checkGroups()
+	}
 	if err != nil {
 		return done{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
@@ -217,11 +248,14 @@ func (d *settingsDesk) change(ctx context.Context, changes []fleetapi.Setting) (
 	if err != nil {
 		return done{}, err
 	}
-	was, is := current.ageLimit(), next.ageLimit()
-	d.isLowered = d.isLowered || is != nil && (was == nil || *is < *was)
 	writes := []clientv3.Op{clientv3.OpPut(keyDeviceSettings, string(packed))}
-	if slices.ContainsFunc(changes, func(s fleetapi.Setting) bool { return s.Name == device.AgeLimit.Name }) {
-		writes = append(writes, d.node.host.Withheld().AgeLimit(is, next.TabletsAt))
+	for _, change := range changes {
+		if change.Name != device.AgeLimit.Name {
+			continue
+		}
+		was, is := current.ageLimit(change.District), next.ageLimit(change.District)
+		d.isLowered = d.isLowered || is != nil && (was == nil || *is < *was)
+		writes = append(writes, d.node.host.Withheld().AgeLimit(change.District, is, next.TabletsAt))
 	}
 	_, err = d.stepOf(ctx, origin.Step{Last: true, Answer: done{}})([]clientv3.Cmp{unchanged}, writes...)
 	return done{}, err

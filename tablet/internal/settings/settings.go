@@ -59,7 +59,7 @@ type Central struct {
 	overruled device.Stamp
 }
 
-// Signed are settings, with the origin's signature.
+// Signed are settings, with the origin's signature. Once they are in force, Values are those for the tablet's group.
 type Signed struct {
 	device.Settings
 	signed trust.Signed
@@ -67,10 +67,10 @@ type Signed struct {
 
 // Config is what the settings need.
 type Config struct {
-	Bundle  *trust.Bundle
-	Spool   *spool.Store
-	Links   *link.Links
-	Vehicle string
+	Bundle         *trust.Bundle
+	Spool          *spool.Store
+	Links          *link.Links
+	Vehicle, Group string
 	// SetCap is given the central cap on cellular, which is 0 for none.
 	SetCap func(int64)
 }
@@ -118,6 +118,7 @@ func (c *Central) load(name string) (*Signed, error) {
 }
 
 func (c *Central) enforce(settings *Signed) {
+	settings.Values = settings.For(c.cfg.Group)
 	c.held.Store(settings)
 	limit, _ := device.CellularCap.In(settings.Values)
 	c.cfg.SetCap(limit)
@@ -161,7 +162,7 @@ func (c *Central) takeAfter(earlier *Signed, signed trust.Signed) {
 	}
 	c.enforce(&Signed{settings, signed})
 	c.checkedIn.Store(nil)
-	slog.Info("the central settings have changed", "settings", settings.Values)
+	slog.Info("the central settings have changed", "settings", c.held.Load().Values)
 	c.areLost.Store(false)
 	c.saver.Changed()
 }
@@ -198,7 +199,7 @@ func (c *Central) IsDue(after time.Duration) bool {
 }
 
 func (c *Central) checkIn() *device.CheckIn {
-	return &device.CheckIn{Version: version.Current(), Vehicle: c.cfg.Vehicle, Settings: c.held.Load().Stamp}
+	return &device.CheckIn{Version: version.Current(), Vehicle: c.cfg.Vehicle, Group: c.cfg.Group, Settings: c.held.Load().Stamp}
 }
 
 func (c *Central) delivered(checkIn *device.CheckIn) {

@@ -36,6 +36,7 @@ var (
 type rules struct {
 	List   *withhold.Holder
 	bundle *trust.Bundle
+	group  string
 	// self is zero for a tablet with no credential.
 	self    trust.Identity
 	earlier *earlierFiles
@@ -44,8 +45,8 @@ type rules struct {
 	answered atomic.Pointer[withheld.Version]
 }
 
-func newRules(s *spool.Store, bundle *trust.Bundle) *rules {
-	w := &rules{bundle: bundle, self: bundle.Shown(), earlier: recallEarlierFiles(s, bundle)}
+func newRules(s *spool.Store, bundle *trust.Bundle, group string) *rules {
+	w := &rules{bundle: bundle, group: group, self: bundle.Shown(), earlier: recallEarlierFiles(s, bundle)}
 	w.List = withhold.Open(withhold.Config{Dir: s.Folder(), Bundle: bundle, Credential: w.self.Serial, MakeRoom: s.LeaveRoomFor})
 	w.purged = recallPurgedViews(s, w.List)
 	w.answered.Store(new(withheld.Version))
@@ -110,7 +111,7 @@ func (w *rules) Bars(l originapi.Lookup, dated time.Time, first chunk.TrackID) e
 
 // AgeLimit gives the lower of the settings' limit and the list's, or nil. The settings came with a version of the list.
 func (w *rules) AgeLimit(settings *int, given withheld.Version) *int {
-	listed := w.List.AgeLimit(given)
+	listed := w.List.AgeLimit(given, w.group)
 	if listed == nil || settings != nil && *settings < *listed {
 		return settings
 	}

@@ -69,8 +69,8 @@ type Source struct {
 }
 
 // Open opens the list in a spool. life ends all downloads.
-func Open(life context.Context, store *spool.Store, bundle *trust.Bundle) *Syncer {
-	return &Syncer{rules: newRules(store, bundle), life: life}
+func Open(life context.Context, store *spool.Store, bundle *trust.Bundle, group string) *Syncer {
+	return &Syncer{rules: newRules(store, bundle, group), life: life}
 }
 
 // UseOrigin gives the way over cellular. It must come before any other use.

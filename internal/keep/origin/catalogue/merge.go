@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -28,10 +29,10 @@ const (
 // Settings is the record in which a mounted part keeps the age limit, among the tablets' other settings.
 type Settings struct {
 	Key string
-	// AgeIn gives the limit in a value, which may be empty, and a count that rises with each change.
-	AgeIn func(value []byte) (age *int, count int64, err error)
+	// AgeIn gives a group's limit, or that for all, in a value, which may be empty, and a count that rises with each change.
+	AgeIn func(value []byte, group string) (age *int, count int64, err error)
 	// WithAge gives the value with another limit.
-	WithAge func(value []byte, age int) ([]byte, error)
+	WithAge func(value []byte, group string, age int) ([]byte, error)
 }
 
 // Merge takes in the entries of an earlier era, as far as the backup lacked them. They may come in any order, and any number
@@ -57,7 +58,7 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 		func() error { return w.keepPurges(ctx, entries) },
 		func() error { return w.carry(ctx, latest) },
 		func() error { return w.mergeTitles(ctx, latest) },
-		func() error { return w.SettleAgeLimit(ctx, settings, latest[withheld.Key{Kind: withheld.AgeLimit}]) },
+		func() error { return w.mergeAgeLimits(ctx, settings, entries) },
 	} {
 		err := step()
 		if err == nil {
@@ -200,9 +201,20 @@ func (w *Withheld) carry(ctx context.Context, lost withheld.Lost) error {
 }
 
 // AgeLimit gives the write that lists an operator's new limit, which is nil for none. It belongs in one transaction with the settings.
-func (w *Withheld) AgeLimit(age *int, count int64) clientv3.Op {
+func (w *Withheld) AgeLimit(group string, age *int, count int64) clientv3.Op {
 	since := withheld.Stamp{Era: w.mirror.Era(), Count: count}
-	return w.ageLimit.put(ageLimitName, withheld.Entry{Key: withheld.Key{Kind: withheld.AgeLimit}, Since: since, Age: age})
+	return w.ageLimit.put(ageLimitRow(group), withheld.Entry{Key: withheld.AgeLimitOf(group), Since: since, Age: age})
+}
+
+func ageLimitRow(group string) string { return path.Join(ageLimitName, group) }
+
+func (w *Withheld) mergeAgeLimits(ctx context.Context, settings *Settings, entries []withheld.Entry) (err error) {
+	for _, lost := range entries {
+		if lost.Kind == withheld.AgeLimit && err == nil {
+			err = w.SettleAgeLimit(ctx, settings, lost)
+		}
+	}
+	return err
 }
 
 // SettleAgeLimit lists a limit that an earlier release has set, and lowers it to a lost one, which may be zero.
@@ -210,15 +222,16 @@ func (w *Withheld) SettleAgeLimit(ctx context.Context, settings *Settings, lost 
 	if settings == nil {
 		return nil
 	}
+	group, row := lost.Subject, ageLimitRow(lost.Subject)
 	return w.mirror.Update(ctx, func() error {
 		w.mirror.mu.RLock()
-		listed, conditions := w.ageLimit.rows[ageLimitName].value, []clientv3.Cmp{w.ageLimit.unchanged(ageLimitName)}
+		listed, conditions := w.ageLimit.rows[row].value, []clientv3.Cmp{w.ageLimit.unchanged(row)}
 		w.mirror.mu.RUnlock()
 		stored, err := w.mirror.get(ctx, settings.Key)
 		if err != nil {
 			return err
 		}
-		age, count, err := settings.AgeIn(stored.Value)
+		age, count, err := settings.AgeIn(stored.Value, group)
 		if err != nil {
 			return err
 		}
@@ -230,14 +243,17 @@ func (w *Withheld) SettleAgeLimit(ctx context.Context, settings *Settings, lost 
 		if !isUnlisted && !isNews {
 			return nil
 		}
-		ours.Kind = withheld.AgeLimit
-		writes := []clientv3.Op{w.ageLimit.put(ageLimitName, ours)}
+		ours.Key = withheld.AgeLimitOf(group)
+		writes := []clientv3.Op{w.ageLimit.put(row, ours)}
 		if !isSameAge(ours.Age, age) {
-			value, err := settings.WithAge(stored.Value, *ours.Age)
+			value, err := settings.WithAge(stored.Value, group, *ours.Age)
 			if err != nil {
 				return err
 			}
 			detail := fmt.Sprintf("the age limit of %d, which a restore had undone", *ours.Age)
+			if group != "" {
+				detail += ", for the group " + group
+			}
 			writes = append(writes, clientv3.OpPut(settings.Key, string(value)), w.log.logged(ctx, "reinstate", detail))
 		}
 		return w.mirror.write(ctx, append(conditions, clientv3.Compare(clientv3.ModRevision(settings.Key), "=", stored.ModRevision)), writes...)

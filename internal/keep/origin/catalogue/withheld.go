@@ -18,7 +18,7 @@ type Withheld struct {
 	credentials *Credentials
 	library     *Library
 
-	// ageLimit has one row, which is written with the tablets' settings.
+	// ageLimit has a row for all tablets, and one for each group. They are written with the tablets' settings.
 	ageLimit *table[withheld.Entry]
 	// closed has the era that is waiting for its access points, and completed the era in which each has handed back all.
 	closed, completed *table[uint32]
