@@ -112,11 +112,14 @@ func (t track) describeCoding(s *stream, first run) error {
 		err := s.describePicture(t.units(first.data[:first.samples[0].size]), t.isHEVC())
 		t.describeDisplay(s)
 		return err
+	case t.coding == "av01" && len(t.entries) == 1 && s.describeAV1(first.data[:first.samples[0].size]):
+		t.describeDisplay(s)
+		return nil
 	case t.coding == "mp4a" && len(t.entries) == 1:
 		return t.describeAAC(s)
 	}
 	s.fresh = first.samples[0].flags&notKeyFrame == 0
-	s.add("the codec's set-up, which only H.264 and HEVC can restate", t.entries)
+	s.add("the codec's set-up, which only key frames of H.264, HEVC and AV1 can restate", t.entries)
 	return nil
 }
 
@@ -137,7 +140,7 @@ func (t track) describeDisplay(s *stream) {
 	others := map[string]string{}
 	for _, x := range boxes {
 		switch x.name {
-		case "avcC", "hvcC", "btrt":
+		case "avcC", "hvcC", "av1C", "btrt":
 		case "pasp":
 			f := fields{rest: x.body}
 			wide, high := f.next(4), f.next(4)

@@ -74,19 +74,23 @@ func (s *stream) describePicture(units [][]byte, hevc bool) error {
 		return fmt.Errorf("has a parameter set that can't be read: %w", err)
 	}
 	s.fresh = o.instant
-	s.width, s.height = q.width, q.height
-	s.pixel = q.pixelShape()
+	s.describeSequence(q)
 	told := readMessages(o.messages)
-	s.add("bit depth", q.lumaBits, q.chromaBits)
-	s.add("chroma format", q.chroma)
-	s.add("interlacing", q.interlaced)
-	s.add("profile", q.profile)
-	s.add("colour", q.colour, q.fullRange)
 	s.add("HDR metadata", told[seiMastering], told[seiLightLevel], told[seiTransfer], o.dolbyVision)
 	s.add("rotation", told[seiOrientation])
 	s.add("stereoscopic packing", told[seiPacking])
 	s.add("closed captions or dynamic HDR metadata", told[seiRegistered])
 	return nil
+}
+
+func (s *stream) describeSequence(q sequence) {
+	s.width, s.height = q.width, q.height
+	s.pixel = q.pixelShape()
+	s.add("bit depth", q.lumaBits, q.chromaBits)
+	s.add("chroma format", q.chroma)
+	s.add("interlacing", q.interlaced)
+	s.add("profile", q.profile)
+	s.add("colour", q.colour, q.fullRange)
 }
 
 // sequence is what a sequence parameter set says of its pictures.

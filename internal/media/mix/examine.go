@@ -41,10 +41,28 @@ type examined struct {
 }
 
 // IsExamined reports whether a manifest has findings that are as good as new ones would be. An earlier release didn't
-// look into chunks under common encryption, and said so.
+// look into chunks under common encryption, and said so. Nor did it look into those of AV1.
 func IsExamined(m *title.Manifest) bool {
 	wasNotRead := func(f title.Finding) bool { return strings.Contains(f.Obstacle, "has common encryption, under which") }
-	return len(m.Findings) > 0 && !slices.ContainsFunc(m.Findings, wasNotRead)
+	return len(m.Findings) > 0 && !slices.ContainsFunc(m.Findings, wasNotRead) && !hasUnreadAV1(m)
+}
+
+// hasUnreadAV1 reports AV1 in several ladders that may be one.
+func hasUnreadAV1(m *title.Manifest) bool {
+	leads := slices.DeleteFunc(slices.Clone(m.Findings), func(f title.Finding) bool { return f.AV1 || f.Largest() != f.Track })
+	if len(leads) < 2 {
+		return false
+	}
+	top := m.Playlist(m.Entry)
+	leads = slices.DeleteFunc(leads, func(f title.Finding) bool {
+		media := opening(m, top, m.Tracks[f.Track].Playlist)
+		return media == nil || !readRung(m, f.Track, media).hasAV1()
+	})
+	return len(leads) > 1
+}
+
+func (r *rung) hasAV1() bool {
+	return slices.ContainsFunc(r.media.Segments, func(s hls.Segment) bool { return r.inits[s.Init].HasAV1() })
 }
 
 // Examine begins with a title's manifest, whose hashes it doesn't need.
@@ -112,6 +130,7 @@ func (e *Examiner) Findings() (findings []title.Finding) {
 			}
 		}
 		f.NoCaptions = !slices.ContainsFunc(r.codings, func(c container.Coding) bool { return !c.NoCaptions })
+		f.AV1 = r.hasAV1()
 		findings = append(findings, f)
 	}
 	if len(findings) > 0 {

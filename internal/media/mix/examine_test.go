@@ -64,6 +64,8 @@ func requireObstacle(t *testing.T, dir, obstacle string) {
 
 const hevc = "-c:v libx265 -tag:v hvc1 -forced-idr 1 -x265-params log-level=none:pools=none:scenecut=0:open-gop=0"
 
+const av1 = "-c:v libaom-av1 -cpu-used 8 -usage realtime"
+
 func TestRungsMixOnlyIfTheirBytesAreAlike(t *testing.T) {
 	const ts, mp4, either = 1, 2, 3
 	for _, c := range []struct {
@@ -74,6 +76,9 @@ func TestRungsMixOnlyIfTheirBytesAreAlike(t *testing.T) {
 		{either, "", "-b:a 32k -level 3 -refs 4", ""},
 		{either, "", "-s 110x62", ""},
 		{either, hevc, "", ""},
+		{mp4, av1, "", ""},
+		{mp4, av1, "-aom-params timing-info=model", ""},
+		{mp4, av1 + " -pix_fmt yuv420p12le -color_range pc", "-aom-params timing-info=constant", ""},
 		{either, "-an", "", ""},
 		{ts, "-c:a ac3", "-b:a 48k", ""},
 		{ts, "-c:a eac3", "-b:a 48k", ""},
@@ -83,6 +88,14 @@ func TestRungsMixOnlyIfTheirBytesAreAlike(t *testing.T) {
 		{either, "", hevc, "codecs"},
 		{either, "-bf 0", "-profile:v baseline", "profile"},
 		{either, hevc, "-pix_fmt yuv420p10le", "bit depth"},
+		{mp4, av1, "-pix_fmt yuv420p10le", "bit depth"},
+		{mp4, av1, "-pix_fmt yuv444p", "profile"},
+		{mp4, av1, "-pix_fmt gray", "chroma format"},
+		{mp4, av1, "-bsf:v av1_metadata=color_primaries=9:transfer_characteristics=16", "colour"},
+		{mp4, av1, "-aom-params timing-info=model -bsf:v av1_metadata=color_range=pc", "colour"},
+		{mp4, av1, "-s 96x72 -aspect 4:3", "aspect ratio"},
+		{mp4, av1, "-s 512x288 -crf 63", "picture size"},
+		{mp4, av1 + " -force_key_frames 0 -hls_flags split_by_time", "", "chunk 1 doesn't begin with a key frame"},
 		{either, "", "-pix_fmt yuv444p", "chroma format"},
 		{either, "", "-color_primaries bt2020 -color_trc smpte2084", "colour"},
 		{either, "", "-color_range pc", "colour"},
@@ -295,4 +308,19 @@ func BenchmarkExamine(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAV1ThatAnEarlierReleaseKeptApartIsExaminedAgain(t *testing.T) {
+	t.Parallel()
+	for coding, isDone := range map[string]bool{av1: false, hevc: true} {
+		m := read(t, pair(t, fragments+" "+coding, "")).Manifest
+		require.True(t, mix.IsExamined(m))
+		for i, f := range m.Findings {
+			m.Findings[i] = title.Finding{Track: f.Track, Lead: f.Track}
+		}
+		require.Equal(t, isDone, mix.IsExamined(m), coding)
+	}
+	apart := read(t, pair(t, fragments+" "+av1, "-pix_fmt yuv420p10le")).Manifest
+	require.Len(t, apart.Ladders(), 2)
+	require.True(t, mix.IsExamined(apart))
 }

@@ -79,6 +79,7 @@ func TestMixedChunksDecodeToTheirOwnRungsPictures(t *testing.T) {
 		"fmp4":        fragments,
 		"fmp4 ranges": "-hls_segment_type fmp4 -hls_flags single_file",
 		"fmp4 hevc":   fragments + " -c:v libx265 -tag:v hvc1 -x265-params log-level=none:open-gop=0:scenecut=0",
+		"fmp4 av1":    fragments + " " + av1,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -46,6 +46,8 @@ type Finding struct {
 	// ProtectedLead takes the place of Lead in a ladder under common encryption. Lead is then the rendition itself,
 	// since a release that doesn't know this field would spoil such chunks by mixing them.
 	ProtectedLead *int `cbor:"7,keyasint,omitempty"`
+	// AV1 marks a rendition whose sequence headers were compared. Earlier releases mixed only those of one size.
+	AV1 bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Largest gives the largest rung of the rendition's ladder, or NoPicture.

@@ -17,7 +17,7 @@ import (
 
 // format must rise whenever Of would give another outline of the same manifest, as after a change to
 // mix.Ladders, mix.Lack or mix.IsExamined.
-const format = 3
+const format = 4
 
 var errUnfit = errors.New("the saved outline is damaged, or of another format")
 
