@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/history"
@@ -39,6 +40,8 @@ type Config struct {
 
 	// AgeLimit, if set, leaves only the titles that are rated for that age or a lower one.
 	AgeLimit *int
+	// Screen, if set, is the largest that any player is taken to have. None gets a larger picture than fills it.
+	Screen Screen
 	// Translations are files with the page's words in other languages, of which the first is shown first. Each has the form of /page/english.json.
 	Translations [][]byte
 
@@ -76,6 +79,9 @@ func (c *Config) check() error {
 	if c.AgeLimit != nil && *c.AgeLimit < 0 {
 		return errors.New("an age limit can't be negative")
 	}
+	if c.Screen != (Screen{}) && min(c.Screen.Width, c.Screen.Height) <= 0 {
+		return errors.New("a screen's width and height must be above 0")
+	}
 	err := errors.Join(experience.CheckName(c.Vehicle), experience.CheckName(c.Line), device.CheckGroup(c.Group))
 	if err != nil {
 		return fmt.Errorf("the name of the vehicle or the line: %w", err)
@@ -91,6 +97,9 @@ type Bundle = trust.Bundle
 // LoadBundle reads the bundle.pem that "roadside init" wrote, and the tablet.pem beside it. Without that,
 // only an open catalogue plays. Path may also be a tablet's credential, which holds the bundle too.
 func LoadBundle(path string) (*Bundle, error) { return trust.LoadTabletBundle(path) }
+
+// Screen is a size in the device's own pixels.
+type Screen = display.Size
 
 // Physics is a city.json.
 type Physics = scenario.Physics

@@ -82,7 +82,7 @@ func (v *View) feed(tracks ...int) *feed {
 	}
 	f := &feed{view: v, tracks: tracks, waiting: map[int32]int{}, handed: map[int32]int{}, timedOut: map[int32]bool{}}
 	for _, track := range tracks {
-		f.rungs = append(f.rungs, v.edition.RungOf(track))
+		f.rungs = append(f.rungs, v.edition.RungFor(track, v.chosen.Player.Screen))
 	}
 	f.playlist = sync.OnceValue(func() *hls.Playlist { return v.edition.Playlist(f.rungs[0].Playlist) })
 	f.outwaited, f.leadEnds = map[int32]int{}, map[int32]float64{}

@@ -69,14 +69,24 @@ func (f servedFeed) fetchAlone(ctx context.Context, part fetch.Part, isAllWanted
 	if err != nil {
 		return nil, fmt.Errorf("this preview is not at hand: %w", err)
 	}
+	_ = eng.keepLoose(want, b, chunk.ID{}) // Otherwise its next frame only fetches it again.
+	return b, nil
+}
+
+// keepLoose stores a verified chunk that no view counts on yet. cameAs is zero unless it came by radio. It takes the lock.
+func (eng *engine) keepLoose(c title.Chunk, b []byte, cameAs chunk.ID) error {
 	eng.storing.Lock()
 	defer eng.storing.Unlock()
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	if eng.held.findsRoom(want) {
-		_, _ = eng.held.add(want, b) // Otherwise its next frame only fetches it again.
+	if !eng.held.findsRoom(c) {
+		return errors.New("views have all the room")
 	}
-	return b, nil
+	held, err := eng.held.add(c, b)
+	if err == nil && held.cameAs == (chunk.ID{}) {
+		held.cameAs, held.keptAs = cameAs, Kept
+	}
+	return err
 }
 
 func readChunk(ctx context.Context, want title.Chunk, open func(context.Context) (io.ReadCloser, error)) ([]byte, error) {

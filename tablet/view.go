@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/display"
+	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/tablet/internal/catalog"
@@ -64,7 +66,7 @@ func (eng *engine) play(ctx context.Context, start Start, ageLimit *int) (*View,
 	defer eng.mu.Unlock()
 	tracks := []int{0}
 	if start.Ladder {
-		tracks = v.edition.MainLadder()
+		tracks = v.edition.LadderFor(v.chosen.Player.Screen)
 	}
 	v.main = v.feed(tracks...)
 	err = v.main.CheckIndex(start.First)
@@ -119,7 +121,14 @@ func (eng *engine) begin(ctx context.Context, admit admitter, chosen playback.Ch
 	if err != nil {
 		return nil, err
 	}
+	chosen.Player.Screen = eng.screenOf(chosen.Player)
 	return eng.newView(admitted.Edition, playback.Ticket{Choice: chosen, Permit: admitted.Permit}), nil
+}
+
+// screenOf gives the least of a player's own screen, the tablet's and the central one.
+func (eng *engine) screenOf(p display.Player) display.Size {
+	central, _ := device.Screen.In(eng.central.InForce().Values)
+	return p.Screen.Within(eng.cfg.Screen).Within(central)
 }
 
 // newView is the only way to a title's chunks.

@@ -43,6 +43,8 @@ type Config struct {
 	CellularCap int64
 	Gigabytes   float64
 	AgeLimit    int32
+	// ScreenWidth and ScreenHeight are in the device's own pixels, or both 0.
+	ScreenWidth, ScreenHeight int32
 
 	translations [][]byte
 }
@@ -123,6 +125,7 @@ func (c *Config) forTablet(network Network) (cfg tablet.Config, err error) {
 		Translations: c.translations, Vehicle: c.Vehicle, Line: c.Line, Group: c.Group, AllowOrigins: entries(c.AllowOrigins), Spool: filepath.Join(c.Folder, "spool"),
 	}
 	cfg.Physics.TabletGB = c.Gigabytes
+	cfg.Screen = tablet.Screen{Width: int(c.ScreenWidth), Height: int(c.ScreenHeight)}
 	if c.AgeLimit != NoAgeLimit {
 		cfg.AgeLimit = new(int(c.AgeLimit))
 	}

@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
+	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/internal/scenario"
@@ -31,7 +32,7 @@ type tabletFlags struct {
 	origins, allowOrigins                   []string
 	wifi, cellular                          string
 	vehicle, line, group, cellularCap       string
-	licenceServer                           string
+	licenceServer, screen                   string
 	translations                            []string
 	ageLimit                                int
 	gigabytes                               float64
@@ -70,6 +71,7 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	flags.StringVar(&f.licenceServer, "licence-server", "", "the `URL` that is asked for DRM licences over cellular (default: only access points are asked)")
 	flags.StringVar(&f.group, "group", "", "follow the central settings of the group with this `name`")
 	flags.IntVar(&f.ageLimit, "age-limit", 0, "play only titles that are rated for this `age` or a lower one (default: all, rated or not)")
+	flags.StringVar(&f.screen, "screen", "", "fetch no larger picture than fills this `size`, such as 1280x800 (default: what each player says, or any)")
 	flags.StringArrayVar(&f.translations, "translation", nil, "a `file` with the page's words in another language; repeatable, and the first is shown first")
 	f.records.AddFlags(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("bundle"), cmd.MarkFlagRequired("gateway")))
@@ -94,6 +96,11 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	}
 	if cmd.Flags().Changed("age-limit") {
 		cfg.AgeLimit = &f.ageLimit
+	}
+	if f.screen != "" {
+		if cfg.Screen, err = display.ParseSize(f.screen); err != nil {
+			return cfg, fmt.Errorf("--screen is %w, not %.40q", err, f.screen)
+		}
 	}
 	for _, path := range f.translations {
 		const mostBytes = 1 << 20 // The page's words take a few thousand.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -35,7 +36,10 @@ func (t *Title) Variant(position int) *Variant {
 
 // Variant is a ladder's rungs under one playlist, largest first.
 type Variant struct {
-	rungs []*rung
+	// ladder also has the rungs that are too large for its screen, whose sounds and subtitles are still offered.
+	ladder title.Ladder
+	codec  display.Codec
+	rungs  []*rung
 	// listed has the rungs but the last resort.
 	listed []*rung
 	// position is that among all of the title's variants.
@@ -60,7 +64,7 @@ func New(m *title.Manifest, ladders []title.Ladder) *Title {
 		if v == nil {
 			return nil
 		}
-		v.position, v.speech = len(t.Variants), v.rungs[0].speech(t.top)
+		v.position, v.speech, v.codec = len(t.Variants), v.rungs[0].speech(t.top), CodecOf(t.top, ladder[0])
 		t.Variants = append(t.Variants, v)
 	}
 	for i := range m.Tracks {
@@ -73,7 +77,7 @@ func New(m *title.Manifest, ladders []title.Ladder) *Title {
 
 // readVariant gives nil for a ladder that the manifest's own files don't bear out.
 func readVariant(m *title.Manifest, ladder title.Ladder) *Variant {
-	v := &Variant{}
+	v := &Variant{ladder: ladder}
 	for _, of := range ladder {
 		media := m.Playlist(of.Playlist)
 		if media == nil || len(media.Segments) != len(m.Tracks[of.Track].Chunks) {
@@ -153,7 +157,7 @@ func (t *Title) variantWith(playlist string) int {
 }
 
 func (v *Variant) has(playlist string) bool {
-	return slices.ContainsFunc(v.rungs, func(r *rung) bool { return r.media.Path == playlist })
+	return slices.ContainsFunc(v.ladder, func(r title.Rung) bool { return r.Playlist == playlist })
 }
 
 // Tracks gives the rungs' positions in the manifest.

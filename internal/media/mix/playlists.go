@@ -54,6 +54,10 @@ func (t *Title) Top(query func(variant int) string) []byte {
 			text[l.tagAt] = strings.TrimRight(text[l.tagAt], ", \t") + "," + captionsAttribute + "=NONE"
 		}
 	}
+	return joinKept(text, dropped)
+}
+
+func joinKept(text []string, dropped map[int]bool) []byte {
 	var out []string
 	for at, line := range text {
 		if !dropped[at] {

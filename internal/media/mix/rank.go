@@ -2,10 +2,10 @@ package mix
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
+	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -46,11 +46,7 @@ func Ranks(m *title.Manifest, ladders []title.Ladder) map[int]int {
 }
 
 // area is 0 for a picture whose size is not declared.
-func area(r title.Rung) int {
-	var width, height int
-	_, _ = fmt.Sscanf(r.Resolution, "%dx%d", &width, &height)
-	return width * height
-}
+func area(r title.Rung) int { return display.SizeOf(r.Resolution).Area() }
 
 // kind is what a player chooses a rendition by, apart from its link.
 type kind struct {

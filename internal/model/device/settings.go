@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"velmora.example/roadside.git/internal/base/numeral"
+	"velmora.example/roadside.git/internal/media/display"
 )
 
 // Values has settings by name. A device passes over any that it doesn't know or can't read.
@@ -64,6 +65,7 @@ var (
 	LogLevel     = Setting[slog.Level]{"log-level", parseLogLevel}
 	CellularCap  = Setting[int64]{"cellular-cap", ParseCap}
 	AgeLimit     = Setting[int]{"age-limit", parseAge}
+	Screen       = Setting[display.Size]{"screen", display.ParseSize}
 )
 
 // In gives the setting's value, if it has a good one.
@@ -91,6 +93,7 @@ var Definitions = []Definition{
 	{LogLevel.Name, "the least level that access points log, in place of their own flag", false, LogLevel.check},
 	{CellularCap.Name, "each tablet's cellular data in a month; a lower flag of its own holds", true, CellularCap.check},
 	{AgeLimit.Name, "the highest age rating that tablets play; a lower flag of their own holds", true, AgeLimit.check},
+	{Screen.Name, "the largest screen that tablets fetch pictures for; a smaller one of a player's or a tablet's own holds", true, Screen.check},
 }
 
 // Define finds a setting by its name.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
@@ -116,18 +117,8 @@ func (e *Edition) RungOf(track int) Rung {
 	return Rung{&e.Tracks[track], 0, &e.Tracks[track], len(e.ladders) == 0}
 }
 
-// MainLadder gives the positions of the tracks in the ladder with the largest rendition. A title
-// without a picture has its first track instead.
-func (e *Edition) MainLadder() []int {
-	if len(e.ladders) == 0 {
-		return []int{0}
-	}
-	var tracks []int
-	for _, r := range e.ladders[0] {
-		tracks = append(tracks, r.Track)
-	}
-	return Thinned(tracks)
-}
+// MainLadder is LadderFor any screen.
+func (e *Edition) MainLadder() []int { return e.LadderFor(display.Size{}) }
 
 // OpeningTracks gives the main ladder, and each separate sound.
 func (e *Edition) OpeningTracks() [][]int {

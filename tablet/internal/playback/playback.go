@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/tablet/internal/edition"
@@ -40,6 +41,8 @@ type Choice struct {
 	AgeLimit *int
 	// Reports marks a player that says what it has shown.
 	Reports bool
+	// Player is what it has said of itself. In a Ticket, its screen is within the tablet's limits as they were then.
+	Player display.Player
 }
 
 // A Ticket is what a view has begun by.

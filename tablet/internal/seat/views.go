@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/withheld"
@@ -94,6 +95,8 @@ type SavedView struct {
 	Verbatim bool           `cbor:"7,keyasint,omitempty"`
 	// First is its first track, by which a purge names it. Earlier releases saved none.
 	First chunk.TrackID `cbor:"8,keyasint,omitempty"`
+	// Player settles the rungs that each of its URLs stands for.
+	Player display.Player `cbor:"20,keyasint,omitzero"`
 }
 
 // recall lists the views in the spool.
@@ -136,8 +139,8 @@ var ErrViewEnded = wire.Errorf(http.StatusGone, "this view has ended: open the t
 // ErrUnsaved marks a view that could have begun, but for the disk.
 var ErrUnsaved = errors.New("the tablet can't save a new view")
 
-// Begin opens a title under the seat's age limit, and saves the view. It gives its ID, and the version that it stays on.
-func (n *Views) Begin(ctx context.Context, chosen playback.Choice, verbatim bool) (id string, e *edition.Edition, err error) {
+// Begin opens a title under the seat's age limit, and saves the view. It gives its ID too.
+func (n *Views) Begin(ctx context.Context, chosen playback.Choice, verbatim bool) (id string, _ playback.View, err error) {
 	chosen.Seat, chosen.AgeLimit = n.cfg.Number, n.cfg.AgeLimit
 	view, err := n.cfg.Engine.Open(ctx, chosen)
 	if err != nil {
@@ -148,7 +151,7 @@ func (n *Views) Begin(ctx context.Context, chosen playback.Choice, verbatim bool
 	if err != nil {
 		return "", nil, fmt.Errorf("%w: %w", ErrUnsaved, err)
 	}
-	return id, view.Edition(), nil
+	return id, view, nil
 }
 
 // ErrNoReports is the answer to a report on a view that was begun without them.
@@ -176,7 +179,7 @@ func (n *Views) Add(view *View) (string, error) {
 	encoded := view.Edition().Fullest().Encoded
 	digest, begun := view.Edition().Digest, view.Ticket()
 	named := &entry{id: rand.Text(), view: view, number: begun.Number, manifest: edition.ManifestFile(digest), bytes: int64(len(encoded)), pass: view.Edition().Pass(), permit: begun.Permit}
-	saved := SavedView{Label: begun.Label, Lookup: named.pass, Reports: begun.Reports, Verbatim: view.Verbatim, Digest: &digest, First: begun.Permit.First}
+	saved := SavedView{Label: begun.Label, Lookup: named.pass, Reports: begun.Reports, Verbatim: view.Verbatim, Digest: &digest, First: begun.Permit.First, Player: begun.Player}
 	if n.cfg.Spool.Folder() == "" {
 		named.saved = saved
 		named.saved.Manifest = encoded
@@ -311,7 +314,7 @@ func (n *Views) reopen(named *entry, e *edition.Edition) error {
 	if named.permit.First == 0 {
 		named.permit = n.cfg.PermitOf(e, saved.Lookup)
 	}
-	chosen := playback.Choice{Seat: n.cfg.Number, Title: e.Name, Label: saved.Label, AgeLimit: n.cfg.AgeLimit, Reports: saved.Reports}
+	chosen := playback.Choice{Seat: n.cfg.Number, Title: e.Name, Label: saved.Label, AgeLimit: n.cfg.AgeLimit, Reports: saved.Reports, Player: saved.Player}
 	view := &View{View: n.cfg.Engine.Reopen(e, playback.Ticket{Choice: chosen, Permit: named.permit, Number: named.number}), Verbatim: saved.Verbatim}
 	view.Watch().Bind(named.id)
 	named.view, named.number = view, view.Ticket().Number

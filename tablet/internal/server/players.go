@@ -38,9 +38,6 @@ func isApples(r *http.Request) bool {
 // canFollow reports whether a player can play a title as it is mixed. With MPEG-TS, ExoPlayer sizes its decoder
 // for a variant's first chunk, and drops the samples of a larger picture. FairPlay takes a key's IV from its licence.
 func canFollow(player *http.Request, mixed *mix.Title) bool {
-	if mixed == nil {
-		return false
-	}
 	if mixed.HasOnePicture() { // Only its sound alone is left out, which ffmpeg may play beside it.
 		return isBrowser(player) && !isApples(player)
 	}

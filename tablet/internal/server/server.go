@@ -147,8 +147,12 @@ func (s *Server) beginView(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusBadRequest, "a label is a whole number of 32 bits")
 	}
 	chosen := playback.Choice{Title: r.PathValue("name"), Label: int32(label), Reports: r.URL.Query().Get(reportsKey) == "1"}
+	chosen.Player, err = playerOf(r)
+	if err != nil {
+		return err
+	}
 	verbatim := strings.HasSuffix(r.URL.Path, "/published.m3u8") && !isExoPlayer(r)
-	id, version, err := s.cfg.Seat.Views.Begin(r.Context(), chosen, verbatim)
+	id, view, err := s.cfg.Seat.Views.Begin(r.Context(), chosen, verbatim)
 	switch {
 	case errors.Is(err, seat.ErrUnsaved):
 		w.Header().Set(CauseHeader, CauseTablet)
@@ -165,10 +169,7 @@ func (s *Server) beginView(w http.ResponseWriter, r *http.Request) error {
 		return Unavailable(w, err)
 	}
 	// The location is relative, so that the handler can be mounted under any prefix.
-	location := url.URL{Path: "../../views/" + id + "/" + version.Entry}
-	if strings.HasSuffix(r.URL.Path, "/index.m3u8") && canFollow(r, version.Mixed()) {
-		location.RawQuery = mixedKey + "=" + mixedTop
-	}
+	location := url.URL{Path: "../../views/" + id + "/" + view.Edition().Entry, RawQuery: entryQuery(r, view.Edition().Mixed(), view.Ticket().Player.Screen)}
 	w.Header().Set("Location", location.String())
 	w.Header().Set("Content-Length", "0")
 	w.WriteHeader(http.StatusFound)

@@ -1,6 +1,7 @@
 // The tablet's HTTP API.
 
 import { flush, post } from "./outbox.js";
+import { abilities } from "./screen.js";
 
 // The tablet answers within 7.5 s. This ends a wait for one that hangs.
 const patience = 12_000;
@@ -52,8 +53,8 @@ export function deleteBookmarks() {
 }
 
 // Gives the address of a playlist that stays on one version of the title, and the view for putProgress.
-export const beginView = (name) =>
-  ask(`titles/${encodeURIComponent(name)}/index.m3u8?reports=1`, ({ url }) => ({
+export const beginView = async (name) =>
+  ask(`titles/${encodeURIComponent(name)}/index.m3u8?reports=1&${await abilities()}`, ({ url }) => ({
     playlist: url,
     view: { path: url.slice(new URL(".", location).href.length).split("/", 2).join("/"), title: name, counted: 0 },
   }));

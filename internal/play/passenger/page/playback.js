@@ -3,6 +3,7 @@
 import { beginView, putProgress } from "./api.js";
 import { Licences } from "./drm.js";
 import { sendAtOnce } from "./outbox.js";
+import { doubt } from "./screen.js";
 import { Stopwatch } from "./stopwatch.js";
 import { asides, isCommentary, messages } from "./words.js";
 
@@ -230,7 +231,8 @@ export class Playback {
       setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
       return;
     }
-    const mayWork = ofNetwork || viewHasEnded || (this.#started && !this.#mended);
+    const mayUseOtherCodec = type === Hls.ErrorTypes.MEDIA_ERROR && doubt(hls.levels[hls.loadLevel]?.videoCodec);
+    const mayWork = ofNetwork || viewHasEnded || mayUseOtherCodec || (this.#started && !this.#mended);
     this.#mended ||= !ofNetwork;
     this.#detach();
     this.#tell(mayWork ? this.#unlessTabletFails(messages.stalled) : messages.unplayable);
