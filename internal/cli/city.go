@@ -73,6 +73,8 @@ func cityCommand() *cobra.Command {
 	f.Float64Var(&c.Novelty, "novelty", c.Novelty, "how many times more popular a new title is than an old one")
 	f.Uint64Var(&c.Seed, "seed", c.Seed, "random seed")
 	f.IntVar(&c.Vehicles, "vehicles", 0, "vehicles (default 5 for each access point)")
+	f.IntVar(&c.Seats, "seats", c.Seats, "passengers in each vehicle, who share its radio, cellular and disk")
+	f.Float64Var(&c.Physics.TabletGB, "tablet-gb", c.Physics.TabletGB, "all that a vehicle's tablet may hold")
 	f.IntVar(&c.Titles, "titles", 0, "titles (default 2 for every 3 access points, from 20 to 8000)")
 	f.IntVar(&c.Chunks, "chunks", c.Chunks, "mean chunks in a title")
 	f.Int64Var(&c.ChunkBytes, "chunk-bytes", c.ChunkBytes, "size of a chunk; disks and links scale with it")

@@ -18,6 +18,7 @@ func importCommand() *cobra.Command {
 		Short: "Make a scenario from a map, access points, timetables, GPS traces or Wi-Fi logs",
 		Long:  "Make a scenario in the new folder DIR from your own files. It says what it dropped, mended or made up, and why.",
 		Example: `  roadside import city --map city.osm.pbf --gtfs buses.zip
+  roadside import pilot --gtfs buses.zip --line 17 --line 23 --seats 20
   roadside import city --map city.osm.pbf --aps aps.geojson --gps taxis.csv --date 2027-01-12 --start 17:00`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -52,10 +53,12 @@ func importCommand() *cobra.Command {
 	f.StringVar(&c.APs, "aps", "", "`file` that lists the access points (CSV or GeoJSON)")
 	f.IntVar(&c.Sites, "sites", 0, "without --aps: sites to propose (default as many as cover the traffic, up to 12000)")
 	f.StringArrayVar(&c.GTFS, "gtfs", nil, "timetable `feed` (zip or folder); may be repeated")
+	f.StringArrayVar(&c.Lines, "line", nil, "take only this `line` of the timetables, by its name or route_id; may be repeated")
 	f.StringArrayVar(&c.GPS, "gps", nil, "`file` of GPS traces (CSV); may be repeated")
 	f.StringArrayVar(&c.Associations, "associations", nil, "Wi-Fi association log `file` (CSV); may be repeated")
 	f.IntVar(&c.Vehicles, "vehicles", 0, "vehicles to make up and add (default none, or 5 for each access point if there is no other traffic)")
-	f.IntVar(&c.Tablets, "tablets", c.Tablets, "tablets in each vehicle")
+	f.IntVar(&c.Tablets, "tablets", c.Tablets, "tablets in each vehicle, each with its own radio, cellular and disk")
+	f.IntVar(&c.Seats, "seats", c.Seats, "passengers who share each tablet, as they do a vehicle's one box")
 	f.StringVar(&c.Titles, "titles", "", "`file` laid out like titles.csv (default a made-up catalogue)")
 	f.IntVar(&c.MadeUpTitles, "made-up-titles", c.MadeUpTitles, "without --titles: how many to make up")
 	f.StringVar(&c.Physics, "physics", "", "`file` laid out like city.json, with the figures that you know (default a street's)")

@@ -31,6 +31,10 @@ func Assumed(city *City, live *Live) (a Assumptions) {
 			vehicles++
 		}
 	}
+	var seats string
+	if most := slices.Max(append(live.Seats(), 0)); most > 1 {
+		seats = fmt.Sprintf(", each shared by up to %d seats", most)
+	}
 	signal, cellular := meanShares(live.Vehicles)
 	edges := len(city.RadioProfile) > 0 && slices.Min(city.RadioProfile) < 1
 	radio := "steady all through a contact"
@@ -41,7 +45,7 @@ func Assumed(city *City, live *Live) (a Assumptions) {
 	a.Made = []string{
 		fmt.Sprintf("%s in %s, with chunks of %s for %g s. One disk holds %s of them in full size.", english.Plural(len(city.Titles), "title", ""),
 			english.Plural(city.Rungs(), "picture size", ""), humanize.Bytes(uint64(city.ChunkBytes)), city.ChunkS, heldText),
-		fmt.Sprintf("%s of %.4g GB in %s.", english.Plural(len(live.Vehicles), "tablet", ""), city.TabletGB, english.Plural(vehicles, "vehicle", "")),
+		fmt.Sprintf("%s of %.4g GB in %s%s.", english.Plural(len(live.Vehicles), "tablet", ""), city.TabletGB, english.Plural(vehicles, "vehicle", ""), seats),
 		fmt.Sprintf("The usual site has %.4g GB of disk and %.4g Mbps of backhaul.", disk, backhaul),
 		fmt.Sprintf("Radios send up to %.4g Mbps, and %.4g to one tablet. They are %s, have %.0f%% of a full signal on average, and take %g s to join.",
 			city.RadioAPMbps, city.RadioLinkMbps, radio, 100*signal, city.JoinS),

@@ -36,7 +36,7 @@ var (
 	apsTable      = layout{"aps.csv", table.Columns("ap", "lon", "lat", "district", "storage_gb?", "backhaul_mbps?", "district_made_up?", "uplink_mbps?", "reachable?")}
 	titlesTable   = layout{"titles.csv", table.Columns("title", "chunks", "forecast", "status", "recent?")}
 	contactsTable = layout{"contacts.csv", table.Columns("vehicle", "ap", "enter_s", "leave_s", "signal?", "cellular?")}
-	viewsTable    = layout{"views.csv", table.Columns("view", "vehicle", "start_s", "title", "first_chunk", "chunks")}
+	viewsTable    = layout{"views.csv", table.Columns("view", "vehicle", "start_s", "title", "first_chunk", "chunks", "seat?")}
 	vehiclesTable = layout{"vehicles.csv", table.Columns("vehicle", "route_known", "line?", "aboard?")}
 	pathsTable    = layout{"paths.csv", table.Columns("vehicle", "ride", "at_s", "lon", "lat")}
 	eventsTable   = layout{"events.csv", table.Columns("at_s", "event", "target", "value?")}

@@ -98,34 +98,33 @@ func compareContacts(a, b Contact) int {
 }
 
 func (p *periodReader) readViews() error {
-	titles, index := p.city.titleNames(), names{}
+	titles, index, seats := p.city.titleNames(), names{}, names{}
 	err := viewsTable.read(p.dir, func(row *table.Row) {
 		view := View{
 			Name: index.declare(row), Vehicle: p.vehicle(row.Text(1)), Start: seconds(row, 2),
 			Title: titles.find(row, 3, titlesTable), First: row.Int(4, 0, maxChunks), Chunks: row.Int(5, 0, maxChunks),
 		}
+		view.Seat, _ = seats.intern(row.TextOr(6, ""))
 		if title := p.city.Titles[view.Title]; view.First >= title.Chunks || view.First+view.Chunks > title.Chunks {
 			row.Fail(5, "from first_chunk %d goes past the end of %q, which has %d chunks", view.First, title.Name, title.Chunks)
 		}
 		p.Views = append(p.Views, view)
 	})
 	SortViews(p.Views)
+	p.numberSeats()
 	if err != nil || filepath.Base(p.dir) == historyDir {
 		return err
 	}
 	return p.checkViewsApart()
 }
 
-// checkViewsApart holds a vehicle to its one tablet. A view's last chunk may have been played only in part.
+// checkViewsApart holds a seat to one view at a time. A view's last chunk may have been played only in part.
 func (p *periodReader) checkViewsApart() error {
-	latest := make([]*View, len(p.Vehicles))
-	for i := range p.Views {
+	for i, next := range p.Cuts() {
 		view := &p.Views[i]
-		before := latest[view.Vehicle]
-		latest[view.Vehicle] = view
-		if before != nil && view.Start < before.Start+float64(before.Chunks-1)*p.city.ChunkS {
-			return fmt.Errorf("%s: view %q starts at %v s, while vehicle %q still plays view %q: views must not overlap, so give each tablet a vehicle of its own",
-				filepath.Join(p.dir, viewsTable.name), view.Name, view.Start, p.Vehicles[view.Vehicle].Name, before.Name)
+		if next < view.Start+float64(view.Chunks-1)*p.city.ChunkS {
+			return fmt.Errorf("%s: a view starts at %v s, while its seat of vehicle %q still plays view %q: a seat's views must not overlap, so name each passenger's in the column seat",
+				filepath.Join(p.dir, viewsTable.name), next, p.Vehicles[view.Vehicle].Name, view.Name)
 		}
 	}
 	return nil

@@ -110,7 +110,7 @@ type Contact struct {
 	Fade, CellularFade float32
 }
 
-// Vehicle carries one tablet. Its contacts are in order of time and never overlap.
+// Vehicle carries one tablet, which serves all its seats. Its contacts are in order of time and never overlap.
 type Vehicle struct {
 	Name       string
 	RouteKnown bool
@@ -125,7 +125,9 @@ type Vehicle struct {
 type View struct {
 	Name                          string
 	Vehicle, Title, First, Chunks int32
-	Start                         float64
+	// Seat counts from 0 in each vehicle. A vehicle's seats play at once.
+	Seat  int32 `cbor:"-"`
+	Start float64
 }
 
 // Period is the traffic and viewing of history/ or live/. Views are in order of their start.

@@ -154,9 +154,14 @@ func (w *writer) writePeriod(dir string, p *Period) {
 			}
 		}
 	})
-	w.start(dir, viewsTable, func(row rowWriter) {
+	views := viewsTable
+	if !slices.ContainsFunc(p.Views, func(v View) bool { return v.Seat > 0 }) {
+		views.columns = views.columns[:len(views.columns)-1]
+	}
+	w.start(dir, views, func(row rowWriter) {
 		for _, v := range p.Views {
-			row(v.Name, p.Vehicles[v.Vehicle].Name, decimal(v.Start), w.city.Titles[v.Title].Name, whole(v.First), whole(v.Chunks))
+			cells := [...]string{v.Name, p.Vehicles[v.Vehicle].Name, decimal(v.Start), w.city.Titles[v.Title].Name, whole(v.First), whole(v.Chunks), whole(v.Seat + 1)}
+			row(cells[:len(views.columns)]...)
 		}
 	})
 }

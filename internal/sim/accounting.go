@@ -27,7 +27,7 @@ func (v *vehicle) lastSite(w *world) *account.Site {
 }
 
 // closeRecord enters the current view in the account, if one is kept.
-func (v *vehicle) closeRecord(w *world) {
+func (v *seat) closeRecord(w *world) {
 	if v.record != nil {
 		v.record.Close(v.offered, v.lastSite(w))
 	}
@@ -39,7 +39,9 @@ func (w *world) closeBook() account.Account {
 		return nil
 	}
 	for i := range w.vehicles {
-		w.vehicles[i].closeRecord(w)
+		for n := range w.vehicles[i].seats {
+			w.vehicles[i].seats[n].closeRecord(w)
+		}
 	}
 	return w.book.Account()
 }

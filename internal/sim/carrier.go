@@ -179,8 +179,7 @@ func (c *carrier) logCarried(k *worker, now float64) {
 }
 
 // supply gives a view what the stock has of its title, as far as it has the hashes. The log has only what is due.
-func (c *carrier) supply(k *worker, now float64) {
-	v := c.vehicle
+func (c *carrier) supply(k *worker, now float64, v *seat) {
 	view := &k.live.Views[v.view]
 	from, hashed := max(v.supplied, v.needs), v.track.Count
 	if v.outlined {
@@ -189,7 +188,8 @@ func (c *carrier) supply(k *worker, now float64) {
 	if hashed <= v.supplied {
 		return
 	}
-	v.supplied, v.wake = hashed, now // The player may now have its next chunk.
+	v.supplied = hashed
+	v.wakeBy(now) // The player may now have its next chunk.
 	for index := range c.shelf.Of(v.track.ID) {
 		if index < from || index >= hashed {
 			continue
@@ -200,7 +200,7 @@ func (c *carrier) supply(k *worker, now float64) {
 		}
 		id := chunk.ID{Track: v.track.ID, Index: index}
 		row := c.row(k, score.Carries, id)
-		row.End = now
+		row.View, row.End = v.view, now
 		if c.since == nil && c.first.Has(id) {
 			k.rows.Add(row)
 		}

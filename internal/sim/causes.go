@@ -51,12 +51,12 @@ func newBlame(track *chunk.Track) blame {
 	return blame{onTime: chunk.NewSet(track.Count), offered: chunk.NewSet(track.Count), expected: chunk.NewSet(track.Count)}
 }
 
-func (v *vehicle) nominal(k *worker, index int32) float64 {
+func (v *seat) nominal(k *worker, index int32) float64 {
 	view := &k.live.Views[v.view]
 	return view.Start + k.city.StartupS + float64(index-view.First)*k.city.ChunkS
 }
 
-func (v *vehicle) sawOffer(k *worker, now float64, offer *bidding.Offer) {
+func (v *seat) sawOffer(k *worker, now float64, offer *bidding.Offer) {
 	const notice = 60 // seconds before a deadline at which a wrong guess is too late to mend
 	first := v.track.Before(now - v.nominal(k, 0))
 	for w := int(first / 64); w < len(offer.Placed); w++ {
@@ -73,14 +73,14 @@ func (v *vehicle) sawOffer(k *worker, now float64, offer *bidding.Offer) {
 	}
 }
 
-func (v *vehicle) sawArrival(k *worker, now float64, row *score.Row) {
+func (v *seat) sawArrival(k *worker, now float64, row *score.Row) {
 	if row.Kind != score.Cellular && row.Rendition == 0 && now <= v.nominal(k, row.Chunk)+1e-3 {
 		v.onTime.Add(row.Chunk)
 	}
 }
 
 // judge counts a chunk that is being played, if it was late.
-func (v *vehicle) judge(k *worker, index int32) {
+func (v *seat) judge(k *worker, index int32) {
 	const opening = 3
 	due := v.nominal(k, index)
 	switch {

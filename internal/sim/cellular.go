@@ -8,10 +8,24 @@ import (
 	"velmora.example/roadside.git/internal/sim/score"
 )
 
-func (v *vehicle) startCellular(k *worker, now float64, g fetch.Get) {
+// A modem is a vehicle's cellular link. The seats' gets have equal parts of it, as connections do.
+type modem struct {
+	gets     int
+	rate     float64
+	movedTo  float64
+	district int32
+	// contact is the last one entered, whose cellular signal holds until steadyUntil.
+	contact     int
+	steadyUntil float64
+}
+
+func (v *seat) startCellular(k *worker, now float64, g fetch.Get) {
 	v.followRation(k, now)
 	index := g.Request.Chunk.Index
-	v.cellularGet, v.cellularAt = g.ID, now
+	if v.cellularGet == 0 {
+		v.modem.gets++
+	}
+	v.cellularGet, v.modem.movedTo = g.ID, now
 	v.cellular = transfer{
 		row:  v.row(k, score.Cellular, g),
 		size: float64(v.ladder[g.Rung].Size(index) - g.Request.From), ready: now + k.city.CellularRTTMs/1000,
@@ -27,56 +41,92 @@ func (v *vehicle) startCellular(k *worker, now float64, g fetch.Get) {
 // first. It notes when that next changes.
 func (v *vehicle) cellularAround(k *worker, now float64) (district int32, share float64) {
 	contacts := k.live.Vehicles[v.index].Contacts
-	v.cellularUntil = math.Inf(1)
+	v.modem.steadyUntil = math.Inf(1)
 	if len(contacts) == 0 {
 		return k.city.FirstDistrict(), 1
 	}
-	for ; v.cellularContact+1 < len(contacts); v.cellularContact++ {
-		next := float64(contacts[v.cellularContact+1].Enter)
+	for ; v.modem.contact+1 < len(contacts); v.modem.contact++ {
+		next := float64(contacts[v.modem.contact+1].Enter)
 		if next > now {
-			v.cellularUntil = next
+			v.modem.steadyUntil = next
 			break
 		}
 	}
-	c := contacts[v.cellularContact]
+	c := contacts[v.modem.contact]
 	return k.city.APs[c.AP].District, c.Cellular()
 }
 
 func (v *vehicle) setCellularRate(k *worker, now float64) {
-	// A row stands for an even rate in one place, and each place has its own.
-	before := v.cellularContact
+	m := &v.modem
+	before := m.contact
 	district, share := v.cellularAround(k, now)
-	if v.cellularContact != before && v.cellularGet != 0 {
-		v.cellular.log(k.rows)
-		v.cellular.row.Start = max(v.cellular.row.End, now)
+	m.district = district
+	m.rate = share * scenario.Payload * k.tablet.CellularRate * k.shared.districts[district].factor * k.shared.origin.factor
+	for i := range v.seats {
+		if v.seats[i].cellularGet == 0 {
+			continue
+		}
+		t := &v.seats[i].cellular
+		if m.contact != before { // A row stands for an even rate in one place, and each place has its own.
+			t.log(k.rows)
+			t.row.Start = max(t.row.End, now)
+		}
+		t.rate = m.rate / float64(m.gets)
 	}
-	v.cellularDistrict = district
-	v.cellular.rate = share * scenario.Payload * k.tablet.CellularRate * k.shared.districts[district].factor * k.shared.origin.factor
+}
+
+// awaitCellular follows a change of the modem's rate.
+func (v *vehicle) awaitCellular(now float64) {
+	for i := range v.seats {
+		v.seats[i].awaitGet(now)
+	}
+}
+
+// awaitGet wakes the seat when its cellular get ends, or the signal changes.
+func (v *seat) awaitGet(now float64) {
+	if v.cellularGet != 0 {
+		v.wakeBy(min(v.cellular.endsAt(now), v.modem.steadyUntil))
+	}
 }
 
 // moveCellular runs the cellular link up to the given time.
 func (v *vehicle) moveCellular(k *worker, to float64) {
-	from := v.cellularAt
-	v.cellularAt = to
-	if v.cellularGet == 0 {
+	m := &v.modem
+	from := m.movedTo
+	m.movedTo = to
+	if m.gets == 0 {
 		return
 	}
-	moved := v.cellular.move(from, to, k.rows)
-	if moved > 0 {
-		k.used.districts[v.cellularDistrict].count(moved/k.shared.districts[v.cellularDistrict].factor, moved)
-		k.used.origin.count(moved/k.shared.origin.factor, moved)
+	for i := range v.seats {
+		if v.seats[i].cellularGet == 0 {
+			continue
+		}
+		if moved := v.seats[i].cellular.move(from, to, k.rows); moved > 0 {
+			k.used.districts[m.district].count(moved/k.shared.districts[m.district].factor, moved)
+			k.used.origin.count(moved/k.shared.origin.factor, moved)
+		}
 	}
-	if v.cellular.done() {
-		v.endCellular(k, to)
-	} else if to >= v.cellularUntil {
+	for i := range v.seats {
+		if v.seats[i].cellular.done() {
+			v.seats[i].endCellular(k, to)
+		}
+	}
+	if m.gets > 0 && to >= m.steadyUntil {
 		v.setCellularRate(k, to)
 	}
 }
 
-func (v *vehicle) endCellular(k *worker, now float64) {
-	if id := v.cellularGet; id != 0 {
-		v.cellularGet = 0
-		v.cellular.log(k.rows)
-		v.received(k, now, id, &v.cellular)
+func (v *seat) endCellular(k *worker, now float64) {
+	id := v.cellularGet
+	if id == 0 {
+		return
 	}
+	v.cellularGet = 0
+	v.cellular.log(k.rows)
+	v.modem.gets--
+	if v.modem.gets > 0 {
+		v.setCellularRate(k, now)
+		v.awaitCellular(now)
+	}
+	v.received(k, now, id, &v.cellular)
 }

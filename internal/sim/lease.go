@@ -25,7 +25,7 @@ func (v *vehicle) renewLease(k *worker, s *station, now float64) {
 }
 
 // startByLease is lookUp with no origin. The manifest comes from a holder of one of the title's first chunks.
-func (v *vehicle) startByLease(k *worker, s *station, now float64) (at float64, ok bool) {
+func (v *seat) startByLease(k *worker, s *station, now float64) (at float64, ok bool) {
 	at = max(now, k.live.Views[v.view].Start+lease.Patience.Seconds())
 	if at >= v.lease.ends || !v.joined || !s.powered {
 		return now + lookupRetry, false
@@ -44,7 +44,7 @@ func (v *vehicle) startByLease(k *worker, s *station, now float64) (at float64, 
 		at += s.askTrips(holder)*relay.Between(s.cfg.BackhaulRTT) + s.hearNeighbour(k, now, holder, bytes)
 	}
 	v.outlined = false
-	return at + s.cfg.RadioRTT + s.tell(k, now, v, size), true
+	return at + s.cfg.RadioRTT + s.tell(k, now, v.vehicle, size), true
 }
 
 func (s *station) holderOfFirstChunk(k *worker, now float64, ladder []*chunk.Track) (ap int32, found bool) {

@@ -6,25 +6,25 @@ import (
 	"velmora.example/roadside.git/internal/scenario"
 )
 
-// A seat is the contact that a vehicle is in, or has next. It is kept apart from the vehicle so
+// A stop is the contact that a vehicle is in, or has next. It is kept apart from the vehicle so
 // that sorting all of them into stations touches little memory.
-type seat struct {
+type stop struct {
 	ap, contact int32
 	join, leave float64
 }
 
 // roster says which vehicles each station has during a step.
 type roster struct {
-	seats   []seat
+	stops   []stop
 	ends    []int32 // of each station's part of members
 	members []*vehicle
 	alone   []*vehicle
 }
 
 func newRoster(stations, vehicles int) roster {
-	r := roster{seats: make([]seat, vehicles), ends: make([]int32, stations), members: make([]*vehicle, vehicles)}
-	for i := range r.seats {
-		r.seats[i].contact = -1
+	r := roster{stops: make([]stop, vehicles), ends: make([]int32, stations), members: make([]*vehicle, vehicles)}
+	for i := range r.stops {
+		r.stops[i].contact = -1
 	}
 	return r
 }
@@ -41,8 +41,8 @@ func (r *roster) assign(w *world) {
 	if r.alone = r.alone[:0]; w.now > w.city.ScoreToS {
 		return
 	}
-	for i := range r.seats {
-		s := &r.seats[i]
+	for i := range r.stops {
+		s := &r.stops[i]
 		if s.leave < w.now || s.contact < 0 {
 			s.advance(w.live.Vehicles[i].Contacts, w.now, joinSeconds(&w.city.Physics))
 		}
@@ -56,8 +56,8 @@ func (r *roster) assign(w *world) {
 	for ap, n := range r.ends {
 		r.ends[ap], start = start, start+n
 	}
-	for i := range r.seats {
-		if s := &r.seats[i]; s.join < w.end {
+	for i := range r.stops {
+		if s := &r.stops[i]; s.join < w.end {
 			r.members[r.ends[s.ap]] = &w.vehicles[i]
 			r.ends[s.ap]++
 		}
@@ -65,7 +65,7 @@ func (r *roster) assign(w *world) {
 }
 
 // advance moves to the next contact that is long enough to join.
-func (s *seat) advance(contacts []scenario.Contact, now, joinS float64) {
+func (s *stop) advance(contacts []scenario.Contact, now, joinS float64) {
 	for s.contact++; int(s.contact) < len(contacts); s.contact++ {
 		c := contacts[s.contact]
 		// The log's times are rounded to milliseconds, and must stay within the contact.

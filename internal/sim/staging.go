@@ -22,6 +22,8 @@ type staging struct {
 // stagingSender is the way back, which holds only while the vehicle stays in that contact and view.
 type stagingSender struct{ vehicle, contact, view int32 }
 
+func (v *seat) sender() stagingSender { return stagingSender{v.index, v.contact, v.view} }
+
 type stagingAnswer struct {
 	bidding.Staged
 	sender stagingSender
@@ -33,7 +35,7 @@ func (w *world) deliverStaging() {
 			w.stations[m.AP].stagings = append(w.stations[m.AP].stagings, m)
 		}
 		for _, a := range k.answers {
-			v := &w.vehicles[a.sender.vehicle]
+			v := &w.vehicles[a.sender.vehicle].seats[w.live.Views[a.sender.view].Seat]
 			v.staged = append(v.staged, a)
 		}
 		k.stagings, k.answers = k.stagings[:0], k.answers[:0]
@@ -65,10 +67,10 @@ func (s *station) answerStaging(k *worker) {
 }
 
 // readStaged hands the answers to the view, in an order that does not depend on who ran what.
-func (v *vehicle) readStaged() {
+func (v *seat) readStaged() {
 	slices.SortStableFunc(v.staged, func(a, b stagingAnswer) int { return cmp.Compare(a.AP, b.AP) })
 	for _, a := range v.staged {
-		if v.joined && v.fetch != nil && a.sender == (stagingSender{v.index, v.contact, v.view}) {
+		if v.joined && v.fetch != nil && a.sender == v.sender() {
 			v.fetch.Staged(a.Staged)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // tablet that has left, in seconds.
 const silence = 0.85
 
-// A vehicle is one tablet, with the real fetching code, and its passenger.
+// A vehicle is one tablet, with the real fetching code. Its seats share its radio, its modem and its disk.
 type vehicle struct {
 	index int32
 	wake  float64
@@ -25,24 +25,33 @@ type vehicle struct {
 	contact int32 // the last one joined
 	joined  bool
 	leaveAt float64
-	mail    []mail
-	staged  []stagingAnswer
 	lease   lessee
 
-	views []int32 // still to come
+	seats []seat
 	// lastView is the present, last or first view, under which control bytes are logged.
 	lastView int32
-	viewing
-	carrier *carrier // nil without a stock
-
-	cellular         transfer
-	cellularGet      fetch.GetID // 0 while the link is idle
-	cellularAt       float64     // up to when it has been moved
-	cellularDistrict int32
-	// cellularContact is the last contact entered, whose cellular signal holds until cellularUntil.
-	cellularContact int
-	cellularUntil   float64
+	carrier  *carrier // nil without a stock
+	modem    modem
 }
+
+// A seat is the place of one passenger after another.
+type seat struct {
+	*vehicle
+	views []int32 // still to come
+	viewing
+	// due is when it next has to act. The vehicle's wake is never later.
+	due float64
+	// acts is set while the vehicle acts for it.
+	acts   bool
+	mail   []mail
+	staged []stagingAnswer
+
+	cellular    transfer
+	cellularGet fetch.GetID // 0 while it has none
+}
+
+// wakeBy has the seat act by some time.
+func (v *seat) wakeBy(at float64) { v.due, v.wake = min(v.due, at), min(v.wake, at) }
 
 // mail is an answer on its way to the tablet.
 type mail struct {
@@ -63,9 +72,12 @@ const (
 )
 
 func newVehicles(live *scenario.Live) []vehicle {
-	vehicles := make([]vehicle, len(live.Vehicles))
+	vehicles, seats := make([]vehicle, len(live.Vehicles)), live.Seats()
 	for i, v := range live.Vehicles {
-		vehicles[i] = vehicle{index: int32(i), trip: fetch.NewTrip(), contact: -1, lastView: score.None}
+		vehicles[i] = vehicle{index: int32(i), trip: fetch.NewTrip(), contact: -1, lastView: score.None, seats: make([]seat, seats[i])}
+		for n := range seats[i] {
+			vehicles[i].seats[n].vehicle = &vehicles[i]
+		}
 		if v.RouteKnown {
 			route := make([]int32, len(v.Contacts))
 			for n, c := range v.Contacts {
@@ -76,23 +88,27 @@ func newVehicles(live *scenario.Live) []vehicle {
 	}
 	for i, view := range live.Views {
 		v := &vehicles[view.Vehicle]
-		v.views = append(v.views, int32(i))
-		v.lastView = v.views[0]
+		v.seats[view.Seat].views = append(v.seats[view.Seat].views, int32(i))
+		if v.lastView == score.None {
+			v.lastView = int32(i)
+		}
 	}
 	return vehicles
 }
 
 // begin prepares a vehicle for a step at a station, or with nil for one out of range.
 func (v *vehicle) begin(k *worker, s *station) {
-	if seat := &k.roster.seats[v.index]; s != nil && v.contact != seat.contact {
-		v.wake = min(v.wake, max(seat.join, k.now))
+	if stop := &k.roster.stops[v.index]; s != nil && v.contact != stop.contact {
+		v.wake = min(v.wake, max(stop.join, k.now))
 	}
-	if len(v.staged) > 0 {
-		v.readStaged()
+	for i := range v.seats {
+		if len(v.seats[i].staged) > 0 {
+			v.seats[i].readStaged()
+		}
 	}
-	if v.cellularGet != 0 {
+	if v.modem.gets > 0 {
 		v.setCellularRate(k, k.now)
-		v.wake = min(v.wake, v.cellular.endsAt(k.now), v.cellularUntil)
+		v.awaitCellular(k.now)
 	}
 }
 
@@ -106,55 +122,74 @@ func (v *vehicle) runAlone(k *worker) {
 // act does all that is due, and sets the next wake.
 func (v *vehicle) act(k *worker, s *station, now float64) {
 	v.moveCellular(k, now)
-	v.wake = min(v.drive(k, s, now), v.watch(k, s, now), v.carrier.fill(k, s, now))
-	v.renewLease(k, s, now)
-	if v.fetch == nil {
-		return
+	joined, contact := v.joined, v.contact
+	wake := v.drive(k, s, now)
+	// A seat waits for its own time, so that forty don't all act on the news of each.
+	allAct := len(v.seats) == 1 || v.joined != joined || v.contact != contact
+	for i := range v.seats {
+		if seat := &v.seats[i]; allAct || seat.due <= now {
+			seat.due, seat.acts = seat.watch(k, s, now), true
+		}
 	}
+	v.wake = min(wake, v.carrier.fill(k, s, now))
+	v.renewLease(k, s, now)
+	for i := range v.seats {
+		if seat := &v.seats[i]; seat.acts && seat.fetch != nil {
+			seat.step(k, s, now)
+		}
+	}
+	for i := range v.seats {
+		v.wake, v.seats[i].acts = min(v.wake, v.seats[i].due), false
+	}
+}
+
+// step has a view find its title, and then fetch.
+func (v *seat) step(k *worker, s *station, now float64) {
 	if now >= v.lookUpAt && (!v.found || v.lacksManifest(k, s)) {
 		v.lookUpAt, v.found = v.lookUp(k, s, now)
 	}
 	if now < v.lookUpAt {
-		v.wake = min(v.wake, v.lookUpAt)
+		v.wakeBy(v.lookUpAt)
 		return
 	}
 	if v.carrier != nil {
-		v.carrier.supply(k, now)
+		v.carrier.supply(k, now, v)
 	}
 	v.readMail(k, s, now)
 	for again := true; again; {
 		v.fetch.Received(int64(v.cellular.moved))
 		again = v.obey(k, s, now, v.fetch.Step(now))
 	}
-	v.wake = min(v.wake, v.fetchWake)
+	v.wakeBy(v.fetchWake)
 	for _, m := range v.mail {
-		v.wake = min(v.wake, m.at)
+		v.wakeBy(m.at)
 	}
-	if v.cellularGet != 0 {
-		v.wake = min(v.wake, v.cellular.endsAt(now), v.cellularUntil)
-	}
+	v.awaitGet(now)
 }
 
 // drive joins and leaves access points, and gives the time of the next change.
 func (v *vehicle) drive(k *worker, s *station, now float64) float64 {
-	if seat := &k.roster.seats[v.index]; s != nil && v.contact != seat.contact {
-		if now < seat.join {
-			return seat.join
+	if stop := &k.roster.stops[v.index]; s != nil && v.contact != stop.contact {
+		if now < stop.join {
+			return stop.join
 		}
-		if v.contact = seat.contact; s.powered {
-			v.joined, v.leaveAt = true, min(seat.leave, k.city.ScoreToS)
+		if v.contact = stop.contact; s.powered {
+			v.joined, v.leaveAt = true, min(stop.leave, k.city.ScoreToS)
 			v.trip.Enter(now, s.ap)
 			s.tell(k, now, v, contactBytes(v.leaveAt-now))
 		}
 	}
 	if v.joined && now >= v.leaveAt {
-		v.joined, v.lastInRange = false, now
+		v.joined = false
 		v.trip.Leave()
 		if s != nil {
 			s.scheduler.Leave(now, bidding.Tablet(v.index))
 			s.orphanSends(k, now, v)
 		}
-		v.hangUp(k, s, now)
+		for i := range v.seats {
+			v.seats[i].lastInRange = now
+			v.seats[i].hangUp(k, s, now)
+		}
 	}
 	if v.joined {
 		return v.leaveAt
@@ -162,8 +197,8 @@ func (v *vehicle) drive(k *worker, s *station, now float64) float64 {
 	return math.Inf(1)
 }
 
-// hangUp ends all that is under way over the radio.
-func (v *vehicle) hangUp(k *worker, s *station, now float64) {
+// hangUp ends all that the seat has under way over the radio.
+func (v *seat) hangUp(k *worker, s *station, now float64) {
 	if s != nil {
 		s.cut(k, now, v, allGets)
 	}
@@ -185,11 +220,12 @@ func (v *vehicle) wentSilent(k *worker, now float64, t *send) {
 	t.deliver(k, now)
 }
 
-func (v *vehicle) post(m mail) {
-	v.mail, v.wake = append(v.mail, m), min(v.wake, m.at)
+func (v *seat) post(m mail) {
+	v.mail = append(v.mail, m)
+	v.wakeBy(m.at)
 }
 
-func (v *vehicle) readMail(k *worker, s *station, now float64) {
+func (v *seat) readMail(k *worker, s *station, now float64) {
 	v.mail = slices.DeleteFunc(v.mail, func(m mail) bool {
 		switch {
 		case m.at > now:
@@ -197,7 +233,7 @@ func (v *vehicle) readMail(k *worker, s *station, now float64) {
 		case m.kind == offerMail:
 			v.fetch.Offered(m.offers)
 		case m.kind == guideMail:
-			v.fetch.Guided(s.guide(k, now, v, m.guide))
+			v.fetch.Guided(s.guide(k, now, v.vehicle, m.guide))
 		default:
 			v.fetch.Answered(now, m.get, m.verdict)
 		}
@@ -206,7 +242,7 @@ func (v *vehicle) readMail(k *worker, s *station, now float64) {
 }
 
 // obey carries out the view's orders, and reports whether that gave the view news at once.
-func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (news bool) {
+func (v *seat) obey(k *worker, s *station, now float64, o *fetch.Orders) (news bool) {
 	v.fetchWake = o.Wake
 	for _, id := range o.Cancels {
 		if news = true; id == v.cellularGet {
@@ -236,19 +272,19 @@ func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (new
 	}
 	for _, st := range o.Stagings {
 		if heard && s.reachesNeighbours() {
-			k.stagings = append(k.stagings, staging{st, v.trackOf(st.Track), now, stagingSender{v.index, v.contact, v.view}, s.ap})
+			k.stagings = append(k.stagings, staging{st, v.trackOf(st.Track), now, v.sender(), s.ap})
 		}
 	}
 	return news
 }
 
-func (v *vehicle) look(k *worker, s *station, now float64, looks []bidding.Look) {
+func (v *seat) look(k *worker, s *station, now float64, looks []bidding.Look) {
 	offers := make([]bidding.Offer, len(looks))
 	for rung, look := range looks {
 		offers[rung] = s.scheduler.Look(now, bidding.Tablet(v.index), look, slices.Clone(v.placedAt(k, s, rung)))
 	}
 	s.noteVisit(k, now, looks[0])
-	s.tell(k, now, v, welcomeBytes+offerBytes*len(looks))
+	s.tell(k, now, v.vehicle, welcomeBytes+offerBytes*len(looks))
 	v.sawOffer(k, now, &offers[0])
 	s.takeManifest(k, now, v)
 	if len(looks) == 1 { // Of a ladder, most rungs are never relayed.
@@ -257,11 +293,11 @@ func (v *vehicle) look(k *worker, s *station, now float64, looks []bidding.Look)
 	v.post(mail{at: now + s.cfg.RadioRTT, kind: offerMail, offers: offers})
 }
 
-func (v *vehicle) trackOf(id chunk.TrackID) *chunk.Track { return v.ladder[id-v.track.ID] }
+func (v *seat) trackOf(id chunk.TrackID) *chunk.Track { return v.ladder[id-v.track.ID] }
 
 // received tells the view of a transfer that has ended, whole or not.
-func (v *vehicle) received(k *worker, now float64, id fetch.GetID, t *transfer) {
-	v.wake = min(v.wake, now)
+func (v *seat) received(k *worker, now float64, id fetch.GetID, t *transfer) {
+	v.wakeBy(now)
 	if !t.done() {
 		v.fetch.Ended(now, id, t.logged, fetch.Cut)
 		return

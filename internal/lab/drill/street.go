@@ -3,6 +3,8 @@ package drill
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/sim/score"
 	"velmora.example/roadside.git/internal/sim/tablets"
@@ -28,11 +30,22 @@ type Playback interface {
 // An Opener begins a view on one vehicle's tablet.
 type Opener func(context.Context, tablet.Start) (Playback, error)
 
-// Ride plays a vehicle's views, and returns at the end of the scored window.
+// Ride plays a vehicle's views, those of its seats at once, and returns at the end of the scored window.
 func (d *Drill) Ride(ctx context.Context, vehicle int32, open Opener) {
+	bySeat := map[int32][]int32{}
 	for _, view := range d.views[vehicle] {
-		d.watch(ctx, open, view, d.players.Player(view))
+		seat := d.options.Live.Views[view].Seat
+		bySeat[seat] = append(bySeat[seat], view)
 	}
+	var seats sync.WaitGroup
+	for _, views := range bySeat {
+		seats.Go(func() {
+			for _, view := range views {
+				d.watch(ctx, open, view, d.players.Player(view))
+			}
+		})
+	}
+	seats.Wait()
 	d.SleepUntil(ctx, d.options.City.ScoreToS)
 }
 
@@ -43,6 +56,10 @@ func KindOf(source tablet.Source) score.Kind { return kinds[source] }
 func (o *Options) checkStreet() error {
 	if o.Street != nil && (o.Faults || o.Seekers > 0 || o.Policy != "" && o.Policy != tablets.Full) {
 		return errors.New("an unscaled drill has only the shipped tablet, and no random faults or seekers")
+	}
+	hasSeats := slices.ContainsFunc(o.Live.Seats(), func(seats int32) bool { return seats > 1 })
+	if hasSeats && (o.Street != nil || o.Browsers > 0) {
+		return errors.New("an unscaled drill, or one with browsers, has one seat in each vehicle: use a plain drill, or roadside sim")
 	}
 	return nil
 }

@@ -14,6 +14,9 @@ import (
 // DefaultResumed is the usual share of views that begin in mid-title.
 const DefaultResumed = 0.2
 
+// MostSeats is more than a tram has.
+const MostSeats = 100
+
 const (
 	sampleShare  = 0.07 // of views: given up within the first sampleChunks
 	sampleChunks = 15
@@ -24,6 +27,8 @@ const (
 // Viewing describes one period of viewing.
 type Viewing struct {
 	Seconds, ChunkS float64
+	// Seats is how many passengers watch at once in each vehicle. 0 means 1.
+	Seats int
 	// Resumed is the share of views that begin in mid-title.
 	Resumed float64
 	// StayS is the mean time for which a passenger watches, or 0 for a third of the title.
@@ -37,7 +42,7 @@ type Viewing struct {
 	ReleaseAt float64
 }
 
-// Watch gives a period in which a passenger watches title after title during each ride.
+// Watch gives a period in which the passenger at each seat watches title after title during each ride.
 func (c Catalogue) Watch(vehicles []traffic.Driven, viewing Viewing, seed draw.Seed) (period scenario.Period) {
 	reordered := slices.Clone(c.popularity)
 	seed.For("shift").Rand().Shuffle(len(reordered), func(i, j int) { reordered[i], reordered[j] = reordered[j], reordered[i] })
@@ -51,14 +56,9 @@ func (c Catalogue) Watch(vehicles []traffic.Driven, viewing Viewing, seed draw.S
 	for v, vehicle := range vehicles {
 		period.Vehicles = append(period.Vehicles, vehicle.Vehicle)
 		r := seed.For("views").Item(v).Rand()
-		for _, ride := range vehicle.Rides {
-			for view := w.next(r, max(ride.From, 0)); view.Start < min(viewing.Seconds, ride.To-viewing.ChunkS); {
-				view.Name, view.Vehicle = fmt.Sprint("w", len(period.Views)), int32(v)
-				if ride.To < viewing.Seconds { // the passenger gets off
-					view.Chunks = min(view.Chunks, int32((ride.To-view.Start)/viewing.ChunkS))
-				}
-				period.Views = append(period.Views, view)
-				view = w.next(r, view.Start+float64(view.Chunks)*viewing.ChunkS)
+		for seat := range max(viewing.Seats, 1) {
+			for _, ride := range vehicle.Rides {
+				period.Views = w.appendRide(period.Views, r, ride, int32(v), int32(seat))
 			}
 		}
 	}
@@ -70,6 +70,19 @@ type watcher struct {
 	Viewing
 	titles                    []scenario.Title
 	usual, shifted, surprises choices
+}
+
+// appendRide draws one seat's views.
+func (w watcher) appendRide(views []scenario.View, r *rand.Rand, ride traffic.Ride, vehicle, seat int32) []scenario.View {
+	for view := w.next(r, max(ride.From, 0)); view.Start < min(w.Seconds, ride.To-w.ChunkS); {
+		view.Name, view.Vehicle, view.Seat = fmt.Sprint("w", len(views)), vehicle, seat
+		if ride.To < w.Seconds { // the passenger gets off
+			view.Chunks = min(view.Chunks, int32((ride.To-view.Start)/w.ChunkS))
+		}
+		views = append(views, view)
+		view = w.next(r, view.Start+float64(view.Chunks)*w.ChunkS)
+	}
+	return views
 }
 
 // next draws the view of a passenger who is free from the given time.

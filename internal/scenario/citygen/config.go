@@ -34,6 +34,8 @@ type Config struct {
 	Layout   Layout
 	APs      int
 	Vehicles int
+	// Seats is how many passengers share each vehicle's tablet.
+	Seats int
 	// Night, if not 0, says which of several nightly releases the run has, from 1. In a kind that has none
 	// of its own, it comes at time 0.
 	Night int
@@ -89,7 +91,7 @@ type Config struct {
 func Default(aps int) Config {
 	return Config{
 		Taste: audience.DefaultTaste(aps),
-		Seed:  1, Kind: Evening, Layout: River, APs: aps, Vehicles: 5 * aps,
+		Seed:  1, Kind: Evening, Layout: River, APs: aps, Vehicles: 5 * aps, Seats: 1,
 		Physics: scenario.Reference(), ChunkBytes: scenario.Reference().ChunkBytes,
 		// A disk holds 60 of 8,000 titles. In a small city it holds more, so that all disks together still fit 7.5 catalogues.
 		DiskShare: min(max(60.0/audience.ReferenceTitles, 7.5/float64(max(aps, 1))), 0.4),
@@ -114,6 +116,7 @@ func (c Config) validate() error {
 	}{
 		{"access points", float64(c.APs), 2, 200_000},
 		{"vehicles", float64(c.Vehicles), 1, 1_000_000},
+		{"seats", float64(c.Seats), 1, audience.MostSeats},
 		{"night", float64(c.Night), 0, 1000},
 		{"titles", float64(c.Titles), 1, 1_000_000},
 		{"chunks in a title", float64(c.Chunks), 1, 100_000},
@@ -144,8 +147,8 @@ func (c Config) validate() error {
 		}
 	}
 	const mostVehicleHours = 1e6
-	if hours := float64(c.Vehicles) * (c.HistoryS + c.scoredFrom() + c.ScoredS) / 3600; hours > mostVehicleHours {
-		return fmt.Errorf("%.0f vehicle-hours would not fit in memory: the most is %.0f", hours, mostVehicleHours)
+	if hours := float64(c.Vehicles*c.Seats) * (c.HistoryS + c.scoredFrom() + c.ScoredS) / 3600; hours > mostVehicleHours {
+		return fmt.Errorf("%.0f vehicle-hours, counting each seat, would not fit in memory: the most is %.0f", hours, mostVehicleHours)
 	}
 	if c.Announced && !c.hasCut() && (!c.hasJam() || !c.UnseenJam) {
 		return errors.New("there is nothing to announce: that takes a power cut, or a jam that history has not seen")

@@ -86,7 +86,7 @@ func (c Config) physics() scenario.Physics {
 
 func (c Config) period(name string, seconds float64) (traffic.Day, audience.Viewing) {
 	return traffic.Day{Name: c.tonight(name), Vehicles: c.Vehicles, Seconds: seconds, KnownRoutes: c.KnownRoutes},
-		audience.Viewing{Seconds: seconds, ChunkS: c.Physics.ChunkS, Resumed: c.Resumed, StayS: c.StayS}
+		audience.Viewing{Seconds: seconds, ChunkS: c.Physics.ChunkS, Seats: c.Seats, Resumed: c.Resumed, StayS: c.StayS}
 }
 
 func (c Config) history() (traffic.Day, audience.Viewing) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/geo"
@@ -19,6 +20,9 @@ type Heading struct {
 	// Towards is the headsign. In a Way without one, it is the last stop's name.
 	Towards string
 }
+
+// IsOf reports whether this is a line's name, in any letter case, or its route_id.
+func (h Heading) IsOf(line string) bool { return h.Route == line || strings.EqualFold(h.Line, line) }
 
 // Way is the usual course of the trips with one heading.
 type Way struct {

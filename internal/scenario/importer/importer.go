@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/base/geo"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/audience"
+	"velmora.example/roadside.git/internal/scenario/gtfs"
 	"velmora.example/roadside.git/internal/scenario/traffic"
 )
 
@@ -37,8 +38,10 @@ type Config struct {
 	GTFS, GPS, Associations []string
 	// Vehicles are made up and added to the map's roads. With no other traffic, 0 means five for each access point.
 	Vehicles int
-	// Tablets is how many each vehicle has.
-	Tablets int
+	// Tablets is how many each vehicle has, and Seats how many passengers share each of those.
+	Tablets, Seats int
+	// Lines, if there are any, are all that is taken of the timetables. Each is a line's name or a route_id.
+	Lines []string
 
 	// Titles and Physics are laid out like a scenario's titles.csv and city.json.
 	Titles, Physics string
@@ -67,7 +70,7 @@ type Config struct {
 // Default gives the likely city, however few its sites: the whole catalogue, and a street's links. It has an hour
 // of history, and then a run of an hour whose second half is scored.
 func Default() Config {
-	return Config{MadeUpTitles: audience.ReferenceTitles, Tablets: 1, HistoryS: 3600, WarmupS: 1800, ScoredS: 1800, RangeM: traffic.DefaultRangeM, Seed: 1}
+	return Config{MadeUpTitles: audience.ReferenceTitles, Tablets: 1, Seats: 1, HistoryS: 3600, WarmupS: 1800, ScoredS: 1800, RangeM: traffic.DefaultRangeM, Seed: 1}
 }
 
 func (c Config) validate() error {
@@ -90,6 +93,10 @@ func (c Config) validate() error {
 		return fmt.Errorf("a made-up catalogue has from 1 to 1000000 titles, not %d", c.MadeUpTitles)
 	case c.Tablets < 1 || c.Tablets > mostAboard:
 		return fmt.Errorf("a vehicle has from 1 to %d tablets, not %d", mostAboard, c.Tablets)
+	case c.Seats < 1 || c.Seats > audience.MostSeats:
+		return fmt.Errorf("a tablet serves from 1 to %d seats, not %d", audience.MostSeats, c.Seats)
+	case len(c.Lines) > 0 && len(c.GTFS) == 0:
+		return errors.New("lines are chosen from a timetable, and none is given")
 	case !(c.RangeM >= 20 && c.RangeM <= 1000):
 		return fmt.Errorf("a radio range of %v m is not between 20 and 1000", c.RangeM)
 	case !(c.HistoryS > 0 && c.WarmupS >= 0 && c.ScoredS > 0 && c.HistoryS+c.WarmupS+c.ScoredS <= mostSeconds):
@@ -122,13 +129,16 @@ type job struct {
 	firstTraffic string
 	trafficArea  geo.Area
 
+	// lines are all that the timetables have, chosen or not.
+	lines map[gtfs.Heading]bool
+
 	recordings   []*recording
 	history, run period
 }
 
 // Import reads the files. The notes are worth showing even when it fails.
 func Import(c Config) (*scenario.City, *scenario.Live, []Note, error) {
-	j := &job{Config: c}
+	j := &job{Config: c, lines: map[gtfs.Heading]bool{}}
 	for _, step := range []func() error{
 		c.validate, j.readStart, j.readPhysics, j.readMap, j.readAPs, j.readRecordings,
 		j.cutPeriods, j.traceMissingMap, j.addTrafficAndSites,
@@ -186,7 +196,7 @@ func (j *job) readRecordings() error {
 			j.recordings = append(j.recordings, recordings...)
 		}
 	}
-	return nil
+	return j.checkLinesFound()
 }
 
 func (j *job) traceMissingMap() error {
@@ -254,7 +264,7 @@ func (j *job) addViewing() (*scenario.Live, error) {
 		driven := p.moving.Drive(j.sites, j.RangeM)
 		p.moving.KeepPaths(driven, *j.plane)
 		vehicles := slices.Concat(driven, p.logged)
-		viewing := audience.Viewing{Seconds: p.moving.Seconds, ChunkS: j.city.ChunkS, Resumed: audience.StreetResumed}
+		viewing := audience.Viewing{Seconds: p.moving.Seconds, ChunkS: j.city.ChunkS, Seats: j.Seats, Resumed: audience.StreetResumed}
 		if !j.IdealLinks {
 			for i, v := range vehicles {
 				signals.Fade(v.Contacts, seed.For(name).For("signals").Item(i).Rand())
@@ -276,7 +286,7 @@ func (j *job) addViewing() (*scenario.Live, error) {
 	if unserved == len(live.Vehicles) {
 		return nil, fmt.Errorf("in the run, no vehicle comes within %v m of an access point", j.RangeM)
 	}
-	j.tell("", "viewing is made up: with %d to a vehicle, each tablet plays title after title until the drive ends", j.Tablets)
+	j.tell("", "viewing is made up: with %d to a vehicle, each passenger plays title after title until the drive ends", j.Tablets*j.Seats)
 	assumed := scenario.Assumed(&j.city, live)
 	for _, text := range assumed.Made {
 		j.tell("", "assumed: %s", text)

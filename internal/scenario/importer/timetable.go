@@ -32,6 +32,9 @@ func (j *job) readTimetables(path string) (recordings []*recording, err error) {
 		if len(feeds) == 1 {
 			name = path
 		}
+		if !j.keepChosenLines(name, feed) {
+			continue
+		}
 		r, err := j.readTimetable(name, feed)
 		if err != nil {
 			return nil, err

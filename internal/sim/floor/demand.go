@@ -57,24 +57,18 @@ func newDemand(g goal, vehicles []scenario.Vehicle, views []scenario.View, cuts 
 
 func uncut(views int) []float64 { return slices.Repeat([]float64{math.Inf(1)}, views) }
 
-// findCuts gives, for each view, the start of its vehicle's next.
-func findCuts(live *scenario.Live) []float64 {
-	cuts := make([]float64, len(live.Views))
-	next := uncut(len(live.Vehicles))
-	for i, v := range slices.Backward(live.Views) {
-		cuts[i] = next[v.Vehicle]
-		next[v.Vehicle] = v.Start
-	}
-	return cuts
-}
-
+// findRepeats marks the views whose title the vehicle has played before, or plays at another seat at any time.
 func findRepeats(views []scenario.View) []bool {
 	repeats := make([]bool, len(views))
-	played := map[[2]int32]bool{}
+	first := map[[2]int32]int{}
 	for i, v := range views {
 		key := [2]int32{v.Vehicle, v.Title}
-		repeats[i] = played[key]
-		played[key] = true
+		at, played := first[key]
+		if !played {
+			first[key] = i
+			continue
+		}
+		repeats[i], repeats[at] = true, repeats[at] || views[at].Seat != v.Seat
 	}
 	return repeats
 }

@@ -52,7 +52,7 @@ func Compute(city *scenario.City, live *scenario.Live, opt Options) (Bound, erro
 		return Bound{Least: airtimeFloor(city, live)}, nil
 	}
 	g := newGoal(&city.Physics, opt.Disks)
-	d := newDemand(g, live.Vehicles, live.Views, findCuts(live))
+	d := newDemand(g, live.Vehicles, live.Views, live.Cuts())
 	allowance := math.Inf(1)
 	if opt.CellularLoad != nil {
 		allowance = *opt.CellularLoad * d.due

@@ -27,7 +27,7 @@ func (s span) has(t float64) bool { return s.from <= t && t < s.to }
 type Player struct {
 	view      *scenario.View
 	physics   *scenario.Physics
-	cut       float64 // when the vehicle's next view starts
+	cut       float64 // when the seat's next view starts
 	played    int32
 	needAt    float64
 	began     float64 // when the first chunk began to play
@@ -116,7 +116,7 @@ func (p *Player) noteBlur(b blur) {
 }
 
 // End gives the time at which the view ends, as far as that is known: when its last chunk has been
-// played out, or else when the vehicle's next view starts, or else +Inf.
+// played out, or else when the seat's next view starts, or else +Inf.
 func (p *Player) End() float64 {
 	if p.played < p.view.Chunks {
 		return p.cut

@@ -43,14 +43,9 @@ func New(city *scenario.City, live *scenario.Live, log *Log) *Scorer {
 		Outages: live.Events, city: city, live: live, log: log,
 		players: make([]Player, len(live.Views)), onTime: make([][]arrival, len(live.Views)),
 	}
-	latest := make([]*Player, len(live.Vehicles))
-	for i := range live.Views {
-		v := &live.Views[i]
-		s.players[i] = newPlayer(&city.Physics, v)
-		if before := latest[v.Vehicle]; before != nil {
-			before.cut = v.Start
-		}
-		latest[v.Vehicle] = &s.players[i]
+	for i, cut := range live.Cuts() {
+		s.players[i] = newPlayer(&city.Physics, &live.Views[i])
+		s.players[i].cut = cut
 	}
 	s.tallied = s.newBreakdown()
 	return s

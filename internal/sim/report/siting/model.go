@@ -35,8 +35,8 @@ type Model struct {
 type view struct {
 	vehicle *scenario.Vehicle
 	start   float64
-	// held is the share of its chunks that an access point has, and aboard counts the tablets on its vehicle.
-	held, aboard float64
+	// held is the share of its chunks that an access point has, and aboard counts the passengers of its vehicle, and seats those of its tablet.
+	held, aboard, seats float64
 	// supply has, for each second, the seconds of film that it can fetch.
 	supply []float32
 }
@@ -87,8 +87,9 @@ func (m *Model) sample(p *scenario.Period, held []float64) {
 		return
 	}
 	aboard := map[string]float64{}
+	seats := p.Seats()
 	for i := range p.Vehicles {
-		aboard[p.Vehicles[i].Carrier()]++
+		aboard[p.Vehicles[i].Carrier()] += float64(max(seats[i], 1))
 	}
 	until, r := end(p), draw.Seed(1).Rand()
 	m.seconds += until * dealtViews / float64(len(p.Views))
@@ -97,7 +98,7 @@ func (m *Model) sample(p *scenario.Period, held []float64) {
 		vehicle := &p.Vehicles[played.Vehicle]
 		start := max(played.Start+startSpread*(2*r.Float64()-1), 0)
 		length := max(min(played.Start+float64(played.Chunks)*m.city.ChunkS, until)-start, 0)
-		m.views = append(m.views, view{vehicle, start, held[other.Title], aboard[vehicle.Carrier()], make([]float32, int(length))})
+		m.views = append(m.views, view{vehicle, start, held[other.Title], aboard[vehicle.Carrier()], float64(seats[played.Vehicle]), make([]float32, int(length))})
 		for _, c := range vehicle.Contacts {
 			m.visits[c.AP] = m.appendPass(m.visits[c.AP], len(m.views)-1, float64(c.Enter), float64(c.Leave))
 		}
@@ -128,7 +129,7 @@ func (m *Model) crowd(o option) float64 {
 func (m *Model) raise(supply []float32, p pass, mbps, crowd float64) {
 	v := &m.views[p.view]
 	sharers := v.aboard + crowd
-	radio := min(m.city.RadioLinkMbps, m.city.RadioAPMbps/sharers)
+	radio := min(m.city.RadioLinkMbps/v.seats, m.city.RadioAPMbps/sharers)
 	const leastMissing = 0.01
 	fetched := min(radio, mbps/sharers/max(1-v.held, leastMissing))
 	rate := float32(scenario.BytesPerSecond(fetched) * scenario.Payload * m.city.ChunkS / float64(m.city.ChunkBytes))
