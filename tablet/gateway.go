@@ -19,7 +19,7 @@ func OnInterface(name string) Link {
 // hardware address, for half a minute or more. So a Gateway has it ask anew before each connection.
 // That needs CAP_NET_ADMIN, on Linux. Without it, the Gateway logs one warning.
 //
-// A tablet with a Gateway also has wpa_supplicant leave an access point whose daemon doesn't answer, if another is in
+// A tablet with a Gateway also has wpa_supplicant leave an access point whose daemon doesn't serve, if another is in
 // range. It must be allowed to use the interface's socket in /run/wpa_supplicant.
 type Gateway struct {
 	Address string

@@ -57,6 +57,7 @@ type Client struct {
 	carrier      atomic.Pointer[carrier]
 	pulse        atomic.Int64 // as a time.Duration
 	verdictsOwed atomic.Int32
+	refusals     refusals
 	// life ends with the connection.
 	life context.Context //nolint:containedctx // No call owns it.
 	end  context.CancelFunc
@@ -209,9 +210,10 @@ func (c *Client) Chunk(ctx context.Context, ask Ask) (*Delivery, error) {
 	resp, err := c.open(ctx, chunkPath(PathChunks, ask.Request.Chunk), http.Header{headerAsk: {encodeHeader(ask)}}, ask.Request.From)
 	overdue.Stop()
 	if err != nil {
+		c.refusals.note(ctx)
 		return nil, err
 	}
-	d := &Delivery{ReadCloser: resp.Body, Length: resp.ContentLength}
+	d := &Delivery{ReadCloser: chunkBody{resp.Body, ctx, &c.refusals}, Length: resp.ContentLength}
 	if err := decodeHeader(resp.Header.Get(headerAnswer), &d.Answer); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", headerAnswer, err), d.Close())
 	}

@@ -15,6 +15,8 @@ type Need struct {
 	until time.Time
 	// arisen is closed by the next Renew.
 	arisen chan struct{}
+	// moved is closed by the next Moved.
+	moved chan struct{}
 }
 
 // Renew ends every Rest, and allows none for some time.
@@ -26,6 +28,30 @@ func (n *Need) Renew(lasts time.Duration) {
 		close(n.arisen)
 		n.arisen = nil
 	}
+}
+
+// Moved says that the Wi-Fi has left its access point. Visit then stops sparing that one, since the next is owed no pause.
+func (n *Need) Moved() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.moved != nil {
+		close(n.moved)
+		n.moved = nil
+	}
+}
+
+// nextMove gives nil under a context that knows no Need.
+func nextMove(ctx context.Context) <-chan struct{} {
+	n, isKnown := ctx.Value(needKey{}).(*Need)
+	if !isKnown {
+		return nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.moved == nil {
+		n.moved = make(chan struct{})
+	}
+	return n.moved
 }
 
 // next gives nil while there is a need.

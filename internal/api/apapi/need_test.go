@@ -2,6 +2,7 @@ package apapi
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -62,5 +63,26 @@ func TestWithoutANeedATabletPulsesSeldomAndSaysHelloAsOften(t *testing.T) {
 			require.Equal(t, 10, hellos)
 			require.Equal(t, want, pings.Swap(0))
 		}
+	})
+}
+
+func TestTheNextAccessPointIsNotKeptWaitingForTheLastOnesFailedHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := trust.NewAuthority()
+		require.NoError(t, err)
+		var need Need
+		var dials atomic.Int32
+		cfg := Config{Address: "gateway:1", Trust: authority.Bundle, Dial: func(context.Context, string, string) (net.Conn, error) {
+			dials.Add(1)
+			near, far := net.Pipe()
+			return near, far.Close()
+		}}
+		go Visit(need.Within(t.Context()), cfg, func(*Client) {})
+		time.Sleep(time.Minute)
+		before := dials.Load()
+		require.Less(t, before, int32(50))
+		need.Moved()
+		time.Sleep(leastRedial + time.Millisecond)
+		require.GreaterOrEqual(t, dials.Load(), before+2, "one at once, and the next after the shortest pause")
 	})
 }

@@ -25,7 +25,7 @@ var errNotLetIn = errors.New("the handshake failed")
 func Visit(ctx context.Context, cfg Config, stay func(*Client)) {
 	backoff := leastRedial
 	for ctx.Err() == nil {
-		began := time.Now()
+		began, moved := time.Now(), nextMove(ctx)
 		client, err := Dial(ctx, cfg)
 		if err != nil {
 			slog.Debug("no access point answers", "address", cfg.Address, "error", err)
@@ -42,6 +42,8 @@ func Visit(ctx context.Context, cfg Config, stay func(*Client)) {
 		} else {
 			backoff = leastRedial
 		}
-		pause.For(ctx, wait)
+		if !pause.Unless(ctx, wait, moved) {
+			backoff = leastRedial
+		}
 	}
 }

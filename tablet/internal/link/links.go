@@ -89,6 +89,8 @@ type Site struct {
 	Failed func(error)
 
 	lookUps path
+	// welcomed is set once the access point has answered a hello.
+	welcomed atomic.Bool
 }
 
 // New connects to nothing yet.

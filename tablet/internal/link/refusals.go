@@ -116,6 +116,9 @@ func (l *Links) NoteSitesAnswer(err error) {
 	switch {
 	case err == nil:
 		s.BySite, s.overruled = nil, false
+		if l.site != nil {
+			l.site.welcomed.Store(true)
+		}
 	case wire.CredentialRefused(err):
 		if s.BySite == nil {
 			slog.Warn("an access point refuses this tablet", "error", err)
