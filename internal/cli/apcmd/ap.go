@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
+	"velmora.example/roadside.git/internal/cli/wificheck"
 	"velmora.example/roadside.git/internal/model/activity"
 	"velmora.example/roadside.git/internal/offer/announce"
 	"velmora.example/roadside.git/internal/offer/ap"
@@ -57,6 +58,7 @@ The credential that it gets is kept in the folder. A new token at a later start 
 	licenceServer := flags.String("licence-server", "", "the one `URL` to which tablets' requests for DRM licences are passed")
 	var records program.Records
 	records.AddFlags(cmd)
+	cmd.AddCommand(wificheck.Site())
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cobra.CheckErr(cmd.MarkFlagRequired("origin"))
 

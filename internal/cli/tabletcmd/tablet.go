@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
+	"velmora.example/roadside.git/internal/cli/wificheck"
 	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/play/portkeep"
@@ -74,6 +75,7 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	flags.StringVar(&f.screen, "screen", "", "fetch no larger picture than fills this `size`, such as 1280x800 (default: what each player says, or any)")
 	flags.StringArrayVar(&f.translations, "translation", nil, "a `file` with the page's words in another language; repeatable, and the first is shown first")
 	f.records.AddFlags(cmd)
+	cmd.AddCommand(wificheck.Tablet())
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("bundle"), cmd.MarkFlagRequired("gateway")))
 	return cmd
 }
