@@ -39,7 +39,7 @@ func (r *rider) resume(address string, had []byte, byRange bool) []byte {
 // awaitIdleViews outlasts the requests' last saves. Their server, unlike a process, does not end with the tablet.
 func (r *rider) awaitIdleViews() {
 	require.Eventually(r.w, func() bool {
-		return !slices.ContainsFunc(r.seat.Views.Describe(), func(v seat.ViewInfo) bool { return v.Requests > 0 })
+		return !slices.ContainsFunc(r.seats.Own.Views.Describe(), func(v seat.ViewInfo) bool { return v.Requests > 0 })
 	}, longEnough, time.Millisecond)
 }
 

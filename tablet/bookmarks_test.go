@@ -21,12 +21,12 @@ func TestAClearedHistoryIsSavedOnceTheDiskTakesIt(t *testing.T) {
 	require.NoError(t, os.MkdirAll(filepath.Join(file, "in the way"), 0o700))
 	require.Equal(t, http.StatusInternalServerError, w.call(http.MethodDelete, bookmarks, "").StatusCode)
 
-	resume := r.seat.Bookmarks.PauseSaves() // No save comes between the two.
+	resume := r.seats.Own.Bookmarks.PauseSaves() // No save comes between the two.
 	require.NoError(t, os.RemoveAll(file))
 	require.NoError(t, os.Rename(aside, file))
 	resume()
 	r.halt()
-	marks, _ := w.rider(withSpool(spool)).seat.Bookmarks.All()
+	marks, _ := w.rider(withSpool(spool)).seats.Own.Bookmarks.All()
 	require.Empty(t, marks)
 }
 
@@ -46,5 +46,5 @@ func TestAClearingThatWasCutShortIsFinishedByItsRepeat(t *testing.T) {
 	require.NoError(t, os.Rename(aside, file))
 	r = w.rider(withSpool(spool))
 	require.Equal(t, http.StatusOK, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode)
-	require.Zero(t, r.seat.Bookmarks.LastLanguages())
+	require.Zero(t, r.seats.Own.Bookmarks.LastLanguages())
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/trust"
@@ -53,6 +54,8 @@ type Config struct {
 	// AllowOrigins are the web origins, such as https://films.example, whose pages may use Handler as its own page
 	// does. Handler also answers to their host names, and otherwise only to IP addresses and localhost.
 	AllowOrigins []string
+	// Operators are the networks that Handler trusts as it does loopback. They must have no passengers.
+	Operators []netip.Prefix
 
 	// Spool is a folder for this tablet alone. Chunks, the views of Handler and the placement number are
 	// kept there, and outlast a restart. If it is empty they are held in memory.

@@ -108,5 +108,5 @@ func TestATabletStartsWithMoreViewsThanItKeeps(t *testing.T) {
 	for range seat.RememberedViews + 1 { // It had saved a new one, and not yet deleted the oldest.
 		require.NoError(t, killed.spool.Save(rand.Text()+seat.ViewSuffix, seat.SavedView{}))
 	}
-	require.Len(t, w.unrun(killed.engine.cfg.Spool).seat.Views.Describe(), seat.RememberedViews)
+	require.Len(t, w.unrun(killed.engine.cfg.Spool).seats.Own.Views.Describe(), seat.RememberedViews)
 }

@@ -62,11 +62,11 @@ func (v *View) fetchSequel() error {
 	eng := v.engine
 	ctx, cancel := context.WithTimeout(eng.life, spareCushion*time.Second)
 	defer cancel()
-	next := eng.catalog.EpisodeAfter(v.edition.Name)
+	next := eng.catalog.EpisodeAfter(v.edition.Name, v.chosen.AgeLimit)
 	if next == "" {
 		return nil
 	}
-	ahead, err := eng.begin(ctx, eng.catalog.Admit, playback.Choice{Title: next, Label: v.chosen.Label, AgeLimit: v.chosen.AgeLimit})
+	ahead, err := eng.begin(ctx, eng.catalog.Admit, playback.Choice{Seat: v.chosen.Seat, Title: next, Label: v.chosen.Label, AgeLimit: v.chosen.AgeLimit})
 	if err != nil {
 		return err
 	}

@@ -79,7 +79,7 @@ func (r *rider) copied() string {
 func (r *rider) give(ctx context.Context, view string, index int) (whole bool) {
 	request, got := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+view, nil), httptest.NewRecorder()
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", index*chunkBytes, (index+1)*chunkBytes-1))
-	r.Handler().ServeHTTP(got, request)
+	r.Handler().ServeHTTP(got, fromLoopback(request))
 	return got.Body.Len() == chunkBytes
 }
 

@@ -48,7 +48,10 @@ func (t *Tablet) checkSpoolWrites() error {
 	return nil
 }
 
-type collector struct{ *engine }
+type collector struct {
+	*engine
+	seats *seat.Seats
+}
 
 // Describe implements prometheus.Collector.
 func (collector) Describe(chan<- *prometheus.Desc) {}
@@ -71,6 +74,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
 	gauge("joined", "1 while an access point is connected.", joined)
+	kept, playing := c.seats.Count()
+	gauge("seats", "Passengers' seats that the box remembers.", float64(kept))
+	gauge("seats_playing", "Those that have a turn to play.", float64(playing))
 	gauge("held_bytes", "Chunks that the tablet holds.", float64(held))
 	gauge("stock_bytes", "Chunks in its own stock, beside those.", float64(stocked))
 	gauge("cellular_month_bytes", "Bytes over cellular in this month, by UTC, across restarts.", float64(month))

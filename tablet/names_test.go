@@ -21,6 +21,7 @@ func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{}))
+			r.seats.Own.Views.SetReadingBytes(0) // These manifests stand for large ones.
 			address := r.address()
 			decoded := func() (n int) {
 				runtime.GC()

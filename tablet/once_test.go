@@ -192,7 +192,7 @@ func TestAnAnswerThatOthersHaveOvertakenIsNoRewind(t *testing.T) {
 	for _, meanwhile := range [][]int{{1, 2, 3, 4, 5}, {2, 3, 4, 5}} {
 		file := r.beginFilm()
 		require.True(t, r.give(r.limit(), file, 0))
-		view := r.seat.Views.Find(path.Base(path.Dir(file)))
+		view := r.seats.Own.Views.Find(path.Base(path.Dir(file)))
 		slow := r.server.AnswerOf(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, file, nil), view, 0)
 		require.NoError(t, slow(0))
 		for _, index := range meanwhile {
@@ -209,7 +209,7 @@ func TestARequestThatComesWhileItsChunkIsBeingCountedAddsNothing(t *testing.T) {
 	w := newWorld(t)
 	r := w.holdingFilm(6)
 	file := r.beginFilm()
-	view, write := r.seat.Views.Find(path.Base(path.Dir(file))), *r.disk.Load()
+	view, write := r.seats.Own.Views.Find(path.Base(path.Dir(file))), *r.disk.Load()
 	firstSave := sync.OnceValue(func() *meter.Standpoint { return view.Watch().Standpoint(false) })
 	r.replaceWrite(func(name string, b []byte, mode fs.FileMode) error {
 		if strings.HasSuffix(name, meter.ViewingSuffix) {

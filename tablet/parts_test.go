@@ -20,21 +20,21 @@ func (r *rider) open(ctx context.Context, name string, label int32) (*View, erro
 
 // add gives such a view a URL.
 func (r *rider) add(v *View) (id string, err error) {
-	return r.seat.Views.Add(&seat.View{View: servedView{v}})
+	return r.seats.Own.Views.Add(&seat.View{View: servedView{v}})
 }
 
 // viewAt gives nil for an ID whose view has ended, or can't be read.
 func (t *Tablet) viewAt(id string) *View {
-	found := t.seat.Views.Find(id)
+	found := t.seats.Own.Views.Find(id)
 	if found == nil {
 		return nil
 	}
 	return found.View.(servedView).View
 }
 
-func (t *Tablet) ageLimit() *int { return t.central.AgeLimit(t.seat.AgeLimit) }
+func (t *Tablet) ageLimit() *int { return t.central.AgeLimit(t.seats.Own.AgeLimit()) }
 
-func (t *Tablet) titles() *catalog.List { return t.catalog.Titles(t.seat.AgeLimit) }
+func (t *Tablet) titles() *catalog.List { return t.catalog.Titles(t.seats.Own.AgeLimit()) }
 
 // claim sends what a meter has through the access point in range.
 func (r *rider) claim(m *viewing.Meter) error { return r.meters.Viewing.ClaimOther(r.links, m) }

@@ -70,7 +70,7 @@ func TestAViewsPassOutlastsARotation(t *testing.T) {
 			}
 			r := start().goTo(c.site)
 			w.call(http.MethodGet, r.address()+TitlePath("film"), "")
-			id := r.seat.Views.Describe()[0].ID
+			id := r.seats.Own.Views.Describe()[0].ID
 			if name == "only saved" {
 				r.halt()
 				r = start().goTo(c.site)

@@ -154,7 +154,7 @@ func TestViewsKeepTheSpoolWithinTheCapacity(t *testing.T) {
 	for range 8 {
 		begin()
 	}
-	require.True(t, slices.ContainsFunc(r.seat.Views.Describe(), func(v seat.ViewInfo) bool { return v.ID == first }), "views of one version share its manifest")
+	require.True(t, slices.ContainsFunc(r.seats.Own.Views.Describe(), func(v seat.ViewInfo) bool { return v.ID == first }), "views of one version share its manifest")
 	for range 8 {
 		republish()
 		begin()

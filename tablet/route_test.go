@@ -42,7 +42,7 @@ func (w *world) apOnStreet(index int32, digest *title.Hash) *fakeAP {
 
 func (r *rider) putRoute(body string) (int, string) {
 	answer := httptest.NewRecorder()
-	r.Handler().ServeHTTP(answer, httptest.NewRequest(http.MethodPut, "http://localhost/route", strings.NewReader(body)))
+	r.Handler().ServeHTTP(answer, fromLoopback(httptest.NewRequest(http.MethodPut, "http://localhost/route", strings.NewReader(body))))
 	return answer.Code, answer.Body.String()
 }
 

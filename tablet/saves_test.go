@@ -104,7 +104,7 @@ func TestAViewGoesOnThoughItsManifestIsDamaged(t *testing.T) {
 	r := w.holdingFilm(1)
 	view := r.beginFilm()
 	r.halt()
-	name := r.seat.Views.Describe()[0].ManifestFile
+	name := r.seats.Own.Views.Describe()[0].ManifestFile
 	require.NoError(t, os.WriteFile(r.spool.Path(name), []byte("damaged"), 0o600))
 
 	r = w.rider(withSpool(r.cfg.Spool), withCellular(w))

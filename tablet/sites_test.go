@@ -9,6 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// fromLoopback makes a request of httptest's come from the tablet's own machine.
+func fromLoopback(r *http.Request) *http.Request {
+	r.RemoteAddr = "127.0.0.1:1234"
+	return r
+}
+
 func TestOtherSitesPagesGetNothingUnlessAllowed(t *testing.T) {
 	w := newWorld(t)
 	w.film(1, 4)
@@ -38,7 +44,7 @@ func TestOtherSitesPagesGetNothingUnlessAllowed(t *testing.T) {
 			request, got := httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader(body)), httptest.NewRecorder()
 			request.Host = c.host
 			request.Header = http.Header{"Origin": {c.origin}, "Referer": {c.referer}, "Sec-Fetch-Site": {c.fetched}, asBrowser[0]: asBrowser[1:]}
-			r.Handler().ServeHTTP(got, request)
+			r.Handler().ServeHTTP(got, fromLoopback(request))
 			return got
 		}
 		opened := ask(http.MethodGet, TitlePath("film"), "")

@@ -48,7 +48,7 @@ var (
 type Tablet struct {
 	// It only joins its parts. Their locks are taken in this order, and any may be left out:
 	//
-	//  1. a seat's: for saving a manifest, its views, a view's bodies, its bookmarks
+	//  1. a seat's: for saving itself or a manifest, its views, the manifests, a view's bodies, its bookmarks, its files
 	//  2. those held for a save: the meters', the list of titles', the spool's for making room
 	//  3. the engine's: storing, and then mu
 	//  4. those of the lease, the viewing time and the spending
@@ -62,7 +62,7 @@ type Tablet struct {
 	central  *settings.Central
 	catalog  *catalog.Catalog
 	engine   *engine
-	seat     *seat.Seat
+	seats    *seat.Seats
 	server   *server.Server
 }
 
@@ -84,8 +84,8 @@ func New(cfg Config) (*Tablet, error) {
 		return nil, err
 	}
 	t.makeSharedParts(cfg)
-	t.seat = seat.New(seat.Config{
-		AgeLimit: cfg.AgeLimit, Spool: t.spool, Bundle: cfg.Bundle, Engine: servedEngine{t.engine}, Editions: cfg.editions(),
+	t.seats = seat.New(seat.Config{
+		AgeLimit: cfg.AgeLimit, Tasks: t.tasks, Spool: t.spool, Bundle: cfg.Bundle, Engine: servedEngine{t.engine}, Editions: cfg.editions(),
 		Manifests: t.catalog, Viewing: t.meters.Viewing, PermitOf: t.withheld.PermitOf, Note: t.engine.note,
 	})
 	err = t.makeServer(cfg)
@@ -131,8 +131,8 @@ func (t *Tablet) makeServer(cfg Config) error {
 		return err
 	}
 	t.server, err = server.New(server.Config{
-		AllowOrigins: cfg.AllowOrigins, Translations: cfg.Translations, Life: t.tasks.Life, Seat: t.seat, Titles: t.catalog,
-		Links: t.links, Router: t, Licence: drm.Obtain, Metrics: collector{t.engine}, Ready: t.ready,
+		AllowOrigins: cfg.AllowOrigins, Translations: cfg.Translations, Life: t.tasks.Life, Seats: t.seats, Operators: cfg.Operators, Titles: t.catalog,
+		Links: t.links, Router: t, Licence: drm.Obtain, Metrics: collector{t.engine, t.seats}, Ready: t.ready,
 	})
 	return err
 }
@@ -144,14 +144,14 @@ func (t *Tablet) restore() error {
 		err = t.engine.restore()
 	}
 	if err == nil {
-		err = t.seat.Restore()
+		err = t.seats.Restore()
 	}
 	t.engine.held.shelf.FinishRemoving() // The files that a start saves may need the room.
 	if err != nil {
 		return err
 	}
-	t.withheld.Tidy(t.seat.Views.Passes())
-	t.meters.Restore(t.seat.Views.LastWritten())
+	t.withheld.Tidy(t.seats.Passes())
+	t.meters.Restore(t.seats.LastWritten())
 	t.links.SetCapped(t.meters.Allowance.Refusal() != nil)
 	return nil
 }
@@ -159,11 +159,11 @@ func (t *Tablet) restore() error {
 // allViews are those of the engine and of every seat, for the catalog.
 type allViews struct{ t *Tablet }
 
-func (v allViews) SavedPasses() []originapi.Pass   { return v.t.seat.Views.Passes() }
+func (v allViews) SavedPasses() []originapi.Pass   { return v.t.seats.Passes() }
 func (v allViews) PlayingPasses() []originapi.Pass { return v.t.engine.playingPasses() }
 func (v allViews) PassRenewed(manifest title.Hash) { v.t.engine.passRenewed(manifest) }
 func (v allViews) ReplaceOutline(whole *edition.Edition) error {
-	return v.t.seat.Views.ReplaceOutline(whole)
+	return v.t.seats.ReplaceOutline(whole)
 }
 
 // Run follows the Locator until ctx ends. Then it ends all views, waits for their transfers to
@@ -172,8 +172,8 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.engine.start()
 	t.tasks.Spawn(t.followKeysOverCellular)
 	t.catalog.Start()
-	t.withheld.Start(t.tasks, t.engine.withheldChanged, t.seat.Views.Grants)
-	t.seat.Start(t.tasks)
+	t.withheld.Start(t.tasks, t.engine.withheldChanged, t.seats.Grants)
+	t.seats.Start()
 	t.meters.Start(t.links, t.engine.isIdle)
 	t.central.Start(t.tasks, t.engine.greet)
 	if gateway, isWiFi := t.engine.cfg.Locator.(Gateway); isWiFi {
@@ -193,7 +193,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time
 // from now. It keeps trying to reach the origin, by any way, until ctx ends.
 func (t *Tablet) Open(ctx context.Context, start Start) (*View, error) {
-	return t.engine.play(ctx, start, t.seat.AgeLimit)
+	return t.engine.play(ctx, start, t.seats.Own.AgeLimit())
 }
 
 // TitlePath gives the path, under Handler, at which a player opens a title.
@@ -215,8 +215,16 @@ func TitlePath(name string) string { return server.TitlePath(name) }
 //	PUT /bookmarks/NAME              notes that for one title
 //	DELETE /bookmarks[/NAME]         forgets it for all, or for one
 //	GET, PUT /languages              those of the last title
+//	GET, PUT, DELETE /seat           the seat's own age limit; forgets a passenger's seat
+//	DELETE /seats                    forgets all passengers' seats
 //	GET /healthz, /readyz, /metrics  for monitoring
 //
 // All of a package's URIs are relative, so the redirect keeps a player on one version. Other sites' pages
 // are refused, and so is a Host that is a name: see Config.AllowOrigins.
+//
+// A request from loopback, or from one of Config.Operators, is the operator's, and uses the tablet's own seat. Any other is
+// a passenger's, who gets a seat by a cookie or under /seats/KEY/, and may not use /route, /seats, /readyz or /metrics.
 func (t *Tablet) Handler() http.Handler { return t.server.Handler() }
+
+// PassengerHandler is Handler for a port on which nobody is the operator, such as one behind a proxy.
+func (t *Tablet) PassengerHandler() http.Handler { return t.server.PassengerHandler() }

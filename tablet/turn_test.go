@@ -27,10 +27,10 @@ func TestFFmpegsRequestHasItsPlaceBeforeItsHeaderGoesOut(t *testing.T) {
 	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
 	var places int
 	answer := headerWatcher{httptest.NewRecorder(), func() {
-		view := r.viewAt(r.seat.Views.Describe()[0].ID)
+		view := r.viewAt(r.seats.Own.Views.Describe()[0].ID)
 		r.locked(func() { places = view.feeds[0].outwaited[0] })
 	}}
-	r.Handler().ServeHTTP(answer, request)
+	r.Handler().ServeHTTP(answer, fromLoopback(request))
 	require.Equal(t, http.StatusOK, answer.Code)
 	require.Equal(t, 1, places)
 }

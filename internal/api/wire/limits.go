@@ -80,3 +80,8 @@ func limitsWithin(descriptors uint64) Limits {
 func PlayerLimits() Limits {
 	return Limits{Connections: 256, Requests: 128, Memory: 256 << 20, Stall: 12 * time.Hour}
 }
+
+// PassengerLimits are for a busload of phones. One that leaves says nothing, so what it holds is freed sooner.
+func PassengerLimits() Limits {
+	return Limits{Connections: 1024, Requests: 512, Memory: 256 << 20, Stall: time.Hour}
+}

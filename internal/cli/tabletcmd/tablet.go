@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/base/thrift"
@@ -20,7 +19,6 @@ import (
 	"velmora.example/roadside.git/internal/cli/wificheck"
 	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/model/device"
-	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/tablet"
 )
@@ -29,15 +27,16 @@ import (
 var tabletRuntime = thrift.Config{Cores: 2, Garbage: 32 << 20}
 
 type tabletFlags struct {
-	listen, bundle, gateway, spool, physics string
-	origins, allowOrigins                   []string
-	wifi, cellular                          string
-	vehicle, line, group, cellularCap       string
-	licenceServer, screen                   string
-	translations                            []string
-	ageLimit                                int
-	gigabytes                               float64
-	records                                 program.Records
+	portFlags
+	bundle, gateway, spool, physics   string
+	origins, allowOrigins             []string
+	wifi, cellular                    string
+	vehicle, line, group, cellularCap string
+	licenceServer, screen             string
+	translations                      []string
+	ageLimit                          int
+	gigabytes                         float64
+	records                           program.Records
 }
 
 // Command is "roadside tablet", and the whole of roadside-tablet.
@@ -51,12 +50,14 @@ func Command() *cobra.Command {
   http://127.0.0.1:7480/titles/NAME/index.m3u8
 
 It reads ahead from whichever access point answers at the gateway address, and verifies every chunk.
-With --origin it falls back to cellular; without, it uses the roadside alone.`,
+With --origin it falls back to cellular; without, it uses the roadside alone.
+
+On a vehicle's network (--listen, --https), each passenger gets a seat of their own. See docs/vehicle.md.`,
 		Args: cobra.NoArgs,
 		RunE: f.records.Around(f.run),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.listen, "listen", "127.0.0.1:7480", "address for players")
+	f.addPorts(cmd)
 	flags.StringSliceVar(&f.allowOrigins, "allow-origin", nil, "a web `origin`, such as https://films.example, whose pages may use the tablet")
 	flags.StringVar(&f.bundle, "bundle", "", `the bundle.pem that "roadside init" wrote, with tablet.pem beside it; or a tablet's own credential`)
 	flags.StringVar(&f.gateway, "gateway", "", "`HOST:PORT` that is answered by the access point that the Wi-Fi has joined")
@@ -91,6 +92,10 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	host, _, _ := net.SplitHostPort(f.listen) // It has been listened on.
 	if host != "" && net.ParseIP(host) == nil {
 		cfg.AllowOrigins = append(cfg.AllowOrigins, "http://"+f.listen)
+	}
+	cfg.Operators, err = parseOperators(f.operators)
+	if err != nil {
+		return cfg, err
 	}
 	cfg.CellularCap, err = parseCap(f.cellularCap)
 	if err != nil {
@@ -165,12 +170,13 @@ func linkOn(name string) tablet.Link {
 
 func (f *tabletFlags) run(cmd *cobra.Command) error {
 	tabletRuntime.Start(cmd.Context())
-	listener, err := portkeep.Listen(cmd.Context(), f.listen)
+	var open ports
+	defer open.leave()
+	err := open.open(cmd.Context(), f.portFlags)
 	if err != nil {
 		return err
 	}
-	defer listener.Leave()
-	cfg, err := f.config(cmd, listener.Addr())
+	cfg, err := f.config(cmd, open.plain.Addr())
 	if err != nil {
 		return err
 	}
@@ -184,10 +190,9 @@ func (f *tabletFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "Play http://%s%s\n", listener.Addr(), tablet.TitlePath("NAME"))
-	fmt.Fprintf(cmd.OutOrStdout(), "The passenger's page is at http://%s/\n", listener.Addr())
+	open.announce(cmd.OutOrStdout())
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.Go(func() error { return t.Run(ctx) })
-	group.Go(func() error { return wire.PlayerLimits().Serve(ctx, listener, nil, t.Handler()) })
+	open.serve(ctx, group, t)
 	return group.Wait()
 }

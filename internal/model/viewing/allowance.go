@@ -6,7 +6,7 @@ import "time"
 // until it is saved. So a number that is too low here delays honest viewing, and one that is too high lets more be made up.
 const (
 	// meterRate is the seconds that one tablet's players can be given in a second: all of its seats, at the fastest speed.
-	meterRate = MostSeats * fastest
+	meterRate = MostSeats * Fastest
 	// meterLead is what a meter may have counted before the origin first hears of it, without having to wait.
 	meterLead = 12 * time.Hour
 	// senderRate bounds all the meters that come under one credential, since anybody can draw a new one. It is more

@@ -3,10 +3,10 @@ package viewing
 import "time"
 
 const (
-	// fastest is the highest speed at which a film counts in full.
-	fastest = 2
+	// Fastest is the highest speed at which a film counts in full.
+	Fastest = 2
 	// A stock player's view counts up to the time that has passed plus usualBuffer, which is ExoPlayer's, or else up to
-	// fastest times that time plus hastyLead, which is the gap between two requests. All three leads are in seconds.
+	// Fastest times that time plus hastyLead, which is the gap between two requests. All three leads are in seconds.
 	usualBuffer, hastyLead = 50, 10
 	// reportLead covers a report that overtakes the tablet's clock, as after a restart on one that is not set.
 	reportLead = 30
@@ -45,7 +45,7 @@ func (p *Passage) Bound(now, fresh float64) float64 {
 		return p.Playtime.give(now, fresh)
 	}
 	t := &p.Playtime
-	t.Hasty -= fastest * t.pass(now)
+	t.Hasty -= Fastest * t.pass(now)
 	possible := min(fresh, max(reportLead-t.Hasty, 0))
 	t.Hasty += possible
 	p.Shown -= fresh - possible
@@ -61,7 +61,7 @@ func (t *Playtime) IsPlayingOn() bool { return t.PlaysOn && t.Waiting > 0 }
 func (t *Playtime) give(now, fresh float64) (counts float64) {
 	passed := t.pass(now)
 	t.Ordinary = max(t.Ordinary-passed, 0) + fresh
-	t.Hasty = max(t.Hasty-fastest*passed, 0) + fresh
+	t.Hasty = max(t.Hasty-Fastest*passed, 0) + fresh
 	uncounted := t.Waiting + fresh
 	t.Waiting = min(max(min(t.Ordinary-usualBuffer, t.Hasty-hastyLead), 0), uncounted)
 	return uncounted - t.Waiting

@@ -22,7 +22,7 @@ func TestAViewCountsAllThatWasPlayedAndNoMoreThanCouldHaveBeen(t *testing.T) {
 				counted += p.Bound(now, 4)
 				require.GreaterOrEqual(t, counted+1e-6, played, "seed %d", seed)
 			}
-			require.LessOrEqual(t, counted, min(given, float64(fastest*second+usualBuffer))+1e-6, "seed %d", seed)
+			require.LessOrEqual(t, counted, min(given, float64(Fastest*second+usualBuffer))+1e-6, "seed %d", seed)
 			switch rng.IntN(50) {
 			case 0:
 				inHand = 0

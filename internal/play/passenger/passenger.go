@@ -11,9 +11,9 @@ import (
 )
 
 // policy lets the page load and ask only the tablet, even if a playlist names another server. hls.js
-// gives the browser its video and its worker as blobs, and begins a subtitle track from a data: address.
+// gives the browser its video and its worker as blobs, and begins a subtitle track from a data: address. A browser's own HLS asks the tablet.
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self' data:; img-src data:; " +
-	"media-src blob: data:; worker-src blob:; base-uri 'none'; form-action 'none'"
+	"media-src 'self' blob: data:; worker-src blob:; base-uri 'none'; form-action 'none'"
 
 //go:embed page
 var page embed.FS

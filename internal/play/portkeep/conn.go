@@ -59,7 +59,11 @@ type ownAddress struct {
 
 func (c *conn) LocalAddr() net.Addr { return ownAddress{c.Conn.LocalAddr(), c} }
 
+// connOf gives nil under TLS too, since the next program would lack the connection's keys.
 func connOf(r *http.Request) *conn {
+	if r.TLS != nil {
+		return nil
+	}
 	address, _ := r.Context().Value(http.LocalAddrContextKey).(ownAddress)
 	return address.conn
 }

@@ -110,9 +110,9 @@ func (c *Catalog) Titles(ageLimit *int) *List { return c.list.current(ageLimit) 
 // RefreshTitles asks the origin whether the list has changed.
 func (c *Catalog) RefreshTitles() error { return c.list.refresh() }
 
-// EpisodeAfter goes by the list as it was last shown. It is empty if there is no such episode.
-func (c *Catalog) EpisodeAfter(name string) string {
-	list := c.list.held.Load()
+// EpisodeAfter goes by the list in hand, under a seat's age limit. It is empty if there is no such episode.
+func (c *Catalog) EpisodeAfter(name string, ageLimit *int) string {
+	list := c.list.current(ageLimit)
 	if list == nil {
 		return ""
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,23 +46,35 @@ type titleList struct {
 type List struct {
 	digest title.Hash
 	all    []originapi.Listed
-	// titles has those within ageLimit, and next the episode after each.
-	ageLimit *int
-	Titles   []originapi.Listed
-	Next     map[string]string
+	// sifted has the list's forms under age limits, by their numbers of titles, since seats differ in their limits.
+	sifted *sync.Map
+	// Titles has those within the limit, and Next the episode after each.
+	Titles []originapi.Listed
+	Next   map[string]string
 }
 
 func (l *titleList) decode(encoded []byte) (*List, error) {
 	titles, err := originapi.DecodeList(encoded)
-	return List{digest: title.Sum(encoded), all: titles}.within(nil), err
+	return &List{digest: title.Sum(encoded), all: titles, sifted: new(sync.Map)}, err
 }
 
 func (h List) within(ageLimit *int) *List {
-	h.ageLimit, h.Titles = ageLimit, h.all
-	if ageLimit != nil {
+	count := 0
+	for i := range h.all {
+		if h.all[i].Suits(ageLimit) {
+			count++
+		}
+	}
+	known, _ := h.sifted.Load(count)
+	if list, isKnown := known.(*List); isKnown {
+		return list
+	}
+	h.Titles = h.all
+	if count < len(h.all) {
 		h.Titles = slices.DeleteFunc(slices.Clone(h.all), func(listed originapi.Listed) bool { return !listed.Suits(ageLimit) })
 	}
 	h.Next = nextEpisodes(h.Titles)
+	h.sifted.Store(count, &h)
 	return &h
 }
 
@@ -73,12 +84,10 @@ func (l *titleList) current(own *int) *List {
 		return nil
 	}
 	held, ageLimit := l.held.Load(), l.withheld.AgeLimit(l.central.AgeLimit(own), l.withheld.LastAnswered())
-	if held == nil || reflect.DeepEqual(held.ageLimit, ageLimit) {
-		return held
+	if held == nil {
+		return nil
 	}
-	sifted := held.within(ageLimit)
-	l.held.CompareAndSwap(held, sifted)
-	return sifted
+	return held.within(ageLimit)
 }
 
 // markLimited follows a look-up, which has brought any settings. If it fails, the next tries again.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -72,7 +73,9 @@ func (c *Catalog) LastLookedUp() string {
 }
 
 // SetTitles replaces the list in hand.
-func (c *Catalog) SetTitles(all []originapi.Listed) { c.list.held.Store(&List{all: all}) }
+func (c *Catalog) SetTitles(all []originapi.Listed) {
+	c.list.held.Store(&List{all: all, sifted: new(sync.Map)})
+}
 
 // RenewPasses makes one round, and reports whether it has renewed all that it can.
 func (c *Catalog) RenewPasses(ctx context.Context) bool { return c.renewer.round(ctx) }

@@ -117,3 +117,10 @@ func (r *Reporter) UnsentNow() experience.Figures {
 	defer r.mu.Unlock()
 	return r.unsent
 }
+
+// Queued gives the number of counts that wait for a save.
+func (c *Viewing) Queued() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.queue)
+}

@@ -61,10 +61,14 @@ type Viewing struct {
 	ended      []string
 	forgets    bool
 	passages   map[string]*viewing.Passage
+	// credits has those of passengers' views.
+	credits map[*viewing.Passage]*Credit
 	// attending has the views to which ffmpeg has a connection.
 	attending map[*viewing.Passage]*attendance
 	// earlier has the meters of earlier runs, by their files. Only keepClaiming uses it.
 	earlier map[string]*viewing.Meter
+	// queue has the counts that wait for the next save.
+	queue []*counting
 	// changed is set while the spool lacks something.
 	changed bool
 }
@@ -73,7 +77,7 @@ type Viewing struct {
 func (c *Viewing) recall(views map[string]time.Time) {
 	c.meter = viewing.NewMeter(rand.Uint64())
 	c.passages, c.earlier = map[string]*viewing.Passage{}, map[string]*viewing.Meter{}
-	c.attending = map[*viewing.Passage]*attendance{}
+	c.attending, c.credits = map[*viewing.Passage]*attendance{}, map[*viewing.Passage]*Credit{}
 	if c.spool.Folder() == "" {
 		return
 	}
@@ -140,6 +144,15 @@ func (c *Viewing) End(id string) {
 	c.noteEnded(id)
 }
 
+// Forget ends a passenger's view, which counts no more. The next save leaves it out.
+func (c *Viewing) Forget(id string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.credits, c.passages[id])
+	delete(c.passages, id)
+	c.changed = true
+}
+
 // endedPassage gives the passage of a view that has ended. One that may have been forgotten must not count again.
 func (c *Viewing) endedPassage(id string) *viewing.Passage {
 	c.mu.Lock()
@@ -180,69 +193,6 @@ func (c *Viewing) Save() error {
 		return nil
 	}
 	return c.writeMeter(file)
-}
-
-// count is the only place where viewing is counted. advance moves a passage on, and gives the seconds that are new.
-// They count as far as they could have been played, and only once the spool has them.
-// Otherwise they could be claimed now, and again after a restart.
-// saves wait for the other files without which the player gets nothing. If one fails, nothing counts.
-func (c *Viewing) count(passage *viewing.Passage, advance func(*viewing.Passage) float64, saves ...func() error) error {
-	c.saving.Lock()
-	defer c.saving.Unlock()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	next := *passage
-	possible := next.Bound(c.now(), advance(&next))
-	fresh := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: next.Playtime.Of.Title, Seconds: possible}
-	if fresh.Seconds > 0 {
-		c.meter.Doubted = c.clock.isWrong() || c.meter.Doubted && !c.meter.IsSettled()
-	}
-	waitsOtherwise := passage.Playtime.Waiting != next.Playtime.Waiting || passage.Playtime.IsPlayingOn() != next.Playtime.IsPlayingOn()
-	if c.spool.Folder() != "" && (fresh.Seconds > 0 || waitsOtherwise || passage.Unsure != next.Unsure || passage.Back != next.Back) {
-		err := c.saveAhead(fresh, passage, next)
-		if err != nil {
-			return fmt.Errorf("the viewing time can't be saved: %w: %w", spool.ErrUnavailable, err)
-		}
-	}
-	err := c.awaitSaves(saves)
-	if err != nil {
-		return err
-	}
-	*passage = next
-	if fresh.Seconds > 0 {
-		c.meter.Add(fresh)
-		c.reporter.countWatched(fresh.Seconds, next.Playtime.Of)
-	}
-	return nil
-}
-
-// saveAhead saves the meter as it will be with one more entry. It needs both locks, and gives up mu meanwhile.
-func (c *Viewing) saveAhead(fresh viewing.Entry, passage *viewing.Passage, next viewing.Passage) error {
-	file := c.takeChanges()
-	for id, p := range c.passages {
-		if p == passage {
-			file.Passages[id] = next
-		}
-	}
-	if fresh.Seconds > 0 {
-		file.Add(fresh)
-	}
-	c.mu.Unlock()
-	defer c.mu.Lock()
-	return c.writeMeter(file)
-}
-
-// awaitSaves takes back what was saved ahead, if one fails. It needs both locks, and gives up mu meanwhile.
-func (c *Viewing) awaitSaves(saves []func() error) (err error) {
-	c.mu.Unlock()
-	for _, saved := range saves {
-		err = cmp.Or(err, saved())
-	}
-	c.mu.Lock()
-	if err != nil {
-		_ = c.saveAhead(viewing.Entry{}, nil, viewing.Passage{}) // If this fails too, it is tried again.
-	}
-	return err
 }
 
 // writeMeter needs the lock for saving.

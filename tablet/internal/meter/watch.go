@@ -35,8 +35,8 @@ func (c *Viewing) NewWatch(e *edition.Edition, reports bool) *Watch {
 	return &Watch{meter: c, edition: e, reports: reports, passage: new(viewing.Passage)}
 }
 
-// Bind makes a view's passage outlast it in memory, and a restart.
-func (v *Watch) Bind(id string) {
+// Bind makes a view's passage outlast it in memory, and a restart. credit is its seat's, or nil.
+func (v *Watch) Bind(id string, credit *Credit) {
 	c := v.meter
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -46,6 +46,9 @@ func (v *Watch) Bind(id string) {
 		v.passage.Playtime.At = cmp.Or(v.passage.Playtime.At, c.now())
 	}
 	c.passages[id] = v.passage
+	if credit != nil {
+		c.credits[v.passage] = credit
+	}
 }
 
 // Given is a chunk that a player has had.

@@ -11,7 +11,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/durable"
-	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 // The seat's files in the spool.
@@ -26,7 +25,7 @@ const (
 // Bookmarks say where passengers left off. They are kept by the tablet and not by the browser, since a
 // kiosk's browser forgets everything in a restart. They never leave the tablet, and no other site's page can read them.
 type Bookmarks struct {
-	spool *spool.Store
+	files *files
 	mu    sync.Mutex
 	marks []Bookmark // latest first
 	// last has the last title's languages, which outlast its bookmark. It is nil until a player has told them.
@@ -59,8 +58,8 @@ type place struct {
 	Subtitles string `json:"subtitles" cbor:"3,keyasint"`
 }
 
-func newBookmarks(store *spool.Store) *Bookmarks {
-	b := &Bookmarks{spool: store}
+func newBookmarks(own *files) *Bookmarks {
+	b := &Bookmarks{files: own}
 	save := func() error {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -72,11 +71,11 @@ func newBookmarks(store *spool.Store) *Bookmarks {
 
 // keepAll needs the lock. The ID goes last, since it says that a clearing is done.
 func (b *Bookmarks) keepAll() error {
-	err := errors.Join(b.spool.Keep(BookmarksFile, b.marks), b.spool.Keep(LanguagesFile, b.last))
+	err := errors.Join(b.files.keep(BookmarksFile, b.marks), b.files.keep(LanguagesFile, b.last))
 	if err != nil {
 		return err
 	}
-	return b.spool.Keep(historyFile, b.history)
+	return b.files.keep(historyFile, b.history)
 }
 
 // orLater takes a save's error, and has that tried again.
@@ -88,9 +87,9 @@ func (b *Bookmarks) orLater(err error) error {
 }
 
 func (b *Bookmarks) recall() {
-	b.spool.Recall(BookmarksFile, &b.marks, "titles will play from their start")
-	b.spool.Recall(LanguagesFile, &b.last, "the next title may begin in other languages")
-	b.spool.Recall(historyFile, &b.history, "a film that has played since before the history was cleared may get a bookmark")
+	b.files.recall(BookmarksFile, &b.marks, "titles will play from their start")
+	b.files.recall(LanguagesFile, &b.last, "the next title may begin in other languages")
+	b.files.recall(historyFile, &b.history, "a film that has played since before the history was cleared may get a bookmark")
 }
 
 // LastLanguages gives those of the last title.
@@ -130,7 +129,7 @@ func (b *Bookmarks) SetLanguages(history string, last *Languages) error {
 		return errHistoryCleared
 	}
 	b.last = last
-	return b.orLater(b.spool.Keep(LanguagesFile, last))
+	return b.orLater(b.files.keep(LanguagesFile, last))
 }
 
 // All gives the bookmarks, latest first, and the ID of their history. A change that names one is made only in that history.
@@ -165,5 +164,5 @@ func (b *Bookmarks) change(history string, edit func([]Bookmark) []Bookmark) err
 		return errHistoryCleared
 	}
 	b.marks = edit(b.marks)
-	return b.orLater(b.spool.Keep(BookmarksFile, b.marks))
+	return b.orLater(b.files.keep(BookmarksFile, b.marks))
 }

@@ -1,15 +1,17 @@
 package seat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/link"
+	"velmora.example/roadside.git/tablet/internal/playback"
 	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
@@ -18,32 +20,100 @@ const (
 	SmallFiles = 1 << 20
 )
 
-// saveManifest leaves a sound file as it is, unless that has only the outline of this manifest.
-func (n *Views) saveManifest(name string, encoded []byte) error {
-	if n.cfg.Spool.Folder() == "" {
+// manifestFiles are those in the spool. All seats' views of a version share one, which goes with the last of them.
+type manifestFiles struct {
+	spool  *spool.Store
+	engine playback.Engine
+	// saving is held while one is saved.
+	saving sync.Mutex
+
+	// mu comes after the lock of a seat's views.
+	mu   sync.Mutex
+	uses map[string]*manifestUse
+	// orphans are those that were in the spool at the start. A crash may have left one without a view.
+	orphans []spool.File
+}
+
+type manifestUse struct {
+	holders int
+	bytes   int64
+}
+
+// save leaves a sound file as it is, unless that has only the outline of this manifest.
+func (m *manifestFiles) save(name string, encoded []byte) error {
+	if m.spool.Folder() == "" {
 		return nil
 	}
-	n.savingManifest.Lock()
-	defer n.savingManifest.Unlock()
+	m.saving.Lock()
+	defer m.saving.Unlock()
 	var saved []byte
-	isSound := n.cfg.Spool.Load(name, &saved) == nil
+	isSound := m.spool.Load(name, &saved) == nil
 	completes := title.IsOutline(saved) && !title.IsOutline(encoded)
 	if isSound && !completes {
 		return nil
 	}
-	return n.cfg.Spool.Keep(name, encoded)
+	return m.spool.Keep(name, encoded)
 }
 
-// ReplaceOutline saves a whole manifest for the views that began on its outline, or have lost it.
-func (n *Views) ReplaceOutline(whole *edition.Edition) error {
-	name := edition.ManifestFile(whole.Digest)
-	defer n.holdManifest(name)()
-	if !n.takeWhole(name, whole) {
-		return nil
+// hold keeps a file from being deleted until release. It takes at least so many bytes.
+func (m *manifestFiles) hold(name string, bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.uses[name] = cmp.Or(m.uses[name], new(manifestUse))
+	m.uses[name].holders++
+	m.uses[name].bytes = max(m.uses[name].bytes, bytes)
+}
+
+func (m *manifestFiles) release(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.uses[name].holders--
+	if m.uses[name].holders == 0 {
+		delete(m.uses, name)
+		m.spool.Discard(name)
 	}
-	return n.saveManifest(name, whole.Encoded)
 }
 
+// grow takes the size of a file that is held.
+func (m *manifestFiles) grow(name string, bytes int64) {
+	m.hold(name, bytes)
+	m.release(name)
+}
+
+func (m *manifestFiles) dropOrphans() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, file := range m.orphans {
+		if m.uses[file.Name()] == nil {
+			m.spool.Discard(file.Name())
+		}
+	}
+	m.orphans = nil
+}
+
+// bytes gives what they take beyond SmallFiles. It needs the lock.
+func (m *manifestFiles) bytes() (sum int64) {
+	for _, use := range m.uses {
+		sum += use.bytes
+	}
+	return max(sum-SmallFiles, 0)
+}
+
+// crowdChunks reports that they leave the chunks under half of the capacity.
+func (m *manifestFiles) crowdChunks() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.bytes() > m.engine.Allowed()/2
+}
+
+// reserve tells the engine what they take.
+func (m *manifestFiles) reserve() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.engine.Reserve(m.bytes())
+}
+
+// takeWhole reports whether any view has the manifest, whose file the caller holds.
 func (n *Views) takeWhole(name string, whole *edition.Edition) (isUsed bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -52,29 +122,15 @@ func (n *Views) takeWhole(name string, whole *edition.Edition) (isUsed bool) {
 			continue
 		}
 		isUsed = true
-		named.bytes = int64(len(whole.Encoded))
 		if named.saved.Manifest != nil {
 			named.saved.Manifest = whole.Encoded
 		}
 	}
 	if isUsed {
+		n.manifests.grow(name, int64(len(whole.Encoded)))
 		n.trim()
 	}
 	return isUsed
-}
-
-// holdManifest keeps a manifest's file from being deleted until release, which deletes it unless a view has it.
-func (n *Views) holdManifest(name string) (release func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.arriving = append(n.arriving, name)
-	return func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		at := slices.Index(n.arriving, name)
-		n.arriving = slices.Delete(n.arriving, at, at+1)
-		n.dropManifest(name)
-	}
 }
 
 // A lostManifestError says that a view's own file is sound, but that of its manifest is not.
@@ -105,6 +161,8 @@ func (n *Views) FindOrMend(ctx context.Context, id string) (*View, error) {
 		view, err = n.use(id, e)
 	}
 	switch {
+	case errors.Is(err, ErrBusy):
+		return nil, err
 	case spool.IsHung(err):
 		return nil, fmt.Errorf("the view can't be read: %w: %w", spool.ErrUnavailable, err)
 	case err != nil:
@@ -121,37 +179,28 @@ func (n *Views) fetchAgain(ctx context.Context, saved SavedView) (*edition.Editi
 	case err != nil:
 		return nil, fmt.Errorf("the view's manifest must be fetched again: %w", err)
 	}
-	err = n.ReplaceOutline(e)
+	name := edition.ManifestFile(e.Digest)
+	n.manifests.hold(name, 0)
+	defer n.manifests.release(name)
+	if n.takeWhole(name, e) {
+		err = n.manifests.save(name, e.Encoded)
+	}
 	if err != nil {
 		slog.Warn("a manifest can't be saved again", "error", err)
 	}
 	return e, nil
 }
 
-// manifestBytes gives what the views' manifests take beyond SmallFiles.
-func (n *Views) manifestBytes() (sum int64) {
-	counted := map[string]bool{}
-	for _, named := range n.views {
-		if !counted[named.manifest] {
-			counted[named.manifest] = true
-			sum += named.bytes
-		}
-	}
-	return max(sum-SmallFiles, 0)
-}
-
 // trim ends the oldest views until the rest are few enough, and leave the chunks half of the capacity.
 func (n *Views) trim() {
-	for len(n.views) > RememberedViews || len(n.views) > IdleViews && n.manifestBytes() > n.cfg.Engine.Allowed()/2 {
+	for len(n.views) > n.most.remembered || len(n.views) > IdleViews && n.manifests.crowdChunks() {
 		n.forgetOldest()
 	}
-	n.cfg.Engine.Reserve(n.manifestBytes())
+	n.manifests.reserve()
 }
 
-// dropManifest deletes a manifest's file, unless a view has it.
-func (n *Views) dropManifest(name string) {
-	isUsed := slices.ContainsFunc(n.views, func(v *entry) bool { return v.manifest == name })
-	if !isUsed && !slices.Contains(n.arriving, name) {
-		n.cfg.Spool.Discard(name)
-	}
+func (n *Views) lockAndTrim() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.trim()
 }

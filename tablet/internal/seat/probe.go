@@ -1,5 +1,11 @@
 package seat
 
+import (
+	"crypto/rand"
+	"net/netip"
+	"time"
+)
+
 // These are for the tests of a whole tablet, which must see or move what the product never does.
 
 // A ViewInfo describes one of a seat's views.
@@ -24,4 +30,31 @@ func (n *Views) Describe() (all []ViewInfo) {
 func (b *Bookmarks) PauseSaves() (resume func()) {
 	b.mu.Lock()
 	return b.mu.Unlock
+}
+
+// SetReadingBytes replaces the bound on the manifests of the views that read ahead beyond ReadingViews.
+func (n *Views) SetReadingBytes(most int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.most.readingBytes = most
+}
+
+// LetPass tidies the seats as if their passengers had been silent for so long, which ends their turns.
+func (all *Seats) LetPass(silence time.Duration) {
+	all.mu.Lock()
+	for _, s := range all.passengers {
+		s.seen, s.turnBegan = s.seen.Add(-silence), time.Time{}
+	}
+	all.mu.Unlock()
+	all.tidy(time.Now())
+}
+
+// FillTurns gives every turn to a new seat at an address, as to one that has played for an hour.
+func (all *Seats) FillTurns(from netip.Addr) {
+	for range MostPlaying {
+		s, _ := all.Take(rand.Text(), from) // It needs no file.
+		all.mu.Lock()
+		s.turnBegan, s.played = time.Now().Add(-time.Hour), time.Now()
+		all.mu.Unlock()
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"regexp"
 	"slices"
@@ -29,7 +30,7 @@ import (
 )
 
 const (
-	// RememberedViews is how many a seat keeps. The one that has gone unused for longest ends first.
+	// RememberedViews is how many the tablet's own seat keeps. The one that has gone unused for longest ends first.
 	RememberedViews = 64
 	// ViewSuffix ends the name of each view's file.
 	ViewSuffix = ".view"
@@ -37,8 +38,20 @@ const (
 	// A decoded manifest takes 5 to 30 MB, and about a tenth of a second to decode again. So a view that no
 	// request is using stays in memory only if it is among the latest few: more of them while it reads ahead.
 	IdleViews = 2
-	// ReadingViews is that number for views that read ahead.
+	// ReadingViews is that number for views that read ahead. Several screens may share the tablet's own seat, so more
+	// stay while their manifests together have under readingBytes as they are encoded.
 	ReadingViews = 8
+	readingBytes = 8 << 20
+	// PassengersViews is how many a passenger's seat keeps.
+	PassengersViews = 8
+)
+
+// bounds are a seat's numbers of views: in all, and in memory while they are idle or read ahead. requests are those under way.
+type bounds struct{ remembered, idle, reading, readingBytes, requests int }
+
+var (
+	ownBounds        = bounds{RememberedViews, IdleViews, ReadingViews, readingBytes, math.MaxInt}
+	passengersBounds = bounds{PassengersViews, 1, 2, 0, 32}
 )
 
 // viewID matches the IDs that add draws.
@@ -47,16 +60,19 @@ var viewID = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
 // Views has the views that players know by their URLs. With a spool, they outlast a restart.
 // Its lock comes before that of any view's bodies.
 type Views struct {
-	cfg Config
-	// savingManifest is held while a manifest is saved. It comes before mu, which is not held for that.
-	savingManifest sync.Mutex
+	cfg       Config
+	number    playback.Seat
+	most      bounds
+	files     *files
+	age       *ageLimit
+	manifests *manifestFiles
+	// credit bounds a passenger's viewing time. The tablet's own seat has none.
+	credit *meter.Credit
 
 	mu    sync.Mutex
 	views []*entry // least recently used first
-	// arriving names the manifest of each view that is being saved, or that is being completed.
-	arriving []string
-	// orphans are the manifests that were in the spool at the start. A crash may have left one without a view.
-	orphans []spool.File
+	// ended is set once the seat has been forgotten.
+	ended bool
 }
 
 type entry struct {
@@ -69,9 +85,8 @@ type entry struct {
 	// number is the view's in the history, or 0 for one from before a restart.
 	number   uint64
 	requests int
-	// manifest names the file that has its manifest, which takes so many bytes.
+	// manifest names the file that has its manifest, which the view holds.
 	manifest string
-	bytes    int64
 	// pass is the one that it began with.
 	pass originapi.Pass
 	// permit is zero until the view has been in memory.
@@ -99,31 +114,29 @@ type SavedView struct {
 	Player display.Player `cbor:"20,keyasint,omitzero"`
 }
 
-// recall lists the views in the spool.
-func (n *Views) recall() error {
-	views, err := n.cfg.Spool.List(ViewSuffix)
-	manifests, _ := n.cfg.Spool.List(edition.ManifestSuffix) // It fails as the first does.
+// recall lists the views in the spool, which has those manifests.
+func (n *Views) recall(manifests []spool.File) error {
+	views, err := n.files.list(ViewSuffix)
 	sizes := map[string]int64{}
 	for _, file := range manifests {
 		sizes[file.Name()] = file.Size()
 	}
 	for _, file := range views {
-		named := &entry{id: file.Stem, manifest: file.Name(), bytes: file.Size(), written: file.ModTime()}
+		named := &entry{id: file.Stem, manifest: n.files.prefix + file.Stem + ViewSuffix, written: file.ModTime()}
+		bytes := file.Size()
 		var saved SavedView
-		if n.cfg.Spool.Load(file.Name(), &saved) == nil && saved.Digest != nil {
+		if n.files.load(named.id+ViewSuffix, &saved) == nil && saved.Digest != nil {
 			named.manifest = edition.ManifestFile(*saved.Digest)
-			named.bytes = sizes[named.manifest]
+			bytes = sizes[named.manifest]
 		}
 		named.pass, named.first = saved.Lookup, saved.First
+		n.manifests.hold(named.manifest, bytes)
 		n.views = append(n.views, named)
 	}
-	n.orphans = manifests
-	n.trim()
 	return err
 }
 
-// LastWritten says when the file of each view from before the start was, by the view's ID.
-func (n *Views) LastWritten() map[string]time.Time {
+func (n *Views) lastWritten() map[string]time.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	written := map[string]time.Time{}
@@ -136,17 +149,23 @@ func (n *Views) LastWritten() map[string]time.Time {
 // ErrViewEnded is the answer for a view that the seat doesn't have.
 var ErrViewEnded = wire.Errorf(http.StatusGone, "this view has ended: open the title again")
 
+// ErrBusy is the answer to a passenger who has too many requests under way.
+var ErrBusy = wire.Errorf(http.StatusTooManyRequests, "this seat has too many requests under way")
+
 // ErrUnsaved marks a view that could have begun, but for the disk.
 var ErrUnsaved = errors.New("the tablet can't save a new view")
 
 // Begin opens a title under the seat's age limit, and saves the view. It gives its ID too.
 func (n *Views) Begin(ctx context.Context, chosen playback.Choice, verbatim bool) (id string, _ playback.View, err error) {
-	chosen.Seat, chosen.AgeLimit = n.cfg.Number, n.cfg.AgeLimit
+	chosen.Seat, chosen.AgeLimit = n.number, n.age.get()
 	view, err := n.cfg.Engine.Open(ctx, chosen)
 	if err != nil {
 		return "", nil, err
 	}
 	id, err = n.Add(&View{View: view, Verbatim: verbatim})
+	if errors.Is(err, ErrLeft) {
+		return "", nil, ErrLeft
+	}
 	n.cfg.Spool.NoteSaved(err)
 	if err != nil {
 		return "", nil, fmt.Errorf("%w: %w", ErrUnsaved, err)
@@ -161,7 +180,7 @@ var ErrNoReports = errors.New("this view was not begun with reports")
 func (n *Views) TakeProgress(id string, p meter.Progress) error {
 	view := n.Find(id)
 	switch {
-	case view == nil && (p.Title == "" || !viewID.MatchString(id)):
+	case view == nil && (p.Title == "" || !viewID.MatchString(id) || n.credit != nil): // A passenger could name another's view.
 		return ErrViewEnded
 	case view == nil:
 		return n.cfg.Viewing.CountEnded(id, p)
@@ -178,29 +197,28 @@ func (n *Views) TakeProgress(id string, p meter.Progress) error {
 func (n *Views) Add(view *View) (string, error) {
 	encoded := view.Edition().Fullest().Encoded
 	digest, begun := view.Edition().Digest, view.Ticket()
-	named := &entry{id: rand.Text(), view: view, number: begun.Number, manifest: edition.ManifestFile(digest), bytes: int64(len(encoded)), pass: view.Edition().Pass(), permit: begun.Permit}
+	named := &entry{id: rand.Text(), view: view, number: begun.Number, manifest: edition.ManifestFile(digest), pass: view.Edition().Pass(), permit: begun.Permit}
 	saved := SavedView{Label: begun.Label, Lookup: named.pass, Reports: begun.Reports, Verbatim: view.Verbatim, Digest: &digest, First: begun.Permit.First, Player: begun.Player}
 	if n.cfg.Spool.Folder() == "" {
 		named.saved = saved
 		named.saved.Manifest = encoded
 	}
-	defer n.holdManifest(named.manifest)()
-	manifestSaved := task.InBackground(func() error { return n.saveManifest(named.manifest, encoded) })
-	err := cmp.Or(n.cfg.Spool.Keep(named.id+ViewSuffix, saved), manifestSaved())
-	if err != nil {
-		n.cfg.Spool.Discard(named.id + ViewSuffix)
-		return "", err
-	}
+	n.manifests.hold(named.manifest, 0)
+	defer n.manifests.release(named.manifest)
+	manifestSaved := task.InBackground(func() error { return n.manifests.save(named.manifest, encoded) })
+	err := cmp.Or(n.files.keep(named.id+ViewSuffix, saved), manifestSaved())
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	view.Watch().Bind(named.id)
+	if err != nil || n.ended {
+		n.files.discard(named.id + ViewSuffix)
+		return "", cmp.Or(err, ErrLeft)
+	}
+	view.Watch().Bind(named.id, n.credit)
 	n.bindBodies(named, saved)
 	n.noteAddress(named)
+	n.manifests.hold(named.manifest, int64(len(encoded)))
 	n.views = append(n.views, named)
-	for _, file := range n.orphans {
-		n.dropManifest(file.Name())
-	}
-	n.orphans = nil
+	n.manifests.dropOrphans()
 	n.trim()
 	n.putAway()
 	return named.id, nil
@@ -220,6 +238,13 @@ func (n *Views) use(id string, e *edition.Edition) (*View, error) {
 	if at < 0 {
 		return nil, ErrViewEnded
 	}
+	requests := 0
+	for _, named := range n.views {
+		requests += named.requests
+	}
+	if requests >= n.most.requests {
+		return nil, ErrBusy
+	}
 	found := n.views[at]
 	if found.view == nil {
 		err := n.reopen(found, e)
@@ -227,6 +252,9 @@ func (n *Views) use(id string, e *edition.Edition) (*View, error) {
 			slog.Warn("a saved view can't be read", "error", err)
 			return nil, err
 		}
+	}
+	if !found.view.Edition().Details.Suits(n.age.get()) { // A central limit bars only new views.
+		return nil, edition.ErrAgeLimit
 	}
 	found.requests++
 	n.views = append(slices.Delete(n.views, at, at+1), found)
@@ -244,8 +272,7 @@ func (n *Views) Release(id string) {
 	n.putAway()
 }
 
-// Passes gives those that the views began with.
-func (n *Views) Passes() (all []originapi.Pass) {
+func (n *Views) passes() (all []originapi.Pass) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, named := range n.views {
@@ -254,8 +281,8 @@ func (n *Views) Passes() (all []originapi.Pass) {
 	return all
 }
 
-// Grants gives what the views have begun by. One that an earlier release saved has no First until it has been in memory.
-func (n *Views) Grants() (all []withheld.Grant) {
+// grants gives what the views have begun by. One that an earlier release saved has no First until it has been in memory.
+func (n *Views) grants() (all []withheld.Grant) {
 	var saved []entry
 	n.mu.Lock()
 	for _, named := range n.views {
@@ -273,29 +300,66 @@ func (n *Views) Grants() (all []withheld.Grant) {
 	return all
 }
 
+func (n *Views) has(id string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.index(id) >= 0
+}
+
 func (n *Views) index(id string) int {
 	return slices.IndexFunc(n.views, func(v *entry) bool { return v.id == id })
 }
 
 // putAway leaves only the saved form of the views that need not be in memory.
 func (n *Views) putAway() {
-	for at, named := range n.views {
-		newer := len(n.views) - 1 - at
-		if named.view == nil || named.requests > 0 || newer < IdleViews {
+	bytes := 0
+	for at, named := range slices.Backward(n.views) {
+		if named.view == nil {
 			continue
 		}
-		if newer >= ReadingViews || !named.view.IsReading() {
+		newer := len(n.views) - 1 - at
+		bytes += len(named.view.Edition().Fullest().Encoded)
+		if named.requests > 0 || newer < n.most.idle {
+			continue
+		}
+		if newer >= n.most.reading && bytes > n.most.readingBytes || !named.view.IsReading() {
 			named.view.Close()
 			named.view = nil
 		}
 	}
 }
 
+// rest is for a seat that doesn't play. Its views leave memory, and end if their manifests take the chunks' room.
+func (n *Views) rest() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, named := range n.views {
+		if named.view != nil && named.requests == 0 {
+			named.view.Close()
+			named.view = nil
+		}
+	}
+	for len(n.views) > 0 && n.manifests.crowdChunks() {
+		n.forgetOldest()
+		n.manifests.reserve()
+	}
+}
+
+func (n *Views) endAll() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ended = true
+	for len(n.views) > 0 {
+		n.forgetOldest()
+	}
+	n.manifests.reserve()
+}
+
 // reopen reads the manifest too, unless it is given its edition.
 func (n *Views) reopen(named *entry, e *edition.Edition) error {
 	saved := named.saved
 	if n.cfg.Spool.Folder() != "" {
-		err := n.cfg.Spool.Load(named.id+ViewSuffix, &saved)
+		err := n.files.load(named.id+ViewSuffix, &saved)
 		if err != nil {
 			return err
 		}
@@ -308,15 +372,15 @@ func (n *Views) reopen(named *entry, e *edition.Edition) error {
 		return err
 	}
 	n.cfg.Manifests.RestorePass(e, saved.Lookup)
-	if !e.Details.Suits(n.cfg.AgeLimit) { // A central limit bars only new views.
+	if !e.Details.Suits(n.age.get()) {
 		return edition.ErrAgeLimit
 	}
 	if named.permit.First == 0 {
 		named.permit = n.cfg.PermitOf(e, saved.Lookup)
 	}
-	chosen := playback.Choice{Seat: n.cfg.Number, Title: e.Name, Label: saved.Label, AgeLimit: n.cfg.AgeLimit, Reports: saved.Reports, Player: saved.Player}
+	chosen := playback.Choice{Seat: n.number, Title: e.Name, Label: saved.Label, AgeLimit: n.age.get(), Reports: saved.Reports, Player: saved.Player}
 	view := &View{View: n.cfg.Engine.Reopen(e, playback.Ticket{Choice: chosen, Permit: named.permit, Number: named.number}), Verbatim: saved.Verbatim}
-	view.Watch().Bind(named.id)
+	view.Watch().Bind(named.id, n.credit)
 	named.view, named.number = view, view.Ticket().Number
 	n.bindBodies(named, saved)
 	n.noteAddress(named)
@@ -331,8 +395,8 @@ func (n *Views) bindBodies(named *entry, saved SavedView) {
 	if named.bodies == nil {
 		named.bodies = &bodies{feeds: saved.Bodies, save: func(feeds []savedBodies) error {
 			saved.Bodies = feeds
-			err := n.cfg.Spool.Keep(named.id+ViewSuffix, saved)
-			if err != nil {
+			err := n.files.keep(named.id+ViewSuffix, saved)
+			if err != nil && !errors.Is(err, ErrLeft) {
 				n.cfg.Spool.NoteSaved(err)
 			}
 			return err
@@ -353,10 +417,14 @@ func (n *Views) forgetOldest() {
 	at := max(slices.IndexFunc(n.views[:len(n.views)-1], func(v *entry) bool { return v.requests == 0 }), 0)
 	old := n.views[at]
 	n.views = slices.Delete(n.views, at, at+1)
-	n.cfg.Viewing.End(old.id)
+	if n.credit == nil {
+		n.cfg.Viewing.End(old.id)
+	} else {
+		n.cfg.Viewing.Forget(old.id)
+	}
 	if old.view != nil {
 		old.view.Close()
 	}
-	n.cfg.Spool.Discard(old.id + ViewSuffix)
-	n.dropManifest(old.manifest)
+	n.files.discard(old.id + ViewSuffix)
+	n.manifests.release(old.manifest)
 }

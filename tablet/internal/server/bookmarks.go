@@ -16,30 +16,34 @@ const (
 
 func historyOf(r *http.Request) string { return r.URL.Query().Get(historyKey) }
 
-func (s *Server) routeBookmarks(mux *http.ServeMux) {
-	marks := s.cfg.Seat.Bookmarks
-	mux.Handle("GET /bookmarks", wire.Handler(func(w http.ResponseWriter, _ *http.Request) error {
-		all, history := marks.All()
-		w.Header().Set(historyHeader, history)
-		return wire.JSON.Write(w, all)
-	}))
-	mux.Handle("PUT /bookmarks/{name}", wire.Handler(s.putBookmark))
-	mux.Handle("DELETE /bookmarks/{name}", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
-		return marks.Forget(historyOf(r), r.PathValue("name"))
-	}))
-	mux.Handle("DELETE /bookmarks", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error { return marks.Clear(historyOf(r)) }))
-	mux.Handle("GET /languages", wire.Handler(func(w http.ResponseWriter, _ *http.Request) error { return wire.JSON.Write(w, marks.LastLanguages()) }))
-	mux.Handle("PUT /languages", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
-		var last seat.Languages
-		err := wire.JSON.Read(r, maxBookmarkBytes, &last)
-		if err != nil {
-			return err
-		}
-		return marks.SetLanguages(historyOf(r), &last)
-	}))
+func getBookmarks(w http.ResponseWriter, _ *http.Request, own *seat.Seat) error {
+	all, history := own.Bookmarks.All()
+	w.Header().Set(historyHeader, history)
+	return wire.JSON.Write(w, all)
 }
 
-func (s *Server) putBookmark(_ http.ResponseWriter, r *http.Request) error {
+func deleteBookmark(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+	return own.Bookmarks.Forget(historyOf(r), r.PathValue("name"))
+}
+
+func deleteBookmarks(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+	return own.Bookmarks.Clear(historyOf(r))
+}
+
+func getLanguages(w http.ResponseWriter, _ *http.Request, own *seat.Seat) error {
+	return wire.JSON.Write(w, own.Bookmarks.LastLanguages())
+}
+
+func putLanguages(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+	var last seat.Languages
+	err := wire.JSON.Read(r, maxBookmarkBytes, &last)
+	if err != nil {
+		return err
+	}
+	return own.Bookmarks.SetLanguages(historyOf(r), &last)
+}
+
+func putBookmark(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	mark := seat.Bookmark{Title: r.PathValue("name")}
 	err := title.CheckName(mark.Title)
 	if err != nil {
@@ -52,5 +56,5 @@ func (s *Server) putBookmark(_ http.ResponseWriter, r *http.Request) error {
 	if mark.Place.Seconds < 0 {
 		return wire.Errorf(http.StatusBadRequest, "a place is %v seconds from the start, and can't be before it", mark.Place.Seconds)
 	}
-	return s.cfg.Seat.Bookmarks.Put(historyOf(r), mark)
+	return own.Bookmarks.Put(historyOf(r), mark)
 }

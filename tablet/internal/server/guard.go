@@ -14,7 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
-// The players' port has no authentication, and a browser on the tablet sends it whatever any page asks.
+// A browser sends the players' port whatever any page asks, with the operator's address or a passenger's cookie.
 // So every request is judged here first, by the page that it comes from.
 
 // A webOrigin is a scheme, a host and a port, in lower case and without a port that is the scheme's own.
@@ -73,8 +73,12 @@ const (
 	trusted
 )
 
-func (allowed webOrigins) callerOf(r *http.Request) caller {
-	own, fetched := webOriginOf("http://"+r.Host), r.Header.Get("Sec-Fetch-Site")
+func (allowed webOrigins) callerOf(r *http.Request, isOperators bool) caller {
+	scheme := "http://"
+	if r.TLS != nil {
+		scheme = "https://"
+	}
+	own, fetched := webOriginOf(scheme+r.Host), r.Header.Get("Sec-Fetch-Site")
 	address := cmp.Or(r.Header.Get("Origin"), r.Referer())
 	page := webOriginOf(address)
 	local := isLoopback(own.host)
@@ -91,22 +95,24 @@ func (allowed webOrigins) callerOf(r *http.Request) caller {
 		return trusted
 	case address != "":
 		return stranger
-	case !local && isBrowser(r) && r.URL.Path != "/": // At such an address, a page can hide that it is the one who asks.
+	case isOperators && !local && isBrowser(r) && r.URL.Path != "/":
+		// At such an address, a page can hide that it is the one who asks. It can't then send a passenger's cookie.
 		return stranger
 	}
 	return trusted
 }
 
 // answersTo reports whether a request's Host can't be a name that another site has pointed at this machine.
+// Over HTTPS, the browser has checked the name against the certificate.
 func (allowed webOrigins) answersTo(r *http.Request) bool {
 	host := webOriginOf("http://" + r.Host).host
 	_, err := netip.ParseAddr(host)
-	return r.Host == "" || err == nil || isLoopback(host) || slices.ContainsFunc(allowed, func(s webOrigin) bool { return s.host == host })
+	return r.TLS != nil || r.Host == "" || err == nil || isLoopback(host) || slices.ContainsFunc(allowed, func(s webOrigin) bool { return s.host == host })
 }
 
 func onlyPlays(r *http.Request) bool {
 	reads := slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions}, r.Method)
-	isPrivate := strings.HasPrefix(r.URL.Path, "/bookmarks") || r.URL.Path == "/languages"
+	isPrivate := strings.HasPrefix(r.URL.Path, "/bookmarks") || strings.HasPrefix(r.URL.Path, "/seat") || r.URL.Path == "/languages"
 	return reads && !isPrivate || r.URL.Path == LicencePath
 }
 
@@ -114,15 +120,16 @@ func onlyPlays(r *http.Request) bool {
 const exposedHeaders = CauseHeader + ", " + historyHeader + ", ETag, Content-Range, Accept-Ranges"
 
 // guard refuses all other sites. It also answers a browser's question whether a page may ask.
-func (allowed webOrigins) guard(next http.Handler) wire.Handler {
+func (allowed webOrigins) guard(next http.Handler, isOperators door) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		from, origin, header := allowed.callerOf(r), r.Header.Get("Origin"), w.Header()
+		from, origin, header := allowed.callerOf(r, isOperators(r)), r.Header.Get("Origin"), w.Header()
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Vary", "Origin")
 		header.Set("Cache-Control", "no-store") // A browser's copy would outlast a purge, and show what was watched.
 		switch {
 		case !allowed.answersTo(r):
 			return wire.Errorf(http.StatusForbidden, "the tablet doesn't answer to the name %.100q: use its IP address, or see --allow-origin", r.Host)
+		case from == stranger && r.Method == http.MethodGet && r.URL.Path == "/" && !isOperators(r): // A portal or a QR code's site may link to the page.
 		case from == stranger, from == localPage && !onlyPlays(r):
 			return wire.Errorf(http.StatusForbidden, "another site's page may not ask this of the tablet: see --allow-origin")
 		case origin != "":

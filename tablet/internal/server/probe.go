@@ -13,7 +13,7 @@ import (
 // These are for the tests of a whole tablet, which must see or move what the product never does.
 
 // Guarded puts a handler behind the guard against other sites' pages.
-func (s *Server) Guarded(next http.Handler) wire.Handler { return s.origins.guard(next) }
+func (s *Server) Guarded(next http.Handler) wire.Handler { return s.origins.guard(next, s.isOperators) }
 
 // AnswerOf gives the waits of one answer that has several of a track's chunks.
 func (s *Server) AnswerOf(w http.ResponseWriter, r *http.Request, view *seat.View, track int) (await func(index int32) error) {

@@ -1,5 +1,5 @@
 // Package server is the tablet's HTTP side: HLS for any player, with what each kind needs to keep playing, and the
-// passenger's page with its data. players.go tells the kinds apart.
+// passenger's page with its data. routes.go says who may ask what, and players.go tells the kinds apart.
 package server
 
 import (
@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
@@ -37,6 +38,7 @@ const (
 	CauseConnection = "connection"
 	CauseTablet     = "tablet" // its credential or its disk
 	CauseCap        = "cap"    // the month's cellular is spent, and no access point is in range
+	CauseFull       = "full"   // too many other seats are playing
 
 	CauseUnreleased = "unreleased" // with a 404: the title's first day is yet to come
 	CauseAge        = "age"        // with a 403
@@ -66,13 +68,14 @@ type Router interface {
 
 // Config is what a server needs.
 type Config struct {
-	// AllowOrigins and Translations are as in the tablet's Config.
+	// AllowOrigins, Operators and Translations are as in the tablet's Config.
 	AllowOrigins []string
+	Operators    []netip.Prefix
 	Translations [][]byte
 
 	// Life ends when the tablet stops.
 	Life   context.Context //nolint:containedctx // answers outlast their requests' contexts
-	Seat   *seat.Seat
+	Seats  *seat.Seats
 	Titles Titles
 	Links  Links
 	Router Router
@@ -83,7 +86,7 @@ type Config struct {
 	Ready   func(context.Context) error
 }
 
-// A Server answers the players on this machine, and the passenger's page. It has no state of its own, and so no lock.
+// A Server answers the players, and the passenger's page.
 type Server struct {
 	// ChunkTimeout ends a player's wait for a chunk, and FfmpegTimeout that of one that skips.
 	ChunkTimeout, FfmpegTimeout time.Duration
@@ -91,11 +94,12 @@ type Server struct {
 	cfg          Config
 	origins      webOrigins
 	translations []passenger.Translation
+	addresses    *wire.Limiter
 }
 
 // New checks the web origins and the translations.
 func New(cfg Config) (s *Server, err error) {
-	s = &Server{cfg: cfg, ChunkTimeout: ChunkTimeout, FfmpegTimeout: ffmpegTimeout}
+	s = &Server{cfg: cfg, ChunkTimeout: ChunkTimeout, FfmpegTimeout: ffmpegTimeout, addresses: wire.NewLimiter(addressRate, addressBurst)}
 	s.origins, err = parseWebOrigins(cfg.AllowOrigins)
 	if err != nil {
 		return nil, err
@@ -110,24 +114,6 @@ func New(cfg Config) (s *Server, err error) {
 	return s, nil
 }
 
-// Handler has all the routes, behind the guard against other sites' pages.
-func (s *Server) Handler() http.Handler {
-	mux := http.NewServeMux()
-	passenger.Mount(mux, s.origins.framers()...)
-	s.routeBookmarks(mux)
-	mux.Handle("GET /titles", wire.Handler(s.serveTitles))
-	mux.Handle("GET /cards/{digest}", wire.Handler(s.serveCard))
-	mux.Handle("GET /translations", wire.Query(wire.JSON, func(*http.Request) ([]passenger.Translation, error) { return s.translations, nil }))
-	mux.Handle("GET /titles/{name}/index.m3u8", s.keeping(s.beginView))
-	mux.Handle("GET /titles/{name}/published.m3u8", s.keeping(s.beginView))
-	mux.Handle("GET /views/{id}/{path...}", s.keeping(s.serveView))
-	mux.Handle("PUT /views/{id}", wire.Handler(s.putProgress))
-	mux.Handle("POST "+LicencePath, wire.Handler(s.serveLicence))
-	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(s.putRoute)))
-	s.routeMonitoring(mux)
-	return s.origins.guard(mux)
-}
-
 // Unavailable answers a request that needed the origin.
 func Unavailable(w http.ResponseWriter, err error) error {
 	cause := CauseConnection
@@ -137,14 +123,21 @@ func Unavailable(w http.ResponseWriter, err error) error {
 	if errors.Is(err, meter.ErrCellularCap) && errors.Is(err, link.ErrNoAccessPoint) {
 		cause = CauseCap
 	}
+	if errors.Is(err, seat.ErrFull) {
+		cause = CauseFull
+	}
 	w.Header().Set(CauseHeader, cause)
 	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 }
 
-func (s *Server) beginView(w http.ResponseWriter, r *http.Request) error {
+func (s *Server) beginView(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	label, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("label"), "0"), 10, 32)
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "a label is a whole number of 32 bits")
+	}
+	err = s.cfg.Seats.MayPlay(own)
+	if err != nil {
+		return Unavailable(w, err)
 	}
 	chosen := playback.Choice{Title: r.PathValue("name"), Label: int32(label), Reports: r.URL.Query().Get(reportsKey) == "1"}
 	chosen.Player, err = playerOf(r)
@@ -152,7 +145,7 @@ func (s *Server) beginView(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	verbatim := strings.HasSuffix(r.URL.Path, "/published.m3u8") && !isExoPlayer(r)
-	id, view, err := s.cfg.Seat.Views.Begin(r.Context(), chosen, verbatim)
+	id, view, err := own.Views.Begin(r.Context(), chosen, verbatim)
 	switch {
 	case errors.Is(err, seat.ErrUnsaved):
 		w.Header().Set(CauseHeader, CauseTablet)
@@ -176,18 +169,22 @@ func (s *Server) beginView(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (s *Server) serveView(w http.ResponseWriter, r *http.Request) error {
+func (s *Server) serveView(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	if endIfSent(w, r) {
 		return nil
 	}
-	found, err := s.cfg.Seat.Views.FindOrMend(r.Context(), r.PathValue("id"))
+	found, err := own.Views.FindOrMend(r.Context(), r.PathValue("id"))
 	switch {
-	case errors.Is(err, seat.ErrViewEnded):
+	case errors.Is(err, seat.ErrViewEnded), errors.Is(err, seat.ErrBusy):
 		return err
 	case err != nil:
 		return Unavailable(w, err)
 	}
-	defer s.cfg.Seat.Views.Release(r.PathValue("id"))
+	defer own.Views.Release(r.PathValue("id"))
+	err = s.cfg.Seats.Play(own)
+	if err != nil {
+		return Unavailable(w, err)
+	}
 	view := s.serving(found)
 	name := r.URL.Query().Get(mixedKey)
 	if name != "" {
@@ -207,7 +204,7 @@ const (
 )
 
 // putProgress answers once the time is in the spool.
-func (s *Server) putProgress(_ http.ResponseWriter, r *http.Request) error {
+func putProgress(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	var p meter.Progress
 	err := wire.JSON.Read(r, maxReportBytes, &p)
 	if err != nil {
@@ -217,7 +214,7 @@ func (s *Server) putProgress(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	err = s.cfg.Seat.Views.TakeProgress(r.PathValue("id"), p)
+	err = own.Views.TakeProgress(r.PathValue("id"), p)
 	switch {
 	case err == nil, errors.Is(err, seat.ErrViewEnded):
 		return err
@@ -230,7 +227,7 @@ func (s *Server) putProgress(_ http.ResponseWriter, r *http.Request) error {
 // LicencePath is where players ask for DRM licences.
 const LicencePath = "/licence"
 
-func (s *Server) serveLicence(w http.ResponseWriter, r *http.Request) error {
+func (s *Server) serveLicence(w http.ResponseWriter, r *http.Request, _ *seat.Seat) error {
 	request, err := licence.Read(r)
 	if err != nil {
 		return err
@@ -245,10 +242,11 @@ func (s *Server) serveLicence(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// routeMonitoring adds /healthz, /readyz and /metrics.
-func (s *Server) routeMonitoring(mux *http.ServeMux) {
-	registry := prometheus.NewRegistry()
+// monitoring answers /readyz and /metrics.
+func (s *Server) monitoring() http.Handler {
+	mux, registry := http.NewServeMux(), prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), s.cfg.Metrics)
 	mux.Handle("GET "+originapi.PathMetrics, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 	wire.Health(mux, s.cfg.Ready)
+	return mux
 }

@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/tablet/internal/seat"
 )
 
 // listPatience is how long a passenger waits for a newer list when the tablet has one.
@@ -31,8 +32,8 @@ type listEntry struct {
 }
 
 // serveTag answers for the list in hand, and doesn't ask the origin.
-func (s *Server) serveTag(w http.ResponseWriter) error {
-	list := s.cfg.Titles.Titles(s.cfg.Seat.AgeLimit)
+func (s *Server) serveTag(w http.ResponseWriter, _ *http.Request, own *seat.Seat) error {
+	list := s.cfg.Titles.Titles(own.AgeLimit())
 	if list == nil {
 		return Unavailable(w, errors.New("the tablet has no list of titles yet"))
 	}
@@ -40,12 +41,9 @@ func (s *Server) serveTag(w http.ResponseWriter) error {
 	return nil
 }
 
-func (s *Server) serveTitles(w http.ResponseWriter, r *http.Request) error {
-	if r.Method == http.MethodHead {
-		return s.serveTag(w)
-	}
+func (s *Server) serveTitles(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	var impatient <-chan time.Time
-	if s.cfg.Titles.Titles(s.cfg.Seat.AgeLimit) != nil {
+	if s.cfg.Titles.Titles(own.AgeLimit()) != nil {
 		impatient = time.After(listPatience)
 	}
 	// Each request has its own look-up: one that is under way may have been answered before a change.
@@ -59,7 +57,7 @@ func (s *Server) serveTitles(w http.ResponseWriter, r *http.Request) error {
 	case <-r.Context().Done():
 		return r.Context().Err()
 	}
-	list := s.cfg.Titles.Titles(s.cfg.Seat.AgeLimit)
+	list := s.cfg.Titles.Titles(own.AgeLimit())
 	if list == nil {
 		return Unavailable(w, fmt.Errorf("can't fetch the list of titles: %w", err))
 	}
@@ -74,9 +72,9 @@ func (s *Server) serveTitles(w http.ResponseWriter, r *http.Request) error {
 	return wire.JSON.Write(w, answer)
 }
 
-func (s *Server) serveCard(w http.ResponseWriter, r *http.Request) error {
+func (s *Server) serveCard(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	digest, err := title.ParseHash(r.PathValue("digest"))
-	list := s.cfg.Titles.Titles(s.cfg.Seat.AgeLimit)
+	list := s.cfg.Titles.Titles(own.AgeLimit())
 	place := -1
 	if err == nil && list != nil {
 		place = slices.IndexFunc(list.Titles, func(l originapi.Listed) bool { return l.Card != nil && *l.Card == digest })

@@ -98,7 +98,7 @@ func (s *Store) tryRoomFor(bytes int) error {
 		return nil
 	}
 	err := s.Keep(name, make([]byte, max(bytes, least)))
-	_ = s.remove(name) // The next try replaces it.
+	_ = s.Remove(name) // The next try replaces it.
 	return err
 }
 
@@ -155,8 +155,8 @@ func (s *Store) Load(name string, value any) error {
 	return wire.CBOR.Unmarshal(b[hashBytes:], value)
 }
 
-// remove succeeds if the file is gone.
-func (s *Store) remove(name string) error {
+// Remove succeeds if the file is gone.
+func (s *Store) Remove(name string) error {
 	return s.writes.Do(name, func() error { return RemoveFile(s.Path(name)) })
 }
 
@@ -192,15 +192,26 @@ type File struct {
 }
 
 // List gives the files that have a suffix, oldest first.
-func (s *Store) List(suffix string) (files []File, err error) {
+func (s *Store) List(suffix string) ([]File, error) { return s.ListUnder("", suffix) }
+
+// ListUnder is List for the files whose names begin with a prefix, which may lead into a folder. Their stems leave that out.
+func (s *Store) ListUnder(prefix, suffix string) (files []File, err error) {
 	if s.dir == "" {
 		return nil, nil
 	}
-	entries, err := os.ReadDir(s.dir)
+	folder, prefix := filepath.Split(prefix)
+	entries, err := os.ReadDir(filepath.Join(s.dir, folder))
+	if folder != "" && errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	for _, entry := range entries {
-		stem, fits := strings.CutSuffix(entry.Name(), suffix)
+		stem, begins := strings.CutPrefix(entry.Name(), prefix)
+		stem, ends := strings.CutSuffix(stem, suffix)
+		if !begins || !ends {
+			continue
+		}
 		info, unreadable := entry.Info()
-		if fits && unreadable == nil {
+		if unreadable == nil {
 			files = append(files, File{stem, info})
 		}
 	}
@@ -227,6 +238,28 @@ func (s *Store) Create() error {
 		return nil
 	}
 	return durable.MakeDirUnsynced(s.dir)
+}
+
+// MakeFolder makes one in the spool, if that lacks it, so that it outlasts a power cut.
+func (s *Store) MakeFolder(name string) error {
+	if s.dir == "" {
+		return nil
+	}
+	return s.writes.Do(name, func() error {
+		if durable.HasAny(s.dir, name) {
+			return nil
+		}
+		return durable.MakeDir(s.Path(name))
+	})
+}
+
+// SyncFolder makes the deletions in such a folder outlast a power cut.
+func (s *Store) SyncFolder(name string) error {
+	err := s.writes.Do(name, func() error { return durable.SyncDir(s.Path(name)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // Folder is empty for a store that saves nothing.

@@ -57,7 +57,7 @@ func RecallTwins[T any](s *Store, name string) (word T) {
 // RemoveTwins deletes the twin first, since the other is the one that was read.
 func (s *Store) RemoveTwins(name string) error {
 	for _, file := range []string{name + TwinSuffix, name} {
-		err := s.remove(file)
+		err := s.Remove(file)
 		if err != nil {
 			return err
 		}

@@ -31,7 +31,9 @@ export function showAbout(title) {
     synopsis.textContent = card.synopsis ?? "";
   });
   $("#about > div").replaceChildren(poster, text);
-  if (!$("#about").open) $("#about").showModal();
+  if ($("#about").open) return;
+  if (!history.state?.about) history.pushState({ about: true }, "");
+  $("#about").showModal();
 }
 
 // An open sheet shows only what the list does.
@@ -44,3 +46,13 @@ export function updateAbout(catalogue) {
 
 $("#close").addEventListener("click", () => $("#about").close());
 addEventListener("hashchange", () => $("#about").close());
+
+// An open sheet has an entry in the browser's history, so that Back closes it. A film takes that entry's place.
+addEventListener("popstate", () => history.state?.about || $("#about").close());
+$("#about").addEventListener("close", () => history.state?.about && !$("#about").open && history.back());
+$("#about").addEventListener("click", (event) => {
+  const link = event.target.closest("a");
+  if (!link) return;
+  event.preventDefault();
+  location.replace(link.href);
+});

@@ -33,6 +33,10 @@ export const getListTag = () => ask("titles", tagOf, { method: "HEAD" });
 export const getCard = (address) => ask(address, json);
 export const getLanguages = () => askAfterChanges("languages", json);
 
+export const getSeat = () => askAfterChanges("seat", json);
+export const putAgeLimit = (limit) => post("PUT", "seat", () => ({ age_limit: limit }));
+export const deleteSeat = () => post("DELETE", "seat");
+
 // The IDs of the history that was last read, and of the one that the passenger has last cleared.
 let lastHistory;
 let clearedHistory;

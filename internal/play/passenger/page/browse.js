@@ -5,6 +5,7 @@ import { deleteBookmarks, getHistory, getListTag, getTitles } from "./api.js";
 import { fetchCards, posterOf, whenInSight } from "./cards.js";
 import { Catalogue } from "./catalogue.js";
 import { $, element, say } from "./dom.js";
+import { showSeat } from "./seat.js";
 import { facts, films, filmsFound, messages, timeLeft } from "./words.js";
 
 // Cards are made a few screens at a time, as the passenger scrolls, so the catalogue's size doesn't matter.
@@ -118,7 +119,7 @@ async function keepFresh() {
 }
 
 async function followTablet() {
-  await showUnfinished();
+  await Promise.all([showUnfinished(), showSeat()]);
   const tag = await getListTag().catch(() => listTag);
   if (catalogue && tag !== listTag) await refreshTitles();
   clearTimeout(tabletTimer);

@@ -1,5 +1,12 @@
 // Changes for the tablet, which are sent in their order until it has taken them. It may be stopped for a while.
 
+// Safari has this only from version 16.
+AbortSignal.timeout ??= (milliseconds) => {
+  const timer = new AbortController();
+  setTimeout(() => timer.abort(), milliseconds);
+  return timer.signal;
+};
+
 // In milliseconds.
 const patience = 5000;
 const retryAfter = 2000;
@@ -26,7 +33,7 @@ async function sendAll() {
     missed = !status;
     if (missed) break;
     if (status === 200) change.taken?.();
-    if (!sendTwice && status !== 503 && waiting.get(path) === change) waiting.delete(path);
+    if (!sendTwice && status !== 503 && status !== 429 && waiting.get(path) === change) waiting.delete(path);
   }
   clearTimeout(timer);
   if (waiting.size > 0) timer = setTimeout(flush, retryAfter);

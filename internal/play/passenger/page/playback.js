@@ -1,7 +1,8 @@
-// Plays one title with hls.js, and keeps it going through failures.
+// Plays one title with hls.js, or else with the browser's own HLS, and keeps it going through failures.
 
 import { beginView, putProgress } from "./api.js";
 import { Licences } from "./drm.js";
+import { NativePlayer, needsNative } from "./native.js";
 import { sendAtOnce } from "./outbox.js";
 import { doubt } from "./screen.js";
 import { Stopwatch } from "./stopwatch.js";
@@ -13,6 +14,10 @@ const retryAfter = 2000;
 // A shorter wait gets no spinner, and one of stalledAfter is explained.
 const loadingAfter = 500;
 const stalledAfter = 6000;
+// The browser's own HLS may give up without a word. This is longer than the tablet keeps a request waiting.
+const nativeHangsAfter = 45_000;
+// It names no cause of a failure either, so a film that fails at once this often in a row counts as unplayable.
+const nativeTries = 3;
 // A start in a film's last frames never plays, so one leaves at least this many seconds.
 const leastLeft = 2;
 // A film that waits with this many seconds in its buffer does not wait for a chunk.
@@ -52,6 +57,7 @@ export class Playback {
   #place;
   #started = false;
   #mended = false;
+  #nativeFailures = { count: 0 };
   #stopped = new AbortController();
   #waitingSince;
   #bookmark;
@@ -171,13 +177,44 @@ export class Playback {
     this.#tell(this.#unlessTabletFails(messages.starting));
     this.#waitingSince = performance.now();
     this.#licences = new Licences();
+    this.#hls = needsNative(this.#video) ? this.#startNative(playlist) : this.#startHls(playlist, view);
+    if (!this.#paused) this.#video.play().catch(() => {}); // If the browser wants a tap first, the play button is shown.
+  }
+
+  #chooseSavedSound(player) {
+    const index = indexOf(this.#place.sound, player.audioTracks);
+    if (index >= 0) player.audioTrack = index;
+  }
+
+  #startNative(playlist) {
+    const player = new NativePlayer(this.#video, playlist, {
+      startIn: (length) => (this.#place.seconds < length ? Math.min(this.#place.seconds, length - leastLeft) : 0),
+      onTrack: () => {
+        this.#chooseSavedSound(player);
+        if (this.#place.subtitles) player.subtitleTrack = indexOf(this.#place.subtitles, player.subtitleTracks);
+      },
+      onError: (error) => this.#recoverNative(error?.code === MediaError.MEDIA_ERR_NETWORK || this.#waited() > stalledAfter),
+    });
+    return player;
+  }
+
+  // The answer to a new view says what is wrong, if the tablet knows.
+  #recoverNative(ofNetwork) {
+    const paused = this.#paused; // A browser pauses a film that has failed.
+    this.#detach();
+    this.#paused = paused;
+    const { count, at } = this.#nativeFailures;
+    const { seconds } = this.#place;
+    this.#nativeFailures = { count: ofNetwork ? 0 : Math.abs(seconds - at) < leastLeft ? count + 1 : 1, at: seconds };
+    const mayWork = this.#nativeFailures.count < nativeTries;
+    this.#tell(mayWork ? messages.stalled : messages.unplayable);
+    if (mayWork) setTimeout(() => this.#stopped.signal.aborted || this.#open(), retryAfter);
+  }
+
+  #startHls(playlist, view) {
     // hls.js looks for an interstitial beside the page, and begins the film from its start when that fails.
     const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60, enableInterstitialPlayback: false, ...this.#licences.settings });
-    this.#hls = hls;
-    hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, () => {
-      const index = indexOf(this.#place.sound, hls.audioTracks);
-      if (index >= 0) hls.audioTrack = index;
-    });
+    hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, () => this.#chooseSavedSound(hls));
     // The title may have been published again, and be shorter than the place.
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
       const latestStart = details.fragments.filter(({ start }) => start <= details.totalduration - leastLeft).at(-1)?.start ?? 0;
@@ -193,7 +230,7 @@ export class Playback {
     hls.on(Hls.Events.ERROR, (_, error) => this.#recover(error));
     hls.loadSource(playlist);
     hls.attachMedia(this.#video);
-    if (!this.#paused) this.#video.play().catch(() => {}); // If the browser wants a tap first, the play button is shown.
+    return hls;
   }
 
   #detach() {
@@ -225,7 +262,7 @@ export class Playback {
     const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
     const licenceMayCome = details === Hls.ErrorDetails.KEY_SYSTEM_LICENSE_REQUEST_FAILED && !(response?.code >= 400 && response.code < 500);
     const ofNetwork = (type === Hls.ErrorTypes.NETWORK_ERROR && !keyIsElsewhere && !details.includes("Parsing")) || licenceMayCome;
-    const mayPass = !response?.code || ["connection", "cap"].includes(cause) || (ofSubtitles && !viewHasEnded);
+    const mayPass = !response?.code || ["connection", "cap", "full"].includes(cause) || (ofSubtitles && !viewHasEnded);
     if (ofNetwork && this.#started && mayPass && !licenceMayCome) {
       // The same view needs only an access point, where a new one needs the origin.
       setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
@@ -262,8 +299,13 @@ export class Playback {
     return this.#tabletFails ? messages.tablet : message;
   }
 
+  #waited() {
+    return performance.now() - (this.#waitingSince ?? Infinity);
+  }
+
   #explainWait() {
-    const waited = performance.now() - (this.#waitingSince ?? Infinity);
+    const waited = this.#waited();
+    if (waited > nativeHangsAfter && this.#hls instanceof NativePlayer && !this.#video.paused) return this.#recoverNative(true);
     if (waited > stalledAfter && this.#ahead() > enoughToPlay && this.#licences.isMissingKeyFor(stalledAfter)) {
       this.#detach();
       this.#tell(messages.unplayable);

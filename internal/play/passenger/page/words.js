@@ -16,6 +16,11 @@ export const messages = {
     heading: tr("This tablet has used its mobile data for the month"),
     advice: tr("Your film will start by itself as soon as there is roadside Wi-Fi."),
   },
+  full: {
+    waiting: true,
+    heading: tr("Too many passengers are watching just now"),
+    advice: tr("Your film will start by itself as soon as there is room."),
+  },
   stalled: { waiting: true, heading: tr("Waiting for a connection"), advice: tr("Your film will carry on from here by itself.") },
   gone: { heading: tr("This film is no longer available"), advice: tr("Sorry about that. Please choose another.") },
   unreleased: { heading: tr("This film is not available yet"), advice: tr("Please choose another for now.") },

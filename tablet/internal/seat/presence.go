@@ -1,0 +1,95 @@
+package seat
+
+import (
+	"cmp"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// Anybody on the vehicle's network can ask for any number of seats, and all its phones may come from one address. So
+// whoever came first keeps what they have, and among the rest the address that has most gives way. This file has those rules, and no I/O.
+
+const (
+	// MostKept is how many passengers' seats a box remembers. The older half never gives way to a new one.
+	MostKept = 256
+	// MostPlaying is how many may play at once, which the origin's bounds on a device's counts rely on.
+	MostPlaying = viewing.MostSeats
+	// LeftAfter is the silence after which a passenger has left.
+	LeftAfter = 2 * time.Hour
+	// A seat keeps its turn to play for as long as it has played, within these bounds, after its player's last request.
+	leastTurn, mostTurn = 10 * time.Second, 2 * time.Minute
+	// mostAddresses covers a phone's IPv4 and IPv6 addresses, and a change of either.
+	mostAddresses = 4
+)
+
+// ErrFull is the answer to a passenger who would be one too many.
+var ErrFull = wire.Errorf(http.StatusServiceUnavailable, "%d passengers are watching, which is the most that one box serves", MostPlaying)
+
+// A presence is what is known of a seat's passenger.
+type presence struct {
+	key title.Hash
+	// addresses are those that have shown the key, newest first. host stands for the first, or for its IPv6 network.
+	addresses []netip.Addr
+	host      string
+	// turnBegan is zero for a seat that has not played, or has had to give way.
+	taken, seen, turnBegan, played time.Time
+}
+
+func hostOf(address netip.Addr) string { return wire.HostOf(netip.AddrPortFrom(address, 0).String()) }
+
+func (p *presence) see(now time.Time, from netip.Addr) {
+	p.seen = now
+	if !slices.Contains(p.addresses, from) {
+		p.addresses = slices.Concat([]netip.Addr{from}, p.addresses[:min(len(p.addresses), mostAddresses-1)])
+		p.host = hostOf(from)
+	}
+}
+
+func (p *presence) isPlaying(now time.Time) bool {
+	return !p.turnBegan.IsZero() && now.Sub(p.played) < min(leastTurn+p.played.Sub(p.turnBegan), mostTurn)
+}
+
+// A crowd is some passengers' seats, in the order in which they were taken.
+type crowd []*Seat
+
+func (c crowd) where(fits func(*Seat) bool) crowd {
+	return slices.DeleteFunc(slices.Clone(c), func(s *Seat) bool { return !fits(s) })
+}
+
+func (c crowd) byHost() map[string]int {
+	counts := map[string]int{}
+	for _, s := range c {
+		counts[s.host]++
+	}
+	return counts
+}
+
+// leastNeeded gives the seat that makes room for a new one, when MostKept are taken.
+func (c crowd) leastNeeded(now time.Time) *Seat {
+	counts := c.byHost()
+	idle := c[len(c)/2:].where(func(s *Seat) bool { return !s.isPlaying(now) }) // Not all of that half can play at once.
+	return slices.MinFunc(idle, func(a, b *Seat) int { return cmp.Or(counts[b.host]-counts[a.host], a.seen.Compare(b.seen)) })
+}
+
+// turnFor says whether a seat may play now, and which other must stop for that, if any.
+func (c crowd) turnFor(now time.Time, asker *Seat) (stops *Seat, may bool) {
+	if asker.isPlaying(now) {
+		return nil, true
+	}
+	playing := c.where(func(s *Seat) bool { return s.isPlaying(now) })
+	if len(playing) < MostPlaying {
+		return nil, true
+	}
+	counts := playing.byHost()
+	last := slices.MaxFunc(playing, func(a, b *Seat) int { return cmp.Or(counts[a.host]-counts[b.host], a.turnBegan.Compare(b.turnBegan)) })
+	if counts[last.host] <= counts[asker.host]+1 {
+		return nil, false
+	}
+	return last, true
+}

@@ -1,0 +1,317 @@
+package seat
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
+	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/playback"
+	"velmora.example/roadside.git/tablet/internal/spool"
+)
+
+// tidyEvery is how soon a seat that has left is forgotten, and one that has stopped playing leaves memory.
+const tidyEvery = 10 * time.Second
+
+// A page that plays makes two costly requests in 5 s, and some more at each touch.
+const requestRate, requestBurst = 2, 60
+
+// Seats are all of a tablet's. A passenger's is known by a key, which only that passenger has.
+type Seats struct {
+	// Own is the tablet's own seat.
+	Own *Seat
+	// Vacant is what a passenger reads who has taken no seat yet. It must not be changed.
+	Vacant *Seat
+
+	cfg       Config
+	manifests *manifestFiles
+
+	// mu guards the rest, and each seat's presence. No other lock is taken under it.
+	mu         sync.Mutex
+	passengers crowd
+	numbered   playback.Seat
+}
+
+// New gives seats that remember nothing before Restore.
+func New(cfg Config) *Seats {
+	all := &Seats{cfg: cfg, manifests: &manifestFiles{spool: cfg.Spool, engine: cfg.Engine, uses: map[string]*manifestUse{}}}
+	all.Own = all.newSeat(0, "", ownBounds)
+	all.Vacant = all.newSeat(0, "", passengersBounds)
+	all.Vacant.files.end()
+	return all
+}
+
+func (all *Seats) newSeat(number playback.Seat, prefix string, most bounds) *Seat {
+	s := &Seat{files: &files{spool: all.cfg.Spool, prefix: prefix}, age: &ageLimit{operators: all.cfg.AgeLimit}}
+	s.Views = &Views{cfg: all.cfg, number: number, most: most, files: s.files, age: s.age, manifests: all.manifests}
+	s.Bookmarks, s.Allowance = newBookmarks(s.files), rate.NewLimiter(requestRate, requestBurst)
+	return s
+}
+
+// newPassenger needs the lock.
+func (all *Seats) newPassenger(stem string, p presence) *Seat {
+	all.numbered++
+	s := all.newSeat(all.numbered, Folder+"/"+stem+".", passengersBounds)
+	s.presence, s.Views.credit = p, all.cfg.Viewing.NewCredit()
+	return s
+}
+
+func (all *Seats) those(fits func(*Seat) bool) crowd {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.passengers.where(fits)
+}
+
+func anybody(*Seat) bool { return true }
+
+func (all *Seats) each() crowd { return append(all.those(anybody), all.Own) }
+
+// Find gives the seat that has a key, or nil, and notes that its passenger is there.
+func (all *Seats) Find(key string, from netip.Addr) *Seat {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.find(title.Sum([]byte(key)), from)
+}
+
+func (all *Seats) find(key title.Hash, from netip.Addr) *Seat {
+	at := slices.IndexFunc(all.passengers, func(s *Seat) bool { return s.key == key })
+	if at < 0 {
+		return nil
+	}
+	all.passengers[at].see(time.Now(), from)
+	return all.passengers[at]
+}
+
+// FindByView is Find for a player that shows no key. It must ask from an address at which its seat has shown one.
+func (all *Seats) FindByView(id string, from netip.Addr) *Seat {
+	for _, s := range all.those(func(s *Seat) bool { return slices.Contains(s.addresses, from) }) {
+		if s.Views.has(id) {
+			all.mu.Lock()
+			s.seen = time.Now()
+			all.mu.Unlock()
+			return s
+		}
+	}
+	return nil
+}
+
+// Take is Find for a passenger who has something to keep. It makes the seat if need be, and returns once the spool has it.
+func (all *Seats) Take(key string, from netip.Addr) (*Seat, error) {
+	s, displaced := all.findOrAdd(title.Sum([]byte(key)), from)
+	if displaced != nil {
+		all.erase(displaced)
+	}
+	return s, all.save(s)
+}
+
+func (all *Seats) findOrAdd(key title.Hash, from netip.Addr) (s, displaced *Seat) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	s = all.find(key, from)
+	if s != nil {
+		return s, nil
+	}
+	now := time.Now()
+	if len(all.passengers) >= MostKept {
+		displaced = all.passengers.leastNeeded(now)
+		all.passengers = all.passengers.where(func(s *Seat) bool { return s != displaced })
+	}
+	s = all.newPassenger(rand.Text(), presence{key: key, taken: now})
+	s.see(now, from)
+	s.start(all.cfg.Tasks)
+	all.passengers = append(all.passengers, s)
+	return s, displaced
+}
+
+func (all *Seats) save(s *Seat) error {
+	return s.save(func() *record {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		return &record{Key: s.key, AgeLimit: s.ChosenAgeLimit(), Addresses: s.addresses, Taken: s.taken.UnixMilli(), Seen: s.seen.UnixMilli()}
+	})
+}
+
+// SetAgeLimit sets a seat's own, which may be nil. It holds even while it can't be saved.
+func (all *Seats) SetAgeLimit(s *Seat, limit *int) error {
+	s.age.chosen.Store(limit)
+	return all.save(s)
+}
+
+// MayPlay says whether a seat would get a turn to play.
+func (all *Seats) MayPlay(s *Seat) error {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if _, may := all.passengers.turnFor(time.Now(), s); !may && s != all.Own {
+		return ErrFull
+	}
+	return nil
+}
+
+// Play begins or prolongs a seat's turn to play. The tablet's own needs none.
+func (all *Seats) Play(s *Seat) error {
+	if s == all.Own {
+		return nil
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	now := time.Now()
+	stops, may := all.passengers.turnFor(now, s)
+	if !may {
+		return ErrFull
+	}
+	if stops != nil {
+		stops.turnBegan = time.Time{}
+	}
+	if !s.isPlaying(now) {
+		s.turnBegan = now
+	}
+	s.played = now
+	return nil
+}
+
+// IsPlaying reports a passenger's seat that has a turn.
+func (all *Seats) IsPlaying(s *Seat) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return s.isPlaying(time.Now())
+}
+
+// Count gives the number of passengers' seats, and of those that play.
+func (all *Seats) Count() (kept, playing int) {
+	now := time.Now()
+	return len(all.those(anybody)), len(all.those(func(s *Seat) bool { return s.isPlaying(now) }))
+}
+
+// Forget ends a passenger's seat, and returns once a power cut would not bring it back.
+func (all *Seats) Forget(s *Seat) error {
+	return all.forget(func(other *Seat) bool { return other == s })
+}
+
+// ForgetAll does that for every passenger.
+func (all *Seats) ForgetAll() error { return all.forget(anybody) }
+
+func (all *Seats) forget(fits func(*Seat) bool) error {
+	all.mu.Lock()
+	gone := all.passengers.where(fits)
+	all.passengers = slices.DeleteFunc(all.passengers, fits)
+	all.mu.Unlock()
+	for _, s := range gone {
+		all.erase(s)
+	}
+	err := errors.Join(all.deleteStrays(), all.cfg.Viewing.Save()) // The meter's file has the views' titles.
+	if err != nil {
+		return fmt.Errorf("a seat's files can't be deleted: %w: %w", spool.ErrUnavailable, err)
+	}
+	return nil
+}
+
+// erase takes a seat that can no longer be found.
+func (all *Seats) erase(s *Seat) {
+	s.stop()
+	s.files.end()
+	s.files.discard(recordFile)
+	s.Views.endAll()
+	for _, name := range []string{BookmarksFile, LanguagesFile, historyFile} {
+		s.files.discard(name)
+	}
+}
+
+// deleteStrays deletes each file that is no seat's, as a crash or a disk that fails may leave. Then it syncs the folder.
+func (all *Seats) deleteStrays() error {
+	found, err := all.cfg.Spool.ListUnder(Folder+"/", "")
+	if err != nil || all.cfg.Spool.Folder() == "" {
+		return err
+	}
+	kept := all.those(anybody) // A seat is among these before it has any file.
+	for _, file := range found {
+		name := Folder + "/" + file.Stem
+		if !slices.ContainsFunc(kept, func(s *Seat) bool { return strings.HasPrefix(name, s.files.prefix) }) {
+			err = errors.Join(err, all.cfg.Spool.Remove(name))
+		}
+	}
+	return cmp.Or(err, all.cfg.Spool.SyncFolder(Folder))
+}
+
+// Start keeps the seats saved, and forgets those that have left.
+func (all *Seats) Start() {
+	tasks := all.cfg.Tasks
+	all.Own.start(tasks)
+	tasks.Spawn(func() {
+		for pause.For(tasks.Life, pause.Chore(tidyEvery)) {
+			all.tidy(time.Now())
+		}
+	})
+}
+
+func (all *Seats) tidy(now time.Time) {
+	hasLeft := func(s *Seat) bool { return now.Sub(s.seen) >= LeftAfter }
+	if len(all.those(hasLeft)) > 0 {
+		warnOfStrays(all.forget(hasLeft))
+	}
+	for _, s := range slices.Backward(all.those(func(s *Seat) bool { return !s.isPlaying(now) })) {
+		s.Views.rest()
+	}
+	for _, s := range all.those(anybody) {
+		_ = all.save(s) // The next round tries again.
+	}
+}
+
+func warnOfStrays(err error) {
+	if err != nil {
+		slog.Warn("the spool still has some of a passenger who has left", "error", err)
+	}
+}
+
+// Passes gives those that the views began with.
+func (all *Seats) Passes() (passes []originapi.Pass) {
+	for _, s := range all.each() {
+		passes = append(passes, s.Views.passes()...)
+	}
+	return passes
+}
+
+// Grants gives what the views have begun by.
+func (all *Seats) Grants() (grants []withheld.Grant) {
+	for _, s := range all.each() {
+		grants = append(grants, s.Views.grants()...)
+	}
+	return grants
+}
+
+// LastWritten says when the file of each view from before the start was, by the view's ID.
+func (all *Seats) LastWritten() map[string]time.Time {
+	written := map[string]time.Time{}
+	for _, s := range all.each() {
+		maps.Copy(written, s.Views.lastWritten())
+	}
+	return written
+}
+
+// ReplaceOutline saves a whole manifest for the views that began on its outline, or have lost it.
+func (all *Seats) ReplaceOutline(whole *edition.Edition) error {
+	name := edition.ManifestFile(whole.Digest)
+	all.manifests.hold(name, 0)
+	defer all.manifests.release(name)
+	isUsed := false
+	for _, s := range all.each() {
+		isUsed = s.Views.takeWhole(name, whole) || isUsed
+	}
+	if !isUsed {
+		return nil
+	}
+	return all.manifests.save(name, whole.Encoded)
+}

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"crypto/rand"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+// This file alone decides who is asking. The operator is known by address. A passenger is known by a key, which a
+// browser keeps in a cookie, and an app or a fixed screen in its URLs. journal/seats.md has the ways that lost.
+
+const (
+	// keyedPrefix may come before the path of any route that is open to passengers.
+	keyedPrefix = "/seats/{key}"
+	// A browser takes the second cookie only over HTTPS, and only from this host.
+	plainCookie, secureCookie = "roadside-seat", "__Host-roadside-seat"
+	// cookieLife runs from the last request. It outlasts the seat, and doesn't follow a passenger to the next day.
+	cookieLife = 6 * time.Hour
+)
+
+// seatKey has room for a UUID, or for 128 bits in base64.
+var seatKey = regexp.MustCompile(`^[A-Za-z0-9_-]{22,64}$`)
+
+// An asker is whoever a request is from.
+type asker struct {
+	isOperator bool
+	address    netip.Addr
+	// key is empty for the operator, and for a passenger who shows none. One in the path needs no cookie.
+	key    string
+	inPath bool
+}
+
+// A door says whether a request is the operator's.
+type door func(*http.Request) bool
+
+func nobody(*http.Request) bool { return false }
+
+// proxyHeaders name the client of a proxy.
+var proxyHeaders = []string{"X-Forwarded-For", "X-Real-Ip", "Forwarded"}
+
+// isOperators reports a request from this machine or from one of the operator's networks, unless it is passed on for anybody else.
+func (s *Server) isOperators(r *http.Request) bool {
+	peer, _ := netip.ParseAddrPort(r.RemoteAddr)
+	isWithin := r.RemoteAddr == "" || r.RemoteAddr == "@" // a call by the program itself, or over a Unix socket
+	if !isWithin && !s.isOperatorsAddress(peer.Addr()) {
+		return false
+	}
+	for _, name := range proxyHeaders {
+		for client := range strings.FieldsFuncSeq(strings.Join(r.Header.Values(name), ","), func(c rune) bool { return c == ',' || c == ' ' }) {
+			address, err := netip.ParseAddr(client)
+			if err != nil || !s.isOperatorsAddress(address) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *Server) isOperatorsAddress(address netip.Addr) bool {
+	address = address.Unmap().WithZone("")
+	return address.IsLoopback() || slices.ContainsFunc(s.cfg.Operators, func(p netip.Prefix) bool { return p.Contains(address) })
+}
+
+func cookieName(r *http.Request) string {
+	if r.TLS != nil {
+		return secureCookie
+	}
+	return plainCookie
+}
+
+func (isOperators door) askerOf(r *http.Request) (asker, error) {
+	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // Those without an IP address count as one.
+	who := asker{address: peer.Addr().Unmap(), key: r.PathValue("key")}
+	if who.key != "" {
+		if !seatKey.MatchString(who.key) {
+			return who, wire.Errorf(http.StatusBadRequest, "a seat's key is 22 to 64 random letters, digits, - or _, such as a UUID")
+		}
+		who.inPath = true
+		return who, nil
+	}
+	who.isOperator = isOperators(r)
+	cookie, err := r.Cookie(cookieName(r))
+	if !who.isOperator && err == nil && seatKey.MatchString(cookie.Value) {
+		who.key = cookie.Value
+	}
+	return who, nil
+}
+
+// giveKey draws one for a passenger who has none, and has the browser keep it. With Lax, another site's link to the
+// page brings the cookie along, where Strict would have it replaced.
+func (who *asker) giveKey(w http.ResponseWriter, r *http.Request) {
+	if who.isOperator || who.inPath {
+		return
+	}
+	if who.key == "" {
+		who.key = rand.Text()
+	}
+	http.SetCookie(w, &http.Cookie{ //nolint:gosec // It is Secure wherever it can be.
+		Name: cookieName(r), Value: who.key, Path: "/", MaxAge: int(cookieLife.Seconds()),
+		HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteLaxMode,
+	})
+}

@@ -1,0 +1,187 @@
+package server
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/play/passenger"
+	"velmora.example/roadside.git/tablet/internal/seat"
+)
+
+// An access says who may use a route, and which seat it is then given. The operator's is always the tablet's own.
+type access int
+
+const (
+	// operatorOnly is that of every route that names no other.
+	operatorOnly access = iota
+	// anybody is given no seat and no key.
+	anybody
+	// ownOrVacant is given the asker's seat, or the vacant one if that has taken none.
+	ownOrVacant
+	// ownOrNew takes a seat for an asker who has none.
+	ownOrNew
+	// ofView is given the asker's seat, which for a player with no key is known by the view that it names.
+	ofView
+)
+
+// A seatHandler can reach no other seat than the one that it is given.
+type seatHandler func(http.ResponseWriter, *http.Request, *seat.Seat) error
+
+func seatless(h http.Handler) seatHandler {
+	return func(w http.ResponseWriter, r *http.Request, _ *seat.Seat) error {
+		h.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// An endpoint is one row of the table of routes.
+type endpoint struct {
+	pattern string
+	serve   seatHandler
+	access  access
+	// costs marks one that writes to the disk or uses a link. kept marks one whose answer outlasts a restart.
+	costs, kept bool
+}
+
+func (s *Server) endpoints() []endpoint {
+	page, monitoring := s.page(), seatless(s.monitoring())
+	translations := wire.Query(wire.JSON, func(*http.Request) ([]passenger.Translation, error) { return s.translations, nil })
+	return []endpoint{
+		{pattern: "GET /{$}", serve: page, access: ownOrVacant},
+		{pattern: "GET /page/", serve: page, access: anybody},
+		{pattern: "GET /translations", serve: seatless(translations), access: anybody},
+		{pattern: "GET " + wire.PathHealth, serve: seatless(wire.Query(wire.JSON, func(*http.Request) (string, error) { return "ok", nil })), access: anybody},
+		{pattern: "POST " + LicencePath, serve: s.serveLicence, access: anybody, costs: true},
+
+		{pattern: "HEAD /titles", serve: s.serveTag, access: ownOrVacant},
+		{pattern: "GET /titles", serve: s.serveTitles, access: ownOrVacant, costs: true},
+		{pattern: "GET /cards/{digest}", serve: s.serveCard, access: ownOrVacant},
+		{pattern: "GET /titles/{name}/index.m3u8", serve: s.beginView, access: ownOrNew, costs: true, kept: true},
+		{pattern: "GET /titles/{name}/published.m3u8", serve: s.beginView, access: ownOrNew, costs: true, kept: true},
+		{pattern: "GET /views/{id}/{path...}", serve: s.serveView, access: ofView, kept: true},
+		{pattern: "PUT /views/{id}", serve: putProgress, access: ofView, costs: true},
+
+		{pattern: "GET /bookmarks", serve: getBookmarks, access: ownOrVacant},
+		{pattern: "PUT /bookmarks/{name}", serve: putBookmark, access: ownOrNew, costs: true},
+		{pattern: "DELETE /bookmarks/{name}", serve: deleteBookmark, access: ownOrNew, costs: true},
+		{pattern: "DELETE /bookmarks", serve: deleteBookmarks, access: ownOrNew, costs: true},
+		{pattern: "GET /languages", serve: getLanguages, access: ownOrVacant},
+		{pattern: "PUT /languages", serve: putLanguages, access: ownOrNew, costs: true},
+		{pattern: "GET /seat", serve: s.getSeat, access: ownOrVacant},
+		{pattern: "PUT /seat", serve: s.putSeat, access: ownOrNew, costs: true},
+		{pattern: "DELETE /seat", serve: s.deleteSeat, access: ownOrVacant, costs: true},
+
+		{pattern: "DELETE /seats", serve: s.deleteSeats},
+		{pattern: "PUT /route", serve: seatless(wire.OnlyParameters(wire.Handler(s.putRoute)))},
+		{pattern: "GET " + originapi.PathMetrics, serve: monitoring},
+		{pattern: "GET " + wire.PathReady, serve: monitoring},
+	}
+}
+
+// Handler has all the routes, behind the guard against other sites' pages.
+func (s *Server) Handler() http.Handler { return s.handler(s.isOperators) }
+
+// PassengerHandler takes nobody for the operator.
+func (s *Server) PassengerHandler() http.Handler { return s.handler(nobody) }
+
+func (s *Server) handler(isOperators door) http.Handler {
+	mux := http.NewServeMux()
+	for _, e := range s.endpoints() {
+		handler := s.admitting(e, isOperators)
+		if e.kept {
+			handler = s.keeping(handler)
+		}
+		mux.Handle(e.pattern, handler)
+		mux.Handle(strings.Replace(e.pattern, " ", " "+keyedPrefix, 1), handler)
+	}
+	return s.origins.guard(mux, isOperators)
+}
+
+func (s *Server) page() seatHandler {
+	mux := http.NewServeMux()
+	passenger.Mount(mux, s.origins.framers()...)
+	return func(w http.ResponseWriter, r *http.Request, _ *seat.Seat) error {
+		prefix := ""
+		if key := r.PathValue("key"); key != "" {
+			prefix = strings.Replace(keyedPrefix, "{key}", key, 1)
+		}
+		http.StripPrefix(prefix, mux).ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// admitting is the only way from a request to a seat.
+func (s *Server) admitting(e endpoint, isOperators door) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		who, err := isOperators.askerOf(r)
+		switch {
+		case err != nil:
+			return err
+		case who.isOperator:
+			return e.serve(w, r, s.cfg.Seats.Own)
+		case e.access == operatorOnly:
+			return wire.Errorf(http.StatusForbidden, "only the operator may ask this: use the tablet's plain port at 127.0.0.1, or see --operator")
+		}
+		own, err := s.passengersSeat(w, r, who, e)
+		if err != nil {
+			return err
+		}
+		return e.serve(w, r, own)
+	}
+}
+
+func (s *Server) passengersSeat(w http.ResponseWriter, r *http.Request, who asker, e endpoint) (own *seat.Seat, err error) {
+	seats := s.cfg.Seats
+	switch {
+	case who.key != "":
+		own = seats.Find(who.key, who.address)
+	case e.access == ofView:
+		own = seats.FindByView(r.PathValue("id"), who.address)
+	}
+	if e.costs && !s.mayCost(r, own) {
+		w.Header().Set("Retry-After", "1")
+		return nil, wire.Errorf(http.StatusTooManyRequests, "too many requests from this seat or address")
+	}
+	switch {
+	case e.access == anybody:
+		return seats.Vacant, nil
+	case e.access == ofView && own == nil:
+		return nil, seat.ErrViewEnded
+	case e.access == ofView: // A native player may lack its page's cookie, and must not be given another.
+		return own, nil
+	}
+	who.giveKey(w, r)
+	if e.access == ownOrNew {
+		own, err = seats.Take(who.key, who.address)
+		return own, unsaved(w, err)
+	}
+	if own == nil {
+		return seats.Vacant, nil
+	}
+	return own, nil
+}
+
+// An address may make so many costly requests a second, and at once, which covers a busload that boards behind one router.
+const addressRate, addressBurst = 10, 8 * seat.MostPlaying
+
+// mayCost takes a request from an allowance. A seat has one that no other can use up, in which a request weighs more
+// while the seat doesn't play, since a flood may have many such seats. Those use their address's first.
+func (s *Server) mayCost(r *http.Request, own *seat.Seat) bool {
+	const idleWeight = 6
+	if own != nil && s.cfg.Seats.IsPlaying(own) {
+		return own.Allowance.Allow()
+	}
+	return s.addresses.Allow(wire.HostOf(r.RemoteAddr)) || own != nil && own.Allowance.AllowN(time.Now(), idleWeight)
+}
+
+// unsaved answers a request whose change the spool has not taken. err may be nil.
+func unsaved(w http.ResponseWriter, err error) error {
+	if err == nil || errors.Is(err, seat.ErrLeft) {
+		return err
+	}
+	return Unavailable(w, err)
+}
