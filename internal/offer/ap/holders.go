@@ -24,6 +24,8 @@ const (
 	// The placement is looked at each mapPoll. A fleet's requests for a new map are spread over mapSpread, and
 	// one that failed is made again after a pause that doubles up to mapRetry.
 	mapPoll, mapSpread, mapRetry = 250 * time.Millisecond, 5 * time.Second, time.Minute
+	// mapTurn parts one access point's request from the next one's, so a small fleet is soon ready for an outage.
+	mapTurn = 400 * time.Microsecond
 	// directoryPoll bounds what a fleet with changing addresses costs: at worst 28 bytes a site, each time.
 	directoryPoll = 5 * time.Minute
 
@@ -89,7 +91,7 @@ func (m *holderMap) followMap(ctx context.Context) {
 	})
 	for wait := mapPoll; pause.For(ctx, wait); {
 		m.mu.Lock()
-		number, table := m.holder.Record().Number, m.holder.Table()
+		number, table, self := m.holder.Record().Number, m.holder.Table(), m.holder.AP
 		m.mu.Unlock()
 		due := table != (placement.Digest{}) && number != held.number && whereabouts.Outdated(table == held.table, time.Since(held.at).Seconds())
 		if !due {
@@ -100,7 +102,7 @@ func (m *holderMap) followMap(ctx context.Context) {
 			continue
 		}
 		if !held.at.IsZero() { // The old one serves meanwhile.
-			pause.For(ctx, rand.N(mapSpread))
+			pause.For(ctx, time.Duration(self)*mapTurn%mapSpread)
 		}
 		err := m.takeMap(ctx, m.upstream.agent.Load(), table)
 		if err != nil {

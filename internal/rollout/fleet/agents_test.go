@@ -36,7 +36,8 @@ func (r *rig) beat(credential *trust.Credential, address string, beat *fleetapi.
 	return errors.Join(stream.Send(beat), stream.Receive(1<<20, &fleetapi.News{}))
 }
 
-func learning(t *testing.T) {
+func TestPlansLearnFromReports(t *testing.T) {
+	t.Parallel()
 	r := newTown(t, 1, fleet.Config{Learn: 200 * time.Millisecond, Replan: 2 * time.Second})
 	usual := r.copiesOf("film 5")
 	copies, err := r.client.Copies(t.Context(), "film 5")
@@ -74,7 +75,8 @@ func learning(t *testing.T) {
 	})
 }
 
-func guards(t *testing.T) {
+func TestGuardsAndBadInput(t *testing.T) {
+	t.Parallel()
 	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "a"}}))
 	listed, listErr := r.client.APs(ctx)
@@ -125,7 +127,8 @@ func guards(t *testing.T) {
 	requireAlertsKnown(t, string(metrics))
 }
 
-func crowd(t *testing.T) {
+func TestACrowdOutlivesTheOrigin(t *testing.T) {
+	t.Parallel()
 	r, town := newOrigin(t, 3, fleet.Config{}), citygen.Town()
 	town.APs = fleetapi.PageSize + 44
 	city, _, err := citygen.Generate(town)

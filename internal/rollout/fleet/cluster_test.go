@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -27,33 +26,8 @@ import (
 	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
-// TestCluster runs all its cases at once, however few the cores: they mostly wait for real timeouts.
-func TestCluster(t *testing.T) {
-	var cases sync.WaitGroup
-	for name, run := range map[string]func(*testing.T){
-		"publishing leads to a placement":       publishing,
-		"a held release and its rollback":       releasing,
-		"a release with a deadline":             keepingADeadline,
-		"a new leader resumes a rollout":        failover,
-		"a leader that is cut off":              isolation,
-		"a rollout outlives a straggler":        straggler,
-		"a power cut and its end":               powerCut,
-		"a loss while a client is turned away":  lossBesideARefusedClient,
-		"adding, retiring and revoking":         membership,
-		"plans learn from reports":              learning,
-		"reports outlive the leader":            notes,
-		"tablets and restarts keep revocations": revocations,
-		"any node guides, alone too":            guiding,
-		"a tablet brings the news":              bringingNews,
-		"guards and bad input":                  guards,
-		"a crowd outlives the origin":           crowd,
-	} {
-		cases.Go(func() { t.Run(name, run) })
-	}
-	cases.Wait()
-}
-
-func publishing(t *testing.T) {
+func TestPublishingLeadsToAPlacement(t *testing.T) {
+	t.Parallel()
 	r := newTown(t, 1, fleet.Config{Keep: 100 * time.Millisecond})
 	first := r.settle()
 	require.Equal(t, titles, first.Titles)
@@ -104,7 +78,8 @@ func (r *rig) model(outlook fleetapi.Outlook) *flow.Model {
 	return model
 }
 
-func releasing(t *testing.T) {
+func TestAHeldReleaseAndItsRollback(t *testing.T) {
+	t.Parallel()
 	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
 	before := r.settle()
 	r.hold(true)
@@ -152,7 +127,8 @@ func releasing(t *testing.T) {
 	require.Equal(t, usual, r.copiesOf("film 3"))
 }
 
-func keepingADeadline(t *testing.T) {
+func TestAReleaseWithADeadline(t *testing.T) {
+	t.Parallel()
 	r, ctx := newTown(t, 1, fleet.Config{Deadline: 3 * time.Hour}), t.Context()
 	r.settle()
 	r.hold(true)
@@ -183,7 +159,8 @@ func (r *rig) stall() fleetapi.Status {
 	return r.await(func(s *fleetapi.Status) bool { return s.Rollout != nil && len(s.Rollout.WaitingFor) > 0 })
 }
 
-func failover(t *testing.T) {
+func TestANewLeaderResumesARollout(t *testing.T) {
+	t.Parallel()
 	r := newTown(t, 3, fleet.Config{})
 	stalled := r.stall()
 	require.NotEmpty(t, stalled.Rollout.WaitingFor)
@@ -203,7 +180,8 @@ func failover(t *testing.T) {
 	r.requireServed(status)
 }
 
-func isolation(t *testing.T) {
+func TestALeaderThatIsCutOffGivesWay(t *testing.T) {
+	t.Parallel()
 	r := newTown(t, 3, fleet.Config{})
 	stalled := r.stall()
 	old := leaderOf(&stalled)
@@ -219,7 +197,8 @@ func isolation(t *testing.T) {
 	require.Equal(t, status.Active.Digest, healed.Active.Digest)
 }
 
-func straggler(t *testing.T) {
+func TestARolloutOutlivesAStraggler(t *testing.T) {
+	t.Parallel()
 	r := newTown(t, 3, fleet.Config{})
 	stalled := r.stall()
 	waiting := stalled.Rollout.WaitingFor[0]
@@ -232,7 +211,8 @@ func straggler(t *testing.T) {
 	require.NotEqual(t, stalled.Pending.Digest, status.Active.Digest)
 }
 
-func powerCut(t *testing.T) {
+func TestAPowerCutAndItsEnd(t *testing.T) {
+	t.Parallel()
 	r, dark := newTown(t, 1, fleet.Config{Grace: time.Hour}), []int{1, 2, 3}
 	before := r.download(r.settle().Active)
 	for _, i := range dark {
@@ -263,7 +243,8 @@ type refusing struct{ origin.Services }
 
 func (refusing) TurnedAway() []string { return []string{"192.0.2.1"} }
 
-func lossBesideARefusedClient(t *testing.T) {
+func TestALossIsSeenWhileAClientIsTurnedAway(t *testing.T) {
+	t.Parallel()
 	r := &rig{t: t, Cluster: origintest.New(t, 1)}
 	r.Configs[0].Mount = func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
 		host.Services = refusing{host.Services}
@@ -282,7 +263,8 @@ func lossBesideARefusedClient(t *testing.T) {
 	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Down == 1 })
 }
 
-func membership(t *testing.T) {
+func TestAddingRetiringAndRevoking(t *testing.T) {
+	t.Parallel()
 	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
 	sites := fleetapi.Sites(r.city)
 	added := sites[0]

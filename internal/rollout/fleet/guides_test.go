@@ -47,7 +47,8 @@ func (r *rig) stateOf(ap int32) flow.State {
 	return answer.Ways[0].Loads[0].State()
 }
 
-func guiding(t *testing.T) {
+func TestAnyNodeGuidesAndAloneToo(t *testing.T) {
+	t.Parallel()
 	r := newTown(t, 3, fleet.Config{})
 	placed, site := r.download(r.settle().Active), r.sites[0].config.Credential
 	track := placed.Table.Entries()[0].Track
@@ -128,9 +129,10 @@ func (moves ride) Locate(ctx context.Context, visit func(context.Context, tablet
 	}
 }
 
-// bringingNews cuts an access point off before the placement that does without it is even planned.
+// TestATabletBringsTheNews cuts an access point off before the placement that does without it is even planned.
 // Only a proof can then show it that its share still holds.
-func bringingNews(t *testing.T) {
+func TestATabletBringsTheNews(t *testing.T) {
+	t.Parallel()
 	const lit, cut = 0, 1
 	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
 	r.sites[cut].stop()

@@ -1,7 +1,10 @@
 package fleet_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +39,19 @@ func TestAMapOfHoldersIsSentAgainOnlyIfTheLanesHaveOtherHolders(t *testing.T) {
 	require.NoError(t, r.client.Retire(t.Context(), []string{r.city.APs[1].Name}))
 	r.await(func(s *fleetapi.Status) bool { return s.Active.Number != active })
 	require.True(t, downloads())
+}
+
+// Should the origin fail just after a release, a site can find the new titles only by their table's map.
+func TestASmallFleetHasTheMapOfANewTableAtOnce(t *testing.T) {
+	inVirtualTown(t, 1, func(t *testing.T, r *rig) {
+		r.publish("late", 99)
+		status := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Titles == titles+1 && s.Unplaced == 0 })
+		time.Sleep(time.Second)
+		table := r.download(status.Active).Table.Digest()
+		for i, s := range r.sites {
+			kept, err := os.ReadFile(filepath.Join(s.config.Dir, "holders"))
+			require.NoError(t, err)
+			require.Equal(t, table, whereabouts.TableOf(kept), "access point %d", i)
+		}
+	})
 }

@@ -21,8 +21,9 @@ import (
 	"velmora.example/roadside.git/tablet"
 )
 
-// notes has the two contacts of each journey reach the leader in different notes, and then ends its term.
-func notes(t *testing.T) {
+// TestReportsOutliveTheLeader has the two contacts of each journey reach the leader in different notes, and then ends its term.
+func TestReportsOutliveTheLeader(t *testing.T) {
+	t.Parallel()
 	r := newOrigin(t, 1, fleet.Config{Note: 50 * time.Millisecond})
 	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "from"}, {Name: "to"}}))
 	for i, name := range []string{"from", "to"} {
@@ -102,7 +103,8 @@ func (d *driver) driveTo(s *site) {
 	}
 }
 
-func revocations(t *testing.T) {
+func TestTabletsAndRestartsKeepRevocations(t *testing.T) {
+	t.Parallel()
 	r := newOrigin(t, 1, fleet.Config{})
 	names := []string{"stolen", "renewed", "honest"}
 	for _, name := range names {

@@ -290,7 +290,7 @@ func (t *term) commit(write writer, next *rollout.Snapshot) error {
 			unconfirmed += int(flag(is))
 		}
 		t.node.host.Log.Info("placement pending", "number", e.Record.Number, "reason", e.Reason, "bytes", e.Bytes,
-			"link", e.Link, "links", e.Links, "given_up_aps", e.GivenUp.APs, "unconfirmed_aps", unconfirmed)
+			"link", e.Link, "links", e.Links, "given_up_aps", e.GivenUp.APs, "unconfirmed_aps", unconfirmed, "slow_aps", len(e.Slow))
 	}
 	return nil
 }
