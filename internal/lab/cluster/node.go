@@ -140,6 +140,9 @@ func (n *Node) Pause(paused bool) error {
 // Exited reports whether the node's process has ended by itself, and not by Kill.
 func (n *Node) Exited() bool { return n.current().hasExited() }
 
+// Ending says how a process that has exited ended, since one that is killed logs nothing.
+func (n *Node) Ending() string { return n.current().cmd.ProcessState.String() }
+
 // SetBackhaul changes an access point's backhaul, and doesn't tell it. 0 cuts it off.
 func (n *Node) SetBackhaul(mbps float64) {
 	n.cluster.change(func() { n.backhaul = scenario.BytesPerSecond(mbps) })

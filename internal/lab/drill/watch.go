@@ -45,7 +45,7 @@ func (d *Drill) tend(n *cluster.Node) error {
 		return nil
 	}
 	if !d.options.Faults {
-		return fmt.Errorf("%s exited. Its log ends:\n%s", n.Name, n.LogTail())
+		return fmt.Errorf("%s exited (%s). Its log ends:\n%s", n.Name, n.Ending(), n.LogTail())
 	}
 	d.note("exited by itself", n)
 	return n.Revive()
