@@ -8,33 +8,35 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
 func TestATabletAddsNoMoreViewingThanCouldHaveBeenWatched(t *testing.T) {
-	t.Parallel()
-	r := newOrigin(t, 3, fleet.Config{})
-	status := r.await(func(s *fleetapi.Status) bool { return leaderOf(s) >= 0 })
-	follower := (leaderOf(&status) + 1) % 3
-	r.publish("stolen", 1)
-	r.publish("sound", 2)
-	claim := func(tablet string, meter uint64, watched time.Duration) {
-		entry := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: tablet, Seconds: watched.Seconds()}
-		client := r.Client(r.Credential(trust.RoleTablet, tablet), follower)
-		r.Await(func() error {
-			_, err := client.ClaimViewing(t.Context(), &viewing.Claim{Meter: meter, Statements: []viewing.Statement{{Number: 1, Entries: []viewing.Entry{entry}}}})
-			return err
-		})
-	}
-	claim("stolen", 1, 28*24*time.Hour)
-	for meter := range uint64(5) {
-		claim("stolen", 2+meter, 11*time.Hour)
-	}
-	claim("sound", 9, time.Hour)
-	rows, err := r.client.Viewing(t.Context(), "")
-	require.NoError(t, err)
-	require.Len(t, rows, 2)
-	require.EqualValues(t, 3600, rows[0].Seconds, "the sound one has an allowance of its own")
-	require.Less(t, rows[1].Seconds, 24*3600.0)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 3, fleet.Config{})
+		status := r.await(func(s *fleetapi.Status) bool { return leaderOf(s) >= 0 })
+		follower := (leaderOf(&status) + 1) % 3
+		r.publish("stolen", 1)
+		r.publish("sound", 2)
+		claim := func(tablet string, meter uint64, watched time.Duration) {
+			entry := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: tablet, Seconds: watched.Seconds()}
+			client := r.Client(r.Credential(trust.RoleTablet, tablet), follower)
+			r.Await(func() error {
+				_, err := client.ClaimViewing(t.Context(), &viewing.Claim{Meter: meter, Statements: []viewing.Statement{{Number: 1, Entries: []viewing.Entry{entry}}}})
+				return err
+			})
+		}
+		claim("stolen", 1, 28*24*time.Hour)
+		for meter := range uint64(5) {
+			claim("stolen", 2+meter, 11*time.Hour)
+		}
+		claim("sound", 9, time.Hour)
+		rows, err := r.client.Viewing(t.Context(), "")
+		require.NoError(t, err)
+		require.Len(t, rows, 2)
+		require.EqualValues(t, 3600, rows[0].Seconds, "the sound one has an allowance of its own")
+		require.Less(t, rows[1].Seconds, 24*3600.0)
+	})
 }

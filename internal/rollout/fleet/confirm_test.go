@@ -55,38 +55,39 @@ func (b lateBody) Read(p []byte) (int, error) {
 }
 
 func TestAPurgeIsAcknowledgedOnlyOnceTheSitesThatAreUpHaveIt(t *testing.T) {
-	t.Parallel()
-	r := newOrigin(t, 3, fleet.Config{})
-	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "late"}, {Name: "never seen"}}))
-	r.enrol("late")
-	r.sites[0].stop()
-	var isLate atomic.Bool
-	r.sites[0].config.WrapTransport = func(next http.RoundTripper) http.RoundTripper {
-		return roundTripper(func(request *http.Request) (*http.Response, error) {
-			response, err := next.RoundTrip(request)
-			if err == nil && request.URL.Path == fleetapi.PathStream {
-				response.Body = lateBody{response.Body, func() {
-					for isLate.Load() && pause.For(request.Context(), 10*time.Millisecond) {
-						continue
-					}
-				}}
-			}
-			return response, err
-		})
-	}
-	r.powerUp(0)
-	status := r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 && leaderOf(s) >= 0 })
-	for name, node := range map[string]int{"at the leader": leaderOf(&status), "at a follower": (leaderOf(&status) + 1) % 3} {
-		isLate.Store(true)
-		time.AfterFunc(2*time.Second, func() { isLate.Store(false) })
-		require.Equal(t, "0", r.purgeAt(node, name))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 3, fleet.Config{})
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "late"}, {Name: "never seen"}}))
+		r.enrol("late")
+		r.sites[0].stop()
+		var isLate atomic.Bool
+		r.sites[0].config.WrapTransport = func(next http.RoundTripper) http.RoundTripper {
+			return roundTripper(func(request *http.Request) (*http.Response, error) {
+				response, err := next.RoundTrip(request)
+				if err == nil && request.URL.Path == fleetapi.PathStream {
+					response.Body = lateBody{response.Body, func() {
+						for isLate.Load() && pause.For(request.Context(), 10*time.Millisecond) {
+							continue
+						}
+					}}
+				}
+				return response, err
+			})
+		}
+		r.powerUp(0)
+		status := r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 && leaderOf(s) >= 0 })
+		for name, node := range map[string]int{"at the leader": leaderOf(&status), "at a follower": (leaderOf(&status) + 1) % 3} {
+			isLate.Store(true)
+			time.AfterFunc(2*time.Second, func() { isLate.Store(false) })
+			require.Equal(t, "0", r.purgeAt(node, name))
 
-		welcome, err := r.visit(r.sites[0].config.Address, r.Authority.Bundle).Hello(t.Context(), apapi.Hello{})
-		require.NoError(t, err)
-		lacked, err := r.Client(r.sites[0].config.Credential, node).Withheld(t.Context(), welcome.List)
-		require.NoError(t, err)
-		require.Empty(t, lacked, name)
-	}
+			welcome, err := r.visit(r.sites[0].config.Address, r.Authority.Bundle).Hello(t.Context(), apapi.Hello{})
+			require.NoError(t, err)
+			lacked, err := r.Client(r.sites[0].config.Credential, node).Withheld(t.Context(), welcome.List)
+			require.NoError(t, err)
+			require.Empty(t, lacked, name)
+		}
+	})
 }
 
 func TestAPurgeNamesTheSitesThatAreDownOrKeepNoList(t *testing.T) {
@@ -113,37 +114,38 @@ func TestAPurgeNamesTheSitesThatAreDownOrKeepNoList(t *testing.T) {
 }
 
 func TestAStreamCarriesOnlyWhatIsNewInTheList(t *testing.T) {
-	t.Parallel()
-	r := newOrigin(t, 1, fleet.Config{})
-	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner"}}))
-	client := r.Client(r.credential("corner"))
-	connect := func() (next func(wants *withheld.Version) ([]string, withheld.Version)) {
-		stream, err := fleetapi.OpenStream(t.Context(), client.HTTP, client.URLs[0]+fleetapi.PathStream+"?address=:1", origintest.Patience, func() {})
-		require.NoError(t, err)
-		t.Cleanup(stream.Close)
-		return func(wants *withheld.Version) ([]string, withheld.Version) {
-			for ; ; wants = nil {
-				var news fleetapi.News
-				require.NoError(t, stream.Send(&fleetapi.Beat{Protocol: version.Protocol, WantsList: wants}))
-				require.NoError(t, stream.Receive(1<<20, &news))
-				require.Nil(t, news.Revocations)
-				if subjects, to := r.subjectsIn(news.Withheld); len(subjects) > 0 {
-					return subjects, to
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{})
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "corner"}}))
+		client := r.Client(r.credential("corner"))
+		connect := func() (next func(wants *withheld.Version) ([]string, withheld.Version)) {
+			stream, err := fleetapi.OpenStream(t.Context(), client.HTTP, client.URLs[0]+fleetapi.PathStream+"?address=:1", origintest.Patience, func() {})
+			require.NoError(t, err)
+			t.Cleanup(stream.Close)
+			return func(wants *withheld.Version) ([]string, withheld.Version) {
+				for ; ; wants = nil {
+					var news fleetapi.News
+					require.NoError(t, stream.Send(&fleetapi.Beat{Protocol: version.Protocol, WantsList: wants}))
+					require.NoError(t, stream.Receive(1<<20, &news))
+					require.Nil(t, news.Revocations)
+					if subjects, to := r.subjectsIn(news.Withheld); len(subjects) > 0 {
+						return subjects, to
+					}
 				}
 			}
 		}
-	}
-	r.revoke("tablet", "a", "b")
-	next := connect()
-	subjects, first := next(new(withheld.Version))
-	require.Equal(t, []string{"tablet/a", "tablet/b"}, subjects)
-	r.revoke("tablet", "c")
-	subjects, _ = next(nil)
-	require.Equal(t, []string{"tablet/c"}, subjects)
-	subjects, _ = next(new(withheld.Version))
-	require.Len(t, subjects, 3, "it asked for the whole list")
-	subjects, _ = connect()(&first)
-	require.Equal(t, []string{"tablet/c"}, subjects)
+		r.revoke("tablet", "a", "b")
+		next := connect()
+		subjects, first := next(new(withheld.Version))
+		require.Equal(t, []string{"tablet/a", "tablet/b"}, subjects)
+		r.revoke("tablet", "c")
+		subjects, _ = next(nil)
+		require.Equal(t, []string{"tablet/c"}, subjects)
+		subjects, _ = next(new(withheld.Version))
+		require.Len(t, subjects, 3, "it asked for the whole list")
+		subjects, _ = connect()(&first)
+		require.Equal(t, []string{"tablet/c"}, subjects)
+	})
 }
 
 func TestASiteOfAnotherClusterIsNamedUntilItIsEnrolledAgain(t *testing.T) {

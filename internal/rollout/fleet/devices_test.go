@@ -62,56 +62,57 @@ func (r *rig) scrape() string {
 }
 
 func TestDevicesAreListedAndGoQuietAcrossLeaders(t *testing.T) {
-	t.Parallel()
-	var ahead atomic.Int64
-	var etcd atomic.Pointer[clientv3.Client]
-	config := fleet.Config{Note: 150 * time.Millisecond, Clock: func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }}
-	r, ctx := &rig{t: t, Cluster: origintest.Start(t, 1, func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
-		etcd.Store(host.Etcd)
-		return config.Mount(ctx, host)
-	})}, t.Context()
-	r.client = fleetapi.NewClient(r.Operator)
-	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Quay"}, {Name: "Mill"}}))
-	r.enrol("Quay")
-	r.enrolTablet("boxed")
-	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 })
-	_, stop := r.park(tablet.Config{Bundle: r.enrolTablet("seat").AsBundle(), Vehicle: "bus 7"})
-	depot := r.Client(r.enrolTablet("depot"))
-	for _, vehicle := range []string{"bus 8", "bus 9"} { // as over cellular
-		require.NoError(t, depot.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathCheckIn, device.CheckIn{Version: "v0.1", Vehicle: vehicle}, nil))
-	}
-	listed := r.awaitDevices(nil, "ap/Mill/ new behind=false", "ap/Quay/ heard behind=false", "tablet/boxed/ new behind=false",
-		"tablet/depot/bus 8 heard behind=false", "tablet/depot/bus 9 heard behind=false", "tablet/seat/bus 7 heard behind=false")
-	require.Equal(t, map[string]int{version.Current(): 1, "v0.1": 2}, listed.Tablets.Versions)
-	require.WithinDuration(t, time.Now(), listed.List[1].LastContact, time.Minute)
-	require.Equal(t, 2, r.awaitDevices(url.Values{"search": {"V0.1"}, "limit": {"1"}}, "tablet/depot/bus 8 heard behind=false").Matches)
-
-	stop()
-	r.eventually(func(t *assert.CollectT) {
-		pages, err := etcd.Load().Get(ctx, "fleet/device-pages/", clientv3.WithPrefix())
-		require.NoError(t, err)
-		saved := 0
-		for _, page := range pages.Kvs {
-			var rows []any
-			require.NoError(t, fleetapi.Unpack(page.Value, &rows))
-			saved += len(rows)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		var ahead atomic.Int64
+		var etcd atomic.Pointer[clientv3.Client]
+		config := fleet.Config{Note: 150 * time.Millisecond, Clock: func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }}
+		r, ctx := &rig{t: t, Cluster: origintest.Start(t, 1, func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
+			etcd.Store(host.Etcd)
+			return config.Mount(ctx, host)
+		})}, t.Context()
+		r.client = fleetapi.NewClient(r.Operator)
+		require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "Quay"}, {Name: "Mill"}}))
+		r.enrol("Quay")
+		r.enrolTablet("boxed")
+		r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 })
+		_, stop := r.park(tablet.Config{Bundle: r.enrolTablet("seat").AsBundle(), Vehicle: "bus 7"})
+		depot := r.Client(r.enrolTablet("depot"))
+		for _, vehicle := range []string{"bus 8", "bus 9"} { // as over cellular
+			require.NoError(t, depot.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathCheckIn, device.CheckIn{Version: "v0.1", Vehicle: vehicle}, nil))
 		}
-		require.Equal(t, 4, saved)
-	})
-	r.Stop(0)
-	ahead.Store(int64(fleet.DefaultQuietAfter + time.Hour))
-	r.StartAll()
-	require.NoError(t, depot.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathCheckIn, device.CheckIn{Vehicle: "bus 9"}, nil))
-	quiet := url.Values{"kind": {"tablet"}, "state": {"quiet"}}
-	after := r.awaitDevices(quiet, "tablet/depot/bus 8 quiet behind=false", "tablet/seat/bus 7 quiet behind=false")
-	require.Equal(t, listed.List[3].LastContact, after.List[0].LastContact)
-	require.Contains(t, r.scrape(), `roadside_fleet_devices{kind="tablet",state="quiet"} 2`)
+		listed := r.awaitDevices(nil, "ap/Mill/ new behind=false", "ap/Quay/ heard behind=false", "tablet/boxed/ new behind=false",
+			"tablet/depot/bus 8 heard behind=false", "tablet/depot/bus 9 heard behind=false", "tablet/seat/bus 7 heard behind=false")
+		require.Equal(t, map[string]int{version.Current(): 1, "v0.1": 2}, listed.Tablets.Versions)
+		require.WithinDuration(t, time.Now(), listed.List[1].LastContact, time.Minute)
+		require.Equal(t, 2, r.awaitDevices(url.Values{"search": {"V0.1"}, "limit": {"1"}}, "tablet/depot/bus 8 heard behind=false").Matches)
 
-	// A tablet that may have moved is forgotten in the end. A credential's last stays until it is revoked.
-	ahead.Add(int64(30 * 24 * time.Hour))
-	r.awaitDevices(quiet, "tablet/depot/bus 9 quiet behind=false", "tablet/seat/bus 7 quiet behind=false")
-	require.NoError(t, r.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleTablet, Name: "seat"}))
-	r.awaitDevices(quiet, "tablet/depot/bus 9 quiet behind=false")
+		stop()
+		r.eventually(func(t *assert.CollectT) {
+			pages, err := etcd.Load().Get(ctx, "fleet/device-pages/", clientv3.WithPrefix())
+			require.NoError(t, err)
+			saved := 0
+			for _, page := range pages.Kvs {
+				var rows []any
+				require.NoError(t, fleetapi.Unpack(page.Value, &rows))
+				saved += len(rows)
+			}
+			require.Equal(t, 4, saved)
+		})
+		r.Stop(0)
+		ahead.Store(int64(fleet.DefaultQuietAfter + time.Hour))
+		r.StartAll()
+		require.NoError(t, depot.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathCheckIn, device.CheckIn{Vehicle: "bus 9"}, nil))
+		quiet := url.Values{"kind": {"tablet"}, "state": {"quiet"}}
+		after := r.awaitDevices(quiet, "tablet/depot/bus 8 quiet behind=false", "tablet/seat/bus 7 quiet behind=false")
+		require.Equal(t, listed.List[3].LastContact, after.List[0].LastContact)
+		require.Contains(t, r.scrape(), `roadside_fleet_devices{kind="tablet",state="quiet"} 2`)
+
+		// A tablet that may have moved is forgotten in the end. A credential's last stays until it is revoked.
+		ahead.Add(int64(30 * 24 * time.Hour))
+		r.awaitDevices(quiet, "tablet/depot/bus 9 quiet behind=false", "tablet/seat/bus 7 quiet behind=false")
+		require.NoError(t, r.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleTablet, Name: "seat"}))
+		r.awaitDevices(quiet, "tablet/depot/bus 9 quiet behind=false")
+	})
 }
 
 func TestATabletGetsItsSettingsFromASiteThatHasRestartedWithoutTheOrigin(t *testing.T) {

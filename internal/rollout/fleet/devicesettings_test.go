@@ -37,58 +37,60 @@ func (r *rig) awaitDevices(query url.Values, want ...string) (devices fleetapi.D
 }
 
 func TestASettingReachesItsDistrictAndASiteThatWasAway(t *testing.T) {
-	t.Parallel()
-	r, ctx := newOrigin(t, 3, fleet.Config{}), t.Context()
-	sites := []fleetapi.Site{{Name: "a", District: "north"}, {Name: "b", District: "north"}, {Name: "c", District: "south"}}
-	require.NoError(t, r.client.Register(ctx, sites))
-	levels := make([]slog.LevelVar, len(sites))
-	for i, place := range sites {
-		r.enrol(place.Name)
-		r.sites[i].stop()
-		r.sites[i].config.LogLevel = &levels[i]
-	}
-	awaitLevels := func(want ...slog.Level) {
-		t.Helper()
-		r.eventually(func(t *assert.CollectT) {
-			require.Equal(t, want, []slog.Level{levels[0].Level(), levels[1].Level(), levels[2].Level()})
-		})
-	}
-	r.powerUp(0, 2)
-	forNorth := fleetapi.Setting{Name: "log-level", Value: "debug", District: "north"}
-	require.NoError(t, r.client.ChangeSettings(ctx, forNorth, fleetapi.Setting{Name: "log-level", Value: "error"}))
-	awaitLevels(slog.LevelDebug, slog.LevelInfo, slog.LevelError)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, ctx := newOrigin(t, 3, fleet.Config{}), t.Context()
+		sites := []fleetapi.Site{{Name: "a", District: "north"}, {Name: "b", District: "north"}, {Name: "c", District: "south"}}
+		require.NoError(t, r.client.Register(ctx, sites))
+		levels := make([]slog.LevelVar, len(sites))
+		for i, place := range sites {
+			r.enrol(place.Name)
+			r.sites[i].stop()
+			r.sites[i].config.LogLevel = &levels[i]
+		}
+		awaitLevels := func(want ...slog.Level) {
+			t.Helper()
+			r.eventually(func(t *assert.CollectT) {
+				require.Equal(t, want, []slog.Level{levels[0].Level(), levels[1].Level(), levels[2].Level()})
+			})
+		}
+		r.powerUp(0, 2)
+		forNorth := fleetapi.Setting{Name: "log-level", Value: "debug", District: "north"}
+		require.NoError(t, r.client.ChangeSettings(ctx, forNorth, fleetapi.Setting{Name: "log-level", Value: "error"}))
+		awaitLevels(slog.LevelDebug, slog.LevelInfo, slog.LevelError)
 
-	status := r.await(func(*fleetapi.Status) bool { return true })
-	r.Stop(leaderOf(&status))
-	r.powerUp(1)
-	awaitLevels(slog.LevelDebug, slog.LevelDebug, slog.LevelError)
-	r.awaitDevices(nil, "ap/a/ heard behind=false", "ap/b/ heard behind=false", "ap/c/ heard behind=false")
+		status := r.await(func(*fleetapi.Status) bool { return true })
+		r.Stop(leaderOf(&status))
+		r.powerUp(1)
+		awaitLevels(slog.LevelDebug, slog.LevelDebug, slog.LevelError)
+		r.awaitDevices(nil, "ap/a/ heard behind=false", "ap/b/ heard behind=false", "ap/c/ heard behind=false")
 
-	sites[1].District = "south"
-	require.NoError(t, r.client.Register(ctx, sites))
-	awaitLevels(slog.LevelDebug, slog.LevelError, slog.LevelError)
-	require.NoError(t, r.client.ChangeSettings(ctx, fleetapi.Setting{Name: "log-level"}))
-	awaitLevels(slog.LevelDebug, slog.LevelInfo, slog.LevelInfo)
-	settings, err := r.client.Settings(ctx)
-	require.NoError(t, err)
-	require.Equal(t, []fleetapi.Setting{forNorth}, settings)
+		sites[1].District = "south"
+		require.NoError(t, r.client.Register(ctx, sites))
+		awaitLevels(slog.LevelDebug, slog.LevelError, slog.LevelError)
+		require.NoError(t, r.client.ChangeSettings(ctx, fleetapi.Setting{Name: "log-level"}))
+		awaitLevels(slog.LevelDebug, slog.LevelInfo, slog.LevelInfo)
+		settings, err := r.client.Settings(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []fleetapi.Setting{forNorth}, settings)
+	})
 }
 
 func TestASiteThatIsMovedUnderASettingIsBehindUntilItHears(t *testing.T) {
-	t.Parallel()
-	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
-	sites := []fleetapi.Site{{Name: "a", District: "north"}, {Name: "b", District: "south"}}
-	require.NoError(t, r.client.Register(ctx, sites))
-	r.enrol("a")
-	r.enrol("b")
-	require.NoError(t, r.client.ChangeSettings(ctx, fleetapi.Setting{Name: "log-level", Value: "debug", District: "north"}))
-	r.awaitDevices(nil, "ap/a/ heard behind=false", "ap/b/ heard behind=false")
-	r.sites[1].stop()
-	sites[1].District = "north"
-	require.NoError(t, r.client.Register(ctx, sites))
-	devices, err := r.client.Devices(ctx, nil)
-	require.NoError(t, err)
-	require.True(t, devices.List[1].Behind)
-	r.powerUp(1)
-	r.awaitDevices(nil, "ap/a/ heard behind=false", "ap/b/ heard behind=false")
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+		sites := []fleetapi.Site{{Name: "a", District: "north"}, {Name: "b", District: "south"}}
+		require.NoError(t, r.client.Register(ctx, sites))
+		r.enrol("a")
+		r.enrol("b")
+		require.NoError(t, r.client.ChangeSettings(ctx, fleetapi.Setting{Name: "log-level", Value: "debug", District: "north"}))
+		r.awaitDevices(nil, "ap/a/ heard behind=false", "ap/b/ heard behind=false")
+		r.sites[1].stop()
+		sites[1].District = "north"
+		require.NoError(t, r.client.Register(ctx, sites))
+		devices, err := r.client.Devices(ctx, nil)
+		require.NoError(t, err)
+		require.True(t, devices.List[1].Behind)
+		r.powerUp(1)
+		r.awaitDevices(nil, "ap/a/ heard behind=false", "ap/b/ heard behind=false")
+	})
 }

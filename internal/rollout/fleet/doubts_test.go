@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 	"velmora.example/roadside.git/internal/scenario"
@@ -118,18 +119,19 @@ func TestASalvageLetsGoOfNoSettingThatMayBeInAnUnreadablePack(t *testing.T) {
 }
 
 func TestASalvageRefusesAFolderWhoseUnreadablePackMayHaveABlob(t *testing.T) {
-	t.Parallel()
-	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
-	r.setForecast("film", 5000)
-	saved, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, t.TempDir())
-	require.NoError(t, err)
-	r.Stop(0)
-	pack := r.makeUnreadable(0, saved.Blobs[0])
-	_, err = origin.Salvage(ctx, r.Configs[0].Storage, r.Authority.Bundle)
-	require.ErrorContains(t, err, "move it away")
-	require.NoError(t, os.Remove(pack))
-	_, err = origin.Salvage(ctx, r.Configs[0].Storage, r.Authority.Bundle)
-	require.NoError(t, err)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+		r.setForecast("film", 5000)
+		saved, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, t.TempDir())
+		require.NoError(t, err)
+		r.Stop(0)
+		pack := r.makeUnreadable(0, saved.Blobs[0])
+		_, err = origin.Salvage(ctx, r.Configs[0].Storage, r.Authority.Bundle)
+		require.ErrorContains(t, err, "move it away")
+		require.NoError(t, os.Remove(pack))
+		_, err = origin.Salvage(ctx, r.Configs[0].Storage, r.Authority.Bundle)
+		require.NoError(t, err)
+	})
 }
 
 func TestTrafficThatASalvageFindsLeavesOutTheSitesThatItForgot(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -88,48 +89,51 @@ func (d *desk) awaitOnRecord(role trust.Role, name string, step trust.Step) {
 }
 
 func TestAParkedTabletFollowsARotation(t *testing.T) {
-	t.Parallel()
-	d := newCorner(t)
-	begin := d.park(d.enrolled(trust.RoleTablet, "bus"))
-	d.Await(begin)
-	for step := trust.Step(1); step <= 2; step++ {
-		d.rotate()
-		d.awaitOnRecord(trust.RoleAP, "corner", step)
-	}
-	d.Await(begin)
-	d.awaitOnRecord(trust.RoleTablet, "bus", 2)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		d := newCorner(t)
+		begin := d.park(d.enrolled(trust.RoleTablet, "bus"))
+		d.Await(begin)
+		for step := trust.Step(1); step <= 2; step++ {
+			d.rotate()
+			d.awaitOnRecord(trust.RoleAP, "corner", step)
+		}
+		d.Await(begin)
+		d.awaitOnRecord(trust.RoleTablet, "bus", 2)
+	})
 }
 
 func TestDevicesMendTheRecordAfterARestore(t *testing.T) {
-	t.Parallel()
-	d, saved := newCorner(t), t.TempDir()
-	_, err := backup.Save(t.Context(), d.Operator, d.Authority.Bundle, saved)
-	require.NoError(t, err)
-	d.rotate()
-	d.awaitOnRecord(trust.RoleAP, "corner", 1)
-	parked, replaced := d.enrolled(trust.RoleTablet, "parked"), d.enrolled(trust.RoleTablet, "replaced")
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		d, saved := newCorner(t), t.TempDir()
+		_, err := backup.Save(t.Context(), d.Operator, d.Authority.Bundle, saved)
+		require.NoError(t, err)
+		d.rotate()
+		d.awaitOnRecord(trust.RoleAP, "corner", 1)
+		parked, replaced := d.enrolled(trust.RoleTablet, "parked"), d.enrolled(trust.RoleTablet, "replaced")
 
-	d.restore(saved)
-	d.enrolled(trust.RoleTablet, "replaced")
-	d.awaitOnRecord(trust.RoleAP, "corner", 1)
-	d.Await(func() error { return d.answersHello(replaced, http.StatusForbidden) })
-	d.Await(d.park(parked))
-	d.awaitOnRecord(trust.RoleTablet, "parked", 1)
+		d.restore(saved)
+		d.enrolled(trust.RoleTablet, "replaced")
+		d.awaitOnRecord(trust.RoleAP, "corner", 1)
+		d.Await(func() error { return d.answersHello(replaced, http.StatusForbidden) })
+		d.Await(d.park(parked))
+		d.awaitOnRecord(trust.RoleTablet, "parked", 1)
+	})
 }
 
 func TestRotateTakesAStepOrSaysThatItTookNone(t *testing.T) {
-	t.Parallel()
-	d := newDesk(t)
-	nodes := filepath.Join(d.keys, trust.AuthorityFile)
-	require.NoError(t, os.WriteFile(nodes, nil, 0o600))
-	said, err := d.asAdmin("keys", "rotate", d.keys)
-	require.ErrorContains(t, err, "No new step was taken")
-	require.NotContains(t, said+err.Error(), "ends the rotation")
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		d := newDesk(t)
+		nodes := filepath.Join(d.keys, trust.AuthorityFile)
+		require.NoError(t, os.WriteFile(nodes, nil, 0o600))
+		said, err := d.asAdmin("keys", "rotate", d.keys)
+		require.ErrorContains(t, err, "No new step was taken")
+		require.NotContains(t, said+err.Error(), "ends the rotation")
 
-	require.NoError(t, os.Remove(nodes)) // It was moved to the node.
-	require.Contains(t, d.must(d.asAdmin("keys", "rotate", d.keys)), trust.Step(1).String())
-	require.NoError(t, os.Remove(nodes))
-	_, err = d.asAdmin("keys", "rotate", d.keys)
-	require.ErrorContains(t, err, "restart it with the new origin.pem")
-	require.FileExists(t, nodes)
+		require.NoError(t, os.Remove(nodes)) // It was moved to the node.
+		require.Contains(t, d.must(d.asAdmin("keys", "rotate", d.keys)), trust.Step(1).String())
+		require.NoError(t, os.Remove(nodes))
+		_, err = d.asAdmin("keys", "rotate", d.keys)
+		require.ErrorContains(t, err, "restart it with the new origin.pem")
+		require.FileExists(t, nodes)
+	})
 }

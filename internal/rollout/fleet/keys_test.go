@@ -96,126 +96,129 @@ func forge(t *testing.T, leaked *trust.Authority, role trust.Role, name string) 
 }
 
 func TestABareListEnrolsAndPrintingAgainVoidsNoToken(t *testing.T) {
-	t.Parallel()
-	d, list := newDesk(t), filepath.Join(t.TempDir(), "masts.csv")
-	require.NoError(t, os.WriteFile(list, []byte("\uFEFFName;Latitude;Longitude\r\nnorth;41,15;-8,61\r\nsouth;41,14;-8,61\r\n"), 0o600))
-	tokenOf := func(printed, name string) trust.Token {
-		_, rest, found := strings.Cut(printed, name+",")
-		require.True(t, found, printed)
-		return trust.Token(strings.Fields(rest)[0])
-	}
-	enrol := func(token trust.Token) error {
-		_, err := d.Operator.Enrol(t.Context(), d.Authority.Bundle, token)
-		return err
-	}
-	first := d.must(d.asAdmin("aps", "add", "--list", list))
-	d.must(d.asAdmin("aps", "add", "--list", list))
-	d.must(d.asAdmin("aps", "tokens"))
-	require.NoError(t, enrol(tokenOf(first, "north")))
-	replacing := d.must(d.asAdmin("aps", "tokens", "south", "--replace"))
-	require.ErrorContains(t, enrol(tokenOf(first, "south")), "replaced")
-	require.NoError(t, enrol(tokenOf(replacing, "south")))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		d, list := newDesk(t), filepath.Join(t.TempDir(), "masts.csv")
+		require.NoError(t, os.WriteFile(list, []byte("\uFEFFName;Latitude;Longitude\r\nnorth;41,15;-8,61\r\nsouth;41,14;-8,61\r\n"), 0o600))
+		tokenOf := func(printed, name string) trust.Token {
+			_, rest, found := strings.Cut(printed, name+",")
+			require.True(t, found, printed)
+			return trust.Token(strings.Fields(rest)[0])
+		}
+		enrol := func(token trust.Token) error {
+			_, err := d.Operator.Enrol(t.Context(), d.Authority.Bundle, token)
+			return err
+		}
+		first := d.must(d.asAdmin("aps", "add", "--list", list))
+		d.must(d.asAdmin("aps", "add", "--list", list))
+		d.must(d.asAdmin("aps", "tokens"))
+		require.NoError(t, enrol(tokenOf(first, "north")))
+		replacing := d.must(d.asAdmin("aps", "tokens", "south", "--replace"))
+		require.ErrorContains(t, enrol(tokenOf(first, "south")), "replaced")
+		require.NoError(t, enrol(tokenOf(replacing, "south")))
 
-	d.must(d.asAdmin("aps", "retire", "south"))
-	require.NotContains(t, d.must(d.asAdmin("aps", "add", "--list", list)), "south")
-	d.enrol("north")
-	d.publish("film", 1)
-	d.requireServed(d.await(func(s *fleetapi.Status) bool { return s.Settled && s.Active != nil }))
-	require.NotEmpty(t, d.sites[0].daemon.Offered(), "a title is placed with no scenario")
+		d.must(d.asAdmin("aps", "retire", "south"))
+		require.NotContains(t, d.must(d.asAdmin("aps", "add", "--list", list)), "south")
+		d.enrol("north")
+		d.publish("film", 1)
+		d.requireServed(d.await(func(s *fleetapi.Status) bool { return s.Settled && s.Active != nil }))
+		require.NotEmpty(t, d.sites[0].daemon.Offered(), "a title is placed with no scenario")
+	})
 }
 
 func TestOnlyGenuineCredentialsOutliveARotation(t *testing.T) {
-	t.Parallel()
-	d, elsewhere := newDesk(t), t.TempDir()
-	require.NoError(t, os.CopyFS(elsewhere, os.DirFS(d.keys)))
-	leaked := d.Authority
-	asleep, revoked := d.enrolled(trust.RoleAP, "asleep"), d.enrolled(trust.RoleTablet, "stolen")
-	unrecorded := forge(t, leaked, trust.RoleOperator, "issued")
-	monitor := filepath.Join(elsewhere, "prometheus.pem")
-	require.NoError(t, d.enrolled(trust.RoleMonitor, "prometheus").Save(monitor))
-	require.NoError(t, os.Chmod(monitor, 0o640))
-	d.must(d.asAdmin("credentials", "revoke", "tablet", "stolen"))
-	token := d.must(d.asAdmin("credentials", "token", "tablet", "spare"))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		d, elsewhere := newDesk(t), t.TempDir()
+		require.NoError(t, os.CopyFS(elsewhere, os.DirFS(d.keys)))
+		leaked := d.Authority
+		asleep, revoked := d.enrolled(trust.RoleAP, "asleep"), d.enrolled(trust.RoleTablet, "stolen")
+		unrecorded := forge(t, leaked, trust.RoleOperator, "issued")
+		monitor := filepath.Join(elsewhere, "prometheus.pem")
+		require.NoError(t, d.enrolled(trust.RoleMonitor, "prometheus").Save(monitor))
+		require.NoError(t, os.Chmod(monitor, 0o640))
+		d.must(d.asAdmin("credentials", "revoke", "tablet", "stolen"))
+		token := d.must(d.asAdmin("credentials", "token", "tablet", "spare"))
 
-	for step := trust.Step(1); step <= 3; step++ {
-		d.must(d.asAdmin("keys", "rotate", d.keys))
-		_, err := d.asAdmin("keys", "rotate", d.keys)
-		require.ErrorContains(t, err, "origin1 has yet to take the last step")
-		d.Stop(0)
-		d.start()
-		require.Contains(t, d.must(d.roadside("credentials", "renew", monitor)), step.String())
-		if step == 2 {
-			require.NoError(t, d.watches(unrecorded))
-			for _, subject := range []originapi.Subject{{Role: trust.RoleAP, Name: "asleep"}, {Role: trust.RoleTablet, Name: "first"}} {
-				require.Equal(t, http.StatusForbidden, wire.Status(d.watches(forge(t, leaked, subject.Role, subject.Name))), subject)
+		for step := trust.Step(1); step <= 3; step++ {
+			d.must(d.asAdmin("keys", "rotate", d.keys))
+			_, err := d.asAdmin("keys", "rotate", d.keys)
+			require.ErrorContains(t, err, "origin1 has yet to take the last step")
+			d.Stop(0)
+			d.start()
+			require.Contains(t, d.must(d.roadside("credentials", "renew", monitor)), step.String())
+			if step == 2 {
+				require.NoError(t, d.watches(unrecorded))
+				for _, subject := range []originapi.Subject{{Role: trust.RoleAP, Name: "asleep"}, {Role: trust.RoleTablet, Name: "first"}} {
+					require.Equal(t, http.StatusForbidden, wire.Status(d.watches(forge(t, leaked, subject.Role, subject.Name))), subject)
+				}
 			}
 		}
-	}
 
-	require.NoError(t, d.watches(asleep))
-	require.NoError(t, d.watches(unrecorded))
-	require.ErrorContains(t, d.watches(revoked), "is revoked")
-	for _, name := range []string{"admin", "mallory"} {
-		require.ErrorContains(t, d.watches(forge(t, leaked, trust.RoleOperator, name)), "not the one on record")
-	}
-	d.must(d.roadside("credentials", "enrol", token, filepath.Join(elsewhere, "spare.pem"), "--bundle", filepath.Join(elsewhere, trust.BundleFile)))
-	copied := filepath.Join(elsewhere, trust.OperatorFile)
-	log := d.must(d.roadside("audit", "--credential", copied))
-	require.Regexp(t, `operator/issued .* renew .* not on record`, log)
-	require.Regexp(t, `origin/origin1 .* keys .* generation 2 alone`, log)
-	for path, mode := range map[string]os.FileMode{copied: 0, monitor: 0o640} {
-		saved, err := trust.LoadCredential(path)
-		require.NoError(t, err)
-		require.Equal(t, d.Authority.Bundle.KeysID(), saved.Bundle.KeysID())
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		require.Equal(t, mode, info.Mode()&mode)
-	}
+		require.NoError(t, d.watches(asleep))
+		require.NoError(t, d.watches(unrecorded))
+		require.ErrorContains(t, d.watches(revoked), "is revoked")
+		for _, name := range []string{"admin", "mallory"} {
+			require.ErrorContains(t, d.watches(forge(t, leaked, trust.RoleOperator, name)), "not the one on record")
+		}
+		d.must(d.roadside("credentials", "enrol", token, filepath.Join(elsewhere, "spare.pem"), "--bundle", filepath.Join(elsewhere, trust.BundleFile)))
+		copied := filepath.Join(elsewhere, trust.OperatorFile)
+		log := d.must(d.roadside("audit", "--credential", copied))
+		require.Regexp(t, `operator/issued .* renew .* not on record`, log)
+		require.Regexp(t, `origin/origin1 .* keys .* generation 2 alone`, log)
+		for path, mode := range map[string]os.FileMode{copied: 0, monitor: 0o640} {
+			saved, err := trust.LoadCredential(path)
+			require.NoError(t, err)
+			require.Equal(t, d.Authority.Bundle.KeysID(), saved.Bundle.KeysID())
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			require.Equal(t, mode, info.Mode()&mode)
+		}
 
-	d.Stop(0)
-	d.Configs[0].Authority = leaked
-	d.Start(0)
-	d.Await(func() error { return d.Failure(0, "give it the latest origin.pem") })
+		d.Stop(0)
+		d.Configs[0].Authority = leaked
+		d.Start(0)
+		d.Await(func() error { return d.Failure(0, "give it the latest origin.pem") })
+	})
 }
 
 func TestAfterALeakABackupIsRestoredUnderNewKeys(t *testing.T) {
-	t.Parallel()
-	d, ctx, saved := newDesk(t), t.Context(), t.TempDir()
-	first, err := trust.LoadCredential(filepath.Join(d.keys, trust.TabletFile))
-	require.NoError(t, err)
-	require.NoError(t, d.client.Register(ctx, []fleetapi.Site{{Name: "corner", StorageGB: 1, BackhaulMbps: 100}}))
-	d.Authority = &trust.Authority{Bundle: d.Authority.Bundle.Public()} // The access point must not share the node's.
-	d.enrol("corner")
-	d.publish("film", 1)
-	d.await(func(s *fleetapi.Status) bool { return s.Settled && s.Active != nil })
-	_, err = backup.Save(ctx, d.Operator, d.Authority.Bundle, saved)
-	require.NoError(t, err)
-	intruder := d.enrolled(trust.RoleOperator, "mallory")
-	parked, err := apapi.Dial(ctx, apapi.Config{Address: d.sites[0].config.Address, Trust: intruder})
-	require.NoError(t, err)
-	defer parked.Close()
-	_, err = parked.Hello(ctx, apapi.Hello{})
-	require.NoError(t, err)
-	d.must(d.asAdmin("credentials", "revoke", "tablet", "first"))
-	d.Await(func() error { return d.answersHello(first, http.StatusForbidden) })
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		d, ctx, saved := newDesk(t), t.Context(), t.TempDir()
+		first, err := trust.LoadCredential(filepath.Join(d.keys, trust.TabletFile))
+		require.NoError(t, err)
+		require.NoError(t, d.client.Register(ctx, []fleetapi.Site{{Name: "corner", StorageGB: 1, BackhaulMbps: 100}}))
+		d.Authority = &trust.Authority{Bundle: d.Authority.Bundle.Public()} // The access point must not share the node's.
+		d.enrol("corner")
+		d.publish("film", 1)
+		d.await(func(s *fleetapi.Status) bool { return s.Settled && s.Active != nil })
+		_, err = backup.Save(ctx, d.Operator, d.Authority.Bundle, saved)
+		require.NoError(t, err)
+		intruder := d.enrolled(trust.RoleOperator, "mallory")
+		parked, err := apapi.Dial(ctx, apapi.Config{Address: d.sites[0].config.Address, Trust: intruder})
+		require.NoError(t, err)
+		defer parked.Close()
+		_, err = parked.Hello(ctx, apapi.Hello{})
+		require.NoError(t, err)
+		d.must(d.asAdmin("credentials", "revoke", "tablet", "first"))
+		d.Await(func() error { return d.answersHello(first, http.StatusForbidden) })
 
-	d.Stop(0)
-	for range 3 {
-		d.must(d.asAdmin("keys", "rotate", d.keys, "--force"))
-	}
-	bundle, err := trust.LoadBundle(filepath.Join(d.keys, trust.BundleFile))
-	require.NoError(t, err)
-	d.Configs[0].Dir = t.TempDir()
-	_, err = origin.Restore(ctx, saved, d.Configs[0].Storage, bundle)
-	require.NoError(t, err)
-	d.start()
+		d.Stop(0)
+		for range 3 {
+			d.must(d.asAdmin("keys", "rotate", d.keys, "--force"))
+		}
+		bundle, err := trust.LoadBundle(filepath.Join(d.keys, trust.BundleFile))
+		require.NoError(t, err)
+		d.Configs[0].Dir = t.TempDir()
+		_, err = origin.Restore(ctx, saved, d.Configs[0].Storage, bundle)
+		require.NoError(t, err)
+		d.start()
 
-	require.ErrorContains(t, d.watches(intruder), "not the one on record")
-	d.Await(func() error { return d.watches(first) }) // The origin opens once the access point has handed back its list.
-	d.Await(func() error { return d.answersHello(first, 0) })
-	_, err = parked.Hello(ctx, apapi.Hello{})
-	require.ErrorContains(t, err, "retired authority", "on a connection from before")
-	d.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Up == 1 })
+		require.ErrorContains(t, d.watches(intruder), "not the one on record")
+		d.Await(func() error { return d.watches(first) }) // The origin opens once the access point has handed back its list.
+		d.Await(func() error { return d.answersHello(first, 0) })
+		_, err = parked.Hello(ctx, apapi.Hello{})
+		require.ErrorContains(t, err, "retired authority", "on a connection from before")
+		d.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Up == 1 })
+	})
 }
 
 // answersHello fails unless the first access point answers a hello with this status, or welcomes it for 0 with a

@@ -36,18 +36,19 @@ func (n *laggingNode) Holders() []originapi.Holder {
 }
 
 func TestALeaderThatLagsListsAnAcknowledgedEnrolment(t *testing.T) {
-	t.Parallel()
-	mount := func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
-		host.Services = &laggingNode{Services: host.Services}
-		return fleet.Config{}.Mount(ctx, host)
-	}
-	r := &rig{t: t, Cluster: origintest.Start(t, 1, mount)}
-	r.client = fleetapi.NewClient(r.Operator)
-	r.await(func(*fleetapi.Status) bool { return true })
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		mount := func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
+			host.Services = &laggingNode{Services: host.Services}
+			return fleet.Config{}.Mount(ctx, host)
+		}
+		r := &rig{t: t, Cluster: origintest.Start(t, 1, mount)}
+		r.client = fleetapi.NewClient(r.Operator)
+		r.await(func(*fleetapi.Status) bool { return true })
 
-	r.enrolTablet("boxed")
-	listed, err := r.client.Devices(t.Context(), nil)
-	require.NoError(t, err)
-	require.Len(t, listed.List, 1)
-	require.Equal(t, "boxed", listed.List[0].Name)
+		r.enrolTablet("boxed")
+		listed, err := r.client.Devices(t.Context(), nil)
+		require.NoError(t, err)
+		require.Len(t, listed.List, 1)
+		require.Equal(t, "boxed", listed.List[0].Name)
+	})
 }

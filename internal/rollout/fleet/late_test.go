@@ -25,51 +25,53 @@ import (
 )
 
 func TestNoCommandThatFirstArrivesLateUndoesAChangeSince(t *testing.T) {
-	t.Parallel()
-	r, ctx, city := newOrigin(t, 1, fleet.Config{}), t.Context(), townPlan(t)
-	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "spare"}, {Name: "other"}}))
-	r.hold(true)
-	earlier, err := r.Operator.Marked(ctx)
-	require.NoError(t, err)
-	late := time.After(2100 * time.Millisecond)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, ctx, city := newOrigin(t, 1, fleet.Config{}), t.Context(), townPlan(t)
+		require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "spare"}, {Name: "other"}}))
+		r.hold(true)
+		earlier, err := r.Operator.Marked(ctx)
+		require.NoError(t, err)
+		late := time.After(2100 * time.Millisecond)
 
-	r.hold(false)
-	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "spare", Lon: 2}}))
-	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "short", Views: 9}}))
-	_, err = r.client.SetLines(ctx, []fleetapi.Line{{Line: atlas.Line{Name: "7"}, Polyline: "??_ibE_ibE"}})
-	require.NoError(t, err)
-	_, err = r.client.CorrectCellular(ctx, fleetapi.CellularCount{Bytes: 7e9})
-	require.NoError(t, err)
-	require.NoError(t, r.Operator.SetLease(ctx, originapi.LeaseTerm{}))
-	require.NoError(t, r.Operator.Command(ctx, fleetapi.PathAllowance, fleetapi.Allowance{Bytes: 2e12}, nil))
-	require.NoError(t, r.Operator.Command(ctx, fleetapi.PathSettings, []fleetapi.Setting{{Name: "age-limit", Value: "16"}}, nil))
-	r.credential("spare")
-	_, err = r.Operator.Tokens(ctx, trust.RoleTablet, []string{"bus"})
-	require.NoError(t, err)
-	_, err = r.client.Announce(ctx, fleetapi.Event{Kind: scenario.Closed, From: time.Now(), To: time.Now().Add(time.Hour), Sites: []string{"spare"}})
-	require.NoError(t, err)
-	require.NoError(t, r.client.SetAllowance(ctx, 5e9))
-	<-late
+		r.hold(false)
+		require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "spare", Lon: 2}}))
+		require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "short", Views: 9}}))
+		_, err = r.client.SetLines(ctx, []fleetapi.Line{{Line: atlas.Line{Name: "7"}, Polyline: "??_ibE_ibE"}})
+		require.NoError(t, err)
+		_, err = r.client.CorrectCellular(ctx, fleetapi.CellularCount{Bytes: 7e9})
+		require.NoError(t, err)
+		require.NoError(t, r.Operator.SetLease(ctx, originapi.LeaseTerm{}))
+		require.NoError(t, r.Operator.Command(ctx, fleetapi.PathAllowance, fleetapi.Allowance{Bytes: 2e12}, nil))
+		require.NoError(t, r.Operator.Command(ctx, fleetapi.PathSettings, []fleetapi.Setting{{Name: "age-limit", Value: "16"}}, nil))
+		r.credential("spare")
+		_, err = r.Operator.Tokens(ctx, trust.RoleTablet, []string{"bus"})
+		require.NoError(t, err)
+		_, err = r.client.Announce(ctx, fleetapi.Event{Kind: scenario.Closed, From: time.Now(), To: time.Now().Add(time.Hour), Sites: []string{"spare"}})
+		require.NoError(t, err)
+		require.NoError(t, r.client.SetAllowance(ctx, 5e9))
+		<-late
 
-	for _, route := range operatorRoutes(city) {
-		// A title's commands name its count of changes, and a sweep or a reopening undoes nothing.
-		undoesNothing := strings.Contains(route.pattern, originapi.PathSweep) || strings.Contains(route.pattern, originapi.PathReopen)
-		if route.changes && !strings.Contains(route.pattern, originapi.PathTitle) && !undoesNothing {
-			_, err := route.call(earlier, r.Operator)
-			assert.Equal(t, http.StatusPreconditionFailed, wire.Status(err), "%s: %v", route.pattern, err)
+		for _, route := range operatorRoutes(city) {
+			// A title's commands name its count of changes, and a sweep or a reopening undoes nothing.
+			undoesNothing := strings.Contains(route.pattern, originapi.PathSweep) || strings.Contains(route.pattern, originapi.PathReopen)
+			if route.changes && !strings.Contains(route.pattern, originapi.PathTitle) && !undoesNothing {
+				_, err := route.call(earlier, r.Operator)
+				assert.Equal(t, http.StatusPreconditionFailed, wire.Status(err), "%s: %v", route.pattern, err)
+			}
 		}
-	}
-	require.NoError(t, r.client.Retire(earlier, []string{"other"}), "nobody has changed that one")
-	require.NoError(t, r.client.Hold(earlier, fleetapi.Hold{}), "it agrees with the change")
+		require.NoError(t, r.client.Retire(earlier, []string{"other"}), "nobody has changed that one")
+		require.NoError(t, r.client.Hold(earlier, fleetapi.Hold{}), "it agrees with the change")
+	})
 }
 
 func TestAnotherSitesPageGivesNoCommand(t *testing.T) {
-	t.Parallel()
-	r := newOrigin(t, 1, fleet.Config{})
-	r.hold(true)
-	header := http.Header{"Sec-Fetch-Site": {"cross-site"}, "Content-Type": {"text/plain"}}
-	_, err := r.send(r.Operator, originapi.Request{Method: http.MethodPost, Path: fleetapi.PathHold, Header: header, Body: net.Buffers{[]byte(`{"held":false}`)}})
-	require.Equal(t, http.StatusForbidden, wire.Status(err))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{})
+		r.hold(true)
+		header := http.Header{"Sec-Fetch-Site": {"cross-site"}, "Content-Type": {"text/plain"}}
+		_, err := r.send(r.Operator, originapi.Request{Method: http.MethodPost, Path: fleetapi.PathHold, Header: header, Body: net.Buffers{[]byte(`{"held":false}`)}})
+		require.Equal(t, http.StatusForbidden, wire.Status(err))
+	})
 }
 
 // slowBlobs takes a while over each blob.

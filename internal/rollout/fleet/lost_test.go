@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout/fleet"
@@ -127,49 +128,50 @@ func TestATitleWhoseManifestIsLostKeepsItsCopiesAndStopsNothing(t *testing.T) {
 }
 
 func TestViewingTimeOutlastsADiskThatIsAwayForOneStart(t *testing.T) {
-	t.Parallel()
-	for fault, unreadable := range map[string]bool{"its packs can't be read": true, "it is not mounted": false} {
-		r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
-		month, dir := viewing.MonthOf(time.Now()), filepath.Join(r.Configs[0].Dir, string(catalogue.Blobs))
-		r.publish("film", 1)
-		watch := func(meter uint64) ([]fleetapi.Viewing, error) {
-			statement := viewing.Statement{Number: 1, Entries: []viewing.Entry{{Month: month, Title: "film", Seconds: 4}}}
-			if _, err := r.Operator.ClaimViewing(ctx, &viewing.Claim{Meter: meter, Statements: []viewing.Statement{statement}}); err != nil {
-				return nil, err
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		for fault, unreadable := range map[string]bool{"its packs can't be read": true, "it is not mounted": false} {
+			r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+			month, dir := viewing.MonthOf(time.Now()), filepath.Join(r.Configs[0].Dir, string(catalogue.Blobs))
+			r.publish("film", 1)
+			watch := func(meter uint64) ([]fleetapi.Viewing, error) {
+				statement := viewing.Statement{Number: 1, Entries: []viewing.Entry{{Month: month, Title: "film", Seconds: 4}}}
+				if _, err := r.Operator.ClaimViewing(ctx, &viewing.Claim{Meter: meter, Statements: []viewing.Statement{statement}}); err != nil {
+					return nil, err
+				}
+				return r.client.Viewing(ctx, "")
 			}
-			return r.client.Viewing(ctx, "")
-		}
-		_, err := watch(1)
-		require.NoError(t, err)
-		r.Stop(0)
-		packs, err := filepath.Glob(filepath.Join(dir, "*.pack"))
-		require.NoError(t, err)
-		for _, pack := range packs {
-			require.NoError(t, os.Rename(pack, pack+".away"))
-			if unreadable {
-				require.NoError(t, os.Symlink(pack, pack))
-			}
-		}
-		r.StartAll()
-		if unreadable {
-			ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-			_, err = r.client.Viewing(ctx, "")
-			cancel()
-			require.Error(t, err, "nothing is written off")
-		} else {
-			_, err = watch(2)
+			_, err := watch(1)
 			require.NoError(t, err)
-		}
-		r.Stop(0)
-		for i, pack := range packs {
-			if unreadable {
-				require.NoError(t, os.Remove(pack))
+			r.Stop(0)
+			packs, err := filepath.Glob(filepath.Join(dir, "*.pack"))
+			require.NoError(t, err)
+			for _, pack := range packs {
+				require.NoError(t, os.Rename(pack, pack+".away"))
+				if unreadable {
+					require.NoError(t, os.Symlink(pack, pack))
+				}
 			}
-			require.NoError(t, os.Rename(pack+".away", filepath.Join(dir, fmt.Sprintf("%012x.pack", 1000+i))))
+			r.StartAll()
+			if unreadable {
+				ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+				_, err = r.client.Viewing(ctx, "")
+				cancel()
+				require.Error(t, err, "nothing is written off")
+			} else {
+				_, err = watch(2)
+				require.NoError(t, err)
+			}
+			r.Stop(0)
+			for i, pack := range packs {
+				if unreadable {
+					require.NoError(t, os.Remove(pack))
+				}
+				require.NoError(t, os.Rename(pack+".away", filepath.Join(dir, fmt.Sprintf("%012x.pack", 1000+i))))
+			}
+			r.StartAll()
+			rows, err := watch(2)
+			require.NoError(t, err)
+			require.Equal(t, []fleetapi.Viewing{{Month: month, Title: "film", Seconds: 8}}, rows, fault)
 		}
-		r.StartAll()
-		rows, err := watch(2)
-		require.NoError(t, err)
-		require.Equal(t, []fleetapi.Viewing{{Month: month, Title: "film", Seconds: 8}}, rows, fault)
-	}
+	})
 }

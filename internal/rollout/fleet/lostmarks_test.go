@@ -42,31 +42,32 @@ func TestViewingThatIsSentAgainBeforeAMendCountsOnce(t *testing.T) {
 }
 
 func TestALostMonthIsWrittenOffUntilItsDiskIsPutBack(t *testing.T) {
-	t.Parallel()
-	r, away := newOrigin(t, 1, fleet.Config{}), t.TempDir()
-	blobs := filepath.Join(r.Configs[0].Dir, string(catalogue.Blobs))
-	r.watchFilm(1)
-	before, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
-	require.NoError(t, err)
-	r.Stop(0)
-	packs, err := filepath.Glob(filepath.Join(blobs, "*.pack"))
-	require.NoError(t, err)
-	for i, pack := range packs {
-		require.NoError(t, os.Rename(pack, filepath.Join(away, fmt.Sprintf("%012x.pack", 1000+i))))
-	}
-	r.StartAll()
-	require.True(t, r.watchFilm(2)[0].Incomplete)
-	r.AwaitHealed()
-	_, err = backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
-	require.NoError(t, err)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, away := newOrigin(t, 1, fleet.Config{}), t.TempDir()
+		blobs := filepath.Join(r.Configs[0].Dir, string(catalogue.Blobs))
+		r.watchFilm(1)
+		before, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
+		require.NoError(t, err)
+		r.Stop(0)
+		packs, err := filepath.Glob(filepath.Join(blobs, "*.pack"))
+		require.NoError(t, err)
+		for i, pack := range packs {
+			require.NoError(t, os.Rename(pack, filepath.Join(away, fmt.Sprintf("%012x.pack", 1000+i))))
+		}
+		r.StartAll()
+		require.True(t, r.watchFilm(2)[0].Incomplete)
+		r.AwaitHealed()
+		_, err = backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
+		require.NoError(t, err)
 
-	r.Stop(0)
-	require.NoError(t, os.CopyFS(blobs, os.DirFS(away)))
-	r.StartAll()
-	require.EventuallyWithT(t, func(c *assert.CollectT) { // No sweep takes what is kept.
-		after, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
-		require.NoError(c, err)
-		require.Subset(c, after.Blobs, before.Blobs)
-	}, origintest.Patience, time.Second)
-	require.Equal(t, filmWatched(8), r.watchFilm(2))
+		r.Stop(0)
+		require.NoError(t, os.CopyFS(blobs, os.DirFS(away)))
+		r.StartAll()
+		require.EventuallyWithT(t, func(c *assert.CollectT) { // No sweep takes what is kept.
+			after, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
+			require.NoError(c, err)
+			require.Subset(c, after.Blobs, before.Blobs)
+		}, origintest.Patience, time.Second)
+		require.Equal(t, filmWatched(8), r.watchFilm(2))
+	})
 }

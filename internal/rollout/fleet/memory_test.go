@@ -23,39 +23,40 @@ import (
 
 // TestReportsOutliveTheLeader has the two contacts of each journey reach the leader in different notes, and then ends its term.
 func TestReportsOutliveTheLeader(t *testing.T) {
-	t.Parallel()
-	r := newOrigin(t, 1, fleet.Config{Note: 50 * time.Millisecond})
-	require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "from"}, {Name: "to"}}))
-	for i, name := range []string{"from", "to"} {
-		beat := &fleetapi.Beat{}
-		for trip := range uint64(fleetapi.MaxObserved) {
-			beat.Contacts = append(beat.Contacts, fleetapi.Contact{Trip: trip, Enter: float32(100 - 60*i), Leave: float32(90 - 60*i)})
-		}
-		require.NoError(t, r.beat(r.credential(name), ":1", beat))
-		r.Await(func() error {
-			var all originapi.Snapshot
-			if err := r.Operator.Call(t.Context(), wire.CBOR, http.MethodGet, originapi.PathBackup, nil, &all); err != nil {
-				return err
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{Note: 50 * time.Millisecond})
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "from"}, {Name: "to"}}))
+		for i, name := range []string{"from", "to"} {
+			beat := &fleetapi.Beat{}
+			for trip := range uint64(fleetapi.MaxObserved) {
+				beat.Contacts = append(beat.Contacts, fleetapi.Contact{Trip: trip, Enter: float32(100 - 60*i), Leave: float32(90 - 60*i)})
 			}
-			for _, record := range all.Records {
-				var settings struct{ Notes [][]byte }
-				if fleetapi.Unpack(record.Value, &settings) == nil && len(settings.Notes) > i {
-					return nil
+			require.NoError(t, r.beat(r.credential(name), ":1", beat))
+			r.Await(func() error {
+				var all originapi.Snapshot
+				if err := r.Operator.Call(t.Context(), wire.CBOR, http.MethodGet, originapi.PathBackup, nil, &all); err != nil {
+					return err
 				}
-			}
-			return errors.New("no note yet")
-		})
-	}
-	r.Stop(0)
-	r.StartAll()
-	require.NoError(t, r.client.SetForecasts(t.Context(), nil)) // This saves the traffic.
-	r.Await(func() error {
-		if outlook := r.outlook(); outlook.Model == [32]byte{} {
-			return errors.New("no flow model")
-		} else if turn := r.model(outlook).Draw(flow.None, 0, 0.5); turn.To != 1 || turn.Stay != 10 {
-			return fmt.Errorf("the model has %+v", turn)
+				for _, record := range all.Records {
+					var settings struct{ Notes [][]byte }
+					if fleetapi.Unpack(record.Value, &settings) == nil && len(settings.Notes) > i {
+						return nil
+					}
+				}
+				return errors.New("no note yet")
+			})
 		}
-		return nil
+		r.Stop(0)
+		r.StartAll()
+		require.NoError(t, r.client.SetForecasts(t.Context(), nil)) // This saves the traffic.
+		r.Await(func() error {
+			if outlook := r.outlook(); outlook.Model == [32]byte{} {
+				return errors.New("no flow model")
+			} else if turn := r.model(outlook).Draw(flow.None, 0, 0.5); turn.To != 1 || turn.Stay != 10 {
+				return fmt.Errorf("the model has %+v", turn)
+			}
+			return nil
+		})
 	})
 }
 
@@ -104,46 +105,47 @@ func (d *driver) driveTo(s *site) {
 }
 
 func TestTabletsAndRestartsKeepRevocations(t *testing.T) {
-	t.Parallel()
-	r := newOrigin(t, 1, fleet.Config{})
-	names := []string{"stolen", "renewed", "honest"}
-	for _, name := range names {
-		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: name}}))
-		r.enrol(name)
-	}
-	stolen, renewed, honest := r.sites[0], r.sites[1], r.sites[2]
-	for _, name := range names[:2] {
-		require.NoError(t, r.client.Revoke(t.Context(), []string{name}))
-	}
-	r.awaitPeerStatus(renewed.config.Credential, http.StatusForbidden)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{})
+		names := []string{"stolen", "renewed", "honest"}
+		for _, name := range names {
+			require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: name}}))
+			r.enrol(name)
+		}
+		stolen, renewed, honest := r.sites[0], r.sites[1], r.sites[2]
+		for _, name := range names[:2] {
+			require.NoError(t, r.client.Revoke(t.Context(), []string{name}))
+		}
+		r.awaitPeerStatus(renewed.config.Credential, http.StatusForbidden)
 
-	r.Stop(0)
-	honest.stop()
-	r.powerUp(2)
-	r.awaitPeerStatus(stolen.config.Credential, http.StatusForbidden)
+		r.Stop(0)
+		honest.stop()
+		r.powerUp(2)
+		r.awaitPeerStatus(stolen.config.Credential, http.StatusForbidden)
 
-	d := &driver{stops: make(chan string)}
-	device, err := tablet.New(tablet.Config{Bundle: r.Authority.Bundle, Locator: d, Physics: tablet.DefaultPhysics()})
-	require.NoError(t, err)
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	defer close(d.stops)
-	running.Go(func() { _ = device.Run(t.Context()) })
-	await := func(counter *atomic.Int32, least int32) {
-		require.Eventually(t, func() bool { return counter.Load() >= least }, origintest.Patience, 10*time.Millisecond)
-	}
-	d.driveTo(honest)
-	await(&d.checks, 1)
-	await(&d.hellos, d.hellos.Load()+3)
-	d.driveTo(stolen)
-	await(&d.checks, 2)
-	require.Zero(t, d.hellos.Load())
+		d := &driver{stops: make(chan string)}
+		device, err := tablet.New(tablet.Config{Bundle: r.Authority.Bundle, Locator: d, Physics: tablet.DefaultPhysics()})
+		require.NoError(t, err)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		defer close(d.stops)
+		running.Go(func() { _ = device.Run(t.Context()) })
+		await := func(counter *atomic.Int32, least int32) {
+			require.Eventually(t, func() bool { return counter.Load() >= least }, origintest.Patience, 10*time.Millisecond)
+		}
+		d.driveTo(honest)
+		await(&d.checks, 1)
+		await(&d.hellos, d.hellos.Load()+3)
+		d.driveTo(stolen)
+		await(&d.checks, 2)
+		require.Zero(t, d.hellos.Load())
 
-	// The tablet's list is out of date, and must not keep it from the one access point that has a newer.
-	r.StartAll()
-	renewed.stop()
-	renewed.config.Credential = r.credential("renewed")
-	r.powerUp(1)
-	d.driveTo(renewed)
-	await(&d.hellos, 1)
+		// The tablet's list is out of date, and must not keep it from the one access point that has a newer.
+		r.StartAll()
+		renewed.stop()
+		renewed.config.Credential = r.credential("renewed")
+		r.powerUp(1)
+		d.driveTo(renewed)
+		await(&d.hellos, 1)
+	})
 }

@@ -46,25 +46,26 @@ func (s blobsOutOfReach) GetBlob(ctx context.Context, digest title.Hash) ([]byte
 }
 
 func TestTitlesAreNotListedWithoutTheForecastsThatAreSet(t *testing.T) {
-	t.Parallel()
-	var outOfReach atomic.Bool
-	r := withServices(t, func(s origin.Services) origin.Services { return blobsOutOfReach{s, &outOfReach} })
-	r.publish("hit", 1)
-	require.NoError(t, r.client.SetForecasts(t.Context(), []fleetapi.Forecast{{Title: "hit", Views: 5000}}))
-	outOfReach.Store(true)
-	hasty := originapi.New(r.Addresses, r.Credential(trust.RoleOperator, "ana"), originapi.Options{})
-	defer hasty.Close()
-	_, err := hasty.Titles(t.Context())
-	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
-	_, err = r.passengersList()
-	require.NoError(t, err)
-	_, err = hasty.Withdraw(t.Context(), "hit")
-	require.NoError(t, err)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		var outOfReach atomic.Bool
+		r := withServices(t, func(s origin.Services) origin.Services { return blobsOutOfReach{s, &outOfReach} })
+		r.publish("hit", 1)
+		require.NoError(t, r.client.SetForecasts(t.Context(), []fleetapi.Forecast{{Title: "hit", Views: 5000}}))
+		outOfReach.Store(true)
+		hasty := originapi.New(r.Addresses, r.Credential(trust.RoleOperator, "ana"), originapi.Options{})
+		defer hasty.Close()
+		_, err := hasty.Titles(t.Context())
+		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+		_, err = r.passengersList()
+		require.NoError(t, err)
+		_, err = hasty.Withdraw(t.Context(), "hit")
+		require.NoError(t, err)
 
-	outOfReach.Store(false)
-	titles, err := r.Operator.Titles(t.Context())
-	require.NoError(t, err)
-	require.InDelta(t, 5000, titles[0].ForecastInUse(), 0)
+		outOfReach.Store(false)
+		titles, err := r.Operator.Titles(t.Context())
+		require.NoError(t, err)
+		require.InDelta(t, 5000, titles[0].ForecastInUse(), 0)
+	})
 }
 
 // cutShort lets one command make a single step, as a leader that is then replaced does, and then does something else.
@@ -94,40 +95,42 @@ func (s cutShort) Once(r *http.Request, in any, order origin.Order, run func(con
 }
 
 func TestALongListThatResumesUndoesNoChangeSince(t *testing.T) {
-	t.Parallel()
-	var meanwhile atomic.Pointer[func()]
-	r, ctx := withServices(t, func(s origin.Services) origin.Services { return cutShort{s, &meanwhile} }), t.Context()
-	sites := make([]fleetapi.Site, 5*fleetapi.PageSize)
-	last := len(sites) - 1
-	moveAll := func(lon float64) error {
-		for i := range sites {
-			sites[i] = fleetapi.Site{Name: fmt.Sprint("site", i), Lon: lon}
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		var meanwhile atomic.Pointer[func()]
+		r, ctx := withServices(t, func(s origin.Services) origin.Services { return cutShort{s, &meanwhile} }), t.Context()
+		sites := make([]fleetapi.Site, 5*fleetapi.PageSize)
+		last := len(sites) - 1
+		moveAll := func(lon float64) error {
+			for i := range sites {
+				sites[i] = fleetapi.Site{Name: fmt.Sprint("site", i), Lon: lon}
+			}
+			return r.client.Register(ctx, sites)
 		}
-		return r.client.Register(ctx, sites)
-	}
-	meanwhile.Store(new(func() {}))
-	require.NoError(t, moveAll(1), "nothing has changed since")
+		meanwhile.Store(new(func() {}))
+		require.NoError(t, moveAll(1), "nothing has changed since")
 
-	meanwhile.Store(new(func() { assert.NoError(t, r.client.Retire(ctx, []string{fmt.Sprint("site", last)})) }))
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(moveAll(2)))
-	aps, err := r.client.APs(ctx)
-	require.NoError(t, err)
-	require.InDelta(t, 2, aps[0].Lon, 0)
-	require.Equal(t, fleetapi.HealthRetired, aps[last].Health)
+		meanwhile.Store(new(func() { assert.NoError(t, r.client.Retire(ctx, []string{fmt.Sprint("site", last)})) }))
+		require.Equal(t, http.StatusPreconditionFailed, wire.Status(moveAll(2)))
+		aps, err := r.client.APs(ctx)
+		require.NoError(t, err)
+		require.InDelta(t, 2, aps[0].Lon, 0)
+		require.Equal(t, fleetapi.HealthRetired, aps[last].Health)
+	})
 }
 
 func TestALoadUndoesNoForecastThatIsSetInItsMidst(t *testing.T) {
-	t.Parallel()
-	var meanwhile atomic.Pointer[func()]
-	r, ctx := withServices(t, func(s origin.Services) origin.Services { return cutShort{s, &meanwhile} }), t.Context()
-	city := townPlan(t)
-	r.publish(city.Titles[0].Name, 1)
-	meanwhile.Store(new(func() {
-		assert.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: city.Titles[0].Name, Views: 4321}}))
-	}))
-	_, err := r.client.LoadCity(ctx, city, false)
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
-	titles, err := r.Operator.Titles(ctx)
-	require.NoError(t, err)
-	require.InDelta(t, 4321, titles[0].ForecastInUse(), 0)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		var meanwhile atomic.Pointer[func()]
+		r, ctx := withServices(t, func(s origin.Services) origin.Services { return cutShort{s, &meanwhile} }), t.Context()
+		city := townPlan(t)
+		r.publish(city.Titles[0].Name, 1)
+		meanwhile.Store(new(func() {
+			assert.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: city.Titles[0].Name, Views: 4321}}))
+		}))
+		_, err := r.client.LoadCity(ctx, city, false)
+		require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+		titles, err := r.Operator.Titles(ctx)
+		require.NoError(t, err)
+		require.InDelta(t, 4321, titles[0].ForecastInUse(), 0)
+	})
 }

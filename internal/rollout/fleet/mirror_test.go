@@ -29,17 +29,19 @@ func (e *electing) Get(ctx context.Context, key string, options ...clientv3.OpOp
 }
 
 func TestANodeThatStartsDuringAnElectionWaitsForIt(t *testing.T) {
-	cluster, mounted := origintest.New(t, 1), make(chan error, 1)
-	cluster.Configs[0].Mount = func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
-		etcd := clientv3.NewCtxClient(ctx)
-		etcd.KV, etcd.Watcher = &electing{KV: host.Etcd.KV}, host.Etcd.Watcher
-		host.Etcd = etcd
-		run, err := fleet.Config{}.Mount(ctx, host)
-		mounted <- err
-		return run, err
-	}
-	cluster.Start(0)
-	require.NoError(t, <-mounted)
-	_, err := fleetapi.NewClient(cluster.Operator).WaitSettled(t.Context())
-	require.NoError(t, err)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		cluster, mounted := origintest.New(t, 1), make(chan error, 1)
+		cluster.Configs[0].Mount = func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
+			etcd := clientv3.NewCtxClient(ctx)
+			etcd.KV, etcd.Watcher = &electing{KV: host.Etcd.KV}, host.Etcd.Watcher
+			host.Etcd = etcd
+			run, err := fleet.Config{}.Mount(ctx, host)
+			mounted <- err
+			return run, err
+		}
+		cluster.Start(0)
+		require.NoError(t, <-mounted)
+		_, err := fleetapi.NewClient(cluster.Operator).WaitSettled(t.Context())
+		require.NoError(t, err)
+	})
 }

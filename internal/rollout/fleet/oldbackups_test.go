@@ -38,28 +38,28 @@ var oldViewing = fleetapi.Viewing{Month: "2026-12", Title: "film", Seconds: 4}
 
 // TestOldBackups restores backups that earlier releases wrote, with throwaway keys, onto three nodes.
 func TestOldBackups(t *testing.T) {
-	t.Parallel()
 	for release, hasViewing := range map[string]bool{"1d9dda6": false, "ad3c5b3": true, "04da27c": true} {
 		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			archive, err := filepath.Abs("testdata/backup-" + release + ".tar.gz")
-			require.NoError(t, err)
-			if release == *olderRelease {
-				writeOldBackup(t, archive, hasViewing)
-			}
-			dir := t.TempDir()
-			runIn(t, dir, "tar", "--extract", "--touch", "--file", archive)
-			r := restoredRig(t, dir)
-			r.requireOldTitles()
-			r.requireOldCredentials(dir)
-			if hasViewing {
-				r.requireViewing([]fleetapi.Viewing{oldViewing})
-				claimOldViewing(t, r.Operator) // The meter's mark has come back too.
-				r.requireViewing([]fleetapi.Viewing{oldViewing})
-			}
-			r.AwaitHealed()
-			_, err = backup.Save(t.Context(), r.Operator, r.Authority.Bundle, filepath.Join(dir, "backup"))
-			require.NoError(t, err, "the folder takes further backups")
+			origintest.InVirtualTime(t, func(t *testing.T) {
+				archive, err := filepath.Abs("testdata/backup-" + release + ".tar.gz")
+				require.NoError(t, err)
+				if release == *olderRelease {
+					writeOldBackup(t, archive, hasViewing)
+				}
+				dir := t.TempDir()
+				runIn(t, dir, "tar", "--extract", "--touch", "--file", archive)
+				r := restoredRig(t, dir)
+				r.requireOldTitles()
+				r.requireOldCredentials(dir)
+				if hasViewing {
+					r.requireViewing([]fleetapi.Viewing{oldViewing})
+					claimOldViewing(t, r.Operator) // The meter's mark has come back too.
+					r.requireViewing([]fleetapi.Viewing{oldViewing})
+				}
+				r.AwaitHealed()
+				_, err = backup.Save(t.Context(), r.Operator, r.Authority.Bundle, filepath.Join(dir, "backup"))
+				require.NoError(t, err, "the folder takes further backups")
+			})
 		})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/browsertest"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/rollout/console"
 	"velmora.example/roadside.git/internal/rollout/fleet"
@@ -23,79 +24,83 @@ import (
 )
 
 func TestAMisspeltRequestChangesNothing(t *testing.T) {
-	r := newOrigin(t, 1, fleet.Config{})
-	r.hold(true)
-	r.publish("film", 1)
-	refused := func(method, path, body, cause string) {
-		t.Helper()
-		_, err := r.Operator.Do(t.Context(), originapi.Request{Method: method, Path: path, Body: net.Buffers{[]byte(body)}}) //nolint:bodyclose // A refusal has none.
-		require.ErrorContains(t, err, cause, path)
-		require.Equal(t, http.StatusBadRequest, wire.Status(err), path)
-	}
-	objects := []string{
-		fleetapi.PathHold, fleetapi.PathReplan, fleetapi.PathRollback, fleetapi.PathTokens, fleetapi.PathRetire, fleetapi.PathRevoke,
-		originapi.PathWithdraw, originapi.PathPurge, originapi.PathCommit, originapi.PathTokens, originapi.PathRevoke,
-	}
-	for _, path := range objects {
-		refused(http.MethodPost, path, `{"dry-run":true}`, `"dry-run" is unknown`)
-		refused(http.MethodPost, path+"?dry_run=true", `{}`, `"dry_run" is unknown`)
-	}
-	for _, path := range []string{
-		fleetapi.PathStatus, fleetapi.PathAPs, fleetapi.PathCopies, fleetapi.PathRoads,
-		originapi.PathTitle, originapi.PathTitles, originapi.PathNodes, originapi.PathBackup,
-	} {
-		refused(http.MethodGet, path+"?titel=film", "", `"titel" is unknown`)
-	}
-	refused(http.MethodPut, fleetapi.PathCity+"?dry_run=true", "", `"dry_run" is unknown`)
-	refused(http.MethodPost, originapi.PathSweep, `{"dry_run":true}`, "no body")
-	refused(http.MethodPost, fleetapi.PathHold, `{}`, `"held" is missing`)
-	refused(http.MethodPost, fleetapi.PathForecasts, `[{"title":"film"}]`, `"views" is missing`)
-	refused(http.MethodPost, fleetapi.PathAPs, `[{"name":"a","lat":41}]`, `"lon" is missing`)
-	refused(http.MethodPost, fleetapi.PathAPs, `[{"name":"a","lat":41,"lon":-8,"storage":1}]`, `"storage" is unknown`)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{})
+		r.hold(true)
+		r.publish("film", 1)
+		refused := func(method, path, body, cause string) {
+			t.Helper()
+			_, err := r.Operator.Do(t.Context(), originapi.Request{Method: method, Path: path, Body: net.Buffers{[]byte(body)}}) //nolint:bodyclose // A refusal has none.
+			require.ErrorContains(t, err, cause, path)
+			require.Equal(t, http.StatusBadRequest, wire.Status(err), path)
+		}
+		objects := []string{
+			fleetapi.PathHold, fleetapi.PathReplan, fleetapi.PathRollback, fleetapi.PathTokens, fleetapi.PathRetire, fleetapi.PathRevoke,
+			originapi.PathWithdraw, originapi.PathPurge, originapi.PathCommit, originapi.PathTokens, originapi.PathRevoke,
+		}
+		for _, path := range objects {
+			refused(http.MethodPost, path, `{"dry-run":true}`, `"dry-run" is unknown`)
+			refused(http.MethodPost, path+"?dry_run=true", `{}`, `"dry_run" is unknown`)
+		}
+		for _, path := range []string{
+			fleetapi.PathStatus, fleetapi.PathAPs, fleetapi.PathCopies, fleetapi.PathRoads,
+			originapi.PathTitle, originapi.PathTitles, originapi.PathNodes, originapi.PathBackup,
+		} {
+			refused(http.MethodGet, path+"?titel=film", "", `"titel" is unknown`)
+		}
+		refused(http.MethodPut, fleetapi.PathCity+"?dry_run=true", "", `"dry_run" is unknown`)
+		refused(http.MethodPost, originapi.PathSweep, `{"dry_run":true}`, "no body")
+		refused(http.MethodPost, fleetapi.PathHold, `{}`, `"held" is missing`)
+		refused(http.MethodPost, fleetapi.PathForecasts, `[{"title":"film"}]`, `"views" is missing`)
+		refused(http.MethodPost, fleetapi.PathAPs, `[{"name":"a","lat":41}]`, `"lon" is missing`)
+		refused(http.MethodPost, fleetapi.PathAPs, `[{"name":"a","lat":41,"lon":-8,"storage":1}]`, `"storage" is unknown`)
 
-	status, err := r.client.Status(t.Context())
-	require.NoError(t, err)
-	require.True(t, status.Held)
-	require.Equal(t, 1, status.Titles)
-	require.Zero(t, status.Fleet.Total)
+		status, err := r.client.Status(t.Context())
+		require.NoError(t, err)
+		require.True(t, status.Held)
+		require.Equal(t, 1, status.Titles)
+		require.Zero(t, status.Fleet.Total)
+	})
 }
 
 func TestASecondLoadUndoesNothing(t *testing.T) {
-	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
-	r.hold(true)
-	city, _, err := citygen.Generate(citygen.Town())
-	require.NoError(t, err)
-	require.Equal(t, fleetapi.Loaded{Added: len(city.APs), Retired: []string{}}, r.load(city, false))
-	require.False(t, r.load(city, false).KeptTraffic, "one history may replace another")
-	fromHistory := r.awaitModel(func(placement.Digest) bool { return true })
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+		r.hold(true)
+		city, _, err := citygen.Generate(citygen.Town())
+		require.NoError(t, err)
+		require.Equal(t, fleetapi.Loaded{Added: len(city.APs), Retired: []string{}}, r.load(city, false))
+		require.False(t, r.load(city, false).KeptTraffic, "one history may replace another")
+		fromHistory := r.awaitModel(func(placement.Digest) bool { return true })
 
-	bare := *city
-	bare.History = scenario.Period{}
-	require.True(t, r.load(&bare, false).KeptTraffic, "no history replaces none")
+		bare := *city
+		bare.History = scenario.Period{}
+		require.True(t, r.load(&bare, false).KeptTraffic, "no history replaces none")
 
-	for i, ap := range city.APs[:2] {
-		contact := fleetapi.Contact{Trip: 1, Enter: float32(100 - 60*i), Leave: float32(90 - 60*i)}
-		require.NoError(t, r.beat(r.credential(ap.Name), ":1", &fleetapi.Beat{Contacts: []fleetapi.Contact{contact}}))
-	}
-	measured := r.awaitModel(func(model placement.Digest) bool {
-		require.NoError(t, r.client.SetForecasts(ctx, nil)) // This saves the traffic.
-		return model != fromHistory
+		for i, ap := range city.APs[:2] {
+			contact := fleetapi.Contact{Trip: 1, Enter: float32(100 - 60*i), Leave: float32(90 - 60*i)}
+			require.NoError(t, r.beat(r.credential(ap.Name), ":1", &fleetapi.Beat{Contacts: []fleetapi.Contact{contact}}))
+		}
+		measured := r.awaitModel(func(model placement.Digest) bool {
+			require.NoError(t, r.client.SetForecasts(ctx, nil)) // This saves the traffic.
+			return model != fromHistory
+		})
+		retired := []string{city.APs[3].Name}
+		require.NoError(t, r.client.Retire(ctx, retired))
+		city.APs[4].StorageGB++
+
+		require.Equal(t, fleetapi.Loaded{Changed: 1, Retired: retired, KeptTraffic: true}, r.load(city, false))
+		aps, err := r.client.APs(ctx)
+		require.NoError(t, err)
+		require.Equal(t, fleetapi.HealthRetired, aps[3].Health)
+		r.Stop(0)
+		r.StartAll()
+		require.Equal(t, measured, r.awaitModel(func(placement.Digest) bool { return true }))
+		require.True(t, r.load(city, false).KeptTraffic, "the next leader knows that it was measured")
+
+		require.False(t, r.load(city, true).KeptTraffic)
+		r.awaitModel(func(model placement.Digest) bool { return model == fromHistory })
 	})
-	retired := []string{city.APs[3].Name}
-	require.NoError(t, r.client.Retire(ctx, retired))
-	city.APs[4].StorageGB++
-
-	require.Equal(t, fleetapi.Loaded{Changed: 1, Retired: retired, KeptTraffic: true}, r.load(city, false))
-	aps, err := r.client.APs(ctx)
-	require.NoError(t, err)
-	require.Equal(t, fleetapi.HealthRetired, aps[3].Health)
-	r.Stop(0)
-	r.StartAll()
-	require.Equal(t, measured, r.awaitModel(func(placement.Digest) bool { return true }))
-	require.True(t, r.load(city, false).KeptTraffic, "the next leader knows that it was measured")
-
-	require.False(t, r.load(city, true).KeptTraffic)
-	r.awaitModel(func(model placement.Digest) bool { return model == fromHistory })
 }
 
 func (r *rig) awaitModel(wanted func(placement.Digest) bool) (model placement.Digest) {

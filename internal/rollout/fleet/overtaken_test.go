@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
@@ -23,25 +24,27 @@ import (
 const pastLeeway = 2100 * time.Millisecond
 
 func TestSitesThatWereReadAreNotWrittenOverAChangeSince(t *testing.T) {
-	t.Parallel()
-	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
-	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "north"}}))
-	sinceReading, known, err := r.client.APsToChange(ctx)
-	require.NoError(t, err)
-	require.NoError(t, r.client.Retire(ctx, []string{"north"}))
-	err = r.client.Register(sinceReading, []fleetapi.Site{known[0].Site})
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+		require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "north"}}))
+		sinceReading, known, err := r.client.APsToChange(ctx)
+		require.NoError(t, err)
+		require.NoError(t, r.client.Retire(ctx, []string{"north"}))
+		err = r.client.Register(sinceReading, []fleetapi.Site{known[0].Site})
+		require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+	})
 }
 
 func TestALateForecastInAnotherSpellingUndoesNothing(t *testing.T) {
-	t.Parallel()
-	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
-	earlier, err := r.client.Marked(ctx)
-	require.NoError(t, err)
-	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "Caf\u00e9", Views: 9}}))
-	time.Sleep(pastLeeway)
-	err = r.client.SetForecasts(earlier, []fleetapi.Forecast{{Title: "Cafe\u0301", Views: 2}})
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+		earlier, err := r.client.Marked(ctx)
+		require.NoError(t, err)
+		require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "Caf\u00e9", Views: 9}}))
+		time.Sleep(pastLeeway)
+		err = r.client.SetForecasts(earlier, []fleetapi.Forecast{{Title: "Cafe\u0301", Views: 2}})
+		require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+	})
 }
 
 // watchedBlobs calls a function before it stores a blob.
@@ -56,11 +59,11 @@ func (w watchedBlobs) PutBlob(ctx context.Context, data []byte) (title.Hash, err
 }
 
 func TestAReleaseThatIsRolledOutIsAcknowledgedAndLeavesTheNextHold(t *testing.T) {
-	t.Parallel()
 	for _, planning := range []time.Duration{0, pastLeeway} {
 		t.Run(planning.String(), func(t *testing.T) {
-			t.Parallel()
-			holdWhileAReleaseIsPlanned(t, planning)
+			origintest.InVirtualTime(t, func(t *testing.T) {
+				holdWhileAReleaseIsPlanned(t, planning)
+			})
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
@@ -44,27 +45,29 @@ func revokedDuringAnOutage(t *testing.T) (r *rig, stolen, sound *visitor) {
 }
 
 func TestASiteWithNoStreamPassesNoLookupOnForARevokedTablet(t *testing.T) {
-	t.Parallel()
-	r, stolen, sound := revokedDuringAnOutage(t)
-	r.Await(func() error {
-		err := stolen.lookUp("film", "1")
-		require.Error(t, err)
-		if wire.Status(err) != http.StatusForbidden {
-			return err
-		}
-		return nil
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, stolen, sound := revokedDuringAnOutage(t)
+		r.Await(func() error {
+			err := stolen.lookUp("film", "1")
+			require.Error(t, err)
+			if wire.Status(err) != http.StatusForbidden {
+				return err
+			}
+			return nil
+		})
+		r.Await(func() error { return sound.lookUp("film", "2") })
 	})
-	r.Await(func() error { return sound.lookUp("film", "2") })
 }
 
 func TestASiteWithNoStreamHearsOfRevocationsOnceTheOriginAnswersIt(t *testing.T) {
-	t.Parallel()
-	r, stolen, _ := revokedDuringAnOutage(t)
-	r.Await(func() error {
-		_, err := stolen.hello(apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: 1, Stay: 10}}})
-		if wire.Status(err) != http.StatusForbidden {
-			return errors.Join(errors.New("a revoked tablet is let in"), err)
-		}
-		return nil
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, stolen, _ := revokedDuringAnOutage(t)
+		r.Await(func() error {
+			_, err := stolen.hello(apapi.Hello{Tablet: 1, Looks: []bidding.Look{{Track: 1, Stay: 10}}})
+			if wire.Status(err) != http.StatusForbidden {
+				return errors.Join(errors.New("a revoked tablet is let in"), err)
+			}
+			return nil
+		})
 	})
 }

@@ -109,31 +109,32 @@ func TestTheLatestTotalsOutlastTheLossOfAnyOneBlob(t *testing.T) {
 }
 
 func TestForecastsAndLinesComeBackFromABackup(t *testing.T) {
-	t.Parallel()
-	r, ctx, dir := newOrigin(t, 1, fleet.Config{}), t.Context(), t.TempDir()
-	r.publish("hit", 1)
-	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "hit", Views: 5000}}))
-	_, err := r.client.SetLines(ctx, []fleetapi.Line{{Line: atlas.Line{Name: "7"}, Polyline: "??_ibE_ibE"}})
-	require.NoError(t, err)
-	before, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, dir)
-	require.NoError(t, err)
-	r.Stop(0)
-	r.Configs[0].Dir = t.TempDir()
-	_, err = origin.Restore(ctx, dir, r.Configs[0].Storage, r.Authority.Bundle)
-	require.NoError(t, err)
-	r.StartAll()
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, ctx, dir := newOrigin(t, 1, fleet.Config{}), t.Context(), t.TempDir()
+		r.publish("hit", 1)
+		require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "hit", Views: 5000}}))
+		_, err := r.client.SetLines(ctx, []fleetapi.Line{{Line: atlas.Line{Name: "7"}, Polyline: "??_ibE_ibE"}})
+		require.NoError(t, err)
+		before, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, dir)
+		require.NoError(t, err)
+		r.Stop(0)
+		r.Configs[0].Dir = t.TempDir()
+		_, err = origin.Restore(ctx, dir, r.Configs[0].Storage, r.Authority.Bundle)
+		require.NoError(t, err)
+		r.StartAll()
 
-	titles, err := r.Operator.Titles(ctx)
-	require.NoError(t, err)
-	require.EqualValues(t, 5000, titles[0].ForecastInUse())
-	at := slices.IndexFunc(before.Records, func(record originapi.Record) bool { return string(record.Key) == settingsKey })
-	var settings struct{ Lines title.Hash }
-	require.NoError(t, fleetapi.Unpack(before.Records[at].Value, &settings))
-	lines, err := r.Operator.Blob(ctx, settings.Lines)
-	require.NoError(t, err)
-	var stored struct{ Value []fleetapi.Line }
-	require.NoError(t, fleetapi.Unpack(lines, &stored))
-	require.Equal(t, "7", stored.Value[0].Name)
+		titles, err := r.Operator.Titles(ctx)
+		require.NoError(t, err)
+		require.EqualValues(t, 5000, titles[0].ForecastInUse())
+		at := slices.IndexFunc(before.Records, func(record originapi.Record) bool { return string(record.Key) == settingsKey })
+		var settings struct{ Lines title.Hash }
+		require.NoError(t, fleetapi.Unpack(before.Records[at].Value, &settings))
+		lines, err := r.Operator.Blob(ctx, settings.Lines)
+		require.NoError(t, err)
+		var stored struct{ Value []fleetapi.Line }
+		require.NoError(t, fleetapi.Unpack(lines, &stored))
+		require.Equal(t, "7", stored.Value[0].Name)
+	})
 }
 
 // salvageWithReplacedForecasts salvages an outside etcd from a time when the film's forecast was 5000. It has been 6000 since.

@@ -224,22 +224,23 @@ func TestNoAcknowledgedViewingIsLostOrReadStaleWhileEtcdTimesOut(t *testing.T) {
 
 // This is how a test that claims just once reads too little: an answer to a claim acknowledges only what its receipt covers.
 func TestAClaimThatNoReceiptCoversCountsWhenItIsSentToTheNextLeader(t *testing.T) {
-	t.Parallel()
-	r, faults := newTimingOutOrigin(t, 1, 0)
-	m := &stockMeter{Meter: viewing.NewMeter(1)}
-	m.watch(4)
-	m.claim(t.Context(), r)
-	require.False(t, m.IsSettled())
-
-	faults.failsNextSave.Store(true)
-	r.requireViewing([]fleetapi.Viewing{})
-	r.Await(func() error {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, faults := newTimingOutOrigin(t, 1, 0)
+		m := &stockMeter{Meter: viewing.NewMeter(1)}
+		m.watch(4)
 		m.claim(t.Context(), r)
-		rows, err := r.client.Viewing(t.Context(), "")
-		if err == nil && len(rows) == 0 {
-			return errors.New("it has not been counted")
-		}
-		return err
+		require.False(t, m.IsSettled())
+
+		faults.failsNextSave.Store(true)
+		r.requireViewing([]fleetapi.Viewing{})
+		r.Await(func() error {
+			m.claim(t.Context(), r)
+			rows, err := r.client.Viewing(t.Context(), "")
+			if err == nil && len(rows) == 0 {
+				return errors.New("it has not been counted")
+			}
+			return err
+		})
+		r.requireViewing(filmWatched(4))
 	})
-	r.requireViewing(filmWatched(4))
 }
