@@ -46,6 +46,7 @@ type engine struct {
 	mu      sync.Mutex
 	held    holdings
 	stock   *ownStock
+	ahead   foresight
 	streams []*stream
 	views   uint64
 	trip    *fetch.Trip
@@ -62,6 +63,7 @@ type engine struct {
 func newEngine(cfg Config, tasks *task.Group) (eng *engine, err error) {
 	eng = &engine{cfg: cfg, run: rand.Uint64(), tasks: tasks, life: tasks.Life, trip: fetch.NewTrip(), luck: rand.Float64()}
 	eng.visitor.engine, eng.placement.engine = eng, eng
+	eng.ahead = newForesight(eng)
 	eng.stock, err = openStock(eng)
 	if err != nil {
 		return nil, err
@@ -86,6 +88,7 @@ func (eng *engine) start() {
 	eng.spawn(eng.checkSpool)
 	eng.spawn(eng.keepAccounts)
 	eng.spawn(eng.watchForRoom)
+	eng.spawn(eng.ahead.run)
 	eng.spawn((&stocker{ownStock: eng.stock}).run)
 }
 

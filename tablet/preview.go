@@ -59,10 +59,10 @@ func (f servedFeed) fetchAlone(ctx context.Context, part fetch.Part, isAllWanted
 
 	err = link.ErrNoAccessPoint
 	if r != nil {
-		b, err = readChunk(ctx, want, func(ctx context.Context) (io.ReadCloser, error) { return r.Client.Chunk(ctx, ask) })
+		b, err = readChunk(ctx, previewWithin, want, func(ctx context.Context) (io.ReadCloser, error) { return r.Client.Chunk(ctx, ask) })
 	}
 	if err != nil && mayDial {
-		b, err = readChunk(ctx, want, func(ctx context.Context) (io.ReadCloser, error) {
+		b, err = readChunk(ctx, previewWithin, want, func(ctx context.Context) (io.ReadCloser, error) {
 			return eng.links.Origin.OpenChunk(ctx, want, 0, originapi.Grounds{Track: id.Track, Pass: e.Pass()})
 		})
 	}
@@ -89,8 +89,8 @@ func (eng *engine) keepLoose(c title.Chunk, b []byte, cameAs chunk.ID) error {
 	return err
 }
 
-func readChunk(ctx context.Context, want title.Chunk, open func(context.Context) (io.ReadCloser, error)) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, previewWithin)
+func readChunk(ctx context.Context, within time.Duration, want title.Chunk, open func(context.Context) (io.ReadCloser, error)) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	body, err := open(ctx)
 	if err != nil {

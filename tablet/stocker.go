@@ -148,6 +148,7 @@ func (s *stocker) fetchList(r *radio) error {
 // bring fetches and stores a chunk, and gives Admitted or why not. The caller doesn't hold the lock.
 func (s *stocker) bring(r *radio, ask apapi.Ask, came *arrival) bidding.Verdict {
 	eng, id := s.engine, ask.Request.Chunk
+	eng.ahead.awaitLull(r.Ctx)
 	b, err := s.receive(r, ask, came)
 	var unsaved error
 	if err == nil {

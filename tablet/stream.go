@@ -1,7 +1,6 @@
 package tablet
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -118,8 +117,7 @@ func (eng *engine) sharers(v *View) int {
 	for _, s := range eng.streams {
 		views[s.view] = true
 	}
-	maps.DeleteFunc(views, func(view *View, _ bool) bool { return view.isAhead })
-	return max(len(views), 1)
+	return len(views)
 }
 
 // restart replaces the stream with one on the same clock, which has its present share of the capacity.

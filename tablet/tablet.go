@@ -214,6 +214,7 @@ func TitlePath(name string) string { return server.TitlePath(name) }
 //	GET /bookmarks                   where each unfinished title was left, as JSON
 //	PUT /bookmarks/NAME              notes that for one title
 //	DELETE /bookmarks[/NAME]         forgets it for all, or for one
+//	PUT /ahead/NAME, DELETE /ahead   the title whose details are open, whose start is then fetched
 //	GET, PUT /languages              those of the last title
 //	GET, PUT, DELETE /seat           the seat's own age limit; forgets a passenger's seat
 //	DELETE /seats                    forgets all passengers' seats

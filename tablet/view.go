@@ -50,10 +50,7 @@ type View struct {
 	playhead  playhead
 	watch     *meter.Watch
 	// gap is nil unless a player that skips has been refused a chunk.
-	gap    *gap
-	sequel sequel
-	// isAhead marks a view that only fetches an opening, and so takes no room from the others.
-	isAhead bool
+	gap *gap
 }
 
 func (eng *engine) play(ctx context.Context, start Start, ageLimit *int) (*View, error) {

@@ -58,6 +58,11 @@ func (s Size) Within(limit Size) Size {
 	return Size{min(s.Long(), limit.Long()), min(s.short(), limit.short())}
 }
 
+// Around gives the least screen that has room for both.
+func (s Size) Around(other Size) Size {
+	return Size{max(s.Long(), other.Long()), max(s.short(), other.short())}
+}
+
 // stretch is how much a picture may be enlarged and still count as filling a screen. So 1280x720 fills 1366x768, where
 // the next rung would take twice the bytes for a seventh more pixels.
 const stretch = 1.125

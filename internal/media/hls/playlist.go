@@ -111,6 +111,7 @@ type Group struct {
 type Alternative struct {
 	Group
 	Language, Name string
+	IsDefault      bool
 	// Path is empty for one that is inside a variant's own segments.
 	Path string
 }

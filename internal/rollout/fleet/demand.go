@@ -31,7 +31,7 @@ func (t *term) outline(id chunk.TrackID) demand.Outline {
 		return demand.Outline{}
 	}
 	track := ref.title.Tracks[ref.position]
-	smaller := func(other origin.Track) bool { return other.Largest == ref.position && other.ID != id }
+	smaller := func(other origin.Track) bool { return other.Largest == track.Largest && other.Bytes < track.Bytes }
 	return demand.Outline{
 		Count: track.Count, Seconds: float32(track.Seconds), Ladder: slices.ContainsFunc(ref.title.Tracks, smaller),
 		ViewSeconds: float32(t.node.guides.viewSeconds()),

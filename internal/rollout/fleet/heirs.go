@@ -18,7 +18,11 @@ import (
 const leastUnchanged = 0.25
 
 // heirs pairs the tracks that have left the catalogue since a table was made with their titles' new ones.
-func (p *planInputs) heirs(table *placement.Table, c *catalogue) (heirs []plan.Heir) {
+func (p *planInputs) heirs(table *placement.Table, c *catalogue, toPlace []plan.Track) (heirs []plan.Heir) {
+	isToPlace := make(map[chunk.TrackID]bool, len(toPlace))
+	for _, track := range toPlace {
+		isToPlace[track.ID] = true
+	}
 	unplaced := map[string][]chunk.TrackID{}
 	for _, listing := range c.titles {
 		isPlaced := func(track origin.Track) bool { return table.Entry(track.ID) != nil }
@@ -26,7 +30,9 @@ func (p *planInputs) heirs(table *placement.Table, c *catalogue) (heirs []plan.H
 			continue
 		}
 		for _, track := range listing.Tracks {
-			unplaced[listing.Name] = append(unplaced[listing.Name], track.ID)
+			if isToPlace[track.ID] {
+				unplaced[listing.Name] = append(unplaced[listing.Name], track.ID)
+			}
 		}
 	}
 	if len(unplaced) == 0 {

@@ -58,7 +58,7 @@ func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
 			Vehicles: known.traffic.vehicles(len(of.roster.members)),
 			StartupS: physics.StartupS, JoinS: physics.JoinS, RadioRate: scenario.BytesPerSecond(physics.RadioAPMbps), Reserve: p.node.Reserve,
 		}
-		in.Heirs = func(table *placement.Table) []plan.Heir { return p.heirs(table, of.catalogue) }
+		in.Heirs = func(table *placement.Table) []plan.Heir { return p.heirs(table, of.catalogue, in.Tracks) }
 		for ap, m := range of.roster.members {
 			in.APs = append(in.APs, plan.AP{
 				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat, Link: m.Link,
@@ -68,8 +68,9 @@ func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
 		}
 		in.Announce(of.announced)
 		exposure := known.traffic.longestExposure()
+		audience := audienceOf(of.catalogue.titles, known.traffic.Titles, p.node.mirror.records().deviceSettings.widestScreen())
 		for _, title := range of.catalogue.titles {
-			in.Tracks = append(in.Tracks, tracksToPlace(title.Tracks, known.forecastOf(title), known.traffic.Titles[title.Name], exposure)...)
+			in.Tracks = append(in.Tracks, audience.tracksToPlace(&title, known.forecastOf(title), known.traffic.Titles[title.Name], exposure)...)
 		}
 		return in, p.node.stock.tell(in, of.catalogue)
 	}

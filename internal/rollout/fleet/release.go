@@ -18,7 +18,7 @@ func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.L
 	table := cmp.Or(snapshot.Pending, snapshot.Active).Table
 	for i := range titles {
 		title := &titles[i]
-		track := title.Tracks[title.Tracks[0].Largest].ID
+		track := firstIn(table, title)
 		switch {
 		case table.Entry(track) == nil: // It came too late for this plan.
 		case lists(snapshot.Active, track):

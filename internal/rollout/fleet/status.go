@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -158,7 +159,7 @@ func (v *survey) unplaced(last *survey) (count int) {
 // awaitsCopies reports whether a title has no copy, and a later placement is to decide on some. That is
 // not so for one which a whole plan has left to the origin, since the disks are better spent on others.
 func awaitsCopies(layout *rollout.Layout, title *origin.Listing) bool {
-	if !lists(layout, title.Tracks[title.Tracks[0].Largest].ID) {
+	if !listsTitle(layout, title) {
 		return true
 	}
 	rises := func(track origin.Track) bool {
@@ -171,7 +172,21 @@ func awaitsCopies(layout *rollout.Layout, title *origin.Listing) bool {
 // places reports whether a placement has a title, with a copy of an early chunk in any rendition.
 func places(layout *rollout.Layout, title *origin.Listing) bool {
 	hasCopy := func(track origin.Track) bool { return layout.HasEarlyCopy(track.ID) }
-	return lists(layout, title.Tracks[title.Tracks[0].Largest].ID) && slices.ContainsFunc(title.Tracks, hasCopy)
+	return listsTitle(layout, title) && slices.ContainsFunc(title.Tracks, hasCopy)
+}
+
+// firstIn gives the track that stands for a title in a table, which may leave out pictures that nobody is given.
+func firstIn(table *placement.Table, title *origin.Listing) chunk.TrackID {
+	first := title.Tracks[title.Tracks[0].Largest]
+	at := slices.IndexFunc(title.Tracks, func(t origin.Track) bool { return t.Picture.Area() > 0 && table.Entry(t.ID) != nil })
+	if table.Entry(first.ID) != nil || at < 0 {
+		return first.ID
+	}
+	return title.Tracks[at].ID
+}
+
+func listsTitle(layout *rollout.Layout, title *origin.Listing) bool {
+	return layout != nil && lists(layout, firstIn(layout.Table, title))
 }
 
 func lists(layout *rollout.Layout, track chunk.TrackID) bool {

@@ -63,13 +63,15 @@ type Catalog struct {
 	list      *titleList
 	leases    *leases
 	cards     *lru.Cache[title.Hash, title.Card]
+	foreseen  *lru.Cache[string, struct{}]
 }
 
 // Open takes up what the spool has: the list of titles, the last lease's catalogue, and renewed passes.
 func Open(cfg Config) *Catalog {
 	c := &Catalog{cfg: cfg, last: new(lastLookUp), lookups: &lookups{cfg.Bundle, cfg.Links, cfg.Settings, cfg.Withheld}}
 	c.renewer = newRenewer(c.lookups, cfg.Spool, cfg.Editions, cfg.Views)
-	early := &earlyOutlines{lookups: c.lookups, life: cfg.Tasks.Life, editions: cfg.Editions, savedPasses: cfg.Views.SavedPasses}
+	c.foreseen, _ = lru.New[string, struct{}](foreseenTitles) // The size is valid.
+	early := &earlyOutlines{isForeseen: c.foreseen.Contains, lookups: c.lookups, life: cfg.Tasks.Life, editions: cfg.Editions, savedPasses: cfg.Views.SavedPasses}
 	c.downloads = &downloads{life: cfg.Tasks.Life, links: cfg.Links, renewer: c.renewer, early: early, open: map[wantedBlob]*download{}}
 	early.isOutlining = c.downloads.isOutlining
 	c.list = &titleList{lookups: c.lookups, life: cfg.Tasks.Life, spool: cfg.Spool, downloads: c.downloads, last: c.last}

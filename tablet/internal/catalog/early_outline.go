@@ -26,6 +26,7 @@ type earlyOutlines struct {
 	// savedPasses gives those of the saved views, and isOutlining reports any outline on its way.
 	savedPasses func() []originapi.Pass
 	isOutlining func() bool
+	isForeseen  func(name string) bool
 	// open maps a manifest's title.Hash to an *earlyOutline.
 	open sync.Map
 }
@@ -40,7 +41,11 @@ type earlyOutline struct {
 // lookUp is the tablet's, for a title that is about to be played.
 func (e *earlyOutlines) lookUp(ctx context.Context, name string) (signedLookup, error) {
 	q := e.newQuestion(name)
-	return link.LookUp(ctx, e.links, 0, func(ctx context.Context, w link.Way) (signedLookup, error) {
+	var headStart time.Duration
+	if e.isForeseen(name) {
+		headStart = manifestHeadStart
+	}
+	return link.LookUp(ctx, e.links, headStart, func(ctx context.Context, w link.Way) (signedLookup, error) {
 		return e.lookUpBy(ctx, e.wayFor(name, w), q)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/link"
@@ -107,9 +108,7 @@ func (c *Catalog) fetchEdition(ctx context.Context, want wantedBlob, pass origin
 	if known != nil && !want.isLeased { // Shared would hide from a drill whether the roadside has the manifest.
 		return known, nil
 	}
-	var saved []byte
-	isSaved := c.cfg.Spool.Load(edition.ManifestFile(want.digest), &saved) == nil
-	if isSaved && title.Sum(saved) == want.digest {
+	if saved := c.savedManifest(want.digest); saved != nil {
 		return c.cfg.Editions.Decode(saved)
 	}
 	encoded, err := c.downloads.await(ctx, want, pass)
@@ -117,6 +116,28 @@ func (c *Catalog) fetchEdition(ctx context.Context, want wantedBlob, pass origin
 		return nil, err
 	}
 	return c.cfg.Editions.Decode(encoded)
+}
+
+// savedManifest gives nil unless the spool has it whole.
+func (c *Catalog) savedManifest(digest title.Hash) (saved []byte) {
+	if c.cfg.Spool.Load(edition.ManifestFile(digest), &saved) != nil || title.Sum(saved) != digest {
+		return nil
+	}
+	return saved
+}
+
+// A Verdict says why no view of a version can begin now, under a seat's own age limit or nil. It asks nobody.
+type Verdict func(ageLimit *int) error
+
+func (c *Catalog) verdictOn(first chunk.TrackID, details title.Details, answer signedLookup) Verdict {
+	return func(ageLimit *int) error {
+		list := c.cfg.Withheld
+		err := list.Bars(answer.Lookup, answer.dated, first)
+		if err == nil && !details.Suits(list.AgeLimit(c.cfg.Settings.AgeLimit(ageLimit), answer.List)) {
+			return edition.ErrAgeLimit
+		}
+		return err
+	}
 }
 
 // An Admission lets a view begin.
@@ -140,17 +161,11 @@ func (c *Catalog) admitBy(ctx context.Context, resolve resolver, name string, ag
 	if err != nil {
 		return Admission{}, err
 	}
-	first, list := e.Tracks[0].ID, c.cfg.Withheld
-	judge := func() error {
-		err := list.Bars(answer.Lookup, answer.dated, first)
-		if err == nil && !e.Details.Suits(list.AgeLimit(c.cfg.Settings.AgeLimit(ageLimit), answer.List)) {
-			return edition.ErrAgeLimit
-		}
-		return err
-	}
-	if judge() != nil { // The origin may have lifted an entry, in a list that the tablet lacks.
-		list.AwaitVersion(ctx, answer.List)
-		err = judge()
+	first := e.Tracks[0].ID
+	judge := c.verdictOn(first, e.Details, answer)
+	if judge(ageLimit) != nil { // The origin may have lifted an entry, in a list that the tablet lacks.
+		c.cfg.Withheld.AwaitVersion(ctx, answer.List)
+		err = judge(ageLimit)
 	}
 	if err != nil {
 		return Admission{}, err

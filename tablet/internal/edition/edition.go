@@ -120,21 +120,6 @@ func (e *Edition) RungOf(track int) Rung {
 // MainLadder is LadderFor any screen.
 func (e *Edition) MainLadder() []int { return e.LadderFor(display.Size{}) }
 
-// OpeningTracks gives the main ladder, and each separate sound.
-func (e *Edition) OpeningTracks() [][]int {
-	feeds, top := [][]int{e.MainLadder()}, e.Playlist(e.Entry)
-	if top == nil {
-		return feeds
-	}
-	for _, r := range top.Renditions {
-		track := slices.IndexFunc(e.Tracks, func(t title.Track) bool { return t.Playlist == r.Path })
-		if r.Role == hls.Audio && track >= 0 {
-			feeds = append(feeds, []int{track})
-		}
-	}
-	return feeds
-}
-
 // Why a title has no edition for a passenger.
 var (
 	ErrNoTitle = errors.New("no such title")

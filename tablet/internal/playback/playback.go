@@ -25,6 +25,8 @@ type Engine interface {
 	// Allowed is the most that the tablet holds for views. reserve sets what their manifests take of that.
 	Allowed() int64
 	Reserve(manifests int64)
+	// Foresee has a seat's prospect read, now and from time to time, and the starts in it fetched ahead.
+	Foresee(seat Seat, read func() Prospect)
 }
 
 // A Seat tells the engine which views are one passenger's. It holds only while the tablet runs. The zero seat is the

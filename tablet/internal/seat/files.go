@@ -51,3 +51,9 @@ func (f *files) end() {
 	defer f.writing.Unlock()
 	f.ended = true
 }
+
+func (f *files) hasEnded() bool {
+	f.writing.RLock()
+	defer f.writing.RUnlock()
+	return f.ended
+}

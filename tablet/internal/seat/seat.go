@@ -56,8 +56,9 @@ type Seat struct {
 	// Allowance is for its requests that write to the disk or use a link.
 	Allowance *rate.Limiter
 
-	files *files
-	age   *ageLimit
+	files    *files
+	age      *ageLimit
+	browsing browsing
 	// stop ends its tasks.
 	stop func()
 	// presence is under the lock of the Seats.

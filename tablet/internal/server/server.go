@@ -144,6 +144,7 @@ func (s *Server) beginView(w http.ResponseWriter, r *http.Request, own *seat.Sea
 	if err != nil {
 		return err
 	}
+	own.NotePlayer(chosen.Player)
 	verbatim := strings.HasSuffix(r.URL.Path, "/published.m3u8") && !isExoPlayer(r)
 	id, view, err := own.Views.Begin(r.Context(), chosen, verbatim)
 	switch {

@@ -11,13 +11,14 @@ import (
 	"hash/crc32"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
 // format must rise whenever Of would give another outline of the same manifest, as after a change to
 // mix.Ladders, mix.Lack or mix.IsExamined.
-const format = 4
+const format = 5
 
 var errUnfit = errors.New("the saved outline is damaged, or of another format")
 
@@ -54,6 +55,9 @@ type Track struct {
 	// Largest is the position among the title's tracks of the largest in this one's ladder. A track
 	// that is in none, such as sound or subtitles, gives its own.
 	Largest int
+	// Picture and Codec are as the playlist declares them for a rung.
+	Picture display.Size
+	Codec   display.Codec
 }
 
 // Of makes a manifest's outline.
@@ -77,9 +81,11 @@ func Of(m *title.Manifest) *Outline {
 	o.Unexamined = !mix.IsExamined(m) && len(o.Tracks) > 1 && len(m.Renditions()) > 1
 	ladders := mix.Ladders(m)
 	o.Lack = mix.Lack(m, ladders)
+	top := m.Playlist(m.Entry)
 	for _, ladder := range ladders {
 		for _, rung := range ladder {
-			o.Tracks[rung.Track].Largest = ladder[0].Track
+			track := &o.Tracks[rung.Track]
+			track.Largest, track.Picture, track.Codec = ladder[0].Track, display.SizeOf(rung.Resolution), mix.CodecOf(top, rung)
 		}
 	}
 	return o

@@ -1,5 +1,6 @@
 // The sheet with a title's poster and synopsis, or a series' and its episodes.
 
+import { noteOpen } from "./api.js";
 import { posterOf, whenInSight } from "./cards.js";
 import { $, element } from "./dom.js";
 import { tr } from "./language.js";
@@ -23,6 +24,7 @@ let shown;
 
 export function showAbout(title) {
   shown = title;
+  noteOpen((title.episodes?.[0] ?? title).name);
   const [poster, synopsis] = [element("div", { className: "poster" }), element("p", { dir: "auto" })];
   const ways = title.episodes?.map(episodeRow) ?? [element("a", { className: "play", href: playLink(title) }, tr("Play")), synopsis];
   const text = element("div", { className: "text" }, element("h2", { dir: "auto" }, title.name), element("small", {}, facts(title)), ...ways);
@@ -45,6 +47,7 @@ export function updateAbout(catalogue) {
 }
 
 $("#close").addEventListener("click", () => $("#about").close());
+$("#about").addEventListener("close", () => $("#about").open || noteOpen());
 addEventListener("hashchange", () => $("#about").close());
 
 // An open sheet has an entry in the browser's history, so that Back closes it. A film takes that entry's place.

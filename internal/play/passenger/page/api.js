@@ -40,8 +40,8 @@ export const deleteSeat = () => post("DELETE", "seat");
 // The IDs of the history that was last read, and of the one that the passenger has last cleared.
 let lastHistory;
 let clearedHistory;
-const readHistory = () =>
-  askAfterChanges("bookmarks", async (answer) => ({ id: answer.headers.get("Roadside-History"), bookmarks: await answer.json() }));
+const readHistory = async () =>
+  askAfterChanges(`bookmarks?${await abilities()}`, async (answer) => ({ id: answer.headers.get("Roadside-History"), bookmarks: await answer.json() }));
 
 export async function getHistory() {
   let history = await readHistory();
@@ -62,6 +62,13 @@ export const beginView = async (name) =>
     playlist: url,
     view: { path: url.slice(new URL(".", location).href.length).split("/", 2).join("/"), title: name, counted: 0 },
   }));
+
+// Names the title whose details are open, or none, so that the tablet can fetch its start. They go in turn, and one that fails costs only that.
+let noted = Promise.resolve();
+export function noteOpen(name) {
+  const send = async () => (name ? ask(`ahead/${encodeURIComponent(name)}?${await abilities()}`, tagOf, { method: "PUT" }) : ask("ahead", tagOf, { method: "DELETE" }));
+  noted = noted.then(send).catch(() => {});
+}
 
 const inHistory = (history, path) => `${path}?${new URLSearchParams({ history })}`;
 const bookmarkPath = (history, name) => inHistory(history, `bookmarks/${encodeURIComponent(name)}`);
