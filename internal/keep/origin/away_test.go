@@ -21,13 +21,14 @@ func awaitVerdicts(t *testing.T, c *origintest.Cluster) {
 }
 
 func TestATitleWhoseManifestIsLostIsPublishedWhileANodeIsAway(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	publish(c, "film", 1)
-	c.AwaitHealed()
-	stopAndLoseManifestEverywhere(t, c, "film")
-	c.StartAll()
-	awaitVerdicts(t, c)
-	c.Stop(2)
-	requirePlays(t, c, "film", publish(c, "film", 2))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 3, nil)
+		publish(c, "film", 1)
+		c.AwaitHealed()
+		stopAndLoseManifestEverywhere(t, c, "film")
+		c.StartAll()
+		awaitVerdicts(t, c)
+		c.Stop(2)
+		requirePlays(t, c, "film", publish(c, "film", 2))
+	})
 }

@@ -11,18 +11,19 @@ import (
 )
 
 func TestNoNodeRunsOnABackupsFolder(t *testing.T) {
-	t.Parallel()
-	c, dir := origintest.Start(t, 1, nil), t.TempDir()
-	objects := publish(c, "film", 1)
-	save(t, c, dir)
-	config := c.Configs[0]
-	config.Dir, config.Listen = dir, "127.0.0.1:0"
-	_, err := origin.Restore(t.Context(), dir, config.Storage, c.Authority.Bundle)
-	require.ErrorContains(t, err, "is a backup")
-	_, err = origin.New(t.Context(), config)
-	require.ErrorContains(t, err, "is a backup")
-	restoreLone(t, c, dir, "")
-	requirePlays(t, c, "film", objects)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, dir := origintest.Start(t, 1, nil), t.TempDir()
+		objects := publish(c, "film", 1)
+		save(t, c, dir)
+		config := c.Configs[0]
+		config.Dir, config.Listen = dir, "127.0.0.1:0"
+		_, err := origin.Restore(t.Context(), dir, config.Storage, c.Authority.Bundle)
+		require.ErrorContains(t, err, "is a backup")
+		_, err = origin.New(t.Context(), config)
+		require.ErrorContains(t, err, "is a backup")
+		restoreLone(t, c, dir, "")
+		requirePlays(t, c, "film", objects)
+	})
 }
 
 func TestNoBackupGoesIntoANodesFolder(t *testing.T) {

@@ -39,35 +39,36 @@ func backupAgeAt(t *testing.T, c *origintest.Cluster, node int) float64 {
 }
 
 func TestEveryNodeGivesTheAgeOfTheLastWholeBackup(t *testing.T) {
-	t.Parallel()
-	const day = 24 * time.Hour
-	c, saved := origintest.Start(t, 3, nil), t.TempDir()
-	publish(c, "film", 1)
-	awaitAge := func(nodes int, least, most time.Duration) {
-		for node := range nodes {
-			require.Eventually(t, func() bool {
-				age := backupAgeAt(t, c, node)
-				return age >= least.Seconds() && age < most.Seconds()
-			}, origintest.Patience, packPause)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		const day = 24 * time.Hour
+		c, saved := origintest.Start(t, 3, nil), t.TempDir()
+		publish(c, "film", 1)
+		awaitAge := func(nodes int, least, most time.Duration) {
+			for node := range nodes {
+				require.Eventually(t, func() bool {
+					age := backupAgeAt(t, c, node)
+					return age >= least.Seconds() && age < most.Seconds()
+				}, origintest.Patience, packPause)
+			}
 		}
-	}
-	require.True(t, math.IsInf(backupAgeAt(t, c, 0), 1))
-	require.NoError(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(-2*day)))
-	awaitAge(3, 2*day-time.Minute, 3*day)
-	save(t, c, saved)
-	require.NoError(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(-day)), "a slower one ends later")
-	awaitAge(3, 0, time.Hour)
-	require.Error(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(day)))
+		require.True(t, math.IsInf(backupAgeAt(t, c, 0), 1))
+		require.NoError(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(-2*day)))
+		awaitAge(3, 2*day-time.Minute, 3*day)
+		save(t, c, saved)
+		require.NoError(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(-day)), "a slower one ends later")
+		awaitAge(3, 0, time.Hour)
+		require.Error(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(day)))
 
-	save(t, c, saved)
-	c.Stop(0, 1, 2)
-	for i := range c.Configs {
-		c.Configs[i].Dir = t.TempDir()
-	}
-	_, err := origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
-	require.NoError(t, err)
-	c.StartAll()
-	require.True(t, math.IsInf(backupAgeAt(t, c, 0), 1), "a restored origin has had none")
+		save(t, c, saved)
+		c.Stop(0, 1, 2)
+		for i := range c.Configs {
+			c.Configs[i].Dir = t.TempDir()
+		}
+		_, err := origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+		require.NoError(t, err)
+		c.StartAll()
+		require.True(t, math.IsInf(backupAgeAt(t, c, 0), 1), "a restored origin has had none")
+	})
 }
 
 func TestABackupSavesAllButALooseObjectThatTheBucketRefuses(t *testing.T) {

@@ -113,112 +113,118 @@ func actionsIn(t *testing.T, c *origintest.Cluster) (actions []originapi.Action)
 }
 
 func TestAChangeWhoseWriteTimedOutIsNotRefusedForItsOwnSake(t *testing.T) {
-	t.Parallel()
-	c, faulty, writes := withFaultyCatalogue(t)
-	publish(c, "film", 1)
-	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
-		writes.fault = nil
-		_, _ = commit()
-		return nil, context.DeadlineExceeded
-	}
-	answer, err := withdrawOnce(t.Context(), faulty)
-	require.NoError(t, err)
-	require.Contains(t, string(answer), `"withdrawn"`)
-	require.Len(t, actionsIn(t, c), 2)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, faulty, writes := withFaultyCatalogue(t)
+		publish(c, "film", 1)
+		writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+			writes.fault = nil
+			_, _ = commit()
+			return nil, context.DeadlineExceeded
+		}
+		answer, err := withdrawOnce(t.Context(), faulty)
+		require.NoError(t, err)
+		require.Contains(t, string(answer), `"withdrawn"`)
+		require.Len(t, actionsIn(t, c), 2)
+	})
 }
 
 func TestAWriteThatARevocationOvertakesChangesNothing(t *testing.T) {
-	t.Parallel()
-	c, faulty, writes := withFaultyCatalogue(t)
-	film := publish(c, "film", 1)
-	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
-		writes.fault = nil
-		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleOperator, Name: "ana"}))
-		return commit()
-	}
-	_, err := withdrawOnce(t.Context(), faulty)
-	require.Equal(t, http.StatusForbidden, wire.Status(err))
-	requirePlays(t, c, "film", film)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, faulty, writes := withFaultyCatalogue(t)
+		film := publish(c, "film", 1)
+		writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+			writes.fault = nil
+			require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleOperator, Name: "ana"}))
+			return commit()
+		}
+		_, err := withdrawOnce(t.Context(), faulty)
+		require.Equal(t, http.StatusForbidden, wire.Status(err))
+		requirePlays(t, c, "film", film)
+	})
 }
 
 func TestOnlyARefusalThatNoRaceExplainsHasAllRecordsReadAgain(t *testing.T) {
-	t.Parallel()
-	c, faulty, etcd := withFaultyCatalogue(t)
-	publish(c, "film", 1)
-	etcd.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
-		etcd.fault = nil
-		publish(c, "film", 2)
-		return commit()
-	}
-	_, err := withdrawOnce(t.Context(), faulty)
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
-	require.EqualValues(t, 1, etcd.wholeReads.Load())
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, faulty, etcd := withFaultyCatalogue(t)
+		publish(c, "film", 1)
+		etcd.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+			etcd.fault = nil
+			publish(c, "film", 2)
+			return commit()
+		}
+		_, err := withdrawOnce(t.Context(), faulty)
+		require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+		require.EqualValues(t, 1, etcd.wholeReads.Load())
 
-	// Conditions that hold by the mirror can have failed only on a damaged record.
-	conditions, err := etcd.Get(t.Context(), "origin/head/refused")
-	require.NoError(t, err)
-	require.Len(t, conditions.Kvs, 1)
-	_, err = etcd.KV.Txn(t.Context()).Then(stored(t, "origin/head/refused", []int{}), clientv3.OpPut("origin/head", "refused")).Commit()
-	require.NoError(t, err)
-	require.NoError(t, faulty.Sync(t.Context()))
-	require.EqualValues(t, 2, etcd.wholeReads.Load())
+		// Conditions that hold by the mirror can have failed only on a damaged record.
+		conditions, err := etcd.Get(t.Context(), "origin/head/refused")
+		require.NoError(t, err)
+		require.Len(t, conditions.Kvs, 1)
+		_, err = etcd.KV.Txn(t.Context()).Then(stored(t, "origin/head/refused", []int{}), clientv3.OpPut("origin/head", "refused")).Commit()
+		require.NoError(t, err)
+		require.NoError(t, faulty.Sync(t.Context()))
+		require.EqualValues(t, 2, etcd.wholeReads.Load())
+	})
 }
 
 func TestRevokingAnUnknownNameSaysSo(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	_, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, []string{"bus-17"})
-	require.NoError(t, err)
-	for name, want := range map[string]bool{"Bus-17": false, "bus-17": true} {
-		known, err := c.Operator.RevokeKnown(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name})
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		_, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, []string{"bus-17"})
 		require.NoError(t, err)
-		require.Equal(t, want, known, name)
-	}
+		for name, want := range map[string]bool{"Bus-17": false, "bus-17": true} {
+			known, err := c.Operator.RevokeKnown(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name})
+			require.NoError(t, err)
+			require.Equal(t, want, known, name)
+		}
+	})
 }
 
 func TestARepeatedRevocationGetsTheFirstAnswer(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	_, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, []string{"bus-17"})
-	require.NoError(t, err)
-	for range 2 {
-		answer, err := c.Operator.Do(t.Context(), originapi.Request{ //nolint:bodyclose // Decode closes it.
-			Method: http.MethodPost, Path: originapi.PathRevoke, Header: http.Header{originapi.HeaderCommand: {"once"}},
-			Body: net.Buffers{[]byte(`{"role":"tablet","name":"bus-17"}`)},
-		})
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		_, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, []string{"bus-17"})
 		require.NoError(t, err)
-		var revoked originapi.Revoked
-		require.NoError(t, wire.JSON.Decode(answer, 1000, &revoked))
-		require.False(t, revoked.Unknown)
-	}
+		for range 2 {
+			answer, err := c.Operator.Do(t.Context(), originapi.Request{ //nolint:bodyclose // Decode closes it.
+				Method: http.MethodPost, Path: originapi.PathRevoke, Header: http.Header{originapi.HeaderCommand: {"once"}},
+				Body: net.Buffers{[]byte(`{"role":"tablet","name":"bus-17"}`)},
+			})
+			require.NoError(t, err)
+			var revoked originapi.Revoked
+			require.NoError(t, wire.JSON.Decode(answer, 1000, &revoked))
+			require.False(t, revoked.Unknown)
+		}
+	})
 }
 
 func TestEachBatchOfTokensIsIssuedOnceThoughEveryWriteTimesOut(t *testing.T) {
-	t.Parallel()
-	c, faulty, writes := withFaultyCatalogue(t)
-	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
-		answer, err := commit()
-		if err == nil && answer.Succeeded {
-			return nil, context.DeadlineExceeded
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, faulty, writes := withFaultyCatalogue(t)
+		writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+			answer, err := commit()
+			if err == nil && answer.Succeeded {
+				return nil, context.DeadlineExceeded
+			}
+			return answer, err
 		}
-		return answer, err
-	}
-	request := originapi.TokenRequest{Role: trust.RoleTablet, Replace: true}
-	for i := range 300 {
-		request.Names = append(request.Names, fmt.Sprint("bus ", i))
-	}
-	answer, err := faulty.Commands.Once(t.Context(), catalogue.Order{}, func(ctx context.Context) (any, error) { return faulty.Credentials.IssueTokens(ctx, request) })
-	require.NoError(t, err)
-	var logged []string
-	for _, action := range actionsIn(t, c) {
-		logged = append(logged, action.Objects...)
-	}
-	require.Len(t, logged, len(request.Names))
-	var tokens []trust.Token
-	require.NoError(t, json.Unmarshal(answer, &tokens))
-	for _, i := range []int{0, 150, 299} {
-		credential, err := c.Operator.Enrol(t.Context(), c.Authority.Bundle, tokens[i])
+		request := originapi.TokenRequest{Role: trust.RoleTablet, Replace: true}
+		for i := range 300 {
+			request.Names = append(request.Names, fmt.Sprint("bus ", i))
+		}
+		answer, err := faulty.Commands.Once(t.Context(), catalogue.Order{}, func(ctx context.Context) (any, error) { return faulty.Credentials.IssueTokens(ctx, request) })
 		require.NoError(t, err)
-		require.Equal(t, request.Names[i], credential.Name)
-	}
+		var logged []string
+		for _, action := range actionsIn(t, c) {
+			logged = append(logged, action.Objects...)
+		}
+		require.Len(t, logged, len(request.Names))
+		var tokens []trust.Token
+		require.NoError(t, json.Unmarshal(answer, &tokens))
+		for _, i := range []int{0, 150, 299} {
+			credential, err := c.Operator.Enrol(t.Context(), c.Authority.Bundle, tokens[i])
+			require.NoError(t, err)
+			require.Equal(t, request.Names[i], credential.Name)
+		}
+	})
 }

@@ -83,30 +83,30 @@ func (w *credentialWorld) follow(moves []func()) {
 
 // Random histories seldom have these two.
 func TestARevocationOutlastsARestoreOfABackupFromBeforeRotations(t *testing.T) {
-	t.Parallel()
 	for name, history := range map[string]struct{ stepsBefore, stepsWhileDown int }{
 		"the key that first signed it is retired with the restore": {2, 1},
 		"it has left the list": {5, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newCredentialWorld(t, 0)
-			stolen := originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}
-			w.enrol(stolen)
-			w.backUp()
-			w.revoke(stolen)
-			w.catchUp(w.aps[0])
-			for range history.stepsBefore {
-				w.rotate()
+			origintest.InVirtualTime(t, func(t *testing.T) {
+				w := newCredentialWorld(t, 0)
+				stolen := originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}
+				w.enrol(stolen)
+				w.backUp()
+				w.revoke(stolen)
 				w.catchUp(w.aps[0])
-			}
-			for range history.stepsWhileDown {
-				_, err := w.folder.Advance()
-				require.NoError(t, err)
-			}
-			w.restore()
-			w.catchUp(w.aps[0])
-			w.try(w.issued[0])
+				for range history.stepsBefore {
+					w.rotate()
+					w.catchUp(w.aps[0])
+				}
+				for range history.stepsWhileDown {
+					_, err := w.folder.Advance()
+					require.NoError(t, err)
+				}
+				w.restore()
+				w.catchUp(w.aps[0])
+				w.try(w.issued[0])
+			})
 		})
 	}
 }

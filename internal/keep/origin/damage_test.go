@@ -279,43 +279,43 @@ func writeState(t *testing.T, dir string, fields map[string]json.RawMessage) {
 }
 
 func TestALoneNodeWithDamagedMetadataSaysSo(t *testing.T) {
-	t.Parallel()
 	for name, aim := range map[string]aim{"a title's table": titleKey, "a mounted part's value": mountedValue, "a page's kind": pageKind} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startStocked(t, 1)
-			s.Stop(0)
-			aim.flip(t, s.Configs[0].Dir)
-			config := s.Configs[0]
-			config.Listen = "127.0.0.1:0"
-			ctx, cancel := context.WithTimeout(t.Context(), origintest.Patience)
-			defer cancel()
-			node, err := origin.New(ctx, config)
-			require.NoError(t, err)
-			require.ErrorContains(t, node.Run(ctx), "restore from a backup")
+			origintest.InVirtualTime(t, func(t *testing.T) {
+				s := startStocked(t, 1)
+				s.Stop(0)
+				aim.flip(t, s.Configs[0].Dir)
+				config := s.Configs[0]
+				config.Listen = "127.0.0.1:0"
+				ctx, cancel := context.WithTimeout(t.Context(), origintest.Patience)
+				defer cancel()
+				node, err := origin.New(ctx, config)
+				require.NoError(t, err)
+				require.ErrorContains(t, node.Run(ctx), "restore from a backup")
+			})
 		})
 	}
 }
 
 // A node that is sent a whole database has no checksums for it, and must not take that for damage.
 func TestANodeThatFellFarBehindIsNotCalledDamaged(t *testing.T) {
-	t.Parallel()
 	for name, leave := range map[string]func(*stocked){
 		"stopped": func(s *stocked) { s.Stop(2) }, "cut off": func(s *stocked) { s.Isolate(2) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startStocked(t, 3)
-			leave(s)
-			s.film = publish(s.Cluster, "film", 2)
-			s.AwaitReady(0)
-			s.outrunLog(t)
-			want := s.records(t, 0)
-			s.Reconnect()
-			s.requireMended(t, want)
-			s.Stop(2)
-			s.requireMended(t, want)
-			require.NoDirExists(t, filepath.Join(s.Configs[2].Dir, "etcd.replaced"))
+			origintest.InVirtualTime(t, func(t *testing.T) {
+				s := startStocked(t, 3)
+				leave(s)
+				s.film = publish(s.Cluster, "film", 2)
+				s.AwaitReady(0)
+				s.outrunLog(t)
+				want := s.records(t, 0)
+				s.Reconnect()
+				s.requireMended(t, want)
+				s.Stop(2)
+				s.requireMended(t, want)
+				require.NoDirExists(t, filepath.Join(s.Configs[2].Dir, "etcd.replaced"))
+			})
 		})
 	}
 }

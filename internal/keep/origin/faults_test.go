@@ -161,22 +161,23 @@ func TestBeyondTheBudgetItStopsUntilSalvaged(t *testing.T) {
 }
 
 func TestAnIsolatedNodeGivesNoStaleAnswer(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	first := publish(c, "film", 1)
-	view := beginView(t, c, "film")
-	c.AwaitHealed()
-	c.Isolate(0)
-	second := publish(c, "film", 2)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 3, nil)
+		first := publish(c, "film", 1)
+		view := beginView(t, c, "film")
+		c.AwaitHealed()
+		c.Isolate(0)
+		second := publish(c, "film", 2)
 
-	tablet := c.Client(c.Authority.Bundle, 0)
-	_, err := lookUp(t.Context(), c.Authority.Bundle, tablet, "film")
-	require.ErrorContains(t, err, "no majority")
-	require.NoError(t, readChunk(t, tablet, first[0], view), "bytes named by their hash can't be stale")
+		tablet := c.Client(c.Authority.Bundle, 0)
+		_, err := lookUp(t.Context(), c.Authority.Bundle, tablet, "film")
+		require.ErrorContains(t, err, "no majority")
+		require.NoError(t, readChunk(t, tablet, first[0], view), "bytes named by their hash can't be stale")
 
-	c.Reconnect()
-	c.AwaitHealed()
-	requirePlays(t, c, "film", second, 0)
+		c.Reconnect()
+		c.AwaitHealed()
+		requirePlays(t, c, "film", second, 0)
+	})
 }
 
 func TestScrubbingHealsFlippedBits(t *testing.T) {

@@ -24,24 +24,26 @@ import (
 const survivor = 1
 
 func TestATitleThatAForkHasLostIsSetAside(t *testing.T) {
-	t.Parallel()
-	requireSetAside(t, func(c *origintest.Cluster) string { return c.Configs[survivor].Dir })
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		requireSetAside(t, func(c *origintest.Cluster) string { return c.Configs[survivor].Dir })
+	})
 }
 
 func TestATitleSeenJustBeforeAKillIsSetAside(t *testing.T) {
-	t.Parallel()
-	requireSetAside(t, func(c *origintest.Cluster) string {
-		entry, err := c.Client(c.Credential(trust.RoleOperator, "ana"), survivor).Title(t.Context(), "film")
-		require.NoError(t, err)
-		require.Equal(t, originapi.Live, entry.State)
-		atTheKill, dir := t.TempDir(), c.Configs[survivor].Dir
-		require.NoError(t, os.Mkdir(filepath.Join(atTheKill, "committed.new"), 0o700))
-		notes, err := fs.Glob(os.DirFS(dir), "committed.new/*")
-		require.NoError(t, err)
-		for _, name := range append(notes, "committed") { // A note goes only once the file has its versions.
-			_ = os.Link(filepath.Join(dir, name), filepath.Join(atTheKill, name))
-		}
-		return atTheKill
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		requireSetAside(t, func(c *origintest.Cluster) string {
+			entry, err := c.Client(c.Credential(trust.RoleOperator, "ana"), survivor).Title(t.Context(), "film")
+			require.NoError(t, err)
+			require.Equal(t, originapi.Live, entry.State)
+			atTheKill, dir := t.TempDir(), c.Configs[survivor].Dir
+			require.NoError(t, os.Mkdir(filepath.Join(atTheKill, "committed.new"), 0o700))
+			notes, err := fs.Glob(os.DirFS(dir), "committed.new/*")
+			require.NoError(t, err)
+			for _, name := range append(notes, "committed") { // A note goes only once the file has its versions.
+				_ = os.Link(filepath.Join(dir, name), filepath.Join(atTheKill, name))
+			}
+			return atTheKill
+		})
 	})
 }
 
@@ -90,15 +92,16 @@ func requireSetAside(t *testing.T, afterPublish func(*origintest.Cluster) string
 }
 
 func TestATitleThatIsOnlyNamedLikeOneSetAsideRaisesNoAlarm(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 1)
-	host := mountedHost(c, 0)
-	c.StartAll()
-	publish(c, "set-aside-land", 1)
-	_, err := c.Operator.Withdraw(t.Context(), "set-aside-land")
-	require.NoError(t, err)
-	c.AwaitHealed()
-	require.NoError(t, host.Load().Fault())
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.New(t, 1)
+		host := mountedHost(c, 0)
+		c.StartAll()
+		publish(c, "set-aside-land", 1)
+		_, err := c.Operator.Withdraw(t.Context(), "set-aside-land")
+		require.NoError(t, err)
+		c.AwaitHealed()
+		require.NoError(t, host.Load().Fault())
+	})
 }
 
 // startsOnAnOlderCopy reports whether a lone node serves from a copy of its folder that lacks one change.

@@ -83,30 +83,31 @@ func TestANodeIsNotHealedWithoutItsOldestPack(t *testing.T) {
 }
 
 func TestTrustDiskHoldsForOneStart(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	objects := publish(c, "film", 1)
-	c.AwaitHealed()
-	c.Stop(0, 1, 2)
-	restart := func(flag bool) {
-		c.Stop(0, 1)
-		c.Configs[0].TrustDisk, c.Configs[1].TrustDisk = flag, flag
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 3, nil)
+		objects := publish(c, "film", 1)
+		c.AwaitHealed()
+		c.Stop(0, 1, 2)
+		restart := func(flag bool) {
+			c.Stop(0, 1)
+			c.Configs[0].TrustDisk, c.Configs[1].TrustDisk = flag, flag
+			c.Start(0, 1)
+		}
+		c.Configs[0].TrustDisk, c.Configs[1].TrustDisk = true, true
 		c.Start(0, 1)
-	}
-	c.Configs[0].TrustDisk, c.Configs[1].TrustDisk = true, true
-	c.Start(0, 1)
-	c.AwaitReady(0, 1)
+		c.AwaitReady(0, 1)
 
-	restart(true)
-	requireNoLookup(t, c, 5*time.Second, 0, 1)
-	awaitProblem(c, 0, "--trust-disk is ignored")
+		restart(true)
+		requireNoLookup(t, c, 5*time.Second, 0, 1)
+		awaitProblem(c, 0, "--trust-disk is ignored")
 
-	restart(false)
-	awaitProblem(c, 0, "waiting for [origin3]")
-	awaitProblem(c, 1, "waiting for [origin3]")
-	restart(true)
-	c.AwaitReady(0, 1)
-	requirePlays(t, c, "film", objects, 0)
+		restart(false)
+		awaitProblem(c, 0, "waiting for [origin3]")
+		awaitProblem(c, 1, "waiting for [origin3]")
+		restart(true)
+		c.AwaitReady(0, 1)
+		requirePlays(t, c, "film", objects, 0)
+	})
 }
 
 // zeroLogFrom zeroes a node's log from the start of the first record that has a text.

@@ -198,22 +198,23 @@ func TestABucketThatIgnoresRangesLosesNothing(t *testing.T) {
 }
 
 func TestAPurgeFreesWhatANodeHeldBeforeItStartedAnew(t *testing.T) {
-	t.Parallel()
-	c, shift := startShiftable(t)
-	c.Stop(0)
-	host := mountedHost(c, 0)
-	c.StartAll()
-	publish(c, "film", 1)
-	c.AwaitHealed()
-	before := host.Load()
-	shift.setForward()
-	require.Eventually(t, func() bool { return host.Load() != before }, origintest.Patience, packPause)
-	c.AwaitHealed()
-	purge(t, c, "film")
-	require.Eventually(t, func() bool {
-		packs, err := filepath.Glob(filepath.Join(c.Configs[0].Dir, "titles", "*.pack"))
-		return err == nil && len(packs) == 0
-	}, origintest.Patience, packPause)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, shift := startShiftable(t)
+		c.Stop(0)
+		host := mountedHost(c, 0)
+		c.StartAll()
+		publish(c, "film", 1)
+		c.AwaitHealed()
+		before := host.Load()
+		shift.setForward()
+		require.Eventually(t, func() bool { return host.Load() != before }, origintest.Patience, packPause)
+		c.AwaitHealed()
+		purge(t, c, "film")
+		require.Eventually(t, func() bool {
+			packs, err := filepath.Glob(filepath.Join(c.Configs[0].Dir, "titles", "*.pack"))
+			return err == nil && len(packs) == 0
+		}, origintest.Patience, packPause)
+	})
 }
 
 func TestALossThatOneNodeFindsInABucketIsKnownToAll(t *testing.T) {

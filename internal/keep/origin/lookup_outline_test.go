@@ -12,23 +12,24 @@ import (
 )
 
 func TestALookupBringsTheOutlineOnlyOfALiveTitle(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	_, objects := origintest.Draft("any", 1, 1200, 40)
-	releaseOf(t, c, "open", objects, originapi.Licence{})
-	releaseOf(t, c, "embargoed", objects, from(nextYear))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		_, objects := origintest.Draft("any", 1, 1200, 40)
+		releaseOf(t, c, "open", objects, originapi.Licence{})
+		releaseOf(t, c, "embargoed", objects, from(nextYear))
 
-	for name, isLive := range map[string]bool{"open": true, "embargoed": false, "unknown": false, originapi.ListName: false} {
-		answer, body, err := c.Client(c.Authority.Bundle).LookupWithOutline(t.Context(), name, "nonce")
-		require.NoError(t, err)
-		lookup, err := originapi.OpenLookup(c.Authority.Bundle, answer, name, "nonce")
-		require.NoError(t, err)
-		require.Equal(t, isLive, body != nil, name)
-		if isLive {
-			outline, err := io.ReadAll(body)
+		for name, isLive := range map[string]bool{"open": true, "embargoed": false, "unknown": false, originapi.ListName: false} {
+			answer, body, err := c.Client(c.Authority.Bundle).LookupWithOutline(t.Context(), name, "nonce")
 			require.NoError(t, err)
-			require.NoError(t, body.Close())
-			require.True(t, title.IsOutlineOf(outline, lookup.Manifest))
+			lookup, err := originapi.OpenLookup(c.Authority.Bundle, answer, name, "nonce")
+			require.NoError(t, err)
+			require.Equal(t, isLive, body != nil, name)
+			if isLive {
+				outline, err := io.ReadAll(body)
+				require.NoError(t, err)
+				require.NoError(t, body.Close())
+				require.True(t, title.IsOutlineOf(outline, lookup.Manifest))
+			}
 		}
-	}
+	})
 }

@@ -41,20 +41,21 @@ func stopAndLose(t *testing.T, c *origintest.Cluster, shelf string, object title
 }
 
 func TestALostManifestHoldsUpNeitherPurgesNorItsViews(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	film, purged := publish(c, "lost", 1), publish(c, "purged", 2)
-	c.AwaitHealed()
-	view := beginView(t, c, "lost")
-	stopAndLoseManifest(t, c, "lost")
-	c.StartAll()
-	purge(t, c, "purged")
-	awaitLost(t, c, 1)
-	require.NoError(t, readChunk(t, c.Client(c.Authority.Bundle), film[0], view))
-	require.Eventually(t, func() bool { return len(copiesOnDisks(c, purged[0])) == 0 }, origintest.Patience, packPause)
-	for _, object := range film {
-		require.NoError(t, readChunk(t, c.Client(c.Authority.Bundle), object, view))
-	}
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		film, purged := publish(c, "lost", 1), publish(c, "purged", 2)
+		c.AwaitHealed()
+		view := beginView(t, c, "lost")
+		stopAndLoseManifest(t, c, "lost")
+		c.StartAll()
+		purge(t, c, "purged")
+		awaitLost(t, c, 1)
+		require.NoError(t, readChunk(t, c.Client(c.Authority.Bundle), film[0], view))
+		require.Eventually(t, func() bool { return len(copiesOnDisks(c, purged[0])) == 0 }, origintest.Patience, packPause)
+		for _, object := range film {
+			require.NoError(t, readChunk(t, c.Client(c.Authority.Bundle), object, view))
+		}
+	})
 }
 
 // copiesOnDisks gives the packs that have an object's bytes.
@@ -82,22 +83,23 @@ func mountedHost(c *origintest.Cluster, node int) *atomic.Pointer[origin.Host] {
 }
 
 func TestMendBringsBackABlob(t *testing.T) {
-	t.Parallel()
-	c, saved, data := origintest.New(t, 1), t.TempDir(), []byte("a part of the audit log")
-	host := mountedHost(c, 0)
-	c.StartAll()
-	digest, err := host.Load().PutBlob(t.Context(), data)
-	require.NoError(t, err)
-	save(t, c, saved)
-	stopAndLose(t, c, "blobs", digest)
-	c.StartAll()
-	awaitLost(t, c, 1)
-	mended, err := backup.Mend(t.Context(), c.Operator, saved)
-	require.NoError(t, err)
-	require.Equal(t, 1, mended)
-	got, err := host.Load().GetBlob(t.Context(), digest)
-	require.NoError(t, err)
-	require.Equal(t, data, got)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved, data := origintest.New(t, 1), t.TempDir(), []byte("a part of the audit log")
+		host := mountedHost(c, 0)
+		c.StartAll()
+		digest, err := host.Load().PutBlob(t.Context(), data)
+		require.NoError(t, err)
+		save(t, c, saved)
+		stopAndLose(t, c, "blobs", digest)
+		c.StartAll()
+		awaitLost(t, c, 1)
+		mended, err := backup.Mend(t.Context(), c.Operator, saved)
+		require.NoError(t, err)
+		require.Equal(t, 1, mended)
+		got, err := host.Load().GetBlob(t.Context(), digest)
+		require.NoError(t, err)
+		require.Equal(t, data, got)
+	})
 }
 
 // lines is a log that a test may read.
@@ -118,90 +120,94 @@ func (l *lines) with(text string) string {
 }
 
 func TestAPackThatAStartCannotReadIsNotCalledLost(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	film := publish(c, "film", 1)
-	c.Stop(0)
-	pack := copiesOnDisks(c, film[0])[0]
-	require.NoError(t, os.Rename(pack, pack+".away"))
-	require.NoError(t, os.Symlink(pack, pack))
-	var log lines
-	c.Configs[0].Log = slog.New(slog.NewTextHandler(&log, nil))
-	c.StartAll()
-	require.Eventually(t, func() bool { return log.with("objects are missing") != "" }, origintest.Patience, packPause)
-	assert.Contains(t, log.with("objects are missing"), "can't be read for now")
-	_, err := c.Client(c.Credential(trust.RoleOperator, "test"), 0).Chunk(t.Context(), chunkOf(film[0]))
-	assert.Equal(t, http.StatusInternalServerError, wire.Status(err))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		film := publish(c, "film", 1)
+		c.Stop(0)
+		pack := copiesOnDisks(c, film[0])[0]
+		require.NoError(t, os.Rename(pack, pack+".away"))
+		require.NoError(t, os.Symlink(pack, pack))
+		var log lines
+		c.Configs[0].Log = slog.New(slog.NewTextHandler(&log, nil))
+		c.StartAll()
+		require.Eventually(t, func() bool { return log.with("objects are missing") != "" }, origintest.Patience, packPause)
+		assert.Contains(t, log.with("objects are missing"), "can't be read for now")
+		_, err := c.Client(c.Credential(trust.RoleOperator, "test"), 0).Chunk(t.Context(), chunkOf(film[0]))
+		assert.Equal(t, http.StatusInternalServerError, wire.Status(err))
 
-	require.NoError(t, os.Rename(pack+".away", pack))
-	c.AwaitHealed()
-	requirePlays(t, c, "film", film)
+		require.NoError(t, os.Rename(pack+".away", pack))
+		c.AwaitHealed()
+		requirePlays(t, c, "film", film)
+	})
 }
 
 func TestARestartHidesNoLostChunk(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	film := publish(c, "film", 1)
-	pack := copiesOnDisks(c, film[3])[0]
-	data, err := os.ReadFile(pack)
-	require.NoError(t, err)
-	data[bytes.Index(data, film[3].Data)]++
-	require.NoError(t, os.WriteFile(pack, data, 0o600))
-	_, err = c.Client(c.Credential(trust.RoleOperator, "test"), 0).Chunk(t.Context(), chunkOf(film[3]))
-	require.Error(t, err)
-	awaitLost(t, c, 1)
-	other := publish(c, "other", 2)
-	purge(t, c, "other") // Its sweep shows that the maintainer has gone round once more.
-	require.Eventually(t, func() bool { return len(copiesOnDisks(c, other[0])) == 0 }, origintest.Patience, packPause)
-
-	c.Stop(0)
-	c.StartAll()
-	c.Await(func() error {
-		states, err := c.Operator.Nodes(t.Context())
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		film := publish(c, "film", 1)
+		pack := copiesOnDisks(c, film[3])[0]
+		data, err := os.ReadFile(pack)
 		require.NoError(t, err)
-		require.False(t, states[0].Healed)
-		if states[0].Missing != 1 {
-			return fmt.Errorf("the node says %+v", states[0])
-		}
-		return nil
+		data[bytes.Index(data, film[3].Data)]++
+		require.NoError(t, os.WriteFile(pack, data, 0o600))
+		_, err = c.Client(c.Credential(trust.RoleOperator, "test"), 0).Chunk(t.Context(), chunkOf(film[3]))
+		require.Error(t, err)
+		awaitLost(t, c, 1)
+		other := publish(c, "other", 2)
+		purge(t, c, "other") // Its sweep shows that the maintainer has gone round once more.
+		require.Eventually(t, func() bool { return len(copiesOnDisks(c, other[0])) == 0 }, origintest.Patience, packPause)
+
+		c.Stop(0)
+		c.StartAll()
+		c.Await(func() error {
+			states, err := c.Operator.Nodes(t.Context())
+			require.NoError(t, err)
+			require.False(t, states[0].Healed)
+			if states[0].Missing != 1 {
+				return fmt.Errorf("the node says %+v", states[0])
+			}
+			return nil
+		})
 	})
 }
 
 // A load of the outline that was under way may end just after the loss was found.
 func TestAnOutlineThatComesBackHidesNoLostManifest(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 1)
-	host := mountedHost(c, 0)
-	c.Configs[0].ScrubBytesPerSecond = 1e-3 // No scrub ends, and so none checks the manifest.
-	c.StartAll()
-	entry := c.Publish(origintest.Draft("film", 1, 3, 100))
-	c.AwaitHealed()
-	path := filepath.Join(c.Configs[0].Dir, origin.OutlinesName, entry.Manifest.String())
-	stopAndLoseManifest(t, c, "film")
-	outline, err := os.ReadFile(path)
-	require.NoError(t, err)
-	c.StartAll()
-	awaitLost(t, c, 1)
-	require.NoError(t, os.WriteFile(path, outline, 0o600))
-	require.Eventually(t, func() bool {
-		titles, _, err := host.Load().Catalogue(t.Context())
-		return err == nil && len(titles[0].Unreadable) > 0
-	}, origintest.Patience, packPause)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.New(t, 1)
+		host := mountedHost(c, 0)
+		c.Configs[0].ScrubBytesPerSecond = 1e-3 // No scrub ends, and so none checks the manifest.
+		c.StartAll()
+		entry := c.Publish(origintest.Draft("film", 1, 3, 100))
+		c.AwaitHealed()
+		path := filepath.Join(c.Configs[0].Dir, origin.OutlinesName, entry.Manifest.String())
+		stopAndLoseManifest(t, c, "film")
+		outline, err := os.ReadFile(path)
+		require.NoError(t, err)
+		c.StartAll()
+		awaitLost(t, c, 1)
+		require.NoError(t, os.WriteFile(path, outline, 0o600))
+		require.Eventually(t, func() bool {
+			titles, _, err := host.Load().Catalogue(t.Context())
+			return err == nil && len(titles[0].Unreadable) > 0
+		}, origintest.Patience, packPause)
+	})
 }
 
 func TestEachNodeNamesThePackThatItsSweepCannotRead(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	publish(c, "film", 1)
-	c.AwaitHealed()
-	hidePacks(t, c, 2)
-	purge(t, c, "film")
-	c.Await(func() error {
-		states, err := c.Operator.Nodes(t.Context())
-		if err == nil && !strings.Contains(states[2].Unswept, ".pack") {
-			return fmt.Errorf("the node says %+v", states[2])
-		}
-		return err
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 3, nil)
+		publish(c, "film", 1)
+		c.AwaitHealed()
+		hidePacks(t, c, 2)
+		purge(t, c, "film")
+		c.Await(func() error {
+			states, err := c.Operator.Nodes(t.Context())
+			if err == nil && !strings.Contains(states[2].Unswept, ".pack") {
+				return fmt.Errorf("the node says %+v", states[2])
+			}
+			return err
+		})
 	})
 }
 

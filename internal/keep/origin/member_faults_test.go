@@ -76,28 +76,28 @@ func TestDamageOnWhichEtcdPanicsEndsInARejoin(t *testing.T) {
 
 // etcd makes its log's first file with a header, and only then writes the members there.
 func TestFoundersThatWereKilledBeforeTheirFirstEntryFoundAgain(t *testing.T) {
-	t.Parallel()
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
-			t.Parallel()
-			c := origintest.Start(t, nodes, nil)
-			for node := range nodes {
-				c.Stop(node)
-			}
-			for node, config := range c.Configs {
-				state := readState(t, config.Dir)
-				for _, field := range []string{"mark", "seen", "applied", "checksum"} {
-					delete(state, field)
+			origintest.InVirtualTime(t, func(t *testing.T) {
+				c := origintest.Start(t, nodes, nil)
+				for node := range nodes {
+					c.Stop(node)
 				}
-				if node == 0 {
-					state["phase"] = []byte(`"pledged"`)
+				for node, config := range c.Configs {
+					state := readState(t, config.Dir)
+					for _, field := range []string{"mark", "seen", "applied", "checksum"} {
+						delete(state, field)
+					}
+					if node == 0 {
+						state["phase"] = []byte(`"pledged"`)
+					}
+					writeState(t, config.Dir, state)
+					zeroLogFrom(t, config.Dir, "peerURLs")
+					require.NoError(t, os.Truncate(filepath.Join(config.Dir, databaseFile), 0))
 				}
-				writeState(t, config.Dir, state)
-				zeroLogFrom(t, config.Dir, "peerURLs")
-				require.NoError(t, os.Truncate(filepath.Join(config.Dir, databaseFile), 0))
-			}
-			c.StartAll()
-			requirePlays(t, c, "film", publish(c, "film", 1))
+				c.StartAll()
+				requirePlays(t, c, "film", publish(c, "film", 1))
+			})
 		})
 	}
 }
@@ -184,16 +184,17 @@ func TestAWriteOfEtcdsThatFindsNoRoomEndsNoNode(t *testing.T) {
 
 // etcd remembers a hash from each compaction, and gives that one for its revision.
 func TestACompactionWithNoLaterWriteIsNoDamage(t *testing.T) {
-	t.Parallel()
-	s := startStocked(t, 3)
-	etcd := s.hosts[0].Load().Etcd
-	latest, err := etcd.Get(t.Context(), mountedKey)
-	require.NoError(t, err)
-	_, err = etcd.Compact(t.Context(), latest.Header.Revision, clientv3.WithCompactPhysical())
-	require.NoError(t, err)
-	s.Stop(2)
-	s.StartAll()
-	require.NoDirExists(t, filepath.Join(s.Configs[2].Dir, "etcd.replaced"))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		s := startStocked(t, 3)
+		etcd := s.hosts[0].Load().Etcd
+		latest, err := etcd.Get(t.Context(), mountedKey)
+		require.NoError(t, err)
+		_, err = etcd.Compact(t.Context(), latest.Header.Revision, clientv3.WithCompactPhysical())
+		require.NoError(t, err)
+		s.Stop(2)
+		s.StartAll()
+		require.NoDirExists(t, filepath.Join(s.Configs[2].Dir, "etcd.replaced"))
+	})
 }
 
 func TestANodeDoesNotRunOnAnothersMetadata(t *testing.T) {

@@ -43,20 +43,21 @@ func TestAPurgeSparesAPublishThatIsUnderWay(t *testing.T) {
 
 // That is a folder as release 04da27c left it.
 func TestANodeNeedsOnlyItsPacks(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	kept, purged := publish(c, "kept", 1), publish(c, "purged", 2)
-	c.AwaitHealed()
-	c.Stop(0)
-	for _, name := range []string{origin.IndexName, origin.OutlinesName} {
-		require.DirExists(t, filepath.Join(c.Configs[0].Dir, name))
-		require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[0].Dir, name)))
-	}
-	c.StartAll()
-	purge(t, c, "purged")
-	awaitGone(t.Context(), c, purged[0])
-	c.AwaitHealed()
-	requirePlays(t, c, "kept", kept)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		kept, purged := publish(c, "kept", 1), publish(c, "purged", 2)
+		c.AwaitHealed()
+		c.Stop(0)
+		for _, name := range []string{origin.IndexName, origin.OutlinesName} {
+			require.DirExists(t, filepath.Join(c.Configs[0].Dir, name))
+			require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[0].Dir, name)))
+		}
+		c.StartAll()
+		purge(t, c, "purged")
+		awaitGone(t.Context(), c, purged[0])
+		c.AwaitHealed()
+		requirePlays(t, c, "kept", kept)
+	})
 }
 
 func TestAScrubGoesOnWhereItHadGotTo(t *testing.T) {

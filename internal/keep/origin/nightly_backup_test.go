@@ -20,43 +20,44 @@ import (
 )
 
 func TestABackupFetchesWhatIsNewInBatchesAndRereadsTheRestInTurn(t *testing.T) {
-	t.Parallel()
-	c, dir := origintest.New(t, 1), t.TempDir()
-	var requests atomic.Int32
-	c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasPrefix(r.URL.Path, originapi.PathChunks) || r.URL.Path == originapi.PathDownload {
-				requests.Add(1)
-			}
-			next.ServeHTTP(w, r)
-		})
-	}
-	c.StartAll()
-	const titles, perRun = 24, 8
-	var firstChunks []title.Object
-	for i := range titles {
-		firstChunks = append(firstChunks, publish(c, fmt.Sprint("film", i), uint64(i))[0])
-	}
-	save(t, c, dir)
-	require.EqualValues(t, titles, requests.Swap(0))
-
-	files, err := filepath.Glob(filepath.Join(dir, "titles", "*.pack"))
-	require.NoError(t, err)
-	for _, file := range files {
-		data, err := os.ReadFile(file)
-		require.NoError(t, err)
-		for _, chunk := range firstChunks {
-			data = bytes.Replace(data, chunk.Data, make([]byte, len(chunk.Data)), 1)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, dir := origintest.New(t, 1), t.TempDir()
+		var requests atomic.Int32
+		c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasPrefix(r.URL.Path, originapi.PathChunks) || r.URL.Path == originapi.PathDownload {
+					requests.Add(1)
+				}
+				next.ServeHTTP(w, r)
+			})
 		}
-		require.NoError(t, os.WriteFile(file, data, 0o600))
-	}
-	for range titles / perRun {
-		saved, err := backup.Options{Reread: 1}.Save(t.Context(), c.Operator, c.Authority.Bundle, dir)
+		c.StartAll()
+		const titles, perRun = 24, 8
+		var firstChunks []title.Object
+		for i := range titles {
+			firstChunks = append(firstChunks, publish(c, fmt.Sprint("film", i), uint64(i))[0])
+		}
+		save(t, c, dir)
+		require.EqualValues(t, titles, requests.Swap(0))
+
+		files, err := filepath.Glob(filepath.Join(dir, "titles", "*.pack"))
 		require.NoError(t, err)
-		require.Contains(t, saved.Notes[0], "16 of the versions")
-		require.EqualValues(t, perRun, requests.Swap(0))
-	}
-	restoreLone(t, c, dir, "")
+		for _, file := range files {
+			data, err := os.ReadFile(file)
+			require.NoError(t, err)
+			for _, chunk := range firstChunks {
+				data = bytes.Replace(data, chunk.Data, make([]byte, len(chunk.Data)), 1)
+			}
+			require.NoError(t, os.WriteFile(file, data, 0o600))
+		}
+		for range titles / perRun {
+			saved, err := backup.Options{Reread: 1}.Save(t.Context(), c.Operator, c.Authority.Bundle, dir)
+			require.NoError(t, err)
+			require.Contains(t, saved.Notes[0], "16 of the versions")
+			require.EqualValues(t, perRun, requests.Swap(0))
+		}
+		restoreLone(t, c, dir, "")
+	})
 }
 
 func TestABackupDropsOnlyWhatNoSnapshotThatItKeepsNames(t *testing.T) {

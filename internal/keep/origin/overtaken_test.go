@@ -72,71 +72,76 @@ func (n *slowNode) enrol(token trust.Token) error {
 }
 
 func TestALateCommandUndoesNothingThatCameBetweenItsCheckAndItsWrite(t *testing.T) {
-	t.Parallel()
-	n := newSlowNode(t)
-	var many []string
-	for i := range 300 {
-		many = append(many, fmt.Sprint("bus-", i))
-	}
-	for _, names := range [][]string{{"stolen"}, many} {
-		n.beforeWrite(func() { n.revoke(names[len(names)-1]) })
-		err := n.give("token", time.Minute, names...)
-		require.Equal(t, http.StatusPreconditionFailed, wire.Status(err), "tokens for %d names", len(names))
-	}
-	require.NoError(t, n.give("token", time.Minute, many...), "its own steps are no later change")
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		n := newSlowNode(t)
+		var many []string
+		for i := range 300 {
+			many = append(many, fmt.Sprint("bus-", i))
+		}
+		for _, names := range [][]string{{"stolen"}, many} {
+			n.beforeWrite(func() { n.revoke(names[len(names)-1]) })
+			err := n.give("token", time.Minute, names...)
+			require.Equal(t, http.StatusPreconditionFailed, wire.Status(err), "tokens for %d names", len(names))
+		}
+		require.NoError(t, n.give("token", time.Minute, many...), "its own steps are no later change")
 
-	var token trust.Token
-	n.beforeWrite(func() { token = n.token("found") })
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(n.give("revoke", time.Minute, "found")))
-	n.beforeWrite(func() { require.NoError(t, n.enrol(token)) })
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(n.give("revoke", time.Minute, "found")))
+		var token trust.Token
+		n.beforeWrite(func() { token = n.token("found") })
+		require.Equal(t, http.StatusPreconditionFailed, wire.Status(n.give("revoke", time.Minute, "found")))
+		n.beforeWrite(func() { require.NoError(t, n.enrol(token)) })
+		require.Equal(t, http.StatusPreconditionFailed, wire.Status(n.give("revoke", time.Minute, "found")))
+	})
 }
 
 func TestALateTokenWhoseWriteTimedOutIsNotRefusedForItsOwnSake(t *testing.T) {
-	t.Parallel()
-	n := newSlowNode(t)
-	n.writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
-		n.writes.fault = nil
-		_, _ = commit()
-		return nil, context.DeadlineExceeded
-	}
-	require.NoError(t, n.give("token", time.Minute, "bus"))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		n := newSlowNode(t)
+		n.writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+			n.writes.fault = nil
+			_, _ = commit()
+			return nil, context.DeadlineExceeded
+		}
+		require.NoError(t, n.give("token", time.Minute, "bus"))
+	})
 }
 
 func TestARunOfTokensDoesNotFendOffARevocation(t *testing.T) {
-	t.Parallel()
-	n := newSlowNode(t)
-	var last trust.Token
-	n.writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
-		last = n.token("stolen")
-		return commit()
-	}
-	require.NoError(t, n.give("revoke", -time.Second, "stolen"))
-	require.Equal(t, http.StatusForbidden, wire.Status(n.enrol(last)))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		n := newSlowNode(t)
+		var last trust.Token
+		n.writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+			last = n.token("stolen")
+			return commit()
+		}
+		require.NoError(t, n.give("revoke", -time.Second, "stolen"))
+		require.Equal(t, http.StatusForbidden, wire.Status(n.enrol(last)))
+	})
 }
 
 func TestAClockThatIsAheadErasesNoToken(t *testing.T) {
-	t.Parallel()
-	n := newSlowNode(t)
-	first := n.token("bus")
-	n.catalogue.Clock = func() time.Time { return time.Now().AddDate(0, 0, 40) }
-	require.NoError(t, n.give("token", 0, "bus"))
-	require.NoError(t, n.enrol(first))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		n := newSlowNode(t)
+		first := n.token("bus")
+		n.catalogue.Clock = func() time.Time { return time.Now().AddDate(0, 0, 40) }
+		require.NoError(t, n.give("token", 0, "bus"))
+		require.NoError(t, n.enrol(first))
+	})
 }
 
 func TestARevocationWhoseSecondWriteIsHeldUpVoidsNoLaterToken(t *testing.T) {
-	t.Parallel()
-	n := newSlowNode(t)
-	var later trust.Token
-	n.beforeWrite(func() {
-		n.token("found")
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		n := newSlowNode(t)
+		var later trust.Token
 		n.beforeWrite(func() {
-			later = n.token("found")
-			time.Sleep(1500 * time.Millisecond) // The command is then late, and its write has not timed out.
+			n.token("found")
+			n.beforeWrite(func() {
+				later = n.token("found")
+				time.Sleep(1500 * time.Millisecond) // The command is then late, and its write has not timed out.
+			})
 		})
+		require.Equal(t, http.StatusPreconditionFailed, wire.Status(n.give("revoke", time.Second, "found")))
+		if later != "" { // On a slow machine it was late before its second write.
+			require.NoError(t, n.enrol(later))
+		}
 	})
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(n.give("revoke", time.Second, "found")))
-	if later != "" { // On a slow machine it was late before its second write.
-		require.NoError(t, n.enrol(later))
-	}
 }

@@ -26,40 +26,42 @@ func hidePacks(t *testing.T, c *origintest.Cluster, node int) (restore func()) {
 }
 
 func TestALoneNodeIsHealedOnceItsPacksCanBeReadAgain(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 1)
-	c.Configs[0].ScrubBytesPerSecond = 1e-3 // as in a store that takes days to scrub
-	c.StartAll()
-	publish(c, "film", 1)
-	c.AwaitHealed()
-	restore := hidePacks(t, c, 0)
-	c.Await(func() error {
-		nodes, err := c.Operator.Nodes(t.Context())
-		if err == nil && nodes[0].Missing == 0 {
-			err = errors.New("nothing is missing")
-		}
-		return err
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.New(t, 1)
+		c.Configs[0].ScrubBytesPerSecond = 1e-3 // as in a store that takes days to scrub
+		c.StartAll()
+		publish(c, "film", 1)
+		c.AwaitHealed()
+		restore := hidePacks(t, c, 0)
+		c.Await(func() error {
+			nodes, err := c.Operator.Nodes(t.Context())
+			if err == nil && nodes[0].Missing == 0 {
+				err = errors.New("nothing is missing")
+			}
+			return err
+		})
+		restore()
+		c.AwaitHealed()
 	})
-	restore()
-	c.AwaitHealed()
 }
 
 func TestAPurgeReachesAPackThatOneStartCouldNotRead(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	_, hidden := origintest.Draft("unfinished", 1, 1, 2000)
-	require.NoError(t, c.Operator.Upload(t.Context(), hidden))
-	c.Stop(0)
-	restore := hidePacks(t, c, 0)
-	c.StartAll()
-	_, seen := origintest.Draft("unfinished", 2, 1, 2000)
-	require.NoError(t, c.Operator.Upload(t.Context(), seen))
-	require.NoError(t, c.Operator.Sweep(t.Context()))
-	awaitGone(t.Context(), c, seen[0])
-	c.Publish(origintest.Draft("later", 3, 1, 2000)) // By the time that this is healed, the sweep is recorded.
-	c.AwaitHealed()
-	c.Stop(0)
-	restore()
-	c.StartAll()
-	awaitGone(t.Context(), c, hidden[0])
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		_, hidden := origintest.Draft("unfinished", 1, 1, 2000)
+		require.NoError(t, c.Operator.Upload(t.Context(), hidden))
+		c.Stop(0)
+		restore := hidePacks(t, c, 0)
+		c.StartAll()
+		_, seen := origintest.Draft("unfinished", 2, 1, 2000)
+		require.NoError(t, c.Operator.Upload(t.Context(), seen))
+		require.NoError(t, c.Operator.Sweep(t.Context()))
+		awaitGone(t.Context(), c, seen[0])
+		c.Publish(origintest.Draft("later", 3, 1, 2000)) // By the time that this is healed, the sweep is recorded.
+		c.AwaitHealed()
+		c.Stop(0)
+		restore()
+		c.StartAll()
+		awaitGone(t.Context(), c, hidden[0])
+	})
 }

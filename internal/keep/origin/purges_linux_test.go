@@ -38,13 +38,14 @@ func TestAFullNodeGivesNoPurgedFilmToAPass(t *testing.T) {
 }
 
 func TestANodeWhoseMirrorStandsStillGivesNoFilmThatItsPeersPurge(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 3)
-	door := revokeBesideAStillMirror(t, c, new(atomic.Bool))
-	require.Error(t, door.checkShut())
-	c.Operator = c.Client(c.Credential(trust.RoleOperator, "second"), 1, 2)
-	purge(t, c, "film")
-	c.Await(door.checkShut)
-	c.Isolate(0)
-	require.NoError(t, door.checkShut())
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.New(t, 3)
+		door := revokeBesideAStillMirror(t, c, new(atomic.Bool))
+		require.Error(t, door.checkShut())
+		c.Operator = c.Client(c.Credential(trust.RoleOperator, "second"), 1, 2)
+		purge(t, c, "film")
+		c.Await(door.checkShut)
+		c.Isolate(0)
+		require.NoError(t, door.checkShut())
+	})
 }

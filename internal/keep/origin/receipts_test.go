@@ -33,25 +33,26 @@ func tokenUnderOneKey(t *testing.T, c *origintest.Cluster) string {
 }
 
 func TestAReceiptOutlastsASalvageAndARestore(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	first := tokenUnderOneKey(t, c)
-	c.Stop(0)
-	salvageLone(t, c)
-	c.StartAll()
-	require.Equal(t, first, tokenUnderOneKey(t, c))
-	save(t, c, saved)
-	restoreLone(t, c, saved, "")
-	restored := tokenUnderOneKey(t, c)
-	require.NotEqual(t, first, restored, "a backup must not lead to a token")
-	var actions []originapi.Action
-	require.NoError(t, c.Operator.Call(t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit, nil, &actions))
-	require.Len(t, slices.DeleteFunc(actions, func(a originapi.Action) bool { return a.What != "token" }), 1, "the command ran again")
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		first := tokenUnderOneKey(t, c)
+		c.Stop(0)
+		salvageLone(t, c)
+		c.StartAll()
+		require.Equal(t, first, tokenUnderOneKey(t, c))
+		save(t, c, saved)
+		restoreLone(t, c, saved, "")
+		restored := tokenUnderOneKey(t, c)
+		require.NotEqual(t, first, restored, "a backup must not lead to a token")
+		var actions []originapi.Action
+		require.NoError(t, c.Operator.Call(t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit, nil, &actions))
+		require.Len(t, slices.DeleteFunc(actions, func(a originapi.Action) bool { return a.What != "token" }), 1, "the command ran again")
 
-	c.Stop(0)
-	c.Configs[0].KeepReceipts = keptBriefly
-	c.StartAll()
-	awaitAnotherToken(t, c, restored)
+		c.Stop(0)
+		c.Configs[0].KeepReceipts = keptBriefly
+		c.StartAll()
+		awaitAnotherToken(t, c, restored)
+	})
 }
 
 func awaitAnotherToken(t *testing.T, c *origintest.Cluster, first string) {
@@ -65,13 +66,14 @@ func awaitAnotherToken(t *testing.T, c *origintest.Cluster, first string) {
 
 // The lease has a week to go, as it has after each election.
 func TestAReceiptExpiresThoughItsLeaseDoesNot(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	first := tokenUnderOneKey(t, c)
-	c.Stop(0)
-	c.Configs[0].KeepReceipts = keptBriefly
-	began := time.Now()
-	c.StartAll()
-	awaitAnotherToken(t, c, first)
-	require.Greater(t, time.Since(began), keptBriefly)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		first := tokenUnderOneKey(t, c)
+		c.Stop(0)
+		c.Configs[0].KeepReceipts = keptBriefly
+		began := time.Now()
+		c.StartAll()
+		awaitAnotherToken(t, c, first)
+		require.Greater(t, time.Since(began), keptBriefly)
+	})
 }

@@ -24,61 +24,63 @@ func salvageFirst(t *testing.T, c *origintest.Cluster) error {
 }
 
 func TestASalvagedFolderJoinsNoClusterThatWasFoundedWithoutIt(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	objects := publish(c, "film", 1)
-	c.AwaitHealed()
-	c.Stop(0, 1, 2)
-	require.NoError(t, salvageFirst(t, c))
-	salvaged := c.Configs[0].Dir
-	for i := range c.Configs {
-		c.Configs[i].Dir = t.TempDir()
-	}
-	c.StartAll()
-	c.Stop(0)
-	c.AwaitReady(1)
-	c.Configs[0].Dir = salvaged
-	c.Start(0)
-	awaitProblem(c, 0, "a restore is waiting")
-	require.NoDirExists(t, filepath.Join(salvaged, "etcd"))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 3, nil)
+		objects := publish(c, "film", 1)
+		c.AwaitHealed()
+		c.Stop(0, 1, 2)
+		require.NoError(t, salvageFirst(t, c))
+		salvaged := c.Configs[0].Dir
+		for i := range c.Configs {
+			c.Configs[i].Dir = t.TempDir()
+		}
+		c.StartAll()
+		c.Stop(0)
+		c.AwaitReady(1)
+		c.Configs[0].Dir = salvaged
+		c.Start(0)
+		awaitProblem(c, 0, "a restore is waiting")
+		require.NoDirExists(t, filepath.Join(salvaged, "etcd"))
 
-	c.Stop(0, 1, 2)
-	wipe(t, c, 1)
-	wipe(t, c, 2)
-	c.StartAll()
-	requirePlays(t, c, "film", objects)
+		c.Stop(0, 1, 2)
+		wipe(t, c, 1)
+		wipe(t, c, 2)
+		c.StartAll()
+		requirePlays(t, c, "film", objects)
+	})
 }
 
 func TestASalvageReplacesOnlyWhatItsOwnClusterHasStaged(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	objects := publish(c, "film", 1)
-	c.Stop(0)
-	own := copyOf(t, c, 0)
-	require.NoError(t, salvageFirst(t, c))
-	staged, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged))
-	require.NoError(t, err)
-	salvageBesideStaged := func() error {
-		require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged), staged, 0o600))
-		return salvageFirst(t, c)
-	}
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		objects := publish(c, "film", 1)
+		c.Stop(0)
+		own := copyOf(t, c, 0)
+		require.NoError(t, salvageFirst(t, c))
+		staged, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged))
+		require.NoError(t, err)
+		salvageBesideStaged := func() error {
+			require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged), staged, 0o600))
+			return salvageFirst(t, c)
+		}
 
-	c.Configs[0].Dir = t.TempDir()
-	c.StartAll()
-	c.Stop(0)
-	require.ErrorContains(t, salvageBesideStaged(), "founded without it")
-	kept, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged))
-	require.NoError(t, err)
-	require.Equal(t, staged, kept)
+		c.Configs[0].Dir = t.TempDir()
+		c.StartAll()
+		c.Stop(0)
+		require.ErrorContains(t, salvageBesideStaged(), "founded without it")
+		kept, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, nodefile.Staged))
+		require.NoError(t, err)
+		require.Equal(t, staged, kept)
 
-	c.Configs[0].Dir = own // As after a salvage that was killed before its last step.
-	earlier := filepath.Join(own, "etcd.replaced", "member")
-	require.NoError(t, os.MkdirAll(earlier, 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(earlier, "log"), nil, 0o600))
-	require.NoError(t, salvageBesideStaged())
-	require.FileExists(t, filepath.Join(earlier, "log"))
-	c.StartAll()
-	requirePlays(t, c, "film", objects)
+		c.Configs[0].Dir = own // As after a salvage that was killed before its last step.
+		earlier := filepath.Join(own, "etcd.replaced", "member")
+		require.NoError(t, os.MkdirAll(earlier, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(earlier, "log"), nil, 0o600))
+		require.NoError(t, salvageBesideStaged())
+		require.FileExists(t, filepath.Join(earlier, "log"))
+		c.StartAll()
+		requirePlays(t, c, "film", objects)
+	})
 }
 
 func TestASalvageRefusesAnotherClustersKeys(t *testing.T) {
@@ -115,14 +117,15 @@ func TestASalvageOfACopyLeavesAWorkingClusterItsBucket(t *testing.T) {
 }
 
 func TestARestoreDropsTheRecordsThatAnEarlierReleaseDidNotKnowToLeaveOut(t *testing.T) {
-	t.Parallel()
-	c, dir := origintest.Start(t, 1, nil), t.TempDir()
-	objects := publish(c, "film", 1)
-	snapshot := save(t, c, dir).Snapshot
-	snapshot.Records = append(snapshot.Records, catalogue.Layout{Era: 1, Nodes: 1}.Record())
-	require.NoError(t, backup.WriteSnapshot(filepath.Join(dir, backup.Latest), c.Authority.Bundle, snapshot))
-	restoreLone(t, c, dir, "")
-	requirePlays(t, c, "film", objects)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, dir := origintest.Start(t, 1, nil), t.TempDir()
+		objects := publish(c, "film", 1)
+		snapshot := save(t, c, dir).Snapshot
+		snapshot.Records = append(snapshot.Records, catalogue.Layout{Era: 1, Nodes: 1}.Record())
+		require.NoError(t, backup.WriteSnapshot(filepath.Join(dir, backup.Latest), c.Authority.Bundle, snapshot))
+		restoreLone(t, c, dir, "")
+		requirePlays(t, c, "film", objects)
+	})
 }
 
 func TestAFailedRestoreMayTakeItsBucketAgain(t *testing.T) {
@@ -150,31 +153,32 @@ func TestAFailedRestoreMayTakeItsBucketAgain(t *testing.T) {
 }
 
 func TestAPurgeForgetsAFormerManifestThatIsLost(t *testing.T) {
-	t.Parallel()
-	c, dir, ctx := origintest.Start(t, 1, nil), t.TempDir(), t.Context()
-	clip, err := publishing.ReadHLS(ctx, "film", "../../lab/demo/clip", nil)
-	require.NoError(t, err)
-	clip.Manifest.Findings = nil
-	sent, err := publishing.Send(ctx, c.Operator, clip, 7, nil)
-	require.NoError(t, err)
-	c.Await(func() error {
-		entry, err := c.Operator.Title(ctx, "film")
-		if err == nil && entry.Manifest == sent.Manifest {
-			return errors.New("not examined yet")
-		}
-		return err
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, dir, ctx := origintest.Start(t, 1, nil), t.TempDir(), t.Context()
+		clip, err := publishing.ReadHLS(ctx, "film", "../../lab/demo/clip", nil)
+		require.NoError(t, err)
+		clip.Manifest.Findings = nil
+		sent, err := publishing.Send(ctx, c.Operator, clip, 7, nil)
+		require.NoError(t, err)
+		c.Await(func() error {
+			entry, err := c.Operator.Title(ctx, "film")
+			if err == nil && entry.Manifest == sent.Manifest {
+				return errors.New("not examined yet")
+			}
+			return err
+		})
+		save(t, c, dir)
+		c.Stop(0)
+		wipe(t, c, 0)
+		flip(t, filepath.Join(dir, "titles", "*.pack"), sent.Manifest[:])
+		_, err = origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
+		require.ErrorContains(t, err, "purge the title")
+		c.StartAll()
+		_, err = c.Operator.Purge(ctx, "film")
+		require.NoError(t, err)
+		require.Len(t, save(t, c, t.TempDir()).Manifests, 1)
+		c.AwaitHealed()
 	})
-	save(t, c, dir)
-	c.Stop(0)
-	wipe(t, c, 0)
-	flip(t, filepath.Join(dir, "titles", "*.pack"), sent.Manifest[:])
-	_, err = origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
-	require.ErrorContains(t, err, "purge the title")
-	c.StartAll()
-	_, err = c.Operator.Purge(ctx, "film")
-	require.NoError(t, err)
-	require.Len(t, save(t, c, t.TempDir()).Manifests, 1)
-	c.AwaitHealed()
 }
 
 func TestASalvageOfAnEarlierErasCopyLeavesItsWorkingSuccessorTheBucket(t *testing.T) {

@@ -19,57 +19,58 @@ import (
 )
 
 func TestRestoreStartsAHigherEra(t *testing.T) {
-	t.Parallel()
-	hosts := make(chan *origin.Host, 10)
-	mount := func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
-		hosts <- host
-		return func(context.Context) error { return nil }, nil
-	}
-	old, ctx := origintest.Start(t, 1, mount), t.Context()
-	host := <-hosts
-	placement, err := host.PutBlob(ctx, []byte("a placement"))
-	require.NoError(t, err)
-	_, err = host.Etcd.Put(ctx, "fleet/active", placement.String())
-	require.NoError(t, err)
-	first := publish(old, "first", 1)
-	require.NoError(t, old.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "gone"}))
-	dir := t.TempDir()
-	_, err = backup.Save(ctx, old.Operator, old.Authority.Bundle, dir)
-	require.NoError(t, err)
-	second := publish(old, "second", 2)
-	_, err = backup.Save(ctx, old.Operator, old.Authority.Bundle, dir)
-	require.NoError(t, err)
-	old.Stop(0)
-	_, err = origin.Restore(ctx, dir, old.Configs[0].Storage, old.Authority.Bundle)
-	require.ErrorContains(t, err, "restore into a new folder")
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		hosts := make(chan *origin.Host, 10)
+		mount := func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
+			hosts <- host
+			return func(context.Context) error { return nil }, nil
+		}
+		old, ctx := origintest.Start(t, 1, mount), t.Context()
+		host := <-hosts
+		placement, err := host.PutBlob(ctx, []byte("a placement"))
+		require.NoError(t, err)
+		_, err = host.Etcd.Put(ctx, "fleet/active", placement.String())
+		require.NoError(t, err)
+		first := publish(old, "first", 1)
+		require.NoError(t, old.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "gone"}))
+		dir := t.TempDir()
+		_, err = backup.Save(ctx, old.Operator, old.Authority.Bundle, dir)
+		require.NoError(t, err)
+		second := publish(old, "second", 2)
+		_, err = backup.Save(ctx, old.Operator, old.Authority.Bundle, dir)
+		require.NoError(t, err)
+		old.Stop(0)
+		_, err = origin.Restore(ctx, dir, old.Configs[0].Storage, old.Authority.Bundle)
+		require.ErrorContains(t, err, "restore into a new folder")
 
-	c := origintest.New(t, 3)
-	_, err = origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
-	require.ErrorContains(t, err, "other keys")
-	c.Authority = old.Authority
-	c.Operator = c.Client(c.Credential(trust.RoleOperator, "test"))
-	for i := range c.Configs {
-		c.Configs[i].Authority, c.Configs[i].Mount = old.Authority, mount
-	}
-	era, err := origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
-	require.NoError(t, err)
-	require.Greater(t, era, host.Era)
-	c.StartAll()
-	c.AwaitHealed()
-	c.Stop(0)
-	requirePlays(t, c, "first", first)
-	requirePlays(t, c, "second", second)
-	for host = <-hosts; host.Self.Name == "origin1"; host = <-hosts {
-	}
-	require.Equal(t, era, host.Era)
-	active, err := host.Etcd.Get(ctx, "fleet/active", clientv3.WithSerializable())
-	require.NoError(t, err)
-	require.Equal(t, placement.String(), string(active.Kvs[0].Value))
-	data, err := c.Operator.Blob(ctx, placement)
-	require.NoError(t, err)
-	require.Equal(t, "a placement", string(data))
-	_, err = c.Client(c.Credential(trust.RoleOperator, "gone")).Titles(ctx)
-	require.ErrorContains(t, err, "revoked")
+		c := origintest.New(t, 3)
+		_, err = origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
+		require.ErrorContains(t, err, "other keys")
+		c.Authority = old.Authority
+		c.Operator = c.Client(c.Credential(trust.RoleOperator, "test"))
+		for i := range c.Configs {
+			c.Configs[i].Authority, c.Configs[i].Mount = old.Authority, mount
+		}
+		era, err := origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
+		require.NoError(t, err)
+		require.Greater(t, era, host.Era)
+		c.StartAll()
+		c.AwaitHealed()
+		c.Stop(0)
+		requirePlays(t, c, "first", first)
+		requirePlays(t, c, "second", second)
+		for host = <-hosts; host.Self.Name == "origin1"; host = <-hosts {
+		}
+		require.Equal(t, era, host.Era)
+		active, err := host.Etcd.Get(ctx, "fleet/active", clientv3.WithSerializable())
+		require.NoError(t, err)
+		require.Equal(t, placement.String(), string(active.Kvs[0].Value))
+		data, err := c.Operator.Blob(ctx, placement)
+		require.NoError(t, err)
+		require.Equal(t, "a placement", string(data))
+		_, err = c.Client(c.Credential(trust.RoleOperator, "gone")).Titles(ctx)
+		require.ErrorContains(t, err, "revoked")
+	})
 }
 
 func TestABackupIsMendedByTheNextAndRestoresWhatItCan(t *testing.T) {

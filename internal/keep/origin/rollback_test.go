@@ -122,21 +122,22 @@ func failStarts(t *testing.T, dir, crash string) {
 
 // Node 1 forgets a title, and no mark shows it. So node 0 has the only log with it.
 func TestTheLogOfANodeThatKeepsFailingStillCounts(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	c.Stop(2, 1)
-	old := copyOf(t, c, 1)
-	c.Start(1)
-	objects := publish(c, "film", 1)
-	c.Stop(0, 1)
-	mark := readState(t, c.Configs[1].Dir)["mark"]
-	putBack(t, old, c.Configs[1].Dir, ".")
-	state := readState(t, c.Configs[1].Dir)
-	state["mark"] = mark
-	writeState(t, c.Configs[1].Dir, state)
-	failStarts(t, c.Configs[0].Dir, "panic")
-	c.StartAll()
-	requirePlays(t, c, "film", objects, 1)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 3, nil)
+		c.Stop(2, 1)
+		old := copyOf(t, c, 1)
+		c.Start(1)
+		objects := publish(c, "film", 1)
+		c.Stop(0, 1)
+		mark := readState(t, c.Configs[1].Dir)["mark"]
+		putBack(t, old, c.Configs[1].Dir, ".")
+		state := readState(t, c.Configs[1].Dir)
+		state["mark"] = mark
+		writeState(t, c.Configs[1].Dir, state)
+		failStarts(t, c.Configs[0].Dir, "panic")
+		c.StartAll()
+		requirePlays(t, c, "film", objects, 1)
+	})
 }
 
 func TestOnlyACrashLoopCostsANodeItsLog(t *testing.T) {
@@ -227,22 +228,23 @@ func TestADiskFromBeforeARestoreRejoins(t *testing.T) {
 }
 
 func TestARestoreThatMeetsAnOldFolderSaysSoAndGoesOn(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 3, nil), t.TempDir()
-	objects := publish(c, "film", 1)
-	_, err := backup.Save(t.Context(), c.Operator, c.Authority.Bundle, saved)
-	require.NoError(t, err)
-	c.Stop(0, 1, 2)
-	wipe(t, c, 0)
-	wipe(t, c, 1)
-	_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
-	require.NoError(t, err)
-	c.Start(0, 1, 2)
-	for node := range 3 {
-		awaitProblem(c, node, "stopped: a restore is waiting, but [origin3]")
-	}
-	c.Stop(2)
-	wipe(t, c, 2)
-	c.StartAll()
-	requirePlays(t, c, "film", objects)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 3, nil), t.TempDir()
+		objects := publish(c, "film", 1)
+		_, err := backup.Save(t.Context(), c.Operator, c.Authority.Bundle, saved)
+		require.NoError(t, err)
+		c.Stop(0, 1, 2)
+		wipe(t, c, 0)
+		wipe(t, c, 1)
+		_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+		require.NoError(t, err)
+		c.Start(0, 1, 2)
+		for node := range 3 {
+			awaitProblem(c, node, "stopped: a restore is waiting, but [origin3]")
+		}
+		c.Stop(2)
+		wipe(t, c, 2)
+		c.StartAll()
+		requirePlays(t, c, "film", objects)
+	})
 }

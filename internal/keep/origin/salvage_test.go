@@ -13,6 +13,7 @@ import (
 
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -85,11 +86,12 @@ func TestASalvageRefusesWhatAStartWouldAndChangesNothing(t *testing.T) {
 }
 
 func TestASalvageTakesASoundDatabaseWhoseStateIsLost(t *testing.T) {
-	t.Parallel()
-	s := startStocked(t, 1)
-	s.Stop(0)
-	require.NoError(t, os.Remove(filepath.Join(s.Configs[0].Dir, "member.json")))
-	require.NoError(t, salvageFirst(t, s.Cluster))
-	s.StartAll()
-	requirePlays(t, s.Cluster, "film", s.film)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		s := startStocked(t, 1)
+		s.Stop(0)
+		require.NoError(t, os.Remove(filepath.Join(s.Configs[0].Dir, "member.json")))
+		require.NoError(t, salvageFirst(t, s.Cluster))
+		s.StartAll()
+		requirePlays(t, s.Cluster, "film", s.film)
+	})
 }

@@ -16,51 +16,53 @@ import (
 )
 
 func TestOneNodesSavedTracksLetAllPurgeBesideALostManifest(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	lost, purged := publish(c, "lost", 1), publish(c, "purged", 2)
-	c.AwaitHealed()
-	stopAndLoseManifestEverywhere(t, c, "lost")
-	for node := range 2 {
-		require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[node].Dir, origin.OutlinesName)))
-	}
-	c.StartAll()
-	purge(t, c, "purged")
-	require.Eventually(t, func() bool { return len(copiesOnDisks(c, purged[0])) == 0 }, origintest.Patience, packPause)
-	for _, object := range lost {
-		require.Len(t, copiesOnDisks(c, object), 3)
-	}
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 3, nil)
+		lost, purged := publish(c, "lost", 1), publish(c, "purged", 2)
+		c.AwaitHealed()
+		stopAndLoseManifestEverywhere(t, c, "lost")
+		for node := range 2 {
+			require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[node].Dir, origin.OutlinesName)))
+		}
+		c.StartAll()
+		purge(t, c, "purged")
+		require.Eventually(t, func() bool { return len(copiesOnDisks(c, purged[0])) == 0 }, origintest.Patience, packPause)
+		for _, object := range lost {
+			require.Len(t, copiesOnDisks(c, object), 3)
+		}
+	})
 }
 
 func TestALostManifestAndAStoppedNodeLeaveTheRestOfTheCatalogue(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 3)
-	host := mountedHost(c, 0)
-	c.StartAll()
-	publish(c, "lost", 1)
-	publish(c, "other", 2)
-	c.AwaitHealed()
-	stopAndLoseManifestEverywhere(t, c, "lost")
-	c.StartAll()
-	require.Eventually(t, func() bool {
-		listings, _, err := host.Load().Catalogue(t.Context())
-		return err == nil && len(listings[0].Unreadable) > 0
-	}, origintest.Patience, packPause)
-
-	c.Stop(2)
-	for range 2 {
-		c.Await(func() error {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.New(t, 3)
+		host := mountedHost(c, 0)
+		c.StartAll()
+		publish(c, "lost", 1)
+		publish(c, "other", 2)
+		c.AwaitHealed()
+		stopAndLoseManifestEverywhere(t, c, "lost")
+		c.StartAll()
+		require.Eventually(t, func() bool {
 			listings, _, err := host.Load().Catalogue(t.Context())
-			if err == nil {
-				require.NotEmpty(t, listings[0].Unreadable)
-				require.NotEmpty(t, listings[1].Tracks)
-			}
-			return err
-		})
-		c.Stop(0)
-		c.Start(0)
-		c.AwaitReady(0)
-	}
+			return err == nil && len(listings[0].Unreadable) > 0
+		}, origintest.Patience, packPause)
+
+		c.Stop(2)
+		for range 2 {
+			c.Await(func() error {
+				listings, _, err := host.Load().Catalogue(t.Context())
+				if err == nil {
+					require.NotEmpty(t, listings[0].Unreadable)
+					require.NotEmpty(t, listings[1].Tracks)
+				}
+				return err
+			})
+			c.Stop(0)
+			c.Start(0)
+			c.AwaitReady(0)
+		}
+	})
 }
 
 // loseSavedBlob backs a blob up, loses every node's copy, and starts the nodes again. get reads it at the first.
@@ -77,41 +79,43 @@ func loseSavedBlob(t *testing.T, c *origintest.Cluster, saved string, data []byt
 }
 
 func TestALostBlobStaysLostWhileANodeIsAwayUntilItIsMended(t *testing.T) {
-	t.Parallel()
-	c, saved, data := origintest.New(t, 3), t.TempDir(), []byte("the operators' forecasts")
-	get := loseSavedBlob(t, c, saved, data)
-	require.Eventually(t, func() bool {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved, data := origintest.New(t, 3), t.TempDir(), []byte("the operators' forecasts")
+		get := loseSavedBlob(t, c, saved, data)
+		require.Eventually(t, func() bool {
+			_, err := get()
+			return blob.Lost(err)
+		}, origintest.Patience, packPause)
+		c.Stop(2)
 		_, err := get()
-		return blob.Lost(err)
-	}, origintest.Patience, packPause)
-	c.Stop(2)
-	_, err := get()
-	require.True(t, blob.Lost(err), "%v", err)
+		require.True(t, blob.Lost(err), "%v", err)
 
-	_, err = backup.Mend(t.Context(), c.Operator, saved)
-	require.NoError(t, err)
-	mended, err := get()
-	require.NoError(t, err)
-	require.Equal(t, data, mended)
+		_, err = backup.Mend(t.Context(), c.Operator, saved)
+		require.NoError(t, err)
+		mended, err := get()
+		require.NoError(t, err)
+		require.Equal(t, data, mended)
+	})
 }
 
 func TestATitleIsListedAgainOnceItsManifestIsMended(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	publish(c, "film", 1)
-	save(t, c, saved)
-	list := func() title.Hash {
-		answer, err := lookUp(t.Context(), c.Authority.Bundle, c.Operator, originapi.ListName)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		publish(c, "film", 1)
+		save(t, c, saved)
+		list := func() title.Hash {
+			answer, err := lookUp(t.Context(), c.Authority.Bundle, c.Operator, originapi.ListName)
+			require.NoError(t, err)
+			return answer.Manifest
+		}
+		whole := list()
+		stopAndLoseManifest(t, c, "film")
+		c.StartAll()
+		require.Eventually(t, func() bool { return list() != whole }, origintest.Patience, packPause)
+		_, err := backup.Mend(t.Context(), c.Operator, saved)
 		require.NoError(t, err)
-		return answer.Manifest
-	}
-	whole := list()
-	stopAndLoseManifest(t, c, "film")
-	c.StartAll()
-	require.Eventually(t, func() bool { return list() != whole }, origintest.Patience, packPause)
-	_, err := backup.Mend(t.Context(), c.Operator, saved)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return list() == whole }, origintest.Patience, packPause)
+		require.Eventually(t, func() bool { return list() == whole }, origintest.Patience, packPause)
+	})
 }
 
 func stopAndLoseManifestEverywhere(t *testing.T, c *origintest.Cluster, name string) {

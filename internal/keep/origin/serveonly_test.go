@@ -47,38 +47,40 @@ func (r release) readAt(node int) error {
 }
 
 func TestANodeThatOnlyServesGivesNoStaleLookupWhileVotersFail(t *testing.T) {
-	t.Parallel()
-	voters := startTrio(t)
-	c := voters.Cluster
-	server, _ := c.AddServer()
-	for seed := range uint64(10) {
-		releaseOf(t, c, "film", objectsOf(seed), originapi.Licence{}).requireFirstAnswer(server)
-	}
-	for voter := range 3 { // One of them is the one that it follows, and stays within its reach.
-		c.Isolate(voter)
-		releaseOf(t, c, "film", objectsOf(uint64(10+voter)), originapi.Licence{}).requireFirstAnswer(server)
-		c.Reconnect()
-		voters.awaitNoPair()
-	}
-	c.Stop(0, 1, 2)
-	_, err := lookUpFilmAt(t, c, server)
-	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		voters := startTrio(t)
+		c := voters.Cluster
+		server, _ := c.AddServer()
+		for seed := range uint64(10) {
+			releaseOf(t, c, "film", objectsOf(seed), originapi.Licence{}).requireFirstAnswer(server)
+		}
+		for voter := range 3 { // One of them is the one that it follows, and stays within its reach.
+			c.Isolate(voter)
+			releaseOf(t, c, "film", objectsOf(uint64(10+voter)), originapi.Licence{}).requireFirstAnswer(server)
+			c.Reconnect()
+			voters.awaitNoPair()
+		}
+		c.Stop(0, 1, 2)
+		_, err := lookUpFilmAt(t, c, server)
+		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+	})
 }
 
 // Each cut comes as soon as the last one's node is ready, when the other two may still be a pair.
 func TestANodeThatOnlyServesGivesNoStaleLookupWhileVotersFailInMidHealing(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 3, nil)
-	server, _ := c.AddServer()
-	for seed := range uint64(10) {
-		releaseOf(t, c, "film", objectsOf(seed), originapi.Licence{}).requireFirstAnswer(server)
-	}
-	for voter := range 3 {
-		whileIsolated(t, c, voter, func() {
-			releaseOf(t, c, "film", objectsOf(uint64(10+voter)), originapi.Licence{}).requireFirstAnswer(server)
-		})
-		c.AwaitReady(0, 1, 2)
-	}
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 3, nil)
+		server, _ := c.AddServer()
+		for seed := range uint64(10) {
+			releaseOf(t, c, "film", objectsOf(seed), originapi.Licence{}).requireFirstAnswer(server)
+		}
+		for voter := range 3 {
+			whileIsolated(t, c, voter, func() {
+				releaseOf(t, c, "film", objectsOf(uint64(10+voter)), originapi.Licence{}).requireFirstAnswer(server)
+			})
+			c.AwaitReady(0, 1, 2)
+		}
+	})
 }
 
 // whileIsolated ends the cut early only for the outage of TestKnownIssueTheThirdCannotReplaceAPartner.
@@ -140,42 +142,46 @@ func TestANodeThatOnlyServesKeepsEmbargoesPurgesAndRevocations(t *testing.T) {
 }
 
 func TestANodeThatOnlyServesLeavesUploadsAndUnallowedLeasesToTheVoters(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	server, _ := c.AddServer()
-	err := c.Client(c.Credential(trust.RoleOperator, "test"), server).Upload(t.Context(), objectsOf(1))
-	require.ErrorContains(t, err, "only serves: ask "+c.Addresses[0])
-	_, err = c.Client(c.Credential(trust.RoleAP, "site"), server).Grant(t.Context(), originapi.LeaseAsk{})
-	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		server, _ := c.AddServer()
+		err := c.Client(c.Credential(trust.RoleOperator, "test"), server).Upload(t.Context(), objectsOf(1))
+		require.ErrorContains(t, err, "only serves: ask "+c.Addresses[0])
+		_, err = c.Client(c.Credential(trust.RoleAP, "site"), server).Grant(t.Context(), originapi.LeaseAsk{})
+		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+	})
 }
 
 func TestANodeThatOnlyServesForgetsWhatARestoreHasUndone(t *testing.T) {
-	t.Parallel()
-	c, dir := origintest.Start(t, 1, nil), t.TempDir()
-	server, _ := c.AddServer()
-	saved := releaseOf(t, c, "film", objectsOf(1), originapi.Licence{})
-	save(t, c, dir)
-	releaseOf(t, c, "film", objectsOf(2), originapi.Licence{}).requireFirstAnswer(server)
-	c.Stop(0)
-	require.NoError(t, os.RemoveAll(c.Configs[0].Dir))
-	era, err := origin.Restore(t.Context(), dir, c.Configs[0].Storage, c.Authority.Bundle)
-	require.NoError(t, err)
-	c.Start(0)
-	saved.requireFirstAnswer(server)
-	lookup, err := lookUpFilmAt(t, c, server)
-	require.NoError(t, err)
-	require.Equal(t, era, lookup.Era)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, dir := origintest.Start(t, 1, nil), t.TempDir()
+		server, _ := c.AddServer()
+		saved := releaseOf(t, c, "film", objectsOf(1), originapi.Licence{})
+		save(t, c, dir)
+		releaseOf(t, c, "film", objectsOf(2), originapi.Licence{}).requireFirstAnswer(server)
+		c.Stop(0)
+		require.NoError(t, os.RemoveAll(c.Configs[0].Dir))
+		era, err := origin.Restore(t.Context(), dir, c.Configs[0].Storage, c.Authority.Bundle)
+		require.NoError(t, err)
+		c.Start(0)
+		saved.requireFirstAnswer(server)
+		lookup, err := lookUpFilmAt(t, c, server)
+		require.NoError(t, err)
+		require.Equal(t, era, lookup.Era)
+	})
 }
 
 func TestANodeThatOnlyServesRefusesFlagsThatCannotWork(t *testing.T) {
-	for says, config := range map[string]origin.Config{
-		"--peers":         {ServeOnly: "s1"},
-		"and no others":   {ServeOnly: "o1", Peers: []string{"o1"}},
-		"takes no --node": {ServeOnly: "s1", Peers: []string{"o1"}, Number: 1},
-		"devices reach":   {ServeOnly: "0.0.0.0:7400", Peers: []string{"o1"}},
-	} {
-		config.Dir = t.TempDir()
-		_, err := origin.New(t.Context(), config)
-		require.ErrorContains(t, err, says)
-	}
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		for says, config := range map[string]origin.Config{
+			"--peers":         {ServeOnly: "s1"},
+			"and no others":   {ServeOnly: "o1", Peers: []string{"o1"}},
+			"takes no --node": {ServeOnly: "s1", Peers: []string{"o1"}, Number: 1},
+			"devices reach":   {ServeOnly: "0.0.0.0:7400", Peers: []string{"o1"}},
+		} {
+			config.Dir = t.TempDir()
+			_, err := origin.New(t.Context(), config)
+			require.ErrorContains(t, err, says)
+		}
+	})
 }

@@ -226,15 +226,16 @@ func TestARevocationThatCouldNotBeSavedOpensNoDoor(t *testing.T) {
 }
 
 func TestALoneNodeSavesARevocationBeforeItAnswers(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	for i := range 30 {
-		name := fmt.Sprint("stolen-", i)
-		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name}))
-		saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
-		require.NoError(t, err)
-		require.Contains(t, string(saved), name)
-	}
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		for i := range 30 {
+			name := fmt.Sprint("stolen-", i)
+			require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name}))
+			saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
+			require.NoError(t, err)
+			require.Contains(t, string(saved), name)
+		}
+	})
 }
 
 func TestAFullDiskOpensNoDoor(t *testing.T) {

@@ -31,14 +31,15 @@ func TestAStartDeletesAWriteThatAPurgeOvertook(t *testing.T) {
 
 // A cluster that was founded on old packs by mistake must leave them for a restore of its metadata.
 func TestAStartDeletesNothingBeforeTheFirstPurge(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	draft, objects := origintest.Draft("film", 1, 4, 5000)
-	require.NoError(t, c.Operator.Upload(t.Context(), objects))
-	publish(c, "other", 2)
-	c.Stop(0)
-	c.StartAll()
-	c.AwaitHealed()
-	_, err := c.Operator.Commit(t.Context(), draft, 1)
-	require.NoError(t, err)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		draft, objects := origintest.Draft("film", 1, 4, 5000)
+		require.NoError(t, c.Operator.Upload(t.Context(), objects))
+		publish(c, "other", 2)
+		c.Stop(0)
+		c.StartAll()
+		c.AwaitHealed()
+		_, err := c.Operator.Commit(t.Context(), draft, 1)
+		require.NoError(t, err)
+	})
 }

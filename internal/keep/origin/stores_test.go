@@ -158,29 +158,30 @@ func TestAFolderThatGetsAnotherNumberDoesNotSayThatEtcdWentBack(t *testing.T) {
 }
 
 func TestABackupOutlastsAPurgeOfWhatNoNodeCanSayIsGone(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 1)
-	var once sync.Once
-	var unsure atomic.Value
-	unsure.Store("no path")
-	c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == originapi.PathDownload { // A batch leaves out what can't be read.
-				return
-			}
-			if !strings.HasSuffix(r.URL.Path, unsure.Load().(string)) {
-				next.ServeHTTP(w, r)
-				return
-			}
-			once.Do(func() { purge(t, c, "purged") })
-			http.Error(w, "it is not on this node, and another is away", http.StatusServiceUnavailable)
-		})
-	}
-	c.StartAll()
-	publish(c, "kept", 1)
-	unsure.Store(publish(c, "purged", 2)[0].Hash.String())
-	impatient := c.Client(c.Credential(trust.RoleOperator, "backup"), 0)
-	saved, err := backup.Save(t.Context(), impatient, c.Authority.Bundle, t.TempDir())
-	require.NoError(t, err)
-	require.Len(t, saved.Manifests, 1)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.New(t, 1)
+		var once sync.Once
+		var unsure atomic.Value
+		unsure.Store("no path")
+		c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == originapi.PathDownload { // A batch leaves out what can't be read.
+					return
+				}
+				if !strings.HasSuffix(r.URL.Path, unsure.Load().(string)) {
+					next.ServeHTTP(w, r)
+					return
+				}
+				once.Do(func() { purge(t, c, "purged") })
+				http.Error(w, "it is not on this node, and another is away", http.StatusServiceUnavailable)
+			})
+		}
+		c.StartAll()
+		publish(c, "kept", 1)
+		unsure.Store(publish(c, "purged", 2)[0].Hash.String())
+		impatient := c.Client(c.Credential(trust.RoleOperator, "backup"), 0)
+		saved, err := backup.Save(t.Context(), impatient, c.Authority.Bundle, t.TempDir())
+		require.NoError(t, err)
+		require.Len(t, saved.Manifests, 1)
+	})
 }

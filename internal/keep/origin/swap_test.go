@@ -69,14 +69,15 @@ func TestLookupsGoOnIfAPartnerFailsWhileThePairIsEnded(t *testing.T) {
 }
 
 func TestWithItsPartnerAwayANodeGivesTheList(t *testing.T) {
-	t.Parallel()
-	c := leaveInDoubt(t, "tablet/stolen", func(operator *originapi.Client) error {
-		return operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"})
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := leaveInDoubt(t, "tablet/stolen", func(operator *originapi.Client) error {
+			return operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"})
+		})
+		tablet := c.Client(c.Authority.Bundle, 0)
+		found, err := lookUp(t.Context(), c.Authority.Bundle, tablet, originapi.ListName)
+		require.NoError(t, err)
+		list, err := tablet.Blob(t.Context(), found.Manifest)
+		require.NoError(t, err)
+		require.Equal(t, found.Manifest, title.Sum(list))
 	})
-	tablet := c.Client(c.Authority.Bundle, 0)
-	found, err := lookUp(t.Context(), c.Authority.Bundle, tablet, originapi.ListName)
-	require.NoError(t, err)
-	list, err := tablet.Blob(t.Context(), found.Manifest)
-	require.NoError(t, err)
-	require.Equal(t, found.Manifest, title.Sum(list))
 }

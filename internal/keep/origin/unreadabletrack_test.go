@@ -17,34 +17,36 @@ import (
 )
 
 func TestSitesAreToldToKeepATrackThatNoNodeCanRead(t *testing.T) {
-	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	entry := c.Publish(origintest.Draft("film", 1, 3, 100))
-	manifest, err := c.Operator.Manifest(t.Context(), entry.Manifest)
-	require.NoError(t, err)
-	require.True(t, lossesWithoutTracks(t, c).MayInclude(chunk.ID{Track: manifest.Tracks[0].ID}))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		entry := c.Publish(origintest.Draft("film", 1, 3, 100))
+		manifest, err := c.Operator.Manifest(t.Context(), entry.Manifest)
+		require.NoError(t, err)
+		require.True(t, lossesWithoutTracks(t, c).MayInclude(chunk.ID{Track: manifest.Tracks[0].ID}))
+	})
 }
 
 // Nobody knows the hashes of the restored version's chunks, and sites may hold them under the lost one.
 func TestSitesAreToldToKeepTheLostVersionsOfATitleThatNoNodeCanRead(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	site := enrolListSite(t, c, "quay")
-	publishSmall(c, 1, "film", "sound")
-	save(t, c, saved)
-	publishSmall(c, 2, "film", "sound")
-	film, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	sound, err := tryLookUp(t, c, "sound")
-	require.NoError(t, err)
-	site.meet()
-	restoreInPlace(t, c, saved)
-	site.meet()
-	marks := lossesWithoutTracks(t, c).List().Marks
-	for _, track := range film.Tracks {
-		require.Contains(t, marks, duty.Mark(track))
-	}
-	require.NotContains(t, marks, duty.Mark(sound.Tracks[0]))
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		site := enrolListSite(t, c, "quay")
+		publishSmall(c, 1, "film", "sound")
+		save(t, c, saved)
+		publishSmall(c, 2, "film", "sound")
+		film, err := tryLookUp(t, c, "film")
+		require.NoError(t, err)
+		sound, err := tryLookUp(t, c, "sound")
+		require.NoError(t, err)
+		site.meet()
+		restoreInPlace(t, c, saved)
+		site.meet()
+		marks := lossesWithoutTracks(t, c).List().Marks
+		for _, track := range film.Tracks {
+			require.Contains(t, marks, duty.Mark(track))
+		}
+		require.NotContains(t, marks, duty.Mark(sound.Tracks[0]))
+	})
 }
 
 // lossesWithoutTracks gives what sites are told once a lone node has lost the manifest and the tracks of "film".

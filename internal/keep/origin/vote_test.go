@@ -49,86 +49,88 @@ func stand(t *testing.T, dir string, term uint64) *etcdserverpb.Metadata {
 
 // Nodes 1 and 2 stand in one term. Node 0 has voted for one of them, and its disk is from just before that.
 func TestANodeThatMayHaveForgottenAVoteCastsNoSecond(t *testing.T) {
-	t.Parallel()
-	const term, sentByTest = 100, "Sent-By-Test"
-	c := origintest.Start(t, 3, nil)
-	c.Stop(0, 1, 2)
-	ids := []*etcdserverpb.Metadata{stand(t, c.Configs[0].Dir, 0), stand(t, c.Configs[1].Dir, term), stand(t, c.Configs[2].Dir, term)}
-	var answer atomic.Pointer[raftpb.Message]
-	for node := range c.Configs {
-		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if !strings.HasPrefix(r.URL.Path, "/raft") || r.Header.Get(sentByTest) != "" {
-					next.ServeHTTP(w, r)
-					return
-				}
-				var message raftpb.Message
-				body, _ := io.ReadAll(r.Body)
-				if proto.Unmarshal(body, &message) == nil && message.GetType() == raftpb.MsgVoteResp {
-					answer.CompareAndSwap(nil, &message)
-				}
-				w.WriteHeader(http.StatusServiceUnavailable)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		const term, sentByTest = 100, "Sent-By-Test"
+		c := origintest.Start(t, 3, nil)
+		c.Stop(0, 1, 2)
+		ids := []*etcdserverpb.Metadata{stand(t, c.Configs[0].Dir, 0), stand(t, c.Configs[1].Dir, term), stand(t, c.Configs[2].Dir, term)}
+		var answer atomic.Pointer[raftpb.Message]
+		for node := range c.Configs {
+			c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if !strings.HasPrefix(r.URL.Path, "/raft") || r.Header.Get(sentByTest) != "" {
+						next.ServeHTTP(w, r)
+						return
+					}
+					var message raftpb.Message
+					body, _ := io.ReadAll(r.Body)
+					if proto.Unmarshal(body, &message) == nil && message.GetType() == raftpb.MsgVoteResp {
+						answer.CompareAndSwap(nil, &message)
+					}
+					w.WriteHeader(http.StatusServiceUnavailable)
+				})
+			}
+		}
+		c.Start(0, 1, 2)
+		var candidates []*http.Client
+		for node := 1; node < 3; node++ {
+			transport := wire.NewTransport(c.Credential(trust.RoleOrigin, peer.Name(node+1)).OriginTLS(), nil)
+			defer transport.CloseIdleConnections()
+			candidates = append(candidates, &http.Client{Transport: transport})
+		}
+		turn := 0
+		c.Await(func() error {
+			if answer.Load() != nil {
+				return nil
+			}
+			turn = 1 - turn // Node 0 may listen to only one of them.
+			body, err := proto.Marshal(&raftpb.Message{
+				Type: raftpb.MsgVote.Enum(), From: ids[1+turn].NodeID, To: ids[0].NodeID,
+				Term: new(uint64(term)), LogTerm: new(uint64(term - 1)), Index: new(uint64(math.MaxInt32)),
 			})
-		}
-	}
-	c.Start(0, 1, 2)
-	var candidates []*http.Client
-	for node := 1; node < 3; node++ {
-		transport := wire.NewTransport(c.Credential(trust.RoleOrigin, peer.Name(node+1)).OriginTLS(), nil)
-		defer transport.CloseIdleConnections()
-		candidates = append(candidates, &http.Client{Transport: transport})
-	}
-	turn := 0
-	c.Await(func() error {
-		if answer.Load() != nil {
-			return nil
-		}
-		turn = 1 - turn // Node 0 may listen to only one of them.
-		body, err := proto.Marshal(&raftpb.Message{
-			Type: raftpb.MsgVote.Enum(), From: ids[1+turn].NodeID, To: ids[0].NodeID,
-			Term: new(uint64(term)), LogTerm: new(uint64(term - 1)), Index: new(uint64(math.MaxInt32)),
+			require.NoError(t, err)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+c.Addresses[0]+"/raft", bytes.NewReader(body))
+			require.NoError(t, err)
+			request.Header.Set(sentByTest, "yes")
+			request.Header.Set("X-Etcd-Cluster-Id", strconv.FormatUint(ids[0].GetClusterID(), 16))
+			request.Header.Set("X-Server-Version", version.Version)
+			resp, err := candidates[turn].Do(request)
+			if err == nil {
+				err = resp.Body.Close()
+			}
+			return errors.Join(errors.New("no answer yet"), err)
 		})
-		require.NoError(t, err)
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+c.Addresses[0]+"/raft", bytes.NewReader(body))
-		require.NoError(t, err)
-		request.Header.Set(sentByTest, "yes")
-		request.Header.Set("X-Etcd-Cluster-Id", strconv.FormatUint(ids[0].GetClusterID(), 16))
-		request.Header.Set("X-Server-Version", version.Version)
-		resp, err := candidates[turn].Do(request)
-		if err == nil {
-			err = resp.Body.Close()
-		}
-		return errors.Join(errors.New("no answer yet"), err)
+		require.True(t, answer.Load().GetReject())
 	})
-	require.True(t, answer.Load().GetReject())
 }
 
 // A candidate that is cut off may still count a vote that the starting node has lost. Only an entry that it lacks
 // keeps the others from adding theirs. Nothing else writes here.
 func TestAMajorityOfFiveWritesBeforeANodeStartsOnItsWord(t *testing.T) {
-	t.Parallel()
-	s := startStocked(t, 5)
-	s.Stop(4)
-	s.AwaitReady(0)
-	transport := wire.NewTransport(s.Credential(trust.RoleOrigin, peer.Name(5)).OriginTLS(), nil)
-	defer transport.CloseIdleConnections()
-	group := peer.NewGroup(s.Addresses, 5, &http.Client{Transport: transport})
-	committed := func() uint64 {
-		status, err := s.hosts[0].Load().Etcd.Status(t.Context(), "")
-		require.NoError(t, err)
-		return status.RaftIndex
-	}
-	for range 3 { // An election may add an entry once.
-		s.Await(func() error {
-			before := committed()
-			answer, err := peer.Call[admit.Report](t.Context(), group, group.All[0], "/peer/v1/report", admit.Report{Name: peer.Name(5)})
-			if err != nil || !answer.Quorum {
-				return errors.Join(errors.New("no majority"), err)
-			}
-			require.Greater(t, committed(), before)
-			return nil
-		})
-	}
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		s := startStocked(t, 5)
+		s.Stop(4)
+		s.AwaitReady(0)
+		transport := wire.NewTransport(s.Credential(trust.RoleOrigin, peer.Name(5)).OriginTLS(), nil)
+		defer transport.CloseIdleConnections()
+		group := peer.NewGroup(s.Addresses, 5, &http.Client{Transport: transport})
+		committed := func() uint64 {
+			status, err := s.hosts[0].Load().Etcd.Status(t.Context(), "")
+			require.NoError(t, err)
+			return status.RaftIndex
+		}
+		for range 3 { // An election may add an entry once.
+			s.Await(func() error {
+				before := committed()
+				answer, err := peer.Call[admit.Report](t.Context(), group, group.All[0], "/peer/v1/report", admit.Report{Name: peer.Name(5)})
+				if err != nil || !answer.Quorum {
+					return errors.Join(errors.New("no majority"), err)
+				}
+				require.Greater(t, committed(), before)
+				return nil
+			})
+		}
+	})
 }
 
 // Opening a pipe that nobody writes hangs, as a call to a dead disk does.

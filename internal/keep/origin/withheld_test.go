@@ -101,98 +101,101 @@ func withdraw(t *testing.T, c *origintest.Cluster, names ...string) {
 }
 
 func TestARestoredOriginOpensNothingUntilMostSitesHaveHandedBackTheirLists(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	sites := []listSite{enrolListSite(t, c, "a"), enrolListSite(t, c, "b"), enrolListSite(t, c, "c")}
-	publishSmall(c, 1, "purged", "withdrawn", "postponed", "ended", "back again", "recut", "replaced", "untouched")
-	begun := beginView(t, c, "untouched")
-	save(t, c, saved)
-	purge(t, c, "purged")
-	withdraw(t, c, "withdrawn", "back again", "recut")
-	redate(t, c, "postponed", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
-	redate(t, c, "ended", 1, originapi.Licence{Until: new(time.Now().Add(-time.Hour))})
-	sites[0].meet()
-	publishSmall(c, 1, "back again")
-	publishSmall(c, 2, "recut", "replaced", "lost")
-	withdraw(t, c, "lost")
-	sites[0].meet()
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		sites := []listSite{enrolListSite(t, c, "a"), enrolListSite(t, c, "b"), enrolListSite(t, c, "c")}
+		publishSmall(c, 1, "purged", "withdrawn", "postponed", "ended", "back again", "recut", "replaced", "untouched")
+		begun := beginView(t, c, "untouched")
+		save(t, c, saved)
+		purge(t, c, "purged")
+		withdraw(t, c, "withdrawn", "back again", "recut")
+		redate(t, c, "postponed", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
+		redate(t, c, "ended", 1, originapi.Licence{Until: new(time.Now().Add(-time.Hour))})
+		sites[0].meet()
+		publishSmall(c, 1, "back again")
+		publishSmall(c, 2, "recut", "replaced", "lost")
+		withdraw(t, c, "lost")
+		sites[0].meet()
 
-	restoreInPlace(t, c, saved)
-	redate(t, c, "postponed", 1, originapi.Licence{}) // A publisher's nightly run is no word on the dates.
-	_, objects := origintest.Draft("untouched", 1, 3, 2000)
-	tablet := c.Client(c.Authority.Bundle, 0)
-	for _, site := range sites[:2] {
-		_, err := tryLookUp(t, c, "untouched")
-		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
-		require.ErrorContains(t, err, "restored")
-		require.Error(t, readChunk(t, tablet, objects[0], originapi.Grounds{}))
-		require.NoError(t, readChunk(t, tablet, objects[0], begun), "a view that has begun goes on")
-		site.meet()
-	}
-	want := map[string]originapi.State{
-		"purged": originapi.Unknown, "withdrawn": originapi.Withdrawn, "postponed": originapi.NotYetLicensed, "ended": originapi.NoLongerLicensed,
-		"recut": originapi.Withdrawn, "back again": originapi.Live, "replaced": originapi.Live, "untouched": originapi.Live,
-	}
-	requireStates(t, c, want)
+		restoreInPlace(t, c, saved)
+		redate(t, c, "postponed", 1, originapi.Licence{}) // A publisher's nightly run is no word on the dates.
+		_, objects := origintest.Draft("untouched", 1, 3, 2000)
+		tablet := c.Client(c.Authority.Bundle, 0)
+		for _, site := range sites[:2] {
+			_, err := tryLookUp(t, c, "untouched")
+			require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+			require.ErrorContains(t, err, "restored")
+			require.Error(t, readChunk(t, tablet, objects[0], originapi.Grounds{}))
+			require.NoError(t, readChunk(t, tablet, objects[0], begun), "a view that has begun goes on")
+			site.meet()
+		}
+		want := map[string]originapi.State{
+			"purged": originapi.Unknown, "withdrawn": originapi.Withdrawn, "postponed": originapi.NotYetLicensed, "ended": originapi.NoLongerLicensed,
+			"recut": originapi.Withdrawn, "back again": originapi.Live, "replaced": originapi.Live, "untouched": originapi.Live,
+		}
+		requireStates(t, c, want)
 
-	// The operator's later word stands, whoever brings the earlier one again.
-	publishSmall(c, 1, "withdrawn", "purged")
-	sites[2].meet()
-	want["withdrawn"], want["purged"] = originapi.Live, originapi.Live
-	c.Stop(0)
-	c.StartAll()
-	requireStates(t, c, want)
+		// The operator's later word stands, whoever brings the earlier one again.
+		publishSmall(c, 1, "withdrawn", "purged")
+		sites[2].meet()
+		want["withdrawn"], want["purged"] = originapi.Live, originapi.Live
+		c.Stop(0)
+		c.StartAll()
+		requireStates(t, c, want)
+	})
 }
 
 func TestWhatASiteBringsAfterItWasGivenUpStillHolds(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	site := enrolListSite(t, c, "late")
-	publishSmall(c, 1, "film")
-	save(t, c, saved)
-	purge(t, c, "film")
-	publishSmall(c, 2, "film", "lost")
-	purge(t, c, "lost")
-	site.meet()
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		site := enrolListSite(t, c, "late")
+		publishSmall(c, 1, "film")
+		save(t, c, saved)
+		purge(t, c, "film")
+		publishSmall(c, 2, "film", "lost")
+		purge(t, c, "lost")
+		site.meet()
 
-	restoreInPlace(t, c, saved)
-	givenUp, err := c.Operator.Reopen(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, originapi.Awaited{Sites: []string{"late"}, Needed: 1}, givenUp)
-	early, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	require.True(t, site.Ends(early.Grant(early.Tracks[0])), "the site goes by what it knows")
-	site.meet()
-	requireStates(t, c, map[string]originapi.State{"film": originapi.Unknown})
+		restoreInPlace(t, c, saved)
+		givenUp, err := c.Operator.Reopen(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, originapi.Awaited{Sites: []string{"late"}, Needed: 1}, givenUp)
+		early, err := tryLookUp(t, c, "film")
+		require.NoError(t, err)
+		require.True(t, site.Ends(early.Grant(early.Tracks[0])), "the site goes by what it knows")
+		site.meet()
+		requireStates(t, c, map[string]originapi.State{"film": originapi.Unknown})
 
-	// The number of a lost version would give the same content the same tracks.
-	publishSmall(c, 2, "lost")
-	again, err := tryLookUp(t, c, "lost")
-	require.NoError(t, err)
-	site.meet()
-	require.Equal(t, withheld.Open, site.Bars(again.Grant(again.Tracks[0]), again.At))
+		// The number of a lost version would give the same content the same tracks.
+		publishSmall(c, 2, "lost")
+		again, err := tryLookUp(t, c, "lost")
+		require.NoError(t, err)
+		site.meet()
+		require.Equal(t, withheld.Open, site.Bars(again.Grant(again.Tracks[0]), again.At))
+	})
 }
 
 func TestAVersionThatARestoreLostComesBackWithItsDates(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	site := enrolListSite(t, c, "quay")
-	save(t, c, saved)
-	publishSmall(c, 1, "premiere", "ended", "released")
-	redate(t, c, "premiere", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
-	redate(t, c, "released", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
-	redate(t, c, "ended", 1, originapi.Licence{Until: new(time.Now().Add(-time.Hour))})
-	site.meet()
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		site := enrolListSite(t, c, "quay")
+		save(t, c, saved)
+		publishSmall(c, 1, "premiere", "ended", "released")
+		redate(t, c, "premiere", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
+		redate(t, c, "released", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
+		redate(t, c, "ended", 1, originapi.Licence{Until: new(time.Now().Add(-time.Hour))})
+		site.meet()
 
-	restoreInPlace(t, c, saved)
-	site.meet()
-	publishSmall(c, 1, "premiere", "ended")
-	redate(t, c, "released", 1, originapi.Licence{From: new(time.Time)})
-	requireStates(t, c, map[string]originapi.State{"premiere": originapi.NotYetLicensed, "ended": originapi.NoLongerLicensed, "released": originapi.Live})
+		restoreInPlace(t, c, saved)
+		site.meet()
+		publishSmall(c, 1, "premiere", "ended")
+		redate(t, c, "released", 1, originapi.Licence{From: new(time.Time)})
+		requireStates(t, c, map[string]originapi.State{"premiere": originapi.NotYetLicensed, "ended": originapi.NoLongerLicensed, "released": originapi.Live})
 
-	redate(t, c, "premiere", 1, originapi.Licence{From: new(time.Time)})
-	publishSmall(c, 1, "premiere", "released")
-	requireStates(t, c, map[string]originapi.State{"premiere": originapi.Live, "released": originapi.Live})
+		redate(t, c, "premiere", 1, originapi.Licence{From: new(time.Time)})
+		publishSmall(c, 1, "premiere", "released")
+		requireStates(t, c, map[string]originapi.State{"premiere": originapi.Live, "released": originapi.Live})
+	})
 }
 
 func TestASalvagedOriginWaitsForItsSitesToo(t *testing.T) {
@@ -244,45 +247,47 @@ func stoppedFor(c *origintest.Cluster, node int, cause string) error {
 }
 
 func TestTheListNamesNoTitleAndARefusalCarriesItsEntry(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	save(t, c, saved)
-	restoreInPlace(t, c, saved)
-	draft, objects := origintest.Draft("secret premiere", 1, 3, 2000)
-	require.NoError(t, c.Operator.Upload(t.Context(), objects))
-	dates := originapi.Licence{From: new(time.Now().Add(time.Hour))}
-	_, err := c.Operator.CommitOnce(t.Context(), draft, originapi.Commit{Change: originapi.Change{Name: draft.Name}, Licence: dates})
-	require.NoError(t, err)
-	_, err = c.Operator.Purge(t.Context(), draft.Name)
-	require.NoError(t, err)
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		save(t, c, saved)
+		restoreInPlace(t, c, saved)
+		draft, objects := origintest.Draft("secret premiere", 1, 3, 2000)
+		require.NoError(t, c.Operator.Upload(t.Context(), objects))
+		dates := originapi.Licence{From: new(time.Now().Add(time.Hour))}
+		_, err := c.Operator.CommitOnce(t.Context(), draft, originapi.Commit{Change: originapi.Change{Name: draft.Name}, Licence: dates})
+		require.NoError(t, err)
+		_, err = c.Operator.Purge(t.Context(), draft.Name)
+		require.NoError(t, err)
 
-	stolen := c.Credential(trust.RoleTablet, "stolen")
-	require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
-	_, err = c.Client(stolen).Lookup(t.Context(), "film", "nonce")
-	tablet := withhold.Open(withhold.Config{Bundle: c.Authority.Bundle})
-	require.NoError(t, tablet.Hear(wire.ProofIn(err)))
-	require.True(t, tablet.Revokes(stolen.Identity))
+		stolen := c.Credential(trust.RoleTablet, "stolen")
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
+		_, err = c.Client(stolen).Lookup(t.Context(), "film", "nonce")
+		tablet := withhold.Open(withhold.Config{Bundle: c.Authority.Bundle})
+		require.NoError(t, tablet.Hear(wire.ProofIn(err)))
+		require.True(t, tablet.Revokes(stolen.Identity))
 
-	require.NoError(t, tablet.CatchUp(t.Context(), c.Operator))
-	for _, part := range tablet.After(withheld.Version{}) {
-		require.NotContains(t, string(part), "premiere")
-	}
-	guess := withheld.Grant{Title: withheld.MarkOf(draft.Name)}
-	require.False(t, tablet.Ends(guess), "the list confirms a guess at the name")
+		require.NoError(t, tablet.CatchUp(t.Context(), c.Operator))
+		for _, part := range tablet.After(withheld.Version{}) {
+			require.NotContains(t, string(part), "premiere")
+		}
+		guess := withheld.Grant{Title: withheld.MarkOf(draft.Name)}
+		require.False(t, tablet.Ends(guess), "the list confirms a guess at the name")
+	})
 }
 
 func TestANodeOfAnEarlierReleaseKeepsItsRevocationsFromTheFirstMoment(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 3)
-	list := trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 5}, Only: map[string]string{"operator/gone": ""}}
-	saved, err := wire.CBOR.Marshal(c.Authority.Seal(list))
-	require.NoError(t, err)
-	require.NoError(t, os.MkdirAll(c.Configs[0].Dir, 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "revocations"), saved, 0o600))
-	c.Start(0)
-	_, err = c.Client(c.Credential(trust.RoleOperator, "gone"), 0).Nodes(t.Context())
-	require.ErrorContains(t, err, "can't check the credential")
-	c.StartAll()
-	_, err = c.Client(c.Credential(trust.RoleOperator, "gone"), 0).Nodes(t.Context())
-	require.ErrorContains(t, err, "is revoked")
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.New(t, 3)
+		list := trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 5}, Only: map[string]string{"operator/gone": ""}}
+		saved, err := wire.CBOR.Marshal(c.Authority.Seal(list))
+		require.NoError(t, err)
+		require.NoError(t, os.MkdirAll(c.Configs[0].Dir, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "revocations"), saved, 0o600))
+		c.Start(0)
+		_, err = c.Client(c.Credential(trust.RoleOperator, "gone"), 0).Nodes(t.Context())
+		require.ErrorContains(t, err, "can't check the credential")
+		c.StartAll()
+		_, err = c.Client(c.Credential(trust.RoleOperator, "gone"), 0).Nodes(t.Context())
+		require.ErrorContains(t, err, "is revoked")
+	})
 }
