@@ -368,3 +368,19 @@ func TestAFullBoxSaysSo(t *testing.T) {
 	b.seats.LetPass(seat.LeftAfter / 2)
 	require.Equal(t, http.StatusOK, late.opens(view))
 }
+
+func TestOnePassengerCannotUseUpTheLicences(t *testing.T) {
+	w := newWorld(t)
+	w.film(4, 4)
+	server := w.licenceServer(func(http.ResponseWriter, *http.Request) {})
+	b := w.box(func(c *Config) { c.LicenceServer = server })
+	viewer := b.phone("10.0.0.2")
+	view, refused := viewer.begin("film", ""), false
+	for n := 0; n < 1000 && !refused; n++ {
+		refused = b.phone("10.0.0.2").ask(http.MethodPost, "/licence", "challenge").Code == http.StatusTooManyRequests
+	}
+	require.True(t, refused)
+	b.seats.KeepPlaying(b.seats.Find(viewer.cookie.Value, netip.MustParseAddr(viewer.address)))
+	require.Equal(t, http.StatusOK, viewer.opens(view))
+	viewer.must(http.MethodPost, "/licence", "challenge")
+}

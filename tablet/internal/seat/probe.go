@@ -46,15 +46,25 @@ func (all *Seats) LetPass(silence time.Duration) {
 		s.seen, s.turnBegan = s.seen.Add(-silence), time.Time{}
 	}
 	all.mu.Unlock()
+	for _, s := range all.each() {
+		s.Views.mu.Lock()
+		s.Views.used = s.Views.used.Add(-silence)
+		s.Views.mu.Unlock()
+	}
 	all.tidy(time.Now())
 }
 
-// FillTurns gives every turn to a new seat at an address, as to one that has played for an hour.
+// FillTurns gives every turn to a new seat at an address.
 func (all *Seats) FillTurns(from netip.Addr) {
 	for range MostPlaying {
 		s, _ := all.Take(rand.Text(), from) // It needs no file.
-		all.mu.Lock()
-		s.turnBegan, s.played = time.Now().Add(-time.Hour), time.Now()
-		all.mu.Unlock()
+		all.KeepPlaying(s)
 	}
+}
+
+// KeepPlaying gives a seat the turn of one that has played for an hour.
+func (all *Seats) KeepPlaying(s *Seat) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	s.turnBegan, s.played = time.Now().Add(-time.Hour), time.Now()
 }

@@ -263,7 +263,7 @@ func (all *Seats) tidy(now time.Time) {
 		warnOfStrays(all.forget(hasLeft))
 	}
 	for _, s := range slices.Backward(all.those(func(s *Seat) bool { return !s.isPlaying(now) })) {
-		s.Views.rest()
+		s.Views.rest(now)
 	}
 	for _, s := range all.those(anybody) {
 		_ = all.save(s) // The next round tries again.

@@ -71,6 +71,8 @@ type Views struct {
 
 	mu    sync.Mutex
 	views []*entry // least recently used first
+	// used is when a view last began, or a request ended.
+	used time.Time
 	// ended is set once the seat has been forgotten.
 	ended bool
 }
@@ -312,6 +314,7 @@ func (n *Views) index(id string) int {
 
 // putAway leaves only the saved form of the views that need not be in memory.
 func (n *Views) putAway() {
+	n.used = time.Now()
 	bytes := 0
 	for at, named := range slices.Backward(n.views) {
 		if named.view == nil {
@@ -329,10 +332,16 @@ func (n *Views) putAway() {
 	}
 }
 
-// rest is for a seat that doesn't play. Its views leave memory, and end if their manifests take the chunks' room.
-func (n *Views) rest() {
+// restAfter is how long a passenger's view stays in memory with nothing to do.
+const restAfter = time.Minute
+
+// rest is for a seat that doesn't play. Its idle views leave memory, and end if their manifests take the chunks' room.
+func (n *Views) rest(now time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if now.Sub(n.used) < restAfter {
+		return
+	}
 	for _, named := range n.views {
 		if named.view != nil && named.requests == 0 {
 			named.view.Close()

@@ -45,6 +45,8 @@ type endpoint struct {
 	access  access
 	// costs marks one that writes to the disk or uses a link. kept marks one whose answer outlasts a restart.
 	costs, kept bool
+	// limit, if set, is an allowance of its own, for each seat that plays and otherwise for each address.
+	limit *wire.Limiter
 }
 
 func (s *Server) endpoints() []endpoint {
@@ -55,11 +57,11 @@ func (s *Server) endpoints() []endpoint {
 		{pattern: "GET /page/", serve: page, access: anybody},
 		{pattern: "GET /translations", serve: seatless(translations), access: anybody},
 		{pattern: "GET " + wire.PathHealth, serve: seatless(wire.Query(wire.JSON, func(*http.Request) (string, error) { return "ok", nil })), access: anybody},
-		{pattern: "POST " + LicencePath, serve: s.serveLicence, access: anybody, costs: true},
+		{pattern: "POST " + LicencePath, serve: s.serveLicence, access: anybody, limit: s.licences},
 
 		{pattern: "HEAD /titles", serve: s.serveTag, access: ownOrVacant},
 		{pattern: "GET /titles", serve: s.serveTitles, access: ownOrVacant, costs: true},
-		{pattern: "GET /cards/{digest}", serve: s.serveCard, access: ownOrVacant},
+		{pattern: "GET /cards/{digest}", serve: s.serveCard, access: ownOrVacant, limit: s.cards},
 		{pattern: "GET /titles/{name}/index.m3u8", serve: s.beginView, access: ownOrNew, costs: true, kept: true},
 		{pattern: "GET /titles/{name}/published.m3u8", serve: s.beginView, access: ownOrNew, costs: true, kept: true},
 		{pattern: "GET /views/{id}/{path...}", serve: s.serveView, access: ofView, kept: true},
@@ -144,7 +146,7 @@ func (s *Server) passengersSeat(w http.ResponseWriter, r *http.Request, who aske
 	case e.access == ofView:
 		own = seats.FindByView(r.PathValue("id"), who.address)
 	}
-	if e.costs && !s.mayCost(r, own) {
+	if e.costs && !s.mayCost(r, own) || e.limit != nil && !e.limit.Allow(s.clientOf(r, who, own)) {
 		w.Header().Set("Retry-After", "1")
 		return nil, wire.Errorf(http.StatusTooManyRequests, "too many requests from this seat or address")
 	}
@@ -167,8 +169,22 @@ func (s *Server) passengersSeat(w http.ResponseWriter, r *http.Request, who aske
 	return own, nil
 }
 
-// An address may make so many costly requests a second, and at once, which covers a busload that boards behind one router.
-const addressRate, addressBurst = 10, 8 * seat.MostPlaying
+// These are requests a second, and at once.
+const (
+	// An address's costly ones cover a busload that boards behind one router.
+	addressRate, addressBurst = 10, 8 * seat.MostPlaying
+	// Vendors charge for each licence, and a site passes on few for the whole box. A film needs one for each key.
+	licenceRate, licenceBurst = 0.2, 12
+	// The page asks again for a card that it has been refused.
+	cardRate, cardBurst = 10, 600
+)
+
+func (s *Server) clientOf(r *http.Request, who asker, own *seat.Seat) string {
+	if own != nil && s.cfg.Seats.IsPlaying(own) {
+		return who.key
+	}
+	return wire.HostOf(r.RemoteAddr)
+}
 
 // mayCost takes a request from an allowance. A seat has one that no other can use up, in which a request weighs more
 // while the seat doesn't play, since a flood may have many such seats. Those use their address's first.

@@ -94,12 +94,14 @@ type Server struct {
 	cfg          Config
 	origins      webOrigins
 	translations []passenger.Translation
-	addresses    *wire.Limiter
+	// These are passengers' allowances.
+	addresses, licences, cards *wire.Limiter
 }
 
 // New checks the web origins and the translations.
 func New(cfg Config) (s *Server, err error) {
 	s = &Server{cfg: cfg, ChunkTimeout: ChunkTimeout, FfmpegTimeout: ffmpegTimeout, addresses: wire.NewLimiter(addressRate, addressBurst)}
+	s.licences, s.cards = wire.NewLimiter(licenceRate, licenceBurst), wire.NewLimiter(cardRate, cardBurst)
 	s.origins, err = parseWebOrigins(cfg.AllowOrigins)
 	if err != nil {
 		return nil, err

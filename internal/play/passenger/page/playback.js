@@ -260,7 +260,7 @@ export class Playback {
     const hls = this.#hls;
     // The page may not ask another server for a key.
     const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
-    const licenceMayCome = details === Hls.ErrorDetails.KEY_SYSTEM_LICENSE_REQUEST_FAILED && !(response?.code >= 400 && response.code < 500);
+    const licenceMayCome = details === Hls.ErrorDetails.KEY_SYSTEM_LICENSE_REQUEST_FAILED && !(response?.code >= 400 && response.code < 500 && response.code !== 429);
     const ofNetwork = (type === Hls.ErrorTypes.NETWORK_ERROR && !keyIsElsewhere && !details.includes("Parsing")) || licenceMayCome;
     const mayPass = !response?.code || ["connection", "cap", "full"].includes(cause) || (ofSubtitles && !viewHasEnded);
     if (ofNetwork && this.#started && mayPass && !licenceMayCome) {
