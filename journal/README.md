@@ -125,6 +125,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [tablet-processor](tablet-processor.md) | Batches took a tablet's processor time to a third |
 | [passenger-page](passenger-page.md) | The list of titles travels as a signed look-up |
 | [page-faults](page-faults.md) | Faults of the pages, found in a browser |
+| [seats](seats.md) | A passenger is known by a cookie, the operator by address, and a flood turns over only its own seats |
 
 ## The origin
 
