@@ -60,16 +60,13 @@ type engine struct {
 }
 
 // newEngine gives one that has its stock and can give up a chunk. New hands it the other parts, which may need that.
-func newEngine(cfg Config, tasks *task.Group) (eng *engine, err error) {
-	eng = &engine{cfg: cfg, run: rand.Uint64(), tasks: tasks, life: tasks.Life, trip: fetch.NewTrip(), luck: rand.Float64()}
+func newEngine(cfg Config, tasks *task.Group) *engine {
+	eng := &engine{cfg: cfg, run: rand.Uint64(), tasks: tasks, life: tasks.Life, trip: fetch.NewTrip(), luck: rand.Float64()}
 	eng.visitor.engine, eng.placement.engine = eng, eng
 	eng.ahead = newForesight(eng)
-	eng.stock, err = openStock(eng)
-	if err != nil {
-		return nil, err
-	}
+	eng.stock = openStock(eng)
 	eng.held = holdings{lock: &eng.mu, shelf: cfg.Shared.chunks, makeWay: eng.stock.makeWay, capacity: eng.capacity(), chunks: map[title.Hash]*holding{}}
-	return eng, nil
+	return eng
 }
 
 // restore takes up the chunks and the placement's record in the spool.
@@ -170,6 +167,9 @@ func (eng *engine) withheldChanged() {
 	defer eng.mu.Unlock()
 	for _, s := range eng.streams {
 		s.view.changed.raise()
+	}
+	if eng.stock.room > 0 {
+		eng.spawn(eng.stock.dropPurged)
 	}
 	if r := eng.radio; r != nil && eng.withheld.List.Revokes(r.Client.Identity()) {
 		r.lose()

@@ -11,46 +11,124 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/stock"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/play/stockdir"
 	"velmora.example/roadside.git/tablet/internal/spool"
 )
+
+// loadWait is how long a start waits for the stock. A large one comes later, and views do without it meanwhile.
+const loadWait = time.Second
 
 // ownStock is the tablet's stock as its views see it. All its methods need the engine's lock.
 type ownStock struct {
 	engine *engine
 	path   string
 	dir    *stockdir.Dir
-	room   int64
-	// found has the chunks that a view has looked for, so that each is one holding.
-	found map[chunk.ID]*holding
+	// room is what the tablet's size leaves it. The disk may have less.
+	room int64
+	// listed is closed once the folder has been, unless unlisted says why not, and swept once what has no place is deleted.
+	listed, swept chan struct{}
+	unlisted      error
+	isLoaded      bool
+	// found has the chunks that a view has looked for, so that each is one holding. Those that none has pinned are forgotten at forgetAt.
+	found    map[chunk.ID]*holding
+	forgetAt int
+	// drops is the folder's count when the streams last followed it.
+	drops int64
 	// Nothing is added before restEnds, since the disk was full.
 	restEnds time.Time
 }
 
-func openStock(eng *engine) (*ownStock, error) {
-	s := &ownStock{engine: eng, path: eng.cfg.Stock, found: map[chunk.ID]*holding{}}
+// openStock waits for the folder for loadWait at the most.
+func openStock(eng *engine) *ownStock {
+	s := &ownStock{engine: eng, path: eng.cfg.Stock, listed: make(chan struct{}), swept: make(chan struct{}), found: map[chunk.ID]*holding{}}
 	if s.path == "" && eng.cfg.Spool != "" {
 		s.path = filepath.Join(eng.cfg.Spool, "stock")
 	}
 	if s.path != "" {
 		s.room = stock.Room(int64(eng.cfg.Physics.TabletGB*1e9), eng.cfg.Physics.ChunkBytes)
 	}
-	var err error
-	s.dir, err = stockdir.Open(s.path, s.room)
-	if err != nil {
-		slog.Warn("doing without the stock until the next start, since its folder can't be listed", "error", err)
-		s.path, s.room = "", 0
-		s.dir, err = stockdir.Open(s.path, s.room)
-	}
-	if err == nil && eng.cfg.Observer.Unstocked != nil {
+	s.dir = stockdir.New(eng.life, s.path, s.room)
+	if eng.cfg.Observer.Unstocked != nil {
 		s.dir.Deleted = func(id chunk.ID) { eng.cfg.Observer.Unstocked(uint64(id.Track), id.Index) }
 	}
-	return s, err
+	eng.spawn(s.load)
+	select {
+	case <-s.swept:
+		s.takeUp()
+	case <-time.After(loadWait):
+	}
+	return s
+}
+
+// load runs without the lock.
+func (s *ownStock) load() {
+	defer close(s.swept)
+	sweep, err := s.dir.Load()
+	s.unlisted = err
+	close(s.listed)
+	if err == nil {
+		sweep()
+	}
+}
+
+// takeUp follows the listing.
+func (s *ownStock) takeUp() {
+	s.isLoaded = true
+	if s.unlisted != nil && s.engine.life.Err() == nil {
+		slog.Warn("doing without the stock until the next start, since its folder can't be listed", "error", s.unlisted)
+		s.path, s.room = "", 0
+	}
+}
+
+// awaitFolder returns once the stock may be added to. It gives up the lock meanwhile.
+func (s *ownStock) awaitFolder() {
+	eng := s.engine
+	await := func(done <-chan struct{}) {
+		eng.mu.Unlock()
+		defer eng.mu.Lock()
+		<-done
+	}
+	if s.isLoaded {
+		return
+	}
+	await(s.listed)
+	s.takeUp()
+	s.fitViews()
+	for _, stream := range eng.streams {
+		for index := stream.next; int(index) < len(stream.track.Chunks); index++ {
+			s.supply(stream, index)
+		}
+		stream.view.changed.raise()
+	}
+	await(s.swept)
+}
+
+// dropPurged deletes the versions that the origin has purged, without waiting for its next list. The caller doesn't hold the lock.
+func (s *ownStock) dropPurged() {
+	list := s.engine.withheld.List
+	now := withheld.Version{Era: list.Version().Era}
+	s.dir.DropVersions(func(first chunk.TrackID) bool { return list.Ends(withheld.Grant{First: first, Given: now}) })
+	s.engine.mu.Lock()
+	defer s.engine.mu.Unlock()
+	s.forgetDropped()
+}
+
+// fitViews gives the views what the stock leaves.
+func (s *ownStock) fitViews() {
+	eng := s.engine
+	before := eng.held.capacity
+	eng.fitCapacity()
+	for _, stream := range slices.Clone(eng.streams) {
+		if eng.held.capacity < before {
+			stream.restart()
+		}
+	}
 }
 
 // reserved gives the room that views can't have. They have it all until the origin has given a list.
 func (s *ownStock) reserved() int64 {
-	if !s.dir.InUse() {
+	if s.room == 0 || s.isLoaded && !s.dir.InUse() {
 		return 0
 	}
 	return s.room + stock.AtOnce*s.engine.cfg.Physics.ChunkBytes // A chunk is written before another makes way for it.
@@ -62,7 +140,12 @@ func (s *ownStock) bytes() (bytes int64) {
 }
 
 func (s *ownStock) depth() (bytes int64) {
-	s.dir.Inspect(func(shelf *stock.Shelf) { bytes = shelf.Depth() })
+	s.dir.Inspect(func(shelf *stock.Shelf) {
+		bytes = shelf.Depth()
+		if bytes == shelf.Room() && bytes != s.room { // A disk's exact room would tell this tablet from others.
+			bytes = stock.Roughly(bytes)
+		}
+	})
 	return bytes
 }
 
@@ -70,6 +153,11 @@ func (s *ownStock) depth() (bytes int64) {
 func (s *ownStock) find(id chunk.ID, want title.Chunk) *holding {
 	if s.room == 0 || want.Hash == (title.Hash{}) || !s.dir.Has(id) {
 		return nil
+	}
+	if len(s.found) >= s.forgetAt {
+		const leastKept = 1024
+		maps.DeleteFunc(s.found, func(_ chunk.ID, held *holding) bool { return held.pins == 0 })
+		s.forgetAt = 2*len(s.found) + leastKept
 	}
 	if s.found[id] == nil {
 		s.found[id] = &holding{Chunk: want, cameAs: id, keptAs: Kept, stocked: true}
@@ -131,13 +219,15 @@ func (s *ownStock) rest() { s.restEnds = time.Now().Add(seconds(stock.ListEvery)
 
 // forgetDropped follows a change of the folder. It starts again the streams that counted on a chunk which is gone.
 func (s *ownStock) forgetDropped() {
+	drops := s.dir.Drops()
+	if drops == s.drops {
+		return
+	}
+	s.drops = drops
 	isGone := func(held *holding) bool { return held.stocked && !s.dir.Has(held.cameAs) }
 	for _, stream := range slices.Clone(s.engine.streams) {
 		if slices.ContainsFunc(slices.Collect(maps.Values(stream.pinned)), isGone) {
 			stream.restart()
 		}
-	}
-	if len(s.engine.streams) == 0 {
-		clear(s.found)
 	}
 }

@@ -166,3 +166,34 @@ func TestAStockAsksAheadOfSlowVerdicts(t *testing.T) {
 	}})
 	require.True(t, askedAhead.Load())
 }
+
+func TestAPurgeEmptiesAStockOfItsFilmWithoutANewList(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(20, 4)
+	spool := w.stockedSpool(film, &fakeAP{})
+	r := w.rider(withStock(spool))
+	require.NoError(t, r.withheld.List.Hear(w.withheld.Load().Purge(film.Manifest.Tracks[0].ID)))
+	r.until(func() bool { return len(w.stockFiles(spool)) == 0 })
+}
+
+func TestAStockLooksItsListUpAtEachSiteThatServesIt(t *testing.T) {
+	w := newWorld(t)
+	w.listForStock(w.film(20, 4))
+	var lookUps atomic.Int32
+	lookUp := func(rw http.ResponseWriter, r *http.Request) {
+		if r.FormValue("name") == originapi.StockName {
+			lookUps.Add(1)
+		}
+		w.lookup(rw, r)
+	}
+	busy := new(atomic.Bool)
+	busy.Store(true)
+	r := w.rider(withStock(t.TempDir())).goTo(w.ap(&fakeAP{lookup: lookUp, unasked: busy}))
+	r.until(func() bool { return r.stock.dir.InUse() })
+	lookUps.Store(0)
+	r.goTo(w.ap(&fakeAP{index: 1, lookup: lookUp, unasked: busy}))
+	time.Sleep(300 * time.Millisecond)
+	require.Zero(t, lookUps.Load())
+	r.goTo(w.ap(&fakeAP{index: 2, lookup: lookUp}))
+	r.until(func() bool { return r.stock.bytes() == stockedChunks*chunkBytes && lookUps.Load() > 0 })
+}

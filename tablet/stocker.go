@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +36,10 @@ func (s *stocker) run() {
 	s.writing = make(chan struct{}, stock.AtOnce)
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
+	s.awaitFolder()
+	if s.room > 0 {
+		eng.spawn(s.dropPurged)
+	}
 	var last *radio
 	for s.room > 0 && eng.life.Err() == nil {
 		if eng.radio == nil || eng.radio == last {
@@ -54,20 +57,24 @@ func (s *stocker) stay(r *radio) {
 	var filler stock.Filler
 	var ended signal
 	var requests sync.WaitGroup
+	// A look-up of the list is the connection's pass for its chunks. One that has no idle time isn't worth a look-up.
+	var hasPass, isServed bool
 	for r.Ctx.Err() == nil && eng.life.Err() == nil {
-		if eng.now() >= s.listAt {
+		if eng.now() >= s.listAt || isServed && !hasPass {
+			hasPass = true
 			s.followList(r)
 		}
-		hasRoom := s.hasRoom()
-		for id, ok := s.next(&filler, hasRoom); ok; id, ok = s.next(&filler, hasRoom) {
+		s.fitDisk()
+		for id, ok := s.next(&filler); ok; id, ok = s.next(&filler) {
 			ask := apapi.Ask{Tablet: eng.visitor.alias, Record: eng.placement.record, Request: stock.Request(id)}
 			requests.Go(func() {
 				var came arrival
 				verdict := s.bring(r, ask, &came)
 				eng.mu.Lock()
 				defer eng.mu.Unlock()
-				filler.Timed(came.verdictTook.Seconds(), came.bytesTook.Seconds())
+				filler.Timed(came.verdictTook.Seconds(), came.bytesTook.Seconds(), came.writeTook.Seconds())
 				filler.Ended(eng.now(), id, verdict)
+				isServed = isServed || verdict == bidding.Admitted
 				ended.raise()
 			})
 		}
@@ -81,19 +88,29 @@ func (s *stocker) stay(r *radio) {
 	eng.mu.Lock()
 }
 
-// hasRoom reports false if the disk needs its room for views. It gives up the lock meanwhile.
-func (s *stocker) hasRoom() bool {
+// fitDisk holds the stock to what the disk has beside the views' room, and all else that is on it. It gives up the lock meanwhile.
+func (s *stocker) fitDisk() {
+	// The free bytes change with every write, and the shelf follows only more than a chunk's worth.
+	const leastChange = title.MaxChunkBytes
 	eng := s.engine
-	forViews := max(eng.held.capacity-eng.held.stored, 0) + title.MaxChunkBytes
+	forViews := max(eng.held.capacity-eng.held.stored, 0) + leastChange
 	eng.mu.Unlock()
 	defer eng.mu.Lock()
-	return !shelf.LacksRoom(s.path, forViews)
+	room := s.room
+	var held, before int64
+	s.dir.Inspect(func(shelf *stock.Shelf) { held, before = shelf.Bytes(), shelf.Room() })
+	if free, isKnown := shelf.FreeBytes(s.path); isKnown {
+		room = min(max(held+free-forViews-leastChange, 0), room)
+	}
+	if room != before && (room == s.room || room == 0 || max(room-before, before-room) > leastChange) {
+		s.dir.Resize(room)
+	}
 }
 
 // next gives a chunk to ask for.
-func (s *stocker) next(filler *stock.Filler, hasRoom bool) (id chunk.ID, ok bool) {
+func (s *stocker) next(filler *stock.Filler) (id chunk.ID, ok bool) {
 	eng := s.engine
-	if time.Now().Before(s.restEnds) || !hasRoom {
+	if time.Now().Before(s.restEnds) {
 		return id, false
 	}
 	s.dir.Inspect(func(shelf *stock.Shelf) { id, ok = filler.Next(eng.now(), shelf) })
@@ -109,13 +126,7 @@ func (s *stocker) followList(r *radio) {
 	eng.mu.Unlock()
 	err := s.fetchList(r)
 	eng.mu.Lock()
-	before := eng.held.capacity
-	eng.fitCapacity()
-	for _, stream := range slices.Clone(eng.streams) {
-		if eng.held.capacity < before {
-			stream.restart()
-		}
-	}
+	s.fitViews()
 	s.forgetDropped()
 	if err == nil {
 		s.listAt, s.listRetry = eng.now()+stock.ListEvery, 0
@@ -152,7 +163,9 @@ func (s *stocker) bring(r *radio, ask apapi.Ask, came *arrival) bidding.Verdict 
 	b, err := s.receive(r, ask, came)
 	var unsaved error
 	if err == nil {
+		began := time.Now()
 		unsaved = s.put(id, b)
+		came.writeTook = time.Since(began)
 	}
 
 	eng.mu.Lock()
@@ -178,8 +191,10 @@ func (s *stocker) bring(r *radio, ask apapi.Ask, came *arrival) bidding.Verdict 
 	}
 	s.forgetDropped()
 	for _, stream := range eng.streams {
-		s.supply(stream, id.Index)
-		stream.view.changed.raise()
+		if stream.track.ID == id.Track {
+			s.supply(stream, id.Index)
+			stream.view.changed.raise()
+		}
 	}
 	return bidding.Admitted
 }
@@ -214,7 +229,7 @@ func (s *stocker) receive(r *radio, ask apapi.Ask, came *arrival) ([]byte, error
 // An arrival is how one request went.
 type arrival struct {
 	talliedReader
-	verdictTook, bytesTook time.Duration
+	verdictTook, bytesTook, writeTook time.Duration
 }
 
 // A talliedReader notes when its bytes came.

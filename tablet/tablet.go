@@ -79,10 +79,7 @@ func New(cfg Config) (*Tablet, error) {
 		cfg.Shared = NewShared()
 	}
 	t := &Tablet{tasks: task.NewGroup()}
-	t.engine, err = newEngine(cfg, t.tasks)
-	if err != nil {
-		return nil, err
-	}
+	t.engine = newEngine(cfg, t.tasks)
 	t.makeSharedParts(cfg)
 	t.seats = seat.New(seat.Config{
 		AgeLimit: cfg.AgeLimit, Tasks: t.tasks, Spool: t.spool, Bundle: cfg.Bundle, Engine: servedEngine{t.engine}, Editions: cfg.editions(),

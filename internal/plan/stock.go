@@ -22,8 +22,6 @@ const (
 )
 
 const (
-	// stockDisks is the list's length, in disks of an access point. It is more than the largest tablets hold.
-	stockDisks = 3
 	// A track is listed for the plays that it had in the last list until they have changed by playsSlack times.
 	// Less would have tablets fetch again what they have just dropped.
 	playsSlack = 1.4
@@ -47,17 +45,18 @@ func (in *Input) StockList(last *stock.List) (*stock.List, error) {
 	d := in.Demand()
 	var tracks []stock.Track
 	var runs []stockRun
-	for _, ladder := range in.mostPlayedRungs(d) {
+	ladders := in.mostPlayedRungs(d)
+	least := leastRanked(ladders)
+	for _, ladder := range ladders {
 		t, plays := ladder.track, float32(ladder.plays)
 		before := last.Track(t.ID).Plays
 		if before < plays*playsSlack && plays < before*playsSlack {
 			plays = before
 		}
-		runs = d.appendRuns(runs, int32(len(tracks)), t, float64(plays))
+		runs = d.appendRuns(runs, int32(len(tracks)), t, float64(plays)*t.Seconds/float64(max(t.Bytes, least)))
 		tracks = append(tracks, stock.Track{ID: t.ID, Bytes: t.Bytes, Plays: plays})
 	}
-	disk := in.meanDisk()
-	rent := rentOf(runs, disk)
+	rent := rentOf(runs, in.meanDisk())
 	for i := range runs {
 		runs[i].worth += runs[i].cost(rent)
 	}
@@ -70,7 +69,18 @@ func (in *Input) StockList(last *stock.List) (*stock.List, error) {
 	slices.SortFunc(runs, func(a, b stockRun) int {
 		return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(a.End, b.End), cmp.Compare(a.Track, b.Track))
 	})
-	return listOf(tracks, runs, stockDisks*disk)
+	return listOf(tracks, runs)
+}
+
+// leastRanked gives the size that a smaller chunk is ranked as: half that of the chunk which the mean byte is in.
+// By its own size, the sound of every title would come before most pictures, and use up the list's chunks.
+func leastRanked(ladders []playedLadder) int64 {
+	var bytes, weighted float64
+	for _, l := range ladders {
+		own := float64(l.track.Bytes) * float64(l.track.Count)
+		bytes, weighted = bytes+own, weighted+own*float64(l.track.Bytes)
+	}
+	return int64(weighted / max(bytes, 1) / 2)
 }
 
 type playedLadder struct {
@@ -104,14 +114,13 @@ func (in *Input) mostPlayedRungs(d *Demand) (ladders []playedLadder) {
 	return ladders
 }
 
-// appendRuns cuts a track into runs, which are worth what they save beside disks and misses.
-func (d *Demand) appendRuns(runs []stockRun, position int32, t *Track, plays float64) []stockRun {
+// appendRuns cuts a track into runs, which are worth what they save beside disks and misses. perByte is its share of all plays, for each of its bytes a second.
+func (d *Demand) appendRuns(runs []stockRun, position int32, t *Track, perByte float64) []stockRun {
 	for from := int32(0); from < t.Count; {
 		end := min(from+min(max(from/3, 1), longestRun), t.Count)
 		begins, ends := t.Start(from), t.Start(end-1)+t.Seconds
 		fresh, resumed := d.chances(begins, ends, t.length())
 		slack := (fresh*begins + resumed*d.within(begins)/2) / max(fresh+resumed, 1e-12)
-		perByte := plays * t.Seconds / float64(t.Bytes)
 		outOfRange := startWorth / (1 + begins*begins/(startS*startS))
 		runs = append(runs, stockRun{
 			Run: stock.Run{Track: position, End: end}, bytes: float64(end-from) * float64(t.Bytes),
@@ -158,15 +167,15 @@ func (in *Input) meanDisk() float64 {
 	return bytes / max(disks, 1)
 }
 
-// listOf takes the first runs, up to some bytes, and the tracks that they name.
-func listOf(tracks []stock.Track, runs []stockRun, bytes float64) (*stock.List, error) {
+// listOf takes the first runs, for the largest stock, and the tracks that they name.
+func listOf(tracks []stock.Track, runs []stockRun) (*stock.List, error) {
 	var named []stock.Track
 	var taken []stock.Run
-	positions, chunks := map[int32]int32{}, 0.0
+	positions, chunks, bytes := map[int32]int32{}, 0.0, stock.MaxBytes
 	for _, r := range runs {
 		bytes -= r.bytes
 		chunks += r.bytes / float64(tracks[r.Track].Bytes)
-		if bytes < 0 || chunks > stock.MaxChunks {
+		if bytes < 0 || chunks > stock.MaxChunks || len(taken) == stock.MaxRuns {
 			break
 		}
 		position, known := positions[r.Track]

@@ -74,3 +74,22 @@ func TestThePlannerCountsOnlyOnStocksThatViewsHaveHad(t *testing.T) {
 	require.Greater(t, mixed, full)
 	require.GreaterOrEqual(t, copies(true, stockRoom), empty, "no tablet has a new title yet")
 }
+
+func TestTheListFillsTheLargestStockThoughEachTitleHasATrackOfSound(t *testing.T) {
+	in := &plan.Input{APs: slices.Repeat([]plan.AP{{Disk: 200e9}}, 20), Views: slices.Repeat([]plan.View{{Played: 1600, Length: 4400}}, 4)}
+	for i := range 8000 {
+		for n, bytes := range []int64{3e6, 64e3} {
+			track := chunk.Track{ID: chunk.TrackID(2*i + n + 1), Count: 1100, Bytes: bytes, Seconds: 4}
+			in.Tracks = append(in.Tracks, plan.Track{Track: track, Title: uint64(i), Forecast: 1 / float64(i+5)})
+		}
+	}
+	list, err := in.StockList(nil)
+	require.NoError(t, err)
+	shelf := stock.FullShelf(list, stock.MaxBytes)
+	require.InEpsilon(t, stock.MaxBytes, shelf.Bytes(), 1e-4)
+	list.NameVersions(func(id chunk.TrackID) chunk.TrackID { return id - (id-1)%2 })
+	encoded, err := list.Encode()
+	require.NoError(t, err)
+	t.Logf("%d chunks in %d bytes", shelf.Ranks().Len(), len(encoded))
+	require.Less(t, len(encoded), 1<<20)
+}

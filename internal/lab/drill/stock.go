@@ -118,10 +118,7 @@ func (s *stocks) writeChunks() error {
 
 func (s *stocks) link(vehicle int, list []byte) error {
 	path := s.path(strconv.Itoa(vehicle))
-	dir, err := stockdir.Open(path, 0)
-	if err == nil {
-		err = dir.Follow(list)
-	}
+	err := stockdir.New(context.Background(), path, 0).Follow(list)
 	for id := range s.first(vehicle).All() {
 		if err != nil {
 			break

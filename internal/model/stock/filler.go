@@ -17,8 +17,11 @@ const (
 
 	// AtOnce requests are open, so that one is pulled while the other is sent.
 	AtOnce = 2
-	// More are, up to all that an access point admits, while verdicts take longer than chunks. A chunk counts for at least quickest.
+	// More are, up to all that an access point in a street admits, while verdicts take longer than chunks. A chunk counts for at least quickest.
 	mostAtOnce, quickest = 8, 0.05
+	// On a depot's links, a chunk takes less time to cross each than to pass the disks. One more is opened for each request that
+	// ends within brisk, and one fewer for each that takes twice that.
+	brisk = 0.3
 	// An access point that refuses is left alone for firstRest, and then twice as long each time, so a crowd costs it little.
 	firstRest, longestRest = 3, 60
 	// mostMisses chunks in a row are tried where only the backhaul is busy. Each costs a round trip, and one may be held there.
@@ -35,8 +38,8 @@ func Request(id chunk.ID) bidding.Request {
 // A Filler chooses what to ask one access point for. The zero value is for a contact that has just begun.
 type Filler struct {
 	open []chunk.ID
-	// ahead is how many more than AtOnce may be open.
-	ahead int
+	// So many more than AtOnce may be open, for slow verdicts or for quick links.
+	ahead, quick int
 	// from is the rank at which the search for a lacking chunk begins.
 	from           int32
 	misses         int
@@ -45,7 +48,7 @@ type Filler struct {
 
 // Next gives a chunk to ask for now, if there is one. The caller reports the request's end with Ended.
 func (f *Filler) Next(now float64, s *Shelf) (id chunk.ID, ok bool) {
-	if len(f.open) >= AtOnce+f.ahead || now < f.restEnds {
+	if len(f.open) >= AtOnce+max(f.ahead, f.quick) || now < f.restEnds {
 		return id, false
 	}
 	for _, from := range [...]int32{max(f.from, s.whole), s.whole} {
@@ -60,10 +63,16 @@ func (f *Filler) Next(now float64, s *Shelf) (id chunk.ID, ok bool) {
 	return id, false
 }
 
-// Timed reports how long a whole chunk's verdict took, and then its bytes. A stock has no pass, so each verdict waits for the
-// origin. Enough requests are kept open that the radio is busy meanwhile.
-func (f *Filler) Timed(verdict, bytes float64) {
+// Timed reports how long a whole chunk's verdict took, then its bytes, and then its write. Enough requests are kept open that
+// the radio is busy meanwhile.
+func (f *Filler) Timed(verdict, bytes, write float64) {
 	f.ahead = int(min(verdict/max(bytes, quickest), mostAtOnce-AtOnce))
+	switch took := verdict + bytes + write; {
+	case took < brisk:
+		f.quick = min(f.quick+1, mostAtOnce-AtOnce)
+	case took > 2*brisk:
+		f.quick = max(f.quick-1, 0)
+	}
 }
 
 // Ended reports the end of a request: Admitted if the whole chunk came, and otherwise why not.
@@ -71,7 +80,7 @@ func (f *Filler) Ended(now float64, id chunk.ID, verdict bidding.Verdict) {
 	f.open = slices.DeleteFunc(f.open, func(open chunk.ID) bool { return open == id })
 	mayHoldOthers := verdict == bidding.NotHeld || verdict == bidding.BackhaulBusy
 	if verdict != bidding.Admitted {
-		f.ahead = 0
+		f.ahead, f.quick = 0, 0
 	}
 	switch {
 	case verdict == bidding.Admitted:

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/fxamacker/cbor/v2"
@@ -21,7 +22,12 @@ import (
 
 // Limits on a list, and so on a tablet's memory.
 const (
-	MaxChunks       = 1 << 20
+	// MaxBytes is the largest stock. MaxChunks lets that be of chunks of 1 MB, each with one of sound.
+	MaxBytes  = 2e12
+	MaxChunks = 1 << 22
+	MaxRuns   = 1 << 20
+	// firstChunks is all that tablets of release 5 take.
+	firstChunks     = 1 << 20
 	maxChunkBytes   = 1 << 31
 	MaxEncodedBytes = 64 << 20
 )
@@ -34,6 +40,8 @@ type Track struct {
 	Bytes int64
 	// Plays is the share of all plays that the list was made for. The next list starts from it.
 	Plays float32
+	// First is the first track of its version, by which that is withheld. It is 0 in a list of release 5.
+	First chunk.TrackID `cbor:"-"`
 }
 
 // A Run is the chunks of a track from the End of its last run to this End.
@@ -69,6 +77,7 @@ func NewList(tracks []Track, runs []Run) (*List, error) {
 		}
 		l.byTrack[t.ID] = nil
 	}
+	l.runs = make([]run, 0, len(runs))
 	ends, before := make([]int32, len(tracks)), int64(0)
 	for i, r := range runs {
 		if r.Track < 0 || int(r.Track) >= len(tracks) || r.End <= ends[r.Track] {
@@ -93,6 +102,16 @@ func (l *List) Track(id chunk.TrackID) Track {
 		return Track{}
 	}
 	return l.tracks[l.runs[l.byTrack[id][0]].Track]
+}
+
+// Tracks gives all that the list names. The caller must not change them.
+func (l *List) Tracks() []Track { return l.tracks }
+
+// NameVersions gives each track its First, before the list is in use.
+func (l *List) NameVersions(first func(chunk.TrackID) chunk.TrackID) {
+	for i := range l.tracks {
+		l.tracks[i].First = first(l.tracks[i].ID)
+	}
 }
 
 // Depths gives the end of each of a track's runs, with the size of a stock that reaches its middle.
@@ -127,6 +146,12 @@ func (l *List) at(rank int32) chunk.ID {
 	return chunk.ID{Track: l.tracks[r.Track].ID, Index: r.from + rank - r.rank}
 }
 
+// bytesBefore gives those of all chunks below a rank, which is listed.
+func (l *List) bytesBefore(rank int32) int64 {
+	r := l.runOf(rank)
+	return r.before + int64(rank-r.rank)*l.tracks[r.Track].Bytes
+}
+
 // fitting gives how many of the first chunks fit in some room, and their bytes.
 func (l *List) fitting(room int64) (chunks int32, bytes int64) {
 	at := sort.Search(len(l.runs), func(i int) bool { return l.runs[i].before > room })
@@ -139,16 +164,33 @@ func (l *List) fitting(room int64) (chunks int32, bytes int64) {
 	return r.rank + int32(count), r.before + count*size
 }
 
-type encodedList struct {
+type encodedTracks struct {
 	Tracks []Track `cbor:"1,keyasint"`
-	Runs   []Run   `cbor:"2,keyasint"`
+	// Firsts has each track's First, exclusive-ored with its ID, since they are mostly the same.
+	Firsts []chunk.TrackID `cbor:"4,keyasint,omitempty"`
+}
+
+type encodedList struct {
+	encodedTracks
+	// Runs has those within firstChunks, and Further the rest.
+	Runs    []Run `cbor:"2,keyasint"`
+	Further []Run `cbor:"3,keyasint,omitempty"`
 }
 
 // Encode gives the list as it travels and is stored: CBOR in gzip.
 func (l *List) Encode() ([]byte, error) {
-	e := encodedList{Tracks: l.tracks}
+	e := encodedList{encodedTracks: encodedTracks{Tracks: l.tracks}}
+	if slices.ContainsFunc(l.tracks, func(t Track) bool { return t.First != 0 }) {
+		for _, t := range l.tracks {
+			e.Firsts = append(e.Firsts, t.First^t.ID)
+		}
+	}
 	for _, r := range l.runs {
-		e.Runs = append(e.Runs, r.Run)
+		if r.rank+r.End-r.from <= firstChunks {
+			e.Runs = append(e.Runs, r.Run)
+		} else {
+			e.Further = append(e.Further, r.Run)
+		}
 	}
 	var packed bytes.Buffer
 	w := gzip.NewWriter(&packed)
@@ -159,17 +201,39 @@ func (l *List) Encode() ([]byte, error) {
 
 // DecodeList undoes Encode.
 func DecodeList(packed []byte) (*List, error) {
-	mode, err := cbor.DecOptions{MaxArrayElements: MaxChunks}.DecMode()
+	var e encodedList
+	err := decode(bytes.NewReader(packed), &e)
 	if err != nil {
 		return nil, err
 	}
-	r, err := gzip.NewReader(bytes.NewReader(packed))
-	var e encodedList
+	return NewList(e.whole(), append(e.Runs, e.Further...))
+}
+
+// DecodeTracks reads only the tracks of an encoded list.
+func DecodeTracks(packed io.Reader) ([]Track, error) {
+	var e encodedTracks
+	err := decode(packed, &e)
+	return e.whole(), err
+}
+
+func (e *encodedTracks) whole() []Track {
+	for i := range min(len(e.Firsts), len(e.Tracks)) {
+		e.Tracks[i].First = e.Firsts[i] ^ e.Tracks[i].ID
+	}
+	return e.Tracks
+}
+
+func decode(packed io.Reader, into any) error {
+	mode, err := cbor.DecOptions{MaxArrayElements: MaxRuns}.DecMode()
+	if err != nil {
+		return err
+	}
+	r, err := gzip.NewReader(packed)
 	if err == nil {
-		err = mode.NewDecoder(io.LimitReader(r, MaxEncodedBytes)).Decode(&e)
+		err = mode.NewDecoder(io.LimitReader(r, MaxEncodedBytes)).Decode(into)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the list of what to stock: %w", err)
+		return fmt.Errorf("the list of what to stock: %w", err)
 	}
-	return NewList(e.Tracks, e.Runs)
+	return nil
 }

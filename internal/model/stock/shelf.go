@@ -113,13 +113,30 @@ func (s *Shelf) Fullness() float64 {
 	return float64(s.count(0, s.limit)) / float64(s.limit)
 }
 
-func (s *Shelf) count(from, to int32) (held int32) {
-	for rank := from; rank < to; rank++ {
-		if s.held.Has(rank) {
-			held++
-		}
+func (s *Shelf) count(from, to int32) int32 { return s.below(to) - s.below(from) }
+
+// below counts the held ranks under one.
+func (s *Shelf) below(rank int32) int32 {
+	whole := s.held[:min(int(rank/64), len(s.held))].Len()
+	return int32(whole + bits.OnesCount64(s.held.Word(rank/64)&(1<<(rank%64)-1)))
+}
+
+// Room gives the most that it may hold.
+func (s *Shelf) Room() int64 { return s.room }
+
+// Resize changes the room. What no longer fits goes once a more useful chunk is added.
+func (s *Shelf) Resize(room int64) {
+	s.room = room
+	s.limit, _ = s.list.fitting(room)
+	s.Stretch()
+}
+
+// Stretch has a shelf want more of its list, if it has all that it wanted and that was smaller than listed.
+func (s *Shelf) Stretch() {
+	if s.IsFull() && s.whole < s.list.chunks {
+		further, _ := s.list.fitting(s.list.bytesBefore(s.whole) + s.room - s.used)
+		s.limit = max(s.limit, further)
 	}
-	return held
 }
 
 // Bytes gives the size of all that is held.
@@ -140,9 +157,11 @@ func (s *Shelf) Depth() int64 {
 	if reach >= s.limit {
 		return s.room
 	}
-	bytes := float64(s.list.runOf(reach).before)
-	return int64(math.Exp2(math.Floor(2*math.Log2(bytes)) / 2))
+	return Roughly(s.list.runOf(reach).before)
 }
+
+// Roughly rounds down to half an octave.
+func Roughly(bytes int64) int64 { return int64(math.Exp2(math.Floor(2*math.Log2(float64(bytes))) / 2)) }
 
 func (s *Shelf) sizeOf(id chunk.ID) int64 {
 	if s.size == nil {

@@ -1,11 +1,14 @@
 package stock_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -126,7 +129,7 @@ func TestAFillerAsksAheadOnlyWhileVerdictsOutlastChunks(t *testing.T) {
 		shelf := stock.NewShelf(listOf(t, 1), math.MaxInt64, nil)
 		var filler stock.Filler
 		first, _ := filler.Next(0, shelf)
-		filler.Timed(verdictTook, bytesTook)
+		filler.Timed(verdictTook, bytesTook, 0.5)
 		filler.Ended(0, first, verdict)
 		for _, ok := filler.Next(0, shelf); ok; _, ok = filler.Next(0, shelf) {
 			open++
@@ -138,4 +141,43 @@ func TestAFillerAsksAheadOnlyWhileVerdictsOutlastChunks(t *testing.T) {
 	require.Equal(t, stock.AtOnce, openAfter(0.8, 0, bidding.NotHeld))
 	require.Equal(t, 4, openAfter(0.8, 0.3, bidding.Admitted))
 	require.Equal(t, 8, openAfter(5, 0, bidding.Admitted))
+}
+
+func TestAFillerAsksAheadOnQuickLinksOnly(t *testing.T) {
+	shelf := stock.NewShelf(listOf(t, 1), math.MaxInt64, nil)
+	var filler stock.Filler
+	openAfter := func(seconds float64) int {
+		for range 10 {
+			filler.Timed(0, seconds/2, seconds/2)
+		}
+		trial, open := filler, 0
+		for _, ok := trial.Next(0, shelf); ok; _, ok = trial.Next(0, shelf) {
+			open++
+		}
+		return open
+	}
+	require.Equal(t, 8, openAfter(0.1))
+	require.Equal(t, stock.AtOnce, openAfter(0.8))
+}
+
+func TestTabletsOfRelease5GetAsMuchOfALongListAsTheyTake(t *testing.T) {
+	const most = 1 << 20
+	tracks := []stock.Track{{ID: 7, Bytes: 1, First: 7}, {ID: 8, Bytes: 1, First: 7}}
+	list, err := stock.NewList(tracks, []stock.Run{{End: most - 1}, {Track: 1, End: 1}, {Track: 1, End: most}, {End: most}})
+	require.NoError(t, err)
+	encoded, err := list.Encode()
+	require.NoError(t, err)
+	decoded, err := stock.DecodeList(encoded)
+	require.NoError(t, err)
+	require.Equal(t, list, decoded)
+
+	var old struct {
+		Tracks [][3]any   `cbor:"1,keyasint"`
+		Runs   [][2]int32 `cbor:"2,keyasint"`
+	}
+	unpacked, err := gzip.NewReader(bytes.NewReader(encoded))
+	require.NoError(t, err)
+	require.NoError(t, cbor.NewDecoder(unpacked).Decode(&old))
+	require.Len(t, old.Tracks, 2)
+	require.Equal(t, [][2]int32{{0, most - 1}, {1, 1}}, old.Runs)
 }

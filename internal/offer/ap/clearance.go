@@ -46,6 +46,7 @@ type clearance struct {
 	// lookedUp is the manifest that the origin named in the connection's last look-up, which gave lookupPermit.
 	lookedUp     title.Hash
 	lookupPermit permit
+	stock        stockPass
 }
 
 func newClearance() *clearance {

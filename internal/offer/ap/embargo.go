@@ -169,6 +169,9 @@ func (e *embargo) overrules(first chunk.TrackID, pass originapi.Pass) bool {
 
 // noteLookup remembers which manifest the origin has just named to a connection.
 func (e *embargo) noteLookup(r *http.Request, lookup originapi.Lookup) {
+	if lookup.Name == originapi.StockName {
+		e.contacts.clearance(r).noteStockList(lookup)
+	}
 	if lookup.State != originapi.Live || len(lookup.Tracks) == 0 {
 		return
 	}

@@ -12,7 +12,6 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/neighbour"
-	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
@@ -25,23 +24,6 @@ func TestKnownIssueARelayIsAdmittedJustAfterALongBackhaulHasFailed(t *testing.T)
 		_, err = askJustAfterFailure(o, s)
 	})
 	known.Bug(t, err != nil, "a relay was admitted a second after the backhaul had failed")
-}
-
-func TestKnownIssueEachChunkOfAStockWaitsForTheOrigin(t *testing.T) {
-	const lag = 300 * time.Millisecond
-	var took time.Duration
-	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-		s, f := filledAndOpen(o)
-		o.lag.Store(int64(lag))
-		v := s.visitWith(f, nil)
-		for index := range int32(2) {
-			asked := time.Now()
-			_, _, err := v.get(stock.Request(f.chunk(index)))
-			require.NoError(t, err)
-			took = time.Since(asked)
-		}
-	})
-	known.Bug(t, took < lag, "a title's second chunk took %v", took)
 }
 
 // Until then a backhaul that has just failed looks like a sound one.

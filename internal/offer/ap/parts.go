@@ -112,15 +112,16 @@ func (d *Daemon) assembleServing() {
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
 		health: d.health, service: d.service, following: d.following, list: d.list, settings: d.settings,
 	}
+	d.blobServer = &blobServer{env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, blobs: d.blobs, filler: d.filler}
 	d.sender = &sender{
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
 		health: d.health, service: d.service, greeter: d.greeter, sends: map[serve.Ticket]*send{},
+		stockPasses: &stockPasses{embargo: d.embargo, blobs: d.blobServer},
 	}
 	d.stager = &stager{
 		core: d.core, neighbours: d.neighbours, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
 		stagings: d.gate("staging", mostErrands),
 	}
-	d.blobServer = &blobServer{env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, blobs: d.blobs, filler: d.filler}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(d.cfg.Links.RadioRate*blobsOfRadio), blobBurst)
 	d.errands = &errands{
 		env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, guard: &d.guard, list: d.list,

@@ -55,6 +55,8 @@ type sender struct {
 	health    *diskHealth
 	service   *service
 
+	stockPasses *stockPasses
+
 	// The core's lock guards the rest.
 	tickets serve.Ticket
 	sends   map[serve.Ticket]*send
@@ -278,10 +280,13 @@ func (sr *sender) deliver(ctx context.Context, w http.ResponseWriter, s *send, r
 	return sr.transmit(ctx, out, reader, s)
 }
 
-// checkCleared also gives the time from which the verdict's waits count. No passenger waits for a stock's, and that has no pass.
+// checkCleared also gives the time from which the verdict's waits count. No passenger waits for a stock's.
 func (sr *sender) checkCleared(r *http.Request, request bidding.Request, began time.Time) (time.Time, error) {
 	if !request.Idle {
 		return began, sr.embargo.checkCleared(r, request.Chunk.Track)
+	}
+	if sr.stockPasses.clears(r, request.Chunk.Track) {
+		return began, nil
 	}
 	err := sr.embargo.awaitCleared(r, request.Chunk.Track, lookupWait)
 	return time.Now(), err

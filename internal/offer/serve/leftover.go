@@ -14,21 +14,33 @@ import (
 const idler = stockist - 1
 
 const (
-	// mostIdleJobs keeps the radio busy for some seconds. A longer line would not be reached within a contact.
-	mostIdleJobs = 8
-	// mostIdlePulls keeps the backhaul from idling between two.
-	mostIdlePulls = 2
+	// The line has so many requests, and so many of them may be pulled. A street's links have the least: a longer line would
+	// not be reached within a contact, and two pulls keep the backhaul from idling between them.
+	leastIdleJobs, mostIdleJobs   = 8, 64
+	leastIdlePulls, mostIdlePulls = 2, 32
+	// A depot's faster links have as many chunks of usualChunk bytes as they carry in so many seconds.
+	idleJobSeconds, idlePullSeconds = 1, 0.5
+	usualChunk                      = 3e6
 	// Above busyShare of a link's time, the gaps between viewers are too short for a chunk.
 	busyShare = 0.9
 )
+
+func (s *Scheduler) idleJobs() int {
+	rate := s.pattern.overall.value * s.streams
+	return int(min(max(rate*idleJobSeconds/usualChunk, leastIdleJobs), mostIdleJobs))
+}
+
+func (s *Scheduler) idlePulls() int {
+	return int(min(max(s.cfg.BackhaulRate*idlePullSeconds/usualChunk, leastIdlePulls), mostIdlePulls))
+}
 
 // IdleVerdict gives what Ask would say to an idle request, as far as the links go. held says whether the chunk is stored.
 func (s *Scheduler) IdleVerdict(now float64, held bool) bidding.Verdict {
 	s.meter.advance(now)
 	switch {
-	case len(s.leftover) >= mostIdleJobs || s.meter.radios.servedFrom(0) > busyShare || s.disk.shunned:
+	case len(s.leftover) >= s.idleJobs() || s.meter.radios.servedFrom(0) > busyShare || s.disk.shunned:
 		return bidding.RadioBusy
-	case !held && (!s.backhaulIsIdle() || len(s.pulls) >= mostIdlePulls):
+	case !held && (!s.backhaulIsIdle() || len(s.pulls) >= s.idlePulls()):
 		return bidding.BackhaulBusy
 	}
 	return bidding.Admitted

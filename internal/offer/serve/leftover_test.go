@@ -68,3 +68,19 @@ func TestAViewerTakesOverAnIdlePull(t *testing.T) {
 	require.InDelta(t, 1.6, r.served[ticket], 0.03)
 	require.Equal(t, []chunk.ID{id(0)}, r.pulled)
 }
+
+func TestADepotsLinksTakeALongerLineOfIdleRequests(t *testing.T) {
+	admitted := func(cfg serve.Config, placed bool) (count int32) {
+		r := newRig(cfg)
+		for ; count < 100; count++ {
+			if _, verdict := r.ask(9, stock.Request(id(count)), placed); verdict != bidding.Admitted {
+				break
+			}
+		}
+		return count
+	}
+	depot := links
+	depot.RadioRate, depot.LinkRate, depot.BackhaulRate = 125e6, 125e6, 125e6
+	require.Equal(t, []int32{8, 2}, []int32{admitted(links, true), admitted(links, false)})
+	require.Equal(t, []int32{41, 20}, []int32{admitted(depot, true), admitted(depot, false)})
+}

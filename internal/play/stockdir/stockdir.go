@@ -5,6 +5,8 @@
 package stockdir
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,8 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/diskcall"
@@ -27,13 +29,15 @@ const (
 	listFile  = "stock-list"
 	suffix    = ".stock"
 	chunkFile = "%016x-%d" + suffix
-	// A player waits for a read. A write has two syncs, and the listing at a start gets as long.
+	// A player waits for a read. A write has two syncs, and each part of the listing at a start gets as long.
 	readWait, writeWait = 6 * time.Second, 10 * time.Second
 	mostCalls           = 8
 )
 
 // Dir is safe for concurrent use. No call waits for another's reads or writes, or for a disk that hangs.
 type Dir struct {
+	// life ends long listings and deletions. Load finds the files that those have left.
+	life context.Context //nolint:containedctx // they outlast no tablet, whichever call began them
 	path string
 	// Deleted, if set, is told of each chunk that is.
 	Deleted func(chunk.ID)
@@ -41,58 +45,55 @@ type Dir struct {
 	writes  *diskcall.Guard
 	// unsaved is the list that is followed, while the folder lacks it.
 	unsaved []byte
+	drops   atomic.Int64
 
 	mu     sync.Mutex
 	shelf  *stock.Shelf
-	sizes  map[chunk.ID]int64
+	sizes  sizes
 	digest title.Hash
 	// dropped are the chunks whose files are yet to be deleted.
 	dropped []chunk.ID
 }
 
-// Open takes up what a folder has, as far as it fits in some room. The folder need not exist.
-func Open(path string, room int64) (*Dir, error) {
-	d := &Dir{path: path, reads: diskcall.NewReader(readWait, mostCalls), writes: diskcall.NewGuard(writeWait, mostCalls)}
-	d.shelf = stock.NewShelf(new(stock.List), room, func(id chunk.ID) int64 { return d.sizes[id] })
-	err := d.findChunks()
+// New gives a stock that is empty until Load. The folder need not exist.
+func New(life context.Context, path string, room int64) *Dir {
+	d := &Dir{life: life, path: path, reads: diskcall.NewReader(readWait, mostCalls), writes: diskcall.NewGuard(writeWait, mostCalls), sizes: sizes{}}
+	d.shelf = stock.NewShelf(new(stock.List), room, d.sizes.of)
+	return d
+}
+
+// Load takes up what the folder has, as far as it fits. That takes seconds for 2 TB. sweep deletes the rest, which may
+// take minutes. Both come before any Follow or Put.
+func (d *Dir) Load() (sweep func(), err error) {
+	found, err := d.findChunks()
 	if err != nil {
 		return nil, err
 	}
+	list, digest := d.readList()
+	dropped := d.decide(func() {
+		d.sizes = found
+		if list != nil {
+			d.reshelve(list, digest)
+		}
+	})
+	return func() { d.delete(dropped) }, nil
+}
+
+// readList gives nil if the files must wait for a list, and an empty one if there is no room.
+func (d *Dir) readList() (list *stock.List, digest title.Hash) {
+	var room int64
+	d.Inspect(func(s *stock.Shelf) { room = s.Room() })
 	if room == 0 {
-		d.change(d.shelveFound)
-		return d, nil
+		return new(stock.List), digest
 	}
-	encoded, err := diskcall.ReadOptional(filepath.Join(path, listFile))
+	encoded, err := diskcall.ReadOptional(filepath.Join(d.path, listFile))
 	if err == nil {
-		err = d.follow(encoded)
+		list, err = stock.DecodeList(encoded)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the stock is of no use until its list has been fetched again", "error", err)
 	}
-	return d, nil
-}
-
-func (d *Dir) findChunks() error {
-	d.sizes = map[chunk.ID]int64{}
-	entries, err := diskcall.Get(d.writes, d.path, func() ([]fs.DirEntry, error) { return os.ReadDir(d.path) }, nil)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, entry := range entries {
-		var id chunk.ID
-		name := entry.Name()
-		_, _ = fmt.Sscanf(name, chunkFile, &id.Track, &id.Index) // The name is compared next.
-		info, err := diskcall.Get(d.writes, name, entry.Info, nil)
-		switch {
-		case errors.Is(err, diskcall.ErrHung):
-			return err
-		case err == nil && name == Name(id):
-			d.sizes[id] = info.Size()
-		case strings.Contains(name, suffix): // A power cut has ended its write.
-			d.writes.Insist(name, func() { remove(filepath.Join(d.path, name)) })
-		}
-	}
-	return nil
+	return list, title.Sum(encoded)
 }
 
 // Name gives that of a chunk's file.
@@ -108,13 +109,21 @@ func remove(path string) {
 }
 
 // change runs a change of the shelf, and then deletes the files of what that has dropped.
-func (d *Dir) change(do func()) {
+func (d *Dir) change(do func()) { d.delete(d.decide(do)) }
+
+func (d *Dir) decide(do func()) (dropped []chunk.ID) {
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	do()
-	dropped := d.dropped
-	d.dropped = nil
-	d.mu.Unlock()
+	dropped, d.dropped = d.dropped, nil
+	return dropped
+}
+
+func (d *Dir) delete(dropped []chunk.ID) {
 	for _, id := range dropped {
+		if d.life.Err() != nil {
+			return
+		}
 		d.writes.Insist(id, func() { remove(d.file(id)) })
 		if d.Deleted != nil {
 			d.Deleted(id)
@@ -124,19 +133,28 @@ func (d *Dir) change(do func()) {
 
 func (d *Dir) drop(id chunk.ID) {
 	d.shelf.Remove(id)
-	delete(d.sizes, id)
+	d.sizes.set(id, 0)
+	d.drops.Add(1)
 	d.dropped = append(d.dropped, id)
 }
+
+// Drops counts the chunks that have been let go, so that a caller can tell whether any has.
+func (d *Dir) Drops() int64 { return d.drops.Load() }
 
 // Follow moves to an encoded list, and deletes the chunks that it lacks. It does so even if the list can't be saved.
 // Its calls and those of SaveList must not overlap.
 func (d *Dir) Follow(encoded []byte) error {
-	err := d.follow(encoded)
+	list, err := stock.DecodeList(encoded)
 	if err != nil {
 		return err
 	}
 	d.unsaved = encoded
-	return d.SaveList()
+	unsaved := d.SaveList() // First, so that the next start ends a long deletion which a power cut has broken off.
+	d.change(func() { d.reshelve(list, title.Sum(encoded)) })
+	if unsaved != nil {
+		return d.SaveList()
+	}
+	return nil
 }
 
 // SaveList saves the list that is followed, unless the folder has it.
@@ -154,25 +172,17 @@ func (d *Dir) SaveList() error {
 	return err
 }
 
-func (d *Dir) follow(encoded []byte) error {
-	list, err := stock.DecodeList(encoded)
-	if err != nil {
-		return err
-	}
-	d.change(func() {
-		d.digest = title.Sum(encoded)
-		d.shelf.Follow(list, d.drop)
-		d.shelveFound()
-	})
-	return nil
-}
-
-// shelveFound deals with the files that Open has found, which are on no shelf until there is a list.
-func (d *Dir) shelveFound() {
-	for id := range d.sizes {
+// reshelve goes by the files, since those that Load has found are on no shelf until there is a list.
+func (d *Dir) reshelve(list *stock.List, digest title.Hash) {
+	d.digest, d.shelf = digest, stock.NewShelf(list, d.shelf.Room(), d.sizes.of)
+	for id := range d.sizes.all() {
 		d.shelve(id)
 	}
+	d.shelf.Stretch()
 }
+
+// Resize changes the room. What no longer fits goes once a more useful chunk comes.
+func (d *Dir) Resize(room int64) { d.change(func() { d.shelf.Resize(room) }) }
 
 func (d *Dir) shelve(id chunk.ID) {
 	if !d.shelf.Has(id) && !d.shelf.Add(id, d.drop) {
@@ -212,14 +222,18 @@ func (d *Dir) Put(id chunk.ID, b []byte) error {
 	if d.Has(id) {
 		return nil
 	}
+	if len(b) == 0 {
+		return errors.New("a chunk has no bytes")
+	}
 	write := func() (string, error) { return d.file(id), durable.WriteFile(d.file(id), b, 0o600) }
 	_, err := diskcall.Get(d.writes, id, write, remove)
 	if err != nil {
 		return err
 	}
 	d.change(func() {
-		d.sizes[id] = int64(len(b))
+		d.sizes.set(id, int64(len(b)))
 		d.shelve(id)
+		d.shelf.Stretch()
 	})
 	return nil
 }
@@ -252,6 +266,17 @@ func (d *Dir) DropTrack(track chunk.TrackID) {
 			d.drop(chunk.ID{Track: track, Index: index})
 		}
 	})
+}
+
+// DropVersions deletes all that is held of the versions, by their first tracks, that isGone picks.
+func (d *Dir) DropVersions(isGone func(first chunk.TrackID) bool) {
+	var list *stock.List
+	d.Inspect(func(s *stock.Shelf) { list = s.List() })
+	for _, t := range list.Tracks() {
+		if isGone(cmp.Or(t.First, t.ID)) {
+			d.DropTrack(t.ID)
+		}
+	}
 }
 
 // DropLeast deletes the least useful chunk, and reports false if there is none.

@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/plan"
@@ -156,6 +157,7 @@ func (s *stockLists) make(in plan.Input, c *catalogue, today time.Time) error {
 	if err != nil {
 		return err
 	}
+	list.NameVersions(func(id chunk.TrackID) chunk.TrackID { return c.tracks[id].title.Tracks[0].ID })
 	encoded, err := list.Encode()
 	if err == nil {
 		s.latest.Store(&stockList{list, encoded, title.Sum(encoded)})

@@ -4,8 +4,8 @@ import (
 	"velmora.example/roadside.git/internal/base/durable"
 )
 
-// LacksRoom reports a folder whose disk is known to have fewer bytes free. What is reserved for root is no room.
-func LacksRoom(dir string, bytes int64) bool {
+// FreeBytes gives the room on a folder's disk, if that is known. What is reserved for root is no room.
+func FreeBytes(dir string) (bytes int64, isKnown bool) {
 	free, err := durable.FreeBytes(dir)
-	return err == nil && float64(free) < float64(bytes)
+	return int64(min(free, 1<<62)), err == nil
 }

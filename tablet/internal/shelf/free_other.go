@@ -2,5 +2,5 @@
 
 package shelf
 
-// LacksRoom can't tell here.
-func LacksRoom(string, int64) bool { return false }
+// FreeBytes can't tell here.
+func FreeBytes(string) (bytes int64, isKnown bool) { return 0, false }

@@ -183,3 +183,9 @@ func Open(in *spool.Store) (s Shelf, found []title.Chunk, err error) {
 	}
 	return NewGuarded(newChecked(Disk(in.Folder()))), found, nil
 }
+
+// LacksRoom reports a folder whose disk is known to have fewer bytes free.
+func LacksRoom(dir string, bytes int64) bool {
+	free, isKnown := FreeBytes(dir)
+	return isKnown && free < bytes
+}
