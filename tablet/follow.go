@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/atlas"
+	"velmora.example/roadside.git/internal/model/guide"
 	"velmora.example/roadside.git/tablet/internal/catalog"
 	"velmora.example/roadside.git/tablet/internal/link"
 )
@@ -73,7 +74,7 @@ func (eng *engine) follow(ctx context.Context, route Route) ([]int32, error) {
 	if f.route != &route {
 		return nil, errors.New("another route was set meanwhile")
 	}
-	return append([]int32{}, f.passes[f.next:]...), f.err
+	return f.lap(), f.err
 }
 
 // trace turns the route into access points, and keeps the tablet's place among them.
@@ -89,7 +90,7 @@ func (eng *engine) trace() {
 	if eng.radio != nil {
 		f.pass(eng.radio.ap)
 	}
-	eng.trip.SetRoute(f.ahead())
+	eng.trip.SetRoute(f.horizon())
 }
 
 // placeAfter gives the place in a route's access points that follows those behind, which are from an older list of
@@ -112,6 +113,29 @@ func placeAfter(behind, passes []int32) int {
 // ahead is nil if the route is not known.
 func (f *follower) ahead() []int32 { return f.passes[f.next:] }
 
+// again gives what follows the end of a loop, and nil for any other route.
+func (f *follower) again() []int32 {
+	if len(f.passes) > 2 && f.passes[0] == f.passes[len(f.passes)-1] {
+		return f.passes[1:]
+	}
+	return nil
+}
+
+// lap gives the access points ahead, and on a loop those of one whole round.
+func (f *follower) lap() []int32 {
+	lap := append([]int32{}, f.ahead()...)
+	return append(lap, f.again()[:max(len(f.again())-len(lap), 0)]...)
+}
+
+// horizon gives the access points ahead, and on a loop as many rounds as a guide looks at.
+func (f *follower) horizon() []int32 {
+	horizon := slices.Clip(f.ahead())
+	for again := f.again(); again != nil && len(horizon) < guide.KnownHops; {
+		horizon = append(horizon, again...)
+	}
+	return horizon
+}
+
 // followTo moves along the route to an access point that the tablet has joined.
 func (eng *engine) followTo(ap int32) {
 	f := &eng.follower
@@ -119,7 +143,7 @@ func (eng *engine) followTo(ap int32) {
 		return
 	}
 	f.pass(ap)
-	eng.trip.SetRoute(f.ahead())
+	eng.trip.SetRoute(f.horizon())
 	eng.refreshAtlas()
 }
 
@@ -129,7 +153,7 @@ func (f *follower) pass(ap int32) {
 	if len(behind) > 0 && behind[len(behind)-1] == ap {
 		return
 	}
-	ahead := slices.Index(f.ahead(), ap)
+	ahead := slices.Index(f.lap(), ap)
 	anywhere := slices.Index(f.passes, ap)
 	switch {
 	case ahead >= 0 && ahead <= mostSkipped:
@@ -139,6 +163,9 @@ func (f *follower) pass(ap int32) {
 		f.next += ahead + 1
 	case anywhere >= 0:
 		f.next = anywhere + 1
+	}
+	if f.next > len(f.passes) {
+		f.next -= len(f.again())
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/atlas"
+	"velmora.example/roadside.git/internal/model/guide"
 )
 
 // onStreet is where an access point stands on a straight street, 330 m from the next.
@@ -133,4 +134,24 @@ func TestANewAtlasKeepsTheTabletsPlaceOnTheWayBack(t *testing.T) {
 	})
 	r.until(func() bool { return r.follower.digest == *newer })
 	r.locked(func() { require.Equal(t, []int32{1, 0}, r.follower.ahead()) })
+}
+
+func TestOnALoopTheRoadAheadHasNoEnd(t *testing.T) {
+	w := newWorld(t)
+	digest := w.street()
+	r := w.rider().goTo(w.apOnStreet(3, digest))
+	// It goes up the street, and comes back by another with no access point. Its terminus is out of their reach.
+	beside := func(ap int32) Position { return Position{Lon: 10.01, Lat: onStreet(ap).Lat} }
+	lap, err := r.Follow(r.limit(), Route{Course: []Position{beside(0), onStreet(0), onStreet(3), beside(3), beside(0)}})
+	require.NoError(t, err)
+	require.Equal(t, []int32{0, 1, 2, 3}, lap)
+	for _, ap := range []int32{0, 1, 2, 3, 0, 2, 3, 1} {
+		r.goTo(w.apOnStreet(ap, digest)).until(func() bool { return len(r.trip.Route()) > 0 && r.trip.Route()[0] == (ap+1)%4 })
+		r.locked(func() {
+			require.GreaterOrEqual(t, len(r.trip.Route()), guide.KnownHops-1)
+			for i, ahead := range r.trip.Route() {
+				require.Equal(t, (ap+1+int32(i))%4, ahead)
+			}
+		})
+	}
 }

@@ -17,6 +17,8 @@ const (
 	reachM = 100
 	// stepM is the way between two looks at which access point is in range: about a second of driving.
 	stepM = 10
+	// loopGapM is the most between a loop's ends, as between two bays of one terminus.
+	loopGapM = 200
 	// longestM bounds the work for one course, at a long day's driving.
 	longestM = 1000e3
 )
@@ -78,6 +80,7 @@ func CheckCourse(course []geo.Position) error {
 
 // Along gives the access points that a vehicle joins on a course, which has passed CheckCourse. As
 // Wi-Fi clients do, it stays with one until that is out of reach, and then joins the nearest.
+// A course that ends where it began is a loop, and its last access point is then its first.
 func (a *Atlas) Along(course []geo.Position) ([]int32, error) {
 	var passed []int32
 	var site int32
@@ -101,5 +104,16 @@ func (a *Atlas) Along(course []geo.Position) ([]int32, error) {
 		first := course[0]
 		return nil, fmt.Errorf("%w within %d m: it begins at longitude %g and latitude %g", ErrNoAccessPoint, reachM, first.Lon, first.Lat)
 	}
+	if course[0].Distance(course[len(course)-1]) <= loopGapM && passed[len(passed)-1] != passed[0] && farthest(course) > 2*loopGapM {
+		passed = append(passed, passed[0])
+	}
 	return passed, nil
+}
+
+// farthest gives how far a course gets from its start, in metres.
+func farthest(course []geo.Position) (metres float64) {
+	for _, at := range course {
+		metres = max(metres, at.Distance(course[0]))
+	}
+	return metres
 }
