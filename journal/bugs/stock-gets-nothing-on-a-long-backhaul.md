@@ -55,3 +55,5 @@ None of these was built.
 ## Test
 
 `TestAStockWaitsForTheWordOfADistantOrigin` and the two after it in internal/offer/ap, and `TestAStockAsksAheadOfSlowVerdicts` in tablet.
+
+Later, a look-up of the stock's list became its pass: see [a vehicle's disk](../depot.md#a-pass-for-the-stock).
