@@ -203,12 +203,12 @@ linters:
       # The rules on a daemon's disk hold in these packages. That on guards holds
       - text: &both diskcall\.Guard|package durable
         linters: [forbidigo]
-        path-except: ^(tablet|internal/(api|offer|play|keep/(origin|blob)|rollout/(fleet|console)))/
+        path-except: ^(tablet|internal/(api|offer|play|keep/(origin|blob|logbook)|rollout/(fleet|console)))/
       - {text: *both, linters: [forbidigo], path: '_test\.go$|/(origin|blob)test/'}
       # but for the files whose calls a guard or a timer covers,
       - {text: &disk 'diskcall\.Guard', linters: [forbidigo], path: '^(tablet/internal/(shelf/shelf|spool/spool)|internal/play/stockdir/(stockdir|listing))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|origin/(committed|metrics|outline/folder|sidefiles|upstream/cache))\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|logbook/folder|origin/(committed|metrics|outline/folder|sidefiles|upstream/cache))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/api/(withhold/(earlier|files)|trust/keeper)\.go$'}
       # those of a voter's metadata, where a request waits only for a majority,
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/origin/(member/|outside/mark(file)?\.go$)'}

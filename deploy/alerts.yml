@@ -110,6 +110,11 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "Tablets refuse their players a title or a chunk in over one view in twenty"}
+      - alert: RoadsideHistoryFails
+        expr: roadside_fleet_history_problem > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "An origin node can't write or read some of the history"}
       - alert: RoadsideCellularCapped
         expr: max(roadside_fleet_capped_vehicles) > 0
         for: 10m

@@ -38,13 +38,20 @@ func (eng *engine) keepAccounts() {
 		eng.followAllowance()
 		eng.mu.Lock()
 		ration.follow()
-		eng.reporter.Expect(eng.trip.Route())
+		eng.reporter.Follow(eng.trip.Route(), eng.stateOfLinks())
 		for _, s := range eng.streams {
 			s.feed.noteWait()
 			s.renewNeed()
 		}
 		eng.reportIfOverdue()
 		eng.mu.Unlock()
+	}
+}
+
+func (eng *engine) stateOfLinks() meter.Links {
+	return meter.Links{
+		InRange: eng.links.InRange() != nil, ShutOut: eng.links.Refusal() != nil,
+		HasCellular: eng.links.Origin != nil, Capped: eng.links.IsCapped(), Reads: eng.meters.Allowance.ReadCount(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,9 @@ import (
 	"velmora.example/roadside.git/internal/rollout/tariff"
 )
 
+// mostHistoryDays is ten years.
+const mostHistoryDays = 3660
+
 // fleetFlags are the control plane's flags of the origin command.
 type fleetFlags struct{ fleet.Config }
 
@@ -27,6 +31,7 @@ func (f *fleetFlags) add(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.Replan, "replan-every", 24*time.Hour, "time between plans from measured traffic")
 	cmd.Flags().DurationVar(&f.Deadline, "release-deadline", 6*time.Hour, "time in which a release or other plan is rolled out; later idle hours do what does not fit")
 	cmd.Flags().DurationVar(&f.QuietAfter, "quiet-after", fleet.DefaultQuietAfter, "silence after which a tablet counts as quiet; one that runs checks in about hourly, or more often")
+	cmd.Flags().IntVar(&f.HistoryDays, "history-days", fleet.DefaultHistoryDays, "`days` for which incidents, outages and hourly sums are kept; 0 deletes them all, and keeps none")
 	cmd.Flags().Float64Var(&f.CellularBudget, "cellular-budget", tariff.DefaultBudget, "cellular bytes that the fleet may spend for each byte watched; keeping a film playing comes first")
 }
 
@@ -47,8 +52,12 @@ func (f *fleetFlags) mount(sink history.Sink) (origin.Mount, error) {
 	if !(f.CellularBudget > 0 && f.CellularBudget <= 1) {
 		return nil, fmt.Errorf("--cellular-budget is a share of the bytes watched, above 0 and up to 1, not %g", f.CellularBudget)
 	}
-	f.History = sink
-	return f.Mount, nil
+	if f.HistoryDays < 0 || f.HistoryDays > mostHistoryDays {
+		return nil, fmt.Errorf("--history-days is from 0 to %d, not %d", mostHistoryDays, f.HistoryDays)
+	}
+	config := f.Config
+	config.History, config.HistoryDays = sink, cmp.Or(f.HistoryDays, -1)
+	return config.Mount, nil
 }
 
 // checkReserve refuses a --reserve that leaves no room for a rollout, or none for copies.

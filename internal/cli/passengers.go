@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -21,22 +22,51 @@ import (
 const shownGroups = 20
 
 func passengersCommand() *cobra.Command {
-	var asJSON bool
+	var f historyFlags
 	cmd := &cobra.Command{
 		Use:   "passengers [LINE|VEHICLE]",
-		Short: "Show what passengers have had in the last five minutes, by line and by vehicle",
-		Long: `Passengers lists the lines and the vehicles that stall most, each with the access points on its way that were
-then down or late, or whose radio was quiet or slow. An argument keeps the names that contain it, or a line's vehicles.`,
-		Args: cobra.MaximumNArgs(1),
+		Short: "Show what passengers get, by line and by vehicle, or where and why they stalled at some time",
+		Long: `Passengers lists the lines and the vehicles that stall most in the last five minutes, each with the access points on its way that were
+then down or late, or whose radio was quiet or slow. An argument keeps the names that contain it, or a line's vehicles,
+and adds the last day's incidents of the line or vehicle of that name.
+
+With any flag but --json it lists incidents from the history, as roadside history incidents does, each with its place and cause.`,
+		Example: `  roadside passengers --line 17 --at "2030-01-07 18:10"`,
+		Args:    cobra.MaximumNArgs(1),
 	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with up to 100 of each")
+	f.add(cmd, "line", "vehicle", "site", "at")
 	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, args []string) error {
+		if slices.ContainsFunc([]string{"line", "vehicle", "site", "at", "within", "from", "to", "month", "limit", "csv"}, cmd.Flags().Changed) {
+			if len(args) > 0 {
+				return errors.New("to search the history, give the name as --line or --vehicle")
+			}
+			return incidentList.run(cmd, client, &f)
+		}
 		groups, err := client.Passengers(ctx, strings.Join(args, ""))
-		if err != nil {
+		if err == nil {
+			err = show(out, f.asJSON, groups, printGroups)
+		}
+		if err != nil || f.asJSON || len(args) == 0 {
 			return err
 		}
-		return show(out, asJSON, groups, printGroups)
+		printLastDay(ctx, client, out, args[0])
+		return nil
 	})
+}
+
+// printLastDay adds to the present, so a history that is off or can't be read only leaves a note.
+func printLastDay(ctx context.Context, client *fleetapi.Client, out io.Writer, name string) {
+	lastDay := fleetapi.Period{From: time.Now().Add(-24 * time.Hour)}
+	found, err := client.Incidents(ctx, fleetapi.Search{Period: lastDay, Line: name, Limit: shownGroups})
+	if err == nil && len(found.Rows) == 0 {
+		found, err = client.Incidents(ctx, fleetapi.Search{Period: lastDay, Vehicle: name, Limit: shownGroups})
+	}
+	if err != nil {
+		fmt.Fprintf(out, "\nEarlier incidents can't be listed: %v\n", err)
+		return
+	}
+	fmt.Fprintln(out)
+	_ = incidentList.print(out, found, time.Local) // The output has just been written to.
 }
 
 func printGroups(out io.Writer, groups fleetapi.Groups) error {

@@ -147,6 +147,9 @@ func (s *Status) troubles() (found []Headline) {
 	if f.DiskDisagrees.Count > 0 {
 		found = append(found, Headline{"the registered disk size is not that of " + f.DiskDisagrees.brief() + ", so the less holds", LevelWarn})
 	}
+	if s.HistoryProblem != "" {
+		found = append(found, Headline{s.HistoryProblem, LevelWarn})
+	}
 	if f.New > 0 {
 		found = append(found, Headline{accessPoints(f.New) + " never connected", LevelWarn})
 	}

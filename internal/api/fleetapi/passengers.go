@@ -17,7 +17,7 @@ const (
 	PathReports = "/v1/reports"
 )
 
-// Experience is what tablets have reported in the last five minutes.
+// Experience is what tablets have reported: in the last five minutes, unless it is from the history.
 type Experience struct {
 	PlayedSeconds float64 `json:"played_seconds"`
 	// StallShare is the part of the passengers' time that they waited in mid-film.
@@ -37,6 +37,20 @@ type Experience struct {
 	// Joins and Misses count the access points that tablets joined, and those that they passed and could not.
 	Joins  int `json:"joins"`
 	Misses int `json:"misses"`
+}
+
+// ExperienceOf works the shares out.
+func ExperienceOf(f *experience.Figures) Experience {
+	e := Experience{
+		PlayedSeconds: f[experience.PlayedSeconds], StallShare: f.StallShare(), Stalls: int(f[experience.Stalls]),
+		Starts: int(f[experience.Starts]), SlowStarts: int(f[experience.SlowStarts]), StartWaitSeconds: f.Ratio(experience.StartSeconds, f[experience.Starts]),
+		Failures: int(f[experience.Failures]), Joins: int(f[experience.Joins]), Misses: int(f[experience.Misses]),
+		CellularBytes: int64(f[experience.CellularBytes]), CellularLoad: f.Ratio(experience.CellularBytes, f[experience.WatchedBytes]),
+	}
+	for rung := range e.RungShares {
+		e.RungShares[rung] = f.Ratio(experience.InRung(rung), e.PlayedSeconds)
+	}
+	return e
 }
 
 // Passengers is what the whole fleet's passengers get.

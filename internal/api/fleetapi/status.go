@@ -36,6 +36,8 @@ type Status struct {
 	DeferredBytes int64 `json:"deferred_bytes"`
 	// Problem says why the origin cannot do what it should, if it cannot.
 	Problem string `json:"problem,omitempty"`
+	// HistoryProblem says which nodes can't keep the history, and why. It costs nothing else.
+	HistoryProblem string `json:"history_problem,omitempty"`
 	// Awaited names the access points that a restored origin has not heard, while it waits for most and opens no title.
 	Awaited []string `json:"awaited,omitempty"`
 

@@ -32,6 +32,30 @@ var (
 		takes("month", "Only this month, such as 2030-01")
 )
 
+// The history.
+var (
+	Incidents = fromHistory[fleetapi.Incident]("listIncidents", fleetapi.PathIncidents, "Stalls, slow starts and refusals, with their places and causes").
+			takes("line", "Only this line").takes("vehicle", "Only this vehicle").takes("site", "Only this access point")
+	Outages = fromHistory[fleetapi.Outage]("listOutages", fleetapi.PathOutages, "When access points were down, or their radios faulty").
+		takes("site", "Only this access point")
+	SiteHistory = fromHistory[fleetapi.SiteSums]("sumSites", fleetapi.PathSiteHistory, "What each access point did").
+			takes("site", "Only this one").takes("hourly", hourly).takes("rank", "The order: "+fleetapi.SiteRankNames())
+	LineHistory = fromHistory[fleetapi.GroupSums]("sumLines", fleetapi.PathLineHistory, "What each line's passengers got").
+			takes("line", "Only this one").takes("hourly", hourly)
+	VehicleHistory = fromHistory[fleetapi.GroupSums]("sumVehicles", fleetapi.PathVehicleHistory, "What each vehicle's passengers got").
+			takes("vehicle", "Only this one").takes("hourly", hourly)
+	CellularMonths = fromHistory[fleetapi.CellularSum]("sumCellular", fleetapi.PathCellularMonths, "Cellular bytes by month and vehicle").
+			takes("vehicle", "Only this one")
+)
+
+const hourly = "true, for a row for each hour"
+
+func fromHistory[Row any](name, path, summary string) *Route {
+	return read[fleetapi.History[Row]](name, path, summary).also(monitor).
+		takes("from", "The period's start, such as 2030-01-07T18:00:00Z; by default the history's").takes("to", "Its end; by default now").
+		takes("limit", "At most so many rows")
+}
+
 // Access points and the city.
 var (
 	APs       = read[[]fleetapi.AP]("listAccessPoints", fleetapi.PathAPs, "Every access point, in order of index").also(monitor)

@@ -57,7 +57,7 @@ func newService(n *Node, etcd *clientv3.Client) *service {
 	s.host = &Host{
 		Self: n.group.Self, Peers: n.group.All, URLOf: n.group.URLOf, PeerHTTP: n.group.HTTP, Etcd: etcd, Memory: n.config.Memory,
 		Mux: s.mux, Guard: &n.guard, Authority: n.config.Authority, Metrics: s.mounted, History: n.config.History, Log: n.config.Log,
-		ServesOnly: n.borrower != nil, Hooks: Hooks{Forecasts: noForecasts{}},
+		Dir: n.config.Dir, ServesOnly: n.borrower != nil, Hooks: Hooks{Forecasts: noForecasts{}},
 	}
 	s.addReaders(n, etcd)
 	s.addWriters(n)

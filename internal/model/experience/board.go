@@ -41,10 +41,20 @@ func NewBoard() *Board {
 	return &Board{seats: seats{}, faults: faults{}, lines: map[string]*Group{}, vehicles: map[string]*Group{}}
 }
 
-// Hear takes a report that is Tidy, unless it has had that one. Its figures count as far as they could have happened.
-func (b *Board) Hear(now float64, r *Report) {
+// Heard is what counts of a report.
+type Heard struct {
+	Figures Figures
+	// Passes has those too that a tablet without a route must have missed.
+	Passes    []Pass
+	Incidents []Dated
+	// LeftOut counts the incidents beyond what their source may tell of.
+	LeftOut int
+}
+
+// Hear takes a report that is Tidy, unless it has had that one. It counts as far as it could have happened.
+func (b *Board) Hear(now float64, r *Report) (heard Heard, isNew bool) {
 	if r.ID != 0 && !b.heard.add(r.ID) {
-		return
+		return heard, false
 	}
 	var figures Figures
 	for figure, value := range r.Figures {
@@ -80,6 +90,9 @@ func (b *Board) Hear(now float64, r *Report) {
 			vehicle.cappedUntil = now + WindowSeconds
 		}
 	}
+	incidents := date(now, r, passes, share)
+	kept := b.seats.admitIncidents(now, r, len(incidents), share)
+	return Heard{figures, passes, incidents[:kept], len(incidents) - kept}, true
 }
 
 // groupOf gives nil for no name, or if there is no room for another.

@@ -41,7 +41,7 @@ func TestADeadRadioIsQuietUntilSomeoneJoins(t *testing.T) {
 	require.Empty(t, s.Radios.Fault(1))
 	s.trips(1, true, joined(0), missed(1), joined(2))
 	require.Equal(t, Quiet, s.Radios.Fault(1))
-	s.NoteFaults(s.now, make([]Fault, 3))
+	s.NoteFaults(s.now, make([]Finding, 3))
 	require.Equal(t, []Suspect{{AP: 1, Fault: Quiet}}, s.Suspects(s.now, s.Lines()["7"]))
 
 	s.Hear(s.now, &Report{Passes: []Pass{joined(1)}}) // It joined before its last report.

@@ -65,6 +65,15 @@ func (f *Figures) StallShare() float64 {
 	return f.Ratio(StalledSeconds, f[PlayedSeconds]+f[StalledSeconds])
 }
 
+// LostSeconds is the picture that was lost: all of a stall, and a third of the time played for each rung below the largest.
+func (f *Figures) LostSeconds() float64 {
+	lost := f[StalledSeconds]
+	for rung := range Rungs {
+		lost += f[InRung(rung)] * float64(rung) / (Rungs - 1)
+	}
+	return lost
+}
+
 // Ratio divides a figure, and gives 0 for a whole of 0.
 func (f *Figures) Ratio(figure Figure, whole float64) float64 {
 	if whole <= 0 {
@@ -92,6 +101,11 @@ type Report struct {
 	ID uint64 `cbor:"8,keyasint,omitempty"`
 	// From names the way by which it reached the origin. The node that takes it in sets that, whatever it had.
 	From string `cbor:"9,keyasint,omitempty"`
+	// Incidents say when and where the stalls, slow starts and failures of Figures were. An earlier release has none.
+	Incidents []Incident `cbor:"10,keyasint,omitempty"`
+	// Age is the seconds since it was made, as it is sent. While it waits, made has that on the holder's clock.
+	Age  float32 `cbor:"11,keyasint,omitzero"`
+	made float64
 }
 
 // A Pass is one access point on a tablet's way.
@@ -130,6 +144,7 @@ func (r *Report) Tidy() {
 			delete(r.Figures, figure)
 		}
 	}
+	r.tidyIncidents()
 }
 
 // most is about an hour's worth. Board.Hear bounds how many such reports count.

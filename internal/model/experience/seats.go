@@ -13,6 +13,8 @@ const (
 	waySeats = 512
 	// firstSeconds is what each seat is credited with when it is first heard of. It is twice the longest time between a viewer's reports.
 	firstSeconds = 90
+	// incidentRate is for each seat and second. A full vehicle may tell of three in each report, and of 18 at first.
+	incidentRate = 0.005
 	// excessSeconds is how much must have been left out for a source to be named. The backlog of a vehicle that was cut off is less.
 	excessSeconds = 3 * viewing.MostSeats * WindowSeconds
 )
@@ -38,6 +40,8 @@ type credit struct {
 	// left is the seat-seconds that may still be reported at the time at, and excess those that have been left out.
 	left, at, excess float64
 	exceededAt       float64
+	// incidents is how many more may be told of.
+	incidents float64
 }
 
 // admit gives the share of a report's figures that could have happened.
@@ -62,11 +66,23 @@ func (s seats) admit(now float64, r *Report, figures *Figures) (share float64) {
 	return possible / claimed
 }
 
+// admitIncidents gives how many of a report's are kept, if a share of its figures was.
+func (s seats) admitIncidents(now float64, r *Report, claimed int, share float64) int {
+	if claimed == 0 || share == 0 {
+		return 0
+	}
+	vehicle, way := s.earn(now, Source{Vehicle: r.Vehicle}, viewing.MostSeats), s.earn(now, Source{From: r.From}, waySeats)
+	kept := min(claimed, int(vehicle.incidents), int(way.incidents))
+	vehicle.incidents -= float64(kept)
+	way.incidents -= float64(kept)
+	return kept
+}
+
 // earn gives a credit that is not kept for a source with no name, or if there is no room for another.
 func (s seats) earn(now float64, of Source, count float64) *credit {
 	c := s[of]
 	if c == nil {
-		c = &credit{left: count * firstSeconds, at: now}
+		c = &credit{left: count * firstSeconds, incidents: count * firstSeconds * incidentRate, at: now}
 	}
 	if of != (Source{}) && len(s) < 2*mostVehicles {
 		s[of] = c
@@ -74,6 +90,7 @@ func (s seats) earn(now float64, of Source, count float64) *credit {
 	if now > c.exceededAt+WindowSeconds {
 		c.excess = 0
 	}
+	c.incidents = min(c.incidents+count*max(now-c.at, 0)*incidentRate, count*WindowSeconds*incidentRate)
 	c.left, c.at = min(c.left+count*max(now-c.at, 0), count*WindowSeconds), now
 	return c
 }

@@ -7,71 +7,6 @@ import (
 
 // A stall is put down to the faults that the sites on the way had at the time, whatever they have when somebody asks.
 
-// The faults that the origin finds by itself.
-const (
-	Down Fault = "down"
-	Away Fault = "away" // down, as was announced
-	Late Fault = "late" // many of its requests are not met in time
-)
-
-// kinds lists the faults, the gravest first, each with the time for which it may have been there before it was found.
-var kinds = [...]struct {
-	fault      Fault
-	unnoticedS float64
-}{{Down, 15}, {Away, 15}, {Quiet, WindowSeconds}, {Slow, WindowSeconds}, {Late, 60}}
-
-// noKind comes after all kinds.
-const noKind = uint8(len(kinds))
-
-// A spell is the last unbroken time for which a site had one kind of fault. The zero one is none.
-type spell struct {
-	from, to float64
-	lasts    bool
-}
-
-// faults has the spells of each site that has ever had one.
-type faults map[int32]*[len(kinds)]spell
-
-// during gives the gravest kind that a site had at any moment between two times.
-func (f faults) during(ap int32, from, to float64) uint8 {
-	if spells := f[ap]; spells != nil {
-		for kind, s := range spells {
-			if s != (spell{}) && s.from <= to && (s.lasts || s.to >= from) {
-				return uint8(kind)
-			}
-		}
-	}
-	return noKind
-}
-
-// NoteFaults takes each site's Down, Away or Late as of now, and adds what is known of its radio. Call it every few seconds.
-func (b *Board) NoteFaults(now float64, found []Fault) {
-	for i, fault := range found {
-		ap := int32(i)
-		if fault == Down || fault == Away {
-			b.Radios.Excuse(ap)
-		} else {
-			fault = cmp.Or(b.Radios.Fault(ap), fault)
-		}
-		if b.faults[ap] == nil && fault == "" {
-			continue
-		}
-		if b.faults[ap] == nil {
-			b.faults[ap] = new([len(kinds)]spell)
-		}
-		for kind := range kinds {
-			s, has := &b.faults[ap][kind], kinds[kind].fault == fault
-			if has && !s.lasts {
-				s.from = now - kinds[kind].unnoticedS
-			}
-			if has || s.lasts {
-				s.to = now
-			}
-			s.lasts = has
-		}
-	}
-}
-
 // A visit is a group's last pass of a site.
 type visit struct {
 	// at is when it was reported.
@@ -89,7 +24,7 @@ func (v *visit) blame(f faults, since, now float64) {
 	if !inWindow(v.blamed, now) {
 		v.kind = noKind
 	}
-	if kind := f.during(v.ap, since, v.at); kind <= v.kind && inWindow(minuteOf(v.at), now) {
+	if kind := f.during(v.ap, since, v.at); kind < noKind && kind <= v.kind && inWindow(minuteOf(v.at), now) {
 		v.kind, v.blamed = kind, minuteOf(v.at)
 	}
 }
@@ -135,7 +70,7 @@ func (b *Board) Suspects(now float64, g *Group) (suspects []Suspect) {
 	for _, v := range g.sites {
 		v.blame(b.faults, v.at, now)
 		if v.kind != noKind {
-			suspects = append(suspects, Suspect{v.ap, kinds[v.kind].fault, !b.faults[v.ap][v.kind].lasts})
+			suspects = append(suspects, Suspect{v.ap, kinds[v.kind].fault, b.faults.lasting(v.ap, v.kind) == nil})
 		}
 	}
 	slices.SortFunc(suspects, func(a, b Suspect) int { return cmp.Compare(a.AP, b.AP) })

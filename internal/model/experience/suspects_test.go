@@ -10,7 +10,7 @@ import (
 func (s *street) live(seconds float64, fault Fault) {
 	for end := s.now + seconds; s.now < end; {
 		s.now += 2
-		s.NoteFaults(s.now, []Fault{fault})
+		s.NoteFaults(s.now, []Finding{{Fault: fault}})
 		s.Review(s.now)
 	}
 }

@@ -42,6 +42,17 @@ func (w ways) from(ap int32) []way {
 	return w[ap]
 }
 
+// usual gives the access point that most vehicles join after one, or NoAP.
+func (w ways) usual(from int32) int32 {
+	best := way{NoAP, leastTrips - 1}
+	for _, next := range w.from(from) {
+		if next.trips > best.trips {
+			best = next
+		}
+	}
+	return best.to
+}
+
 // between gives the access point that most vehicles join on their way from one to another, or NoAP. Where
 // another road goes straight there, that one is often blamed wrongly, and its record allows for it.
 func (w ways) between(from, to int32) int32 {

@@ -177,6 +177,7 @@ func (a *Agent) Reported(report *experience.Report) {
 		return
 	}
 	report.Tidy()
+	report.Arrive(steadySeconds())
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.reports = append(a.reports[max(len(a.reports)-fleetapi.MaxObserved+1, 0):], *report)
@@ -200,9 +201,16 @@ func (a *Agent) beat() *fleetapi.Beat {
 	beat.Want, beat.Bases = request.want, request.bases
 	a.missed = nil // The origin repeats no order while a table is wanted.
 	beat.Reports = next(&a.reports)
+	for i := range beat.Reports {
+		beat.Reports[i].Depart(steadySeconds())
+	}
 	beat.CheckIns = next(&a.checkIns)
 	return &beat
 }
+
+var started = time.Now()
+
+func steadySeconds() float64 { return time.Since(started).Seconds() }
 
 func next[T any](waiting *[]T) []T {
 	n := min(len(*waiting), fleetapi.MaxObserved)

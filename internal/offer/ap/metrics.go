@@ -2,6 +2,7 @@ package ap
 
 import (
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,8 @@ type metrics struct {
 	shed                                                    *prometheus.CounterVec
 	damaged                                                 prometheus.Counter
 	verdictTime                                             prometheus.Histogram
+	// placed and passed are the bytes that tablets were sent, for the origin's history.
+	placed, passed atomic.Int64
 }
 
 func newMetrics(c *core) *metrics {
@@ -67,11 +70,17 @@ func (m *metrics) verdict(v bidding.Verdict, asked time.Time) {
 	m.verdictTime.Observe(time.Since(asked).Seconds())
 }
 
-func (m *metrics) sent(placed bool) prometheus.Counter {
+// sent gives the function that counts the bytes of a chunk for a tablet.
+func (m *metrics) sent(placed bool) func(bytes int) {
+	kind, total := "passed", &m.passed
 	if placed {
-		return m.sentBytes.WithLabelValues("placed")
+		kind, total = "placed", &m.placed
 	}
-	return m.sentBytes.WithLabelValues("passed")
+	counter := m.sentBytes.WithLabelValues(kind)
+	return func(bytes int) {
+		counter.Add(float64(bytes))
+		total.Add(int64(bytes))
+	}
 }
 
 func (m *metrics) received(t Transfer) {

@@ -23,14 +23,16 @@ type service struct {
 	*core
 	inRange     recent.Presence[bidding.Tablet]
 	asked, late recent.Sum
+	byBackhaul  recent.Sum
 }
 
 func newService(c *core) *service {
 	return &service{
-		core:    c,
-		inRange: recent.NewPresence[bidding.Tablet](inRangeSpan, inRangePatience),
-		asked:   recent.NewSum(outcomeSpan),
-		late:    recent.NewSum(outcomeSpan),
+		core:       c,
+		inRange:    recent.NewPresence[bidding.Tablet](inRangeSpan, inRangePatience),
+		asked:      recent.NewSum(outcomeSpan),
+		late:       recent.NewSum(outcomeSpan),
+		byBackhaul: recent.NewSum(outcomeSpan),
 	}
 }
 
@@ -39,7 +41,10 @@ func (s *service) note(now float64, v bidding.Verdict) {
 	switch v {
 	case bidding.NotHeld, bidding.Malformed, bidding.OverQuota:
 		return
-	case bidding.RadioBusy, bidding.BackhaulBusy, bidding.NoBackhaul, bidding.NoRoom, bidding.Outbid:
+	case bidding.BackhaulBusy, bidding.NoBackhaul:
+		s.byBackhaul.Add(now, 1)
+		s.late.Add(now, 1)
+	case bidding.RadioBusy, bidding.NoRoom, bidding.Outbid:
 		s.late.Add(now, 1)
 	case bidding.Admitted:
 	}
@@ -51,9 +56,11 @@ func (s *service) serviceAt(now float64) fleetapi.Service {
 	radio, backhaul := s.scheduler.Use(now)
 	// The scheduler counts the time for which it has granted the link, also to a pull that gets nothing.
 	backhaul = min(backhaul, s.arrived.Rate(now)/max(s.outlook.gauge.Backhaul().Rate, 1))
+	hit := s.metrics.placed.Load()
 	return fleetapi.Service{
 		Tablets: float32(s.inRange.Mean(now)), Asked: float32(s.asked.Total(now)), Late: float32(s.late.Total(now)),
 		Radio: float32(radio), Backhaul: float32(backhaul), Packets: s.backhaul.packets.limited(), Link: s.sources.Own,
+		LateByBackhaul: float32(s.byBackhaul.Total(now)), Sent: hit + s.metrics.passed.Load(), Hit: hit,
 	}
 }
 

@@ -36,7 +36,7 @@ func (sr *sender) transmit(ctx context.Context, out *stream, reader *reading, s 
 			return err
 		}
 		from += int64(len(piece))
-		sent.Add(float64(len(piece)))
+		sent(len(piece))
 		s.unreported.Add(int64(len(piece)))
 		lookDue := s.link.wrote(len(piece))
 		if lookDue || from == to {

@@ -22,6 +22,7 @@ import (
 // readPaths is all of the API that the page needs. The rest, such as the backup, stays out of a browser's reach.
 var readPaths = []string{
 	fleetapi.PathStatus, fleetapi.PathAPs, fleetapi.PathCopies, fleetapi.PathRoads, fleetapi.PathPassengers, fleetapi.PathDevices, originapi.PathTitles,
+	fleetapi.PathIncidents, fleetapi.PathSiteHistory,
 }
 
 // Origin makes a request of some origin node with an operator's credential, as *originapi.Client does.

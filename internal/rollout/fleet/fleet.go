@@ -20,6 +20,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/keep/logbook"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
@@ -59,6 +60,8 @@ type Config struct {
 	Keep time.Duration
 	// QuietAfter is the silence after which a tablet counts as quiet. Zero means DefaultQuietAfter.
 	QuietAfter time.Duration
+	// HistoryDays is how long the history is kept. Zero means DefaultHistoryDays, and a negative number keeps none.
+	HistoryDays int
 	// Clock is the wall clock by which the leader judges licences, and saves and shows times. The default is that of most nodes.
 	Clock   func() time.Time
 	History history.Sink
@@ -73,6 +76,7 @@ type node struct {
 	guides  *guides
 	stock   *stockLists
 	metrics *metrics
+	book    *logbook.Book
 	// hot is nil until a leader has answered.
 	hot atomic.Pointer[[]demand.Hot]
 	// lastTerm is nil until this node has stopped leading.
@@ -87,7 +91,7 @@ type node struct {
 func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
 	c.Learn, c.Note, c.Keep = cmp.Or(c.Learn, time.Hour), cmp.Or(c.Note, 30*time.Second), cmp.Or(c.Keep, time.Minute)
 	c.CellularBudget = cmp.Or(c.CellularBudget, tariff.DefaultBudget)
-	c.QuietAfter = cmp.Or(c.QuietAfter, DefaultQuietAfter)
+	c.QuietAfter, c.HistoryDays = cmp.Or(c.QuietAfter, DefaultQuietAfter), cmp.Or(c.HistoryDays, DefaultHistoryDays)
 	if c.Clock == nil {
 		c.Clock = host.Now
 	}
@@ -96,7 +100,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	if err := n.mirror.read(ctx); err != nil {
 		return nil, err
 	}
-	n.metrics = newMetrics()
+	n.metrics, n.book = newMetrics(), n.newBook()
 	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
 	n.office.setLosses(rollout.Losses{}.Updated(now(), host.Era, duty.Losses{Unknown: true}))
 	n.guides = newGuides(n)
@@ -120,9 +124,16 @@ func (n *node) run(ctx context.Context) error {
 		work.Go(func() { loop(ctx) })
 	}
 	work.Go(func() { n.office.tables.pace.follow(ctx, n.mirror.askMajority) })
+	var keeping sync.WaitGroup
+	terms, endTerms := context.WithCancel(context.WithoutCancel(ctx)) // The book takes the last term's last batch.
+	if !n.host.ServesOnly {
+		keeping.Go(func() { n.book.Run(terms) })
+	}
 	<-ctx.Done()
 	n.office.close()
 	work.Wait()
+	endTerms()
+	keeping.Wait()
 	return nil
 }
 
@@ -150,6 +161,8 @@ func (n *node) route() {
 	mux.Handle("GET "+pathLosses, guard.Require(wire.Query(wire.CBOR, n.serveLosses), trust.RoleOrigin))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
 	mux.Handle("POST "+pathUnconfirmed, guard.Require(wire.Endpoint(wire.CBOR, maxBeatBytes, n.serveUnconfirmed), trust.RoleOrigin))
+	mux.Handle("GET "+pathHistory, guard.Require(wire.Query(wire.CBOR, n.listHistory), trust.RoleOrigin))
+	mux.Handle("GET "+pathHistoryFile+"{name}", guard.Require(wire.Query(wire.CBOR, n.giveHistory), trust.RoleOrigin))
 	n.routeStaff()
 }
 

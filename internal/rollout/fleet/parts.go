@@ -33,7 +33,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.registry = &registry{tenure: of.tenure, archive: p.archive}
 	p.learning = &learning{tenure: of.tenure, archive: p.archive, learner: newLearner()}
 	p.geography = &geography{tenure: of.tenure, archive: p.archive, registry: p.registry, learning: p.learning}
-	p.passengers = newPassengers()
+	p.passengers = newPassengers(of.node)
 	p.billing = newBilling(of.tenure, from.allowance)
 	p.salvage = &salvage{tenure: of.tenure, archive: p.archive, learning: p.learning, billing: p.billing}
 	p.planInputs = &planInputs{tenure: of.tenure, learning: p.learning}

@@ -24,8 +24,9 @@ const (
 
 // passengers is the leader's view of what tablets report. Take its lock after term.mu.
 type passengers struct {
-	mu    sync.Mutex
-	board *experience.Board
+	mu       sync.Mutex
+	board    *experience.Board
+	recorder *recorder
 	// capped counts vehicles, as of the last review.
 	capped int
 	// taught is the traffic whose journeys the board has had. Only reviews use it.
@@ -33,11 +34,21 @@ type passengers struct {
 	overclaims overclaims
 }
 
-func newPassengers() *passengers { return &passengers{board: experience.NewBoard()} }
+func newPassengers(n *node) *passengers {
+	board := experience.NewBoard()
+	return &passengers{board: board, recorder: newRecorder(n.book, board, n.Clock)}
+}
+
+func (p *passengers) close(sites *roster) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.recorder.close(sites)
+}
 
 // takeReport takes one that has come over cellular.
 func (o *office) takeReport(r *http.Request, report experience.Report) (done, error) {
 	report.Tidy()
+	report.Arrive(now())
 	report.From = wayOf(senderOf(r))
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -48,12 +59,16 @@ func (o *office) takeReport(r *http.Request, report experience.Report) (done, er
 	return done{}, nil
 }
 
-func (p *passengers) hear(reports []experience.Report, aps int) {
+func (p *passengers) hear(reports []experience.Report, sites *roster) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.board.Radios.SetFleet(aps)
+	p.board.Radios.SetFleet(len(sites.members))
+	at := now()
 	for i := range reports {
-		p.board.Hear(now(), &reports[i])
+		heard, isNew := p.board.Hear(at, &reports[i])
+		if isNew {
+			p.recorder.hear(at, &reports[i], &heard, sites)
+		}
 	}
 }
 
@@ -61,9 +76,9 @@ func (p *passengers) hear(reports []experience.Report, aps int) {
 func (t *term) reviewPassengers() error {
 	t.mu.Lock()
 	v := t.view()
-	faults := v.faults()
+	looks := v.looks()
 	t.mu.Unlock()
-	t.passengers.review(faults)
+	t.passengers.review(looks, v.roster)
 
 	known := t.learning.loaded()
 	if known != nil {
@@ -72,12 +87,14 @@ func (t *term) reviewPassengers() error {
 	return nil
 }
 
-func (p *passengers) review(faults []experience.Fault) {
+func (p *passengers) review(looks []siteLook, sites *roster) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.board.Radios.SetFleet(len(faults))
+	p.board.Radios.SetFleet(len(looks))
 	at := now()
-	p.board.NoteFaults(at, faults)
+	p.board.NoteFaults(at, findingsOf(looks))
+	p.recorder.look(at, looks, sites)
+	p.recorder.tick(at, sites)
 	p.board.Review(at)
 	for _, source := range p.board.Excessive {
 		device := cmp.Or(source.From, "vehicle/"+source.Vehicle)
@@ -104,19 +121,6 @@ func (p *passengers) teach(known *traffic) {
 	}
 }
 
-func experienceOf(f *experience.Figures) fleetapi.Experience {
-	e := fleetapi.Experience{
-		PlayedSeconds: f[experience.PlayedSeconds], StallShare: f.StallShare(), Stalls: int(f[experience.Stalls]),
-		Starts: int(f[experience.Starts]), SlowStarts: int(f[experience.SlowStarts]), StartWaitSeconds: f.Ratio(experience.StartSeconds, f[experience.Starts]),
-		Failures: int(f[experience.Failures]), Joins: int(f[experience.Joins]), Misses: int(f[experience.Misses]),
-		CellularBytes: int64(f[experience.CellularBytes]), CellularLoad: f.Ratio(experience.CellularBytes, f[experience.WatchedBytes]),
-	}
-	for rung := range e.RungShares {
-		e.RungShares[rung] = f.Ratio(experience.InRung(rung), e.PlayedSeconds)
-	}
-	return e
-}
-
 // radioFault gives none for an access point that is not up. It needs p.mu.
 func (p *passengers) radioFault(v *fleetView, ap int32) experience.Fault {
 	fault := p.board.Radios.Fault(ap)
@@ -130,7 +134,7 @@ func (p *passengers) describe(v *fleetView) fleetapi.Passengers {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	figures := p.board.Fleet(now())
-	out := fleetapi.Passengers{Experience: experienceOf(&figures), Radios: []fleetapi.Suspect{}, CappedVehicles: p.capped}
+	out := fleetapi.Passengers{Experience: fleetapi.ExperienceOf(&figures), Radios: []fleetapi.Suspect{}, CappedVehicles: p.capped}
 	for ap := range v.roster.members {
 		fault := p.radioFault(v, int32(ap))
 		out.QuietRadios += int(flag(fault == experience.Quiet))
@@ -142,27 +146,51 @@ func (p *passengers) describe(v *fleetView) fleetapi.Passengers {
 	return out
 }
 
-// faults gives what the origin finds wrong with each access point, by index.
-func (v *fleetView) faults() []experience.Fault {
-	faults := make([]experience.Fault, len(v.roster.members))
-	for i := range faults {
-		ap := int32(i)
-		switch health := v.health(ap, v.leader.Member(ap)); {
-		case health == fleetapi.HealthDown:
-			faults[i] = experience.Down
-		case health == fleetapi.HealthAway:
-			faults[i] = experience.Away
-		case health == fleetapi.HealthUp && v.loadOf(ap).IsLate():
-			faults[i] = experience.Late
+// looks gives what the origin sees of each access point, by index.
+func (v *fleetView) looks() []siteLook {
+	looks := make([]siteLook, len(v.roster.members))
+	for i := range looks {
+		ap, l := int32(i), &looks[i]
+		switch v.health(ap, v.leader.Member(ap)) {
+		case fleetapi.HealthDown:
+			l.Fault = experience.Down
+		case fleetapi.HealthAway:
+			l.Fault = experience.Away
+		case fleetapi.HealthUp:
+			l.isUp, l.beat = true, v.beats.of(ap)
+			l.Full = fullLink(&l.beat.service)
+			if v.loadOf(ap).IsLate() {
+				l.Fault = experience.Late
+			}
 		}
 	}
-	return faults
+	return looks
+}
+
+// fullLink names the link of which viewers want more than there is, if any.
+func fullLink(s *fleetapi.Service) experience.Fault {
+	const fullShare, refusedShare = 0.9, 0.25
+	switch {
+	case s.Backhaul >= fullShare && s.Backhaul >= s.Radio, s.LateByBackhaul > max(refusedShare*s.Asked, 1):
+		return experience.BackhaulFull
+	case s.Radio >= fullShare:
+		return experience.RadioFull
+	}
+	return ""
+}
+
+func findingsOf(looks []siteLook) []experience.Finding {
+	findings := make([]experience.Finding, len(looks))
+	for i := range looks {
+		findings[i] = looks[i].Finding
+	}
+	return findings
 }
 
 // suspects gives the function that names a group's. Both need p.mu.
 func (p *passengers) suspects(v *fleetView) func(*experience.Group) []fleetapi.Suspect {
 	at := now()
-	p.board.NoteFaults(at, v.faults()) // So they agree with the status, between two reviews too.
+	p.board.NoteFaults(at, findingsOf(v.looks())) // So they agree with the status, between two reviews too.
 	return func(g *experience.Group) []fleetapi.Suspect {
 		named := []fleetapi.Suspect{}
 		for _, suspect := range p.board.Suspects(at, g) {
@@ -226,5 +254,5 @@ func worstGroups(groups map[string]*experience.Group, wanted func(string, *exper
 
 func describeGroup(name string, g *experience.Group, suspects []fleetapi.Suspect) fleetapi.Group {
 	figures := g.Figures(now())
-	return fleetapi.Group{Name: name, Line: g.Line, Version: g.Version, Capped: g.IsCapped(now()), Experience: experienceOf(&figures), Suspects: suspects}
+	return fleetapi.Group{Name: name, Line: g.Line, Version: g.Version, Capped: g.IsCapped(now()), Experience: fleetapi.ExperienceOf(&figures), Suspects: suspects}
 }

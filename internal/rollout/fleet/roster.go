@@ -51,6 +51,14 @@ func (r *roster) named(name string) *member {
 	return &r.members[ap]
 }
 
+// at gives nil for an index that no access point has.
+func (r *roster) at(ap int32) *member {
+	if ap < 0 || int(ap) >= len(r.members) {
+		return nil
+	}
+	return &r.members[ap]
+}
+
 func pageKey(page int) string { return keyMembers + strconv.Itoa(page) }
 
 func decodePage(key string, value []byte, into map[int][]member) error {

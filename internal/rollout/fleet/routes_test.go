@@ -81,6 +81,8 @@ func operatorRoutes(city *scenario.City) []route {
 		get(originapi.PathLost, "", false), get(originapi.PathRevoked, "", false), get(fleetapi.PathEvents, "", true),
 		get(originapi.PathManifest, "", false), get(originapi.PathCard, "", false), get(originapi.PathLease, "", false), get(fleetapi.PathDevices, "", true), get(fleetapi.PathSettings, "", true),
 		get(originapi.PathUnconfirmed, "", false),
+		get(fleetapi.PathIncidents, "", true), get(fleetapi.PathOutages, "", true), get(fleetapi.PathSiteHistory, "", true),
+		get(fleetapi.PathLineHistory, "", true), get(fleetapi.PathVehicleHistory, "", true), get(fleetapi.PathCellularMonths, "", true),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
 		post(originapi.PathDownload, []title.Hash{objects[0].Hash}), post(originapi.PathBackup, originapi.WholeBackup{}),
 

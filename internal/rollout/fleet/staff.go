@@ -2,8 +2,10 @@ package fleet
 
 import (
 	"net/http"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/routes"
+	"velmora.example/roadside.git/internal/keep/logbook"
 	"velmora.example/roadside.git/internal/rollout/console"
 )
 
@@ -16,6 +18,12 @@ func (n *node) routeStaff() {
 	atLeader(routes.APs, func(t *term) http.Handler { return query(t, t.surveyor.listAPs) })
 	atLeader(routes.Copies, func(t *term) http.Handler { return query(t, t.surveyor.copies) })
 	atLeader(routes.Passengers, func(t *term) http.Handler { return query(t, t.surveyor.listPassengers) })
+	atLeader(routes.Incidents, fromHistory(time.Millisecond, (*logbook.Book).Incidents))
+	atLeader(routes.Outages, fromHistory(time.Millisecond, (*logbook.Book).Outages))
+	atLeader(routes.SiteHistory, fromHistory(time.Hour, (*logbook.Book).Sites))
+	atLeader(routes.LineHistory, fromHistory(time.Hour, (*logbook.Book).Lines))
+	atLeader(routes.VehicleHistory, fromHistory(time.Hour, (*logbook.Book).Vehicles))
+	atLeader(routes.CellularMonths, fromHistory(time.Hour, (*logbook.Book).Cellular))
 	atLeader(routes.Events, func(t *term) http.Handler { return query(t, t.events.list) })
 	atLeader(routes.Viewing, func(t *term) http.Handler { return query(t, t.viewing.listViewing) })
 	atLeader(routes.Roads, func(t *term) http.Handler { return query(t, t.geography.roads) })

@@ -117,6 +117,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	n.host.Log.Info("leading the fleet")
 
 	t.work.Go(t.titles.follow)
+	t.work.Go(t.recallOutages)
 	// A repair should not have to wait for the traffic to be read. A failure shows when a job needs it.
 	t.work.Go(func() { _, _ = t.learning.knowledge(catalogue) })
 	t.work.Go(func() { _ = t.salvage.finishSalvage() }) // Its chore tries again.
@@ -145,6 +146,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	<-ctx.Done()
 	n.setTerm(nil)
 	t.work.Wait()
+	t.passengers.close(t.currentRoster())
 	return context.Cause(ctx)
 }
 
@@ -313,11 +315,11 @@ func (t *term) summary(s *summary) receipt {
 	t.foreigners.hearForeign(&s.Tidings, t.roster)
 	maps.Copy(t.listed, s.Tidings.Listed)
 	answer.Hot = t.countVisits(s.Tidings.Visits)
-	catalogue, aps := t.catalogue, len(t.roster.members)
+	catalogue, sites := t.catalogue, t.roster
 	t.mu.Unlock()
 	t.learning.learner.observe(&s.Tidings, catalogue)
 	t.devices.register.hear(t.node.Clock(), s.Tidings.Sightings)
-	t.passengers.hear(s.Tidings.Reports, aps)
+	t.passengers.hear(s.Tidings.Reports, sites)
 	t.viewing.sent.Add(s.Sent)
 	return answer
 }

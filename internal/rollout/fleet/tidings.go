@@ -123,6 +123,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 	way := wayOf(viewing.Sender{Credential: s.caller.Subject()})
 	for _, report := range allowed(beat.Reports, may.reports, maxOutbox-len(box.Reports)) {
 		report.Tidy()
+		report.Arrive(at)
 		report.From = way
 		box.Reports = append(box.Reports, report)
 	}
@@ -189,7 +190,7 @@ func saneService(s fleetapi.Service) fleetapi.Service {
 	asked := within(s.Asked, 1e5)
 	return fleetapi.Service{
 		Tablets: within(s.Tablets, 1e4), Asked: asked, Late: within(s.Late, asked), Radio: within(s.Radio, 1), Backhaul: within(s.Backhaul, 1),
-		Packets: s.Packets,
+		Packets: s.Packets, LateByBackhaul: within(s.LateByBackhaul, asked), Sent: max(s.Sent, 0), Hit: max(s.Hit, 0),
 	}
 }
 

@@ -77,6 +77,9 @@ func (n *node) summarise(ctx context.Context) {
 		case s.Bulletin = <-idle:
 			s.Tidings, o.outbox = o.outbox, tidings{}
 			s.Tidings.ageSightings(now())
+			for i := range s.Tidings.Reports {
+				s.Tidings.Reports[i].Depart(now())
+			}
 			sending.Go(func() { idle <- n.deliver(ctx, &s) })
 		default:
 		}

@@ -41,6 +41,7 @@ type Reporter struct {
 	toldCapped bool
 	// dialled is when one last went over cellular.
 	dialled float64
+	trail   trail
 }
 
 // A Situation is what a report says of the tablet, beside the figures.
@@ -68,6 +69,14 @@ func (r *Reporter) Count(figure experience.Figure, amount float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.add(figure, amount)
+	switch figure {
+	case experience.Stalls:
+		r.trail.suffer(r.now(), experience.Stall, amount, 0)
+	case experience.StalledSeconds:
+		r.trail.suffer(r.now(), experience.Stall, 0, amount)
+	case experience.Failures:
+		r.trail.suffer(r.now(), experience.Refusal, amount, 0)
+	}
 }
 
 func (r *Reporter) add(figure experience.Figure, amount float64) {
@@ -83,14 +92,16 @@ func (r *Reporter) CountStart(wait float64) {
 	r.add(experience.StartSeconds, wait)
 	if wait > experience.SlowStartSeconds {
 		r.add(experience.SlowStarts, 1)
+		r.trail.suffer(r.now(), experience.SlowStart, 1, wait)
 	}
 }
 
-// Expect takes the access points ahead.
-func (r *Reporter) Expect(route []int32) {
+// Follow takes the access points ahead, and the state of the links. Call it once a second.
+func (r *Reporter) Follow(route []int32, links Links) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.setAhead(route)
+	r.trail.follow(r.now(), r.passes[len(r.passes)-1].AP, route, links)
 }
 
 func (r *Reporter) setAhead(route []int32) {
@@ -107,7 +118,9 @@ func (r *Reporter) Joined(ap int32, route []int32) {
 	for _, missed := range r.ahead[:max(slices.Index(r.ahead, ap), 0)] {
 		r.passes = append(r.passes, experience.Pass{AP: missed, Missed: true})
 		r.add(experience.Misses, 1)
+		r.trail.miss(r.now(), missed)
 	}
+	r.trail.join(ap)
 	r.passes = append(r.passes, experience.Pass{AP: ap})
 	r.passes = r.passes[max(len(r.passes)-experience.MaxPasses, 0):]
 	r.add(experience.Joins, 1)
@@ -169,13 +182,15 @@ func (r *Reporter) take(s Situation) *experience.Report {
 	if len(r.unconfirmed) > 0 {
 		report := r.unconfirmed[0]
 		r.unconfirmed = r.unconfirmed[1:]
+		report.Depart(r.now())
 		return report
 	}
 	r.lastID = experience.NextID(r.lastID, rand.Uint64())
 	report := &experience.Report{
 		Vehicle: s.Vehicle, Line: s.Line, Version: version.Current(), Figures: map[experience.Figure]float32{},
-		Passes: r.passes, Routed: s.Routed, Capped: s.Capped, ID: r.lastID,
+		Passes: r.passes, Routed: s.Routed, Capped: s.Capped, ID: r.lastID, Incidents: r.trail.take(r.now()),
 	}
+	report.Arrive(r.now())
 	for figure, value := range r.unsent {
 		if value > 0 {
 			report.Figures[experience.Figure(figure)] = float32(value)

@@ -32,6 +32,7 @@ const layers = {
   "Radio": [loadScale, ifUp((ap) => ap.load.radio)],
   "Backhaul": [loadScale, ifUp((ap) => ap.load.backhaul)],
   [heldLayer]: [heldScale, (ap) => (ap.health === "down" ? "down" : shareHeldBy(ap))],
+  [incidentLayer]: [incidentScale, (place) => place.kind],
 };
 
 const neighbourWords = {
@@ -62,8 +63,8 @@ function describe(ap) {
 
 function showMap() {
   state.held = shownTrack()?.by_ap ?? [];
-  const { aps } = state, [scale, value] = layers[state.layer];
-  map.show(aps, scale, (i) => value(aps[i]), (i) => describe(aps[i]));
+  const { aps } = state, places = state.layer === incidentLayer ? [...aps, ...past.placed] : aps, [scale, value] = layers[state.layer];
+  map.show(places, scale, (i) => value(places[i]), (i) => (i < aps.length ? describe(aps[i]) : describeIncident(places[i])));
   for (const button of byId("layers").children) button.ariaPressed = button.textContent === state.layer;
   for (const button of byId("copies").querySelectorAll("button")) button.ariaPressed = button.textContent === shownTrack().playlist;
 }
@@ -122,5 +123,6 @@ byId("group").addEventListener("input", () => feeds.passengers.refresh());
 byId("device").addEventListener("input", () => feeds.devices.refresh());
 byId("site").addEventListener("input", followSiteSearch);
 byId("title").addEventListener("input", showMatches);
+startHistory();
 showMap();
 for (const feed of Object.values(feeds)) feed.start(showHeadline);

@@ -50,11 +50,12 @@ function groupDetail(group) {
 function showGroups({ lines, vehicles }) {
   const wanted = fold(byId("group").value);
   const chosen = [...lines, ...vehicles].find((group) => fold(group.name) === wanted);
-  const none = wanted ? "No line or vehicle matches." : "No tablet that has a line or a vehicle's name has reported.";
+  const none = wanted ? "No line or vehicle matches in that time." : "No tablet that has a line or a vehicle's name has reported.";
   const others = (groups) => groups.filter((group) => group !== chosen);
   refill("groups", [...(chosen ? [...groupTable(lines.includes(chosen) ? "line" : "vehicle", [chosen]), ...groupDetail(chosen)] : []),
     ...groupTable("line", others(lines)), ...groupTable("vehicle", others(vehicles).slice(0, wanted ? mostRows : 3)),
-    ...(lines.length + vehicles.length ? [] : [line(none, "faint")])]);
+    ...(lines.length + vehicles.length ? [] : [line(none, "faint")]),
+    ...(wanted ? [element("button", { onclick: () => findByName(byId("group").value.trim()) }, "Find its earlier incidents")] : [])]);
 }
 
 function siteTable(heading, column, aps, value) {

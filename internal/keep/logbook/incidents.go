@@ -1,0 +1,188 @@
+package logbook
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+)
+
+const (
+	// copySlack is the most by which two leaders' times for one incident differ.
+	copySlack = time.Minute
+	// sameIncident is the longest break within one, and sameOutage within one that a change of leader has cut in two.
+	sameIncident, sameOutage = 5 * time.Second, 10 * time.Minute
+)
+
+// A part is what one report told of an incident.
+type part struct {
+	fleetapi.Incident
+	mark int64
+}
+
+func compareParts(a, b *part) int {
+	return cmp.Or(a.From.Compare(b.From), strings.Compare(a.Vehicle, b.Vehicle), cmp.Compare(a.mark, b.mark))
+}
+
+// Incidents gives those that began in the period, in order of time. A limit keeps the latest, counted by their reports.
+func (b *Book) Incidents(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.Incident], error) {
+	return ask(ctx, b, s, time.Millisecond, lostLead, func(q *question) ([]fleetapi.Incident, bool, error) {
+		var mu sync.Mutex
+		var parts []*part
+		var since atomic.Int64 // It rises once there are enough later ones.
+		var more bool
+		since.Store(q.from - copySlack.Milliseconds())
+		err := q.read(ctx, reading{
+			table: func(*file) *table { return incidentTable }, name: q.Vehicle, since: since.Load, until: q.to,
+			visit: func(r *shardReader) error {
+				found := q.partsIn(r, since.Load())
+				mu.Lock()
+				defer mu.Unlock()
+				parts = append(parts, found...)
+				if len(parts) > 2*q.limit() {
+					var cut bool
+					parts, cut = q.latest(parts)
+					if more = more || cut; cut {
+						since.Store(parts[0].From.UnixMilli())
+					}
+				}
+				return nil
+			},
+		})
+		parts, cut := q.latest(parts)
+		parts = slices.DeleteFunc(parts, func(p *part) bool { return p.From.UnixMilli() < q.from })
+		return joinParts(parts), more || cut, err
+	})
+}
+
+func (q *question) partsIn(r *shardReader, since int64) (found []*part) {
+	has := func(column, row int, wanted string) bool { return wanted == "" || r.text(column)[row] == wanted }
+	for row := range int(r.file.NumRows()) {
+		if !has(incidentVehicle, row, q.Vehicle) || !has(incidentLine, row, q.Line) || !has(incidentSite, row, q.Site) {
+			continue
+		}
+		from := r.number(incidentFrom)[row]
+		if from < since || from >= q.to {
+			continue
+		}
+		text := func(column int) string { return strings.Clone(r.text(column)[row]) }
+		number := func(column int) float64 { return r.table.numbers[column].load(r.number(column)[row]) }
+		found = append(found, &part{mark: r.number(incidentMark)[row], Incident: fleetapi.Incident{
+			Period: periodOf(from, from+r.number(incidentLasted)[row]), Kind: text(incidentKind), Vehicle: text(incidentVehicle), Line: text(incidentLine),
+			Count: int(number(incidentCount)), Seconds: number(incidentWait), Cause: text(incidentCause), Site: text(incidentSite), Next: text(incidentNext),
+			Lon: number(incidentLon), Lat: number(incidentLat), Cellular: text(incidentCellular),
+		}})
+	}
+	return found
+}
+
+// latest sorts parts, keeps the first copy of each, and cuts them to the limit. It reports whether it cut any of the period.
+func (q *question) latest(parts []*part) (kept []*part, cut bool) {
+	type identity struct {
+		mark                int64
+		vehicle, line, kind string
+	}
+	slices.SortFunc(parts, compareParts)
+	seen := map[identity]time.Time{}
+	parts = slices.DeleteFunc(parts, func(p *part) bool {
+		id := identity{p.mark, p.Vehicle, p.Line, p.Kind}
+		first, isKnown := seen[id]
+		if isKnown && p.mark != 0 && p.From.Sub(first) <= copySlack {
+			return true
+		}
+		seen[id] = p.From
+		return false
+	})
+	spare := len(parts) - q.limit()
+	if spare <= 0 || parts[spare-1].From.UnixMilli() < q.from {
+		return parts, false
+	}
+	return parts[spare:], true
+}
+
+// joinParts makes one incident of those that a named vehicle told of in several reports, or by several tablets.
+func joinParts(parts []*part) (incidents []fleetapi.Incident) {
+	type story struct{ vehicle, line, kind, cause, site string }
+	lastOf := map[story]int{}
+	for _, p := range parts {
+		of := story{p.Vehicle, p.Line, p.Kind, p.Cause, p.Site}
+		at, isKnown := lastOf[of]
+		if !isKnown || p.Vehicle == "" || p.From.Sub(incidents[at].To) > sameIncident {
+			lastOf[of] = len(incidents)
+			incidents = append(incidents, p.Incident)
+			continue
+		}
+		i := &incidents[at]
+		i.Count, i.Seconds = i.Count+p.Count, math.Round(10*(i.Seconds+p.Seconds))/10
+		if p.To.After(i.To) {
+			i.To = p.To
+		}
+		if i.Next == "" && p.Next != "" {
+			i.Next, i.Lon, i.Lat = p.Next, p.Lon, p.Lat
+		}
+	}
+	return incidents
+}
+
+// Outages gives those that overlap the period, in order of time. A limit keeps the latest.
+func (b *Book) Outages(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.Outage], error) {
+	return ask(ctx, b, s, time.Millisecond, 0, func(q *question) ([]fleetapi.Outage, bool, error) {
+		type identity struct {
+			site, fault string
+			from        int64
+		}
+		var mu sync.Mutex
+		found := map[identity]fleetapi.Outage{}
+		since, until := q.from-sameOutage.Milliseconds(), q.to+sameOutage.Milliseconds()
+		err := q.read(ctx, reading{
+			table: func(*file) *table { return outageTable }, name: q.Site, since: func() int64 { return since }, until: until,
+			visit: func(r *shardReader) error {
+				rows := r.whole()
+				mu.Lock()
+				defer mu.Unlock()
+				for row, site := range rows.texts[outageSite] {
+					id := identity{site, rows.texts[outageFault][row], rows.numbers[outageFrom][row]}
+					to, lasts := rows.numbers[outageTo][row], rows.numbers[outageLasts][row] != 0
+					known, isKnown := found[id]
+					if matches(q.Site, site) && id.from < until && to >= since && (!isKnown || known.Lasts && (!lasts || to > known.To.UnixMilli())) {
+						found[id] = fleetapi.Outage{Period: periodOf(id.from, to), Site: site, Fault: id.fault, Lasts: lasts}
+					}
+				}
+				if len(found) > 2*fleetapi.MostRows {
+					return ErrTooMany
+				}
+				return nil
+			},
+		})
+		outages := slices.DeleteFunc(joinOutages(slices.Collect(maps.Values(found))), func(o fleetapi.Outage) bool {
+			return o.From.UnixMilli() >= q.to || o.To.UnixMilli() < q.from
+		})
+		spare := max(len(outages)-q.limit(), 0)
+		return outages[spare:], spare > 0, err
+	})
+}
+
+// joinOutages sorts them, and joins one that a leader never saw end to what the next leader found.
+func joinOutages(parts []fleetapi.Outage) (outages []fleetapi.Outage) {
+	slices.SortFunc(parts, func(a, b fleetapi.Outage) int { return cmp.Or(a.From.Compare(b.From), strings.Compare(a.Site, b.Site)) })
+	lastOf := map[[2]string]int{}
+	for _, p := range parts {
+		of := [2]string{p.Site, p.Fault}
+		at, isKnown := lastOf[of]
+		switch {
+		case !isKnown || !outages[at].Lasts || p.From.Sub(outages[at].To) > sameOutage:
+			lastOf[of] = len(outages)
+			outages = append(outages, p)
+		case p.To.After(outages[at].To):
+			outages[at].To, outages[at].Lasts = p.To, p.Lasts
+		}
+	}
+	return outages
+}

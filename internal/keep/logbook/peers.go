@@ -1,0 +1,119 @@
+package logbook
+
+import (
+	"context"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// listWait and fetchWait bound the calls to a peer. The second allows a city's day 1 Mbps.
+const listWait, fetchWait = 3 * time.Second, 10 * time.Minute
+
+// A Listing is what a node tells the others.
+type Listing struct {
+	Files   []Entry
+	Problem string
+}
+
+// A Peer is another voter. Its methods call those of its Book.
+type Peer interface {
+	Name() string
+	List(ctx context.Context) (Listing, error)
+	// Fetch reads at most so many bytes.
+	Fetch(ctx context.Context, name string, most int64) ([]byte, error)
+}
+
+// List answers a peer, from memory.
+func (b *Book) List() Listing {
+	files, _ := b.folder.chosen()
+	return Listing{Files: entriesOf(files), Problem: b.OwnProblem()}
+}
+
+// Fetch answers a peer. Its errors include fs.ErrNotExist.
+func (b *Book) Fetch(ctx context.Context, name string) ([]byte, error) {
+	f := b.folder.named(name)
+	if f == nil {
+		return nil, fs.ErrNotExist
+	}
+	return b.folder.read(ctx, f)
+}
+
+// gather copies what the peers that answer have and this node lacks, the latest first, and reports whether it has all that now.
+func (b *Book) gather(ctx context.Context) (hasAll bool) {
+	entries, holders := entriesOf(b.folder.all()), map[string][]Peer{}
+	for i, listing := range b.askPeers(ctx) {
+		for _, e := range listing.Files {
+			if fileName.MatchString(e.Name) {
+				entries, holders[e.Name] = append(entries, e), append(holders[e.Name], b.config.Peers[i])
+			}
+		}
+	}
+	wanted, covered := choose(entries)
+	expiry := b.expiry(covered)
+	wanted = slices.DeleteFunc(wanted, func(e Entry) bool {
+		own := b.folder.named(e.Name)
+		return own != nil && own.manifest != nil || endOf(e.Name) <= expiry
+	})
+	slices.SortFunc(wanted, func(a, b Entry) int { return strings.Compare(b.Name, a.Name) })
+	hasAll = true
+	failed := map[Peer]bool{}
+	for _, e := range wanted {
+		data := fetch(ctx, e.Name, holders[e.Name], failed)
+		if data == nil {
+			hasAll = false
+			continue
+		}
+		err := b.folder.put(ctx, e.Name, data)
+		b.note(ctx, writeJob, err)
+		if err != nil {
+			return false
+		}
+	}
+	return hasAll
+}
+
+// fetch gives a sound copy or nil. It asks no peer that has failed.
+func fetch(ctx context.Context, name string, holders []Peer, failed map[Peer]bool) []byte {
+	for _, peer := range holders {
+		if failed[peer] {
+			continue
+		}
+		fetching, cancel := context.WithTimeout(ctx, fetchWait)
+		data, err := peer.Fetch(fetching, name, maxFileBytes)
+		cancel()
+		if err == nil {
+			_, err = verified(name, data)
+		}
+		if err == nil {
+			return data
+		}
+		failed[peer] = true
+	}
+	return nil
+}
+
+// askPeers gives an empty listing for one that does not answer, or keeps no history.
+func (b *Book) askPeers(ctx context.Context) []Listing {
+	ctx, cancel := context.WithTimeout(ctx, listWait)
+	defer cancel()
+	listings := make([]Listing, len(b.config.Peers))
+	var asking sync.WaitGroup
+	for i, peer := range b.config.Peers {
+		asking.Go(func() {
+			listing, err := peer.List(ctx)
+			if err == nil {
+				listings[i] = listing
+			}
+		})
+	}
+	asking.Wait()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i, peer := range b.config.Peers {
+		b.theirs[peer.Name()] = listings[i].Problem
+	}
+	return listings
+}
