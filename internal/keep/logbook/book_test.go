@@ -342,7 +342,7 @@ func TestADiskThatHangsOrFailsHoldsNothingUp(t *testing.T) {
 				found, err := b.Cellular(ctx, fleetapi.Search{Period: fleetapi.Period{From: began, To: time.Now()}})
 				require.NoError(t, err)
 				require.EqualValues(t, 1000*mostWaiting, found.Rows[0].Bytes)
-				require.Equal(t, []fleetapi.Period{{From: began.UTC(), To: began.Add(5 * time.Second).UTC()}}, found.Missing)
+				require.Equal(t, []fleetapi.Period{{From: began.Truncate(time.Hour).UTC(), To: began.Add(5 * time.Second).UTC()}}, found.Missing)
 				time.Sleep(upkeepEvery + time.Second)
 				require.Empty(t, b.Problem())
 				stop()
