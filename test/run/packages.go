@@ -25,7 +25,7 @@ var (
 	raced = slices.Concat(daemons, set{
 		"tablet/internal/",
 		"internal/api/apapi", "internal/api/fleetapi", "internal/api/multiplex", "internal/api/originapi", "internal/api/trust",
-		"internal/api/wire", "internal/keep/backup", "internal/keep/blob", "internal/keep/origin/", "internal/offer/agent",
+		"internal/api/wire", "internal/keep/backup", "internal/keep/logbook", "internal/keep/blob", "internal/keep/origin/", "internal/offer/agent",
 		"internal/offer/store", "internal/rollout/console",
 	})
 	// onDisk packages test how files are stored, so theirs are on a real disk. The others' are in memory, where one
