@@ -129,7 +129,7 @@ type tableWriter struct {
 	totals  *tableWriter
 	// isTotals folds all the rows of a name into one, with the file's first hour.
 	isTotals bool
-	parquet  *parquet.Writer
+	parquet  *parquet.GenericWriter[any]
 	values   []parquet.Value
 }
 
@@ -185,7 +185,7 @@ func (w *tableWriter) encode(name string) error {
 		return err
 	}
 	if w.parquet == nil {
-		w.parquet = parquet.NewWriter(entry, w.table.schema, parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0))
+		w.parquet = parquet.NewGenericWriter[any](entry, w.table.schema, parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0))
 	} else {
 		w.parquet.Reset(entry)
 	}

@@ -141,10 +141,6 @@ func (t *total) hour() time.Time {
 	return timeOf(t.bucket)
 }
 
-func first[Row any](rows []Row, limit int) ([]Row, bool, error) {
-	return rows[:min(len(rows), limit)], len(rows) > limit, nil
-}
-
 // Sites gives them by a rank that must be known, or by hour and name. For all sums, s.To must be a whole hour or the present.
 func (b *Book) Sites(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.SiteSums], error) {
 	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.SiteSums, bool, error) {
@@ -159,7 +155,7 @@ func (b *Book) Sites(ctx context.Context, s fleetapi.Search) (fleetapi.History[f
 		if !q.Hourly {
 			fleetapi.RankSites(rows, q.Rank)
 		}
-		return first(rows, q.limit())
+		return rows[:min(len(rows), q.limit())], len(rows) > q.limit(), nil
 	})
 }
 
@@ -204,9 +200,8 @@ func (b *Book) groups(ctx context.Context, s fleetapi.Search, of *table, name st
 		if !q.Hourly {
 			slices.SortStableFunc(totals, func(a, b *total) int { return cmp.Compare(b.sums[stalledSum], a.sums[stalledSum]) })
 		}
-		totals, more, _ := first(totals, q.limit())
-		rows := make([]fleetapi.GroupSums, len(totals))
-		for i, t := range totals {
+		rows := make([]fleetapi.GroupSums, min(len(totals), q.limit()))
+		for i, t := range totals[:len(rows)] {
 			var f experience.Figures
 			for c, units := range t.sums {
 				f[figures[c].Figure] = figures[c].load(units)
@@ -215,7 +210,7 @@ func (b *Book) groups(ctx context.Context, s fleetapi.Search, of *table, name st
 				Name: t.name, Hour: t.hour(), StalledSeconds: f[experience.StalledSeconds], LostSeconds: math.Round(10*f.LostSeconds()) / 10, Experience: fleetapi.ExperienceOf(&f),
 			}
 		}
-		return rows, more, nil
+		return rows, len(totals) > len(rows), nil
 	})
 }
 
@@ -239,6 +234,6 @@ func (b *Book) Cellular(ctx context.Context, s fleetapi.Search) (fleetapi.Histor
 		for i, t := range totals {
 			rows[i] = fleetapi.CellularSum{Month: t.hour().Format("2006-01"), Vehicle: t.name, Bytes: int64(figures[cellularSum].load(t.sums[cellularSum]))}
 		}
-		return first(rows, q.limit())
+		return rows[:min(len(rows), q.limit())], len(rows) > q.limit(), nil
 	})
 }

@@ -17,7 +17,9 @@ import (
 )
 
 func (r *rig) report(report *experience.Report) {
-	r.Await(func() error { return r.Operator.Call(r.t.Context(), wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil) })
+	r.Await(func() error {
+		return r.Operator.Call(r.t.Context(), wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil)
+	})
 }
 
 // stalledBetween is the report of a bus that has just waited 20 s on its way from one site to another.
@@ -38,7 +40,9 @@ func TestHistoryOutlivesLeadersRestartsAndADiskAndCountsNothingTwice(t *testing.
 		for _, name := range []string{"a", "b", "c"} {
 			r.enrol(name)
 		}
-		leader := func() int { return leaderOf(new(r.await(func(s *fleetapi.Status) bool { return s.Fleet.Reconnecting == 0 }))) }
+		leader := func() int {
+			return leaderOf(new(r.await(func(s *fleetapi.Status) bool { return s.Fleet.Reconnecting == 0 })))
+		}
 		r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 3 })
 		time.Sleep(time.Minute)
 		died := time.Now()
