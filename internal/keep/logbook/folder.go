@@ -21,8 +21,8 @@ import (
 
 const (
 	diskPatience, mostDiskCalls = 10 * time.Second, 16
-	// keepFree leaves the end of a disk to the metadata, which needs 128 MiB for its reserve.
-	keepFree = 256 << 20
+	// keepFree is what titles leave too, for placements and the metadata.
+	keepFree = 128 << 20
 )
 
 // A folder has one node's files. They never change, and all calls to the disk are made here, under a guard.

@@ -113,7 +113,7 @@ func newBuilder(c cover, leftOut int64) *builder {
 }
 
 func (b *builder) finish() (name string, data []byte, err error) {
-	entry, err := b.archive.Create(manifestName)
+	entry, err := b.archive.CreateHeader(&zip.FileHeader{Name: manifestName, Method: zip.Store})
 	if err == nil {
 		err = json.NewEncoder(entry).Encode(b.manifest)
 	}
@@ -185,7 +185,7 @@ func (w *tableWriter) encode(name string) error {
 		return err
 	}
 	if w.parquet == nil {
-		w.parquet = parquet.NewGenericWriter[any](entry, w.table.schema, parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0))
+		w.parquet = parquet.NewGenericWriter[any](entry, w.table.schema, parquet.Compression(&parquet.Snappy), parquet.WriteBufferSize(0))
 	} else {
 		w.parquet.Reset(entry)
 	}
