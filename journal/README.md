@@ -118,6 +118,9 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [playhead](playhead.md) | Deadlines come from a playing clock, since an HLS player tells nothing |
 | [players](players.md) | A player is shown one variant, and the tablet chooses the rung |
 | [mixing](mixing.md) | Rungs are mixed only if their bytes allow it, whatever the playlist says |
+| [av1](av1.md) | AV1's key frames state their own size, so its rungs mix, also in published titles |
+| [screens](screens.md) | A player gets the rung that fills its screen, in its thriftiest codec, and only those are placed |
+| [fetching-ahead](fetching-ahead.md) | Open details, next episodes and bookmarks are fetched in idle time |
 | [sound](sound.md) | The sound's size follows the link too |
 | [licensed-films](licensed-films.md) | Ladders under common encryption can be mixed after all |
 | [waiting](waiting.md) | A second process holds the port, so that a restart ends no film |

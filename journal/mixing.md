@@ -86,7 +86,7 @@ These are never mixed:
 - `AES-256-CTR`, `AES-256-GCM`, and whole segments whose key is on another server.
 - Common encryption whose key changes without a new init section, and rungs whose playlists give different keys themselves (`KEYFORMAT="identity"`).
 - Containers other than MPEG-TS and fMP4, and MPEG-TS with `#EXT-X-MAP` or a picture that is not H.264 or HEVC.
-- AV1 or VP9 renditions with different sample descriptions, as other sizes have.
+- VP9 renditions with different sample descriptions, as other sizes have. AV1 is mixed since [av1.md](av1.md).
 - The renditions of a title that has camera angles.
 
 A variant whose chunks hold only sound is no rung, whatever the playlist declares.

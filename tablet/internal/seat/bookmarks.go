@@ -23,7 +23,7 @@ const (
 )
 
 // Bookmarks say where passengers left off. They are kept by the tablet and not by the browser, since a
-// kiosk's browser forgets everything in a restart. They never leave the tablet, and no other site's page can read them.
+// kiosk's browser forgets everything in a restart. Only the chunks that are fetched ahead for them show them to others, and no other site's page can read them.
 type Bookmarks struct {
 	files *files
 	mu    sync.Mutex
