@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // Only the origin says that a title is open, by its own clock and catalogue. It says so either now, to a server
@@ -19,6 +20,9 @@ import (
 // PathOpen takes a track ID after it, and answers a GET with the IDs of that version's tracks, as CBOR. It is a 404 unless
 // the version is open, or the request has a pass for it.
 const PathOpen = "/v1/open/"
+
+// headerList has the version of the list of what is withheld, in that answer.
+const headerList = "Roadside-List"
 
 // PathPass answers a GET that has a pass with the same under the key in use. It is a 410 if the origin will never give
 // that. Access points pass the request on.
@@ -153,10 +157,20 @@ func ReadGrounds(r *http.Request) (Grounds, error) {
 }
 
 // OpenTracks asks whether a viewer with a pass, which may be nil, may have a track now. It gives all the tracks of that version, or a 404.
-func (c *Client) OpenTracks(ctx context.Context, id chunk.TrackID, pass Pass) (tracks []chunk.TrackID, err error) {
+// The answer has allowed for the given list, which is zero from an origin of aa21c153.
+func (c *Client) OpenTracks(ctx context.Context, id chunk.TrackID, pass Pass) (tracks []chunk.TrackID, given withheld.Version, err error) {
 	request := Grounds{Pass: pass}.Request(fmt.Sprint(PathOpen, id))
-	err = c.each(ctx, request, func(resp *http.Response) error { return wire.CBOR.Decode(resp, maxAnswerBytes, &tracks) })
-	return tracks, err
+	err = c.each(ctx, request, func(resp *http.Response) error {
+		_, _ = fmt.Sscan(resp.Header.Get(headerList), &given.Cluster, &given.Era, &given.Revision) // What is missing stays 0, and vouches for less.
+		return wire.CBOR.Decode(resp, maxAnswerBytes, &tracks)
+	})
+	return tracks, given, err
+}
+
+// WriteOpenTracks answers OpenTracks.
+func WriteOpenTracks(w http.ResponseWriter, tracks []chunk.TrackID, given withheld.Version) error {
+	w.Header().Set(headerList, fmt.Sprint(given.Cluster, given.Era, given.Revision))
+	return wire.CBOR.Write(w, tracks)
 }
 
 // RenewPass gives a pass under the key in use. It ends no later than the old one.

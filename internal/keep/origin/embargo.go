@@ -173,13 +173,17 @@ func (a *accessControl) versionIn(r *http.Request, who reader) (chunk.TrackID, c
 }
 
 // serveOpen answers for a viewer, whoever asks.
-func (a *accessControl) serveOpen(r *http.Request) ([]chunk.TrackID, error) {
+func (a *accessControl) serveOpen(w http.ResponseWriter, r *http.Request) error {
 	grounds, err := originapi.ReadGrounds(r)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	given := a.catalogue.Withheld.Version() // It is read first, so the verdict has allowed for all of it.
 	_, version, err := a.versionIn(r, reader{Grounds: originapi.Grounds{Pass: grounds.Pass}})
-	return version.Tracks, err
+	if err != nil {
+		return err
+	}
+	return originapi.WriteOpenTracks(w, version.Tracks, given)
 }
 
 // trackIn gives the track in a request's path, if the caller may have it.

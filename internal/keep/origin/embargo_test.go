@@ -186,13 +186,16 @@ func TestANodeThatIsCutOffTellsNoSiteThatATitleIsOpen(t *testing.T) {
 	c := origintest.Start(t, 3, nil)
 	film := releaseOf(t, c, "film", objectsOf(1), originapi.Licence{})
 	site := c.Client(c.Credential(trust.RoleAP, "site"), 0)
-	_, err := site.OpenTracks(t.Context(), film.track, nil)
+	_, given, err := site.OpenTracks(t.Context(), film.track, nil)
 	require.NoError(t, err)
+	found, err := tryLookUp(t, c, "film")
+	require.NoError(t, err)
+	require.Equal(t, found.List, given)
 	c.Isolate(0)
 	require.Eventually(t, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := site.OpenTracks(ctx, film.track, nil)
+		_, _, err := site.OpenTracks(ctx, film.track, nil)
 		return err != nil
 	}, origintest.Patience, 100*time.Millisecond)
 }

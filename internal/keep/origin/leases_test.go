@@ -251,7 +251,7 @@ func TestALeaseIsForOneRequestAndItsPassForOneOpenTitle(t *testing.T) {
 		pass, err := held.Pass(*extract)
 		require.NoError(t, err)
 		require.True(t, pass.IsOfKeyInUse(l.Authority.Bundle))
-		_, err = l.ap.OpenTracks(ctx, extract.Entry.Tracks[0], pass)
+		_, _, err = l.ap.OpenTracks(ctx, extract.Entry.Tracks[0], pass)
 		require.Equal(t, want, wire.Status(err), extract.Entry.Name)
 	}
 }

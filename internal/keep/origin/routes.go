@@ -57,7 +57,7 @@ func (s *router) routes() {
 		"GET " + originapi.PathBlobs + "{hash}":        s.objects.serveBlob,
 		"GET " + originapi.PathTracks + "{id}":         s.objects.serveTrack,
 		"GET " + originapi.PathTracks + "{id}/{index}": wire.Query(wire.CBOR, s.objects.describeChunk),
-		"GET " + originapi.PathOpen + "{id}":           wire.Query(wire.CBOR, s.access.serveOpen),
+		"GET " + originapi.PathOpen + "{id}":           wire.Handler(s.access.serveOpen),
 		"GET " + originapi.PathLookup:                  s.lookups.serveLookup,
 		"GET " + originapi.PathPass:                    s.lookups.renewPass,
 	} {

@@ -142,28 +142,32 @@ func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chun
 // askOrigin returns nil for a yes. The pass may be nil. The list overrules the yes of a node that is behind it.
 func (e *embargo) askOrigin(c *clearance, id chunk.TrackID, pass originapi.Pass) error {
 	var tracks []chunk.TrackID
+	var given withheld.Version
 	gate := e.upstream.lookups
 	if len(pass) == 0 {
 		gate = e.upstream.passless
 	}
 	err := e.upstream.askThrough(e.life, gate, func(ctx context.Context) (err error) {
-		tracks, err = e.upstream.origin.OpenTracks(ctx, id, pass)
+		tracks, given, err = e.upstream.origin.OpenTracks(ctx, id, pass)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if len(tracks) == 0 || e.overrules(tracks[0], pass) {
+	if len(tracks) == 0 || e.overrules(tracks[0], given, pass) {
 		return errNotInCatalogue
 	}
 	c.noteYes(tracks)
 	return nil
 }
 
-// overrules reports whether the list withholds a version from a request that shows a pass, which may be nil.
-func (e *embargo) overrules(first chunk.TrackID, pass originapi.Pass) bool {
+// overrules reports whether the list withholds what a yes has given to a request that shows a pass, which may be nil.
+func (e *embargo) overrules(first chunk.TrackID, given withheld.Version, pass originapi.Pass) bool {
 	terms, _ := e.upstream.passes.Terms()
-	verdict := e.list.Bars(withheld.Grant{First: first, Given: withheld.Version{Era: terms.Era}}, terms.Now)
+	if given.Cluster == 0 || given.Cluster != e.list.Cluster() {
+		given = withheld.Version{Era: terms.Era}
+	}
+	verdict := e.list.Bars(withheld.Grant{First: first, Given: given}, terms.Now)
 	return verdict == withheld.IsPurged || verdict != withheld.Open && len(pass) == 0
 }
 

@@ -12,7 +12,6 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/neighbour"
-	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // There a sound link may be as silent, for all the time that a verdict has.
@@ -71,19 +70,5 @@ func TestKnownIssueAnUplinkThatSlowsDownIsNoticedLate(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		took := followsUplink(t, o, neighbour.UsualUplink/4)
 		known.Bug(t, took < 10*time.Second, "for %v, uploads would have had four times the link's rate", took)
-	})
-}
-
-func TestKnownIssueASiteThatIsBehindRefusesAReopenedTitleWithoutAPass(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
-		s, f := o.site(0), o.publish("a", 1, 2, 1000)
-		o.place(0, 1, o.part(duty.Origin, f))
-		s.visitWith(f, nil).mustGet(f, 0)
-		o.withholds().Withdraw(f.id)
-		eventually(t, func() bool { return s.list.Version() == o.withholds().Version() })
-		o.isBehind.Store(true)
-		o.withholds().Set(withheld.Entry{Key: withheld.Key{Kind: withheld.Terms, Track: f.id}})
-		_, _, err := s.visitWith(f, nil).get(request(f.chunk(0), false))
-		known.Bug(t, err == nil, "the origin has said yes, and the site: %v", err)
 	})
 }

@@ -64,6 +64,8 @@ type testOrigin struct {
 	objects  map[string][]byte       // by path
 	tracks   map[string]*title.Track // by ID
 	fault    func(w http.ResponseWriter, r *http.Request, chunk []byte)
+	// opensBy is the list that its word on a track names.
+	opensBy withheld.Version
 	orders   map[int]*duty.Order
 	reports  map[int]duty.Report
 	wants    map[int]placement.Digest
@@ -97,7 +99,7 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", o.object)
 	mux.Handle(originapi.PathTracks+"{id}/{index}", wire.Query(wire.CBOR, o.describe))
-	mux.Handle(originapi.PathOpen+"{id}", wire.Query(wire.CBOR, o.open))
+	mux.Handle(originapi.PathOpen+"{id}", wire.Handler(o.open))
 	mux.HandleFunc(fleetapi.PathStream, o.stream)
 	mux.Handle(fleetapi.PathEcho, fleetapi.Echo())
 	mux.Handle(fleetapi.PathUplink, wire.Handler(fleetapi.TimeBurst))
@@ -322,13 +324,15 @@ func (o *testOrigin) describe(r *http.Request) (title.Chunk, error) {
 }
 
 // open takes every track for a title of its own, and for open unless it has been closed.
-func (o *testOrigin) open(r *http.Request) ([]chunk.TrackID, error) {
+func (o *testOrigin) open(w http.ResponseWriter, r *http.Request) error {
 	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
 	_, closed := o.closed.Load(chunk.TrackID(id))
-	if closed {
-		return nil, wire.Errorf(http.StatusNotFound, "closed")
+	if closed || err != nil {
+		return wire.Errorf(http.StatusNotFound, "closed")
 	}
-	return []chunk.TrackID{chunk.TrackID(id)}, err
+	var given withheld.Version
+	o.with(func() { given = o.opensBy })
+	return originapi.WriteOpenTracks(w, []chunk.TrackID{chunk.TrackID(id)}, given)
 }
 
 // pass signs that a view of some tracks began at a time.

@@ -240,3 +240,24 @@ func TestASiteFollowsAnotherClusterOnlyOnceItIsEnrolledAgain(t *testing.T) {
 		s.visitWith(f, passOf(anew.Version())).mustGet(f, 0)
 	})
 }
+
+func TestOnlyALaterYesOverrulesASitesList(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 2, 1000)
+		o.place(0, 1, o.part(duty.Origin, f))
+		s.visitWith(f, nil).mustGet(f, 0)
+		before := o.withholds().Version()
+		o.withholds().Withdraw(f.id)
+		eventually(t, func() bool { return s.list.Version() == o.withholds().Version() })
+		o.isBehind.Store(true)
+		o.withholds().Set(withheld.Entry{Key: withheld.Key{Kind: withheld.Terms, Track: f.id}})
+		reopened := o.withholds().Version()
+		foreign := reopened
+		foreign.Cluster++
+		for _, given := range []withheld.Version{{}, before, foreign, reopened} {
+			o.with(func() { o.opensBy = given })
+			_, _, err := s.visitWith(f, nil).get(request(f.chunk(0), false))
+			require.Equal(t, given == reopened, err == nil, "by a yes at %#v: %v", given, err)
+		}
+	})
+}

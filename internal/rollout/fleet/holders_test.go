@@ -60,7 +60,7 @@ func TestAPassOrALeaseWorksOnlyForItsHolder(t *testing.T) {
 	require.NoError(t, err)
 	// accepted reports whether each way of showing a pass has worked.
 	accepted := func(who *trust.Credential, pass originapi.Pass) []bool {
-		_, atOrigin := r.Client(who).OpenTracks(ctx, film.Tracks[0], pass)
+		_, _, atOrigin := r.Client(who).OpenTracks(ctx, film.Tracks[0], pass)
 		_, forBlob := r.visit(site, who).OpenBlobByPass(ctx, pass, film.Manifest, 0)
 		withManifest := r.visit(site, who).Manifest(ctx, apapi.SignedManifest{Lookup: pass, Manifest: manifest})
 		welcome, err := r.visit(site, who).hello(apapi.Hello{Tablet: 1, Pass: pass, Looks: []bidding.Look{{Track: film.Tracks[0]}}})
