@@ -187,7 +187,7 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 	if carried := t.authority.Carried(); carried != nil && carried.Version.Era < ours.Era {
 		lost = append(lost, withhold.EntriesOf(carried)...)
 	}
-	err := errors.Join(t.catalogue.Withheld.Merge(ctx, t.authority, t.settings, lost), t.catalogue.Credentials.Reinstate(ctx, t.authority, unordered, true))
+	err := errors.Join(t.merge(ctx, lost), t.catalogue.Credentials.Reinstate(ctx, t.authority, unordered, true))
 	if err != nil {
 		return err
 	}

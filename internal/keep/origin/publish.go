@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -147,11 +148,14 @@ func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manif
 		if err == nil && current.Content() == manifest.Content() {
 			return title.Object{Hash: edit.Manifest, Data: encoded}, nil
 		}
-		if err == nil && !manifest.Details.Suits(current.Details.Age) { // No restore is to bring back the lower rating.
-			edit.RecallEarlier()
-		}
 		if encoded, err := manifest.Encode(); err == nil && title.Sum(encoded) == edit.Manifest { // It is the lost one.
 			return title.NewObject(encoded), nil
+		}
+		if err != nil || !manifest.Details.Suits(current.Details.Age) { // No restore is to bring back what may be a lower rating.
+			edit.RecallEarlier()
+		}
+		if former := p.catalogue.Library.Tracks(edit.Title); slices.ContainsFunc(manifest.Film(), func(t title.Track) bool { return slices.Contains(former, t.ID) }) {
+			edit.Inherit(manifest.Details.Age)
 		}
 	}
 	// After a restore, a number may be that of a lost version with the same content, whose purge holds for good.
@@ -159,13 +163,17 @@ func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manif
 		edit.Version++
 		manifest.SetVersion(edit.Version)
 	}
+	edit.Published = p.clock.Now().UTC().Truncate(time.Second)
+	return setManifest(edit, manifest)
+}
+
+func setManifest(edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
 	encoded, err := manifest.Encode()
 	if err != nil {
 		return title.Object{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	object := title.NewObject(encoded)
 	edit.Manifest, edit.Bytes, edit.Chunks = object.Hash, manifest.Bytes(), len(chunksOf(manifest.Tracks))
-	edit.Published = p.clock.Now().UTC().Truncate(time.Second)
 	return object, nil
 }
 

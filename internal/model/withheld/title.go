@@ -32,6 +32,7 @@ type Title struct {
 type Edition struct {
 	First  chunk.TrackID
 	Tracks []chunk.TrackID
+	Number uint64
 	// Era is that of its first publish, and Dated the time of its last, in Unix seconds.
 	Era   uint32
 	Dated int64
@@ -40,7 +41,14 @@ type Edition struct {
 	// IsRemake is set if it was made from the one before it, as by adding a last resort. Nobody has asked for that film
 	// again, so the two are kept, withdrawn and purged as one.
 	IsRemake bool
+	// IsHeir is set if it has a track of the one before it, as after a change of details. Age is then its rating.
+	IsHeir bool
+	Age    *int
 }
+
+// Ref stands for the version in a Word. Its first track would not do: after a restore, another version may get that number
+// and that picture, with other sound or another rating.
+func (e Edition) Ref() chunk.TrackID { return e.First + chunk.TrackID(max(e.Era, 1)-1) }
 
 // Stamps say when an operator last spoke on each of a title's terms. A word on one is no word on another, which a
 // restore may have lost.
@@ -90,8 +98,11 @@ func (t Title) original() (e Edition) {
 func (t Title) Entries() (entries []Entry) {
 	for i, e := range t.Editions {
 		entries = append(entries, Entry{Key: Key{Kind: Terms, Track: e.First}, Since: t.Recall.Since, Ref: t.ID, Withdrawn: t.Withdrawn || e.Recalled})
-		if i > 0 {
+		if i > 0 || e.IsHeir {
 			entries[i].Kept = e.Tracks
+		}
+		if i == 0 && e.IsHeir {
+			entries[i].Heir = &Heir{Number: e.Number, Era: e.Era, Dated: e.Dated, Age: e.Age}
 		}
 	}
 	add := func(kind Kind, word Word, e Entry) {
@@ -144,7 +155,7 @@ func (t Title) recalling(now Stamp) Title {
 	for i := range len(t.Editions) - 1 {
 		t.Editions[i].Recalled = true
 	}
-	if word := (Word{Since: now, Ref: t.original().First}); t.Withdrawn || t.original().Era == now.Era {
+	if word := (Word{Since: now, Ref: t.original().Ref()}); t.Withdrawn || t.original().Era == now.Era {
 		t.Recall = word
 	} else {
 		t.Cull = word
@@ -154,7 +165,7 @@ func (t Title) recalling(now Stamp) Title {
 
 // Withdrew withdraws the title.
 func (t Title) Withdrew(now Stamp) Title {
-	t.Withdrawn, t.Withdrawal = true, Word{Since: now, Ref: t.original().First}
+	t.Withdrawn, t.Withdrawal = true, Word{Since: now, Ref: t.original().Ref()}
 	return t
 }
 
@@ -207,7 +218,7 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 	recall := func(ours *Word, e Entry) {
 		if ours.Since.Less(e.Since) {
 			*ours = Word{Since: e.Since, Ref: e.Ref}
-			isRecalled := current.First != 0 && current.First != e.Ref && current.Era <= e.Since.Era
+			isRecalled := current.First != 0 && current.Ref() != e.Ref && current.Era <= e.Since.Era
 			t.Withdrawn = t.Withdrawn || isRecalled && !hasHadLaterWord
 		}
 	}
@@ -215,13 +226,13 @@ func (t Title) Merged(lost Lost, now Stamp) Title {
 	recall(&t.Cull, lost[Key{Kind: Cull, Track: t.ID}])
 	for _, e := range t.Editions { // A version's entry has the stamp of its title's recall, and may come without that.
 		terms := lost[Key{Kind: Terms, Track: e.First}]
-		if terms.Ref = e.First; terms.Withdrawn {
+		if terms.Ref = e.Ref(); terms.Withdrawn {
 			terms.Ref = 0
 		}
 		recall(&t.Recall, terms)
 	}
 	if e, isNews := word(Withdrawal, &t.Withdrawal); isNews && e.Withdrawn {
-		if current.Era == now.Era && current.First != e.Ref { // Its publish would have lifted the withdrawal.
+		if current.Era == now.Era && current.Ref() != e.Ref { // Its publish would have lifted the withdrawal.
 			return t.recalling(now)
 		}
 		t.Withdrawn = true

@@ -71,6 +71,37 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 	return nil
 }
 
+// Succession begins the making of a lost version from an earlier one, within an Update. The entry has an Heir. It gives nil
+// unless the title's current version is from before the restore, and earlier than that one.
+func (c *Library) Succession(lost withheld.Entry) *Edit {
+	c.mirror.mu.RLock()
+	name, exists := c.byID[lost.Ref]
+	isSettled := !exists || c.speaksFor(lost.Track)
+	c.mirror.mu.RUnlock()
+	if isSettled {
+		return nil
+	}
+	e := c.editOf(name)
+	if e.State == originapi.Unknown || e.Version >= lost.Heir.Number || e.before().row.Era == c.mirror.Era() {
+		return nil
+	}
+	return e
+}
+
+// Succeed commits the entry's version as a lost one. That is no word on any term, so all that is handed back holds for it as
+// it would have. The caller must have found its manifest on a majority of nodes since it raised the fence.
+func (e *Edit) Succeed(ctx context.Context, fence Fence, heir withheld.Heir, tracks []chunk.TrackID) error {
+	e.catalogue.mirror.mu.RLock()
+	former := e.catalogue.titleVersion(e.Name, e.former)
+	e.catalogue.mirror.mu.RUnlock()
+	row := version{
+		Manifest: e.Manifest, Tracks: tracks, OpenSince: former.openSince, WasOpen: former.LastOpen(e.earliestNow()),
+		Era: heir.Era, Dated: heir.Dated, IsHeir: true, Age: heir.Age, Skipped: e.skipped(),
+	}
+	return e.write(ctx, []clientv3.Cmp{fence.holds}, e.catalogue.versions.put(versionName(e.Name, e.Version), row),
+		e.logged(ctx, "reinstate", "version %d, which a restore had lost, from an earlier one with the same film", e.Version))
+}
+
 func (w *Withheld) mergeTitles(ctx context.Context, lost withheld.Lost) error {
 	titles, horizons := w.library.concerned(lost)
 	for name, ids := range titles {
@@ -143,7 +174,7 @@ func (e *Edit) reinstate(ctx context.Context, terms withheld.Title) error {
 		writes = append(writes, e.noteClosed())
 	}
 	if isPurged {
-		writes = append(writes, e.logged(ctx, "reinstate", "the purge of versions before %d, which a restore had undone", e.Version+1-uint64(len(terms.Editions))))
+		writes = append(writes, e.logged(ctx, "reinstate", "the purge of versions before %d, which a restore had undone", e.firstOf(terms.Editions)))
 		writes = append(writes, e.forget(nil)...)
 	}
 	return e.write(ctx, nil, writes...)

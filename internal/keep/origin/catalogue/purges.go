@@ -52,7 +52,7 @@ func (c *Library) IsPurged(first chunk.TrackID) bool {
 func (e *Edit) forget(lost []withheld.Entry) []clientv3.Op {
 	c := e.catalogue
 	_, latest := c.mirror.Present()
-	below := e.Version + 1 - uint64(len(e.terms.Editions))
+	below := e.firstOf(e.terms.Editions)
 	record := purgeRecord{Era: withheld.Forever, At: latest.Unix()}
 	for number := range below {
 		tracks := c.Tracks(originapi.Title{Name: e.Name, Version: number})

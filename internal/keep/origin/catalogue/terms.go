@@ -90,8 +90,8 @@ func (c *Library) termsOf(entry originapi.Title) withheld.Title {
 	}
 	rowOf := func(number uint64) version { return c.versions.rows[versionName(entry.Name, number)].value }
 	openSince := rowOf(entry.Version).OpenSince
-	for number := entry.Version; len(rowOf(number).Tracks) > 0; number-- {
-		edition := editionOf(rowOf(number))
+	for number := entry.Version; len(rowOf(number).Tracks) > 0; number -= 1 + rowOf(number).Skipped {
+		edition := editionOf(number, rowOf(number))
 		edition.Recalled = number < openSince
 		t.Editions = append(t.Editions, edition)
 	}
@@ -101,16 +101,18 @@ func (c *Library) termsOf(entry originapi.Title) withheld.Title {
 	} else if entry.Changes > 1 || t.From != 0 || t.Until != 0 { // An earlier release wrote it, and may have changed any term.
 		last := withheld.Stamp{Era: trust.FirstEra, Count: int64(entry.Changes)}
 		t.Withdrawal.Since, t.Start.Since, t.End.Since = last, last, last
-		t.Withdrawal.Ref = editionOf(rowOf(entry.Version)).First
+		t.Withdrawal.Ref = editionOf(entry.Version, rowOf(entry.Version)).Ref()
 		if openSince > 1 {
-			t.Recall.Since, t.Recall.Ref = withheld.Stamp{Era: trust.FirstEra, Count: int64(openSince)}, editionOf(rowOf(openSince)).First
+			t.Recall.Since, t.Recall.Ref = withheld.Stamp{Era: trust.FirstEra, Count: int64(openSince)}, editionOf(openSince, rowOf(openSince)).Ref()
 		}
 	}
 	return t
 }
 
-func editionOf(row version) withheld.Edition {
-	edition := withheld.Edition{Tracks: row.Tracks, Era: max(row.Era, trust.FirstEra), Dated: row.Dated, IsRemake: row.IsRemake}
+func editionOf(number uint64, row version) withheld.Edition {
+	edition := withheld.Edition{
+		Tracks: row.Tracks, Number: number, Era: max(row.Era, trust.FirstEra), Dated: row.Dated, IsRemake: row.IsRemake, IsHeir: row.IsHeir, Age: row.Age,
+	}
 	if len(row.Tracks) > 0 {
 		edition.First = row.Tracks[0]
 	}
@@ -146,4 +148,12 @@ func (e *Edit) setTerms(terms withheld.Title) {
 // stamp gives that of the edit's own change.
 func (e *Edit) stamp() withheld.Stamp {
 	return withheld.Stamp{Era: e.catalogue.mirror.Era(), Count: int64(e.Changes)}
+}
+
+// firstOf gives the number of the first of some of an edit's last versions. With none it is beyond them all.
+func (e *Edit) firstOf(editions []withheld.Edition) uint64 {
+	if len(editions) == 0 {
+		return e.Version + 1
+	}
+	return editions[0].Number
 }

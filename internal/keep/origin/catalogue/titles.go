@@ -31,8 +31,12 @@ type version struct {
 	WasOpen int64 `cbor:",omitempty"`
 	// Era is that of its first publish. An earlier release left it 0.
 	Era uint32 `cbor:",omitempty"`
-	// IsRemake is as in a withheld.Edition.
+	// IsRemake, IsHeir and Age are as in a withheld.Edition.
 	IsRemake bool `cbor:",omitempty"`
+	IsHeir   bool `cbor:",omitempty"`
+	Age      *int `cbor:",omitempty"`
+	// Skipped counts the numbers just before its own that no version has, as after a restore.
+	Skipped uint64 `cbor:",omitempty"`
 }
 
 // Library has the titles and their versions.
@@ -210,6 +214,9 @@ type Edit struct {
 	remade uint64
 	// recalls is set if a publish closes the earlier versions, though the title stays open.
 	recalls bool
+	// next begins the record of a new version, and former is the number that was current.
+	next   version
+	former uint64
 }
 
 // Edit begins a change, within an Update. Its error is a 412 if another change came first.
@@ -225,7 +232,7 @@ func (c *Library) editOf(name string) *Edit {
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
 	entry := c.named(name)
-	edit := &Edit{Title: entry, catalogue: c, unchanged: []clientv3.Cmp{c.titles.unchanged(entry.Name)}}
+	edit := &Edit{Title: entry, former: entry.Version, catalogue: c, unchanged: []clientv3.Cmp{c.titles.unchanged(entry.Name)}}
 	if _, hasRow := c.titles.rows[entry.Name]; !hasRow { // It would have none again after a publish, a purge and a compaction.
 		edit.unchanged = append(edit.unchanged, c.tombstones.unchanged())
 	}
@@ -256,6 +263,9 @@ func (e *Edit) Remake(manifest title.Hash) error {
 // RecallEarlier has a publish treat the versions that it replaces as if the title had been closed.
 func (e *Edit) RecallEarlier() { e.recalls = true }
 
+// Inherit has a publish note that its version has a track of the one that it replaces, and what its rating is.
+func (e *Edit) Inherit(age *int) { e.next.IsHeir, e.next.Age = true, age }
+
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
 	e.Stamps = new(e.terms.Stamps)
 	return e.catalogue.mirror.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged...), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
@@ -277,11 +287,11 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 	now := e.earliestNow()
 	row := e.versionRow(e.Manifest, tracks, now)
 	if e.remade != 0 && e.remade != e.Version {
-		e.terms = e.terms.Remade(editionOf(row))
+		e.terms = e.terms.Remade(editionOf(e.Version, row))
 		row.IsRemake, row.OpenSince = true, e.before().openSince
 	} else {
 		from, until := datesOf(e.Title)
-		e.terms = e.terms.Published(editionOf(row), withheld.Date{Unix: from, IsGiven: e.given.From != nil},
+		e.terms = e.terms.Published(editionOf(e.Version, row), withheld.Date{Unix: from, IsGiven: e.given.From != nil},
 			withheld.Date{Unix: until, IsGiven: e.given.Until != nil}, row.OpenSince == e.Version, e.stamp())
 	}
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), row)
@@ -290,11 +300,18 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 }
 
 func (e *Edit) versionRow(manifest title.Hash, tracks []chunk.TrackID, now time.Time) version {
-	before, era := e.before(), e.catalogue.mirror.Era()
-	if len(before.Tracks) > 0 {
-		era = before.row.Era
+	before := e.before()
+	row := before.row
+	if len(row.Tracks) == 0 {
+		row = e.next
+		row.Era, row.Skipped = e.catalogue.mirror.Era(), e.skipped()
 	}
-	return version{Manifest: manifest, Tracks: tracks, OpenSince: e.openSince(now), Dated: now.Unix(), WasOpen: before.LastOpen(now), Era: era, IsRemake: before.row.IsRemake}
+	row.Manifest, row.Tracks, row.OpenSince, row.Dated, row.WasOpen = manifest, tracks, e.openSince(now), now.Unix(), before.LastOpen(now)
+	return row
+}
+
+func (e *Edit) skipped() uint64 {
+	return max(e.Version-e.former, 1) - 1
 }
 
 // Amend commits the entry with another manifest for its version, which must have the same tracks. The
@@ -331,7 +348,7 @@ func (e *Edit) noteClosed() clientv3.Op {
 // Purgeable gives the first version that Purge would keep.
 func (e *Edit) Purgeable() (below uint64) {
 	if e.State == originapi.Live {
-		return e.Version + 1 - uint64(max(len(e.terms.Film()), 1))
+		return min(e.firstOf(e.terms.Film()), e.Version)
 	}
 	return e.Version + 1
 }

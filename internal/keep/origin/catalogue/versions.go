@@ -1,7 +1,6 @@
 package catalogue
 
 import (
-	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -51,11 +50,15 @@ func (c *Library) Oldest(name string) uint64 {
 	if entry.State == originapi.Unknown {
 		return 0
 	}
-	isKept := func(number int) bool {
-		_, exists := c.versions.rows[versionName(name, uint64(number))]
-		return exists
+	oldest := entry.Version
+	for number := oldest; number > 0; {
+		row, isKept := c.versions.rows[versionName(name, number)]
+		if !isKept {
+			break
+		}
+		oldest, number = number, number-1-row.value.Skipped
 	}
-	return uint64(sort.Search(int(entry.Version), isKept))
+	return oldest
 }
 
 // Number counts its title's versions.

@@ -1,0 +1,77 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
+)
+
+// heirMaker saves a restored version's film from a purge that was only of its details. The purge holds, and the film goes
+// to the lost version that had replaced it. journal/withheld-heirs.md has the options.
+type heirMaker struct {
+	catalogue *catalogue.Catalogue
+	titles    *replica.Shelf
+	manifests *manifestReader
+}
+
+// makeAll must come before the same entries are merged. Devices hand back the latest first, so no purge comes before its heir.
+func (h heirMaker) makeAll(ctx context.Context, lost []withheld.Entry) error {
+	for _, e := range withheld.LatestOf(lost) {
+		if e.Heir == nil || h.catalogue.Library.Succession(e) == nil { // What the mirror has, etcd has.
+			continue
+		}
+		err := h.catalogue.Update(ctx, func() error { return h.makeOne(ctx, e) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h heirMaker) makeOne(ctx context.Context, lost withheld.Entry) error {
+	edit := h.catalogue.Library.Succession(lost)
+	if edit == nil {
+		return nil
+	}
+	encoded, err := h.manifests.readPrevious(ctx, edit.Manifest)
+	if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, title.ErrWrongBytes) {
+		return err
+	}
+	manifest, unreadable := title.Decode(encoded)
+	if unreadable != nil || !becomeHeir(manifest, lost) {
+		return nil //nolint:nilerr // There is no film to save.
+	}
+	edit.Version, edit.Stamp = manifest.Version, title.Hash{} // So the next publish reads the files, and brings the lost details.
+	object, err := setManifest(edit, manifest)
+	if err != nil {
+		return err
+	}
+	fence := h.catalogue.Shelves.Fence(catalogue.Titles)
+	err = secure(ctx, h.titles, fence, object)
+	if err != nil {
+		return err
+	}
+	heir := *lost.Heir
+	heir.Age = manifest.Details.Age
+	return edit.Succeed(ctx, fence, heir, trackIDsOf(manifest))
+}
+
+// becomeHeir gives a manifest a lost version's number, and reports whether that version had all of its film. It keeps only
+// a card that the other had too, and the stricter rating.
+func becomeHeir(m *title.Manifest, lost withheld.Entry) bool {
+	m.SetVersion(lost.Heir.Number)
+	isGone := func(t title.Track) bool { return !slices.Contains(lost.Kept, t.ID) }
+	if film := m.Film(); slices.ContainsFunc(m.Tracks[len(film):], isGone) {
+		m.Tracks = film
+	}
+	if m.Details.Suits(lost.Heir.Age) {
+		m.Details.Age = lost.Heir.Age
+	}
+	return len(m.Tracks) > 0 && m.Tracks[0].ID == lost.Track && !slices.ContainsFunc(m.Tracks, isGone)
+}
