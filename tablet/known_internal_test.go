@@ -134,3 +134,7 @@ func TestKnownIssueABrowserThatLeavesWithAFilmsEndInHandCountsAllOfIt(t *testing
 	counted := h.played()
 	known.Bug(t, counted < 3600, "%g s are counted of a view that was closed at once", counted)
 }
+
+func TestKnownIssueAHorizonEndsALostVersionsViewOnATabletThatMissedPurges(t *testing.T) {
+	known.Bug(t, playsBehindAHorizon(t, false, false), "the view has ended, though no purge was of its version")
+}

@@ -218,3 +218,64 @@ func onlyToTheKnown(list withhold.Server) http.Handler {
 		return list.Withheld(r.Context(), has)
 	})
 }
+
+func TestARevokedTabletThatReturnsFromATrialPlaysNothing(t *testing.T) {
+	for name, isRevoked := range map[string]bool{"the real cluster has revoked it": true, "only a third has": false} {
+		t.Run(name, func(t *testing.T) {
+			h := holdFilm(newWorld(t))
+			refusing := h.list()
+			if !isRevoked {
+				refusing = withholdtest.New(h.w.authority, "third")
+			}
+			h.passSite()
+			h.w.withheld.Store(withholdtest.New(h.w.authority, "trial"))
+			h.start(withCellular(h.w))
+			require.Equal(t, http.StatusOK, h.open("film").StatusCode)
+			require.Equal(t, h.list().Version().Cluster, h.withheld.List.Cluster())
+
+			h.start()
+			h.links.ForbiddenByOrigin(revocationOf(refusing, "tablet/another"))
+			require.Equal(t, h.list().Version().Cluster, h.withheld.List.Cluster())
+			h.links.ForbiddenByOrigin(revocationOf(refusing, bus))
+			if isRevoked {
+				h.requireEnded("revoked")
+			} else {
+				h.requirePlays()
+			}
+		})
+	}
+}
+
+// playsBehindAHorizon has a restore lose a held film, and the restored origin drop a purge from its list.
+func playsBehindAHorizon(t *testing.T, hearsThePurge, isOfTheFilm bool) bool {
+	h := holdFilm(newWorld(t))
+	h.list().Restore(2)
+	h.list().Set()
+	h.passSite()
+	purged := h.film + 1
+	if isOfTheFilm {
+		purged = h.film
+	}
+	h.list().Purge(purged)
+	dropped := h.list().Version().Revision
+	if hearsThePurge {
+		h.passSite()
+	}
+	horizon := withheld.HorizonOf(h.list().Version(), time.Now().Unix()+1, dropped, nil)
+	h.list().Set(horizon)
+	h.passSite()
+	plays := h.plays()
+	h.list().Restore(3)
+	h.list().Set(horizon)
+	h.passSite()
+	require.Equal(t, plays, h.plays(), "after another restore")
+	h.start()
+	require.Equal(t, plays, h.plays(), "after a restart")
+	return plays
+}
+
+func TestAHorizonEndsNoViewOnATabletThatHasHeardEveryPurge(t *testing.T) {
+	for name, isPurged := range map[string]bool{"its version is only lost": false, "it is purged": true} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, !isPurged, playsBehindAHorizon(t, true, isPurged)) })
+	}
+}

@@ -28,7 +28,7 @@ func cityEntries(tablets int) (entries []withheld.Entry) {
 		}
 		entries = append(entries, t.Entries()...)
 	}
-	entries = append(entries, withheld.HorizonOf(withheld.Version{Era: 1, Revision: 1}, 1_700_000_000, kept))
+	entries = append(entries, withheld.HorizonOf(withheld.Version{Era: 1, Revision: 1}, 1_700_000_000, 0, kept))
 	for i := range tablets {
 		key := withheld.Key{Kind: withheld.Credential, Subject: fmt.Sprint("tablet/bus-", i)}
 		entries = append(entries, withheld.Entry{Key: key, Since: withheld.Stamp{Era: 1, Count: int64(i)}, Serial: fmt.Sprintf("%040x", random.Uint64())})

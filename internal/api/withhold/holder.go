@@ -3,6 +3,7 @@
 package withhold
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -56,6 +57,8 @@ type state struct {
 	// Lost is set from finding the files damaged or incomplete until the whole list has come. FoundIn is that list's era.
 	Lost    bool   `cbor:"3,keyasint,omitempty"`
 	FoundIn uint32 `cbor:"4,keyasint,omitempty"`
+	// Home is the first cluster that the device has left with that credential.
+	Home withheld.Cluster `cbor:"5,keyasint,omitempty"`
 }
 
 // Open puts the saved list in force. Nothing is saved unless Run is called.
@@ -204,8 +207,29 @@ func (h *Holder) Join(cluster withheld.Cluster) {
 			h.completed.Store(0)
 		}
 		h.list.Keep(cluster)
+		h.state.Home = cmp.Or(h.state.Home, h.state.Cluster)
+		if h.state.Credential != h.config.Credential {
+			h.state.Home = 0
+		}
 		h.state.Cluster, h.state.Credential = cluster, h.config.Credential
 	})
+}
+
+// Recall takes another cluster's parts if they revoke the device, and it has come from that cluster, as to a trial restore.
+// It then goes back there. No other cluster's word will do, since one may have given that name to another device.
+func (h *Holder) Recall(signed originapi.Parts, self trust.Identity) (isRecalled bool) {
+	h.mu.RLock()
+	home, isSame := h.state.Home, h.state.Credential == h.config.Credential
+	h.mu.RUnlock()
+	if home == 0 || !isSame {
+		return false
+	}
+	theirs := Open(Config{Bundle: h.config.Bundle})
+	if theirs.Hear(signed) != nil || theirs.Cluster() != home || !theirs.Revokes(self) {
+		return false
+	}
+	h.Join(home)
+	return h.Hear(signed) == nil
 }
 
 // read answers a question about the list.
@@ -242,6 +266,11 @@ func (h *Holder) Before(era uint32, oldest int) []withheld.Entry {
 // Ends is withheld.List.Ends.
 func (h *Holder) Ends(g withheld.Grant) bool {
 	return read(h, func(l *withheld.List) bool { return l.Ends(g) })
+}
+
+// EndsAfter is withheld.List.EndsAfter.
+func (h *Holder) EndsAfter(g withheld.Grant, outlasted []withheld.Version) bool {
+	return read(h, func(l *withheld.List) bool { return l.EndsAfter(g, outlasted) })
 }
 
 // Bars is withheld.List.Bars.

@@ -37,7 +37,7 @@ func (s *router) routeStaff() {
 		routes.OpenAPI: wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
 		routes.Holders: wire.Query(wire.JSON, s.issuer.holders),
 		routes.Revoked: wire.Query(wire.JSON, func(*http.Request) (*trust.RevocationList, error) {
-			return s.withheld.RevocationsAfter(trust.ListVersion{}), nil
+			return s.catalogue.Credentials.ForKeys(s.config.Authority), nil
 		}),
 		routes.Unconfirmed: wire.Query(wire.JSON, s.remover.unconfirmed),
 		routes.Reopen:      command(s.commands, smallBytes, s.withheld.reopen),

@@ -129,6 +129,8 @@ type Entry struct {
 	Kept []chunk.TrackID `cbor:"12,keyasint,omitempty"`
 	// Heir is set in the Terms of a version that has tracks of one which is purged, and Kept is then set too.
 	Heir *Heir `cbor:"13,keyasint,omitempty"`
+	// Dropped is the revision of the latest purge that a horizon stands for.
+	Dropped int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // An Heir is what a restored origin needs, beside the tracks' IDs, to make a lost version again from an earlier one with the
@@ -149,10 +151,11 @@ func Purged(track chunk.TrackID, era uint32) Entry {
 	return Entry{Key: Key{Kind: Purge, Track: track}, Since: Stamp{Era: era}}
 }
 
-// HorizonOf gives the entry that lets a list of some version drop the purges up to a time. It takes over the slice.
-func HorizonOf(list Version, until int64, kept []chunk.TrackID) Entry {
+// HorizonOf gives the entry that lets a list of some version drop the purges up to a time. None of them is of a
+// later revision than dropped. It takes over the slice.
+func HorizonOf(list Version, until, dropped int64, kept []chunk.TrackID) Entry {
 	slices.Sort(kept)
-	return Entry{Key: Key{Kind: Horizon, Track: chunk.TrackID(list.Era)}, Since: list.stamp(), Until: until, Kept: kept}
+	return Entry{Key: Key{Kind: Horizon, Track: chunk.TrackID(list.Era)}, Since: list.stamp(), Until: until, Dropped: dropped, Kept: kept}
 }
 
 // lacks reports whether a horizon has passed a version that was there at some time.

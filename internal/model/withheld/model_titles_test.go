@@ -127,14 +127,16 @@ func (w *world) forgetPurges() {
 			kept = append(kept, e.First)
 		}
 	}
+	dropped := w.entries[HorizonOf(w.version, 0, 0, nil).Key].Dropped
 	for track, at := range w.purgedAt {
 		if at <= until {
+			dropped = max(dropped, w.entries[Key{Kind: Purge, Track: track}].Revision)
 			delete(w.purgedAt, track)
 			delete(w.entries, Key{Kind: Purge, Track: track})
 		}
 	}
 	w.horizon = until
-	w.commit(HorizonOf(w.version, until, kept))
+	w.commit(HorizonOf(w.version, until, dropped, kept))
 }
 
 // merge is the restored origin's half. It takes each part by itself, as one that is handed them by many devices may.

@@ -1,6 +1,10 @@
 package withheld
 
-import "velmora.example/roadside.git/internal/media/chunk"
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+)
 
 // A Grant is the origin's word that a view of one version may begin: a look-up's answer, or a lease's entry. The view
 // then shows it as its pass.
@@ -28,10 +32,15 @@ const (
 )
 
 // Ends reports whether a purge has voided a grant. Nothing of its version may then be served or played, even if it is held.
-func (l *List) Ends(g Grant) bool {
+func (l *List) Ends(g Grant) bool { return l.EndsAfter(g, nil) }
+
+// EndsAfter is Ends for a grant that has outlasted the lists of some versions. A horizon can't tell a version that a restore has
+// lost from a purged one, so it has no say on a grant that has outlasted every purge for which it stands.
+func (l *List) EndsAfter(g Grant, outlasted []Version) bool {
 	for _, key := range l.horizons {
 		h, isListed := l.entries[key.slot()]
-		if isListed && g.At != 0 && g.Given.stamp().Less(h.Since) && h.lacks(g.First, g.At) {
+		isNoNews := func(v Version) bool { return v.Cluster == l.cluster && v.Era == h.Since.Era && v.Revision >= h.Dropped }
+		if isListed && g.At != 0 && g.Given.stamp().Less(h.Since) && h.lacks(g.First, g.At) && !slices.ContainsFunc(outlasted, isNoNews) {
 			return true
 		}
 	}

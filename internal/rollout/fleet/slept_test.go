@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/backup"
 )
 
@@ -47,4 +49,17 @@ func TestAForcedRotationLeavesAThiefsRevocationsInTheKeysBehind(t *testing.T) {
 	}
 	d.restore(saved)
 	require.NoError(t, d.watches(wronged))
+}
+
+func TestARevocationThatHasLeftTheListOutlivesARestore(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	saved, stolen := d.revokeAfterABackup(trust.RoleTablet)
+	for range 6 {
+		d.rotate()
+	}
+	d.restore(saved)
+	tablet := withhold.Open(withhold.Config{Bundle: d.Authority.Bundle})
+	require.NoError(t, tablet.Hear(wire.ProofIn(d.watches(stolen))))
+	require.True(t, tablet.Revokes(stolen.Identity))
 }

@@ -71,7 +71,7 @@ func (w *rules) PermitOf(e *edition.Edition, pass originapi.Pass) Permit {
 // Ends gives an error for a view that gets no chunk, whether or not that is held.
 func (w *rules) Ends(p Permit) error {
 	switch {
-	case p.wasPurged || w.List.Ends(p.Grant) || w.purged.has(p.Grant):
+	case p.wasPurged || w.purged.ends(p.Grant):
 		return errPurged
 	case w.IsBanned():
 		return errRevoked
@@ -133,7 +133,7 @@ func (w *rules) noteAnswer(given withheld.Version) (isOurs bool) {
 func (w *rules) hearRefusal(refusal error) (hadProof bool) {
 	proof := wire.ProofIn(refusal)
 	err := w.List.Hear(proof)
-	if err != nil {
+	if err != nil && !w.List.Recall(proof, w.self) {
 		slog.Debug("the proof of a revocation was not taken", "error", err)
 	} else if proof != nil {
 		w.List.Meet(w.List.Cluster())

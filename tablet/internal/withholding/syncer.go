@@ -173,6 +173,9 @@ func (k *Syncer) take(ctx context.Context, from withhold.Server) error {
 	if !errors.Is(err, withheld.ErrOtherCluster) {
 		return err
 	}
+	if k.List.Recall(signed, k.self) {
+		return nil
+	}
 	parts, err := withhold.Verify(k.bundle, signed[:1])
 	if err != nil {
 		return err

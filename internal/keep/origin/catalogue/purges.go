@@ -168,14 +168,20 @@ func (w *Withheld) nextHorizon(keep int) (next nextHorizon, isDue bool) {
 		return next, false
 	}
 	name := rowName(chunk.TrackID(w.version().Era))
+	var dropped int64
 	for _, last := range c.carried.rows[name].value.Entries {
-		until = max(until, last.Until)
+		until, dropped = max(until, last.Until), last.Dropped
+	}
+	for _, row := range c.purges.rows {
+		if row.value.At <= until {
+			dropped = max(dropped, row.revision)
+		}
 	}
 	var kept []chunk.TrackID
 	for _, row := range c.versions.rows {
 		kept = append(kept, row.value.Tracks[:min(len(row.value.Tracks), 1)]...)
 	}
-	return nextHorizon{withheld.HorizonOf(w.version(), until, kept), c.carried.unchanged(name)}, true
+	return nextHorizon{withheld.HorizonOf(w.version(), until, dropped, kept), c.carried.unchanged(name)}, true
 }
 
 // Lineage names the line of clusters to which the purges belong. It is never empty.

@@ -33,10 +33,10 @@ func (w *Withheld) RecentPurges(after int64) (purges []originapi.Purge, to int64
 }
 
 // Revocations gives the sealed changes after a revision, with the notice for tablets, or the whole list for 0. It gives nil if
-// there are none. The keys' files carry a whole one too.
+// there are none.
 func (c *Credentials) Revocations(authority *trust.Authority, after int64) *trust.RevocationList {
 	c.mirror.mu.RLock()
-	all, ofAPs := c.revocations(authority, after, ""), c.revocations(authority, after, trust.RoleAP)
+	all, ofAPs := c.revocations(authority, after, "", false), c.revocations(authority, after, trust.RoleAP, false)
 	c.mirror.mu.RUnlock()
 	if after > 0 && len(all.Only) == 0 {
 		return nil
@@ -47,8 +47,18 @@ func (c *Credentials) Revocations(authority *trust.Authority, after int64) *trus
 	return authority.Seal(all)
 }
 
+// ForKeys gives the sealed list that the keys' files carry. It has those that devices' lists have dropped too, since no
+// device can hand those back to a restored origin.
+func (c *Credentials) ForKeys(authority *trust.Authority) *trust.RevocationList {
+	c.mirror.mu.RLock()
+	all, ofAPs := c.revocations(authority, 0, "", true), c.revocations(authority, 0, trust.RoleAP, true)
+	c.mirror.mu.RUnlock()
+	all.Notice = authority.Notice(ofAPs)
+	return authority.Seal(all)
+}
+
 // revocations takes a role, or none for all. It needs the lock.
-func (c *Credentials) revocations(authority *trust.Authority, after int64, role trust.Role) trust.RevocationList {
+func (c *Credentials) revocations(authority *trust.Authority, after int64, role trust.Role, evenSpent bool) trust.RevocationList {
 	list := trust.RevocationList{Version: trust.ListVersion{Era: c.mirror.now().Era}, Only: map[string]string{}, Since: map[string]trust.ListVersion{}}
 	if after > 0 {
 		list.From.Era = list.Version.Era
@@ -60,7 +70,7 @@ func (c *Credentials) revocations(authority *trust.Authority, after int64, role 
 		list.Version.Revision = max(list.Version.Revision, row.revision)
 		if row.revision <= after {
 			list.From.Revision = max(list.From.Revision, row.revision)
-		} else if after > 0 || !c.spent(authority, subject) {
+		} else if after > 0 || evenSpent || !c.spent(authority, subject) {
 			list.Only[subject], list.Since[subject] = row.value, c.since.rows[subject].value
 		}
 	}
