@@ -20,6 +20,7 @@ type entry struct {
 	kind    Kind
 	suspect bool // a sync of its blocks has failed
 	refused bool // a write to them has
+	hashed  bool // its hash has found them right, since the start
 }
 
 func newEntry(c Chunk, kind Kind, extents []extent) *entry {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -36,18 +37,33 @@ type Reader struct {
 // Open verifies a chunk and returns a reader for it. A chunk whose bytes are wrong or missing is
 // deleted, and the error is then ErrDamaged. If the disk fails to read it, the error is ErrUnreadable,
 // and only a spare chunk is deleted. A later read can fail in the same ways.
+// The first Open after a start goes by the chunk's hash alone, so no tag keeps a wrong copy on offer.
 func (s *Store) Open(id chunk.ID) (*Reader, error) {
 	r, err := s.Stream(id)
 	if err != nil {
 		return nil, err
 	}
-	for index := int64(1); index < r.entry.pieces() && !r.hashed; index++ {
-		if err := r.loadChecked(index); err != nil {
-			r.Close()
-			return nil, err
-		}
+	if err := r.checkRest(); err != nil {
+		r.Close()
+		return nil, err
 	}
 	return r, nil
+}
+
+func (r *Reader) checkRest() (err error) {
+	r.store.mu.Lock()
+	wasHashed := r.entry.hashed
+	r.store.mu.Unlock()
+	if saved := r.tags; !wasHashed && !r.hashed {
+		if err = r.hash(); err == nil {
+			r.hashed = !bytes.Equal(saved, r.tags)
+		}
+		return err
+	}
+	for index := int64(1); index < r.entry.pieces() && !r.hashed && err == nil; index++ {
+		err = r.loadChecked(index)
+	}
+	return err
 }
 
 // Stream is Open for a chunk that is to be read once. It checks only the first piece, and the others as they are read.
@@ -171,7 +187,9 @@ func (r *Reader) hash() (err error) {
 	if r.tags, err = check.end(); err != nil {
 		return r.condemn(err)
 	}
-	r.hashed = true
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	r.hashed, r.entry.hashed = true, r.memory == nil
 	return nil
 }
 

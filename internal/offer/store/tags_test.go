@@ -173,3 +173,20 @@ func TestTheDiskReadsAheadWithinTheChunkAndNothingTwice(t *testing.T) {
 	}
 	require.Equal(t, first+size, next)
 }
+
+func TestTheScrubFindsWrongBytesThatCameWithTheirTags(t *testing.T) {
+	fs := &disk.Model{}
+	s := open(t, fs, 1e7)
+	id := put(t, s, 1, taggedBytes, Written)
+	commit(t, s)
+	e := s.find(id)
+	at := int64(e.extents()[0].first) * blockBytes
+	flip(t, fs, DataName, at+1)
+	piece, forged := make([]byte, pieceBytes), s.readTags(e)
+	_, err := s.data.ReadAt(piece, at)
+	require.NoError(t, err)
+	le.PutUint64(forged, e.tagOf(0, piece))
+	s.writeTags(e, forged)
+	require.ErrorIs(t, s.Verify(id), ErrDamaged)
+	require.Equal(t, Absent, s.Kind(id))
+}
