@@ -45,6 +45,8 @@ type backhaul struct {
 	// neighbour is the last that answered, at neighbourAt.
 	neighbour   int32
 	neighbourAt time.Time
+	// redialled is when a pull last left a connection that crawled.
+	redialled time.Time
 }
 
 func newBackhaul(rate float64) *backhaul {

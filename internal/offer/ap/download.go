@@ -51,8 +51,10 @@ type leg struct {
 	judged     relay.Pace
 	// unused is the budget's at the last piece, and excused the bytes by which the source may yet fall short before it is judged.
 	unused, excused float64
-	// slow asks for another source.
-	slow bool
+	// slow asks for another source, and crawls for another connection.
+	slow, crawls bool
+	// since is the usage after the excuse had run out.
+	since serve.Usage
 }
 
 // download fetches, verifies and stores a whole copy.
@@ -103,11 +105,17 @@ func (d *downloader) openLeg(ctx context.Context, dl *download) (*leg, error) {
 	if dl.kind == store.Spare && dl.from != duty.Origin {
 		in.longestPause = b.path.allowTrips(seconds(relay.PauseSeconds))
 	}
-	rate := min(b.rate(), l.source.most)
-	in.begin(l.source, dl.from, rate)
-	_, l.unused = in.budget.totals()
-	l.excused = rate * (b.path.ramp(rate) + in.budget.saves())
+	in.begin(l.source, dl.from, min(b.rate(), l.source.most))
+	l.excuse()
 	return l, nil
+}
+
+// excuse allows for the slow start of an answer that begins now.
+func (l *leg) excuse() {
+	b := l.downloader.backhaul
+	rate := min(b.rate(), l.source.most)
+	_, l.unused = l.intake.budget.totals()
+	l.excused = rate * (b.path.ramp(rate) + l.intake.budget.saves())
 }
 
 func (l *leg) filled(bytes int) {
@@ -131,6 +139,10 @@ func (l *leg) pulled(bytes int) {
 	l.excused -= short - blamed
 	used := serve.Usage{Allowed: float64(bytes) + blamed, Moved: float64(bytes)}
 	l.slow = l.slow || l.judged.Slow(used, b.outlook().gauge.Configured())
+	if l.from == duty.Origin && l.excused < 1 {
+		l.since.Allowed, l.since.Moved = l.since.Allowed+used.Allowed, l.since.Moved+used.Moved
+		l.crawls = l.crawls || l.isWorthRedialling()
+	}
 }
 
 // timePath leaves neighbours out, whose pauses would pass for round trips.
@@ -143,6 +155,11 @@ func (l *leg) timePath() {
 func (l *leg) Read(p []byte) (int, error) {
 	if l.slow {
 		return 0, errSlowSource
+	}
+	if l.crawls {
+		if err := l.redial(); err != nil {
+			return 0, err
+		}
 	}
 	return l.intake.Read(p)
 }

@@ -60,12 +60,13 @@ type testOrigin struct {
 	// live is the one title that a real tablet can look up, if any.
 	live atomic.Pointer[originapi.Lookup]
 
-	mu       sync.Mutex
-	objects  map[string][]byte       // by path
-	tracks   map[string]*title.Track // by ID
-	fault    func(w http.ResponseWriter, r *http.Request, chunk []byte)
+	mu      sync.Mutex
+	objects map[string][]byte       // by path
+	tracks  map[string]*title.Track // by ID
+	fault   func(w http.ResponseWriter, r *http.Request, chunk []byte)
 	// opensBy is the list that its word on a track names.
-	opensBy withheld.Version
+	opensBy  withheld.Version
+	bursts   atomic.Int32
 	orders   map[int]*duty.Order
 	reports  map[int]duty.Report
 	wants    map[int]placement.Digest
@@ -102,7 +103,10 @@ func newOriginOn(t testing.TB, on network) *testOrigin {
 	mux.Handle(originapi.PathOpen+"{id}", wire.Handler(o.open))
 	mux.HandleFunc(fleetapi.PathStream, o.stream)
 	mux.Handle(fleetapi.PathEcho, fleetapi.Echo())
-	mux.Handle(fleetapi.PathUplink, wire.Handler(fleetapi.TimeBurst))
+	mux.Handle(fleetapi.PathUplink, wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		o.bursts.Add(1)
+		return fleetapi.TimeBurst(w, r)
+	}))
 	mux.Handle(fleetapi.PathSelf, wire.Query(wire.CBOR, func(r *http.Request) (int, error) { return caller(r), nil }))
 	mux.Handle(fleetapi.PathDirectory, wire.Query(wire.CBOR, func(*http.Request) (page fleetapi.Page, _ error) {
 		o.with(func() {

@@ -27,6 +27,9 @@ const (
 	burstWait  = 20 * time.Second
 	// The rest between bursts grows fourfold while they agree: to usedRest if there are uploads, and to idleRest if not.
 	firstRest, usedRest, idleRest = 15 * time.Second, 10 * time.Minute, time.Hour
+	// Uploads that have been held up for mostHeldUp cut a rest short, to leastCalm. Their readers may be the cause, so that grows
+	// eightfold while the bursts agree, up to mostCalm.
+	mostHeldUp, leastCalm, mostCalm = time.Second, 2 * time.Second, 2 * time.Minute
 	// connectionPoll is how often work that needs the origin looks whether it is there.
 	connectionPoll = 250 * time.Millisecond
 )
@@ -34,15 +37,16 @@ const (
 // uplink holds all uploads together to what the link carries, so that no queue keeps the site's own requests waiting.
 type uplink struct {
 	valve
-	// reconfigured asks for a new measurement.
-	reconfigured signal
+	// reconfigured asks for a new measurement, and doubted says that uploads have been held up.
+	reconfigured, doubted signal
 
-	mu   sync.Mutex
-	pace relay.Uplink
+	mu     sync.Mutex
+	pace   relay.Uplink
+	heldUp time.Duration
 }
 
 func newUplink(configured float64) *uplink {
-	u := &uplink{reconfigured: newSignal()}
+	u := &uplink{reconfigured: newSignal(), doubted: newSignal()}
 	u.change(func(pace *relay.Uplink) { *pace = relay.NewUplink(configured) })
 	return u
 }
@@ -59,13 +63,24 @@ func (u *uplink) change(change func(*relay.Uplink)) {
 	u.set(u.pace.Rate())
 }
 
+// wrote takes the time for which an upload's bytes waited to be sent.
+func (u *uplink) wrote(bytes int, waited time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.heldUp = max(u.heldUp+waited-seconds(float64(bytes)/u.pace.Rate()), 0)
+	if u.heldUp >= mostHeldUp {
+		u.heldUp = 0
+		u.doubted.raise()
+	}
+}
+
 func (u *uplink) known() relay.Uplink {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.pace
 }
 
-// An uplinkMeter measures the uplink at the start, and now and then.
+// An uplinkMeter measures the uplink at the start, now and then, and when uploads are held up.
 type uplinkMeter struct {
 	*env
 	upstream *upstream
@@ -76,7 +91,7 @@ type uplinkMeter struct {
 
 func (m *uplinkMeter) run(ctx context.Context) {
 	var uploaded float64
-	for rest := firstRest; ctx.Err() == nil; {
+	for rest, calm := firstRest, leastCalm; ctx.Err() == nil; {
 		for !m.upstream.connected() && pause.For(ctx, pause.Chore(connectionPoll)) {
 		}
 		used, _ := m.uplink.usage()
@@ -86,10 +101,28 @@ func (m *uplinkMeter) run(ctx context.Context) {
 		}
 		uploaded, rest = used.Moved, min(4*rest, longest)
 		if m.measure(ctx) {
-			rest = firstRest
+			rest, calm = firstRest, leastCalm
 		}
-		if !pause.Unless(ctx, rest/2+rand.N(rest), m.uplink.reconfigured) {
-			rest = firstRest
+		select { // The burst has held them up too.
+		case <-m.uplink.doubted:
+		default:
+		}
+		over := time.After(rest/2 + rand.N(rest))
+		for calmOver, doubted := time.After(calm), signal(nil); over != nil; {
+			select {
+			case <-calmOver:
+				doubted = m.uplink.doubted
+			case <-doubted:
+				over, calm = nil, min(8*calm, mostCalm)
+			case <-over:
+				if over = nil; doubted != nil {
+					calm = leastCalm
+				}
+			case <-m.uplink.reconfigured:
+				over, rest = nil, firstRest
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package ap
 
 import (
 	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -103,5 +104,61 @@ func TestAHolderThatTooManyDialAsksToBeSpared(t *testing.T) {
 		require.LessOrEqual(t, held.contacts.neighbours.Load(), int64(mostKept))
 		require.Zero(t, held.contacts.count.Load(), "they don't pass for tablets")
 		require.NotErrorIs(t, ask(), apapi.ErrSwamped)
+	})
+}
+
+// thinListener's connections send at a rate.
+type thinListener struct {
+	net.Listener
+	rate float64
+}
+
+func (l thinListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return thinConn{conn, func() float64 { return l.rate }}, nil
+}
+
+// heldUpHolder opens a site whose uploads go at a rate, and lets it idle. It gives a neighbour's way to take one small chunk.
+func heldUpHolder(t *testing.T, o *testOrigin, rate float64, uplink func(*Config)) (held *site, take func()) {
+	s, listen := newStreet(o, 1, 100_000, 1), o.network.listen
+	o.network.listen = func(t testing.TB) net.Listener { return thinListener{listen(t), rate} }
+	held = s.open(1, uplink)
+	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), o.network.dial)
+	t.Cleanup(transport.CloseIdleConnections)
+	time.Sleep(2 * time.Minute)
+	return held, func() {
+		body, err := apapi.Peers{Transport: transport}.Chunk(t.Context(), held.config.Address, s.film.chunk(0))
+		require.NoError(t, err)
+		defer body.Close()
+		_, err = io.Copy(io.Discard, body)
+		require.NoError(t, err)
+		time.Sleep(time.Millisecond) // The upload gives up its place.
+	}
+}
+
+func TestAnUplinkThatHasSlowedDownIsNoticedAtItsFirstUploads(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		const slow = neighbour.UsualUplink / 4.0
+		var actual atomic.Value
+		actual.Store(float64(neighbour.UsualUplink))
+		held, take := heldUpHolder(t, o, slow/2, uplinkBy(func() float64 { return actual.Load().(float64) }))
+		actual.Store(slow / 2) // A burst shares the link with the uploads.
+		for began := time.Now(); held.uploader.uplink.known().Rate() > 1.1*slow; take() {
+			require.Less(t, time.Since(began), 10*time.Second)
+		}
+	})
+}
+
+func TestASlowReaderCostsFewBurstsAndNoPace(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		held, take := heldUpHolder(t, o, neighbour.UsualUplink/20, uplinkOf(neighbour.UsualUplink))
+		before := o.bursts.Load()
+		for began := time.Now(); time.Since(began) < 5*time.Minute; take() {
+			require.Greater(t, held.uploader.uplink.known().Rate(), 0.85*neighbour.UsualUplink)
+		}
+		require.LessOrEqual(t, o.bursts.Load()-before, int32(5))
 	})
 }

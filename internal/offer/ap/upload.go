@@ -144,7 +144,9 @@ func (u *uploader) pour(r *http.Request, out *stream, reader *reading, from, to 
 		if err != nil {
 			return err
 		}
+		began := time.Now()
 		err = out.write(piece)
+		u.uplink.wrote(len(piece), time.Since(began))
 		if err != nil {
 			return err
 		}
