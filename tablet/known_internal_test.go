@@ -138,3 +138,9 @@ func TestKnownIssueABrowserThatLeavesWithAFilmsEndInHandCountsAllOfIt(t *testing
 func TestKnownIssueAHorizonEndsALostVersionsViewOnATabletThatMissedPurges(t *testing.T) {
 	known.Bug(t, playsBehindAHorizon(t, false, false), "the view has ended, though no purge was of its version")
 }
+
+func TestKnownIssueATabletWithNoCellularReturnsFromATrialWithItsViews(t *testing.T) {
+	h := backFromATrial(t)
+	h.goTo(h.w.ap(&fakeAP{})).until(func() bool { return h.withheld.HasMetStranger() || h.isLevel() })
+	known.Bug(t, !h.plays(), "it has met a site that lists the purge, and plays on")
+}

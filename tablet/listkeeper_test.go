@@ -279,3 +279,25 @@ func TestAHorizonEndsNoViewOnATabletThatHasHeardEveryPurge(t *testing.T) {
 		t.Run(name, func(t *testing.T) { require.Equal(t, !isPurged, playsBehindAHorizon(t, true, isPurged)) })
 	}
 }
+
+// backFromATrial holds a view of a film that a trial restore has open, and that the real cluster has purged.
+func backFromATrial(t *testing.T) *heldFilm {
+	h := holdFilm(newWorld(t))
+	inService := h.list()
+	h.passSite()
+	h.w.withheld.Store(withholdtest.New(h.w.authority, "trial"))
+	h.start(withCellular(h.w))
+	require.Equal(t, http.StatusOK, h.open("film").StatusCode)
+	require.Equal(t, h.list().Version().Cluster, h.withheld.List.Cluster())
+	h.start()
+	inService.Purge(h.film)
+	h.w.withheld.Store(inService)
+	return h
+}
+
+func TestATabletThatReturnsFromATrialHeedsItsOriginsPurges(t *testing.T) {
+	h := backFromATrial(t)
+	h.start(withCellular(h.w))
+	require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
+	h.requireEnded("purged")
+}

@@ -215,13 +215,21 @@ func (h *Holder) Join(cluster withheld.Cluster) {
 	})
 }
 
+// Home gives the first cluster that the device has left since it was last enrolled, or 0.
+func (h *Holder) Home() withheld.Cluster {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if h.state.Credential != h.config.Credential {
+		return 0
+	}
+	return h.state.Home
+}
+
 // Recall takes another cluster's parts if they revoke the device, and it has come from that cluster, as to a trial restore.
 // It then goes back there. No other cluster's word will do, since one may have given that name to another device.
 func (h *Holder) Recall(signed originapi.Parts, self trust.Identity) (isRecalled bool) {
-	h.mu.RLock()
-	home, isSame := h.state.Home, h.state.Credential == h.config.Credential
-	h.mu.RUnlock()
-	if home == 0 || !isSame {
+	home := h.Home()
+	if home == 0 {
 		return false
 	}
 	theirs := Open(Config{Bundle: h.config.Bundle})

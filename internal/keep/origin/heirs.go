@@ -20,10 +20,17 @@ type heirMaker struct {
 	manifests *manifestReader
 }
 
+// hasWork reports whether makeAll would need the stores.
+func (h heirMaker) hasWork(lost []withheld.Entry) bool { return slices.ContainsFunc(lost, h.isDue) }
+
+func (h heirMaker) isDue(e withheld.Entry) bool {
+	return e.Heir != nil && h.catalogue.Library.Succession(e) != nil // What the mirror has, etcd has.
+}
+
 // makeAll must come before the same entries are merged. Devices hand back the latest first, so no purge comes before its heir.
 func (h heirMaker) makeAll(ctx context.Context, lost []withheld.Entry) error {
 	for _, e := range withheld.LatestOf(lost) {
-		if e.Heir == nil || h.catalogue.Library.Succession(e) == nil { // What the mirror has, etcd has.
+		if !h.isDue(e) {
 			continue
 		}
 		err := h.catalogue.Update(ctx, func() error { return h.makeOne(ctx, e) })

@@ -187,7 +187,11 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 	if carried := t.authority.Carried(); carried != nil && carried.Version.Era < ours.Era {
 		lost = append(lost, withhold.EntriesOf(carried)...)
 	}
-	err := errors.Join(t.merge(ctx, lost), t.catalogue.Credentials.Reinstate(ctx, t.authority, unordered, true))
+	if t.heirs.hasWork(lost) { // No node's store answers before that node has got past this.
+		t.deferred.Store(new(slices.Clone(lost)))
+		lost = slices.DeleteFunc(lost, func(e withheld.Entry) bool { return e.Kind != withheld.Credential })
+	}
+	err := errors.Join(t.catalogue.Withheld.Merge(ctx, t.authority, t.settings, lost), t.catalogue.Credentials.Reinstate(ctx, t.authority, unordered, true))
 	if err != nil {
 		return err
 	}
@@ -198,6 +202,19 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 	}
 	t.held.Join(ours.Cluster)
 	return t.hold()
+}
+
+// inheritRest merges what inherit has put off. The node lets no view begin meanwhile.
+func (t returns) inheritRest(ctx context.Context) {
+	for lost := t.deferred.Load(); lost != nil; {
+		if t.merge(ctx, *lost) == nil {
+			t.deferred.Store(nil)
+			return
+		}
+		if !pause.For(ctx, settleWait) {
+			return
+		}
+	}
 }
 
 // savesBeforeAnswering is true of a lone node, which has nobody to ask at its next start.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -33,6 +34,8 @@ type Withheld struct {
 	authority *trust.Authority
 	catalogue *catalogue.Catalogue
 	held      *withhold.Holder
+	// deferred has the entries of that copy which have yet to be merged, or is nil.
+	deferred atomic.Pointer[[]withheld.Entry]
 
 	runs        answers[signedRun]
 	revocations answers[*trust.RevocationList]
@@ -118,7 +121,7 @@ func (w *Withheld) AgeLimit(group string, age *int, count int64) clientv3.Op {
 
 // checkOpen comes before the origin lets a view begin.
 func (w *Withheld) checkOpen() error {
-	if w.catalogue.Withheld.IsClosed() {
+	if w.catalogue.Withheld.IsClosed() || w.deferred.Load() != nil {
 		return errAwaitingSites
 	}
 	return nil

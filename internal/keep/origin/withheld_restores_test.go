@@ -3,12 +3,15 @@ package origin_test
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
@@ -444,6 +447,35 @@ func TestAPurgeOfOldDetailsLosesNoFilmAtARestore(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodesThatStartWithACopyOfTheListKeepAFilmWhoseOldDetailsArePurged(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 3, nil), t.TempDir()
+	describe(c, "film", 12, "old")
+	describe(c, "purged", 12, "old")
+	save(t, c, saved)
+	describe(c, "film", 12, "new")
+	_, err := c.Operator.Purge(t.Context(), "film")
+	require.NoError(t, err)
+	purge(t, c, "purged")
+	require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "last"}))
+	awaitStored(c, 0, aim{files: "withheld", text: "tablet/last"})
+	c.Stop(0, 1, 2)
+	list, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
+	require.NoError(t, err)
+	for node := range c.Configs {
+		c.Configs[node].Dir = t.TempDir()
+	}
+	_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "withheld"), list, 0o600))
+	c.StartAll()
+	c.Await(func() error {
+		_, err := tryLookUp(t, c, "purged")
+		return err
+	})
+	requireStates(t, c, map[string]originapi.State{"film": originapi.Live, "purged": originapi.Unknown})
 }
 
 func TestARecallTellsTwoBranchesVersionsOfOneNumberApart(t *testing.T) {

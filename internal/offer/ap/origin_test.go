@@ -65,7 +65,7 @@ type testOrigin struct {
 	tracks  map[string]*title.Track // by ID
 	fault   func(w http.ResponseWriter, r *http.Request, chunk []byte)
 	// opensBy is the list that its word on a track names.
-	opensBy  withheld.Version
+	opensBy  atomic.Value
 	bursts   atomic.Int32
 	orders   map[int]*duty.Order
 	reports  map[int]duty.Report
@@ -334,8 +334,7 @@ func (o *testOrigin) open(w http.ResponseWriter, r *http.Request) error {
 	if closed || err != nil {
 		return wire.Errorf(http.StatusNotFound, "closed")
 	}
-	var given withheld.Version
-	o.with(func() { given = o.opensBy })
+	given, _ := o.opensBy.Load().(withheld.Version)
 	return originapi.WriteOpenTracks(w, []chunk.TrackID{chunk.TrackID(id)}, given)
 }
 

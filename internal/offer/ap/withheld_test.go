@@ -255,7 +255,7 @@ func TestOnlyALaterYesOverrulesASitesList(t *testing.T) {
 		foreign := reopened
 		foreign.Cluster++
 		for _, given := range []withheld.Version{{}, before, foreign, reopened} {
-			o.with(func() { o.opensBy = given })
+			o.opensBy.Store(given)
 			_, _, err := s.visitWith(f, nil).get(request(f.chunk(0), false))
 			require.Equal(t, given == reopened, err == nil, "by a yes at %#v: %v", given, err)
 		}

@@ -161,7 +161,7 @@ func (k *Syncer) fetch(s *Source, isWanted func() bool) error {
 func always() bool { return true }
 
 // take keeps the tablet to the first cluster whose parts it gets after an enrolment.
-func (k *Syncer) take(ctx context.Context, from withhold.Server) error {
+func (k *Syncer) take(ctx context.Context, from *Source) error {
 	signed, err := from.Withheld(ctx, k.List.Wants())
 	if err != nil {
 		return err
@@ -179,6 +179,9 @@ func (k *Syncer) take(ctx context.Context, from withhold.Server) error {
 	parts, err := withhold.Verify(k.bundle, signed[:1])
 	if err != nil {
 		return err
+	}
+	if home := k.List.Home(); from == k.origin && parts[0].To.Cluster == home { // A site's word would let a stolen one empty the list.
+		k.List.Join(home)
 	}
 	if k.List.Meet(parts[0].To.Cluster) {
 		return k.List.Take(signed)
