@@ -240,6 +240,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [ninth-check](ninth-check.md) | Twelve more, with 674 faults and 4.8 million checks |
 | [embargo-check](embargo-check.md) | Half an hour's attempt on an embargo |
 | [withheld-check](withheld-check.md) | Two checks under faults and restores, and the cases in which a barred film played |
+| [withheld-heirs](withheld-heirs.md) | A restored origin makes a lost version again, so a purge of old details loses no film; and the leaks after trials and horizons |
 | [withheld-by-title](withheld-by-title.md) | Titles in the list, a stamp for each term, a horizon for old purges, and trial restores |
 | [upgrade-check](upgrade-check.md) | A whole upgrade, from every earlier release's folders |
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and their causes |

@@ -10,7 +10,7 @@ Where a test was gone or had a new set-up, the old one was put back and run, if 
 | `TestAPullThatCrawlsOnAnIdleLongPathGoesOnOverANewConnection` | A relay leaves a connection that crawls | It ran whole daemons, and failed unchanged: 9.95 s for a limit of 5, in three runs. `link` mends the usual cause, which is loss, but no other, and not at an origin of aa21c153 |
 | `TestUploadsKeepTheQueueOfASlowUplinkShort` | Uploads find a slow uplink within 10 s, and recover | Its successor had a link that was slow from the start. One that slows after 5 s was noticed after 52 to 89 s, and the rests then grow to 15 minutes, or 90 on an idle site. The manual said 15 |
 
-Both are known issues, with the old limits. Neither was mended here: each cure is a change of pace, which needs measuring on real links. A new test shows that the pace does follow, down and up.
+Both became known issues, with the old limits, and [were mended later](bugs/three-regressions-of-pace.md). Neither was mended here: each cure is a change of pace, which needs measuring on real links. A new test shows that the pace does follow, down and up.
 
 ## A queue that nobody bounded
 

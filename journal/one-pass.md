@@ -44,3 +44,15 @@ forge a chunk for the next start. Tablets check every chunk against the signed m
 
 I expected the tags to be all of it. They were not, since this machine's kernel reads 8 MB ahead, which runs on through two other chunks, and a first piece waits behind that.
 Routers' kernels read 128 kB, so they would show less of both the fault and the gain. The store now turns the kernel's guess off, and asks for up to 512 kB within the chunk.
+
+## Does the promise still hold?
+A second reader compared it with aa21c153's: a request for a chunk that is damaged on the disk "is then refused, and no byte of it is sent".
+
+| case | aa21c153 | with tags |
+| --- | --- | --- |
+| Flipped bits, lost or misplaced writes, another chunk's bytes, a torn or stale tag | No wrong byte | No wrong byte, but for one chance in 2^64 |
+| The right bytes before the damage | Not sent | Sent, and the request is then withdrawn |
+| Wrong bytes that come with their own tags | Found at the first read after a start | Never found, since the scrub went by the tags too |
+
+The scrub's first round after a start now goes by SHA-256, as it did then. So such a copy is deleted within 19 hours, and can be sent until then. No fault of a disk writes such tags, and whoever does can write the index too.
+A secret seed for each start would refuse them at once, but has every chunk hashed before its first send for those 19 hours. The second row can be undone only by reading each chunk wholly first, which is the whole gain.

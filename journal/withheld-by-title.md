@@ -80,7 +80,7 @@ It can't be replayed against a tablet that was enrolled again, since that later 
 
 ## Limits
 
-- A view of a version that a restore lost ends as if purged, once 10,000 later purges and 26 hours have passed.
+- A view of a version that a restore lost ends as if purged, once 10,000 later purges and 26 hours have passed. [That was narrowed later](withheld-heirs.md#the-horizon).
 - A purged title's end date leaves the list with its purge. So after a restore from before both, publishing it again needs that date.
 - A horizon holds 100,000 versions. With more, no purge leaves the list.
 - The revoked tablet plays what it holds until it has asked to be renewed.

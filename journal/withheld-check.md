@@ -135,6 +135,8 @@ With all the fixes, 3,000 histories of the model pass.
 
 ### What the second check left
 
+All but the first were [taken up later](withheld-heirs.md).
+
 - **A node of aa21c153 in a restored origin** opens at once, and has no route for the hand-back, which sites went on asking it for. A restore begins on empty folders, so the manual says to start only upgraded nodes.
 - **A tablet that returns from a trial restore** goes by the trial's list until the real origin opens a title for it. So it plays held chunks of a view that began there. A revoked one never gets that far, and the real origin's proof is another cluster's. No new view began, with or without leases.
 - **After two rotations** a revoked tablet's view ended, with cellular and without. After a restore from before both, the origin no longer has the revocation, and only refuses to renew the tablet.
