@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/stock"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // A stockPass is a connection's look-up of what to stock. It clears idle requests for the tracks of the list that it
@@ -65,7 +66,7 @@ func (s *stockPasses) clears(r *http.Request, id chunk.TrackID) bool {
 	first := tracks.firsts[id]
 	pass.permit.grant.First = first
 	// Only while its stream is up does an access point hear of a closing at once.
-	return first != 0 && e.upstream.connected() && e.timeLeft(pass.permit) > 0 && !e.overrules(first, nil)
+	return first != 0 && e.upstream.connected() && e.timeLeft(pass.permit) > 0 && !e.overrules(first, withheld.Version{}, nil)
 }
 
 func (s *stockPasses) read(list title.Hash) {
