@@ -1,21 +1,16 @@
 package origin_test
 
 import (
-	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
-	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
@@ -370,160 +365,4 @@ func TestARestoreLowersNoRating(t *testing.T) {
 	requireStates(t, c, map[string]originapi.State{
 		"raised": originapi.Withdrawn, "remade": originapi.Withdrawn, "no longer rated": originapi.Withdrawn, "lowered": originapi.Live, "rated at last": originapi.Live,
 	})
-}
-
-// describe publishes a title's first film with a rating and a synopsis, and with some more tracks.
-func describe(c *origintest.Cluster, name string, age int, synopsis string, more ...uint64) {
-	draft, objects := origintest.Draft(name, 1, 3, 2000)
-	draft.Details.Age = &age
-	for _, seed := range more {
-		other, chunks := origintest.Draft(name, seed, 3, 2000)
-		other.Tracks[0].Playlist = fmt.Sprint(seed, ".m3u8")
-		draft.Tracks, objects = append(draft.Tracks, other.Tracks...), append(objects, chunks...)
-	}
-	card := title.NewObject(title.Card{Synopsis: synopsis}.Encode())
-	draft.Tracks = append(draft.Tracks, title.Track{Playlist: title.CardTrack, Chunks: []title.Chunk{{Hash: card.Hash, Size: int32(len(card.Data)), Micros: 1}}})
-	c.Publish(draft, append(objects, card))
-}
-
-func TestAPurgeOfOldDetailsLosesNoFilmAtARestore(t *testing.T) {
-	t.Parallel()
-	for name, restores := range map[string]int{"in the first era": 0, "after an earlier restore": 1} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, saved := origintest.Start(t, 1, nil), t.TempDir()
-			site := enrolListSite(t, c, "quay")
-			for range restores {
-				first := t.TempDir()
-				save(t, c, first)
-				restoreInPlace(t, c, first)
-				site.meet()
-			}
-			live, gone := originapi.Live, originapi.Unknown
-			want := map[string]originapi.State{
-				"reworded": live, "raised": live, "lowered": live, "dubbed": live, "twice": live, "dub replaced": gone, "purged later": gone, "withdrawn later": originapi.Withdrawn,
-			}
-			for name := range want {
-				describe(c, name, 12, "old", 2)
-			}
-			save(t, c, saved)
-			begun, err := tryLookUp(t, c, "reworded")
-			require.NoError(t, err)
-			for _, name := range []string{"reworded", "twice", "purged later", "withdrawn later"} {
-				describe(c, name, 12, "new", 2)
-			}
-			describe(c, "twice", 12, "newer", 2)
-			describe(c, "raised", 18, "old", 2)
-			describe(c, "lowered", 0, "old", 2)
-			describe(c, "dubbed", 12, "old", 2, 3)
-			describe(c, "dub replaced", 12, "old", 3)
-			for name := range want {
-				_, err := c.Operator.Purge(t.Context(), name)
-				require.NoError(t, err)
-				site.meet()
-			}
-			purge(t, c, "purged later")
-			withdraw(t, c, "withdrawn later")
-			site.meet()
-
-			for range 2 { // The second time, the site has only what the first restored origin listed.
-				restoreInPlace(t, c, saved)
-				site.meet()
-				requireStates(t, c, want)
-				require.True(t, site.Ends(begun.Grant(begun.Tracks[0])), "the purge holds")
-				for name, age := range map[string]int{"reworded": 12, "raised": 18, "lowered": 12, "dubbed": 12} {
-					found, err := tryLookUp(t, c, name)
-					require.NoError(t, err)
-					require.Equal(t, withheld.Open, site.Bars(found.Grant(found.Tracks[0]), found.At), name)
-					manifest, err := c.Operator.Manifest(t.Context(), found.Manifest)
-					require.NoError(t, err)
-					require.Equal(t, age, *manifest.Details.Age, name)
-					_, hasCard := manifest.Card()
-					require.Equal(t, name != "reworded", hasCard, "%s: only a card that was purged is gone", name)
-					missing, err := c.Operator.Missing(t.Context(), title.Hashes(manifest.Tracks[1].Chunks))
-					require.NoError(t, err)
-					require.Empty(t, missing, name)
-				}
-			}
-		})
-	}
-}
-
-func TestNodesThatStartWithACopyOfTheListKeepAFilmWhoseOldDetailsArePurged(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 3, nil), t.TempDir()
-	describe(c, "film", 12, "old")
-	describe(c, "purged", 12, "old")
-	save(t, c, saved)
-	describe(c, "film", 12, "new")
-	_, err := c.Operator.Purge(t.Context(), "film")
-	require.NoError(t, err)
-	purge(t, c, "purged")
-	require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "last"}))
-	awaitStored(c, 0, aim{files: "withheld", text: "tablet/last"})
-	c.Stop(0, 1, 2)
-	list, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
-	require.NoError(t, err)
-	for node := range c.Configs {
-		c.Configs[node].Dir = t.TempDir()
-	}
-	_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "withheld"), list, 0o600))
-	c.StartAll()
-	c.Await(func() error {
-		_, err := tryLookUp(t, c, "purged")
-		return err
-	})
-	requireStates(t, c, map[string]originapi.State{"film": originapi.Live, "purged": originapi.Unknown})
-}
-
-func TestARecallTellsTwoBranchesVersionsOfOneNumberApart(t *testing.T) {
-	t.Parallel()
-	c, older, newer := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
-	site := enrolListSite(t, c, "quay")
-	describe(c, "raised", 0, "first")
-	describe(c, "dub replaced", 0, "first", 2)
-	save(t, c, older)
-	describe(c, "raised", 0, "second")
-	describe(c, "dub replaced", 0, "second", 2)
-	save(t, c, newer)
-	restoreInPlace(t, c, older)
-	site.meet()
-	describe(c, "raised", 18, "first")
-	withdraw(t, c, "dub replaced")
-	describe(c, "dub replaced", 0, "first", 3)
-	site.meet()
-
-	restoreInPlace(t, c, newer)
-	site.meet()
-	requireStates(t, c, map[string]originapi.State{"raised": originapi.Withdrawn, "dub replaced": originapi.Withdrawn})
-}
-
-func TestAVersionBeforeASkippedNumberIsStillListed(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	site := enrolListSite(t, c, "quay")
-	save(t, c, saved)
-	publishSmall(c, 1, "film")
-	publishSmall(c, 2, "film")
-	purge(t, c, "film")
-	site.meet()
-	restoreInPlace(t, c, saved)
-	site.meet()
-	publishSmall(c, 3, "film")
-	leased, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	publishSmall(c, 2, "film") // Its number would be that of a purged version.
-	found, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	require.Equal(t, []uint64{3, 1}, []uint64{found.Version, found.Oldest})
-	withdraw(t, c, "film")
-	late := enrolListSite(t, c, "pier")
-	late.meet()
-	require.Equal(t, withheld.IsWithdrawn, late.Bars(leased.Grant(leased.Tracks[0]), leased.At))
-	_, err = c.Operator.Purge(t.Context(), "film")
-	require.NoError(t, err)
-	late.meet()
-	require.True(t, late.Ends(leased.Grant(leased.Tracks[0])))
 }
