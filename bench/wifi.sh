@@ -84,12 +84,13 @@ fill_sites() {
 
 # The processor has no AES-NI, which is slower than plain code when it is emulated.
 boot() {
-	mkdir "$out/$1"
-	echo "/mnt/disk/bed drive -seed ${SEED:-1} -contacts ${CONTACTS:-24} ${1//,/ }" >"$out/$1/command"
-	timeout 2h qemu-system-x86_64 -accel tcg,tb-size=300 -cpu qemu64,+popcnt,+rdrand -smp 2 -m 1800 -nodefaults -nic none -display none -no-reboot \
-		-serial "file:$out/$1/console" -kernel "$cache/vmlinuz" -initrd "$cache/initramfs" \
+	local dir=$out/$1
+	mkdir "$dir"
+	echo "/mnt/disk/bed drive -seed ${SEED:-1} -contacts ${CONTACTS:-24} ${1//,/ }" >"$dir/command"
+	exec timeout 2h qemu-system-x86_64 -accel tcg,tb-size=300 -cpu qemu64,+popcnt,+rdrand -smp 2 -m 1800 -nodefaults -nic none -display none -no-reboot \
+		-serial "file:$dir/console" -kernel "$cache/vmlinuz" -initrd "$cache/initramfs" \
 		-append "console=ttyS0 quiet panic=-1 mitigations=off net.ifnames=0 systemd.unit=bed.service" \
-		-drive "file=$work/disk.ext4,format=raw,if=virtio,snapshot=on" -virtfs "local,mount_tag=out,path=$out/$1,security_model=none"
+		-drive "file=$work/disk.ext4,format=raw,if=virtio,snapshot=on" -virtfs "local,mount_tag=out,path=${dir//,/,,},security_model=none"
 }
 
 [ $# -gt 0 ] || set -- gaps overlaps,parked
