@@ -63,6 +63,8 @@ type Config struct {
 	// Stock is a folder for the tablet's own stock, which has what Physics.TabletGB leaves beyond 2 GB. The default is
 	// "stock" in the Spool. With neither folder there is no stock.
 	Stock string
+	// ServesSeats says that a vehicle's passengers share the tablet. Their views then get 8 GB before the stock gets any.
+	ServesSeats bool
 	// Shared lets the tablets of one process keep one copy of what they have in common.
 	Shared *Shared
 	// Observer is told what the tablet does.

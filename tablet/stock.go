@@ -46,7 +46,7 @@ func openStock(eng *engine) *ownStock {
 		s.path = filepath.Join(eng.cfg.Spool, "stock")
 	}
 	if s.path != "" {
-		s.room = stock.Room(int64(eng.cfg.Physics.TabletGB*1e9), eng.cfg.Physics.ChunkBytes)
+		s.room = stock.Room(int64(eng.cfg.Physics.TabletGB*1e9), eng.cfg.Physics.ChunkBytes, eng.cfg.ServesSeats)
 	}
 	s.dir = stockdir.New(eng.life, s.path, s.room)
 	if eng.cfg.Observer.Unstocked != nil {

@@ -66,7 +66,7 @@ func (r planRun) plan(out io.Writer, dir string) error {
 	in := plan.FromCity(city, false)
 	in.Reserve = r.reserve
 	began := time.Now()
-	err = in.StockFully(&city.Physics, nil)
+	err = in.StockFully(city, nil)
 	if err != nil {
 		return err
 	}

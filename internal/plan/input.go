@@ -133,10 +133,11 @@ func CityLadder(city *scenario.City, title int32) (ladder []*chunk.Track) {
 // CityViews gives the views of a scenario's history.
 func CityViews(city *scenario.City) (views []View) {
 	seconds := float32(city.ChunkS)
+	isShared := city.History.HasSeats()
 	for i, v := range city.History.Views {
 		views = append(views, View{From: float32(v.First) * seconds, Played: float32(v.Chunks) * seconds, Length: float32(city.Titles[v.Title].Chunks) * seconds})
 		if city.HistoryStocked {
-			views[i].Stock = float32(StockRoom(&city.Physics, i))
+			views[i].Stock = float32(StockRoom(&city.Physics, i, isShared))
 		}
 	}
 	return views

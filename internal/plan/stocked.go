@@ -63,22 +63,25 @@ func (s Stocked) Lacking(t *Track, from, to int32) float64 {
 	return lacking
 }
 
-// StockRoom gives the bytes that a scenario's vehicle has for a stock.
-func StockRoom(p *scenario.Physics, vehicle int) int64 {
-	return stock.Room(p.TabletBytes(vehicle), p.ChunkBytes)
+// StockRoom gives the bytes that a scenario's vehicle has for a stock. isShared says that it has several seats.
+func StockRoom(p *scenario.Physics, vehicle int, isShared bool) int64 {
+	return stock.Room(p.TabletBytes(vehicle), p.ChunkBytes, isShared)
 }
 
-// HasStock reports whether any of a scenario's tablets has room for a stock.
-func HasStock(p *scenario.Physics) bool { return stock.Room(int64(p.TabletGB*1e9), p.ChunkBytes) > 0 }
+// HasStock reports whether any of a scenario's tablets may have room for a stock.
+func HasStock(p *scenario.Physics) bool {
+	return stock.Room(int64(p.TabletGB*1e9), p.ChunkBytes, false) > 0
+}
 
 // StockFully gives an input from FromCity a list, of which its tablets have all that fits. last is as for StockList.
-func (in *Input) StockFully(p *scenario.Physics, last *stock.List) error {
+func (in *Input) StockFully(city *scenario.City, last *stock.List) error {
+	p, isShared := &city.Physics, city.History.HasSeats()
 	if !HasStock(p) {
 		return nil
 	}
 	depths := make([]int64, len(in.Views))
 	for i := range depths {
-		depths[i] = StockRoom(p, i)
+		depths[i] = StockRoom(p, i, isShared)
 	}
 	list, err := in.StockList(last)
 	in.SetStock(list, depths)

@@ -1,6 +1,9 @@
 package scenario
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Seats gives the number of each vehicle's seats. One without a view has none.
 func (p *Period) Seats() []int32 {
@@ -9,6 +12,11 @@ func (p *Period) Seats() []int32 {
 		seats[v.Vehicle] = max(seats[v.Vehicle], v.Seat+1)
 	}
 	return seats
+}
+
+// HasSeats reports whether any vehicle has several.
+func (p *Period) HasSeats() bool {
+	return slices.ContainsFunc(p.Views, func(v View) bool { return v.Seat > 0 })
 }
 
 // A place is one seat of one vehicle.

@@ -155,7 +155,7 @@ func (w *writer) writePeriod(dir string, p *Period) {
 		}
 	})
 	views := viewsTable
-	if !slices.ContainsFunc(p.Views, func(v View) bool { return v.Seat > 0 }) {
+	if !p.HasSeats() {
 		views.columns = views.columns[:len(views.columns)-1]
 	}
 	w.start(dir, views, func(row rowWriter) {

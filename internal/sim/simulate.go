@@ -42,7 +42,7 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 	}
 	in := plan.FromCity(city, opt.Control.Released)
 	in.RungUse = opt.Control.RungUse
-	stocks, err := stockTablets(city, live.Vehicles, in, opt.Stocks)
+	stocks, err := stockTablets(city, live, in, opt.Stocks)
 	if err != nil {
 		return nil, err
 	}

@@ -20,18 +20,19 @@ type Stocks struct {
 
 // stockTablets gives the origin's first list and each vehicle's shelf, which is nil if it has no room. It tells the planner
 // of both. Without earlier stocks the shelves are full, as after days of an unchanged catalogue.
-func stockTablets(city *scenario.City, vehicles []scenario.Vehicle, in *plan.Input, earlier *Stocks) (*Stocks, error) {
+func stockTablets(city *scenario.City, live *scenario.Live, in *plan.Input, earlier *Stocks) (*Stocks, error) {
 	if !plan.HasStock(&city.Physics) {
 		return new(Stocks), nil
 	}
-	err := in.StockFully(&city.Physics, earlier.lastList())
+	err := in.StockFully(city, earlier.lastList())
 	if err != nil {
 		return nil, err
 	}
 	s := &Stocks{list: in.Stock, shelves: map[string]*stock.Shelf{}}
+	vehicles, seats := live.Vehicles, live.Seats()
 	full, depths := map[int64]*stock.Shelf{}, make([]int64, len(vehicles))
 	for i, v := range vehicles {
-		room := plan.StockRoom(&city.Physics, i)
+		room := plan.StockRoom(&city.Physics, i, seats[i] > 1)
 		switch {
 		case room == 0:
 		case earlier == nil:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -93,6 +94,8 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	if host != "" && net.ParseIP(host) == nil {
 		cfg.AllowOrigins = append(cfg.AllowOrigins, "http://"+f.listen)
 	}
+	at, _ := netip.ParseAddrPort(listening.String())
+	cfg.ServesSeats = f.https != "" || !at.Addr().IsLoopback()
 	cfg.Operators, err = parseOperators(f.operators)
 	if err != nil {
 		return cfg, err

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -91,7 +92,7 @@ func (s *stocks) fetchList(ctx context.Context) ([]byte, error) {
 
 func (s *stocks) writeChunks() error {
 	city, c := s.drill.options.City, s.drill.catalogue
-	largest := stock.FullShelf(s.list, stock.Room(int64(city.TabletGB*1e9), city.ChunkBytes))
+	largest := stock.FullShelf(s.list, stock.Room(int64(city.TabletGB*1e9), city.ChunkBytes, false))
 	s.tracks = map[string]chunk.TrackID{}
 	for _, track := range c.acknowledged {
 		if s.tracks[track.Title] == 0 {
@@ -128,12 +129,16 @@ func (s *stocks) link(vehicle int, list []byte) error {
 	return err
 }
 
+func (s *stocks) isShared(vehicle int) bool {
+	return slices.ContainsFunc(s.drill.views[vehicle], func(view int32) bool { return s.drill.options.Live.Views[view].Seat > 0 })
+}
+
 // first gives what a vehicle has at time 0.
 func (s *stocks) first(vehicle int) *stock.Shelf {
 	if s.list == nil {
 		return stock.NewShelf(new(stock.List), 0, nil)
 	}
-	return stock.FullShelf(s.list, plan.StockRoom(&s.drill.options.City.Physics, vehicle))
+	return stock.FullShelf(s.list, plan.StockRoom(&s.drill.options.City.Physics, vehicle, s.isShared(vehicle)))
 }
 
 // equip gives a vehicle's tablet its size and its stock. The log has no place for the stock of one without a view.
@@ -142,7 +147,8 @@ func (s *stocks) equip(vehicle int, config *tablet.Config) {
 	if len(physics.TabletMixGB) > 0 {
 		config.Physics.TabletGB = float64(physics.TabletBytes(vehicle)) / 1e9
 	}
-	if plan.StockRoom(physics, vehicle) == 0 || len(d.views[vehicle]) == 0 {
+	config.ServesSeats = s.isShared(vehicle)
+	if plan.StockRoom(physics, vehicle, config.ServesSeats) == 0 || len(d.views[vehicle]) == 0 {
 		return
 	}
 	l := &stockLog{drill: d, vehicle: vehicle, since: map[chunk.ID]time.Time{}}

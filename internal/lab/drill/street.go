@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"velmora.example/roadside.git/internal/sim/score"
@@ -57,8 +56,7 @@ func (o *Options) checkStreet() error {
 	if o.Street != nil && (o.Faults || o.Seekers > 0 || o.Policy != "" && o.Policy != tablets.Full) {
 		return errors.New("an unscaled drill has only the shipped tablet, and no random faults or seekers")
 	}
-	hasSeats := slices.ContainsFunc(o.Live.Seats(), func(seats int32) bool { return seats > 1 })
-	if hasSeats && (o.Street != nil || o.Browsers > 0) {
+	if o.Live.HasSeats() && (o.Street != nil || o.Browsers > 0) {
 		return errors.New("an unscaled drill, or one with browsers, has one seat in each vehicle: use a plain drill, or roadside sim")
 	}
 	return nil

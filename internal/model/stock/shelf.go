@@ -9,12 +9,17 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
-// viewChunks is the room that is left to views, in chunks of the largest rendition: 2 GB, or 44 minutes. A view that
-// could read further ahead would gain nothing.
-const viewChunks = 667
+// The room that is left to views, in chunks of the largest rendition. One passenger has 2 GB, or 44 minutes, and would gain
+// nothing by reading further ahead. A vehicle's seats share 8 GB: journal/depot.md has the trials.
+const viewChunks, sharedViewChunks = 667, 4 * 667
 
-// Room gives the bytes that a tablet which may hold so many has for a stock.
-func Room(tabletBytes, chunkBytes int64) int64 { return max(tabletBytes-viewChunks*chunkBytes, 0) }
+// Room gives the bytes that a tablet which may hold so many has for a stock. isShared says that it serves several seats.
+func Room(tabletBytes, chunkBytes int64, isShared bool) int64 {
+	if isShared {
+		return max(tabletBytes-sharedViewChunks*chunkBytes, 0)
+	}
+	return max(tabletBytes-viewChunks*chunkBytes, 0)
+}
 
 // A Shelf accounts for one tablet's stock, at a bit for each chunk. It wants the start of its list, and keeps
 // a later chunk of it until the room is needed.

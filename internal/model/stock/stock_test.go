@@ -42,7 +42,8 @@ func TestAShelfWantsAsMuchOfTheListsStartAsFits(t *testing.T) {
 	require.Equal(t, []chunk.ID{id(7, 0), id(7, 1), id(5, 0), id(5, 1), id(7, 2)}, slices.Collect(shelf.All()))
 	require.Equal(t, []int32{0, 1, 2}, slices.Collect(shelf.Of(7)))
 	require.True(t, shelf.IsFull())
-	require.Zero(t, stock.Room(2e9, 3e6), "the reference tablet has no stock")
+	require.Zero(t, stock.Room(2e9, 3e6, false), "the reference tablet has no stock")
+	require.InDelta(t, 248e9, stock.Room(256e9, 3e6, true), 1e7, "a vehicle's seats have 8 GB")
 }
 
 func TestABadListIsRefused(t *testing.T) {
