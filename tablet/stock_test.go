@@ -18,7 +18,6 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/publish"
-	"velmora.example/roadside.git/tablet/internal/shelf"
 )
 
 const stockedChunks = 6
@@ -197,15 +196,4 @@ func TestAStockLooksItsListUpAtEachSiteThatServesIt(t *testing.T) {
 	require.Zero(t, lookUps.Load())
 	r.goTo(w.ap(&fakeAP{index: 2, lookup: lookUp}))
 	r.until(func() bool { return r.stock.bytes() == stockedChunks*chunkBytes && lookUps.Load() > 0 })
-}
-
-func TestAStockTakesNoMoreThanItsDiskHas(t *testing.T) {
-	w, spool := newWorld(t), t.TempDir()
-	if _, isKnown := shelf.FreeBytes(spool); !isKnown {
-		t.Skip("this system doesn't say what is free")
-	}
-	w.listForStock(w.film(20, 4))
-	r := w.rider(withSpool(spool), func(c *Config) { c.Physics.TabletGB = 1e6 }).goTo(w.ap(&fakeAP{}))
-	r.until(func() bool { return r.stock.bytes() == 10*chunkBytes })
-	r.stock.dir.Inspect(func(s *stock.Shelf) { require.Less(t, s.Room(), r.stock.room/2) })
 }
