@@ -77,7 +77,13 @@ func (eng *engine) reportIfOverdue() {
 	eng.spawn(func() {
 		ctx, cancel := context.WithTimeout(eng.life, reportWithin)
 		defer cancel()
-		if eng.links.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil) != nil {
+		// What is sent into a tunnel arrives at its end, and would be dated then. So any answer to a small request comes first.
+		err := eng.links.Origin.Call(ctx, wire.CBOR, http.MethodGet, wire.PathHealth, nil, nil)
+		if err == nil || wire.Status(err) != 0 {
+			eng.reporter.Age(report)
+			err = eng.links.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil)
+		}
+		if err != nil {
 			eng.reporter.PutBack(report)
 		}
 	})

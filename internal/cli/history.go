@@ -288,6 +288,8 @@ var incidentList = historyList[fleetapi.Incident]{
 		}
 		if i.Next != "" {
 			place = "between " + i.Site + " and " + i.Next
+		} else if i.Site != "" && slices.Contains([]string{"no-signal", "capped", "out-of-range"}, i.Cause) {
+			place = "after " + i.Site
 		}
 		if i.Lat != 0 || i.Lon != 0 {
 			position = fmt.Sprintf("%.5f,%.5f", i.Lat, i.Lon)

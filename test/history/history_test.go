@@ -74,12 +74,14 @@ func TestStagedStallsAreFoundByLineAndTimeAfterTheOriginIsRestarted(t *testing.T
 func (s *street) stageStalls() []complaint {
 	atPier, atMarket, inTunnel := s.addBus("bus 1", "17", "Quay", false), s.addBus("bus 2", "9", "Hill", false), s.addBus("bus 3", "4", "Gate", true)
 	for range 4 { // The origin learns the way from the trips.
-		for _, stop := range []string{"Quay", "Pier", "Mill"} {
-			atPier.at.Store(s.sites[stop])
+		for _, stops := range [][2]string{{"Quay", "Gate"}, {"Pier", "Hill"}, {"Mill", "Mill"}} {
+			atPier.at.Store(s.sites[stops[0]])
+			inTunnel.at.Store(s.sites[stops[1]])
 			time.Sleep(6 * time.Second)
 		}
 	}
 	atPier.at.Store(s.sites["Quay"])
+	inTunnel.at.Store(s.sites["Gate"])
 	time.Sleep(6 * time.Second)
 
 	end(s.sites["Pier"].process, syscall.SIGKILL)

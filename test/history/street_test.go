@@ -150,7 +150,6 @@ func (s *street) link(choose func() (far string, mbps func() float64)) string {
 				near.Close()
 				continue
 			}
-			_ = far.(*net.TCPConn).SetReadBuffer(16 << 10) // so that the sender feels the rate
 			go carry(ctx, near, far, mbps)
 			go carry(ctx, far, near, mbps)
 		}

@@ -129,7 +129,7 @@ type Service struct {
 	Backhaul float32 `cbor:"5,keyasint,omitzero"`
 	// Packets is what it has found of its backhaul.
 	Packets PacketLimit `cbor:"6,keyasint,omitzero"`
-	// LateByBackhaul is the part of Late that the backhaul could not bring.
+	// LateByBackhaul is the part of Late for which the backhaul had no time.
 	LateByBackhaul float32 `cbor:"7,keyasint,omitzero"`
 	// Sent counts the bytes of chunks that tablets were sent since the process began, and Hit those of them that were placed here.
 	Sent int64 `cbor:"8,keyasint,omitzero"`

@@ -12,16 +12,16 @@ const (
 	Unknown    Cause = "unknown"
 )
 
-// drainSeconds is how long before a stall its cause may have been met. It is about a player's buffer.
-const drainSeconds = 30
+// DrainSeconds is how long before a stall its cause may have been met. It is about a player's buffer.
+const DrainSeconds = 30
 
 // Blame gives an incident's cause by what the sites around it had at its time, and the site that had it, or NoAP.
 // A site's fault is found within seconds, so call it some time after the incident has begun.
 func (b *Board) Blame(d *Dated) (cause Cause, site int32) {
 	gravest := func(upTo uint8, sites ...int32) bool {
 		for _, ap := range sites {
-			kind := b.faults.during(ap, d.From-drainSeconds, d.To)
-			if full := b.faults.among(ap, noKind, d.From-drainSeconds, d.To); kind >= outageKinds && full < anyKind {
+			kind := b.faults.during(ap, d.From-DrainSeconds, d.To)
+			if full := b.faults.among(ap, noKind, d.From-DrainSeconds, d.To); kind >= outageKinds && full < anyKind {
 				kind = full // That says why it was late.
 			}
 			if kind < upTo {
@@ -36,10 +36,10 @@ func (b *Board) Blame(d *Dated) (cause Cause, site int32) {
 	case d.InRange && (gravest(anyKind, d.Last) || gravest(deadKinds, d.Missed)):
 	case d.InRange:
 		return Unknown, NoAP
-	case gravest(deadKinds, b.around(d.Place)...):
+	case gravest(deadKinds, b.Heading(d.Place), b.Radios.ways.between(d.Last, d.Next), d.Last, d.Missed):
 	case d.Cellular == Silent:
 		return NoSignal, NoAP
-	case gravest(anyKind, d.Last):
+	case !d.IsFar && gravest(anyKind, d.Last):
 	case d.Cellular == Untold:
 		return Unknown, NoAP
 	case d.Cellular == Capped:
@@ -50,11 +50,10 @@ func (b *Board) Blame(d *Dated) (cause Cause, site int32) {
 	return cause, site
 }
 
-// around gives the sites at which a vehicle that is out of range may have been.
-func (b *Board) around(p Place) []int32 {
-	ways := b.Radios.ways
+// Heading gives the site that a vehicle joined next or, if it has not said, the one that most do. It may give NoAP.
+func (b *Board) Heading(p Place) int32 {
 	if p.Next == NoAP {
-		return []int32{ways.usual(p.Last), p.Last, p.Missed}
+		return b.Radios.ways.usual(p.Last)
 	}
-	return []int32{p.Next, ways.between(p.Last, p.Next), p.Last, p.Missed}
+	return p.Next
 }

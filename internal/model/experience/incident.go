@@ -77,6 +77,8 @@ type Place struct {
 	Next    int32 `cbor:"7,keyasint"`
 	Missed  int32 `cbor:"8,keyasint"`
 	InRange bool  `cbor:"9,keyasint,omitzero"`
+	// IsFar says that it had been out of range for over DrainSeconds.
+	IsFar bool `cbor:"12,keyasint,omitzero"`
 }
 
 // Arrive and Depart keep a report's Age true while it waits. Each holder calls them with its own steady clock.

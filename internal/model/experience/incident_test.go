@@ -27,6 +27,7 @@ func TestAnIncidentHasTheCauseOfItsOwnTime(t *testing.T) {
 		"a full backhaul":                 {Incident{Place: at(a, b, true), Cellular: Silent}, full, down, "backhaul-full", a},
 		"just after a full backhaul":      {Incident{Place: at(a, b, false), Cellular: Absent}, full, Finding{}, "backhaul-full", a},
 		"a tunnel after a full backhaul":  {Incident{Place: at(a, b, false), Cellular: Silent}, full, full, NoSignal, NoAP},
+		"long after a full backhaul":      {Incident{Place: Place{Last: a, Next: b, Missed: NoAP, IsFar: true}, Cellular: Working}, full, Finding{}, OutOfRange, NoAP},
 		"a gap":                           {Incident{Place: at(a, b, false), Cellular: Working}, Finding{}, full, OutOfRange, NoAP},
 		"a gap at the cap":                {Incident{Place: at(a, b, false), Cellular: Capped}, Finding{}, Finding{}, CapReached, NoAP},
 		"a sound site":                    {Incident{Place: at(a, b, true), Cellular: Silent}, Finding{}, down, Unknown, NoAP},

@@ -41,10 +41,10 @@ func (s *service) note(now float64, v bidding.Verdict) {
 	switch v {
 	case bidding.NotHeld, bidding.Malformed, bidding.OverQuota:
 		return
-	case bidding.BackhaulBusy, bidding.NoBackhaul:
+	case bidding.BackhaulBusy:
 		s.byBackhaul.Add(now, 1)
 		s.late.Add(now, 1)
-	case bidding.RadioBusy, bidding.NoRoom, bidding.Outbid:
+	case bidding.RadioBusy, bidding.NoBackhaul, bidding.NoRoom, bidding.Outbid:
 		s.late.Add(now, 1)
 	case bidding.Admitted:
 	}

@@ -131,8 +131,11 @@ func fromHistory[Row any](unit time.Duration, ask func(*logbook.Book, context.Co
 			ctx, cancel := context.WithTimeout(r.Context(), questionWait)
 			defer cancel()
 			until := t.recordedUntil(ctx, s.To)
-			if s.From.After(until) {
+			if s.From.After(until.Add(time.Minute)) {
 				return answer, wire.Errorf(http.StatusBadRequest, "the period has yet to begin, since it is now %s: check the date and the zone", until.Format(time.RFC3339))
+			}
+			if s.From.After(until) {
+				until = s.From // The answer is empty.
 			}
 			if rounded := s.To.Add(unit - time.Nanosecond).Truncate(unit); s.To.IsZero() || rounded.After(until) {
 				s.To = until

@@ -107,7 +107,7 @@ func TestAHistoryThatCannotBeWrittenCostsNothingElse(t *testing.T) {
 		r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
 		began := time.Now()
 		require.NoError(t, os.WriteFile(filepath.Join(r.Configs[0].Dir, "history"), nil, 0o600))
-		time.Sleep(5 * time.Second)
+		time.Sleep(10 * time.Second)
 		r.report(stalledBetween(64, "bus", experience.NoAP, experience.NoAP))
 		time.Sleep(time.Minute)
 		r.publish("film", 1)

@@ -23,8 +23,9 @@ const (
 	longestStandstill = 10
 	// oldestSummed is the age up to which the board is sure to know a report for a repeat.
 	oldestSummed = 2400
-	// transitSeconds is what a report's age may lack. One that was made before the term and that long may be in an earlier leader's sums.
-	transitSeconds = 1
+	// transitSeconds is what a report's age may lack, since a stream that stands still for longer is given up. One that was
+	// made before the term was that old may be in an earlier leader's sums.
+	transitSeconds = 5
 	// All tablets together may add so many incidents to the history, which is two million in a day.
 	incidentsPerSecond, incidentBurst = 20, 250_000
 	// mostSiteRate, in bytes a second, is more than any radio carries.
@@ -151,7 +152,7 @@ func (r *recorder) blame(before float64, sites *roster) {
 			Period: r.periodOf(d.From, d.To), Kind: d.Kind.String(), Vehicle: d.Vehicle, Line: d.Line,
 			Count: int(d.Count), Seconds: float64(d.Seconds), Cause: string(cause), Cellular: d.Cellular.String(),
 		}
-		last, next := sites.at(d.Last), sites.at(d.Next)
+		last, next := sites.at(d.Last), sites.at(r.board.Heading(d.Place))
 		if m := cmp.Or(sites.at(blamed), last, next); m != nil {
 			incident.Site, incident.Lon, incident.Lat = m.Name, m.Lon, m.Lat
 		}

@@ -165,6 +165,9 @@ func (r *Reporter) PutBack(report *experience.Report) {
 	}
 }
 
+// Age brings the age of a report that has waited up to date.
+func (r *Reporter) Age(report *experience.Report) { report.Depart(r.now()) }
+
 // Due gives a report for a hello, or nil if none is due.
 func (r *Reporter) Due(s Situation) *experience.Report {
 	r.mu.Lock()

@@ -28,10 +28,11 @@ type Links struct {
 
 // A trail remembers where the vehicle has lately been, and so gives each incident its place.
 type trail struct {
-	steps    []step
-	reads    int64
-	missed   int32
-	missedAt float64
+	steps  []step
+	reads  int64
+	missed int32
+	// missedAt is when that site was missed, and inRangeAt when any was last in range.
+	missedAt, inRangeAt float64
 	// unsent has the incidents that no report has had.
 	unsent []incident
 }
@@ -54,6 +55,10 @@ type incident struct {
 
 func (t *trail) follow(now float64, last int32, route []int32, links Links) {
 	s := step{at: now, Place: experience.Place{Last: last, Next: experience.NoAP, Missed: experience.NoAP, InRange: links.InRange}, shutOut: links.ShutOut}
+	if links.InRange {
+		t.inRangeAt = now
+	}
+	s.IsFar = now > t.inRangeAt+experience.DrainSeconds
 	if len(route) > 0 {
 		s.Next = route[0]
 	}

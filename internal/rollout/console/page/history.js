@@ -28,7 +28,12 @@ const ranks = {
 };
 
 const zoned = (time) => new Date(time).toLocaleString([], { dateStyle: "short", timeStyle: "long" });
-const placeOf = ({ site, next }) => (next ? `between ${site} and ${next}` : site || "no known place");
+
+function placeOf({ site, next, cause }) {
+  if (next) return `between ${site} and ${next}`;
+  return site ? (["no-signal", "capped", "out-of-range"].includes(cause) ? `after ${site}` : site) : "no known place";
+}
+
 const causeOf = ({ cause }) => causeWords[cause] ?? cause;
 
 function describeIncident(i) {
