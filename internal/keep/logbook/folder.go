@@ -211,21 +211,22 @@ func (f *folder) found(ctx context.Context, of *file, m *manifest) {
 	}
 }
 
-// use gives a shard to a function, and takes the file for damaged if anything of it can't be read.
+// use lends a shard to a function, and takes the file for damaged if anything of it can't be read.
 func (f *folder) use(ctx context.Context, of *file, t *table, s *shard, use func(*shardReader)) error {
-	data, err := call(ctx, f, of.name, func(path string) ([]byte, error) {
+	reader, err := call(ctx, f, of.name, func(path string) (*shardReader, error) {
 		opened, err := os.Open(path)
 		if err != nil {
 			return nil, err
 		}
 		defer opened.Close()
-		data := make([]byte, s.size)
-		_, err = opened.ReadAt(data, s.offset)
-		return data, err
+		reader, _ := shardReaders.Get().(*shardReader)
+		reader.data = resized(reader.data, int(s.size))
+		_, err = opened.ReadAt(reader.data, s.offset)
+		return reader, err
 	})
-	var reader *shardReader
 	if err == nil {
-		reader, err = openShard(t, s, data)
+		defer shardReaders.Put(reader)
+		err = reader.open(t, s)
 	}
 	if err == nil {
 		use(reader)

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"regexp"
@@ -15,7 +14,6 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/encoding"
 )
 
 // A file is a zip archive of Parquet files, the shards, and a manifest that says what each has. The archive makes all tables
@@ -211,76 +209,3 @@ func (w *tableWriter) encode(name string) error {
 	return errors.Join(err, w.parquet.Close())
 }
 
-// A shardReader decodes columns as they are asked for. After a failure, which err keeps, they are empty.
-type shardReader struct {
-	block
-	table *table
-	file  *parquet.File
-	err   error
-}
-
-func openShard(t *table, s *shard, data []byte) (*shardReader, error) {
-	if crc32.ChecksumIEEE(data) != s.checksum {
-		return nil, errDamaged
-	}
-	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
-	if err != nil {
-		return nil, errors.Join(errDamaged, err)
-	}
-	return &shardReader{block: *t.newBlock(), table: t, file: file}, nil
-}
-
-func (r *shardReader) text(c int) []string {
-	if r.texts[c] == nil {
-		r.texts[c] = decode(r, r.table.texts[c], func(into []string, page encoding.Values) []string {
-			data, offsets := page.ByteArray()
-			all := string(data)
-			for i := 1; i < len(offsets); i++ {
-				into = append(into, all[offsets[i-1]:offsets[i]])
-			}
-			return into
-		})
-	}
-	return r.texts[c]
-}
-
-func (r *shardReader) number(c int) []int64 {
-	if r.numbers[c] == nil {
-		r.numbers[c] = decode(r, r.table.numbers[c].name, func(into []int64, page encoding.Values) []int64 { return append(into, page.Int64()...) })
-	}
-	return r.numbers[c]
-}
-
-// whole decodes every column.
-func (r *shardReader) whole() *block {
-	for c := range r.texts {
-		r.text(c)
-	}
-	for c := range r.numbers {
-		r.number(c)
-	}
-	return &r.block
-}
-
-// decode always gives a value for each row.
-func decode[T any](r *shardReader, name string, add func([]T, encoding.Values) []T) []T {
-	values := make([]T, 0, r.file.NumRows())
-	leaf, isThere := r.file.Schema().Lookup(name)
-	if !isThere {
-		return values[:cap(values)]
-	}
-	for _, group := range r.file.RowGroups() {
-		pages := group.ColumnChunks()[leaf.ColumnIndex].Pages()
-		page, err := pages.ReadPage()
-		for ; err == nil; page, err = pages.ReadPage() {
-			values = add(values, page.Data())
-			parquet.Release(page)
-		}
-		_ = pages.Close() // They are in memory.
-	}
-	if int64(len(values)) != r.file.NumRows() {
-		r.err = errDamaged
-		return make([]T, r.file.NumRows())
-	}
-	return values
-}

@@ -63,16 +63,25 @@ func (b *Book) Incidents(ctx context.Context, s fleetapi.Search) (fleetapi.Histo
 }
 
 func (q *question) partsIn(r *shardReader, since int64) (found []*part) {
-	has := func(column, row int, wanted string) bool { return wanted == "" || r.text(column)[row] == wanted }
-	for row := range int(r.file.NumRows()) {
-		if !has(incidentVehicle, row, q.Vehicle) || !has(incidentLine, row, q.Line) || !has(incidentSite, row, q.Site) {
+	type filter struct {
+		column *textColumn
+		wanted string
+	}
+	var filters []filter
+	for column, wanted := range map[int]string{incidentVehicle: q.Vehicle, incidentLine: q.Line, incidentSite: q.Site} {
+		if wanted != "" {
+			filters = append(filters, filter{r.text(column), wanted})
+		}
+	}
+	for row := range r.rows {
+		if slices.ContainsFunc(filters, func(f filter) bool { return string(f.column.at(row)) != f.wanted }) {
 			continue
 		}
 		from := r.number(incidentFrom)[row]
 		if from < since || from >= q.to {
 			continue
 		}
-		text := func(column int) string { return strings.Clone(r.text(column)[row]) }
+		text := func(column int) string { return string(r.text(column).at(row)) }
 		number := func(column int) float64 { return r.table.numbers[column].load(r.number(column)[row]) }
 		found = append(found, &part{mark: r.number(incidentMark)[row], Incident: fleetapi.Incident{
 			Period: periodOf(from, from+r.number(incidentLasted)[row]), Kind: text(incidentKind), Vehicle: text(incidentVehicle), Line: text(incidentLine),
@@ -144,7 +153,8 @@ func (b *Book) Outages(ctx context.Context, s fleetapi.Search) (fleetapi.History
 		err := q.read(ctx, reading{
 			table: func(*file) *table { return outageTable }, name: q.Site, since: func() int64 { return since }, until: until,
 			visit: func(r *shardReader) error {
-				rows := r.whole()
+				rows := outageTable.newBlock()
+				r.copyTo(rows)
 				mu.Lock()
 				defer mu.Unlock()
 				for row, site := range rows.texts[outageSite] {
@@ -171,7 +181,12 @@ func (b *Book) Outages(ctx context.Context, s fleetapi.Search) (fleetapi.History
 
 // joinOutages sorts them, and joins one that a leader never saw end to what the next leader found.
 func joinOutages(parts []fleetapi.Outage) (outages []fleetapi.Outage) {
-	slices.SortFunc(parts, func(a, b fleetapi.Outage) int { return cmp.Or(a.From.Compare(b.From), strings.Compare(a.Site, b.Site)) })
+	slices.SortFunc(parts, func(a, b fleetapi.Outage) int {
+		if order := a.From.Compare(b.From); order != 0 {
+			return order
+		}
+		return cmp.Or(strings.Compare(a.Site, b.Site), strings.Compare(a.Fault, b.Fault))
+	})
 	lastOf := map[[2]string]int{}
 	for _, p := range parts {
 		of := [2]string{p.Site, p.Fault}

@@ -67,16 +67,15 @@ type cursor struct {
 	row   int
 }
 
-// advance leaves rows nil at the end.
+// advance leaves no rows at the end.
 func (c *cursor) advance(ctx context.Context, f *folder, t *table) error {
-	c.row++
-	if c.rows != nil && c.row < c.rows.rows() {
+	if c.row++; c.row < c.rows.rows() {
 		return nil
 	}
-	c.rows, c.row = nil, 0
-	for ; c.shard < len(c.file.Shards) && c.rows == nil; c.shard++ {
+	c.rows.empty()
+	for c.row = 0; c.shard < len(c.file.Shards) && c.rows.rows() == 0; c.shard++ {
 		if s := &c.file.Shards[c.shard]; s.Table == t.name {
-			err := f.use(ctx, c.file, t, s, func(r *shardReader) { c.rows = r.whole() })
+			err := f.use(ctx, c.file, t, s, func(r *shardReader) { r.copyTo(c.rows) })
 			if err != nil {
 				return err
 			}
@@ -89,14 +88,14 @@ func (f *folder) mergeTable(ctx context.Context, files []*file, t *table, out *t
 	var cursors []*cursor // The one with the next row is last.
 	step := func(c *cursor) error {
 		err := c.advance(ctx, f, t)
-		if c.rows != nil {
+		if c.rows.rows() > 0 {
 			at, _ := slices.BinarySearchFunc(cursors, c, func(a, b *cursor) int { return compareRows(b.rows, b.row, a.rows, a.row) })
 			cursors = slices.Insert(cursors, at, c)
 		}
 		return err
 	}
 	for _, file := range files {
-		if err := step(&cursor{file: file}); err != nil {
+		if err := step(&cursor{file: file, rows: t.newBlock()}); err != nil {
 			return err
 		}
 	}

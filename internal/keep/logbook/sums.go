@@ -3,6 +3,7 @@ package logbook
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -18,14 +19,36 @@ type total struct {
 	name   string
 	bucket int64
 	sums   []int64
-	// next followed it in the last shard, and so most likely does in this one.
-	next *total
 }
 
-// A bucket has the totals of one hour, month or period.
+// A bucket has the totals of one hour, month or period, in the order in which their names were met.
 type bucket struct {
-	byName map[string]*total
-	last   *total
+	names  []string
+	sums   []int64
+	byName map[string]int32
+	// next has, for each, the one that followed it in the last shard, and so most likely does in this one. last was found last.
+	next []int32
+	last int32
+}
+
+// find gives a name's place, and reports whether that is new.
+func (b *bucket) find(name []byte, columns int) (at int32, isNew bool) {
+	if len(b.names) > 0 {
+		for _, guess := range [...]int32{b.next[b.last], b.last} {
+			if b.names[guess] == string(name) {
+				b.last = guess
+				return guess, false
+			}
+		}
+	}
+	at, isKnown := b.byName[string(name)]
+	if !isKnown {
+		at = int32(len(b.names))
+		b.names, b.next, b.sums = append(b.names, string(name)), append(b.next, at), append(b.sums, make([]int64, columns)...)
+		b.byName[b.names[at]] = at
+	}
+	b.next[b.last], b.last = at, at
+	return at, !isKnown
 }
 
 // A summing adds up rows.
@@ -38,46 +61,54 @@ type summing struct {
 
 	mu      sync.Mutex
 	buckets map[int64]*bucket
-	totals  []*total
+	totals  int
 }
 
-// sum gives the totals in order of bucket and name.
-func (q *question) sum(ctx context.Context, t *table, name string, columns int, bucketOf func(int64) int64) ([]*total, error) {
-	s := &summing{question: q, name: name, columns: columns, bucketOf: bucketOf, buckets: map[int64]*bucket{}}
+// sum gives the totals in order of bucket, and within each with the highest of one sum first, or by name if that is byName.
+func (q *question) sum(ctx context.Context, t *table, s *summing, first int) ([]total, error) {
+	s.question, s.buckets = q, map[int64]*bucket{}
 	hoursOrTotals := func(f *file) *table {
 		from, to := f.Cover.bounds()
 		first, last := floorTo(from, time.Hour), floorTo(to-1, time.Hour)
-		if first != last && first >= q.from && last < q.to && bucketOf(first) == bucketOf(last) {
+		if first != last && first >= q.from && last < q.to && s.bucketOf(first) == s.bucketOf(last) {
 			return t.totals
 		}
 		return t
 	}
-	err := q.read(ctx, reading{table: hoursOrTotals, name: name, since: func() int64 { return q.from }, until: q.to, visit: s.add})
+	err := q.read(ctx, reading{table: hoursOrTotals, name: s.name, since: func() int64 { return q.from }, until: q.to, visit: s.add})
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(s.totals, func(a, b *total) int {
-		if a.bucket != b.bucket {
-			return cmp.Compare(a.bucket, b.bucket)
+	totals := make([]total, 0, s.totals)
+	for _, at := range slices.Sorted(maps.Keys(s.buckets)) {
+		b := s.buckets[at]
+		for i, name := range b.names {
+			totals = append(totals, total{name, at, b.sums[i*s.columns:][:s.columns]})
 		}
-		return strings.Compare(a.name, b.name)
-	})
-	return s.totals, nil
+		slices.SortFunc(totals[len(totals)-len(b.names):], func(a, b total) int {
+			if first != byName && a.sums[first] != b.sums[first] {
+				return cmp.Compare(b.sums[first], a.sums[first])
+			}
+			return strings.Compare(a.name, b.name)
+		})
+	}
+	return totals, nil
 }
+
+const byName = -1
 
 func (s *summing) add(r *shardReader) error {
 	names, hours := r.text(0), r.number(0)
 	for c := range s.columns {
 		r.number(c + 1)
 	}
-	targets := make([]*total, len(names))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	byHour := map[int64]*bucket{}
+	columns, byHour := r.numbers[1:s.columns+1], map[int64]*bucket{}
 	var in *bucket
 	var hour int64
-	for row, name := range names {
-		if hours[row] < s.from || hours[row] >= s.to || !matches(s.name, name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for row := range r.rows {
+		if hours[row] < s.from || hours[row] >= s.to || s.name != "" && s.name != string(names.at(row)) {
 			continue
 		}
 		if in == nil || hours[row] != hour {
@@ -87,15 +118,16 @@ func (s *summing) add(r *shardReader) error {
 				byHour[hour] = in
 			}
 		}
-		targets[row] = s.totalOf(in, name)
-	}
-	columns := r.numbers[1 : s.columns+1]
-	for row, t := range targets {
-		for c := 0; t != nil && c < len(columns); c++ {
-			t.sums[c] += columns[c][row]
+		at, isNew := in.find(names.at(row), len(columns))
+		if isNew {
+			s.totals++
+		}
+		sums := in.sums[int(at)*len(columns):][:len(columns)]
+		for c, column := range columns {
+			sums[c] += column[row]
 		}
 	}
-	if len(s.totals) > fleetapi.MostRows {
+	if s.totals > fleetapi.MostRows {
 		return ErrTooMany
 	}
 	return nil
@@ -103,38 +135,21 @@ func (s *summing) add(r *shardReader) error {
 
 func (s *summing) bucket(at int64) *bucket {
 	if s.buckets[at] == nil {
-		s.buckets[at] = &bucket{byName: map[string]*total{}, last: &total{name: "\x00", bucket: at}}
+		s.buckets[at] = &bucket{byName: map[string]int32{}}
 	}
 	return s.buckets[at]
 }
 
-func (s *summing) totalOf(b *bucket, name string) *total {
-	if b.last.name == name {
-		return b.last
+// sumByHourOrAll gives a whole period's totals the bucket 0, and an order as sum does. An hour's are by name.
+func (q *question) sumByHourOrAll(ctx context.Context, t *table, name string, first int) ([]total, error) {
+	s := &summing{name: name, columns: len(t.numbers) - 1, bucketOf: func(int64) int64 { return 0 }}
+	if q.Hourly {
+		s.bucketOf, first = func(hour int64) int64 { return hour }, byName
 	}
-	t := b.last.next
-	if t == nil || t.name != name {
-		t = b.byName[name]
-	}
-	if t == nil {
-		t = &total{name: strings.Clone(name), bucket: b.last.bucket, sums: make([]int64, s.columns)}
-		b.byName[t.name], s.totals = t, append(s.totals, t)
-	}
-	b.last.next, b.last = t, t
-	return t
+	return q.sum(ctx, t, s, first)
 }
 
-// sumByHourOrAll gives a whole period's totals the bucket 0.
-func (q *question) sumByHourOrAll(ctx context.Context, t *table, name string) ([]*total, error) {
-	return q.sum(ctx, t, name, len(t.numbers)-1, func(hour int64) int64 {
-		if q.Hourly {
-			return hour
-		}
-		return 0
-	})
-}
-
-func (t *total) hour() time.Time {
+func (t total) hour() time.Time {
 	if t.bucket == 0 {
 		return time.Time{}
 	}
@@ -144,7 +159,7 @@ func (t *total) hour() time.Time {
 // Sites gives them by a rank that must be known, or by hour and name. For all sums, s.To must be a whole hour or the present.
 func (b *Book) Sites(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.SiteSums], error) {
 	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.SiteSums, bool, error) {
-		totals, err := q.sumByHourOrAll(ctx, siteTable, q.Site)
+		totals, err := q.sumByHourOrAll(ctx, siteTable, q.Site, byName)
 		if err != nil {
 			return nil, false, err
 		}
@@ -159,7 +174,7 @@ func (b *Book) Sites(ctx context.Context, s fleetapi.Search) (fleetapi.History[f
 	})
 }
 
-func siteRow(t *total) fleetapi.SiteSums {
+func siteRow(t total) fleetapi.SiteSums {
 	var s SiteSums
 	for c, units := range t.sums {
 		s[c] = siteColumns[c].load(units)
@@ -193,12 +208,9 @@ func (b *Book) Vehicles(ctx context.Context, s fleetapi.Search) (fleetapi.Histor
 
 func (b *Book) groups(ctx context.Context, s fleetapi.Search, of *table, name string) (fleetapi.History[fleetapi.GroupSums], error) {
 	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.GroupSums, bool, error) {
-		totals, err := q.sumByHourOrAll(ctx, of, name)
+		totals, err := q.sumByHourOrAll(ctx, of, name, stalledSum)
 		if err != nil {
 			return nil, false, err
-		}
-		if !q.Hourly {
-			slices.SortStableFunc(totals, func(a, b *total) int { return cmp.Compare(b.sums[stalledSum], a.sums[stalledSum]) })
 		}
 		rows := make([]fleetapi.GroupSums, min(len(totals), q.limit()))
 		for i, t := range totals[:len(rows)] {
@@ -217,23 +229,19 @@ func (b *Book) groups(ctx context.Context, s fleetapi.Search, of *table, name st
 // Cellular gives each month's vehicles, those that spent most first.
 func (b *Book) Cellular(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.CellularSum], error) {
 	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.CellularSum, bool, error) {
-		totals, err := q.sum(ctx, vehicleTable, q.Vehicle, cellularSum+1, func(hour int64) int64 {
+		monthOf := func(hour int64) int64 {
 			year, month, _ := timeOf(hour).Date()
 			return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
-		})
-		if err != nil {
-			return nil, false, err
 		}
-		slices.SortFunc(totals, func(a, b *total) int {
-			if order := cmp.Or(cmp.Compare(a.bucket, b.bucket), cmp.Compare(b.sums[cellularSum], a.sums[cellularSum])); order != 0 {
-				return order
+		totals, err := q.sum(ctx, vehicleTable, &summing{name: q.Vehicle, columns: cellularSum + 1, bucketOf: monthOf}, cellularSum)
+		rows := make([]fleetapi.CellularSum, min(len(totals), q.limit()))
+		var month string
+		for i, t := range totals[:len(rows)] {
+			if i == 0 || t.bucket != totals[i-1].bucket {
+				month = t.hour().Format("2006-01")
 			}
-			return strings.Compare(a.name, b.name)
-		})
-		rows := make([]fleetapi.CellularSum, len(totals))
-		for i, t := range totals {
-			rows[i] = fleetapi.CellularSum{Month: t.hour().Format("2006-01"), Vehicle: t.name, Bytes: int64(figures[cellularSum].load(t.sums[cellularSum]))}
+			rows[i] = fleetapi.CellularSum{Month: month, Vehicle: t.name, Bytes: int64(figures[cellularSum].load(t.sums[cellularSum]))}
 		}
-		return rows[:min(len(rows), q.limit())], len(rows) > q.limit(), nil
+		return rows, len(totals) > len(rows), err
 	})
 }
