@@ -62,7 +62,7 @@ func TestTheLateShareEndsWithTheLoad(t *testing.T) {
 			return service.Asked == 4 && service.LateShare() == 0.75
 		})
 		service, crowd := s.after(75)
-		require.Zero(t, service)
+		require.Equal(t, fleetapi.Service{Sent: 100_000}, service, "only the count since the start is left")
 		require.Zero(t, crowd)
 	})
 }
