@@ -16,6 +16,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/lab/netns"
 )
 
 // stopWithin is how long a program gets to end by itself. A busy machine deletes a tablet's chunks in a few seconds.
@@ -127,7 +128,7 @@ func (n *Node) shippedCommand() []string {
 			"--radio-rtt", number(p.RadioRTTMs)+"ms", "--backhaul-rtt", number(p.BackhaulRTTMs)+"ms")
 	case roleTablet:
 		argv = append(argv, "--spool", s.Dir, "--bundle", n.credential(), "--physics", c.tabletPhysics(), "--activity", n.Activity(),
-			"--listen", s.Listen, "--gateway", net.JoinHostPort(gateway.String(), originapi.DefaultPort), "--wifi-interface", wifi)
+			"--listen", s.Listen, "--gateway", net.JoinHostPort(gateway.String(), originapi.DefaultPort), "--wifi-interface", wifi, "--operator", netns.Hub.String())
 		if s.Physics.CellularDistrictMbps > 0 {
 			argv = append(argv, "--origin", origins, "--cellular-interface", wan)
 		}
