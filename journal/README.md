@@ -128,6 +128,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [tablet-processor](tablet-processor.md) | Batches took a tablet's processor time to a third |
 | [passenger-page](passenger-page.md) | The list of titles travels as a signed look-up |
 | [page-faults](page-faults.md) | Faults of the pages, found in a browser |
+| [seats-share-links](seats-share-links.md) | One scheduler gives a vehicle's seats their turns at the radio and the modem |
 | [seats](seats.md) | A passenger is known by a cookie, the operator by address, and a flood turns over only its own seats |
 
 ## The origin

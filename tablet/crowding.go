@@ -25,6 +25,15 @@ func (eng *engine) makeWayFor(v *View, track *title.Track) {
 	}
 }
 
+// sharers counts the views being played, with v.
+func (eng *engine) sharers(v *View) int {
+	views := map[*View]bool{v: true}
+	for _, s := range eng.streams {
+		views[s.view] = true
+	}
+	return len(views)
+}
+
 // freeRoomFor stops other views, even ones that players wait on, until a chunk can be stored. A chunk that is being
 // read keeps its room, so it may give up the lock to wait for that.
 func (eng *engine) freeRoomFor(v *View, c title.Chunk) {
@@ -92,17 +101,24 @@ func (eng *engine) othersByNeed(v *View) []*stream {
 // HLS has no way to say that a player has gone, or has changed its variant. But a tablet's feeds share
 // its links and its quota at the access point, so one that is left reading ahead holds up the next.
 
-// attendTo rests the feeds that an HLS player's request to another one has most likely replaced: if it is
-// the first, or if it is the second since a picture of the same view was last asked for.
+// attendTo follows an HLS player's request to a feed. It rests another picture of the same view, at the first request or at the
+// second since that was last asked for. A seat's earlier views are only doubted until their next requests, since one seat
+// may have many players.
 func (eng *engine) attendTo(f *feed) {
 	begins, before := f.stream == nil, f.asked
 	f.asked = eng.now()
 	for _, s := range slices.Clone(eng.streams) {
-		passedOver := s.view == f.view && s.feed.asked < before
-		if f.replaces(s.feed) && (begins || passedOver) {
+		isOwn := s.view == f.view
+		switch {
+		case isOwn && f.replaces(s.feed) && (begins || s.feed.asked < before):
 			s.feed.rest()
+		case isOwn:
+			s.fetch.Doubt(false)
+		case begins && f.replaces(s.feed) && len(s.feed.waiting) == 0:
+			s.fetch.Doubt(true)
 		}
 	}
+	eng.turnsDue.Reset(0)
 }
 
 // isSuperseded reports a feed that a later one has most likely replaced.

@@ -2,9 +2,11 @@ package tablet
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -50,6 +52,8 @@ type engine struct {
 	streams []*stream
 	views   uint64
 	trip    *fetch.Trip
+	// turnsDue gives the other streams what a stopped one has left, once its caller has let go of the lock.
+	turnsDue *time.Timer
 	// luck is a fixed draw from 0 to below 1, by which tablets take turns under a ration or a pace.
 	luck      float64
 	radio     *radio // nil out of range
@@ -62,6 +66,11 @@ type engine struct {
 // newEngine gives one that has its stock and can give up a chunk. New hands it the other parts, which may need that.
 func newEngine(cfg Config, tasks *task.Group) *engine {
 	eng := &engine{cfg: cfg, run: rand.Uint64(), tasks: tasks, life: tasks.Life, trip: fetch.NewTrip(), luck: rand.Float64()}
+	eng.turnsDue = time.AfterFunc(math.MaxInt64, func() {
+		eng.mu.Lock()
+		defer eng.mu.Unlock()
+		eng.giveTurns()
+	})
 	eng.visitor.engine, eng.placement.engine = eng, eng
 	eng.ahead = newForesight(eng)
 	eng.stock = openStock(eng)

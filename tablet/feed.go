@@ -224,7 +224,8 @@ func (f *feed) await(ctx context.Context, until float64) error {
 	return eng.await(ctx, &f.view.changed)
 }
 
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+// seconds rounds up, so that a timer never fires before its time.
+func seconds(s float64) time.Duration { return time.Duration(math.Ceil(s * float64(time.Second))) }
 
 // choose gives the rung in which the player gets a chunk now. If there is none, it gives the time at
 // which to ask again, even if nothing has arrived by then.
@@ -350,9 +351,6 @@ func (f *feed) approach(r *request) {
 		f.stream.resume()
 		return
 	case s == nil:
-	case index == s.next && s.sharers > 1 && s.sharers > eng.sharers(f.view):
-		s.restart() // another view has ended, and left its room
-		return
 	case index == s.next && s.skipped && paced: // It has skipped into the chunk that it was waiting for.
 	case index == s.next && s.paused && paced:
 		s.resume()

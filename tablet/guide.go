@@ -27,7 +27,7 @@ func (s *stream) askGuide(question *guide.Ask) {
 	eng.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.Ctx, guideWithin)
 		defer cancel()
-		answer, err := r.Client.Guide(ctx, ask)
+		answer, err := errand(ctx, r, r.Client.Guide, ask)
 		if err != nil {
 			slog.Debug("no guide", "error", err)
 		}

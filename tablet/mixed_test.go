@@ -133,7 +133,8 @@ func TestFlickingThroughTitlesLeavesOnlyTheLastReadingAhead(t *testing.T) {
 	for range 4 {
 		tops = append(tops, w.call(http.MethodGet, address+TitlePath("film"), ""))
 		ask(tops[len(tops)-1], 0)
-		r.locked(func() { require.Len(t, r.streams, 1) })
+		r.until(func() bool { return len(r.streams) == 1 })
+		r.locked(func() { require.Less(t, r.now(), r.streams[0].idle, "the earlier one did not just time out") })
 	}
 	ask(tops[0], 1)
 	ask(tops[3], 1)

@@ -86,6 +86,7 @@ func (s *stream) ended(g *get, err error) {
 	}
 
 	if verdict, refused := apapi.Refused(err); s.stopped {
+		eng.giveTurns()
 		return
 	} else if refused && g.received.Load() == 0 {
 		s.fetch.Answered(eng.now(), g.ID, verdict)
@@ -180,6 +181,7 @@ func (s *stream) keep(g *get, cellular bool) {
 	if !s.stopped {
 		s.pin(g.part(), held)
 	}
+	s.shareChunk(g.part(), held)
 	s.view.changed.raise()
 }
 

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/bidding"
@@ -23,6 +25,8 @@ type radio struct {
 	list   *withholding.Source
 	ap     int32
 	hailed bool
+	// errands bounds the guides and stagings under way. They wait on a backhaul, and would take all the calls that a connection has.
+	errands *semaphore.Weighted
 	// manifests has the editions that have been sent, or are on their way. Each channel is closed at the end.
 	manifests map[*edition.Edition]chan struct{}
 }
@@ -185,6 +189,19 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 	s.step()
 }
 
+// mostErrands leaves calls for chunks, hellos and manifests.
+const mostErrands = 8
+
+// errand makes a call that the access point passes on.
+func errand[Question, Answer any](ctx context.Context, r *radio, call func(context.Context, Question) (Answer, error), q Question) (none Answer, err error) {
+	err = r.errands.Acquire(ctx, 1)
+	if err != nil {
+		return none, err
+	}
+	defer r.errands.Release(1)
+	return call(ctx, q)
+}
+
 // stage asks an access point ahead, through the one in range, to pull chunks.
 func (s *stream) stage(staging bidding.Staging) {
 	eng := s.view.engine
@@ -192,7 +209,7 @@ func (s *stream) stage(staging bidding.Staging) {
 	eng.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.Ctx, link.AnswerWithin)
 		defer cancel()
-		staged, err := r.Client.Stage(ctx, request)
+		staged, err := errand(ctx, r, r.Client.Stage, request)
 
 		eng.mu.Lock()
 		defer eng.mu.Unlock()

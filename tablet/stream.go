@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/tablet/internal/edition"
 )
 
 // Seconds by which a player may be late in asking for a chunk: before it counts as paused, and
@@ -28,10 +29,6 @@ type stream struct {
 	// track is the largest rung, which gives the chunks' times.
 	track *title.Track
 	fetch *fetch.View
-	// sharers is the number of views that the tablet's capacity was divided among.
-	sharers int
-	// room is the bytes that it may hold.
-	room int64
 	// outlined is set until it has taken in the whole manifest, and completing while it fetches that.
 	outlined, completing bool
 
@@ -66,13 +63,13 @@ func (f *feed) seek(index int32, asked float64) {
 	clear(f.handed)
 	eng.makeWayFor(v, f.rungs[0].Track)
 	s := &stream{
-		view: v, feed: f, track: f.rungs[0].Track, sharers: eng.sharers(v),
+		view: v, feed: f, track: f.rungs[0].Track,
 		first: index, next: index, due: asked + eng.cfg.Physics.StartupS, idle: eng.now() + idleAfter, lastGet: eng.now(),
 		pinned: map[fetch.Part]*holding{}, pieces: map[fetch.Part]piece{}, suspect: map[fetch.Part]bool{}, gets: map[fetch.GetID]*get{},
 	}
 	s.outlined = !v.edition.IsWhole()
-	s.room = int64(float64(eng.held.capacity) / float64(s.sharers) * f.share())
-	config := eng.fetchConfig(s.room)
+	config := eng.fetchConfig(int64(float64(eng.held.capacity) * f.share()))
+	config.Seat, config.Playback = fetch.Seat(v.chosen.Seat), fetch.Playback(v.id)
 	config.IsAside = !f.rungs[0].IsPicture
 	var shapes []*chunk.Track
 	for i, r := range f.rungs {
@@ -89,16 +86,9 @@ func (f *feed) seek(index int32, asked float64) {
 	})
 	f.stream = s
 	eng.streams = append(eng.streams, s)
-	for _, other := range slices.Clone(eng.streams) {
-		if other.sharers < s.sharers {
-			other.restart()
-		}
-	}
-	if !s.stopped { // One of those may have needed its room.
-		s.adoptHeld()
-		s.renewNeed()
-		s.step()
-	}
+	s.adoptHeld()
+	s.renewNeed()
+	s.step()
 }
 
 // share gives the feed's part of its view's room. The parts go by size, so that all fit whichever
@@ -111,16 +101,7 @@ func (f *feed) share() float64 {
 	return float64(own) / float64(f.view.edition.Bytes())
 }
 
-// sharers counts the views being played, with v.
-func (eng *engine) sharers(v *View) int {
-	views := map[*View]bool{v: true}
-	for _, s := range eng.streams {
-		views[s.view] = true
-	}
-	return len(views)
-}
-
-// restart replaces the stream with one on the same clock, which has its present share of the capacity.
+// restart replaces the stream with one on the same clock, which has the present capacity.
 // A stream begins only at a chunk, so one whose player has had the last is not replaced.
 func (s *stream) restart() {
 	switch {
@@ -137,7 +118,7 @@ func (s *stream) adoptHeld() {
 	for i := s.next; int(i) < len(s.track.Chunks); i++ {
 		s.view.engine.stock.supply(s, i)
 	}
-	room := s.room
+	room := s.fetch.Room
 	for i := s.next; int(i) < len(s.track.Chunks); i++ {
 		part, held := s.feed.bestHeld(i)
 		if held == nil || s.pinned[part] != nil {
@@ -223,11 +204,36 @@ func (s *stream) drop(part fetch.Part) {
 	s.settle(part)
 }
 
-// step asks package fetch what to do, and does it.
+// step asks package fetch what to do, and does it. That may give other streams their turns.
 func (s *stream) step() {
+	s.obey()
+	s.view.engine.giveTurns()
+}
+
+// giveTurns steps the streams that package fetch calls.
+func (eng *engine) giveTurns() {
+	for called := eng.trip.Called(eng.now()); called != nil; called = eng.trip.Called(eng.now()) {
+		eng.streams[slices.IndexFunc(eng.streams, func(s *stream) bool { return s.fetch == called })].obey()
+	}
+}
+
+// shareChunk offers a chunk that has just come for the stream to the other views of its track.
+func (s *stream) shareChunk(part fetch.Part, held *holding) {
+	track := s.feed.rungs[part.Rung].ID
+	for _, other := range s.view.engine.streams {
+		theirs := fetch.Part{Index: part.Index, Rung: slices.IndexFunc(other.feed.rungs, func(r edition.Rung) bool { return r.ID == track })}
+		if other.view != s.view && theirs.Rung >= 0 && other.feed.holding(theirs) == held && other.fetch.Share(theirs) {
+			other.pin(theirs, held)
+			other.noteKept(theirs, held)
+			other.view.changed.raise()
+		}
+	}
+}
+
+func (s *stream) obey() {
 	eng := s.view.engine
 	now, abandoned := eng.now(), len(s.feed.waiting) == 0
-	if s.stopped || abandoned && now >= s.idle {
+	if s.stopped || abandoned && (now >= s.idle || s.fetch.IsSated(now)) {
 		s.stop()
 		return
 	}
@@ -282,6 +288,9 @@ func (s *stream) stop() {
 	s.stopped, s.feed.stream = true, nil
 	eng.streams = slices.DeleteFunc(eng.streams, func(other *stream) bool { return other == s })
 	s.timer.Stop()
+	s.reportCellular()
+	s.fetch.Close(eng.now())
+	eng.turnsDue.Reset(0)
 	for _, g := range s.gets {
 		g.cancel()
 	}

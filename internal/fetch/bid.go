@@ -87,7 +87,7 @@ func (b *bidder) capped(p Part, bid float32) float64 {
 
 // cellularFails gives the chance that the link doesn't keep up with a rung.
 func (s *Situation) cellularFails(rung int) float64 {
-	return float64(shortage(float32(s.rungs.bitrate(rung)), float32(s.cellularRate())))
+	return float64(shortage(float32(s.rungs.bitrate(rung)), float32(s.cellularRate()/s.sharers)))
 }
 
 // list breaks ties in favour of the chunk that is due first.

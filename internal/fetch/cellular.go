@@ -18,6 +18,8 @@ type cellular struct {
 	failures int
 	// rung is the last that was fetched while the view was alone.
 	rung int
+	// freeAt is when another playback may follow the get under way.
+	freeAt float64
 }
 
 var noPart = Part{Index: -1}
@@ -35,12 +37,15 @@ func (c *cellular) strain() float64 {
 	if c.CellularRate <= 0 {
 		return 0
 	}
-	return min(max(c.load(c.Ladder.Lowest())-from, 0)/span, 1)
+	return min(max(c.load(c.Ladder.Lowest())/c.contenders-from, 0)/span, 1)
 }
 
-// load gives the share of the link that a rung needs.
+// ownRate is the view's part of the link's.
+func (c *cellular) ownRate() float64 { return c.cellularRate() / c.contenders }
+
+// load gives the share of that which a rung needs.
 func (c *cellular) load(rung int) float64 {
-	return (c.Ladder.bitrate(rung) + c.Beside[rung]) / c.cellularRate()
+	return (c.Ladder.bitrate(rung) + c.Beside[rung]) / c.ownRate()
 }
 
 // crowdsOut reports a rung that would leave too little of the link for what goes beside it.
@@ -49,7 +54,7 @@ func (c *cellular) crowdsOut(rung int) bool {
 }
 
 // time is the likely time for the rest of a chunk, and paddedTime allows for a slower link.
-func (c *cellular) time(p Part) float64       { return c.Stock.rest(p)/c.cellularRate() + c.startTime() }
+func (c *cellular) time(p Part) float64       { return c.Stock.rest(p)/c.ownRate() + c.startTime() }
 func (c *cellular) paddedTime(p Part) float64 { return c.time(p) * max(c.Trip.modem.pad, 1) }
 
 func (c *cellular) startTime() float64 { return cellularRoundTrip + c.Trip.modem.slowStart }
@@ -83,8 +88,8 @@ func (c *cellular) fallBack(now float64, i int32) (free float64) {
 		start := c.neededAt(i)
 		if now >= start {
 			p := c.fitting(now, i)
-			if c.Stock.makeUrgentRoom(p, c.Clock.Next) {
-				c.order(now, p)
+			if c.takeTurn(now, p, overCellular, 0) && c.Stock.makeUrgentRoom(p, c.Clock.Next) {
+				c.fetch(now, p)
 			}
 			return now
 		}
@@ -99,7 +104,7 @@ func (c *cellular) fallBack(now float64, i int32) (free float64) {
 
 // neededAt gives when a missing chunk needs the link. One that the radio has promised is left alone until its last call.
 func (c *cellular) neededAt(i int32) float64 {
-	if c.desk.asked.Has(i) {
+	if c.desk.asked.Has(i) || c.awaitsRadio(i) {
 		return c.lastCall(i)
 	}
 	return c.startBy(i)
@@ -168,9 +173,7 @@ func (c *cellular) silent(now float64) bool {
 	if c.fetching == noPart {
 		return failing
 	}
-	if c.progress.received > c.progress.heardBytes {
-		c.progress.heard, c.progress.heardBytes = now, c.progress.received
-	}
+	c.progress.hear(now)
 	quietFrom := c.progress.heard + silence
 	if now < quietFrom {
 		c.desk.wakeBy(now, quietFrom)
@@ -252,18 +255,19 @@ func (c *cellular) mended(now float64, i int32) (Part, bool) {
 }
 
 func (c *cellular) tryOrder(now float64, p Part, free float64) bool {
-	ok := now+c.time(p) < free && c.Stock.makeRoom(p, c.Clock.Next)
+	ok := now+c.time(p) < free && c.takeTurn(now, p, overCellular, 0) && c.Stock.makeRoom(p, c.Clock.Next)
 	if ok {
-		c.order(now, p)
+		c.fetch(now, p)
 	}
 	return ok
 }
 
-func (c *cellular) order(now float64, p Part) {
+func (c *cellular) fetch(now float64, p Part) {
 	c.fetching = p
 	c.Trip.modem.ration.used = true
+	c.Trip.modem.spell.begin(now)
 	c.progress = progress{started: now, heard: now, running: now + cellularRoundTrip, checked: now + cellularRoundTrip, rate: c.cellularRate()}
-	c.desk.order(p, overCellular, bidding.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1}).News = c.Trip.news(now)
+	c.order(now, p, overCellular, bidding.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1}).News = c.Trip.news(now)
 	c.desk.wakeBy(now, c.progress.checked+watchEvery)
 }
 
@@ -300,6 +304,7 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 	m := &c.Trip.modem
 	m.spent += float64(bytes)
 	c.fetching = noPart
+	together := m.spell.end(now, bytes)
 	failed := outcome != Whole && !g.cancelled
 	if failed {
 		c.failures++
@@ -309,6 +314,12 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 		c.failures = 0
 	}
 	if failed && outcome == Cut && c.ridesOut(now, g.Part) { // A tunnel says nothing of the road after it.
+		return
+	}
+	if c.Trip.scheduler.playing() > 1 {
+		if together > 0 {
+			m.rate, m.measured, m.pace.untold = together, together, together
+		}
 		return
 	}
 	end := now

@@ -15,16 +15,20 @@ const (
 	take way = iota
 	relay
 	overCellular
+	// looking brings no chunk, but takes its turn as the others do.
+	looking
+	ways
 )
 
 // A get is a Get that has not ended.
 type get struct {
 	Part
-	id        GetID
-	way       way
-	from      int64
-	bid       float32
-	cancelled bool
+	id   GetID
+	way  way
+	from int64
+	bid  float32
+	// isSoon marks a missing chunk that was due soon when it was asked for.
+	isSoon, cancelled bool
 }
 
 // desk collects a view's orders, and keeps track of its gets.
@@ -39,9 +43,9 @@ type desk struct {
 }
 
 // order gives the Get, which is valid until the next.
-func (d *desk) order(p Part, by way, r bidding.Request) *Get {
+func (d *desk) order(p Part, by way, r bidding.Request, isSoon bool) *Get {
 	d.lastID++
-	g := get{Part: p, id: d.lastID, way: by, from: d.stock.piece(p), bid: r.Worth}
+	g := get{Part: p, id: d.lastID, way: by, from: d.stock.piece(p), bid: r.Worth, isSoon: isSoon}
 	d.open = append(d.open, g)
 	r.Chunk = chunk.ID{Track: d.stock.ladder[p.Rung].Track.ID, Index: p.Index}
 	r.From, r.Relay = g.from, by == relay

@@ -115,7 +115,7 @@ func (f *forecast) addSupply(now float64, s *Situation) {
 		})
 		f.horizon += end / routes
 	}
-	f.cellularRate = float32((cellular + s.cellularRate()) / float64(hops+1))
+	f.cellularRate = float32((cellular + s.cellularRate()) / float64(hops+1) / s.sharers)
 	if hops == 0 {
 		f.horizon = leave
 		f.spread(s, &f.here, leave, math.Inf(1))

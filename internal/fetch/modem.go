@@ -23,6 +23,7 @@ type modem struct {
 	// slowStart is the seconds that a get may lose before it has that rate, beyond a round trip.
 	slowStart float64
 	swing     swing
+	spell     spell
 	// price and district are what the origin last said that the link's bytes cost here. Its word takes minutes
 	// to come round, so site comes on top at once, where the access point finds the link slow.
 	price, district, site float64
@@ -101,6 +102,33 @@ func (m *modem) measure(p *progress, end float64, bytes int64, isWhole bool) boo
 	return true
 }
 
+// A spell measures a link that several playbacks use. Their gets overlap, so each alone shows too little.
+type spell struct {
+	// open counts the gets under way. They have had the link for so many seconds before from.
+	open                 int
+	from, seconds, bytes float64
+}
+
+func (s *spell) begin(now float64) {
+	if s.open == 0 {
+		s.from = now + cellularRoundTrip
+	}
+	s.open++
+}
+
+// end takes in a get that has ended. It gives the rate, once there has been time enough to tell, and otherwise 0.
+func (s *spell) end(now float64, bytes int64) (rate float64) {
+	const longEnough = 1 // second
+	s.open--
+	s.seconds += max(now-s.from, 0)
+	s.from, s.bytes = max(now, s.from), s.bytes+float64(bytes)
+	if s.seconds >= longEnough {
+		rate = max(s.bytes, 1) / s.seconds
+		s.seconds, s.bytes = s.seconds/2, s.bytes/2 // Bytes count only when their gets end, so one sample alone is rough.
+	}
+	return rate
+}
+
 // progress follows the cellular get under way.
 type progress struct {
 	// heard is when it last brought bytes, or else began.
@@ -123,6 +151,13 @@ func (p *progress) excuse(until float64, bytes int64) {
 	if until > p.checked {
 		p.running, p.startBytes = until, bytes
 		p.checked, p.checkedBytes = until, bytes
+	}
+}
+
+// hear notes whether bytes have come since it was last called.
+func (p *progress) hear(now float64) {
+	if p.received > p.heardBytes {
+		p.heard, p.heardBytes = now, p.received
 	}
 }
 

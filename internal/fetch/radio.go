@@ -76,8 +76,11 @@ func (r *radio) step(now float64) {
 	if !r.Trip.inRange || r.distrusted || r.Stock.imperfect(r.Clock.Next) == r.Clock.Count() {
 		return
 	}
-	if now >= r.looked+lookEvery {
+	if now >= r.looked+lookEvery && r.takeTurn(now, Part{Index: r.Stock.imperfect(r.Clock.Next)}, looking, 0) {
 		r.look(now)
+	}
+	if math.IsInf(r.looked, -1) {
+		return
 	}
 	r.askGuide(now)
 	r.desk.wakeBy(now, r.looked+lookEvery)
@@ -94,11 +97,12 @@ func (r *radio) step(now float64) {
 		r.desk.wakeBy(now, r.guideBy)
 		return
 	}
-	if now >= r.planned+planEvery || r.outrun(now) {
+	if now >= r.planned+planEvery || r.outrun(now) || r.isCrowdedOut() {
 		r.planned, r.plannedFrom, r.refusals = now, r.Clock.Next, r.refusals[:0]
 		r.plan.clearChoices()
 		clear(r.pauses[:])
 		r.stager.forget(now)
+		r.countSharers()
 		r.Policy.Plan(now, &r.Situation, &r.plan)
 		r.stager.stage(now)
 	}
@@ -144,10 +148,20 @@ func (r *radio) look(now float64) {
 	first := &orders.Looks[0]
 	r.Trip.modem.tell(first)
 	first.Strain = float32(r.cellular.strain())
-	if !r.Site.offered {
+	playing := r.Trip.scheduler.playing()
+	if !r.Site.offered && (playing <= 1 || r.Trip.scheduler.greeted != r.number) { // The access point begins to measure its link afresh.
 		first.Stay = float32(r.Leave(now) - now)
 	}
-	r.looked = now
+	r.Trip.scheduler.greeted = r.number
+	if playing > 1 {
+		for i := range orders.Looks {
+			orders.Looks[i].Seats = uint8(min(playing, bidding.MostSeats))
+		}
+	}
+	if !r.hasLooked {
+		r.playback.seat.begun++
+	}
+	r.looked, r.hasLooked = now, true
 }
 
 // askGuide asks for the road ahead with each look, as soon as the access point is known.
@@ -299,9 +313,13 @@ func (r *radio) keepOpen(now float64, from *Choices, by way, open int) {
 		if r.desk.count(by, (*from)[at].bid/overtake) >= open {
 			return
 		}
+		p := (*from)[at].part()
+		wanted := r.wants(now, p, by) && !r.comesForAnother(p, math.Inf(1))
+		if wanted && !r.takeTurn(now, p, by, (*from)[at].bid) {
+			return
+		}
 		best := from.remove(at)
-		p := best.part()
-		if r.wants(now, p, by) && r.Stock.makeRoom(p, r.Clock.Next) {
+		if wanted && r.Stock.makeRoom(p, r.Clock.Next) {
 			r.ask(now, p, by, bidding.Request{Worth: best.bid})
 		}
 	}
@@ -329,7 +347,10 @@ func (r *radio) possible(now float64, p Part, by way) bool {
 func (r *radio) ask(now float64, p Part, by way, request bidding.Request) {
 	request.Within = float32(r.within(now, p, by))
 	request.Stay = float32(r.Leave(now) - now)
-	r.desk.order(p, by, request)
+	if r.doubted {
+		request.Worth, request.Opening = min(request.Worth, doubtedBid), false
+	}
+	r.order(now, p, by, request)
 }
 
 // leastTime is what a chunk takes from the access point in range, if nothing is ahead of it.

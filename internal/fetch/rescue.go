@@ -68,7 +68,9 @@ func (r *radio) askUrgently(now float64, p, aim Part) {
 	if p.Index == r.Clock.First && isLowest {
 		bid *= openingBid
 	}
-	r.ask(now, p, by, bidding.Request{Worth: float32(bid), Opening: floor})
+	if r.takeTurn(now, p, by, float32(bid)) {
+		r.ask(now, p, by, bidding.Request{Worth: float32(bid), Opening: floor})
+	}
 }
 
 // starting reports a chunk of the view's start. With one rung, that is all which no plan had time to ask for.

@@ -20,6 +20,7 @@ type Situation struct {
 	Awaited   chunk.Set
 	unsourced unsourced
 	jam       jam
+	member
 	// rungs has the ladder's, and then any last resort.
 	rungs Ladder
 	// playing is the ladder's rung that was last handed to the player. It is the lowest if resorted says that the last resort was.

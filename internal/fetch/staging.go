@@ -45,7 +45,7 @@ func (s *stager) unstage(which func(stagedChunk) bool) {
 
 // stage stages once in a contact, as soon as the way ahead is known.
 func (s *stager) stage(now float64) {
-	if s.done || len(s.Outlook.likely) == 0 {
+	if s.done || s.doubted || len(s.Outlook.likely) == 0 {
 		return
 	}
 	s.done = true

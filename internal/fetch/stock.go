@@ -119,6 +119,15 @@ func (s *Stock) drop(index int32) {
 	s.playable.Remove(index)
 }
 
+// resize drops the furthest chunks, until the rest and one that can't wait fit a new room.
+func (s *Stock) resize(room int64, next int32) {
+	shrinks := room < s.room
+	s.room = room
+	if shrinks {
+		s.fit(Part{Index: next}, next, s.ladder[0].Track.Bytes)
+	}
+}
+
 // makeRoom reports whether a chunk that is fetched ahead of time fits. The room for one more is kept for a
 // chunk that can't wait.
 func (s *Stock) makeRoom(p Part, next int32) bool {

@@ -23,18 +23,23 @@ func (s *Situation) supplyAt(load *flow.Load) (out supply) {
 	answer := rivalsAnswer * s.caution()
 	backhaul := load.BackhaulRate * perByte * (1 - answer*load.BackhaulTaken[0])
 	radio := cmp.Or(load.RadioRate, float32(s.RadioRate)) * perByte * (1 - answer*load.RadioTaken[0])
-	link := cmp.Or(load.LinkRate, float32(s.LinkRate)) * perByte
+	link := cmp.Or(load.LinkRate, float32(s.LinkRate)) * perByte / (1 + s.otherSharers())
 	for k := range flow.Levels {
-		out[backhauls][k] = backhaul * (1 - load.BackhaulTaken[k])
-		out[radios][k] = lesser(link, radio*(1-load.RadioTaken[k]))
+		out[backhauls][k] = backhaul * s.ownPart(1-load.BackhaulTaken[k])
+		out[radios][k] = lesser(link, radio*s.ownPart(1-load.RadioTaken[k]))
 	}
 	return out
 }
 
+func (s *Situation) otherSharers() float32 { return sharerCounts * float32(s.sharers-1) }
+
+// ownPart gives the view's part of a link, of which one more viewer would get the given part. Its tablet's other playbacks come too.
+func (s *Situation) ownPart(ofOne float32) float32 { return ofOne / (1 + s.otherSharers()*ofOne) }
+
 // supplyHere is supplyAt for the access point in range. A tablet that has stood there alone is no rival to itself.
 func (s *Situation) supplyHere(now float64) supply {
 	load := s.Site.Load
-	own := float32(min((now-s.Trip.entered)/flow.UsualHop, 1))
+	own := float32(s.sharers * min((now-s.Trip.entered)/flow.UsualHop, 1))
 	others := min(max(load.Crowd-own, 0)/max(min(load.Crowd, 1), 1e-6), 1)
 	for k := range flow.Levels {
 		load.BackhaulTaken[k] *= others

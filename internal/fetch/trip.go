@@ -25,8 +25,9 @@ type Trip struct {
 	// overdue is when the last guide had it past several more access points.
 	overdue float64
 
-	route []int32
-	modem modem
+	route     []int32
+	modem     modem
+	scheduler scheduler
 	// audience says how long this city's passengers watch.
 	audience flow.Audience
 
@@ -37,7 +38,7 @@ type Trip struct {
 
 // NewTrip returns a trip that has met no access point.
 func NewTrip() *Trip {
-	return &Trip{ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1, lastMet: math.Inf(-1), overdue: math.Inf(1), modem: modem{price: flow.UsualCellularPrice}}
+	return &Trip{scheduler: scheduler{lookedAt: math.Inf(-1)}, ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1, lastMet: math.Inf(-1), overdue: math.Inf(1), modem: modem{price: flow.UsualCellularPrice}}
 }
 
 // Enter reports that the tablet has joined an access point. If the caller learns which one only

@@ -21,6 +21,8 @@ type shared struct {
 	Situation
 	plan Plan
 	desk desk
+	// hasLooked is set once it has, at any access point.
+	hasLooked bool
 }
 
 // NewView starts playing at the given chunk. The ladder has one or more tracks with the same chunk
@@ -44,6 +46,7 @@ func NewView(cfg Config, trip *Trip, now float64, tracks []*chunk.Track, first i
 	v.stager = stager{shared: &v.shared}
 	v.cellular = cellular{shared: &v.shared, fetching: noPart}
 	v.radio = radio{shared: &v.shared, cellular: &v.cellular, stager: &v.stager, contact: contact{number: -1}}
+	trip.scheduler.join(now, v)
 	return v
 }
 
@@ -111,6 +114,7 @@ func (v *View) Answered(now float64, id GetID, verdict bidding.Verdict) {
 	}
 	g, ok := v.desk.close(id)
 	if ok {
+		v.charge(now, g, -1)
 		v.radio.refused(now, g, verdict)
 	}
 }
@@ -151,8 +155,12 @@ func (v *View) Step(now float64) *Orders {
 	if v.Trip.inRange {
 		v.Trip.lastMet = now
 	}
+	v.called, v.claims = false, [ways]claim{}
+	v.cellular.countContenders(now, v.Stock.Missing(v.Clock.Next))
 	v.radio.step(now)
 	v.cellular.step(now)
+	v.cellular.noteNeed()
+	v.cellular.noteFree(now)
 	orders := v.desk.send()
 	if len(orders.Looks) > 0 {
 		orders.Looks[0].FromStock = v.Stock.stocked.Has(v.Clock.Next)

@@ -138,6 +138,9 @@ func (v *vehicle) act(k *worker, s *station, now float64) {
 			seat.step(k, s, now)
 		}
 	}
+	for called := v.trip.Called(now); called != nil; called = v.trip.Called(now) {
+		v.seats[called.Seat].step(k, s, now)
+	}
 	for i := range v.seats {
 		v.wake, v.seats[i].acts = min(v.wake, v.seats[i].due), false
 	}
@@ -298,10 +301,32 @@ func (v *seat) trackOf(id chunk.TrackID) *chunk.Track { return v.ladder[id-v.tra
 // received tells the view of a transfer that has ended, whole or not.
 func (v *seat) received(k *worker, now float64, id fetch.GetID, t *transfer) {
 	v.wakeBy(now)
+	if t.row.Kind == score.Cellular && t.logged > 0 && len(v.seats) > 1 {
+		v.byCellular.Add(t.row.Chunk)
+	}
 	if !t.done() {
 		v.fetch.Ended(now, id, t.logged, fetch.Cut)
 		return
 	}
 	v.noteWhole(k, now, &t.row)
 	v.fetch.Ended(now, id, t.logged, fetch.Whole)
+	v.share(k, now, &t.row)
+}
+
+// share offers a chunk that has just become whole to the other seats that play its title.
+func (v *seat) share(k *worker, now float64, whole *score.Row) {
+	for i := range v.seats {
+		other, part := &v.seats[i], fetch.Part{Index: whole.Chunk, Rung: int(whole.Rendition) - k.firstRung}
+		if other == v || other.fetch == nil || other.track.ID != v.track.ID || !other.found || !other.fetch.Share(part) {
+			continue
+		}
+		other.wakeBy(now)
+		row := score.Row{Kind: score.Kept, View: other.view, Title: whole.Title, Chunk: whole.Chunk, Rendition: whole.Rendition, Start: now, End: now}
+		row.Bytes = v.ladder[part.Rung].Size(part.Index)
+		if v.byCellular.Has(part.Index) {
+			row.Kind = score.KeptCellular
+		}
+		k.rows.Add(row)
+		other.noteWhole(k, now, &row)
+	}
 }

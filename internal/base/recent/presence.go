@@ -24,6 +24,8 @@ type Presence[K comparable] struct {
 type visit[K comparable] struct {
 	who          K
 	since, heard float64
+	// It has stood for so many since counted.
+	many, counted float64
 }
 
 // NewPresence returns a Presence that averages over span. Whoever is not heard for patience has left.
@@ -38,7 +40,18 @@ func (p *Presence[K]) Hear(now float64, who K) {
 	if i >= 0 {
 		p.visits[i].heard = now
 	} else if len(p.visits) < mostPresent {
-		p.visits = append(p.visits, visit[K]{who: who, since: now, heard: now})
+		p.visits = append(p.visits, visit[K]{who: who, since: now, heard: now, many: 1, counted: now})
+	}
+}
+
+// HearAs is Hear for someone who stands for so many from now on.
+func (p *Presence[K]) HearAs(now float64, who K, many float64) {
+	p.Hear(now, who)
+	i := p.find(who)
+	if i >= 0 && p.visits[i].many != many {
+		v := &p.visits[i]
+		p.ended.AddRate(v.counted, now, v.many)
+		v.many, v.counted = many, now
 	}
 }
 
@@ -50,7 +63,7 @@ func (p *Presence[K]) Leave(at float64, who K) {
 	}
 	v := p.visits[i]
 	left := min(at, v.heard+p.patience)
-	p.ended.AddRate(v.since, left, 1)
+	p.ended.AddRate(v.counted, left, v.many)
 	p.stays = min(p.stays+1, staysKept)
 	p.stay += (math.Log1p(max(left-v.since, 0)) - p.stay) / p.stays
 	p.visits = slices.Delete(p.visits, i, i+1)
@@ -62,7 +75,7 @@ func (p *Presence[K]) Mean(now float64) float64 {
 	start := p.ended.start(now)
 	seconds := p.ended.Total(now)
 	for _, v := range p.visits {
-		seconds += now - max(v.since, start)
+		seconds += v.many * (now - max(v.counted, start))
 	}
 	return seconds / (now - start)
 }

@@ -20,7 +20,16 @@ type Look struct {
 	Spent, Watched float32 `cbor:",omitempty"`
 	// FromStock says that the chunk which plays next is in the tablet's own stock.
 	FromStock bool `cbor:",omitempty"`
+	// Seats is the number of passengers who are watching through the tablet, or 0 for one.
+	Seats uint8 `cbor:",omitempty"`
 }
+
+const (
+	// MostSeats is the most passengers that a tablet counts for.
+	MostSeats = 48
+	// MostRequests is how many a tablet may have admitted at one access point, however many seats it has.
+	MostRequests = 12
+)
 
 // An Offer answers a Look.
 type Offer struct {

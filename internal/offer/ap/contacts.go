@@ -58,7 +58,7 @@ type contact struct {
 	owner    *contacts
 	limiter  *rate.Limiter
 	blobs    *blobAllowance
-	guides   *rate.Limiter
+	errands  *errandAllowance
 	nameless bidding.Tablet
 	link     *airlink
 	absence  absence
@@ -99,7 +99,7 @@ func (cs *contacts) follow(accepted net.Conn, err error) (net.Conn, error) {
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.clearance = newClearance()
 	c.blobs = newBlobAllowance(cs.linkRate)
-	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
+	c.errands = newErrandAllowance()
 	c.nameless = bidding.Tablet(rand.Uint64())
 	c.link = &airlink{path: conn}
 	if cs.radioBusy != nil {
@@ -153,10 +153,14 @@ func (cs *contacts) connected(tablet bidding.Tablet) (found bool) {
 	return found
 }
 
-func (cs *contacts) greet(r *http.Request) {
+func (cs *contacts) greet(r *http.Request, looks []bidding.Look) {
 	c, open := cs.of(r)
-	if open {
-		c.greeted.Store(true)
+	if !open {
+		return
+	}
+	c.greeted.Store(true)
+	if len(looks) > 0 {
+		c.errands.seats.Store(int32(looks[0].Seats))
 	}
 }
 

@@ -3,7 +3,11 @@ package ap
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
@@ -14,7 +18,35 @@ const (
 	// A tablet asks once for each track that it plays: on joining, after a seek, and twice a minute.
 	// The burst lets the largest question through beside a passenger's browsing.
 	guideWorkPerSecond, guideWorkBurst = 1, 2 * guide.MaxWork
+	// A tablet with several seats has that much for each, up to allowedSeats, which is enough for a full bus.
+	allowedSeats = 8
+	// However many it names, it has only errandsPerTablet of the access point's mostErrands.
+	errandsPerTablet = 8
 )
+
+// An errandAllowance is what one connection may ask of the backhaul, in guides and licences.
+type errandAllowance struct {
+	// work counts in parts, so that more seats make each errand cheaper, and naming them again gains nothing.
+	work  *rate.Limiter
+	seats atomic.Int32
+	open  *semaphore.Weighted
+}
+
+func newErrandAllowance() *errandAllowance {
+	return &errandAllowance{work: rate.NewLimiter(guideWorkPerSecond*allowedSeats, guideWorkBurst*allowedSeats), open: semaphore.NewWeighted(errandsPerTablet)}
+}
+
+func (a *errandAllowance) allow(work int) bool {
+	seats := min(max(int(a.seats.Load()), 1), allowedSeats)
+	return a.work.AllowN(time.Now(), (work*allowedSeats+seats-1)/seats)
+}
+
+// begin reports whether an errand may go, once it has a place. If so, end must follow.
+func (a *errandAllowance) begin(ctx context.Context, work int) bool {
+	return a.allow(work) && a.open.Acquire(ctx, 1) == nil
+}
+
+func (a *errandAllowance) end() { a.open.Release(1) }
 
 // guide passes a tablet's question to the origin. It is encoded afresh, so nothing else that the tablet
 // sent goes with it. A failure says nothing of the backhaul, since an origin may shed guides alone.
@@ -29,9 +61,10 @@ func (e *errands) guide(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	c, open := e.contacts.of(r)
-	if !open || !c.guides.AllowN(time.Now(), ask.Work()) {
+	if !open || !c.errands.begin(r.Context(), ask.Work()) {
 		return wire.Errorf(http.StatusTooManyRequests, "a tablet may ask for about one guide a second")
 	}
+	defer c.errands.end()
 	answer, err := e.askOrigin(r.Context(), &ask)
 	if err != nil {
 		return passedOn(err)

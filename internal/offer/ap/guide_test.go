@@ -3,12 +3,14 @@ package ap
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/guide"
 )
 
@@ -49,6 +51,25 @@ func TestEachTabletHasItsOwnRateOfGuides(t *testing.T) {
 		})
 		_, err := s.visit(8, nil).Guide(t.Context(), &smallAsk)
 		require.NoError(t, err)
+	})
+}
+
+func TestABoxHasAGuideForEachSeatWithinABound(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 1, 1000)
+		guides := func(tablet bidding.Tablet, seats uint8) (n int) {
+			v := s.visit(tablet, nil)
+			for {
+				_, err := v.Hello(t.Context(), apapi.Hello{Tablet: tablet, Looks: []bidding.Look{{Track: f.id, Seats: seats}}, Pass: o.pass(time.Now(), f.id)})
+				require.NoError(t, err)
+				_, err = v.Guide(t.Context(), &guide.Ask{Tracks: []chunk.TrackID{1}, Count: guide.MaxChunks})
+				if wire.Status(err) == http.StatusTooManyRequests {
+					return n
+				}
+				n++
+			}
+		}
+		require.Equal(t, []int{2, 8, 16}, []int{guides(1, 0), guides(2, 4), guides(3, 255)})
 	})
 }
 

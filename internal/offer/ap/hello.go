@@ -43,7 +43,7 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	terms, _ := g.upstream.passes.Terms()
 	w.Leases, w.CutOff = terms.Leases, !g.upstream.connected()
 	h.Tablet = g.contacts.tablet(r, h.Tablet)
-	g.contacts.greet(r)
+	g.contacts.greet(r, h.Looks)
 	w.PulseMs = uint16(g.contacts.pulse().Milliseconds())
 	g.settings.greet(r, &h, &w)
 	g.upstream.withAgent(func(a *agent.Agent) {

@@ -16,7 +16,7 @@ const handOverWait = 2 * time.Second
 // handOver gives the origin something from a tablet, within that tablet's allowance.
 func (e *errands) handOver(r *http.Request, give func(context.Context) error) error {
 	c, open := e.contacts.of(r)
-	if !open || !c.guides.Allow() { // Questions to the origin share one allowance.
+	if !open || !c.errands.allow(1) { // Questions to the origin share one allowance.
 		return wire.Errorf(http.StatusTooManyRequests, "a tablet may send the origin about one request a second")
 	}
 	if !e.upstream.backhaul.up() {

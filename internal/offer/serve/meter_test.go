@@ -60,3 +60,18 @@ func TestTheLinksShowIdleOnceTheLoadHasStopped(t *testing.T) {
 	require.Zero(t, radio)
 	require.Zero(t, backhaul)
 }
+
+func TestABoxCountsForItsSeatsWithinABoundAndGetsNoMoreRequests(t *testing.T) {
+	r := newRig(links)
+	for ; r.now < 60; r.now++ {
+		r.Look(r.now, 1, bidding.Look{Seats: 20}, nil)
+		r.Look(r.now, 2, bidding.Look{Seats: 255}, nil)
+		r.Look(r.now, 3, bidding.Look{}, nil)
+	}
+	require.InDelta(t, 20+bidding.MostSeats+1, r.Load(r.now).Crowd, 1e-3)
+	var verdict bidding.Verdict
+	for i := range int32(bidding.MostRequests + 1) {
+		_, verdict = r.ask(2, request(i, 100, 1), true)
+	}
+	require.Equal(t, bidding.OverQuota, verdict)
+}

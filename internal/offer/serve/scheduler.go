@@ -83,10 +83,9 @@ type Grants struct {
 
 // Bounds on the queues, and so on memory.
 const (
-	jobsPerTablet = 12
-	mostJobs      = 256
-	mostPulls     = 256
-	mostGuests    = 2048
+	mostJobs   = 256
+	mostPulls  = 256
+	mostGuests = 2048
 	// Beyond manyJobs, the places that are left are kept for requests due within dueSoon seconds.
 	manyJobs, dueSoon = 160, 10
 )
@@ -141,7 +140,7 @@ func New(cfg Config) *Scheduler {
 // Look answers a tablet's Look. placed is what the access point may offer of the track.
 func (s *Scheduler) Look(now float64, tablet bidding.Tablet, l bidding.Look, placed chunk.Set) bidding.Offer {
 	s.meter.hear(now, l)
-	s.meter.crowd.Hear(now, tablet)
+	s.meter.crowd.HearAs(now, tablet, float64(min(max(l.Seats, 1), bidding.MostSeats)))
 	s.unstage(tablet, l.Track)
 	g := s.guest(now, tablet)
 	if l.Stay > 0 && finite(l.Stay) {
@@ -170,7 +169,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet bidding.Tablet, r bid
 	}
 	g := s.guest(now, tablet)
 	g.leave = now + float64(r.Stay)
-	if g.jobs >= jobsPerTablet {
+	if g.jobs >= bidding.MostRequests {
 		return bidding.OverQuota
 	}
 	j := s.newJob(job{
