@@ -23,6 +23,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [copies-that-are-taken](copies-that-are-taken.md) | Second copies for late chunks alone gained 3 to 7% on small cities, and nothing on the whole one |
 | [ladders-for-real](ladders-for-real.md) | The origin places a ladder's rungs together, as the simulator did |
 | [stock](stock.md) | Tablets of 128 GB that carry popular chunks lose far less picture |
+| [depot](depot.md) | A box holds 2 TB of stock, starts in a second, and fills at a gigabit. Its seats need 8 GB to read ahead in |
 | [floor](floor.md) | A lower bound on the loss, by link prices, came nowhere near us |
 
 ## Rollout and repair

@@ -60,9 +60,9 @@ the views resumed, and short rides. Rows of one table are of one build.
 
 | step | what happens |
 | --- | --- |
-| listed | The origin's leader orders the open titles' chunks, in their largest rung, by what a copy on every tablet saves in disks, misses and airtime. The list is as long as three access points' disks. It is made anew when a title opens or ends, and every 6 hours. A title keeps its place until its popularity has changed 1.4 times |
+| listed | The origin's leader orders the open titles' chunks, in their largest rung, by what a copy on every tablet saves in disks, misses and airtime. The list has [2 TB](depot.md). It is made anew when a title opens or ends, and every 6 hours. A title keeps its place until its popularity has changed 1.4 times |
 | wanted | Every 10 minutes in range, a tablet looks up the name `..`, whose signed answer names the list. It wants as much of the list's start as fits. It deletes at once what is not listed, and a later chunk of the list when it needs the room |
-| filled | It keeps two `Idle` requests open, and never uses cellular. The access point sends them in airtime that no viewer wants. It pulls a chunk that it lacks from the origin, and breaks that off for any relay, staging, repair or release. It has the origin confirm that the title is open |
+| filled | It keeps two to eight `Idle` requests open, and never uses cellular. The access point sends them in airtime that no viewer wants. It pulls a chunk that it lacks from the origin, and breaks that off for any relay, staging, repair or release. The look-up of the list [is its pass](depot.md#a-pass-for-the-stock) |
 | played | A view begins with a look-up, as any does. A stocked chunk is checked against that manifest when it is read. If it is wrong, the stock of its whole track is deleted and the view fetches as usual |
 | placed around | The report of an ended view says roughly how far into the list its tablet's stock reached. The planner gives fewer copies to a chunk that nearly all views had. It counts on none of a title too new to have measured views |
 
