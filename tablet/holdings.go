@@ -41,11 +41,9 @@ type holding struct {
 	title.Chunk
 	pins  int
 	loose *list.Element
-	// cameAs names the chunk that these bytes came as, and keptAs says whether wholly by radio. view is
-	// the last view that was credited with them.
+	// cameAs names the chunk that these bytes came as, and keptAs says whether wholly by radio.
 	cameAs chunk.ID
 	keptAs Source
-	view   uint64
 	// stocked marks one of the tablet's own stock, which the holdings don't count.
 	stocked bool
 	// hungSince is when a read of it was first given up, unless one has ended since.

@@ -173,7 +173,7 @@ func (s *stream) keep(g *get, cellular bool) {
 		return
 	}
 	defer eng.held.unpin(held)
-	held.cameAs, held.view = g.Request.Chunk, s.view.id
+	held.cameAs, s.view.credited[g.Request.Chunk] = g.Request.Chunk, true
 	held.keptAs = Kept
 	if cellular {
 		held.keptAs = KeptCellular

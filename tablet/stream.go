@@ -136,8 +136,8 @@ func (s *stream) adoptHeld() {
 
 // noteKept tells the Observer, once for each view, of a chunk that the tablet had already.
 func (s *stream) noteKept(part fetch.Part, held *holding) {
-	if held.cameAs == (chunk.ID{Track: s.feed.rungs[part.Rung].ID, Index: part.Index}) && held.view < s.view.id {
-		held.view = s.view.id
+	if held.cameAs == (chunk.ID{Track: s.feed.rungs[part.Rung].ID, Index: part.Index}) && !s.view.credited[held.cameAs] {
+		s.view.credited[held.cameAs] = true
 		kept := s.transfer(part, held.keptAs)
 		kept.Bytes, kept.First = int64(held.Size), time.Now()
 		kept.Last = kept.First

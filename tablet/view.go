@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/experience"
@@ -38,6 +39,8 @@ type View struct {
 	chosen  playback.Choice
 
 	feeds []*feed
+	// credited has the chunks of which the Observer has been told under this view.
+	credited map[chunk.ID]bool
 	// main is the feed that Play reads. A view that is served as HLS has none.
 	main    *feed
 	changed signal
@@ -136,7 +139,7 @@ func (eng *engine) newView(e *edition.Edition, begun playback.Ticket) *View {
 	if eng.held.lacked > 0 { // A disk that was full may have room again.
 		eng.held.capacity = eng.capacity()
 	}
-	return &View{engine: eng, edition: e, permit: begun.Permit, id: cmp.Or(begun.Number, eng.views), chosen: begun.Choice, watch: eng.meters.Viewing.NewWatch(e, begun.Reports)}
+	return &View{credited: map[chunk.ID]bool{}, engine: eng, edition: e, permit: begun.Permit, id: cmp.Or(begun.Number, eng.views), chosen: begun.Choice, watch: eng.meters.Viewing.NewWatch(e, begun.Reports)}
 }
 
 // Version gives the version of the title that the view plays.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/tablet/internal/playback"
 )
 
 func TestReadsAheadWithinItsCapacity(t *testing.T) {
@@ -171,4 +172,25 @@ func TestViewTakesOverTheRoomOfOneThatEnded(t *testing.T) {
 	first.Close()
 	r.play(second, film, 1, 2)
 	r.until(func() bool { return len(second.main.stream.pinned) > 6 })
+}
+
+func TestAnEarlierViewIsCreditedWithWhatALaterOneHasFetched(t *testing.T) {
+	const chunks = 12
+	w := newWorld(t)
+	film, site := w.film(chunks, 4), w.ap(&fakeAP{})
+	r := w.rider().goTo(site)
+	earlier, err := r.openBy(r.limit(), r.catalog.Admit, playback.Choice{Title: "film", Label: 1})
+	require.NoError(t, err)
+	r.play(r.watch(0), film, 0, chunks)
+	r.locked(func() { earlier.main = earlier.feed(0) })
+	r.play(earlier, film, 0, chunks)
+	r.locked(func() {
+		var kept int64
+		for _, piece := range r.transfers {
+			if piece.Label == 1 && piece.Source == Kept {
+				kept += piece.Bytes
+			}
+		}
+		require.Equal(t, int64(chunks*chunkBytes), kept)
+	})
 }
