@@ -25,6 +25,11 @@ const (
 	sendEvery = time.Second
 	// listEvery finds a radio that has come up after the daemon.
 	listEvery = 5 * time.Second
+	// A station hears nothing until it has its keys. So after a join the site asks at each hurryEvery, for hurryFor.
+	hurryEvery, hurryFor = 50 * time.Millisecond, 500 * time.Millisecond
+	// The kernel won't be hurried for one address, so those requests take turns among several. Each address costs at most one
+	// small broadcast a second, however many stations join.
+	hurryAddresses = 32
 )
 
 // nobody has the dummy address of RFC 7600, and the port that discards.
@@ -34,9 +39,12 @@ var nobody = &net.UDPAddr{IP: net.IPv4(192, 0, 0, 8), Port: 9}
 // else, since it isn't told which is the Wi-Fi. It needs Linux, and does nothing elsewhere.
 func Run(ctx context.Context, listening net.Addr) {
 	at, _ := netip.ParseAddrPort(listening.String()) // Any other address is on no network.
-	if at.Addr().IsLoopback() {
-		return
+	if !at.Addr().IsLoopback() {
+		run(ctx, at.Addr().Unmap(), watchJoins(ctx))
 	}
+}
+
+func run(ctx context.Context, listening netip.Addr, joins <-chan struct{}) {
 	socket, err := net.ListenPacket("udp4", ":0")
 	if err != nil {
 		slog.Warn("the site can't announce itself, so a vehicle's own router may take half a minute to find it", "error", err)
@@ -46,12 +54,22 @@ func Run(ctx context.Context, listening net.Addr) {
 	sender := ipv4.NewPacketConn(socket)
 	_ = sender.SetTTL(1) // It matters only where a proxy answers for every address.
 	var ways []ipv4.ControlMessage
-	for listed := (time.Time{}); ctx.Err() == nil; pause.For(ctx, pause.OnGrid(sendEvery, sendEvery)) {
+	var listed, joined time.Time
+	for turn := 0; ctx.Err() == nil; {
 		if time.Since(listed) >= listEvery {
-			ways, listed = stubNetworks(at.Addr().Unmap()), time.Now()
+			ways, listed = stubNetworks(listening), time.Now()
+		}
+		to, wait := nobody, pause.OnGrid(sendEvery, sendEvery)
+		if time.Since(joined) < hurryFor {
+			turn = turn%hurryAddresses + 1
+			to, wait = &net.UDPAddr{IP: net.IPv4(192, 0, 2, byte(turn)), Port: nobody.Port}, hurryEvery // RFC 5737 keeps these from use.
 		}
 		for _, way := range ways {
-			_, _ = sender.WriteTo(nil, &way, nobody) // The interface may have gone.
+			_, _ = sender.WriteTo(nil, &way, to) // The interface may have gone.
+		}
+		if !pause.Unless(ctx, wait, joins) {
+			joined = time.Now()
+			pause.For(ctx, hurryEvery)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package announce
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
@@ -41,5 +42,23 @@ neigh add 192.168.77.1 dev router lladdr LAST nud reachable
 		go Run(t.Context(), &net.TCPAddr{IP: net.IPv6unspecified, Port: 7410})
 		require.Eventually(t, func() bool { return strings.Contains(ip(t, "neigh show dev router\n"), own) }, time.Minute, 10*time.Millisecond)
 		require.Empty(t, ip(t, "neigh show to 192.0.0.8 dev wan0 nud all\n"))
+	})
+}
+
+func TestASiteAsksAnewAfterAJoinThoughItsLastRequestStillWaits(t *testing.T) {
+	netnstest.Run(t, func() {
+		const own = "02:00:00:00:00:02"
+		ip(t, "link add air0 address "+own+" type veth peer name router\naddr add 192.168.77.1/24 dev air0\nlink set air0 up\nlink set router up\n")
+		// The kernel would not repeat a request by itself for as long as the test waits.
+		require.NoError(t, os.WriteFile("/proc/sys/net/ipv4/neigh/air0/retrans_time_ms", []byte("3600000"), 0))
+		joins := make(chan struct{})
+		go run(t.Context(), netip.IPv6Unspecified(), joins)
+		require.Eventually(t, func() bool { return ip(t, "neigh show to 192.0.0.8 nud all\n") != "" }, time.Minute, 10*time.Millisecond)
+
+		ip(t, "neigh add 192.168.77.1 dev router lladdr 02:00:00:00:00:01 nud stale\n")
+		require.Eventually(t, func() bool {
+			joins <- struct{}{}
+			return strings.Contains(ip(t, "neigh show dev router\n"), own)
+		}, time.Minute, 100*time.Millisecond)
 	})
 }
