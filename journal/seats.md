@@ -36,6 +36,11 @@ What else told one seat about another:
 
 The list's `ETag` depends only on the list and the asker's own limit.
 
+## Leaving
+
+A forgotten seat came back with the next bookmark of the film that still played, so a fixed screen showed it to the next passenger. A seat's own history ID would not do: the page reads the ID before it has a seat,
+and a film that was paused for two hours would lose its bookmarks. So only a request to forget draws a new ID for the key, and `seats.left` keeps those.
+
 ## Floods
 
 Nothing proves that a new key is a new passenger. So the rules protect who came first, and among the rest weigh addresses.
@@ -51,6 +56,8 @@ Nothing proves that a new key is a new passenger. So the rules protect who came 
 These were reasoned, and only the last was built. Looking at the page takes no seat, and opening a title takes no turn: only asking for a view's file does.
 A turn lasts as long as it has been used, from 10 s to 2 minutes, so a glance frees it soon and a tunnel doesn't.
 
+A restart first gave turns by when the views' files were written, so 40 seats that had only opened a title shut out those who were watching. The seat's file now says whether it has one.
+
 One allowance for each address let a flood behind the bus's router stop a passenger from choosing the next film. So a seat has its own as well.
 A flood that shares the newcomers' address, or has 40 of its own, can still take the free turns. Only the Wi-Fi knows stations apart.
 
@@ -58,6 +65,16 @@ A flood that shares the newcomers' address, or has 40 of its own, can still take
 
 The origin bounds a device at 40 seats. That was untrue both ways: nothing kept a 41st from playing, and one passenger could book 30 s with each new view and 60 s with each made-up ID, using up the box's allowance for all.
 Now 40 seats have turns, and each seat has one credit for all its views. In the test, 30 views that each report 3,000 s count 120 s and twice the time taken, where their own bounds allow 900.
+
+That still left seats free to count. On real processes, one address booked 11,671 s in 10 s with 127 new seats and no chunk, since a report needs no turn.
+
+| way to bound that | why it lost, or won |
+| --- | --- |
+| Refuse a report without a turn | A turn costs one request, and `DELETE /seat` frees it. A full box would lose honest last seconds |
+| One credit for the box | A flood would use up the honest seats' time |
+| **A seat earns during its turns, and the rest comes from one reserve** | A flood can empty only the reserve. An honest page needs none, and a player that reads ahead then loses that much |
+
+In the test, 256 seats in turn counted 30,720 s before, and now under 40 seats' bound of about 5,000. Whoever holds all 40 turns can still count as 40 passengers.
 
 A device could state its seats, so that a lone tablet is held to one. That was left out: the number is the device's own word, and its own seat may have several screens.
 

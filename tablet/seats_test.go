@@ -384,3 +384,77 @@ func TestOnePassengerCannotUseUpTheLicences(t *testing.T) {
 	require.Equal(t, http.StatusOK, viewer.opens(view))
 	viewer.must(http.MethodPost, "/licence", "challenge")
 }
+
+func TestWhatStillPlaysLeavesNoBookmarkInAForgottenSeat(t *testing.T) {
+	for name, leave := range map[string]func(*phone){
+		"by its own word":   func(p *phone) { p.must(http.MethodDelete, "/seat", "") },
+		"at the ride's end": func(p *phone) { p.box.phone("127.0.0.1").must(http.MethodDelete, "/seats", "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			screen := newWorld(t).box().phone("10.0.0.2")
+			screen.prefix = "/seats/" + rand.Text()
+			history := func() string {
+				return "?history=" + screen.ask(http.MethodGet, "/bookmarks", "").Header().Get("Roadside-History")
+			}
+			for range 2 {
+				own := history()
+				screen.must(http.MethodPut, "/bookmarks/film"+own, `{"seconds": 5}`)
+				screen.box.restart()
+				screen.box.seats.LetPass(seat.LeftAfter)
+				screen.must(http.MethodPut, "/bookmarks/film"+own, `{"seconds": 6}`) // Silence is no word of a new passenger.
+				leave(screen)
+				next := history()
+				for range 2 {
+					require.Equal(t, http.StatusPreconditionFailed, screen.ask(http.MethodPut, "/bookmarks/film"+own, `{"seconds": 9}`).Code)
+					require.Equal(t, http.StatusPreconditionFailed, screen.ask(http.MethodPut, "/languages"+own, `{"sound": "pt"}`).Code)
+					require.JSONEq(t, `[]`, screen.get("/bookmarks"))
+					require.Equal(t, next, history())
+					screen.box.restart()
+				}
+			}
+		})
+	}
+}
+
+func TestAFloodOfSeatsCountsNoMoreThanABusload(t *testing.T) {
+	w := newWorld(t)
+	w.film(4, 4)
+	b := w.box()
+	b.replaceWrite(os.WriteFile)
+	began := b.tasks.Now()
+	for n := range seat.MostKept {
+		p := b.phone(fmt.Sprint("10.1.0.", n))
+		for range 4 {
+			p.must(http.MethodPut, path.Dir(p.begin("film", "?reports=1")), `{"shown": 3000}`)
+		}
+		p.must(http.MethodDelete, "/seat", "")
+	}
+	require.LessOrEqual(t, b.played(), seat.MostPlaying*(120+2*(b.tasks.Now()-began)))
+
+	honest := b.phone("10.0.0.2")
+	view, made := honest.begin("film", "?reports=1"), b.played()
+	require.Equal(t, http.StatusOK, honest.opens(view))
+	time.Sleep(time.Second / 2)
+	honest.must(http.MethodPut, path.Dir(view), `{"shown": 0.5}`)
+	require.InDelta(t, made+0.5, b.played(), 1e-6)
+}
+
+func TestARestartGivesNoTurnsToSeatsThatHadNotPlayed(t *testing.T) {
+	w := newWorld(t)
+	w.film(4, 4)
+	b := w.box()
+	b.replaceWrite(os.WriteFile)
+	for range seat.MostPlaying {
+		b.phone("10.0.0.2").begin("film", "")
+	}
+	viewer := b.phone("10.0.0.2")
+	view := viewer.begin("film", "")
+	require.Equal(t, http.StatusPartialContent, viewer.takeChunk(view, 0))
+	b.seats.KeepPlaying(b.seats.Find(viewer.cookie.Value, netip.MustParseAddr(viewer.address)))
+	viewer.must(http.MethodPut, "/bookmarks/film", `{"seconds": 5}`)
+	b.restart()
+	_, playing := b.seats.Count()
+	require.Equal(t, 1, playing)
+	require.Equal(t, http.StatusPartialContent, viewer.takeChunk(view, 1))
+	b.phone("10.0.0.2").begin("film", "")
+}

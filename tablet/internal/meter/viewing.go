@@ -63,6 +63,7 @@ type Viewing struct {
 	passages   map[string]*viewing.Passage
 	// credits has those of passengers' views.
 	credits map[*viewing.Passage]*Credit
+	reserve balance
 	// attending has the views to which ffmpeg has a connection.
 	attending map[*viewing.Passage]*attendance
 	// earlier has the meters of earlier runs, by their files. Only keepClaiming uses it.

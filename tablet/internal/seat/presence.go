@@ -52,7 +52,12 @@ func (p *presence) see(now time.Time, from netip.Addr) {
 }
 
 func (p *presence) isPlaying(now time.Time) bool {
-	return !p.turnBegan.IsZero() && now.Sub(p.played) < min(leastTurn+p.played.Sub(p.turnBegan), mostTurn)
+	return !p.turnBegan.IsZero() && now.Sub(p.played) < p.turnLasts()
+}
+
+// turnLasts runs from when the seat last played.
+func (p *presence) turnLasts() time.Duration {
+	return min(leastTurn+p.played.Sub(p.turnBegan), mostTurn)
 }
 
 // A crowd is some passengers' seats, in the order in which they were taken.

@@ -31,7 +31,11 @@ func (s *Seat) NoteOpen(name string) {
 }
 
 // Foresee has the engine fetch the starts of what the passenger may play next.
-func (s *Seat) Foresee() { s.Views.cfg.Engine.Foresee(s.Views.number, s.prospect) }
+func (s *Seat) Foresee() {
+	if !s.files.hasEnded() { // A vacant seat has the number of the tablet's own.
+		s.Views.cfg.Engine.Foresee(s.Views.number, s.prospect)
+	}
+}
 
 func (s *Seat) prospect() (p playback.Prospect) {
 	if s.files.hasEnded() {

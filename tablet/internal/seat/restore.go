@@ -2,7 +2,6 @@ package seat
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,6 +46,7 @@ func (all *Seats) restorePassengers(manifests []spool.File) error {
 	if err != nil {
 		return err
 	}
+	all.cfg.Spool.Recall(departuresFile, &all.departures.latest, "a film that has played since before its seat was forgotten may get a bookmark")
 	now := time.Now()
 	for _, file := range records {
 		s := all.newPassenger(file.Stem, presence{})
@@ -58,6 +58,7 @@ func (all *Seats) restorePassengers(manifests []spool.File) error {
 			s.see(s.seen, address)
 		}
 		s.age.chosen.Store(s.saved.AgeLimit)
+		s.Bookmarks.history = all.departures.historyOf(s.key)
 		s.Views.credit.Fill()
 		err = s.restore(manifests)
 		if err != nil {
@@ -67,16 +68,13 @@ func (all *Seats) restorePassengers(manifests []spool.File) error {
 		all.passengers = append(all.passengers, s)
 	}
 	slices.SortStableFunc(all.passengers, func(a, b *Seat) int { return a.taken.Compare(b.taken) })
-	all.restoreTurns(now)
+	all.restoreTurns()
 	return all.deleteStrays()
 }
 
-// restoreTurns keeps newcomers from taking those of the seats that were playing. A view's file is written for each new chunk.
-func (all *Seats) restoreTurns(now time.Time) {
-	for _, s := range all.passengers {
-		written := slices.Collect(maps.Values(s.Views.lastWritten()))
-		if slices.ContainsFunc(written, func(at time.Time) bool { return now.Sub(at) < mostTurn }) {
-			_ = all.Play(s) // The earliest seats get them.
-		}
+// restoreTurns keeps newcomers from taking those of the seats that were playing.
+func (all *Seats) restoreTurns() {
+	for _, s := range all.those(func(s *Seat) bool { return s.saved.Playing }) {
+		_ = all.Play(s) // The earliest seats get them.
 	}
 }

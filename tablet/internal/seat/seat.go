@@ -81,6 +81,8 @@ type record struct {
 	// Taken and Seen are in milliseconds since 1970.
 	Taken int64 `cbor:"4,keyasint"`
 	Seen  int64 `cbor:"5,keyasint"`
+	// Playing says that it had a turn.
+	Playing bool `cbor:"6,keyasint,omitempty"`
 }
 
 // seenWithin is how far the spool's word for when a passenger was last seen may be behind.
@@ -88,7 +90,7 @@ const seenWithin = 10 * time.Minute
 
 func (r *record) isAsGoodAs(now *record) bool {
 	return r != nil && len(r.Addresses) == len(now.Addresses) && (len(r.Addresses) == 0 || r.Addresses[0] == now.Addresses[0]) &&
-		r.AgeLimit == now.AgeLimit && max(now.Seen-r.Seen, r.Seen-now.Seen) < seenWithin.Milliseconds()
+		r.AgeLimit == now.AgeLimit && r.Playing == now.Playing && max(now.Seen-r.Seen, r.Seen-now.Seen) < seenWithin.Milliseconds()
 }
 
 // save writes the seat's file if it lacks anything. current is called under the lock, so that the last save has the latest.

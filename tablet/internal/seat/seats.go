@@ -34,8 +34,6 @@ const requestRate, requestBurst = 2, 60
 type Seats struct {
 	// Own is the tablet's own seat.
 	Own *Seat
-	// Vacant is what a passenger reads who has taken no seat yet. It must not be changed.
-	Vacant *Seat
 
 	cfg       Config
 	manifests *manifestFiles
@@ -43,6 +41,7 @@ type Seats struct {
 	// mu guards the rest, and each seat's presence. No other lock is taken under it.
 	mu         sync.Mutex
 	passengers crowd
+	departures departures
 	numbered   playback.Seat
 }
 
@@ -50,9 +49,17 @@ type Seats struct {
 func New(cfg Config) *Seats {
 	all := &Seats{cfg: cfg, manifests: &manifestFiles{spool: cfg.Spool, engine: cfg.Engine, uses: map[string]*manifestUse{}}}
 	all.Own = all.newSeat(0, "", ownBounds)
-	all.Vacant = all.newSeat(0, "", passengersBounds)
-	all.Vacant.files.end()
 	return all
+}
+
+// Vacant gives what a passenger reads who has taken no seat yet. It keeps no change.
+func (all *Seats) Vacant(key string) *Seat {
+	s := all.newSeat(0, "", passengersBounds)
+	s.files.end()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	s.Bookmarks.history = all.departures.historyOf(title.Sum([]byte(key)))
+	return s
 }
 
 func (all *Seats) newSeat(number playback.Seat, prefix string, most bounds) *Seat {
@@ -131,6 +138,7 @@ func (all *Seats) findOrAdd(key title.Hash, from netip.Addr) (s, displaced *Seat
 		all.passengers = all.passengers.where(func(s *Seat) bool { return s != displaced })
 	}
 	s = all.newPassenger(rand.Text(), presence{key: key, taken: now})
+	s.Bookmarks.history = all.departures.historyOf(key)
 	s.see(now, from)
 	s.start(all.cfg.Tasks)
 	all.passengers = append(all.passengers, s)
@@ -141,7 +149,9 @@ func (all *Seats) save(s *Seat) error {
 	return s.save(func() *record {
 		all.mu.Lock()
 		defer all.mu.Unlock()
-		return &record{Key: s.key, AgeLimit: s.ChosenAgeLimit(), Addresses: s.addresses, Taken: s.taken.UnixMilli(), Seen: s.seen.UnixMilli()}
+		return &record{
+			Key: s.key, AgeLimit: s.ChosenAgeLimit(), Addresses: s.addresses, Taken: s.taken.UnixMilli(), Seen: s.seen.UnixMilli(), Playing: s.isPlaying(time.Now()),
+		}
 	})
 }
 
@@ -166,12 +176,20 @@ func (all *Seats) Play(s *Seat) error {
 	if s == all.Own {
 		return nil
 	}
+	lasts, err := all.giveTurn(s)
+	if err == nil {
+		s.Views.credit.EarnFor(lasts)
+	}
+	return err
+}
+
+func (all *Seats) giveTurn(s *Seat) (lasts time.Duration, err error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	now := time.Now()
 	stops, may := all.passengers.turnFor(now, s)
 	if !may {
-		return ErrFull
+		return 0, ErrFull
 	}
 	if stops != nil {
 		stops.turnBegan = time.Time{}
@@ -180,7 +198,7 @@ func (all *Seats) Play(s *Seat) error {
 		s.turnBegan = now
 	}
 	s.played = now
-	return nil
+	return s.turnLasts(), nil
 }
 
 // IsPlaying reports a passenger's seat that has a turn.
@@ -198,21 +216,25 @@ func (all *Seats) Count() (kept, playing int) {
 
 // Forget ends a passenger's seat, and returns once a power cut would not bring it back.
 func (all *Seats) Forget(s *Seat) error {
-	return all.forget(func(other *Seat) bool { return other == s })
+	return all.forget(func(other *Seat) bool { return other == s }, all.departures.note)
 }
 
 // ForgetAll does that for every passenger.
-func (all *Seats) ForgetAll() error { return all.forget(anybody) }
+func (all *Seats) ForgetAll() error { return all.forget(anybody, all.departures.note) }
 
-func (all *Seats) forget(fits func(*Seat) bool) error {
+// forget calls note, under the lock, with each seat's key.
+func (all *Seats) forget(fits func(*Seat) bool, note func(title.Hash)) error {
 	all.mu.Lock()
 	gone := all.passengers.where(fits)
 	all.passengers = slices.DeleteFunc(all.passengers, fits)
+	for _, s := range gone {
+		note(s.key)
+	}
 	all.mu.Unlock()
 	for _, s := range gone {
 		all.erase(s)
 	}
-	err := errors.Join(all.deleteStrays(), all.cfg.Viewing.Save()) // The meter's file has the views' titles.
+	err := errors.Join(all.deleteStrays(), all.saveDepartures(), all.cfg.Viewing.Save()) // The meter's file has the views' titles.
 	if err != nil {
 		return fmt.Errorf("a seat's files can't be deleted: %w: %w", spool.ErrUnavailable, err)
 	}
@@ -260,7 +282,7 @@ func (all *Seats) Start() {
 func (all *Seats) tidy(now time.Time) {
 	hasLeft := func(s *Seat) bool { return now.Sub(s.seen) >= LeftAfter }
 	if len(all.those(hasLeft)) > 0 {
-		warnOfStrays(all.forget(hasLeft))
+		warnOfStrays(all.forget(hasLeft, func(title.Hash) {})) // A film that was only paused keeps its history.
 	}
 	for _, s := range slices.Backward(all.those(func(s *Seat) bool { return !s.isPlaying(now) })) {
 		s.Views.rest(now)

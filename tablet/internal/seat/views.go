@@ -180,8 +180,10 @@ var ErrNoReports = errors.New("this view was not begun with reports")
 
 // TakeProgress takes a player's report, and returns once the time is in the spool.
 func (n *Views) TakeProgress(id string, p meter.Progress) error {
-	view := n.Find(id)
+	view, err := n.use(id, nil)
 	switch {
+	case errors.Is(err, ErrBusy):
+		return err
 	case view == nil && (p.Title == "" || !viewID.MatchString(id) || n.credit != nil): // A passenger could name another's view.
 		return ErrViewEnded
 	case view == nil:

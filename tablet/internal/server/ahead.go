@@ -19,16 +19,14 @@ func putAhead(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 }
 
 // foreseeing is for a request that shows what a passenger may play next. It may also say what the player can show.
-func (s *Server) foreseeing(serve seatHandler) seatHandler {
+func foreseeing(serve seatHandler) seatHandler {
 	return func(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 		player, err := playerOf(r)
 		if err != nil {
 			return err
 		}
-		if own != s.cfg.Seats.Vacant {
-			own.NotePlayer(player)
-			defer own.Foresee()
-		}
+		own.NotePlayer(player)
+		defer own.Foresee()
 		return serve(w, r, own)
 	}
 }

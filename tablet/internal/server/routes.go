@@ -65,14 +65,14 @@ func (s *Server) endpoints() []endpoint {
 		{pattern: "GET /titles/{name}/index.m3u8", serve: s.beginView, access: ownOrNew, costs: true, kept: true},
 		{pattern: "GET /titles/{name}/published.m3u8", serve: s.beginView, access: ownOrNew, costs: true, kept: true},
 		{pattern: "GET /views/{id}/{path...}", serve: s.serveView, access: ofView, kept: true},
-		{pattern: "PUT /views/{id}", serve: putProgress, access: ofView, costs: true},
+		{pattern: "PUT /views/{id}", serve: s.putProgress, access: ofView, costs: true},
 
-		{pattern: "GET /bookmarks", serve: s.foreseeing(getBookmarks), access: ownOrVacant},
-		{pattern: "PUT /bookmarks/{name}", serve: s.foreseeing(putBookmark), access: ownOrNew, costs: true},
+		{pattern: "GET /bookmarks", serve: foreseeing(getBookmarks), access: ownOrVacant},
+		{pattern: "PUT /bookmarks/{name}", serve: foreseeing(putBookmark), access: ownOrNew, costs: true},
 		{pattern: "DELETE /bookmarks/{name}", serve: deleteBookmark, access: ownOrNew, costs: true},
 		{pattern: "DELETE /bookmarks", serve: deleteBookmarks, access: ownOrNew, costs: true},
-		{pattern: "PUT /ahead/{name}", serve: s.foreseeing(putAhead), access: ownOrNew, costs: true},
-		{pattern: "DELETE /ahead", serve: s.foreseeing(putAhead), access: ownOrVacant},
+		{pattern: "PUT /ahead/{name}", serve: foreseeing(putAhead), access: ownOrNew, costs: true},
+		{pattern: "DELETE /ahead", serve: foreseeing(putAhead), access: ownOrVacant},
 		{pattern: "GET /languages", serve: getLanguages, access: ownOrVacant},
 		{pattern: "PUT /languages", serve: putLanguages, access: ownOrNew, costs: true},
 		{pattern: "GET /seat", serve: s.getSeat, access: ownOrVacant},
@@ -152,7 +152,7 @@ func (s *Server) passengersSeat(w http.ResponseWriter, r *http.Request, who aske
 	}
 	switch {
 	case e.access == anybody:
-		return seats.Vacant, nil
+		return seats.Vacant(who.key), nil
 	case e.access == ofView && own == nil:
 		return nil, seat.ErrViewEnded
 	case e.access == ofView: // A native player may lack its page's cookie, and must not be given another.
@@ -164,7 +164,7 @@ func (s *Server) passengersSeat(w http.ResponseWriter, r *http.Request, who aske
 		return own, unsaved(w, err)
 	}
 	if own == nil {
-		return seats.Vacant, nil
+		return seats.Vacant(who.key), nil
 	}
 	return own, nil
 }

@@ -207,7 +207,7 @@ const (
 )
 
 // putProgress answers once the time is in the spool.
-func putProgress(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+func (s *Server) putProgress(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	var p meter.Progress
 	err := wire.JSON.Read(r, maxReportBytes, &p)
 	if err != nil {
@@ -218,8 +218,11 @@ func putProgress(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	err = own.Views.TakeProgress(r.PathValue("id"), p)
+	if err == nil && !p.Paused && s.cfg.Seats.IsPlaying(own) {
+		_ = s.cfg.Seats.Play(own) // A film that plays from its buffer keeps its turn.
+	}
 	switch {
-	case err == nil, errors.Is(err, seat.ErrViewEnded):
+	case err == nil, errors.Is(err, seat.ErrViewEnded), errors.Is(err, seat.ErrBusy):
 		return err
 	case errors.Is(err, seat.ErrNoReports):
 		return wire.Errorf(http.StatusConflict, "this view was not begun with ?%s=1", reportsKey)
