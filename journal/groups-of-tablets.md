@@ -13,3 +13,5 @@ The largest look-up had about 110 bytes to spare, so its limit went from 2 to 3 
 **A group's age limit is in the list of what is withheld,** under the group's name. As a mere setting it would have been undone by a restore, which is the fault that the list was made to end.
 
 **A group travels in the field for a district.** An older leader passes over unknown fields, so it would have taken `"group": "school"` for the whole fleet. It refuses a district for a tablets' setting, and older nodes skip such rows.
+
+**An older site drops the group from a check-in,** as a run of real processes showed: `devices --group` then lost every tablet that had passed one, though their limits held. So a tablet in no group says that, and a check-in that says neither keeps the last group, unless the version has changed.

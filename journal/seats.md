@@ -56,6 +56,8 @@ Nothing proves that a new key is a new passenger. So the rules protect who came 
 These were reasoned, and only the last was built. Looking at the page takes no seat, and opening a title takes no turn: only asking for a view's file does.
 A turn lasts as long as it has been used, from 10 s to 2 minutes, so a glance frees it soon and a tunnel doesn't.
 
+Opening a title takes no turn, and its view stayed in memory for a minute. So 128 new seats that each opened another film of two hours took the daemon from 75 to 535 MB. Now only eight seats without a turn keep theirs.
+
 A restart first gave turns by when the views' files were written, so 40 seats that had only opened a title shut out those who were watching. The seat's file now says whether it has one.
 
 One allowance for each address let a flood behind the bus's router stop a passenger from choosing the next film. So a seat has its own as well.

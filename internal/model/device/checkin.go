@@ -9,6 +9,8 @@ type CheckIn struct {
 	// Settings are those in force.
 	Settings Stamp  `cbor:"3,keyasint,omitzero"`
 	Group    string `cbor:"4,keyasint,omitempty"`
+	// NoGroup tells a tablet that is in none from one whose Group an access point of an earlier release has dropped.
+	NoGroup bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Contact is a CheckIn with the name and serial of the credential that it came under.

@@ -100,6 +100,9 @@ func (r *register) put(row lastSeen) {
 	page := r.pageOf[key]
 	switch {
 	case page != nil:
+		if last, next := page.rows[key].Sighting, &row.Sighting; next.Group == "" && !next.NoGroup && next.Version == last.Version {
+			next.Group, next.NoGroup = last.Group, last.NoGroup
+		}
 		page.changed(r.urgencyOf(page.rows[key], row))
 		page.rows[key] = row
 	case key.kind == trust.RoleTablet && (len(r.pageOf) >= mostTablets || r.rowsOf[key.credential()] >= mostOfName):

@@ -27,6 +27,20 @@ func TestContactsWithinTenMinutesNeedNoWrite(t *testing.T) {
 	require.True(t, needsWrite(12*time.Minute))
 }
 
+func TestAnEarlierReleasesSiteTakesNoTabletOutOfItsGroup(t *testing.T) {
+	var r register
+	groupAfter := func(c device.CheckIn) string {
+		r.hear(time.Unix(1800, 0), []datedSighting{{sighting: sightingOfTablet(device.Contact{Name: "bus", CheckIn: c})}})
+		return r.sift(func(*lastSeen, int64) bool { return true })[0].Sighting.Group
+	}
+	inGroup := device.CheckIn{Version: "v6", Group: "school"}
+	require.Equal(t, "school", groupAfter(inGroup))
+	require.Equal(t, "school", groupAfter(device.CheckIn{Version: "v6"}))
+	require.Empty(t, groupAfter(device.CheckIn{Version: "v6", NoGroup: true}), "it has left")
+	require.Equal(t, "school", groupAfter(inGroup))
+	require.Empty(t, groupAfter(device.CheckIn{Version: "v5"}), "it has gone back to a release without groups")
+}
+
 func TestAFullPageOfTheLongestNamesFitsAValueOfEtcd(t *testing.T) {
 	text := func(bytes int) (s string) {
 		for len(s) < bytes {

@@ -20,6 +20,8 @@ const (
 	MostKept = 256
 	// MostPlaying is how many may play at once, which the origin's bounds on a device's counts rely on.
 	MostPlaying = viewing.MostSeats
+	// MostIdle is how many of the others keep views in memory. A long film's takes some megabytes.
+	MostIdle = 8
 	// LeftAfter is the silence after which a passenger has left.
 	LeftAfter = 2 * time.Hour
 	// A seat keeps its turn to play for as long as it has played, within these bounds, after its player's last request.

@@ -14,6 +14,7 @@ type ViewInfo struct {
 	// ManifestFile names the file that has its manifest, and Requests counts those under way.
 	ManifestFile string
 	Requests     int
+	InMemory     bool
 }
 
 // Describe lists the views, least recently used first.
@@ -21,7 +22,7 @@ func (n *Views) Describe() (all []ViewInfo) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, named := range n.views {
-		all = append(all, ViewInfo{named.id, named.manifest, named.requests})
+		all = append(all, ViewInfo{named.id, named.manifest, named.requests, named.view != nil})
 	}
 	return all
 }

@@ -37,6 +37,8 @@ type Seats struct {
 
 	cfg       Config
 	manifests *manifestFiles
+	// loaded is told of each view that comes into memory.
+	loaded chan struct{}
 
 	// mu guards the rest, and each seat's presence. No other lock is taken under it.
 	mu         sync.Mutex
@@ -48,6 +50,7 @@ type Seats struct {
 // New gives seats that remember nothing before Restore.
 func New(cfg Config) *Seats {
 	all := &Seats{cfg: cfg, manifests: &manifestFiles{spool: cfg.Spool, engine: cfg.Engine, uses: map[string]*manifestUse{}}}
+	all.loaded = make(chan struct{}, 1)
 	all.Own = all.newSeat(0, "", ownBounds)
 	return all
 }
@@ -64,7 +67,7 @@ func (all *Seats) Vacant(key string) *Seat {
 
 func (all *Seats) newSeat(number playback.Seat, prefix string, most bounds) *Seat {
 	s := &Seat{files: &files{spool: all.cfg.Spool, prefix: prefix}, age: &ageLimit{operators: all.cfg.AgeLimit}}
-	s.Views = &Views{cfg: all.cfg, number: number, most: most, files: s.files, age: s.age, manifests: all.manifests}
+	s.Views = &Views{cfg: all.cfg, number: number, most: most, files: s.files, age: s.age, manifests: all.manifests, loaded: all.loaded}
 	s.Bookmarks, s.Allowance = newBookmarks(s.files), rate.NewLimiter(requestRate, requestBurst)
 	return s
 }
@@ -277,6 +280,30 @@ func (all *Seats) Start() {
 			all.tidy(time.Now())
 		}
 	})
+	tasks.Spawn(func() {
+		for {
+			select {
+			case <-all.loaded:
+				all.boundIdle(time.Now())
+			case <-tasks.Life.Done():
+				return
+			}
+		}
+	})
+}
+
+// boundIdle leaves views in memory for the seats that play, and for the few others that have used theirs last.
+func (all *Seats) boundIdle(now time.Time) {
+	used := map[*Views]time.Time{}
+	for _, s := range all.those(func(s *Seat) bool { return !s.isPlaying(now) }) {
+		if at, isLoaded := s.Views.lastUsed(); isLoaded {
+			used[s.Views] = at
+		}
+	}
+	idle := slices.SortedFunc(maps.Keys(used), func(a, b *Views) int { return used[a].Compare(used[b]) })
+	for _, views := range idle[:max(len(idle)-MostIdle, 0)] {
+		views.unloadUnlessUsedAfter(used[views])
+	}
 }
 
 func (all *Seats) tidy(now time.Time) {

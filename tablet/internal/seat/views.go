@@ -66,6 +66,7 @@ type Views struct {
 	files     *files
 	age       *ageLimit
 	manifests *manifestFiles
+	loaded    chan<- struct{}
 	// credit bounds a passenger's viewing time. The tablet's own seat has none.
 	credit *meter.Credit
 
@@ -73,6 +74,8 @@ type Views struct {
 	views []*entry // least recently used first
 	// used is when a view last began, or a request ended.
 	used time.Time
+	// hasLoaded is set from when a view comes into memory until loaded has been told.
+	hasLoaded bool
 	// ended is set once the seat has been forgotten.
 	ended bool
 }
@@ -221,7 +224,7 @@ func (n *Views) Add(view *View) (string, error) {
 	n.bindBodies(named, saved)
 	n.noteAddress(named)
 	n.manifests.hold(named.manifest, int64(len(encoded)))
-	n.views = append(n.views, named)
+	n.views, n.hasLoaded = append(n.views, named), true
 	n.manifests.dropOrphans()
 	n.trim()
 	n.putAway()
@@ -317,6 +320,13 @@ func (n *Views) index(id string) int {
 // putAway leaves only the saved form of the views that need not be in memory.
 func (n *Views) putAway() {
 	n.used = time.Now()
+	if n.hasLoaded {
+		n.hasLoaded = false
+		select {
+		case n.loaded <- struct{}{}:
+		default:
+		}
+	}
 	bytes := 0
 	for at, named := range slices.Backward(n.views) {
 		if named.view == nil {
@@ -344,15 +354,34 @@ func (n *Views) rest(now time.Time) {
 	if now.Sub(n.used) < restAfter {
 		return
 	}
+	n.unload()
+	for len(n.views) > 0 && n.manifests.crowdChunks() {
+		n.forgetOldest()
+		n.manifests.reserve()
+	}
+}
+
+func (n *Views) unload() {
 	for _, named := range n.views {
 		if named.view != nil && named.requests == 0 {
 			named.view.Close()
 			named.view = nil
 		}
 	}
-	for len(n.views) > 0 && n.manifests.crowdChunks() {
-		n.forgetOldest()
-		n.manifests.reserve()
+}
+
+// lastUsed also reports whether any view is in memory.
+func (n *Views) lastUsed() (at time.Time, isLoaded bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.used, slices.ContainsFunc(n.views, func(v *entry) bool { return v.view != nil })
+}
+
+func (n *Views) unloadUnlessUsedAfter(at time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.used.After(at) {
+		n.unload()
 	}
 }
 
@@ -392,7 +421,7 @@ func (n *Views) reopen(named *entry, e *edition.Edition) error {
 	chosen := playback.Choice{Seat: n.number, Title: e.Name, Label: saved.Label, AgeLimit: n.age.get(), Reports: saved.Reports, Player: saved.Player}
 	view := &View{View: n.cfg.Engine.Reopen(e, playback.Ticket{Choice: chosen, Permit: named.permit, Number: named.number}), Verbatim: saved.Verbatim}
 	view.Watch().Bind(named.id, n.credit)
-	named.view, named.number = view, view.Ticket().Number
+	named.view, named.number, n.hasLoaded = view, view.Ticket().Number, true
 	n.bindBodies(named, saved)
 	n.noteAddress(named)
 	return nil

@@ -199,7 +199,7 @@ func (c *Central) IsDue(after time.Duration) bool {
 }
 
 func (c *Central) checkIn() *device.CheckIn {
-	return &device.CheckIn{Version: version.Current(), Vehicle: c.cfg.Vehicle, Group: c.cfg.Group, Settings: c.held.Load().Stamp}
+	return &device.CheckIn{Version: version.Current(), Vehicle: c.cfg.Vehicle, Group: c.cfg.Group, NoGroup: c.cfg.Group == "", Settings: c.held.Load().Stamp}
 }
 
 func (c *Central) delivered(checkIn *device.CheckIn) {
