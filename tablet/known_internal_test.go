@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -143,4 +144,14 @@ func TestKnownIssueATabletWithNoCellularReturnsFromATrialWithItsViews(t *testing
 	h := backFromATrial(t)
 	h.goTo(h.w.ap(&fakeAP{})).until(func() bool { return h.withheld.HasMetStranger() || h.isLevel() })
 	known.Bug(t, !h.plays(), "it has met a site that lists the purge, and plays on")
+}
+
+func TestKnownIssueOnePassengerCanTakeAllTurns(t *testing.T) {
+	const router = "10.0.0.2"
+	w := newWorld(t)
+	w.film(4, 4)
+	b := w.box()
+	b.seats.FillTurns(netip.MustParseAddr(router))
+	status := b.phone(router).opens(TitlePath("film"))
+	known.Bug(t, status == http.StatusFound, "a newcomer behind the same router gets %d", status)
 }
