@@ -1,10 +1,12 @@
 package index
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -106,4 +108,18 @@ func TestAnIndexThatAnEarlierReleaseLeftWithATableTwiceIsRefused(t *testing.T) {
 
 	_, err = openOn(fs, "index")
 	require.ErrorIs(t, err, errTableTwice)
+}
+
+func TestPebbleIsNotHeldBackOnceTheIndexIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, err := Open("")
+		require.NoError(t, err)
+		began := time.Now()
+		x.failInBackground(errors.New("a merge has failed"))
+		require.Positive(t, time.Since(began))
+		x.Close()
+		closed := time.Now()
+		x.failInBackground(errClosed)
+		require.Zero(t, time.Since(closed))
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"velmora.example/roadside.git/internal/base/diskcall"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -71,6 +72,9 @@ type Index struct {
 	inMemory bool
 	working  context.Context
 	fail     context.CancelCauseFunc
+	// life ends when Close has saved what it can.
+	life context.Context
+	end  context.CancelFunc
 	// open is held for reading by each call, since Pebble must not be used once it is closed.
 	open sync.RWMutex
 	db   *pebble.DB
@@ -92,6 +96,7 @@ func Open(dir string) (*Index, error) {
 func openOn(fs vfs.FS, dir string) (*Index, error) {
 	x := &Index{inMemory: dir == "", finds: diskcall.NewGuard(findWait, mostCalls), changes: diskcall.NewGuard(lasting, mostCalls)}
 	x.working, x.fail = context.WithCancelCause(context.Background())
+	x.life, x.end = context.WithCancel(context.Background())
 	options := &pebble.Options{
 		FS: haltingFS{lenientFS{fs}, x.Err}, Comparer: byStem(), FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
 		CacheSize: cacheBytes, MemTableSize: bufferBytes, MemTableStopWritesThreshold: neverStall, L0StopWritesThreshold: neverStall,
@@ -143,10 +148,10 @@ func (x *Index) start(dir string, options *pebble.Options) error {
 	return x.Err()
 }
 
-// failInBackground also slows down Pebble, which would try again at once.
+// failInBackground also slows down Pebble, which would try again at once. Pebble holds its lock meanwhile, which Close needs.
 func (x *Index) failInBackground(err error) {
 	x.fail(err)
-	time.Sleep(100 * time.Millisecond)
+	pause.For(x.life, 100*time.Millisecond)
 }
 
 // failures is a log for Pebble that fails the index, where Pebble's own would end the process.
@@ -171,6 +176,7 @@ func (x *Index) Close() {
 		_ = x.use(x.flush) // What is not saved is found again.
 	}
 	x.fail(errClosed)
+	x.end()
 	x.open.Lock()
 	defer x.open.Unlock()
 	if x.db != nil {
