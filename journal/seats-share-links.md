@@ -14,6 +14,8 @@ With real processes, a radio of 150 Mbps and a modem of 12, each player had a fi
 | one daemon, before | 0.38% | 2.2 s | 43 MB | 95 |
 | one daemon, now | 0 | 0.2 s | 0 MB | 0 |
 
+The daemon then took 104 MB at most, and 136 with forty players of 6 Mbps at ten short films. The 24 did as well beside a site of the last release.
+
 Earlier trials had raised the eight views that read ahead and the site's 12 requests, to no avail. The code showed why: each view acted as if it had the tablet to itself, and several rules for one passenger did harm with many.
 
 - Each new view restarted all others, to divide the disk anew. That cancelled their gets, and made each one's next chunk a start again, with a hello and a guide. Forty starts made up to 780 restarts.
@@ -69,5 +71,6 @@ A street of 60 sites and 300 lone tablets gives the same figures as before, to t
 ## What is left
 
 - With the modem alone and near its limit, a box is more careful than separate daemons. Twelve seats in virtual time had 68 of 240 chunks as the last resort and no stall, where twelve daemons had 26, and stalled 2.4 s.
+  Forty seats in a gap do the same, by [the benchmark](../docs/vehicle.md#sharing-the-links). Each view takes the modem to be divided evenly, where an order by deadline could fit more of the lowest rung. That was not tried.
 - A box is seldom refused, so the few requests that a site withdraws set `verdict_p99_ms`, which is 5 to 10 s in these streets. A request for a chunk that is far off is withdrawn late, and no player waits for it.
 - A box may stage only as much as one tablet.

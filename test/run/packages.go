@@ -18,7 +18,7 @@ var (
 	// daemons hold real nodes, in the test's own process, to real deadlines.
 	daemons = set{"internal/offer/ap", "internal/rollout/fleet", "internal/keep/origin", "tablet"}
 	// towns do so with many processes.
-	towns = set{"internal/lab/demo", "internal/lab/drill", "internal/lab/field", "test/disks", "test/outside", "test/players"}
+	towns = set{"internal/lab/demo", "internal/lab/drill", "internal/lab/field", "test/bus", "test/disks", "test/outside", "test/players"}
 	// split packages run one test to a process.
 	split = slices.Concat(daemons, towns)
 	// raced packages run under the race detector: the daemons, and the parts that they share between goroutines.
