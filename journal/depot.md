@@ -58,9 +58,9 @@ A tablet makes that look-up at a site once that has sent it a chunk. A site with
 | A saved index | A bus loses power daily, so it would have to be checked against the folder all the same |
 | A list as long as the largest stock that has reported | A box in a depot has no views to report by |
 | Even shares for a depot's boxes | Of 570 chunks, eight boxes got 13 to 136. The radio goes to the quickest, as on the street. It matters only where a night is too short for all |
-| Stocking the rung that most screens top out at | The planner does not know screens. A screen below the largest rung gets nothing from the stock |
 
 ## Seats in the simulator
 
 A vehicle has one trip, one name at a site and one modem, which its open gets share evenly. A seat acts only at its own times, or when the vehicle joins or leaves, so twenty don't all plan on the news of each.
 Three towns without seats gave the same JSON before and after, with our tablet and with `greedy`.
+At first a look-up took none of the modem from the other seats' gets. The towns' logs passed the referee, and the bus line's did not: twenty seats began at once on a fiftieth of a signal.

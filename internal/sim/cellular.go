@@ -17,6 +17,19 @@ type modem struct {
 	// contact is the last one entered, whose cellular signal holds until steadyUntil.
 	contact     int
 	steadyUntil float64
+	// takenUntil is when the look-ups that go ahead of the gets end.
+	takenUntil float64
+}
+
+// takeModem gives a look-up the whole link for a time. A lone seat's own get seldom meets one, and is not held up.
+func (v *vehicle) takeModem(now, from, to float64) {
+	if len(v.seats) == 1 || to <= from {
+		return
+	}
+	v.modem.takenUntil = to
+	for i := range v.seats {
+		v.seats[i].cellular.delay(now, to-from)
+	}
 }
 
 func (v *seat) startCellular(k *worker, now float64, g fetch.Get) {
@@ -28,7 +41,7 @@ func (v *seat) startCellular(k *worker, now float64, g fetch.Get) {
 	v.cellularGet, v.modem.movedTo = g.ID, now
 	v.cellular = transfer{
 		row:  v.row(k, score.Cellular, g),
-		size: float64(v.ladder[g.Rung].Size(index) - g.Request.From), ready: now + k.city.CellularRTTMs/1000,
+		size: float64(v.ladder[g.Rung].Size(index) - g.Request.From), ready: max(now+k.city.CellularRTTMs/1000, v.modem.takenUntil),
 	}
 	v.setCellularRate(k, now)
 	if k.shared.origin.factor > 0 {

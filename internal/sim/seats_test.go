@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 
@@ -63,4 +64,20 @@ func TestSeatsGiveTheSameResultOnAnyNumberOfCores(t *testing.T) {
 	one := simulate(t, city, live, sim.Scatter, ourTablet)
 	runtime.GOMAXPROCS(7)
 	require.Equal(t, one, simulate(t, city, live, sim.Scatter, ourTablet))
+}
+
+func TestSeatsLookUpsTakeTurnsOnTheModem(t *testing.T) {
+	city, live := oneRide(t)
+	city.CellularLinkMbps, live.Views = 0.1, nil
+	for seat := range int32(20) {
+		live.Views = append(live.Views, scenario.View{Name: fmt.Sprint(seat), Title: seat, Chunks: 20, Seat: seat})
+	}
+	var bytes, last float64
+	for _, row := range logOf(t, city, live, "random") {
+		if row[0] == "cellular" || row[0] == "control" && row[3] == "" {
+			bytes, last = bytes+number(t, row[7]), max(last, number(t, row[2]))
+		}
+	}
+	require.Positive(t, bytes)
+	require.LessOrEqual(t, bytes, scenario.BytesPerSecond(city.CellularLinkMbps)*last)
 }
