@@ -97,6 +97,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [packet-size](packet-size.md) | A site finds a backhaul that drops large packets, and works within it |
 | [look-ups-back-off](look-ups-back-off.md) | Each repeat cost a starved origin three handshakes. Rests make that milder, and the origin must do the rest |
 | [roaming](roaming.md) | Deleting the neighbour entry took a roam from 27 s to 1.15 |
+| [wifi](wifi.md) | Shipped settings take the time without data in a contact from 3 s to 0.6. A vehicle leaves a site that refuses, and stays away |
 
 ## The access point
 

@@ -15,6 +15,6 @@ On Linux's own 802.11 stack in an emulated guest, with wpa_supplicant 2.10 and t
 | the nearer site's daemon | before | after |
 | --- | --- | --- |
 | is stopped | no data for the 45 s watched | the other is joined in 7.9 s, and kept for the 41 s watched |
-| is frozen | not tried | 11.3 s. In the next 43 s the tablet connected twice more, and ended at the working site. Why is not known |
+| is frozen | not tried | 11.3 s. In the next 43 s the tablet connected twice more, and ended at the working site. [The supplicant ignores a radio for only 10 s](../wifi.md#leaving-a-site-that-doesnt-serve) |
 
 What is left: Android, iwd and a vehicle's own router offer the tablet no such socket.
