@@ -73,9 +73,12 @@ func (q *question) partsIn(r *shardReader, since int64) (found []*part) {
 			filters = append(filters, filter{r.text(column), wanted})
 		}
 	}
+rows:
 	for row := range r.rows {
-		if slices.ContainsFunc(filters, func(f filter) bool { return string(f.column.at(row)) != f.wanted }) {
-			continue
+		for _, f := range filters {
+			if string(f.column.at(row)) != f.wanted {
+				continue rows
+			}
 		}
 		from := r.number(incidentFrom)[row]
 		if from < since || from >= q.to {

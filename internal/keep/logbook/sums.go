@@ -3,7 +3,6 @@ package logbook
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -14,58 +13,43 @@ import (
 	"velmora.example/roadside.git/internal/model/experience"
 )
 
-// A total is one name's sums in one bucket of time.
+// A total is one name's sums in one bucket of time. They are at a place in the summing's columns.
 type total struct {
 	name   string
 	bucket int64
-	sums   []int64
+	place  int32
+	// next followed it in the last shard, and so most likely does in this one.
+	next int32
 }
 
-// A bucket has the totals of one hour, month or period, in the order in which their names were met.
+// A bucket has the places of one hour's, month's or period's totals.
 type bucket struct {
-	names  []string
-	sums   []int64
+	at     int64
 	byName map[string]int32
-	// next has, for each, the one that followed it in the last shard, and so most likely does in this one. last was found last.
-	next []int32
+	// last was found last.
 	last int32
-}
-
-// find gives a name's place, and reports whether that is new.
-func (b *bucket) find(name []byte, columns int) (at int32, isNew bool) {
-	if len(b.names) > 0 {
-		for _, guess := range [...]int32{b.next[b.last], b.last} {
-			if b.names[guess] == string(name) {
-				b.last = guess
-				return guess, false
-			}
-		}
-	}
-	at, isKnown := b.byName[string(name)]
-	if !isKnown {
-		at = int32(len(b.names))
-		b.names, b.next, b.sums = append(b.names, string(name)), append(b.next, at), append(b.sums, make([]int64, columns)...)
-		b.byName[b.names[at]] = at
-	}
-	b.next[b.last], b.last = at, at
-	return at, !isKnown
 }
 
 // A summing adds up rows.
 type summing struct {
 	*question
 	name string
-	// columns is how many sums are wanted, from the first. bucketOf gives the same for all hours that are summed together.
-	columns  int
+	// bucketOf gives the same for all hours that are summed together.
 	bucketOf func(hour int64) int64
 
 	mu      sync.Mutex
 	buckets map[int64]*bucket
-	totals  int
+	totals  []total
+	// sums has as many of the table's columns as are wanted, from the first after the hour.
+	sums [][]int64
+	// rows and places say where each wanted row of one shard goes.
+	rows, places []int32
 }
 
-// sum gives the totals in order of bucket, and within each with the highest of one sum first, or by name if that is byName.
-func (q *question) sum(ctx context.Context, t *table, s *summing, first int) ([]total, error) {
+const byName = -1
+
+// sum leaves the totals in order of bucket, and within each with the highest of one sum first, or byName.
+func (q *question) sum(ctx context.Context, t *table, s *summing, first int) error {
 	s.question, s.buckets = q, map[int64]*bucket{}
 	hoursOrTotals := func(f *file) *table {
 		from, to := f.Cover.bounds()
@@ -77,36 +61,31 @@ func (q *question) sum(ctx context.Context, t *table, s *summing, first int) ([]
 	}
 	err := q.read(ctx, reading{table: hoursOrTotals, name: s.name, since: func() int64 { return q.from }, until: q.to, visit: s.add})
 	if err != nil {
-		return nil, err
+		s.totals = nil
 	}
-	totals := make([]total, 0, s.totals)
-	for _, at := range slices.Sorted(maps.Keys(s.buckets)) {
-		b := s.buckets[at]
-		for i, name := range b.names {
-			totals = append(totals, total{name, at, b.sums[i*s.columns:][:s.columns]})
+	slices.SortFunc(s.totals, func(a, b total) int {
+		switch {
+		case a.bucket != b.bucket:
+			return cmp.Compare(a.bucket, b.bucket)
+		case first != byName && s.sums[first][a.place] != s.sums[first][b.place]:
+			return cmp.Compare(s.sums[first][b.place], s.sums[first][a.place])
 		}
-		slices.SortFunc(totals[len(totals)-len(b.names):], func(a, b total) int {
-			if first != byName && a.sums[first] != b.sums[first] {
-				return cmp.Compare(b.sums[first], a.sums[first])
-			}
-			return strings.Compare(a.name, b.name)
-		})
-	}
-	return totals, nil
+		return strings.Compare(a.name, b.name)
+	})
+	return err
 }
-
-const byName = -1
 
 func (s *summing) add(r *shardReader) error {
 	names, hours := r.text(0), r.number(0)
-	for c := range s.columns {
+	for c := range len(s.sums) { // outside the lock
 		r.number(c + 1)
 	}
-	columns, byHour := r.numbers[1:s.columns+1], map[int64]*bucket{}
+	byHour := map[int64]*bucket{}
 	var in *bucket
 	var hour int64
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.rows, s.places = s.rows[:0], s.places[:0]
 	for row := range r.rows {
 		if hours[row] < s.from || hours[row] >= s.to || s.name != "" && s.name != string(names.at(row)) {
 			continue
@@ -118,16 +97,17 @@ func (s *summing) add(r *shardReader) error {
 				byHour[hour] = in
 			}
 		}
-		at, isNew := in.find(names.at(row), len(columns))
-		if isNew {
-			s.totals++
-		}
-		sums := in.sums[int(at)*len(columns):][:len(columns)]
-		for c, column := range columns {
-			sums[c] += column[row]
-		}
+		s.rows, s.places = append(s.rows, int32(row)), append(s.places, s.find(in, names.at(row)))
 	}
-	if s.totals > fleetapi.MostRows {
+	for c, sums := range s.sums {
+		sums = append(sums, make([]int64, len(s.totals)-len(sums))...)
+		values, places := r.number(c+1), s.places[:len(s.rows)]
+		for i, row := range s.rows {
+			sums[places[i]] += values[row]
+		}
+		s.sums[c] = sums
+	}
+	if len(s.totals) > fleetapi.MostRows {
 		return ErrTooMany
 	}
 	return nil
@@ -135,18 +115,38 @@ func (s *summing) add(r *shardReader) error {
 
 func (s *summing) bucket(at int64) *bucket {
 	if s.buckets[at] == nil {
-		s.buckets[at] = &bucket{byName: map[string]int32{}}
+		s.buckets[at] = &bucket{at: at, byName: map[string]int32{}, last: int32(len(s.totals))}
 	}
 	return s.buckets[at]
 }
 
+// find gives a name's place. A new bucket's last is the next new place, so it must be called for that bucket first.
+func (s *summing) find(in *bucket, name []byte) int32 {
+	if len(in.byName) > 0 {
+		for _, guess := range [...]int32{s.totals[in.last].next, in.last} {
+			if s.totals[guess].name == string(name) {
+				in.last = guess
+				return guess
+			}
+		}
+	}
+	place, isKnown := in.byName[string(name)]
+	if !isKnown {
+		place = int32(len(s.totals))
+		s.totals = append(s.totals, total{name: string(name), bucket: in.at, place: place, next: place})
+		in.byName[s.totals[place].name] = place
+	}
+	s.totals[in.last].next, in.last = place, place
+	return place
+}
+
 // sumByHourOrAll gives a whole period's totals the bucket 0, and an order as sum does. An hour's are by name.
-func (q *question) sumByHourOrAll(ctx context.Context, t *table, name string, first int) ([]total, error) {
-	s := &summing{name: name, columns: len(t.numbers) - 1, bucketOf: func(int64) int64 { return 0 }}
+func (q *question) sumByHourOrAll(ctx context.Context, t *table, name string, first int) (*summing, error) {
+	s := &summing{name: name, sums: make([][]int64, len(t.numbers)-1), bucketOf: func(int64) int64 { return 0 }}
 	if q.Hourly {
 		s.bucketOf, first = func(hour int64) int64 { return hour }, byName
 	}
-	return q.sum(ctx, t, s, first)
+	return s, q.sum(ctx, t, s, first)
 }
 
 func (t total) hour() time.Time {
@@ -159,13 +159,13 @@ func (t total) hour() time.Time {
 // Sites gives them by a rank that must be known, or by hour and name. For all sums, s.To must be a whole hour or the present.
 func (b *Book) Sites(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.SiteSums], error) {
 	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.SiteSums, bool, error) {
-		totals, err := q.sumByHourOrAll(ctx, siteTable, q.Site, byName)
+		found, err := q.sumByHourOrAll(ctx, siteTable, q.Site, byName)
 		if err != nil {
 			return nil, false, err
 		}
-		rows := make([]fleetapi.SiteSums, len(totals))
-		for i, t := range totals {
-			rows[i] = siteRow(t)
+		rows := make([]fleetapi.SiteSums, len(found.totals))
+		for i, t := range found.totals {
+			rows[i] = siteRow(t, found.sums)
 		}
 		if !q.Hourly {
 			fleetapi.RankSites(rows, q.Rank)
@@ -174,10 +174,10 @@ func (b *Book) Sites(ctx context.Context, s fleetapi.Search) (fleetapi.History[f
 	})
 }
 
-func siteRow(t total) fleetapi.SiteSums {
+func siteRow(t total, sums [][]int64) fleetapi.SiteSums {
 	var s SiteSums
-	for c, units := range t.sums {
-		s[c] = siteColumns[c].load(units)
+	for c := range s {
+		s[c] = siteColumns[c].load(sums[c][t.place])
 	}
 	ratio := func(part float64, whole int) float64 {
 		if s[whole] <= 0 {
@@ -208,15 +208,16 @@ func (b *Book) Vehicles(ctx context.Context, s fleetapi.Search) (fleetapi.Histor
 
 func (b *Book) groups(ctx context.Context, s fleetapi.Search, of *table, name string) (fleetapi.History[fleetapi.GroupSums], error) {
 	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.GroupSums, bool, error) {
-		totals, err := q.sumByHourOrAll(ctx, of, name, stalledSum)
+		found, err := q.sumByHourOrAll(ctx, of, name, stalledSum)
 		if err != nil {
 			return nil, false, err
 		}
+		totals := found.totals
 		rows := make([]fleetapi.GroupSums, min(len(totals), q.limit()))
 		for i, t := range totals[:len(rows)] {
 			var f experience.Figures
-			for c, units := range t.sums {
-				f[figures[c].Figure] = figures[c].load(units)
+			for c, column := range figures {
+				f[column.Figure] = column.load(found.sums[c][t.place])
 			}
 			rows[i] = fleetapi.GroupSums{
 				Name: t.name, Hour: t.hour(), StalledSeconds: f[experience.StalledSeconds], LostSeconds: math.Round(10*f.LostSeconds()) / 10, Experience: fleetapi.ExperienceOf(&f),
@@ -233,14 +234,16 @@ func (b *Book) Cellular(ctx context.Context, s fleetapi.Search) (fleetapi.Histor
 			year, month, _ := timeOf(hour).Date()
 			return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
 		}
-		totals, err := q.sum(ctx, vehicleTable, &summing{name: q.Vehicle, columns: cellularSum + 1, bucketOf: monthOf}, cellularSum)
+		found := &summing{name: q.Vehicle, sums: make([][]int64, cellularSum+1), bucketOf: monthOf}
+		err := q.sum(ctx, vehicleTable, found, cellularSum)
+		totals := found.totals
 		rows := make([]fleetapi.CellularSum, min(len(totals), q.limit()))
 		var month string
 		for i, t := range totals[:len(rows)] {
 			if i == 0 || t.bucket != totals[i-1].bucket {
 				month = t.hour().Format("2006-01")
 			}
-			rows[i] = fleetapi.CellularSum{Month: month, Vehicle: t.name, Bytes: int64(figures[cellularSum].load(t.sums[cellularSum]))}
+			rows[i] = fleetapi.CellularSum{Month: month, Vehicle: t.name, Bytes: int64(figures[cellularSum].load(found.sums[cellularSum][t.place]))}
 		}
 		return rows, len(totals) > len(rows), err
 	})
