@@ -33,6 +33,9 @@ type export[Row any] struct {
 	// table is nil for JSON.
 	table *csv.Writer
 	zone  *time.Location
+	// cells are the fields of row, in which each is put to be written.
+	row   Row
+	cells []reflect.Value
 	// comma goes before the next row of JSON.
 	comma string
 }
@@ -44,18 +47,23 @@ func newExport[Row any](out io.Writer, asCSV bool, zone *time.Location) *export[
 		return e
 	}
 	var headings []string
-	eachCell(reflect.ValueOf(new(Row)).Elem(), "", func(name string, _ reflect.Value) { headings = append(headings, name) })
+	eachCell(reflect.ValueOf(&e.row).Elem(), "", func(name string, cell reflect.Value) {
+		headings, e.cells = append(headings, name), append(e.cells, cell)
+	})
 	e.table = csv.NewWriter(e.out)
 	_ = e.table.Write(headings) // The buffer keeps any failure.
 	return e
 }
 
 func (e *export[Row]) write(rows []Row) error {
+	record := make([]string, len(e.cells))
 	for i := range rows {
 		var err error
 		if e.table != nil {
-			var record []string
-			eachCell(reflect.ValueOf(&rows[i]).Elem(), "", func(_ string, v reflect.Value) { record = append(record, e.cell(v)) })
+			e.row = rows[i]
+			for c, cell := range e.cells {
+				record[c] = e.cell(cell)
+			}
 			err = e.table.Write(record)
 		} else {
 			var text []byte
