@@ -200,6 +200,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [groups-of-tablets](groups-of-tablets.md) | A flag puts a tablet in a group, and all groups' settings travel in one signed copy |
 | [counting-cellular](counting-cellular.md) | Cellular is counted as viewing time is, and kept until the origin has saved it |
 | [bounds-on-counts](bounds-on-counts.md) | Viewing time and cellular are bounded by the time that has passed |
+| [history](history.md) | Ninety days are Parquet files that say whose records they have, so copying them counts nothing twice |
 | [openapi-and-dashboard](openapi-and-dashboard.md) | The API's description is made from the table of routes |
 | [tables](tables.md) | One reader takes every table, as spreadsheets save them |
 | [site-lists](site-lists.md) | A newer list's sites are paired by name and position |
