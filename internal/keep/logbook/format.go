@@ -208,4 +208,3 @@ func (w *tableWriter) encode(name string) error {
 	}
 	return errors.Join(err, w.parquet.Close())
 }
-
