@@ -66,7 +66,7 @@ func (m *model) weigh(sample *journey.Sample, rungs []uint8) (all []*journeys) {
 		for j := range int32(sample.Len()) {
 			weights[j] = uint16(l.missWeight(sample.Stops(j), float64(max(sample.Slack[j], 0)), rung))
 		}
-		weighings[i] = journey.Weighing{Weights: weights, Served: l.served[rung]}
+		weighings[i] = journey.Weighing{Weights: weights, Served: l.served[rung], Alike: l.alike(rung)}
 	}
 	for i, weighted := range sample.Weigh(weighings...) {
 		rung, cover := rungs[i], weighted.Cover()

@@ -35,8 +35,8 @@ type lane struct {
 	band        int
 	bottom, top int // lowest and highest level; top is 0 for an empty lane
 	early       bool
-	// smallest is set for the lowest rung of the longest ladders.
-	smallest bool
+	// smallest is set for the lowest rung of the longest ladders, and middle for the rungs between that and the full one.
+	smallest, middle bool
 
 	// Each is for the chunks at or above a level.
 	bytes  [levels + 1]int64
@@ -106,6 +106,7 @@ func (c *catalogue) lanes(table *placement.Table) []lane {
 		}
 		for at := b.first; at < b.end; at++ {
 			lanes[at].band, lanes[at].smallest = i, b.rung > 0 && b.rung == bands[len(bands)-1].rung
+			lanes[at].middle = b.rung > 0 && !lanes[at].smallest
 			lanes[at].accumulate()
 		}
 	})

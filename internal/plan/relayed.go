@@ -15,6 +15,9 @@ import (
 const (
 	// relayShare is the most of all disks that they take.
 	relayShare = 0.05
+	// The middle rungs are worth little by the road, but rare titles are relayed in them as often as in full. So their relay
+	// copies may take middleShare in a city of setSites, and less in proportion in a smaller one, whose disks are dearer. See journal/egress.md.
+	middleShare = 0.03
 	// A lane is to have relayCopies on quiet disks. Each leaves out relayStep more levels of its lowest chunks than the last.
 	relayCopies = 4
 	relayStep   = levelsPerOctave
@@ -39,8 +42,8 @@ const (
 
 // relayPlan says where relay copies go.
 type relayPlan struct {
-	// level is the lowest that a lane's first one reaches.
-	level int
+	// level is the lowest that a lane's first one reaches, and middleLevel the same for the middle rungs.
+	level, middleLevel int
 	// sets is how many times a lane has each of them.
 	sets int
 	// wholeLifeline is set if the disks can afford a copy of all of the smallest rung.
@@ -105,7 +108,8 @@ func stranded(lanes []lane, shares []*placement.Share, hosts []bool) float64 {
 
 func newRelayPlan(lanes []lane, contacts []float64, capacity []int64, hosts []bool) *relayPlan {
 	sets := max((len(capacity)+setSites/2)/setSites, 1)
-	r := &relayPlan{level: relayLevel(lanes, sum(capacity)/int64(sets)), sets: sets, busier: slices.Repeat([]float64{1}, len(capacity))}
+	r := &relayPlan{sets: sets, busier: slices.Repeat([]float64{1}, len(capacity))}
+	r.findLevels(lanes, sum(capacity)/int64(sets), min(float64(len(capacity))/setSites, 1))
 	r.sizeLifelines(lanes, float64(sum(capacity)))
 	var sites []int32
 	for ap, bytes := range capacity {
@@ -143,8 +147,12 @@ func (r *relayPlan) cutOffs(l *lane) (cutOffs []int) {
 	if len(r.quiet) == 0 {
 		return nil
 	}
+	level := r.level
+	if l.middle {
+		level = r.middleLevel
+	}
 	for n := range r.sets * relayCopies {
-		cutOffs = append(cutOffs, relayCutOff(l, r.level, n/r.sets))
+		cutOffs = append(cutOffs, relayCutOff(l, level, n/r.sets))
 	}
 	if l.smallest && r.wholeLifeline {
 		whole := 1 + min(int(r.crowdCopies*float64(l.value[1])), len(r.quiet))
@@ -173,24 +181,32 @@ func gcd(a, b int) int {
 	return a
 }
 
-// relayLevel gives the lowest level that relay copies can reach, within their share of the disks.
+// findLevels finds how low relay copies can reach, within their shares of the disks, in a city that is a part of a full-sized one.
 // Disks that can't hold the catalogue twice get none: they lack copies, not uplinks.
-func relayLevel(lanes []lane, capacity int64) int {
+func (r *relayPlan) findLevels(lanes []lane, capacity int64, part float64) {
 	var catalogue int64
 	for l := range lanes {
 		catalogue += lanes[l].bytes[1]
 	}
 	if capacity < 2*catalogue {
-		return levels + lifelineLead
+		r.level, r.middleLevel = levels+lifelineLead, levels+lifelineLead
+		return
 	}
+	r.level = relayLevel(lanes, relayShare*float64(capacity), func(*lane) bool { return true })
+	r.middleLevel = min(r.level, relayLevel(lanes, middleShare*part*float64(capacity), func(l *lane) bool { return l.middle }))
+}
+
+// relayLevel gives the lowest level at which the relay copies of the lanes that count fit in some room.
+func relayLevel(lanes []lane, room float64, counts func(*lane) bool) int {
 	return int(bisect(1, levels+lifelineLead, func(level float32) bool {
 		var bytes int64
-		for l := range lanes {
-			for n := range relayCopies {
-				bytes += lanes[l].bytes[relayCutOff(&lanes[l], int(level), n)]
+		for i := range lanes {
+			l := &lanes[i]
+			for n := 0; n < relayCopies && counts(l); n++ {
+				bytes += l.bytes[relayCutOff(l, int(level), n)]
 			}
 		}
-		return float64(bytes) <= relayShare*float64(capacity)
+		return float64(bytes) <= room
 	}))
 }
 

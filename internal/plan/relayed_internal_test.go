@@ -32,3 +32,22 @@ func TestFirstRelayCopiesGoRoundAllQuietSites(t *testing.T) {
 		require.ElementsMatch(t, relays.quiet, hosts)
 	}
 }
+
+func TestALargeCityHasRelayCopiesOfMiddleRungsThatAreWorthLittle(t *testing.T) {
+	const disk, level = 200e9, 150
+	copies := func(sites int) (full, middle int) {
+		// The full rung's four copies just fit their share of the disks, and the middle one is half as large.
+		bytes := int64(relayShare * disk * float64(sites) / relayCopies * 0.99)
+		lanes := []lane{{}, {middle: true}}
+		lanes[0].bytes[level], lanes[0].chunks[level] = bytes, 1
+		lanes[1].bytes[level/3], lanes[1].chunks[level/3] = bytes/2, 1
+		lanes[0].accumulate()
+		lanes[1].accumulate()
+		relays := newRelayPlan(lanes, make([]float64, sites), slices.Repeat([]int64{disk}, sites), relayHosts(make([]AP, sites)))
+		return len(relays.cutOffs(&lanes[0])), len(relays.cutOffs(&lanes[1]))
+	}
+	full, middle := copies(setSites)
+	require.Equal(t, []int{relayCopies, relayCopies}, []int{full, middle})
+	full, middle = copies(setSites / 10)
+	require.Equal(t, []int{relayCopies, 0}, []int{full, middle})
+}

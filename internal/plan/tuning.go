@@ -4,6 +4,10 @@ package plan
 // in proportion. Less spends disk on second copies, and more leaves a chunk's only copy where there is no airtime for it.
 const easyRadio = 0.7
 
+// A view that bids too little for one full radio mostly does so for the next, and a second copy there adds no airtime.
+// radiosAlike is how far that holds. More costs a rush picture, and less spends crowded disks on second copies. See journal/full-radios-alike.md.
+const radiosAlike = 0.5
+
 // missCosts say what a miss costs. journal/planner.md, journal/ladder.md and journal/picture.md say how they were fitted.
 type missCosts struct {
 	// leastServed is the share that the fullest radio is taken to serve.

@@ -56,6 +56,14 @@ func (l links) costs() missCosts {
 	return oneRungCosts
 }
 
+// alike gives how far full radios pass over the same views. A floor outbids all else, and a catalogue without ladders was not tried.
+func (l links) alike(rung uint8) float64 {
+	if l.byUse && rung == 0 {
+		return radiosAlike
+	}
+	return 0
+}
+
 // missWeight gives what a miss of a rung's chunk costs on a journey.
 func (l links) missWeight(stops []int32, slack float64, rung uint8) float64 {
 	var mean supply

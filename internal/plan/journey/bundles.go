@@ -22,8 +22,9 @@ const classesPerOctave = 2
 // point is passed by few bundles, and they weigh about the same, so each counts as their mean.
 type bundles struct {
 	weights []uint32
-	// served picks, for each access point, its share of any bundle.
-	served []uint64
+	// An access point can serve only the journeys of a bundle that its entry of within picks, and those are among the ones
+	// that a less busy one can. served picks its share of them, and other ones in each bundle.
+	within, served []uint64
 	// An access point's passes end at its entry of ends. Each is a bundle, and those of its journeys that pass.
 	ends    []int32
 	bundles []int32
@@ -36,7 +37,10 @@ func (s *Sample) bundle(weighings ...Weighing) (all []Weighted) {
 	for _, w := range weighings {
 		b, r := s.pack(byWeight(order, w.Weights), w.Weights), rand.New(rand.NewPCG(1, 2))
 		for _, share := range w.Served {
-			b.served = append(b.served, someBits(r, share))
+			within := max(float32(math.Pow(float64(share), w.Alike)), 1.0/bundleSize)
+			// The same dice drop the same bits first.
+			b.within = append(b.within, someBits(rand.New(rand.NewPCG(3, 4)), within))
+			b.served = append(b.served, someBits(r, share/within))
 		}
 		all = append(all, b)
 	}
@@ -161,20 +165,21 @@ func (b *bundles) Cover() Cover {
 	return &bundleCover{b, left}
 }
 
+// Gain is scaled to all journeys, so that a site's first copy of each rung gains alike.
 func (c *bundleCover) Gain(ap int32) float32 {
 	numbers, passing := c.of.passes(ap)
-	left, gain := c.left, uint64(0)
+	left, within, gain := c.left, c.of.within[ap], uint64(0)
 	for i, journeys := range passing[:len(numbers)] {
 		l := &left[numbers[i]]
-		gain += uint64(bits.OnesCount64(journeys&l.journeys)) * l.weight
+		gain += uint64(bits.OnesCount64(journeys&l.journeys&within)) * l.weight
 	}
-	return float32(gain) / weightSteps
+	return float32(gain) / weightSteps * (bundleSize / float32(bits.OnesCount64(within)))
 }
 
 func (c *bundleCover) Add(ap int32) {
 	numbers, passing := c.of.passes(ap)
-	left, served := c.left, c.of.served[ap]
+	left, within, served := c.left, c.of.within[ap], c.of.served[ap]
 	for i, journeys := range passing[:len(numbers)] {
-		left[numbers[i]].journeys &^= journeys & bits.RotateLeft64(served, i)
+		left[numbers[i]].journeys &^= journeys & within & bits.RotateLeft64(served, i)
 	}
 }

@@ -20,6 +20,9 @@ type Cover interface {
 type Weighing struct {
 	Weights []uint16
 	Served  []float32
+	// Alike is how far busy access points fail the same journeys. At 0 each fails its own, so copies at two of them
+	// make up for each other. At 1 only a less busy one makes up for a busy one. Only bundles go by it.
+	Alike float64
 }
 
 // bundledFrom is the number of access points from which journeys are bundled. Bundles take a third of the time, but are

@@ -50,7 +50,7 @@ func TestACoverAgreesWithACountOfSingleJourneys(t *testing.T) {
 				}
 				return total
 			}
-			weighing := Weighing{weights, slices.Repeat([]float32{float32(c.share)}, ringSites)}
+			weighing := Weighing{Weights: weights, Served: slices.Repeat([]float32{float32(c.share)}, ringSites)}
 			bundled, single := sample.bundle(weighing)[0].Cover(), sample.singly(weighing).Cover()
 			tolerance := c.within * gain(0)
 			for _, holder := range r.Perm(ringSites) {
@@ -65,5 +65,27 @@ func TestACoverAgreesWithACountOfSingleJourneys(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACopyAtOneFullRadioIsMadeUpForBestAtAnIdleOne(t *testing.T) {
+	const holder, full, idle, share = 10, 9, 11, 0.25
+	sample := ringSample(rand.New(rand.NewPCG(1, 1)))
+	served := slices.Repeat([]float32{share}, ringSites)
+	served[idle] = 1
+	// secondCopy gives what one gains of the journeys that also pass the holder, as a part of what a first would.
+	secondCopy := func(alike float64, ap int32) float64 {
+		weights := make([]uint16, sample.Len())
+		for _, j := range sample.Passing(holder) {
+			weights[j] = 64
+		}
+		cover := sample.bundle(Weighing{Weights: weights, Served: served, Alike: alike})[0].Cover()
+		first := cover.Gain(ap)
+		cover.Add(holder)
+		return float64(cover.Gain(ap) / first)
+	}
+	for alike, atFull := range map[float64]float64{0: 0.75, 0.5: 0.5, 1: 0} {
+		require.InDelta(t, atFull, secondCopy(alike, full), 0.05, "alike by %v", alike)
+		require.InDelta(t, 1-share, secondCopy(alike, idle), 0.05, "alike by %v", alike)
 	}
 }
