@@ -66,7 +66,10 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [one-policy](one-policy.md) | One policy by prices replaced 94 fitted constants |
 | [ladder](ladder.md) | Rungs are raised from the lowest, nearest block first |
 | [picture](picture.md) | Nine tenths of the loss is at the fifth of sites where both links are full |
+| [egress](egress.md) | The origin mostly sent middle rungs that had too few holders, so those get relay copies of their own |
 | [evening-room](evening-room.md) | A central schedule gains by knowing, and no change to bids or airtime came nearer to it |
+| [ferrying](ferrying.md) | An honest broker gained 2 to 7% on small cities and 0.6% on the whole one, so it was not built |
+| [full-radios-alike](full-radios-alike.md) | Full radios pass over the same views, so a second copy behind one counts for less |
 | [late-chunks](late-chunks.md) | Views that never caught up, starts and full districts made the plain evening late |
 | [rush](rush.md) | Every link of the jam is nearly full, so its stall does not halve |
 | [jams](jams.md) | A surcharge at crowded sites, and early chunks first, cut the stalls in a jam |

@@ -1,7 +1,7 @@
 # What room the street evening has left
 
 **The problem.** The whole street evening lost 0.084 and was 21% late, and the aim was 0.065 and 17.5%. A central schedule that knows every route loses 0.046 on the same placement. We looked for what it does that tablets and sites could.
-**The aim was missed.** Nothing was kept. [One change to the planner](copies-that-are-taken.md) gained on small cities alone, and nothing in the tablet or the site gained beyond chance.
+**The aim was missed.** Nothing of the first attempt was kept. [One change to the planner](copies-that-are-taken.md) gained on small cities alone, and nothing in the tablet or the site gained beyond chance.
 
 Trials are at 684c2c0a, one run each, on 400 sites of Porto with seed 3. *Small* loses 0.0739. *Tight* has radios of 125 Mbps and loses 0.0861. Chance moves either by about 0.4%.
 
@@ -52,20 +52,39 @@ With the highest bids for last copies, a third fewer were left behind, and the p
 | Stock of surprise hits for 5,400 s, not 1,800 | tight | -3.9% | It only moves the cost into the warm-up. Scored from the start, an hour of another seed loses 9.8% more |
 | the same at a quarter of the bid; for 14,400 s | tight | -0.3%; +7.5% | |
 
+## The second attempt
+**The aim was missed again:** the whole city loses 0.0825 and is 20.9% late. Two changes were kept, for [full radios](full-radios-alike.md) and for [egress](egress.md). [Ferrying](ferrying.md) was not.
+These are at 4963ec71, one run each. *Other* is like tight, with seed 4, radios of 127 Mbps, better forecasts and a later window. It loses 0.0760, and tight 0.0863.
+
+| trial | tight | other | why it was not kept |
+| --- | --- | --- | --- |
+| The stock of surprise hits is drawn from the lanes | +0.2% | +0.1% | I had expected 2 to 3%. It takes as much backhaul as before |
+| That stock is denser: a new site every 45 s, not 30; every 20 | -1.7%; +2.3% | -1.4%; +0.8% | It moves the cost into the warm-up. An hour scored from its start loses 0.8% more, and a small rush 7.1% |
+| The last minute's passes count for less | -0.7% | -0.1% | Nothing on top of the rule for full radios |
+| No extra floor for jams | | -2.1% | It is the insurance against stalls. Putting it on the last resort was not tried, and the evening's titles have none |
+| Half of a 2 GB tablet is stock, and the view still looks 667 chunks ahead | -1.4% | -1.4% | See below |
+| 0.74 GB of it; 1.4 GB | -0.8% | -0.8%; +2.6% | |
+
+An earlier trial of 1.4 GB cost 17%. How far a view looks ahead goes by its room, so that one was also short-sighted.
+
+**The one lead is at full size.** On the whole city of seed 2, the denser stock and the tablet's 1 GB together lost 0.07377 for 0.07775, which is 5.1% less, and were 18.7% late for 19.5%. On small cities their sum is 3%.
+The run that would have told the two apart found no time, so we don't know how much is the tablet's, and how much only the warm-up's.
+
 ## What to try next
-1. **Ferrying is the only new supply,** and its honest form was not tried. The quiet half's idle backhaul is 0.23 of all that is watched. A ferried chunk takes about 2.4 chunks more airtime, so it pays where a chunk's airtime is worth under 0.28, and bids that lose are 0.1 to 0.2.
-   It adds to the origin's egress unless carriers load from neighbours. It needs a broker that matches known routes, which guides don't allow today, since they are not kept.
-2. **Draw the stock of surprise hits from the lanes.** Its picks are random, and such views get 55 to 65% of their chunks from it. A placed title with about as many copies meets 70%. A site could stock what its own cut-offs would select at a higher level. I expect 2 to 3%.
-3. **Put the floor for jams on the last resort,** where titles have one. It would take a quarter of the room.
-4. **Count the last minute's passes for less, with the hedge left as it is.** That was worth 2% within the model by pass, and does not depend on airtime. The plain evening was hardly tried.
-5. **Find a stand-in with the whole city's centre.** None of ours had it. The small rush was the only one that warned against the planner's change.
+1. **Run the tablet's 1 GB alone on the whole city,** with `X_Pview=333`, and then in a jam and with several seats, which share the room. Every 2 GB tablet would begin to fill a stock, so most tests of towns will move.
+   A stock that gives way to the view would lose less, and one of first chunks in rung 1 would cover twice the titles.
+2. **Mend the ferry's loading** before giving it up: three in four of the whole city's parcels were never loaded.
+3. **Code within a chunk.** The planner's [bound](planner.md#the-lower-bound) of 27.6%, beside its 33.9%, lets fractions of copies add up without overlap. Coded pieces of one chunk would do just that.
+   It is the only room that I know of which may be as large as the aim. But the bound is not a design, sites could no longer verify whole chunks, and the referee counts each held copy in full. It was not tried.
+4. **Find a stand-in with the whole city's centre.** None of ours has it. Two more gains of 5% on 2,000 sites were about 1% or less at full size.
 
 ## How to run the trials
-[The diff](evening-trials.diff) applies to 684c2c0a. Each switch is a number in the environment, named `X_` and the constant, or `X_P` for the planner's. A small city takes 130 s of processor time, the district 600, and the whole one about 7,000.
+[The diff](evening-trials.diff) applies to 4963ec71, and has both attempts. Each switch is a number in the environment, named `X_` and the constant, or `X_P` for the planner's. A small city takes 130 s of processor time, the district 600, and the whole one about 7,000.
 **Check on 2,000 sites and on a rush early, and believe only the whole city.** A gain on three small cities turned into a loss on 2,000 sites, and one of 2.7% there was 0.4% at full size.
 
     X_Ptau=600 X_Plate=1.3 X_Pjitter=2.5 roadside sim DIR --account       # the rule by band
     X_Pfar=700 X_Psteep=2.5 roadside sim DIR                              # the model by pass
+    X_lanes=1 X_hop=45 X_Pview=333 roadside sim DIR                       # stock from the lanes; denser; the view's room, in chunks
     X_DUMP=2 X_OUT=run roadside sim DIR                                   # every second view's chunks and contacts
     python3 trials/an.py run.csv DIR                                      # who loses. an4: steps. an5: copies taken. an3: run.con
     X_LP=200 X_LP_BLIND=1 X_LP_END=2400 X_OUT=lp roadside sim DIR --account  # the central schedule, into lp.lp, on a run of 3,600 s

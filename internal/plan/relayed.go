@@ -16,8 +16,8 @@ const (
 	// relayShare is the most of all disks that they take.
 	relayShare = 0.05
 	// The middle rungs are worth little by the road, but rare titles are relayed in them as often as in full. So their relay
-	// copies may take middleShare in a city of setSites, and less in proportion in a smaller one, whose disks are dearer. See journal/egress.md.
-	middleShare = 0.03
+	// copies may take middleShare in a city of setSites. That falls to nothing at middleFrom sites, where it costs picture. See journal/egress.md.
+	middleShare, middleFrom = 0.03, 2000
 	// A lane is to have relayCopies on quiet disks. Each leaves out relayStep more levels of its lowest chunks than the last.
 	relayCopies = 4
 	relayStep   = levelsPerOctave
@@ -109,7 +109,7 @@ func stranded(lanes []lane, shares []*placement.Share, hosts []bool) float64 {
 func newRelayPlan(lanes []lane, contacts []float64, capacity []int64, hosts []bool) *relayPlan {
 	sets := max((len(capacity)+setSites/2)/setSites, 1)
 	r := &relayPlan{sets: sets, busier: slices.Repeat([]float64{1}, len(capacity))}
-	r.findLevels(lanes, sum(capacity)/int64(sets), min(float64(len(capacity))/setSites, 1))
+	r.findLevels(lanes, sum(capacity)/int64(sets), len(capacity))
 	r.sizeLifelines(lanes, float64(sum(capacity)))
 	var sites []int32
 	for ap, bytes := range capacity {
@@ -181,9 +181,9 @@ func gcd(a, b int) int {
 	return a
 }
 
-// findLevels finds how low relay copies can reach, within their shares of the disks, in a city that is a part of a full-sized one.
+// findLevels finds how low relay copies can reach, within their shares of the disks.
 // Disks that can't hold the catalogue twice get none: they lack copies, not uplinks.
-func (r *relayPlan) findLevels(lanes []lane, capacity int64, part float64) {
+func (r *relayPlan) findLevels(lanes []lane, capacity int64, sites int) {
 	var catalogue int64
 	for l := range lanes {
 		catalogue += lanes[l].bytes[1]
@@ -193,6 +193,7 @@ func (r *relayPlan) findLevels(lanes []lane, capacity int64, part float64) {
 		return
 	}
 	r.level = relayLevel(lanes, relayShare*float64(capacity), func(*lane) bool { return true })
+	part := min(max(float64(sites-middleFrom)/(setSites-middleFrom), 0), 1)
 	r.middleLevel = min(r.level, relayLevel(lanes, middleShare*part*float64(capacity), func(l *lane) bool { return l.middle }))
 }
 
