@@ -77,6 +77,7 @@ That still left seats free to count. On real processes, one address booked 11,67
 | **A seat earns during its turns, and the rest comes from one reserve** | A flood can empty only the reserve. An honest page needs none, and a player that reads ahead then loses that much |
 
 In the test, 256 seats in turn counted 30,720 s before, and now under 40 seats' bound of about 5,000. Whoever holds all 40 turns can still count as 40 passengers.
+A restart also gave each seat an hour's credit, so one that kept seeking in new views counted 6,015 s in 110 s with two restarts. The credits are now in the meter's file, and cost no write of their own.
 
 A device could state its seats, so that a lone tablet is held to one. That was left out: the number is the device's own word, and its own seat may have several screens.
 

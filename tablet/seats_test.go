@@ -488,3 +488,20 @@ func TestSeatsThatDoNotPlayKeepFewViewsInMemory(t *testing.T) {
 		require.Equal(t, http.StatusPartialContent, p.takeChunk(view, 0))
 	}
 }
+
+func TestARestartGivesASeatNoNewCredit(t *testing.T) {
+	w := newWorld(t)
+	w.film(4, 4)
+	b := w.box()
+	greedy, began := b.phone("10.0.0.2"), time.Now()
+	for range 3 {
+		for range 10 {
+			greedy.must(http.MethodPut, path.Dir(greedy.begin("film", "?reports=1")), `{"shown": 3000}`)
+		}
+		b.restart()
+		b.restart() // The credit outlasts a run in which the seat does nothing.
+	}
+	b.halt()
+	require.GreaterOrEqual(t, w.paidFor(b.cfg.Spool), 120.0)
+	require.LessOrEqual(t, w.paidFor(b.cfg.Spool), 120+2*time.Since(began).Seconds())
+}

@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"maps"
 	"time"
 
 	"velmora.example/roadside.git/internal/model/viewing"
@@ -25,16 +26,57 @@ func (b *balance) grow(until, rate, most float64) {
 // a busload could. A passenger can begin any number of views and seats, but few have a turn to play. The meter's lock guards it.
 type Credit struct {
 	meter *Viewing
+	seat  string
 	// own grows all the time, and earned only until the turn ends.
 	own, earned balance
 	turnEnds    float64
 }
 
-// NewCredit gives that of a new seat.
-func (c *Viewing) NewCredit() *Credit { return &Credit{meter: c, own: balance{firstCredit, c.now()}} }
+// NewCredit gives that of a seat, by a name that outlasts a restart.
+func (c *Viewing) NewCredit(seat string) *Credit {
+	return &Credit{meter: c, seat: seat, own: balance{firstCredit, c.now()}}
+}
 
-// Fill is for a seat from before the start, whose credit is not saved. It comes before any count.
-func (c *Credit) Fill() { c.own.left, c.earned.left = mostCredit, mostCredit }
+// A savedCredit is saved with the counts that it has allowed. Its times are in seconds since 1970.
+type savedCredit struct {
+	Own      float64 `cbor:"1,keyasint"`
+	Earned   float64 `cbor:"2,keyasint"`
+	At       float64 `cbor:"3,keyasint"`
+	TurnEnds float64 `cbor:"4,keyasint"`
+}
+
+// creditKept, in seconds, outlasts a silent seat.
+const creditKept = 3 * 3600
+
+// recallCredits allows for a clock that has been set back.
+func (c *Viewing) recallCredits(file *savedMeter) {
+	now := c.now()
+	c.reserve, c.savedCredits = balance{mostReserve - file.ReserveUsed, now}, map[string]savedCredit{}
+	for seat, saved := range file.Credits {
+		if back := max(saved.At-now, 0); saved.At > now-creditKept {
+			saved.At, saved.TurnEnds = saved.At-back, saved.TurnEnds-back
+			c.savedCredits[seat] = saved
+		}
+	}
+}
+
+// recall comes before a seat's first count.
+func (c *Credit) recall() {
+	if saved, isSaved := c.meter.savedCredits[c.seat]; isSaved {
+		c.own, c.earned, c.turnEnds = balance{saved.Own, saved.At}, balance{saved.Earned, saved.At}, max(c.turnEnds, saved.TurnEnds)
+		delete(c.meter.savedCredits, c.seat)
+	}
+}
+
+func (c *Viewing) putCredits(file *savedMeter) {
+	c.reserve.grow(c.now(), reserveRate, mostReserve)
+	file.ReserveUsed, file.Credits = mostReserve-c.reserve.left, map[string]savedCredit{}
+	maps.Copy(file.Credits, c.savedCredits)
+	for _, credit := range c.credits {
+		credit.grow(c.now())
+		file.Credits[credit.seat] = savedCredit{credit.own.left, credit.earned.left, credit.own.at, credit.turnEnds}
+	}
+}
 
 // EarnFor takes the time that is left of the seat's turn to play.
 func (c *Credit) EarnFor(turn time.Duration) {

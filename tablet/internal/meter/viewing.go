@@ -44,6 +44,9 @@ type savedMeter struct {
 	Forgets bool `cbor:"8,keyasint,omitempty"`
 	// Passed is a time that the origin's clock had passed, in seconds since 1970.
 	Passed int64 `cbor:"9,keyasint,omitempty"`
+	// Credits are by seat.
+	Credits     map[string]savedCredit `cbor:"10,keyasint,omitempty"`
+	ReserveUsed float64                `cbor:"11,keyasint,omitempty"`
 }
 
 // Viewing counts viewing time by title. A passage changes only under both of its locks.
@@ -64,6 +67,8 @@ type Viewing struct {
 	// credits has those of passengers' views.
 	credits map[*viewing.Passage]*Credit
 	reserve balance
+	// savedCredits are of the seats from before the start that have yet to use a view.
+	savedCredits map[string]savedCredit
 	// attending has the views to which ffmpeg has a connection.
 	attending map[*viewing.Passage]*attendance
 	// earlier has the meters of earlier runs, by their files. Only keepClaiming uses it.
@@ -100,6 +105,7 @@ func (c *Viewing) recall(views map[string]time.Time) {
 	c.run = latest.Run + 1 + uint64(len(c.unread)) // Each of those may be a later run's, and readable next time.
 	lost := slices.ContainsFunc(c.unread, func(name string) bool { return !slices.Contains(latest.Unread, name) })
 	c.ended, c.forgets = latest.Ended, latest.Forgets
+	c.recallCredits(&latest)
 	c.clock.notePassed(time.Unix(latest.Passed, 0))
 	ids := slices.AppendSeq(slices.Clone(c.ended), maps.Keys(views))
 	for id, passage := range latest.Passages {
@@ -214,6 +220,7 @@ func (c *Viewing) takeChanges() *savedMeter {
 	c.changed = false
 	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Unread: c.unread, Ended: slices.Clone(c.ended), Forgets: c.forgets}
 	file.Passed = c.clock.lastPassed().Unix()
+	c.putCredits(file)
 	file.Passages = map[string]viewing.Passage{}
 	for id, passage := range c.passages {
 		file.Passages[id] = *passage

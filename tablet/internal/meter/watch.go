@@ -47,6 +47,7 @@ func (v *Watch) Bind(id string, credit *Credit) {
 	}
 	c.passages[id] = v.passage
 	if credit != nil {
+		credit.recall()
 		c.credits[v.passage] = credit
 	}
 }

@@ -59,7 +59,6 @@ func (all *Seats) restorePassengers(manifests []spool.File) error {
 		}
 		s.age.chosen.Store(s.saved.AgeLimit)
 		s.Bookmarks.history = all.departures.historyOf(s.key)
-		s.Views.credit.Fill()
 		err = s.restore(manifests)
 		if err != nil {
 			return err

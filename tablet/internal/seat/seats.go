@@ -76,7 +76,7 @@ func (all *Seats) newSeat(number playback.Seat, prefix string, most bounds) *Sea
 func (all *Seats) newPassenger(stem string, p presence) *Seat {
 	all.numbered++
 	s := all.newSeat(all.numbered, Folder+"/"+stem+".", passengersBounds)
-	s.presence, s.Views.credit = p, all.cfg.Viewing.NewCredit()
+	s.presence, s.Views.credit = p, all.cfg.Viewing.NewCredit(stem)
 	return s
 }
 
