@@ -24,3 +24,8 @@ At a busy site it gains nothing, by design, and those are the sites where most i
 
 ## Left open
 A manifest can't be asked for as idle. So a site that has refused is asked for no more of them for bookmarks, and a tablet makes at most one such look-up in 2 s, after the first 32.
+
+## Many seats
+
+Each request of a seat has all starts gone through under the engine's lock. With 250 seats of 24 bookmarks and 50 reads a second, that took a whole core, and a held chunk 16 ms where it had taken 2.6 (real processes, one run).
+The seats now share 256 places, which is more than the room holds. The same run then took 0.2 of a core, and 1.9 ms.

@@ -44,6 +44,8 @@ const (
 	firstAheadRest, stockWaitsFor, longestAheadRest = 0.5, 8, 60
 	// lookAgainEvery finds a view that can spare the link, and chunks that have made way for others.
 	lookAgainEvery = 5
+	// mostMarked bookmarks are shared among the seats. That is more than there is room for, and bounds the work of each look.
+	mostMarked = 256
 	// keptEditions stay decoded for the views that may follow. A bookmark's manifest is in the spool.
 	keptEditions = 2
 )
@@ -200,7 +202,7 @@ func (f *foresight) wanted() (wanted []*start) {
 	for _, seat := range slices.Sorted(maps.Keys(outlooks)) {
 		outlook := outlooks[seat]
 		want(isOpen, 0, outlook.Open, outlook.Choice)
-		for i, at := range outlook.Marked {
+		for i, at := range outlook.Marked[:min(len(outlook.Marked), max(mostMarked/len(outlooks), 1))] {
 			want(isMarked, i, at, outlook.Choice)
 		}
 	}

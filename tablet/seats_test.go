@@ -505,3 +505,27 @@ func TestARestartGivesASeatNoNewCredit(t *testing.T) {
 	require.GreaterOrEqual(t, w.paidFor(b.cfg.Spool), 120.0)
 	require.LessOrEqual(t, w.paidFor(b.cfg.Spool), 120+2*time.Since(began).Seconds())
 }
+
+// Each of a passenger's requests has all starts gone through, under the engine's lock.
+func TestManySeatsBookmarksMakeFewStarts(t *testing.T) {
+	const seats = 32
+	b := newWorld(t).box()
+	b.replaceWrite(os.WriteFile)
+	for n := range seats {
+		p := b.phone(fmt.Sprint("10.1.0.", n))
+		for film := range seat.MostBookmarks {
+			p.must(http.MethodPut, fmt.Sprint("/bookmarks/film", film), `{"seconds": 5}`)
+		}
+	}
+	var starts, latest int
+	b.until(func() bool {
+		starts, latest = len(b.engine.ahead.starts), 0
+		for key := range b.engine.ahead.starts {
+			if key.Title == fmt.Sprint("film", seat.MostBookmarks-1) {
+				latest++
+			}
+		}
+		return latest == seats
+	})
+	require.LessOrEqual(t, starts, mostMarked)
+}
