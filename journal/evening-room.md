@@ -53,7 +53,7 @@ With the highest bids for last copies, a third fewer were left behind, and the p
 | the same at a quarter of the bid; for 14,400 s | tight | -0.3%; +7.5% | |
 
 ## The second attempt
-**The aim was missed again:** the whole city loses 0.0825 and is 20.9% late. Two changes were kept, for [full radios](full-radios-alike.md) and for [egress](egress.md). [Ferrying](ferrying.md) was not.
+**The aim was missed again:** the whole city loses 0.0825 and is 20.9% late, and the referee agrees. Two changes were kept, for [full radios](full-radios-alike.md) and for [egress](egress.md). [Ferrying](ferrying.md) was not.
 These are at 4963ec71, one run each. *Other* is like tight, with seed 4, radios of 127 Mbps, better forecasts and a later window. It loses 0.0760, and tight 0.0863.
 
 | trial | tight | other | why it was not kept |
@@ -67,11 +67,11 @@ These are at 4963ec71, one run each. *Other* is like tight, with seed 4, radios 
 
 An earlier trial of 1.4 GB cost 17%. How far a view looks ahead goes by its room, so that one was also short-sighted.
 
-**The one lead is at full size.** On the whole city of seed 2, the denser stock and the tablet's 1 GB together lost 0.07377 for 0.07775, which is 5.1% less, and were 18.7% late for 19.5%. On small cities their sum is 3%.
-The run that would have told the two apart found no time, so we don't know how much is the tablet's, and how much only the warm-up's.
+**At full size** I took these for a lead. On the whole city of seed 2, the denser stock and the tablet's 1 GB together lost 0.07377 for 0.07775, which is 5.1% less, and were 18.7% late for 19.5%. On small cities their sum is 3%.
+But the tablet's 1 GB alone loses 0.07687, which is 1.1% less, and its slowest starts take 2.50 s for 2.62. The other 4% is the denser stock's, whose cost lies in the warm-up.
 
 ## What to try next
-1. **Run the tablet's 1 GB alone on the whole city,** with `X_Pview=333`, and then in a jam and with several seats, which share the room. Every 2 GB tablet would begin to fill a stock, so most tests of towns will move.
+1. **The tablet's 1 GB is worth 1.1%.** It has yet to be run in a jam and with several seats, which share the room. Every 2 GB tablet would begin to fill a stock, so most tests of towns will move.
    A stock that gives way to the view would lose less, and one of first chunks in rung 1 would cover twice the titles.
 2. **Mend the ferry's loading** before giving it up: three in four of the whole city's parcels were never loaded.
 3. **Code within a chunk.** The planner's [bound](planner.md#the-lower-bound) of 27.6%, beside its 33.9%, lets fractions of copies add up without overlap. Coded pieces of one chunk would do just that.
