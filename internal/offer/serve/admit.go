@@ -89,12 +89,18 @@ func (s *Scheduler) auction(now float64, j *job, held bool) bidding.Verdict {
 }
 
 // cheapestAhead gives the job with the lowest bid, far below j's, that stands in its way on a link.
-func (s *Scheduler) cheapestAhead(j *job, link bidding.Verdict) (cheapest *job) {
+func (s *Scheduler) cheapestAhead(j *job, link bidding.Verdict) *job {
 	const near = 4
-	for _, other := range s.jobs {
-		inTheWay := other.stands() && other.deadline < j.deadline+near && (link == bidding.RadioBusy || other.pull != nil)
-		if inTheWay && other.worth*displaceAt < j.worth && (cheapest == nil || other.worth < cheapest.worth) {
-			cheapest = other
+	return s.cheapest(j.worth, func(other *job) bool {
+		return other.stands() && other.deadline < j.deadline+near && (link == bidding.RadioBusy || other.pull != nil)
+	})
+}
+
+// cheapest gives the job with the lowest bid of those that are picked, if that is far below a worth.
+func (s *Scheduler) cheapest(worth float64, picks func(*job) bool) (cheapest *job) {
+	for _, j := range s.jobs {
+		if j.worth*displaceAt < worth && (cheapest == nil || j.worth < cheapest.worth) && picks(j) {
+			cheapest = j
 		}
 	}
 	return cheapest

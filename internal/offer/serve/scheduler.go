@@ -86,8 +86,6 @@ const (
 	mostJobs   = 256
 	mostPulls  = 256
 	mostGuests = 2048
-	// Beyond manyJobs, the places that are left are kept for requests due within dueSoon seconds.
-	manyJobs, dueSoon = 160, 10
 )
 
 // guard is the slack, in seconds, below which a transfer goes by deadline and no longer by worth.
@@ -164,7 +162,8 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet bidding.Tablet, r bid
 	if !held && !r.Relay {
 		return bidding.NotHeld
 	}
-	if len(s.jobs) >= mostJobs || len(s.jobs) >= manyJobs && r.Within > dueSoon && r.Worth < flow.Prices[flow.Levels-2] {
+	loser, hasPlace := s.findPlace(r, held)
+	if !hasPlace {
 		return bidding.Outbid
 	}
 	g := s.guest(now, tablet)
@@ -177,12 +176,15 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet bidding.Tablet, r bid
 		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth), passed: !placed,
 		stocked: held && slices.Contains(s.hot, r.Chunk.Track),
 	})
+	queued := len(s.jobs)
 	verdict := s.admit(now, j, held, r.Opening)
 	if verdict == bidding.RadioBusy && len(s.jobs) == 1 && s.doubtRefusal(now, g) {
 		verdict = s.admit(now, j, held, r.Opening)
 	}
 	if verdict != bidding.Admitted {
 		s.dropJob(j)
+	} else if loser != nil && len(s.jobs) == queued { // Admitting it has freed no other place.
+		s.withdraw(loser, bidding.Outbid)
 	}
 	return verdict
 }
