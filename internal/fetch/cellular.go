@@ -217,6 +217,9 @@ func (c *cellular) improve(now, free float64) {
 			return
 		}
 	}
+	if c.coverStarved(now, free) {
+		return
+	}
 	early := &c.plan.Early
 	for len(*early) > 0 {
 		p := (*early)[0]

@@ -102,6 +102,7 @@ func (f *forecast) addSupply(now float64, s *Situation) {
 		s.jam.begin(now, s)
 		end := s.Outlook.Walk(now, s, route, func(st Stop) {
 			s.jam.pass(now, s, st)
+			s.cover.pass(now, s, st)
 			one := s.supplyAt(st.Load)
 			total.add(&one, st.Stay)
 			hops++

@@ -35,6 +35,7 @@ func (market) Plan(now float64, s *Situation, p *Plan) {
 		b.bidFor(&f.blocks[n])
 	}
 	b.insure(f.blocks)
+	b.coverStarved()
 }
 
 // planOneRung adds what only a view needs that has no smaller rung to turn to.

@@ -20,6 +20,7 @@ type Situation struct {
 	Awaited   chunk.Set
 	unsourced unsourced
 	jam       jam
+	cover     cover
 	member
 	// rungs has the ladder's, and then any last resort.
 	rungs Ladder

@@ -99,7 +99,7 @@ func (s *stager) stageAt(now float64, ap int32, arrive, likely float64, open *Ch
 	}
 	s.desk.pending.Stagings = append(s.desk.pending.Stagings, st)
 	for i, c := range s.plan.Relays {
-		if slices.ContainsFunc(st.Wants, func(w bidding.Want) bool { return w.Index == c.index }) {
+		if c.part() == s.plan.Part(c.index) && slices.ContainsFunc(st.Wants, func(w bidding.Want) bool { return w.Index == c.index }) {
 			s.plan.Relays[i].bid *= stageDoubt
 		}
 	}
