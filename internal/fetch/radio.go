@@ -341,7 +341,7 @@ func (r *radio) wants(now float64, p Part, by way) bool {
 
 func (r *radio) possible(now float64, p Part, by way) bool {
 	refused := slices.ContainsFunc(r.refusals, func(no refusal) bool { return no.Part == p })
-	return !refused && (by == take || now >= r.noRelay)
+	return !refused && (by == take || now >= r.noRelay && (r.isResort(p.Rung) || !r.isStarved(&r.Site.Load)))
 }
 
 func (r *radio) ask(now float64, p Part, by way, request bidding.Request) {
