@@ -26,8 +26,9 @@ const (
 	// A view is exposed in a crowd of exposedCrowd, if traffic crawls or the district is full. Without such a sign, a usual rush would
 	// pay for it. So is one whose route has exposedSeconds of such sites, or of dark ones where cellular is failing. journal/insurance.md has the trials.
 	exposedCrowd, exposedSeconds = 40, 60.0
-	// It then bids insuredBid, which is above a better rung's, for the lowest rung of what it lacks of the next insuredSeconds.
-	insuredSeconds, insuredBid = 1000.0, 3
+	// It then bids insuredBid for the lowest rung of what it lacks of the next insuredSeconds. That is about a better rung's bid
+	// even at their end, where the chance that the chunk is watched has more than halved it.
+	insuredSeconds, insuredBid = 600.0, 6
 )
 
 // jam is what a view knows of one, here or ahead.
