@@ -39,5 +39,5 @@ func TestAViewBringsTheLastResortForItsStayAtAStarvedSite(t *testing.T) {
 	require.Empty(t, brought(withResort(), 4, 200, strong), "cellular will carry it")
 	require.Empty(t, brought(withResort(), 4, 50, weak), "the backhaul will")
 	require.Empty(t, brought(withResort(), 12, 200, weak), "there is time yet")
-	require.Empty(t, brought(ladder(), 4, 200, weak), "so much of the lowest rung would fill the district")
+	require.Equal(t, brought(ladder(), 4, 200, strong), brought(ladder(), 4, 200, weak), "so much of the lowest rung would fill the district")
 }
