@@ -76,6 +76,8 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [lit-sites-beside-a-cut](lit-sites-beside-a-cut.md) | Why views stall at sites that have power, beside a cut |
 | [last-resort](last-resort.md) | A rung of 1/32 lies outside the ladder, and is fetched only in place of a stall |
 | [insurance](insurance.md) | Without one, a view in a jam fetches the lowest rung first. Doing so in any crowd cost the worst evening more than it spared |
+| [starved-sites](starved-sites.md) | A jam's last stalls are at a few crowded sites with a weak signal, so a view brings the last resort for its stay there |
+| [queue-places](queue-places.md) | A crowd's relays filled a site's queue and kept the radio from sending its copies, so they get only part of it |
 | [pacing](pacing.md) | The origin paces a full district's cellular by a horizon, which gains little by itself |
 | [quick-start](quick-start.md) | A view starts one rung above the lowest, with its outline in the look-up |
 | [recorded-roads](recorded-roads.md) | On real drives' traces, a view builds its cushion before its picture |

@@ -58,3 +58,18 @@ So a crowd alone no longer exposes a view. That gives up most of the towns' gain
 
 - The district's surcharge as a sign. Every tablet hears it, also of sites ahead, where only those that use cellular hear the pace.
 - Insuring only on the way into a site that its radio can't serve, over about 150 tablets, and for as long as that jam takes to cross.
+
+## A higher bid, for fewer seconds
+Much that could not be bought was on the sites' disks, behind [a full queue](queue-places.md). With that mended, the bid mattered. It is weighed by the chance that a chunk is watched, so 3 fell to a better rung's price within minutes.
+One run each, on [later towns](starved-sites.md#the-towns):
+
+| bid; seconds: loss, stall | jam A | jam B | cut C |
+| --- | --- | --- | --- |
+| 3; 1,000 | 0.805; 0.125% | 0.983; 3.5% | 0.679; 0.126% |
+| 6; 1,000 | 0.831; 0.028% | 0.953; 2.0% | 0.704; 0.085% |
+| **6; 600** | 0.824; 0.027% | | |
+| 10; 1,000 | | 0.951; 1.6% | |
+| 10; 600 | 0.836; 0.052% | 0.945; 1.7% | 0.698; 0.079% |
+
+So it costs 0.02 where views would have stalled little, and gains 0.03 where they would have stalled much. Remembering the pace three times as long gained nothing (0.35% for 0.31% in jam A),
+and [covering the weakest sites](starved-sites.md#what-failed) with the lowest rung did harm.

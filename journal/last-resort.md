@@ -71,5 +71,5 @@ Seed 1, one run each, which no rule was fitted on. The aims were a stall of 0.02
 
 The district that goes dark plays the last resort a third of the time, and the city 3.6%. Before the cut it is 0.1%.
 
-The jam misses both aims for its stall, by a factor of two. We have not traced why. Its worst sites have 570 tablets, three times the towns', and a view may arrive there with only 25 s in hand.
-The thing to try is a deeper cushion of the last resort on the way into such a site, for which the loss has 0.012 to spare.
+The jam misses both aims for its stall, by a factor of two. Its worst sites have 570 tablets, three times the towns', and a view may arrive there with only 25 s in hand.
+[That was traced later](starved-sites.md).
