@@ -2,14 +2,19 @@ package origin_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
@@ -93,8 +98,8 @@ func TestAPurgeOfOldDetailsLosesNoFilmAtARestore(t *testing.T) {
 	}
 }
 
-func TestNodesThatStartWithACopyOfTheListKeepAFilmWhoseOldDetailsArePurged(t *testing.T) {
-	t.Parallel()
+// restoreWithACopyOfTheList leaves three nodes stopped. The list has purged a title, and the old details of a film.
+func restoreWithACopyOfTheList(t *testing.T) *origintest.Cluster {
 	c, saved := origintest.Start(t, 3, nil), t.TempDir()
 	describe(c, "film", 12, "old")
 	describe(c, "purged", 12, "old")
@@ -114,12 +119,48 @@ func TestNodesThatStartWithACopyOfTheListKeepAFilmWhoseOldDetailsArePurged(t *te
 	_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "withheld"), list, 0o600))
-	c.StartAll()
+	return c
+}
+
+func requireOnlyTheFilm(t *testing.T, c *origintest.Cluster) {
 	c.Await(func() error {
 		_, err := tryLookUp(t, c, "purged")
 		return err
 	})
 	requireStates(t, c, map[string]originapi.State{"film": originapi.Live, "purged": originapi.Unknown})
+}
+
+func TestNodesThatStartWithACopyOfTheListKeepAFilmWhoseOldDetailsArePurged(t *testing.T) {
+	t.Parallel()
+	c := restoreWithACopyOfTheList(t)
+	c.StartAll()
+	requireOnlyTheFilm(t, c)
+}
+
+func TestACopiedListThatWaitsForTheStoresLetsNoViewBeginAndOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	c := restoreWithACopyOfTheList(t)
+	var answers atomic.Bool
+	for node := range c.Configs {
+		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasPrefix(r.URL.Path, "/peer/v1/titles") && !answers.Load() {
+					http.Error(w, "not yet", http.StatusServiceUnavailable)
+					return
+				}
+				next.ServeHTTP(w, r)
+			})
+		}
+	}
+	c.StartAll()
+	for node := range c.Configs {
+		_, err := c.Client(c.Authority.Bundle, node).Lookup(t.Context(), "purged", "nonce")
+		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err), "node %d: %v", node, err)
+	}
+	c.Stop(0, 1, 2)
+	answers.Store(true)
+	c.StartAll()
+	requireOnlyTheFilm(t, c)
 }
 
 func TestARecallTellsTwoBranchesVersionsOfOneNumberApart(t *testing.T) {
@@ -170,4 +211,26 @@ func TestAVersionBeforeASkippedNumberIsStillListed(t *testing.T) {
 	require.NoError(t, err)
 	late.meet()
 	require.True(t, late.Ends(leased.Grant(leased.Tracks[0])))
+}
+
+func TestARestoreLowersNoRatingThatWasRaisedOverALostManifest(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		site := enrolListSite(t, c, "quay")
+		describe(c, "raised", 0, "old")
+		describe(c, "untouched", 0, "old")
+		save(t, c, saved)
+		leased, err := tryLookUp(t, c, "raised")
+		require.NoError(t, err)
+		stopAndLoseManifest(t, c, "raised")
+		c.StartAll()
+		describe(c, "raised", 18, "old") // The origin can't read which rating this replaces.
+		site.meet()
+		requireStates(t, c, map[string]originapi.State{"raised": originapi.Live})
+		assert.Equal(t, withheld.IsWithdrawn, site.Bars(leased.Grant(leased.Tracks[0]), leased.At))
+
+		restoreInPlace(t, c, saved)
+		site.meet()
+		requireStates(t, c, map[string]originapi.State{"raised": originapi.Withdrawn, "untouched": originapi.Live})
+	})
 }
