@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strings"
@@ -130,11 +131,15 @@ func TestFlickingThroughTitlesLeavesOnlyTheLastReadingAhead(t *testing.T) {
 		require.Equal(t, http.StatusPartialContent, got.StatusCode)
 	}
 	var tops []answer
+	earlierTimesOut := math.Inf(1)
 	for range 4 {
 		tops = append(tops, w.call(http.MethodGet, address+TitlePath("film"), ""))
 		ask(tops[len(tops)-1], 0)
 		r.until(func() bool { return len(r.streams) == 1 })
-		r.locked(func() { require.Less(t, r.now(), r.streams[0].idle, "the earlier one did not just time out") })
+		r.locked(func() {
+			require.Less(t, r.now(), earlierTimesOut, "the earlier one did not just time out")
+			earlierTimesOut = r.streams[0].idle
+		})
 	}
 	ask(tops[0], 1)
 	ask(tops[3], 1)

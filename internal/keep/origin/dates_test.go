@@ -41,19 +41,19 @@ func TestAnEmbargoOutlivesAPurgeAndABurial(t *testing.T) {
 	})
 }
 
+// It needs the real clock, since a restore compares the backup's last change with the time of its file.
 func TestARestoreSaysWhichDatesItMayHaveUndone(t *testing.T) {
-	origintest.InVirtualTime(t, func(t *testing.T) {
-		c, dir := origintest.Start(t, 1, nil), t.TempDir()
-		releaseOf(t, c, "premiere", objectsOf(1), from(nextYear))
-		releaseOf(t, c, "classic", objectsOf(2), originapi.Licence{})
-		save(t, c, dir)
-		var told string
-		restore := origin.Refounding{Storage: origin.Storage{Dir: t.TempDir()}, Bundle: c.Authority.Bundle, Tell: func(line string) { told += line + "\n" }}
-		_, err := restore.Restore(t.Context(), dir, "")
-		require.NoError(t, err)
-		require.Contains(t, told, `"premiere" opens at `+nextYear.UTC().Format(time.RFC3339))
-		require.NotContains(t, told, "classic")
-	})
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), t.TempDir()
+	releaseOf(t, c, "premiere", objectsOf(1), from(nextYear))
+	releaseOf(t, c, "classic", objectsOf(2), originapi.Licence{})
+	save(t, c, dir)
+	var told string
+	restore := origin.Refounding{Storage: origin.Storage{Dir: t.TempDir()}, Bundle: c.Authority.Bundle, Tell: func(line string) { told += line + "\n" }}
+	_, err := restore.Restore(t.Context(), dir, "")
+	require.NoError(t, err)
+	require.Contains(t, told, `"premiere" opens at `+nextYear.UTC().Format(time.RFC3339))
+	require.NotContains(t, told, "classic")
 }
 
 // Even this backup may have a last change, since the operator's credential goes on record at some time.

@@ -99,14 +99,9 @@ func TestAnyNodeGuidesAndAloneToo(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, status(site, guide.Ask{}))
 		require.Equal(t, http.StatusRequestEntityTooLarge, status(site, guide.Ask{Route: make([]int32, guide.MaxAskBytes)}))
 		largest := guide.Ask{Tracks: []chunk.TrackID{0}, Count: guide.MaxChunks, AP: flow.None}
-		r.Await(func() error {
-			for range 20 {
-				if status(site, largest) == http.StatusTooManyRequests {
-					return nil
-				}
-			}
-			return errors.New("an access point may ask without end")
-		})
+		for asked := 0; status(site, largest) != http.StatusTooManyRequests; asked += largest.Work() {
+			require.Less(t, asked, 2*guide.WorkBurst, "an access point may ask without end")
+		}
 		require.Zero(t, status(r.sites[1].config.Credential, askAt(1, track)), "each has its own limit")
 	})
 }
@@ -132,60 +127,60 @@ func (moves ride) Locate(ctx context.Context, visit func(context.Context, tablet
 
 // TestATabletBringsTheNews cuts an access point off before the placement that does without it is even planned.
 // Only a proof can then show it that its share still holds.
+// It needs the real clock, by which a guide that takes too long to make never reaches the tablet.
 func TestATabletBringsTheNews(t *testing.T) {
-	origintest.InVirtualTime(t, func(t *testing.T) {
-		const lit, cut = 0, 1
-		r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
-		r.sites[cut].stop()
-		r.sites[cut].config.Origins = []string{r.sites[lit].config.Address} // which is no origin
-		r.powerUp(cut)
-		var active placement.Number
-		r.await(func(s *fleetapi.Status) bool {
-			p := r.download(s.Active)
-			active = p.Number
-			return s.Settled && !p.Requires(cut) && r.stateOf(cut) == flow.Dark
-		})
-		require.True(t, r.sites[cut].daemon.Number().Less(active))
+	t.Parallel()
+	const lit, cut = 0, 1
+	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
+	r.sites[cut].stop()
+	r.sites[cut].config.Origins = []string{r.sites[lit].config.Address} // which is no origin
+	r.powerUp(cut)
+	var active placement.Number
+	r.await(func(s *fleetapi.Status) bool {
+		p := r.download(s.Active)
+		active = p.Number
+		return s.Settled && !p.Requires(cut) && r.stateOf(cut) == flow.Dark
+	})
+	require.True(t, r.sites[cut].daemon.Number().Less(active))
 
-		moves, physics := make(ride), tablet.DefaultPhysics()
-		physics.ChunkBytes = chunkBytes
-		physics.TabletGB = 4 * chunkBytes / 1e9 // so that it has more to ask for
-		device, err := tablet.New(tablet.Config{Bundle: r.Authority.Bundle, Locator: moves, Physics: physics})
+	moves, physics := make(ride), tablet.DefaultPhysics()
+	physics.ChunkBytes = chunkBytes
+	physics.TabletGB = 4 * chunkBytes / 1e9 // so that it has more to ask for
+	device, err := tablet.New(tablet.Config{Bundle: r.Authority.Bundle, Locator: moves, Physics: physics})
+	require.NoError(t, err)
+	stopped := make(chan error)
+	go func() { stopped <- device.Run(ctx) }()
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
+	// A tablet that leaves a site calls off its questions, so it stays at each until it has had its answer.
+	goTo := func(ap int32, path string, ahead ...int32) (answer func() []byte) {
+		link, answer := overhear(t, path)
+		moves <- tablet.Contact{Address: r.sites[ap].config.Address, AP: ap, Route: ahead, Link: link}
+		return answer
+	}
+	tries := 0
+	r.Await(func() error {
+		awaitGuide := goTo(lit, apapi.PathGuide, cut)
+		view, err := device.Open(ctx, tablet.Start{Title: fmt.Sprint("film ", tries%titles)}) // It asks about none that it holds.
 		require.NoError(t, err)
-		stopped := make(chan error)
-		go func() { stopped <- device.Run(ctx) }()
-		t.Cleanup(func() { require.NoError(t, <-stopped) })
-		// A tablet that leaves a site calls off its questions, so it stays at each until it has had its answer.
-		goTo := func(ap int32, path string, ahead ...int32) (answer func() []byte) {
-			link, answer := overhear(t, path)
-			moves <- tablet.Contact{Address: r.sites[ap].config.Address, AP: ap, Route: ahead, Link: link}
-			return answer
+		defer view.Close()
+		tries++
+		_, err = view.Chunk(ctx, 0)
+		require.NoError(t, err)
+		var answer guide.Answer
+		err = wire.CBOR.Unmarshal(awaitGuide(), &answer)
+		if !slices.ContainsFunc(answer.Proofs, func(p guide.Proof) bool { return p.AP == cut }) {
+			return errors.Join(errors.New("the guide has no proof"), err)
 		}
-		tries := 0
-		r.Await(func() error {
-			awaitGuide := goTo(lit, apapi.PathGuide, cut)
-			view, err := device.Open(ctx, tablet.Start{Title: fmt.Sprint("film ", tries%titles)}) // It asks about none that it holds.
-			require.NoError(t, err)
-			defer view.Close()
-			tries++
-			_, err = view.Chunk(ctx, 0)
-			require.NoError(t, err)
-			var answer guide.Answer
-			err = wire.CBOR.Unmarshal(awaitGuide(), &answer)
-			if !slices.ContainsFunc(answer.Proofs, func(p guide.Proof) bool { return p.AP == cut }) {
-				return errors.Join(errors.New("the guide has no proof"), err)
-			}
-			return nil
-		})
-		require.True(t, r.sites[cut].daemon.Number().Less(active))
-		r.Await(func() error {
-			awaitWelcome := goTo(cut, apapi.PathHello)
-			awaitWelcome()
-			if r.sites[cut].daemon.Number().Less(active) {
-				return errors.New("it has not switched")
-			}
-			return nil
-		})
+		return nil
+	})
+	require.True(t, r.sites[cut].daemon.Number().Less(active))
+	r.Await(func() error {
+		awaitWelcome := goTo(cut, apapi.PathHello)
+		awaitWelcome()
+		if r.sites[cut].daemon.Number().Less(active) {
+			return errors.New("it has not switched")
+		}
+		return nil
 	})
 }
 
