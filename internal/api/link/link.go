@@ -81,7 +81,7 @@ func newLane(conn net.Conn, number uint8) *lane {
 func newConn(first net.Conn) *Conn {
 	l := newLane(first, 0)
 	l.usable = true
-	return &Conn{Conn: first, writing: pause.NewLock(), turn: l, in: reader{turn: l}, lanes: []*lane{l}, asked: 1, window: newWindow(), credit: newCredit()}
+	return &Conn{Conn: first, turn: l, in: reader{turn: l}, lanes: []*lane{l}, asked: 1, window: newWindow(), credit: newCredit()}
 }
 
 // A DialFunc opens a connection.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
@@ -134,10 +134,25 @@ func TestEveryNewEraIsLaterThanTheLastThatWasBegunWithTheSameKeys(t *testing.T) 
 	require.EqualValues(t, byAFastClock+3, era)
 }
 
+// A waitingOnce is a sync.Once whose other callers let the virtual clock run.
+type waitingOnce struct {
+	mu     pause.Lock
+	isDone bool
+}
+
+func (o *waitingOnce) Do(f func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.isDone {
+		o.isDone = true
+		f()
+	}
+}
+
 func TestABackupOutlastsAPurge(t *testing.T) {
 	origintest.InVirtualTime(t, func(t *testing.T) {
 		c := origintest.New(t, 1)
-		var once sync.Once
+		var once waitingOnce
 		c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if strings.HasPrefix(r.URL.Path, originapi.PathBlobs) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
@@ -21,7 +21,7 @@ func TestACompactionDuringEachComparisonIsNoDamage(t *testing.T) {
 		s := startStocked(t, 3)
 		s.Stop(0, 1, 2)
 		const peers, comparisons = 2, 2
-		var mu sync.Mutex
+		var mu pause.Lock
 		asked := peers * comparisons // Nothing is compacted until all have started once.
 		// Both peers then answer after a compaction that came after the third's own digest.
 		compactOncePerComparison := func(node int) {

@@ -5,10 +5,10 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/outline"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
@@ -24,7 +24,7 @@ const relistAfter = 5 * time.Second
 // passengerLists has the latest lists of what may be watched. They are in memory only: each node
 // makes the same one from the catalogue.
 type passengerLists struct {
-	mu        sync.Mutex
+	mu        pause.Lock
 	recent    []title.Object // oldest first
 	stale     <-chan struct{}
 	forecasts *Forecasts

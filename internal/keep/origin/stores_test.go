@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -160,7 +159,7 @@ func TestAFolderThatGetsAnotherNumberDoesNotSayThatEtcdWentBack(t *testing.T) {
 func TestABackupOutlastsAPurgeOfWhatNoNodeCanSayIsGone(t *testing.T) {
 	origintest.InVirtualTime(t, func(t *testing.T) {
 		c := origintest.New(t, 1)
-		var once sync.Once
+		var once waitingOnce
 		var unsure atomic.Value
 		unsure.Store("no path")
 		c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {

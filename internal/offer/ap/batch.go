@@ -32,7 +32,7 @@ type batcher struct {
 }
 
 func newBatcher(conn net.Conn) *batcher {
-	b := &batcher{mu: pause.NewLock(), Conn: conn}
+	b := &batcher{Conn: conn}
 	b.stuck = time.AfterFunc(writeLimit, func() { _ = conn.Close() })
 	b.due = time.AfterFunc(writeLimit, func() {
 		b.mu.Lock()

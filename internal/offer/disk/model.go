@@ -6,8 +6,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"syscall"
+
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // ErrInjected is what a call on a Model returns when it was told to fail.
@@ -19,7 +20,7 @@ const sector = 512
 // Model is a file system in memory that knows what has been synced. The zero value is an empty
 // disk without a size limit.
 type Model struct {
-	mu    waitingLock
+	mu    pause.Lock
 	files map[string]*modelFile
 	// earlier has the names as they were before each Rename that is not synced.
 	earlier  []map[string]*modelFile
@@ -30,19 +31,6 @@ type Model struct {
 	badRead  func(name string, off int64, n int) bool
 	readOnly bool
 }
-
-// waitingLock is a mutex whose waiters let testing/synctest's clock go on, since a test may hang the read that holds it.
-type waitingLock struct {
-	made sync.Once
-	held chan struct{}
-}
-
-func (l *waitingLock) Lock() {
-	l.made.Do(func() { l.held = make(chan struct{}, 1) })
-	l.held <- struct{}{}
-}
-
-func (l *waitingLock) Unlock() { <-l.held }
 
 type write struct {
 	off  int64

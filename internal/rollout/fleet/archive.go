@@ -4,12 +4,13 @@ import (
 	"context"
 	"reflect"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -18,7 +19,7 @@ import (
 type archive struct {
 	*tenure
 	// writing is held to change the roster or the settings. Whoever needs term.stepping too takes that first.
-	writing sync.Mutex
+	writing pause.Lock
 	// stamped is that of the term's last save, or of its start. It needs writing.
 	stamped  stamp
 	settings atomic.Pointer[settings]
@@ -28,6 +29,7 @@ type archive struct {
 
 func newArchive(of *tenure, from *records) *archive {
 	a := &archive{tenure: of, stamped: stamp{of.node.host.Era, from.revision}}
+	a.blobs.deleting = semaphore.NewWeighted(allPuts)
 	a.settings.Store(&from.settings)
 	return a
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout/tariff"
@@ -30,7 +30,7 @@ type billing struct {
 	waiting atomic.Int64
 
 	// writing is held to change saved, after archive.writing.
-	writing sync.Mutex
+	writing pause.Lock
 }
 
 func newBilling(of *tenure, saved tariff.Allowance) *billing {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"path"
 	"strconv"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/origin"
@@ -57,8 +59,10 @@ func (a *archive) putBlob(data []byte) (title.Hash, error) {
 // putListed first lists the blob in etcd, so that it is collected even if nothing comes to name it.
 // The entry holds the serial that a placement must pass before then.
 func (a *archive) putListed(list string, data []byte, serial uint64) (title.Hash, error) {
-	a.blobs.deleting.RLock()
-	defer a.blobs.deleting.RUnlock()
+	if err := a.blobs.deleting.Acquire(context.WithoutCancel(a.ctx), 1); err != nil {
+		return title.Hash{}, err
+	}
+	defer a.blobs.deleting.Release(1)
 	if _, err := a.write(nil, clientv3.OpPut(list+title.Sum(data).String(), strconv.FormatUint(serial, 10))); err != nil {
 		return title.Hash{}, err
 	}
@@ -98,10 +102,12 @@ func getValue[T any](a *archive, digest title.Hash) (value T, err error) {
 	return stored.Value, nil
 }
 
+const allPuts = math.MaxInt64
+
 // blobLedger is the collector's memory.
 type blobLedger struct {
-	// deleting keeps a blob from being stored again while it is deleted.
-	deleting sync.RWMutex
+	// deleting keeps a blob from being stored again while it is deleted. Each put takes one unit, and the collector all.
+	deleting *semaphore.Weighted
 	// unused gives the time since which nothing has named a blob.
 	unused map[title.Hash]time.Time
 	// lost has the digests of those that the term does without.
@@ -116,10 +122,10 @@ func (a *archive) collect() error {
 		return nil // A blob may be on its way into the settings.
 	}
 	defer a.writing.Unlock()
-	if !a.blobs.deleting.TryLock() {
+	if !a.blobs.deleting.TryAcquire(allPuts) {
 		return nil
 	}
-	defer a.blobs.deleting.Unlock()
+	defer a.blobs.deleting.Release(allPuts)
 	ctx, cancel := context.WithTimeout(a.ctx, etcdWait)
 	defer cancel()
 	var listed []*mvccpb.KeyValue

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -29,7 +28,7 @@ type commands struct {
 	// holdsBegun rises, under archive.writing, with each command that begins a hold.
 	holdsBegun atomic.Int64
 	// previewing lets one dry run at a time use the planner.
-	previewing sync.Mutex
+	previewing pause.Lock
 }
 
 func (cs *commands) hold(ctx context.Context, in fleetapi.Hold) (done, error) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/device"
 )
@@ -194,7 +194,7 @@ func settingsForViews(host *origin.Host) *origin.TabletSettings {
 // settingsDesk reads and changes them for operators.
 type settingsDesk struct {
 	*tenure
-	writing sync.Mutex
+	writing pause.Lock
 	// laxLeasesEnd is when the leases end that have a higher age limit. isLowered is set until it allows for
 	// the last change. Both need the lock.
 	laxLeasesEnd time.Time

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // downListWait is the longest that a change to the list may keep the status waiting.
@@ -20,7 +20,7 @@ const downListWait = 500 * time.Millisecond
 type downList struct {
 	term *term
 
-	mu    sync.Mutex
+	mu    pause.Lock
 	tried []int32
 }
 

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/rollout"
 )
@@ -26,7 +26,7 @@ type events struct {
 	*tenure
 	term *term
 	// writing is held to change the calendar, and so is term.mu. Either is enough to read it.
-	writing  sync.Mutex
+	writing  pause.Lock
 	calendar calendar
 }
 

@@ -3,11 +3,11 @@ package fleet
 import (
 	"context"
 	"net/http"
-	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/title"
@@ -24,7 +24,7 @@ const (
 type forecasts struct {
 	node *node
 
-	mu     sync.Mutex
+	mu     pause.Lock
 	digest title.Hash
 	// read is nil if the blob is lost. With a failure, it is of an earlier one.
 	read    *origin.Forecasts

@@ -1,9 +1,9 @@
 package fleet
 
 import (
-	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/plan"
 )
@@ -15,7 +15,7 @@ type learning struct {
 	learner *learner
 
 	// knowing guards the rest. Take it after archive.writing and before term.mu.
-	knowing sync.Mutex
+	knowing pause.Lock
 	// known is nil until it is first needed, and unsaved says that its traffic is newer than the blob.
 	known   *knowledge
 	unsaved bool

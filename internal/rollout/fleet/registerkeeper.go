@@ -8,12 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // All of the register is saved in registerTurns turns, which is 11 minutes by default.
@@ -25,7 +25,7 @@ type registerKeeper struct {
 	register register
 
 	// busy is held to read or write pages, and guards recalled.
-	busy     sync.Mutex
+	busy     pause.Lock
 	recalled bool
 }
 

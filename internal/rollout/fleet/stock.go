@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/stock"
@@ -39,7 +39,7 @@ type stockLists struct {
 	askedAt atomic.Pointer[time.Time]
 
 	// making guards the last list that this node has made, and what for.
-	making           sync.Mutex
+	making           pause.Lock
 	made             *stockList
 	titles           uint64
 	madeAt, restEnds time.Time

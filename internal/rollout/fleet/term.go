@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/flow"
@@ -31,7 +32,7 @@ type term struct {
 	parts
 
 	// stepping is held from a Step to the end of its commit, and guards the next two.
-	stepping      sync.Mutex
+	stepping      pause.Lock
 	stateRevision int64
 	committed     time.Time
 	// offset is as of the last time that the wall clock was set. It changes under both stepping and mu.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin/member/admit"
 )
 
@@ -18,7 +18,7 @@ var errNotAlone = errors.New("this node can't show that it has every acknowledge
 
 // unapplied is the last reading of the entries at the end of the log. Calls that wait share the next.
 type unapplied struct {
-	mu      sync.Mutex
+	mu      pause.Lock
 	began   time.Time
 	entries [][]byte
 	err     error
