@@ -261,6 +261,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [third-reading-of-tests](third-reading-of-tests.md) | Planted faults found gaps in the tests of the one list, and a lost check hid a bug |
 | [third-reading-of-tests](third-reading-of-tests.md) | Fifty planted faults showed where the new tests had less cover |
 | [fourth-reading-of-tests](fourth-reading-of-tests.md) | Deleted mechanisms had taken three behaviours with them |
+| [virtual-time-check](virtual-time-check.md) | Of 36 planted faults, tests in virtual time had lost three, and a lock held across a write could hang them |
 | [design-review](design-review.md) | Two readings of the code by strangers |
 | [layout](layout.md) | The folders follow a chunk's way |
 | [tablet-parts](tablet-parts.md) | The tablet is an engine and 13 parts, each with its own lock |

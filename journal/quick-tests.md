@@ -88,4 +88,4 @@ What etcd sends while it starts still goes to the real loopback, so a node can't
 Three tests in `rollout/fleet/virtualtown_test.go` run real nodes and sites with the product's own waits, such as the 15 minutes of grace. Each takes 3 to 7 s, or 13 to 42 s under the race detector. They passed 48 of 48 runs.
 The test of repair failed with each of three planted faults: a grace of 14 minutes, one of 17, and a site that is down after 12 s in place of 7.
 
-The older tests of the origin, the fleet and the tablet are still on the real clock. Moving them would make them steadier. It would save little time, since it is their computing that counts now.
+Most of the older tests of the origin and the fleet were moved later, and [checked by planted faults](virtual-time-check.md). That saves little time, since it is their computing that counts now.

@@ -27,7 +27,7 @@ Limits: a `last-resort` before the hand-back takes the lost number, and is purge
 | fix | found |
 | --- | --- |
 | A raised rating recalls earlier versions | **It did not hold across branches.** A recall spared a version by its first track, which has no details and no other track. So version 2 with a rating of 0 passed for another branch's version 2 with 18, and a withdrawn dub for its replacement. A word now names a version by that track and its era |
-| The same | With the last manifest lost, nothing was recalled. Now all is. This one has no test |
+| The same | With the last manifest lost, nothing was recalled. Now all is |
 | A purge keeps a film and its remakes | It counted versions back by their numbers, as the list did. But a publish skips a number whose tracks are purged, and **the versions before the gap left the list**, so a lease began a view of a withdrawn title. A version's record now has the gap |
 | A remake lifts nothing | Nothing |
 | A change does not stand for the whole list after a retirement | Nothing, also across a restart, by reading |

@@ -146,7 +146,7 @@ func TestAnUplinkThatHasSlowedDownIsNoticedAtItsFirstUploads(t *testing.T) {
 		actual.Store(float64(neighbour.UsualUplink))
 		held, take := heldUpHolder(t, o, slow/2, uplinkBy(func() float64 { return actual.Load().(float64) }))
 		actual.Store(slow / 2) // A burst shares the link with the uploads.
-		for began := time.Now(); held.uploader.uplink.known().Rate() > 1.1*slow; take() {
+		for began := time.Now(); held.uploader.uplink.known().Rate() >= slow; take() {
 			require.Less(t, time.Since(began), 10*time.Second)
 		}
 	})
