@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -106,12 +107,24 @@ func (s *ownStock) awaitFolder() {
 
 // dropPurged deletes the versions that the origin has purged, without waiting for its next list. The caller doesn't hold the lock.
 func (s *ownStock) dropPurged() {
-	list := s.engine.withheld.List
-	now := withheld.Version{Era: list.Version().Era}
-	s.dir.DropVersions(func(first chunk.TrackID) bool { return list.Ends(withheld.Grant{First: first, Given: now}) })
+	var listed *stock.List
+	s.dir.Inspect(func(shelf *stock.Shelf) { listed = shelf.List() })
+	for _, t := range listed.Tracks() {
+		s.dropIfPurged(t)
+	}
 	s.engine.mu.Lock()
 	defer s.engine.mu.Unlock()
 	s.forgetDropped()
+}
+
+// dropIfPurged reports whether the track is. The caller doesn't hold the lock.
+func (s *ownStock) dropIfPurged(t stock.Track) bool {
+	list := s.engine.withheld.List
+	isPurged := list.Ends(withheld.Grant{First: cmp.Or(t.First, t.ID), Given: withheld.Version{Era: list.Version().Era}})
+	if isPurged {
+		s.dir.DropTrack(t.ID)
+	}
+	return isPurged
 }
 
 // fitViews gives the views what the stock leaves.

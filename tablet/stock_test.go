@@ -197,3 +197,29 @@ func TestAStockLooksItsListUpAtEachSiteThatServesIt(t *testing.T) {
 	r.goTo(w.ap(&fakeAP{index: 2, lookup: lookUp}))
 	r.until(func() bool { return r.stock.bytes() == stockedChunks*chunkBytes && lookUps.Load() > 0 })
 }
+
+func TestAChunkThatArrivesAfterItsPurgeIsNotStocked(t *testing.T) {
+	w, spool := newWorld(t), t.TempDir()
+	film := w.film(20, 4)
+	w.listForStock(film)
+	var asked, arrived atomic.Int32
+	purged := make(chan struct{})
+	r := w.rider(withStock(spool), func(c *Config) { c.Observer.Stocked = func(Stocking) { arrived.Add(1) } })
+	r.goTo(w.ap(&fakeAP{send: func(rw http.ResponseWriter, request *http.Request, _ apapi.Ask, rest []byte) {
+		goOn := purged
+		if asked.Add(1) > 1 {
+			goOn = nil
+		}
+		select {
+		case <-goOn:
+			_, _ = rw.Write(rest)
+		case <-request.Context().Done():
+		}
+	}}))
+	r.until(func() bool { return asked.Load() > 0 })
+	require.NoError(t, r.withheld.List.Hear(w.withheld.Load().Purge(film.Manifest.Tracks[0].ID)))
+	r.stock.dropPurged()
+	close(purged)
+	r.until(func() bool { return arrived.Load() > 0 })
+	require.Empty(t, w.stockFiles(spool))
+}

@@ -162,10 +162,14 @@ func (s *stocker) bring(r *radio, ask apapi.Ask, came *arrival) bidding.Verdict 
 	eng.ahead.awaitLull(r.Ctx)
 	b, err := s.receive(r, ask, came)
 	var unsaved error
+	var isPurged bool
 	if err == nil {
 		began := time.Now()
 		unsaved = s.put(id, b)
 		came.writeTook = time.Since(began)
+		var track stock.Track
+		s.dir.Inspect(func(shelf *stock.Shelf) { track = shelf.List().Track(id.Track) })
+		isPurged = s.dropIfPurged(track) // The news may have overtaken the chunk, or not have reached this site.
 	}
 
 	eng.mu.Lock()
@@ -190,6 +194,9 @@ func (s *stocker) bring(r *radio, ask apapi.Ask, came *arrival) bidding.Verdict 
 		return bidding.NoRoom
 	}
 	s.forgetDropped()
+	if isPurged {
+		return bidding.NotHeld
+	}
 	for _, stream := range eng.streams {
 		if stream.track.ID == id.Track {
 			s.supply(stream, id.Index)

@@ -5,7 +5,6 @@
 package stockdir
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -266,17 +265,6 @@ func (d *Dir) DropTrack(track chunk.TrackID) {
 			d.drop(chunk.ID{Track: track, Index: index})
 		}
 	})
-}
-
-// DropVersions deletes all that is held of the versions, by their first tracks, that isGone picks.
-func (d *Dir) DropVersions(isGone func(first chunk.TrackID) bool) {
-	var list *stock.List
-	d.Inspect(func(s *stock.Shelf) { list = s.List() })
-	for _, t := range list.Tracks() {
-		if isGone(cmp.Or(t.First, t.ID)) {
-			d.DropTrack(t.ID)
-		}
-	}
 }
 
 // DropLeast deletes the least useful chunk, and reports false if there is none.
