@@ -1,6 +1,9 @@
 package experience
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 const (
 	// mostVehicles and mostLines bound memory, at four times the reference city's vehicles.
@@ -18,6 +21,7 @@ type Board struct {
 	Excessive []Source
 
 	seats           seats
+	names           names
 	heard           heardIDs
 	fleet           window
 	faults          faults
@@ -38,7 +42,7 @@ type Group struct {
 
 // NewBoard returns a board with nothing reported.
 func NewBoard() *Board {
-	return &Board{seats: seats{}, faults: faults{}, lines: map[string]*Group{}, vehicles: map[string]*Group{}}
+	return &Board{seats: seats{}, names: newNames(), faults: faults{}, lines: map[string]*Group{}, vehicles: map[string]*Group{}}
 }
 
 // Heard is what counts of a report.
@@ -51,11 +55,13 @@ type Heard struct {
 	LeftOut int
 }
 
-// Hear takes a report that is Tidy, unless it has had that one. It counts as far as it could have happened.
+// Hear takes a report that is Tidy, unless it has had that one. It counts as far as it could have happened, and loses a name
+// that is one too many.
 func (b *Board) Hear(now float64, r *Report) (heard Heard, isNew bool) {
 	if r.ID != 0 && !b.heard.add(r.ID) {
 		return heard, false
 	}
+	r.Vehicle, r.Line = b.names.admit(now, r.Vehicle, r.From), b.names.admit(now, r.Line, r.From)
 	var figures Figures
 	for figure, value := range r.Figures {
 		figures[figure] = float64(value)
@@ -118,6 +124,11 @@ func (b *Board) Review(now float64) {
 	maps.DeleteFunc(b.lines, silent)
 	maps.DeleteFunc(b.vehicles, silent)
 	b.Excessive = b.seats.review(now)
+	for _, way := range b.names.review(now) {
+		if !slices.Contains(b.Excessive, way) {
+			b.Excessive = append(b.Excessive, way)
+		}
+	}
 	b.Radios.review()
 }
 

@@ -42,3 +42,29 @@ func TestFullVehiclesAtOneSiteCountInFull(t *testing.T) {
 	}
 	require.InDelta(t, 30*reports, b.Total[PlayedSeconds], 1e-3)
 }
+
+func TestATabletThatKeepsChangingItsNamesAddsFew(t *testing.T) {
+	const day = 24 * 3600
+	b, names := NewBoard(), map[string]bool{}
+	hear := func(at float64, r Report) Report {
+		b.Hear(at, &r)
+		b.Review(at)
+		return r
+	}
+	hear(0, Report{Vehicle: "bus", Line: "17", From: "ap/south"})
+	for at := 0.0; at < day/2; at += 2 * WindowSeconds { // Its pauses outlast the seats' credit.
+		for i := range 100 {
+			heard := hear(at, Report{Vehicle: fmt.Sprint("v", at, i), Line: fmt.Sprint("l", at, i), From: "ap/north"})
+			names[heard.Vehicle], names[heard.Line] = true, true
+		}
+	}
+	require.InDelta(t, firstNames+day/2*nameRate, len(names), 2*WindowSeconds*nameRate+1)
+	require.Equal(t, []Source{{From: "ap/north"}}, b.Excessive)
+	for _, r := range []Report{{Vehicle: "bus", Line: "17", From: "ap/north"}, {Vehicle: "tram", Line: "T1", From: "ap/south"}} {
+		heard := hear(day/2-2*WindowSeconds, r)
+		require.Equal(t, []string{r.Vehicle, r.Line}, []string{heard.Vehicle, heard.Line})
+	}
+	b.Review(2 * day)
+	require.Empty(t, b.names.heardAt)
+	require.Empty(t, b.names.ways)
+}
