@@ -19,8 +19,9 @@ const (
 	batchSeconds = 15
 	// blameAfter gives a site's fault the time to be found, before an incident is put down to it.
 	blameAfter = 20
-	// longestStandstill is the most for which a leader may stop, and still have heard all that happened.
-	longestStandstill = 10
+	// longestStandstill is the most for which a leader may stop, and still have heard all that happened. Another may be elected
+	// meanwhile, whose sums begin transitSeconds later, so a longer one would hide the gap.
+	longestStandstill = transitSeconds
 	// oldestSummed is the age up to which the board is sure to know a report for a repeat.
 	oldestSummed = 2400
 	// transitSeconds is what a report's age may lack, since a stream that stands still for longer is given up. One that was
