@@ -19,6 +19,9 @@ import (
 // formulaStart matches a text that a spreadsheet would run, and one that looks as asText leaves such a text.
 var formulaStart = regexp.MustCompile(`^['\s]*[-=+@]`)
 
+// laterFormula matches one within a name that a tablet has given. Where the comma is a decimal sign, spreadsheets split at semicolons.
+var laterFormula = regexp.MustCompile(`;(['"\s]*[-=+@])`)
+
 // asText keeps a name from being a formula in a CSV file, by an apostrophe before it.
 func asText(name string) string {
 	if formulaStart.MatchString(name) {
@@ -116,7 +119,7 @@ func eachCell(v reflect.Value, name string, visit func(name string, cell reflect
 func (e *export[Row]) cell(v reflect.Value) string {
 	switch value := v.Interface().(type) {
 	case string:
-		return asText(value)
+		return laterFormula.ReplaceAllString(asText(value), ";'$1")
 	case float64:
 		return strconv.FormatFloat(value, 'f', -1, 64)
 	case time.Time:

@@ -95,6 +95,8 @@ func (f *historyFlags) search() (s fleetapi.Search, zone *time.Location, err err
 		at, err = time.ParseInLocation(time.DateOnly, text, zone)
 		if err != nil || flag == "at" {
 			at, err = parseEventTime(text, zone)
+		} else if at.Format(time.DateOnly) != text { // Summer time has skipped its midnight.
+			_, at = at.ZoneBounds()
 		}
 		if err != nil {
 			err = fmt.Errorf("--%s: %w", flag, err)

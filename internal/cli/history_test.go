@@ -89,3 +89,18 @@ func TestAnExportOfMoreRowsThanOneAnswerHasEachOnce(t *testing.T) {
 	}
 	require.Equal(t, []int{hours * vehicles, hours * vehicles}, []int{len(rows) - 1, len(seen)})
 }
+
+func TestANameIsTextToASpreadsheetThatSplitsAtSemicolons(t *testing.T) {
+	d := deskWithHistory(t, 1, func(b *logbook.Batch) {
+		for _, name := range []string{"a;=b()", `b; "@c;+d`, "c;d-e"} {
+			b.AddReport("", name, nil, &experience.Figures{})
+		}
+	})
+	require.Contains(t, d.do("history", "cellular", "--csv", "--month", "2025-01"), "\n2025-01,a;'=b(),0\n"+`2025-01,"b;' ""@c;'+d",0`+"\n2025-01,c;d-e,0\n")
+}
+
+func TestADayWhoseMidnightIsSkippedBeginsAtOne(t *testing.T) {
+	d := deskWithHistory(t, 0, nil)
+	require.Contains(t, d.do("history", "outages", "--from", "2024-03-31", "--to", "2024-04-01", "--zone", "Atlantic/Azores"),
+		"From 2024-03-31 01:00:00 +00 to 2024-04-01 00:00:00 +00")
+}
