@@ -351,3 +351,22 @@ func TestADiskThatHangsOrFailsHoldsNothingUp(t *testing.T) {
 		})
 	}
 }
+
+// An export by pages has each outage only on the page where it begins.
+func TestAnOutageThatOutlastsLeadersIsWholeWhereItBegins(t *testing.T) {
+	g := newGroup(t, 1)
+	for term := range 3 {
+		batch := NewBatch(newYear.Add(time.Duration(term) * time.Hour))
+		seen := fleetapi.Period{From: batch.From().Add(time.Minute), To: batch.From().Add(time.Hour)}
+		batch.AddOutage(&fleetapi.Outage{Period: seen, Site: "Pier", Fault: "down", Lasts: term < 2})
+		batch.AddOutage(&fleetapi.Outage{Period: seen, Site: "Quay", Fault: "down"})
+		g.write(0, batch, time.Hour)
+	}
+	found, err := g.voters[0].Outages(t.Context(), fleetapi.Search{Period: fleetapi.Period{From: newYear, To: newYear.Add(30 * time.Minute)}})
+	require.NoError(t, err)
+	began := newYear.Add(time.Minute)
+	require.Equal(t, []fleetapi.Outage{
+		{Period: fleetapi.Period{From: began, To: g.now}, Site: "Pier", Fault: "down"},
+		{Period: fleetapi.Period{From: began, To: newYear.Add(time.Hour)}, Site: "Quay", Fault: "down"},
+	}, found.Rows)
+}

@@ -143,43 +143,64 @@ func joinParts(parts []*part) (incidents []fleetapi.Incident) {
 	return incidents
 }
 
-// Outages gives those that overlap the period, in order of time. A limit keeps the latest.
+// Outages gives those that overlap the period, in order of time, each to its end. A limit keeps the latest.
 func (b *Book) Outages(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.Outage], error) {
 	return ask(ctx, b, s, time.Millisecond, 0, func(q *question) ([]fleetapi.Outage, bool, error) {
-		type identity struct {
-			site, fault string
-			from        int64
+		until := q.to + sameOutage.Milliseconds()
+		outages, err := q.outageParts(ctx, q.from-sameOutage.Milliseconds(), until, func(id outageID) bool { return matches(q.Site, id.site) })
+		outages = joinOutages(outages)
+		unended, since := map[outageID]bool{}, int64(math.MaxInt64)
+		for _, o := range outages {
+			if o.Lasts && o.To.UnixMilli() >= q.to {
+				unended[outageID{site: o.Site, fault: o.Fault}], since = true, min(since, o.To.UnixMilli())
+			}
 		}
-		var mu sync.Mutex
-		found := map[identity]fleetapi.Outage{}
-		since, until := q.from-sameOutage.Milliseconds(), q.to+sameOutage.Milliseconds()
-		err := q.read(ctx, reading{
-			table: func(*file) *table { return outageTable }, name: q.Site, since: func() int64 { return since }, until: until,
-			visit: func(r *shardReader) error {
-				rows := outageTable.newBlock()
-				r.copyTo(rows)
-				mu.Lock()
-				defer mu.Unlock()
-				for row, site := range rows.texts[outageSite] {
-					id := identity{site, rows.texts[outageFault][row], rows.numbers[outageFrom][row]}
-					to, lasts := rows.numbers[outageTo][row], rows.numbers[outageLasts][row] != 0
-					known, isKnown := found[id]
-					if matches(q.Site, site) && id.from < until && to >= since && (!isKnown || known.Lasts && (!lasts || to > known.To.UnixMilli())) {
-						found[id] = fleetapi.Outage{Period: periodOf(id.from, to), Site: site, Fault: id.fault, Lasts: lasts}
-					}
-				}
-				if len(found) > 2*fleetapi.MostRows {
-					return ErrTooMany
-				}
-				return nil
-			},
-		})
-		outages := slices.DeleteFunc(joinOutages(slices.Collect(maps.Values(found))), func(o fleetapi.Outage) bool {
-			return o.From.UnixMilli() >= q.to || o.To.UnixMilli() < q.from
-		})
+		if err == nil && len(unended) > 0 { // Later leaders have the rest of them.
+			var later []fleetapi.Outage
+			later, err = q.outageParts(ctx, since, math.MaxInt64, func(id outageID) bool { return id.from >= until && unended[outageID{site: id.site, fault: id.fault}] })
+			if len(later) > 0 {
+				outages = joinOutages(append(outages, later...))
+			}
+		}
+		outages = slices.DeleteFunc(outages, func(o fleetapi.Outage) bool { return o.From.UnixMilli() >= q.to || o.To.UnixMilli() < q.from })
 		spare := max(len(outages)-q.limit(), 0)
 		return outages[spare:], spare > 0, err
 	})
+}
+
+type outageID struct {
+	site, fault string
+	from        int64
+}
+
+// outageParts gives what each leader saw of those that are wanted, and overlap two times.
+func (q *question) outageParts(ctx context.Context, since, until int64, isWanted func(outageID) bool) ([]fleetapi.Outage, error) {
+	var mu sync.Mutex
+	found := map[outageID]fleetapi.Outage{}
+	err := q.read(ctx, reading{
+		table: func(*file) *table { return outageTable }, name: q.Site, since: func() int64 { return since }, until: until,
+		visit: func(r *shardReader) error {
+			rows := outageTable.newBlock()
+			r.copyTo(rows)
+			mu.Lock()
+			defer mu.Unlock()
+			for row, site := range rows.texts[outageSite] {
+				id := outageID{site, rows.texts[outageFault][row], rows.numbers[outageFrom][row]}
+				to, lasts := rows.numbers[outageTo][row], rows.numbers[outageLasts][row] != 0
+				if id.from >= until || to < since || !isWanted(id) {
+					continue
+				}
+				if known, isKnown := found[id]; !isKnown || known.Lasts && (!lasts || to > known.To.UnixMilli()) {
+					found[id] = fleetapi.Outage{Period: periodOf(id.from, to), Site: site, Fault: id.fault, Lasts: lasts}
+				}
+			}
+			if len(found) > 2*fleetapi.MostRows {
+				return ErrTooMany
+			}
+			return nil
+		},
+	})
+	return slices.Collect(maps.Values(found)), err
 }
 
 // joinOutages sorts them, and joins one that a leader never saw end to what the next leader found.
