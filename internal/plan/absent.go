@@ -63,21 +63,21 @@ func raised(cuts []placement.Cut, by float32) (higher []placement.Cut) {
 // homecoming puts the access points that have returned on the active table.
 type homecoming struct {
 	*start
-	// heirs has, for each older table, the republished tracks that it lacks.
-	heirs map[placement.Digest]func() *inheritance
+	// successors has, for each older table, the republished tracks that it lacks.
+	successors map[placement.Digest]func() *inheritance
 	// end gives the active table as it will be at the end of any chain, and its lanes.
 	end func() (*placement.Table, []lane)
 }
 
 func newHomecoming(s *start) *homecoming {
-	h := &homecoming{start: s, heirs: map[placement.Digest]func() *inheritance{}}
+	h := &homecoming{start: s, successors: map[placement.Digest]func() *inheritance{}}
 	// Both tables below are made of one that has passed the same checks.
 	for _, share := range s.now.Shares {
 		table := share.Table()
-		if h.heirs[table.Digest()] == nil {
-			h.heirs[table.Digest()] = sync.OnceValue(func() *inheritance {
-				heirs, _ := s.inheritance(table)
-				return heirs
+		if h.successors[table.Digest()] == nil {
+			h.successors[table.Digest()] = sync.OnceValue(func() *inheritance {
+				successors, _ := s.inheritance(table)
+				return successors
 			})
 		}
 	}
@@ -115,7 +115,7 @@ func (h *homecoming) takeBack(ap int) bool {
 	}
 	linkable := have
 	if behind {
-		linkable = h.heirs[have.Table().Digest()]().share(have)
+		linkable = h.successors[have.Table().Digest()]().share(have)
 	}
 	p.Shares[ap] = want.Restrict(func(id chunk.ID) bool { return have.Has(id) || linkable.Has(id) })
 	return true

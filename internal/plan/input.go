@@ -39,8 +39,8 @@ type Input struct {
 	APs []AP
 	// Tracks lists what is to be placed, in any order. A track that is left out is withdrawn.
 	Tracks []Track
-	// Heirs, if not nil, finds the tracks that republish those which a table has and Tracks lacks.
-	Heirs func(*placement.Table) []Heir
+	// Successors, if not nil, finds the tracks that republish those which a table has and Tracks lacks.
+	Successors func(*placement.Table) []Successor
 	// Proceed, if not nil, is called between the pieces of long work, from any goroutine. It may wait. Once it fails for good, a plan ends with its error.
 	Proceed func() error
 

@@ -64,7 +64,7 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 // title moves in it. While it is pending or active, that plan is filled ahead. It always gives a placement.
 func RepairToward(in *Input, fleet Fleet, stage Stage, next *placement.Placement) (*Result, error) {
 	m := newModel(in)
-	before, err := m.startWithHeirs(fleet)
+	before, err := m.startWithSuccessors(fleet)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 	if fleet.Active == nil {
 		return m.fromNothing(fleet)
 	}
-	s, err := m.startWithHeirs(fleet)
+	s, err := m.startWithSuccessors(fleet)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +91,9 @@ func (s *start) towardLevels(r *relevelled, change Change) (*Result, error) {
 // plannedIn gives the input without the titles that a table has no version of.
 func (in *Input) plannedIn(table *placement.Table) *Input {
 	inherits := map[chunk.TrackID]bool{}
-	if in.Heirs != nil {
-		for _, heir := range in.Heirs(table) {
-			inherits[heir.Track] = true
+	if in.Successors != nil {
+		for _, successor := range in.Successors(table) {
+			inherits[successor.Track] = true
 		}
 	}
 	planned := map[uint64]bool{}

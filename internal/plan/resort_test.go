@@ -48,13 +48,13 @@ func TestALastResortThatIsAddedMovesNoOtherCopy(t *testing.T) {
 	for _, c := range []city{ladderCity(), testCity()} {
 		before, in := c.input(false), withResorts(c.input(false))
 		republish(in)
-		edited := in.Heirs
-		in.Heirs = func(table *placement.Table) []plan.Heir {
-			heirs := edited(table)
-			for i := range heirs {
-				heirs[i].Changed = nil
+		edited := in.Successors
+		in.Successors = func(table *placement.Table) []plan.Successor {
+			successors := edited(table)
+			for i := range successors {
+				successors[i].Changed = nil
 			}
-			return heirs
+			return successors
 		}
 		for i := range in.Tracks {
 			if in.Tracks[i].Full != 0 {

@@ -54,15 +54,15 @@ type contacts struct {
 
 type contact struct {
 	net.Conn
-	socket   *link.Conn
-	owner    *contacts
-	limiter  *rate.Limiter
-	blobs    *blobAllowance
-	errands  *errandAllowance
-	nameless bidding.Tablet
-	link     *airlink
-	absence  absence
-	enter    time.Time
+	socket    *link.Conn
+	owner     *contacts
+	limiter   *rate.Limiter
+	blobs     *blobAllowance
+	forwarder *errandAllowance
+	nameless  bidding.Tablet
+	link      *airlink
+	absence   absence
+	enter     time.Time
 	// clearance has the tracks that it may be given.
 	clearance *clearance
 	// greeted is set by a hello. Such a client asks for signs of life while it waits, and so gives them too.
@@ -99,7 +99,7 @@ func (cs *contacts) follow(accepted net.Conn, err error) (net.Conn, error) {
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.clearance = newClearance()
 	c.blobs = newBlobAllowance(cs.linkRate)
-	c.errands = newErrandAllowance()
+	c.forwarder = newErrandAllowance()
 	c.nameless = bidding.Tablet(rand.Uint64())
 	c.link = &airlink{path: conn}
 	if cs.radioBusy != nil {
@@ -160,7 +160,7 @@ func (cs *contacts) greet(r *http.Request, looks []bidding.Look) {
 	}
 	c.greeted.Store(true)
 	if len(looks) > 0 {
-		c.errands.seats.Store(int32(looks[0].Seats))
+		c.forwarder.seats.Store(int32(looks[0].Seats))
 	}
 }
 

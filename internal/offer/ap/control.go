@@ -19,7 +19,7 @@ const eraPoll = time.Second
 type controller struct {
 	*core
 	upstream *upstream
-	keeper   *keeper
+	saver    *saver
 	station  station
 	list     *withhold.Holder
 	openness *agent.Openness
@@ -36,7 +36,7 @@ func (c *controller) control(ctx context.Context) {
 		if !ok {
 			return
 		}
-		c.keeper.takeIndex(index)
+		c.saver.takeIndex(index)
 	}
 	for ctx.Err() == nil {
 		term, end := context.WithCancel(ctx)
@@ -47,7 +47,7 @@ func (c *controller) control(ctx context.Context) {
 		running.Wait()
 		if changed {
 			c.log.Warn("the restored origin has another index for this access point", "index", index)
-			c.keeper.takeIndex(index)
+			c.saver.takeIndex(index)
 		}
 	}
 }

@@ -58,7 +58,7 @@ func New(cfg Config) (*Daemon, error) {
 	err := d.openFolder()
 	if err == nil {
 		d.assemble()
-		err = d.keeper.restore(d.keeper.readState())
+		err = d.saver.restore(d.saver.readState())
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("the access point's folder %s: %w", cfg.Dir, err), d.close())
@@ -108,10 +108,10 @@ func (d *Daemon) hangUp() {
 
 func (d *Daemon) loops() []func(context.Context) {
 	return []func(context.Context){
-		d.controller.control, d.controller.seekFirstNews, d.followKeys, d.keeper.keep, d.filler.fill, d.following.stock,
+		d.controller.control, d.controller.seekFirstNews, d.followKeys, d.saver.keep, d.filler.fill, d.following.stock,
 		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.saver.Run, d.upstream.passes.Save,
 		d.granter.stepWhenDue, d.granter.meterBackhaul, d.upstream.testBackhaul, d.upstream.tryPackets, d.puller.watchQueue,
-		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestStock.follow, d.openness.Save,
+		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestCache.follow, d.openness.Save,
 		d.list.Run, d.uplinkMeter.run, d.reach.test, d.reach.takeCalls,
 	}
 }
@@ -131,7 +131,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 	d.end()
 	loops.Wait()
 	d.hangUp()
-	return errors.Join(err, d.keeper.lastCommit(), d.close())
+	return errors.Join(err, d.saver.lastCommit(), d.close())
 }
 
 func (d *Daemon) close() (err error) {

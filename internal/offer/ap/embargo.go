@@ -114,7 +114,7 @@ func (e *embargo) conclude(c *clearance, id chunk.TrackID, outcome error) error 
 }
 
 // clearLooks takes a hello's pass, which may be nil, and gives for each track what checkCleared would. It has one question
-// put to the origin at a time: the answer for one rung clears the ladder, and hellos have no other limit on their errands.
+// put to the origin at a time: the answer for one rung clears the ladder, and hellos have no other limit on their forwarder.
 func (e *embargo) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk.TrackID) []error {
 	c, outcomes := e.contacts.clearance(r), make([]error, len(tracks))
 	isDue := func(id chunk.TrackID) bool { return e.timeLeft(c.permit(id)) <= clearanceLife/2 }

@@ -50,7 +50,7 @@ func (a *errandAllowance) end() { a.open.Release(1) }
 
 // guide passes a tablet's question to the origin. It is encoded afresh, so nothing else that the tablet
 // sent goes with it. A failure says nothing of the backhaul, since an origin may shed guides alone.
-func (e *errands) guide(w http.ResponseWriter, r *http.Request) error {
+func (e *forwarder) guide(w http.ResponseWriter, r *http.Request) error {
 	var ask guide.Ask
 	err := wire.CBOR.Read(r, guide.MaxAskBytes, &ask)
 	if err != nil {
@@ -61,10 +61,10 @@ func (e *errands) guide(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	c, open := e.contacts.of(r)
-	if !open || !c.errands.begin(r.Context(), ask.Work()) {
+	if !open || !c.forwarder.begin(r.Context(), ask.Work()) {
 		return wire.Errorf(http.StatusTooManyRequests, "a tablet may ask for about one guide a second")
 	}
-	defer c.errands.end()
+	defer c.forwarder.end()
 	answer, err := e.askOrigin(r.Context(), &ask)
 	if err != nil {
 		return passedOn(err)
@@ -73,7 +73,7 @@ func (e *errands) guide(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (e *errands) askOrigin(ctx context.Context, ask *guide.Ask) ([]byte, error) {
+func (e *forwarder) askOrigin(ctx context.Context, ask *guide.Ask) ([]byte, error) {
 	if !e.upstream.backhaul.up() {
 		return nil, errNoBackhaul
 	}

@@ -26,7 +26,7 @@ func (d *Daemon) followKeys(ctx context.Context) {
 }
 
 // routeKeys serves anyone, since a tablet that has missed a rotation can show no credential.
-func (e *errands) routeKeys(mux *http.ServeMux) {
+func (e *forwarder) routeKeys(mux *http.ServeMux) {
 	steps := func(*http.Request) ([]trust.Signed, error) { return e.cfg.Credential.Bundle.Steps(), nil }
 	mux.Handle("GET "+originapi.PathKeys, e.contacts.limit(wire.Query(wire.CBOR, steps)))
 

@@ -20,10 +20,10 @@ func (l licences) pass(r *http.Request, request licence.Request) (none licence.A
 	switch {
 	case l.server == nil:
 		return none, wire.Errorf(http.StatusNotFound, "the access point has no --licence-server")
-	case !open || !c.errands.begin(r.Context(), 1):
+	case !open || !c.forwarder.begin(r.Context(), 1):
 		return none, wire.Errorf(http.StatusTooManyRequests, "a tablet may ask for about one licence a second")
 	}
-	defer c.errands.end()
+	defer c.forwarder.end()
 	ctx, cancel := context.WithTimeout(r.Context(), licence.MostWait)
 	defer cancel()
 	err = l.turns.Enter(ctx)

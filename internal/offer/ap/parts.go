@@ -39,20 +39,20 @@ type parts struct {
 
 	puller *puller
 	filler *filler
-	keeper *keeper
+	saver  *saver
 
 	following  *following
 	greeter    *greeter
 	sender     *sender
 	stager     *stager
 	blobServer *blobServer
-	errands    *errands
+	forwarder  *forwarder
 	leases     *leases
 
 	granter       *granter
 	holderMap     *holderMap
 	controller    *controller
-	manifestStock *manifestStock
+	manifestCache *manifestCache
 }
 
 // assemble makes the parts, once the folder is open. That needs the disk's health first.
@@ -103,7 +103,7 @@ func (d *Daemon) assembleIntake() {
 	downloads := &downloader{core: d.core, upstream: d.upstream, neighbours: d.neighbours, tracks: d.tracks, health: d.health, busy: d.busy}
 	d.puller = &puller{core: d.core, upstream: d.upstream, neighbours: d.neighbours, tracks: d.tracks, downloader: downloads, pulls: map[chunk.ID]*pull{}}
 	d.filler = &filler{core: d.core, upstream: d.upstream, downloader: downloads, health: d.health}
-	d.keeper = &keeper{core: d.core, filler: d.filler, health: d.health, review: (*holder.Review).Run}
+	d.saver = &saver{core: d.core, filler: d.filler, health: d.health, review: (*holder.Review).Run}
 }
 
 func (d *Daemon) assembleServing() {
@@ -123,7 +123,7 @@ func (d *Daemon) assembleServing() {
 		stagings: d.gate("staging", mostErrands),
 	}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(d.cfg.Links.RadioRate*blobsOfRadio), blobBurst)
-	d.errands = &errands{
+	d.forwarder = &forwarder{
 		env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, guard: &d.guard, list: d.list,
 		catchingUp: semaphore.NewWeighted(1), guides: d.gate("guide", mostErrands),
 	}
@@ -136,7 +136,7 @@ func (d *Daemon) assembleControl() {
 	d.granter = &granter{core: d.core, sender: d.sender, puller: d.puller, filler: d.filler, tracks: d.tracks, wake: time.NewTimer(0)}
 	d.holderMap = &holderMap{core: d.core, upstream: d.upstream, tracks: d.tracks, granter: d.granter, due: newSignal()}
 	d.controller = &controller{
-		core: d.core, upstream: d.upstream, keeper: d.keeper, list: d.list, openness: d.openness, settings: d.settings, busy: d.busy,
+		core: d.core, upstream: d.upstream, saver: d.saver, list: d.list, openness: d.openness, settings: d.settings, busy: d.busy,
 		station: station{core: d.core, tracks: d.tracks, service: d.service, health: d.health, following: d.following},
 	}
 	d.step, d.holderChanged, d.health.hung = d.granter.carryOut, d.followHolder, d.sender.withdrawAll
@@ -148,7 +148,7 @@ func (d *Daemon) assembleLeases() {
 		reads: diskcall.NewGuard(blobReadWait, disk.MaxCalls),
 		dir:   manifestdir.Dir(filepath.Join(d.cfg.Dir, "manifests")), grants: d.gate("lease", grantsAtOnce), lending: d.gate("manifest", manifestsAtOnce),
 	}
-	d.manifestStock = newManifestStock(d.leases, d.filler)
+	d.manifestCache = newManifestCache(d.leases, d.filler)
 }
 
 func (d *Daemon) followHolder() {

@@ -77,9 +77,9 @@ func TestASiteWhoseListIsDamagedHonoursNoPassUntilItHasItAgain(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
 		_ = s.visit(1, nil).Return(t.Context(), originapi.Return{Parts: o.withholds().After(withheld.Version{})}) // It may be refused.
 		require.True(t, s.list.IsLost(), "a passing tablet may be far behind")
-		s.errands.guard.OpenCatalogue.Store(true) // No credential is checked then.
+		s.forwarder.guard.OpenCatalogue.Store(true) // No credential is checked then.
 		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
-		s.errands.guard.OpenCatalogue.Store(false)
+		s.forwarder.guard.OpenCatalogue.Store(false)
 
 		o.refusal.Store(0)
 		s.tell(t, o, time.Now(), time.Time{})

@@ -21,14 +21,14 @@ func (d *Daemon) handler() http.Handler {
 		"GET " + apapi.PathChunks + apapi.ChunkPattern: d.sender.serveChunk,
 		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stager.stage),
 		"POST " + apapi.PathManifest:                   d.manifests.takeManifest,
-		"POST " + apapi.PathGuide:                      d.errands.guide,
-		"POST " + viewing.Path:                         wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, d.errands.passClaim),
+		"POST " + apapi.PathGuide:                      d.forwarder.guide,
+		"POST " + viewing.Path:                         wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, d.forwarder.passClaim),
 		"POST " + licence.Path:                         wire.Endpoint(wire.CBOR, licence.MaxBytes, drm.pass),
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.blobServer.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.leases.byPass(d.blobServer.serveBlob),
 		"POST " + originapi.PathGrant:                  wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.leases.passGrant),
-		"GET " + apapi.PathLookup:                      d.errands.lookup,
-		"GET " + originapi.PathPass:                    d.errands.renewPass,
+		"GET " + apapi.PathLookup:                      d.forwarder.lookup,
+		"GET " + originapi.PathPass:                    d.forwarder.renewPass,
 	} {
 		mux.Handle(route, guard.Viewers(d.contacts.limit(shares.limit(handler))))
 	}
@@ -46,8 +46,8 @@ func (d *Daemon) handler() http.Handler {
 		mux.Handle(route, guard.Require(door.admit(handler), trust.RoleAP))
 	}
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
-	d.errands.routeKeys(mux)
-	d.errands.routeList(mux)
+	d.forwarder.routeKeys(mux)
+	d.forwarder.routeList(mux)
 	wire.Health(mux, d.ready)
 	handler := apapi.TellKeyStep(d.cfg.Credential.Bundle, mux)
 	if d.cfg.WrapHandler != nil {

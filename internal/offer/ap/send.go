@@ -254,7 +254,7 @@ func (sr *sender) finish(s *send) {
 
 // deliver sends an admitted chunk, and closes reader. Without one, it opens the chunk when its turn comes.
 func (sr *sender) deliver(ctx context.Context, w http.ResponseWriter, s *send, reader *reading) (err error) {
-	out := newStream(w, stallLimit, func() { sr.finish(s) })
+	out := newAnswerBody(w, stallLimit, func() { sr.finish(s) })
 	out.held = func() { sr.measure(s) }
 	// The verdict goes first: even a send that has its turn can lose it before its first piece.
 	told := out.write(nil)

@@ -18,7 +18,7 @@ const (
 )
 
 // transmit writes a send's bytes while it has a grant, as fast as its link takes them.
-func (sr *sender) transmit(ctx context.Context, out *stream, reader *reading, s *send) error {
+func (sr *sender) transmit(ctx context.Context, out *answerBody, reader *reading, s *send) error {
 	sent := sr.metrics.sent(s.answer.Placed)
 	for from, to := s.Request.From, s.End(s.size); from < to; {
 		room, err := sr.awaitRoom(ctx, s, reader)

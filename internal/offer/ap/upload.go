@@ -128,12 +128,12 @@ func (u *uploader) sendUp(w http.ResponseWriter, r *http.Request, request *apapi
 		return
 	}
 	request.Admit(w, apapi.Answer{}, size)
-	out := newStream(w, stall, func() {})
+	out := newAnswerBody(w, stall, func() {})
 	_ = u.pour(r, out, reader, request.Request.From, request.End(size), await) // If it fails, the peer sees a short body.
 }
 
 // pour writes a range of a chunk, a piece at each turn.
-func (u *uploader) pour(r *http.Request, out *stream, reader *reading, from, to int64, await turn) error {
+func (u *uploader) pour(r *http.Request, out *answerBody, reader *reading, from, to int64, await turn) error {
 	sent, most := u.metrics.sentBytes.WithLabelValues("peer"), backhaulPiece(u.uplink.known().Rate())
 	for from < to {
 		piece, err := reader.slice(r.Context(), from, min(most, to-from))

@@ -14,9 +14,9 @@ import (
 const handOverWait = 2 * time.Second
 
 // handOver gives the origin something from a tablet, within that tablet's allowance.
-func (e *errands) handOver(r *http.Request, give func(context.Context) error) error {
+func (e *forwarder) handOver(r *http.Request, give func(context.Context) error) error {
 	c, open := e.contacts.of(r)
-	if !open || !c.errands.allow(1) { // Questions to the origin share one allowance.
+	if !open || !c.forwarder.allow(1) { // Questions to the origin share one allowance.
 		return wire.Errorf(http.StatusTooManyRequests, "a tablet may send the origin about one request a second")
 	}
 	if !e.upstream.backhaul.up() {
@@ -31,7 +31,7 @@ func (e *errands) handOver(r *http.Request, give func(context.Context) error) er
 }
 
 // passClaim passes a tablet's viewing time or cellular to the origin.
-func (e *errands) passClaim(r *http.Request, claim viewing.Claim) (receipt viewing.Receipt, err error) {
+func (e *forwarder) passClaim(r *http.Request, claim viewing.Claim) (receipt viewing.Receipt, err error) {
 	err = claim.Check()
 	if err != nil {
 		return receipt, wire.Errorf(http.StatusBadRequest, "%v", err)

@@ -50,7 +50,7 @@ var errNodeBehind = wire.Errorf(http.StatusServiceUnavailable, "the origin node 
 
 // vet comes before the origin's answer to a look-up, or a renewed pass, goes to a tablet. It brings the list up to the
 // answer's version, and by that checks the caller once more, and the answer.
-func (e *errands) vet(r *http.Request, answer originapi.Lookup, beginsView bool) error {
+func (e *forwarder) vet(r *http.Request, answer originapi.Lookup, beginsView bool) error {
 	err := e.catchUp(r.Context(), answer.List)
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "the origin has not said what is withheld: %v", err)
@@ -67,7 +67,7 @@ func (e *errands) vet(r *http.Request, answer originapi.Lookup, beginsView bool)
 }
 
 // catchUp returns nil once the list is no older than a stream would keep it, nor than a version.
-func (e *errands) catchUp(ctx context.Context, to withheld.Version) (err error) {
+func (e *forwarder) catchUp(ctx context.Context, to withheld.Version) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupWait)
 	defer cancel()
 	e.upstream.withAgent(func(a *agent.Agent) { err = a.CatchUp(ctx) })
@@ -95,7 +95,7 @@ func (e *errands) catchUp(ctx context.Context, to withheld.Version) (err error) 
 
 // routeList lets tablets and the access point trade the list, whichever is behind. Revoked callers are served too, since
 // the list is what bans them, and what clears them.
-func (e *errands) routeList(mux *http.ServeMux) {
+func (e *forwarder) routeList(mux *http.ServeMux) {
 	mux.Handle("POST "+originapi.PathWithheld, e.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, e.tellList)))
 	take := e.contacts.limit(wire.Endpoint(wire.CBOR, originapi.MaxReturnBytes, e.takeReturn))
 	mux.Handle("POST "+originapi.PathReturn, wire.EvenRevoked(take, e.guard.Viewers(take), trust.RoleTablet, trust.RoleAP))
@@ -103,7 +103,7 @@ func (e *errands) routeList(mux *http.ServeMux) {
 
 // tellList gives a caller who never had a credential only the part with the access point's own entry. A tablet shows
 // none to an access point that looks revoked, which may have been enrolled again.
-func (e *errands) tellList(r *http.Request, has withheld.Version) (originapi.Parts, error) {
+func (e *forwarder) tellList(r *http.Request, has withheld.Version) (originapi.Parts, error) {
 	caller, _ := trust.Peer(r.TLS)
 	if caller.Role == trust.RoleTablet || caller.Role == trust.RoleAP || e.guard.Viewer(r) == nil {
 		parts := e.list.After(has)
@@ -114,7 +114,7 @@ func (e *errands) tellList(r *http.Request, has withheld.Version) (originapi.Par
 
 // takeReturn takes what a tablet has beyond the access point. What a restore has undone goes on to the origin, since a
 // tablet may have no other way to it. A tablet's word that it has no more does not, or it would pass for the site's.
-func (e *errands) takeReturn(r *http.Request, returned originapi.Return) (done struct{}, err error) {
+func (e *forwarder) takeReturn(r *http.Request, returned originapi.Return) (done struct{}, err error) {
 	parts, err := withhold.Verify(e.cfg.Credential.Bundle, returned.Parts)
 	if err == nil {
 		err = e.list.Hear(returned.Parts)

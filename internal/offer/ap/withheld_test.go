@@ -125,7 +125,7 @@ func TestAStrangerIsToldOnlyOfTheSitesOwnEntry(t *testing.T) {
 		eventually(t, s.upstream.connected)
 		told := func() originapi.Parts {
 			eventually(t, func() bool { return s.list.Version() == o.withholds().Version() })
-			parts, err := s.errands.tellList(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), withheld.Version{})
+			parts, err := s.forwarder.tellList(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), withheld.Version{})
 			require.NoError(t, err)
 			return parts
 		}

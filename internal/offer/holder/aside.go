@@ -18,7 +18,7 @@ func (h *Holder) Unknown(now float64, f Fill) {
 // aside keeps the chunks of tracks that the origin lacks out of the others' way. With no hash, no source can give them.
 // The tracks are tried again in turn, since a restore or a mended manifest brings one back.
 type aside struct {
-	// held has a key for each such track, and those of its chunks that have come to the head of their streams.
+	// held has a key for each such track, and those of its chunks that have come to the head of their backlogs.
 	held  map[chunk.TrackID][]flight
 	turns []chunk.TrackID
 	dueAt float64
@@ -37,19 +37,19 @@ func (a *aside) add(now float64, track chunk.TrackID) {
 	a.held[track], a.turns = nil, append(a.turns, track)
 }
 
-// skim takes the chunks of such tracks from the head of a stream.
-func (a *aside) skim(s *stream) {
+// skim takes the chunks of such tracks from the head of a backlog.
+func (a *aside) skim(s *backlog) {
 	for len(s.wants) > 0 {
 		track := s.head().id.Track
 		held, has := a.held[track]
 		if !has {
 			return
 		}
-		a.held[track] = append(held, flight{want: s.pop(), stream: s})
+		a.held[track] = append(held, flight{want: s.pop(), backlog: s})
 	}
 }
 
-// retry gives the chunks of the next track back to their streams, if that is due.
+// retry gives the chunks of the next track back to their backlogs, if that is due.
 func (a *aside) retry(now float64) {
 	for len(a.turns) > 0 && now >= a.dueAt {
 		track := a.turns[0]
@@ -74,13 +74,13 @@ func (a *aside) filled(track chunk.TrackID) {
 func (a *aside) giveBackNext() {
 	track := a.turns[0]
 	for _, f := range slices.Backward(a.held[track]) {
-		f.stream.wants = append(f.stream.wants, f.want)
+		f.backlog.wants = append(f.backlog.wants, f.want)
 	}
 	delete(a.held, track)
 	a.turns = a.turns[1:]
 }
 
-// empty drops the chunks, whose streams are being made anew, and reports whether there were any. The tracks stay.
+// empty drops the chunks, whose backlogs are being made anew, and reports whether there were any. The tracks stay.
 func (a *aside) empty() (hadAny bool) {
 	for track, held := range a.held {
 		a.held[track], hadAny = nil, hadAny || len(held) > 0

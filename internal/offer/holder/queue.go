@@ -58,8 +58,8 @@ func sortWants(wants []want, s *setting) {
 	}
 }
 
-// stream is what one tier lacks of one lane. All of it comes from the same feeds.
-type stream struct {
+// backlog is what one tier lacks of one lane. All of it comes from the same feeds.
+type backlog struct {
 	wants []want // the next one last
 	// feeds are those of the named that were helpful when it last had a turn. After the origin has failed it, all are.
 	named, feeds []int32
@@ -70,16 +70,16 @@ type stream struct {
 	refusedAt, restUntil float64
 }
 
-func (s *stream) head() *want { return &s.wants[len(s.wants)-1] }
+func (s *backlog) head() *want { return &s.wants[len(s.wants)-1] }
 
-func (s *stream) pop() want {
+func (s *backlog) pop() want {
 	w := *s.head()
 	s.wants = s.wants[:len(s.wants)-1]
 	return w
 }
 
 // sift leaves out the feeds that are no help now.
-func (s *stream) sift(helps func(ap int32) bool) {
+func (s *backlog) sift(helps func(ap int32) bool) {
 	if s == nil || helps == nil {
 		return
 	}
@@ -89,20 +89,22 @@ func (s *stream) sift(helps func(ap int32) bool) {
 	}
 }
 
-func (s *stream) priority() int { return Priority(int(s.head().margin), s.misses/max(len(s.feeds), 1)) }
+func (s *backlog) priority() int {
+	return Priority(int(s.head().margin), s.misses/max(len(s.feeds), 1))
+}
 
-// flight is a fill under way. It has no stream if the setting no longer wants it.
+// flight is a fill under way. It has no backlog if the setting no longer wants it.
 type flight struct {
-	want   want
-	stream *stream
-	began  float64
+	want    want
+	backlog *backlog
+	began   float64
 	// charge is what it has taken of the origin's allowance.
 	charge int64
 }
 
 // queue picks the next chunk and its source.
 type queue struct {
-	streams     []*stream
+	backlogs    []*backlog
 	flying      map[chunk.ID]flight
 	flyingBytes int64
 	ration      Ration
@@ -119,9 +121,9 @@ func (q *queue) reset(wants []want, s *setting) {
 	for id, f := range q.flying {
 		q.flying[id] = flight{want: f.want, began: f.began, charge: f.charge}
 	}
-	unfinished := q.aside.empty() || slices.ContainsFunc(q.streams, func(s *stream) bool { return len(s.wants) > 0 })
-	q.streams, q.inSteps = nil, len(wants) > 0 && wants[len(wants)-1].byValue
-	byLane, total := map[[2]int32]*stream{}, int64(0)
+	unfinished := q.aside.empty() || slices.ContainsFunc(q.backlogs, func(s *backlog) bool { return len(s.wants) > 0 })
+	q.backlogs, q.inSteps = nil, len(wants) > 0 && wants[len(wants)-1].byValue
+	byLane, total := map[[2]int32]*backlog{}, int64(0)
 	for _, w := range slices.Backward(wants) {
 		p := s.parts[w.tier]
 		c, _ := p.share.Find(w.id)
@@ -129,11 +131,11 @@ func (q *queue) reset(wants []want, s *setting) {
 		st := byLane[key]
 		if st == nil {
 			feeds := p.feedsOf(c.Lane).Peers()
-			st = &stream{named: feeds, feeds: feeds}
-			byLane[key], q.streams = st, append(q.streams, st)
+			st = &backlog{named: feeds, feeds: feeds}
+			byLane[key], q.backlogs = st, append(q.backlogs, st)
 		}
 		if f, ok := q.flying[w.id]; ok {
-			q.flying[w.id] = flight{want: w, stream: st, began: f.began, charge: f.charge}
+			q.flying[w.id] = flight{want: w, backlog: st, began: f.began, charge: f.charge}
 		} else {
 			st.wants = append(st.wants, w)
 		}
@@ -149,8 +151,8 @@ func (q *queue) reset(wants []want, s *setting) {
 func (q *queue) next(now float64, fits func(*want) bool, helps func(ap int32) bool) (Fill, uint8, bool) {
 	q.skim()
 	q.aside.retry(now)
-	var open, refused *stream
-	for _, s := range q.streams {
+	var open, refused *backlog
+	for _, s := range q.backlogs {
 		if len(s.wants) == 0 || !fits(s.head()) {
 			continue
 		}
@@ -176,18 +178,18 @@ func (q *queue) next(now float64, fits func(*want) bool, helps func(ap int32) bo
 	return Fill{}, 0, false
 }
 
-// skim leaves no stream with a chunk at its head whose track is set aside.
+// skim leaves no backlog with a chunk at its head whose track is set aside.
 func (q *queue) skim() {
 	if len(q.aside.turns) == 0 {
 		return
 	}
-	for _, s := range q.streams {
+	for _, s := range q.backlogs {
 		q.aside.skim(s)
 	}
 }
 
-// earlier picks the stream to try first. One that its feeds refused waits for the others' turn.
-func earlier(a, b *stream) *stream {
+// earlier picks the backlog to try first. One that its feeds refused waits for the others' turn.
+func earlier(a, b *backlog) *backlog {
 	if a != nil && a.head().byValue && b.head().byValue {
 		if cmp.Or(cmp.Compare(a.priority(), b.priority()), cmp.Compare(b.head().rank, a.head().rank)) < 0 {
 			return b
@@ -200,9 +202,9 @@ func earlier(a, b *stream) *stream {
 	return a
 }
 
-func (q *queue) launch(now float64, s *stream, from int32) (Fill, uint8, bool) {
+func (q *queue) launch(now float64, s *backlog, from int32) (Fill, uint8, bool) {
 	w := s.pop()
-	f := flight{want: w, stream: s, began: now}
+	f := flight{want: w, backlog: s, began: now}
 	if from == duty.Origin {
 		f.charge = Charge(w.bytes, len(s.feeds), len(s.named), q.inSteps)
 	}
@@ -219,7 +221,7 @@ func (q *queue) land(id chunk.ID) flight {
 }
 
 func (q *queue) succeeded(f Fill) {
-	s := q.land(f.ID).stream
+	s := q.land(f.ID).backlog
 	q.aside.filled(f.ID.Track)
 	q.ration.Earn(f.Bytes)
 	if s != nil {
@@ -237,7 +239,7 @@ func (q *queue) succeeded(f Fill) {
 // unknown holds nothing against the fill's source or its lane: the source was never asked.
 func (q *queue) unknown(now float64, f Fill) {
 	landed := q.land(f.ID)
-	s := landed.stream
+	s := landed.backlog
 	if s == nil {
 		return
 	}
@@ -248,7 +250,7 @@ func (q *queue) unknown(now float64, f Fill) {
 
 func (q *queue) failed(now float64, f Fill) {
 	landed := q.land(f.ID)
-	s := landed.stream
+	s := landed.backlog
 	if s == nil {
 		return
 	}
@@ -263,7 +265,7 @@ func (q *queue) failed(now float64, f Fill) {
 	s.wants = append(s.wants, landed.want)
 	q.ration.Refused(landed.began, now)
 	if len(s.feeds) == 0 || s.feeds[s.feed] != f.From {
-		return // Another fill has already moved the stream on.
+		return // Another fill has already moved the backlog on.
 	}
 	s.feed, s.misses = (s.feed+1)%len(s.feeds), s.misses+1
 	if now-landed.began >= PatienceSeconds/2 {

@@ -15,15 +15,15 @@ func TestALinkTakesNoRoomAndOutlivesItsTwin(t *testing.T) {
 	fs := &disk.Model{}
 	s := open(t, fs, 2*size)
 	old := put(t, s, 1, size, Written)
-	heir, want := content(1, size)
-	heir.ID.Track = 99
-	require.False(t, s.Link(heir), "its twin is not synced yet")
+	successor, want := content(1, size)
+	successor.ID.Track = 99
+	require.False(t, s.Link(successor), "its twin is not synced yet")
 	put(t, s, 2, size, Written)
 	commit(t, s)
 	changed, _ := content(3, size)
-	changed.ID = heir.ID
+	changed.ID = successor.ID
 	require.False(t, s.Link(changed))
-	require.True(t, s.Link(heir))
+	require.True(t, s.Link(successor))
 	require.Len(t, commit(t, s), 3)
 
 	full := Usage{Quota: 2 * size, Used: 2 * size, Copies: 2 * size}
@@ -34,15 +34,15 @@ func TestALinkTakesNoRoomAndOutlivesItsTwin(t *testing.T) {
 		other, _ := content(2, size)
 		s.Delete(other.ID)
 		commit(t, s)
-		put(t, s, 4, size, Spare) // It must not be given the blocks that the heir still uses.
-		r, err := s.Open(heir.ID)
+		put(t, s, 4, size, Spare) // It must not be given the blocks that the successor still uses.
+		r, err := s.Open(successor.ID)
 		require.NoError(t, err)
 		got, err := readAll(r)
 		require.NoError(t, err)
 		require.Equal(t, want, got)
 		r.Close()
 
-		s.Delete(heir.ID)
+		s.Delete(successor.ID)
 		commit(t, s)
 		require.Equal(t, Usage{Quota: 2 * size, Used: size, Spare: size}, s.Usage())
 	}
@@ -55,8 +55,8 @@ func TestADamagedCopyIsNotLinked(t *testing.T) {
 	commit(t, s)
 	_, err := Corrupt(fs, 1, rand.New(rand.NewPCG(1, 1)))
 	require.NoError(t, err)
-	heir, _ := content(1, 5000)
-	heir.ID = chunk.ID{Track: 99, Index: heir.ID.Index}
-	require.False(t, s.Link(heir))
-	require.Equal(t, Absent, s.Kind(heir.ID))
+	successor, _ := content(1, 5000)
+	successor.ID = chunk.ID{Track: 99, Index: successor.ID.Index}
+	require.False(t, s.Link(successor))
+	require.Equal(t, Absent, s.Kind(successor.ID))
 }

@@ -95,15 +95,15 @@ func (l *accessLine) tellFormerRelease(host *origin.Host, news *fleetapi.News) (
 }
 
 // access tells an access point that can have no stream what the first news of one would.
-func (o *office) access(_ *http.Request, wants withheld.Version) (fleetapi.News, error) {
+func (o *hub) access(_ *http.Request, wants withheld.Version) (fleetapi.News, error) {
 	return o.firstNews(&fleetapi.Beat{WantsList: &wants}), nil
 }
 
-func (o *office) formerAccess(_ *http.Request, has trust.ListVersion) (fleetapi.News, error) {
+func (o *hub) formerAccess(_ *http.Request, has trust.ListVersion) (fleetapi.News, error) {
 	return o.firstNews(&fleetapi.Beat{Revocations: &has}), nil
 }
 
-func (o *office) firstNews(beat *fleetapi.Beat) (news fleetapi.News) {
+func (o *hub) firstNews(beat *fleetapi.Beat) (news fleetapi.News) {
 	var line accessLine
 	line.hear(beat)
 	line.tell(o.node.host, &news)
@@ -112,7 +112,7 @@ func (o *office) firstNews(beat *fleetapi.Beat) (news fleetapi.News) {
 
 // refuseForeign fails for the stream of an access point that follows another cluster. It would take no orders, and its
 // reports would be about that one's.
-func (o *office) refuseForeign(r *http.Request) error {
+func (o *hub) refuseForeign(r *http.Request) error {
 	theirs, _ := strconv.ParseUint(r.URL.Query().Get("cluster"), 10, 64) // One that names none follows any.
 	ours := o.node.host.Withheld().Version().Cluster
 	if theirs == 0 || ours == 0 || withheld.Cluster(theirs) == ours {
@@ -124,7 +124,7 @@ func (o *office) refuseForeign(r *http.Request) error {
 }
 
 // announceWithheld tells the access points of each change without waiting for their heartbeats, until ctx ends.
-func (o *office) announceWithheld(ctx context.Context) {
+func (o *hub) announceWithheld(ctx context.Context) {
 	list := o.node.host.Withheld()
 	for changed := list.Changed(); ; {
 		select {
@@ -138,7 +138,7 @@ func (o *office) announceWithheld(ctx context.Context) {
 	}
 }
 
-func (o *office) wakeAll() (woken int) {
+func (o *hub) wakeAll() (woken int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, s := range o.streams {

@@ -36,12 +36,12 @@ type datedSighting struct {
 	heardAt    float64
 }
 
-func (box *tidings) addSighting(s sighting, at float64) {
+func (box *telemetry) addSighting(s sighting, at float64) {
 	box.Sightings = append(box.Sightings, datedSighting{sighting: s, heardAt: at})
 }
 
 // ageSightings comes before each attempt to send them.
-func (box *tidings) ageSightings(at float64) {
+func (box *telemetry) ageSightings(at float64) {
 	for i := range box.Sightings {
 		s := &box.Sightings[i]
 		s.AgeSeconds = uint32(at - s.heardAt)
@@ -54,7 +54,7 @@ type streamCheckIns struct {
 	due      float64
 }
 
-func (box *tidings) addSightings(s *stream, beat *fleetapi.Beat, may *rate.Limiter, at float64) {
+func (box *telemetry) addSightings(s *stream, beat *fleetapi.Beat, may *rate.Limiter, at float64) {
 	own := &s.checkIns
 	if beat.Settings != nil && *beat.Settings != own.settings {
 		own.settings, own.due = *beat.Settings, at
@@ -72,7 +72,7 @@ func (box *tidings) addSightings(s *stream, beat *fleetapi.Beat, may *rate.Limit
 }
 
 // checkIn takes one that has come over cellular. An open catalogue's strangers get the settings, and are not listed.
-func (o *office) checkIn(r *http.Request, checkIn device.CheckIn) (trust.Signed, error) {
+func (o *hub) checkIn(r *http.Request, checkIn device.CheckIn) (trust.Signed, error) {
 	settings := o.node.mirror.records().deviceSettings.forTablets(o.node.host)
 	caller, refusal := o.node.host.Guard.Caller(r, trust.RoleTablet)
 	o.mu.Lock()

@@ -30,7 +30,7 @@ type unconfirmed struct {
 }
 
 // addListed passes on an access point's version at each change, and with each load, so that a new leader learns it too.
-func (box *tidings) addListed(s *stream, beat *fleetapi.Beat, isLoadDue bool) {
+func (box *telemetry) addListed(s *stream, beat *fleetapi.Beat, isLoadDue bool) {
 	if beat.List != nil {
 		s.list = beat.List
 	}

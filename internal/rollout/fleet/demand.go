@@ -40,7 +40,7 @@ func (t *term) outline(id chunk.TrackID) demand.Outline {
 
 // hotNews gives the hot tracks, or nil if the agent has been sent them.
 func (s *stream) hotNews() *[]demand.Hot {
-	hot := s.office.node.hot.Load()
+	hot := s.hub.node.hot.Load()
 	if hot == nil || s.sentHot != nil && slices.Equal(*s.sentHot, *hot) {
 		return nil
 	}

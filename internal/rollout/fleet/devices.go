@@ -29,7 +29,7 @@ const (
 
 // devices is the leader's list of access points and tablets.
 type devices struct {
-	*registerKeeper
+	*registerSaver
 	surveyor *surveyor
 	settings *settingsDesk
 }

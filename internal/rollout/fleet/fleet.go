@@ -72,7 +72,7 @@ type node struct {
 	Config
 	host    *origin.Host
 	mirror  *mirror
-	office  *office
+	hub     *hub
 	guides  *guides
 	stock   *stockLists
 	metrics *metrics
@@ -101,8 +101,8 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 		return nil, err
 	}
 	n.metrics, n.book = newMetrics(), n.newBook()
-	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
-	n.office.setLosses(rollout.Losses{}.Updated(now(), host.Era, duty.Losses{Unknown: true}))
+	n.hub = newHub(n, rollout.NewDesk(rand.Uint64(), c.History))
+	n.hub.setLosses(rollout.Losses{}.Updated(now(), host.Era, duty.Losses{Unknown: true}))
 	n.guides = newGuides(n)
 	n.stock = &stockLists{node: n}
 	host.Stock, host.TabletSettings = n.stock, settingsForViews(host)
@@ -118,19 +118,19 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 func (n *node) run(ctx context.Context) error {
 	var work sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		n.mirror.follow, n.followState, n.guides.followModel, n.guides.answerers.run, n.summarise, n.campaign, n.office.announceWithheld,
+		n.mirror.follow, n.followState, n.guides.followModel, n.guides.answerers.run, n.summarise, n.campaign, n.hub.announceWithheld,
 		n.followLosses,
 	} {
 		work.Go(func() { loop(ctx) })
 	}
-	work.Go(func() { n.office.tables.pace.follow(ctx, n.mirror.askMajority) })
+	work.Go(func() { n.hub.tables.pace.follow(ctx, n.mirror.askMajority) })
 	var keeping sync.WaitGroup
 	terms, endTerms := context.WithCancel(context.WithoutCancel(ctx)) // The book takes the last term's last batch.
 	if !n.host.ServesOnly {
 		keeping.Go(func() { n.book.Run(terms) })
 	}
 	<-ctx.Done()
-	n.office.close()
+	n.hub.close()
 	work.Wait()
 	endTerms()
 	keeping.Wait()
@@ -138,7 +138,7 @@ func (n *node) run(ctx context.Context) error {
 }
 
 func (n *node) route() {
-	mux, guard, o := n.host.Mux, n.host.Guard, n.office
+	mux, guard, o := n.host.Mux, n.host.Guard, n.hub
 	mux.Handle("GET "+fleetapi.PathSelf, wire.Query(wire.CBOR, o.identify))
 	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
 	for path, access := range map[string]http.Handler{

@@ -26,7 +26,7 @@ func (b beats) of(ap int32) beat {
 	return b[ap]
 }
 
-func (b *beats) hear(news *tidings) {
+func (b *beats) hear(news *telemetry) {
 	for _, load := range news.Loads {
 		ap := load.AP
 		*b = append(*b, make(beats, max(int(ap)+1-len(*b), 0))...)

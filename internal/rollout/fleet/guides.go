@@ -41,7 +41,7 @@ func newGuides(n *node) *guides {
 
 // serve is for an access point that has no stream.
 func (g *guides) serve(w http.ResponseWriter, r *http.Request) error {
-	ap, err := g.node.office.identify(r)
+	ap, err := g.node.hub.identify(r)
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (g *guides) viewSeconds() float64 {
 }
 
 func (g *guides) city() (city guide.City) {
-	active := g.node.office.snapshot().Active
+	active := g.node.hub.snapshot().Active
 	if active != nil {
 		city = guide.City{Number: active.Number, Placement: active.Placement, Tree: active.Tree()}
 	}

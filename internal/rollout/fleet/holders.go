@@ -19,7 +19,7 @@ const holdersTurnWait = time.Second
 
 // holderMaps answers access points with their maps of holders, from this node's memory.
 type holderMaps struct {
-	office *office
+	hub *hub
 	// A whole fleet asks after an activation, so the work gets a quarter of the cores.
 	turns  *wire.Gate
 	shared memo.Map[placement.Digest, sharedByMaps]
@@ -31,8 +31,8 @@ type sharedByMaps struct {
 	singles whereabouts.Singles
 }
 
-func newHolderMaps(o *office) *holderMaps {
-	return &holderMaps{office: o, turns: wire.NewGate(max(runtime.GOMAXPROCS(0)/4, 1), holdersTurnWait, func() {})}
+func newHolderMaps(o *hub) *holderMaps {
+	return &holderMaps{hub: o, turns: wire.NewGate(max(runtime.GOMAXPROCS(0)/4, 1), holdersTurnWait, func() {})}
 }
 
 func (h *holderMaps) sharedIn(active *rollout.Layout) sharedByMaps {
@@ -44,11 +44,11 @@ func (h *holderMaps) sharedIn(active *rollout.Layout) sharedByMaps {
 
 // encode gives no map if the caller's still has the right lineup.
 func (h *holderMaps) encode(r *http.Request) (encoded []byte, lineup string, err error) {
-	ap, err := h.office.identify(r)
+	ap, err := h.hub.identify(r)
 	if err != nil {
 		return nil, "", err
 	}
-	active := h.office.snapshot().Active
+	active := h.hub.snapshot().Active
 	if active == nil || active.Table.Digest().String() != r.PathValue("table") {
 		return nil, "", wire.Errorf(http.StatusConflict, "the active placement has another track table")
 	}

@@ -58,7 +58,7 @@ func (p *planInputs) planInput(of inputs) func() (*plan.Input, error) {
 			Vehicles: known.traffic.vehicles(len(of.roster.members)),
 			StartupS: physics.StartupS, JoinS: physics.JoinS, RadioRate: scenario.BytesPerSecond(physics.RadioAPMbps), Reserve: p.node.Reserve,
 		}
-		in.Heirs = func(table *placement.Table) []plan.Heir { return p.heirs(table, of.catalogue, in.Tracks) }
+		in.Successors = func(table *placement.Table) []plan.Successor { return p.successors(table, of.catalogue, in.Tracks) }
 		for ap, m := range of.roster.members {
 			in.APs = append(in.APs, plan.AP{
 				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat, Link: m.Link,

@@ -75,7 +75,7 @@ type learner struct {
 	measured measurements
 	since    float64
 	// unnoted is what has come since the last note or save.
-	unnoted tidings
+	unnoted telemetry
 }
 
 func newLearner() *learner {
@@ -85,7 +85,7 @@ func newLearner() *learner {
 	}
 }
 
-func (l *learner) observe(news *tidings, c *catalogue) {
+func (l *learner) observe(news *telemetry, c *catalogue) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, contact := range news.Contacts {

@@ -28,7 +28,7 @@ func (n *node) followLosses(ctx context.Context) {
 	theirs := make([]duty.Losses, len(n.host.Peers))
 	for running := true; running; running = pause.For(ctx, lossesEvery) {
 		told = told.Updated(now(), n.host.Era, n.originsLosses(ctx, theirs))
-		n.office.setLosses(told)
+		n.hub.setLosses(told)
 	}
 }
 
@@ -101,7 +101,7 @@ func (n *node) serveLosses(r *http.Request) (*duty.Losses, error) {
 }
 
 // setLosses leaves the orders to each access point's next beat, which spreads them out.
-func (o *office) setLosses(losses rollout.Losses) {
+func (o *hub) setLosses(losses rollout.Losses) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.desk.SetLosses(losses)

@@ -49,7 +49,7 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 		c.Collect(out)
 	}
 	t, g := n.leading(), gauges(out)
-	g.set("streams", "Agents connected to this node.", float64(n.office.connected()))
+	g.set("streams", "Agents connected to this node.", float64(n.hub.connected()))
 	g.set("guide_share", "Share of their tablets' questions that this node has its access points pass on.", float64(n.guides.answerers.share()))
 	g.set("history_problem", "1 while this node can't write or read some of the history.", flag(n.book.OwnProblem() != ""))
 	g.set("leader", "1 on the leader.", flag(t != nil))

@@ -98,20 +98,20 @@ func (m *mirror) apply(ctx context.Context) error {
 	return nil
 }
 
-// followState loads the placements of each new state and gives them to the office. That takes a
+// followState loads the placements of each new state and gives them to the hub. That takes a
 // while, so it does not hold up the mirror.
 func (n *node) followState(ctx context.Context) {
 	loaded := int64(-1)
 	for ctx.Err() == nil {
 		r, changed := n.mirror.watch()
 		if r.stateRevision != loaded {
-			snapshot, err := rollout.Load(r.state, blobReader{ctx, n.host}, n.office.snapshot(), n.leading().proposal())
+			snapshot, err := rollout.Load(r.state, blobReader{ctx, n.host}, n.hub.snapshot(), n.leading().proposal())
 			if err != nil {
 				n.host.Log.Warn("placement not loaded", "error", err)
 				pause.For(ctx, 5*retryPause)
 				continue
 			}
-			n.office.set(snapshot)
+			n.hub.set(snapshot)
 			loaded = r.stateRevision
 		}
 		select {

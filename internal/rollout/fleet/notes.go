@@ -38,11 +38,11 @@ func (l *learning) note() error {
 	return l.archive.saveSettings(settings)
 }
 
-func (l *learner) takeUnnoted() tidings {
+func (l *learner) takeUnnoted() telemetry {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	news := l.unnoted
-	l.unnoted = tidings{}
+	l.unnoted = telemetry{}
 	return news
 }
 
@@ -50,7 +50,7 @@ func (l *learner) takeUnnoted() tidings {
 func (l *learning) loadNotes(s settings, onOffer *catalogue, aps int) (*measurements, error) {
 	replay := newLearner()
 	for _, digest := range s.Notes {
-		news, err := getOrDoWithout[tidings](l.archive, digest)
+		news, err := getOrDoWithout[telemetry](l.archive, digest)
 		if err != nil {
 			return nil, err
 		}

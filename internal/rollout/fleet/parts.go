@@ -42,7 +42,7 @@ func newParts(of *term, from *records) (p parts) {
 	p.downList = &downList{term: of}
 	p.surveyor = &surveyor{tenure: of.tenure, term: of, archive: p.archive, downList: p.downList, taking: newRefresher[*survey]()}
 	p.events = &events{tenure: of.tenure, term: of, calendar: from.calendar}
-	p.devices = &devices{registerKeeper: newRegisterKeeper(of.tenure), surveyor: p.surveyor, settings: newSettingsDesk(of.tenure)}
+	p.devices = &devices{registerSaver: newRegisterSaver(of.tenure), surveyor: p.surveyor, settings: newSettingsDesk(of.tenure)}
 	p.viewing = &viewingTime{
 		tenure: of.tenure, archive: p.archive, salvage: p.salvage, billing: p.billing,
 		overclaims: &p.passengers.overclaims,

@@ -46,7 +46,7 @@ func (p *passengers) close(sites *roster) {
 }
 
 // takeReport takes one that has come over cellular.
-func (o *office) takeReport(r *http.Request, report experience.Report) (done, error) {
+func (o *hub) takeReport(r *http.Request, report experience.Report) (done, error) {
 	report.Tidy()
 	report.Arrive(now())
 	report.From = wayOf(senderOf(r))

@@ -50,7 +50,7 @@ type settings struct {
 	ListedForecasts title.Hash `cbor:",omitzero"`
 	// LostForecasts names those that were lost when others were set.
 	LostForecasts title.Hash `cbor:",omitzero"`
-	// Notes name the blobs that hold what was reported after Traffic was saved, each a tidings.
+	// Notes name the blobs that hold what was reported after Traffic was saved, each one telemetry.
 	Notes []title.Hash `cbor:",omitempty"`
 	// Viewing names each month's viewing.Seconds, and Meters the viewing.Marks of all that those include.
 	Viewing map[string]title.Hash `cbor:",omitempty"`

@@ -55,7 +55,7 @@ func (n *node) hearServers(servers *[]string) {
 
 // serversNews gives nil while the list that was sent still holds.
 func (s *stream) serversNews() *[]string {
-	servers := s.office.node.host.Servers.Load()
+	servers := s.hub.node.host.Servers.Load()
 	if servers == s.sentServers {
 		return nil
 	}

@@ -94,7 +94,7 @@ func (v *survey) status(last *survey) fleetapi.Status {
 	s.Passengers = v.passengers.describe(&v.fleetView)
 	s.Cellular = v.cellular
 	nodes := slices.Clone(v.node.host.Peers)
-	for _, address := range v.node.office.servers.addresses() {
+	for _, address := range v.node.hub.servers.addresses() {
 		nodes = append(nodes, origin.Peer{Name: address, URL: "https://" + address})
 	}
 	for _, peer := range nodes {

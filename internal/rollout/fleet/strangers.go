@@ -19,7 +19,7 @@ const strangerMemory = 40 * time.Second
 type strangers map[string]time.Time
 
 // turnAway notes a caller for the leader, in one of the outbox's lists.
-func (o *office) turnAway(list *[]string, name string) {
+func (o *hub) turnAway(list *[]string, name string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(*list) < maxOutbox {
@@ -28,7 +28,7 @@ func (o *office) turnAway(list *[]string, name string) {
 }
 
 // hearForeign keeps those that follow another cluster, until they have a stream.
-func (s strangers) hearForeign(news *tidings, registered *roster) {
+func (s strangers) hearForeign(news *telemetry, registered *roster) {
 	for _, name := range news.Foreigners {
 		s[name] = time.Now()
 	}

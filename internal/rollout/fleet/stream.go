@@ -37,7 +37,7 @@ const (
 
 // stream is the node's end of one agent's connection.
 type stream struct {
-	office  *office
+	hub     *hub
 	ap      int32
 	caller  trust.Identity
 	address string
@@ -68,7 +68,7 @@ type stream struct {
 	resendDue    time.Time
 }
 
-func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
+func (o *hub) serveStream(w http.ResponseWriter, r *http.Request) error {
 	ap, err := o.identifyOr(r, fleetapi.StatusNotRegistered)
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, end := context.WithCancel(r.Context())
 	defer end()
-	s := &stream{office: o, ap: ap, address: address, woken: make(chan struct{}, 1), end: end, questions: newQuestions(o.node.guides, ap)}
+	s := &stream{hub: o, ap: ap, address: address, woken: make(chan struct{}, 1), end: end, questions: newQuestions(o.node.guides, ap)}
 	s.host = wire.HostOf(r.RemoteAddr)
 	s.caller, _ = trust.Peer(r.TLS) // identify has checked it
 	if err := o.attach(s); err != nil {
@@ -133,11 +133,11 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 	for link.SetReadDeadline(time.Now().Add(streamWait)) == nil && ctx.Err() == nil {
 		var beat fleetapi.Beat
 		frame, err := fleetapi.ReadFrameBytes(r.Body, maxBeatBytes)
-		if err != nil || wire.CBOR.Unmarshal(frame, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
+		if err != nil || wire.CBOR.Unmarshal(frame, &beat) != nil || s.hub.node.host.Guard.Revocations.Revoked(s.caller) {
 			return
 		}
-		if s.office.old.note(s.ap, &beat, frame) {
-			s.office.node.host.Log.Warn("an access point "+version.TooOld, "name", s.caller.Name)
+		if s.hub.old.note(s.ap, &beat, frame) {
+			s.hub.node.host.Log.Warn("an access point "+version.TooOld, "name", s.caller.Name)
 			return
 		}
 		if beat.Question != nil {
@@ -150,7 +150,7 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 
 func (s *stream) take(beat *fleetapi.Beat) {
 	s.access.hear(beat)
-	s.office.hear(s, beat)
+	s.hub.hear(s, beat)
 	if beat.Want == (placement.Digest{}) {
 		s.want.Store(nil)
 	} else {
@@ -201,8 +201,8 @@ func bulkOf(news *fleetapi.News) int {
 
 // news gives what the agent has yet to be told.
 func (s *stream) news(ctx context.Context) *fleetapi.News {
-	at, records, want := time.Now(), s.office.node.mirror.records(), s.want.Load()
-	order, err := s.office.order(ctx, s.ap, func(seq duty.Seq) bool {
+	at, records, want := time.Now(), s.hub.node.mirror.records(), s.want.Load()
+	order, err := s.hub.order(ctx, s.ap, func(seq duty.Seq) bool {
 		return seq == s.sentSeq && (want != nil || at.Before(s.resendDue))
 	})
 	news := &fleetapi.News{Order: order}
@@ -210,13 +210,13 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 		s.wake()
 		return news
 	}
-	s.table.follow(ctx, want, s.office)
+	s.table.follow(ctx, want, s.hub)
 	if news.Order != nil {
 		if want == nil {
 			s.table.taken = tableRequest{} // A table is sent once for each order.
 		}
 		s.sentSeq, s.resendDue = news.Order.Seq, at.Add(resendAfter)
-		s.office.node.metrics.orders.Inc()
+		s.hub.node.metrics.orders.Inc()
 	}
 	if atlas := placement.Digest(records.settings.Atlas); atlas != s.sentAtlas {
 		news.Atlas, s.sentAtlas = atlas, atlas
@@ -224,10 +224,10 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	if pages := records.roster.versions; !slices.Equal(pages, s.sentPages) {
 		news.Pages, s.sentPages = pages, pages
 	}
-	news.Settings = s.sentSettings.news(s.office.node.host, records, s.ap)
+	news.Settings = s.sentSettings.news(s.hub.node.host, records, s.ap)
 	news.Servers = s.serversNews()
 	news.Hot = s.hotNews()
-	if s.access.tell(s.office.node.host, news) {
+	if s.access.tell(s.hub.node.host, news) {
 		s.wake()
 	}
 	return news

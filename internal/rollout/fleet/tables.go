@@ -61,7 +61,7 @@ type tableLine struct {
 }
 
 // follow takes the last beat's request, which may be nil.
-func (l *tableLine) follow(ctx context.Context, want *tableRequest, o *office) {
+func (l *tableLine) follow(ctx context.Context, want *tableRequest, o *hub) {
 	if want != nil && *want == l.taken {
 		return
 	}

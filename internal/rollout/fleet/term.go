@@ -74,7 +74,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		return err
 	}
 	offset := n.wallOffset()
-	snapshot, err := rollout.Load(records.state.Shifted(-float64(offset)), blobReader{ctx, n.host}, n.office.snapshot())
+	snapshot, err := rollout.Load(records.state.Shifted(-float64(offset)), blobReader{ctx, n.host}, n.hub.snapshot())
 	if err != nil {
 		return err
 	}
@@ -282,7 +282,7 @@ func (t *term) commit(write writer, next *rollout.Snapshot) error {
 	t.leader.Committed(now())
 	t.decisions.Add(1)
 	t.mu.Unlock()
-	t.node.office.set(next)
+	t.node.hub.set(next)
 	if e := next.State.Active; next.Active != before.Active {
 		t.node.metrics.activations.WithLabelValues(string(e.Reason)).Inc()
 		t.node.host.Log.Info("placement active", "number", e.Record.Number, "reason", e.Reason)

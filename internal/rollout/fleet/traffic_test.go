@@ -27,7 +27,7 @@ func catalogueOf(names ...string) *catalogue {
 
 func TestContactsBecomeJourneysWithoutTripOrClock(t *testing.T) {
 	l := newLearner()
-	l.observe(&tidings{
+	l.observe(&telemetry{
 		Contacts: []tripContact{{Trip: 5, AP: 2, Enter: 1020, Leave: 1030}, {Trip: 6, AP: 9, Enter: 1, Leave: 2}, {Trip: 5, AP: 1, Enter: 1000, Leave: 1025}},
 		Views:    []apapi.View{{Track: 1, First: 8, Chunks: 1 << 30}, {Track: 1, First: -1, Chunks: 1}, {Track: 77, Chunks: 1}},
 	}, catalogueOf("a"))
@@ -35,7 +35,7 @@ func TestContactsBecomeJourneysWithoutTripOrClock(t *testing.T) {
 	require.Equal(t, [][]contact{{{AP: 1, Enter: 0, Leave: 20}, {AP: 2, Enter: 20, Leave: 30}}}, m.journeys)
 	require.Equal(t, []plan.View{{From: 32, Played: 8, Length: 40}}, m.views)
 
-	l.observe(&tidings{Contacts: []tripContact{{Trip: 5, AP: 3, Enter: 1050, Leave: 1060}}}, catalogueOf())
+	l.observe(&telemetry{Contacts: []tripContact{{Trip: 5, AP: 3, Enter: 1050, Leave: 1060}}}, catalogueOf())
 	m, _ = l.harvest(1060+tripGapSeconds, 10)
 	require.Equal(t, [][]contact{{{AP: 2, Enter: 0, Leave: 10}, {AP: 3, Enter: 30, Leave: 40}}}, m.journeys)
 	require.Empty(t, l.trips)
@@ -61,7 +61,7 @@ func TestALateTitleIsJudgedByItsTimeOnOffer(t *testing.T) {
 }
 
 func TestOneAccessPointCannotOutweighTheCity(t *testing.T) {
-	o, taken := newOffice(nil, nil), 0
+	o, taken := newHub(nil, nil), 0
 	for range 1000 {
 		taken += len(allowed(make([]apapi.View, 100), o.allowance(3).views, maxOutbox))
 	}
@@ -79,7 +79,7 @@ func TestTheSampleOfJourneysIsBounded(t *testing.T) {
 }
 
 func TestCrowdsAreLearnedFromContacts(t *testing.T) {
-	l, news := newLearner(), &tidings{}
+	l, news := newLearner(), &telemetry{}
 	for trip := range uint64(60) {
 		news.Contacts = append(news.Contacts,
 			tripContact{Trip: trip, AP: 0, Enter: 3000, Leave: 3150},
@@ -100,7 +100,7 @@ func TestCrowdsAreLearnedFromContacts(t *testing.T) {
 
 func TestRadiosAreLearnedFromBusyAccessPointsAndStored(t *testing.T) {
 	l := newLearner()
-	l.observe(&tidings{Loads: []apLoad{
+	l.observe(&telemetry{Loads: []apLoad{
 		{AP: 0, Load: flow.Load{Radio: 0.75, RadioRate: 4e6}},
 		{AP: 0, Load: flow.Load{Radio: 0.25, RadioRate: 8e6}},
 		{AP: 1, Load: flow.Load{RadioRate: 18e6}},

@@ -22,7 +22,7 @@ func (idleServices) TurnedAway() []string { return nil }
 
 func leaderless() *node {
 	n := &node{host: &origin.Host{Log: slog.New(slog.DiscardHandler)}, mirror: newMirror(nil), metrics: newMetrics()}
-	n.office = newOffice(n, rollout.NewDesk(1, nil))
+	n.hub = newHub(n, rollout.NewDesk(1, nil))
 	n.host.Services = idleServices{}
 	n.host.URLOf = func(string) string { return "" }
 	return n
@@ -33,19 +33,19 @@ func TestCheckInsAndReportsWaitForALeader(t *testing.T) {
 	earlier := datedSighting{sighting: sightingOfTablet(device.Contact{Name: "earlier"}), heardAt: 1}
 	later := datedSighting{sighting: sightingOfTablet(device.Contact{Name: "later"}), heardAt: 2}
 	reports := []experience.Report{{ID: 7}, {Vehicle: "of an earlier release"}}
-	n.office.outbox.Sightings = []datedSighting{later}
-	n.deliver(t.Context(), &summary{Tidings: tidings{Sightings: []datedSighting{earlier}, Reports: reports}})
-	require.Equal(t, tidings{Sightings: []datedSighting{earlier, later}, Reports: reports}, n.office.outbox)
+	n.hub.outbox.Sightings = []datedSighting{later}
+	n.deliver(t.Context(), &summary{Tidings: telemetry{Sightings: []datedSighting{earlier}, Reports: reports}})
+	require.Equal(t, telemetry{Sightings: []datedSighting{earlier, later}, Reports: reports}, n.hub.outbox)
 }
 
 func TestACheckInAgesWhileItWaitsForALeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := leaderless()
-		n.office.outbox.addSighting(sightingOfTablet(device.Contact{Name: "seat"}), now())
+		n.hub.outbox.addSighting(sightingOfTablet(device.Contact{Name: "seat"}), now())
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		n.summarise(ctx)
-		require.InDelta(t, 60, n.office.outbox.Sightings[0].AgeSeconds, summaryEvery.Seconds()+1)
+		require.InDelta(t, 60, n.hub.outbox.Sightings[0].AgeSeconds, summaryEvery.Seconds()+1)
 	})
 }
 
@@ -54,7 +54,7 @@ func TestACheckInThatWaitedKeepsItsDate(t *testing.T) {
 	var r register
 	present := time.Unix(1e6, 0)
 	dateAfter := func(waited float64) int64 {
-		var sent, received tidings
+		var sent, received telemetry
 		sent.addSighting(sightingOfTablet(device.Contact{Name: "seat"}), heardAt)
 		sent.ageSightings(heardAt + waited)
 		packed, err := fleetapi.Pack(sent)
@@ -74,14 +74,14 @@ func TestACheckInThatWaitedKeepsItsDate(t *testing.T) {
 }
 
 func TestAReportThatCouldCountTwiceIsNotSentAgain(t *testing.T) {
-	var o office
-	o.takeBack(&tidings{Reports: []experience.Report{{Vehicle: "of an earlier release"}, {ID: 7}}}, context.DeadlineExceeded)
+	var o hub
+	o.takeBack(&telemetry{Reports: []experience.Report{{Vehicle: "of an earlier release"}, {ID: 7}}}, context.DeadlineExceeded)
 	require.Equal(t, []experience.Report{{ID: 7}}, o.outbox.Reports)
 }
 
 func TestAFullOutboxKeepsTheLatest(t *testing.T) {
-	o := office{outbox: tidings{Reports: []experience.Report{{ID: 7}}}}
-	o.takeBack(&tidings{Reports: make([]experience.Report, maxOutbox)}, errNoLeader)
+	o := hub{outbox: telemetry{Reports: []experience.Report{{ID: 7}}}}
+	o.takeBack(&telemetry{Reports: make([]experience.Report, maxOutbox)}, errNoLeader)
 	require.Len(t, o.outbox.Reports, maxOutbox)
 	require.EqualValues(t, 7, o.outbox.Reports[maxOutbox-1].ID)
 }

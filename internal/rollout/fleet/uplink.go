@@ -31,7 +31,8 @@ type summary struct {
 	Node    string
 	Version string
 	Desk    rollout.Summary
-	Tidings tidings
+	// Tidings keeps its name, which is its key between nodes.
+	Tidings telemetry
 	// Loaded is the state that the node makes orders from.
 	Loaded duty.Seq
 	// Bulletin is the edition that the node has.
@@ -65,7 +66,7 @@ func (n *node) summarise(ctx context.Context) {
 	idle := make(chan int64, 1) // holds the edition of the bulletin while no summary is under way
 	idle <- 0
 	for pause.For(ctx, summaryEvery) {
-		o, s := n.office, summary{Node: n.host.Self.Name, Version: version.Current(), ServesOnly: n.host.ServesOnly}
+		o, s := n.hub, summary{Node: n.host.Self.Name, Version: version.Current(), ServesOnly: n.host.ServesOnly}
 		o.mu.Lock()
 		turnedAway := n.host.TurnedAway()
 		o.desk.TurnedAway(now(), turnedAway)
@@ -75,7 +76,7 @@ func (n *node) summarise(ctx context.Context) {
 		s.Desk, s.Loaded = o.desk.Summary(now()), o.desk.Snapshot().State.Seq
 		select {
 		case s.Bulletin = <-idle:
-			s.Tidings, o.outbox = o.outbox, tidings{}
+			s.Tidings, o.outbox = o.outbox, telemetry{}
 			s.Tidings.ageSightings(now())
 			for i := range s.Tidings.Reports {
 				s.Tidings.Reports[i].Depart(now())
@@ -93,7 +94,7 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 	answer, err := n.send(ctx, s)
 	if err != nil {
 		n.host.Sent.Add(s.Sent) // It is only a bound, so to tell of it twice is better than never.
-		n.office.takeBack(&s.Tidings, err)
+		n.hub.takeBack(&s.Tidings, err)
 		n.metrics.summaryFailures.Inc()
 		n.host.Log.Debug("summary not delivered", "error", err)
 		return s.Bulletin
@@ -104,12 +105,12 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 	n.hot.Store(new(append([]demand.Hot{}, answer.Hot...))) // An agent would read nil as no news.
 	n.hearServers(answer.Servers)
 	followed := n.mirror.records().revision
-	n.office.mu.Lock()
-	defer n.office.mu.Unlock()
-	n.office.desk.Ack(answer.Ack)
+	n.hub.mu.Lock()
+	defer n.hub.mu.Unlock()
+	n.hub.desk.Ack(answer.Ack)
 	// A node that has dropped out of etcd may still reach the leader, and would pass on no revocation.
-	if followed >= n.office.awaited {
-		n.office.answered, n.office.awaited = time.Now(), answer.Revision
+	if followed >= n.hub.awaited {
+		n.hub.answered, n.hub.awaited = time.Now(), answer.Revision
 	}
 	return answer.Edition
 }
@@ -117,7 +118,7 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 func (n *node) send(ctx context.Context, s *summary) (answer receipt, err error) {
 	if t := n.leading(); t != nil {
 		answer = t.summary(s)
-		answer.Servers = n.office.servers.hear(s)
+		answer.Servers = n.hub.servers.hear(s)
 		return answer, nil
 	}
 	err = n.callLeader(ctx, pathSummary, s, &answer)
@@ -154,6 +155,6 @@ func (n *node) takeSummary(_ *http.Request, s summary) (receipt, error) {
 		return receipt{}, errNoLeader
 	}
 	answer := t.summary(&s)
-	answer.Revision, answer.Servers = n.mirror.records().revision, n.office.servers.hear(&s)
+	answer.Revision, answer.Servers = n.mirror.records().revision, n.hub.servers.hear(&s)
 	return answer, nil
 }

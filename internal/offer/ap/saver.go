@@ -22,8 +22,8 @@ const (
 	noIndex = -1
 )
 
-// A keeper makes the holder's state and the filled chunks last.
-type keeper struct {
+// A saver makes the holder's state and the filled chunks last.
+type saver struct {
 	*core
 	filler *filler
 	health *diskHealth
@@ -32,10 +32,10 @@ type keeper struct {
 }
 
 // stateHead begins the store's state. The access point's index and the holder's state follow.
-func (k *keeper) stateHead() []byte { return []byte(k.cfg.Credential.Serial + "\n") }
+func (k *saver) stateHead() []byte { return []byte(k.cfg.Credential.Serial + "\n") }
 
 // readState ignores what was saved under another credential, which may be another cluster's.
-func (k *keeper) readState() (index int32, saved []byte) {
+func (k *saver) readState() (index int32, saved []byte) {
 	rest, ours := bytes.CutPrefix(k.store.State(), k.stateHead())
 	if !ours || len(rest) < 4 {
 		return noIndex, nil
@@ -44,7 +44,7 @@ func (k *keeper) readState() (index int32, saved []byte) {
 }
 
 // restore makes the holder of what is on the disk. Without an index it has nothing to offer or record.
-func (k *keeper) restore(index int32, saved []byte) error {
+func (k *saver) restore(index int32, saved []byte) error {
 	cfg := holder.Config{AP: index, Incarnation: k.store.Incarnation(), Capacity: k.cfg.Quota, HashOf: k.store.HashOf}
 	cfg.Helps = func(ap int32) bool { return k.sources.Helps(k.now(), ap, k.outlook.Rate) }
 	if index != noIndex {
@@ -58,7 +58,7 @@ func (k *keeper) restore(index int32, saved []byte) error {
 }
 
 // keep does the holder's work on the disk, and syncs filled chunks. Only it commits the store.
-func (k *keeper) keep(ctx context.Context) {
+func (k *saver) keep(ctx context.Context) {
 	k.keeperDue.raise() // The first commit finds out whether the disk takes writes.
 	failing := false
 	for k.keeperDue.waitAtMost(ctx, pause.Chore(syncEvery)) {
@@ -82,7 +82,7 @@ func (k *keeper) keep(ctx context.Context) {
 }
 
 // lastCommit syncs what has been filled. A read-only disk has taken nothing that it could lose.
-func (k *keeper) lastCommit() error {
+func (k *saver) lastCommit() error {
 	err := k.commit()
 	if disk.ReadOnly(err) {
 		return nil
@@ -90,7 +90,7 @@ func (k *keeper) lastCommit() error {
 	return err
 }
 
-func (k *keeper) commit() error {
+func (k *saver) commit() error {
 	k.mu.Lock()
 	h, synced := k.holder, len(k.filler.unsynced)
 	work, working := h.Work()
@@ -132,7 +132,7 @@ func (k *keeper) commit() error {
 
 // collect deletes copies, which touches no disk. A copy may have been relayed too, so the scheduler hears of it under
 // the same lock, and admits no request for one that is gone.
-func (k *keeper) collect(ids []chunk.ID) {
+func (k *saver) collect(ids []chunk.ID) {
 	if len(ids) > 0 {
 		k.offersChanged()
 	}
@@ -143,7 +143,7 @@ func (k *keeper) collect(ids []chunk.ID) {
 }
 
 // takeIndex starts afresh under an index, with the copies that are on the disk.
-func (k *keeper) takeIndex(index int32) {
+func (k *saver) takeIndex(index int32) {
 	k.update(func() {
 		_ = k.restore(index, nil) // Only a saved state can be wrong.
 		k.holderChanged()

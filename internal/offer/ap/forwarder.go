@@ -13,8 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/api/withhold"
 )
 
-// errands passes tablets' questions and claims on to the origin.
-type errands struct {
+// forwarder passes tablets' questions and claims on to the origin.
+type forwarder struct {
 	*env
 	upstream *upstream
 	contacts *contacts
@@ -28,14 +28,14 @@ type errands struct {
 }
 
 // lookup passes a title look-up to the origin. The answer is signed, and is never cached.
-func (e *errands) lookup(w http.ResponseWriter, r *http.Request) error {
+func (e *forwarder) lookup(w http.ResponseWriter, r *http.Request) error {
 	tie := originapi.TieFor(r)
 	return e.passSignedOn(w, r, tie.Salt, func(ctx context.Context) ([]byte, error) {
 		return e.upstream.origin.LookupFor(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"), tie.Holder)
 	})
 }
 
-func (e *errands) renewPass(w http.ResponseWriter, r *http.Request) error {
+func (e *forwarder) renewPass(w http.ResponseWriter, r *http.Request) error {
 	grounds, err := originapi.ReadGrounds(r)
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func (e *errands) renewPass(w http.ResponseWriter, r *http.Request) error {
 }
 
 // passSignedOn answers with what the origin signs for a viewer, and the viewer's salt.
-func (e *errands) passSignedOn(w http.ResponseWriter, r *http.Request, salt []byte, ask func(context.Context) ([]byte, error)) error {
+func (e *forwarder) passSignedOn(w http.ResponseWriter, r *http.Request, salt []byte, ask func(context.Context) ([]byte, error)) error {
 	var answer []byte
 	err := e.upstream.askAsViewer(r.Context(), func(ctx context.Context) (err error) {
 		answer, err = ask(ctx)

@@ -26,13 +26,13 @@ import (
 const (
 	// Manifests take at most one part in manifestParts of the chunks' quota, beside it. That holds all of 8,000 films at 200 GB.
 	manifestParts, leastManifestRoom = 100, 64 << 20
-	// stockPoll is how soon a new track table, or the switching on of leases, is noticed.
-	stockPoll = time.Second
+	// refreshPoll is how soon a new track table, or the switching on of leases, is noticed.
+	refreshPoll = time.Second
 )
 
-// While leases are on, a manifestStock keeps the manifest and the card of each open title whose first chunk is placed
+// While leases are on, a manifestCache keeps the manifest and the card of each open title whose first chunk is placed
 // here, in any track. So the map of holders finds them too.
-type manifestStock struct {
+type manifestCache struct {
 	*core
 	upstream *upstream
 	filler   *filler
@@ -44,23 +44,23 @@ type manifestStock struct {
 	wanted map[title.Hash]time.Time
 }
 
-func newManifestStock(l *leases, filler *filler) *manifestStock {
-	return &manifestStock{core: l.core, upstream: l.upstream, filler: filler, leases: l, held: originapi.NoLease(lease.Mark{}, nil), wanted: map[title.Hash]time.Time{}}
+func newManifestCache(l *leases, filler *filler) *manifestCache {
+	return &manifestCache{core: l.core, upstream: l.upstream, filler: filler, leases: l, held: originapi.NoLease(lease.Mark{}, nil), wanted: map[title.Hash]time.Time{}}
 }
 
-// A stockCause changes when there may be more manifests to keep. A title that was filled ahead opens with no new table.
-type stockCause struct {
+// A refreshCause changes when there may be more manifests to keep. A title that was filled ahead opens with no new table.
+type refreshCause struct {
 	table  placement.Digest
 	opened int64
 }
 
-func (m *manifestStock) follow(ctx context.Context) {
+func (m *manifestCache) follow(ctx context.Context) {
 	var due time.Time
-	var stockedFor stockCause
+	var refreshedFor refreshCause
 	isEmptied := false
-	for retry := stockPoll; pause.For(ctx, stockPoll); {
+	for retry := refreshPoll; pause.For(ctx, refreshPoll); {
 		terms, heard := m.upstream.passes.Terms()
-		cause := stockCause{m.table(), terms.Opened}
+		cause := refreshCause{m.table(), terms.Opened}
 		switch {
 		case !heard || !m.upstream.connected():
 		case !terms.Leases && !isEmptied:
@@ -68,34 +68,34 @@ func (m *manifestStock) follow(ctx context.Context) {
 			isEmptied, due = err == nil, time.Time{}
 		case !terms.Leases:
 		case time.Now().After(due):
-			isEmptied, stockedFor = false, cause
+			isEmptied, refreshedFor = false, cause
 			err := m.refresh(ctx)
 			due, retry = time.Now().Add(retry+rand.N(retry)), min(2*retry, mapRetry)
 			if err == nil {
-				due, retry = time.Now().Add(lease.RenewAfter(m.held.Term)), stockPoll
+				due, retry = time.Now().Add(lease.RenewAfter(m.held.Term)), refreshPoll
 			} else {
 				m.log.Debug("some manifests for leases are not kept yet", "error", err)
 			}
-		case cause != stockedFor:
-			stockedFor, due = cause, time.Now().Add(min(rand.N(mapSpread), time.Until(due)))
+		case cause != refreshedFor:
+			refreshedFor, due = cause, time.Now().Add(min(rand.N(mapSpread), time.Until(due)))
 		}
 	}
 }
 
-func (m *manifestStock) table() placement.Digest {
+func (m *manifestCache) table() placement.Digest {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.holder.Table()
 }
 
-func (m *manifestStock) holdsFirstChunk(track chunk.TrackID) bool {
+func (m *manifestCache) holdsFirstChunk(track chunk.TrackID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.holder.Has(chunk.ID{Track: track})
 }
 
 // refresh takes a lease only for its catalogue, which has no title under embargo.
-func (m *manifestStock) refresh(ctx context.Context) error {
+func (m *manifestCache) refresh(ctx context.Context) error {
 	held, err := m.held.Renew(ctx, m.cfg.Credential.Bundle, m.leases)
 	if err != nil {
 		return err
@@ -118,7 +118,7 @@ func (m *manifestStock) refresh(ctx context.Context) error {
 }
 
 // fill takes the manifests in a new order each time, so that one which always fails holds up no other for good.
-func (m *manifestStock) fill(ctx context.Context, lacking []title.Hash, room int64) error {
+func (m *manifestCache) fill(ctx context.Context, lacking []title.Hash, room int64) error {
 	for _, i := range rand.Perm(len(lacking)) {
 		if room <= 0 {
 			m.log.Warn("there is no room for the manifests of all titles that begin here")
@@ -134,7 +134,7 @@ func (m *manifestStock) fill(ctx context.Context, lacking []title.Hash, room int
 }
 
 // store puts a card before its manifest, so that one which has the manifest has both.
-func (m *manifestStock) store(ctx context.Context, digest title.Hash) (size int, err error) {
+func (m *manifestCache) store(ctx context.Context, digest title.Hash) (size int, err error) {
 	encoded, err := m.fetch(ctx, digest)
 	if err != nil {
 		return 0, err
@@ -162,7 +162,7 @@ func isUnobtainable(err error) bool {
 }
 
 // fetch yields the backhaul to viewers, as filling does.
-func (m *manifestStock) fetch(ctx context.Context, digest title.Hash) ([]byte, error) {
+func (m *manifestCache) fetch(ctx context.Context, digest title.Hash) ([]byte, error) {
 	in := m.backhaul.fillIntake(ctx)
 	defer in.end()
 	resp, err := m.upstream.origin.Do(in.follow(ctx), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + digest.String()})

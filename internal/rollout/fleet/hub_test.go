@@ -17,12 +17,12 @@ import (
 
 func TestAStreamThatQueuesForItsOrderStillAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o := newOffice(&node{mirror: newMirror(nil)}, rollout.NewDesk(1, nil))
+		o := newHub(&node{mirror: newMirror(nil)}, rollout.NewDesk(1, nil))
 		o.desk.Set(&rollout.Snapshot{State: &rollout.State{Seq: duty.Seq{Era: 1}}})
 		o.desk.Report(0, 0, duty.Report{})
 		for o.ordering.Enter(t.Context()) == nil {
 		}
-		s, began := &stream{office: o, woken: make(chan struct{}, 1)}, time.Now()
+		s, began := &stream{hub: o, woken: make(chan struct{}, 1)}, time.Now()
 		require.Nil(t, s.news(t.Context()).Order)
 		require.Less(t, time.Since(began).Seconds(), float64(duty.HeartbeatSeconds))
 		require.Len(t, s.woken, 1, "it tries again at once")
@@ -39,10 +39,10 @@ func TestANodeTellsTheLeaderWhomItSendsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &node{host: &origin.Host{Peers: make([]peer.Peer, 3)}, mirror: newMirror(nil), metrics: newMetrics()}
 		n.mirror.records().roster.members = make([]member, 1)
-		o := newOffice(n, rollout.NewDesk(1, nil))
+		o := newHub(n, rollout.NewDesk(1, nil))
 		o.desk.Set(&rollout.Snapshot{State: &rollout.State{Seq: duty.Seq{Era: 1}}})
 		ended := false
-		s := &stream{office: o, host: "192.0.2.7", end: func() { ended = true }}
+		s := &stream{hub: o, host: "192.0.2.7", end: func() { ended = true }}
 		require.NoError(t, o.attach(s))
 		o.hear(s, &fleetapi.Beat{})
 		require.Empty(t, o.desk.Summary(now()).TurnedAway)
@@ -55,7 +55,7 @@ func TestANodeTellsTheLeaderWhomItSendsAway(t *testing.T) {
 }
 
 func TestStreamsLeaveSomeOfANodesConnectionsToOthers(t *testing.T) {
-	o := newOffice(&node{host: &origin.Host{}}, rollout.NewDesk(1, nil))
+	o := newHub(&node{host: &origin.Host{}}, rollout.NewDesk(1, nil))
 	var err error
 	places := wire.ServerLimits().Connections
 	for ap := range int32(places) {

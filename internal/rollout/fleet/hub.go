@@ -25,9 +25,9 @@ const (
 	spareOneIn = 50
 )
 
-// office is what a node keeps for the access points that it looks after: a rollout.Desk, their
+// hub is what a node keeps for the access points that it looks after: a rollout.Desk, their
 // streams, and what they have said that has yet to reach the leader.
-type office struct {
+type hub struct {
 	node *node
 	// ordering lets a few goroutines at a time make orders. After an activation, thousands would
 	// otherwise stand between the desk and its next summary.
@@ -45,27 +45,27 @@ type office struct {
 	// raised to the leader's revision.
 	answered   time.Time
 	awaited    int64
-	outbox     tidings
+	outbox     telemetry
 	allowances map[int32]allowance
 }
 
-func newOffice(n *node, desk *rollout.Desk) *office {
+func newHub(n *node, desk *rollout.Desk) *hub {
 	connections := wire.ServerLimits().Connections
-	return &office{
+	return &hub{
 		node: n, desk: desk, answered: time.Now(), tables: newPackedTables(),
 		ordering: wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), orderWait, func() {}),
 		streams:  map[int32]*stream{}, allowances: map[int32]allowance{}, mostStreams: connections - connections/spareOneIn,
 	}
 }
 
-func (o *office) snapshot() *rollout.Snapshot {
+func (o *hub) snapshot() *rollout.Snapshot {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.desk.Snapshot()
 }
 
 // set takes a committed state, and has every access point's order sent.
-func (o *office) set(snapshot *rollout.Snapshot) {
+func (o *hub) set(snapshot *rollout.Snapshot) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.desk.Set(snapshot)
@@ -79,7 +79,7 @@ func (o *office) set(snapshot *rollout.Snapshot) {
 
 // order gives an access point's order if one is due, unless skip says that the same was just sent.
 // It fails if too many others are waiting for theirs.
-func (o *office) order(ctx context.Context, ap int32, skip func(duty.Seq) bool) (*duty.Order, error) {
+func (o *hub) order(ctx context.Context, ap int32, skip func(duty.Seq) bool) (*duty.Order, error) {
 	o.mu.Lock()
 	due := o.desk.Due(ap) && !skip(o.desk.Snapshot().State.Seq)
 	o.mu.Unlock()
@@ -103,13 +103,13 @@ func (o *office) order(ctx context.Context, ap int32, skip func(duty.Seq) bool) 
 // takes, or has fallen as far behind in etcd, or can't load its state. Its access points must then try the other nodes, or the leader would
 // take them for dead.
 // It needs o.mu.
-func (o *office) cutOff() bool {
+func (o *hub) cutOff() bool {
 	hasOthers := len(o.node.host.Peers) > 1 || o.node.host.ServesOnly
 	return hasOthers && (time.Since(o.answered) > cutOffAfter || o.desk.Outdated())
 }
 
 // attach makes s the access point's only stream at this node.
-func (o *office) attach(s *stream) error {
+func (o *hub) attach(s *stream) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed || o.cutOff() {
@@ -125,7 +125,7 @@ func (o *office) attach(s *stream) error {
 	return nil
 }
 
-func (o *office) detach(s *stream) {
+func (o *hub) detach(s *stream) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.streams[s.ap] == s {
@@ -134,7 +134,7 @@ func (o *office) detach(s *stream) {
 	}
 }
 
-func (o *office) close() {
+func (o *hub) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.closed = true
@@ -143,20 +143,20 @@ func (o *office) close() {
 	}
 }
 
-func (o *office) connected() int {
+func (o *hub) connected() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return len(o.streams)
 }
 
 // identify gives the index of the access point that makes a request.
-func (o *office) identify(r *http.Request) (int32, error) {
+func (o *hub) identify(r *http.Request) (int32, error) {
 	// This node may lag behind the registration, so another is worth asking.
 	return o.identifyOr(r, http.StatusServiceUnavailable)
 }
 
 // identifyOr refuses one that is not registered with the given status.
-func (o *office) identifyOr(r *http.Request, status int) (int32, error) {
+func (o *hub) identifyOr(r *http.Request, status int) (int32, error) {
 	id, err := o.node.host.Guard.Caller(r, trust.RoleAP)
 	if err != nil {
 		return 0, err
@@ -169,7 +169,7 @@ func (o *office) identifyOr(r *http.Request, status int) (int32, error) {
 	return ap, nil
 }
 
-func (o *office) page(r *http.Request) (fleetapi.Page, error) {
+func (o *hub) page(r *http.Request) (fleetapi.Page, error) {
 	roster := o.node.mirror.records().roster
 	number, err := strconv.Atoi(r.PathValue("page"))
 	if err != nil || number < 0 || number >= len(roster.versions) {
@@ -183,7 +183,7 @@ func (o *office) page(r *http.Request) (fleetapi.Page, error) {
 	return page, nil
 }
 
-func (o *office) outlook(*http.Request) (fleetapi.Outlook, error) {
+func (o *hub) outlook(*http.Request) (fleetapi.Outlook, error) {
 	records := o.node.mirror.records()
 	outlook := fleetapi.Outlook{Model: placement.Digest(records.settings.Model), Ration: records.allowance.Halvings}
 	if active := records.state.Active; active != nil {

@@ -9,8 +9,8 @@ import (
 // heldEvery is how often a write that is held up is looked at. It is half of a fade.
 const heldEvery = 40 * time.Millisecond
 
-// A stream is an answer's body that is given up if the receiver stops taking it.
-type stream struct {
+// An answerBody is given up if the receiver stops taking it.
+type answerBody struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
 	limit   time.Duration
@@ -24,14 +24,14 @@ type stream struct {
 	began time.Time
 }
 
-func newStream(w http.ResponseWriter, limit time.Duration, stalled func()) *stream {
-	s := &stream{w: w, control: http.NewResponseController(w), limit: limit, stalled: stalled}
+func newAnswerBody(w http.ResponseWriter, limit time.Duration, stalled func()) *answerBody {
+	s := &answerBody{w: w, control: http.NewResponseController(w), limit: limit, stalled: stalled}
 	s.check = time.AfterFunc(limit, s.checkWrite)
 	s.check.Stop()
 	return s
 }
 
-func (s *stream) write(p []byte) error {
+func (s *answerBody) write(p []byte) error {
 	s.noteWrite(time.Now())
 	defer s.noteWrite(time.Time{})
 	_, err := s.w.Write(p)
@@ -41,7 +41,7 @@ func (s *stream) write(p []byte) error {
 	return s.control.Flush()
 }
 
-func (s *stream) noteWrite(began time.Time) {
+func (s *answerBody) noteWrite(began time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.began = began
@@ -55,7 +55,7 @@ func (s *stream) noteWrite(began time.Time) {
 	}
 }
 
-func (s *stream) checkWrite() {
+func (s *answerBody) checkWrite() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {

@@ -51,7 +51,7 @@ func TestACopyThatIsBeingCollectedIsNotOfferedAndCanBeRelayed(t *testing.T) {
 func (s *site) holdReviews(t *testing.T) (reviewing *atomic.Bool) {
 	reviewing = new(atomic.Bool)
 	s.update(func() {
-		s.keeper.review = func(r *holder.Review) {
+		s.saver.review = func(r *holder.Review) {
 			reviewing.Store(true)
 			<-t.Context().Done()
 			r.Run()

@@ -20,13 +20,13 @@ func republish(in *plan.Input) {
 		in.Tracks[i].Title += versionStep
 	}
 	tracks := slices.Clone(in.Tracks)
-	in.Heirs = func(table *placement.Table) (heirs []plan.Heir) {
+	in.Successors = func(table *placement.Table) (successors []plan.Successor) {
 		for _, t := range tracks {
 			if table.Entry(t.ID-versionStep) != nil {
-				heirs = append(heirs, plan.Heir{Former: t.ID - versionStep, Track: t.ID, Changed: []int32{7}})
+				successors = append(successors, plan.Successor{Former: t.ID - versionStep, Track: t.ID, Changed: []int32{7}})
 			}
 		}
-		return heirs
+		return successors
 	}
 }
 

@@ -13,12 +13,12 @@ import (
 	"velmora.example/roadside.git/internal/plan"
 )
 
-// leastUnchanged is the share of its chunks that a track must have kept to be an heir. One with
+// leastUnchanged is the share of its chunks that a track must have kept to be a successor. One with
 // fewer is better placed as a new title, for which a chain makes room.
 const leastUnchanged = 0.25
 
-// heirs pairs the tracks that have left the catalogue since a table was made with their titles' new ones.
-func (p *planInputs) heirs(table *placement.Table, c *catalogue, toPlace []plan.Track) (heirs []plan.Heir) {
+// successors pairs the tracks that have left the catalogue since a table was made with their titles' new ones.
+func (p *planInputs) successors(table *placement.Table, c *catalogue, toPlace []plan.Track) (successors []plan.Successor) {
 	isToPlace := make(map[chunk.TrackID]bool, len(toPlace))
 	for _, track := range toPlace {
 		isToPlace[track.ID] = true
@@ -46,17 +46,17 @@ func (p *planInputs) heirs(table *placement.Table, c *catalogue, toPlace []plan.
 		if former == nil {
 			continue
 		}
-		heir, found := p.heirAmong(unplaced[former.Title], former)
+		successor, found := p.successorAmong(unplaced[former.Title], former)
 		if found {
-			heirs = append(heirs, heir)
-			unplaced[former.Title] = slices.DeleteFunc(unplaced[former.Title], func(id chunk.TrackID) bool { return id == heir.Track })
+			successors = append(successors, successor)
+			unplaced[former.Title] = slices.DeleteFunc(unplaced[former.Title], func(id chunk.TrackID) bool { return id == successor.Track })
 		}
 	}
-	return heirs
+	return successors
 }
 
-// heirAmong gives the track that has kept the most of a former one's chunks, whatever its playlist is now called.
-func (p *planInputs) heirAmong(ids []chunk.TrackID, former *title.Track) (heir plan.Heir, found bool) {
+// successorAmong gives the track that has kept the most of a former one's chunks, whatever its playlist is now called.
+func (p *planInputs) successorAmong(ids []chunk.TrackID, former *title.Track) (successor plan.Successor, found bool) {
 	most := 0
 	for _, id := range ids {
 		track := p.readTrack(id)
@@ -67,10 +67,10 @@ func (p *planInputs) heirAmong(ids []chunk.TrackID, former *title.Track) (heir p
 		kept := len(track.Chunks) - len(changed)
 		if kept > most && float64(kept) >= leastUnchanged*float64(len(track.Chunks)) {
 			most = kept
-			heir = plan.Heir{Former: former.ID, Track: id, Changed: changed}
+			successor = plan.Successor{Former: former.ID, Track: id, Changed: changed}
 		}
 	}
-	return heir, most > 0
+	return successor, most > 0
 }
 
 func changedChunks(former, track *title.Track) (changed []int32) {

@@ -19,8 +19,8 @@ import (
 // All of the register is saved in registerTurns turns, which is 11 minutes by default.
 const registerTurns, turnsPerNote = 64, 3
 
-// registerKeeper keeps the register in etcd.
-type registerKeeper struct {
+// registerSaver keeps the register in etcd.
+type registerSaver struct {
 	*tenure
 	register register
 
@@ -29,12 +29,12 @@ type registerKeeper struct {
 	recalled bool
 }
 
-func newRegisterKeeper(of *tenure) *registerKeeper {
-	return &registerKeeper{tenure: of, register: register{longSilence: of.node.QuietAfter / 2}}
+func newRegisterSaver(of *tenure) *registerSaver {
+	return &registerSaver{tenure: of, register: register{longSilence: of.node.QuietAfter / 2}}
 }
 
 // recall reads what earlier leaders have saved, unless it has. No repair waits for that.
-func (k *registerKeeper) recall() error {
+func (k *registerSaver) recall() error {
 	k.busy.Lock()
 	defer k.busy.Unlock()
 	if k.recalled {
@@ -54,7 +54,7 @@ func (k *registerKeeper) recall() error {
 }
 
 // readPages does without a page that is damaged, since devices check in again.
-func (k *registerKeeper) readPages(prefix string) (map[int][]lastSeen, error) {
+func (k *registerSaver) readPages(prefix string) (map[int][]lastSeen, error) {
 	ctx, cancel := context.WithTimeout(k.ctx, etcdWait)
 	defer cancel()
 	answer, err := k.node.host.Etcd.Get(ctx, prefix, clientv3.WithPrefix())
@@ -76,7 +76,7 @@ func (k *registerKeeper) readPages(prefix string) (map[int][]lastSeen, error) {
 }
 
 // saveTurn is a chore. So etcd gets few writes, however many contacts there are.
-func (k *registerKeeper) saveTurn() error {
+func (k *registerSaver) saveTurn() error {
 	if unlisted := k.register.takeUnlisted(); unlisted > 0 {
 		k.node.host.Log.Warn("the list of devices is full, and leaves out further tablets", "check_ins", unlisted)
 	}
@@ -84,10 +84,10 @@ func (k *registerKeeper) saveTurn() error {
 }
 
 // savePressing is a chore, and also comes before any answer. So no later leader takes back a state that was shown.
-func (k *registerKeeper) savePressing() error { return k.save(pagePressing, 1) }
+func (k *registerSaver) savePressing() error { return k.save(pagePressing, 1) }
 
 // save writes pages of some urgency, as many as it takes to have all written in so many turns.
-func (k *registerKeeper) save(least urgency, turns int) error {
+func (k *registerSaver) save(least urgency, turns int) error {
 	err := k.recall()
 	if err != nil {
 		return err

@@ -9,11 +9,11 @@ import (
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
-// Heir is a republished track that takes over the lanes of its former version. Its unchanged chunks
+// Successor is a republished track that takes over the lanes of its former version. Its unchanged chunks
 // then fall to the access points that already have their bytes.
-type Heir struct {
+type Successor struct {
 	Former, Track chunk.TrackID
-	// Changed lists the heir's chunks that differ from the former track's at the same index.
+	// Changed lists the successor's chunks that differ from the former track's at the same index.
 	Changed []int32
 }
 
@@ -24,23 +24,23 @@ func Rename(in *Input, p *placement.Placement) (*placement.Placement, error) {
 	for i := range in.Tracks {
 		titleOf[in.Tracks[i].ID] = in.Tracks[i].Title
 	}
-	heirs := in.Heirs(p.Table)
-	for _, heir := range heirs {
-		if len(heir.Changed) > 0 {
-			edited[titleOf[heir.Track]] = true
+	successors := in.Successors(p.Table)
+	for _, successor := range successors {
+		if len(successor.Changed) > 0 {
+			edited[titleOf[successor.Track]] = true
 		}
 	}
-	heirs = slices.DeleteFunc(heirs, func(heir Heir) bool { return edited[titleOf[heir.Track]] })
-	if len(heirs) == 0 {
+	successors = slices.DeleteFunc(successors, func(successor Successor) bool { return edited[titleOf[successor.Track]] })
+	if len(successors) == 0 {
 		return nil, nil
 	}
 	unedited := *in
-	unedited.Heirs = func(*placement.Table) []Heir { return heirs }
+	unedited.Successors = func(*placement.Table) []Successor { return successors }
 	return newCatalogue(&unedited).inherit(p, Fleet{Down: p.Unconfirmed})
 }
 
-// startWithHeirs gives a start in which the copies of republished tracks count as their heirs'.
-func (m *model) startWithHeirs(fleet Fleet) (*start, error) {
+// startWithSuccessors gives a start in which the copies of republished tracks count as their successors'.
+func (m *model) startWithSuccessors(fleet Fleet) (*start, error) {
 	stored := m.start(fleet)
 	renamed, err := m.inherit(stored.now, fleet)
 	if err != nil || renamed == stored.now {
@@ -53,46 +53,46 @@ func (m *model) startWithHeirs(fleet Fleet) (*start, error) {
 	return s, nil
 }
 
-// inheritance has the heirs of one table's tracks. A nil one has none.
+// inheritance has the successors of one table's tracks. A nil one has none.
 type inheritance struct {
-	// table has each heir in the place of its former track.
-	table   *placement.Table
-	heirOf  map[chunk.TrackID]chunk.TrackID
-	changed []chunk.ID
+	// table has each successor in the place of its former track.
+	table       *placement.Table
+	successorOf map[chunk.TrackID]chunk.TrackID
+	changed     []chunk.ID
 }
 
 func (c *catalogue) inheritance(table *placement.Table) (h *inheritance, err error) {
-	var heirs []Heir
-	if c.in.Heirs != nil {
-		heirs = c.in.Heirs(table)
+	var successors []Successor
+	if c.in.Successors != nil {
+		successors = c.in.Successors(table)
 	}
-	if len(heirs) == 0 {
+	if len(successors) == 0 {
 		return h, nil
 	}
-	h = &inheritance{heirOf: map[chunk.TrackID]chunk.TrackID{}}
-	for _, heir := range heirs {
-		h.heirOf[heir.Former] = heir.Track
-		for _, index := range heir.Changed {
-			h.changed = append(h.changed, chunk.ID{Track: heir.Track, Index: index})
+	h = &inheritance{successorOf: map[chunk.TrackID]chunk.TrackID{}}
+	for _, successor := range successors {
+		h.successorOf[successor.Former] = successor.Track
+		for _, index := range successor.Changed {
+			h.changed = append(h.changed, chunk.ID{Track: successor.Track, Index: index})
 		}
 	}
-	h.table, err = c.tableOfHeirs(table, h.heirOf)
+	h.table, err = c.tableOfSuccessors(table, h.successorOf)
 	if err != nil {
 		return nil, err
 	}
 	return h, nil
 }
 
-// share gives what an access point that holds a share has of the heirs, and of the other tracks.
+// share gives what an access point that holds a share has of the successors, and of the other tracks.
 func (h *inheritance) share(s *placement.Share) *placement.Share {
 	if h == nil {
 		return s
 	}
-	return shareOfHeirs(s, h.table, h.heirOf).Without(h.changed)
+	return shareOfSuccessors(s, h.table, h.successorOf).Without(h.changed)
 }
 
-// inherit gives a placement in which each heir stands for its former track, and the shares lack
-// the chunks that have changed. It gives p itself if there is no heir.
+// inherit gives a placement in which each successor stands for its former track, and the shares lack
+// the chunks that have changed. It gives p itself if there is no successor.
 func (c *catalogue) inherit(p *placement.Placement, fleet Fleet) (*placement.Placement, error) {
 	h, err := c.inheritance(p.Table)
 	if h == nil {
@@ -109,19 +109,19 @@ func (c *catalogue) inherit(p *placement.Placement, fleet Fleet) (*placement.Pla
 	return renamed, nil
 }
 
-func (c *catalogue) tableOfHeirs(table *placement.Table, heirOf map[chunk.TrackID]chunk.TrackID) (*placement.Table, error) {
+func (c *catalogue) tableOfSuccessors(table *placement.Table, successorOf map[chunk.TrackID]chunk.TrackID) (*placement.Table, error) {
 	entries := slices.Clone(table.Entries())
 	for i := range entries {
 		e := &entries[i]
-		id, republished := heirOf[e.Track]
+		id, republished := successorOf[e.Track]
 		if !republished {
 			continue
 		}
-		heir := &c.in.Tracks[c.slots[id]]
+		successor := &c.in.Tracks[c.slots[id]]
 		e.Root = e.Seed()
-		e.Track, e.Title = heir.ID, heir.Title
-		e.Bytes = heir.Bytes
-		e.Spans, e.Next = clipped(e.Spans, heir.Count), clipped(e.Next, heir.Count)
+		e.Track, e.Title = successor.ID, successor.Title
+		e.Bytes = successor.Bytes
+		e.Spans, e.Next = clipped(e.Spans, successor.Count), clipped(e.Next, successor.Count)
 	}
 	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
 	return placement.NewTable(table.Layers(), entries)
@@ -136,10 +136,10 @@ func clipped(spans []placement.Span, count int32) []placement.Span {
 	return spans
 }
 
-func shareOfHeirs(s *placement.Share, table *placement.Table, heirOf map[chunk.TrackID]chunk.TrackID) *placement.Share {
+func shareOfSuccessors(s *placement.Share, table *placement.Table, successorOf map[chunk.TrackID]chunk.TrackID) *placement.Share {
 	var gaps, singles []chunk.ID
 	for id, held := range s.Exceptions() {
-		id.Track = cmp.Or(heirOf[id.Track], id.Track)
+		id.Track = cmp.Or(successorOf[id.Track], id.Track)
 		if held {
 			singles = append(singles, id)
 		} else {

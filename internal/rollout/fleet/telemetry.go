@@ -36,9 +36,9 @@ const (
 	observedBurst                     = 8 * fleetapi.MaxObserved
 )
 
-// tidings are what access points say beside their reports. Some may be lost: loads, addresses and links
+// telemetry is what access points say beside their reports. Some may be lost: loads, addresses and links
 // come again, and contacts and views are only a sample. takeBack keeps the rest.
-type tidings struct {
+type telemetry struct {
 	Loads []apLoad
 	// Fills has the share of the backhaul that fills use, for each of Loads.
 	Fills map[int32]float32 `cbor:",omitempty"`
@@ -83,7 +83,7 @@ type tripContact struct {
 }
 
 // hear takes a beat. Access points stand in the street, so nothing in it is trusted to be in range.
-func (o *office) hear(s *stream, beat *fleetapi.Beat) {
+func (o *hub) hear(s *stream, beat *fleetapi.Beat) {
 	o.node.metrics.beats.Inc()
 	members := o.node.mirror.records().roster.members
 	o.mu.Lock()
@@ -131,7 +131,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 
 // takeBack has the next summary carry the check-ins and reports of one that failed, since their tablets have been told
 // that they are on their way. Unless it was refused, the leader may have them already.
-func (o *office) takeBack(failed *tidings, cause error) {
+func (o *hub) takeBack(failed *telemetry, cause error) {
 	reports, refused := failed.Reports, wire.Status(cause) != 0
 	if !refused {
 		wouldCountTwice := func(r experience.Report) bool { return r.ID == 0 }
@@ -149,7 +149,7 @@ func latestThatFit[T any](list, later []T) []T {
 }
 
 // addLoad passes a beat's load on if it is due, or if filling has begun, ended or changed much.
-func (box *tidings) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
+func (box *telemetry) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
 	load := saneLoad(beat.Load)
 	service := saneService(beat.Service)
 	fill := within(beat.FillRate/load.BackhaulRate, 1-service.Backhaul)
@@ -170,7 +170,7 @@ func (box *tidings) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
 }
 
 // addLink passes a link on if it is news to the directory.
-func (box *tidings) addLink(ap int32, members []member, said neighbour.Link) {
+func (box *telemetry) addLink(ap int32, members []member, said neighbour.Link) {
 	if said.Reach > neighbour.Alone || said.Via < 0 || int(said.Via) >= len(members) {
 		return
 	}
@@ -223,7 +223,7 @@ func within(v, most float32) float32 {
 type allowance struct{ contacts, visits, views, reports, checkIns *rate.Limiter }
 
 // allowance needs o.mu.
-func (o *office) allowance(ap int32) allowance {
+func (o *hub) allowance(ap int32) allowance {
 	a, known := o.allowances[ap]
 	if !known {
 		a = allowance{
