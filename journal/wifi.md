@@ -56,7 +56,7 @@ Judging by "no bytes while the tablet lacks some" was left: it is normal for a s
 
 ## Behind the vehicle's own router
 
-We expected this to hold already, since [the site announces itself](../internal/offer/announce/announce.go) and the test on a bridge passed. On the real stack the tablet joined about a second after the supplicant's "connected", against 0.2 s with its own radio.
+We expected this to hold already, since the site announces itself (`offer/announce`) and the test on a bridge passed. On the real stack the tablet joined about a second after the supplicant's "connected", against 0.2 s with its own radio.
 The router's request for the gateway's hardware address and the site's announcement both come once a second.
 
 | option | |
