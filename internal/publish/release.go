@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// titlesAtOnce lets one title be read while another is sent or committed.
-	titlesAtOnce = 3
+	// titlesAtOnce are read, or wait for the link, or have it. One whose last batch is under way makes room for the next: on full links
+	// that batch and the commit can take longer than to send a whole title. titlesInHand counts those too.
+	titlesAtOnce, titlesInHand = 3, 12
 	// asksAtOnce has a night's new titles looked up within seconds, from far away too.
 	asksAtOnce = 16
 	// renewEvery lets a claim outlive a few renewals that fail.
@@ -67,9 +68,15 @@ func (p Publisher) Release(ctx context.Context, items []Item, done func(Item, Re
 func (r *sharing) takeAll(ctx context.Context, pending []*turn) error {
 	for {
 		group, groupCtx := errgroup.WithContext(ctx)
-		group.SetLimit(titlesAtOnce)
+		group.SetLimit(titlesInHand)
+		unsent := make(chan struct{}, titlesAtOnce)
 		for _, t := range pending {
-			group.Go(func() error { return r.take(groupCtx, t) })
+			unsent <- struct{}{}
+			t.makeRoom = sync.OnceFunc(func() { <-unsent })
+			group.Go(func() error {
+				defer t.makeRoom()
+				return r.take(groupCtx, t)
+			})
 		}
 		err := group.Wait()
 		pending = slices.DeleteFunc(pending, func(t *turn) bool { return t.settled })
@@ -140,9 +147,11 @@ type turn struct {
 	// manifest is what it was published with.
 	manifest title.Hash
 	// holder is the other publisher that had it in hand when it was last asked for.
-	holder  string
-	settled bool
-	failed  bool
+	holder string
+	// makeRoom lets the next title begin.
+	makeRoom func()
+	settled  bool
+	failed   bool
 }
 
 var errInHand = errors.New("another publisher has it in hand")
@@ -211,7 +220,9 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 		return Result{}, errInHand
 	}
 	defer r.hold(ctx, originapi.Claim{Name: item.Name, Holder: r.holder})()
-	return r.publish(ctx, item, r.changesBefore[item.Name])
+	p := r.Publisher
+	p.link = p.link.telling(t.makeRoom)
+	return p.publish(ctx, item, r.changesBefore[item.Name])
 }
 
 // unchanged acknowledges a title that is published as it would be now, once the origin has read its copies: for

@@ -94,6 +94,24 @@ func (o pausedOrigin) CommitOnce(ctx context.Context, draft *title.Manifest, req
 	return o.Client.CommitOnce(ctx, draft, request)
 }
 
+func TestSlowCommitsDoNotKeepTheNextTitlesFromTheLink(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	ctx, allWait := context.WithTimeout(t.Context(), time.Minute)
+	defer allWait()
+	var commits atomic.Int32
+	slow := pausedOrigin{c.Operator, func() {
+		if commits.Add(1) == 2*titlesAtOnce {
+			allWait()
+		}
+		<-ctx.Done()
+	}}
+	results, _, err := release(t, Publisher{Origin: slow}, night(t, titlesInHand+1))
+	require.NoError(t, err)
+	require.Len(t, results, titlesInHand+1)
+	require.ErrorIs(t, ctx.Err(), context.Canceled, "the next titles waited for the first ones' commits")
+}
+
 func TestTwoEncodingsOfOneSourceMakeOneVersion(t *testing.T) {
 	t.Parallel()
 	c := origintest.Start(t, 1, nil)

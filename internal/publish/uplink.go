@@ -13,10 +13,17 @@ import (
 type uplink struct {
 	// turn is held by the title whose batches are being begun.
 	turn, batches *semaphore.Weighted
+	// allBegun is called when a title's last batch is under way.
+	allBegun func()
 }
 
 func newUplink(batchesAtOnce int) *uplink {
-	return &uplink{turn: semaphore.NewWeighted(1), batches: semaphore.NewWeighted(int64(batchesAtOnce))}
+	return &uplink{turn: semaphore.NewWeighted(1), batches: semaphore.NewWeighted(int64(batchesAtOnce)), allBegun: func() {}}
+}
+
+// telling gives the same link, for one title.
+func (u *uplink) telling(allBegun func()) *uplink {
+	return &uplink{turn: u.turn, batches: u.batches, allBegun: allBegun}
 }
 
 // each calls send for each batch, until one fails.
@@ -39,5 +46,6 @@ func (u *uplink) each(ctx context.Context, batches [][]place, send func(context.
 		})
 	}
 	u.turn.Release(1)
+	u.allBegun()
 	return cmp.Or(group.Wait(), ctx.Err())
 }

@@ -8,14 +8,18 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -149,6 +153,44 @@ func TestUploadsAreSpreadOverTheNodesThatAnswer(t *testing.T) {
 	require.EqualValues(t, 5, uploads[1].Load()-before)
 	require.Zero(t, uploads[2].Load())
 	require.EqualValues(t, 1, uploads[3].Load())
+}
+
+// nodesAt answers for each host after its own delay, and counts its uploads.
+type nodesAt struct {
+	delays  map[string]time.Duration
+	mu      sync.Mutex
+	uploads map[string]int
+}
+
+func (n *nodesAt) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == PathUpload {
+		n.mu.Lock()
+		n.uploads[r.URL.Hostname()]++
+		n.mu.Unlock()
+	}
+	if !pause.For(r.Context(), n.delays[r.URL.Hostname()]) {
+		return nil, r.Context().Err()
+	}
+	return httptest.NewRecorder().Result(), nil
+}
+
+func TestTheFirstUploadsAreSpreadTooAndWaitLittleForASilentNode(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		nodes := &nodesAt{delays: map[string]time.Duration{"near": time.Millisecond, "far": 400 * time.Millisecond, "silent": time.Hour}, uploads: map[string]int{}}
+		client := New([]string{"near", "far", "silent"}, authority.Bundle, Options{WrapTransport: func(http.RoundTripper) http.RoundTripper { return nodes }})
+		defer client.Close()
+		began := time.Now()
+		var uploads errgroup.Group
+		for range 12 {
+			uploads.Go(func() error { return client.Upload(t.Context(), nil) })
+		}
+		require.NoError(t, uploads.Wait())
+		require.Equal(t, map[string]int{"near": 6, "far": 6}, nodes.uploads)
+		require.Less(t, time.Since(began), 1200*time.Millisecond)
+		time.Sleep(2 * time.Hour) // The silent node's probe ends.
+	})
 }
 
 func TestANodeWhoseChunkStallsIsPassedOver(t *testing.T) {

@@ -9,8 +9,12 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// probeEvery is how long a node that didn't answer is left alone.
-const probeEvery = 10 * time.Second
+const (
+	// probeEvery is how long a node that didn't answer is left alone.
+	probeEvery = 10 * time.Second
+	// firstProbesWait is the most that a client's first uploads wait to hear of all nodes. Otherwise one node would get them all.
+	firstProbesWait = 750 * time.Millisecond
+)
 
 // Upload returns once the chunks are synced on a majority of nodes. For speed, send about
 // title.GoodBatchBytes in a call, and make several calls at once. A full disk is a 507.
@@ -19,9 +23,13 @@ const probeEvery = 10 * time.Second
 // other calls keep to one: otherwise its uplink would carry every byte twice, and the others' none.
 func (c *Client) Upload(ctx context.Context, chunks []title.Object) error {
 	request := Request{Method: http.MethodPost, Path: PathUpload, Body: title.EncodeBatch(chunks)}
-	for _, node := range c.uploads.unheard(len(c.URLs)) {
-		go c.probe(context.WithoutCancel(ctx), node)
+	c.uploads.first.Do(func() { c.uploads.started = c.probeFirst(ctx) })
+	select {
+	case <-c.uploads.started:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
+	c.probeUnheard(ctx)
 	node, found := c.uploads.begin()
 	if found {
 		err := c.try(ctx, node, request, c.wait(request), discard)
@@ -36,6 +44,24 @@ func (c *Client) Upload(ctx context.Context, chunks []title.Object) error {
 
 func discard(resp *http.Response) error { return resp.Body.Close() }
 
+// probeFirst gives what is closed when all probes have ended, or have had their time.
+func (c *Client) probeFirst(ctx context.Context) <-chan struct{} {
+	probing, end := context.WithTimeout(context.WithoutCancel(ctx), firstProbesWait)
+	go func() {
+		defer end()
+		c.probeUnheard(ctx).Wait()
+	}()
+	return probing.Done()
+}
+
+func (c *Client) probeUnheard(ctx context.Context) *sync.WaitGroup {
+	probes := new(sync.WaitGroup)
+	for _, node := range c.uploads.unheard(len(c.URLs)) {
+		probes.Go(func() { c.probe(context.WithoutCancel(ctx), node) })
+	}
+	return probes
+}
+
 // probe asks a node something cheap, since a silent one would hold up an upload for much longer.
 func (c *Client) probe(ctx context.Context, node int) {
 	err := c.try(ctx, node, Request{Method: http.MethodGet, Path: PathTitle}, quickWait, discard)
@@ -46,6 +72,10 @@ func (c *Client) probe(ctx context.Context, node int) {
 
 // spread keeps count of a client's uploads to each node.
 type spread struct {
+	first sync.Once
+	// started is closed once the first probes need no longer be waited for.
+	started <-chan struct{}
+
 	mu    sync.Mutex
 	nodes []uploadNode
 	last  int
