@@ -74,7 +74,7 @@ Tablets without cellular also cancel later chunks for an overdue one. Together t
 | waiting pulls yield 1.6 times, and 3 times, as fast (5 runs; 0.73 without) | | | 0.72, 0.73 |
 
 One connection kept the links fuller: 19.4, 18.9 and 17.7 Mbps for 18.5, 17.2 and 15.6. But HTTP/2 can't take a stream's credit back, so two pulls shared the link equally, and more were late.
-**One connection whose streams have `link`'s kind of credit is the design to try next.** Keeping a pull's bytes when nobody wants it was not built: with cellular few are asked for again, and memory holds only two.
+**One connection whose streams have `link`'s kind of credit is the design to try next.** Keeping a pull's bytes when nobody wants it was not built: with cellular few are asked for again, and memory holds only two. [More runs gave 0.73](far-relays.md).
 
 ## A town
 
@@ -102,4 +102,4 @@ It was not tried on a busy machine, and changed no relay row.
 | those, with [two uploads on the wire to each node](backhaul-upload-turns.diff), on busier cores; and in order | 262; 266 | 396; 362 |
 
 Healing gets over 0.8 of plain TCP, and publishing 0.66 on the clean link. While it sends, the link is nearly full. But the three titles in hand end together, and the link idles while the next three are read.
-I took that for the 18 uploads sharing the link, and making them take turns did not mend it. Real titles are over twenty times as large, and were not measured.
+I took that for the 18 uploads sharing the link, and making them take turns did not mend it. Real titles are over twenty times as large, and were not measured. [The cause was found later](publishing-from-afar.md).

@@ -1,0 +1,43 @@
+# Publishing to nodes that are far apart
+
+**The problem.** With 60 ms between all machines and links of 500 Mbps, publishing got 0.56 of plain TCP. The aim is 0.8. [An earlier trial](backhaul-sending.md#publishing-and-healing) had seen the three titles in hand end together.
+Sending them one after another had not stopped that.
+
+All runs are of `bench/apart.sh` on four cores of a busy machine, without loss. Shares are of the 467 Mbps that plain TCP got in that trial, which was not measured again.
+
+## The causes
+
+Each machine's bytes were counted twice a second, and laid beside the publisher's progress.
+
+- **A title kept its place long after it had left the link.** One was sent in 4 s. Its slowest batch then took up to 6 s more, and its commit up to 10 s, on links that the next titles filled. So all three places were held by titles with
+  nothing to send, and the link idled for 3 to 4 s while the next were claimed and read.
+- **The first 18 batches all went to one node,** since no probe had been answered yet. That node must send each twice, so the first 13 s ran at about two thirds of the rate.
+
+## What was chosen
+
+A title makes room for the next once its last batch is under way. Up to twelve are in hand, of which three are still to be sent. A client's first uploads wait for the probes, for up to 0.75 s. A silent node costs that once.
+
+| Mbps, eight titles of 240 MB, in turn | before | after | the medians' shares |
+| --- | --- | --- | --- |
+| CUBIC | 271, 263, 259 | 330, 338, 313 | 0.56 to **0.71** |
+| BBR, beside tests of the lowest priority | 272, 306, 268 | 289, 309, 326 | 0.58 to **0.66** |
+
+The two changes were not run apart. Healing is untouched, and got 0.91 in one run.
+
+## What failed
+
+Single runs of six titles with CUBIC, before a title made room. Each had a fixed wait of 0.3 s for the probes, which proved too short. The last three ran beside other trials.
+
+| tried | Mbps |
+| --- | --- |
+| 9 batches at once, for 18 | 288 |
+| 12 batches of 6 MB | 271 |
+| 24 batches of 10 MB, five titles in hand, and one read at a time | 278 |
+| one read at a time, and no window of `link` below 400 kB | 287 |
+
+I first blamed the number of batches, and then `link`'s window. Among many connections in one queue, some do shrink to 3 Mbps, and take seconds to grow when the link is free. A floor left the titles ending together all the same.
+
+## What is left
+
+**The aim is missed.** Of a run's 45 s, 3 pass before the first byte, and 4 after the link's last full second. Between them it gets about 0.87: each node must take in every byte, so a moment in which one is short is never made up.
+That would give about 0.8 for a release of 5 GB, which was not run. To get more, a node would have to pass a batch on while it still comes, over one connection to each peer.
