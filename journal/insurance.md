@@ -73,3 +73,19 @@ One run each, on [later towns](starved-sites.md#the-towns):
 
 So it costs 0.02 where views would have stalled little, and gains 0.03 where they would have stalled much. Remembering the pace three times as long gained nothing (0.35% for 0.31% in jam A),
 and [covering the weakest sites](starved-sites.md#what-failed) with the lowest rung did harm.
+
+## The whole city again
+Seed 1, one run each, with the queue's places and a bid of 6 for 600 s. The referee agreed with the jam, and has not read the worst evening.
+
+| loss; stall; worst 1% | with no insurance, on an earlier build | now | the aim |
+| --- | --- | --- | --- |
+| unseen jam | 0.324; 0.61%; 190 s | 0.341; 0.49%; 161 s | 0.33; 0.3% |
+| worst evening | 0.521; 2.0%; 425 s | 0.526; 1.64%; 363 s | 0.53; 0.7% |
+
+So the towns misled us again: a fifth less stall, and **the jam loses 0.017 more**. The bid of 3 was never run at this size with today's signs, so we don't know how much of that cost is the higher bid's.
+
+The wrong views pay. One district has 99% of the jam's stall, and stalls 6.3% of the time. The next most crowded ones stall next to nothing, and lose 0.03 to 0.06 more than they do with a last resort, which insures nobody.
+The city loses 0.04 more than that in its first minutes, before anything stalls. On the worst evening the same district stalls 19%, and the next 3%.
+
+So a crowd of 40 in a full district is too weak a sign. The next trial should expose a view only on the way into sites of over about 150 tablets, or into the dark, and then for the whole crossing.
+It needs a town with one swamped district and several that are only full. Ours had one district, and so could not show this.

@@ -50,3 +50,13 @@ Our first three guesses were about who wins at the site. None could help, since 
 | Cover at 4 times the bitrate for 2.5, from 200 s before | 0.886; 0.011%, for 0.867 and 0.015% |
 | With no last resort, cover in the lowest rung, within the pace | 0.828; 0.42%, for 0.815 and 0.31%. Nearly every crowded site is then starved |
 | That for the weakest sites only, outside the pace | 0.898; 2.9%. It fills the district |
+
+## The whole city
+Seed 1, which nothing was fitted on, one run of about 5,200 processor seconds. It has [the queue's places](queue-places.md) too, and whatever else changed between the two builds. The referee agreed, and found nothing impossible.
+
+| unseen jam | loss | stall | worst 1% | starts' p99 | played in the last resort |
+| --- | --- | --- | --- | --- | --- |
+| before | 0.318 | 0.039% | 21 s | 2.1 s | 1.3% |
+| now | 0.312 | 0.001% | 0.6 s | 2.0 s | 1.2% |
+
+We had expected to pay about 0.004 of loss. The worst evening has not been run with a last resort and these rules.
