@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	apilink "velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/tablet/internal/link"
 )
@@ -18,7 +19,7 @@ func (r *rider) overCellular() (cellular, origin net.Conn) {
 	listener, err := wire.Listen(r.w.Context(), "127.0.0.1:0")
 	require.NoError(r.w, err)
 	defer listener.Close()
-	wire.OnSocket(listener, func(fd int) {
+	apilink.OnSocket(listener, func(fd int) {
 		require.NoError(r.w, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentBytes))
 	})
 	cellular, err = r.meters.Allowance.Around(link.OrDefault(nil))(r.w.Context(), "tcp", listener.Addr().String())
@@ -54,7 +55,7 @@ func TestWhatComesAfterADownloadIsDroppedIsCountedAndBringsNoMore(t *testing.T) 
 		_, err = origin.Write(make([]byte, 1<<16))
 	}
 	var info *unix.TCPInfo
-	wire.OnSocket(origin, func(fd int) { info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO) })
+	apilink.OnSocket(origin, func(fd int) { info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO) })
 	require.NoError(t, err)
 	require.InDelta(t, info.Bytes_sent, r.spentSoFar(), 2*segmentBytes)
 	require.Less(t, r.spentSoFar(), 100*segmentBytes)

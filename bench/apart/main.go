@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/lab/delayline"
 	"velmora.example/roadside.git/internal/lab/netns"
@@ -154,7 +155,7 @@ func pour(conn net.Conn, algorithm string, until time.Time) {
 	defer conn.Close()
 	err := conn.SetDeadline(until)
 	if algorithm != "cubic" { // The route has chosen that.
-		wire.OnSocket(conn, func(fd int) { err = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) })
+		link.OnSocket(conn, func(fd int) { err = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) })
 	}
 	for block := make([]byte, 1<<20); err == nil; {
 		_, err = conn.Write(block)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/thrift"
 )
@@ -70,7 +70,7 @@ func (c *Client) doubts(ctx context.Context, heard context.Context) bool {
 		return false
 	}
 	undelivered := 0
-	wire.OnSocket(c.socket.Load().Conn, func(fd int) { undelivered = thrift.Unacknowledged(fd) })
+	link.OnSocket(c.socket.Load().Conn, func(fd int) { undelivered = thrift.Unacknowledged(fd) })
 	return undelivered > 0
 }
 

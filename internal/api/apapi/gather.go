@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/thrift"
 )
@@ -82,5 +83,5 @@ func (g *gatherer) gather(p []byte) (int, error) {
 }
 
 func (g *gatherer) wakeFor(bytes int) {
-	wire.OnSocket(g.Conn, func(fd int) { _ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
+	link.OnSocket(g.Conn, func(fd int) { _ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
 }

@@ -53,7 +53,7 @@ func (d *dialler) judge(lanes []*lane) {
 	var most uint64
 	for _, l := range lanes {
 		if l != nil {
-			onSocket(l.Conn, func(fd int) { most = max(most, carried(fd)) })
+			OnSocket(l.Conn, func(fd int) { most = max(most, carried(fd)) })
 		}
 	}
 	if most > 0 { // Each has carried its first record, unless the kernel doesn't say.

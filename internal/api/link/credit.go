@@ -46,7 +46,7 @@ func (c *Conn) AwaitArrival(ctx context.Context) {
 	for isOnItsWay := true; isOnItsWay && pause.For(ctx, RefillEvery); {
 		isOnItsWay = false
 		for _, conn := range c.Lanes() {
-			onSocket(conn, func(fd int) { isOnItsWay = isOnItsWay || socketOf(fd).inFlight > 0 })
+			OnSocket(conn, func(fd int) { isOnItsWay = isOnItsWay || socketOf(fd).inFlight > 0 })
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (c *Conn) sendCredit() {
 	c.mu.Unlock()
 	var body token
 	binary.BigEndian.PutUint64(body[:], uint64(limit))
-	onSocket(c.Conn, func(fd int) { binary.BigEndian.PutUint64(body[8:], lossyTrip(fd)) })
+	OnSocket(c.Conn, func(fd int) { binary.BigEndian.PutUint64(body[8:], lossyTrip(fd)) })
 	_ = c.sendRecord(kindCredit, 0, body) // The reader finds out by itself.
 }
 

@@ -78,7 +78,7 @@ func (c *Conn) Quiet() time.Duration {
 	quiet := time.Duration(math.MaxInt64)
 	for _, conn := range c.Lanes() {
 		var s socket
-		onSocket(conn, func(fd int) { s = socketOf(fd) })
+		OnSocket(conn, func(fd int) { s = socketOf(fd) })
 		quiet = min(quiet, s.quiet)
 	}
 	return quiet
@@ -90,7 +90,7 @@ func (c *Conn) HeardWithin(d time.Duration) bool {
 	lanes := c.Lanes()
 	return len(lanes) > 1 && slices.ContainsFunc(lanes, func(conn net.Conn) bool {
 		var s socket
-		onSocket(conn, func(fd int) { s = socketOf(fd) })
+		OnSocket(conn, func(fd int) { s = socketOf(fd) })
 		return s.packet > 0 && s.quiet < d
 	})
 }
@@ -127,7 +127,7 @@ func (c *Conn) look(now time.Time) {
 // look also sets the lane's options.
 func (l *lane) look(w *window, pathLoses, isOneOfMany bool) {
 	s := socket{}
-	onSocket(l.Conn, func(fd int) {
+	OnSocket(l.Conn, func(fd int) {
 		s = socketOf(fd)
 		if control := l.control.next(w.trip, s.LeastTrip, pathLoses); control != l.control {
 			l.control = control
@@ -174,7 +174,8 @@ func (c control) next(trip, leastTrip float64, pathLoses bool) control {
 // usualUnsent is what our servers let the kernel hold for a socket, before a write waits.
 const usualUnsent = 128 << 10
 
-func onSocket(conn net.Conn, use func(fd int)) {
+// OnSocket calls use with a connection's descriptor, if it has one.
+func OnSocket(conn any, use func(fd int)) {
 	socket, isSocket := conn.(syscall.Conn)
 	if !isSocket {
 		return

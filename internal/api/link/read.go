@@ -139,8 +139,8 @@ func (c *Conn) endRecord() error {
 			return errProtocol
 		}
 		if next != r.turn {
-			onSocket(r.turn.Conn, func(fd int) { putOff(fd, true) })
-			onSocket(next.Conn, func(fd int) { putOff(fd, false) })
+			OnSocket(r.turn.Conn, func(fd int) { putOff(fd, true) })
+			OnSocket(next.Conn, func(fd int) { putOff(fd, false) })
 		}
 		r.turn, c.hasSpread = next, c.hasSpread || next.number > 0
 	case h.isOurs() && c.dialler != nil:

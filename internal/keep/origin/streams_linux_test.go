@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
@@ -47,7 +48,7 @@ func TestTheKernelEndsRaftsStreamsAfterFiveSecondsOfSilence(t *testing.T) {
 }
 
 func silenceLimit(conn net.Conn) (limit time.Duration) {
-	wire.OnSocket(conn, func(fd int) {
+	link.OnSocket(conn, func(fd int) {
 		milliseconds, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT) // A closed one has none.
 		limit = time.Duration(milliseconds) * time.Millisecond
 	})

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/link"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/tally"
 )
 
@@ -65,7 +64,7 @@ func (in *intake) end() {
 
 func (in *intake) onSocket(use func(fd int)) {
 	if conn := in.conn.Load(); conn != nil {
-		wire.OnSocket(conn, use)
+		link.OnSocket(conn, use)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
@@ -53,12 +54,12 @@ func (j joins) Accept() (net.Conn, error) {
 
 func (j joins) tooLate(conn net.Conn) bool {
 	var waited time.Duration
-	wire.OnSocket(conn, func(fd int) { waited = stateOf(fd).sinceData }) // Its hanging up is a packet too.
+	link.OnSocket(conn, func(fd int) { waited = stateOf(fd).sinceData }) // Its hanging up is a packet too.
 	if waited < joinWait {
 		return false
 	}
 	queued := 0
-	wire.OnSocket(j.Listener, func(fd int) { queued = queuedAt(fd) })
+	link.OnSocket(j.Listener, func(fd int) { queued = queuedAt(fd) })
 	return queued >= crowdedAt
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/lab/delayline"
 	"velmora.example/roadside.git/internal/lab/netns/netnstest"
@@ -93,7 +93,7 @@ func (s *site) arrivedAtSockets() (bytes int) {
 	defer p.mu.Unlock()
 	for _, c := range p.open {
 		if conn := c.Value(); conn != nil {
-			wire.OnSocket(conn, func(fd int) { bytes += int(thrift.TCPInfo(fd).Bytes_received) })
+			link.OnSocket(conn, func(fd int) { bytes += int(thrift.TCPInfo(fd).Bytes_received) })
 		}
 	}
 	return bytes

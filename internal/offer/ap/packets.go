@@ -15,6 +15,7 @@ import (
 	"weak"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/link"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
 )
@@ -147,7 +148,7 @@ func (t *packetTrial) revise(ctx context.Context, was fleetapi.PacketLimit) (cha
 		}
 	}
 	t.backhaul.packets.setLimit(limit)
-	wire.OnSocket(t.cfg.Listener, func(fd int) { limitPackets(fd, limit) }) // Neighbours call over the same link.
+	link.OnSocket(t.cfg.Listener, func(fd int) { limitPackets(fd, limit) }) // Neighbours call over the same link.
 	if limit == 0 {
 		t.log.Info("the backhaul carries full packets again")
 	} else {

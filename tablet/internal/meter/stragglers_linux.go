@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/link"
 )
 
 // What is on its way when a connection is closed still comes down the link, and is paid for. A closed socket would
@@ -27,7 +27,7 @@ const (
 // before it returns, and then from the background as more come.
 func closeCounting(conn net.Conn, count func(bytes int)) error {
 	socket := -1
-	wire.OnSocket(conn, func(fd int) {
+	link.OnSocket(conn, func(fd int) {
 		kept, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 		if err == nil {
 			socket = kept

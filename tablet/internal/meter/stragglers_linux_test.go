@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/link"
 )
 
 // A proxy in the network would otherwise go on fetching the dropped chunk, ahead of the one that the player waits for.
@@ -59,7 +59,7 @@ func TestBytesBehindALostSegmentAreCountedAtAClose(t *testing.T) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20},
 	}
-	wire.OnSocket(near, func(fd int) {
+	link.OnSocket(near, func(fd int) {
 		program := unix.SockFprog{Len: uint16(len(loseMarked)), Filter: &loseMarked[0]}
 		require.NoError(t, unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
 	})
@@ -68,7 +68,7 @@ func TestBytesBehindALostSegmentAreCountedAtAClose(t *testing.T) {
 	_, err = far.Write(make([]byte, behind*segment))
 	require.NoError(t, err)
 	require.Eventually(t, func() (haveCome bool) {
-		wire.OnSocket(near, func(fd int) {
+		link.OnSocket(near, func(fd int) {
 			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 			haveCome = err == nil && info.Data_segs_in > behind
 		})
