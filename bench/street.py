@@ -94,7 +94,7 @@ async def serve_link(choose) -> str:
 
 
 def watch(port: int, first: int, played: list[float]) -> None:
-    """Plays as a stock player does, from one chunk on."""
+    """Plays as an unmodified player does, from one chunk on."""
     def entries(address: str) -> list[str]:
         with urllib.request.urlopen(address) as answer:
             return [urllib.parse.urljoin(answer.url, line) for line in answer.read().decode().split() if line[0] != "#"]

@@ -15,7 +15,7 @@ import (
 	"velmora.example/roadside.git/tablet/internal/meter"
 )
 
-// followAllowance has the streams plan without cellular once the cap is reached, and with it in a new month.
+// followAllowance has the loaders plan without cellular once the cap is reached, and with it in a new month.
 func (eng *engine) followAllowance() {
 	refusal := eng.meters.CheckCap()
 	eng.mu.Lock()
@@ -26,7 +26,7 @@ func (eng *engine) followAllowance() {
 	if refusal != nil {
 		slog.Warn("only the roadside is used from now on", "error", refusal)
 	}
-	for _, s := range slices.Clone(eng.streams) {
+	for _, s := range slices.Clone(eng.loaders) {
 		s.restart()
 	}
 }
@@ -39,7 +39,7 @@ func (eng *engine) keepAccounts() {
 		eng.mu.Lock()
 		ration.follow()
 		eng.reporter.Follow(eng.trip.Route(), eng.stateOfLinks())
-		for _, s := range eng.streams {
+		for _, s := range eng.loaders {
 			s.feed.noteWait()
 			s.renewNeed()
 		}

@@ -144,7 +144,7 @@ func (f *foresight) pause(changed <-chan struct{}, wanted []*start) {
 			}
 		}
 	}
-	if len(wanted) > 0 || len(f.prospects) > 0 && len(eng.streams) > 0 { // What plays now may leave a bookmark.
+	if len(wanted) > 0 || len(f.prospects) > 0 && len(eng.loaders) > 0 { // What plays now may leave a bookmark.
 		alarm, joined = time.After(seconds(wake-eng.now())), eng.joined.next()
 	}
 	if f.isAsking = isAsking; !isAsking {
@@ -182,8 +182,8 @@ func (f *foresight) wanted() (wanted []*start) {
 	earlier := f.starts
 	f.starts = map[startKey]*start{}
 	want := func(why reason, rank int, at playback.Place, chosen playback.Choice) {
-		isPlaying := func(s *stream) bool { return s.view.chosen.Seat == chosen.Seat && s.view.edition.Name == at.Title }
-		if at.Title == "" || slices.ContainsFunc(eng.streams, isPlaying) {
+		isPlaying := func(s *loader) bool { return s.view.chosen.Seat == chosen.Seat && s.view.edition.Name == at.Title }
+		if at.Title == "" || slices.ContainsFunc(eng.loaders, isPlaying) {
 			return
 		}
 		chosen.Player.Screen = eng.screenOf(chosen.Player)
@@ -193,7 +193,7 @@ func (f *foresight) wanted() (wanted []*start) {
 			s.chosen, s.rank, f.starts[key], wanted = chosen, int(why)+rank, s, append(wanted, s)
 		}
 	}
-	for _, s := range eng.streams {
+	for _, s := range eng.loaders {
 		if chosen := s.view.chosen; s.hasSequel() {
 			chosen.AgeLimit = cmp.Or(outlooks[chosen.Seat].AgeLimit, chosen.AgeLimit)
 			want(isSequel, 0, s.view.sequel(chosen.AgeLimit), chosen)
@@ -223,7 +223,7 @@ func (f *foresight) advance(wanted []*start) bool {
 		}
 	}
 	now, room, isBusy := eng.now(), f.room(), false
-	mayAsk := r != nil && now >= f.radioRest.ends && !slices.ContainsFunc(eng.streams, func(s *stream) bool { return !s.canSpare() })
+	mayAsk := r != nil && now >= f.radioRest.ends && !slices.ContainsFunc(eng.loaders, func(s *loader) bool { return !s.canSpare() })
 	for _, s := range wanted {
 		lacking := f.firstLacking(s, &room)
 		// A look-up and a manifest don't wait for idle time, so a site that has refused is spared those of bookmarks.

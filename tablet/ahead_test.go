@@ -98,7 +98,7 @@ func TestOpenDetailsAndBookmarksAreFetchedInIdleTimeAndNeverOverCellular(t *test
 	r.goTo(nil)
 	v, err := r.Open(r.limit(), Start{Title: "second", First: 15})
 	require.NoError(t, err)
-	r.locked(func() { require.NotNil(t, v.main.stream.pinned[fetch.Part{Index: 19}]) })
+	r.locked(func() { require.NotNil(t, v.main.loader.pinned[fetch.Part{Index: 19}]) })
 }
 
 func TestStartsTakeAQuarterOfTheRoomAtMost(t *testing.T) {

@@ -114,7 +114,7 @@ func TestAChunkThatWasBegunStaysInItsRung(t *testing.T) {
 			r = c.meanwhile(r, urls)
 			if c.lost {
 				r.locked(func() {
-					r.stopStreams()
+					r.stopLoaders()
 					r.held.remove(r.held.chunks[smallest.Hash])
 				})
 			}

@@ -85,12 +85,12 @@ func TestTheNextEpisodesOpeningComesAheadAndLeavesTheViewAlone(t *testing.T) {
 	r := w.rider().goTo(w.ap(&fakeAP{}))
 	require.NoError(t, r.catalog.RefreshTitles())
 	v := r.watch(0)
-	var playing *stream
-	r.locked(func() { playing = v.main.stream })
+	var playing *loader
+	r.locked(func() { playing = v.main.loader })
 	r.play(v, films[0], 0, 1)
 	opening := films[1].Manifest.Tracks[0].Chunks[0].Hash
-	r.until(func() bool { return r.held.chunks[opening] != nil && len(r.streams) == 1 })
-	r.locked(func() { require.Same(t, playing, r.streams[0]) })
+	r.until(func() bool { return r.held.chunks[opening] != nil && len(r.loaders) == 1 })
+	r.locked(func() { require.Same(t, playing, r.loaders[0]) })
 }
 
 func TestAPassengerFindsASeriesByItsPosterAndGoesOnToTheNextEpisode(t *testing.T) {

@@ -74,5 +74,5 @@ func isSilent(g *get) bool {
 }
 
 func (f *feed) hasGet(test func(*get) bool) bool {
-	return f.stream != nil && slices.ContainsFunc(slices.Collect(maps.Values(f.stream.gets)), test)
+	return f.loader != nil && slices.ContainsFunc(slices.Collect(maps.Values(f.loader.gets)), test)
 }

@@ -68,7 +68,7 @@ func TestFFmpegPrintsWhyItWaitsWhenTheLinkFailsMeanwhile(t *testing.T) {
 	go func() {
 		printed <- r.ffmpegPrints(playlist, `chunk 0 of "film" is missing: no access point is in range`)
 	}()
-	r.until(func() bool { return len(r.streams) > 0 && len(r.streams[0].feed.outwaited) == 2 })
+	r.until(func() bool { return len(r.loaders) > 0 && len(r.loaders[0].feed.outwaited) == 2 })
 	r.goTo(nil)
 	require.True(t, <-printed)
 }
@@ -105,7 +105,7 @@ func TestFFmpegPrintsWhyItWaitsForAnEncryptedChunk(t *testing.T) {
 	go func() {
 		printed <- r.ffmpegPrints(playlist, `chunk 0 of "film" is missing: no access point is in range`)
 	}()
-	r.until(func() bool { return len(r.streams) > 0 })
+	r.until(func() bool { return len(r.loaders) > 0 })
 	r.goTo(nil)
 	require.True(t, <-printed)
 }

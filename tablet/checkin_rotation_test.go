@@ -21,13 +21,13 @@ type transportFunc func(*http.Request) (*http.Response, error)
 
 func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
-func TestACheckInGoesThroughHoweverItMeetsTheKeysKeeper(t *testing.T) {
+func TestACheckInGoesThroughHoweverItMeetsTheKeysFollower(t *testing.T) {
 	for name, c := range map[string]struct {
-		isKeeperFirst bool
-		asStranger    int32
+		isFollowerFirst bool
+		asStranger      int32
 	}{
-		"the keeper is done before the handshake's failure is seen": {isKeeperFirst: true},
-		"the session of the renewal is resumed":                     {asStranger: 1},
+		"the follower is done before the handshake's failure is seen": {isFollowerFirst: true},
+		"the session of the renewal is resumed":                       {asStranger: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := newRotation(t)
@@ -45,7 +45,7 @@ func TestACheckInGoesThroughHoweverItMeetsTheKeysKeeper(t *testing.T) {
 					answer, err := next.RoundTrip(r)
 					switch {
 					case r.URL.Path != fleetapi.PathCheckIn:
-					case err != nil && c.isKeeperFirst:
+					case err != nil && c.isFollowerFirst:
 						require.Eventually(t, func() bool { return !bundle.Behind() }, longEnough, link.LookupRetry/20)
 					case err == nil && answered.Add(1) <= c.asStranger:
 						_ = answer.Body.Close()

@@ -10,7 +10,7 @@ import (
 // leastChunks is the room that a view needs: one chunk for its player, and the next on its way.
 const leastChunks = 2
 
-// A stream fetches its next chunk however small its part of the capacity is. So when there are too
+// A loader fetches its next chunk however small its part of the capacity is. So when there are too
 // many views for the capacity, some must stop. One that is stopped starts again when its player asks.
 
 // makeWayFor stops views that no player is waiting on, until all that are left have room for a track's chunks.
@@ -28,7 +28,7 @@ func (eng *engine) makeWayFor(v *View, track *title.Track) {
 // sharers counts the views being played, with v.
 func (eng *engine) sharers(v *View) int {
 	views := map[*View]bool{v: true}
-	for _, s := range eng.streams {
+	for _, s := range eng.loaders {
 		views[s.view] = true
 	}
 	return len(views)
@@ -72,14 +72,14 @@ func (eng *engine) giveUpChunk() bool {
 	}
 	eng.held.remove(spare)
 	eng.held.shrink(spare.Size)
-	eng.restartStreamsOn(spare)
+	eng.restartLoadersOn(spare)
 	return true
 }
 
-// furthestAhead gives the chunk that a stream counts on and needs last, or nil.
+// furthestAhead gives the chunk that a loader counts on and needs last, or nil.
 func (eng *engine) furthestAhead() (furthest *holding) {
 	most := int32(-1)
-	for _, s := range eng.streams {
+	for _, s := range eng.loaders {
 		for part, held := range s.pinned {
 			if part.Index-s.next > most {
 				most, furthest = part.Index-s.next, held
@@ -89,10 +89,10 @@ func (eng *engine) furthestAhead() (furthest *holding) {
 	return furthest
 }
 
-// othersByNeed lists the other views' streams, with those first whose players seem to have gone.
-func (eng *engine) othersByNeed(v *View) []*stream {
-	others := slices.DeleteFunc(slices.Clone(eng.streams), func(s *stream) bool { return s.view == v })
-	slices.SortFunc(others, func(a, b *stream) int {
+// othersByNeed lists the other views' loaders, with those first whose players seem to have gone.
+func (eng *engine) othersByNeed(v *View) []*loader {
+	others := slices.DeleteFunc(slices.Clone(eng.loaders), func(s *loader) bool { return s.view == v })
+	slices.SortFunc(others, func(a, b *loader) int {
 		return cmp.Or(cmp.Compare(len(a.feed.waiting), len(b.feed.waiting)), cmp.Compare(a.idle, b.idle))
 	})
 	return others
@@ -105,9 +105,9 @@ func (eng *engine) othersByNeed(v *View) []*stream {
 // second since that was last asked for. A seat's earlier views are only doubted until their next requests, since one seat
 // may have many players.
 func (eng *engine) attendTo(f *feed) {
-	begins, before := f.stream == nil, f.asked
+	begins, before := f.loader == nil, f.asked
 	f.asked = eng.now()
-	for _, s := range slices.Clone(eng.streams) {
+	for _, s := range slices.Clone(eng.loaders) {
 		isOwn := s.view == f.view
 		switch {
 		case isOwn && f.replaces(s.feed) && (begins || s.feed.asked < before):
@@ -123,7 +123,7 @@ func (eng *engine) attendTo(f *feed) {
 
 // isSuperseded reports a feed that a later one has most likely replaced.
 func (f *feed) isSuperseded() bool {
-	return slices.ContainsFunc(f.view.engine.streams, func(s *stream) bool { return s.feed.asked > f.asked && s.feed.replaces(f) })
+	return slices.ContainsFunc(f.view.engine.loaders, func(s *loader) bool { return s.feed.asked > f.asked && s.feed.replaces(f) })
 }
 
 // replaces reports whether a feed is a later view of the same seat than another's, or another picture of the same view.

@@ -23,7 +23,7 @@ import (
 	"velmora.example/roadside.git/tablet/internal/withholding"
 )
 
-// An engine fetches and holds the chunks of all seats' views. With its views, feeds, streams, gets and the radio in
+// An engine fetches and holds the chunks of all seats' views. With its views, feeds, loaders, gets and the radio in
 // range it is one state machine, under one lock, which carries out what package fetch decides.
 type engine struct {
 	cfg      Config
@@ -31,7 +31,7 @@ type engine struct {
 	tasks    *task.Group
 	life     context.Context //nolint:containedctx // the tasks': views outlive the calls that open them
 	spool    *spool.Store
-	keys     *trust.Keeper
+	keys     *trust.Follower
 	links    *link.Links
 	withheld *withholding.Syncer
 	central  *settings.Central
@@ -44,15 +44,15 @@ type engine struct {
 	// storing is held while a chunk is written, or given up for its room. It comes before mu.
 	storing sync.Mutex
 
-	// mu is never held for a call to the disk. It guards all below, and all the state of views and streams.
+	// mu is never held for a call to the disk. It guards all below, and all the state of views and loaders.
 	mu      sync.Mutex
 	held    holdings
 	stock   *ownStock
 	ahead   foresight
-	streams []*stream
+	loaders []*loader
 	views   uint64
 	trip    *fetch.Trip
-	// turnsDue gives the other streams what a stopped one has left, once its caller has let go of the lock.
+	// turnsDue gives the other loaders what a stopped one has left, once its caller has let go of the lock.
 	turnsDue *time.Timer
 	// luck is a fixed draw from 0 to below 1, by which tablets take turns under a ration or a pace.
 	luck      float64
@@ -102,7 +102,7 @@ func (eng *engine) start() {
 func (eng *engine) stop() {
 	eng.mu.Lock()
 	eng.tasks.Stop()
-	eng.stopStreams()
+	eng.stopLoaders()
 	eng.mu.Unlock()
 	eng.tasks.Wait()
 
@@ -124,7 +124,7 @@ func (eng *engine) spawn(task func()) { eng.tasks.Spawn(task) }
 func (eng *engine) isIdle() bool {
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	return len(eng.streams) == 0
+	return len(eng.loaders) == 0
 }
 
 // greet says a hello to the access point in range, if any is.
@@ -139,7 +139,7 @@ func (eng *engine) greet() {
 func (eng *engine) playingPasses() (passes []originapi.Pass) {
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	for _, s := range eng.streams {
+	for _, s := range eng.loaders {
 		passes = append(passes, s.view.edition.Pass())
 	}
 	return passes
@@ -149,7 +149,7 @@ func (eng *engine) playingPasses() (passes []originapi.Pass) {
 func (eng *engine) passRenewed(manifest title.Hash) {
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	for _, s := range eng.streams {
+	for _, s := range eng.loaders {
 		if s.view.edition.Digest == manifest {
 			s.look(s.looks())
 		}
@@ -174,7 +174,7 @@ func (eng *engine) leaveOldKeys() {
 func (eng *engine) withheldChanged() {
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	for _, s := range eng.streams {
+	for _, s := range eng.loaders {
 		s.view.changed.raise()
 	}
 	if eng.stock.room > 0 {
@@ -214,15 +214,15 @@ func (eng *engine) note(e history.Event) {
 	eng.cfg.History.Record(e)
 }
 
-func (eng *engine) stepStreams() {
-	for _, s := range slices.Clone(eng.streams) {
+func (eng *engine) stepLoaders() {
+	for _, s := range slices.Clone(eng.loaders) {
 		s.step()
 	}
 }
 
-func (eng *engine) stopStreams() {
-	for len(eng.streams) > 0 {
-		eng.streams[0].stop()
+func (eng *engine) stopLoaders() {
+	for len(eng.loaders) > 0 {
+		eng.loaders[0].stop()
 	}
 }
 

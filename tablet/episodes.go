@@ -5,8 +5,8 @@ import "velmora.example/roadside.git/tablet/internal/playback"
 // spareCushion is the seconds in hand from which a view can spare the link.
 const spareCushion = 20.0
 
-// canSpare reports a stream that has that much of the film in hand, with its player, or all that is left.
-func (s *stream) canSpare() bool {
+// canSpare reports a loader that has that much of the film in hand, with its player, or all that is left.
+func (s *loader) canSpare() bool {
 	f := s.feed
 	inPlayer := max(s.due-s.view.engine.now(), 0)
 	for i := s.next; int(i) < len(s.track.Chunks) && inPlayer+(f.starts[i]-f.starts[s.next]).Seconds() < spareCushion; i++ {
@@ -18,12 +18,12 @@ func (s *stream) canSpare() bool {
 }
 
 // hasSequel reports an episode that has begun to play. A passenger may skip to the next at any time.
-func (s *stream) hasSequel() bool {
+func (s *loader) hasSequel() bool {
 	return s.view.edition.Details.Series != "" && s.feed.rungs[0].IsPicture && s.next > s.first
 }
 
 // considerSequel tells the foresight of such an episode.
-func (s *stream) considerSequel() {
+func (s *loader) considerSequel() {
 	if s.hasSequel() && s.next <= s.first+nearby {
 		s.view.engine.ahead.changed.raise()
 	}
@@ -33,7 +33,7 @@ func (s *stream) considerSequel() {
 func (v *View) sequel(ageLimit *int) playback.Place {
 	next := playback.Place{Title: v.engine.catalog.EpisodeAfter(v.edition.Name, ageLimit)}
 	for _, f := range v.feeds {
-		if f.isSound && f.stream != nil {
+		if f.isSound && f.loader != nil {
 			next.Sound = "/" + v.edition.Dubs.ByPlaylist[f.rungs[0].Playlist]
 		}
 	}

@@ -38,7 +38,7 @@ func endEarly(n int, damage bool) func(http.ResponseWriter, *http.Request, apapi
 }
 
 func (r *rider) untilPiece() {
-	r.until(func() bool { return len(r.streams[0].pieces) == 1 })
+	r.until(func() bool { return len(r.loaders[0].pieces) == 1 })
 }
 
 // broughtInPieces plays a chunk whose first 7000 bytes come from access point 1, and gives what each counts for.

@@ -28,7 +28,7 @@ import (
 const nearby = 2
 
 // A feed gives a view's player the chunks of one track, or of a ladder among whose rungs the tablet
-// chooses. It outlives its streams. Its methods need the engine's lock, unlike those of a servedFeed.
+// chooses. It outlives its loaders. Its methods need the engine's lock, unlike those of a servedFeed.
 type feed struct {
 	view *View
 	// tracks are the rungs' positions in the manifest, largest first.
@@ -39,7 +39,7 @@ type feed struct {
 	// starts says when in the film each chunk begins, and then when the last ends.
 	starts []time.Duration
 
-	stream  *stream       // nil while the feed is not being played
+	loader  *loader       // nil while the feed is not being played
 	waiting map[int32]int // calls under way, by chunk
 	// outwaited counts the answers to a player that skips, by chunk, also between their calls.
 	outwaited map[int32]int
@@ -137,7 +137,7 @@ func (f servedFeed) Take(ctx context.Context, index int32, p playback.Pace) ([]b
 		if err != nil {
 			return nil, fetch.Part{}, err
 		}
-		if r.Only != nil && f.holding(*r.Only) == nil { // The stream would fetch a rung of its own choice.
+		if r.Only != nil && f.holding(*r.Only) == nil { // The loader would fetch a rung of its own choice.
 			return nil, *r.Only, playback.ErrOtherRung
 		}
 		part, retry, ok := fetch.Part{Index: index}, math.Inf(1), false
@@ -199,7 +199,7 @@ func (f *feed) isStranded(r *request) bool {
 // isOverdue reports a missing chunk that is due, and has been waited for.
 func (f *feed) isOverdue(r *request) bool {
 	_, held := f.bestHeld(r.index)
-	return held == nil && f.stream != nil && f.view.engine.now() >= max(f.stream.due, r.asked+link.CapPatience)
+	return held == nil && f.loader != nil && f.view.engine.now() >= max(f.loader.due, r.asked+link.CapPatience)
 }
 
 func (f *feed) failure(r *request, cause error) error {
@@ -230,7 +230,7 @@ func seconds(s float64) time.Duration { return time.Duration(math.Ceil(s * float
 // choose gives the rung in which the player gets a chunk now. If there is none, it gives the time at
 // which to ask again, even if nothing has arrived by then.
 func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
-	s, now, never := f.stream, f.view.engine.now(), math.Inf(1)
+	s, now, never := f.loader, f.view.engine.now(), math.Inf(1)
 	part = fetch.Part{Index: r.index, Rung: f.handed[r.index]}
 	if r.Only != nil {
 		part = *r.Only
@@ -268,9 +268,9 @@ func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	f.handed[part.Index] = part.Rung
 	delete(f.timedOut, part.Index)
 	f.closeGap(part.Index)
-	if f.stream != nil && f.stream.next == part.Index {
+	if f.loader != nil && f.loader.next == part.Index {
 		f.following = part.Index + 1
-		f.stream.played(r)
+		f.loader.played(r)
 	}
 	eng.note(history.Event{Kind: history.Played, View: f.view.id, Track: f.rungs[part.Rung].ID, Index: part.Index, Hash: eng.seen(b)})
 	if eng.cfg.Observer.Handed != nil {
@@ -285,7 +285,7 @@ func (f *feed) handover(part fetch.Part) Handover {
 
 // join counts a request as waiting, until leave.
 func (f *feed) join(r *request) {
-	s := f.stream
+	s := f.loader
 	playsOn := s != nil && s.awaitsProbe() && r.index == s.next
 	if s != nil {
 		s.notePause()
@@ -313,10 +313,10 @@ func (f *feed) leave(ctx context.Context, r *request) {
 	f.view.changed.raise()
 }
 
-// rest stops the feed's stream unless its player waits for a chunk. It starts again when the player asks.
+// rest stops the feed's loader unless its player waits for a chunk. It starts again when the player asks.
 func (f *feed) rest() {
-	if f.stream != nil && len(f.waiting) == 0 {
-		f.stream.stop()
+	if f.loader != nil && len(f.waiting) == 0 {
+		f.loader.stop()
 	}
 }
 
@@ -343,12 +343,12 @@ func (f *feed) obstacle() error {
 // approach brings the playhead to a chunk that is asked for, unless another call still waits at
 // the playhead or before it, or the chunk is only being read again.
 func (f *feed) approach(r *request) {
-	s, eng, index := f.stream, f.view.engine, r.index
+	s, eng, index := f.loader, f.view.engine, r.index
 	paced := f.paces(r)
 	switch {
 	case s == nil && paced && index > 0 && (index == f.following || f.following == 0 && f.view.reopened):
 		f.seek(index, eng.now()+resumeLead-eng.cfg.Physics.StartupS)
-		f.stream.resume()
+		f.loader.resume()
 		return
 	case s == nil:
 	case index == s.next && s.skipped && paced: // It has skipped into the chunk that it was waiting for.
@@ -379,7 +379,7 @@ func (f *feed) approach(r *request) {
 	f.seek(index, asked)
 }
 
-// canRepeat reports a chunk that can be given without a stream at it.
+// canRepeat reports a chunk that can be given without a loader at it.
 func (f *feed) canRepeat(index int32) bool {
 	rung, settled := f.handed[index]
 	return (settled || len(f.rungs) == 1) && f.holding(fetch.Part{Index: index, Rung: rung}) != nil
@@ -389,7 +389,7 @@ func (f *feed) canRepeat(index int32) bool {
 func (f *feed) read(part fetch.Part) []byte {
 	eng, held := f.view.engine, f.holding(part)
 	if held == nil {
-		eng.stopStreams()
+		eng.stopLoaders()
 		return nil
 	}
 	if held.stocked {
@@ -411,7 +411,7 @@ func (f *feed) read(part fetch.Part) []byte {
 		slog.Warn("a held chunk is damaged or can't be read, and will be fetched again", "title", f.view.edition.Name, "error", err)
 		f.trouble = err
 		eng.held.remove(held)
-		eng.stopStreams() // any of them may count on it; they start again from what is left
+		eng.stopLoaders() // any of them may count on it; they start again from what is left
 		return nil
 	}
 	if spool.IsHung(f.trouble) {

@@ -126,7 +126,7 @@ func TestASeekThatHadToWaitForTheChunkBeforeIsNoGap(t *testing.T) {
 	w.openAsFFmpeg(wanted, urls[1])
 	r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 2 })
 	var f *feed
-	r.locked(func() { f = r.streams[0].feed })
+	r.locked(func() { f = r.loaders[0].feed })
 	r.goTo(a).until(func() bool { return f.outwaited[0] == 0 })
 	seek()
 	r.until(func() bool { return f.outwaited[1] == 0 })
@@ -158,8 +158,8 @@ func TestAPlayerThatComesBackToAGapSkipsNothingOnceThatIsFilled(t *testing.T) {
 	gone, leave := context.WithCancel(r.limit())
 	w.openAsFFmpeg(gone, urls[0])
 	var f *feed
-	r.until(func() bool { return len(r.streams) > 0 })
-	r.locked(func() { f = r.streams[0].feed })
+	r.until(func() bool { return len(r.loaders) > 0 })
+	r.locked(func() { f = r.loaders[0].feed })
 	leave()
 	r.until(func() bool { return len(f.outwaited) == 0 })
 	r.locked(func() { f.noteGap(0, link.ErrNoAccessPoint) })

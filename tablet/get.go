@@ -40,7 +40,7 @@ var (
 // get is one transfer of a chunk, from an offset to its end. Its task owns it until it has ended.
 type get struct {
 	fetch.Get
-	stream *stream
+	loader *loader
 	want   title.Chunk
 	radio  *radio // nil over cellular
 	ask    apapi.Ask
@@ -72,8 +72,8 @@ type get struct {
 }
 
 // start carries out an order for a get.
-func (s *stream) start(order fetch.Get) {
-	eng, g := s.view.engine, &get{Get: order, stream: s, shelf: s.view.engine.held.shelf}
+func (s *loader) start(order fetch.Get) {
+	eng, g := s.view.engine, &get{Get: order, loader: s, shelf: s.view.engine.held.shelf}
 	part := g.part()
 	g.want, g.transfer = s.feed.Chunk(part), s.transfer(part, Cellular)
 	g.sent, g.heard = time.Now(), time.Now()
@@ -115,7 +115,7 @@ func (s *stream) start(order fetch.Get) {
 func (g *get) part() fetch.Part { return fetch.Part{Index: g.Request.Chunk.Index, Rung: g.Rung} }
 
 // reportCellular tells package fetch how far the cellular get has come, which is how it measures the link.
-func (s *stream) reportCellular() {
+func (s *loader) reportCellular() {
 	for _, g := range s.gets {
 		if g.Cellular {
 			s.reportProgress(g)
@@ -123,7 +123,7 @@ func (s *stream) reportCellular() {
 	}
 }
 
-func (s *stream) reportProgress(g *get) {
+func (s *loader) reportProgress(g *get) {
 	age := time.Since(g.sent)
 	lasted, bytes := g.ramp.soFar(age)
 	s.fetch.Starting(s.view.engine.now()-(age-lasted).Seconds(), bytes)
@@ -143,7 +143,7 @@ func (g *get) transfers() []Transfer {
 }
 
 // neglected gives the seconds for which the player has been stalled on a chunk with no get under way.
-func (s *stream) neglected(index int32) float64 {
+func (s *loader) neglected(index int32) float64 {
 	if index != s.next || s.feed.waiting[index] == 0 || len(s.gets) > 0 {
 		return 0
 	}
@@ -167,7 +167,7 @@ func (g *get) run(ctx context.Context) error {
 	case !g.Cellular:
 		return g.overRadio(ctx)
 	}
-	err := g.stream.view.engine.central.RecoverIfLost(ctx)
+	err := g.loader.view.engine.central.RecoverIfLost(ctx)
 	if err != nil {
 		return err
 	}
@@ -186,7 +186,7 @@ func (g *get) run(ctx context.Context) error {
 func (g *get) overCellular(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	view := g.stream.view
+	view := g.loader.view
 	grounds := originapi.Grounds{Track: g.Request.Chunk.Track, Pass: view.edition.Pass()}
 	body, horizon, err := view.engine.links.Origin.OpenPaced(ctx, g.want, int64(len(g.bytes)), grounds, g.News)
 	if err != nil {
@@ -226,7 +226,7 @@ func (g *get) overRadio(ctx context.Context) error {
 
 // admitted accepts an answer, unless it is a placed copy under another placement than the tablet's.
 func (g *get) admitted(answer apapi.Answer) error {
-	s := g.stream
+	s := g.loader
 	eng := s.view.engine
 	eng.placement.follow(answer.Record)
 	eng.mu.Lock()

@@ -19,7 +19,7 @@ const (
 
 // askGuide asks the origin, through the access point in range, about the road ahead. Nothing waits for
 // the answer but the view's plan, and that only briefly.
-func (s *stream) askGuide(question *guide.Ask) {
+func (s *loader) askGuide(question *guide.Ask) {
 	eng, ask := s.view.engine, question.Clone()
 	r := eng.radio
 	ask.Seed = rand.Uint64() // The view's own counts up, which would tell its questions from all others.
@@ -27,7 +27,7 @@ func (s *stream) askGuide(question *guide.Ask) {
 	eng.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.Ctx, guideWithin)
 		defer cancel()
-		answer, err := errand(ctx, r, r.Client.Guide, ask)
+		answer, err := forward(ctx, r, r.Client.Guide, ask)
 		if err != nil {
 			slog.Debug("no guide", "error", err)
 		}

@@ -49,7 +49,7 @@ func TestForecastsFromEachNewPlacementAtTheNextContact(t *testing.T) {
 	r.SetRoute([]int32{1, 2, 3, 4, 5})
 	v := r.goTo(under(1, 1, 1<<watched)).watch(0)
 	r.play(v, film, 0, 1)
-	expects := func() bool { return v.main.stream.fetch.Expects(watched) }
+	expects := func() bool { return v.main.loader.fetch.Expects(watched) }
 	r.until(expects)
 	first := asks.Load()
 	require.Equal(t, []int32{2, 3, 4, 5}, first.Route)

@@ -48,7 +48,7 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 		learned, err := json.Marshal(map[string][]trust.Signed{"Steps": folder.Authority.Bundle.Steps()})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(spool, keysFile), learned, 0o600))
-		trust.NewKeeper(running.engine.cfg.Bundle, filepath.Join(spool, keysFile), nil)
+		trust.NewFollower(running.engine.cfg.Bundle, filepath.Join(spool, keysFile), nil)
 		running.keysChanged()
 		for _, device := range []*Tablet{running, start()} {
 			require.Equal(t, step.retired, device.engine.placement.number().IsZero())

@@ -63,7 +63,7 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 	}()
 	r.until(func() bool {
 		nearlyWhole := func(g *get) bool { return g.part().Index == 0 && g.received.Load() == int64(g.want.Size)-1 }
-		return len(r.streams) > 0 && slices.ContainsFunc(slices.Collect(maps.Values(r.streams[0].gets)), nearlyWhole)
+		return len(r.loaders) > 0 && slices.ContainsFunc(slices.Collect(maps.Values(r.loaders[0].gets)), nearlyWhole)
 	})
 	early := begun.Load()
 	close(rest)

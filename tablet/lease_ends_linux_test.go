@@ -111,7 +111,7 @@ func TestALeaseEndsWhenItsKeyIsRetired(t *testing.T) {
 		learned, err := json.Marshal(map[string][]trust.Signed{"Steps": folder.Authority.Bundle.Steps()})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(steps, learned, 0o600))
-		trust.NewKeeper(device.engine.cfg.Bundle, steps, nil)
+		trust.NewFollower(device.engine.cfg.Bundle, steps, nil)
 		require.Equal(t, !isRetired, coversFilm(device))
 	}
 }

@@ -129,7 +129,7 @@ func TestAChunkThatGoesOutAsTheTabletStopsIsCounted(t *testing.T) {
 	given := make(chan bool)
 	go func() { given <- r.give(ctx, view, 2) }()
 	r.until(func() bool {
-		return r.streams[0].feed.waiting[2] > 0 && r.held.chunks[film.Manifest.Tracks[0].Chunks[2].Hash] != nil
+		return r.loaders[0].feed.waiting[2] > 0 && r.held.chunks[film.Manifest.Tracks[0].Chunks[2].Hash] != nil
 	})
 	r.halt()
 	require.True(t, <-given)

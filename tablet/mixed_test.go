@@ -106,7 +106,7 @@ func TestSkipOfOneChunkIsASeek(t *testing.T) {
 	urls := r.chunkURLs()
 	w.call(http.MethodGet, urls[0], "")
 	w.call(http.MethodGet, urls[2], "")
-	r.locked(func() { require.Equal(t, int32(2), r.streams[0].first) })
+	r.locked(func() { require.Equal(t, int32(2), r.loaders[0].first) })
 }
 
 func TestPlayerThatComesBackFromAPauseIsGivenTime(t *testing.T) {
@@ -115,10 +115,10 @@ func TestPlayerThatComesBackFromAPauseIsGivenTime(t *testing.T) {
 	r := w.rider().goTo(w.ap(&fakeAP{}))
 	urls := r.chunkURLs()
 	w.call(http.MethodGet, urls[0], "")
-	r.until(func() bool { return r.now() > r.streams[0].due+pausedAfter })
+	r.until(func() bool { return r.now() > r.loaders[0].due+pausedAfter })
 	back := r.now()
 	w.call(http.MethodGet, urls[1], "")
-	r.locked(func() { require.Greater(t, r.streams[0].due, back+resumeLead) })
+	r.locked(func() { require.Greater(t, r.loaders[0].due, back+resumeLead) })
 }
 
 func TestFlickingThroughTitlesLeavesOnlyTheLastReadingAhead(t *testing.T) {
@@ -135,15 +135,15 @@ func TestFlickingThroughTitlesLeavesOnlyTheLastReadingAhead(t *testing.T) {
 	for range 4 {
 		tops = append(tops, w.call(http.MethodGet, address+TitlePath("film"), ""))
 		ask(tops[len(tops)-1], 0)
-		r.until(func() bool { return len(r.streams) == 1 })
+		r.until(func() bool { return len(r.loaders) == 1 })
 		r.locked(func() {
 			require.Less(t, r.now(), earlierTimesOut, "the earlier one did not just time out")
-			earlierTimesOut = r.streams[0].idle
+			earlierTimesOut = r.loaders[0].idle
 		})
 	}
 	ask(tops[0], 1)
 	ask(tops[3], 1)
-	r.locked(func() { require.Len(t, r.streams, 2, "two that both play both read ahead") })
+	r.locked(func() { require.Len(t, r.loaders, 2, "two that both play both read ahead") })
 }
 
 func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {
@@ -160,10 +160,10 @@ func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = response.Body.Close() })
-		r.until(func() bool { return len(r.streams) == n+1 })
+		r.until(func() bool { return len(r.loaders) == n+1 })
 	}
 	hangUps[0]()
-	r.until(func() bool { return len(r.streams) == 1 })
+	r.until(func() bool { return len(r.loaders) == 1 })
 	r.locked(func() { require.Less(t, r.now(), float64(idleAfter), "it lapsed by itself") })
 }
 
@@ -177,8 +177,8 @@ func TestChunksThatAPlayerOnlyProbesComeInTheSmallestRung(t *testing.T) {
 	var rungs []int
 	for _, index := range []int32{0, 10, 19, 1} {
 		r.locked(func() {
-			if f.stream != nil {
-				f.stream.moved = r.now() + longEnough.Seconds() // However slow this machine is, it asks at once.
+			if f.loader != nil {
+				f.loader.moved = r.now() + longEnough.Seconds() // However slow this machine is, it asks at once.
 			}
 		})
 		_, part, err := f.serve(r.limit(), index, false)
@@ -187,15 +187,15 @@ func TestChunksThatAPlayerOnlyProbesComeInTheSmallestRung(t *testing.T) {
 	}
 	require.Equal(t, []int{0, 2, 2, 0}, rungs)
 
-	var playing *stream
+	var playing *loader
 	r.locked(func() {
-		playing = f.stream
+		playing = f.loader
 		require.Greater(t, playing.due, playing.moved+4, "the player has its first chunk too")
 		playing.advance(10)
 	})
 	_, _, err = f.serve(r.limit(), 11, false)
 	require.NoError(t, err)
-	r.locked(func() { require.True(t, f.stream == playing, "to pass over a chunk that it has kept is no seek") })
+	r.locked(func() { require.True(t, f.loader == playing, "to pass over a chunk that it has kept is no seek") })
 }
 
 func TestSkipIntoTheChunkThatIsHeldBackIsASeek(t *testing.T) {
@@ -211,13 +211,13 @@ func TestSkipIntoTheChunkThatIsHeldBackIsASeek(t *testing.T) {
 	require.NoError(t, err)
 	r.until(func() bool { return f.holding(fetch.Part{Index: 1}) != nil })
 	r.locked(func() {
-		f.stream.due += 100 // The player has got far ahead.
-		f.stream.moved = r.now()
-		f.stream.advance(1)
+		f.loader.due += 100 // The player has got far ahead.
+		f.loader.moved = r.now()
+		f.loader.advance(1)
 	})
 	_, _, err = f.serve(gone, 1, false)
 	require.ErrorIs(t, err, context.Canceled)
 	_, _, err = f.serve(r.limit(), 1, false)
 	require.NoError(t, err)
-	r.locked(func() { require.Equal(t, int32(1), f.stream.first) })
+	r.locked(func() { require.Equal(t, int32(1), f.loader.first) })
 }

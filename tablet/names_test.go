@@ -46,7 +46,7 @@ func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {
 				films = append(films, w.publish(film))
 				tops = append(tops, w.call(http.MethodGet, address+TitlePath(film.Manifest.Name), ""))
 				play(n, 0)
-				r.until(func() bool { return len(r.streams) == 1 })
+				r.until(func() bool { return len(r.loaders) == 1 })
 			}
 			require.Eventually(t, func() bool { return decoded() <= seat.IdleViews }, longEnough, link.LookupRetry)
 

@@ -47,7 +47,7 @@ func TestAViewNeedsTheNextAccessPointUntilItHoldsTheRest(t *testing.T) {
 	w.sendOnly(nil)
 	v := r.watch(0)
 	defer v.Close()
-	r.locked(func() { require.True(t, r.streams[0].lacksAny()) })
-	r.goTo(w.ap(&fakeAP{})).until(func() bool { return len(r.streams[0].pinned) == 3 })
-	r.locked(func() { require.False(t, r.streams[0].lacksAny()) })
+	r.locked(func() { require.True(t, r.loaders[0].lacksAny()) })
+	r.goTo(w.ap(&fakeAP{})).until(func() bool { return len(r.loaders[0].pinned) == 3 })
+	r.locked(func() { require.False(t, r.loaders[0].lacksAny()) })
 }

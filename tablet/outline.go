@@ -8,7 +8,7 @@ import (
 
 // learnHash asks the origin for the hash of a get's chunk, unless that is known.
 func (g *get) learnHash(ctx context.Context) error {
-	view := g.stream.view
+	view := g.loader.view
 	if !view.edition.LacksHash(g.want) {
 		return nil
 	}
@@ -22,8 +22,8 @@ func (g *get) learnHash(ctx context.Context) error {
 	return nil
 }
 
-// complete fetches the whole manifest, once that no longer keeps the stream's first chunk from the cellular link.
-func (s *stream) complete() {
+// complete fetches the whole manifest, once that no longer keeps the loader's first chunk from the cellular link.
+func (s *loader) complete() {
 	eng, outline := s.view.engine, s.view.edition
 	mayFetch := s.next > s.first || eng.radio != nil || outline.IsWhole()
 	if !s.outlined || s.completing || !mayFetch {
@@ -38,14 +38,14 @@ func (s *stream) complete() {
 		eng.mu.Lock()
 		defer eng.mu.Unlock()
 		s.completing = false
-		for _, other := range slices.Clone(eng.streams) {
+		for _, other := range slices.Clone(eng.loaders) {
 			other.takeWhole()
 		}
 	})
 }
 
-// takeWhole lets a stream that began on an outline use what the tablet holds, and the access point in range.
-func (s *stream) takeWhole() {
+// takeWhole lets a loader that began on an outline use what the tablet holds, and the access point in range.
+func (s *loader) takeWhole() {
 	if s.stopped || !s.outlined || !s.view.edition.IsWhole() {
 		return
 	}

@@ -75,7 +75,7 @@ func TestAViewThatBeganOnAnOutlineGoesOnAtTheRoadside(t *testing.T) {
 	var overCellular int
 	r.until(func() bool {
 		overCellular = r.noted(history.FellBack)
-		return view.main.stream.offeredBy != nil
+		return view.main.loader.offeredBy != nil
 	})
 	r.play(view, film, 1, chunks)
 	bySource, _ := r.brought()

@@ -65,10 +65,10 @@ type request struct {
 
 // waitingSince gives when the wait began. A player that asks for two chunks at once isn't waiting for
 // the second until it has the first.
-func (s *stream) waitingSince(r *request) float64 { return max(r.asked, s.moved) }
+func (s *loader) waitingSince(r *request) float64 { return max(r.asked, s.moved) }
 
 // handAt gives the time from which the next chunk goes to the player, if it is whole in some rung.
-func (s *stream) handAt(r *request) float64 {
+func (s *loader) handAt(r *request) float64 {
 	switch {
 	case r.index == s.first || s.resumed:
 		return math.Inf(-1)
@@ -80,7 +80,7 @@ func (s *stream) handAt(r *request) float64 {
 
 // lead gives how long before it is due an HLS player gets the next chunk. That is when it asks for the
 // one after, which must then be due within its patience, or that deadline would be brought forward.
-func (s *stream) lead(r *request) float64 {
+func (s *loader) lead(r *request) float64 {
 	playing := s.track.Chunks[r.index].Duration().Seconds()
 	free := s.fetch.HandBy(r.index) - s.fetch.HandFrom(s.view.engine.now(), r.index, r.Hold)
 	return max(min(r.Patience-playing, playing), leastLead) + max(free-strictWithin, 0)
@@ -89,7 +89,7 @@ func (s *stream) lead(r *request) float64 {
 // makeSkipRoom puts the clock forward, in place of holding back a chunk that can't get better. A passenger who
 // has sought once will likely skip again, and a skip into the player's buffer or the chunk that it waits for can't be
 // seen. This brings all deadlines forward, so other views do without.
-func (s *stream) makeSkipRoom(r *request) {
+func (s *loader) makeSkipRoom(r *request) {
 	f := s.feed
 	early := min(f.skipRoom, s.handAt(r)-s.view.engine.now())
 	if early > 0 && f.holding(fetch.Part{Index: r.index}) != nil {
@@ -101,7 +101,7 @@ func (s *stream) makeSkipRoom(r *request) {
 
 // hurry makes the next chunk, which is missing, due within an HLS player's patience. A view that is
 // alone fetches it at once anyway, and needs to know its true cushion.
-func (s *stream) hurry(r *request) {
+func (s *loader) hurry(r *request) {
 	limit := s.waitingSince(r) + r.Patience
 	if s.fetch.Alone(s.view.engine.now()) {
 		limit = s.waitingSince(r) + deepestBuffer
@@ -114,7 +114,7 @@ func (s *stream) hurry(r *request) {
 
 // notePause holds the clock back while the player doesn't ask for a chunk that is due. Otherwise a
 // paused title would go on downloading over cellular.
-func (s *stream) notePause() {
+func (s *loader) notePause() {
 	now := s.view.engine.now()
 	if now > s.due+pausedAfter && s.feed.waiting[s.next] == 0 {
 		s.due, s.paused = now, true
@@ -124,14 +124,14 @@ func (s *stream) notePause() {
 
 // resume sets the clock for an HLS player that carries on after a pause. It has filled its buffer
 // meanwhile, so there is no need for a smaller picture.
-func (s *stream) resume() {
+func (s *loader) resume() {
 	s.due = s.view.engine.now() + resumeLead
 	s.paused, s.resumed = false, true
 	s.advance(s.next)
 }
 
 // played moves on from the next chunk, which the player has been given.
-func (s *stream) played(r *request) {
+func (s *loader) played(r *request) {
 	now := s.view.engine.now()
 	switch {
 	case r.IsHLSPlayer() && s.next == s.first && !s.resumed:
@@ -151,7 +151,7 @@ func (s *stream) played(r *request) {
 // hungUp takes in a request that an HLS player has given up. If that was sooner than any times out, the
 // passenger has left or skipped.
 func (f *feed) hungUp(r *request) {
-	s, now := f.stream, f.view.engine.now()
+	s, now := f.loader, f.view.engine.now()
 	if now > r.asked+pacedPatience {
 		f.timedOut[r.index] = true
 	}
@@ -179,7 +179,7 @@ func (f servedFeed) ExpectProbes() {
 
 // awaitsProbe reports the moment around the hand-over of a first chunk in which the player may ask for quite another. To give a
 // get up then would cost the cellular connection, and the probe a handshake.
-func (s *stream) awaitsProbe() bool {
+func (s *loader) awaitsProbe() bool {
 	f := s.feed
 	if !f.mayProbe || s.view.engine.radio != nil || len(s.gets) > 0 {
 		return false
@@ -190,7 +190,7 @@ func (s *stream) awaitsProbe() bool {
 	return goingOut || (s.hasJustBegun() || beingSent) && f.waiting[s.next] == 0
 }
 
-func (s *stream) hasJustBegun() bool {
+func (s *loader) hasJustBegun() bool {
 	return s.next == s.first+1 && s.view.engine.now() < s.moved+probeWithin
 }
 
@@ -202,11 +202,11 @@ func (f *feed) probe(index int32) {
 		f.probedFrom = 0
 		first := f.rungs[0].Chunks[index-1].Duration().Seconds() // It begins to play that now.
 		f.seek(index, eng.now()+first-eng.cfg.Physics.StartupS)
-		f.stream.resumed = true
+		f.loader.resumed = true
 		return
 	}
 	if f.probedFrom == 0 {
-		f.probedFrom, f.probed = f.stream.next, nil
+		f.probedFrom, f.probed = f.loader.next, nil
 	}
 	f.probed = append(f.probed, index)
 	f.seek(index, eng.now()+probeLead-eng.cfg.Physics.StartupS)

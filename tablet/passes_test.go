@@ -55,7 +55,7 @@ func (c *rotation) advance(r *rider) {
 	c.signer.Store(c.folder.Authority)
 	path := filepath.Join(r.cfg.Spool, keysFile)
 	saveSteps(c.w.T, path, c.folder.Authority.Bundle.Steps())
-	trust.NewKeeper(r.cfg.Bundle, path, nil)
+	trust.NewFollower(r.cfg.Bundle, path, nil)
 	r.keysChanged()
 }
 
@@ -130,7 +130,7 @@ func TestARefusedTabletAsksOnceInARoundOfRenewals(t *testing.T) {
 	running, stop := context.WithTimeout(t.Context(), 10*link.LookupRetry)
 	defer stop()
 	require.NoError(t, refused.Run(running))
-	require.LessOrEqual(t, asked.Load(), int32(2), "its start and its keys' keeper each begin a round")
+	require.LessOrEqual(t, asked.Load(), int32(2), "its start and its keys' follower each begin a round")
 }
 
 func TestARevokedTabletThatCannotBeRenewedIsToldSo(t *testing.T) {

@@ -27,14 +27,14 @@ type piece struct {
 }
 
 // pieceUpTo gives the bytes that a get from the given offset continues.
-func (s *stream) pieceUpTo(part fetch.Part, from int64) []byte {
+func (s *loader) pieceUpTo(part fetch.Part, from int64) []byte {
 	if int64(len(s.pieces[part].bytes)) != from { // package fetch has given that piece up
 		s.takePiece(part)
 	}
 	return s.pieces[part].bytes
 }
 
-func (s *stream) takePiece(part fetch.Part) piece {
+func (s *loader) takePiece(part fetch.Part) piece {
 	p := s.pieces[part]
 	delete(s.pieces, part)
 	s.view.engine.held.reserve(-int64(len(p.bytes)))
@@ -42,14 +42,14 @@ func (s *stream) takePiece(part fetch.Part) piece {
 }
 
 // settle reports a piece's transfers, and forgets it.
-func (s *stream) settle(part fetch.Part) {
+func (s *loader) settle(part fetch.Part) {
 	if _, ok := s.pieces[part]; ok {
 		s.view.engine.cfg.Observer.transfers(s.takePiece(part).transfers...)
 	}
 }
 
 // ended deals with the end of a get. A nil error means a whole, verified chunk.
-func (s *stream) ended(g *get, err error) {
+func (s *loader) ended(g *get, err error) {
 	eng, part := s.view.engine, g.part()
 	delete(s.gets, g.ID)
 	s.lastGet = eng.now()
@@ -115,7 +115,7 @@ func (g *get) sourceName() string {
 
 // cut keeps what an unfinished get brought, if it extends the piece of a chunk that is still
 // wanted, and reports whether it did.
-func (s *stream) cut(g *get, err error) bool {
+func (s *loader) cut(g *get, err error) bool {
 	eng, part := s.view.engine, g.part()
 	if g.Cellular && wire.CredentialRefused(err) {
 		eng.links.NoteOriginsAnswer(err)
@@ -143,7 +143,7 @@ func (s *stream) cut(g *get, err error) bool {
 
 // store puts the verified chunk of a get on the shelf, pinned until keep. It gives up the lock meanwhile.
 // It gives nil for a chunk that is not worth its room.
-func (s *stream) store(g *get) (*holding, error) {
+func (s *loader) store(g *get) (*holding, error) {
 	eng := s.view.engine
 	if s.stopped && !eng.held.findsRoom(g.want) { // Nobody counts on the chunk, so no view stops for it.
 		return nil, nil
@@ -156,8 +156,8 @@ func (s *stream) store(g *get) (*holding, error) {
 	return held, err
 }
 
-// keep gives the stream the chunk that a get has stored.
-func (s *stream) keep(g *get, cellular bool) {
+// keep gives the loader the chunk that a get has stored.
+func (s *loader) keep(g *get, cellular bool) {
 	eng, held, err := s.view.engine, g.held, g.unheld
 	if err != nil {
 		slog.Warn("can't hold a chunk; reading less far ahead", "error", err)
@@ -166,7 +166,7 @@ func (s *stream) keep(g *get, cellular bool) {
 			s.giveUp(s.feed.trouble)
 		}
 		eng.held.shrink(g.want.Size)
-		eng.stopStreams()
+		eng.stopLoaders()
 		return
 	}
 	if held == nil {
@@ -186,7 +186,7 @@ func (s *stream) keep(g *get, cellular bool) {
 }
 
 // giveUp fails the player's waiting call at once. A later call tries again.
-func (s *stream) giveUp(err error) {
+func (s *loader) giveUp(err error) {
 	s.feed.trouble, s.feed.hopeless = err, true
 	s.view.changed.raise()
 }
@@ -196,7 +196,7 @@ func (g *get) noteEnd(err error) {
 	if g.Cellular {
 		return
 	}
-	eng := g.stream.view.engine
+	eng := g.loader.view.engine
 	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: min(time.Since(g.heard), g.radio.Client.Quiet()).Seconds()}
 	e.Request = history.Request{Admitted: g.admittedAfter.Seconds(), Deadline: float64(g.Request.Within), Ended: time.Since(g.sent).Seconds()}
 	switch why, refused := apapi.Refused(err); {

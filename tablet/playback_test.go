@@ -187,9 +187,9 @@ func TestAPlayerThatSaysItHasPausedIsNotStalled(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, w.call(http.MethodPut, view, `{"shown": -1}`).StatusCode)
 	ctx := r.limit()
 	go r.give(ctx, chunks, 1)
-	r.until(func() bool { return len(r.streams) > 0 && r.streams[0].feed.waiting[1] > 0 })
+	r.until(func() bool { return len(r.loaders) > 0 && r.loaders[0].feed.waiting[1] > 0 })
 	r.locked(func() {
-		f := r.streams[0].feed
+		f := r.loaders[0].feed
 		f.view.playhead.runsOut -= 100
 		f.noteWait()
 		require.Zero(t, r.reporter.Totals()[experience.StalledSeconds])

@@ -16,7 +16,7 @@ const leastStall = 0.25
 // rounding is more than a time can change by, if a chunk's length is added to it and taken off again.
 const rounding = 1e-6
 
-// playhead works out what a view's passenger gets, from its player's requests for picture and sound. A stream's
+// playhead works out what a view's passenger gets, from its player's requests for picture and sound. A loader's
 // clock won't do: that is put forward to make chunks come sooner. The engine's lock guards it.
 type playhead struct {
 	// lookup is the seconds that the title took to open, and firstAsked when a chunk was first asked for.
@@ -151,8 +151,8 @@ func (f *feed) notePlayed(r *request) {
 	if !p.started || r.index != p.next {
 		p.runsOut = now
 	}
-	if !r.IsHLSPlayer() && f.stream != nil { // A caller of Play keeps the stream's clock.
-		p.runsOut = max(p.runsOut, f.stream.due)
+	if !r.IsHLSPlayer() && f.loader != nil { // A caller of Play keeps the loader's clock.
+		p.runsOut = max(p.runsOut, f.loader.due)
 	}
 	playing := f.rungs[0].Chunks[r.index].Duration().Seconds()
 	p.runsOut = max(p.runsOut, now) + playing

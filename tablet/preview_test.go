@@ -77,7 +77,7 @@ func TestAPreviewIsNeitherViewingNorASeek(t *testing.T) {
 				}
 			}
 			require.Zero(t, r.played())
-			r.locked(func() { require.Empty(t, r.streams) })
+			r.locked(func() { require.Empty(t, r.loaders) })
 			spent, _ := r.meters.Allowance.Read()
 			require.Less(t, spent, int64(smallChunk))
 

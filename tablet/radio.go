@@ -25,8 +25,8 @@ type radio struct {
 	list   *withholding.Source
 	ap     int32
 	hailed bool
-	// errands bounds the guides and stagings under way. They wait on a backhaul, and would take all the calls that a connection has.
-	errands *semaphore.Weighted
+	// forwards bounds the guides and stagings under way. They wait on a backhaul, and would take all the calls that a connection has.
+	forwards *semaphore.Weighted
 	// manifests has the editions that have been sent, or are on their way. Each channel is closed at the end.
 	manifests map[*edition.Edition]chan struct{}
 }
@@ -43,7 +43,7 @@ func (r *radio) enter(route []int32) {
 		eng.trip.SetRoute(route)
 	}
 	r.announce()
-	eng.stepStreams()
+	eng.stepLoaders()
 	if !r.hailed { // even an idle tablet keeps up with the placement, and counts as traffic
 		r.hello(nil, nil)
 	}
@@ -73,7 +73,7 @@ func (r *radio) lose() {
 		eng.radio = nil
 		eng.links.Leave()
 		eng.trip.Leave()
-		eng.stepStreams()
+		eng.stepLoaders()
 	}
 }
 
@@ -95,7 +95,7 @@ func (r *radio) callFailed(err error) {
 }
 
 // hello greets the access point, with a look on behalf of s unless that is nil.
-func (r *radio) hello(s *stream, looks []bidding.Look) {
+func (r *radio) hello(s *loader, looks []bidding.Look) {
 	eng := r.engine
 	sent := time.Now()
 	hello := apapi.Hello{Tablet: eng.visitor.alias, Record: eng.placement.record, Proof: eng.visitor.proofs.of(r.ap, eng.placement.number()), Looks: looks, Views: eng.visitor.watched, Report: eng.reporter.Due(eng.situation())}
@@ -150,7 +150,7 @@ func (r *radio) welcomed(w apapi.Welcome) {
 
 // lookAgain replaces the offers that the access point in range made under another placement.
 func (eng *engine) lookAgain() {
-	for _, s := range eng.streams {
+	for _, s := range eng.loaders {
 		if s.offeredBy != nil && s.offeredBy == eng.radio && s.offeredUnder != eng.placement.number() {
 			s.offeredBy = nil
 			s.fetch.Offered(nil)
@@ -160,14 +160,14 @@ func (eng *engine) lookAgain() {
 }
 
 // look asks the access point in range what it has, if there is one.
-func (s *stream) look(looks []bidding.Look) {
+func (s *loader) look(looks []bidding.Look) {
 	r := s.view.engine.radio
 	if r != nil {
 		r.hello(s, looks)
 	}
 }
 
-func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
+func (s *loader) offered(r *radio, w apapi.Welcome, sent time.Time) {
 	eng := s.view.engine
 	if s.stopped || s.outlined {
 		return
@@ -189,27 +189,27 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 	s.step()
 }
 
-// mostErrands leaves calls for chunks, hellos and manifests.
-const mostErrands = 8
+// mostForwards leaves calls for chunks, hellos and manifests.
+const mostForwards = 8
 
-// errand makes a call that the access point passes on.
-func errand[Question, Answer any](ctx context.Context, r *radio, call func(context.Context, Question) (Answer, error), q Question) (none Answer, err error) {
-	err = r.errands.Acquire(ctx, 1)
+// forward makes a call that the access point passes on.
+func forward[Question, Answer any](ctx context.Context, r *radio, call func(context.Context, Question) (Answer, error), q Question) (none Answer, err error) {
+	err = r.forwards.Acquire(ctx, 1)
 	if err != nil {
 		return none, err
 	}
-	defer r.errands.Release(1)
+	defer r.forwards.Release(1)
 	return call(ctx, q)
 }
 
 // stage asks an access point ahead, through the one in range, to pull chunks.
-func (s *stream) stage(staging bidding.Staging) {
+func (s *loader) stage(staging bidding.Staging) {
 	eng := s.view.engine
 	r, request := eng.radio, apapi.Stage{Tablet: eng.visitor.alias, Staging: staging}
 	eng.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.Ctx, link.AnswerWithin)
 		defer cancel()
-		staged, err := errand(ctx, r, r.Client.Stage, request)
+		staged, err := forward(ctx, r, r.Client.Stage, request)
 
 		eng.mu.Lock()
 		defer eng.mu.Unlock()

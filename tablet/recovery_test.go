@@ -103,7 +103,7 @@ func TestCellularConnectionsThatHaveDiedAreReplaced(t *testing.T) {
 	})
 	v := r.watch(0)
 	r.play(v, film, 0, 1)
-	r.until(func() bool { return len(r.streams[0].gets) == 0 })
+	r.until(func() bool { return len(r.loaders[0].gets) == 0 })
 	dead.Swap(new(atomic.Bool)).Store(true)
 	soon, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()

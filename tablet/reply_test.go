@@ -106,7 +106,7 @@ func TestAPacedPlayerBringsNoDeadlineForward(t *testing.T) {
 			}
 			require.NoError(t, serve(r.limit(), 0))
 			var start float64
-			r.locked(func() { start = f.stream.due - 4 })
+			r.locked(func() { start = f.loader.due - 4 })
 			require.NoError(t, serve(r.limit(), 1))
 
 			// It asks for two at once, as Shaka and ffmpeg do, and gets neither yet.
@@ -119,7 +119,7 @@ func TestAPacedPlayerBringsNoDeadlineForward(t *testing.T) {
 			require.ErrorIs(t, <-first, context.DeadlineExceeded)
 
 			r.locked(func() {
-				s, next := f.stream, &request{Pace: f.PaceFor(false), index: 2}
+				s, next := f.loader, &request{Pace: f.PaceFor(false), index: 2}
 				s.hurry(next)
 				require.InDelta(t, start+8, s.due, 0.001)
 				const exoPlayerWaits = 8
@@ -140,7 +140,7 @@ func TestAChunkThatIsHeldBackGoesOutWhenTheTabletStops(t *testing.T) {
 	answered := make(chan answer)
 	go func() { answered <- w.call(http.MethodGet, urls[2], "") }()
 	wanted := film.Manifest.Tracks[2].Chunks[2]
-	r.until(func() bool { return r.streams[0].feed.waiting[2] > 0 && r.held.chunks[wanted.Hash] != nil })
+	r.until(func() bool { return r.loaders[0].feed.waiting[2] > 0 && r.held.chunks[wanted.Hash] != nil })
 	r.halt()
 	require.NoError(t, wanted.Verify([]byte((<-answered).body)))
 }
@@ -231,7 +231,7 @@ func TestAPassengerWhoSeeksIsGivenRoomToSkip(t *testing.T) {
 	}
 	r.locked(func() {
 		const unskipped = 3*4 + 2 // from the middle of chunk 30 to chunk 34
-		require.Less(t, f.stream.due, r.now()+unskipped-6)
+		require.Less(t, f.loader.due, r.now()+unskipped-6)
 		require.Less(t, f.skipRoom, usualSkip-6)
 	})
 }
@@ -248,9 +248,9 @@ func TestAVariantThatWasOnlyProbedStopsReadingAhead(t *testing.T) {
 		probed.seek(0, r.now())
 		r.attendTo(probed.feed)
 		r.attendTo(played.feed)
-		require.NotNil(t, probed.stream, "it may be playing both")
+		require.NotNil(t, probed.loader, "it may be playing both")
 		r.attendTo(played.feed)
-		require.Nil(t, probed.stream)
+		require.Nil(t, probed.loader)
 	})
 }
 
@@ -293,8 +293,8 @@ func TestNothingIsReadAheadInAVariantThatThePlayerMayLeaveAtOnce(t *testing.T) {
 	require.NoError(t, err)
 	r.locked(func() {
 		f.linkFree = time.Now().Add(longEnough)
-		f.stream.moved -= probeWithin
-		require.True(t, f.stream.awaitsProbe() || r.noted(history.FellBack) > 1, "while its first chunk is being sent")
+		f.loader.moved -= probeWithin
+		require.True(t, f.loader.awaitsProbe() || r.noted(history.FellBack) > 1, "while its first chunk is being sent")
 	})
 }
 

@@ -52,14 +52,14 @@ func TestFFmpegLosesNoChunkToARestart(t *testing.T) {
 	urls := w.call(http.MethodGet, variants[0], "").follow(t)
 	w.call(http.MethodGet, urls[0], "", asFFmpeg...)
 	r.goTo(w.ap(&fakeAP{send: sendThenHang(0, false)}))
-	r.locked(func() { r.streams[0].due = r.now() + 3 })
+	r.locked(func() { r.loaders[0].due = r.now() + 3 })
 
 	// One chunk is being spread over the time until the next, which has only its header.
 	begun, waiting := w.openAsFFmpeg(r.limit(), urls[1]), w.openAsFFmpeg(r.limit(), urls[2])
 	start := make([]byte, 1)
 	_, err := io.ReadFull(begun, start)
 	require.NoError(t, err)
-	r.until(func() bool { return r.streams[0].feed.waiting[2] > 0 })
+	r.until(func() bool { return r.loaders[0].feed.waiting[2] > 0 })
 	crash()
 
 	r = w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{index: 1}))

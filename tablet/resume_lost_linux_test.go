@@ -153,7 +153,7 @@ func TestVLCIsNotRefusedByATabletThatStops(t *testing.T) {
 	r.goTo(nil)
 	answered := make(chan answer, 1)
 	go func() { answered <- w.call(http.MethodGet, first, "", asVLC...) }()
-	r.until(func() bool { return len(r.streams) > 0 })
+	r.until(func() bool { return len(r.loaders) > 0 })
 	stop()
 	r.halt()
 	require.NoError(t, <-stopped)
@@ -234,7 +234,7 @@ func TestAHeaderThatWasHeldBackGoesAtOnceAfterARestart(t *testing.T) {
 		defer close(headed)
 		w.openAsFFmpeg(r.limit(), top.beside("index0.ts"))
 	}()
-	r.until(func() bool { return len(r.streams) > 0 })
+	r.until(func() bool { return len(r.loaders) > 0 })
 
 	port.Leave() // The first is not stopped, which would send the header.
 	next := w.rider(withSpool(r.copied())).goTo(empty)

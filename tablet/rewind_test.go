@@ -25,7 +25,7 @@ func TestARewindThroughChunksThatWereGivenUpHasTheSameBodies(t *testing.T) {
 	require.NoError(t, film.Manifest.Tracks[2].Chunks[4].Verify([]byte(bodies[4])))
 
 	r.locked(func() {
-		r.stopStreams()
+		r.stopLoaders()
 		r.held.clear()
 	})
 	for i, address := range urls {

@@ -18,7 +18,7 @@ const (
 	mostTried = 32 << 20
 )
 
-// watchForRoom gives the streams their capacity back when a disk that was full has room again.
+// watchForRoom gives the loaders their capacity back when a disk that was full has room again.
 func (eng *engine) watchForRoom() {
 	for pause.For(eng.life, pause.Chore(roomEvery)) {
 		eng.tryForRoom()
@@ -44,7 +44,7 @@ func (eng *engine) tryForRoom() {
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
 	eng.held.capacity, eng.held.lacked = eng.capacity(), 0
-	for _, s := range slices.Clone(eng.streams) {
+	for _, s := range slices.Clone(eng.loaders) {
 		s.restart()
 	}
 }
@@ -60,15 +60,15 @@ func (eng *engine) checkSpool() {
 		eng.mu.Lock()
 		if err != nil && !spool.IsHung(err) && eng.held.chunks[held.Hash] == held {
 			eng.held.remove(held)
-			eng.restartStreamsOn(held)
+			eng.restartLoadersOn(held)
 		}
 		eng.mu.Unlock()
 	}
 }
 
-// restartStreamsOn starts again the streams that count on a chunk which is gone.
-func (eng *engine) restartStreamsOn(gone *holding) {
-	for _, s := range slices.Clone(eng.streams) {
+// restartLoadersOn starts again the loaders that count on a chunk which is gone.
+func (eng *engine) restartLoadersOn(gone *holding) {
+	for _, s := range slices.Clone(eng.loaders) {
 		if slices.Contains(slices.Collect(maps.Values(s.pinned)), gone) {
 			s.restart()
 		}

@@ -11,7 +11,7 @@ import (
 	"velmora.example/roadside.git/tablet/internal/playback"
 )
 
-// This file is the engine as package playback describes it. Unlike those of a feed or a stream, its methods take the lock themselves.
+// This file is the engine as package playback describes it. Unlike those of a feed or a loader, its methods take the lock themselves.
 
 // servedEngine is the engine, for the seats.
 type servedEngine struct{ *engine }
@@ -81,7 +81,7 @@ func (v servedView) RestoreGap(saved playback.Gap) {
 func (v servedView) IsReading() bool {
 	v.engine.mu.Lock()
 	defer v.engine.mu.Unlock()
-	return slices.ContainsFunc(v.feeds, func(f *feed) bool { return f.stream != nil })
+	return slices.ContainsFunc(v.feeds, func(f *feed) bool { return f.loader != nil })
 }
 
 // A servedFeed is a feed, for a caller that doesn't hold the lock. Its other methods are beside the code that they belong to.

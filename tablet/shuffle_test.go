@@ -23,8 +23,8 @@ func TestATrackThatHasEndedIsNotStartedAgain(t *testing.T) {
 		require.NoError(t, err)
 	}
 	r.locked(func() {
-		f.stream.restart()
-		require.Empty(t, r.streams)
+		f.loader.restart()
+		require.Empty(t, r.loaders)
 	})
 }
 
@@ -83,9 +83,9 @@ func (s *shuffle) act() {
 		s.goTo(nil).goTo(s.aps[s.rng.IntN(len(s.aps))])
 	case 7: // a pause
 		s.locked(func() {
-			if f.stream != nil {
-				f.stream.due -= idleAfter / 2
-				f.stream.step()
+			if f.loader != nil {
+				f.loader.due -= idleAfter / 2
+				f.loader.step()
 			}
 		})
 	}

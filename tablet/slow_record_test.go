@@ -22,11 +22,11 @@ func TestAnOfferThatCameBeforeItsRecordWasSavedIsAskedForAgain(t *testing.T) {
 		return nil
 	})
 	v := r.goTo(w.ap(&fakeAP{})).watch(0)
-	r.until(func() bool { return v.main.stream.offeredBy != nil && len(v.main.stream.gets) == 0 })
+	r.until(func() bool { return v.main.loader.offeredBy != nil && len(v.main.loader.gets) == 0 })
 	close(diskGoesOn)
 	r.until(func() bool { return r.placement.record != nil })
 	r.locked(func() {
-		isLooking := v.main.stream.offeredBy == nil
+		isLooking := v.main.loader.offeredBy == nil
 		require.True(t, isLooking || r.noted(history.Offered) > 0, "it keeps an offer that lacks the placed copies")
 	})
 	r.until(func() bool { return len(r.held.chunks) == 8 })

@@ -37,7 +37,7 @@ func TestNoGetBeginsThatAProbeWouldEnd(t *testing.T) {
 	f.ExpectProbes()
 	_, _, err := f.serve(r.limit(), 0, false)
 	require.NoError(t, err)
-	r.locked(func() { require.True(t, r.noted(history.FellBack) == 1 || !f.stream.hasJustBegun()) })
+	r.locked(func() { require.True(t, r.noted(history.FellBack) == 1 || !f.loader.hasJustBegun()) })
 	r.until(func() bool { return r.noted(history.FellBack) > 1 })
 }
 

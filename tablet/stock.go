@@ -34,7 +34,7 @@ type ownStock struct {
 	// found has the chunks that a view has looked for, so that each is one holding. Those that none has pinned are forgotten at forgetAt.
 	found    map[chunk.ID]*holding
 	forgetAt int
-	// drops is the folder's count when the streams last followed it.
+	// drops is the folder's count when the loaders last followed it.
 	drops int64
 	// Nothing is added before restEnds, since the disk was full.
 	restEnds time.Time
@@ -96,11 +96,11 @@ func (s *ownStock) awaitFolder() {
 	await(s.listed)
 	s.takeUp()
 	s.fitViews()
-	for _, stream := range eng.streams {
-		for index := stream.next; int(index) < len(stream.track.Chunks); index++ {
-			s.supply(stream, index)
+	for _, loader := range eng.loaders {
+		for index := loader.next; int(index) < len(loader.track.Chunks); index++ {
+			s.supply(loader, index)
 		}
-		stream.view.changed.raise()
+		loader.view.changed.raise()
 	}
 	await(s.swept)
 }
@@ -132,9 +132,9 @@ func (s *ownStock) fitViews() {
 	eng := s.engine
 	before := eng.held.capacity
 	eng.fitCapacity()
-	for _, stream := range slices.Clone(eng.streams) {
+	for _, loader := range slices.Clone(eng.loaders) {
 		if eng.held.capacity < before {
-			stream.restart()
+			loader.restart()
 		}
 	}
 }
@@ -178,8 +178,8 @@ func (s *ownStock) find(id chunk.ID, want title.Chunk) *holding {
 	return s.found[id]
 }
 
-// supply gives a stream the chunk at an index, if it is stocked and still to be played.
-func (s *ownStock) supply(to *stream, index int32) {
+// supply gives a loader the chunk at an index, if it is stocked and still to be played.
+func (s *ownStock) supply(to *loader, index int32) {
 	part := fetch.Part{Index: index}
 	if index < to.next || int(index) >= len(to.track.Chunks) || to.pinned[part] != nil {
 		return
@@ -230,7 +230,7 @@ func (s *ownStock) makeWay() bool {
 
 func (s *ownStock) rest() { s.restEnds = time.Now().Add(seconds(stock.ListEvery)) }
 
-// forgetDropped follows a change of the folder. It starts again the streams that counted on a chunk which is gone.
+// forgetDropped follows a change of the folder. It starts again the loaders that counted on a chunk which is gone.
 func (s *ownStock) forgetDropped() {
 	drops := s.dir.Drops()
 	if drops == s.drops {
@@ -238,9 +238,9 @@ func (s *ownStock) forgetDropped() {
 	}
 	s.drops = drops
 	isGone := func(held *holding) bool { return held.stocked && !s.dir.Has(held.cameAs) }
-	for _, stream := range slices.Clone(s.engine.streams) {
-		if slices.ContainsFunc(slices.Collect(maps.Values(stream.pinned)), isGone) {
-			stream.restart()
+	for _, loader := range slices.Clone(s.engine.loaders) {
+		if slices.ContainsFunc(slices.Collect(maps.Values(loader.pinned)), isGone) {
+			loader.restart()
 		}
 	}
 }

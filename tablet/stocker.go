@@ -197,10 +197,10 @@ func (s *stocker) bring(r *radio, ask apapi.Ask, came *arrival) bidding.Verdict 
 	if isPurged {
 		return bidding.NotHeld
 	}
-	for _, stream := range eng.streams {
-		if stream.track.ID == id.Track {
-			s.supply(stream, id.Index)
-			stream.view.changed.raise()
+	for _, loader := range eng.loaders {
+		if loader.track.ID == id.Track {
+			s.supply(loader, id.Index)
+			loader.view.changed.raise()
 		}
 	}
 	return bidding.Admitted

@@ -55,7 +55,7 @@ type Tablet struct {
 	//  5. all others, which are never held for a call to another part that waits
 	tasks    *task.Group
 	spool    *spool.Store
-	keys     *trust.Keeper
+	keys     *trust.Follower
 	withheld *withholding.Syncer
 	meters   *meter.Meters
 	links    *link.Links
@@ -98,7 +98,7 @@ func New(cfg Config) (*Tablet, error) {
 // makeSharedParts makes those that serve all seats. The keys come before anything that the origin signed is read from the spool.
 func (t *Tablet) makeSharedParts(cfg Config) {
 	t.spool = spool.New(cfg.Spool, t.engine.giveUpChunk)
-	t.keys = trust.NewKeeper(cfg.Bundle, t.spool.Path(keysFile), t.keysChanged)
+	t.keys = trust.NewFollower(cfg.Bundle, t.spool.Path(keysFile), t.keysChanged)
 	t.withheld = withholding.Open(t.tasks.Life, t.spool, cfg.Bundle, cfg.Group)
 	t.meters = meter.New(t.tasks, t.spool, cfg.CellularCap)
 	ways := link.Config{

@@ -36,7 +36,7 @@ func (u *usualWait) seconds() float64 { return u.sum / u.weight }
 
 // notePace takes in a get that has brought a whole chunk.
 func (v *View) notePace(g *get) {
-	if g.Cellular && g.stream.feed.rungs[0].IsPicture {
+	if g.Cellular && g.loader.feed.rungs[0].IsPicture {
 		v.byteTime = time.Since(g.sent).Seconds() / float64(max(g.received.Load(), 1))
 	}
 }
@@ -79,7 +79,7 @@ func (f servedFeed) UntilNext(index int32, p playback.Pace) time.Duration {
 	eng := f.view.engine
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	s := f.stream
+	s := f.loader
 	if s == nil || index == s.first || s.next != index+1 || int(s.next) == len(s.track.Chunks) {
 		return 0
 	}

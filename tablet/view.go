@@ -174,8 +174,8 @@ func (v *View) Close() {
 	defer v.engine.mu.Unlock()
 	v.closed = true
 	for _, f := range v.feeds {
-		if f.stream != nil {
-			f.stream.stop()
+		if f.loader != nil {
+			f.loader.stop()
 		}
 	}
 	v.changed.raise()

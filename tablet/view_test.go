@@ -63,7 +63,7 @@ func TestAViewKeepsNothingFromALaterOne(t *testing.T) {
 	r.until(func() bool { return len(r.held.chunks) == 10 })
 	r.watch(0)
 	r.locked(func() {
-		for _, s := range slices.Clone(r.streams) {
+		for _, s := range slices.Clone(r.loaders) {
 			s.restart()
 		}
 	})
@@ -101,7 +101,7 @@ func TestSimultaneousCallsShareOneTransfer(t *testing.T) {
 	v := r.goTo(w.ap(&fakeAP{send: func(w http.ResponseWriter, _ *http.Request, _ apapi.Ask, rest []byte) {
 		asked.Add(1)
 		for waiting := 0; waiting < 8; time.Sleep(time.Millisecond) {
-			r.locked(func() { waiting = r.streams[0].feed.waiting[0] })
+			r.locked(func() { waiting = r.loaders[0].feed.waiting[0] })
 		}
 		_, _ = w.Write(rest)
 	}})).watch(0)
@@ -119,7 +119,7 @@ func TestPausedViewStopsUsingCellular(t *testing.T) {
 	r := w.rider(withCellular(w), func(c *Config) { c.Physics.StartupS = 0.1 })
 	v := r.goTo(w.ap(&fakeAP{})).goTo(nil).watch(0)
 	r.play(v, film, 0, 2)
-	s, pausedAt := v.main.stream, r.now()
+	s, pausedAt := v.main.loader, r.now()
 	r.until(func() bool { return s.due > pausedAt+4 })
 	bySource, _ := r.brought()
 	require.Less(t, bySource[Cellular], int64(40*chunkBytes), "four seconds of playing would have taken more")
@@ -168,10 +168,10 @@ func TestViewTakesOverTheRoomOfOneThatEnded(t *testing.T) {
 	first, second := r.watch(30), r.watch(0)
 	r.play(second, film, 0, 1)
 	r.play(first, film, 30, 31)
-	r.locked(func() { require.LessOrEqual(t, len(second.main.stream.pinned), 6) })
+	r.locked(func() { require.LessOrEqual(t, len(second.main.loader.pinned), 6) })
 	first.Close()
 	r.play(second, film, 1, 2)
-	r.until(func() bool { return len(second.main.stream.pinned) > 6 })
+	r.until(func() bool { return len(second.main.loader.pinned) > 6 })
 }
 
 func TestAnEarlierViewIsCreditedWithWhatALaterOneHasFetched(t *testing.T) {

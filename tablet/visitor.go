@@ -42,7 +42,7 @@ func (v *visitor) visit(ctx context.Context, c Contact) {
 // stay returns when the contact ends or the connection fails.
 func (v *visitor) stay(ctx context.Context, c Contact, client *apapi.Client) {
 	eng := v.engine
-	r := &radio{engine: eng, ap: c.AP, errands: semaphore.NewWeighted(mostErrands)}
+	r := &radio{engine: eng, ap: c.AP, forwards: semaphore.NewWeighted(mostForwards)}
 	r.Site = &link.Site{Client: client, Failed: r.callFailed}
 	r.Ctx, r.leave = context.WithCancel(ctx)
 	defer r.leave()

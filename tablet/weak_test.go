@@ -30,9 +30,9 @@ func TestWeakWiFiIsLeftToTheChunkThatIsOverdue(t *testing.T) {
 	}()
 	isLater := func(g *get) bool { return g.part().Index > 0 }
 	const cancelled = 0.5 // seconds
-	r.until(func() bool { return len(r.streams) > 0 && r.now() > r.streams[0].due+cancelled })
+	r.until(func() bool { return len(r.loaders) > 0 && r.now() > r.loaders[0].due+cancelled })
 	require.Never(t, func() (readsAhead bool) {
-		r.locked(func() { readsAhead = r.streams[0].feed.hasGet(isLater) })
+		r.locked(func() { readsAhead = r.loaders[0].feed.hasGet(isLater) })
 		return readsAhead
 	}, 10*time.Second, 10*time.Millisecond)
 }

@@ -40,7 +40,7 @@ func (c *cellular) stepAlone(now float64, i int32) {
 		return
 	}
 	isPaced := i != c.Clock.Next && now < c.startBy(i) && !c.isResort(p.Rung)
-	if (!isPaced || c.hasTurn(now, i)) && c.takeTurn(now, p, overCellular, 0) && c.Stock.makeUrgentRoom(p, c.Clock.Next) {
+	if (!isPaced || c.hasTurn(now, i)) && c.takeTurn(now, p, overCellular, 0) && c.Buffer.makeUrgentRoom(p, c.Clock.Next) {
 		c.rung = p.Rung
 		c.fetch(now, p)
 	}

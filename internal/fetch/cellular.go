@@ -54,13 +54,13 @@ func (c *cellular) crowdsOut(rung int) bool {
 }
 
 // time is the likely time for the rest of a chunk, and paddedTime allows for a slower link.
-func (c *cellular) time(p Part) float64       { return c.Stock.rest(p)/c.ownRate() + c.startTime() }
+func (c *cellular) time(p Part) float64       { return c.Buffer.rest(p)/c.ownRate() + c.startTime() }
 func (c *cellular) paddedTime(p Part) float64 { return c.time(p) * max(c.Trip.modem.pad, 1) }
 
 func (c *cellular) startTime() float64 { return cellularRoundTrip + c.Trip.modem.slowStart }
 
 func (c *cellular) step(now float64) {
-	i := c.Stock.Missing(c.Clock.Next)
+	i := c.Buffer.Missing(c.Clock.Next)
 	switch {
 	case c.CellularRate <= 0:
 	case c.fetching != noPart:
@@ -84,11 +84,11 @@ func (c *cellular) step(now float64) {
 // until which the link is free.
 func (c *cellular) fallBack(now float64, i int32) (free float64) {
 	free = math.Inf(1)
-	for ; i < c.Clock.Count(); i = c.Stock.Missing(i + 1) {
+	for ; i < c.Clock.Count(); i = c.Buffer.Missing(i + 1) {
 		start := c.neededAt(i)
 		if now >= start {
 			p := c.fitting(now, i)
-			if c.takeTurn(now, p, overCellular, 0) && c.Stock.makeUrgentRoom(p, c.Clock.Next) {
+			if c.takeTurn(now, p, overCellular, 0) && c.Buffer.makeUrgentRoom(p, c.Clock.Next) {
 				c.fetch(now, p)
 			}
 			return now
@@ -189,7 +189,7 @@ func (c *cellular) brings(now float64, i int32) bool {
 // likelyEnd gives when the get under way should end.
 func (c *cellular) likelyEnd(now float64) float64 {
 	c.progress.check(now)
-	return c.progress.end(now, c.Stock.rest(c.fetching), c.likelyRate(now, c.fetching))
+	return c.progress.end(now, c.Buffer.rest(c.fetching), c.likelyRate(now, c.fetching))
 }
 
 // likelyRate gives the rate at which a get should go on. A view that is alone fetches ahead, so after its start it has
@@ -223,7 +223,7 @@ func (c *cellular) improve(now, free float64) {
 	early := &c.plan.Early
 	for len(*early) > 0 {
 		p := (*early)[0]
-		wanted := p.Index >= c.Clock.Next && !c.Stock.Has(p) && !c.desk.asked.Has(p.Index) && !c.Awaited.Has(p.Index)
+		wanted := p.Index >= c.Clock.Next && !c.Buffer.Has(p) && !c.desk.asked.Has(p.Index) && !c.Awaited.Has(p.Index)
 		by := c.HandBy(p.Index)
 		if wanted && !c.barred(now, p.Rung) && c.fits(now, p, by) && c.orResort(now, p, by) == p {
 			if c.hasTurn(now, p.Index) {
@@ -237,7 +237,7 @@ func (c *cellular) improve(now, free float64) {
 
 // mended gives a chunk in a better rung than it is whole in, and reports whether that is worth its price.
 func (c *cellular) mended(now float64, i int32) (Part, bool) {
-	whole := c.Stock.best(i)
+	whole := c.Buffer.best(i)
 	p := Part{i, 0}
 	for p.Rung < whole && (c.rationed(now, p.Rung) || !c.fits(now, p, c.HandBy(i))) {
 		p.Rung++
@@ -258,7 +258,7 @@ func (c *cellular) mended(now float64, i int32) (Part, bool) {
 }
 
 func (c *cellular) tryOrder(now float64, p Part, free float64) bool {
-	ok := now+c.time(p) < free && c.takeTurn(now, p, overCellular, 0) && c.Stock.makeRoom(p, c.Clock.Next)
+	ok := now+c.time(p) < free && c.takeTurn(now, p, overCellular, 0) && c.Buffer.makeRoom(p, c.Clock.Next)
 	if ok {
 		c.fetch(now, p)
 	}
@@ -286,7 +286,7 @@ func (c *cellular) watch(now float64, missing int32) {
 	if p == smaller {
 		smaller.Rung = c.floor()
 	}
-	instead := c.startTime() + c.Stock.rest(smaller)/c.likelyRate(now, p)
+	instead := c.startTime() + c.Buffer.rest(smaller)/c.likelyRate(now, p)
 	due := c.Clock.Due(missing)
 	if p.Index == c.Clock.First && c.isResort(smaller.Rung) {
 		due += startPatience

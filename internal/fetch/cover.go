@@ -50,9 +50,9 @@ func (s *Situation) uncovered(now float64) iter.Seq[Part] {
 		if s.cover.to <= now || s.isStarved(&s.Site.Load) {
 			return
 		}
-		i := s.Stock.Missing(s.Clock.DueAfter(max(s.cover.from, now+rescueLead)))
+		i := s.Buffer.Missing(s.Clock.DueAfter(max(s.cover.from, now+rescueLead)))
 		for i < s.Clock.Count() && s.Clock.Due(i) < s.cover.to && yield(Part{i, s.floor()}) {
-			i = s.Stock.Missing(i + 1)
+			i = s.Buffer.Missing(i + 1)
 		}
 	}
 }

@@ -33,7 +33,7 @@ type get struct {
 
 // desk collects a view's orders, and keeps track of its gets.
 type desk struct {
-	stock  *Stock
+	buffer *Buffer
 	open   []get
 	lastID GetID
 	// asked are the chunks that have a get over the radio.
@@ -45,14 +45,14 @@ type desk struct {
 // order gives the Get, which is valid until the next.
 func (d *desk) order(p Part, by way, r bidding.Request, isSoon bool) *Get {
 	d.lastID++
-	g := get{Part: p, id: d.lastID, way: by, from: d.stock.piece(p), bid: r.Worth, isSoon: isSoon}
+	g := get{Part: p, id: d.lastID, way: by, from: d.buffer.piece(p), bid: r.Worth, isSoon: isSoon}
 	d.open = append(d.open, g)
-	r.Chunk = chunk.ID{Track: d.stock.ladder[p.Rung].Track.ID, Index: p.Index}
+	r.Chunk = chunk.ID{Track: d.buffer.ladder[p.Rung].Track.ID, Index: p.Index}
 	r.From, r.Relay = g.from, by == relay
 	d.pending.Gets = append(d.pending.Gets, Get{ID: g.id, Rung: p.Rung, Cellular: by == overCellular, Request: r})
 	if by != overCellular {
 		d.asked.Add(p.Index)
-		d.stock.used += d.stock.ladder.bytes(p) - g.from
+		d.buffer.used += d.buffer.ladder.bytes(p) - g.from
 	}
 	return &d.pending.Gets[len(d.pending.Gets)-1]
 }
@@ -70,7 +70,7 @@ func (d *desk) close(id GetID) (get, bool) {
 		if !slices.ContainsFunc(d.open, isSibling) {
 			d.asked.Remove(g.Index)
 		}
-		d.stock.used -= d.stock.ladder.bytes(g.Part) - g.from
+		d.buffer.used -= d.buffer.ladder.bytes(g.Part) - g.from
 	}
 	return g, true
 }
@@ -104,7 +104,7 @@ func (d *desk) wakeBy(now, at float64) {
 func (d *desk) send() *Orders {
 	old := d.sent
 	d.sent = d.pending
-	d.sent.Drops, d.stock.dropped = d.stock.dropped, old.Drops[:0]
+	d.sent.Drops, d.buffer.dropped = d.buffer.dropped, old.Drops[:0]
 	d.pending = Orders{Looks: old.Looks[:0], Gets: old.Gets[:0], Cancels: old.Cancels[:0], Stagings: old.Stagings[:0], Wake: math.Inf(1)}
 	return &d.sent
 }

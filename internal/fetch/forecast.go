@@ -142,7 +142,7 @@ func (f *forecast) spread(s *Situation, perSecond *supply, from, to float64) {
 // addNeeds sums what a block needs in a rung: all that it lacks over the radio, and over a backhaul
 // what it is unlikely to meet.
 func (f *forecast) addNeeds(now float64, s *Situation, p *Plan, b *block, rung int) {
-	lacking := b.wanted &^ eight(s.Stock.have[rung].Word(b.first/64), b.first)
+	lacking := b.wanted &^ eight(s.Buffer.have[rung].Word(b.first/64), b.first)
 	if lacking == 0 {
 		return
 	}

@@ -19,7 +19,7 @@ func (s *shared) HandBy(index int32) float64 {
 // Such a player waits patience seconds for an answer, so each chunk takes only so much off its lead.
 // It may get ahead as far as the chunks in hand can bring it back before it asks for one that is not.
 func (v *View) HandFrom(now float64, index int32, patience float64) float64 {
-	end := v.Stock.imperfect(index)
+	end := v.Buffer.imperfect(index)
 	_, mends := v.cellular.mended(now, index)
 	if v.Alone(now) && !mends || end == v.Clock.Count() {
 		return math.Inf(-1)
@@ -31,7 +31,7 @@ func (v *View) HandFrom(now float64, index int32, patience float64) float64 {
 // Hand chooses the rung in which the player gets a chunk. It reports false if there is none yet. A
 // view's first chunk waits until it is due for a better rung that is on its way.
 func (v *View) Hand(now float64, index int32) (rung int, ok bool) {
-	if !v.Stock.playable.Has(index) {
+	if !v.Buffer.playable.Has(index) {
 		return 0, false
 	}
 	rung = v.steadiest(index)
@@ -47,7 +47,7 @@ func (v *View) Hand(now float64, index int32) (rung int, ok bool) {
 // and by the steps between them. A chunk that is still to come is taken to come as planned.
 func (s *shared) steadiest(index int32) int {
 	const lookAhead = 6 // chunks, after which a step up has paid for itself several times
-	if best := s.Stock.best(index); s.isResort(best) {
+	if best := s.Buffer.best(index); s.isResort(best) {
 		return best
 	}
 	var costs [lookAhead]rungCosts
@@ -56,7 +56,7 @@ func (s *shared) steadiest(index int32) int {
 		for r, rung := range s.Ladder {
 			p := Part{index + n, r}
 			costs[n][r] = never
-			if s.Stock.Has(p) || n > 0 && p == s.plan.Part(p.Index) {
+			if s.Buffer.Has(p) || n > 0 && p == s.plan.Part(p.Index) {
 				costs[n][r] = float32(1 - rung.Picture)
 			}
 		}
@@ -76,10 +76,10 @@ func (s *shared) likely(i int32) int {
 		return s.playing
 	case i >= s.Clock.Count():
 		return NoRung
-	case s.Stock.Has(s.plan.Part(i)) || s.desk.asked.Has(i) || !s.Stock.playable.Has(i):
+	case s.Buffer.Has(s.plan.Part(i)) || s.desk.asked.Has(i) || !s.Buffer.playable.Has(i):
 		return s.plan.Part(i).Rung
 	}
-	return s.Stock.best(i)
+	return s.Buffer.best(i)
 }
 
 // loss gives what a chunk that is due soon loses in a rung, between its neighbours.

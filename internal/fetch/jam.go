@@ -106,7 +106,7 @@ func (s *Situation) barsRung(b *block, rung, at int) bool {
 	switch {
 	case !s.jam.triage || b.lacking[rung]>>at&1 == 0:
 		return false
-	case s.Stock.playable.Has(b.first+int32(at)) && !s.isResort(s.Stock.best(b.first+int32(at))):
+	case s.Buffer.playable.Has(b.first+int32(at)) && !s.isResort(s.Buffer.best(b.first+int32(at))):
 		return true
 	case rung == s.Ladder.Lowest():
 		return false
@@ -129,7 +129,7 @@ func (b *bidder) insure(blocks []block) {
 		return
 	}
 	relays := 0
-	for i := b.Stock.Missing(b.Clock.Next); i < b.Clock.Count(); i = b.Stock.Missing(i + 1) {
+	for i := b.Buffer.Missing(b.Clock.Next); i < b.Clock.Count(); i = b.Buffer.Missing(i + 1) {
 		n := int(i/guide.Block - b.Clock.Next/guide.Block)
 		if n >= len(blocks) || b.Clock.Due(i) > b.now+seconds {
 			return

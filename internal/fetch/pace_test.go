@@ -33,7 +33,7 @@ func paced(tracks []*chunk.Track, horizon float64) (gets []fetch.Get, cushion fl
 			}
 		}
 		open = slices.Clone(v.Step(now).Gets)
-		gets, cushion = append(gets, open...), v.Clock.Due(v.Stock.Missing(v.Clock.Next))-now
+		gets, cushion = append(gets, open...), v.Clock.Due(v.Buffer.Missing(v.Clock.Next))-now
 	}
 	return gets, cushion
 }

@@ -73,10 +73,10 @@ func (r *radio) step(now float64) {
 		r.Site = Site{offers: r.Site.offers}
 		r.stager.done = false
 	}
-	if !r.Trip.inRange || r.distrusted || r.Stock.imperfect(r.Clock.Next) == r.Clock.Count() {
+	if !r.Trip.inRange || r.distrusted || r.Buffer.imperfect(r.Clock.Next) == r.Clock.Count() {
 		return
 	}
-	if now >= r.looked+lookEvery && r.takeTurn(now, Part{Index: r.Stock.imperfect(r.Clock.Next)}, looking, 0) {
+	if now >= r.looked+lookEvery && r.takeTurn(now, Part{Index: r.Buffer.imperfect(r.Clock.Next)}, looking, 0) {
 		r.look(now)
 	}
 	if math.IsInf(r.looked, -1) {
@@ -107,7 +107,7 @@ func (r *radio) step(now float64) {
 		r.stager.stage(now)
 	}
 	r.desk.wakeBy(now, r.planned+planEvery)
-	if r.pleading() && !r.Stock.playable.Has(r.pleadFor) { // Later chunks would only fill the link.
+	if r.pleading() && !r.Buffer.playable.Has(r.pleadFor) { // Later chunks would only fill the link.
 		return
 	}
 	r.keepOpen(now, &r.plan.Takes, take, openTakes)
@@ -119,7 +119,7 @@ func (r *radio) step(now float64) {
 func (r *radio) isReserved(now float64, by way) bool {
 	next := r.Clock.Next
 	at := slices.IndexFunc(r.desk.open, func(g get) bool { return g.Index == next && !g.cancelled })
-	if r.CellularRate > 0 || at < 0 || r.Stock.playable.Has(next) {
+	if r.CellularRate > 0 || at < 0 || r.Buffer.playable.Has(next) {
 		return false
 	}
 	if now < r.Clock.Due(next) {
@@ -135,7 +135,7 @@ func (r *radio) isReserved(now float64, by way) bool {
 // That chunk may have found no room, and it is too early for its rescue.
 func (r *radio) outrun(now float64) bool {
 	next := r.Clock.Next
-	coming := r.Stock.playable.Has(next) || r.desk.asked.Has(next)
+	coming := r.Buffer.playable.Has(next) || r.desk.asked.Has(next)
 	return next != r.plannedFrom && !coming && r.Clock.Due(next) >= now+rescueLead
 }
 
@@ -243,7 +243,7 @@ func (r *radio) refused(now float64, g get, verdict bidding.Verdict) {
 // lacked may be back, and the passenger would otherwise wait for the next plan.
 func (r *radio) pardon(now float64) {
 	next := r.Clock.Next
-	if r.Stock.playable.Has(next) || r.desk.asked.Has(next) {
+	if r.Buffer.playable.Has(next) || r.desk.asked.Has(next) {
 		return
 	}
 	r.refusals = slices.DeleteFunc(r.refusals, func(no refusal) bool {
@@ -319,7 +319,7 @@ func (r *radio) keepOpen(now float64, from *Choices, by way, open int) {
 			return
 		}
 		best := from.remove(at)
-		if wanted && r.Stock.makeRoom(p, r.Clock.Next) {
+		if wanted && r.Buffer.makeRoom(p, r.Clock.Next) {
 			r.ask(now, p, by, bidding.Request{Worth: best.bid})
 		}
 	}
@@ -329,11 +329,11 @@ func (r *radio) keepOpen(now float64, from *Choices, by way, open int) {
 func (r *radio) wants(now float64, p Part, by way) bool {
 	i := p.Index
 	switch {
-	case i < r.Clock.Next || r.Stock.Has(p) || r.desk.asked.Has(i) || !r.possible(now, p, by):
+	case i < r.Clock.Next || r.Buffer.Has(p) || r.desk.asked.Has(i) || !r.possible(now, p, by):
 		return false
 	case r.cellular.fetching.Index == i:
 		return false
-	case r.Stock.playable.Has(i):
+	case r.Buffer.playable.Has(i):
 		return now+r.leastTime(now, p, by) < r.HandBy(i)
 	}
 	return r.Clock.Due(i) >= now+rescueLead && !r.leftToCellular(now, i, by)
@@ -355,7 +355,7 @@ func (r *radio) ask(now float64, p Part, by way, request bidding.Request) {
 
 // leastTime is what a chunk takes from the access point in range, if nothing is ahead of it.
 func (r *radio) leastTime(now float64, p Part, by way) float64 {
-	least := r.Stock.rest(p) / r.Site.linkRate(now, r.LinkRate)
+	least := r.Buffer.rest(p) / r.Site.linkRate(now, r.LinkRate)
 	backhaul := float64(r.Site.Load.BackhaulRate)
 	if by == relay && backhaul > 0 {
 		least += float64(r.rungs.bytes(p)) / backhaul
@@ -367,7 +367,7 @@ func (r *radio) leastTime(now float64, p Part, by way) float64 {
 // point that fails its promise leaves time to fall back. A player that waits anyway takes the chunk as
 // soon as it can be had.
 func (r *radio) within(now float64, p Part, by way) float64 {
-	if r.Stock.playable.Has(p.Index) {
+	if r.Buffer.playable.Has(p.Index) {
 		return r.HandBy(p.Index) - now
 	}
 	least := r.leastTime(now, p, by)

@@ -6,7 +6,7 @@ import (
 
 // rescue sees to the chunks that are due soon and whole in no rung.
 func (r *radio) rescue(now float64) {
-	for i := r.Stock.Missing(r.Clock.Next); i < r.Clock.Count(); i = r.Stock.Missing(i + 1) {
+	for i := r.Buffer.Missing(r.Clock.Next); i < r.Clock.Count(); i = r.Buffer.Missing(i + 1) {
 		from := r.Clock.Due(i) - rescueLead
 		if now <= from {
 			r.desk.wakeBy(now, from)
@@ -32,7 +32,7 @@ func (r *radio) rescueChunk(now float64, i int32) {
 	aim, _ := r.bestBuy(r.plan.Part(i), tieBreak)
 	for p := aim; p.Rung < len(r.Ladder); p.Rung++ {
 		by := r.wayFor(p)
-		if r.canRescue(now, p, by) && r.Stock.makeUrgentRoom(p, r.Clock.Next) {
+		if r.canRescue(now, p, by) && r.Buffer.makeUrgentRoom(p, r.Clock.Next) {
 			if opening {
 				r.insure(now, p, aim)
 			}

@@ -83,7 +83,7 @@ func (r *radio) resort(now float64, i int32, aim Part) {
 	p := Part{i, r.floor()}
 	r.refusals = slices.DeleteFunc(r.refusals, func(no refusal) bool { return no.Part == p && now >= no.at+refusalPause })
 	r.desk.wakeBy(now, now+refusalPause)
-	if r.canRescue(now, p, r.wayFor(p)) && r.Stock.makeUrgentRoom(p, r.Clock.Next) {
+	if r.canRescue(now, p, r.wayFor(p)) && r.Buffer.makeUrgentRoom(p, r.Clock.Next) {
 		r.askUrgently(now, p, aim)
 	}
 }

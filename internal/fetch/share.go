@@ -101,8 +101,8 @@ func (s *scheduler) divideRoom() {
 			v.radio.replan()
 		}
 		v.Room = room
-		v.Stock.resize(room, v.Clock.Next)
-		v.called = v.called || len(v.Stock.dropped) > 0
+		v.Buffer.resize(room, v.Clock.Next)
+		v.called = v.called || len(v.Buffer.dropped) > 0
 	}
 }
 
@@ -121,7 +121,7 @@ func (v *View) Doubt(doubted bool) {
 
 // IsSated reports a doubted view that has all that it would take.
 func (v *View) IsSated(now float64) bool {
-	missing := v.Stock.Missing(v.Clock.Next)
+	missing := v.Buffer.Missing(v.Clock.Next)
 	return v.doubted && (missing == v.Clock.Count() || v.Clock.Due(missing) > now+doubtedSeconds)
 }
 
@@ -177,7 +177,7 @@ func (s *shared) weigh() {
 func (s *shared) countSharers() {
 	s.weigh()
 	s.plannedAmong = float64(s.Trip.scheduler.playing())
-	s.sharers = s.sum(func(v *View) bool { return v.Stock.imperfect(v.Clock.Next) < v.Clock.Count() })
+	s.sharers = s.sum(func(v *View) bool { return v.Buffer.imperfect(v.Clock.Next) < v.Clock.Count() })
 }
 
 // isCrowdedOut reports a plan that was made among far fewer playbacks. Its bids would lose to all of theirs.
@@ -201,9 +201,9 @@ func (c *cellular) countContenders(now float64, missing int32) {
 }
 
 func (c *cellular) noteNeed() {
-	i := c.Stock.Missing(c.Clock.Next)
+	i := c.Buffer.Missing(c.Clock.Next)
 	for i < c.Clock.Count() && c.desk.asked.Has(i) {
-		i = c.Stock.Missing(i + 1)
+		i = c.Buffer.Missing(i + 1)
 	}
 	c.modemDue = math.Inf(1)
 	if i < c.Clock.Count() {
@@ -237,12 +237,12 @@ func (s *shared) comesForAnother(p Part, by float64) bool {
 // Share offers the view a whole, verified chunk that has just come for another. It reports whether the view has taken
 // it, in which case it counts on it as on its own.
 func (v *View) Share(p Part) bool {
-	best := v.Stock.best(p.Index)
+	best := v.Buffer.best(p.Index)
 	isBetter := best == NoRung || p.Rung < best
-	if p.Index < v.Clock.Next || !isBetter || !v.Stock.makeUrgentRoom(p, v.Clock.Next) {
+	if p.Index < v.Clock.Next || !isBetter || !v.Buffer.makeUrgentRoom(p, v.Clock.Next) {
 		return false
 	}
-	v.Stock.add(p)
+	v.Buffer.add(p)
 	v.desk.cancel(func(g get) bool { return g.Index == p.Index && g.Rung >= p.Rung })
 	v.called = true
 	return true

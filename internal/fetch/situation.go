@@ -13,7 +13,7 @@ type Situation struct {
 	Trip    *Trip
 	Ladder  Ladder
 	Clock   Clock
-	Stock   Stock
+	Buffer  Buffer
 	Site    Site
 	Outlook Outlook
 	// Awaited are the chunks that an access point ahead has been asked to pull, in their planned rungs.

@@ -29,7 +29,7 @@ func (s *stager) answered(answer bidding.Staged) {
 // forget drops what was staged here, where the offer now speaks, or off the route, or in another rung than is planned.
 func (s *stager) forget(now float64) {
 	s.unstage(func(c stagedChunk) bool {
-		return c.ap == s.Trip.ap || c.until < now || s.Stock.Has(c.Part) || c.Part != s.plan.Part(c.Index)
+		return c.ap == s.Trip.ap || c.until < now || s.Buffer.Has(c.Part) || c.Part != s.plan.Part(c.Index)
 	})
 }
 

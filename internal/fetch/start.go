@@ -18,7 +18,7 @@ func (s *shared) isOpening() bool {
 // insure asks for the lowest rung of a chunk, if there is room for that beside a better one.
 func (r *radio) insure(now float64, better, aim Part) {
 	lowest := Part{better.Index, r.Ladder.Lowest()}
-	hasRoom := r.Stock.used+r.Ladder.bytes(better)+r.Ladder.bytes(lowest) <= r.Room
+	hasRoom := r.Buffer.used+r.Ladder.bytes(better)+r.Ladder.bytes(lowest) <= r.Room
 	if lowest != better && hasRoom && r.canRescue(now, lowest, r.wayFor(lowest)) {
 		r.askUrgently(now, lowest, aim)
 	}
@@ -32,7 +32,7 @@ func (r *radio) raiseOpening(now float64) {
 		return
 	}
 	for p := aim; p.Rung < lowest; p.Rung++ {
-		hasRoom := r.Stock.used+r.Ladder.bytes(p) <= r.Room
+		hasRoom := r.Buffer.used+r.Ladder.bytes(p) <= r.Room
 		if hasRoom && r.canRescue(now, p, r.wayFor(p)) {
 			r.askUrgently(now, p, aim)
 			return

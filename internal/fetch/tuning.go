@@ -121,7 +121,7 @@ const (
 	// With one rung the cushion costs the full picture's bytes, so that waits out the crossing of a power cut.
 	aloneAfter        = 30.0
 	oneRungAloneAfter = 300.0
-	// It then reads aloneLeast ahead, and a second more with each second, up to a stock player's minute.
+	// It then reads aloneLeast ahead, and a second more with each second, up to an unmodified player's minute.
 	aloneLeast = 12.0
 	aloneMost  = 60.0
 	// A rung's load is the share of the link that it needs. The gap between these two keeps the rung steady.

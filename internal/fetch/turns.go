@@ -120,7 +120,7 @@ func (s *shared) claimFor(now float64, i int32, bid float32) claim {
 	switch {
 	case s.doubted:
 		c.rank = doubtful
-	case c.due <= now+rescueLead && !s.Stock.playable.Has(i):
+	case c.due <= now+rescueLead && !s.Buffer.playable.Has(i):
 		c.rank = soon
 	}
 	return c
@@ -284,7 +284,7 @@ func (c *cellular) noteFree(now float64) {
 	}
 	p := &c.progress
 	p.hear(now)
-	bytes := c.Stock.rest(c.fetching)
+	bytes := c.Buffer.rest(c.fetching)
 	end := p.end(max(now, p.running), bytes, p.lastingRate())
 	c.freeAt = min(max(end-overlapSeconds, p.started+leastApart*bytes/c.cellularRate()), p.heard+silentSeconds)
 	if now < c.freeAt {

@@ -163,7 +163,7 @@ func TestEachSeatHasAnEqualPartOfTheDisk(t *testing.T) {
 	for seat := range fetch.Seat(8) {
 		b.begin(2 + seat)
 	}
-	kept := int64(first.Stock.Missing(0))
+	kept := int64(first.Buffer.Missing(0))
 	require.Equal(t, config.Room/10/size-1, kept, "the furthest have gone, and there is room for one that can't wait")
 	require.Same(t, first, b.trip.Called(0))
 	require.Len(t, first.Step(0).Drops, int(int64(track.Count)-kept))

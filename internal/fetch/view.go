@@ -37,12 +37,12 @@ func NewView(cfg Config, trip *Trip, now float64, tracks []*chunk.Track, first i
 	v.Situation = Situation{
 		Config: cfg, Trip: trip, Ladder: ladder, rungs: rungs, playing: NoRung,
 		Clock:   Clock{First: first, Next: first, track: track, epoch: now + cfg.Startup - track.Start(first)},
-		Stock:   newStock(rungs, cfg.Room),
+		Buffer:  newBuffer(rungs, cfg.Room),
 		Outlook: newOutlook(cfg.Seed, tracks[:len(ladder)]),
 		Awaited: chunk.NewSet(track.Count),
 	}
 	v.plan = Plan{Rungs: make([]uint8, track.Count)}
-	v.desk = desk{stock: &v.Stock, asked: chunk.NewSet(track.Count), pending: Orders{Wake: math.Inf(1)}}
+	v.desk = desk{buffer: &v.Buffer, asked: chunk.NewSet(track.Count), pending: Orders{Wake: math.Inf(1)}}
 	v.stager = stager{shared: &v.shared}
 	v.cellular = cellular{shared: &v.shared, fetching: noPart}
 	v.radio = radio{shared: &v.shared, cellular: &v.cellular, stager: &v.stager, contact: contact{number: -1}}
@@ -52,17 +52,17 @@ func NewView(cfg Config, trip *Trip, now float64, tracks []*chunk.Track, first i
 
 // Holds reports a whole, verified chunk that the tablet has from an earlier view.
 func (v *View) Holds(p Part) {
-	if p.Index >= v.Clock.Next && p.Index < v.Clock.Count() && !v.Stock.Has(p) {
-		v.Stock.add(p)
+	if p.Index >= v.Clock.Next && p.Index < v.Clock.Count() && !v.Buffer.Has(p) {
+		v.Buffer.add(p)
 	}
 }
 
 // Stocked reports a chunk of the largest rung that the tablet has in its own stock. It takes none of the view's room.
 func (v *View) Stocked(index int32) {
 	p := Part{Index: index}
-	if index >= v.Clock.Next && index < v.Clock.Count() && !v.Stock.Has(p) {
-		v.Stock.stocked.Add(index)
-		v.Stock.add(p)
+	if index >= v.Clock.Next && index < v.Clock.Count() && !v.Buffer.Has(p) {
+		v.Buffer.stocked.Add(index)
+		v.Buffer.add(p)
 	}
 }
 
@@ -77,7 +77,7 @@ func (v *View) Playing(index int32, due float64) {
 		v.radio.refusals = v.radio.refusals[:0]
 	}
 	for ; c.Next < min(index, c.Count()); c.Next++ {
-		v.Stock.drop(c.Next)
+		v.Buffer.drop(c.Next)
 		v.Trip.modem.watched += float64(v.Ladder.bytes(Part{Index: c.Next}))
 	}
 	v.desk.cancel(func(g get) bool { return g.Index < c.Next })
@@ -130,7 +130,7 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 	} else if outcome == Corrupt {
 		v.radio.cheated(g)
 	}
-	s := &v.Stock
+	s := &v.Buffer
 	switch {
 	case s.Has(g.Part):
 	case g.Index < v.Clock.Next:
@@ -156,14 +156,14 @@ func (v *View) Step(now float64) *Orders {
 		v.Trip.lastMet = now
 	}
 	v.called, v.claims = false, [ways]claim{}
-	v.cellular.countContenders(now, v.Stock.Missing(v.Clock.Next))
+	v.cellular.countContenders(now, v.Buffer.Missing(v.Clock.Next))
 	v.radio.step(now)
 	v.cellular.step(now)
 	v.cellular.noteNeed()
 	v.cellular.noteFree(now)
 	orders := v.desk.send()
 	if len(orders.Looks) > 0 {
-		orders.Looks[0].FromStock = v.Stock.stocked.Has(v.Clock.Next)
+		orders.Looks[0].FromStock = v.Buffer.stocked.Has(v.Clock.Next)
 	}
 	return orders
 }

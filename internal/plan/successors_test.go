@@ -71,7 +71,7 @@ func TestRepublishingTheWholeCatalogueMovesLittleMoreThanWhatChanged(t *testing.
 	}
 	r, err := plan.Replan(in, plan.Fleet{Active: active}, plan.Change{})
 	require.NoError(t, err)
-	require.Nil(t, r.Placement, "a later plan leaves the heirs in their lanes")
+	require.Nil(t, r.Placement, "a later plan leaves the successors in their lanes")
 }
 
 func TestARepublishInMidChainOrBeforeARollbackKeepsItsCopies(t *testing.T) {

@@ -87,8 +87,8 @@ type Job struct {
 	concludes bool
 	// carriesOn says that it takes over the time that the pending placement has had.
 	carriesOn bool
-	// keepers and unknownDisks are as the leader's methods of those names gave them.
-	keepers      []placement.Keeping
+	// keepings and unknownDisks are as the leader's methods of those names gave them.
+	keepings     []placement.Keeping
 	unknownDisks []int32
 
 	// The results.
@@ -140,7 +140,7 @@ func (js *jobs) nextNumber() placement.Number {
 }
 
 func (js *jobs) newJob(reason Reason) *Job {
-	j := &Job{history: js.History, active: js.snapshot.Active, keepers: js.keepers()}
+	j := &Job{history: js.History, active: js.snapshot.Active, keepings: js.keepings()}
 	if active := js.snapshot.State.Active; active != nil {
 		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
 		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred

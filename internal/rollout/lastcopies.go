@@ -8,24 +8,24 @@ import (
 // Two rules make a switch safe, whatever job has made the placement. It is activated only once every access point that
 // it requires is ready: see knowledge.ready. And it is stored only with the last copies of all that its plan places.
 
-// keepers says how sure the leader is that each access point has its active share.
-func (k *knowledge) keepers() []placement.Keeping {
+// keepings says how sure the leader is that each access point has its active share.
+func (k *knowledge) keepings() []placement.Keeping {
 	active := k.snapshot.Active
 	if active == nil {
 		return nil
 	}
-	keepers := make([]placement.Keeping, len(active.Shares))
-	for i := range keepers {
+	keepings := make([]placement.Keeping, len(active.Shares))
+	for i := range keepings {
 		ap, m := int32(i), &k.members.all[i]
 		switch {
 		case m.Health == Down || k.servesUnknown(ap):
 		case m.intact():
-			keepers[i] = placement.SurelyHas
+			keepings[i] = placement.SurelyHas
 		case active.Requires(ap):
-			keepers[i] = placement.MayHave
+			keepings[i] = placement.MayHave
 		}
 	}
-	return keepers
+	return keepings
 }
 
 // keepLastCopies completes the job's placement, and gives its index. An access point that is wrongly taken to have
@@ -38,11 +38,11 @@ func (j *Job) keepLastCopies(p *placement.Placement) *placement.Index {
 	return p.KeepLastCopies(j.active.index, func(ap int32, id chunk.ID) placement.Keeping {
 		_, wasAsked := j.verified[ap]
 		saidItLacks := wasAsked && j.again.Shares[ap].Has(id)
-		couldNotRefill := j.keepers[ap] == placement.MayHave && (j.missing[id] || j.foundMissing[id])
+		couldNotRefill := j.keepings[ap] == placement.MayHave && (j.missing[id] || j.foundMissing[id])
 		if saidItLacks || couldNotRefill || extrasMakeWay && j.active.index.Target(id) == 0 {
 			return placement.Lacks
 		}
-		return j.keepers[ap]
+		return j.keepings[ap]
 	})
 }
 

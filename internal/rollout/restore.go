@@ -84,25 +84,25 @@ func (k *knowledge) answersToSearch() [][]byte {
 // keepFound gives each chunk that the search has found to one of those who have it. It reports whether
 // an answer that named any broke off, so that there may be more.
 func (j *Job) keepFound(p *placement.Placement) (brokeOff bool) {
-	type keeper struct{ ap, among int32 }
-	keepers := map[chunk.ID]keeper{}
+	type holder struct{ ap, among int32 }
+	holders := map[chunk.ID]holder{}
 	for ap, answer := range j.found {
 		if p.Unconfirmed[ap] {
 			continue
 		}
 		for id := range j.again.search().Found(answer) {
 			brokeOff = brokeOff || len(answer) >= duty.FullAnswerBytes
-			k := keepers[id]
+			k := holders[id]
 			k.among++
 			// They take turns, so that no disk is left with all of them.
 			if (uint64(id.Track)+uint64(id.Index))%uint64(k.among) == 0 {
 				k.ap = int32(ap)
 			}
-			keepers[id] = k
+			holders[id] = k
 		}
 	}
 	kept := make([][]chunk.ID, len(j.found))
-	for id, k := range keepers {
+	for id, k := range holders {
 		kept[k.ap] = append(kept[k.ap], id)
 	}
 	parallel.For(len(kept), func(ap int) {

@@ -36,7 +36,7 @@ func (w *world) countVisits() {
 	active, ours := w.known.Placement.(*placement.Placement)
 	if ours && w.shared.majority {
 		w.hot = w.census.Hot(w.now, active.Table, w.outline)
-		w.known.Stock = w.known.Stock.For(w.hot)
+		w.known.Prefetch = w.known.Prefetch.For(w.hot)
 	}
 }
 
@@ -49,20 +49,20 @@ func (s *station) noteVisit(k *worker, now float64, look bidding.Look) {
 	if !demand.IsVisit(look) {
 		return
 	}
-	s.stocker.Visit(now)
+	s.prefetcher.Visit(now)
 	if s.reachesOrigin() {
 		k.visits = append(k.visits, visit{s.ap, look.Track})
 	}
 }
 
-// restock chooses the station's stock when that is due. Stations take turns, as daemons that began at any time do.
-func (s *station) restock(k *worker) {
-	due := math.Mod(k.now+float64(s.ap), serve.StockSeconds) < k.end-k.now
-	if !due || len(k.hot) == 0 && !s.stocked || !s.reachesOrigin() {
+// prefetch chooses what the station prefetches, when that is due. Stations take turns, as daemons that began at any time do.
+func (s *station) prefetch(k *worker) {
+	due := math.Mod(k.now+float64(s.ap), serve.PrefetchSeconds) < k.end-k.now
+	if !due || len(k.hot) == 0 && !s.prefetched || !s.reachesOrigin() {
 		return
 	}
-	s.backhaul.news += float64(hotBytes*len(k.hot)) * serve.StockSeconds / demand.WindowSeconds
-	stock := s.stocker.Stock(k.now, k.hot, demand.Shelf{
+	s.backhaul.news += float64(hotBytes*len(k.hot)) * serve.PrefetchSeconds / demand.WindowSeconds
+	prefetch := s.prefetcher.Prefetch(k.now, k.hot, demand.Shelf{
 		AP: s.ap, Room: s.spareRoom, Load: s.scheduler.Load(k.now), Spare: s.scheduler.Spare,
 		Shape: func(id chunk.TrackID) *chunk.Track {
 			s.fetchHashes(k, k.now, id)
@@ -77,6 +77,6 @@ func (s *station) restock(k *worker) {
 			return placed
 		},
 	})
-	s.stocked, s.stale = len(k.hot) > 0, true
-	s.scheduler.SetStock(stock)
+	s.prefetched, s.stale = len(k.hot) > 0, true
+	s.scheduler.SetPrefetch(prefetch)
 }

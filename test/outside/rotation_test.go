@@ -107,7 +107,7 @@ func (t *town) rotate(ctx context.Context, progress func(string)) error {
 	woken()
 	t.aps = append(t.aps, asleep)
 	t.must(roles, "every access point shows what the new key signed", func() error { return t.awaitNewSignatures(ctx) })
-	return t.takeStock(ctx, t.recover(ctx))
+	return t.takeInventory(ctx, t.recover(ctx))
 }
 
 // openSafe copies the keys, and has the test's own clients follow them as a daemon would.
@@ -120,7 +120,7 @@ func (t *town) openSafe(ctx context.Context, group *sync.WaitGroup) error {
 	for _, bundle := range []*trust.Bundle{probe, t.operator.AsBundle()} {
 		client := originapi.New(strings.Split(t.peers(), ","), bundle, originapi.Options{})
 		group.Go(func() {
-			trust.NewKeeper(bundle, "", client.Close).Follow(ctx, client, trust.Pace{LongestRetry: time.Second})
+			trust.NewFollower(bundle, "", client.Close).Follow(ctx, client, trust.Pace{LongestRetry: time.Second})
 		})
 		group.Go(func() {
 			for pause.For(ctx, pollEvery) {
@@ -231,7 +231,7 @@ func (t *town) awaitTablets(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			trust.NewKeeper(bundle, t.path("spools", fmt.Sprint("tablet", i), "keys"), nil)
+			trust.NewFollower(bundle, t.path("spools", fmt.Sprint("tablet", i), "keys"), nil)
 			if bundle.Step() != lastStep || bundle.Behind() {
 				return fmt.Errorf("tablet%d has saved %v", i, bundle.Step())
 			}

@@ -50,7 +50,7 @@ func (t *town) run(ctx context.Context, progress func(string)) error {
 	progress("repair has ended")
 	unload()
 	clients.Wait()
-	if err := t.takeStock(ctx, lost); err != nil {
+	if err := t.takeInventory(ctx, lost); err != nil {
 		return err
 	}
 	if err := t.fallSilent(ctx); err != nil {
@@ -172,8 +172,8 @@ func (t *town) lookUpAll(ctx context.Context) {
 	})
 }
 
-// takeStock asks every access point for all its offers, and each origin node for every title.
-func (t *town) takeStock(ctx context.Context, lost []int) error {
+// takeInventory asks every access point for all its offers, and each origin node for every title.
+func (t *town) takeInventory(ctx context.Context, lost []int) error {
 	t.lookUpAll(ctx)
 	t.censusOfAll(ctx, final, lost)
 	// The first round finds any damage that the scrubbers have not, and the second has no peer's help.

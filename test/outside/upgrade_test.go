@@ -188,7 +188,7 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 	}
 	unload()
 	clients.Wait()
-	err := t.takeStock(ctx, lost)
+	err := t.takeInventory(ctx, lost)
 	// This comes last, since a new plan has other targets than the repair is judged by.
 	t.must(upgrades, "an upgraded fleet has its rungs placed", func() error {
 		replan := func(ctx context.Context, _ int) error {

@@ -43,7 +43,7 @@ type road struct {
 	acts              []act
 	// trace has cellular's Mbps in each second, if it was recorded.
 	trace []float64
-	// guests ride beside the stock players.
+	// guests ride beside the unmodified players.
 	guests []string
 	// bus has two of each player share one vehicle's links, each with a title of its own.
 	bus bool

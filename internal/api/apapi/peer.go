@@ -164,7 +164,7 @@ func peerRequest(ctx context.Context, method, address, path string, body []byte)
 	if err != nil {
 		return nil, err
 	}
-	r.Header.Set(originapi.HeaderKeeper, "1")
+	r.Header.Set(originapi.HeaderKeepsEmbargoes, "1")
 	r.Header["Idempotency-Key"] = nil // Lets the transport try again if an idle connection had closed.
 	return r, nil
 }

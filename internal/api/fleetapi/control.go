@@ -174,7 +174,7 @@ type News struct {
 	Servers *[]string `cbor:"50,keyasint,omitzero"`
 	// Atlas names the blob by which tablets turn routes into access points.
 	Atlas placement.Digest `cbor:"20,keyasint,omitzero"`
-	// Hot replaces the list of the tracks to stock. Each stream is sent it, and then its changes.
+	// Hot replaces the list of the tracks to prefetch. Each stream is sent it, and then its changes.
 	Hot *[]demand.Hot `cbor:"24,keyasint,omitempty"`
 	// Settings is in a stream's first News, and in those after a change.
 	Settings *Told `cbor:"60,keyasint,omitempty"`

@@ -86,7 +86,7 @@ func (c *Client) TrackSoon(ctx context.Context, id chunk.TrackID, wait time.Dura
 }
 
 func (c *Client) track(ctx context.Context, id chunk.TrackID, wait time.Duration) (track *title.Track, err error) {
-	request := Grounds{Keeper: true}.Request(PathTracks + strconv.FormatUint(uint64(id), 10))
+	request := Grounds{KeepsEmbargoes: true}.Request(PathTracks + strconv.FormatUint(uint64(id), 10))
 	request.Wait = wait
 	_, err = c.read(ctx, request, title.MaxManifestBytes, func(encoded []byte) (err error) {
 		track, err = title.DecodeTrack(id, encoded)
@@ -97,7 +97,7 @@ func (c *Client) track(ctx context.Context, id chunk.TrackID, wait time.Duration
 
 // Describe gives one chunk's hash and size, without the rest of its track. An unknown chunk is a 404.
 func (c *Client) Describe(ctx context.Context, id chunk.ID) (title.Chunk, error) {
-	return c.describe(ctx, id, Grounds{Keeper: true})
+	return c.describe(ctx, id, Grounds{KeepsEmbargoes: true})
 }
 
 // DescribeFor is Describe for a view.

@@ -50,7 +50,7 @@ type Options struct {
 	// IdleConnections, if set, is how many it keeps open to each node.
 	IdleConnections int
 	// Keys, if set, is the client's own bundle, and catches up when a call fails because of a rotation.
-	// A daemon has a trust.Keeper instead.
+	// A daemon has a trust.Follower instead.
 	Keys *trust.Bundle
 	// Batch, if set, has changes answered before they are acknowledged. The caller must wait for it.
 	Batch *Batch

@@ -75,7 +75,7 @@ func exchange[T any](ctx context.Context, c *Client, request Request, limit int6
 	})
 }
 
-// each is rounds, again if a failure may have come from the client's keys being behind. A daemon's keeper hears of a
+// each is rounds, again if a failure may have come from the client's keys being behind. A daemon's follower hears of a
 // rotation in the same handshake, and may catch up at any moment of the call.
 func (c *Client) each(ctx context.Context, request Request, use func(*http.Response) error) error {
 	request = request.named(ctx)

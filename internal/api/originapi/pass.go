@@ -38,8 +38,8 @@ const (
 	MaxPassTracks = 128
 
 	headerPass = "Roadside-Pass"
-	// HeaderKeeper is an access point's word that it keeps embargoes itself. Without it, it asks as any viewer.
-	HeaderKeeper = "Roadside-Keeps-Embargoes"
+	// HeaderKeepsEmbargoes is an access point's word that it keeps embargoes itself. Without it, it asks as any viewer.
+	HeaderKeepsEmbargoes = "Roadside-Keeps-Embargoes"
 	// parameterTrack spares the origin a search for a chunk's title.
 	parameterTrack = "track"
 )
@@ -117,8 +117,8 @@ type Grounds struct {
 	Pass  Pass
 	// Salt is what ReadGrounds has taken off the Pass. It is never sent.
 	Salt []byte
-	// Keeper is set by an access point, which gives nothing to a tablet on these grounds alone.
-	Keeper bool
+	// KeepsEmbargoes is set by an access point, which gives nothing to a tablet on these grounds alone.
+	KeepsEmbargoes bool
 }
 
 // Request gives a GET of a path that has no query.
@@ -130,8 +130,8 @@ func (g Grounds) Request(path string) Request {
 	if len(g.Pass) > 0 {
 		request.Header.Set(headerPass, base64.RawURLEncoding.EncodeToString(g.Pass))
 	}
-	if g.Keeper {
-		request.Header.Set(HeaderKeeper, "1")
+	if g.KeepsEmbargoes {
+		request.Header.Set(HeaderKeepsEmbargoes, "1")
 	}
 	return request
 }
@@ -142,7 +142,7 @@ func ReadGrounds(r *http.Request) (Grounds, error) {
 	if err != nil {
 		return Grounds{}, wire.Errorf(http.StatusBadRequest, "%s is not unpadded base64url", headerPass)
 	}
-	grounds := Grounds{Keeper: r.Header.Get(HeaderKeeper) != ""}
+	grounds := Grounds{KeepsEmbargoes: r.Header.Get(HeaderKeepsEmbargoes) != ""}
 	grounds.Pass, grounds.Salt = Pass(pass).ShownBy(r)
 	text := r.URL.Query().Get(parameterTrack)
 	if text == "" {

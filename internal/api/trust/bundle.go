@@ -14,7 +14,7 @@ import (
 )
 
 // Bundle is the public part of a cluster's trust. A tablet's also has the credential that it shows.
-// Both move on when the keys are rotated: see Keeper. It is safe for concurrent use.
+// Both move on when the keys are rotated: see Follower. It is safe for concurrent use.
 type Bundle struct {
 	ring *ring
 	// shown is the certificate that its connections present, or nil. It is never saved with the bundle.

@@ -102,10 +102,10 @@ func TestAHolderThatMissedTwoRotationsCatchesUpAndRemembers(t *testing.T) {
 
 	ctx, done := context.WithCancel(t.Context())
 	never := func() time.Duration { return time.Hour } // One that is shut out waits for no turn.
-	NewKeeper(ap.AsBundle(), kept, done).Follow(ctx, trustingOrigin{latest}, Pace{Turn: never})
+	NewFollower(ap.AsBundle(), kept, done).Follow(ctx, trustingOrigin{latest}, Pace{Turn: never})
 	restarted, err := LoadCredential(given)
 	require.NoError(t, err)
-	NewKeeper(restarted.AsBundle(), kept, nil)
+	NewFollower(restarted.AsBundle(), kept, nil)
 
 	for _, configs := range [][2]*tls.Config{{dialling, serving}, {restarted.OriginTLS(), restarted.ServerTLS()}} {
 		id, err := connect(t, configs[0], node)
@@ -125,7 +125,7 @@ func TestAHolderOneStepBehindWaitsForItsTurn(t *testing.T) {
 		ap, began := device(t, byStep[0], RoleAP).AsBundle(), time.Now()
 		ap.Hear(1)
 		ctx, done := context.WithCancel(t.Context())
-		NewKeeper(ap, "", done).Follow(ctx, trustingOrigin{byStep[1]}, Pace{Turn: func() time.Duration { return TurnOf(12_000) }})
+		NewFollower(ap, "", done).Follow(ctx, trustingOrigin{byStep[1]}, Pace{Turn: func() time.Duration { return TurnOf(12_000) }})
 		require.Equal(t, time.Minute, time.Since(began))
 		require.False(t, ap.Behind())
 	})

@@ -38,11 +38,11 @@ func readerOf(r *http.Request, guard *wire.Guard) (reader, error) {
 		_, err := guard.Caller(r, roles...)
 		return err == nil
 	}
-	grounds.Keeper = grounds.Keeper && has(trust.RoleAP)
+	grounds.KeepsEmbargoes = grounds.KeepsEmbargoes && has(trust.RoleAP)
 	return reader{Grounds: grounds, isStaff: has(trust.RoleOperator, trust.RoleOrigin)}, err
 }
 
-func (who reader) isTrusted() bool { return who.isStaff || who.Keeper }
+func (who reader) isTrusted() bool { return who.isStaff || who.KeepsEmbargoes }
 
 // passChecker checks a pass's signature and its life. It needs no catalogue.
 type passChecker struct {
@@ -206,7 +206,7 @@ func (a *accessControl) openManifest(r *http.Request, manifest title.Hash) (io.R
 	if err != nil {
 		return nil, err
 	}
-	who.Keeper = false
+	who.KeepsEmbargoes = false
 	err = a.withCurrentMirror(r.Context(), who, func() error {
 		_, err := a.mayHave(r.Context(), who, manifest)
 		return err

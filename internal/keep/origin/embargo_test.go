@@ -121,12 +121,12 @@ func TestAnEmbargoHoldsOnEveryRouteUntilTheFirstDay(t *testing.T) {
 	require.Zero(t, lookup.Manifest)
 	require.Empty(t, lookup.Tracks)
 	tablet, other := c.Client(c.Authority.Bundle), beginView(t, c, "trailer")
-	for _, grounds := range []originapi.Grounds{other, {Track: film.track, Pass: other.Pass}, {Track: film.track, Pass: noPass}, {Track: film.track, Keeper: true}} {
+	for _, grounds := range []originapi.Grounds{other, {Track: film.track, Pass: other.Pass}, {Track: film.track, Pass: noPass}, {Track: film.track, KeepsEmbargoes: true}} {
 		require.Equal(t, http.StatusNotFound, wire.Status(readChunk(t, tablet, film.objects[0], grounds)))
 	}
 
 	site := c.Client(c.Credential(trust.RoleAP, "site"))
-	require.NoError(t, readChunk(t, site, film.objects[0], originapi.Grounds{Track: film.track, Keeper: true}), "it is filled ahead")
+	require.NoError(t, readChunk(t, site, film.objects[0], originapi.Grounds{Track: film.track, KeepsEmbargoes: true}), "it is filled ahead")
 	_, err := site.Describe(t.Context(), chunk.ID{Track: film.track})
 	require.NoError(t, err)
 
@@ -216,7 +216,7 @@ func TestAPurgedChunkIsRefusedThoughALostManifestKeepsItOnTheDisk(t *testing.T) 
 	t.Parallel()
 	c, purged := purgeBesideALostManifest(t)
 	for _, who := range []trust.Dialer{c.Authority.Bundle, c.Credential(trust.RoleAP, "site")} {
-		require.Equal(t, http.StatusNotFound, wire.Status(readChunk(t, c.Client(who), purged, originapi.Grounds{Keeper: true})))
+		require.Equal(t, http.StatusNotFound, wire.Status(readChunk(t, c.Client(who), purged, originapi.Grounds{KeepsEmbargoes: true})))
 	}
 	require.Eventually(t, func() bool {
 		_, err := c.Operator.Chunk(t.Context(), chunkOf(purged))

@@ -106,7 +106,7 @@ func followOnce(ctx context.Context, addresses []string, holder *trust.Bundle, t
 		pause.For(ctx, rand.N(hearing))
 	}
 	client.Close() // An agent's connection is taken up by its stream.
-	trust.NewKeeper(holder, "", func() {
+	trust.NewFollower(holder, "", func() {
 		if !holder.Behind() {
 			done()
 		}

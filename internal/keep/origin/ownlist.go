@@ -187,7 +187,7 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 	if carried := t.authority.Carried(); carried != nil && carried.Version.Era < ours.Era {
 		lost = append(lost, withhold.EntriesOf(carried)...)
 	}
-	if t.heirs.hasWork(lost) { // No node's store answers before that node has got past this.
+	if t.reissuer.hasWork(lost) { // No node's store answers before that node has got past this.
 		t.deferred.Store(new(slices.Clone(lost)))
 		lost = slices.DeleteFunc(lost, func(e withheld.Entry) bool { return e.Kind != withheld.Credential })
 	}

@@ -70,7 +70,7 @@ func newService(n *Node, etcd *clientv3.Client) *service {
 		borrower: n.borrower, catalogue: c, config: &n.config, gates: &n.gates, guard: &n.guard, hasOwnRevocations: &n.hasOwnRevocations,
 		hooks: &s.host.Hooks, list: n.list, listFault: &n.listFault, member: n.member, sideFiles: n.sideFiles, stores: n.stores,
 		withheld: s.withheld, bucketGuard: s.bucketGuard, issuer: s.issuer, ownLayout: n.ownLayout,
-		heirs: heirMaker{catalogue: c, titles: n.titles, manifests: s.manifests},
+		reissuer: reissuer{catalogue: c, titles: n.titles, manifests: s.manifests},
 	}
 	s.router = s.newRouter(n)
 	s.host.Services = services{

@@ -24,17 +24,17 @@ var errRolledBack = errors.New("its cluster has been rolled back")
 // returns takes them, and gives devices the parts that they lack.
 type returns struct {
 	*Withheld
-	guard *wire.Guard
-	gate  *wire.Gate
-	heirs heirMaker
+	guard    *wire.Guard
+	gate     *wire.Gate
+	reissuer reissuer
 	// settings is nil with no mounted part.
 	settings *catalogue.Settings
 }
 
 // merge takes in the entries of earlier eras.
 func (t returns) merge(ctx context.Context, lost []withheld.Entry) error {
-	err := t.heirs.makeAll(ctx, lost)
-	if err == nil && slices.ContainsFunc(lost, func(e withheld.Entry) bool { return e.Heir != nil }) {
+	err := t.reissuer.makeAll(ctx, lost)
+	if err == nil && slices.ContainsFunc(lost, func(e withheld.Entry) bool { return e.Reissue != nil }) {
 		err = t.catalogue.Sync(ctx)
 	}
 	if err != nil { // No revocation waits for a store.

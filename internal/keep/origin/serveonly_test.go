@@ -113,7 +113,7 @@ func TestANodeThatOnlyServesKeepsEmbargoesPurgesAndRevocations(t *testing.T) {
 		film := releaseOf(t, c, "film", objectsOf(1), from(nextYear))
 		site := c.Client(c.Credential(trust.RoleAP, "site"), server)
 		fill := func() error {
-			return readChunk(t, site, film.objects[0], originapi.Grounds{Track: film.track, Keeper: true})
+			return readChunk(t, site, film.objects[0], originapi.Grounds{Track: film.track, KeepsEmbargoes: true})
 		}
 		require.NoError(t, fill())
 		require.Equal(t, http.StatusNotFound, wire.Status(film.readAt(server)), "though it is in the cache")

@@ -274,7 +274,7 @@ func TestANodeThatStartsOnAFullDiskServesPackedChunks(t *testing.T) {
 		c.Stop(0)
 		c.Start(0)
 		overrun(t, c, disks[0])
-		require.NoError(t, readChunk(t, c.Client(c.Credential(trust.RoleAP, "site"), 0), film[3], originapi.Grounds{Keeper: true}))
+		require.NoError(t, readChunk(t, c.Client(c.Credential(trust.RoleAP, "site"), 0), film[3], originapi.Grounds{KeepsEmbargoes: true}))
 	})
 }
 

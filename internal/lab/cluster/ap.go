@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	// stockingRate is the chunks a second, for each processor, that a machine's access points fill
+	// preloadRate is the chunks a second, for each processor, that a machine's access points fill
 	// before links are shaped. Much more would starve the origin, and the leader would lose them all.
-	stockingRate = 500
+	preloadRate = 500
 	// lastWords is the time that an access point without power gets to trace the transfers it lost.
 	lastWords = 300 * time.Millisecond
 )
@@ -66,7 +66,7 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 			BackhaulRate: scenario.BytesPerSecond(s.Physics.BackhaulMbps), RadioRTT: s.Physics.RadioRTTMs / 1000, BackhaulRTT: s.Physics.BackhaulRTTMs / 1000,
 		},
 		Dial: n.backhaul.Dial, PromptBlobs: !s.KernelShaped, History: record,
-		Stocking: func() bool { return !n.shaped.Load() }, OnTransfer: n.traceTransfer,
+		Preloading: func() bool { return !n.shaped.Load() }, OnTransfer: n.traceTransfer,
 		WrapTransport: func(next http.RoundTripper) http.RoundTripper {
 			return &depot{s.Depot, &n.shaped, n.backhaul.Transport(next, IsChunk)}
 		},
@@ -119,7 +119,7 @@ func (n *apNode) apply(c conditions) {
 		return
 	}
 	if !c.Shaped {
-		n.daemon.SetBackhaul(stockingRate * float64(runtime.NumCPU()) / float64(n.Neighbours) * float64(n.Physics.ChunkBytes))
+		n.daemon.SetBackhaul(preloadRate * float64(runtime.NumCPU()) / float64(n.Neighbours) * float64(n.Physics.ChunkBytes))
 	} else if !n.shaped.Swap(true) {
 		n.backhaul.SetRTT(time.Duration(n.Physics.BackhaulRTTMs * float64(time.Millisecond)))
 		n.daemon.SetBackhaul(scenario.BytesPerSecond(n.Physics.BackhaulMbps))

@@ -1,5 +1,5 @@
 // Package demand follows what the city is watching now. The leader's Census finds the tracks that are
-// watched far more than they were placed for, and each access point's Stocker chooses which of their
+// watched far more than they were placed for, and each access point's Prefetcher chooses which of their
 // chunks to keep in spare space. It has no I/O and no clock.
 //
 // A view is reported only when it has ended, which is too late to follow. But a tablet asks every

@@ -36,14 +36,14 @@ func TestOnlyWhatManySitesSeeAndWasNotPlacedForIsHot(t *testing.T) {
 
 var film = &chunk.Track{ID: 9, Count: 1000, Bytes: 1000, Seconds: 4}
 
-// stocked gives what an access point with so many visits in five minutes keeps of a film that has 2% of them.
-func stocked(ap int32, visits int, room int64, placed, spare chunk.Set) chunk.Set {
-	s := demand.NewStocker()
+// prefetched gives what an access point with so many visits in five minutes keeps of a film that has 2% of them.
+func prefetched(ap int32, visits int, room int64, placed, spare chunk.Set) chunk.Set {
+	s := demand.NewPrefetcher()
 	for range visits {
 		s.Visit(999)
 	}
 	set := chunk.NewSet(film.Count)
-	for _, st := range s.Stock(1000, []demand.Hot{{Track: film.ID, Share: 0.02}}, demand.Shelf{
+	for _, st := range s.Prefetch(1000, []demand.Hot{{Track: film.ID, Share: 0.02}}, demand.Shelf{
 		AP: ap, Room: room,
 		Shape:  func(chunk.TrackID) *chunk.Track { return film },
 		Spare:  func(chunk.TrackID) chunk.Set { return spare },
@@ -54,11 +54,11 @@ func stocked(ap int32, visits int, room int64, placed, spare chunk.Set) chunk.Se
 	return set
 }
 
-func TestARoadStocksTheOpeningDenselyAndTheRestApart(t *testing.T) {
+func TestARoadPrefetchesTheOpeningDenselyAndTheRestApart(t *testing.T) {
 	const road = 40
 	copies := make([]int, film.Count)
 	for ap := range int32(road) {
-		for index := range stocked(ap, 600, 1e9, nil, nil).All() {
+		for index := range prefetched(ap, 600, 1e9, nil, nil).All() {
 			copies[index]++
 		}
 	}
@@ -71,22 +71,22 @@ func TestARoadStocksTheOpeningDenselyAndTheRestApart(t *testing.T) {
 	require.Greater(t, met, 190)
 }
 
-func TestStockIsOnlyWhatPaysFitsAndIsNotPlaced(t *testing.T) {
-	require.Zero(t, stocked(1, 5, 1e9, nil, nil).Len(), "a quiet site would pull more than it saves")
-	few := stocked(1, 600, 50*film.Bytes, nil, nil)
+func TestPrefetchIsOnlyWhatPaysFitsAndIsNotPlaced(t *testing.T) {
+	require.Zero(t, prefetched(1, 5, 1e9, nil, nil).Len(), "a quiet site would pull more than it saves")
+	few := prefetched(1, 600, 50*film.Bytes, nil, nil)
 	require.Equal(t, 30, few.Len())
-	for index := range stocked(1, 600, 50*film.Bytes, few, nil).All() {
+	for index := range prefetched(1, 600, 50*film.Bytes, few, nil).All() {
 		require.False(t, few.Has(index))
 	}
 }
 
-func TestLessIsStockedWhilePlayersStall(t *testing.T) {
+func TestLessIsPrefetchedWhilePlayersStall(t *testing.T) {
 	count := func(strain float32) int {
-		s := demand.NewStocker()
+		s := demand.NewPrefetcher()
 		for range 200 {
 			s.Visit(999)
 		}
-		return len(s.Stock(1000, []demand.Hot{{Track: film.ID, Share: 0.02}}, demand.Shelf{
+		return len(s.Prefetch(1000, []demand.Hot{{Track: film.ID, Share: 0.02}}, demand.Shelf{
 			Room: 1e9, Load: flow.Load{Strain: strain},
 			Shape:  func(chunk.TrackID) *chunk.Track { return film },
 			Spare:  func(chunk.TrackID) chunk.Set { return nil },
@@ -96,23 +96,23 @@ func TestLessIsStockedWhilePlayersStall(t *testing.T) {
 	require.Less(t, count(1), count(0)/2)
 }
 
-func TestWhatRelaysHaveLeftIsNotStockedAgain(t *testing.T) {
+func TestWhatRelaysHaveLeftIsNotPrefetchedAgain(t *testing.T) {
 	relayed := chunk.NewSet(film.Count)
 	for index := int32(0); index < film.Count; index += 4 {
 		relayed.Add(index)
 	}
-	require.Less(t, stocked(1, 600, 1e9, nil, relayed).Len(), stocked(1, 600, 1e9, nil, nil).Len()/4)
+	require.Less(t, prefetched(1, 600, 1e9, nil, relayed).Len(), prefetched(1, 600, 1e9, nil, nil).Len()/4)
 }
 
 var hotFilm = demand.Hot{Track: film.ID, Share: 0.02, Outline: demand.Outline{Count: film.Count, Seconds: 4}}
 
-// stocking gives the choice of access point 3, which is busy and holds nothing, with so fast a backhaul.
-func stocking(hot demand.Hot, room int64, backhaul float32) demand.Stocking {
-	s := demand.NewStocker()
+// plan gives the choice of access point 3, which is busy and holds nothing, with so fast a backhaul.
+func plan(hot demand.Hot, room int64, backhaul float32) demand.PrefetchPlan {
+	s := demand.NewPrefetcher()
 	for range 300 {
 		s.Visit(999)
 	}
-	return s.Stock(1000, []demand.Hot{hot}, demand.Shelf{
+	return s.Prefetch(1000, []demand.Hot{hot}, demand.Shelf{
 		AP: 3, Room: room, Load: flow.Load{BackhaulRate: backhaul},
 		Shape:  func(chunk.TrackID) *chunk.Track { return film },
 		Spare:  func(chunk.TrackID) chunk.Set { return nil },
@@ -120,11 +120,11 @@ func stocking(hot demand.Hot, room int64, backhaul float32) demand.Stocking {
 	})
 }
 
-func TestWherePassengersLeaveSoonOnlyATitlesOpeningIsStocked(t *testing.T) {
+func TestWherePassengersLeaveSoonOnlyATitlesOpeningIsPrefetched(t *testing.T) {
 	late := func(viewSeconds float32) (chunks int) {
 		hot := hotFilm
 		hot.Outline.ViewSeconds = viewSeconds
-		for _, st := range stocking(hot, 1e9, 1e6).Chunks {
+		for _, st := range plan(hot, 1e9, 1e6).Chunks {
 			if st.Chunk.Index > 150 {
 				chunks++
 			}
@@ -134,7 +134,7 @@ func TestWherePassengersLeaveSoonOnlyATitlesOpeningIsStocked(t *testing.T) {
 	require.Less(t, 2*late(150), late(1500))
 }
 
-func TestTheOriginTellsWhatIsStockedFromTheDepthAlone(t *testing.T) {
+func TestTheOriginTellsWhatIsPrefetchedFromTheDepthAlone(t *testing.T) {
 	forecast := (*demand.Forecast)(nil).For([]demand.Hot{hotFilm})
 	for name, c := range map[string]struct {
 		room     int64
@@ -142,30 +142,30 @@ func TestTheOriginTellsWhatIsStockedFromTheDepthAlone(t *testing.T) {
 		// soon is how many of the chosen chunks can come within minutes, or -1 for all.
 		soon int
 	}{"ample": {1e9, 1e6, -1}, "little room": {60 * film.Bytes, 1e6, -1}, "a thin backhaul": {1e9, 100, 30}, "none": {1e9, 0, 0}} {
-		stock := stocking(hotFilm, c.room, c.backhaul)
-		require.NotEmpty(t, stock.Chunks, name)
+		prefetch := plan(hotFilm, c.room, c.backhaul)
+		require.NotEmpty(t, prefetch.Chunks, name)
 		if c.soon >= 0 {
-			stock.Chunks = stock.Chunks[:c.soon]
+			prefetch.Chunks = prefetch.Chunks[:c.soon]
 		}
 		told := chunk.NewSet(film.Count)
-		forecast.Add(3, stock.Depth, film, told)
+		forecast.Add(3, prefetch.Depth, film, told)
 		right := 0
-		for _, st := range stock.Chunks {
+		for _, st := range prefetch.Chunks {
 			if told.Has(st.Chunk.Index) {
 				right++
 			}
 		}
-		require.GreaterOrEqual(t, right, len(stock.Chunks)*9/10, name)
-		require.LessOrEqual(t, told.Len()-right, len(stock.Chunks)/10+2, name)
+		require.GreaterOrEqual(t, right, len(prefetch.Chunks)*9/10, name)
+		require.LessOrEqual(t, told.Len()-right, len(prefetch.Chunks)/10+2, name)
 	}
 }
 
 func TestOnlyATrackWithoutALadderIsRelayedForLaterViewers(t *testing.T) {
 	early := chunk.ID{Track: film.ID, Index: 100}
-	reuse := stocking(hotFilm, 1e9, 1e6).Reuse
+	reuse := plan(hotFilm, 1e9, 1e6).Reuse
 	require.Positive(t, reuse(early))
 	require.Zero(t, reuse(chunk.ID{Track: film.ID + 1, Index: 100}))
 	withLadder := hotFilm
 	withLadder.Outline.Ladder = true
-	require.Zero(t, stocking(withLadder, 1e9, 1e6).Reuse(early))
+	require.Zero(t, plan(withLadder, 1e9, 1e6).Reuse(early))
 }

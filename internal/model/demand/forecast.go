@@ -7,8 +7,8 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
-// A Forecast works out what any access point stocks from its depth alone, so that guides can show stock
-// though no access point reports a chunk. It is safe for concurrent use, and a nil one knows of no stock.
+// A Forecast works out what any access point prefetches from its depth alone, so that guides can show prefetched chunks
+// though no access point reports a chunk. It is safe for concurrent use, and a nil one knows of none.
 type Forecast struct {
 	hot  []Hot
 	uses map[chunk.TrackID]func() []useByDensity
@@ -47,10 +47,10 @@ func (h Hot) uses() []useByDensity {
 	return uses
 }
 
-// Covers reports whether a track is stocked.
+// Covers reports whether a track is prefetched.
 func (f *Forecast) Covers(track chunk.TrackID) bool { return f != nil && f.uses[track] != nil }
 
-// Add adds to a set the chunks of a track that an access point of this depth stocks.
+// Add adds to a set the chunks of a track that an access point of this depth prefetches.
 func (f *Forecast) Add(ap int32, depth float32, track *chunk.Track, into chunk.Set) {
 	if !f.Covers(track.ID) || depth <= 0 {
 		return

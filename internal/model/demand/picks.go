@@ -21,7 +21,7 @@ const (
 type hotTrack struct {
 	Hot
 	shape *chunk.Track
-	// picks has its most useful chunks once any could be worthwhile, and chosen those that have ever been stock.
+	// picks has its most useful chunks once any could be worthwhile, and chosen those that have ever been prefetched.
 	picks  []pick
 	chosen chunk.Set
 }
@@ -58,7 +58,7 @@ func (h Hot) drawPicks(track *chunk.Track, ap int32) []pick {
 }
 
 // worthwhile gives the picks that save more pulls than they cost, if so many visitors come by.
-func (t *hotTrack) worthwhile(visitors float64, shelf *Shelf) (stock []Stock) {
+func (t *hotTrack) worthwhile(visitors float64, shelf *Shelf) (prefetch []Prefetch) {
 	track, viewers := t.shape, visitors*float64(t.Share)
 	if viewers < leastHits { // A viewer is one hit at most.
 		return nil
@@ -78,10 +78,10 @@ func (t *hotTrack) worthwhile(visitors float64, shelf *Shelf) (stock []Stock) {
 		hits := viewers * t.use(track, p.index, float64(p.density)+relayed)
 		if hits >= leastHits && !placed.Has(p.index) {
 			id := chunk.ID{Track: track.ID, Index: p.index}
-			stock = append(stock, Stock{Chunk: id, Size: track.Size(p.index), Worth: float32(hitWorth * (hits - 1))})
+			prefetch = append(prefetch, Prefetch{Chunk: id, Size: track.Size(p.index), Worth: float32(hitWorth * (hits - 1))})
 		}
 	}
-	return stock
+	return prefetch
 }
 
 // depth gives the visitors that it takes for one hit on the best pick that is neither here nor coming.

@@ -60,7 +60,8 @@ type Load struct {
 	// CellularPrice is what keeps the authority's budget, and Surcharge comes on top while the site's district
 	// is full. The origin sets both, so they are 0 in an access point's own word.
 	CellularPrice, Surcharge float32 `cbor:",omitempty"`
-	// StockDepth says how much of the hot tracks it has, or soon will: each pick that one in so many visitors would take.
+	// StockDepth keeps its name, which is its key on the wire. It says how much of the hot tracks the site has prefetched,
+	// or soon will: each pick that one in so many visitors would take.
 	StockDepth float32 `cbor:",omitempty"`
 }
 

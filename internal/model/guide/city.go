@@ -10,7 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/model/placement"
 )
 
-// Stock grows within minutes, so one in retellEvery answers for a stocked track starts the ways afresh. More often
+// What sites have prefetched grows within minutes, so one in retellEvery answers for a prefetched track starts the ways afresh. More often
 // gains nothing, and such an answer is many times as large. See journal/following-demand.md.
 const retellEvery = 4
 
@@ -22,7 +22,7 @@ type City struct {
 	Tree     *placement.Tree
 	Flow     *flow.Model
 	Bulletin flow.Bulletin
-	Stock    *demand.Forecast
+	Prefetch *demand.Forecast
 	// Densities must be new for each Placement and Flow.
 	Densities *Densities
 }
@@ -30,8 +30,8 @@ type City struct {
 // Answer overwrites into with the answer to an Ask that has passed Check. It reuses into's memory.
 func (c *City) Answer(ask *Ask, into *Answer) {
 	ways, length := ask.shape()
-	stocked := slices.ContainsFunc(ask.Tracks, c.Stock.Covers)
-	afresh := ask.Number != c.Number || len(ask.Kept) != ways || stocked && ask.Seed%retellEvery == 0
+	prefetched := slices.ContainsFunc(ask.Tracks, c.Prefetch.Covers)
+	afresh := ask.Number != c.Number || len(ask.Kept) != ways || prefetched && ask.Seed%retellEvery == 0
 	dice := rand.New(rand.NewPCG(ask.Seed, 1))
 	likely, next := c.likeliest(ask, into.Likely[:0]), flow.None
 	if len(likely) > 0 {
@@ -55,7 +55,7 @@ func (c *City) Answer(ask *Ask, into *Answer) {
 		c.extend(ask, kept, length, dice, &into.Ways[i])
 	}
 	densities := c.Densities
-	if stocked {
+	if prefetched {
 		densities = nil
 	}
 	if afresh {
@@ -156,7 +156,7 @@ func (c *City) appendCopies(copies []uint64, ask *Ask, ap int32) []uint64 {
 		if c.Placement != nil && ap >= 0 {
 			c.Placement.Held(ap, &track, copies[len(copies)-words:])
 		}
-		c.Stock.Add(ap, c.Bulletin.StockDepth(ap), &track, copies[len(copies)-words:])
+		c.Prefetch.Add(ap, c.Bulletin.StockDepth(ap), &track, copies[len(copies)-words:])
 	}
 	return copies
 }

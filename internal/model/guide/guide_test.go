@@ -168,7 +168,7 @@ func TestANewPlacementStartsTheWaysAfresh(t *testing.T) {
 	})
 }
 
-func TestWaysShowStockAndAreToldAgainAsItGrows(t *testing.T) {
+func TestWaysShowPrefetchAndAreToldAgainAsItGrows(t *testing.T) {
 	c := newTown(t)
 	track := plan.CityTrack(c.files, 0) // The first vehicle plays it.
 	for ap := range c.Flow.APs() {
@@ -176,7 +176,7 @@ func TestWaysShowStockAndAreToldAgainAsItGrows(t *testing.T) {
 	}
 	c.Placement, c.Densities = nil, new(guide.Densities)
 	c.rides(1, func(*guide.Ask, *guide.Answer) {}) // Its density is now known to be none.
-	c.Stock = c.Stock.For([]demand.Hot{{Track: track.ID, Share: 0.02, Outline: demand.Outline{Count: track.Count, Seconds: 4}}})
+	c.Prefetch = c.Prefetch.For([]demand.Hot{{Track: track.ID, Share: 0.02, Outline: demand.Outline{Count: track.Count, Seconds: 4}}})
 	answers, afresh := 0, 0
 	c.rides(1, func(_ *guide.Ask, answer *guide.Answer) {
 		answers++

@@ -37,7 +37,7 @@ func (p *Placement) KeepLastCopies(active *Index, keeping func(ap int32, id chun
 		}
 	}
 	wasHeld := active.heldTest()
-	keepers := parallel.Map(len(unheld), func(i int) []int32 {
+	holders := parallel.Map(len(unheld), func(i int) []int32 {
 		id := unheld[i]
 		var holders []int32
 		if lane, level := active.Table().Locate(id); level > 0 && wasHeld(id, lane, level) {
@@ -52,8 +52,8 @@ func (p *Placement) KeepLastCopies(active *Index, keeping func(ap int32, id chun
 	})
 	byAP := make([][]chunk.ID, len(p.Shares))
 	for i, id := range unheld {
-		if len(keepers[i]) > 0 {
-			ap := keepers[i][int(id.Index)%len(keepers[i])]
+		if len(holders[i]) > 0 {
+			ap := holders[i][int(id.Index)%len(holders[i])]
 			byAP[ap] = append(byAP[ap], id)
 		}
 	}

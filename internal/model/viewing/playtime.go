@@ -5,7 +5,7 @@ import "time"
 const (
 	// Fastest is the highest speed at which a film counts in full.
 	Fastest = 2
-	// A stock player's view counts up to the time that has passed plus usualBuffer, which is ExoPlayer's, or else up to
+	// An unmodified player's view counts up to the time that has passed plus usualBuffer, which is ExoPlayer's, or else up to
 	// Fastest times that time plus hastyLead, which is the gap between two requests. All three leads are in seconds.
 	usualBuffer, hastyLead = 50, 10
 	// reportLead covers a report that overtakes the tablet's clock, as after a restart on one that is not set.
@@ -21,7 +21,7 @@ type Playtime struct {
 	// reports, by what it may have shown and not yet told.
 	Ordinary float64 `cbor:"2,keyasint,omitzero"`
 	Hasty    float64 `cbor:"3,keyasint,omitzero"`
-	// Waiting is what a stock player has been given too early to count. It counts as time passes, at each sign that
+	// Waiting is what an unmodified player has been given too early to count. It counts as time passes, at each sign that
 	// the player is still there.
 	Waiting float64 `cbor:"4,keyasint,omitzero"`
 	// PlaysOn is set for a player that needs to give no such sign: it has the film's end, and has not been seen to leave.

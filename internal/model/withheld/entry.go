@@ -127,15 +127,15 @@ type Entry struct {
 	// Kept is a horizon's versions, in order. Terms have all of their version's tracks here while an earlier version is kept:
 	// a restore may bring back only that one, whose chunks the sites then hold under these.
 	Kept []chunk.TrackID `cbor:"12,keyasint,omitempty"`
-	// Heir is set in the Terms of a version that has tracks of one which is purged, and Kept is then set too.
-	Heir *Heir `cbor:"13,keyasint,omitempty"`
+	// Reissue is set in the Terms of a version that has tracks of one which is purged, and Kept is then set too.
+	Reissue *Reissue `cbor:"13,keyasint,omitempty"`
 	// Dropped is the revision of the latest purge that a horizon stands for.
 	Dropped int64 `cbor:"14,keyasint,omitempty"`
 }
 
-// An Heir is what a restored origin needs, beside the tracks' IDs, to make a lost version again from an earlier one with the
+// A Reissue is what a restored origin needs, beside the tracks' IDs, to make a lost version again from an earlier one with the
 // same film. Otherwise a change of details and a routine purge would have it delete a film that nobody has taken down.
-type Heir struct {
+type Reissue struct {
 	_      struct{} `cbor:",toarray"`
 	Number uint64
 	Era    uint32

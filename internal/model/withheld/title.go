@@ -41,9 +41,9 @@ type Edition struct {
 	// IsRemake is set if it was made from the one before it, as by adding a last resort. Nobody has asked for that film
 	// again, so the two are kept, withdrawn and purged as one.
 	IsRemake bool
-	// IsHeir is set if it has a track of the one before it, as after a change of details. Age is then its rating.
-	IsHeir bool
-	Age    *int
+	// IsReissue is set if it has a track of the one before it, as after a change of details. Age is then its rating.
+	IsReissue bool
+	Age       *int
 }
 
 // Ref stands for the version in a Word. Its first track would not do: after a restore, another version may get that number
@@ -98,11 +98,11 @@ func (t Title) original() (e Edition) {
 func (t Title) Entries() (entries []Entry) {
 	for i, e := range t.Editions {
 		entries = append(entries, Entry{Key: Key{Kind: Terms, Track: e.First}, Since: t.Recall.Since, Ref: t.ID, Withdrawn: t.Withdrawn || e.Recalled})
-		if i > 0 || e.IsHeir {
+		if i > 0 || e.IsReissue {
 			entries[i].Kept = e.Tracks
 		}
-		if i == 0 && e.IsHeir {
-			entries[i].Heir = &Heir{Number: e.Number, Era: e.Era, Dated: e.Dated, Age: e.Age}
+		if i == 0 && e.IsReissue {
+			entries[i].Reissue = &Reissue{Number: e.Number, Era: e.Era, Dated: e.Dated, Age: e.Age}
 		}
 	}
 	add := func(kind Kind, word Word, e Entry) {

@@ -10,7 +10,7 @@ import (
 type Follower interface {
 	// TakeVisits gives the track of each tablet that has come since the last call, fleetapi.MaxObserved at most.
 	TakeVisits() []chunk.TrackID
-	// SetHot replaces the tracks to stock.
+	// SetHot replaces the tracks to prefetch.
 	SetHot(hot []demand.Hot)
 }
 

@@ -155,7 +155,7 @@ func TestStocksTakeNoPlaceFromAViewersLookUp(t *testing.T) {
 		s, f := filledAndOpen(o)
 		viewer := s.visit(1, nil)
 		var stocks []*visitor
-		for range 2 * mostErrands {
+		for range 2 * mostForwards {
 			stocks = append(stocks, s.visitWith(f, nil))
 		}
 		o.lag.Store(int64(lag))

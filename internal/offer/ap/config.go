@@ -44,9 +44,9 @@ type Config struct {
 	RadioBusy func(tablet string) time.Duration
 	// PromptBlobs leaves even large blobs unpaced, for drills whose rates are scaled down with their chunks.
 	PromptBlobs bool
-	// Stocking reports whether to fill from the origin alone. A drill does before its time 0, when
+	// Preloading reports whether to fill from the origin alone. A drill does before its time 0, when
 	// handshakes with hundreds of peers would cost more than the small chunks that they bring.
-	Stocking func() bool
+	Preloading func() bool
 	// Disk takes the place of the store's folder.
 	Disk    disk.FS
 	History history.Sink

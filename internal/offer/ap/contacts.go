@@ -58,7 +58,7 @@ type contact struct {
 	owner     *contacts
 	limiter   *rate.Limiter
 	blobs     *blobAllowance
-	forwarder *errandAllowance
+	forwarder *forwardAllowance
 	nameless  bidding.Tablet
 	link      *airlink
 	absence   absence
@@ -99,7 +99,7 @@ func (cs *contacts) follow(accepted net.Conn, err error) (net.Conn, error) {
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.clearance = newClearance()
 	c.blobs = newBlobAllowance(cs.linkRate)
-	c.forwarder = newErrandAllowance()
+	c.forwarder = newForwardAllowance()
 	c.nameless = bidding.Tablet(rand.Uint64())
 	c.link = &airlink{path: conn}
 	if cs.radioBusy != nil {

@@ -42,9 +42,9 @@ func (e *env) offersChanged() {
 // core has the packages that decide, and the one lock under which the parts call them.
 type core struct {
 	*env
-	store              *store.Store
-	backhaul           *backhaul
-	keeperDue, fillDue signal
+	store             *store.Store
+	backhaul          *backhaul
+	saverDue, fillDue signal
 	// step carries out the scheduler's grants. Whoever tells the scheduler of an event calls it before unlocking.
 	step func()
 	// holderChanged tells all who depend on the holder. It needs the lock too.
@@ -64,7 +64,7 @@ type core struct {
 func newCore(e *env) *core {
 	c := &core{
 		env: e, backhaul: newBackhaul(e.cfg.Links.BackhaulRate), scheduler: serve.New(e.cfg.Links),
-		keeperDue: newSignal(), fillDue: newSignal(), saved: make(chan struct{}), arrived: recent.NewSum(serve.UseSpan),
+		saverDue: newSignal(), fillDue: newSignal(), saved: make(chan struct{}), arrived: recent.NewSum(serve.UseSpan),
 	}
 	if e.cfg.Dial == nil {
 		e.cfg.Dial, c.backhaul.packets.inUse = c.backhaul.packets.dial, true
@@ -119,7 +119,7 @@ func (c *core) withdraw(id chunk.ID) {
 	if c.holder.Has(id) {
 		c.holder.Lost(id)
 		c.holderChanged()
-		c.keeperDue.raise()
+		c.saverDue.raise()
 	}
 }
 

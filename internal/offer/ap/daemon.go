@@ -40,7 +40,7 @@ type Daemon struct {
 
 	blobs      *blobs
 	guard      wire.Guard
-	keys       *trust.Keeper
+	keys       *trust.Follower
 	list       *withhold.Holder
 	openness   *agent.Openness
 	handshakes *wire.Gate
@@ -108,7 +108,7 @@ func (d *Daemon) hangUp() {
 
 func (d *Daemon) loops() []func(context.Context) {
 	return []func(context.Context){
-		d.controller.control, d.controller.seekFirstNews, d.followKeys, d.saver.keep, d.filler.fill, d.following.stock,
+		d.controller.control, d.controller.seekFirstNews, d.followKeys, d.saver.keep, d.filler.fill, d.following.prefetch,
 		d.health.scrub, d.health.retryReads, d.health.watchDisk, d.settings.follow, d.settings.saver.Run, d.upstream.passes.Save,
 		d.granter.stepWhenDue, d.granter.meterBackhaul, d.upstream.testBackhaul, d.upstream.tryPackets, d.puller.watchQueue,
 		d.neighbours.watchNeighbours, d.holderMap.followMap, d.holderMap.followDirectory, d.manifestCache.follow, d.openness.Save,

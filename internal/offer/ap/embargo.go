@@ -37,7 +37,7 @@ type embargo struct {
 // isTrusted reports a caller who may have anything that is here.
 func (e *embargo) isTrusted(r *http.Request) bool {
 	caller, err := e.guard.Caller(r, trust.RoleOperator, trust.RoleOrigin, trust.RoleAP)
-	keepsEmbargoes := caller.Role != trust.RoleAP || r.Header.Get(originapi.HeaderKeeper) != ""
+	keepsEmbargoes := caller.Role != trust.RoleAP || r.Header.Get(originapi.HeaderKeepsEmbargoes) != ""
 	return err == nil && keepsEmbargoes
 }
 

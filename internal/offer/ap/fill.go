@@ -106,11 +106,11 @@ func (fl *filler) fill(ctx context.Context) {
 			f, ok := fl.holder.NextFill(fl.now())
 			if !ok {
 				if fl.filling == 0 && len(fl.unsynced) > 0 {
-					fl.keeperDue.raise()
+					fl.saverDue.raise()
 				}
 				break
 			}
-			if fl.cfg.Stocking != nil && fl.cfg.Stocking() {
+			if fl.cfg.Preloading != nil && fl.cfg.Preloading() {
 				f.From = duty.Origin
 			}
 			fl.filling++
@@ -202,7 +202,7 @@ func (fl *filler) failFill(f holder.Fill, err error) {
 	switch {
 	case errors.Is(err, store.ErrNoRoom):
 		fl.holder.Cramped(f)
-		fl.keeperDue.raise()
+		fl.saverDue.raise()
 	case f.From == duty.Origin && wire.Status(err) != 0:
 		fl.holder.Denied()
 	}

@@ -20,33 +20,33 @@ const (
 	guideWorkPerSecond, guideWorkBurst = 1, 2 * guide.MaxWork
 	// A tablet with several seats has that much for each, up to allowedSeats, which is enough for a full bus.
 	allowedSeats = 8
-	// However many it names, it has only errandsPerTablet of the access point's mostErrands.
-	errandsPerTablet = 8
+	// However many it names, it has only forwardsPerTablet of the access point's mostForwards.
+	forwardsPerTablet = 8
 )
 
-// An errandAllowance is what one connection may ask of the backhaul, in guides and licences.
-type errandAllowance struct {
-	// work counts in parts, so that more seats make each errand cheaper, and naming them again gains nothing.
+// A forwardAllowance is what one connection may ask of the backhaul, in guides and licences.
+type forwardAllowance struct {
+	// work counts in parts, so that more seats make each call cheaper, and naming them again gains nothing.
 	work  *rate.Limiter
 	seats atomic.Int32
 	open  *semaphore.Weighted
 }
 
-func newErrandAllowance() *errandAllowance {
-	return &errandAllowance{work: rate.NewLimiter(guideWorkPerSecond*allowedSeats, guideWorkBurst*allowedSeats), open: semaphore.NewWeighted(errandsPerTablet)}
+func newForwardAllowance() *forwardAllowance {
+	return &forwardAllowance{work: rate.NewLimiter(guideWorkPerSecond*allowedSeats, guideWorkBurst*allowedSeats), open: semaphore.NewWeighted(forwardsPerTablet)}
 }
 
-func (a *errandAllowance) allow(work int) bool {
+func (a *forwardAllowance) allow(work int) bool {
 	seats := min(max(int(a.seats.Load()), 1), allowedSeats)
 	return a.work.AllowN(time.Now(), (work*allowedSeats+seats-1)/seats)
 }
 
-// begin reports whether an errand may go, once it has a place. If so, end must follow.
-func (a *errandAllowance) begin(ctx context.Context, work int) bool {
+// begin reports whether a forwarded call may go, once it has a place. If so, end must follow.
+func (a *forwardAllowance) begin(ctx context.Context, work int) bool {
 	return a.allow(work) && a.open.Acquire(ctx, 1) == nil
 }
 
-func (a *errandAllowance) end() { a.open.Release(1) }
+func (a *forwardAllowance) end() { a.open.Release(1) }
 
 // guide passes a tablet's question to the origin. It is encoded afresh, so nothing else that the tablet
 // sent goes with it. A failure says nothing of the backhaul, since an origin may shed guides alone.

@@ -104,7 +104,7 @@ func (g *greeter) meet(ctx context.Context, theirs *placement.Record, proof plac
 	if !able {
 		return nil
 	}
-	g.keeperDue.raise()
+	g.saverDue.raise()
 	timeout := time.After(verdictWait)
 	for is, saved := behind(); is; is, saved = behind() {
 		select {

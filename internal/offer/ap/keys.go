@@ -16,7 +16,7 @@ const mostRenewals = 4
 
 // recallKeys must come before anything that the origin signed is read from the disk.
 func (d *Daemon) recallKeys() {
-	d.keys = trust.NewKeeper(d.cfg.Credential.AsBundle(), filepath.Join(d.cfg.Dir, "keys"), func() { d.hangUp() })
+	d.keys = trust.NewFollower(d.cfg.Credential.AsBundle(), filepath.Join(d.cfg.Dir, "keys"), func() { d.hangUp() })
 	d.guard.Keys = d.cfg.Credential.Bundle
 }
 

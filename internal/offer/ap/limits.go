@@ -15,10 +15,10 @@ const (
 	// requestWindow is the least that HTTP/2 allows, and many times a tablet's largest request.
 	requestWindow = 64 << 10
 
-	// mostErrands bounds the look-ups that are being passed on, and again the questions with no pass, the stagings and the guides. Each
+	// mostForwards bounds the look-ups that are being passed on, and again the questions with no pass, the stagings and the guides. Each
 	// takes a connection over the backhaul, for about one round trip.
-	mostErrands = 32
-	// turnWait is how long an errand waits for its turn. Its client has given up by then.
+	mostForwards = 32
+	// turnWait is how long a forwarded call waits for its turn. Its client has given up by then.
 	turnWait = 2 * time.Second
 )
 

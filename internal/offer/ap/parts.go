@@ -70,7 +70,7 @@ func (d *Daemon) assembleLinks() {
 	origin := originapi.New(cfg.Origins, cfg.Credential, originapi.Options{Dial: cfg.Dial, WrapTransport: cfg.WrapTransport})
 	d.upstream = &upstream{
 		env: d.env, backhaul: d.backhaul, origin: origin,
-		lookups: d.gate("lookup", mostErrands), passless: d.gate("passless", mostErrands),
+		lookups: d.gate("lookup", mostForwards), passless: d.gate("passless", mostForwards),
 	}
 	d.upstream.passes = agent.LoadPasses(cfg.Dir, d.log)
 	d.settings = &settings{env: d.env, upstream: d.upstream, guard: &d.guard, setBackhaul: d.SetBackhaul}
@@ -107,7 +107,7 @@ func (d *Daemon) assembleIntake() {
 }
 
 func (d *Daemon) assembleServing() {
-	d.following = &following{core: d.core, tracks: d.tracks, filler: d.filler, stockDue: newSignal(), stocker: demand.NewStocker()}
+	d.following = &following{core: d.core, tracks: d.tracks, filler: d.filler, prefetchDue: newSignal(), prefetcher: demand.NewPrefetcher()}
 	d.greeter = &greeter{
 		core: d.core, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
 		health: d.health, service: d.service, following: d.following, list: d.list, settings: d.settings,
@@ -120,12 +120,12 @@ func (d *Daemon) assembleServing() {
 	}
 	d.stager = &stager{
 		core: d.core, neighbours: d.neighbours, contacts: d.contacts, embargo: d.embargo, manifests: d.manifests, tracks: d.tracks,
-		stagings: d.gate("staging", mostErrands),
+		stagings: d.gate("staging", mostForwards),
 	}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(d.cfg.Links.RadioRate*blobsOfRadio), blobBurst)
 	d.forwarder = &forwarder{
 		env: d.env, upstream: d.upstream, contacts: d.contacts, embargo: d.embargo, guard: &d.guard, list: d.list,
-		catchingUp: semaphore.NewWeighted(1), guides: d.gate("guide", mostErrands),
+		catchingUp: semaphore.NewWeighted(1), guides: d.gate("guide", mostForwards),
 	}
 	shedHandshake := d.metrics.shed.WithLabelValues("handshake").Inc
 	d.handshakes = wire.NewGate(1, joinWait, shedHandshake)

@@ -105,7 +105,7 @@ func TestASignedManifestIsNoBlob(t *testing.T) {
 type earlierRelease struct{ http.RoundTripper }
 
 func (e earlierRelease) RoundTrip(r *http.Request) (*http.Response, error) {
-	r.Header.Del(originapi.HeaderKeeper)
+	r.Header.Del(originapi.HeaderKeepsEmbargoes)
 	return e.RoundTripper.RoundTrip(r)
 }
 

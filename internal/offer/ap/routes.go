@@ -14,7 +14,7 @@ import (
 func (d *Daemon) handler() http.Handler {
 	mux, guard := http.NewServeMux(), &d.guard
 	shares, door := newFairShares(), &door{contacts: d.contacts, now: d.now}
-	drm := licences{d.cfg.LicenceServer, d.contacts, d.gate("licence", mostErrands)}
+	drm := licences{d.cfg.LicenceServer, d.contacts, d.gate("licence", mostForwards)}
 	// A hello is answered at once, and without it a tablet behind a busy gateway could not join.
 	mux.Handle("POST "+apapi.PathHello, guard.Viewers(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.greeter.hello))))
 	for route, handler := range map[string]wire.Handler{

@@ -59,9 +59,9 @@ func (k *saver) restore(index int32, saved []byte) error {
 
 // keep does the holder's work on the disk, and syncs filled chunks. Only it commits the store.
 func (k *saver) keep(ctx context.Context) {
-	k.keeperDue.raise() // The first commit finds out whether the disk takes writes.
+	k.saverDue.raise() // The first commit finds out whether the disk takes writes.
 	failing := false
-	for k.keeperDue.waitAtMost(ctx, pause.Chore(syncEvery)) {
+	for k.saverDue.waitAtMost(ctx, pause.Chore(syncEvery)) {
 		err := k.commit()
 		if k.store.Replaced() {
 			k.log.Warn("an older copy has been written over the store; verifying every chunk")
@@ -122,7 +122,7 @@ func (k *saver) commit() error {
 			h.Done(err)
 			close(k.saved)
 			k.saved = make(chan struct{})
-			k.keeperDue.raise()
+			k.saverDue.raise()
 		}
 		k.filler.unsynced = slices.DeleteFunc(k.filler.unsynced, k.filler.settleFill) // Before Done, it would outdate the review.
 		k.holderChanged()

@@ -81,7 +81,7 @@ func (s *source) try() (err error) {
 		if s.kind == store.Spare && len(d.upstream.origin.URLs) > 1 {
 			s.watchdog.Reset(d.backhaul.nodePatience() * time.Duration(s.attempts))
 		}
-		grounds := originapi.Grounds{Track: s.chunk.ID.Track, Keeper: true}
+		grounds := originapi.Grounds{Track: s.chunk.ID.Track, KeepsEmbargoes: true}
 		answered := d.backhaul.expect()
 		s.body, err = d.upstream.origin.OpenChunk(ctx, title.Chunk{Hash: s.chunk.Digest, Size: s.chunk.Size}, s.offset, grounds)
 		answered(err)

@@ -85,7 +85,7 @@ func TestChunksThatAreRelayedWhileTheirCopiesAreDeletedCanStillBeEvicted(t *test
 	})
 }
 
-func TestASiteAnswersAtOnceWhileItStocksAHotTitle(t *testing.T) {
+func TestASiteAnswersAtOnceWhileItPrefetchesAHotTitle(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
 		const chunks = 40
 		s, hit := o.site(0), o.publish("hit", 1, chunks, 4096)

@@ -66,7 +66,7 @@ func (s station) Order(order *duty.Order, tables ...*placement.TableFile) error 
 		}
 		lists = append(lists, more...)
 	}
-	defer s.keeperDue.raise()
+	defer s.saverDue.raise()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.holder.Order(order, lists...)

@@ -170,7 +170,7 @@ func (d *diskHealth) diskBack(now time.Time) {
 	}
 	if u.reported {
 		d.holder.Found(d.store.Copies()...)
-		d.keeperDue.raise()
+		d.saverDue.raise()
 	}
 	u.whole = nil
 	u.reported = false

@@ -187,7 +187,7 @@ func (s *Scheduler) endPull(p *pull, why bidding.Verdict) {
 // the one that is worth most. Others get what its source can't use. Filling gets its floor and whatever is left.
 func (s *Scheduler) grantBackhaul(now float64) {
 	s.expireStaging(now)
-	s.pullStock()
+	s.pullPrefetch()
 	s.floor.advance(now)
 	var best *pull
 	bid, end, pressed := 0.0, now, false

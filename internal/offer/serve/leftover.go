@@ -11,7 +11,7 @@ import (
 // leave over, and it is promised nothing. So it waits in a line of its own, which no other decision and no load counts.
 
 // idler stands for the tablets of that line. What is pulled for them is staged for it.
-const idler = stockist - 1
+const idler = prefetcher - 1
 
 const (
 	// The line has so many requests, and so many of them may be pulled. A street's links have the least: a longer line would
@@ -81,7 +81,7 @@ func (p *pull) isIdle() bool { return p.stagedFor == idler && p.worth == 0 }
 
 func (s *Scheduler) backhaulIsIdle() bool {
 	isWanted := func(p *pull) bool { return !p.isIdle() }
-	return s.fill == NoFill && len(s.stock) == 0 && !slices.ContainsFunc(s.pulls, isWanted)
+	return s.fill == NoFill && len(s.prefetch) == 0 && !slices.ContainsFunc(s.pulls, isWanted)
 }
 
 // PullsIdly reports a backhaul that is in use only because nothing else wants it.

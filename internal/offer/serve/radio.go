@@ -18,7 +18,7 @@ type job struct {
 	deadline, leave float64
 	worth           float64
 	passed          bool            // its bytes were pulled for viewers
-	stocked         bool            // they are here for all who come by
+	prefetched      bool            // they are here for all who come by
 	pull            *pull           // the bytes that it waits for, if any
 	slack           float64         // set by timeRadio
 	displaced       bidding.Verdict // scratch of admit: why it would be withdrawn
@@ -207,7 +207,7 @@ func (j *job) gain() float64 {
 		return 0
 	}
 	gain := j.worth * j.size / j.left * j.guest.merit
-	if j.passed && !j.stocked {
+	if j.passed && !j.prefetched {
 		gain *= passedBonus
 	}
 	return gain

@@ -26,7 +26,7 @@ type Config struct {
 	RadioRTT, BackhaulRTT float64
 	// SpareRoom is the disk space for pulled chunks, in bytes.
 	SpareRoom int64
-	// FairAirtime gives every tablet that waits the same time, as a stock radio does. It is for comparing.
+	// FairAirtime gives every tablet that waits the same time, as an ordinary radio does. It is for comparing.
 	FairAirtime bool
 }
 
@@ -110,14 +110,14 @@ type Scheduler struct {
 	streamGauge        streamGauge
 	sending            []*job
 
-	fill  FillClass
-	floor floor
-	link  link
-	spare chunk.LRU
-	stock []demand.Stock  // yet to be pulled
-	hot   []chunk.TrackID // that have stock
-	reuse func(chunk.ID) float64
-	meter meter
+	fill     FillClass
+	floor    floor
+	link     link
+	spare    chunk.LRU
+	prefetch []demand.Prefetch // yet to be pulled
+	hot      []chunk.TrackID   // that are prefetched
+	reuse    func(chunk.ID) float64
+	meter    meter
 
 	passing  []passingChunk // the oldest first
 	relayers relayers
@@ -174,7 +174,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet bidding.Tablet, r bid
 	j := s.newJob(job{
 		ticket: ticket, guest: g, chunk: r.Chunk, size: float64(size), left: float64(size - r.From),
 		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth), passed: !placed,
-		stocked: held && slices.Contains(s.hot, r.Chunk.Track),
+		prefetched: held && slices.Contains(s.hot, r.Chunk.Track),
 	})
 	queued := len(s.jobs)
 	verdict := s.admit(now, j, held, r.Opening)

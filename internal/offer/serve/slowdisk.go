@@ -10,7 +10,7 @@ import (
 // slowDiskSeconds is how long no pull goes to a disk after a write of one has lagged. The first to try again may lose a second.
 const slowDiskSeconds = 60
 
-// slowDisk keeps relays from waiting for a disk whose writes lag. They all pass through memory meanwhile, and nothing is staged or stocked.
+// slowDisk keeps relays from waiting for a disk whose writes lag. They all pass through memory meanwhile, and nothing is staged or prefetched.
 type slowDisk struct {
 	// held is the spare room of the writes that lag, and have yet to end.
 	held int64

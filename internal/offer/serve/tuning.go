@@ -71,7 +71,7 @@ const (
 	recheckSeconds = 0.4
 	steadyDoubt    = 0.01
 	// passedBonus puts a relayed chunk ahead of a placed one of its worth, since backhaul has been spent on it.
-	// A hot track's stock gets none: it loses nothing by waiting for the next tablet.
+	// A hot track's prefetched chunk gets none: it loses nothing by waiting for the next tablet.
 	passedBonus = 3.0
 	// patience is how strongly a tablet is put off while its rate is below its peak to come.
 	patience = 5.5

@@ -1,4 +1,4 @@
-// Package hlsjs holds hls.js, the stock player of the passenger's page, the demo's and a drill's browsers.
+// Package hlsjs holds hls.js, the unmodified player of the passenger's page, the demo's and a drill's browsers.
 package hlsjs
 
 import "embed"

@@ -18,8 +18,8 @@ import (
 // then makes a few atlases, and not one each.
 const atlasEvery = 2 * time.Second
 
-// atlasKeeper returns the chore that keeps the tablets' atlas up with the roster.
-func (g *geography) atlasKeeper() func() error {
+// atlasUpdater returns the chore that keeps the tablets' atlas up with the roster.
+func (g *geography) atlasUpdater() func() error {
 	var drawn []atlas.Site
 	return func() error {
 		sites := g.state.currentRoster().sites()

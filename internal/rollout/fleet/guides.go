@@ -26,7 +26,7 @@ type guides struct {
 	mu       sync.Mutex
 	model    *flow.Model
 	bulletin flow.Bulletin
-	stock    *demand.Forecast
+	prefetch *demand.Forecast
 	limits   map[int32]*rate.Limiter
 	// densities were sampled from the model and this placement.
 	densities *guide.Densities
@@ -112,9 +112,9 @@ func (g *guides) city() (city guide.City) {
 	}
 	city.Flow, city.Bulletin, city.Densities = g.model, g.bulletin, g.densities
 	if hot := g.node.hot.Load(); hot != nil {
-		g.stock = g.stock.For(*hot)
+		g.prefetch = g.prefetch.For(*hot)
 	}
-	city.Stock = g.stock
+	city.Prefetch = g.prefetch
 	return city
 }
 

@@ -129,7 +129,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(surveyEvery, t.surveyor.keepAhead)
 	t.every(bulletinBuildEvery, t.bulletins.build)
-	t.every(atlasEvery, t.geography.atlasKeeper())
+	t.every(atlasEvery, t.geography.atlasUpdater())
 	t.every(atlasEvery, t.geography.remaker())
 	t.every(mendedEvery, func() error { return t.archive.endIfMended() })
 	t.every(mendedEvery, t.learning.takeBackForecasts)

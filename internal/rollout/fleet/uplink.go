@@ -50,7 +50,7 @@ type receipt struct {
 	Entries    []byte
 	EntryBytes int
 	Edition    int64
-	// Hot lists the tracks for access points to stock.
+	// Hot lists the tracks for access points to prefetch.
 	Hot []demand.Hot `cbor:",omitempty"`
 	// Servers lists the nodes that only serve, and is nil from a leader that can't tell yet.
 	Servers *[]string `cbor:",omitzero"`

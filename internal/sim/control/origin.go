@@ -119,9 +119,9 @@ func (p *Plane) gatherReports() {
 	})
 }
 
-// takeOffice has the leader hear the fleet for the last few seconds before now. Else the first event
+// beginTerm has the leader hear the fleet for the last few seconds before now. Else the first event
 // would meet a new leader, which gives a silent access point far longer.
-func (o *origin) takeOffice() {
+func (o *origin) beginTerm() {
 	now := o.now
 	o.electAt = math.Inf(-1)
 	for before := 2 * duty.HeartbeatSeconds; before > 0; before-- {

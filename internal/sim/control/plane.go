@@ -134,7 +134,7 @@ func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard)
 	p.deliverOrders(rows)
 	p.gatherReports()
 	if first {
-		p.origin.takeOffice()
+		p.origin.beginTerm()
 	}
 	titles := p.catalogue.digest
 	for _, e := range events {

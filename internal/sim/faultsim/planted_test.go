@@ -49,7 +49,7 @@ func TestPlantedBugsOfActivationAreCaught(t *testing.T) {
 		},
 		{
 			"the leader has nobody keep a last copy", "rollout/lastcopies.go",
-			"return j.keepers[ap]", "return placement.Lacks", "one placement",
+			"return j.keepings[ap]", "return placement.Lacks", "one placement",
 		},
 	}, "-run", "TestSmallCities", ".", "-cities", "16")
 }

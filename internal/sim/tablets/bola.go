@@ -26,7 +26,7 @@ func bola(now float64, s *fetch.Situation) (best int) {
 		return 0
 	}
 	next, last := s.Clock.Next, s.Clock.Count()-1
-	buffer := max(s.Clock.Due(next)-now, 0) + float64(s.Stock.Playable().Len())*s.Ladder[0].Track.Seconds
+	buffer := max(s.Clock.Due(next)-now, 0) + float64(s.Buffer.Playable().Len())*s.Ladder[0].Track.Seconds
 	edge := min(s.Clock.Played(), s.Clock.Due(last)-s.Clock.Due(next))
 	buffer /= min(max(edge*bolaEdge/bolaFull, bolaLeast), 1)
 	// The constants were fitted to the span from the full picture to none, which a last resort does not widen.

@@ -40,7 +40,7 @@ func (o inOrder) Plan(now float64, s *fetch.Situation, p *fetch.Plan) {
 	}
 	o.listTakes(now, s, rung, &p.Takes)
 	until := min(s.Clock.DueAfter(now+o.relaySeconds), s.Clock.Count())
-	for i := s.Stock.Missing(s.Clock.Next); i < until && len(p.Relays) < mostChoices; i = s.Stock.Missing(i + 1) {
+	for i := s.Buffer.Missing(s.Clock.Next); i < until && len(p.Relays) < mostChoices; i = s.Buffer.Missing(i + 1) {
 		part := p.Part(i)
 		if !s.Site.Offers(part) && !s.Outlook.Expects(part) && !s.Awaited.Has(i) {
 			p.Relays.Add(part, bid(now, s, i))
@@ -57,7 +57,7 @@ func (o inOrder) listTakes(now float64, s *fetch.Situation, rung int, takes *fet
 	until := min(s.Clock.DueAfter(now+o.takeSeconds), s.Clock.Count())
 	most := int(2 * mostChoices / s.Ladder[rung].Size)
 	for word := s.Clock.Next / 64; word*64 < until && len(*takes) < most; word++ {
-		listed := s.Stock.Playable().Word(word)
+		listed := s.Buffer.Playable().Word(word)
 		for r := rung; r >= 0; r-- {
 			for left := s.Site.Word(r, word) &^ listed; left != 0; left &= left - 1 {
 				i := word*64 + int32(bits.TrailingZeros64(left))

@@ -173,7 +173,7 @@ func (c *Catalog) admitBy(ctx context.Context, resolve resolver, name string, ag
 	return Admission{e, withholding.Permit{Grant: answer.Grant(first)}}, nil
 }
 
-// completeWithin bounds one try for the whole manifest. The stream's next step makes another.
+// completeWithin bounds one try for the whole manifest. The loader's next step makes another.
 const completeWithin = 30 * time.Second
 
 // Complete fetches the whole manifest of an outline.

@@ -71,7 +71,7 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 	return nil
 }
 
-// Succession begins the making of a lost version from an earlier one, within an Update. The entry has an Heir. It gives nil
+// Succession begins the making of a lost version from an earlier one, within an Update. The entry has a Reissue. It gives nil
 // unless the title's current version is from before the restore, and earlier than that one.
 func (c *Library) Succession(lost withheld.Entry) *Edit {
 	c.mirror.mu.RLock()
@@ -82,7 +82,7 @@ func (c *Library) Succession(lost withheld.Entry) *Edit {
 		return nil
 	}
 	e := c.editOf(name)
-	if e.State == originapi.Unknown || e.Version >= lost.Heir.Number || e.before().row.Era == c.mirror.Era() {
+	if e.State == originapi.Unknown || e.Version >= lost.Reissue.Number || e.before().row.Era == c.mirror.Era() {
 		return nil
 	}
 	return e
@@ -90,13 +90,13 @@ func (c *Library) Succession(lost withheld.Entry) *Edit {
 
 // Succeed commits the entry's version as a lost one. That is no word on any term, so all that is handed back holds for it as
 // it would have. The caller must have found its manifest on a majority of nodes since it raised the fence.
-func (e *Edit) Succeed(ctx context.Context, fence Fence, heir withheld.Heir, tracks []chunk.TrackID) error {
+func (e *Edit) Succeed(ctx context.Context, fence Fence, reissue withheld.Reissue, tracks []chunk.TrackID) error {
 	e.catalogue.mirror.mu.RLock()
 	former := e.catalogue.titleVersion(e.Name, e.former)
 	e.catalogue.mirror.mu.RUnlock()
 	row := version{
 		Manifest: e.Manifest, Tracks: tracks, OpenSince: former.openSince, WasOpen: former.LastOpen(e.earliestNow()),
-		Era: heir.Era, Dated: heir.Dated, IsHeir: true, Age: heir.Age, Skipped: e.skipped(),
+		Era: reissue.Era, Dated: reissue.Dated, IsReissue: true, Age: reissue.Age, Skipped: e.skipped(),
 	}
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, e.catalogue.versions.put(versionName(e.Name, e.Version), row),
 		e.logged(ctx, "reinstate", "version %d, which a restore had lost, from an earlier one with the same film", e.Version))

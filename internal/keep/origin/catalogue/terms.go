@@ -111,7 +111,7 @@ func (c *Library) termsOf(entry originapi.Title) withheld.Title {
 
 func editionOf(number uint64, row version) withheld.Edition {
 	edition := withheld.Edition{
-		Tracks: row.Tracks, Number: number, Era: max(row.Era, trust.FirstEra), Dated: row.Dated, IsRemake: row.IsRemake, IsHeir: row.IsHeir, Age: row.Age,
+		Tracks: row.Tracks, Number: number, Era: max(row.Era, trust.FirstEra), Dated: row.Dated, IsRemake: row.IsRemake, IsReissue: row.IsReissue, Age: row.Age,
 	}
 	if len(row.Tracks) > 0 {
 		edition.First = row.Tracks[0]

@@ -31,10 +31,10 @@ type version struct {
 	WasOpen int64 `cbor:",omitempty"`
 	// Era is that of its first publish. An earlier release left it 0.
 	Era uint32 `cbor:",omitempty"`
-	// IsRemake, IsHeir and Age are as in a withheld.Edition.
-	IsRemake bool `cbor:",omitempty"`
-	IsHeir   bool `cbor:",omitempty"`
-	Age      *int `cbor:",omitempty"`
+	// IsRemake, IsReissue and Age are as in a withheld.Edition. The stored key of IsReissue has an earlier name.
+	IsRemake  bool `cbor:",omitempty"`
+	IsReissue bool `cbor:"IsHeir,omitempty"`
+	Age       *int `cbor:",omitempty"`
 	// Skipped counts the numbers just before its own that no version has, as after a restore.
 	Skipped uint64 `cbor:",omitempty"`
 }
@@ -264,7 +264,7 @@ func (e *Edit) Remake(manifest title.Hash) error {
 func (e *Edit) RecallEarlier() { e.recalls = true }
 
 // Inherit has a publish note that its version has a track of the one that it replaces, and what its rating is.
-func (e *Edit) Inherit(age *int) { e.next.IsHeir, e.next.Age = true, age }
+func (e *Edit) Inherit(age *int) { e.next.IsReissue, e.next.Age = true, age }
 
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
 	e.Stamps = new(e.terms.Stamps)

@@ -11,18 +11,18 @@ import (
 	"velmora.example/roadside.git/internal/offer/serve"
 )
 
-func stockOf(worth float32, indexes ...int32) (stock demand.Stocking) {
+func prefetchOf(worth float32, indexes ...int32) (prefetch demand.PrefetchPlan) {
 	for _, index := range indexes {
-		stock.Chunks = append(stock.Chunks, demand.Stock{Chunk: id(index), Size: size, Worth: worth})
+		prefetch.Chunks = append(prefetch.Chunks, demand.Prefetch{Chunk: id(index), Size: size, Worth: worth})
 	}
-	return stock
+	return prefetch
 }
 
-func TestStockOutbidsARelayButNeverMakesItLate(t *testing.T) {
+func TestPrefetchOutbidsARelayButNeverMakesItLate(t *testing.T) {
 	r := newRig(links)
 	ticket, verdict := r.ask(1, request(0, 10, 1), false)
 	require.Equal(t, bidding.Admitted, verdict)
-	r.SetStock(stockOf(50, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12))
+	r.SetPrefetch(prefetchOf(50, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12))
 	r.run(20)
 	require.Equal(t, id(1), r.pulled[0])
 	require.Len(t, r.pulled, 13)
@@ -31,7 +31,7 @@ func TestStockOutbidsARelayButNeverMakesItLate(t *testing.T) {
 
 func TestARelayThatLaterTabletsWillReuseGoesFirst(t *testing.T) {
 	r := newRig(links)
-	r.SetStock(demand.Stocking{Reuse: func(c chunk.ID) float64 { return 5 * float64(c.Index%2) }})
+	r.SetPrefetch(demand.PrefetchPlan{Reuse: func(c chunk.ID) float64 { return 5 * float64(c.Index%2) }})
 	for tablet, index := range []int32{0, 2, 1} {
 		r.ask(bidding.Tablet(tablet), request(index, 60, 1), false)
 	}
@@ -39,12 +39,12 @@ func TestARelayThatLaterTabletsWillReuseGoesFirst(t *testing.T) {
 	require.Equal(t, []chunk.ID{id(1), id(0), id(2)}, r.pulled)
 }
 
-func TestStockOutlastsOtherSpareChunksWhileItIsListed(t *testing.T) {
+func TestPrefetchOutlastsOtherSpareChunksWhileItIsListed(t *testing.T) {
 	small := links
 	small.SpareRoom = 4 * size
 	r := newRig(small)
 	for index := range int32(6) {
-		r.SetStock(stockOf(1, 100))
+		r.SetPrefetch(prefetchOf(1, 100))
 		r.ask(1, request(index, 10, 1), false)
 		r.ask(2, request(index, 10, 1), false) // One viewer's would not go to the disk.
 		r.run(4)
@@ -53,14 +53,14 @@ func TestStockOutlastsOtherSpareChunksWhileItIsListed(t *testing.T) {
 	require.Len(t, r.pulled, 7)
 }
 
-func TestStockLeavesViewersTheirPartOfAFullBackhaul(t *testing.T) {
+func TestPrefetchLeavesViewersTheirPartOfAFullBackhaul(t *testing.T) {
 	r := newRig(links)
 	var many []int32
 	for index := range int32(100) {
 		many = append(many, 1000+index)
 	}
-	r.SetStock(stockOf(50, many...))
-	for index := range int32(serve.StockSeconds) {
+	r.SetPrefetch(prefetchOf(50, many...))
+	for index := range int32(serve.PrefetchSeconds) {
 		r.ask(bidding.Tablet(index), request(index, 100, 1), false)
 		r.run(1)
 	}

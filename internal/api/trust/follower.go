@@ -149,12 +149,12 @@ func (b *Bundle) takeCertificate(certificate []byte) error {
 	})
 }
 
-// saveWait is how long a Keeper waits for its disk, and before it tries that again.
+// saveWait is how long a Follower waits for its disk, and before it tries that again.
 const saveWait = 2 * time.Second
 
-// Keeper keeps a daemon's bundle up with the origin's keys. What it learns is public, and goes into a
+// Follower keeps a daemon's bundle up with the origin's keys. What it learns is public, and goes into a
 // file of its own, so the files that the daemon was given may be read-only.
-type Keeper struct {
+type Follower struct {
 	bundle  *Bundle
 	path    string
 	changed func()
@@ -168,17 +168,17 @@ type Keeper struct {
 	savedEra    uint32
 }
 
-// kept is a Keeper's file.
+// kept is a Follower's file.
 type kept struct {
 	Steps       []Signed
 	Certificate []byte
 	RecordedIn  uint32 `json:",omitempty"`
 }
 
-// NewKeeper brings a bundle as far as the file at path has it. Path may be empty. Follow calls changed,
+// NewFollower brings a bundle as far as the file at path has it. Path may be empty. Follow calls changed,
 // one call at a time, after the bundle has moved on: connections from before are then best closed.
-func NewKeeper(bundle *Bundle, path string, changed func()) *Keeper {
-	k := &Keeper{bundle: bundle, path: path, changed: changed, disk: diskcall.NewGuard(saveWait, 1)}
+func NewFollower(bundle *Bundle, path string, changed func()) *Follower {
+	k := &Follower{bundle: bundle, path: path, changed: changed, disk: diskcall.NewGuard(saveWait, 1)}
 	err := k.recall()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the origin's newer keys have to be learned again", "file", path, "error", err)
@@ -188,7 +188,7 @@ func NewKeeper(bundle *Bundle, path string, changed func()) *Keeper {
 	return k
 }
 
-func (k *Keeper) recall() error {
+func (k *Follower) recall() error {
 	text, err := diskcall.ReadRequired(k.path) // Without it, retired keys would be trusted again.
 	if err != nil {
 		return err
@@ -213,13 +213,13 @@ func (k *Keeper) recall() error {
 
 // HearEra takes the origin's present era. A restored origin may have no record of the credential, and does not
 // see one that is shown only to access points. So Follow shows it once in each era after the first.
-func (k *Keeper) HearEra(era uint32) {
+func (k *Follower) HearEra(era uint32) {
 	if era > FirstEra && !k.bundle.Anonymous() && k.era.Swap(era) != era {
 		k.bundle.ring.wake()
 	}
 }
 
-func (k *Keeper) getOnRecord(ctx context.Context, source Source) error {
+func (k *Follower) getOnRecord(ctx context.Context, source Source) error {
 	era := k.era.Load()
 	if era == 0 || era == k.recordedIn.Load() {
 		return nil
@@ -232,7 +232,7 @@ func (k *Keeper) getOnRecord(ctx context.Context, source Source) error {
 	return nil
 }
 
-// Pace says how eagerly a Keeper asks a source.
+// Pace says how eagerly a Follower asks a source.
 type Pace struct {
 	// Turn, if set, gives the wait of a holder that is just one step behind, and so still let in. A whole
 	// fleet hears of a step at once.
@@ -261,7 +261,7 @@ func awaitNews(ctx context.Context, news <-chan struct{}) {
 }
 
 // Follow catches up from a source whenever the bundle is behind, until ctx ends. Several may run at once.
-func (k *Keeper) Follow(ctx context.Context, source Source, pace Pace) {
+func (k *Follower) Follow(ctx context.Context, source Source, pace Pace) {
 	for wait, failures := firstRetry, 0; ctx.Err() == nil; {
 		news := k.bundle.ring.watch()
 		if failures == 0 && pace.Turn != nil {
@@ -288,7 +288,7 @@ func (k *Keeper) Follow(ctx context.Context, source Source, pace Pace) {
 }
 
 // settleUntil returns at the next news, which a disk that fails must not put off.
-func (k *Keeper) settleUntil(ctx context.Context, news <-chan struct{}) {
+func (k *Follower) settleUntil(ctx context.Context, news <-chan struct{}) {
 	err := k.settle()
 	if err != nil {
 		slog.Warn("the origin's newer keys can't be saved yet", "file", k.path, "error", err)
@@ -305,7 +305,7 @@ func (k *Keeper) settleUntil(ctx context.Context, news <-chan struct{}) {
 	awaitNews(ctx, news)
 }
 
-func (k *Keeper) settle() error {
+func (k *Follower) settle() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := k.bundle.position()

@@ -12,23 +12,23 @@ import (
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
-// heirMaker saves a restored version's film from a purge that was only of its details. The purge holds, and the film goes
+// reissuer saves a restored version's film from a purge that was only of its details. The purge holds, and the film goes
 // to the lost version that had replaced it. journal/withheld-heirs.md has the options.
-type heirMaker struct {
+type reissuer struct {
 	catalogue *catalogue.Catalogue
 	titles    *replica.Shelf
 	manifests *manifestReader
 }
 
 // hasWork reports whether makeAll would need the stores.
-func (h heirMaker) hasWork(lost []withheld.Entry) bool { return slices.ContainsFunc(lost, h.isDue) }
+func (h reissuer) hasWork(lost []withheld.Entry) bool { return slices.ContainsFunc(lost, h.isDue) }
 
-func (h heirMaker) isDue(e withheld.Entry) bool {
-	return e.Heir != nil && h.catalogue.Library.Succession(e) != nil // What the mirror has, etcd has.
+func (h reissuer) isDue(e withheld.Entry) bool {
+	return e.Reissue != nil && h.catalogue.Library.Succession(e) != nil // What the mirror has, etcd has.
 }
 
-// makeAll must come before the same entries are merged. Devices hand back the latest first, so no purge comes before its heir.
-func (h heirMaker) makeAll(ctx context.Context, lost []withheld.Entry) error {
+// makeAll must come before the same entries are merged. Devices hand back the latest first, so no purge comes before its reissue.
+func (h reissuer) makeAll(ctx context.Context, lost []withheld.Entry) error {
 	for _, e := range withheld.LatestOf(lost) {
 		if !h.isDue(e) {
 			continue
@@ -41,7 +41,7 @@ func (h heirMaker) makeAll(ctx context.Context, lost []withheld.Entry) error {
 	return nil
 }
 
-func (h heirMaker) makeOne(ctx context.Context, lost withheld.Entry) error {
+func (h reissuer) makeOne(ctx context.Context, lost withheld.Entry) error {
 	edit := h.catalogue.Library.Succession(lost)
 	if edit == nil {
 		return nil
@@ -51,7 +51,7 @@ func (h heirMaker) makeOne(ctx context.Context, lost withheld.Entry) error {
 		return err
 	}
 	manifest, unreadable := title.Decode(encoded)
-	if unreadable != nil || !becomeHeir(manifest, lost) {
+	if unreadable != nil || !becomeReissue(manifest, lost) {
 		return nil //nolint:nilerr // There is no film to save.
 	}
 	edit.Version, edit.Stamp = manifest.Version, title.Hash{} // So the next publish reads the files, and brings the lost details.
@@ -64,21 +64,21 @@ func (h heirMaker) makeOne(ctx context.Context, lost withheld.Entry) error {
 	if err != nil {
 		return err
 	}
-	heir := *lost.Heir
-	heir.Age = manifest.Details.Age
-	return edit.Succeed(ctx, fence, heir, trackIDsOf(manifest))
+	reissue := *lost.Reissue
+	reissue.Age = manifest.Details.Age
+	return edit.Succeed(ctx, fence, reissue, trackIDsOf(manifest))
 }
 
-// becomeHeir gives a manifest a lost version's number, and reports whether that version had all of its film. It keeps only
+// becomeReissue gives a manifest a lost version's number, and reports whether that version had all of its film. It keeps only
 // a card that the other had too, and the stricter rating.
-func becomeHeir(m *title.Manifest, lost withheld.Entry) bool {
-	m.SetVersion(lost.Heir.Number)
+func becomeReissue(m *title.Manifest, lost withheld.Entry) bool {
+	m.SetVersion(lost.Reissue.Number)
 	isGone := func(t title.Track) bool { return !slices.Contains(lost.Kept, t.ID) }
 	if film := m.Film(); slices.ContainsFunc(m.Tracks[len(film):], isGone) {
 		m.Tracks = film
 	}
-	if m.Details.Suits(lost.Heir.Age) {
-		m.Details.Age = lost.Heir.Age
+	if m.Details.Suits(lost.Reissue.Age) {
+		m.Details.Age = lost.Reissue.Age
 	}
 	return len(m.Tracks) > 0 && m.Tracks[0].ID == lost.Track && !slices.ContainsFunc(m.Tracks, isGone)
 }

@@ -22,8 +22,8 @@ const (
 	idleAfter   = 20
 )
 
-// stream fetches for one feed, from one seek to the next. All its methods need the engine's lock.
-type stream struct {
+// loader fetches for one feed, from one seek to the next. All its methods need the engine's lock.
+type loader struct {
 	view *View
 	feed *feed
 	// track is the largest rung, which gives the chunks' times.
@@ -43,7 +43,7 @@ type stream struct {
 	pieces  map[fetch.Part]piece
 	suspect map[fetch.Part]bool // failed their hash once, so they must now come whole from one source
 	gets    map[fetch.GetID]*get
-	lastGet float64 // when one last ended, or the stream began
+	lastGet float64 // when one last ended, or the loader began
 	timer   *time.Timer
 	stopped bool
 
@@ -54,15 +54,15 @@ type stream struct {
 	asked *guide.Ask
 }
 
-// seek replaces the feed's stream with one that was asked to start at the given chunk and time.
+// seek replaces the feed's loader with one that was asked to start at the given chunk and time.
 func (f *feed) seek(index int32, asked float64) {
 	v, eng := f.view, f.view.engine
-	if f.stream != nil {
-		f.stream.stop()
+	if f.loader != nil {
+		f.loader.stop()
 	}
 	clear(f.handed)
 	eng.makeWayFor(v, f.rungs[0].Track)
-	s := &stream{
+	s := &loader{
 		view: v, feed: f, track: f.rungs[0].Track,
 		first: index, next: index, due: asked + eng.cfg.Physics.StartupS, idle: eng.now() + idleAfter, lastGet: eng.now(),
 		pinned: map[fetch.Part]*holding{}, pieces: map[fetch.Part]piece{}, suspect: map[fetch.Part]bool{}, gets: map[fetch.GetID]*get{},
@@ -84,8 +84,8 @@ func (f *feed) seek(index int32, asked float64) {
 		defer eng.mu.Unlock()
 		s.step()
 	})
-	f.stream = s
-	eng.streams = append(eng.streams, s)
+	f.loader = s
+	eng.loaders = append(eng.loaders, s)
 	s.adoptHeld()
 	s.renewNeed()
 	s.step()
@@ -101,9 +101,9 @@ func (f *feed) share() float64 {
 	return float64(own) / float64(f.view.edition.Bytes())
 }
 
-// restart replaces the stream with one on the same clock, which has the present capacity.
-// A stream begins only at a chunk, so one whose player has had the last is not replaced.
-func (s *stream) restart() {
+// restart replaces the loader with one on the same clock, which has the present capacity.
+// A loader begins only at a chunk, so one whose player has had the last is not replaced.
+func (s *loader) restart() {
 	switch {
 	case s.stopped:
 	case int(s.next) == len(s.track.Chunks):
@@ -114,7 +114,7 @@ func (s *stream) restart() {
 }
 
 // adoptHeld takes over the chunks that the tablet has already, each in its best rung, as far as the room goes.
-func (s *stream) adoptHeld() {
+func (s *loader) adoptHeld() {
 	for i := s.next; int(i) < len(s.track.Chunks); i++ {
 		s.view.engine.stock.supply(s, i)
 	}
@@ -135,7 +135,7 @@ func (s *stream) adoptHeld() {
 }
 
 // noteKept tells the Observer, once for each view, of a chunk that the tablet had already.
-func (s *stream) noteKept(part fetch.Part, held *holding) {
+func (s *loader) noteKept(part fetch.Part, held *holding) {
 	if held.cameAs == (chunk.ID{Track: s.feed.rungs[part.Rung].ID, Index: part.Index}) && !s.view.credited[held.cameAs] {
 		s.view.credited[held.cameAs] = true
 		kept := s.transfer(part, held.keptAs)
@@ -145,8 +145,8 @@ func (s *stream) noteKept(part fetch.Part, held *holding) {
 	}
 }
 
-// renewNeed keeps the tablet looking for the next access point, if that could bring the stream anything.
-func (s *stream) renewNeed() {
+// renewNeed keeps the tablet looking for the next access point, if that could bring the loader anything.
+func (s *loader) renewNeed() {
 	const lasts = 2 * time.Second // keepAccounts comes back sooner.
 	if s.lacksAny() {
 		s.view.engine.links.Need.Renew(lasts)
@@ -154,7 +154,7 @@ func (s *stream) renewNeed() {
 }
 
 // lacksAny reports false once all the rest of the track is held in its best rung.
-func (s *stream) lacksAny() bool {
+func (s *loader) lacksAny() bool {
 	for i := s.next; int(i) < len(s.track.Chunks); i++ {
 		if s.pinned[fetch.Part{Index: i}] == nil {
 			return true
@@ -175,27 +175,27 @@ func (f *feed) bestHeld(index int32) (fetch.Part, *holding) {
 	return fetch.Part{}, nil
 }
 
-func (s *stream) transfer(part fetch.Part, source Source) Transfer {
+func (s *loader) transfer(part fetch.Part, source Source) Transfer {
 	r := s.feed.rungs[part.Rung]
 	return Transfer{Source: source, AP: Unknown, Label: s.view.chosen.Label, Title: r.Title, Track: r.Playlist, Chunk: part.Index, Rung: r.Number}
 }
 
 // looks asks what an access point has of each rung.
-func (s *stream) looks() (looks []bidding.Look) {
+func (s *loader) looks() (looks []bidding.Look) {
 	for _, r := range s.feed.rungs {
 		looks = append(looks, bidding.Look{Track: r.ID})
 	}
 	return looks
 }
 
-func (s *stream) pin(part fetch.Part, held *holding) {
+func (s *loader) pin(part fetch.Part, held *holding) {
 	if s.pinned[part] == nil {
 		s.pinned[part] = held
 		s.view.engine.held.pin(held)
 	}
 }
 
-func (s *stream) drop(part fetch.Part) {
+func (s *loader) drop(part fetch.Part) {
 	held := s.pinned[part]
 	if held != nil {
 		delete(s.pinned, part)
@@ -204,23 +204,23 @@ func (s *stream) drop(part fetch.Part) {
 	s.settle(part)
 }
 
-// step asks package fetch what to do, and does it. That may give other streams their turns.
-func (s *stream) step() {
+// step asks package fetch what to do, and does it. That may give other loaders their turns.
+func (s *loader) step() {
 	s.obey()
 	s.view.engine.giveTurns()
 }
 
-// giveTurns steps the streams that package fetch calls.
+// giveTurns steps the loaders that package fetch calls.
 func (eng *engine) giveTurns() {
 	for called := eng.trip.Called(eng.now()); called != nil; called = eng.trip.Called(eng.now()) {
-		eng.streams[slices.IndexFunc(eng.streams, func(s *stream) bool { return s.fetch == called })].obey()
+		eng.loaders[slices.IndexFunc(eng.loaders, func(s *loader) bool { return s.fetch == called })].obey()
 	}
 }
 
-// shareChunk offers a chunk that has just come for the stream to the other views of its track.
-func (s *stream) shareChunk(part fetch.Part, held *holding) {
+// shareChunk offers a chunk that has just come for the loader to the other views of its track.
+func (s *loader) shareChunk(part fetch.Part, held *holding) {
 	track := s.feed.rungs[part.Rung].ID
-	for _, other := range s.view.engine.streams {
+	for _, other := range s.view.engine.loaders {
 		theirs := fetch.Part{Index: part.Index, Rung: slices.IndexFunc(other.feed.rungs, func(r edition.Rung) bool { return r.ID == track })}
 		if other.view != s.view && theirs.Rung >= 0 && other.feed.holding(theirs) == held && other.fetch.Share(theirs) {
 			other.pin(theirs, held)
@@ -230,7 +230,7 @@ func (s *stream) shareChunk(part fetch.Part, held *holding) {
 	}
 }
 
-func (s *stream) obey() {
+func (s *loader) obey() {
 	eng := s.view.engine
 	now, abandoned := eng.now(), len(s.feed.waiting) == 0
 	if s.stopped || abandoned && (now >= s.idle || s.fetch.IsSated(now)) {
@@ -271,7 +271,7 @@ func (s *stream) obey() {
 	s.timer.Reset(seconds(wake - now))
 }
 
-func (s *stream) advance(to int32) {
+func (s *loader) advance(to int32) {
 	for ; s.next < to; s.next++ {
 		s.due += s.track.Chunks[s.next].Duration().Seconds()
 	}
@@ -280,13 +280,13 @@ func (s *stream) advance(to int32) {
 	s.step()
 }
 
-func (s *stream) stop() {
+func (s *loader) stop() {
 	if s.stopped {
 		return
 	}
 	eng := s.view.engine
-	s.stopped, s.feed.stream = true, nil
-	eng.streams = slices.DeleteFunc(eng.streams, func(other *stream) bool { return other == s })
+	s.stopped, s.feed.loader = true, nil
+	eng.loaders = slices.DeleteFunc(eng.loaders, func(other *loader) bool { return other == s })
 	s.timer.Stop()
 	s.reportCellular()
 	s.fetch.Close(eng.now())

@@ -15,12 +15,12 @@ import (
 // following is the daemon's part in following demand.
 type following struct {
 	*core
-	tracks   *tracks
-	filler   *filler
-	stockDue signal
+	tracks      *tracks
+	filler      *filler
+	prefetchDue signal
 
 	// The core's lock guards the rest.
-	stocker demand.Stocker
+	prefetcher demand.Prefetcher
 	// visits wait for the next heartbeat. Only recent ones count, so few are kept while there is none.
 	visits []chunk.TrackID
 	hot    []demand.Hot
@@ -32,7 +32,7 @@ func (f *following) noteLook(now float64, look bidding.Look) {
 	if !demand.IsVisit(look) {
 		return
 	}
-	f.stocker.Visit(now)
+	f.prefetcher.Visit(now)
 	if len(f.visits) < fleetapi.MaxObserved {
 		f.visits = append(f.visits, look.Track)
 	}
@@ -47,21 +47,21 @@ func (s station) TakeVisits() []chunk.TrackID {
 }
 
 func (s station) SetHot(hot []demand.Hot) {
-	defer s.following.stockDue.raise()
+	defer s.following.prefetchDue.raise()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.following.hot = hot
 }
 
-// stock has the scheduler keep a part of each hot track in spare space.
-func (f *following) stock(ctx context.Context) {
-	for f.stockDue.waitAtMost(ctx, serve.StockSeconds*time.Second) {
+// prefetch has the scheduler keep a part of each hot track in spare space.
+func (f *following) prefetch(ctx context.Context) {
+	for f.prefetchDue.waitAtMost(ctx, serve.PrefetchSeconds*time.Second) {
 		f.mu.Lock()
 		hot := f.hot
 		f.mu.Unlock()
 		shapes := f.shapesOf(ctx, hot)
 		f.update(func() {
-			f.scheduler.SetStock(f.stocker.Stock(f.now(), hot, demand.Shelf{
+			f.scheduler.SetPrefetch(f.prefetcher.Prefetch(f.now(), hot, demand.Shelf{
 				AP: f.holder.AP, Room: f.filler.spareRoom(), Load: f.scheduler.Load(f.now()), Spare: f.scheduler.Spare,
 				Shape:  func(id chunk.TrackID) *chunk.Track { return shapes[id] },
 				Placed: func(track *chunk.Track) chunk.Set { return f.holder.Offer(track.ID) },

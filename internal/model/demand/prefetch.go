@@ -20,7 +20,7 @@ const (
 	// hitWorth is the bid for each pull that is saved. Less never wins a full backhaul, where the hits are.
 	hitWorth = 4
 	// Where cellular lets players stall, a pull now costs up to strainCost times more than one later saves. Less has
-	// stock cause stalls, and more only puts it off.
+	// prefetching cause stalls, and more only puts it off.
 	strainCost = 2
 
 	// reuseWorth is the same for a viewer's own pull, which is made at whatever site the viewer is. More lets the hot
@@ -29,14 +29,14 @@ const (
 	// Guides show what the backhaul could bring within soonSeconds, as most of a tablet's way is further off than that.
 	soonSeconds = 300
 
-	// Stock takes at most stockPart of the spare space, and leaves a relayed or staged chunk passingSeconds in the rest.
-	stockPart      = 0.6
+	// Prefetching takes at most prefetchPart of the spare space, and leaves a relayed or staged chunk passingSeconds in the rest.
+	prefetchPart   = 0.6
 	passingSeconds = 300
 	// mostPicks of a track bound the memory and the work. Even a jam has a use for fewer.
 	mostPicks = 512
 )
 
-// A Shelf is what a Stocker needs to know of its access point.
+// A Shelf is what a Prefetcher needs to know of its access point.
 type Shelf struct {
 	AP int32
 	// Room is the spare space, in bytes.
@@ -48,37 +48,37 @@ type Shelf struct {
 	Spare  func(chunk.TrackID) chunk.Set
 }
 
-// stockRoom leaves room for what viewers pull. Without it, their chunks and the stock would push each other out.
-func (s *Shelf) stockRoom() int64 {
+// prefetchRoom leaves room for what viewers pull. Without it, their chunks and the prefetched ones would push each other out.
+func (s *Shelf) prefetchRoom() int64 {
 	passing := passingSeconds * float64(s.Load.BackhaulRate*s.Load.Backhaul)
-	return int64(min(stockPart*float64(s.Room), float64(s.Room)-passing))
+	return int64(min(prefetchPart*float64(s.Room), float64(s.Room)-passing))
 }
 
-// A Stocker chooses one access point's stock. Each draws its own chunks of a hot track, so that a road has them
+// A Prefetcher chooses what one access point prefetches. Each draws its own chunks of a hot track, so that a road has them
 // as a placement would: the opening everywhere, and later ones ever further apart. It is not safe for concurrent use.
-type Stocker struct {
+type Prefetcher struct {
 	visits recent.Sum
 	tracks hotTracks
 }
 
-// NewStocker returns a Stocker that has had no visits.
-func NewStocker() Stocker { return Stocker{visits: recent.NewSum(visitSeconds)} }
+// NewPrefetcher returns a Prefetcher that has had no visits.
+func NewPrefetcher() Prefetcher { return Prefetcher{visits: recent.NewSum(visitSeconds)} }
 
 // Visit counts a tablet that has come here, whatever it plays. Times count from the access point's start.
-func (s *Stocker) Visit(now float64) { s.visits.Add(now, 1) }
+func (s *Prefetcher) Visit(now float64) { s.visits.Add(now, 1) }
 
-// Stock says what is worth having here.
-func (s *Stocker) Stock(now float64, hot []Hot, shelf Shelf) Stocking {
+// Prefetch says what is worth having here.
+func (s *Prefetcher) Prefetch(now float64, hot []Hot, shelf Shelf) PrefetchPlan {
 	visitors := horizonSeconds * s.visits.Total(now) / min(max(now, WindowSeconds), visitSeconds)
 	// Of those, so many are worth a pull now.
 	counted := visitors / (1 + strainCost*float64(shelf.Load.Strain))
 	s.follow(hot, &shelf)
 	chunks := s.choose(counted, &shelf)
-	return Stocking{Chunks: chunks, Depth: s.depth(visitors, chunks, &shelf), Reuse: s.reuse(counted, &shelf)}
+	return PrefetchPlan{Chunks: chunks, Depth: s.depth(visitors, chunks, &shelf), Reuse: s.reuse(counted, &shelf)}
 }
 
 // follow forgets the tracks that are no longer hot, or not at hand.
-func (s *Stocker) follow(hot []Hot, shelf *Shelf) {
+func (s *Prefetcher) follow(hot []Hot, shelf *Shelf) {
 	known := s.tracks
 	s.tracks = nil
 	for _, h := range hot {
@@ -96,30 +96,30 @@ func (s *Stocker) follow(hot []Hot, shelf *Shelf) {
 }
 
 // choose gives the chunks that pay and fit, the best first.
-func (s *Stocker) choose(visitors float64, shelf *Shelf) (stock []Stock) {
+func (s *Prefetcher) choose(visitors float64, shelf *Shelf) (prefetch []Prefetch) {
 	for _, t := range s.tracks {
-		stock = append(stock, t.worthwhile(visitors, shelf)...)
+		prefetch = append(prefetch, t.worthwhile(visitors, shelf)...)
 	}
-	slices.SortStableFunc(stock, func(a, b Stock) int { return cmp.Compare(b.Worth, a.Worth) })
-	room := shelf.stockRoom()
-	for i, st := range stock {
+	slices.SortStableFunc(prefetch, func(a, b Prefetch) int { return cmp.Compare(b.Worth, a.Worth) })
+	room := shelf.prefetchRoom()
+	for i, st := range prefetch {
 		room -= st.Size
 		if room < 0 {
-			return stock[:i]
+			return prefetch[:i]
 		}
 		s.tracks.find(st.Chunk.Track).chosen.Add(st.Chunk.Index)
 	}
-	return stock
+	return prefetch
 }
 
 // depth gives the most visitors, up to so many, for whom every chunk that would save a pull is here or soon will be.
-func (s *Stocker) depth(visitors float64, stock []Stock, shelf *Shelf) float32 {
+func (s *Prefetcher) depth(visitors float64, prefetch []Prefetch, shelf *Shelf) float32 {
 	if len(s.tracks) == 0 {
 		return 0
 	}
 	coming := map[chunk.ID]bool{}
 	bytes := soonSeconds * float64(shelf.Load.BackhaulRate)
-	for _, st := range stock {
+	for _, st := range prefetch {
 		if bytes > 0 && !shelf.Spare(st.Chunk.Track).Has(st.Chunk.Index) {
 			coming[st.Chunk] = true
 			bytes -= float64(st.Size)
@@ -133,7 +133,7 @@ func (s *Stocker) depth(visitors float64, stock []Stock, shelf *Shelf) float32 {
 
 // reuse gives what a viewer's pull of a chunk is worth to later visitors, who find it spare. No guide shows such
 // a copy, so a tablet with a ladder will have taken a smaller rung by then, and there it is worth nothing.
-func (s *Stocker) reuse(visitors float64, shelf *Shelf) func(chunk.ID) float64 {
+func (s *Prefetcher) reuse(visitors float64, shelf *Shelf) func(chunk.ID) float64 {
 	type hitsOf func(index int32) float64
 	tracks := map[chunk.TrackID]hitsOf{}
 	for _, t := range s.tracks {
@@ -154,18 +154,18 @@ func (s *Stocker) reuse(visitors float64, shelf *Shelf) func(chunk.ID) float64 {
 	}
 }
 
-// A Stock is a chunk that is worth having in spare space before any tablet has asked for it.
-type Stock struct {
+// A Prefetch is a chunk that is worth having in spare space before any tablet has asked for it.
+type Prefetch struct {
 	Chunk chunk.ID
 	Size  int64
 	// Worth is its bid for the backhaul.
 	Worth float32
 }
 
-// A Stocking is what an access point does for the hot tracks.
-type Stocking struct {
+// A PrefetchPlan is what an access point does for the hot tracks.
+type PrefetchPlan struct {
 	// Chunks are those to have, the best first.
-	Chunks []Stock
+	Chunks []Prefetch
 	// Depth is for Load.StockDepth.
 	Depth float32
 	// Reuse, if not nil, gives what a viewer's pull of a chunk bids besides, for the tablets that will find it spare.
