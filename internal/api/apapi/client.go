@@ -210,10 +210,10 @@ func (c *Client) Chunk(ctx context.Context, ask Ask) (*Delivery, error) {
 	resp, err := c.open(ctx, chunkPath(PathChunks, ask.Request.Chunk), http.Header{headerAsk: {encodeHeader(ask)}}, ask.Request.From)
 	overdue.Stop()
 	if err != nil {
-		c.refusals.note(ctx)
+		c.refusals.note(ctx, ask.Request.Idle)
 		return nil, err
 	}
-	d := &Delivery{ReadCloser: chunkBody{resp.Body, ctx, &c.refusals}, Length: resp.ContentLength}
+	d := &Delivery{ReadCloser: chunkBody{resp.Body, ctx, ask.Request.Idle, &c.refusals}, Length: resp.ContentLength}
 	if err := decodeHeader(resp.Header.Get(headerAnswer), &d.Answer); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", headerAnswer, err), d.Close())
 	}

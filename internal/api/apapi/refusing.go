@@ -17,9 +17,10 @@ type refusals struct {
 	first, last time.Time
 }
 
-// note takes the failure of a request, which doesn't count if its caller had only lost interest.
-func (r *refusals) note(ctx context.Context) {
-	if errors.Is(context.Cause(ctx), context.Canceled) {
+// note takes the failure of a request. It doesn't count if its caller had only lost interest, or had asked only for idle time,
+// of which a sound access point may have none.
+func (r *refusals) note(ctx context.Context, isIdle bool) {
+	if isIdle || errors.Is(context.Cause(ctx), context.Canceled) {
 		return
 	}
 	r.mu.Lock()
@@ -46,13 +47,14 @@ func (r *refusals) lasted() time.Duration {
 	return r.last.Sub(r.first)
 }
 
-// RefusingFor gives the time for which the access point has refused or withdrawn every chunk that it was asked for.
+// RefusingFor gives the time for which the access point has refused or withdrawn every chunk that a view asked it for.
 func (c *Client) RefusingFor() time.Duration { return c.refusals.lasted() }
 
 // chunkBody tells a client's refusals how an admitted request fares.
 type chunkBody struct {
 	io.ReadCloser
 	ctx      context.Context //nolint:containedctx // the request's
+	isIdle   bool
 	refusals *refusals
 }
 
@@ -61,7 +63,7 @@ func (b chunkBody) Read(p []byte) (int, error) {
 	if n > 0 {
 		b.refusals.end()
 	} else if err != nil && !errors.Is(err, io.EOF) {
-		b.refusals.note(b.ctx)
+		b.refusals.note(b.ctx, b.isIdle)
 	}
 	return n, err
 }

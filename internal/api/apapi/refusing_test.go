@@ -55,3 +55,29 @@ func TestAnAccessPointCountsAsRefusingUntilItSendsAByteOrIsNoLongerAsked(t *test
 		require.Zero(t, ask(t.Context(), refused))
 	})
 }
+
+func TestAnAccessPointWithNoIdleTimeDoesNotCountAsRefusing(t *testing.T) {
+	const refused, withdrawn = 0, 1
+	overBoth(t, func(t *testing.T) {
+		client, err := dialTo(t, trust.RoleAP, new(atomic.Bool), func(w http.ResponseWriter, r *http.Request) {
+			request, _ := ReadChunkRequest(r)
+			if request.Request.Chunk.Index == refused {
+				Refuse(w, bidding.BackhaulBusy)
+				return
+			}
+			request.Admit(w, Answer{}, 1)
+			Withdraw(w, bidding.RadioBusy)
+		})
+		require.NoError(t, err)
+		for _, index := range []int32{refused, refused, withdrawn, withdrawn} {
+			delivery, err := client.Chunk(t.Context(), Ask{Request: bidding.Request{Chunk: chunk.ID{Index: index}, Idle: true}})
+			if err == nil {
+				_, err = io.Copy(io.Discard, delivery)
+				_ = delivery.Close()
+			}
+			require.Error(t, err)
+			require.Zero(t, client.RefusingFor())
+			time.Sleep(time.Second)
+		}
+	})
+}
