@@ -163,6 +163,37 @@ func TestACopiedListThatWaitsForTheStoresLetsNoViewBeginAndOutlastsARestart(t *t
 	requireOnlyTheFilm(t, c)
 }
 
+func TestANodeThatOnlyServesHandsBackAFilmWhoseOldDetailsArePurged(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		server, _ := c.AddServer()
+		describe(c, "film", 12, "old")
+		describe(c, "purged", 12, "old")
+		save(t, c, saved)
+		describe(c, "film", 12, "new")
+		_, err := c.Operator.Purge(t.Context(), "film")
+		require.NoError(t, err)
+		purge(t, c, "purged")
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "last"}))
+		awaitStored(c, server, aim{files: "withheld", text: "tablet/last"})
+		c.Stop(0, server)
+		require.NoError(t, os.RemoveAll(c.Configs[0].Dir))
+		_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+		require.NoError(t, err)
+		c.Start(0)
+		c.Start(server)
+
+		var first originapi.Lookup
+		c.Await(func() (err error) {
+			first, err = lookUpFilmAt(t, c, server)
+			return err
+		})
+		require.Equal(t, originapi.Live, first.State)
+		require.EqualValues(t, 2, first.Version)
+		requireOnlyTheFilm(t, c)
+	})
+}
+
 func TestARecallTellsTwoBranchesVersionsOfOneNumberApart(t *testing.T) {
 	t.Parallel()
 	c, older, newer := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()

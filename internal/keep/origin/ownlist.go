@@ -205,16 +205,28 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 }
 
 // inheritRest merges what inherit has put off. The node lets no view begin meanwhile.
-func (t returns) inheritRest(ctx context.Context) {
-	for lost := t.deferred.Load(); lost != nil; {
-		if t.merge(ctx, *lost) == nil {
-			t.deferred.Store(nil)
+func (s *startup) inheritRest(ctx context.Context) {
+	for lost := s.withheld.deferred.Load(); lost != nil; {
+		if s.mergeDeferred(ctx, *lost) == nil {
+			s.withheld.deferred.Store(nil)
 			return
 		}
 		if !pause.For(ctx, settleWait) {
 			return
 		}
 	}
+}
+
+// mergeDeferred has a node that only serves hand its list back as a device does, since it can store no heir's manifest.
+func (s *startup) mergeDeferred(ctx context.Context, lost []withheld.Entry) error {
+	if s.borrower == nil {
+		return s.returns().merge(ctx, lost)
+	}
+	err := s.list.HandBack(ctx, s.borrower.voters, withheld.Version{})
+	if err != nil {
+		return err
+	}
+	return s.catalogue.Sync(ctx)
 }
 
 // savesBeforeAnswering is true of a lone node, which has nobody to ask at its next start.
