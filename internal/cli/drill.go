@@ -23,6 +23,7 @@ type drillFlags struct {
 	drill.Options
 	log, judge string
 	links      string
+	programs   string
 	asJSON     bool
 	unscaled   bool
 	rendition  int
@@ -40,8 +41,8 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 		Example: "  roadside drill town --json --log transfers.csv.gz",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if !f.unscaled && (cmd.Flags().Changed("links") || cmd.Flags().Changed("congestion-control")) {
-				return errors.New("--links and --congestion-control need --unscaled")
+			if !f.unscaled && (cmd.Flags().Changed("links") || cmd.Flags().Changed("congestion-control") || f.programs != "") {
+				return errors.New("--links, --congestion-control and --programs need --unscaled")
 			}
 			return f.run(cmd.Context(), args[0], cmd.OutOrStdout())
 		},
@@ -61,7 +62,8 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.DurationVar(&f.Grace, "grace", 0, "how long the bulk of a repair waits for power to return (default: the origin's)")
 	addLeaseFlag(flags, &f.Lease)
 	flags.BoolVar(&f.Faults, "faults", false, "inject random faults into nodes, network and disks (Linux)")
-	flags.BoolVar(&f.unscaled, "unscaled", false, "run the shipped programs from this one's folder, each in a network namespace, with real roams over emulated links (Linux)")
+	flags.BoolVar(&f.unscaled, "unscaled", false, "run the shipped programs, each in a network namespace, with real roams over emulated links (Linux)")
+	flags.StringVar(&f.programs, "programs", "", "with --unscaled: the folder of the three programs, such as an earlier release's (default: this one's)")
 	flags.StringVar(&f.links, "links", "clean", "with --unscaled: packet loss and wandering round trips: clean, rough, or a JSON file")
 	flags.StringVar(&f.Links.CongestionControl, "congestion-control", "cubic", "with --unscaled: every kernel's default for TCP")
 	flags.BoolVar(&f.EmptyStocks, "empty-stocks", false, "start with nothing in the tablets' own stocks")
@@ -100,11 +102,11 @@ func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err er
 		return err
 	}
 	if f.unscaled {
-		self, err := os.Executable()
+		programs, err := f.programsFolder()
 		if err != nil {
 			return err
 		}
-		field.Equip(&f.Options, filepath.Dir(self))
+		field.Equip(&f.Options, programs)
 	}
 	var result *drill.Result
 	switch {
@@ -135,6 +137,14 @@ func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err er
 		return fmt.Errorf("violations: %d", result.Violations)
 	}
 	return err
+}
+
+func (f *drillFlags) programsFolder() (string, error) {
+	if f.programs != "" {
+		return filepath.Abs(f.programs)
+	}
+	self, err := os.Executable()
+	return filepath.Dir(self), err
 }
 
 func nodeCommand() *cobra.Command {
