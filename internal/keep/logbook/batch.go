@@ -103,9 +103,15 @@ func (b *Batch) encode() (name string, data []byte, err error) {
 	out.putAll(siteTable, sumsBlock(siteTable, hour, b.sites, func(s *SiteSums, c int) float64 { return s[c] }))
 	out.putAll(lineTable, sumsBlock(lineTable, hour, b.lines, ofFigures))
 	out.putAll(vehicleTable, sumsBlock(vehicleTable, hour, b.vehicles, ofFigures))
-	out.putAll(incidentTable, b.incidents)
-	out.putAll(outageTable, b.outages)
+	b.putEvents(out)
 	return out.finish()
+}
+
+func (b *Batch) putEvents(out *builder) {
+	out.putAll(incidentTable, b.incidents)
+	out.putAll(incidentsByLine, b.incidents)
+	out.putAll(incidentsBySite, b.incidents)
+	out.putAll(outageTable, b.outages)
 }
 
 func sumsBlock[T any](t *table, hour int64, byName map[string]*T, sum func(*T, int) float64) *block {
@@ -126,7 +132,7 @@ func (b *builder) putAll(t *table, rows *block) {
 	for i := range order {
 		order[i] = i
 	}
-	slices.SortFunc(order, func(i, j int) int { return compareRows(rows, i, rows, j) })
+	slices.SortFunc(order, func(i, j int) int { return t.compareRows(rows, i, rows, j) })
 	w := b.writer(t)
 	for _, row := range order {
 		w.put(rows, row)

@@ -222,6 +222,47 @@ func TestFilesAreMergedIntoDaysThatGiveTheSameAnswers(t *testing.T) {
 	require.Equal(t, []fleetapi.Outage{{Period: g.since(began).Period, Site: "Pier", Fault: "down"}}, outages.Rows)
 }
 
+func TestEveryOrderOfIncidentsGivesTheSameRows(t *testing.T) {
+	for _, lacksOrders := range []bool{false, true} {
+		g, batch, random := newGroup(t, 1), NewBatch(newYear), rand.New(rand.NewPCG(1, 2))
+		for n := range 3 {
+			for i := range shardRows / 2 {
+				at := batch.From().Add(time.Duration(i) * time.Millisecond)
+				batch.AddIncident(&fleetapi.Incident{
+					Period: fleetapi.Period{From: at, To: at}, Count: 1,
+					Vehicle: fmt.Sprint(n, "-", i), Line: fmt.Sprint(random.IntN(3)), Site: fmt.Sprint(random.IntN(3)),
+				}, 0)
+			}
+			if n != 1 || !lacksOrders {
+				batch = g.write(0, batch, time.Minute)
+				continue
+			}
+			next := batch.End(batch.From().Add(time.Minute))
+			out := newBuilder(cover{batch.span}, 0)
+			out.putAll(incidentTable, batch.incidents)
+			name, data, err := out.finish()
+			require.NoError(t, errors.Join(err, g.voters[0].folder.put(t.Context(), name, data)))
+			batch = next
+		}
+		find := func(line, site string) []fleetapi.Incident {
+			found, err := g.voters[0].Incidents(t.Context(), fleetapi.Search{Period: g.since(newYear).Period, Line: line, Site: site})
+			require.NoError(t, err)
+			return found.Rows
+		}
+		all := find("", "")
+		require.Len(t, all, 3*shardRows/2)
+		for _, files := range []int{3, 1} {
+			require.Len(t, g.voters[0].folder.all(), files)
+			for _, names := range [][2]string{{"0", ""}, {"2", ""}, {"", "1"}, {"", "2"}, {"1", "0"}} {
+				want := slices.DeleteFunc(slices.Clone(all), func(i fleetapi.Incident) bool { return !matches(names[0], i.Line) || !matches(names[1], i.Site) })
+				require.True(t, slices.Equal(want, find(names[0], names[1])), "%q in %d files", names, files)
+			}
+			g.now = g.now.Add(10 * time.Minute)
+			g.keepUp(2)
+		}
+	}
+}
+
 func TestAnIncidentIsFoundByItsOwnTimeAndOnce(t *testing.T) {
 	g := newGroup(t, 1)
 	stall := func(from, to time.Duration, count int) *fleetapi.Incident {

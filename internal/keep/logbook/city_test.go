@@ -93,8 +93,7 @@ func cityFile(s span) (string, []byte, error) {
 	}
 	events := newBatch(s.Writer, s.From)
 	addEvents(events, s)
-	out.putAll(incidentTable, events.incidents)
-	out.putAll(outageTable, events.outages)
+	events.putEvents(out)
 	return out.finish()
 }
 
@@ -188,7 +187,8 @@ func BenchmarkCity(b *testing.B) {
 	for name, s := range map[string]fleetapi.Search{
 		"a line at a time": {Period: around, Line: "017"}, "the city at a time": {Period: around},
 		"a vehicle's 90 days": {Period: all, Vehicle: "bus 00017"}, "a line's latest": {Period: all, Line: "017", Limit: 200},
-		"a quiet site's latest": {Period: all, Site: "Stop 11500", Limit: 200},
+		"a quiet site's latest": {Period: all, Site: "Stop 11500", Limit: 200}, "a middling site's 90 days": {Period: all, Site: "Stop 04000"},
+		"a line's 90 days": {Period: all, Line: "017"},
 	} {
 		timeQuestion(b, "incidents/"+name, func() (fleetapi.History[fleetapi.Incident], error) { return v.Incidents(ctx, s) }, func(b *testing.B, rows []fleetapi.Incident) {
 			var count int

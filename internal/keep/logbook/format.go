@@ -36,6 +36,14 @@ type manifest struct {
 	Shards  []shard `json:"shards"`
 }
 
+// lacks reports a table that would repeat rows of the file, and is not in it. Readers and merges then do without.
+func (m *manifest) lacks(t *table) bool {
+	has := func(t *table) bool {
+		return slices.ContainsFunc(m.Shards, func(s shard) bool { return s.Table == t.name })
+	}
+	return t.repeats != nil && has(t.repeats) && !has(t)
+}
+
 // A shard is one Parquet file. It has the names from First to Last, and the times from From to To, each included.
 type shard struct {
 	Entry string `json:"entry"`
@@ -144,8 +152,8 @@ func (w *tableWriter) put(from *block, row int) {
 	if w.totals != nil {
 		w.totals.put(from, row)
 	}
-	last := w.rows.rows() - 1
-	isSame := last >= 0 && w.rows.texts[0][last] == from.texts[0][row] && (w.isTotals || w.rows.numbers[0][last] == from.numbers[0][row])
+	last, key := w.rows.rows()-1, w.table.key
+	isSame := last >= 0 && w.rows.texts[key][last] == from.texts[key][row] && (w.isTotals || w.rows.numbers[0][last] == from.numbers[0][row])
 	if isSame && w.table.fold != nil && w.table.fold(w.rows, last, from, row) {
 		return
 	}
@@ -165,7 +173,7 @@ func (w *tableWriter) close() {
 }
 
 func (w *tableWriter) flush() {
-	b, names := w.builder, w.rows.texts[0]
+	b, names := w.builder, w.rows.texts[w.table.key]
 	s := shard{
 		Entry: fmt.Sprintf("%s/%d.parquet", w.table.name, len(b.Shards)), Table: w.table.name, First: names[0], Last: names[len(names)-1],
 		From: slices.Min(w.rows.numbers[0]), To: slices.Max(w.table.lastTimes(w.rows)),

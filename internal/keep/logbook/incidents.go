@@ -40,7 +40,7 @@ func (b *Book) Incidents(ctx context.Context, s fleetapi.Search) (fleetapi.Histo
 		var more bool
 		since.Store(q.from - copySlack.Milliseconds())
 		err := q.read(ctx, reading{
-			table: func(*file) *table { return incidentTable }, name: q.Vehicle, since: since.Load, until: q.to,
+			table: q.incidentsOf, since: since.Load, until: q.to,
 			visit: func(r *shardReader) error {
 				found := q.partsIn(r, since.Load())
 				mu.Lock()
@@ -60,6 +60,17 @@ func (b *Book) Incidents(ctx context.Context, s fleetapi.Search) (fleetapi.Histo
 		parts = slices.DeleteFunc(parts, func(p *part) bool { return p.From.UnixMilli() < q.from })
 		return joinParts(parts), more || cut, err
 	})
+}
+
+// incidentsOf picks the table that is in order of a name that is asked for.
+func (q *question) incidentsOf(f *file) (*table, string) {
+	switch {
+	case q.Vehicle == "" && q.Site != "" && !f.lacks(incidentsBySite):
+		return incidentsBySite, q.Site
+	case q.Vehicle == "" && q.Line != "" && !f.lacks(incidentsByLine):
+		return incidentsByLine, q.Line
+	}
+	return incidentTable, q.Vehicle
 }
 
 func (q *question) partsIn(r *shardReader, since int64) (found []*part) {
@@ -178,7 +189,7 @@ func (q *question) outageParts(ctx context.Context, since, until int64, isWanted
 	var mu sync.Mutex
 	found := map[outageID]fleetapi.Outage{}
 	err := q.read(ctx, reading{
-		table: func(*file) *table { return outageTable }, name: q.Site, since: func() int64 { return since }, until: until,
+		table: func(*file) (*table, string) { return outageTable, q.Site }, since: func() int64 { return since }, until: until,
 		visit: func(r *shardReader) error {
 			rows := outageTable.newBlock()
 			r.copyTo(rows)

@@ -46,6 +46,9 @@ func (f *folder) merge(ctx context.Context, files []*file) error {
 	}
 	out := newBuilder(covered, leftOut)
 	for _, t := range tables {
+		if slices.ContainsFunc(files, func(file *file) bool { return file.lacks(t) }) {
+			continue
+		}
 		err := f.mergeTable(ctx, files, t, out.writer(t))
 		if err != nil {
 			return err
@@ -89,7 +92,7 @@ func (f *folder) mergeTable(ctx context.Context, files []*file, t *table, out *t
 	step := func(c *cursor) error {
 		err := c.advance(ctx, f, t)
 		if c.rows.rows() > 0 {
-			at, _ := slices.BinarySearchFunc(cursors, c, func(a, b *cursor) int { return compareRows(b.rows, b.row, a.rows, a.row) })
+			at, _ := slices.BinarySearchFunc(cursors, c, func(a, b *cursor) int { return t.compareRows(b.rows, b.row, a.rows, a.row) })
 			cursors = slices.Insert(cursors, at, c)
 		}
 		return err

@@ -93,10 +93,8 @@ func (q *question) limit() int {
 
 // A reading says which shards a question needs, and what to do with them.
 type reading struct {
-	// table gives the one to read in a file.
-	table func(*file) *table
-	// name, unless empty, is the only one of the first column that matters.
-	name string
+	// table gives the one to read in a file, and the only name of its key that matters, unless that is empty.
+	table func(*file) (*table, string)
 	// since gives the earliest time that still matters. It and visit are called side by side.
 	since func() int64
 	until int64
@@ -107,10 +105,10 @@ func (q *question) read(ctx context.Context, r reading) error {
 	group, going := errgroup.WithContext(ctx)
 	group.SetLimit(min(mostReaders, runtime.GOMAXPROCS(0)))
 	for _, f := range q.files {
-		t := r.table(f)
+		t, name := r.table(f)
 		for i := range f.Shards {
 			s := &f.Shards[i]
-			hasName := r.name == "" || s.First <= r.name && r.name <= s.Last
+			hasName := name == "" || s.First <= name && name <= s.Last
 			if s.Table != t.name || !hasName || s.From >= r.until || s.To < r.since() || going.Err() != nil {
 				continue
 			}

@@ -51,15 +51,15 @@ const byName = -1
 // sum leaves the totals in order of bucket, and within each with the highest of one sum first, or byName.
 func (q *question) sum(ctx context.Context, t *table, s *summing, first int) error {
 	s.question, s.buckets = q, map[int64]*bucket{}
-	hoursOrTotals := func(f *file) *table {
+	hoursOrTotals := func(f *file) (*table, string) {
 		from, to := f.Cover.bounds()
 		first, last := floorTo(from, time.Hour), floorTo(to-1, time.Hour)
 		if first != last && first >= q.from && last < q.to && s.bucketOf(first) == s.bucketOf(last) {
-			return t.totals
+			return t.totals, s.name
 		}
-		return t
+		return t, s.name
 	}
-	err := q.read(ctx, reading{table: hoursOrTotals, name: s.name, since: func() int64 { return q.from }, until: q.to, visit: s.add})
+	err := q.read(ctx, reading{table: hoursOrTotals, since: func() int64 { return q.from }, until: q.to, visit: s.add})
 	if err != nil {
 		s.totals = nil
 	}

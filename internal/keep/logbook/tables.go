@@ -11,12 +11,16 @@ import (
 	"velmora.example/roadside.git/internal/model/experience"
 )
 
-// A table has columns of text and of whole numbers. Its rows are in order of the first of each: a name, and a time.
+// A table has columns of text and of whole numbers. Its rows are in order of a name, and then of the first number, a time.
 // Columns are found by name, and one that a file lacks is empty. So a later release may add some, but must rename none.
 type table struct {
 	name    string
 	texts   []string
 	numbers []column
+	// key is the column of text that has that name.
+	key int
+	// repeats is the table whose rows it has, in another order. It may be nil.
+	repeats *table
 	// fold adds a row to the one before it, whose name and time are the same, and reports whether it could. It may be nil.
 	fold func(into *block, at int, from *block, row int) bool
 	// totals has, in a file of several hours, one row for each name.
@@ -65,6 +69,13 @@ func sumsTable(name string, sums []column) *table {
 	totals.name += "-totals"
 	t.totals = newTable(totals)
 	return newTable(t)
+}
+
+// orderedBy repeats a table, so that a question for one name in another column reads one shard of each day too.
+func (t *table) orderedBy(key int) *table {
+	again := *t
+	again.name, again.key, again.repeats = t.name+"-by-"+t.texts[key], key, t
+	return &again
 }
 
 func addSums(into *block, at int, from *block, row int) bool {
@@ -146,10 +157,12 @@ var (
 		name: "incidents", texts: []string{"vehicle", "line", "site", "next", "kind", "cause", "cellular"},
 		numbers: []column{moment("from"), count("lasted_ms"), count("count"), tenths("wait"), degrees("lon"), degrees("lat"), count("mark")},
 	})
+	incidentsByLine, incidentsBySite = incidentTable.orderedBy(incidentLine), incidentTable.orderedBy(incidentSite)
+
 	outageTable = newTable(table{
 		name: "outages", texts: []string{"site", "fault"}, numbers: []column{moment("from"), moment("to"), count("lasts")}, fold: prolongOutage,
 	})
-	tables = []*table{siteTable, lineTable, vehicleTable, incidentTable, outageTable}
+	tables = []*table{siteTable, lineTable, vehicleTable, incidentTable, incidentsByLine, incidentsBySite, outageTable}
 )
 
 func prolongOutage(into *block, at int, from *block, row int) bool {
@@ -208,8 +221,8 @@ func (b *block) empty() {
 	}
 }
 
-func compareRows(a *block, i int, b *block, j int) int {
-	if byName := strings.Compare(a.texts[0][i], b.texts[0][j]); byName != 0 {
+func (t *table) compareRows(a *block, i int, b *block, j int) int {
+	if byName := strings.Compare(a.texts[t.key][i], b.texts[t.key][j]); byName != 0 {
 		return byName
 	}
 	return cmp.Compare(a.numbers[0][i], b.numbers[0][j])
