@@ -56,7 +56,7 @@ func readNames(path, role string) (names []string, err error) {
 		switch {
 		case trust.CheckName(name) != nil:
 			row.Fail(0, "must be 1 to 128 bytes of text without control characters")
-		case formulaStart.MatchString(name):
+		case startsFormula(name):
 			row.Fail(0, "would be a formula in a spreadsheet of the tokens")
 		case totalsRow.MatchString(name):
 			row.Fail(0, "looks like a row of totals: delete it or, if it is a name, give it after the role")

@@ -16,15 +16,17 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 )
 
-// formulaStart matches a text that a spreadsheet would run, and one that looks as asText leaves such a text.
-var formulaStart = regexp.MustCompile(`^['\s]*[-=+@]`)
+// startsFormula reports a text that a spreadsheet would run, and one that looks as asText leaves such a text.
+func startsFormula(text string) bool {
+	return strings.IndexAny(strings.TrimLeft(text, "' \t\n\f\r"), "-=+@") == 0
+}
 
-// laterFormula matches one within a name that a tablet has given. Where the comma is a decimal sign, spreadsheets split at semicolons.
+// laterFormula matches such a text within a name that a tablet has given. Where the comma is a decimal sign, spreadsheets split at semicolons.
 var laterFormula = regexp.MustCompile(`;(['"\s]*[-=+@])`)
 
 // asText keeps a name from being a formula in a CSV file, by an apostrophe before it.
 func asText(name string) string {
-	if formulaStart.MatchString(name) {
+	if startsFormula(name) {
 		return "'" + name
 	}
 	return name
@@ -117,17 +119,20 @@ func eachCell(v reflect.Value, name string, visit func(name string, cell reflect
 }
 
 func (e *export[Row]) cell(v reflect.Value) string {
-	switch value := v.Interface().(type) {
-	case string:
-		return laterFormula.ReplaceAllString(asText(value), ";'$1")
-	case float64:
-		return strconv.FormatFloat(value, 'f', -1, 64)
-	case time.Time:
+	switch value := v.Addr().Interface().(type) {
+	case *string:
+		if !strings.Contains(*value, ";") {
+			return asText(*value)
+		}
+		return laterFormula.ReplaceAllString(asText(*value), ";'$1")
+	case *float64:
+		return strconv.FormatFloat(*value, 'f', -1, 64)
+	case *time.Time:
 		if value.IsZero() {
 			return ""
 		}
 		return value.In(e.zone).Format(time.RFC3339)
 	default:
-		return fmt.Sprint(value)
+		return fmt.Sprint(v.Interface())
 	}
 }

@@ -3,7 +3,6 @@ package logbook
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -158,81 +157,100 @@ func joinParts(parts []*part) (incidents []fleetapi.Incident) {
 func (b *Book) Outages(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.Outage], error) {
 	return ask(ctx, b, s, time.Millisecond, 0, func(q *question) ([]fleetapi.Outage, bool, error) {
 		until := q.to + sameOutage.Milliseconds()
-		outages, err := q.outageParts(ctx, q.from-sameOutage.Milliseconds(), until, func(id outageID) bool { return matches(q.Site, id.site) })
-		outages = joinOutages(outages)
-		unended, since := map[outageID]bool{}, int64(math.MaxInt64)
+		parts, err := q.outageParts(ctx, q.from-sameOutage.Milliseconds(), until, func(o *outage) bool { return matches(q.Site, o.site) })
+		outages := joinOutages(parts)
+		unended, since := map[faultAt]bool{}, int64(math.MaxInt64)
 		for _, o := range outages {
-			if o.Lasts && o.To.UnixMilli() >= q.to {
-				unended[outageID{site: o.Site, fault: o.Fault}], since = true, min(since, o.To.UnixMilli())
+			if o.lasts && o.to >= q.to {
+				unended[o.faultAt], since = true, min(since, o.to)
 			}
 		}
 		if err == nil && len(unended) > 0 { // Later leaders have the rest of them.
-			var later []fleetapi.Outage
-			later, err = q.outageParts(ctx, since, math.MaxInt64, func(id outageID) bool { return id.from >= until && unended[outageID{site: id.site, fault: id.fault}] })
-			if len(later) > 0 {
-				outages = joinOutages(append(outages, later...))
-			}
+			parts, err = q.outageParts(ctx, since, math.MaxInt64, func(o *outage) bool { return o.from >= until && unended[o.faultAt] })
+			outages = joinOutages(append(outages, parts...))
 		}
-		outages = slices.DeleteFunc(outages, func(o fleetapi.Outage) bool { return o.From.UnixMilli() >= q.to || o.To.UnixMilli() < q.from })
+		outages = slices.DeleteFunc(outages, func(o *outage) bool { return o.from >= q.to || o.to < q.from })
 		spare := max(len(outages)-q.limit(), 0)
-		return outages[spare:], spare > 0, err
+		rows := make([]fleetapi.Outage, len(outages)-spare)
+		for i, o := range outages[spare:] {
+			rows[i] = fleetapi.Outage{Period: periodOf(o.from, o.to), Site: o.site, Fault: o.fault, Lasts: o.lasts}
+		}
+		return rows, spare > 0, err
 	})
 }
 
-type outageID struct {
-	site, fault string
-	from        int64
+type faultAt struct{ site, fault string }
+
+type outage struct {
+	from, to int64
+	faultAt
+	lasts bool
 }
 
-// outageParts gives what each leader saw of those that are wanted, and overlap two times.
-func (q *question) outageParts(ctx context.Context, since, until int64, isWanted func(outageID) bool) ([]fleetapi.Outage, error) {
+// outageParts gives what each leader saw of those that are wanted, and overlap two times, as distinctOutages leaves it.
+func (q *question) outageParts(ctx context.Context, since, until int64, isWanted func(*outage) bool) ([]*outage, error) {
+	const most = 2 * fleetapi.MostRows
 	var mu sync.Mutex
-	found := map[outageID]fleetapi.Outage{}
+	var parts []*outage
 	err := q.read(ctx, reading{
 		table: func(*file) (*table, string) { return outageTable, q.Site }, since: func() int64 { return since }, until: until,
 		visit: func(r *shardReader) error {
 			rows := outageTable.newBlock()
 			r.copyTo(rows)
-			mu.Lock()
-			defer mu.Unlock()
+			var found []*outage
 			for row, site := range rows.texts[outageSite] {
-				id := outageID{site, rows.texts[outageFault][row], rows.numbers[outageFrom][row]}
-				to, lasts := rows.numbers[outageTo][row], rows.numbers[outageLasts][row] != 0
-				if id.from >= until || to < since || !isWanted(id) {
-					continue
-				}
-				if known, isKnown := found[id]; !isKnown || known.Lasts && (!lasts || to > known.To.UnixMilli()) {
-					found[id] = fleetapi.Outage{Period: periodOf(id.from, to), Site: site, Fault: id.fault, Lasts: lasts}
+				o := &outage{rows.numbers[outageFrom][row], rows.numbers[outageTo][row], faultAt{site, rows.texts[outageFault][row]}, rows.numbers[outageLasts][row] != 0}
+				if o.from < until && o.to >= since && isWanted(o) {
+					found = append(found, o)
 				}
 			}
-			if len(found) > 2*fleetapi.MostRows {
-				return ErrTooMany
+			mu.Lock()
+			defer mu.Unlock()
+			if parts = append(parts, found...); len(parts) > most+most/2 {
+				if parts = distinctOutages(parts); len(parts) > most {
+					return ErrTooMany
+				}
 			}
 			return nil
 		},
 	})
-	return slices.Collect(maps.Values(found)), err
+	return distinctOutages(parts), err
 }
 
-// joinOutages sorts them, and joins one that a leader never saw end to what the next leader found.
-func joinOutages(parts []fleetapi.Outage) (outages []fleetapi.Outage) {
-	slices.SortFunc(parts, func(a, b fleetapi.Outage) int {
-		if order := a.From.Compare(b.From); order != 0 {
-			return order
-		}
-		return cmp.Or(strings.Compare(a.Site, b.Site), strings.Compare(a.Fault, b.Fault))
-	})
-	lastOf := map[[2]string]int{}
-	for _, p := range parts {
-		of := [2]string{p.Site, p.Fault}
-		at, isKnown := lastOf[of]
+// distinctOutages sorts them by time. Each file tells of one for as long as it lasts, and the last word is kept.
+func distinctOutages(parts []*outage) []*outage {
+	slices.SortFunc(parts, func(a, b *outage) int {
 		switch {
-		case !isKnown || !outages[at].Lasts || p.From.Sub(outages[at].To) > sameOutage:
-			lastOf[of] = len(outages)
-			outages = append(outages, p)
-		case p.To.After(outages[at].To):
-			outages[at].To, outages[at].Lasts = p.To, p.Lasts
+		case a.from != b.from:
+			return cmp.Compare(a.from, b.from)
+		case a.faultAt != b.faultAt:
+			return cmp.Or(strings.Compare(a.site, b.site), strings.Compare(a.fault, b.fault))
+		case a.lasts == b.lasts:
+			return cmp.Compare(b.to, a.to)
+		case a.lasts:
+			return 1
 		}
-	}
-	return outages
+		return -1
+	})
+	return slices.CompactFunc(parts, func(a, b *outage) bool { return a.from == b.from && a.faultAt == b.faultAt })
+}
+
+// joinOutages takes them in order of time, and joins one that a leader never saw end to what the next leader found.
+func joinOutages(parts []*outage) []*outage {
+	unended := map[faultAt]*outage{}
+	return slices.DeleteFunc(parts, func(p *outage) (isJoined bool) {
+		whole := unended[p.faultAt]
+		switch {
+		case whole == nil || p.from-whole.to > sameOutage.Milliseconds():
+			whole = p
+		case p.to > whole.to:
+			whole.to, whole.lasts = p.to, p.lasts
+		}
+		if whole.lasts {
+			unended[p.faultAt] = whole
+		} else {
+			delete(unended, p.faultAt)
+		}
+		return whole != p
+	})
 }
