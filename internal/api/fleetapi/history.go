@@ -10,9 +10,13 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
-// Each of these answers an operator's GET, whose parameters are a Search, with a History of its rows.
+// Each of these answers an operator's GET, whose parameters are a Search, with a History of its rows: in JSON, or in CBOR if the
+// request accepts only that.
 const (
 	PathIncidents      = "/v1/history/incidents"
 	PathOutages        = "/v1/history/outages"
@@ -198,7 +202,11 @@ func (s Search) query() string {
 }
 
 func history[Row any](ctx context.Context, c *Client, path string, s Search) (h History[Row], err error) {
-	err = c.sendAndWait(ctx, http.MethodGet, path+"?"+s.query(), nil, &h)
+	request := originapi.Request{Method: http.MethodGet, Path: path + "?" + s.query(), Header: http.Header{"Accept": {wire.TypeCBOR}}, Wait: planWait, Lengthy: true}
+	response, err := c.origin.Do(ctx, request) //nolint:bodyclose // Decode closes it.
+	if err == nil {
+		err = wire.CodecOf(response.Header.Get("Content-Type")).Decode(response, maxAnswerBytes, &h)
+	}
 	return h, err
 }
 

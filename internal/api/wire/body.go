@@ -134,6 +134,14 @@ func Query[Out any](c Codec, answer func(*http.Request) (Out, error)) Handler {
 	}
 }
 
+// CodecOf gives CBOR for its content type, and otherwise JSON.
+func CodecOf(contentType string) Codec {
+	if contentType == TypeCBOR {
+		return CBOR
+	}
+	return JSON
+}
+
 // SetType gives an answer its content type, and tells browsers not to guess another.
 func SetType(w http.ResponseWriter, contentType string) {
 	w.Header().Set("Content-Type", contentType)

@@ -31,6 +31,17 @@ func query[Out any](t *term, answer func(*http.Request) (Out, error)) http.Handl
 	})
 }
 
+// longQuery is query for an answer of many rows. A caller may ask for it in CBOR, which takes a third of the time.
+func longQuery[Out any](t *term, answer func(*http.Request) (Out, error)) http.Handler {
+	return wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		out, err := asOfNow(r.Context(), t, func() (Out, error) { return answer(r) })
+		if err != nil {
+			return err
+		}
+		return wire.CodecOf(r.Header.Get("Accept")).Write(w, out)
+	})
+}
+
 // asOfNow gives an answer that is true of some moment after the call. What any node may write, such as a revocation,
 // reaches this one's catalogue before the answer is worked out. What only a leader writes is confirmed afterwards.
 func asOfNow[Out any](ctx context.Context, t *term, answer func() (Out, error)) (out Out, err error) {

@@ -123,7 +123,7 @@ func (t *term) recordedUntil(ctx context.Context, wanted time.Time) time.Time {
 // fromHistory serves one kind of question, whose period ends on a whole unit.
 func fromHistory[Row any](unit time.Duration, ask func(*logbook.Book, context.Context, fleetapi.Search) (fleetapi.History[Row], error)) func(*term) http.Handler {
 	return func(t *term) http.Handler {
-		return query(t, func(r *http.Request) (answer fleetapi.History[Row], err error) {
+		return longQuery(t, func(r *http.Request) (answer fleetapi.History[Row], err error) {
 			s, err := searchIn(r.URL.Query())
 			if err != nil {
 				return answer, wire.Errorf(http.StatusBadRequest, "%v", err)
