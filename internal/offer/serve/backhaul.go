@@ -205,13 +205,14 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	if pressed {
 		best, bid = s.pulls[0], 1
 	}
+	var keepsRoom bool
 	if best != nil {
-		best = s.makeRoomFor(best)
+		best, keepsRoom = s.makeRoomFor(best)
 	}
 	s.meter.backhaul, s.meter.price = 0, 0
 	rate := 0.0
 	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
-		rate = s.grantPulls(now, best)
+		rate = s.grantPulls(now, best, keepsRoom)
 	}
 	if s.fill != NoFill {
 		s.next.FillRate = s.cfg.BackhaulRate - rate

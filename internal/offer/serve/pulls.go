@@ -57,7 +57,8 @@ func (s *Scheduler) takes(p *pull, rate float64) float64 {
 }
 
 // grantPulls lists the best pull and those to go beside or after it, and gives the rate that they get together.
-func (s *Scheduler) grantPulls(now float64, best *pull) float64 {
+// With keepsRoom, those are only pulls that have begun.
+func (s *Scheduler) grantPulls(now float64, best *pull, keepsRoom bool) float64 {
 	s.link.listed = s.link.listed[:0]
 	s.list(now, best)
 	running := best
@@ -69,7 +70,7 @@ func (s *Scheduler) grantPulls(now float64, best *pull) float64 {
 	rate := s.pullRate(now, running)
 	for from := now + s.pullTime(running); len(s.link.listed) < min(len(s.pulls), mostOpen) && s.runsDry(now, rate); {
 		next := s.bestUnlisted(now)
-		if s.roomFor(next) != next {
+		if s.roomFor(next) != next || keepsRoom && !next.started {
 			break
 		}
 		s.list(from, next)

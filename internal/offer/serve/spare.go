@@ -56,14 +56,16 @@ func (s *Scheduler) yieldsToOpening() (least *pull) {
 	return least
 }
 
-// makeRoomFor is roomFor, but an opening takes the room of a pull that has hardly begun.
-func (s *Scheduler) makeRoomFor(p *pull) *pull {
+// makeRoomFor is roomFor, but an opening takes the room of a pull that has hardly begun. If it must wait for more, keepsRoom
+// says that no other pull may begin meanwhile. That would only have to yield again.
+func (s *Scheduler) makeRoomFor(p *pull) (toward *pull, keepsRoom bool) {
 	if p.opening && s.roomFor(p) != p {
 		if q := s.yieldsToOpening(); q != nil {
 			s.restart(q)
 		}
 	}
-	return s.roomFor(p)
+	toward = s.roomFor(p)
+	return toward, p.opening && toward != p
 }
 
 // restart abandons what a pull has fetched, and leaves it in line.
