@@ -62,8 +62,10 @@ type core struct {
 }
 
 func newCore(e *env) *core {
+	links := e.cfg.Links
+	links.KeepsPulls = true
 	c := &core{
-		env: e, backhaul: newBackhaul(e.cfg.Links.BackhaulRate), scheduler: serve.New(e.cfg.Links),
+		env: e, backhaul: newBackhaul(links.BackhaulRate), scheduler: serve.New(links),
 		saverDue: newSignal(), fillDue: newSignal(), saved: make(chan struct{}), arrived: recent.NewSum(serve.UseSpan),
 	}
 	if e.cfg.Dial == nil {

@@ -152,9 +152,6 @@ func (p *pull) stand(s standing, g *grant) {
 	}
 }
 
-// standsAtOrigin lets a pull that has lost its turn use what the others leave. One from a neighbour lets go of that uplink instead.
-func (p *pull) standsAtOrigin() standing { return max(p.stands(), standby) }
-
 // awaitTurn returns when a paused pull is to go on, or is the next to.
 func (p *pull) awaitTurn() error {
 	select {
@@ -202,16 +199,15 @@ func (p *pull) beginLeg() error {
 
 // open asks a source for the rest of the chunk, at no less than the given rate.
 func (p *pull) open(from int32, least float64) (err error) {
-	ps, ctx, stands := p.puller, p.ctx, p.stands
+	ps, ctx := p.puller, p.ctx
 	if from == duty.Origin {
-		stands = p.standsAtOrigin
 		var leave context.CancelCauseFunc
 		ctx, leave = context.WithCancelCause(ctx)
 		ps.mu.Lock()
 		p.leaveOrigin = leave
 		ps.mu.Unlock()
 	}
-	p.leg, err = ps.downloader.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, stands: stands})
+	p.leg, err = ps.downloader.openLeg(ctx, &download{chunk: p.chunk, kind: store.Spare, from: from, offset: p.offset, least: least, stands: p.stands})
 	if err != nil {
 		return err
 	}

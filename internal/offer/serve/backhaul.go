@@ -186,6 +186,7 @@ func (s *Scheduler) endPull(p *pull, why bidding.Verdict) {
 // grantBackhaul gives the link to one pull: by deadline while any is short of slack, and otherwise
 // the one that is worth most. Others get what its source can't use. Filling gets its floor and whatever is left.
 func (s *Scheduler) grantBackhaul(now float64) {
+	s.timeKept(now)
 	s.expireStaging(now)
 	s.pullPrefetch()
 	s.floor.advance(now)
@@ -198,7 +199,7 @@ func (s *Scheduler) grantBackhaul(now float64) {
 		} else {
 			s.wakeBy(now, now+slack-guard/2)
 		}
-		if b := s.bid(now, p); b > bid {
+		if b := s.bid(now, p); b > bid && !p.isKept() {
 			best, bid = p, b
 		}
 	}

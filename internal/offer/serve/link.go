@@ -110,5 +110,6 @@ func (s *Scheduler) withdrawUnpullable(now float64) {
 // HoldsUp reports whether the backhaul is idle until a pull has a source, while others wait behind it.
 func (s *Scheduler) HoldsUp(id chunk.ID) bool {
 	isFirst := len(s.link.listed) > 0 && s.link.listed[0].chunk == id
-	return isFirst && len(s.pulls) > 1 && !slices.ContainsFunc(s.pulls, func(p *pull) bool { return p.ready })
+	waits := func(p *pull) bool { return p.chunk != id && !p.isKept() }
+	return isFirst && slices.ContainsFunc(s.pulls, waits) && !slices.ContainsFunc(s.pulls, (*pull).canRun)
 }

@@ -62,7 +62,7 @@ func (s *Scheduler) grantPulls(now float64, best *pull, keepsRoom bool) float64 
 	s.link.listed = s.link.listed[:0]
 	s.list(now, best)
 	running := best
-	standIn := slices.IndexFunc(s.pulls, func(p *pull) bool { return p.ready })
+	standIn := slices.IndexFunc(s.pulls, (*pull).canRun)
 	if !best.ready && standIn >= 0 { // It has the link while the best one looks for a source.
 		running = s.pulls[standIn]
 		s.list(now, running)
@@ -70,7 +70,7 @@ func (s *Scheduler) grantPulls(now float64, best *pull, keepsRoom bool) float64 
 	rate := s.pullRate(now, running)
 	for from := now + s.pullTime(running); len(s.link.listed) < min(len(s.pulls), mostOpen) && s.runsDry(now, rate); {
 		next := s.bestUnlisted(now)
-		if s.roomFor(next) != next || keepsRoom && !next.started {
+		if next == nil || s.roomFor(next) != next || keepsRoom && !next.started {
 			break
 		}
 		s.list(from, next)
@@ -91,7 +91,7 @@ func (s *Scheduler) bestUnlisted(now float64) (best *pull) {
 	var highest float64
 	for _, p := range s.pulls {
 		bid := s.bid(now, p)
-		if (best == nil || bid > highest) && !slices.Contains(s.link.listed, p) {
+		if (best == nil || bid > highest) && !p.isKept() && !slices.Contains(s.link.listed, p) {
 			best, highest = p, bid
 		}
 	}

@@ -55,6 +55,7 @@ func (s *Scheduler) dropJob(j *job) {
 	s.jobs = slices.Delete(s.jobs, at, at+1)
 	j.guest.jobs--
 	if j.pull != nil {
+		s.keep(j.pull)
 		s.rebid(j.pull)
 	}
 	s.idle = append(s.idle, j)

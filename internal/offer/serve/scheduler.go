@@ -24,6 +24,8 @@ type Config struct {
 	MeasuresStreams       bool
 	BackhaulRate          float64
 	RadioRTT, BackhaulRTT float64
+	// KeepsPulls lets a pull outlive its last request for a while. Simulated ones keep to their times, and are seldom asked for twice.
+	KeepsPulls bool
 	// SpareRoom is the disk space for pulled chunks, in bytes.
 	SpareRoom int64
 	// FairAirtime gives every tablet that waits the same time, as an ordinary radio does. It is for comparing.
