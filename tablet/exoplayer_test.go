@@ -58,7 +58,7 @@ func checkHeaderComesWithTheLink(t *testing.T, header http.Header) {
 	request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, published.beside("0-0.ts"), nil)
 	require.NoError(t, err)
 	request.Header = header
-	response, err := http.DefaultClient.Do(request)
+	response, err := w.player.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	close(rest)

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
@@ -51,6 +53,9 @@ type world struct {
 	*testing.T
 	authority *trust.Authority
 	origin    string
+	// dial and player reach the world's servers, on whichever network it has.
+	dial   wire.DialFunc
+	player *http.Client
 
 	mu      sync.Mutex
 	current map[string]originapi.Lookup
@@ -66,14 +71,23 @@ type world struct {
 	tamper func(http.ResponseWriter, *http.Request) bool
 }
 
+// inVirtualTime is for a test that waits or has limits on time. Those of browsers, ffmpeg, sockets, hung files and leases
+// need the real clock: a lease runs by the kernel's.
+var inVirtualTime = origintest.InVirtualTime
+
 func newWorld(t *testing.T) *world {
-	t.Parallel()
+	if wire.Substituted() == nil {
+		t.Parallel()
+	}
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
 	w := &world{
 		T: t, authority: authority,
 		current: map[string]originapi.Lookup{}, blobs: map[title.Hash][]byte{}, tracks: map[chunk.TrackID]*title.Track{},
 	}
+	w.dial = wire.Dialer(new(net.Dialer))
+	w.player = &http.Client{Transport: &http.Transport{DialContext: w.dial}}
+	t.Cleanup(w.player.CloseIdleConnections)
 	w.withheld.Store(withholdtest.New(authority, "first"))
 	mux := http.NewServeMux()
 	routeList(mux, func() listServer { return w.withheld.Load() })
@@ -99,6 +113,16 @@ func (w *world) serve(config *tls.Config, handler http.Handler) string {
 	require.NoError(w, err)
 	w.background(func(ctx context.Context) error { return wire.Serve(ctx, listener, config, handler) })
 	return listener.Addr().String()
+}
+
+// webServer gives the URL of a plain server, which has none of our daemons' limits.
+func (w *world) webServer(handler http.HandlerFunc) string {
+	listener, err := wire.Listen(w.Context(), "127.0.0.1:0")
+	require.NoError(w, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	server.Start()
+	w.Cleanup(server.Close)
+	return server.URL
 }
 
 func (w *world) background(run func(context.Context) error) {

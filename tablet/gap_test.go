@@ -26,7 +26,7 @@ func (w *world) openAs(ctx context.Context, player []string, address string) io.
 	require.NoError(w, err)
 	request.Header.Set(player[0], player[1])
 	request.Header.Set("Range", "bytes=0-")
-	response, err := http.DefaultClient.Do(request)
+	response, err := w.player.Do(request)
 	require.NoError(w, err)
 	w.Cleanup(func() { _ = response.Body.Close() })
 	require.Contains(w, []int{http.StatusOK, http.StatusPartialContent}, response.StatusCode)

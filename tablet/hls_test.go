@@ -30,7 +30,7 @@ func (w *world) call(method, address, body string, header ...string) answer {
 	for i := 0; i < len(header); i += 2 {
 		request.Header.Set(header[i], header[i+1])
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := w.player.Do(request)
 	require.NoError(w, err)
 	defer response.Body.Close()
 	b, err := io.ReadAll(response.Body)

@@ -54,7 +54,7 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 		trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { begun.Store(true) }}
 		request, _ := http.NewRequestWithContext(httptrace.WithClientTrace(t.Context(), trace), http.MethodGet, first, nil)
 		request.Header.Set(asBrowser[0], asBrowser[1])
-		response, err := http.DefaultClient.Do(request)
+		response, err := w.player.Do(request)
 		if err == nil {
 			_, err = io.Copy(io.Discard, response.Body)
 			response.Body.Close()

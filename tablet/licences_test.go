@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,15 +24,9 @@ import (
 	"velmora.example/roadside.git/tablet/internal/server"
 )
 
-func (w *world) licenceServer(handler http.HandlerFunc) string {
-	server := httptest.NewServer(handler)
-	w.Cleanup(server.Close)
-	return server.URL
-}
-
 // passingLicences gives an access point's route to a licence server.
 func (w *world) passingLicences(handler http.HandlerFunc) map[string]http.Handler {
-	server, err := licence.NewServer(w.licenceServer(handler), nil)
+	server, err := licence.NewServer(w.webServer(handler), w.dial)
 	require.NoError(w, err)
 	pass := func(r *http.Request, request licence.Request) (licence.Answer, error) {
 		return server.Ask(r.Context(), request)
@@ -44,7 +37,7 @@ func (w *world) passingLicences(handler http.HandlerFunc) map[string]http.Handle
 func TestALicenceComesOverCellularOnlyIfTheRoadsideGivesNone(t *testing.T) {
 	w := newWorld(t)
 	var overCellular atomic.Int32
-	direct := w.licenceServer(func(rw http.ResponseWriter, r *http.Request) {
+	direct := w.webServer(func(rw http.ResponseWriter, r *http.Request) {
 		overCellular.Add(1)
 		fmt.Fprint(rw, "cellular ", r.Header.Get("Authorization"))
 	})
@@ -112,7 +105,7 @@ func TestThePagePlaysEveryRungOfALicensedFilmWithNoCellular(t *testing.T) {
 func TestALicenceComesAfterTheModemsConnectionsHaveDied(t *testing.T) {
 	w := newWorld(t)
 	var used sync.Map
-	direct := w.licenceServer(func(rw http.ResponseWriter, r *http.Request) {
+	direct := w.webServer(func(rw http.ResponseWriter, r *http.Request) {
 		_, isDead := used.LoadOrStore(r.RemoteAddr, true)
 		if isDead {
 			<-r.Context().Done()
@@ -129,7 +122,7 @@ func TestASlowLicenceServerIsHeardThroughTheAccessPoint(t *testing.T) {
 	w := newWorld(t)
 	overdue := make(chan struct{})
 	noteOverdue := sync.OnceFunc(func() { close(overdue) })
-	direct := w.licenceServer(func(_ http.ResponseWriter, r *http.Request) {
+	direct := w.webServer(func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body) // Only then does a server see its client go.
 		noteOverdue()
 		<-r.Context().Done()
@@ -144,7 +137,7 @@ func TestASlowLicenceServerIsHeardThroughTheAccessPoint(t *testing.T) {
 
 func TestALicenceComesOverCellularBesideASilentAccessPoint(t *testing.T) {
 	w := newWorld(t)
-	direct := w.licenceServer(func(rw http.ResponseWriter, _ *http.Request) { fmt.Fprint(rw, "cellular") })
+	direct := w.webServer(func(rw http.ResponseWriter, _ *http.Request) { fmt.Fprint(rw, "cellular") })
 	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
 	r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}))
 	require.Equal(t, "cellular", w.call(http.MethodPost, r.address()+server.LicencePath, "").body)
@@ -177,7 +170,7 @@ func TestTheLicenceOfEitherOfTwoRequestsIsTaken(t *testing.T) {
 				}
 				r := w.rider(withCellular(w), func(c *Config) {
 					if ways != "roadside" {
-						c.LicenceServer = w.licenceServer(vendor)
+						c.LicenceServer = w.webServer(vendor)
 					}
 				})
 				if ways != "cellular" {

@@ -73,7 +73,7 @@ func TestHeaderComesBeforeAMissingChunkAndNoWrongByteAfterIt(t *testing.T) {
 		request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, address, nil)
 		require.NoError(t, err)
 		request.Header.Set(asFFmpeg[0], asFFmpeg[1])
-		response, err := http.DefaultClient.Do(request)
+		response, err := w.player.Do(request)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = response.Body.Close() })
 		require.Equal(t, http.StatusOK, response.StatusCode)
@@ -157,7 +157,7 @@ func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.chunkURLs()[0], nil)
 		require.NoError(t, err)
 		request.Header.Set(asFFmpeg[0], asFFmpeg[1]) // It gets its header without the chunk.
-		response, err := http.DefaultClient.Do(request)
+		response, err := w.player.Do(request)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = response.Body.Close() })
 		r.until(func() bool { return len(r.loaders) == n+1 })

@@ -21,7 +21,7 @@ func TestThePageSaysThatAKeyIsNotComing(t *testing.T) {
 	require.NoError(t, err)
 	w.publish(film)
 	granted := make(chan struct{})
-	licences := w.licenceServer(func(rw http.ResponseWriter, r *http.Request) {
+	licences := w.webServer(func(rw http.ResponseWriter, r *http.Request) {
 		select {
 		case <-granted:
 		case <-t.Context().Done():

@@ -3,7 +3,6 @@ package tablet
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -46,11 +45,9 @@ type site struct {
 func (w *world) site(r *rider) *site {
 	s := new(site)
 	s.handler.Store(r.Handler())
-	server := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+	s.url = w.webServer(func(rw http.ResponseWriter, r *http.Request) {
 		s.handler.Load().(http.Handler).ServeHTTP(rw, r)
-	}))
-	w.Cleanup(server.Close)
-	s.url = server.URL
+	})
 	return s
 }
 

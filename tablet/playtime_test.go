@@ -40,7 +40,7 @@ type hourAhead struct {
 
 func readAhead(w *world, chunks int, header []string, keepsConnections bool) *hourAhead {
 	w.ladder(60, 60)
-	h := &hourAhead{header: header, player: &http.Transport{DisableKeepAlives: !keepsConnections}, began: time.Now()}
+	h := &hourAhead{header: header, player: &http.Transport{DialContext: w.dial, DisableKeepAlives: !keepsConnections}, began: time.Now()}
 	h.rider = w.rider(withSpool(w.TempDir())).goTo(w.ap(&fakeAP{}))
 	h.view = w.call(http.MethodGet, h.address()+"/titles/film/published.m3u8", "").beside(".")
 	w.Cleanup(h.player.CloseIdleConnections)
@@ -146,7 +146,7 @@ func TestFFmpegIsSeenToLeaveAfterASeekToTheLastChunk(t *testing.T) {
 func TestAFilmThatIsEncryptedAfterAClearLeadCountsInFull(t *testing.T) {
 	h := readAhead(newWorld(t), 3, asFFmpegItself, true)
 	lead := h.player // ffmpeg opens each connection before it closes the last.
-	h.player = &http.Transport{DisableKeepAlives: true}
+	h.player = &http.Transport{DialContext: h.w.dial, DisableKeepAlives: true}
 	for i := 3; i < 60; i++ {
 		h.read(i)
 	}

@@ -97,7 +97,7 @@ func TestCellularConnectionsThatHaveDiedAreReplaced(t *testing.T) {
 	dead.Store(new(atomic.Bool))
 	r := w.rider(withCellular(w), withRoom(3), func(c *Config) {
 		c.Cellular.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			conn, err := w.dial(ctx, network, address)
 			return freezableConn{conn, dead.Load()}, err
 		}
 	})

@@ -372,7 +372,7 @@ func TestAFullBoxSaysSo(t *testing.T) {
 func TestOnePassengerCannotUseUpTheLicences(t *testing.T) {
 	w := newWorld(t)
 	w.film(4, 4)
-	server := w.licenceServer(func(http.ResponseWriter, *http.Request) {})
+	server := w.webServer(func(http.ResponseWriter, *http.Request) {})
 	b := w.box(func(c *Config) { c.LicenceServer = server })
 	viewer := b.phone("10.0.0.2")
 	view, refused := viewer.begin("film", ""), false

@@ -133,7 +133,7 @@ func TestGatewayFollowsTheWiFi(t *testing.T) {
 	joined.Store(w.ap(&fakeAP{index: 5}))
 	r := w.rider(func(c *Config) {
 		c.Locator = Gateway{Address: "127.0.0.1:1", Link: Link{Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			c, err := new(net.Dialer).DialContext(ctx, network, joined.Load().address)
+			c, err := w.dial(ctx, network, joined.Load().address)
 			conn.Store(&c)
 			return c, err
 		}}}

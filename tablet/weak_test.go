@@ -23,7 +23,7 @@ func TestWeakWiFiIsLeftToTheChunkThatIsOverdue(t *testing.T) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, r.chunkURLs()[0], nil)
 	require.NoError(t, err)
 	go func() {
-		response, err := http.DefaultClient.Do(request)
+		response, err := w.player.Do(request)
 		if err == nil {
 			response.Body.Close()
 		}

@@ -49,8 +49,10 @@ func closings() map[string]func(chunk.TrackID) withheld.Entry {
 	return map[string]func(chunk.TrackID) withheld.Entry{
 		"purged":    func(first chunk.TrackID) withheld.Entry { return withheld.Purged(first, withheld.Forever) },
 		"withdrawn": terms(withheld.Entry{Withdrawn: true}),
-		"postponed": terms(withheld.Entry{From: time.Now().Add(time.Hour).Unix()}),
-		"ended":     terms(withheld.Entry{Until: 1}),
+		"postponed": func(first chunk.TrackID) withheld.Entry { // The clock is the caller's, which may be virtual.
+			return terms(withheld.Entry{From: time.Now().Add(time.Hour).Unix()})(first)
+		},
+		"ended": terms(withheld.Entry{Until: 1}),
 		"age limit": func(chunk.TrackID) withheld.Entry {
 			return withheld.Entry{Key: withheld.Key{Kind: withheld.AgeLimit}, Age: new(6)}
 		},
